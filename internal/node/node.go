@@ -173,7 +173,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		Settings: n.Cluster, Board: board, Clock: n.Machine.Clock, FS: n.fs, Dir: n.DataDir,
 		Env:        func(part actor.Part) actor.Env { return p.loops[part] },
 		OpenEngine: func() (store.Engine, error) { return n.openEngine(p.crash) },
-		Reruns:     reruns(sql),
+		Reruns:     reruns(sql, min(max(runtime.GOMAXPROCS(0)/2, 1), 8)),
 		NewParker:  txn.NewParker,
 	})
 	if err != nil {
@@ -228,11 +228,10 @@ func (n *node) runProcess(ctx context.Context) error {
 	return context.Cause(alive)
 }
 
-// reruns lets the adjudicator rehearse on up to half of the processors, once it is about a
-// millisecond behind.
-func reruns(sql *session.Engine) adjudicator.Reruns {
+// reruns lets the adjudicator rehearse on so many threads, once it is about a millisecond behind.
+func reruns(sql *session.Engine, threads int) adjudicator.Reruns {
 	r := adjudicator.Reruns{MinWave: 160}
-	for range min(max(runtime.GOMAXPROCS(0)/2, 1), 8) {
+	for range threads {
 		r.Runners = append(r.Runners, txn.NewRunner(sql.NewRerun()))
 	}
 	return r
