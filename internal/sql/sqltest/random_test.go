@@ -129,8 +129,25 @@ func (p *pair) attempt(sql string) bool {
 }
 
 // unordered matches statements, or random uuids in their answers, that may depend on the order of rows, or on more than SQL.
-var unordered = regexp.MustCompile(`(?i)\b(limit|offset|fetch|distinct on|\w+_agg|row_number|lag|lead|\w+st_value|now|random|gen_random_uuid|current_\w+|localtimestamp|clock_timestamp|explain|show|bump)\b|\$\$.*SELECT.*INTO|` +
+var unordered = regexp.MustCompile(`(?i)\b(limit|offset|fetch|distinct on|\w+_agg|now|random|gen_random_uuid|current_\w+|localtimestamp|clock_timestamp|explain|show|bump)\b|\$\$.*SELECT.*INTO|` +
 	`[0-9a-f]{8}-[0-9a-f]{4}-4`)
+
+var (
+	positional = regexp.MustCompile(`(?i)\b(?:row_number|lag|lead|\w+st_value) ?\(.*?OVER (\w+|\(.*?\))`)
+	byKey      = regexp.MustCompile(`(?i)ORDER BY (- ?)?id( DESC)? ?(\)|,|ROWS)`)
+)
+
+// tied reports whether a window function goes by the places of rows that its window may leave tied.
+// Ordered by the key, it has only one right answer.
+func tied(sql string) bool {
+	return slices.ContainsFunc(positional.FindAllStringSubmatch(sql, -1), func(call []string) bool {
+		window := call[1]
+		if window[0] != '(' {
+			window = regexp.MustCompile(`\b` + window + ` AS \(.*?\)`).FindString(sql)
+		}
+		return !byKey.MatchString(window)
+	})
+}
 
 // lenient matches PostgreSQL's complaints about what Tidewater ignores, or allows.
 var lenient = regexp.MustCompile(`fillfactor|unrecognized parameter|cannot run inside a transaction block|is not unique|` +
@@ -184,6 +201,10 @@ func (p *pair) try(mutant string, following []step) {
 		}
 		slices.Sort(got)
 		slices.Sort(want)
+		if ours == "" && theirs == "" && tied(history) {
+			isRow := func(line string) bool { return strings.HasPrefix(line, "|") }
+			got, want = slices.DeleteFunc(got, isRow), slices.DeleteFunc(want, isRow)
+		}
 		if ours != theirs || ours == "" && !slices.Equal(got, want) && !unordered.MatchString(history+strings.Join(want, " ")) {
 			p.report(history, got, want)
 			return
