@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -37,6 +38,8 @@ type inode struct {
 	data []byte
 	// synced is the length of the data that is durable.
 	synced int
+	// spared holds the records that outlasted a power loss by luck. They count once the file is synced.
+	spared []byte
 }
 
 func newDisk() *disk {
@@ -47,7 +50,7 @@ func newDisk() *disk {
 func (d *disk) copy() *disk {
 	c := newDisk()
 	for name, n := range d.names {
-		c.names[name] = &inode{slices.Clone(n.data), n.synced}
+		c.names[name] = &inode{slices.Clone(n.data), n.synced, slices.Clone(n.spared)}
 	}
 	c.durable, c.engine.versions[0] = maps.Clone(c.names), d.engine.versions[0]
 	return c
@@ -80,10 +83,24 @@ func (d *disk) losePower(random *rand.Rand) {
 			continue
 		}
 		n.data = n.data[:n.synced+oneOf(random, 0, random.IntN(len(n.data)-n.synced+1))]
-		d.onSync(n.data[n.synced:])
+		n.spared = append(n.spared, wholeRecords(n.data[n.synced:])...)
 		d.names[name], n.synced = n, len(n.data)
 	}
 	d.durable = maps.Clone(d.names)
+}
+
+// wholeRecords drops a torn record from the end of a log's data: it can show a value that no restart
+// will get back. A record is four bytes of length, four of checksum, and its body.
+func wholeRecords(data []byte) []byte {
+	whole := 0
+	for len(data)-whole >= 8 {
+		end := whole + 8 + int(binary.LittleEndian.Uint32(data[whole:]))
+		if end > len(data) {
+			break
+		}
+		whole = end
+	}
+	return data[:whole]
 }
 
 // damage tears the end off a file, or inverts one of its bytes, and returns its name.
@@ -172,8 +189,9 @@ func (f *file) SyncData() error {
 		f.disk.failSync = false
 		return errDisk
 	}
+	f.disk.onSync(f.spared)
 	f.disk.onSync(f.data[f.synced:])
-	f.synced, f.disk.ahead = len(f.data), 0
+	f.synced, f.spared, f.disk.ahead = len(f.data), nil, 0
 	return nil
 }
 
