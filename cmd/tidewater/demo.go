@@ -61,6 +61,8 @@ second, the worst site's p99 above its floor, and the CPU a commit summed over a
 	f.DurationVar(&o.Slow.Delay, "slow-delay", 0, "by adding this to each direction")
 	f.Float64Var(&o.Slow.Mbit, "slow-mbit", 0, "by capping each direction at so many Mbit/s")
 	f.DurationVar(&o.Slow.For, "slow-for", 20*time.Second, "how long they stay slow")
+	f.StringVar(&o.During, "during", "", "measure for as long as this `chore` takes, and judge it: backup, which is then restored, or restarts of all nodes")
+	f.BoolVar(&o.Consoles, "consoles", false, "poll every node as an open console does")
 	f.StringVar(&o.ResultFile, "json", "", "also write the whole result to this `file`")
 	f.StringVar(&o.ProfileDir, "profile", "", "save each node's CPU profile in this `folder`")
 	labFlags(f, &o.Lab)

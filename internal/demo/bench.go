@@ -24,6 +24,10 @@ type BenchOptions struct {
 	// ProfileDir, if set, gets each node's CPU profile of the measured time.
 	ProfileDir string
 	Slow       SlowSite
+	// During, if set, names the chore that takes the place of the plan's duration.
+	During string
+	// Consoles has a console open at every node.
+	Consoles bool
 }
 
 // SlowSite slows the links of one site, if it names one, for the first part of the measured time.
@@ -63,7 +67,18 @@ func Bench(ctx context.Context, o BenchOptions, out *os.File) error {
 		// Otherwise its clients would move, and the other sites' figures would include their waits.
 		o.Plan.Stay, o.Plan.Patience = true, 20*time.Second
 	}
+	chore, hasChore := chores[o.During]
+	if hasChore {
+		o.Plan.Duration = 0
+	} else if o.During != "" {
+		return fmt.Errorf("cannot measure during %q; give backup or restarts", o.During)
+	}
+	if hasChore && (o.ProfileDir != "" || o.Consoles) {
+		return errors.New("profiles and consoles need a fixed duration; leave out --during")
+	}
 	return onStage(ctx, o.Options, out, func(s *stage) error {
+		sending, endTraffic := context.WithCancel(ctx)
+		defer endTraffic()
 		s.printLines(out)
 		var beside errgroup.Group
 		printLine := s.traffic.OnSecond
@@ -77,8 +92,19 @@ func Bench(ctx context.Context, o BenchOptions, out *os.File) error {
 			if o.Slow.Site != "" {
 				beside.Go(func() error { return o.Slow.inflict(ctx, s.lab) })
 			}
+			if o.Consoles {
+				for _, n := range s.lab.Nodes {
+					beside.Go(func() error { return watchConsole(ctx, n, o.Plan.Duration) })
+				}
+			}
+			if hasChore {
+				beside.Go(func() error {
+					defer endTraffic()
+					return chore.do(ctx, s, out)
+				})
+			}
 		}
-		record, err := workload.Run(ctx, s.traffic)
+		record, err := workload.Run(sending, s.traffic)
 		if err != nil {
 			return err
 		}
@@ -94,16 +120,20 @@ func Bench(ctx context.Context, o BenchOptions, out *os.File) error {
 		if err != nil {
 			return err
 		}
+		var missed error
+		if hasChore {
+			missed = chore.judge(ctx, s, result, out)
+		}
 		fmt.Fprintf(out, "\n%.1f commits/s\n%v ms p99 above the floor, at the worst site\n%.1f us CPU/commit\n",
 			result.CommitsPerSecond, result.P99AboveFloor, result.CPUPerCommit)
 		if o.ResultFile == "" {
-			return nil
+			return missed
 		}
 		text, err := json.Marshal(result)
 		if err != nil {
 			return err
 		}
-		return os.WriteFile(o.ResultFile, append(text, '\n'), 0o644)
+		return errors.Join(missed, os.WriteFile(o.ResultFile, append(text, '\n'), 0o644))
 	})
 }
 

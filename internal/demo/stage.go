@@ -59,10 +59,10 @@ func onStage(ctx context.Context, o Options, out *os.File, play func(*stage) err
 
 	s := &stage{lab: l, traffic: workload.RunOptions{Plan: o.Plan, HTTP: l.HTTPClient()}}
 	s.traffic.RTT = workload.RTTOf(l.RTT)
+	if s.traffic.Targets, err = targetsOf(l); err != nil {
+		return err
+	}
 	for _, n := range l.Nodes {
-		if err := s.traffic.Targets.Add(n.Site, n.SQL); err != nil {
-			return err
-		}
 		s.traffic.Metrics = append(s.traffic.Metrics, n.HTTP+"/metrics")
 	}
 	fmt.Fprintf(out, "loading %d cards\n", o.Cards)
@@ -74,6 +74,13 @@ func onStage(ctx context.Context, o Options, out *os.File, play func(*stage) err
 		return err
 	}
 	return play(s)
+}
+
+func targetsOf(l *lab.Lab) (targets workload.Targets, err error) {
+	for _, n := range l.Nodes {
+		err = errors.Join(err, targets.Add(n.Site, n.SQL))
+	}
+	return targets, err
 }
 
 func isTerminal(f *os.File) bool { return term.IsTerminal(int(f.Fd())) }

@@ -215,6 +215,11 @@ func (l *Lab) Pause(target string) error {
 // Resume wakes the nodes of target with SIGCONT.
 func (l *Lab) Resume(target string) error { return l.withProcesses(target, processes.resume) }
 
+// Drain ends the nodes of target with SIGTERM, and waits for them.
+func (l *Lab) Drain(target string) error {
+	return l.withProcesses(target, func(running processes) error { return running.signal(syscall.SIGTERM, signalWait, running.gone) })
+}
+
 // Down stops all nodes and keeps their data.
 func (l *Lab) Down() error {
 	return l.withProcesses(All, func(running processes) error {
