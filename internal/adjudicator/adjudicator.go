@@ -58,10 +58,9 @@ type Adjudicator struct {
 // tenure is an adjudicator's state in one epoch.
 type tenure struct {
 	*Adjudicator
-	epoch   *cluster.Epoch
-	log     cluster.LogID
-	buckets keys.Set
-	owners  [keys.Buckets]cluster.LogID
+	epoch  *cluster.Epoch
+	log    cluster.LogID
+	owners *cluster.Owners
 
 	// peers has the stream to each other log's adjudicator, and gateways one to each that has called.
 	peers, gateways []*transport.Stream
@@ -84,6 +83,7 @@ type tenure struct {
 	// held has the claims of other deciders' transactions.
 	held map[rank]*claim
 	turns
+	contention contention
 
 	// entry gathers the commits for the next log entry.
 	entry                wire.Codec
@@ -110,10 +110,11 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 	if id >= 0 {
 		a.board.Clock.Observe(epoch.Start)
 		t := &tenure{
-			Adjudicator: a, epoch: epoch, log: cluster.LogID(id), buckets: epoch.Logs[id].Buckets, owners: epoch.Owners(),
+			Adjudicator: a, epoch: epoch, log: cluster.LogID(id), owners: epoch.Owners(),
 			last: epoch.Start, memory: newMemory(epoch.Start, a.env.Now()), claims: claims{byKey: map[uint64]*holders{}},
 			undecided: map[uint64]*txn{}, held: map[rank]*claim{}, turns: newTurns(),
-			entry: wire.Encoder(commitlog.NewEntry(0)), peers: make([]*transport.Stream, len(epoch.Logs)),
+			contention: contention{queued: map[keys.Table]int{}, seen: map[keys.Table]time.Duration{}},
+			entry:      wire.Encoder(commitlog.NewEntry(0)), peers: make([]*transport.Stream, len(epoch.Logs)),
 		}
 		for other := range epoch.Logs {
 			if other != id {
@@ -233,6 +234,7 @@ func (a *Adjudicator) Flush() time.Duration {
 	t.decideWave()
 	if now = a.env.Now(); t.sweep.Due(now, sweepEvery) {
 		t.sweepWaiting(now)
+		t.reviewContention(now)
 		t.memory.age(now, a.board.Store.Load().Frontier)
 	}
 	t.advanceAll()

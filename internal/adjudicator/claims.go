@@ -7,7 +7,6 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
-	"tidewater/internal/recent"
 )
 
 // claim is what a transaction wants of this adjudicator: its written keys to itself, and its read
@@ -89,6 +88,8 @@ type item struct {
 	exclusive bool
 	// own says that this adjudicator owns the key. Only the decider's claim has others.
 	own bool
+	// unchecked says that the key is only brought along for a rerun. Nobody owns it then.
+	unchecked bool
 	// entered says that it is in the table, and enteredExclusive how.
 	entered, enteredExclusive bool
 
@@ -96,18 +97,11 @@ type item struct {
 	known   bool
 	value   []byte
 	version clock.Timestamp
+	// foreseen says that next is what the first attempt wrote.
+	foreseen bool
+	next     []byte
 	// expected is the value that the transaction was rehearsed on.
 	expected []byte
-}
-
-// spanItem is a span that a transaction read.
-type spanItem struct {
-	span keys.Span
-	asOf clock.Timestamp
-	// own is those of its buckets that this adjudicator owns.
-	own keys.Set
-	// rows are its content in order, if the transaction can be run again. They include deletions.
-	rows []recent.Row
 }
 
 // claims is the table of claims that are not idle. With one adjudicator and no interactive
@@ -118,6 +112,8 @@ type claims struct {
 	spare []*holders
 	// entered is all of them, and scanning those that have spans.
 	entered, scanning []*claim
+	// altering counts the keys of the schema that they want to write.
+	altering int
 }
 
 type holders struct{ shared, exclusive []*claim }
@@ -126,7 +122,8 @@ type holders struct{ shared, exclusive []*claim }
 type conflict struct {
 	with *claim
 	// key is the hash of the key, or of the table if a span is involved.
-	key uint64
+	key   uint64
+	table keys.Table
 }
 
 func tableKey(table keys.Table) uint64 { return uint64(table) * 0x9e3779b97f4a7c15 }
@@ -173,8 +170,8 @@ func (t *claims) conflict(c *claim) (conflict, bool) {
 	}
 	for i := range c.spans {
 		for _, other := range t.entered {
-			if span := &c.spans[i]; !span.own.Empty() && other.blocks(c) && other.writesIn(span.span) {
-				return conflict{with: other, key: tableKey(span.span.Table)}, true
+			if span := &c.spans[i]; !span.own.Empty() && other.blocks(c) && other.writesIn(span) {
+				return conflict{other, tableKey(span.span.Table), span.span.Table}, true
 			}
 		}
 	}
@@ -186,7 +183,7 @@ func (t *claims) keyConflict(c *claim, item *item) (conflict, bool) {
 	if h != nil {
 		for _, other := range h.exclusive {
 			if other.blocks(c) {
-				return conflict{other, item.hash}, true
+				return conflict{other, item.hash, item.key.Table()}, true
 			}
 		}
 	}
@@ -195,20 +192,20 @@ func (t *claims) keyConflict(c *claim, item *item) (conflict, bool) {
 	}
 	for i := 0; h != nil && i < len(h.shared); i++ {
 		if h.shared[i].blocks(c) {
-			return conflict{with: h.shared[i], key: item.hash}, true
+			return conflict{h.shared[i], item.hash, item.key.Table()}, true
 		}
 	}
 	for _, other := range t.scanning {
-		if other.blocks(c) && slices.ContainsFunc(other.spans, func(s spanItem) bool { return s.span.Contains(item.key) }) {
-			return conflict{with: other, key: tableKey(item.key.Table())}, true
+		if other.blocks(c) && slices.ContainsFunc(other.spans, func(s spanItem) bool { return s.meets(item) }) {
+			return conflict{other, tableKey(item.key.Table()), item.key.Table()}, true
 		}
 	}
 	return conflict{}, false
 }
 
-func (c *claim) writesIn(span keys.Span) bool {
+func (c *claim) writesIn(span *spanItem) bool {
 	for i := range c.items {
-		if c.items[i].enteredExclusive && span.Contains(c.items[i].key) {
+		if c.items[i].enteredExclusive && span.meets(&c.items[i]) {
 			return true
 		}
 	}
@@ -238,6 +235,9 @@ func (t *claims) enter(c *claim, state claimState) {
 			t.byKey[item.hash] = h
 		}
 		item.entered, item.enteredExclusive = true, item.exclusive
+		if item.exclusive && item.key.Table() == keys.SchemaTable {
+			t.altering++
+		}
 		list := h.list(item.exclusive)
 		*list = append(*list, c)
 	}
@@ -271,6 +271,9 @@ func (t *claims) leave(c *claim) {
 		}
 		h := t.byKey[item.hash]
 		remove(h.list(item.enteredExclusive), c)
+		if item.enteredExclusive && item.key.Table() == keys.SchemaTable {
+			t.altering--
+		}
 		item.entered, item.enteredExclusive = false, false
 		if len(h.shared)+len(h.exclusive) == 0 {
 			if delete(t.byKey, item.hash); len(t.spare) < maxSpareHolders {

@@ -29,6 +29,10 @@ type txn struct {
 	lease, patience time.Duration
 	oneMessage      bool
 	program         []byte
+	checked         clock.Timestamp
+	// relies are its definitions, of which so many are expanded into items.
+	relies   []keys.Definition
+	expanded int
 	// writes are those of its first attempt.
 	writes []keys.Write
 
@@ -75,7 +79,7 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 	*x = txn{
 		claim:  claim{rank: rank{r.Checked, t.log, t.nextID}, seniority: r.Age, items: x.items[:0], txn: x},
 		ticket: ticket{gateway, r.Ticket}, request: r.ID, start: r.Start, tries: r.Tries, lease: r.Lease, patience: r.Patience,
-		writes: x.writes[:0], floor: r.Checked, stale: r.Stale,
+		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), writes: x.writes[:0], floor: r.Checked, stale: r.Stale,
 	}
 	if x.oneMessage = r.OneMessage; x.oneMessage {
 		x.seniority = r.Age.Add(-headStart)
@@ -87,6 +91,8 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 		a := &r.Accesses[i]
 		item := t.addItem(x, a.Key, r.Checked)
 		item.known, item.value, item.exclusive = a.Seen, a.Old, a.Op != 0
+		item.foreseen, item.next = a.Op != 0, a.New
+		item.unchecked, item.own = a.Unchecked, item.own && !a.Unchecked
 		if a.Op != 0 && a.Key.Table() == keys.SchemaTable {
 			x.age, x.seniority = schemaAge, schemaAge
 		}
@@ -95,7 +101,7 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 		}
 	}
 	for _, s := range r.Spans {
-		t.addSpan(x, s.Span, s.Rows, r.Checked)
+		t.addSpan(x, s, r.Checked)
 	}
 	table, wide := r.WideTable()
 	if len(r.Accesses) > maxSpareItems {
@@ -133,18 +139,14 @@ func (t *tenure) keep(x *txn) {
 	}
 }
 
-// owns reports whether the key is checked here. Every adjudicator checks the schema's version.
+// owns reports whether the key is checked here. Every adjudicator checks the schema.
 func (t *tenure) owns(key keys.Key) bool {
-	return t.owners[key.Bucket()] == t.log || key.Table() == keys.SchemaTable
+	return t.owners.Of(key) == t.log || key.Table() == keys.SchemaTable
 }
 
 func (t *tenure) addItem(x *txn, key keys.Key, asOf clock.Timestamp) *item {
 	x.items = append(x.items, item{key: key, hash: key.Hash(), asOf: asOf, version: asOf, own: t.owns(key)})
 	return &x.items[len(x.items)-1]
-}
-
-func (t *tenure) addSpan(x *txn, span keys.Span, rows []recent.Row, asOf clock.Timestamp) {
-	x.spans = append(x.spans, spanItem{span: span, asOf: asOf, own: span.Buckets().Intersect(t.buckets), rows: rows})
 }
 
 // advance takes a transaction as far as it can go. It is called again whenever what it waits for
@@ -155,14 +157,16 @@ func (t *tenure) advance(x *txn) {
 		return
 	}
 	for x.fetching == 0 && x.state != reserved && t.acquire(x) {
-		t.check(x)
+		if t.check(x); x.stale {
+			t.noteConflict(x)
+		}
 		switch {
 		case x.tooOld:
 			t.refuse(x, TooOld)
 		case !x.stale:
 			t.commit(x, x.writes, nil)
-		case x.quick && x.schemaChanged():
-			// Its gateway must plan it anew. All in flight meet this at once, so they get no reservations.
+		case (x.quick || x.tries < urgentTries && x.age != schemaAge) && x.schemaChanged():
+			// Its gateway must plan it anew. All on a table meet this at once, so they get no reservations.
 			t.refuse(x, Conflict)
 		case x.program == nil:
 			t.takeTurn(x)
@@ -178,6 +182,7 @@ func (t *tenure) advance(x *txn) {
 // acquire reports whether the transaction has its holds at all other owners, and nothing is in its
 // way here. If not, it has been set to wait.
 func (t *tenure) acquire(x *txn) bool {
+	t.expand(x)
 	obstacle, blocked := t.claims.conflict(&x.claim)
 	if x.wounded && (blocked || !x.current && len(t.peers) > 1) {
 		t.letGo(x)
@@ -212,6 +217,9 @@ func (t *tenure) acquire(x *txn) bool {
 func (t *tenure) check(x *txn) {
 	for i := range x.items {
 		item := &x.items[i]
+		if item.unchecked {
+			continue
+		}
 		if row, ok := t.memory.newer(item.key, item.hash, item.version); ok {
 			x.update(item, row)
 		} else if !t.memory.covers(item.key.Bucket(), item.key.Table(), item.version) {
@@ -225,15 +233,6 @@ func (t *tenure) check(x *txn) {
 	}
 }
 
-func (t *tenure) coversSpan(s *spanItem, buckets keys.Set) bool {
-	for bucket := range buckets.Each() {
-		if !t.memory.covers(bucket, s.span.Table, s.asOf) {
-			return false
-		}
-	}
-	return true
-}
-
 func (x *txn) update(item *item, row recent.Row) {
 	if row.Version > item.version {
 		item.known, item.value, item.version = true, row.Value, row.Version
@@ -241,29 +240,7 @@ func (x *txn) update(item *item, row recent.Row) {
 	}
 }
 
-func (x *txn) updateSpan(span *spanItem, newer []recent.Row) {
-	if len(newer) == 0 {
-		return
-	}
-	x.stale, x.changed = true, true
-	if len(newer) > maxNewerRows {
-		x.stopReruns()
-	}
-	if x.program != nil {
-		span.rows = recent.Newest(append(newer, span.rows...))
-	}
-}
-
 func (x *txn) stopReruns() { x.program, x.quick = nil, false }
-
-func (x *txn) schemaChanged() bool {
-	for i := range x.items {
-		if item := &x.items[i]; item.version > item.asOf && item.key.Table() == keys.SchemaTable {
-			return true
-		}
-	}
-	return false
-}
 
 // commit stamps the transaction, and puts it in the log.
 func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {

@@ -11,15 +11,12 @@ import (
 	"tidewater/internal/wire"
 )
 
-// maxNewerRows bounds the newer rows with which a transaction is run again.
-const maxNewerRows = 2048
-
 // concerns reports whether another owner must hold a key, and learn of a write to it.
 func (t *tenure) concerns(owner cluster.LogID, key keys.Key, written bool) bool {
 	if key.Table() == keys.SchemaTable {
 		return written // [R9]
 	}
-	return t.owners[key.Bucket()] == owner
+	return t.owners.Of(key) == owner
 }
 
 // roundTrip returns that to the farthest other owner.
@@ -49,12 +46,12 @@ func (t *tenure) askOwners(x *txn) {
 		}
 		share.items, share.spans = share.items[:0], share.spans[:0]
 		for i := range x.items {
-			if t.concerns(owner, x.items[i].key, x.items[i].exclusive) {
+			if item := &x.items[i]; !item.unchecked && t.concerns(owner, item.key, item.exclusive) {
 				share.items = append(share.items, x.items[i])
 			}
 		}
 		for _, s := range x.spans {
-			if !s.span.Narrow || t.owners[s.span.Bucket] == owner {
+			if !t.owners.Share(owner, s.span).Empty() {
 				share.spans = append(share.spans, s)
 			}
 		}
@@ -127,7 +124,7 @@ func (t *tenure) takeHold(c *claim) {
 		c.items[i].hash, c.items[i].own = c.items[i].key.Hash(), true
 	}
 	for i := range c.spans {
-		c.spans[i].own = c.spans[i].span.Buckets().Intersect(t.buckets)
+		c.spans[i].own = t.owners.Share(t.log, c.spans[i].span)
 	}
 	// The new hold gets the first try at the keys that the one it replaces gives up.
 	t.schedule(c)
@@ -180,7 +177,7 @@ func (t *tenure) takeGrant(x *txn, m *grant) {
 		x.stopReruns()
 	}
 	for _, row := range m.newer {
-		if item := x.item(row.Key); item != nil {
+		if item := x.item(row.Key); item != nil && !item.unchecked {
 			x.update(item, row)
 		}
 	}

@@ -100,6 +100,11 @@ func (m *memory) covers(bucket keys.Bucket, table keys.Table, asOf clock.Timesta
 	return asOf >= m.horizon || asOf >= m.start && asOf >= m.forgotten[recent.ShelfOf(bucket, table)]
 }
 
+// untouched reports whether a table is known to have no write above asOf.
+func (m *memory) untouched(table keys.Table, asOf clock.Timestamp) bool {
+	return asOf >= m.start && m.written[uint8(table)] <= asOf
+}
+
 // age starts a new generation when it is time, and forgets old ones up to the frontier.
 func (m *memory) age(now time.Duration, frontier clock.Timestamp) {
 	last := m.generations[len(m.generations)-1]

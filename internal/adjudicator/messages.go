@@ -54,6 +54,8 @@ type Request struct {
 	Stale    bool
 	Accesses []Access
 	Spans    []SpanRead
+	// Relies are the parts of the schema that must be unchanged too.
+	Relies []keys.Definition
 	// Program, if not nil, lets the adjudicator run the transaction again.
 	Program []byte
 }
@@ -64,15 +66,19 @@ type Access struct {
 	// Seen says that Old is what it read. That is sent only with a Program.
 	Seen bool
 	Old  []byte
+	// Unchecked says that a later write to the key does not matter.
+	Unchecked bool
 	// Op is 0 if it wrote nothing.
 	Op  keys.Op
 	New []byte
 }
 
-// SpanRead is a span that a transaction read. Its Rows are sent only with a Program.
+// SpanRead is a span that a transaction read, or with a Filter those of its rows that match. Rows
+// are sent with a Program. Without one, a Filter comes with just their keys.
 type SpanRead struct {
-	Span keys.Span
-	Rows []recent.Row
+	Span   keys.Span
+	Filter []byte
+	Rows   []recent.Row
 }
 
 // Submit writes a request to the stream to its decider.
@@ -159,16 +165,22 @@ func (r *Request) Fields(c *wire.Codec) {
 		a.Key.Fields(c)
 		wire.Bool(c, &a.Seen)
 		wire.Bytes(c, &a.Old)
+		wire.Bool(c, &a.Unchecked)
 		wire.Int(c, &a.Op)
 		wire.Bytes(c, &a.New)
-		c.Require(a.Op <= keys.Delete && (a.Op == 0 || (a.Op == keys.Delete) == (a.New == nil)))
+		c.Require(a.Op <= keys.Delete && (a.Op == 0 || !a.Unchecked && (a.Op == keys.Delete) == (a.New == nil)))
 	}
 	wire.Len(c, &r.Spans)
 	for i := range r.Spans {
 		if r.Spans[i].Span.Fields(c); c.Decoding() {
 			r.Spans[i].Rows = nil // An earlier request may still be using them.
 		}
+		wire.Bytes(c, &r.Spans[i].Filter)
 		wire.Slice(c, &r.Spans[i].Rows)
+	}
+	wire.Len(c, &r.Relies)
+	for i := range r.Relies {
+		wire.Int(c, &r.Relies[i])
 	}
 	wire.Bytes(c, &r.Program)
 }

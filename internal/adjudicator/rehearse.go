@@ -22,6 +22,8 @@ type Reruns struct {
 	Runners []Runner
 	// MinWave is how many requests must have gathered for rehearsing to be worth waking threads.
 	MinWave int
+	// Compile makes sense of a span's filter, or returns nil.
+	Compile func(filter []byte) Match
 }
 
 // rehearsal is the result of running a transaction ahead of its turn. What it read is in its items.
@@ -140,6 +142,9 @@ func (s *stage) expect(x *txn) (stale bool) {
 	for i := range x.items {
 		item := &x.items[i]
 		item.expected = item.value
+		if item.unchecked {
+			continue
+		}
 		if value, ok := s.written[item.hash]; ok {
 			item.expected, stale = value, true
 		} else if row, ok := s.memory.newer(item.key, item.hash, item.version); ok {
@@ -161,8 +166,13 @@ func (s *stage) copy(writes []keys.Write) []keys.Write {
 }
 
 // Get implements Source.
-func (s *stage) Get(key keys.Key) []byte {
-	if item := s.x.item(key); item != nil && item.known {
+func (s *stage) Get(key keys.Key) []byte { return s.read(key, true) }
+
+// Peek implements Source.
+func (s *stage) Peek(key keys.Key) []byte { return s.read(key, false) }
+
+func (s *stage) read(key keys.Key, checked bool) []byte {
+	if item := s.x.item(key); item != nil && item.known && !(checked && item.unchecked) {
 		return item.expected
 	}
 	s.lost = true
@@ -170,7 +180,7 @@ func (s *stage) Get(key keys.Key) []byte {
 }
 
 // Scan implements Source.
-func (s *stage) Scan(*store.Scan) store.Page {
+func (s *stage) Scan(*store.Scan, []byte) store.Page {
 	s.lost = true
 	return store.Page{}
 }

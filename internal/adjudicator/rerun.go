@@ -19,7 +19,11 @@ import (
 // what has to be fetched.
 type Source interface {
 	Get(key keys.Key) []byte
-	Scan(q *store.Scan) store.Page
+	// Peek is Get for a key that need not be checked. It may give what the first attempt read.
+	Peek(key keys.Key) []byte
+	// Scan may leave out rows that do not match the filter.
+	Scan(q *store.Scan, filter []byte) store.Page
+	Rely(d keys.Definition)
 }
 
 // Runner runs a request's program. Its results last until the next call. It reports false if the
@@ -38,7 +42,9 @@ type source struct {
 	t *tenure
 	x *txn
 	// grew says that the transaction has got an item that its holds may not cover.
-	grew         bool
+	grew bool
+	// unsure says that it has read what has yet to be checked, and lost what cannot be had here.
+	unsure, lost bool
 	missingKeys  []recent.Row
 	missingScans []store.Scan
 }
@@ -58,16 +64,18 @@ func (t *tenure) rerun(x *txn) bool {
 		writes, answer, ok = t.reruns.Runners[0](s, x.program)
 	}
 
-	if len(s.missingKeys)+len(s.missingScans) == 0 {
-		if !ok {
-			x.stopReruns()
-			return true
-		}
+	s.unsure = t.expand(x) || s.unsure
+	complete := !s.unsure && len(s.missingKeys)+len(s.missingScans) == 0
+	if s.lost || complete && !ok {
+		x.stopReruns()
+		return true
+	}
+	if complete {
 		for _, w := range writes {
 			s.claimForWriting(w.Key)
 		}
 		// New keys need new holds [R1], but this adjudicator's own are to be had on the spot.
-		if !s.grew || x.current && !t.blocked(x) {
+		if !s.unsure && (!s.grew || x.current && !t.blocked(x)) {
 			x.reruns++
 			t.commit(x, writes, answer)
 			return false
@@ -99,19 +107,33 @@ func (c *claim) item(key keys.Key) *item {
 	return nil
 }
 
+// Peek implements Source.
+func (s *source) Peek(key keys.Key) []byte {
+	if item := s.x.item(key); item != nil && item.known {
+		return item.value
+	}
+	return s.Get(key)
+}
+
+// startChecking makes an ordinary item of one that was only brought along.
+func (s *source) startChecking(item *item) {
+	if item != nil && item.unchecked {
+		item.unchecked, item.own, s.unsure = false, s.t.owns(item.key), true
+		s.x.current = s.x.current && item.own
+	}
+}
+
 // Get implements Source.
 func (s *source) Get(key keys.Key) []byte {
 	item := s.x.item(key)
-	if item != nil && item.known {
+	if s.startChecking(item); item != nil && item.known {
 		return item.value
 	}
 	for i := range s.x.spans {
 		if span := &s.x.spans[i]; span.span.Contains(key) {
-			at, found := slices.BinarySearchFunc(span.rows, key.Columns(), compareColumns)
-			if !found {
-				return nil
+			if row, found := findRow(span.rows, key); found || span.filter == nil {
+				return row.Value
 			}
-			return span.rows[at].Value
 		}
 	}
 	if item == nil && s.t.owns(key) {
@@ -132,20 +154,22 @@ func (s *source) Get(key keys.Key) []byte {
 	return nil
 }
 
-func compareColumns(row recent.Row, columns []byte) int {
-	return bytes.Compare(row.Key.Columns(), columns)
-}
-
 // Scan implements Source. It answers from the known span that covers the most of q's beginning.
-func (s *source) Scan(q *store.Scan) store.Page {
+func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 	var best *spanItem
+	refiltered := false
 	for i := range s.x.spans {
-		span := &s.x.spans[i]
-		if coversFirst(span.span, q) && (best == nil || reachesFurther(span.span, best.span, q.Reverse)) {
+		switch span := &s.x.spans[i]; {
+		case !coversFirst(span.span, q):
+		case span.filter != nil && !bytes.Equal(span.filter, filter):
+			refiltered = true
+		case best == nil || reachesFurther(span.span, best.span, q.Reverse):
 			best = span
 		}
 	}
 	if best == nil {
+		// A whole table is too much to fetch a page at a time.
+		s.lost = s.lost || refiltered && !q.Span.Narrow && len(q.Span.Start)+len(q.Span.End) == 0
 		missing := *q
 		missing.Span.Start, missing.Span.End = bytes.Clone(q.Span.Start), bytes.Clone(q.Span.End)
 		missing.Limit = fetchRows
@@ -190,7 +214,7 @@ func reachesFurther(a, b keys.Span, reverse bool) bool {
 // claimForWriting makes sure that the transaction wants a key to itself.
 func (s *source) claimForWriting(key keys.Key) {
 	item := s.x.item(key)
-	if item == nil {
+	if s.startChecking(item); item == nil {
 		// Either it did not read the key, or a span covers that. So there is nothing to check.
 		item = s.t.addItem(s.x, bytes.Clone(key), max(s.t.last, s.x.floor))
 	}
@@ -243,7 +267,7 @@ func (t *tenure) fetch(x *txn, s *source) {
 			if page.More {
 				span, _ = q.Split(page.Edge)
 			}
-			t.addSpan(x, span, recent.Newest(page.Rows), at)
+			t.addSpan(x, SpanRead{Span: span, Rows: recent.Newest(page.Rows)}, at)
 		})
 	}
 }

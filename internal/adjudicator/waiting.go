@@ -53,6 +53,9 @@ func (t *tenure) park(c *claim, obstacle conflict) {
 	if c.parkedOn == other {
 		return
 	}
+	if len(other.waiters) > 0 || other.state != granted {
+		t.noteQueue(obstacle.table)
+	}
 	state := insisting
 	if other.slow() {
 		state = queuing

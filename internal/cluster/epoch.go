@@ -44,6 +44,10 @@ type Epoch struct {
 	Members []Member
 	// Logs divide the buckets among them.
 	Logs []Log
+	// Gathered are families of tables that the log Home adjudicates whole, whatever the buckets say.
+	// Their rows are wanted too often to be held for a round trip between sites.
+	Gathered []keys.Table
+	Home     LogID
 	// Council decides the next epoch. The first member leads it, until another is elected.
 	// Invariant: any majority of it spans two sites.
 	Council []Process
@@ -116,16 +120,6 @@ func (e *Epoch) Sites() []Site {
 	return sites
 }
 
-// Owners returns the log that adjudicates each bucket.
-func (e *Epoch) Owners() (owners [keys.Buckets]LogID) {
-	for id := range e.Logs {
-		for bucket := range e.Logs[id].Buckets.Each() {
-			owners[bucket] = LogID(id)
-		}
-	}
-	return owners
-}
-
 // Never is the cut of an epoch that has not ended.
 const Never = clock.Timestamp(1<<63 - 1)
 
@@ -163,6 +157,9 @@ func (e *Epoch) Fields(c *wire.Codec) {
 	wire.String(c, &e.Reason)
 	wire.Slice(c, &e.Members)
 	wire.Slice(c, &e.Logs)
+	wire.Each(c, &e.Gathered, wire.Int[keys.Table])
+	wire.Int(c, &e.Home)
+	c.Require(int(e.Home) < max(len(e.Logs), 1))
 	wire.Slice(c, &e.Council)
 	wire.Slice(c, &e.Past)
 }

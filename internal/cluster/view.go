@@ -26,6 +26,8 @@ type Status struct {
 	Admit uint16
 	Store StoreStatus
 	Pins  Pins
+	// Contended are the families of tables that its adjudicator would have gathered.
+	Contended []keys.Table
 	// Links has an element for each node that it hears.
 	Links   []Link
 	Figures Figures
@@ -173,6 +175,8 @@ type Board struct {
 	Store atomic.Pointer[StoreStatus]
 	// Pins is posted by the gateway.
 	Pins atomic.Pointer[Pins]
+	// Contended is posted by the adjudicator.
+	Contended atomic.Pointer[[]keys.Table]
 	// Sealed is the last epoch in which one of this node's logs was sealed.
 	Sealed atomic.Uint64
 	// LogStuck says that a write to a commit log is long overdue.
@@ -193,6 +197,7 @@ func NewBoard(self Process, source clock.Source) *Board {
 	b := &Board{Self: self, Clock: clock.NewSteady(source)}
 	b.Store.Store(&StoreStatus{})
 	b.Pins.Store(&Pins{})
+	b.Contended.Store(new([]keys.Table))
 	b.Figures.Store(&Figures{})
 	b.Admit.Store(AdmitAll)
 	return b
@@ -211,6 +216,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	s.Store.Durable.Fields(c)
 	wire.Fixed(c, &s.Store.Flushed)
 	wire.Each(c, (*[]int64)(&s.Pins), wire.Int[int64])
+	wire.Each(c, &s.Contended, wire.Int[keys.Table])
 	wire.Slice(c, &s.Links)
 	s.Figures.Fields(c)
 }

@@ -121,7 +121,7 @@ func (c *Control) announce(next *cluster.Epoch) {
 
 func (c *Control) adopt(next *cluster.Epoch) {
 	now := c.env.Now()
-	c.epoch, c.steward = next, steward{moved: now}
+	c.epoch, c.steward = next, steward{began: now, moved: now}
 	c.council = c.takeSeat(councilState{})
 	var state councilState
 	if c.council != nil {
@@ -233,7 +233,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Sealed: c.epoch.Number > 0 && c.board.Sealed.Load() == uint64(c.epoch.Number), Seated: c.council != nil && c.council.raft != nil,
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Admit: uint16(c.board.Admit.Load()), Store: *c.board.Store.Load(), Pins: *c.board.Pins.Load(),
-		Figures: *c.board.Figures.Load(),
+		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(),
 	}
 	view := &cluster.View{Epoch: c.epoch, Peers: c.describe(now)}
 	view.Peers[0] = cluster.Peer{

@@ -76,6 +76,7 @@ func (c *Control) plan(view *cluster.View, now time.Duration, ending bool) (*clu
 		return nil, ""
 	}
 	p.placeLogs(p.adjudicators(ending))
+	p.gatherTables()
 	p.placeCouncil()
 	for _, site := range p.sites {
 		p.placeStores(site)

@@ -25,6 +25,8 @@ const (
 
 // steward is the state of a council's member as it watches over the epoch.
 type steward struct {
+	// began is when this node learned of the epoch.
+	began time.Duration
 	// wantedSince is since when a new epoch has been called for, or 0, and reason the first reason.
 	wantedSince time.Duration
 	reason      string

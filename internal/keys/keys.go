@@ -24,9 +24,23 @@ const Buckets = 256
 // Table identifies a table or an index. An id is never used twice.
 type Table uint32
 
+// A table and its indexes are a family, whose ids differ only above familyBits.
+const (
+	familyBits = 24
+	// LastFamily is the highest id that can begin one.
+	LastFamily Table = 1<<familyBits - 1
+)
+
+// Family returns the id that a table has in common with its indexes.
+func (t Table) Family() Table { return t & LastFamily }
+
+// Sibling returns the next id of the family, and false if there is none.
+func (t Table) Sibling() (Table, bool) { return t + 1<<familyBits, t>>familyBits < 127 }
+
 // Tables below FirstUserTable belong to the database itself.
 const (
-	// SchemaTable holds one small row, SchemaVersion.
+	// SchemaTable holds SchemaVersion, and the key of each Definition. Every adjudicator owns all of it,
+	// so that checking it costs no hop [R9].
 	SchemaTable Table = 1
 	// CatalogTable holds the definitions of tables, functions and roles.
 	CatalogTable Table = 2
@@ -44,8 +58,7 @@ const HeaderLen = 5
 // Key is the address of a row or an index entry.
 type Key []byte
 
-// SchemaVersion is the key that every transaction reads and every schema change writes. It is the
-// one key that all adjudicators own, so that reading it costs no hop [R9].
+// SchemaVersion names the catalog. Every schema change writes it.
 var SchemaVersion = Append(nil, SchemaTable, nil)
 
 // Append starts a key at the end of dst, given the encoding of its first column. The caller

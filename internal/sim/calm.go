@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater/internal/cluster"
 	"tidewater/internal/pgerr"
 )
 
@@ -35,15 +36,28 @@ func (w *world) runCalmly() {
 			w.fail("calm", "%v lost its fifth try", op)
 		}
 	}
-	for _, e := range w.record.epochs[1:] {
+	for _, e := range w.handOffs() {
 		if !strings.Contains(e.Reason, "commits are faster") {
 			w.fail("calm", "an epoch ended although nothing was wrong: %s", e.Reason)
 		}
 	}
 }
 
+// handOffs returns the epochs after the first, but for those that only gathered another table. There
+// can be one of those for each table, and it excuses nothing.
+func (w *world) handOffs() (epochs []*cluster.Epoch) {
+	for i, e := range w.record.epochs[1:] {
+		before := w.record.epochs[i]
+		sameLogs := slices.EqualFunc(before.Logs, e.Logs, func(a, b cluster.Log) bool { return slices.Equal(a.Voters, b.Voters) })
+		if !sameLogs || len(e.Gathered) <= len(before.Gathered) || !strings.Contains(e.Reason, "is gathered") {
+			epochs = append(epochs, e)
+		}
+	}
+	return epochs
+}
+
 // keepsItsRows reports whether a transaction's tries are short, and all touch the same rows.
 func (w *world) keepsItsRows(op *operation) bool {
-	return op.pause < 50*ms && !slices.Contains(w.steps, migrate) && len(w.record.epochs) == 1 &&
+	return op.pause < 50*ms && !slices.Contains(w.steps, migrate) && len(w.handOffs()) == 0 &&
 		!slices.ContainsFunc(op.program.steps, func(s step) bool { return s.kind > total })
 }

@@ -217,6 +217,11 @@ func (j *judge) checkSerial() {
 				j.fail("serial", "%v committed at %s, although %x was written at %s", op, stamp(c.Timestamp), key, stamp(at))
 			}
 		}
+		for _, p := range r.passed {
+			if now := j.get(p.key, c.Timestamp-1); (p.guarded || op.Isolation == txn.Serializable) && now.value != nil && p.match(p.key, now.value) {
+				j.fail("serial", "%v committed at %s, although %x came to match its filter at %s", op, stamp(c.Timestamp), p.key, stamp(now.at))
+			}
+		}
 	}
 }
 

@@ -110,7 +110,7 @@ func (c *client) drawRequest() request {
 	r := request{interactive: c.chance(c.interactive), local: c.chance(0.1)}
 	for range oneOf(c.rand, 1, 1, 2, 2, 3, 5) {
 		s := step{oneOf(c.rand, c.steps...), uint8(min(c.rand.IntN(c.cards), c.rand.IntN(c.cards))), uint8(c.rand.IntN(6))}
-		if s.kind == history || s.kind == survey {
+		if s.kind == history || s.kind == survey || s.kind == sift {
 			s.arg = uint8(c.rand.IntN(48))
 		}
 		r.steps = append(r.steps, s)

@@ -71,9 +71,17 @@ type replay struct {
 	// read are the rows that it read, or that ever lay in a span that it read, and guarded those of
 	// them that are checked at every level.
 	read, guarded []keys.Key
+	// passed are the rows that a filter left out, which must not have come to match it.
+	passed []passed
 
 	answer []byte
 	commit bool
+}
+
+type passed struct {
+	key     keys.Key
+	match   txn.Match
+	guarded bool
 }
 
 func (m *model) replay(p *program, at clock.Timestamp) *replay {
@@ -121,6 +129,12 @@ func (r *replay) Scan(span keys.Span, options txn.ScanOptions, visit func(keys.K
 	}
 	for _, key := range all {
 		mode := options.Mode
+		if value := r.value(key); options.Match != nil && (value == nil || !options.Match(key, value)) {
+			if old := r.get(key, r.at).value; old == nil || !options.Match(key, old) {
+				r.passed = append(r.passed, passed{key, options.Match, mode == txn.Guard})
+			}
+			continue
+		}
 		if mode == txn.ForUpdate && r.value(key) == nil {
 			mode = txn.Plain
 		}
@@ -137,6 +151,9 @@ func (r *replay) Write(op keys.Op, key keys.Key, value []byte) error {
 	r.log = append(r.log, keys.Write{Op: op, Key: key, Value: value})
 	return nil
 }
+
+// Rely does nothing: a replay counts its Unchecked reads as guarded, which comes to the same.
+func (r *replay) Rely([]keys.Definition) {}
 
 func (r *replay) Savepoint() txn.Savepoint       { return txn.Savepoint(len(r.log)) }
 func (r *replay) RollbackTo(point txn.Savepoint) { r.log = r.log[:point] }

@@ -52,9 +52,11 @@ const (
 	// history scans a card's entries, and survey all cards or claims, as arg says.
 	history
 	survey
+	// sift scans the cards whose number, with arg and all that has been read, is a multiple of 3.
+	sift
 	// regret adds to a card and rolls that back.
 	regret
-	// migrate changes the schema's version, if arg is 0.
+	// migrate changes the schema's version if arg is 0, and the definition of cards or claims if it is 1.
 	migrate
 	stepKinds
 	// audit reads every row.
@@ -62,7 +64,7 @@ const (
 )
 
 func (s step) String() string {
-	names := [...]string{"get", "lock", "add", "total", "post", "follow", "claim", "free", "history", "survey", "regret", "migrate", audit: "audit"}
+	names := [...]string{"get", "lock", "add", "total", "post", "follow", "claim", "free", "history", "survey", "sift", "regret", "migrate", audit: "audit"}
 	return fmt.Sprintf("%s(%d,%d)", names[s.kind], s.row, s.arg)
 }
 
@@ -81,6 +83,7 @@ type rows interface {
 	Get(keys.Key, txn.ReadMode) ([]byte, error)
 	Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool, error)) error
 	Write(keys.Op, keys.Key, []byte) error
+	Rely([]keys.Definition)
 	Savepoint() txn.Savepoint
 	RollbackTo(txn.Savepoint)
 }
@@ -119,6 +122,7 @@ type execution struct {
 func (p *program) run(tx rows, buf []byte, pause func()) (answer []byte, commit bool, err error) {
 	x := execution{program: p, tx: tx, answer: buf}
 	x.read(keys.SchemaVersion, txn.Guard)
+	x.lookUp(cardTable)
 	for i := 0; i < len(p.steps) && x.err == nil && !x.declined; i++ {
 		pause()
 		x.do(p.steps[i])
@@ -150,6 +154,7 @@ func (x *execution) do(s step) {
 		n := x.bump(card, txn.Plain, 1)
 		x.bump(rowKey(cardTable, (s.row+1+5*n)%x.cards), txn.Plain, 1)
 	case claim:
+		x.lookUp(claimTable)
 		if _, x.declined = x.read(rowKey(claimTable, s.row), txn.Guard); !x.declined {
 			x.write(rowKey(claimTable, s.row), false, 1)
 		}
@@ -161,6 +166,9 @@ func (x *execution) do(s step) {
 		x.scan(keys.Span{Table: entryTable, Start: []byte{s.row}, End: []byte{s.row + 1}, Narrow: true, Bucket: card.Bucket()}, s.arg)
 	case survey:
 		x.scan(keys.Span{Table: cardTable + 2*keys.Table(s.row%2), Start: []byte{s.row / 2}}, s.arg)
+	case sift:
+		filter := []byte{s.arg + x.sum}
+		x.scanWith(keys.Span{Table: cardTable}, s.arg, txn.ScanOptions{Filter: filter, Match: compile(filter)})
 	case regret:
 		point, signed := x.tx.Savepoint(), x.signed
 		x.bump(card, txn.Plain, 3)
@@ -169,11 +177,30 @@ func (x *execution) do(s step) {
 	case migrate:
 		if s.arg == 0 {
 			x.bump(keys.SchemaVersion, txn.Guard, 1)
+		} else if table := cardTable + 2*keys.Table(s.row%2); s.arg == 1 {
+			x.bump(rowKey(keys.CatalogTable, uint8(table)), txn.Guard, 1)
+			x.bump(keys.Definition(table).Key(), txn.Guard, 1)
 		}
 	case audit:
 		for table := cardTable; table <= claimTable; table++ {
 			x.scan(keys.Span{Table: table}, 0)
 		}
+	}
+}
+
+// lookUp reads what the catalog says of a table.
+func (x *execution) lookUp(table keys.Table) {
+	x.read(rowKey(keys.CatalogTable, uint8(table)), txn.Unchecked)
+	x.tx.Rely([]keys.Definition{keys.Definition(table)})
+}
+
+// compile makes sense of a sift's filter.
+func compile(filter []byte) txn.Match {
+	if len(filter) != 1 {
+		return nil
+	}
+	return func(_ keys.Key, value []byte) bool {
+		return len(value) != valueLen || (value[valueLen-1]+filter[0])%3 == 0
 	}
 }
 
@@ -213,9 +240,11 @@ func (x *execution) bump(key keys.Key, mode txn.ReadMode, by uint8) uint8 {
 	return n
 }
 
-// scan takes its direction, its limit, its page size and its mode from the bits of arg.
-func (x *execution) scan(span keys.Span, arg uint8) {
-	options := txn.ScanOptions{Reverse: arg&1 != 0, Expect: int(arg >> 3 & 1), Mode: txn.ReadMode(arg >> 4 % 3)}
+func (x *execution) scan(span keys.Span, arg uint8) { x.scanWith(span, arg, txn.ScanOptions{}) }
+
+// scanWith takes its direction, its limit, its page size and its mode from the bits of arg.
+func (x *execution) scanWith(span keys.Span, arg uint8, options txn.ScanOptions) {
+	options.Reverse, options.Expect, options.Mode = arg&1 != 0, int(arg>>3&1), txn.ReadMode(arg>>4%3)
 	limit := arg >> 1 & 3
 	if x.err == nil {
 		x.err = x.tx.Scan(span, options, func(key keys.Key, value []byte) (bool, error) {

@@ -107,7 +107,7 @@ func (s *stage) card(owner *machine, n int) uint8 {
 
 func (s *stage) owns(m *machine, card uint8) bool {
 	e := s.record.epoch()
-	return e.Logs[e.Owners()[rowKey(cardTable, card).Bucket()]].Adjudicator().Node == m.id
+	return e.Logs[e.Owners().Of(rowKey(cardTable, card))].Adjudicator().Node == m.id
 }
 
 // drop loses what one machine sends to some others: all of it, or the messages of the given types.

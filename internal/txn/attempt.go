@@ -29,7 +29,10 @@ const (
 type backing interface {
 	// fill gives each row the version and the value of its key.
 	fill(rows []recent.Row) error
-	scan(q *store.Scan) (store.Page, error)
+	// peek is fill for rows that need not be checked.
+	peek(rows []recent.Row) error
+	// scan may leave out rows that do not match the filter.
+	scan(q *store.Scan, filter []byte) (store.Page, error)
 	// proceed reports whether an attempt that has taken so many steps may go on.
 	proceed(steps int) error
 	Prefetches() bool
@@ -48,6 +51,7 @@ type attempt struct {
 	byHash  map[uint64]int32
 	byShelf map[recent.Shelf][]int32
 	spans   []spanRead
+	relies  []keys.Definition
 	// undo has what each write replaced, from the first savepoint on.
 	undo     []undo
 	undoable bool
@@ -73,7 +77,9 @@ type row struct {
 	fetched  bool
 	// read says that the attempt has used the snapshot's value, and guarded that it was not Plain.
 	read, guarded bool
-	shelved       bool
+	// peeked says that the value is there for Unchecked reads alone.
+	peeked  bool
+	shelved bool
 	// op is the net write, or 0, and written its value.
 	op      keys.Op
 	written []byte
@@ -82,7 +88,10 @@ type row struct {
 type spanRead struct {
 	span    keys.Span
 	guarded bool
+	filter  []byte
+	// rows are those read, unless the read is partial: there were too many to keep.
 	rows    []recent.Row
+	partial bool
 }
 
 type undo struct {
@@ -98,7 +107,7 @@ func (a *attempt) reset(b backing) {
 		rows = nil
 	}
 	a.arena.Reset()
-	*a = attempt{backing: b, rows: rows[:0], arena: a.arena}
+	*a = attempt{backing: b, rows: rows[:0], relies: a.relies[:0], arena: a.arena}
 }
 
 func (a *attempt) find(key keys.Key, hash uint64) int {
@@ -153,15 +162,31 @@ func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) {
 	if r.op != 0 {
 		return r.written, nil
 	}
-	if !r.fetched {
-		a.few[0] = recent.Row{Key: r.Key}
-		if err := a.fill(a.few[:1]); err != nil {
+	if !r.fetched && !(r.peeked && mode == Unchecked) {
+		var err error
+		if a.few[0] = (recent.Row{Key: r.Key}); mode == Unchecked {
+			err = a.peek(a.few[:1])
+		} else {
+			err = a.fill(a.few[:1])
+		}
+		if err != nil {
 			return nil, err
 		}
-		r.Row, r.fetched = recent.Row{Key: r.Key, Version: a.few[0].Version, Value: a.few[0].Value}, true
+		r.Version, r.Value, r.fetched, r.peeked = a.few[0].Version, a.few[0].Value, mode != Unchecked, mode == Unchecked
 	}
-	r.read, r.guarded = true, r.guarded || mode != Plain
+	if mode != Unchecked {
+		r.read, r.guarded = true, r.guarded || mode != Plain
+	}
 	return r.Value, nil
+}
+
+// Rely implements Tx.
+func (a *attempt) Rely(definitions []keys.Definition) {
+	for _, d := range definitions {
+		if !slices.Contains(a.relies, d) {
+			a.relies = append(a.relies, d)
+		}
+	}
 }
 
 // Prefetch implements Tx.
@@ -270,13 +295,18 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 		whole.Limit = min(opts.Expect+1, lastPage)
 	}
 	a.locked = a.locked || opts.Mode == ForUpdate
-	read := spanRead{span: span, guarded: opts.Mode == Guard}
+	read := spanRead{span: span, guarded: opts.Mode == Guard, filter: bytes.Clone(opts.Filter)}
 	// A visit that fails has seen the rows so far as well, and its error may be the answer.
 	defer func() { a.readSpan(read, opts.Reverse) }()
 
 	own := whole.Sort(a.writesIn(span))
+	for i := 0; opts.Match != nil && i < len(own); i++ {
+		if r := &own[i]; r.Value != nil && !opts.Match(r.Key, r.Value) {
+			r.Value = nil
+		}
+	}
 	for q := whole; ; q.Limit = min(4*q.Limit, lastPage) {
-		page, err := a.scan(&q)
+		page, err := a.scan(&q, opts.Filter)
 		if err != nil {
 			return err
 		}
@@ -284,7 +314,9 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 		if page.More {
 			ownHere = q.Before(own, page.Edge)
 		}
-		own = own[len(ownHere):]
+		if own = own[len(ownHere):]; opts.Match != nil {
+			page.Rows = matching(page.Rows, opts.Match)
+		}
 		for _, r := range q.Overlay(page.Rows, ownHere) {
 			more, err := a.visitRow(r, opts.Mode, visit)
 			if !more || err != nil {
@@ -299,6 +331,15 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 		}
 		_, q.Span = q.Split(page.Edge)
 	}
+}
+
+func matching(rows []recent.Row, match Match) (kept []recent.Row) {
+	for _, r := range rows {
+		if r.Value != nil && match(r.Key, r.Value) {
+			kept = append(kept, r)
+		}
+	}
+	return kept
 }
 
 func (a *attempt) visitRow(found recent.Row, mode ReadMode, visit func(keys.Key, []byte) (bool, error)) (bool, error) {
@@ -351,6 +392,8 @@ func (a *attempt) writesIn(span keys.Span) (found []recent.Row) {
 func (a *attempt) bring(read *spanRead, rows []recent.Row) {
 	if a.brought += len(rows); a.brought <= maxBrought {
 		read.rows = append(read.rows, rows...)
+	} else if len(rows) > 0 {
+		read.partial = true
 	}
 }
 
@@ -370,7 +413,7 @@ func (a *attempt) readTable(table keys.Table, guarded bool) {
 	a.brought = maxBrought + 1
 	for i := len(a.spans) - 1; i >= 0; i-- {
 		if s := &a.spans[i]; s.span.Table == table && !s.span.Narrow && len(s.span.Start)+len(s.span.End) == 0 {
-			s.guarded = s.guarded || guarded
+			s.guarded, s.partial = s.guarded || guarded, true
 			return
 		}
 	}

@@ -27,6 +27,9 @@ func (r rows) Get(key keys.Key) []byte {
 	return nil
 }
 
+func (r rows) Peek(key keys.Key) []byte { return r.Get(key) }
+func (r rows) Rely(keys.Definition)     {}
+
 func (r rows) in(span keys.Span, reverse bool) (found []recent.Row) {
 	for _, n := range slices.Sorted(maps.Keys(r)) {
 		if span.Contains(testKey(n)) {
@@ -39,7 +42,7 @@ func (r rows) in(span keys.Span, reverse bool) (found []recent.Row) {
 	return found
 }
 
-func (r rows) Scan(q *store.Scan) store.Page {
+func (r rows) Scan(q *store.Scan, _ []byte) store.Page {
 	found := r.in(q.Span, q.Reverse)
 	if len(found) <= 3 {
 		return store.Page{Rows: found}

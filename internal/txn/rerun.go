@@ -43,6 +43,9 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		if err != nil || len(answer)+a.writeBytes > maxRerunBytes || commit && a.claimName(name) != nil {
 			return nil, nil, false
 		}
+		for _, d := range a.relies {
+			source.Rely(d)
+		}
 		buf, writes = answer, writes[:0]
 		for i := 0; commit && i < len(a.rows); i++ {
 			if r := &a.rows[i]; r.op != 0 {
@@ -87,7 +90,16 @@ func (b *accepted) fill(rows []recent.Row) error {
 // Prefetches implements Tx. A row that a rerun does not need must not be counted as missing.
 func (b *accepted) Prefetches() bool { return false }
 
-func (b *accepted) scan(q *store.Scan) (store.Page, error) { return b.source.Scan(q), nil }
+func (b *accepted) peek(rows []recent.Row) error {
+	for i := range rows {
+		rows[i].Value = b.source.Peek(rows[i].Key)
+	}
+	return nil
+}
+
+func (b *accepted) scan(q *store.Scan, filter []byte) (store.Page, error) {
+	return b.source.Scan(q, filter), nil
+}
 
 func (b *accepted) proceed(steps int) error {
 	if steps > maxRerunSteps {

@@ -74,7 +74,9 @@ func (s *session) tooFar(rows []recent.Row) bool {
 // Prefetches implements Tx.
 func (s *session) Prefetches() bool { return true }
 
-func (s *session) scan(q *store.Scan) (store.Page, error) {
+func (s *session) peek(rows []recent.Row) error { return s.fill(rows) }
+
+func (s *session) scan(q *store.Scan, _ []byte) (store.Page, error) {
 	if err := s.proceed(0); err != nil {
 		return store.Page{}, err
 	}
@@ -159,7 +161,7 @@ func (s *session) changedSince(since clock.Timestamp, accessed []keys.Key, spans
 	for _, span := range spans {
 		q := store.Scan{Span: span, Buckets: span.Buckets(), Limit: lastPage, Since: since}
 		for more := s.g.written.Last(span.Table) > since; more; {
-			page, err := s.scan(&q)
+			page, err := s.scan(&q, nil)
 			if err != nil || len(page.Rows) > 0 {
 				return true, err
 			}

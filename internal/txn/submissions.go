@@ -22,7 +22,7 @@ import (
 type submissions struct {
 	// streams has one to each of the epoch's adjudicators.
 	streams []*transport.Stream
-	owners  [keys.Buckets]cluster.LogID
+	owners  *cluster.Owners
 	// pending[i] is request firstID+i, or nil once that is settled.
 	pending []*submitCall
 	firstID uint64
@@ -81,13 +81,23 @@ func (g *Gateway) submit(call *submitCall) {
 		return
 	}
 	if call.decider.epoch != g.epoch.Number {
-		call.decider = decider{g.epoch.Number, g.owners[call.bucket]}
+		call.decider = decider{g.epoch.Number, g.chooseDecider(call)}
 	}
 	lease, rtt := call.Lease, g.board.View.Load().Peer(g.streams[call.decider.log].Peer().Node).RTT
 	// The decider gives up before the gateway does, so that a long line ends in a verdict, not in doubt.
 	call.Lease, call.Patience = lease+2*rtt, max(call.deadline-call.submitted-rtt-verdictSlack, 0)
 	adjudicator.Submit(g.streams[call.decider.log], &call.Request)
 	call.Lease = lease
+}
+
+// chooseDecider returns the owner of the request's hottest key, as far as that can be told.
+func (g *Gateway) chooseDecider(call *submitCall) cluster.LogID {
+	if len(g.epoch.Gathered) > 0 &&
+		(slices.ContainsFunc(call.Accesses, func(a adjudicator.Access) bool { return g.owners.Gathered(a.Key.Table()) }) ||
+			slices.ContainsFunc(call.Spans, func(s adjudicator.SpanRead) bool { return g.owners.Gathered(s.Span.Table) })) {
+		return g.epoch.Home
+	}
+	return g.owners.OfBucket(call.bucket)
 }
 
 func (g *Gateway) yield(m *yield) {

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/commitlog"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/recent"
 )
 
 const (
@@ -40,17 +41,20 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	}
 	*call = submitCall{Request: adjudicator.Request{
 		Ticket: s.ticket, Age: s.line.age, Tries: s.line.tries, OneMessage: s.oneMessage, Lease: lease,
-		Checked: s.at, Accesses: call.Accesses[:0], Program: program,
+		Checked: s.at, Accesses: call.Accesses[:0], Relies: s.relies, Program: program,
 	}}
 	// The owner of its hottest key decides. The best guess at that is the one written last.
 	newest := clock.Timestamp(-2)
 	for i := range s.rows {
 		r := &s.rows[i]
 		if r.op == 0 && !r.guarded && !(r.read && isolation == Serializable) {
+			if r.peeked && program != nil {
+				call.Accesses = append(call.Accesses, adjudicator.Access{Key: r.Key, Seen: true, Old: r.Value, Unchecked: true})
+			}
 			continue
 		}
 		access := adjudicator.Access{Key: r.Key, Op: r.op, New: r.written}
-		if program != nil && r.fetched {
+		if program != nil && (r.fetched || r.peeked) {
 			access.Seen, access.Old = true, r.Value
 		}
 		call.Accesses = append(call.Accesses, access)
@@ -63,17 +67,29 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		}
 	}
 	for _, read := range s.spans {
-		if program == nil {
-			read.rows = nil
-		}
 		if read.guarded || isolation == Serializable {
-			call.Spans = append(call.Spans, adjudicator.SpanRead{Span: read.span, Rows: read.rows})
+			call.Spans = append(call.Spans, read.request(program != nil))
 		}
 	}
 	if table, wide := call.WideTable(); wide {
 		call.bucket = keys.Dropped(table).Bucket() // Any bucket will do that all gateways agree on.
 	}
 	return &call.Request
+}
+
+// request returns what an adjudicator needs to check the read, and if rerun to make it again.
+func (read *spanRead) request(rerun bool) adjudicator.SpanRead {
+	switch {
+	case rerun:
+		return adjudicator.SpanRead{Span: read.span, Filter: read.filter, Rows: read.rows}
+	case read.partial || read.filter == nil:
+		return adjudicator.SpanRead{Span: read.span}
+	}
+	matched := make([]recent.Row, len(read.rows))
+	for i := range matched {
+		matched[i].Key = read.rows[i].Key
+	}
+	return adjudicator.SpanRead{Span: read.span, Filter: read.filter, Rows: matched}
 }
 
 // submit has the session's request decided. Its errors include errConflict and errVoid.
@@ -124,9 +140,12 @@ func (s *session) submit() (*commitlog.Commit, error) {
 // checkAgain checks a request against the stores up to the frontier, so that an adjudicator need
 // check it only from there. That is how a transaction outlives a hand-off, or runs for minutes.
 func (s *session) checkAgain(r *adjudicator.Request) (err error) {
-	accessed := make([]keys.Key, len(r.Accesses))
-	for i := range accessed {
-		accessed[i] = r.Accesses[i].Key
+	accessed := make([]keys.Key, 0, len(r.Accesses)+len(r.Relies))
+	for i := range r.Accesses {
+		accessed = append(accessed, r.Accesses[i].Key)
+	}
+	for _, d := range r.Relies {
+		accessed = append(accessed, d.Key())
 	}
 	spans := make([]keys.Span, len(r.Spans))
 	for i := range spans {

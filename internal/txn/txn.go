@@ -6,6 +6,7 @@ import (
 	"context"
 	"time"
 
+	"tidewater/internal/adjudicator"
 	"tidewater/internal/clock"
 	"tidewater/internal/keys"
 )
@@ -39,6 +40,9 @@ const (
 	Guard
 	// ForUpdate reads are checked at both levels, even if the transaction writes nothing.
 	ForUpdate
+	// Unchecked reads are never checked. A rerun may see the first attempt's value, or a later one.
+	// They are for the catalog, since Rely says which parts of it matter. Only Get takes this mode.
+	Unchecked
 )
 
 // Tx is one attempt at a transaction: a snapshot, overlaid by the attempt's own writes. It belongs
@@ -66,6 +70,10 @@ type Tx interface {
 	// the row is absent for an Insert and present otherwise. Only an index entry may be Updated unseen.
 	Write(op keys.Op, key keys.Key, value []byte) error
 
+	// Rely makes the attempt conflict with a change of any of the definitions since its snapshot, at
+	// both levels, if it has to be adjudicated.
+	Rely(definitions []keys.Definition)
+
 	// Savepoint marks the writes so far. RollbackTo drops later writes, and keeps all reads.
 	Savepoint() Savepoint
 	RollbackTo(Savepoint)
@@ -88,7 +96,14 @@ type ScanOptions struct {
 	Reverse bool
 	// Expect is how many rows the caller will probably visit, or 0 if it cannot tell.
 	Expect int
+	// Match, if not nil, picks the rows to visit, and only those count as read, with any that come to
+	// match later. It must be a pure function. Filter says the same in a form that any node can compile.
+	Match  Match
+	Filter []byte
 }
+
+// Match reports whether a scan wants a row.
+type Match = adjudicator.Match
 
 // Savepoint is a position in a transaction's writes.
 type Savepoint int

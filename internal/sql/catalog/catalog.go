@@ -6,12 +6,15 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
 
@@ -54,6 +57,8 @@ type Table struct {
 	KeyOID  uint32   `json:",omitempty"`
 	Checks  []Check  `json:",omitempty"`
 	Indexes []*Index `json:",omitempty"`
+	// LastIndex is the id last given to an index under this ID, or 0.
+	LastIndex keys.Table `json:",omitempty"`
 
 	// Successor is a copy of the table under a new primary key, which is being filled. Every write is
 	// made to both.
@@ -161,10 +166,22 @@ func Clone[T Catalog | Table](v *T) *T {
 	return clone
 }
 
-// NewID returns an id for a table or an index.
+// NewID returns an id that begins a family.
 func (c *Catalog) NewID() keys.Table {
+	if c.NextID > keys.LastFamily {
+		fail.With(pgerr.LimitExceeded, "a database may create or empty %d tables in its life", keys.LastFamily)
+	}
 	c.NextID++
 	return c.NextID - 1
+}
+
+// NewIndexID returns an id for an index, in its table's family if there is room.
+func (c *Catalog) NewIndexID(t *Table) keys.Table {
+	var ok bool
+	if t.LastIndex, ok = cmp.Or(t.LastIndex, t.ID).Sibling(); !ok {
+		t.LastIndex = c.NewID()
+	}
+	return t.LastIndex
 }
 
 // NewOID returns a number by which clients can know an object.

@@ -163,9 +163,9 @@ func (c *Change) retire(t *catalog.Table) {
 
 // renew gives a table and its indexes new ids, under which there are no rows.
 func (c *Change) renew(t *catalog.Table) {
-	t.ID, t.Predecessor, t.Progress = c.Catalog.NewID(), 0, 0
+	t.ID, t.LastIndex, t.Predecessor, t.Progress = c.Catalog.NewID(), 0, 0, 0
 	for _, index := range t.Indexes {
-		index.ID, index.Progress = c.Catalog.NewID(), 0
+		index.ID, index.Progress = c.Catalog.NewIndexID(t), 0
 	}
 }
 

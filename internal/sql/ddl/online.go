@@ -36,6 +36,7 @@ func (c *Change) startSuccessor(old, t *catalog.Table) {
 	next := catalog.Clone(t)
 	c.renew(next)
 	next.Predecessor, next.Progress = old.ID, c.Catalog.NewID()
+	old.LastIndex = t.LastIndex
 	*t = *old
 	t.Successor = next
 	c.Build = &Build{table: t.OID, progress: next.Progress}

@@ -210,7 +210,7 @@ func (c *Change) addIndex(t *catalog.Table, index *catalog.Index, suffix string,
 	}
 	index.Name = cmp.Or(index.Name, freeName(c.Catalog.HasRelation, suffix, append([]string{t.Name}, columns...)...))
 	c.claim(index.Name, false)
-	index.ID, index.OID = c.Catalog.NewID(), c.Catalog.NewOID()
+	index.ID, index.OID = c.Catalog.NewIndexID(t), c.Catalog.NewOID()
 	t.Indexes = append(t.Indexes, index)
 }
 

@@ -112,7 +112,7 @@ func (d feed) table(id keys.Table) *exec.Table {
 
 // tooNew reports whether a write needs a later schema than this transaction's snapshot has.
 func (d feed) tooNew(w keys.Write) bool {
-	if w.Key.Table() >= d.catalog.NextID {
+	if w.Key.Table().Family() >= d.catalog.NextID {
 		return true
 	}
 	t := d.table(w.Key.Table())

@@ -60,7 +60,7 @@ func within[V any](tree *btreemap.BTreeMap[string, V], span keys.Span, yield fun
 }
 
 func (t *tx) checks(mode txn.ReadMode) bool {
-	return mode != txn.Plain || t.opts.Isolation == txn.Serializable
+	return mode != txn.Unchecked && (mode != txn.Plain || t.opts.Isolation == txn.Serializable)
 }
 
 func (t *tx) noteRead(key keys.Key, mode txn.ReadMode) {
@@ -100,6 +100,12 @@ func (t *tx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 	return nil, nil
 }
 
+func (t *tx) Rely(definitions []keys.Definition) {
+	for _, d := range definitions {
+		t.noteRead(d.Key(), txn.Guard)
+	}
+}
+
 func (t *tx) Prefetch([]keys.Key) error { return nil }
 
 // Prefetches implements txn.Tx. It says yes, so that tests take the same paths as a gateway.
@@ -129,6 +135,9 @@ func (t *tx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []b
 		slices.Reverse(rows)
 	}
 	for _, r := range rows {
+		if opts.Match != nil && !opts.Match(r.Key, r.Value) {
+			continue
+		}
 		if opts.Mode == txn.ForUpdate {
 			t.noteRead(r.Key, txn.ForUpdate)
 		}

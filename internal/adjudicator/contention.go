@@ -1,0 +1,64 @@
+package adjudicator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
+)
+
+// A row that several sites' adjudicators take in turns changes hands about ten times a second, and
+// no rule of waiting can improve on that. So an adjudicator reports the tables in which queues form,
+// and control gives those whole to one adjudicator, which can run their transactions again.
+
+const (
+	// A table is contended once queueLimit claims have joined a queue within contentionWindow.
+	queueLimit       = 6
+	contentionWindow = 2 * time.Second
+	maxContended     = 64
+)
+
+// contention is kept by family of tables, and for one epoch.
+type contention struct {
+	queued map[keys.Table]int
+	window actor.Every
+	// seen is when a family was last found contended, or had a conflict if it is gathered.
+	seen map[keys.Table]time.Duration
+}
+
+// noteQueue counts a claim that is parked behind others that wait.
+func (t *tenure) noteQueue(table keys.Table) {
+	if len(t.peers) == 1 || table < keys.FirstUserTable {
+		return
+	}
+	c, family := &t.contention, table.Family()
+	if c.queued[family]++; c.queued[family] == queueLimit && len(c.seen) < maxContended {
+		c.seen[family] = t.env.Now()
+		t.reportContention()
+	}
+}
+
+// noteConflict keeps the gathered tables of a transaction that has conflicted from being scattered.
+func (t *tenure) noteConflict(x *txn) {
+	for i := 0; len(t.epoch.Gathered) > 0 && i < min(len(x.items), maxSpareItems); i++ {
+		if item := &x.items[i]; item.version > item.asOf && t.owners.Gathered(item.key.Table()) {
+			t.contention.seen[item.key.Table().Family()] = t.env.Now()
+		}
+	}
+}
+
+func (t *tenure) reviewContention(now time.Duration) {
+	if c := &t.contention; c.window.Due(now, contentionWindow) {
+		clear(c.queued)
+		maps.DeleteFunc(c.seen, func(_ keys.Table, at time.Duration) bool { return now > at+cluster.GatherFor })
+		t.reportContention()
+	}
+}
+
+func (t *tenure) reportContention() {
+	families := slices.Sorted(maps.Keys(t.contention.seen))
+	t.board.Contended.Store(&families)
+}

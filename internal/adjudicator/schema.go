@@ -1,0 +1,45 @@
+package adjudicator
+
+import (
+	"slices"
+
+	"tidewater/internal/keys"
+)
+
+// Every transaction relies on a few definitions, and they hardly ever change. So they are left as
+// bare numbers, and become keys to hold and check only while the schema is changing. Each decider
+// checks them for itself, since a schema change holds its keys at all of them [R9].
+
+// expand makes keys of the transaction's definitions if they may have to be checked, and reports
+// whether there were new ones. A client that has failed often has them reserved with its rows.
+func (t *tenure) expand(x *txn) bool {
+	calm := t.claims.altering == 0 && t.memory.untouched(keys.SchemaTable, x.checked)
+	if x.expanded == len(x.relies) || calm && x.tries < urgentTries {
+		return false
+	}
+	for _, d := range x.relies[x.expanded:] {
+		t.addItem(x, d.Key(), x.checked)
+	}
+	x.expanded = len(x.relies)
+	return true
+}
+
+// schemaChanged reports whether something has changed that the transaction was planned for.
+func (x *txn) schemaChanged() bool {
+	for i := range x.items {
+		if item := &x.items[i]; item.version > item.asOf && item.key.Table() == keys.SchemaTable {
+			return true
+		}
+	}
+	return false
+}
+
+// Rely implements Source.
+func (s *source) Rely(d keys.Definition) {
+	if !slices.Contains(s.x.relies, d) {
+		s.x.relies = append(s.x.relies, d)
+	}
+}
+
+// Rely implements Source.
+func (s *stage) Rely(d keys.Definition) { s.lost = s.lost || !slices.Contains(s.x.relies, d) }
