@@ -37,7 +37,7 @@ const (
 
 // Counters count what an adjudicator has done since the node started.
 type Counters struct {
-	Commits, Reruns, Rehearsed, Fetches, Vacant, Conflicts, Reservations, Wounds atomic.Uint64
+	Commits, Reruns, Amended, Rehearsed, Fetches, Vacant, Conflicts, Reservations, Wounds atomic.Uint64
 }
 
 // Adjudicator is the core. On a node that owns no ranges it does nothing.
@@ -95,6 +95,7 @@ type tenure struct {
 	spare   []*txn
 	wave    wave
 	source  source
+	amended []byte
 	share   claim
 	release release
 }

@@ -7,7 +7,6 @@ import (
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
 	"tidewater/internal/keys"
-	"tidewater/internal/recent"
 	"tidewater/internal/transport"
 )
 
@@ -34,7 +33,8 @@ type txn struct {
 	relies   []keys.Definition
 	expanded int
 	// writes are those of its first attempt.
-	writes []keys.Write
+	writes     []keys.Write
+	amendments []amendment
 
 	// asked are the other owners that have a hold for it, granted or not. current says that those
 	// holds cover all that it now wants, and awaiting is how many are not yet granted.
@@ -43,8 +43,8 @@ type txn struct {
 	awaiting int
 	// floor is the highest timestamp that its reads rest on, or that an owner has reported.
 	floor clock.Timestamp
-	// stale says that its first attempt is aborted, and changed that something it read has been
-	// written since its last attempt.
+	// changed says that something it read has been written since its last attempt, and stale that its
+	// first attempt is aborted and beyond amending.
 	stale, changed, tooOld bool
 	reruns                 int
 	rehearsal              rehearsal
@@ -79,7 +79,8 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 	*x = txn{
 		claim:  claim{rank: rank{r.Checked, t.log, t.nextID}, seniority: r.Age, items: x.items[:0], txn: x},
 		ticket: ticket{gateway, r.Ticket}, request: r.ID, start: r.Start, tries: r.Tries, lease: r.Lease, patience: r.Patience,
-		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), writes: x.writes[:0], floor: r.Checked, stale: r.Stale,
+		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: r.Checked, stale: r.Stale,
+		writes: x.writes[:0], amendments: x.amendments[:0],
 	}
 	if x.oneMessage = r.OneMessage; x.oneMessage {
 		x.seniority = r.Age.Add(-headStart)
@@ -95,6 +96,9 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 		item.unchecked, item.own = a.Unchecked, item.own && !a.Unchecked
 		if a.Op != 0 && a.Key.Table() == keys.SchemaTable {
 			x.age, x.seniority = schemaAge, schemaAge
+		}
+		if a.Recipe != nil {
+			x.amendments = append(x.amendments, amendment{len(x.items) - 1, len(x.writes), a.Recipe, a.Old})
 		}
 		if a.Op != 0 {
 			x.writes = append(x.writes, keys.Write{Op: a.Op, Key: a.Key, Value: a.New})
@@ -157,14 +161,15 @@ func (t *tenure) advance(x *txn) {
 		return
 	}
 	for x.fetching == 0 && x.state != reserved && t.acquire(x) {
-		if t.check(x); x.stale {
+		if t.check(x); x.stale || x.changed {
 			t.noteConflict(x)
 		}
 		switch {
 		case x.tooOld:
 			t.refuse(x, TooOld)
-		case !x.stale:
+		case !x.stale && !x.changed:
 			t.commit(x, x.writes, nil)
+		case !x.stale && t.amend(x):
 		case (x.quick || x.tries < urgentTries && x.age != schemaAge) && x.schemaChanged():
 			// Its gateway must plan it anew. All on a table meet this at once, so they get no reservations.
 			t.refuse(x, Conflict)
@@ -233,20 +238,13 @@ func (t *tenure) check(x *txn) {
 	}
 }
 
-func (x *txn) update(item *item, row recent.Row) {
-	if row.Version > item.version {
-		item.known, item.value, item.version = true, row.Value, row.Version
-		x.stale, x.changed = true, true
-	}
-}
-
 func (x *txn) stopReruns() { x.program, x.quick = nil, false }
 
 // commit stamps the transaction, and puts it in the log.
 func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 	c := commitlog.Commit{
 		Origin: x.ticket.gateway.Peer().Boot, Request: x.request,
-		Reruns: x.reruns, Answer: answer, Wrote: len(writes) > 0, Writes: writes,
+		Reruns: x.reruns, Amended: x.reruns > 0 && !x.stale, Answer: answer, Wrote: len(writes) > 0, Writes: writes,
 	}
 	// All its keys are checked and held up to this moment, so its reads are also a snapshot at this
 	// moment. That start is above every version that it read or overwrote [R1].

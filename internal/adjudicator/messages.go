@@ -71,6 +71,8 @@ type Access struct {
 	// Op is 0 if it wrote nothing.
 	Op  keys.Op
 	New []byte
+	// Recipe, if not nil, says that Old went into New and nowhere else, and how: see Amend.
+	Recipe []byte
 }
 
 // SpanRead is a span that a transaction read, or with a Filter those of its rows that match. Rows
@@ -168,6 +170,8 @@ func (r *Request) Fields(c *wire.Codec) {
 		wire.Bool(c, &a.Unchecked)
 		wire.Int(c, &a.Op)
 		wire.Bytes(c, &a.New)
+		wire.Bytes(c, &a.Recipe)
+		c.Require(a.Recipe == nil || a.Op == keys.Update)
 		c.Require(a.Op <= keys.Delete && (a.Op == 0 || !a.Unchecked && (a.Op == keys.Delete) == (a.New == nil)))
 	}
 	wire.Len(c, &r.Spans)

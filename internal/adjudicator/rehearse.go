@@ -20,6 +20,7 @@ const maxWave = 1024
 type Reruns struct {
 	// Runners has one for each rehearsal that may go on at a time, and at least one.
 	Runners []Runner
+	Amend   Amend
 	// MinWave is how many requests must have gathered for rehearsing to be worth waking threads.
 	MinWave int
 	// Compile makes sense of a span's filter, or returns nil.
@@ -37,6 +38,8 @@ type rehearsal struct {
 type wave struct {
 	txns   []*txn
 	stages []stage
+	// mostlyReruns says that the last wave would have gained by a rehearsal.
+	mostlyReruns bool
 	// writers remembers, roughly, which stage has a writer of a key.
 	writers [4 * maxWave]struct {
 		hash  uint64
@@ -68,17 +71,22 @@ func (t *tenure) rehearsable(x *txn) bool {
 // decideWave decides the requests that have gathered.
 func (t *tenure) decideWave() {
 	w := &t.wave
-	if len(w.txns) >= max(t.reruns.MinWave, 1) && len(t.reruns.Runners) > 1 {
+	if len(w.txns) == 0 {
+		return
+	}
+	if len(w.txns) >= t.reruns.MinWave && w.mostlyReruns && len(t.reruns.Runners) > 1 {
 		w.deal(&t.memory, t.reruns.Runners)
 		t.env.Parallel(len(w.stages), func(i int) { w.stages[i].rehearse() })
 	}
 	t.memory.warm(w.txns)
+	reruns := t.Counters.Reruns.Load()
 	for _, x := range w.txns {
 		t.advance(x)
 		x.rehearsal = rehearsal{}
 		t.keep(x)
 		t.advanceAll()
 	}
+	w.mostlyReruns = 2*(t.Counters.Reruns.Load()-reruns) > uint64(len(w.txns))
 	clear(w.txns)
 	w.txns = w.txns[:0]
 }

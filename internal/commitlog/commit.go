@@ -23,9 +23,10 @@ type Commit struct {
 	Origin  cluster.Boot
 	Request uint64
 	// Reruns counts the attempts made beside the adjudicator. If there were any, Answer is the
-	// last one's answer [R6].
-	Reruns int
-	Answer []byte
+	// last one's answer [R6], unless that only Amended the gateway's attempt, whose answer then stands.
+	Reruns  int
+	Amended bool
+	Answer  []byte
 	// Wrote stays true where a feed has left out the writes that its reader does not store.
 	Wrote  bool
 	Writes []keys.Write
@@ -41,6 +42,7 @@ func (m *Commit) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.Origin)
 	wire.Int(c, &m.Request)
 	wire.Int(c, &m.Reruns)
+	wire.Bool(c, &m.Amended)
 	wire.Bytes(c, &m.Answer)
 	wire.Bool(c, &m.Wrote)
 	wire.Slice(c, &m.Writes)

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"fmt"
+	"reflect"
 	"slices"
 	"syscall"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"tidewater/internal/commitlog"
 	"tidewater/internal/keys"
 	"tidewater/internal/wire"
+	"tidewater/internal/workload"
 )
 
 // decider is an adjudicator that has a node's threads, and the entries that it has made.
@@ -30,7 +32,11 @@ func (r *traffic) newDecider(t testing.TB, runners int) *decider {
 	d := &decider{bench: newBench(t, r.epoch.Logs[0].Adjudicator(), r.epoch)}
 	m := newMachinery(d.board, d, d.Logger(), d.Crash)
 	t.Cleanup(m.stop)
-	d.threads, d.Adjudicator = m.loops[actor.Adjudicator], adjudicator.New(d, d.board, reruns(r.sql, runners))
+	again := reruns(r.sql, runners)
+	if r.amend != nil {
+		again.Amend = r.amend
+	}
+	d.threads, d.Adjudicator = m.loops[actor.Adjudicator], adjudicator.New(d, d.board, again)
 	d.Handle(d.board.Self, r.epoch)
 	return d
 }
@@ -62,7 +68,7 @@ func (d *decider) play(t testing.TB, r *traffic, period time.Duration) {
 }
 
 func TestThreadsDoNotChangeWhatIsDecided(t *testing.T) {
-	r := record(t, 20_000, 200_000, 150*time.Millisecond)
+	r := record(t, guardedSchema, 20_000, 200_000, 150*time.Millisecond)
 	alone, helped := r.newDecider(t, 1), r.newDecider(t, 4)
 	alone.play(t, r, 2*time.Millisecond)
 	helped.play(t, r, 2*time.Millisecond)
@@ -74,17 +80,46 @@ func TestThreadsDoNotChangeWhatIsDecided(t *testing.T) {
 	}
 }
 
+func TestAmendingDoesNotChangeWhatIsWritten(t *testing.T) {
+	r := record(t, workload.Schema, 20_000, 200_000, 150*time.Millisecond)
+	amending := r.newDecider(t, 1)
+	r.amend = func(_, _, _, _, _ []byte) ([]byte, bool) { return nil, false }
+	rerunning := r.newDecider(t, 1)
+	var logs [2][]commitlog.Commit
+	for i, d := range []*decider{amending, rerunning} {
+		d.play(t, r, time.Millisecond)
+		for _, entry := range d.entries {
+			logs[i] = append(logs[i], commitsOf(t, entry)...)
+		}
+	}
+	if !slices.EqualFunc(logs[0], logs[1], func(a, b commitlog.Commit) bool { return reflect.DeepEqual(a.Writes, b.Writes) }) {
+		t.Error("the logs differ")
+	}
+	if amended := amending.Counters.Amended.Load(); amended < uint64(r.requests)/3 {
+		t.Errorf("only %d of %d requests were amended", amended, r.requests)
+	}
+}
+
 // BenchmarkAdjudicatorsMachine times the two cores that every commit passes through. Its figures are
 // for one request. core-ns is the time that the core is taken, and so its inverse the ceiling.
 func BenchmarkAdjudicatorsMachine(b *testing.B) {
-	r := record(b, 1_000_000, 400_000, 1500*time.Millisecond)
-	for _, runners := range []int{1, 4} {
-		for _, period := range []time.Duration{250 * time.Microsecond, time.Millisecond, 4 * time.Millisecond} {
-			b.Run(fmt.Sprintf("decide/threads=%d/turn=%v", runners, period), func(b *testing.B) { r.timeDeciding(b, runners, period) })
+	b.Run("peak", func(b *testing.B) {
+		r := record(b, workload.Schema, 1_000_000, 400_000, 1500*time.Millisecond)
+		r.timeTurns(b, 4)
+		for _, nodes := range []int{4, 8} {
+			b.Run(fmt.Sprintf("log/nodes=%d", nodes), func(b *testing.B) { r.timeLogging(b, nodes) })
 		}
-	}
-	for _, nodes := range []int{4, 8} {
-		b.Run(fmt.Sprintf("log/nodes=%d", nodes), func(b *testing.B) { r.timeLogging(b, nodes) })
+	})
+	b.Run("guarded", func(b *testing.B) {
+		r := record(b, guardedSchema, 1_000_000, 400_000, 1500*time.Millisecond)
+		r.timeTurns(b, 1)
+		r.timeTurns(b, 4)
+	})
+}
+
+func (r *traffic) timeTurns(b *testing.B, runners int) {
+	for _, period := range []time.Duration{250 * time.Microsecond, time.Millisecond, 4 * time.Millisecond} {
+		b.Run(fmt.Sprintf("threads=%d/turn=%v", runners, period), func(b *testing.B) { r.timeDeciding(b, runners, period) })
 	}
 }
 
@@ -107,6 +142,7 @@ func (r *traffic) timeDeciding(b *testing.B, runners int, period time.Duration) 
 	r.report(b, "in-B", in)
 	r.report(b, "logged-B", out)
 	r.report(b, "reruns", int(d.Counters.Reruns.Load()))
+	r.report(b, "amended", int(d.Counters.Amended.Load()))
 	r.report(b, "rehearsed", int(d.Counters.Rehearsed.Load()))
 }
 

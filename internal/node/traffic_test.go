@@ -15,6 +15,7 @@ import (
 
 	"tidewater/internal/actor"
 	"tidewater/internal/actor/actortest"
+	"tidewater/internal/adjudicator"
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
@@ -48,6 +49,8 @@ type traffic struct {
 	requests int
 	sql      *session.Engine
 	epoch    *cluster.Epoch
+	// amend, if set, takes the place of SQL's.
+	amend adjudicator.Amend
 }
 
 // bench is the world of a core that a test runs by hand. It is the core's clock too.
@@ -122,11 +125,14 @@ func connect(t testing.TB, sql *session.Engine, db txn.Database) *session.Sessio
 	return s
 }
 
+// guardedSchema has a constraint on the hot rows, so that no write to them can be amended.
+var guardedSchema = workload.Schema + "ALTER TABLE accounts ADD CHECK (balance < 1000000000000);"
+
 // load returns a store that has Ferrolink's tables at the dawn.
-func load(t testing.TB, sql *session.Engine, cards int) *store.Store {
+func load(t testing.TB, sql *session.Engine, schema string, cards int) *store.Store {
 	db := txntest.New(txntest.Options{})
 	client := connect(t, sql, db)
-	client.Query([]byte(workload.Schema))
+	client.Query([]byte(schema))
 	client.Query(fmt.Appendf(nil, `
 		INSERT INTO cards SELECT i, 1000000000 FROM generate_series(1, 2000) i;
 		INSERT INTO cards SELECT i * 59, 100 + i * 7919::bigint %% 5000 FROM generate_series(2001, %d) i;
@@ -194,10 +200,10 @@ func peak(cards int) func(*caller) {
 }
 
 // record makes peak's traffic at a rate a second.
-func record(t testing.TB, cards, rate int, length time.Duration) *traffic {
+func record(t testing.TB, schema string, cards, rate int, length time.Duration) *traffic {
 	voters := []cluster.Process{gatewayProcess(0), gatewayProcess(8), gatewayProcess(16)}
 	r := &traffic{sql: session.NewEngine(), epoch: &cluster.Epoch{Number: 1, Start: dawn, Logs: []cluster.Log{{Buckets: keys.All, Voters: voters}}}}
-	rows, written, request := load(t, r.sql, cards), new(frontier.Written), peak(cards)
+	rows, written, request := load(t, r.sql, schema, cards), new(frontier.Written), peak(cards)
 	callers := make([]*caller, gateways)
 	for i := range callers {
 		c := &caller{bench: newBench(t, gatewayProcess(i), r.epoch)}

@@ -155,5 +155,6 @@ func (r *replay) Write(op keys.Op, key keys.Key, value []byte) error {
 // Rely does nothing: a replay counts its Unchecked reads as guarded, which comes to the same.
 func (r *replay) Rely([]keys.Definition) {}
 
+func (r *replay) Amendable(keys.Key, []byte)     {}
 func (r *replay) Savepoint() txn.Savepoint       { return txn.Savepoint(len(r.log)) }
 func (r *replay) RollbackTo(point txn.Savepoint) { r.log = r.log[:point] }

@@ -16,6 +16,7 @@ const (
 	claimTable
 
 	entriesPerCard = 6
+	full           = 7
 )
 
 // program is a transaction. Its answer is every row that it reads, and what it writes follows from
@@ -58,13 +59,15 @@ const (
 	regret
 	// migrate changes the schema's version if arg is 0, and the definition of cards or claims if it is 1.
 	migrate
+	// tally adds arg to a card without looking, and declines if the card is full.
+	tally
 	stepKinds
 	// audit reads every row.
 	audit
 )
 
 func (s step) String() string {
-	names := [...]string{"get", "lock", "add", "total", "post", "follow", "claim", "free", "history", "survey", "sift", "regret", "migrate", audit: "audit"}
+	names := [...]string{"get", "lock", "add", "total", "post", "follow", "claim", "free", "history", "survey", "sift", "regret", "migrate", "tally", audit: "audit"}
 	return fmt.Sprintf("%s(%d,%d)", names[s.kind], s.row, s.arg)
 }
 
@@ -84,6 +87,7 @@ type rows interface {
 	Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool, error)) error
 	Write(keys.Op, keys.Key, []byte) error
 	Rely([]keys.Definition)
+	Amendable(keys.Key, []byte)
 	Savepoint() txn.Savepoint
 	RollbackTo(txn.Savepoint)
 }
@@ -95,6 +99,15 @@ func rerun(tx txn.Tx, encoded, buf []byte) ([]byte, bool, error) {
 		return nil, false, err
 	}
 	return p.run(tx, buf, func() {})
+}
+
+// amend is the clients' adjudicator.Amend, which repeats a tally.
+func amend(dst, _, was, wrote, is []byte) ([]byte, bool) {
+	const last = valueLen - 1
+	if len(was) != valueLen || len(wrote) != valueLen || len(is) != valueLen || is[last] == full {
+		return nil, false
+	}
+	return append(append(dst, wrote[:last]...), (is[last]+wrote[last]-was[last])%8), true
 }
 
 // A value is a mark that is found nowhere else, the id of its writer, and a number.
@@ -180,6 +193,15 @@ func (x *execution) do(s step) {
 		} else if table := cardTable + 2*keys.Table(s.row%2); s.arg == 1 {
 			x.bump(rowKey(keys.CatalogTable, uint8(table)), txn.Guard, 1)
 			x.bump(keys.Definition(table).Key(), txn.Guard, 1)
+		}
+	case tally:
+		answer, sum := x.answer, x.sum
+		n, found := x.read(card, txn.Plain)
+		if x.answer, x.sum, x.declined = answer, sum, n == full; !x.declined {
+			x.write(card, found, (n+s.arg)%8)
+		}
+		if found && !x.declined && x.err == nil {
+			x.tx.Amendable(card, []byte{})
 		}
 	case audit:
 		for table := cardTable; table <= claimTable; table++ {

@@ -83,6 +83,9 @@ type row struct {
 	// op is the net write, or 0, and written its value.
 	op      keys.Op
 	written []byte
+	// uses counts the times that it was got or set, and recipe is as given to Amendable.
+	uses   int
+	recipe []byte
 }
 
 type spanRead struct {
@@ -159,7 +162,7 @@ func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) {
 		return a.few[0].Value, err
 	}
 	r := &a.rows[a.touch(key)]
-	if r.op != 0 {
+	if r.uses++; r.op != 0 {
 		return r.written, nil
 	}
 	if !r.fetched && !(r.peeked && mode == Unchecked) {
@@ -242,13 +245,22 @@ func (a *attempt) Write(op keys.Op, key keys.Key, value []byte) error {
 
 func (a *attempt) set(i int, op keys.Op, value []byte) {
 	r := &a.rows[i]
-	if r.op != 0 {
+	if r.uses++; r.op != 0 {
 		a.writes--
 	}
 	if r.op, r.written = op, value; op != 0 {
 		a.writes++
 		a.shelve(i)
 	}
+}
+
+// Amendable implements Tx.
+func (a *attempt) Amendable(key keys.Key, recipe []byte) { a.rows[a.touch(key)].recipe = recipe }
+
+// amendable reports whether the row was got once and then updated, by a recipe, and used no more.
+func (a *attempt) amendable(r *row) bool {
+	return r.recipe != nil && r.uses == 2 && r.read && r.op == keys.Update &&
+		!slices.ContainsFunc(a.spans, func(s spanRead) bool { return s.span.Contains(r.Key) })
 }
 
 func (a *attempt) shelve(i int) {

@@ -334,7 +334,7 @@ func (s *session) decide(answer []byte, summary *Summary) ([]byte, error) {
 	if summary.Start, summary.Attempts = decided.Start, summary.Attempts+decided.Reruns; decided.Wrote {
 		summary.Commit = decided.Timestamp
 	}
-	if decided.Reruns > 0 {
+	if decided.Reruns > 0 && !decided.Amended {
 		answer = decided.Answer
 	}
 	return answer, nil

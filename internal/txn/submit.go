@@ -55,7 +55,9 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		}
 		access := adjudicator.Access{Key: r.Key, Op: r.op, New: r.written}
 		if program != nil && (r.fetched || r.peeked) {
-			access.Seen, access.Old = true, r.Value
+			if access.Seen, access.Old = true, r.Value; s.amendable(r) {
+				access.Recipe = r.recipe
+			}
 		}
 		call.Accesses = append(call.Accesses, access)
 		heat := r.Version

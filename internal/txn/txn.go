@@ -69,6 +69,10 @@ type Tx interface {
 	// Write buffers a write. The caller has made sure, by a read or by the key's construction, that
 	// the row is absent for an Insert and present otherwise. Only an index entry may be Updated unseen.
 	Write(op keys.Op, key keys.Key, value []byte) error
+	// Amendable says of the key's last Get and Write that the value which was read went into the one
+	// that was written and nowhere else, in a way that adjudicator.Amend can repeat from recipe. It is
+	// only a hint, which lapses if the attempt uses the key in any other way. recipe must never change.
+	Amendable(key keys.Key, recipe []byte)
 
 	// Rely makes the attempt conflict with a change of any of the definitions since its snapshot, at
 	// both levels, if it has to be adjudicated.

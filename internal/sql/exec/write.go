@@ -25,6 +25,8 @@ type Writer struct {
 	Builds  []Build
 	// KeyChanges says that an update may change the primary key.
 	KeyChanges bool
+	// Recipe is set if the writes of an update can be amended.
+	Recipe []byte
 }
 
 // Check is a CHECK constraint on the new row.
@@ -119,7 +121,9 @@ func (w *Writer) Update(f *Frame) {
 		}
 	}
 	f.value = t.Codec.AppendValue(f.value[:0], f.Slots[w.New:])
-	f.Write(keys.Update, f.key, f.value)
+	if f.Write(keys.Update, f.key, f.value); w.Recipe != nil {
+		f.Tx.Amendable(f.key, w.Recipe)
+	}
 	w.maintain(f, true, true)
 }
 

@@ -124,9 +124,11 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	set := c.find(n.Relation, "UPDATE", n.WithClause, n.FromClause, n.WhereClause)
 	t := c.target.table
 	newRow := c.NewSlots(t.Width())
-	assign, changed := c.assignments(n.TargetList, newRow)
+	list := c.assignments(n.TargetList)
+	assign, changed := c.assign(list, newRow)
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
 	w := c.writer(t, c.target.row, newRow, changed)
+	w.Recipe = c.recipe(set, list, returning, w)
 	r := c.rows(set)
 	r.source = exec.Filter(r.source, assign)
 	r = c.settle(r, set, w, exec.Span(newRow, t.Width()))
@@ -190,21 +192,27 @@ func (c *change) returning(list []*pg.Node, name *pg.RangeVar, row int) []bindin
 	return targets
 }
 
-// assignments compiles a SET list into the step that makes the new row from the old, and returns the
-// slots that it sets.
-func (c *change) assignments(list []*pg.Node, newRow int) (exec.Step, slots) {
-	t, oldRow := c.target.table, c.target.row
-	var changed []int
-	var values []exec.Expr
-	for _, n := range list {
+// assignments compiles a SET list.
+func (c *change) assignments(targets []*pg.Node) (list []assignment) {
+	for _, n := range targets {
 		target := n.GetResTarget()
 		i := c.targetColumn(target)
-		if slices.Contains(changed, newRow+i) {
+		if slices.ContainsFunc(list, func(a assignment) bool { return a.column == i }) {
 			fail.With(parse.SyntaxError, "multiple assignments to same column %q", target.Name)
 		}
-		changed, values = append(changed, newRow+i), append(values, c.assigned(target.Val, i).eval)
+		list = append(list, assignment{i, c.assigned(target.Val, i), target.Val})
 	}
-	width := t.Width()
+	return list
+}
+
+// assign returns the step that makes the new row from the old, and the slots that it sets.
+func (c *change) assign(list []assignment, newRow int) (exec.Step, slots) {
+	oldRow, width := c.target.row, c.target.table.Width()
+	var changed []int
+	var values []exec.Expr
+	for _, a := range list {
+		changed, values = append(changed, newRow+a.column), append(values, a.value.eval)
+	}
 	return func(f *exec.Frame) bool {
 		copy(f.Slots[newRow:][:width], f.Slots[oldRow:])
 		for i, value := range values {

@@ -200,7 +200,7 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool)
 	defer c.noteLateReads(c.mentions[t], c.stableCalls)
 	excluded := c.NewSlots(len(t.Columns))
 	c.scope.names, c.scope.clause = c.scope.and(namesOf("excluded", nil, columnsOf(t), excluded)), "UPDATE"
-	assign, changed := c.assignments(n.TargetList, w.New)
+	assign, changed := c.assign(c.assignments(n.TargetList), w.New)
 	wanted := allTrue(c.clause(n.WhereClause, c.scope, "WHERE"))
 	update, reread := c.writer(t, w.Old, w.New, changed), c.callsOut()
 	var touched exec.Touched

@@ -81,6 +81,7 @@ func (noDatabase) Prefetch([]keys.Key) error                          { return n
 func (noDatabase) Prefetches() bool                                   { return false }
 func (noDatabase) Write(keys.Op, keys.Key, []byte) error              { return errNoDatabase }
 func (noDatabase) Rely([]keys.Definition)                             {}
+func (noDatabase) Amendable(keys.Key, []byte)                         {}
 func (noDatabase) Savepoint() txn.Savepoint                           { return 0 }
 func (noDatabase) RollbackTo(txn.Savepoint)                           {}
 func (noDatabase) Changes(clock.Timestamp, int) ([]txn.Commit, error) { return nil, errNoDatabase }

@@ -174,6 +174,8 @@ func (t *tx) Write(op keys.Op, key keys.Key, value []byte) error {
 	return nil
 }
 
+func (t *tx) Amendable(keys.Key, []byte) {}
+
 // netWrites returns one write for each key that changed, in the order first made.
 func (t *tx) netWrites() []keys.Write {
 	var writes []keys.Write

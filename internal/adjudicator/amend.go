@@ -1,0 +1,52 @@
+package adjudicator
+
+import (
+	"slices"
+
+	"tidewater/internal/recent"
+)
+
+// Most conflicts are over rows that a transaction only adds to. A rerun would then give the same
+// answer, and differ only in what it writes to those rows. So if nothing else has changed, the next
+// attempt is made by amending those writes, which takes a twentieth of the time and runs no SQL.
+
+// Amend appends what an attempt would write to a row that holds is, given that it wrote wrote when the
+// row held was. recipe is the attempt's own. It reports false if only a rerun can tell.
+type Amend func(dst, recipe, was, wrote, is []byte) ([]byte, bool)
+
+// amendment says that one of a transaction's first writes can be made again by itself.
+type amendment struct {
+	// item and write are places in the transaction's lists.
+	item, write int
+	recipe, was []byte
+}
+
+// update gives an item a row's value, if that is newer. The attempt is then aborted, and stale too
+// unless it can be amended.
+func (x *txn) update(item *item, row recent.Row) {
+	if row.Version > item.version {
+		item.known, item.value, item.version = true, row.Value, row.Version
+		x.changed = true
+		x.stale = x.stale || row.Value == nil || !slices.ContainsFunc(x.amendments, func(a amendment) bool { return &x.items[a.item] == item })
+	}
+}
+
+// amend commits a transaction that is not stale, with its writes brought up to date. If it cannot, it
+// reports false and the transaction is stale.
+func (t *tenure) amend(x *txn) bool {
+	t.amended = t.amended[:0]
+	for _, a := range x.amendments {
+		if item, write := &x.items[a.item], &x.writes[a.write]; item.version > item.asOf {
+			values, ok := t.reruns.Amend(t.amended, a.recipe, a.was, write.Value, item.value)
+			if !ok {
+				x.stale = true
+				return false
+			}
+			write.Value, t.amended = values[len(t.amended):], values
+		}
+	}
+	x.reruns++
+	t.Counters.Amended.Add(1)
+	t.commit(x, x.writes, nil)
+	return true
+}

@@ -1,0 +1,109 @@
+package types
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// Change is what an UPDATE does to a column.
+type Change uint8
+
+const (
+	// Kept columns are left as they are.
+	Kept Change = iota
+	// Replaced columns get a value that does not depend on the row.
+	Replaced
+	// Increased columns are integers, and have such a value added.
+	Increased
+)
+
+// A recipe has a byte for each field up to the last that changes: its Kind, and above that its Change.
+// Increased fields are all of KindInt, and have their width in bytes instead.
+const (
+	changeShift = 5
+	kindMask    = 1<<changeShift - 1
+)
+
+// Recipe returns what Amend needs to know of an UPDATE, given its change to each column.
+func (c *RowCodec) Recipe(changes []Change) []byte {
+	recipe, last := make([]byte, len(c.fields)), -1
+	for i, f := range c.fields {
+		change, detail := changes[f.ordinal], byte(f.kind)
+		if change == Increased {
+			detail = byte(f.Type.Len())
+		}
+		if recipe[i] = byte(change)<<changeShift | detail; change != Kept {
+			last = i
+		}
+	}
+	return slices.Clip(recipe[:last+1])
+}
+
+// Amend appends the value that an UPDATE makes of is, given that it made wrote of was. It reports
+// false where only running the statement can tell: for a NULL, an overflow, or a row that lacks columns.
+func Amend(dst, recipe, was, wrote, is []byte) ([]byte, bool) {
+	old, made, now := newFieldReader(was), newFieldReader(wrote), newFieldReader(is)
+	if old.count != made.count || now.count != made.count || len(recipe) > made.count {
+		return nil, false
+	}
+	dst = append(dst, is[:len(is)-len(now.rest)]...)
+	nulls := len(dst) - len(now.nulls)
+	for i, code := range recipe {
+		change, kind := Change(code>>changeShift), Kind(code&kindMask)
+		if change == Increased {
+			kind = KindInt
+		}
+		before, after, field := old.next(i, kind), made.next(i, kind), now.next(i, kind)
+		switch change {
+		case Kept:
+			dst = append(dst, field...)
+		case Replaced:
+			bit := byte(1) << (i % 8)
+			dst[nulls+i/8] = dst[nulls+i/8]&^bit | made.nulls[i/8]&bit
+			dst = append(dst, after...)
+		default:
+			sum, ok := increase(before, after, field, code&kindMask)
+			if !ok {
+				return nil, false
+			}
+			dst = binary.AppendVarint(dst, sum)
+		}
+	}
+	return append(dst, now.rest...), old.rest != nil && made.rest != nil && now.rest != nil
+}
+
+// increase adds the difference between two encoded integers to a third, which is so many bytes wide.
+func increase(before, after, field []byte, width byte) (int64, bool) {
+	a, _ := binary.Varint(before)
+	b, _ := binary.Varint(after)
+	n, _ := binary.Varint(field)
+	by, spare := b-a, 64-8*width
+	sum := n + by
+	return sum, len(before) > 0 && len(after) > 0 && len(field) > 0 &&
+		(by < b) == (a > 0) && (sum < n) == (by < 0) && sum<<spare>>spare == sum
+}
+
+// fieldReader splits a row's value into its fields. rest is nil if the value is corrupt.
+type fieldReader struct {
+	count       int
+	nulls, rest []byte
+}
+
+func newFieldReader(value []byte) fieldReader {
+	count, n := binary.Uvarint(value)
+	if n <= 0 || count > 8*uint64(len(value)-n) {
+		return fieldReader{}
+	}
+	end := n + int(count+7)/8
+	return fieldReader{int(count), value[n:end], value[end:]}
+}
+
+// next returns the encoding of field i, which is empty for NULL.
+func (r *fieldReader) next(i int, kind Kind) []byte {
+	if r.nulls[i/8]&(1<<(i%8)) != 0 {
+		return nil
+	}
+	field := r.rest
+	_, r.rest = readField(field, kind, false)
+	return field[:len(field)-len(r.rest)]
+}
