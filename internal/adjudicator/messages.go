@@ -101,6 +101,9 @@ const (
 	TooOld
 	// Busy means that its turn did not come in time.
 	Busy
+	// Doomed means that it has conflicted, and that another verdict will follow when its turn comes.
+	// Should that one be lost in a fault, the gateway still knows that nothing was committed.
+	Doomed
 )
 
 // Verdict tells a gateway that a request has not committed, and never will.

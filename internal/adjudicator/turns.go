@@ -52,6 +52,9 @@ type turn struct {
 	wanted []uint64
 	// restUntil is when to try again, for keys that are resting or after letting go, or 0.
 	restUntil time.Duration
+	// warned says that its gateway knows that it is Doomed.
+	warned      bool
+	nextWarning actor.Every
 }
 
 func newTurns() turns {

@@ -14,6 +14,7 @@ const (
 	doorStep       = time.Second
 	// fullPatience is the least Patience of a request that has not waited before.
 	fullPatience = 7500 * time.Millisecond
+	warnAfter    = time.Second
 	// maxBackoff is the most round trips that a transaction stands back after it has had to let go.
 	maxBackoff = 4
 )
@@ -107,6 +108,17 @@ func (t *tenure) turnAway(x *txn, now time.Duration) bool {
 	return now < t.congestedTill && x.tries == 0 && doorStep < waited && waited < doorStep*3/2
 }
 
+// warn tells the gateway of a transaction that has long been in line if it can no longer commit.
+func (t *tenure) warn(x *txn, now time.Duration) {
+	if x.program != nil || x.state == reserved || x.warned || now < x.arrived+warnAfter || !x.nextWarning.Due(now, warnAfter) {
+		return
+	}
+	if t.check(x); x.stale {
+		x.warned = true
+		(&Verdict{ID: x.request, Ruling: Doomed}).Fields(&x.ticket.gateway.Out)
+	}
+}
+
 // sweepWaiting acts on the deadlines of the transactions that wait.
 func (t *tenure) sweepWaiting(now time.Duration) {
 	var rested []*txn
@@ -121,6 +133,7 @@ func (t *tenure) sweepWaiting(now time.Duration) {
 			x.restUntil, rested = 0, append(rested, x)
 		default:
 			t.renew(x, now)
+			t.warn(x, now)
 		}
 		return x.ended
 	})

@@ -115,6 +115,18 @@ func (s *council) canDecide(view *cluster.View) (can, mustRecover bool) {
 	return majority || alive == len(s.members), !majority
 }
 
+// hearsMajority reports whether most members are not only alive but prompt. A node that is being cut
+// off gives up its peers one by one, and must not end the epoch for the sake of the first.
+func (s *council) hearsMajority(view *cluster.View) bool {
+	prompt := 0
+	for _, member := range s.members {
+		if peer := view.Peer(member.Node); peer.Alive && !peer.Quiet {
+			prompt++
+		}
+	}
+	return 2*prompt > len(s.members)
+}
+
 // recoverSeat asks the other members for their states, and takes the seat once all have answered.
 func (c *Control) recoverSeat(now time.Duration) {
 	s := c.council

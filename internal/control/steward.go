@@ -13,9 +13,11 @@ const (
 	holdOff = 1200 * time.Millisecond
 	// Each member of the council gives those before it this long to act, if they are alive.
 	turnLength = 1500 * time.Millisecond
-	// A site's nodes are lost, or heard again, within this long of each other. To act on the first of
-	// them would pause everyone, only to hand its role to one that is about to follow it.
-	newsSpread = 2 * pingEvery
+	// A site's nodes are lost, or heard again, within newsSpread of each other. To act on the first of
+	// them would pause everyone, only to hand its role to one that is about to follow it. So while
+	// commits go on, an epoch lasts until there has been no such news for that long, or for maxNews.
+	newsSpread = 3 * pingEvery
+	maxNews    = 2 * time.Second
 	// If no frontier has moved for this long, for no reason that is known, a new epoch is tried.
 	stallLimit = 8 * time.Second
 	wishLife   = 30 * time.Second
@@ -68,7 +70,7 @@ func (c *Control) govern(view *cluster.View, now time.Duration) {
 	if c.wantedSince == 0 {
 		c.wantedSince, c.reason = now, reason
 	}
-	if now < c.wantedSince+newsSpread && c.canWait(view, next) {
+	if now < c.wantedSince+maxNews && inFlux(view, now) && c.canWait(view, next) || c.sealing == nil && !s.hearsMajority(view) {
 		return
 	}
 	turn, roundTrip := c.turn(view)
@@ -86,6 +88,11 @@ func (c *Control) govern(view *cluster.View, now time.Duration) {
 			s.propose(c.succeed(next, past, view))
 		}
 	}
+}
+
+// inFlux reports whether a peer has just been lost or found, or may be about to be lost.
+func inFlux(view *cluster.View, now time.Duration) bool {
+	return slices.ContainsFunc(view.Peers[1:], func(p cluster.Peer) bool { return p.Alive && p.Quiet || now < p.Since+newsSpread })
 }
 
 // canWait reports whether commits go on without the next epoch: every log keeps its adjudicator, is

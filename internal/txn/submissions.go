@@ -50,6 +50,8 @@ type submitCall struct {
 	submitted, deadline time.Duration
 	// sent is false if it is waiting for the frontier to reach the newest epoch.
 	sent bool
+	// doomed says that it is known not to commit, and waits only for its turn to try again.
+	doomed bool
 
 	// One of these three is set when it is settled.
 	commit  *commitlog.Commit
@@ -71,7 +73,7 @@ func (g *Gateway) connect() {
 
 func (g *Gateway) submit(call *submitCall) {
 	call.ID, call.submitted = g.firstID+uint64(len(g.pending)), g.env.Now()
-	call.verdict, call.sent = adjudicator.Verdict{}, g.following == g.epoch.Number && len(g.streams) > 0
+	call.verdict, call.doomed, call.sent = adjudicator.Verdict{}, false, g.following == g.epoch.Number && len(g.streams) > 0
 	g.pending = append(g.pending, call)
 	g.door.inFlight.Add(1)
 	g.door.inFlightBytes.Add(int64(call.size))
@@ -106,14 +108,21 @@ func (g *Gateway) yield(m *yield) {
 	}
 }
 
-// take removes a request from those pending, and returns it, or nil if it was settled before.
+// find returns a pending request, or nil if it has been settled.
+func (g *Gateway) find(id uint64) *submitCall {
+	if i := id - g.firstID; i < uint64(len(g.pending)) {
+		return g.pending[i]
+	}
+	return nil
+}
+
+// take is find, and removes the request from those pending.
 func (g *Gateway) take(id uint64) *submitCall {
-	i := id - g.firstID
-	if i >= uint64(len(g.pending)) || g.pending[i] == nil {
+	call := g.find(id)
+	if call == nil {
 		return nil
 	}
-	call := g.pending[i]
-	g.pending[i] = nil
+	g.pending[id-g.firstID] = nil
 	g.door.inFlight.Add(-1)
 	g.door.inFlightBytes.Add(-int64(call.size))
 	return call
@@ -138,7 +147,9 @@ func (g *Gateway) receiveVerdicts(from cluster.Process, p *transport.Packet) {
 		if verdict.Fields(&c); c.Err() != nil {
 			return
 		}
-		if call := g.take(verdict.ID); call != nil {
+		if call := g.find(verdict.ID); call != nil && verdict.Ruling == adjudicator.Doomed {
+			call.doomed = true
+		} else if call := g.take(verdict.ID); call != nil {
 			call.verdict = verdict
 			call.parker.Unpark()
 		}
@@ -192,7 +203,9 @@ func (g *Gateway) expireSubmissions(view *cluster.View, now time.Duration) {
 }
 
 func (g *Gateway) giveUp(call *submitCall) bool {
-	if call.err = g.unavailable("commit"); call.sent {
+	if call.doomed {
+		call.verdict = adjudicator.Verdict{Ruling: adjudicator.Conflict}
+	} else if call.err = g.unavailable("commit"); call.sent {
 		g.Counters.Unknown.Add(1)
 		call.err = &pgerr.Error{
 			Code:    pgerr.CompletionUnknown,

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+)
+
+// What conflicts with what, and who is made to wait.
+
+func slowly(steps ...step) request { return request{steps: steps, interactive: true, pause: 600 * ms} }
+
+// Of the cards, sift(1) wants those whose number is 2 or 5.
+func TestOnlyAWriteThatMeetsAPredicateConflicts(t *testing.T) {
+	script(t, func(s *stage) {
+		sifter := func() *operation {
+			op := s.submit(s.east, slowly(step{kind: sift, arg: 1}, step{kind: claim, row: uint8(len(s.record.operations))}))
+			s.runFor(200 * ms)
+			return op
+		}
+		for _, code := range []pgerr.Code{"", pgerr.SerializationFailure, pgerr.SerializationFailure, ""} {
+			op := sifter()
+			s.commit(s.west, credit(7)) // It goes to 1, 2, 3 and 4.
+			s.gets(op, code)
+			s.runFor(2 * time.Second)
+		}
+	})
+}
+
+func TestOnlyAChangeOfItsOwnDefinitionsConflicts(t *testing.T) {
+	script(t, func(s *stage) {
+		onCards, onClaims := s.submit(s.east, slowly(credit(1))), s.submit(s.west, slowly(step{kind: claim}))
+		s.runFor(200 * ms)
+		s.commit(s.central, step{kind: migrate, row: 1, arg: 1})
+		s.gets(onCards, "")
+		s.gets(onClaims, pgerr.SerializationFailure)
+	}, spread)
+}
+
+// Cards that different sites adjudicate are all wanted at once.
+func TestContendedTableIsGathered(t *testing.T) {
+	script(t, func(s *stage) {
+		cards := []uint8{s.card(s.east, 0), s.card(s.central, 0), s.card(s.west, 0)}
+		burst := func() time.Duration {
+			var ops []*operation
+			for i := range 60 {
+				ops = append(ops, s.submit(s.machines[i%3], request{steps: []step{credit(cards[i%3]), credit(cards[(i+1)%3])}}))
+			}
+			start := s.now
+			for _, op := range ops {
+				s.gets(op, "")
+			}
+			return s.now - start
+		}
+		burst()
+		s.within(time.Second, "the cards are gathered", func() bool { return s.record.epoch().Owners().Gathered(cardTable) })
+		s.expect(s.owns(s.central, cards[0]) && !s.record.epoch().Owners().Gathered(keys.NameTable), "central has them, and no other table")
+		s.runFor(time.Second)
+		took := burst()
+		s.expect(took < 250*ms, "they no longer queue, but they took %v", took)
+	}, spread)
+}
+
+// A client waits in line, and then its node is cut off. It has conflicted, so there is no doubt.
+func TestClientInLineIsNotLeftInDoubt(t *testing.T) {
+	script(t, func(s *stage) {
+		r := request{steps: []step{credit(1)}, interactive: true, pause: 100 * ms}
+		for range 20 {
+			s.east.process.spawn(func(c *client) { c.transact(r) })
+		}
+		s.runFor(50 * ms)
+		last := s.submit(s.west, r)
+		s.runFor(2 * time.Second)
+		s.expect(!last.over, "it is still in line")
+		s.isolate(s.west)
+		s.gets(last, pgerr.SerializationFailure)
+	})
+}
+
+// As a site's links turn slow, its nodes and the others give each other up one by one, and then find
+// each other again. None of that is a reason to pause the other two sites.
+func TestSiteThatTurnsSlowEndsNoEpoch(t *testing.T) {
+	for phase := range time.Duration(5) {
+		script(t, func(s *stage) {
+			s.runFor(5*time.Second + phase*20*ms)
+			number := s.record.epoch().Number
+			s.hinderBoth(hindrance{from: s.site(0), to: s.others(s.site(0)), delay: 2 * time.Second})
+			s.runFor(10 * time.Second)
+			s.expect(s.record.epoch().Number == number, "the epoch goes on, but %s", s.record.epoch().Reason)
+		}, twoNodes)
+	}
+}
