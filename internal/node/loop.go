@@ -29,20 +29,19 @@ type loop struct {
 	*machinery
 	rand *rand.Rand
 	wake chan struct{}
-	// pace, if set, says for how long the events that the core's Env posts to the core should gather.
-	// They are the calls of sessions. Other mail has been batched by its sender, and does not wait.
-	pace func() time.Duration
+	// pacer, if set, gathers the events that the core's Env posts to the core. They are the calls of
+	// sessions. Other mail has been batched by its sender, and does not wait.
+	pacer *pacer
 	// leastDelay is the shortest time from mail to its turn being over, since it was last reset.
 	leastDelay atomic.Int64
 
-	mu              sync.Mutex
-	inbox, gathered []mail
+	mu    sync.Mutex
+	inbox []mail
 	// waitingSince is when the inbox got its first mail.
 	waitingSince time.Duration
-	// taken says that a turn is under way, and fired that the timer has fired since the last began.
-	taken, fired bool
-	// gatherUntil is when gathered goes to the inbox, or 0 while events go straight there.
-	gatherUntil time.Duration
+	// taken says that a turn is under way. Since the last began, fired says that the timer has fired,
+	// and gathered that the pacer's round has become complete.
+	taken, fired, gathered bool
 
 	// The rest belongs to whoever has the turn.
 	core    actor.Core
@@ -92,14 +91,19 @@ func (l *loop) serve(m mail, limit int) {
 	l.tryTurn()
 }
 
-// gather keeps an event for the end of the pace, and reports false if there is none.
+// gather leaves an event with the pacer, and reports false if that is not gathering.
 func (l *loop) gather(m mail) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.gatherUntil != 0 {
-		l.gathered = append(l.gathered, m)
+	if l.pacer == nil || l.pacer.due == 0 {
+		return false
 	}
-	return l.gatherUntil != 0
+	if l.pacer.gather(m) {
+		if l.gathered = true; !l.taken {
+			l.rouse()
+		}
+	}
+	return true
 }
 
 func (l *loop) rouse() {
@@ -141,31 +145,28 @@ func (l *loop) tryTurn() {
 	if len(l.inbox) == 0 {
 		since = now
 	}
-	if l.pace != nil && now >= l.gatherUntil {
-		l.inbox = append(l.inbox, l.gathered...)
-		clear(l.gathered)
-		l.gathered, l.gatherUntil = l.gathered[:0], 0
-		if pace := l.pace(); pace > 0 {
-			l.gatherUntil = now + pace
-		}
+	var due time.Duration
+	if l.pacer != nil {
+		l.inbox = l.pacer.step(now, l.inbox)
+		due = l.pacer.due
 	}
 	l.batch, l.inbox = l.inbox, l.batch[:0]
-	l.taken, l.fired = true, false
+	l.taken, l.fired, l.gathered = true, false, false
 	l.mu.Unlock()
 
-	l.turn(since)
+	l.turn(since, due)
 
 	l.mu.Lock()
 	l.taken = false
-	more := l.fired || len(l.inbox) > 0
+	more := l.fired || l.gathered || len(l.inbox) > 0
 	l.mu.Unlock()
 	if more {
 		l.rouse()
 	}
 }
 
-// turn hands the core the batch, whose first mail came at since.
-func (l *loop) turn(since time.Duration) {
+// turn hands the core the batch, whose first mail came at since. The next turn is due by due, unless that is 0.
+func (l *loop) turn(since, due time.Duration) {
 	for _, m := range l.batch {
 		if done, ok := m.message.(finished); ok {
 			done()
@@ -175,8 +176,8 @@ func (l *loop) turn(since time.Duration) {
 	}
 	wait := l.core.Flush()
 	now := l.clock.Mono()
-	if l.gatherUntil != 0 {
-		wait = min(wait, l.gatherUntil-now)
+	if due != 0 {
+		wait = min(wait, due-now)
 	}
 	// Setting a timer may wake a thread, so one that would fire too early is left to do so.
 	if l.timerAt == 0 || now+wait < l.timerAt-timerSlack {

@@ -21,6 +21,7 @@ import (
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/cluster"
 	"tidewater/internal/config"
+	"tidewater/internal/nowait"
 	"tidewater/internal/pgwire"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/sql/types"
@@ -164,6 +165,10 @@ func (n *node) runProcess(ctx context.Context) error {
 		return err
 	}
 	defer clients.Close()
+	poller, err := nowait.NewPoller()
+	if err != nil {
+		return fmt.Errorf("node %s cannot watch its clients' sockets: %w", n.Name, err)
+	}
 
 	alive, die := context.WithCancelCause(ctx)
 	defer die(nil)
@@ -178,15 +183,17 @@ func (n *node) runProcess(ctx context.Context) error {
 		NewParker:  txn.NewParker,
 	})
 	if err != nil {
+		poller.Close()
 		return err
 	}
 	p.mesh = transport.NewMesh(transport.Options{
 		Cluster: n.Cluster.Name, Board: board, Dial: n.Machine.Dial, Deliver: p.deliver, Serve: p.serve, TLS: n.tls.peers, Logger: n.Logger,
 	}, peers)
 	p.Gateway.OnCommit = n.waits.observe
-	p.loops[actor.Gateway].pace = p.gatewayPace
+	p.loops[actor.Gateway].pacer = &pacer{poller: poller, inFlight: p.Gateway.InFlight}
 	p.clients = pgwire.NewServer(pgwire.Options{
-		Engine: sql, Database: p.Gateway, Logger: n.Logger, Status: func() []byte { return n.statusJSON(p) }, TLS: n.tls.clients, Password: n.Security.Password,
+		Engine: sql, Database: p.Gateway, Logger: n.Logger, Poller: poller,
+		Status: func() []byte { return n.statusJSON(p) }, TLS: n.tls.clients, Password: n.Security.Password,
 	})
 
 	running, stop := context.WithCancel(context.Background())
@@ -208,6 +215,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		defer close(closed)
 		p.Gateway.Stop()
 		p.clients.Close()
+		poller.Close()
 		p.copies.Lock()
 		stop()
 		p.mesh.Close()

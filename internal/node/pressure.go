@@ -9,14 +9,7 @@ import (
 	"tidewater/internal/cluster"
 )
 
-const (
-	pressureEvery = 50 * time.Millisecond
-
-	// With more requests than busyGateway in flight, a gateway lets its sessions' calls gather for gatherFor.
-	// Each hop to a store then carries many reads, for a fraction of the cost.
-	busyGateway = 100
-	gatherFor   = 3 * time.Millisecond
-)
+const pressureEvery = 50 * time.Millisecond
 
 // watchPressure posts the share of requests that this node has the time for.
 func (p *process) watchPressure(ctx context.Context) {
@@ -41,11 +34,4 @@ func (p *process) watchPressure(ctx context.Context) {
 		signs.requests, lastCount = count-lastCount, count
 		p.board.Admit.Store(uint32(v.adjust(signs) * cluster.AdmitAll))
 	}
-}
-
-func (p *process) gatewayPace() time.Duration {
-	if p.Gateway.InFlight() > busyGateway {
-		return gatherFor
-	}
-	return 0
 }

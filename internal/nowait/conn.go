@@ -93,3 +93,14 @@ func (c *Conn) WriteNow(p []byte) (n int) {
 	_ = c.raw.Control(func(fd uintptr) { n, _ = Write(fd, p) })
 	return n
 }
+
+// peekEnd reports whether the next read would find that the peer has closed the connection.
+func peekEnd(conn net.Conn) (ended bool) {
+	if c, ok := conn.(*Conn); ok {
+		_ = c.raw.Control(func(fd uintptr) { // it fails only if we have closed it
+			n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+			ended = n == 0 && err == nil || err == syscall.ECONNRESET
+		})
+	}
+	return ended
+}

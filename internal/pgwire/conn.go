@@ -32,7 +32,7 @@ const (
 // conn is one client.
 type conn struct {
 	server *Server
-	socket socket
+	socket net.Conn
 	// stream is the socket, or TLS over it.
 	stream net.Conn
 	// id and secret are the key of a cancel request.
@@ -55,10 +55,8 @@ type conn struct {
 	reserved int
 	// flushWanted is a Flush that is put off while more input is at hand, which may well be its Sync.
 	flushWanted bool
-	// answered says that something has been written since the last read.
-	answered bool
-	deadline time.Time
-	decoded  decoded
+	deadline    time.Time
+	decoded     decoded
 
 	out []byte
 	// writeErr ends the connection.
@@ -67,8 +65,7 @@ type conn struct {
 }
 
 func newConn(server *Server, nc net.Conn, id uint32) *conn {
-	c := &conn{server: server, socket: newSocket(nc), id: id}
-	c.stream = &c.socket
+	c := &conn{server: server, socket: nc, stream: nc, id: id}
 	rand.Read(c.secret[:])
 	return c
 }
@@ -76,7 +73,7 @@ func newConn(server *Server, nc net.Conn, id uint32) *conn {
 // wake makes a connection that is waiting for its client look at the server's state.
 func (c *conn) wake() { _ = c.socket.SetReadDeadline(time.Unix(1, 0)) } // it fails only if closed
 
-// kill ends a connection from another goroutine. Close would wait for the request that is running.
+// kill ends a connection from another goroutine, which may not close its socket.
 func (c *conn) kill() {
 	c.killed.Store(true)
 	_ = c.socket.SetDeadline(time.Unix(1, 0)) // it fails only if closed
@@ -113,7 +110,7 @@ func (c *conn) loop() error {
 		if err := c.socket.SetReadDeadline(c.deadline); err != nil {
 			return err
 		}
-		if err := c.socket.watch(c.pump); !errors.Is(err, os.ErrDeadlineExceeded) || c.writeErr != nil {
+		if err := c.pump(); !errors.Is(err, os.ErrDeadlineExceeded) || c.writeErr != nil {
 			return err
 		}
 		if !c.deadline.IsZero() && !time.Now().Before(c.deadline) {
@@ -125,7 +122,7 @@ func (c *conn) loop() error {
 	}
 }
 
-// pump handles the client's input for as long as there is any.
+// pump handles the client's input, until there is an error or the read deadline passes.
 func (c *conn) pump() error {
 	for {
 		c.turn.Add(1)
@@ -213,12 +210,6 @@ func (c *conn) fill() error {
 	}
 	c.taken = 0
 
-	// A client that has closed its end may have done so before the last read, and then no event will
-	// say so. If it has been written to since, its reset will.
-	if !c.answered {
-		c.socket.drained = false
-	}
-	c.answered = false
 	n, err := c.stream.Read(c.in[len(c.in):cap(c.in)])
 	if c.in = c.in[:len(c.in)+n]; n > 0 {
 		return nil
@@ -249,7 +240,7 @@ func (c *conn) flush() {
 	if c.writeErr == nil {
 		c.writeErr = c.write()
 	}
-	if c.out, c.answered = c.out[:0], true; c.writeErr != nil && c.session != nil {
+	if c.out = c.out[:0]; c.writeErr != nil && c.session != nil {
 		c.session.Abandon()
 	}
 }

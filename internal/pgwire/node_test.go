@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"tidewater/internal/nowait"
 	"tidewater/internal/pgwire"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/txn/txntest"
@@ -32,7 +33,12 @@ func start(t testing.TB, rerun bool, configure func(*pgwire.Options)) *node {
 		dbOptions.Rerun = session.NewEngine().NewRerun()
 	}
 	db := txntest.New(dbOptions)
-	opts := pgwire.Options{Engine: session.NewEngine(), Database: db, Status: func() []byte { return []byte(`{"node": "east-1"}`) }}
+	poller, err := nowait.NewPoller()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(poller.Close)
+	opts := pgwire.Options{Engine: session.NewEngine(), Database: db, Poller: poller, Status: func() []byte { return []byte(`{"node": "east-1"}`) }}
 	if configure != nil {
 		configure(&opts)
 	}

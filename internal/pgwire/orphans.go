@@ -1,6 +1,10 @@
 package pgwire
 
-import "time"
+import (
+	"time"
+
+	"tidewater/internal/nowait"
+)
 
 // orphanPeriod is how often the server looks for statements whose client has gone.
 const orphanPeriod = time.Second
@@ -17,11 +21,9 @@ func (s *Server) stopOrphans(done <-chan struct{}) {
 		case <-ticker.C:
 		}
 		for _, c := range s.slowConns() {
-			_ = c.socket.raw.Control(func(fd uintptr) { // it fails only if the connection has ended
-				if hungUp(fd) {
-					c.kill()
-				}
-			})
+			if nowait.HungUp(c.socket) {
+				c.kill()
+			}
 		}
 	}
 }
@@ -32,7 +34,7 @@ func (s *Server) slowConns() (slow []*conn) {
 	defer s.mu.Unlock()
 	for _, c := range s.conns {
 		turn := c.turn.Load()
-		if turn%2 == 1 && turn == c.seenTurn && c.socket.raw != nil {
+		if turn%2 == 1 && turn == c.seenTurn {
 			slow = append(slow, c)
 		}
 		c.seenTurn = turn

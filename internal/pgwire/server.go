@@ -17,6 +17,7 @@ import (
 	"syscall"
 	"time"
 
+	"tidewater/internal/nowait"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/txn"
@@ -35,6 +36,8 @@ type Options struct {
 	Engine   *session.Engine
 	Database txn.Database
 	Logger   *slog.Logger
+	// Poller, if set, watches the clients' sockets.
+	Poller *nowait.Poller
 	// Status returns the JSON that SELECT tidewater.status() shows. It must not wait for other nodes.
 	Status func() []byte
 	// TLS, if set, is required of every client.
@@ -112,7 +115,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		switch {
 		case err == nil:
 			pause = 0
-			s.admit(nc)
+			s.admit(s.adopt(nc))
 		case s.draining.Load():
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -122,6 +125,13 @@ func (s *Server) Serve(listener net.Listener) error {
 			s.opts.Logger.Warn("cannot accept a client", "error", err, "retry_in", pause)
 		}
 	}
+}
+
+func (s *Server) adopt(nc net.Conn) net.Conn {
+	if s.opts.Poller == nil {
+		return nowait.Wrap(nc)
+	}
+	return s.opts.Poller.Adopt(nc)
 }
 
 // admit starts a connection's goroutine. If the node is full it drops the one that has been logging

@@ -134,7 +134,7 @@ func (c *conn) negotiate(encrypt bool) error {
 	if _, err := c.stream.Write([]byte{'S'}); err != nil {
 		return err
 	}
-	stream := tls.Server(&c.socket, c.server.opts.TLS)
+	stream := tls.Server(c.socket, c.server.opts.TLS)
 	c.stream = stream
 	return stream.Handshake()
 }
