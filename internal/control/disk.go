@@ -21,8 +21,8 @@ const (
 	probeFile = "probe"
 
 	probeEvery = 200 * time.Millisecond
-	// A disk is slow after slowProbes syncs in a row that took over slowSync, or one that takes
-	// stuckAfter. It is well again after as many that were quick.
+	// A disk is slow after slowProbes syncs in a row that took over slowSync, or fewer that take
+	// stuckAfter in all. It is well again after as many that were quick.
 	slowSync   = 60 * time.Millisecond
 	slowProbes = 5
 	stuckAfter = time.Second
@@ -112,11 +112,13 @@ type probe struct {
 	slow  bool
 	// against counts the last probes that contradict slow.
 	against int
+	// wasted is how long the last probes have taken, since one that was quick.
+	wasted time.Duration
 }
 
 func (c *Control) probeDisk(now time.Duration) {
 	p := &c.probe
-	if p.since != 0 && now > p.since+stuckAfter || c.board.LogStuck.Load() {
+	if p.since != 0 && now-p.since+p.wasted > stuckAfter || c.board.LogStuck.Load() {
 		c.setSlowDisk(true)
 	}
 	if p.since != 0 || !p.every.Due(now, probeEvery) {
@@ -128,6 +130,9 @@ func (c *Control) probeDisk(now time.Duration) {
 		start := c.env.Now()
 		slow = writeFile(c.fs, c.fs.PathJoin(c.dir, probeFile), []byte("probe\n")) != nil || c.env.Now() > start+slowSync
 	}, func() {
+		if p.wasted += c.env.Now() - p.since; !slow {
+			p.wasted = 0
+		}
 		if p.since, p.against = 0, p.against+1; slow == p.slow {
 			p.against = 0
 		} else if p.against >= slowProbes {

@@ -74,7 +74,7 @@ func TestClientInLineIsNotLeftInDoubt(t *testing.T) {
 		last := s.submit(s.west, r)
 		s.runFor(2 * time.Second)
 		s.expect(!last.over, "it is still in line")
-		s.isolate(s.west)
+		defer s.isolate(s.west)()
 		s.gets(last, pgerr.SerializationFailure)
 	})
 }
