@@ -158,22 +158,23 @@ func (r *Request) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Ticket)
 	wire.Fixed(c, &r.Age)
 	wire.Int(c, &r.Tries)
-	wire.Bool(c, &r.OneMessage)
+	wire.Flags(c, &r.OneMessage, &r.Stale)
 	wire.Int(c, &r.Lease)
 	wire.Int(c, &r.Patience)
 	wire.Int(c, &r.Start)
 	wire.Fixed(c, &r.Checked)
-	wire.Bool(c, &r.Stale)
 	wire.Len(c, &r.Accesses)
 	for i := range r.Accesses {
 		a := &r.Accesses[i]
 		a.Key.Fields(c)
-		wire.Bool(c, &a.Seen)
+		wire.Flags(c, &a.Seen, &a.Unchecked)
 		wire.Bytes(c, &a.Old)
-		wire.Bool(c, &a.Unchecked)
-		wire.Int(c, &a.Op)
-		wire.Bytes(c, &a.New)
-		wire.Bytes(c, &a.Recipe)
+		if wire.Int(c, &a.Op); a.Op != 0 {
+			wire.Bytes(c, &a.New)
+			wire.Bytes(c, &a.Recipe)
+		} else if c.Decoding() {
+			a.New, a.Recipe = nil, nil
+		}
 		c.Require(a.Recipe == nil || a.Op == keys.Update)
 		c.Require(a.Op <= keys.Delete && (a.Op == 0 || !a.Unchecked && (a.Op == keys.Delete) == (a.New == nil)))
 	}

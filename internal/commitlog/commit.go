@@ -39,12 +39,14 @@ func (m *Commit) Fields(c *wire.Codec) {
 	if wire.Int(c, &span); c.Decoding() {
 		m.Start = m.Timestamp - span
 	}
-	wire.Fixed(c, &m.Origin)
-	wire.Int(c, &m.Request)
-	wire.Int(c, &m.Reruns)
-	wire.Bool(c, &m.Amended)
-	wire.Bytes(c, &m.Answer)
-	wire.Bool(c, &m.Wrote)
+	// Most of a feed's commits are another gateway's, and have only their writes.
+	hasOrigin := m.Origin != 0
+	if wire.Flags(c, &hasOrigin, &m.Amended, &m.Wrote); hasOrigin {
+		wire.Fixed(c, &m.Origin)
+		wire.Int(c, &m.Request)
+		wire.Int(c, &m.Reruns)
+		wire.Bytes(c, &m.Answer)
+	}
 	wire.Slice(c, &m.Writes)
 }
 

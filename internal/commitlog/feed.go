@@ -32,29 +32,50 @@ type subscription struct {
 type decodedEntry struct {
 	index   uint64
 	commits []Commit
+	// tables are those that the commits wrote.
+	tables []keys.Table
+}
+
+func (e *decodedEntry) decode(index uint64, entry Entry) (err error) {
+	e.index, e.tables = index, e.tables[:0]
+	if e.commits, err = DecodeCommits(e.commits[:0], entry.Commits()); err != nil {
+		*e = decodedEntry{}
+	}
+	for i := range e.commits {
+		for _, w := range e.commits[i].Writes {
+			e.tables = include(e.tables, w.Key.Table())
+		}
+	}
+	return err
+}
+
+func include(tables []keys.Table, table keys.Table) []keys.Table {
+	if slices.Contains(tables, table) {
+		return tables
+	}
+	return append(tables, table)
 }
 
 // each visits the commits in (after, through] in order, as far as one read of the log goes or until
-// visit returns false. It returns how far it got, which is after if the entries are not here.
-func (r *replica) each(after, through clock.Timestamp, visit func(*Commit) bool) clock.Timestamp {
+// visit returns false. It returns how far it got, which is after if the entries are not here, and the
+// tables that those entries wrote.
+func (r *replica) each(after, through clock.Timestamp, visit func(*Commit) bool) (reached clock.Timestamp, tables []keys.Table) {
 	if after < r.files.after {
-		return after
+		return after, nil
 	}
 	first, reached := r.files.indexAfter(after), after
 	for i, entry := range r.files.read(first, r.files.indexAfter(through-1)+1, feedStep) {
 		index := first + uint64(i)
 		slot := &r.decoded[index%uint64(len(r.decoded))]
-		if slot.index != index {
-			commits, err := DecodeCommits(slot.commits[:0], entry.Commits())
-			if err != nil {
-				*slot = decodedEntry{}
-				break
-			}
-			*slot = decodedEntry{index, commits}
+		if slot.index != index && slot.decode(index, entry) != nil {
+			break
+		}
+		for _, table := range slot.tables {
+			tables = include(tables, table)
 		}
 		for j := range slot.commits {
 			if c := &slot.commits[j]; after < c.Timestamp && c.Timestamp <= through && !visit(c) {
-				return c.Timestamp
+				return c.Timestamp, tables
 			}
 		}
 		reached = min(r.files.closedBefore(index+1), through)
@@ -62,7 +83,7 @@ func (r *replica) each(after, through clock.Timestamp, visit func(*Commit) bool)
 			*slot = decodedEntry{}
 		}
 	}
-	return reached
+	return reached, tables
 }
 
 // feed sends the subscriber its next commits. It reports whether the subscription goes on, and
@@ -96,22 +117,20 @@ func (l *Logs) feed(s *subscription) (alive, more bool) {
 func (r *replica) fill(m *Feed, s *subscription, through clock.Timestamp) {
 	out := wire.Encoder(r.scratch[:0])
 	var writes []keys.Write
-	m.Through = r.each(m.After, through, func(c *Commit) bool {
+	m.Through, m.Tables = r.each(m.After, through, func(c *Commit) bool {
 		writes = writes[:0]
 		for _, w := range c.Writes {
-			table := w.Key.Table()
-			if !slices.Contains(m.Tables, table) {
-				m.Tables = append(m.Tables, table)
-			}
-			if s.Buckets.Has(w.Key.Bucket()) || table == keys.DroppedTable {
+			if s.Buckets.Has(w.Key.Bucket()) || w.Key.Table() == keys.DroppedTable {
 				writes = append(writes, w)
 			}
 		}
-		share := Commit{Timestamp: c.Timestamp, Start: c.Timestamp}
-		if c.Origin == s.subscriber.Boot {
-			share = *c
-		} else if len(writes) == 0 {
+		own := c.Origin == s.subscriber.Boot
+		if !own && len(writes) == 0 {
 			return true
+		}
+		share := Commit{Timestamp: c.Timestamp, Start: c.Timestamp}
+		if own {
+			share = *c
 		}
 		share.Writes = writes
 		share.Fields(&out)
@@ -134,7 +153,7 @@ func (l *Logs) history(m *AskHistory) *History {
 	var out wire.Codec
 	count, through := 0, min(m.Through, r.files.closed())
 	for step := 0; step < historyBytes/feedStep && reply.Through < through && count < m.Limit; step++ {
-		reply.Through = r.each(reply.Through, through, func(c *Commit) bool {
+		reply.Through, _ = r.each(reply.Through, through, func(c *Commit) bool {
 			if slices.ContainsFunc(c.Writes, func(w keys.Write) bool { return w.Key.Table() >= keys.FirstUserTable }) {
 				shown := Commit{Timestamp: c.Timestamp, Start: c.Start, Writes: c.Writes}
 				shown.Fields(&out)

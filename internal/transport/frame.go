@@ -5,46 +5,141 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
 
 	"tidewater/internal/cluster"
 	"tidewater/internal/wire"
 )
 
-// A frame is the length of its body, the body's checksum, and the body.
+// A frame is the length of its body, the body's checksum, and the body. That is a message, or if the
+// length has packedBit, other frames in compressed form.
 const (
 	frameHeader = 8
+	packedBit   = 1 << 31
 	// maxFrame has room for the largest transaction.
 	maxFrame = 1 << 30
 	maxHello = 1 << 10
+
+	// Batches of requests and commits shrink to half or less, for about a nanosecond and a half a byte.
+	// Fewer bytes than minPacked gain too little. maxPacked bounds what is compressed before any is sent.
+	minPacked, maxPacked = 2 << 10, 4 << 20
 )
 
 func appendFrame(buf []byte, v wire.Value) []byte {
 	start := len(buf)
 	buf = wire.Append(append(buf, make([]byte, frameHeader)...), v)
-	body := buf[start+frameHeader:]
-	binary.LittleEndian.PutUint32(buf[start:], uint32(len(body)))
-	binary.LittleEndian.PutUint32(buf[start+4:], wire.Checksum(body))
+	fillHeader(buf[start:], 0)
 	return buf
 }
 
-// readFrame fills v from the next frame. v keeps the frame's memory.
-func readFrame(r io.Reader, limit uint32, v wire.Value) error {
+func fillHeader(frame []byte, flags uint32) {
+	body := frame[frameHeader:]
+	binary.LittleEndian.PutUint32(frame, uint32(len(body))|flags)
+	binary.LittleEndian.PutUint32(frame[4:], wire.Checksum(body))
+}
+
+// frameWriter compresses the frames that it writes, where that pays.
+type frameWriter struct {
+	to     io.Writer
+	packed []byte
+}
+
+// write writes whole frames.
+func (w *frameWriter) write(frames []byte) error {
+	for len(frames) > 0 {
+		size := frameLen(frames)
+		for size < len(frames) && size+frameLen(frames[size:]) <= maxPacked {
+			size += frameLen(frames[size:])
+		}
+		if _, err := w.to.Write(w.pack(frames[:size])); err != nil {
+			return err
+		}
+		frames = frames[size:]
+	}
+	if cap(w.packed) > keptBuffer {
+		w.packed = nil
+	}
+	return nil
+}
+
+func frameLen(frames []byte) int { return frameHeader + int(binary.LittleEndian.Uint32(frames)) }
+
+// pack returns one frame that holds the others, or else the frames as they are.
+func (w *frameWriter) pack(frames []byte) []byte {
+	if len(frames) < minPacked || len(frames) > maxPacked {
+		return frames
+	}
+	w.packed = slices.Grow(w.packed[:0], frameHeader+s2.MaxEncodedLen(len(frames)))
+	size := frameHeader + len(s2.Encode(w.packed[frameHeader:cap(w.packed)], frames))
+	if size > len(frames)*7/8 {
+		return frames
+	}
+	fillHeader(w.packed[:size], packedBit)
+	return w.packed[:size]
+}
+
+// frameReader reads messages, whether or not they were packed.
+type frameReader struct {
+	from io.Reader
+	// unpacked are the frames that are left of the last packed one.
+	unpacked []byte
+}
+
+// read fills v from the next message, which may have up to limit bytes. v keeps the frame's memory.
+func (r *frameReader) read(limit uint32, v wire.Value) error {
+	if len(r.unpacked) == 0 {
+		body, packed, err := readFrame(r.from, limit)
+		if err != nil {
+			return err
+		} else if !packed {
+			return wire.Decode(body, v)
+		}
+		if size, err := s2.DecodedLen(body); err != nil || size > min(maxPacked, int(limit)) {
+			return errBadPacking
+		}
+		if r.unpacked, err = s2.Decode(nil, body); err != nil {
+			return errBadPacking
+		}
+	}
+	if len(r.unpacked) < frameHeader || frameLen(r.unpacked) > len(r.unpacked) {
+		return errBadPacking
+	}
+	frame := slices.Clip(r.unpacked[:frameLen(r.unpacked)])
+	if r.unpacked = r.unpacked[len(frame):]; len(r.unpacked) == 0 {
+		r.unpacked = nil // or an idle connection would keep the last batch
+	}
+	if err := verify(frame, frame[frameHeader:]); err != nil {
+		return err
+	}
+	return wire.Decode(frame[frameHeader:], v)
+}
+
+var errBadPacking = fmt.Errorf("%w: a compressed frame does not hold whole frames", wire.ErrMalformed)
+
+func readFrame(r io.Reader, limit uint32) (body []byte, packed bool, err error) {
 	var header [frameHeader]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
-		return err
+		return nil, false, err
 	}
-	size := binary.LittleEndian.Uint32(header[:])
+	length := binary.LittleEndian.Uint32(header[:])
+	size := length &^ packedBit
 	if size > limit {
-		return fmt.Errorf("%w: a frame of %d bytes, where the limit is %d", wire.ErrMalformed, size, limit)
+		return nil, false, fmt.Errorf("%w: a frame of %d bytes, where the limit is %d", wire.ErrMalformed, size, limit)
 	}
-	body := make([]byte, size)
+	body = make([]byte, size)
 	if _, err := io.ReadFull(r, body); err != nil {
-		return err
+		return nil, false, err
 	}
+	return body, size != length, verify(header[:], body)
+}
+
+func verify(header, body []byte) error {
 	if wire.Checksum(body) != binary.LittleEndian.Uint32(header[4:]) {
 		return fmt.Errorf("%w: a frame fails its checksum", wire.ErrMalformed)
 	}
-	return wire.Decode(body, v)
+	return nil
 }
 
 // hello is the first frame in each direction. Its layout is the same in every version.

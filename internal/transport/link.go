@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -18,9 +17,7 @@ import (
 
 const (
 	// maxQueued bounds what waits for one connection. One more message of any size may pass it.
-	maxQueued = 32 << 20
-	// A message larger than maxDirect is worth another processor's time.
-	maxDirect   = 32 << 10
+	maxQueued   = 32 << 20
 	keptBuffer  = 1 << 20
 	redialPause = 50 * time.Millisecond
 	dialTimeout = time.Second
@@ -32,8 +29,8 @@ const (
 // link is the queue for one connection to a peer, and the goroutine that writes it. Whatever
 // gathers during one write goes out in the next, so batches grow with the load.
 //
-// While that goroutine has nothing to do, senders write for themselves what the socket takes at
-// once, since waking it costs more than the write. Under TLS, which cannot write in part, they do not.
+// While that goroutine has nothing to do, senders write for themselves what is too small to compress,
+// since waking it costs more than the write. Under TLS, which cannot write in part, they do not.
 type link struct {
 	mesh *Mesh
 	peer cluster.NodeID
@@ -41,6 +38,8 @@ type link struct {
 
 	mu     sync.Mutex
 	queued []byte
+	// begun is how much of the first queued frame a sender has written.
+	begun int
 	// idle is the connection while senders may write to it. Nothing is queued then.
 	idle nowait.Writer
 }
@@ -51,8 +50,9 @@ func (l *link) push(e *Envelope) {
 	if len(l.queued) < maxQueued {
 		l.queued = appendFrame(l.queued, e)
 	}
-	if l.idle != nil && len(l.queued) <= maxDirect {
-		if l.queued = slices.Delete(l.queued, 0, l.idle.WriteNow(l.queued)); len(l.queued) == 0 {
+	if l.idle != nil && len(l.queued) < minPacked {
+		if l.begun = l.idle.WriteNow(l.queued); l.begun == len(l.queued) {
+			l.queued, l.begun = l.queued[:0], 0
 			return
 		}
 	}
@@ -65,17 +65,17 @@ func (l *link) push(e *Envelope) {
 
 // take returns what is queued, in exchange for a buffer that is no longer needed. If there is
 // nothing, it leaves conn, which may be nil, to the senders.
-func (l *link) take(spare []byte, conn nowait.Writer) []byte {
+func (l *link) take(spare []byte, conn nowait.Writer) (queued []byte, begun int) {
 	if cap(spare) > keptBuffer {
 		spare = nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	queued := l.queued
-	if l.queued, l.idle = spare[:0], nil; len(queued) == 0 {
+	queued, begun = l.queued, l.begun
+	if l.queued, l.begun, l.idle = spare[:0], 0, nil; len(queued) == 0 {
 		l.idle = conn
 	}
-	return queued
+	return queued, begun
 }
 
 func (l *link) run() {
@@ -114,21 +114,29 @@ func (l *link) serve() error {
 		hangUp()
 	})
 	l.mesh.workers.Go(func() { l.watch(ctx, hangUp) })
+	return l.write(ctx, conn)
+}
+
+// write writes what is queued, until the connection fails or ctx ends.
+func (l *link) write(ctx context.Context, conn io.Writer) (err error) {
 	direct, _ := conn.(nowait.Writer)
+	out := frameWriter{to: conn}
 	var batch []byte
-	for {
-		if batch = l.take(batch, direct); len(batch) > 0 {
-			if _, err := conn.Write(batch); err != nil {
-				return err
+	for begun := 0; err == nil; {
+		switch batch, begun = l.take(batch, direct); {
+		case begun > 0:
+			_, err = conn.Write(batch[begun:])
+		case len(batch) > 0:
+			err = out.write(batch)
+		default:
+			select {
+			case <-l.wake:
+			case <-ctx.Done():
+				return nil
 			}
-			continue
-		}
-		select {
-		case <-l.wake:
-		case <-ctx.Done():
-			return nil
 		}
 	}
+	return err
 }
 
 // rtt returns the round trip to expect. It is generous for a peer that has not been reached, whose
@@ -151,7 +159,7 @@ func (l *link) handshake(conn net.Conn, hangUp func()) (net.Conn, error) {
 	if _, err := conn.Write(appendFrame(nil, ours)); err != nil {
 		return nil, err
 	}
-	if err := readFrame(conn, maxHello, theirs); err != nil {
+	if err := (&frameReader{from: conn}).read(maxHello, theirs); err != nil {
 		return nil, err
 	}
 	return conn, ours.check(theirs)

@@ -126,7 +126,7 @@ func (m *Mesh) receive(conn net.Conn) {
 	}
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	var theirs hello
-	err := readFrame(conn, maxHello, &theirs)
+	err := (&frameReader{from: conn}).read(maxHello, &theirs)
 	if err == nil {
 		ours := m.hello(theirs.from)
 		if _, err = conn.Write(appendFrame(nil, ours)); err == nil {
@@ -134,12 +134,13 @@ func (m *Mesh) receive(conn net.Conn) {
 		}
 	}
 	conn.SetDeadline(time.Time{})
-	for r := bufio.NewReaderSize(conn, 64<<10); err == nil; {
+	buffer := bufio.NewReaderSize(conn, 64<<10)
+	for in := (frameReader{from: buffer}); err == nil; {
 		var e Envelope
-		if err = readFrame(r, maxFrame, &e); err != nil {
+		if err = in.read(maxFrame, &e); err != nil {
 			break
 		}
-		if here := e.To == m.opts.Board.Self.Node; here && r.Buffered() == 0 && ClassOf(e.Message) == Normal {
+		if here := e.To == m.opts.Board.Self.Node; here && buffer.Buffered()+len(in.unpacked) == 0 && ClassOf(e.Message) == Normal {
 			m.opts.Serve(e.From, e.Part, e.Message)
 		} else if here {
 			m.opts.Deliver(e.From, e.Part, e.Message)

@@ -22,7 +22,9 @@ type Value interface{ Fields(*Codec) }
 // Codec either appends fields to a buffer, or takes them from one. Decoded byte slices point into
 // that buffer. After a mistake it yields zeros, and Err reports it.
 type Codec struct {
-	buf      []byte
+	buf []byte
+	// read is how much of buf has been decoded.
+	read     int
 	decoding bool
 	failed   bool
 }
@@ -56,18 +58,18 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
 // Buffer returns what has been written, or what is still to be read.
-func (c *Codec) Buffer() []byte { return c.buf }
+func (c *Codec) Buffer() []byte { return c.buf[c.read:] }
 
 // Decoding reports whether the Codec reads.
 func (c *Codec) Decoding() bool { return c.decoding }
 
 // More reports whether there is anything left to read.
-func (c *Codec) More() bool { return len(c.buf) > 0 }
+func (c *Codec) More() bool { return c.read < len(c.buf) }
 
 // Require marks the input as malformed unless ok.
 func (c *Codec) Require(ok bool) {
 	if !ok && c.decoding {
-		c.failed, c.buf = true, nil
+		c.failed, c.read = true, len(c.buf)
 	}
 }
 
@@ -93,12 +95,16 @@ func Int[T integer](c *Codec, v *T) {
 }
 
 func (c *Codec) uvarint() uint64 {
-	v, n := binary.Uvarint(c.buf)
+	if c.read < len(c.buf) && c.buf[c.read] < 0x80 {
+		c.read++
+		return uint64(c.buf[c.read-1])
+	}
+	v, n := binary.Uvarint(c.Buffer())
 	if n <= 0 {
 		c.Require(false)
 		return 0
 	}
-	c.buf = c.buf[n:]
+	c.read += n
 	return v
 }
 
@@ -112,24 +118,34 @@ func Fixed[T ~uint64 | ~int64](c *Codec, v *T) {
 }
 
 func (c *Codec) take(n uint64) []byte {
-	if c.failed || n > uint64(len(c.buf)) {
+	if c.failed || n > uint64(len(c.buf)-c.read) {
 		c.Require(false)
 		return nil
 	}
-	b := c.buf[:n:n]
-	c.buf = c.buf[n:]
-	return b
+	start := c.read
+	c.read += int(n)
+	return c.buf[start:c.read:c.read]
 }
 
 // Bool codes a boolean.
-func Bool(c *Codec, v *bool) {
-	var n uint8
-	if *v {
-		n = 1
+func Bool(c *Codec, v *bool) { Flags(c, v) }
+
+// Flags codes up to seven booleans in one byte.
+func Flags(c *Codec, flags ...*bool) {
+	if c.decoding {
+		bits := c.uvarint()
+		for i, flag := range flags {
+			*flag = bits>>i&1 != 0
+		}
+		return
 	}
-	if Int(c, &n); c.decoding {
-		*v = n != 0
+	var bits byte
+	for i, flag := range flags {
+		if *flag {
+			bits |= 1 << i
+		}
 	}
+	c.buf = append(c.buf, bits)
 }
 
 // Bytes codes a byte slice, and keeps nil apart from empty.
@@ -164,7 +180,7 @@ func Len[T any](c *Codec, v *[]T) {
 		return
 	}
 	// Every element takes a byte at least, so a lying length cannot cost much memory.
-	if c.Require(n <= uint64(len(c.buf))); c.failed {
+	if c.Require(n <= uint64(len(c.Buffer()))); c.failed {
 		n = 0
 	}
 	if n > uint64(cap(*v)) {

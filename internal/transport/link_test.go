@@ -1,0 +1,101 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"tidewater/internal/wire"
+)
+
+// socket takes only a part of most direct writes.
+type socket struct {
+	mu     sync.Mutex
+	random *rand.Rand
+	data   []byte
+	// torn counts the direct writes that it took in part.
+	torn int
+}
+
+func (s *socket) Write(b []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.data = append(s.data, b...)
+	return len(b), nil
+}
+
+func (s *socket) WriteNow(b []byte) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := min(s.random.IntN(2*len(b)), len(b))
+	if s.data = append(s.data, b[:n]...); 0 < n && n < len(b) {
+		s.torn++
+	}
+	return n
+}
+
+// payload returns the data of packet i, which is of any size, and compresses well in three cases of four.
+func payload(i uint64) []byte {
+	random := rand.New(rand.NewPCG(i, 0))
+	data := make([]byte, []int{1, 100, 100, minPacked, 20 * minPacked}[random.IntN(5)])
+	if i%500 == 7 {
+		data = make([]byte, maxPacked/2*int(1+i/500))
+	}
+	for j := range data {
+		if data[j] = byte(i); i%4 == 0 {
+			data[j] = byte(random.Uint32())
+		}
+	}
+	return data
+}
+
+func TestLinkDeliversEveryMessageAndCompresses(t *testing.T) {
+	const count = 1500
+	l, s := &link{wake: make(chan struct{}, 1)}, &socket{random: rand.New(rand.NewPCG(1, 2))}
+	// With its context ended, write returns as soon as it has caught up.
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	raw := 0
+	for i := range uint64(count) {
+		l.push(&Envelope{Message: &Packet{Seq: i, Data: payload(i)}})
+		if raw += len(payload(i)); s.random.IntN(3) == 0 || i == count-1 {
+			if err := l.write(ended, s); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	in := frameReader{from: bytes.NewReader(s.data)}
+	for i := range uint64(count) {
+		var e Envelope
+		if err := in.read(maxFrame, &e); err != nil || !bytes.Equal(e.Message.(*Packet).Data, payload(i)) {
+			t.Fatalf("packet %d did not arrive as it was sent: %v", i, err)
+		}
+	}
+	if err := in.read(maxFrame, new(Envelope)); err != io.EOF || s.torn == 0 || len(s.data) > raw-maxPacked {
+		t.Errorf("%d bytes were sent as %d, with %d torn writes, and ended with %v", raw, len(s.data), s.torn, err)
+	}
+}
+
+// FuzzPackedFrame: whatever a compressed frame holds, reading it ends in messages or an error.
+func FuzzPackedFrame(f *testing.F) {
+	frame := appendFrame(nil, &Envelope{Message: &Packet{Data: make([]byte, minPacked)}})
+	for _, inner := range [][]byte{frame, frame[:len(frame)-1], append(frame, 1), append(frame[:len(frame)-1:len(frame)-1], 1)} {
+		f.Add(bytes.Clone(new(frameWriter).pack(inner)[frameHeader:]))
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		packed := append(make([]byte, frameHeader), body...)
+		fillHeader(packed, packedBit)
+		in := frameReader{from: bytes.NewReader(packed)}
+		var err error
+		for err == nil {
+			err = in.read(maxFrame, new(Envelope))
+		}
+		if err != io.EOF && !errors.Is(err, wire.ErrMalformed) {
+			t.Fatal(err)
+		}
+	})
+}
