@@ -86,11 +86,11 @@ func readCatalog(tx txn.Tx) (*catalog.Catalog, error) {
 	if strings.HasPrefix(string(version), restoring) {
 		return nil, refusal("the cluster is in the middle of a restore; finish that first")
 	}
-	stored, err := tx.Get(catalog.Key, txn.Plain)
+	stored, err := catalog.Read(tx)
 	if err != nil {
 		return nil, err
 	}
-	return catalog.Decode[catalog.Catalog](stored)
+	return stored.Decode()
 }
 
 // liveTables returns all that holds rows. An index that is being built is copied as it stands.

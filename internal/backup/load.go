@@ -120,9 +120,7 @@ func finish(tx txn.Tx, version, id string, c *catalog.Catalog) error {
 	return errDisturbed
 }
 
+// writeCatalog changes what every statement relies on, which saves comparing the catalogs.
 func writeCatalog(tx txn.Tx, op keys.Op, version string, c *catalog.Catalog) error {
-	if err := tx.Write(op, keys.SchemaVersion, []byte(version)); err != nil {
-		return err
-	}
-	return tx.Write(op, catalog.Key, catalog.Encode(c))
+	return catalog.Write(tx, op, version, c, []keys.Definition{catalog.Global})
 }

@@ -31,10 +31,10 @@ func TestRestoreSteps(t *testing.T) {
 			t.Fatalf("%s of %s gave %d, not %d: %s", name, id, w.Code, want, w.Body)
 		}
 		err := s.Database.Peek(t.Context(), func(tx txn.Tx) error {
-			stored, _ := tx.Get(catalog.Key, txn.Plain)
-			c, err := catalog.Decode[catalog.Catalog](stored)
+			stored, _ := catalog.Read(tx)
+			c, err := stored.Decode()
 			if err == nil && (len(c.Tables) != tables || c.NextID != full.NextID) {
-				t.Fatalf("after %s of %s the catalog is %s", name, id, stored)
+				t.Fatalf("after %s of %s the catalog is %s", name, id, catalog.Encode(c))
 			}
 			return err
 		})

@@ -107,11 +107,11 @@ func (m *meter) readCatalog(ctx context.Context) {
 		if err != nil || bytes.Equal(schema, m.schema) {
 			return err
 		}
-		stored, err := tx.Get(catalog.Key, txn.Plain)
+		stored, err := catalog.Read(tx)
 		if err != nil {
 			return err
 		}
-		c, err := catalog.Decode[catalog.Catalog](stored)
+		c, err := stored.Decode()
 		if err == nil {
 			m.catalog, m.schema = c, bytes.Clone(schema)
 		}

@@ -1,8 +1,8 @@
 // Package catalog defines what the database knows of its tables and functions, and how it is stored.
 //
 // The whole catalog is one row. A second, small row, keys.SchemaVersion, holds a random id of it.
-// Every transaction reads the id, so a schema change conflicts with all that overlap it, and a node
-// reads and compiles the catalog itself only when it meets an id that is new to it.
+// Every transaction reads the id, and a node reads and compiles the catalog itself only when it meets
+// an id that is new to it. What a transaction is checked for is finer: see definition.go.
 package catalog
 
 import (
@@ -17,9 +17,6 @@ import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
-
-// Key is the row that holds the catalog.
-var Key = keys.Append(nil, keys.CatalogTable, nil)
 
 // RetiredKey is the row that holds the last definition of a table that has been dropped, emptied or
 // rewritten. The change feed needs it to show the table's old commits.
@@ -140,7 +137,9 @@ type Param struct {
 func Empty() *Catalog { return &Catalog{NextID: keys.FirstUserTable, NextOID: firstOID} }
 
 // Encode returns the stored form of a Catalog or a Table.
-func Encode[T Catalog | Table](v *T) []byte {
+func Encode[T Catalog | Table](v *T) []byte { return marshal(v) }
+
+func marshal(v any) []byte {
 	data, err := json.Marshal(v)
 	if err != nil {
 		panic(err) // The definitions are plain data.

@@ -89,7 +89,7 @@ func (c *Change) retypeColumn(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 		fail.Unsupported("ALTER COLUMN ... TYPE with USING")
 	}
 	column := &t.Columns[i]
-	column.Type, column.Missing = c.before.TypeOf(def.TypeName), nil
+	column.Type, column.Missing = c.typeOf(def.TypeName), nil
 	if requireStorable(*column); slices.Contains(t.Key, i) {
 		requireOrdered(column.Type)
 	}

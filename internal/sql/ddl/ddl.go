@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/types"
 )
 
 // maxName is the longest name that PostgreSQL's parser lets through.
@@ -83,6 +84,8 @@ func Compile(source *parse.Statement) Statement {
 
 // after returns the schema as edited so far.
 func (c *Change) after() *plan.Schema { return c.before.With(c.Catalog) }
+
+func (c *Change) typeOf(name *pg.TypeName) types.Type { return plan.NewUnit(c.before).TypeOf(name) }
 
 func (c *Change) skip(code pgerr.Code, format string, args ...any) {
 	c.run.Env.Notice("NOTICE", pgerr.New(code, format+", skipping", args...))

@@ -110,7 +110,7 @@ func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
 	var names []string
 	for _, n := range list {
 		written := n.GetFunctionParameter()
-		p := catalog.Param{Name: written.Name, Type: c.before.TypeOf(written.ArgType).Base(), Default: text(written.Defexpr)}
+		p := catalog.Param{Name: written.Name, Type: c.typeOf(written.ArgType).Base(), Default: text(written.Defexpr)}
 		if p.Name != "" && slices.Contains(names, p.Name) {
 			fail.With(invalidDefinition, "parameter name %q used more than once", p.Name)
 		}
@@ -152,7 +152,7 @@ func (c *Change) returnType(def *catalog.Function, written *pg.TypeName) {
 			def.Results = append(def.Results, catalog.Param{Name: column.Name, Type: column.Type})
 		}
 	default:
-		def.Results = []catalog.Param{{Type: c.before.TypeOf(written).Base()}}
+		def.Results = []catalog.Param{{Type: c.typeOf(written).Base()}}
 	}
 	if len(def.Results) == 0 {
 		fail.Unsupported("a function that returns no columns")
@@ -177,7 +177,7 @@ func (c *Change) function(object *pg.ObjectWithArgs) (*catalog.Function, *pgerr.
 	var args []types.Type
 	var shown []string
 	for _, arg := range object.Objargs {
-		t := c.before.TypeOf(arg.GetTypeName()).Base()
+		t := c.typeOf(arg.GetTypeName()).Base()
 		args, shown = append(args, t), append(shown, t.String())
 	}
 	var found *catalog.Function

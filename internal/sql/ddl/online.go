@@ -25,7 +25,7 @@ func CanBeOnline(n *pg.Node) bool {
 //
 // One transaction announces it, and from then on every writer keeps it up. Others Fill it, a batch
 // at a time, and a last one Publishes it. No lease or wait is needed between the steps: a
-// transaction that began under the old schema cannot commit after the new one has.
+// transaction that used the table's old definition cannot commit after the new one has.
 type Build struct {
 	table    uint32
 	progress keys.Table
@@ -58,9 +58,10 @@ func (b *Build) find(c *catalog.Catalog) (*catalog.Table, *catalog.Index) {
 	return nil, nil
 }
 
-func (b *Build) mustFind(c *catalog.Catalog) (*catalog.Table, *catalog.Index) {
+func (b *Build) mustFind(run *exec.Run, c *catalog.Catalog) (*catalog.Table, *catalog.Index) {
 	t, index := b.find(c)
 	if t == nil {
+		run.RelyOnCatalog()
 		fail.With("55006", "another statement changed the table while its index or key was being built; check the table, and try again")
 	}
 	return t, index
@@ -69,7 +70,7 @@ func (b *Build) mustFind(c *catalog.Catalog) (*catalog.Table, *catalog.Index) {
 // Fill does the batch after last, of up to limit rows, and returns nil if that ends the filling. Its
 // transaction should be RepeatableRead, so that it conflicts only where it must.
 func (b *Build) Fill(run *exec.Run, schema *plan.Schema, last *exec.Batch, limit int) *exec.Batch {
-	t, index := b.mustFind(schema.Catalog)
+	t, index := b.mustFind(run, schema.Catalog)
 	if index != nil {
 		return schema.BackfillIndex(t, index).Run(run, last, limit)
 	}
@@ -78,7 +79,7 @@ func (b *Build) Fill(run *exec.Run, schema *plan.Schema, last *exec.Batch, limit
 
 // Publish puts what has been filled into use.
 func (b *Build) Publish(c *Change) {
-	t, index := b.mustFind(c.Catalog)
+	t, index := b.mustFind(c.run, c.Catalog)
 	c.discard(b.progress)
 	if index != nil {
 		index.Progress = 0

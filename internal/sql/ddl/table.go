@@ -105,7 +105,7 @@ func appendColumn(t *catalog.Table, column catalog.Column) {
 // addColumn returns those of the column's constraints that are really the table's.
 func (c *Change) addColumn(t *catalog.Table, def *pg.ColumnDef) (constraints []*pg.Constraint) {
 	plan.CheckCollation(def.CollClause.GetCollname())
-	column := catalog.Column{Name: def.Colname, Type: c.before.TypeOf(def.TypeName)}
+	column := catalog.Column{Name: def.Colname, Type: c.typeOf(def.TypeName)}
 	nullable := false
 	for _, n := range def.Constraints {
 		switch k := n.GetConstraint(); k.Contype {

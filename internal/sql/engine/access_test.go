@@ -198,7 +198,7 @@ func TestReadOnlyFollowsCalls(t *testing.T) {
 		"WITH gone AS (DELETE FROM t) SELECT 1": false, "COPY t TO STDOUT": true, "DO 'BEGIN PERFORM ping(1); END'": false, "DROP TABLE t": false,
 	} {
 		db.must("SELECT")
-		if p, err := db.query(sql).Plan(db.engine.Latest()); err != nil || p.ReadOnly != want {
+		if p, err := db.engine.Latest().Plan(db.query(sql)); err != nil || p.ReadOnly != want {
 			t.Errorf("%s: ReadOnly is not %v, with error %v", sql, want, err)
 		}
 	}

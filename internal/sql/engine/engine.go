@@ -6,6 +6,7 @@
 package engine
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"sync"
@@ -34,7 +35,8 @@ const keptSchemas = 16
 type Schema struct {
 	*plan.Schema
 	// id is the value of keys.SchemaVersion, which is absent in a new database.
-	id string
+	id      string
+	digests catalog.Digests
 }
 
 // Engine is what a node's executors share. It is safe for concurrent use.
@@ -42,6 +44,9 @@ type Engine struct {
 	empty  *Schema
 	latest atomic.Pointer[Schema]
 	memory atomic.Int64
+
+	// decoding is held while a catalog is made ready, which all transactions ask for at the same moment.
+	decoding sync.Mutex
 
 	mu sync.Mutex
 	// kept is a ring, whose oldest entry is at next.
@@ -52,7 +57,7 @@ type Engine struct {
 // New returns an engine.
 func New() *Engine {
 	library := &plan.Library{Functions: system.Functions(), Views: system.Views(), Compile: plpgsql.Compile}
-	e := &Engine{empty: &Schema{Schema: plan.NewSchema(catalog.Empty(), library)}}
+	e := &Engine{empty: &Schema{Schema: plan.NewSchema(catalog.Empty(), library), digests: catalog.Empty().Digests()}}
 	e.latest.Store(e.empty)
 	return e
 }
@@ -63,21 +68,30 @@ func (e *Engine) Latest() *Schema { return e.latest.Load() }
 
 // schemaOf returns the schema of a transaction. As a rule that is one read, and one comparison.
 func (e *Engine) schemaOf(run *exec.Run) *Schema {
-	id := run.Get(keys.SchemaVersion, txn.Guard)
+	id := run.Get(keys.SchemaVersion, txn.Unchecked)
 	s := e.latest.Load()
 	if s.id == string(id) {
 		return s
 	}
 	if s = e.find(string(id)); s == nil {
-		// Whoever writes the catalog writes the version too, so checking that is enough.
-		stored := run.Get(catalog.Key, txn.Plain)
-		if stored == nil {
-			fail.Raise(errors.New("the database has a schema version but no catalog"))
-		}
-		s = e.keep(string(id), fail.Must(catalog.Decode[catalog.Catalog](stored)))
+		s = e.load(run)
 	}
 	e.latest.Store(s)
 	return s
+}
+
+func (e *Engine) load(run *exec.Run) *Schema {
+	stored, err := catalog.Read(run.Tx)
+	if errors.Is(err, catalog.ErrMissing) {
+		fail.Raise(err)
+	}
+	run.Check(err)
+	e.decoding.Lock()
+	defer e.decoding.Unlock()
+	if s := e.find(stored.Version); s != nil {
+		return s
+	}
+	return e.keep(stored.Version, fail.Must(stored.Decode()))
 }
 
 func (e *Engine) find(id string) *Schema {
@@ -86,10 +100,6 @@ func (e *Engine) find(id string) *Schema {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.findLocked(id)
-}
-
-func (e *Engine) findLocked(id string) *Schema {
 	for _, s := range e.kept {
 		if s != nil && s.id == id {
 			return s
@@ -98,30 +108,24 @@ func (e *Engine) findLocked(id string) *Schema {
 	return nil
 }
 
-// keep returns the one Schema for an id, though many transactions may have missed it at once.
 func (e *Engine) keep(id string, c *catalog.Catalog) *Schema {
+	s := &Schema{e.empty.With(c), id, c.Digests()}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	s := e.findLocked(id)
-	if s == nil {
-		s = &Schema{e.empty.With(c), id}
-		e.kept[e.next], e.next = s, (e.next+1)%keptSchemas
-	}
+	e.kept[e.next], e.next = s, (e.next+1)%keptSchemas
 	return s
 }
 
 // store writes a changed catalog. Its id is random, and not a count, because transactions that never
 // commit make schemas too, and no two may share an id.
 func (e *Engine) store(run *exec.Run, old *Schema, c *catalog.Catalog) *Schema {
-	encoded := catalog.Encode(c)
-	if string(encoded) == string(catalog.Encode(old.Catalog)) {
+	if bytes.Equal(catalog.Encode(c), catalog.Encode(old.Catalog)) {
 		return old
 	}
-	id, op := rand.Text(), keys.Update
+	s, op := e.keep(rand.Text(), c), keys.Update
 	if old.id == "" {
 		op = keys.Insert
 	}
-	run.Write(op, keys.SchemaVersion, []byte(id))
-	run.Write(op, catalog.Key, encoded)
-	return e.keep(id, c)
+	run.Check(catalog.Write(run.Tx, op, s.id, c, old.digests.Changed(s.digests)))
+	return s
 }

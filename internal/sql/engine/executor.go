@@ -3,6 +3,7 @@ package engine
 import (
 	"strconv"
 
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
@@ -32,6 +33,8 @@ type Executor struct {
 	engine *Engine
 	schema *Schema
 	run    exec.Run
+	// relied is the plan whose definitions the Tx was given last.
+	relied *Plan
 }
 
 // NewExecutor returns an executor.
@@ -43,6 +46,7 @@ func (e *Engine) NewExecutor() *Executor {
 func (x *Executor) Begin(tx txn.Tx, env Env) (err error) {
 	defer fail.Catch(&err)
 	x.run.Start(tx, env)
+	x.relied = nil
 	x.use(x.engine.schemaOf(&x.run))
 	return nil
 }
@@ -52,17 +56,46 @@ func (x *Executor) use(schema *Schema) {
 	user := x.run.Env.User()
 	x.schema, x.run.Actor = schema, schema.Actor(user)
 	if x.run.Role == nil && !x.run.Env.Trusted() && !schema.HasRole(user) {
-		fail.With("28000", "role %q does not exist; it has been dropped since this connection began", user)
+		x.refuse("28000", "role %q does not exist; it has been dropped since this connection began", user)
 	}
 	switch role := x.run.Env.Role(); {
 	case role == "" || role == user:
 	case role != catalog.Founder && !schema.HasRole(role):
-		fail.With("22023", "role %q does not exist", role)
+		x.refuse("22023", "role %q does not exist", role)
 	case !schema.Catalog.Owns(x.run.Role, role):
-		fail.With(plan.InsufficientPrivilege, "permission denied to set role %q", role)
+		x.refuse(plan.InsufficientPrivilege, "permission denied to set role %q", role)
 	default:
 		x.run.Actor = schema.Actor(role)
 	}
+}
+
+// refuse raises an error that the catalog's roles have caused.
+func (x *Executor) refuse(code pgerr.Code, format string, args ...any) {
+	x.run.RelyOnCatalog()
+	fail.With(code, format, args...)
+}
+
+// Plan returns a query's plan for the attempt's schema, and makes the attempt rely on it. A failure to
+// plan is an answer too, and any schema change might mend it.
+func (x *Executor) Plan(q *Query) (p *Plan, err error) {
+	defer fail.Catch(&err)
+	if p, err = x.schema.Plan(q); err != nil {
+		x.run.RelyOnCatalog()
+		return nil, err
+	}
+	x.relyOn(p)
+	return p, nil
+}
+
+func (x *Executor) relyOn(p *Plan) {
+	switch {
+	case p == x.relied:
+	case p.definitions == nil:
+		x.run.RelyOnCatalog()
+	default:
+		x.run.Tx.Rely(p.definitions)
+	}
+	x.relied = p
 }
 
 // Schema returns the attempt's schema, with the changes that this executor has made to it.
@@ -76,7 +109,7 @@ func (x *Executor) TxErr() error { return x.run.TxErr }
 func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err error) {
 	defer fail.Catch(&err)
 	defer x.run.Finish()
-	if p.change != nil {
+	if x.relyOn(p); p.change != nil {
 		x.change(func(c *ddl.Change) { tag.Command = p.change(c) })
 		return tag, nil
 	}
@@ -121,6 +154,7 @@ func (x *Executor) CopyIn(p *Plan, next func() ([]types.Value, error)) (Tag, err
 }
 
 func (x *Executor) change(edit func(c *ddl.Change)) {
+	x.run.RelyOnCatalog()
 	c := ddl.NewChange(&x.run, x.schema.Schema)
 	edit(c)
 	x.use(x.engine.store(&x.run, x.schema, c.Catalog))

@@ -70,7 +70,7 @@ func (db *database) runIn(tx txn.Tx, sql string) (string, error) {
 	}
 	var sink textSink
 	for _, statement := range statements {
-		p, err := NewQuery(statement, nil).Plan(x.Schema())
+		p, err := x.Plan(NewQuery(statement, nil))
 		if err != nil {
 			return "", err
 		}

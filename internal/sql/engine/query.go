@@ -2,11 +2,13 @@ package engine
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
@@ -26,7 +28,8 @@ type Copy struct {
 	Options []*pg.Node
 }
 
-// Plan is a statement compiled for one Schema. Goroutines may share it.
+// Plan is a statement compiled for one Schema, and good for all that agree with it on its definitions.
+// Goroutines may share it.
 type Plan struct {
 	Params []types.Type
 	// Columns are those of the result, or those that a COPY carries.
@@ -43,6 +46,8 @@ type Plan struct {
 	NeedsValues bool
 
 	schema *Schema
+	// definitions is nil for a plan that relies on the whole catalog.
+	definitions []keys.Definition
 	// A plan either changes the schema, or is a body to run in a frame of its unit.
 	change ddl.Statement
 	unit   *plan.Unit
@@ -55,7 +60,15 @@ type Query struct {
 	Statement *parse.Statement
 	params    []types.Type
 	// plans has two, since transactions on either side of a schema change overlap.
-	plans [2]atomic.Pointer[Plan]
+	plans [2]atomic.Pointer[fitted]
+	// planning makes those who meet a new schema together wait for one compilation.
+	planning sync.Mutex
+}
+
+// fitted is a plan, and a schema for which it is known to be good.
+type fitted struct {
+	schema *Schema
+	plan   *Plan
 }
 
 // NewQuery takes the declared types of the parameters. The zero Type, or too few, leaves them to be inferred.
@@ -63,19 +76,45 @@ func NewQuery(statement *parse.Statement, params []types.Type) *Query {
 	return &Query{Statement: statement, params: params}
 }
 
-// Plan returns the statement's plan for a schema.
-func (q *Query) Plan(schema *Schema) (*Plan, error) {
-	for i := range q.plans {
-		if p := q.plans[i].Load(); p != nil && p.schema == schema {
-			return p, nil
+// Plan returns a query's plan, for a guess. An answer may rest only on Executor.Plan.
+func (s *Schema) Plan(q *Query) (*Plan, error) {
+	if p := q.planned(s); p != nil {
+		return p, nil
+	}
+	q.planning.Lock()
+	defer q.planning.Unlock()
+	if p := q.planned(s); p != nil {
+		return p, nil
+	}
+	p := q.undisturbed(s)
+	if p == nil {
+		p = &Plan{schema: s, unit: plan.NewUnit(s.Schema)}
+		if err := fail.Try(func() { p.compile(q) }); err != nil {
+			return nil, err
 		}
 	}
-	p := &Plan{schema: schema, unit: plan.NewUnit(schema.Schema)}
-	if err := fail.Try(func() { p.compile(q) }); err != nil {
-		return nil, err
-	}
-	q.plans[1].Store(q.plans[0].Swap(p))
+	q.plans[1].Store(q.plans[0].Load())
+	q.plans[0].Store(&fitted{s, p})
 	return p, nil
+}
+
+func (q *Query) planned(schema *Schema) *Plan {
+	for i := range q.plans {
+		if f := q.plans[i].Load(); f != nil && f.schema == schema {
+			return f.plan
+		}
+	}
+	return nil
+}
+
+// undisturbed returns a plan of another schema that has the same definitions in this one, or nil.
+func (q *Query) undisturbed(schema *Schema) *Plan {
+	for i := range q.plans {
+		if f := q.plans[i].Load(); f != nil && f.plan.definitions != nil && f.schema.digests.Agree(schema.digests, f.plan.definitions) {
+			return f.plan
+		}
+	}
+	return nil
 }
 
 func (p *Plan) compile(q *Query) {
@@ -112,6 +151,9 @@ func (p *Plan) compile(q *Query) {
 	}
 	effects := p.unit.AllEffects()
 	p.ReadOnly, p.Local, p.Online = p.change == nil && !(effects.Writes && analyzed), effects.Local || p.change != nil, ddl.CanBeOnline(source.Node)
+	if p.change == nil && !effects.ReadsCatalog {
+		p.definitions = p.unit.Definitions()
+	}
 }
 
 // CastLiterals appends to the values of a template's Params the others that its plan needs.
@@ -212,7 +254,7 @@ func (p *Plan) compileExplain(source *parse.Statement, n *pg.ExplainStmt) (analy
 // compileVacuum accepts VACUUM and ANALYZE, which have nothing to do here.
 func (p *Plan) compileVacuum(n *pg.VacuumStmt) {
 	for _, name := range n.Rels {
-		p.schema.Table(name.GetVacuumRelation().Relation)
+		p.unit.Table(name.GetVacuumRelation().Relation)
 	}
 	if p.body, p.tag.Command = func(*exec.Frame) {}, "ANALYZE"; n.IsVacuumcmd {
 		p.tag.Command = "VACUUM"

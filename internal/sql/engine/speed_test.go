@@ -51,7 +51,7 @@ func tap(t testing.TB, gateway bool) func() {
 		if err := x.Begin(tx, testEnv{}); err != nil {
 			t.Fatal(err)
 		}
-		p, err := q.Plan(x.Schema())
+		p, err := x.Plan(q)
 		if err == nil {
 			_, err = x.Run(p, params, sink)
 		}
@@ -90,7 +90,7 @@ func BenchmarkParseAndPlan(b *testing.B) {
 	db.must("SELECT")
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, err := db.query("UPDATE accounts SET balance = balance + -1234 WHERE id = 98765").Plan(db.engine.Latest()); err != nil {
+		if _, err := db.engine.Latest().Plan(db.query("UPDATE accounts SET balance = balance + -1234 WHERE id = 98765")); err != nil {
 			b.Fatal(err)
 		}
 	}

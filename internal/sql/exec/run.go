@@ -260,6 +260,9 @@ func (r *Run) Get(key keys.Key, mode txn.ReadMode) []byte {
 	return value
 }
 
+// RelyOnCatalog makes the attempt conflict with any schema change.
+func (r *Run) RelyOnCatalog() { r.Get(keys.SchemaVersion, txn.Guard) }
+
 // Write buffers a write.
 func (r *Run) Write(op keys.Op, key keys.Key, value []byte) { r.Check(r.Tx.Write(op, key, value)) }
 

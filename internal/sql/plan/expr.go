@@ -255,7 +255,7 @@ func (u *Unit) param(ref *pg.ParamRef) *expr {
 
 func (u *Unit) typeCast(c *pg.TypeCast, s *scope) (e *expr) {
 	var to types.Type
-	u.at(c.TypeName.Location, func() { to = u.Schema.TypeOf(c.TypeName) })
+	u.at(c.TypeName.Location, func() { to = u.TypeOf(c.TypeName) })
 	if list := c.Arg.GetAArrayExpr(); list != nil && to.IsArray() {
 		elems := u.exprs(list.Elements, s)
 		for i, elem := range elems {

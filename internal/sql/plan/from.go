@@ -134,7 +134,7 @@ func (u *Unit) fromEntry(node *pg.Node, s *scope) (*joinSet, names) {
 func (u *Unit) namedEntry(n *pg.RangeVar, s *scope) (*item, names) {
 	q := u.cteReference(n, s)
 	for _, name := range searchPath(n.Schemaname, n.Relname) {
-		if view := u.Schema.views[name]; q == nil && view != nil {
+		if view := u.schema.views[name]; q == nil && view != nil {
 			q = u.callRows(&call{name: n.Relname, routine: view})
 		}
 	}

@@ -1,7 +1,8 @@
 package plan
 
 import (
-	"sync"
+	"maps"
+	"sync/atomic"
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
@@ -13,11 +14,13 @@ import (
 const InsufficientPrivilege pgerr.Code = "42501"
 
 // guard holds the privileges that a statement or a call needs. All roles share a plan, so they are
-// checked when it runs. A plan belongs to one catalog, so each role has to pass only once.
+// checked when it runs. A plan is used only while the roles and its grants stay the same, so each
+// role has to pass only once.
 type guard struct {
 	catalog *catalog.Catalog
 	needs   []need
-	passed  sync.Map
+	// passed has the roles' names. It is replaced, not changed, and a name that a race loses passes again.
+	passed atomic.Pointer[map[string]bool]
 }
 
 type need struct {
@@ -34,7 +37,8 @@ func (g *guard) check(f *exec.Frame) {
 }
 
 func (g *guard) checkRole(role *catalog.Role) {
-	if _, ok := g.passed.Load(role); ok {
+	before := g.passed.Load()
+	if before != nil && (*before)[role.Name] {
 		return
 	}
 	for _, n := range g.needs {
@@ -42,7 +46,11 @@ func (g *guard) checkRole(role *catalog.Role) {
 			fail.With(InsufficientPrivilege, "permission denied for %s", n.object)
 		}
 	}
-	g.passed.Store(role, nil)
+	passed := map[string]bool{role.Name: true}
+	if before != nil {
+		maps.Copy(passed, *before)
+	}
+	g.passed.Store(&passed)
 }
 
 func (g *guard) needSystem(privilege catalog.Privileges, object string) {

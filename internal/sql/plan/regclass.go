@@ -24,7 +24,7 @@ func (u *Unit) regclassCast(e *expr, to types.Type, context builtin.Context) *ex
 	case to != types.Regclass || e.typ.Kind() != types.KindText:
 		return nil
 	}
-	found := u.Schema.routines["pg_catalog."+name]
+	found := u.schema.routines["pg_catalog."+name]
 	if len(found) == 0 {
 		return nil
 	}

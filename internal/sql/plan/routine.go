@@ -8,20 +8,10 @@ import (
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
-	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
 
-// routines returns the users' and the library's functions that have a call's name.
-func (u *Unit) routines(n *pg.FuncCall) []*Routine {
-	var all []*Routine
-	for _, name := range searchPath(qualifier(parse.Names(n.Funcname)), lastName(n.Funcname)) {
-		all = append(all, u.Schema.routines[name]...)
-	}
-	return all
-}
-
-// chooseRoutine picks among them, and says which parameter each argument is for.
+// chooseRoutine picks among the functions of a name, and says which parameter each argument is for.
 func (u *Unit) chooseRoutine(n *pg.FuncCall, argNames []string, given []types.Type) (*Routine, []int, error) {
 	var fitting []*Routine
 	var positions [][]int

@@ -17,7 +17,6 @@ import (
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
-	"tidewater/internal/sql/types"
 )
 
 // Library is what a schema has beside its catalog.
@@ -35,7 +34,9 @@ type Native struct {
 	catalog.Function
 	// Local says that it must run on the client's own node.
 	Local bool
-	Run   func(s *Schema, f *exec.Frame)
+	// ReadsCatalog says that Run needs the catalog, which it is otherwise not given.
+	ReadsCatalog bool
+	Run          func(c *catalog.Catalog, f *exec.Frame)
 }
 
 // Schema is one version of the catalog, with its functions compiled as they are needed. It is safe
@@ -132,8 +133,11 @@ func (r *Routine) compile() {
 		r.unit = NewUnit(r.schema)
 		r.unit.NewSlots(len(r.Def.Args) + len(r.Def.Results))
 		if r.native != nil {
-			r.unit.Local = r.native.Local
-			r.run = func(f *exec.Frame) { r.native.Run(r.schema, f) }
+			var c *catalog.Catalog
+			if r.unit.Local, r.unit.ReadsCatalog = r.native.Local, r.native.ReadsCatalog; r.native.ReadsCatalog {
+				c = r.schema.Catalog
+			}
+			r.run = func(f *exec.Frame) { r.native.Run(c, f) }
 		} else if err := fail.Try(func() { r.run = r.schema.library.Compile(r.unit, r.Def) }); err != nil {
 			r.run = func(*exec.Frame) { fail.Raise(err) }
 		} else if r.Def.SecurityDefiner {
@@ -150,54 +154,34 @@ type Effects struct {
 	Local bool
 	// UsesTables is set by any statement that names one.
 	UsesTables bool
+	// ReadsCatalog is set by the views and functions that may depend on any definition.
+	ReadsCatalog bool
 }
 
 // AllEffects returns the effects of the unit and of every function that it can reach.
 func (u *Unit) AllEffects() Effects { return withCalls(u.Effects, u.calls) }
 
-// withCalls must not be used while a function is being compiled, since it may reach that function.
 func withCalls(all Effects, calls []*Routine) Effects {
+	for _, r := range reachable(calls) {
+		e := r.unit.Effects
+		all = Effects{all.Writes || e.Writes, all.Local || e.Local, all.UsesTables || e.UsesTables, all.ReadsCatalog || e.ReadsCatalog}
+	}
+	return all
+}
+
+// reachable compiles and returns all the functions to which calls lead. It must not be used while a
+// function is being compiled, since it may reach that function.
+func reachable(calls []*Routine) []*Routine {
 	reached := slices.Clone(calls)
 	for i := 0; i < len(reached); i++ {
 		reached[i].compile()
-		callee := reached[i].unit
-		all = Effects{all.Writes || callee.Writes, all.Local || callee.Local, all.UsesTables || callee.UsesTables}
-		for _, r := range callee.calls {
+		for _, r := range reached[i].unit.calls {
 			if !slices.Contains(reached, r) {
 				reached = append(reached, r)
 			}
 		}
 	}
-	return all
-}
-
-// TypeOf resolves the name of a type, which may be table.column%TYPE.
-func (s *Schema) TypeOf(name *pg.TypeName) types.Type {
-	names := parse.Names(name.Names)
-	last := names[len(names)-1]
-	if name.PctType && len(names) > 1 {
-		t := s.Table(&pg.RangeVar{Relname: names[len(names)-2]})
-		return t.Columns[ColumnOf(t.Table, last)].Type
-	}
-	if strings.HasSuffix(last, "serial") || strings.HasPrefix(last, "serial") {
-		fail.Unsupported("type %s, which needs a sequence (use uuid with DEFAULT gen_random_uuid()),", last)
-	}
-	if last == "regproc" { // Drivers only compare it with pg_type's columns, for which a name will do.
-		return types.Name
-	}
-	if s.tables[last] != nil && len(names) == 1 {
-		if _, err := types.Lookup(last, nil, false); err != nil {
-			fail.Unsupported("a table's row as a type")
-		}
-	}
-	var mods []int32
-	for _, mod := range name.Typmods {
-		if mod.GetAConst().GetIval() == nil {
-			fail.With(parse.SyntaxError, "type modifiers must be simple constants or identifiers")
-		}
-		mods = append(mods, mod.GetAConst().GetIval().Ival)
-	}
-	return fail.Must(types.Lookup(builtinName(name.Names, "42704"), mods, len(name.ArrayBounds) > 0))
+	return reached
 }
 
 // Find returns the user's table of that name, or nil.

@@ -30,7 +30,7 @@ func (u *Unit) defaultValue(text string, t types.Type, name string) *expr {
 	e := constantExpr(types.Null, t)
 	if text != "" {
 		u.stored(nil, 0, defaultClause, func(s *scope) {
-			e = u.coerce(u.expr(u.Schema.parse(text), s), t, builtin.Assignment, fmt.Sprintf("column %q", name))
+			e = u.coerce(u.expr(u.schema.parse(text), s), t, builtin.Assignment, fmt.Sprintf("column %q", name))
 		})
 	}
 	return e
@@ -43,7 +43,7 @@ func (u *Unit) Default(text string, t types.Type, name string) (value exec.Expr,
 }
 
 func (u *Unit) storedCondition(t *exec.Table, row int, text, clause string) (e *expr) {
-	u.stored(t, row, clause, func(s *scope) { e = u.condition(u.Schema.parse(text), s, clause) })
+	u.stored(t, row, clause, func(s *scope) { e = u.condition(u.schema.parse(text), s, clause) })
 	return e
 }
 
@@ -65,7 +65,7 @@ func (u *Unit) indexExprs(t *exec.Table, index *catalog.Index, row int) (values,
 			values = append(values, slotExpr(column, row+c.Ordinal, t.Columns[c.Ordinal].Type))
 			continue
 		}
-		u.stored(t, row, "index expressions", func(s *scope) { values = append(values, u.known(u.expr(u.Schema.parse(c.Expr), s))) })
+		u.stored(t, row, "index expressions", func(s *scope) { values = append(values, u.known(u.expr(u.schema.parse(c.Expr), s))) })
 	}
 	if index.Where != "" {
 		where = u.storedCondition(t, row, index.Where, "index predicates").terms("and")
@@ -178,6 +178,10 @@ func (s *Schema) BackfillTable(fromDef, toDef *catalog.Table) *Backfill {
 // Run does the batch that follows last, or the first if that is nil. It fills in up to limit rows, or
 // all if limit is 0, and returns nil if no other batch is needed.
 func (b *Backfill) Run(run *exec.Run, last *exec.Batch, limit int) *exec.Batch {
+	if b.unit.relyOn(catalog.RelationDefinition(b.From.Name)); b.unit.AllEffects().ReadsCatalog {
+		run.RelyOnCatalog()
+	}
+	run.Tx.Rely(b.unit.Definitions())
 	batch := b.Backfill.Run(run.Push(&b.unit.Layout), last, limit)
 	run.Pop()
 	return batch

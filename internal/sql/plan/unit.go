@@ -19,7 +19,6 @@ import (
 
 // Unit compiles the code of one frame: a client's statement, or all the statements of a function.
 type Unit struct {
-	Schema *Schema
 	exec.Layout
 	Effects
 	// Params are a client's $1, $2 and so on. Those of Unknown type are inferred from their use.
@@ -33,7 +32,10 @@ type Unit struct {
 	// Lookups collects the keys that the statements will read. The caller may take them out.
 	Lookups []*Lookup
 
-	calls []*Routine
+	schema *Schema
+	// definitions are those that it has looked up.
+	definitions []keys.Definition
+	calls       []*Routine
 	// used has the slots that some expression reads. Other columns are not decoded.
 	used map[int]bool
 	// volatiles counts the volatile calls compiled so far.
@@ -90,7 +92,7 @@ const (
 )
 
 // NewUnit returns an empty unit.
-func NewUnit(schema *Schema) *Unit { return &Unit{Schema: schema, used: map[int]bool{}} }
+func NewUnit(schema *Schema) *Unit { return &Unit{schema: schema, used: map[int]bool{}} }
 
 // Column is a column of a result.
 type Column struct {
@@ -116,7 +118,7 @@ type Statement struct {
 }
 
 func (u *Unit) begin(source *parse.Statement) *Statement {
-	u.statement = statement{source: source, mentions: map[*exec.Table]int{}, guard: &guard{catalog: u.Schema.Catalog}}
+	u.statement = statement{source: source, mentions: map[*exec.Table]int{}, guard: &guard{catalog: u.schema.Catalog}}
 	return &Statement{unit: u, firstState: u.States, guard: u.guard}
 }
 
@@ -258,7 +260,7 @@ func (u *Unit) Convert(slot int, from, to types.Type, context builtin.Context) e
 // table resolves a table that the statement reads or writes.
 func (u *Unit) table(name *pg.RangeVar, privilege string) *exec.Table {
 	var t *exec.Table
-	u.at(name.Location, func() { t = u.Schema.Table(name) })
+	u.at(name.Location, func() { t = u.Table(name) })
 	u.mentions[t]++
 	u.UsesTables = true
 	u.need(privilege, t)

@@ -42,7 +42,7 @@ func (u *Unit) with(clause *pg.WithClause, s *scope) {
 				fail.Unsupported("a WITH query that writes, below the top level of a statement,")
 			}
 			_, c.query = u.change(def.Ctequery, s)
-			c.target = u.Schema.Table(targetOf(def.Ctequery))
+			c.target = u.Table(targetOf(def.Ctequery))
 			c.shared = exec.NewShared(&u.Layout, c.query.source, c.query.outputSlots())
 			u.changing = append(u.changing, c)
 		case clause.Recursive && stmt.Op == pg.SetOperation_SETOP_UNION:

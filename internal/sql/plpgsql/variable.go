@@ -186,16 +186,16 @@ func (v *variable) clear() action {
 }
 
 func (c *compiler) declareType(v *variable, text string) {
-	s, schema := newScanner(text), c.unit.Schema
+	s := newScanner(text)
 	name := s.dottedName()
 	last := &pg.RangeVar{Relname: name[len(name)-1]}
 	whole := s.peek().Kind == parse.End
 	switch {
 	case whole && len(name) == 1 && name[0] == "record":
 		v.record = true
-	case s.accept("%", "rowtype"), whole && schema.Find(last) != nil && !isType(last.Relname):
+	case s.accept("%", "rowtype"), whole && !isType(last.Relname) && c.unit.Find(last) != nil:
 		var columns []plan.Column
-		for _, column := range schema.Table(last).Columns {
+		for _, column := range c.unit.Table(last).Columns {
 			columns = append(columns, plan.Column{Name: column.Name, Type: column.Type})
 		}
 		c.reshape(v, columns)
@@ -208,7 +208,7 @@ func (c *compiler) declareType(v *variable, text string) {
 		if len(name) == 1 {
 			fail.With("42704", "variable %q does not exist", name[0])
 		}
-		t := schema.Table(&pg.RangeVar{Relname: name[len(name)-2]})
+		t := c.unit.Table(&pg.RangeVar{Relname: name[len(name)-2]})
 		v.typ = t.Columns[plan.ColumnOf(t.Table, last.Relname)].Type
 	default:
 		if slices.Contains(strings.Fields(strings.ToLower(text)), "collate") {
@@ -218,7 +218,7 @@ func (c *compiler) declareType(v *variable, text string) {
 		if cast == nil {
 			fail.With(parse.SyntaxError, "invalid type name %q", strings.TrimSpace(text))
 		}
-		v.typ = schema.TypeOf(cast.TypeName)
+		v.typ = c.unit.TypeOf(cast.TypeName)
 	}
 }
 

@@ -78,7 +78,7 @@ func (s *Session) judgeBy(schema *engine.Schema) (v verdict, failed *statement) 
 			if part.statement == nil {
 				continue
 			}
-			switch plan, err := s.plan(part, schema); {
+			switch plan, err := s.plan(part, schema.Plan); {
 			case err != nil:
 				return doesNotCompile, part.statement
 			case plan.Online && len(s.program.ops) == 1:

@@ -116,17 +116,17 @@ func literalArguments(l *parse.Lifter) arguments {
 	return args
 }
 
-// plan returns the plan of an op of the session's own program.
-func (s *Session) plan(o *op, schema *engine.Schema) (*engine.Plan, error) {
-	plan, err := o.statement.query.Plan(schema)
+// plan returns the plan of an op of the session's own program, as planner makes it.
+func (s *Session) plan(o *op, planner func(*engine.Query) (*engine.Plan, error)) (*engine.Plan, error) {
+	plan, err := planner(o.statement.query)
 	if o.statement.Lifted && (err != nil || plan.NeedsValues) {
-		return s.unlift(o, schema)
+		return s.unlift(o, planner)
 	}
 	return plan, err
 }
 
 // unlift puts a statement as it was written in the place of its template, in both of its ops.
-func (s *Session) unlift(o *op, schema *engine.Schema) (*engine.Plan, error) {
+func (s *Session) unlift(o *op, planner func(*engine.Query) (*engine.Plan, error)) (*engine.Plan, error) {
 	p := o.lifted.prepared
 	st, err := s.parseWritten(o.lifted.written)
 	if err != nil {
@@ -137,28 +137,28 @@ func (s *Session) unlift(o *op, schema *engine.Schema) (*engine.Plan, error) {
 		o := &s.program.ops[p.describedBy-1+i]
 		o.statement, o.args, o.lifted = st, nil, nil
 	}
-	return st.query.Plan(schema)
+	return planner(st.query)
 }
 
 // plan returns the plan of the running op. A literal that is refused counts as a failure to compile.
 func (r *runner) plan() (*engine.Plan, error) {
-	o, schema := r.op, r.x.Schema()
+	o := r.op
 	switch {
 	case o.statement.local != nil:
 		return o.statement.local, nil
 	case !o.statement.Lifted:
-		return o.statement.query.Plan(schema)
+		return r.x.Plan(o.statement.query)
 	case r.session == nil:
 		// The literals come with the op that executes the statement.
-		plan, err := o.statement.query.Plan(schema)
+		plan, err := r.x.Plan(o.statement.query)
 		if err != nil || plan.NeedsValues {
 			return nil, r.stray()
 		}
 		return plan, nil
 	}
-	plan, err := r.session.plan(o, schema)
+	plan, err := r.session.plan(o, r.x.Plan)
 	if o.statement.Lifted && o.kind == opDescribe && r.bind(plan) != nil {
-		return r.session.unlift(o, schema)
+		return r.session.unlift(o, r.x.Plan)
 	}
 	return plan, err
 }

@@ -28,7 +28,7 @@ func (e *Engine) admit(st *statement) {
 		return
 	}
 	declared := readTypes(&reader{data: []byte(st.key)})
-	if plan, err := engine.NewQuery(st.Statement, declared).Plan(r.x.Schema()); err == nil && plan.ReadOnly {
+	if plan, err := r.x.Plan(engine.NewQuery(st.Statement, declared)); err == nil && plan.ReadOnly {
 		st.local, st.fixed = plan, st.shapeOf(plan)
 	}
 }
@@ -78,6 +78,7 @@ var errNoDatabase = pgerr.New(pgerr.Internal, "a query that is answered locally 
 
 func (noDatabase) Get(keys.Key, txn.ReadMode) ([]byte, error)         { return nil, nil }
 func (noDatabase) Prefetch([]keys.Key) error                          { return nil }
+func (noDatabase) Rely([]keys.Definition)                             {}
 func (noDatabase) Prefetches() bool                                   { return false }
 func (noDatabase) Write(keys.Op, keys.Key, []byte) error              { return errNoDatabase }
 func (noDatabase) Rely([]keys.Definition)                             {}

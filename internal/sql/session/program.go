@@ -292,7 +292,7 @@ func (d *programDecoder) learn(key []byte) {
 	go func() {
 		defer d.learning.Store(false)
 		if st, err := single(d.statements.get(key, nil)); err == nil && st.query != nil {
-			_, _ = st.query.Plan(d.engine.Latest()) // an error will be met again
+			_, _ = d.engine.Latest().Plan(st.query) // an error will be met again
 		}
 	}()
 }

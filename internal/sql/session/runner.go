@@ -281,7 +281,7 @@ func (s *rowSink) Row(values []types.Value) error {
 
 // evaluateArguments finds the parameters of an EXECUTE.
 func (r *runner) evaluateArguments(plan *engine.Plan) error {
-	list, err := r.op.argsBy.query.Plan(r.x.Schema())
+	list, err := r.x.Plan(r.op.argsBy.query)
 	if err != nil {
 		return err
 	}

@@ -103,7 +103,7 @@ func (s *Session) runOps(r *runner, staysOpen bool) error {
 	for i := 0; i < len(s.program.ops) && !s.skipping; i++ {
 		o := &s.program.ops[i]
 		if staysOpen && o.partial != nil && o.argsBy == nil && o.statement.Node.GetSelectStmt() != nil {
-			if plan, err := o.statement.query.Plan(r.x.Schema()); err == nil && plan.ReadOnly {
+			if plan, err := r.x.Plan(o.statement.query); err == nil && plan.ReadOnly {
 				s.suspend(*o)
 				records := appendRecord(r.out, recordCursor, "")
 				r.out = records[:0]

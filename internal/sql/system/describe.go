@@ -19,7 +19,8 @@ func lookup(name string, result types.Type, value func(c *catalog.Catalog, args 
 	for i, text := range defaults {
 		n.Args[len(args)-len(defaults)+i].Default = text
 	}
-	n.Run = func(s *plan.Schema, f *exec.Frame) { f.Slots[len(args)] = valueOf(value(s.Catalog, f.Slots)) }
+	n.ReadsCatalog = true
+	n.Run = func(c *catalog.Catalog, f *exec.Frame) { f.Slots[len(args)] = valueOf(value(c, f.Slots)) }
 	return n
 }
 

@@ -25,7 +25,7 @@ func scalar(name string, result types.Type, value func(f *exec.Frame) types.Valu
 	for _, t := range args {
 		n.Args = append(n.Args, catalog.Param{Type: t})
 	}
-	n.Run = func(_ *plan.Schema, f *exec.Frame) { f.Slots[len(args)] = value(f) }
+	n.Run = func(_ *catalog.Catalog, f *exec.Frame) { f.Slots[len(args)] = value(f) }
 	return n
 }
 

@@ -16,21 +16,23 @@ import (
 )
 
 func tidewaterFunctions() []plan.Native {
-	define := func(name string, run func(*plan.Schema, *exec.Frame), args []catalog.Param, results ...catalog.Param) plan.Native {
+	define := func(name string, run func(*catalog.Catalog, *exec.Frame), args []catalog.Param, results ...catalog.Param) plan.Native {
 		def := catalog.Function{Name: "tidewater." + name, Args: args, Results: results, Set: true, Strict: true, Volatility: "volatile"}
 		return plan.Native{Function: def, Local: true, Run: run}
 	}
 	status := define("status", nodeStatus, nil, param("", types.JSONB))
 	status.Set = false
+	changeFeed := define("changes", changes, []catalog.Param{param("after_ts", types.Int8), param("max_commits", types.Int8)},
+		param("commit_ts", types.Int8), param("start_ts", types.Int8), param("name", types.Text), param("table_name", types.Text),
+		param("op", types.Text), param("key", types.JSONB), param("new_row", types.JSONB))
+	changeFeed.ReadsCatalog = true
 	return []plan.Native{
 		status,
 		define("last_transaction", lastTransaction, nil,
 			param("start_ts", types.Int8), param("commit_ts", types.Int8), param("attempts", types.Int4)),
 		define("outcome", outcome, []catalog.Param{param("name", types.Text)},
 			param("committed", types.Bool), param("commit_ts", types.Int8)),
-		define("changes", changes, []catalog.Param{param("after_ts", types.Int8), param("max_commits", types.Int8)},
-			param("commit_ts", types.Int8), param("start_ts", types.Int8), param("name", types.Text), param("table_name", types.Text),
-			param("op", types.Text), param("key", types.JSONB), param("new_row", types.JSONB)),
+		changeFeed,
 	}
 }
 
@@ -41,12 +43,12 @@ func timestamp(t clock.Timestamp) types.Value {
 	return types.NewInt(int64(t))
 }
 
-func lastTransaction(_ *plan.Schema, f *exec.Frame) {
+func lastTransaction(_ *catalog.Catalog, f *exec.Frame) {
 	last := f.Env.Last()
 	f.Return(timestamp(last.Start), timestamp(last.Commit), types.NewInt(int64(last.Attempts)))
 }
 
-func nodeStatus(_ *plan.Schema, f *exec.Frame) {
+func nodeStatus(_ *catalog.Catalog, f *exec.Frame) {
 	status, allowed := f.Env.Setting("tidewater.status")
 	if !allowed {
 		fail.With(plan.InsufficientPrivilege, "permission denied for function tidewater.status; a grant counts from the next login")
@@ -54,7 +56,7 @@ func nodeStatus(_ *plan.Schema, f *exec.Frame) {
 	f.Slots[0] = fail.Must(types.ParseText(types.JSONB, status, nil))
 }
 
-func outcome(_ *plan.Schema, f *exec.Frame) {
+func outcome(_ *catalog.Catalog, f *exec.Frame) {
 	at, err := f.Tx.Outcome(f.Slots[0].Text())
 	f.Check(err)
 	f.Return(types.NewBool(at != 0), timestamp(at))
@@ -71,13 +73,13 @@ type feed struct {
 	tables map[keys.Table]*exec.Table
 }
 
-func changes(schema *plan.Schema, f *exec.Frame) {
+func changes(c *catalog.Catalog, f *exec.Frame) {
 	after, wanted := clock.Timestamp(f.Slots[0].Int()), int(min(f.Slots[1].Int(), math.MaxInt32))
 	if wanted < 0 {
 		fail.With("22023", "max_commits must not be negative")
 	}
-	d := feed{f, schema.Catalog, map[keys.Table]*exec.Table{}}
-	for _, def := range schema.Catalog.Tables {
+	d := feed{f, c, map[keys.Table]*exec.Table{}}
+	for _, def := range c.Tables {
 		d.tables[def.ID] = exec.NewTable(def)
 	}
 	// A commit that only filled an index shows no rows and does not count, or a reader could never pass it.

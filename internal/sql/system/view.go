@@ -26,12 +26,13 @@ func view(name, columns string, rows func(c *catalog.Catalog, emit func(row))) p
 		n.Results = append(n.Results, param(words[0], fail.Must(types.Lookup(typeName, nil, array))))
 	}
 	results := n.Results
-	n.Run = func(s *plan.Schema, f *exec.Frame) {
+	n.ReadsCatalog = true
+	n.Run = func(c *catalog.Catalog, f *exec.Frame) {
 		if rows == nil {
 			return
 		}
 		values := make([]types.Value, len(results))
-		rows(s.Catalog, func(r row) {
+		rows(c, func(r row) {
 			for i, column := range results {
 				v, given := r[column.Name]
 				if values[i] = valueOf(v); given {
