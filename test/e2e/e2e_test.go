@@ -34,6 +34,7 @@ func TestContract(t *testing.T) {
 			run("OneWriterWins", testOneWriterWins)
 			run("OneMessageNeverConflicts", testOneMessageNeverConflicts)
 			run("RetriesWinWithinFiveAttempts", testRetriesWinWithinFiveAttempts)
+			run("WritersInFlightMissNothing", testWritersInFlightMissNothing)
 			run("OneOrder", testOneOrder)
 			run("Names", testNames)
 			run("Staleness", testStaleness)

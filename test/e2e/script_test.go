@@ -21,7 +21,8 @@ func testScripts(t *testing.T, l *lab.Lab) {
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found %d scripts, with %v", len(paths), err)
 	}
-	// Each play has a table of its own. They are all made first, so that none meets a schema change.
+	// Each play has a table of its own, and its own names that begin with cards. So the schema changes
+	// that some make must not disturb the others.
 	var setUp []string
 	plays := map[string]func(*testing.T){}
 	for _, path := range paths {

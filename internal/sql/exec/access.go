@@ -31,6 +31,9 @@ type Access struct {
 	Nulls     []int
 	Low, High Bound
 
+	// Sieve, if set, drops rows. Only a scan by the primary key has one.
+	Sieve *Sieve
+
 	Reverse bool
 	Mode    txn.ReadMode
 	// Expect, if set, gives the number of rows that will be wanted.
@@ -204,7 +207,9 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 		opts.Expect = a.Expect(f)
 	}
 	if a.Index == nil {
-		opts.Mode = a.Mode
+		if opts.Mode = a.Mode; a.Sieve != nil {
+			return a.sift(f, span, opts, next)
+		}
 		return f.readSpan(span, opts, func(key keys.Key, value []byte) bool {
 			a.Table.decode(f, a.Row, a.Want, key, value)
 			return next(f)

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -89,7 +90,7 @@ func rowObject(row []binding) *expr {
 	for _, b := range row {
 		names = append(names, b.name)
 	}
-	return compose("to_jsonb", types.JSONB, func(f *exec.Frame) types.Value {
+	return compose(fmt.Sprintf("to_jsonb %q", names), types.JSONB, func(f *exec.Frame) types.Value {
 		return types.ObjectOf(names, fieldTypes, values(f).Array(), f.Env.Zone())
 	}, fields...).mark(builtin.Stable)
 }
@@ -185,17 +186,23 @@ func (u *Unit) callValue(c *call) *expr {
 	if len(def.Results) > 1 {
 		rows := u.callRows(c)
 		run, text := rows.source(func(*exec.Frame) bool { return true }), recordText(rows.outputs()).eval
-		return compose(c.name, types.Text, func(f *exec.Frame) types.Value {
+		return c.invocation(types.Text, func(f *exec.Frame) types.Value {
 			run(f)
 			return text(f)
-		}, c.args...).mark(volatility(def))
+		})
 	}
 	invoke, result := u.invoke(c), len(def.Args)
-	return compose(c.name, def.Results[0].Type, func(f *exec.Frame) types.Value {
+	return c.invocation(def.Results[0].Type, func(f *exec.Frame) types.Value {
 		v := invoke(f).Slots[result]
 		f.Pop()
 		return v
-	}, c.args...).mark(volatility(def))
+	})
+}
+
+func (c *call) invocation(t types.Type, eval exec.Expr) *expr {
+	e := compose(c.name, t, eval, c.args...).mark(volatility(c.routine.Def))
+	e.kind = invoked
+	return e
 }
 
 // apply compiles a call of an operator or a built-in function.

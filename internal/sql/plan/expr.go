@@ -30,6 +30,8 @@ const (
 	// A membership is true if its first argument equals, in the same way, an element of its second.
 	membership
 	aggregated
+	// An invoked expression is the call of a routine.
+	invoked
 	// Nothing is known of an opaque expression but its refs.
 	opaque
 )

@@ -317,5 +317,12 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	for _, slot := range it.slots {
 		a.Want = append(a.Want, u.used[slot])
 	}
-	return a, rel{source: a.Rows, rows: p.rows, one: p.one(), explain: p.describe()}.filter(residual)
+	r := rel{source: a.Rows, rows: p.rows, one: p.one(), explain: p.describe().note("Filter", residual)}
+	if p.index == nil && !p.point() {
+		a.Sieve, residual = sieveOf(it, residual)
+	}
+	if len(residual) > 0 {
+		r.source = exec.Filter(r.source, allTrue(residual))
+	}
+	return a, r
 }

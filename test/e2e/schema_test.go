@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"tidewater/internal/lab"
+)
+
+// Writers at all sites share a hot row, so most of them are run again beside the adjudicator, while
+// their table gets indexes and a constraint. None that is in flight at such a moment may miss it.
+func testWritersInFlightMissNothing(t *testing.T, l *lab.Lab) {
+	const writers = 18
+	admin := connect(t, l, "central")
+	admin.must(`CREATE TABLE tickets (id bigint PRIMARY KEY, a bigint, b bigint); CREATE TABLE dispenser (id int PRIMARY KEY, n bigint);
+		INSERT INTO dispenser VALUES (1, 0);
+		CREATE FUNCTION take_ticket() RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE next bigint; BEGIN
+			UPDATE dispenser SET n = n + 1 WHERE id = 1 RETURNING n INTO next;
+			INSERT INTO tickets (id, a, b) VALUES (next, next, next);
+			RETURN next;
+		END $$`)
+	var taken, refused atomic.Int64
+	var done atomic.Bool
+	together(t, 1+writers, func(t *testing.T, i int) {
+		c := connect(t, l, site(i))
+		if i > 0 {
+			for !done.Load() {
+				if answer := c.answer("SELECT take_ticket() > 0"); answer == "t" {
+					taken.Add(1)
+				} else if refused.Add(1); answer != "ERROR 23514" {
+					t.Fatalf("a writer was told %s", answer)
+				}
+			}
+			return
+		}
+		defer done.Store(true)
+		for _, change := range []string{
+			"CREATE INDEX ON tickets (a)",
+			"CREATE TABLE beside_tickets (id int)",
+			"CREATE UNIQUE INDEX ON tickets (b)",
+			// From here on no new row is valid.
+			"ALTER TABLE tickets ADD c int DEFAULT 0 CHECK (c = 0); ALTER TABLE tickets ALTER c SET DEFAULT 1",
+		} {
+			before := taken.Load()
+			eventually(t, "the writers were busy", func() bool { return taken.Load() > before+writers })
+			c.must("%s", change)
+		}
+		_, closed := c.lastCommit()
+		eventually(t, "the writers were refused", func() bool { return refused.Load() > writers })
+		c.expect("0", "SELECT count(*) FROM tidewater.changes(%d, 1000000) WHERE table_name = 'tickets'", closed)
+	})
+	for _, column := range []string{"id", "a", "b"} {
+		admin.expect(fmt.Sprint(taken.Load()), "SELECT count(*) FROM tickets WHERE %s > 0", column)
+	}
+}
