@@ -22,6 +22,7 @@ func TestClients(t *testing.T) {
 		urls = append(urls, node.SQL)
 	}
 	t.Run("psql", func(t *testing.T) { testPsql(t, urls[0]) })
+	t.Run("metadata", func(t *testing.T) { testMetadata(t, urls[0]) })
 	t.Run("examples", func(t *testing.T) { testExamples(t, urls) })
 	t.Run("pgbench", func(t *testing.T) { testPgbench(t, urls) })
 }

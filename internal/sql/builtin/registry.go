@@ -146,6 +146,14 @@ func isAbsent(name string) bool {
 // Exists reports whether any built-in function has the name.
 func Exists(name string) bool { return len(functions[name]) > 0 }
 
+// IsIn reports whether a built-in function of the name would be found in a schema, or without one.
+func IsIn(schema, name string) bool {
+	if name == expandArray {
+		return schema == "information_schema"
+	}
+	return schema == "" || schema == "pg_catalog"
+}
+
 // IsAggregate reports whether the name is an aggregate's.
 func IsAggregate(name string) bool {
 	return Exists(name) && functions[name][0].sample().Aggregate != nil

@@ -36,7 +36,17 @@ func init() {
 		return integerSeries(env, []value{newInt(1), newInt(len(args[0].Array()))}, emit)
 	}, anyArray, types.Int4)
 	functions.addAbsent("generate_subscripts", anyArray, types.Int4, types.Bool)
+	functions.add(expandArray, types.Text, func(_ Env, args []value, emit func(value) error) error {
+		n := 0
+		return emitAll(args[0].Array(), func(x value) value {
+			n++
+			return types.NewArray([]value{x, newInt(n)})
+		}, emit)
+	}, types.Int2Vector).Fields = []Field{{"x", types.Int2}, {"n", types.Int4}}
 }
+
+// expandArray is the function with which JDBC lists an index's columns.
+const expandArray = "_pg_expandarray"
 
 // unnested turns a function that gives an array into one that gives a set.
 func unnested(f naryCode) rowsCode {

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -74,50 +73,15 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	}
 	slot := u.NewSlots(1)
 	e := compose("set "+name, value.typ, slotExpr(column, slot, value.typ).eval, c.args...)
-	e.refs = e.refs.union(slots{slot})
+	if e.refs = e.refs.union(slots{slot}); len(rows.columns) > 1 {
+		e.fields = rows.columns
+	}
 	s.sets = append(s.sets, setCall{exec.Project(rows.source, slot, []exec.Expr{value.eval}), slot})
 	return e
 }
 
 func isAggregateSyntax(n *pg.FuncCall) bool {
 	return n.AggStar || n.AggDistinct || n.AggFilter != nil || len(n.AggOrder) > 0
-}
-
-func rowObject(row []binding) *expr {
-	fields := valuesOf(row)
-	fieldTypes, values := typesOf(fields), arrayOf(types.Type{}, fields).eval
-	var names []string
-	for _, b := range row {
-		names = append(names, b.name)
-	}
-	return compose(fmt.Sprintf("to_jsonb %q", names), types.JSONB, func(f *exec.Frame) types.Value {
-		return types.ObjectOf(names, fieldTypes, values(f).Array(), f.Env.Zone())
-	}, fields...).mark(builtin.Stable)
-}
-
-// recordText returns several results as the text that PostgreSQL shows for a record.
-func recordText(fields []*expr) *expr {
-	quoter := strings.NewReplacer(`"`, `""`, `\`, `\\`)
-	return compose("record", types.Text, func(f *exec.Frame) types.Value {
-		shown := make([]string, len(fields))
-		for i, field := range fields {
-			if v := field.eval(f); !v.IsNull() {
-				shown[i] = string(types.AppendText(nil, field.typ, v, f.Env.Zone()))
-				if shown[i] == "" || strings.ContainsAny(shown[i], "\"\\(), \t\n\r") {
-					shown[i] = `"` + quoter.Replace(shown[i]) + `"`
-				}
-			}
-		}
-		return types.NewText("(" + strings.Join(shown, ",") + ")")
-	}, fields...)
-}
-
-// RecordText returns the text of a function's record, or nil if there is none of that name.
-func (u *Unit) RecordText(name string) exec.Expr {
-	if fields := u.wholeRow(name, nil); fields != nil {
-		return recordText(valuesOf(fields)).eval
-	}
-	return nil
 }
 
 // resolve finds the function that a call means, and casts its arguments.
@@ -138,7 +102,7 @@ func (u *Unit) resolve(n *pg.FuncCall, s *scope) *call {
 	given, schema := typesOf(c.args), qualifier(parse.Names(n.Funcname))
 	routine, positions, err := u.chooseRoutine(n, argNames, given)
 	exact := err == nil && !slices.ContainsFunc(exec.Span(0, len(given)), func(i int) bool { return !given[i].Is(routine.Def.Args[positions[i]].Type) })
-	if !exact && (schema == "" || schema == "pg_catalog") && (builtin.Exists(c.name) || len(u.routines(n)) == 0) {
+	if !exact && builtin.IsIn(schema, c.name) && (builtin.Exists(c.name) || len(u.routines(n)) == 0) {
 		args := c.args
 		if len(args) > 0 && argNames[len(args)-1] != "" && builtin.Exists(c.name) {
 			args = inBuiltinOrder(c, argNames)
@@ -186,10 +150,12 @@ func (u *Unit) callValue(c *call) *expr {
 	if len(def.Results) > 1 {
 		rows := u.callRows(c)
 		run, text := rows.source(func(*exec.Frame) bool { return true }), recordText(rows.outputs()).eval
-		return c.invocation(types.Text, func(f *exec.Frame) types.Value {
+		e := c.invocation(types.Text, func(f *exec.Frame) types.Value {
 			run(f)
 			return text(f)
 		})
+		e.fields = rows.columns
+		return e
 	}
 	invoke, result := u.invoke(c), len(def.Args)
 	return c.invocation(def.Results[0].Type, func(f *exec.Frame) types.Value {

@@ -52,6 +52,8 @@ type expr struct {
 	mutable, volatile bool
 	// size counts the nodes below, and those that are shared as often as they are evaluated.
 	size int
+	// fields is set on the text of a function's several results.
+	fields []Column
 	// syntax is set on conditions, for EXPLAIN.
 	syntax *pg.Node
 	// liftedIn is set on a lifted literal, and on what is computed from such and from constants alone.

@@ -273,7 +273,7 @@ func (u *Unit) subscript(n *pg.A_Indirection, s *scope) *expr {
 		indices := step.GetAIndices()
 		switch {
 		case indices == nil:
-			fail.Unsupported("selecting a field of a composite value")
+			e = u.selectField(e, step.GetString_().GetSval())
 		case indices.IsSlice:
 			fail.Unsupported("an array slice")
 		case e.typ == types.JSONB:
@@ -288,11 +288,15 @@ func (u *Unit) subscript(n *pg.A_Indirection, s *scope) *expr {
 }
 
 func element(array, index *expr) *expr {
+	first := int64(1)
+	if array.typ == types.Int2Vector {
+		first = 0
+	}
 	return compose("element", array.typ.Elem(), func(f *exec.Frame) types.Value {
 		list, i := array.eval(f), index.eval(f)
-		if list.IsNull() || i.IsNull() || i.Int() < 1 || i.Int() > int64(len(list.Array())) {
+		if list.IsNull() || i.IsNull() || i.Int() < first || i.Int()-first >= int64(len(list.Array())) {
 			return types.Null
 		}
-		return list.Array()[i.Int()-1]
+		return list.Array()[i.Int()-first]
 	}, array, index)
 }

@@ -155,8 +155,11 @@ func (b *block) over(q *query) {
 func (u *Unit) project(r rel, targets []binding) *query {
 	requireNarrow(len(targets))
 	q := &query{rel: r, first: u.NewSlots(len(targets))}
-	for _, t := range targets {
+	for i, t := range targets {
 		q.columns = append(q.columns, Column{t.name, t.value.typ})
+		if fields := u.fieldsOf(t.value); fields != nil {
+			u.records[q.first+i] = fields
+		}
 	}
 	if len(targets) > 0 {
 		q.source = exec.Project(r.source, q.first, evalsOf(valuesOf(targets)))
@@ -206,6 +209,11 @@ func columnName(node *pg.Node) (name string, firm bool) {
 	case *pg.Node_SqlvalueFunction:
 		return valueFunctionName(n.SqlvalueFunction), true
 	case *pg.Node_AIndirection:
+		for _, step := range slices.Backward(n.AIndirection.Indirection) {
+			if field := step.GetString_(); field != nil {
+				return field.Sval, true
+			}
+		}
 		return columnName(n.AIndirection.Arg)
 	case *pg.Node_CollateClause:
 		return columnName(n.CollateClause.Arg)

@@ -38,6 +38,8 @@ type Unit struct {
 	calls       []*Routine
 	// used has the slots that some expression reads. Other columns are not decoded.
 	used map[int]bool
+	// records has the fields of the slots that hold a function's several results.
+	records map[int][]Column
 	// volatiles counts the volatile calls compiled so far.
 	volatiles int
 	statement
@@ -92,7 +94,7 @@ const (
 )
 
 // NewUnit returns an empty unit.
-func NewUnit(schema *Schema) *Unit { return &Unit{schema: schema, used: map[int]bool{}} }
+func NewUnit(schema *Schema) *Unit { return &Unit{schema: schema, used: map[int]bool{}, records: map[int][]Column{}} }
 
 // Column is a column of a result.
 type Column struct {

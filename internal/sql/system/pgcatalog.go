@@ -42,7 +42,7 @@ func accessList(owner string, grants catalog.Grants) (list []string) {
 func relationViews() []plan.Native {
 	return []plan.Native{
 		view("pg_class", `oid oid, relname name, relnamespace oid, reltype oid, reloftype oid, relowner oid, relam oid, reltablespace oid,
-			reltoastrelid oid, relhasindex bool, relisshared bool, relpersistence char, relkind char, relnatts int2, relchecks int2,
+			relpages int4, reltuples float4, reltoastrelid oid, relhasindex bool, relisshared bool, relpersistence char, relkind char, relnatts int2, relchecks int2,
 			relhasrules bool, relhastriggers bool, relhassubclass bool, relrowsecurity bool, relforcerowsecurity bool, relreplident char,
 			relispartition bool, relacl text[], reloptions text[], relpartbound text`, classRows),
 		view("pg_attribute", `attrelid oid, attname name, atttypid oid, attstattarget int4, attlen int2, attnum int2, atttypmod int4,
@@ -58,9 +58,10 @@ func relationViews() []plan.Native {
 			}
 		}),
 		view("pg_index", `indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct bool,
-			indisprimary bool, indimmediate bool, indisclustered bool, indisvalid bool, indisreplident bool, indkey int2[], indpred text`, indexRows),
+			indisprimary bool, indimmediate bool, indisclustered bool, indisvalid bool, indisreplident bool, indkey int2vector,
+			indoption int2vector, indpred text`, indexRows),
 		view("pg_constraint", `oid oid, conname name, connamespace oid, contype char, condeferrable bool, condeferred bool, convalidated bool,
-			conrelid oid, conindid oid, conparentid oid, confrelid oid, conkey int2[]`, func(c *catalog.Catalog, emit func(row)) {
+			conrelid oid, conindid oid, conparentid oid, confrelid oid, confupdtype char, confdeltype char, conkey int2[], confkey int2[]`, func(c *catalog.Catalog, emit func(row)) {
 			for _, k := range constraints(c) {
 				emit(row{
 					"oid": k.oid, "conname": k.name, "connamespace": publicSchemaOID, "contype": k.kind, "convalidated": true,
@@ -89,6 +90,7 @@ func classRows(c *catalog.Catalog, emit func(row)) {
 		class := row{
 			"oid": r.oid, "relname": r.name, "relnamespace": publicSchemaOID, "relowner": ownerOID(c, t.Owner), "relpersistence": "p",
 			"relam": heapOID, "relkind": "r", "relnatts": len(t.Columns), "relreplident": "d",
+			"reltuples": -1.0, // which says that it is not known
 		}
 		if r.index == nil {
 			class["relhasindex"], class["relchecks"], class["relacl"] = len(t.Key)+len(t.Indexes) > 0, len(t.Checks), accessList(t.Owner, t.Grants)
@@ -116,7 +118,8 @@ func indexRows(c *catalog.Catalog, emit func(row)) {
 		if x := r.index; x != nil {
 			emit(row{
 				"indexrelid": r.oid, "indrelid": r.table.OID, "indnatts": len(x.Columns), "indnkeyatts": len(x.Columns), "indisunique": x.Unique,
-				"indisprimary": r.primary, "indimmediate": true, "indisvalid": x.Progress == 0, "indkey": r.ordinals(), "indpred": orNull(x.Where),
+				"indisprimary": r.primary, "indimmediate": true, "indisvalid": x.Progress == 0, "indkey": r.ordinals(),
+				"indoption": r.options(), "indpred": orNull(x.Where),
 			})
 		}
 	}

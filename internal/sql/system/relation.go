@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
 )
@@ -86,9 +87,21 @@ func (r relation) ordinals() (list []int) {
 	return list
 }
 
+// options returns an index's orders, with 1 for DESC and 2 for NULLS FIRST.
+func (r relation) options() (list []int) {
+	for _, column := range r.index.Columns {
+		list = append(list, choose(column.Order.Descending, 1, 0)+choose(column.Order.NullsFirst, 2, 0))
+	}
+	return list
+}
+
 func (r relation) indexColumn(column catalog.IndexColumn) string {
 	if column.Expr == "" {
 		return builtin.QuoteIdentifier(r.table.Columns[column.Ordinal].Name)
+	}
+	// As in PostgreSQL, only a function's call stands without brackets.
+	if node, err := parse.Expr(column.Expr); err == nil && node.GetFuncCall() != nil {
+		return column.Expr
 	}
 	return "(" + column.Expr + ")"
 }

@@ -58,6 +58,8 @@ func valueOf(v any) types.Value {
 		return types.NewInt(int64(v))
 	case uint32:
 		return types.NewInt(int64(v))
+	case float64:
+		return types.NewFloat(v)
 	case string:
 		return types.NewText(v)
 	case []int:

@@ -56,6 +56,11 @@ func appendArray(dst []byte, elemType Type, elems []Value, zone *time.Location) 
 	return append(dst, '}')
 }
 
+func appendVector(dst []byte, elems []Value) []byte {
+	list := appendArray(nil, Int2, elems, nil)
+	return append(dst, bytes.ReplaceAll(list[1:len(list)-1], []byte(","), []byte(" "))...)
+}
+
 func parseArray(elemType Type, s string, zone *time.Location) (Value, error) {
 	malformed := func() (Value, error) { return Null, pgerr.New(codeBadText, `malformed array literal: "%s"`, s) }
 	rest, opened := strings.CutPrefix(strings.Trim(s, spaces), "{")

@@ -58,6 +58,9 @@ func AppendText(dst []byte, t Type, v Value, zone *time.Location) []byte {
 	case KindJSON:
 		return v.JSON().AppendText(dst)
 	case KindArray:
+		if t == Int2Vector {
+			return appendVector(dst, v.Array())
+		}
 		return appendArray(dst, t.Elem(), v.Array(), zone)
 	}
 	return append(dst, v.Text()...)
@@ -132,6 +135,9 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 		doc, err := ParseDocument(s)
 		return NewJSON(doc), err
 	case KindArray:
+		if t == Int2Vector {
+			s = "{" + strings.Join(strings.Fields(s), ",") + "}"
+		}
 		return parseArray(t.Elem().Base(), s, zone)
 	case KindNull:
 		return Null, pgerr.New(pgerr.NotSupported, "the type with OID %d is not supported", t.OID)

@@ -47,6 +47,8 @@ var (
 	// Unknown is the type of a quoted literal, a NULL or a parameter until its use decides.
 	Unknown = define(pgtype.UnknownOID, 0, "unknown", "unknown", KindText, 'X', -2)
 	Void    = define(2278, 0, "void", "void", KindText, 'P', 4)
+	// Int2Vector is how pg_index lists columns: an array that is subscripted from 0, and shown with spaces.
+	Int2Vector = defineVector(22, "int2vector", Int2)
 )
 
 // description is a row of PostgreSQL's pg_type.
@@ -67,6 +69,12 @@ func define(oid, arrayOID uint32, name, display string, kind Kind, category byte
 	if arrayOID != 0 {
 		descriptions[arrayOID] = &description{name: "_" + name, display: display + "[]", kind: KindArray, category: 'A', length: -1, elem: t}
 	}
+	return t
+}
+
+func defineVector(oid uint32, name string, elem Type) Type {
+	t := define(oid, 0, name, name, KindArray, 'A', -1)
+	descriptions[oid].elem = elem
 	return t
 }
 
