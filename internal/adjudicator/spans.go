@@ -37,7 +37,7 @@ type spanItem struct {
 
 func (t *tenure) addSpan(x *txn, read SpanRead, asOf clock.Timestamp) {
 	s := spanItem{span: read.Span, asOf: asOf, own: t.owners.Share(t.log, read.Span), rows: read.Rows, first: read.Rows, filter: read.Filter}
-	if s.filter != nil && t.reruns.Compile != nil {
+	if s.filter != nil {
 		s.match = t.reruns.Compile(s.filter)
 	}
 	x.spans = append(x.spans, s)

@@ -23,6 +23,7 @@ import (
 	"tidewater/internal/config"
 	"tidewater/internal/nowait"
 	"tidewater/internal/pgwire"
+	"tidewater/internal/sql/filter"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/status"
@@ -239,7 +240,7 @@ func (n *node) runProcess(ctx context.Context) error {
 
 // reruns lets the adjudicator rehearse on so many threads, once it is about a millisecond behind.
 func reruns(sql *session.Engine, threads int) adjudicator.Reruns {
-	r := adjudicator.Reruns{Amend: types.Amend, MinWave: 160}
+	r := adjudicator.Reruns{Amend: types.Amend, MinWave: 160, Compile: filter.Compile}
 	for range threads {
 		r.Runners = append(r.Runners, txn.NewRunner(sql.NewRerun()))
 	}

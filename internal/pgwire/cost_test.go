@@ -35,7 +35,8 @@ type frozenTx struct {
 	version []byte
 }
 
-func (t *frozenTx) Step() error { return nil }
+func (t *frozenTx) Step() error            { return nil }
+func (t *frozenTx) Rely([]keys.Definition) {}
 
 func (t *frozenTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 	if bytes.Equal(key, keys.SchemaVersion) {

@@ -89,3 +89,17 @@ func testRetriesWinWithinFiveAttempts(t *testing.T, l *lab.Lab) {
 	})
 	admin.expect(fmt.Sprint(clients*each), "SELECT n FROM turns")
 }
+
+// Requests that pick the same few rows out of many, with no index, lose no update.
+func testFilteredScansOfHotRows(t *testing.T, l *lab.Lab) {
+	const clients, each = 12, 5
+	admin := connect(t, l, "central")
+	admin.must("CREATE TABLE herd (id int PRIMARY KEY, pen int, n bigint); INSERT INTO herd SELECT i, i / 3, 0 FROM generate_series(0, 1999) i")
+	together(t, clients, func(t *testing.T, i int) {
+		c := connect(t, l, site(i))
+		for range each {
+			c.expect("UPDATE 3", "UPDATE herd SET n = n + 1 WHERE pen = %d", i%2)
+		}
+	})
+	admin.expect(fmt.Sprintf("6|%d|%[1]d", clients*each/2), "SELECT count(*), min(n), max(n) FROM herd WHERE n > 0")
+}

@@ -35,6 +35,7 @@ func TestContract(t *testing.T) {
 			run("OneMessageNeverConflicts", testOneMessageNeverConflicts)
 			run("RetriesWinWithinFiveAttempts", testRetriesWinWithinFiveAttempts)
 			run("WritersInFlightMissNothing", testWritersInFlightMissNothing)
+			run("FilteredScansOfHotRows", testFilteredScansOfHotRows)
 			run("OneOrder", testOneOrder)
 			run("Names", testNames)
 			run("Staleness", testStaleness)

@@ -9,8 +9,8 @@ import (
 )
 
 func init() {
-	addMatchers("~~", like)
-	addMatchers("~~*", func(s, pattern string) (bool, error) { return like(strings.ToLower(s), strings.ToLower(pattern)) })
+	addMatchers("~~", Like)
+	addMatchers("~~*", func(s, pattern string) (bool, error) { return Like(strings.ToLower(s), strings.ToLower(pattern)) })
 	operators.addAbsent("~~ !~~", types.Bytea, types.Bytea)
 	operators.addAbsent("@@", types.Text, types.Text)
 	functions.addAbsent("like_escape", types.Bytea, types.Bytea)
@@ -29,8 +29,8 @@ func addMatchers(name string, match func(s, pattern string) (bool, error)) {
 	}
 }
 
-// like backs up only to the last %, so no pattern takes exponential time.
-func like(s, pattern string) (bool, error) {
+// Like matches a pattern. It backs up only to the last %, so no pattern takes exponential time.
+func Like(s, pattern string) (bool, error) {
 	var retryS, retryPattern string
 	canRetry := false
 	for s != "" {

@@ -78,6 +78,7 @@ func TestSchemaChangesAbortOnlyWhatReliesOnThem(t *testing.T) {
 
 func TestPlanOutlivesUnrelatedSchemaChanges(t *testing.T) {
 	db := newDatabase(t, relyingSchema)
+	db.must("SELECT") // which shows the engine the latest schema
 	for _, c := range []struct {
 		query, change string
 		kept          bool
@@ -89,7 +90,7 @@ func TestPlanOutlivesUnrelatedSchemaChanges(t *testing.T) {
 	} {
 		q := db.query(c.query)
 		before, _ := db.engine.Latest().Plan(q)
-		db.must(c.change + "; SELECT")
+		db.must(c.change)
 		db.must("SELECT")
 		if after, err := db.engine.Latest().Plan(q); err != nil || (after == before) != c.kept {
 			t.Errorf("after %s, the plan of %s was kept: %v, with error %v", c.change, c.query, after == before, err)

@@ -1,84 +1,113 @@
 package engine
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/sql/filter"
 	"tidewater/internal/txn"
 )
 
-// siftedTx records the filters of its scans, and counts what they cost.
+// siftedTx counts the rows that its scans visit. It tests them as another node would, by the filter alone.
 type siftedTx struct {
 	txn.Tx
-	filters        []string
-	visited, steps int
+	visited int
+	filters [][]byte
 }
 
-func (s *siftedTx) Step() error { s.steps++; return nil }
-
 func (s *siftedTx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
-	s.filters = append(s.filters, string(opts.Filter))
+	opts.Match, s.filters = filter.Compile(opts.Filter), append(s.filters, opts.Filter)
 	return s.Tx.Scan(span, opts, func(key keys.Key, value []byte) (bool, error) {
 		s.visited++
 		return visit(key, value)
 	})
 }
 
-const siftedSchema = `CREATE TABLE t (id int PRIMARY KEY, a int, b int, note text, at timestamptz);
-	INSERT INTO t SELECT i, i % 100, i % 100, repeat('x', 2000), '2001-01-01' FROM generate_series(1, 300) i;
+const siftedSchema = `
+	CREATE TABLE t (code text, id numeric, a int, note varchar(9), flag boolean, day date, pad char(3), PRIMARY KEY (code, id));
+	INSERT INTO t SELECT 'k' || i % 3, i / 2.0, nullif(i % 10, 9), nullif('n' || i % 20, 'n0'), nullif(i % 3, 0) = 1, date '2001-01-01' + i, i % 4
+		FROM generate_series(1, 100) i;
+	ALTER TABLE t ADD later int DEFAULT 4; UPDATE t SET later = nullif(a, 1) WHERE id < 10;
+	CREATE TABLE x AS SELECT * FROM t; ALTER TABLE x ADD PRIMARY KEY (code, id); CREATE INDEX ON x (day, note DESC, (a + 1), flag);
 	CREATE FUNCTION same(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1'`
 
-func (db *database) sift(sql string) *siftedTx {
+func (db *database) sift(sql string) (string, *siftedTx) {
 	db.t.Helper()
 	tx := &siftedTx{Tx: db.begin(txn.Serializable)}
-	if _, err := db.runIn(tx, sql); err != nil {
+	rows, err := db.runIn(tx, sql)
+	if err != nil {
 		db.t.Fatalf("%s: %v", sql, err)
 	}
-	return tx
+	return rows, tx
 }
 
-func TestScansRejectRowsUnvisited(t *testing.T) {
+// Each condition, and its negation, must find what it finds when IS TRUE hides it from the filter.
+func TestFiltersPassOverOnlyUnwantedRows(t *testing.T) {
+	db := newDatabase(t, siftedSchema)
+	const table, index = "t WHERE", "x WHERE day > '2000-01-01' AND"
+	for _, c := range []struct {
+		from string
+		// exact says that no other rows may be visited, for the condition as it is written.
+		exact      bool
+		conditions string
+	}{
+		{table, true, "a = 7|a <> 7|3 < a|a <= 3::bigint|a = NULL|a IS NULL|a IS NOT NULL|a BETWEEN 2 AND 4|a IN (1, 2, NULL)|a = ANY ('{}')"},
+		{table, true, "flag|NOT flag|note = 'n1'|note LIKE 'n1_'|note NOT LIKE '%2'|pad = '1 '|id > 20.50|later = 4|later IS NULL"},
+		{table, true, "day < now()::date - 9000|a = 1 OR flag AND note > 'n3'|(a, id) > (5, 20)|code <> 'k1'"},
+		{table, false, "a = 1 OR same(a) = 2|a < 5 AND same(a) = 2|a = later|a + 1 = 3|a = (SELECT 7)|a NOT IN (1, 2)|pad LIKE '1'"},
+		{table, false, "a = CASE WHEN id > 0 THEN 1 ELSE 1 / 0 END|id > 0 OR a = 1 / (now() IS NULL)::int"},
+		{index, true, "note = 'n1'|note IS NULL|note > 'n15'|a + 1 = 3|flag|id < 9|code LIKE '%1'"},
+		{index, false, "a = 3|later = 4 AND flag"},
+	} {
+		for condition := range strings.SplitSeq(c.conditions, "|") {
+			for _, not := range []string{"", "NOT"} {
+				const query = "SELECT count(*), sum(id) FROM %s (%s (%s))"
+				got, tx := db.sift(fmt.Sprintf(query, c.from, not, condition))
+				want, all := db.sift(fmt.Sprintf(query+" IS TRUE", c.from, not, condition))
+				if got != want || all.visited != 100 || c.exact && not == "" && !strings.HasPrefix(got, fmt.Sprint(tx.visited, "|")) {
+					t.Errorf("%s %s (%s) visited %d rows and found %s; without a filter %d and %s", c.from, not, condition, tx.visited, got, all.visited, want)
+				}
+			}
+		}
+	}
+}
+
+func TestFiltersTakeVariablesAndOuterRows(t *testing.T) {
 	db := newDatabase(t, siftedSchema)
 	for sql, want := range map[string]int{
-		"SELECT note FROM t WHERE a = 7":                                  3,
-		"UPDATE t SET b = 0 WHERE id > 100 AND a IN (7, 8) AND at < now()": 4,
-		"DELETE FROM t WHERE same(b) = 7 AND a = 7":                       3,
-		"SELECT FROM t WHERE a = 7 FOR UPDATE":                            3,
-		"SELECT FROM t WHERE same(a) = 7":                                 300,
-		"SELECT FROM t WHERE a = (SELECT 7)":                              300,
-		"SELECT FROM t WHERE a + random() < 7":                            300,
+		"SELECT (SELECT count(*) FROM t WHERE a > i) FROM generate_series(7, 7) i":      10,
+		"DO 'BEGIN FOR i IN 1..2 LOOP UPDATE t SET pad = i WHERE a = i; END LOOP; END'": 20,
 	} {
-		if tx := db.sift(sql); tx.visited != want || want < 300 && tx.steps >= 300 {
-			t.Errorf("%s visited %d rows in %d steps, and should visit %d", sql, tx.visited, tx.steps, want)
+		if _, tx := db.sift(sql); tx.visited != want {
+			t.Errorf("%s visited %d rows, not %d", sql, tx.visited, want)
 		}
 	}
-	if _, err := db.run("SELECT FROM t WHERE 1 / (a - 50) > 0"); codeOf(err) != "22012" {
-		t.Errorf("a condition that divides by zero gave %v", err)
-	}
-	// The statement sees the rows as they were, though its function has changed which of them match.
+	// A statement sees the rows as they were, though its function has changed which of them match.
 	db.must("CREATE FUNCTION shift() RETURNS int LANGUAGE sql AS 'UPDATE t SET a = a + 1; SELECT 7'")
-	db.expect("SELECT t.id FROM shift() s, LATERAL (SELECT id FROM t WHERE a = s LIMIT 9) t", "7\n107\n207")
+	db.expect("SELECT (SELECT sum(id * 2)::int FROM t WHERE a = s) FROM shift() s", "520")
 }
 
-func TestFiltersAreEqualOnlyForEqualConditions(t *testing.T) {
-	db, seen := newDatabase(t, siftedSchema), map[string]string{}
+// An adjudicator compiles whatever it is sent, and tries it on rows of any table.
+func FuzzFilterNeverPanics(f *testing.F) {
+	db := newDatabase(f, siftedSchema)
 	for _, sql := range []string{
-		"SELECT FROM t WHERE a = 1", "SELECT FROM t WHERE a = 2", "SELECT FROM t WHERE b = 1", "SELECT FROM t WHERE a > 1",
-		"SELECT FROM t WHERE a = 1 AND b = 1", "SELECT FROM t WHERE a = 1 OR b = 1", "SELECT FROM t WHERE a IN (1, 2)",
-		"SELECT FROM t WHERE note::varchar(1) = 'x'", "SELECT FROM t WHERE note::varchar(2) = 'x'",
-		"SELECT (SELECT count(*) FROM t WHERE a > i) FROM generate_series(1, 1) i",
-		"SELECT (SELECT count(*) FROM t WHERE a > i) FROM generate_series(2, 2) i",
-		"DO 'DECLARE x int := 1; y int := 2; BEGIN PERFORM FROM t WHERE a BETWEEN x AND y; END'",
-		"DO 'DECLARE x int := 1; y int := 2; BEGIN PERFORM FROM t WHERE a BETWEEN y AND x; END'",
-		"DO 'DECLARE x int := 1; y int := 3; BEGIN PERFORM FROM t WHERE a BETWEEN x AND y; END'",
+		"SELECT FROM t WHERE a IN (1, 2) OR note LIKE 'n%' AND later IS NULL AND code > 'k'",
+		"SELECT FROM x WHERE day > '2000-01-01' AND note <> 'n1' AND id < 9",
 	} {
-		filter := db.sift(sql).filters[0]
-		if other, ok := seen[filter]; ok || filter == "" {
-			t.Errorf("%s has the filter %q, and so has %q", sql, filter, other)
-		}
-		seen[filter], db.engine = sql, New()
-		if db.sift(sql).filters[0] != filter {
-			t.Errorf("%s has another filter on another node", sql)
+		_, tx := db.sift(sql)
+		for i := range tx.filters[0] {
+			for _, b := range []byte{0, 1, 7, 12, 13, 0x8c, 0xff} {
+				mutant := append([]byte{}, tx.filters[0]...)
+				mutant[i] = b
+				f.Add(mutant, []byte("head.\x01k\x00\x11"), []byte("\x03\x00\x02\x01n\x02"))
+			}
 		}
 	}
+	f.Fuzz(func(_ *testing.T, encoded, key, value []byte) {
+		if match := filter.Compile(encoded); match != nil {
+			match(key, value)
+		}
+	})
 }

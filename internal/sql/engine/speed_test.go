@@ -30,6 +30,7 @@ func (r *replayTx) Write(keys.Op, keys.Key, []byte) error { r.writes++; return n
 func (r *replayTx) Prefetches() bool                      { return r.gateway }
 func (r *replayTx) Prefetch(list []keys.Key) error        { r.prefetched += len(list); return nil }
 func (r *replayTx) Step() error                           { return nil }
+func (r *replayTx) Rely([]keys.Definition)                {}
 
 type lastValue struct{ types.Value }
 

@@ -31,7 +31,7 @@ type Access struct {
 	Nulls     []int
 	Low, High Bound
 
-	// Sieve, if set, drops rows. Only a scan by the primary key has one.
+	// Sieve, if set, lets a scan pass over rows that the next step would drop.
 	Sieve *Sieve
 
 	Reverse bool
@@ -206,10 +206,11 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 	if a.Expect != nil {
 		opts.Expect = a.Expect(f)
 	}
+	if a.Sieve != nil {
+		a.Sieve.apply(f, &opts)
+	}
 	if a.Index == nil {
-		if opts.Mode = a.Mode; a.Sieve != nil {
-			return a.sift(f, span, opts, next)
-		}
+		opts.Mode = a.Mode
 		return f.readSpan(span, opts, func(key keys.Key, value []byte) bool {
 			a.Table.decode(f, a.Row, a.Want, key, value)
 			return next(f)

@@ -61,7 +61,7 @@ func (a *Access) readAhead(f *Frame, span keys.Span, next Step) (more, ok bool) 
 		if f.Tick(); a.Reverse {
 			i = len(rows) - 1 - i
 		}
-		if a.Table.decode(f, a.Row, a.Want, rows[i].key, rows[i].value); a.passes(f) && !next(f) {
+		if a.Table.decode(f, a.Row, a.Want, rows[i].key, rows[i].value); !next(f) {
 			return false, true
 		}
 	}

@@ -19,11 +19,7 @@ type Lookup struct {
 // to raise, if that is ever reached.
 func (f *Frame) Anticipate(l *Lookup) {
 	values := f.Slots[l.Scratch:][:len(l.Columns)]
-	err := fail.Try(func() {
-		for i, column := range l.Columns {
-			values[i] = column(f)
-		}
-	})
+	err := fail.Try(func() { evaluate(f, l.Columns, values) })
 	if err == nil && !hasNull(values) {
 		start := len(f.anticipatedBytes)
 		f.anticipatedBytes = appendKey(f.anticipatedBytes, l.Table, l.Orders, values)

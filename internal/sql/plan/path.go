@@ -29,7 +29,7 @@ type fact struct {
 	source  *expr
 }
 
-var mirrored = map[string]string{"=": "=", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
+var mirrored = map[string]string{"=": "=", "<>": "<>", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
 
 func factsOf(e *expr) []fact {
 	switch {
@@ -317,12 +317,8 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	for _, slot := range it.slots {
 		a.Want = append(a.Want, u.used[slot])
 	}
-	r := rel{source: a.Rows, rows: p.rows, one: p.one(), explain: p.describe().note("Filter", residual)}
-	if p.index == nil && !p.point() {
-		a.Sieve, residual = sieveOf(it, residual)
+	if !p.point() {
+		a.Sieve = u.sieveOf(p, residual)
 	}
-	if len(residual) > 0 {
-		r.source = exec.Filter(r.source, allTrue(residual))
-	}
-	return a, r
+	return a, rel{source: a.Rows, rows: p.rows, one: p.one(), explain: p.describe()}.filter(residual)
 }

@@ -51,7 +51,6 @@ func (u *Unit) RecordText(name string) exec.Expr {
 	return nil
 }
 
-
 // fieldsOf returns the fields of a function's results that e holds, or nil.
 func (u *Unit) fieldsOf(e *expr) []Column {
 	if e.kind == column {

@@ -1,74 +1,132 @@
 package plan
 
 import (
-	"crypto/sha256"
-	"fmt"
-	"io"
 	"slices"
-	"sync"
 
-	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/filter"
 	"tidewater/internal/sql/types"
 )
 
-// sieveOf takes the conditions on a table that its scan can test without running anything. It returns
-// nil if there are none, and the other conditions.
-func sieveOf(it *item, conditions []*expr) (*exec.Sieve, []*expr) {
-	var pure, rest []*expr
-	for _, c := range conditions {
-		if c.selfContained() {
-			pure = append(pure, c)
-		} else {
-			rest = append(rest, c)
-		}
+// sieve translates conditions into a filter on the rows or the index entries that a path scans.
+type sieve struct {
+	path     *path
+	operands []*expr
+}
+
+// sieveOf returns nil if a filter can say nothing of the conditions.
+func (u *Unit) sieveOf(p *path, conditions []*expr) *exec.Sieve {
+	s := &sieve{path: p}
+	term := s.list(conditions, filter.All, true)
+	if term == nil {
+		return nil
 	}
-	if pure == nil {
-		return nil, rest
-	}
-	s := &exec.Sieve{Passes: allTrue(pure)}
-	eachNode(pure, func(e *expr) {
-		if e.readsSlot() && !it.slots.has(e.slot) && !slices.Contains(s.Inputs, e.slot) {
-			s.Inputs = append(s.Inputs, e.slot)
-		}
-	})
-	s.Digest = sync.OnceValue(func() [sha256.Size]byte {
-		h := sha256.New()
-		h.Write(catalog.Encode(it.table.Table))
-		eachNode(pure, func(e *expr) { e.identify(h, it, s.Inputs) })
-		return [sha256.Size]byte(h.Sum(nil))
-	})
-	return s, rest
+	return &exec.Sieve{Term: term, Operands: evalsOf(s.operands), Scratch: u.NewSlots(len(s.operands))}
 }
 
-// selfContained reports whether e is computed from slots and constants by built-in functions that
-// are not volatile. A user's function may read tables, whatever it is marked.
-func (e *expr) selfContained() bool {
-	return !e.volatile && e.kind != opaque && e.kind != invoked && !slices.ContainsFunc(e.args, func(arg *expr) bool { return !arg.selfContained() })
-}
-
-func (e *expr) readsSlot() bool {
-	return e.kind == variable || e.kind == column || e.kind == untyped || e.kind == quoted || e.kind == aggregated
-}
-
-func eachNode(list []*expr, visit func(*expr)) {
-	for _, e := range list {
-		visit(e)
-		eachNode(e.args, visit)
-	}
-}
-
-// identify writes what sets a node apart from others, leaving out its arguments and the layout of the frame.
-func (e *expr) identify(w io.Writer, it *item, inputs []int) {
-	fmt.Fprintln(w, e.kind, e.typ.OID, e.typ.Mod, len(e.args))
+// term returns a test that passes every row for which e has the wanted value, or nil.
+func (s *sieve) term(e *expr, wanted bool) *filter.Term {
+	pick := func(yes, no filter.Op) filter.Op { return map[bool]filter.Op{true: yes, false: no}[wanted] }
 	switch {
-	case e.kind == constant:
-		fmt.Fprintf(w, "%q\n", types.AppendValue(nil, e.value))
-	case !e.readsSlot():
-		fmt.Fprintf(w, "%q\n", e.op)
-	case it.slots.has(e.slot):
-		fmt.Fprintln(w, "column", e.slot-it.row)
-	default:
-		fmt.Fprintln(w, "input", slices.Index(inputs, e.slot))
+	case e.kind == column:
+		return s.test(filter.Equal, e, constantExpr(types.NewBool(wanted), types.Bool))
+	case e.kind == membership:
+		return s.test(pick(filter.In, filter.NotIn), e.args[0], e.args[1])
+	case e.kind == comparison:
+		if t := s.test(ordersFor(e.op, wanted), e.args[0], e.args[1]); t != nil {
+			return t
+		}
+		return s.test(ordersFor(mirrored[e.op], wanted), e.args[1], e.args[0])
+	case e.kind != computed:
+		return nil
 	}
+	switch e.op {
+	case "not":
+		return s.term(e.args[0], !wanted)
+	case "and":
+		return s.list(e.args, pick(filter.All, filter.Any), wanted)
+	case "or":
+		return s.list(e.args, pick(filter.Any, filter.All), wanted)
+	case "is null":
+		return s.test(pick(filter.IsNull, filter.NotNull), e.args[0], nil)
+	case "is not null":
+		return s.test(pick(filter.NotNull, filter.IsNull), e.args[0], nil)
+	case "~~", "!~~":
+		if wanted = wanted == (e.op == "~~"); e.args[0].typ.Kind() == types.KindText {
+			return s.test(pick(filter.Like, filter.NotLike), e.args[0], e.args[1])
+		}
+	}
+	return nil
+}
+
+// ordersFor returns the orders of two values in which a comparison has the wanted result.
+func ordersFor(comparison string, wanted bool) (op filter.Op) {
+	for i, order := range []filter.Op{filter.Less, filter.Equal, filter.Greater} {
+		if verdicts[comparison][i] == wanted {
+			op |= order
+		}
+	}
+	return op
+}
+
+// list joins terms by All, which can do without some, or by Any, which cannot.
+func (s *sieve) list(conditions []*expr, op filter.Op, wanted bool) *filter.Term {
+	var terms []*filter.Term
+	before := len(s.operands)
+	for _, c := range conditions {
+		if t := s.term(c, wanted); t != nil {
+			terms = append(terms, t)
+		} else if op == filter.Any {
+			s.operands = s.operands[:before]
+			return nil
+		}
+	}
+	switch len(terms) {
+	case 0:
+		return nil
+	case 1:
+		return terms[0]
+	}
+	return &filter.Term{Op: op, Terms: terms}
+}
+
+func (s *sieve) test(op filter.Op, subject, operand *expr) *filter.Term {
+	place, ok := s.path.place(subject)
+	switch {
+	case !ok:
+		return nil
+	case operand == nil:
+		return &filter.Term{Op: op, Column: place, Operand: -1}
+	case operand.refs.meets(s.path.item.slots) || !operand.effectless():
+		return nil
+	}
+	s.operands = append(s.operands, operand)
+	return &filter.Term{Op: op, Column: place, Operand: len(s.operands) - 1}
+}
+
+// place finds a value in the rows or the index entries that the path scans.
+func (p *path) place(e *expr) (types.Place, bool) {
+	it := p.item
+	if p.index != nil {
+		var columns []types.Type
+		var orders []types.Order
+		for _, c := range p.columns {
+			if columns, orders = append(columns, c.value.typ), append(orders, c.Order); !e.fixed() && c.value.same(e) {
+				return types.PlaceInKey(columns, orders)
+			}
+		}
+	}
+	switch {
+	case e.kind != column || !it.slots.has(e.slot):
+		return types.Place{}, false
+	case p.index != nil:
+		return it.table.Codec.PlaceInEntry(e.slot - it.row)
+	}
+	return it.table.Codec.Place(e.slot - it.row)
+}
+
+// effectless reports whether e may be evaluated once more than it is written, unnoticed. A user's
+// function may read tables or send notices, whatever it is marked.
+func (e *expr) effectless() bool {
+	return !e.volatile && e.kind != opaque && e.kind != invoked && !slices.ContainsFunc(e.args, func(arg *expr) bool { return !arg.effectless() })
 }

@@ -94,7 +94,9 @@ const (
 )
 
 // NewUnit returns an empty unit.
-func NewUnit(schema *Schema) *Unit { return &Unit{schema: schema, used: map[int]bool{}, records: map[int][]Column{}} }
+func NewUnit(schema *Schema) *Unit {
+	return &Unit{schema: schema, used: map[int]bool{}, records: map[int][]Column{}}
+}
 
 // Column is a column of a result.
 type Column struct {

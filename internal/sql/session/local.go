@@ -78,7 +78,6 @@ var errNoDatabase = pgerr.New(pgerr.Internal, "a query that is answered locally 
 
 func (noDatabase) Get(keys.Key, txn.ReadMode) ([]byte, error)         { return nil, nil }
 func (noDatabase) Prefetch([]keys.Key) error                          { return nil }
-func (noDatabase) Rely([]keys.Definition)                             {}
 func (noDatabase) Prefetches() bool                                   { return false }
 func (noDatabase) Write(keys.Op, keys.Key, []byte) error              { return errNoDatabase }
 func (noDatabase) Rely([]keys.Definition)                             {}

@@ -91,17 +91,16 @@ func (c *RowCodec) Decode(row []Value, want []bool, key keys.Key, value []byte) 
 			return err
 		}
 	}
-	count, n := binary.Uvarint(value)
-	if n <= 0 || count > 8*uint64(len(value)-n) {
+	count, nulls, src := splitRow(value)
+	if src == nil {
 		return corrupt("row")
 	}
-	nulls, src := value[n:], value[n+int(count+7)/8:]
 	for i := range c.fields {
 		f := &c.fields[i]
 		wanted := want == nil || want[f.ordinal]
 		var v Value
 		switch {
-		case i >= int(count):
+		case i >= count:
 			v = f.Missing
 		case nulls[i/8]&(1<<(i%8)) != 0:
 		default:
@@ -114,6 +113,15 @@ func (c *RowCodec) Decode(row []Value, want []bool, key keys.Key, value []byte) 
 		}
 	}
 	return nil
+}
+
+// splitRow returns the parts of a row's value. fields is nil if it is corrupt.
+func splitRow(value []byte) (count int, nulls, fields []byte) {
+	stored, n := binary.Uvarint(value)
+	if n <= 0 || stored > 8*uint64(len(value)-n) {
+		return 0, nil, nil
+	}
+	return int(stored), value[n:], value[n+int(stored+7)/8:]
 }
 
 // DecodeKey is Decode for just the columns that the key holds. Those are the primary key's, if

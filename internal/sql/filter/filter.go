@@ -1,0 +1,166 @@
+// Package filter encodes what a scan asks of its rows, so that any node can test a row without a
+// catalog or a plan.
+//
+// With a filter, a scan conflicts only with writes to rows that match it, and its request brings only
+// those along for a rerun. A filter may match more rows than its query does, and never fewer. So it
+// has no NOT and no errors: whatever is in doubt matches, and the query tests those rows again.
+package filter
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"tidewater/internal/keys"
+	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
+)
+
+const (
+	// MaxBytes bounds a filter, and so the work of testing a row beside an adjudicator.
+	MaxBytes = 8 << 10
+	// maxLikeWork bounds the product of the lengths of a text and of a pattern that is tried on it.
+	maxLikeWork = 1 << 16
+)
+
+// Op is what a Term tests.
+type Op byte
+
+// Less, Equal and Greater can be combined, and compare the column with the operand.
+const (
+	Less Op = 1 << iota
+	Equal
+	Greater
+	// Ordered is all three.
+	Ordered = Less | Equal | Greater
+)
+
+// The other tests. The operand of In and NotIn is an array.
+const (
+	All Op = Ordered + 1 + iota
+	Any
+	IsNull
+	NotNull
+	In
+	NotIn
+	Like
+	NotLike
+)
+
+// Term is a filter that lacks its operands' values.
+type Term struct {
+	Op Op
+	// Terms are those of All and Any. The other tests have a Column.
+	Terms  []*Term
+	Column types.Place
+	// Operand is an index into the values, or negative if the test has none.
+	Operand int
+}
+
+// Append appends the filter.
+func (t *Term) Append(dst []byte, values []types.Value) []byte {
+	dst = append(dst, byte(t.Op))
+	if t.Op == All || t.Op == Any {
+		dst = binary.AppendUvarint(dst, uint64(len(t.Terms)))
+		for _, term := range t.Terms {
+			dst = term.Append(dst, values)
+		}
+		return dst
+	}
+	operand := types.Null
+	if t.Operand >= 0 {
+		operand = values[t.Operand]
+	}
+	return types.AppendValue(t.Column.Append(dst), operand)
+}
+
+// Compile returns the test of a filter, or nil if that is malformed or too long. The test keeps the
+// filter, and is safe for concurrent use.
+func Compile(filter []byte) txn.Match {
+	if len(filter) > MaxBytes {
+		return nil
+	}
+	match, rest := compile(filter)
+	if len(rest) > 0 {
+		return nil
+	}
+	return match
+}
+
+func compile(src []byte) (match txn.Match, rest []byte) {
+	if len(src) == 0 {
+		return nil, nil
+	}
+	op := Op(src[0])
+	if op == All || op == Any {
+		return compileList(src[1:], op == Any)
+	}
+	column, src, err := types.DecodePlace(src[1:])
+	if err != nil {
+		return nil, nil
+	}
+	operand, rest, err := types.DecodeValue(src)
+	test := testOf(op, operand)
+	if err != nil || test == nil {
+		return nil, nil
+	}
+	return func(key keys.Key, value []byte) bool {
+		v, ok := column.Read(key, value)
+		return !ok || test(v)
+	}, rest
+}
+
+// compileList compiles terms, of which the first that gives the decisive answer settles it.
+func compileList(src []byte, decisive bool) (match txn.Match, rest []byte) {
+	count, n := binary.Uvarint(src)
+	if n <= 0 {
+		return nil, nil
+	}
+	var terms []txn.Match
+	for src = src[n:]; count > 0; count-- {
+		if match, src = compile(src); match == nil {
+			return nil, nil
+		}
+		terms = append(terms, match)
+	}
+	return func(key keys.Key, value []byte) bool {
+		for _, term := range terms {
+			if term(key, value) == decisive {
+				return decisive
+			}
+		}
+		return !decisive
+	}, src
+}
+
+// testOf returns nil if the operand does not suit the op.
+func testOf(op Op, operand types.Value) func(types.Value) bool {
+	switch {
+	case op == IsNull || op == NotNull:
+		return func(v types.Value) bool { return v.IsNull() == (op == IsNull) }
+	case op > NotLike:
+	case operand.IsNull():
+		return func(types.Value) bool { return false }
+	case op <= Ordered:
+		return func(v types.Value) bool {
+			return !v.IsNull() && op&(1<<(1+max(-1, min(1, types.Compare(v, operand))))) != 0
+		}
+	case op == Like || op == NotLike:
+		return func(v types.Value) bool { return !v.IsNull() && mayBeLike(v.Text(), operand.Text(), op == Like) }
+	case operand.Kind() == types.KindArray:
+		sorted := slices.SortedFunc(slices.Values(operand.Array()), types.Compare)
+		return func(v types.Value) bool {
+			_, found := slices.BinarySearchFunc(sorted, v, types.Compare)
+			return (found && !v.IsNull()) == (op == In)
+		}
+	}
+	return nil
+}
+
+func mayBeLike(text, pattern string, wanted bool) bool {
+	if len(text)*len(pattern) > maxLikeWork {
+		return true
+	}
+	matched, err := builtin.Like(text, pattern)
+	return err != nil || matched == wanted
+}
