@@ -103,3 +103,13 @@ func testFilteredScansOfHotRows(t *testing.T, l *lab.Lab) {
 	})
 	admin.expect(fmt.Sprintf("6|%d|%[1]d", clients*each/2), "SELECT count(*), min(n), max(n) FROM herd WHERE n > 0")
 }
+
+// A scan with no index does not conflict with writes to rows that match it neither before nor after.
+// Only the decider tests a filter, so that holds if one adjudicator has the whole table.
+func testFilterSparesOtherRows(t *testing.T, l *lab.Lab) {
+	east, west := connect(t, l, "east"), connect(t, l, "west")
+	east.must("CREATE TABLE flock (id int PRIMARY KEY, pen int, n bigint); INSERT INTO flock SELECT i, i / 3, 0 FROM generate_series(0, 1999) i")
+	east.expect("UPDATE 3", "BEGIN; UPDATE flock SET n = n + 1 WHERE pen = 7")
+	west.must("UPDATE flock SET pen = 9 WHERE pen = 8; INSERT INTO flock VALUES (2000, 6, 0); DELETE FROM flock WHERE id = 0")
+	east.expect("COMMIT", "COMMIT")
+}

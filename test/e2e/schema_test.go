@@ -15,10 +15,10 @@ func testWritersInFlightMissNothing(t *testing.T, l *lab.Lab) {
 	admin := connect(t, l, "central")
 	admin.must(`CREATE TABLE tickets (id bigint PRIMARY KEY, a bigint, b bigint); CREATE TABLE dispenser (id int PRIMARY KEY, n bigint);
 		INSERT INTO dispenser VALUES (1, 0);
-		CREATE FUNCTION take_ticket() RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE next bigint; BEGIN
-			UPDATE dispenser SET n = n + 1 WHERE id = 1 RETURNING n INTO next;
-			INSERT INTO tickets (id, a, b) VALUES (next, next, next);
-			RETURN next;
+		CREATE FUNCTION take_ticket() RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE ticket bigint; BEGIN
+			UPDATE dispenser SET n = n + 1 WHERE id = 1 RETURNING n INTO ticket;
+			INSERT INTO tickets (id, a, b) VALUES (ticket, ticket, ticket);
+			RETURN ticket;
 		END $$`)
 	var taken, refused atomic.Int64
 	var done atomic.Bool
