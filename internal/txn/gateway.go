@@ -236,7 +236,7 @@ func (g *Gateway) Flush() time.Duration {
 	for _, s := range g.streams {
 		s.Flush(view, now)
 	}
-	return min(g.flushAwaits(view, now), sweepEvery)
+	return min(g.flushAwaits(view, now), g.wakeVoided(now), sweepEvery)
 }
 
 // InFlight returns how many requests have been submitted and not yet decided.

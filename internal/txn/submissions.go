@@ -26,12 +26,17 @@ type submissions struct {
 	// pending[i] is request firstID+i, or nil once that is settled.
 	pending []*submitCall
 	firstID uint64
+	// voided are settled requests whose sessions have yet to be woken, oldest first.
+	voided []voidedCall
 }
 
 const (
 	verdictSlack = time.Second
 	// A node that has been cut off for doubtAfter stops hoping to learn its requests' fates.
 	doubtAfter = 2 * time.Second
+	// Void requests start over in the order in which they came, replaySpeed times as fast, and all
+	// within replayLimit. Woken together they would share the processors, and the oldest would end last.
+	replaySpeed, replayLimit = 2, 150 * time.Millisecond
 )
 
 // decider is an adjudicator in an epoch. The zero value is none.
@@ -57,6 +62,11 @@ type submitCall struct {
 	commit  *commitlog.Commit
 	verdict adjudicator.Verdict
 	err     error
+}
+
+type voidedCall struct {
+	parker Parker
+	due    time.Duration
 }
 
 type yield struct {
@@ -181,15 +191,28 @@ func (g *Gateway) voidEarlier() {
 	if g.following > g.epoch.Number {
 		return // The epoch's record is on its way to this core, and will bring us back here.
 	}
-	frontier := g.frontier()
-	g.settleEach(func(call *submitCall) bool {
-		void := call.decider.epoch < g.following
-		if void {
-			call.verdict = adjudicator.Verdict{Ruling: adjudicator.TooOld, Floor: max(frontier, 1)}
+	frontier, now := g.frontier(), g.env.Now()
+	oldest := now
+	for _, call := range g.pending {
+		if call != nil && call.decider.epoch < g.following {
+			g.take(call.ID).verdict = adjudicator.Verdict{Ruling: adjudicator.TooOld, Floor: max(frontier, 1)}
 			g.Counters.Resubmitted.Add(1)
+			oldest = min(oldest, call.submitted)
+			g.voided = append(g.voided, voidedCall{call.parker, now + min((call.submitted-oldest)/replaySpeed, replayLimit)})
 		}
-		return void
-	})
+	}
+}
+
+// wakeVoided wakes the sessions that are due, and returns how long it is until the next one is.
+func (g *Gateway) wakeVoided(now time.Duration) time.Duration {
+	for ; len(g.voided) > 0; g.voided = g.voided[1:] {
+		if wait := g.voided[0].due - now; wait > 0 && !g.stopped {
+			return max(wait, time.Millisecond)
+		}
+		g.voided[0].parker.Unpark()
+	}
+	g.voided = nil
+	return sweepEvery
 }
 
 func (g *Gateway) expireSubmissions(view *cluster.View, now time.Duration) {
