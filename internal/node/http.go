@@ -101,7 +101,7 @@ func (n *node) unready() string {
 		return readingDisk
 	}
 	switch view := p.board.View.Load(); {
-	case p.board.Draining.Load():
+	case p.alive.Err() != nil:
 		return "draining"
 	case view.Trouble != "":
 		return fmt.Sprintf("%s: %s", view.Trouble, view.Detail)

@@ -264,11 +264,12 @@ func (p *process) connectAll(ctx context.Context) {
 func (p *process) drain() {
 	p.logger.Info("draining")
 	start := time.Now()
-	p.board.Draining.Store(true)
+	// No request should pay for a new connection and the hand-off too, so the clients go first.
+	time.AfterFunc(noticeTime, func() { p.board.Draining.Store(true) })
 	ctx, cancel := context.WithTimeout(context.Background(), drainLimit)
 	defer cancel()
 	p.clients.Shutdown(ctx)
-	for time.Since(start) < handOffLimit && p.hasRole() {
+	for !p.board.Draining.Load() || time.Since(start) < noticeTime+handOffLimit && p.hasRole() {
 		time.Sleep(10 * time.Millisecond)
 	}
 	// Reads of its rows will cross a wide-area link. No request should pay for that and the hand-off too.
