@@ -139,7 +139,7 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 	case *Seal:
 		if named(m.Name); m.Name.Epoch == l.epoch.Number && int(m.Name.Log) < len(l.epoch.Logs) {
 			l.board.Sealed.Store(uint64(l.epoch.Number))
-			l.ensure(m.Name.Log).seal(from.Node, m)
+			l.ensure(m.Name.Log).seal(from.Node, m, l.board.View.Load())
 		}
 	case *tailRequest:
 		if r := named(m.name); r != nil && r.raft == nil {
@@ -152,7 +152,7 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 			r.takeTail(m)
 		}
 	case *parting:
-		if r := named(m.name); r != nil && m.name.Epoch == l.epoch.Number && len(r.voters) > 0 && r.voters[0] == from {
+		if r := named(m.name); r != nil && m.name.Epoch == l.epoch.Number && slices.Contains(r.voters, from) {
 			r.parting = m
 			r.part()
 		}

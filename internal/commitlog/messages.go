@@ -125,7 +125,7 @@ type tail struct {
 	entries []Entry
 }
 
-// parting is a leader's last entries, which it sends to its followers when it is sealed.
+// parting is a voter's last entries, which it sends to the followers when it is sealed.
 type parting struct{ tail }
 
 // AskHistory asks a holder for up to Limit commits that wrote user tables, in (After, Through]. The

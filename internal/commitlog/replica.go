@@ -18,8 +18,8 @@ const (
 	heartbeatEvery = 100 * time.Millisecond
 	tailBytes      = 4 << 20
 	tailTimeout    = 300 * time.Millisecond
-	// partingEntries covers what a seal can overtake on its way to a follower.
-	partingEntries = 16
+	// partingEntries covers what one voter can have that another, further from the leader, has not.
+	partingEntries = 32
 )
 
 // replica is this node's copy of one log.
@@ -34,7 +34,9 @@ type replica struct {
 	// raft is nil once the log is sealed here, and for every log that was found on disk [R5].
 	raft   *raft.RawNode
 	voters []cluster.Process
-	leads  bool
+	// place is this node's among the voters, and leads says that it is the first.
+	place int
+	leads bool
 	// replicated is the last index known to be in two sites. It stays where it is at the seal, so
 	// it never passes what this node reports.
 	replicated uint64
@@ -49,7 +51,7 @@ type replica struct {
 	// steward is who last asked for the seal. copyFrom is where it said that more entries are.
 	steward, copyFrom cluster.NodeID
 	tailAsked         actor.Every
-	// parts says that a sealed leader has yet to send its parting. parting is one that has yet to be written.
+	// parts says that a sealed voter has yet to send its parting. parting is one that has yet to be written.
 	parts   bool
 	parting *parting
 
@@ -60,7 +62,7 @@ type replica struct {
 
 // start makes the replica a voter, in the place that the epoch gave to this process.
 func (r *replica) start(voters []cluster.Process, place int) {
-	r.voters, r.leads, r.mayProbe = voters, place == 0, map[uint64]bool{}
+	r.voters, r.place, r.leads, r.mayProbe = voters, place, place == 0, map[uint64]bool{}
 	r.raft = NewRaft(uint64(place+1), storage{r.files, uint64(place + 1), len(voters)})
 	if r.leads {
 		Appoint(r.raft, len(voters))
@@ -140,8 +142,10 @@ func (r *replica) finish(ready raft.Ready) {
 
 // seal stops the log here, and reports to the steward. Nothing is written for it: a process that
 // restarts is sealed anyway.
-func (r *replica) seal(steward cluster.NodeID, m *Seal) {
-	r.parts = r.parts || r.leads && r.raft != nil
+func (r *replica) seal(steward cluster.NodeID, m *Seal, view *cluster.View) {
+	if r.raft != nil {
+		r.parts = r.leads || !view.Running(r.voters[0]) || view.Peer(r.voters[0].Node).Quiet
+	}
 	r.raft, r.steward = nil, steward
 	r.report()
 	r.part()
@@ -157,9 +161,10 @@ func (r *replica) seal(steward cluster.NodeID, m *Seal) {
 	}
 }
 
-// part evens out the ends of a log that is sealed while its leader lives. The cut will be the leader's
-// end, and a seal mostly beats the last entries to a follower. So the leader sends those again unasked,
-// which spares the steward a copy, and the followers' sites a wide-area fetch. Nothing relies on it.
+// part evens out the ends of a sealed log. The cut will be the highest end, and a seal, or the loss of
+// the leader, mostly keeps the last entries from some follower. So the leader sends those again unasked,
+// or if it is lost the followers send theirs to each other. That spares the steward a copy, and the
+// followers' sites a wide-area fetch. Nothing relies on it.
 func (r *replica) part() {
 	if r.steward == "" || r.writingSince != 0 {
 		return
@@ -167,10 +172,14 @@ func (r *replica) part() {
 	next := r.files.next()
 	if r.parts {
 		r.parts = false
-		first := max(r.replicated+1, r.files.first, next-min(next, partingEntries))
-		if entries := r.files.read(first, next, tailBytes); len(entries) > 0 {
-			for _, follower := range r.voters[1:] {
-				r.env.Send(follower.Node, actor.CommitLog, &parting{tail{name: r.files.name, first: first, entries: entries}})
+		first := max(r.files.first, next-min(next, partingEntries))
+		if r.leads {
+			first = max(first, r.replicated+1)
+		}
+		entries := r.files.read(first, next, tailBytes)
+		for place := 1; place < len(r.voters) && len(entries) > 0; place++ {
+			if place != r.place {
+				r.env.Send(r.voters[place].Node, actor.CommitLog, &parting{tail{name: r.files.name, first: first, entries: entries}})
 			}
 		}
 	}

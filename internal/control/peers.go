@@ -16,6 +16,8 @@ const (
 	// it is given up. The gap is time enough for a relayed ping to arrive.
 	quietAfter = 350 * time.Millisecond
 	deadAfter  = 750 * time.Millisecond
+	// If nobody else hears it either, there is no relay to wait for.
+	unheardAfter = 550 * time.Millisecond
 	// A peer whose machine refuses connections is given up after goneAfter.
 	goneAfter = 250 * time.Millisecond
 	// If this core has not run for so long, the silence was its own.
@@ -122,6 +124,24 @@ func (p *peer) heardWithin(d, now time.Duration) bool {
 // gone reports whether the process that was last heard has surely ended.
 func (p *peer) gone(now time.Duration) bool { return p.refused > p.heard && now >= p.heard+goneAfter }
 
+// unheard reports whether a peer has been silent for unheardAfter, and another confirms that, and
+// none denies it.
+func (c *Control) unheard(id cluster.NodeID, now time.Duration) bool {
+	if c.peer(id).heardWithin(unheardAfter, now) {
+		return false
+	}
+	confirmed := false
+	for i := range c.epoch.Members {
+		if witness := c.peers[c.epoch.Members[i].ID]; witness != nil && witness.heardWithin(quietAfter, now) {
+			if _, hears := witness.hears(id, now); hears {
+				return false
+			}
+			confirmed = true
+		}
+	}
+	return confirmed
+}
+
 // hears reports whether the peer has lately said that it hears a node over the direct link.
 func (p *peer) hears(id cluster.NodeID, now time.Duration) (cluster.Link, bool) {
 	link, ok := p.last.status.Link(id)
@@ -166,7 +186,7 @@ func (c *Control) describe(now time.Duration) []cluster.Peer {
 		}
 		// A node whose clock is not yet set can take no role, and so does not count.
 		_, mutual := p.last.status.Link(self)
-		if alive := mutual && p.heardWithin(deadAfter, now) && p.last.steady != 0 && described.RTT != 0; alive != p.alive {
+		if alive := mutual && p.heardWithin(deadAfter, now) && !c.unheard(member.ID, now) && p.last.steady != 0 && described.RTT != 0; alive != p.alive {
 			p.alive, p.since = alive, now
 			c.env.Logger().Info(map[bool]string{true: "in touch with a node", false: "lost touch with a node"}[alive], "peer", member.ID)
 		}

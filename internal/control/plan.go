@@ -21,6 +21,8 @@ const (
 	// for moveAfter.
 	moveGain  = 15 * time.Millisecond
 	moveAfter = 2 * time.Second
+	// A change that can wait does so until the epoch is this old, or one client would sit out both pauses.
+	leastLife = 3 * time.Second
 )
 
 // grade is how fit a node is for a role.
@@ -48,6 +50,8 @@ type planner struct {
 	sites, voting []cluster.Site
 	// trips caches directTrip.
 	trips map[[2]cluster.Site]time.Duration
+	// free says that a change need not be urgent: the epoch ends in any case, or has had its leastLife.
+	free bool
 	// reason is the first difference found.
 	reason string
 }
@@ -57,7 +61,7 @@ type planner struct {
 func (c *Control) plan(view *cluster.View, now time.Duration, ending bool) (*cluster.Epoch, string) {
 	p := &planner{
 		Control: c, view: view, now: now, trips: map[[2]cluster.Site]time.Duration{},
-		next: &cluster.Epoch{Members: slices.Clone(c.epoch.Members)},
+		next: &cluster.Epoch{Members: slices.Clone(c.epoch.Members)}, free: ending || now >= c.began+leastLife,
 	}
 	if c.epoch.Number == 0 {
 		p.because("the cluster was founded")
@@ -184,6 +188,8 @@ func (p *planner) adjudicators(ending bool) []cluster.Process {
 	least := settled
 	if len(chosen) == 0 {
 		least = p.grade(fit[0].Node)
+	} else if !p.free {
+		fit = nil
 	}
 	for _, node := range fit {
 		if len(chosen) < count && p.grade(node.Node) >= least && !slices.Contains(chosen, node) {
@@ -314,7 +320,7 @@ func (p *planner) placeCouncil() {
 	if len(p.voting) == 2 && len(p.nodes(p.voting[0], fenced)) > 1 && len(p.nodes(p.voting[1], fenced)) > 1 {
 		seats = 2
 	}
-	home, sites := p.next.SiteOf(p.next.Logs[0].Adjudicator().Node), slices.Clone(p.voting)
+	home, sites := p.next.SiteOf(p.next.Logs[p.next.Home].Adjudicator().Node), slices.Clone(p.voting)
 	distance := func(site cluster.Site) time.Duration {
 		if site == home {
 			return 0

@@ -15,6 +15,7 @@ const sealResend = 150 * time.Millisecond
 // sealing ends an epoch's logs, and finds its cut. Anyone may seal at any time without harm to a
 // promise, and any cut that it finds is a right one. The council only picks among them.
 type sealing struct {
+	began time.Duration
 	// reports has, for each log, the highest report of each node.
 	reports [][]report
 	resend  actor.Every
@@ -27,8 +28,8 @@ type report struct {
 	commitlog.Sealed
 }
 
-func newSealing(epoch *cluster.Epoch) *sealing {
-	return &sealing{reports: make([][]report, len(epoch.Logs)), copying: make([]bool, len(epoch.Logs))}
+func newSealing(epoch *cluster.Epoch, now time.Duration) *sealing {
+	return &sealing{began: now, reports: make([][]report, len(epoch.Logs)), copying: make([]bool, len(epoch.Logs))}
 }
 
 func (s *sealing) add(from cluster.Process, m *commitlog.Sealed) {

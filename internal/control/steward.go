@@ -59,6 +59,7 @@ func (c *Control) govern(view *cluster.View, now time.Duration) {
 		c.wantedSince, c.moved = 0, now
 		return
 	}
+	c.standBy(view, now)
 	next, reason := c.plan(view, now, c.sealing != nil)
 	if reason == "" {
 		reason = c.otherReason(view, now)
@@ -79,14 +80,26 @@ func (c *Control) govern(view *cluster.View, now time.Duration) {
 	}
 	if c.sealing == nil {
 		c.env.Logger().Info("ending the epoch", "epoch", c.epoch.Number, "reason", c.reason)
-		c.sealing = newSealing(c.epoch)
+		c.sealing = newSealing(c.epoch, now)
 	}
 	c.seekLead(now, roundTrip)
 	past, sealed := c.seal(view, now)
 	if sealed && s.leads() && s.proposedIn != s.raft.BasicStatus().Term {
 		if next, _ = c.plan(view, now, true); next != nil {
+			c.env.Logger().Info("the logs are sealed", "epoch", c.epoch.Number, "after", (now - c.sealing.began).Round(time.Millisecond))
 			s.propose(c.succeed(next, past, view))
 		}
+	}
+}
+
+// standBy has the council's second member elected as soon as the first is overdue. That does no harm
+// if the first comes back, and otherwise takes two round trips out of the pause.
+func (c *Control) standBy(view *cluster.View, now time.Duration) {
+	s := c.council
+	if s.self == 2 && s.campaigned == 0 && s.stirred == 0 && s.hearsMajority(view) &&
+		!c.peer(s.members[0].Node).heardWithin(quietAfter+pingEvery, now) {
+		_, roundTrip := c.turn(view)
+		c.seekLead(now, roundTrip)
 	}
 }
 

@@ -194,7 +194,7 @@ func (a *attempt) Rely(definitions []keys.Definition) {
 
 // Prefetch implements Tx.
 func (a *attempt) Prefetch(wanted []keys.Key) error {
-	if !a.Prefetches() {
+	if len(wanted) == 0 || !a.Prefetches() {
 		return nil
 	}
 	rows, places := a.few[:0], make([]int, 0, len(a.few))
@@ -214,6 +214,16 @@ func (a *attempt) Prefetch(wanted []keys.Key) error {
 		r.Version, r.Value, r.fetched = rows[j].Version, rows[j].Value, true
 	}
 	return nil
+}
+
+// fetchedKeys returns copies of the keys that a small attempt has read.
+func (a *attempt) fetchedKeys() (fetched []keys.Key) {
+	for i := 0; i < len(a.rows) && len(a.rows) <= maxBrought; i++ {
+		if r := &a.rows[i]; r.read {
+			fetched = append(fetched, bytes.Clone(r.Key))
+		}
+	}
+	return fetched
 }
 
 // Write implements Tx.

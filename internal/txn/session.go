@@ -249,12 +249,17 @@ func (s *session) Run(ctx context.Context, opts Options, program []byte, attempt
 	// The first attempt does not ask for a fresh snapshot. The check of its reads stands in for that.
 	// But snapshot isolation that cannot be rerun is better off with no such check.
 	for fresh := program == nil && opts.Isolation == RepeatableRead; ; {
+		earlier := s.fetchedKeys()
 		if err := s.start(s.line.floor, fresh, true); err != nil {
 			return nil, err
 		}
 		summary.Start = s.at
 		summary.Attempts++
-		answer, err := s.try(program, attempt, &summary)
+		// Reads that took turns the last time can go together, which matters if they are borrowed.
+		answer, err := []byte(nil), s.Prefetch(earlier)
+		if err == nil {
+			answer, err = s.try(program, attempt, &summary)
+		}
 		switch err {
 		case errNeedFresh:
 			summary.Attempts-- // Nothing aborted it.

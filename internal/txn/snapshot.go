@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
 	"tidewater/internal/frontier"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
@@ -67,8 +68,17 @@ func (s *session) tooFar(rows []recent.Row) bool {
 		return false
 	}
 	s.borrowed++
-	return s.borrowed > 1 && len(rows) <= smallAttempt && s.rerunnable([]byte{}, nil) && len(view.Epoch.Logs) > 0 &&
-		view.Epoch.SiteOf(view.Epoch.Logs[0].Adjudicator().Node) != view.Self().Site
+	return s.borrowed > 1 && len(rows) <= smallAttempt && s.rerunnable([]byte{}, nil) && decidedElsewhere(view)
+}
+
+// decidedElsewhere reports whether all adjudicators are in one site, which is not this one.
+func decidedElsewhere(view *cluster.View) bool {
+	e := view.Epoch
+	if len(e.Logs) == 0 {
+		return false
+	}
+	site := e.SiteOf(e.Logs[0].Adjudicator().Node)
+	return site != view.Self().Site && !slices.ContainsFunc(e.Logs, func(l cluster.Log) bool { return e.SiteOf(l.Adjudicator().Node) != site })
 }
 
 // Prefetches implements Tx.
