@@ -65,8 +65,6 @@ type Env interface {
 	Post(part Part, event any)
 	// Background runs work in a lane, and then done, if that is not nil, as part of the core.
 	Background(lane Lane, work, done func())
-	// Parallel calls work for 0 to n-1, perhaps side by side, and returns when all have.
-	Parallel(n int, work func(int))
 	// Crash stops the process, which has met something that it cannot safely go on from.
 	Crash(err error)
 	Rand() *rand.Rand

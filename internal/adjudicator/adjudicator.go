@@ -37,7 +37,7 @@ const (
 
 // Counters count what an adjudicator has done since the node started.
 type Counters struct {
-	Commits, Reruns, Amended, Rehearsed, Fetches, Vacant, Conflicts, Reservations, Wounds atomic.Uint64
+	Commits, Reruns, Amended, Fetches, Vacant, Conflicts, Reservations, Wounds atomic.Uint64
 }
 
 // Adjudicator is the core. On a node that owns no ranges it does nothing.
@@ -93,7 +93,7 @@ type tenure struct {
 	// These are reused from one transaction to the next.
 	request Request
 	spare   []*txn
-	wave    wave
+	wave    []*txn
 	source  source
 	amended []byte
 	share   claim

@@ -100,8 +100,6 @@ type item struct {
 	// foreseen says that next is what the first attempt wrote.
 	foreseen bool
 	next     []byte
-	// expected is the value that the transaction was rehearsed on.
-	expected []byte
 }
 
 // claims is the table of claims that are not idle. With one adjudicator and no interactive

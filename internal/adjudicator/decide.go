@@ -47,7 +47,6 @@ type txn struct {
 	// first attempt is aborted and beyond amending.
 	stale, changed, tooOld bool
 	reruns                 int
-	rehearsal              rehearsal
 
 	// grip makes it keep this adjudicator's keys while it waits for other owners or for a store.
 	// Normally it does not, so that a hot key is never held across a network hop.
@@ -120,10 +119,7 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 	switch {
 	case !admitted:
 		t.refuse(x, Busy)
-	case t.rehearsable(x):
-		if t.wave.txns = append(t.wave.txns, x); len(t.wave.txns) == maxWave {
-			t.decideWave()
-		}
+	case t.joinWave(x):
 		return
 	default:
 		t.advance(x)

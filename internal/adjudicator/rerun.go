@@ -14,6 +14,14 @@ import (
 // hot key is busy for one execution rather than for a wide-area round trip. Its request brings along
 // what its first attempt read, which is nearly always all that the next one needs.
 
+// Reruns is what an adjudicator is handed in place of a knowledge of SQL.
+type Reruns struct {
+	Run   Runner
+	Amend Amend
+	// Compile makes sense of a span's filter, or returns nil.
+	Compile func(filter []byte) Match
+}
+
 // Source is what a rerun reads. It never waits: for a row that it does not know, it makes a note
 // and says that there is none. The result of such a rerun is thrown away, but it has shown in one go
 // what has to be fetched.
@@ -57,12 +65,7 @@ func (t *tenure) rerun(x *txn) bool {
 	moved := x.changed && x.extensions > 0
 	x.changed = false
 	t.Counters.Reruns.Add(1)
-	writes, answer, ok := x.rehearsal.writes, x.rehearsal.answer, true
-	if x.rehearsed() {
-		t.Counters.Rehearsed.Add(1)
-	} else {
-		writes, answer, ok = t.reruns.Runners[0](s, x.program)
-	}
+	writes, answer, ok := t.reruns.Run(s, x.program)
 
 	s.unsure = t.expand(x) || s.unsure
 	complete := !s.unsure && len(s.missingKeys)+len(s.missingScans) == 0

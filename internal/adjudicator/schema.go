@@ -40,6 +40,3 @@ func (s *source) Rely(d keys.Definition) {
 		s.x.relies = append(s.x.relies, d)
 	}
 }
-
-// Rely implements Source.
-func (s *stage) Rely(d keys.Definition) { s.lost = s.lost || !slices.Contains(s.x.relies, d) }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"fmt"
 	"reflect"
 	"slices"
@@ -20,28 +19,19 @@ import (
 	"tidewater/internal/workload"
 )
 
-// decider is an adjudicator that has a node's threads, and the entries that it has made.
+// decider is an adjudicator, and the entries that it has made.
 type decider struct {
 	*bench
 	*adjudicator.Adjudicator
-	threads *loop
 	entries []commitlog.Entry
 }
 
-func (r *traffic) newDecider(t testing.TB, runners int) *decider {
+func (r *traffic) newDecider(t testing.TB, reruns adjudicator.Reruns) *decider {
 	d := &decider{bench: newBench(t, r.epoch.Logs[0].Adjudicator(), r.epoch)}
-	m := newMachinery(d.board, d, d.Logger(), d.Crash)
-	t.Cleanup(m.stop)
-	again := reruns(r.sql, runners)
-	if r.amend != nil {
-		again.Amend = r.amend
-	}
-	d.threads, d.Adjudicator = m.loops[actor.Adjudicator], adjudicator.New(d, d.board, again)
+	d.Adjudicator = adjudicator.New(d, d.board, reruns)
 	d.Handle(d.board.Self, r.epoch)
 	return d
 }
-
-func (d *decider) Parallel(n int, work func(int)) { d.threads.Parallel(n, work) }
 
 func (d *decider) Post(_ actor.Part, event any) {
 	d.entries = append(d.entries, event.(*commitlog.Append).Entry)
@@ -57,9 +47,9 @@ func (d *decider) turn(packets []mail) {
 	d.Take()
 }
 
-// play gives the decider all the traffic, in turns that each have a period's worth.
-func (d *decider) play(t testing.TB, r *traffic, period time.Duration) {
-	for packets := range slices.Chunk(r.packets, int(period/tick)) {
+// play gives the decider all the traffic, in turns of a millisecond.
+func (d *decider) play(t testing.TB, r *traffic) {
+	for packets := range slices.Chunk(r.packets, int(time.Millisecond/tick)) {
 		d.turn(packets)
 	}
 	if commits := d.Counters.Commits.Load(); commits < uint64(r.requests)*999/1000 {
@@ -67,27 +57,14 @@ func (d *decider) play(t testing.TB, r *traffic, period time.Duration) {
 	}
 }
 
-func TestThreadsDoNotChangeWhatIsDecided(t *testing.T) {
-	r := record(t, guardedSchema, 20_000, 200_000, 150*time.Millisecond)
-	alone, helped := r.newDecider(t, 1), r.newDecider(t, 4)
-	alone.play(t, r, 2*time.Millisecond)
-	helped.play(t, r, 2*time.Millisecond)
-	if !slices.EqualFunc(alone.entries, helped.entries, func(a, b commitlog.Entry) bool { return bytes.Equal(a, b) }) {
-		t.Error("the logs differ")
-	}
-	if reruns, rehearsed := helped.Counters.Reruns.Load(), helped.Counters.Rehearsed.Load(); rehearsed < reruns/2 || rehearsed == reruns {
-		t.Errorf("%d of %d reruns came from a rehearsal, where most should and some cannot", rehearsed, reruns)
-	}
-}
-
 func TestAmendingDoesNotChangeWhatIsWritten(t *testing.T) {
 	r := record(t, workload.Schema, 20_000, 200_000, 150*time.Millisecond)
-	amending := r.newDecider(t, 1)
-	r.amend = func(_, _, _, _, _ []byte) ([]byte, bool) { return nil, false }
-	rerunning := r.newDecider(t, 1)
+	unable := reruns(r.sql)
+	unable.Amend = func(_, _, _, _, _ []byte) ([]byte, bool) { return nil, false }
+	amending, rerunning := r.newDecider(t, reruns(r.sql)), r.newDecider(t, unable)
 	var logs [2][]commitlog.Commit
 	for i, d := range []*decider{amending, rerunning} {
-		d.play(t, r, time.Millisecond)
+		d.play(t, r)
 		for _, entry := range d.entries {
 			logs[i] = append(logs[i], commitsOf(t, entry)...)
 		}
@@ -105,30 +82,23 @@ func TestAmendingDoesNotChangeWhatIsWritten(t *testing.T) {
 func BenchmarkAdjudicatorsMachine(b *testing.B) {
 	b.Run("peak", func(b *testing.B) {
 		r := record(b, workload.Schema, 1_000_000, 400_000, 1500*time.Millisecond)
-		r.timeTurns(b, 4)
+		b.Run("decide", r.timeDeciding)
 		for _, nodes := range []int{4, 8} {
 			b.Run(fmt.Sprintf("log/nodes=%d", nodes), func(b *testing.B) { r.timeLogging(b, nodes) })
 		}
 	})
 	b.Run("guarded", func(b *testing.B) {
 		r := record(b, guardedSchema, 1_000_000, 400_000, 1500*time.Millisecond)
-		r.timeTurns(b, 1)
-		r.timeTurns(b, 4)
+		b.Run("decide", r.timeDeciding)
 	})
 }
 
-func (r *traffic) timeTurns(b *testing.B, runners int) {
-	for _, period := range []time.Duration{250 * time.Microsecond, time.Millisecond, 4 * time.Millisecond} {
-		b.Run(fmt.Sprintf("threads=%d/turn=%v", runners, period), func(b *testing.B) { r.timeDeciding(b, runners, period) })
-	}
-}
-
-func (r *traffic) timeDeciding(b *testing.B, runners int, period time.Duration) {
+func (r *traffic) timeDeciding(b *testing.B) {
 	var d *decider
 	start := cpuTime()
 	for b.Loop() {
-		d = r.newDecider(b, runners)
-		d.play(b, r, period)
+		d = r.newDecider(b, reruns(r.sql))
+		d.play(b, r)
 	}
 	in, out := 0, 0
 	for _, m := range r.packets {
@@ -143,7 +113,6 @@ func (r *traffic) timeDeciding(b *testing.B, runners int, period time.Duration) 
 	r.report(b, "logged-B", out)
 	r.report(b, "reruns", int(d.Counters.Reruns.Load()))
 	r.report(b, "amended", int(d.Counters.Amended.Load()))
-	r.report(b, "rehearsed", int(d.Counters.Rehearsed.Load()))
 }
 
 // voter is a commit log's core, with what it has cost.
@@ -204,8 +173,8 @@ func (r *traffic) newVoters(t testing.TB, nodes int) (voters []*voter) {
 }
 
 func (r *traffic) timeLogging(b *testing.B, nodes int) {
-	d := r.newDecider(b, 1)
-	d.play(b, r, time.Millisecond)
+	d := r.newDecider(b, reruns(r.sql))
+	d.play(b, r)
 	var leader, follower time.Duration
 	var voters []*voter
 	for b.Loop() {

@@ -219,21 +219,3 @@ func (l *loop) Background(id actor.Lane, work, done func()) {
 		l.serve(mail{message: finished(done)}, unbounded)
 	})
 }
-
-func (l *loop) Parallel(n int, work func(int)) {
-	// The caller works too, and takes whatever the others are too slow to start.
-	var next atomic.Int64
-	var done sync.WaitGroup
-	done.Add(n)
-	take := func() {
-		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-			work(i)
-			done.Done()
-		}
-	}
-	for range n - 1 {
-		l.lanes[actor.Reads].add(take)
-	}
-	take()
-	done.Wait()
-}

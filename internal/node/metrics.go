@@ -74,7 +74,6 @@ func (s scrape) process(p *process) {
 	s.counter("adjudicated", "Requests stamped by this node's adjudicator.", &adjudicator.Commits)
 	s.counter("reruns", "Attempts made beside this node's adjudicator.", &adjudicator.Reruns)
 	s.counter("amended", "Attempts beside the adjudicator that only brought additions up to date, and so were no reruns.", &adjudicator.Amended)
-	s.counter("rehearsed", "Attempts beside the adjudicator that were made ahead of their turn, side by side.", &adjudicator.Rehearsed)
 	s.counter("fetches", "Store reads that reruns had to wait for.", &adjudicator.Fetches)
 	s.counter("conflicts", "Requests sent back to their gateways.", &adjudicator.Conflicts)
 	s.counter("reservations", "Times that keys were kept for a client's retry.", &adjudicator.Reservations)

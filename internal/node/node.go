@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -180,7 +179,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		Settings: n.Cluster, Board: board, Clock: n.Machine.Clock, FS: n.fs, Dir: n.DataDir,
 		Env:        func(part actor.Part) actor.Env { return p.loops[part] },
 		OpenEngine: func() (store.Engine, error) { return n.openEngine(p.crash) },
-		Reruns:     reruns(sql, min(max(runtime.GOMAXPROCS(0)/2, 1), 8)),
+		Reruns:     reruns(sql),
 		NewParker:  txn.NewParker,
 	})
 	if err != nil {
@@ -238,13 +237,8 @@ func (n *node) runProcess(ctx context.Context) error {
 	return context.Cause(alive)
 }
 
-// reruns lets the adjudicator rehearse on so many threads, once it is about a millisecond behind.
-func reruns(sql *session.Engine, threads int) adjudicator.Reruns {
-	r := adjudicator.Reruns{Amend: types.Amend, MinWave: 160, Compile: filter.Compile}
-	for range threads {
-		r.Runners = append(r.Runners, txn.NewRunner(sql.NewRerun()))
-	}
-	return r
+func reruns(sql *session.Engine) adjudicator.Reruns {
+	return adjudicator.Reruns{Run: txn.NewRunner(sql.NewRerun()), Amend: types.Amend, Compile: filter.Compile}
 }
 
 // connectAll keeps every connection to every member open.

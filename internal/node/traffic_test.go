@@ -15,7 +15,6 @@ import (
 
 	"tidewater/internal/actor"
 	"tidewater/internal/actor/actortest"
-	"tidewater/internal/adjudicator"
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
@@ -49,8 +48,6 @@ type traffic struct {
 	requests int
 	sql      *session.Engine
 	epoch    *cluster.Epoch
-	// amend, if set, takes the place of SQL's.
-	amend adjudicator.Amend
 }
 
 // bench is the world of a core that a test runs by hand. It is the core's clock too.
@@ -217,7 +214,7 @@ func record(t testing.TB, schema string, cards, rate int, length time.Duration) 
 		}
 	}
 
-	decider := r.newDecider(t, 1)
+	decider := r.newDecider(t, reruns(r.sql))
 	for now, applied := tick, 0; now <= length; now += tick {
 		for ; applied < len(decider.entries) && decider.entries[applied].Closed() <= dawn.Add(now); applied++ {
 			applyEntry(t, decider.entries[applied], rows, written)

@@ -130,12 +130,6 @@ type job struct {
 	work, done func()
 }
 
-func (l *loop) Parallel(n int, work func(int)) {
-	for i := range n {
-		work(i)
-	}
-}
-
 func (l *loop) Background(lane actor.Lane, work, done func()) {
 	j := job{l, work, done}
 	if lane == actor.Reads {

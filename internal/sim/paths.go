@@ -58,7 +58,6 @@ func (p *process) count() {
 	a, g := &p.cores.Adjudicator.Counters, &p.cores.Gateway.Counters
 	p.reached["a transaction was run again beside an adjudicator"] += int(a.Reruns.Load())
 	p.reached["an attempt was amended"] += int(a.Amended.Load())
-	p.reached["a rehearsal stood in for a rerun"] += int(a.Rehearsed.Load())
 	p.reached["a rerun fetched rows from a store"] += int(a.Fetches.Load())
 	p.reached["a rerun knew from a gap that a key was free"] += int(a.Vacant.Load())
 	p.reached["keys were reserved for a retry"] += int(a.Reservations.Load())

@@ -51,13 +51,6 @@ func (e *Env) Background(_ actor.Lane, work, done func()) {
 	}
 }
 
-// Parallel implements actor.Env.
-func (e *Env) Parallel(n int, work func(int)) {
-	for i := range n {
-		work(i)
-	}
-}
-
 // Send implements actor.Env.
 func (e *Env) Send(_ cluster.NodeID, part actor.Part, message wire.Value) { e.Post(part, message) }
 
