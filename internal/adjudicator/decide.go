@@ -241,6 +241,7 @@ func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 	c := commitlog.Commit{
 		Origin: x.ticket.gateway.Peer().Boot, Request: x.request,
 		Reruns: x.reruns, Amended: x.reruns > 0 && !x.stale, Answer: answer, Wrote: len(writes) > 0, Writes: writes,
+		OnlyName: len(writes) == 1 && writes[0].Key.Table() == keys.NameTable,
 	}
 	// All its keys are checked and held up to this moment, so its reads are also a snapshot at this
 	// moment. That start is above every version that it read or overwrote [R1].

@@ -28,8 +28,9 @@ type Commit struct {
 	Amended bool
 	Answer  []byte
 	// Wrote stays true where a feed has left out the writes that its reader does not store.
-	Wrote  bool
-	Writes []keys.Write
+	// OnlyName says that its one write is that of its name.
+	Wrote, OnlyName bool
+	Writes          []keys.Write
 }
 
 // Fields implements wire.Value.
@@ -41,7 +42,7 @@ func (m *Commit) Fields(c *wire.Codec) {
 	}
 	// Most of a feed's commits are another gateway's, and have only their writes.
 	hasOrigin := m.Origin != 0
-	if wire.Flags(c, &hasOrigin, &m.Amended, &m.Wrote); hasOrigin {
+	if wire.Flags(c, &hasOrigin, &m.Amended, &m.Wrote, &m.OnlyName); hasOrigin {
 		wire.Fixed(c, &m.Origin)
 		wire.Int(c, &m.Request)
 		wire.Int(c, &m.Reruns)

@@ -213,7 +213,7 @@ func (s *session) commitOpen(summary *Summary) error {
 	request.Start = s.at
 	commit, err := s.submit()
 	if commit != nil && commit.Wrote {
-		summary.Commit = commit.Timestamp
+		summary.Commit, summary.OnlyName = commit.Timestamp, commit.OnlyName
 	}
 	if err != errConflict || s.opts.Name == "" {
 		return err
@@ -337,7 +337,7 @@ func (s *session) decide(answer []byte, summary *Summary) ([]byte, error) {
 		return nil, err
 	}
 	if summary.Start, summary.Attempts = decided.Start, summary.Attempts+decided.Reruns; decided.Wrote {
-		summary.Commit = decided.Timestamp
+		summary.Commit, summary.OnlyName = decided.Timestamp, decided.OnlyName
 	}
 	if decided.Reruns > 0 && !decided.Amended {
 		answer = decided.Answer

@@ -155,8 +155,9 @@ type Rerun func(tx Tx, program, buf []byte) (answer []byte, commit bool, err err
 // Summary describes a finished transaction.
 type Summary struct {
 	Start clock.Timestamp
-	// Commit is 0 if the transaction committed no write.
+	// Commit is 0 if the transaction committed no write. OnlyName says that it wrote just its name.
 	Commit   clock.Timestamp
+	OnlyName bool
 	Attempts int
 }
 

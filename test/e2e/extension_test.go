@@ -24,6 +24,16 @@ func testNames(t *testing.T, l *lab.Lab) {
 	west.expect("ERROR 23505", "INSERT INTO named VALUES (2)")
 	west.expect("INSERT 0 1", "INSERT INTO named VALUES (3)") // the name was used up, though it failed
 
+	// A name is spent by a transaction that writes nothing, but is no write itself.
+	for i, messages := range [][]string{{"DELETE FROM named WHERE id = 99"}, {"BEGIN; SELECT FROM named", "COMMIT"}} {
+		east.must("SET tidewater.next_name = 'idle-%d'", i)
+		for _, message := range messages {
+			east.must("%s", message)
+		}
+		east.expect("t|t", "SELECT start_ts > 0, commit_ts IS NULL FROM tidewater.last_transaction()")
+		west.expect("t", "SELECT committed FROM tidewater.outcome('idle-%d')", i)
+	}
+
 	east.must("SET tidewater.next_name = 'late'")
 	east.must("BEGIN; INSERT INTO named VALUES (4)")
 	west.expect("f|", outcome, "late")

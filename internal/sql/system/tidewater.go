@@ -45,6 +45,9 @@ func timestamp(t clock.Timestamp) types.Value {
 
 func lastTransaction(_ *catalog.Catalog, f *exec.Frame) {
 	last := f.Env.Last()
+	if last.OnlyName {
+		last.Commit = 0
+	}
 	f.Return(timestamp(last.Start), timestamp(last.Commit), types.NewInt(int64(last.Attempts)))
 }
 

@@ -162,12 +162,18 @@ func (s *session) Run(ctx context.Context, opts txn.Options, program []byte, att
 		case !commit:
 			return answer, nil
 		}
-		if s.last.Commit, err = s.db.commit(t); err == nil {
+		if err = s.commit(t); err == nil {
 			return answer, nil
 		} else if pgerr.From(err).Code != pgerr.SerializationFailure {
 			return nil, err
 		}
 	}
+}
+
+func (s *session) commit(t *tx) (err error) {
+	s.last.Commit, err = s.db.commit(t)
+	s.last.OnlyName = s.last.Commit != 0 && len(t.netWrites()) == 0
+	return err
 }
 
 type open struct {
@@ -182,7 +188,7 @@ func (o *open) Commit() (err error) {
 	o.Rollback()
 	if len(o.log) > 0 || o.forUpdate || o.opts.Name != "" {
 		o.db.roundTrips.Add(1)
-		o.session.last.Commit, err = o.db.commit(o.tx)
+		err = o.session.commit(o.tx)
 	}
 	return err
 }
