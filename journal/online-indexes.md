@@ -4,8 +4,8 @@
 
 A build in one transaction reads the whole table, so any write aborts it, and it cannot pass the limit
 on a transaction's size. It has to be a series: announce the index, so that writers keep it up; fill it
-in batches; publish it. No lease is needed between the steps, since every commit checks the schema's
-version. What is hard is a row that changes between a batch's read of it and the batch's commit.
+in batches; publish it. No lease is needed between the steps, since every commit [checks the definitions](schema-checks.md)
+of the tables that it used. What is hard is a row that changes between a batch's read of it and the batch's commit.
 
 ## The options
 

@@ -129,7 +129,7 @@ func literal(t typ, text value) string {
 // words are the texts that functions give a meaning to.
 var words = strings.Fields(`year quarter month week day hours minute second milliseconds microseconds decade century
 	millennium epoch dow isodow doy isoyear julian timezone timezone_hour hex base64 escape utf8 UTC PST Asia/Kolkata +3 i g
-	YYYY-MM-DD"T"HH24:MI:SS.US FMDay,FMMonth_DD_HH12:MI_am_TZ Dy.MON.YY.IW.Q %2$s%1$-5I%%`)
+	YYYY-MM-DD"T"HH24:MI:SS.US FMDay,FMMonth_DD_HH12:MI_am_TZ Dy.MON.YY.IW.Q %2$s%1$-5I%% 9,999.99 FM990.09 000`)
 
 // sample returns a random value of a type, and its SQL.
 func (o *oracle) sample(t typ, withWords bool) (value, string) {
@@ -182,6 +182,8 @@ func (c callable) sql(args []string) string {
 	switch {
 	case c.isOperator:
 		return strings.Join(args[:len(args)-1], "") + " " + c.name + " " + args[len(args)-1]
+	case c.name == expandArray:
+		return "information_schema." + c.name + "(" + strings.Join(args, ", ") + ")"
 	case c.name == "count" && len(args) == 0:
 		return "count(*)"
 	}

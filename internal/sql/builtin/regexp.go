@@ -34,6 +34,7 @@ func init() {
 		}
 		return null
 	}), 2, text, text, text)
+	functions.addOptional("regexp_matches", texts, regexpMatches, 2, text, text, text)
 	functions.add("substring", text, withRegexp(func(re *regexp.Regexp, s string) value { return argOr(firstMatch(re, s), 0, null) }), text, text)
 	functions.addAbsent("substring", text, text, text)
 	splitToArray := withRegexp(func(re *regexp.Regexp, s string) value {
@@ -115,8 +116,11 @@ func withRegexp(f func(re *regexp.Regexp, s string) value) naryCode {
 }
 
 // firstMatch returns the groups, or the whole match if the pattern has none.
-func firstMatch(re *regexp.Regexp, s string) (groups []value) {
-	bounds := re.FindStringSubmatchIndex(s)
+func firstMatch(re *regexp.Regexp, s string) []value {
+	return groupsOf(re, s, re.FindStringSubmatchIndex(s))
+}
+
+func groupsOf(re *regexp.Regexp, s string, bounds []int) (groups []value) {
 	for i := min(2, 2*re.NumSubexp()); i < len(bounds); i += 2 {
 		if groups = append(groups, null); bounds[i] >= 0 {
 			groups[len(groups)-1] = types.NewText(s[bounds[i]:bounds[i+1]])
@@ -125,18 +129,32 @@ func firstMatch(re *regexp.Regexp, s string) (groups []value) {
 	return groups
 }
 
+// compileGlobal is compile for a function that takes the flag g. limit is how many matches it wants, or -1.
+func compileGlobal(pattern, flags string) (re *regexp.Regexp, limit int, err error) {
+	if limit = 1; strings.Contains(flags, "g") {
+		limit = -1
+	}
+	re, err = compile(pattern, strings.ReplaceAll(flags, "g", ""))
+	return re, limit, err
+}
+
+func regexpMatches(_ Env, args []value, emit func(value) error) error {
+	re, limit, err := compileGlobal(args[1].Text(), argOr(args, 2, null).Text())
+	if err != nil {
+		return err
+	}
+	s := args[0].Text()
+	return emitAll(re.FindAllStringSubmatchIndex(s, limit), func(bounds []int) value { return types.NewArray(groupsOf(re, s, bounds)) }, emit)
+}
+
 var replacementSyntax = strings.NewReplacer(`$`, `$$`, `\\`, `\`, `\&`, `${0}`, `\1`, `${1}`, `\2`, `${2}`, `\3`, `${3}`,
 	`\4`, `${4}`, `\5`, `${5}`, `\6`, `${6}`, `\7`, `${7}`, `\8`, `${8}`, `\9`, `${9}`)
 
 func regexpReplace(_ Env, args []value) (value, error) {
-	s, flags := args[0].Text(), argOr(args, 3, null).Text()
-	re, err := compile(args[1].Text(), strings.ReplaceAll(flags, "g", ""))
+	s := args[0].Text()
+	re, limit, err := compileGlobal(args[1].Text(), argOr(args, 3, null).Text())
 	if err != nil {
 		return null, err
-	}
-	limit := 1
-	if strings.Contains(flags, "g") {
-		limit = -1
 	}
 	template := replacementSyntax.Replace(args[2].Text())
 	references := strings.Count(template, "${")

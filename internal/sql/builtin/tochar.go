@@ -18,7 +18,7 @@ func init() {
 			return momentOf(t, v, zoneFor(t, env)).format(template.Text())
 		}, t, types.Text).stable()
 	}
-	for _, t := range []typ{types.Int4, types.Int8, types.Float4, types.Float8, types.Numeric, types.Interval} {
+	for _, t := range []typ{types.Float4, types.Float8, types.Interval} {
 		functions.addAbsent("to_char", t, types.Text)
 	}
 }

@@ -137,7 +137,7 @@ func (c *Change) validate(t *catalog.Table) {
 func (c *Change) rename(n *pg.RenameStmt) string {
 	switch kind := objectName(n.RenameType); {
 	case kind != "TABLE" && kind != "COLUMN":
-		fail.Unsupported("renaming a %s", kind)
+		fail.Unsupported("RENAME of %s", strings.TrimPrefix(kind, "TAB"))
 	case n.MissingOk && c.before.Find(n.Relation) == nil:
 		c.skip("00000", "relation %q does not exist", n.Relation.Relname)
 	default:

@@ -197,7 +197,14 @@ func (c *Change) function(object *pg.ObjectWithArgs) (*catalog.Function, *pgerr.
 
 // dropFunction returns an error only if there is no such function.
 func (c *Change) dropFunction(object *pg.ObjectWithArgs) *pgerr.Error {
-	def, err := c.function(object)
+	var def *catalog.Function
+	var err *pgerr.Error
+	if raised := fail.Try(func() { def, err = c.function(object) }); raised != nil {
+		// A function of a schema or a type that does not exist is missing too.
+		if err = pgerr.From(raised); err.Code != "3F000" && err.Code != "42704" {
+			fail.Raise(raised)
+		}
+	}
 	if err == nil {
 		c.requireOwner("function", def.Name, def.Owner)
 		c.Catalog.Functions = slices.DeleteFunc(c.Catalog.Functions, func(f *catalog.Function) bool { return f == def })

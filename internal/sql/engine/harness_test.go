@@ -25,6 +25,7 @@ func (testEnv) Role() string                                      { return "" }
 func (testEnv) Trusted() bool                                     { return true }
 func (testEnv) Configure(_, value string, _ bool) (string, error) { return value, nil }
 func (testEnv) Setting(string) (string, bool)                     { return "", false }
+func (testEnv) SettingNames() []string                            { return nil }
 func (testEnv) Notice(string, *pgerr.Error)                       {}
 func (testEnv) Last() txn.Summary                                 { return txn.Summary{} }
 

@@ -60,6 +60,8 @@ type Env interface {
 	RowTime() int64
 	// Setting returns a run-time parameter, as SHOW would.
 	Setting(name string) (value string, ok bool)
+	// SettingNames lists those that SHOW ALL would.
+	SettingNames() []string
 	// Configure changes a run-time parameter, as SET would, and returns its new value.
 	Configure(name, value string, local bool) (string, error)
 	// Notice queues a message for the client. It is part of the attempt's answer.

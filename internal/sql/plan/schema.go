@@ -199,6 +199,9 @@ func (s *Schema) Table(name *pg.RangeVar) *exec.Table {
 		if s.Catalog.HasRelation(name.Relname) && name.Schemaname == "" {
 			fail.With("42809", "%q is an index", name.Relname)
 		}
+		if name.Schemaname == "information_schema" || name.Schemaname == "pg_catalog" && strings.HasPrefix(name.Relname, "pg_") {
+			fail.Unsupported("the system view %s.%s", name.Schemaname, name.Relname)
+		}
 		fail.With("42P01", "relation %q does not exist", strings.TrimPrefix(name.Schemaname+"."+name.Relname, "."))
 	}
 	return t

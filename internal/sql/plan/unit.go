@@ -311,5 +311,6 @@ var featureNames = map[string]string{
 	"View": "CREATE VIEW", "Rule": "CREATE RULE", "CreateEnum": "CREATE TYPE", "CompositeType": "CREATE TYPE", "Createdb": "CREATE DATABASE",
 	"Dropdb": "DROP DATABASE", "Define": "CREATE TYPE, AGGREGATE, OPERATOR or COLLATION", "Create": "CREATE TABLE", "Index": "CREATE INDEX",
 	"Lock": "LOCK TABLE", "RangeTableSample": "TABLESAMPLE", "GroupingSet": "GROUPING SETS, ROLLUP or CUBE", "GroupingFunc": "GROUPING",
-	"RowExpr": "a ROW value", "CurrentOfExpr": "WHERE CURRENT OF", "VariableSet": "SET", "Transaction": "transaction control",
+	"RowExpr": "a ROW value", "CurrentOfExpr": "WHERE CURRENT OF", "VariableSet": "SET", "CheckPoint": "CHECKPOINT", "ConstraintsSet": "SET CONSTRAINTS",
+	"Transaction": "transaction control",
 }

@@ -411,6 +411,14 @@ func (r *runner) Setting(name string) (string, bool) {
 	return r.session.setting(r.op.settings, strings.ToLower(name))
 }
 
+// SettingNames implements engine.Env.
+func (r *runner) SettingNames() (names []string) {
+	for _, name := range definitionNames {
+		names = append(names, definitions[name].name)
+	}
+	return names
+}
+
 // Configure implements engine.Env. Only a query that is answered locally runs exactly once, and in its turn.
 func (r *runner) Configure(name, value string, local bool) (string, error) {
 	if r.op.statement.local == nil {

@@ -3,7 +3,6 @@ package system
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/plan"
@@ -21,7 +20,7 @@ const (
 
 // Views returns as much of pg_catalog and information_schema as psql and the drivers ask for.
 func Views() []plan.Native {
-	return slices.Concat(relationViews(), objectViews(), emptyViews(), standardViews())
+	return append(slices.Concat(relationViews(), objectViews(), emptyViews(), standardViews()), settingsView())
 }
 
 func ownerOID(c *catalog.Catalog, owner string) uint32 {
@@ -201,27 +200,4 @@ func emptyViews() (views []plan.Native) {
 		views = append(views, view(name, columns, nil))
 	}
 	return views
-}
-
-func standardViews() []plan.Native {
-	return []plan.Native{
-		view("information_schema.tables", "table_catalog name, table_schema name, table_name name, table_type varchar", func(c *catalog.Catalog, emit func(row)) {
-			for _, t := range c.Tables {
-				emit(row{"table_catalog": "tidewater", "table_schema": "public", "table_name": t.Name, "table_type": "BASE TABLE"})
-			}
-		}),
-		view("information_schema.columns", `table_catalog name, table_schema name, table_name name, column_name name, ordinal_position int4,
-			column_default varchar, is_nullable varchar, data_type varchar, udt_name name`, func(c *catalog.Catalog, emit func(row)) {
-			for _, t := range c.Tables {
-				for i, column := range t.Columns {
-					shown := column.Type.Base().String()
-					emit(row{
-						"table_catalog": "tidewater", "table_schema": "public", "table_name": t.Name, "column_name": column.Name, "ordinal_position": i + 1,
-						"column_default": orNull(column.Default), "is_nullable": choose(column.NotNull, "NO", "YES"),
-						"data_type": choose(strings.HasSuffix(shown, "[]"), "ARRAY", shown), "udt_name": column.Type.Name(),
-					})
-				}
-			}
-		}),
-	}
 }

@@ -49,10 +49,23 @@ func sessionFunctions() []plan.Native {
 		scalar("current_database", types.Name, fixed("tidewater")),
 		scalar("current_schema", types.Name, fixed("public")),
 		scalar("version", types.Text, fixed("PostgreSQL 15.0 (Tidewater)")),
+		scalar("pg_is_in_recovery", types.Bool, func(*exec.Frame) types.Value { return types.NewBool(false) }),
 		setting,
 		configure,
 		sleep,
 	}
+}
+
+// settingsView is pg_settings, in which drivers look up limits.
+func settingsView() plan.Native {
+	n := view("pg_settings", "name text, setting text", nil)
+	n.Local, n.ReadsCatalog, n.Run = true, false, func(_ *catalog.Catalog, f *exec.Frame) {
+		for _, name := range f.Env.SettingNames() {
+			value, _ := f.Env.Setting(name)
+			f.Return(types.NewText(name), types.NewText(value))
+		}
+	}
+	return n
 }
 
 func currentSetting(f *exec.Frame) types.Value {

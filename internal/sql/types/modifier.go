@@ -73,9 +73,11 @@ func (t Type) modified(mods []int32) (Type, error) {
 	return t, nil
 }
 
-func (t Type) maxChars() int { return int(t.Mod - modifierBias) }
+// MaxChars returns the modifier of a varchar or a char that has one.
+func (t Type) MaxChars() int { return int(t.Mod - modifierBias) }
 
-func (t Type) precisionAndScale() (precision, scale int32) {
+// PrecisionAndScale returns the modifier of a numeric that has one.
+func (t Type) PrecisionAndScale() (precision, scale int32) {
 	mod := t.Mod - modifierBias
 	return mod >> 16, (mod&0x7ff ^ 1024) - 1024
 }
@@ -104,12 +106,12 @@ func Conform(t Type, v Value, explicit bool) (Value, error) {
 
 func conformText(t Type, v Value, explicit bool) (Value, error) {
 	s := v.Text()
-	kept := FirstChars(s, t.maxChars())
+	kept := FirstChars(s, t.MaxChars())
 	if !explicit && strings.TrimLeft(s[len(kept):], " ") != "" {
 		return Null, pgerr.New("22001", "value too long for type %s", t)
 	}
 	if v.kind == KindPadded {
-		kept += strings.Repeat(" ", t.maxChars()-utf8.RuneCountInString(kept))
+		kept += strings.Repeat(" ", t.MaxChars()-utf8.RuneCountInString(kept))
 	}
 	return newString(v.kind, kept), nil
 }

@@ -74,7 +74,7 @@ func DivideCoefficients(result *apd.Decimal, a, b *apd.BigInt, rounding apd.Roun
 
 func conformNumeric(t Type, v Value) (Value, error) {
 	d := v.Numeric()
-	precision, scale := t.precisionAndScale()
+	precision, scale := t.PrecisionAndScale()
 	switch d.Form {
 	case apd.NaN:
 		return v, nil

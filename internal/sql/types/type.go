@@ -160,12 +160,12 @@ func (t Type) String() string {
 	case t.IsArray():
 		return t.Elem().String() + "[]"
 	case t.Is(Numeric):
-		precision, scale := t.precisionAndScale()
+		precision, scale := t.PrecisionAndScale()
 		return fmt.Sprintf("numeric(%d,%d)", precision, scale)
 	case t.Kind() == KindTimestamp:
 		return fmt.Sprintf("timestamp(%d)%s", t.Typmod(), display[len("timestamp"):])
 	case t.Is(Interval):
 		return display + t.intervalModifier()
 	}
-	return fmt.Sprintf("%s(%d)", display, t.maxChars())
+	return fmt.Sprintf("%s(%d)", display, t.MaxChars())
 }
