@@ -49,7 +49,7 @@ func (w *world) handOffs() (epochs []*cluster.Epoch) {
 	for i, e := range w.record.epochs[1:] {
 		before := w.record.epochs[i]
 		sameLogs := slices.EqualFunc(before.Logs, e.Logs, func(a, b cluster.Log) bool { return slices.Equal(a.Voters, b.Voters) })
-		if !sameLogs || len(e.Gathered) <= len(before.Gathered) || !strings.Contains(e.Reason, "is gathered") {
+		if w.settings.Placement != "spread" || !sameLogs || len(e.Gathered) <= len(before.Gathered) || !strings.Contains(e.Reason, "is gathered") {
 			epochs = append(epochs, e)
 		}
 	}
