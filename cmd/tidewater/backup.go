@@ -7,9 +7,9 @@ import (
 	"tidewater/internal/backup"
 )
 
-func init() { root.AddCommand(newBackupCommand(), newRestoreCommand()) }
+func init() { root.AddCommand(newBackup(), newRestore()) }
 
-func newBackupCommand() *cobra.Command {
+func newBackup() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Copy the whole database, as of one timestamp, while traffic runs",
@@ -34,7 +34,7 @@ The file is compressed, and not encrypted.`,
 	})
 }
 
-func newRestoreCommand() *cobra.Command {
+func newRestore() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Load a backup into a new cluster of any size",

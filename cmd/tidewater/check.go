@@ -11,9 +11,9 @@ import (
 	"tidewater/internal/check"
 )
 
-func init() { root.AddCommand(newCheckCommand()) }
+func init() { root.AddCommand(newCheck()) }
 
-func newCheckCommand() *cobra.Command {
+func newCheck() *cobra.Command {
 	var options check.Options
 	var saved string
 	cmd := &cobra.Command{

@@ -10,9 +10,9 @@ import (
 	"tidewater/internal/sim"
 )
 
-func init() { root.AddCommand(newSimulateCommand()) }
+func init() { root.AddCommand(newSimulate()) }
 
-func newSimulateCommand() *cobra.Command {
+func newSimulate() *cobra.Command {
 	var batch sim.Batch
 	var trace, messages bool
 	cmd := &cobra.Command{

@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/node"
 )
 
-func init() { root.AddCommand(newStatusCommand()) }
+func init() { root.AddCommand(newStatus()) }
 
 // talking gives a command the flags that say how to reach a node, and runs it with a client of that node.
 func talking(cmd *cobra.Command, run func(client *admin.Client, args []string) error) *cobra.Command {
@@ -36,7 +36,7 @@ func talking(cmd *cobra.Command, run func(client *admin.Client, args []string) e
 	return cmd
 }
 
-func newStatusCommand() *cobra.Command {
+func newStatus() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Say whether the cluster is healthy, and which further failure it would survive",

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"tidewater/internal/lab"
 	"tidewater/internal/workload"
@@ -73,7 +74,7 @@ func newWorkloadInit() *cobra.Command {
 				return err
 			}
 			began := time.Now()
-			o.Targets, o.Progress = nodes.Targets, workload.ProgressBar(os.Stderr, isCharDevice(os.Stderr))
+			o.Targets, o.Progress = nodes.Targets, workload.ProgressBar(os.Stderr, term.IsTerminal(int(os.Stderr.Fd())))
 			if err := workload.Init(cmd.Context(), o); err != nil {
 				return err
 			}
@@ -87,11 +88,6 @@ func newWorkloadInit() *cobra.Command {
 	f.BoolVar(&o.Drop, "drop", false, "drop an earlier load first")
 	f.IntVar(&o.Streams, "streams", 0, "COPYs in flight (default: 4 for each URL, and at least 8)")
 	return cmd
-}
-
-func isCharDevice(f *os.File) bool {
-	info, err := f.Stat()
-	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
 
 // workloadRunFlags are those of `workload run` that are not fields of its options.

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"tidewater/internal/admin"
 	"tidewater/internal/backup"
 	"tidewater/internal/lab"
 	"tidewater/internal/status"
@@ -35,15 +34,11 @@ var chores = map[string]chore{
 	"restarts": {restartAll, judgeRestarts},
 }
 
-func operate(l *lab.Lab, n lab.Node) (*admin.Client, error) {
-	return admin.NewClient(admin.Target{URL: n.HTTP, Authority: l.Authority, Password: l.Password})
-}
-
 func (s *stage) backupFile() string { return filepath.Join(s.lab.Dir(), "bench.backup") }
 
 // takeBackup asks a node of east, which has the most traffic.
 func takeBackup(ctx context.Context, s *stage, out io.Writer) error {
-	client, err := operate(s.lab, s.lab.Nodes[0])
+	client, err := s.lab.Admin(s.lab.Nodes[0])
 	if err != nil {
 		return err
 	}
@@ -61,7 +56,7 @@ func judgeBackup(ctx context.Context, s *stage, result *workload.Result, out io.
 		return err
 	}
 	defer func() { err = errors.Join(err, fresh.Destroy()) }()
-	client, err := operate(fresh, fresh.Nodes[0])
+	client, err := fresh.Admin(fresh.Nodes[0])
 	if err != nil {
 		return err
 	}
@@ -101,7 +96,7 @@ func restartAll(ctx context.Context, s *stage, out io.Writer) error {
 }
 
 func awaitHealth(ctx context.Context, l *lab.Lab, n lab.Node) error {
-	client, err := operate(l, n)
+	client, err := l.Admin(n)
 	if err != nil {
 		return err
 	}

@@ -103,10 +103,10 @@ Top up a card in the west, read it at once in the east, and see in what order it
   %s
   %s
 Cause a fault, and watch it in the console at %s:
-  tidewater lab cut central --dir %s
+  %s lab cut central --dir %s
 `,
 		s.psql("west", "SELECT top_up(1, 2001, 3001, 500)"),
 		s.psql("east", "SELECT * FROM cards WHERE id = 2001"),
 		s.psql("central", fmt.Sprintf("SELECT * FROM tidewater.changes(%d, 10)", time.Now().Add(-200*time.Millisecond).UnixNano())),
-		s.lab.Nodes[0].HTTP, s.lab.Dir())
+		s.lab.Nodes[0].HTTP, os.Args[0], s.lab.Dir()) // Under `go run` the program is on no PATH.
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"tidewater/internal/admin"
 	"tidewater/internal/certs"
 	"tidewater/internal/config"
 )
@@ -42,6 +43,11 @@ func (l *Lab) urls(n config.Node) (sql, http string) {
 
 // HTTPClient returns a client that the lab's nodes let in, and that trusts them.
 func (l *Lab) HTTPClient() *http.Client { return l.Nodes[0].client }
+
+// Admin returns an operator's client of one of the lab's nodes.
+func (l *Lab) Admin(n Node) (*admin.Client, error) {
+	return admin.NewClient(admin.Target{URL: n.HTTP, Authority: l.Authority, Password: l.Password})
+}
 
 // newHTTPClient keeps no connection open, and goes through no proxy that the environment may name.
 func (l *Lab) newHTTPClient() (*http.Client, error) {

@@ -19,7 +19,7 @@ import (
 )
 
 func operate(t *testing.T, l *lab.Lab, n lab.Node) *admin.Client {
-	client, err := admin.NewClient(admin.Target{URL: n.HTTP, Authority: l.Authority, Password: l.Password})
+	client, err := l.Admin(n)
 	check(t, err)
 	return client
 }

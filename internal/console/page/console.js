@@ -104,7 +104,7 @@ function drawTraffic(report, samples) {
     return html("div", { class: "traffic" },
       html("div", {}, site.name, html("b", {}, site.nodes_up ? count(site.commits_per_second) : "–"), html("small", {}, "commits a second")),
       html("div", {},
-        html("p", {}, label("unknown", site.nodes_up ? `${count(site.connections)} connections` : "out of reach"),
+        html("p", {}, label("unknown", site.nodes_up ? `${count(site.connections)} connection${site.connections === 1 ? "" : "s"}` : "out of reach"),
           site.refused_per_second ? label("bad", `${count(site.refused_per_second)} refused a second`) : []),
         chart(rateTop, [{ kind: "tide", area: true, points: series(site, (t) => t.commits_per_second) }])),
       html("div", {},
