@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: Over 1% of requests are refused. tidewater_admitted_share says which node is short of time. See "Size".
 
+      # Open connections outlive a certificate, so nothing else would show until a node restarted.
+      - alert: TidewaterCertificateExpires
+        expr: tidewater_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: 'The certificate of {{ $labels.instance }} has under 30 days left. See "Renew the certificates".'
+
       - alert: TidewaterEpochsFlap
         expr: max(changes(tidewater_epoch[10m])) > 20
         labels: {severity: ticket}

@@ -91,6 +91,9 @@ func (k *Keyring) credentials() *credentials {
 	return k.current
 }
 
+// Expiry returns when the node's certificate runs out.
+func (k *Keyring) Expiry() time.Time { return k.credentials().own.Leaf.NotAfter }
+
 // verify checks that chain belongs to a node of the cluster.
 func (c *credentials) verify(chain []*x509.Certificate, cluster string) error {
 	if len(chain) == 0 {

@@ -33,6 +33,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	s.gauge("disk_bytes", "Size of the data folder.", float64(folderSize(c.DataDir)))
 	s.flag("ready", "Whether /readyz succeeds.", c.unready() == "")
 	s.waits(&c.waits)
+	if keyring := c.tls.keyring; keyring != nil {
+		s.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate runs out.", float64(keyring.Expiry().Unix()))
+	}
 	if p := c.current.Load(); p != nil {
 		s.process(p)
 		s.report(status.New(c.Cluster.Name, p.board.View.Load()))

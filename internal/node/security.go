@@ -41,7 +41,10 @@ func ReadPassword(path string) (string, error) {
 }
 
 // tlsConfigs are nil if the node has no certificates.
-type tlsConfigs struct{ peers, clients *tls.Config }
+type tlsConfigs struct {
+	peers, clients *tls.Config
+	keyring        *certs.Keyring
+}
 
 // secure loads the node's certificates, and refuses to leave it open to a network by mistake.
 func (o Options) secure(self config.Node) (tlsConfigs, error) {
@@ -63,7 +66,7 @@ func (o Options) secure(self config.Node) (tlsConfigs, error) {
 	if err != nil {
 		return tlsConfigs{}, err
 	}
-	return tlsConfigs{peers: keyring.ForPeers(), clients: keyring.ForClients()}, nil
+	return tlsConfigs{peers: keyring.ForPeers(), clients: keyring.ForClients(), keyring: keyring}, nil
 }
 
 // guard asks for a password, if the node has one, on all pages but the health checks.

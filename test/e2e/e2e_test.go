@@ -44,7 +44,6 @@ func TestContract(t *testing.T) {
 			run("Staleness", testStaleness)
 			run("BadInput", testBadInput)
 			run("Ferrolink", testFerrolink)
-			run("AlertsHaveTheirMetrics", testAlertsHaveTheirMetrics)
 			run("Freshness", testFreshness)
 		})
 	}

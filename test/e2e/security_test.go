@@ -31,6 +31,8 @@ func TestSecureLab(t *testing.T) {
 	admin.must("CREATE ROLE gate LOGIN PASSWORD 'gate-secret'; CREATE ROLE watch LOGIN PASSWORD 'watch-secret'")
 	admin.must("GRANT EXECUTE ON FUNCTION tidewater.status TO watch")
 
+	t.Run("AlertsHaveTheirMetrics", func(t *testing.T) { testAlertsHaveTheirMetrics(t, l) })
+
 	t.Run("SQL", func(t *testing.T) {
 		for state, url := range map[string]string{
 			"28P01": strings.Replace(east.SQL, l.Password, "wrong", 1),
