@@ -6,7 +6,6 @@
 package engine
 
 import (
-	"bytes"
 	"crypto/rand"
 	"errors"
 	"sync"
@@ -91,7 +90,8 @@ func (e *Engine) load(run *exec.Run) *Schema {
 	if s := e.find(stored.Version); s != nil {
 		return s
 	}
-	return e.keep(stored.Version, fail.Must(stored.Decode()))
+	c := fail.Must(stored.Decode())
+	return e.keep(stored.Version, c, c.Digests())
 }
 
 func (e *Engine) find(id string) *Schema {
@@ -108,8 +108,8 @@ func (e *Engine) find(id string) *Schema {
 	return nil
 }
 
-func (e *Engine) keep(id string, c *catalog.Catalog) *Schema {
-	s := &Schema{e.empty.With(c), id, c.Digests()}
+func (e *Engine) keep(id string, c *catalog.Catalog, digests catalog.Digests) *Schema {
+	s := &Schema{e.empty.With(c), id, digests}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.kept[e.next], e.next = s, (e.next+1)%keptSchemas
@@ -119,13 +119,15 @@ func (e *Engine) keep(id string, c *catalog.Catalog) *Schema {
 // store writes a changed catalog. Its id is random, and not a count, because transactions that never
 // commit make schemas too, and no two may share an id.
 func (e *Engine) store(run *exec.Run, old *Schema, c *catalog.Catalog) *Schema {
-	if bytes.Equal(catalog.Encode(c), catalog.Encode(old.Catalog)) {
+	digests := c.Digests()
+	changed := old.digests.Changed(digests)
+	if len(changed) == 0 && c.NextID == old.Catalog.NextID && c.NextOID == old.Catalog.NextOID {
 		return old
 	}
-	s, op := e.keep(rand.Text(), c), keys.Update
+	s, op := e.keep(rand.Text(), c, digests), keys.Update
 	if old.id == "" {
 		op = keys.Insert
 	}
-	run.Check(catalog.Write(run.Tx, op, s.id, c, old.digests.Changed(s.digests)))
+	run.Check(catalog.Write(run.Tx, op, s.id, c, changed))
 	return s
 }
