@@ -159,9 +159,6 @@ func IsAggregate(name string) bool {
 	return Exists(name) && functions[name][0].sample().Aggregate != nil
 }
 
-// ReturnsSet reports whether the name is a set-returning function's.
-func ReturnsSet(name string) bool { return Exists(name) && functions[name][0].sample().Rows != nil }
-
 func (o *overload) sample() *Func {
 	f := o.Func
 	if o.bind != nil {

@@ -38,11 +38,7 @@ func (s *lastValue) Row(values []types.Value) error { s.Value = values[0]; retur
 
 // tap returns one whole attempt at charging a fare, as an adjudicator makes it or a gateway.
 func tap(t testing.TB, gateway bool) func() {
-	schema, err := os.ReadFile("../../workload/schema.sql")
-	if err != nil {
-		t.Fatal(err)
-	}
-	db := newDatabase(t, string(schema)+`
+	db := newDatabase(t, ferrolink(t)+`
 		INSERT INTO cards VALUES (7, 500); INSERT INTO accounts VALUES (3);
 		INSERT INTO fares VALUES (2, 120); INSERT INTO gates VALUES (40, 2, 3)`)
 	tx, x, q := &replayTx{Tx: db.begin(txn.Serializable), gateway: gateway}, db.engine.NewExecutor(), db.query("SELECT tap($1, $2, $3)")
@@ -95,4 +91,41 @@ func BenchmarkParseAndPlan(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+// What a node spends on its first fare after a schema change, beside reading the catalog's row.
+func BenchmarkSchemaChange(b *testing.B) {
+	for name, change := range map[string]string{"elsewhere": "CREATE TABLE other (id int)", "underfoot": "ALTER TABLE cards ADD other int"} {
+		b.Run(name, func(b *testing.B) {
+			db := newDatabase(b, ferrolink(b))
+			before, q := db.begin(txn.Serializable), db.query("SELECT tap($1, $2, $3)")
+			db.must(change)
+			after := db.begin(txn.Serializable)
+			plan := func(e *Engine, tx txn.Tx) {
+				x := e.NewExecutor()
+				if err := x.Begin(tx, testEnv{}); err != nil {
+					b.Fatal(err)
+				}
+				if _, err := x.Plan(q); err != nil {
+					b.Fatal(err)
+				}
+			}
+			for b.Loop() {
+				b.StopTimer()
+				e := New()
+				q = NewQuery(q.Statement, nil)
+				plan(e, before)
+				b.StartTimer()
+				plan(e, after)
+			}
+		})
+	}
+}
+
+func ferrolink(t testing.TB) string {
+	schema, err := os.ReadFile("../../workload/schema.sql")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(schema)
 }

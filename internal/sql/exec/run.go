@@ -39,6 +39,12 @@ const (
 // Expr computes a value.
 type Expr func(f *Frame) types.Value
 
+func evaluate(f *Frame, list []Expr, into []types.Value) {
+	for i, e := range list {
+		into[i] = e(f)
+	}
+}
+
 // Step does some work, and reports whether more rows are wanted.
 type Step func(f *Frame) bool
 

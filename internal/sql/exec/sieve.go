@@ -3,7 +3,6 @@ package exec
 import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/filter"
-	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
 
@@ -35,11 +34,5 @@ func (s *Sieve) apply(f *Frame, opts *txn.ScanOptions) {
 	encoded := s.Term.Append(make([]byte, 0, 32), values)
 	if opts.Match = filter.Compile(encoded); opts.Match != nil {
 		opts.Filter = encoded
-	}
-}
-
-func evaluate(f *Frame, list []Expr, into []types.Value) {
-	for i, e := range list {
-		into[i] = e(f)
 	}
 }

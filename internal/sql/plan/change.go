@@ -24,9 +24,9 @@ func (u *Unit) change(node *pg.Node, parent *scope) (command string, q *query) {
 		return "DELETE", c.delete(n.DeleteStmt)
 	}
 	if u.Variables != nil {
-		fail.Unsupported("%s in a function", Feature(node))
+		fail.Unsupported("%s in a function", feature(node))
 	}
-	fail.Unsupported("%s", Feature(node))
+	fail.Unsupported("%s", feature(node))
 	return "", nil
 }
 

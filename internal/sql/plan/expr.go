@@ -197,7 +197,7 @@ func (u *Unit) anyExpr(node *pg.Node, s *scope) *expr {
 	case *pg.Node_SetToDefault:
 		u.failAt(n.SetToDefault.Location, parse.SyntaxError, "DEFAULT is not allowed in this context")
 	}
-	fail.Unsupported("%s", Feature(node))
+	fail.Unsupported("%s", feature(node))
 	return nil
 }
 

@@ -124,7 +124,7 @@ func (u *Unit) fromEntry(node *pg.Node, s *scope) (*joinSet, names) {
 		it.isSubquery = true
 		visible = namesOf("", n.RangeSubselect.Alias, it.query.columns, it.query.first)
 	default:
-		fail.Unsupported("%s", Feature(node))
+		fail.Unsupported("%s", feature(node))
 	}
 	u.countQuery()
 	it.name = visible.relations[0].name

@@ -60,7 +60,8 @@ func relationViews() []plan.Native {
 			indisprimary bool, indimmediate bool, indisclustered bool, indisvalid bool, indisreplident bool, indkey int2vector,
 			indoption int2vector, indpred text`, indexRows),
 		view("pg_constraint", `oid oid, conname name, connamespace oid, contype char, condeferrable bool, condeferred bool, convalidated bool,
-			conrelid oid, conindid oid, conparentid oid, confrelid oid, confupdtype char, confdeltype char, conkey int2[], confkey int2[]`, func(c *catalog.Catalog, emit func(row)) {
+			conrelid oid, conindid oid, conparentid oid, confrelid oid, confupdtype char, confdeltype char,
+			conkey int2[], confkey int2[]`, func(c *catalog.Catalog, emit func(row)) {
 			for _, k := range constraints(c) {
 				emit(row{
 					"oid": k.oid, "conname": k.name, "connamespace": publicSchemaOID, "contype": k.kind, "convalidated": true,

@@ -57,9 +57,6 @@ func TestKeysOrderLikeValues(t *testing.T) {
 					if got := bytes.Compare(aKey, bKey); got != want || want != 0 && bytes.HasPrefix(aKey, bKey) {
 						t.Fatalf("%s %+v: %s is %x and %s is %x; want order %d and no prefix", typ, order, show(typ, a), aKey, show(typ, b), bKey, want)
 					}
-					if want == 0 && types.Hash(a) != types.Hash(b) {
-						t.Fatalf("%s: %s and %s are equal, and hash differently", typ, show(typ, a), show(typ, b))
-					}
 				}
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/apd/v3"
 )
 
@@ -33,13 +32,6 @@ func Compare(a, b Value) int {
 		return slices.CompareFunc(a.Array(), b.Array(), Compare)
 	}
 	return cmp.Compare(a.n, b.n)
-}
-
-// Hash returns a hash that is the same for values that Compare finds equal. To group by several
-// values, use their AppendKey as a map's key.
-func Hash(v Value) uint64 {
-	var buf [64]byte
-	return xxhash.Sum64(AppendKey(buf[:0], v))
 }
 
 func (v Value) significantText() string {

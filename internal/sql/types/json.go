@@ -51,8 +51,8 @@ type Document struct {
 	depth, bytes int
 }
 
-// ScalarDocument returns the document of NULL, a text, a finite numeric or a boolean.
-func ScalarDocument(v Value) *Document {
+// scalarDocument returns the document of NULL, a text, a finite numeric or a boolean.
+func scalarDocument(v Value) *Document {
 	d := &Document{Scalar: v}
 	switch v.kind {
 	case KindText:
@@ -137,8 +137,8 @@ func checkJSON(s string) error {
 // jsonEscape matches each escape, with a group for those that encoding/json allows and jsonb does not.
 var jsonEscape = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|(u0000)|(ud[89a-f]..)|.)`)
 
-// ParseDocument reads a jsonb.
-func ParseDocument(s string) (*Document, error) {
+// parseDocument reads a jsonb.
+func parseDocument(s string) (*Document, error) {
 	decoder := json.NewDecoder(strings.NewReader(s))
 	decoder.UseNumber()
 	var tree any
@@ -166,12 +166,12 @@ func ParseDocument(s string) (*Document, error) {
 func fromTree(tree any) (d *Document, err error) {
 	switch tree := tree.(type) {
 	case string:
-		return ScalarDocument(NewText(tree)), nil
+		return scalarDocument(NewText(tree)), nil
 	case bool:
-		return ScalarDocument(NewBool(tree)), nil
+		return scalarDocument(NewBool(tree)), nil
 	case json.Number:
 		number, err := parseNumeric(string(tree))
-		return ScalarDocument(number), err
+		return scalarDocument(number), err
 	case []any:
 		elems := make([]*Document, len(tree))
 		for i, elem := range tree {
@@ -189,18 +189,18 @@ func fromTree(tree any) (d *Document, err error) {
 		}
 		return ObjectDocument(fields), nil
 	}
-	return ScalarDocument(Null), nil
+	return scalarDocument(Null), nil
 }
 
 // ToDocument converts any value as to_jsonb does.
 func ToDocument(t Type, v Value, zone *time.Location) (d *Document, err error) {
 	switch v.kind {
 	case KindNull, KindBool:
-		return ScalarDocument(v), nil
+		return scalarDocument(v), nil
 	case KindJSON:
 		return v.JSON(), nil
 	case KindDate, KindTimestamp:
-		return ScalarDocument(NewText(string(appendDatetime(nil, t, v.n, zone, true)))), nil
+		return scalarDocument(NewText(string(appendDatetime(nil, t, v.n, zone, true)))), nil
 	case KindArray:
 		elems := make([]*Document, v.n)
 		for i, elem := range v.Array() {
@@ -211,18 +211,18 @@ func ToDocument(t Type, v Value, zone *time.Location) (d *Document, err error) {
 		return ArrayDocument(elems), nil
 	}
 	if t.IsInteger() {
-		return ScalarDocument(NewNumeric(apd.New(v.n, 0))), nil
+		return scalarDocument(NewNumeric(apd.New(v.n, 0))), nil
 	}
 	text := Format(t, v, zone)
 	if t == JSON {
-		return ParseDocument(text)
+		return parseDocument(text)
 	}
 	if v.kind == KindFloat || v.kind == KindNumeric {
 		if number, err := parseNumeric(text); err == nil && number.Numeric().Form == apd.Finite {
-			return ScalarDocument(number), nil
+			return scalarDocument(number), nil
 		}
 	}
-	return ScalarDocument(NewText(text)), nil
+	return scalarDocument(NewText(text)), nil
 }
 
 // ObjectOf returns a row as a jsonb object. A json that jsonb cannot hold appears as a string.
@@ -231,7 +231,7 @@ func ObjectOf(names []string, types []Type, values []Value, zone *time.Location)
 	for i, name := range names {
 		d, err := ToDocument(types[i], values[i], zone)
 		if err != nil {
-			d = ScalarDocument(NewText(Format(types[i], values[i], zone)))
+			d = scalarDocument(NewText(Format(types[i], values[i], zone)))
 		}
 		fields[name] = d
 	}

@@ -35,12 +35,6 @@ func DecodeKey(src []byte, t Type) (v Value, rest []byte, err error) {
 	return v, rest, err
 }
 
-// SkipKey returns what follows the ascending column at the front of src.
-func SkipKey(src []byte, t Type) ([]byte, error) {
-	_, rest, err := DecodeKey(src, t.Base())
-	return rest, err
-}
-
 // readKey and its helpers return a nil rest if src is corrupt or nil.
 func readKey(src []byte, t Type, kind Kind) (v Value, rest []byte) {
 	if len(src) == 0 {
@@ -153,7 +147,7 @@ func readKeyDocument(src []byte) (*Document, []byte) {
 	shape := Shape(src[0] - keyPresent - 1)
 	if shape < JSONArray {
 		v, rest := readKey(src[1:], Type{}, [...]Kind{KindNull, KindText, KindNumeric, KindBool}[shape])
-		return ScalarDocument(v), rest
+		return scalarDocument(v), rest
 	}
 	var elems []*Document
 	fields := map[string]*Document{}

@@ -259,7 +259,7 @@ func decodeBody(body []byte, kind Kind) Value {
 		}
 		return NewInterval(durationFromBinary(body))
 	case KindJSON:
-		doc, err := ParseDocument(string(body))
+		doc, err := parseDocument(string(body))
 		if err != nil {
 			return Null
 		}

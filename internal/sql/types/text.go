@@ -100,7 +100,7 @@ func ParseText(t Type, s string, zone *time.Location) (Value, error) {
 	v, err := parseText(t, s, zone)
 	if err != nil {
 		// Bytes that are not text must not be echoed in a message.
-		if invalid := CheckText(s); invalid != nil {
+		if invalid := checkText(s); invalid != nil {
 			return Null, invalid
 		}
 		return Null, err
@@ -113,7 +113,7 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 	if kind == KindInt {
 		return parseInt(t, s)
 	}
-	if err := CheckText(s); err != nil {
+	if err := checkText(s); err != nil {
 		return Null, err
 	}
 	switch kind {
@@ -132,7 +132,7 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 	case KindInterval:
 		return parseInterval(t, s)
 	case KindJSON:
-		doc, err := ParseDocument(s)
+		doc, err := parseDocument(s)
 		return NewJSON(doc), err
 	case KindArray:
 		if t == Int2Vector {
@@ -155,8 +155,8 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 	return newString(kind, s), nil
 }
 
-// CheckText refuses what is not UTF-8, and zero bytes. The key encoding relies on the latter.
-func CheckText(s string) error {
+// checkText refuses what is not UTF-8, and zero bytes. The key encoding relies on the latter.
+func checkText(s string) error {
 	if utf8.ValidString(s) && strings.IndexByte(s, 0) < 0 {
 		return nil
 	}

@@ -1,0 +1,106 @@
+package session
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"tidewater/internal/pgerr"
+	"tidewater/internal/txn"
+)
+
+// A runner is its statements' engine.Env. What the program carries is the same in every attempt. If one
+// beside an adjudicator asks for what only the session knows, it has strayed, and goes back to its gateway.
+
+// Notice implements engine.Env. It cannot fail, so past the limit on answers it drops the notice.
+func (r *runner) Notice(severity string, notice *pgerr.Error) {
+	if r.drain() == nil {
+		r.out = appendReport(r.out, recordNotice, severity, notice)
+	}
+}
+
+// User, Role, Zone and TransactionTime implement engine.Env, from what the program carries.
+func (r *runner) User() string           { return r.op.identity.user }
+func (r *runner) Role() string           { return r.role }
+func (r *runner) Zone() *time.Location   { return r.op.identity.zone }
+func (r *runner) TransactionTime() int64 { return r.program.now }
+
+// Trusted implements engine.Env. A query that is answered locally sees no roles, and touches nothing.
+func (r *runner) Trusted() bool {
+	return r.op.identity.trusted || r.op.statement != nil && r.op.statement.local != nil
+}
+
+// ClockTime implements engine.Env. An attempt beside an adjudicator is over in microseconds.
+func (r *runner) ClockTime() int64 {
+	if r.session == nil {
+		return r.program.now
+	}
+	return int64(r.session.db.Now())
+}
+
+// RowTime implements engine.Env. An open transaction has only one attempt, so it may use the clock.
+func (r *runner) RowTime() int64 {
+	if r.session != nil && r.session.open != nil {
+		return r.ClockTime()
+	}
+	return r.program.now
+}
+
+// Random implements engine.Env.
+func (r *runner) Random() uint64 {
+	if !r.seeded {
+		var seed [32]byte
+		for i := 0; i < len(seed); i += 8 {
+			binary.LittleEndian.PutUint64(seed[i:], rand.Uint64())
+		}
+		if r.program.hasSeed {
+			seed = [32]byte{}
+			copy(seed[:], r.program.seed[:])
+		}
+		r.random.Seed(seed)
+		r.seeded = true
+	}
+	if st := r.op.statement; st != nil && !st.random.Load() {
+		st.random.Store(true)
+	}
+	return r.random.Uint64()
+}
+
+// Setting implements engine.Env.
+func (r *runner) Setting(name string) (string, bool) {
+	if r.session == nil {
+		r.strayed = true
+		return "", false
+	}
+	return r.session.setting(r.op.settings, strings.ToLower(name))
+}
+
+// SettingNames implements engine.Env.
+func (r *runner) SettingNames() (names []string) {
+	for _, name := range definitionNames {
+		names = append(names, definitions[name].name)
+	}
+	return names
+}
+
+// Configure implements engine.Env. Only a query that is answered locally runs exactly once, and in its turn.
+func (r *runner) Configure(name, value string, local bool) (string, error) {
+	if r.op.statement.local == nil {
+		return "", pgerr.New(pgerr.NotSupported, "set_config is not supported in a function, or in a statement that uses tables; call it by itself")
+	}
+	name = strings.ToLower(name)
+	err := r.session.assign(name, value, local)
+	r.op.settings = r.session.settings
+	value, _ = r.Setting(name)
+	return value, err
+}
+
+// Last implements engine.Env.
+func (r *runner) Last() txn.Summary {
+	if r.session == nil {
+		r.strayed = true
+		return txn.Summary{}
+	}
+	return r.session.last
+}
