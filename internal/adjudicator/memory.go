@@ -35,8 +35,8 @@ type memory struct {
 	// written is when each table was last written, which spares most reads their look-up. Tables may
 	// share an element.
 	written [256]clock.Timestamp
-	// touched keeps the compiler from dropping warm's reads.
-	touched uint32
+	// hashes is reused by warm.
+	hashes []uint64
 }
 
 type generation struct {
@@ -75,15 +75,17 @@ func (m *memory) newer(key keys.Key, hash uint64, asOf clock.Timestamp) (recent.
 
 // warm brings into the processor's cache what checking and committing the transactions will read.
 func (m *memory) warm(txns []*txn) {
-	last := m.generations[max(len(m.generations)-2, 0):]
-	for _, x := range txns {
-		for i := range x.items {
-			for g := range last {
-				if item := &x.items[i]; item.exclusive && (last[g].newest > item.version || g == len(last)-1) {
-					m.touched += last[g].writes.Touch(item.hash)
+	for g := max(len(m.generations)-2, 0); g < len(m.generations); g++ {
+		hashes, open := m.hashes[:0], g == len(m.generations)-1
+		for _, x := range txns {
+			for i := range x.items {
+				if item := &x.items[i]; item.exclusive && (open || m.generations[g].newest > item.version) {
+					hashes = append(hashes, item.hash)
 				}
 			}
 		}
+		m.generations[g].writes.Warm(hashes)
+		m.hashes = hashes
 	}
 }
 

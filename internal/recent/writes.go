@@ -51,6 +51,8 @@ type Writes struct {
 	slots  []slot
 	used   int
 	tables map[keys.Table]*shelves
+	// warmed keeps the compiler from dropping Warm's reads.
+	warmed uint32
 }
 
 type slot struct{ tag, at uint32 }
@@ -101,10 +103,21 @@ func (w *Writes) slot(tag uint32) *slot {
 	}
 }
 
-// Touch reads where a look-up of the hash would begin, and returns a value of no meaning. Touching
-// many keys in a row lets the processor wait for all their cache misses at once.
-func (w *Writes) Touch(hash uint64) uint32 {
-	return w.slots[uint32(hash>>32)&uint32(len(w.slots)-1)].at
+// Warm reads what look-ups of the hashes will. Its loops have no branch that depends on what they
+// read, so the processor waits for many cache misses at once.
+func (w *Writes) Warm(hashes []uint64) {
+	mask, sum := uint32(len(w.slots)-1), uint32(0)
+	for _, hash := range hashes {
+		sum += w.slots[uint32(hash>>32)&mask].at
+	}
+	for _, hash := range hashes {
+		s := w.slots[uint32(hash>>32)&mask]
+		if s.tag != uint32(hash>>32) {
+			s.at = 0
+		}
+		sum += uint32(w.arena[s.at]) + uint32(w.arena[min(int(s.at)+atKey+keys.HeaderLen, len(w.arena)-1)])
+	}
+	w.warmed = sum
 }
 
 func (w *Writes) grow() {
