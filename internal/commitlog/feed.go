@@ -27,68 +27,59 @@ type subscription struct {
 	// Subscribe.After moves on as commits are sent.
 	sent, consumed int64
 	expires        time.Duration
+
+	// next is a feed that was filled together with another subscriber's, and out gathers its commits.
+	next *Feed
+	out  wire.Codec
+	// last is the size of the last feed, by which the next is guessed.
+	last int
 }
 
-type decodedEntry struct {
-	index   uint64
-	commits []Commit
-	// tables are those that the commits wrote.
-	tables []keys.Table
-}
-
-func (e *decodedEntry) decode(index uint64, entry Entry) (err error) {
-	e.index, e.tables = index, e.tables[:0]
-	if e.commits, err = DecodeCommits(e.commits[:0], entry.Commits()); err != nil {
-		*e = decodedEntry{}
-	}
-	for i := range e.commits {
-		for _, w := range e.commits[i].Writes {
-			e.tables = include(e.tables, w.Key.Table())
-		}
-	}
-	return err
-}
-
-func include(tables []keys.Table, table keys.Table) []keys.Table {
-	if slices.Contains(tables, table) {
-		return tables
-	}
-	return append(tables, table)
-}
+func (s *subscription) hasRoom() bool { return s.sent-s.consumed < FeedWindow }
 
 // each visits the commits in (after, through] in order, as far as one read of the log goes or until
-// visit returns false. It returns how far it got, which is after if the entries are not here, and the
-// tables that those entries wrote.
-func (r *replica) each(after, through clock.Timestamp, visit func(*Commit) bool) (reached clock.Timestamp, tables []keys.Table) {
+// visit returns false. It returns how far it got, which is after if the entries are not here. A commit
+// lasts only for its visit.
+func (r *replica) each(after, through clock.Timestamp, visit func(*Commit) bool) clock.Timestamp {
 	if after < r.files.after {
-		return after, nil
+		return after
 	}
 	first, reached := r.files.indexAfter(after), after
+	var c Commit
 	for i, entry := range r.files.read(first, r.files.indexAfter(through-1)+1, feedStep) {
-		index := first + uint64(i)
-		slot := &r.decoded[index%uint64(len(r.decoded))]
-		if slot.index != index && slot.decode(index, entry) != nil {
-			break
-		}
-		for _, table := range slot.tables {
-			tables = include(tables, table)
-		}
-		for j := range slot.commits {
-			if c := &slot.commits[j]; after < c.Timestamp && c.Timestamp <= through && !visit(c) {
-				return c.Timestamp, tables
+		for in := wire.Decoder(entry.Commits()); in.More(); {
+			c = Commit{Writes: c.Writes}
+			if c.Fields(&in); in.Err() != nil {
+				return reached
+			}
+			if after < c.Timestamp && c.Timestamp <= through {
+				if reached = c.Timestamp; !visit(&c) {
+					return reached
+				}
 			}
 		}
-		reached = min(r.files.closedBefore(index+1), through)
-		if len(entry) > feedStep {
-			*slot = decodedEntry{}
-		}
+		reached = min(r.files.closedBefore(first+uint64(i)+1), through)
 	}
-	return reached, tables
+	return reached
 }
 
-// feed sends the subscriber its next commits. It reports whether the subscription goes on, and
-// whether there is more to send at once.
-func (l *Logs) feed(s *subscription) (alive, more bool) {
+// feedAll sends each subscriber its next commits, and reports whether there is more to send at once.
+func (l *Logs) feedAll(now time.Duration) (more bool) {
+	all := slices.DeleteFunc(l.subscriptions, func(s *subscription) bool { return now > s.expires })
+	l.subscriptions = all[:0]
+	for i, s := range all {
+		alive, behind := l.feed(s, all[i:])
+		if more = more || behind; alive {
+			l.subscriptions = append(l.subscriptions, s)
+		}
+	}
+	clear(all[len(l.subscriptions):])
+	return more
+}
+
+// feed serves one of the subscriptions that are still unserved. It reports whether that one goes on,
+// and whether there is more to send at once.
+func (l *Logs) feed(s *subscription, unserved []*subscription) (alive, more bool) {
 	r := l.replica(s.Name)
 	cut, known := l.epoch.CutOf(s.Name.Epoch)
 	if s.After >= cut && known {
@@ -97,11 +88,14 @@ func (l *Logs) feed(s *subscription) (alive, more bool) {
 	m := &Feed{ID: s.ID, After: s.After, Through: s.After}
 	if r != nil && known {
 		readable := r.readable(cut)
-		if s.sent-s.consumed >= FeedWindow || readable <= s.After && r.raft != nil && s.After >= r.files.after {
+		if !s.hasRoom() || readable <= s.After && r.raft != nil && s.After >= r.files.after {
 			return true, false
 		}
 		if readable > s.After {
-			r.fill(m, s, readable)
+			if s.next == nil {
+				r.fill(s.abreast(unserved), readable)
+			}
+			m, s.next = s.next, nil
 			more = m.Through < readable
 		}
 		m.Gone = readable > s.After || s.After < r.files.after
@@ -113,32 +107,52 @@ func (l *Logs) feed(s *subscription) (alive, more bool) {
 	return !m.Missing, more && !m.Missing
 }
 
-// fill puts in m the subscriber's share of the commits after m.After.
-func (r *replica) fill(m *Feed, s *subscription, through clock.Timestamp) {
-	out := wire.Encoder(r.scratch[:0])
+// abreast returns those that wait for the same commits as s. All of a site's nodes mostly do.
+func (s *subscription) abreast(all []*subscription) []*subscription {
+	return slices.DeleteFunc(slices.Clone(all), func(other *subscription) bool {
+		return other.Name != s.Name || other.After != s.After || !other.hasRoom()
+	})
+}
+
+// fill makes the next feed of subscriptions that are abreast, in one pass over the log.
+func (r *replica) fill(group []*subscription, through clock.Timestamp) {
+	for _, s := range group {
+		s.out = wire.Encoder(make([]byte, 0, min(s.last+s.last/4, feedStep)))
+	}
+	var tables []keys.Table
 	var writes []keys.Write
-	m.Through, m.Tables = r.each(m.After, through, func(c *Commit) bool {
-		writes = writes[:0]
-		for _, w := range c.Writes {
-			if s.Buckets.Has(w.Key.Bucket()) || w.Key.Table() == keys.DroppedTable {
-				writes = append(writes, w)
+	through = r.each(group[0].After, through, func(c *Commit) bool {
+		for i := range c.Writes {
+			if table := c.Writes[i].Key.Table(); !slices.Contains(tables, table) {
+				tables = append(tables, table)
 			}
 		}
-		own := c.Origin == s.subscriber.Boot
-		if !own && len(writes) == 0 {
-			return true
+		for _, s := range group {
+			writes = s.add(c, writes[:0])
 		}
-		share := Commit{Timestamp: c.Timestamp, Start: c.Timestamp}
-		if own {
-			share = *c
-		}
-		share.Writes = writes
-		share.Fields(&out)
 		return true
 	})
-	if m.Commits = out.Buffer(); cap(m.Commits) <= 4*feedStep {
-		r.scratch, m.Commits = m.Commits, slices.Clone(m.Commits)
+	for _, s := range group {
+		s.next = &Feed{ID: s.ID, After: s.After, Through: through, Commits: s.out.Buffer(), Tables: tables}
+		s.last, s.out = len(s.next.Commits), wire.Codec{}
 	}
+}
+
+// add encodes the subscriber's share of a commit, if it has one. It appends those writes to writes.
+func (s *subscription) add(c *Commit, writes []keys.Write) []keys.Write {
+	for i := range c.Writes {
+		if w := &c.Writes[i]; s.Buckets.Has(w.Key.Bucket()) || w.Key.Table() == keys.DroppedTable {
+			writes = append(writes, *w)
+		}
+	}
+	if c.Origin == s.subscriber.Boot {
+		own := *c
+		own.Writes = writes
+		own.Fields(&s.out)
+	} else if len(writes) > 0 {
+		(&Commit{Timestamp: c.Timestamp, Start: c.Timestamp, Writes: writes}).Fields(&s.out)
+	}
+	return writes
 }
 
 // history answers a question of the change feed.
@@ -153,7 +167,7 @@ func (l *Logs) history(m *AskHistory) *History {
 	var out wire.Codec
 	count, through := 0, min(m.Through, r.files.closed())
 	for step := 0; step < historyBytes/feedStep && reply.Through < through && count < m.Limit; step++ {
-		reply.Through, _ = r.each(reply.Through, through, func(c *Commit) bool {
+		reply.Through = r.each(reply.Through, through, func(c *Commit) bool {
 			if slices.ContainsFunc(c.Writes, func(w keys.Write) bool { return w.Key.Table() >= keys.FirstUserTable }) {
 				shown := Commit{Timestamp: c.Timestamp, Start: c.Start, Writes: c.Writes}
 				shown.Fields(&out)

@@ -188,16 +188,9 @@ func (l *Logs) Flush() time.Duration {
 		}
 	}
 	l.board.LogStuck.Store(stuck)
-	l.subscriptions = slices.DeleteFunc(l.subscriptions, func(s *subscription) bool {
-		if now > s.expires {
-			return true
-		}
-		alive, more := l.feed(s)
-		if more {
-			wait = 0
-		}
-		return !alive
-	})
+	if l.feedAll(now) {
+		wait = 0
+	}
 	l.restore(now)
 	if l.trim.Due(now, trimEvery) {
 		l.trimHistory()

@@ -62,7 +62,7 @@ type Feed struct {
 	Missing, Gone  bool
 	After, Through clock.Timestamp
 	Commits        []byte
-	// Tables include all that the commits wrote, in any bucket.
+	// Tables are all that the commits wrote, in any bucket.
 	Tables []keys.Table
 }
 

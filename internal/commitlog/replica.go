@@ -54,10 +54,6 @@ type replica struct {
 	// parts says that a sealed voter has yet to send its parting. parting is one that has yet to be written.
 	parts   bool
 	parting *parting
-
-	// decoded holds the last entries that were fed, since all subscribers want the same ones.
-	decoded [8]decodedEntry
-	scratch []byte
 }
 
 // start makes the replica a voter, in the place that the epoch gave to this process.

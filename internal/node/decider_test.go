@@ -145,8 +145,8 @@ func (v *voter) turn() {
 		v.Handle(m.from, m.message)
 	}
 	v.Flush()
-	v.Settle()
 	v.busy += time.Since(start)
+	v.Settle() // The disk has a thread of its own.
 }
 
 // newVoters returns the voters of the log, leader first. Each feeds a site of so many nodes.
