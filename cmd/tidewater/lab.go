@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -57,7 +58,7 @@ func labAction(use, short, example string, args cobra.PositionalArgs, act func(l
 		targets = append(targets, lab.Others, lab.Others)
 		return act(l, targets[0], targets[1])
 	}}
-	cmd.Example = fmt.Sprintf("  tidewater lab %s --dir /tmp/lab %s", cmd.Name(), example)
+	cmd.Example = strings.TrimRight(fmt.Sprintf("  tidewater lab %s --dir /tmp/lab %s", cmd.Name(), example), " ")
 	return cmd
 }
 

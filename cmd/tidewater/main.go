@@ -19,8 +19,9 @@ var root = &cobra.Command{
 	Short: "A transactional database for three sites that speaks PostgreSQL's protocol",
 	Example: `  tidewater demo
   tidewater lab up --dir /tmp/lab`,
-	SilenceUsage:  true,
-	SilenceErrors: true,
+	SilenceUsage:      true,
+	SilenceErrors:     true,
+	CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
 }
 
 // main ends the command's context at the first SIGINT or SIGTERM, so that it can clean up, and

@@ -14,6 +14,8 @@ func init() {
 		Long:  "Add, drain and remove nodes while traffic runs. Each command shows its progress until it is done, and is safe to repeat.",
 		Example: `  tidewater member add east-3 --cluster cluster.toml --url http://10.1.0.1:8432
   tidewater member remove east-1 --url http://10.1.0.2:8432`,
+		Args: cobra.NoArgs, // so that a misspelt command fails
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	member.AddCommand(newMemberAdd(), newMemberDrain(), newMemberRemove())
 	root.AddCommand(member)
