@@ -248,9 +248,7 @@ func (a *Adjudicator) Flush() time.Duration {
 			}
 		}
 	}
-	if now >= t.nextEntry(now) {
-		t.appendEntry(now)
-	}
+	t.appendIfDue(now)
 	if len(t.runnable) > 0 {
 		return 0
 	}
@@ -266,6 +264,12 @@ func (t *tenure) nextEntry(now time.Duration) time.Duration {
 		return t.appended + min(entryEvery*time.Duration(len(t.peers)-1), slowestClose)
 	}
 	return t.appended + idleClose
+}
+
+func (t *tenure) appendIfDue(now time.Duration) {
+	if now >= t.nextEntry(now) {
+		t.appendEntry(now)
+	}
 }
 
 func (t *tenure) appendEntry(now time.Duration) {

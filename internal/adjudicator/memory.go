@@ -15,7 +15,7 @@ const (
 	generationBytes = 16 << 20
 	// Writes are remembered for rememberFor, or for less if they pass rememberBytes.
 	rememberFor   = 8 * time.Second
-	rememberBytes = 128 << 20
+	rememberBytes = 256 << 20
 )
 
 // memory is the writes of the last seconds that an adjudicator owns or has decided.
@@ -75,17 +75,19 @@ func (m *memory) newer(key keys.Key, hash uint64, asOf clock.Timestamp) (recent.
 
 // warm brings into the processor's cache what checking and committing the transactions will read.
 func (m *memory) warm(txns []*txn) {
-	for g := max(len(m.generations)-2, 0); g < len(m.generations); g++ {
-		hashes, open := m.hashes[:0], g == len(m.generations)-1
+	for at, g := range slices.Backward(m.generations) {
+		hashes, open := m.hashes[:0], at == len(m.generations)-1
 		for _, x := range txns {
 			for i := range x.items {
-				if item := &x.items[i]; item.exclusive && (open || m.generations[g].newest > item.version) {
+				if item := &x.items[i]; item.exclusive && (open || g.newest > item.version) {
 					hashes = append(hashes, item.hash)
 				}
 			}
 		}
-		m.generations[g].writes.Warm(hashes)
-		m.hashes = hashes
+		if m.hashes = hashes; len(hashes) == 0 {
+			return
+		}
+		g.writes.Warm(hashes)
 	}
 }
 

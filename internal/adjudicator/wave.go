@@ -13,6 +13,8 @@ func (t *tenure) joinWave(x *txn) bool {
 	}
 	if t.wave = append(t.wave, x); len(t.wave) == maxWave {
 		t.decideWave()
+		// A backlog makes for a long turn. Its commits should leave as they are made, not in one burst.
+		t.appendIfDue(t.env.Now())
 	}
 	return true
 }
