@@ -292,6 +292,9 @@ func (o *overload) instantiate(call, name string, signature, args []typ) (*Func,
 	}
 	f := o.Func
 	f.Name, f.Args, f.Result = name, slices.Clip(concrete[:len(args)]), concrete[len(args)]
+	if len(f.Fields) > 0 && f.Fields[0].Type == anyElement {
+		f.Fields = append([]Field{{f.Fields[0].Name, elem}}, f.Fields[1:]...)
+	}
 	if o.bind != nil {
 		f.setCode(o.bind(f.Args))
 	}

@@ -42,7 +42,7 @@ func init() {
 			n++
 			return types.NewArray([]value{x, newInt(n)})
 		}, emit)
-	}, types.Int2Vector).Fields = []Field{{"x", types.Int2}, {"n", types.Int4}}
+	}, anyArray).Fields = []Field{{"x", anyElement}, {"n", types.Int4}}
 }
 
 // expandArray is the function with which JDBC lists an index's columns.

@@ -27,7 +27,7 @@ func init() {
 var templatePart = func() *regexp.Regexp {
 	upper := `HH24|HH12|HH|MI|SSSSS|SSSS|SS|MS|US|FF[1-6]|AM|PM|[AP]\.M\.|Y,YYY|YYYY|YYY|YY|Y|IYYY|IYY|IY|IW|IDDD|ID|I|` +
 		`BC|AD|B\.C\.|A\.D\.|MONTH|MON|MM|DAY|DY|DDD|DD|D|WW|W|CC|J|Q|RM|TZH|TZM|TZ|OF|FX`
-	return regexp.MustCompile(`\\"|"(?:\\.|[^"])*"?|(FM|fm|TM|tm)?(Month|Mon|Day|Dy|` + upper + `|` + strings.ToLower(upper) + `)(TH|th|SP)?`)
+	return regexp.MustCompile(`\\"|"(?:\\.|[^"])*"?|(FM|fm|TM|tm)?(Month|Mon|Day|Dy|` + upper + `|` + strings.ToLower(upper) + `)(TH|th|SP)?|(FM|fm)`)
 }()
 
 var templateQuoting = regexp.MustCompile(`\\(.)|"`)
@@ -36,6 +36,9 @@ func (m moment) format(template string) (value, error) {
 	var err error
 	text := templatePart.ReplaceAllStringFunc(template, func(part string) string {
 		groups := templatePart.FindStringSubmatch(part)
+		if groups[4] != "" { // a prefix that has no pattern
+			return ""
+		}
 		if groups[2] == "" {
 			return templateQuoting.ReplaceAllString(part, "$1")
 		}

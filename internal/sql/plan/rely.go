@@ -73,7 +73,8 @@ func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
 	if last == "regproc" { // Drivers only compare it with pg_type's columns, for which a name will do.
 		return types.Name
 	}
-	if _, err := types.Lookup(last, nil, false); err != nil && len(names) == 1 && u.Find(&pg.RangeVar{Relname: last}) != nil {
+	if _, err := types.Lookup(last, nil, false); err != nil && len(names) == 1 &&
+		(u.Find(&pg.RangeVar{Relname: last}) != nil || u.schema.views["pg_catalog."+last] != nil) {
 		fail.Unsupported("a table's row as a type")
 	}
 	var mods []int32

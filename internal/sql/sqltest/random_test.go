@@ -154,10 +154,12 @@ var lenient = regexp.MustCompile(`fillfactor|unrecognized parameter|cannot run i
 	`structure of query|invalid reference to FROM`)
 
 // strict matches the odd statements that only Tidewater refuses, followed by its messages. Whether
-// an UPDATE of many keys collides on the way depends on the order of the rows.
+// an UPDATE of many keys collides on the way depends on the order of the rows. PostgreSQL 15's
+// make_interval overflows unnoticed.
 var strict = regexp.MustCompile(`IF EXISTS.*type .* does not exist|DROP TABLE (\w+) ,.*table .* does not exist|DEFAULT.*value too long|` +
 	`unequal number of entries|column \w+\.count does not|ALTER .* TYPE .*operator does not|time zone .* not recognized|` +
-	`:= ;.*missing expression|RENAME.*is an index|^UPDATE.*SET id = .*duplicate key`)
+	`:= ;.*missing expression|RENAME.*is an index|^UPDATE.*SET id = .*duplicate key|` +
+	`make_interval \( '-?214748364.*interval out of range`)
 
 // TestMutants looks for clauses that are ignored, and for mistakes that are let through. Before each step
 // of a script it tries mutants of the step, each followed by the next steps, and rolls them back.

@@ -53,6 +53,10 @@ func describingFunctions() []plan.Native {
 		// No node knows how large a table is without reading it, so sizes are NULL.
 		lookup("pg_table_size", types.Int8, always(nil), []types.Type{types.Regclass}),
 		lookup("pg_size_pretty", types.Text, prettySize, []types.Type{types.Int8}),
+		scalar("pg_size_pretty", types.Text, func(*exec.Frame) types.Value {
+			fail.Unsupported("pg_size_pretty of a numeric (cast it to bigint)")
+			return types.Null
+		}, types.Numeric),
 		lookup("pg_encoding_to_char", types.Name, always("UTF8"), []types.Type{types.Int4}),
 		lookup("current_schemas", fail.Must(types.ArrayOf(types.Name)), func(_ *catalog.Catalog, args []types.Value) any {
 			return choose(args[0].Bool(), []string{"pg_catalog", "public"}, []string{"public"})

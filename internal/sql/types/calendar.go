@@ -124,7 +124,7 @@ var abbreviations = map[string]int{
 	"edt": -240, "est": -300, "cdt": -300, "cst": -360, "mdt": -360, "mst": -420, "pdt": -420, "pst": -480, "hst": -600,
 }
 
-var posixZone = regexp.MustCompile(`^(?:([A-Za-z]{3,})|<([^>]+)>)?([+-]?)(\d{1,2})(?::(\d\d))?$`)
+var posixZone = regexp.MustCompile(`^(?:([A-Za-z]{3,})|<([^>]+)>)?([+-]?)(\d{1,3})(?::(\d\d))?$`)
 
 // LoadZone returns the zone that a TimeZone setting names. A bare number is hours east of Greenwich.
 func LoadZone(name string) (*time.Location, error) {
