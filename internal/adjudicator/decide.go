@@ -62,8 +62,6 @@ type txn struct {
 	// deadline is when it gives up, or its reservation ends. Both are 0 until it has had to wait.
 	arrived, deadline time.Duration
 	turn
-	// line is where it stands, if it is wide.
-	line *line
 }
 
 // admit takes in a request, and decides it with its batch if nothing is in its way.
@@ -106,18 +104,16 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 	for _, s := range r.Spans {
 		t.addSpan(x, s, r.Checked)
 	}
-	table, wide := r.WideTable()
 	if len(r.Accesses) > maxSpareItems {
 		r.Accesses = nil
 	}
 	reservation := t.reservations[x.ticket]
 	x.promised = reservation != nil
-	admitted := len(t.undecided) < maxUndecided && (!wide || x.quick || t.joinLine(x, table, r.Patience))
 	if reservation != nil {
 		t.inherit(x, reservation)
 	}
 	switch {
-	case !admitted:
+	case len(t.undecided) >= maxUndecided:
 		t.refuse(x, Busy)
 	case t.joinWave(x):
 		return
@@ -131,7 +127,7 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 func (t *tenure) keep(x *txn) {
 	if !x.ended {
 		t.undecided[x.id], t.waiting = x, append(t.waiting, x)
-		if x.arrived, x.renewed = t.env.Now(), t.env.Now(); x.state != reserved {
+		if x.arrived = t.env.Now(); x.state != reserved {
 			x.deadline = t.env.Now() + x.patience
 		}
 	} else if !x.queued && cap(x.items) <= maxSpareItems && len(t.spare) < maxWave {
@@ -152,10 +148,6 @@ func (t *tenure) addItem(x *txn, key keys.Key, asOf clock.Timestamp) *item {
 // advance takes a transaction as far as it can go. It is called again whenever what it waits for
 // may have come.
 func (t *tenure) advance(x *txn) {
-	if x.inLine() {
-		t.letGoElsewhere(x) // A retry may have inherited holds for other keys.
-		return
-	}
 	for x.fetching == 0 && x.state != reserved && t.acquire(x) {
 		if t.check(x); x.stale || x.changed {
 			t.noteConflict(x)
@@ -279,7 +271,6 @@ func (t *tenure) end(x *txn, ts clock.Timestamp, writes []keys.Write) {
 	t.endReservation(x)
 	t.releaseOwners(x, ts, writes)
 	t.withdraw(&x.claim)
-	t.leaveLine(x)
 	if x.ended = true; x.deadline != 0 {
 		delete(t.undecided, x.id)
 	}

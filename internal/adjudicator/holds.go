@@ -19,6 +19,9 @@ func (t *tenure) concerns(owner cluster.LogID, key keys.Key, written bool) bool 
 	return t.owners.Of(key) == owner
 }
 
+// maxUsualRTT keeps one very slow link from setting the pace.
+const maxUsualRTT = 200 * time.Millisecond
+
 // roundTrip returns that to the farthest other owner.
 func (t *tenure) roundTrip() (rtt time.Duration) {
 	for _, peer := range t.peers {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater/internal/actor"
-	"tidewater/internal/keys"
 	"tidewater/internal/transport"
 )
 
@@ -25,8 +24,7 @@ const (
 	maxLease    = 5 * time.Second
 	// A one-message transaction stands in line as if it had come this much earlier. If its time runs
 	// out it has failed, whereas an interactive one tries again, and keeps its place.
-	headStart  = 4 * time.Second
-	renewEvery = 600 * time.Millisecond
+	headStart = 4 * time.Second
 )
 
 // ticket identifies a client's connection.
@@ -40,14 +38,13 @@ type turns struct {
 	// resting says until when a key is not to be reserved.
 	resting map[uint64]time.Duration
 	forget  actor.Every
-	lines   map[keys.Table]*line
 }
 
 // turn is a transaction's part in taking turns.
 type turn struct {
 	// promised says that it is the retry for which keys were reserved.
-	promised            bool
-	reservedAt, renewed time.Duration
+	promised   bool
+	reservedAt time.Duration
 	// wanted are its keys that one-message transactions have waited for while it had them reserved.
 	wanted []uint64
 	// restUntil is when to try again, for keys that are resting or after letting go, or 0.
@@ -58,7 +55,7 @@ type turn struct {
 }
 
 func newTurns() turns {
-	return turns{reservations: map[ticket]*txn{}, resting: map[uint64]time.Duration{}, lines: map[keys.Table]*line{}}
+	return turns{reservations: map[ticket]*txn{}, resting: map[uint64]time.Duration{}}
 }
 
 // takeTurn reserves the keys of a transaction that has conflicted and has all its holds.
@@ -69,7 +66,7 @@ func (t *tenure) takeTurn(x *txn) {
 		// Others may start the rest anew for ever, and it has no second try to make it urgent.
 		until = min(until, cmp.Or(x.arrived, now)+doorStep/2)
 	}
-	if until > now && x.tries < urgentTries && x.line == nil {
+	if until > now && x.tries < urgentTries {
 		t.letGo(x)
 		x.restUntil = until
 		return
@@ -118,20 +115,6 @@ func (t *tenure) inherit(x, old *txn) {
 	t.end(old, 0, nil)
 	// A reservation cannot be asked to let go, so it must not stand while its retry waits for anything.
 	t.askOwners(x)
-}
-
-// renew makes a transaction that has long stood in line young again, and leaves its place in line as
-// it is. Otherwise the whole line would outrank, and so keep waiting, all that came after it.
-func (t *tenure) renew(x *txn, now time.Duration) {
-	if len(t.peers) == 1 || x.quick || x.cuts || x.privileged() || x.state == reserved || x.restUntil != 0 || now < x.renewed+renewEvery {
-		return
-	}
-	if x.parkedOn == nil || !x.parkedOn.slow() || x.current {
-		t.withdraw(&x.claim)
-		x.current = false
-		t.schedule(&x.claim)
-	}
-	x.age, x.renewed = t.board.Clock.Now(), now
 }
 
 func (t *tenure) endReservation(x *txn) {

@@ -132,7 +132,6 @@ func (t *tenure) sweepWaiting(now time.Duration) {
 		case x.restUntil != 0 && now >= x.restUntil:
 			x.restUntil, rested = 0, append(rested, x)
 		default:
-			t.renew(x, now)
 			t.warn(x, now)
 		}
 		return x.ended

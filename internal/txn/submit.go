@@ -73,9 +73,6 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 			call.Spans = append(call.Spans, read.request(program != nil))
 		}
 	}
-	if table, wide := call.WideTable(); wide {
-		call.bucket = keys.Dropped(table).Bucket() // Any bucket will do that all gateways agree on.
-	}
 	return &call.Request
 }
 
