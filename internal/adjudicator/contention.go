@@ -29,9 +29,23 @@ type contention struct {
 	seen map[keys.Table]time.Duration
 }
 
-// noteQueue counts a claim that is parked behind others that wait.
-func (t *tenure) noteQueue(table keys.Table) {
-	if len(t.peers) == 1 || table < keys.FirstUserTable {
+// noteQueue counts a claim that is parked behind others that wait. If the first of them keeps its keys
+// here while it asks for others elsewhere, those are to blame as well.
+func (t *tenure) noteQueue(obstacle conflict) {
+	other := obstacle.with
+	if len(t.peers) == 1 || len(other.waiters) == 0 && other.state == granted {
+		return
+	}
+	t.blame(obstacle.table)
+	for i := 0; other.txn != nil && other.state == granted && i < min(len(other.items), maxSpareItems); i++ {
+		if item := &other.items[i]; !item.own && !item.unchecked {
+			t.blame(item.key.Table())
+		}
+	}
+}
+
+func (t *tenure) blame(table keys.Table) {
+	if table < keys.FirstUserTable && table != keys.NameTable {
 		return
 	}
 	c, family := &t.contention, table.Family()

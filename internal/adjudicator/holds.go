@@ -167,7 +167,7 @@ func (t *tenure) tryGrant(c *claim) {
 		m.tooOld = m.tooOld || !t.coversSpan(span, span.own)
 		m.newer = append(m.newer, recent.Newest(t.memory.appendNewer(nil, span.span, span.own, span.asOf))...)
 	}
-	if m.stale = len(m.newer) > 0; !c.quick || len(m.newer) > maxNewerRows {
+	if m.stale = len(m.newer) > 0; !c.quick && len(c.spans) == 0 || len(m.newer) > maxNewerRows {
 		m.newer = nil
 	}
 	write(t.peers[c.decider], grantRecord, &m)

@@ -125,7 +125,7 @@ type grant struct {
 	// floor is at or above every read and write of the keys that the owner has allowed.
 	floor clock.Timestamp
 	// stale says that something was written since it was checked, and newer has those rows if the
-	// transaction can be run again and they are not too many.
+	// transaction can be run again or may have a filter, and they are not too many.
 	stale, tooOld bool
 	newer         []recent.Row
 }

@@ -21,7 +21,7 @@ type Match func(key keys.Key, value []byte) bool
 // With a filter it stands for a predicate: a write conflicts only if the row matched when it was
 // read, or matches now. Otherwise one scan with no index would conflict with every write to its
 // table, and have to stop them all to get its turn. Only the decider knows the filter. Other owners
-// hold the whole span.
+// hold the whole span, and tell it what was written there.
 type spanItem struct {
 	span keys.Span
 	asOf clock.Timestamp

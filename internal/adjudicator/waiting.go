@@ -54,9 +54,7 @@ func (t *tenure) park(c *claim, obstacle conflict) {
 	if c.parkedOn == other {
 		return
 	}
-	if len(other.waiters) > 0 || other.state != granted {
-		t.noteQueue(obstacle.table)
-	}
+	t.noteQueue(obstacle)
 	state := insisting
 	if other.slow() {
 		state = queuing

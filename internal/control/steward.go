@@ -16,7 +16,9 @@ const (
 	// A site's nodes are lost, or heard again, within newsSpread of each other. To act on the first of
 	// them would pause everyone, only to hand its role to one that is about to follow it. So while
 	// commits go on, an epoch lasts until there has been no such news for that long, or for maxNews.
+	// After a loss it lasts longer, so that clients who needed that node do not sit out a second pause.
 	newsSpread = 3 * pingEvery
+	afterLoss  = time.Second
 	maxNews    = 2 * time.Second
 	// If no frontier has moved for this long, for no reason that is known, a new epoch is tried.
 	stallLimit = 8 * time.Second
@@ -105,7 +107,9 @@ func (c *Control) standBy(view *cluster.View, now time.Duration) {
 
 // inFlux reports whether a peer has just been lost or found, or may be about to be lost.
 func inFlux(view *cluster.View, now time.Duration) bool {
-	return slices.ContainsFunc(view.Peers[1:], func(p cluster.Peer) bool { return p.Alive && p.Quiet || now < p.Since+newsSpread })
+	return slices.ContainsFunc(view.Peers[1:], func(p cluster.Peer) bool {
+		return p.Alive && p.Quiet || now < p.Since+newsSpread || !p.Alive && !p.Status.Closing && now < p.Since+afterLoss
+	})
 }
 
 // canWait reports whether commits go on without the next epoch: every log keeps its adjudicator, is

@@ -36,9 +36,7 @@ func TestContract(t *testing.T) {
 			run("RetriesWinWithinFiveAttempts", testRetriesWinWithinFiveAttempts)
 			run("WritersInFlightMissNothing", testWritersInFlightMissNothing)
 			run("FilteredScansOfHotRows", testFilteredScansOfHotRows)
-			if placement == "auto" {
-				run("FilterSparesOtherRows", testFilterSparesOtherRows)
-			}
+			run("FilterSparesOtherRows", testFilterSparesOtherRows)
 			run("OneOrder", testOneOrder)
 			run("Names", testNames)
 			run("Staleness", testStaleness)

@@ -97,7 +97,7 @@ func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 	case c.Online && rekeyed && !c.empty(old):
 		c.startSuccessor(old, t)
 	case c.Online && len(added) == 1 && !c.empty(old):
-		added[0].Progress = c.Catalog.NewID()
+		added[0].Progress = c.Catalog.NewIndexID(t)
 		c.Build = &Build{table: t.OID, progress: added[0].Progress}
 	case rekeyed || work.rewrite:
 		c.renew(t)
