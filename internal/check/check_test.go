@@ -19,19 +19,36 @@ var timed = []history.Promise{
 // TestAnswersStayRightThroughFaults runs the real binary through three faults, and requires right
 // answers, recovery and progress. It says nothing of the timed promises: `tidewater check` judges those.
 func TestAnswersStayRightThroughFaults(t *testing.T) {
-	t.Setenv("TMPDIR", t.TempDir())
-	executable := filepath.Join(t.TempDir(), "tidewater")
-	if output, err := exec.Command("go", "build", "-o", executable, "tidewater/cmd/tidewater").CombinedOutput(); err != nil {
-		t.Fatalf("build the binary: %v\n%s", err, output)
-	}
 	err := Run(t.Context(), Options{
-		Executable: executable, Placement: "auto", NodesPerSite: 1,
+		Executable: build(t), Placement: "auto", NodesPerSite: 1,
 		Seed: 1, Faults: []string{"cut-site", "power-loss", "empty-disk"}, Trials: 1, Hold: 6 * time.Second,
 		Clients: 6, Hot: 0.1,
 	}, t.Output())
 	if !onlyTimed(err) {
 		t.Fatal(err)
 	}
+}
+
+// TestClusterKeepsItsPromises judges every promise, with the adjudicators spread. Its faults have no
+// limit on the pause, because speed is not judged in tests.
+func TestClusterKeepsItsPromises(t *testing.T) {
+	err := Run(t.Context(), Options{
+		Executable: build(t), Placement: "spread", NodesPerSite: 2,
+		Seed: 1, Faults: []string{"clock-skew", "power-loss", "empty-disk"}, Trials: 1, Hold: 6 * time.Second,
+		Clients: 6, Hot: 0.1,
+	}, t.Output())
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func build(t *testing.T) string {
+	t.Setenv("TMPDIR", t.TempDir())
+	executable := filepath.Join(t.TempDir(), "tidewater")
+	if output, err := exec.Command("go", "build", "-o", executable, "tidewater/cmd/tidewater").CombinedOutput(); err != nil {
+		t.Fatalf("build the binary: %v\n%s", err, output)
+	}
+	return executable
 }
 
 func onlyTimed(err error) bool {
