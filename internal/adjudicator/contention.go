@@ -29,15 +29,16 @@ type contention struct {
 	seen map[keys.Table]time.Duration
 }
 
-// noteQueue counts a claim that is parked behind others that wait. If the first of them keeps its keys
-// here while it asks for others elsewhere, those are to blame as well.
+// noteQueue counts a claim that is parked behind others that wait. The keys that the first of them
+// needs from elsewhere are to blame as well, even before it has those here: a table that is left out
+// now may have to wait seconds for the next epoch.
 func (t *tenure) noteQueue(obstacle conflict) {
 	other := obstacle.with
 	if len(t.peers) == 1 || len(other.waiters) == 0 && other.state == granted {
 		return
 	}
 	t.blame(obstacle.table)
-	for i := 0; other.txn != nil && other.state == granted && i < min(len(other.items), maxSpareItems); i++ {
+	for i := 0; other.txn != nil && i < min(len(other.items), maxSpareItems); i++ {
 		if item := &other.items[i]; !item.own && !item.unchecked {
 			t.blame(item.key.Table())
 		}
