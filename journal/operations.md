@@ -1,7 +1,7 @@
 # Operations: restarts, backups and what watching costs
 
 All figures are from a lab of nine nodes with the usual links, on a 32-core machine that others kept at a load
-of 30 to 60. Each is one run.
+of 30 to 60. Each is one run. [The benchmarks](../bench/README.md#operations) have later ones, at higher loads.
 
 ## A rolling restart
 
@@ -34,6 +34,22 @@ showed three things on top of that.
 `TestRollingRestart` has two nodes a site and no pause between them. Its slowest request at west took 374 and
 465 ms in two runs at f3fd338, so the margin is not wide.
 
+### At 30,000 a second
+
+`bench/run --during restarts` repeats this. West's requests cannot take under 380 ms: 55 to reach a sealed log, 205 until
+the new epoch is known there, and 120 to commit. The rest was the 7,000 or so void requests, which all started over at the
+same moment. We tried two changes, alternately with the code before, on 18 cores at a load of 12 to 27. No request
+failed. The slowest, in ms:
+
+| change | without | with |
+| --- | --- | --- |
+| a draining node's clients leave 300 ms before its roles, alone | 614, 565, 545 | 700, 551, 568 |
+| void requests start over oldest first, twice as fast as they came (ca87c72) | 525, 600, 536 | 523, 500, 490 |
+| the first on top of the second (39c1c9b) | 654, 528, 634 | 486, 548, 591 |
+
+The noise is as large as the gains. We kept both, since the second won each pair, and the first then won two of three.
+A wider margin needs a hand-off of one round trip instead of two.
+
 ## Backups are keys and values, not SQL
 
 A dump in SQL needs a writer for every kind of definition, and is silently incomplete whenever one is added.
@@ -58,6 +74,13 @@ is cut off.
 At 43c29c1 and 5,000 commits a second, with all nine nodes scraped every second and the console's two requests
 sent to one node every second, 30 s of CPU profiles of all nodes had 0.8% of their samples in metrics, figures
 and HTTP. Scraping was 0.7 of that. Hardly any of it grows with the load.
+
+## What following the runbook showed
+
+We ran it on six nodes with TLS, each unprivileged on a read-only root, under a real Prometheus. The right alerts
+fired for a lost site and a lost majority, and ended with the repair. But nothing warned that certificates run out
+after a year, and open connections would have hidden it until a restart. There is now an alert. The unit has passed
+`systemd-analyze verify`, and has not run under systemd itself.
 
 ## No command that forces a recovery
 

@@ -53,7 +53,8 @@ moment at which a site may be called whole again.
   core that never returns. A batch now names such a seed and stops.
 - Three reports were the simulator's own mistakes: bytes that happened to survive a power loss did not count as
   synced, a node that announced an old epoch was taken to have a frontier in it, and a pause cut short the excuse
-  of a stalled core.
+  of a stalled core. The first correction went too far: it counted such bytes at once, and torn records among them.
+  Now only whole records count, once the file is synced again, which is the one thing that the disk knows of the log's format.
 
 ## What is left
 
