@@ -54,6 +54,28 @@ The pause in seconds:
 
 Later trials are in [the promises](../docs/promises.md).
 
+## Shortening the pause
+
+With nine logs, 2 of 10 lost nodes paused the others for over 2 s (`--placement spread --faults kill-node,cut-node
+--trials 5 --hold 6s --seed 2`, beside 10,000 a second, f7fe43b). The nodes' logs showed where the time went.
+
+| step | took | change (f328a8b, e05fb8d) | then |
+| --- | --- | --- | --- |
+| noticing a silent node | 750 ms | 550 if no other node hears it either, since there is then no relay to wait for | 550 |
+| sealing | about 400 | a lost leader's followers send each other their last entries unasked; the council is led from the best site | 113 to 170 |
+| deciding, if the council's leader was the one lost | 310 | its second member stands as soon as the first is overdue | one round trip |
+| starting a void request over, at a site that borrows rows | a round trip for each read | it reads them all in one go | one round trip |
+| a second epoch, for a node that had come back | 600 | what can wait does so until the epoch is 1.5 s old | |
+
+The changes were measured together: in 18 lost nodes the longest pause was 1.53 s, and in 12 lost sites 1.52 s (seed 21).
+
+We did not overlap the seal with the council's decision, which would save a planned hand-off 70 ms. A proposal could then
+name a cut that only one disk reaches, and if that disk were lost no later leader could either commit or drop it.
+
+**A site that turned slow ended the epoch**, and paused the other two for 2.6 s. As it gave its peers up one by one, its
+member of the council sealed the log on account of the first, and the seal arrived 2 s later. A member now acts only while
+most of the council is prompt (4c6d250).
+
 ## What we guessed wrong
 
 - That losing a site would be the hard case. Losing one node is slower: its neighbours borrow its rows from

@@ -26,15 +26,34 @@ machine, so small differences mean nothing. *Late* counts requests refused with 
 | pool the holds of one decider's one-message transactions | with 3fa7b6d | 25: old scanners took the table back after every loss |
 | and stand back for some round trips after letting go | 3fa7b6d | 3 (8 and 9 with two other seeds), and about a quarter more commits |
 
-## Where it stands
+After all ten, a check of 30 minutes under `spread` still had 296 late refusals, 24 of 33 pauses over their limit,
+and 17 indexes that took over 10 s to build (5f4669d).
 
-**This is not solved.** A predicate with no index is held as a whole table, and spread over the sites that takes
-a wide-area round trip. Under that check a few one-message transactions a minute still wait up to 8 s and then
-get 53000, which the contract means for a refusal at the door. Nothing is committed, and no answer is wrong. It is
-rarer when the adjudicators are gathered, where it needs scans too large to be run again beside one.
+## What cured it: fewer reasons to wait
 
-The likely cure is to check predicates rather than spans, so that a write outside `WHERE grp = 7` neither waits
-nor aborts. That needs the adjudicator to evaluate a filter, and we have not built it.
+No order of service helps when a row changes hands ten times a second and is wanted fifty times. So we stopped
+tuning the order, and asked of each wait why it was there at all.
+
+| why they waited | the options | chosen |
+| --- | --- | --- |
+| a hot row went from one site's adjudicator to another's, a round trip each time | lend a table within an epoch, which is a second protocol and must be redone after every fail-over; gather all tables that are small, which would make `spread` a pretence; **gather a table once queues form in it**, in a new epoch | the last: ownership is data in the epoch already, so it adds no rule for safety ([contention.go](../internal/adjudicator/contention.go)) |
+| a scan with no index conflicted with every write to its table | check at the gateway what changed, which leaves the last moments unchecked; **send the filter, and try writes against it** | the second ([spans.go](../internal/adjudicator/spans.go)). A request then brings only the rows that match, so it can be run again too |
+| any schema change held one key that everyone reads | a mask of 64 bits, with false conflicts of some percent; **a key for each definition, expanded only while the schema is changing** | the second ([schema-checks.md](schema-checks.md)) |
+
+Only the chosen ones were built. The same command, with seed 20637, on a busy machine:
+
+| | commit | commits a second, `spread` | late | commits a second, gathered |
+| --- | --- | --- | --- | --- |
+| contended tables are gathered | 192696f | about 130 | 1 in 40 s | 209 |
+| and SQL sends filters and definitions (seeds 20631 and 20632) | f328a8b | 152, 161 | 0 | 224, 243 |
+| and no line for whole-table writers, nor making waiters young again | 590ddb7 | 164, 168 | 0 | 243, 240 |
+
+So two of the ten changes above were taken out again. The long checks are in [the promises](../docs/promises.md).
+
+**What it costs.** Gathering is a hand-off, so under `spread` the first contention in a table pauses everyone for
+about 0.6 s although nothing has failed. Until then, for a second or two, its clients queue and some may get 53000. A
+table and its indexes share a family of ids, so that a new index needs no further hand-off. A table is scattered again
+after ten minutes without a conflict.
 
 ## What we guessed wrong
 
@@ -42,3 +61,7 @@ nor aborts. That needs the adjudicator to evaluate a filter, and we have not bui
   each of its steps costs a round trip to take keys back from those who asked again at once.
 - That one age could serve both for a client's place in line and for who must let go. A line of clients is
   seconds old, and outranked everything.
+- That only the table with the queue needed gathering. Where a counter keys the rows of another table, the counter was
+  then kept for a round trip to that table's owner (e05fb8d, d37c4f1).
+- That a write which does not match a filter can be ignored. A rerun needs it, or an older version that does match,
+  reported later by another owner, takes its place. The simulator found that in its first 400 seeds.

@@ -31,7 +31,7 @@ func (p *planner) gatherTables() {
 		}
 	}
 	for _, family := range contended {
-		if (p.free || len(p.epoch.Gathered) == 0) && len(p.next.Gathered) < maxGathered && !slices.Contains(p.next.Gathered, family) {
+		if p.free && len(p.next.Gathered) < maxGathered && !slices.Contains(p.next.Gathered, family) {
 			p.next.Gathered = append(p.next.Gathered, family)
 			p.because("table %d is contended, and is gathered at one adjudicator", family)
 		}

@@ -22,7 +22,7 @@ const (
 	moveGain  = 15 * time.Millisecond
 	moveAfter = 2 * time.Second
 	// A change that can wait does so until the epoch is this old, or one client would sit out both pauses.
-	leastLife = 3 * time.Second
+	leastLife = 1500 * time.Millisecond
 )
 
 // grade is how fit a node is for a role.
