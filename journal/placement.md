@@ -52,4 +52,4 @@ On twelve real machines of 8 cores, in single runs of 20 s without an audit:
 
 One adjudicator is the default. We had guessed that two or three would be best at 150,000 a second, but each adds
 about 40 µs a commit, and none of these runs gained from it. The price is that one machine bounds the cluster, so
-that machine [rehearses](rehearsals.md) reruns on several cores. `adjudicators` stays as a setting, for traffic that falls apart by key.
+a commit must be [cheap there](one-adjudicator.md). `adjudicators` stays as a setting, for traffic that falls apart by key.

@@ -1,5 +1,7 @@
 # The adjudicator's one thread
 
+Rehearsals have since been removed: [one-adjudicator.md](one-adjudicator.md) says why, and what took their place.
+
 ## The problem
 
 On twelve 8-core machines at 150,000 a second, the adjudicator's goroutine was 83% busy, at 5.5 µs a commit

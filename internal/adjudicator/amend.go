@@ -8,7 +8,7 @@ import (
 
 // Most conflicts are over rows that a transaction only adds to. A rerun would then give the same
 // answer, and differ only in what it writes to those rows. So if nothing else has changed, the next
-// attempt is made by amending those writes, which takes a twentieth of the time and runs no SQL.
+// attempt is made by amending those writes, which runs no SQL.
 
 // Amend appends what an attempt would write to a row that holds is, given that it wrote wrote when the
 // row held was. recipe is the attempt's own. It reports false if only a rerun can tell.
