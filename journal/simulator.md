@@ -58,8 +58,10 @@ moment at which a site may be called whole again.
 
 ## What is left
 
-A store whose log's holders are away for over 20 s is still rebuilt, even from a single site, since otherwise
-it could wait for ever. And a node that serves does not vouch for a neighbour that is down. In both cases, losing
-a second site's disks just then can lose data. No script covers the first wait; it was seen only in seed 29863.
+A store whose log's holders are away for over 20 s is rebuilt even from a single site, since otherwise it could wait
+for ever. We first listed that as a way to lose data. It is not one within the promise: no log is trimmed while only one
+site has its rows, so if that site is destroyed, the site that was away and the logs have everything between them
+(`TestSiteIsDestroyedWhileAnotherIsRebuiltFromIt`). Data can be lost only if disks are destroyed in two sites before the first
+is whole again. A node that serves does not vouch for a neighbour that is down; `tidewater status` says when a site is whole.
 
 The batch of 100,000 seeds was run again at 6745253, after the last change to a core, and was clean.

@@ -167,3 +167,36 @@ func TestRerunsDoNotPassAnOlderTransactionForEver(t *testing.T) {
 		}
 	}, spread)
 }
+
+// West has thrown its old rows away and is copying central's, while east is away. Then central is
+// destroyed. No store has the rows as they are now, but east's and west's log have them between them.
+func TestSiteIsDestroyedWhileAnotherIsRebuiltFromIt(t *testing.T) {
+	script(t, func(s *stage) {
+		rebuilds := func() int { return s.reached["a store was rebuilt because the logs were trimmed"] }
+		s.commit(s.west, credit(1))
+		s.west.kill()
+		s.nextEpoch(10 * time.Second)
+		for range 2 {
+			s.commit(s.central, credit(2))
+			s.east.kill() // A new epoch has the stores flush, and so the logs trimmed.
+			s.east.start()
+			s.runFor(8 * time.Second)
+		}
+		s.drop(s.central, only(s.west), "copyReply")
+		s.drop(s.east, only(s.west), "copyReply")
+		s.west.start()
+		s.within(5*time.Second, "west votes", func() bool { return len(s.record.epoch().Logs[0].Voters) == 3 })
+		s.runFor(200 * ms)
+		s.east.kill()
+		s.expect(rebuilds() == 1, "west has given up its rows")
+		s.commit(s.central, credit(3))
+		s.runFor(30 * time.Second)
+		s.commit(s.central, credit(4))
+		s.expect(s.west.process.board.Store.Load().Complete.Empty(), "west has no rows")
+		s.central.kill()
+		s.central.disk, s.network.hindrances = newDisk(), nil
+		s.central.start()
+		s.runFor(10 * time.Second)
+		s.east.start()
+	}, func(s *shape) { s.settings.HistoryAge, s.segmentBytes = 100*ms, 256 })
+}
