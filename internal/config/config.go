@@ -19,7 +19,7 @@ type Cluster struct {
 	HistoryMiB int           `toml:"history_mib"`
 	// NameAge is how long the fate of a named transaction is kept.
 	NameAge time.Duration `toml:"name_age"`
-	// CacheMiB is the size of each node's cache of stored blocks.
+	// CacheMiB is the size of each node's caches of stored blocks, rows and keys.
 	CacheMiB int `toml:"cache_mib"`
 
 	// Nodes found the cluster, in exactly three sites. Later members are added by command.

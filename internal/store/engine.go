@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -48,7 +51,8 @@ type Iterator interface {
 	Close() error
 }
 
-// OpenPebble opens the Engine in dir. It calls damaged when it finds a corrupt file.
+// OpenPebble opens the Engine in dir. Half of cacheBytes are for blocks, and the rest for rows and the
+// census. It calls damaged when it finds a corrupt file.
 func OpenPebble(fs vfs.FS, dir string, cacheBytes int64, logger *slog.Logger, damaged func(error)) (Engine, error) {
 	opts := &pebble.Options{
 		FS:                 fs,
@@ -56,12 +60,12 @@ func OpenPebble(fs vfs.FS, dir string, cacheBytes int64, logger *slog.Logger, da
 		// The commit log is the write-ahead log.
 		DisableWAL: true,
 		// Pebble charges its memtables to the cache.
-		CacheSize:                   cacheBytes + 2*memTableBytes,
+		CacheSize:                   cacheBytes/2 + 2*memTableBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
 		// Keys are hashed, so each flush overlaps all of the next level. Merging several at once
 		// rewrites that level less often.
-		L0CompactionThreshold:      6,
+		L0CompactionThreshold:      10,
 		L0StopWritesThreshold:      100,
 		LBaseMaxBytes:              512 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
@@ -83,16 +87,40 @@ func OpenPebble(fs vfs.FS, dir string, cacheBytes int64, logger *slog.Logger, da
 	if err != nil {
 		return nil, err
 	}
-	return &pebbleEngine{db: db, settled: newSettled(db)}, nil
+	words := int(cacheBytes / 16 / 8)
+	memory, free := allocate(8 * 8 * words)
+	keys := unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&memory[0])), words)
+	slots := unsafe.Slice((*uint64)(unsafe.Pointer(&memory[8*words])), words)
+	return &pebbleEngine{
+		db: db, free: free, settled: newSettled(db),
+		census: takeCensus(db.NewSnapshot(), keys), rows: newRowCache(memory[2*8*words:], slots),
+	}, nil
+}
+
+// allocate returns zeroed memory outside the heap if it can. The collector would count it as live, and
+// so let as much garbage gather again.
+func allocate(size int) (memory []byte, free func() error) {
+	memory, err := syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
+	if err != nil {
+		return make([]byte, size), func() error { return nil }
+	}
+	return memory, func() error { return syscall.Munmap(memory) }
 }
 
 const memTableBytes = 64 << 20
 
 type pebbleEngine struct {
-	db *pebble.DB
-	// mu keeps settled from being replaced between a batch's entering its filter and being committed.
+	db     *pebble.DB
+	census *census
+	rows   *rowCache
+	// free releases their memory.
+	free func() error
+
+	// mu keeps snapshots from being taken, and settled from being replaced, between a batch's entering
+	// the filters and the cache and its being committed.
 	mu      sync.Mutex
 	settled *settled
+	batches batchNumber
 }
 
 func (e *pebbleEngine) NewBatch() Batch { return &pebbleBatch{engine: e, b: e.db.NewBatch()} }
@@ -101,7 +129,7 @@ func (e *pebbleEngine) Snapshot() Snapshot {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.settled.refs.Add(1)
-	return pebbleSnapshot{e.db.NewSnapshot(), e.settled}
+	return &pebbleSnapshot{e.db.NewSnapshot(), e, e.settled, e.batches}
 }
 
 func (e *pebbleEngine) Flush() error {
@@ -116,6 +144,7 @@ func (e *pebbleEngine) Flush() error {
 
 // settle begins a new memtable, and the flush of the old one. The caller holds mu.
 func (e *pebbleEngine) settle() (flushed <-chan struct{}, err error) {
+	e.settled.superseded.Store(true)
 	e.settled.release()
 	e.settled = newSettled(e.db)
 	return e.db.AsyncFlush()
@@ -123,41 +152,26 @@ func (e *pebbleEngine) settle() (flushed <-chan struct{}, err error) {
 
 func (e *pebbleEngine) Close() error {
 	e.settled.release()
-	return e.db.Close()
+	e.census.close()
+	return errors.Join(e.db.Close(), e.free())
 }
 
 // pebbleBatch drops errors that only an indexed batch can return.
 type pebbleBatch struct {
 	engine *pebbleEngine
 	b      *pebble.Batch
-	hashes []uint64
-	ranges bool
 }
 
-func (b *pebbleBatch) Set(key, value []byte) {
-	b.hashes = append(b.hashes, filterHash(key))
-	_ = b.b.Set(key, value, nil)
-}
-
-func (b *pebbleBatch) Delete(key []byte) {
-	b.hashes = append(b.hashes, filterHash(key))
-	_ = b.b.Delete(key, nil)
-}
-
-func (b *pebbleBatch) DeleteRange(start, end []byte) {
-	b.ranges = true
-	_ = b.b.DeleteRange(start, end, nil)
-}
+func (b *pebbleBatch) Set(key, value []byte)         { _ = b.b.Set(key, value, nil) }
+func (b *pebbleBatch) Delete(key []byte)             { _ = b.b.Delete(key, nil) }
+func (b *pebbleBatch) DeleteRange(start, end []byte) { _ = b.b.DeleteRange(start, end, nil) }
 
 func (b *pebbleBatch) Commit() error {
 	e := b.engine
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	for _, hash := range b.hashes {
-		e.settled.add(hash)
-	}
-	if b.ranges {
-		e.settled.spoiled.Store(true)
+	if err := e.note(b.b); err != nil {
+		return err
 	}
 	err := errors.Join(b.b.Commit(pebble.NoSync), b.b.Close())
 	if err == nil && e.settled.keys > maxUnsettled {
@@ -166,19 +180,48 @@ func (b *pebbleBatch) Commit() error {
 	return err
 }
 
-type pebbleSnapshot struct {
-	*pebble.Snapshot
-	settled *settled
+// note tells the filters and the cache of the next batch. The caller holds mu.
+func (e *pebbleEngine) note(b *pebble.Batch) error {
+	e.batches++
+	for changes := b.Reader(); ; {
+		kind, key, value, ok, err := changes.Next()
+		if !ok {
+			return err
+		}
+		if kind == pebble.InternalKeyKindRangeDelete {
+			e.settled.spoiled.Store(true)
+			e.rows.clear(e.batches + 1) // The batch's own earlier writes may lie in the range.
+			continue
+		}
+		hash := hashOf(key)
+		e.census.keys.add(hash)
+		e.settled.add(hash)
+		e.rows.update(key, hash, value, e.batches)
+	}
 }
 
-func (s pebbleSnapshot) Close() error {
+type pebbleSnapshot struct {
+	*pebble.Snapshot
+	engine  *pebbleEngine
+	settled *settled
+	batches batchNumber
+}
+
+func (s *pebbleSnapshot) Close() error {
 	s.settled.release()
 	return s.Snapshot.Close()
 }
 
-func (s pebbleSnapshot) Get(key []byte) ([]byte, error) {
+func (s *pebbleSnapshot) Get(key []byte) ([]byte, error) {
+	hash, rows := hashOf(key), s.engine.rows
+	if s.engine.census.lacks(hash) {
+		return nil, nil
+	}
+	if value := rows.get(key, hash, s.batches); value != nil {
+		return value, nil
+	}
 	snapshot := s.Snapshot
-	if s.settled.unchanged(key) {
+	if s.settled.unchanged(hash) {
 		snapshot = s.settled.snapshot
 	}
 	value, closer, err := snapshot.Get(key)
@@ -188,10 +231,11 @@ func (s pebbleSnapshot) Get(key []byte) ([]byte, error) {
 		return nil, err
 	}
 	value = bytes.Clone(value)
+	rows.fill(key, hash, value, s.batches, func() bool { return s.settled.unchanged(hash) && !s.settled.superseded.Load() })
 	return value, closer.Close()
 }
 
-func (s pebbleSnapshot) Iterate(start, end []byte) (Iterator, error) {
+func (s *pebbleSnapshot) Iterate(start, end []byte) (Iterator, error) {
 	return s.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 }
 

@@ -1,13 +1,12 @@
 package store
 
 import (
-	"hash/maphash"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// maxUnsettled is how many keys a settled's filter takes, at 2% false alarms.
+// maxUnsettled is how many keys a settled's filter takes, at under 1% false alarms.
 const maxUnsettled = 1 << 20
 
 // settled is Pebble's content as its memtable began, and a filter of the keys written since.
@@ -19,19 +18,16 @@ type settled struct {
 	snapshot *pebble.Snapshot
 	// refs counts the later snapshots that use it, and the engine while it is the newest.
 	refs atomic.Int32
-	// changed is a Bloom filter that has both bits of a key in one word. keys were added to it.
-	changed [maxUnsettled / 4]atomic.Uint64
+	// changed has had keys added to it.
+	changed filter
 	keys    int
-	// spoiled says that a range has been deleted, which the filter cannot express.
-	spoiled atomic.Bool
+	// spoiled says that a range has been deleted, which the filter cannot express. superseded says that
+	// later writes go to the filter of another.
+	spoiled, superseded atomic.Bool
 }
 
-var filterSeed = maphash.MakeSeed()
-
-func filterHash(key []byte) uint64 { return maphash.Bytes(filterSeed, key) }
-
 func newSettled(db *pebble.DB) *settled {
-	s := &settled{snapshot: db.NewSnapshot()}
+	s := &settled{snapshot: db.NewSnapshot(), changed: make(filter, maxUnsettled/4)}
 	s.refs.Store(1)
 	return s
 }
@@ -42,18 +38,10 @@ func (s *settled) release() {
 	}
 }
 
-func (s *settled) bits(hash uint64) (word *atomic.Uint64, mask uint64) {
-	return &s.changed[hash>>12%uint64(len(s.changed))], 1<<(hash%64) | 1<<(hash>>6%64)
-}
-
 func (s *settled) add(hash uint64) {
-	word, mask := s.bits(hash)
-	word.Or(mask)
+	s.changed.add(hash)
 	s.keys++
 }
 
-// unchanged reports whether the key has surely not been written since the snapshot.
-func (s *settled) unchanged(key []byte) bool {
-	word, mask := s.bits(filterHash(key))
-	return word.Load()&mask != mask && !s.spoiled.Load()
-}
+// unchanged reports whether the key has surely not been written while this was the newest.
+func (s *settled) unchanged(hash uint64) bool { return s.changed.lacks(hash) && !s.spoiled.Load() }
