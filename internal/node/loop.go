@@ -177,7 +177,9 @@ func (l *loop) turn(since, due time.Duration) {
 	wait := l.core.Flush()
 	now := l.clock.Mono()
 	if due != 0 {
-		wait = min(wait, due-now)
+		if wait = min(wait, due-now); coalesce {
+wait = due-now
+}
 	}
 	// Setting a timer may wake a thread, so one that would fire too early is left to do so.
 	if l.timerAt == 0 || now+wait < l.timerAt-timerSlack {
