@@ -177,9 +177,7 @@ func (l *loop) turn(since, due time.Duration) {
 	wait := l.core.Flush()
 	now := l.clock.Mono()
 	if due != 0 {
-		if wait = min(wait, due-now); coalesce {
-wait = due-now
-}
+		wait = due - now // What the core has to do by itself waits for a round too, and so shares its wake-up.
 	}
 	// Setting a timer may wake a thread, so one that would fire too early is left to do so.
 	if l.timerAt == 0 || now+wait < l.timerAt-timerSlack {

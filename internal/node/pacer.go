@@ -2,8 +2,6 @@ package node
 
 import (
 	"time"
-"os"
-"cmp"
 
 	"tidewater/internal/nowait"
 )
@@ -11,14 +9,10 @@ import (
 const (
 	// A gateway with more requests than busyGateway in flight works in rounds of gatherFor.
 	busyGateway = 100
+	gatherFor   = 3 * time.Millisecond
 	// stragglers is how long a round waits for the calls of the sessions that it has woken.
 	stragglers = time.Millisecond
 )
-
-var gatherFor, second = envd("R", "3ms"), envd("B", "1ms")
-var chases = int(envd("N", "0ns"))
-var coalesce = true
-func envd(n, d string) time.Duration { v, _ := time.ParseDuration(cmp.Or(os.Getenv(n), d)); return v }
 
 // pacer makes a busy gateway work in rounds. A round wakes the sessions whose clients have sent
 // something since the last, waits for their first calls, and gives the core these with all others that
@@ -35,7 +29,6 @@ type pacer struct {
 	// began is when the last round began, and awaited how many calls it still waits for.
 	began   time.Duration
 	awaited int
-left int
 }
 
 // gather keeps a call, and reports whether the round is now complete.
@@ -60,21 +53,15 @@ func (p *pacer) step(now time.Duration, inbox []mail) []mail {
 	switch {
 	case p.awaited > 0:
 		p.awaited, p.due = 0, p.began+gatherFor
-	case p.left > 0:
-		p.due = p.began+gatherFor
-		p.left--
 	case p.inFlight() <= busyGateway:
 		p.poller.Listen()
 		p.due = 0
 	default:
-		p.began, p.due, p.left = now, now+gatherFor, chases
+		p.began, p.due = now, now+gatherFor
 		if p.awaited = p.poller.Poll(); p.awaited > 0 {
 			p.due = now + stragglers
 			return inbox
 		}
-	}
-	if p.left > 0 {
-		p.due = now+second
 	}
 	inbox = append(inbox, p.gathered...)
 	clear(p.gathered)
