@@ -13,7 +13,7 @@ otherwise. Its machine was shared and busy, so only runs in turn can be compared
 | --- | --- | --- |
 | µs of the adjudicator's core | 4.2, 5.8, 7.0 | 1.8, 2.3, 2.4 |
 | µs of CPU, with its helpers | 6.1, 8.9, 10.0 | 1.8, 2.3, 2.4 |
-| µs of the core, with a `CHECK` on the hot rows | as above: all were rerun | 4.4, 5.0, 5.0 |
+| µs of the core, with a `CHECK` on the hot rows | not run; all were reruns anyway | 4.4, 5.0, 5.0 |
 
 The aim was 1.5 µs, and it was missed. What is left is spread thin: decoding, checking and remembering take about
 a quarter each, and mostly wait for memory. [The runs on real machines](../bench/machines.md) say what the cluster now holds.
@@ -66,7 +66,7 @@ It leaves a microsecond for a commit. None of this has been tried.
   batch side by side against all earlier batches. One thread would then order the batch within itself, and see only the keys that
   changed. Rehearsals show the trap: a transaction that moves between processors costs about as much as deciding it.
 - **The log** would take half a core for its feeds, and 50 MB a second to each site. A site of twenty nodes would want a second level of feeding.
-- **Everything else** is about 60 servers, at the present cost of a commit.
+- **Everything else** is 130 to 200 cores kept busy, at the 130 to 200 µs that a commit has cost on real machines.
 
 ## Wrong guesses
 

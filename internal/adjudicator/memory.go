@@ -34,7 +34,7 @@ type memory struct {
 	forgotten map[recent.Shelf]clock.Timestamp
 	// written is when each table was last written, which spares most reads their look-up. Tables may
 	// share an element.
-	written [256]clock.Timestamp
+	written [8][256]clock.Timestamp
 	// hashes is reused by warm.
 	hashes []uint64
 }
@@ -53,16 +53,21 @@ func newMemory(start clock.Timestamp, now time.Duration) memory {
 	}
 }
 
+// lastWrite keeps a table apart from its indexes, which are mostly read far more than written.
+func (m *memory) lastWrite(table keys.Table) *clock.Timestamp {
+	return &m.written[table.Place()%len(m.written)][uint8(table)]
+}
+
 func (m *memory) add(w keys.Write, ts clock.Timestamp) {
 	g := &m.generations[len(m.generations)-1]
 	g.writes.Add(w.Key, w.Key.Hash(), ts, w.Value)
-	written := &m.written[uint8(w.Key.Table())]
+	written := m.lastWrite(w.Key.Table())
 	g.newest, *written = max(g.newest, ts), max(*written, ts)
 }
 
 // newer returns the key's newest version, if that is above asOf.
 func (m *memory) newer(key keys.Key, hash uint64, asOf clock.Timestamp) (recent.Row, bool) {
-	if m.written[uint8(key.Table())] <= asOf {
+	if *m.lastWrite(key.Table()) <= asOf {
 		return recent.Row{}, false
 	}
 	for i := len(m.generations) - 1; i >= 0 && m.generations[i].newest > asOf; i-- {
@@ -106,7 +111,7 @@ func (m *memory) covers(bucket keys.Bucket, table keys.Table, asOf clock.Timesta
 
 // untouched reports whether a table is known to have no write above asOf.
 func (m *memory) untouched(table keys.Table, asOf clock.Timestamp) bool {
-	return asOf >= m.start && m.written[uint8(table)] <= asOf
+	return asOf >= m.start && *m.lastWrite(table) <= asOf
 }
 
 // age starts a new generation when it is time, and forgets old ones up to the frontier.

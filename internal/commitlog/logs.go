@@ -165,7 +165,7 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 		}
 	case *Consumed:
 		for _, s := range l.subscriptions {
-			if s.ID == m.ID && m.Bytes < 0 {
+			if s.ID == m.ID && m.Bytes == Unsubscribe {
 				s.expires = 0
 			} else if s.ID == m.ID {
 				s.consumed, s.expires = max(s.consumed, m.Bytes), l.env.Now()+subscriptionLife

@@ -67,11 +67,13 @@ type Feed struct {
 }
 
 // Consumed keeps a subscription alive, and lets it go on: Bytes of its Commits have been used up.
-// Negative Bytes end it.
 type Consumed struct {
 	ID    uint64
 	Bytes int64
 }
+
+// Unsubscribe, as the Bytes of a Consumed, ends the subscription.
+const Unsubscribe = -1
 
 // AskClosed asks a voter how far its log reaches. Only a voter that is not sealed answers.
 //

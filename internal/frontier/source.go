@@ -99,7 +99,7 @@ func (s *source) pop() {
 
 func (f *Follower) unsubscribe(s *source) {
 	if s.id != 0 {
-		f.env.Send(s.holder, actor.CommitLog, &commitlog.Consumed{ID: s.id, Bytes: -1})
+		f.env.Send(s.holder, actor.CommitLog, &commitlog.Consumed{ID: s.id, Bytes: commitlog.Unsubscribe})
 		s.id = 0
 	}
 }

@@ -34,8 +34,11 @@ const (
 // Family returns the id that a table has in common with its indexes.
 func (t Table) Family() Table { return t & LastFamily }
 
+// Place returns how many ids of the family come before this one.
+func (t Table) Place() int { return int(t >> familyBits) }
+
 // Sibling returns the next id of the family, and false if there is none.
-func (t Table) Sibling() (Table, bool) { return t + 1<<familyBits, t>>familyBits < 127 }
+func (t Table) Sibling() (Table, bool) { return t + 1<<familyBits, t.Place() < 127 }
 
 // Tables below FirstUserTable belong to the database itself.
 const (

@@ -82,7 +82,10 @@ func (l *link) run() {
 	for l.mesh.ctx.Err() == nil {
 		l.mesh.complain(string(l.peer), l.serve())
 		l.take(nil, nil) // Senders repeat what still matters.
-		l.mesh.sleep(redialPause)
+		if l.mesh.sleep(redialPause); l.mesh.opts.Board.View.Load().Epoch.Member(l.peer) == nil {
+			l.mesh.forget(l)
+			return
+		}
 	}
 }
 

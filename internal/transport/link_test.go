@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
 	"tidewater/internal/wire"
 )
 
@@ -98,4 +100,14 @@ func FuzzPackedFrame(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestLinkToAStrangerEnds(t *testing.T) {
+	board := cluster.NewBoard(cluster.Process{Node: "a"}, clock.System())
+	board.View.Store(&cluster.View{Epoch: &cluster.Epoch{}})
+	m := &Mesh{opts: Options{Board: board}, ctx: t.Context(), links: map[linkID]*link{}}
+	m.Send("removed", 0, &Packet{})
+	if m.workers.Wait(); len(m.links) > 0 {
+		t.Error("the link is still kept")
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -107,6 +108,13 @@ func (m *Mesh) link(peer cluster.NodeID, class Class) *link {
 		}
 	}
 	return l
+}
+
+// forget drops a link whose peer is not a member. The next message to it makes a new one.
+func (m *Mesh) forget(l *link) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.links, func(_ linkID, other *link) bool { return other == l })
 }
 
 // Connect opens all connections to a member ahead of need, since a handshake in the middle of a
