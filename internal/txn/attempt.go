@@ -36,6 +36,8 @@ type backing interface {
 	// proceed reports whether an attempt that has taken so many steps may go on.
 	proceed(steps int) error
 	Prefetches() bool
+	// foresee returns the keys to prefetch: those wanted, and any that are likely to be wanted next.
+	foresee(wanted []keys.Key) []keys.Key
 	Changes(after clock.Timestamp, limit int) ([]Commit, error)
 	Outcome(name string) (clock.Timestamp, error)
 }
@@ -198,7 +200,7 @@ func (a *attempt) Prefetch(wanted []keys.Key) error {
 		return nil
 	}
 	rows, places := a.few[:0], make([]int, 0, len(a.few))
-	for _, key := range wanted {
+	for _, key := range a.foresee(wanted) {
 		if a.untracked(key) {
 			break
 		}

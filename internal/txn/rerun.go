@@ -90,6 +90,8 @@ func (b *accepted) fill(rows []recent.Row) error {
 // Prefetches implements Tx. A row that a rerun does not need must not be counted as missing.
 func (b *accepted) Prefetches() bool { return false }
 
+func (b *accepted) foresee(wanted []keys.Key) []keys.Key { return wanted }
+
 func (b *accepted) peek(rows []recent.Row) error {
 	for i := range rows {
 		rows[i].Value = b.source.Peek(rows[i].Key)

@@ -33,6 +33,7 @@ type session struct {
 	waited time.Duration
 
 	attempt
+	foresight        foresight
 	opts             Options
 	open, oneMessage bool
 	// at is the snapshot. fresh says that it has every commit from before the transaction began.
@@ -349,5 +350,6 @@ func (s *session) decide(answer []byte, summary *Summary) ([]byte, error) {
 func (s *session) readAt(at clock.Timestamp) {
 	s.at, s.began = at, s.g.env.Now()
 	s.pin.Store(int64(at))
+	s.foresight.reset()
 	s.attempt.reset(s)
 }

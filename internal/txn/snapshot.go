@@ -38,8 +38,10 @@ func (s *session) fill(rows []recent.Row) error {
 		}
 	}
 	if len(call.Rows) == 0 {
+		s.foresight.note(nil)
 		return nil
 	}
+	s.foresight.note(call.Rows[0].Key)
 	if s.tooFar(call.Rows) {
 		return errTooFar
 	}
@@ -83,6 +85,10 @@ func decidedElsewhere(view *cluster.View) bool {
 
 // Prefetches implements Tx.
 func (s *session) Prefetches() bool { return true }
+
+func (s *session) foresee(wanted []keys.Key) []keys.Key {
+	return s.foresight.extend(wanted, &s.g.cache, s.at)
+}
 
 func (s *session) peek(rows []recent.Row) error { return s.fill(rows) }
 
@@ -192,7 +198,8 @@ type cache struct {
 
 type cachedRow struct {
 	recent.Row
-	asOf clock.Timestamp
+	asOf   clock.Timestamp
+	sequel sequel
 }
 
 const (
@@ -205,17 +212,24 @@ func (c *cache) slot(key keys.Key) *atomic.Pointer[cachedRow] {
 	return &c.slots[key.Hash()%uint64(len(c.slots))]
 }
 
-func (c *cache) get(row *recent.Row, at clock.Timestamp) bool {
-	if c.written.Last(row.Key.Table()) > at {
-		return false
+func (c *cache) find(key keys.Key, at clock.Timestamp) *cachedRow {
+	if c.written.Last(key.Table()) > at {
+		return nil
 	}
 	// Last is read again after the entry, so that it covers the entry's own timestamp.
-	cached := c.slot(row.Key).Load()
-	if cached == nil || c.written.Last(row.Key.Table()) > min(at, cached.asOf) || !bytes.Equal(cached.Key, row.Key) {
-		return false
+	cached := c.slot(key).Load()
+	if cached == nil || c.written.Last(key.Table()) > min(at, cached.asOf) || !bytes.Equal(cached.Key, key) {
+		return nil
 	}
-	row.Version, row.Value = cached.Version, cached.Value
-	return true
+	return cached
+}
+
+func (c *cache) get(row *recent.Row, at clock.Timestamp) bool {
+	cached := c.find(row.Key, at)
+	if cached != nil {
+		row.Version, row.Value = cached.Version, cached.Value
+	}
+	return cached != nil
 }
 
 func (c *cache) put(row recent.Row, at clock.Timestamp) {
@@ -223,6 +237,6 @@ func (c *cache) put(row recent.Row, at clock.Timestamp) {
 	table := row.Key.Table()
 	if (table == keys.SchemaTable || at.Sub(c.written.Last(table)) >= quietFor) && len(row.Key)+len(row.Value) <= maxCachedRow {
 		row.Key, row.Value = bytes.Clone(row.Key), bytes.Clone(row.Value)
-		c.slot(row.Key).Store(&cachedRow{row, at})
+		c.slot(row.Key).Store(&cachedRow{Row: row, asOf: at})
 	}
 }
