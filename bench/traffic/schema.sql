@@ -41,3 +41,40 @@ CREATE TABLE tags (id uuid PRIMARY KEY, name text NOT NULL UNIQUE, uses int NOT 
 CREATE TABLE bids (lot int, amount int, PRIMARY KEY (lot, amount));
 CREATE TABLE seats (hall int, seat int, taken int NOT NULL, PRIMARY KEY (hall, seat));
 INSERT INTO seats SELECT i / 100, i % 100, 0 FROM generate_series(0, 999) i;
+
+CREATE TABLE tickets (id bigint PRIMARY KEY, buyer int NOT NULL);
+
+CREATE TABLE jobs (queue int, id int, PRIMARY KEY (queue, id));
+CREATE TABLE done (queue int, id int, worker int NOT NULL, PRIMARY KEY (queue, id));
+INSERT INTO jobs SELECT i % 4, i / 4 FROM generate_series(0, 399999) i;
+CREATE FUNCTION take_job(p_queue int, p_worker int) RETURNS int LANGUAGE plpgsql AS $$
+DECLARE
+    v_job int;
+BEGIN
+    SELECT id INTO STRICT v_job FROM jobs WHERE queue = p_queue ORDER BY id LIMIT 1 FOR UPDATE;
+    DELETE FROM jobs WHERE queue = p_queue AND id = v_job;
+    INSERT INTO done VALUES (p_queue, v_job, p_worker);
+    RETURN v_job;
+END $$;
+
+CREATE TABLE batches (id int PRIMARY KEY, used int NOT NULL);
+CREATE TABLE vouchers (id int PRIMARY KEY, holder int);
+INSERT INTO batches SELECT i, 0 FROM generate_series(0, 3) i;
+INSERT INTO vouchers SELECT i FROM generate_series(0, 399999) i;
+CREATE FUNCTION issue_voucher(p_batch int, p_holder int) RETURNS int LANGUAGE plpgsql AS $$
+DECLARE
+    v_voucher int;
+BEGIN
+    UPDATE batches SET used = used + 1 WHERE id = p_batch RETURNING id * 100000 + used - 1 INTO v_voucher;
+    UPDATE vouchers SET holder = p_holder WHERE id = v_voucher AND holder IS NULL;
+    RETURN v_voucher;
+END $$;
+
+CREATE TABLE teams (id int PRIMARY KEY, score numeric NOT NULL);
+CREATE INDEX ON teams (score);
+CREATE TABLE goals (id uuid PRIMARY KEY, team int NOT NULL);
+CREATE INDEX ON goals (team);
+INSERT INTO teams SELECT i, 0 FROM generate_series(1, 10) i;
+
+CREATE TABLE rooms (show int, seat int, guest int, PRIMARY KEY (show, seat));
+INSERT INTO rooms SELECT i / 5000, i % 5000 FROM generate_series(0, 199999) i;
