@@ -37,7 +37,7 @@ const (
 
 // Counters count what an adjudicator has done since the node started.
 type Counters struct {
-	Commits, Reruns, Amended, Fetches, Vacant, Conflicts, Reservations, Wounds atomic.Uint64
+	Commits, Reruns, Amended, Fetches, Vacant, Windows, Conflicts, Reservations, Wounds atomic.Uint64
 }
 
 // Adjudicator is the core. On a node that owns no ranges it does nothing.
@@ -67,10 +67,11 @@ type tenure struct {
 
 	// last is at or above every timestamp that this adjudicator has stamped, closed or been told of
 	// in a release. It starts at the cut [R7].
-	last   clock.Timestamp
-	memory memory
-	gaps   gaps
-	claims claims
+	last    clock.Timestamp
+	memory  memory
+	windows windows
+	gaps    gaps
+	claims  claims
 	// runnable are the claims to advance, in order.
 	runnable []*claim
 
@@ -113,7 +114,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 		t := &tenure{
 			Adjudicator: a, epoch: epoch, log: cluster.LogID(id), owners: epoch.Owners(),
 			last: epoch.Start, memory: newMemory(epoch.Start, a.env.Now()), claims: claims{byKey: map[uint64]*holders{}},
-			undecided: map[uint64]*txn{}, held: map[rank]*claim{}, turns: newTurns(),
+			undecided: map[uint64]*txn{}, held: map[rank]*claim{}, turns: newTurns(), windows: windows{bySill: map[sill][]*window{}},
 			contention: contention{queued: map[keys.Table]int{}, seen: map[keys.Table]time.Duration{}},
 			entry:      wire.Encoder(commitlog.NewEntry(0)), peers: make([]*transport.Stream, len(epoch.Logs)),
 		}
@@ -236,6 +237,7 @@ func (a *Adjudicator) Flush() time.Duration {
 	if now = a.env.Now(); t.sweep.Due(now, sweepEvery) {
 		t.sweepWaiting(now)
 		t.reviewContention(now)
+		t.windows.closeIdle(now)
 		t.memory.age(now, a.board.Store.Load().Frontier)
 	}
 	t.advanceAll()

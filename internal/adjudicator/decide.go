@@ -222,7 +222,8 @@ func (t *tenure) check(x *txn) {
 	for i := range x.spans {
 		span := &x.spans[i]
 		x.tooOld = x.tooOld || !t.coversSpan(span, span.span.Buckets())
-		x.updateSpan(span, t.memory.appendNewer(nil, span.span, span.span.Buckets(), span.asOf))
+		span.current = false
+		x.checkSpan(span, t.memory.newerIn(span.span, span.span.Buckets(), span.asOf))
 	}
 }
 
@@ -243,6 +244,7 @@ func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 	c.Fields(&t.entry)
 	for _, w := range writes {
 		t.memory.add(w, c.Timestamp)
+		t.windows.apply(w)
 	}
 	t.Counters.Commits.Add(1)
 	t.Hot.note(x)

@@ -165,7 +165,7 @@ func (t *tenure) tryGrant(c *claim) {
 	for i := range c.spans {
 		span := &c.spans[i]
 		m.tooOld = m.tooOld || !t.coversSpan(span, span.own)
-		m.newer = append(m.newer, recent.Newest(t.memory.appendNewer(nil, span.span, span.own, span.asOf))...)
+		m.newer = append(m.newer, recent.Newest(slices.Collect(t.memory.newerIn(span.span, span.own, span.asOf)))...)
 	}
 	if m.stale = len(m.newer) > 0; !c.quick && len(c.spans) == 0 || len(m.newer) > maxNewerRows {
 		m.newer = nil
@@ -186,9 +186,13 @@ func (t *tenure) takeGrant(x *txn, m *grant) {
 	}
 	for i := range x.spans {
 		span := &x.spans[i]
-		x.updateSpan(span, slices.DeleteFunc(slices.Clone(m.newer), func(row recent.Row) bool {
+		newer := slices.DeleteFunc(slices.Clone(m.newer), func(row recent.Row) bool {
 			return row.Version <= span.asOf || !span.span.Contains(row.Key)
-		}))
+		})
+		// A rerun needs those that do not match too: they may supersede one that it finds here.
+		if x.checkSpan(span, slices.Values(newer)); x.program != nil {
+			span.take(newer)
+		}
 	}
 	if x.awaiting--; x.awaiting == 0 {
 		t.schedule(&x.claim)

@@ -1,6 +1,7 @@
 package adjudicator
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -96,12 +97,17 @@ func (m *memory) warm(txns []*txn) {
 	}
 }
 
-// appendNewer appends all versions above asOf of keys in the span and the buckets.
-func (m *memory) appendNewer(rows []recent.Row, span keys.Span, buckets keys.Set, asOf clock.Timestamp) []recent.Row {
-	for i := len(m.generations) - 1; i >= 0 && m.generations[i].newest > asOf; i-- {
-		rows = m.generations[i].writes.AppendSpan(rows, span, buckets, asOf, cluster.Never)
+// newerIn yields all versions above asOf of keys in the span and the buckets.
+func (m *memory) newerIn(span keys.Span, buckets keys.Set, asOf clock.Timestamp) iter.Seq[recent.Row] {
+	return func(yield func(recent.Row) bool) {
+		for i := len(m.generations) - 1; i >= 0 && m.generations[i].newest > asOf; i-- {
+			for row := range m.generations[i].writes.InSpan(span, buckets, asOf, cluster.Never) {
+				if !yield(row) {
+					return
+				}
+			}
+		}
 	}
-	return rows
 }
 
 // covers reports whether every write to the shelf above asOf is remembered.

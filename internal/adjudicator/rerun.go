@@ -2,7 +2,6 @@ package adjudicator
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"tidewater/internal/keys"
@@ -42,8 +41,9 @@ const (
 	// A transaction that still needs more after this many extensions goes back to its gateway.
 	maxExtensions = 16
 	maxItems      = 2048
-	fetchRows     = 64
-	fetchTimeout  = 3 * time.Second
+	// A scan fetches fetchRows, or readAhead where others are evidently eating through the same range.
+	fetchRows, readAhead = 64, 1024
+	fetchTimeout         = 3 * time.Second
 )
 
 type source struct {
@@ -53,6 +53,8 @@ type source struct {
 	grew bool
 	// unsure says that it has read what has yet to be checked, and lost what cannot be had here.
 	unsure, lost bool
+	// windowed says that it has looked through a window.
+	windowed     bool
 	missingKeys  []recent.Row
 	missingScans []store.Scan
 }
@@ -134,10 +136,13 @@ func (s *source) Get(key keys.Key) []byte {
 	}
 	for i := range s.x.spans {
 		if span := &s.x.spans[i]; span.span.Contains(key) {
-			if row, found := findRow(span.rows, key); found || span.filter == nil {
-				return row.Value
+			if value, known := s.t.get(span, key); known {
+				return value
 			}
 		}
+	}
+	if value, shown := s.t.windows.get(key); shown {
+		return value
 	}
 	if item == nil && s.t.owns(key) {
 		if row, ok := s.t.memory.newer(key, key.Hash(), 0); ok {
@@ -157,8 +162,13 @@ func (s *source) Get(key keys.Key) []byte {
 	return nil
 }
 
-// Scan implements Source. It answers from the known span that covers the most of q's beginning.
+// Scan implements Source. It answers from the window, or else the transaction's own span, that covers
+// the most of q's beginning.
 func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
+	if w := s.t.windows.find(q, filter); w != nil {
+		w.used, s.windowed = s.t.env.Now(), true
+		return pageOf(w.rows, w.span, q)
+	}
 	var best *spanItem
 	refiltered := false
 	for i := range s.x.spans {
@@ -175,43 +185,21 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 		s.lost = s.lost || refiltered && !q.Span.Narrow && len(q.Span.Start)+len(q.Span.End) == 0
 		missing := *q
 		missing.Span.Start, missing.Span.End = bytes.Clone(q.Span.Start), bytes.Clone(q.Span.End)
-		missing.Limit = fetchRows
+		if missing.Limit = fetchRows; s.windowed || s.x.extensions > 0 {
+			missing.Limit = readAhead
+		}
 		s.missingScans = append(s.missingScans, missing)
 		return store.Page{}
 	}
-	var page store.Page
-	for _, row := range best.rows {
-		if row.Value != nil && q.Span.Contains(row.Key) {
-			page.Rows = append(page.Rows, row)
-		}
+	newer, ok := s.t.catchUp(best)
+	if !ok {
+		s.lost = true
+		return store.Page{}
 	}
-	if page.More = reachesFurther(q.Span, best.span, q.Reverse); q.Reverse {
-		slices.Reverse(page.Rows)
-		page.Edge = best.span.Start
-	} else {
-		page.Edge = best.span.End
+	if newer >= hotWrites || s.windowed && len(best.first) > fetchRows {
+		s.t.openWindow(best, q, filter)
 	}
-	return page
-}
-
-// coversFirst reports whether a known span includes the keys with which a scan begins.
-func coversFirst(known keys.Span, q *store.Scan) bool {
-	want := q.Span
-	if known.Table != want.Table || known.Narrow && (!want.Narrow || want.Bucket != known.Bucket) {
-		return false
-	}
-	if q.Reverse {
-		return !reachesFurther(want, known, false) && (len(want.End) == 0 || bytes.Compare(known.Start, want.End) < 0)
-	}
-	return !reachesFurther(want, known, true) && (len(known.End) == 0 || bytes.Compare(want.Start, known.End) < 0)
-}
-
-// reachesFurther reports whether a goes on beyond b, downward if reverse and otherwise upward.
-func reachesFurther(a, b keys.Span, reverse bool) bool {
-	if reverse {
-		return bytes.Compare(a.Start, b.Start) < 0
-	}
-	return len(b.End) > 0 && (len(a.End) == 0 || bytes.Compare(a.End, b.End) > 0)
+	return pageOf(best.rows, best.span, q)
 }
 
 // claimForWriting makes sure that the transaction wants a key to itself.

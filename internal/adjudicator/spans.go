@@ -2,16 +2,21 @@ package adjudicator
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"tidewater/internal/clock"
 	"tidewater/internal/keys"
 	"tidewater/internal/recent"
+	"tidewater/internal/store"
 )
 
-// maxNewerRows bounds the newer rows that are tried against a filter, or with which a transaction is
-// run again.
-const maxNewerRows = 2048
+const (
+	// maxNewerRows bounds the newer rows that are tried against a filter, or sent to another decider.
+	maxNewerRows = 2048
+	// maxCatchUp bounds those with which a transaction is run again.
+	maxCatchUp = 16 << 10
+)
 
 // Match reports whether a scan wants a row.
 type Match func(key keys.Key, value []byte) bool
@@ -30,6 +35,8 @@ type spanItem struct {
 	// rows are its content in order, if the transaction can be run again. They include deletions,
 	// and with a filter may leave out rows that do not match. first are those that the first attempt read.
 	rows, first []recent.Row
+	// current says that rows also have what this adjudicator remembers, as of the last check.
+	current bool
 	// match is made from filter. Both are nil if the scan wanted every row.
 	filter []byte
 	match  Match
@@ -43,14 +50,17 @@ func (t *tenure) addSpan(x *txn, read SpanRead, asOf clock.Timestamp) {
 	x.spans = append(x.spans, s)
 }
 
-func findRow(rows []recent.Row, key keys.Key) (recent.Row, bool) {
-	at, found := slices.BinarySearchFunc(rows, key.Columns(), func(row recent.Row, columns []byte) int {
+func searchRows(rows []recent.Row, columns []byte) (int, bool) {
+	return slices.BinarySearchFunc(rows, columns, func(row recent.Row, columns []byte) int {
 		return bytes.Compare(row.Key.Columns(), columns)
 	})
-	if !found {
-		return recent.Row{}, false
+}
+
+func findRow(rows []recent.Row, key keys.Key) (recent.Row, bool) {
+	if at, found := searchRows(rows, key.Columns()); found {
+		return rows[at], true
 	}
-	return rows[at], true
+	return recent.Row{}, false
 }
 
 // feels reports whether a write of a key in the span changes what was read. A deletion has no value.
@@ -76,16 +86,97 @@ func (t *tenure) coversSpan(s *spanItem, buckets keys.Set) bool {
 	return true
 }
 
-// updateSpan takes in the versions of a span's keys that were written since it was read.
-func (x *txn) updateSpan(span *spanItem, newer []recent.Row) {
-	if len(newer) > maxNewerRows {
-		x.stopReruns()
+// checkSpan aborts the attempt if any of the versions that were written since it read a span matter.
+func (x *txn) checkSpan(span *spanItem, newer iter.Seq[recent.Row]) {
+	tried := 0
+	for row := range newer {
+		if tried++; tried > maxNewerRows || span.feels(row.Key, row.Value) {
+			x.stale, x.changed = true, true
+			return
+		}
 	}
-	if len(newer) > maxNewerRows || slices.ContainsFunc(newer, func(row recent.Row) bool { return span.feels(row.Key, row.Value) }) {
-		x.stale, x.changed = true, true
+}
+
+// take merges versions into the span's rows.
+func (s *spanItem) take(newer []recent.Row) {
+	if len(newer) > 0 {
+		s.rows = recent.Newest(append(newer, s.rows...))
 	}
-	// A rerun needs those that do not match too: they may supersede one that is reported later.
-	if x.program != nil && len(newer) > 0 {
-		span.rows = recent.Newest(append(newer, span.rows...))
+}
+
+// catchUp makes a span current, and returns how many versions that took, or false if too many.
+func (t *tenure) catchUp(s *spanItem) (int, bool) {
+	if s.current {
+		return 0, true
 	}
+	var newer []recent.Row
+	for row := range t.memory.newerIn(s.span, s.span.Buckets(), s.asOf) {
+		if newer = append(newer, row); len(newer) > maxCatchUp {
+			return 0, false
+		}
+	}
+	s.take(newer)
+	s.current = true
+	return len(newer), true
+}
+
+// get returns the value of a key in the span, unless the filter has left it out.
+func (t *tenure) get(s *spanItem, key keys.Key) (value []byte, known bool) {
+	row, found := findRow(s.rows, key)
+	if newer, ok := t.memory.newer(key, key.Hash(), max(s.asOf, row.Version)); ok {
+		return newer.Value, true
+	}
+	return row.Value, found || s.filter == nil
+}
+
+// pageOf answers a scan from the rows of a span that covers its beginning.
+func pageOf(rows []recent.Row, known keys.Span, q *store.Scan) store.Page {
+	page := store.Page{More: reachesFurther(q.Span, known, q.Reverse), Edge: farEdge(known, q.Reverse)}
+	from, _ := searchRows(rows, q.Span.Start)
+	if rows = rows[from:]; len(q.Span.End) > 0 {
+		to, _ := searchRows(rows, q.Span.End)
+		rows = rows[:to]
+	}
+	inOrder := slices.All(rows)
+	if q.Reverse {
+		inOrder = slices.Backward(rows)
+	}
+	for _, row := range inOrder {
+		if row.Value == nil || !q.Span.Contains(row.Key) {
+			continue
+		}
+		if len(page.Rows) == q.Limit {
+			page.More, page.Edge = true, q.EdgeAfter(page.Rows[q.Limit-1].Key)
+			break
+		}
+		page.Rows = append(page.Rows, row)
+	}
+	return page
+}
+
+func farEdge(span keys.Span, reverse bool) []byte {
+	if reverse {
+		return span.Start
+	}
+	return span.End
+}
+
+// coversFirst reports whether a known span includes the keys with which a scan begins.
+func coversFirst(known keys.Span, q *store.Scan) bool {
+	want := q.Span
+	if known.Table != want.Table || known.Narrow && (!want.Narrow || want.Bucket != known.Bucket) {
+		return false
+	}
+	if q.Reverse {
+		return !reachesFurther(want, known, false) && (len(want.End) == 0 || bytes.Compare(known.Start, want.End) < 0)
+	}
+	return !reachesFurther(want, known, true) && (len(known.End) == 0 || bytes.Compare(want.Start, known.End) < 0)
+}
+
+// reachesFurther reports whether a goes on beyond b, downward if reverse and otherwise upward.
+func reachesFurther(a, b keys.Span, reverse bool) bool {
+	if reverse {
+		return bytes.Compare(a.Start, b.Start) < 0
+	}
+	return len(b.End) > 0 && (len(a.End) == 0 || bytes.Compare(a.End, b.End) > 0)
 }

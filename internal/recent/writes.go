@@ -185,20 +185,21 @@ func (w *Writes) Get(key keys.Key, hash uint64, upTo clock.Timestamp) (Row, bool
 	return Row{}, false
 }
 
-// AppendSpan appends every version in (after, upTo] of the span's keys in the buckets, unordered.
-func (w *Writes) AppendSpan(rows []Row, span keys.Span, buckets keys.Set, after, upTo clock.Timestamp) []Row {
-	table := w.tables[span.Table]
-	if table == nil {
-		return rows
-	}
-	for bucket := range buckets.Each() {
-		for at := table[bucket].at; w.shelfNewest(at) > after; at = le.Uint32(w.arena[at+atNextOnShelf:]) {
-			if row := w.row(at); after < row.Version && row.Version <= upTo && span.Contains(row.Key) {
-				rows = append(rows, row)
+// InSpan yields every version in (after, upTo] of the span's keys in the buckets, unordered.
+func (w *Writes) InSpan(span keys.Span, buckets keys.Set, after, upTo clock.Timestamp) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		table := w.tables[span.Table]
+		if table == nil {
+			return
+		}
+		for bucket := range buckets.Each() {
+			for at := table[bucket].at; w.shelfNewest(at) > after; at = le.Uint32(w.arena[at+atNextOnShelf:]) {
+				if row := w.row(at); after < row.Version && row.Version <= upTo && span.Contains(row.Key) && !yield(row) {
+					return
+				}
 			}
 		}
 	}
-	return rows
 }
 
 // Shelves yields each shelf that has a write, with its highest version, in no fixed order.

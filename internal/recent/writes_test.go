@@ -46,7 +46,7 @@ func TestWritesAgreeWithAList(t *testing.T) {
 			t.Fatalf("%x at %d is %v, of %v", key, after, got, versions)
 		}
 		span, upTo := keys.Span{Table: key.Table(), Start: key.Columns(), End: draw().Columns()}, after+clock.Timestamp(random.IntN(40))
-		got := w.AppendSpan(nil, span, keys.All, after, upTo)
+		got := slices.Collect(w.InSpan(span, keys.All, after, upTo))
 		slices.SortFunc(got, byKeyAndVersion)
 		if want := where(func(r Row) bool { return span.Contains(r.Key) && after < r.Version && r.Version <= upTo }); !reflect.DeepEqual(got, want) {
 			t.Fatalf("%+v in (%d, %d] has %v, want %v", span, after, upTo, got, want)

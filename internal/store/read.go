@@ -214,7 +214,7 @@ func (s *Store) Scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
 		// One bucket at a time, so that a wide scan does not keep commits waiting for the lock.
 		s.mu.RLock()
 		for _, l := range layers {
-			newer = l.writes.AppendSpan(newer, span, one, 0, at)
+			newer = slices.AppendSeq(newer, l.writes.InSpan(span, one, 0, at))
 		}
 		s.mu.RUnlock()
 	}

@@ -15,7 +15,7 @@ import (
 // does not fit is tried again at its gateway, and takes turns like an interactive transaction.
 const (
 	maxRerunSteps = 16 << 10
-	maxRerunBytes = 128 << 10
+	maxRerunBytes = 512 << 10
 )
 
 var errNotHere = errors.New("the transaction cannot be run beside an adjudicator")
