@@ -57,13 +57,19 @@ func (t table) Get(key []byte) ([]byte, error) {
 }
 
 func (t table) Iterate(start, end []byte) (store.Iterator, error) {
-	i, j := t.bounds(start, end)
-	return &iterator{rows: t[i:j]}, nil
+	it := &iterator{all: t}
+	it.SetBounds(start, end)
+	return it, nil
 }
 
 type iterator struct {
-	rows table
-	at   int
+	all, rows table
+	at        int
+}
+
+func (it *iterator) SetBounds(start, end []byte) {
+	i, j := it.all.bounds(start, end)
+	it.rows = it.all[i:j]
 }
 
 func (it *iterator) seek(at int) bool { it.at = at; return 0 <= at && at < len(it.rows) }
@@ -73,6 +79,7 @@ func (it *iterator) Next() bool       { return it.seek(it.at + 1) }
 func (it *iterator) Prev() bool       { return it.seek(it.at - 1) }
 func (it *iterator) Key() []byte      { return it.rows[it.at].key }
 func (it *iterator) Value() []byte    { return it.rows[it.at].value }
+func (it *iterator) Error() error     { return nil }
 func (it *iterator) Close() error     { return nil }
 
 // batch changes its own copy, which is right because a store has one writer.

@@ -48,6 +48,9 @@ type Iterator interface {
 	Prev() bool
 	Key() []byte
 	Value() []byte
+	// SetBounds makes it as if it had just been opened on other bounds.
+	SetBounds(start, end []byte)
+	Error() error
 	Close() error
 }
 

@@ -2,8 +2,6 @@ package store
 
 import (
 	"bytes"
-	"container/heap"
-	"errors"
 	"slices"
 	"sort"
 
@@ -187,6 +185,26 @@ func (q *Scan) compare(a, b []byte) int {
 
 // Scan returns a page of rows as of a timestamp.
 func (s *Store) Scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
+	// At the head of a queue, all that the Engine has may have been deleted in the last second.
+	const maxEmpty = 1024
+	for rest := *q; ; rest.Limit *= 8 {
+		page, refusal := s.scan(&rest, at)
+		if len(page.Rows) > 0 || !page.More || rest.Limit >= maxEmpty || refusal != Answered {
+			return page.cut(q), refusal
+		}
+		_, rest.Span = rest.Split(page.Edge)
+	}
+}
+
+// cut keeps a page from being much longer than was asked.
+func (p Page) cut(q *Scan) Page {
+	if n := 2 * q.Limit; len(p.Rows) > n {
+		return Page{Rows: p.Rows[:n], More: true, Edge: q.EdgeAfter(p.Rows[n-1].Key)}
+	}
+	return p
+}
+
+func (s *Store) scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
 	s.mu.RLock()
 	layers, refusal := s.find(at, q.Buckets)
 	if refusal != Answered {
@@ -219,87 +237,10 @@ func (s *Store) Scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
 		s.mu.RUnlock()
 	}
 	page.Rows = q.Overlay(page.Rows, q.Sort(newer))
-	if len(page.Rows) > 2*q.Limit {
-		page.Rows = page.Rows[:2*q.Limit]
-		page.More, page.Edge = true, q.EdgeAfter(page.Rows[len(page.Rows)-1].Key)
-	}
 	page.Rows = slices.DeleteFunc(page.Rows, func(row recent.Row) bool {
 		return row.Version <= q.Since || q.Since == 0 && row.Value == nil
 	})
 	return page, Answered
-}
-
-// scanBase merges the buckets of a snapshot, and includes tombstones.
-func scanBase(snapshot Snapshot, q *Scan) (page Page, err error) {
-	if len(q.Span.End) > 0 && bytes.Compare(q.Span.Start, q.Span.End) >= 0 {
-		return Page{}, nil
-	}
-	first, next := Iterator.First, Iterator.Next
-	if q.Reverse {
-		first, next = Iterator.Last, Iterator.Prev
-	}
-	h := cursors{scan: q}
-	defer func() {
-		for _, c := range h.open {
-			err = errors.Join(err, c.Close())
-		}
-	}()
-	for bucket := range q.Buckets.Each() {
-		end := shelfKey(bucket, q.Span.Table, q.Span.End)
-		if len(q.Span.End) == 0 {
-			end = shelfKey(bucket, q.Span.Table+1, nil)
-		}
-		it, err := snapshot.Iterate(shelfKey(bucket, q.Span.Table, q.Span.Start), end)
-		if err != nil {
-			return Page{}, err
-		}
-		if first(it) {
-			h.open = append(h.open, cursor{it, it.Key()})
-		} else if err := it.Close(); err != nil {
-			return Page{}, err
-		}
-	}
-	heap.Init(&h)
-	var copies recent.Arena
-	for len(h.open) > 0 && len(page.Rows) < q.Limit && copies.Size() < maxPageBytes {
-		top := &h.open[0]
-		page.Rows = append(page.Rows, parseRow(copies.Copy(top.key), copies.Copy(top.Value())))
-		if next(top.Iterator) {
-			top.key = top.Key()
-			heap.Fix(&h, 0)
-		} else if err := heap.Pop(&h).(cursor).Close(); err != nil {
-			return Page{}, err
-		}
-	}
-	if page.More = len(h.open) > 0; page.More {
-		page.Edge = q.EdgeAfter(page.Rows[len(page.Rows)-1].Key)
-	}
-	return page, nil
-}
-
-type cursor struct {
-	Iterator
-	key keys.Key
-}
-
-// cursors is a heap of iterators, with the one whose row comes first on top.
-type cursors struct {
-	scan *Scan
-	open []cursor
-}
-
-func (h *cursors) Len() int      { return len(h.open) }
-func (h *cursors) Swap(i, j int) { h.open[i], h.open[j] = h.open[j], h.open[i] }
-func (h *cursors) Push(c any)    { h.open = append(h.open, c.(cursor)) }
-
-func (h *cursors) Less(i, j int) bool {
-	return h.scan.compare(h.open[i].key.Columns(), h.open[j].key.Columns()) < 0
-}
-
-func (h *cursors) Pop() any {
-	last := h.open[len(h.open)-1]
-	h.open = h.open[:len(h.open)-1]
-	return last
 }
 
 // Fields implements wire.Value.

@@ -58,7 +58,8 @@ type layer struct {
 type base struct {
 	Snapshot
 	checkpoint
-	refs atomic.Int32
+	refs       atomic.Int32
+	graveyards graveyards
 }
 
 func newBase(s Snapshot, p checkpoint) *base {

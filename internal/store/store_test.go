@@ -131,6 +131,28 @@ func TestReadsAreExactAtEveryRecentTimestamp(t *testing.T) {
 	r.expect(testKey(1), stamps[0], TooOld)
 }
 
+// Three buckets have 1,500 rows each, which are taken from both ends.
+func TestScansOfQueuesAreExact(t *testing.T) {
+	r := newRig(t)
+	change := func(from, to int, value []byte) (writes []keys.Write) {
+		for n := 3 * from; n < 3*to; n++ {
+			writes = append(writes, keys.Write{Key: append(testKey(18+n%3), byte(n/3>>8), byte(n/3)), Value: value})
+		}
+		return writes
+	}
+	r.commit(time.Second, &cluster.View{}, change(0, 1500, []byte{1})...)
+	for taken := 0; taken < 750; taken += 75 {
+		at := r.commit(700*time.Millisecond, &cluster.View{}, slices.Concat(change(taken, taken+75, nil), change(1425-taken, 1500-taken, nil))...)
+		r.env.Settle()
+		for range 12 {
+			r.check(at)
+		}
+	}
+	if len(r.layers[len(r.layers)-2].base.graveyards.ends) == 0 {
+		t.Error("no run of deleted rows was noted")
+	}
+}
+
 func TestPowerLossLeavesAStoreThatIsMerelyBehind(t *testing.T) {
 	r := newRig(t)
 	for range 4 {
