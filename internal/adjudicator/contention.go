@@ -18,7 +18,6 @@ const (
 	// A table is contended once queueLimit claims have joined a queue within contentionWindow.
 	queueLimit       = 6
 	contentionWindow = 2 * time.Second
-	maxContended     = 64
 )
 
 // contention is kept by family of tables, and for one epoch.
@@ -50,7 +49,7 @@ func (t *tenure) blame(table keys.Table) {
 		return
 	}
 	c, family := &t.contention, table.Family()
-	if c.queued[family]++; c.queued[family] == queueLimit && len(c.seen) < maxContended {
+	if c.queued[family]++; c.queued[family] == queueLimit && len(c.seen) < cluster.MaxGathered {
 		c.seen[family] = t.env.Now()
 		t.reportContention()
 	}

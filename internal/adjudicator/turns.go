@@ -21,11 +21,13 @@ const (
 	maxRest    = 3 * time.Second
 	// A client that has failed this often is not kept waiting for a rest.
 	urgentTries = 2
-	maxLease    = 5 * time.Second
 	// A one-message transaction stands in line as if it had come this much earlier. If its time runs
 	// out it has failed, whereas an interactive one tries again, and keeps its place.
 	headStart = 4 * time.Second
 )
+
+// MaxLease is the longest that keys are reserved. Those who wait meanwhile can still be answered in time.
+const MaxLease = 7 * time.Second
 
 // ticket identifies a client's connection.
 type ticket struct {
@@ -76,7 +78,7 @@ func (t *tenure) takeTurn(x *txn) {
 		write(t.peers[owner], reserveRecord, &number{x.id})
 	}
 	t.reservations[x.ticket] = x
-	x.reservedAt, x.deadline, x.restUntil = now, now+min(x.lease, maxLease), 0
+	x.reservedAt, x.deadline, x.restUntil = now, now+min(x.lease, MaxLease), 0
 	t.Counters.Reservations.Add(1)
 	t.tell(x, Reserved)
 }

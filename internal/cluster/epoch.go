@@ -44,7 +44,7 @@ type Epoch struct {
 	Members []Member
 	// Logs divide the buckets among them.
 	Logs []Log
-	// Gathered are families of tables that the log Home adjudicates whole, whatever the buckets say.
+	// Gathered are families of tables, in order, that the log Home adjudicates whole, whatever the buckets say.
 	// Their rows are wanted too often to be held for a round trip between sites.
 	Gathered []keys.Table
 	Home     LogID

@@ -7,7 +7,7 @@ import (
 )
 
 // Figures describe a node's last second. They ride along in its Status, so that any node can show
-// the whole cluster without asking. They are only ever shown, and steer nothing.
+// the whole cluster without asking. Control also looks at them for who is busy.
 type Figures struct {
 	// Commits is a rate a second, and the waits are those of this node's own clients.
 	Commits, Refused int

@@ -7,8 +7,12 @@ import (
 	"tidewater/internal/keys"
 )
 
-// GatherFor is how long a table stays gathered after its last conflict.
-const GatherFor = 10 * time.Minute
+const (
+	// GatherFor is how long a table stays gathered after its last conflict.
+	GatherFor = 10 * time.Minute
+	// MaxGathered bounds what an epoch lists, and what an adjudicator reports.
+	MaxGathered = 1024
+)
 
 // Owners says which log adjudicates each key of an epoch.
 type Owners struct {
@@ -29,7 +33,8 @@ func (e *Epoch) Owners() *Owners {
 
 // Gathered reports whether all of a table is with the epoch's Home.
 func (o *Owners) Gathered(table keys.Table) bool {
-	return slices.Contains(o.epoch.Gathered, table.Family())
+	_, found := slices.BinarySearch(o.epoch.Gathered, table.Family())
+	return found
 }
 
 // Of returns the owner of a key.

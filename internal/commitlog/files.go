@@ -131,6 +131,16 @@ func (f *files) indexAfter(ts clock.Timestamp) uint64 {
 	return f.first + uint64(sort.Search(len(f.places), func(i int) bool { return f.places[i].closed > ts }))
 }
 
+// lastWithin returns the index from which the last entries take no more than so many bytes.
+func (f *files) lastWithin(bytes int) uint64 {
+	for i, p := range slices.Backward(f.places) {
+		if bytes -= int(p.size); bytes < 0 {
+			return f.first + uint64(i) + 1
+		}
+	}
+	return f.first
+}
+
 // read returns entries from first on, and before end: about maxBytes of them, and one at least. It
 // returns none if the first is trimmed or unreadable.
 //

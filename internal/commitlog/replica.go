@@ -20,6 +20,8 @@ const (
 	tailTimeout    = 300 * time.Millisecond
 	// partingEntries covers what one voter can have that another, further from the leader, has not.
 	partingEntries = 32
+	// partingBytes bounds what followers send each other, since their connection is cold.
+	partingBytes = 256 << 10
 )
 
 // replica is this node's copy of one log.
@@ -171,6 +173,8 @@ func (r *replica) part() {
 		first := max(r.files.first, next-min(next, partingEntries))
 		if r.leads {
 			first = max(first, r.replicated+1)
+		} else {
+			first = max(first, r.files.lastWithin(partingBytes))
 		}
 		entries := r.files.read(first, next, tailBytes)
 		for place := 1; place < len(r.voters) && len(entries) > 0; place++ {

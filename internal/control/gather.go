@@ -8,8 +8,6 @@ import (
 	"tidewater/internal/keys"
 )
 
-const maxGathered = 64
-
 // gatherTables gives the tables that adjudicators report as contended to the one among them at which
 // commits wait least. That is needed only where holds cross between sites.
 func (p *planner) gatherTables() {
@@ -31,11 +29,15 @@ func (p *planner) gatherTables() {
 		}
 	}
 	for _, family := range contended {
-		if p.free && len(p.next.Gathered) < maxGathered && !slices.Contains(p.next.Gathered, family) {
+		room := len(p.epoch.Gathered) < cluster.MaxGathered || family > p.epoch.Gathered[0]
+		if p.free && room && !slices.Contains(p.next.Gathered, family) {
 			p.next.Gathered = append(p.next.Gathered, family)
 			p.because("table %d is contended, and is gathered at one adjudicator", family)
 		}
 	}
+	// Where tables come and go, the earliest have mostly gone.
+	slices.Sort(p.next.Gathered)
+	p.next.Gathered = p.next.Gathered[max(len(p.next.Gathered)-cluster.MaxGathered, 0):]
 	best := slices.MinFunc(p.next.Logs, func(a, b cluster.Log) int {
 		return cmp.Compare(p.cost(p.next.SiteOf(a.Adjudicator().Node)), p.cost(p.next.SiteOf(b.Adjudicator().Node)))
 	})

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -17,6 +18,9 @@ const (
 	// restart without it. Until then it keeps them, so that it can stand in for either at once,
 	// unless its voter is known to have ended: a new process could not.
 	demoteAfter = 6 * time.Second
+	// A busy cluster first works off the fail-over's backlog, and gets a second for each backlogRate
+	// commits a second, up to maxBacklog.
+	backlogRate, maxBacklog = 10_000, 14 * time.Second
 	// The adjudicators move to a site that has been better by moveGain, summed over the sites' waits,
 	// for moveAfter.
 	moveGain  = 15 * time.Millisecond
@@ -70,7 +74,7 @@ func (c *Control) plan(view *cluster.View, now time.Duration, ending bool) (*clu
 	for _, site := range p.next.Sites() {
 		if len(p.nodes(site, impaired)) > 0 {
 			p.sites, p.voting = append(p.sites, site), append(p.voting, site)
-		} else if voter, votes := p.voterIn(site, p.oldVoters(0)); votes && now < p.lostSince(site)+demoteAfter && !c.peer(voter.Node).gone(now) {
+		} else if voter, votes := p.voterIn(site, p.oldVoters(0)); votes && now < p.lostSince(site)+demoteAfter+p.backlog() && !c.peer(voter.Node).gone(now) {
 			p.voting = append(p.voting, site)
 		} else if votes {
 			p.because("site %s is gone, and loses its vote", site)
@@ -125,7 +129,8 @@ func (p *planner) ailment(process cluster.Process) string {
 	return fmt.Sprintf("%s %s", process.Node, what)
 }
 
-// nodes returns a site's nodes of at least a grade, best first. The site "" is all of them.
+// nodes returns a site's nodes of at least a grade, best first, and among equals those with fewer
+// clients by a factor. So a node that is given no clients gets the roles. The site "" is all of them.
 func (p *planner) nodes(site cluster.Site, least grade) []cluster.Process {
 	var nodes []cluster.Process
 	for i := range p.next.Members {
@@ -133,7 +138,12 @@ func (p *planner) nodes(site cluster.Site, least grade) []cluster.Process {
 			nodes = append(nodes, p.view.Peer(m.ID).Process)
 		}
 	}
-	slices.SortStableFunc(nodes, func(a, b cluster.Process) int { return cmp.Compare(p.grade(b.Node), p.grade(a.Node)) })
+	clients := func(node cluster.Process) int {
+		return bits.Len(uint(p.view.Peer(node.Node).Status.Figures.Connections / 100))
+	}
+	slices.SortStableFunc(nodes, func(a, b cluster.Process) int {
+		return cmp.Or(cmp.Compare(p.grade(b.Node), p.grade(a.Node)), cmp.Compare(clients(a), clients(b)))
+	})
 	return nodes
 }
 
@@ -144,6 +154,14 @@ func (p *planner) fit(site cluster.Site, enough grade) []cluster.Process {
 		return nil
 	}
 	return p.nodes(site, min(enough, p.grade(nodes[0].Node)))
+}
+
+func (p *planner) backlog() time.Duration {
+	commits := 0
+	for _, peer := range p.view.Peers {
+		commits += peer.Status.Figures.Commits // A lost node's last figure stands for its clients, who have moved.
+	}
+	return min(time.Duration(commits/backlogRate)*time.Second, maxBacklog)
 }
 
 func (p *planner) lostSince(site cluster.Site) (since time.Duration) {

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"time"
 
 	"tidewater/internal/clock"
 	"tidewater/internal/keys"
@@ -60,14 +61,14 @@ func nameTaken(name string, fate []byte) error {
 	return pgerr.New(pgerr.UniqueViolation, "the transaction named %q can no longer commit, since tidewater.outcome has said that it did not", name)
 }
 
-// outcome settles a name in a transaction of its own.
-func (g *Gateway) outcome(ctx context.Context, name string) (committed clock.Timestamp, err error) {
+// outcome settles a name in a transaction of its own, for a statement that has waited so long already.
+func (g *Gateway) outcome(ctx context.Context, name string, waited time.Duration) (committed clock.Timestamp, err error) {
 	if len(name) > maxNameLen {
 		return 0, errLongName(name)
 	}
 	s := g.newSession()
 	defer s.Close()
-	_, err = s.Run(ctx, Options{}, nil, func(Tx) ([]byte, bool, error) {
+	_, err = s.run(ctx, waited, Options{}, nil, func(Tx) ([]byte, bool, error) {
 		fate := []recent.Row{{Key: nameKey(name)}}
 		if err := s.fill(fate); err != nil {
 			return nil, false, err

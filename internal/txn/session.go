@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/actor"
+	"tidewater/internal/adjudicator"
 	"tidewater/internal/clock"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/recent"
@@ -43,9 +44,9 @@ type session struct {
 	// reads that the transaction has had to make at another site.
 	mayHandOver bool
 	borrowed    int
-	// began is when the attempt began, by the monotonic clock.
-	began time.Duration
-	last  Summary
+	// began is when the attempt began, by the monotonic clock, and took how long it ran.
+	began, took time.Duration
+	last        Summary
 
 	line line
 	// reading and submitting are used again, unless a call is abandoned.
@@ -233,9 +234,13 @@ var errNeedFresh = errors.New("the transaction needs a fresh snapshot")
 
 // Run implements Session.
 func (s *session) Run(ctx context.Context, opts Options, program []byte, attempt Attempt) ([]byte, error) {
+	return s.run(ctx, 0, opts, program, attempt)
+}
+
+func (s *session) run(ctx context.Context, waited time.Duration, opts Options, program []byte, attempt Attempt) ([]byte, error) {
 	s.Rollback()
 	s.leaveLine()
-	s.SetContext(ctx)
+	s.ctx, s.waited = ctx, waited
 	if err := s.admit(); err != nil {
 		return nil, err
 	}
@@ -272,13 +277,17 @@ func (s *session) Run(ctx context.Context, opts Options, program []byte, attempt
 		default:
 			return answer, err
 		}
-		if s.waited >= patience-2*verdictSlack || summary.Attempts >= maxAttempts {
+		switch late := s.waited >= patience-2*verdictSlack || summary.Attempts >= maxAttempts; {
+		case late && err != errConflict:
+			return nil, s.g.unavailable("commit")
+		case late, err == errConflict && s.line.tries > 1 && s.took > adjudicator.MaxLease:
 			return nil, s.g.gaveUp()
 		}
 	}
 }
 
-// maxAttempts ends a transaction that is too slow for the longest reservation, on rows that are busy.
+// maxAttempts ends a transaction that keeps finding new rows to conflict on. One that is too slow for
+// the longest reservation ends sooner.
 const maxAttempts = 12
 
 // try makes one attempt at a one-message transaction, and has it decided.

@@ -156,7 +156,7 @@ func (s *session) checkAge() error {
 // Outcome implements Tx.
 func (s *session) Outcome(name string) (clock.Timestamp, error) {
 	s.attempt.brought = maxBrought + 1 // Only a gateway can ask.
-	return s.g.outcome(s.ctx, name)
+	return s.g.outcome(s.ctx, name, s.waited)
 }
 
 // changedSince reports whether the stores, as of s.at, show a write above since to anything that a

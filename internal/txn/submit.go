@@ -34,8 +34,8 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		s.line.age = s.at
 	}
 	call, lease := s.submitting, firstLease
-	if s.oneMessage {
-		lease += 2 * (s.g.env.Now() - s.began)
+	if s.took = s.g.env.Now() - s.began; s.oneMessage {
+		lease += 2 * s.took
 	} else if s.line.tries > 0 {
 		lease = laterLease
 	}
