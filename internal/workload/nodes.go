@@ -19,6 +19,10 @@ const (
 	dialsPerNode  = 256
 	watchInterval = 50 * time.Millisecond
 	probeInterval = 250 * time.Millisecond
+	// A site that is back gets its requests again once this share of its clients have connected, or
+	// else after returnLimit.
+	returnShare = 0.9
+	returnLimit = 5 * time.Second
 )
 
 // A node is one URL of one site.
@@ -38,6 +42,8 @@ type node struct {
 	conns map[*conn]struct{}
 	// whyLost tells when and why the node was first lost, if ever.
 	whyLost string
+	// lostFor adds up the times for which it was lost, but for one that began at lostAt and goes on.
+	lostFor, lostAt time.Duration
 }
 
 func (n *node) forget(c *conn) {
@@ -50,6 +56,23 @@ func (n *node) connections() []*conn {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return slices.Collect(maps.Keys(n.conns))
+}
+
+func (n *node) connected() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return len(n.conns)
+}
+
+// result tells how the node looked to its clients until now.
+func (n *node) result(now, longestWait time.Duration) NodeResult {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	lostFor := n.lostFor
+	if n.lost.Load() {
+		lostFor += now - n.lostAt
+	}
+	return NodeResult{Name: n.name, LongestWait: millis(longestWait), Lost: n.whyLost, LostFor: millis(lostFor)}
 }
 
 func (n *node) disconnect() {
@@ -67,6 +90,11 @@ type roster struct {
 	bySite [siteCount][]*node
 	// serving counts each site's nodes that are not lost.
 	serving [siteCount]atomic.Int32
+	// returning is set from the loss of a site's last node until its clients have connected again.
+	// Otherwise the first node to answer would get them all, and requests would wait for connections.
+	returning [siteCount]atomic.Bool
+	// clients counts each site's.
+	clients [siteCount]int
 	// back is signalled when a node returns, and when ctx ends.
 	back *sync.Cond
 	ctx  context.Context
@@ -117,7 +145,7 @@ func (r *roster) pick(site, i int) *node {
 			return home
 		}
 		up := slices.DeleteFunc(slices.Clone(r.bySite[site]), func(n *node) bool { return n.lost.Load() })
-		if len(up) > 0 {
+		if len(up) > 0 && !r.returning[site].Load() {
 			return up[i/len(r.bySite[site])%len(up)]
 		}
 		r.back.Wait()
@@ -158,8 +186,11 @@ func (r *roster) lose(n *node, why string) {
 	if r.ctx.Err() != nil || n.lost.Swap(true) {
 		return
 	}
-	r.serving[n.site].Add(-1)
+	if r.serving[n.site].Add(-1) == 0 && !r.returning[n.site].Swap(true) {
+		go r.awaitReturn(n.site)
+	}
 	n.mu.Lock()
+	n.lostAt = r.clock.now()
 	if n.whyLost == "" {
 		n.whyLost = fmt.Sprintf("at %.1f s: %s", r.clock.now().Seconds(), why)
 	}
@@ -169,12 +200,38 @@ func (r *roster) lose(n *node, why string) {
 		for sleep(r.ctx, probeInterval) {
 			if r.serves(n) {
 				r.serving[n.site].Add(1)
+				n.mu.Lock()
+				n.lostFor += r.clock.now() - n.lostAt
 				n.lost.Store(false)
+				n.mu.Unlock()
 				r.wake()
 				return
 			}
 		}
 	}()
+}
+
+// awaitReturn ends a lost site's time of returning.
+func (r *roster) awaitReturn(site int) {
+	for back := time.Duration(0); back < returnLimit && sleep(r.ctx, watchInterval); {
+		if back += watchInterval; r.serving[site].Load() == 0 {
+			back = 0
+			continue
+		}
+		connected := 0
+		for _, n := range r.bySite[site] {
+			connected += n.connected()
+		}
+		if float64(connected) >= returnShare*float64(r.clients[site]) {
+			break
+		}
+	}
+	r.returning[site].Store(false)
+	r.wake()
+}
+
+func (r *roster) takesRequests(site int) bool {
+	return r.serving[site].Load() > 0 && !r.returning[site].Load()
 }
 
 func (r *roster) serves(n *node) bool {
@@ -193,11 +250,11 @@ func (r *roster) serves(n *node) bool {
 // route returns the site that serves a request of the given site: that one, unless it is lost.
 // Then the other two take its requests in proportion to their own, by the salt.
 func (r *roster) route(site int, salt uint64) int {
-	if r.serving[site].Load() > 0 || r.plan.Stay {
+	if r.takesRequests(site) || r.plan.Stay {
 		return site
 	}
 	a, b := (site+1)%siteCount, (site+2)%siteCount
-	upA, upB := r.serving[a].Load() > 0, r.serving[b].Load() > 0
+	upA, upB := r.takesRequests(a), r.takesRequests(b)
 	toA := float64(mix(salt)>>11)/(1<<53) < siteShares[a]/(siteShares[a]+siteShares[b])
 	switch {
 	case upA && (toA || !upB):

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"sync"
 	"testing"
 	"time"
 )
@@ -40,6 +41,24 @@ func TestLostSiteIsSharedByTheOthers(t *testing.T) {
 	near(t, "west's part", served[2], 20_000, 0.02)
 	if r.plan.Stay = true; r.route(1, 0) != 1 {
 		t.Error("a request that should stay was moved")
+	}
+}
+
+func TestSiteGetsItsRequestsBackOnceItsClientsHaveConnected(t *testing.T) {
+	n := &node{site: 1, conns: map[*conn]struct{}{}}
+	r := &roster{plan: new(Plan), ctx: t.Context(), back: sync.NewCond(new(sync.Mutex))}
+	r.bySite[1], r.clients[1] = []*node{n}, 10
+	r.serving[0].Store(1)
+	r.serving[1].Store(1)
+	if r.returning[1].Store(true); r.route(1, 0) != 0 {
+		t.Error("a request went to a site that has no connections")
+	}
+	for range 9 {
+		n.conns[new(conn)] = struct{}{}
+	}
+	began := time.Now()
+	if r.awaitReturn(1); r.route(1, 0) != 1 || time.Since(began) >= returnLimit {
+		t.Errorf("after %v the site's requests go to site %d", time.Since(began), r.route(1, 0))
 	}
 }
 

@@ -120,7 +120,7 @@ func (r *Result) describeTraffic(line lineWriter) {
 	}
 	for _, n := range r.Nodes {
 		if n.Lost != "" {
-			line("lost", "%s %s", n.Name, strings.Join(strings.Fields(n.Lost), " "))
+			line("lost", "%s, for %v ms in all, first %s", n.Name, n.LostFor, strings.Join(strings.Fields(n.Lost), " "))
 		}
 	}
 	if moved > 0 {

@@ -85,6 +85,8 @@ type NodeResult struct {
 	LongestWait Millis `json:"longest_wait_ms"`
 	// Lost tells when and why its clients first left it, if they did.
 	Lost string `json:"lost,omitempty"`
+	// LostFor is the longest that any one generator did without it, in all.
+	LostFor Millis `json:"lost_for_ms,omitempty"`
 }
 
 // An ErrorCount covers the tries that ended with one SQLSTATE.
@@ -193,7 +195,7 @@ func (f *siteFigures) merge(other siteFigures) {
 func (r *Result) addNodes(record *Record) {
 	for _, n := range record.Nodes {
 		if i := slices.IndexFunc(r.Nodes, func(known NodeResult) bool { return known.Name == n.Name }); i >= 0 {
-			r.Nodes[i] = NodeResult{n.Name, max(n.LongestWait, r.Nodes[i].LongestWait), cmp.Or(r.Nodes[i].Lost, n.Lost)}
+			r.Nodes[i] = NodeResult{n.Name, max(n.LongestWait, r.Nodes[i].LongestWait), cmp.Or(r.Nodes[i].Lost, n.Lost), max(n.LostFor, r.Nodes[i].LostFor)}
 		} else {
 			r.Nodes = append(r.Nodes, n)
 		}

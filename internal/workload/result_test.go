@@ -115,7 +115,7 @@ func TestSplitRunNeedsEachRecordOnce(t *testing.T) {
 
 func TestPauseLeavesOutLostNodes(t *testing.T) {
 	record := recordOf()
-	record.Nodes = []NodeResult{{"a", 900, ""}, {"b", 5000, "at 3.0 s: killed"}, {"c", 1200, ""}}
+	record.Nodes = []NodeResult{{Name: "a", LongestWait: 900, Lost: ""}, {Name: "b", LongestWait: 5000, Lost: "at 3.0 s: killed"}, {Name: "c", LongestWait: 1200, Lost: ""}}
 	if r, err := Summarize(record); err != nil || r.Pause != 1200 {
 		t.Errorf("got %+v, %v", r, err)
 	}

@@ -36,7 +36,7 @@ func sqlState(err error) string {
 // inDoubt reports whether a transaction that ended with err may have committed.
 func inDoubt(err error) bool {
 	state := sqlState(err)
-	return !errors.Is(err, errNotSent) && (state == "" || state == fateUnknown || state == shuttingDown)
+	return !errors.Is(err, errNotSent) && (state == "" || state == fateUnknown)
 }
 
 // transient reports whether another try may succeed.
