@@ -34,6 +34,23 @@ that everyone waits for, so a rerun is bounded to about a millisecond, and anyth
 | `scans` | ten rows, whose values decide which is written | 12 | 16 |
 | `bids` | the ends of twenty ranges | 12 | 17 |
 
+## The hot end of a range
+
+Three more scripts make every request want the same end of a range: `tickets` inserts `max(id) + 1`, `jobs` takes the head of
+a queue, and `rooms` the first free seat. At 1,800 a second all kept up. These are single runs of `bench/traffic/run 6300 4`, in
+commits a second, with the lab and pgbench on 7 cores of a busy machine.
+
+| | commit | `tickets` | `jobs` | `rooms` |
+| --- | --- | --- | --- | --- |
+| each rerun merges its span with all that was written since its snapshot | 17049ba | 6 | 878 | 4,150 |
+| reruns share a [window](../internal/adjudicator/windows.go) that each write keeps up to date | 21354f8 | 132 | 704 | 5,623 |
+| a store scans with one iterator, and remembers runs of tombstones | bdc8973 | 287 | 6,341 | 4,523 |
+
+We had blamed the adjudicator alone, whose work did grow with the square of the rate. But the profile after the windows showed
+the stores: a queue's reader walked over every row ever taken, and a scan across buckets opened 256 iterators. `tickets` now
+holds 3,000 a second on those cores, and not 6,300: an ordered scan across buckets still seeks in each, which takes about 1.7 ms
+of CPU over a site. That is the price of hashing the first column. `rooms` reads every taken seat, as it would anywhere without an index.
+
 ## What we guessed wrong
 
 Two of these failed at first, in ways that `peak` cannot show. Their figures are from a busy machine, with 12,000 offered, at `a3f3b25`.

@@ -92,7 +92,7 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 		item.foreseen, item.next = a.Op != 0, a.New
 		item.unchecked, item.own = a.Unchecked, item.own && !a.Unchecked
 		if a.Op != 0 && a.Key.Table() == keys.SchemaTable {
-			x.age, x.seniority = schemaAge, schemaAge
+			x.age, x.seniority = schemaAge, r.Age.Add(-time.Hour)
 		}
 		if a.Recipe != nil {
 			x.amendments = append(x.amendments, amendment{len(x.items) - 1, len(x.writes), a.Recipe, a.Old})
@@ -191,7 +191,10 @@ func (t *tenure) acquire(x *txn) bool {
 	if x.state == queuing {
 		t.withdraw(&x.claim)
 	}
-	if !x.current && !(blocked && x.grip) {
+	if !blocked && !x.current && t.outdated(x) {
+		return true
+	}
+	if !x.current && !(blocked && (x.grip || x.age == schemaAge)) {
 		t.askOwners(x)
 	}
 	switch {

@@ -34,6 +34,16 @@ func (x *txn) schemaChanged() bool {
 	return false
 }
 
+// outdated reports whether a schema change has been overtaken by another. It then takes its turn here
+// alone, since to ask all other owners first would double the time that each keeps the line.
+func (t *tenure) outdated(x *txn) bool {
+	if x.age != schemaAge || x.program != nil || x.tries >= urgentTries {
+		return false
+	}
+	t.check(x)
+	return x.schemaChanged()
+}
+
 // Rely implements Source.
 func (s *source) Rely(d keys.Definition) {
 	if !slices.Contains(s.x.relies, d) {

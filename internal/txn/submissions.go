@@ -102,11 +102,14 @@ func (g *Gateway) submit(call *submitCall) {
 	call.Lease = lease
 }
 
-// chooseDecider returns the owner of the request's hottest key, as far as that can be told.
+// chooseDecider returns the owner of the request's hottest key, as far as that can be told. Schema
+// changes all conflict with each other, so they stand in one line.
 func (g *Gateway) chooseDecider(call *submitCall) cluster.LogID {
-	if len(g.epoch.Gathered) > 0 &&
-		(slices.ContainsFunc(call.Accesses, func(a adjudicator.Access) bool { return g.owners.Gathered(a.Key.Table()) }) ||
-			slices.ContainsFunc(call.Spans, func(s adjudicator.SpanRead) bool { return g.owners.Gathered(s.Span.Table) })) {
+	atHome := func(a adjudicator.Access) bool {
+		return g.owners.Gathered(a.Key.Table()) || a.Op != 0 && a.Key.Table() == keys.SchemaTable
+	}
+	if len(g.streams) == 1 || slices.ContainsFunc(call.Accesses, atHome) ||
+		slices.ContainsFunc(call.Spans, func(s adjudicator.SpanRead) bool { return g.owners.Gathered(s.Span.Table) }) {
 		return g.epoch.Home
 	}
 	return g.owners.OfBucket(call.bucket)
