@@ -24,6 +24,8 @@ type Status struct {
 	Fenced, SlowDisk, Draining, Closing bool
 	// Admit is the share of new requests, in thousandths, that the node has the time for.
 	Admit uint16
+	// Queue is how long work has been waiting for its busiest core, on account of the load.
+	Queue time.Duration
 	Store StoreStatus
 	Pins  Pins
 	// Contended are the families of tables that its adjudicator would have gathered.
@@ -185,6 +187,8 @@ type Board struct {
 	Draining, Closing atomic.Bool
 	// Admit is the share of new requests, in thousandths, that this node has the time for.
 	Admit atomic.Uint32
+	// Queue is posted by the node, for its Status.
+	Queue atomic.Int64
 	// Figures is posted by the node, once a second.
 	Figures atomic.Pointer[Figures]
 }
@@ -211,6 +215,7 @@ func (s *Status) Fields(c *wire.Codec) {
 		wire.Bool(c, flag)
 	}
 	wire.Int(c, &s.Admit)
+	wire.Int(c, &s.Queue)
 	s.Store.Complete.Fields(c)
 	wire.Fixed(c, &s.Store.Frontier)
 	s.Store.Durable.Fields(c)

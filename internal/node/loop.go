@@ -88,7 +88,7 @@ func (l *loop) push(m mail, limit int) {
 func (l *loop) serve(m mail, limit int) {
 	l.mu.Lock()
 	l.add(m, limit)
-	l.tryTurn()
+	l.turnAndUnlock()
 }
 
 // gather leaves an event with the pacer, and reports false if that is not gathering.
@@ -119,7 +119,7 @@ func (l *loop) run(ctx context.Context, core actor.Core) {
 	l.mu.Lock()
 	l.taken = false
 	for {
-		l.tryTurn()
+		l.turnAndUnlock()
 		select {
 		case <-l.wake:
 			l.mu.Lock()
@@ -132,8 +132,8 @@ func (l *loop) run(ctx context.Context, core actor.Core) {
 	}
 }
 
-// tryTurn takes a turn, unless one is under way. It is called with mu held, and releases it.
-func (l *loop) tryTurn() {
+// turnAndUnlock takes a turn, unless one is under way. It is called with mu held, and releases it.
+func (l *loop) turnAndUnlock() {
 	if l.taken {
 		l.mu.Unlock()
 		return

@@ -15,8 +15,8 @@ const pressureEvery = 50 * time.Millisecond
 func (p *process) watchPressure(ctx context.Context) {
 	ticker := time.NewTicker(pressureEvery)
 	defer ticker.Stop()
-	v := valve{share: 1}
-	var lastCount uint64
+	var v valve
+	var decidedBefore uint64
 	for {
 		var due time.Time
 		select {
@@ -25,13 +25,15 @@ func (p *process) watchPressure(ctx context.Context) {
 			return
 		}
 		runtime.Gosched() // To the back of the queue in which clients' goroutines wait.
-		signs := signs{scheduling: time.Since(due), epoch: p.board.View.Load().Epoch.Number}
-		signs.answered, signs.excess = p.Gateway.TakeExcess()
+		signs := signs{Traffic: p.Gateway.TakeTraffic(), scheduling: time.Since(due), epoch: p.board.View.Load().Epoch.Number}
 		for _, part := range []actor.Part{actor.Adjudicator, actor.CommitLog, actor.Frontier, actor.Gateway} {
 			signs.queue = max(signs.queue, time.Duration(p.loops[part].leastDelay.Swap(0)))
 		}
-		count := p.Gateway.Counters.Commits.Load() + p.Gateway.Counters.Refused.Load() + p.Adjudicator.Counters.Commits.Load()
-		signs.requests, lastCount = count-lastCount, count
-		p.board.Admit.Store(uint32(v.adjust(signs) * cluster.AdmitAll))
+		decided := p.Adjudicator.Counters.Commits.Load()
+		signs.decided, decidedBefore = int64(decided-decidedBefore), decided
+		now, usual := v.adjust(signs)
+		p.Gateway.Admit(uint32(now * cluster.AdmitAll))
+		p.board.Admit.Store(uint32(usual * cluster.AdmitAll))
+		p.board.Queue.Store(int64(v.standingQueue()))
 	}
 }

@@ -1,12 +1,13 @@
 package node
 
 import (
-	"math"
 	"time"
 
 	"tidewater/internal/cluster"
+	"tidewater/internal/txn"
 )
 
+// What counts as strain.
 const (
 	// A queue that never gets shorter than targetDelay is a standing one, and only adds to the wait.
 	targetDelay = 25 * time.Millisecond
@@ -16,78 +17,143 @@ const (
 	// transaction itself is slow.
 	targetExcess = 80 * time.Millisecond
 	busyDelay    = 3 * time.Millisecond
-	// A burst is worked off rather than refused, and so is the longer backlog after a fail-over.
-	// Refusing costs about a quarter of the throughput, so near capacity, with clients that try
-	// again, it turns a backlog that would drain into one that grows. Waits below severe times their
-	// target are therefore borne mildPatience times as long.
+	// A node that handles fewer requests a second than leastLoad is not slow on their account, and one
+	// whose own clients send fewer than leastOffered would not help another by refusing them.
+	leastLoad, leastOffered = 1000, 100
+)
+
+// How long strain is borne. A burst is worked off rather than refused, and so is the longer backlog
+// after a fail-over. Strain below severe is borne mildPatience times as long as a burst.
+const (
 	burstLength          = 700 * time.Millisecond
 	failOverLength       = 25 * time.Second
 	severe, mildPatience = 2, 20
-	// These say by how much the share moves at each look. A change takes a third of a second to come
-	// back as a change in waits, so without damping, which acts at once, the share would swing.
-	creep, shut, reopen, damping = 0.01, 0.008, 0.02, 0.2
-	// A node that decides fewer requests a second than this is not slow on their account.
-	leastLoad = 1000
-	// Refusing takes time too. If a flood of refusals keeps the waits long, to admit less is no help.
-	minShare = 0.2
+)
+
+// How the valve moves once it is refusing.
+const (
+	// It admits this much more than it has lately served when there is no strain, and this much less at
+	// twice the target. That drains a queue within a second, and cannot starve the node meanwhile.
+	gain = 0.12
+	// While the strain is under half its target, it admits more and more: this much more each second.
+	probing = 0.5
+	// If the node now serves so much less than it used to, it goes by the present.
+	slump = 1.2
 )
 
 // signs are what a node saw of its load since the last look.
 type signs struct {
+	txn.Traffic
 	// scheduling is a wait for a processor, and queue the least wait for the busiest core.
 	scheduling, queue time.Duration
-	// excess is how much longer than their floor the answered requests of its own clients waited, in all.
-	excess   time.Duration
-	answered int64
-	requests uint64
-	epoch    cluster.EpochNumber
+	// decided counts the requests that its adjudicator took.
+	decided int64
+	epoch   cluster.EpochNumber
 }
 
-// valve turns signs into a share.
+// mean is a recent mean. Under load a look often falls between two batches, so one says little.
+type mean float64
+
+func (m *mean) add(value float64, span time.Duration) {
+	*m += (mean(value) - *m) * mean(pressureEvery) / mean(span)
+}
+
+// valve turns signs into the share of requests to admit.
+//
+// It goes by a rate, namely what the node has been serving, and only then divides by what is offered.
+// So clients that try again, or a surge that ends, change the share at once and the load not at all.
 type valve struct {
-	share float64
-	// These are recent means, since under load a look often falls between two batches.
-	scheduling, queue, excess time.Duration
-	answered, requests        float64
-	// standing is for how long waits have been over their target, and excused how much longer that does not count.
+	scheduling, queue, excess, answered mean
+	// These are in requests a second. used is served over a longer time.
+	offered, load, served, used mean
+
+	// standing is for how long there has been strain, and excused how much longer that does not count.
 	standing, excused time.Duration
 	epoch             cluster.EpochNumber
+
+	shut bool
+	// probe is the rate's part that is due to probing, and spare for how long all has been admitted.
+	probe float64
+	spare time.Duration
+	// usual is the share over a longer time. Other nodes go by it, and so are spared this one's bursts.
+	usual mean
 }
 
-func (v *valve) adjust(s signs) float64 {
-	if v.excused -= pressureEvery; s.epoch != v.epoch && s.epoch > 1 {
-		v.excused = failOverLength
+// adjust returns the share that this node should admit now, and the one to tell the others.
+func (v *valve) adjust(s signs) (now, usual float64) {
+	v.observe(s)
+	strain := v.strain(s.QueueElsewhere)
+	if !v.shut {
+		if v.bears(strain, s.epoch) {
+			return 1, 1
+		}
+		v.shut, v.standing, v.probe, v.spare = true, 0, 0, 0
+		v.used, v.usual = v.served, min(v.served/v.offered, 1)
 	}
 	v.epoch = s.epoch
-	v.scheduling += (s.scheduling - v.scheduling) / 8
-	v.requests += (float64(s.requests) - v.requests) / 8
-	v.queue += (min(s.queue, 3*targetDelay) - v.queue) / 3
-	v.excess += (s.excess - v.excess) / 2
-	v.answered += (float64(s.answered) - v.answered) / 2
-
-	// strain is the waits over their target.
-	late := float64(v.excess) / max(v.answered, 1) / float64(targetExcess)
-	strain := max(float64(v.queue)/float64(targetDelay), min(late, float64(v.scheduling)/float64(busyDelay)))
-	if v.requests < leastLoad*pressureEvery.Seconds() {
-		strain = 0
+	if strain < 0.5 {
+		v.probe += probing * pressureEvery.Seconds()
+	} else {
+		v.probe *= 0.9
 	}
-	switch {
+	rate := float64(min(v.used, slump*v.served)) * (1 + gain*(1-min(strain, severe)) + v.probe)
+	share := min(max(rate, leastOffered)/float64(v.offered), 1)
+	v.usual.add(share, 2*time.Second)
+	if v.spare += pressureEvery; share < 1 {
+		v.spare = 0
+	}
+	v.shut = v.spare < time.Second
+	return share, max(share, float64(v.usual))
+}
+
+func (v *valve) observe(s signs) {
+	perSecond := func(count int64) float64 { return float64(count) / pressureEvery.Seconds() }
+	v.scheduling.add(float64(s.scheduling), 400*time.Millisecond)
+	v.queue.add(float64(min(s.queue, 3*targetDelay)), 150*time.Millisecond)
+	v.excess.add(float64(s.Excess), 100*time.Millisecond)
+	v.answered.add(float64(s.Answered), 100*time.Millisecond)
+	v.offered.add(perSecond(s.Offered), 200*time.Millisecond)
+	v.load.add(perSecond(s.Offered+s.decided), 400*time.Millisecond)
+	// A pause, as in a fail-over, says nothing of what the node can do.
+	if served := s.Answered + s.Begun; served > 0 || !v.shut {
+		v.served.add(perSecond(served), 400*time.Millisecond)
+		v.used.add(perSecond(served), 2*time.Second)
+	}
+}
+
+// standingQueue returns the wait for this node's busiest core, if the load is to blame for it.
+func (v *valve) standingQueue() time.Duration {
+	if v.load < leastLoad {
+		return 0
+	}
+	return time.Duration(v.queue)
+}
+
+// strain returns the waits over their target, given the longest queue at another node that this one needs.
+func (v *valve) strain(elsewhere time.Duration) float64 {
+	if v.offered < leastOffered {
+		return 0
+	}
+	strain := float64(max(v.standingQueue(), elsewhere)) / float64(targetDelay)
+	if v.load >= leastLoad {
+		late := float64(v.excess/max(v.answered, 1)) / float64(targetExcess)
+		strain = max(strain, min(late, float64(v.scheduling)/float64(busyDelay)))
+	}
+	return strain
+}
+
+// bears reports whether an open valve stays open.
+func (v *valve) bears(strain float64, epoch cluster.EpochNumber) bool {
+	if v.excused -= pressureEvery; epoch != v.epoch && epoch > 1 {
+		v.excused = failOverLength
+	}
+	switch v.epoch = epoch; {
 	case strain <= 1 || v.excused > 0:
 		v.standing = max(v.standing-pressureEvery, 0)
-	case strain > severe || v.share < 1:
-		v.standing = min(v.standing+pressureEvery, burstLength)
+	case strain > severe:
+		v.standing += pressureEvery
 	default:
-		v.standing = min(v.standing+pressureEvery/mildPatience, burstLength)
+		v.standing += pressureEvery / mildPatience
 	}
-	if v.excused > 0 {
-		strain = min(strain, 1)
-	}
-	if v.share == 1 && v.standing < burstLength {
-		return 1
-	}
-	// Near the target the share creeps, and far from it, as when a surge begins or ends, it runs.
-	over := min(strain-1, 1.2)
-	step := creep*over + shut*math.Pow(max(over, 0), 3) + reopen*math.Pow(min(over, 0), 3)
-	v.share = min(max(v.share*(1-step), minShare), 1)
-	return min(v.share*(1-damping*over), 1)
+	return v.standing < burstLength
 }

@@ -20,12 +20,36 @@ const (
 // the nodes that its requests need: those of its own site, and the adjudicators. So an overloaded
 // adjudicator thins every site's traffic alike, and an overloaded site only its own.
 type door struct {
-	share atomic.Uint32
+	// own is this node's share of the moment, and others what the others' shares allow.
+	own, others atomic.Uint32
 	// credit grows by share with each request, and one is admitted each time it passes a thousand.
 	credit                  atomic.Uint64
 	inFlight, inFlightBytes atomic.Int64
-	// floor is what the links make a request wait. excess sums what the answered ones waited beyond it.
-	floor, excess, answered atomic.Int64
+	// floor is what the links make a request wait. The others are those of Traffic.
+	floor, offered, begun, answered, excess, queueElsewhere atomic.Int64
+	// refused belongs to the core, and is in the order of until.
+	refused []*refusalCall
+}
+
+// refusalPause is how long a refusal is held back. A client that tries again at once then costs little,
+// and refusals go out in batches.
+const refusalPause = 30 * time.Millisecond
+
+type refusalCall struct {
+	parker Parker
+	until  time.Duration
+}
+
+// Traffic is what a gateway's door has seen in some time.
+type Traffic struct {
+	// Offered counts all who came. Of those let in, Begun began an interactive transaction.
+	Offered, Begun int64
+	// Answered counts the one-message transactions that ended. Excess is how much longer they waited
+	// than the links explain, in all.
+	Answered int64
+	Excess   time.Duration
+	// QueueElsewhere is the longest standing queue at a node that the gateway needs.
+	QueueElsewhere time.Duration
 }
 
 // maxExcess caps a request's part in the mean, so that a few that are slow by nature do not sway it.
@@ -36,41 +60,49 @@ func (d *door) noteWait(wait time.Duration) {
 	d.answered.Add(1)
 }
 
-// TakeExcess returns how many one-message transactions were answered since the last call, and by how
-// much they waited longer than the links explain, in all.
-func (g *Gateway) TakeExcess() (answered int64, excess time.Duration) {
-	return g.door.answered.Swap(0), time.Duration(g.door.excess.Swap(0))
+// TakeTraffic returns the traffic since the last call.
+func (g *Gateway) TakeTraffic() Traffic {
+	d := &g.door
+	return Traffic{
+		Offered: d.offered.Swap(0), Begun: d.begun.Swap(0), Answered: d.answered.Swap(0),
+		Excess: time.Duration(d.excess.Swap(0)), QueueElsewhere: time.Duration(d.queueElsewhere.Load()),
+	}
 }
+
+// Admit sets the share of requests, in thousandths, that this node has the time for at the moment.
+func (g *Gateway) Admit(share uint32) { g.door.own.Store(share) }
 
 func (d *door) review(view *cluster.View) {
 	site, needed, least := view.Self().Site, uint32(cluster.AdmitAll), uint32(cluster.AdmitAll)
-	var floor time.Duration
+	var floor, queue time.Duration
 	for i := range view.Peers {
 		peer := &view.Peers[i]
 		if !peer.Alive {
 			continue
 		}
 		if least = min(least, uint32(peer.Status.Admit)); peer.Site == site {
-			needed = min(needed, uint32(peer.Status.Admit))
+			needed, queue = min(needed, uint32(peer.Status.Admit)), max(queue, peer.Status.Queue)
 		} else if floor == 0 {
 			floor = peer.RTT // The nearest come first.
 		}
 	}
 	for i := range view.Epoch.Logs {
 		if peer := view.Peer(view.Epoch.Logs[i].Adjudicator().Node); peer.Alive {
-			needed, floor = min(needed, uint32(peer.Status.Admit)), max(floor, peer.RTT)
+			needed, floor, queue = min(needed, uint32(peer.Status.Admit)), max(floor, peer.RTT), max(queue, peer.Status.Queue)
 		}
 	}
 	// Every site stores what any site commits, so those that are short of time refuse alike. The
 	// square lets a site be drawn into another's shortage only as far as it has one of its own.
-	d.share.Store(max(least, needed*needed/cluster.AdmitAll))
+	d.others.Store(max(least, needed*needed/cluster.AdmitAll))
 	d.floor.Store(int64(floor))
+	d.queueElsewhere.Store(int64(queue))
 }
 
 func (g *Gateway) admit() error {
 	d := &g.door
 	full := d.inFlight.Load() >= maxInFlight || d.inFlightBytes.Load() >= maxInFlightBytes
-	share := uint64(d.share.Load())
+	share := uint64(min(d.own.Load(), d.others.Load()))
+	d.offered.Add(1)
 	if !full && (share >= cluster.AdmitAll || d.credit.Add(share)%cluster.AdmitAll < share) {
 		return nil
 	}
@@ -79,6 +111,14 @@ func (g *Gateway) admit() error {
 	}
 	g.Counters.Refused.Add(1)
 	return errOverloaded
+}
+
+// release ends the refusals that have been held long enough.
+func (d *door) release(now time.Duration) {
+	for len(d.refused) > 0 && d.refused[0].until <= now {
+		d.refused[0].parker.Unpark()
+		d.refused[0], d.refused = nil, d.refused[1:]
+	}
 }
 
 // errOverloaded is made once, since refusing must cost next to nothing.

@@ -95,7 +95,8 @@ func NewGateway(env actor.Env, board *cluster.Board, local *store.Store, written
 		sessions: map[uint64]*session{}, epoch: &cluster.Epoch{}, stores: store.NewClient(env, board, actor.Gateway),
 	}
 	g.cache.written = written
-	g.door.share.Store(cluster.AdmitAll)
+	g.door.own.Store(cluster.AdmitAll)
+	g.door.others.Store(cluster.AdmitAll)
 	return g
 }
 
@@ -198,6 +199,9 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.gated = append(g.gated, m)
 	case *historyCall:
 		g.startHistory(m)
+	case *refusalCall:
+		m.until = g.env.Now() + refusalPause
+		g.door.refused = append(g.door.refused, m)
 	case stop:
 		g.stopped = true
 	case *yield:
@@ -232,6 +236,7 @@ func (g *Gateway) Flush() time.Duration {
 	if g.pin.Due(now, pinEvery) {
 		g.publishPins()
 	}
+	g.door.release(now)
 	g.stores.Flush(now)
 	for _, s := range g.streams {
 		s.Flush(view, now)

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -157,7 +158,14 @@ func (s *session) admit() error {
 	if s.line.tries > 0 {
 		return nil
 	}
-	return s.g.admit()
+	err := s.g.admit()
+	if err == errOverloaded {
+		return cmp.Or(s.call(&refusalCall{parker: s.parker}), err)
+	}
+	if err == nil && !s.oneMessage {
+		s.g.door.begun.Add(1)
+	}
+	return err
 }
 
 // Rollback implements Open.
@@ -241,10 +249,10 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 	s.Rollback()
 	s.leaveLine()
 	s.ctx, s.waited = ctx, waited
+	s.opts, s.oneMessage, s.fresh, s.borrowed = opts, true, false, 0
 	if err := s.admit(); err != nil {
 		return nil, err
 	}
-	s.opts, s.oneMessage, s.fresh, s.borrowed = opts, true, false, 0
 	var summary Summary
 	admitted := s.g.env.Now()
 	defer func() {
