@@ -22,12 +22,15 @@ const (
 	leastLoad, leastOffered = 1000, 100
 )
 
-// How long strain is borne. A burst is worked off rather than refused, and so is the longer backlog
-// after a fail-over. Strain below severe is borne mildPatience times as long as a burst.
+// How long strain is borne. A burst is worked off rather than refused, and so is the backlog after a
+// pause or a hand-off.
 const (
+	// Strain below severe is borne mildPatience times as long as a burst.
 	burstLength          = 700 * time.Millisecond
-	failOverLength       = 25 * time.Second
-	severe, mildPatience = 2, 20
+	severe, mildPatience = 2, 4
+	// A pause excuses pauseWeight times its length, up to maxExcuse, and a new epoch at least epochExcuse.
+	pauseWeight            = 12
+	epochExcuse, maxExcuse = 7 * time.Second, 25 * time.Second
 )
 
 // How the valve moves once it is refusing.
@@ -84,7 +87,7 @@ func (v *valve) adjust(s signs) (now, usual float64) {
 	v.observe(s)
 	strain := v.strain(s.QueueElsewhere)
 	if !v.shut {
-		if v.bears(strain, s.epoch) {
+		if v.bears(strain, s) {
 			return 1, 1
 		}
 		v.shut, v.standing, v.probe, v.spare = true, 0, 0, 0
@@ -143,11 +146,15 @@ func (v *valve) strain(elsewhere time.Duration) float64 {
 }
 
 // bears reports whether an open valve stays open.
-func (v *valve) bears(strain float64, epoch cluster.EpochNumber) bool {
-	if v.excused -= pressureEvery; epoch != v.epoch && epoch > 1 {
-		v.excused = failOverLength
+func (v *valve) bears(strain float64, s signs) bool {
+	v.excused = max(v.excused-pressureEvery, 0)
+	if s.Waiting > busyGateway && float64(s.Answered) < float64(v.used)*pressureEvery.Seconds()/10 {
+		v.excused = min(v.excused+pauseWeight*pressureEvery, maxExcuse)
 	}
-	switch v.epoch = epoch; {
+	if s.epoch != v.epoch && v.used >= leastOffered {
+		v.excused = max(v.excused, epochExcuse)
+	}
+	switch v.epoch = s.epoch; {
 	case strain <= 1 || v.excused > 0:
 		v.standing = max(v.standing-pressureEvery, 0)
 	case strain > severe:

@@ -37,7 +37,7 @@ func (p *plant) offer(rate float64, d time.Duration) (least, most float64) {
 		wait := min(time.Duration(p.backlog/max(p.capacity, 1)*float64(time.Second))+p.base, 200*time.Millisecond)
 		seen := p.answers[0]
 		p.answers = append(p.answers[1:], txn.Traffic{Answered: int64(served), Excess: time.Duration(served) * wait})
-		seen.Offered = int64(rate * look)
+		seen.Offered, seen.Waiting = int64(rate*look), int64(p.backlog)
 		p.share, _ = p.adjust(signs{Traffic: seen, scheduling: wait / 10, epoch: p.epoch})
 	}
 	return least, most
@@ -112,6 +112,17 @@ func TestValveLetsAFailOversBacklogIn(t *testing.T) {
 	}
 }
 
+func TestValveLetsALongPausesBacklogIn(t *testing.T) {
+	p := newPlant()
+	p.offer(8000, 5*time.Second)
+	p.capacity = 0
+	p.offer(8000, 2500*time.Millisecond)
+	p.capacity = 10_000
+	if least, _ := p.offer(20_000, 20*time.Second); least != 20_000 {
+		t.Errorf("it admitted %.0f of 20,000", least)
+	}
+}
+
 func TestValveBearsMildStrainForAWhile(t *testing.T) {
 	v, mild := valve{}, signs{queue: targetDelay * 3 / 2, Traffic: txn.Traffic{Offered: 500, Answered: 500}}
 	var open time.Duration
@@ -120,8 +131,8 @@ func TestValveBearsMildStrainForAWhile(t *testing.T) {
 			break
 		}
 	}
-	if open < 10*time.Second || open > 20*time.Second {
-		t.Errorf("it began to refuse after %v, want 10 to 20 s", open)
+	if open < 2*time.Second || open > 4*time.Second {
+		t.Errorf("it began to refuse after %v, want 2 to 4 s", open)
 	}
 }
 

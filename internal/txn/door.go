@@ -26,17 +26,25 @@ type door struct {
 	credit                  atomic.Uint64
 	inFlight, inFlightBytes atomic.Int64
 	// floor is what the links make a request wait. The others are those of Traffic.
-	floor, offered, begun, answered, excess, queueElsewhere atomic.Int64
-	// refused belongs to the core, and is in the order of until.
-	refused []*refusalCall
+	floor, offered, begun, answered, waiting, excess, queueElsewhere atomic.Int64
+
+	// These belong to the core. held has the short pauses and the long, each in the order of until.
+	// refused has the digests of some of the last requests refused, and is made for the first.
+	held    [2][]*refusalCall
+	refused []uint32
 }
 
-// refusalPause is how long a refusal is held back. A client that tries again at once then costs little,
-// and refusals go out in batches.
-const refusalPause = 30 * time.Millisecond
+// refusalPauses say for how long a refusal is held back. The first lets refusals go out in batches, and
+// keeps few of a client's connections from its other requests. The second is for a request that has been
+// refused before. Refusing takes time too, and clients that tried again at once would use up that which
+// is needed to work off their backlog.
+var refusalPauses = [2]time.Duration{20 * time.Millisecond, 500 * time.Millisecond}
+
+const rememberedRefusals = 1 << 20
 
 type refusalCall struct {
 	parker Parker
+	digest uint64
 	until  time.Duration
 }
 
@@ -48,6 +56,8 @@ type Traffic struct {
 	// than the links explain, in all.
 	Answered int64
 	Excess   time.Duration
+	// Waiting is how many have yet to end.
+	Waiting int64
 	// QueueElsewhere is the longest standing queue at a node that the gateway needs.
 	QueueElsewhere time.Duration
 }
@@ -58,13 +68,14 @@ const maxExcess = 200 * time.Millisecond
 func (d *door) noteWait(wait time.Duration) {
 	d.excess.Add(int64(min(wait-time.Duration(d.floor.Load()), maxExcess)))
 	d.answered.Add(1)
+	d.waiting.Add(-1)
 }
 
 // TakeTraffic returns the traffic since the last call.
 func (g *Gateway) TakeTraffic() Traffic {
 	d := &g.door
 	return Traffic{
-		Offered: d.offered.Swap(0), Begun: d.begun.Swap(0), Answered: d.answered.Swap(0),
+		Offered: d.offered.Swap(0), Begun: d.begun.Swap(0), Answered: d.answered.Swap(0), Waiting: d.waiting.Load(),
 		Excess: time.Duration(d.excess.Swap(0)), QueueElsewhere: time.Duration(d.queueElsewhere.Load()),
 	}
 }
@@ -113,11 +124,26 @@ func (g *Gateway) admit() error {
 	return errOverloaded
 }
 
+func (d *door) hold(call *refusalCall, now time.Duration) {
+	if d.refused == nil {
+		d.refused = make([]uint32, rememberedRefusals)
+	}
+	kind, slot, tag := 0, &d.refused[call.digest%rememberedRefusals], uint32(call.digest>>32)
+	if tag != 0 && *slot == tag {
+		kind = 1
+	}
+	*slot, call.until = tag, now+refusalPauses[kind]
+	d.held[kind] = append(d.held[kind], call)
+}
+
 // release ends the refusals that have been held long enough.
 func (d *door) release(now time.Duration) {
-	for len(d.refused) > 0 && d.refused[0].until <= now {
-		d.refused[0].parker.Unpark()
-		d.refused[0], d.refused = nil, d.refused[1:]
+	for kind, calls := range d.held {
+		for len(calls) > 0 && calls[0].until <= now {
+			calls[0].parker.Unpark()
+			calls[0], calls = nil, calls[1:]
+		}
+		d.held[kind] = calls
 	}
 }
 

@@ -160,7 +160,7 @@ func (s *session) admit() error {
 	}
 	err := s.g.admit()
 	if err == errOverloaded {
-		return cmp.Or(s.call(&refusalCall{parker: s.parker}), err)
+		return cmp.Or(s.call(&refusalCall{parker: s.parker, digest: s.opts.Digest}), err)
 	}
 	if err == nil && !s.oneMessage {
 		s.g.door.begun.Add(1)
@@ -255,6 +255,7 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 	}
 	var summary Summary
 	admitted := s.g.env.Now()
+	s.g.door.waiting.Add(1)
 	defer func() {
 		s.g.door.noteWait(s.g.env.Now() - admitted)
 		s.finish(summary)

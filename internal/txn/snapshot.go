@@ -120,7 +120,7 @@ func (s *session) readCall() *readCall {
 }
 
 func (s *session) read(call *readCall) error {
-	call.At, call.Deadline = s.at, s.deadline()
+	call.At, call.Deadline, call.leads = s.at, s.deadline(), s.oneMessage && !s.fresh
 	if call.Done == nil {
 		call.Done = s.parker.Unpark
 	}

@@ -48,6 +48,8 @@ type decider struct {
 type submitCall struct {
 	adjudicator.Request
 	parker Parker
+	// after is that of Step.
+	after time.Duration
 	// The decider is the owner of bucket, unless one of this epoch is given.
 	bucket              keys.Bucket
 	decider             decider

@@ -115,6 +115,9 @@ func (s *session) submit() (*commitlog.Commit, error) {
 		call.parker, call.decider, call.size = s.parker, s.line.reservation, s.writeBytes
 		call.deadline = s.deadline() + time.Duration(s.writeBytes)*time.Second/slowestRate
 		s.line.reservation = decider{}
+		if s.reading != nil {
+			call.after = s.reading.started
+		}
 		s.post(context.Background(), call) // Once it is submitted, cancelling cannot stop it.
 
 		switch ruling := call.verdict.Ruling; {

@@ -128,6 +128,8 @@ type Options struct {
 	// MaxStaleness, if not 0, lets Begin use the site's newest snapshot if it is that recent. Set it
 	// only for a transaction that cannot write.
 	MaxStaleness time.Duration
+	// Digest, if not 0, is the same when a client sends a request again. The door goes by it.
+	Digest uint64
 }
 
 // Open is a transaction that shows its results before it commits.

@@ -138,7 +138,9 @@ func (s *Session) read() bool {
 func (s *Session) run() {
 	encoded := s.program.encode(s.encoded[:0])
 	for {
-		answer, err := s.txn.Run(s.ctx, s.options(false), encoded, s.attemptFunc)
+		opts := s.options(false)
+		opts.Digest = digest(encoded)
+		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
 		s.attempts, s.last = 0, s.txn.Last()
 		if err != nil {
 			// A request that has failed may still be on its way, so its buffers are not used again.

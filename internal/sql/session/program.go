@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/types"
 )
@@ -168,6 +170,14 @@ func (p *program) encode(dst []byte) []byte {
 		dst, previous = o.encode(dst, previous), o.statement
 	}
 	return dst
+}
+
+// digest returns a hash of an encoded program without its flags and its time, or 0 if there is none.
+func digest(encoded []byte) uint64 {
+	if encoded == nil {
+		return 0
+	}
+	return xxhash.Sum64(encoded[1+8:])
 }
 
 func (o *op) encode(dst []byte, previous *statement) []byte {
