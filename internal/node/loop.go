@@ -40,7 +40,7 @@ type loop struct {
 	// waitingSince is when the inbox got its first mail.
 	waitingSince time.Duration
 	// taken says that a turn is under way. Since the last began, fired says that the timer has fired,
-	// and gathered that the pacer's round has become complete.
+	// and gathered that the pacer's phase has become complete.
 	taken, fired, gathered bool
 
 	// The rest belongs to whoever has the turn.
@@ -95,7 +95,7 @@ func (l *loop) serve(m mail, limit int) {
 func (l *loop) gather(m mail) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.pacer == nil || l.pacer.due == 0 {
+	if l.pacer == nil || l.pacer.phase == unpaced {
 		return false
 	}
 	if l.pacer.gather(m) {

@@ -39,7 +39,7 @@ const (
 	snapshotLag = 90 * time.Millisecond
 	gateways    = 24
 	// tick is the time from one gateway's packet to the next one's.
-	tick = gatherFor / gateways
+	tick = shortRound / gateways
 )
 
 // traffic is a recording, with a packet for each tick.
