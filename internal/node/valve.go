@@ -28,9 +28,9 @@ const (
 	// Strain below severe is borne mildPatience times as long as a burst.
 	burstLength          = 700 * time.Millisecond
 	severe, mildPatience = 2, 4
-	// A pause excuses pauseWeight times its length, up to maxExcuse, and a new epoch at least epochExcuse.
-	pauseWeight            = 12
-	epochExcuse, maxExcuse = 7 * time.Second, 25 * time.Second
+	// A pause excuses pauseWeight times its length beyond leastPause, and a new epoch at least epochExcuse.
+	leastPause, pauseWeight = 400 * time.Millisecond, 14
+	epochExcuse, maxExcuse  = 7 * time.Second, 25 * time.Second
 )
 
 // How the valve moves once it is refusing.
@@ -71,8 +71,9 @@ type valve struct {
 	offered, load, served, used mean
 
 	// standing is for how long there has been strain, and excused how much longer that does not count.
-	standing, excused time.Duration
-	epoch             cluster.EpochNumber
+	// paused is for how long hardly anything has been answered.
+	standing, excused, paused time.Duration
+	epoch                     cluster.EpochNumber
 
 	shut bool
 	// probe is the rate's part that is due to probing, and spare for how long all has been admitted.
@@ -148,7 +149,9 @@ func (v *valve) strain(elsewhere time.Duration) float64 {
 // bears reports whether an open valve stays open.
 func (v *valve) bears(strain float64, s signs) bool {
 	v.excused = max(v.excused-pressureEvery, 0)
-	if s.Waiting > busyGateway && float64(s.Answered) < float64(v.used)*pressureEvery.Seconds()/10 {
+	if v.paused += pressureEvery; s.Waiting <= busyGateway || float64(s.Answered) >= float64(v.used)*pressureEvery.Seconds()/10 {
+		v.paused = 0
+	} else if v.paused > leastPause {
 		v.excused = min(v.excused+pauseWeight*pressureEvery, maxExcuse)
 	}
 	if s.epoch != v.epoch && v.used >= leastOffered {
