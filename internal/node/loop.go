@@ -179,8 +179,9 @@ func (l *loop) turn(since, due time.Duration) {
 	if due != 0 {
 		wait = due - now // What the core has to do by itself waits for a round too, and so shares its wake-up.
 	}
-	// Setting a timer may wake a thread, so one that would fire too early is left to do so.
-	if l.timerAt == 0 || now+wait < l.timerAt-timerSlack {
+	// Setting a timer may wake a thread, so one that would fire too early is left to do so. But a
+	// pacer's phases nearly always end before their time.
+	if l.timerAt == 0 || now+wait < l.timerAt-timerSlack || due > l.timerAt {
 		l.timerAt = now + wait
 		l.timer.Reset(wait)
 	}

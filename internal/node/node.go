@@ -190,7 +190,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		Cluster: n.Cluster.Name, Board: board, Dial: n.Machine.Dial, Deliver: p.deliver, Serve: p.serve, TLS: n.tls.peers, Logger: n.Logger,
 	}, peers)
 	p.Gateway.OnCommit = n.waits.observe
-	p.loops[actor.Gateway].pacer = &pacer{poller: poller, inFlight: p.Gateway.InFlight}
+	p.loops[actor.Gateway].pacer = &pacer{poller: poller, inFlight: p.Gateway.InFlight, stepOf: txn.StepOf}
 	p.clients = pgwire.NewServer(pgwire.Options{
 		Engine: sql, Database: p.Gateway, Logger: n.Logger, Poller: poller,
 		Status: func() []byte { return n.statusJSON(p) }, TLS: n.tls.clients, Password: n.Security.Password,

@@ -32,6 +32,7 @@ type poller interface {
 type pacer struct {
 	poller   poller
 	inFlight func() int
+	stepOf   func(call any) txn.Step
 
 	gathered []mail
 	phase    phase
@@ -55,7 +56,7 @@ const (
 // gather keeps a call, and reports whether that ends the phase.
 func (p *pacer) gather(call mail) bool {
 	p.gathered = append(p.gathered, call)
-	if p.awaited == 0 || p.phase == reading && txn.StepOf(call.message).After < p.began {
+	if p.awaited == 0 || p.phase == reading && p.stepOf(call.message).After < p.began {
 		return false
 	}
 	p.awaited--
@@ -91,7 +92,7 @@ func (p *pacer) step(now time.Duration, inbox []mail) []mail {
 func (p *pacer) read(inbox []mail) []mail {
 	p.phase, p.due, p.awaited = reading, p.began+shortRound, 0
 	for _, call := range p.gathered {
-		if txn.StepOf(call.message).Leads {
+		if p.stepOf(call.message).Leads {
 			p.awaited++
 		}
 	}
@@ -102,7 +103,7 @@ func (p *pacer) read(inbox []mail) []mail {
 		return p.release(inbox)
 	}
 	p.gathered = slices.DeleteFunc(p.gathered, func(call mail) bool {
-		read := txn.StepOf(call.message).Read
+		read := p.stepOf(call.message).Read
 		if read {
 			inbox = append(inbox, call)
 		}

@@ -42,6 +42,9 @@ const (
 	probing = 0.5
 	// If the node now serves so much less than it used to, it goes by the present.
 	slump = 1.2
+	// Refusing takes time too, and a flood of it keeps the waits long however little is admitted. So below
+	// enough of the most that the node has lately served, their target rises, by up to mostLenient times.
+	enough, mostLenient = 0.75, 2.5
 )
 
 // signs are what a node saw of its load since the last look.
@@ -67,8 +70,8 @@ func (m *mean) add(value float64, span time.Duration) {
 // So clients that try again, or a surge that ends, change the share at once and the load not at all.
 type valve struct {
 	scheduling, queue, excess, answered mean
-	// These are in requests a second. used is served over a longer time.
-	offered, load, served, used mean
+	// These are in requests a second. used is served over a longer time, and best the height of that.
+	offered, load, served, used, best mean
 
 	// standing is for how long there has been strain, and excused how much longer that does not count.
 	// paused is for how long hardly anything has been answered.
@@ -92,9 +95,11 @@ func (v *valve) adjust(s signs) (now, usual float64) {
 			return 1, 1
 		}
 		v.shut, v.standing, v.probe, v.spare = true, 0, 0, 0
-		v.used, v.usual = v.served, min(v.served/v.offered, 1)
+		v.used, v.best, v.usual = v.served, v.served, min(v.served/v.offered, 1)
 	}
 	v.epoch = s.epoch
+	v.best.add(float64(v.used), time.Minute)
+	v.best = max(v.best, v.used)
 	if strain < 0.5 {
 		v.probe += probing * pressureEvery.Seconds()
 	} else {
@@ -141,6 +146,9 @@ func (v *valve) strain(elsewhere time.Duration) float64 {
 	strain := float64(max(v.standingQueue(), elsewhere)) / float64(targetDelay)
 	if v.load >= leastLoad {
 		late := float64(v.excess/max(v.answered, 1)) / float64(targetExcess)
+		if short := float64(enough * v.best / max(v.used, 1)); v.shut && short > 1 {
+			late /= min(short*short, mostLenient)
+		}
 		strain = max(strain, min(late, float64(v.scheduling)/float64(busyDelay)))
 	}
 	return strain

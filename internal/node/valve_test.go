@@ -33,8 +33,8 @@ func (p *plant) offer(rate float64, d time.Duration) (least, most float64) {
 		least, most = min(least, admitted), max(most, admitted)
 		served := min(p.backlog+admitted*look, max(p.capacity-p.refusalCost*(rate-admitted), 0)*look)
 		// Connections bound the backlog.
-		p.backlog = min(p.backlog+admitted*look-served, 2000)
-		wait := min(time.Duration(p.backlog/max(p.capacity, 1)*float64(time.Second))+p.base, 200*time.Millisecond)
+		p.backlog = min(p.backlog+admitted*look-served, 3000)
+		wait := min(time.Duration(p.backlog/max(p.capacity, 1)*float64(time.Second))+p.base, 300*time.Millisecond)
 		seen := p.answers[0]
 		p.answers = append(p.answers[1:], txn.Traffic{Answered: int64(served), Excess: time.Duration(served) * wait})
 		seen.Offered, seen.Waiting = int64(rate*look), int64(p.backlog)
@@ -61,6 +61,14 @@ func TestValveHoldsItsRateWhenClientsTryAgain(t *testing.T) {
 		if least, _ := p.offer(rate, 200*time.Millisecond); least < 7500 {
 			t.Fatalf("offered %.0f a second, it admitted %.0f, and can serve 8,500 or more", rate, least)
 		}
+	}
+}
+
+func TestValveKeepsServingWhenRefusingDoesNotShortenWaits(t *testing.T) {
+	p := newPlant()
+	p.base = 130 * time.Millisecond
+	if least, _ := p.offer(20_000, 20*time.Second); least < 4500 {
+		t.Errorf("it admitted only %.0f a second at one time, and can serve 10,000", least)
 	}
 }
 

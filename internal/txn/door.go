@@ -63,7 +63,7 @@ type Traffic struct {
 }
 
 // maxExcess caps a request's part in the mean, so that a few that are slow by nature do not sway it.
-const maxExcess = 200 * time.Millisecond
+const maxExcess = 300 * time.Millisecond
 
 func (d *door) noteWait(wait time.Duration) {
 	d.excess.Add(int64(min(wait-time.Duration(d.floor.Load()), maxExcess)))
