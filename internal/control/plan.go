@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
 )
@@ -138,13 +139,28 @@ func (p *planner) nodes(site cluster.Site, least grade) []cluster.Process {
 			nodes = append(nodes, p.view.Peer(m.ID).Process)
 		}
 	}
-	clients := func(node cluster.Process) int {
-		return bits.Len(uint(p.view.Peer(node.Node).Status.Figures.Connections / 100))
-	}
 	slices.SortStableFunc(nodes, func(a, b cluster.Process) int {
-		return cmp.Or(cmp.Compare(p.grade(b.Node), p.grade(a.Node)), cmp.Compare(clients(a), clients(b)))
+		return cmp.Or(cmp.Compare(p.grade(b.Node), p.grade(a.Node)), cmp.Compare(p.clients(a), p.clients(b)))
 	})
 	return nodes
+}
+
+// clients returns the magnitude of a node's connections.
+func (p *planner) clients(node cluster.Process) int {
+	return bits.Len(uint(p.view.Peer(node.Node).Status.Figures.Connections / 100))
+}
+
+// freest returns the first of the nodes, or one that has fewer clients and is not behind it. Grades cannot
+// tell that in a fail-over, when all fall behind the clock and some have not said so yet.
+func (p *planner) freest(nodes []cluster.Process) cluster.Process {
+	frontier := func(node cluster.Process) clock.Timestamp { return p.view.Peer(node.Node).Status.Store.Frontier }
+	best := nodes[0]
+	for _, node := range nodes {
+		if p.clients(node) < p.clients(best) && frontier(nodes[0]).Sub(frontier(node)) < caughtUp {
+			best = node
+		}
+	}
+	return best
 }
 
 // fit returns a site's nodes that are good enough for a role, or else the best that it has.
@@ -205,7 +221,8 @@ func (p *planner) adjudicators(ending bool) []cluster.Process {
 	// When there is no other choice, the best nodes serve before they have settled.
 	least := settled
 	if len(chosen) == 0 {
-		least = p.grade(fit[0].Node)
+		least, chosen = p.grade(fit[0].Node), append(chosen, p.freest(fit))
+		p.because("%s can adjudicate", chosen[0].Node)
 	} else if !p.free {
 		fit = nil
 	}
