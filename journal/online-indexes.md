@@ -36,3 +36,19 @@ against 19 to 21 s with batches of 64,000.
 Adding a column with a constant default reads no rows, also with `CHECK` on itself, or with `UNIQUE` and no default.
 A volatile default, a new `CHECK` on old columns, and dropping or retyping a column still take one transaction
 over the whole table. Under traffic that relies on the turn that any transaction gets after a conflict.
+
+## A build must not be seen
+
+We had followed PostgreSQL's `CREATE INDEX CONCURRENTLY`: the index had its name from the first step, and a failed build
+stayed behind as invalid. A black-box test showed that this breaks the contract, in which an error commits nothing and
+nothing undecided is seen. A second `CREATE UNIQUE INDEX IF NOT EXISTS` was acknowledged while the first was still building,
+or after its node had been cut off, and duplicates then committed (21354f8).
+
+| option | |
+| --- | --- |
+| the second statement waits | it cannot tell a live builder from a lost one without a lease |
+| it joins the build | one builder could publish while the other's stale entries await their repair |
+| it takes the build over | two builders can do that to each other for ever |
+| **a build has no name and no effect until it is published** | both build, and the first to publish wins; the other starts its statement again, and gets the ordinary answer |
+
+For the same reason a writer no longer fails on a build's constraint. It commits, and the build fails.

@@ -98,6 +98,9 @@ type Index struct {
 	Progress keys.Table `json:",omitempty"`
 }
 
+// Exists reports whether the index has been published. Until then it has no name, and no effect.
+func (x *Index) Exists() bool { return x.Progress == 0 }
+
 // IndexColumn is a column of the table, or an expression if Expr is set.
 type IndexColumn struct {
 	Ordinal int
@@ -206,7 +209,7 @@ func (c *Catalog) Index(name string) (*Table, *Index) {
 			return t, nil
 		}
 		for _, index := range t.Indexes {
-			if index.Name == name {
+			if index.Name == name && index.Exists() {
 				return t, index
 			}
 		}

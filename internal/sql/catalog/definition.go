@@ -50,7 +50,9 @@ func (c *Catalog) Digests() Digests {
 			add(RelationDefinition(t.KeyName), t.KeyName)
 		}
 		for _, index := range t.Indexes {
-			add(RelationDefinition(index.Name), index.Name)
+			if index.Exists() {
+				add(RelationDefinition(index.Name), index.Name)
+			}
 		}
 	}
 	for _, f := range c.Functions {

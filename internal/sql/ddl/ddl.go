@@ -164,11 +164,12 @@ func (c *Change) retire(t *catalog.Table) {
 	c.discardTable(t)
 }
 
-// renew gives a table and its indexes new ids, under which there are no rows.
+// renew gives a table and its indexes new ids, under which there are no rows. Builds end.
 func (c *Change) renew(t *catalog.Table) {
+	t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return !x.Exists() })
 	t.ID, t.LastIndex, t.Predecessor, t.Progress = c.Catalog.NewID(), 0, 0, 0
 	for _, index := range t.Indexes {
-		index.ID, index.Progress = c.Catalog.NewIndexID(t), 0
+		index.ID = c.Catalog.NewIndexID(t)
 	}
 }
 
@@ -215,6 +216,11 @@ func (c *Change) dropRelation(kind string, parts []string) *pgerr.Error {
 	name := parts[len(parts)-1]
 	t := c.Catalog.Table(name)
 	indexed, index := c.Catalog.Index(name)
+	for _, table := range c.Catalog.Tables {
+		if kind == "INDEX" && c.Catalog.Owns(c.run.Role, table.Owner) {
+			c.dropBuilds(table, name)
+		}
+	}
 	switch {
 	case t == nil && indexed == nil || len(parts) > 1 && parts[len(parts)-2] != "public":
 		return pgerr.New(map[string]pgerr.Code{"TABLE": "42P01", "INDEX": "42704"}[kind], "%s %q does not exist", strings.ToLower(kind), name)

@@ -6,10 +6,12 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/txn"
 )
 
 // CanBeOnline reports whether a statement's work on the rows can be a Build.
@@ -26,6 +28,8 @@ func CanBeOnline(n *pg.Node) bool {
 // One transaction announces it, and from then on every writer keeps it up. Others Fill it, a batch
 // at a time, and a last one Publishes it. No lease or wait is needed between the steps: a
 // transaction that used the table's old definition cannot commit after the new one has.
+//
+// Until then no client can tell that it is there, and another statement may take its name.
 type Build struct {
 	table    uint32
 	progress keys.Table
@@ -58,11 +62,14 @@ func (b *Build) find(c *catalog.Catalog) (*catalog.Table, *catalog.Index) {
 	return nil, nil
 }
 
+// ErrOvertaken ends a build whose statement must start again.
+var ErrOvertaken = pgerr.New("55006", "other statements changed the table while its index or key was being built; try again")
+
 func (b *Build) mustFind(run *exec.Run, c *catalog.Catalog) (*catalog.Table, *catalog.Index) {
 	t, index := b.find(c)
 	if t == nil {
 		run.RelyOnCatalog()
-		fail.With("55006", "another statement changed the table while its index or key was being built; check the table, and try again")
+		fail.Raise(ErrOvertaken)
 	}
 	return t, index
 }
@@ -71,7 +78,7 @@ func (b *Build) mustFind(run *exec.Run, c *catalog.Catalog) (*catalog.Table, *ca
 // transaction should be RepeatableRead, so that it conflicts only where it must.
 func (b *Build) Fill(run *exec.Run, schema *plan.Schema, last *exec.Batch, limit int) *exec.Batch {
 	t, index := b.mustFind(run, schema.Catalog)
-	if index != nil {
+	if exec.RequireUnspoiled(run, b.progress, txn.Plain); index != nil {
 		return schema.BackfillIndex(t, index).Run(run, last, limit)
 	}
 	return schema.BackfillTable(t, t.Successor).Run(run, last, limit)
@@ -80,16 +87,38 @@ func (b *Build) Fill(run *exec.Run, schema *plan.Schema, last *exec.Batch, limit
 // Publish puts what has been filled into use.
 func (b *Build) Publish(c *Change) {
 	t, index := b.mustFind(c.run, c.Catalog)
+	exec.RequireUnspoiled(c.run, b.progress, txn.Guard)
 	c.discard(b.progress)
 	if index != nil {
+		c.requireFree(index.Name)
+		c.cancelSuccessor(t) // It would lack the index.
 		index.Progress = 0
+		c.dropBuilds(t, index.Name)
 		return
 	}
 	next := t.Successor
 	t.Successor = nil
-	c.claim(next.KeyName, false)
+	c.requireFree(next.KeyName)
 	c.retire(t)
 	*t = *next
+}
+
+func (c *Change) requireFree(name string) {
+	if c.Catalog.HasRelation(name) {
+		fail.Raise(ErrOvertaken)
+	}
+}
+
+// dropBuilds ends the table's unfinished builds of a name, whose builders may be long gone.
+func (c *Change) dropBuilds(t *catalog.Table, name string) {
+	if t.Successor != nil && t.Successor.KeyName == name {
+		c.cancelSuccessor(t)
+	}
+	for _, index := range slices.Clone(t.Indexes) {
+		if index.Name == name && !index.Exists() {
+			c.dropIndex(t, index)
+		}
+	}
 }
 
 // Abandon removes what is left of a build that has failed.

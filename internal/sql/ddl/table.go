@@ -135,7 +135,7 @@ func (c *Change) addColumn(t *catalog.Table, def *pg.ColumnDef) (constraints []*
 
 func hasConstraint(t *catalog.Table, name string) bool {
 	return t.KeyName == name || slices.ContainsFunc(t.Checks, func(k catalog.Check) bool { return k.Name == name }) ||
-		slices.ContainsFunc(t.Indexes, func(x *catalog.Index) bool { return x.Constraint && x.Name == name })
+		slices.ContainsFunc(t.Indexes, func(x *catalog.Index) bool { return x.Constraint && x.Name == name && x.Exists() })
 }
 
 func (c *Change) addConstraint(t *catalog.Table, k *pg.Constraint) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -12,6 +13,8 @@ import (
 const (
 	firstBatch   = 2000
 	largestBatch = 12000
+
+	maxBuilds = 4
 )
 
 // Transact runs step in a RepeatableRead transaction of its own, and commits if it returns nil. It
@@ -32,6 +35,16 @@ func (t Transact) change(edit func(c *ddl.Change)) error {
 // RunOnline runs an Online plan's statement as a series of short transactions, so that traffic goes
 // on. If one fails, what has been built is removed.
 func (q *Query) RunOnline(transact Transact) (tag Tag, err error) {
+	for range maxBuilds {
+		// If the same index was made meanwhile, the statement now says so.
+		if tag, err = q.build(transact); err == nil || pgerr.From(err).Code != ddl.ErrOvertaken.Code {
+			break
+		}
+	}
+	return tag, err
+}
+
+func (q *Query) build(transact Transact) (tag Tag, err error) {
 	var build *ddl.Build
 	err = transact.change(func(c *ddl.Change) {
 		c.Online = true
@@ -45,7 +58,7 @@ func (q *Query) RunOnline(transact Transact) (tag Tag, err error) {
 		err = transact.change(build.Publish)
 	}
 	if err != nil {
-		// If this fails too, the index stays unused until it is dropped, like PostgreSQL's INVALID ones.
+		// If this fails too, the build stays, unseen, until its name is used or dropped.
 		_ = transact.change(build.Abandon)
 	}
 	return tag, err

@@ -167,6 +167,68 @@ func TestFailedBuildLeavesNothing(t *testing.T) {
 	}
 }
 
+// during runs a build, and does something else before the build's nth transaction commits.
+func (db *database) during(sql string, n int, other func()) error {
+	_, err := db.online(sql, func(int) {
+		if n--; n == 0 {
+			other()
+		}
+	})
+	return err
+}
+
+// The build's connection is lost after its first batch, and cannot clean up.
+func TestAbandonedBuildHasNoEffect(t *testing.T) {
+	for _, build := range []string{"CREATE UNIQUE INDEX IF NOT EXISTS t_pkey ON t (a)", "ALTER TABLE t ADD PRIMARY KEY (a)"} {
+		db := newDatabase(t, "CREATE TABLE t (a int); INSERT INTO t SELECT generate_series(1, 3000)")
+		func() {
+			defer func() { _ = recover() }()
+			_ = db.during(build, 3, func() { panic("lost") })
+		}()
+		db.expect("SELECT * FROM tidewater.builds()", "t|t_pkey")
+		db.expect("SELECT count(*) FROM pg_class WHERE relname = 't_pkey'", "0")
+		db.must("INSERT INTO t VALUES (1), (3000), (NULL); DELETE FROM t WHERE a = 1 OR a IS NULL")
+		if _, err := db.online(build, func(int) {}); codeOf(err) != pgerr.UniqueViolation {
+			t.Errorf("%s over a duplicate ended with %v", build, err)
+		}
+		db.must("DELETE FROM t WHERE a = 3000")
+		if _, err := db.online(build, func(int) {}); err != nil {
+			t.Errorf("%s ended with %v", build, err)
+		}
+		db.expect("SELECT count(*) FROM tidewater.builds()", "0")
+		if _, err := db.runIn(db.begin(txn.Serializable), "INSERT INTO t VALUES (2999)"); codeOf(err) != pgerr.UniqueViolation {
+			t.Errorf("after %s a duplicate got %v", build, err)
+		}
+	}
+}
+
+func TestWhatOvertakesABuildWins(t *testing.T) {
+	const index = "CREATE UNIQUE INDEX x ON t (a)"
+	for _, c := range []struct {
+		build, other string
+		want         pgerr.Code
+		indexes      string
+	}{
+		{index, "INSERT INTO t VALUES (1)", pgerr.UniqueViolation, "0"},
+		{index, "INSERT INTO t VALUES (3000)", pgerr.UniqueViolation, "0"},
+		{"ALTER TABLE t ADD PRIMARY KEY (a)", "INSERT INTO t VALUES (NULL)", "23502", "0"},
+		{"CREATE INDEX x ON t ((1 / a))", "INSERT INTO t VALUES (0)", "22012", "0"},
+		{index, index, "42P07", "1"},
+		{"CREATE UNIQUE INDEX IF NOT EXISTS x ON t (a)", index, "", "1"},
+		{index, "TRUNCATE t", "", "1"},
+		{index, "ALTER TABLE t ADD PRIMARY KEY (a)", "", "2"},
+	} {
+		for n := 2; n <= 4; n++ {
+			db := newDatabase(t, "CREATE TABLE t (a int); INSERT INTO t SELECT generate_series(1, 3000)")
+			if err := db.during(c.build, n, func() { db.must(c.other) }); codeOf(err) != c.want {
+				t.Errorf("%s, with %s in its step %d, ended with %v", c.build, c.other, n, err)
+			}
+			db.expect("SELECT count(*) FROM pg_index", c.indexes)
+			db.expect("SELECT count(*) FROM tidewater.builds()", "0")
+		}
+	}
+}
+
 func TestChangesOutliveTheSchema(t *testing.T) {
 	db := newDatabase(t, "CREATE TABLE t (a numeric, b text UNIQUE); INSERT INTO t VALUES (1.50, 'x')")
 	writes := []string{"UPDATE t SET b = 'y'", "UPDATE t SET b = 'z'"}

@@ -3,9 +3,12 @@ package exec
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"slices"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )
 
@@ -23,6 +26,9 @@ import (
 // good row. These mark. Invariant: a row with a mark in Progress is fully reflected in what is built,
 // and a row without one is not there at all. Whoever first reflects a row, the backfill or a writer,
 // inserts its mark, so if they race they conflict. Updates that leave the index alone do not.
+//
+// A build is undecided, and its builder may be gone, so no writer may fail on its account. One whose
+// row does not fit commits all the same, and spoils the build, which then fails with that error.
 type Build struct {
 	// Progress is 0 if the whole build is one transaction, which needs neither.
 	Progress keys.Table
@@ -51,8 +57,29 @@ func (b *Build) claim(f *Frame, row keys.Key) bool {
 	return true
 }
 
+// spoiler returns the key of the error that has spoiled a build. No mark is so short.
+func spoiler(progress keys.Table) keys.Key { return keys.Append(nil, progress, nil) }
+
+// RequireUnspoiled raises the error that a writer has met in a build, if any has.
+func RequireUnspoiled(r *Run, progress keys.Table, mode txn.ReadMode) {
+	if stored := r.Get(spoiler(progress), mode); stored != nil {
+		err := new(pgerr.Error)
+		fail.If(json.Unmarshal(stored, err))
+		fail.Raise(err)
+	}
+}
+
 // apply is a writer's part.
 func (b *Build) apply(f *Frame, w *Writer, hasOld, hasNew bool) {
+	mark := f.Mark()
+	err := fail.Try(func() { b.keepUp(f, w, hasOld, hasNew) })
+	if fail.If(f.TxErr); err != nil {
+		f.Unwind(mark)
+		f.Put(spoiler(b.Progress), fail.Must(json.Marshal(pgerr.From(err))))
+	}
+}
+
+func (b *Build) keepUp(f *Frame, w *Writer, hasOld, hasNew bool) {
 	if b.Index != nil {
 		if b.Index.prepare(f, hasOld, hasNew); bytes.Equal(f.oldEntry, f.entry) {
 			return
@@ -67,6 +94,9 @@ func (b *Build) apply(f *Frame, w *Writer, hasOld, hasNew bool) {
 			f.Write(keys.Update, f.entry, f.key)
 		}
 		return
+	}
+	if f.Get(spoiler(b.Progress), txn.Guard) != nil {
+		return // The invariant no longer holds.
 	}
 	row := w.Old
 	if hasNew {

@@ -115,7 +115,7 @@ func (u *Unit) bestPath(it *item, conditions []*expr, want request) *path {
 	}
 	best.fit(facts, want)
 	for _, index := range it.table.Indexes {
-		if index.Progress != 0 {
+		if !index.Exists() {
 			continue
 		}
 		values, where := u.indexExprs(it.table, index, it.row)

@@ -129,7 +129,7 @@ func (u *Unit) writer(t *exec.Table, oldRow, newRow int, changed slots) *exec.Wr
 	for _, index := range t.Indexes {
 		switch x, reads := u.indexWriter(t, index, oldRow, newRow); {
 		case !w.KeyChanges && !reads.meets(changed) && len(changed) < len(t.Columns):
-		case index.Progress != 0:
+		case !index.Exists():
 			w.Builds = append(w.Builds, exec.Build{Progress: index.Progress, Index: x})
 		default:
 			w.Indexes = append(w.Indexes, x)

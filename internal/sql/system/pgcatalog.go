@@ -71,7 +71,7 @@ func relationViews() []plan.Native {
 		}),
 		view("pg_tables", "schemaname name, tablename name, tableowner name, hasindexes bool", func(c *catalog.Catalog, emit func(row)) {
 			for _, t := range c.Tables {
-				emit(row{"schemaname": "public", "tablename": t.Name, "tableowner": t.Owner, "hasindexes": len(t.Key)+len(t.Indexes) > 0})
+				emit(row{"schemaname": "public", "tablename": t.Name, "tableowner": t.Owner, "hasindexes": hasIndex(t)})
 			}
 		}),
 		view("pg_indexes", "schemaname name, tablename name, indexname name, indexdef text", func(c *catalog.Catalog, emit func(row)) {
@@ -93,7 +93,7 @@ func classRows(c *catalog.Catalog, emit func(row)) {
 			"reltuples": -1.0, // which says that it is not known
 		}
 		if r.index == nil {
-			class["relhasindex"], class["relchecks"], class["relacl"] = len(t.Key)+len(t.Indexes) > 0, len(t.Checks), accessList(t.Owner, t.Grants)
+			class["relhasindex"], class["relchecks"], class["relacl"] = hasIndex(t), len(t.Checks), accessList(t.Owner, t.Grants)
 		} else {
 			class["relam"], class["relkind"], class["relnatts"], class["relreplident"] = btreeOID, "i", len(r.index.Columns), "n"
 		}
@@ -118,7 +118,7 @@ func indexRows(c *catalog.Catalog, emit func(row)) {
 		if x := r.index; x != nil {
 			emit(row{
 				"indexrelid": r.oid, "indrelid": r.table.OID, "indnatts": len(x.Columns), "indnkeyatts": len(x.Columns), "indisunique": x.Unique,
-				"indisprimary": r.primary, "indimmediate": true, "indisvalid": x.Progress == 0, "indkey": r.ordinals(),
+				"indisprimary": r.primary, "indimmediate": true, "indisvalid": true, "indkey": r.ordinals(),
 				"indoption": r.options(), "indpred": orNull(x.Where),
 			})
 		}
@@ -201,4 +201,8 @@ func emptyViews() (views []plan.Native) {
 		views = append(views, view(name, columns, nil))
 	}
 	return views
+}
+
+func hasIndex(t *catalog.Table) bool {
+	return len(t.Key) > 0 || slices.ContainsFunc(t.Indexes, (*catalog.Index).Exists)
 }

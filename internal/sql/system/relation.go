@@ -35,7 +35,9 @@ func relations(c *catalog.Catalog) iter.Seq[relation] {
 				all = append(all, relation{t.KeyOID, t.KeyName, t, key, true})
 			}
 			for _, index := range t.Indexes {
-				all = append(all, relation{index.OID, index.Name, t, index, false})
+				if index.Exists() {
+					all = append(all, relation{index.OID, index.Name, t, index, false})
+				}
 			}
 			for _, r := range all {
 				if !yield(r) {

@@ -26,7 +26,10 @@ func tidewaterFunctions() []plan.Native {
 		param("commit_ts", types.Int8), param("start_ts", types.Int8), param("name", types.Text), param("table_name", types.Text),
 		param("op", types.Text), param("key", types.JSONB), param("new_row", types.JSONB))
 	changeFeed.ReadsCatalog = true
+	unfinished := define("builds", builds, nil, param("table_name", types.Text), param("index_name", types.Text))
+	unfinished.ReadsCatalog = true
 	return []plan.Native{
+		unfinished,
 		status,
 		define("last_transaction", lastTransaction, nil,
 			param("start_ts", types.Int8), param("commit_ts", types.Int8), param("attempts", types.Int4)),
@@ -49,6 +52,20 @@ func lastTransaction(_ *catalog.Catalog, f *exec.Frame) {
 		last.Commit = 0
 	}
 	f.Return(timestamp(last.Start), timestamp(last.Commit), types.NewInt(int64(last.Attempts)))
+}
+
+// builds lists the indexes and primary keys that are being built, or whose builders have gone.
+func builds(c *catalog.Catalog, f *exec.Frame) {
+	for _, t := range c.Tables {
+		if t.Successor != nil {
+			f.Return(types.NewText(t.Name), types.NewText(t.Successor.KeyName))
+		}
+		for _, index := range t.Indexes {
+			if !index.Exists() {
+				f.Return(types.NewText(t.Name), types.NewText(index.Name))
+			}
+		}
+	}
 }
 
 func nodeStatus(_ *catalog.Catalog, f *exec.Frame) {
