@@ -44,3 +44,13 @@ in each other site, for 500 ms. With at most a third wrong, a healthy clock can 
   sat out a cut. They would have needed hours to rejoin (834df24, 9ff6f85).
 - Without the 500 ms, stepping all clocks together would fence every node for a moment, since each compares
   its new time with the others' last pings.
+
+## When every clock is wrong at boot
+
+A running cluster ignores a jump, but one that starts afresh has nothing else to go by. With all clocks a day ahead, names
+that were 20 s old expired, and `tidewater.outcome` said `false` of an acknowledged commit. A black-box test found that (21354f8).
+
+We could have had each store keep its own account of running time. That needs a new record on disk, and a rebuilt store has none.
+Instead, an epoch that begins over a minute after its predecessor's cut says so (`Epoch.Resumed`), and the ages of names and
+history count from then. The price is that after a real outage they are kept for up to twice as long. Timestamps stay ahead,
+since they cannot go back.

@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/internal/clock"
 	"tidewater/internal/keys"
@@ -39,6 +40,9 @@ type Epoch struct {
 	Number  EpochNumber
 	// Start is the previous epoch's cut. Every commit of this epoch lies above it [R7].
 	Start clock.Timestamp
+	// Resumed is when the cluster last went on after its time had leapt, or 0. It was down for a while,
+	// or all its clocks were wrong when it started. Nobody can tell which, so ages count from then.
+	Resumed clock.Timestamp
 	// Reason says why the previous epoch ended.
 	Reason  string
 	Members []Member
@@ -120,6 +124,9 @@ func (e *Epoch) Sites() []Site {
 	return sites
 }
 
+// Age returns how long before now a timestamp surely was.
+func (e *Epoch) Age(ts, now clock.Timestamp) time.Duration { return now.Sub(max(ts, e.Resumed)) }
+
 // Never is the cut of an epoch that has not ended.
 const Never = clock.Timestamp(1<<63 - 1)
 
@@ -154,6 +161,7 @@ func (e *Epoch) Fields(c *wire.Codec) {
 	wire.Fixed(c, &e.Cluster)
 	wire.Int(c, &e.Number)
 	wire.Fixed(c, &e.Start)
+	wire.Int(c, &e.Resumed)
 	wire.String(c, &e.Reason)
 	wire.Slice(c, &e.Members)
 	wire.Slice(c, &e.Logs)

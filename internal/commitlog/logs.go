@@ -198,6 +198,12 @@ func (l *Logs) Flush() time.Duration {
 	return wait
 }
 
+// age goes by the frontier, since the clock may leap before the epoch that says so.
+func (l *Logs) age(ts clock.Timestamp) time.Duration {
+	frontier := l.board.Store.Load().Frontier // The view that is loaded after it has its epoch.
+	return l.board.View.Load().Epoch.Age(ts, frontier)
+}
+
 // trimHistory removes the oldest segments, while they are beyond the retention and stores in two
 // sites have their commits on disk.
 func (l *Logs) trimHistory() {
@@ -209,7 +215,7 @@ func (l *Logs) trimHistory() {
 			break
 		}
 		_, known := l.epoch.CutOf(oldest.files.name.Epoch)
-		if known && total <= l.retention.Bytes && l.board.Clock.Now().Sub(through) <= l.retention.Age {
+		if known && total <= l.retention.Bytes && l.age(through) <= l.retention.Age {
 			break
 		}
 		if flushed == 0 {

@@ -143,6 +143,11 @@ func (r *replica) finish(ready raft.Ready) {
 func (r *replica) seal(steward cluster.NodeID, m *Seal, view *cluster.View) {
 	if r.raft != nil {
 		r.parts = r.leads || !view.Running(r.voters[0]) || view.Peer(r.voters[0].Node).Quiet
+		if r.parts && !r.leads && len(r.voters) == 3 {
+			// Under load the other follower's parting may not reach back far enough.
+			r.copyFrom = r.voters[3-r.place].Node
+			r.env.Send(r.copyFrom, actor.CommitLog, &tailRequest{r.files.name, r.files.next(), tailBytes})
+		}
 	}
 	r.raft, r.steward = nil, steward
 	r.report()
@@ -206,7 +211,13 @@ func (r *replica) sendTail(to cluster.NodeID, m *tailRequest) {
 }
 
 func (r *replica) takeTail(m *tail) {
-	if r.raft != nil || r.copyFrom == "" || r.writingSince != 0 || m.first < r.files.next() || len(m.entries) == 0 {
+	if r.raft != nil || r.copyFrom == "" || r.writingSince != 0 {
+		return
+	}
+	if had := min(r.files.next()-m.first, uint64(len(m.entries))); m.first < r.files.next() {
+		m.first, m.entries = m.first+had, m.entries[had:]
+	}
+	if len(m.entries) == 0 {
 		return
 	}
 	if m.first > r.files.next() {

@@ -72,7 +72,7 @@ func (l *Logs) lacking() (cluster.Past, cluster.LogID, bool) {
 		return cluster.Past{}, 0, false
 	}
 	for _, past := range slices.Backward(l.epoch.Past) {
-		if l.board.Clock.Now().Sub(past.Cut) > l.retention.Age*3/4 {
+		if l.age(past.Cut) > l.retention.Age*3/4 {
 			break
 		}
 		for id, holders := range past.Holders {
@@ -82,7 +82,7 @@ func (l *Logs) lacking() (cluster.Past, cluster.LogID, bool) {
 			}
 			// A node that was empty at the seal has got only the log's end.
 			if r := l.replica(name); r == nil || r.files.closed() < past.Cut ||
-				r.files.after > past.Start && l.board.Clock.Now().Sub(r.files.after) < l.retention.Age*3/4 {
+				r.files.after > past.Start && l.age(r.files.after) < l.retention.Age*3/4 {
 				return past, name.Log, true
 			}
 			l.restoring.settled[name] = true

@@ -22,7 +22,9 @@ const (
 	maxNews    = 2 * time.Second
 	// If no frontier has moved for this long, for no reason that is known, a new epoch is tried.
 	stallLimit = 8 * time.Second
-	wishLife   = 30 * time.Second
+	// A gap of leap between two epochs may not have been real time.
+	leap     = time.Minute
+	wishLife = 30 * time.Second
 	// maxPast bounds the epochs that are remembered for the change feed's sake alone.
 	maxPast = 1000
 )
@@ -180,8 +182,15 @@ func (c *Control) succeed(next *cluster.Epoch, past cluster.Past, view *cluster.
 		return next
 	}
 	next.Start, next.Past = past.Cut, append(slices.Clone(c.epoch.Past), past)
+	now := c.board.Clock.Now()
+	for _, member := range c.epoch.Members {
+		now = max(now, c.peer(member.ID).last.steady)
+	}
+	if next.Resumed = c.epoch.Resumed; now.Sub(past.Cut) > leap {
+		next.Resumed = now
+	}
 	for flushed := view.Flushed(); len(next.Past) > 1 && next.Past[0].Cut <= flushed &&
-		(len(next.Past) > maxPast || past.Cut.Sub(next.Past[0].Cut) > c.settings.HistoryAge); {
+		(len(next.Past) > maxPast || next.Age(next.Past[0].Cut, past.Cut) > c.settings.HistoryAge); {
 		next.Past = next.Past[1:]
 	}
 	return next

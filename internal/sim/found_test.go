@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/commitlog"
 	"tidewater/internal/keys"
 	"tidewater/internal/transport"
+	"tidewater/internal/txn"
 )
 
 // Bugs that random runs have found. They are kept as scripts, since any change to the code gives a
@@ -199,4 +200,22 @@ func TestSiteIsDestroyedWhileAnotherIsRebuiltFromIt(t *testing.T) {
 		s.runFor(10 * time.Second)
 		s.east.start()
 	}, func(s *shape) { s.settings.HistoryAge, s.segmentBytes = 100*ms, 256 })
+}
+
+// The whole cluster starts with its clocks two days ahead. What it has just done is not two days old.
+func TestLeapInTimeExpiresNothing(t *testing.T) {
+	script(t, func(s *stage) {
+		op := s.gets(s.submit(s.east, request{steps: []step{credit(1)}, Options: txn.Options{Name: "fare"}}), "")
+		for _, m := range s.machines {
+			m.kill()
+			m.setClock(48*time.Hour, 0)
+		}
+		s.startAll()
+		s.within(10*time.Second, "all serve", s.allServe)
+		s.runFor(20 * time.Second)
+		var asked, followed *operation
+		s.west.process.spawn(func(c *client) { asked = c.askOutcome("fare"); c.followChanges(); followed = c.busy })
+		s.within(2*time.Second, "both are answered", func() bool { return followed != nil })
+		s.expect(asked.outcome.committed == op.Commit && followed.err == nil, "the name and the history are kept")
+	}, func(s *shape) { s.segmentBytes = 256 })
 }

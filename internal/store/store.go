@@ -230,6 +230,9 @@ func (s *Store) background(lane actor.Lane, work func() error, done func()) {
 
 func (s *Store) fail(err error) { s.env.Crash(fmt.Errorf("%w: %w", ErrDamaged, err)) }
 
+// Resume makes the ages of names count from a timestamp, before which the cluster's time has leapt.
+func (s *Store) Resume(at clock.Timestamp) { s.writer.resumed.Store(int64(at)) }
+
 // Tend does what time has made due. The view's pins say which snapshots are still being read.
 func (s *Store) Tend(view *cluster.View) {
 	l, now := s.open(), s.env.Now()

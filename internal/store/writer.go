@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/clock"
@@ -23,6 +24,8 @@ const (
 type writer struct {
 	engine  Engine
 	nameAge time.Duration
+	// resumed is the epoch's. It is set by the core.
+	resumed atomic.Int64
 	// at is the last checkpoint's timestamp, and swept where the expiry queue now begins.
 	at    clock.Timestamp
 	swept []byte
@@ -86,7 +89,11 @@ func (w *writer) expire(batch Batch, now clock.Timestamp) error {
 		if err != nil {
 			return errors.Join(err, it.Close())
 		}
-		if value != nil && binary.BigEndian.Uint64(value) == binary.BigEndian.Uint64(it.Value()) {
+		switch spared := clock.Timestamp(w.resumed.Load()).Add(w.nameAge); {
+		case value == nil || binary.BigEndian.Uint64(value) != binary.BigEndian.Uint64(it.Value()):
+		case keys.Key(key).Table() == keys.NameTable && now < spared:
+			batch.Set(expiryKey(spared, key), it.Value())
+		default:
 			batch.Delete(key)
 		}
 		batch.Delete(it.Key())
