@@ -44,7 +44,8 @@ type txn struct {
 	// floor is the highest timestamp that its reads rest on, or that an owner has reported.
 	floor clock.Timestamp
 	// changed says that something it read has been written since its last attempt, and stale that its
-	// first attempt is aborted and beyond amending.
+	// first attempt is aborted and beyond amending. tooOld says that memory does not reach back to it.
+	// Invariant: stale and tooOld are never cleared, and only a rerun commits a stale transaction.
 	stale, changed, tooOld bool
 	reruns                 int
 

@@ -248,7 +248,12 @@ func (c *Client) reviewRequests(now time.Duration) {
 	var lost []*request
 	c.sent = slices.DeleteFunc(c.sent, func(r *request) bool {
 		peer := view.Peer(r.to)
-		gone := !peer.Alive || peer.Since > r.sent && r.to != c.board.Self.Node || peer.Quiet && now > r.sent+reviewEvery+2*peer.RTT || now > r.sent+replyTimeout+2*peer.RTT ||
+		timeout := replyTimeout
+		if peer.Quiet {
+			timeout = reviewEvery
+		}
+		wasAway := !peer.Alive || peer.Since > r.sent && r.to != c.board.Self.Node
+		gone := wasAway || now > r.sent+timeout+2*peer.RTT ||
 			slices.ContainsFunc(r.pieces, func(p piece) bool { return now > p.read.Deadline })
 		if gone {
 			lost = append(lost, r)

@@ -18,7 +18,6 @@ const (
 	// only add conflicts, and lets a transaction read without bound.
 	maxTracked = 1 << 20
 
-	firstPage, lastPage = 128, 8192
 	// stepsPerCheck is how often Step looks whether the attempt may go on.
 	stepsPerCheck = 256
 	// maxBrought bounds the rows that a request brings along for a rerun.
@@ -88,15 +87,6 @@ type row struct {
 	// uses counts the times that it was got or set, and recipe is as given to Amendable.
 	uses   int
 	recipe []byte
-}
-
-type spanRead struct {
-	span    keys.Span
-	guarded bool
-	filter  []byte
-	// rows are those read, unless the read is partial: there were too many to keep.
-	rows    []recent.Row
-	partial bool
 }
 
 type undo struct {
@@ -309,137 +299,4 @@ func (a *attempt) Step() error {
 		return nil
 	}
 	return a.proceed(a.steps)
-}
-
-// Scan implements Tx.
-func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
-	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
-	whole := store.Scan{Span: span, Buckets: span.Buckets(), Reverse: opts.Reverse, Limit: firstPage}
-	if opts.Expect > 0 {
-		whole.Limit = min(opts.Expect+1, lastPage)
-	}
-	a.locked = a.locked || opts.Mode == ForUpdate
-	read := spanRead{span: span, guarded: opts.Mode == Guard, filter: bytes.Clone(opts.Filter)}
-	// A visit that fails has seen the rows so far as well, and its error may be the answer.
-	defer func() { a.readSpan(read, opts.Reverse) }()
-
-	own := whole.Sort(a.writesIn(span))
-	for i := 0; opts.Match != nil && i < len(own); i++ {
-		if r := &own[i]; r.Value != nil && !opts.Match(r.Key, r.Value) {
-			r.Value = nil
-		}
-	}
-	for q := whole; ; q.Limit = min(4*q.Limit, lastPage) {
-		page, err := a.scan(&q, opts.Filter)
-		if err != nil {
-			return err
-		}
-		ownHere := own
-		if page.More {
-			ownHere = q.Before(own, page.Edge)
-		}
-		if own = own[len(ownHere):]; opts.Match != nil {
-			page.Rows = matching(page.Rows, opts.Match)
-		}
-		for _, r := range q.Overlay(page.Rows, ownHere) {
-			more, err := a.visitRow(r, opts.Mode, visit)
-			if !more || err != nil {
-				edge := q.EdgeAfter(r.Key)
-				read.span, _ = whole.Split(edge)
-				a.bring(&read, q.Before(page.Rows, edge))
-				return err
-			}
-		}
-		if a.bring(&read, page.Rows); !page.More {
-			return nil
-		}
-		_, q.Span = q.Split(page.Edge)
-	}
-}
-
-func matching(rows []recent.Row, match Match) (kept []recent.Row) {
-	for _, r := range rows {
-		if r.Value != nil && match(r.Key, r.Value) {
-			kept = append(kept, r)
-		}
-	}
-	return kept
-}
-
-func (a *attempt) visitRow(found recent.Row, mode ReadMode, visit func(keys.Key, []byte) (bool, error)) (bool, error) {
-	if found.Value == nil {
-		return true, nil
-	}
-	if mode == ForUpdate && a.untracked(found.Key) {
-		a.readTable(found.Key.Table(), true)
-	} else if mode == ForUpdate && found.Version != ownVersion {
-		r := &a.rows[a.touch(found.Key)]
-		r.Version, r.Value, r.fetched, r.read, r.guarded = found.Version, found.Value, true, true, true
-	}
-	return visit(found.Key, found.Value)
-}
-
-// ownVersion marks the attempt's own writes among the rows of a scan.
-const ownVersion = -1
-
-func (a *attempt) writesIn(span keys.Span) (found []recent.Row) {
-	consider := func(r *row) {
-		if r.op != 0 && span.Contains(r.Key) {
-			found = append(found, recent.Row{Key: r.Key, Version: ownVersion, Value: r.written})
-		}
-	}
-	if a.writes == 0 {
-		return nil
-	}
-	if a.byHash == nil {
-		for i := range a.rows {
-			consider(&a.rows[i])
-		}
-		return found
-	}
-	if a.byShelf == nil {
-		a.byShelf = map[recent.Shelf][]int32{}
-		for i := range a.rows {
-			if a.rows[i].op != 0 {
-				a.shelve(i)
-			}
-		}
-	}
-	for bucket := range span.Buckets().Each() {
-		for _, i := range a.byShelf[recent.ShelfOf(bucket, span.Table)] {
-			consider(&a.rows[i])
-		}
-	}
-	return found
-}
-
-func (a *attempt) bring(read *spanRead, rows []recent.Row) {
-	if a.brought += len(rows); a.brought <= maxBrought {
-		read.rows = append(read.rows, rows...)
-	} else if len(rows) > 0 {
-		read.partial = true
-	}
-}
-
-func (a *attempt) readSpan(read spanRead, reverse bool) {
-	if len(a.spans) >= maxTracked/16 {
-		a.readTable(read.span.Table, read.guarded)
-		return
-	}
-	if reverse {
-		slices.Reverse(read.rows)
-	}
-	a.spans = append(a.spans, read)
-}
-
-// readTable records a read of a whole table, in place of one that there is no room to record.
-func (a *attempt) readTable(table keys.Table, guarded bool) {
-	a.brought = maxBrought + 1
-	for i := len(a.spans) - 1; i >= 0; i-- {
-		if s := &a.spans[i]; s.span.Table == table && !s.span.Narrow && len(s.span.Start)+len(s.span.End) == 0 {
-			s.guarded, s.partial = s.guarded || guarded, true
-			return
-		}
-	}
-	a.spans = append(a.spans, spanRead{span: keys.Span{Table: table}, guarded: guarded})
 }
