@@ -107,4 +107,26 @@ var bugs = []bug{
 		{"control/council.go", "now > s.campaigned+wait)", "now > s.campaigned)"},
 		{"control/council.go", "false, now+time.Duration(", "false, now+wait+time.Duration("},
 	}},
+
+	// These break what spares transactions a conflict or a wait.
+	{name: "filter-misses-a-phantom", edits: []edit{
+		{"adjudicator/spans.go", "return read || value != nil && s.match(key, value)", "return read"},
+	}},
+	{name: "filter-misses-a-row-that-leaves", edits: []edit{
+		{"adjudicator/spans.go", "return read || value != nil &&", "return read && value == nil || value != nil &&"},
+	}},
+	{name: "definitions-go-unchecked", edits: []edit{
+		{"adjudicator/schema.go", "t.claims.altering == 0 && t.memory.untouched(keys.SchemaTable, x.checked)", "t.claims.altering == 0"},
+	}},
+	{name: "window-goes-stale", edits: []edit{
+		{"adjudicator/decide.go", "t.windows.apply(w)", ""},
+	}},
+	{name: "gathered-spans-go-by-bucket", edits: []edit{
+		{"cluster/owners.go", "case !o.Gathered(span.Table):", "case true:"},
+		{"txn/submissions.go", "len(g.streams) == 1 ||", "len(g.streams) == 1 || call.ID%2 == 0 && ("},
+		{"txn/submissions.go", "g.owners.Gathered(s.Span.Table) }) {", "g.owners.Gathered(s.Span.Table) })) {"},
+	}},
+	{name: "gap-goes-unchecked", edits: []edit{
+		{"adjudicator/gaps.go", "return g.at, true", "return t.last, true"},
+	}},
 }
