@@ -190,7 +190,7 @@ func (t *tenure) takeGrant(x *txn, m *grant) {
 			return row.Version <= span.asOf || !span.span.Contains(row.Key)
 		})
 		// A rerun needs those that do not match too: they may supersede one that it finds here.
-		if x.checkSpan(span, slices.Values(newer)); x.program != nil {
+		if x.checkSpan(span, slices.Values(newer)); x.program != nil && !span.bare {
 			span.take(newer)
 		}
 	}

@@ -81,6 +81,8 @@ type SpanRead struct {
 	Span   keys.Span
 	Filter []byte
 	Rows   []recent.Row
+	// Bare says that the rows were too many to send. A rerun fetches them.
+	Bare bool
 }
 
 // Submit writes a request to the stream to its decider.
@@ -184,6 +186,7 @@ func (r *Request) Fields(c *wire.Codec) {
 			r.Spans[i].Rows = nil // An earlier request may still be using them.
 		}
 		wire.Bytes(c, &r.Spans[i].Filter)
+		wire.Bool(c, &r.Spans[i].Bare)
 		wire.Slice(c, &r.Spans[i].Rows)
 	}
 	wire.Len(c, &r.Relies)

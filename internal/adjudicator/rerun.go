@@ -41,7 +41,7 @@ const (
 	// A transaction that still needs more after this many extensions goes back to its gateway.
 	maxExtensions = 16
 	maxItems      = 2048
-	// A scan fetches fetchRows, or readAhead where others are evidently eating through the same range.
+	// A scan fetches fetchRows, or readAhead where that is evidently too few.
 	fetchRows, readAhead = 64, 1024
 	fetchTimeout         = 3 * time.Second
 )
@@ -135,7 +135,7 @@ func (s *source) Get(key keys.Key) []byte {
 		return item.value
 	}
 	for i := range s.x.spans {
-		if span := &s.x.spans[i]; span.span.Contains(key) {
+		if span := &s.x.spans[i]; !span.bare && span.span.Contains(key) {
 			if value, known := s.t.get(span, key); known {
 				return value
 			}
@@ -170,10 +170,12 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 		return pageOf(w.rows, w.span, q)
 	}
 	var best *spanItem
-	refiltered := false
+	refiltered, long := false, s.windowed || s.x.extensions > 0
 	for i := range s.x.spans {
 		switch span := &s.x.spans[i]; {
 		case !coversFirst(span.span, q):
+		case span.bare:
+			long = true
 		case span.filter != nil && !bytes.Equal(span.filter, filter):
 			refiltered = true
 		case best == nil || reachesFurther(span.span, best.span, q.Reverse):
@@ -185,7 +187,7 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 		s.lost = s.lost || refiltered && !q.Span.Narrow && len(q.Span.Start)+len(q.Span.End) == 0
 		missing := *q
 		missing.Span.Start, missing.Span.End = bytes.Clone(q.Span.Start), bytes.Clone(q.Span.End)
-		if missing.Limit = fetchRows; s.windowed || s.x.extensions > 0 {
+		if missing.Limit = fetchRows; long {
 			missing.Limit = readAhead
 		}
 		s.missingScans = append(s.missingScans, missing)
@@ -196,7 +198,7 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 		s.lost = true
 		return store.Page{}
 	}
-	if newer >= hotWrites || s.windowed && len(best.first) > fetchRows {
+	if newer >= hotWrites || s.x.extensions > 0 && len(best.first) > fetchRows {
 		s.t.openWindow(best, q, filter)
 	}
 	return pageOf(best.rows, best.span, q)

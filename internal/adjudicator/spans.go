@@ -35,6 +35,8 @@ type spanItem struct {
 	// rows are its content in order, if the transaction can be run again. They include deletions,
 	// and with a filter may leave out rows that do not match. first are those that the first attempt read.
 	rows, first []recent.Row
+	// bare says that it is only to be checked, and has no rows.
+	bare bool
 	// current says that rows also have what this adjudicator remembers, as of the last check.
 	current bool
 	// match is made from filter. Both are nil if the scan wanted every row.
@@ -43,7 +45,7 @@ type spanItem struct {
 }
 
 func (t *tenure) addSpan(x *txn, read SpanRead, asOf clock.Timestamp) {
-	s := spanItem{span: read.Span, asOf: asOf, own: t.owners.Share(t.log, read.Span), rows: read.Rows, first: read.Rows, filter: read.Filter}
+	s := spanItem{span: read.Span, asOf: asOf, own: t.owners.Share(t.log, read.Span), rows: read.Rows, first: read.Rows, filter: read.Filter, bare: read.Bare}
 	if s.filter != nil {
 		s.match = t.reruns.Compile(s.filter)
 	}

@@ -62,7 +62,9 @@ type attempt struct {
 	writes, writeBytes int
 	// locked says that something was read for update.
 	locked bool
-	// brought counts the rows kept in spans, or passes maxBrought if some were not kept.
+	// rooted says that it has done what only a gateway can.
+	rooted bool
+	// brought counts the rows that scans have read, of which maxBrought are kept.
 	brought int
 	steps   int
 	// few is where a few rows are read without allocating.

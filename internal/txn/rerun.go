@@ -16,6 +16,7 @@ import (
 const (
 	maxRerunSteps = 16 << 10
 	maxRerunBytes = 512 << 10
+	maxScanned    = 4096
 )
 
 var errNotHere = errors.New("the transaction cannot be run beside an adjudicator")
@@ -65,7 +66,7 @@ func appendProgram(buf []byte, name string, program []byte) []byte {
 
 // rerunnable reports whether the attempt was small enough to be run again beside an adjudicator.
 func (a *attempt) rerunnable(program, answer []byte) bool {
-	if program == nil || a.steps > maxRerunSteps/2 || a.brought+len(a.rows)+len(a.spans) > maxBrought {
+	if program == nil || a.rooted || a.steps > maxRerunSteps/2 || a.brought > maxScanned || len(a.rows)+len(a.spans) > maxBrought {
 		return false
 	}
 	size := len(program) + len(answer) + a.writeBytes

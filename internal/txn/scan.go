@@ -145,12 +145,12 @@ func (a *attempt) readSpan(read spanRead, reverse bool) {
 
 // readTable records a read of a whole table, in place of one that there is no room to record.
 func (a *attempt) readTable(table keys.Table, guarded bool) {
-	a.brought = maxBrought + 1
+	a.rooted = true
 	for i := len(a.spans) - 1; i >= 0; i-- {
 		if s := &a.spans[i]; s.span.Table == table && !s.span.Narrow && len(s.span.Start)+len(s.span.End) == 0 {
 			s.guarded, s.partial = s.guarded || guarded, true
 			return
 		}
 	}
-	a.spans = append(a.spans, spanRead{span: keys.Span{Table: table}, guarded: guarded})
+	a.spans = append(a.spans, spanRead{span: keys.Span{Table: table}, guarded: guarded, partial: true})
 }

@@ -155,7 +155,7 @@ func (s *session) checkAge() error {
 
 // Outcome implements Tx.
 func (s *session) Outcome(name string) (clock.Timestamp, error) {
-	s.attempt.brought = maxBrought + 1 // Only a gateway can ask.
+	s.attempt.rooted = true
 	return s.g.outcome(s.ctx, name, s.waited)
 }
 

@@ -79,9 +79,11 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 // request returns what an adjudicator needs to check the read, and if rerun to make it again.
 func (read *spanRead) request(rerun bool) adjudicator.SpanRead {
 	switch {
+	case read.partial:
+		return adjudicator.SpanRead{Span: read.span, Bare: true}
 	case rerun:
 		return adjudicator.SpanRead{Span: read.span, Filter: read.filter, Rows: read.rows}
-	case read.partial || read.filter == nil:
+	case read.filter == nil:
 		return adjudicator.SpanRead{Span: read.span}
 	}
 	matched := make([]recent.Row, len(read.rows))

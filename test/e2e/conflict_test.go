@@ -104,8 +104,21 @@ func testFilteredScansOfHotRows(t *testing.T, l *lab.Lab) {
 	admin.expect(fmt.Sprintf("6|%d|%[1]d", clients*each/2), "SELECT count(*), min(n), max(n) FROM herd WHERE n > 0")
 }
 
+// Each request reads more rows than it can bring along, and all that it reads keep changing.
+func testLongScansOfHotRows(t *testing.T, l *lab.Lab) {
+	const clients, each = 12, 5
+	admin := connect(t, l, "central")
+	admin.must("CREATE TABLE ladder (id int PRIMARY KEY, rung int); INSERT INTO ladder SELECT i, 0 FROM generate_series(0, 2999) i")
+	together(t, clients, func(t *testing.T, i int) {
+		c := connect(t, l, site(i))
+		for j := range each {
+			c.expect("UPDATE 1", "UPDATE ladder SET rung = (SELECT max(rung) + 1 FROM ladder) WHERE id = %d", 47*(i*each+j))
+		}
+	})
+	admin.expect(fmt.Sprintf("%d|%[1]d", clients*each), "SELECT count(DISTINCT rung), max(rung) FROM ladder WHERE rung > 0")
+}
+
 // A scan with no index does not conflict with writes to rows that match it neither before nor after.
-// Only the decider tests a filter, so that holds if one adjudicator has the whole table.
 func testFilterSparesOtherRows(t *testing.T, l *lab.Lab) {
 	east, west := connect(t, l, "east"), connect(t, l, "west")
 	east.must("CREATE TABLE flock (id int PRIMARY KEY, pen int, n bigint); INSERT INTO flock SELECT i, i / 3, 0 FROM generate_series(0, 1999) i")

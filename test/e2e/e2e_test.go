@@ -36,6 +36,7 @@ func TestContract(t *testing.T) {
 			run("RetriesWinWithinFiveAttempts", testRetriesWinWithinFiveAttempts)
 			run("WritersInFlightMissNothing", testWritersInFlightMissNothing)
 			run("FilteredScansOfHotRows", testFilteredScansOfHotRows)
+			run("LongScansOfHotRows", testLongScansOfHotRows)
 			run("FilterSparesOtherRows", testFilterSparesOtherRows)
 			run("OneOrder", testOneOrder)
 			run("Names", testNames)
