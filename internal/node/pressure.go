@@ -29,6 +29,7 @@ func (p *process) watchPressure(ctx context.Context) {
 		for _, part := range []actor.Part{actor.Adjudicator, actor.CommitLog, actor.Frontier, actor.Gateway} {
 			signs.queue = max(signs.queue, time.Duration(p.loops[part].leastDelay.Swap(0)))
 		}
+		signs.connections = p.clients.Connections()
 		decided := p.Adjudicator.Counters.Commits.Load()
 		signs.decided, decidedBefore = int64(decided-decidedBefore), decided
 		now, usual := v.adjust(signs)

@@ -17,6 +17,9 @@ const (
 	// transaction itself is slow.
 	targetExcess = 80 * time.Millisecond
 	busyDelay    = 3 * time.Millisecond
+	// Clients that have few idle connections left queue their requests where no node can see them. So with
+	// more than crowded of them waiting, the target is crowdedExcess.
+	crowded, crowdedExcess = 0.65, 55 * time.Millisecond
 	// A node that handles fewer requests a second than leastLoad is not slow on their account, and one
 	// whose own clients send fewer than leastOffered would not help another by refusing them.
 	leastLoad, leastOffered = 1000, 100
@@ -45,6 +48,9 @@ const (
 	// Refusing takes time too, and a flood of it keeps the waits long however little is admitted. So below
 	// enough of the most that the node has lately served, their target rises, by up to mostLenient times.
 	enough, mostLenient = 0.75, 2.5
+	// It rises that far also for retryMemory after more than retrying of the refused had been refused
+	// before. Such clients wait no less for it, and their backlog shrinks fastest with the node at full stretch.
+	retrying, retryMemory = 0.03, 20 * time.Second
 )
 
 // signs are what a node saw of its load since the last look.
@@ -53,8 +59,9 @@ type signs struct {
 	// scheduling is a wait for a processor, and queue the least wait for the busiest core.
 	scheduling, queue time.Duration
 	// decided counts the requests that its adjudicator took.
-	decided int64
-	epoch   cluster.EpochNumber
+	decided     int64
+	connections int
+	epoch       cluster.EpochNumber
 }
 
 // mean is a recent mean. Under load a look often falls between two batches, so one says little.
@@ -69,9 +76,11 @@ func (m *mean) add(value float64, span time.Duration) {
 // It goes by a rate, namely what the node has been serving, and only then divides by what is offered.
 // So clients that try again, or a surge that ends, change the share at once and the load not at all.
 type valve struct {
-	scheduling, queue, excess, answered mean
+	scheduling, queue, excess, answered, crowding mean
 	// These are in requests a second. used is served over a longer time, and best the height of that.
-	offered, load, served, used, best mean
+	offered, load, served, used, best, refused, repeated mean
+	// lenient is how much longer clients count as retrying.
+	lenient time.Duration
 
 	// standing is for how long there has been strain, and excused how much longer that does not count.
 	// paused is for how long hardly anything has been answered.
@@ -123,6 +132,12 @@ func (v *valve) observe(s signs) {
 	v.answered.add(float64(s.Answered), 100*time.Millisecond)
 	v.offered.add(perSecond(s.Offered), 200*time.Millisecond)
 	v.load.add(perSecond(s.Offered+s.decided), 400*time.Millisecond)
+	v.crowding.add(float64(s.Waiting)/float64(max(s.connections, 1)), 400*time.Millisecond)
+	v.refused.add(perSecond(s.Refused), time.Second)
+	v.repeated.add(perSecond(s.Repeated), time.Second)
+	if v.lenient -= pressureEvery; v.repeated > retrying*max(v.refused, leastOffered) {
+		v.lenient = retryMemory
+	}
 	// A pause, as in a fail-over, says nothing of what the node can do.
 	if served := s.Answered + s.Begun; served > 0 || !v.shut {
 		v.served.add(perSecond(served), 400*time.Millisecond)
@@ -145,13 +160,22 @@ func (v *valve) strain(elsewhere time.Duration) float64 {
 	}
 	strain := float64(max(v.standingQueue(), elsewhere)) / float64(targetDelay)
 	if v.load >= leastLoad {
-		late := float64(v.excess/max(v.answered, 1)) / float64(targetExcess)
-		if short := float64(enough * v.best / max(v.used, 1)); v.shut && short > 1 {
-			late /= min(short*short, mostLenient)
-		}
-		strain = max(strain, min(late, float64(v.scheduling)/float64(busyDelay)))
+		strain = max(strain, min(v.lateness(), float64(v.scheduling)/float64(busyDelay)))
 	}
 	return strain
+}
+
+// lateness returns how long its own clients wait beyond the floor, over the target for that.
+func (v *valve) lateness() float64 {
+	excess := float64(v.excess / max(v.answered, 1))
+	if v.lenient > 0 {
+		return excess / float64(targetExcess) / mostLenient
+	}
+	late := max(excess/float64(targetExcess), min(excess/float64(crowdedExcess), float64(v.crowding)/crowded))
+	if short := float64(enough * v.best / max(v.used, 1)); v.shut && short > 1 {
+		late /= min(short*short, mostLenient)
+	}
+	return late
 }
 
 // bears reports whether an open valve stays open.
@@ -166,8 +190,10 @@ func (v *valve) bears(strain float64, s signs) bool {
 		v.excused = max(v.excused, epochExcuse)
 	}
 	switch v.epoch = s.epoch; {
-	case strain <= 1 || v.excused > 0:
+	case strain < 0.5 || v.excused > 0:
 		v.standing = max(v.standing-pressureEvery, 0)
+	case strain <= 1:
+		v.standing = max(v.standing-pressureEvery/mildPatience, 0)
 	case strain > severe:
 		v.standing += pressureEvery
 	default:

@@ -38,7 +38,7 @@ func (p *plant) offer(rate float64, d time.Duration) (least, most float64) {
 		seen := p.answers[0]
 		p.answers = append(p.answers[1:], txn.Traffic{Answered: int64(served), Excess: time.Duration(served) * wait})
 		seen.Offered, seen.Waiting = int64(rate*look), int64(p.backlog)
-		p.share, _ = p.adjust(signs{Traffic: seen, scheduling: wait / 10, epoch: p.epoch})
+		p.share, _ = p.adjust(signs{Traffic: seen, scheduling: wait / 10, connections: 20_000, epoch: p.epoch})
 	}
 	return least, most
 }
@@ -128,6 +128,30 @@ func TestValveLetsALongPausesBacklogIn(t *testing.T) {
 	p.capacity = 10_000
 	if least, _ := p.offer(20_000, 20*time.Second); least != 20_000 {
 		t.Errorf("it admitted %.0f of 20,000", least)
+	}
+}
+
+func TestValveTellsAHiddenQueueFromClientsThatRetry(t *testing.T) {
+	for _, c := range []struct {
+		name              string
+		waiting, repeated int64
+		refuses           bool
+	}{
+		{"with connections to spare", 400, 0, false},
+		{"with nearly all connections waiting", 800, 0, true},
+		{"with clients that try again", 800, 10, false},
+	} {
+		var v valve
+		refused := false
+		for range 10 * time.Second / pressureEvery {
+			share, _ := v.adjust(signs{scheduling: 2 * busyDelay, connections: 1000, Traffic: txn.Traffic{
+				Offered: 300, Answered: 300, Excess: 300 * 70 * time.Millisecond, Waiting: c.waiting, Refused: c.repeated, Repeated: c.repeated,
+			}})
+			refused = refused || share < 1
+		}
+		if refused != c.refuses {
+			t.Errorf("%s: refusing is %v", c.name, refused)
+		}
 	}
 }
 

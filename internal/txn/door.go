@@ -26,7 +26,7 @@ type door struct {
 	credit                  atomic.Uint64
 	inFlight, inFlightBytes atomic.Int64
 	// floor is what the links make a request wait. The others are those of Traffic.
-	floor, offered, begun, answered, waiting, excess, queueElsewhere atomic.Int64
+	floor, offered, refusals, repeats, begun, answered, waiting, excess, queueElsewhere atomic.Int64
 
 	// These belong to the core. held has the short pauses and the long, each in the order of until.
 	// refused has the digests of some of the last requests refused, and is made for the first.
@@ -52,6 +52,8 @@ type refusalCall struct {
 type Traffic struct {
 	// Offered counts all who came. Of those let in, Begun began an interactive transaction.
 	Offered, Begun int64
+	// Refused counts those turned away, and Repeated those of them that had been before.
+	Refused, Repeated int64
 	// Answered counts the one-message transactions that ended. Excess is how much longer they waited
 	// than the links explain, in all.
 	Answered int64
@@ -76,6 +78,7 @@ func (g *Gateway) TakeTraffic() Traffic {
 	d := &g.door
 	return Traffic{
 		Offered: d.offered.Swap(0), Begun: d.begun.Swap(0), Answered: d.answered.Swap(0), Waiting: d.waiting.Load(),
+		Refused: d.refusals.Swap(0), Repeated: d.repeats.Swap(0),
 		Excess: time.Duration(d.excess.Swap(0)), QueueElsewhere: time.Duration(d.queueElsewhere.Load()),
 	}
 }
@@ -129,7 +132,8 @@ func (d *door) hold(call *refusalCall, now time.Duration) {
 		d.refused = make([]uint32, rememberedRefusals)
 	}
 	kind, slot, tag := 0, &d.refused[call.digest%rememberedRefusals], uint32(call.digest>>32)
-	if tag != 0 && *slot == tag {
+	if d.refusals.Add(1); tag != 0 && *slot == tag {
+		d.repeats.Add(1)
 		kind = 1
 	}
 	*slot, call.until = tag, now+refusalPauses[kind]
