@@ -41,10 +41,10 @@ func TestPatientSocketHearsOfInputOnlyAtAPoll(t *testing.T) {
 		_, err := server.Read(buffer)
 		return err
 	}
-	// becomePatient follows an input that took long, and leaves another in the socket.
+	// becomePatient leaves input in the socket.
 	becomePatient := func() {
 		p.Poll()
-		server.readAt -= longRequest
+		Unhurried(server)
 		for range 2 { // The first may use up an old event.
 			if err := read(time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
 				t.Fatalf("with no input, a read returned %v", err)

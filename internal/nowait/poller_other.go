@@ -22,5 +22,8 @@ func (*Poller) Listen() {}
 // Adopt returns a connection to use instead of conn.
 func (*Poller) Adopt(conn net.Conn) net.Conn { return Wrap(conn) }
 
+// Unhurried changes nothing either.
+func Unhurried(net.Conn) {}
+
 // HungUp reports whether the peer has closed a connection. It misses one that has left something to read.
 func HungUp(conn net.Conn) bool { return peekEnd(conn) }

@@ -184,6 +184,14 @@ func (s *socket) SetDeadline(t time.Time) error {
 	return errors.Join(s.SetReadDeadline(t), s.SetWriteDeadline(t))
 }
 
+// Unhurried lets the next input of a connection from Adopt wait for a Poll, however quickly the last was
+// handled. It is for the goroutine that reads.
+func Unhurried(conn net.Conn) {
+	if s, ok := conn.(*socket); ok {
+		s.readAt -= longRequest
+	}
+}
+
 // HungUp reports whether the peer of a connection from Adopt is known to have closed it.
 func HungUp(conn net.Conn) bool {
 	if s, ok := conn.(*socket); ok {

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tidewater/internal/nowait"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/session"
@@ -42,7 +43,13 @@ func (c *conn) string(s string) {
 
 func (c *conn) Signal(signal session.Signal) { c.message(byte(signal), nil) }
 func (c *conn) CopyData(data []byte)         { c.message('d', data) }
-func (c *conn) Error(err *pgerr.Error)       { c.report('E', "ERROR", err) }
+
+func (c *conn) Error(err *pgerr.Error) {
+	if err.Code == pgerr.Overloaded {
+		nowait.Unhurried(c.socket)
+	}
+	c.report('E', "ERROR", err)
+}
 
 func (c *conn) Notice(severity string, notice *pgerr.Error) { c.report('N', severity, notice) }
 

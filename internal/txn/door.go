@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,23 +29,24 @@ type door struct {
 	// floor is what the links make a request wait. The others are those of Traffic.
 	floor, offered, refusals, repeats, begun, answered, waiting, excess, queueElsewhere atomic.Int64
 
-	// These belong to the core. held has the short pauses and the long, each in the order of until.
 	// refused has the digests of some of the last requests refused, and is made for the first.
-	held    [2][]*refusalCall
-	refused []uint32
+	refused atomic.Pointer[[rememberedRefusals]atomic.Uint32]
+	// held belongs to the core.
+	held []*refusalCall
 }
 
-// refusalPauses say for how long a refusal is held back. The first lets refusals go out in batches, and
-// keeps few of a client's connections from its other requests. The second is for a request that has been
-// refused before. Refusing takes time too, and clients that tried again at once would use up that which
-// is needed to work off their backlog.
-var refusalPauses = [2]time.Duration{20 * time.Millisecond, 500 * time.Millisecond}
-
-const rememberedRefusals = 1 << 20
+// Refusing takes time too, so a refusal is held back if it is likely to be followed by many more.
+const (
+	// A request that has been refused before waits longestPause. Clients that tried again at once would
+	// use up the time that is needed to work off their backlog.
+	longestPause       = 500 * time.Millisecond
+	rememberedRefusals = 1 << 20
+	// Others wait the longer the further the share is below flood, as when clients send on without a pause.
+	flood = cluster.AdmitAll / 4
+)
 
 type refusalCall struct {
 	parker Parker
-	digest uint64
 	until  time.Duration
 }
 
@@ -115,7 +117,7 @@ func (d *door) review(view *cluster.View) {
 func (g *Gateway) admit() error {
 	d := &g.door
 	full := d.inFlight.Load() >= maxInFlight || d.inFlightBytes.Load() >= maxInFlightBytes
-	share := uint64(min(d.own.Load(), d.others.Load()))
+	share := uint64(d.share())
 	d.offered.Add(1)
 	if !full && (share >= cluster.AdmitAll || d.credit.Add(share)%cluster.AdmitAll < share) {
 		return nil
@@ -127,29 +129,30 @@ func (g *Gateway) admit() error {
 	return errOverloaded
 }
 
-func (d *door) hold(call *refusalCall, now time.Duration) {
-	if d.refused == nil {
-		d.refused = make([]uint32, rememberedRefusals)
+// pause notes a refusal, and returns for how long to hold it back.
+func (d *door) pause(digest uint64) time.Duration {
+	if d.refusals.Add(1); d.refused.Load() == nil {
+		d.refused.CompareAndSwap(nil, new([rememberedRefusals]atomic.Uint32))
 	}
-	kind, slot, tag := 0, &d.refused[call.digest%rememberedRefusals], uint32(call.digest>>32)
-	if d.refusals.Add(1); tag != 0 && *slot == tag {
+	if tag := uint32(digest >> 32); tag != 0 && d.refused.Load()[digest%rememberedRefusals].Swap(tag) == tag {
 		d.repeats.Add(1)
-		kind = 1
+		return longestPause
 	}
-	*slot, call.until = tag, now+refusalPauses[kind]
-	d.held[kind] = append(d.held[kind], call)
+	return longestPause * time.Duration(flood-min(d.share(), flood)) / flood
 }
 
 // release ends the refusals that have been held long enough.
 func (d *door) release(now time.Duration) {
-	for kind, calls := range d.held {
-		for len(calls) > 0 && calls[0].until <= now {
-			calls[0].parker.Unpark()
-			calls[0], calls = nil, calls[1:]
+	d.held = slices.DeleteFunc(d.held, func(call *refusalCall) bool {
+		due := call.until <= now
+		if due {
+			call.parker.Unpark()
 		}
-		d.held[kind] = calls
-	}
+		return due
+	})
 }
+
+func (d *door) share() uint32 { return min(d.own.Load(), d.others.Load()) }
 
 // errOverloaded is made once, since refusing must cost next to nothing.
 var errOverloaded = &pgerr.Error{

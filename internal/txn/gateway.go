@@ -223,7 +223,7 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 	case *historyCall:
 		g.startHistory(m)
 	case *refusalCall:
-		g.door.hold(m, g.env.Now())
+		g.door.held = append(g.door.held, m)
 	case stop:
 		g.stopped = true
 	case *yield:
@@ -254,11 +254,11 @@ func (g *Gateway) Flush() time.Duration {
 		g.expireAwaits(view, now)
 		g.reviewHistories(view, now)
 		g.door.review(view)
+		g.door.release(now)
 	}
 	if g.pin.Due(now, pinEvery) {
 		g.publishPins()
 	}
-	g.door.release(now)
 	g.stores.Flush(now)
 	for _, s := range g.streams {
 		s.Flush(view, now)

@@ -160,7 +160,9 @@ func (s *session) admit() error {
 	}
 	err := s.g.admit()
 	if err == errOverloaded {
-		return cmp.Or(s.call(&refusalCall{parker: s.parker, digest: s.opts.Digest}), err)
+		if pause := s.g.door.pause(s.opts.Digest); pause > 0 {
+			return cmp.Or(s.call(&refusalCall{s.parker, s.g.env.Now() + pause}), err)
+		}
 	}
 	if err == nil && !s.oneMessage {
 		s.g.door.begun.Add(1)
