@@ -15,6 +15,8 @@ const (
 	recordHeader = 12
 	// A slot has a record's position, and above that part of its key's hash. A key may be in any of ways.
 	ways, positionBits = 4, 48
+	// Positions begin with this lap of the ring, so that an empty slot seems to have been overwritten.
+	firstLap = 2
 )
 
 // batchNumber counts an Engine's batches. A snapshot shows those up to some number.
@@ -60,8 +62,7 @@ func newRowCache(rings []byte, slots []uint64) *rowCache {
 	ringSize, slotCount := len(rings)/cacheShards, len(slots)/cacheShards
 	for i := range c.shards {
 		s := &c.shards[i]
-		// An empty slot has position 0, which must seem overwritten.
-		s.ring, s.slots, s.end = rings[i*ringSize:][:ringSize], slots[i*slotCount:][:slotCount], 2*uint64(ringSize)
+		s.ring, s.slots, s.end = rings[i*ringSize:][:ringSize], slots[i*slotCount:][:slotCount], firstLap*uint64(ringSize)
 	}
 	return c
 }
@@ -93,12 +94,16 @@ func (c *rowCache) fill(key []byte, hash uint64, value []byte, at batchNumber, n
 	}
 }
 
-// update follows a write, if the key is here. A nil value is a deletion.
+// update follows a write. A nil value is a deletion. Many rows are never read, so a key that is not here
+// is added only while the cache is less than half full.
 func (c *rowCache) update(key []byte, hash uint64, value []byte, batch batchNumber) {
 	s := c.lock(hash)
 	defer s.mu.Unlock()
 	switch slot, r := s.find(key, hash); {
 	case r == nil:
+		if room := uint64(len(s.ring)); *slot == 0 && s.end < firstLap*room+room/2 {
+			s.add(slot, hash, batch, key, value)
+		}
 	case value != nil && len(value) == len(r.value()) && s.age(*slot) < uint64(len(s.ring))/2:
 		r.set(batch, key, value)
 	default:

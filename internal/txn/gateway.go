@@ -43,6 +43,10 @@ func NewParker() Parker { return make(channelParker, 1) }
 func (p channelParker) Unpark() { p <- struct{}{} }
 
 func (p channelParker) Park(ctx context.Context) bool {
+	if ctx.Done() == nil {
+		<-p // which costs much less than a select
+		return true
+	}
 	select {
 	case <-p:
 		return true
