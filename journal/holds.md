@@ -65,3 +65,10 @@ after ten minutes without a conflict.
   then kept for a round trip to that table's owner (e05fb8d, d37c4f1).
 - That a write which does not match a filter can be ignored. A rerun needs it, or an older version that does match,
   reported later by another owner, takes its place. The simulator found that in its first 400 seeds.
+
+## Two promises that a long line cannot both keep
+
+A retry wins within five tries, and no request waits over 10 s. Four waits of 8 s make 32 s, so a longer line breaks one of them:
+60 clients that think for half a second needed up to eight tries. We tried letting the fourth try wait for its turn however long
+that takes. The simulator's check of the 10 s then failed, rightly, and we kept the check and dropped the change. Instead a retry's first
+statement now waits in line too, which brings the limit to about a minute.

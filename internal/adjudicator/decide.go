@@ -154,7 +154,7 @@ func (t *tenure) advance(x *txn) {
 			t.noteConflict(x)
 		}
 		switch {
-		case x.tooOld:
+		case x.tooOld && (!x.stale || x.program != nil): // One that has lost anyway still gets its turn.
 			t.refuse(x, TooOld)
 		case !x.stale && !x.changed:
 			t.commit(x, x.writes, nil)

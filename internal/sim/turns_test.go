@@ -79,6 +79,26 @@ func TestClientInLineIsNotLeftInDoubt(t *testing.T) {
 	})
 }
 
+// The line for one card is 45 s long, which is more than four statements may wait.
+func TestFifthTryWinsInALongLine(t *testing.T) {
+	script(t, func(s *stage) {
+		const clients = 50
+		done := 0
+		for i := range clients {
+			s.machines[i%3].process.spawn(func(c *client) {
+				r := request{steps: []step{credit(1)}, interactive: true, pause: 400 * ms}
+				for r.tries = 1; c.send(r).err != nil; r.tries++ {
+					if r.tries == 5 {
+						c.fail("script", "a fifth try was lost")
+					}
+				}
+				done++
+			})
+		}
+		s.within(2*time.Minute, "all have won", func() bool { return done == clients })
+	})
+}
+
 // As a site's links turn slow, its nodes and the others give each other up one by one, and then find
 // each other again. None of that is a reason to pause the other two sites.
 func TestSiteThatTurnsSlowEndsNoEpoch(t *testing.T) {

@@ -56,17 +56,6 @@ type session struct {
 	program    []byte
 }
 
-// line is a client's place among those who want the same rows. It outlasts a 40001.
-type line struct {
-	// age is the snapshot of its first try, or 0.
-	age   clock.Timestamp
-	tries int
-	// floor is the least snapshot that shows what it last conflicted with.
-	floor clock.Timestamp
-	// reservation is where keys are being kept for it, if they are.
-	reservation decider
-}
-
 // SetContext implements Open.
 func (s *session) SetContext(ctx context.Context) { s.ctx, s.waited = ctx, 0 }
 
@@ -146,6 +135,8 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 		s.readAt(at)
 	} else if err := s.admit(); err != nil {
 		return nil, err
+	} else if err := s.goOnWaiting(); err != nil {
+		return nil, err
 	} else if err := s.start(s.line.floor, true, false); err != nil {
 		return nil, err
 	}
@@ -182,19 +173,6 @@ func (s *session) finish(summary Summary) {
 	s.open, s.last = false, summary
 	s.pin.Store(0)
 	s.attempt.reset(s)
-}
-
-// leaveLine gives up the client's place, and any keys that are kept for it.
-func (s *session) leaveLine() {
-	s.yield()
-	s.line = line{}
-}
-
-func (s *session) yield() {
-	if s.line.reservation != (decider{}) {
-		s.g.env.Post(actor.Gateway, &yield{s.line.reservation, s.ticket})
-		s.line.reservation = decider{}
-	}
 }
 
 // Commit implements Open.

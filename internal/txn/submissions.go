@@ -85,7 +85,7 @@ func (g *Gateway) connect() {
 
 func (g *Gateway) submit(call *submitCall) {
 	call.ID, call.submitted = g.firstID+uint64(len(g.pending)), g.env.Now()
-	call.verdict, call.doomed, call.sent = adjudicator.Verdict{}, false, g.following == g.epoch.Number && len(g.streams) > 0
+	call.verdict, call.doomed, call.sent = adjudicator.Verdict{}, call.Stale && call.Program == nil, g.following == g.epoch.Number && len(g.streams) > 0
 	g.pending = append(g.pending, call)
 	g.door.inFlight.Add(1)
 	g.door.inFlightBytes.Add(int64(call.size))

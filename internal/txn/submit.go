@@ -132,6 +132,8 @@ func (s *session) submit() (*commitlog.Commit, error) {
 			continue
 		case ruling == adjudicator.Busy && s.oneMessage:
 			return nil, s.g.gaveUp()
+		case ruling == adjudicator.Busy:
+			s.line.standIn = newStandIn(call)
 		case ruling == adjudicator.Reserved:
 			s.line.reservation = call.decider
 		}

@@ -79,7 +79,7 @@ func (s *Session) wasWritable() bool {
 func (s *Session) options(cannotWrite bool) txn.Options {
 	opts := txn.Options{Isolation: s.isolation, Name: s.name}
 	if cannotWrite && s.name == "" {
-		opts.MaxStaleness = s.settings.maxStaleness
+		opts.ReadOnly, opts.MaxStaleness = true, s.settings.maxStaleness
 	}
 	return opts
 }
