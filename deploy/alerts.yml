@@ -83,7 +83,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: Over 1% of requests are refused. tidewater_admitted_share says which node is short of time. See "Size".
+          summary: Over 1% of requests are refused. tidewater_admitted_share says how much each node admits. See "Size".
 
       # Open connections outlive a certificate, so nothing else would show until a node restarted.
       - alert: TidewaterCertificateExpires

@@ -30,7 +30,7 @@ func takeCensus(snapshot *pebble.Snapshot, keys filter) *census {
 	go func() {
 		defer close(c.ended)
 		defer snapshot.Close()
-		for from := []byte{}; ; {
+		for from := []byte{0}; ; {
 			start := time.Now()
 			var err error
 			// An error leaves the filter unused. Pebble has reported it, if it is damage.

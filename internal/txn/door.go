@@ -158,5 +158,5 @@ func (d *door) share() uint32 { return min(d.own.Load(), d.others.Load()) }
 var errOverloaded = &pgerr.Error{
 	Code:    pgerr.Overloaded,
 	Message: "the cluster is overloaded, and has refused this request without starting it",
-	Hint:    "Try again after a pause. The metric tidewater_admitted_share says which node is short of time.",
+	Hint:    "Try again after a pause. The metric tidewater_admitted_share says how much each node admits.",
 }
