@@ -18,6 +18,9 @@ Spread, a hold lasts a wide-area round trip, and every commit waits for the fart
 adjudicators, opposite the longest link. On three other triangles that kept p99 within 27 ms of every floor at 50,000 a second.
 `spread` stays, since the contract names it and it tests holds hard.
 
+Since [contended tables are gathered](holds.md), spread no longer queues on hot rows, but it still does not hold `peak`: one run
+at 2,000 a second had p99 265 above west's floor (65058e9). Most transactions still wait for a hold, and all for the farthest log.
+
 ## How many
 
 `bench/run --cards 1000000 --rate 50000 --duration 8s --adjudicators N`, in turn, twice each.
