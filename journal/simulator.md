@@ -64,4 +64,4 @@ site has its rows, so if that site is destroyed, the site that was away and the 
 (`TestSiteIsDestroyedWhileAnotherIsRebuiltFromIt`). Data can be lost only if disks are destroyed in two sites before the first
 is whole again. A node that serves does not vouch for a neighbour that is down; `tidewater status` says when a site is whole.
 
-The batch of 100,000 seeds was run again at 6745253, after the last change to a core, and was clean.
+The batch of 100,000 seeds was run again at 3fefd4c, after the last change to a core, and was clean.
