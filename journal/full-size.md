@@ -1,33 +1,48 @@
 # What stood between the lab and 150,000 a second
 
 The runs are in [bench/machines.md](../bench/machines.md). All were `peak` on 60 million cards, on twelve virtual
-machines of 8 cores, unless it says otherwise. A run there is mostly 30 s and was made once, so small differences mean nothing.
+machines of 8 cores, unless it says otherwise. A trial there is mostly 30 s and was made once, on machines whose speed changed by the
+minute, so small differences mean nothing.
 
 ## Stalls that were not ours
 
-The first runs had a good median and a p99 of 200 to 700 ms (2d86cca). We suspected `fsync`, then the hypervisor.
-Through one bad run, a loop that slept 2 ms and another that synced 4 KiB saw no delay over 30 and 40 ms on any server. But
-TCP's timeouts were heaped on one server and one generator. The machines' packets pass through tunnels in user
-space, which took one and a half cores on a busy machine. So during the long run each server also sent plain UDP echoes.
-Of 51 spikes of p99 over 400 ms while they ran, 33 began within two seconds of an echo that was over 200 ms late; chance
-would give 6. The echoes covered only two paths from each server. We could not remove these stalls. They are the main
-reason why the long run is not on target, and we have not shown that they are the only one.
+The first runs had a good median and a p99 of 200 to 700 ms (2d86cca). We suspected `fsync`, then the hypervisor, then lost
+packets and TCP's timeouts. So every machine sent every other a datagram each 20 ms (f7fe43b, and through the long run). None was lost. But
+some of one machine's paths would hold theirs in both directions for about 64, 128, 256, 500 or 1,000 ms, and TCP's retransmissions were
+nearly all of packets that had arrived. The tunnels between the machines carry packets over TCP themselves, so something beneath us was backing off.
 
-Some machines also lost 15 to 50% of their time to their neighbours. One such server put west's p99 at 190 ms while
-the other sites were at 101 (cd10046). We replaced those that we found.
+A second connection would take the same path. A relay through a neighbour could help between servers, but most paths are to clients, where
+we can do nothing, and we did not build it. **So Tidewater still waits out such a stall**, until it has lasted 350 ms and control picks a relay. We
+replaced the machines that had the most. The long run then had five seconds with a p99 over 300 ms, where the first had 117, but several later runs met many more.
+
+Packets were lost only in bursts. After a pause a node answers thousands of clients at once, and the tunnel's queue holds 2,000.
+
+## Where the median went
+
+With stalls out of the way, the median was 25 to 30 ms over the floor, on machines that were half idle. Timers in a trial build (e05fb8d) gave,
+as medians at an east node: about 6 ms to and from the client, 7 for each round trip to the stores, and 14 over the floor from submission to outcome.
+
+A fare made two such round trips, since its account's key is in the gate's row. That row is cached, but the function's list of keys to fetch cannot see
+through it. Now each cached row remembers the key that transactions went on to fetch, once that was the same twice running, and it is fetched with the first
+batch (`txn/foresight.go`, 285bae7). That needs nothing from SQL, and a wrong guess costs one read. Round trips fell from 1.53 a transaction to 1.07. The gain in
+the wait, which should be about 3 ms, was lost in the machines' noise.
+
+| also tried, at 150,000 a second | p99 at east, ms |
+| --- | --- |
+| rounds of 1.5 ms in place of 3, and log entries each 2 ms in place of 4; three times in turn | 116, 113 and 113, against 109, 105 and 106 |
+| 22 servers of 4 cores | 1,212 and 1,663; 167 with an adjudicator of 8 cores. Each machine pays for its tunnel, and for more peers |
+| generators by site, on 22,000 connections in place of 30,000 | 111 against 123, and 118 against 130. A connection that is used again within 40 ms needs no packet to acknowledge its last answer |
+
+The last is a change to the clients, not to Tidewater, and the long run has it.
 
 ## The adjudicator needs its machine
 
-| tried, at 150,000 a second | commit | p99 at east, ms |
-| --- | --- | --- |
-| clients on all twelve machines | f22b94f | 152 and 285, on two sets of machines |
-| `GOGC=1000` | dab968b | 2,228 while the heap grew, then 255 |
-| two adjudicators | dab968b | about 130,000 a second went through; stopped before its audit |
-| no clients on the adjudicator's machine | cd10046 | 101 |
+At first 85% of commits were run again at the adjudicator, and its machine could not serve clients too: east's p99 was 152 and 285 with them (f22b94f), and
+101 without (cd10046). Since [amendments](one-adjudicator.md) it is 113 with them (7f44ec1). What is left looks like garbage collection, which took that node
+40 to 80 ms with clients' stacks to scan, and about 5 without. `GOGC=1000` made it worse while the heap grew, as new pages are dear in these machines.
 
-Only the last helped. 85% of commits were run again at the adjudicator, since every fare account is hot, so its one
-goroutine was busy about three quarters of the time, on a machine that also served a twelfth or more of the clients. Every later run of twelve
-servers keeps clients off it. Tidewater does not do that by itself, which is a gap.
+Control now gives new roles to the nodes with the fewest connections (fa238a5). That failed its first test. In a fail-over every node falls behind the clock, and the
+planner sees its own fall first, so it passed itself over for a node with 5,000 clients. Catching up took 43 s. With frontiers compared instead, it took 14 (d4afa61).
 
 ## The door made a pause permanent
 
@@ -46,16 +61,22 @@ Three nodes copied a lost one's rows at 40 MB a second each. That took 8 s, in w
 about 50,000 a second (79fe091). We inferred, without a profile, that they read from the adjudicator's machine. At 10 MB a second,
 and from other machines (56565b9), the repair took 27 s, and p99 passed 300 ms in two of them. We did not measure the two changes apart.
 
+## The generator's share
+
+- A site that came back got its requests before it had connections, and its first node got all 30,000 clients. That looked like a second outage of 2 to 4 s. It
+  now waits for nine clients in ten (6a6d986).
+- In an earlier run west's p99 grew to 6 s while east was cut off. Its counts fit one generator of eight that still took central for lost, long after the first cut
+  had healed. That one sent all its 13,750 requests a second to west, on connections that could carry 12,200. We do not know why it could not reach central, and
+  did not see it again. A result now says how long each node was done without.
+
 ## Also found
 
 - After all nodes were killed at once, some threw their stores away and copied them again, because no holder of the log
   had been heard *yet*. Fixed in 5e1e9f6.
-- `tidewater check` beside peak overloaded the cluster in both tries. It changes the schema every few seconds, which we
-  suspect but did not isolate. Those tries were before the door's fix.
+- Taking a lost site's vote after 6 s cost half a second in the middle of catching up. A busy cluster now waits up to 20 s (fa238a5).
 
 ## Wrong guesses
 
-- That running reruns in parallel, or more adjudicators, would lift the ceiling. Neither showed a gain when it was tried.
+- That running reruns in parallel, or more adjudicators, would lift the ceiling. Doing less for each commit did.
 - That 3 generators were enough because they had cores to spare. Their tunnels had not.
-- That more servers or cores mean more. Twelve servers held 200,000 a second and twenty-four did not, and at peak twelve did no worse on half
-  their cores, where a commit took a sixth less CPU.
+- That the stalls were lost packets, and that more and smaller machines would be cheaper.

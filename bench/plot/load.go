@@ -57,7 +57,7 @@ func loadFigure(dir string) (figure, error) {
 		}
 		panels = append(panels, p)
 	}
-	return figure{filepath.Base(dir), 11 * vg.Inch, 3.8 * vg.Inch, [][]*plot.Plot{panels}}, nil
+	return figure{filepath.Base(dir), 13 * vg.Inch, 4.2 * vg.Inch, [][]*plot.Plot{panels}}, nil
 }
 
 // addRuns marks every run, and joins the medians of those with the same load.
