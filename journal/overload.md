@@ -15,18 +15,45 @@ The first two were tried on a busy machine, with the servers on 6 cores.
   requests queued in the generator.
 - **A target of 45 or 60 ms.** With 140,000 offered, commits fell to between 10,000 and 44,000 a second, against about 70,000 with
   70 ms (one run each, and the host was busier in the bad ones). A refusal still costs a read and a write, so a flood
-  of them keeps waits long however little is admitted. The share now stops at a fifth.
+  of them keeps waits long however little is admitted. The share then stopped at a fifth.
 - **Refusing near capacity.** On real machines at `79d9dd6`, refusals cost a quarter of the throughput. With clients that
   try again, at 150,000 a second, a backlog that would have drained grew for ever.
+- **A share as the valve's state** (until `f0f1ea7`). Its worst seconds were about a fifth of what was offered, which was the
+  least share: it had wound down to that.
+- **Bearing mild strain for 14 s, or taking any gap of 50 ms for a pause** (`f0f1ea7`, `e6b4870`). With all 19,000 connections busy, a request
+  waits only about 80 ms more than its floor, and the rest of the queue is at the client. Nothing was refused for 12 to 35 s.
+- **Holding every refusal back** for 20 or 30 ms (until `7af5bb2`). It costs a second wake-up, and keeps a connection
+  from the client. With 140,000 offered, the worst second had 37,000 commits, against 60,000 without (one run each, on different hosts).
 
 ## The choice
 
-The [valve](../internal/node/valve.go) goes by how much longer than their floor a node's own clients wait, and aims at 80 ms.
-It blames the load only as far as work also waits for a processor, and never under 1,000 requests a second, so a slow link or
-a starved machine is not refused. Since `0930668` it bears twice its target for 0.7 s, anything less for 14 s, and a fail-over's backlog
-for 25 s. Sites that are short of time refuse alike, since each stores what all commit.
+The [valve](../internal/node/valve.go) goes by how much longer than their floor a node's own clients wait, and aims at 80 ms, or at 55
+when most connections are busy. It blames the load only as far as work also waits for a processor, and never under 1,000 requests a
+second, so a slow link or a starved machine is not refused. It bears twice its target for 0.7 s, anything less for 2.8 s, and a
+backlog for 14 times the pause that made it, up to 25 s.
+
+It then admits **a rate**: what the node has been serving, give or take 12%. The share is that over what is offered. So it cannot
+wind down quickly, and more requests change the share and not the load. Sites that are short of time refuse alike, since each
+stores what all commit.
+
+A refusal still costs a read and a write, which we estimate at a fifth to a quarter of a commit. So the [door](../internal/txn/door.go) remembers
+digests of what it has refused, and holds a second refusal back for 500 ms; and while clients retry, the valve bears longer waits.
+Before the latter, a backlog of 4 s stood for the rest of a run at 65,000 a second. With it, one of 2 s drained in 5 s at 60,000, on a faster host.
+That is one run each, and retries after a real fail-over were not measured again.
 
 ## Measured
+
+`bench/targets confined overload` at `3fefd4c`, on two machines:
+
+| held | offered | commits a second | in the worst second | shares, of 45/35/20% | most memory | on target again |
+| --- | --- | --- | --- | --- | --- | --- |
+| 80,000, and no more was tried | 140,000 | 86,842 | 55,092 | 44.4/34.4/21.2 | 1,029 MiB | after 1 s |
+| 70,000, and not 80,000 | 140,000 | 77,245 | 53,254 | 44.1/34.5/21.4 | 1,000 MiB | after 1 s |
+
+The second is the run that the target asks for, and its worst second is 76% of the held load. In the first it is 69%. East's
+median wait was 1.5 and 2.4 s, nearly all of it in the generator, whose connections are too few to have all its requests refused in time.
+
+## Measured before
 
 On 12 cores of the [benchmarks' machine](../bench/README.md), `peak` was held at 55,000 a second, at 70,000 in one run
 of two, and not at 85,000. So we offered 140,000:

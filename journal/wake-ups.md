@@ -6,7 +6,7 @@
 quiet virtual machine of 32 cores (b9fe4dc). Of that, 62 µs was Go's scheduler, 45 system calls and 34 Pebble's
 Get. A remote read passed through eight goroutines, and each hand-over woke a thread. The aim was under 200 µs.
 
-## Result: a fifth less, and the aim was missed
+## First attempt: a fifth less, and the aim was missed
 
 That command, three runs of each in turn on one machine. Times are above the floor, at the worst site.
 
@@ -61,7 +61,43 @@ makes the lab's delays less true; and small memtables, with which Get was no che
   `futex` is under `injectglist`: the poller starts a thread for each socket that is ready.
 - That the whole excess was wake-ups. Sessions, with their reads and their sockets, take 85 to 93 µs.
 
-## Not tried
+## Second attempt: a third less again
 
-Polling clients' sockets ourselves, once in each pace, would remove most of the wake-ups that remain. Remote reads
-still go to a lane, so that a slow disk cannot hold up a connection. Idle cost, and nodes of 8 cores, were not measured.
+`bench/line --rate 50000`, three runs of each in turn on one machine. These include others' changes between the two commits,
+chiefly 285bae7, by which a tap goes to the stores once and not twice.
+
+| µs a commit | before (fe591f3) | after (c72bb15) |
+| --- | --- | --- |
+| 6 million cards, 15 s | 281, 272, 233 | 179, 162, 173 |
+| its p99 in ms; p50 stayed at 12 | 44, 29, 18 | 22, 20, 20 |
+| p99 of its fresh reads | 20, 17, 12 | 17, 17, 17 |
+| `--secure`, a million cards, 8 s | 249, 248, 245 | 183, 185, 191 |
+| 2,000 a second, where p99 stayed at 8 ms | 1150, 1238, 1144 | 1108, 1148, 1142 |
+
+Over 5 minutes, which include compactions, 3fefd4c took 207 µs on a busy host and 186 on a quiet one.
+
+| Change | Commit | Effect |
+| --- | --- | --- |
+| A busy gateway [polls](../internal/nowait/poller_linux.go) its clients once a round | 8adcf65 | alone, in turn: 290, 246, 263 became 228, 220, 235 |
+| A [filter](../internal/store/census.go) of all keys, a [cache](../internal/store/cache.go) of rows, and fewer compactions | 9099691 | in profiles, the stores' Get fell from 28 to 21-23 |
+| The gateway's timers wait for a round | f63684f | 217, 199 became 204, 201: within the noise |
+| [One round](../internal/node/pacer.go) of 6 ms reads and submits, while reads are quick | 5fd8c00 | with 285bae7, the scheduler fell from 40 to 31-34 |
+| The row cache keeps writes until it is half full | c72bb15 | not measured alone; it helps only where the rows fit |
+
+**What it costs.** On a busy gateway, a request that follows a slow one waits up to a round in its socket, and a fresh read is a
+few ms slower. A store that restarts reads all its keys once, in the background.
+
+These lost, in two or three runs each:
+
+| | µs a commit | against | why not |
+| --- | --- | --- | --- |
+| huge pages, by `madvise` (not kept) | 235, 235; for C's heap, 232, 204 | 212, 226 | no gain |
+| rounds of 5 and 7 ms, with two trips to the stores (not kept) | 192, 185 and 180, 160 | 204, 201 | p50 of 15 and 18-20 ms |
+| rounds of 7 ms with two quick steps (1b4673c), on a busy host | 239, 250 | 273, 237 | p50 of 18-19 ms |
+| three threads a node | 191, 197, 184 | 218, 196, 197 | p99 of 37, 49, 45 ms against 68, 24, 23 |
+
+## What is left
+
+At 5f13f0c, of 216 µs on a busy host: sessions 79, of which 24 are their two system calls; the scheduler 31; reading the stores 21;
+compactions and flushes 18; writing layers 10. Remote reads still go to a lane, so that a slow disk cannot hold up a connection.
+Running a round's sessions on one thread, as coroutines, was not tried.
