@@ -68,6 +68,14 @@ With nine logs, 2 of 10 lost nodes paused the others for over 2 s (`--placement 
 | a second epoch, for a node that had come back | 600 | what can wait does so until the epoch is 1.5 s old | |
 
 The changes were measured together: in 18 lost nodes the longest pause was 1.53 s, and in 12 lost sites 1.52 s (seed 21).
+The wait for an old enough epoch was 3 s then, and became 1.5 s so that a contended table is gathered sooner. The 400 and the 600 are
+estimates from the logs, and "one round trip" is what the change should leave; we did not time those steps apart.
+
+**At peak on real machines it was not enough.** Sealing a silent leader's log took 0.94 s (25918a2). We guessed that the followers' last
+entries, up to 4 MB, crawled over a connection that had been idle. So they now send 256 KiB at most, and ask for the rest at once
+(fa238a5, ae71ceb). It still took 0.63 s, and the pause 2.107 s (51841bd), so that guess is at best part of the cause. We did not skip
+the copy to a second site, which would leave the last commits with one. Demoting a lost site also paused a cluster that was still working
+off its backlog, so it now waits a second more for each 10,000 commits a second. Without central the load was then held after 14 s, not 18.
 
 We did not overlap the seal with the council's decision, which would save a planned hand-off 70 ms. A proposal could then
 name a cut that only one disk reaches, and if that disk were lost no later leader could either commit or drop it.

@@ -51,6 +51,10 @@ the stores: a queue's reader walked over every row ever taken, and a scan across
 holds 3,000 a second on those cores, and not 6,300: an ordered scan across buckets still seeks in each, which takes about 1.7 ms
 of CPU over a site. That is the price of hashing the first column. `rooms` reads every taken seat, as it would anywhere without an index.
 
+A transaction that scans over 512 rows cannot bring them along, and took turns: of 100 that each read 1,000 rows and wrote one, 20 got 53000
+after 7 s. Sending more rows would tax every such request, conflict or not. So it sends none, and a rerun fetches up to 4,096 into a
+window. All 100 then took 0.2 s at most (6f9d715).
+
 ## What we guessed wrong
 
 Two of these failed at first, in ways that `peak` cannot show. Their figures are from a busy machine, with 12,000 offered, at `a3f3b25`.

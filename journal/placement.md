@@ -19,7 +19,7 @@ adjudicators, opposite the longest link. On three other triangles that kept p99 
 `spread` stays, since the contract names it and it tests holds hard.
 
 Since [contended tables are gathered](holds.md), spread no longer queues on hot rows, but it still does not hold `peak`: one run
-at 2,000 a second had p99 265 above west's floor (65058e9). Most transactions still wait for a hold, and all for the farthest log.
+at 2,000 a second had p99 265 above west's floor, and 1,274 above east's, whose generator ran out of connections (65058e9). Most transactions still wait for a hold, and all for the farthest log.
 
 ## How many
 
