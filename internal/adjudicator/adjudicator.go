@@ -1,9 +1,3 @@
-// Package adjudicator decides transactions: it checks them against the recent writes to its key
-// ranges, and stamps them or aborts them.
-//
-// A transaction goes whole into the log of one adjudicator, its decider, which first has the other
-// owners of its keys check and hold them. It knows keys and timestamps, and no SQL. It keeps nothing
-// on disk, and starts each epoch empty.
 package adjudicator
 
 import (
@@ -28,16 +22,20 @@ const (
 	// number of logs, up to slowestClose. Otherwise it is closed only to show that it is alive.
 	slowestClose = 8 * time.Millisecond
 	idleClose    = 50 * time.Millisecond
+	// Another log counts as in use for activeFor after its adjudicator has said so.
 	activeFor    = time.Second
 	stampedEvery = activeFor / 4
-	entryBytes   = 1 << 20
+	// An entry that passes entryBytes is appended at once.
+	entryBytes = 1 << 20
 
 	sweepEvery = 20 * time.Millisecond
 )
 
 // Counters count what an adjudicator has done since the node started.
 type Counters struct {
-	Commits, Reruns, Amended, Fetches, Vacant, Windows, Conflicts, Reservations, Wounds atomic.Uint64
+	Commits, Reruns, Amended, Conflicts, Reservations, Wounds atomic.Uint64
+	// Fetches counts reruns' reads of stores, Vacant those that a gap spared, and Windows those opened.
+	Fetches, Vacant, Windows atomic.Uint64
 }
 
 // Adjudicator is the core. On a node that owns no ranges it does nothing.
@@ -114,7 +112,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 		t := &tenure{
 			Adjudicator: a, epoch: epoch, log: cluster.LogID(id), owners: epoch.Owners(),
 			last: epoch.Start, memory: newMemory(epoch.Start, a.env.Now()), claims: claims{byKey: map[uint64]*holders{}},
-			undecided: map[uint64]*txn{}, held: map[rank]*claim{}, turns: newTurns(), windows: windows{bySill: map[sill][]*window{}},
+			undecided: map[uint64]*txn{}, held: map[rank]*claim{}, turns: newTurns(), windows: windows{byScope: map[scope][]*window{}},
 			contention: contention{queued: map[keys.Table]int{}, seen: map[keys.Table]time.Duration{}},
 			entry:      wire.Encoder(commitlog.NewEntry(0)), peers: make([]*transport.Stream, len(epoch.Logs)),
 		}

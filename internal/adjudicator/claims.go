@@ -1,6 +1,7 @@
 package adjudicator
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -17,12 +18,12 @@ type claim struct {
 	round int
 	items []item
 	spans []spanItem
-	// quick says that the transaction can be run again here, and so never keeps its keys for long.
-	quick bool
-	// seniority is when its client first tried, and gives its place in line for reservations. cuts
-	// says that it need not stand in that line.
+	// rerunnable says that the transaction can be run again here, and so never keeps its keys for long.
+	rerunnable bool
+	// seniority is when its client first tried, and gives its place in line for reservations.
+	// skipsLine says that it is a retry whose turn has come, and need not stand in that line again.
 	seniority clock.Timestamp
-	cuts      bool
+	skipsLine bool
 	// pooled claims of one decider do not exclude each other, since that decider orders them, and
 	// checks each against the others' writes. So a hot key that another adjudicator owns takes any
 	// number of commits in a round trip, rather than one. A decider's own claims are never pooled.
@@ -40,7 +41,8 @@ type claim struct {
 	queued, ended bool
 }
 
-// rank orders transactions the same way at every adjudicator, to say who must let go for whom.
+// rank orders transactions the same way at every adjudicator, to say who must let go for whom. The
+// lower rank is the older, and wins.
 type rank struct {
 	age     clock.Timestamp
 	decider cluster.LogID
@@ -55,6 +57,7 @@ const (
 	schemaAge
 )
 
+// privileged reports whether it is a retry with a reservation, or a schema change.
 func (r rank) privileged() bool { return r.age <= schemaAge }
 
 func (r rank) compare(s rank) int {
@@ -67,7 +70,7 @@ const (
 	// An idle claim stands in nobody's way.
 	idle claimState = iota
 	// A queuing claim waits for a reservation, and keeps others from reserving its keys next. It
-	// does not stop one-message transactions: a line of clients, each a round trip long, would
+	// does not stop rerunnable transactions: a line of clients, each a round trip long, would
 	// otherwise stop them for seconds.
 	queuing
 	// An insisting claim still waits, but keeps younger ones from going ahead of it. Otherwise a
@@ -88,7 +91,7 @@ type item struct {
 	exclusive bool
 	// own says that this adjudicator owns the key. Only the decider's claim has others.
 	own bool
-	// unchecked says that the key is only brought along for a rerun. Nobody owns it then.
+	// unchecked says that the key is only brought along for a rerun, and is neither held nor checked.
 	unchecked bool
 	// entered says that it is in the table, and enteredExclusive how.
 	entered, enteredExclusive bool
@@ -97,9 +100,19 @@ type item struct {
 	known   bool
 	value   []byte
 	version clock.Timestamp
-	// foreseen says that next is what the first attempt wrote.
+	// foreseen says that next is what the first attempt wrote, so that others' filters can be tried on it.
 	foreseen bool
 	next     []byte
+}
+
+// item returns the claim's item for a key, or nil.
+func (c *claim) item(key keys.Key) *item {
+	for i := range c.items {
+		if item := &c.items[i]; item.key.Bucket() == key.Bucket() && bytes.Equal(item.key, key) {
+			return item
+		}
+	}
+	return nil
 }
 
 // claims is the table of claims that are not idle. With one adjudicator and no interactive
@@ -114,6 +127,7 @@ type claims struct {
 	altering int
 }
 
+// holders are the claims in the table that want one key.
 type holders struct{ shared, exclusive []*claim }
 
 // conflict is why a claim must wait.
@@ -124,6 +138,7 @@ type conflict struct {
 	table keys.Table
 }
 
+// tableKey stands for a whole table where the hash of a key is expected.
 func tableKey(table keys.Table) uint64 { return uint64(table) * 0x9e3779b97f4a7c15 }
 
 // blocks reports whether c is in the way of other, given that they overlap.
@@ -132,20 +147,20 @@ func (c *claim) blocks(other *claim) bool {
 	case c == other, c.pooled && other.pooled && c.decider == other.decider:
 		return false
 	case c.state == queuing:
-		// One who scans needs a moment with no reservation in its spans, so only a retry may pass it.
-		passes := other.quick || other.privileged() || other.cuts && len(c.spans) == 0
+		// A claim with spans needs a moment with no reservation in them, so skipsLine does not pass it.
+		passes := other.rerunnable || other.privileged() || other.skipsLine && len(c.spans) == 0
 		return !passes && c.inTurn(other) < 0
 	}
 	return c.state >= granted || c.compare(other.rank) < 0
 }
 
-// inTurn orders those who wait for the same claim. One-message transactions go first, since they are
+// inTurn orders those who wait for the same claim. Rerunnable ones go first, since they are
 // through in microseconds, and then the rest as their clients first tried.
 func (c *claim) inTurn(other *claim) int {
 	switch {
-	case c.quick == other.quick:
+	case c.rerunnable == other.rerunnable:
 		return cmp.Or(cmp.Compare(c.seniority, other.seniority), cmp.Compare(c.decider, other.decider), cmp.Compare(c.id, other.id))
-	case c.quick:
+	case c.rerunnable:
 		return -1
 	}
 	return 1

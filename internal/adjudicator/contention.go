@@ -37,7 +37,7 @@ func (t *tenure) noteQueue(obstacle conflict) {
 		return
 	}
 	t.blame(obstacle.table)
-	for i := 0; other.txn != nil && i < min(len(other.items), maxSpareItems); i++ {
+	for i := 0; other.txn != nil && i < min(len(other.items), smallTxn); i++ {
 		if item := &other.items[i]; !item.own && !item.unchecked {
 			t.blame(item.key.Table())
 		}
@@ -57,7 +57,7 @@ func (t *tenure) blame(table keys.Table) {
 
 // noteConflict keeps the gathered tables of a transaction that has conflicted from being scattered.
 func (t *tenure) noteConflict(x *txn) {
-	for i := 0; len(t.epoch.Gathered) > 0 && i < min(len(x.items), maxSpareItems); i++ {
+	for i := 0; len(t.epoch.Gathered) > 0 && i < min(len(x.items), smallTxn); i++ {
 		if item := &x.items[i]; item.version > item.asOf && t.owners.Gathered(item.key.Table()) {
 			t.contention.seen[item.key.Table().Family()] = t.env.Now()
 		}

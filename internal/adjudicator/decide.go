@@ -13,8 +13,9 @@ import (
 const (
 	// maxUndecided bounds the transactions that wait.
 	maxUndecided = 100_000
-	// maxSpareItems keeps the memory of a large transaction from being reused, and so kept.
-	maxSpareItems = 64
+	// smallTxn is how many keys an ordinary transaction has at most. The memory of a larger one is not
+	// reused, which would keep it for good, and statistics do not go through all its keys.
+	smallTxn = 64
 )
 
 // txn is a transaction that this adjudicator decides.
@@ -29,7 +30,7 @@ type txn struct {
 	oneMessage      bool
 	program         []byte
 	checked         clock.Timestamp
-	// relies are its definitions, of which so many are expanded into items.
+	// relies are the definitions that it used. The first expanded of them have been made items.
 	relies   []keys.Definition
 	expanded int
 	// writes are those of its first attempt.
@@ -49,7 +50,7 @@ type txn struct {
 	stale, changed, tooOld bool
 	reruns                 int
 
-	// grip makes it keep this adjudicator's keys while it waits for other owners or for a store.
+	// grip says that it keeps this adjudicator's keys while it waits for other owners or for a store.
 	// Normally it does not, so that a hot key is never held across a network hop.
 	grip bool
 	// extensions counts the times that a rerun has needed more keys, since it last let go.
@@ -65,7 +66,7 @@ type txn struct {
 	turn
 }
 
-// admit takes in a request, and decides it with its batch if nothing is in its way.
+// admit takes in a request, and decides it at once or with its wave if nothing is in its way.
 func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 	var x *txn
 	if n := len(t.spare); n > 0 {
@@ -84,7 +85,7 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 		x.seniority = r.Age.Add(-headStart)
 	}
 	if r.Program != nil {
-		x.program, x.quick, x.age = r.Program, true, r.Age
+		x.program, x.rerunnable, x.age = r.Program, true, r.Age
 	}
 	for i := range r.Accesses {
 		a := &r.Accesses[i]
@@ -105,7 +106,7 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 	for _, s := range r.Spans {
 		t.addSpan(x, s, r.Checked)
 	}
-	if len(r.Accesses) > maxSpareItems {
+	if len(r.Accesses) > smallTxn {
 		r.Accesses = nil
 	}
 	reservation := t.reservations[x.ticket]
@@ -131,7 +132,7 @@ func (t *tenure) keep(x *txn) {
 		if x.arrived = t.env.Now(); x.state != reserved {
 			x.deadline = t.env.Now() + x.patience
 		}
-	} else if !x.queued && cap(x.items) <= maxSpareItems && len(t.spare) < maxWave {
+	} else if !x.queued && cap(x.items) <= smallTxn && len(t.spare) < maxWave {
 		t.spare = append(t.spare, x)
 	}
 }
@@ -159,7 +160,7 @@ func (t *tenure) advance(x *txn) {
 		case !x.stale && !x.changed:
 			t.commit(x, x.writes, nil)
 		case !x.stale && t.amend(x):
-		case (x.quick || x.tries < urgentTries && x.age != schemaAge) && x.schemaChanged():
+		case (x.rerunnable || x.tries < urgentTries && x.age != schemaAge) && x.schemaChanged():
 			// Its gateway must plan it anew. All on a table meet this at once, so they get no reservations.
 			t.refuse(x, Conflict)
 		case x.program == nil:
@@ -231,7 +232,8 @@ func (t *tenure) check(x *txn) {
 	}
 }
 
-func (x *txn) stopReruns() { x.program, x.quick = nil, false }
+// stopReruns leaves any further attempt to the transaction's gateway.
+func (x *txn) stopReruns() { x.program, x.rerunnable = nil, false }
 
 // commit stamps the transaction, and puts it in the log.
 func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
@@ -258,6 +260,7 @@ func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 	}
 }
 
+// tell sends the gateway a verdict. The transaction keeps what it holds.
 func (t *tenure) tell(x *txn, ruling Ruling) {
 	verdict := Verdict{ID: x.request, Ruling: ruling, Floor: max(t.last, x.floor)}
 	if ruling == TooOld {

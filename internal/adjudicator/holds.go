@@ -11,6 +11,10 @@ import (
 	"tidewater/internal/wire"
 )
 
+// A hold is a claim at an adjudicator that owns some of a transaction's keys and does not decide it.
+// The decider sends a hold, the owner answers with a grant once nothing is in its way, and the decider
+// ends it with a release. In between, the owner may send a wound to ask for it back.
+
 // concerns reports whether another owner must hold a key, and learn of a write to it.
 func (t *tenure) concerns(owner cluster.LogID, key keys.Key, written bool) bool {
 	if key.Table() == keys.SchemaTable {
@@ -22,7 +26,7 @@ func (t *tenure) concerns(owner cluster.LogID, key keys.Key, written bool) bool 
 // maxUsualRTT keeps one very slow link from setting the pace.
 const maxUsualRTT = 200 * time.Millisecond
 
-// roundTrip returns that to the farthest other owner.
+// roundTrip returns the round trip to the farthest other owner.
 func (t *tenure) roundTrip() (rtt time.Duration) {
 	for _, peer := range t.peers {
 		if peer != nil {
@@ -40,8 +44,8 @@ func (t *tenure) askOwners(x *txn) {
 	}
 	x.round++
 	share := &t.share
-	share.rank, share.round, share.quick, share.seniority, share.cuts = x.rank, x.round, x.quick, x.seniority, x.cuts
-	share.pooled = x.quick && !x.grip
+	share.rank, share.round, share.rerunnable, share.seniority, share.skipsLine = x.rank, x.round, x.rerunnable, x.seniority, x.skipsLine
+	share.pooled = x.rerunnable && !x.grip
 	for id, peer := range t.peers {
 		owner := cluster.LogID(id)
 		if peer == nil {
@@ -69,7 +73,7 @@ func (t *tenure) askOwners(x *txn) {
 			x.asked = slices.Delete(x.asked, i, i+1)
 		}
 	}
-	if cap(share.items) > maxSpareItems {
+	if cap(share.items) > smallTxn {
 		share.items = nil
 	}
 }
@@ -167,12 +171,13 @@ func (t *tenure) tryGrant(c *claim) {
 		m.tooOld = m.tooOld || !t.coversSpan(span, span.own)
 		m.newer = append(m.newer, recent.Newest(slices.Collect(t.memory.newerIn(span.span, span.own, span.asOf)))...)
 	}
-	if m.stale = len(m.newer) > 0; !c.quick && len(c.spans) == 0 || len(m.newer) > maxNewerRows {
+	if m.stale = len(m.newer) > 0; !c.rerunnable && len(c.spans) == 0 || len(m.newer) > maxNewerRows {
 		m.newer = nil
 	}
 	write(t.peers[c.decider], grantRecord, &m)
 }
 
+// takeGrant brings the transaction up to date with what an owner has reported.
 func (t *tenure) takeGrant(x *txn, m *grant) {
 	x.floor, x.tooOld = max(x.floor, m.floor), x.tooOld || m.tooOld
 	if m.stale && len(m.newer) == 0 {
@@ -206,7 +211,7 @@ func (t *tenure) takeRelease(decider cluster.LogID, m *release) {
 		t.memory.add(w, m.timestamp)
 	}
 	t.dropHold(decider, m.id)
-	if cap(m.writes) > maxSpareItems {
+	if cap(m.writes) > smallTxn {
 		m.writes = nil
 	}
 }

@@ -34,7 +34,7 @@ type HotKey struct {
 
 // note counts in the manner of Misra and Gries: a key that finds no slot wears down all the others.
 func (h *HotKeys) note(x *txn) {
-	if h.commits++; h.commits%hotSample != 0 || len(x.items) > maxSpareItems {
+	if h.commits++; h.commits%hotSample != 0 || len(x.items) > smallTxn {
 		return
 	}
 	h.mu.Lock()

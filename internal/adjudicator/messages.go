@@ -146,6 +146,7 @@ type wound struct {
 	round int
 }
 
+// number is the body of a yield, which names a ticket, or of a reserve, which names a transaction.
 type number struct{ value uint64 }
 
 // stamped tells the other adjudicators that a log is in use, so that they must close theirs often.
@@ -207,9 +208,9 @@ func (h *hold) Fields(c *wire.Codec) {
 	wire.Int(c, &h.claim.id)
 	wire.Int(c, &h.claim.round)
 	wire.Fixed(c, &h.claim.age)
-	wire.Bool(c, &h.claim.quick)
+	wire.Bool(c, &h.claim.rerunnable)
 	wire.Fixed(c, &h.claim.seniority)
-	wire.Bool(c, &h.claim.cuts)
+	wire.Bool(c, &h.claim.skipsLine)
 	wire.Bool(c, &h.claim.pooled)
 	wire.Len(c, &h.claim.items)
 	for i := range h.claim.items {

@@ -46,6 +46,7 @@ const (
 	fetchTimeout         = 3 * time.Second
 )
 
+// source implements Source, for one rerun.
 type source struct {
 	t *tenure
 	x *txn
@@ -64,7 +65,7 @@ type source struct {
 func (t *tenure) rerun(x *txn) bool {
 	s := &t.source
 	*s = source{t: t, x: x}
-	moved := x.changed && x.extensions > 0
+	keepsChanging := x.changed && x.extensions > 0
 	x.changed = false
 	t.Counters.Reruns.Add(1)
 	writes, answer, ok := t.reruns.Run(s, x.program)
@@ -91,7 +92,7 @@ func (t *tenure) rerun(x *txn) bool {
 		return true
 	}
 	// If its keys depend on a value that keeps changing, it gets nowhere unless it keeps that value.
-	if x.grip = x.grip || moved; x.grip && !t.blocked(x) {
+	if x.grip = x.grip || keepsChanging; x.grip && !t.blocked(x) {
 		t.claims.enter(&x.claim, granted)
 	}
 	t.fetch(x, s)
@@ -101,15 +102,6 @@ func (t *tenure) rerun(x *txn) bool {
 func (t *tenure) blocked(x *txn) bool {
 	_, blocked := t.claims.conflict(&x.claim)
 	return blocked
-}
-
-func (c *claim) item(key keys.Key) *item {
-	for i := range c.items {
-		if item := &c.items[i]; item.key.Bucket() == key.Bucket() && bytes.Equal(item.key, key) {
-			return item
-		}
-	}
-	return nil
 }
 
 // Peek implements Source.
@@ -136,7 +128,7 @@ func (s *source) Get(key keys.Key) []byte {
 	}
 	for i := range s.x.spans {
 		if span := &s.x.spans[i]; !span.bare && span.span.Contains(key) {
-			if value, known := s.t.get(span, key); known {
+			if value, known := s.t.valueInSpan(span, key); known {
 				return value
 			}
 		}

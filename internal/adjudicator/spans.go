@@ -65,8 +65,8 @@ func findRow(rows []recent.Row, key keys.Key) (recent.Row, bool) {
 	return recent.Row{}, false
 }
 
-// feels reports whether a write of a key in the span changes what was read. A deletion has no value.
-func (s *spanItem) feels(key keys.Key, value []byte) bool {
+// changedBy reports whether a write of a key in the span changes what was read. A deletion has no value.
+func (s *spanItem) changedBy(key keys.Key, value []byte) bool {
 	if s.match == nil {
 		return true
 	}
@@ -76,7 +76,7 @@ func (s *spanItem) feels(key keys.Key, value []byte) bool {
 
 // meets reports whether an item that its transaction means to write conflicts with the span.
 func (s *spanItem) meets(written *item) bool {
-	return s.span.Contains(written.key) && (!written.foreseen || s.feels(written.key, written.next))
+	return s.span.Contains(written.key) && (!written.foreseen || s.changedBy(written.key, written.next))
 }
 
 func (t *tenure) coversSpan(s *spanItem, buckets keys.Set) bool {
@@ -92,7 +92,7 @@ func (t *tenure) coversSpan(s *spanItem, buckets keys.Set) bool {
 func (x *txn) checkSpan(span *spanItem, newer iter.Seq[recent.Row]) {
 	tried := 0
 	for row := range newer {
-		if tried++; tried > maxNewerRows || span.feels(row.Key, row.Value) {
+		if tried++; tried > maxNewerRows || span.changedBy(row.Key, row.Value) {
 			x.stale, x.changed = true, true
 			return
 		}
@@ -122,8 +122,8 @@ func (t *tenure) catchUp(s *spanItem) (int, bool) {
 	return len(newer), true
 }
 
-// get returns the value of a key in the span, unless the filter has left it out.
-func (t *tenure) get(s *spanItem, key keys.Key) (value []byte, known bool) {
+// valueInSpan returns the value of a key in the span, unless the filter has left it out.
+func (t *tenure) valueInSpan(s *spanItem, key keys.Key) (value []byte, known bool) {
 	row, found := findRow(s.rows, key)
 	if newer, ok := t.memory.newer(key, key.Hash(), max(s.asOf, row.Version)); ok {
 		return newer.Value, true

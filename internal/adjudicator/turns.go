@@ -15,8 +15,8 @@ import (
 // again. All this only schedules: the retry is checked like any other request.
 
 const (
-	// A key that one-message transactions had to wait for rests restFactor times as long as it was
-	// reserved, so reservations take about 15% of its time.
+	// A key that rerunnable transactions had to wait for then rests: it is not reserved again for
+	// restFactor times as long as it was. So reservations take about 15% of its time.
 	restFactor = 6
 	maxRest    = 3 * time.Second
 	// A client that has failed this often is not kept waiting for a rest.
@@ -35,6 +35,7 @@ type ticket struct {
 	number  uint64
 }
 
+// turns is an adjudicator's record of whose turn it is.
 type turns struct {
 	reservations map[ticket]*txn
 	// resting says until when a key is not to be reserved.
@@ -47,7 +48,7 @@ type turn struct {
 	// promised says that it is the retry for which keys were reserved.
 	promised   bool
 	reservedAt time.Duration
-	// wanted are its keys that one-message transactions have waited for while it had them reserved.
+	// wanted are its keys that rerunnable transactions have waited for while it had them reserved.
 	wanted []uint64
 	// restUntil is when to try again, for keys that are resting or after letting go, or 0.
 	restUntil time.Duration
@@ -66,7 +67,7 @@ func (t *tenure) takeTurn(x *txn) {
 	until := t.restingUntil(x)
 	if x.oneMessage {
 		// Others may start the rest anew for ever, and it has no second try to make it urgent.
-		until = min(until, cmp.Or(x.arrived, now)+doorStep/2)
+		until = min(until, cmp.Or(x.arrived, now)+newcomerWait/2)
 	}
 	if until > now && x.tries < urgentTries {
 		t.letGo(x)
@@ -103,7 +104,7 @@ func (t *tenure) restingUntil(x *txn) (until time.Duration) {
 }
 
 func (x *txn) noteWanted(by *claim, key uint64) {
-	if by.quick && len(x.wanted) < maxSpareItems && !slices.Contains(x.wanted, key) {
+	if by.rerunnable && len(x.wanted) < smallTxn && !slices.Contains(x.wanted, key) {
 		x.wanted = append(x.wanted, key)
 	}
 }
@@ -113,7 +114,7 @@ func (t *tenure) inherit(x, old *txn) {
 	// Under the old id, its holds at other owners are replaced rather than released. Those who
 	// waited here are scheduled now, but run only after the retry has had its chance.
 	x.id, x.round, x.asked, old.asked = old.id, old.round, old.asked, nil
-	x.grip, x.cuts, x.age = true, true, promisedAge
+	x.grip, x.skipsLine, x.age = true, true, promisedAge
 	t.end(old, 0, nil)
 	// A reservation cannot be asked to let go, so it must not stand while its retry waits for anything.
 	t.askOwners(x)

@@ -9,12 +9,14 @@ import (
 // one changes. All of this only schedules. What may commit is settled by the check in decide.go.
 
 const (
-	// Once a one-message transaction has waited for congestedAfter, others wait only for doorStep.
+	// Once a one-message transaction has waited for congestedAfter, others wait only for newcomerWait.
 	congestedAfter = 3 * time.Second
-	doorStep       = time.Second
-	// fullPatience is the least Patience of a request that has not waited before.
+	newcomerWait   = time.Second
+	// fullPatience is the least Patience of a request that has not waited before. By as much as a
+	// request has less, it has already waited at its gateway.
 	fullPatience = 7500 * time.Millisecond
-	warnAfter    = time.Second
+	// warnAfter is how long a transaction waits between checks of whether it is Doomed.
+	warnAfter = time.Second
 	// maxBackoff is the most round trips that a transaction stands back after it has had to let go.
 	maxBackoff = 4
 )
@@ -26,6 +28,7 @@ func (t *tenure) letGo(x *txn) {
 	x.wounded, x.extensions = false, 0
 }
 
+// letGoElsewhere releases the holds at other owners. Grants that are on their way will be ignored.
 func (t *tenure) letGoElsewhere(x *txn) {
 	t.releaseOwners(x, 0, nil)
 	x.current, x.awaiting = false, 0
@@ -47,8 +50,8 @@ func (t *tenure) withdraw(c *claim) {
 	c.waiters = nil
 }
 
-// park makes a claim wait. If it is the older, it has the other's decider asked to let go, so no
-// cycle of waits can last.
+// park makes a claim wait. If it is the older of the two, the other is wounded, so no cycle of waits
+// can last.
 func (t *tenure) park(c *claim, obstacle conflict) {
 	other := obstacle.with
 	if c.parkedOn == other {
@@ -67,7 +70,7 @@ func (t *tenure) park(c *claim, obstacle conflict) {
 	switch {
 	case other.state == reserved && other.txn != nil:
 		other.txn.noteWanted(c, obstacle.key)
-	case other.state != granted || c.compare(other.rank) > 0:
+	case other.state != granted || c.compare(other.rank) > 0: // It just waits.
 	case other.txn != nil:
 		t.wound(other.txn)
 	default:
@@ -75,6 +78,7 @@ func (t *tenure) park(c *claim, obstacle conflict) {
 	}
 }
 
+// wound makes a transaction let go of its holds, for an older one that waits for them.
 func (t *tenure) wound(x *txn) {
 	switch {
 	case x.state == reserved: // It waits for nothing but the clock.
@@ -101,12 +105,12 @@ func (t *tenure) turnAway(x *txn, now time.Duration) bool {
 	}
 	waited := now - x.arrived + max(fullPatience-x.patience, 0)
 	if waited > congestedAfter {
-		t.congestedTill = now + doorStep
+		t.congestedTill = now + newcomerWait
 	}
-	return now < t.congestedTill && x.tries == 0 && doorStep < waited && waited < doorStep*3/2
+	return now < t.congestedTill && x.tries == 0 && newcomerWait < waited && waited < newcomerWait*3/2
 }
 
-// warn tells the gateway of a transaction that has long been in line if it can no longer commit.
+// warn checks a transaction that has long been in line, and tells its gateway if it is Doomed.
 func (t *tenure) warn(x *txn, now time.Duration) {
 	if x.program != nil || x.state == reserved || x.warned || now < x.arrived+warnAfter || !x.nextWarning.Due(now, warnAfter) {
 		return

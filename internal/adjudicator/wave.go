@@ -8,12 +8,12 @@ const maxWave = 64
 
 // joinWave reports whether the transaction will be decided with the next wave.
 func (t *tenure) joinWave(x *txn) bool {
-	if len(t.peers) > 1 || !x.quick || x.promised || len(x.spans) > 0 {
+	if len(t.peers) > 1 || !x.rerunnable || x.promised || len(x.spans) > 0 {
 		return false
 	}
 	if t.wave = append(t.wave, x); len(t.wave) == maxWave {
 		t.decideWave()
-		// A backlog makes for a long turn. Its commits should leave as they are made, not in one burst.
+		// A backlog puts off Flush for long. Its commits should leave as they are made, not in one burst.
 		t.appendIfDue(t.env.Now())
 	}
 	return true

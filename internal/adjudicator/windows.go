@@ -10,9 +10,10 @@ import (
 	"tidewater/internal/store"
 )
 
-// When all want the end of one range, for the next number or the next job, every request finds its
-// span rewritten by all that went in the last round trip. To work that out for each costs the square of
-// the rate. So such a span is kept up to date here, write by write, and reruns share it.
+// When all transactions scan the end of one range, for the next number or the next job, each finds its
+// span rewritten by every commit of the last round trip. To merge those writes in for each request costs
+// the square of the rate. So a copy of such a span, a window, is kept up to date here, write by write,
+// and reruns share it.
 //
 // Only a lone adjudicator keeps windows. It has every write the moment that it is stamped, so a rerun
 // that commits at once needs no check of what it saw in one. Any other rerun is made again.
@@ -22,11 +23,11 @@ const (
 	// not been looked through for windowIdle.
 	hotWrites  = 8
 	windowIdle = time.Second
-	// A window that passes either of these is cut to the half that scans begin with.
+	// A window that passes either of these is trimmed to the half that scans begin with.
 	maxWindowRows  = 4096
 	maxWindowBytes = 1 << 20
-	// There are at most maxWindows in all, and maxOnSill that one write has to be tried against.
-	maxWindows, maxOnSill = 256, 16
+	// There are at most maxWindows in all, and maxPerScope that one write has to be tried against.
+	maxWindows, maxPerScope = 256, 16
 )
 
 // window is the present content of a span, or those of its rows that match a filter.
@@ -41,23 +42,24 @@ type window struct {
 	used  time.Duration
 }
 
-// sill is where the windows stand that reach across all buckets of a table, or lie in one.
-type sill struct {
+// scope is all buckets of a table, or one of them. Windows are filed by it, so that a write is tried
+// against few.
+type scope struct {
 	table  keys.Table
 	narrow bool
 	bucket keys.Bucket
 }
 
-func sillOf(span keys.Span) sill {
+func scopeOf(span keys.Span) scope {
 	if span.Narrow {
-		return sill{span.Table, true, span.Bucket}
+		return scope{span.Table, true, span.Bucket}
 	}
-	return sill{table: span.Table}
+	return scope{table: span.Table}
 }
 
 type windows struct {
-	bySill map[sill][]*window
-	count  int
+	byScope map[scope][]*window
+	count   int
 }
 
 // around returns the windows that may have a key.
@@ -65,7 +67,7 @@ func (ws *windows) around(key keys.Key) [2][]*window {
 	if ws.count == 0 {
 		return [2][]*window{}
 	}
-	return [2][]*window{ws.bySill[sill{key.Table(), true, key.Bucket()}], ws.bySill[sill{table: key.Table()}]}
+	return [2][]*window{ws.byScope[scope{key.Table(), true, key.Bucket()}], ws.byScope[scope{table: key.Table()}]}
 }
 
 // apply brings the windows up to date with a write that has been stamped.
@@ -124,7 +126,7 @@ func (ws *windows) get(key keys.Key) (value []byte, shown bool) {
 
 // find returns the window that shows the most of a scan's beginning, or nil.
 func (ws *windows) find(q *store.Scan, filter []byte) (best *window) {
-	for _, w := range ws.bySill[sillOf(q.Span)] {
+	for _, w := range ws.byScope[scopeOf(q.Span)] {
 		if bytes.Equal(w.filter, filter) && coversFirst(w.span, q) && (best == nil || reachesFurther(w.span, best.span, q.Reverse)) {
 			best = w
 		}
@@ -135,7 +137,7 @@ func (ws *windows) find(q *store.Scan, filter []byte) (best *window) {
 // openWindow makes a window of a span that is up to date, from where a scan begins in it.
 func (t *tenure) openWindow(known *spanItem, q *store.Scan, filter []byte) {
 	ws, span := &t.windows, q.Span
-	if len(t.peers) > 1 || ws.count == maxWindows || len(ws.bySill[sillOf(span)]) == maxOnSill {
+	if len(t.peers) > 1 || ws.count == maxWindows || len(ws.byScope[scopeOf(span)]) == maxPerScope {
 		return
 	}
 	if reachesFurther(span, known.span, q.Reverse) {
@@ -152,16 +154,16 @@ func (t *tenure) openWindow(known *spanItem, q *store.Scan, filter []byte) {
 		}
 	}
 	w.trim()
-	ws.bySill[sillOf(span)] = append(ws.bySill[sillOf(span)], w)
+	ws.byScope[scopeOf(span)] = append(ws.byScope[scopeOf(span)], w)
 	ws.count++
 	t.Counters.Windows.Add(1)
 }
 
 func (ws *windows) closeIdle(now time.Duration) {
-	for place, list := range ws.bySill {
+	for scope, list := range ws.byScope {
 		open := slices.DeleteFunc(list, func(w *window) bool { return now > w.used+windowIdle })
-		if ws.bySill[place], ws.count = open, ws.count-len(list)+len(open); len(open) == 0 {
-			delete(ws.bySill, place)
+		if ws.byScope[scope], ws.count = open, ws.count-len(list)+len(open); len(open) == 0 {
+			delete(ws.byScope, scope)
 		}
 	}
 }

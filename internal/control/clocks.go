@@ -16,8 +16,8 @@ const (
 	threshold  = 85 * time.Millisecond
 	// When all clocks are stepped together, each disagrees with the others' last pings for a moment.
 	fenceAfter = 500 * time.Millisecond
-	// gatherFor is how long a node that starts waits for all clocks, when no peer knows the time.
-	gatherFor = 2 * time.Second
+	// awaitClocksFor is how long a node that starts waits for all clocks, when no peer knows the time.
+	awaitClocksFor = 2 * time.Second
 )
 
 // wallOffset returns how far a peer's wall clock is ahead of ours, and by how much that may be wrong.
@@ -37,7 +37,8 @@ func (c *Control) wallOffset(p *peer, now time.Duration) (offset, doubt time.Dur
 func (c *Control) tendClock(now, elapsed time.Duration) {
 	self, members := c.epoch.SiteOf(c.board.Self.Node), len(c.epoch.Members)
 	offsets, sites := []time.Duration{0}, []cluster.Site{self}
-	var steadies []clock.Timestamp
+	var clusterTimes []clock.Timestamp
+	// against has the offsets of the peers that are too far from our wall clock, and witnesses their sites.
 	var against []time.Duration
 	var witnesses []cluster.Site
 	for i := range c.epoch.Members {
@@ -52,7 +53,7 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 		}
 		offsets, sites = append(offsets, offset), appendNew(sites, member.Site)
 		if p.last.steady != 0 {
-			steadies = append(steadies, c.wall.Add(offset)+p.last.steady-p.last.wall)
+			clusterTimes = append(clusterTimes, c.wall.Add(offset)+p.last.steady-p.last.wall)
 		}
 		if offset.Abs() > threshold+doubt {
 			if against = append(against, offset); member.Site != self {
@@ -63,12 +64,12 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 
 	switch target := c.wall.Add(median(offsets)); {
 	case len(sites) < 2:
-		c.gatheringSince = now
+		c.awaitingClocksSince = now
 	case c.board.Clock.Now() != 0:
-		c.board.Clock.Slew(target, median(append(steadies, c.board.Clock.Now())), elapsed)
-	case len(steadies) > 0:
-		c.board.Clock.Set(median(steadies))
-	case len(offsets) >= members || now > c.gatheringSince+gatherFor:
+		c.board.Clock.Slew(target, median(append(clusterTimes, c.board.Clock.Now())), elapsed)
+	case len(clusterTimes) > 0:
+		c.board.Clock.Set(median(clusterTimes))
+	case len(offsets) >= members || now > c.awaitingClocksSince+awaitClocksFor:
 		c.board.Clock.Set(target)
 	}
 	c.board.Clock.Observe(max(c.epoch.Start, c.board.Store.Load().Frontier))

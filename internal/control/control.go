@@ -52,8 +52,10 @@ type Control struct {
 	probe                probe
 
 	// fenced says what is wrong with the clock, if anything is.
-	fenced                       string
-	suspectSince, gatheringSince time.Duration
+	fenced string
+	// suspectSince is since when the others' clocks have been against ours, and awaitingClocksSince
+	// since when it has been able to compare them at all.
+	suspectSince, awaitingClocksSince time.Duration
 	// inTouchSince is since when the node has been running, and hearing another site.
 	inTouchSince time.Duration
 	// joined says that it has caught up since then, and everJoined since it started.
@@ -66,7 +68,7 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 	now := env.Now()
 	c := &Control{
 		env: env, board: board, clocks: clocks, fs: fs, dir: dir, settings: settings,
-		peers: map[cluster.NodeID]*peer{}, looked: now, ran: now, inTouchSince: now, gatheringSince: now, suspectSince: now,
+		peers: map[cluster.NodeID]*peer{}, looked: now, ran: now, inTouchSince: now, awaitingClocksSince: now, suspectSince: now,
 	}
 	found, err := c.load()
 	if err != nil {

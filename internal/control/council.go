@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/wire"
 )
 
+// councilResend is how often a message of the council that has had no effect is sent again.
 const councilResend = 150 * time.Millisecond
 
 // council is this node's seat in the Raft group that decides the next epoch. The first proposal

@@ -130,6 +130,7 @@ func (p *planner) placeStores(site cluster.Site) {
 	}
 }
 
+// keptByShort returns the buckets whose rows are still on holders that are short of their share.
 func (p *planner) keptByShort(holders []*cluster.Member, share func(int) int) (kept keys.Set) {
 	for i, m := range holders {
 		if m.Stores.Len() < share(i) {

@@ -24,7 +24,7 @@ func init() {
 
 // ping goes from every node to every other, over the direct link.
 type ping struct {
-	// mono, wall and steady are the sender's three clocks.
+	// mono, wall and steady are the sender's monotonic clock, its wall clock, and its idea of the cluster's time.
 	mono         time.Duration
 	wall, steady clock.Timestamp
 	// echo is the mono of the last ping from the receiver, which arrived held ago.
@@ -47,6 +47,7 @@ type councilMessage struct {
 // inquiry is how a member of a council that has restarted asks the others what it may have forgotten.
 type inquiry struct{ epoch cluster.EpochNumber }
 
+// testimony answers an inquiry.
 type testimony struct {
 	epoch cluster.EpochNumber
 	to    cluster.Boot

@@ -172,6 +172,7 @@ func (p *planner) fit(site cluster.Site, enough grade) []cluster.Process {
 	return p.nodes(site, min(enough, p.grade(nodes[0].Node)))
 }
 
+// backlog returns how long the cluster is given to work off what has piled up in a fail-over.
 func (p *planner) backlog() time.Duration {
 	commits := 0
 	for _, peer := range p.view.Peers {
@@ -293,6 +294,7 @@ func (p *planner) roundTrip(a, b cluster.Site) time.Duration {
 	return least
 }
 
+// unlinked is the round trip of two sites that have no direct link.
 const unlinked = time.Minute
 
 func (p *planner) directTrip(a, b cluster.Site) time.Duration {

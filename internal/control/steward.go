@@ -22,14 +22,15 @@ const (
 	maxNews    = 2 * time.Second
 	// If no frontier has moved for this long, for no reason that is known, a new epoch is tried.
 	stallLimit = 8 * time.Second
-	// A gap of leap between two epochs may not have been real time.
-	leap     = time.Minute
+	// A gap of leap between two epochs may not have been real time: all clocks may have been set ahead.
+	leap = time.Minute
+	// A Wish that has not been granted within wishLife is forgotten.
 	wishLife = 30 * time.Second
 	// maxPast bounds the epochs that are remembered for the change feed's sake alone.
 	maxPast = 1000
 )
 
-// steward is the state of a council's member as it watches over the epoch.
+// steward is what a member of the council notes as it watches over one epoch, to tell when that must end.
 type steward struct {
 	// began is when this node learned of the epoch.
 	began time.Duration
@@ -39,11 +40,12 @@ type steward struct {
 	sealing     *sealing
 	// betterSince is since when another site has been a better home for the adjudicators, or 0.
 	betterSince time.Duration
-	// moved is when the highest frontier last did.
+	// highest is the highest frontier that any node has reported, and moved when it last rose.
 	moved   time.Duration
 	highest int64
 }
 
+// wish is a Wish that is being kept until the council grants it.
 type wish struct {
 	Wish
 	until time.Duration

@@ -62,8 +62,8 @@ type attempt struct {
 	writes, writeBytes int
 	// locked says that something was read for update.
 	locked bool
-	// rooted says that it has done what only a gateway can.
-	rooted bool
+	// needsGateway says that it has done what only a gateway can.
+	needsGateway bool
 	// brought counts the rows that scans have read, of which maxBrought are kept.
 	brought int
 	steps   int
@@ -81,7 +81,8 @@ type row struct {
 	// read says that the attempt has used the snapshot's value, and guarded that it was not Plain.
 	read, guarded bool
 	// peeked says that the value is there for Unchecked reads alone.
-	peeked  bool
+	peeked bool
+	// shelved says that it is in byShelf.
 	shelved bool
 	// op is the net write, or 0, and written its value.
 	op      keys.Op

@@ -46,7 +46,7 @@ func (s *session) Changes(after clock.Timestamp, limit int) ([]Commit, error) {
 	if s.oneMessage && !s.fresh {
 		return nil, errNeedFresh
 	}
-	s.attempt.rooted = true
+	s.attempt.needsGateway = true
 	var commits []Commit
 	for at, size := max(after, 0), 0; at < s.at && len(commits) < limit && size < maxChangeBytes; {
 		answers, err := s.askLogs(at, limit-len(commits))

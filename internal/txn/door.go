@@ -15,11 +15,12 @@ const (
 	maxInFlightBytes = 512 << 20
 )
 
-// door turns work away before anything has been spent on it.
+// door is admission control: it turns work away before anything has been spent on it.
 //
-// Each node says what share of requests it has the time for. A gateway admits the least share among
-// the nodes that its requests need: those of its own site, and the adjudicators. So an overloaded
-// adjudicator thins every site's traffic alike, and an overloaded site only its own.
+// Each node's valve (see package node) says what share of requests the node has the time for.
+// A gateway admits the least share among the nodes that its requests need: those of its own site, and
+// the adjudicators. So an overloaded adjudicator thins every site's traffic alike, and an overloaded
+// site only its own.
 type door struct {
 	// own is this node's share of the moment, and others what the others' shares allow.
 	own, others atomic.Uint32

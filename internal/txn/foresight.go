@@ -25,8 +25,9 @@ func (s *sequel) observe(key keys.Key) {
 	}
 }
 
-// foresight adds to an attempt's first prefetch the sequels of its cached rows, and learns them from
-// the attempt's next round trip. A wrong guess costs one read: what is fetched and not used is not checked.
+// foresight is a prefetcher. It adds to an attempt's first prefetch the sequels of its cached rows, and
+// learns them from the attempt's next round trip. A wrong guess costs one read: what is fetched and not
+// used is not checked.
 type foresight struct {
 	// prefetched says that the first prefetch has begun, and fetched that it is over.
 	prefetched, fetched bool

@@ -18,7 +18,7 @@ const (
 )
 
 // grace is how long clients wait out a node's trouble before they are refused at once. Catching up
-// usually ends soon. A cut may not, and its clients are better off at another site.
+// usually ends soon. Being cut off may not, and the clients are better off at another site.
 var grace = map[cluster.Trouble]time.Duration{cluster.CatchingUp: 3 * time.Second, cluster.CutOff: 500 * time.Millisecond}
 
 // awaits is the part of the gateway's core that makes sessions wait for a snapshot.

@@ -22,7 +22,8 @@ type line struct {
 	standIn *submitCall
 }
 
-// newStandIn returns a request that can never commit, for the same keys as one that was in line.
+// newStandIn returns a request that can never commit, for the same keys as one that was in line. It waits
+// for the turn in place of the retry, which has yet to say what it wants.
 func newStandIn(call *submitCall) *submitCall {
 	if len(call.Accesses) > maxBrought {
 		return nil
@@ -40,9 +41,9 @@ func newStandIn(call *submitCall) *submitCall {
 	return standIn
 }
 
-// goOnWaiting has a retry wait for its turn before it takes its snapshot. A statement may wait for only
+// waitWithStandIn has a retry wait for its turn before it takes its snapshot. A statement may wait for only
 // so long, and a client has only five tries, so this doubles the line that it can get through.
-func (s *session) goOnWaiting() error {
+func (s *session) waitWithStandIn() error {
 	call := s.line.standIn
 	if s.line.standIn = nil; call == nil || s.opts.ReadOnly || s.g.trouble(true) != "" {
 		return nil

@@ -66,7 +66,7 @@ func appendProgram(buf []byte, name string, program []byte) []byte {
 
 // rerunnable reports whether the attempt was small enough to be run again beside an adjudicator.
 func (a *attempt) rerunnable(program, answer []byte) bool {
-	if program == nil || a.rooted || a.steps > maxRerunSteps/2 || a.brought > maxScanned || len(a.rows)+len(a.spans) > maxBrought {
+	if program == nil || a.needsGateway || a.steps > maxRerunSteps/2 || a.brought > maxScanned || len(a.rows)+len(a.spans) > maxBrought {
 		return false
 	}
 	size := len(program) + len(answer) + a.writeBytes

@@ -124,6 +124,7 @@ func (a *attempt) writesIn(span keys.Span) (found []recent.Row) {
 	return found
 }
 
+// bring keeps rows that a scan has read, to send along for a rerun.
 func (a *attempt) bring(read *spanRead, rows []recent.Row) {
 	if a.brought += len(rows); a.brought <= maxBrought {
 		read.rows = append(read.rows, rows...)
@@ -145,7 +146,7 @@ func (a *attempt) readSpan(read spanRead, reverse bool) {
 
 // readTable records a read of a whole table, in place of one that there is no room to record.
 func (a *attempt) readTable(table keys.Table, guarded bool) {
-	a.rooted = true
+	a.needsGateway = true
 	for i := len(a.spans) - 1; i >= 0; i-- {
 		if s := &a.spans[i]; s.span.Table == table && !s.span.Narrow && len(s.span.Start)+len(s.span.End) == 0 {
 			s.guarded, s.partial = s.guarded || guarded, true

@@ -135,7 +135,7 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 		s.readAt(at)
 	} else if err := s.admit(); err != nil {
 		return nil, err
-	} else if err := s.goOnWaiting(); err != nil {
+	} else if err := s.waitWithStandIn(); err != nil {
 		return nil, err
 	} else if err := s.start(s.line.floor, true, false); err != nil {
 		return nil, err
@@ -144,7 +144,7 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 	return s, nil
 }
 
-// admit is the door. A client that has been promised its turn is let in whatever the load.
+// admit asks the door. A client that has been promised its turn is let in whatever the load.
 func (s *session) admit() error {
 	if s.line.tries > 0 {
 		return nil
@@ -241,7 +241,7 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 		s.finish(summary)
 		s.leaveLine()
 	}()
-	// The first attempt does not ask for a fresh snapshot. The check of its reads stands in for that.
+	// The first attempt does not ask for a fresh snapshot. The check of its reads makes up for that.
 	// But snapshot isolation that cannot be rerun is better off with no such check.
 	for fresh := program == nil && opts.Isolation == RepeatableRead; ; {
 		earlier := s.fetchedKeys()
@@ -250,7 +250,7 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 		}
 		summary.Start = s.at
 		summary.Attempts++
-		// Reads that took turns the last time can go together, which matters if they are borrowed.
+		// Reads that went one after another the last time can go together, which matters if they are borrowed.
 		answer, err := []byte(nil), s.Prefetch(earlier)
 		if err == nil {
 			answer, err = s.try(program, attempt, &summary)

@@ -31,6 +31,7 @@ type submissions struct {
 }
 
 const (
+	// verdictSlack is the part of a statement's patience that is kept for a verdict to come back.
 	verdictSlack = time.Second
 	// A node that has been cut off for doubtAfter stops hoping to learn its requests' fates.
 	doubtAfter = 2 * time.Second
@@ -230,6 +231,7 @@ func (g *Gateway) expireSubmissions(view *cluster.View, now time.Duration) {
 	g.pending, g.firstID = g.pending[settled:], g.firstID+uint64(settled)
 }
 
+// giveUp settles a request whose fate has not been heard. It always reports true, for settleEach.
 func (g *Gateway) giveUp(call *submitCall) bool {
 	if call.doomed {
 		call.verdict = adjudicator.Verdict{Ruling: adjudicator.Conflict}
