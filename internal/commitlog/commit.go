@@ -4,6 +4,10 @@
 // The epoch appoints the leader, and the log never has another, nor a change of membership. Whatever
 // would call for one seals the log instead, and the next epoch starts new ones. So two holders never
 // differ on an entry, and a log is never truncated.
+//
+// A holder is any node that has a log on disk: a voter, or a node to which its end was copied at the
+// seal. Each node's frontier subscribes to a holder, and is sent its share of the commits as a feed
+// (feed.go). That is not the change feed, tidewater.changes, which is answered as history.
 package commitlog
 
 import (

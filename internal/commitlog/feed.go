@@ -16,15 +16,17 @@ const (
 	FeedWindow = 8 << 20
 	// feedStep bounds the log that is read for a subscriber at a time, so that one who is catching
 	// up does not keep commits waiting.
-	feedStep         = 256 << 10
+	feedStep = 256 << 10
+	// A subscription ends after subscriptionLife without a Consumed.
 	subscriptionLife = 10 * time.Second
-	historyBytes     = 2 << 20
+	// historyBytes bounds the log that is read for one AskHistory.
+	historyBytes = 2 << 20
 )
 
 type subscription struct {
 	Subscribe
 	subscriber cluster.Process
-	// Subscribe.After moves on as commits are sent.
+	// sent and consumed count bytes. Subscribe.After moves on as commits are sent.
 	sent, consumed int64
 	expires        time.Duration
 
@@ -77,7 +79,7 @@ func (l *Logs) feedAll(now time.Duration) (more bool) {
 	return more
 }
 
-// feed serves one of the subscriptions that are still unserved. It reports whether that one goes on,
+// feed serves s, the first of the unserved subscriptions. It reports whether that one goes on,
 // and whether there is more to send at once.
 func (l *Logs) feed(s *subscription, unserved []*subscription) (alive, more bool) {
 	r := l.replica(s.Name)

@@ -1,7 +1,6 @@
 package commitlog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -288,8 +287,4 @@ func (f *files) trimOldest(lane actor.Lane) {
 			}
 		}, nil)
 	}
-}
-
-func (n Name) compare(m Name) int {
-	return cmp.Or(cmp.Compare(n.Epoch, m.Epoch), cmp.Compare(n.Log, m.Log))
 }

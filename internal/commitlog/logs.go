@@ -198,7 +198,7 @@ func (l *Logs) Flush() time.Duration {
 	return wait
 }
 
-// age goes by the frontier, since the clock may leap before the epoch that says so.
+// age returns how old a commit is. It goes by the frontier, since the clock may leap before the epoch that says so.
 func (l *Logs) age(ts clock.Timestamp) time.Duration {
 	frontier := l.board.Store.Load().Frontier // The view that is loaded after it has its epoch.
 	return l.board.View.Load().Epoch.Age(ts, frontier)

@@ -1,6 +1,8 @@
 package commitlog
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewater/internal/clock"
@@ -30,6 +32,10 @@ func init() {
 type Name struct {
 	Epoch cluster.EpochNumber
 	Log   cluster.LogID
+}
+
+func (n Name) compare(m Name) int {
+	return cmp.Or(cmp.Compare(n.Epoch, m.Epoch), cmp.Compare(n.Log, m.Log))
 }
 
 // Append is posted by the adjudicator to the leader of its log, which is on the same node.

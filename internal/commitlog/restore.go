@@ -21,6 +21,7 @@ const (
 	restoreTimeout = time.Second
 )
 
+// restoring is how far that has come.
 type restoring struct {
 	// name is the log being fetched, if active, and tries the requests since the last answer.
 	name   Name

@@ -39,7 +39,7 @@ type pacer struct {
 	// due is when the phase ends at the latest, and awaited how many more calls end it sooner.
 	began, due time.Duration
 	awaited    int
-	// quick says that the last round's reads were.
+	// quick says that the last round's reads took less than quickReads.
 	quick bool
 }
 
@@ -48,6 +48,8 @@ type phase uint8
 const (
 	// While the gateway is not busy, calls go straight to it.
 	unpaced phase = iota
+	// A round is waking while it awaits the sessions' first calls, reading while it awaits those that
+	// the reads lead to, and resting until the next is due.
 	waking
 	reading
 	resting

@@ -71,7 +71,8 @@ func (m *mean) add(value float64, span time.Duration) {
 	*m += (mean(value) - *m) * mean(pressureEvery) / mean(span)
 }
 
-// valve turns signs into the share of requests to admit.
+// valve turns signs into the share of requests to admit, which the gateways' doors then enforce. Its
+// measure is strain: a wait divided by its target. It is open while it admits all, and otherwise shut.
 //
 // It goes by a rate, namely what the node has been serving, and only then divides by what is offered.
 // So clients that try again, or a surge that ends, change the share at once and the load not at all.
