@@ -3,6 +3,11 @@
 // against each promise of the contract.
 //
 // It imports none of the database: it speaks SQL, runs the lab's commands, and reads lab.json.
+//
+// Clients (clients.go) draw random transactions (plan.go) from a few kinds of statement
+// (statements.go), and send them (send.go). Meanwhile one goroutine makes faults, one episode at a
+// time (faults.go, disks.go, episode.go), another changes the schema (ddl.go), and one at each site
+// reads the change feed (feed.go). Package history is the record, and package judge the verdict.
 package check
 
 import (
@@ -56,6 +61,7 @@ type Options struct {
 	Hot     float64 // the share of row accesses that go to a few hot rows
 }
 
+// run is a check in progress.
 type run struct {
 	options Options
 	out     io.Writer
@@ -64,7 +70,8 @@ type run struct {
 	rng     *rand.Rand
 	keys    *keyspace
 	// nonce keeps names apart from those of an earlier check in the same lab.
-	nonce  string
+	nonce string
+	// names counts the names given out, and doubts has those that tidewater.outcome is to be asked about.
 	names  atomic.Int64
 	doubts chan string
 }
@@ -144,15 +151,15 @@ func (r *run) record(ctx context.Context, kinds []faultKind) (*history.History, 
 			role(load, c)
 		})
 	}
-	var followers []*follower
+	var readers []*feedReader
 	for i, site := range r.lab.sites {
 		nodes := r.lab.within(site)
 		for c := range r.options.Clients {
 			start(nodes[c%len(nodes)], r.work)
 		}
-		f := &follower{client: r.newClient(nodes[0]), nodes: nodes, idle: r.options.NoFeed, detailed: i == 0, after: origin, feed: history.Feed{Site: site}}
+		f := &feedReader{client: r.newClient(nodes[0]), nodes: nodes, idle: r.options.NoFeed, detailed: i == 0, after: origin, feed: history.Feed{Site: site}}
 		defer f.close()
-		followers = append(followers, f)
+		readers = append(readers, f)
 		clients.Go(func() { f.follow(load) })
 	}
 	for _, at := range r.lab.nodes {
@@ -175,10 +182,10 @@ func (r *run) record(ctx context.Context, kinds []faultKind) (*history.History, 
 
 	reading, cancel := context.WithTimeout(ctx, recoveryLimit+duration/10)
 	defer cancel()
-	final := r.readFinal(reading, followers)
+	final := r.readFinal(reading, readers)
 	h := r.rec.finish()
 	h.Seed, h.Duration, h.Final, h.NoFeed = r.options.Seed, duration, final, r.options.NoFeed
-	for _, f := range followers {
+	for _, f := range readers {
 		h.Feeds = append(h.Feeds, f.feed)
 	}
 	return h, trouble

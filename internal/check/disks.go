@@ -24,10 +24,10 @@ func emptyDisk(e *episode) {
 
 func oldDisk(e *episode) {
 	target := e.partOf(e.expendableSite())
-	e.backUp(target)
+	e.copyDisks(target)
 	e.keep()
 	e.kill(target)
-	e.restore(target)
+	e.putBackDisks(target)
 	e.start(target)
 }
 
@@ -41,20 +41,20 @@ func oldDiskAlone(e *episode) {
 	}
 	knowing, absent := others[0], others[1]
 	e.excuse("all")
-	e.backUp(forgetful)
+	e.copyDisks(forgetful)
 	e.kill(absent)
 	e.await(forgetful, knowing)
 	e.wait(e.hold / 6)
 	e.kill(forgetful)
-	e.restore(forgetful)
+	e.putBackDisks(forgetful)
 	e.isolate(knowing)
 	e.start(absent)
 	e.start(forgetful)
 	e.keep()
 }
 
-// backUp copies target's disks while it is down, and waits until it serves again.
-func (e *episode) backUp(target string) {
+// copyDisks copies target's disks while it is down, and waits until it serves again.
+func (e *episode) copyDisks(target string) {
 	e.kill(target)
 	e.eachDisk(target, "copy", func(data string) error {
 		if err := os.RemoveAll(data + ".old"); err != nil {
@@ -66,7 +66,7 @@ func (e *episode) backUp(target string) {
 	e.await("all")
 }
 
-func (e *episode) restore(target string) {
+func (e *episode) putBackDisks(target string) {
 	e.eachDisk(target, "put back the copy of", func(data string) error {
 		if err := os.RemoveAll(data); err != nil {
 			return err
@@ -90,6 +90,7 @@ type dataFile struct {
 // damage changes the contents of one of the files, which come newest first, and says how.
 type damage func(rng *rand.Rand, files []dataFile) (string, error)
 
+// damageFile returns the fault in which a node is killed, has a file harmed, and starts again.
 func damageFile(harm damage) func(*episode) {
 	return func(e *episode) {
 		e.corruptedSite = e.expendableSite()

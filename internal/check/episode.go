@@ -51,10 +51,12 @@ func (n *nemesis) inject(ctx context.Context, kind faultKind) (history.Fault, er
 	return e.fault, e.err
 }
 
+// do runs a lab command.
 func (e *episode) do(args ...string) {
 	e.act(strings.Join(args, " "), func() error { return e.lab.command(args...) })
 }
 
+// act records and takes one step, unless an earlier one has failed.
 func (e *episode) act(description string, action func() error) {
 	if e.err == nil {
 		e.fault.Commands = append(e.fault.Commands, description)
@@ -62,12 +64,14 @@ func (e *episode) act(description string, action func() error) {
 	}
 }
 
+// later leaves a lab command for finish to run.
 func (e *episode) later(args ...string) {
 	if !slices.ContainsFunc(e.undo, func(other []string) bool { return slices.Equal(args, other) }) {
 		e.undo = append(e.undo, args)
 	}
 }
 
+// excuse lets the targets' clients get errors during the episode. All others may see only a pause.
 func (e *episode) excuse(targets ...string) {
 	e.fault.Excused = append(e.fault.Excused, e.lab.names(targets...)...)
 }

@@ -84,6 +84,7 @@ func stayAway(e *episode, target string) {
 	e.wait(longAbsence)
 }
 
+// loseNode and loseSite return faults under which the rest of the cluster is held to a limit on its pause.
 func loseNode(lose func(*episode, string)) func(*episode) {
 	return func(e *episode) {
 		e.fault.PauseLimit = nodePauseLimit

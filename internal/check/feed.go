@@ -18,28 +18,28 @@ const (
 	feedGap        = 200 * time.Millisecond
 )
 
-// follower reads tidewater.changes at one site. It keeps up during the run, so that it sees the
+// feedReader reads tidewater.changes at one site. It keeps up during the run, so that it sees the
 // order while faults are in force, and before old history is trimmed.
-type follower struct {
+type feedReader struct {
 	*client
 	nodes    []*node // the site's
 	idle     bool    // it reads only the final rows
-	detailed bool
-	after    int64
+	detailed bool    // it keeps each commit's appends, which one site is enough for
+	after    int64   // the timestamp of the last commit read
 	feed     history.Feed
 	// others digests, in order, the commits of another load since the check's last. It goes into the
 	// digest of the check's next, so the sites are compared on those too, without a record of each.
 	others uint64
 }
 
-func (f *follower) follow(ctx context.Context) {
+func (f *feedReader) follow(ctx context.Context) {
 	for sleep(ctx, feedGap) {
 		f.catchUp(ctx)
 	}
 }
 
 // catchUp reads to the end of the order, and reports whether it got there.
-func (f *follower) catchUp(ctx context.Context) bool {
+func (f *feedReader) catchUp(ctx context.Context) bool {
 	if f.idle {
 		return true
 	}
@@ -60,7 +60,7 @@ func (f *follower) catchUp(ctx context.Context) bool {
 }
 
 // addPage takes in a page, which holds whole commits, and returns their number.
-func (f *follower) addPage(rows [][][]byte) (commits int) {
+func (f *feedReader) addPage(rows [][][]byte) (commits int) {
 	for ; len(rows) > 0; commits++ {
 		first := rows[0]
 		c, own := history.Commit{TS: number(first[0]), StartTS: number(first[1]), Name: string(first[2])}, false
@@ -82,7 +82,8 @@ func (f *follower) addPage(rows [][][]byte) (commits int) {
 	return commits
 }
 
-func (f *follower) addRow(c *history.Commit, row [][]byte) {
+// addRow adds a row to its commit's digest, and at the detailed site also to the commit's appends.
+func (f *feedReader) addRow(c *history.Commit, row [][]byte) {
 	hash := fnv.New64a()
 	hash.Write(bytes.Join(row, []byte{0}))
 	c.Digest += hash.Sum64() // a sum, because the contract gives a commit's rows no order

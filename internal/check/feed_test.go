@@ -10,7 +10,7 @@ import (
 
 func TestFeedBesideAnotherLoad(t *testing.T) {
 	read := func(lines ...string) ([]history.Commit, []history.Violation) {
-		f := &follower{client: &client{conn: conn{rec: &recorder{}}}}
+		f := &feedReader{client: &client{conn: conn{rec: &recorder{}}}}
 		for _, line := range lines {
 			f.addPage([][][]byte{bytes.Split([]byte(line), []byte(","))})
 		}

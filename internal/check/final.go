@@ -15,16 +15,16 @@ const rowsPerPage = 5000
 // readFinal reads every site's rows and the end of its changes. A transaction whose client gave up
 // may still commit, so it repeats until none of the check's commits fell between the reads.
 // Another load may go on meanwhile. It returns nil if ctx ends first.
-func (r *run) readFinal(ctx context.Context, followers []*follower) []history.State {
+func (r *run) readFinal(ctx context.Context, readers []*feedReader) []history.State {
 	catchUp := func() (commits int, ok bool) {
 		// All at once, or under another load each would fall behind while the others caught up.
-		reached := make([]bool, len(followers))
+		reached := make([]bool, len(readers))
 		var sites sync.WaitGroup
-		for i, f := range followers {
+		for i, f := range readers {
 			sites.Go(func() { reached[i] = f.catchUp(ctx) })
 		}
 		sites.Wait()
-		for _, f := range followers {
+		for _, f := range readers {
 			commits += len(f.feed.Commits)
 		}
 		return commits, !slices.Contains(reached, false)
@@ -32,9 +32,9 @@ func (r *run) readFinal(ctx context.Context, followers []*follower) []history.St
 	var earlier []history.State
 	for ctx.Err() == nil {
 		before, ok := catchUp()
-		states := make([]history.State, len(followers))
-		for i := 0; ok && i < len(followers); i++ {
-			states[i], ok = followers[i].readState()
+		states := make([]history.State, len(readers))
+		for i := 0; ok && i < len(readers); i++ {
+			states[i], ok = readers[i].readState()
 		}
 		if !ok {
 			continue

@@ -36,7 +36,8 @@ type planner struct {
 	hot  float64
 	// written keeps a transaction to one append for each key, so that an id marks one version.
 	written map[history.Key]bool
-	// invited keeps it to one statement that may fail, so that an error has one meaning.
+	// invited says that it has a statement that may rightly fail. It gets only one, so that an
+	// error has one meaning.
 	invited bool
 	// nameable is set if it surely writes and cannot break a unique index, whose error a spent name shares.
 	nameable bool

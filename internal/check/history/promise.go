@@ -3,7 +3,8 @@ package history
 // Promise names one thing that the contract promises. docs/promises.md describes each.
 type Promise string
 
-// The promises.
+// The promises. Door is that an overloaded cluster refuses at once, and Drag that a few wrong clocks do
+// not take the timestamps along.
 const (
 	Saved             Promise = "saved"
 	Fresh             Promise = "fresh"
