@@ -18,7 +18,7 @@ import (
 )
 
 // Clients that go to their site's next node when they are told 57P01 get no other error, and each of
-// their requests takes effect once. The pause is only logged: docs/runbook.md has measured ones.
+// their requests takes effect once. The pause is only logged: bench/README.md has measured ones.
 func TestRollingRestart(t *testing.T) {
 	l := labtest.Up(t, labtest.Options(2))
 	const clients = 12
@@ -29,7 +29,7 @@ func TestRollingRestart(t *testing.T) {
 	defer done()
 	for id := range clients {
 		counting.Go(func() {
-			pause, err := count(restarting, l.Select(site(id)), id)
+			pause, err := countUp(restarting, l.Select(site(id)), id)
 			if t.Logf("a client at %s waited at most %v", site(id), pause.Round(time.Millisecond)); err != nil {
 				t.Errorf("client %d: %v", id, err)
 			}
@@ -46,8 +46,8 @@ func TestRollingRestart(t *testing.T) {
 	}
 }
 
-// count adds one to a row again and again until ctx ends, and returns the longest that this took.
-func count(ctx context.Context, nodes []lab.Node, id int) (longest time.Duration, err error) {
+// countUp adds one to a row again and again until ctx ends, and returns the longest that this took.
+func countUp(ctx context.Context, nodes []lab.Node, id int) (longest time.Duration, err error) {
 	requests, cancel := context.WithTimeout(context.Background(), 3*patience)
 	defer cancel()
 	var conn *pgx.Conn

@@ -33,6 +33,11 @@ var (
 func main() {
 	log.SetFlags(0)
 	flag.Parse()
+	for _, name := range flag.Args() {
+		if !slices.ContainsFunc(bugs, func(b bug) bool { return b.name == name }) {
+			log.Fatalf("there is no bug %q; test/planted/bugs.go has their names, and flags must come before them", name)
+		}
+	}
 	missed := false
 	for _, b := range bugs {
 		if flag.NArg() == 0 || slices.Contains(flag.Args(), b.name) {
