@@ -78,7 +78,7 @@ type Consumed struct {
 	Bytes int64
 }
 
-// Unsubscribe, as the Bytes of a Consumed, ends the subscription.
+// Unsubscribe ends the subscription, if it is given as the Bytes of a Consumed.
 const Unsubscribe = -1
 
 // AskClosed asks a voter how far its log reaches. Only a voter that is not sealed answers.

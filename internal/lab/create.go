@@ -110,6 +110,7 @@ func create(dir string, o Options) error {
 	return os.Rename(l.path(labFile+".new"), l.path(labFile))
 }
 
+// layLinks gives each direction between two sites half of their round trip.
 func (l *Lab) layLinks() error {
 	for i, ends := range linkEnds {
 		there, back, err := l.paths(ends[0], ends[1])

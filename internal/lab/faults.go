@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/lab/fault"
 )
 
-// Others, as the second of two targets, means all nodes that the first does not.
+// Others is for the second of two targets. It means all nodes that the first does not.
 const Others = ""
 
 // paths returns the paths from the nodes of a to those of b, and those that lead back.
@@ -110,6 +110,7 @@ func (l *Lab) DriftClock(target string, ppm float64) error {
 // ClockOffset returns how far the clock of one of the lab's nodes is ahead of true time.
 func (l *Lab) ClockOffset(n Node) time.Duration { return l.board.ClockOffset(slices.Index(l.Nodes, n)) }
 
+// set changes a setting of the board for the nodes of target.
 func set[T any](l *Lab, target string, change func(nodes []int, value T) error, value T) error {
 	nodes, err := l.resolve(target)
 	if err != nil {

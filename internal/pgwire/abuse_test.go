@@ -2,10 +2,8 @@ package pgwire_test
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
-	"net"
 	"strings"
 	"testing"
 	"time"
@@ -17,58 +15,6 @@ import (
 )
 
 const endless = "SELECT count(*) FROM generate_series(1, 1000000) a, generate_series(1, 1000000) b"
-
-// lastWords returns the replies until the server closes the connection.
-func (c *client) lastWords() string {
-	c.t.Helper()
-	var replies []string
-	for {
-		m, err := c.Receive()
-		if timeout, ok := errors.AsType[net.Error](err); ok && timeout.Timeout() {
-			c.t.Fatalf("the connection stayed open after %q", replies)
-		} else if err != nil {
-			return strings.Join(replies, "\n")
-		}
-		replies = append(replies, formatReply(m))
-	}
-}
-
-func (c *client) write(data []byte) {
-	c.t.Helper()
-	if _, err := c.conn.Write(data); err != nil {
-		c.t.Fatal(err)
-	}
-}
-
-// begin sends a query, and waits until it has a snapshot.
-func (c *client) begin(n *node, query string) {
-	before := n.db.RoundTrips()
-	c.write(frame('Q', query+"\x00"))
-	eventually(c.t, "the query has begun", func() bool { return n.db.RoundTrips() > before })
-}
-
-func frame(kind byte, body string) []byte {
-	return append(binary.BigEndian.AppendUint32([]byte{kind}, uint32(len(body)+4)), body...)
-}
-
-func dial(t *testing.T, n *node) *client {
-	conn, err := net.Dial("tcp", n.address)
-	if err == nil {
-		err = conn.SetDeadline(time.Now().Add(patience))
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { conn.Close() })
-	return &client{Frontend: pgproto3.NewFrontend(conn, conn), t: t, conn: conn}
-}
-
-func code(err error) string {
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return e.Code
-	}
-	return ""
-}
 
 func TestBrokenFramingEndsTheConnection(t *testing.T) {
 	n := start(t, false, nil)

@@ -21,7 +21,7 @@ const (
 	authSASLFinal    = 12
 )
 
-// founder is what a server keeps of Options.Password.
+// founder is what a server keeps of Options.Password, which is that of the superuser catalog.Founder.
 type founder struct {
 	verifier password.Verifier
 	// decoySecret is the same on every node, so that all give one salt for a user who does not exist.
@@ -115,6 +115,7 @@ func (c *conn) challenge(user string, verifier password.Verifier) error {
 	return nil
 }
 
+// request sends an authentication message.
 func (c *conn) request(kind uint32, data string) {
 	c.message('R', append(binary.BigEndian.AppendUint32(nil, kind), data...))
 }

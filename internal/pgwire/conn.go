@@ -38,12 +38,13 @@ type conn struct {
 	// id and secret are the key of a cancel request.
 	id     uint32
 	secret [4]byte
-	// place is in the server's loggingIn, until the client has logged in.
+	// place is its element of the server's loggingIn, until the client has logged in.
 	place  *list.Element
 	killed atomic.Bool
-	// turn is odd while input is being handled. seenTurn belongs to the server's slowConns.
-	turn     atomic.Uint32
-	seenTurn uint32
+	// phase counts up when the handling of some input begins and when it ends, so it is odd meanwhile.
+	// seenPhase is what the server's slowConns last saw of it.
+	phase     atomic.Uint32
+	seenPhase uint32
 	// running is session, for other goroutines.
 	running atomic.Pointer[session.Session]
 	session *session.Session
@@ -55,8 +56,9 @@ type conn struct {
 	reserved int
 	// flushWanted is a Flush that is put off while more input is at hand, which may well be its Sync.
 	flushWanted bool
-	deadline    time.Time
-	decoded     decoded
+	// deadline is when the session has a timeout to enforce, or zero.
+	deadline time.Time
+	decoded  decoded
 
 	out []byte
 	// writeErr ends the connection.
@@ -125,7 +127,7 @@ func (c *conn) loop() error {
 // pump handles the client's input, until there is an error or the read deadline passes.
 func (c *conn) pump() error {
 	for {
-		c.turn.Add(1)
+		c.phase.Add(1)
 		if err := c.handleBuffered(); err != nil {
 			return err
 		}
@@ -133,7 +135,7 @@ func (c *conn) pump() error {
 			c.flushWanted = false
 			c.session.Flush()
 		}
-		c.turn.Add(1)
+		c.phase.Add(1)
 		if c.flush(); c.writeErr != nil {
 			return c.writeErr
 		}
@@ -155,6 +157,7 @@ func (c *conn) pump() error {
 	}
 }
 
+// handleBuffered handles the whole messages that have been read.
 func (c *conn) handleBuffered() error {
 	for c.writeErr == nil {
 		buffered := c.in[c.taken:]
@@ -217,6 +220,7 @@ func (c *conn) fill() error {
 	return err
 }
 
+// reserve counts an input buffer of a new size against the node's memory for requests, if it is a large one.
 func (c *conn) reserve(size int) error {
 	if size <= largeBuffer {
 		size = 0

@@ -56,7 +56,7 @@ func (c *conn) handle(kind byte, body []byte) error {
 		}
 	case msgParse:
 		name, text, oids := m.string(), m.string(), c.decoded.oids[:0]
-		for n := m.count(); n > 0 && !m.short; n-- {
+		for n := m.count(); n > 0 && !m.malformed; n-- {
 			oids = append(oids, uint32(m.int32()))
 		}
 		if c.wellFormed(&m) {
@@ -101,8 +101,9 @@ func (c *conn) handleInCopy(kind byte, body []byte) error {
 	return nil
 }
 
+// wellFormed reports whether the message had just the fields that were read, and fails the request if not.
 func (c *conn) wellFormed(m *message) bool {
-	if m.short || len(m.rest) > 0 {
+	if m.malformed || len(m.rest) > 0 {
 		c.session.Fail(errMalformed)
 		return false
 	}
@@ -114,7 +115,7 @@ func (c *conn) bind(m *message) {
 	paramFormats := m.formats(c.decoded.formats[:0])
 	params := c.decoded.params[:0]
 	defer clear(c.decoded.params[:]) // so that they do not keep a large buffer alive
-	for n := m.count(); n > 0 && !m.short; n-- {
+	for n := m.count(); n > 0 && !m.malformed; n-- {
 		param := session.Param{Binary: paramFormats.Binary(len(params))}
 		if size := m.int32(); size != -1 {
 			param.Data = m.take(size)
@@ -122,7 +123,7 @@ func (c *conn) bind(m *message) {
 		params = append(params, param)
 	}
 	if len(paramFormats) > 1 && len(paramFormats) != len(params) {
-		m.short = true
+		m.malformed = true
 	}
 	if results := m.formats(paramFormats[:0]); c.wellFormed(m) {
 		c.session.Bind(portal, statement, params, results)
@@ -146,15 +147,15 @@ func (c *conn) describeOrClose(kind byte, m *message) {
 	}
 }
 
-// message reads the fields of a message. After a mistake it returns zeros, and short is set.
+// message reads the fields of a message. Once one is missing or wrong it returns zeros, and malformed is set.
 type message struct {
-	rest  []byte
-	short bool
+	rest      []byte
+	malformed bool
 }
 
 func (m *message) take(n int) []byte {
 	if n < 0 || n > len(m.rest) {
-		m.rest, m.short = nil, true
+		m.rest, m.malformed = nil, true
 		return nil
 	}
 	taken := m.rest[:n:n]
@@ -162,30 +163,32 @@ func (m *message) take(n int) []byte {
 	return taken
 }
 
+// string reads a field that ends with a zero byte. Like all fields, it points into the message.
 func (m *message) string() []byte {
 	s := m.take(bytes.IndexByte(m.rest, 0))
 	m.take(1)
 	return s
 }
 
+// count reads an unsigned 16-bit integer.
 func (m *message) count() int {
-	if b := m.take(2); !m.short {
+	if b := m.take(2); !m.malformed {
 		return int(binary.BigEndian.Uint16(b))
 	}
 	return 0
 }
 
 func (m *message) int32() int {
-	if b := m.take(4); !m.short {
+	if b := m.take(4); !m.malformed {
 		return int(int32(binary.BigEndian.Uint32(b)))
 	}
 	return 0
 }
 
 func (m *message) formats(dst []byte) session.Formats {
-	for n := m.count(); n > 0 && !m.short; n-- {
+	for n := m.count(); n > 0 && !m.malformed; n-- {
 		code := m.count()
-		m.short = m.short || code > 1
+		m.malformed = m.malformed || code > 1
 		dst = append(dst, byte(code))
 	}
 	return dst

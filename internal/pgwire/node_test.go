@@ -1,6 +1,8 @@
 package pgwire_test
 
 import (
+	"encoding/binary"
+	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -102,6 +104,60 @@ func (c *client) expect(want string, lines ...string) {
 	if got := c.exchange(lines...); !strings.Contains(got, want) {
 		c.t.Fatalf("%.200q gave %.500q, want %q", lines, got, want)
 	}
+}
+
+// lastWords returns the replies until the server closes the connection.
+func (c *client) lastWords() string {
+	c.t.Helper()
+	var replies []string
+	for {
+		m, err := c.Receive()
+		if timeout, ok := errors.AsType[net.Error](err); ok && timeout.Timeout() {
+			c.t.Fatalf("the connection stayed open after %q", replies)
+		} else if err != nil {
+			return strings.Join(replies, "\n")
+		}
+		replies = append(replies, formatReply(m))
+	}
+}
+
+func (c *client) write(data []byte) {
+	c.t.Helper()
+	if _, err := c.conn.Write(data); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// begin sends a query, and waits until it has a snapshot.
+func (c *client) begin(n *node, query string) {
+	before := n.db.RoundTrips()
+	c.write(frame('Q', query+"\x00"))
+	eventually(c.t, "the query has begun", func() bool { return n.db.RoundTrips() > before })
+}
+
+func frame(kind byte, body string) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{kind}, uint32(len(body)+4)), body...)
+}
+
+// dial connects without logging in.
+func dial(t *testing.T, n *node) *client {
+	conn, err := net.Dial("tcp", n.address)
+	if err == nil {
+		err = conn.SetDeadline(time.Now().Add(patience))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return &client{Frontend: pgproto3.NewFrontend(conn, conn), t: t, conn: conn}
+}
+
+// code returns the SQLSTATE of an error, or "".
+func code(err error) string {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return e.Code
+	}
+	return ""
 }
 
 func eventually(t testing.TB, what string, holds func() bool) {

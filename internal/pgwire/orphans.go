@@ -9,8 +9,8 @@ import (
 // orphanPeriod is how often the server looks for statements whose client has gone.
 const orphanPeriod = time.Second
 
-// stopOrphans cancels such statements, until done is closed. A connection's goroutine does not watch
-// its socket while it runs one, and an endless loop would keep a core for minutes.
+// stopOrphans cancels statements whose client has gone, until done is closed. A connection's goroutine does
+// not watch its socket while it runs one, and an endless loop would keep a core for minutes.
 func (s *Server) stopOrphans(done <-chan struct{}) {
 	ticker := time.NewTicker(orphanPeriod)
 	defer ticker.Stop()
@@ -33,11 +33,11 @@ func (s *Server) slowConns() (slow []*conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range s.conns {
-		turn := c.turn.Load()
-		if turn%2 == 1 && turn == c.seenTurn {
+		phase := c.phase.Load()
+		if phase%2 == 1 && phase == c.seenPhase {
 			slow = append(slow, c)
 		}
-		c.seenTurn = turn
+		c.seenPhase = phase
 	}
 	return slow
 }

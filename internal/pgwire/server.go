@@ -163,8 +163,8 @@ func (s *Server) admit(nc net.Conn) {
 	})
 }
 
-// seat counts a connection that has logged in against the limit.
-func (s *Server) seat(c *conn) error {
+// countSession counts a connection that has logged in against the limit.
+func (s *Server) countSession(c *conn) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.sessions >= s.opts.MaxConnections {

@@ -56,7 +56,7 @@ func (c *conn) logIn() error {
 	}
 	login, err := c.authenticate(user)
 	if err == nil {
-		err = c.server.seat(c)
+		err = c.server.countSession(c)
 	}
 	if err != nil {
 		return err
@@ -139,6 +139,8 @@ func (c *conn) negotiate(encrypt bool) error {
 	return stream.Handshake()
 }
 
+// decodeStartup returns the parameters. A client that wants a newer protocol, or extensions, is told that
+// it gets plain 3.0.
 func (c *conn) decodeStartup(m *message, newer bool) (map[string]string, error) {
 	parameters := map[string]string{}
 	var extensions []string
@@ -149,7 +151,7 @@ func (c *conn) decodeStartup(m *message, newer bool) (map[string]string, error) 
 			parameters[name] = strings.ToValidUTF8(value, "?")
 		}
 	}
-	if m.short || len(m.rest) > 0 {
+	if m.malformed || len(m.rest) > 0 {
 		return nil, pgerr.New(protocolViolation, "invalid layout of the startup message")
 	}
 	if newer || len(extensions) > 0 {

@@ -40,7 +40,7 @@ func Must[T any](v T, err error) T {
 	return v
 }
 
-// Catch, when deferred, stores a raised error in *err. Any other panic is a bug, which costs the
+// Catch is deferred, and stores a raised error in *err. Any other panic is a bug, which costs the
 // statement but not the node: the same statement may be running beside an adjudicator.
 func Catch(err *error) {
 	switch r := recover().(type) {
