@@ -52,8 +52,8 @@ a second, and commits fell to about 140,000: less than was offered. So the backl
 
 ![before](../bench/plots/adjudicator-loses-power-before-the-fixes.png)
 
-The overload test had never shown this, since its clients do not retry. Now mild strain must last 14 s before the
-door moves, and a fail-over is excused for 25 s (0930668). The same fault then cost six seconds.
+The overload test had never shown this, since its clients do not retry. From 0930668 mild strain had to last 14 s before the
+door moved, and a fail-over was excused for 25 s. The same fault then cost six seconds. [overload.md](overload.md) has the later rules.
 
 ## A repair took the whole cluster down to a third
 

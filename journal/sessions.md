@@ -37,8 +37,8 @@ At cfadaf9 (the runs on 1 to 4 threads a few commits later), `go test ./internal
 The rise with threads was not explained; the work is the same, and the machine was busy. That run also showed two
 allocations a request, from variables that a closure on a cold path made escape. A test now holds it at none.
 
-`net.Conn.Read` tries the socket before it waits, which between requests always fails. `pgwire/socket.go` stays inside one
-`RawConn.Read` instead. What that saves was not measured by itself.
+`net.Conn.Read` tries the socket before it waits, which between requests always fails. A connection then stayed inside one
+`RawConn.Read` instead, which was not measured by itself. [A poller](wake-ups.md) has since taken its place.
 
 ## What it costs
 

@@ -26,7 +26,8 @@ bug in the engine into XX000 for one statement, and not into the loss of an adju
 | parsing and planning one `UPDATE` with its values in the text | 60 to 72 µs in four | about 340 |
 
 The second row is the price for a client that does not use parameters. About half is PostgreSQL's parser.
-We do not replace literals by parameters to share plans, because a literal's place can change its meaning.
+At first we did not replace literals by parameters, because a literal's place can change its meaning.
+[literals.md](literals.md) says how simple queries came to share plans all the same.
 
 ## Fetching keys together
 

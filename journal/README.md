@@ -1,0 +1,37 @@
+# The journal
+
+Each entry is one design decision: the problem, the options with their figures, the choice, and what we guessed wrong.
+Figures are of the commits that an entry names, and are not kept up to date; [the benchmarks](../bench/README.md) are.
+[The tour](../docs/architecture.md) describes the system as it is, and [the glossary](../docs/glossary.md) has its words.
+
+Start with the first three.
+
+| entry | the question |
+| --- | --- |
+| **The protocol** | |
+| [hot-keys](hot-keys.md) | Where should a transaction that conflicts be tried again? |
+| [hand-off](hand-off.md) | How does the cluster go on without a node, when disks may be old? |
+| [timestamps](timestamps.md) | How are commits stamped, when clocks may be wrong? |
+| [complete-snapshots](complete-snapshots.md) | How does a node know that it has every commit up to a timestamp? |
+| [fresh-snapshots](fresh-snapshots.md) | Should a read ask another site, or wait out the clocks? |
+| [placement](placement.md) | Where should the adjudicators be, and how many? |
+| [holds](holds.md) | Who waits for whom, when transactions want the same keys? |
+| [stores](stores.md) | How are old versions of rows kept? |
+| **Speed** | |
+| [one-adjudicator](one-adjudicator.md) | How much can one thread decide? |
+| [rehearsals](rehearsals.md) | Can reruns be made side by side? We tried, and took it out |
+| [wake-ups](wake-ups.md) | Where does a commit's CPU go? |
+| [overload](overload.md) | How does a node know when to refuse? |
+| [full-size](full-size.md) | What did real machines show that the lab had not? |
+| **SQL** | |
+| [sessions](sessions.md) | How is a one-message transaction told from an interactive one? |
+| [sql-execution](sql-execution.md) | How can a stored function cost two microseconds? |
+| [literals](literals.md) | How do queries with values in their text share a plan? |
+| [schema-checks](schema-checks.md) | Which transactions must a schema change abort? |
+| [online-indexes](online-indexes.md) | How is an index built while traffic runs? |
+| **Testing and operating** | |
+| [simulator](simulator.md) | How are rare races found, and which were? |
+| [sql-against-postgres](sql-against-postgres.md) | How do we know that an answer is PostgreSQL's? |
+| [lab](lab.md) | How are faults made without root, and what is not modelled? |
+| [load-generator](load-generator.md) | How is a load sent and audited without bending its figures? |
+| [operations](operations.md) | What do restarts, backups and metrics cost? |
