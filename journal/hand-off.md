@@ -71,7 +71,7 @@ The changes were measured together: in 18 lost nodes the longest pause was 1.53 
 The wait for an old enough epoch was 3 s then, and became 1.5 s so that a contended table is gathered sooner. The 400 and the 600 are
 estimates from the logs, and "one round trip" is what the change should leave; we did not time those steps apart.
 
-**At peak on real machines it was not enough.** Sealing a silent leader's log took 0.94 s (25918a2). We guessed that the followers' last
+**At peak on real machines it was not enough.** Sealing a silent leader's log took 0.94 s (6a6d986, measured before a rebase). We guessed that the followers' last
 entries, up to 4 MB, crawled over a connection that had been idle. So they now send 256 KiB at most, and ask for the rest at once
 (fa238a5, ae71ceb). It still took 0.63 s, and the pause 2.107 s (51841bd), so that guess is at best part of the cause. We did not skip
 the copy to a second site, which would leave the last commits with one. Demoting a lost site also paused a cluster that was still working

@@ -79,8 +79,13 @@ and HTTP. Scraping was 0.7 of that. Hardly any of it grows with the load.
 
 We ran it on six nodes with TLS, each unprivileged on a read-only root, under a real Prometheus. The right alerts
 fired for a lost site and a lost majority, and ended with the repair. But nothing warned that certificates run out
-after a year, and open connections would have hidden it until a restart. There is now an alert. The unit has passed
-`systemd-analyze verify`, and has not run under systemd itself.
+after a year, and open connections would have hidden it until a restart. There is now an alert.
+
+At 6490396 we followed it again, with the six nodes of `deploy/cluster.toml` on loopback addresses: installing, renewing certificates, adding and
+removing a node, a rolling restart, a lost node, a lost site, a backup and a restore. All went as written, and in the restart each node
+ended about a second after its SIGTERM. **The unit has not run under systemd.** Our machines are not booted with it, so `systemctl`
+refuses, and a user instance does not start. The unit passes `systemd-analyze verify`, and we ran its `ExecStart` line as its user, with
+another data folder for each node but the first. That leaves its restarts, its limit on files and its `Private` and `Protect` settings untried.
 
 ## No command that forces a recovery
 
