@@ -54,15 +54,24 @@ func NewRaft(self uint64, storage raft.Storage) *raft.RawNode {
 
 // Appoint makes member 1 of a new group its leader, ready to stream entries to the others.
 func Appoint(node *raft.RawNode, members int) {
-	pretend := func(kind raftpb.MessageType, index uint64) {
-		for id := uint64(2); id <= uint64(members); id++ {
-			_ = node.Step(raftpb.Message{Type: kind, From: id, To: 1, Term: appointedTerm, Index: index})
-		}
-	}
 	_ = node.Campaign()
 	node.Advance(node.Ready()) // Counts its own vote, and discards the requests for the others'.
-	pretend(raftpb.MsgVoteResp, 0)
-	pretend(raftpb.MsgAppResp, BirthIndex)
+	pretend(node, members, raftpb.MsgVoteResp, 0)
+	SkipProbes(node, members)
+}
+
+// SkipProbes lets a new leader stream entries at once. Raft would first spend a round trip finding out
+// where each member's log matches its own, but all of them match at the birth.
+func SkipProbes(node *raft.RawNode, members int) { pretend(node, members, raftpb.MsgAppResp, BirthIndex) }
+
+// pretend gives a member an answer from each of the others.
+func pretend(node *raft.RawNode, members int, kind raftpb.MessageType, index uint64) {
+	self := node.BasicStatus()
+	for id := uint64(1); id <= uint64(members); id++ {
+		if id != self.ID {
+			_ = node.Step(raftpb.Message{Type: kind, From: id, To: self.ID, Term: self.Term, Index: index})
+		}
+	}
 }
 
 // RaftFields codes what our groups use of a Raft message, without copying its entries.

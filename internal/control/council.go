@@ -39,7 +39,8 @@ type council struct {
 	saving bool
 	// proposedIn is the term in which this member last proposed.
 	proposedIn uint64
-	// stirred is when another member was last heard to campaign or to lead.
+	// stirrer is the other member that was last heard to campaign or to propose, and stirred is when.
+	stirrer cluster.NodeID
 	stirred time.Duration
 	// urged says that a candidate with a shorter log has been refused, and needs us to stand.
 	urged bool
@@ -164,7 +165,7 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 	}
 	before := s.raft.BasicStatus()
 	if m.From < s.self && m.Type == raftpb.MsgVote {
-		s.stirred = c.env.Now() // Of two candidates, the later in the council gives way.
+		s.stirrer, s.stirred = from.Node, c.env.Now() // Of two candidates, the later in the council gives way.
 	}
 	if m.Term < before.Term {
 		// Raft would ignore it, and leave the sender to climb to our term one election at a time.
@@ -175,12 +176,21 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 		return
 	}
 	_ = s.raft.Step(m) // It fails only for a sender outside the group.
+	// Every leader appends an empty entry, even the first member at birth, which shows no wish to act.
+	proposes := m.Type == raftpb.MsgApp && slices.ContainsFunc(m.Entries, func(e raftpb.Entry) bool { return len(e.Data) > 0 })
 	switch after := s.raft.BasicStatus(); {
+	case before.RaftState != raft.StateLeader && after.RaftState == raft.StateLeader:
+		commitlog.SkipProbes(s.raft, len(s.members))
 	case m.Type == raftpb.MsgVote && after.Vote == 0:
 		s.urged = true
-	case m.Type == raftpb.MsgVote && after.Vote == m.From, m.Type == raftpb.MsgApp && len(m.Entries) > 0:
-		s.stirred = c.env.Now()
+	case m.Type == raftpb.MsgVote && after.Vote == m.From, proposes:
+		s.stirrer, s.stirred = from.Node, c.env.Now()
 	}
+}
+
+// anotherActs reports whether a member that is still alive has lately campaigned or proposed.
+func (s *council) anotherActs(view *cluster.View, now time.Duration) bool {
+	return s.stirrer != "" && now < s.stirred+turnLength && view.Peer(s.stirrer).Alive
 }
 
 // leads reports whether this member may propose.

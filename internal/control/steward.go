@@ -81,7 +81,7 @@ func (c *Control) govern(view *cluster.View, now time.Duration) {
 		return
 	}
 	turn, roundTrip := c.turn(view)
-	if !s.leads() && !s.urged && (now < c.wantedSince+turn || now < s.stirred+turnLength) {
+	if !s.leads() && !s.urged && (now < c.wantedSince+turn || s.anotherActs(view, now)) {
 		return
 	}
 	if c.sealing == nil {
@@ -102,7 +102,7 @@ func (c *Control) govern(view *cluster.View, now time.Duration) {
 // if the first comes back, and otherwise takes two round trips out of the pause.
 func (c *Control) standBy(view *cluster.View, now time.Duration) {
 	s := c.council
-	if s.self == 2 && s.campaigned == 0 && s.stirred == 0 && s.hearsMajority(view) &&
+	if s.self == 2 && s.campaigned == 0 && !s.anotherActs(view, now) && s.hearsMajority(view) &&
 		!c.peer(s.members[0].Node).heardWithin(quietAfter+pingEvery, now) {
 		_, roundTrip := c.turn(view)
 		c.seekLead(now, roundTrip)

@@ -219,3 +219,21 @@ func TestLeapInTimeExpiresNothing(t *testing.T) {
 		s.expect(asked.outcome.committed == op.Commit && followed.err == nil, "the name and the history are kept")
 	}, func(s *shape) { s.segmentBytes = 256 })
 }
+
+// The council's second member is elected while the first is still only overdue, and then needs one round
+// trip to decide. The first member's empty entry at birth used to keep it from standing.
+func TestLosingTheCouncilsLeaderCostsNoElection(t *testing.T) {
+	for _, age := range []time.Duration{200 * ms, 3 * time.Second} {
+		script(t, func(s *stage) {
+			s.runFor(8 * time.Second)
+			s.site(2)[1].kill()
+			leader := s.nextEpoch(2 * time.Second).Council[0].Node
+			s.runFor(age)
+			first := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.id == leader })]
+			first.pause()
+			s.nextEpoch(time.Second)
+			first.resume()
+			s.site(2)[1].start()
+		}, spread, twoNodes)
+	}
+}
