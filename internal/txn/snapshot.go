@@ -61,13 +61,14 @@ var errTooFar = errors.New("the rows are at another site")
 // tooFar reports whether a transaction that may be handed over should be, rather than read these
 // rows. While this site lacks a store, each step of a transaction may cost a round trip to borrow.
 // It is allowed one, since handing over costs the adjudicator, which all sites share, several runs.
+// It is allowed two if the adjudicator may have to borrow as well, though it does many at a time.
 func (s *session) tooFar(rows []recent.Row) bool {
 	view := s.g.board.View.Load()
 	if !s.mayHandOver || !slices.ContainsFunc(rows, func(r recent.Row) bool { return !store.Near(view, r.Key.Bucket(), s.at) }) {
 		return false
 	}
 	s.borrowed++
-	return s.borrowed > 1 && len(rows) <= smallAttempt && s.rerunnable([]byte{}, nil) && decidedElsewhere(view)
+	return (s.borrowed > 2 || s.borrowed > 1 && decidedElsewhere(view)) && len(rows) <= smallAttempt && s.rerunnable([]byte{}, nil)
 }
 
 // decidedElsewhere reports whether all adjudicators are in one site, which is not this one.
