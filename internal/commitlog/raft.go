@@ -62,7 +62,9 @@ func Appoint(node *raft.RawNode, members int) {
 
 // SkipProbes lets a new leader stream entries at once. Raft would first spend a round trip finding out
 // where each member's log matches its own, but all of them match at the birth.
-func SkipProbes(node *raft.RawNode, members int) { pretend(node, members, raftpb.MsgAppResp, BirthIndex) }
+func SkipProbes(node *raft.RawNode, members int) {
+	pretend(node, members, raftpb.MsgAppResp, BirthIndex)
+}
 
 // pretend gives a member an answer from each of the others.
 func pretend(node *raft.RawNode, members int, kind raftpb.MessageType, index uint64) {

@@ -196,7 +196,13 @@ var errConflict = &pgerr.Error{
 }
 
 func (s *session) commitOpen(summary *Summary) error {
-	if err := s.claimName(s.opts.Name); err != nil || s.writes == 0 && !s.locked {
+	if s.writes == 0 && !s.locked {
+		if s.opts.Name == "" {
+			return nil
+		}
+		s.attempt.reset(s) // Its reads stand at its snapshot, so only its name can conflict.
+	}
+	if err := s.claimName(s.opts.Name); err != nil {
 		return err
 	}
 	request := s.request(s.opts.Isolation, nil)
@@ -291,6 +297,14 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 		s.request(Serializable, s.program).Stale = true
 		return s.decide(nil, summary)
 	}
+	if err == nil && commit && s.writes == 0 && s.opts.Name != "" && !s.rerunnable(program, answer) {
+		// A large read might never pass a check. On a fresh snapshot only its name needs one.
+		if !s.fresh {
+			return nil, errNeedFresh
+		}
+		s.attempt.reset(s)
+		program = nil
+	}
 	if err == nil && commit {
 		err = s.claimName(s.opts.Name)
 	}
@@ -324,7 +338,7 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 
 // runOrHandOver makes the attempt, unless it turns out that the adjudicator had better: errTooFar.
 func (s *session) runOrHandOver(program []byte, attempt Attempt) ([]byte, bool, error) {
-	s.mayHandOver = program != nil && len(program) < maxRerunBytes/4 && s.line.tries == 0
+	s.mayHandOver = program != nil && len(program) < maxRerunBytes/4 && s.line.reservation == decider{}
 	defer func() { s.mayHandOver = false }()
 	return attempt(&s.attempt)
 }

@@ -35,8 +35,9 @@ type ReadMode uint8
 const (
 	// Plain reads are checked under Serializable, if the transaction has to be adjudicated.
 	Plain ReadMode = iota
-	// Guard reads enforce a constraint or read the schema. They are checked at both levels, if the
-	// transaction has to be adjudicated.
+	// Guard reads are of the schema, or of what an index build relies on. They are checked at both
+	// levels, if the transaction has to be adjudicated. Uniqueness needs none: a key that is found free
+	// is then written, and writes are always checked.
 	Guard
 	// ForUpdate reads are checked at both levels, even if the transaction writes nothing.
 	ForUpdate

@@ -126,3 +126,34 @@ func testFilterSparesOtherRows(t *testing.T, l *lab.Lab) {
 	west.must("UPDATE flock SET pen = 9 WHERE pen = 8; INSERT INTO flock VALUES (2000, 6, 0); DELETE FROM flock WHERE id = 0")
 	east.expect("COMMIT", "COMMIT")
 }
+
+// A name is a write of its own, and must not expose a transaction that only reads to conflicts.
+func testNamedReaderIsNeverAborted(t *testing.T, l *lab.Lab) {
+	east, west := connect(t, l, "east"), connect(t, l, "west")
+	east.must("CREATE TABLE shelves (id int PRIMARY KEY, n int); INSERT INTO shelves SELECT i, 0 FROM generate_series(1, 9000) i")
+	for i, begin := range []string{"BEGIN", "BEGIN READ ONLY"} {
+		east.must("SET tidewater.next_name = 'reader-%d'", i)
+		east.expect(fmt.Sprint(i), "%s; SELECT n FROM shelves WHERE id = 1", begin)
+		west.must("UPDATE shelves SET n = n + 1 WHERE id = 1")
+		east.expect("COMMIT", "COMMIT")
+		west.expect("t", "SELECT committed FROM tidewater.outcome('reader-%d')", i)
+	}
+	east.must("SET tidewater.next_name = 'long-reader'")
+	east.expect("2", "SELECT sum(n) FROM shelves")
+	east.must("SET tidewater.next_name = 'long-reader'")
+	east.expect("ERROR 23505", "SELECT sum(n) FROM shelves")
+}
+
+// Snapshot isolation is not aborted for a row that only stood in the way of an insert, and still
+// lets only one of two rivals have a unique value.
+func testSnapshotIsolationAndUniqueness(t *testing.T, l *lab.Lab) {
+	east, west := connect(t, l, "east"), connect(t, l, "west")
+	east.must("CREATE TABLE desks (id int PRIMARY KEY, place int UNIQUE); INSERT INTO desks VALUES (1, 1), (2, 2)")
+	east.must("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO desks VALUES (1, 7), (7, 2), (3, 3) ON CONFLICT DO NOTHING")
+	west.must("UPDATE desks SET place = place + 10")
+	east.expect("COMMIT", "COMMIT")
+
+	east.must("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO desks VALUES (4, 4) ON CONFLICT DO NOTHING")
+	west.must("INSERT INTO desks VALUES (5, 4)")
+	east.expect("ERROR 40001", "COMMIT")
+}

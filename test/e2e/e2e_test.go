@@ -38,6 +38,8 @@ func TestContract(t *testing.T) {
 			run("FilteredScansOfHotRows", testFilteredScansOfHotRows)
 			run("LongScansOfHotRows", testLongScansOfHotRows)
 			run("FilterSparesOtherRows", testFilterSparesOtherRows)
+			run("NamedReaderIsNeverAborted", testNamedReaderIsNeverAborted)
+			run("SnapshotIsolationAndUniqueness", testSnapshotIsolationAndUniqueness)
 			run("OneOrder", testOneOrder)
 			run("Names", testNames)
 			run("Staleness", testStaleness)

@@ -94,7 +94,7 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
 		return
 	}
 	checkKeySize(f.entry, x.Index.Name)
-	if x.exclusive(values) && f.Get(f.entry, txn.Guard) != nil {
+	if x.exclusive(values) && f.Get(f.entry, txn.Plain) != nil {
 		shown := make([]string, len(values))
 		for i, v := range values {
 			shown[i] = f.show(x.Types[i], v)

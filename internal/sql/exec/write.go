@@ -98,7 +98,7 @@ func (w *Writer) insertRow(f *Frame) {
 	t, row := w.Table, f.Slots[w.New:]
 	f.key = t.appendKey(f.key[:0], row)
 	checkKeySize(f.key, t.KeyName)
-	if !t.Keyless() && f.Get(f.key, txn.Guard) != nil {
+	if !t.Keyless() && f.Get(f.key, txn.Plain) != nil {
 		var names, values []string
 		for _, i := range t.Key {
 			names, values = append(names, t.Columns[i].Name), append(values, f.show(t.Columns[i].Type, row[i]))
@@ -152,7 +152,7 @@ func (w *Writer) Reread(f *Frame) bool {
 }
 
 func (w *Writer) load(f *Frame, key keys.Key) bool {
-	value := f.Get(key, txn.Guard)
+	value := f.Get(key, txn.Plain)
 	if value != nil {
 		w.Table.decode(f, w.Old, nil, key, value)
 	}
@@ -170,7 +170,7 @@ func (w *Writer) Conflict(f *Frame, index *IndexWriter) bool {
 	if entry == nil {
 		return false
 	}
-	key := f.Get(entry, txn.Guard)
+	key := f.Get(entry, txn.Plain)
 	return key != nil && w.load(f, key)
 }
 
