@@ -147,13 +147,17 @@ func (sc *screen) draw() string {
 	fmt.Fprintf(&b, row, "site", "commits/s", "failed", "floor", "p50", "p99", "commits, second by second")
 	for i, site := range lab.Sites {
 		second := sc.latest().Sites[i]
-		fmt.Fprintf(&b, row, site, second.Commits(), second.Failed, sc.lab.Floor(site).Milliseconds(), second.P50, second.P99, sc.chart(i))
+		p50, p99 := "-", "-"
+		if second.Commits() > 0 {
+			p50, p99 = fmt.Sprint(second.P50), fmt.Sprint(second.P99)
+		}
+		fmt.Fprintf(&b, row, site, second.Commits(), second.Failed, sc.lab.Floor(site).Milliseconds(), p50, p99, sc.chart(i))
 	}
 	b.WriteString("Waits are in ms. The floor is the round trip to the nearest other site.\n\n")
 	for _, site := range lab.Sites {
 		fmt.Fprintf(&b, "%-8s", site)
 		for _, n := range sc.lab.Select(site) {
-			state := fmt.Sprintf("clock %+.0f ms", sc.lab.ClockOffset(n).Seconds()*1000)
+			state := fmt.Sprintf("clock %+d ms", sc.lab.ClockOffset(n).Round(time.Millisecond).Milliseconds())
 			if !n.Running() {
 				state = "DEAD"
 			}
