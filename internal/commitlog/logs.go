@@ -98,7 +98,7 @@ func (l *Logs) size() (total int64) {
 
 func (l *Logs) enter(epoch *cluster.Epoch) {
 	for _, r := range l.current {
-		r.raft, r.steward, r.copyFrom, r.parting = nil, "", "", nil
+		r.raft, r.flows, r.steward, r.copyFrom, r.parting = nil, nil, "", "", nil
 		r.files.retire()
 	}
 	l.epoch, l.current = epoch, nil
@@ -130,7 +130,7 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 		}
 	case *raftMessage:
 		if r := named(m.name); r != nil {
-			r.step(from, m.message)
+			r.step(from, m)
 		}
 	case *AskClosed:
 		if r := named(m.Name); r != nil && r.raft != nil {
@@ -182,7 +182,9 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 func (l *Logs) Flush() time.Duration {
 	now, wait, stuck := l.env.Now(), idleWait, false
 	for _, r := range l.current {
-		r.replicate(now)
+		if r.replicate(now) {
+			wait = burstPause
+		}
 		if stuck = stuck || r.stuck(now); r.outran {
 			l.board.Sealed.Store(uint64(l.epoch.Number))
 		}

@@ -45,7 +45,9 @@ type Append struct {
 }
 
 type raftMessage struct {
-	name    Name
+	name Name
+	// pass is the flow's, or in an answer the last that the follower had heard.
+	pass    uint64
 	message raftpb.Message
 }
 
@@ -162,6 +164,7 @@ func (n *Name) Fields(c *wire.Codec) {
 
 func (m *raftMessage) Fields(c *wire.Codec) {
 	m.name.Fields(c)
+	wire.Int(c, &m.pass)
 	RaftFields(c, &m.message)
 }
 

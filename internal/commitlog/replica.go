@@ -46,7 +46,10 @@ type replica struct {
 	writingSince time.Duration
 	writingBytes int
 	heartbeat    actor.Every
-	mayProbe     map[uint64]bool
+	// flows has the leader's flow to each follower, from the second voter on. pass is the one that a
+	// follower last heard.
+	flows []flow
+	pass  uint64
 	// outran says that a follower needs entries that have been trimmed, so only a new log can help it.
 	outran bool
 
@@ -60,47 +63,82 @@ type replica struct {
 
 // start makes the replica a voter, in the place that the epoch gave to this process.
 func (r *replica) start(voters []cluster.Process, place int) {
-	r.voters, r.place, r.leads, r.mayProbe = voters, place, place == 0, map[uint64]bool{}
+	r.voters, r.place, r.leads = voters, place, place == 0
 	r.raft = NewRaft(uint64(place+1), storage{r.files, uint64(place + 1), len(voters)})
 	if r.leads {
+		r.flows = make([]flow, len(voters)-1)
 		Appoint(r.raft, len(voters))
 	}
 }
 
-func (r *replica) step(from cluster.Process, m raftpb.Message) {
+func (r *replica) step(from cluster.Process, carrier *raftMessage) {
+	m, place := carrier.message, slices.Index(r.voters, from)
 	// A vote has no place in a group whose leader never changes.
-	if r.raft != nil && m.Term == appointedTerm && m.Type != raftpb.MsgVote &&
-		uint64(slices.Index(r.voters, from)+1) == m.From {
-		_ = r.raft.Step(m) // It fails only for a sender outside the group.
-		if m.Type == raftpb.MsgHeartbeatResp {
-			r.mayProbe[m.From] = true
-			r.raft.WithProgress(func(id uint64, _ raft.ProgressType, follower tracker.Progress) {
-				r.outran = r.outran || r.leads && id == m.From && follower.Next < r.files.first
-			})
+	if r.raft == nil || m.Term != appointedTerm || m.Type == raftpb.MsgVote || place < 0 || place == r.place || uint64(place+1) != m.From {
+		return
+	}
+	if !r.leads {
+		r.pass = carrier.pass
+	} else if r.flows[place-1].holds(carrier) {
+		return
+	}
+	_ = r.raft.Step(m) // It fails only for a sender outside the group.
+}
+
+// stepDoubts gives Raft the answers that the flows have held.
+func (r *replica) stepDoubts() {
+	for i := range r.flows {
+		m, ok := r.flows[i].takeDoubt()
+		if !ok {
+			continue
 		}
+		_ = r.raft.Step(m)
+		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, follower tracker.Progress) {
+			r.outran = r.outran || id == m.From && follower.Next < r.files.first
+		})
 	}
 }
 
-// replicate carries out what Raft wants done: first the disk, then the network.
-func (r *replica) replicate(now time.Duration) {
+// replicate carries out what Raft wants done: first the disk, then the network. It reports whether
+// messages have been kept for later.
+func (r *replica) replicate(now time.Duration) (more bool) {
 	if r.leads && r.raft != nil && r.heartbeat.Due(now, heartbeatEvery) {
 		r.raft.Tick()
 	}
-	for r.raft != nil && r.writingSince == 0 && r.raft.HasReady() {
-		ready := r.raft.Ready()
+	for r.raft != nil && r.writingSince == 0 {
+		if r.stepDoubts(); !r.raft.HasReady() {
+			break
+		}
+		ready, pass := r.raft.Ready(), r.pass
 		if len(ready.Entries) == 0 {
-			r.finish(ready)
+			r.finish(ready, pass)
 			continue
 		}
 		entries := make([]Entry, len(ready.Entries))
 		for i := range entries {
 			entries[i] = ready.Entries[i].Data
 		}
-		r.write(entries, func() { r.finish(ready) })
+		r.write(entries, func() { r.finish(ready, pass) })
 	}
-	if r.raft != nil && r.leads {
-		r.replicated = r.raft.BasicStatus().Commit
+	if r.raft == nil || !r.leads {
+		return false
 	}
+	r.replicated = r.raft.BasicStatus().Commit
+	return r.release(now)
+}
+
+// release sends what the flows let go, and reports whether they have more.
+func (r *replica) release(now time.Duration) (more bool) {
+	for i := range r.flows {
+		f := &r.flows[i]
+		f.release(now, func(m raftpb.Message) { r.send(m, f.pass) })
+		more = more || len(f.queue) > 0
+	}
+	return more
+}
+
+func (r *replica) send(m raftpb.Message, pass uint64) {
+	r.env.Send(r.voters[m.To-1].Node, actor.CommitLog, &raftMessage{r.files.name, pass, m})
 }
 
 func (r *replica) write(entries []Entry, done func()) {
@@ -114,28 +152,39 @@ func (r *replica) write(entries []Entry, done func()) {
 	})
 }
 
-func (r *replica) finish(ready raft.Ready) {
+func (r *replica) finish(ready raft.Ready, pass uint64) {
 	if r.raft == nil {
 		// Sealed during the write. The entries are on disk, but this node has not vouched for them.
 		r.report()
 		r.part()
 		return
 	}
-	for _, m := range ready.Messages {
-		// Followers need no commit index, so an append that brings nothing else is not worth sending.
-		// Empty appends also probe for lost ones, so one goes through after each heartbeat.
-		if m.Type == raftpb.MsgApp && len(m.Entries) == 0 {
-			if !r.mayProbe[m.To] {
-				continue
-			}
-			r.mayProbe[m.To] = false
+	if r.leads {
+		for _, m := range ready.Messages {
+			r.flows[m.To-2].add(m)
 		}
-		r.env.Send(r.voters[m.To-1].Node, actor.CommitLog, &raftMessage{r.files.name, m})
-	}
-	if !r.leads {
+		r.release(r.env.Now())
+	} else {
+		r.answer(ready.Messages, pass)
 		r.replicated = r.files.next() - 1
 	}
 	r.raft.Advance(ready)
+}
+
+// answer sends a follower's messages. A rejection goes only if it answers the last append, since an
+// earlier one may be of an earlier pass.
+func (r *replica) answer(messages []raftpb.Message, pass uint64) {
+	last := -1
+	for i := range messages {
+		if messages[i].Type == raftpb.MsgAppResp {
+			last = i
+		}
+	}
+	for i, m := range messages {
+		if !m.Reject || i == last {
+			r.send(m, pass)
+		}
+	}
 }
 
 // seal stops the log here, and reports to the steward. Nothing is written for it: a process that
@@ -149,7 +198,7 @@ func (r *replica) seal(steward cluster.NodeID, m *Seal, view *cluster.View) {
 			r.env.Send(r.copyFrom, actor.CommitLog, &tailRequest{r.files.name, r.files.next(), tailBytes})
 		}
 	}
-	r.raft, r.steward = nil, steward
+	r.raft, r.flows, r.steward = nil, nil, steward
 	r.report()
 	r.part()
 	if m.CopyFrom == "" {

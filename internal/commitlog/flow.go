@@ -1,0 +1,93 @@
+package commitlog
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A follower that has been sent burstBytes at once gets what else is waiting only after burstPause.
+// So one that is catching up does not keep the commits of the other waiting.
+const (
+	burstBytes = 512 << 10
+	burstPause = 4 * time.Millisecond
+)
+
+// flow stands between the leader's Raft and one follower, and has a gap repaired once.
+//
+// Raft goes back whenever a follower rejects an append, and repeats a probe at each answer to a heartbeat.
+// But when a slow link loses or reorders one message, seconds of such answers are already on their way,
+// and each would have the whole window sent again. So messages carry a pass, which counts how often the
+// leader has gone back, and answers echo it. Bad news of an earlier pass is ignored.
+type flow struct {
+	pass uint64
+	// through is the index at which the last append ended.
+	through uint64
+	// doubt is an answer that may make Raft go back. It waits until Raft's next messages can be taken,
+	// since only they tell whether it did.
+	doubt *raftMessage
+	// mayProbe says that an append without entries may go through.
+	mayProbe bool
+
+	// queue has the messages of this pass that have yet to leave, and resume is when they may.
+	queue  []raftpb.Message
+	resume time.Duration
+}
+
+// holds reports whether an answer is for takeDoubt to give out, if at all.
+func (f *flow) holds(m *raftMessage) bool {
+	if !m.message.Reject && m.message.Type != raftpb.MsgHeartbeatResp {
+		return false
+	}
+	if m.pass == f.pass && (f.doubt == nil || f.doubt.pass != f.pass || m.message.Reject) {
+		f.doubt = m
+	}
+	return true
+}
+
+// takeDoubt returns the answer that was held, unless the leader has gone back since.
+func (f *flow) takeDoubt() (m raftpb.Message, ok bool) {
+	if ok = f.doubt != nil && f.doubt.pass == f.pass; ok {
+		m = f.doubt.message
+		f.mayProbe = f.mayProbe || m.Type == raftpb.MsgHeartbeatResp
+	}
+	f.doubt = nil
+	return m, ok
+}
+
+// add queues a message of Raft's.
+func (f *flow) add(m raftpb.Message) {
+	if m.Type == raftpb.MsgApp {
+		// Followers need no commit index, so an append that brings nothing else is not worth sending.
+		// Empty appends also probe for lost ones, so one goes through after each heartbeat.
+		if len(m.Entries) == 0 {
+			if !f.mayProbe {
+				return
+			}
+			f.mayProbe = false
+		}
+		if m.Index < f.through {
+			f.pass, f.queue = f.pass+1, nil
+		}
+		f.through = m.Index + uint64(len(m.Entries))
+	}
+	f.queue = append(f.queue, m)
+}
+
+// release sends the messages that may leave now.
+func (f *flow) release(now time.Duration, send func(raftpb.Message)) {
+	if now < f.resume {
+		return
+	}
+	sent := 0
+	for bytes := 0; sent < len(f.queue) && bytes < burstBytes; sent++ {
+		for _, entry := range f.queue[sent].Entries {
+			bytes += len(entry.Data)
+		}
+		send(f.queue[sent])
+	}
+	if f.queue = slices.Delete(f.queue, 0, sent); len(f.queue) > 0 {
+		f.resume = now + burstPause
+	}
+}
