@@ -298,12 +298,7 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 		return s.decide(nil, summary)
 	}
 	if err == nil && commit && s.writes == 0 && s.opts.Name != "" && !s.rerunnable(program, answer) {
-		// A large read might never pass a check. On a fresh snapshot only its name needs one.
-		if !s.fresh {
-			return nil, errNeedFresh
-		}
-		s.attempt.reset(s)
-		program = nil
+		return s.commitName(answer, summary)
 	}
 	if err == nil && commit {
 		err = s.claimName(s.opts.Name)
@@ -333,6 +328,20 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 	if request := s.request(isolation, program); isolation == RepeatableRead {
 		request.Start = s.at
 	}
+	return s.decide(answer, summary)
+}
+
+// commitName ends a named attempt that only read, and too much to be run again. Its reads might never
+// pass a check, and on a fresh snapshot they need none.
+func (s *session) commitName(answer []byte, summary *Summary) ([]byte, error) {
+	if !s.fresh {
+		return nil, errNeedFresh
+	}
+	s.attempt.reset(s)
+	if err := s.claimName(s.opts.Name); err != nil {
+		return nil, err
+	}
+	s.request(Serializable, nil).Start = s.at
 	return s.decide(answer, summary)
 }
 
