@@ -103,16 +103,21 @@ type storage struct {
 	files   *files
 	self    uint64
 	members int
+	// applying is set while Raft gathers the committed entries. Nothing is done with those, and it would
+	// panic if one could not be read, so it is given blanks.
+	applying bool
+	// unreadable says that an entry that a follower needs could not be read.
+	unreadable bool
 }
 
-func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
+func (s *storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
 	return BirthState(s.self), BirthSnapshot(s.members).Metadata.ConfState, nil
 }
 
-func (s storage) FirstIndex() (uint64, error) { return s.files.first, nil }
-func (s storage) LastIndex() (uint64, error)  { return s.files.next() - 1, nil }
+func (s *storage) FirstIndex() (uint64, error) { return s.files.first, nil }
+func (s *storage) LastIndex() (uint64, error)  { return s.files.next() - 1, nil }
 
-func (s storage) Term(index uint64) (uint64, error) {
+func (s *storage) Term(index uint64) (uint64, error) {
 	switch {
 	case index < s.files.first-1:
 		return 0, raft.ErrCompacted
@@ -124,9 +129,12 @@ func (s storage) Term(index uint64) (uint64, error) {
 	return appointedTerm, nil
 }
 
-func (s storage) Entries(first, end, maxBytes uint64) ([]raftpb.Entry, error) {
-	entries := s.files.read(first, end, int(min(maxBytes, math.MaxInt32)))
-	if len(entries) == 0 {
+func (s *storage) Entries(first, end, maxBytes uint64) ([]raftpb.Entry, error) {
+	var entries []Entry
+	if s.applying {
+		entries = make([]Entry, end-first)
+	} else if entries = s.files.read(first, end, int(min(maxBytes, math.MaxInt32))); len(entries) == 0 {
+		s.unreadable = true
 		return nil, raft.ErrCompacted
 	}
 	wrapped := make([]raftpb.Entry, len(entries))
@@ -137,6 +145,6 @@ func (s storage) Entries(first, end, maxBytes uint64) ([]raftpb.Entry, error) {
 }
 
 // Snapshot is never available. A voter that has fallen behind what is kept waits for a new epoch.
-func (s storage) Snapshot() (raftpb.Snapshot, error) {
+func (s *storage) Snapshot() (raftpb.Snapshot, error) {
 	return raftpb.Snapshot{}, raft.ErrSnapshotTemporarilyUnavailable
 }

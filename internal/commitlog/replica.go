@@ -34,8 +34,9 @@ type replica struct {
 	files *files
 
 	// raft is nil once the log is sealed here, and for every log that was found on disk [R5].
-	raft   *raft.RawNode
-	voters []cluster.Process
+	raft    *raft.RawNode
+	storage *storage
+	voters  []cluster.Process
 	// place is this node's among the voters, and leads says that it is the first.
 	place int
 	leads bool
@@ -50,7 +51,7 @@ type replica struct {
 	// follower last heard.
 	flows []flow
 	pass  uint64
-	// outran says that a follower needs entries that have been trimmed, so only a new log can help it.
+	// outran says that a follower needs entries that are trimmed or damaged, so only a new log can help it.
 	outran bool
 
 	// steward is who last asked for the seal. copyFrom is where it said that more entries are.
@@ -64,7 +65,8 @@ type replica struct {
 // start makes the replica a voter, in the place that the epoch gave to this process.
 func (r *replica) start(voters []cluster.Process, place int) {
 	r.voters, r.place, r.leads = voters, place, place == 0
-	r.raft = NewRaft(uint64(place+1), storage{r.files, uint64(place + 1), len(voters)})
+	r.storage = &storage{files: r.files, self: uint64(place + 1), members: len(voters)}
+	r.raft = NewRaft(r.storage.self, r.storage)
 	if r.leads {
 		r.flows = make([]flow, len(voters)-1)
 		Appoint(r.raft, len(voters))
@@ -109,7 +111,9 @@ func (r *replica) replicate(now time.Duration) (more bool) {
 		if r.stepDoubts(); !r.raft.HasReady() {
 			break
 		}
+		r.storage.applying = true
 		ready, pass := r.raft.Ready(), r.pass
+		r.storage.applying = false
 		if len(ready.Entries) == 0 {
 			r.finish(ready, pass)
 			continue
@@ -123,7 +127,7 @@ func (r *replica) replicate(now time.Duration) (more bool) {
 	if r.raft == nil || !r.leads {
 		return false
 	}
-	r.replicated = r.raft.BasicStatus().Commit
+	r.replicated, r.outran = r.raft.BasicStatus().Commit, r.outran || r.storage.unreadable
 	return r.release(now)
 }
 
