@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -12,8 +13,12 @@ import (
 
 const fullPause = 100 * time.Millisecond
 
+var shortages = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE}
+
 // patientFS waits for room when the disk is full. A full disk thus becomes a very slow one, which
 // the cluster already knows how to do without, and the node goes on by itself once there is room.
+//
+// It waits for a free file descriptor too. Else a flood of connections would pass for a damaged store.
 //
 // A sync is never tried again: after one has failed, the kernel may have dropped the pages.
 type patientFS struct {
@@ -24,7 +29,7 @@ type patientFS struct {
 func (fs patientFS) retry(try func() error) error {
 	for {
 		err := try()
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		if !slices.ContainsFunc(shortages, func(shortage error) bool { return errors.Is(err, shortage) }) {
 			return err
 		}
 		select {
@@ -44,6 +49,14 @@ func (fs patientFS) open(try func() (vfs.File, error)) (f vfs.File, err error) {
 
 func (fs patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return fs.open(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+}
+
+func (fs patientFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	return fs.open(func() (vfs.File, error) { return fs.FS.Open(name, opts...) })
+}
+
+func (fs patientFS) OpenDir(name string) (vfs.File, error) {
+	return fs.open(func() (vfs.File, error) { return fs.FS.OpenDir(name) })
 }
 
 func (fs patientFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
