@@ -122,6 +122,10 @@ func (f *Follower) dropSources() {
 // Flush implements actor.Core.
 func (f *Follower) Flush() time.Duration {
 	now, view := f.env.Now(), f.board.View.Load()
+	if f.store.Mend() {
+		f.written.noteAll(f.store.Frontier() + 1) // The gateway forgets the rows that it has kept.
+		f.publish()
+	}
 	if !f.store.Backlogged() {
 		f.advance()
 	}

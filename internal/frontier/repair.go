@@ -25,7 +25,7 @@ func (f *Follower) repair(view *cluster.View, now time.Duration) {
 	if stranded {
 		f.rebuild(view)
 	}
-	if wanted := f.wanted(view); wanted != f.store.Held() {
+	if wanted := f.wanted(view); wanted != f.store.Held() && f.store.Sound() {
 		f.store.Hold(wanted)
 		// What has arrived above the frontier was filtered for the old buckets.
 		f.dropSources()

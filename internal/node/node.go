@@ -69,7 +69,7 @@ type crash struct{ error }
 
 func (c crash) Unwrap() error { return c.error }
 
-// Run runs a node until ctx ends, and then drains it. If its disk fails under it, it starts over as
+// Run runs a node until ctx ends, and then drains it. If its disk fails a write, it starts over as
 // a new process would, and gets from the other sites whatever it has lost.
 func Run(ctx context.Context, options Options) error {
 	self, err := options.Cluster.Node(options.Name)
@@ -114,7 +114,7 @@ func Run(ctx context.Context, options Options) error {
 		}
 		n.Logger.Error("the node starts over", "error", err)
 		if errors.Is(err, store.ErrDamaged) {
-			if err := n.setStoreAside(); err != nil {
+			if err := store.SetAside(n.fs, n.storeDir()); err != nil {
 				return err
 			}
 		}
@@ -130,27 +130,10 @@ func (n *node) listen(what, address string) (net.Listener, error) {
 	return listener, nil
 }
 
-// setStoreAside keeps the last damaged store, in case an operator finds that it was the only copy.
-func (n *node) setStoreAside() error {
-	dir := n.fs.PathJoin(n.DataDir, "store")
-	if err := n.fs.RemoveAll(dir + ".damaged"); err != nil {
-		return err
-	}
-	return n.fs.Rename(dir, dir+".damaged")
-}
+func (n *node) storeDir() string { return n.fs.PathJoin(n.DataDir, "store") }
 
-func (n *node) openEngine(damaged func(error)) (engine store.Engine, err error) {
-	defer func() {
-		if failure := recover(); failure != nil {
-			err = fmt.Errorf("%v", failure)
-		}
-		if err != nil {
-			err = fmt.Errorf("%w: %w", store.ErrDamaged, err)
-		}
-	}()
-	return store.OpenPebble(n.fs, n.fs.PathJoin(n.DataDir, "store"), int64(n.Cluster.CacheMiB)<<20, n.Logger, func(err error) {
-		damaged(fmt.Errorf("%w: %w", store.ErrDamaged, err))
-	})
+func (n *node) openEngine() (store.Engine, error) {
+	return store.OpenPebble(n.fs, n.storeDir(), int64(n.Cluster.CacheMiB)<<20, n.Logger)
 }
 
 // runProcess runs the cores until ctx ends or one of them crashes.
@@ -178,7 +161,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	p.Cores, err = Assemble(Parts{
 		Settings: n.Cluster, Board: board, Clock: n.Machine.Clock, FS: n.fs, Dir: n.DataDir,
 		Env:        func(part actor.Part) actor.Env { return p.loops[part] },
-		OpenEngine: func() (store.Engine, error) { return n.openEngine(p.crash) },
+		OpenEngine: n.openEngine,
 		Reruns:     reruns(sql),
 		NewParker:  txn.NewParker,
 	})
@@ -220,7 +203,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		stop()
 		p.mesh.Close()
 		p.stop()
-		if ctx.Err() != nil {
+		if ctx.Err() != nil && p.store.Sound() {
 			p.engine.Flush() // Only so that the next start has less to replay.
 		}
 		p.close()

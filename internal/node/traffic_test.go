@@ -145,7 +145,7 @@ func load(t testing.TB, sql *session.Engine, schema string, cards int) *store.St
 			})
 		})
 	}
-	pebble, err := store.OpenPebble(vfs.NewMem(), "", 1<<20, slog.New(slog.DiscardHandler), func(error) {})
+	pebble, err := store.OpenPebble(vfs.NewMem(), "", 1<<20, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

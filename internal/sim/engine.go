@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -12,6 +13,8 @@ import (
 type engine struct {
 	// versions begin with the last that was flushed, and end with the newest.
 	versions []table
+	// corrupt makes every read fail, until the engine is renewed.
+	corrupt, renewed bool
 }
 
 // table is rows in the order of their keys. It is never changed once its batch is committed.
@@ -21,8 +24,14 @@ type pair struct{ key, value []byte }
 
 func (e *engine) newest() table            { return e.versions[len(e.versions)-1] }
 func (e *engine) NewBatch() store.Batch    { return &batch{e, slices.Clone(e.newest())} }
-func (e *engine) Snapshot() store.Snapshot { return e.newest() }
+func (e *engine) Snapshot() store.Snapshot { return snapshot{e.newest(), e} }
+func (e *engine) Damage() error            { return nil }
 func (e *engine) Close() error             { return nil }
+
+func (e *engine) Renew() error {
+	*e = engine{versions: []table{nil}, renewed: true}
+	return nil
+}
 
 func (e *engine) Flush() error {
 	e.versions = []table{e.newest()}
@@ -47,17 +56,30 @@ func (t table) bounds(start, end []byte) (int, int) {
 	return i, j
 }
 
-func (t table) Close() error { return nil }
+type snapshot struct {
+	rows   table
+	engine *engine
+}
 
-func (t table) Get(key []byte) ([]byte, error) {
-	if i, found := t.search(key); found {
-		return bytes.Clone(t[i].value), nil
+var errCorrupt = errors.New("a block fails its checksum")
+
+func (s snapshot) Close() error { return nil }
+
+func (s snapshot) Get(key []byte) ([]byte, error) {
+	if s.engine.corrupt {
+		return nil, errCorrupt
+	}
+	if i, found := s.rows.search(key); found {
+		return bytes.Clone(s.rows[i].value), nil
 	}
 	return nil, nil
 }
 
-func (t table) Iterate(start, end []byte) (store.Iterator, error) {
-	it := &iterator{all: t}
+func (s snapshot) Iterate(start, end []byte) (store.Iterator, error) {
+	if s.engine.corrupt {
+		return nil, errCorrupt
+	}
+	it := &iterator{all: s.rows}
 	it.SetBounds(start, end)
 	return it, nil
 }

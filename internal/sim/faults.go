@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/actor"
 	"tidewater/internal/cluster"
 	"tidewater/internal/control"
+	"tidewater/internal/keys"
 )
 
 // nemesis is the state of the fault phase.
@@ -52,6 +53,7 @@ var allFaults = []fault{
 		m.tracef("%s is corrupt", m.disk.damage(m.rand, false))
 		m.kill()
 	})},
+	{"corrupt store", damage(func(m *machine) { m.disk.engine.corrupt = true })},
 	{"orderly stop", each(drain, (*machine).start)},
 	{"change of members", changeMembers},
 }
@@ -244,7 +246,7 @@ func wrongClock(w *world, target []*machine, _ time.Duration) func() {
 func damage(do func(*machine)) func(*world, []*machine, time.Duration) func() {
 	return func(w *world, target []*machine, lasts time.Duration) func() {
 		n := &w.nemesis
-		n.damaged = slices.DeleteFunc(n.damaged, func(m *machine) bool { return m.process != nil && m.process.served })
+		n.damaged = slices.DeleteFunc(n.damaged, (*machine).whole)
 		site := target[0].site
 		if len(n.damaged) > 0 {
 			site = n.damaged[0].site
@@ -253,6 +255,21 @@ func damage(do func(*machine)) func(*world, []*machine, time.Duration) func() {
 		n.damaged = append(n.damaged, target...)
 		return each(do, (*machine).start)(w, target, lasts)
 	}
+}
+
+// whole reports whether the machine serves, and has no rows to rebuild that it lost while it did.
+func (m *machine) whole() bool {
+	return m.process != nil && m.process.served && !m.disk.engine.corrupt && (!m.disk.engine.renewed || m.siteHasAllRows())
+}
+
+func (m *machine) siteHasAllRows() bool {
+	var held keys.Set
+	for _, mate := range m.world.site(m.site) {
+		if mate.process != nil {
+			held = held.Union(mate.process.board.Store.Load().Durable)
+		}
+	}
+	return held == keys.All
 }
 
 // changeMembers asks some node to add, drain or remove one.

@@ -90,6 +90,9 @@ func (m *machine) start() {
 	}
 	m.disk.onSync = func(data []byte) { m.record.noteSynced(m.site, data) }
 	m.disk.failSync = false // At the start that would be for an operator to see to.
+	if m.disk.engine.corrupt {
+		_ = m.disk.engine.Renew() // A node sets aside a store that it cannot open.
+	}
 	var err error
 	p.cores, err = node.Assemble(node.Parts{
 		Settings: settings, Board: p.board, Clock: p, FS: m.disk, Dir: "data", SegmentBytes: m.segmentBytes,

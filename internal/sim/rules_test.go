@@ -316,6 +316,27 @@ func TestR10SiteThatLosesANodeVotesAndReadsOn(t *testing.T) {
 	}, twoNodes, func(s *shape) { s.settings.RepairAfter = 5 * time.Second })
 }
 
+// Central's store fails under its adjudicator. The process and the epoch go on, and the rows come back.
+func TestR10DamagedStoreIsRebuiltInPlace(t *testing.T) {
+	script(t, func(s *stage) {
+		for card := range uint8(8) {
+			s.commit(s.central, credit(card))
+		}
+		s.runFor(3 * time.Second)
+		p, epoch := s.central.process, s.record.epoch()
+		heal := s.drop(s.east, only(s.central), "copyReply")
+		healToo := s.drop(s.west, only(s.central), "copyReply")
+		s.central.disk.engine.corrupt = true
+		s.gets(s.submit(s.central, request{steps: []step{{kind: audit}}, interactive: true}), "")
+		s.commit(s.central, credit(1))
+		s.expect(s.east.process.board.View.Load().Peer(s.central.id).Status.Store.Durable.Empty(), "east counts no copy at central")
+		heal()
+		healToo()
+		s.within(15*time.Second, "central has all rows on disk", func() bool { return p.board.Store.Load().Durable == keys.All })
+		s.expect(s.central.process == p && s.record.epoch() == epoch, "the process and the epoch are the same")
+	})
+}
+
 // All that west sends is 400 ms late for a while, which by halving round trips looks like 200 ms of error.
 func TestR11SlowLinkIsNotABadClock(t *testing.T) {
 	script(t, func(s *stage) {

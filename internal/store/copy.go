@@ -105,7 +105,10 @@ func (c *Copier) Handle(message any) bool {
 		return true
 	}
 	b.tried, b.newest, b.writing = nil, max(b.newest, m.at), true
-	c.store.background(actor.StoreWrites, func() error { return c.store.writer.writeCopy(m.rows) }, func() {
+	c.store.background(actor.StoreWrites, func() error { return c.store.writer.writeCopy(m.rows) }, func(ok bool) {
+		if !ok {
+			return
+		}
 		b.writing = false
 		if m.more {
 			b.request.from = successor(m.rows[len(m.rows)-1].Key)
@@ -131,25 +134,29 @@ func (s *Store) serveCopy(to cluster.NodeID, m *copyRequest) {
 		s.cut(s.Frontier(), s.Held())
 	}
 	// This empty job waits its turn behind the layers that are being written.
-	s.env.Background(actor.StoreWrites, func() {}, func() {
+	s.background(actor.StoreWrites, func() error { return nil }, func(ok bool) {
 		newest := len(s.layers) - 1
 		for s.layers[newest].base == nil {
 			newest--
 		}
 		b := s.layers[newest].base
-		if !b.complete.Has(m.bucket) || b.at < m.atLeast {
+		if !ok || !b.complete.Has(m.bucket) || b.at < m.atLeast {
 			refuse(NotHere)
 			return
 		}
 		b.refs.Add(1)
 		s.background(actor.Reads, func() error {
-			defer b.release()
 			reply, err := readChunk(b, m.bucket, m.from)
-			if reply.id = m.id; err == nil {
+			if err == nil {
+				reply.id = m.id
 				s.env.Send(to, actor.Frontier, reply)
 			}
 			return err
-		}, func() {})
+		}, func(ok bool) {
+			if b.release(); !ok {
+				refuse(NotHere)
+			}
+		})
 	})
 }
 
@@ -158,7 +165,7 @@ func readChunk(b *base, bucket keys.Bucket, from []byte) (*copyReply, error) {
 	_, end := bucketBounds(bucket)
 	it, err := b.Iterate(from, end)
 	if err != nil {
-		return reply, err
+		return nil, err
 	}
 	var copies recent.Arena
 	for reply.more = it.First(); reply.more && copies.Size() < copyChunkBytes; reply.more = it.Next() {

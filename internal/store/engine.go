@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -21,6 +24,10 @@ type Engine interface {
 	NewBatch() Batch
 	Snapshot() Snapshot
 	Flush() error
+	// Damage returns the first damage that it has met, also in work of its own, or nil.
+	Damage() error
+	// Renew sets its content aside, and leaves it empty. Nothing of it may be in use.
+	Renew() error
 	Close() error
 }
 
@@ -55,15 +62,29 @@ type Iterator interface {
 }
 
 // OpenPebble opens the Engine in dir. Half of cacheBytes are for blocks, and the rest for rows and the
-// census. It calls damaged when it finds a corrupt file.
-func OpenPebble(fs vfs.FS, dir string, cacheBytes int64, logger *slog.Logger, damaged func(error)) (Engine, error) {
+// census.
+func OpenPebble(fs vfs.FS, dir string, cacheBytes int64, logger *slog.Logger) (Engine, error) {
+	e := &pebbleEngine{fs: fs, dir: dir, cacheBytes: cacheBytes, logger: logger}
+	if err := e.open(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return e, nil
+}
+
+func (e *pebbleEngine) open() (err error) {
+	// Pebble panics at some manifests that it cannot make sense of.
+	defer func() {
+		if failure := recover(); failure != nil {
+			err = fmt.Errorf("%v", failure)
+		}
+	}()
 	opts := &pebble.Options{
-		FS:                 fs,
+		FS:                 e.fs,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		// The commit log is the write-ahead log.
 		DisableWAL: true,
 		// Pebble charges its memtables to the cache.
-		CacheSize:                   cacheBytes/2 + 2*memTableBytes,
+		CacheSize:                   e.cacheBytes/2 + 2*memTableBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
 		// Keys are hashed, so each flush overlaps all of the next level. Merging several at once
@@ -72,13 +93,12 @@ func OpenPebble(fs vfs.FS, dir string, cacheBytes int64, logger *slog.Logger, da
 		L0StopWritesThreshold:      100,
 		LBaseMaxBytes:              512 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
-		MaxOpenFiles:               2000,
-		Logger:                     pebbleLogger{logger},
+		// Clients may take all but 1,024 of the process's files.
+		MaxOpenFiles: 700,
+		Logger:       pebbleLogger{e.logger},
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
-			BackgroundError: func(err error) {
-				logger.Warn("a store's background work failed", "error", err)
-			},
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { e.damage.CompareAndSwap(nil, &info.Details) },
+			BackgroundError: e.backgroundError,
 		},
 	}
 	opts.TargetFileSizes[0] = 16 << 20
@@ -86,18 +106,57 @@ func OpenPebble(fs vfs.FS, dir string, cacheBytes int64, logger *slog.Logger, da
 	opts.Experimental.ReadSamplingMultiplier = -1
 	// Rows are already compact, and a block that needs no decompression makes a cache miss cheap.
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	db, err := pebble.Open(dir, opts)
+	db, err := pebble.Open(e.dir, opts)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	words := int(cacheBytes / 16 / 8)
+	words := int(e.cacheBytes / 16 / 8)
 	memory, free := allocate(8 * 8 * words)
 	keys := unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&memory[0])), words)
 	slots := unsafe.Slice((*uint64)(unsafe.Pointer(&memory[8*words])), words)
-	return &pebbleEngine{
-		db: db, free: free, settled: newSettled(db),
-		census: takeCensus(db.NewSnapshot(), keys), rows: newRowCache(memory[2*8*words:], slots),
-	}, nil
+	e.db, e.free, e.settled = db, free, newSettled(db)
+	e.census, e.rows = takeCensus(db.NewSnapshot(), keys), newRowCache(memory[2*8*words:], slots)
+	return nil
+}
+
+// backgroundError takes a file that is unreadable, short or missing for damage. Pebble would try the
+// compaction for ever, and stop all writes in the end.
+func (e *pebbleEngine) backgroundError(err error) {
+	lost := []error{syscall.EIO, io.EOF, io.ErrUnexpectedEOF, os.ErrNotExist}
+	if pebble.IsCorruptionError(err) || slices.ContainsFunc(lost, func(kind error) bool { return errors.Is(err, kind) }) {
+		e.damage.CompareAndSwap(nil, &err)
+	} else {
+		e.logger.Warn("a store's background work failed", "error", err)
+	}
+}
+
+func (e *pebbleEngine) Damage() error {
+	if err := e.damage.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (e *pebbleEngine) Renew() error {
+	if err := e.Close(); err != nil {
+		e.logger.Warn("the damaged store did not close cleanly", "error", err)
+	}
+	e.damage.Store(nil)
+	if err := SetAside(e.fs, e.dir); err != nil {
+		return err
+	}
+	return e.open() // Pebble syncs the folder that it makes its own in.
+}
+
+// SetAside keeps the last damaged store, in case an operator finds that it was the only copy.
+func SetAside(fs vfs.FS, dir string) error {
+	if _, err := fs.Stat(dir); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err := fs.RemoveAll(dir + ".damaged"); err != nil {
+		return err
+	}
+	return fs.Rename(dir, dir+".damaged")
 }
 
 // allocate returns zeroed memory outside the heap if it can. The collector would count it as live, and
@@ -113,6 +172,13 @@ func allocate(size int) (memory []byte, free func() error) {
 const memTableBytes = 64 << 20
 
 type pebbleEngine struct {
+	fs         vfs.FS
+	dir        string
+	cacheBytes int64
+	logger     *slog.Logger
+	damage     atomic.Pointer[error]
+
+	// db is nil while it is closed.
 	db     *pebble.DB
 	census *census
 	rows   *rowCache
@@ -154,9 +220,14 @@ func (e *pebbleEngine) settle() (flushed <-chan struct{}, err error) {
 }
 
 func (e *pebbleEngine) Close() error {
+	db := e.db
+	if db == nil {
+		return nil
+	}
+	e.db = nil
 	e.settled.release()
 	e.census.close()
-	return errors.Join(e.db.Close(), e.free())
+	return errors.Join(db.Close(), e.free())
 }
 
 // pebbleBatch drops errors that only an indexed batch can return.

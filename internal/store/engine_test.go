@@ -155,7 +155,7 @@ func TestCensusFindsTheKeysFromBeforeARestart(t *testing.T) {
 }
 
 func openTestEngine(t *testing.T, fs vfs.FS, cacheBytes int64) Engine {
-	engine, err := OpenPebble(fs, "store", cacheBytes, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	engine, err := OpenPebble(fs, "store", cacheBytes, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

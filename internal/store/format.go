@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"tidewater/internal/clock"
@@ -21,9 +20,6 @@ var (
 
 const deletedBit = 1 << 63
 
-// ErrDamaged reports a store that must be set aside, and rebuilt from another site.
-var ErrDamaged = errors.New("the store is damaged")
-
 func appendValue(buf []byte, row recent.Row) []byte {
 	header := uint64(row.Version)
 	if row.Value == nil {
@@ -32,10 +28,11 @@ func appendValue(buf []byte, row recent.Row) []byte {
 	return append(binary.BigEndian.AppendUint64(buf, header), row.Value...)
 }
 
-// parseRow returns a Row that points into key and value. A nil value is a key never written.
+// parseRow returns a Row that points into key and value. An empty value is a key never written, or
+// one that an Iterator could not read, and will report.
 func parseRow(key keys.Key, value []byte) recent.Row {
 	row := recent.Row{Key: key}
-	if value != nil {
+	if len(value) > 0 {
 		header := binary.BigEndian.Uint64(value)
 		if row.Version = clock.Timestamp(header &^ deletedBit); header&deletedBit == 0 {
 			row.Value = value[8:len(value):len(value)]

@@ -10,7 +10,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,23 +53,27 @@ type layer struct {
 	opened, closed time.Duration
 }
 
-// base is a snapshot of the Engine, closed when its layer and its last reader have let go.
+// base is a snapshot of the Engine, closed when its layer and its last reader have let go. The
+// zero value has no buckets, and needs no closing.
 type base struct {
 	Snapshot
 	checkpoint
 	refs       atomic.Int32
+	users      *atomic.Int32
 	graveyards graveyards
 }
 
-func newBase(s Snapshot, p checkpoint) *base {
-	b := &base{Snapshot: s, checkpoint: p}
+func (s *Store) newBase(snapshot Snapshot, p checkpoint) *base {
+	b := &base{Snapshot: snapshot, checkpoint: p, users: &s.users}
 	b.refs.Store(1)
+	s.users.Add(1)
 	return b
 }
 
 func (b *base) release() {
-	if b.refs.Add(-1) == 0 {
+	if b.refs.Add(-1) == 0 && b.Snapshot != nil {
 		b.Close()
+		b.users.Add(-1)
 	}
 }
 
@@ -94,6 +97,11 @@ type Store struct {
 	flushThrough clock.Timestamp
 	flushing     bool
 	flushedAt    time.Duration
+
+	// damage is the first error that the Engine has given, and users counts its bases and background jobs.
+	damage    atomic.Pointer[error]
+	users     atomic.Int32
+	condition condition
 }
 
 // Open returns the store in engine. nameAge is how long the rows of keys.NameTable live.
@@ -104,27 +112,19 @@ func Open(env actor.Env, engine Engine, nameAge time.Duration) (*Store, error) {
 		return nil, errors.Join(err, snapshot.Close())
 	}
 	now := env.Now()
-	return &Store{
+	s := &Store{
 		env:      env,
 		writer:   writer{engine: engine, nameAge: nameAge},
-		layers:   []*layer{{start: p.at, end: p.at, held: p.complete, writes: recent.New(nil), base: newBase(snapshot, p), opened: now}},
 		complete: p.complete,
 		copied:   map[keys.Bucket]clock.Timestamp{},
 		written:  p, flushed: p, flushedAt: now,
-	}, nil
+	}
+	s.layers = []*layer{{start: p.at, end: p.at, held: p.complete, writes: recent.New(nil), base: s.newBase(snapshot, p), opened: now}}
+	return s, nil
 }
 
 // Close lets go of the Engine's snapshots. All reads and background work must have ended.
-func (s *Store) Close() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, l := range s.layers {
-		if l.base != nil {
-			l.base.release()
-		}
-	}
-	s.layers = []*layer{{}}
-}
+func (s *Store) Close() { s.vacate(0) }
 
 func (s *Store) open() *layer { return s.layers[len(s.layers)-1] }
 
@@ -187,6 +187,10 @@ func (s *Store) FlushSoon() {
 
 // cut ends the open layer, has it written, and opens one that holds these buckets from start on.
 func (s *Store) cut(start clock.Timestamp, held keys.Set) {
+	if !s.Sound() {
+		s.vacate(start)
+		return
+	}
 	old, now := s.open(), s.env.Now()
 	old.closed = now
 	for bucket, from := range s.copied {
@@ -209,32 +213,42 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 	s.background(actor.StoreWrites, func() (err error) {
 		snapshot, err = s.writer.writeLayer(old, cleared, p)
 		return err
-	}, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		next.base, s.written = newBase(snapshot, p), p
-	})
-}
-
-// background runs work on the Engine, and then done. Any error means that the store is damaged.
-func (s *Store) background(lane actor.Lane, work func() error, done func()) {
-	var err error
-	s.env.Background(lane, func() { err = work() }, func() {
-		if err != nil {
-			s.fail(err)
-		} else {
-			done()
+	}, func(ok bool) {
+		if ok {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			next.base, s.written = s.newBase(snapshot, p), p
+		} else if snapshot != nil {
+			snapshot.Close()
 		}
 	})
 }
 
-func (s *Store) fail(err error) { s.env.Crash(fmt.Errorf("%w: %w", ErrDamaged, err)) }
+// background runs work on the Engine, and then tells done whether the store is still undamaged. Any
+// error is damage, and no work begins after that, or a checkpoint could cover a layer that is missing.
+func (s *Store) background(lane actor.Lane, work func() error, done func(ok bool)) {
+	s.users.Add(1)
+	s.env.Background(lane, func() {
+		if s.failed() {
+			return
+		}
+		if err := work(); err != nil {
+			s.fail(err)
+		}
+	}, func() {
+		done(!s.failed())
+		s.users.Add(-1)
+	})
+}
 
 // Resume makes the ages of names count from a timestamp, before which the cluster's time has leapt.
 func (s *Store) Resume(at clock.Timestamp) { s.writer.resumed.Store(int64(at)) }
 
 // Tend does what time has made due. The view's pins say which snapshots are still being read.
 func (s *Store) Tend(view *cluster.View) {
+	if !s.Sound() {
+		return
+	}
 	l, now := s.open(), s.env.Now()
 	busy := l.writes.Size() > 0 && now > l.opened+layerAge || len(s.copied) > 0 && now > l.opened+copyPace
 	if l.base != nil && (busy || l.end > l.start && now > l.opened+idleLayerAge) {
@@ -246,8 +260,10 @@ func (s *Store) Tend(view *cluster.View) {
 		!s.written.complete.Without(s.flushed.complete).Empty() && s.written.complete == l.held
 	if p := s.written; !s.flushing && p != s.flushed && (wanted || now > s.flushedAt+flushEvery) {
 		s.flushing = true
-		s.background(actor.StoreFlushes, s.writer.engine.Flush, func() {
-			s.flushing, s.flushed, s.flushedAt = false, p, s.env.Now()
+		s.background(actor.StoreFlushes, s.writer.engine.Flush, func(ok bool) {
+			if ok {
+				s.flushing, s.flushed, s.flushedAt = false, p, s.env.Now()
+			}
 		})
 	}
 }

@@ -37,7 +37,7 @@ func newRig(t *testing.T) *rig {
 }
 
 func (r *rig) boot(fs *vfs.MemFS) {
-	engine, err := OpenPebble(fs, "", 1<<20, slog.New(slog.DiscardHandler), func(err error) { r.t.Error(err) })
+	engine, err := OpenPebble(fs, "store", 1<<20, slog.New(slog.DiscardHandler))
 	if err != nil {
 		r.t.Fatal(err)
 	}

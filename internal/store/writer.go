@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -30,6 +29,12 @@ type writer struct {
 	at    clock.Timestamp
 	swept []byte
 	value []byte
+}
+
+// renew goes on with an empty Engine.
+func (w *writer) renew() error {
+	w.swept = nil
+	return w.engine.Renew()
 }
 
 // writeLayer writes a layer, empties the cleared buckets, and returns a snapshot of the result.
@@ -90,7 +95,7 @@ func (w *writer) expire(batch Batch, now clock.Timestamp) error {
 			return errors.Join(err, it.Close())
 		}
 		switch spared := clock.Timestamp(w.resumed.Load()).Add(w.nameAge); {
-		case value == nil || binary.BigEndian.Uint64(value) != binary.BigEndian.Uint64(it.Value()):
+		case value == nil || !bytes.Equal(value[:8], it.Value()):
 		case keys.Key(key).Table() == keys.NameTable && now < spared:
 			batch.Set(expiryKey(spared, key), it.Value())
 		default:

@@ -30,6 +30,7 @@ func TestContract(t *testing.T) {
 			o.Cluster.Placement = placement
 			l := labtest.Up(t, o)
 			run := func(name string, test func(*testing.T, *lab.Lab)) { t.Run(name, func(t *testing.T) { test(t, l) }) }
+			loadBallast(t, l)
 			run("Scripts", testScripts)
 			run("OneWriterWins", testOneWriterWins)
 			run("OneMessageNeverConflicts", testOneMessageNeverConflicts)
@@ -46,6 +47,7 @@ func TestContract(t *testing.T) {
 			run("BadInput", testBadInput)
 			run("Ferrolink", testFerrolink)
 			run("Freshness", testFreshness)
+			run("DamagedStores", testDamagedStores)
 		})
 	}
 }
