@@ -93,7 +93,8 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 		item.known, item.value, item.exclusive = a.Seen, a.Old, a.Op != 0
 		item.foreseen, item.next = a.Op != 0, a.New
 		item.unchecked, item.own = a.Unchecked, item.own && !a.Unchecked
-		if a.Op != 0 && a.Key.Table() == keys.SchemaTable {
+		// A schema change that has found nothing to do still reads the catalog, and stands in the same line.
+		if table := a.Key.Table(); a.Op != 0 && table == keys.SchemaTable || !a.Unchecked && table == keys.CatalogTable {
 			x.age, x.seniority = schemaAge, r.Age.Add(-time.Hour)
 		}
 		if a.Recipe != nil {
@@ -160,7 +161,7 @@ func (t *tenure) advance(x *txn) {
 		case !x.stale && !x.changed:
 			t.commit(x, x.writes, nil)
 		case !x.stale && t.amend(x):
-		case (x.rerunnable || x.tries < urgentTries && x.age != schemaAge) && x.schemaChanged():
+		case (x.rerunnable || x.tries < urgentTries && x.age != schemaAge) && x.schemaChanged() && !x.replans():
 			// Its gateway must plan it anew. All on a table meet this at once, so they get no reservations.
 			t.refuse(x, Conflict)
 		case x.program == nil:
@@ -186,6 +187,8 @@ func (t *tenure) acquire(x *txn) bool {
 	}
 	if blocked && obstacle.with.slow() {
 		// That will take a round trip to some client, so hold nothing meanwhile.
+		// A schema change must then keep its place while it asks again, or the whole line would pass it.
+		x.grip = x.grip || x.age == schemaAge && x.rerunnable
 		t.letGoElsewhere(x)
 		t.park(&x.claim, obstacle)
 		return false

@@ -45,7 +45,8 @@ func (t *tenure) askOwners(x *txn) {
 	x.round++
 	share := &t.share
 	share.rank, share.round, share.rerunnable, share.seniority, share.skipsLine = x.rank, x.round, x.rerunnable, x.seniority, x.skipsLine
-	share.pooled = x.rerunnable && !x.grip
+	// A schema change needs no more than its grip on the version here to keep the next one back.
+	share.pooled = x.rerunnable && (!x.grip || x.age == schemaAge)
 	for id, peer := range t.peers {
 		owner := cluster.LogID(id)
 		if peer == nil {

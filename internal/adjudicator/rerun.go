@@ -76,23 +76,24 @@ func (t *tenure) rerun(x *txn) bool {
 		x.stopReruns()
 		return true
 	}
-	if complete {
-		for _, w := range writes {
-			s.claimForWriting(w.Key)
-		}
-		// New keys need new holds [R1], but this adjudicator's own are to be had on the spot.
-		if !s.unsure && (!s.grew || x.current && !t.blocked(x)) {
-			x.reruns++
-			t.commit(x, writes, answer)
-			return false
-		}
+	// The rows of a new table get new keys with every schema change that goes first. So such a change
+	// keeps the catalog, and asks for all its holds in one round trip.
+	alters := x.age == schemaAge
+	for i := 0; i < len(writes) && (complete || alters); i++ {
+		s.claimForWriting(writes[i].Key)
+	}
+	// New keys need new holds [R1], but this adjudicator's own are to be had on the spot.
+	if complete && !s.unsure && (!s.grew || x.current && !t.blocked(x)) {
+		x.reruns++
+		t.commit(x, writes, answer)
+		return false
 	}
 	if x.extensions++; x.extensions > maxExtensions || len(x.items) > maxItems {
 		x.stopReruns()
 		return true
 	}
 	// If its keys depend on a value that keeps changing, it gets nowhere unless it keeps that value.
-	if x.grip = x.grip || keepsChanging; x.grip && !t.blocked(x) {
+	if x.grip = x.grip || alters || keepsChanging; x.grip && !t.blocked(x) {
 		t.claims.enter(&x.claim, granted)
 	}
 	t.fetch(x, s)

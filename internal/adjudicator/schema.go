@@ -34,6 +34,12 @@ func (x *txn) schemaChanged() bool {
 	return false
 }
 
+// replans reports whether a rerun would have the newest schema, and not its gateway's. That is so if
+// all that it reads is checked, the catalog included, as for a schema change.
+func (x *txn) replans() bool {
+	return x.program != nil && !slices.ContainsFunc(x.items, func(item item) bool { return item.unchecked })
+}
+
 // outdated reports whether a schema change has been overtaken by another. It then takes its turn here
 // alone, since to ask all other owners first would double the time that each keeps the line.
 func (t *tenure) outdated(x *txn) bool {

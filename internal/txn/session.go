@@ -235,8 +235,10 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 	s.Rollback()
 	s.leaveLine()
 	s.ctx, s.waited = ctx, waited
-	s.opts, s.oneMessage, s.fresh, s.borrowed = opts, true, false, 0
+	s.opts, s.oneMessage, s.fresh, s.borrowed = opts, true, opts.Since != 0, 0
+	s.line.floor = opts.Since
 	if err := s.admit(); err != nil {
+		s.last = Summary{Start: s.g.frontier()}
 		return nil, err
 	}
 	var summary Summary

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"tidewater/internal/adjudicator"
@@ -61,7 +62,9 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		}
 		call.Accesses = append(call.Accesses, access)
 		heat := r.Version
-		if r.op == 0 {
+		if r.Key.Table() == keys.CatalogTable {
+			heat = math.MaxInt64 // Schema changes all conflict, so they meet at one decider.
+		} else if r.op == 0 {
 			heat = -1
 		}
 		if heat > newest && r.Key.Table() != keys.SchemaTable {

@@ -131,6 +131,9 @@ type Options struct {
 	// MaxStaleness, if not 0, lets Begin use the site's newest snapshot if it is that recent. Set it
 	// only for a transaction that cannot write.
 	MaxStaleness time.Duration
+	// Since, if not 0, is a commit that was made after the client's request arrived. Every snapshot that
+	// has it is fresh, so Run need not ask for one.
+	Since clock.Timestamp
 	// Digest, if not 0, is the same when a client sends a request again. The door goes by it.
 	Digest uint64
 }

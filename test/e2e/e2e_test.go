@@ -36,6 +36,7 @@ func TestContract(t *testing.T) {
 			run("OneMessageNeverConflicts", testOneMessageNeverConflicts)
 			run("RetriesWinWithinFiveAttempts", testRetriesWinWithinFiveAttempts)
 			run("WritersInFlightMissNothing", testWritersInFlightMissNothing)
+			run("SchemaChangesAtOnce", testSchemaChangesAtOnce)
 			run("FilteredScansOfHotRows", testFilteredScansOfHotRows)
 			run("LongScansOfHotRows", testLongScansOfHotRows)
 			run("FilterSparesOtherRows", testFilterSparesOtherRows)

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -52,5 +53,32 @@ func testWritersInFlightMissNothing(t *testing.T, l *lab.Lab) {
 	})
 	for _, column := range []string{"id", "a", "b"} {
 		admin.expect(fmt.Sprint(taken.Load()), "SELECT count(*) FROM tickets WHERE %s > 0", column)
+	}
+}
+
+// Schema changes all conflict, and are run again beside the adjudicator. Each must be planned on the
+// catalog that the one before it left, or tables would vanish, or share their rows.
+func testSchemaChangesAtOnce(t *testing.T, l *lab.Lab) {
+	const clients = 12
+	var winners atomic.Int64
+	together(t, clients, func(t *testing.T, i int) {
+		c := connect(t, l, site(i))
+		if answer := c.answer("CREATE TABLE coveted (id int)"); !strings.HasPrefix(answer, "ERROR") {
+			winners.Add(1)
+		} else if answer != "ERROR 42P07" {
+			t.Errorf("a loser was told %s", answer)
+		}
+		c.must("CREATE TABLE suite_%d (id int PRIMARY KEY, v int); INSERT INTO suite_%[1]d VALUES (1, %[1]d), (2, -1)", i)
+		c.must("CREATE TABLE IF NOT EXISTS coveted (id int); INSERT INTO coveted VALUES (%d)", i)
+		c.must("CREATE UNIQUE INDEX ON suite_%d (v)", i)
+		c.expect("ERROR 23505", "INSERT INTO suite_%d VALUES (3, -1)", i)
+		c.expect("1", "SELECT id FROM suite_%d WHERE v = %[1]d", i)
+		c.must("DROP TABLE suite_%d", i)
+	})
+	c := connect(t, l, "east")
+	c.expect(fmt.Sprint(clients), "SELECT count(DISTINCT id) FROM coveted")
+	c.expect("0", "SELECT count(*) FROM pg_class WHERE relname LIKE 'suite%%'")
+	if winners.Load() != 1 {
+		t.Errorf("%d clients made the same table", winners.Load())
 	}
 }

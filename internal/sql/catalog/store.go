@@ -32,6 +32,13 @@ func Read(tx txn.Tx) (Stored, error) {
 	return Stored{string(version), encoded}, err
 }
 
+// Guard has the catalog's row checked like any other. A schema change can then be run again beside an
+// adjudicator, on the catalog that the change before it left.
+func Guard(tx txn.Tx) error {
+	_, err := tx.Get(key, txn.Guard)
+	return err
+}
+
 // ErrMissing is the only error of Read that is not the Tx's own.
 var ErrMissing = errors.New("the database has a schema version but no catalog")
 

@@ -94,11 +94,11 @@ func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 	added := t.Indexes[min(len(old.Indexes), len(t.Indexes)):]
 	rekeyed := !slices.Equal(old.Key, t.Key)
 	switch {
-	case c.Online && rekeyed && !c.empty(old):
+	case rekeyed && c.stages(old):
 		c.startSuccessor(old, t)
-	case c.Online && len(added) == 1 && !c.empty(old):
+	case !rekeyed && len(added) == 1 && c.stages(old):
 		added[0].Progress = c.Catalog.NewIndexID(t)
-		c.Build = &Build{table: t.OID, progress: added[0].Progress}
+		c.Build = &Build{table: t.OID, progress: added[0].Progress, Contested: added[0].Unique}
 	case rekeyed || work.rewrite:
 		c.renew(t)
 		c.before.BackfillTable(old, t).Run(c.run, nil, 0)
@@ -113,14 +113,6 @@ func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 			}
 		}
 	}
-}
-
-func (c *Change) empty(t *catalog.Table) bool {
-	// The read is checked only if it finds nothing, since any one row may be a hot one.
-	first := func(mode txn.ReadMode) bool {
-		return c.run.Scan(keys.Span{Table: t.ID}, txn.ScanOptions{Mode: mode, Expect: 1}, func(keys.Key, []byte) bool { return false })
-	}
-	return first(txn.Plain) && first(txn.Guard)
 }
 
 func (c *Change) validate(t *catalog.Table) {

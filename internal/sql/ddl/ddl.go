@@ -27,9 +27,9 @@ const maxName = 63
 type Change struct {
 	// Catalog is the copy that is edited. The caller stores it afterwards.
 	Catalog *catalog.Catalog
-	// Online asks for the filling of a large index or table to be left to the caller, as Build.
-	Online bool
-	Build  *Build
+	Staging Staging
+	// Build is what has been left to the caller, if anything.
+	Build *Build
 
 	run    *exec.Run
 	before *plan.Schema

@@ -33,6 +33,33 @@ func CanBeOnline(n *pg.Node) bool {
 type Build struct {
 	table    uint32
 	progress keys.Table
+	// Contested says that its batches conflict with writers as a matter of course: see exec.Build.
+	Contested bool
+}
+
+// An index of a table within these bounds is built at once, in a transaction that is small enough to
+// be run again beside an adjudicator. So it takes one commit, and writers cannot make it lose.
+const smallRows, smallBytes = 200, 64 << 10
+
+// Staging says whether the filling of an index or a table is left to the caller, as a Build.
+type Staging uint8
+
+// The choices of Staging.
+const (
+	Never Staging = iota
+	UnlessSmall
+	Always
+)
+
+func (c *Change) stages(t *catalog.Table) bool {
+	if c.Staging != UnlessSmall {
+		return c.Staging == Always
+	}
+	rows, size := 0, 0
+	return !c.run.Scan(keys.Span{Table: t.ID}, txn.ScanOptions{Expect: smallRows + 1}, func(key keys.Key, value []byte) bool {
+		rows, size = rows+1, size+len(key)+len(value)
+		return rows <= smallRows && size <= smallBytes
+	})
 }
 
 // startSuccessor moves the new definition t aside, to be filled, and puts old back in its place.
@@ -43,7 +70,7 @@ func (c *Change) startSuccessor(old, t *catalog.Table) {
 	old.LastIndex = t.LastIndex
 	*t = *old
 	t.Successor = next
-	c.Build = &Build{table: t.OID, progress: next.Progress}
+	c.Build = &Build{table: t.OID, progress: next.Progress, Contested: true}
 }
 
 // find returns the table, and the index if the build is one's. The table is nil if the build is gone.

@@ -30,6 +30,9 @@ func (t Tag) Append(dst []byte) []byte {
 
 // Executor runs plans, one at a time. It keeps its buffers from one transaction to the next.
 type Executor struct {
+	// SmallBuildsOnly makes an Online plan fail with ErrLarge rather than read a large table.
+	SmallBuildsOnly bool
+
 	engine *Engine
 	schema *Schema
 	run    exec.Run
@@ -110,7 +113,14 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	defer fail.Catch(&err)
 	defer x.run.Finish()
 	if x.relyOn(p); p.change != nil {
-		x.change(func(c *ddl.Change) { tag.Command = p.change(c) })
+		x.change(func(c *ddl.Change) {
+			if x.SmallBuildsOnly {
+				c.Staging = ddl.UnlessSmall
+			}
+			if tag.Command = p.change(c); c.Build != nil {
+				fail.Raise(ErrLarge)
+			}
+		})
 		return tag, nil
 	}
 	if len(p.unit.Lookups) > 1 && x.run.Tx.Prefetches() {
@@ -155,6 +165,7 @@ func (x *Executor) CopyIn(p *Plan, next func() ([]types.Value, error)) (Tag, err
 
 func (x *Executor) change(edit func(c *ddl.Change)) {
 	x.run.RelyOnCatalog()
+	x.run.Check(catalog.Guard(x.run.Tx))
 	c := ddl.NewChange(&x.run, x.schema.Schema)
 	edit(c)
 	x.use(x.engine.store(&x.run, x.schema, c.Catalog))

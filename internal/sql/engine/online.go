@@ -1,24 +1,27 @@
 package engine
 
 import (
+	"errors"
+
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 )
 
-// A batch of a backfill costs a wide-area round trip, so batches grow for as long as they commit at
-// the first attempt. One that meets a conflict is made again at a fraction of its size. But every
-// commit waits behind a batch in the log, so they stay well below the limit on a transaction.
-const (
-	firstBatch   = 2000
-	largestBatch = 12000
+// A batch of a backfill costs a wide-area round trip, so batches are large, or grow for as long as they
+// commit at the first attempt. One that meets a conflict is made again at a fraction of its size. But
+// every commit waits behind a batch in the log, so they stay well below the limit on a transaction.
+var firstContestedBatch, largestBatch = 2000, 12000
 
-	maxBuilds = 4
-)
+const maxBuilds = 4
 
-// Transact runs step in a RepeatableRead transaction of its own, and commits if it returns nil. It
-// may make many attempts, of which the last is the one that counts.
+// ErrLarge ends the attempt of an Executor with SmallBuildsOnly. The statement is for RunOnline.
+var ErrLarge = errors.New("the table is too large to be indexed in one transaction")
+
+// Transact runs step in a transaction of its own, and commits if it returns nil. It may make many
+// attempts, of which the last is the one that counts. After the first, the transactions must be
+// RepeatableRead, and see all those before.
 type Transact func(step func(x *Executor) error) error
 
 func (t Transact) do(step func(x *Executor)) error {
@@ -47,15 +50,21 @@ func (q *Query) RunOnline(transact Transact) (tag Tag, err error) {
 func (q *Query) build(transact Transact) (tag Tag, err error) {
 	var build *ddl.Build
 	err = transact.change(func(c *ddl.Change) {
-		c.Online = true
+		c.Staging = ddl.Always
 		tag.Command = ddl.Compile(q.Statement)(c)
 		build = c.Build
 	})
 	if err != nil || build == nil {
 		return tag, err
 	}
-	if err = transact.fill(build); err == nil {
-		err = transact.change(build.Publish)
+	unrepaired, err := transact.fill(build)
+	if err == nil {
+		err = transact.do(func(x *Executor) {
+			if unrepaired != nil {
+				build.Fill(&x.run, x.schema.Schema, unrepaired, 0)
+			}
+			x.change(build.Publish)
+		})
 	}
 	if err != nil {
 		// If this fails too, the build stays, unseen, until its name is used or dropped.
@@ -64,9 +73,14 @@ func (q *Query) build(transact Transact) (tag Tag, err error) {
 	return tag, err
 }
 
-func (t Transact) fill(build *ddl.Build) error {
+// fill returns the last batch, if that has yet to be repaired. Publishing does so, which saves a commit.
+func (t Transact) fill(build *ddl.Build) (*exec.Batch, error) {
 	var last, batch *exec.Batch
-	for limit := firstBatch; ; last, limit = batch, min(2*limit, largestBatch) {
+	limit := largestBatch
+	if build.Contested {
+		limit = firstContestedBatch
+	}
+	for ; ; last, limit = batch, min(2*limit, largestBatch) {
 		attempts := 0
 		err := t.do(func(x *Executor) {
 			if attempts++; attempts > 1 {
@@ -74,8 +88,8 @@ func (t Transact) fill(build *ddl.Build) error {
 			}
 			batch = build.Fill(&x.run, x.schema.Schema, last, limit)
 		})
-		if err != nil || batch == nil {
-			return err
+		if err != nil || batch == nil || batch.Final() {
+			return batch, err
 		}
 	}
 }

@@ -11,6 +11,9 @@ import (
 	"tidewater/internal/txn"
 )
 
+// With batches this small, the tables below take several.
+func init() { largestBatch = firstContestedBatch }
+
 // online runs a statement by RunOnline. meanwhile is called inside each attempt, between its work
 // and its commit, and is told how many attempts have failed in a row.
 func (db *database) online(sql string, meanwhile func(failed int)) (conflicts int, err error) {

@@ -150,11 +150,14 @@ func (p *Plan) compile(q *Query) {
 		p.Params = append(p.Params, param.Type)
 	}
 	effects := p.unit.AllEffects()
-	p.ReadOnly, p.Local, p.Online = p.change == nil && !(effects.Writes && analyzed), effects.Local || p.change != nil, ddl.CanBeOnline(source.Node)
+	p.ReadOnly, p.Local, p.Online = p.change == nil && !(effects.Writes && analyzed), effects.Local, ddl.CanBeOnline(source.Node)
 	if p.change == nil && !effects.ReadsCatalog {
 		p.definitions = p.unit.Definitions()
 	}
 }
+
+// ChangesSchema reports whether the statements after this one may have to be planned anew.
+func (p *Plan) ChangesSchema() bool { return p.change != nil }
 
 // CastLiterals appends to the values of a template's Params the others that its plan needs.
 func (p *Plan) CastLiterals(env builtin.Env, params []types.Value) ([]types.Value, error) {

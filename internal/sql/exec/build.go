@@ -139,11 +139,14 @@ type Batch struct {
 	entries []keys.Key
 }
 
+// Final reports whether the batch has reached the table's end, so that only its repair is left.
+func (b *Batch) Final() bool { return b.span.End == nil }
+
 // Run does the batch after last, and returns nil if no other is needed. A limit of 0 is all rows.
 func (b *Backfill) Run(f *Frame, last *Batch, limit int) *Batch {
 	batch := &Batch{span: keys.Span{Table: b.From.ID}}
 	if last != nil {
-		if b.repair(f, last); last.span.End == nil {
+		if b.repair(f, last); last.Final() {
 			return nil
 		}
 		batch.span.Start = last.span.End
@@ -165,7 +168,7 @@ func (b *Backfill) Run(f *Frame, last *Batch, limit int) *Batch {
 		}
 		return true
 	})
-	if b.fill(f, rows, batch); batch.span.End == nil && len(batch.entries) == 0 {
+	if b.fill(f, rows, batch); batch.Final() && len(batch.entries) == 0 {
 		return nil
 	}
 	return batch

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tidewater/internal/pgerr"
@@ -18,7 +19,7 @@ type verdict uint8
 const (
 	readsOnly verdict = iota
 	mayWrite
-	// buildsOnline is a lone schema change that is made as a series of short transactions.
+	// buildsOnline is a lone schema change that is made as a series of short transactions, if its table is large.
 	buildsOnline
 	// doesNotCompile is a program that reads only, up to a statement that has an error.
 	doesNotCompile
@@ -34,13 +35,12 @@ func (s *Session) decide(commit bool) {
 	if s.name == "" { // a name is a key that the transaction writes
 		v = s.judge()
 	}
-	switch {
-	case v == buildsOnline && commit && s.block == noBlock:
-		s.buildOnline()
-	case v == readsOnly && !s.hasSavepoints() && s.read():
-	default:
-		s.run()
+	if v == readsOnly && !s.hasSavepoints() && s.read() {
+		return
 	}
+	s.program.mayBuildOnline = v == buildsOnline && commit && s.block == noBlock
+	s.run()
+	s.program.mayBuildOnline = false
 }
 
 // judge goes by the latest catalog that the node has seen, which is only a hint.
@@ -142,7 +142,11 @@ func (s *Session) run() {
 		opts.Digest = digest(encoded)
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
 		s.attempts, s.last = 0, s.txn.Last()
-		if err != nil {
+		if errors.Is(err, engine.ErrLarge) {
+			s.encoded, s.answer = nil, nil
+			s.buildOnline()
+			return
+		} else if err != nil {
 			// A request that has failed may still be on its way, so its buffers are not used again.
 			s.encoded, s.answer = nil, nil
 			s.refuse(err)
@@ -209,10 +213,12 @@ func (s *Session) failInteractively() bool {
 // buildOnline makes an index, or the like, while traffic goes on.
 func (s *Session) buildOnline() {
 	var notices []byte
-	ctx, admitted := s.ctx, false
+	ctx, opts := s.ctx, txn.Options{}
 	tag, err := s.program.ops[0].statement.query.RunOnline(func(step func(*engine.Executor) error) error {
-		answer, err := s.runStep(ctx, step, admitted)
-		s.last, admitted = s.txn.Last(), true
+		answer, err := s.runStep(ctx, opts, step)
+		if s.last = s.txn.Last(); s.last.Commit != 0 {
+			opts = txn.Options{Isolation: txn.RepeatableRead, Since: s.last.Commit}
+		}
 		for len(answer) > 0 {
 			kind, body, rest := nextRecord(answer)
 			if kind == recordError {
@@ -238,11 +244,11 @@ func (s *Session) buildOnline() {
 
 // runStep runs one transaction of a build. Once a build is under way it waits out an overload, since
 // to give up would waste all its work.
-func (s *Session) runStep(ctx context.Context, step func(*engine.Executor) error, patient bool) ([]byte, error) {
+func (s *Session) runStep(ctx context.Context, opts txn.Options, step func(*engine.Executor) error) ([]byte, error) {
 	const pause, tries = 100 * time.Millisecond, 100
 	for try := 1; ; try++ {
-		answer, err := s.txn.Run(ctx, txn.Options{Isolation: txn.RepeatableRead}, nil, func(tx txn.Tx) ([]byte, bool, error) { return s.attemptStep(tx, step) })
-		if err == nil || !patient || try == tries || ctx.Err() != nil || pgerr.From(err).Code != pgerr.Overloaded {
+		answer, err := s.txn.Run(ctx, opts, nil, func(tx txn.Tx) ([]byte, bool, error) { return s.attemptStep(tx, step) })
+		if err == nil || opts.Since == 0 || try == tries || ctx.Err() != nil || pgerr.From(err).Code != pgerr.Overloaded {
 			return answer, err
 		}
 		time.Sleep(pause)

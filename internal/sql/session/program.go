@@ -21,7 +21,10 @@ type program struct {
 	ops []op
 	// commit is false for a transaction that ends in ROLLBACK.
 	commit bool
-	now    int64
+	// mayBuildOnline says that its one statement is to be made in steps, if its table is large. It
+	// stays with the gateway, since a rerun that finds many rows is sent back anyway.
+	mayBuildOnline bool
+	now            int64
 	// seed makes every attempt draw the same random numbers, and so touch the same keys. It travels
 	// only for statements that have been seen to need it.
 	seed    [16]byte
@@ -53,6 +56,7 @@ const (
 const (
 	programCommits = 1 << 0
 	programHasSeed = 1 << 1
+	programAlters  = 1 << 2
 )
 
 // op is one step of a program.
@@ -167,6 +171,9 @@ func (p *program) encode(dst []byte) []byte {
 			o.statement != nil && !o.statement.travels() {
 			return nil
 		}
+		if o.statement != nil && o.statement.alters() {
+			dst[flags] |= programAlters
+		}
 		dst, previous = o.encode(dst, previous), o.statement
 	}
 	return dst
@@ -217,8 +224,8 @@ type programDecoder struct {
 	program    program
 	statements statementCache
 	identities map[string]*identity
-	// parsed counts the text of the present program that was new.
-	parsed int
+	// allowance is how much more new text the present program may have.
+	allowance int
 	// engine and learning serve to compile one long statement at a time, on another goroutine.
 	engine   *engine.Engine
 	learning atomic.Bool
@@ -234,7 +241,9 @@ func (d *programDecoder) decode(encoded []byte) (*program, bool) {
 	if p.hasSeed {
 		copy(p.seed[:], r.take(uint64(len(p.seed))))
 	}
-	p.ops, d.parsed = p.ops[:0], 0
+	if p.ops, d.allowance = p.ops[:0], maxParsed; flags&programAlters != 0 {
+		d.allowance = maxParsedAltering
+	}
 	for len(r.data) > 0 {
 		p.ops = append(p.ops, op{identity: id})
 		if !d.decodeOp(&r, p.ops) {
@@ -275,13 +284,14 @@ func (d *programDecoder) decodeOp(r *reader, ops []op) bool {
 }
 
 // maxParsed bounds the new text that one program may make an adjudicator parse and plan, at about a
-// microsecond a byte, while every other transaction waits.
-const maxParsed = 1 << 10
+// microsecond a byte, while every other transaction waits. A schema change's text never comes again,
+// so it cannot be learnt, and such programs are few.
+const maxParsed, maxParsedAltering = 1 << 10, 8 << 10
 
 func (d *programDecoder) statement(key []byte) *statement {
 	list, known := d.statements.lookup(key)
 	if !known {
-		if d.parsed += len(key); d.parsed > maxParsed {
+		if d.allowance -= len(key); d.allowance < 0 {
 			d.learn(key)
 			return nil
 		}

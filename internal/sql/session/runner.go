@@ -61,6 +61,7 @@ func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 		r.op = &p.ops[0]
 	}
 	r.marks, r.role, r.seeded, r.strayed = r.marks[:0], "", false, false
+	r.x.SmallBuildsOnly = p.mayBuildOnline
 	return r.x.Begin(tx, r)
 }
 
@@ -90,6 +91,8 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	switch {
 	case err != nil && r.fromTx(err):
 		return nil, false, r.x.TxErr()
+	case errors.Is(err, engine.ErrLarge):
+		return nil, false, err
 	case r.strayed:
 		return appendRecord(buf, recordNeedsGateway, ""), false, nil
 	case err == nil:
@@ -119,7 +122,7 @@ func (r *runner) prefetch() error {
 				continue
 			}
 			plan := fail.Must(r.plan())
-			if plan.Local || r.bind(plan) != nil {
+			if plan.Local || plan.ChangesSchema() || r.bind(plan) != nil {
 				return
 			}
 			r.x.Anticipate(plan, r.params)

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"context"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -86,6 +88,44 @@ func TestResultsThatAreHeldBackAreLimited(t *testing.T) {
 	out.expect(t, "SELECT 70, SELECT 0, I")
 }
 
+// Where disks or links are slow, each round trip of a build may cost seconds.
+func TestIndexTakesFewRoundTrips(t *testing.T) {
+	for _, c := range []struct{ rows, commits int }{{0, 1}, {200, 1}, {201, 3}, {10000, 3}} {
+		db := &askCounter{Database: txntest.New(txntest.Options{})}
+		s, out := start(t, db)
+		s.Query(fmt.Appendf(nil, "INSERT INTO t SELECT FROM generate_series(1, %d)", c.rows))
+		out.words, db.commits = nil, 0
+		s.Query([]byte("CREATE INDEX ON t (id DESC)"))
+		if out.expect(t, "CREATE INDEX, I"); db.commits != c.commits || db.asks != 0 {
+			t.Errorf("an index of %d rows took %d commits and %d fresh snapshots, want %d and none", c.rows, db.commits, db.asks, c.commits)
+		}
+	}
+}
+
+// askCounter counts commits, and the one-message transactions that would first ask for a fresh snapshot.
+type askCounter struct {
+	txn.Database
+	commits, asks int
+}
+
+type countedSession struct {
+	txn.Session
+	db *askCounter
+}
+
+func (db *askCounter) NewSession() txn.Session { return countedSession{db.Database.NewSession(), db} }
+
+func (s countedSession) Run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
+	if program == nil && opts.Isolation == txn.RepeatableRead && opts.Since == 0 {
+		s.db.asks++
+	}
+	answer, err := s.Session.Run(ctx, opts, program, attempt)
+	if s.Last().Commit != 0 {
+		s.db.commits++
+	}
+	return answer, err
+}
+
 // An adjudicator has only the rows that the first attempt read, so a rerun must choose the same keys.
 func TestRerunDrawsTheSameRandomNumbers(t *testing.T) {
 	var s *Session
@@ -93,7 +133,7 @@ func TestRerunDrawsTheSameRandomNumbers(t *testing.T) {
 	rerunner := NewEngine().NewRerun()
 	db := txntest.New(txntest.Options{Rerun: func(tx txn.Tx, program, buf []byte) ([]byte, bool, error) {
 		answer, commit, err := rerunner(tx, program, buf)
-		same = string(answer) == string(s.answer)
+		same = s != nil && string(answer) == string(s.answer)
 		return answer, commit, err
 	}})
 	s, out := start(t, db)

@@ -67,9 +67,18 @@ func newStatement(parsed *parse.Statement, declared []types.Type, offset int32) 
 func (st *statement) empty() bool { return st.Node == nil }
 
 // travels reports whether the statement may be given to an adjudicator, which must not be kept busy
-// with a long parse or a schema change.
+// with a long parse, or with hashing a password.
 func (st *statement) travels() bool {
-	return len(st.key) <= maxCachedText && (st.fixed == nil || st.Node.GetDoStmt() != nil)
+	return len(st.key) <= maxCachedText && (st.fixed == nil || st.Node.GetDoStmt() != nil || st.alters())
+}
+
+// alters reports whether the statement is a schema change of the kinds that applications make.
+func (st *statement) alters() bool {
+	switch st.Node.GetNode().(type) {
+	case *pg.Node_CreateStmt, *pg.Node_IndexStmt, *pg.Node_AlterTableStmt, *pg.Node_TruncateStmt, *pg.Node_CreateFunctionStmt, *pg.Node_DropStmt:
+		return true
+	}
+	return false
 }
 
 // shape is what a client can learn about a statement without running it.
