@@ -34,6 +34,24 @@ func testNames(t *testing.T, l *lab.Lab) {
 		west.expect("t", "SELECT committed FROM tidewater.outcome('idle-%d')", i)
 	}
 
+	// A name does not expose a reader to conflicts.
+	east.must("SET tidewater.next_name = 'reader'")
+	east.must("BEGIN; SELECT FROM named WHERE id = 1")
+	west.must("UPDATE named SET id = 1 WHERE id = 1")
+	east.expect("COMMIT", "COMMIT")
+	west.expect("t", "SELECT committed FROM tidewater.outcome('reader')")
+
+	// A transaction that never had a snapshot is still the last one.
+	for _, messages := range [][]string{{"BEGIN", "COMMIT"}, {"BEGIN", "SELEC", "ROLLBACK"}, {"SELEC"}} {
+		east.must("UPDATE named SET id = 1 WHERE id = 1")
+		east.must("SHOW timezone; ROLLBACK")
+		east.expect("f", "SELECT commit_ts IS NULL FROM tidewater.last_transaction()")
+		for _, message := range messages {
+			east.answer("%s", message)
+		}
+		east.expect("t|t", "SELECT start_ts > 0, commit_ts IS NULL FROM tidewater.last_transaction()")
+	}
+
 	east.must("SET tidewater.next_name = 'late'")
 	east.must("BEGIN; INSERT INTO named VALUES (4)")
 	west.expect("f|", outcome, "late")

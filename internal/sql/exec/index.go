@@ -2,11 +2,11 @@ package exec
 
 import (
 	"bytes"
+	"cmp"
 
 	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/types"
-	"tidewater/internal/txn"
 )
 
 // IndexWriter keeps one index in step with its table.
@@ -94,7 +94,7 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
 		return
 	}
 	checkKeySize(f.entry, x.Index.Name)
-	if x.exclusive(values) && f.Get(f.entry, txn.Plain) != nil {
+	if x.exclusive(values) && f.Get(f.entry, probe(cmp.Or(x.Index.Progress, x.Table.Progress))) != nil {
 		shown := make([]string, len(values))
 		for i, v := range values {
 			shown[i] = f.show(x.Types[i], v)

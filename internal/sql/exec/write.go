@@ -85,6 +85,16 @@ func duplicate(table, constraint string, names, values []string) {
 	fail.Raise(err)
 }
 
+// probe returns how to read a key to see whether it is free. If it is, it is then written, and so
+// checked at both levels. If not, the statement fails by its snapshot. But in a build, which is told
+// by its progress table, that spoils the build instead, so it must still be true at the commit.
+func probe(progress keys.Table) txn.ReadMode {
+	if progress != 0 {
+		return txn.Guard
+	}
+	return txn.Plain
+}
+
 // Insert writes the new row, which has been validated.
 func (w *Writer) Insert(f *Frame) {
 	if w.Table.Keyless() {
@@ -98,7 +108,7 @@ func (w *Writer) insertRow(f *Frame) {
 	t, row := w.Table, f.Slots[w.New:]
 	f.key = t.appendKey(f.key[:0], row)
 	checkKeySize(f.key, t.KeyName)
-	if !t.Keyless() && f.Get(f.key, txn.Plain) != nil {
+	if !t.Keyless() && f.Get(f.key, probe(t.Progress)) != nil {
 		var names, values []string
 		for _, i := range t.Key {
 			names, values = append(names, t.Columns[i].Name), append(values, f.show(t.Columns[i].Type, row[i]))

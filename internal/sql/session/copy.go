@@ -1,6 +1,7 @@
 package session
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
 	"tidewater/internal/pgerr"
@@ -26,6 +27,9 @@ func (s *Session) startCopy(p *portal) {
 	if err != nil {
 		s.Fail(err)
 		return
+	}
+	if s.simple && s.open == nil && (s.block != noBlock || s.executes > 0) {
+		s.replay = &replay{shown: sha256.New()}
 	}
 	if s.force(); s.skipping {
 		return

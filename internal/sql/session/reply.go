@@ -141,6 +141,9 @@ func emptied[T any](list []T) []T {
 
 // deliver sends the waiting replies, for as far as there are records to fill them.
 func (s *Session) deliver(records []byte) {
+	if s.replay != nil {
+		s.replay.shown.Write(records)
+	}
 	for s.sent < len(s.replies) {
 		r := &s.replies[s.sent]
 		if r.kind < replyShape {

@@ -69,6 +69,10 @@ type Session struct {
 	defaults, reported *settings
 	// last leaves out the snapshots that only served to describe a statement.
 	last txn.Summary
+	// previous is what last was when the present transaction began, and counts says that this one is
+	// more than a SET or a SHOW.
+	previous txn.Summary
+	counts   bool
 
 	prepared      map[string]*prepared
 	preparedBytes int
@@ -101,6 +105,8 @@ type Session struct {
 	simple, several bool
 	rest            []piece
 	copying         *copyIn
+	// replay is set from the time that the query's COPY opens a transaction.
+	replay *replay
 
 	// attempts counts the calls of attemptFunc in the present Run.
 	attempts    int
@@ -204,7 +210,7 @@ func (s *Session) ready() {
 		s.reported = s.settings
 	}
 	s.busy, s.skipping, s.simple, s.several, s.rest = false, false, false, false, nil
-	s.scratch = reuse(s.scratch)
+	s.scratch, s.replay = reuse(s.scratch), nil
 	s.out.Ready("ITE"[s.block])
 }
 

@@ -51,6 +51,9 @@ func (s *Session) force() {
 		err = s.runOps(r, true)
 		s.marks = append(s.marks[:0], r.marks...)
 	}
+	if s.replay != nil {
+		s.replay.record(s.program.ops)
+	}
 	s.deliverAll(r, err)
 }
 

@@ -62,7 +62,7 @@ func (s *Session) resetState(in *settings) {
 
 // spendName gives tidewater.next_name to this transaction, unless it was set too late for that.
 func (s *Session) spendName() {
-	if !s.started && s.nextName != "" {
+	if s.counts = true; !s.started && s.nextName != "" {
 		s.name, s.nextName = s.nextName, ""
 	}
 }
@@ -100,6 +100,9 @@ func (s *Session) commitOpen(commit bool) {
 	s.open.SetContext(s.ctx)
 	err := s.open.Commit()
 	s.open, s.last = nil, s.txn.Last()
+	if err != nil && s.replay != nil && pgerr.From(err).Code == pgerr.SerializationFailure {
+		err = s.commitByReplay(err)
+	}
 	if err != nil {
 		s.block = noBlock
 		s.abort(err)
@@ -116,9 +119,13 @@ func (s *Session) rollbackOpen() {
 
 func (s *Session) endTransaction(committed bool) {
 	s.rollbackOpen()
+	if s.counts && s.last == s.previous { // It never had a snapshot.
+		s.last = txn.Summary{Start: s.db.Now(), Attempts: 1}
+	}
+	s.previous, s.counts = s.last, false
 	s.forgetPending()
 	s.dropPortals(0)
-	s.program.now, s.marks, s.lost, s.expired = 0, nil, nil, false
+	s.program.now, s.marks, s.lost, s.expired, s.replay = 0, nil, nil, false, nil
 	if committed {
 		s.resetState(s.ifCommit)
 	} else {
@@ -218,6 +225,7 @@ func (s *Session) savepoint(name string) error {
 	s.savepoints = &savepoint{name: name, index: index, outer: s.savepoints, readOnly: s.readOnly, settings: s.settings, ifCommit: s.ifCommit}
 	if s.open != nil && len(s.program.ops) == 0 {
 		s.marks = append(s.marks[:index], s.open.Savepoint())
+		s.recordSavepointOp(opSavepoint, index)
 	} else {
 		s.postponeSavepointOp(opSavepoint, index)
 	}
@@ -257,6 +265,7 @@ func (s *Session) rollbackTo(name string) error {
 	s.readOnly, s.settings, s.ifCommit = sp.readOnly, sp.settings, sp.ifCommit
 	if s.open != nil && len(s.program.ops) == 0 {
 		s.open.RollbackTo(s.marks[sp.index])
+		s.recordSavepointOp(opRollbackTo, sp.index)
 	} else {
 		s.postponeSavepointOp(opRollbackTo, sp.index)
 	}
