@@ -42,6 +42,12 @@ While it keeps its vote, it can stand in at once for either other site. Once it 
 can get over a restart without it. No rule gives both. We wait 6 s for a site that is silent, and not at all
 for one whose machines refuse connections, since a new process could not stand in anyway (9c665c3).
 
+Why not both? Say east is away, and central comes back from a restart with a disk that may be old. If east can still stand in, then central and east
+may have decided an epoch while west was cut off, and only east would know. West cannot tell that past from a plain restart without trusting
+clocks. So west and central must wait for east, or east must have had no vote. A test that moved a cut straight from east to west met this, and
+committed nothing until the cut healed. We weighed a council of three nodes from each site, which outlives a moving cut and the loss of one node, but not the restart
+of a whole site while another is away. We did not build it: it helps only sites of three nodes or more, and gives up a recovery that we promise.
+
 ## Measured
 
 `tidewater check --faults kill-node,kill-site --trials 10 --seed 103` at 3ac7a9b, nine nodes, a busy machine.
@@ -70,6 +76,12 @@ With nine logs, 2 of 10 lost nodes paused the others for over 2 s (`--placement 
 The changes were measured together: in 18 lost nodes the longest pause was 1.53 s, and in 12 lost sites 1.52 s (seed 21).
 The wait for an old enough epoch was 3 s then, and became 1.5 s so that a contended table is gathered sooner. The 400 and the 600 are
 estimates from the logs, and "one round trip" is what the change should leave; we did not time those steps apart.
+
+**One of those changes never worked.** We had not timed the steps apart, and when we traced slow requests, deciding still took 310 ms whenever the
+council's leader was the one lost. Raft's first leader appends an empty entry at birth, which the second member took for a sign that the first was acting. So it never
+stood early, and it waited out 1.5 s if the loss came just after an epoch began. Once elected, it also spent a round trip probing logs that must match.
+In the simulator, from the leader's pause to the next epoch took 1.07 s in an old epoch and 1.83 s in a new one, and now takes 0.92 s in both
+(`TestLosingTheCouncilsLeaderCostsNoElection`). A retry after a schema change could not be handed to the adjudicator either, and borrowed its rows one at a time; now it can.
 
 **At peak on real machines it was not enough.** Sealing a silent leader's log took 0.94 s (6a6d986, measured before a rebase). We guessed that the followers' last
 entries, up to 4 MB, crawled over a connection that had been idle. So they now send 256 KiB at most, and ask for the rest at once

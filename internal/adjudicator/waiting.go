@@ -100,7 +100,8 @@ func (t *tenure) wound(x *txn) {
 // turnAway reports whether a newcomer is to be refused because rows are wanted faster than they can
 // be had. It is told soon, and those that have waited longer then get through in time.
 func (t *tenure) turnAway(x *txn, now time.Duration) bool {
-	if !x.oneMessage || x.state == reserved || x.privileged() {
+	// What it waited before it came may have been for a fault, so it counts only once it waits here too.
+	if !x.oneMessage || x.state == reserved || x.privileged() || now < x.arrived+newcomerWait/2 {
 		return false
 	}
 	waited := now - x.arrived + max(fullPatience-x.patience, 0)

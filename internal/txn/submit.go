@@ -133,6 +133,8 @@ func (s *session) submit() (*commitlog.Commit, error) {
 			return nil, errVoid
 		case ruling == adjudicator.TooOld && s.waited < patience-2*verdictSlack:
 			continue
+		case ruling == adjudicator.Busy && s.oneMessage && s.line.tries == 0 && call.deadline-call.submitted < patience/2:
+			return nil, s.g.unavailable("commit") // A fault took most of its time, and not the line.
 		case ruling == adjudicator.Busy && s.oneMessage:
 			return nil, s.g.gaveUp()
 		case ruling == adjudicator.Busy:
