@@ -73,9 +73,9 @@ type Gateway struct {
 	newParker func() Parker
 	door      door
 
-	mu       sync.Mutex
-	sessions map[uint64]*session
-	tickets  uint64
+	mu          sync.Mutex
+	sessions    map[uint64]*session
+	lastSession uint64
 
 	Counters Counters
 	// OnCommit, if set before the core runs, is told how long each commit took from its submission.
@@ -110,16 +110,16 @@ func (g *Gateway) NewSession() Session { return g.newSession() }
 func (g *Gateway) newSession() *session {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.tickets++
-	s := &session{g: g, parker: g.newParker(), ticket: g.tickets}
-	g.sessions[s.ticket] = s
+	g.lastSession++
+	s := &session{g: g, parker: g.newParker(), id: g.lastSession}
+	g.sessions[s.id] = s
 	return s
 }
 
 func (g *Gateway) forget(s *session) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	delete(g.sessions, s.ticket)
+	delete(g.sessions, s.id)
 }
 
 // Now implements Database.

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 
 	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
@@ -14,6 +15,8 @@ type line struct {
 	// age is the snapshot of its first try, or 0.
 	age   clock.Timestamp
 	tries int
+	// ticket is what adjudicators know it by.
+	ticket uint64
 	// floor is the least snapshot that shows what it last conflicted with.
 	floor clock.Timestamp
 	// reservation is where keys are being kept for it, if they are.
@@ -45,7 +48,7 @@ func newStandIn(call *submitCall) *submitCall {
 // so long, and a client has only five tries, so this doubles the line that it can get through.
 func (s *session) waitWithStandIn() error {
 	call := s.line.standIn
-	if s.line.standIn = nil; call == nil || s.opts.ReadOnly || s.g.trouble(true) != "" {
+	if s.line.standIn = nil; call == nil || s.g.trouble(true) != "" {
 		return nil
 	}
 	call.parker, call.Checked, call.deadline = s.parker, s.g.frontier(), s.deadline()-verdictSlack
@@ -58,10 +61,37 @@ func (s *session) waitWithStandIn() error {
 	return nil
 }
 
-// leaveLine gives up the client's place, and any keys that are kept for it.
-func (s *session) leaveLine() {
-	if s.line.reservation != (decider{}) {
-		s.g.env.Post(actor.Gateway, &yield{s.line.reservation, s.ticket})
+// join gives the transaction a place, unless it has one.
+func (s *session) join() {
+	if s.line.age != 0 {
+		return
 	}
-	s.line = line{}
+	if s.line.age, s.line.ticket = s.at, s.id; s.aside.ticket == s.id {
+		s.line.ticket = ^s.id
+	}
+}
+
+// takePlace readies the line for the next transaction. Between two tries a client may ping, read, or ask
+// tidewater.outcome, so its place is set aside for one that cannot be the retry.
+func (s *session) takePlace(mayBeRetry bool) {
+	if s.aside.tries > 0 {
+		s.leave(&s.line)
+		s.line, s.aside = s.aside, line{}
+	}
+	if !mayBeRetry {
+		s.line, s.aside = line{}, s.line
+	}
+}
+
+// idle reports whether the attempt has written nothing and read no table, and so was no try at anything.
+func (a *attempt) idle() bool {
+	return a.writes == 0 && len(a.spans) == 0 && !slices.ContainsFunc(a.rows, func(r row) bool { return r.Key.Table() >= keys.FirstUserTable })
+}
+
+// leave gives up a place, and any keys that are kept for it.
+func (s *session) leave(l *line) {
+	if l.reservation != (decider{}) {
+		s.g.env.Post(actor.Gateway, &yield{l.reservation, l.ticket})
+	}
+	*l = line{}
 }

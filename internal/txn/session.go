@@ -26,7 +26,7 @@ const (
 type session struct {
 	g      *Gateway
 	parker Parker
-	ticket uint64
+	id     uint64
 	// pin is the open snapshot, or 0. The core reads it.
 	pin atomic.Int64
 
@@ -49,7 +49,8 @@ type session struct {
 	began, took time.Duration
 	last        Summary
 
-	line line
+	// aside is the place of a client that has run something else between two tries.
+	line, aside line
 	// reading and submitting are used again, unless a call is abandoned.
 	reading    *readCall
 	submitting *submitCall
@@ -65,7 +66,8 @@ func (s *session) Last() Summary { return s.last }
 // Close implements Session.
 func (s *session) Close() {
 	s.Rollback()
-	s.leaveLine()
+	s.leave(&s.line)
+	s.leave(&s.aside)
 	s.g.forget(s)
 }
 
@@ -129,6 +131,7 @@ func (s *session) await(floor clock.Timestamp, ask, toCommit bool) error {
 // Begin implements Session.
 func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 	s.Rollback()
+	s.takePlace(!opts.ReadOnly)
 	s.SetContext(ctx)
 	s.opts, s.oneMessage, s.fresh = opts, false, false
 	if at := s.g.frontier(); opts.MaxStaleness > 0 && s.g.recent(at, opts.MaxStaleness) {
@@ -164,12 +167,14 @@ func (s *session) admit() error {
 // Rollback implements Open.
 func (s *session) Rollback() {
 	if s.open {
-		s.finish(Summary{Start: s.at, Attempts: s.line.tries + 1})
-		s.leaveLine()
+		s.finish(Summary{Start: s.at, Attempts: s.line.tries + 1}, s.idle())
 	}
 }
 
-func (s *session) finish(summary Summary) {
+func (s *session) finish(summary Summary, staysInLine bool) {
+	if !staysInLine {
+		s.leave(&s.line)
+	}
 	s.open, s.last = false, summary
 	s.pin.Store(0)
 	s.attempt.reset(s)
@@ -182,10 +187,7 @@ func (s *session) Commit() error {
 	}
 	summary := Summary{Start: s.at, Attempts: s.line.tries + 1}
 	err := s.commitOpen(&summary)
-	s.finish(summary)
-	if err != errConflict {
-		s.leaveLine()
-	}
+	s.finish(summary, err == errConflict || s.idle())
 	return err
 }
 
@@ -233,7 +235,7 @@ func (s *session) Run(ctx context.Context, opts Options, program []byte, attempt
 
 func (s *session) run(ctx context.Context, waited time.Duration, opts Options, program []byte, attempt Attempt) ([]byte, error) {
 	s.Rollback()
-	s.leaveLine()
+	s.takePlace(false)
 	s.ctx, s.waited = ctx, waited
 	s.opts, s.oneMessage, s.fresh, s.borrowed = opts, true, opts.Since != 0, 0
 	s.line.floor = opts.Since
@@ -246,8 +248,7 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 	s.g.door.waiting.Add(1)
 	defer func() {
 		s.g.door.noteWait(s.g.env.Now() - admitted)
-		s.finish(summary)
-		s.leaveLine()
+		s.finish(summary, false)
 	}()
 	// The first attempt does not ask for a fresh snapshot. The check of its reads makes up for that.
 	// But snapshot isolation that cannot be rerun is better off with no such check.

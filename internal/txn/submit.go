@@ -31,8 +31,9 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	if s.submitting == nil {
 		s.submitting = new(submitCall)
 	}
-	if s.line.age == 0 {
-		s.line.age = s.at
+	// A client that writes more than a name has moved on, and must not wait for its own reservation.
+	if s.join(); s.writes > 1 || s.writes == 1 && s.opts.Name == "" {
+		s.leave(&s.aside)
 	}
 	call, lease := s.submitting, firstLease
 	if s.took = s.g.env.Now() - s.began; s.oneMessage {
@@ -41,7 +42,7 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		lease = laterLease
 	}
 	*call = submitCall{Request: adjudicator.Request{
-		Ticket: s.ticket, Age: s.line.age, Tries: s.line.tries, OneMessage: s.oneMessage, Lease: lease,
+		Ticket: s.line.ticket, Age: s.line.age, Tries: s.line.tries, OneMessage: s.oneMessage, Lease: lease,
 		Checked: s.at, Accesses: call.Accesses[:0], Relies: s.relies, Program: program,
 	}}
 	// The owner of its hottest key decides. The best guess at that is the one written last.

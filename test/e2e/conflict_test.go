@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"tidewater/internal/lab"
@@ -156,4 +157,35 @@ func testSnapshotIsolationAndUniqueness(t *testing.T, l *lab.Lab) {
 	east.must("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO desks VALUES (4, 4) ON CONFLICT DO NOTHING")
 	west.must("INSERT INTO desks VALUES (5, 4)")
 	east.expect("ERROR 40001", "COMMIT")
+}
+
+// The row never rests, so a try wins only by a reservation. That must outlast what a pool or a careful
+// client sends between two tries.
+func testPlaceInLineOutlastsOtherRequests(t *testing.T, l *lab.Lab) {
+	connect(t, l, "central").must("CREATE TABLE busy (id int PRIMARY KEY, n bigint); INSERT INTO busy VALUES (1, 0), (2, 0)")
+	const writers = 5
+	var won atomic.Bool
+	together(t, writers+1, func(t *testing.T, i int) {
+		if i < writers {
+			for c := connect(t, l, site(i)); !won.Load(); {
+				c.must("UPDATE busy SET n = n + 1 WHERE id = 1")
+			}
+			return
+		}
+		defer won.Store(true)
+		c := connect(t, l, "east")
+		for _, between := range []string{"SELECT n FROM busy WHERE id = 2", "SELECT * FROM tidewater.outcome(gen_random_uuid()::text)"} {
+			for attempt := 1; ; attempt++ {
+				c.must("BEGIN; UPDATE busy SET n = n + 1 WHERE id = 1")
+				answer := c.answer("COMMIT")
+				if answer == "COMMIT" {
+					break
+				}
+				if answer != "ERROR 40001" || attempt == 5 {
+					t.Fatalf("with %s in between, attempt %d ended with %s", between, attempt, answer)
+				}
+				c.must("%s", between)
+			}
+		}
+	})
 }
