@@ -87,6 +87,8 @@ type valve struct {
 	// paused is for how long hardly anything has been answered.
 	standing, excused, paused time.Duration
 	epoch                     cluster.EpochNumber
+	// recovering says that there has been strain ever since the last excuse ran out.
+	recovering bool
 
 	shut bool
 	// probe is the rate's part that is due to probing, and spare for how long all has been admitted.
@@ -100,6 +102,11 @@ type valve struct {
 func (v *valve) adjust(s signs) (now, usual float64) {
 	v.observe(s)
 	strain := v.strain(s.QueueElsewhere)
+	// If those who are refused a pause's backlog come back, refusing only takes the time that would
+	// work it off. So it is excused again.
+	if v.shut && v.recovering && v.retried() {
+		v.shut, v.excused = false, maxExcuse
+	}
 	if !v.shut {
 		if v.bears(strain, s) {
 			return 1, 1
@@ -136,7 +143,7 @@ func (v *valve) observe(s signs) {
 	v.crowding.add(float64(s.Waiting)/float64(max(s.connections, 1)), 400*time.Millisecond)
 	v.refused.add(perSecond(s.Refused), time.Second)
 	v.repeated.add(perSecond(s.Repeated), time.Second)
-	if v.lenient -= pressureEvery; v.repeated > retrying*max(v.refused, leastOffered) {
+	if v.lenient -= pressureEvery; v.retried() {
 		v.lenient = retryMemory
 	}
 	// A pause, as in a fail-over, says nothing of what the node can do.
@@ -145,6 +152,9 @@ func (v *valve) observe(s signs) {
 		v.used.add(perSecond(served), 2*time.Second)
 	}
 }
+
+// retried reports whether clients are sending again what has been refused.
+func (v *valve) retried() bool { return v.repeated > retrying*max(v.refused, leastOffered) }
 
 // standingQueue returns the wait for this node's busiest core, if the load is to blame for it.
 func (v *valve) standingQueue() time.Duration {
@@ -190,6 +200,7 @@ func (v *valve) bears(strain float64, s signs) bool {
 	if s.epoch != v.epoch && v.used >= leastOffered {
 		v.excused = max(v.excused, epochExcuse)
 	}
+	v.recovering = v.excused > 0 || v.recovering && strain >= 0.5
 	switch v.epoch = s.epoch; {
 	case strain < 0.5 || v.excused > 0:
 		v.standing = max(v.standing-pressureEvery, 0)

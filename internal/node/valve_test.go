@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,84 +9,108 @@ import (
 	"tidewater/internal/txn"
 )
 
-// plant is a node that serves 10,000 requests a second, and whose answers come 150 ms after it has
-// served them.
+// plant is a node that serves 10,000 requests a second.
 type plant struct {
 	valve
-	epoch                    cluster.EpochNumber
-	capacity, backlog, share float64
+	epoch             cluster.EpochNumber
+	capacity, backlog float64
 	// refusalCost is a refusal's cost in requests, and base the wait that no refusing will end.
 	refusalCost float64
 	base        time.Duration
-	answers     []txn.Traffic
+	// shares are on their way to the door, and answers on theirs to the valve.
+	shares  []float64
+	answers []txn.Traffic
 }
 
-func newPlant() *plant {
-	return &plant{epoch: 1, capacity: 10_000, share: 1, base: 10 * time.Millisecond, answers: make([]txn.Traffic, 3)}
+// withEachLag runs a test on plants that learn late, in one way or another, what a share has done.
+func withEachLag(t *testing.T, test func(*testing.T, *plant)) {
+	for name, lag := range map[string]struct{ door, answers time.Duration }{
+		"answers take 150 ms":        {0, 150 * time.Millisecond},
+		"answers take 300 ms":        {0, 300 * time.Millisecond},
+		"the door hears 300 ms late": {300 * time.Millisecond, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test(t, &plant{
+				epoch: 1, capacity: 10_000, base: 10 * time.Millisecond,
+				shares: slices.Repeat([]float64{1}, max(int(lag.door/pressureEvery), 1)), answers: make([]txn.Traffic, lag.answers/pressureEvery),
+			})
+		})
+	}
+}
+
+// look serves what it can of its backlog, which connections bound, and shows the valve what it has seen.
+func (p *plant) look(offered, repeated, connections float64) (served float64) {
+	admitted := offered * p.shares[0]
+	served = min(p.backlog+admitted, max(p.capacity*pressureEvery.Seconds()-p.refusalCost*(offered-admitted), 0))
+	p.backlog = min(p.backlog+admitted-served, connections)
+	wait := min(time.Duration(p.backlog/max(p.capacity, 1)*float64(time.Second))+p.base, 300*time.Millisecond)
+	p.answers = append(p.answers, txn.Traffic{Answered: int64(served), Excess: time.Duration(served) * wait})
+	seen := p.answers[0]
+	seen.Offered, seen.Waiting = int64(offered), int64(p.backlog)
+	seen.Refused, seen.Repeated = int64(offered-admitted), int64(repeated*(1-p.shares[0]))
+	share, _ := p.adjust(signs{Traffic: seen, scheduling: wait / 10, connections: 20_000, epoch: p.epoch})
+	p.shares, p.answers = append(p.shares[1:], share), p.answers[1:]
+	return served
 }
 
 // offer returns the least and the most that were admitted at any look, as rates.
 func (p *plant) offer(rate float64, d time.Duration) (least, most float64) {
 	least = rate
-	look := pressureEvery.Seconds()
 	for range d / pressureEvery {
-		admitted := rate * p.share
+		admitted := rate * p.shares[0]
 		least, most = min(least, admitted), max(most, admitted)
-		served := min(p.backlog+admitted*look, max(p.capacity-p.refusalCost*(rate-admitted), 0)*look)
-		// Connections bound the backlog.
-		p.backlog = min(p.backlog+admitted*look-served, 3000)
-		wait := min(time.Duration(p.backlog/max(p.capacity, 1)*float64(time.Second))+p.base, 300*time.Millisecond)
-		seen := p.answers[0]
-		p.answers = append(p.answers[1:], txn.Traffic{Answered: int64(served), Excess: time.Duration(served) * wait})
-		seen.Offered, seen.Waiting = int64(rate*look), int64(p.backlog)
-		p.share, _ = p.adjust(signs{Traffic: seen, scheduling: wait / 10, connections: 20_000, epoch: p.epoch})
+		p.look(rate*pressureEvery.Seconds(), 0, 3000)
 	}
 	return least, most
 }
 
 func TestValveNeverStarvesTheNodeAsASurgeBegins(t *testing.T) {
 	for _, rate := range []float64{20_000, 100_000} {
-		p := newPlant()
-		p.offer(3000, 5*time.Second)
-		if least, _ := p.offer(rate, 20*time.Second); least < 7500 {
-			t.Errorf("offered %.0f a second, it admitted only %.0f at one time, and can serve 10,000", rate, least)
-		}
+		withEachLag(t, func(t *testing.T, p *plant) {
+			p.offer(3000, 5*time.Second)
+			if least, _ := p.offer(rate, 20*time.Second); least < 7500 {
+				t.Errorf("offered %.0f a second, it admitted only %.0f at one time, and can serve 10,000", rate, least)
+			}
+		})
 	}
 }
 
 func TestValveHoldsItsRateWhenClientsTryAgain(t *testing.T) {
-	p := newPlant()
-	p.refusalCost = 0.05
-	p.offer(12_000, 10*time.Second)
-	for rate := 12_000.0; rate < 40_000; rate *= 1.05 {
-		if least, _ := p.offer(rate, 200*time.Millisecond); least < 7500 {
-			t.Fatalf("offered %.0f a second, it admitted %.0f, and can serve 8,500 or more", rate, least)
+	withEachLag(t, func(t *testing.T, p *plant) {
+		p.refusalCost = 0.05
+		p.offer(12_000, 10*time.Second)
+		for rate := 12_000.0; rate < 40_000; rate *= 1.05 {
+			if least, _ := p.offer(rate, 200*time.Millisecond); least < 7500 {
+				t.Fatalf("offered %.0f a second, it admitted %.0f, and can serve 8,500 or more", rate, least)
+			}
 		}
-	}
+	})
 }
 
 func TestValveKeepsServingWhenRefusingDoesNotShortenWaits(t *testing.T) {
-	p := newPlant()
-	p.base = 130 * time.Millisecond
-	if least, _ := p.offer(20_000, 20*time.Second); least < 4500 {
-		t.Errorf("it admitted only %.0f a second at one time, and can serve 10,000", least)
-	}
+	withEachLag(t, func(t *testing.T, p *plant) {
+		p.base = 130 * time.Millisecond
+		if least, _ := p.offer(20_000, 20*time.Second); least < 4500 {
+			t.Errorf("it admitted only %.0f a second at one time, and can serve 10,000", least)
+		}
+	})
 }
 
 func TestValveFollowsTheCapacity(t *testing.T) {
-	p := newPlant()
-	p.offer(30_000, 10*time.Second)
-	for _, capacity := range []float64{4000, 0, 15_000} {
-		if p.capacity = capacity; capacity == 0 {
-			p.epoch++
-			p.offer(30_000, 2500*time.Millisecond)
-			continue
+	withEachLag(t, func(t *testing.T, p *plant) {
+		p.offer(30_000, 10*time.Second)
+		for _, capacity := range []float64{4000, 0, 15_000} {
+			if p.capacity = capacity; capacity == 0 {
+				p.epoch++
+				p.offer(30_000, 2500*time.Millisecond)
+				continue
+			}
+			p.offer(30_000, 7*time.Second)
+			if least, most := p.offer(30_000, 5*time.Second); least < 0.85*capacity || most > 1.15*capacity {
+				t.Errorf("able to serve %.0f a second, it admitted from %.0f to %.0f", capacity, least, most)
+			}
 		}
-		p.offer(30_000, 7*time.Second)
-		if least, most := p.offer(30_000, 5*time.Second); least < 0.85*capacity || most > 1.15*capacity {
-			t.Errorf("able to serve %.0f a second, it admitted from %.0f to %.0f", capacity, least, most)
-		}
-	}
+	})
 }
 
 func TestValveRefusesForAnAdjudicatorElsewhere(t *testing.T) {
@@ -100,35 +125,101 @@ func TestValveRefusesForAnAdjudicatorElsewhere(t *testing.T) {
 }
 
 func TestValveSettlesAtCapacityAndReopens(t *testing.T) {
-	p := newPlant()
-	p.offer(20_000, 10*time.Second)
-	if least, most := p.offer(20_000, 20*time.Second); least < 9000 || most > 11_000 {
-		t.Errorf("under overload it admitted from %.0f to %.0f a second, want about 10,000", least, most)
-	}
-	p.offer(5000, 3*time.Second)
-	if least, _ := p.offer(5000, 5*time.Second); least != 5000 {
-		t.Errorf("3 s after the overload it admitted %.0f of 5,000", least)
-	}
+	withEachLag(t, func(t *testing.T, p *plant) {
+		p.offer(20_000, 10*time.Second)
+		if least, most := p.offer(20_000, 20*time.Second); least < 9000 || most > 11_000 {
+			t.Errorf("under overload it admitted from %.0f to %.0f a second, want about 10,000", least, most)
+		}
+		p.offer(5000, 3*time.Second)
+		if least, _ := p.offer(5000, 5*time.Second); least != 5000 {
+			t.Errorf("3 s after the overload it admitted %.0f of 5,000", least)
+		}
+	})
 }
 
 func TestValveLetsAFailOversBacklogIn(t *testing.T) {
-	p := newPlant()
-	p.offer(5000, time.Second)
-	p.epoch++
-	if least, _ := p.offer(20_000, 6*time.Second); least != 20_000 {
-		t.Errorf("it admitted %.0f of 20,000", least)
-	}
+	withEachLag(t, func(t *testing.T, p *plant) {
+		p.offer(5000, time.Second)
+		p.epoch++
+		if least, _ := p.offer(20_000, 6*time.Second); least != 20_000 {
+			t.Errorf("it admitted %.0f of 20,000", least)
+		}
+	})
 }
 
 func TestValveLetsALongPausesBacklogIn(t *testing.T) {
-	p := newPlant()
-	p.offer(8000, 5*time.Second)
-	p.capacity = 0
-	p.offer(8000, 2500*time.Millisecond)
-	p.capacity = 10_000
-	if least, _ := p.offer(20_000, 20*time.Second); least != 20_000 {
-		t.Errorf("it admitted %.0f of 20,000", least)
+	withEachLag(t, func(t *testing.T, p *plant) {
+		p.offer(8000, 5*time.Second)
+		p.capacity = 0
+		p.offer(8000, 2500*time.Millisecond)
+		p.capacity = 10_000
+		if least, _ := p.offer(20_000, 20*time.Second); least != 20_000 {
+			t.Errorf("it admitted %.0f of 20,000", least)
+		}
+	})
+}
+
+// retriers are clients that send 9,000 new requests a second, and each again until it is served. Those
+// for which they have no free connection wait with them, unseen.
+type retriers struct {
+	connections, unsent float64
+	// returning has, for each of the next looks, the refused requests that are sent again then.
+	returning [12]float64
+}
+
+// send makes one look, and returns how many requests have yet to be served.
+func (c *retriers) send(p *plant) (backlog float64) {
+	c.unsent += 9000 * pressureEvery.Seconds()
+	busy := p.backlog
+	for _, n := range c.returning {
+		busy += n
 	}
+	fresh, again := min(c.unsent, max(c.connections-busy, 0)), c.returning[0]
+	c.unsent -= fresh
+	// A client pauses for one look, and the door holds a second refusal back for ten more.
+	copy(c.returning[:], c.returning[1:])
+	c.returning[0] += fresh * (1 - p.shares[0])
+	c.returning[10] = again * (1 - p.shares[0])
+	return c.unsent + busy + fresh - p.look(fresh+again, again, c.connections)
+}
+
+// At nine tenths of the capacity, refusals that cost a quarter of a request each can take all the
+// time that is left for a backlog, which then grows for ever.
+func TestValveLetsABacklogDrainThatOutlastsItsExcuse(t *testing.T) {
+	for _, pause := range []time.Duration{time.Second, 4 * time.Second, 10 * time.Second} {
+		for _, connections := range []float64{1500, 3000, 6000, 15_000} {
+			withEachLag(t, func(t *testing.T, p *plant) {
+				p.refusalCost = 0.25
+				clients := retriers{connections: connections}
+				for range 5 * time.Second / pressureEvery {
+					clients.send(p)
+				}
+				for p.capacity = 0; clients.send(p) < 9000*pause.Seconds(); {
+				}
+				p.capacity, p.epoch = 10_000, p.epoch+1
+				// With no door at all it would take nine times the pause.
+				limit, took := 9*pause*5/4, time.Duration(0)
+				for ; clients.send(p) > 100; took += pressureEvery {
+					if took > limit {
+						t.Fatalf("on %.0f connections, %.0f requests were left %v after a pause of %v", connections, clients.send(p), limit, pause)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestValveRefusesABacklogThatIsNotSentAgain(t *testing.T) {
+	withEachLag(t, func(t *testing.T, p *plant) {
+		p.offer(8000, 5*time.Second)
+		p.capacity = 0
+		p.offer(8000, 4*time.Second)
+		p.capacity, p.epoch = 10_000, p.epoch+1
+		p.offer(20_000, maxExcuse+10*time.Second)
+		if least, most := p.offer(20_000, time.Minute); least < 9000 || most > 11_000 {
+			t.Errorf("long after the pause it admitted from %.0f to %.0f a second, want about 10,000", least, most)
+		}
+	})
 }
 
 func TestValveTellsAHiddenQueueFromClientsThatRetry(t *testing.T) {
