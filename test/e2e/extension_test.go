@@ -95,6 +95,10 @@ func testStaleness(t *testing.T, l *lab.Lab) {
 	acknowledged := time.Now()
 	west.expect("1", "BEGIN READ ONLY; SELECT count(*) FROM stale")
 	west.must("COMMIT")
+	const start = "SELECT start_ts FROM tidewater.last_transaction()"
+	snapshot := west.must(start)
+	west.expect("1", "SELECT count(*) FROM stale")
+	west.expect(snapshot, start)
 
 	time.Sleep(time.Until(acknowledged.Add(time.Second))) // the bound is about time, so time must pass
 	together(t, 3, func(t *testing.T, i int) {

@@ -123,7 +123,7 @@ func (s *Session) read() bool {
 		tx.Rollback()
 		again := err != nil && !s.spilled && rereads < maxRereads && pgerr.From(err).Code == pgerr.SerializationFailure && r.fromTx(err)
 		if v == readsOnly && !again {
-			s.last = s.txn.Last()
+			s.last, s.summed = s.txn.Last(), true
 			s.deliverAll(r, err)
 			return true
 		}
@@ -141,7 +141,7 @@ func (s *Session) run() {
 		opts := s.options(false)
 		opts.Digest = digest(encoded)
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
-		s.attempts, s.last = 0, s.txn.Last()
+		s.attempts, s.last, s.summed = 0, s.txn.Last(), true
 		if errors.Is(err, engine.ErrLarge) {
 			s.encoded, s.answer = nil, nil
 			s.buildOnline()
@@ -216,7 +216,7 @@ func (s *Session) buildOnline() {
 	ctx, opts := s.ctx, txn.Options{}
 	tag, err := s.program.ops[0].statement.query.RunOnline(func(step func(*engine.Executor) error) error {
 		answer, err := s.runStep(ctx, opts, step)
-		if s.last = s.txn.Last(); s.last.Commit != 0 {
+		if s.last, s.summed = s.txn.Last(), true; s.last.Commit != 0 {
 			opts = txn.Options{Isolation: txn.RepeatableRead, Since: s.last.Commit}
 		}
 		for len(answer) > 0 {

@@ -69,10 +69,8 @@ type Session struct {
 	defaults, reported *settings
 	// last leaves out the snapshots that only served to describe a statement.
 	last txn.Summary
-	// previous is what last was when the present transaction began, and counts says that this one is
-	// more than a SET or a SHOW.
-	previous txn.Summary
-	counts   bool
+	// counts says that the present transaction is more than a SET or a SHOW, and summed that last is its own.
+	counts, summed bool
 
 	prepared      map[string]*prepared
 	preparedBytes int

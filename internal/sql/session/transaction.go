@@ -99,7 +99,7 @@ func (s *Session) commitOpen(commit bool) {
 	s.startStatement(s.settings)
 	s.open.SetContext(s.ctx)
 	err := s.open.Commit()
-	s.open, s.last = nil, s.txn.Last()
+	s.open, s.last, s.summed = nil, s.txn.Last(), true
 	if err != nil && s.replay != nil && pgerr.From(err).Code == pgerr.SerializationFailure {
 		err = s.commitByReplay(err)
 	}
@@ -113,16 +113,16 @@ func (s *Session) rollbackOpen() {
 	if s.open != nil {
 		s.dropPortals(0)
 		s.open.Rollback()
-		s.open, s.last = nil, s.txn.Last()
+		s.open, s.last, s.summed = nil, s.txn.Last(), true
 	}
 }
 
 func (s *Session) endTransaction(committed bool) {
 	s.rollbackOpen()
-	if s.counts && s.last == s.previous { // It never had a snapshot.
+	if s.counts && !s.summed { // It never had a snapshot.
 		s.last = txn.Summary{Start: s.db.Now(), Attempts: 1}
 	}
-	s.previous, s.counts = s.last, false
+	s.counts, s.summed = false, false
 	s.forgetPending()
 	s.dropPortals(0)
 	s.program.now, s.marks, s.lost, s.expired, s.replay = 0, nil, nil, false, nil
