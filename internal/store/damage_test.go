@@ -41,11 +41,15 @@ func filledRig(t *testing.T) *rig {
 		writes = append(writes, keys.Write{Key: testKey(n), Value: bytes.Repeat([]byte{byte(n)}, 3000)})
 	}
 	r.commit(time.Second, &cluster.View{}, writes...)
+	r.flush()
+	return r
+}
+
+func (r *rig) flush() {
 	r.FlushSoon()
 	r.env.Settle()
 	r.Tend(&cluster.View{})
 	r.env.Settle()
-	return r
 }
 
 // expectEmptied follows a store from the damage until it is empty, while commits go on.
@@ -145,6 +149,24 @@ func TestDamageThatOnlyACompactionMeets(t *testing.T) {
 		} else if time.Sleep(time.Millisecond); time.Since(began) > time.Minute {
 			t.Fatal("no compaction has met the damage")
 		}
+	}
+	r.expectEmptied()
+}
+
+// Pebble's own check of this block would take a minute, so the test asks whose check it was.
+func TestDamageToALargeBlockIsFoundAtOnce(t *testing.T) {
+	r, wide := newRig(t), bytes.Repeat([]byte("wide"), 1<<20)
+	for n := range 2 {
+		r.commit(time.Second, &cluster.View{}, keys.Write{Key: testKey(n), Value: wide})
+	}
+	r.flush()
+	if row := r.expect(testKey(0), r.Frontier(), Answered); !bytes.Equal(row.Value, wide) {
+		t.Fatal("a large block that is sound reads wrongly")
+	}
+	r.harm(func(data []byte) []byte { return bytes.ReplaceAll(data, []byte("wide"), []byte("WIDE")) })
+	r.expect(testKey(1), r.Frontier(), NotHere)
+	if err := *r.damage.Load(); !strings.Contains(err.Error(), "fail their checksum") || r.writer.engine.Damage() == nil {
+		t.Errorf("the read failed with %v, and the engine reports %v", err, r.writer.engine.Damage())
 	}
 	r.expectEmptied()
 }

@@ -79,7 +79,7 @@ func (e *pebbleEngine) open() (err error) {
 		}
 	}()
 	opts := &pebble.Options{
-		FS:                 e.fs,
+		FS:                 checkingFS{e.fs},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		// The commit log is the write-ahead log.
 		DisableWAL: true,
