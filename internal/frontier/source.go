@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
+	"tidewater/internal/keys"
 )
 
 const (
@@ -68,7 +69,9 @@ func (f *Follower) receive(s *source, m *commitlog.Feed) {
 		return
 	}
 	for _, table := range m.Tables {
-		f.written.Note(table, m.Through)
+		if f.written.Note(table, m.Through); table == keys.DroppedTable {
+			f.written.noteDrops(commits)
+		}
 	}
 	if len(commits) > 0 {
 		s.pending = append(s.pending, pendingFeed{m.ID, int64(len(m.Commits)), commits})

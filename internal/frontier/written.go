@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/commitlog"
 	"tidewater/internal/keys"
 )
 
@@ -18,6 +19,18 @@ type Written struct {
 func (w *Written) Note(table keys.Table, ts clock.Timestamp) {
 	if slot := &w.last[int(table)%len(w.last)]; slot.Load() < int64(ts) {
 		slot.Store(int64(ts))
+	}
+}
+
+// noteDrops counts the dropping of a table as a write to it. The stores discard its rows, so a later
+// read finds none, and that must not be taken for what an earlier snapshot has.
+func (w *Written) noteDrops(commits []commitlog.Commit) {
+	for i := range commits {
+		for _, write := range commits[i].Writes {
+			if table, dropped := write.Key.DroppedTable(); dropped {
+				w.Note(table, commits[i].Timestamp)
+			}
+		}
 	}
 }
 
