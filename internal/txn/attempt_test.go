@@ -2,13 +2,16 @@ package txn
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/recent"
 	"tidewater/internal/store"
 )
@@ -120,6 +123,21 @@ func checkScan(t *testing.T, a *attempt, model rows, r *rand.Rand) {
 	for i, row := range want {
 		if read := a.spans[len(a.spans)-1].span; read.Contains(row.Key) != (i < visited) {
 			t.Fatalf("after %d rows, the span read is wrong about row %d", visited, i)
+		}
+	}
+}
+
+func TestOneWriteTooManyNamesTheLimit(t *testing.T) {
+	var a attempt
+	key := append(testKey(0), 0, 0, 0, 0)
+	for n := range uint32(MaxWrites + 1) {
+		binary.BigEndian.PutUint32(key[len(key)-4:], n)
+		err := a.Write(keys.Insert, key, []byte{1})
+		if n < MaxWrites && err != nil {
+			t.Fatalf("write %d: %v", n+1, err)
+		}
+		if n == MaxWrites && (err == nil || pgerr.From(err).Code != pgerr.LimitExceeded || !strings.Contains(err.Error(), "1500000 rows")) {
+			t.Errorf("write %d gave %v", n+1, err)
 		}
 	}
 }

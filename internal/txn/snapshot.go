@@ -143,9 +143,8 @@ func (s *session) proceed(int) error {
 	return nil
 }
 
-// checkAge enforces MaxAge, with some slack for a client that times itself.
 func (s *session) checkAge() error {
-	if age := s.g.env.Now() - s.began; age > MaxAge+MaxAge/10 {
+	if age := s.g.env.Now() - s.began; age > MaxAge+AgeGrace {
 		return pgerr.New(pgerr.LimitExceeded, "a transaction may stay open for %v, and this one began %v ago", MaxAge, age.Round(time.Second))
 	}
 	return nil

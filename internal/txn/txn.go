@@ -17,6 +17,8 @@ const (
 	MaxWrites     = 1_500_000
 	MaxWriteBytes = 96 << 20
 	MaxAge        = 5 * time.Minute
+	// AgeGrace is added to MaxAge, so that a client that times itself can use all of that.
+	AgeGrace = 30 * time.Second
 )
 
 // Isolation says which of a transaction's reads are checked at commit.

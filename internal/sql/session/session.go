@@ -254,10 +254,10 @@ func (s *Session) Deadline() time.Time {
 		return time.Now().Add(s.settings.idleTimeout)
 	}
 	if s.open != nil {
-		return s.openedAt.Add(txn.MaxAge)
+		return s.openedAt.Add(txn.MaxAge + txn.AgeGrace)
 	}
 	if s.reserved > 0 {
-		return time.Now().Add(txn.MaxAge)
+		return time.Now().Add(txn.MaxAge + txn.AgeGrace)
 	}
 	return time.Time{}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
@@ -55,6 +56,9 @@ func TestAbandonedTransactionIsRolledBack(t *testing.T) {
 	for next, want := range map[string]string{"COMMIT": "54000, I", "SELECT 1": "54000, E", "ROLLBACK TO a": "54000, E"} {
 		s.Query([]byte("BEGIN; INSERT INTO t DEFAULT VALUES; SAVEPOINT a"))
 		out.expect(t, "BEGIN, INSERT 0 1, SAVEPOINT, T")
+		if left := time.Until(s.Deadline()); left <= 5*time.Minute {
+			t.Errorf("a client that waits for the contract's 5 minutes is %v late", 5*time.Minute-left)
+		}
 		if s.Deadline().IsZero() || s.Expire() != nil || s.open != nil || !s.Deadline().IsZero() {
 			t.Fatal("the transaction did not expire quietly")
 		}

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"cmp"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/txn"
+)
+
+// Transactions stay open for the contract's five minutes, while rows change and a site is lost and back.
+func TestTransactionsStayOpenForFiveMinutes(t *testing.T) {
+	script(t, func(s *stage) {
+		// Two steps and the commit each come after a pause.
+		open := func(steps ...step) *operation {
+			return s.submit(s.west, request{steps: steps, interactive: true, pause: 5 * time.Minute / 3})
+		}
+		for card := range uint8(4) {
+			s.commit(s.central, credit(card))
+		}
+		reader := open(step{kind: get, row: 0}, step{kind: audit})
+		writer := open(credit(1), credit(2))
+		loser := open(step{kind: get, row: 0}, credit(3))
+		// This one stays out of the record, whose checks allow no 54000.
+		var tooLong error
+		s.west.process.spawn(func(c *client) {
+			tx, err := c.session.Begin(t.Context(), txn.Options{})
+			if tooLong = err; err == nil {
+				c.sleep(txn.MaxAge + txn.AgeGrace + time.Second)
+				tooLong = cmp.Or(tx.Write(keys.Insert, rowKey(claimTable, 0), []byte{}), tx.Commit())
+			}
+		})
+		for round := range 29 {
+			s.commit(s.east, credit(0))
+			if s.runFor(10 * time.Second); round == 12 {
+				s.central.kill()
+			} else if round == 13 {
+				s.central.start()
+			}
+		}
+		s.gets(reader, "")
+		s.gets(writer, "")
+		s.gets(loser, pgerr.SerializationFailure)
+		s.within(time.Minute, "one that is open for longer is refused", func() bool { return tooLong != nil })
+		s.expect(pgerr.From(tooLong).Code == pgerr.LimitExceeded && strings.Contains(tooLong.Error(), "5m0s"), "%v names the limit", tooLong)
+	}, func(s *shape) { s.tick = 40 * ms })
+}
