@@ -57,6 +57,10 @@ type Func struct {
 	Binary Binary
 	// Work estimates a Call's cost in about nanoseconds. It is nil if that is small whatever the arguments.
 	Work func(args []types.Value) int
+	// Meter, if set, must come before Call or Rows. It finds out the cost that Work cannot foresee, and
+	// passes it to spend little by little, so that spend can end it by a panic. If it has learnt Call's
+	// result on the way it returns that, and otherwise NULL.
+	Meter func(args []types.Value, spend func(work int)) types.Value
 
 	Rows Rows
 	// Fields, if set, name the columns of Rows. With more than one, each value is an array of them.

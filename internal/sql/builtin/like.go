@@ -30,10 +30,15 @@ func addMatchers(name string, match func(s, pattern string) (bool, error)) {
 }
 
 // Like matches a pattern. It backs up only to the last %, so no pattern takes exponential time.
-func Like(s, pattern string) (bool, error) {
+func Like(s, pattern string) (bool, error) { return like(s, pattern, func(int) {}) }
+
+func like(s, pattern string, spend func(int)) (bool, error) {
 	var retryS, retryPattern string
 	canRetry := false
-	for s != "" {
+	for turn := 1; s != ""; turn++ {
+		if turn%(TickWork/likeStep) == 0 {
+			spend(TickWork)
+		}
 		_, size := utf8.DecodeRuneInString(s)
 		literal := strings.TrimPrefix(pattern, `\`)
 		switch {
@@ -50,7 +55,13 @@ func Like(s, pattern string) (bool, error) {
 			s, pattern = s[size:], literal[size:]
 		case canRetry:
 			_, size = utf8.DecodeRuneInString(retryS)
-			retryS = retryS[size:]
+			if retryS = retryS[size:]; retryPattern != "" && retryPattern[0] != '_' && retryPattern[0] != '\\' {
+				next := strings.IndexByte(retryS, retryPattern[0])
+				if next < 0 {
+					return false, nil
+				}
+				retryS = retryS[next:]
+			}
 			s, pattern = retryS, retryPattern
 		default:
 			return false, nil

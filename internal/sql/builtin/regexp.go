@@ -52,7 +52,9 @@ func init() {
 
 type compiled struct {
 	pattern, flags string
-	re             *regexp.Regexp
+	// further is re as it behaves beyond the start of the text, and size counts its instructions.
+	re, further *regexp.Regexp
+	size        int
 }
 
 // recentRegexps spares a scan from compiling its pattern for every row.
@@ -65,10 +67,19 @@ var unusualSyntax = regexp.MustCompile(`(?s)^\(\?i\)|\(\?:|(\\[0-9bBceEmMpPQuUyY
 var lazyQuantifier = regexp.MustCompile(`(?:^|[^\\(])[*+?}]\?`)
 
 func compile(pattern, flags string) (*regexp.Regexp, error) {
+	c, err := compilePaying(pattern, flags, func(int) {})
+	if err != nil {
+		return nil, err
+	}
+	return c.re, nil
+}
+
+func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 	slot := &recentRegexps[xxhash.Sum64String(pattern)%uint64(len(recentRegexps))]
 	if recent := slot.Load(); recent != nil && recent.pattern == pattern && recent.flags == flags {
-		return recent.re, nil
+		return recent, nil
 	}
+	spend(parseStep * len(pattern))
 	prefix := "(?s)"
 	for _, flag := range flags {
 		switch {
@@ -93,15 +104,25 @@ func compile(pattern, flags string) (*regexp.Regexp, error) {
 		}
 		return nil, pgerr.New("2201B", "invalid regular expression: %s", reason)
 	}
-	re, err := regexp.Compile(prefix + pattern)
+	c := &compiled{pattern: pattern, flags: flags}
+	tree, err := syntax.Parse(prefix+pattern, syntax.Perl)
+	if err == nil {
+		c.size = instructions(tree)
+		spend(compileStep * c.size)
+		c.further, err = beyondStart(tree)
+	}
+	if err == nil {
+		c.re, err = regexp.Compile(prefix + pattern)
+	}
 	if err != nil {
 		return nil, pgerr.New("2201B", "invalid regular expression: %v", err)
 	}
 	if !lazyQuantifier.MatchString(pattern) {
-		re.Longest()
+		c.re.Longest()
+		c.further.Longest()
 	}
-	slot.Store(&compiled{pattern, flags, re})
-	return re, nil
+	slot.Store(c)
+	return c, nil
 }
 
 // withRegexp lifts a function of a string, a pattern and optional flags.

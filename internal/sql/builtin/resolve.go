@@ -298,7 +298,7 @@ func (o *overload) instantiate(call, name string, signature, args []typ) (*Func,
 	if o.bind != nil {
 		f.setCode(o.bind(f.Args))
 	}
-	f.Work = workOf(&f)
+	f.Work, f.Meter = workOf(&f), meterOf(&f)
 	return &f, nil
 }
 

@@ -7,6 +7,9 @@ import (
 	"tidewater/internal/sql/types"
 )
 
+// TickWork is the work that counts as much as visiting a row.
+const TickWork = 128
+
 // workOf returns Func.Work for a resolved call. The estimates are meant to be right within a factor of
 // ten for the worst input, and need be no better.
 func workOf(f *Func) func(args []value) int {
@@ -20,10 +23,14 @@ func workOf(f *Func) func(args []value) int {
 		return func(args []value) int { return len(args[0].Text()) * int(args[1].Int()) }
 	case "lpad", "rpad":
 		return func(args []value) int { return totalSize(args) + int(max(args[1].Int(), 0)) }
-	case "~~", "!~~", "~~*", "!~~*", "btrim", "ltrim", "rtrim", "@>", "<@", "?|", "?&", "array_to_string", "concat_ws":
+	case "btrim", "ltrim", "rtrim":
+		return func(args []value) int { return len(args[0].Text()) * (1 + len(argOr(args, 1, null).Text())) }
+	case "@>", "<@", "?|", "?&", "array_to_string", "concat_ws":
 		return pairwise(64)
-	case "~", "!~", "~*", "!~*", "regexp_like", "regexp_match", "regexp_replace", "regexp_split_to_array", "substring":
-		return pairwise(16)
+	case "regexp_replace":
+		return func(args []value) int { return totalSize(args) + len(args[0].Text())*len(args[2].Text())/16 }
+	case "translate":
+		return func(args []value) int { return 16 * totalSize(args) }
 	case "replace":
 		return func(args []value) int { return totalSize(args) + args[0].Size()*len(args[2].Text()) }
 	case "^", "power", "pow", "exp":

@@ -95,6 +95,8 @@ type Run struct {
 	Actor
 	// Builtin is Env, converted once.
 	Builtin builtin.Env
+	// Spender is the method Spend, bound once.
+	Spender func(work int)
 	// TxErr is the error with which Tx ended the attempt. No exception handler may catch it.
 	TxErr error
 	Sink  Sink
@@ -119,6 +121,9 @@ type Run struct {
 // Start binds the Run to an attempt.
 func (r *Run) Start(tx txn.Tx, env Env) {
 	r.Tx, r.Env, r.Builtin, r.TxErr, r.lastRowTime = tx, env, env, nil, 0
+	if r.Spender == nil {
+		r.Spender = r.Spend
+	}
 }
 
 // Layout is the size of a frame. It grows as a statement or a function is compiled.

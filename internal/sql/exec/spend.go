@@ -4,6 +4,7 @@ import (
 	"runtime/metrics"
 
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
@@ -11,11 +12,10 @@ import (
 // One call of a built-in function can take as long as millions of rows, and cannot be stopped. So it
 // is paid for in Ticks beforehand, which lets an adjudicator give the attempt back before it is stalled.
 const (
-	// workPerTick and maxWork are in the units of builtin.Func.Work.
-	workPerTick = 128
-	maxWork     = 1 << 33
-	maxTicks    = 1 << 16
-	smallValue  = 512
+	// maxWork is in the units of builtin.Func.Work.
+	maxWork    = 1 << 33
+	maxTicks   = 1 << 16
+	smallValue = 512
 
 	// heapCheck is how many bytes of values a statement makes between looks at the heap.
 	heapCheck = 128 << 20
@@ -28,7 +28,7 @@ func (r *Run) Spend(work int) {
 	if work > maxWork {
 		fail.With(pgerr.LimitExceeded, "one call of a function could take %d steps, and the limit is %d; use smaller values", work, maxWork)
 	}
-	for range min(work/workPerTick, maxTicks) {
+	for range min(work/builtin.TickWork, maxTicks) {
 		r.Tick()
 	}
 }

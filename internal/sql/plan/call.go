@@ -183,7 +183,7 @@ func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
 			return constantExpr(types.Null, fn.Result)
 		}
 		// An error waits until the call is reached, which it may never be.
-		if fn.Work == nil || fn.Work(values) <= maxFolded {
+		if fn.Meter == nil && (fn.Work == nil || fn.Work(values) <= maxFolded) {
 			if v, err := fn.Call(nil, values); err == nil {
 				return constantExpr(v, fn.Result)
 			}
@@ -201,7 +201,11 @@ func (u *Unit) caller(fn *builtin.Func, args []exec.Expr) exec.Expr {
 			if !ok {
 				return types.Null
 			}
-			f.Spend(fn.Work(values))
+			if f.Spend(fn.Work(values)); fn.Meter != nil {
+				if v := fn.Meter(values, f.Spender); !v.IsNull() {
+					return v
+				}
+			}
 			return f.Made(fail.Must(fn.Call(f.Builtin, values)))
 		}
 	case fn.Strict && fn.Unary != nil && len(args) == 1:
@@ -272,6 +276,9 @@ func (u *Unit) callRows(c *call) *query {
 			args, ok := evaluate(f)
 			if !ok {
 				return true
+			}
+			if c.builtin.Meter != nil {
+				c.builtin.Meter(args, f.Spender)
 			}
 			err := c.builtin.Rows(f.Builtin, args, func(v types.Value) error {
 				f.Tick()
