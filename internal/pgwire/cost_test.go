@@ -88,7 +88,7 @@ func startCallers(t testing.TB, count int) (*freeDatabase, []*caller) {
 	callers := make([]*caller, count)
 	for i := range callers {
 		callers[i] = &caller{client: connect(t, n.url), request: request, reply: make([]byte, replyLen)}
-		callers[i].must("Parse tap: SELECT tap($1, $2, $3)", "Sync")
+		callers[i].must("Parse tap: SELECT tap($1, $2, $3)", "Describe S tap", "Sync")
 	}
 	if err := db.Peek(t.Context(), func(tx txn.Tx) (err error) {
 		db.frozen = &frozenTx{Tx: tx}

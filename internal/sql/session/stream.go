@@ -151,7 +151,7 @@ func (s *Session) noteLoss(r *runner, err error) {
 // describeOnly answers a program that runs no statement. Its snapshot is not one of the client's
 // transactions, so it keeps out of the connection's own txn.Session and its place in line.
 func (s *Session) describeOnly() {
-	if len(s.replies) == 0 {
+	if len(s.replies) == 0 || s.describeTentatively() {
 		return
 	}
 	var opts txn.Options
@@ -173,4 +173,33 @@ func (s *Session) describeOnly() {
 		err = s.runOps(r, false)
 	}
 	s.deliverAll(r, err)
+}
+
+// tentativeAge bounds the age of the snapshot that a statement is tentatively described in.
+const tentativeAge = time.Second
+
+// describeTentatively answers a lone Parse, which is how libpq prepares a statement, without crossing a
+// wide-area link. All that the client learns is that the statement compiles, and it is described again
+// when it is first used. An error must be fresh, so then this reports false, having sent nothing.
+func (s *Session) describeTentatively() bool {
+	if len(s.replies) != 2 || s.replies[0].kind != replyShape || s.replies[1].signal != ParseComplete || len(s.program.ops) != 1 {
+		return false
+	}
+	aside := s.db.NewSession()
+	defer aside.Close()
+	s.startStatement(s.settings)
+	tx, err := aside.Begin(s.ctx, txn.Options{ReadOnly: true, MaxStaleness: max(tentativeAge, s.settings.maxStaleness)})
+	if err != nil {
+		s.giveUp(err)
+		return true
+	}
+	defer tx.Rollback()
+	r := s.takeRunner()
+	if r.begin(tx, &s.program, r.own[:0]) != nil || s.runOps(r, false) != nil {
+		r.release(&s.engine.runners)
+		return false
+	}
+	s.replies[0].prepared.tentative = true
+	s.deliverAll(r, nil)
+	return true
 }
