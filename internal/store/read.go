@@ -219,7 +219,7 @@ func (s *Store) scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
 	s.mu.RUnlock()
 	defer b.release()
 
-	page, err := scanBase(b, q)
+	page, err := b.scan(q)
 	if err != nil {
 		s.fail(err)
 		return Page{}, NotHere

@@ -61,6 +61,7 @@ type base struct {
 	refs       atomic.Int32
 	users      *atomic.Int32
 	graveyards graveyards
+	pages      pages
 }
 
 func (s *Store) newBase(snapshot Snapshot, p checkpoint) *base {

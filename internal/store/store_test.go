@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -150,6 +151,30 @@ func TestScansOfQueuesAreExact(t *testing.T) {
 	}
 	if len(r.layers[len(r.layers)-2].base.graveyards.ends) == 0 {
 		t.Error("no run of deleted rows was noted")
+	}
+}
+
+// A page that a snapshot remembers must show neither later writes, nor what an earlier reader did to it.
+func TestRepeatedScansAreExact(t *testing.T) {
+	r := newRig(t)
+	q := Scan{Span: keys.Span{Table: testTable}, Buckets: keys.All, Limit: 40}
+	remembered := 0
+	for range 100 {
+		at := r.commitAny()
+		r.env.Settle()
+		want := q.Sort(slices.DeleteFunc(slices.Collect(maps.Values(r.states[at])), func(row recent.Row) bool { return row.Value == nil }))
+		for range 3 {
+			page, _ := r.Scan(&q, at)
+			if !reflect.DeepEqual(page.Rows, want) && len(page.Rows)+len(want) > 0 {
+				t.Fatalf("at %d the scan gives\n%v, want\n%v", at, page.Rows, want)
+			}
+			clear(page.Rows)
+		}
+		layers, _ := r.find(at, keys.All)
+		remembered += len(layers[0].base.pages.kept)
+	}
+	if remembered == 0 {
+		t.Error("no page was remembered")
 	}
 }
 
