@@ -26,6 +26,9 @@ type spanRead struct {
 func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
 	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
 	whole := store.Scan{Span: span, Buckets: span.Buckets(), Reverse: opts.Reverse, Limit: firstPage}
+	if !opts.Buckets.Empty() {
+		whole.Buckets = opts.Buckets
+	}
 	if opts.Expect > 0 {
 		whole.Limit = min(opts.Expect+1, lastPage)
 	}

@@ -103,6 +103,8 @@ type ScanOptions struct {
 	Reverse bool
 	// Expect is how many rows the caller will probably visit, or 0 if it cannot tell.
 	Expect int
+	// Buckets, if not empty, has the bucket of every key that the span could hold.
+	Buckets keys.Set
 	// Match, if not nil, picks the rows to visit, and only those count as read, with any that come to
 	// match later. It must be a pure function. Filter says the same in a form that any node can compile.
 	Match  Match

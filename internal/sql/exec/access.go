@@ -190,7 +190,7 @@ func (a *Access) listPrefixes(f *Frame) []keys.Key {
 }
 
 func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
-	span, ok := a.span(f, prefix)
+	span, from, to, ok := a.span(f, prefix)
 	if !ok {
 		return true
 	}
@@ -203,6 +203,9 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 		return !a.readPoint(f, prefix) || next(f)
 	}
 	opts := txn.ScanOptions{Reverse: a.Reverse}
+	if len(a.Equal) == 0 {
+		opts.Buckets = a.bucketsBetween(from, to)
+	}
 	if a.Expect != nil {
 		opts.Expect = a.Expect(f)
 	}
@@ -231,12 +234,13 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 	}) && a.readRows(f, batch, next)
 }
 
-// span returns the keys that begin with prefix and lie within the bounds, unless there can be none.
-func (a *Access) span(f *Frame, prefix keys.Key) (keys.Span, bool) {
+// span returns the keys that begin with prefix and lie within the bounds, unless there can be none,
+// and the values of the bounds, which are NULL where there is none.
+func (a *Access) span(f *Frame, prefix keys.Key) (span keys.Span, from, to types.Value, ok bool) {
 	columns := slices.Clip(prefix.Columns())
-	span := keys.Span{Table: a.ID(), Start: columns, End: keys.PrefixEnd(columns), Narrow: len(a.Equal) > 0, Bucket: prefix.Bucket()}
+	span = keys.Span{Table: a.ID(), Start: columns, End: keys.PrefixEnd(columns), Narrow: len(a.Equal) > 0, Bucket: prefix.Bucket()}
 	if a.Low.Value == nil && a.High.Value == nil {
-		return span, true
+		return span, from, to, true
 	}
 	order, first, last := a.Orders[len(a.Equal)], a.Low, a.High
 	if order.Descending {
@@ -245,24 +249,37 @@ func (a *Access) span(f *Frame, prefix keys.Key) (keys.Span, bool) {
 	// No NULL is within a bound, at whichever end the index keeps them.
 	span.Start, span.End = append(columns, types.KeyNullFirst+1), append(columns, types.KeyNullLast)
 	if first.Value != nil {
-		v := first.Value(f)
-		if v.IsNull() {
-			return span, false
+		if from = first.Value(f); from.IsNull() {
+			return span, from, to, false
 		}
-		if span.Start = order.AppendKey(columns, v); !first.Inclusive {
+		if span.Start = order.AppendKey(columns, from); !first.Inclusive {
 			span.Start = keys.PrefixEnd(span.Start)
 		}
 	}
 	if last.Value != nil {
-		v := last.Value(f)
-		if v.IsNull() {
-			return span, false
+		if to = last.Value(f); to.IsNull() {
+			return span, from, to, false
 		}
-		if span.End = order.AppendKey(columns, v); last.Inclusive {
+		if span.End = order.AppendKey(columns, to); last.Inclusive {
 			span.End = keys.PrefixEnd(span.End)
 		}
 	}
-	return span, bytes.Compare(span.Start, span.End) < 0
+	return span, from, to, bytes.Compare(span.Start, span.End) < 0
+}
+
+// bucketsBetween returns the buckets of the first column's values from one bound to the other, if those
+// can be counted and are few. Any other range of that column has to be sought in every bucket.
+func (a *Access) bucketsBetween(from, to types.Value) (buckets keys.Set) {
+	if kind := from.Kind(); kind != to.Kind() || kind != types.KindInt && kind != types.KindDate {
+		return buckets
+	}
+	low, high := min(from.Int(), to.Int()), max(from.Int(), to.Int())
+	var column [16]byte
+	for i := uint64(0); uint64(high-low) < keys.Buckets && i <= uint64(high-low); i++ {
+		// A date is encoded as an integer is.
+		buckets.Add(keys.BucketOf(a.Orders[0].AppendKey(column[:0], types.NewInt(low+int64(i)))))
+	}
+	return buckets
 }
 
 // Lock reads a row for update after it has been read plainly and has proved to be wanted.

@@ -373,15 +373,13 @@ func (u *Unit) resolveGrouping(stmt *pg.SelectStmt, b *block) {
 	}
 }
 
-// resolveLocking treats every strength of lock as FOR UPDATE. Nothing ever waits for one.
+// resolveLocking treats every strength of lock as FOR UPDATE. No row is ever locked against others, so
+// NOWAIT has nothing to wait for, and SKIP LOCKED nothing to skip.
 func (u *Unit) resolveLocking(stmt *pg.SelectStmt, b *block) {
 	for _, n := range stmt.LockingClause {
 		clause := n.GetLockingClause()
-		switch {
-		case b.grouped || len(b.distinctOn) > 0 || stmt.Larg != nil || len(b.scope.sets)+len(b.scope.windows) > 0:
+		if b.grouped || len(b.distinctOn) > 0 || stmt.Larg != nil || len(b.scope.sets)+len(b.scope.windows) > 0 {
 			fail.Unsupported("FOR UPDATE with aggregates, GROUP BY, DISTINCT, set operations, windows or set-returning functions")
-		case clause.WaitPolicy == pg.LockWaitPolicy_LockWaitSkip:
-			fail.Unsupported("SKIP LOCKED")
 		}
 		var named []string
 		for _, of := range clause.LockedRels {

@@ -135,7 +135,7 @@ func (t *tx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []b
 		slices.Reverse(rows)
 	}
 	for _, r := range rows {
-		if opts.Match != nil && !opts.Match(r.Key, r.Value) {
+		if opts.Match != nil && !opts.Match(r.Key, r.Value) || !opts.Buckets.Empty() && !opts.Buckets.Has(r.Key.Bucket()) {
 			continue
 		}
 		if opts.Mode == txn.ForUpdate {
