@@ -15,9 +15,6 @@ const (
 	askEvery = 4 * time.Millisecond
 	// A question is put again this often while it is open, in case it was lost.
 	repeatEvery = 200 * time.Millisecond
-	// Two answers are enough, so the slowest voter is asked only this often. It is the most that a read
-	// loses when another voter falls silent.
-	askAllEvery = 25 * time.Millisecond
 )
 
 // grace is how long clients wait out a node's trouble before they are refused at once. Catching up
@@ -35,9 +32,7 @@ type awaits struct {
 	// rounds are the open questions, oldest first.
 	rounds    []*round
 	lastRound uint64
-	// askedAll is when a question last went to all voters, and slowest the one that was not needed to answer such.
-	lastAsked, askedAll time.Duration
-	slowest             cluster.NodeID
+	lastAsked time.Duration
 }
 
 type awaitCall struct {
@@ -52,7 +47,6 @@ type round struct {
 	id    uint64
 	name  commitlog.Name
 	calls []*awaitCall
-	toAll bool
 	// first is the voter that answered first, and closed what it said.
 	first  cluster.NodeID
 	closed clock.Timestamp
@@ -85,15 +79,13 @@ func (g *Gateway) flushAwaits(view *cluster.View, now time.Duration) time.Durati
 		return g.lastAsked + askEvery - now
 	case len(g.unasked) > 0 || len(g.rounds) > 0 && now > g.lastAsked+repeatEvery:
 		g.ask(now)
-	case len(g.rounds) > 0 && g.lastAsked > g.askedAll && now > g.askedAll+askAllEvery+askEvery:
-		g.ask(now)
 	}
 	return repeatEvery
 }
 
 // askAgain puts the open questions to the logs of a new epoch.
 func (g *Gateway) askAgain() {
-	if g.slowest = ""; len(g.rounds) > 0 {
+	if len(g.rounds) > 0 {
 		g.ask(g.env.Now())
 	}
 }
@@ -105,13 +97,8 @@ func (g *Gateway) ask(now time.Duration) {
 	r := &round{id: g.lastRound, name: commitlog.Name{Epoch: g.epoch.Number, Log: log}, calls: g.unasked}
 	g.rounds, g.unasked = append(g.rounds, r), nil
 	g.Counters.FreshReads.Add(uint64(len(r.calls)))
-	if r.toAll = g.slowest == "" || now >= g.askedAll+askAllEvery; r.toAll {
-		g.askedAll = now
-	}
 	for _, voter := range g.epoch.Logs[log].Voters {
-		if r.toAll || voter.Node != g.slowest {
-			g.env.Send(voter.Node, actor.CommitLog, &commitlog.AskClosed{Name: r.name, Round: r.id})
-		}
+		g.env.Send(voter.Node, actor.CommitLog, &commitlog.AskClosed{Name: r.name, Round: r.id})
 	}
 }
 
@@ -125,13 +112,6 @@ func (g *Gateway) receiveClosed(from cluster.Process, m *commitlog.Closed) {
 	if r.closed = max(r.closed, m.Closed); r.first == "" || r.first == from.Node {
 		r.first = from.Node
 		return
-	}
-	if r.toAll && r.name.Epoch == g.epoch.Number {
-		for _, voter := range g.epoch.Logs[r.name.Log].Voters {
-			if voter.Node != r.first && voter.Node != from.Node {
-				g.slowest = voter.Node
-			}
-		}
 	}
 	for _, earlier := range g.rounds[:i+1] {
 		for _, call := range earlier.calls {
