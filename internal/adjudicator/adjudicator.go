@@ -69,6 +69,7 @@ type tenure struct {
 	memory  memory
 	windows windows
 	gaps    gaps
+	stock   stock
 	claims  claims
 	// runnable are the claims to advance, in order.
 	runnable []*claim

@@ -17,6 +17,6 @@
 //     with its keys reserved for the retry (turns.go).
 //
 // With one adjudicator and only one-message transactions, the first step finds nothing to wait for.
-// gaps.go and windows.go spare reruns their reads of stores, and wave.go spares checks their cache
-// misses. contention.go and hot.go only report.
+// gaps.go, windows.go and stock.go spare reruns their reads of stores, and wave.go spares checks their
+// cache misses. contention.go and hot.go only report.
 package adjudicator

@@ -54,10 +54,10 @@ type source struct {
 	grew bool
 	// unsure says that it has read what has yet to be checked, and lost what cannot be had here.
 	unsure, lost bool
-	// windowed says that it has looked through a window.
-	windowed     bool
-	missingKeys  []recent.Row
-	missingScans []store.Scan
+	// window is the last that it has looked through, and pointer the one before it first missed a key.
+	window, pointer *window
+	missingKeys     []recent.Row
+	missingScans    []store.Scan
 }
 
 // rerun makes another attempt at a transaction that has all its holds. It reports whether the
@@ -151,6 +151,15 @@ func (s *source) Get(key keys.Key) []byte {
 		s.x.floor, s.x.current = max(s.x.floor, at), s.x.current && item.own
 		return nil
 	}
+	if row, ok := s.t.inStock(key); ok && item == nil {
+		item = s.t.addItem(s.x, bytes.Clone(key), row.at)
+		item.known, item.value, s.grew = true, row.value, true
+		s.x.floor = max(s.x.floor, row.at)
+		return row.value
+	}
+	if len(s.missingKeys) == 0 {
+		s.pointer = s.window
+	}
 	s.missingKeys = append(s.missingKeys, recent.Row{Key: bytes.Clone(key)})
 	return nil
 }
@@ -159,11 +168,11 @@ func (s *source) Get(key keys.Key) []byte {
 // the most of q's beginning.
 func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 	if w := s.t.windows.find(q, filter); w != nil {
-		w.used, s.windowed = s.t.env.Now(), true
+		w.used, s.window = s.t.env.Now(), w
 		return pageOf(w.rows, w.span, q)
 	}
 	var best *spanItem
-	refiltered, long := false, s.windowed || s.x.extensions > 0
+	refiltered, long := false, s.window != nil || s.x.extensions > 0
 	for i := range s.x.spans {
 		switch span := &s.x.spans[i]; {
 		case !coversFirst(span.span, q):
@@ -231,6 +240,9 @@ func (t *tenure) fetch(x *txn, s *source) {
 		t.stores.Start(read)
 	}
 	if rows := s.missingKeys; len(rows) > 0 {
+		if s.pointer != nil {
+			t.restock(s.pointer, rows[0].Key, at)
+		}
 		start(&store.Read{Rows: rows}, func() {
 			for _, row := range rows {
 				item := x.item(row.Key)

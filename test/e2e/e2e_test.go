@@ -40,6 +40,7 @@ func TestContract(t *testing.T) {
 			run("SchemaChangesAtOnce", testSchemaChangesAtOnce)
 			run("FilteredScansOfHotRows", testFilteredScansOfHotRows)
 			run("LongScansOfHotRows", testLongScansOfHotRows)
+			run("QueueByIndex", testQueueByIndex)
 			run("FilterSparesOtherRows", testFilterSparesOtherRows)
 			run("NamedReaderIsNeverAborted", testNamedReaderIsNeverAborted)
 			run("SnapshotIsolationAndUniqueness", testSnapshotIsolationAndUniqueness)
