@@ -312,7 +312,8 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 	if !commit {
 		s.discardWrites()
 	}
-	isolation, rerunnable := Serializable, s.rerunnable(program, answer)
+	// An error that rests on the whole schema could be sent back by every change of it.
+	isolation, rerunnable := Serializable, s.rerunnable(program, answer) && (s.writes > 0 || s.line.tries == 0)
 	switch {
 	case s.writes == 0 && s.fresh:
 		return answer, nil

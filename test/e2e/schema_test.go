@@ -74,6 +74,7 @@ func testSchemaChangesAtOnce(t *testing.T, l *lab.Lab) {
 		c.expect("ERROR 23505", "INSERT INTO suite_%d VALUES (3, -1)", i)
 		c.expect("1", "SELECT id FROM suite_%d WHERE v = %[1]d", i)
 		c.must("DROP TABLE suite_%d", i)
+		c.expect("ERROR 42P01", "INSERT INTO suite_%d VALUES (3, 3)", i)
 	})
 	c := connect(t, l, "east")
 	c.expect(fmt.Sprint(clients), "SELECT count(DISTINCT id) FROM coveted")

@@ -137,12 +137,16 @@ func (s *Session) read() bool {
 // run has the program decided by the adjudicators.
 func (s *Session) run() {
 	encoded := s.program.encode(s.encoded[:0])
+	s.unseeded = encoded != nil && encoded[0]&programHasSeed == 0
 	for {
 		opts := s.options(false)
 		opts.Digest = digest(encoded)
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
 		s.attempts, s.last, s.summed = 0, s.txn.Last(), true
-		if errors.Is(err, engine.ErrLarge) {
+		if s.unseeded = false; err == errUnseeded {
+			encoded, s.encoded, s.answer = s.program.encode(nil), nil, nil
+			continue
+		} else if errors.Is(err, engine.ErrLarge) {
 			s.encoded, s.answer = nil, nil
 			s.buildOnline()
 			return
@@ -169,6 +173,10 @@ func (s *Session) run() {
 	}
 }
 
+// errUnseeded ends the first attempt at a statement that turns out to draw random numbers. Without the
+// seed every rerun would want other keys than the last, and could never have its holds.
+var errUnseeded = errors.New("the program must be encoded again, with its seed")
+
 // attempt is the session's txn.Attempt. Only the first uses the session's buffer, since any may count.
 func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 	r := s.takeRunner()
@@ -177,6 +185,9 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 		s.answer = answer
 	} else {
 		answer, commit, err = r.attempt(tx, &s.program, nil)
+	}
+	if s.unseeded && r.seeded && s.attempts == 1 && err == nil {
+		err = errUnseeded
 	}
 	r.release(&s.engine.runners)
 	return answer, commit, err

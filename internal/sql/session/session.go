@@ -109,6 +109,8 @@ type Session struct {
 	// attempts counts the calls of attemptFunc in the present Run.
 	attempts    int
 	attemptFunc txn.Attempt
+	// unseeded says that the program has been encoded without its seed.
+	unseeded bool
 	// spilled says that the client has been sent part of what the present query has made.
 	spilled   bool
 	spillFunc func([]byte) error

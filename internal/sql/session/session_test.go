@@ -143,9 +143,8 @@ func TestRerunDrawsTheSameRandomNumbers(t *testing.T) {
 	s, out := start(t, db)
 	for range 2 {
 		s.Query([]byte("INSERT INTO t DEFAULT VALUES RETURNING id, now()"))
-		out.expect(t, "INSERT 0 1, I")
-	}
-	if !same {
-		t.Error("the rerun's answer differs from the first attempt's")
+		if out.expect(t, "INSERT 0 1, I"); !same {
+			t.Error("the rerun's answer differs from the first attempt's")
+		}
 	}
 }

@@ -96,6 +96,9 @@ func (st *statement) shapeOf(plan *engine.Plan) *shape {
 		return sh
 	}
 	sh := &shape{plan: plan, params: plan.Params, columns: plan.Columns, returnsRows: plan.ReturnsRows && plan.Copy == nil}
+	if plan.Copy != nil && !plan.Copy.In {
+		sh.columns = nil // Each execution tells the client anew how many there are.
+	}
 	var buf [256]byte
 	sh.hash = hashShape(sh.append(buf[:0]))
 	st.latest.Store(sh)
