@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/actor"
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
+	"tidewater/internal/transport"
 )
 
 const (
@@ -171,6 +172,8 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 				s.consumed, s.expires = max(s.consumed, m.Bytes), l.env.Now()+subscriptionLife
 			}
 		}
+	case *transport.Trickling:
+		l.restoring.due = max(l.restoring.due, l.env.Now()+restoreTimeout)
 	case *AskHistory:
 		if named(m.Name); !early {
 			l.env.Send(from.Node, actor.Gateway, l.history(m))

@@ -8,6 +8,7 @@
 package frontier
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/actor"
@@ -16,6 +17,7 @@ import (
 	"tidewater/internal/commitlog"
 	"tidewater/internal/keys"
 	"tidewater/internal/store"
+	"tidewater/internal/transport"
 )
 
 const tendEvery = 50 * time.Millisecond
@@ -82,8 +84,14 @@ func (f *Follower) Handle(from cluster.Process, message any) {
 		}
 	case *commitlog.Feed:
 		for _, s := range f.sources {
-			if s.id == m.ID && s.id != 0 {
-				f.receive(s, m)
+			if slices.Contains(s.ids, m.ID) {
+				f.receive(s, from.Node, m)
+			}
+		}
+	case *transport.Trickling:
+		for _, s := range f.sources {
+			if m.Carries(f.board.View.Load().Peer(s.holder)) {
+				s.heard = f.env.Now()
 			}
 		}
 	default:

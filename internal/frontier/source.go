@@ -13,9 +13,11 @@ import (
 
 const (
 	// A holder that has sent nothing for this long, plus two round trips, is left for another.
-	// The time doubles up to maxTimeouts times, since one huge commit is silent until it has arrived.
+	// The time doubles up to maxTimeouts times, since its feed may be queued behind much else.
 	silence     = time.Second
 	maxTimeouts = 3
+	// maxSubscriptions bounds those that are remembered.
+	maxSubscriptions = 16
 	// returnAfter is how long a stand-in is used before the nearest holder gets another chance.
 	returnAfter = 5 * time.Second
 	retryPause  = 100 * time.Millisecond
@@ -38,6 +40,8 @@ type source struct {
 	// id is the subscription's, or 0 if there is none.
 	id     uint64
 	holder cluster.NodeID
+	// ids are those of the last subscriptions. All were for the same buckets.
+	ids []uint64
 	// tried are the holders that have failed since the last that delivered, and missing those of
 	// them that said that the entries are gone.
 	tried, missing []cluster.NodeID
@@ -55,29 +59,47 @@ type pendingFeed struct {
 	commits []commitlog.Commit
 }
 
-// receive takes a feed of the current subscription.
-func (f *Follower) receive(s *source, m *commitlog.Feed) {
+// receive takes a feed of the current subscription or a former one. On a narrow link a subscription is
+// often given up while its feeds are on their way, and the next one's then queue behind them.
+func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
+	current := m.ID == s.id
 	if m.Missing {
-		if s.tried, s.id = append(s.tried, s.holder), 0; m.Gone {
-			s.missing = append(s.missing, s.holder)
+		if current {
+			if s.tried, s.id = append(s.tried, s.holder), 0; m.Gone {
+				s.missing = append(s.missing, s.holder)
+			}
 		}
 		return
 	}
 	commits, err := commitlog.DecodeCommits(nil, m.Commits)
-	if err != nil || m.After != s.closed || m.Through < m.After {
-		f.unsubscribe(s) // A feed was lost. Ask again from where we are.
+	if err != nil || m.After > s.closed || m.Through < m.After {
+		if current {
+			f.unsubscribe(s) // A feed was lost. Ask again from where we are.
+		}
 		return
+	}
+	if from == s.holder || m.Through > s.closed {
+		s.heard = f.env.Now()
 	}
 	for _, table := range m.Tables {
 		if f.written.Note(table, m.Through); table == keys.DroppedTable {
 			f.written.noteDrops(commits)
 		}
 	}
+	for len(commits) > 0 && commits[0].Timestamp <= s.closed {
+		commits = commits[1:]
+	}
 	if len(commits) > 0 {
 		s.pending = append(s.pending, pendingFeed{m.ID, int64(len(m.Commits)), commits})
+	} else if current {
+		s.consumed += int64(len(m.Commits))
 	}
-	s.closed, s.heard = m.Through, f.env.Now()
-	s.tried, s.missing, s.lackingSince, s.timeouts = nil, nil, 0, 0
+	if m.Through > s.closed {
+		s.closed, s.missing, s.lackingSince = m.Through, nil, 0
+	}
+	if current {
+		s.tried, s.timeouts = nil, 0
+	}
 }
 
 // next returns the first commit that has not been applied, or nil.
@@ -162,6 +184,7 @@ func (f *Follower) subscribe(s *source, view *cluster.View, now time.Duration) {
 		return
 	}
 	s.id, s.holder = f.env.Rand().Uint64()|1, alive[i]
+	s.ids = append(s.ids[max(len(s.ids)+1-maxSubscriptions, 0):], s.id)
 	s.subscribed, s.heard, s.told, s.consumed, s.reported = now, now, now, 0, 0
 	f.env.Send(s.holder, actor.CommitLog, &commitlog.Subscribe{Name: s.name, ID: s.id, After: s.closed, Buckets: f.store.Held(), Knows: f.latest.Number})
 }

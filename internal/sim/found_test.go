@@ -237,3 +237,32 @@ func TestLosingTheCouncilsLeaderCostsNoElection(t *testing.T) {
 		}, spread, twoNodes)
 	}
 }
+
+// late makes what is sent to west take longer than it is ever waited for, as on a narrow link.
+func (s *stage) late(kind string) (heal func()) {
+	return s.hinder(hindrance{from: s.others(only(s.west)), to: only(s.west), delay: 12 * time.Second, only: func(e *transport.Envelope) bool {
+		return nameOf(e.Message) == kind
+	}})
+}
+
+func TestLateFeedsCatchASiteUp(t *testing.T) {
+	script(t, func(s *stage) {
+		s.west.kill()
+		s.nextEpoch(10 * time.Second)
+		missed := s.commit(s.central, credit(1))
+		defer s.late("Feed")()
+		s.west.start()
+		s.within(time.Minute, "west has the commit", func() bool { return s.west.process.board.Store.Load().Frontier >= missed.Commit })
+	}, func(s *shape) { s.tick = 20 * ms })
+}
+
+func TestLateChunksFillAStore(t *testing.T) {
+	script(t, func(s *stage) {
+		defer s.late("copyReply")()
+		s.west.disk.engine.corrupt = true
+		s.commit(s.west, credit(1))
+		empty := func() bool { return s.west.process.board.Store.Load().Complete.Empty() }
+		s.expect(empty(), "west has given up its store")
+		s.within(20*time.Second, "it has some rows", func() bool { return !empty() })
+	}, func(s *shape) { s.tick = 20 * ms })
+}

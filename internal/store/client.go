@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
 	"tidewater/internal/recent"
+	"tidewater/internal/transport"
 )
 
 const (
@@ -58,10 +59,11 @@ type piece struct {
 
 // request is the pieces that went to a store in one message.
 type request struct {
-	id     uint64
-	to     cluster.NodeID
-	sent   time.Duration
-	pieces []piece
+	id uint64
+	to cluster.NodeID
+	// heard is when it was sent, or when its reply was last seen to be held up by a narrow link.
+	sent, heard time.Duration
+	pieces      []piece
 }
 
 // Client routes reads to stores: in this site if it has the bucket, and otherwise in the nearest
@@ -174,7 +176,7 @@ func (c *Client) stall(p piece) {
 
 func (c *Client) track(r *request) uint64 {
 	c.nextID++
-	r.id, r.sent = c.nextID, c.env.Now()
+	r.id, r.sent, r.heard = c.nextID, c.env.Now(), c.env.Now()
 	c.sent = append(c.sent, r)
 	return r.id
 }
@@ -218,6 +220,12 @@ func (c *Client) Handle(message any) bool {
 			read.Pages = append(read.Pages, m.page)
 			read.finishPiece()
 		}
+	case *transport.Trickling:
+		for _, r := range c.sent {
+			if m.Carries(c.board.View.Load().Peer(r.to)) {
+				r.heard = c.env.Now()
+			}
+		}
 	default:
 		return false
 	}
@@ -253,7 +261,7 @@ func (c *Client) reviewRequests(now time.Duration) {
 			timeout = reviewEvery
 		}
 		wasAway := !peer.Alive || peer.Since > r.sent && r.to != c.board.Self.Node
-		gone := wasAway || now > r.sent+timeout+2*peer.RTT ||
+		gone := wasAway || now > r.heard+timeout+2*peer.RTT ||
 			slices.ContainsFunc(r.pieces, func(p piece) bool { return now > p.read.Deadline })
 		if gone {
 			lost = append(lost, r)

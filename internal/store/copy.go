@@ -40,8 +40,8 @@ type bucketCopy struct {
 	newest  clock.Timestamp
 	tried   []cluster.NodeID
 	// due is when to ask, or to ask another. It is ignored while a chunk is being written.
-	due     time.Duration
-	writing bool
+	asked, due time.Duration
+	writing    bool
 }
 
 // NewCopier returns a copier for the store.
@@ -81,10 +81,12 @@ func (c *Copier) ask(b *bucketCopy, now time.Duration) {
 		peer = cmp.Or(holder(view, b.request.bucket, b.request.atLeast, append(avoided, peer.Node)), peer)
 	}
 	if peer == nil {
-		b.request.id, b.tried, b.due = 0, nil, now+copyPace
+		b.tried, b.due = nil, now+copyPace
 		return
 	}
-	b.request.id, b.tried, b.due = c.env.Rand().Uint64()|1, append(b.tried, peer.Node), now+copyTimeout
+	// A chunk that is asked for again keeps its id, since the first answer may only be late.
+	b.request.id, b.tried = cmp.Or(b.request.id, c.env.Rand().Uint64()|1), append(b.tried, peer.Node)
+	b.asked, b.due = now, now+copyTimeout
 	request := b.request
 	c.env.Send(peer.Node, actor.Frontier, &request)
 }
@@ -96,11 +98,17 @@ func (c *Copier) Handle(message any) bool {
 		return false
 	}
 	i := slices.IndexFunc(c.active, func(b *bucketCopy) bool { return b.request.id == m.id })
+	// Chunks that were asked for later are queued behind this one. Asking again would lengthen the queue.
+	for _, later := range c.active {
+		if later.request.id != 0 && len(m.rows) > 0 && (i < 0 || later.asked >= c.active[i].asked) {
+			later.due = c.env.Now() + copyTimeout
+		}
+	}
 	if i < 0 || m.id == 0 {
 		return true
 	}
 	b := c.active[i]
-	b.request.id, b.due = 0, b.due-copyTimeout+copyPace
+	b.request.id, b.due = 0, b.asked+copyPace
 	if m.refusal != Answered {
 		return true
 	}

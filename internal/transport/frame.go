@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -85,12 +86,14 @@ type frameReader struct {
 	from io.Reader
 	// unpacked are the frames that are left of the last packed one.
 	unpacked []byte
+	// trickling, if set, is called now and then while a large frame is slow to arrive.
+	trickling func()
 }
 
 // read fills v from the next message, which may have up to limit bytes. v keeps the frame's memory.
 func (r *frameReader) read(limit uint32, v wire.Value) error {
 	if len(r.unpacked) == 0 {
-		body, packed, err := readFrame(r.from, limit)
+		body, packed, err := r.readFrame(limit)
 		if err != nil {
 			return err
 		} else if !packed {
@@ -118,9 +121,9 @@ func (r *frameReader) read(limit uint32, v wire.Value) error {
 
 var errBadPacking = fmt.Errorf("%w: a compressed frame does not hold whole frames", wire.ErrMalformed)
 
-func readFrame(r io.Reader, limit uint32) (body []byte, packed bool, err error) {
+func (r *frameReader) readFrame(limit uint32) (body []byte, packed bool, err error) {
 	var header [frameHeader]byte
-	if _, err := io.ReadFull(r, header[:]); err != nil {
+	if _, err := io.ReadFull(r.from, header[:]); err != nil {
 		return nil, false, err
 	}
 	length := binary.LittleEndian.Uint32(header[:])
@@ -129,10 +132,28 @@ func readFrame(r io.Reader, limit uint32) (body []byte, packed bool, err error) 
 		return nil, false, fmt.Errorf("%w: a frame of %d bytes, where the limit is %d", wire.ErrMalformed, size, limit)
 	}
 	body = make([]byte, size)
-	if _, err := io.ReadFull(r, body); err != nil {
+	if err := r.fill(body); err != nil {
 		return nil, false, err
 	}
 	return body, size != length, verify(header[:], body)
+}
+
+func (r *frameReader) fill(body []byte) error {
+	const piece, reportEvery = 16 << 10, 100 * time.Millisecond
+	if r.trickling != nil && len(body) > piece {
+		for reported := time.Now(); len(body) > piece; {
+			n, err := io.ReadAtLeast(r.from, body, piece)
+			if body = body[n:]; err != nil {
+				return err
+			}
+			if now := time.Now(); now.Sub(reported) > reportEvery {
+				reported = now
+				r.trickling()
+			}
+		}
+	}
+	_, err := io.ReadFull(r.from, body)
+	return err
 }
 
 func verify(header, body []byte) error {

@@ -125,6 +125,15 @@ func (m *Mesh) Connect(peer cluster.NodeID) {
 	}
 }
 
+// Trickling is the event that a large message from a node is arriving slowly. Whoever awaits one from
+// there should go on waiting: to ask again would put a second copy on a link that is too narrow for one.
+type Trickling struct{ Node cluster.NodeID }
+
+// Carries reports whether the peer's messages come that way.
+func (t *Trickling) Carries(peer *cluster.Peer) bool {
+	return peer.Node == t.Node || peer.Via == t.Node
+}
+
 func (m *Mesh) receive(conn net.Conn) {
 	defer conn.Close()
 	raw := conn
@@ -143,7 +152,12 @@ func (m *Mesh) receive(conn net.Conn) {
 	}
 	conn.SetDeadline(time.Time{})
 	buffer := bufio.NewReaderSize(conn, 64<<10)
-	for in := (frameReader{from: buffer}); err == nil; {
+	trickling := func() {
+		for _, part := range []actor.Part{actor.CommitLog, actor.Frontier, actor.Gateway} {
+			m.opts.Deliver(m.opts.Board.Self, part, &Trickling{theirs.from})
+		}
+	}
+	for in := (frameReader{from: buffer, trickling: trickling}); err == nil; {
 		var e Envelope
 		if err = in.read(maxFrame, &e); err != nil {
 			break
