@@ -127,19 +127,22 @@ func (v *View) Running(p Process) bool {
 	return peer.Alive && peer.Boot == p.Boot
 }
 
-// Nearest returns those of the nodes that are alive, nearest first and quiet ones last.
+// Nearest returns those of the nodes that are alive, nearest first. Those with a slow disk come
+// after the others, and quiet ones last.
 func (v *View) Nearest(nodes []NodeID) []NodeID {
-	var prompt, quiet []NodeID
+	var prompt, slow, quiet []NodeID
 	for i := range v.Peers {
 		switch peer := &v.Peers[i]; {
 		case !peer.Alive || !slices.Contains(nodes, peer.Node):
 		case peer.Quiet:
 			quiet = append(quiet, peer.Node)
+		case peer.Status.SlowDisk:
+			slow = append(slow, peer.Node)
 		default:
 			prompt = append(prompt, peer.Node)
 		}
 	}
-	return append(prompt, quiet...)
+	return slices.Concat(prompt, slow, quiet)
 }
 
 // Flushed returns the timestamp up to which stores in two sites have every bucket on disk. Logs

@@ -143,7 +143,7 @@ func (f *Follower) tend(s *source, view *cluster.View, now time.Duration) {
 		case !holder.Alive || now > s.heard+silence<<s.timeouts+2*holder.RTT || holder.Quiet && now > s.heard+silence/4:
 			s.tried, s.timeouts = append(s.tried, s.holder), min(s.timeouts+1, maxTimeouts)
 			f.unsubscribe(s)
-		case now > s.subscribed+returnAfter && f.outdone(s, view):
+		case now > s.subscribed+returnAfter && f.outdone(s, view), holder.Status.SlowDisk && hasWellHolder(s, view):
 			f.unsubscribe(s)
 		case s.consumed > s.reported+commitlog.FeedWindow/8 || now > s.told+keepAlive:
 			s.reported, s.told = s.consumed, now
@@ -161,6 +161,15 @@ func (f *Follower) outdone(s *source, view *cluster.View) bool {
 	nearest := view.Nearest(s.holders)
 	s.subscribed = f.env.Now()
 	return len(nearest) > 0 && view.Peer(nearest[0]).RTT < view.Peer(s.holder).RTT/2
+}
+
+// hasWellHolder reports whether a holder with a good disk is left to try. A voter feeds only what it has
+// synced, so a slow one would add its delay to every commit of its site.
+func hasWellHolder(s *source, view *cluster.View) bool {
+	return slices.ContainsFunc(s.holders, func(node cluster.NodeID) bool {
+		peer := view.Peer(node)
+		return peer.Alive && !peer.Quiet && !peer.Status.SlowDisk && !slices.Contains(s.tried, node)
+	})
 }
 
 func (f *Follower) subscribe(s *source, view *cluster.View, now time.Duration) {
