@@ -7,11 +7,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A follower that has been sent burstBytes at once gets what else is waiting only after burstPause.
-// So one that is catching up does not keep the commits of the other waiting.
+// A follower that is behind gets what is already committed in messages of messageBytes, with catchUpPause
+// between them. Megabytes at once need new buffers, which would keep the other follower's commits waiting.
+// The pause is half that between entries, so it does catch up.
 const (
-	burstBytes = 512 << 10
-	burstPause = 4 * time.Millisecond
+	messageBytes = 128 << 10
+	catchUpPause = 2 * time.Millisecond
 )
 
 // flow stands between the leader's Raft and one follower, and has a gap repaired once.
@@ -76,18 +77,26 @@ func (f *flow) add(m raftpb.Message) {
 }
 
 // release sends the messages that may leave now.
-func (f *flow) release(now time.Duration, send func(raftpb.Message)) {
-	if now < f.resume {
-		return
-	}
+func (f *flow) release(now time.Duration, committed uint64, send func(raftpb.Message)) {
 	sent := 0
-	for bytes := 0; sent < len(f.queue) && bytes < burstBytes; sent++ {
+	for bytes := 0; sent < len(f.queue) && now >= f.resume; sent++ {
 		for _, entry := range f.queue[sent].Entries {
-			bytes += len(entry.Data)
+			if entry.Index <= committed {
+				bytes += len(entry.Data)
+			}
 		}
-		send(f.queue[sent])
+		if send(f.queue[sent]); bytes > messageBytes/2 {
+			f.resume = now + catchUpPause
+		}
 	}
-	if f.queue = slices.Delete(f.queue, 0, sent); len(f.queue) > 0 {
-		f.resume = now + burstPause
+	f.queue = slices.Delete(f.queue, 0, sent)
+}
+
+// withoutCommitted drops from an append the entries that a follower knows to be committed. Raft would
+// drop the rest with them, and then reject the next append.
+func withoutCommitted(m raftpb.Message, committed uint64) raftpb.Message {
+	if n := committed - m.Index; m.Index < committed && n < uint64(len(m.Entries)) {
+		m.Index, m.LogTerm, m.Entries = committed, appointedTerm, m.Entries[n:]
 	}
+	return m
 }

@@ -17,25 +17,29 @@ func TestAGapOnASlowLinkIsRepairedOnce(t *testing.T) {
 		step, delay, faultAt = 4 * time.Millisecond, 2 * time.Second, 5 * time.Second
 		entries, entryBytes  = 4000, 4 << 10
 	)
-	// Each returns a message's time on its way, or 0 if it is lost.
-	for name, trip := range map[string]func(sent time.Duration) time.Duration{
-		"some are overtaken": func(sent time.Duration) time.Duration {
+	for name, c := range map[string]struct {
+		// passes is how often the leader may go back. trip gives a message's time on its way, or 0 if it is lost.
+		passes uint64
+		trip   func(sent time.Duration) time.Duration
+	}{
+		// Once for the probe, and once when the answers to what overtook show that none was needed.
+		"some are overtaken": {2, func(sent time.Duration) time.Duration {
 			if sent > faultAt && sent < faultAt+100*time.Millisecond {
 				return delay + 70*time.Millisecond
 			}
 			return delay
-		},
-		"some are lost, and then the repair": func(sent time.Duration) time.Duration {
+		}},
+		"some are lost, and then the repair": {2, func(sent time.Duration) time.Duration {
 			if sent > faultAt && (sent-faultAt)%(2*delay) < 100*time.Millisecond && sent < faultAt+3*delay {
 				return 0
 			}
 			return delay
-		},
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			voters := []cluster.Process{{Node: "leader"}, {Node: "follower"}}
-			var envs [2]*actortest.Env
-			var replicas [2]*replica
+			voters := []cluster.Process{{Node: "leader"}, {Node: "slow"}, {Node: "near"}}
+			var envs [3]*actortest.Env
+			var replicas [3]*replica
 			for place := range replicas {
 				env, f := writeLog(t, vfs.NewMem(), 0)
 				f.disk.SegmentBytes = 1 << 20
@@ -44,8 +48,11 @@ func TestAGapOnASlowLinkIsRepairedOnce(t *testing.T) {
 			}
 			leader, follower := replicas[0], replicas[1]
 			arrivals := map[time.Duration][]*raftMessage{}
-			total, burst := 0, 0
+			total, burst, passes := 0, 0, uint64(0)
 			for now := time.Duration(0); now < time.Minute; now += step {
+				if now == faultAt {
+					passes = leader.flows[0].pass
+				}
 				if now < entries*step {
 					_ = leader.raft.Propose(append(testEntry(uint64(now)), make([]byte, entryBytes)...))
 				}
@@ -59,8 +66,10 @@ func TestAGapOnASlowLinkIsRepairedOnce(t *testing.T) {
 					env.Settle()
 					for _, out := range env.Take() {
 						m, took := out.(*raftMessage), delay
-						if bytes += len(m.message.Entries) * entryBytes; place == 0 {
-							took = trip(now).Truncate(step)
+						if m.message.To == 2 {
+							bytes, took = bytes+len(m.message.Entries)*entryBytes, c.trip(now).Truncate(step)
+						} else if place != 1 {
+							took = step
 						}
 						arrivals[now+took] = append(arrivals[now+took], m)
 					}
@@ -70,7 +79,10 @@ func TestAGapOnASlowLinkIsRepairedOnce(t *testing.T) {
 			if follower.files.next() != leader.files.next() || leader.replicated != leader.files.next()-1 {
 				t.Errorf("of %d entries the follower has %d, and the leader knows of %d", leader.files.next()-1, follower.files.next()-1, leader.replicated)
 			}
-			if log := entries * entryBytes; total > log*3/2 || burst > 2<<20 {
+			if passes = leader.flows[0].pass - passes; passes > c.passes {
+				t.Errorf("the leader went back %d times, want %d at most", passes, c.passes)
+			}
+			if log := entries * entryBytes; total > log*3/2 || burst > 256<<10 {
 				t.Errorf("for a log of %d bytes it sent %d, and %d at once", log, total, burst)
 			}
 		})

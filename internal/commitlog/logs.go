@@ -186,7 +186,7 @@ func (l *Logs) Flush() time.Duration {
 	now, wait, stuck := l.env.Now(), idleWait, false
 	for _, r := range l.current {
 		if r.replicate(now) {
-			wait = burstPause
+			wait = catchUpPause
 		}
 		if stuck = stuck || r.stuck(now); r.outran {
 			l.board.Sealed.Store(uint64(l.epoch.Number))

@@ -42,7 +42,7 @@ func NewRaft(self uint64, storage raft.Storage) *raft.RawNode {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: self, Storage: storage, Applied: BirthIndex,
 		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2,
-		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 8192, MaxInflightBytes: 16 << 20,
+		MaxSizePerMsg: messageBytes, MaxInflightMsgs: 8192, MaxInflightBytes: 16 << 20,
 		MaxCommittedSizePerReady: 16 << 20,
 		Logger:                   &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})

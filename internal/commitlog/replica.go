@@ -80,7 +80,7 @@ func (r *replica) step(from cluster.Process, carrier *raftMessage) {
 		return
 	}
 	if !r.leads {
-		r.pass = carrier.pass
+		r.pass, m = carrier.pass, withoutCommitted(m, r.raft.BasicStatus().Commit)
 	} else if r.flows[place-1].holds(carrier) {
 		return
 	}
@@ -135,7 +135,7 @@ func (r *replica) replicate(now time.Duration) (more bool) {
 func (r *replica) release(now time.Duration) (more bool) {
 	for i := range r.flows {
 		f := &r.flows[i]
-		f.release(now, func(m raftpb.Message) { r.send(m, f.pass) })
+		f.release(now, r.replicated, func(m raftpb.Message) { r.send(m, f.pass) })
 		more = more || len(f.queue) > 0
 	}
 	return more
