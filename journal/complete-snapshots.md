@@ -43,3 +43,5 @@ and 115.7 at west, against floors of 70 and 110. Up to 4 ms of that is waiting t
   that, so the subscriber went from holder to holder and never got it. The wait now doubles (e138095).
 - "The holder lacks it" first meant "rebuild the store". During a fail-over every sealed holder lacks what
   comes next, so holders now say whether it is *gone*, or only not there yet.
+- That the nearest holder is the best. A voter feeds only what it has synced, so one with a slow disk delayed its whole site until it had been silent for
+  long enough. Such holders now come last (0d1d984). With central's disks 2 s slow under `spread`, its longest commit fell from 3.4 to 1.7 s, in one run of each.

@@ -72,3 +72,11 @@ A retry wins within five tries, and no request waits over 10 s. Four waits of 8 
 60 clients that think for half a second needed up to eight tries. We tried letting the fourth try wait for its turn however long
 that takes. The simulator's check of the 10 s then failed, rightly, and we kept the check and dropped the change. Instead a retry's first
 statement now waits in line too, which brings the limit to about a minute.
+
+## What counts as the retry
+
+At first it was simply the connection's next transaction. A black-box test then sent `SELECT 1`, as pools do, or asked `tidewater.outcome` between
+two tries. That used up the reservation, and on a row with one-message writers the client lost 11 tries of 11. Now its place is set aside for a transaction
+that is read-only or comes in one message, and given up only if that one writes (7a2b297). The price is that a client which gives up and then only reads
+leaves its keys reserved until the lease ends, half a second or a little more. We did not lengthen the lease for clients that sleep between tries: one slow
+client could then stop a hot row for seconds.
