@@ -70,6 +70,7 @@ type tenure struct {
 	windows windows
 	gaps    gaps
 	stock   stock
+	pacing  pacing
 	claims  claims
 	// runnable are the claims to advance, in order.
 	runnable []*claim

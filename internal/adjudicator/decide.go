@@ -61,6 +61,9 @@ type txn struct {
 	// wounds counts the times that it has had to let go.
 	wounds int
 
+	// paced says that it has had to wait for its rerun of a schema change.
+	paced bool
+
 	// deadline is when it gives up, or its reservation ends. Both are 0 until it has had to wait.
 	arrived, deadline time.Duration
 	turn
@@ -166,6 +169,7 @@ func (t *tenure) advance(x *txn) {
 			t.refuse(x, Conflict)
 		case x.program == nil:
 			t.takeTurn(x)
+		case x.age == schemaAge && t.pace(x):
 		default:
 			if t.rerun(x) {
 				continue
