@@ -29,6 +29,8 @@ type program struct {
 	// only for statements that have been seen to need it.
 	seed    [16]byte
 	hasSeed bool
+	// shown, if not nil, is the hash of the only answer with which it may commit: see replay.
+	shown []byte
 }
 
 type opKind byte
@@ -57,6 +59,7 @@ const (
 	programCommits = 1 << 0
 	programHasSeed = 1 << 1
 	programAlters  = 1 << 2
+	programShown   = 1 << 3
 )
 
 // op is one step of a program.
@@ -79,15 +82,19 @@ type op struct {
 	argsBy   *statement
 	identity *identity
 
-	// The rest stays with the gateway.
-	settings *settings
 	// copyData is the input of a COPY FROM.
 	copyData []byte
+
+	// The rest stays with the gateway.
+	settings *settings
 	// partial is the op's portal, if the client has asked for only some of its rows.
 	partial *portal
 	// lifted is the op's portal, if statement is a template.
 	lifted *portal
 }
+
+// loads reports whether the op runs a COPY FROM.
+func (o *op) loads() bool { return o.kind == opExecute && o.statement.Node.GetCopyStmt().GetIsFrom() }
 
 // identity is the part of a session that every statement may depend on.
 type identity struct {
@@ -157,6 +164,10 @@ func (p *program) encode(dst []byte) []byte {
 	flags := len(dst) - 1
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(p.now))
 	dst = appendString(dst, id.encoded)
+	if p.shown != nil {
+		dst[flags] |= programShown
+		dst = appendString(dst, p.shown)
+	}
 	for i := range p.ops {
 		if st := p.ops[i].statement; st != nil && st.random.Load() {
 			dst[flags] |= programHasSeed
@@ -167,7 +178,7 @@ func (p *program) encode(dst []byte) []byte {
 	var previous *statement
 	for i := range p.ops {
 		o := &p.ops[i]
-		if o.identity != id || o.copyData != nil || len(dst)+len(o.args) > maxProgram ||
+		if o.identity != id || len(dst)+len(o.args)+len(o.copyData) > maxProgram ||
 			o.statement != nil && !o.statement.travels() {
 			return nil
 		}
@@ -213,6 +224,9 @@ func (o *op) encode(dst []byte, previous *statement) []byte {
 	if o.kind == opExecute {
 		dst = appendString(dst, []byte(o.args))
 	}
+	if o.loads() {
+		dst = appendString(dst, o.copyData)
+	}
 	return dst
 }
 
@@ -238,6 +252,9 @@ func (d *programDecoder) decode(encoded []byte) (*program, bool) {
 	p.commit, p.hasSeed = flags&programCommits != 0, flags&programHasSeed != 0
 	p.now = int64(r.uint32()) | int64(r.uint32())<<32
 	id := d.identity(r.bytes())
+	if p.shown = nil; flags&programShown != 0 {
+		p.shown = r.bytes()
+	}
 	if p.hasSeed {
 		copy(p.seed[:], r.take(uint64(len(p.seed))))
 	}
@@ -279,6 +296,9 @@ func (d *programDecoder) decodeOp(r *reader, ops []op) bool {
 	}
 	if o.kind == opExecute {
 		o.args = r.bytes()
+	}
+	if o.statement != nil && o.loads() {
+		o.copyData = r.bytes()
 	}
 	return o.statement != nil
 }

@@ -5,14 +5,15 @@ import (
 	"crypto/sha256"
 	"hash"
 
+	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 )
 
 // replay lets a simple query with a COPY FROM in it outlive a conflict.
 //
 // The protocol has the client told the results so far before it is asked for COPY's data, so such a
-// transaction is opened like an interactive one. But it came in one message. If its commit conflicts
-// it is therefore run again, and commits provided that all which the client has been told still holds.
+// transaction is opened like an interactive one. But it came in one message. So it may be
+// run again, and commits provided that all which the client has been told still holds.
 type replay struct {
 	ops []op
 	// shown is a hash of the records that the ops have made.
@@ -33,31 +34,60 @@ func (p *replay) record(ops []op) {
 	}
 }
 
-// commitByReplay returns conflict if the transaction can no longer give the answers that it gave.
-func (s *Session) commitByReplay(conflict error) error {
-	shown := s.replay.shown.Sum(nil)
-	s.program.ops, s.program.commit = s.replay.ops, true
-	defer s.forgetPending()
-	holds := func(answer []byte) bool {
-		sum := sha256.Sum256(answer)
-		return bytes.Equal(sum[:], shown)
+// allows reports whether the program may commit with this answer.
+func (p *program) allows(answer []byte) bool {
+	if p.shown == nil {
+		return true
 	}
-	answer, err := s.txn.Run(s.ctx, s.options(false), nil, func(tx txn.Tx) ([]byte, bool, error) {
-		answer, commit, err := s.attempt(tx)
-		return answer, commit && holds(answer), err
-	})
-	s.attempts, s.answer, s.last = 0, nil, s.txn.Last()
-	if s.last.Attempts++; err != nil || holds(answer) {
+	sum := sha256.Sum256(answer)
+	return bytes.Equal(sum[:], p.shown)
+}
+
+// commitByReplay ends the open transaction. It is 40001 only if that conflicts, and no other attempt
+// can give the answers that it gave.
+func (s *Session) commitByReplay() error {
+	s.program.ops, s.program.commit, s.program.shown = s.replay.ops, true, s.replay.shown.Sum(nil)
+	s.program.drawSeed()
+	defer func() {
+		s.program.shown = nil
+		s.forgetPending()
+	}()
+	// A small one goes first as a program, which need not wait for a turn on a hot row. The open
+	// transaction is kept meanwhile, since answers such as the time never come twice.
+	if encoded := s.program.encode(nil); encoded != nil {
+		aside := s.db.NewSession()
+		defer aside.Close()
+		if decided, err := s.runReplay(aside, encoded); decided {
+			s.open.Rollback()
+			s.open = nil
+			return err
+		}
+	}
+	conflict := s.commitAsRun()
+	if conflict == nil || pgerr.From(conflict).Code != pgerr.SerializationFailure {
+		return conflict
+	}
+	if decided, err := s.runReplay(s.txn, nil); decided {
 		return err
+	}
+	return conflict
+}
+
+// runReplay reports false if the answers have changed, and so nothing has been committed.
+func (s *Session) runReplay(in txn.Session, encoded []byte) (decided bool, err error) {
+	answer, err := in.Run(s.ctx, s.options(false), encoded, s.attemptFunc)
+	s.attempts, s.answer, s.last, s.summed = 0, nil, in.Last(), true
+	if s.last.Attempts++; err != nil || s.program.allows(answer) {
+		return true, err
 	}
 	for len(answer) > 0 {
 		kind, body, rest := nextRecord(answer)
 		if answer = rest; kind == recordError {
 			_, failure := decodeReport(body)
-			return failure
+			return true, failure
 		}
 	}
-	return conflict
+	return false, nil
 }
 
 func (s *Session) recordSavepointOp(kind opKind, index int) {

@@ -1,12 +1,18 @@
 package session
 
 import (
+	"strings"
 	"testing"
 
 	"tidewater/internal/txn/txntest"
 )
 
 func TestQueryWithCopyOutlivesAConflict(t *testing.T) {
+	t.Run("as a program", func(t *testing.T) { testCopyAndConflict(t, "") })
+	t.Run("too large for that", func(t *testing.T) { testCopyAndConflict(t, strings.Repeat(" ", maxProgram)) })
+}
+
+func testCopyAndConflict(t *testing.T, padding string) {
 	const (
 		add  = "UPDATE c SET n = n + 1 WHERE id = 1"
 		load = "COPY c FROM STDIN"
@@ -17,17 +23,18 @@ func TestQueryWithCopyOutlivesAConflict(t *testing.T) {
 		{"BEGIN; " + add + "; SAVEPOINT a; " + load + "; ROLLBACK TO a; " + add + "; COMMIT", add,
 			"BEGIN, UPDATE 1, SAVEPOINT, COPY 1, ROLLBACK, UPDATE 1, COMMIT, I", "(1, 3)"},
 		{add + "; " + load, "INSERT INTO c VALUES (2, 7)", "UPDATE 1, COPY 1, 23505, I", "(1, 0), (2, 7)"},
+		{"SELECT clock_timestamp(), random(); " + load, add, "SELECT 1, COPY 1, I", "(1, 1), (2, 0)"},
 		// What the client has been told is no longer so.
 		{add + " RETURNING n; " + load, add, "UPDATE 1, COPY 1, 40001, I", "(1, 1)"},
 		{add + "; " + load, "DELETE FROM c; INSERT INTO c VALUES (3, 0)", "UPDATE 1, COPY 1, 40001, I", "(3, 0)"},
 	} {
-		db := txntest.New(txntest.Options{})
+		db := txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()})
 		s, out := start(t, db)
 		s.Query([]byte("DROP TABLE t; CREATE TABLE c (id int PRIMARY KEY, n int); INSERT INTO c VALUES (1, 0)"))
 		other, _ := start(t, db)
 		out.words = nil
 		s.Query([]byte(c.query))
-		s.CopyData([]byte("2\t0\n"))
+		s.CopyData([]byte("2\t0" + padding + "\n"))
 		if c.meanwhile != add {
 			other.Query([]byte("UPDATE c SET n = n"))
 		}

@@ -96,7 +96,7 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	case r.strayed:
 		return appendRecord(buf, recordNeedsGateway, ""), false, nil
 	case err == nil:
-		return answer, p.commit, nil
+		return answer, p.commit && p.allows(answer), nil
 	case r.op.guarded:
 		return appendRecord(buf, recordRecoverable, ""), false, nil
 	}

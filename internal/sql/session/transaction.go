@@ -97,16 +97,21 @@ func (s *Session) commitOpen(commit bool) {
 	}
 	s.dropPortals(0)
 	s.startStatement(s.settings)
-	s.open.SetContext(s.ctx)
-	err := s.open.Commit()
-	s.open, s.last, s.summed = nil, s.txn.Last(), true
-	if err != nil && s.replay != nil && pgerr.From(err).Code == pgerr.SerializationFailure {
-		err = s.commitByReplay(err)
+	end := s.commitAsRun
+	if s.replay != nil {
+		end = s.commitByReplay
 	}
-	if err != nil {
+	if err := end(); err != nil {
 		s.block = noBlock
 		s.abort(err)
 	}
+}
+
+func (s *Session) commitAsRun() error {
+	s.open.SetContext(s.ctx)
+	err := s.open.Commit()
+	s.open, s.last, s.summed = nil, s.txn.Last(), true
+	return err
 }
 
 func (s *Session) rollbackOpen() {
