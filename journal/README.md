@@ -29,6 +29,7 @@ Start with the first three.
 | [literals](literals.md) | How do queries with values in their text share a plan? |
 | [schema-checks](schema-checks.md) | Which transactions must a schema change abort? |
 | [online-indexes](online-indexes.md) | How is an index built while traffic runs? |
+| [other-applications](other-applications.md) | What did schemas other than Ferrolink's show? |
 | **Testing and operating** | |
 | [simulator](simulator.md) | How are rare races found, and which were? |
 | [sql-against-postgres](sql-against-postgres.md) | How do we know that an answer is PostgreSQL's? |

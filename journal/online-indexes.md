@@ -52,3 +52,23 @@ or after its node had been cut off, and duplicates then committed (21354f8).
 | **a build has no name and no effect until it is published** | both build, and the first to publish wins; the other starts its statement again, and gets the ordinary answer |
 
 For the same reason a writer no longer fails on a build's constraint. It commits, and the build fails.
+
+## Fewer round trips
+
+A 30-minute fault check failed on a `CREATE INDEX` that took 11.3 s under `spread`, on slow disks. Each step of a build asked for a
+fresh snapshot and then committed, and a table of 12,000 rows took six steps. Since 3b1e646:
+
+- A table of up to 200 rows is indexed in the transaction that names the index. That is small enough to be run again beside the
+  adjudicator, so writers cannot make it lose. A larger bound would have it take turns, and stop the table's writers for a round trip.
+- No step asks for a fresh snapshot. Any that has the step before is fresh enough (`txn.Options.Since`).
+- A plain index starts with the largest batch, and its last repair is part of publishing. Up to 12,000 rows take three commits.
+
+Nine nodes under `spread`, 18 writers, every disk at central delayed by 2 s, statements sent there; alternately, on a shared machine:
+
+| seconds | 5a9ab54 | 9e24036 |
+| --- | --- | --- |
+| an index on 12,000 busy rows | 2.98, 3.68, 4.20 | 2.47, 1.46, 2.41 |
+| a unique index on one row | 1.60, 1.62, 1.88 | 0.39, 0.39, 0.39 |
+
+We did not reproduce the 11.3 s. In our runs only the first commit after the fault was slow, at about 3 s, and the rest took their usual time.
+A build that begins with the fault pays that too. A unique index on 1,000 rows that 18 writers keep changing still took 5.4 s, and 6.6 s before.

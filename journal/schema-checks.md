@@ -63,3 +63,28 @@ The `UPDATE` above, on 2,000 rows in pens of three, from 30 `pgbench` clients at
   after them 35 to 47 ms, with sites 10 ms apart.
 - Only the decider tests a filter. Where a table is spread over adjudicators, the others hold the whole span until it has decided.
 - The stores still send the gateway every row of a scan.
+
+## Many changes at once
+
+All schema changes conflict, on the catalog's row, and they took turns. Now a one-message change carries its program and is run again beside
+the adjudicator (3b1e646). Twelve clients at three sites each create and fill a table, index it and drop it, for 20 s; alternately, three times:
+
+| | 5a9ab54 | 9e24036 |
+| --- | --- | --- |
+| `auto`: statements done | 204, 201, 198 | 2,478, 2,673, 2,685 |
+| longest wait in s | 2.4, 2.5, 2.3 | 0.3, 0.3, 0.2 |
+| `spread`: statements done | 73, 73, 73 | 174, 180, 177 |
+| refused with 53000 | 8, 6, 11 | 0, 0, 0 |
+| longest wait in s | 11.9, 17.1, 12.1 | 2.6, 2.6, 2.6 |
+
+What we got wrong on the way:
+
+- We let any request that writes the schema be planned anew. The simulator failed 10 seeds of 135, since such a request may
+  have brought along an unchecked part of the catalog. The rule is now that it has nothing unchecked.
+- Under `spread` a change that found nothing to do went to another decider, and starved there. Whoever reads the catalog's row now goes to its owner.
+- A statement's first use on a node travelled without its random seed. Every rerun then wanted new keys, and new holds.
+- To judge by their rate, a rerun takes about 5 ms with 250 tables. With 250 clients changing the schema, a bystander's median wait was 0.38 to 1.13 s.
+  Such reruns now get a quarter of the adjudicator's time: the median was 0.08 s, the longest 0.20 to 0.43 s, and the changes went at a third of the rate.
+
+A change that is too large to be run again still takes turns: one that loads more than about 500 rows, or any once the catalog passes about 128 KiB.
+Under `spread`, a dozen clients that each create a table and load thousands of rows in one transaction still get 53000.
