@@ -35,3 +35,11 @@ second's writes to its table and bucket, since they are not sorted.
   adjudicator's 5.5 a commit, nearly all cache misses, and gave way to an open-addressed table (9c665c3).
 - That removing log files needs no sync. The simulator brought an older one back after a power loss, and the
   restart stopped reading at the gap (5f79cbd).
+- That a table's rows change only by writes to it. The stores discard those of a table that is dropped or truncated. A late
+  check then read one as absent, the gateway's cache kept that, and a reader with an older snapshot was told that the row
+  did not exist. A drop now counts as a write. Review found it; no check drops a table under an open reader.
+- That an answer which is late is lost. A site that came back over a link of 5 Mbit/s asked again for a 5.7 MB commit every few
+  seconds, dropped each copy as it arrived, and had nothing after 52 s. Using late answers got the commit there, but the
+  copies still filled the link for over 52 s. The transport now says when a large frame is trickling in, and nobody asks again
+  meanwhile (cf4b7b4): 19 s, where the link allows 9. Three nodes and 57 MB at 40 Mbit/s took 36 s, where it allows 12.
+  Each is one run, on a busy machine.
