@@ -34,8 +34,16 @@ func (r *rig) harm(change func(data []byte) []byte) {
 	}
 }
 
-func filledRig(t *testing.T) *rig {
+// quietRig waits for the census. One that began late would read the files that the test is about to
+// damage, and the sound blocks would stay in the cache.
+func quietRig(t *testing.T) *rig {
 	r := newRig(t)
+	<-r.writer.engine.(*pebbleEngine).census.ended
+	return r
+}
+
+func filledRig(t *testing.T) *rig {
+	r := quietRig(t)
 	var writes []keys.Write
 	for n := range 40 {
 		writes = append(writes, keys.Write{Key: testKey(n), Value: bytes.Repeat([]byte{byte(n)}, 3000)})
@@ -155,7 +163,7 @@ func TestDamageThatOnlyACompactionMeets(t *testing.T) {
 
 // Pebble's own check of this block would take a minute, so the test asks whose check it was.
 func TestDamageToALargeBlockIsFoundAtOnce(t *testing.T) {
-	r, wide := newRig(t), bytes.Repeat([]byte("wide"), 1<<20)
+	r, wide := quietRig(t), bytes.Repeat([]byte("wide"), 1<<20)
 	for n := range 2 {
 		r.commit(time.Second, &cluster.View{}, keys.Write{Key: testKey(n), Value: wide})
 	}
