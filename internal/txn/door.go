@@ -127,7 +127,7 @@ func (g *Gateway) admit() error {
 		return g.unavailable("serve")
 	}
 	g.Counters.Refused.Add(1)
-	return errOverloaded
+	return ErrRefused
 }
 
 // pause notes a refusal, and returns for how long to hold it back.
@@ -155,8 +155,9 @@ func (d *door) release(now time.Duration) {
 
 func (d *door) share() uint32 { return min(d.own.Load(), d.others.Load()) }
 
-// errOverloaded is made once, since refusing must cost next to nothing.
-var errOverloaded = &pgerr.Error{
+// ErrRefused is the door's answer to a request of which nothing has been kept or sent. It is made once,
+// since refusing must cost next to nothing.
+var ErrRefused = &pgerr.Error{
 	Code:    pgerr.Overloaded,
 	Message: "the cluster is overloaded, and has refused this request without starting it",
 	Hint:    "Try again after a pause. The metric tidewater_admitted_share says how much each node admits.",

@@ -153,7 +153,7 @@ func (s *session) admit() error {
 		return nil
 	}
 	err := s.g.admit()
-	if err == errOverloaded {
+	if err == ErrRefused {
 		if pause := s.g.door.pause(s.opts.Digest); pause > 0 {
 			return cmp.Or(s.call(&refusalCall{s.parker, s.g.env.Now() + pause}), err)
 		}

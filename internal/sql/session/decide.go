@@ -150,6 +150,10 @@ func (s *Session) run() {
 			s.encoded, s.answer = nil, nil
 			s.buildOnline()
 			return
+		} else if err == txn.ErrRefused {
+			s.encoded = reuse(encoded)
+			s.refuse(err)
+			return
 		} else if err != nil {
 			// A request that has failed may still be on its way, so its buffers are not used again.
 			s.encoded, s.answer = nil, nil
