@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/actor"
+	"tidewater/internal/keys"
 	"tidewater/internal/transport"
 )
 
@@ -87,6 +88,10 @@ func (t *tenure) takeTurn(x *txn) {
 // reserve makes a claim a reservation. Those who wait for it look again, and so let go of the rest.
 func (t *tenure) reserve(c *claim) {
 	t.withdraw(c)
+	// Its name is left out, or the client could not ask what became of it without missing its turn.
+	for i := range c.items {
+		c.items[i].own = c.items[i].own && c.items[i].key.Table() != keys.NameTable
+	}
 	t.claims.enter(c, reserved)
 }
 

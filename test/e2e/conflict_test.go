@@ -196,8 +196,10 @@ func testPlaceInLineOutlastsOtherRequests(t *testing.T, l *lab.Lab) {
 		}
 		defer won.Store(true)
 		c := connect(t, l, "east")
-		for _, between := range []string{"SELECT n FROM busy WHERE id = 2", "SELECT * FROM tidewater.outcome(gen_random_uuid()::text)"} {
+		for round, between := range []string{"SELECT n, '%s' FROM busy WHERE id = 2", "SELECT * FROM tidewater.outcome('%s')"} {
 			for attempt := 1; ; attempt++ {
+				name := fmt.Sprintf("busy-%d-%d", round, attempt)
+				c.must("SET tidewater.next_name = '%s'", name)
 				c.must("BEGIN; UPDATE busy SET n = n + 1 WHERE id = 1")
 				answer := c.answer("COMMIT")
 				if answer == "COMMIT" {
@@ -206,7 +208,7 @@ func testPlaceInLineOutlastsOtherRequests(t *testing.T, l *lab.Lab) {
 				if answer != "ERROR 40001" || attempt == 5 {
 					t.Fatalf("with %s in between, attempt %d ended with %s", between, attempt, answer)
 				}
-				c.must("%s", between)
+				c.must(between, name)
 			}
 		}
 	})
