@@ -15,6 +15,7 @@ import (
 // window an entry whose row nobody has read yet. Asking a store for each would keep the queue for a local
 // round trip, and so allow a few hundred commits a second. But an entry's value is its row's key. So when
 // a rerun misses a key that a window gave it, the rows of the next entries are fetched into a stock.
+// Like windows, that happens only where one adjudicator owns all keys, so a stocked row needs no hold.
 
 const (
 	// The stock is filled stockRows at a time, with rows of up to maxStockRow, and is used for stockLife.
