@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"time"
 
 	"tidewater/internal/cluster"
@@ -46,8 +47,8 @@ const (
 	// If the node now serves so much less than it used to, it goes by the present.
 	slump = 1.2
 	// Refusing takes time too, and a flood of it keeps the waits long however little is admitted. So below
-	// enough of the most that the node has lately served, their target rises, by up to mostLenient times.
-	enough, mostLenient = 0.75, 2.5
+	// enough of the most that the node has lately served, their target rises steeply, by up to mostLenient times.
+	enough, mostLenient = 0.88, 2.5
 	// It rises that far also for retryMemory after more than retrying of the refused had been refused
 	// before. Such clients wait no less for it, and their backlog shrinks fastest with the node at full stretch.
 	retrying, retryMemory = 0.03, 20 * time.Second
@@ -184,7 +185,7 @@ func (v *valve) lateness() float64 {
 	}
 	late := max(excess/float64(targetExcess), min(excess/float64(crowdedExcess), float64(v.crowding)/crowded))
 	if short := float64(enough * v.best / max(v.used, 1)); v.shut && short > 1 {
-		late /= min(short*short, mostLenient)
+		late /= min(math.Pow(short, 4), mostLenient)
 	}
 	return late
 }

@@ -90,7 +90,7 @@ func TestValveHoldsItsRateWhenClientsTryAgain(t *testing.T) {
 func TestValveKeepsServingWhenRefusingDoesNotShortenWaits(t *testing.T) {
 	withEachLag(t, func(t *testing.T, p *plant) {
 		p.base = 130 * time.Millisecond
-		if least, _ := p.offer(20_000, 20*time.Second); least < 4500 {
+		if least, _ := p.offer(20_000, 20*time.Second); least < 6500 {
 			t.Errorf("it admitted only %.0f a second at one time, and can serve 10,000", least)
 		}
 	})
