@@ -41,6 +41,25 @@ digests of what it has refused, and holds a second refusal back for 500 ms; and 
 Before the latter, a backlog of 4 s stood for the rest of a run at 65,000 a second. With it, one of 2 s drained in 5 s at 60,000, on a faster host.
 That is one run each, and retries after a real fail-over were not measured again.
 
+## A backlog that outlasts its excuse
+
+Those rules still had the collapse of [full-size.md](full-size.md) in them. We added to the valve's tests a model of clients that try
+again, at nine tenths of the capacity, with a refusal costing a quarter of a request. After a pause of 10 s, on 6,000 connections, a
+backlog of 90,000 had grown to 188,000 two minutes later. Now, if the strain has lasted ever since a pause and those who are refused come back,
+the backlog is excused for another 25 s. It then drains within 1.25 times the time that it would with no door. The price is that
+a lasting overload which begins with a pause, from clients that try again, mostly waits and is seldom refused. Only the model has shown either.
+
+The model's feedback is late by 150 ms, or by 300 ms in either of two ways. Mild strain with no pause before it is still borne for only 2.8 s.
+
+## The worst second
+
+With 160,000 a second offered, the worst seconds came while the generator's backlog was being refused, at up to 195,000 a second, and
+after it, as the valve went on cutting for waits that the refusals caused. It bore longer waits only once it served under 75% of its best, which is the target itself. It now begins
+at 88%, and more steeply (`ea298d2`). In turn on one machine, for 28 s each, the worst second had 42, 40 and 63 thousand commits before,
+and 60, 60 and 66 after. The host was very busy in the run with 40. On another busy host, the old rule had wound down to 31 and 39 thousand.
+
+A profile of such a run has 28% of the CPU in the clients' two system calls, which a refusal needs too.
+
 ## Measured
 
 `bench/targets confined overload` at `3fefd4c`, on two machines:

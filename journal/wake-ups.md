@@ -96,6 +96,20 @@ These lost, in two or three runs each:
 | rounds of 7 ms with two quick steps (1b4673c), on a busy host | 239, 250 | 273, 237 | p50 of 18-19 ms |
 | three threads a node | 191, 197, 184 | 218, 196, 197 | p99 of 37, 49, 45 ms against 68, 24, 23 |
 
+## Third attempt: nothing worth its price
+
+At `66abcfc` the profile is flat. Of 186 µs, the clients' two system calls take 15%, the scheduler 11%, messages between nodes about 10%,
+SQL with its reads 16%, and writing the stores 10%. We aimed at 175, and tried three things. A million cards, 12 s, in turn on one quiet machine:
+
+| | µs a commit | p50 | |
+| --- | --- | --- | --- |
+| `66abcfc` | 160, 160, 157 | 12 | |
+| fresh reads ask the slowest voter only every 25 ms (`fab08ad`) | 159, 164, 156 | 12 | no gain, and reads took 1 ms more; reverted |
+| that, with log entries every 5 ms | 158, 154, 152 | 13 | too near the 15 ms that p50 may have |
+| that commit, compiled with its own profile | 157, 149, 158 | 12 | within the noise, and would tune the build to one workload |
+
+We had reckoned the first at 3%, since it saves about a tenth of all messages. So a message is not what costs, if its thread wakes anyway.
+
 ## What is left
 
 At 5f13f0c, of 216 µs on a busy host: sessions 79, of which 24 are their two system calls; the scheduler 31; reading the stores 21;
