@@ -35,6 +35,8 @@ const (
 	// A pause excuses pauseWeight times its length beyond leastPause, and a new epoch at least epochExcuse.
 	leastPause, pauseWeight = 400 * time.Millisecond, 14
 	epochExcuse, maxExcuse  = 7 * time.Second, 25 * time.Second
+	// Strain that outlasts this many more excuses is no backlog, but more load than the node can take.
+	maxReprieves = 4
 )
 
 // How the valve moves once it is refusing.
@@ -88,8 +90,8 @@ type valve struct {
 	// paused is for how long hardly anything has been answered.
 	standing, excused, paused time.Duration
 	epoch                     cluster.EpochNumber
-	// recovering says that there has been strain ever since the last excuse ran out.
-	recovering bool
+	// reprieves is how often an excuse may yet be renewed. They lapse when the strain does.
+	reprieves int
 
 	shut bool
 	// probe is the rate's part that is due to probing, and spare for how long all has been admitted.
@@ -105,8 +107,8 @@ func (v *valve) adjust(s signs) (now, usual float64) {
 	strain := v.strain(s.QueueElsewhere)
 	// If those who are refused a pause's backlog come back, refusing only takes the time that would
 	// work it off. So it is excused again.
-	if v.shut && v.recovering && v.retried() {
-		v.shut, v.excused = false, maxExcuse
+	if v.shut && v.reprieves > 0 && v.retried() {
+		v.shut, v.excused, v.reprieves = false, maxExcuse, v.reprieves-1
 	}
 	if !v.shut {
 		if v.bears(strain, s) {
@@ -196,12 +198,14 @@ func (v *valve) bears(strain float64, s signs) bool {
 	if v.paused += pressureEvery; s.Waiting <= busyGateway || float64(s.Answered) >= float64(v.used)*pressureEvery.Seconds()/10 {
 		v.paused = 0
 	} else if v.paused > leastPause {
-		v.excused = min(v.excused+pauseWeight*pressureEvery, maxExcuse)
+		v.excused, v.reprieves = min(v.excused+pauseWeight*pressureEvery, maxExcuse), maxReprieves
 	}
 	if s.epoch != v.epoch && v.used >= leastOffered {
-		v.excused = max(v.excused, epochExcuse)
+		v.excused, v.reprieves = max(v.excused, epochExcuse), maxReprieves
 	}
-	v.recovering = v.excused > 0 || v.recovering && strain >= 0.5
+	if v.excused == 0 && strain < 0.5 {
+		v.reprieves = 0
+	}
 	switch v.epoch = s.epoch; {
 	case strain < 0.5 || v.excused > 0:
 		v.standing = max(v.standing-pressureEvery, 0)

@@ -222,6 +222,19 @@ func TestValveRefusesABacklogThatIsNotSentAgain(t *testing.T) {
 	})
 }
 
+func TestValveDoesNotExcuseAnOverloadForEver(t *testing.T) {
+	withEachLag(t, func(t *testing.T, p *plant) {
+		p.offer(8000, 5*time.Second)
+		p.epoch++
+		const offered = 20_000 * float64(pressureEvery) / float64(time.Second)
+		for elapsed := time.Duration(0); elapsed < 5*time.Minute; elapsed += pressureEvery {
+			if p.look(offered, offered/10, 15_000); elapsed > 150*time.Second && p.shares[0] == 1 {
+				t.Fatalf("%v after a new epoch it still admits twice what it can serve", elapsed)
+			}
+		}
+	})
+}
+
 func TestValveTellsAHiddenQueueFromClientsThatRetry(t *testing.T) {
 	for _, c := range []struct {
 		name              string
