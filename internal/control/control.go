@@ -81,7 +81,7 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 		}
 		found.epoch = *founding
 	}
-	c.epoch = &found.epoch
+	c.epoch, c.began = &found.epoch, now
 	c.council = c.takeSeat(found.council)
 	c.publish(now)
 	c.tellCores()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
 )
@@ -60,6 +61,15 @@ func TestContendedTableIsGathered(t *testing.T) {
 		s.runFor(time.Second)
 		took := burst()
 		s.expect(took < 250*ms, "they no longer queue, but they took %v", took)
+
+		s.runFor(cluster.GatherFor / 2)
+		burst()
+		s.runFor(cluster.GatherFor * 2 / 3)
+		for _, m := range s.machines {
+			m.losePower()
+		}
+		s.startAll()
+		s.expect(s.nextEpoch(10*time.Second).Owners().Gathered(cardTable), "they stay gathered through a restart")
 	}, spread)
 }
 
@@ -76,6 +86,31 @@ func TestClientInLineIsNotLeftInDoubt(t *testing.T) {
 		s.expect(!last.over, "it is still in line")
 		defer s.isolate(s.west)()
 		s.gets(last, pgerr.SerializationFailure)
+	})
+}
+
+// One-message writers never leave the card alone, and a client sleeps between its tries for longer than
+// any reservation lasts.
+func TestClientThatBacksOffStillWins(t *testing.T) {
+	script(t, func(s *stage) {
+		won := false
+		for _, m := range s.machines {
+			m.process.spawn(func(c *client) {
+				for !won {
+					c.send(request{steps: []step{credit(1)}})
+				}
+			})
+		}
+		s.west.process.spawn(func(c *client) {
+			r := request{steps: []step{credit(1)}, interactive: true, pause: 400 * ms}
+			for r.tries = 1; c.send(r).err != nil; r.tries++ {
+				if c.sleep(2 * time.Second); r.tries == 5 {
+					c.fail("script", "a fifth try was lost")
+				}
+			}
+			won = true
+		})
+		s.within(time.Minute, "it has won", func() bool { return won })
 	})
 }
 

@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
@@ -19,9 +20,11 @@ type line struct {
 	ticket uint64
 	// floor is the least snapshot that shows what it last conflicted with.
 	floor clock.Timestamp
-	// reservation is where keys are being kept for it, if they are.
+	// reservation is where keys are being kept for it, if they are, and reserved is since when.
 	reservation decider
-	// standIn claims the keys of its last try, if that ran out of patience before its turn came.
+	reserved    time.Duration
+	// standIn claims the keys of its last try, if that ran out of patience before its turn came, or was
+	// not its first.
 	standIn *submitCall
 }
 
@@ -45,13 +48,15 @@ func newStandIn(call *submitCall) *submitCall {
 }
 
 // waitWithStandIn has a retry wait for its turn before it takes its snapshot. A statement may wait for only
-// so long, and a client has only five tries, so this doubles the line that it can get through.
+// so long, and a client has only five tries, so this doubles the line that it can get through. It also
+// renews the reservation of a client that has slept, which would otherwise miss every turn.
 func (s *session) waitWithStandIn() error {
-	call := s.line.standIn
-	if s.line.standIn = nil; call == nil || s.g.trouble(true) != "" {
+	call, lasts := s.line.standIn, s.line.reservation != (decider{}) && s.g.env.Now() < s.line.reserved+leaseSlack
+	if s.line.standIn = nil; call == nil || lasts || s.g.trouble(true) != "" {
 		return nil
 	}
 	call.parker, call.Checked, call.deadline = s.parker, s.g.frontier(), s.deadline()-verdictSlack
+	call.decider, s.line.reservation = s.line.reservation, decider{}
 	if err := s.call(call); err != nil {
 		return err
 	}

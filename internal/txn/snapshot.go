@@ -61,24 +61,31 @@ var errTooFar = errors.New("the rows are at another site")
 // tooFar reports whether a transaction that may be handed over should be, rather than read these
 // rows. While this site lacks a store, each step of a transaction may cost a round trip to borrow.
 // It is allowed one, since handing over costs the adjudicator, which all sites share, several runs.
-// It is allowed two if the adjudicator may have to borrow as well, though it does many at a time.
+// It is allowed two if the adjudicator must borrow as well, though it does many at a time. Where
+// adjudicators are in several sites, each step would cost them a round trip for holds, and more.
 func (s *session) tooFar(rows []recent.Row) bool {
 	view := s.g.board.View.Load()
 	if !s.mayHandOver || !slices.ContainsFunc(rows, func(r recent.Row) bool { return !store.Near(view, r.Key.Bucket(), s.at) }) {
 		return false
 	}
+	site, allowed := decidingSite(view.Epoch), 1
+	if site == view.Self().Site {
+		allowed = 2
+	}
 	s.borrowed++
-	return (s.borrowed > 2 || s.borrowed > 1 && decidedElsewhere(view)) && len(rows) <= smallAttempt && s.rerunnable([]byte{}, nil)
+	return s.borrowed > allowed && site != "" && len(rows) <= smallAttempt && s.rerunnable([]byte{}, nil)
 }
 
-// decidedElsewhere reports whether all adjudicators are in one site, which is not this one.
-func decidedElsewhere(view *cluster.View) bool {
-	e := view.Epoch
+// decidingSite returns the site that has all the adjudicators, or "".
+func decidingSite(e *cluster.Epoch) cluster.Site {
 	if len(e.Logs) == 0 {
-		return false
+		return ""
 	}
 	site := e.SiteOf(e.Logs[0].Adjudicator().Node)
-	return site != view.Self().Site && !slices.ContainsFunc(e.Logs, func(l cluster.Log) bool { return e.SiteOf(l.Adjudicator().Node) != site })
+	if slices.ContainsFunc(e.Logs, func(l cluster.Log) bool { return e.SiteOf(l.Adjudicator().Node) != site }) {
+		return ""
+	}
+	return site
 }
 
 // Prefetches implements Tx.

@@ -18,7 +18,8 @@ const (
 	// A reservation is short at first, since the client may never come back. After that it has room
 	// for the one-second attempt that the contract allows. Round trips to the decider are added.
 	firstLease = 400 * time.Millisecond
-	laterLease = 1100 * time.Millisecond
+	laterLease = time.Second + leaseSlack
+	leaseSlack = 100 * time.Millisecond
 	// slowestRate, in bytes a second, gives a large commit more than the usual patience.
 	slowestRate = 5 << 20
 )
@@ -141,7 +142,10 @@ func (s *session) submit() (*commitlog.Commit, error) {
 		case ruling == adjudicator.Busy:
 			s.line.standIn = newStandIn(call)
 		case ruling == adjudicator.Reserved:
-			s.line.reservation = call.decider
+			s.line.reservation, s.line.reserved = call.decider, s.g.env.Now()
+			if !s.oneMessage && s.line.tries > 0 {
+				s.line.standIn = newStandIn(call)
+			}
 		}
 		s.line.floor = call.verdict.Floor
 		s.line.tries++
