@@ -101,6 +101,8 @@ most of the council is prompt (4c6d250).
 - That losing a site would be the hard case. Losing one node is slower: its neighbours borrow its rows from
   another site, one round trip for each step of a transaction. A transaction now borrows once, and is then
   handed to the adjudicator to finish (f56ad94).
+- That handing over would also pay under `spread`, from the third borrowed step on (a5cbf7c). There each step of a rerun waits for holds as well
+  as rows, and the borrowing site's p99 went from about 480 to 1,150 ms. We took it back.
 - That a member which refuses a candidate's shorter log should stand at once. The very first cluster never
   formed: two members deposed each other for ever, each a round trip before the other could commit.
 - That the council's order of who acts could rest on gossip about who has a seat. At the founding that news is

@@ -78,5 +78,5 @@ statement now waits in line too, which brings the limit to about a minute.
 At first it was simply the connection's next transaction. A black-box test then sent `SELECT 1`, as pools do, or asked `tidewater.outcome` between
 two tries. That used up the reservation, and on a row with one-message writers the client lost 11 tries of 11. Now its place is set aside for a transaction
 that is read-only or comes in one message, and given up only if that one writes (7a2b297). The price is that a client which gives up and then only reads
-leaves its keys reserved until the lease ends, half a second or a little more. We did not lengthen the lease for clients that sleep between tries: one slow
-client could then stop a hot row for seconds.
+leaves its keys reserved until the lease ends, half a second or a little more. A client that slept for over a second between tries never won either. A longer
+lease would let one slow client stop a hot row for seconds, so from its third try on it renews its reservation when it wakes, for one more round trip.

@@ -170,7 +170,12 @@ func (t *tenure) tryGrant(c *claim) {
 	for i := range c.spans {
 		span := &c.spans[i]
 		m.tooOld = m.tooOld || !t.coversSpan(span, span.own)
-		m.newer = append(m.newer, recent.Newest(slices.Collect(t.memory.newerIn(span.span, span.own, span.asOf)))...)
+		// A row may have matched a filter only for a while. That matters unless a rerun takes the newest.
+		versions := slices.Collect(t.memory.newerIn(span.span, span.own, span.asOf))
+		if c.rerunnable {
+			versions = recent.Newest(versions)
+		}
+		m.newer = append(m.newer, versions...)
 	}
 	if m.stale = len(m.newer) > 0; !c.rerunnable && len(c.spans) == 0 || len(m.newer) > maxNewerRows {
 		m.newer = nil

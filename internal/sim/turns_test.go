@@ -30,6 +30,22 @@ func TestOnlyAWriteThatMeetsAPredicateConflicts(t *testing.T) {
 	})
 }
 
+// A card comes to match and ceases to. Its owner must report both versions, wherever the decider is.
+func TestRowThatPassesThroughAPredicateConflicts(t *testing.T) {
+	script(t, func(s *stage) {
+		for i, owner := range s.machines {
+			card := s.card(owner, 0)
+			s.commit(s.west, credit(card))
+			op := s.submit(s.east, request{steps: []step{{kind: sift, arg: 1}, {kind: claim, row: uint8(i)}}, interactive: true, pause: time.Second})
+			s.runFor(1300 * ms)
+			s.commit(s.west, credit(card))
+			s.commit(s.west, credit(card))
+			s.gets(op, pgerr.SerializationFailure)
+			s.runFor(2 * time.Second)
+		}
+	}, spread)
+}
+
 func TestOnlyAChangeOfItsOwnDefinitionsConflicts(t *testing.T) {
 	script(t, func(s *stage) {
 		onCards, onClaims := s.submit(s.east, slowly(credit(1))), s.submit(s.west, slowly(step{kind: claim}))
