@@ -18,6 +18,7 @@ Start with the first three.
 | [holds](holds.md) | Who waits for whom, when transactions want the same keys? |
 | [stores](stores.md) | How are old versions of rows kept? |
 | [damage](damage.md) | What does a node do when it meets a corrupt block? |
+| [slow-site](slow-site.md) | Why did one slow site hold up the other two? |
 | **Speed** | |
 | [one-adjudicator](one-adjudicator.md) | How much can one thread decide? |
 | [rehearsals](rehearsals.md) | Can reruns be made side by side? We tried, and took it out |

@@ -46,8 +46,9 @@ That is one run each, and retries after a real fail-over were not measured again
 Those rules still had the collapse of [full-size.md](full-size.md) in them. We added to the valve's tests a model of clients that try
 again, at nine tenths of the capacity, with a refusal costing a quarter of a request. After a pause of 10 s, on 6,000 connections, a
 backlog of 90,000 had grown to 188,000 two minutes later. Now, if the strain has lasted ever since a pause and those who are refused come back,
-the backlog is excused for another 25 s. It then drains within 1.25 times the time that it would with no door. The price is that
-a lasting overload which begins with a pause, from clients that try again, mostly waits and is seldom refused. Only the model has shown either.
+the backlog is excused for another 25 s. It then drains within 1.25 times the time that it would with no door. Since 9a31090 that
+happens four times at most, or a lasting overload which began with a pause would never be refused. The price is that such an
+overload, from clients that try again, mostly waits for its first two minutes. Only the model has shown either.
 
 The model's feedback is late by 150 ms, or by 300 ms in either of two ways. Mild strain with no pause before it is still borne for only 2.8 s.
 
