@@ -38,6 +38,7 @@ func (r *rig) harm(change func(data []byte) []byte) {
 // damage, and the sound blocks would stay in the cache.
 func quietRig(t *testing.T) *rig {
 	r := newRig(t)
+	r.damaged = true
 	<-r.writer.engine.(*pebbleEngine).census.ended
 	return r
 }

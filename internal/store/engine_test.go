@@ -159,5 +159,10 @@ func openTestEngine(t *testing.T, fs vfs.FS, cacheBytes int64) Engine {
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(func() {
+		if err := engine.Damage(); err != nil {
+			t.Error(err)
+		}
+	})
 	return engine
 }

@@ -29,6 +29,8 @@ type rig struct {
 	fs     *vfs.MemFS
 	random *rand.Rand
 	states map[clock.Timestamp]map[string]recent.Row
+	// damaged says that the test harms the files on purpose.
+	damaged bool
 }
 
 func newRig(t *testing.T) *rig {
@@ -48,6 +50,9 @@ func (r *rig) boot(fs *vfs.MemFS) {
 	}
 	r.Store, r.fs = s, fs
 	r.t.Cleanup(func() {
+		if err := engine.Damage(); err != nil && !r.damaged {
+			r.t.Error(err)
+		}
 		s.Close()
 		if err := engine.Close(); err != nil {
 			r.t.Errorf("something is still open: %v", err)
