@@ -16,6 +16,9 @@ const (
 	threshold  = 85 * time.Millisecond
 	// When all clocks are stepped together, each disagrees with the others' last pings for a moment.
 	fenceAfter = 500 * time.Millisecond
+	// A node that starts takes no commits while another site's clock disagrees with its own, for up to
+	// probation. By then it has been fenced if its own is the wrong one.
+	probation = 3 * fenceAfter
 	// awaitClocksFor is how long a node that starts waits for all clocks, when no peer knows the time.
 	awaitClocksFor = 2 * time.Second
 )
@@ -41,6 +44,7 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 	// against has the offsets of the peers that are too far from our wall clock, and witnesses their sites.
 	var against []time.Duration
 	var witnesses []cluster.Site
+	c.doubted = false
 	for i := range c.epoch.Members {
 		member := &c.epoch.Members[i]
 		p := c.peers[member.ID]
@@ -55,6 +59,7 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 		if p.last.steady != 0 {
 			clusterTimes = append(clusterTimes, c.wall.Add(offset)+p.last.steady-p.last.wall)
 		}
+		c.doubted = c.doubted || member.Site != self && offset.Abs() > threshold
 		if offset.Abs() > threshold+doubt {
 			if against = append(against, offset); member.Site != self {
 				witnesses = appendNew(witnesses, member.Site)

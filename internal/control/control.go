@@ -51,6 +51,8 @@ type Control struct {
 	look, ping, complain actor.Every
 	probe                probe
 
+	// doubted says that some clock at another site seems too far from this one.
+	doubted bool
 	// fenced says what is wrong with the clock, if anything is.
 	fenced string
 	// suspectSince is since when the others' clocks have been against ours, and awaitingClocksSince
@@ -288,6 +290,8 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 	switch lag, missing := c.lag(view), member.Stores.Without(store.Durable).Len(); {
 	case !votes:
 		return cluster.CatchingUp, "it waits for an epoch in which its site votes"
+	case !c.everJoined && c.doubted && now < c.inTouchSince+probation:
+		return cluster.CatchingUp, "it has just started, and is comparing its time with the other sites'"
 	case !c.everJoined && c.namesFormerSelf():
 		return cluster.CatchingUp, "it waits for an epoch that does not count on what it had before it restarted"
 	case lag != "":

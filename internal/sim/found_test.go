@@ -220,6 +220,20 @@ func TestLeapInTimeExpiresNothing(t *testing.T) {
 	}, func(s *shape) { s.segmentBytes = 256 })
 }
 
+// A node that holds no role serves within a few pings of its start, which is sooner than it can be fenced.
+func TestNodeThatStartsWithAWrongClockNeverServes(t *testing.T) {
+	script(t, func(s *stage) {
+		m := s.site(0)[1]
+		m.kill()
+		s.runFor(3 * time.Second)
+		m.setClock(-135*ms, 0)
+		m.start()
+		s.expect(!s.runUntil(5*time.Second, m.serving), "it does not serve")
+		m.setClock(0, 0)
+		s.within(5*time.Second, "it serves", m.serving)
+	}, twoNodes)
+}
+
 // The council's second member is elected while the first is still only overdue, and then needs one round
 // trip to decide. The first member's empty entry at birth used to keep it from standing.
 func TestLosingTheCouncilsLeaderCostsNoElection(t *testing.T) {
