@@ -15,7 +15,7 @@ import (
 // whether there were new ones. A client that has failed often has them reserved with its rows.
 func (t *tenure) expand(x *txn) bool {
 	calm := t.claims.altering == 0 && t.memory.untouched(keys.SchemaTable, x.checked)
-	if x.expanded == len(x.relies) || calm && x.tries < urgentTries {
+	if x.expanded == len(x.relies) || calm && x.tries < lastChance {
 		return false
 	}
 	for _, d := range x.relies[x.expanded:] {

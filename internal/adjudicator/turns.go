@@ -22,6 +22,8 @@ const (
 	maxRest    = 3 * time.Second
 	// A client that has failed this often is not kept waiting for a rest.
 	urgentTries = 2
+	// After failing lastChance times and once more, a client has one try left of the five that it is promised.
+	lastChance = 3
 	// A one-message transaction stands in line as if it had come this much earlier. If its time runs
 	// out it has failed, whereas an interactive one tries again, and keeps its place.
 	headStart = 4 * time.Second
@@ -88,9 +90,13 @@ func (t *tenure) takeTurn(x *txn) {
 // reserve makes a claim a reservation. Those who wait for it look again, and so let go of the rest.
 func (t *tenure) reserve(c *claim) {
 	t.withdraw(c)
-	// Its name is left out, or the client could not ask what became of it without missing its turn.
+	// Its name is left out, or the client could not ask what became of it without missing its turn. So are
+	// the definitions that it uses, but for its last try, or a schema change would wait for every such client.
+	keepsSchema := c.txn == nil || c.txn.tries >= lastChance
 	for i := range c.items {
-		c.items[i].own = c.items[i].own && c.items[i].key.Table() != keys.NameTable
+		item := &c.items[i]
+		table := item.key.Table()
+		item.own = item.own && table != keys.NameTable && (table != keys.SchemaTable || item.exclusive || keepsSchema)
 	}
 	t.claims.enter(c, reserved)
 }

@@ -105,6 +105,28 @@ func TestClientInLineIsNotLeftInDoubt(t *testing.T) {
 	})
 }
 
+// Clients of one card always have a reservation among them. A change of the definition that they use
+// must not wait for a moment without one.
+func TestSchemaChangeDoesNotWaitForReservations(t *testing.T) {
+	script(t, func(s *stage) {
+		done := false
+		for i := range 12 {
+			s.machines[i%3].process.spawn(func(c *client) {
+				for !done {
+					c.transact(request{steps: []step{credit(uint8(i % 4))}, interactive: true, pause: 400 * ms})
+				}
+			})
+		}
+		for range 4 {
+			s.runFor(10 * time.Second)
+			began := s.now
+			s.gets(s.submit(s.central, request{steps: []step{{kind: migrate, arg: 1}}, local: true}), "")
+			s.expect(s.now-began < 500*ms, "it is prompt, but it took %v", s.now-began)
+		}
+		done = true
+	})
+}
+
 // One-message writers never leave the card alone, and a client sleeps between its tries for longer than
 // any reservation lasts.
 func TestClientThatBacksOffStillWins(t *testing.T) {
