@@ -25,6 +25,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"tidewater/internal/check/history"
 )
 
@@ -196,7 +198,12 @@ func (r *run) createTables() (origin int64, err error) {
 	c := r.newClient(r.lab.nodes[0])
 	defer c.close()
 	for _, sql := range []string{schemaSQL, "SELECT count(*) FROM check_lists"} {
-		if _, err := c.query("set up", sql); err != nil {
+		// Beside a heavy load the door may refuse, which is no reason not to check.
+		_, err := c.query("set up", sql)
+		for deadline := time.Now().Add(time.Minute); refused(err) && time.Now().Before(deadline); {
+			_, err = c.query("set up", sql)
+		}
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -232,4 +239,9 @@ func (r *run) injectFaults(ctx context.Context, n *nemesis, kinds []faultKind) e
 		}
 	}
 	return nil
+}
+
+func refused(err error) bool {
+	answer, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && answer.Code == "53000"
 }
