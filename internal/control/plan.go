@@ -14,7 +14,8 @@ import (
 
 const (
 	// A node is given an adjudicator that others could have only after it has been well this long.
-	settleTime = 5 * time.Second
+	// If the epoch ends in any case, briefSettleTime will do, which saves a second pause soon after.
+	settleTime, briefSettleTime = 5 * time.Second, time.Second
 	// A site that has been away this long loses its votes, so that the other two can get over a
 	// restart without it. Until then it keeps them, so that it can stand in for either at once,
 	// unless its voter is known to have ended: a new process could not.
@@ -228,7 +229,8 @@ func (p *planner) adjudicators(ending bool) []cluster.Process {
 		fit = nil
 	}
 	for _, node := range fit {
-		if len(chosen) < count && p.grade(node.Node) >= least && !slices.Contains(chosen, node) {
+		well := p.grade(node.Node) >= least || ending && p.now >= p.peer(node.Node).wellSince+briefSettleTime
+		if len(chosen) < count && well && !slices.Contains(chosen, node) {
 			chosen = append(chosen, node)
 			p.because("%s can adjudicate", node.Node)
 		}
