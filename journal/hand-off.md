@@ -83,6 +83,9 @@ stood early, and it waited out 1.5 s if the loss came just after an epoch began.
 In the simulator, from the leader's pause to the next epoch took 1.07 s in an old epoch and 1.83 s in a new one, and now takes 0.92 s in both
 (`TestLosingTheCouncilsLeaderCostsNoElection`). A retry after a schema change could not be handed to the adjudicator either, and borrowed its rows one at a time; now it can.
 
+Under `spread` a second hand-off often followed a fail-over by 1.7 s, to give its ranges back to a node that had come back from an earlier fault. One write that met that, a schema
+change and borrowed rows took 2.2 s (9a31090). An epoch that ends in any case now takes in every node that has been well for a second (072a07d).
+
 **At peak on real machines it was not enough.** Sealing a silent leader's log took 0.94 s (6a6d986, measured before a rebase). We guessed that the followers' last
 entries, up to 4 MB, crawled over a connection that had been idle. So they now send 256 KiB at most, and ask for the rest at once
 (fa238a5, ae71ceb). It still took 0.63 s, and the pause 2.107 s (51841bd), so that guess is at best part of the cause. We did not skip

@@ -80,3 +80,14 @@ two tries. That used up the reservation, and on a row with one-message writers t
 that is read-only or comes in one message, and given up only if that one writes (7a2b297). The price is that a client which gives up and then only reads
 leaves its keys reserved until the lease ends, half a second or a little more. A client that slept for over a second between tries never won either. A longer
 lease would let one slow client stop a hot row for seconds, so from its third try on it renews its reservation when it wakes, for one more round trip.
+
+## Reservations starved schema changes
+
+In 30 minutes of faults under `spread`, `CREATE INDEX` took 11.3 s once (3fefd4c). We blamed the slow disks of that moment, and cut a build to three commits.
+The next such run had builds of 10.8 and 12.7 s (9a31090), one of them with no fault in force but an absent node. Only then did we trace the steps: filling took under
+a second, and publishing, a commit of six keys, took up to 3.1 s. It was waiting for a moment in which no client's reservation included the table's definition. And while a
+schema change waited, every new reservation came to include it.
+
+A definition is reserved only so that a schema change cannot cost a client its fifth try. So it is now left out until that try (4bac3bf). Beside the check's
+clients, on 14,000 rows, builds took 2.4 to 4.4 s before and 1.2 to 1.6 s after: four and three builds, in one run of each. The price is that a client has no try to
+spare if two schema changes of its table abort two tries running.
