@@ -89,5 +89,5 @@ a second, and publishing, a commit of six keys, took up to 3.1 s. It was waiting
 schema change waited, every new reservation came to include it.
 
 A definition is reserved only so that a schema change cannot cost a client its fifth try. So it is now left out until that try (4bac3bf). Beside the check's
-clients, on 14,000 rows, builds took 2.4 to 4.4 s before and 1.2 to 1.6 s after: four and three builds, in one run of each. The price is that a client has no try to
+clients, on 14,000 rows, builds took 2.4 to 4.4 s before and 0.9 to 1.6 s after: four and five builds, in one run of each. The price is that a client has no try to
 spare if two schema changes of its table abort two tries running.

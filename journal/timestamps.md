@@ -54,5 +54,8 @@ We could have had each store keep its own account of running time. That needs a 
 Instead, an epoch that begins over a minute after its predecessor's cut says so (`Epoch.Resumed`), and the ages of names and
 history count from then. The price is that after a real outage they are kept for up to twice as long. Timestamps stay ahead,
 since they cannot go back.
-- That fencing within a second was soon enough at a start, too. A node with no role serves after a tenth of a second, so one whose clock had been wrong since before it started
-  committed for 0.8 s, and `tidewater check` failed. A node that starts now waits up to 1.5 s while any other site's clock disagrees with its own (0d1720f).
+
+## When one clock is wrong at boot
+
+We guessed that fencing within a second was soon enough at a start, too. A node with no role serves after a tenth of a second, so one whose clock had been wrong since before it started
+committed for 0.8 s, and `tidewater check` failed. A node that starts now waits up to 1.5 s while any other site's clock disagrees with its own (0d1720f).
