@@ -63,6 +63,8 @@ A profile of such a run has 28% of the CPU in the clients' two system calls, whi
 
 ## Measured
 
+[The benchmarks](../bench/README.md#targets) have the runs with these rules, whose worst seconds were 74 to 76% of the held load.
+
 `bench/targets confined overload` at `3fefd4c`, on two machines:
 
 | held | offered | commits a second | in the worst second | shares, of 45/35/20% | most memory | on target again |

@@ -18,7 +18,7 @@ A profile of that second had the log's leader copying entries into its link to e
 The log had grown by 4 MB since east's last answer. A sudden delay looks like a cut, so for a moment messages go through a relay, and
 some are overtaken. The follower then rejects every append for a whole round trip, between acknowledgements of the overtaken ones. Each
 rejection made Raft probe, and each acknowledgement made it send its whole window again. Then it repeated a probe of 1 MB ten
-times a second. The same core sends to west, so nothing committed meanwhile. In the runs that passed, no append was overtaken.
+times a second. The same core sends to west, so nothing committed meanwhile. In the one logged run without a spike, no append was rejected.
 
 ## The cure, in two steps
 
@@ -34,6 +34,6 @@ the log's own rate if that is more.
 
 ## Wrong guesses
 
-- That gateways' streams, which also resend all that is unacknowledged, were to blame, or a flush on the lab's one disk. Logs of
-  resends and of slow syncs showed neither at the spikes.
+- That gateways' streams, which also resend all that is unacknowledged, were to blame, or a flush on the lab's one disk. Central and
+  west logged no resend at the spikes, and their syncs were late only while the log's core was busy sending.
 - That the first cure was whole, because the machine on which we tried it was too noisy to show what was left.
