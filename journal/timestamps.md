@@ -59,3 +59,10 @@ since they cannot go back.
 
 We guessed that fencing within a second was soon enough at a start, too. A node with no role serves after a tenth of a second, so one whose clock had been wrong since before it started
 committed for 0.8 s, and `tidewater check` failed. A node that starts now waits up to 1.5 s while any other site's clock disagrees with its own (0d1720f).
+
+## A stale read that was too stale
+
+Once timestamps are ahead of the clocks, a node that restarts takes up the cluster's time from its own frontier. Its snapshot then looks new, whatever it has
+missed. We guarded against that by refusing stale reads while a node is *catching up*, but a node that is *cut off* may serve them, and for a sixth of a second
+of its start one counted as cut off. `tidewater check` caught one read that was 6.5 s old, once in half an hour (072a07d). A node now serves none until it has caught
+up once since its start. The simulator does not judge the bound on staleness in its random runs; one script now has this case.

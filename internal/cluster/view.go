@@ -96,6 +96,8 @@ type View struct {
 	TroubleSince time.Duration
 	// Detail gives the figures behind Trouble.
 	Detail string
+	// HasServed says that the node has caught up at some time since it started.
+	HasServed bool
 }
 
 // Trouble is a reason to refuse clients, in the words of the contract.

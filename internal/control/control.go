@@ -245,6 +245,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Alive: c.board.Clock.Now() != 0, Since: c.inTouchSince,
 	}
 	view.Trouble, view.Detail = c.diagnose(view, now)
+	view.HasServed = c.everJoined
 	status.Ready = c.joined && c.lag(view) == ""
 	for _, peer := range view.Peers {
 		if s := peer.Status; !peer.Alive || !s.Ready || s.Fenced || s.SlowDisk {

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
 	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/transport"
 	"tidewater/internal/txn"
 )
@@ -279,4 +281,35 @@ func TestLateChunksFillAStore(t *testing.T) {
 		s.expect(empty(), "west has given up its store")
 		s.within(20*time.Second, "it has some rows", func() bool { return !empty() })
 	}, func(s *shape) { s.tick = 20 * ms })
+}
+
+// Timestamps are ahead of the clocks, so a node that restarts takes up the time from its own frontier.
+// That makes its snapshot look new, whatever it has missed.
+func TestRestartedNodeDoesNotTrustItsSnapshotsAge(t *testing.T) {
+	script(t, func(s *stage) {
+		for _, m := range s.machines {
+			m.kill()
+			m.setClock(time.Hour, 0)
+		}
+		s.startAll()
+		s.within(10*time.Second, "all serve", s.allServe)
+		s.runFor(time.Minute)
+		s.west.kill()
+		s.runFor(3 * time.Second)
+		s.commit(s.east, credit(1))
+		s.runFor(2 * time.Second)
+		for _, m := range s.machines {
+			m.kill()
+			m.setClock(0, 0)
+		}
+		s.west.start()
+		s.central.start()
+		s.within(5*time.Second, "west's clock is set", func() bool { return s.west.process.board.Clock.Now() != 0 })
+		heal := s.isolate(s.west)
+		s.within(2*time.Second, "west is cut off", func() bool { return s.west.process.board.View.Load().Trouble == cluster.CutOff })
+		stale := request{interactive: true, steps: []step{{kind: get, row: 1}}, Options: txn.Options{MaxStaleness: 2 * time.Second}}
+		s.gets(s.submit(s.west, stale), pgerr.CannotServe)
+		heal()
+		s.east.start()
+	})
 }

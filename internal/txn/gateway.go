@@ -143,8 +143,9 @@ func (g *Gateway) frontier() clock.Timestamp { return g.board.Store.Load().Front
 func (g *Gateway) recent(at clock.Timestamp, maxAge time.Duration) bool {
 	// Nodes differ on the cluster's time by less than this, even while their clocks are slewing.
 	const doubt = 20 * time.Millisecond
-	now := g.board.Clock.Now()
-	return now != 0 && now.Sub(at)+doubt <= maxAge && g.board.View.Load().Trouble != cluster.CatchingUp
+	// A node that starts may take up the time from its own frontier, which then looks new however old it is.
+	view := g.board.View.Load()
+	return view.HasServed && view.Trouble != cluster.CatchingUp && g.board.Clock.Now().Sub(at)+doubt <= maxAge
 }
 
 // trouble returns why the node cannot serve, or "". A wrong clock is no harm to a read.
