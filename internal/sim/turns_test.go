@@ -112,7 +112,7 @@ func TestSchemaChangeDoesNotWaitForAReservation(t *testing.T) {
 		s.central.process.spawn(func(c *client) {
 			for losses < 3 {
 				s.submit(s.east, request{steps: []step{credit(1)}})
-				if c.send(request{steps: []step{credit(1)}, interactive: true, pause: 1500 * ms, tries: losses + 1}).err != nil {
+				if c.send(request{steps: []step{credit(1)}, interactive: true, pause: 1500 * ms, tries: losses + 1}).code() == pgerr.SerializationFailure {
 					losses++
 				}
 			}
@@ -124,6 +124,28 @@ func TestSchemaChangeDoesNotWaitForAReservation(t *testing.T) {
 		s.gets(s.submit(s.central, request{steps: []step{{kind: migrate, arg: 1}}, local: true}), "")
 		s.expect(s.now-began < 500*ms, "the change is prompt, but it took %v", s.now-began)
 		s.within(time.Minute, "the client has gone", func() bool { return done })
+	})
+}
+
+// Clients of one card always have a reservation among them. A change of the definition that they use
+// must not wait for a moment without one.
+func TestSchemaChangeIsPromptAmongContendingClients(t *testing.T) {
+	script(t, func(s *stage) {
+		done := false
+		for i := range 12 {
+			s.machines[i%3].process.spawn(func(c *client) {
+				for !done {
+					c.transact(request{steps: []step{credit(uint8(i % 4))}, interactive: true, pause: 400 * ms})
+				}
+			})
+		}
+		for range 4 {
+			s.runFor(10 * time.Second)
+			began := s.now
+			s.gets(s.submit(s.central, request{steps: []step{{kind: migrate, arg: 1}}, local: true}), "")
+			s.expect(s.now-began < 500*ms, "it is prompt, but it took %v", s.now-began)
+		}
+		done = true
 	})
 }
 
