@@ -35,7 +35,8 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 			debug.SetGCPercent(-1)
 			debug.SetMemoryLimit(int64(batch.Workers+1) * 96 << 20)
 			report := batch.Run(cmd.Context(), out)
-			if report.Print(out); len(report.Failures) > 0 {
+			report.Print(out)
+			if len(report.Failures) > 0 {
 				return fmt.Errorf("a promise was broken; see how with `tidewater simulate --seed %d --trace`", report.Failures[0].Seed)
 			}
 			return nil

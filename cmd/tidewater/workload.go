@@ -168,7 +168,8 @@ func (f *workloadRunFlags) apply(o *workload.RunOptions, rttGiven bool) error {
 	} else if o.StartAt, err = time.Parse(time.RFC3339, f.startAt); err != nil && f.startAt != "" {
 		return fmt.Errorf("--start-at is %q; give Unix seconds, or a time such as 2027-01-04T12:00:00Z", f.startAt)
 	}
-	if f.noAudit = f.noAudit || o.Split(); f.record != "" {
+	f.noAudit = f.noAudit || o.Split()
+	if f.record != "" {
 		return os.WriteFile(f.record, nil, 0o666) // better to fail now than after the run
 	} else if f.noAudit {
 		return errors.New("this process will not audit the run, so it needs --record")
@@ -241,7 +242,8 @@ func auditWorkload(ctx context.Context, o workload.AuditOptions, asJSON bool) er
 	if err != nil {
 		return err
 	}
-	if result.Audit = report; asJSON {
+	result.Audit = report
+	if asJSON {
 		return json.NewEncoder(os.Stdout).Encode(result)
 	}
 	result.WriteTable(os.Stdout)

@@ -181,12 +181,14 @@ func (t *tenure) readRecords(data []byte, handle func(record, *wire.Codec)) {
 func (t *tenure) fromGateway(gateway *transport.Stream, kind record, c *wire.Codec) {
 	switch kind {
 	case requestRecord:
-		if t.request.Fields(c); c.Err() == nil {
+		t.request.Fields(c)
+		if c.Err() == nil {
 			t.admit(gateway, &t.request)
 		}
 	case yieldRecord:
 		var n number
-		if n.Fields(c); t.reservations[ticket{gateway, n.value}] != nil {
+		n.Fields(c)
+		if t.reservations[ticket{gateway, n.value}] != nil {
 			t.end(t.reservations[ticket{gateway, n.value}], 0, nil)
 		}
 	default:
@@ -198,7 +200,8 @@ func (t *tenure) fromGateway(gateway *transport.Stream, kind record, c *wire.Cod
 func (t *tenure) advanceAll() {
 	for i := 0; i < len(t.runnable); i++ {
 		c := t.runnable[i]
-		switch c.queued = false; {
+		c.queued = false
+		switch {
 		case c.ended:
 		case c.txn != nil:
 			t.advance(c.txn)
@@ -211,7 +214,8 @@ func (t *tenure) advanceAll() {
 }
 
 func (t *tenure) schedule(c *claim) {
-	if c.parkedOn = nil; !c.queued {
+	c.parkedOn = nil
+	if !c.queued {
 		c.queued = true
 		t.runnable = append(t.runnable, c)
 	}

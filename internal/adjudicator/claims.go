@@ -289,7 +289,8 @@ func (t *claims) leave(c *claim) {
 		}
 		item.entered, item.enteredExclusive = false, false
 		if len(h.shared)+len(h.exclusive) == 0 {
-			if delete(t.byKey, item.hash); len(t.spare) < maxSpareHolders {
+			delete(t.byKey, item.hash)
+			if len(t.spare) < maxSpareHolders {
 				t.spare = append(t.spare, h)
 			}
 		}

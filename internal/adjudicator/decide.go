@@ -133,7 +133,8 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 func (t *tenure) keep(x *txn) {
 	if !x.ended {
 		t.undecided[x.id], t.waiting = x, append(t.waiting, x)
-		if x.arrived = t.env.Now(); x.state != reserved {
+		x.arrived = t.env.Now()
+		if x.state != reserved {
 			x.deadline = t.env.Now() + x.patience
 		}
 	} else if !x.queued && cap(x.items) <= smallTxn && len(t.spare) < maxWave {
@@ -155,7 +156,8 @@ func (t *tenure) addItem(x *txn, key keys.Key, asOf clock.Timestamp) *item {
 // may have come.
 func (t *tenure) advance(x *txn) {
 	for x.fetching == 0 && x.state != reserved && t.acquire(x) {
-		if t.check(x); x.stale || x.changed {
+		t.check(x)
+		if x.stale || x.changed {
 			t.noteConflict(x)
 		}
 		switch {
@@ -251,7 +253,8 @@ func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 	}
 	// All its keys are checked and held up to this moment, so its reads are also a snapshot at this
 	// moment. That start is above every version that it read or overwrote [R1].
-	if c.Start, c.Timestamp = t.stamp(x.floor); x.start != 0 {
+	c.Start, c.Timestamp = t.stamp(x.floor)
+	if x.start != 0 {
 		c.Start = x.start
 	}
 	c.Fields(&t.entry)
@@ -287,7 +290,8 @@ func (t *tenure) end(x *txn, ts clock.Timestamp, writes []keys.Write) {
 	t.endReservation(x)
 	t.releaseOwners(x, ts, writes)
 	t.withdraw(&x.claim)
-	if x.ended = true; x.deadline != 0 {
+	x.ended = true
+	if x.deadline != 0 {
 		delete(t.undecided, x.id)
 	}
 }

@@ -66,7 +66,8 @@ func (t *tenure) askOwners(x *txn) {
 		switch i := slices.Index(x.asked, owner); {
 		case len(share.items)+len(share.spans) > 0:
 			write(peer, holdRecord, &hold{share})
-			if x.awaiting++; i < 0 {
+			x.awaiting++
+			if i < 0 {
 				x.asked = append(x.asked, owner)
 			}
 		case i >= 0:
@@ -98,11 +99,13 @@ func (t *tenure) fromPeer(peer cluster.LogID, kind record, c *wire.Codec) {
 	switch kind {
 	case holdRecord:
 		m := hold{&claim{rank: rank{decider: peer}}}
-		if m.Fields(c); c.Err() == nil {
+		m.Fields(c)
+		if c.Err() == nil {
 			t.takeHold(m.claim)
 		}
 	case releaseRecord:
-		if t.release.Fields(c); c.Err() == nil {
+		t.release.Fields(c)
+		if c.Err() == nil {
 			t.takeRelease(peer, &t.release)
 		}
 	case grantRecord:
@@ -113,7 +116,8 @@ func (t *tenure) fromPeer(peer cluster.LogID, kind record, c *wire.Codec) {
 		}
 	case reserveRecord:
 		var id number
-		if id.Fields(c); t.held[rank{decider: peer, id: id.value}] != nil {
+		id.Fields(c)
+		if t.held[rank{decider: peer, id: id.value}] != nil {
 			t.reserve(t.held[rank{decider: peer, id: id.value}])
 		}
 	case woundRecord:
@@ -177,7 +181,8 @@ func (t *tenure) tryGrant(c *claim) {
 		}
 		m.newer = append(m.newer, versions...)
 	}
-	if m.stale = len(m.newer) > 0; !c.rerunnable && len(c.spans) == 0 || len(m.newer) > maxNewerRows {
+	m.stale = len(m.newer) > 0
+	if !c.rerunnable && len(c.spans) == 0 || len(m.newer) > maxNewerRows {
 		m.newer = nil
 	}
 	write(t.peers[c.decider], grantRecord, &m)
@@ -200,8 +205,9 @@ func (t *tenure) takeGrant(x *txn, m *grant) {
 		newer := slices.DeleteFunc(slices.Clone(m.newer), func(row recent.Row) bool {
 			return row.Version <= span.asOf || !span.span.Contains(row.Key)
 		})
+		x.checkSpan(span, slices.Values(newer))
 		// A rerun needs those that do not match too: they may supersede one that it finds here.
-		if x.checkSpan(span, slices.Values(newer)); x.program != nil && !span.bare {
+		if x.program != nil && !span.bare {
 			span.take(newer)
 		}
 	}

@@ -90,7 +90,8 @@ func (m *memory) warm(txns []*txn) {
 				}
 			}
 		}
-		if m.hashes = hashes; len(hashes) == 0 {
+		m.hashes = hashes
+		if len(hashes) == 0 {
 			return
 		}
 		g.writes.Warm(hashes)

@@ -183,7 +183,8 @@ func (r *Request) Fields(c *wire.Codec) {
 	}
 	wire.Len(c, &r.Spans)
 	for i := range r.Spans {
-		if r.Spans[i].Span.Fields(c); c.Decoding() {
+		r.Spans[i].Span.Fields(c)
+		if c.Decoding() {
 			r.Spans[i].Rows = nil // An earlier request may still be using them.
 		}
 		wire.Bytes(c, &r.Spans[i].Filter)

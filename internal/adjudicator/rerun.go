@@ -124,7 +124,8 @@ func (s *source) startChecking(item *item) {
 // Get implements Source.
 func (s *source) Get(key keys.Key) []byte {
 	item := s.x.item(key)
-	if s.startChecking(item); item != nil && item.known {
+	s.startChecking(item)
+	if item != nil && item.known {
 		return item.value
 	}
 	for i := range s.x.spans {
@@ -189,7 +190,8 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 		s.lost = s.lost || refiltered && !q.Span.Narrow && len(q.Span.Start)+len(q.Span.End) == 0
 		missing := *q
 		missing.Span.Start, missing.Span.End = bytes.Clone(q.Span.Start), bytes.Clone(q.Span.End)
-		if missing.Limit = fetchRows; long {
+		missing.Limit = fetchRows
+		if long {
 			missing.Limit = readAhead
 		}
 		s.missingScans = append(s.missingScans, missing)
@@ -209,7 +211,8 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 // claimForWriting makes sure that the transaction wants a key to itself.
 func (s *source) claimForWriting(key keys.Key) {
 	item := s.x.item(key)
-	if s.startChecking(item); item == nil {
+	s.startChecking(item)
+	if item == nil {
 		// Either it did not read the key, or a span covers that. So there is nothing to check.
 		item = s.t.addItem(s.x, bytes.Clone(key), max(s.t.last, s.x.floor))
 	}
@@ -226,10 +229,12 @@ func (t *tenure) fetch(x *txn, s *source) {
 	start := func(read *store.Read, learn func()) {
 		read.At, read.Deadline = at, t.env.Now()+fetchTimeout
 		read.Done = func() {
-			if x.fetching--; x.ended || t.tenure != t {
+			x.fetching--
+			if x.ended || t.tenure != t {
 				return
 			}
-			if x.tooOld = x.tooOld || read.Err != nil; read.Err == nil {
+			x.tooOld = x.tooOld || read.Err != nil
+			if read.Err == nil {
 				learn()
 			}
 			x.floor, x.current = max(x.floor, at), false

@@ -135,7 +135,8 @@ func (t *tenure) valueInSpan(s *spanItem, key keys.Key) (value []byte, known boo
 func pageOf(rows []recent.Row, known keys.Span, q *store.Scan) store.Page {
 	page := store.Page{More: reachesFurther(q.Span, known, q.Reverse), Edge: farEdge(known, q.Reverse)}
 	from, _ := searchRows(rows, q.Span.Start)
-	if rows = rows[from:]; len(q.Span.End) > 0 {
+	rows = rows[from:]
+	if len(q.Span.End) > 0 {
 		to, _ := searchRows(rows, q.Span.End)
 		rows = rows[:to]
 	}

@@ -73,7 +73,8 @@ func (t *tenure) restock(w *window, missing keys.Key, at clock.Timestamp) {
 	}
 	read := &store.Read{Rows: rows, At: at, Deadline: now + fetchTimeout}
 	read.Done = func() {
-		if t.stock.filling = false; read.Err != nil {
+		t.stock.filling = false
+		if read.Err != nil {
 			return
 		}
 		if t.stock.rows == nil || len(t.stock.rows)+len(rows) > maxStock {

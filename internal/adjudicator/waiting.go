@@ -116,7 +116,8 @@ func (t *tenure) warn(x *txn, now time.Duration) {
 	if x.program != nil || x.state == reserved || x.warned || now < x.arrived+warnAfter || !x.nextWarning.Due(now, warnAfter) {
 		return
 	}
-	if t.check(x); x.stale {
+	t.check(x)
+	if x.stale {
 		x.warned = true
 		(&Verdict{ID: x.request, Ruling: Doomed}).Fields(&x.ticket.gateway.Out)
 	}

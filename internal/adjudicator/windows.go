@@ -162,7 +162,8 @@ func (t *tenure) openWindow(known *spanItem, q *store.Scan, filter []byte) {
 func (ws *windows) closeIdle(now time.Duration) {
 	for scope, list := range ws.byScope {
 		open := slices.DeleteFunc(list, func(w *window) bool { return now > w.used+windowIdle })
-		if ws.byScope[scope], ws.count = open, ws.count-len(list)+len(open); len(open) == 0 {
+		ws.byScope[scope], ws.count = open, ws.count-len(list)+len(open)
+		if len(open) == 0 {
 			delete(ws.byScope, scope)
 		}
 	}

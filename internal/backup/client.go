@@ -150,7 +150,8 @@ func newProgress(log io.Writer, verb string) *progress {
 }
 
 func (p *progress) add(b *batch) error {
-	if p.rows += len(b.rows); time.Since(p.said) >= time.Second {
+	p.rows += len(b.rows)
+	if time.Since(p.said) >= time.Second {
 		p.said = time.Now()
 		fmt.Fprintf(p.log, "%3d%%  %s %d rows\n", 100*int(b.rows[len(b.rows)-1].key.Bucket())/keys.Buckets, p.verb, p.rows)
 	}

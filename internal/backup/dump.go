@@ -103,7 +103,8 @@ func liveTables(c *catalog.Catalog) []keys.Table {
 	}
 	for _, table := range c.Tables {
 		for t := table; t != nil; t = t.Successor {
-			if add(t.ID); t != table {
+			add(t.ID)
+			if t != table {
 				add(t.Progress)
 			}
 			for _, index := range t.Indexes {

@@ -32,7 +32,8 @@ func (r *run) outsideFault(ctx context.Context, text string) (begin time.Time, k
 		if what == "lost" {
 			// A machine without power is as silent as one that is frozen.
 			e.fault.Frozen = r.lab.names(target)
-			if e.fault.PauseLimit = sitePauseLimit; len(victims) == 1 {
+			e.fault.PauseLimit = sitePauseLimit
+			if len(victims) == 1 {
 				e.fault.PauseLimit = nodePauseLimit
 			}
 		}

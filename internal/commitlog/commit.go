@@ -41,7 +41,8 @@ type Commit struct {
 func (m *Commit) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.Timestamp)
 	span := m.Timestamp - m.Start
-	if wire.Int(c, &span); c.Decoding() {
+	wire.Int(c, &span)
+	if c.Decoding() {
 		m.Start = m.Timestamp - span
 	}
 	// Most of a feed's commits are another gateway's, and have only their writes.

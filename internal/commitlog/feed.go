@@ -55,7 +55,8 @@ func (r *replica) each(after, through clock.Timestamp, visit func(*Commit) bool)
 				return reached
 			}
 			if after < c.Timestamp && c.Timestamp <= through {
-				if reached = c.Timestamp; !visit(&c) {
+				reached = c.Timestamp
+				if !visit(&c) {
 					return reached
 				}
 			}
@@ -71,7 +72,8 @@ func (l *Logs) feedAll(now time.Duration) (more bool) {
 	l.subscriptions = all[:0]
 	for i, s := range all {
 		alive, behind := l.feed(s, all[i:])
-		if more = more || behind; alive {
+		more = more || behind
+		if alive {
 			l.subscriptions = append(l.subscriptions, s)
 		}
 	}

@@ -152,7 +152,8 @@ func (f *files) read(first, end uint64, maxBytes int) []Entry {
 	var s *segment
 	if first < cached {
 		i := sort.Search(len(f.segments), func(i int) bool { return f.segments[i].first > first })
-		if s = f.segments[i-1]; i < len(f.segments) {
+		s = f.segments[i-1]
+		if i < len(f.segments) {
 			end = min(end, f.segments[i].first)
 		}
 	}

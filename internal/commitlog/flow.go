@@ -85,7 +85,8 @@ func (f *flow) release(now time.Duration, committed uint64, send func(raftpb.Mes
 				bytes += len(entry.Data)
 			}
 		}
-		if send(f.queue[sent]); bytes > messageBytes/2 {
+		send(f.queue[sent])
+		if bytes > messageBytes/2 {
 			f.resume = now + catchUpPause
 		}
 	}

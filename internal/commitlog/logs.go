@@ -138,7 +138,8 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 			l.env.Send(from.Node, actor.Gateway, &Closed{from.Boot, m.Name, m.Round, r.files.closed()})
 		}
 	case *Seal:
-		if named(m.Name); m.Name.Epoch == l.epoch.Number && int(m.Name.Log) < len(l.epoch.Logs) {
+		named(m.Name)
+		if m.Name.Epoch == l.epoch.Number && int(m.Name.Log) < len(l.epoch.Logs) {
 			l.board.Sealed.Store(uint64(l.epoch.Number))
 			l.ensure(m.Name.Log).seal(from.Node, m, l.board.View.Load())
 		}
@@ -158,7 +159,8 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 			r.part()
 		}
 	case *Subscribe:
-		if named(Name{Epoch: max(m.Name.Epoch, m.Knows)}); !early {
+		named(Name{Epoch: max(m.Name.Epoch, m.Knows)})
+		if !early {
 			l.subscriptions = slices.DeleteFunc(l.subscriptions, func(s *subscription) bool {
 				return s.subscriber.Node == from.Node && s.Name == m.Name
 			})
@@ -175,7 +177,8 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 	case *transport.Trickling:
 		l.restoring.due = max(l.restoring.due, l.env.Now()+restoreTimeout)
 	case *AskHistory:
-		if named(m.Name); !early {
+		named(m.Name)
+		if !early {
 			l.env.Send(from.Node, actor.Gateway, l.history(m))
 		}
 	}
@@ -188,7 +191,8 @@ func (l *Logs) Flush() time.Duration {
 		if r.replicate(now) {
 			wait = catchUpPause
 		}
-		if stuck = stuck || r.stuck(now); r.outran {
+		stuck = stuck || r.stuck(now)
+		if r.outran {
 			l.board.Sealed.Store(uint64(l.epoch.Number))
 		}
 	}

@@ -108,7 +108,8 @@ func (r *replica) replicate(now time.Duration) (more bool) {
 		r.raft.Tick()
 	}
 	for r.raft != nil && r.writingSince == 0 {
-		if r.stepDoubts(); !r.raft.HasReady() {
+		r.stepDoubts()
+		if !r.raft.HasReady() {
 			break
 		}
 		r.storage.applying = true
@@ -208,7 +209,8 @@ func (r *replica) seal(steward cluster.NodeID, m *Seal, view *cluster.View) {
 	if m.CopyFrom == "" {
 		return
 	}
-	if r.copyFrom = m.CopyFrom; r.writingSince == 0 && r.tailAsked.Due(r.env.Now(), tailTimeout) {
+	r.copyFrom = m.CopyFrom
+	if r.writingSince == 0 && r.tailAsked.Due(r.env.Now(), tailTimeout) {
 		first := r.files.next()
 		if len(r.files.places) == 0 {
 			first = max(first, m.First)
@@ -242,7 +244,8 @@ func (r *replica) part() {
 		}
 	}
 	if m := r.parting; m != nil {
-		if r.parting = nil; m.first <= next && next-m.first < uint64(len(m.entries)) {
+		r.parting = nil
+		if m.first <= next && next-m.first < uint64(len(m.entries)) {
 			r.write(m.entries[next-m.first:], r.report)
 		}
 	}

@@ -47,7 +47,8 @@ func (l *Logs) restore(now time.Duration) {
 			r.files.retire()
 		}
 	}
-	if s.due = now + restoreTimeout; !found {
+	s.due = now + restoreTimeout
+	if !found {
 		return
 	}
 	if !s.active {
@@ -100,8 +101,9 @@ func (l *Logs) takeRestored(m *tail) {
 		r = l.add(m.name, m.first, m.after)
 	}
 	if cut, _ := l.epoch.CutOf(m.name.Epoch); m.first < r.files.first && r.writingSince == 0 {
+		s.tries = 0
 		// The end that is here makes way for the whole, once no store can need it.
-		if s.tries = 0; l.board.View.Load().Flushed() >= cut {
+		if l.board.View.Load().Flushed() >= cut {
 			r.files.restartAt(m.first, m.after)
 		}
 	}

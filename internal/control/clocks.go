@@ -61,7 +61,8 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 		}
 		c.doubted = c.doubted || member.Site != self && offset.Abs() > threshold
 		if offset.Abs() > threshold+doubt {
-			if against = append(against, offset); member.Site != self {
+			against = append(against, offset)
+			if member.Site != self {
 				witnesses = appendNew(witnesses, member.Site)
 			}
 		}
@@ -81,7 +82,8 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 
 	// If at most a third of the clocks are wrong, only a wrong one is against more than a third [R11].
 	wasFenced := c.fenced != ""
-	if c.fenced = ""; 3*len(against) <= members || len(witnesses) < len(c.epoch.Sites())-1 {
+	c.fenced = ""
+	if 3*len(against) <= members || len(witnesses) < len(c.epoch.Sites())-1 {
 		c.suspectSince = now
 	} else if now >= c.suspectSince+fenceAfter {
 		off, direction := median(against), "behind"

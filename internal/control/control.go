@@ -203,7 +203,8 @@ func (c *Control) noticePause() {
 	now := c.env.Now()
 	if gap := now - c.ran; gap > ownPause {
 		c.excuse(gap)
-		if c.suspectSince, c.moved = now, now; gap > deadAfter-2*pingEvery {
+		c.suspectSince, c.moved = now, now
+		if gap > deadAfter-2*pingEvery {
 			c.inTouchSince = now
 		}
 	}
@@ -271,7 +272,8 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 		return cluster.CutOff, "it has been removed from the cluster"
 	}
 	if !slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Site != self.Site }) {
-		if c.inTouchSince, c.joined = now, false; !self.Alive {
+		c.inTouchSince, c.joined = now, false
+		if !self.Alive {
 			return cluster.CatchingUp, "it has just started, and is cut off until it reaches another site"
 		}
 		return cluster.CutOff, "it reaches no other site"

@@ -84,7 +84,8 @@ func (c *Control) takeSeat(found councilState) *council {
 	s := &council{members: members, self: uint64(place + 1), state: found, testimonies: map[cluster.NodeID]councilState{}}
 	if members[place] == c.board.Self {
 		birth := commitlog.BirthState(s.self)
-		if s.start(councilState{term: birth.Term, vote: birth.Vote}); place == 0 {
+		s.start(councilState{term: birth.Term, vote: birth.Vote})
+		if place == 0 {
 			commitlog.Appoint(s.raft, len(members))
 			s.state.term, s.state.vote = s.raft.BasicStatus().Term, s.self
 		}
@@ -148,7 +149,8 @@ func (c *Control) recoverSeat(now time.Duration) {
 	best, term := s.state, s.state.term
 	for _, member := range s.members {
 		if other, ok := s.testimonies[member.Node]; ok {
-			if term = max(term, other.term); compareLogs(other, best) > 0 {
+			term = max(term, other.term)
+			if compareLogs(other, best) > 0 {
 				best = other
 			}
 		}
@@ -242,7 +244,8 @@ func (c *Control) runCouncil(now time.Duration) {
 }
 
 func (c *Control) finishReady(s *council, ready raft.Ready) {
-	if s.saving = false; c.council != s {
+	s.saving = false
+	if c.council != s {
 		return
 	}
 	for _, m := range ready.Messages {

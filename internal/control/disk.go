@@ -130,10 +130,12 @@ func (c *Control) probeDisk(now time.Duration) {
 		start := c.env.Now()
 		slow = writeFile(c.fs, c.fs.PathJoin(c.dir, probeFile), []byte("probe\n")) != nil || c.env.Now() > start+slowSync
 	}, func() {
-		if p.wasted += c.env.Now() - p.since; !slow {
+		p.wasted += c.env.Now() - p.since
+		if !slow {
 			p.wasted = 0
 		}
-		if p.since, p.against = 0, p.against+1; slow == p.slow {
+		p.since, p.against = 0, p.against+1
+		if slow == p.slow {
 			p.against = 0
 		} else if p.against >= slowProbes {
 			c.setSlowDisk(slow)

@@ -79,7 +79,8 @@ func (p *ping) Fields(c *wire.Codec) {
 	wire.Fixed(c, &p.steady)
 	wire.Fixed(c, &p.echo)
 	wire.Int(c, &p.held)
-	if wire.Fixed(c, &p.echoBoot); c.Decoding() {
+	wire.Fixed(c, &p.echoBoot)
+	if c.Decoding() {
 		p.status = new(cluster.Status)
 	}
 	p.status.Fields(c)

@@ -67,7 +67,8 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 	if p.boot != from.Boot {
 		*p = peer{boot: from.Boot, last: *m, rtt: p.rtt, since: now, wellSince: now}
 	}
-	if p.heard = now; m.mono >= p.last.mono {
+	p.heard = now
+	if m.mono >= p.last.mono {
 		p.last = *m
 	}
 	if direct {
@@ -97,7 +98,8 @@ func (c *Control) sendPings(view *cluster.View, now time.Duration) {
 		if p.echoAt != 0 {
 			m.echo, m.held, m.echoBoot = p.echo, now-p.echoAt, p.boot
 		}
-		if c.env.Send(other.Node, actor.Control, &m); other.Via != "" {
+		c.env.Send(other.Node, actor.Control, &m)
+		if other.Via != "" {
 			c.env.Send(other.Node, actor.Control, &relayedPing{base})
 		}
 	}

@@ -110,7 +110,8 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 				holders, sites = appendNew(holders, r.from.Node), appendNew(sites, epoch.SiteOf(r.from.Node))
 			}
 		}
-		if past.Holders = append(past.Holders, holders); len(sites) < 2 {
+		past.Holders = append(past.Holders, holders)
+		if len(sites) < 2 {
 			sealed = false
 			c.secure(view, cluster.LogID(id), past.Cut)
 		}

@@ -150,7 +150,8 @@ func (c *Control) turn(view *cluster.View) (wait, roundTrip time.Duration) {
 			wait += turnLength
 		}
 	}
-	if slices.Sort(trips); len(trips) > 0 {
+	slices.Sort(trips)
+	if len(trips) > 0 {
 		roundTrip = trips[min(len(c.council.members)/2, len(trips)-1)]
 	}
 	if view.Self().Status.SlowDisk {
@@ -188,7 +189,8 @@ func (c *Control) succeed(next *cluster.Epoch, past cluster.Past, view *cluster.
 	for _, member := range c.epoch.Members {
 		now = max(now, c.peer(member.ID).last.steady)
 	}
-	if next.Resumed = c.epoch.Resumed; now.Sub(past.Cut) > leap {
+	next.Resumed = c.epoch.Resumed
+	if now.Sub(past.Cut) > leap {
 		next.Resumed = now
 	}
 	for flushed := view.Flushed(); len(next.Past) > 1 && next.Past[0].Cut <= flushed &&

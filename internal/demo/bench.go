@@ -83,7 +83,8 @@ func Bench(ctx context.Context, o BenchOptions, out *os.File) error {
 		var beside errgroup.Group
 		printLine := s.traffic.OnSecond
 		s.traffic.OnSecond = func(second workload.Second) {
-			if printLine(second); second.At != max(1, int(o.Plan.Warmup.Seconds())) {
+			printLine(second)
+			if second.At != max(1, int(o.Plan.Warmup.Seconds())) {
 				return
 			}
 			if o.ProfileDir != "" {

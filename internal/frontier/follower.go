@@ -172,7 +172,8 @@ func (f *Follower) advance() {
 				return
 			}
 			c := first.next()
-			if apply(c.Timestamp, c.Writes); c.Origin == f.board.Self.Boot {
+			apply(c.Timestamp, c.Writes)
+			if c.Origin == f.board.Self.Boot {
 				news.Outcomes = append(news.Outcomes, c)
 			}
 			first.pop()

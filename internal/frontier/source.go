@@ -65,7 +65,8 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 	current := m.ID == s.id
 	if m.Missing {
 		if current {
-			if s.tried, s.id = append(s.tried, s.holder), 0; m.Gone {
+			s.tried, s.id = append(s.tried, s.holder), 0
+			if m.Gone {
 				s.missing = append(s.missing, s.holder)
 			}
 		}
@@ -82,7 +83,8 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 		s.heard = f.env.Now()
 	}
 	for _, table := range m.Tables {
-		if f.written.Note(table, m.Through); table == keys.DroppedTable {
+		f.written.Note(table, m.Through)
+		if table == keys.DroppedTable {
 			f.written.noteDrops(commits)
 		}
 	}

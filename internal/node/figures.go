@@ -42,7 +42,8 @@ func (n *node) keepDiary(ctx context.Context, p *process) {
 	m := meter{process: p, waits: &n.waits, at: time.Now(), tally: n.waits.tally(), catalog: catalog.Empty()}
 	for tick := 1; ctx.Err() == nil; tick++ {
 		r := status.New(n.Cluster.Name, p.board.View.Load())
-		if n.diary.Note(time.Now(), r); tick%notesPerSample == 0 {
+		n.diary.Note(time.Now(), r)
+		if tick%notesPerSample == 0 {
 			n.diary.Sample(time.Now(), r)
 			p.board.Figures.Store(m.read(ctx))
 		}

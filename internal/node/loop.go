@@ -99,7 +99,8 @@ func (l *loop) gather(m mail) bool {
 		return false
 	}
 	if l.pacer.gather(m) {
-		if l.gathered = true; !l.taken {
+		l.gathered = true
+		if !l.taken {
 			l.rouse()
 		}
 	}

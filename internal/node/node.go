@@ -190,7 +190,8 @@ func (n *node) runProcess(ctx context.Context) error {
 	defer n.current.Store(nil)
 	n.Logger.Info("the node has started", "sql", n.self.SQL, "http", n.self.HTTP, "peer", n.self.Peer)
 
-	if <-alive.Done(); ctx.Err() != nil {
+	<-alive.Done()
+	if ctx.Err() != nil {
 		p.drain()
 	}
 	closed := make(chan struct{})

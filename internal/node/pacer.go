@@ -115,7 +115,8 @@ func (p *pacer) read(inbox []mail) []mail {
 }
 
 func (p *pacer) rest(quick bool) {
-	if p.phase, p.due, p.quick = resting, p.began+shortRound, quick; quick {
+	p.phase, p.due, p.quick = resting, p.began+shortRound, quick
+	if quick {
 		p.due = p.began + longRound
 	}
 }

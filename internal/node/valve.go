@@ -128,7 +128,8 @@ func (v *valve) adjust(s signs) (now, usual float64) {
 	rate := float64(min(v.used, slump*v.served)) * (1 + gain*(1-min(strain, severe)) + v.probe)
 	share := min(max(rate, leastOffered)/float64(v.offered), 1)
 	v.usual.add(share, 2*time.Second)
-	if v.spare += pressureEvery; share < 1 {
+	v.spare += pressureEvery
+	if share < 1 {
 		v.spare = 0
 	}
 	v.shut = v.spare < time.Second
@@ -146,7 +147,8 @@ func (v *valve) observe(s signs) {
 	v.crowding.add(float64(s.Waiting)/float64(max(s.connections, 1)), 400*time.Millisecond)
 	v.refused.add(perSecond(s.Refused), time.Second)
 	v.repeated.add(perSecond(s.Repeated), time.Second)
-	if v.lenient -= pressureEvery; v.retried() {
+	v.lenient -= pressureEvery
+	if v.retried() {
 		v.lenient = retryMemory
 	}
 	// A pause, as in a fail-over, says nothing of what the node can do.
@@ -195,7 +197,8 @@ func (v *valve) lateness() float64 {
 // bears reports whether an open valve stays open.
 func (v *valve) bears(strain float64, s signs) bool {
 	v.excused = max(v.excused-pressureEvery, 0)
-	if v.paused += pressureEvery; s.Waiting <= busyGateway || float64(s.Answered) >= float64(v.used)*pressureEvery.Seconds()/10 {
+	v.paused += pressureEvery
+	if s.Waiting <= busyGateway || float64(s.Answered) >= float64(v.used)*pressureEvery.Seconds()/10 {
 		v.paused = 0
 	} else if v.paused > leastPause {
 		v.excused, v.reprieves = min(v.excused+pauseWeight*pressureEvery, maxExcuse), maxReprieves
@@ -206,7 +209,8 @@ func (v *valve) bears(strain float64, s signs) bool {
 	if v.excused == 0 && strain < 0.5 {
 		v.reprieves = 0
 	}
-	switch v.epoch = s.epoch; {
+	v.epoch = s.epoch
+	switch {
 	case strain < 0.5 || v.excused > 0:
 		v.standing = max(v.standing-pressureEvery, 0)
 	case strain <= 1:

@@ -72,7 +72,8 @@ func (t *transfer) run(name string, p []byte, poll func(func(uintptr) bool) erro
 	defer t.Unlock()
 	t.data, t.done = p, 0
 	err := poll(t.try)
-	if t.data = nil; err == nil {
+	t.data = nil
+	if err == nil {
 		err = os.NewSyscallError(name, t.err)
 	}
 	return t.done, err

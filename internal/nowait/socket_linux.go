@@ -154,10 +154,12 @@ func (s *socket) Write(p []byte) (written int, err error) {
 			return written, err
 		}
 		n, err := Write(uintptr(s.fd), p[written:])
-		if written += n; err == unix.EAGAIN {
+		written += n
+		if err == unix.EAGAIN {
 			continue
 		}
-		if s.out.ready.Store(true); err != nil {
+		s.out.ready.Store(true)
+		if err != nil {
 			return written, os.NewSyscallError("write", err)
 		}
 	}

@@ -136,7 +136,8 @@ func (c *conn) pump() error {
 			c.session.Flush()
 		}
 		c.phase.Add(1)
-		if c.flush(); c.writeErr != nil {
+		c.flush()
+		if c.writeErr != nil {
 			return c.writeErr
 		}
 		if deadline := c.session.Deadline(); !deadline.Equal(c.deadline) {
@@ -214,7 +215,8 @@ func (c *conn) fill() error {
 	c.taken = 0
 
 	n, err := c.stream.Read(c.in[len(c.in):cap(c.in)])
-	if c.in = c.in[:len(c.in)+n]; n > 0 {
+	c.in = c.in[:len(c.in)+n]
+	if n > 0 {
 		return nil
 	}
 	return err
@@ -244,7 +246,8 @@ func (c *conn) flush() {
 	if c.writeErr == nil {
 		c.writeErr = c.write()
 	}
-	if c.out = c.out[:0]; c.writeErr != nil && c.session != nil {
+	c.out = c.out[:0]
+	if c.writeErr != nil && c.session != nil {
 		c.session.Abandon()
 	}
 }

@@ -88,7 +88,8 @@ func (c *conn) DataRow(row session.Row) {
 	start, count := c.open('D'), uint16(0)
 	c.int16(0)
 	for value := range row.Values() {
-		if count++; value == nil {
+		count++
+		if value == nil {
 			c.int32(^uint32(0))
 			continue
 		}
@@ -129,7 +130,8 @@ func (c *conn) ParameterStatus(name, value string) {
 func (c *conn) Ready(status byte) {
 	c.out = append(c.out, 'Z', 0, 0, 0, 5, status)
 	c.flush()
-	if c.flushWanted = false; cap(c.out) > smallBuffer {
+	c.flushWanted = false
+	if cap(c.out) > smallBuffer {
 		c.out = nil
 	}
 }

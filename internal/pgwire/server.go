@@ -155,7 +155,8 @@ func (s *Server) admit(nc net.Conn) {
 		c.serve()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if delete(s.conns, c.id); c.place == nil {
+		delete(s.conns, c.id)
+		if c.place == nil {
 			s.sessions--
 		} else {
 			s.loggingIn.Remove(c.place)

@@ -31,7 +31,8 @@ func (a *Arena) Reuse() { a.chunk, a.size = a.chunk[:0], 0 }
 
 // Reset is Reuse for an Arena that must not keep much.
 func (a *Arena) Reset() {
-	if a.Reuse(); cap(a.chunk) > keptChunk {
+	a.Reuse()
+	if cap(a.chunk) > keptChunk {
 		a.chunk = nil
 	}
 }

@@ -141,7 +141,8 @@ func (w *Writes) Add(key keys.Key, hash uint64, version clock.Timestamp, value [
 		w.grow()
 	}
 	shelf, s := &table[key.Bucket()], w.slot(uint32(hash>>32))
-	if shelf.newest = max(shelf.newest, version); s.at == 0 {
+	shelf.newest = max(shelf.newest, version)
+	if s.at == 0 {
 		w.used++
 	}
 	var header [atKey]byte

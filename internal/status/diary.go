@@ -48,7 +48,8 @@ func (d *Diary) Note(now time.Time, r *Report) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	last := d.last
-	if d.last = r; last == nil {
+	d.last = r
+	if last == nil {
 		d.events = []Event{{Time: now, Kind: "good", Text: fmt.Sprintf("%s has started", r.Node)}}
 		return
 	}

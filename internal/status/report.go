@@ -279,7 +279,8 @@ func (r *Report) describeSite(view *cluster.View, name cluster.Site) Site {
 		if n.Site != name {
 			continue
 		}
-		if site.Nodes++; n.Up {
+		site.Nodes++
+		if n.Up {
 			site.NodesUp++
 			readable = readable.Union(view.Peer(n.Name).Status.Store.Complete)
 		}

@@ -51,7 +51,8 @@ func (r *Report) judge(view *cluster.View) Verdict {
 			"bring those back, or see \"A lost site\" in docs/runbook.md."
 	default:
 		v.Health, v.Summary = Degraded, "The cluster is degraded, and commits."
-		if v.foresee(view); len(v.Problems) == 0 && v.SurvivesSite {
+		v.foresee(view)
+		if len(v.Problems) == 0 && v.SurvivesSite {
 			v.Health, v.Summary = Healthy, "The cluster is healthy."
 		}
 	}
@@ -112,7 +113,8 @@ func (r *Report) problems() []string {
 	add := func(format string, args ...any) { problems = append(problems, fmt.Sprintf(format, args...)) }
 	reached := map[cluster.Site]bool{}
 	for _, site := range r.Sites {
-		switch reached[site.Name] = site.NodesUp > 0; {
+		reached[site.Name] = site.NodesUp > 0
+		switch {
 		case site.NodesUp == 0:
 			add("Site %s is out of reach.", site.Name)
 		case site.Buckets < keys.Buckets && r.Epoch > 0:

@@ -153,7 +153,8 @@ func (c *Client) routeScan(view *cluster.View, p piece) {
 	}
 	p.read.pending += len(nodes) - 1
 	for _, node := range nodes {
-		if p.buckets = shares[node]; node == "" {
+		p.buckets = shares[node]
+		if node == "" {
 			c.stall(p)
 			continue
 		}

@@ -161,7 +161,8 @@ func (s *Store) serveCopy(to cluster.NodeID, m *copyRequest) {
 			}
 			return err
 		}, func(ok bool) {
-			if b.release(); !ok {
+			b.release()
+			if !ok {
 				refuse(NotHere)
 			}
 		})

@@ -34,7 +34,8 @@ func parseRow(key keys.Key, value []byte) recent.Row {
 	row := recent.Row{Key: key}
 	if len(value) > 0 {
 		header := binary.BigEndian.Uint64(value)
-		if row.Version = clock.Timestamp(header &^ deletedBit); header&deletedBit == 0 {
+		row.Version = clock.Timestamp(header &^ deletedBit)
+		if header&deletedBit == 0 {
 			row.Value = value[8:len(value):len(value)]
 		}
 	}

@@ -173,7 +173,8 @@ func (q *Scan) Overlay(under, over []recent.Row) []recent.Row {
 
 // Sort puts versions in the scan's order, and keeps the newest of each key.
 func (q *Scan) Sort(rows []recent.Row) []recent.Row {
-	if rows = recent.Newest(rows); q.Reverse {
+	rows = recent.Newest(rows)
+	if q.Reverse {
 		slices.Reverse(rows)
 	}
 	return rows

@@ -143,7 +143,8 @@ func (r *frameReader) fill(body []byte) error {
 	if r.trickling != nil && len(body) > piece {
 		for reported := time.Now(); len(body) > piece; {
 			n, err := io.ReadAtLeast(r.from, body, piece)
-			if body = body[n:]; err != nil {
+			body = body[n:]
+			if err != nil {
 				return err
 			}
 			if now := time.Now(); now.Sub(reported) > reportEvery {

@@ -72,7 +72,8 @@ func (l *link) take(spare []byte, conn nowait.Writer) (queued []byte, begun int)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	queued, begun = l.queued, l.begun
-	if l.queued, l.begun, l.idle = spare[:0], 0, nil; len(queued) == 0 {
+	l.queued, l.begun, l.idle = spare[:0], 0, nil
+	if len(queued) == 0 {
 		l.idle = conn
 	}
 	return queued, begun
@@ -82,7 +83,8 @@ func (l *link) run() {
 	for l.mesh.ctx.Err() == nil {
 		l.mesh.complain(string(l.peer), l.serve())
 		l.take(nil, nil) // Senders repeat what still matters.
-		if l.mesh.sleep(redialPause); l.mesh.opts.Board.View.Load().Epoch.Member(l.peer) == nil {
+		l.mesh.sleep(redialPause)
+		if l.mesh.opts.Board.View.Load().Epoch.Member(l.peer) == nil {
 			l.mesh.forget(l)
 			return
 		}

@@ -70,7 +70,8 @@ func (e *Envelope) Fields(c *wire.Codec) {
 		kind = byType[reflect.TypeOf(e.Message)].kind
 	}
 	wire.Int(c, &kind)
-	if c.Require(e.Part < actor.Parts && byKind[kind] != nil); c.Err() != nil {
+	c.Require(e.Part < actor.Parts && byKind[kind] != nil)
+	if c.Err() != nil {
 		return
 	}
 	if c.Decoding() {

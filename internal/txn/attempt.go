@@ -101,7 +101,8 @@ type undo struct {
 // reset readies the attempt for another transaction.
 func (a *attempt) reset(b backing) {
 	rows := a.rows
-	if clear(rows); cap(rows) > smallAttempt {
+	clear(rows)
+	if cap(rows) > smallAttempt {
 		rows = nil
 	}
 	a.arena.Reset()
@@ -157,12 +158,14 @@ func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) {
 		return a.few[0].Value, err
 	}
 	r := &a.rows[a.touch(key)]
-	if r.uses++; r.op != 0 {
+	r.uses++
+	if r.op != 0 {
 		return r.written, nil
 	}
 	if !r.fetched && !(r.peeked && mode == Unchecked) {
 		var err error
-		if a.few[0] = (recent.Row{Key: r.Key}); mode == Unchecked {
+		a.few[0] = (recent.Row{Key: r.Key})
+		if mode == Unchecked {
 			err = a.peek(a.few[:1])
 		} else {
 			err = a.fill(a.few[:1])
@@ -232,7 +235,8 @@ func (a *attempt) Write(op keys.Op, key keys.Key, value []byte) error {
 	if a.undoable {
 		a.undo = append(a.undo, undo{int32(i), r.op, r.written})
 	}
-	if value = a.arena.Copy(value); op == keys.Delete {
+	value = a.arena.Copy(value)
+	if op == keys.Delete {
 		value = nil
 	}
 	switch {
@@ -250,10 +254,12 @@ func (a *attempt) Write(op keys.Op, key keys.Key, value []byte) error {
 
 func (a *attempt) set(i int, op keys.Op, value []byte) {
 	r := &a.rows[i]
-	if r.uses++; r.op != 0 {
+	r.uses++
+	if r.op != 0 {
 		a.writes--
 	}
-	if r.op, r.written = op, value; op != 0 {
+	r.op, r.written = op, value
+	if op != 0 {
 		a.writes++
 		a.shelve(i)
 	}

@@ -97,7 +97,8 @@ func (d *door) review(view *cluster.View) {
 		if !peer.Alive {
 			continue
 		}
-		if least = min(least, uint32(peer.Status.Admit)); peer.Site == site {
+		least = min(least, uint32(peer.Status.Admit))
+		if peer.Site == site {
 			needed, queue = min(needed, uint32(peer.Status.Admit)), max(queue, peer.Status.Queue)
 		} else if floor == 0 {
 			floor = peer.RTT // The nearest come first.
@@ -132,7 +133,8 @@ func (g *Gateway) admit() error {
 
 // pause notes a refusal, and returns for how long to hold it back.
 func (d *door) pause(digest uint64) time.Duration {
-	if d.refusals.Add(1); d.refused.Load() == nil {
+	d.refusals.Add(1)
+	if d.refused.Load() == nil {
 		d.refused.CompareAndSwap(nil, new([rememberedRefusals]atomic.Uint32))
 	}
 	if tag := uint32(digest >> 32); tag != 0 && d.refused.Load()[digest%rememberedRefusals].Swap(tag) == tag {

@@ -109,7 +109,8 @@ func (g *Gateway) receiveClosed(from cluster.Process, m *commitlog.Closed) {
 		return
 	}
 	r := g.rounds[i]
-	if r.closed = max(r.closed, m.Closed); r.first == "" || r.first == from.Node {
+	r.closed = max(r.closed, m.Closed)
+	if r.first == "" || r.first == from.Node {
 		r.first = from.Node
 		return
 	}

@@ -52,7 +52,8 @@ func newStandIn(call *submitCall) *submitCall {
 // renews the reservation of a client that has slept, which would otherwise miss every turn.
 func (s *session) waitWithStandIn() error {
 	call, lasts := s.line.standIn, s.line.reservation != (decider{}) && s.g.env.Now() < s.line.reserved+leaseSlack
-	if s.line.standIn = nil; call == nil || lasts || s.g.trouble(true) != "" {
+	s.line.standIn = nil
+	if call == nil || lasts || s.g.trouble(true) != "" {
 		return nil
 	}
 	call.parker, call.Checked, call.deadline = s.parker, s.g.frontier(), s.deadline()-verdictSlack
@@ -71,7 +72,8 @@ func (s *session) join() {
 	if s.line.age != 0 {
 		return
 	}
-	if s.line.age, s.line.ticket = s.at, s.id; s.aside.ticket == s.id {
+	s.line.age, s.line.ticket = s.at, s.id
+	if s.aside.ticket == s.id {
 		s.line.ticket = ^s.id
 	}
 }

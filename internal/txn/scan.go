@@ -52,7 +52,8 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 		if page.More {
 			ownHere = q.Before(own, page.Edge)
 		}
-		if own = own[len(ownHere):]; opts.Match != nil {
+		own = own[len(ownHere):]
+		if opts.Match != nil {
 			page.Rows = matching(page.Rows, opts.Match)
 		}
 		for _, r := range q.Overlay(page.Rows, ownHere) {
@@ -64,7 +65,8 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 				return err
 			}
 		}
-		if a.bring(&read, page.Rows); !page.More {
+		a.bring(&read, page.Rows)
+		if !page.More {
 			return nil
 		}
 		_, q.Span = q.Split(page.Edge)

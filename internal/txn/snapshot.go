@@ -49,7 +49,8 @@ func (s *session) fill(rows []recent.Row) error {
 		rows[i] = call.Rows[j]
 		s.g.cache.put(rows[i], s.at)
 	}
-	if clear(call.Rows); cap(call.Rows) > smallAttempt {
+	clear(call.Rows)
+	if cap(call.Rows) > smallAttempt {
 		call.Rows, call.places = nil, nil
 	}
 	return nil

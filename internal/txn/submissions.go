@@ -176,7 +176,8 @@ func (g *Gateway) advance(m *frontier.Advance) {
 	now := g.env.Now()
 	for _, commit := range m.Outcomes {
 		if call := g.take(commit.Request); call != nil {
-			if call.commit = commit; g.OnCommit != nil {
+			call.commit = commit
+			if g.OnCommit != nil {
 				g.OnCommit(now - call.submitted)
 			}
 			call.parker.Unpark()

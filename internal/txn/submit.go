@@ -32,12 +32,14 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	if s.submitting == nil {
 		s.submitting = new(submitCall)
 	}
+	s.join()
 	// A client that writes more than a name has moved on, and must not wait for its own reservation.
-	if s.join(); s.writes > 1 || s.writes == 1 && s.opts.Name == "" {
+	if s.writes > 1 || s.writes == 1 && s.opts.Name == "" {
 		s.leave(&s.aside)
 	}
 	call, lease := s.submitting, firstLease
-	if s.took = s.g.env.Now() - s.began; s.oneMessage {
+	s.took = s.g.env.Now() - s.began
+	if s.oneMessage {
 		lease += 2 * s.took
 	} else if s.line.tries > 0 {
 		lease = laterLease
@@ -58,7 +60,8 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		}
 		access := adjudicator.Access{Key: r.Key, Op: r.op, New: r.written}
 		if program != nil && (r.fetched || r.peeked) {
-			if access.Seen, access.Old = true, r.Value; s.amendable(r) {
+			access.Seen, access.Old = true, r.Value
+			if s.amendable(r) {
 				access.Recipe = r.recipe
 			}
 		}
@@ -102,7 +105,8 @@ func (read *spanRead) request(rerun bool) adjudicator.SpanRead {
 func (s *session) submit() (*commitlog.Commit, error) {
 	call := s.submitting
 	defer func() {
-		if clear(call.Accesses); cap(call.Accesses) > smallAttempt {
+		clear(call.Accesses)
+		if cap(call.Accesses) > smallAttempt {
 			call.Accesses = nil
 		}
 		call.Spans, call.commit = nil, nil

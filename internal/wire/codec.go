@@ -176,11 +176,13 @@ func String[T ~string](c *Codec, v *T) {
 // the slice's capacity, so elements may hold old values.
 func Len[T any](c *Codec, v *[]T) {
 	n := uint64(len(*v))
-	if Int(c, &n); !c.decoding {
+	Int(c, &n)
+	if !c.decoding {
 		return
 	}
 	// Every element takes a byte at least, so a lying length cannot cost much memory.
-	if c.Require(n <= uint64(len(c.Buffer()))); c.failed {
+	c.Require(n <= uint64(len(c.Buffer())))
+	if c.failed {
 		n = 0
 	}
 	if n > uint64(cap(*v)) {

@@ -110,7 +110,8 @@ func Audit(ctx context.Context, o AuditOptions) (*AuditReport, error) {
 		report.Sites = append(report.Sites, a.site)
 		report.Findings = append(report.Findings, a.list()...)
 	}
-	if report.Seconds = time.Since(began).Seconds(); len(report.Findings) > 0 {
+	report.Seconds = time.Since(began).Seconds()
+	if len(report.Findings) > 0 {
 		return report, fmt.Errorf("%w:\n  %s", ErrAuditFailed, strings.Join(report.Findings, "\n  "))
 	}
 	return report, nil

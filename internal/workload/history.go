@@ -99,8 +99,9 @@ func (h *history) index() {
 			untold++
 		}
 	}
+	slices.Sort(h.had)
 	// The balance between two incoming transfers is in no entry.
-	if slices.Sort(h.had); untold > 1 {
+	if untold > 1 {
 		h.had = nil
 	}
 	slices.SortFunc(h.changes, func(a, b change) int { return cmp.Compare(a.start, b.start) })
@@ -162,7 +163,8 @@ func (h *history) fits(during interval, t test, self int) bool {
 		missing := begun - ended
 		for i := begun - 1; i >= max(0, begun-lookBack) && missing > 0; i-- {
 			if h.changes[i].end >= from {
-				if missing--; i != self {
+				missing--
+				if i != self {
 					overlaps = append(overlaps, h.changes[i].state())
 				}
 			}

@@ -109,7 +109,8 @@ func Init(ctx context.Context, o InitOptions) error {
 		}
 		progress.Lock()
 		defer progress.Unlock()
-		if loaded += b.last - b.first + 1; o.Progress != nil {
+		loaded += b.last - b.first + 1
+		if o.Progress != nil {
 			o.Progress(loaded, total)
 		}
 		return nil

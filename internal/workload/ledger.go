@@ -26,7 +26,8 @@ type entry struct {
 // terms is the entry without what the database decides: the new balance, and a tap's price, which
 // depends on the card's rides.
 func (e entry) terms() entry {
-	if e.BalanceAfter = 0; e.Op == opTap {
+	e.BalanceAfter = 0
+	if e.Op == opTap {
 		e.Amount = 0
 	}
 	return e

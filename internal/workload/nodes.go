@@ -214,7 +214,8 @@ func (r *roster) lose(n *node, why string) {
 // awaitReturn ends a lost site's time of returning.
 func (r *roster) awaitReturn(site int) {
 	for back := time.Duration(0); back < returnLimit && sleep(r.ctx, watchInterval); {
-		if back += watchInterval; r.serving[site].Load() == 0 {
+		back += watchInterval
+		if r.serving[site].Load() == 0 {
 			back = 0
 			continue
 		}
@@ -307,7 +308,8 @@ func (r *roster) closeStuck() {
 		for _, n := range r.nodes {
 			for _, c := range n.connections() {
 				if calls := c.calls.Load(); calls%2 == 1 {
-					if now[c] = calls; before[c] == calls {
+					now[c] = calls
+					if before[c] == calls {
 						c.close()
 					}
 				}

@@ -84,7 +84,8 @@ func (r *run) clients() (clients []*client) {
 	for site, urls := range r.Targets {
 		count := r.connectionsAt(site)
 		if !r.sends(site) {
-			if count = r.connectionsAt(own) / 2; r.Stay || len(urls) == 0 {
+			count = r.connectionsAt(own) / 2
+			if r.Stay || len(urls) == 0 {
 				continue
 			}
 		}
@@ -145,7 +146,8 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 			return start, fmt.Errorf("this process was ready %v too late for --start-at; choose a later time",
 				(2*clockError - lead).Round(time.Millisecond))
 		}
-		if start = start.Add(lead); !sleep(ctx, lead) {
+		start = start.Add(lead)
+		if !sleep(ctx, lead) {
 			return start, ctx.Err()
 		}
 	}

@@ -157,7 +157,8 @@ func ProgressBar(w io.Writer, terminal bool) func(loaded, total int64) {
 	return func(loaded, total int64) {
 		start, end, step := "", "\n", 10*loaded/total
 		if terminal {
-			if start, step = "\r", 1000*loaded/total; loaded < total {
+			start, step = "\r", 1000*loaded/total
+			if loaded < total {
 				end = ""
 			}
 		}

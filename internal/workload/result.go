@@ -246,7 +246,8 @@ func (r *Result) addStorm(figures *[siteCount]siteFigures) (commits int64) {
 		s.Shares[site] = ratio(w.Succeeded(), commits)
 	}
 	s.CommitsPerSecond, s.FewestCommits = ratio(float64(commits), r.Seconds), slices.Min(clients)
-	if r.Storm = s; r.Plan.Workload == Storm {
+	r.Storm = s
+	if r.Plan.Workload == Storm {
 		r.Success, r.Attempts = ratio(commits, begun), s.Attempts
 	}
 	return commits
@@ -277,7 +278,8 @@ func (r *Result) judge() {
 		}
 		above = append(above, s.Requests.P99-s.Floor)
 	}
-	if r.P99AboveFloor = slices.Max(above); r.Plan.Workload == Storm {
+	r.P99AboveFloor = slices.Max(above)
+	if r.Plan.Workload == Storm {
 		return
 	}
 

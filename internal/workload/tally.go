@@ -141,7 +141,8 @@ func (t *tally) addError(err error) {
 		t.second.Refused++
 	}
 	e := t.figures.Errors[state]
-	if e.Count++; e.First == "" {
+	e.Count++
+	if e.First == "" {
 		e.First = err.Error()
 	}
 	t.figures.Errors[state] = e

@@ -46,7 +46,8 @@ func (e *Env) Settle() {
 
 // Background implements actor.Env.
 func (e *Env) Background(_ actor.Lane, work, done func()) {
-	if e.jobs = append(e.jobs, work); done != nil {
+	e.jobs = append(e.jobs, work)
+	if done != nil {
 		e.jobs = append(e.jobs, done)
 	}
 }

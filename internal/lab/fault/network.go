@@ -135,7 +135,8 @@ func (n *Network) courier() {
 		if len(n.loaded) > 0 {
 			next = began
 		}
-		if n.alarmAt = never; next != never {
+		n.alarmAt = never
+		if next != never {
 			n.setAlarm(max(next, began.add(batching)))
 		}
 		n.mu.Unlock()

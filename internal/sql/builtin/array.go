@@ -106,7 +106,8 @@ func arrayToString(argTypes []typ) any {
 		}
 		texts := make([]value, len(args[0].Array()))
 		for i, elem := range args[0].Array() {
-			if texts[i] = argOr(args, 2, null); !elem.IsNull() {
+			texts[i] = argOr(args, 2, null)
+			if !elem.IsNull() {
 				texts[i] = types.NewText(types.Format(argTypes[0].Elem(), elem, env.Zone()))
 			}
 		}

@@ -125,15 +125,18 @@ func format(texts []value) (value, error) {
 	position := 0
 	for rest := texts[0].Text(); ; {
 		literal, _, found := strings.Cut(rest, "%")
-		if out.WriteString(literal); !found {
+		out.WriteString(literal)
+		if !found {
 			return types.NewText(out.String()), nil
 		}
 		parts := formatSpecifier.FindStringSubmatch(rest[len(literal):])
-		if rest = rest[len(literal)+len(parts[0]):]; parts[0] == "%%" {
+		rest = rest[len(literal)+len(parts[0]):]
+		if parts[0] == "%%" {
 			out.WriteByte('%')
 			continue
 		}
-		if position++; parts[1] != "" {
+		position++
+		if parts[1] != "" {
 			position, _ = strconv.Atoi(parts[1]) // if out of range, it is too large below
 		}
 		if position < 1 || position >= len(texts) {

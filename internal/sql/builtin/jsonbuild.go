@@ -153,7 +153,8 @@ func edit(d *document, path []value, replacement *document, create bool) (*docum
 		}
 		child, err := edit(d.Field(step), path[1:], replacement, create)
 		fields := d.Fields()
-		if fields[step] = child; child == nil {
+		fields[step] = child
+		if child == nil {
 			delete(fields, step)
 		}
 		return types.ObjectDocument(fields), err

@@ -55,7 +55,8 @@ func like(s, pattern string, spend func(int)) (bool, error) {
 			s, pattern = s[size:], literal[size:]
 		case canRetry:
 			_, size = utf8.DecodeRuneInString(retryS)
-			if retryS = retryS[size:]; retryPattern != "" && retryPattern[0] != '_' && retryPattern[0] != '\\' {
+			retryS = retryS[size:]
+			if retryPattern != "" && retryPattern[0] != '_' && retryPattern[0] != '\\' {
 				next := strings.IndexByte(retryS, retryPattern[0])
 				if next < 0 {
 					return false, nil

@@ -143,7 +143,8 @@ func firstMatch(re *regexp.Regexp, s string) []value {
 
 func groupsOf(re *regexp.Regexp, s string, bounds []int) (groups []value) {
 	for i := min(2, 2*re.NumSubexp()); i < len(bounds); i += 2 {
-		if groups = append(groups, null); bounds[i] >= 0 {
+		groups = append(groups, null)
+		if bounds[i] >= 0 {
 			groups[len(groups)-1] = types.NewText(s[bounds[i]:bounds[i+1]])
 		}
 	}
@@ -152,7 +153,8 @@ func groupsOf(re *regexp.Regexp, s string, bounds []int) (groups []value) {
 
 // compileGlobal is compile for a function that takes the flag g. limit is how many matches it wants, or -1.
 func compileGlobal(pattern, flags string) (re *regexp.Regexp, limit int, err error) {
-	if limit = 1; strings.Contains(flags, "g") {
+	limit = 1
+	if strings.Contains(flags, "g") {
 		limit = -1
 	}
 	re, err = compile(pattern, strings.ReplaceAll(flags, "g", ""))

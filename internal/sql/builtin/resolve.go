@@ -276,7 +276,8 @@ func (o *overload) instantiate(call, name string, signature, args []typ) (*Func,
 		switch {
 		case !isPseudo(declared):
 		case declared == anyType:
-			if concrete[i] = args[i]; args[i] == types.Unknown && name != "pg_typeof" {
+			concrete[i] = args[i]
+			if args[i] == types.Unknown && name != "pg_typeof" {
 				concrete[i] = types.Text
 			}
 		case elem == types.Unknown:

@@ -202,7 +202,8 @@ func translate(_ Env, args []value) (value, error) {
 	from, to := []rune(args[1].Text()), []rune(args[2].Text())
 	table := make(map[rune]rune, len(from))
 	for i, r := range slices.Backward(from) {
-		if table[r] = -1; i < len(to) {
+		table[r] = -1
+		if i < len(to) {
 			table[r] = to[i]
 		}
 	}

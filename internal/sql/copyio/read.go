@@ -50,7 +50,8 @@ func (r *Reader) next() error {
 		}
 	}
 	return r.readLine(len(r.columns), func(i int, null bool) (err error) {
-		if r.row[i] = types.Null; null {
+		r.row[i] = types.Null
+		if null {
 			return nil
 		}
 		if !utf8.Valid(r.field) || bytes.IndexByte(r.field, 0) >= 0 {
@@ -211,7 +212,8 @@ func (r *Reader) nextBinary() error {
 			return err
 		}
 		size := int(int32(binary.BigEndian.Uint32(field)))
-		if r.row[i] = types.Null; size == -1 {
+		r.row[i] = types.Null
+		if size == -1 {
 			continue
 		}
 		if field, err = r.take(size); err != nil {

@@ -63,7 +63,8 @@ func (f *Format) AppendRow(dst []byte, values []types.Value, zone *time.Location
 func (f *Format) appendBinaryRow(dst []byte, values []types.Value) []byte {
 	dst = binary.BigEndian.AppendUint16(dst, uint16(len(values)))
 	for i, v := range values {
-		if dst = append(dst, 0xff, 0xff, 0xff, 0xff); !v.IsNull() {
+		dst = append(dst, 0xff, 0xff, 0xff, 0xff)
+		if !v.IsNull() {
 			start := len(dst)
 			dst = types.AppendBinary(dst, f.columns[i].Type, v)
 			binary.BigEndian.PutUint32(dst[start-4:], uint32(len(dst)-start))

@@ -85,12 +85,14 @@ func (c *Change) dropColumn(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 
 func (c *Change) retypeColumn(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 	def, i := cmd.Def.GetColumnDef(), plan.ColumnOf(t, cmd.Name)
-	if plan.CheckCollation(def.CollClause.GetCollname()); def.RawDefault != nil {
+	plan.CheckCollation(def.CollClause.GetCollname())
+	if def.RawDefault != nil {
 		fail.Unsupported("ALTER COLUMN ... TYPE with USING")
 	}
 	column := &t.Columns[i]
 	column.Type, column.Missing = c.typeOf(def.TypeName), nil
-	if requireStorable(*column); slices.Contains(t.Key, i) {
+	requireStorable(*column)
+	if slices.Contains(t.Key, i) {
 		requireOrdered(column.Type)
 	}
 	return rowWork{rewrite: true}

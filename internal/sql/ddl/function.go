@@ -76,7 +76,8 @@ func ApplyOptions(def *catalog.Function, options []*pg.Node) {
 		}
 		switch option := n.GetDefElem(); option.Defname {
 		case "as":
-			if def.Body = option.Arg.GetString_().GetSval(); option.Arg.GetList() != nil {
+			def.Body = option.Arg.GetString_().GetSval()
+			if option.Arg.GetList() != nil {
 				def.Body = parse.Names(option.Arg.GetList().Items)[0]
 			}
 		case "language":

@@ -37,7 +37,8 @@ func (c *Change) systemObject(name string) object {
 
 func (c *Change) eachObject(visit func(object)) {
 	for _, t := range c.Catalog.Tables {
-		if visit(tableObject(t)); t.Successor != nil {
+		visit(tableObject(t))
+		if t.Successor != nil {
 			visit(tableObject(t.Successor))
 		}
 	}
@@ -137,12 +138,14 @@ func (c *Change) objectsOf(n *pg.GrantStmt, target *pg.Node) (objects []object) 
 		requirePublic(name)
 		return []object{c.systemObject(catalog.PublicSchema)}
 	case n.Objtype == pg.ObjectType_OBJECT_TABLE:
-		if requirePublic(name); !everything {
+		requirePublic(name)
+		if !everything {
 			name = c.before.Table(target.GetRangeVar()).Name
 		}
 		for _, t := range c.Catalog.Tables {
 			if everything || t.Name == name {
-				if objects = append(objects, tableObject(t)); t.Successor != nil {
+				objects = append(objects, tableObject(t))
+				if t.Successor != nil {
 					objects = append(objects, tableObject(t.Successor))
 				}
 			}

@@ -105,7 +105,8 @@ func (b *Build) mustFind(run *exec.Run, c *catalog.Catalog) (*catalog.Table, *ca
 // transaction should be RepeatableRead, so that it conflicts only where it must.
 func (b *Build) Fill(run *exec.Run, schema *plan.Schema, last *exec.Batch, limit int) *exec.Batch {
 	t, index := b.mustFind(run, schema.Catalog)
-	if exec.RequireUnspoiled(run, b.progress, txn.Plain); index != nil {
+	exec.RequireUnspoiled(run, b.progress, txn.Plain)
+	if index != nil {
 		return schema.BackfillIndex(t, index).Run(run, last, limit)
 	}
 	return schema.BackfillTable(t, t.Successor).Run(run, last, limit)

@@ -23,7 +23,8 @@ const (
 
 // newTable adds a table without columns, or returns nil if it exists and that is allowed.
 func (c *Change) newTable(name *pg.RangeVar, ifNotExists bool) *catalog.Table {
-	if requirePublic(name.Schemaname); name.Relpersistence == "t" {
+	requirePublic(name.Schemaname)
+	if name.Relpersistence == "t" {
 		fail.Unsupported("a temporary table")
 	}
 	c.requireCreate()
@@ -93,7 +94,8 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 }
 
 func appendColumn(t *catalog.Table, column catalog.Column) {
-	switch requireStorable(column); {
+	requireStorable(column)
+	switch {
 	case t.Column(column.Name) >= 0:
 		fail.With("42701", "column %q of relation %q already exists", column.Name, t.Name)
 	case len(t.Columns) == maxColumns:

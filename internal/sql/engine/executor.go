@@ -22,7 +22,8 @@ type Tag struct {
 
 // Append appends the command tag.
 func (t Tag) Append(dst []byte) []byte {
-	if dst = append(dst, t.Command...); t.Counted {
+	dst = append(dst, t.Command...)
+	if t.Counted {
 		dst = strconv.AppendInt(append(dst, ' '), t.Rows, 10)
 	}
 	return dst
@@ -112,12 +113,14 @@ func (x *Executor) TxErr() error { return x.run.TxErr }
 func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err error) {
 	defer fail.Catch(&err)
 	defer x.run.Finish()
-	if x.relyOn(p); p.change != nil {
+	x.relyOn(p)
+	if p.change != nil {
 		x.change(func(c *ddl.Change) {
 			if x.SmallBuildsOnly {
 				c.Staging = ddl.UnlessSmall
 			}
-			if tag.Command = p.change(c); c.Build != nil {
+			tag.Command = p.change(c)
+			if c.Build != nil {
 				fail.Raise(ErrLarge)
 			}
 		})

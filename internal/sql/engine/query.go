@@ -200,7 +200,8 @@ func (p *Plan) compileCopy(source *parse.Statement, n *pg.CopyStmt) {
 	case n.IsFrom:
 		p.output(p.unit.CopyIn(source, n))
 	case n.Query != nil:
-		if p.output(p.unit.CompileNode(source, n.Query)); !p.ReturnsRows {
+		p.output(p.unit.CompileNode(source, n.Query))
+		if !p.ReturnsRows {
 			fail.Unsupported("COPY of a statement without RETURNING")
 		}
 	default:
@@ -259,7 +260,8 @@ func (p *Plan) compileVacuum(n *pg.VacuumStmt) {
 	for _, name := range n.Rels {
 		p.unit.Table(name.GetVacuumRelation().Relation)
 	}
-	if p.body, p.tag.Command = func(*exec.Frame) {}, "ANALYZE"; n.IsVacuumcmd {
+	p.body, p.tag.Command = func(*exec.Frame) {}, "ANALYZE"
+	if n.IsVacuumcmd {
 		p.tag.Command = "VACUUM"
 	}
 }

@@ -177,7 +177,8 @@ func (a *Access) listPrefixes(f *Frame) []keys.Key {
 	}
 	var prefixes []keys.Key
 	for _, v := range values[a.List].Array() {
-		if values[a.List] = v; !v.IsNull() {
+		values[a.List] = v
+		if !v.IsNull() {
 			prefixes = append(prefixes, appendKey(nil, a.ID(), a.Orders, values))
 		}
 	}
@@ -252,7 +253,8 @@ func (a *Access) span(f *Frame, prefix keys.Key) (span keys.Span, from, to types
 		if from = first.Value(f); from.IsNull() {
 			return span, from, to, false
 		}
-		if span.Start = order.AppendKey(columns, from); !first.Inclusive {
+		span.Start = order.AppendKey(columns, from)
+		if !first.Inclusive {
 			span.Start = keys.PrefixEnd(span.Start)
 		}
 	}
@@ -260,7 +262,8 @@ func (a *Access) span(f *Frame, prefix keys.Key) (span keys.Span, from, to types
 		if to = last.Value(f); to.IsNull() {
 			return span, from, to, false
 		}
-		if span.End = order.AppendKey(columns, to); last.Inclusive {
+		span.End = order.AppendKey(columns, to)
+		if last.Inclusive {
 			span.End = keys.PrefixEnd(span.End)
 		}
 	}

@@ -51,17 +51,20 @@ func (a *Access) readAhead(f *Frame, span keys.Span, next Step) (more, ok bool) 
 		if !w.worthFilling(span) {
 			return false, false
 		}
-		if w.fill(f, span); !w.covers(span) {
+		w.fill(f, span)
+		if !w.covers(span) {
 			return false, false
 		}
 	}
 	w.served++
 	rows := w.rows[w.search(span.Start):w.search(span.End)]
 	for i := range rows {
-		if f.Tick(); a.Reverse {
+		f.Tick()
+		if a.Reverse {
 			i = len(rows) - 1 - i
 		}
-		if a.Table.decode(f, a.Row, a.Want, rows[i].key, rows[i].value); !next(f) {
+		a.Table.decode(f, a.Row, a.Want, rows[i].key, rows[i].value)
+		if !next(f) {
 			return false, true
 		}
 	}
@@ -80,7 +83,8 @@ func (w *window) worthFilling(span keys.Span) bool {
 	if w.filled && w.served < usefulWindow {
 		w.rising, w.patience = 0, 4*w.patience
 	}
-	if w.rising++; bytes.Compare(span.Start, w.last) < 0 {
+	w.rising++
+	if bytes.Compare(span.Start, w.last) < 0 {
 		w.rising = 0
 	}
 	w.filled, w.last = false, span.Start

@@ -73,7 +73,8 @@ func RequireUnspoiled(r *Run, progress keys.Table, mode txn.ReadMode) {
 func (b *Build) apply(f *Frame, w *Writer, hasOld, hasNew bool) {
 	mark := f.Mark()
 	err := fail.Try(func() { b.keepUp(f, w, hasOld, hasNew) })
-	if fail.If(f.TxErr); err != nil {
+	fail.If(f.TxErr)
+	if err != nil {
 		f.Unwind(mark)
 		f.Put(spoiler(b.Progress), fail.Must(json.Marshal(pgerr.From(err))))
 	}
@@ -81,7 +82,8 @@ func (b *Build) apply(f *Frame, w *Writer, hasOld, hasNew bool) {
 
 func (b *Build) keepUp(f *Frame, w *Writer, hasOld, hasNew bool) {
 	if b.Index != nil {
-		if b.Index.prepare(f, hasOld, hasNew); bytes.Equal(f.oldEntry, f.entry) {
+		b.Index.prepare(f, hasOld, hasNew)
+		if bytes.Equal(f.oldEntry, f.entry) {
 			return
 		}
 	}
@@ -89,8 +91,9 @@ func (b *Build) keepUp(f *Frame, w *Writer, hasOld, hasNew bool) {
 		if len(f.oldEntry) > 0 && f.Get(f.oldEntry, txn.Guard) != nil {
 			f.Write(keys.Delete, f.oldEntry, nil)
 		}
+		checkKeySize(f.entry, b.Index.Index.Name)
 		// The new entry is written unread, so that a rerun on a hot row needs nothing from a store.
-		if checkKeySize(f.entry, b.Index.Index.Name); len(f.entry) > 0 {
+		if len(f.entry) > 0 {
 			f.Write(keys.Update, f.entry, f.key)
 		}
 		return
@@ -146,7 +149,8 @@ func (b *Batch) Final() bool { return b.span.End == nil }
 func (b *Backfill) Run(f *Frame, last *Batch, limit int) *Batch {
 	batch := &Batch{span: keys.Span{Table: b.From.ID}}
 	if last != nil {
-		if b.repair(f, last); last.Final() {
+		b.repair(f, last)
+		if last.Final() {
 			return nil
 		}
 		batch.span.Start = last.span.End
@@ -168,7 +172,8 @@ func (b *Backfill) Run(f *Frame, last *Batch, limit int) *Batch {
 		}
 		return true
 	})
-	if b.fill(f, rows, batch); batch.Final() && len(batch.entries) == 0 {
+	b.fill(f, rows, batch)
+	if batch.Final() && len(batch.entries) == 0 {
 		return nil
 	}
 	return batch

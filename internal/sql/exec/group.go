@@ -98,7 +98,8 @@ func (g *Group) find(f *Frame, s *groups, next Step) (n int, more bool) {
 		current.add(f)
 		more = g.emit(f, s, next)
 		current.load(f, 0)
-		if current.reset(f); more {
+		current.reset(f)
+		if more {
 			g.open(f, s)
 		}
 		return 0, more

@@ -133,7 +133,8 @@ func (h *Hash) Source(layout *Layout) Source {
 			t, _ := f.State[h.state].(*hashTable)
 			if t == nil {
 				t = &hashTable{buffer: buffer{slots: h.Slots}}
-				if f.State[h.state] = t; h.Lazy {
+				f.State[h.state] = t
+				if h.Lazy {
 					key, ok := keyOf(f, h.Probe)
 					t.probe = string(key)
 					return !ok || run(f)
@@ -175,7 +176,8 @@ func (t *hashTable) matches(f *Frame, key []byte, next Step) bool {
 	chain, ok := t.chains[string(key)]
 	for row := chain[0]; ok; row, ok = t.links[row], row != chain[1] {
 		f.Tick()
-		if t.load(f, int(row)); !next(f) {
+		t.load(f, int(row))
+		if !next(f) {
 			return false
 		}
 	}

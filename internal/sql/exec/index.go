@@ -60,7 +60,8 @@ func (x *IndexWriter) appendEntry(dst []byte, values []types.Value, row keys.Key
 	if values == nil {
 		return dst
 	}
-	if dst = appendKey(dst, x.Index.ID, x.Orders, values); !x.exclusive(values) {
+	dst = appendKey(dst, x.Index.ID, x.Orders, values)
+	if !x.exclusive(values) {
 		dst = append(dst, row.Columns()...)
 	}
 	return dst

@@ -207,7 +207,8 @@ func (b *buffer) load(f *Frame, i int) {
 func (b *buffer) replay(f *Frame, next Step) bool {
 	for i := range b.rows {
 		f.Tick()
-		if b.load(f, i); !next(f) {
+		b.load(f, i)
+		if !next(f) {
 			return false
 		}
 	}
@@ -312,7 +313,8 @@ func (s *Shared) Rows(first int) Source {
 			b := f.State[s.state].(*buffer)
 			for i := range b.rows {
 				f.Tick()
-				if copy(f.Slots[first:], b.row(i)); !next(f) {
+				copy(f.Slots[first:], b.row(i))
+				if !next(f) {
 					return false
 				}
 			}
@@ -336,7 +338,8 @@ func (r Recursion) Previous(first int) Source {
 			b := &f.State[r.state].(*rounds).previous
 			for i := range b.rows {
 				f.Tick()
-				if copy(f.Slots[first:], b.row(i)); !next(f) {
+				copy(f.Slots[first:], b.row(i))
+				if !next(f) {
 					return false
 				}
 			}

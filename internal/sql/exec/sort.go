@@ -69,7 +69,8 @@ func Sort(layout *Layout, input Source, slots []int, by []SortKey, limit *Limit)
 	return func(next Step) Step {
 		fill := input(func(f *Frame) bool {
 			b := f.State[state].(*buffer)
-			if b.add(f); limit != nil {
+			b.add(f)
+			if limit != nil {
 				if n := limit.Wanted(f); n > 0 && b.rows > 2*n+256 {
 					b.keepFirst(f, by, n)
 				}
@@ -84,7 +85,8 @@ func Sort(layout *Layout, input Source, slots []int, by []SortKey, limit *Limit)
 			defer b.reset(f)
 			for _, i := range b.sorted(f, by) {
 				f.Tick()
-				if b.load(f, int(i)); !next(f) {
+				b.load(f, int(i))
+				if !next(f) {
 					return false
 				}
 			}

@@ -55,7 +55,8 @@ func (r *Run) Made(v types.Value) types.Value {
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		metrics.Read(live)
 		now := int(live[0].Value.Uint64())
-		if r.made = 0; r.heapBefore == 0 {
+		r.made = 0
+		if r.heapBefore == 0 {
 			r.heapBefore = now + 1
 		}
 		if now-r.heapBefore > 2*StatementMemory {

@@ -89,7 +89,8 @@ func (w *Window) Apply(layout *Layout, input Source) Source {
 func (w *Window) emit(f *Frame, p *partition, next Step) bool {
 	aggregates := make([]running, len(w.Calls))
 	for ; p.current < len(p.order); p.current++ {
-		if f.Tick(); p.current == p.pastPeers {
+		f.Tick()
+		if p.current == p.pastPeers {
 			p.firstPeer, p.pastPeers, p.peerGroups = p.current, p.run(p.current, w.Order), p.peerGroups+1
 		}
 		p.rows.load(f, int(p.order[p.current]))

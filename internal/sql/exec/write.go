@@ -131,7 +131,8 @@ func (w *Writer) Update(f *Frame) {
 		}
 	}
 	f.value = t.Codec.AppendValue(f.value[:0], f.Slots[w.New:])
-	if f.Write(keys.Update, f.key, f.value); w.Recipe != nil {
+	f.Write(keys.Update, f.key, f.value)
+	if w.Recipe != nil {
 		f.Tx.Amendable(f.key, w.Recipe)
 	}
 	w.maintain(f, true, true)

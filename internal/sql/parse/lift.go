@@ -91,7 +91,8 @@ func (l *Lifter) Next() bool {
 			l.refused = true
 			return false
 		case t.Is("("):
-			if depth++; frozen < 0 && previous.isAny(beforeSyntax) {
+			depth++
+			if frozen < 0 && previous.isAny(beforeSyntax) {
 				frozen = depth
 			}
 		case t.Is(")"):

@@ -48,7 +48,8 @@ func (u *Unit) aggregateCall(n *pg.FuncCall, s *scope) *expr {
 	}
 	for _, by := range n.AggOrder {
 		key := u.known(u.expr(by.GetSortBy().Node, s))
-		if requireOrdered(key.typ); a.Distinct && !slices.ContainsFunc(args[:len(fn.Args)], key.same) {
+		requireOrdered(key.typ)
+		if a.Distinct && !slices.ContainsFunc(args[:len(fn.Args)], key.same) {
 			fail.With("42P10", "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
 		}
 		a.Order, args = append(a.Order, exec.SortKey{Column: len(args), Order: orderOf(by.GetSortBy())}), append(args, key)
@@ -153,7 +154,8 @@ func (u *Unit) group(r rel, b *block, sorted bool) rel {
 	if sorted {
 		label = "GroupAggregate"
 	}
-	if r.rows = max(1, r.rows/10); len(pinned) == 0 {
+	r.rows = max(1, r.rows/10)
+	if len(pinned) == 0 {
 		label, r.one, r.rows = "Aggregate", true, 1
 	}
 	return r.then(label, g.Apply(&u.Layout, r.source)).filter(b.having)

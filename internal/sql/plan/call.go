@@ -29,7 +29,8 @@ func (c *call) returnsSet() bool {
 func (u *Unit) arguments(want []types.Type, args []*expr) []*expr {
 	cast := make([]*expr, len(args))
 	for i, arg := range args {
-		if cast[i] = arg; !arg.typ.Is(want[i]) {
+		cast[i] = arg
+		if !arg.typ.Is(want[i]) {
 			cast[i] = u.coerce(arg, want[i], builtin.Implicit, "the argument")
 		}
 	}
@@ -73,7 +74,8 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	}
 	slot := u.NewSlots(1)
 	e := compose("set "+name, value.typ, slotExpr(column, slot, value.typ).eval, c.args...)
-	if e.refs = e.refs.union(slots{slot}); len(rows.columns) > 1 {
+	e.refs = e.refs.union(slots{slot})
+	if len(rows.columns) > 1 {
 		e.fields = rows.columns
 	}
 	s.sets = append(s.sets, setCall{exec.Project(rows.source, slot, []exec.Expr{value.eval}), slot})
@@ -201,7 +203,8 @@ func (u *Unit) caller(fn *builtin.Func, args []exec.Expr) exec.Expr {
 			if !ok {
 				return types.Null
 			}
-			if f.Spend(fn.Work(values)); fn.Meter != nil {
+			f.Spend(fn.Work(values))
+			if fn.Meter != nil {
 				if v := fn.Meter(values, f.Spender); !v.IsNull() {
 					return v
 				}
@@ -266,7 +269,8 @@ func (u *Unit) callRows(c *call) *query {
 		q.columns = []Column{{Type: c.builtin.Result}}
 	}
 	width := len(q.columns)
-	if q.first = u.NewSlots(width); q.one {
+	q.first = u.NewSlots(width)
+	if q.one {
 		q.source = exec.Project(exec.OneRow, q.first, []exec.Expr{u.callValue(c).eval})
 		return q
 	}
@@ -282,7 +286,8 @@ func (u *Unit) callRows(c *call) *query {
 			}
 			err := c.builtin.Rows(f.Builtin, args, func(v types.Value) error {
 				f.Tick()
-				if f.Slots[q.first] = v; width > 1 {
+				f.Slots[q.first] = v
+				if width > 1 {
 					copy(f.Slots[q.first:], v.Array())
 				}
 				if !next(f) {
@@ -339,7 +344,8 @@ func (u *Unit) zip(sets []setCall) exec.Source {
 			for row := range longest {
 				f.Tick()
 				for i, list := range lists {
-					if f.Slots[sets[i].slot] = types.Null; row < len(list) {
+					f.Slots[sets[i].slot] = types.Null
+					if row < len(list) {
 						f.Slots[sets[i].slot] = list[row]
 					}
 				}

@@ -134,7 +134,8 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	r = c.settle(r, set, w, exec.Span(newRow, t.Width()))
 	reread := c.callsOut()
 	return c.finish("Update", r, returning, func(f *exec.Frame) bool {
-		if w.Validate(f); reread() && !refresh(f, w, changed) {
+		w.Validate(f)
+		if reread() && !refresh(f, w, changed) {
 			return false
 		}
 		w.Update(f)

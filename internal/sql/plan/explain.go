@@ -45,10 +45,12 @@ func (p *path) describe() *node {
 	if p.index != nil {
 		name = p.index.Name
 	}
-	if label += " using " + name; p.index == nil && conditions == nil && !p.ordered {
+	label += " using " + name
+	if p.index == nil && conditions == nil && !p.ordered {
 		label = "Seq Scan"
 	}
-	if label += " on " + t.Name; p.item.name != t.Name {
+	label += " on " + t.Name
+	if p.item.name != t.Name {
 		label += " " + p.item.name
 	}
 	return (&node{label: label}).note("Index Cond", conditions)

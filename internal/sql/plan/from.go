@@ -178,7 +178,8 @@ func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
 	}
 	s.clause = ""
 	if q.columns[0].Name == "" {
-		if q.columns[0].Name = name; n.Alias != nil {
+		q.columns[0].Name = name
+		if n.Alias != nil {
 			q.columns[0].Name = n.Alias.Aliasname
 		}
 	}

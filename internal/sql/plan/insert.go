@@ -217,7 +217,8 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool)
 				return false
 			}
 			assign(f)
-			if update.Validate(f); reread() && !refresh(f, update, changed) {
+			update.Validate(f)
+			if reread() && !refresh(f, update, changed) {
 				return false
 			}
 			update.Update(f)

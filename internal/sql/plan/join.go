@@ -52,7 +52,8 @@ func (u *Unit) join(set *joinSet, want request) (rel, outcome) {
 	least := math.Inf(1)
 	for _, first := range set.items {
 		if steps, cost := u.orderFrom(first, set, want); steps != nil && (best == nil || cost < least) {
-			if best, least = steps, cost; len(set.items) > exhaustiveJoin {
+			best, least = steps, cost
+			if len(set.items) > exhaustiveJoin {
 				break
 			}
 		}
@@ -192,7 +193,8 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 			inner.source = exec.OrNulls(&u.Layout, inner.source, s.item.slots)
 			label = map[string]string{"Nested Loop": "Nested Loop Left Join", "Hash Join": "Hash Left Join"}[label]
 		}
-		if inner.rows = max(1, s.fanout); i > 0 {
+		inner.rows = max(1, s.fanout)
+		if i > 0 {
 			inner = rel{exec.Nest(r.source, inner.source), r.rows * inner.rows, r.one && inner.one, &node{label: label, children: []*node{r.explain, inner.explain}}}
 		}
 		r, filled = inner.filter(s.after), filled.union(u.usedOf(s.item.slots))

@@ -20,7 +20,8 @@ type Conversion struct {
 func (u *Unit) liftedLiteral(index int) *expr {
 	p := u.Params[index]
 	e := slotExpr(variable, p.Slot, p.Type)
-	if e.liftedIn = u; p.Type == types.Unknown {
+	e.liftedIn = u
+	if p.Type == types.Unknown {
 		e.kind, e.value = quoted, types.NewInt(int64(index))
 	}
 	return e

@@ -236,7 +236,8 @@ func (u *Unit) extreme(n *pg.MinMaxExpr, s *scope) *expr {
 	return compose(name, args[0].typ, func(f *exec.Frame) (best types.Value) {
 		for _, e := range evals {
 			v := e(f)
-			if f.Handle(v.Size()); !v.IsNull() && (best.IsNull() || sign*types.Compare(v, best) > 0) {
+			f.Handle(v.Size())
+			if !v.IsNull() && (best.IsNull() || sign*types.Compare(v, best) > 0) {
 				best = v
 			}
 		}

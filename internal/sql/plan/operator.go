@@ -104,7 +104,8 @@ func requireSameLength(left, right []*expr) {
 }
 
 func (u *Unit) compareRows(op string, left, right []*expr, location int32) *expr {
-	if requireSameLength(left, right); len(left) == 1 {
+	requireSameLength(left, right)
+	if len(left) == 1 {
 		return u.binary(op, left[0], right[0], location)
 	}
 	first := func(op string) *expr { return u.binary(op, left[0], right[0], location) }
@@ -249,7 +250,8 @@ func (u *Unit) quantified(op string, left, array *expr, isAny bool, location int
 		if len(array.args) > shortList {
 			array.needValue()
 		}
-		if e.kind = membership; array.kind == constant && !array.value.IsNull() && len(array.value.Array()) > shortList {
+		e.kind = membership
+		if array.kind == constant && !array.value.IsNull() && len(array.value.Array()) > shortList {
 			e.eval = search(left.eval, array.value.Array())
 		}
 	}

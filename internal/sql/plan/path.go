@@ -126,7 +126,8 @@ func (u *Unit) bestPath(it *item, conditions []*expr, want request) *path {
 		for i, value := range values {
 			p.columns = append(p.columns, sortKey{value, index.Columns[i].Order})
 		}
-		if p.fit(facts, want); where != nil {
+		p.fit(facts, want)
+		if where != nil {
 			p.cost /= 2 * indexPenalty
 		}
 		if p.cost < best.cost && (!index.Sparse || len(p.facts()) > 0) {
@@ -185,7 +186,8 @@ func (p *path) fit(facts []fact, want request) {
 	if p.ordered && want.expect != nil {
 		p.rows = min(p.rows, p.rows/1000+prefixRows+1)
 	}
-	if p.cost = p.rows; p.index != nil {
+	p.cost = p.rows
+	if p.index != nil {
 		p.cost *= indexPenalty
 	}
 	if p.ordered || p.clustered {
@@ -200,7 +202,8 @@ func (p *path) estimate() {
 		p.rows = 1
 	case len(p.equal) > 0 && len(p.equal) == len(p.nulls):
 		// NULL is often the commonest value of a column.
-		if p.rows = 20 * rangeRows; bounded {
+		p.rows = 20 * rangeRows
+		if bounded {
 			p.rows = rangeRows
 		}
 	case len(p.equal) > 0 && bounded:
@@ -294,7 +297,8 @@ func (p *path) residual(conditions []*expr) []*expr {
 // access compiles the path. Every expression that reads the table must have been compiled.
 func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	it := p.item
-	if u.accessed = append(u.accessed, it.table.ID); p.index != nil {
+	u.accessed = append(u.accessed, it.table.ID)
+	if p.index != nil {
 		u.accessed = append(u.accessed, p.index.ID)
 	}
 	a := &exec.Access{Table: it.table, Index: p.index, Row: it.row, List: p.list, Nulls: p.nulls, Reverse: p.reverse, Scratch: u.NewSlots(len(p.equal))}
@@ -305,7 +309,8 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	for _, f := range p.equal {
 		values = append(values, f.value)
 	}
-	if a.Equal = evalsOf(values); p.one() {
+	a.Equal = evalsOf(values)
+	if p.one() {
 		u.noteLookup(a.ID(), a.Orders, values)
 	}
 	if p.low != nil {

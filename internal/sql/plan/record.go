@@ -92,7 +92,8 @@ func fieldText(record string, wanted int) (text string, ok bool) {
 		case c == ',' && !quoted:
 			wanted--
 		case quoted && (c == '"' || c == '\\') && record[i+1] == c:
-			if i++; wanted == 0 {
+			i++
+			if wanted == 0 {
 				field = append(field, c)
 			}
 		case c == '"':

@@ -125,12 +125,14 @@ func (u *Unit) routineRows(c *call, q *query) {
 			callee, row := invoke(f), f.Slots[q.first:][:width]
 			rows := callee.Result
 			copy(row, callee.Slots[len(def.Args):])
-			if f.Pop(); !def.Set {
+			f.Pop()
+			if !def.Set {
 				return next(f)
 			}
 			for ; len(rows) > 0; rows = rows[width:] {
 				f.Tick()
-				if copy(row, rows); !next(f) {
+				copy(row, rows)
+				if !next(f) {
 					return false
 				}
 			}

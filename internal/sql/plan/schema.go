@@ -134,7 +134,8 @@ func (r *Routine) compile() {
 		r.unit.NewSlots(len(r.Def.Args) + len(r.Def.Results))
 		if r.native != nil {
 			var c *catalog.Catalog
-			if r.unit.Local, r.unit.ReadsCatalog = r.native.Local, r.native.ReadsCatalog; r.native.ReadsCatalog {
+			r.unit.Local, r.unit.ReadsCatalog = r.native.Local, r.native.ReadsCatalog
+			if r.native.ReadsCatalog {
 				c = r.schema.Catalog
 			}
 			r.run = func(f *exec.Frame) { r.native.Run(c, f) }

@@ -384,7 +384,8 @@ func (u *Unit) resolveLocking(stmt *pg.SelectStmt, b *block) {
 		var named []string
 		for _, of := range clause.LockedRels {
 			name := of.GetRangeVar().Relname
-			if named = append(named, name); b.scope.relation(name) == nil {
+			named = append(named, name)
+			if b.scope.relation(name) == nil {
 				fail.With("42P01", "relation %q in FOR UPDATE clause not found in FROM clause", name)
 			}
 		}

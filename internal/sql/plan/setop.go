@@ -59,7 +59,8 @@ func (u *Unit) setOperation(stmt *pg.SelectStmt, s *scope) *query {
 	q := &query{first: u.NewSlots(len(left.columns)), outer: s.outer}
 	for i, c := range left.columns {
 		c.Type = commonType(name, []types.Type{c.Type, right.columns[i].Type})
-		if q.columns = append(q.columns, c); !stmt.All || name != "UNION" {
+		q.columns = append(q.columns, c)
+		if !stmt.All || name != "UNION" {
 			requireOrdered(c.Type)
 		}
 	}

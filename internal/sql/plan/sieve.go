@@ -52,7 +52,8 @@ func (s *sieve) term(e *expr, wanted bool) *filter.Term {
 	case "is not null":
 		return s.test(pick(filter.NotNull, filter.IsNull), e.args[0], nil)
 	case "~~", "!~~":
-		if wanted = wanted == (e.op == "~~"); e.args[0].typ.Kind() == types.KindText {
+		wanted = wanted == (e.op == "~~")
+		if e.args[0].typ.Kind() == types.KindText {
 			return s.test(pick(filter.Like, filter.NotLike), e.args[0], e.args[1])
 		}
 	}
@@ -111,7 +112,8 @@ func (p *path) place(e *expr) (types.Place, bool) {
 		var columns []types.Type
 		var orders []types.Order
 		for _, c := range p.columns {
-			if columns, orders = append(columns, c.value.typ), append(orders, c.Order); !e.fixed() && c.value.same(e) {
+			columns, orders = append(columns, c.value.typ), append(orders, c.Order)
+			if !e.fixed() && c.value.same(e) {
 				return types.PlaceInKey(columns, orders)
 			}
 		}

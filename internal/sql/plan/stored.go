@@ -104,7 +104,8 @@ func (u *Unit) indexWriter(t *exec.Table, index *catalog.Index, oldRow, newRow i
 		if !w.Types[i].Ordered() {
 			fail.With("42704", "data type %s has no default operator class for access method \"btree\"", w.Types[i])
 		}
-		if w.Orders, w.Names = append(w.Orders, c.Order), append(w.Names, c.Expr); c.Expr == "" {
+		w.Orders, w.Names = append(w.Orders, c.Order), append(w.Names, c.Expr)
+		if c.Expr == "" {
 			w.Names[i] = t.Columns[c.Ordinal].Name
 		}
 	}
@@ -178,7 +179,8 @@ func (s *Schema) BackfillTable(fromDef, toDef *catalog.Table) *Backfill {
 // Run does the batch that follows last, or the first if that is nil. It fills in up to limit rows, or
 // all if limit is 0, and returns nil if no other batch is needed.
 func (b *Backfill) Run(run *exec.Run, last *exec.Batch, limit int) *exec.Batch {
-	if b.unit.relyOn(catalog.RelationDefinition(b.From.Name)); b.unit.AllEffects().ReadsCatalog {
+	b.unit.relyOn(catalog.RelationDefinition(b.From.Name))
+	if b.unit.AllEffects().ReadsCatalog {
 		run.RelyOnCatalog()
 	}
 	run.Tx.Rely(b.unit.Definitions())

@@ -63,7 +63,8 @@ func Compile(u *plan.Unit, def *catalog.Function) func(f *exec.Frame) {
 	}
 	c.found, c.rowCount = c.declare("found", types.Bool).slot, u.NewSlots(1)
 	body := c.blockStatement(c.label())
-	if c.accept(";"); c.peek().Kind != parse.End {
+	c.accept(";")
+	if c.peek().Kind != parse.End {
 		c.unexpected()
 	}
 	mustReturn := !def.Set && !def.Outputs && !def.ReturnsVoid()

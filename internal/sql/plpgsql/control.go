@@ -247,11 +247,13 @@ func (c *compiler) loopStatement(label string) (a action) {
 
 func (c *compiler) forLoop(l *loop) action {
 	ahead := c.scanner
-	if ahead.textUntil("..", "loop"); ahead.at("loop") {
+	ahead.textUntil("..", "loop")
+	if ahead.at("loop") {
 		return c.queryLoop(l)
 	}
 	name, sign := c.name(), int64(1)
-	if c.expect("in"); c.accept("reverse") {
+	c.expect("in")
+	if c.accept("reverse") {
 		sign = -1
 	}
 	first := c.valueUntil(types.Int4, "..")
@@ -280,7 +282,8 @@ func (c *compiler) forLoop(l *loop) action {
 
 func (c *compiler) queryLoop(l *loop) action {
 	targets := c.targets()
-	if c.expect("in"); c.at("execute") {
+	c.expect("in")
+	if c.at("execute") {
 		fail.Unsupported("EXECUTE of dynamic SQL")
 	}
 	source, found := parseSQL(c.textUntil("loop")), c.found
@@ -302,7 +305,8 @@ func (c *compiler) queryLoop(l *loop) action {
 		return func(f *exec.Frame) signal {
 			f.Slots[ending], f.Slots[turned] = types.NewInt(int64(proceed)), types.NewBool(false)
 			run(f)
-			if f.Slots[found] = f.Slots[turned]; !f.Slots[turned].Bool() {
+			f.Slots[found] = f.Slots[turned]
+			if !f.Slots[turned].Bool() {
 				row.store(f, false)
 			}
 			return signal(f.Slots[ending].Int())

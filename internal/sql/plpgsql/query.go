@@ -21,7 +21,8 @@ func (c *compiler) sqlStatement() action {
 	var targets []*variable
 	var strict bool
 	for !c.at(";") {
-		switch text += c.textUntil(";", "insert", "into"); {
+		text += c.textUntil(";", "insert", "into")
+		switch {
 		case c.accept("insert", "into"):
 			text += " INSERT INTO "
 		case c.accept("into") && targets == nil:
@@ -77,7 +78,8 @@ func (c *compiler) query(source *parse.Statement, targets []*variable, strict, s
 			return only
 		})
 		step := func(f *exec.Frame) bool {
-			if run(f); strict && f.Count == 0 {
+			run(f)
+			if strict && f.Count == 0 {
 				fail.With("P0002", "query returned no rows")
 			}
 			row.store(f, f.Count > 0)

@@ -91,15 +91,18 @@ func (c *compiler) raise() action {
 		for i, part := range partsOf(&e) {
 			if parts[i] != nil {
 				v := parts[i](f)
-				if *part = v.Text(); v.IsNull() {
+				*part = v.Text()
+				if v.IsNull() {
 					fail.With("22004", "RAISE statement option cannot be null")
 				}
 			}
 		}
-		if e.Code = cmp.Or(e.Code, usual); parts[1] == nil {
+		e.Code = cmp.Or(e.Code, usual)
+		if parts[1] == nil {
 			e.Message = cmp.Or(e.Message, string(e.Code))
 		}
-		switch e.Code = codeOf(string(e.Code)); severity {
+		e.Code = codeOf(string(e.Code))
+		switch severity {
 		case "EXCEPTION":
 			fail.Raise(&e)
 		case "INFO", "NOTICE", "WARNING":

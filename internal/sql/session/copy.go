@@ -31,7 +31,8 @@ func (s *Session) startCopy(p *portal) {
 	if s.simple && s.open == nil && (s.block != noBlock || s.executes > 0) {
 		s.replay = &replay{shown: sha256.New()}
 	}
-	if s.force(); s.skipping {
+	s.force()
+	if s.skipping {
 		return
 	}
 	s.stopTimer()

@@ -58,7 +58,8 @@ func (s *Session) declare(p *portal, node *pg.DeclareCursorStmt) error {
 	if _, params := p.args.split(); len(params.data) > 0 {
 		cursor.args = append(arguments{0}, params.data...) // its rows are kept as text
 	}
-	if cursor.declared = true; s.portalsFit() {
+	cursor.declared = true
+	if s.portalsFit() {
 		s.describeLater(cursor.prepared)
 	}
 	if !s.skipping {
@@ -128,11 +129,13 @@ func takeRows(r *reply) (records []byte) {
 	for tag.Rows < node.HowMany && len(r.cursor.rest) > 0 {
 		kind, body, rest := nextRecord(r.cursor.rest)
 		record := r.cursor.rest[:len(r.cursor.rest)-len(rest)]
-		switch r.cursor.rest = rest; {
+		r.cursor.rest = rest
+		switch {
 		case kind == recordNotice:
 			records = append(records, record...)
 		case kind == recordRow:
-			if tag.Rows++; node.Ismove {
+			tag.Rows++
+			if node.Ismove {
 				continue
 			}
 			var err error

@@ -47,7 +47,8 @@ func (s *Session) execute(p *portal, limit int) {
 // when the reply is sent, which may be after the commit.
 func (s *Session) resume(p *portal, limit int) {
 	if p.more != nil || p.prepared.shape == nil && p.prepared.statement.Node.GetSelectStmt() == nil {
-		if s.force(); s.skipping {
+		s.force()
+		if s.skipping {
 			return
 		}
 	}
@@ -83,7 +84,8 @@ func (s *Session) executeLater(p *portal, limit int, copyData []byte) {
 	} else {
 		o.index = prepared.describedBy
 	}
-	if p.started = true; limit > 0 {
+	p.started = true
+	if limit > 0 {
 		o.partial = p
 	}
 	s.postpone(o, reply{kind: replyResult, prepared: prepared, portal: p, limit: limit}, len(p.args))

@@ -34,7 +34,8 @@ func (s *Session) continueQuery() {
 		}
 		p := &portal{prepared: s.newPrepared(next.statement), args: next.args, written: next.written}
 		p.prepared.offset = next.offset
-		if s.describeLater(p.prepared); next.statement.Lifted {
+		s.describeLater(p.prepared)
+		if next.statement.Lifted {
 			o := &s.program.ops[len(s.program.ops)-1]
 			o.args, o.lifted = p.args, p
 		}

@@ -167,7 +167,8 @@ func (s *Session) fetch(to *reply) {
 			return
 		}
 		kind, body, rest := nextRecord(p.rest)
-		if p.rest = rest; kind == recordRow {
+		p.rest = rest
+		if kind == recordRow {
 			rows++
 		}
 		// A tag counts the rows of this fetch alone.

@@ -112,7 +112,8 @@ func (s *Session) findPrepared(name []byte) *prepared {
 	} else if p.tentative && s.block != failedBlock && !s.expired {
 		p = s.newPrepared(p.statement)
 		s.describeLater(p)
-		if s.setPrepared(string(name), p); s.skipping {
+		s.setPrepared(string(name), p)
+		if s.skipping {
 			return nil
 		}
 	}

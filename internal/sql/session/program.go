@@ -252,13 +252,15 @@ func (d *programDecoder) decode(encoded []byte) (*program, bool) {
 	p.commit, p.hasSeed = flags&programCommits != 0, flags&programHasSeed != 0
 	p.now = int64(r.uint32()) | int64(r.uint32())<<32
 	id := d.identity(r.bytes())
-	if p.shown = nil; flags&programShown != 0 {
+	p.shown = nil
+	if flags&programShown != 0 {
 		p.shown = r.bytes()
 	}
 	if p.hasSeed {
 		copy(p.seed[:], r.take(uint64(len(p.seed))))
 	}
-	if p.ops, d.allowance = p.ops[:0], maxParsed; flags&programAlters != 0 {
+	p.ops, d.allowance = p.ops[:0], maxParsed
+	if flags&programAlters != 0 {
 		d.allowance = maxParsedAltering
 	}
 	for len(r.data) > 0 {

@@ -77,12 +77,14 @@ func (s *Session) commitByReplay() error {
 func (s *Session) runReplay(in txn.Session, encoded []byte) (decided bool, err error) {
 	answer, err := in.Run(s.ctx, s.options(false), encoded, s.attemptFunc)
 	s.attempts, s.answer, s.last, s.summed = 0, nil, in.Last(), true
-	if s.last.Attempts++; err != nil || s.program.allows(answer) {
+	s.last.Attempts++
+	if err != nil || s.program.allows(answer) {
 		return true, err
 	}
 	for len(answer) > 0 {
 		kind, body, rest := nextRecord(answer)
-		if answer = rest; kind == recordError {
+		answer = rest
+		if kind == recordError {
 			_, failure := decodeReport(body)
 			return true, failure
 		}

@@ -178,7 +178,8 @@ func (s *Session) setAside(r *reply, kind recordKind, record []byte) {
 	case kind == recordCursor:
 		s.fetch(r)
 	default:
-		if p.rest = append(p.rest, record...); kind.ends() {
+		p.rest = append(p.rest, record...)
+		if kind.ends() {
 			s.firstFetch(r)
 		}
 	}
@@ -186,7 +187,8 @@ func (s *Session) setAside(r *reply, kind recordKind, record []byte) {
 
 // firstFetch follows the last of a portal's records.
 func (s *Session) firstFetch(r *reply) {
-	if r.portal.filled = true; r.limit != keepAll {
+	r.portal.filled = true
+	if r.limit != keepAll {
 		s.fetch(r)
 	}
 }
@@ -233,7 +235,8 @@ func (s *Session) sendRecord(to *reply, kind recordKind, body []byte) {
 	}
 	switch kind {
 	case recordShape:
-		if to.prepared.shape = to.guess; len(body) > 0 {
+		to.prepared.shape = to.guess
+		if len(body) > 0 {
 			to.prepared.shape = decodeShape(body)
 		}
 	case recordRow:

@@ -185,7 +185,8 @@ func (r *runner) run(o *op) (err error) {
 
 func (r *runner) describe(sh *shape) {
 	out, start := openRecord(r.out, recordShape)
-	if r.op.seen = sh.hash; sh.hash != r.op.expect {
+	r.op.seen = sh.hash
+	if sh.hash != r.op.expect {
 		out = sh.append(out)
 	}
 	r.out = closeSized(out, start, 0)
@@ -312,7 +313,8 @@ func (r *runner) Row(values []types.Value) error {
 	}
 	out, start := openRecord(r.out, recordRow)
 	for i, v := range values {
-		if out = append(out, 0); v.IsNull() {
+		out = append(out, 0)
+		if v.IsNull() {
 			continue
 		}
 		at := len(out)

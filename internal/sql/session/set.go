@@ -71,7 +71,8 @@ func (s *Session) set(node *pg.VariableSetStmt) (tag string, err error) {
 		if !node.IsLocal {
 			command = "SET TRANSACTION"
 		}
-		if s.warn(noActiveTransaction, command+" can only be used in transaction blocks"); s.skipping {
+		s.warn(noActiveTransaction, command+" can only be used in transaction blocks")
+		if s.skipping {
 			return "", nil
 		}
 	}
@@ -87,7 +88,8 @@ func (s *Session) set(node *pg.VariableSetStmt) (tag string, err error) {
 		return "RESET", s.reset(name, false)
 	case pg.VariableSetKind_VAR_RESET_ALL:
 		role, _ := s.settings.get("role")
-		if s.resetAll(); role != "none" { // which, as in PostgreSQL, it leaves alone
+		s.resetAll()
+		if role != "none" { // As in PostgreSQL, RESET ALL leaves the role alone.
 			err = s.assign("role", role, false)
 		}
 		return "RESET", err

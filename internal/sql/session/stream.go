@@ -92,7 +92,8 @@ var errRequestFailed = errors.New("the request has failed")
 
 func (s *Session) spill(records []byte) error {
 	s.spilled = true
-	if s.deliver(records); s.skipping {
+	s.deliver(records)
+	if s.skipping {
 		return errRequestFailed
 	}
 	return nil

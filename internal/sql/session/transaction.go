@@ -62,7 +62,8 @@ func (s *Session) resetState(in *settings) {
 
 // spendName gives tidewater.next_name to this transaction, unless it was set too late for that.
 func (s *Session) spendName() {
-	if s.counts = true; !s.started && s.nextName != "" {
+	s.counts = true
+	if !s.started && s.nextName != "" {
 		s.name, s.nextName = s.nextName, ""
 	}
 }
@@ -92,7 +93,8 @@ func (s *Session) finish(commit bool) {
 }
 
 func (s *Session) commitOpen(commit bool) {
-	if s.force(); s.skipping || !commit {
+	s.force()
+	if s.skipping || !commit {
 		return
 	}
 	s.dropPortals(0)
@@ -262,7 +264,8 @@ func (s *Session) rollbackTo(name string) error {
 	if err != nil {
 		return err
 	}
-	if s.expired = false; s.lost != nil {
+	s.expired = false
+	if s.lost != nil {
 		return s.lost
 	}
 	s.dropPortals(sp.index + 1)

@@ -111,7 +111,8 @@ func changes(c *catalog.Catalog, f *exec.Frame) {
 			if slices.ContainsFunc(commit.Writes, d.tooNew) || f.ResultBytes() > maxFeedBytes {
 				return
 			}
-			if after = commit.Timestamp; d.show(commit) {
+			after = commit.Timestamp
+			if d.show(commit) {
 				wanted--
 			}
 		}

@@ -35,7 +35,8 @@ func view(name, columns string, rows func(c *catalog.Catalog, emit func(row))) p
 		rows(c, func(r row) {
 			for i, column := range results {
 				v, given := r[column.Name]
-				if values[i] = valueOf(v); given {
+				values[i] = valueOf(v)
+				if given {
 					continue
 				}
 				if column.Type == types.Bool {

@@ -32,7 +32,8 @@ func (c *RowCodec) Recipe(changes []Change) []byte {
 		if change == Increased {
 			detail = byte(f.Type.Len())
 		}
-		if recipe[i] = byte(change)<<changeShift | detail; change != Kept {
+		recipe[i] = byte(change)<<changeShift | detail
+		if change != Kept {
 			last = i
 		}
 	}

@@ -108,7 +108,8 @@ func cutElement(s string) (text Value, rest string, ok bool) {
 			}
 			return NewText(word), s[i:], word != ""
 		default:
-			if b = append(b, c); strings.IndexByte(spaces, c) < 0 {
+			b = append(b, c)
+			if strings.IndexByte(spaces, c) < 0 {
 				significant = len(b)
 			}
 		}

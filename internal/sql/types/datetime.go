@@ -183,7 +183,8 @@ func (f *datetimeFields) readClock(s string) (rest string) {
 	f.badClock = hour > 24 || minute > 59 || second > 60
 	if half := strings.ToLower(parts[9]); half != "" {
 		f.badClock = f.badClock || hour > 12
-		if hour %= 12; half == "p" {
+		hour %= 12
+		if half == "p" {
 			hour += 12
 		}
 	}
@@ -202,7 +203,8 @@ func fractionOfSecond(s string) int64 {
 func (f *datetimeFields) readSuffixes(s string) (ok bool, err error) {
 	zoned := false
 	for word := range strings.FieldsSeq(s) {
-		if f.bc = f.bc || strings.EqualFold(word, "bc"); strings.EqualFold(word, "bc") || strings.EqualFold(word, "ad") {
+		f.bc = f.bc || strings.EqualFold(word, "bc")
+		if strings.EqualFold(word, "bc") || strings.EqualFold(word, "ad") {
 			continue
 		}
 		if zoned {

@@ -63,7 +63,8 @@ func (d Duration) appendText(dst []byte) []byte {
 	if d.Micros == 0 && len(dst) > start {
 		return dst
 	}
-	if begin(d.Micros); d.Micros < 0 {
+	begin(d.Micros)
+	if d.Micros < 0 {
 		return appendClock(append(dst, '-'), uint64(-d.Micros))
 	}
 	return appendClock(dst, uint64(d.Micros))

@@ -31,7 +31,8 @@ const descends = 0x80
 // Place returns the place of a column in the table's rows.
 func (c *RowCodec) Place(ordinal int) (p Place, ok bool) {
 	for _, f := range c.fields {
-		if p.kinds = append(p.kinds, byte(f.kind)); f.ordinal == ordinal {
+		p.kinds = append(p.kinds, byte(f.kind))
+		if f.ordinal == ordinal {
 			p.missing = f.Missing
 			return p, true
 		}
@@ -45,7 +46,8 @@ func (c *RowCodec) Place(ordinal int) (p Place, ok bool) {
 func (c *RowCodec) PlaceInEntry(ordinal int) (p Place, ok bool) {
 	var columns []Type
 	for _, f := range c.key {
-		if columns = append(columns, f.Type); f.ordinal == ordinal {
+		columns = append(columns, f.Type)
+		if f.ordinal == ordinal {
 			p, ok = PlaceInKey(columns, make([]Order, len(columns)))
 			break
 		}
@@ -59,7 +61,8 @@ func (c *RowCodec) PlaceInEntry(ordinal int) (p Place, ok bool) {
 func PlaceInKey(columns []Type, orders []Order) (p Place, ok bool) {
 	p.part = inKey
 	for i, t := range columns {
-		if p.kinds = append(p.kinds, byte(t.Kind())); orders[i].Descending {
+		p.kinds = append(p.kinds, byte(t.Kind()))
+		if orders[i].Descending {
 			p.kinds[i] |= descends
 		}
 	}
@@ -99,7 +102,8 @@ func (p *Place) readFields(value []byte) (v Value, ok bool) {
 		return p.missing, true
 	}
 	for i := 0; i < len(p.kinds) && src != nil; i++ {
-		if v = Null; nulls[i/8]&(1<<(i%8)) == 0 {
+		v = Null
+		if nulls[i/8]&(1<<(i%8)) == 0 {
 			v, src = readField(src, Kind(p.kinds[i]), i == len(p.kinds)-1)
 		}
 	}

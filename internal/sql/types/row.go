@@ -44,7 +44,8 @@ func NewRowCodec(columns []Column, key []int) *RowCodec {
 	for i, ordinal := range key {
 		t := columns[ordinal].Type
 		f := field{Column: columns[ordinal], kind: t.Kind(), ordinal: ordinal, inKey: t.KeyKeepsValue()}
-		if c.key = append(c.key, f); f.inKey {
+		c.key = append(c.key, f)
+		if f.inKey {
 			c.keyReads = i + 1
 		}
 	}
@@ -160,7 +161,8 @@ func (c *RowCodec) Lacks(value []byte) int {
 // AppendValue appends v in a form that says its own kind and loses nothing, for parameters that
 // travel to another node and for constants in the catalog.
 func AppendValue(dst []byte, v Value) []byte {
-	if dst = append(dst, byte(v.kind)); v.IsNull() {
+	dst = append(dst, byte(v.kind))
+	if v.IsNull() {
 		return dst
 	}
 	return appendField(dst, v)
