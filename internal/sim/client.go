@@ -204,8 +204,8 @@ func (c *client) send(r request) *operation {
 
 func (c *client) askOutcome(name string) *operation {
 	return c.ask(func(op *operation, tx txn.Tx) error {
-		committed, err := tx.Outcome(name)
-		op.outcome = &outcome{name, committed}
+		committed, err := tx.Outcomes(name)
+		op.outcome = &outcome{name, committed[name]}
 		return err
 	})
 }

@@ -38,7 +38,7 @@ type backing interface {
 	// foresee returns the keys to prefetch: those wanted, and any that are likely to be wanted next.
 	foresee(wanted []keys.Key) []keys.Key
 	Changes(after clock.Timestamp, limit int) ([]Commit, error)
-	Outcome(name string) (clock.Timestamp, error)
+	Outcomes(names ...string) (Committed, error)
 }
 
 // attempt implements Tx. It buffers the writes, and records what has to be checked.

@@ -4,14 +4,13 @@ import (
 	"context"
 	"time"
 
-	"tidewater/internal/clock"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/recent"
 )
 
 // A transaction's name is a key that it inserts, so the ordinary check lets it commit only once.
-// Outcome inserts the same key before it says no, so that no is final.
+// Outcomes inserts the same key before it says no, so that no is final.
 const (
 	nameRefused   = 0
 	nameCommitted = 1
@@ -61,30 +60,41 @@ func nameTaken(name string, fate []byte) error {
 	return pgerr.New(pgerr.UniqueViolation, "the transaction named %q can no longer commit, since tidewater.outcome has said that it did not", name)
 }
 
-// outcome settles a name in a transaction of its own, for a statement that has waited so long already.
-func (g *Gateway) outcome(ctx context.Context, name string, waited time.Duration) (committed clock.Timestamp, err error) {
-	if len(name) > maxNameLen {
-		return 0, errLongName(name)
+// outcomes settles names in a transaction of its own, for a statement that has waited so long already.
+func (g *Gateway) outcomes(ctx context.Context, names []string, waited time.Duration) (Committed, error) {
+	fates := make([]recent.Row, len(names))
+	for i, name := range names {
+		if len(name) > maxNameLen {
+			return nil, errLongName(name)
+		}
+		fates[i].Key = nameKey(name)
 	}
-	s := g.newSession()
+	s, committed := g.newSession(), Committed{}
 	defer s.Close()
-	_, err = s.run(ctx, waited, Options{}, nil, func(Tx) ([]byte, bool, error) {
-		fate := []recent.Row{{Key: nameKey(name)}}
-		if err := s.fill(fate); err != nil {
+	_, err := s.run(ctx, waited, Options{}, nil, func(Tx) ([]byte, bool, error) {
+		if err := s.fill(fates); err != nil {
 			return nil, false, err
 		}
-		if len(fate[0].Value) == 0 {
-			return nil, true, s.attempt.Write(keys.Insert, fate[0].Key, []byte{nameRefused})
+		for i, fate := range fates {
+			if len(fate.Value) > 0 && fate.Value[0] == nameCommitted {
+				committed[names[i]] = fate.Version
+			}
 		}
-		if fate[0].Value[0] == nameCommitted {
-			committed = fate[0].Version
+		for _, fate := range fates {
+			if len(fate.Value) > 0 || len(committed) > 0 {
+				continue
+			}
+			if err := s.attempt.Write(keys.Insert, fate.Key, []byte{nameRefused}); err != nil {
+				return nil, false, err
+			}
 		}
-		s.fresh = true // A fate never changes, so any snapshot that shows one is fresh enough.
-		return nil, false, nil
+		// A fate never changes, so any snapshot that shows one is fresh enough.
+		s.fresh = s.fresh || s.writes == 0
+		return nil, s.writes > 0, nil
 	})
 	if err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown {
 		// The question itself has nothing to commit that the client could lose.
-		return 0, g.unavailable("learn the outcome")
+		return nil, g.unavailable("learn the outcome")
 	}
 	return committed, err
 }

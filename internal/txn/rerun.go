@@ -112,4 +112,4 @@ func (b *accepted) proceed(steps int) error {
 }
 
 func (b *accepted) Changes(clock.Timestamp, int) ([]Commit, error) { return nil, errNotHere }
-func (b *accepted) Outcome(string) (clock.Timestamp, error)        { return 0, errNotHere }
+func (b *accepted) Outcomes(...string) (Committed, error)          { return nil, errNotHere }

@@ -158,10 +158,10 @@ func (s *session) checkAge() error {
 	return nil
 }
 
-// Outcome implements Tx.
-func (s *session) Outcome(name string) (clock.Timestamp, error) {
+// Outcomes implements Tx.
+func (s *session) Outcomes(names ...string) (Committed, error) {
 	s.attempt.needsGateway = true
-	return s.g.outcome(s.ctx, name, s.waited)
+	return s.g.outcomes(s.ctx, names, s.waited)
 }
 
 // changedSince reports whether the stores, as of s.at, show a write above since to anything that a

@@ -92,10 +92,13 @@ type Tx interface {
 	// Changes returns up to limit commits that wrote user tables, in order, with timestamps above
 	// after and not above a fresh snapshot.
 	Changes(after clock.Timestamp, limit int) ([]Commit, error)
-	// Outcome settles the fate of a named transaction, apart from this one. It returns the commit
-	// timestamp, or 0 if the name has not committed and now never will.
-	Outcome(name string) (clock.Timestamp, error)
+	// Outcomes asks after named transactions, apart from this one. If it returns none, then none has
+	// committed, and now none ever will. Otherwise it has settled nothing about those that it leaves out.
+	Outcomes(names ...string) (Committed, error)
 }
+
+// Committed has the commit timestamps of named transactions.
+type Committed map[string]clock.Timestamp
 
 // ScanOptions tune a Scan.
 type ScanOptions struct {

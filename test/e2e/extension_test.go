@@ -76,6 +76,24 @@ func testNames(t *testing.T, l *lab.Lab) {
 		}
 	})
 	west.expect("1\n3", "SELECT id FROM named WHERE id < 100 ORDER BY id")
+
+	// So must many inserts and one question about them all.
+	var inserted [12]string
+	var committed string
+	together(t, len(inserted)+1, func(t *testing.T, i int) {
+		if c := connect(t, l, site(i)); i < len(inserted) {
+			c.must("SET tidewater.next_name = 'many-%d'", 200+i)
+			inserted[i] = c.answer("INSERT INTO named VALUES (%d)", 200+i)
+		} else {
+			committed = c.must("SELECT i FROM generate_series(200, 1199) i, tidewater.outcome('many-' || i) WHERE committed")
+		}
+	})
+	west.expect(committed, "SELECT id FROM named WHERE id >= 200 ORDER BY id")
+	for i, answer := range inserted {
+		if answer != "ERROR 23505" && !strings.Contains(committed, fmt.Sprint(200+i)) {
+			t.Errorf("the insert of %d got %s, but its outcome was false", 200+i, answer)
+		}
+	}
 }
 
 // A stale read crosses no wide-area link: it works at a site that is cut off, until its bound is passed.

@@ -108,6 +108,9 @@ func (x *Executor) Schema() *Schema { return x.schema }
 // TxErr returns the error with which the Tx ended the attempt, if it did. Such an error is no answer.
 func (x *Executor) TxErr() error { return x.run.TxErr }
 
+// Abort ends the attempt with an error that the Tx has given to the caller.
+func (x *Executor) Abort(err error) { x.run.TxErr = err }
+
 // Run runs a plan of x.Schema(), with a value for each of its Params. sink may be nil. After an error
 // the caller must drop the statement's writes.
 func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err error) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/clock"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
@@ -27,6 +28,7 @@ func (testEnv) Configure(_, value string, _ bool) (string, error) { return value
 func (testEnv) Setting(string) (string, bool)                     { return "", false }
 func (testEnv) SettingNames() []string                            { return nil }
 func (testEnv) Notice(string, *pgerr.Error)                       {}
+func (testEnv) Outcome(string) (clock.Timestamp, error)           { return 0, nil }
 func (testEnv) Last() txn.Summary                                 { return txn.Summary{} }
 
 // database is an engine over rows in memory.

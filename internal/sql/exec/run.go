@@ -10,6 +10,7 @@ package exec
 import (
 	"sync/atomic"
 
+	"tidewater/internal/clock"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
@@ -74,6 +75,9 @@ type Env interface {
 	Notice(severity string, notice *pgerr.Error)
 	// Last describes the connection's last transaction. Only Local plans call it.
 	Last() txn.Summary
+	// Outcome returns the commit timestamp of a named transaction, or 0 if it will never have one.
+	// Only Local plans call it, and its errors are the Tx's.
+	Outcome(name string) (clock.Timestamp, error)
 }
 
 // Sink receives a statement's rows. A row is valid only during the call.

@@ -85,7 +85,7 @@ func (noDatabase) Amendable(keys.Key, []byte)                         {}
 func (noDatabase) Savepoint() txn.Savepoint                           { return 0 }
 func (noDatabase) RollbackTo(txn.Savepoint)                           {}
 func (noDatabase) Changes(clock.Timestamp, int) ([]txn.Commit, error) { return nil, errNoDatabase }
-func (noDatabase) Outcome(string) (clock.Timestamp, error)            { return 0, errNoDatabase }
+func (noDatabase) Outcomes(...string) (txn.Committed, error)          { return nil, errNoDatabase }
 
 func (noDatabase) Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool, error)) error {
 	return nil

@@ -46,6 +46,7 @@ type runner struct {
 	formats Formats
 	copy    *copyio.Format
 	params  []types.Value
+	guesses guesses
 
 	random rand.ChaCha8
 	seeded bool
@@ -199,12 +200,19 @@ func (r *runner) stray() error {
 	return errStrayed
 }
 
-func (r *runner) execute(plan *engine.Plan) (err error) {
+func (r *runner) execute(plan *engine.Plan) error {
 	if r.session != nil {
 		r.session.startStatement(r.op.settings)
 	} else if plan.Local {
 		return r.stray()
 	}
+	if plan.Local {
+		return r.runGuessing(plan)
+	}
+	return r.runPlan(plan)
+}
+
+func (r *runner) runPlan(plan *engine.Plan) (err error) {
 	if r.op.readOnly && !plan.ReadOnly {
 		if err := refuseInReadOnly(r.op.statement); err != nil {
 			return err
@@ -332,9 +340,9 @@ func (r *runner) Row(values []types.Value) error {
 // drain keeps the records that the runner holds within bounds.
 func (r *runner) drain() error {
 	switch {
-	case r.spill != nil && len(r.out) >= spillAt:
+	case r.spill != nil && len(r.out) >= r.guesses.from+spillAt && !r.guesses.made:
 		records := r.out
-		r.out = r.out[:0]
+		r.out, r.guesses.from, r.guesses.allowed = r.out[:0], 0, false
 		return r.spill(records)
 	case len(r.out) > maxAnswer:
 		return errAnswerTooLarge

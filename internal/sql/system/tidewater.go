@@ -77,7 +77,7 @@ func nodeStatus(_ *catalog.Catalog, f *exec.Frame) {
 }
 
 func outcome(_ *catalog.Catalog, f *exec.Frame) {
-	at, err := f.Tx.Outcome(f.Slots[0].Text())
+	at, err := f.Env.Outcome(f.Slots[0].Text())
 	f.Check(err)
 	f.Return(types.NewBool(at != 0), timestamp(at))
 }

@@ -239,10 +239,22 @@ func (t *tx) Changes(after clock.Timestamp, limit int) ([]txn.Commit, error) {
 	return commits, nil
 }
 
-func (t *tx) Outcome(name string) (clock.Timestamp, error) {
+func (t *tx) Outcomes(names ...string) (txn.Committed, error) {
 	t.db.mu.Lock()
 	defer t.db.mu.Unlock()
-	at := t.db.names[name]
-	t.db.names[name] = at
-	return at, nil
+	committed := txn.Committed{}
+	for _, name := range names {
+		if at := t.db.names[name]; at != 0 {
+			committed[name] = at
+		}
+	}
+	if known := len(t.db.names); len(committed) == 0 {
+		for _, name := range names {
+			t.db.names[name] = 0
+		}
+		if len(t.db.names) > known {
+			t.db.roundTrips.Add(1)
+		}
+	}
+	return committed, nil
 }

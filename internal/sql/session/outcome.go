@@ -1,0 +1,104 @@
+package session
+
+import (
+	"errors"
+	"maps"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/sql/engine"
+	"tidewater/internal/txn"
+)
+
+const (
+	// maxGuesses is how many calls of tidewater.outcome are confirmed together.
+	maxGuesses = 50_000
+	// After maxWrongRuns a statement asks for one name at a time.
+	maxWrongRuns = 8
+)
+
+// guesses lets a statement call tidewater.outcome many times in a few round trips.
+//
+// Only the answer false costs a round trip, since it forbids the name. So after its first call a
+// statement is told false at once, its results are held back, and at its end all those names are
+// forbidden in one transaction. If any has committed then none is forbidden, and the statement is run
+// again, knowing better. So no name is forbidden that true answers would not have led it to ask for.
+type guesses struct {
+	// allowed says that the statement can still be taken back, and from is where its records begin.
+	allowed bool
+	from    int
+	// made says that this run has guessed, and pending are the names that have yet to be confirmed.
+	made    bool
+	pending []string
+	// known has the fates that are final, with 0 for a name that is forbidden.
+	known txn.Committed
+}
+
+var errWrongGuess = errors.New("a name that was taken to be unused has committed")
+
+// runGuessing runs a plan that may call tidewater.outcome.
+func (r *runner) runGuessing(plan *engine.Plan) error {
+	g := &r.guesses
+	defer func() { *g = guesses{} }()
+	var before txn.Savepoint
+	if !plan.ReadOnly {
+		before = r.tx.Savepoint()
+	}
+	g.from = len(r.out)
+	for wrong := 0; ; wrong++ {
+		g.allowed, g.made = wrong < maxWrongRuns, false
+		err := r.runPlan(plan)
+		if !g.made {
+			return err
+		}
+		// An error of the statement's own is an answer too, and may rest on a guess.
+		if err == nil || !r.fromTx(err) {
+			unconfirmed := r.confirmGuesses()
+			if unconfirmed == nil {
+				return err
+			}
+			err = unconfirmed
+			r.x.Abort(err)
+		}
+		if r.out = r.out[:g.from]; r.x.TxErr() != errWrongGuess {
+			return err
+		}
+		if !plan.ReadOnly {
+			r.tx.RollbackTo(before)
+		}
+		if err := r.x.Begin(r.tx, r); err != nil {
+			return err
+		}
+	}
+}
+
+// Outcome implements engine.Env.
+func (r *runner) Outcome(name string) (clock.Timestamp, error) {
+	g := &r.guesses
+	if len(g.pending) == maxGuesses {
+		if err := r.confirmGuesses(); err != nil {
+			return 0, err
+		}
+	}
+	if at, ok := g.known[name]; ok {
+		return at, nil
+	}
+	if g.allowed && g.known != nil {
+		g.made, g.pending = true, append(g.pending, name)
+		return 0, nil
+	}
+	committed, err := r.tx.Outcomes(name)
+	if g.allowed && err == nil {
+		g.known = txn.Committed{name: committed[name]}
+	}
+	return committed[name], err
+}
+
+func (r *runner) confirmGuesses() error {
+	g := &r.guesses
+	committed, err := r.tx.Outcomes(g.pending...)
+	if g.pending = g.pending[:0]; err != nil || len(committed) == 0 {
+		return err
+	}
+	maps.Copy(g.known, committed)
+	return errWrongGuess
+}
