@@ -18,5 +18,6 @@
 //
 // With one adjudicator and only one-message transactions, the first step finds nothing to wait for.
 // gaps.go, windows.go and stock.go spare reruns their reads of stores, and wave.go spares checks their
-// cache misses. contention.go and hot.go only report.
+// cache misses. pacing.go keeps schema changes from taking all the time.
+// contention.go and hot.go only report.
 package adjudicator

@@ -54,10 +54,10 @@ type source struct {
 	grew bool
 	// unsure says that it has read what has yet to be checked, and lost what cannot be had here.
 	unsure, lost bool
-	// window is the last that it has looked through, and pointer the one before it first missed a key.
-	window, pointer *window
-	missingKeys     []recent.Row
-	missingScans    []store.Scan
+	// window is the last that it has looked through, and missedAfter what that was when it first missed a key.
+	window, missedAfter *window
+	missingKeys         []recent.Row
+	missingScans        []store.Scan
 }
 
 // rerun makes another attempt at a transaction that has all its holds. It reports whether the
@@ -159,7 +159,7 @@ func (s *source) Get(key keys.Key) []byte {
 		return row.value
 	}
 	if len(s.missingKeys) == 0 {
-		s.pointer = s.window
+		s.missedAfter = s.window
 	}
 	s.missingKeys = append(s.missingKeys, recent.Row{Key: bytes.Clone(key)})
 	return nil
@@ -245,8 +245,8 @@ func (t *tenure) fetch(x *txn, s *source) {
 		t.stores.Start(read)
 	}
 	if rows := s.missingKeys; len(rows) > 0 {
-		if s.pointer != nil {
-			t.restock(s.pointer, rows[0].Key, at)
+		if s.missedAfter != nil {
+			t.restock(s.missedAfter, rows[0].Key, at)
 		}
 		start(&store.Read{Rows: rows}, func() {
 			for _, row := range rows {

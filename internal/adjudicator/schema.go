@@ -2,7 +2,6 @@ package adjudicator
 
 import (
 	"slices"
-	"time"
 
 	"tidewater/internal/keys"
 )
@@ -39,38 +38,6 @@ func (x *txn) schemaChanged() bool {
 // all that it reads is checked, the catalog included, as for a schema change.
 func (x *txn) replans() bool {
 	return x.program != nil && !slices.ContainsFunc(x.items, func(item item) bool { return item.unchecked })
-}
-
-// To run a schema change again takes about 60 ns for each byte of the catalog, while all others wait.
-// So that a crowd of them has a quarter of the time at most, each is charged four times that, and the
-// next waits while more than maxDebt is owed.
-const (
-	debtPerByte = 240 * time.Nanosecond
-	maxDebt     = 2 * sweepEvery
-)
-
-type pacing struct {
-	// paidAt is when the debt will be gone. Until lineUntil some are waiting, whom no newcomer may pass.
-	paidAt, lineUntil time.Duration
-}
-
-// pace reports whether a schema change has been set to wait before its rerun. One that is under way goes on.
-func (t *tenure) pace(x *txn) bool {
-	p, now := &t.pacing, t.env.Now()
-	owing := p.paidAt > now+maxDebt
-	if x.extensions == 0 && (owing || !x.paced && now < p.lineUntil) {
-		if owing {
-			p.lineUntil = now + 2*sweepEvery
-		}
-		t.letGo(x)
-		x.paced, x.restUntil = true, now
-		return true
-	}
-	p.paidAt = max(p.paidAt, now)
-	for i := range x.items {
-		p.paidAt += time.Duration(len(x.items[i].value)) * debtPerByte
-	}
-	return false
 }
 
 // outdated reports whether a schema change has been overtaken by another. It then takes its turn here

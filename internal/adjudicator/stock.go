@@ -18,10 +18,10 @@ import (
 // Like windows, that happens only where one adjudicator owns all keys, so a stocked row needs no hold.
 
 const (
-	// The stock is filled stockRows at a time, with rows of up to maxStockRow, and is used for stockLife.
-	stockRows, maxStockRow = 256, 8 << 10
-	stockLife              = 2 * time.Second
-	// It has at most maxStock rows, for all queues together.
+	// The stock is filled stockRows at a time, with rows of up to maxStockRowBytes. Each is used for stockLife.
+	stockRows, maxStockRowBytes = 256, 8 << 10
+	stockLife                   = 2 * time.Second
+	// It has at most maxStock rows, for all queues together, and is emptied when more come.
 	maxStock = 4096
 )
 
@@ -38,12 +38,14 @@ type stocked struct {
 	until time.Duration
 }
 
+// inStock returns a row that has not expired, and whose later writes the memory has [R4].
 func (t *tenure) inStock(key keys.Key) (stocked, bool) {
 	row, ok := t.stock.rows[string(key)]
 	return row, ok && t.env.Now() < row.until && t.memory.covers(key.Bucket(), key.Table(), row.at)
 }
 
-// following returns the values that come after one in a window, for as long as they are keys of its table.
+// following returns the keys of the rows that the window's entries point to, after the entry that points
+// to key. It stops at an entry whose value is no key of the same table: then this is no index of it.
 func (w *window) following(key keys.Key) (rows []recent.Row) {
 	inOrder, found := slices.All(w.rows), false
 	if w.reverse {
@@ -81,7 +83,7 @@ func (t *tenure) restock(w *window, missing keys.Key, at clock.Timestamp) {
 			t.stock.rows = map[string]stocked{}
 		}
 		for _, row := range rows {
-			if len(row.Value) <= maxStockRow {
+			if len(row.Value) <= maxStockRowBytes {
 				t.stock.rows[string(row.Key)] = stocked{bytes.Clone(row.Value), at, now + stockLife}
 			}
 		}

@@ -15,7 +15,7 @@ const (
 	catchUpPause = 2 * time.Millisecond
 )
 
-// flow stands between the leader's Raft and one follower, and has a gap repaired once.
+// flow stands between the leader's Raft and one follower, so that what is lost is sent again only once.
 //
 // Raft goes back whenever a follower rejects an append, and repeats a probe at each answer to a heartbeat.
 // But when a slow link loses or reorders one message, seconds of such answers are already on their way,
@@ -36,8 +36,9 @@ type flow struct {
 	resume time.Duration
 }
 
-// holds reports whether an answer is for takeDoubt to give out, if at all.
-func (f *flow) holds(m *raftMessage) bool {
+// withhold reports whether an answer could make Raft go back, and so must not be given to it now. One
+// such answer of this pass is kept for takeDoubt, a rejection if there is any. The others are dropped.
+func (f *flow) withhold(m *raftMessage) bool {
 	if !m.message.Reject && m.message.Type != raftpb.MsgHeartbeatResp {
 		return false
 	}
@@ -47,7 +48,7 @@ func (f *flow) holds(m *raftMessage) bool {
 	return true
 }
 
-// takeDoubt returns the answer that was held, unless the leader has gone back since.
+// takeDoubt returns the answer that was withheld, unless the leader has gone back since.
 func (f *flow) takeDoubt() (m raftpb.Message, ok bool) {
 	if ok = f.doubt != nil && f.doubt.pass == f.pass; ok {
 		m = f.doubt.message
@@ -76,7 +77,8 @@ func (f *flow) add(m raftpb.Message) {
 	f.queue = append(f.queue, m)
 }
 
-// release sends the messages that may leave now.
+// release sends the messages that may leave now. Only entries that are already committed count towards
+// a pause, so a follower that keeps up is never slowed.
 func (f *flow) release(now time.Duration, committed uint64, send func(raftpb.Message)) {
 	sent := 0
 	for bytes := 0; sent < len(f.queue) && now >= f.resume; sent++ {

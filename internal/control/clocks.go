@@ -80,10 +80,16 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 	}
 	c.board.Clock.Observe(max(c.epoch.Start, c.board.Store.Load().Frontier))
 
-	// If at most a third of the clocks are wrong, only a wrong one is against more than a third [R11].
+	c.judgeClock(against, len(witnesses), now)
+}
+
+// judgeClock fences this node, or lifts the fence. It is given the offsets of the clocks that are too far
+// from ours, and the number of other sites that they are in.
+func (c *Control) judgeClock(against []time.Duration, witnesses int, now time.Duration) {
 	wasFenced := c.fenced != ""
 	c.fenced = ""
-	if 3*len(against) <= members || len(witnesses) < len(c.epoch.Sites())-1 {
+	// If at most a third of the clocks are wrong, only a wrong one is against more than a third [R11].
+	if 3*len(against) <= len(c.epoch.Members) || witnesses < len(c.epoch.Sites())-1 {
 		c.suspectSince = now
 	} else if now >= c.suspectSince+fenceAfter {
 		off, direction := median(against), "behind"

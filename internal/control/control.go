@@ -1,12 +1,14 @@
 // Package control watches the cluster, and decides who does what. It is never on a transaction's path.
 //
-// Any change of a role is a new epoch. A member of the council seals the logs (seal.go), plans the
-// next placement (plan.go), and has the council agree on both (council.go). The decision then
-// spreads from node to node.
+// Every node pings the others (peers.go), compares clocks (clocks.go), times its disk (disk.go), and
+// posts what it makes of that as its view (view.go).
+//
+// Any change of a role is a new epoch. A member of the council sees the need (steward.go), seals the
+// logs (seal.go), plans the next placement (plan.go, with members.go, shares.go and gather.go), and has
+// the council agree on both (council.go). The decision then spreads from node to node.
 package control
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -17,15 +19,11 @@ import (
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
 	"tidewater/internal/config"
-	"tidewater/internal/keys"
 	"tidewater/internal/transport"
 )
 
-const (
-	lookEvery = 50 * time.Millisecond
-	// A node has caught up when its frontier is within this of the present, plus a round trip.
-	caughtUp = time.Second
-)
+// lookEvery is how often the view is made anew, and the epoch is reviewed.
+const lookEvery = 50 * time.Millisecond
 
 // Control is the core.
 type Control struct {
@@ -56,7 +54,7 @@ type Control struct {
 	// fenced says what is wrong with the clock, if anything is.
 	fenced string
 	// suspectSince is since when the others' clocks have been against ours, and awaitingClocksSince
-	// since when it has been able to compare them at all.
+	// since when any clock at another site has been known.
 	suspectSince, awaitingClocksSince time.Duration
 	// inTouchSince is since when the node has been running, and hearing another site.
 	inTouchSince time.Duration
@@ -123,6 +121,7 @@ func (c *Control) announce(next *cluster.Epoch) {
 	}
 }
 
+// adopt enters a decided epoch. Any node may pass one on, since each epoch has only one successor [R7].
 func (c *Control) adopt(next *cluster.Epoch) {
 	now := c.env.Now()
 	c.epoch, c.steward = next, steward{began: now, moved: now}
@@ -187,18 +186,7 @@ func (c *Control) Handle(from cluster.Process, message any) {
 	}
 }
 
-// takeWish keeps a wish for a while, in place of any other about that node. One that was made here
-// is passed on to all, since any of them may be in a council before it is granted.
-func (c *Control) takeWish(from cluster.Process, m *Wish) {
-	c.wishes = slices.DeleteFunc(c.wishes, func(w wish) bool { return w.Member.ID == m.Member.ID })
-	c.wishes = append(c.wishes, wish{*m, c.env.Now() + wishLife})
-	for i := 0; from == c.board.Self && i < len(c.epoch.Members); i++ {
-		if id := c.epoch.Members[i].ID; id != from.Node {
-			c.env.Send(id, actor.Control, m)
-		}
-	}
-}
-
+// noticePause keeps a time in which this core did not run from counting against anyone else.
 func (c *Control) noticePause() {
 	now := c.env.Now()
 	if gap := now - c.ran; gap > ownPause {
@@ -226,119 +214,4 @@ func (c *Control) Flush() time.Duration {
 	}
 	c.runCouncil(now)
 	return c.look.Wait(now)
-}
-
-// publish posts a new view on the board.
-func (c *Control) publish(now time.Duration) *cluster.View {
-	c.wall = c.clocks.Wall().Add(now - c.env.Now())
-	c.tendClock(now, min(now-c.looked, ownPause))
-	c.looked = now
-	status := &cluster.Status{
-		Cluster: c.epoch.Cluster, Epoch: c.epoch.Number, Links: c.links(now),
-		Sealed: c.epoch.Number > 0 && c.board.Sealed.Load() == uint64(c.epoch.Number), Seated: c.council != nil && c.council.raft != nil,
-		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
-		Admit: uint16(c.board.Admit.Load()), Queue: time.Duration(c.board.Queue.Load()), Store: *c.board.Store.Load(), Pins: *c.board.Pins.Load(),
-		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(),
-	}
-	view := &cluster.View{Epoch: c.epoch, Peers: c.describe(now)}
-	view.Peers[0] = cluster.Peer{
-		Process: c.board.Self, Site: c.epoch.SiteOf(c.board.Self.Node), Status: status,
-		Alive: c.board.Clock.Now() != 0, Since: c.inTouchSince,
-	}
-	view.Trouble, view.Detail = c.diagnose(view, now)
-	view.HasServed = c.everJoined
-	status.Ready = c.joined && c.lag(view) == ""
-	for _, peer := range view.Peers {
-		if s := peer.Status; !peer.Alive || !s.Ready || s.Fenced || s.SlowDisk {
-			c.peer(peer.Node).wellSince = now
-		}
-	}
-	if last := c.board.View.Load(); last != nil && last.Trouble == view.Trouble {
-		view.TroubleSince = last.TroubleSince
-	} else if view.TroubleSince = now; view.Trouble == "" {
-		c.env.Logger().Info("this node serves clients")
-	} else if last != nil {
-		c.env.Logger().Warn("this node does not serve clients", "trouble", view.Trouble, "detail", view.Detail)
-	}
-	c.board.View.Store(view)
-	return view
-}
-
-// diagnose returns why this node cannot serve, if it cannot.
-func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Trouble, string) {
-	self := view.Self()
-	member := c.epoch.Member(self.Node)
-	if member == nil {
-		return cluster.CutOff, "it has been removed from the cluster"
-	}
-	if !slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Site != self.Site }) {
-		c.inTouchSince, c.joined = now, false
-		if !self.Alive {
-			return cluster.CatchingUp, "it has just started, and is cut off until it reaches another site"
-		}
-		return cluster.CutOff, "it reaches no other site"
-	}
-	if c.fenced != "" {
-		return cluster.BadClock, c.fenced
-	}
-	if c.joined {
-		return "", ""
-	}
-	// Clients take a node that serves as a sign that the cluster can stand another fault. So it waits
-	// until its rows are on its disk again, and its site has its vote back.
-	store := self.Status.Store
-	votes := len(c.epoch.Logs) > 0 && slices.ContainsFunc(c.epoch.Logs[0].Voters, func(v cluster.Process) bool {
-		return c.epoch.SiteOf(v.Node) == self.Site && view.Running(v)
-	})
-	switch lag, missing := c.lag(view), member.Stores.Without(store.Durable).Len(); {
-	case !votes:
-		return cluster.CatchingUp, "it waits for an epoch in which its site votes"
-	case !c.everJoined && c.doubted && now < c.inTouchSince+probation:
-		return cluster.CatchingUp, "it has just started, and is comparing its time with the other sites'"
-	case !c.everJoined && c.namesFormerSelf():
-		return cluster.CatchingUp, "it waits for an epoch that does not count on what it had before it restarted"
-	case lag != "":
-		return cluster.CatchingUp, lag
-	case !c.everJoined && (missing > 0 || store.Flushed < c.epoch.Start):
-		return cluster.CatchingUp, fmt.Sprintf("it has %d of its %d buckets on disk", member.Stores.Len()-missing, member.Stores.Len())
-	case !c.everJoined && !siteLacks(view).Empty():
-		return cluster.CatchingUp, fmt.Sprintf("the other nodes of its site have yet to copy %d buckets", siteLacks(view).Len())
-	}
-	c.joined, c.everJoined = true, true
-	return "", ""
-}
-
-// siteLacks returns the buckets that are given to live nodes of this site, and are on none of their
-// disks. They may have been this node's when it lost them.
-func siteLacks(view *cluster.View) keys.Set {
-	var given, held keys.Set
-	for _, peer := range view.Peers {
-		if member := view.Epoch.Member(peer.Node); member != nil && peer.Alive && peer.Site == view.Self().Site {
-			given, held = given.Union(member.Stores), held.Union(peer.Status.Store.Durable)
-		}
-	}
-	return given.Without(held)
-}
-
-// namesFormerSelf reports whether the epoch gives a role to an earlier process of this node, whose
-// disk may have been lost with it.
-func (c *Control) namesFormerSelf() bool {
-	former := func(p cluster.Process) bool { return p.Node == c.board.Self.Node && p != c.board.Self }
-	return slices.ContainsFunc(c.epoch.Council, former) ||
-		slices.ContainsFunc(c.epoch.Logs, func(l cluster.Log) bool { return slices.ContainsFunc(l.Voters, former) })
-}
-
-// lag says how far the frontier is behind, or "" if it is close.
-func (c *Control) lag(view *cluster.View) string {
-	store, allowed := view.Self().Status.Store, caughtUp
-	if len(c.epoch.Logs) > 0 {
-		allowed += view.Peer(c.epoch.Logs[0].Adjudicator().Node).RTT
-	}
-	switch lag := c.board.Clock.Now().Sub(store.Frontier); {
-	case store.Frontier == 0:
-		return "it has no snapshot yet"
-	case lag > allowed:
-		return fmt.Sprintf("its newest snapshot is %v old", lag.Round(time.Millisecond))
-	}
-	return ""
 }

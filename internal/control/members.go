@@ -2,10 +2,33 @@ package control
 
 import (
 	"slices"
+	"time"
 
+	"tidewater/internal/actor"
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
 )
+
+// A Wish that has not been granted within wishLife is forgotten.
+const wishLife = 30 * time.Second
+
+// wish is a Wish that is being kept until the council grants it.
+type wish struct {
+	Wish
+	until time.Duration
+}
+
+// takeWish keeps a wish for a while, in place of any other about that node. One that was made here
+// is passed on to all, since any of them may be in a council before it is granted.
+func (c *Control) takeWish(from cluster.Process, m *Wish) {
+	c.wishes = slices.DeleteFunc(c.wishes, func(w wish) bool { return w.Member.ID == m.Member.ID })
+	c.wishes = append(c.wishes, wish{*m, c.env.Now() + wishLife})
+	for i := 0; from == c.board.Self && i < len(c.epoch.Members); i++ {
+		if id := c.epoch.Members[i].ID; id != from.Node {
+			c.env.Send(id, actor.Control, m)
+		}
+	}
+}
 
 // grantWishes changes the membership as operators have asked, as far as that is safe by now.
 func (p *planner) grantWishes() {
@@ -71,86 +94,4 @@ func Drained(view *cluster.View, id cluster.NodeID) bool {
 		}
 	}
 	return held == keys.All
-}
-
-// placeStores shares a site's buckets evenly among its nodes, and moves as few as it can. A node
-// that is away keeps its share for a while, since most come back sooner than a copy would take.
-func (p *planner) placeStores(site cluster.Site) {
-	// Time in which the whole site was away does not count against its slower nodes.
-	back := p.now
-	for _, peer := range p.view.Peers {
-		if peer.Site == site && peer.Alive {
-			back = min(back, peer.Since)
-		}
-	}
-	var holders, others []*cluster.Member
-	for i := range p.next.Members {
-		m := &p.next.Members[i]
-		peer := p.view.Peer(m.ID)
-		awaited := !m.Stores.Empty() && p.now < max(peer.Since, back)+p.settings.RepairAfter
-		// A node that has no share gets one only once it has shown that it stays.
-		ready := peer.Alive && (!m.Stores.Empty() || p.epoch.Number == 0 || p.grade(m.ID) == settled)
-		if m.Site == site && !m.Leaving && (ready || awaited) {
-			holders = append(holders, m)
-		} else if m.Site == site {
-			others = append(others, m)
-		}
-	}
-	if len(holders) == 0 {
-		// Every node that had a share is gone, so there is no waiting for the others to settle.
-		for _, m := range others {
-			if p.view.Peer(m.ID).Alive && !m.Leaving {
-				holders = append(holders, m)
-			}
-		}
-		if len(holders) == 0 {
-			return
-		}
-	}
-	for _, m := range others {
-		if !m.Stores.Empty() && !slices.Contains(holders, m) {
-			m.Stores = keys.Set{}
-			p.because("the other nodes of its site take over the rows of %s", m.ID)
-		}
-	}
-	// Those that have the most get the larger shares, where the buckets do not divide evenly.
-	slices.SortStableFunc(holders, func(a, b *cluster.Member) int { return b.Stores.Len() - a.Stores.Len() })
-	share := func(i int) int { return (keys.Buckets + len(holders) - 1 - i) / len(holders) }
-	free := keys.All
-	for i, m := range holders {
-		// A bucket that a short node still has from before is the cheapest to give up.
-		m.Stores = pick(m.Stores, m.Stores.Without(p.keptByShort(holders, share)), share(i))
-		free = free.Without(m.Stores)
-	}
-	for i, m := range holders {
-		if gained := pick(free, p.view.Peer(m.ID).Status.Store.Complete, share(i)-m.Stores.Len()); !gained.Empty() {
-			m.Stores, free = m.Stores.Union(gained), free.Without(gained)
-			p.because("%s takes a share of its site's rows", m.ID)
-		}
-	}
-}
-
-// keptByShort returns the buckets whose rows are still on holders that are short of their share.
-func (p *planner) keptByShort(holders []*cluster.Member, share func(int) int) (kept keys.Set) {
-	for i, m := range holders {
-		if m.Stores.Len() < share(i) {
-			kept = kept.Union(p.view.Peer(m.ID).Status.Store.Complete)
-		}
-	}
-	return kept
-}
-
-// pick returns up to n of the buckets, the preferred ones first.
-func pick(buckets, preferred keys.Set, n int) (picked keys.Set) {
-	if buckets.Len() <= n {
-		return buckets
-	}
-	for _, from := range [...]keys.Set{buckets.Intersect(preferred), buckets.Without(preferred)} {
-		for bucket := range from.Each() {
-			if picked.Len() < n {
-				picked.Add(bucket)
-			}
-		}
-	}
-	return picked
 }

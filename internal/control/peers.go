@@ -26,6 +26,8 @@ const (
 	maxHeld = time.Second
 	// A ping that took longer sat out a cut. It would make the peer's clock seem seconds off.
 	maxTrip = 8 * time.Second
+	// farRoundTrip is more than any healthy link takes.
+	farRoundTrip = time.Second
 )
 
 // peer is what has been heard from another member.
@@ -166,7 +168,7 @@ func (c *Control) links(now time.Duration) []cluster.Link {
 	return links
 }
 
-// describe returns this node's beliefs about the others, nearest first.
+// describe returns this node's beliefs about the others, nearest first, after an empty place for itself.
 func (c *Control) describe(now time.Duration) []cluster.Peer {
 	self := c.board.Self.Node
 	peers := make([]cluster.Peer, 1, len(c.epoch.Members)+1)
@@ -186,11 +188,16 @@ func (c *Control) describe(now time.Duration) []cluster.Peer {
 		if offset, _, ok := c.wallOffset(p, now); ok {
 			described.Offset = offset
 		}
-		// A node whose clock is not yet set can take no role, and so does not count.
 		_, mutual := p.last.status.Link(self)
-		if alive := mutual && p.heardWithin(deadAfter, now) && !c.unheard(member.ID, now) && p.last.steady != 0 && described.RTT != 0; alive != p.alive {
+		// A node whose clock is not yet set can take no role, and so does not count.
+		alive := mutual && p.heardWithin(deadAfter, now) && !c.unheard(member.ID, now) && p.last.steady != 0 && described.RTT != 0
+		if alive != p.alive {
 			p.alive, p.since = alive, now
-			c.env.Logger().Info(map[bool]string{true: "in touch with a node", false: "lost touch with a node"}[alive], "peer", member.ID)
+			news := "lost touch with a node"
+			if alive {
+				news = "in touch with a node"
+			}
+			c.env.Logger().Info(news, "peer", member.ID)
 		}
 		described.Alive, described.Since = p.alive, p.since
 		peers = append(peers, described)

@@ -152,6 +152,3 @@ func (c *Control) secure(view *cluster.View, id cluster.LogID, cut clock.Timesta
 		}
 	}
 }
-
-// farRoundTrip is more than any healthy link takes.
-const farRoundTrip = time.Second

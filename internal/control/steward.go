@@ -24,8 +24,6 @@ const (
 	stallLimit = 8 * time.Second
 	// A gap of leap between two epochs may not have been real time: all clocks may have been set ahead.
 	leap = time.Minute
-	// A Wish that has not been granted within wishLife is forgotten.
-	wishLife = 30 * time.Second
 	// maxPast bounds the epochs that are remembered for the change feed's sake alone.
 	maxPast = 1000
 )
@@ -43,12 +41,6 @@ type steward struct {
 	// highest is the highest frontier that any node has reported, and moved when it last rose.
 	moved   time.Duration
 	highest int64
-}
-
-// wish is a Wish that is being kept until the council grants it.
-type wish struct {
-	Wish
-	until time.Duration
 }
 
 // govern ends the epoch and proposes the next, if that is called for and this node's to do.

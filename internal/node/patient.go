@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// fullPause is the time between tries, while there is one of the shortages.
 const fullPause = 100 * time.Millisecond
 
 var shortages = []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE}

@@ -21,6 +21,8 @@ const (
 	// Clients that have few idle connections left queue their requests where no node can see them. So with
 	// more than crowded of them waiting, the target is crowdedExcess.
 	crowded, crowdedExcess = 0.65, 55 * time.Millisecond
+	// Strain below slight leaves room to spare.
+	slight = 0.5
 	// A node that handles fewer requests a second than leastLoad is not slow on their account, and one
 	// whose own clients send fewer than leastOffered would not help another by refusing them.
 	leastLoad, leastOffered = 1000, 100
@@ -44,7 +46,7 @@ const (
 	// It admits this much more than it has lately served when there is no strain, and this much less at
 	// twice the target. That drains a queue within a second, and cannot starve the node meanwhile.
 	gain = 0.12
-	// While the strain is under half its target, it admits more and more: this much more each second.
+	// While the strain is slight, it admits more and more: this much more each second.
 	probing = 0.5
 	// If the node now serves so much less than it used to, it goes by the present.
 	slump = 1.2
@@ -120,7 +122,7 @@ func (v *valve) adjust(s signs) (now, usual float64) {
 	v.epoch = s.epoch
 	v.best.add(float64(v.used), time.Minute)
 	v.best = max(v.best, v.used)
-	if strain < 0.5 {
+	if strain < slight {
 		v.probe += probing * pressureEvery.Seconds()
 	} else {
 		v.probe *= 0.9
@@ -198,6 +200,7 @@ func (v *valve) lateness() float64 {
 func (v *valve) bears(strain float64, s signs) bool {
 	v.excused = max(v.excused-pressureEvery, 0)
 	v.paused += pressureEvery
+	// In a pause many wait, and under a tenth of the usual number are answered.
 	if s.Waiting <= busyGateway || float64(s.Answered) >= float64(v.used)*pressureEvery.Seconds()/10 {
 		v.paused = 0
 	} else if v.paused > leastPause {
@@ -206,12 +209,12 @@ func (v *valve) bears(strain float64, s signs) bool {
 	if s.epoch != v.epoch && v.used >= leastOffered {
 		v.excused, v.reprieves = max(v.excused, epochExcuse), maxReprieves
 	}
-	if v.excused == 0 && strain < 0.5 {
+	if v.excused == 0 && strain < slight {
 		v.reprieves = 0
 	}
 	v.epoch = s.epoch
 	switch {
-	case strain < 0.5 || v.excused > 0:
+	case strain < slight || v.excused > 0:
 		v.standing = max(v.standing-pressureEvery, 0)
 	case strain <= 1:
 		v.standing = max(v.standing-pressureEvery/mildPatience, 0)

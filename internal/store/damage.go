@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/actor"
 	"tidewater/internal/clock"
+	"tidewater/internal/keys"
 	"tidewater/internal/recent"
 )
 
@@ -25,6 +26,7 @@ type condition uint8
 
 const (
 	sound condition = iota
+	// A store is givenUp from step 2, and renewing during step 3.
 	givenUp
 	renewing
 )
@@ -45,28 +47,38 @@ func (s *Store) Mend() bool {
 			s.fail(err)
 		}
 		if err := s.damage.Load(); err != nil {
-			s.env.Logger().Error("the store is damaged, so it is set aside and rebuilt from other nodes, which lend their rows meanwhile; check this disk",
-				"error", (*err).Error())
-			s.condition, s.flushing, s.written, s.flushed = givenUp, false, checkpoint{}, checkpoint{}
-			s.complete = s.written.complete
-			clear(s.copied)
-			s.vacate(s.Frontier())
+			s.giveUp(*err)
 			return true
 		}
 	case s.condition == givenUp && s.users.Load() == 0:
-		s.condition = renewing
-		var err error
-		s.env.Background(actor.StoreWrites, func() { err = s.writer.renew() }, func() {
-			if err != nil {
-				s.env.Crash(fmt.Errorf("%w, and no other can be begun: %w", ErrDamaged, err))
-				return
-			}
-			s.condition = sound
-			s.damage.Store(nil)
-			s.FlushSoon()
-		})
+		s.renew()
 	}
 	return false
+}
+
+// giveUp forgets all buckets, and all that was on disk. Only the frontier stays.
+func (s *Store) giveUp(cause error) {
+	s.env.Logger().Error("the store is damaged, so it is set aside and rebuilt from other nodes, which lend their rows meanwhile; check this disk",
+		"error", cause.Error())
+	s.condition, s.flushing = givenUp, false
+	s.complete, s.written, s.flushed = keys.Set{}, checkpoint{}, checkpoint{}
+	clear(s.copied)
+	s.vacate(s.Frontier())
+}
+
+// renew empties the Engine. It cannot use s.background, which does no work for a damaged store.
+func (s *Store) renew() {
+	s.condition = renewing
+	var err error
+	s.env.Background(actor.StoreWrites, func() { err = s.writer.renew() }, func() {
+		if err != nil {
+			s.env.Crash(fmt.Errorf("%w, and no other can be begun: %w", ErrDamaged, err))
+			return
+		}
+		s.condition = sound
+		s.damage.Store(nil)
+		s.FlushSoon()
+	})
 }
 
 // vacate replaces all layers by one that holds nothing, and needs no Engine.

@@ -10,7 +10,7 @@ import (
 const (
 	// A scan of fewer buckets than wideScan is too cheap to be worth remembering.
 	wideScan = 16
-	// A snapshot keeps at most maxKeptBytes of pages, and none of over maxKeptRows.
+	// A snapshot keeps pages until it has maxKeptBytes of them, and none of over maxKeptRows.
 	maxKeptRows, maxKeptBytes = 1024, 1 << 20
 	// keptOverhead is about what a row or a page takes beside its bytes.
 	keptOverhead = 64

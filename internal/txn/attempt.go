@@ -309,3 +309,8 @@ func (a *attempt) Step() error {
 	}
 	return a.proceed(a.steps)
 }
+
+// idle reports whether the attempt has written nothing and read no table, and so was no try at anything.
+func (a *attempt) idle() bool {
+	return a.writes == 0 && len(a.spans) == 0 && !slices.ContainsFunc(a.rows, func(r row) bool { return r.Key.Table() >= keys.FirstUserTable })
+}

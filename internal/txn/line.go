@@ -2,7 +2,6 @@ package txn
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"tidewater/internal/actor"
@@ -40,7 +39,7 @@ func newStandIn(call *submitCall) *submitCall {
 	for _, a := range call.Accesses {
 		claim := adjudicator.Access{Key: bytes.Clone(a.Key)}
 		if a.Op != 0 {
-			claim.Op = keys.Delete
+			claim.Op = keys.Delete // Any write claims the key alone, and this one needs no value.
 		}
 		standIn.Accesses = append(standIn.Accesses, claim)
 	}
@@ -51,9 +50,10 @@ func newStandIn(call *submitCall) *submitCall {
 // so long, and a client has only five tries, so this doubles the line that it can get through. It also
 // renews the reservation of a client that has slept, which would otherwise miss every turn.
 func (s *session) waitWithStandIn() error {
-	call, lasts := s.line.standIn, s.line.reservation != (decider{}) && s.g.env.Now() < s.line.reserved+leaseSlack
+	call := s.line.standIn
 	s.line.standIn = nil
-	if call == nil || lasts || s.g.trouble(true) != "" {
+	justReserved := s.line.reservation != (decider{}) && s.g.env.Now() < s.line.reserved+leaseSlack
+	if call == nil || justReserved || s.g.trouble(true) != "" {
 		return nil
 	}
 	call.parker, call.Checked, call.deadline = s.parker, s.g.frontier(), s.deadline()-verdictSlack
@@ -74,7 +74,7 @@ func (s *session) join() {
 	}
 	s.line.age, s.line.ticket = s.at, s.id
 	if s.aside.ticket == s.id {
-		s.line.ticket = ^s.id
+		s.line.ticket = ^s.id // Else it would be taken for the retry, and use up that one's reservation.
 	}
 }
 
@@ -88,11 +88,6 @@ func (s *session) takePlace(mayBeRetry bool) {
 	if !mayBeRetry {
 		s.line, s.aside = line{}, s.line
 	}
-}
-
-// idle reports whether the attempt has written nothing and read no table, and so was no try at anything.
-func (a *attempt) idle() bool {
-	return a.writes == 0 && len(a.spans) == 0 && !slices.ContainsFunc(a.rows, func(r row) bool { return r.Key.Table() >= keys.FirstUserTable })
 }
 
 // leave gives up a place, and any keys that are kept for it.

@@ -95,10 +95,10 @@ var bugs = []bug{
 		{"commitlog/replica.go", "follower.Next < r.files.first", "follower.Next == 0"},
 	}},
 	{name: "serve-as-a-former-voter", edits: []edit{
-		{"control/control.go", "case !c.everJoined && c.namesFormerSelf():", "case false:"},
+		{"control/view.go", "case !c.everJoined && c.namesFormerSelf():", "case false:"},
 	}},
 	{name: "serve-before-the-site-is-whole", edits: []edit{
-		{"control/control.go", "case !c.everJoined && !siteLacks(view).Empty():", "case false:"},
+		{"control/view.go", "case !c.everJoined && !siteLacks(view).Empty():", "case false:"},
 	}},
 	{name: "clock-stays-apart", edits: []edit{
 		{"clock/steady.go", "switch apart := behind.Abs(); {", "switch apart := time.Duration(0); {"},

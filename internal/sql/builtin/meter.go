@@ -44,7 +44,11 @@ func meterOf(f *Func) func(args []value, spend func(int)) value {
 	case "~~", "~~*":
 		return func(args []value, spend func(int)) value { return test(meterLike(args, name == "~~*", spend)) }
 	case "~", "~*":
-		if flags := map[string]string{"~*": "i"}[name]; len(f.Args) == 2 {
+		flags := ""
+		if name == "~*" {
+			flags = "i"
+		}
+		if len(f.Args) == 2 { // With one argument, ~ inverts bits.
 			return func(args []value, spend func(int)) value { return test(meterRegexp(args, flags, spend)) }
 		}
 	case "regexp_like", "regexp_match", "regexp_matches", "substring":

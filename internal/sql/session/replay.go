@@ -20,7 +20,8 @@ type replay struct {
 	shown hash.Hash
 }
 
-// record adds ops that have been run, and whose replies have been sent.
+// record adds ops that have been run, and whose replies have been sent. An execution refers to its
+// description by its place in the program, which is now that much further on.
 func (p *replay) record(ops []op) {
 	base := len(p.ops)
 	for _, o := range ops {
@@ -77,7 +78,7 @@ func (s *Session) commitByReplay() error {
 func (s *Session) runReplay(in txn.Session, encoded []byte) (decided bool, err error) {
 	answer, err := in.Run(s.ctx, s.options(false), encoded, s.attemptFunc)
 	s.attempts, s.answer, s.last, s.summed = 0, nil, in.Last(), true
-	s.last.Attempts++
+	s.last.Attempts++ // The open transaction was one too.
 	if err != nil || s.program.allows(answer) {
 		return true, err
 	}
@@ -92,6 +93,7 @@ func (s *Session) runReplay(in txn.Session, encoded []byte) (decided bool, err e
 	return false, nil
 }
 
+// recordSavepointOp records an op that was made directly on the open transaction, and so is in no program.
 func (s *Session) recordSavepointOp(kind opKind, index int) {
 	if s.replay != nil {
 		o := s.newOp(kind, nil)

@@ -1,0 +1,132 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
+)
+
+// A node has caught up when its frontier is within caughtUp of the present, plus a round trip.
+const caughtUp = time.Second
+
+// publish posts a new view on the board.
+func (c *Control) publish(now time.Duration) *cluster.View {
+	c.wall = c.clocks.Wall().Add(now - c.env.Now())
+	c.tendClock(now, min(now-c.looked, ownPause))
+	c.looked = now
+	status := &cluster.Status{
+		Cluster: c.epoch.Cluster, Epoch: c.epoch.Number, Links: c.links(now),
+		Sealed: c.epoch.Number > 0 && c.board.Sealed.Load() == uint64(c.epoch.Number), Seated: c.council != nil && c.council.raft != nil,
+		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
+		Admit: uint16(c.board.Admit.Load()), Queue: time.Duration(c.board.Queue.Load()), Store: *c.board.Store.Load(), Pins: *c.board.Pins.Load(),
+		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(),
+	}
+	view := &cluster.View{Epoch: c.epoch, Peers: c.describe(now)}
+	view.Peers[0] = cluster.Peer{
+		Process: c.board.Self, Site: c.epoch.SiteOf(c.board.Self.Node), Status: status,
+		Alive: c.board.Clock.Now() != 0, Since: c.inTouchSince,
+	}
+	view.Trouble, view.Detail = c.diagnose(view, now)
+	view.HasServed = c.everJoined
+	status.Ready = c.joined && c.lag(view) == ""
+	for _, peer := range view.Peers {
+		if s := peer.Status; !peer.Alive || !s.Ready || s.Fenced || s.SlowDisk {
+			c.peer(peer.Node).wellSince = now
+		}
+	}
+	if last := c.board.View.Load(); last != nil && last.Trouble == view.Trouble {
+		view.TroubleSince = last.TroubleSince
+	} else {
+		view.TroubleSince = now
+		if view.Trouble == "" {
+			c.env.Logger().Info("this node serves clients")
+		} else if last != nil {
+			c.env.Logger().Warn("this node does not serve clients", "trouble", view.Trouble, "detail", view.Detail)
+		}
+	}
+	c.board.View.Store(view)
+	return view
+}
+
+// diagnose returns why this node cannot serve, if it cannot. It also notes when the node has lost
+// touch, and when it has joined again.
+func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Trouble, string) {
+	self := view.Self()
+	member := c.epoch.Member(self.Node)
+	if member == nil {
+		return cluster.CutOff, "it has been removed from the cluster"
+	}
+	if !slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Site != self.Site }) {
+		c.inTouchSince, c.joined = now, false
+		if !self.Alive {
+			return cluster.CatchingUp, "it has just started, and is cut off until it reaches another site"
+		}
+		return cluster.CutOff, "it reaches no other site"
+	}
+	if c.fenced != "" {
+		return cluster.BadClock, c.fenced
+	}
+	if c.joined {
+		return "", ""
+	}
+	// Clients take a node that serves as a sign that the cluster can stand another fault. So it waits
+	// until its rows are on its disk again, and its site has its vote back.
+	store := self.Status.Store
+	votes := len(c.epoch.Logs) > 0 && slices.ContainsFunc(c.epoch.Logs[0].Voters, func(v cluster.Process) bool {
+		return c.epoch.SiteOf(v.Node) == self.Site && view.Running(v)
+	})
+	switch lag, missing := c.lag(view), member.Stores.Without(store.Durable).Len(); {
+	case !votes:
+		return cluster.CatchingUp, "it waits for an epoch in which its site votes"
+	case !c.everJoined && c.doubted && now < c.inTouchSince+probation:
+		return cluster.CatchingUp, "it has just started, and is comparing its time with the other sites'"
+	case !c.everJoined && c.namesFormerSelf():
+		return cluster.CatchingUp, "it waits for an epoch that does not count on what it had before it restarted"
+	case lag != "":
+		return cluster.CatchingUp, lag
+	case !c.everJoined && (missing > 0 || store.Flushed < c.epoch.Start):
+		return cluster.CatchingUp, fmt.Sprintf("it has %d of its %d buckets on disk", member.Stores.Len()-missing, member.Stores.Len())
+	case !c.everJoined && !siteLacks(view).Empty():
+		return cluster.CatchingUp, fmt.Sprintf("the other nodes of its site have yet to copy %d buckets", siteLacks(view).Len())
+	}
+	c.joined, c.everJoined = true, true
+	return "", ""
+}
+
+// siteLacks returns the buckets that are given to live nodes of this site, and are on none of their
+// disks. They may have been this node's when it lost them.
+func siteLacks(view *cluster.View) keys.Set {
+	var given, held keys.Set
+	for _, peer := range view.Peers {
+		if member := view.Epoch.Member(peer.Node); member != nil && peer.Alive && peer.Site == view.Self().Site {
+			given, held = given.Union(member.Stores), held.Union(peer.Status.Store.Durable)
+		}
+	}
+	return given.Without(held)
+}
+
+// namesFormerSelf reports whether the epoch gives a role to an earlier process of this node, whose
+// disk may have been lost with it.
+func (c *Control) namesFormerSelf() bool {
+	former := func(p cluster.Process) bool { return p.Node == c.board.Self.Node && p != c.board.Self }
+	return slices.ContainsFunc(c.epoch.Council, former) ||
+		slices.ContainsFunc(c.epoch.Logs, func(l cluster.Log) bool { return slices.ContainsFunc(l.Voters, former) })
+}
+
+// lag says how far the frontier is behind, or "" if it is close.
+func (c *Control) lag(view *cluster.View) string {
+	store, allowed := view.Self().Status.Store, caughtUp
+	if len(c.epoch.Logs) > 0 {
+		allowed += view.Peer(c.epoch.Logs[0].Adjudicator().Node).RTT
+	}
+	switch lag := c.board.Clock.Now().Sub(store.Frontier); {
+	case store.Frontier == 0:
+		return "it has no snapshot yet"
+	case lag > allowed:
+		return fmt.Sprintf("its newest snapshot is %v old", lag.Round(time.Millisecond))
+	}
+	return ""
+}
