@@ -313,3 +313,23 @@ func TestRestartedNodeDoesNotTrustItsSnapshotsAge(t *testing.T) {
 		s.east.start()
 	})
 }
+
+// The logs stall while the gateway has no trouble of its own. A step of an index build must not then use
+// a whole statement's patience, since the steps before it have used some.
+func TestStepOfAStatementGivesUpOnAStall(t *testing.T) {
+	script(t, func(s *stage) {
+		var heals []func()
+		for _, m := range s.machines {
+			heals = append(heals, s.drop(m, s.machines, "raftMessage", "councilMessage"))
+		}
+		hasty := request{steps: []step{credit(1)}, Options: txn.Options{MaxLag: 3 * time.Second}}
+		first, patient := s.submit(s.east, hasty), s.submit(s.east, request{steps: []step{credit(2)}})
+		s.within(3100*ms, "the step gives up", func() bool { return first.over })
+		s.gets(first, pgerr.CompletionUnknown)
+		s.gets(s.submit(s.east, hasty), pgerr.CannotServe)
+		for _, heal := range heals {
+			heal()
+		}
+		s.gets(patient, "")
+	})
+}

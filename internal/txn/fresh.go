@@ -36,11 +36,11 @@ type awaits struct {
 }
 
 type awaitCall struct {
-	parker        Parker
-	deadline      time.Duration
-	floor         clock.Timestamp
-	ask, toCommit bool
-	err           error
+	parker           Parker
+	deadline, maxLag time.Duration
+	floor            clock.Timestamp
+	ask, toCommit    bool
+	err              error
 }
 
 type round struct {
@@ -56,7 +56,7 @@ type round struct {
 func (g *Gateway) flushAwaits(view *cluster.View, now time.Duration) time.Duration {
 	g.gated = slices.DeleteFunc(g.gated, func(call *awaitCall) bool {
 		switch {
-		case g.trouble(call.toCommit) != "":
+		case g.trouble(call.toCommit) != "" || g.lagsBeyond(call.maxLag):
 			return g.refuseAwait(call, view, now)
 		case call.ask:
 			g.unasked = append(g.unasked, call)
@@ -138,7 +138,7 @@ func (g *Gateway) expireAwaits(view *cluster.View, now time.Duration) {
 // refuseAwait ends a call that has waited enough, or that the node's trouble makes hopeless.
 func (g *Gateway) refuseAwait(call *awaitCall, view *cluster.View, now time.Duration) bool {
 	switch trouble := g.trouble(call.toCommit); {
-	case now > call.deadline || g.stopped:
+	case now > call.deadline || g.stopped || g.lagsBeyond(call.maxLag):
 	case trouble == "":
 		return false
 	case trouble == view.Trouble && now < view.TroubleSince+grace[trouble]:

@@ -161,6 +161,9 @@ func (g *Gateway) trouble(toCommit bool) cluster.Trouble {
 
 func (g *Gateway) lag() time.Duration { return g.board.Clock.Now().Sub(g.frontier()) }
 
+// lagsBeyond reports whether the lag has passed a limit, where 0 is none.
+func (g *Gateway) lagsBeyond(limit time.Duration) bool { return limit != 0 && g.lag() > limit }
+
 // unavailable returns the error for something that the node could not do in time.
 func (g *Gateway) unavailable(what string) error {
 	view := g.board.View.Load()

@@ -118,10 +118,10 @@ func (s *session) start(floor clock.Timestamp, fresh, toCommit bool) error {
 // await returns once the node can serve, and its frontier has reached floor and, if ask, every
 // commit that has been acknowledged anywhere.
 func (s *session) await(floor clock.Timestamp, ask, toCommit bool) error {
-	if !ask && floor <= s.g.frontier() && s.g.trouble(toCommit) == "" {
+	if !ask && floor <= s.g.frontier() && s.g.trouble(toCommit) == "" && !s.g.lagsBeyond(s.opts.MaxLag) {
 		return nil
 	}
-	call := &awaitCall{parker: s.parker, deadline: s.deadline(), floor: floor, ask: ask, toCommit: toCommit}
+	call := &awaitCall{parker: s.parker, deadline: s.deadline(), maxLag: s.opts.MaxLag, floor: floor, ask: ask, toCommit: toCommit}
 	if err := s.call(call); err != nil {
 		return err
 	}

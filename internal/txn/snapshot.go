@@ -127,6 +127,9 @@ func (s *session) readCall() *readCall {
 
 func (s *session) read(call *readCall) error {
 	call.At, call.Deadline, call.leads = s.at, s.deadline(), s.oneMessage && !s.fresh
+	if s.opts.MaxLag != 0 {
+		call.Deadline = min(call.Deadline, s.g.env.Now()+s.opts.MaxLag)
+	}
 	if call.Done == nil {
 		call.Done = s.parker.Unpark
 	}

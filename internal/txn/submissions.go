@@ -52,10 +52,10 @@ type submitCall struct {
 	// after is that of Step.
 	after time.Duration
 	// The decider is the owner of bucket, unless one of this epoch is given.
-	bucket              keys.Bucket
-	decider             decider
-	size                int
-	submitted, deadline time.Duration
+	bucket                      keys.Bucket
+	decider                     decider
+	size                        int
+	submitted, deadline, maxLag time.Duration
 	// sent is false if it is waiting for the frontier to reach the newest epoch.
 	sent bool
 	// doomed says that it is known not to commit, and waits only for its turn to try again.
@@ -224,7 +224,9 @@ func (g *Gateway) wakeVoided(now time.Duration) time.Duration {
 
 func (g *Gateway) expireSubmissions(view *cluster.View, now time.Duration) {
 	hopeless := g.stopped || view.Trouble == cluster.CutOff && now > view.TroubleSince+doubtAfter
-	g.settleEach(func(call *submitCall) bool { return (hopeless || now > call.deadline) && g.giveUp(call) })
+	g.settleEach(func(call *submitCall) bool {
+		return (hopeless || now > call.deadline || g.lagsBeyond(call.maxLag)) && g.giveUp(call)
+	})
 	settled := slices.IndexFunc(g.pending, func(call *submitCall) bool { return call != nil })
 	if settled < 0 {
 		settled = len(g.pending)

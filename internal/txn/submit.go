@@ -123,7 +123,7 @@ func (s *session) submit() (*commitlog.Commit, error) {
 				return nil, err
 			}
 		}
-		call.parker, call.decider, call.size = s.parker, s.line.reservation, s.writeBytes
+		call.parker, call.decider, call.size, call.maxLag = s.parker, s.line.reservation, s.writeBytes, s.opts.MaxLag
 		call.deadline = s.deadline() + time.Duration(s.writeBytes)*time.Second/slowestRate
 		s.line.reservation = decider{}
 		if s.reading != nil {

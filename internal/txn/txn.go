@@ -141,6 +141,9 @@ type Options struct {
 	// Since, if not 0, is a commit that was made after the client's request arrived. Every snapshot that
 	// has it is fresh, so Run need not ask for one.
 	Since clock.Timestamp
+	// MaxLag, if not 0, makes Run give up once the node's frontier is that old, or a read has taken that
+	// long. It is for one of several transactions that make up a statement.
+	MaxLag time.Duration
 	// Digest, if not 0, is the same when a client sends a request again. The door goes by it.
 	Digest uint64
 }

@@ -88,6 +88,10 @@ func (t Transact) fill(build *ddl.Build) (*exec.Batch, error) {
 			}
 			batch = build.Fill(&x.run, x.schema.Schema, last, limit)
 		})
+		if err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown {
+			// Whatever became of the batch, the build will not be published.
+			return nil, pgerr.New(pgerr.CannotServe, "%s", pgerr.From(err).Detail)
+		}
 		if err != nil || batch == nil || batch.Final() {
 			return batch, err
 		}

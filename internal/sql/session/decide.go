@@ -1,9 +1,7 @@
 package session
 
 import (
-	"context"
 	"errors"
-	"time"
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
@@ -223,68 +221,4 @@ func (s *Session) failInteractively() bool {
 	s.marks = append(s.marks[:0], r.marks...)
 	s.deliverAll(r, err)
 	return true
-}
-
-// buildOnline makes an index, or the like, while traffic goes on.
-func (s *Session) buildOnline() {
-	var notices []byte
-	ctx, opts := s.ctx, txn.Options{}
-	tag, err := s.program.ops[0].statement.query.RunOnline(func(step func(*engine.Executor) error) error {
-		answer, err := s.runStep(ctx, opts, step)
-		if s.last, s.summed = s.txn.Last(), true; s.last.Commit != 0 {
-			opts = txn.Options{Isolation: txn.RepeatableRead, Since: s.last.Commit}
-		}
-		for len(answer) > 0 {
-			kind, body, rest := nextRecord(answer)
-			if kind == recordError {
-				_, err = decodeReport(body)
-			} else {
-				notices = append(notices, answer[:len(answer)-len(rest)]...)
-			}
-			answer = rest
-		}
-		if err != nil {
-			// The steps that follow a failure clean up, and must not be cancelled too.
-			ctx = context.WithoutCancel(ctx)
-		}
-		return err
-	})
-	if err != nil {
-		s.refuse(err)
-		return
-	}
-	s.deliver(appendTag(notices, tag))
-	s.forgetPending()
-}
-
-// runStep runs one transaction of a build. Once a build is under way it waits out an overload, since
-// to give up would waste all its work.
-func (s *Session) runStep(ctx context.Context, opts txn.Options, step func(*engine.Executor) error) ([]byte, error) {
-	const pause, tries = 100 * time.Millisecond, 100
-	for try := 1; ; try++ {
-		answer, err := s.txn.Run(ctx, opts, nil, func(tx txn.Tx) ([]byte, bool, error) { return s.attemptStep(tx, step) })
-		if err == nil || opts.Since == 0 || try == tries || ctx.Err() != nil || pgerr.From(err).Code != pgerr.Overloaded {
-			return answer, err
-		}
-		time.Sleep(pause)
-	}
-}
-
-func (s *Session) attemptStep(tx txn.Tx, step func(*engine.Executor) error) (answer []byte, commit bool, err error) {
-	r := s.takeRunner()
-	defer r.release(&s.engine.runners)
-	if err = r.begin(tx, &s.program, nil); err == nil {
-		err = r.assume()
-	}
-	if err == nil {
-		err = step(r.x)
-	}
-	answer, r.out = r.out, nil
-	switch {
-	case err == nil:
-		return answer, true, nil
-	case r.fromTx(err):
-		return nil, false, r.x.TxErr()
-	}
-	return appendReport(answer, recordError, "", pgerr.From(err)), false, nil
 }
