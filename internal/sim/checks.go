@@ -32,7 +32,7 @@ func (w *world) judge() {
 	w.reached["a transaction committed"] += len(j.order)
 	for _, check := range [...]func(){
 		j.checkOnce, j.checkSaved, j.checkErrors, j.checkOrder, j.checkLostUpdates, j.checkFresh,
-		j.checkClean, j.checkSerial, j.checkNames, j.checkChanges,
+		j.checkStaleness, j.checkClean, j.checkSerial, j.checkNames, j.checkChanges,
 	} {
 		if w.violation == nil {
 			check()

@@ -38,6 +38,9 @@ func (m *machine) clockError() time.Duration {
 }
 
 func (m *machine) setClock(offset time.Duration, drift float64) {
+	if m.clockIsWrong() {
+		m.clockWasWrong = m.now
+	}
 	m.offset, m.offsetAt, m.drift = offset, m.now, drift
 }
 
@@ -112,6 +115,9 @@ func (m *machine) start() {
 	}
 	for range m.clientsPerNode {
 		p.spawn((*client).work)
+	}
+	if m.staleReaders {
+		p.spawn((*client).readStale)
 	}
 }
 

@@ -24,6 +24,7 @@ type record struct {
 	operations, ended []*operation
 	names             []string
 	accepted          []accepted
+	acks              []ack
 	// epochs has each epoch at its number less one.
 	epochs []*cluster.Epoch
 	// frontiers has the highest that any node reached in each epoch.
@@ -43,7 +44,9 @@ type operation struct {
 	// follows is how many operations had ended when it began.
 	follows int
 	// asked is when its last statement was sent.
-	began, asked time.Duration
+	began, asked, ended time.Duration
+	// clocksRightFor is how long all clocks had been within bounds when it began.
+	clocksRightFor time.Duration
 	// synced has a bit for each site that has synced a value of its.
 	synced uint8
 
@@ -92,17 +95,18 @@ func stamp(ts clock.Timestamp) string {
 func (c *client) begin(r request) *operation {
 	op := &operation{
 		request: r, program: program{uint32(len(c.record.operations)), uint8(c.cards), r.steps},
-		node: c.id, follows: len(c.record.ended), began: c.now, asked: c.now,
+		node: c.id, follows: len(c.record.ended), began: c.now, asked: c.now, clocksRightFor: c.clocksRightFor(),
 	}
 	c.record.operations, c.busy = append(c.record.operations, op), op
 	return op
 }
 
 func (c *client) end(op *operation, err error) *operation {
-	if op.over, op.err = true, err; op.shown || op.outcome != nil || op.changes != nil {
+	if op.over, op.ended, op.err = true, c.now, err; op.shown || op.outcome != nil || op.changes != nil {
 		op.Summary = c.session.Last()
 	}
 	c.record.ended = append(c.record.ended, op)
+	c.record.noteAck(op)
 	c.tracef("%v", op)
 	if err != nil {
 		c.reach("a client got " + string(op.code()))

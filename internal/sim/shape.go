@@ -19,6 +19,8 @@ type shape struct {
 	// trips are the round trips east–central, central–west and west–east.
 	trips [len(siteNames)]time.Duration
 	skew  time.Duration
+	// misled is how wrong all clocks are while the cluster is founded.
+	misled time.Duration
 	// refuses says that a machine whose node is down refuses connections, rather than being silent.
 	refuses bool
 	// tick is the least time that a core's timer takes, and lag the most that its mail waits. A coarse
@@ -34,6 +36,8 @@ type shape struct {
 	steps []stepKind
 	// interactive and repeatable are the shares of such transactions.
 	interactive, repeatable float64
+	// staleReaders gives each node one more client, which reads only under max_staleness.
+	staleReaders bool
 
 	// length is that of the fault phase, and gap the mean time between its faults.
 	length, gap time.Duration
@@ -99,6 +103,9 @@ func drawShape(random *rand.Rand) shape {
 	if s.calm = percent(8); s.calm {
 		s.length, s.think, s.clientsPerNode = min(s.length, 8*time.Second), oneOf(random, 5*ms, 100*ms), max(12/(s.nodes[0]+s.nodes[1]+s.nodes[2]), 2)
 		s.syncTime = min(s.syncTime, 8*ms)
+	}
+	if s.staleReaders = percent(50); s.staleReaders && !s.calm && percent(40) {
+		s.misled = oneOf[time.Duration](random, 1, 1, -1) * oneOf(random, 200*ms, 450*ms, time.Second, 4*time.Second, 15*time.Second, 24*time.Hour)
 	}
 	// The cost of a run grows with its nodes times its logs, so the largest get the coarsest timers.
 	if nodes := s.nodes[0] + s.nodes[1] + s.nodes[2]; s.settings.Placement == "spread" && (nodes > 3 || s.length > 10*time.Second) {

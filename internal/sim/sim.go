@@ -66,6 +66,9 @@ func (w *world) randomStory() {
 		w.runCalmly()
 		return
 	}
+	if w.misled != 0 {
+		w.misleadClocks()
+	}
 	w.beginFaults()
 	w.runFor(w.length)
 	w.endFaults()

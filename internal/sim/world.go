@@ -31,6 +31,8 @@ type world struct {
 	current *client
 	// resting tells the clients to begin nothing new.
 	resting bool
+	// clockWasWrong is the last time that a clock was set while it was out of bounds.
+	clockWasWrong time.Duration
 
 	record  record
 	reached map[string]int
@@ -49,7 +51,9 @@ func newWorld(s shape, random *rand.Rand) *world {
 	w.settings.Nodes = nil
 	for site, count := range s.nodes {
 		for range count {
-			w.settings.Nodes = append(w.settings.Nodes, w.addMachine(site).entry())
+			m := w.addMachine(site)
+			m.offset += s.misled
+			w.settings.Nodes = append(w.settings.Nodes, m.entry())
 		}
 	}
 	return w
