@@ -17,6 +17,8 @@ import (
 
 const (
 	historyTimeout = time.Second
+	// Holders that have all been asked in vain are asked again after repeatEvery.
+	repeatEvery = 200 * time.Millisecond
 	// maxChangeBytes ends a call of Changes early, at a whole commit.
 	maxChangeBytes = 256 << 20
 )

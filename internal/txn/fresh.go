@@ -13,8 +13,9 @@ import (
 const (
 	// askEvery is the least time between questions, which all reads that have arrived then share.
 	askEvery = 4 * time.Millisecond
-	// A question is put again this often while it is open, in case it was lost.
-	repeatEvery = 200 * time.Millisecond
+	// A question is put this often even if no read has arrived. That replaces any that was lost, and
+	// dates the frontier for stale reads.
+	probeEvery = 100 * time.Millisecond
 )
 
 // grace is how long clients wait out a node's trouble before they are refused at once. Catching up
@@ -32,7 +33,9 @@ type awaits struct {
 	// rounds are the open questions, oldest first.
 	rounds    []*round
 	lastRound uint64
+	// lastAsked is when a question was last put for some read.
 	lastAsked time.Duration
+	probe     actor.Every
 }
 
 type awaitCall struct {
@@ -46,6 +49,7 @@ type awaitCall struct {
 type round struct {
 	id    uint64
 	name  commitlog.Name
+	asked time.Duration
 	calls []*awaitCall
 	// first is the voter that answered first, and closed what it said.
 	first  cluster.NodeID
@@ -66,6 +70,7 @@ func (g *Gateway) flushAwaits(view *cluster.View, now time.Duration) time.Durati
 		return true
 	})
 	frontier := g.frontier()
+	g.dating.reach(frontier)
 	g.answered = slices.DeleteFunc(g.answered, func(call *awaitCall) bool {
 		reached := call.floor <= frontier
 		if reached {
@@ -77,10 +82,10 @@ func (g *Gateway) flushAwaits(view *cluster.View, now time.Duration) time.Durati
 	case len(g.epoch.Logs) == 0:
 	case len(g.unasked) > 0 && now < g.lastAsked+askEvery:
 		return g.lastAsked + askEvery - now
-	case len(g.unasked) > 0 || len(g.rounds) > 0 && now > g.lastAsked+repeatEvery:
+	case len(g.unasked) > 0 || now >= g.lastAsked+probeEvery && g.probe.Due(now, probeEvery):
 		g.ask(now)
 	}
-	return repeatEvery
+	return probeEvery
 }
 
 // askAgain puts the open questions to the logs of a new epoch.
@@ -93,8 +98,11 @@ func (g *Gateway) askAgain() {
 func (g *Gateway) ask(now time.Duration) {
 	// Any log will do. Gateways spread over them.
 	log := cluster.LogID(uint64(g.board.Self.Boot) % uint64(len(g.epoch.Logs)))
-	g.lastRound, g.lastAsked = g.lastRound+1, now
-	r := &round{id: g.lastRound, name: commitlog.Name{Epoch: g.epoch.Number, Log: log}, calls: g.unasked}
+	g.lastRound++
+	if len(g.unasked) > 0 {
+		g.lastAsked = now
+	}
+	r := &round{id: g.lastRound, name: commitlog.Name{Epoch: g.epoch.Number, Log: log}, asked: now, calls: g.unasked}
 	g.rounds, g.unasked = append(g.rounds, r), nil
 	g.Counters.FreshReads.Add(uint64(len(r.calls)))
 	for _, voter := range g.epoch.Logs[log].Voters {
@@ -120,6 +128,7 @@ func (g *Gateway) receiveClosed(from cluster.Process, m *commitlog.Closed) {
 			g.answered = append(g.answered, call)
 		}
 	}
+	g.dating.add(r.asked, r.closed)
 	g.rounds = slices.Delete(g.rounds, 0, i+1)
 }
 
@@ -129,8 +138,8 @@ func (g *Gateway) expireAwaits(view *cluster.View, now time.Duration) {
 	for _, r := range g.rounds {
 		r.calls = slices.DeleteFunc(r.calls, refuse)
 	}
-	// A round without calls still serves those before it.
-	for len(g.rounds) > 0 && len(g.rounds[0].calls) == 0 {
+	// A round without calls still serves those before it, and dates the frontier.
+	for len(g.rounds) > 0 && len(g.rounds[0].calls) == 0 && now > g.rounds[0].asked+maxLag {
 		g.rounds = slices.Delete(g.rounds, 0, 1)
 	}
 }

@@ -87,6 +87,7 @@ type Gateway struct {
 	stores    *store.Client
 	submissions
 	awaits
+	dating     dating
 	histories  []*historyCall
 	sweep, pin actor.Every
 	stopped    bool
@@ -138,15 +139,6 @@ func (g *Gateway) Peek(ctx context.Context, read func(Tx) error) error {
 }
 
 func (g *Gateway) frontier() clock.Timestamp { return g.board.Store.Load().Frontier }
-
-// recent reports whether a snapshot is surely no older than maxAge.
-func (g *Gateway) recent(at clock.Timestamp, maxAge time.Duration) bool {
-	// Nodes differ on the cluster's time by less than this, even while their clocks are slewing.
-	const doubt = 20 * time.Millisecond
-	// A node that starts may take up the time from its own frontier, which then looks new however old it is.
-	view := g.board.View.Load()
-	return view.HasServed && view.Trouble != cluster.CatchingUp && g.board.Clock.Now().Sub(at)+doubt <= maxAge
-}
 
 // trouble returns why the node cannot serve, or "". A wrong clock is no harm to a read.
 func (g *Gateway) trouble(toCommit bool) cluster.Trouble {

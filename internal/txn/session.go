@@ -134,7 +134,7 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 	s.takePlace(!opts.ReadOnly)
 	s.SetContext(ctx)
 	s.opts, s.oneMessage, s.fresh = opts, false, false
-	if at := s.g.frontier(); opts.MaxStaleness > 0 && s.g.recent(at, opts.MaxStaleness) {
+	if at, ok := s.g.recent(opts.MaxStaleness); ok {
 		s.readAt(at)
 	} else if err := s.admit(); err != nil {
 		return nil, err

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/txn"
+)
+
+func staleRead(bound, timeout time.Duration) request {
+	return request{steps: []step{{kind: get, row: 1}}, interactive: true, timeout: timeout, Options: txn.Options{ReadOnly: true, MaxStaleness: bound}}
+}
+
+// All that comes to west is late, so the others' clocks seem to be behind, and it follows them there. Its
+// snapshot then looks younger than it is, although every wall clock is right.
+func TestLinkThatIsSlowOneWayDoesNotHideASnapshotsAge(t *testing.T) {
+	script(t, func(s *stage) {
+		defer s.hinder(hindrance{from: s.others(only(s.west)), to: only(s.west), delay: 1400 * ms})()
+		for range 100 {
+			s.commit(s.east, credit(1))
+			s.submit(s.west, staleRead(time.Second, 10*ms))
+		}
+		s.gets(s.submit(s.west, staleRead(2*time.Second, 10*ms)), "")
+	})
+}
+
+// No read is fresh and nothing commits, so nothing but the gateway's own questions dates its frontier.
+func TestStaleReadsAreLocalWhileAllIsWell(t *testing.T) {
+	for _, placement := range []func(*shape){func(*shape) {}, spread} {
+		script(t, func(s *stage) {
+			for range 50 {
+				for _, m := range s.machines {
+					s.gets(s.submit(m, staleRead(200*ms, 10*ms)), "")
+				}
+				s.runFor(7 * ms)
+			}
+		}, placement)
+	}
+}
