@@ -25,6 +25,9 @@ import (
 // lookEvery is how often the view is made anew, and the epoch is reviewed.
 const lookEvery = 50 * time.Millisecond
 
+// complainEvery is how often an error that needs an operator is logged again.
+const complainEvery = 10 * time.Second
+
 // Control is the core.
 type Control struct {
 	env      actor.Env

@@ -87,7 +87,7 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 // foreign reports whether a node belongs to another cluster of the same name.
 func (c *Control) foreign(node cluster.NodeID, id uint64) bool {
 	foreign := id != 0 && c.epoch.Cluster != 0 && id != c.epoch.Cluster
-	if foreign && c.complain.Due(c.env.Now(), 10*time.Second) {
+	if foreign && c.complain.Due(c.env.Now(), complainEvery) {
 		c.env.Logger().Error("ignoring a node of another cluster; one of the two has the wrong data folder", "peer", node)
 	}
 	return foreign

@@ -100,7 +100,7 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 			}
 		}
 	}
-	if !sealed {
+	if !sealed || c.disproved(view, past.Cut, now) {
 		return past, false
 	}
 	for id := range epoch.Logs {
@@ -117,6 +117,20 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 		}
 	}
 	return past, sealed
+}
+
+// disproved reports whether some frontier has passed the cut, which takes bad disks in two sites. To go
+// on would give that node's part of some commits without the rest. The right disks may yet come back.
+func (c *Control) disproved(view *cluster.View, cut clock.Timestamp, now time.Duration) bool {
+	i := slices.IndexFunc(view.Peers, func(p cluster.Peer) bool {
+		return p.Alive && p.Status.Epoch <= c.epoch.Number && p.Status.Store.Frontier > cut
+	})
+	if i >= 0 && c.complain.Due(now, complainEvery) {
+		c.env.Logger().Error("commits are missing from every copy of a log, so disks in two sites are old or empty; "+
+			"put the right disks back, or restore a backup into a new cluster",
+			"witness", view.Peers[i].Node, "missing", view.Peers[i].Status.Store.Frontier.Sub(cut).Round(time.Millisecond))
+	}
+	return i >= 0
 }
 
 // secure has a log's last entries copied to a second site, since the cut will make them exist.

@@ -333,3 +333,33 @@ func TestStepOfAStatementGivesUpOnAStall(t *testing.T) {
 		s.gets(patient, "")
 	})
 }
+
+// Every voter of a log comes back on an old disk, while the other nodes have their parts of later commits.
+// The cluster must not go on from there, and loses nothing if the right disks turn up.
+func TestLossOfEveryCopyOfALogIsNoticed(t *testing.T) {
+	script(t, func(s *stage) {
+		var voters []*machine
+		var spare []*disk
+		for _, voter := range s.record.epoch().Logs[0].Voters {
+			voters = append(voters, s.machine(voter.Node))
+			spare = append(spare, s.machine(voter.Node).disk.copy())
+		}
+		swapDisks := func() {
+			for _, m := range voters {
+				m.kill()
+			}
+			for i, m := range voters {
+				m.disk, spare[i] = spare[i], m.disk
+				m.start()
+			}
+		}
+		s.commit(s.east, credit(1), credit(2), credit(3), credit(4))
+		s.runFor(time.Second)
+		epoch := s.record.epoch()
+		swapDisks()
+		s.runFor(20 * time.Second)
+		s.expect(s.record.epoch() == epoch, "the epoch does not end")
+		s.gets(s.submit(s.others(voters)[0], request{steps: []step{{kind: audit}}, interactive: true}), pgerr.CannotServe)
+		swapDisks()
+	}, twoNodes)
+}
