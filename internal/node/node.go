@@ -190,9 +190,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	if ctx.Err() != nil {
 		p.drain()
 	}
-	closed := make(chan struct{})
-	go func() {
-		defer close(closed)
+	awaitClosing(ctx, func() {
 		p.Gateway.Stop()
 		p.clients.Close()
 		poller.Close()
@@ -204,17 +202,26 @@ func (n *node) runProcess(ctx context.Context) error {
 			p.engine.Flush() // Only so that the next start has less to replay.
 		}
 		p.close()
+	})
+	return context.Cause(alive)
+}
+
+// awaitClosing runs closeAll, and waits for it, but for only closeLimit once ctx has ended. A bad disk
+// must not keep the node from ending, and the node has nothing that a kill would lose.
+func awaitClosing(ctx context.Context, closeAll func()) {
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		closeAll()
 	}()
 	select {
 	case <-closed:
 	case <-ctx.Done():
-		// A bad disk must not keep the node from ending. It has nothing that a kill would lose.
 		select {
 		case <-closed:
 		case <-time.After(closeLimit):
 		}
 	}
-	return context.Cause(alive)
 }
 
 func reruns(sql *session.Engine) adjudicator.Reruns {
