@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -89,6 +90,37 @@ func testRetriesWinWithinFiveAttempts(t *testing.T, l *lab.Lab) {
 		}
 	})
 	admin.expect(fmt.Sprint(clients*each), "SELECT n FROM turns")
+}
+
+// A query that shows a hot row and then waits for COPY's data is interactive, and its retries win as theirs do.
+func testRetriesWithCopyWin(t *testing.T, l *lab.Lab) {
+	const hammers, loads = 6, 3
+	admin := connect(t, l, "central")
+	admin.must("CREATE TABLE batches (id int PRIMARY KEY, n bigint); CREATE TABLE loaded (n int); INSERT INTO batches VALUES (1, 0)")
+	var done atomic.Bool
+	together(t, hammers+1, func(t *testing.T, i int) {
+		c := connect(t, l, site(i))
+		if i < hammers {
+			for !done.Load() {
+				c.expect("UPDATE 1", "UPDATE batches SET n = n + 1 WHERE id = 1")
+			}
+			return
+		}
+		defer done.Store(true)
+		for range loads {
+			for attempt := 1; ; attempt++ {
+				_, err := c.conn.PgConn().CopyFrom(c.context(), strings.NewReader("1\n"),
+					"UPDATE batches SET n = n + 1 WHERE id = 1 RETURNING n; COPY loaded FROM STDIN")
+				if err == nil {
+					break
+				}
+				if !strings.Contains(err.Error(), "SQLSTATE 40001") || attempt == 5 {
+					t.Fatalf("attempt %d ended with %v", attempt, err)
+				}
+			}
+		}
+	})
+	admin.expect(fmt.Sprint(loads), "SELECT count(*) FROM loaded")
 }
 
 // Requests that pick the same few rows out of many, with no index, lose no update.

@@ -35,6 +35,7 @@ func TestContract(t *testing.T) {
 			run("OneWriterWins", testOneWriterWins)
 			run("OneMessageNeverConflicts", testOneMessageNeverConflicts)
 			run("RetriesWinWithinFiveAttempts", testRetriesWinWithinFiveAttempts)
+			run("RetriesWithCopyWin", testRetriesWithCopyWin)
 			run("PlaceInLineOutlastsOtherRequests", testPlaceInLineOutlastsOtherRequests)
 			run("WritersInFlightMissNothing", testWritersInFlightMissNothing)
 			run("SchemaChangesAtOnce", testSchemaChangesAtOnce)

@@ -46,16 +46,17 @@ func (p *program) allows(answer []byte) bool {
 
 // commitByReplay ends the open transaction. It is 40001 only if that conflicts, and no other attempt
 // can give the answers that it gave.
-func (s *Session) commitByReplay() error {
+func (s *Session) commitByReplay() (err error) {
 	s.program.ops, s.program.commit, s.program.shown = s.replay.ops, true, s.replay.shown.Sum(nil)
 	s.program.drawSeed()
 	defer func() {
-		s.program.shown = nil
+		s.program.shown, s.replayFailed = nil, isConflict(err)
 		s.forgetPending()
 	}()
 	// A small one goes first as a program, which need not wait for a turn on a hot row. The open
 	// transaction is kept meanwhile, since answers such as the time never come twice.
-	if encoded := s.program.encode(nil); encoded != nil {
+	// But a retry may have been given its turn, and the program would wait for that to end.
+	if encoded := s.program.encode(nil); encoded != nil && !s.replayFailed {
 		aside := s.db.NewSession()
 		defer aside.Close()
 		if decided, err := s.runReplay(aside, encoded); decided {
@@ -63,15 +64,20 @@ func (s *Session) commitByReplay() error {
 			s.open = nil
 			return err
 		}
+		return s.commitAsRun()
 	}
 	conflict := s.commitAsRun()
-	if conflict == nil || pgerr.From(conflict).Code != pgerr.SerializationFailure {
+	if !isConflict(conflict) {
 		return conflict
 	}
 	if decided, err := s.runReplay(s.txn, nil); decided {
 		return err
 	}
 	return conflict
+}
+
+func isConflict(err error) bool {
+	return err != nil && pgerr.From(err).Code == pgerr.SerializationFailure
 }
 
 // runReplay reports false if the answers have changed, and so nothing has been committed.

@@ -105,6 +105,8 @@ type Session struct {
 	copying         *copyIn
 	// replay is set from the time that the query's COPY opens a transaction.
 	replay *replay
+	// replayFailed says that the last such query got 40001, so that the next is likely to be its retry.
+	replayFailed bool
 
 	// attempts counts the calls of attemptFunc in the present Run.
 	attempts    int
