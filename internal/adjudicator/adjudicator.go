@@ -34,8 +34,9 @@ const (
 // Counters count what an adjudicator has done since the node started.
 type Counters struct {
 	Commits, Reruns, Amended, Conflicts, Reservations, Wounds atomic.Uint64
-	// Fetches counts reruns' reads of stores, Vacant those that a gap spared, and Windows those opened.
-	Fetches, Vacant, Windows atomic.Uint64
+	// Fetches counts reruns' reads of stores, Vacant and Stocked those that a gap or the stock spared, and
+	// Windows those opened.
+	Fetches, Vacant, Stocked, Windows atomic.Uint64
 }
 
 // Adjudicator is the core. On a node that owns no ranges it does nothing.

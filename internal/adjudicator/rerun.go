@@ -153,6 +153,7 @@ func (s *source) Get(key keys.Key) []byte {
 		return nil
 	}
 	if row, ok := s.t.inStock(key); ok && item == nil {
+		s.t.Counters.Stocked.Add(1)
 		item = s.t.addItem(s.x, bytes.Clone(key), row.at)
 		item.known, item.value, s.grew = true, row.value, true
 		s.x.floor = max(s.x.floor, row.at)

@@ -61,6 +61,7 @@ func (p *process) count() {
 	p.reached["an attempt was amended"] += int(a.Amended.Load())
 	p.reached["a rerun fetched rows from a store"] += int(a.Fetches.Load())
 	p.reached["a rerun knew from a gap that a key was free"] += int(a.Vacant.Load())
+	p.reached["a rerun found a row in stock"] += int(a.Stocked.Load())
 	p.reached["reruns shared a window on a span"] += int(a.Windows.Load())
 	p.reached["keys were reserved for a retry"] += int(a.Reservations.Load())
 	p.reached["a transaction let go for an older one"] += int(a.Wounds.Load())

@@ -14,6 +14,8 @@ const (
 	cardTable = keys.FirstUserTable + iota
 	entryTable
 	claimTable
+	queueTable
+	jobTable
 
 	entriesPerCard = 6
 	full           = 7
@@ -62,12 +64,14 @@ const (
 	// tally adds arg to a card without looking, and declines if the card is full.
 	tally
 	stepKinds
+	// take takes a job from the queue. Only runs that do little else have it.
+	take
 	// audit reads every row.
 	audit
 )
 
 func (s step) String() string {
-	names := [...]string{"get", "lock", "add", "total", "post", "follow", "claim", "free", "history", "survey", "sift", "regret", "migrate", "tally", audit: "audit"}
+	names := [...]string{"get", "lock", "add", "total", "post", "follow", "claim", "free", "history", "survey", "sift", "regret", "migrate", "tally", take: "take", audit: "audit"}
 	return fmt.Sprintf("%s(%d,%d)", names[s.kind], s.row, s.arg)
 }
 
@@ -203,8 +207,10 @@ func (x *execution) do(s step) {
 		if found && !x.declined && x.err == nil {
 			x.tx.Amendable(card, []byte{})
 		}
+	case take:
+		x.take(s)
 	case audit:
-		for table := cardTable; table <= claimTable; table++ {
+		for table := cardTable; table <= jobTable; table++ {
 			x.scan(keys.Span{Table: table}, 0)
 		}
 	}
@@ -228,7 +234,7 @@ func compile(filter []byte) txn.Match {
 
 func (x *execution) see(key keys.Key, value []byte) (n uint8) {
 	if value != nil {
-		n = value[valueLen-1]
+		n = value[len(value)-1]
 	}
 	x.answer, x.sum = append(append(x.answer, key...), value...), x.sum+n
 	return n

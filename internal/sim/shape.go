@@ -107,6 +107,11 @@ func drawShape(random *rand.Rand) shape {
 	if s.staleReaders = percent(50); s.staleReaders && !s.calm && percent(40) {
 		s.misled = oneOf[time.Duration](random, 1, 1, -1) * oneOf(random, 200*ms, 450*ms, time.Second, 4*time.Second, 15*time.Second, 24*time.Hour)
 	}
+	if percent(4) {
+		// Only a lone adjudicator keeps a stock.
+		s.steps, s.settings.Adjudicators, s.settings.Placement = []stepKind{take, take, take, oneOf(random, s.steps...)}, 1, "auto"
+		s.interactive, s.think = min(s.interactive, 0.2), min(s.think, 150*ms)
+	}
 	// The cost of a run grows with its nodes times its logs, so the largest get the coarsest timers.
 	if nodes := s.nodes[0] + s.nodes[1] + s.nodes[2]; s.settings.Placement == "spread" && (nodes > 3 || s.length > 10*time.Second) {
 		s.tick, s.lag = 40*ms, 8*ms

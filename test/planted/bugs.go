@@ -100,6 +100,13 @@ var bugs = []bug{
 	{name: "serve-before-the-site-is-whole", edits: []edit{
 		{"control/view.go", "case !c.everJoined && !siteLacks(view).Empty():", "case false:"},
 	}},
+	{name: "staleness-by-the-clock-alone", edits: []edit{
+		{"txn/stale.go", "asOf != 0 && g.env.Now()-asOf-dateSlack <= maxAge", "asOf >= 0"},
+	}},
+	{name: "staleness-of-a-node-that-has-just-started", edits: []edit{
+		{"txn/stale.go", "asOf != 0 && g.env.Now()-asOf-dateSlack <= maxAge", "asOf >= 0"},
+		{"txn/stale.go", "view.HasServed &&", "g.board.Clock.Now() != 0 &&"},
+	}},
 	{name: "clock-stays-apart", edits: []edit{
 		{"clock/steady.go", "switch apart := behind.Abs(); {", "switch apart := time.Duration(0); {"},
 	}},
@@ -128,5 +135,11 @@ var bugs = []bug{
 	}},
 	{name: "gap-goes-unchecked", edits: []edit{
 		{"adjudicator/gaps.go", "return g.at, true", "return t.last, true"},
+	}},
+	{name: "stock-goes-before-memory", edits: []edit{
+		{"adjudicator/rerun.go", "if item == nil && s.t.owns(key) {", "if _, stocked := s.t.inStock(key); !stocked && item == nil && s.t.owns(key) {"},
+	}},
+	{name: "stock-has-the-wrong-rows", edits: []edit{
+		{"adjudicator/stock.go", "stocked{bytes.Clone(row.Value),", "stocked{bytes.Clone(rows[0].Value),"},
 	}},
 }
