@@ -21,6 +21,9 @@ for a power loss to follow. It catches a skipped sync in every run.
 most kinds of step off. It costs 47 ms of CPU (39,033 seeds in 30 min 37 s of user time, at 5b90f7c). Timers may
 be up to 40 ms late, which is legal and spares most empty log entries.
 
+**Ask what a node must refuse.** A reader with a fixed `max_staleness` seldom asks just when a node misjudges its snapshot. Ours
+look at the true age, and ask for a bound just under it. With them, the queue and the gateways' questions, 1,500 seeds took 84 to 94 s of user time, against 72 to 78 before.
+
 ## What it found
 
 In the order found. Seeds are of the commit before the fix, and do not replay on a later one.
@@ -41,6 +44,7 @@ In the order found. Seeds are of the commit before the fix, and do not replay on
 | 68695 | A follower behind the trimmed part waited for an epoch that nothing asked for | its site never catches up | ce6b0ad |
 | 29863 | A store that was the second site's only copy was discarded to be rebuilt; then the first site's disks went | **lost rows** | 5e1e9f6, 1c4146d |
 | 1379 | A node served once its own share was back, while a neighbour still copied the rest of what it had lost | **lost rows** | 7a4248e |
+| 6669, 7235 | Over slow links, a node took its snapshot for younger than it was | **reads beyond `max_staleness`** | 3f3e189 |
 
 None was in the rules R1 to R11. They were in what the design takes for granted: trimming, repair, and the
 moment at which a site may be called whole again.
