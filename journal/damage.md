@@ -44,8 +44,17 @@ No audit failed. Before large blocks were checked, `--faults corrupt-file,torn-f
 | a damaged entry of the current log, met by its leader | Raft panicked if it wanted the entry for applying, which we never do; it is now given blanks. If a follower needs the entry, the epoch ends. Before, that follower stayed behind for good |
 | a damaged entry met by a feed or by `tidewater.changes` | as before, the reader goes to another site |
 | no free file descriptor | passed for a damaged store, which a flood of connections could have caused at every site at once. It is now waited out, like a full disk |
-| a store that cannot be opened | as before, it is set aside before the node serves |
+| a store that cannot be opened | as before, it is set aside before the node serves, unless [a write has failed](#a-failed-write-is-not-damage) |
 | a failed write or sync of a log, of control's file or of Pebble's manifest | **still ends the process, and its connections.** Nobody can say what the file then holds, and only a new process is not trusted to know [R8] |
 
 A store is given up whole, whatever the others have. Bad blocks in the same buckets' stores at all three sites would leave no copy in use.
 Nothing reads the files in the background to find them sooner, except compactions and the census after a start.
+
+## A failed write is not damage
+
+At e1215b9 any error in opening Pebble counted as damage, and so did an I/O error in its background work. Reading the code showed what
+follows if the store's writes keep failing while the log's folder can still be synced: the intact store is set aside, the empty one that replaces it fails too, and setting that aside deletes
+the first. A test confirmed it. One site would repair itself, but such a fault can strike all three.
+
+Pebble's errors do not say whether it was reading or writing, so its writes are now watched (`store/unwritable.go`). After a failed one the
+process starts over and keeps the store. And a store without rows no longer takes the place of the one that was set aside.

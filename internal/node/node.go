@@ -128,8 +128,13 @@ func (n *node) listen(what, address string) (net.Listener, error) {
 
 func (n *node) storeDir() string { return n.fs.PathJoin(n.DataDir, "store") }
 
+// openEngine fails with a crash, so that the node tries again until its disk is well.
 func (n *node) openEngine() (store.Engine, error) {
-	return store.OpenPebble(n.fs, n.storeDir(), int64(n.Cluster.CacheMiB)<<20, n.Logger)
+	engine, err := store.OpenPebble(n.fs, n.storeDir(), int64(n.Cluster.CacheMiB)<<20, n.Logger)
+	if err != nil {
+		return nil, crash{err}
+	}
+	return engine, nil
 }
 
 // runProcess runs the cores until ctx ends or one of them crashes.

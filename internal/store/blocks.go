@@ -26,11 +26,13 @@ func (fs checkingFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs checkingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := fs.FS.Open(name, opts...)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
+	if err != nil || !isTable(name) {
 		return f, err
 	}
 	return tableFile{f, name}, nil
 }
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 type tableFile struct {
 	vfs.File

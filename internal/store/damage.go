@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/recent"
 )
 
-// ErrDamaged reports a store that cannot be opened or renewed. It must be set aside.
+// ErrDamaged reports a store whose files keep it from being opened, or that cannot be renewed. It must be set aside.
 var ErrDamaged = errors.New("the store is damaged")
 
 // A store that meets damage while it runs is emptied in place, and its process goes on:
@@ -43,7 +43,10 @@ func (s *Store) Sound() bool { return s.condition == sound }
 func (s *Store) Mend() bool {
 	switch {
 	case s.condition == sound:
-		if err := s.writer.engine.Damage(); err != nil {
+		if err := s.writer.engine.Damage(); errors.Is(err, errWriteFailed) {
+			s.env.Crash(err) // The next process finds the store as it was last flushed.
+			return false
+		} else if err != nil {
 			s.fail(err)
 		}
 		if err := s.damage.Load(); err != nil {

@@ -24,7 +24,8 @@ type Engine interface {
 	NewBatch() Batch
 	Snapshot() Snapshot
 	Flush() error
-	// Damage returns the first damage that it has met, also in work of its own, or nil.
+	// Damage returns the first damage that it has met, also in work of its own, or nil. It is
+	// errWriteFailed if a failed write may be all that is wrong.
 	Damage() error
 	// Renew sets its content aside, and leaves it empty. Nothing of it may be in use.
 	Renew() error
@@ -61,14 +62,23 @@ type Iterator interface {
 	Close() error
 }
 
+// refusals are errors of the machine, which say nothing against a store.
+var refusals = []error{os.ErrPermission, syscall.EROFS, syscall.ENOMEM}
+
 // OpenPebble opens the Engine in dir. Half of cacheBytes are for blocks, and the rest for rows and the
 // census.
 func OpenPebble(fs vfs.FS, dir string, cacheBytes int64, logger *slog.Logger) (Engine, error) {
 	e := &pebbleEngine{fs: fs, dir: dir, cacheBytes: cacheBytes, logger: logger}
-	if err := e.open(); err != nil {
+	switch err := e.open(); {
+	case err == nil:
+		return e, nil
+	case e.failedWrite.Load() != nil:
+		return nil, fmt.Errorf("%w: %w", errWriteFailed, err)
+	case slices.ContainsFunc(refusals, func(kind error) bool { return errors.Is(err, kind) }):
+		return nil, fmt.Errorf("the store cannot be opened: %w", err)
+	default:
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	return e, nil
 }
 
 func (e *pebbleEngine) open() (err error) {
@@ -79,7 +89,7 @@ func (e *pebbleEngine) open() (err error) {
 		}
 	}()
 	opts := &pebble.Options{
-		FS:                 checkingFS{e.fs},
+		FS:                 checkingFS{watchingFS{e.fs, &e.failedWrite}},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		// The commit log is the write-ahead log.
 		DisableWAL: true,
@@ -131,10 +141,14 @@ func (e *pebbleEngine) backgroundError(err error) {
 }
 
 func (e *pebbleEngine) Damage() error {
-	if err := e.damage.Load(); err != nil {
-		return *err
+	err := e.damage.Load()
+	if err == nil {
+		return nil
 	}
-	return nil
+	if failure := e.failedWrite.Load(); failure != nil {
+		return fmt.Errorf("%w: %w", errWriteFailed, *failure)
+	}
+	return *err
 }
 
 func (e *pebbleEngine) Renew() error {
@@ -142,16 +156,23 @@ func (e *pebbleEngine) Renew() error {
 		e.logger.Warn("the damaged store did not close cleanly", "error", err)
 	}
 	e.damage.Store(nil)
+	e.failedWrite.Store(nil)
 	if err := SetAside(e.fs, e.dir); err != nil {
 		return err
 	}
 	return e.open() // Pebble syncs the folder that it makes its own in.
 }
 
-// SetAside keeps the last damaged store, in case an operator finds that it was the only copy.
+// SetAside keeps the last damaged store, in case an operator finds that it was the only copy. One that
+// has no rows on disk does not take an earlier one's place.
 func SetAside(fs vfs.FS, dir string) error {
-	if _, err := fs.Stat(dir); errors.Is(err, os.ErrNotExist) {
+	names, err := fs.List(dir)
+	if errors.Is(err, os.ErrNotExist) {
 		return nil
+	}
+	empty := err == nil && !slices.ContainsFunc(names, isTable)
+	if _, err := fs.Stat(dir + ".damaged"); err == nil && empty {
+		return fs.RemoveAll(dir)
 	}
 	if err := fs.RemoveAll(dir + ".damaged"); err != nil {
 		return err
@@ -176,7 +197,8 @@ type pebbleEngine struct {
 	dir        string
 	cacheBytes int64
 	logger     *slog.Logger
-	damage     atomic.Pointer[error]
+	// damage and failedWrite are the first of each.
+	damage, failedWrite atomic.Pointer[error]
 
 	// db is nil while it is closed.
 	db     *pebble.DB
