@@ -21,6 +21,10 @@ We had expected the random queries to find mistakes in joins and access paths, a
 wrong number, in the aggregates, came only after more than 100,000 statements had agreed. Another took over a
 minute, because a condition on only the outer row was tested for every inner row. It is now tested once.
 
+A late pass on a lab tried about 30,000 random statements on keys and indexes of every type, and some 750 written by hand.
+The keys gave no wrong row. The others found that `sum(random())` twice was one aggregate, that a row of NULLs from a function
+was not `NULL`, and that a PL/pgSQL `record` could not be read above its assignment in a loop, nor after branches that gave it different columns.
+
 ## A statement must not see its own writes
 
 `txn.Tx` shows a write at once. The planner makes most statements finish reading before they write, but

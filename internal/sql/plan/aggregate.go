@@ -73,8 +73,9 @@ func (u *Unit) aggregateCall(n *pg.FuncCall, s *scope) *expr {
 	a.Result = u.NewSlots(1)
 	a.result = slotExpr(aggregated, a.Result, fn.Result)
 	a.result.op, a.result.args = fmt.Sprint(name, a.Distinct, a.Order, a.Filter != nil), args
+	shared := s.ordering || !slices.ContainsFunc(args, func(arg *expr) bool { return arg.volatile })
 	for _, earlier := range s.aggregates {
-		if earlier.result.same(a.result) {
+		if shared && earlier.result.same(a.result) {
 			return earlier.result
 		}
 	}

@@ -120,16 +120,42 @@ func isNull(e *expr, want bool) *expr {
 }
 
 func (u *Unit) nullTest(n *pg.NullTest, s *scope) *expr {
+	want, marker := n.Nulltesttype == pg.NullTestType_IS_NULL, u.recordMarker(n.Arg, s)
 	var fields []*expr
 	if row := u.rowNamed(n.Arg, s); len(row) > 0 {
 		fields = valuesOf(row)
-	} else {
-		fields = u.row(n.Arg, s)
+	} else if marker != nil {
+		return isNull(marker, want)
+	} else if fields = u.row(n.Arg, s); len(fields) == 1 && u.fieldsOf(fields[0]) != nil {
+		return recordIsNull(fields[0], len(u.fieldsOf(fields[0])), want)
 	}
 	for i, field := range fields {
-		fields[i] = isNull(field, n.Nulltesttype == pg.NullTestType_IS_NULL)
+		fields[i] = isNull(field, want)
 	}
-	return and(fields...)
+	test := and(fields...)
+	if marker == nil {
+		return test
+	}
+	return compose(n.Nulltesttype.String(), types.Bool, func(f *exec.Frame) types.Value {
+		if marker.eval(f).IsNull() {
+			return types.NewBool(want)
+		}
+		return test.eval(f)
+	}, marker, test)
+}
+
+// recordMarker returns the Marker of the RECORD that n names, or nil if it names none.
+func (u *Unit) recordMarker(n *pg.Node, s *scope) *expr {
+	ref := n.GetColumnRef()
+	if u.Variables == nil || len(ref.GetFields()) != 1 || isStar(ref) {
+		return nil
+	}
+	name := lastName(ref.Fields)
+	marker, ok := u.Variables.Marker(name)
+	if r, _ := s.findRelation(name); !ok || r != nil || u.findColumn([]string{name}, ref.Location, s) != nil {
+		return nil
+	}
+	return variableExpr(marker)
 }
 
 // rowNamed returns the fields of the relation or record that n names, or nil if it names none.

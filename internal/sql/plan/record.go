@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -80,6 +82,38 @@ func (u *Unit) selectField(record *expr, name string) *expr {
 			return fail.Must(types.ParseText(t, text, f.Env.Zone()))
 		}
 		return types.Null
+	}, record)
+}
+
+// expandRecord compiles (record).* in a select list, and returns nil if n is something else.
+func (u *Unit) expandRecord(n *pg.A_Indirection, s *scope) (bindings []binding) {
+	if len(n.GetIndirection()) != 1 || n.Indirection[0].GetAStar() == nil {
+		return nil
+	}
+	if row := u.rowNamed(n.Arg, s); len(row) > 0 {
+		return row
+	}
+	record := u.expr(n.Arg, s)
+	for _, field := range u.fieldsOf(record) {
+		bindings = append(bindings, binding{field.Name, u.selectField(record, field.Name)})
+	}
+	return bindings
+}
+
+// recordIsNull tests that all of a record's fields are NULL, or that none is.
+func recordIsNull(record *expr, width int, want bool) *expr {
+	return compose(fmt.Sprint("fields are null ", want), types.Bool, func(f *exec.Frame) types.Value {
+		v := record.eval(f)
+		if v.IsNull() {
+			return types.NewBool(want)
+		}
+		for i := range width {
+			f.Handle(v.Size())
+			if _, present := fieldText(v.Text(), i); present == want {
+				return types.NewBool(false)
+			}
+		}
+		return types.NewBool(true)
 	}, record)
 }
 

@@ -106,6 +106,8 @@ type scope struct {
 	// clause names the clause being compiled, if it may have no aggregates.
 	clause     string
 	aggregates []*aggregate
+	// ordering is set in ORDER BY and DISTINCT ON, where even a volatile aggregate is that of the select list.
+	ordering bool
 	// sets collects the set-returning calls, where allowSets says that there may be any.
 	allowSets bool
 	sets      []setCall
@@ -240,10 +242,9 @@ func (u *Unit) wholeRow(name string, s *scope) []binding {
 	}
 	var bindings []binding
 	if u.Variables != nil {
-		fields, _ := u.Variables.Fields(name)
-		for _, field := range fields {
-			v, _ := u.Variables.Lookup([]string{name, field})
-			bindings = append(bindings, binding{field, variableExpr(v)})
+		names, fields := u.Variables.Fields(name)
+		for i, field := range fields {
+			bindings = append(bindings, binding{names[i], variableExpr(field)})
 		}
 	}
 	return bindings

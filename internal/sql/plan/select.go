@@ -134,8 +134,9 @@ func (u *Unit) query(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *que
 		b.scope.allowSets = true
 		b.targets = u.targets(stmt.TargetList, b.scope, opts)
 	}
+	b.scope.ordering = true
 	u.resolveOrdering(stmt, b)
-	b.scope.allowSets = false
+	b.scope.allowSets, b.scope.ordering = false, false
 	u.resolveGrouping(stmt, b)
 	u.resolveLocking(stmt, b)
 	b.limit = u.limit(stmt, b.scope)
@@ -173,6 +174,11 @@ func (u *Unit) targets(list []*pg.Node, s *scope, opts queryOptions) []binding {
 		target := n.GetResTarget()
 		if ref := target.Val.GetColumnRef(); isStar(ref) {
 			targets = append(targets, u.star(ref, s)...)
+			requireNarrow(len(targets))
+			continue
+		}
+		if fields := u.expandRecord(target.Val.GetAIndirection(), s); fields != nil {
+			targets = append(targets, fields...)
 			requireNarrow(len(targets))
 			continue
 		}

@@ -78,8 +78,10 @@ type Variable struct {
 type Variables interface {
 	// Lookup resolves a dotted name, or one such as $1.
 	Lookup(name []string) (Variable, bool)
-	// Fields returns the fields of a record.
-	Fields(name string) ([]string, bool)
+	// Fields returns the fields of a record, if there is one of that name.
+	Fields(name string) (names []string, fields []Variable)
+	// Marker returns a variable that is NULL until a RECORD is assigned, and its fields cannot be read.
+	Marker(name string) (Variable, bool)
 	// Conflict says what a name for both a column and a variable means: UseColumn, UseVariable or an error.
 	Conflict() string
 }

@@ -1,12 +1,13 @@
 // Package plpgsql compiles the bodies of functions, in PL/pgSQL or plain SQL, to closures.
 //
-// It reads PL/pgSQL in one pass, and hands the SQL inside to package plan. As in PostgreSQL, a
+// It reads PL/pgSQL from top to bottom, and hands the SQL inside to package plan. As in PostgreSQL, a
 // mistake of syntax is an error at once, but one of meaning, such as a missing table, only when its
 // statement is reached. pg_query can read PL/pgSQL too, but without a catalog it cannot tell a
 // record from a scalar, and walking its JSON would take as much code as this does.
 package plpgsql
 
 import (
+	"slices"
 	"strings"
 
 	"tidewater/internal/pgerr"
@@ -43,12 +44,24 @@ type compiler struct {
 	found, rowCount int
 	nesting         int
 	signals         signal
-	shapes          int64
+	// records are the RECORD variables in the order of the text, and foreseen the same from an earlier pass.
+	records, foreseen []*variable
 }
 
 // Compile compiles a function's body. It is plan.Library's Compile.
 func Compile(u *plan.Unit, def *catalog.Function) func(f *exec.Frame) {
-	c := &compiler{unit: u, def: def, scanner: newScanner(def.Body), signals: returned}
+	first := &compiler{unit: u, def: def}
+	run := first.function()
+	if slices.ContainsFunc(first.records, (*variable).namedTooEarly) {
+		second := &compiler{unit: u, def: def, foreseen: first.records}
+		return second.function()
+	}
+	return run
+}
+
+func (c *compiler) function() func(f *exec.Frame) {
+	u, def := c.unit, c.def
+	c.scanner, c.signals = newScanner(def.Body), returned
 	c.declareParameters()
 	u.Variables = c
 	if def.Language == "sql" {

@@ -151,7 +151,7 @@ func (c *compiler) yieldWritten() exec.Step {
 		return c.yield([]exec.Expr{c.valueUntil(c.def.Results[0].Type, ";")})
 	}
 	text := c.textUntil(";")
-	if n, err := parse.Expr(text); err == nil && n.GetAConst().GetIsnull() {
+	if isNullLiteral(text) {
 		return c.yield(slices.Repeat([]exec.Expr{func(*exec.Frame) types.Value { return types.Null }}, len(c.def.Results)))
 	}
 	source := parseSQL(c.rowQuery(text))

@@ -97,7 +97,9 @@ func (c *compiler) raise() action {
 				}
 			}
 		}
-		e.Code = cmp.Or(e.Code, usual)
+		if e.Code == "" || e.Code == "00000" {
+			e.Code = usual
+		}
 		if parts[1] == nil {
 			e.Message = cmp.Or(e.Message, string(e.Code))
 		}

@@ -27,18 +27,20 @@ type block struct {
 }
 
 // variable is a scalar, or a record.
-//
-// A RECORD takes its fields from the latest assignment to it in the text of the function. Its slot
-// says at run time which assignment that really was, and a read checks that the two agree.
 type variable struct {
 	name              string
 	slot              int
 	typ               types.Type
 	constant, notNull bool
 
+	// A record that is not fixed is a RECORD: see record.go.
 	record, fixed bool
-	fields        []*variable
-	shape         int64
+	// fields are shapes[shape], which is what the latest assignment in the text gives it.
+	fields []*variable
+	shapes [][]*variable
+	shape  int
+	// early says that it was asked for fields that no assignment had yet given it.
+	early bool
 }
 
 func (c *compiler) enter(label string) *block {
@@ -85,67 +87,25 @@ func (c *compiler) find(name []string) (v, record *variable) {
 	return nil, nil
 }
 
-func (v *variable) field(name string) *variable {
-	for _, field := range v.fields {
-		if field.name == name {
-			return field
-		}
-	}
-	return nil
-}
-
 // Lookup implements plan.Variables.
 func (c *compiler) Lookup(name []string) (plan.Variable, bool) {
 	v, record := c.find(name)
 	switch {
-	case v == nil && record != nil && record.fields == nil:
-		fail.With("55000", "record %q is not assigned yet", record.name)
 	case v == nil && record != nil:
-		fail.With("42703", "record %q has no field %q", record.name, name[len(name)-1])
+		if record.early = true; record.shapes == nil {
+			record.failUnassigned()
+		}
+		record.failWithout(name[len(name)-1])
 	case v == nil || v.record:
 		return plan.Variable{}, false
+	case record != nil && !record.fixed:
+		return plan.Variable{Slot: v.slot, Type: v.typ, Check: record.checkField(v)}, true
 	}
-	found := plan.Variable{Slot: v.slot, Type: v.typ}
-	if record != nil && !record.fixed {
-		shape := record.shape
-		found.Check = func(f *exec.Frame) {
-			if now := f.Slots[record.slot]; now.IsNull() {
-				fail.With("55000", "record %q is not assigned yet", record.name)
-			} else if now.Int() != shape {
-				fail.Unsupported("giving record %q different columns in different branches", record.name)
-			}
-		}
-	}
-	return found, true
-}
-
-// Fields implements plan.Variables.
-func (c *compiler) Fields(name string) ([]string, bool) {
-	v, _ := c.find([]string{name})
-	if v == nil || !v.record {
-		return nil, false
-	}
-	var names []string
-	for _, field := range v.fields {
-		names = append(names, field.name)
-	}
-	return names, true
+	return plan.Variable{Slot: v.slot, Type: v.typ}, true
 }
 
 // Conflict implements plan.Variables.
 func (c *compiler) Conflict() string { return c.conflict }
-
-// reshape gives a record these fields, unless it has them.
-func (c *compiler) reshape(v *variable, columns []plan.Column) {
-	if slices.EqualFunc(v.fields, columns, func(f *variable, c plan.Column) bool { return f.name == c.Name && f.typ == c.Type }) {
-		return
-	}
-	c.shapes++
-	v.fields, v.shape = nil, c.shapes
-	for _, column := range columns {
-		v.fields = append(v.fields, &variable{name: column.Name, slot: c.unit.NewSlots(1), typ: column.Type})
-	}
-}
 
 // declaration compiles one entry after DECLARE into what sets the variable when its block starts.
 func (c *compiler) declaration() action {
@@ -192,7 +152,11 @@ func (c *compiler) declareType(v *variable, text string) {
 	whole := s.peek().Kind == parse.End
 	switch {
 	case whole && len(name) == 1 && name[0] == "record":
-		v.record = true
+		if i := len(c.records); i < len(c.foreseen) && c.foreseen[i].namedTooEarly() {
+			v.shapes = c.foreseen[i].shapes
+			v.fields = v.shapes[0]
+		}
+		v.record, c.records = true, append(c.records, v)
 	case s.accept("%", "rowtype"), whole && !isType(last.Relname) && c.unit.Find(last) != nil:
 		var columns []plan.Column
 		for _, column := range c.unit.Table(last).Columns {
@@ -262,6 +226,9 @@ func (v *variable) set(f *exec.Frame, value types.Value) {
 func (c *compiler) assignment(v *variable) action {
 	text := c.textUntil(";")
 	c.next()
+	if v.record && isNullLiteral(text) {
+		return v.clear()
+	}
 	if v.record {
 		return c.query(parseSQL(c.rowQuery(text)), []*variable{v}, false, false)
 	}
@@ -270,6 +237,11 @@ func (c *compiler) assignment(v *variable) action {
 		v.set(f, value(f))
 		return proceed
 	}
+}
+
+func isNullLiteral(text string) bool {
+	n, err := parse.Expr(text)
+	return err == nil && n.GetAConst().GetIsnull()
 }
 
 // rowQuery returns a query for the fields of a record or of a row constructor.
@@ -304,7 +276,7 @@ func (c *compiler) storer(s *plan.Statement, targets []*variable) *storer {
 		if !v.fixed {
 			c.reshape(v, s.Columns)
 		}
-		st.targets, st.record, st.shape = v.fields, v, types.NewInt(v.shape)
+		st.targets, st.record, st.shape = v.fields, v, types.NewInt(int64(v.shape))
 	}
 	for i, v := range st.targets {
 		value := func(*exec.Frame) types.Value { return types.Null }
