@@ -100,7 +100,7 @@ type item struct {
 	known   bool
 	value   []byte
 	version clock.Timestamp
-	// foreseen says that next is what the first attempt wrote, so that others' filters can be tried on it.
+	// foreseen says that next is what some attempt wrote, so that others' filters can be tried on it.
 	foreseen bool
 	next     []byte
 }

@@ -80,7 +80,7 @@ func (t *tenure) rerun(x *txn) bool {
 	// keeps the catalog, and asks for all its holds in one round trip.
 	alters := x.age == schemaAge
 	for i := 0; i < len(writes) && (complete || alters); i++ {
-		s.claimForWriting(writes[i].Key)
+		s.claimForWriting(writes[i].Key, writes[i].Value)
 	}
 	// New keys need new holds [R1], but this adjudicator's own are to be had on the spot.
 	if complete && !s.unsure && (!s.grew || x.current && !t.blocked(x)) {
@@ -210,7 +210,7 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 }
 
 // claimForWriting makes sure that the transaction wants a key to itself.
-func (s *source) claimForWriting(key keys.Key) {
+func (s *source) claimForWriting(key keys.Key, value []byte) {
 	item := s.x.item(key)
 	s.startChecking(item)
 	if item == nil {
@@ -219,6 +219,10 @@ func (s *source) claimForWriting(key keys.Key) {
 	}
 	if !item.exclusive {
 		item.exclusive, s.grew = true, true
+		if len(s.t.claims.scanning) > 0 {
+			// Without the value it would wait for every filter on its table.
+			item.foreseen, item.next = true, bytes.Clone(value)
+		}
 		s.x.current = s.x.current && (len(s.t.peers) == 1 || item.own && key.Table() != keys.SchemaTable)
 	}
 }

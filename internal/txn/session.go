@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/clock"
+	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/recent"
 )
@@ -41,10 +42,10 @@ type session struct {
 	// at is the snapshot. fresh says that it has every commit from before the transaction began.
 	at    clock.Timestamp
 	fresh bool
-	// mayHandOver says that the attempt can be finished beside the adjudicator. borrowed counts the
-	// reads that the transaction has had to make at another site.
-	mayHandOver bool
-	borrowed    int
+	// mayHandOver says that the attempt can be finished beside the adjudicator, and handedOver that the last
+	// one was left to it. borrowed counts the reads that the transaction has had to make at another site.
+	mayHandOver, handedOver bool
+	borrowed                int
 	// began is when the attempt began, by the monotonic clock, and took how long it ran.
 	began, took time.Duration
 	last        Summary
@@ -237,7 +238,7 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 	s.Rollback()
 	s.takePlace(false)
 	s.ctx, s.waited = ctx, waited
-	s.opts, s.oneMessage, s.fresh, s.borrowed = opts, true, opts.Since != 0, 0
+	s.opts, s.oneMessage, s.fresh, s.borrowed, s.handedOver = opts, true, opts.Since != 0, 0, false
 	s.line.floor = opts.Since
 	if err := s.admit(); err != nil {
 		s.last = Summary{Start: s.g.frontier()}
@@ -253,13 +254,12 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 	// The first attempt does not ask for a fresh snapshot. The check of its reads makes up for that.
 	// But snapshot isolation that cannot be rerun is better off with no such check.
 	for fresh := program == nil && opts.Isolation == RepeatableRead; ; {
-		earlier := s.fetchedKeys()
+		earlier := s.worthPrefetching()
 		if err := s.start(s.line.floor, fresh, true); err != nil {
 			return nil, err
 		}
 		summary.Start = s.at
 		summary.Attempts++
-		// Reads that went one after another the last time can go together, which matters if they are borrowed.
 		answer, err := []byte(nil), s.Prefetch(earlier)
 		if err == nil {
 			answer, err = s.try(program, attempt, &summary)
@@ -284,6 +284,15 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 	}
 }
 
+// worthPrefetching returns what the last attempt read. Reads that went one after another can then go
+// together, which matters if they are borrowed. An attempt that will be handed over again needs none.
+func (s *session) worthPrefetching() []keys.Key {
+	if s.handedOver && s.line.reservation == (decider{}) {
+		return nil
+	}
+	return s.fetchedKeys()
+}
+
 // maxAttempts ends a transaction that keeps finding new rows to conflict on. One that is too slow for
 // the longest reservation ends sooner.
 const maxAttempts = 12
@@ -294,7 +303,7 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 		return nil, err
 	}
 	answer, commit, err := s.runOrHandOver(program, attempt)
-	if err == errTooFar {
+	if s.handedOver = err == errTooFar; s.handedOver {
 		s.discardWrites()
 		s.program = appendProgram(s.program[:0], s.opts.Name, program)
 		s.request(Serializable, s.program).Stale = true
