@@ -30,6 +30,26 @@ func TestOnlyAWriteThatMeetsAPredicateConflicts(t *testing.T) {
 	})
 }
 
+// A rerun comes upon a card that its first attempt did not write, while a predicate on the cards is reserved.
+func TestRerunDoesNotWaitForAPredicateThatItMisses(t *testing.T) {
+	script(t, func(s *stage) {
+		s.commit(s.central, credit(7), step{add, 10, 8})
+		lost, done := false, false
+		s.central.process.spawn(func(c *client) {
+			lost = c.send(slowly(step{kind: sift, arg: 1}, step{kind: claim})).code() == pgerr.SerializationFailure
+			c.sleep(time.Second)
+			done = true
+		})
+		s.runFor(900 * ms)
+		s.commit(s.central, credit(7))
+		s.within(2*time.Second, "the sifter has lost", func() bool { return lost })
+		began, follower := s.now, s.submit(s.west, request{steps: []step{{kind: follow, row: 10}}})
+		s.commit(s.central, credit(10))
+		s.expect(s.gets(follower, "").Attempts > 1 && s.now-began < 200*ms, "the rerun is prompt, but it took %v", s.now-began)
+		s.within(2*time.Second, "the sifter has gone", func() bool { return done })
+	})
+}
+
 // A card comes to match and ceases to. Its owner must report both versions, wherever the decider is.
 func TestRowThatPassesThroughAPredicateConflicts(t *testing.T) {
 	script(t, func(s *stage) {
