@@ -1,7 +1,9 @@
 package session
 
 import (
+	"context"
 	"errors"
+	"time"
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
@@ -58,11 +60,13 @@ func (s *Session) judge() verdict {
 }
 
 // catchUp shows the engine this site's newest catalog, since the node may have run nothing since a
-// table or a function was made. If that fails so will what follows, with a better message.
+// table or a function was made. That is only a hint, and must leave the statement its own time to wait.
 func (s *Session) catchUp() {
+	ctx, cancel := context.WithTimeout(s.ctx, 500*time.Millisecond)
+	defer cancel()
 	r := s.takeRunner()
 	defer r.release(&s.engine.runners)
-	_ = s.db.Peek(s.ctx, func(tx txn.Tx) error { return r.begin(tx, &s.program, nil) })
+	_ = s.db.Peek(ctx, func(tx txn.Tx) error { return r.begin(tx, &s.program, nil) })
 }
 
 func (s *Session) judgeBy(schema *engine.Schema) (v verdict, failed *statement) {

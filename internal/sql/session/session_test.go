@@ -148,3 +148,31 @@ func TestRerunDrawsTheSameRandomNumbers(t *testing.T) {
 		}
 	}
 }
+
+// stuckPeeks is a database whose stores, once it is set, answer no Peek.
+type stuckPeeks struct {
+	txn.Database
+	stuck bool
+}
+
+func (db *stuckPeeks) Peek(ctx context.Context, read func(txn.Tx) error) error {
+	if !db.stuck {
+		return db.Database.Peek(ctx, read)
+	}
+	select {
+	case <-ctx.Done():
+		db.stuck = false
+	case <-time.After(9 * time.Second):
+	}
+	return pgerr.New(pgerr.CannotServe, "no store answers")
+}
+
+func TestLookAtTheCatalogLeavesAStatementItsPatience(t *testing.T) {
+	db := &stuckPeeks{Database: txntest.New(txntest.Options{})}
+	s, out := start(t, db)
+	db.stuck = true
+	s.Query([]byte("SELECT FROM missing"))
+	if out.expect(t, "42P01, I"); db.stuck {
+		t.Error("the look was not cut short")
+	}
+}

@@ -196,11 +196,15 @@ func (s *Session) describeTentatively() bool {
 	}
 	defer tx.Rollback()
 	r := s.takeRunner()
-	if r.begin(tx, &s.program, r.own[:0]) != nil || s.runOps(r, false) != nil {
+	if err = r.begin(tx, &s.program, r.own[:0]); err == nil {
+		err = s.runOps(r, false)
+	}
+	// A node that could not read the catalog has used up the client's patience.
+	if err != nil && pgerr.From(err).Code != pgerr.CannotServe {
 		r.release(&s.engine.runners)
 		return false
 	}
-	s.replies[0].prepared.tentative = true
-	s.deliverAll(r, nil)
+	s.replies[0].prepared.tentative = err == nil
+	s.deliverAll(r, err)
 	return true
 }
