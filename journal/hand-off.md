@@ -99,6 +99,31 @@ name a cut that only one disk reaches, and if that disk were lost no later leade
 member of the council sealed the log on account of the first, and the seal arrived 2 s later. A member now acts only while
 most of the council is prompt (4c6d250).
 
+## Pauses that were not the hand-off's
+
+At 072a07d the longest pauses, 1.76 and 1.97 s, followed the loss of a node at west, which has no adjudicator. They came late in a run, when the check's
+table had grown. We killed west's nodes in turn beside 10,000 a second and the check's clients, with 20,000 more rows in that table, and traced slow requests.
+Writes to rows that nobody else wanted spent up to 2.1 s in the adjudicator.
+
+They came from a site that was borrowing rows, and had been left to the adjudicator to finish. So they named no writes in advance, and a write whose value is
+unknown must wait for every reserved predicate on its table. While the check's index was missing, some client nearly always had one. A rerun now shows
+its values to those filters, as a first attempt does. It also no longer borrows rows before it is handed over a second time.
+
+| two labs side by side, 6 cores each | nodes killed in each | the longest uncontended write in each |
+| --- | --- | --- |
+| d58b5a0, with the second change alone | 8 | 2.36, 1.82 s |
+| b5e31b4 | 9 | 1.20, 1.08 s |
+
+The rows were run minutes apart on a shared machine, and the wait is rare, so they show less than `TestRerunDoesNotWaitForAPredicateThatItMisses` does.
+We had first blamed a schema change that kept its table reserved, but a trace of 10 kills found no such reservation.
+
+## When every copy of a log is lost
+
+A black-box test put old disks into the three voters of a log, and left the other nodes running. No design can save those commits. But the cluster
+went on from the old disks, and the other nodes, which had their own buckets of later commits, showed half transactions as fresh. A cut can never
+be below a frontier, so since d58b5a0 a steward that sees one refuses to go on. We chose that over rolling the witnesses back, which would
+also be consistent, because waiting loses nothing if the right disks turn up. With no witness left, the loss is still not noticed.
+
 ## What we guessed wrong
 
 - That losing a site would be the hard case. Losing one node is slower: its neighbours borrow its rows from

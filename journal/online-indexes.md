@@ -72,3 +72,18 @@ Nine nodes under `spread`, 18 writers, every disk at central delayed by 2 s, sta
 
 We did not reproduce the 11.3 s. In our runs only the first commit after the fault was slow, at about 3 s, and the rest took their usual time.
 A build that begins with the fault pays that too. A unique index on 1,000 rows that 18 writers keep changing still took 5.4 s, and 6.6 s before.
+
+## A stall in mid-build
+
+A later check failed on a `CREATE INDEX` whose 57P03 came after 10.9 s. Each step has a statement's 9 s of patience, and a double fault
+stalled the cluster 1.7 s into the build.
+
+| option | |
+| --- | --- |
+| one patience for all steps | a build of a million rows takes 17 s, and must succeed |
+| the same, renewed by each batch | the stall may still begin after a batch, and a short patience makes an adjudicator think that its line is long |
+| **in its first 10 s, a build gives up once the frontier is 3.5 s old** | that is longer than a fail-over should take, and a young build has little to lose |
+
+We built the last (273b04b). With central paused and a node at west killed, 1.5 and 2.7 s into a build on 100,000 rows under `spread`, the error came after
+12.1, 10.7 and 10.6 s before, and after 6.1 s in five tries of five. Our first version left reads out, and still took 12.1 s once in three.
+A build that is making progress may take any time, and one that stalls is answered within 10 s of the stall, not of its start.
