@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,12 +31,20 @@ const (
 // Take writes a backup to a new file, at up to rate rows a second. The file gets its name only once it
 // is whole, checked and on disk.
 func Take(ctx context.Context, client *admin.Client, path string, rate int, log io.Writer) error {
+	return take(ctx, client, path, rate, log, silenceLimit)
+}
+
+func take(ctx context.Context, client *admin.Client, path string, rate int, log io.Writer, silence time.Duration) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s exists, and a backup never replaces a file; give another name", path)
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var arrived arrivals
+	go func() { cancel(arrived.watch(ctx, client, silence)) }()
 	body, err := client.Do(ctx, http.MethodGet, fmt.Sprint("/backup?rate=", rate), nil)
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer body.Close()
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
@@ -46,9 +55,9 @@ func Take(ctx context.Context, client *admin.Client, path string, rate int, log 
 	defer file.Close()
 
 	copied := newProgress(log, "copied")
-	h, err := read(io.TeeReader(body, file), copied.add)
+	h, err := read(io.TeeReader(body, io.MultiWriter(&arrived, file)), copied.add)
 	if err != nil {
-		return fmt.Errorf("no backup was made: %w", err)
+		return fmt.Errorf("no backup was made: %w", cmp.Or(context.Cause(ctx), err))
 	}
 	if err := file.Sync(); err != nil {
 		return err
@@ -101,7 +110,9 @@ func Restore(ctx context.Context, client *admin.Client, path string, log io.Writ
 	}
 	address := fmt.Sprintf("/restore/%016x/", h.id)
 	// The first step is not repeated, so that a wrong URL is reported at once.
-	if err := client.Post(ctx, address+"begin", h.catalog); err != nil {
+	beginning, cancel := context.WithTimeout(ctx, retryFor)
+	defer cancel()
+	if err := client.Post(beginning, address+"begin", h.catalog); err != nil {
 		return err
 	}
 	loaded := newProgress(log, "loaded")

@@ -107,7 +107,7 @@ func (n *node) unready() string {
 		return fmt.Sprintf("%s: %s", view.Trouble, view.Detail)
 	case view.Epoch.Member(p.board.Self.Node).Leaving:
 		return "draining: an operator is taking it out of the cluster"
-	case !view.Self().Status.Ready:
+	case !view.Self().Status.Ready || p.Gateway.Lags():
 		return "catching up: its newest snapshot is old"
 	}
 	return ""

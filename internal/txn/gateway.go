@@ -145,11 +145,14 @@ func (g *Gateway) trouble(toCommit bool) cluster.Trouble {
 	if trouble := g.board.View.Load().Trouble; trouble != "" && (toCommit || trouble != cluster.BadClock) {
 		return trouble
 	}
-	if g.lag() > maxLag {
+	if g.Lags() {
 		return cluster.CatchingUp
 	}
 	return ""
 }
+
+// Lags reports whether the frontier is so old that clients are kept waiting, and then refused.
+func (g *Gateway) Lags() bool { return g.lag() > maxLag }
 
 func (g *Gateway) lag() time.Duration { return g.board.Clock.Now().Sub(g.frontier()) }
 
