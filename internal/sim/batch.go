@@ -46,7 +46,8 @@ func (b Batch) Run(ctx context.Context, out io.Writer) *Report {
 			for n := taken.Add(1); n <= int64(b.Seeds) && ctx.Err() == nil; n = taken.Add(1) {
 				result := watch(b.First + uint64(n-1))
 				mu.Lock()
-				if report.add(result); result.Violation != nil {
+				report.add(result)
+				if result.Violation != nil {
 					headline, _, _ := strings.Cut(result.Violation.Error(), "\n")
 					fmt.Fprintf(out, "seed %d: %s\n", result.Seed, headline)
 				}
@@ -74,7 +75,8 @@ func watch(seed uint64) Result {
 }
 
 func (r *Report) add(result Result) {
-	if r.Simulated += result.Simulated; result.Violation != nil {
+	r.Simulated += result.Simulated
+	if result.Violation != nil {
 		r.Failures = append(r.Failures, result)
 	} else {
 		r.Clean++

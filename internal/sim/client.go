@@ -194,7 +194,8 @@ func (c *client) send(r request) *operation {
 	}
 	answer, commit, err := op.run(tx, nil, pause)
 	op.answer, op.shown, op.partial = answer, true, err != nil
-	if c.checkDurable(op); err == nil && commit {
+	c.checkDurable(op)
+	if err == nil && commit {
 		pause()
 		err = tx.Commit()
 	}

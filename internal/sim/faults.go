@@ -230,7 +230,8 @@ func wrongClock(w *world, target []*machine, _ time.Duration) func() {
 	step, drift, boot := sign*w.spread(ms, 24*time.Hour), oneOf(w.rand, 0, 0, 0.2*float64(sign)), w.chance(0.3)
 	w.tracef("step %v, drift %v", step, drift)
 	for _, m := range target {
-		if m.setClock(m.clockError()+step, drift); boot && m.process != nil {
+		m.setClock(m.clockError()+step, drift)
+		if boot && m.process != nil {
 			m.kill()
 			m.start()
 		}

@@ -78,7 +78,8 @@ func (l *loop) ring() {
 	if l.now < l.alarm {
 		return // An earlier timer has taken this one's place.
 	}
-	switch l.alarm = 0; {
+	l.alarm = 0
+	switch {
 	case l.now < l.due:
 		l.setAlarm()
 	case l.now < l.busyUntil:
@@ -140,7 +141,8 @@ func (l *loop) Background(lane actor.Lane, work, done func()) {
 }
 
 func (j job) run() {
-	if j.work(); j.done != nil {
+	j.work()
+	if j.done != nil {
 		j.owner.deliver(cluster.Process{}, finished(j.done))
 	}
 }

@@ -103,7 +103,8 @@ func (r *replay) value(key keys.Key) []byte {
 func (r *replay) writes() map[string][]byte {
 	net := map[string][]byte{}
 	for _, w := range r.log {
-		if net[string(w.Key)] = w.Value; !r.commit || w.Value == nil && r.get(w.Key, r.at).value == nil {
+		net[string(w.Key)] = w.Value
+		if !r.commit || w.Value == nil && r.get(w.Key, r.at).value == nil {
 			delete(net, string(w.Key))
 		}
 	}
@@ -111,7 +112,8 @@ func (r *replay) writes() map[string][]byte {
 }
 
 func (r *replay) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	if r.read = append(r.read, key); mode != txn.Plain {
+	r.read = append(r.read, key)
+	if mode != txn.Plain {
 		r.guarded = append(r.guarded, key)
 	}
 	return r.value(key), nil
@@ -124,7 +126,8 @@ func (r *replay) Scan(span keys.Span, options txn.ScanOptions, visit func(keys.K
 	}
 	all = slices.DeleteFunc(all, func(key keys.Key) bool { return !span.Contains(key) })
 	slices.SortFunc(all, compareColumns)
-	if all = slices.CompactFunc(all, slices.Equal); options.Reverse {
+	all = slices.CompactFunc(all, slices.Equal)
+	if options.Reverse {
 		slices.Reverse(all)
 	}
 	for _, key := range all {

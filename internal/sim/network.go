@@ -77,7 +77,8 @@ func (w *world) carry(from, to *machine, e *transport.Envelope) {
 	trip := localTrip
 	if from.site != to.site {
 		// The link after a site in the ring has that site's place among the trips.
-		if trip = w.trips[from.site]; (to.site+1)%len(siteNames) == from.site {
+		trip = w.trips[from.site]
+		if (to.site+1)%len(siteNames) == from.site {
 			trip = w.trips[to.site]
 		}
 	}
@@ -89,7 +90,8 @@ func (w *world) carry(from, to *machine, e *transport.Envelope) {
 		if w.chance(h.loss) {
 			return
 		}
-		if at, jitter = max(at+h.delay, h.until), jitter+h.jitter; w.chance(h.copies) {
+		at, jitter = max(at+h.delay, h.until), jitter+h.jitter
+		if w.chance(h.copies) {
 			copies++
 		}
 	}

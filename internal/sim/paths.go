@@ -89,7 +89,8 @@ func (t logTap) WithGroup(string) slog.Handler            { return t }
 func (t logTap) Handle(_ context.Context, r slog.Record) error {
 	for _, l := range pathsByLog {
 		if strings.HasPrefix(r.Message, l.prefix) {
-			if t.ambush(t.machine); l.path != "" {
+			t.ambush(t.machine)
+			if l.path != "" {
 				t.reach(l.path)
 			}
 		}

@@ -102,7 +102,8 @@ func (c *client) begin(r request) *operation {
 }
 
 func (c *client) end(op *operation, err error) *operation {
-	if op.over, op.ended, op.err = true, c.now, err; op.shown || op.outcome != nil || op.changes != nil {
+	op.over, op.ended, op.err = true, c.now, err
+	if op.shown || op.outcome != nil || op.changes != nil {
 		op.Summary = c.session.Last()
 	}
 	c.record.ended = append(c.record.ended, op)

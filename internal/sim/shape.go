@@ -67,7 +67,8 @@ func drawShape(random *rand.Rand) shape {
 	default:
 		s.nodes = [...]int{3, 3, 3}
 	}
-	if s.settings.Adjudicators = 1 + random.IntN(3); percent(30) {
+	s.settings.Adjudicators = 1 + random.IntN(3)
+	if percent(30) {
 		s.settings.Placement = "spread"
 	}
 	s.settings.RepairAfter = oneOf(random, 300*ms, time.Second, 3*time.Second, 30*time.Second)

@@ -59,7 +59,8 @@ func Run(seed uint64, trace Trace) Result {
 
 func (w *world) randomStory() {
 	// A few runs are struck while the cluster is being founded.
-	if w.startAll(); (w.calm || w.chance(0.95)) && !w.runUntil(recoveryLimit, w.allServe) {
+	w.startAll()
+	if (w.calm || w.chance(0.95)) && !w.runUntil(recoveryLimit, w.allServe) {
 		w.fail("progress", "the cluster was not founded")
 	}
 	if w.calm {
@@ -98,7 +99,8 @@ func (w *world) play(story func()) {
 		w.reach("recovery took over half its limit")
 	}
 	// A broken promise is the better clue, and is often why the cluster is stuck.
-	if w.judge(); stalled != "" {
+	w.judge()
+	if stalled != "" {
 		w.fail("progress", "%s, %v after the faults had ended", stalled, recoveryLimit)
 	}
 	w.countEpochs()

@@ -92,7 +92,8 @@ func (c *compiler) Lookup(name []string) (plan.Variable, bool) {
 	v, record := c.find(name)
 	switch {
 	case v == nil && record != nil:
-		if record.early = true; record.shapes == nil {
+		record.early = true
+		if record.shapes == nil {
 			record.failUnassigned()
 		}
 		record.failWithout(name[len(name)-1])

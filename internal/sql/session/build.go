@@ -19,7 +19,8 @@ func (s *Session) buildOnline() {
 	var notices []byte
 	ctx, opts, began := s.ctx, txn.Options{}, time.Now()
 	tag, err := s.program.ops[0].statement.query.RunOnline(func(step func(*engine.Executor) error) error {
-		if opts.MaxLag = 0; time.Since(began) < youngBuild {
+		opts.MaxLag = 0
+		if time.Since(began) < youngBuild {
 			opts.MaxLag = longestFailOver
 		}
 		answer, err := s.runStep(ctx, opts, step)

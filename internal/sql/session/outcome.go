@@ -59,7 +59,8 @@ func (r *runner) runGuessing(plan *engine.Plan) error {
 			err = unconfirmed
 			r.x.Abort(err)
 		}
-		if r.out = r.out[:g.from]; r.x.TxErr() != errWrongGuess {
+		r.out = r.out[:g.from]
+		if r.x.TxErr() != errWrongGuess {
 			return err
 		}
 		if !plan.ReadOnly {
@@ -96,7 +97,8 @@ func (r *runner) Outcome(name string) (clock.Timestamp, error) {
 func (r *runner) confirmGuesses() error {
 	g := &r.guesses
 	committed, err := r.tx.Outcomes(g.pending...)
-	if g.pending = g.pending[:0]; err != nil || len(committed) == 0 {
+	g.pending = g.pending[:0]
+	if err != nil || len(committed) == 0 {
 		return err
 	}
 	maps.Copy(g.known, committed)
