@@ -55,6 +55,9 @@ Instead, an epoch that begins over a minute after its predecessor's cut says so 
 history count from then. The price is that after a real outage they are kept for up to twice as long. Timestamps stay ahead,
 since they cannot go back.
 
+Two nodes of nine could do the same, if they started 2 s before the rest and agreed on a wrong time. Clocks that agree are now believed so soon only
+if they are more than a third of all. Otherwise a node waits 10 s for more, and no longer, since so few nodes may be all that there are.
+
 ## When one clock is wrong at boot
 
 We guessed that fencing within a second was soon enough at a start, too. A node with no role serves after a tenth of a second, so one whose clock had been wrong since before it started

@@ -19,8 +19,9 @@ const (
 	// A node that starts takes no commits while another site's clock disagrees with its own, for up to
 	// probation. By then it has been fenced if its own is the wrong one.
 	probation = 3 * fenceAfter
-	// awaitClocksFor is how long a node that starts waits for all clocks, when no peer knows the time.
-	awaitClocksFor = 2 * time.Second
+	// When no peer knows the time, a node that starts waits awaitClocksFor to hear all clocks. It waits
+	// awaitWitnessesFor while those that agree could all be among the third that may be wrong.
+	awaitClocksFor, awaitWitnessesFor = 2 * time.Second, 10 * time.Second
 )
 
 // wallOffset returns how far a peer's wall clock is ahead of ours, and by how much that may be wrong.
@@ -75,12 +76,26 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 		c.board.Clock.Slew(target, median(append(clusterTimes, c.board.Clock.Now())), elapsed)
 	case len(clusterTimes) > 0:
 		c.board.Clock.Set(median(clusterTimes))
-	case len(offsets) >= members || now > c.awaitingClocksSince+awaitClocksFor:
+	case len(offsets) >= members || now > c.awaitingClocksSince+clockWait(offsets, members):
 		c.board.Clock.Set(target)
 	}
 	c.board.Clock.Observe(max(c.epoch.Start, c.board.Store.Load().Frontier))
 
 	c.judgeClock(against, len(witnesses), now)
+}
+
+// clockWait returns how long to wait for more clocks than these, before their median is taken for the time.
+func clockWait(offsets []time.Duration, members int) time.Duration {
+	middle, agreeing := median(offsets), 0
+	for _, offset := range offsets {
+		if (offset - middle).Abs() < time.Second {
+			agreeing++
+		}
+	}
+	if 3*agreeing > members {
+		return awaitClocksFor
+	}
+	return awaitWitnessesFor
 }
 
 // judgeClock fences this node, or lifts the fence. It is given the offsets of the clocks that are too far

@@ -363,3 +363,24 @@ func TestLossOfEveryCopyOfALogIsNoticed(t *testing.T) {
 		swapDisks()
 	}, twoNodes)
 }
+
+// After a power loss, the first two nodes to start agree on a wrong time. They are only a third of all.
+func TestFirstClocksToStartDoNotSetTheTime(t *testing.T) {
+	script(t, func(s *stage) {
+		for _, m := range s.machines {
+			m.kill()
+		}
+		for _, m := range only(s.east, s.central) {
+			m.setClock(time.Hour, 0)
+			m.start()
+		}
+		s.runFor(5 * time.Second)
+		s.startAll()
+		s.runFor(5 * time.Second)
+		s.east.setClock(0, 0)
+		s.central.setClock(0, 0)
+		s.within(10*time.Second, "all serve", s.allServe)
+		ahead := s.commit(s.west, credit(1)).Commit.Sub(dawn) - s.now
+		s.expect(ahead < time.Second, "timestamps keep time, but they are %v ahead", ahead)
+	}, twoNodes)
+}
