@@ -27,7 +27,9 @@ type restoring struct {
 	name   Name
 	active bool
 	tries  int
-	due    time.Duration
+	// turn says which holder was last asked. It stays with one that answers.
+	turn int
+	due  time.Duration
 	// settled are the logs that are whole here, or of which nobody has more.
 	settled map[Name]bool
 }
@@ -52,7 +54,7 @@ func (l *Logs) restore(now time.Duration) {
 		return
 	}
 	if !s.active {
-		s.name, s.active, s.tries = name, true, 0
+		s.name, s.active, s.tries, s.turn = name, true, 0, 0
 	}
 	others := slices.DeleteFunc(view.Nearest(past.Holders[log]), func(node cluster.NodeID) bool { return node == l.board.Self.Node })
 	if s.tries >= restoreTries*len(others) {
@@ -63,7 +65,10 @@ func (l *Logs) restore(now time.Duration) {
 	if r := l.replica(name); r != nil && r.files.closed() < past.Cut {
 		request.first = r.files.next()
 	}
-	l.env.Send(others[s.tries%len(others)], actor.CommitLog, request)
+	if s.tries > 0 {
+		s.turn++
+	}
+	l.env.Send(others[s.turn%len(others)], actor.CommitLog, request)
 	s.tries++
 }
 
