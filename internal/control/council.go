@@ -103,19 +103,22 @@ func (s *council) start(state councilState) {
 }
 
 // canDecide reports whether the members within reach are enough: a majority that may vote, or
-// else all, since then those in doubt can recover their seats.
+// else all, since then those in doubt can recover their seats. They must also if the majority
+// needs a bad disk, which may never save its vote.
 func (s *council) canDecide(view *cluster.View) (can, mustRecover bool) {
-	var alive, running int
+	var alive, running, well int
 	for _, member := range s.members {
 		if view.Peer(member.Node).Alive {
 			alive++
 		}
 		if peer := view.Peer(member.Node); view.Running(member) || peer.Alive && peer.Status.Seated && peer.Status.Epoch == view.Epoch.Number {
 			running++
+			if !peer.Status.SlowDisk {
+				well++
+			}
 		}
 	}
-	majority := 2*running > len(s.members)
-	return majority || alive == len(s.members), !majority
+	return 2*running > len(s.members) || alive == len(s.members), 2*well <= len(s.members)
 }
 
 // hearsMajority reports whether most members are not only alive but prompt. A node that is being cut

@@ -384,3 +384,16 @@ func TestFirstClocksToStartDoNotSetTheTime(t *testing.T) {
 		s.expect(ahead < time.Second, "timestamps keep time, but they are %v ahead", ahead)
 	}, twoNodes)
 }
+
+// Central's disk is full. Its member of the council is alive, so the one that restarts at west could
+// think that the others will decide without it.
+func TestRestartBesideAFullDisk(t *testing.T) {
+	script(t, func(s *stage) {
+		s.central.stuckUntil = s.now + 20*time.Second
+		s.runFor(10 * time.Second)
+		s.west.kill()
+		s.west.start()
+		s.nextEpoch(5 * time.Second)
+		s.commit(s.east, credit(1))
+	})
+}
