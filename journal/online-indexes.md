@@ -85,5 +85,6 @@ stalled the cluster 1.7 s into the build.
 | **in its first 10 s, a build gives up once the frontier is 3.5 s old** | that is longer than a fail-over should take, and a young build has little to lose |
 
 We built the last (273b04b). With central paused and a node at west killed, 1.5 and 2.7 s into a build on 100,000 rows under `spread`, the error came after
-12.1, 10.7 and 10.6 s before, and after 6.1 s in five tries of five. Our first version left reads out, and still took 12.1 s once in three.
+12.1, 10.7 and 10.6 s before, and after 6.1 s in five tries of five. Our first version left reads out, and still took 12.1 s once in three. A review then
+found that the step which abandons a build could wait out the same stall, once the build was no longer young; it now never does. So a stalled build stays behind, unseen.
 A build that is making progress may take any time, and one that stalls is answered within 10 s of the stall, not of its start.

@@ -125,7 +125,12 @@ func (u *Unit) nullTest(n *pg.NullTest, s *scope) *expr {
 	if row := u.rowNamed(n.Arg, s); len(row) > 0 {
 		fields = valuesOf(row)
 	} else if marker != nil {
-		return isNull(marker, want)
+		return compose(n.Nulltesttype.String(), types.Bool, func(f *exec.Frame) types.Value {
+			if !marker.eval(f).IsNull() {
+				fail.Unsupported("testing a record for NULL whose columns are not known at that line")
+			}
+			return types.NewBool(want)
+		}, marker)
 	} else if fields = u.row(n.Arg, s); len(fields) == 1 && u.fieldsOf(fields[0]) != nil {
 		return recordIsNull(fields[0], len(u.fieldsOf(fields[0])), want)
 	}

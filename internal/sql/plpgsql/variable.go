@@ -32,6 +32,8 @@ type variable struct {
 	slot              int
 	typ               types.Type
 	constant, notNull bool
+	// check is set if it is a field of a RECORD that is assigned to, and fails if the record now lacks it.
+	check func(*exec.Frame)
 
 	// A record that is not fixed is a RECORD: see record.go.
 	record, fixed bool
@@ -195,7 +197,7 @@ func isType(name string) bool {
 // target reads the name of a variable that is assigned to.
 func (c *compiler) target() *variable {
 	name := c.dottedName()
-	v, _ := c.find(name)
+	v, record := c.find(name)
 	switch {
 	case v == nil:
 		fail.With(parse.SyntaxError, "%q is not a known variable", strings.Join(name, "."))
@@ -205,6 +207,9 @@ func (c *compiler) target() *variable {
 		fail.Unsupported("assigning to an element of an array")
 	}
 	c.assigned = append(c.assigned, v)
+	if record != nil && !record.fixed {
+		return &variable{name: v.name, slot: v.slot, typ: v.typ, check: record.checkField(v)}
+	}
 	return v
 }
 
@@ -217,6 +222,9 @@ func (c *compiler) targets() []*variable {
 }
 
 func (v *variable) set(f *exec.Frame, value types.Value) {
+	if v.check != nil {
+		v.check(f)
+	}
 	if v.notNull && value.IsNull() {
 		fail.With("22004", "null value cannot be assigned to variable %q declared NOT NULL", v.name)
 	}

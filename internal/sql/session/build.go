@@ -12,15 +12,15 @@ import (
 // Each step of a build has a statement's whole patience, since a build may rightly take minutes. But most
 // take seconds, and like any statement must be answered within 10 s if the cluster stalls. So while a
 // build is young, and has little to lose, it gives up on a stall that is longer than any fail-over's.
-const youngBuild, longestFailOver = 10 * time.Second, 3500 * time.Millisecond
+var youngBuild, longestFailOver = 10 * time.Second, 3500 * time.Millisecond
 
 // buildOnline makes an index, or the like, while traffic goes on.
 func (s *Session) buildOnline() {
 	var notices []byte
-	ctx, opts, began := s.ctx, txn.Options{}, time.Now()
+	ctx, opts, began, failed := s.ctx, txn.Options{}, time.Now(), false
 	tag, err := s.program.ops[0].statement.query.RunOnline(func(step func(*engine.Executor) error) error {
 		opts.MaxLag = 0
-		if time.Since(began) < youngBuild {
+		if failed || time.Since(began) < youngBuild {
 			opts.MaxLag = longestFailOver
 		}
 		answer, err := s.runStep(ctx, opts, step)
@@ -37,8 +37,8 @@ func (s *Session) buildOnline() {
 			answer = rest
 		}
 		if err != nil {
-			// The steps that follow a failure clean up, and must not be cancelled too.
-			ctx = context.WithoutCancel(ctx)
+			// The steps that follow a failure clean up, and must not be cancelled too, nor wait out the same stall.
+			ctx, failed = context.WithoutCancel(ctx), true
 		}
 		return err
 	})

@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"hash"
 
 	"tidewater/internal/pgerr"
@@ -59,12 +60,14 @@ func (s *Session) commitByReplay() (err error) {
 	if encoded := s.program.encode(nil); encoded != nil && !s.replayFailed {
 		aside := s.db.NewSession()
 		defer aside.Close()
-		if decided, err := s.runReplay(aside, encoded); decided {
+		switch decided, err := s.runReplay(aside, encoded); {
+		case decided:
 			s.open.Rollback()
 			s.open = nil
 			return err
+		case err != errNeedsGateway:
+			return s.commitAsRun()
 		}
-		return s.commitAsRun()
 	}
 	conflict := s.commitAsRun()
 	if !isConflict(conflict) {
@@ -80,7 +83,10 @@ func isConflict(err error) bool {
 	return err != nil && pgerr.From(err).Code == pgerr.SerializationFailure
 }
 
-// runReplay reports false if the answers have changed, and so nothing has been committed.
+var errNeedsGateway = errors.New("the program cannot be run again beside an adjudicator")
+
+// runReplay reports false if nothing has been committed, because the answers have changed or else with
+// errNeedsGateway.
 func (s *Session) runReplay(in txn.Session, encoded []byte) (decided bool, err error) {
 	answer, err := in.Run(s.ctx, s.options(false), encoded, s.attemptFunc)
 	s.attempts, s.answer, s.last, s.summed = 0, nil, in.Last(), true
@@ -91,9 +97,12 @@ func (s *Session) runReplay(in txn.Session, encoded []byte) (decided bool, err e
 	for len(answer) > 0 {
 		kind, body, rest := nextRecord(answer)
 		answer = rest
-		if kind == recordError {
+		switch kind {
+		case recordError:
 			_, failure := decodeReport(body)
 			return true, failure
+		case recordNeedsGateway:
+			return false, errNeedsGateway
 		}
 	}
 	return false, nil

@@ -45,3 +45,16 @@ func testCopyAndConflict(t *testing.T, padding string) {
 		out.expect(t, "SELECT 0, I")
 	}
 }
+
+func TestCopyReplayThatNeedsItsGateway(t *testing.T) {
+	db := txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()})
+	s, out := start(t, db)
+	s.Query([]byte("DROP TABLE t; CREATE TABLE c (id int PRIMARY KEY, n int, who text); INSERT INTO c VALUES (1, 0)"))
+	other, _ := start(t, db)
+	out.words = nil
+	s.Query([]byte("UPDATE c SET n = n + 1, who = current_setting('application_name') WHERE id = 1; COPY c (id, n) FROM STDIN"))
+	s.CopyData([]byte("2\t0\n"))
+	other.Query([]byte("UPDATE c SET n = n + 1 WHERE id = 1"))
+	s.CopyDone()
+	out.expect(t, "UPDATE 1, COPY 1, I")
+}

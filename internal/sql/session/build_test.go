@@ -1,0 +1,44 @@
+package session
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/pgerr"
+	"tidewater/internal/txn"
+	"tidewater/internal/txn/txntest"
+)
+
+// stallingBuild fails the first batch of a build, and notes which steps would give up on a stall.
+type stallingBuild struct {
+	txn.Session
+	hasty []bool
+}
+
+func (s *stallingBuild) Run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
+	if program == nil {
+		if s.hasty = append(s.hasty, opts.MaxLag != 0); len(s.hasty) == 2 {
+			return nil, &pgerr.Error{Code: pgerr.CompletionUnknown, Detail: "stalled"}
+		}
+	}
+	return s.Session.Run(ctx, opts, program, attempt)
+}
+
+// The steps are to announce the index, to fill it, and to abandon it.
+func TestBuildDoesNotWaitOutAStallWhileYoungOrFailed(t *testing.T) {
+	defer func(usual time.Duration) { youngBuild = usual }(youngBuild)
+	for young, want := range map[time.Duration][]bool{time.Hour: {true, true, true}, 0: {false, false, true}} {
+		youngBuild = young
+		s, out := start(t, txntest.New(txntest.Options{}))
+		s.Query([]byte("INSERT INTO t SELECT gen_random_uuid() FROM generate_series(1, 500)"))
+		steps := &stallingBuild{Session: s.txn}
+		s.txn = steps
+		s.Query([]byte("CREATE INDEX ON t (id DESC)"))
+		out.expect(t, "INSERT 0 500, I, 57P03, I")
+		if !slices.Equal(steps.hasty, want) {
+			t.Errorf("young for %v, the steps that give up are %v, want %v", young, steps.hasty, want)
+		}
+	}
+}
