@@ -115,3 +115,11 @@ We had reckoned the first at 3%, since it saves about a tenth of all messages. S
 At 5f13f0c, of 216 µs on a busy host: sessions 79, of which 24 are their two system calls; the scheduler 31; reading the stores 21;
 compactions and flushes 18; writing layers 10. Remote reads still go to a lane, so that a slow disk cannot hold up a connection.
 Running a round's sessions on one thread, as coroutines, was not tried.
+
+## A wake-up that we lost
+
+In a calm run at 6cf8aa4, one request of three million got no answer for the 3 s until its client left. It was among the last of the run, at a node
+with about as many in flight as make a gateway work in rounds. So that node went back and forth between polling its patient sockets and listening for them.
+To listen again it changes the patient set's events in the prompt one. We had taken that to wake the watcher if there is input, but Linux
+does so only if the set is not on its ready list already, where it stays for a while after each report. Any later input at the node woke it, which is why no
+benchmark had shown this. `Listen` now takes the input itself. `TestInputJustBeforeListenIsHeard` hung in three runs of three without that.

@@ -91,6 +91,8 @@ func (p *Poller) Listen() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.setPolled(false, unix.EPOLLIN)
+		// Linux wakes nobody for input that is already there, if it still has the set listed as ready.
+		p.drain(p.patient)
 	}
 }
 

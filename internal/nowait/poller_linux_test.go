@@ -73,6 +73,29 @@ func TestPatientSocketHearsOfInputOnlyAtAPoll(t *testing.T) {
 	}
 }
 
+// A gateway that is about as busy as its threshold goes back and forth between polling and listening.
+func TestInputJustBeforeListenIsHeard(t *testing.T) {
+	p, server, client := connect(t)
+	exchange := func(between func()) {
+		client.Write([]byte("x"))
+		between()
+		server.SetReadDeadline(time.Now().Add(10 * time.Second))
+		if _, err := server.Read(make([]byte, 10)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	exchange(p.Listen)
+	p.Poll()
+	Unhurried(server)
+	server.chooseSet()
+	p.Listen()
+	for range 1000 {
+		exchange(p.Listen)
+		p.Poll()
+		exchange(p.Listen)
+	}
+}
+
 func TestEndOfStreamBehindAShortReadIsSeen(t *testing.T) {
 	_, server, client := connect(t)
 	client.Write([]byte("bye"))
