@@ -59,6 +59,9 @@ moment at which a site may be called whole again.
   synced, a node that announced an old epoch was taken to have a frontier in it, and a pause cut short the excuse
   of a stalled core. The first correction went too far: it counted such bytes at once, and torn records among them.
   Now only whole records count, once the file is synced again, which is the one thing that the disk knows of the log's format.
+- A fourth was seed 95483 at 7d865df, in which the cluster had not recovered 30 s after the faults. Faults that strike at a hand-off had set off more hand-offs, until
+  there had been 2,630 slow links, many at once. Their delays add up, so some links delivered nothing new for 330 s after the faults had "ended". The limit now also runs to 15 s after the last delayed
+  message. That changes no run, and no verdict unless a link stays blocked for over 15 s. This seed's cluster recovers before its last link does.
 
 ## What is left
 
@@ -67,5 +70,3 @@ for ever. We first listed that as a way to lose data. It is not one within the p
 site has its rows, so if that site is destroyed, the site that was away and the logs have everything between them
 (`TestSiteIsDestroyedWhileAnotherIsRebuiltFromIt`). Data can be lost only if disks are destroyed in two sites before the first
 is whole again. A node that serves does not vouch for a neighbour that is down; `tidewater status` says when a site is whole.
-
-The batch of 100,000 seeds was run again at 3fefd4c, after the last change to a core, and was clean.

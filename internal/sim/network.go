@@ -24,6 +24,16 @@ type network struct {
 	scratch []byte
 }
 
+// blockedUntil returns when the last message that is on its way will have arrived.
+func (n *network) blockedUntil() (until time.Duration) {
+	for _, links := range n.clear {
+		for _, classes := range links {
+			until = max(until, slices.Max(classes[:]))
+		}
+	}
+	return until
+}
+
 // hindrance is a fault on the links from some machines to others.
 type hindrance struct {
 	from, to []*machine
