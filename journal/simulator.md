@@ -60,8 +60,9 @@ moment at which a site may be called whole again.
   of a stalled core. The first correction went too far: it counted such bytes at once, and torn records among them.
   Now only whole records count, once the file is synced again, which is the one thing that the disk knows of the log's format.
 - A fourth was seed 95483 at 7d865df, in which the cluster had not recovered 30 s after the faults. Faults that strike at a hand-off had set off more hand-offs, until
-  there had been 2,630 slow links, many at once. Their delays add up, so some links delivered nothing new for 330 s after the faults had "ended". The limit now also runs to 15 s after the last delayed
-  message. That changes no run, and no verdict unless a link stays blocked for over 15 s. This seed's cluster recovers before its last link does.
+  there had been 2,630 slow links, many at once. Their delays add up, so some links delivered nothing new for 330 s after the faults had "ended". We first let the limit run on until the links were
+  clear (64c85ad), but a second reader showed that one link could then excuse the whole cluster for minutes. The limit stays at 30 s. Instead, if a link would be blocked for over 15 s,
+  the late messages are delivered when the faults end.
 
 ## What is left
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater/internal/actor"
@@ -22,16 +23,28 @@ type network struct {
 	// clear is when the last message of each class on each link arrives.
 	clear   [maxMachines][maxMachines][transport.Probe]time.Duration
 	scratch []byte
+	// late are the messages that were delayed by over a second, in the order of their sending.
+	late []*lateMessage
 }
 
-// blockedUntil returns when the last message that is on its way will have arrived.
-func (n *network) blockedUntil() (until time.Duration) {
-	for _, links := range n.clear {
-		for _, classes := range links {
-			until = max(until, slices.Max(classes[:]))
-		}
+type lateMessage struct {
+	due time.Duration
+	// deliver does nothing the second time.
+	deliver func()
+}
+
+// unblock delivers the late messages now, if some link would otherwise be blocked for longer than limit.
+// Delays add up, and a link keeps its order, so many slow links at once can block one for minutes after their end.
+func (w *world) unblock(limit time.Duration) {
+	n := &w.network
+	if !slices.ContainsFunc(n.late, func(m *lateMessage) bool { return m.due > w.now+limit }) {
+		return
 	}
-	return until
+	w.reach("links had to be unblocked after the faults")
+	for _, m := range n.late {
+		w.after(0, m.deliver)
+	}
+	clear(n.clear[:])
 }
 
 // hindrance is a fault on the links from some machines to others.
@@ -112,7 +125,12 @@ func (w *world) carry(from, to *machine, e *transport.Envelope) {
 	clear := &w.network.clear[from.index][to.index][class]
 	*clear = max(*clear, at)
 	for range copies {
-		w.after(*clear-w.now+w.between(0, jitter), func() { to.receive(from, e) })
+		delay, deliver := *clear-w.now+w.between(0, jitter), func() { to.receive(from, e) }
+		if delay > time.Second {
+			deliver = sync.OnceFunc(deliver)
+			w.network.late = append(w.network.late, &lateMessage{w.now + delay, deliver})
+		}
+		w.after(delay, deliver)
 	}
 }
 

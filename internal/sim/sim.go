@@ -94,18 +94,15 @@ func (w *world) play(story func()) {
 	}()
 	story()
 	healed := w.now
-	// Delays add up, and a link keeps its order. So after many slow links at once, one can stay blocked for long.
-	limit := max(recoveryLimit, w.network.blockedUntil()-healed+recoveryLimit/2)
-	stalled := w.checkProgress(limit)
-	if w.now > healed+recoveryLimit {
-		w.reach("recovery waited for links that were still blocked")
-	} else if w.now > healed+recoveryLimit/2 {
+	w.unblock(recoveryLimit / 2)
+	stalled := w.checkProgress()
+	if w.now > healed+recoveryLimit/2 {
 		w.reach("recovery took over half its limit")
 	}
 	// A broken promise is the better clue, and is often why the cluster is stuck.
 	w.judge()
 	if stalled != "" {
-		w.fail("progress", "%s, %v after the faults had ended", stalled, limit)
+		w.fail("progress", "%s, %v after the faults had ended", stalled, recoveryLimit)
 	}
 	w.countEpochs()
 }
@@ -116,9 +113,9 @@ func (w *world) allServe() bool {
 
 // checkProgress waits until every site has all rows, and each member has then committed a write and
 // read all of them. It returns what was still missing at the limit, or "".
-func (w *world) checkProgress(limit time.Duration) (missing string) {
+func (w *world) checkProgress() (missing string) {
 	begun, done := map[*process]bool{}, map[*process]bool{}
-	w.runUntil(limit, func() bool {
+	w.runUntil(recoveryLimit, func() bool {
 		if missing = w.incomplete(); missing != "" {
 			return false
 		}
