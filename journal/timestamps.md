@@ -63,6 +63,9 @@ if they are more than a third of all. Otherwise a node waits 10 s for more, and 
 We guessed that fencing within a second was soon enough at a start, too. A node with no role serves after a tenth of a second, so one whose clock had been wrong since before it started
 committed for 0.8 s, and `tidewater check` failed. A node that starts now waits up to 1.5 s while any other site's clock disagrees with its own (0d1720f).
 
+That took no news for good news. Two checks of half an hour passed, and in the third (64c85ad) a node heard west through a neighbour 103 ms after its start, before it had
+compared any clock, and committed for 0.87 s. It now needs 200 ms in which other sites' clocks are known and agree, which each restart pays for.
+
 ## A stale read that was too stale
 
 Once timestamps are ahead of the clocks, a node that restarts takes up the cluster's time from its own frontier. Its snapshot then looks new, whatever it has

@@ -16,9 +16,9 @@ const (
 	threshold  = 85 * time.Millisecond
 	// When all clocks are stepped together, each disagrees with the others' last pings for a moment.
 	fenceAfter = 500 * time.Millisecond
-	// A node that starts takes no commits while another site's clock disagrees with its own, for up to
-	// probation. By then it has been fenced if its own is the wrong one.
-	probation = 3 * fenceAfter
+	// A node that starts takes no commits until the other sites' clocks have agreed with its own for
+	// vouchAfter, or else for probation. By then it has been fenced if its own is the wrong one.
+	vouchAfter, probation = 2 * pingEvery, 3 * fenceAfter
 	// When no peer knows the time, a node that starts waits awaitClocksFor to hear all clocks. It waits
 	// awaitWitnessesFor while those that agree could all be among the third that may be wrong.
 	awaitClocksFor, awaitWitnessesFor = 2 * time.Second, 10 * time.Second
@@ -45,7 +45,6 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 	// against has the offsets of the peers that are too far from our wall clock, and witnesses their sites.
 	var against []time.Duration
 	var witnesses []cluster.Site
-	c.doubted = false
 	for i := range c.epoch.Members {
 		member := &c.epoch.Members[i]
 		p := c.peers[member.ID]
@@ -60,7 +59,9 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 		if p.last.steady != 0 {
 			clusterTimes = append(clusterTimes, c.wall.Add(offset)+p.last.steady-p.last.wall)
 		}
-		c.doubted = c.doubted || member.Site != self && offset.Abs() > threshold
+		if member.Site != self && offset.Abs() > threshold {
+			c.doubted = now
+		}
 		if offset.Abs() > threshold+doubt {
 			against = append(against, offset)
 			if member.Site != self {
@@ -71,7 +72,7 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 
 	switch target := c.wall.Add(median(offsets)); {
 	case len(sites) < 2:
-		c.awaitingClocksSince = now
+		c.awaitingClocksSince, c.doubted = now, now
 	case c.board.Clock.Now() != 0:
 		c.board.Clock.Slew(target, median(append(clusterTimes, c.board.Clock.Now())), elapsed)
 	case len(clusterTimes) > 0:

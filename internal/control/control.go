@@ -52,8 +52,8 @@ type Control struct {
 	look, ping, complain actor.Every
 	probe                probe
 
-	// doubted says that some clock at another site seems too far from this one.
-	doubted bool
+	// doubted is when some clock at another site last seemed too far from this one, or none was known.
+	doubted time.Duration
 	// fenced says what is wrong with the clock, if anything is.
 	fenced string
 	// suspectSince is since when the others' clocks have been against ours, and awaitingClocksSince

@@ -81,7 +81,7 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 	switch lag, missing := c.lag(view), member.Stores.Without(store.Durable).Len(); {
 	case !votes:
 		return cluster.CatchingUp, "it waits for an epoch in which its site votes"
-	case !c.everJoined && c.doubted && now < c.inTouchSince+probation:
+	case !c.everJoined && now < c.doubted+vouchAfter && now < c.inTouchSince+probation:
 		return cluster.CatchingUp, "it has just started, and is comparing its time with the other sites'"
 	case !c.everJoined && c.namesFormerSelf():
 		return cluster.CatchingUp, "it waits for an epoch that does not count on what it had before it restarted"

@@ -236,6 +236,22 @@ func TestNodeThatStartsWithAWrongClockNeverServes(t *testing.T) {
 	}, twoNodes)
 }
 
+// A node that starts may hear the other sites through a neighbour first, and no clock is compared that way.
+func TestNodeThatHasComparedNoClockDoesNotServe(t *testing.T) {
+	script(t, func(s *stage) {
+		m := s.site(0)[1]
+		m.kill()
+		s.runFor(300 * ms)
+		m.setClock(-167*ms, 0)
+		s.after(600*ms, s.hinderBoth(hindrance{from: only(m), to: s.others(s.site(0)), loss: 1}))
+		m.start()
+		untroubled := func() bool { return m.process.board.View.Load().Trouble == "" }
+		s.expect(!s.runUntil(5*time.Second, untroubled), "it does not serve")
+		m.setClock(0, 0)
+		s.within(5*time.Second, "it serves", m.serving)
+	}, twoNodes)
+}
+
 // The council's second member is elected while the first is still only overdue, and then needs one round
 // trip to decide. The first member's empty entry at birth used to keep it from standing.
 func TestLosingTheCouncilsLeaderCostsNoElection(t *testing.T) {
