@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-
-	"tidewater/internal/txn"
 )
 
 // setBatches changes the sizes of batches until a test ends. The test must not be a parallel one.
@@ -21,11 +19,7 @@ func (db *database) batchSizes(sql string, losses map[int]int) (sizes []int) {
 	batch, entries := -1, 0 // The first transaction only declares the build.
 	_, err := db.query(sql).RunOnline(func(step func(*Executor) error) error {
 		for lost := 0; ; lost++ {
-			tx, x := db.begin(txn.RepeatableRead), db.engine.NewExecutor()
-			err := x.Begin(tx, testEnv{})
-			if err == nil {
-				err = step(x)
-			}
+			tx, err := db.attemptStep(step)
 			if err != nil {
 				return err
 			}

@@ -19,11 +19,7 @@ func init() { largestBatch = firstContestedBatch }
 func (db *database) online(sql string, meanwhile func(failed int)) (conflicts int, err error) {
 	_, err = db.query(sql).RunOnline(func(step func(*Executor) error) error {
 		for failed := 0; ; failed++ {
-			tx, x := db.begin(txn.RepeatableRead), db.engine.NewExecutor()
-			err := x.Begin(tx, testEnv{})
-			if err == nil {
-				err = step(x)
-			}
+			tx, err := db.attemptStep(step)
 			if err != nil {
 				return err
 			}
@@ -35,6 +31,15 @@ func (db *database) online(sql string, meanwhile func(failed int)) (conflicts in
 		}
 	})
 	return conflicts, err
+}
+
+// attemptStep runs a step of a build, and leaves its transaction open.
+func (db *database) attemptStep(step func(*Executor) error) (txn.Open, error) {
+	tx, x := db.begin(txn.RepeatableRead), db.engine.NewExecutor()
+	if err := x.Begin(tx, testEnv{}); err != nil {
+		return tx, err
+	}
+	return tx, step(x)
 }
 
 // count returns how many keys are stored under an id.
