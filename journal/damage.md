@@ -58,3 +58,8 @@ the first. A test confirmed it. One site would repair itself, but such a fault c
 
 Pebble's errors do not say whether it was reading or writing, so its writes are now watched (`store/unwritable.go`). After a failed one the
 process starts over and keeps the store. And a store without rows no longer takes the place of the one that was set aside.
+
+## Fetching history back
+
+An emptied node fetches its past logs at up to 5 MB a second. It began with the nearest holder for every piece, and so lost a second each time if that one had been emptied too. With 138 MiB of log and the
+sites emptied in turn, about 30 s apart, the newest changes were then lost. It now stays with a holder that answers (76b5725), and the same test, run once each way, lost none. At 15 s apart they are still lost.

@@ -124,6 +124,12 @@ went on from the old disks, and the other nodes, which had their own buckets of 
 be below a frontier, so since d58b5a0 a steward that sees one refuses to go on. We chose that over rolling the witnesses back, which would
 also be consistent, because waiting loses nothing if the right disks turn up. With no witness left, the loss is still not noticed.
 
+## A restart beside a full disk
+
+With one site's disks full, a plain restart at another stopped all commits until there was room, in 4 tries of 4. The restarted member of the council left the decision to the other two,
+of which one could not save its vote. It now recovers its seat whenever the majority needs a bad disk (6cf8aa4), and in six labs commits went on after 0.6 to 2.1 s.
+We did not take the full site's vote away instead: it cannot be told from a slow one, which can still stand in for another.
+
 ## What we guessed wrong
 
 - That losing a site would be the hard case. Losing one node is slower: its neighbours borrow its rows from

@@ -58,3 +58,9 @@ allocations a request, from variables that a closure on a cold path made escape.
   room for it. It now counts sessions, and a flood of silent sockets pushes out its own oldest.
 
 The fuzzers of the protocol ran for 6 minutes each (410,000 orders of messages, 577,000 byte strings), and found no bug.
+
+## Many outcomes in one statement
+
+Each `false` from `tidewater.outcome` is a commit, so 200 calls from west took 22.4 s. Calls after the first are now told `false` at once and confirmed together, and a wrong guess runs the
+statement again (8ba0dab). The 200 then took 0.63 s, and 120,000 took 1.8 s. Each is one run, the first under `auto` and the second under `spread`. The price is that a function which loops on a wrong
+guess, and never asks again, spins until it is cancelled.
