@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"time"
+	"unsafe"
 
 	"tidewater/internal/actor"
 	"tidewater/internal/clock"
@@ -11,6 +12,7 @@ import (
 	"tidewater/internal/commitlog"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/transport"
 )
 
 // The change feed is read from the commit logs themselves, so it costs a commit nothing.
@@ -20,7 +22,7 @@ const (
 	// Holders that have all been asked in vain are asked again after repeatEvery.
 	repeatEvery = 200 * time.Millisecond
 	// maxChangeBytes ends a call of Changes early, at a whole commit.
-	maxChangeBytes = 256 << 20
+	maxChangeBytes = 4 << 20
 )
 
 // historyCall asks each log of an epoch the same question.
@@ -37,10 +39,13 @@ type question struct {
 	commitlog.AskHistory
 	holders []cluster.NodeID
 	// tried are the holders asked in this pass, and gone how many of them have trimmed it.
-	tried  []cluster.NodeID
-	gone   int
-	due    time.Duration
-	answer *commitlog.History
+	tried []cluster.NodeID
+	gone  int
+	// overdue are the IDs under which it was asked before. A large commit may take longer to come than
+	// any timeout, so a late answer counts, or the reader could never pass that commit.
+	overdue []uint64
+	due     time.Duration
+	answer  *commitlog.History
 }
 
 // Changes implements Tx.
@@ -61,18 +66,19 @@ func (s *session) Changes(after clock.Timestamp, limit int) ([]Commit, error) {
 			if found, err = commitlog.DecodeCommits(found, q.answer.Commits); err != nil {
 				return nil, err
 			}
-			at, size = min(at, q.answer.Through), size+len(q.answer.Commits)
+			at = min(at, q.answer.Through)
 		}
 		slices.SortFunc(found, func(a, b commitlog.Commit) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 		for i := 0; i < len(found) && found[i].Timestamp <= at && len(commits) < limit; i++ {
-			commits = append(commits, shown(&found[i]))
+			commit := shown(&found[i])
+			commits, size = append(commits, commit), size+commit.Size()
 		}
 	}
 	return commits, nil
 }
 
 func shown(c *commitlog.Commit) Commit {
-	commit := Commit{Start: c.Start, Timestamp: c.Timestamp}
+	commit := Commit{Start: c.Start, Timestamp: c.Timestamp, Writes: c.Writes[:0]}
 	for _, w := range c.Writes {
 		if table := w.Key.Table(); table >= keys.FirstUserTable {
 			commit.Writes = append(commit.Writes, w)
@@ -81,6 +87,15 @@ func shown(c *commitlog.Commit) Commit {
 		}
 	}
 	return commit
+}
+
+// Size returns about how much memory the commit takes.
+func (c *Commit) Size() int {
+	size := int(unsafe.Sizeof(*c)) + len(c.Writes)*int(unsafe.Sizeof(keys.Write{}))
+	for _, w := range c.Writes {
+		size += len(w.Key) + len(w.Value)
+	}
+	return size
 }
 
 // askLogs returns each log's first commits after a timestamp, in the epoch that has them.
@@ -93,6 +108,7 @@ func (s *session) askLogs(after clock.Timestamp, limit int) ([]question, error) 
 			Name: commitlog.Name{Epoch: epoch.Number, Log: cluster.LogID(log)}, After: after, Through: min(s.at, epoch.Cut), Limit: limit,
 		}})
 	}
+	waited := s.waited
 	if known {
 		if err := s.call(call); err != nil {
 			return nil, err
@@ -107,6 +123,7 @@ func (s *session) askLogs(after clock.Timestamp, limit int) ([]question, error) 
 	case call.open > 0:
 		return nil, s.g.unavailable("read the changes")
 	}
+	s.waited = waited // However long a large answer took, it was progress.
 	return call.questions, nil
 }
 
@@ -120,10 +137,11 @@ func (g *Gateway) receiveHistory(m *commitlog.History) {
 	for _, call := range g.histories {
 		for i := range call.questions {
 			switch q := &call.questions[i]; {
-			case q.ID != m.ID || q.answer != nil:
-			case !m.Missing:
+			case q.answer != nil:
+			case !m.Missing && (q.ID == m.ID || slices.Contains(q.overdue, m.ID)):
 				q.answer = m
 				call.open--
+			case q.ID != m.ID:
 			case m.Trimmed:
 				q.gone++
 				fallthrough
@@ -133,6 +151,19 @@ func (g *Gateway) receiveHistory(m *commitlog.History) {
 		}
 	}
 	g.reviewHistories(g.board.View.Load(), g.env.Now())
+}
+
+// awaitTrickle keeps waiting for the holders from which a large message is arriving.
+func (g *Gateway) awaitTrickle(m *transport.Trickling) {
+	view, until := g.board.View.Load(), g.env.Now()+historyTimeout
+	carried := func(node cluster.NodeID) bool { return m.Carries(view.Peer(node)) }
+	for _, call := range g.histories {
+		for i := range call.questions {
+			if q := &call.questions[i]; q.answer == nil && slices.ContainsFunc(q.tried, carried) {
+				q.due, call.deadline = max(q.due, until), max(call.deadline, until)
+			}
+		}
+	}
 }
 
 // reviewHistories puts each question that is due to its next holder, and ends calls that are over.
@@ -153,6 +184,9 @@ func (g *Gateway) reviewHistories(view *cluster.View, now time.Duration) {
 
 // askHolder reports whether every holder has trimmed what is asked for.
 func (g *Gateway) askHolder(q *question, view *cluster.View, now time.Duration) (trimmed bool) {
+	if q.ID != 0 {
+		q.ID, q.overdue = 0, append(q.overdue, q.ID)
+	}
 	for _, node := range view.Nearest(q.holders) {
 		if !slices.Contains(q.tried, node) {
 			q.ID, q.tried = g.env.Rand().Uint64()|1, append(q.tried, node)

@@ -244,6 +244,9 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.receiveClosed(from, m)
 	case *commitlog.History:
 		g.receiveHistory(m)
+	case *transport.Trickling:
+		g.awaitTrickle(m)
+		g.stores.Handle(m)
 	default:
 		g.stores.Handle(message)
 	}

@@ -90,7 +90,8 @@ type Tx interface {
 	Step() error
 
 	// Changes returns up to limit commits that wrote user tables, in order, with timestamps above
-	// after and not above a fresh snapshot.
+	// after and not above a fresh snapshot. It stops early after a few megabytes, but returns none only
+	// if there are none.
 	Changes(after clock.Timestamp, limit int) ([]Commit, error)
 	// Outcomes asks after named transactions, apart from this one. If it returns none, then none has
 	// committed, and now none ever will. Otherwise it has settled nothing about those that it leaves out.

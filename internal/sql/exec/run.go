@@ -8,6 +8,7 @@
 package exec
 
 import (
+	"iter"
 	"sync/atomic"
 
 	"tidewater/internal/clock"
@@ -159,6 +160,9 @@ type Frame struct {
 	// Result holds the rows of a set-returning function, end to end.
 	Result      []types.Value
 	resultBytes int
+	// Stream, if a set-returning function sets it, takes the place of Result. It makes each row when the
+	// caller wants it, while the frame is still in use.
+	Stream iter.Seq[[]types.Value]
 	// view is set while the frame's statement runs under Viewing.
 	view *view
 	// stack is the sum of the heights up to this frame.
@@ -194,7 +198,7 @@ func (r *Run) Pop() {
 	f := r.frames[r.depth]
 	clear(f.Slots)
 	clear(f.State)
-	f.Count, f.Result, f.resultBytes, f.view = 0, nil, 0, nil
+	f.Count, f.Result, f.resultBytes, f.Stream, f.view = 0, nil, 0, nil, nil
 }
 
 // Mark is a point to which a Run can be unwound.
@@ -256,8 +260,12 @@ func (f *Frame) Return(row ...types.Value) {
 	f.Result = append(f.Result, row...)
 }
 
-// ResultBytes returns the size of the rows that Return has been given.
-func (f *Frame) ResultBytes() int { return f.resultBytes }
+// Keeping runs work while this many bytes count against the budgets.
+func (r *Run) Keeping(bytes int, work func()) {
+	defer r.charge(-bytes)
+	r.charge(bytes)
+	work()
+}
 
 // Check raises an error of the Tx, and remembers that it is one.
 func (r *Run) Check(err error) {

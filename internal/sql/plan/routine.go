@@ -123,6 +123,9 @@ func (u *Unit) routineRows(c *call, q *query) {
 	q.source = func(next exec.Step) exec.Step {
 		return func(f *exec.Frame) bool {
 			callee, row := invoke(f), f.Slots[q.first:][:width]
+			if callee.Stream != nil {
+				return streamRows(f, callee, row, next)
+			}
 			rows := callee.Result
 			copy(row, callee.Slots[len(def.Args):])
 			f.Pop()
@@ -139,6 +142,20 @@ func (u *Unit) routineRows(c *call, q *query) {
 			return true
 		}
 	}
+}
+
+// streamRows hands next each row of a callee that makes them on demand, and then pops it.
+func streamRows(f, callee *exec.Frame, row []types.Value, next exec.Step) bool {
+	more := true
+	for values := range callee.Stream {
+		f.Tick()
+		copy(row, values)
+		if more = next(f); !more {
+			break
+		}
+	}
+	f.Pop()
+	return more
 }
 
 func (u *Unit) procedureCall(n *pg.FuncCall) *query {

@@ -3,7 +3,6 @@ package types
 import (
 	"cmp"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -225,19 +224,6 @@ func ToDocument(t Type, v Value, zone *time.Location) (d *Document, err error) {
 	return scalarDocument(NewText(text)), nil
 }
 
-// ObjectOf returns a row as a jsonb object. A json that jsonb cannot hold appears as a string.
-func ObjectOf(names []string, types []Type, values []Value, zone *time.Location) Value {
-	fields := make(map[string]*Document, len(names))
-	for i, name := range names {
-		d, err := ToDocument(types[i], values[i], zone)
-		if err != nil {
-			d = scalarDocument(NewText(Format(types[i], values[i], zone)))
-		}
-		fields[name] = d
-	}
-	return NewJSON(ObjectDocument(fields))
-}
-
 // AppendText appends the document as PostgreSQL shows it.
 func (d *Document) AppendText(dst []byte) []byte {
 	switch d.Shape {
@@ -274,7 +260,7 @@ func AppendJSONString(dst []byte, s string) []byte {
 		if i := strings.IndexByte("\"\\\b\f\n\r\t", c); i >= 0 {
 			dst = append(dst, '\\', `"\bfnrt`[i])
 		} else if c < ' ' {
-			dst = append(dst, fmt.Sprintf(`\u%04x`, c)...)
+			dst = append(dst, '\\', 'u', '0', '0', '0'+c>>4, "0123456789abcdef"[c&15])
 		} else {
 			dst = append(dst, c)
 		}

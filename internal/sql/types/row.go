@@ -116,6 +116,23 @@ func (c *RowCodec) Decode(row []Value, want []bool, key keys.Key, value []byte) 
 	return nil
 }
 
+// EachField decodes the columns that a row's value holds, one at a time, so that they need not all be
+// in memory at once. It leaves out those that only the key holds, and those added since it was written.
+func (c *RowCodec) EachField(value []byte, visit func(ordinal int, v Value)) error {
+	count, nulls, src := splitRow(value)
+	for i := 0; src != nil && i < min(count, len(c.fields)); i++ {
+		var v Value
+		if nulls[i/8]&(1<<(i%8)) == 0 {
+			v, src = readField(src, c.fields[i].kind, true)
+		}
+		visit(c.fields[i].ordinal, v)
+	}
+	if src == nil {
+		return corrupt("row")
+	}
+	return nil
+}
+
 // splitRow returns the parts of a row's value. fields is nil if it is corrupt.
 func splitRow(value []byte) (count int, nulls, fields []byte) {
 	stored, n := binary.Uvarint(value)

@@ -1,0 +1,72 @@
+package engine
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
+)
+
+// heapSink looks at the live heap at every thousandth row.
+type heapSink struct {
+	rows, bytes int
+	highest     uint64
+}
+
+func (s *heapSink) Row(values []types.Value) error {
+	if s.rows++; s.rows%1000 == 0 {
+		s.highest = max(s.highest, liveHeap())
+	}
+	s.bytes += values[0].Size()
+	return nil
+}
+
+func liveHeap() uint64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return stats.HeapAlloc
+}
+
+func TestFeedMakesRowsAsTheyAreTaken(t *testing.T) {
+	var columns strings.Builder
+	for i := range 1599 {
+		fmt.Fprintf(&columns, ", a_column_that_takes_one_bit_and_has_a_long_name_%d int", i)
+	}
+	db := newDatabase(t, "CREATE TABLE wide (id int PRIMARY KEY"+columns.String()+")")
+	db.must("INSERT INTO wide (id) SELECT generate_series(1, 8000)")
+	db.must("INSERT INTO wide (id) VALUES (0)")
+
+	x, statement, sink := db.engine.NewExecutor(), "SELECT new_row FROM tidewater.changes(0, 5)", new(heapSink)
+	parsed, _ := parse.One(statement)
+	if err := x.Begin(db.begin(txn.Serializable), testEnv{}); err != nil {
+		t.Fatal(err)
+	}
+	plan, err := x.Plan(NewQuery(parsed, nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	before := liveHeap()
+	if _, err := x.Run(plan, nil, sink); err != nil {
+		t.Fatal(err)
+	}
+	// The call ends early, and with the whole of the large commit.
+	if sink.rows != 8000 || sink.bytes < 1<<30 || sink.highest > before+16<<20 {
+		t.Errorf("%d rows of %d MiB took the heap from %d to %d MiB", sink.rows, sink.bytes>>20, before>>20, sink.highest>>20)
+	}
+	db.expect(`SELECT key FROM tidewater.changes((SELECT commit_ts FROM tidewater.changes(0, 1) LIMIT 1), 5)`, `{"id": 0}`)
+	if held := db.engine.memory.Load(); held != 0 {
+		t.Errorf("%d bytes of the node's budget were not given back", held)
+	}
+}
+
+func TestFeedShowsARowThatIsTooLargeForJsonb(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE lists (id int PRIMARY KEY, a int[], b int[], c int[], d int[], n int)")
+	db.must("INSERT INTO lists SELECT 1, l, l, l, l, 7 FROM (SELECT array_agg(0) l FROM generate_series(1, 1000000)) list")
+	db.expect(`SELECT jsonb_typeof(new_row -> 'a'), jsonb_typeof(new_row -> 'd'), length(new_row ->> 'd'), new_row -> 'n'
+		FROM tidewater.changes(0, 1)`, "array|string|2000001|7")
+}

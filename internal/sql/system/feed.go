@@ -1,0 +1,187 @@
+package system
+
+import (
+	"encoding/hex"
+	"math"
+	"slices"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
+)
+
+// maxFeedBytes ends a call of tidewater.changes early, at a whole commit. Most drivers keep a whole result
+// in memory, and so does a sort.
+const maxFeedBytes = exec.StatementMemory / 2
+
+// feed turns commits into the rows of tidewater.changes.
+//
+// A commit's JSON can be thousands of times its stored size, and a reader must be able to pass every
+// commit. So commits are kept as they are stored, a few megabytes of them or one large one at a time,
+// and each row is made only when its reader takes it.
+type feed struct {
+	*exec.Frame
+	catalog *catalog.Catalog
+	yield   func([]types.Value) bool
+	// tables is nil for an id that is no table's, such as an index's.
+	tables map[keys.Table]*feedTable
+
+	// after is the last commit that was passed, and wanted how many more may be shown.
+	after  clock.Timestamp
+	wanted int
+	// bytes is the size of the rows so far.
+	bytes int
+}
+
+func changes(c *catalog.Catalog, f *exec.Frame) {
+	d := &feed{
+		Frame: f, catalog: c, tables: map[keys.Table]*feedTable{},
+		after: clock.Timestamp(f.Slots[0].Int()), wanted: int(min(f.Slots[1].Int(), math.MaxInt32)),
+	}
+	if d.wanted < 0 {
+		fail.With("22023", "max_commits must not be negative")
+	}
+	for _, def := range c.Tables {
+		d.tables[def.ID] = newFeedTable(def)
+	}
+	f.Stream = d.run
+}
+
+func (d *feed) run(yield func([]types.Value) bool) {
+	d.yield = yield
+	for more := true; more && d.wanted > 0; {
+		commits, err := d.Tx.Changes(d.after, d.wanted)
+		d.Check(err)
+		size := 0
+		for i := range commits {
+			size += commits[i].Size()
+		}
+		d.Keeping(size, func() { more = len(commits) > 0 && d.showAll(commits) })
+	}
+}
+
+// showAll reports whether the call may go on after these commits.
+func (d *feed) showAll(commits []txn.Commit) bool {
+	for _, commit := range commits {
+		if slices.ContainsFunc(commit.Writes, d.tooNew) || !d.show(commit) || d.bytes > maxFeedBytes {
+			return false
+		}
+		d.after = commit.Timestamp
+	}
+	return true
+}
+
+func (d *feed) table(id keys.Table) *feedTable {
+	t, ok := d.tables[id]
+	if !ok {
+		if def := d.Get(catalog.RetiredKey(id), txn.Plain); def != nil {
+			t = newFeedTable(fail.Must(catalog.Decode[catalog.Table](def)))
+		}
+		d.tables[id] = t
+	}
+	return t
+}
+
+// tooNew reports whether a write needs a later schema than this transaction's snapshot has.
+func (d *feed) tooNew(w keys.Write) bool {
+	if w.Key.Table().Family() >= d.catalog.NextID {
+		return true
+	}
+	t := d.table(w.Key.Table())
+	return t != nil && w.Value != nil && t.Codec.Lacks(w.Value) < 0
+}
+
+// show yields the rows that a commit wrote, and reports whether the reader wants more.
+func (d *feed) show(commit txn.Commit) bool {
+	written := map[keys.Table]bool{}
+	for _, w := range commit.Writes {
+		written[w.Key.Table()] = true
+	}
+	name := types.Null
+	if commit.Name != "" {
+		name = types.NewText(commit.Name)
+	}
+	var row []types.Value
+	for _, w := range commit.Writes {
+		d.Tick()
+		t := d.table(w.Key.Table())
+		if t == nil || written[t.Predecessor] || written[t.Progress] {
+			continue
+		}
+		key, newRow := t.objects(w)
+		row = append(row[:0], timestamp(commit.Timestamp), types.NewInt(int64(commit.Start)), name, types.NewText(t.Name), types.NewText(w.Op.String()), key, newRow)
+		for _, v := range row {
+			d.bytes += v.Size()
+		}
+		if !d.yield(row) {
+			return false
+		}
+	}
+	// A commit that only filled an index shows no rows and does not count, or a reader could never pass it.
+	if row != nil {
+		d.wanted--
+	}
+	return true
+}
+
+// feedTable turns one table's writes into JSON.
+type feedTable struct {
+	*exec.Table
+	// key and keyValues are made for the first write. rows has a builder for each number of columns that
+	// the table's rows were written with.
+	key       *types.ObjectBuilder
+	keyValues []types.Value
+	rows      map[int]*types.ObjectBuilder
+}
+
+func newFeedTable(def *catalog.Table) *feedTable { return &feedTable{Table: exec.NewTable(def)} }
+
+func (t *feedTable) builder(ordinals []int) *types.ObjectBuilder {
+	names := make([]string, len(ordinals))
+	for i, ordinal := range ordinals {
+		names[i] = t.Columns[ordinal].Name
+	}
+	return types.NewObjectBuilder(names)
+}
+
+// objects returns a write's key and new row, as they are at every site and whatever happens to the
+// table later: in UTC, and without columns that have been added since.
+func (t *feedTable) objects(w keys.Write) (key, row types.Value) {
+	if t.key == nil {
+		t.key, t.keyValues, t.rows = t.builder(t.Key), make([]types.Value, len(t.Columns)), map[int]*types.ObjectBuilder{}
+	}
+	key = t.keyObject(w.Key)
+	if w.Op == keys.Delete {
+		return key, types.Null
+	}
+	width := len(t.Columns) - t.Codec.Lacks(w.Value)
+	b := t.rows[width]
+	if b == nil {
+		b = t.builder(exec.Span(0, width))
+		t.rows[width] = b
+	}
+	set := func(ordinal int, v types.Value) { b.Set(ordinal, t.Columns[ordinal].Type, v) }
+	for _, ordinal := range t.Key {
+		set(ordinal, t.keyValues[ordinal])
+	}
+	// Where a key loses something of a column, such as a numeric's scale, the value has it again.
+	fail.If(t.Codec.EachField(w.Value, set))
+	return key, b.Finish()
+}
+
+// keyObject also sets keyValues.
+func (t *feedTable) keyObject(key keys.Key) types.Value {
+	if t.Keyless() {
+		rowid := types.NewText(hex.EncodeToString(key.Columns()))
+		return types.ObjectOf([]string{"rowid"}, []types.Type{types.Text}, []types.Value{rowid}, nil)
+	}
+	fail.If(t.Codec.DecodeWholeKey(t.keyValues, key))
+	for i, ordinal := range t.Key {
+		t.key.Set(i, t.Columns[ordinal].Type, t.keyValues[ordinal])
+	}
+	return t.key.Finish()
+}

@@ -1,0 +1,45 @@
+package txn
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/actor/actortest"
+	"tidewater/internal/cluster"
+	"tidewater/internal/commitlog"
+	"tidewater/internal/transport"
+)
+
+// askedHolder returns a gateway that has just asked the one holder of a log for its history.
+func askedHolder(t *testing.T) (*Gateway, *actortest.Env, *historyCall) {
+	env, board := actortest.NewEnv(t), cluster.NewBoard(cluster.Process{Node: "east-1"}, nil)
+	board.View.Store(&cluster.View{Epoch: &cluster.Epoch{}, Peers: []cluster.Peer{
+		{Process: cluster.Process{Node: "west-1"}, Alive: true, Status: &cluster.Status{}},
+	}})
+	g := NewGateway(env, board, nil, nil, NewParker)
+	call := &historyCall{parker: NewParker(), deadline: env.Time + patience, questions: []question{{holders: []cluster.NodeID{"west-1"}}}}
+	g.Handle(cluster.Process{}, call)
+	return g, env, call
+}
+
+func TestALargeCommitMayComeLate(t *testing.T) {
+	g, env, call := askedHolder(t)
+	first := env.Take()[0].(*commitlog.AskHistory)
+	for end := env.Time + 4*historyTimeout; env.Time < end; env.Time += sweepEvery {
+		g.reviewHistories(g.board.View.Load(), env.Time)
+	}
+	if g.Handle(cluster.Process{}, &commitlog.History{ID: first.ID}); call.open != 0 {
+		t.Error("the answer to the first question was dropped")
+	}
+}
+
+func TestALargeCommitIsAwaitedWhileItArrives(t *testing.T) {
+	g, env, _ := askedHolder(t)
+	for end := env.Time + 3*patience; env.Time < end; env.Time += 100 * time.Millisecond {
+		g.Handle(cluster.Process{}, &transport.Trickling{Node: "west-1"})
+		g.reviewHistories(g.board.View.Load(), env.Time)
+	}
+	if asked := len(env.Take()); asked != 1 || len(g.histories) != 1 {
+		t.Errorf("the holder was asked %d times, and %d calls still wait", asked, len(g.histories))
+	}
+}
