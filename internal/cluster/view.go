@@ -22,6 +22,9 @@ type Status struct {
 	// Ready says that the node has caught up, and serves clients.
 	Ready                               bool
 	Fenced, SlowDisk, Draining, Closing bool
+	// Stuck says that one of its cores has stopped making progress. Blocked says that an adjudicator
+	// has long left its requests unacknowledged. Pings go on through both, and the node cannot commit.
+	Stuck, Blocked bool
 	// Admit is the share of new requests, in thousandths, that the node has the time for.
 	Admit uint16
 	// Queue is how long work has been waiting for its busiest core, on account of the load.
@@ -34,6 +37,12 @@ type Status struct {
 	Links   []Link
 	Figures Figures
 }
+
+// Unwell reports whether the node has a fault that makes it a bad choice for a role.
+func (s *Status) Unwell() bool { return s.Fenced || s.SlowDisk || s.Stuck }
+
+// Commits reports whether the node's clients can commit, as far as the node itself can tell.
+func (s *Status) Commits() bool { return s.Ready && !s.Fenced && !s.Stuck && !s.Blocked }
 
 // StoreStatus says what a node's store has.
 type StoreStatus struct {
@@ -188,6 +197,8 @@ type Board struct {
 	Sealed atomic.Uint64
 	// LogStuck says that a write to a commit log is long overdue.
 	LogStuck atomic.Bool
+	// Stuck is posted by the node, and Blocked by the gateway, for its Status.
+	Stuck, Blocked atomic.Bool
 	// Draining says that the process is to stop, and wants no role. Closing follows, and turns reads away too.
 	Draining, Closing atomic.Bool
 	// Admit is the share of new requests, in thousandths, that this node has the time for.
@@ -216,7 +227,7 @@ func NewBoard(self Process, source clock.Source) *Board {
 func (s *Status) Fields(c *wire.Codec) {
 	wire.Fixed(c, &s.Cluster)
 	wire.Int(c, &s.Epoch)
-	for _, flag := range [...]*bool{&s.Sealed, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing} {
+	for _, flag := range [...]*bool{&s.Sealed, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked} {
 		wire.Bool(c, flag)
 	}
 	wire.Int(c, &s.Admit)

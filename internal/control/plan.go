@@ -36,7 +36,7 @@ type grade int
 
 const (
 	absent grade = iota
-	// An impaired node has a slow disk, or is on its way out.
+	// An impaired node has a slow disk or a stuck core, or is on its way out.
 	impaired
 	// A fenced node can vote, but should not stamp.
 	fenced
@@ -105,7 +105,7 @@ func (p *planner) grade(id cluster.NodeID) grade {
 	switch status := peer.Status; {
 	case !peer.Alive || member == nil:
 		return absent
-	case status.SlowDisk || status.Draining || member.Leaving:
+	case status.SlowDisk, status.Stuck, status.Draining, member.Leaving:
 		return impaired
 	case status.Fenced:
 		return fenced
@@ -125,6 +125,8 @@ func (p *planner) ailment(process cluster.Process) string {
 		what = "has restarted"
 	case peer.Status.SlowDisk:
 		what = "has a slow or full disk"
+	case peer.Status.Stuck:
+		what = "is stuck"
 	case peer.Status.Fenced:
 		what = "has a wrong clock"
 	}

@@ -21,6 +21,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Cluster: c.epoch.Cluster, Epoch: c.epoch.Number, Links: c.links(now),
 		Sealed: c.epoch.Number > 0 && c.board.Sealed.Load() == uint64(c.epoch.Number), Seated: c.council != nil && c.council.raft != nil,
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
+		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(),
 		Admit: uint16(c.board.Admit.Load()), Queue: time.Duration(c.board.Queue.Load()), Store: *c.board.Store.Load(), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(),
 	}
@@ -33,7 +34,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	view.HasServed = c.everJoined
 	status.Ready = c.joined && c.lag(view) == ""
 	for _, peer := range view.Peers {
-		if s := peer.Status; !peer.Alive || !s.Ready || s.Fenced || s.SlowDisk {
+		if s := peer.Status; !peer.Alive || !s.Ready || s.Unwell() {
 			c.peer(peer.Node).wellSince = now
 		}
 	}

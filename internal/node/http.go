@@ -105,6 +105,10 @@ func (n *node) unready() string {
 		return "draining"
 	case view.Trouble != "":
 		return fmt.Sprintf("%s: %s", view.Trouble, view.Detail)
+	case p.board.Stuck.Load():
+		return "stuck: one of its cores makes no progress"
+	case p.board.Blocked.Load():
+		return "blocked: its requests do not get through to an adjudicator"
 	case view.Epoch.Member(p.board.Self.Node).Leaving:
 		return "draining: an operator is taking it out of the cluster"
 	case !view.Self().Status.Ready || p.Gateway.Lags():

@@ -2,6 +2,7 @@ package node
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // Control allows a frontier to lag by a round trip, which on a choked link is more than the gateway bears.
-func TestNodeIsNotReadyWhileItsGatewayRefusesForLag(t *testing.T) {
+func TestNodeIsNotReadyWhileItCannotCommit(t *testing.T) {
 	self := cluster.Process{Node: "west", Boot: 1}
 	board := cluster.NewBoard(self, clock.System())
 	board.Clock.Set(clock.System().Wall())
@@ -27,6 +28,12 @@ func TestNodeIsNotReadyWhileItsGatewayRefusesForLag(t *testing.T) {
 	board.Store.Store(&cluster.StoreStatus{Frontier: board.Clock.Now()})
 	if why := n.unready(); why != "" {
 		t.Errorf("with a new snapshot it is %q", why)
+	}
+	for want, fault := range map[string]*atomic.Bool{"stuck": &board.Stuck, "blocked": &board.Blocked} {
+		if fault.Store(true); !strings.HasPrefix(n.unready(), want) {
+			t.Errorf("when it is %s it is %q", want, n.unready())
+		}
+		fault.Store(false)
 	}
 	board.Store.Store(&cluster.StoreStatus{Frontier: board.Clock.Now().Add(-7 * time.Second)})
 	if why := n.unready(); !strings.HasPrefix(why, "catching up") {

@@ -34,6 +34,8 @@ type loop struct {
 	pacer *pacer
 	// leastDelay is the shortest time from mail to its turn being over, since it was last reset.
 	leastDelay atomic.Int64
+	// progress counts the calls of the core that have returned, for the watchdog.
+	progress atomic.Uint64
 
 	mu    sync.Mutex
 	inbox []mail
@@ -174,8 +176,10 @@ func (l *loop) turn(since, due time.Duration) {
 		} else {
 			l.core.Handle(m.from, m.message)
 		}
+		l.progress.Add(1)
 	}
 	wait := l.core.Flush()
+	l.progress.Add(1)
 	now := l.clock.Mono()
 	if due != 0 {
 		wait = due - now // What the core has to do by itself waits for a round too, and so shares its wake-up.

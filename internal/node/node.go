@@ -184,6 +184,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	defer stop()
 	p.run(running, p.All)
 	p.workers.Go(func() { p.watchPressure(running) })
+	p.workers.Go(func() { p.watchCores(running) })
 	p.workers.Go(func() { p.connectAll(running) })
 	p.workers.Go(func() { n.keepDiary(running, p) })
 	go p.clients.Serve(clients)

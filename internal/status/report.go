@@ -107,6 +107,8 @@ const (
 	CutOff      State = "cut off"
 	Fenced      State = "fenced"
 	SlowDisk    State = "slow disk"
+	Stuck       State = "stuck"
+	Blocked     State = "blocked"
 	Stopping    State = "stopping"
 	CatchingUp  State = "catching up"
 	Drained     State = "drained"
@@ -115,7 +117,7 @@ const (
 )
 
 // States lists them all.
-var States = []State{Unreachable, CutOff, Fenced, SlowDisk, Stopping, CatchingUp, Drained, Draining, Serving}
+var States = []State{Unreachable, CutOff, Fenced, SlowDisk, Stuck, Blocked, Stopping, CatchingUp, Drained, Draining, Serving}
 
 // Range is the buckets of one adjudicator.
 type Range struct {
@@ -208,6 +210,10 @@ func describeNode(view *cluster.View, member *cluster.Member, middle time.Durati
 		n.State = Fenced
 	case s.SlowDisk:
 		n.State = SlowDisk
+	case s.Stuck:
+		n.State = Stuck
+	case s.Blocked:
+		n.State = Blocked
 	case s.Draining:
 		n.State = Stopping
 	case !s.Ready:

@@ -35,7 +35,7 @@ const (
 
 func (r *Report) judge(view *cluster.View) Verdict {
 	v := Verdict{Health: Unavailable, Problems: r.problems(), Survives: "This node cannot tell which further failure the cluster would survive."}
-	serves := slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Status.Ready && !p.Status.Fenced })
+	serves := slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Status.Commits() })
 	switch self := r.Member(r.Node); {
 	case self == nil:
 		v.Summary = fmt.Sprintf("%s has been removed from the cluster. Stop it, and ask another node.", r.Node)
@@ -139,6 +139,10 @@ func (r *Report) problems() []string {
 			add("%s has a clock that is %+.0f ms from the others. It is fenced only once both other sites agree. Check its time service.", n.Name, n.ClockOffset)
 		case n.State == SlowDisk:
 			add("%s has a slow or full disk.", n.Name)
+		case n.State == Stuck:
+			add("%s is stuck: one of its cores has done nothing for seconds. Its log says which. Restart it if that lasts.", n.Name)
+		case n.State == Blocked:
+			add("%s cannot commit: its requests do not get through to an adjudicator.", n.Name)
 		case n.State == Stopping, n.State == CatchingUp, n.State == Draining:
 			add("%s is %s.", n.Name, n.State)
 		case n.State == Serving && n.BucketsOnDisk < n.BucketsAssigned:

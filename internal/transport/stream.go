@@ -58,6 +58,8 @@ type Stream struct {
 	// waiting is since when the oldest of them has been waiting, and backoff how often in vain.
 	waiting time.Duration
 	backoff int
+	// progressed is when the peer last acknowledged something, or had nothing to acknowledge.
+	progressed time.Duration
 
 	expected uint64
 	// ackDue is when an acknowledgement must leave by itself, or 0 if none is owed.
@@ -72,12 +74,21 @@ func NewStream(env actor.Env, epoch cluster.EpochNumber, self actor.Part, peer c
 // Peer returns the process at the other end.
 func (s *Stream) Peer() cluster.Process { return s.peer }
 
+// Stalled returns for how long the peer has owed an acknowledgement without giving any.
+func (s *Stream) Stalled(now time.Duration) time.Duration {
+	if len(s.unacked) == 0 {
+		return 0
+	}
+	return now - s.progressed
+}
+
 // Receive returns the packet's data if it is next in order, and otherwise nil.
 func (s *Stream) Receive(p *Packet) []byte {
 	if n := p.Ack - s.acked; p.Ack > s.acked && n <= uint64(len(s.unacked)) {
 		clear(s.unacked[:n])
 		s.unacked, s.acked = s.unacked[n:], p.Ack
 		s.waiting, s.backoff = s.env.Now(), 0
+		s.progressed = s.waiting
 	}
 	if len(p.Data) == 0 {
 		return nil
@@ -99,7 +110,7 @@ func (s *Stream) Flush(view *cluster.View, now time.Duration) {
 	}
 	if data := s.Out.Buffer(); len(data) > 0 {
 		if len(s.unacked) == 0 {
-			s.waiting = now
+			s.waiting, s.progressed = now, now
 		}
 		s.send(s.acked+uint64(len(s.unacked)), data)
 		s.unacked = append(s.unacked, data)

@@ -25,6 +25,8 @@ const (
 	maxPinned = time.Hour
 	// A node whose frontier is this old counts as catching up.
 	maxLag = 6 * time.Second
+	// blockedAfter is longer than a fail-over, which replaces the streams to the adjudicators.
+	blockedAfter = maxLag / 2
 )
 
 // Parker blocks a session until the core is done with its call. Each Unpark ends one Park, and may
@@ -259,6 +261,7 @@ func (g *Gateway) Flush() time.Duration {
 		g.expireSubmissions(view, now)
 		g.expireAwaits(view, now)
 		g.reviewHistories(view, now)
+		g.board.Blocked.Store(slices.ContainsFunc(g.streams, func(s *transport.Stream) bool { return s.Stalled(now) > blockedAfter }))
 		g.door.review(view)
 		g.door.release(now)
 	}

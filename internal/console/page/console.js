@@ -6,7 +6,7 @@ const leastSpan = 30_000; // of a chart, in milliseconds
 const tones = {
   healthy: "good", degraded: "warn", unavailable: "bad",
   up: "good", relayed: "warn", down: "bad", unknown: "unknown",
-  serving: "good", drained: "unknown", unreachable: "bad", "cut off": "bad", fenced: "bad",
+  serving: "good", drained: "unknown", unreachable: "bad", "cut off": "bad", fenced: "bad", stuck: "bad", blocked: "bad",
 };
 const tone = (state) => tones[state] ?? "warn";
 const count = (n) => n.toLocaleString("en");
