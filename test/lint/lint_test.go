@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -71,6 +72,16 @@ func runGo(t *testing.T, args ...string) {
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Errorf("%s: %v\n%s", cmd, err, out)
+	}
+}
+
+// A client's text can end the process in which the C parser runs.
+func TestTheCParserRunsOnlyInChildren(t *testing.T) {
+	call := regexp.MustCompile(`\b(pg|pgquery|pg_query|parser)\.(Parse|Deparse|Normalize|Fingerprint|Split|Summary)\w*\(`)
+	for path, text := range sources(t) {
+		if found := call.Find(text); found != nil && !strings.HasSuffix(path, "_test.go") {
+			t.Errorf("%s calls %s; use package parse", path, found)
+		}
 	}
 }
 

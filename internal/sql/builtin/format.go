@@ -86,6 +86,10 @@ var plainIdentifier = regexp.MustCompile(`^[a-z_][a-z0-9_]*$`)
 // QuoteIdentifier quotes a name if SQL needs that.
 func QuoteIdentifier(name string) string {
 	if plainIdentifier.MatchString(name) {
+		const longestKeyword = 63
+		if len(name) > longestKeyword {
+			return name
+		}
 		if scan, err := pgquery.Scan(name); err == nil && scan.Tokens[0].KeywordKind <= pgquery.KeywordKind_UNRESERVED_KEYWORD {
 			return name
 		}

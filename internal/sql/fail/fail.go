@@ -32,6 +32,14 @@ func If(err error) {
 	}
 }
 
+// IfTransient raises err if it tells of the node's state rather than of the statement. Such an error must
+// not be kept in compiled code.
+func IfTransient(err error) {
+	if err != nil && pgerr.From(err).Code == pgerr.Overloaded {
+		Raise(err)
+	}
+}
+
 // Must returns v, or raises err.
 func Must[T any](v T, err error) T {
 	if err != nil {

@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"errors"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/parse/child"
 )
 
 // Deparse returns a text that parses to the expression.
@@ -16,9 +18,9 @@ import (
 // which as a stored CHECK would quietly be another constraint. So the text is parsed again, and if it
 // has changed its meaning, every operation is put in brackets.
 func Deparse(expr *pg.Node) (string, error) {
-	text := deparse(expr)
-	if means(text, expr) {
-		return text, nil
+	text, err := deparse(expr)
+	if err != nil || means(text, expr) {
+		return text, err
 	}
 	marker := "brackets"
 	for strings.Contains(text, marker) {
@@ -30,7 +32,10 @@ func Deparse(expr *pg.Node) (string, error) {
 			n.Node = pg.MakeFuncCallNode([]*pg.Node{pg.MakeStrNode(marker)}, []*pg.Node{{Node: n.Node}}, 0).Node
 		}
 	})
-	if text = strings.ReplaceAll(deparse(marked), marker, ""); !means(text, expr) {
+	if text, err = deparse(marked); err != nil {
+		return "", err
+	}
+	if text = strings.ReplaceAll(text, marker, ""); !means(text, expr) {
 		return "", pgerr.New(pgerr.NotSupported, "the expression %s is not supported in a definition", text)
 	}
 	return text, nil
@@ -43,15 +48,22 @@ func isOperation(n *pg.Node) bool {
 }
 
 // deparse returns the library's text, or "" if it has none.
-func deparse(expr *pg.Node) string {
+func deparse(expr *pg.Node) (string, error) {
 	// The deparser insists on a tree with its own version, which only the parser knows.
-	tree, err := pg.Parse("SELECT 1")
+	tree, _, err := parseTree("SELECT 1")
 	if err != nil {
-		return ""
+		return "", err
 	}
 	tree.Stmts[0].Stmt.GetSelectStmt().TargetList[0].GetResTarget().Val = expr
-	text, _ := pg.Deparse(tree)
-	return strings.TrimPrefix(text, "SELECT ")
+	encoded, err := proto.Marshal(tree)
+	if err != nil {
+		return "", nil
+	}
+	text, err := child.Deparse(encoded, MaxBytes)
+	if errors.Is(err, child.ErrUnavailable) {
+		return "", clientError(err)
+	}
+	return strings.TrimPrefix(string(text), "SELECT "), nil
 }
 
 func means(text string, expr *pg.Node) bool {

@@ -1,14 +1,12 @@
-// Package parse turns SQL text into syntax trees with PostgreSQL's own parser, within bounds that
-// keep the parser safe.
+// Package parse turns SQL text into syntax trees with PostgreSQL's own parser, which runs in a child
+// process. Nothing else may give that parser a client's text.
 package parse
 
 import (
-	"errors"
 	"strings"
 	"unicode/utf8"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"github.com/pganalyze/pg_query_go/v6/parser"
 
 	"tidewater/internal/pgerr"
 )
@@ -23,6 +21,8 @@ type Statement struct {
 	Text string
 	// Source is the whole query, into which the locations in Node point.
 	Source string
+	// Memory is about how many bytes it takes, as its share of the whole query's.
+	Memory int
 	// Lifted is set on a template, whose parameters stand for literals.
 	Lifted bool
 }
@@ -32,12 +32,9 @@ func Parse(text string) ([]*Statement, error) {
 	if !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
 		return nil, pgerr.New("22021", `invalid byte sequence for encoding "UTF8"`)
 	}
-	if err := bound(text); err != nil {
-		return nil, err
-	}
-	tree, err := pg.Parse(text)
+	tree, memory, err := parseTree(text)
 	if err != nil {
-		return nil, clientError(err)
+		return nil, err
 	}
 	statements := make([]*Statement, len(tree.Stmts))
 	for i, raw := range tree.Stmts {
@@ -45,24 +42,9 @@ func Parse(text string) ([]*Statement, error) {
 		if raw.StmtLen > 0 {
 			own = own[:raw.StmtLen]
 		}
-		statements[i] = &Statement{Node: raw.Stmt, Text: strings.TrimSpace(own), Source: text}
+		statements[i] = &Statement{Node: raw.Stmt, Text: strings.TrimSpace(own), Source: text, Memory: memory / len(statements)}
 	}
 	return statements, nil
-}
-
-func clientError(err error) error {
-	e, ok := errors.AsType[*parser.Error](err)
-	if !ok {
-		return pgerr.New(pgerr.LimitExceeded, "the query is too complex to parse: %v", err)
-	}
-	code := SyntaxError
-	switch {
-	case strings.HasPrefix(e.Message, "invalid byte sequence"):
-		code = "22021"
-	case strings.Contains(e.Message, "not implemented"), strings.Contains(e.Message, "not yet implemented"):
-		code = pgerr.NotSupported
-	}
-	return &pgerr.Error{Code: code, Message: e.Message, Position: int32(e.Cursorpos)}
 }
 
 // One parses text that must be exactly one statement.

@@ -27,6 +27,7 @@ var chains = map[string][4]string{
 	"unions":     {"SELECT 1, 2", " UNION SELECT 1, 2"},
 	"joins":      {"SELECT FROM t", " JOIN t ON a AND b"},
 	"strings":    {"SELECT 1", ` || E'\',' || ',''' || $a$,$$,$a$ || "," /* /* , */ , */ -- ,` + "\n"},
+	"keywords":   {"SELECT 1", " + t.or"},
 	"continued":  {"SELECT 1", " || E'a'\n'\\',' "},
 }
 
@@ -34,19 +35,51 @@ func chain(parts [4]string, links int) string {
 	return parts[0] + strings.Repeat(parts[1], links) + parts[2] + strings.Repeat(parts[3], links)
 }
 
-// At every length a chain either parses or is refused. If the bound missed one, the process would die.
+// At every length a chain either parses or is refused. One that ran in this process would end it.
 func TestNoChainOverflowsTheParser(t *testing.T) {
 	for name, parts := range chains {
 		if _, err := Parse(chain(parts, 50)); err != nil {
 			t.Errorf("%s: 50 links: %v", name, err)
 		}
-		for _, links := range []int{400, 700, 1400, 2900} {
+		for _, links := range []int{700, 2900} {
 			if _, err := Parse(chain(parts, links)); err != nil && pgerr.From(err).Code != pgerr.LimitExceeded {
 				t.Errorf("%s: %d links: %v", name, links, err)
 			}
 		}
-		if err := bound(chain(parts, 100_000)); err == nil {
-			t.Errorf("%s: 100,000 links were let through", name)
+		if _, err := Parse(chain(parts, 100_000)); err == nil || pgerr.From(err).Code != pgerr.LimitExceeded {
+			t.Errorf("%s: 100,000 links: %v", name, err)
+		}
+	}
+}
+
+// The parser copies the subquery of a SET for each column, so every level makes the tree four times as large.
+func TestAShortTextCannotMakeAHugeTree(t *testing.T) {
+	copies := [4]string{"", "UPDATE t SET (a, b, c, d) = (WITH w AS (", "SELECT", ") SELECT)"}
+	if _, err := Parse(chain(copies, 3)); err != nil {
+		t.Error(err)
+	}
+	for _, levels := range []int{6, 8, 20} {
+		if _, err := Parse(chain(copies, levels)); err == nil || pgerr.From(err).Code != pgerr.LimitExceeded {
+			t.Errorf("%d levels: %v", levels, err)
+		}
+	}
+}
+
+// A child's limits grow with its input, and must leave room for any ordinary text.
+func TestDenseTextsFitTheirLimits(t *testing.T) {
+	for _, parts := range [][4]string{{"SELECT 1", ",1"}, {"SELECT a", ",a+a*-a"}, {"SELECT", ";SELECT"}, {"VALUES(1)", ",(1)"}} {
+		for _, bytes := range []int{16_000, 250_000} {
+			if _, err := Parse(chain(parts, bytes/len(parts[1]))); err != nil {
+				t.Errorf("%q, %d bytes: %v", parts, bytes, err)
+			}
+		}
+	}
+	for _, text := range []string{
+		chain([4]string{"SELECT '", "x", "'"}, MaxBytes-100),
+		chain([4]string{"INSERT INTO t VALUES (0, 'a', 0, 0)", ", (123456, 'abcdefgh', 1.5, NULL)"}, 200_000),
+	} {
+		if _, err := Parse(text); err != nil {
+			t.Errorf("%.30s: %v", text, err)
 		}
 	}
 }
@@ -76,7 +109,8 @@ func TestStatementsKeepTheirOwnText(t *testing.T) {
 	}
 }
 
-// The bound is sound only if Lexer sees every comma and bracket that PostgreSQL's lexer does, and no other.
+// Literals are lifted, and functions' bodies split, rightly only if Lexer sees
+// every comma and bracket that PostgreSQL's lexer does, and no other.
 func FuzzLexerAgreesWithPostgreSQL(f *testing.F) {
 	for _, parts := range chains {
 		f.Add(chain(parts, 2))

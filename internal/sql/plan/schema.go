@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -121,30 +122,40 @@ type Routine struct {
 
 	schema *Schema
 	native *Native
-	once   sync.Once
-	unit   *Unit
-	run    func(f *exec.Frame)
+	// unit and run are written under compiling, and never again once compiled is set.
+	compiling sync.Mutex
+	compiled  atomic.Bool
+	unit      *Unit
+	run       func(f *exec.Frame)
 }
 
 // compile is put off until a plan needs the function. A caller needs only its signature, so
 // recursion needs no care.
 func (r *Routine) compile() {
-	r.once.Do(func() {
-		r.unit = NewUnit(r.schema)
-		r.unit.NewSlots(len(r.Def.Args) + len(r.Def.Results))
-		if r.native != nil {
-			var c *catalog.Catalog
-			r.unit.Local, r.unit.ReadsCatalog = r.native.Local, r.native.ReadsCatalog
-			if r.native.ReadsCatalog {
-				c = r.schema.Catalog
-			}
-			r.run = func(f *exec.Frame) { r.native.Run(c, f) }
-		} else if err := fail.Try(func() { r.run = r.schema.library.Compile(r.unit, r.Def) }); err != nil {
-			r.run = func(*exec.Frame) { fail.Raise(err) }
-		} else if r.Def.SecurityDefiner {
-			r.run = r.asOwner(r.run)
+	if r.compiled.Load() {
+		return
+	}
+	r.compiling.Lock()
+	defer r.compiling.Unlock()
+	if r.compiled.Load() {
+		return
+	}
+	r.unit = NewUnit(r.schema)
+	r.unit.NewSlots(len(r.Def.Args) + len(r.Def.Results))
+	if r.native != nil {
+		var c *catalog.Catalog
+		r.unit.Local, r.unit.ReadsCatalog = r.native.Local, r.native.ReadsCatalog
+		if r.native.ReadsCatalog {
+			c = r.schema.Catalog
 		}
-	})
+		r.run = func(f *exec.Frame) { r.native.Run(c, f) }
+	} else if err := fail.Try(func() { r.run = r.schema.library.Compile(r.unit, r.Def) }); err != nil {
+		fail.IfTransient(err)
+		r.run = func(*exec.Frame) { fail.Raise(err) }
+	} else if r.Def.SecurityDefiner {
+		r.run = r.asOwner(r.run)
+	}
+	r.compiled.Store(true)
 }
 
 // Effects is what a statement or a function may do.

@@ -100,6 +100,7 @@ func (c *compiler) function() func(f *exec.Frame) {
 // deferred compiles by compile, and puts off any error until the result is run.
 func deferred[T any](compile func() func(*exec.Frame) T) (run func(*exec.Frame) T) {
 	if err := fail.Try(func() { run = compile() }); err != nil {
+		fail.IfTransient(err)
 		return func(*exec.Frame) (never T) {
 			fail.Raise(err)
 			return never

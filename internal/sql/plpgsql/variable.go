@@ -250,6 +250,7 @@ func (c *compiler) assignment(v *variable) action {
 
 func isNullLiteral(text string) bool {
 	n, err := parse.Expr(text)
+	fail.IfTransient(err)
 	return err == nil && n.GetAConst().GetIsnull()
 }
 

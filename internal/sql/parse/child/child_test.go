@@ -1,0 +1,40 @@
+package child
+
+import (
+	"strings"
+	"sync"
+	"testing"
+)
+
+func TestAChildThatIsKilledCostsNoStatement(t *testing.T) {
+	for range 3 {
+		if _, err := Parse("SELECT 1", 1<<10); err != nil {
+			t.Fatal(err)
+		}
+		for _, p := range short.idle {
+			if err := p.command.Process.Kill(); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+func TestCrashesDisturbNoOtherInput(t *testing.T) {
+	deep := "SELECT 1" + strings.Repeat("+1", 100_000)
+	var clients sync.WaitGroup
+	for range 8 {
+		clients.Go(func() {
+			if _, err := Parse(deep, 1<<30); err != ErrTooComplex {
+				t.Errorf("a deep tree: %v", err)
+			}
+		})
+		clients.Go(func() {
+			for _, name := range []string{"short", strings.Repeat("long", shortInput)} {
+				if tree, err := Parse("SELECT '"+name+"'", 1<<20); err != nil || !strings.Contains(string(tree), name) {
+					t.Errorf("a harmless text: %v", err)
+				}
+			}
+		})
+	}
+	clients.Wait()
+}
