@@ -36,7 +36,7 @@ func (n *node) handler() http.Handler {
 	mux.HandleFunc("GET /status", n.running(func(p *process, w http.ResponseWriter, _ *http.Request) { writeJSON(w, n.report(p)) }))
 	mux.HandleFunc("GET /traffic", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, n.diary.Samples()) })
 
-	operator := func(pattern string, page http.HandlerFunc) { mux.Handle(pattern, n.operatorOnly(page)) }
+	operator := func(pattern string, page http.HandlerFunc) { mux.Handle(pattern, n.operatorOnly(n.lasting(page))) }
 	operator("POST /members", n.running(func(p *process, w http.ResponseWriter, r *http.Request) {
 		if wish := admin.ReadWish(w, r, p.board.View.Load()); wish != nil {
 			p.loops[actor.Control].Post(actor.Control, wish)

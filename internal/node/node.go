@@ -2,13 +2,10 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +16,7 @@ import (
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/cluster"
 	"tidewater/internal/config"
+	"tidewater/internal/listen"
 	"tidewater/internal/nowait"
 	"tidewater/internal/pgwire"
 	"tidewater/internal/sql/filter"
@@ -40,9 +38,12 @@ const (
 // node outlasts the processes that it starts one after another, and serves HTTP meanwhile.
 type node struct {
 	Options
-	self config.Node
-	fs   vfs.FS
-	tls  tlsConfigs
+	self  config.Node
+	fs    vfs.FS
+	tls   tlsConfigs
+	files fileBudget
+	// operators counts the requests for lasting pages.
+	operators atomic.Int32
 	// current is nil while no process runs.
 	current atomic.Pointer[process]
 	waits   waits
@@ -72,7 +73,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	options.Logger = options.Logger.With("node", self.Name)
-	n := &node{Options: options, self: self, fs: patientFS{options.Machine.FS, ctx}}
+	n := &node{Options: options, self: self, fs: patientFS{options.Machine.FS, ctx}, files: budgetFiles()}
 	if n.tls, err = options.secure(self); err != nil {
 		return err
 	}
@@ -85,19 +86,11 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer lock.Close()
 
-	listener, err := n.listen("HTTP", self.HTTP)
+	web, err := n.serveHTTP()
 	if err != nil {
 		return err
 	}
-	if n.tls.clients != nil {
-		listener = tls.NewListener(listener, n.tls.clients)
-	}
-	web := &http.Server{
-		Handler: n.handler(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
-		ErrorLog: slog.NewLogLogger(n.Logger.Handler(), slog.LevelDebug), // or a stranger could fill the log
-	}
 	defer web.Close()
-	go web.Serve(listener)
 	go paceCollector(ctx)
 
 	for {
@@ -172,11 +165,11 @@ func (n *node) runProcess(ctx context.Context) error {
 	}
 	p.mesh = transport.NewMesh(transport.Options{
 		Cluster: n.Cluster.Name, Board: board, Dial: n.Machine.Dial, Deliver: p.deliver, Serve: p.serve, TLS: n.tls.peers, Logger: n.Logger,
-	}, peers)
+	}, listen.Guarded(peers, n.files.strangers))
 	p.Gateway.OnCommit = n.waits.observe
 	p.loops[actor.Gateway].pacer = &pacer{poller: poller, inFlight: p.Gateway.InFlight, stepOf: txn.StepOf}
 	p.clients = pgwire.NewServer(pgwire.Options{
-		Engine: sql, Database: p.Gateway, Logger: n.Logger, Poller: poller,
+		Engine: sql, Database: p.Gateway, Logger: n.Logger, Poller: poller, MaxConnections: n.files.sessions, SpareLogins: n.files.strangers,
 		Status: func() []byte { return n.statusJSON(p) }, TLS: n.tls.clients, Password: n.Security.Password,
 	})
 

@@ -95,6 +95,18 @@ func TestConnectionsAreLimited(t *testing.T) {
 	connect(t, n.url).must("SELECT 1")
 }
 
+func TestOneRoleCannotTakeAllConnections(t *testing.T) {
+	n := start(t, false, func(o *pgwire.Options) { o.MaxConnections = 64 })
+	greedy := strings.Replace(n.url, "tidewater@", "greedy@", 1)
+	for range 60 {
+		connect(t, greedy)
+	}
+	if _, err := pgconn.Connect(t.Context(), greedy); code(err) != "53000" {
+		t.Fatalf("a connection beyond the role's share gave %v", err)
+	}
+	connect(t, n.url).must("SELECT 1")
+}
+
 func TestFloodOfSilentConnectionsKeepsNoClientOut(t *testing.T) {
 	n := start(t, false, func(o *pgwire.Options) { o.MaxConnections, o.LoginTimeout = 2, time.Hour })
 	earlier, oldest := connect(t, n.url), dial(t, n)

@@ -67,7 +67,7 @@ func (s *Server) Authorize(ctx context.Context, user, secret string) error {
 	switch account, verifier, err := s.account(ctx, user, false); {
 	case err != nil:
 		return err
-	case !verifier.Matches(secret):
+	case !s.matches(ctx, verifier, secret):
 		return errWrongPassword(user)
 	case account.Refusal != nil:
 		return account.Refusal
@@ -77,9 +77,20 @@ func (s *Server) Authorize(ctx context.Context, user, secret string) error {
 	return nil
 }
 
+// matches checks one password at a time, since that takes milliseconds of the node's and none of the guesser's.
+func (s *Server) matches(ctx context.Context, verifier password.Verifier, secret string) bool {
+	select {
+	case s.hashing <- struct{}{}:
+	case <-ctx.Done():
+		return false
+	}
+	defer func() { <-s.hashing }()
+	return verifier.Matches(secret)
+}
+
 func (c *conn) authenticate(user string) (session.Login, error) {
 	needsPassword := c.server.founder != nil
-	account, verifier, err := c.server.account(context.Background(), user, needsPassword)
+	account, verifier, err := c.server.account(c.login, user, needsPassword)
 	if err == nil && needsPassword {
 		err = c.challenge(user, verifier)
 	}

@@ -1,7 +1,7 @@
 package pgwire
 
 import (
-	"container/list"
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/listen"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/session"
 )
@@ -38,9 +39,13 @@ type conn struct {
 	// id and secret are the key of a cancel request.
 	id     uint32
 	secret [4]byte
-	// place is its element of the server's loggingIn, until the client has logged in.
-	place  *list.Element
-	killed atomic.Bool
+	// It counts as a stranger until role is set, which is when the client has logged in.
+	stranger *listen.Stranger
+	role     string
+	// login ends when the connection is killed, so that it does not keep its file while it waits for a catalog.
+	login    context.Context
+	endLogin context.CancelFunc
+	killed   atomic.Bool
 	// phase counts up when the handling of some input begins and when it ends, so it is odd meanwhile.
 	// seenPhase is what the server's slowConns last saw of it.
 	phase     atomic.Uint32
@@ -68,6 +73,7 @@ type conn struct {
 
 func newConn(server *Server, nc net.Conn, id uint32) *conn {
 	c := &conn{server: server, socket: nc, stream: nc, id: id}
+	c.login, c.endLogin = context.WithCancel(context.Background())
 	rand.Read(c.secret[:])
 	return c
 }
@@ -78,6 +84,7 @@ func (c *conn) wake() { _ = c.socket.SetReadDeadline(time.Unix(1, 0)) } // it fa
 // kill ends a connection from another goroutine, which may not close its socket.
 func (c *conn) kill() {
 	c.killed.Store(true)
+	c.endLogin()
 	_ = c.socket.SetDeadline(time.Unix(1, 0)) // it fails only if closed
 	if s := c.running.Load(); s != nil {
 		s.Abandon()

@@ -140,6 +140,7 @@ func (c *cannedConn) SetDeadline(time.Time) error      { return nil }
 func (c *cannedConn) SetReadDeadline(time.Time) error  { return nil }
 func (c *cannedConn) SetWriteDeadline(time.Time) error { return nil }
 
+func (*cannedConn) RemoteAddr() net.Addr { return nil }
 func (c *cannedConn) Write(p []byte) (int, error) {
 	if c.output = append(c.output, p...); len(c.output) > 16<<20 {
 		return 0, io.ErrClosedPipe

@@ -6,7 +6,7 @@
 package pgwire
 
 import (
-	"container/list"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -14,22 +14,19 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"tidewater/internal/listen"
 	"tidewater/internal/nowait"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/quota"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/txn"
 )
 
-const (
-	// spareFiles is how many of the process's files are left for stores, logs and peers.
-	spareFiles = 1024
-	// spareLogins is how many connections beyond the limit may be logging in. A full node must still
-	// take cancel requests, and tell a new client why it is refused.
-	spareLogins = 128
-)
+// maxLogins bounds the memory of the connections that are logging in. Up to that, they may use every place
+// that no session has, since all of a failed node's clients come at once.
+const maxLogins = 16 << 10
 
 // Options configure a Server.
 type Options struct {
@@ -45,8 +42,9 @@ type Options struct {
 	// Password is that of the superuser tidewater. If it is set, every client needs a password. If not,
 	// none does, and any user who is not a role is a superuser.
 	Password string
-	// MaxConnections is, if 0, nearly as many as the process may have open files.
-	MaxConnections int
+	// MaxConnections bounds the clients that have logged in. SpareLogins more may be logging in, since a
+	// full node must still take cancel requests, and tell a new client why it is refused.
+	MaxConnections, SpareLogins int
 	// LoginTimeout is how long a client may take to log in, by default 10 s. WriteTimeout is how long
 	// it may leave its results unread, by default a minute.
 	LoginTimeout, WriteTimeout time.Duration
@@ -62,14 +60,16 @@ type Server struct {
 	warnedAt atomic.Int64
 	// handlers counts the goroutines of Serve and of the connections.
 	handlers sync.WaitGroup
+	// sessions counts the connections that have logged in, and strangers the others.
+	sessions  *quota.Pool
+	strangers *listen.Guard
+	// hashing is held while a password that came in the clear is checked.
+	hashing chan struct{}
 
 	mu        sync.Mutex
 	listeners []net.Listener
 	conns     map[uint32]*conn
 	lastID    uint32
-	sessions  int
-	// loggingIn lists the connections that have no session yet, oldest first.
-	loggingIn list.List
 }
 
 // NewServer returns a server that has yet to be given a listener.
@@ -77,12 +77,7 @@ func NewServer(opts Options) *Server {
 	if opts.Logger == nil {
 		opts.Logger = slog.New(slog.DiscardHandler)
 	}
-	if opts.MaxConnections == 0 {
-		files := syscall.Rlimit{Cur: 1 << 16}
-		_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // the guess above will do
-		limit := int(min(files.Cur, 1<<17))
-		opts.MaxConnections = max(limit-spareFiles, limit/2)
-	}
+	opts.MaxConnections, opts.SpareLogins = cmp.Or(opts.MaxConnections, 1000), cmp.Or(opts.SpareLogins, 128)
 	if opts.LoginTimeout == 0 {
 		opts.LoginTimeout = 10 * time.Second
 	}
@@ -91,6 +86,8 @@ func NewServer(opts Options) *Server {
 	}
 	s := &Server{opts: opts, founder: newFounder(opts.Password), conns: map[uint32]*conn{}}
 	s.opts.Password = ""
+	s.sessions, s.hashing = quota.NewPool(opts.MaxConnections), make(chan struct{}, 1)
+	s.strangers = listen.NewGuard(func() int { return min(opts.MaxConnections-s.Connections(), maxLogins) + opts.SpareLogins })
 	return s
 }
 
@@ -111,6 +108,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.handlers.Go(func() { s.stopOrphans(done) })
 
 	for pause := time.Duration(0); ; time.Sleep(pause) {
+		s.strangers.MakeRoom()
 		nc, err := listener.Accept()
 		switch {
 		case err == nil:
@@ -134,8 +132,7 @@ func (s *Server) adopt(nc net.Conn) net.Conn {
 	return s.opts.Poller.Adopt(nc)
 }
 
-// admit starts a connection's goroutine. If the node is full it drops the one that has been logging
-// in for longest, so that a flood of silent connections cannot keep real clients out.
+// admit starts a connection's goroutine.
 func (s *Server) admit(nc net.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -143,46 +140,39 @@ func (s *Server) admit(nc net.Conn) {
 		nc.Close()
 		return
 	}
-	if s.sessions+s.loggingIn.Len() >= s.opts.MaxConnections+spareLogins {
-		s.loggingIn.Remove(s.loggingIn.Front()).(*conn).kill()
-	}
 	for s.lastID = s.lastID%(1<<31-1) + 1; s.conns[s.lastID] != nil; {
 		s.lastID++
 	}
 	c := newConn(s, nc, s.lastID)
-	s.conns[c.id], c.place = c, s.loggingIn.PushBack(c)
+	s.conns[c.id], c.stranger = c, s.strangers.Admit(nc.RemoteAddr(), c.kill)
 	s.handlers.Go(func() {
 		c.serve()
+		c.stranger.Release()
+		if c.role != "" {
+			s.sessions.Return(c.role, 1)
+		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.conns, c.id)
-		if c.place == nil {
-			s.sessions--
-		} else {
-			s.loggingIn.Remove(c.place)
-		}
 	})
 }
 
-// countSession counts a connection that has logged in against the limit.
-func (s *Server) countSession(c *conn) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.sessions >= s.opts.MaxConnections {
-		return pgerr.New("53300", "this node already has its limit of %d connections; close some, or connect to another node", s.sessions)
+// countSession counts a connection that has logged in against the limits.
+func (s *Server) countSession(c *conn, role string) error {
+	switch s.sessions.Take(role, 1) {
+	case quota.Exhausted:
+		return pgerr.New("53300", "this node already has its limit of %d connections; close some, or connect to another node", s.opts.MaxConnections)
+	case quota.OverShare:
+		return pgerr.New(pgerr.Overloaded, "role %q has its share of this node's limit of %d connections, and the rest are kept for other roles; "+
+			"close some, or connect to another node", role, s.opts.MaxConnections)
 	}
-	s.loggingIn.Remove(c.place)
-	c.place = nil
-	s.sessions++
+	c.stranger.Release()
+	c.role = role
 	return nil
 }
 
 // Connections returns how many clients are logged in.
-func (s *Server) Connections() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.sessions
-}
+func (s *Server) Connections() int { return s.sessions.Used() }
 
 // stop closes the listeners, and returns the connections.
 func (s *Server) stop() []*conn {

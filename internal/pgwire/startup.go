@@ -56,7 +56,7 @@ func (c *conn) logIn() error {
 	}
 	login, err := c.authenticate(user)
 	if err == nil {
-		err = c.server.countSession(c)
+		err = c.server.countSession(c, user)
 	}
 	if err != nil {
 		return err
@@ -109,6 +109,7 @@ func (c *conn) readStartup() (map[string]string, error) {
 		if err != nil {
 			return nil, err
 		}
+		c.stranger.Spoke()
 		switch code := m.int32(); {
 		case code == cancelRequest:
 			c.server.cancel(uint32(m.int32()), m.rest)

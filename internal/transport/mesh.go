@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/actor"
 	"tidewater/internal/cluster"
+	"tidewater/internal/listen"
 	"tidewater/internal/nowait"
 	"tidewater/internal/wire"
 )
@@ -149,6 +150,9 @@ func (m *Mesh) receive(conn net.Conn) {
 		if _, err = conn.Write(appendFrame(nil, ours)); err == nil {
 			err = ours.check(&theirs)
 		}
+	}
+	if err == nil {
+		listen.Trust(raw)
 	}
 	conn.SetDeadline(time.Time{})
 	buffer := bufio.NewReaderSize(conn, 64<<10)

@@ -21,7 +21,7 @@ const (
 	iterations = 4096
 	saltLen    = 16
 	// maxIterations bounds the work that a verifier made elsewhere can cause.
-	maxIterations = 1 << 20
+	maxIterations = 1 << 15
 )
 
 // Verifier is what a server keeps of a password.
