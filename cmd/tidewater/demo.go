@@ -36,17 +36,25 @@ At the end, every site is audited against what the clients were told.`,
 
 func newBench() *cobra.Command {
 	o := demo.BenchOptions{Options: demo.Options{Lab: lab.Defaults()}}
+	var mix mixFlags
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Start a lab, measure a workload on it, audit it and clean up",
 		Long: `Start a lab, measure a workload on it, audit it and clean up. The last three lines are the commits a
-second, the worst site's p99 above its floor, and the CPU a commit summed over all nodes.`,
+second, the worst site's p99 above its floor, and the CPU a commit summed over all nodes.
+
+` + workload.LoadsHelp,
 		Example: "  tidewater bench --workload peak --rate 20000 --cards 1000000 --links 70,110,150 --duration 60s",
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return demo.Bench(cmd.Context(), o, os.Stdout) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := mix.apply(&o.Plan, cmd.Flags().Changed("rate")); err != nil {
+				return err
+			}
+			return demo.Bench(cmd.Context(), o, os.Stdout)
+		},
 	}
 	f := cmd.Flags()
-	f.StringVar((*string)(&o.Plan.Workload), "workload", string(workload.Peak), "peak, uniform, storm or hotrow")
+	mix.define(f)
 	f.Float64Var(&o.Plan.Rate, "rate", 1000, "requests a second")
 	f.Int64Var(&o.Cards, "cards", 100_000, "how many cards to load")
 	f.DurationVar(&o.Plan.Duration, "duration", 30*time.Second, "how long to measure, after the warm-up")
@@ -54,6 +62,7 @@ second, the worst site's p99 above its floor, and the CPU a commit summed over a
 	f.IntVar(&o.Plan.Connections, "connections", 0, "connections in all (default: enough for the rate)")
 	f.IntVar(&o.Plan.StormClients, "storm-clients", 0, "clients of a storm, alone (default 3000) or beside the workload")
 	f.Int64Var(&o.Plan.StormCards, "storm-cards", 0, "cards that they share (default: all 2000 fleet cards)")
+	f.BoolVar(&o.Plan.StormForUpdate, "storm-for-update", false, "the storm reads each card FOR UPDATE")
 	f.BoolVar(&o.Plan.DropRefused, "drop-refused", false, "do not retry a request that was refused as overload")
 	f.Float64Var(&o.Plan.SurgeRate, "surge", 0, "send so many requests a second instead, as the measured time begins")
 	f.DurationVar(&o.Plan.SurgeFor, "surge-for", 0, "how long the surge lasts")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"golang.org/x/term"
 
 	"tidewater/internal/lab"
@@ -60,30 +62,76 @@ func workloadNodes() (o workload.RunOptions, err error) {
 	return o, errors.Join(err, l.Close())
 }
 
+// mixFlags choose the traffic.
+type mixFlags struct {
+	workload string
+	beside   []string
+}
+
+func (m *mixFlags) define(f *pflag.FlagSet) {
+	f.StringVar(&m.workload, "workload", string(workload.Peak), "peak, uniform, storm, hotrow (which changes one row from all sites), or a load")
+	f.StringArrayVar(&m.beside, "beside", nil, "a `load` to run beside the workload; repeat it for more")
+}
+
+// apply completes a plan. A load that takes the workload's place also takes the flags that describe its traffic.
+func (m *mixFlags) apply(p *workload.Plan, rateGiven bool) error {
+	switch kind := workload.Kind(m.workload); kind {
+	case workload.Peak, workload.Uniform, workload.Storm, workload.HotRow:
+		p.Workload = kind
+	default:
+		l, err := workload.ParseLoad(m.workload)
+		if err != nil {
+			return fmt.Errorf("the workload is none of peak, uniform, storm and hotrow, and %w", err)
+		}
+		if rateGiven {
+			l.Rate = p.Rate
+		}
+		l.SurgeRate, l.SurgeFor = cmp.Or(l.SurgeRate, p.SurgeRate), cmp.Or(l.SurgeFor, p.SurgeFor)
+		l.Connections, l.DropRefused = cmp.Or(l.Connections, p.Connections), l.DropRefused || p.DropRefused
+		p.Workload, p.Loads = workload.LoadsOnly, []workload.Load{l}
+	}
+	for _, text := range m.beside {
+		l, err := workload.ParseLoad(text)
+		if err != nil {
+			return err
+		}
+		p.Loads = append(p.Loads, l)
+	}
+	return nil
+}
+
 func newWorkloadInit() *cobra.Command {
 	var o workload.InitOptions
+	var mix mixFlags
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Create the schema and load the cards",
+		Long:  "Create the tables that a run with the same --workload and --beside needs, and fill them.\nOf Ferrolink's workloads, only uniform has tables of its own.\n\n" + workload.LoadsHelp,
 		Example: `  tidewater workload init --lab /tmp/lab --cards 6000000
-  tidewater workload init --url postgres://localhost/ferrolink --workload uniform --drop`,
+  tidewater workload init --url postgres://localhost/ferrolink --workload uniform --drop
+  tidewater workload init --lab /tmp/lab --workload tpcc,warehouses=50`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			nodes, err := workloadNodes()
 			if err != nil {
 				return err
 			}
+			var plan workload.Plan
+			if err := mix.apply(&plan, false); err != nil {
+				return err
+			}
 			began := time.Now()
+			o.Workload, o.Loads = plan.Workload, plan.Loads
 			o.Targets, o.Progress = nodes.Targets, workload.ProgressBar(os.Stderr, term.IsTerminal(int(os.Stderr.Fd())))
 			if err := workload.Init(cmd.Context(), o); err != nil {
 				return err
 			}
-			fmt.Printf("loaded %d cards in %.1f s\n", o.Cards, time.Since(began).Seconds())
+			fmt.Printf("loaded in %.1f s\n", time.Since(began).Seconds())
 			return nil
 		},
 	}
 	f := cmd.Flags()
-	f.StringVar((*string)(&o.Workload), "workload", "peak", "uniform has its own gates and accounts; storm and hotrow run on either load")
+	mix.define(f)
 	f.Int64Var(&o.Cards, "cards", 100_000, "how many cards; 60000000 at full size")
 	f.BoolVar(&o.Drop, "drop", false, "drop an earlier load first")
 	f.IntVar(&o.Streams, "streams", 0, "COPYs in flight (default: 4 for each URL, and at least 8)")
@@ -92,6 +140,7 @@ func newWorkloadInit() *cobra.Command {
 
 // workloadRunFlags are those of `workload run` that are not fields of its options.
 type workloadRunFlags struct {
+	mix                   mixFlags
 	rtt                   []float64
 	part, startAt, record string
 	json, noAudit         bool
@@ -107,14 +156,21 @@ func newWorkloadRun() *cobra.Command {
 
 To split a run over processes or machines, give each the same flags, with a --seed and a --start-at, and
 its own --part, --site or both. Rates, connections and clients are those of the whole run. Each process
-writes a --record, and "workload audit" takes them all and reports.`,
+writes a --record, and "workload audit" takes them all and reports.
+
+` + workload.LoadsHelp + " A load's tables are filled first, if they are missing.",
 		Example: `  tidewater workload run --lab /tmp/lab --rate 50000 --duration 5m
   tidewater workload run --lab /tmp/lab --workload storm --storm-clients 30 --storm-cards 1
   tidewater workload run --lab /tmp/lab --rate 20000 --storm-clients 3000 --json
+  tidewater workload run --lab /tmp/lab --workload tpcc,clients=450,interactive,for-update,replay
+  tidewater workload run --lab /tmp/lab --rate 20000 --beside caps,rate=10000 --beside hot-account
   tidewater workload run --url "$URLS" --rate 150000 --part 2/4 --seed 7 --start-at "$START" --record 2.record`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := flags.apply(&o, cmd.Flags().Changed("rtt")); err != nil {
+				return err
+			}
+			if err := flags.mix.apply(&o.Plan, cmd.Flags().Changed("rate")); err != nil {
 				return err
 			}
 			return runWorkload(cmd.Context(), o, flags)
@@ -122,13 +178,16 @@ writes a --record, and "workload audit" takes them all and reports.`,
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
-	f.StringVar((*string)(&o.Workload), "workload", "peak", "peak, uniform, storm, or hotrow, which changes one row from all sites")
+	flags.mix.define(f)
 	f.Float64Var(&o.Rate, "rate", 1000, "requests a second; a tenth as many reads come on top")
 	f.DurationVar(&o.Duration, "duration", 30*time.Second, "the measured time; 0 runs until interrupted")
 	f.DurationVar(&o.Warmup, "warmup", 5*time.Second, "time before that, at most 10s")
 	f.IntVar(&o.Connections, "connections", 0, "connections over all sites (default: a fifth of the rate, plus 60)")
 	f.IntVar(&o.StormClients, "storm-clients", 0, "run a storm of so many clients, beside any workload (default 3000 for storm)")
 	f.Int64Var(&o.StormCards, "storm-cards", 2000, "how many fleet cards the storm tops up")
+	f.BoolVar(&o.StormForUpdate, "storm-for-update", false, "the storm reads each card FOR UPDATE")
+	f.Float64Var(&o.SurgeRate, "surge", 0, "send so many requests a second instead, as the measured time begins")
+	f.DurationVar(&o.SurgeFor, "surge-for", 0, "how long the surge lasts")
 	f.Float64SliceVar(&flags.rtt, "rtt", []float64{70, 110, 150}, "round trips in `ms`, for the floors: east to central, central to west, east to west")
 	f.Lookup("rtt").DefValue = "70,110,150"
 	f.StringSliceVar(&o.Metrics, "metrics", nil, "the servers' Prometheus `URLs`, for their CPU, memory and disk")

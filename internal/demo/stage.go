@@ -65,9 +65,9 @@ func onStage(ctx context.Context, o Options, out *os.File, play func(*stage) err
 	for _, n := range l.Nodes {
 		s.traffic.Metrics = append(s.traffic.Metrics, n.HTTP+"/metrics")
 	}
-	fmt.Fprintf(out, "loading %d cards\n", o.Cards)
+	fmt.Fprintln(out, "loading the tables")
 	err = workload.Init(ctx, workload.InitOptions{
-		Targets: s.traffic.Targets, Workload: o.Plan.Workload, Cards: o.Cards,
+		Targets: s.traffic.Targets, Workload: o.Plan.Workload, Cards: o.Cards, Loads: o.Plan.Loads,
 		Progress: workload.ProgressBar(out, isTerminal(out)),
 	})
 	if err != nil {

@@ -44,11 +44,13 @@ type AuditOptions struct {
 type AuditReport struct {
 	Sites []string `json:"sites"`
 	// Cards and Entries were read at each site, and so many Answers were fitted to a balance.
-	Cards    int64   `json:"cards"`
-	Entries  int64   `json:"entries"`
-	Answers  int64   `json:"answers"`
-	Recorded bool    `json:"recorded"`
-	Seconds  float64 `json:"seconds"`
+	Cards   int64 `json:"cards"`
+	Entries int64 `json:"entries"`
+	Answers int64 `json:"answers"`
+	// Loads says what was checked of each load.
+	Loads    []string `json:"loads,omitempty"`
+	Recorded bool     `json:"recorded"`
+	Seconds  float64  `json:"seconds"`
 	// Findings holds the first few of each clause at each site.
 	Findings []string `json:"findings,omitempty"`
 }
@@ -60,11 +62,17 @@ func (r *AuditReport) String() string {
 	if len(r.Findings) > 0 {
 		return "failed:\n  " + strings.Join(r.Findings, "\n  ")
 	}
-	checked := fmt.Sprintf("%d answers", r.Answers)
-	if !r.Recorded {
-		checked = "no record of requests"
+	var checked []string
+	if r.Cards > 0 {
+		checked = append(checked, fmt.Sprintf("%d cards, %d entries", r.Cards, r.Entries))
+		if r.Recorded {
+			checked[0] += fmt.Sprintf(", %d answers", r.Answers)
+		}
 	}
-	return fmt.Sprintf("passed at %s: %d cards, %d entries, %s (%.1f s)", strings.Join(r.Sites, ", "), r.Cards, r.Entries, checked, r.Seconds)
+	if checked = append(checked, r.Loads...); !r.Recorded {
+		checked = append(checked, "no record of requests")
+	}
+	return fmt.Sprintf("passed at %s: %s (%.1f s)", strings.Join(r.Sites, ", "), strings.Join(checked, "; "), r.Seconds)
 }
 
 // Audit reads all the data at each site, and checks it by the fifth rule of measurement. Nothing may
@@ -101,11 +109,14 @@ func Audit(ctx context.Context, o AuditOptions) (*AuditReport, error) {
 	}
 
 	first := audits[0]
-	report := &AuditReport{Cards: want.data.Cards, Entries: first.entries.Count, Answers: first.answers, Recorded: want.recorded()}
+	report := &AuditReport{Cards: want.data.Cards, Entries: first.entries.Count, Answers: first.answers, Loads: first.summaries, Recorded: want.recorded()}
 	for _, a := range audits {
 		if a.entries != first.entries || a.inspections != first.inspections {
 			a.add(clauseSites, "its %d entries and %d inspections are not the %d and %d of %s",
 				a.entries.Count, a.inspections.Count, first.entries.Count, first.inspections.Count, first.site)
+		}
+		if !slices.Equal(a.summaries, first.summaries) {
+			a.add(clauseSites, "it has %q, and %s has %q", a.summaries, first.site, first.summaries)
 		}
 		report.Sites = append(report.Sites, a.site)
 		report.Findings = append(report.Findings, a.list()...)
@@ -119,8 +130,10 @@ func Audit(ctx context.Context, o AuditOptions) (*AuditReport, error) {
 
 // An expectation is what the records of a run say that every site must hold.
 type expectation struct {
+	// data is zero if Ferrolink is not to be audited.
 	data    Dataset
 	spans   spans
+	loads   []loadAudit
 	records []*Record
 	sample  int64
 	// slack is how far apart two records' clocks may be, in milliseconds.
@@ -144,8 +157,15 @@ func expect(ctx context.Context, o AuditOptions) (*expectation, error) {
 	}
 	s := &session{urls: o.Targets.all()}
 	defer s.close()
+	loads, err := findLoads(ctx, s)
+	if err != nil {
+		return nil, err
+	}
 	data, err := findDataset(ctx, s)
-	return &expectation{data: data, spans: data.spans()}, err
+	if err == errNotLoaded && len(loads) > 0 {
+		err = nil
+	}
+	return &expectation{data: data, spans: data.spans(), loads: loads}, err
 }
 
 func expectRecords(records []*Record) (*expectation, error) {
@@ -154,7 +174,7 @@ func expectRecords(records []*Record) (*expectation, error) {
 	}
 	e := &expectation{
 		data: records[0].Dataset, spans: records[0].Dataset.spans(), records: records, sample: records[0].Plan.Sample,
-		tags: map[uint32]bool{}, openings: map[int]opening{},
+		loads: recordedLoads(records), tags: map[uint32]bool{}, openings: map[int]opening{},
 		doubts: map[int64]entry{}, ran: map[int64]interval{}, sightings: map[int64][]observation{},
 	}
 	e.sums = make([]spanSums, e.spans.count())

@@ -1,6 +1,11 @@
 package workload
 
-import "context"
+import (
+	"context"
+	"errors"
+
+	"tidewater/internal/workload/payout"
+)
 
 // accountsPerScan is the number of accounts that one query reads.
 const accountsPerScan = 100_000
@@ -24,8 +29,23 @@ func collect[T any](ctx context.Context, s *session, sql string, decode func(row
 	return rows, err
 }
 
-// read feeds the audit all of a site's rows, a range of keys at a time, and finishes it.
+// read audits each load, and then Ferrolink.
 func (a *siteAudit) read(ctx context.Context, urls []string, scans int) error {
+	for _, load := range a.loads {
+		summary, err := load.read(ctx, urls, scans, &a.findings)
+		if err != nil {
+			return err
+		}
+		a.summaries = append(a.summaries, summary)
+	}
+	if a.data == (Dataset{}) {
+		return nil
+	}
+	return a.readFerrolink(ctx, urls, scans)
+}
+
+// readFerrolink feeds the audit all of a site's rows, a range of keys at a time, and finishes it.
+func (a *siteAudit) readFerrolink(ctx context.Context, urls []string, scans int) error {
 	accounts := spans{1, 2}
 	for id := int64(accountsPerScan); id < a.data.accounts(); id += accountsPerScan {
 		accounts = append(accounts, id)
@@ -35,7 +55,7 @@ func (a *siteAudit) read(ctx context.Context, urls []string, scans int) error {
 	err := inParallel(ctx, urls, scans, 1+accounts.count()+a.spans.count(), func(ctx context.Context, s *session, job int) error {
 		switch {
 		case job == 0:
-			return a.readHotRow(ctx, s)
+			return errors.Join(a.readHotRow(ctx, s), a.readPayouts(ctx, s))
 		case job <= accounts.count():
 			return a.readAccounts(ctx, s, accounts.where("id", job-1))
 		}
@@ -53,6 +73,15 @@ func (a *siteAudit) readHotRow(ctx context.Context, s *session) error {
 		return err
 	}
 	checkTank(draws, level, a.records, &a.findings)
+	return nil
+}
+
+func (a *siteAudit) readPayouts(ctx context.Context, s *session) error {
+	payouts, err := payout.Read(ctx, database{session: s})
+	if err != nil && sqlState(err) != undefinedTable {
+		return err
+	}
+	a.addPayouts(payouts)
 	return nil
 }
 

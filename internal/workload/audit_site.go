@@ -1,6 +1,10 @@
 package workload
 
-import "sync"
+import (
+	"sync"
+
+	"tidewater/internal/workload/payout"
+)
 
 // A siteAudit checks one site's rows, which it is given in any order, and from many goroutines.
 type siteAudit struct {
@@ -11,7 +15,7 @@ type siteAudit struct {
 	// cardGaps and accountGaps hold each balance, less its opening and its entries. All must end at 0.
 	cardGaps, accountGaps []int64
 	accountRows           int64
-	// moneyGap is all the money, less what was loaded and what storms added.
+	// moneyGap is all the money, less what was loaded and what storms added, plus what was paid out.
 	moneyGap int64
 	// earlier holds what the entries of earlier runs did to each span.
 	earlier   []sum
@@ -19,6 +23,8 @@ type siteAudit struct {
 	// entries and inspections are compared between the sites.
 	entries, inspections sum
 	answers              int64
+	// summaries says what was checked of each load.
+	summaries []string
 }
 
 func newSiteAudit(site string, e *expectation) *siteAudit {
@@ -40,6 +46,22 @@ func (a *siteAudit) addAccounts(rows []accountRow) {
 		a.accountRows++
 		a.accountGaps[row.id] += row.balance
 		a.moneyGap += row.balance
+	}
+}
+
+// addPayouts books money that has left the accounts.
+func (a *siteAudit) addPayouts(payouts []payout.Payout) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, p := range payouts {
+		for _, id := range p.Accounts {
+			if id < 1 || id > a.data.accounts() {
+				a.add(clauseBalances, "payout %d is from account %d, which was never loaded", p.ID, id)
+				continue
+			}
+			a.accountGaps[id] += p.Amount
+			a.moneyGap += p.Amount
+		}
 	}
 }
 

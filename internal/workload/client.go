@@ -19,15 +19,17 @@ const (
 type client struct {
 	*run
 	site, number int
-	ops          []op
-	conn         *conn
+	greeting     *greeting
+	// work sends the client's traffic, and returns when the run is over.
+	work func()
+	conn *conn
 }
 
 // reconnect makes sure that the client has a connection, and reports false once the run is over.
 func (c *client) reconnect() bool {
 	for c.conn == nil || c.conn.closed.Load() {
 		var err error
-		if c.conn, err = c.roster.connect(c.site, c.number, c.ops); err != nil && !c.pause() {
+		if c.conn, err = c.roster.connect(c.site, c.number, c.greeting); err != nil && !c.pause() {
 			return false
 		}
 	}
@@ -101,12 +103,17 @@ func (c *client) recover(err error) bool {
 	if inDoubt(err) {
 		c.lastDoubt.Store(int64(c.clock.now()))
 	}
+	return c.mayRetry(err, c.DropRefused)
+}
+
+// mayRetry leaves a node that cannot serve or pauses after a refusal, and reports whether to try again.
+func (c *client) mayRetry(err error, dropRefused bool) bool {
 	switch sqlState(err) {
 	case cannotServe:
 		c.roster.lose(c.conn.node, err.Error())
 		c.conn.close()
 	case overloaded:
-		return !c.DropRefused && c.pause()
+		return !dropRefused && c.pause()
 	}
 	return transient(err)
 }

@@ -27,6 +27,7 @@ var statements = [opCount]pgproto3.Parse{
 	opDraw:       {Name: "draw", Query: "SELECT draw($1)", ParameterOIDs: []uint32{int4OID}},
 	opAttempts:   {Name: "attempts", Query: "SELECT attempts FROM tidewater.last_transaction()"},
 	opBegin:      {Name: "begin", Query: "BEGIN"},
+	opLock:       {Name: "lock", Query: "SELECT balance FROM cards WHERE id = $1 FOR UPDATE", ParameterOIDs: []uint32{int8OID}},
 	opSetBalance: {Name: "set_balance", Query: "UPDATE cards SET balance = $2 WHERE id = $1", ParameterOIDs: []uint32{int8OID, int8OID}},
 	opAddEntry:   {Name: "add_entry", Query: "INSERT INTO entries VALUES ($1, $2, 'top_up', $3, 0, $4)", ParameterOIDs: []uint32{int8OID, int8OID, int8OID, int8OID}},
 	opCommit:     {Name: "commit", Query: "COMMIT"},
@@ -58,13 +59,19 @@ var (
 	syncMessage    = &pgproto3.Sync{}
 )
 
-// dial connects to a node and prepares the statements of ops, all in one round trip.
-func dial(ctx context.Context, n *node, ops []op) (*conn, error) {
+// dial connects to a node and greets it.
+func dial(ctx context.Context, n *node, g *greeting) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	pg, err := pgconn.ConnectConfig(ctx, n.config)
 	if err != nil {
 		return nil, err
+	}
+	for _, setting := range g.settings {
+		if err := pg.Exec(ctx, setting).Close(); err != nil {
+			pg.Close(ctx)
+			return nil, fmt.Errorf("%s: %w", setting, err)
+		}
 	}
 	hijacked, err := pg.Hijack()
 	if err != nil {
@@ -74,10 +81,10 @@ func dial(ctx context.Context, n *node, ops []op) (*conn, error) {
 	c := &conn{node: n, socket: hijacked.Conn, wire: hijacked.Frontend}
 	c.bind.ParameterFormatCodes, c.bind.ResultFormatCodes = binaryFormat, binaryFormat
 	defer context.AfterFunc(ctx, c.close)()
-	for _, o := range ops {
-		c.wire.SendParse(&statements[o])
+	for _, statement := range g.statements {
+		c.wire.SendParse(statement)
 	}
-	if _, err := c.exchange(); err != nil {
+	if _, err := c.exchange(nil); err != nil {
 		c.close()
 		return nil, fmt.Errorf("preparing statements at %s: %w", n.name, err)
 	}
@@ -94,16 +101,21 @@ func (c *conn) call(o op, args ...int64) (int64, error) {
 		}
 	}
 	c.bind.PreparedStatement, c.bind.Parameters = statements[o].Name, c.params[:len(args)]
-	c.wire.SendBind(&c.bind)
+	return c.execute(&c.bind, nil)
+}
+
+// execute is like exchange, for one statement.
+func (c *conn) execute(bind *pgproto3.Bind, row func(values [][]byte)) (int64, error) {
+	c.wire.SendBind(bind)
 	c.wire.SendExecute(executeMessage)
 	c.calls.Add(1)
 	defer c.calls.Add(1)
-	return c.exchange()
+	return c.exchange(row)
 }
 
-// exchange sends what is buffered with a Sync, and reads up to its answer. It closes the
-// connection if that breaks.
-func (c *conn) exchange() (answer int64, failure error) {
+// exchange sends what is buffered with a Sync, and reads up to its answer. It hands the rows to row, or if
+// that is nil returns the last one's number. It closes the connection if that breaks.
+func (c *conn) exchange(row func(values [][]byte)) (answer int64, failure error) {
 	c.wire.SendSync(syncMessage)
 	if c.wire.Flush() != nil {
 		c.close()
@@ -117,7 +129,11 @@ func (c *conn) exchange() (answer int64, failure error) {
 		}
 		switch m := message.(type) {
 		case *pgproto3.DataRow:
-			answer = integer(m.Values[0])
+			if row != nil {
+				row(m.Values)
+			} else {
+				answer = integer(m.Values[0])
+			}
 		case *pgproto3.ErrorResponse:
 			failure = pgconn.ErrorResponseToPgError(m)
 			if m.Severity == "FATAL" {

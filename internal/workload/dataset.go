@@ -99,11 +99,13 @@ func (s spans) where(column string, i int) string {
 
 func (s spans) describe(i int) string { return fmt.Sprintf("cards %d to %d", s[i], s[i+1]-1) }
 
+var errNotLoaded = errors.New("the database holds no Ferrolink data; load it with `tidewater workload init`")
+
 // findDataset learns what was loaded.
 func findDataset(ctx context.Context, s *session) (Dataset, error) {
 	cards, err := lastID(ctx, s, "cards")
 	if sqlState(err) == undefinedTable || err == nil && cards <= fleetCards {
-		return Dataset{}, errors.New("the database holds no Ferrolink data; load it with `tidewater workload init`")
+		return Dataset{}, errNotLoaded
 	} else if err != nil {
 		return Dataset{}, err
 	}

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 )
 
@@ -12,6 +13,8 @@ const declined = -1
 // requestID joins a process's tag to a request's number. The tag lets the audit tell a run's entries
 // from those of earlier runs.
 func requestID(tag, seq uint32) int64 { return int64(tag)<<32 | int64(seq) }
+
+func newTag() uint32 { return 1 + rand.Uint32N(1<<31-1) }
 
 func tagOf(request int64) uint32 { return uint32(request >> 32) }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 const (
@@ -155,7 +156,7 @@ func (r *roster) pick(site, i int) *node {
 
 // connect opens a connection for client number i of a site. If that fails it returns why, having
 // taken note of it.
-func (r *roster) connect(site, i int, ops []op) (*conn, error) {
+func (r *roster) connect(site, i int, g *greeting) (*conn, error) {
 	n := r.pick(site, i)
 	if n == nil {
 		return nil, r.ctx.Err()
@@ -165,7 +166,7 @@ func (r *roster) connect(site, i int, ops []op) (*conn, error) {
 	if n.lost.Load() {
 		return nil, fmt.Errorf("%s is lost", n.name)
 	}
-	c, err := dial(r.ctx, n, ops)
+	c, err := dial(r.ctx, n, g)
 	if err != nil {
 		if state := sqlState(err); state == "" || state == cannotServe {
 			r.lose(n, err.Error())
@@ -238,13 +239,17 @@ func (r *roster) takesRequests(site int) bool {
 func (r *roster) serves(n *node) bool {
 	ctx, cancel := context.WithTimeout(r.ctx, r.plan.Patience)
 	defer cancel()
-	c, err := dial(ctx, n, []op{opRead})
+	probe := "SELECT balance FROM cards WHERE id = 1"
+	if !r.plan.onFerrolink() {
+		probe = r.plan.Loads[0].app().Schema().Probe
+	}
+	c, err := dial(ctx, n, &greeting{statements: []*pgproto3.Parse{{Name: "probe", Query: probe}}})
 	if err != nil {
 		return false
 	}
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
-	_, err = c.call(opRead, 1)
+	_, err = c.execute(&pgproto3.Bind{PreparedStatement: "probe"}, nil)
 	return err == nil
 }
 

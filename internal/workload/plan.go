@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -32,6 +33,10 @@ type Plan struct {
 	// defaults to 3,000 clients, and any storm to all the fleet cards.
 	StormClients int   `json:"storm_clients"`
 	StormCards   int64 `json:"storm_cards"`
+	// StormForUpdate has the storm lock each card as it reads it.
+	StormForUpdate bool `json:"storm_for_update,omitempty"`
+	// Loads run beside the workload.
+	Loads []Load `json:"loads,omitempty"`
 	// DropRefused fails a request that is refused with 53000, instead of retrying it.
 	DropRefused bool `json:"drop_refused"`
 	// Stay keeps the requests of a lost site waiting there.
@@ -91,10 +96,21 @@ func (o *RunOptions) sends(site int) bool { return o.Site == "" || o.Site == Sit
 func (o *RunOptions) settle() error {
 	o.Workload = cmp.Or(o.Workload, Peak)
 	if o.Workload == Storm {
-		o.Rate, o.Connections = 0, 0
 		o.StormClients = cmp.Or(o.StormClients, 3000)
-	} else {
+	}
+	if o.Workload.openLoop() {
 		o.Connections = cmp.Or(o.Connections, 60+int(o.topRate()/5))
+	} else {
+		o.Rate, o.SurgeRate, o.SurgeFor, o.Connections = 0, 0, 0, 0
+	}
+	o.Loads = slices.Clone(o.Loads)
+	for i := range o.Loads {
+		if err := o.Loads[i].settle(); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(o.Loads[:i], func(l Load) bool { return l.Name == o.Loads[i].Name }) {
+			return fmt.Errorf("%s is given twice, and could not be audited", o.Loads[i].Name)
+		}
 	}
 	o.Parts = cmp.Or(o.Parts, 1)
 	o.StormCards = cmp.Or(o.StormCards, fleetCards)
@@ -122,7 +138,9 @@ func (o *RunOptions) validate() error {
 		}
 	}
 	switch {
-	case o.Workload != Storm && !(o.Rate > 0):
+	case o.Workload == LoadsOnly && len(o.Loads) == 0:
+		return errors.New("there is nothing to send; choose a workload, or give a load")
+	case o.Workload.openLoop() && !(o.Rate > 0):
 		return fmt.Errorf("the rate is %v; it must be above 0", o.Rate)
 	case o.SurgeRate < 0 || (o.SurgeRate > 0) != (o.SurgeFor > 0):
 		return fmt.Errorf("a surge of %v a second for %v: give both a rate and a length, or neither", o.SurgeRate, o.SurgeFor)
@@ -140,6 +158,29 @@ func (o *RunOptions) validate() error {
 		return errors.New("the processes of a split run need the same --seed and --start-at")
 	}
 	return o.Workload.validate()
+}
+
+// end is when the last request is due, since the run's start.
+func (p *Plan) end() time.Duration {
+	if p.Duration == 0 {
+		return 1 << 62
+	}
+	return p.Warmup + p.Duration
+}
+
+// onFerrolink reports whether the run needs Ferrolink's tables.
+func (p *Plan) onFerrolink() bool {
+	return p.Workload != LoadsOnly || p.StormClients > 0 || slices.ContainsFunc(p.Loads, func(l Load) bool { return l.kind().onFerrolink })
+}
+
+// statementRate estimates how many statements the whole run sends in a second.
+func (p *Plan) statementRate() float64 {
+	const perClient, perTransaction = 10, 5
+	rate := p.topRate() + perClient*float64(p.StormClients)
+	for _, l := range p.Loads {
+		rate += perTransaction*l.topRate() + perTransaction*perClient*float64(l.Clients)
+	}
+	return rate
 }
 
 // rateAt returns the rate at a time since the run's start.

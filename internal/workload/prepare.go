@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +20,17 @@ func (o *RunOptions) ownURLs() []string {
 
 // prepare does all that must be done before the clock starts.
 func (r *run) prepare() (*Record, []*client, error) {
-	if err := r.survey(); err != nil {
-		return nil, nil, err
+	if r.onFerrolink() {
+		if err := r.survey(); err != nil {
+			return nil, nil, err
+		}
+	}
+	for i := range r.Loads {
+		l, err := r.newLoadRun(i)
+		if err != nil {
+			return nil, nil, err
+		}
+		r.loads = append(r.loads, l)
 	}
 	var err error
 	if r.roster, err = newRoster(r.ctx, &r.RunOptions, &r.clock); err != nil {
@@ -80,6 +88,7 @@ func (r *run) clients() (clients []*client) {
 	if r.tellsAttempts {
 		ops = append(ops, opAttempts)
 	}
+	greeting := greetingOf(ops...)
 	own, _ := siteIndex(r.Site)
 	for site, urls := range r.Targets {
 		count := r.connectionsAt(site)
@@ -90,23 +99,21 @@ func (r *run) clients() (clients []*client) {
 			}
 		}
 		for i := range count {
-			clients = append(clients, &client{run: r, site: site, number: r.Part*count + i, ops: ops})
+			c := &client{run: r, site: site, number: r.Part*count + i, greeting: greeting}
+			c.work = c.serve
+			clients = append(clients, c)
 		}
 		for i := r.Part; r.sends(site) && i < r.StormClients/siteCount; i += r.Parts {
-			clients = append(clients, &client{run: r, site: site, number: i, ops: stormOps})
+			c := &client{run: r, site: site, number: i, greeting: stormGreeting}
+			c.work = c.storm
+			clients = append(clients, c)
 			r.unsettled.Add(1)
 		}
 	}
-	return clients
-}
-
-func (c *client) work() {
-	if !slices.Contains(c.ops, opBegin) {
-		c.serve()
-		return
+	for _, l := range r.loads {
+		clients = append(clients, l.clients()...)
 	}
-	c.storm()
-	c.unsettled.Add(-1)
+	return clients
 }
 
 // connectAll opens every client's connection. A node or a site may be down from the start, but if
@@ -118,7 +125,7 @@ func (r *run) connectAll(clients []*client) error {
 	for _, c := range clients {
 		group.Go(func() (err error) {
 			for tries := 0; c.conn == nil && r.roster.serving[c.site].Load() > 0 && r.ctx.Err() == nil; tries++ {
-				c.conn, err = r.roster.connect(c.site, c.number, c.ops)
+				c.conn, err = r.roster.connect(c.site, c.number, c.greeting)
 				if err == nil {
 					connected.Add(1)
 				} else if !transient(err) || tries == 100 {

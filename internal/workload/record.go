@@ -8,11 +8,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"slices"
 	"time"
 )
 
-// A Record is all that one process of a run sent, was told and measured. Its size goes with the
+// A Record is all that one process of a run sent, was told and measured. For Ferrolink, its size goes with the
 // sampled cards and the seconds, not with the requests.
 type Record struct {
 	Plan    Plan
@@ -29,6 +30,8 @@ type Record struct {
 	Openings map[int]opening
 	Ledger   ledger
 	Draws    Draws
+	// Loads goes by the plan's.
+	Loads []LoadRecord
 
 	Figures      [siteCount]siteFigures
 	Nodes        []NodeResult
@@ -101,7 +104,7 @@ func checkWhole(records []*Record) error {
 	plan := records[0].Plan
 	senders := make([][siteCount]int, plan.Parts)
 	for _, r := range records {
-		if r.Plan != plan || r.Dataset != records[0].Dataset {
+		if !reflect.DeepEqual(r.Plan, plan) || r.Dataset != records[0].Dataset {
 			return fmt.Errorf("the records are of different runs: %+v and %+v; give those of one", plan, r.Plan)
 		}
 		for site, name := range Sites {

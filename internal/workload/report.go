@@ -3,8 +3,6 @@ package workload
 import (
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 )
@@ -12,7 +10,7 @@ import (
 // String says what a run is about to do.
 func (p Plan) String() string {
 	var what []string
-	if p.Workload != Storm {
+	if p.Workload.openLoop() {
 		what = append(what, fmt.Sprintf("%s at %.0f a second on %d connections", p.Workload, p.Rate, p.Connections))
 	}
 	if p.SurgeFor > 0 {
@@ -20,8 +18,14 @@ func (p Plan) String() string {
 	}
 	if p.StormClients > 0 {
 		what = append(what, fmt.Sprintf("storm of %d clients on %d cards", p.StormClients, p.StormCards))
+		if p.StormForUpdate {
+			what[len(what)-1] += " with FOR UPDATE"
+		}
 	}
-	return fmt.Sprintf("%s, seed %d", strings.Join(what, ", and a "), p.Seed)
+	for _, l := range p.Loads {
+		what = append(what, l.String())
+	}
+	return fmt.Sprintf("%s; seed %d", strings.Join(what, "; "), p.Seed)
 }
 
 // String is the second's line in a run's output.
@@ -35,6 +39,16 @@ func (s Second) String() string {
 			fmt.Fprintf(&sites, " p50 %5v p99 %5v", site.P50, site.P99)
 		}
 	}
+	if len(s.Loads) > 0 && commits+failed+refused == 0 {
+		sites.Reset()
+	}
+	for _, l := range s.Loads {
+		commits += l.Succeeded()
+		fmt.Fprintf(&sites, " | %s %6d p50 %5v p99 %5v", l.Name, l.Succeeded(), l.P50, l.P99)
+		if l.Failed+l.Refused > 0 {
+			fmt.Fprintf(&sites, ", %d failed, %d refused", l.Failed, l.Refused)
+		}
+	}
 	line := fmt.Sprintf("%4ds %7d commits%s", s.At, commits, sites.String())
 	if failed+refused > 0 {
 		line += fmt.Sprintf(" | %d failed, %d refused", failed, refused)
@@ -45,11 +59,39 @@ func (s Second) String() string {
 	return line
 }
 
+const tableRow = "%-8v %-13v %10v %8v %7v %8v %8v %8v %8v\n"
+
 // WriteTable prints the result for people.
 func (r *Result) WriteTable(w io.Writer) {
-	fmt.Fprintf(w, "%v; %d cards, %.0f s measured\n\n", r.Plan, r.Dataset.Cards, r.Seconds)
-	const format = "%-8v %-13v %10v %8v %7v %8v %8v %8v %8v\n"
-	fmt.Fprintf(w, format, "site", "waits in ms", "count", "failed", "floor", "p50", "p99", "p99.9", "max")
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(w, "%-10s %s\n", label, fmt.Sprintf(format, args...))
+	}
+	if r.Plan.onFerrolink() {
+		fmt.Fprintf(w, "%v; %d cards, %.0f s measured\n\n", r.Plan, r.Dataset.Cards, r.Seconds)
+	} else {
+		fmt.Fprintf(w, "%v; %.0f s measured\n\n", r.Plan, r.Seconds)
+	}
+	for i := range r.Loads {
+		r.Loads[i].writeTable(w, r.Plan.RTT, line)
+	}
+	if r.Plan.Workload != LoadsOnly || r.Storm != nil {
+		r.writeWaits(w)
+	}
+	r.describeTraffic(line)
+	r.describeUsage(line)
+	if r.Audit != nil {
+		line("audit", "%v", r.Audit)
+	}
+	if r.Plan.Workload.openLoop() {
+		line("verdict", "%s", r.Verdict())
+		for _, miss := range r.Misses {
+			line("", "%s", miss)
+		}
+	}
+}
+
+func (r *Result) writeWaits(w io.Writer) {
+	fmt.Fprintf(w, tableRow, "site", "waits in ms", "count", "failed", "floor", "p50", "p99", "p99.9", "max")
 	for i, s := range r.Sites {
 		rows := s.rows()
 		if r.Storm != nil {
@@ -57,26 +99,11 @@ func (r *Result) WriteTable(w io.Writer) {
 		}
 		for _, row := range rows {
 			if v := row.waits; v.Count > 0 {
-				fmt.Fprintf(w, format, s.Site, row.name, v.Count, v.Failed, s.Floor, v.P50, v.P99, v.P999, v.Max)
+				fmt.Fprintf(w, tableRow, s.Site, row.name, v.Count, v.Failed, s.Floor, v.P50, v.P99, v.P999, v.Max)
 			}
 		}
 	}
 	fmt.Fprintln(w)
-
-	line := func(label, format string, args ...any) {
-		fmt.Fprintf(w, "%-10s %s\n", label, fmt.Sprintf(format, args...))
-	}
-	r.describeTraffic(line)
-	r.describeUsage(line)
-	if r.Audit != nil {
-		line("audit", "%v", r.Audit)
-	}
-	if r.Plan.Workload != Storm {
-		line("verdict", "%s", r.Verdict())
-		for _, miss := range r.Misses {
-			line("", "%s", miss)
-		}
-	}
 }
 
 // Verdict names the highest grade that the load reached.
@@ -106,7 +133,7 @@ func (r *Result) describeTraffic(line lineWriter) {
 		declines, moved = declines+s.Declined, moved+s.Moved
 	}
 	line("commits", "%.1f a second; %.4f%% succeeded; %d were declines", r.CommitsPerSecond, 100*r.Success, declines)
-	if r.Plan.Workload != Storm {
+	if r.Plan.Workload.openLoop() {
 		line("attempts", "%.2f a commit, at most %d, in a sample of %d", r.Attempts.Mean(), r.Attempts.Max, r.Attempts.Transactions)
 		line("shares", "of successes (and of requests): %s", bySite(func(i int) string {
 			return fmt.Sprintf("%.1f%% (%.1f%%)", 100*r.Sites[i].SuccessShare, 100*r.Sites[i].RequestShare)
@@ -126,9 +153,7 @@ func (r *Result) describeTraffic(line lineWriter) {
 	if moved > 0 {
 		line("moved", "%d requests left a lost site", moved)
 	}
-	for _, state := range slices.Sorted(maps.Keys(r.Errors)) {
-		line("errors", "%d of %s, first: %s", r.Errors[state].Count, state, r.Errors[state].First)
-	}
+	describeErrors(r.Errors, line)
 }
 
 func (r *Result) describeUsage(line lineWriter) {
@@ -144,6 +169,10 @@ func (r *Result) describeUsage(line lineWriter) {
 	if len(r.Servers) > 0 {
 		line("servers", "%.0f µs of CPU a commit (%.1f cores); peak memory %d MiB a node; peak disk %d MiB in all (%+d MiB)",
 			r.CPUPerCommit, ratio(cpu, r.Seconds), memory>>20, disk>>20, growth>>20)
+	}
+	if !r.Plan.Workload.openLoop() {
+		line("generator", "%.2f cores", r.GeneratorCores)
+		return
 	}
 	line("generator", "%.2f cores; p99 from due to sent, in ms: %s", r.GeneratorCores,
 		bySite(func(i int) string { return r.Sites[i].Queued.P99.String() }))
@@ -166,7 +195,7 @@ func ProgressBar(w io.Writer, terminal bool) func(loaded, total int64) {
 			return
 		}
 		shown = step
-		fmt.Fprintf(w, "%s[%-*s] %3d%% %d of %d rows, %.0f a second %s", start, width, strings.Repeat("=", int(width*loaded/total)),
-			100*loaded/total, loaded, total, float64(loaded)/time.Since(began).Seconds(), end)
+		fmt.Fprintf(w, "%s[%-*s] %3d%% %d of %d batches, %.0f s %s", start, width, strings.Repeat("=", int(width*loaded/total)),
+			100*loaded/total, loaded, total, time.Since(began).Seconds(), end)
 	}
 }

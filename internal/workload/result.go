@@ -15,7 +15,7 @@ const (
 )
 
 // A Result is what a run measured after its warm-up. A commit is a request that was answered, be it
-// with a decline, or a storm's top-up. Reads are not commits.
+// with a decline, a storm's top-up, or a load's transaction. Reads are not commits.
 type Result struct {
 	Plan    Plan      `json:"plan"`
 	Dataset Dataset   `json:"dataset"`
@@ -29,7 +29,7 @@ type Result struct {
 	OnTarget bool    `json:"on_target"`
 	// Misses says why the load was not held, or not on target.
 	Misses []string `json:"misses,omitempty"`
-	// P99AboveFloor is that of the worst site: of the storm, if that ran alone.
+	// P99AboveFloor is that of the worst site: of the storm or the first load, if there were no other requests.
 	P99AboveFloor Millis `json:"p99_above_floor_ms"`
 	// Pause is the longest wait at a node that was never lost, or at any if all were.
 	Pause Millis `json:"pause_ms"`
@@ -38,6 +38,7 @@ type Result struct {
 
 	Sites  [siteCount]SiteResult `json:"sites"`
 	Storm  *StormResult          `json:"storm,omitempty"`
+	Loads  []LoadResult          `json:"loads,omitempty"`
 	Nodes  []NodeResult          `json:"nodes"`
 	Errors map[string]ErrorCount `json:"errors,omitempty"`
 
@@ -117,6 +118,7 @@ type Second struct {
 	At     int                   `json:"at"`
 	Warmup bool                  `json:"warmup,omitempty"`
 	Sites  [siteCount]SiteSecond `json:"sites"`
+	Loads  []LoadSecond          `json:"loads,omitempty"`
 }
 
 // A SiteSecond is one site's part of a Second. Its Waits leave out reads and the storm.
@@ -158,17 +160,18 @@ func Summarize(records ...*Record) (*Result, error) {
 		r.addNodes(record)
 		for site, f := range record.Figures {
 			figures[site].merge(f)
-			for state, e := range f.Errors {
-				r.Errors[state] = ErrorCount{r.Errors[state].Count + e.Count, cmp.Or(r.Errors[state].First, e.First)}
-			}
+			mergeErrors(r.Errors, f.Errors)
 		}
 	}
+	r.addSeries(&figures)
 	commits := r.addSites(&figures) + r.addStorm(&figures)
+	for i := range r.Plan.Loads {
+		commits += r.addLoad(i, records)
+	}
 	r.CommitsPerSecond = ratio(float64(commits), r.Seconds)
 	for _, server := range r.Servers {
 		r.CPUPerCommit += ratio(server.CPUSeconds*1e6, float64(commits))
 	}
-	r.addSeries(&figures)
 	r.findPause()
 	r.judge()
 	return r, nil
@@ -183,11 +186,12 @@ func (f *siteFigures) merge(other siteFigures) {
 	f.Attempts.merge(other.Attempts)
 	f.StormAttempts.merge(other.StormAttempts)
 	f.StormCommits = append(f.StormCommits, other.StormCommits...)
-	for i, second := range other.Seconds {
-		if i == len(f.Seconds) {
-			f.Seconds = append(f.Seconds, secondFigures{})
-		}
-		f.Seconds[i].merge(second)
+	f.Seconds = mergeSeconds(f.Seconds, other.Seconds)
+}
+
+func mergeErrors(into, more map[string]ErrorCount) {
+	for state, e := range more {
+		into[state] = ErrorCount{into[state].Count + e.Count, cmp.Or(into[state].First, e.First)}
 	}
 }
 
@@ -273,13 +277,19 @@ func (r *Result) findPause() {
 func (r *Result) judge() {
 	var above []Millis
 	for site, s := range r.Sites {
-		if r.Plan.Workload == Storm {
+		switch r.Plan.Workload {
+		case Storm:
 			s.Requests = r.Storm.Waits[site]
+		case LoadsOnly:
+			s.Requests = r.Loads[0].Sites[site]
 		}
 		above = append(above, s.Requests.P99-s.Floor)
 	}
 	r.P99AboveFloor = slices.Max(above)
-	if r.Plan.Workload == Storm {
+	if r.Plan.Workload == LoadsOnly {
+		r.Success, r.Attempts, r.Held = r.Loads[0].Success, r.Loads[0].Attempts, r.Loads[0].Held
+	}
+	if !r.Plan.Workload.openLoop() {
 		return
 	}
 

@@ -3,7 +3,6 @@ package workload
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,8 +43,9 @@ type run struct {
 	queues  [siteCount]chan request
 	tallies [siteCount]tally
 	tank    tank
-	// unsettled counts the open-loop requests that are queued or with a client, and the storm clients
-	// that are still at work.
+	loads   []*loadRun
+	// unsettled counts the open-loop requests that are queued or with a client, and the clients of closed
+	// loops that are still at work.
 	unsettled atomic.Int64
 	stormSeq  atomic.Uint32
 	stopped   atomic.Bool
@@ -62,7 +62,7 @@ func Run(ctx context.Context, o RunOptions) (*Record, error) {
 	if o.OnStart != nil {
 		o.OnStart(o.Plan)
 	}
-	r := &run{RunOptions: o, tag: 1 + rand.Uint32N(1<<31-1)}
+	r := &run{RunOptions: o, tag: newTag()}
 	var stop context.CancelFunc
 	r.ctx, stop = context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -74,8 +74,7 @@ func Run(ctx context.Context, o RunOptions) (*Record, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	const stormStatements = 10 // a second, for each client
-	defer tuneRuntime((o.topRate() + stormStatements*float64(o.StormClients)) / float64(o.Parts))()
+	defer tuneRuntime(o.statementRate() / float64(o.Parts))()
 	if record.Start, err = r.awaitStart(ctx); err != nil {
 		return nil, err
 	}
@@ -105,26 +104,35 @@ func Run(ctx context.Context, o RunOptions) (*Record, error) {
 
 func (r *run) sending() bool { return !r.stopped.Load() }
 
+// A pacer follows the run's clock for a goroutine that sends on a schedule.
+type pacer struct {
+	ctx   context.Context
+	clock *runClock
+	now   time.Duration
+}
+
+// reach waits until t, in naps short enough to notice an interruption, and reports false after one.
+func (p *pacer) reach(t time.Duration) bool {
+	for p.now < t && p.ctx.Err() == nil {
+		time.Sleep(min(t-p.clock.now(), watchInterval))
+		p.now = p.clock.now()
+	}
+	return p.now >= t
+}
+
 // dispatch queues each request when it is due, and returns the time at which it stopped.
 func (r *run) dispatch(ctx context.Context) time.Duration {
-	end := r.Warmup + r.Duration
-	if r.Duration == 0 {
-		end = 1 << 62
+	var loads sync.WaitGroup
+	defer loads.Wait()
+	for _, l := range r.loads {
+		loads.Go(func() { l.dispatch(ctx) })
 	}
-	now := r.clock.now()
-	// reach waits until t, in naps short enough to notice an interruption.
-	reach := func(t time.Duration) bool {
-		for now < t && ctx.Err() == nil {
-			time.Sleep(min(t-r.clock.now(), watchInterval))
-			now = r.clock.now()
-		}
-		return now >= t
-	}
+	pace, end := pacer{ctx: ctx, clock: &r.clock}, r.end()
 	if r.Rate > 0 {
 		s := newSchedule(r.Plan, r.data, r.Part)
 		for next := s.next(); next.due < end; next = s.next() {
 			if r.sends(int(next.site)) {
-				if !reach(next.due) {
+				if !pace.reach(next.due) {
 					break
 				}
 				r.unsettled.Add(1)
@@ -132,8 +140,8 @@ func (r *run) dispatch(ctx context.Context) time.Duration {
 			}
 		}
 	}
-	reach(end)
-	return min(now, end)
+	pace.reach(end)
+	return min(pace.now, end)
 }
 
 // enqueue hands a request to the clients of the site that can serve it.
@@ -192,8 +200,12 @@ func (r *run) countSeconds() {
 		for site := range figures {
 			figures[site] = r.tallies[site].endSecond()
 		}
+		s := newSecond(second, &r.Plan, figures)
+		for _, l := range r.loads {
+			s.Loads = append(s.Loads, l.Load.second(l.endSecond()))
+		}
 		if r.OnSecond != nil {
-			r.OnSecond(newSecond(second, &r.Plan, figures))
+			r.OnSecond(s)
 		}
 	}
 }
@@ -210,10 +222,16 @@ func (r *run) drain(ctx context.Context, stop func()) {
 		for site := range Sites {
 			r.unqueue(site, r.fail)
 		}
+		for _, l := range r.loads {
+			l.abandonQueued()
+		}
 		time.Sleep(poll)
 	}
-	for _, queue := range r.queues {
+	for site, queue := range r.queues {
 		close(queue)
+		for _, l := range r.loads {
+			close(l.queues[site])
+		}
 	}
 }
 
@@ -225,6 +243,10 @@ func (r *run) fill(record *Record) {
 		t.endSecond()
 		record.Figures[site] = t.figures
 		record.Ledger.merge(&t.ledger.ledger)
+	}
+	for _, l := range r.loads {
+		l.endSecond()
+		record.Loads = append(record.Loads, l.record)
 	}
 	for i, n := range r.roster.nodes {
 		longest := max(r.tallies[0].longest[i], r.tallies[1].longest[i], r.tallies[2].longest[i])

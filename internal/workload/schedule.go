@@ -21,6 +21,7 @@ const (
 	// Statements that are not requests in themselves.
 	opAttempts
 	opBegin
+	opLock
 	opSetBalance
 	opAddEntry
 	opCommit

@@ -144,11 +144,15 @@ func (s *session) tryOnce(ctx context.Context, try func(context.Context, *pgconn
 
 // query hands each row to row, in binary format. Before each try it calls reset, if there is one.
 func (s *session) query(ctx context.Context, sql string, reset func(), row func([][]byte)) error {
+	return s.queryAs(ctx, binaryFormat, sql, reset, row)
+}
+
+func (s *session) queryAs(ctx context.Context, format []int16, sql string, reset func(), row func([][]byte)) error {
 	err := s.retry(ctx, func(ctx context.Context, c *pgconn.PgConn) error {
 		if reset != nil {
 			reset()
 		}
-		rows := c.ExecParams(ctx, sql, nil, nil, nil, binaryFormat)
+		rows := c.ExecParams(ctx, sql, nil, nil, nil, format)
 		for rows.NextRow() {
 			row(rows.Values())
 		}

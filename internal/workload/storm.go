@@ -7,7 +7,7 @@ import (
 // stormSeqs is where a storm's request numbers begin, above the schedule's.
 const stormSeqs = 1 << 31
 
-var stormOps = []op{opBegin, opRead, opSetBalance, opAddEntry, opCommit, opRollback}
+var stormGreeting = greetingOf(opBegin, opRead, opLock, opSetBalance, opAddEntry, opCommit, opRollback)
 
 // storm tops up fleet cards in interactive transactions, back to back, until the run stops sending.
 func (c *client) storm() {
@@ -30,6 +30,7 @@ func (c *client) storm() {
 		}
 	}
 	c.tallies[c.site].addStormClient(commits)
+	c.unsettled.Add(-1)
 }
 
 // topUp tries until the top-up commits, fails for good, or is left in doubt. Without a stored
@@ -64,7 +65,11 @@ func (c *client) stage(r *request) (int64, error) {
 	if _, err := c.conn.call(opBegin); err != nil {
 		return 0, err
 	}
-	balance, err := c.conn.call(opRead, card)
+	read := opRead
+	if c.StormForUpdate {
+		read = opLock
+	}
+	balance, err := c.conn.call(read, card)
 	if err != nil {
 		return 0, err
 	}

@@ -47,6 +47,24 @@ func (s *secondFigures) merge(other secondFigures) {
 	s.Refused += other.Refused
 }
 
+// take empties s, and returns what it held.
+func (s *secondFigures) take() secondFigures {
+	taken := *s
+	taken.Requests = s.Requests.take()
+	*s = secondFigures{Requests: s.Requests}
+	return taken
+}
+
+func mergeSeconds(into, more []secondFigures) []secondFigures {
+	for i, second := range more {
+		if i == len(into) {
+			into = append(into, secondFigures{})
+		}
+		into[i].merge(second)
+	}
+	return into
+}
+
 // A tally takes the outcome of every request that is settled at one site.
 type tally struct {
 	plan *Plan
@@ -113,7 +131,7 @@ func (t *tally) addStorm(r *request, balance int64, succeeded bool, now time.Dur
 		return
 	}
 	t.figures.StormAttempts.add(int64(r.tries))
-	if !succeeded || t.plan.Duration == 0 || now < t.plan.Warmup+t.plan.Duration {
+	if !succeeded || now < t.plan.end() {
 		t.figures.Waits[classStorm].add(now-r.due, succeeded)
 	}
 }
@@ -131,30 +149,32 @@ func (t *tally) addAttempts(attempts int64) {
 }
 
 func (t *tally) addError(err error) {
-	state := sqlState(err)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	countError(err, t.figures.Errors, &t.second)
+}
+
+func countError(err error, counts map[string]ErrorCount, second *secondFigures) {
+	state := sqlState(err)
 	switch state {
 	case "":
 		state = "connection"
 	case overloaded:
-		t.second.Refused++
+		second.Refused++
 	}
-	e := t.figures.Errors[state]
+	e := counts[state]
 	e.Count++
 	if e.First == "" {
 		e.First = err.Error()
 	}
-	t.figures.Errors[state] = e
+	counts[state] = e
 }
 
 // endSecond files the current second, and returns it.
 func (t *tally) endSecond() secondFigures {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	ended := t.second
-	ended.Requests = t.second.Requests.take()
-	t.second = secondFigures{Requests: t.second.Requests}
+	ended := t.second.take()
 	t.figures.Seconds = append(t.figures.Seconds, ended)
 	return ended
 }

@@ -4,6 +4,8 @@
 // Init loads the tables. Run sends traffic and returns a Record of what it sent and was told.
 // Audit checks every site against the records of a run, and Summarize turns them into a Result.
 // A run may be split over processes, so both take several records.
+//
+// Other applications, such as TPC-C, run alone or beside Ferrolink. Each is a Load, and has a package below this one.
 package workload
 
 import (
@@ -16,20 +18,25 @@ import (
 // A Kind is one of the workloads.
 type Kind string
 
-// The workloads. HotRow is not Ferrolink: it changes one row from every site.
+// The workloads. HotRow is not Ferrolink: it changes one row from every site. LoadsOnly needs none of
+// Ferrolink's tables, and sends nothing but a plan's Loads.
 const (
-	Peak    Kind = "peak"
-	Uniform Kind = "uniform"
-	Storm   Kind = "storm"
-	HotRow  Kind = "hotrow"
+	Peak      Kind = "peak"
+	Uniform   Kind = "uniform"
+	Storm     Kind = "storm"
+	HotRow    Kind = "hotrow"
+	LoadsOnly Kind = "none"
 )
 
 func (k Kind) validate() error {
-	if !slices.Contains([]Kind{Peak, Uniform, Storm, HotRow}, k) {
-		return fmt.Errorf("there is no workload %q; choose peak, uniform, storm or hotrow", k)
+	if !slices.Contains([]Kind{Peak, Uniform, Storm, HotRow, LoadsOnly}, k) {
+		return fmt.Errorf("there is no workload %q; choose peak, uniform, storm, hotrow or a load\n%s", k, LoadsHelp)
 	}
 	return nil
 }
+
+// openLoop reports whether the workload sends requests at a rate.
+func (k Kind) openLoop() bool { return k != Storm && k != LoadsOnly }
 
 const siteCount = 3
 
