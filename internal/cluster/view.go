@@ -55,7 +55,21 @@ type StoreStatus struct {
 }
 
 // Pins are the seconds since 1970 in which open snapshots lie, in rising order.
-type Pins []int64
+type Pins []Pin
+
+// Pin asks the stores to keep one second readable.
+type Pin struct {
+	Second int64
+	// Rank is how many newer pins its role has at that node. Stores that are short of room keep the lowest
+	// ranks, so that a role with many snapshots loses its own, and not another's.
+	Rank int
+}
+
+// Fields implements wire.Value.
+func (p *Pin) Fields(c *wire.Codec) {
+	wire.Int(c, &p.Second)
+	wire.Int(c, &p.Rank)
+}
 
 // PinOf returns the pin that keeps a snapshot readable.
 func PinOf(snapshot clock.Timestamp) int64 { return int64(snapshot) / int64(time.Second) }
@@ -236,7 +250,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Fixed(c, &s.Store.Frontier)
 	s.Store.Durable.Fields(c)
 	wire.Fixed(c, &s.Store.Flushed)
-	wire.Each(c, (*[]int64)(&s.Pins), wire.Int[int64])
+	wire.Slice(c, (*[]Pin)(&s.Pins))
 	wire.Each(c, &s.Contended, wire.Int[keys.Table])
 	wire.Slice(c, &s.Links)
 	s.Figures.Fields(c)

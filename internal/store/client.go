@@ -26,6 +26,7 @@ const (
 // Why a Read fails.
 var (
 	ErrTooOld      = errors.New("no store has the snapshot any more")
+	ErrTooMuch     = errors.New("the rows are larger than the read has room for")
 	ErrUnavailable = errors.New("no store that has the rows answers")
 )
 
@@ -38,13 +39,15 @@ type Read struct {
 	// Pages get a page from each store that took part in Scan.
 	Pages []Page
 
+	// MaxBytes, if not 0, ends a read of keys whose values pass it, if there are more to ask for.
+	MaxBytes int
 	// Deadline is when to give up, by the monotonic clock.
 	Deadline time.Duration
 	// Done is called as part of the Client's core, with Err set, when it is finished with the Read.
 	Done func()
 	Err  error
 
-	pending int
+	pending, bytes int
 }
 
 // piece is the part of a Read that one store can answer: a key, or some buckets of a scan.
@@ -55,6 +58,9 @@ type piece struct {
 	// tried are the stores that have refused or not answered.
 	tried  []cluster.NodeID
 	tooOld bool
+	// apart says that it was left out of a full reply. It then shares a request only with its own Read's
+	// pieces, so that one reader of wide rows does not hold up the others again.
+	apart bool
 }
 
 // request is the pieces that went to a store in one message.
@@ -89,7 +95,7 @@ func NewClient(env actor.Env, board *cluster.Board, part actor.Part) *Client {
 // Start begins a read.
 func (c *Client) Start(r *Read) {
 	view := c.board.View.Load()
-	r.Err, r.Pages, r.pending = nil, nil, 1
+	r.Err, r.Pages, r.pending, r.bytes = nil, nil, 1, 0
 	if r.Scan != nil {
 		c.routeScan(view, piece{read: r, buckets: r.Scan.Buckets})
 		return
@@ -128,13 +134,15 @@ func (c *Client) routeKey(view *cluster.View, p piece) {
 		return
 	}
 	for _, batch := range slices.Backward(c.filling) {
-		if batch.to == peer.Node && len(batch.pieces) < maxBatch {
+		if batch.to == peer.Node && len(batch.pieces) < maxBatch && p.goesWith(&batch.pieces[0]) {
 			batch.pieces = append(batch.pieces, p)
 			return
 		}
 	}
 	c.filling = append(c.filling, &request{to: peer.Node, pieces: append(make([]piece, 0, 8), p)})
 }
+
+func (p *piece) goesWith(other *piece) bool { return p.read == other.read || !p.apart && !other.apart }
 
 func (c *Client) routeScan(view *cluster.View, p piece) {
 	var nodes []cluster.NodeID
@@ -199,19 +207,30 @@ func (c *Client) retry(p piece, node cluster.NodeID, refusal Refusal) {
 	c.route(c.board.View.Load(), p)
 }
 
+func (c *Client) takeResult(p piece, from cluster.NodeID, result result) {
+	switch read := p.read; result.refusal {
+	case Answered:
+		row := &read.Rows[p.row]
+		row.Version, row.Value, read.bytes = result.version, result.value, read.bytes+len(result.value)
+		read.finishPiece()
+	case noRoom:
+		if read.Err == nil && read.MaxBytes != 0 && read.bytes > read.MaxBytes {
+			read.Err = ErrTooMuch
+		}
+		p.apart = true
+		c.route(c.board.View.Load(), p)
+	default:
+		c.retry(p, from, result.refusal)
+	}
+}
+
 // Handle reports whether the message was for the client.
 func (c *Client) Handle(message any) bool {
 	switch m := message.(type) {
 	case *getReply:
 		r := c.take(m.id, len(m.results))
 		for i := 0; r != nil && i < len(r.pieces); i++ {
-			if p, result := r.pieces[i], m.results[i]; result.refusal != Answered {
-				c.retry(p, r.to, result.refusal)
-			} else {
-				row := &p.read.Rows[p.row]
-				row.Version, row.Value = result.version, result.value
-				p.read.finishPiece()
-			}
+			c.takeResult(r.pieces[i], r.to, m.results[i])
 		}
 	case *scanReply:
 		if r := c.take(m.id, 1); r != nil && m.refusal != Answered {

@@ -23,6 +23,8 @@ const (
 	Behind
 	// TooOld means that it no longer has the timestamp's layer.
 	TooOld
+	// noRoom means that the reply was full before this key. The same store will answer if it is asked again.
+	noRoom
 )
 
 // find returns the layers that a read must look in, oldest first. The first has a base, which the

@@ -44,9 +44,14 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 		}
 		s.serveAt(at, func() {
 			reply := &getReply{id: m.id, results: make([]result, len(m.gets))}
+			size := 0
 			for i, g := range m.gets {
+				if size > maxPageBytes {
+					reply.results[i].refusal = noRoom
+					continue
+				}
 				row, refusal := s.store.Get(g.key, g.at)
-				reply.results[i] = result{refusal, row.Version, row.Value}
+				reply.results[i], size = result{refusal, row.Version, row.Value}, size+len(row.Value)
 			}
 			s.env.Send(from.Node, m.reply, reply)
 		})

@@ -10,7 +10,6 @@ package store
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -267,33 +266,4 @@ func (s *Store) Tend(view *cluster.View) {
 			}
 		})
 	}
-}
-
-// forget drops the layers that nobody should need, or that there is no room for, oldest first.
-func (s *Store) forget(view *cluster.View, now time.Duration) {
-	kept := make([]*layer, 0, len(s.layers))
-	size := 0
-	for i, l := range slices.Backward(s.layers) {
-		keep := i == len(s.layers)-1 || s.layers[i+1].base == nil ||
-			now < l.closed+minKept && size < maxPinnedSize ||
-			now < l.closed+maxUnpinned && size < plentyBytes ||
-			size < maxPinnedSize && l.pinned(view)
-		if keep {
-			kept, size = append(kept, l), size+l.writes.Size()
-		} else {
-			defer l.base.release()
-		}
-	}
-	slices.Reverse(kept)
-	s.mu.Lock()
-	s.layers = kept
-	s.mu.Unlock()
-}
-
-func (l *layer) pinned(view *cluster.View) bool {
-	return slices.ContainsFunc(view.Peers, func(peer cluster.Peer) bool {
-		pins := peer.Status.Pins
-		i, _ := slices.BinarySearch(pins, cluster.PinOf(l.start))
-		return i < len(pins) && pins[i] <= cluster.PinOf(l.end)
-	})
 }

@@ -206,7 +206,7 @@ func TestPowerLossLeavesAStoreThatIsMerelyBehind(t *testing.T) {
 func TestPinKeepsASnapshot(t *testing.T) {
 	r := newRig(t)
 	at := r.commitAny()
-	pinned := &cluster.View{Peers: []cluster.Peer{{Status: &cluster.Status{Pins: cluster.Pins{cluster.PinOf(at)}}}}}
+	pinned := &cluster.View{Peers: []cluster.Peer{{Status: &cluster.Status{Pins: cluster.Pins{{Second: cluster.PinOf(at)}}}}}}
 	for n := range 40 {
 		r.commit(5*time.Second, pinned, keys.Write{Key: testKey(n), Value: []byte("later")})
 		r.env.Settle()

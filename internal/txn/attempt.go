@@ -14,9 +14,6 @@ import (
 const (
 	// Up to smallAttempt rows are searched without an index, and their memory is used again.
 	smallAttempt = 16
-	// After maxTracked rows or spans, further reads count as reads of their whole table. That can
-	// only add conflicts, and lets a transaction read without bound.
-	maxTracked = 1 << 20
 
 	// stepsPerCheck is how often Step looks whether the attempt may go on.
 	stepsPerCheck = 256
@@ -28,12 +25,17 @@ const (
 type backing interface {
 	// fill gives each row the version and the value of its key.
 	fill(rows []recent.Row) error
+	// fillWithin is fill, or errTooMuch if the values come to much more than maxBytes.
+	fillWithin(rows []recent.Row, maxBytes int) error
 	// peek is fill for rows that need not be checked.
 	peek(rows []recent.Row) error
 	// scan may leave out rows that do not match the filter.
 	scan(q *store.Scan, filter []byte) (store.Page, error)
 	// proceed reports whether an attempt that has taken so many steps may go on.
 	proceed(steps int) error
+	// reserve asks for more memory for the attempt, and release gives all of it back.
+	reserve(bytes int) error
+	release(bytes int)
 	Prefetches() bool
 	// foresee returns the keys to prefetch: those wanted, and any that are likely to be wanted next.
 	foresee(wanted []keys.Key) []keys.Key
@@ -60,6 +62,7 @@ type attempt struct {
 
 	// writes counts the rows that have an op, and writeBytes all bytes ever written.
 	writes, writeBytes int
+	footprint
 	// locked says that something was read for update.
 	locked bool
 	// needsGateway says that it has done what only a gateway can.
@@ -100,6 +103,9 @@ type undo struct {
 
 // reset readies the attempt for another transaction.
 func (a *attempt) reset(b backing) {
+	if a.reserved > 0 {
+		a.release(a.reserved)
+	}
 	rows := a.rows
 	clear(rows)
 	if cap(rows) > smallAttempt {
@@ -132,6 +138,7 @@ func (a *attempt) touch(key keys.Key) int {
 		return i
 	}
 	a.rows = append(a.rows, row{Row: recent.Row{Key: a.arena.Copy(key)}, hash: hash})
+	a.keyBytes += len(key)
 	indexed := len(a.rows) - 1
 	if a.byHash == nil && len(a.rows) > smallAttempt {
 		a.byHash, indexed = map[uint64]int32{}, 0
@@ -145,7 +152,7 @@ func (a *attempt) touch(key keys.Key) int {
 
 // untracked reports whether a read of the key is to be left out of rows.
 func (a *attempt) untracked(key keys.Key) bool {
-	return len(a.rows)-a.writes >= maxTracked && a.find(key, key.Hash()) < 0
+	return a.readsAreFull() && a.find(key, key.Hash()) < 0
 }
 
 // Get implements Tx.
@@ -174,6 +181,9 @@ func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) {
 			return nil, err
 		}
 		r.Version, r.Value, r.fetched, r.peeked = a.few[0].Version, a.few[0].Value, mode != Unchecked, mode == Unchecked
+		if err := a.keep(len(r.Value)); err != nil {
+			return nil, err
+		}
 	}
 	if mode != Unchecked {
 		r.read, r.guarded = true, r.guarded || mode != Plain
@@ -192,7 +202,7 @@ func (a *attempt) Rely(definitions []keys.Definition) {
 
 // Prefetch implements Tx.
 func (a *attempt) Prefetch(wanted []keys.Key) error {
-	if len(wanted) == 0 || !a.Prefetches() {
+	if len(wanted) == 0 || !a.Prefetches() || a.prefetchedTooMuch {
 		return nil
 	}
 	rows, places := a.few[:0], make([]int, 0, len(a.few))
@@ -204,14 +214,20 @@ func (a *attempt) Prefetch(wanted []keys.Key) error {
 			rows, places = append(rows, recent.Row{Key: a.rows[i].Key}), append(places, i)
 		}
 	}
-	if err := a.fill(rows); err != nil {
+	switch err := a.fillWithin(rows, maxPrefetchBytes); {
+	case err == errTooMuch:
+		a.prefetchedTooMuch = true
+		return nil
+	case err != nil:
 		return err
 	}
+	size := 0
 	for j, i := range places {
 		r := &a.rows[i]
 		r.Version, r.Value, r.fetched = rows[j].Version, rows[j].Value, true
+		size += len(r.Value)
 	}
-	return nil
+	return a.keep(size)
 }
 
 // fetchedKeys returns copies of the keys that a small attempt has read.
@@ -249,7 +265,7 @@ func (a *attempt) Write(op keys.Op, key keys.Key, value []byte) error {
 		op = keys.Update
 	}
 	a.set(i, op, value)
-	return nil
+	return a.account()
 }
 
 func (a *attempt) set(i int, op keys.Op, value []byte) {
@@ -257,10 +273,12 @@ func (a *attempt) set(i int, op keys.Op, value []byte) {
 	r.uses++
 	if r.op != 0 {
 		a.writes--
+		a.writtenKeyBytes -= len(r.Key)
 	}
 	r.op, r.written = op, value
 	if op != 0 {
 		a.writes++
+		a.writtenKeyBytes += len(r.Key)
 		a.shelve(i)
 	}
 }

@@ -128,7 +128,7 @@ func checkScan(t *testing.T, a *attempt, model rows, r *rand.Rand) {
 }
 
 func TestOneWriteTooManyNamesTheLimit(t *testing.T) {
-	var a attempt
+	a := beginUniform(newTestGateway(t), "", nil)
 	key := append(testKey(0), 0, 0, 0, 0)
 	for n := range uint32(MaxWrites + 1) {
 		binary.BigEndian.PutUint32(key[len(key)-4:], n)

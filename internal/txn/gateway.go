@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/commitlog"
 	"tidewater/internal/frontier"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/quota"
 	"tidewater/internal/store"
 	"tidewater/internal/transport"
 )
@@ -74,6 +75,9 @@ type Gateway struct {
 	cache     cache
 	newParker func() Parker
 	door      door
+	// These are what roles share: see bounds.go and namequota.go.
+	memory, bulk *quota.Pool
+	names        nameQuotas
 
 	mu          sync.Mutex
 	sessions    map[uint64]*session
@@ -91,6 +95,7 @@ type Gateway struct {
 	awaits
 	dating     dating
 	histories  []*historyCall
+	sleepers   []*sleepCall
 	sweep, pin actor.Every
 	stopped    bool
 }
@@ -102,6 +107,7 @@ func NewGateway(env actor.Env, board *cluster.Board, local *store.Store, written
 		sessions: map[uint64]*session{}, epoch: &cluster.Epoch{}, stores: store.NewClient(env, board, actor.Gateway),
 	}
 	g.cache.written = written
+	g.memory, g.bulk, g.names.roles = quota.NewPool(nodeMemory), quota.NewPool(bulkInFlight), map[string]nameQuota{}
 	g.door.own.Store(cluster.AdmitAll)
 	g.door.others.Store(cluster.AdmitAll)
 	return g
@@ -115,6 +121,7 @@ func (g *Gateway) newSession() *session {
 	defer g.mu.Unlock()
 	g.lastSession++
 	s := &session{g: g, parker: g.newParker(), id: g.lastSession}
+	s.noteRole()
 	g.sessions[s.id] = s
 	return s
 }
@@ -229,6 +236,8 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.startHistory(m)
 	case *refusalCall:
 		g.door.held = append(g.door.held, m)
+	case *sleepCall:
+		g.sleepers = append(g.sleepers, m)
 	case stop:
 		g.stopped = true
 	case *yield:
@@ -261,6 +270,7 @@ func (g *Gateway) Flush() time.Duration {
 		g.expireSubmissions(view, now)
 		g.expireAwaits(view, now)
 		g.reviewHistories(view, now)
+		g.wakeSleepers(now)
 		g.board.Blocked.Store(slices.ContainsFunc(g.streams, func(s *transport.Stream) bool { return s.Stalled(now) > blockedAfter }))
 		g.door.review(view)
 		g.door.release(now)
@@ -277,18 +287,3 @@ func (g *Gateway) Flush() time.Duration {
 
 // InFlight returns how many requests have been submitted and not yet decided.
 func (g *Gateway) InFlight() int { return int(g.door.inFlight.Load()) }
-
-// publishPins tells the stores which snapshots must stay readable beyond the usual few seconds.
-func (g *Gateway) publishPins() {
-	pins, frontier := cluster.Pins{}, g.frontier()
-	g.mu.Lock()
-	for _, s := range g.sessions {
-		if at := clock.Timestamp(s.pin.Load()); at != 0 && pinEvery < frontier.Sub(at) && frontier.Sub(at) < maxPinned {
-			pins = append(pins, cluster.PinOf(at))
-		}
-	}
-	g.mu.Unlock()
-	slices.Sort(pins)
-	pins = slices.Compact(pins)
-	g.board.Pins.Store(&pins)
-}

@@ -60,18 +60,41 @@ func nameTaken(name string, fate []byte) error {
 	return pgerr.New(pgerr.UniqueViolation, "the transaction named %q can no longer commit, since tidewater.outcome has said that it did not", name)
 }
 
-// outcomes settles names in a transaction of its own, for a statement that has waited so long already.
-func (g *Gateway) outcomes(ctx context.Context, names []string, waited time.Duration) (Committed, error) {
-	fates := make([]recent.Row, len(names))
-	for i, name := range names {
+// outcomes settles names in transactions of its own, for a statement that has waited so long already.
+// It forbids them in order, a part at a time, and stops at the first part in which one has committed.
+func (g *Gateway) outcomes(ctx context.Context, role string, names []string, waited time.Duration) (Committed, error) {
+	for _, name := range names {
 		if len(name) > maxNameLen {
 			return nil, errLongName(name)
 		}
+	}
+	s := g.newSession()
+	defer s.Close()
+	for done := 0; done < len(names); waited = 0 {
+		part := 0
+		for cost := 0; done+part < len(names) && cost < namesAtOnce; part++ {
+			cost += nameCost(names[done+part])
+		}
+		// At first it looks at them all, so that the statement learns of every commit in one go.
+		looked := names[done : done+part]
+		if done == 0 {
+			looked = names
+		}
+		if committed, err := s.settle(ctx, role, looked, part, waited); err != nil || len(committed) > 0 {
+			return committed, err
+		}
+		done += part
+	}
+	return Committed{}, nil
+}
+
+// settle returns those of the names that have committed. If there are none, it forbids the first count.
+func (s *session) settle(ctx context.Context, role string, names []string, count int, waited time.Duration) (Committed, error) {
+	fates, committed := make([]recent.Row, len(names)), Committed{}
+	for i, name := range names {
 		fates[i].Key = nameKey(name)
 	}
-	s, committed := g.newSession(), Committed{}
-	defer s.Close()
-	_, err := s.run(ctx, waited, Options{}, nil, func(Tx) ([]byte, bool, error) {
+	_, err := s.run(ctx, waited, Options{Role: role}, nil, func(Tx) ([]byte, bool, error) {
 		if err := s.fill(fates); err != nil {
 			return nil, false, err
 		}
@@ -80,21 +103,25 @@ func (g *Gateway) outcomes(ctx context.Context, names []string, waited time.Dura
 				committed[names[i]] = fate.Version
 			}
 		}
-		for _, fate := range fates {
+		cost := 0
+		for i, fate := range fates[:count] {
 			if len(fate.Value) > 0 || len(committed) > 0 {
 				continue
 			}
 			if err := s.attempt.Write(keys.Insert, fate.Key, []byte{nameRefused}); err != nil {
 				return nil, false, err
 			}
+			cost += nameCost(names[i])
 		}
-		// A fate never changes, so any snapshot that shows one is fresh enough.
-		s.fresh = s.fresh || s.writes == 0
-		return nil, s.writes > 0, nil
+		if cost == 0 {
+			s.fresh = true // A fate never changes, so any snapshot that shows one is fresh enough.
+			return nil, false, nil
+		}
+		return nil, true, s.payForBareNames(cost)
 	})
 	if err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown {
 		// The question itself has nothing to commit that the client could lose.
-		return nil, g.unavailable("learn the outcome")
+		return nil, s.g.unavailable("learn the outcome")
 	}
 	return committed, err
 }

@@ -69,16 +69,7 @@ func (a *attempt) rerunnable(program, answer []byte) bool {
 	if program == nil || a.needsGateway || a.steps > maxRerunSteps/2 || a.brought > maxScanned || len(a.rows)+len(a.spans) > maxBrought {
 		return false
 	}
-	size := len(program) + len(answer) + a.writeBytes
-	for i := range a.rows {
-		size += len(a.rows[i].Value)
-	}
-	for i := range a.spans {
-		for _, r := range a.spans[i].rows {
-			size += len(r.Value)
-		}
-	}
-	return size <= maxRerunBytes/2
+	return len(program)+len(answer)+a.requestBytes()+a.valueBytes <= maxRerunBytes/2
 }
 
 func (b *accepted) fill(rows []recent.Row) error {
@@ -87,6 +78,8 @@ func (b *accepted) fill(rows []recent.Row) error {
 	}
 	return nil
 }
+
+func (b *accepted) fillWithin(rows []recent.Row, _ int) error { return b.fill(rows) }
 
 // Prefetches implements Tx. A row that a rerun does not need must not be counted as missing.
 func (b *accepted) Prefetches() bool { return false }
@@ -110,6 +103,10 @@ func (b *accepted) proceed(steps int) error {
 	}
 	return nil
 }
+
+// A rerun's memory is bounded by its steps.
+func (b *accepted) reserve(int) error { return nil }
+func (b *accepted) release(int)       {}
 
 func (b *accepted) Changes(clock.Timestamp, int) ([]Commit, error) { return nil, errNotHere }
 func (b *accepted) Outcomes(...string) (Committed, error)          { return nil, errNotHere }

@@ -29,6 +29,9 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 	if !opts.Buckets.Empty() {
 		whole.Buckets = opts.Buckets
 	}
+	if err := a.account(); err != nil {
+		return err
+	}
 	if opts.Expect > 0 {
 		whole.Limit = min(opts.Expect+1, lastPage)
 	}
@@ -90,6 +93,11 @@ func (a *attempt) visitRow(found recent.Row, mode ReadMode, visit func(keys.Key,
 		a.readTable(found.Key.Table(), true)
 	} else if mode == ForUpdate && found.Version != ownVersion {
 		r := &a.rows[a.touch(found.Key)]
+		if !r.fetched {
+			if err := a.keep(len(found.Value)); err != nil {
+				return false, err
+			}
+		}
 		r.Version, r.Value, r.fetched, r.read, r.guarded = found.Version, found.Value, true, true, true
 	}
 	return visit(found.Key, found.Value)
@@ -131,15 +139,18 @@ func (a *attempt) writesIn(span keys.Span) (found []recent.Row) {
 
 // bring keeps rows that a scan has read, to send along for a rerun.
 func (a *attempt) bring(read *spanRead, rows []recent.Row) {
-	if a.brought += len(rows); a.brought <= maxBrought {
+	if a.brought += len(rows); a.brought <= maxBrought && a.valueBytes < maxReadValueBytes {
 		read.rows = append(read.rows, rows...)
+		for i := range rows {
+			a.valueBytes += len(rows[i].Key) + len(rows[i].Value)
+		}
 	} else if len(rows) > 0 {
 		read.partial = true
 	}
 }
 
 func (a *attempt) readSpan(read spanRead, reverse bool) {
-	if len(a.spans) >= maxTracked/16 {
+	if !a.countSpan(&read) {
 		a.readTable(read.span.Table, read.guarded)
 		return
 	}

@@ -30,6 +30,9 @@ type session struct {
 	id     uint64
 	// pin is the open snapshot, or 0. The core reads it.
 	pin atomic.Int64
+	// pinnedBy is the role of that snapshot, and payer the one that the attempt's memory counts against.
+	pinnedBy atomic.Pointer[string]
+	payer    string
 
 	ctx context.Context
 	// waited is how much of the statement's patience is used up.
@@ -69,6 +72,7 @@ func (s *session) Close() {
 	s.Rollback()
 	s.leave(&s.line)
 	s.leave(&s.aside)
+	s.attempt.reset(s)
 	s.g.forget(s)
 }
 
@@ -383,6 +387,7 @@ func (s *session) decide(answer []byte, summary *Summary) ([]byte, error) {
 // readAt begins an attempt on a snapshot.
 func (s *session) readAt(at clock.Timestamp) {
 	s.at, s.began = at, s.g.env.Now()
+	s.noteRole()
 	s.pin.Store(int64(at))
 	s.foresight.reset()
 	s.attempt.reset(s)

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -19,17 +20,25 @@ import (
 var errSnapshotLost = pgerr.New(pgerr.SerializationFailure,
 	"the transaction's snapshot is no longer kept by any store within reach; try the transaction again")
 
-func (s *session) fill(rows []recent.Row) error {
+func (s *session) fill(rows []recent.Row) error { return s.fillWithin(rows, math.MaxInt) }
+
+func (s *session) fillWithin(rows []recent.Row, maxBytes int) error {
 	// The rows that are not to be had on this node go in one call.
 	call := s.readCall()
 	call.Rows, call.places = call.Rows[:0], call.places[:0]
+	call.MaxBytes = maxBytes
+	size := 0
 	for i := range rows {
+		if size > maxBytes {
+			return errTooMuch
+		}
 		if s.g.cache.get(&rows[i], s.at) {
 			continue
 		}
 		if found, refusal := s.g.store.Get(rows[i].Key, s.at); refusal == store.Answered {
 			rows[i].Version, rows[i].Value = found.Version, found.Value
 			s.g.cache.put(found, s.at)
+			size += len(found.Value)
 		} else {
 			call.Rows, call.places = append(call.Rows, rows[i]), append(call.places, i)
 		}
@@ -138,6 +147,9 @@ func (s *session) read(call *readCall) error {
 		return err
 	case errors.Is(call.Err, store.ErrTooOld):
 		return errSnapshotLost
+	case errors.Is(call.Err, store.ErrTooMuch):
+		call.Rows, call.places = nil, nil
+		return errTooMuch
 	case call.Err != nil:
 		return s.g.unavailable("read the rows")
 	}
@@ -164,7 +176,7 @@ func (s *session) checkAge() error {
 // Outcomes implements Tx.
 func (s *session) Outcomes(names ...string) (Committed, error) {
 	s.attempt.needsGateway = true
-	return s.g.outcomes(s.ctx, names, s.waited)
+	return s.g.outcomes(s.ctx, s.opts.Role, names, s.waited)
 }
 
 // changedSince reports whether the stores, as of s.at, show a write above since to anything that a

@@ -111,6 +111,11 @@ func (s *session) submit() (*commitlog.Commit, error) {
 		}
 		call.Spans, call.commit = nil, nil
 	}()
+	weight, err := s.makeWay()
+	if err != nil {
+		return nil, err
+	}
+	defer s.g.bulk.Return(s.opts.Role, weight)
 	for floor := clock.Timestamp(0); ; floor = call.verdict.Floor {
 		if err := s.await(floor, false, true); err != nil {
 			return nil, err
@@ -123,8 +128,8 @@ func (s *session) submit() (*commitlog.Commit, error) {
 				return nil, err
 			}
 		}
-		call.parker, call.decider, call.size, call.maxLag = s.parker, s.line.reservation, s.writeBytes, s.opts.MaxLag
-		call.deadline = s.deadline() + time.Duration(s.writeBytes)*time.Second/slowestRate
+		call.parker, call.decider, call.size, call.maxLag = s.parker, s.line.reservation, s.requestBytes(), s.opts.MaxLag
+		call.deadline = s.deadline() + time.Duration(call.size)*time.Second/slowestRate
 		s.line.reservation = decider{}
 		if s.reading != nil {
 			call.after = s.reading.started

@@ -134,6 +134,8 @@ type Options struct {
 	Isolation Isolation
 	// Name, if not empty, commits at most once: a second commit is error 23505.
 	Name string
+	// Role is who logged in. What it takes of the node's memory and of the stores counts against its share.
+	Role string
 	// ReadOnly says that the transaction cannot write, and so is no retry of one that conflicted.
 	ReadOnly bool
 	// MaxStaleness, if not 0, lets Begin use the site's newest snapshot if it is that recent. Set it

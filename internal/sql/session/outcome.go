@@ -12,6 +12,8 @@ import (
 const (
 	// maxGuesses is how many calls of tidewater.outcome are confirmed together.
 	maxGuesses = 50_000
+	// maxGuessBytes does the same for long names.
+	maxGuessBytes = 4 << 20
 	// After maxWrongRuns a statement asks for one name at a time.
 	maxWrongRuns = 8
 )
@@ -27,8 +29,9 @@ type guesses struct {
 	allowed bool
 	from    int
 	// made says that this run has guessed, and pending are the names that have yet to be confirmed.
-	made    bool
-	pending []string
+	made         bool
+	pending      []string
+	pendingBytes int
 	// known has the fates that are final, with 0 for a name that is forbidden.
 	known txn.Committed
 }
@@ -75,7 +78,7 @@ func (r *runner) runGuessing(plan *engine.Plan) error {
 // Outcome implements engine.Env.
 func (r *runner) Outcome(name string) (clock.Timestamp, error) {
 	g := &r.guesses
-	if len(g.pending) == maxGuesses {
+	if len(g.pending) == maxGuesses || g.pendingBytes > maxGuessBytes {
 		if err := r.confirmGuesses(); err != nil {
 			return 0, err
 		}
@@ -84,7 +87,7 @@ func (r *runner) Outcome(name string) (clock.Timestamp, error) {
 		return at, nil
 	}
 	if g.allowed && g.known != nil {
-		g.made, g.pending = true, append(g.pending, name)
+		g.made, g.pending, g.pendingBytes = true, append(g.pending, name), g.pendingBytes+len(name)
 		return 0, nil
 	}
 	committed, err := r.tx.Outcomes(name)
@@ -97,7 +100,7 @@ func (r *runner) Outcome(name string) (clock.Timestamp, error) {
 func (r *runner) confirmGuesses() error {
 	g := &r.guesses
 	committed, err := r.tx.Outcomes(g.pending...)
-	g.pending = g.pending[:0]
+	g.pending, g.pendingBytes = g.pending[:0], 0
 	if err != nil || len(committed) == 0 {
 		return err
 	}

@@ -1,0 +1,176 @@
+package txn
+
+import (
+	"errors"
+	"time"
+	"unsafe"
+
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/quota"
+)
+
+// What one transaction keeps of its reads. Beyond any of these, further reads count as reads of their
+// whole table. That can only add conflicts, and it lets a transaction read without bound while its
+// request stays one that an adjudicator can take.
+const (
+	maxReadKeys     = 1 << 18
+	maxReadKeyBytes = 16 << 20
+	// maxReadValueBytes has room for the old values of the largest update.
+	maxReadValueBytes = MaxWriteBytes * 4 / 3
+	// A span over all buckets costs an adjudicator far more than one within a bucket, and so counts as wideSpan.
+	maxSpans, wideSpan = 1 << 16, 64
+	maxSpanBytes       = 16 << 20
+)
+
+// What all of a node's transactions share. No role can have all of either: see quota.Pool.
+const (
+	// nodeMemory is for what open transactions have read and written. The first freeMemory of each does not
+	// count, so that small ones never meet at a lock, and are never refused.
+	nodeMemory = 4 << 30
+	freeMemory = 64 << 10
+
+	// Large requests travel in one stream with all others, and one thread decides them all. So only
+	// bulkInFlight of them are under way at a time, and the rest wait here, where they delay nobody.
+	bulkInFlight = 160 << 20
+	// A request weighs its bytes, and keyWeight for each key and span. Up to bulkWeight it is small.
+	keyWeight, bulkWeight = 512, 1 << 20
+	// maxWeight is within a role's share, so that any request can go once it is alone.
+	maxWeight = bulkInFlight * 3 / 4
+)
+
+// maxPrefetchBytes bounds the values that are fetched before they are needed.
+const maxPrefetchBytes = 32 << 20
+
+var errTooMuch = errors.New("the rows are too large to be fetched together")
+
+// footprint measures an attempt.
+type footprint struct {
+	// keyBytes counts the keys of all its rows, and writtenKeyBytes of those that have an op.
+	keyBytes, writtenKeyBytes int
+	// valueBytes counts the values that it has read and keeps.
+	valueBytes int
+	// spanCount is weighted as maxSpans says.
+	spanCount, spanBytes int
+	// reserved is how much of the node's memory it has been granted.
+	reserved int
+	// prefetchedTooMuch says that it reads rows so wide that they must be fetched one by one.
+	prefetchedTooMuch bool
+}
+
+// readsAreFull reports whether no further key can be recorded as read.
+func (a *attempt) readsAreFull() bool {
+	return len(a.rows)-a.writes >= maxReadKeys || a.keyBytes-a.writtenKeyBytes >= maxReadKeyBytes || a.valueBytes >= maxReadValueBytes
+}
+
+// countSpan reports whether there is room to record a span as read.
+func (a *attempt) countSpan(read *spanRead) bool {
+	count, size := wideSpan, len(read.span.Start)+len(read.span.End)+len(read.filter)
+	if read.span.Narrow {
+		count = 1
+	}
+	if a.spanCount+count > maxSpans || a.spanBytes+size > maxSpanBytes {
+		return false
+	}
+	a.spanCount, a.spanBytes = a.spanCount+count, a.spanBytes+size
+	return true
+}
+
+// keep accounts for values that the attempt has read, and keeps.
+func (a *attempt) keep(bytes int) error {
+	a.valueBytes += bytes
+	return a.account()
+}
+
+// account has the node grant the memory that the attempt has come to use.
+func (a *attempt) account() error {
+	const rowBytes = int(unsafe.Sizeof(row{})) + 32 // and its place in byHash
+	used := len(a.rows)*rowBytes + len(a.undo)*int(unsafe.Sizeof(undo{})) + len(a.spans)*int(unsafe.Sizeof(spanRead{})) +
+		a.arena.Size() + a.valueBytes + a.spanBytes
+	if used <= a.reserved+freeMemory {
+		return nil
+	}
+	more := used + used/8 - a.reserved
+	if err := a.reserve(more); err != nil {
+		return err
+	}
+	a.reserved += more
+	return nil
+}
+
+// maxMemory bounds one transaction, which otherwise could write rows and roll them back for minutes.
+const maxMemory = 1 << 30
+
+func (s *session) reserve(bytes int) error {
+	if s.reserved+bytes > maxMemory {
+		return pgerr.New(pgerr.LimitExceeded, "a transaction may keep %d MiB of what it has read and written; split it into several", maxMemory>>20)
+	}
+	if s.reserved == 0 {
+		s.payer = s.opts.Role
+	}
+	if s.g.memory.Take(s.payer, bytes) != quota.Granted {
+		return pgerr.New(pgerr.Overloaded, "the open transactions of role %q have their share of this node's %d MiB; try again after a pause",
+			s.payer, nodeMemory>>20)
+	}
+	return nil
+}
+
+func (s *session) release(bytes int) { s.g.memory.Return(s.payer, bytes) }
+
+// requestBytes returns about how large the attempt's request is.
+func (a *attempt) requestBytes() int {
+	return a.writeBytes + a.keyBytes - a.writtenKeyBytes + a.spanBytes
+}
+
+// makeWay waits until the attempt's request may be sent. If it returns a weight, that must be given
+// back to g.bulk once the request is decided.
+func (s *session) makeWay() (weight int, err error) {
+	if err := s.payForName(); err != nil {
+		return 0, err
+	}
+	if weight = min(s.requestBytes()+keyWeight*(len(s.rows)+s.spanCount), maxWeight); weight <= bulkWeight {
+		return 0, nil
+	}
+	for s.g.bulk.Take(s.opts.Role, weight) != quota.Granted {
+		if s.waited > patience/2 {
+			return 0, pgerr.New(pgerr.Overloaded, "node %s already has its limit of large commits under way; try again after a pause", s.g.board.Self.Node)
+		}
+		if err := s.sleep(sweepEvery); err != nil {
+			return 0, err
+		}
+	}
+	return weight, nil
+}
+
+// writesTables reports whether the attempt writes any row or index entry of a user's.
+func (a *attempt) writesTables() bool {
+	for i := range a.rows {
+		if r := &a.rows[i]; r.op != 0 && r.Key.Table() >= keys.FirstUserTable {
+			return true
+		}
+	}
+	return false
+}
+
+type sleepCall struct {
+	parker Parker
+	until  time.Duration
+}
+
+// sleep uses up that much of the statement's patience, or up to a sweep more.
+func (s *session) sleep(d time.Duration) error {
+	return s.call(&sleepCall{s.parker, s.g.env.Now() + d})
+}
+
+func (g *Gateway) wakeSleepers(now time.Duration) {
+	asleep := g.sleepers[:0]
+	for _, call := range g.sleepers {
+		if call.until <= now || g.stopped {
+			call.parker.Unpark()
+		} else {
+			asleep = append(asleep, call)
+		}
+	}
+	clear(g.sleepers[len(asleep):])
+	g.sleepers = asleep
+}

@@ -1,0 +1,154 @@
+package txn
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/actor/actortest"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/recent"
+	"tidewater/internal/store"
+	"tidewater/internal/wire"
+)
+
+// uniform is a session whose snapshot has the same value under every key, and nothing in any span.
+type uniform struct {
+	*session
+	value []byte
+}
+
+func (u uniform) fill(rows []recent.Row) error {
+	for i := range rows {
+		rows[i].Value = u.value
+	}
+	return nil
+}
+
+func (uniform) scan(*store.Scan, []byte) (store.Page, error) { return store.Page{}, nil }
+
+func newTestGateway(t *testing.T) *Gateway {
+	return NewGateway(actortest.NewEnv(t), cluster.NewBoard(cluster.Process{Node: "east-1"}, clock.System()), nil, nil, NewParker)
+}
+
+func beginUniform(g *Gateway, role string, value []byte) *session {
+	s := g.newSession()
+	s.opts.Role = role
+	s.attempt.reset(uniform{s, value})
+	return s
+}
+
+func numberedKey(n, size int) keys.Key {
+	return keys.Append(nil, keys.FirstUserTable, binary.BigEndian.AppendUint32(make([]byte, size), uint32(n)))
+}
+
+func TestReadsOfAnySizeMakeABoundedRequest(t *testing.T) {
+	large := make([]byte, 1<<20)
+	scan := func(s *session, span keys.Span, opts ScanOptions) error {
+		span.Table = keys.FirstUserTable
+		return s.Scan(span, opts, func(keys.Key, []byte) (bool, error) { return true, nil })
+	}
+	get := func(s *session, key keys.Key) error { _, err := s.Get(key, Plain); return err }
+	for name, c := range map[string]struct {
+		count int
+		value []byte
+		read  func(s *session, n int) error
+	}{
+		"many keys":    {2 * maxReadKeys, nil, func(s *session, n int) error { return get(s, numberedKey(n, 0)) }},
+		"long keys":    {20_000, nil, func(s *session, n int) error { return get(s, numberedKey(n, 8000)) }},
+		"large values": {2000, large, func(s *session, n int) error { return get(s, numberedKey(n, 0)) }},
+		"wide spans":   {maxSpans, nil, func(s *session, n int) error { return scan(s, keys.Span{Start: numberedKey(n, 0)}, ScanOptions{}) }},
+		"long edges":   {200, nil, func(s *session, _ int) error { return scan(s, keys.Span{Start: large, Narrow: true}, ScanOptions{}) }},
+		"long filters": {200, nil, func(s *session, _ int) error { return scan(s, keys.Span{Narrow: true}, ScanOptions{Filter: large}) }},
+	} {
+		g := newTestGateway(t)
+		s := beginUniform(g, "reader", c.value)
+		for n := range c.count {
+			if err := c.read(s, n); err != nil {
+				t.Fatalf("%s: read %d: %v", name, n, err)
+			}
+		}
+		request := s.request(Serializable, nil)
+		if size := len(wire.Append(nil, request)); size > 20<<20 || len(request.Accesses) > maxReadKeys || len(request.Spans) > 2000 {
+			t.Errorf("%s: the request has %d keys and %d spans in %d MiB", name, len(request.Accesses), len(request.Spans), size>>20)
+		}
+		// What it has not recorded must still be checked.
+		if last := request.Spans[len(request.Spans)-1]; !last.Bare || !last.Span.Contains(numberedKey(0, 0)) || last.Span.Narrow {
+			t.Errorf("%s: the last span is not the whole table", name)
+		}
+		if used := g.memory.Used(); used > 160<<20 {
+			t.Errorf("%s: the transaction keeps %d MiB", name, used>>20)
+		}
+		if s.attempt.reset(s); g.memory.Used() != 0 {
+			t.Errorf("%s: %d bytes were not given back", name, g.memory.Used())
+		}
+	}
+}
+
+func TestOneRoleCannotTakeAllTheMemoryForTransactions(t *testing.T) {
+	g, value := newTestGateway(t), make([]byte, 100<<20)
+	read := func(role string, value []byte) pgerr.Code {
+		if _, err := beginUniform(g, role, value).Get(numberedKey(0, 0), Plain); err != nil {
+			return pgerr.From(err).Code
+		}
+		return ""
+	}
+	open := 0
+	for ; open < 100 && read("greedy", value) == ""; open++ {
+	}
+	if code := read("greedy", value); code != pgerr.Overloaded || open*len(value) > nodeMemory {
+		t.Errorf("after %d large transactions the next gave %q", open, code)
+	}
+	if other, small := read("modest", value), read("greedy", value[:1000]); other != "" || small != "" {
+		t.Errorf("another role then got %q, and a small transaction %q", other, small)
+	}
+}
+
+func TestBareNamesAreBoundedAndPaced(t *testing.T) {
+	names, now := nameQuotas{roles: map[string]nameQuota{}}, time.Hour
+	const cost = 1000
+	flood := func(role string, length time.Duration) (spent int) {
+		for end := now + length; now < end; {
+			wait, ok := names.spend(role, cost, now, time.Second)
+			if now += wait; ok {
+				spent += cost
+			} else {
+				now += 10 * time.Millisecond
+			}
+		}
+		return spent
+	}
+	if spent := flood("hostile", time.Second); spent > namePace.Burst+namePace.PerSecond+cost {
+		t.Errorf("it wrote %d bytes in its first second", spent)
+	}
+	if spent := flood("hostile", time.Hour); spent > nameAllowance.Burst+3600*nameAllowance.PerSecond {
+		t.Errorf("it wrote %d bytes in an hour", spent)
+	}
+	if spent := flood("other", time.Second); spent < namePace.PerSecond {
+		t.Errorf("another role could then write only %d bytes", spent)
+	}
+	flood("busy", time.Minute)
+	names.earn("busy", cost, now)
+	for range nameReward {
+		if _, ok := names.spend("busy", cost, now, time.Second); !ok {
+			t.Fatal("a write did not earn its bare names")
+		}
+	}
+}
+
+func TestARoleWithManyPinsDisplacesOnlyItsOwn(t *testing.T) {
+	var many []int64
+	for second := range int64(3 * maxPins) {
+		many = append(many, 100+second, 100+second)
+	}
+	pins := rankPins(map[string][]int64{"hostile": slices.Clone(many), "backup": {7}, "report": {100}})
+	for _, want := range []cluster.Pin{{Second: 7}, {Second: 100}, {Second: many[len(many)-1]}} {
+		if len(pins) != maxPins || !slices.Contains(pins, want) {
+			t.Errorf("there are %d pins, and %v should be among them", len(pins), want)
+		}
+	}
+}
