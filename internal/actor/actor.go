@@ -42,7 +42,7 @@ type Core interface {
 // Lane is a queue of slow work, which must not hold up a core.
 type Lane uint8
 
-// Work in one lane runs in order, except in Reads, where it runs side by side.
+// Work in one lane runs in order, except in Reads and Compiles, where it runs side by side.
 const (
 	Reads Lane = iota
 	LogWrites
@@ -51,6 +51,7 @@ const (
 	StoreFlushes
 	ControlWrites
 	DiskProbes
+	Compiles
 	Lanes
 )
 

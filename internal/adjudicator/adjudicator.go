@@ -37,6 +37,8 @@ type Counters struct {
 	// Fetches counts reruns' reads of stores, Vacant and Stocked those that a gap or the stock spared, and
 	// Windows those opened.
 	Fetches, Vacant, Stocked, Windows atomic.Uint64
+	// Postponed counts the reruns that had to wait for a budget, and Stopped those that passed their time.
+	Postponed, Stopped atomic.Uint64
 }
 
 // Adjudicator is the core. On a node that owns no ranges it does nothing.
@@ -72,6 +74,7 @@ type tenure struct {
 	gaps    gaps
 	stock   stock
 	pacing  pacing
+	budget  budget
 	claims  claims
 	// runnable are the claims to advance, in order.
 	runnable []*claim
@@ -246,6 +249,7 @@ func (a *Adjudicator) Flush() time.Duration {
 		t.memory.age(now, a.board.Store.Load().Frontier)
 	}
 	t.advanceAll()
+	t.runPostponed()
 	a.stores.Flush(now)
 	view := a.board.View.Load()
 	for _, streams := range [...][]*transport.Stream{t.peers, t.gateways} {
@@ -256,7 +260,7 @@ func (a *Adjudicator) Flush() time.Duration {
 		}
 	}
 	t.appendIfDue(now)
-	if len(t.runnable) > 0 {
+	if len(t.runnable)+len(t.budget.queue) > 0 {
 		return 0
 	}
 	return min(t.nextEntry(now)-now, sweepEvery)

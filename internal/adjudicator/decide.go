@@ -61,6 +61,8 @@ type txn struct {
 	// wounds counts the times that it has had to let go.
 	wounds int
 
+	cost rerunState
+
 	// paced says that it has had to wait for its rerun of a schema change.
 	paced bool
 

@@ -43,13 +43,13 @@ func newBench(t *testing.T) *bench {
 	epoch := &cluster.Epoch{Number: 1, Logs: []cluster.Log{{Buckets: keys.All, Voters: []cluster.Process{self}}}}
 	board := cluster.NewBoard(self, clock.System())
 	board.View.Store(&cluster.View{Epoch: epoch, Peers: []cluster.Peer{{Process: self, Status: &cluster.Status{}}}})
-	b.Adjudicator = New(b.env, board, Reruns{Run: func(source Source, program []byte) ([]keys.Write, []byte, bool) {
+	b.Adjudicator = New(b.env, board, Reruns{Run: func(source Source, program []byte, _ Allowance) Result {
 		b.order, b.times = append(b.order, int(program[0])), append(b.times, b.env.Time)
 		accesses := b.sent[program[0]]
 		for _, a := range accesses {
 			source.Get(a.Key)
 		}
-		return []keys.Write{{Op: keys.Update, Key: accesses[0].Key, Value: accesses[0].New}}, nil, true
+		return Result{Writes: []keys.Write{{Op: keys.Update, Key: accesses[0].Key, Value: accesses[0].New}}}
 	}})
 	b.Handle(self, epoch)
 	return b
@@ -63,6 +63,13 @@ func rewrite(key keys.Key, size int) Access {
 // submit sends a request, and reports whether it has committed at once.
 func (b *bench) submit(accesses ...Access) bool {
 	n, before := len(b.sent), b.Counters.Commits.Load()
+	b.send(accesses...)
+	b.Flush()
+	return b.Counters.Commits.Load() > before && b.order[len(b.order)-1] == n
+}
+
+func (b *bench) send(accesses ...Access) {
+	n := len(b.sent)
 	b.sent = append(b.sent, accesses)
 	stream := transport.Stream{Out: wire.Encoder(nil)}
 	Submit(&stream, &Request{
@@ -70,8 +77,6 @@ func (b *bench) submit(accesses ...Access) bool {
 		Stale: true, Accesses: accesses, Program: []byte{byte(n)},
 	})
 	b.Handle(b.gateway, &transport.Packet{Epoch: 1, From: actor.Gateway, To: b.board.Self.Boot, Seq: uint64(n), Data: stream.Out.Buffer()})
-	b.Flush()
-	return b.Counters.Commits.Load() > before && b.order[len(b.order)-1] == n
 }
 
 func (b *bench) runFor(d time.Duration) {

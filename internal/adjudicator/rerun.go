@@ -33,9 +33,35 @@ type Source interface {
 	Rely(d keys.Definition)
 }
 
-// Runner runs a request's program. Its results last until the next call. It reports false if the
-// transaction has to be run at its gateway after all.
-type Runner func(source Source, program []byte) (writes []keys.Write, answer []byte, ok bool)
+// Runner runs a request's program.
+type Runner func(source Source, program []byte, allowed Allowance) Result
+
+// Result is what came of a rerun. It lasts until the next.
+type Result struct {
+	Ending Ending
+	Writes []keys.Write
+	Answer []byte
+	// Work is how much it used. Client is the same for all the connections of one user.
+	Work   time.Duration
+	Client uint16
+	// Prepare comes with Unprepared. It is slow, and safe for any goroutine.
+	Prepare func()
+}
+
+// Ending says why a rerun ended.
+type Ending uint8
+
+// Only a rerun that has Finished has writes and an answer.
+const (
+	Finished Ending = iota
+	// NeedsGateway says that no rerun can finish.
+	NeedsGateway
+	// OutOfWork and Stopped say that it passed the Work, or the Time, of its Allowance.
+	OutOfWork
+	Stopped
+	// Unprepared says that it needs something that has not been compiled on this node.
+	Unprepared
+)
 
 const (
 	// A transaction that still needs more after this many extensions goes back to its gateway.
@@ -65,14 +91,20 @@ type source struct {
 func (t *tenure) rerun(x *txn) bool {
 	s := &t.source
 	*s = source{t: t, x: x}
-	keepsChanging := x.changed && x.extensions > 0
+	keepsChanging, changed := x.changed && x.extensions > 0, x.changed
 	x.changed = false
 	t.Counters.Reruns.Add(1)
-	writes, answer, ok := t.reruns.Run(s, x.program)
+	allowed := t.allowance(x)
+	result := t.reruns.Run(s, x.program, allowed)
+	if t.suspends(x, allowed, &result) {
+		x.changed = changed
+		return true
+	}
+	writes, answer, ok := result.Writes, result.Answer, result.Ending == Finished
 
 	s.unsure = t.expand(x) || s.unsure
 	complete := !s.unsure && len(s.missingKeys)+len(s.missingScans) == 0
-	if s.lost || complete && !ok {
+	if s.lost || result.Ending == Stopped || complete && !ok {
 		x.stopReruns()
 		return true
 	}

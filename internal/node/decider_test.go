@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"log/slog"
 	"reflect"
 	"slices"
 	"syscall"
@@ -33,6 +34,22 @@ func (r *traffic) newDecider(t testing.TB, reruns adjudicator.Reruns) *decider {
 	return d
 }
 
+// reruns are a node's, but never wait, so that requests are decided in the order of their coming.
+func (r *traffic) reruns(t testing.TB) adjudicator.Reruns {
+	reruns, stop := newReruns(r.sql, slog.Default())
+	t.Cleanup(stop)
+	run := reruns.Run
+	reruns.Run = func(source adjudicator.Source, program []byte, allowed adjudicator.Allowance) adjudicator.Result {
+		allowed.Time = time.Hour
+		result := run(source, program, allowed)
+		for ; result.Ending == adjudicator.Unprepared; result = run(source, program, allowed) {
+			result.Prepare()
+		}
+		return result
+	}
+	return reruns
+}
+
 func (d *decider) Post(_ actor.Part, event any) {
 	d.entries = append(d.entries, event.(*commitlog.Append).Entry)
 }
@@ -59,9 +76,9 @@ func (d *decider) play(t testing.TB, r *traffic) {
 
 func TestAmendingDoesNotChangeWhatIsWritten(t *testing.T) {
 	r := record(t, workload.Schema, 20_000, 200_000, 150*time.Millisecond)
-	unable := reruns(r.sql)
+	unable := r.reruns(t)
 	unable.Amend = func(_, _, _, _, _ []byte) ([]byte, bool) { return nil, false }
-	amending, rerunning := r.newDecider(t, reruns(r.sql)), r.newDecider(t, unable)
+	amending, rerunning := r.newDecider(t, r.reruns(t)), r.newDecider(t, unable)
 	var logs [2][]commitlog.Commit
 	for i, d := range []*decider{amending, rerunning} {
 		d.play(t, r)
@@ -97,7 +114,7 @@ func (r *traffic) timeDeciding(b *testing.B) {
 	var d *decider
 	start := cpuTime()
 	for b.Loop() {
-		d = r.newDecider(b, reruns(r.sql))
+		d = r.newDecider(b, r.reruns(b))
 		d.play(b, r)
 	}
 	in, out := 0, 0
@@ -173,7 +190,7 @@ func (r *traffic) newVoters(t testing.TB, nodes int) (voters []*voter) {
 }
 
 func (r *traffic) timeLogging(b *testing.B, nodes int) {
-	d := r.newDecider(b, reruns(r.sql))
+	d := r.newDecider(b, r.reruns(b))
 	d.play(b, r)
 	var leader, follower time.Duration
 	var voters []*voter

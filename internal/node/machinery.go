@@ -41,6 +41,7 @@ func newMachinery(board *cluster.Board, source clock.Source, logger *slog.Logger
 	}
 	// Reads may wait for the disk, so there are more of them than cores.
 	m.lanes[actor.Reads].width = 4 * runtime.GOMAXPROCS(0)
+	m.lanes[actor.Compiles].width = max(runtime.GOMAXPROCS(0)/2, 2)
 	return m
 }
 

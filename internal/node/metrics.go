@@ -76,6 +76,8 @@ func (s scrape) process(p *process) {
 	s.counter("fresh_reads", "Snapshots that were shown to be fresh by asking another site.", &gateway.FreshReads)
 	s.counter("adjudicated", "Requests stamped by this node's adjudicator.", &adjudicator.Commits)
 	s.counter("reruns", "Attempts made beside this node's adjudicator.", &adjudicator.Reruns)
+	s.counter("reruns_postponed", "Reruns that were costly, and waited for others to go first.", &adjudicator.Postponed)
+	s.counter("reruns_stopped", "Reruns that the watchdog stopped, for taking longer than their counted work.", &adjudicator.Stopped)
 	s.counter("amended", "Attempts beside the adjudicator that only brought additions up to date, and so were no reruns.", &adjudicator.Amended)
 	s.counter("fetches", "Store reads that reruns had to wait for.", &adjudicator.Fetches)
 	s.counter("conflicts", "Requests sent back to their gateways.", &adjudicator.Conflicts)

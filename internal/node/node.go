@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -152,14 +153,16 @@ func (n *node) runProcess(ctx context.Context) error {
 	board := cluster.NewBoard(cluster.Process{Node: cluster.NodeID(n.Name), Boot: cluster.Boot(rand.Uint64() | 1)}, n.Machine.Clock)
 	p := &process{alive: alive, machinery: newMachinery(board, n.Machine.Clock, n.Logger, func(err error) { die(crash{err}) })}
 	sql := session.NewEngine()
+	rerunner, stopReruns := newReruns(sql, n.Logger)
 	p.Cores, err = Assemble(Parts{
 		Settings: n.Cluster, Board: board, Clock: n.Machine.Clock, FS: n.fs, Dir: n.DataDir,
 		Env:        func(part actor.Part) actor.Env { return p.loops[part] },
 		OpenEngine: n.openEngine,
-		Reruns:     reruns(sql),
+		Reruns:     rerunner,
 		NewParker:  txn.NewParker,
 	})
 	if err != nil {
+		stopReruns()
 		poller.Close()
 		return err
 	}
@@ -197,6 +200,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		stop()
 		p.mesh.Close()
 		p.stop()
+		stopReruns()
 		if ctx.Err() != nil && p.store.Sound() {
 			p.engine.Flush() // Only so that the next start has less to replay.
 		}
@@ -223,8 +227,9 @@ func awaitClosing(ctx context.Context, closeAll func()) {
 	}
 }
 
-func reruns(sql *session.Engine) adjudicator.Reruns {
-	return adjudicator.Reruns{Run: txn.NewRunner(sql.NewRerun()), Amend: types.Amend, Compile: filter.Compile}
+func newReruns(sql *session.Engine, logger *slog.Logger) (_ adjudicator.Reruns, stop func()) {
+	run, stop := txn.Watched(logger, func() adjudicator.Runner { return txn.NewRunner(sql.NewRerun()) })
+	return adjudicator.Reruns{Run: run, Amend: types.Amend, Compile: filter.Compile}, stop
 }
 
 // connectAll keeps every connection to every member open.

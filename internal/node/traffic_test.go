@@ -214,7 +214,7 @@ func record(t testing.TB, schema string, cards, rate int, length time.Duration) 
 		}
 	}
 
-	decider := r.newDecider(t, reruns(r.sql))
+	decider := r.newDecider(t, r.reruns(t))
 	for now, applied := tick, 0; now <= length; now += tick {
 		for ; applied < len(decider.entries) && decider.entries[applied].Closed() <= dawn.Add(now); applied++ {
 			applyEntry(t, decider.entries[applied], rows, written)

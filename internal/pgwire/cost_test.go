@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/pgwire"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/txn"
+	"tidewater/internal/txn/txntest"
 )
 
 // freeDatabase makes transactions cost nothing once frozen is set, so that what is left is the cost of
@@ -35,7 +36,7 @@ type frozenTx struct {
 	version []byte
 }
 
-func (t *frozenTx) Step() error            { return nil }
+func (t *frozenTx) Step(int) error         { return nil }
 func (t *frozenTx) Rely([]keys.Definition) {}
 
 func (t *frozenTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
@@ -113,7 +114,7 @@ func (c *caller) call() {
 
 func TestRerunIsSmallAndDoesNotAllocate(t *testing.T) {
 	db, _ := startCallers(t, 1)
-	rerun, answer := session.NewEngine().NewRerun(), make([]byte, 0, 64)
+	rerun, answer := txntest.Prepared(session.NewEngine().NewRerun()), make([]byte, 0, 64)
 	allocations := testing.AllocsPerRun(100, func() { answer, _, _ = rerun(db.frozen, db.program, answer[:0]) })
 	if allocations > 0 || len(db.program) > 80 || len(answer) > 14 || !bytes.Contains(answer, []byte("request.")) {
 		t.Errorf("%v allocations, for a program of %d bytes and the answer %q", allocations, len(db.program), answer)
@@ -129,7 +130,7 @@ func TestRequestDoesNotAllocate(t *testing.T) {
 
 func BenchmarkRerun(b *testing.B) {
 	db, _ := startCallers(b, 1)
-	rerun, answer := session.NewEngine().NewRerun(), []byte(nil)
+	rerun, answer := txntest.Prepared(session.NewEngine().NewRerun()), []byte(nil)
 	b.ReportAllocs()
 	for b.Loop() {
 		answer, _, _ = rerun(db.frozen, db.program, answer[:0])

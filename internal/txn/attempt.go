@@ -15,8 +15,6 @@ const (
 	// Up to smallAttempt rows are searched without an index, and their memory is used again.
 	smallAttempt = 16
 
-	// stepsPerCheck is how often Step looks whether the attempt may go on.
-	stepsPerCheck = 256
 	// maxBrought bounds the rows that a request brings along for a rerun.
 	maxBrought = 512
 )
@@ -321,10 +319,8 @@ func (a *attempt) discardWrites() {
 }
 
 // Step implements Tx.
-func (a *attempt) Step() error {
-	if a.steps++; a.steps%stepsPerCheck != 0 {
-		return nil
-	}
+func (a *attempt) Step(n int) error {
+	a.steps += n
 	return a.proceed(a.steps)
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -62,7 +63,7 @@ func TestAttemptAgainstAMap(t *testing.T) {
 			snapshot[r.IntN(testKeys)] = "old"
 		}
 		var a attempt
-		a.reset(&accepted{snapshot})
+		a.reset(&accepted{source: snapshot, attempt: &a, allowed: math.MaxInt})
 		model, saved, point := maps.Clone(snapshot), maps.Clone(snapshot), a.Savepoint()
 		for step := range 5 + r.IntN(150) {
 			n, value := r.IntN(testKeys), fmt.Sprint(step)

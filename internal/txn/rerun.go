@@ -1,7 +1,12 @@
 package txn
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/clock"
@@ -11,20 +16,41 @@ import (
 	"tidewater/internal/wire"
 )
 
-// These bound a rerun to about a millisecond, since every other transaction waits meanwhile. What
-// does not fit is tried again at its gateway, and takes turns like an interactive transaction.
+// StepWork is the work that a step stands for.
+const StepWork = 128 * time.Nanosecond
+
+// What does not fit in these is tried again at its gateway, and takes turns like an interactive transaction.
 const (
-	maxRerunSteps = 16 << 10
+	maxRerunSteps = int(adjudicator.MaxWork / StepWork)
 	maxRerunBytes = 512 << 10
 	maxScanned    = 4096
 )
 
-var errNotHere = errors.New("the transaction cannot be run beside an adjudicator")
+// The steps that a rerun is charged beside those that SQL counts: for a row that it gets, for a page and
+// each row in it, and for its program's bytes.
+const stepsPerGet, stepsPerPage, stepsPerScanned, bytesPerStep = 2, 16, 1, 64
+
+var (
+	errNotHere   = errors.New("the transaction cannot be run beside an adjudicator")
+	errOutOfWork = errors.New("the rerun has used its allowance")
+)
+
+// Unprepared is the error with which a Rerun asks for slow work, such as compiling, to be done on another
+// goroutine before it is called again.
+type Unprepared struct{ Prepare func() }
+
+func (*Unprepared) Error() string { return "the program is not ready to be run" }
 
 // accepted is the backing of an attempt beside an adjudicator.
-type accepted struct{ source adjudicator.Source }
+type accepted struct {
+	source  adjudicator.Source
+	attempt *attempt
+	// allowed is in steps, and ownSteps are those that the attempt does not count itself.
+	allowed, ownSteps int
+}
 
-// NewRunner returns the function with which an adjudicator runs requests again.
+// NewRunner returns the function with which an adjudicator runs requests again. It goes by work alone,
+// so a node gives it to Watched.
 func NewRunner(rerun Rerun) adjudicator.Runner {
 	var (
 		a       attempt
@@ -32,17 +58,34 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		writes  []keys.Write
 		buf     []byte
 	)
-	return func(source adjudicator.Source, program []byte) ([]keys.Write, []byte, bool) {
-		backing.source = source
-		a.reset(&backing)
+	run := func(program []byte) (answer []byte, commit bool, err error) {
 		var name string
-		c := wire.Decoder(program)
-		if wire.String(&c, &name); c.Err() != nil || a.checkName(name) != nil {
-			return nil, nil, false
+		c := wire.Decoder(program[min(clientBytes, len(program)):])
+		if wire.String(&c, &name); c.Err() != nil {
+			return nil, false, errNotHere
 		}
-		answer, commit, err := rerun(&a, c.Buffer(), buf[:0])
-		if err != nil || len(answer)+a.writeBytes > maxRerunBytes || commit && a.claimName(name) != nil {
-			return nil, nil, false
+		if err := cmp.Or(backing.spend(len(program)/bytesPerStep), a.checkName(name)); err != nil {
+			return nil, false, err
+		}
+		answer, commit, err = rerun(&a, c.Buffer(), buf[:0])
+		if err == nil && len(answer)+a.writeBytes > maxRerunBytes {
+			err = errNotHere
+		}
+		if err == nil && commit {
+			err = a.claimName(name)
+		}
+		return answer, commit, err
+	}
+	return func(source adjudicator.Source, program []byte, allowed adjudicator.Allowance) adjudicator.Result {
+		backing = accepted{source: source, attempt: &a, allowed: int(allowed.Work / StepWork)}
+		a.reset(&backing)
+		answer, commit, err := run(program)
+		result := adjudicator.Result{
+			Work: time.Duration(min(a.steps+backing.ownSteps, backing.allowed)) * StepWork, Client: clientOf(program),
+		}
+		if err != nil {
+			result.Ending, result.Prepare = endingOf(err)
+			return result
 		}
 		for _, d := range a.relies {
 			source.Rely(d)
@@ -53,15 +96,35 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 				writes = append(writes, keys.Write{Op: r.op, Key: r.Key, Value: r.written})
 			}
 		}
-		return writes, answer, true
+		result.Writes, result.Answer = writes, answer
+		return result
 	}
 }
 
-// appendProgram appends what a Runner needs: the transaction's name, and then SQL's own program.
-func appendProgram(buf []byte, name string, program []byte) []byte {
-	c := wire.Encoder(buf)
-	wire.String(&c, &name)
+func endingOf(err error) (_ adjudicator.Ending, prepare func()) {
+	if unprepared, ok := errors.AsType[*Unprepared](err); ok {
+		return adjudicator.Unprepared, unprepared.Prepare
+	}
+	if errors.Is(err, errOutOfWork) {
+		return adjudicator.OutOfWork, nil
+	}
+	return adjudicator.NeedsGateway, nil
+}
+
+// appendProgram appends what a Runner needs: a hash of the role, the transaction's name, and then SQL's own program.
+func appendProgram(buf []byte, opts *Options, program []byte) []byte {
+	c := wire.Encoder(binary.LittleEndian.AppendUint16(buf, uint16(xxhash.Sum64String(opts.Role))))
+	wire.String(&c, &opts.Name)
 	return append(c.Buffer(), program...)
+}
+
+const clientBytes = 2
+
+func clientOf(program []byte) uint16 {
+	if len(program) < clientBytes {
+		return 0
+	}
+	return binary.LittleEndian.Uint16(program)
 }
 
 // rerunnable reports whether the attempt was small enough to be run again beside an adjudicator.
@@ -76,7 +139,7 @@ func (b *accepted) fill(rows []recent.Row) error {
 	for i := range rows {
 		rows[i].Value = b.source.Get(rows[i].Key)
 	}
-	return nil
+	return b.spend(stepsPerGet * len(rows))
 }
 
 func (b *accepted) fillWithin(rows []recent.Row, _ int) error { return b.fill(rows) }
@@ -94,12 +157,14 @@ func (b *accepted) peek(rows []recent.Row) error {
 }
 
 func (b *accepted) scan(q *store.Scan, filter []byte) (store.Page, error) {
-	return b.source.Scan(q, filter), nil
+	page := b.source.Scan(q, filter)
+	// Each row is then tried against the filter, whose length tells how much that takes.
+	return page, b.spend(stepsPerPage + len(page.Rows)*(stepsPerScanned+len(filter)/bytesPerStep))
 }
 
 func (b *accepted) proceed(steps int) error {
-	if steps > maxRerunSteps {
-		return errNotHere
+	if steps+b.ownSteps > b.allowed {
+		return errOutOfWork
 	}
 	return nil
 }
@@ -107,6 +172,11 @@ func (b *accepted) proceed(steps int) error {
 // A rerun's memory is bounded by its steps.
 func (b *accepted) reserve(int) error { return nil }
 func (b *accepted) release(int)       {}
+
+func (b *accepted) spend(steps int) error {
+	b.ownSteps += steps
+	return b.proceed(b.attempt.steps)
+}
 
 func (b *accepted) Changes(clock.Timestamp, int) ([]Commit, error) { return nil, errNotHere }
 func (b *accepted) Outcomes(...string) (Committed, error)          { return nil, errNotHere }

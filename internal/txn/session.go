@@ -309,7 +309,7 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 	answer, commit, err := s.runOrHandOver(program, attempt)
 	if s.handedOver = err == errTooFar; s.handedOver {
 		s.discardWrites()
-		s.program = appendProgram(s.program[:0], s.opts.Name, program)
+		s.program = appendProgram(s.program[:0], &s.opts, program)
 		s.request(Serializable, s.program).Stale = true
 		return s.decide(nil, summary)
 	}
@@ -334,7 +334,7 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 		// A round trip for a fresh snapshot is cheaper than having its reads checked.
 		return nil, errNeedFresh
 	case rerunnable:
-		s.program = appendProgram(s.program[:0], s.opts.Name, program)
+		s.program = appendProgram(s.program[:0], &s.opts, program)
 		program = s.program
 	case s.fresh:
 		isolation = s.opts.Isolation

@@ -85,9 +85,9 @@ type Tx interface {
 	Savepoint() Savepoint
 	RollbackTo(Savepoint)
 
-	// Step must be called for every turn of a loop and every row made or visited, and is cheap. It
-	// fails when the statement is cancelled, or when an attempt beside an adjudicator runs too long.
-	Step() error
+	// Step counts work in units of StepWork, and must be called every few dozen of them. It fails when the
+	// statement is cancelled, or when an attempt beside an adjudicator has used its allowance.
+	Step(n int) error
 
 	// Changes returns up to limit commits that wrote user tables, in order, with timestamps above
 	// after and not above a fresh snapshot. It stops early after a few megabytes, but returns none only
@@ -170,7 +170,8 @@ type Open interface {
 type Attempt func(tx Tx) (answer []byte, commit bool, err error)
 
 // Rerun runs a program on another node than the one that received it, as its Attempt would. It
-// appends the answer to buf. Rerun is the hottest path in the system, and must never block.
+// appends the answer to buf. Rerun is the hottest path in the system, and must never block:
+// see Unprepared.
 type Rerun func(tx Tx, program, buf []byte) (answer []byte, commit bool, err error)
 
 // Summary describes a finished transaction.

@@ -67,3 +67,17 @@ func seriesWork(args []value, digits int) int {
 	digits = min(digits+totalSize(args), maxMagnitude)
 	return 50 * digits * digits
 }
+
+// CastWork returns the estimate of a cast's work, or nil if that is small whatever the value.
+func CastWork(from, to typ) func(value) int {
+	switch {
+	case from.Len() >= 0 && from.Kind() != types.KindText:
+		return nil
+	case from.Kind() == types.KindNumeric || to.Kind() == types.KindNumeric:
+		// To change the base of a number takes the square of its length.
+		return func(v value) int { return 4*v.Size() + v.Size()*min(v.Size(), maxMagnitude)/256 }
+	case to.Kind() == types.KindJSON || to.IsArray():
+		return func(v value) int { return 32 * v.Size() }
+	}
+	return func(v value) int { return 2 * v.Size() }
+}

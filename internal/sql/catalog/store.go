@@ -42,6 +42,9 @@ func Guard(tx txn.Tx) error {
 // ErrMissing is the only error of Read that is not the Tx's own.
 var ErrMissing = errors.New("the database has a schema version but no catalog")
 
+// Clone returns a copy that outlives the attempt.
+func (s Stored) Clone() Stored { return Stored{s.Version, bytes.Clone(s.encoded)} }
+
 // Decode returns the catalog.
 func (s Stored) Decode() (*Catalog, error) { return Decode[Catalog](s.encoded) }
 

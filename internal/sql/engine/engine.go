@@ -66,25 +66,36 @@ func New() *Engine {
 func (e *Engine) Latest() *Schema { return e.latest.Load() }
 
 // schemaOf returns the schema of a transaction. As a rule that is one read, and one comparison.
-func (e *Engine) schemaOf(run *exec.Run) *Schema {
+func (e *Engine) schemaOf(run *exec.Run, compiledOnly bool) *Schema {
 	id := run.Get(keys.SchemaVersion, txn.Unchecked)
 	s := e.latest.Load()
 	if s.id == string(id) {
 		return s
 	}
 	if s = e.find(string(id)); s == nil {
-		s = e.load(run)
+		s = e.load(run, compiledOnly)
 	}
 	e.latest.Store(s)
 	return s
 }
 
-func (e *Engine) load(run *exec.Run) *Schema {
+func (e *Engine) load(run *exec.Run, compiledOnly bool) *Schema {
 	stored, err := catalog.Read(run.Tx)
 	if errors.Is(err, catalog.ErrMissing) {
 		fail.Raise(err)
 	}
 	run.Check(err)
+	if s := e.find(stored.Version); s != nil {
+		return s
+	}
+	if compiledOnly {
+		own := stored.Clone()
+		run.Check(&txn.Unprepared{Prepare: func() { _ = fail.Try(func() { e.decode(own) }) }})
+	}
+	return e.decode(stored)
+}
+
+func (e *Engine) decode(stored catalog.Stored) *Schema {
 	e.decoding.Lock()
 	defer e.decoding.Unlock()
 	if s := e.find(stored.Version); s != nil {

@@ -33,6 +33,9 @@ func (t Tag) Append(dst []byte) []byte {
 type Executor struct {
 	// SmallBuildsOnly makes an Online plan fail with ErrLarge rather than read a large table.
 	SmallBuildsOnly bool
+	// CompiledOnly ends an attempt with txn.Unprepared rather than decode a catalog or plan a statement,
+	// which cannot be metered.
+	CompiledOnly bool
 
 	engine *Engine
 	schema *Schema
@@ -51,7 +54,7 @@ func (x *Executor) Begin(tx txn.Tx, env Env) (err error) {
 	defer fail.Catch(&err)
 	x.run.Start(tx, env)
 	x.relied = nil
-	x.use(x.engine.schemaOf(&x.run))
+	x.use(x.engine.schemaOf(&x.run, x.CompiledOnly))
 	return nil
 }
 
@@ -83,13 +86,37 @@ func (x *Executor) refuse(code pgerr.Code, format string, args ...any) {
 // plan is an answer too, and any schema change might mend it.
 func (x *Executor) Plan(q *Query) (p *Plan, err error) {
 	defer fail.Catch(&err)
-	if p, err = x.schema.Plan(q); err != nil {
+	if x.CompiledOnly {
+		p, err = x.compiled(q)
+	} else {
+		p, err = x.schema.Plan(q)
+	}
+	if err != nil {
 		x.run.RelyOnCatalog()
 		return nil, err
 	}
 	x.relyOn(p)
 	return p, nil
 }
+
+func (x *Executor) compiled(q *Query) (*Plan, error) {
+	schema := x.schema
+	if p := schema.ready(q); p != nil {
+		return p, nil
+	}
+	if f := q.failed.Load(); f != nil && f.schema == schema {
+		return nil, f.err
+	}
+	x.run.Check(&txn.Unprepared{Prepare: func() {
+		if _, err := schema.Plan(q); err != nil && pgerr.From(err).Code != pgerr.Overloaded {
+			q.failed.Store(&failure{schema, err})
+		}
+	}})
+	return nil, nil
+}
+
+// Spend counts work that the caller does for a statement, in about nanoseconds. It may raise the Tx's error.
+func (x *Executor) Spend(work int) { x.run.Spend(work) }
 
 func (x *Executor) relyOn(p *Plan) {
 	switch {

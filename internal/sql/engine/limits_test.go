@@ -18,11 +18,15 @@ type impatient struct {
 	steps int
 }
 
-func (tx *impatient) Step() error {
-	if tx.steps++; tx.steps == 10_000 {
+func (tx *impatient) Step(n int) error {
+	if tx.steps += n; tx.steps >= 10_000 {
 		return errImpatient
 	}
 	return nil
+}
+
+func nested(before, middle, after string, levels int) string {
+	return strings.Repeat(before, levels) + middle + strings.Repeat(after, levels)
 }
 
 func TestEndlessWorkIsStoppedAndCannotCatchIt(t *testing.T) {
@@ -52,11 +56,26 @@ func TestEndlessWorkIsStoppedAndCannotCatchIt(t *testing.T) {
 		"SELECT '' ~ repeat('x{1000}', 100)",
 		"SELECT btrim(repeat('é', 3000), repeat('ü', 1000) || 'é')",
 		"SELECT count(*) FROM generate_series(1, 1e18::bigint)",
+		// The rest have too few rows to be stopped for those.
+		"SELECT count(*) FROM generate_series(1, 3000) g WHERE " + nested("(", "g > 0", ") BETWEEN true AND true", 17),
+		"SELECT count(*) FROM generate_series(1, 1000) g WHERE " + nested("", "g", "+g", 1000) + " > 0",
+		"SELECT count(*) FROM generate_series(1, 1000) g WHERE " + nested("", "g > 0", " AND g > 0", 1000),
+		"SELECT count(*) FROM generate_series(1, 1000) g WHERE " + nested("(SELECT ", "g > 0", ")", 100),
+		"SELECT CASE g " + strings.Repeat("WHEN 0 THEN 1 ", 1000) + "END FROM generate_series(1, 1000) g",
+		"SELECT " + nested("", "g", ", g", 1000) + " FROM generate_series(1, 1000) g",
+		"SELECT " + nested("", "sum(g", "+g", 1000) + ") FROM generate_series(1, 1000) g",
+		"SELECT g < ANY ('{0" + strings.Repeat(",0", 1000) + "}') FROM generate_series(1, 1000) g",
+		"SELECT (" + nested("", "SELECT g WHERE g < 0", " UNION ALL SELECT g WHERE g < 0", 100) + ") FROM generate_series(1, 1000) g",
+		"SELECT (repeat('1', 9000) || g)::numeric IS NULL FROM generate_series(1, 10) g",
+		"SELECT ('[' || repeat('0,', 2000) || g || ']')::jsonb IS NULL FROM generate_series(1, 20) g",
+		"DO 'DECLARE v text := (SELECT s FROM wide); BEGIN PERFORM max(v) FROM generate_series(1, 100) i; END'",
+		"DO 'DECLARE v int; BEGIN FOR i IN 1..1000 LOOP " + strings.Repeat("v := i;", 1000) + " END LOOP; END'",
+		"DO 'BEGIN FOR i IN 1..2000 LOOP BEGIN PERFORM 1 / (i - i); EXCEPTION WHEN OTHERS THEN END; END LOOP; END'",
 		"WITH RECURSIVE r AS (SELECT 1 UNION ALL SELECT * FROM r) SELECT count(*) FROM r",
 		"WITH v AS (VALUES (1), (2), (3), (4)) SELECT count(*) FROM v a, v b, v c, v d, v e, v f, v g, v h, v i, v j, v k, v l, v m, v n",
 	} {
 		if _, err := db.runIn(&impatient{Tx: db.begin(txn.Serializable)}, sql); !errors.Is(err, errImpatient) {
-			t.Errorf("%s: got %v", sql, err)
+			t.Errorf("%.200s: got %v", sql, err)
 		}
 	}
 }
@@ -74,7 +93,9 @@ func TestLimits(t *testing.T) {
 		{"SELECT down(1000)", ""},
 		{"SELECT down(-1)", "54001"},
 		{"SELECT tall(1)", "54001"},
-		{"SELECT " + strings.Repeat("(", 60) + "(random() > 0)" + strings.Repeat(" BETWEEN false AND true)", 60), "54001"},
+		{"SELECT " + strings.Repeat("(", 60) + "(random() > 0)" + strings.Repeat(" BETWEEN false AND true)", 60), ""},
+		{"SELECT " + nested("(", "random() > 0", ", 1) < (true, 2)", 60), ""},
+		{"SELECT " + nested("(", "random() > 0", ", 1) IN ((true, 1), (false, 2))", 60), ""},
 		{"SELECT 1" + strings.Repeat(", 1", 2000), "54011"},
 		{strings.Repeat("WITH RECURSIVE r AS (SELECT 1 UNION (", 40) + "SELECT 1" + strings.Repeat(")) SELECT * FROM r", 40), "54001"},
 		{"DO '" + strings.Repeat("BEGIN ", 5000) + "'", "54000"},

@@ -63,6 +63,14 @@ type Query struct {
 	plans [2]atomic.Pointer[fitted]
 	// planning makes those who meet a new schema together wait for one compilation.
 	planning sync.Mutex
+	// failed is kept only for executors that may not plan.
+	failed atomic.Pointer[failure]
+}
+
+// failure is why a query has no plan for a schema.
+type failure struct {
+	schema *Schema
+	err    error
 }
 
 // fitted is a plan, and a schema for which it is known to be good.
@@ -78,24 +86,37 @@ func NewQuery(statement *parse.Statement, params []types.Type) *Query {
 
 // Plan returns a query's plan, for a guess. An answer may rest only on Executor.Plan.
 func (s *Schema) Plan(q *Query) (*Plan, error) {
-	if p := q.planned(s); p != nil {
+	if p := s.ready(q); p != nil {
 		return p, nil
 	}
 	q.planning.Lock()
 	defer q.planning.Unlock()
-	if p := q.planned(s); p != nil {
+	if p := s.ready(q); p != nil {
 		return p, nil
 	}
-	p := q.undisturbed(s)
+	p := &Plan{schema: s, unit: plan.NewUnit(s.Schema)}
+	if err := fail.Try(func() { p.compile(q) }); err != nil {
+		return nil, err
+	}
+	q.keep(s, p)
+	return p, nil
+}
+
+// ready returns a query's plan if that needs no compiling, and otherwise nil.
+func (s *Schema) ready(q *Query) *Plan {
+	p := q.planned(s)
 	if p == nil {
-		p = &Plan{schema: s, unit: plan.NewUnit(s.Schema)}
-		if err := fail.Try(func() { p.compile(q) }); err != nil {
-			return nil, err
+		if p = q.undisturbed(s); p != nil {
+			q.keep(s, p)
 		}
 	}
-	q.plans[1].Store(q.plans[0].Load())
-	q.plans[0].Store(&fitted{s, p})
-	return p, nil
+	return p
+}
+
+func (q *Query) keep(s *Schema, p *Plan) {
+	if last := q.plans[0].Swap(&fitted{s, p}); last != nil && last.schema != s {
+		q.plans[1].Store(last)
+	}
 }
 
 func (q *Query) planned(schema *Schema) *Plan {

@@ -29,7 +29,7 @@ func (r *replayTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 func (r *replayTx) Write(keys.Op, keys.Key, []byte) error { r.writes++; return nil }
 func (r *replayTx) Prefetches() bool                      { return r.gateway }
 func (r *replayTx) Prefetch(list []keys.Key) error        { r.prefetched += len(list); return nil }
-func (r *replayTx) Step() error                           { return nil }
+func (r *replayTx) Step(int) error                        { return nil }
 func (r *replayTx) Rely([]keys.Definition)                {}
 
 type lastValue struct{ types.Value }

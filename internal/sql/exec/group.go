@@ -11,6 +11,9 @@ import (
 // accumulatorBytes estimates the state of one aggregate in one group.
 const accumulatorBytes = 96
 
+// aggregateWork is that of adding a small value to one.
+const aggregateWork = 32
+
 // Aggregate is one call of an aggregate function.
 type Aggregate struct {
 	Func *builtin.Func
@@ -64,6 +67,7 @@ func (g *Group) Apply(layout *Layout, input Source) Source {
 		fill := input(func(f *Frame) bool {
 			s := f.State[state].(*groups)
 			n, more := g.find(f, s, next)
+			f.Spend(aggregateWork * len(g.Aggregates))
 			for i := 0; more && i < len(g.Aggregates); i++ {
 				g.Aggregates[i].add(f, s, &s.accumulators[n*len(g.Aggregates)+i])
 			}
@@ -151,6 +155,7 @@ func (a *Aggregate) add(f *Frame, s *groups, state *accumulator) {
 	var args []types.Value
 	for i, e := range a.Inputs {
 		f.Slots[a.Scratch[i]] = e(f)
+		f.Handle(f.Slots[a.Scratch[i]].Size())
 	}
 	if n := len(a.Func.Args); n > 0 {
 		args = f.Slots[a.Scratch[0]:][:n]
@@ -176,5 +181,5 @@ func (a *Aggregate) result(f *Frame, state *accumulator) types.Value {
 		w.rows.reset(f)
 		f.charge(-w.seen.bytes)
 	}
-	return fail.Must(state.Result())
+	return f.Made(fail.Must(state.Result()))
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
@@ -69,7 +70,10 @@ func Values(first int, rows [][]Expr) Source {
 func Concat(a, b Source) Source {
 	return func(next Step) Step {
 		first, second := a(next), b(next)
-		return func(f *Frame) bool { return first(f) && second(f) }
+		return func(f *Frame) bool {
+			f.Tick()
+			return first(f) && second(f)
+		}
 	}
 }
 
@@ -199,6 +203,7 @@ func (b *buffer) row(i int) []types.Value { return b.values[i*len(b.slots):][:le
 
 // load puts a row back in its slots.
 func (b *buffer) load(f *Frame, i int) {
+	f.Spend(2 * len(b.slots))
 	for j, v := range b.row(i) {
 		f.Slots[b.slots[j]] = v
 	}
@@ -312,7 +317,7 @@ func (s *Shared) Rows(first int) Source {
 			s.Fill(f)
 			b := f.State[s.state].(*buffer)
 			for i := range b.rows {
-				f.Tick()
+				f.Spend(builtin.TickWork + len(b.slots))
 				copy(f.Slots[first:], b.row(i))
 				if !next(f) {
 					return false
@@ -337,7 +342,7 @@ func (r Recursion) Previous(first int) Source {
 		return func(f *Frame) bool {
 			b := &f.State[r.state].(*rounds).previous
 			for i := range b.rows {
-				f.Tick()
+				f.Spend(builtin.TickWork + len(b.slots))
 				copy(f.Slots[first:], b.row(i))
 				if !next(f) {
 					return false

@@ -110,8 +110,10 @@ type Run struct {
 	// Pool counts the bytes that the node's statements have reserved.
 	Pool *atomic.Int64
 
-	frames           []*Frame
-	depth            int
+	frames []*Frame
+	depth  int
+	// unreported is the work that the Tx has yet to be told of.
+	unreported       int
 	memory, reserved int
 	// made and heapBefore belong to Made.
 	made, heapBefore int
@@ -126,6 +128,7 @@ type Run struct {
 // Start binds the Run to an attempt.
 func (r *Run) Start(tx txn.Tx, env Env) {
 	r.Tx, r.Env, r.Builtin, r.TxErr, r.lastRowTime = tx, env, env, nil, 0
+	r.unreported = 0
 	if r.Spender == nil {
 		r.Spender = r.Spend
 	}
@@ -171,6 +174,7 @@ type Frame struct {
 
 // Push returns a frame whose slots are all NULL.
 func (r *Run) Push(layout *Layout) *Frame {
+	r.Spend(layout.Slots + layout.States)
 	stack := 0
 	if r.depth > 0 {
 		if stack = r.frames[r.depth-1].stack + frameHeight + layout.Height + layout.Slots/16; stack > maxStack {
@@ -275,11 +279,9 @@ func (r *Run) Check(err error) {
 	}
 }
 
-// Tick is called in every loop, so that a statement can be stopped.
-func (r *Run) Tick() { r.Check(r.Tx.Step()) }
-
 // Get returns a key's value, or nil.
 func (r *Run) Get(key keys.Key, mode txn.ReadMode) []byte {
+	r.Spend(builtin.TickWork + len(key))
 	value, err := r.Tx.Get(key, mode)
 	r.Check(err)
 	return value
@@ -289,7 +291,10 @@ func (r *Run) Get(key keys.Key, mode txn.ReadMode) []byte {
 func (r *Run) RelyOnCatalog() { r.Get(keys.SchemaVersion, txn.Guard) }
 
 // Write buffers a write.
-func (r *Run) Write(op keys.Op, key keys.Key, value []byte) { r.Check(r.Tx.Write(op, key, value)) }
+func (r *Run) Write(op keys.Op, key keys.Key, value []byte) {
+	r.Spend(writeWork + len(key) + len(value))
+	r.Check(r.Tx.Write(op, key, value))
+}
 
 // Put writes a key that may or may not exist.
 func (r *Run) Put(key keys.Key, value []byte) {
@@ -312,6 +317,7 @@ func (r *Run) Prefetch(list []keys.Key) {
 func (r *Run) Scan(span keys.Span, opts txn.ScanOptions, visit func(key keys.Key, value []byte) bool) bool {
 	var raised error
 	more := true
+	r.Spend(scanWork)
 	r.Check(r.Tx.Scan(span, opts, func(key keys.Key, value []byte) (bool, error) {
 		defer fail.Catch(&raised)
 		r.Tick()

@@ -36,11 +36,9 @@ func (b *buffer) sorted(f *Frame, by []SortKey) []int32 {
 	for i := range order {
 		order[i] = int32(i)
 	}
-	comparisons := 0
+	comparisonWork := 16*len(by) + b.bytes/(16*b.rows+1)
 	slices.SortFunc(order, func(i, j int32) int {
-		if comparisons++; comparisons%64 == 0 {
-			f.Tick()
-		}
+		f.Spend(comparisonWork)
 		if c := compareRows(b.row(int(i)), b.row(int(j)), by); c != 0 {
 			return c
 		}

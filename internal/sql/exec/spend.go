@@ -7,15 +7,19 @@ import (
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
 )
 
-// One call of a built-in function can take as long as millions of rows, and cannot be stopped. So it
-// is paid for in Ticks beforehand, which lets an adjudicator give the attempt back before it is stalled.
+// All work is counted, in about nanoseconds, so that a statement can be cancelled, and an adjudicator can give
+// a rerun back before it is stalled. What cannot be stopped, such as one call of a built-in function, is
+// paid for beforehand.
 const (
-	// maxWork is in the units of builtin.Func.Work.
-	maxWork    = 1 << 33
-	maxTicks   = 1 << 16
-	smallValue = 512
+	// maxWork bounds one call.
+	maxWork = 1 << 33
+	// reportEvery is how much work is done between calls of Tx.Step.
+	reportEvery         = 64 * builtin.TickWork
+	writeWork, scanWork = 256, 1024
+	smallValue          = 512
 
 	// heapCheck is how many bytes of values a statement makes between looks at the heap.
 	heapCheck = 128 << 20
@@ -23,14 +27,24 @@ const (
 	largeValue = 64 << 10
 )
 
-// Spend comes before a call that takes about this much work.
+// Tick is called in every turn of a loop, and for every row that is made or visited.
+func (r *Run) Tick() { r.Spend(builtin.TickWork) }
+
+// Spend comes before about this much work.
 func (r *Run) Spend(work int) {
+	if r.unreported += work; uint(r.unreported) >= reportEvery {
+		r.report()
+	}
+}
+
+func (r *Run) report() {
+	// An estimate from arguments that the call will refuse may be negative.
+	work := max(r.unreported, 0)
+	r.unreported = 0
 	if work > maxWork {
 		fail.With(pgerr.LimitExceeded, "one call of a function could take %d steps, and the limit is %d; use smaller values", work, maxWork)
 	}
-	for range min(work/builtin.TickWork, maxTicks) {
-		r.Tick()
-	}
+	r.Check(r.Tx.Step(work / int(txn.StepWork)))
 }
 
 // Handle comes with decoding, comparing or keeping this many bytes. A row's own Tick pays for a small one.
@@ -47,10 +61,10 @@ func (r *Run) Handle(bytes int) {
 // answer for the growth of the live heap.
 func (r *Run) Made(v types.Value) types.Value {
 	size := v.Size()
+	r.Handle(size)
 	if size < largeValue {
 		return v
 	}
-	r.Spend(size)
 	if r.made += size; r.made >= heapCheck {
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		metrics.Read(live)

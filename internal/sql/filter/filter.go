@@ -17,10 +17,11 @@ import (
 )
 
 const (
-	// MaxBytes bounds a filter, and so the work of testing a row beside an adjudicator.
+	// MaxBytes bounds a filter.
 	MaxBytes = 8 << 10
-	// maxLikeWork bounds the product of the lengths of a text and of a pattern that is tried on it.
-	maxLikeWork = 1 << 16
+	// maxWork bounds the test of one row, in about nanoseconds, since an adjudicator tries filters on the
+	// writes of others. A row that would take more is in doubt.
+	maxWork, termWork = 8 << 10, 16
 )
 
 // Op is what a Term tests.
@@ -80,14 +81,20 @@ func Compile(filter []byte) txn.Match {
 	if len(filter) > MaxBytes {
 		return nil
 	}
-	match, rest := compile(filter)
-	if len(rest) > 0 {
+	c, rest := compile(filter)
+	if c == nil || len(rest) > 0 {
 		return nil
 	}
-	return match
+	return func(key keys.Key, value []byte) bool {
+		matches, _ := c(key, value, maxWork)
+		return matches
+	}
 }
 
-func compile(src []byte) (match txn.Match, rest []byte) {
+// condition tests a row within the work that is allowed, and returns how much is left.
+type condition func(key keys.Key, value []byte, allowed int) (matches bool, left int)
+
+func compile(src []byte) (c condition, rest []byte) {
 	if len(src) == 0 {
 		return nil, nil
 	}
@@ -104,32 +111,40 @@ func compile(src []byte) (match txn.Match, rest []byte) {
 	if err != nil || test == nil {
 		return nil, nil
 	}
-	return func(key keys.Key, value []byte) bool {
+	patternBytes := 0
+	if op == Like || op == NotLike {
+		patternBytes = len(operand.Text())
+	}
+	return func(key keys.Key, value []byte, allowed int) (bool, int) {
+		if allowed -= termWork + column.Work(key, value); allowed < 0 {
+			return true, allowed
+		}
 		v, ok := column.Read(key, value)
-		return !ok || test(v)
+		allowed -= len(v.Text()) * patternBytes
+		return !ok || allowed < 0 || test(v), allowed
 	}, rest
 }
 
 // compileList compiles terms, of which the first that gives the decisive answer settles it.
-func compileList(src []byte, decisive bool) (match txn.Match, rest []byte) {
+func compileList(src []byte, decisive bool) (c condition, rest []byte) {
 	count, n := binary.Uvarint(src)
 	if n <= 0 {
 		return nil, nil
 	}
-	var terms []txn.Match
+	var terms []condition
 	for src = src[n:]; count > 0; count-- {
-		if match, src = compile(src); match == nil {
+		if c, src = compile(src); c == nil {
 			return nil, nil
 		}
-		terms = append(terms, match)
+		terms = append(terms, c)
 	}
-	return func(key keys.Key, value []byte) bool {
+	return func(key keys.Key, value []byte, allowed int) (matches bool, left int) {
 		for _, term := range terms {
-			if term(key, value) == decisive {
-				return decisive
+			if matches, allowed = term(key, value, allowed); matches == decisive || allowed < 0 {
+				return matches || allowed < 0, allowed
 			}
 		}
-		return !decisive
+		return !decisive, allowed
 	}, src
 }
 
@@ -158,9 +173,6 @@ func testOf(op Op, operand types.Value) func(types.Value) bool {
 }
 
 func mayBeLike(text, pattern string, wanted bool) bool {
-	if len(text)*len(pattern) > maxLikeWork {
-		return true
-	}
 	matched, err := builtin.Like(text, pattern)
 	return err != nil || matched == wanted
 }

@@ -281,6 +281,9 @@ func (u *Unit) callRows(c *call) *query {
 			if !ok {
 				return true
 			}
+			if c.builtin.Work != nil {
+				f.Spend(c.builtin.Work(args))
+			}
 			if c.builtin.Meter != nil {
 				c.builtin.Meter(args, f.Spender)
 			}

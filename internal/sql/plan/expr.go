@@ -52,6 +52,8 @@ type expr struct {
 	mutable, volatile bool
 	// size counts the nodes below, and those that are shared as often as they are evaluated.
 	size int
+	// debt counts those whose work eval does not pay for: see meter.go.
+	debt int
 	// fields is set on the text of a function's several results.
 	fields []Column
 	// syntax is set on conditions, for EXPLAIN.
@@ -87,8 +89,9 @@ func compose(op string, t types.Type, eval exec.Expr, args ...*expr) *expr {
 	e := &expr{op: op, typ: t, eval: eval, args: args, refs: refsOf(args), liftedIn: liftedIn(args)}
 	for _, arg := range args {
 		e.mutable, e.volatile = e.mutable || arg.mutable, e.volatile || arg.volatile
-		e.size += 1 + arg.size
+		e.size, e.debt = e.size+1+arg.size, e.debt+arg.debt
 	}
+	e.eval, e.debt = owe(eval, e.debt, len(args))
 	requireSimple(e.size)
 	return e
 }
@@ -104,8 +107,9 @@ func refsOf(list []*expr) slots {
 
 func evalsOf(list []*expr) []exec.Expr {
 	evals := make([]exec.Expr, len(list))
+	debt := 0
 	for i, e := range list {
-		evals[i] = e.eval
+		evals[i], debt = owe(e.eval, debt, 1+e.debt)
 	}
 	return evals
 }
@@ -310,11 +314,14 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 			fail.Raise(err)
 		}
 	}
-	arg, convert := e.eval, conversion.Convert
+	arg, convert, work := e.eval, conversion.Convert, builtin.CastWork(e.typ, to)
 	cast := compose("cast", to, func(f *exec.Frame) types.Value {
 		v := arg(f)
 		if v.IsNull() {
 			return v
+		}
+		if work != nil {
+			f.Spend(work(v))
 		}
 		return f.Made(fail.Must(convert(f.Builtin, v)))
 	}, e)

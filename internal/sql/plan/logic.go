@@ -285,18 +285,21 @@ func (u *Unit) arrayExpr(n *pg.A_ArrayExpr, s *scope) *expr {
 }
 
 func arrayOf(t types.Type, elems []*expr) *expr {
+	if allConstant(elems) {
+		values := make([]types.Value, len(elems))
+		for i, e := range elems {
+			values[i] = e.value
+		}
+		return constantExpr(types.NewArray(values), t)
+	}
 	evals := evalsOf(elems)
-	eval := func(f *exec.Frame) types.Value {
+	return compose("array", t, func(f *exec.Frame) types.Value {
 		values := make([]types.Value, len(evals))
 		for i, e := range evals {
 			values[i] = e(f)
 		}
 		return types.NewArray(values)
-	}
-	if allConstant(elems) {
-		return constantExpr(eval(nil), t)
-	}
-	return compose("array", t, eval, elems...)
+	}, elems...)
 }
 
 func (u *Unit) subscript(n *pg.A_Indirection, s *scope) *expr {

@@ -46,7 +46,11 @@ func (u *Unit) operatorExpr(n *pg.A_Expr, s *scope) *expr {
 		arg := u.expr(n.Rexpr, s)
 		return u.apply(u.resolveOperator(op, types.Type{}, arg.typ, n.Location), arg)
 	}
-	return u.compareRows(op, u.row(n.Lexpr, s), u.row(n.Rexpr, s), n.Location)
+	left, right := u.row(n.Lexpr, s), u.row(n.Rexpr, s)
+	if len(left) == 1 {
+		return u.compareRows(op, left, right, n.Location)
+	}
+	return u.repeating(func() *expr { return u.compareRows(op, left, right, n.Location) }, left, right)
 }
 
 func (u *Unit) resolveOperator(op string, left, right types.Type, location int32) *builtin.Func {
@@ -126,6 +130,10 @@ func (u *Unit) compareRows(op string, left, right []*expr, location int32) *expr
 func (u *Unit) between(n *pg.A_Expr, s *scope) *expr {
 	ends := n.Rexpr.GetList().Items
 	x, low, high := u.row(n.Lexpr, s), u.row(ends[0], s), u.row(ends[1], s)
+	return u.repeating(func() *expr { return u.inRange(n, x, low, high) }, x, low, high)
+}
+
+func (u *Unit) inRange(n *pg.A_Expr, x, low, high []*expr) *expr {
 	inside := func(low, high []*expr) *expr {
 		return and(u.compareRows(">=", x, low, n.Location), u.compareRows("<=", x, high, n.Location))
 	}
@@ -199,11 +207,13 @@ func (u *Unit) inList(n *pg.A_Expr, s *scope) *expr {
 		}
 		e = u.quantified("=", left[0], arrayOf(fail.Must(types.ArrayOf(common.Base())), values), true, n.Location)
 	} else {
-		tests := make([]*expr, len(rows))
-		for i, row := range rows {
-			tests[i] = u.compareRows("=", left, row, n.Location)
-		}
-		e = or(tests...)
+		e = u.repeating(func() *expr {
+			tests := make([]*expr, len(rows))
+			for i, row := range rows {
+				tests[i] = u.compareRows("=", left, row, n.Location)
+			}
+			return or(tests...)
+		}, left)
 	}
 	if lastName(n.Name) == "<>" {
 		return negate(e)
@@ -238,6 +248,7 @@ func (u *Unit) quantified(op string, left, array *expr, isAny bool, location int
 		}
 		result := types.NewBool(!isAny)
 		for _, f.Slots[slot] = range list.Array() {
+			f.Spend(3 * nodeWork)
 			if v := test.eval(f); v.IsNull() {
 				result = v
 			} else if v.Bool() == isAny {
@@ -252,7 +263,7 @@ func (u *Unit) quantified(op string, left, array *expr, isAny bool, location int
 		}
 		e.kind = membership
 		if array.kind == constant && !array.value.IsNull() && len(array.value.Array()) > shortList {
-			e.eval = search(left.eval, array.value.Array())
+			e.eval = paying(search(handled(left.eval), array.value.Array()), payEvery*nodeWork)
 		}
 	}
 	return e

@@ -22,6 +22,9 @@ import (
 // maxNesting bounds the depth of blocks, loops and branches.
 const maxNesting = 200
 
+// These are the work of a statement or a test, beside what its SQL counts, and of raising or catching an error.
+const statementWork, raiseWork = 32, 1024
+
 // signal says where control goes after a statement. Each block and loop has signals of its own.
 type signal int
 
@@ -152,6 +155,7 @@ func sequence(actions []action) action {
 	}
 	return func(f *exec.Frame) signal {
 		for _, a := range actions {
+			f.Spend(statementWork)
 			if s := a(f); s != proceed {
 				return s
 			}

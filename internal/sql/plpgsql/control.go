@@ -115,6 +115,7 @@ type branch struct {
 func choose(branches []branch, otherwise action) action {
 	return func(f *exec.Frame) signal {
 		for i := range branches {
+			f.Spend(statementWork)
 			if branches[i].test(f).Bool() {
 				return branches[i].body(f)
 			}

@@ -104,6 +104,7 @@ func (c *compiler) raise() action {
 			e.Message = cmp.Or(e.Message, string(e.Code))
 		}
 		e.Code = codeOf(string(e.Code))
+		f.Spend(raiseWork + len(e.Message) + len(e.Detail) + len(e.Hint))
 		switch severity {
 		case "EXCEPTION":
 			fail.Raise(&e)
@@ -230,6 +231,7 @@ func (c *compiler) handlers(body action) action {
 		}
 		f.Tx.RollbackTo(savepoint)
 		f.Unwind(mark)
+		f.Spend(raiseWork)
 		for j, part := range partsOf(e) {
 			f.Slots[b.caught+j] = types.NewText(*part)
 		}

@@ -33,8 +33,9 @@ type Engine struct {
 	// bare has an empty catalog for ever. It runs the queries that are answered locally.
 	bare        *engine.Engine
 	bareRunners sync.Pool
-	statements  statementCache
-	buffered    atomic.Int64
+	// Reruns have statements of their own, so that they never wait for a session.
+	statements, rerunStatements statementCache
+	buffered                    atomic.Int64
 }
 
 // NewEngine returns the SQL engine of a node.
@@ -45,15 +46,19 @@ func NewEngine() *Engine {
 	return e
 }
 
-// NewRerun returns a txn.Rerun for one goroutine at a time. It has its own cache of statements, so
-// that it never waits for a session.
+// NewRerun returns a txn.Rerun for one goroutine at a time.
 func (e *Engine) NewRerun() txn.Rerun {
-	r, decoder := newRunner(e.sql), &programDecoder{engine: e.sql}
+	r, decoder := newRunner(e.sql), &programDecoder{engine: e.sql, statements: &e.rerunStatements}
 	return func(tx txn.Tx, program, buf []byte) (answer []byte, commit bool, err error) {
 		p, ok := decoder.decode(program)
-		if !ok {
+		switch {
+		case len(decoder.unknown) > 0:
+			return nil, false, decoder.unprepared()
+		case !ok:
 			return appendRecord(buf, recordNeedsGateway, ""), false, nil
 		}
+		// What follows a schema change is planned for a catalog that only this attempt has.
+		r.x.CompiledOnly = !p.alters
 		return r.attempt(tx, p, buf)
 	}
 }

@@ -151,6 +151,9 @@ func (r *runner) plan() (*engine.Plan, error) {
 	case r.session == nil:
 		// The literals come with the op that executes the statement.
 		plan, err := r.x.Plan(o.statement.query)
+		if err != nil && r.fromTx(err) {
+			return nil, err
+		}
 		if err != nil || plan.NeedsValues {
 			return nil, r.stray()
 		}

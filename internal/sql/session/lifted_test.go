@@ -1,8 +1,6 @@
 package session
 
 import (
-	"fmt"
-	"runtime"
 	"strings"
 	"testing"
 
@@ -17,12 +15,17 @@ type watched struct {
 	out      *transcript
 	program  string
 	sentBack bool
+	// prepared counts the times that the adjudicator has asked for something to be compiled aside.
+	prepared int
 }
 
 func watch(t *testing.T) *watched {
 	w, rerun := new(watched), NewEngine().NewRerun()
 	w.Session, w.out = start(t, txntest.New(txntest.Options{Rerun: func(tx txn.Tx, program, buf []byte) ([]byte, bool, error) {
 		answer, commit, err := rerun(tx, program, buf)
+		if _, ok := err.(*txn.Unprepared); ok {
+			w.prepared++
+		}
 		kind, _, _ := nextRecord(answer)
 		w.program, w.sentBack = string(program), kind == recordNeedsGateway
 		return answer, commit, err
@@ -50,19 +53,22 @@ func TestLiteralsTravelBesideATemplateUnlessThePlanNeedsThem(t *testing.T) {
 	}
 }
 
-func TestAdjudicatorParsesLongStatementsAside(t *testing.T) {
+func TestAdjudicatorCompilesNothingWhileOthersWait(t *testing.T) {
 	w := watch(t)
-	update := func(i int) {
-		w.Query(fmt.Appendf(nil, "UPDATE a SET n = %d WHERE %s true", i, strings.Repeat("n = id AND ", maxParsed/10)))
-		w.out.expect(t, "UPDATE 0, I")
-	}
-	if update(0); !w.sentBack {
-		t.Fatal("the adjudicator parsed a long statement while others waited")
-	}
-	for i := 1; w.sentBack; i++ {
-		if runtime.Gosched(); i == 1e6 {
-			t.Fatal("the adjudicator never learnt the statement")
+	for _, c := range []struct {
+		query    string
+		compiles bool
+	}{
+		{"UPDATE a SET n = 1; DELETE FROM a WHERE id = 1", true},
+		{"UPDATE a SET n = 2; DELETE FROM a WHERE id = 2", false},
+		{"ALTER TABLE a ADD COLUMN more int", true},
+		{"UPDATE a SET n = 3; DELETE FROM a WHERE id = 3", true},
+		{"UPDATE a SET n = 4; DELETE FROM a WHERE id = 4", false},
+		{"UPDATE a SET missing = n", true},
+	} {
+		w.prepared = 0
+		if w.Query([]byte(c.query)); w.prepared > 0 != c.compiles || w.sentBack {
+			t.Errorf("%s: prepared aside %d times; sent back: %v", c.query, w.prepared, w.sentBack)
 		}
-		update(i)
 	}
 }

@@ -91,4 +91,4 @@ func (noDatabase) Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool,
 	return nil
 }
 
-func (d noDatabase) Step() error { return context.Cause(d.ctx) }
+func (d noDatabase) Step(int) error { return context.Cause(d.ctx) }

@@ -4,16 +4,18 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
 )
 
-// maxProgram is the largest program that is offered to an adjudicator, which may have to parse it.
+// maxProgram is the largest program that is offered to an adjudicator.
 const maxProgram = 128 << 10
 
 // program is the statements of a transaction that have yet to run, with all that they depend on.
@@ -21,6 +23,8 @@ type program struct {
 	ops []op
 	// commit is false for a transaction that ends in ROLLBACK.
 	commit bool
+	// alters is set on a decoded program that has a schema change.
+	alters bool
 	// mayBuildOnline says that its one statement is to be made in steps, if its table is large. It
 	// stays with the gateway, since a rerun that finds many rows is sent back anyway.
 	mayBuildOnline bool
@@ -222,10 +226,7 @@ func (o *op) encode(dst []byte, previous *statement) []byte {
 		dst = appendString(dst, o.argsBy.key)
 	}
 	if o.kind == opExecute {
-		dst = appendString(dst, []byte(o.args))
-	}
-	if o.loads() {
-		dst = appendString(dst, o.copyData)
+		dst = appendString(appendString(dst, []byte(o.args)), o.copyData)
 	}
 	return dst
 }
@@ -236,13 +237,11 @@ const maxIdentities = 4096
 // programDecoder decodes without allocating, once it has met a program's statements and identity.
 type programDecoder struct {
 	program    program
-	statements statementCache
+	engine     *engine.Engine
+	statements *statementCache
 	identities map[string]*identity
-	// allowance is how much more new text the present program may have.
-	allowance int
-	// engine and learning serve to compile one long statement at a time, on another goroutine.
-	engine   *engine.Engine
-	learning atomic.Bool
+	// unknown has the keys of the program's statements that have yet to be parsed.
+	unknown [][]byte
 }
 
 // decode returns a program that is valid until the next call, and while encoded does not change.
@@ -259,10 +258,7 @@ func (d *programDecoder) decode(encoded []byte) (*program, bool) {
 	if p.hasSeed {
 		copy(p.seed[:], r.take(uint64(len(p.seed))))
 	}
-	p.ops, d.allowance = p.ops[:0], maxParsed
-	if flags&programAlters != 0 {
-		d.allowance = maxParsedAltering
-	}
+	p.ops, p.alters, d.unknown = p.ops[:0], flags&programAlters != 0, nil
 	for len(r.data) > 0 {
 		p.ops = append(p.ops, op{identity: id})
 		if !d.decodeOp(&r, p.ops) {
@@ -297,27 +293,16 @@ func (d *programDecoder) decodeOp(r *reader, ops []op) bool {
 		}
 	}
 	if o.kind == opExecute {
-		o.args = r.bytes()
-	}
-	if o.statement != nil && o.loads() {
-		o.copyData = r.bytes()
+		o.args, o.copyData = r.bytes(), r.bytes()
 	}
 	return o.statement != nil
 }
 
-// maxParsed bounds the new text that one program may make an adjudicator parse and plan, at about a
-// microsecond a byte, while every other transaction waits. A schema change's text never comes again,
-// so it cannot be learnt, and such programs are few.
-const maxParsed, maxParsedAltering = 1 << 10, 8 << 10
-
 func (d *programDecoder) statement(key []byte) *statement {
 	list, known := d.statements.lookup(key)
 	if !known {
-		if d.allowance -= len(key); d.allowance < 0 {
-			d.learn(key)
-			return nil
-		}
-		list, _ = d.statements.get(key, nil)
+		d.unknown = append(d.unknown, bytes.Clone(key))
+		return unparsed
 	}
 	if len(list) != 1 || list[0].query == nil {
 		return nil
@@ -325,18 +310,22 @@ func (d *programDecoder) statement(key []byte) *statement {
 	return list[0]
 }
 
-// learn makes a statement ready for the next program that has it.
-func (d *programDecoder) learn(key []byte) {
-	if !d.learning.CompareAndSwap(false, true) {
-		return
-	}
-	key = bytes.Clone(key)
-	go func() {
-		defer d.learning.Store(false)
-		if st, err := single(d.statements.get(key, nil)); err == nil && st.query != nil {
-			_, _ = d.engine.Latest().Plan(st.query) // an error will be met again
-		}
-	}()
+// unparsed stands in for an unknown statement, so that all of a program's are found in one pass.
+var unparsed = &statement{Statement: new(parse.Statement)}
+
+// unprepared asks for the unknown statements to be parsed, and planned for the schema that they will
+// most likely meet.
+func (d *programDecoder) unprepared() error {
+	keys, statements, sql := d.unknown, d.statements, d.engine
+	return &txn.Unprepared{Prepare: func() {
+		_ = fail.Try(func() { // An error will be met again.
+			for _, key := range keys {
+				if st := fail.Must(single(statements.get(key, nil))); st.query != nil {
+					_, _ = sql.Latest().Plan(st.query)
+				}
+			}
+		})
+	}}
 }
 
 func (d *programDecoder) identity(encoded []byte) *identity {

@@ -19,6 +19,9 @@ const (
 	maxAnswer = 64 << 20
 	// spillAt is how much of a streamed result is made at a time.
 	spillAt = 32 << 10
+
+	// These are the work of an op, of each byte of its parameters, and of each value and byte of a result.
+	opWork, argumentWork, valueWork, resultWork = 256, 4, 32, 2
 )
 
 // runner runs a program's ops in a Tx, and records what they answer. It is their engine.Env and their
@@ -165,6 +168,7 @@ func (r *runner) run(o *op) (err error) {
 		r.role = ""
 		return r.x.Begin(r.tx, r)
 	}
+	r.x.Spend(opWork + argumentWork*(len(o.args)+len(o.copyData)))
 	fail.If(r.assume())
 	plan, err := r.plan()
 	if err != nil {
@@ -314,6 +318,11 @@ func (r *runner) evaluateArguments(plan *engine.Plan) error {
 
 // Row implements engine.Sink.
 func (r *runner) Row(values []types.Value) error {
+	size := 0
+	for _, v := range values {
+		size += v.Size()
+	}
+	r.x.Spend(valueWork*len(values) + resultWork*size)
 	if r.copy != nil {
 		out, start := openRecord(r.out, recordCopyData)
 		r.out = closeSized(r.copy.AppendRow(out, values, r.Zone()), start, 0)

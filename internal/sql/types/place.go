@@ -69,6 +69,22 @@ func PlaceInKey(columns []Type, orders []Order) (p Place, ok bool) {
 	return p, !slices.ContainsFunc(columns, Type.IsArray)
 }
 
+// Work estimates Read's in about nanoseconds, by the most of the row that the column could be.
+func (p *Place) Work(key keys.Key, value []byte) int {
+	const perColumn = 4
+	switch last := Kind(p.kinds[len(p.kinds)-1]); {
+	case p.part == inKey:
+		return len(p.kinds) * (perColumn + len(key))
+	case p.part == inRowKey:
+		return len(p.kinds) * (perColumn + len(value))
+	case last == KindJSON || last == KindArray:
+		return len(p.kinds)*perColumn + 8*len(value)
+	case last == KindNumeric || last == KindText || last == KindPadded || last == KindBytes:
+		return len(p.kinds)*perColumn + len(value)/16
+	}
+	return len(p.kinds) * perColumn
+}
+
 // Read returns a value that equals the column's, unless the row does not fit the place.
 func (p *Place) Read(key keys.Key, value []byte) (v Value, ok bool) {
 	switch p.part {

@@ -151,7 +151,7 @@ func (s *session) Run(ctx context.Context, opts txn.Options, program []byte, att
 		rerun := s.db.opts.Rerun != nil && program != nil
 		run := attempt
 		if rerun && attempts > 1 {
-			run = func(tx txn.Tx) ([]byte, bool, error) { return s.db.opts.Rerun(tx, program, nil) }
+			run = func(tx txn.Tx) ([]byte, bool, error) { return Prepared(s.db.opts.Rerun)(tx, program, nil) }
 		}
 		answer, commit, err := run(t)
 		switch {
@@ -197,5 +197,21 @@ func (o *open) Rollback() {
 	if !o.ended {
 		o.ended = true
 		o.session.last = txn.Summary{Start: o.start, Attempts: 1}
+	}
+}
+
+// Prepared returns a Rerun that does on the spot whatever rerun asks to have prepared.
+func Prepared(rerun txn.Rerun) txn.Rerun {
+	return func(tx txn.Tx, program, buf []byte) ([]byte, bool, error) {
+		for {
+			start := tx.Savepoint()
+			answer, commit, err := rerun(tx, program, buf)
+			unprepared, ok := err.(*txn.Unprepared)
+			if !ok {
+				return answer, commit, err
+			}
+			tx.RollbackTo(start)
+			unprepared.Prepare()
+		}
 	}
 }

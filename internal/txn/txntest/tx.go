@@ -210,7 +210,7 @@ func (t *tx) RollbackTo(mark txn.Savepoint) {
 	t.log = t.log[:mark]
 }
 
-func (t *tx) Step() error {
+func (t *tx) Step(int) error {
 	if t.ctx.Err() == nil {
 		return nil
 	}

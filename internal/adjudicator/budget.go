@@ -1,0 +1,138 @@
+package adjudicator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater/internal/actor"
+)
+
+// Every other transaction waits while one is run again. So each rerun has an allowance, and the costly
+// ones share a budget for each turn of the core. When that is spent, cheap reruns still go at once, and the
+// others queue for later turns. The core then asks for its next turn at once, so they get all the time
+// that nobody else wants, and no number of them delays the rest by more than a turn.
+//
+// Work is counted by the Runner, and not timed, so a simulation repeats. All of this only schedules.
+
+const (
+	// cheapWork is several times what a call that touches a dozen rows takes.
+	cheapWork = 128 * time.Microsecond
+	// MaxWork is the most that a rerun may take. What needs more goes back to its gateway.
+	MaxWork = 2 * time.Millisecond
+	// turnWork is the budget of a turn, for work beyond cheapWork.
+	turnWork = time.Millisecond
+
+	// maxTime is when a rerun is stopped, whatever work it admits to.
+	maxTime = 2 * MaxWork
+	// A rerun can also be stopped because its thread was not run. So it is sent back only at its maxStops.
+	maxStops = 3
+)
+
+// Allowance bounds one rerun.
+type Allowance struct {
+	Work time.Duration
+	// Time is by the clock, for a Runner that has one.
+	Time time.Duration
+}
+
+// Full reports whether no rerun is allowed more work.
+func (a Allowance) Full() bool { return a.Work >= MaxWork }
+
+// budget is the account of reruns' work.
+type budget struct {
+	spent time.Duration
+	// queue has the transactions that wait for a full allowance, by their place. Each client's places
+	// follow one another from the front, so one with many waiting does not keep another's one behind them all.
+	queue     []*txn
+	front     int
+	lastPlace map[uint16]int
+}
+
+// rerunState is what a budget knows of a transaction.
+type rerunState struct {
+	// place is 0 until it has had to queue.
+	place, stops int
+}
+
+func (t *tenure) allowance(x *txn) Allowance {
+	a := Allowance{Work: cheapWork, Time: maxTime}
+	wouldPass := len(t.budget.queue) > 0 && x.cost.place == 0
+	if t.budget.spent < turnWork && !wouldPass {
+		a.Work = MaxWork
+	}
+	if x.age == schemaAge {
+		// It encodes the whole catalog. Pacing has charged for that, and it must not be stopped for it.
+		for i := range x.items {
+			a.Time += time.Duration(len(x.items[i].value)) * debtPerByte
+		}
+		a.Time += maxTime
+	}
+	return a
+}
+
+// suspends charges for a rerun. If that could not finish but a later one may, it sets the transaction
+// to wait, and reports true.
+func (t *tenure) suspends(x *txn, allowed Allowance, result *Result) bool {
+	t.budget.spent += max(result.Work-cheapWork, 0)
+	switch result.Ending {
+	case OutOfWork:
+		if allowed.Full() {
+			return false
+		}
+		t.postpone(x, result.Client)
+	case Stopped:
+		t.Counters.Stopped.Add(1)
+		if x.cost.stops++; x.cost.stops >= maxStops {
+			return false
+		}
+		t.postpone(x, result.Client)
+	case Unprepared:
+		if x.extensions++; x.extensions > maxExtensions {
+			return false
+		}
+		x.fetching++
+		t.env.Background(actor.Compiles, result.Prepare, func() { t.resume(x) })
+	default:
+		return false
+	}
+	return true
+}
+
+// postpone queues a transaction. It waits as it would for a store, but holds nothing meanwhile.
+func (t *tenure) postpone(x *txn, client uint16) {
+	b := &t.budget
+	t.Counters.Postponed.Add(1)
+	t.letGo(x)
+	x.fetching++
+	if x.cost.place == 0 {
+		if b.lastPlace == nil {
+			b.lastPlace = map[uint16]int{}
+		}
+		x.cost.place = max(b.front, b.lastPlace[client]) + 1
+		b.lastPlace[client] = x.cost.place
+	}
+	after, _ := slices.BinarySearchFunc(b.queue, x.cost.place+1, func(other *txn, place int) int { return cmp.Compare(other.cost.place, place) })
+	b.queue = slices.Insert(b.queue, after, x)
+}
+
+func (t *tenure) resume(x *txn) {
+	if x.fetching--; !x.ended && t.tenure == t {
+		t.schedule(&x.claim)
+	}
+}
+
+// runPostponed ends a turn: it gives what is left of the budget to the queue, and starts a new budget.
+func (t *tenure) runPostponed() {
+	b := &t.budget
+	for len(b.queue) > 0 && b.spent < turnWork {
+		x := b.queue[0]
+		b.queue[0], b.queue, b.front = nil, b.queue[1:], max(b.front, x.cost.place)
+		t.resume(x)
+		t.advanceAll()
+	}
+	b.spent = 0
+	if len(b.queue) == 0 {
+		clear(b.lastPlace)
+	}
+}

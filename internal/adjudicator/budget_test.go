@@ -1,0 +1,77 @@
+package adjudicator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/keys"
+)
+
+// costing makes the bench's reruns take the work that cost gives for a request's number, and returns the
+// work done so far.
+func (b *bench) costing(cost func(n int) Result) (total *time.Duration) {
+	run, total := b.reruns.Run, new(time.Duration)
+	b.reruns.Run = func(source Source, program []byte, allowed Allowance) Result {
+		wanted := cost(int(program[0]))
+		result := wanted
+		if wanted.Work > allowed.Work && wanted.Ending == Finished {
+			result.Ending, result.Work = OutOfWork, allowed.Work
+		} else if wanted.Ending == Finished {
+			result.Writes = run(source, program, allowed).Writes
+		}
+		*total += result.Work
+		return result
+	}
+	return total
+}
+
+func ownRow(n int) Access { return rewrite(keys.Append(nil, keys.FirstUserTable, []byte{byte(n)}), 1) }
+
+func TestCostlyRerunsDelayOthersByOneTurnAtMost(t *testing.T) {
+	const crowd, cheap, otherClient = 200, 200, 201
+	b := newBench(t)
+	total := b.costing(func(n int) Result {
+		switch n {
+		case cheap:
+			return Result{Work: cheapWork}
+		case otherClient:
+			return Result{Work: MaxWork, Client: 2}
+		}
+		return Result{Work: MaxWork, Client: 1}
+	})
+	for n := range otherClient + 1 {
+		b.send(ownRow(n))
+	}
+	for turn := 0; len(b.order) < len(b.sent); turn++ {
+		before := *total
+		wait := b.Flush()
+		switch {
+		case turn == 0 && !slices.Contains(b.order, cheap):
+			t.Fatal("a cheap rerun waited for costly ones")
+		case turn == 3 && !slices.Contains(b.order, otherClient):
+			t.Fatal("a costly rerun waited for all those of another client")
+		case turn > 0 && *total-before > turnWork+MaxWork:
+			t.Fatalf("turn %d took %v", turn, *total-before)
+		case wait > 0 && len(b.order) < len(b.sent):
+			t.Fatal("the adjudicator rests while reruns wait")
+		case turn > crowd+2:
+			t.Fatalf("only %d reruns have finished", len(b.order))
+		}
+	}
+	if got := b.Counters.Commits.Load(); got != uint64(len(b.sent)) {
+		t.Errorf("%d of %d committed", got, len(b.sent))
+	}
+}
+
+func TestARerunThatNeverFitsGoesBackToItsGateway(t *testing.T) {
+	for _, never := range []Result{{Work: MaxWork + 1}, {Ending: Stopped, Work: maxTime}} {
+		b := newBench(t)
+		total := b.costing(func(int) Result { return never })
+		b.submit(ownRow(0))
+		b.runFor(time.Second)
+		if b.Counters.Commits.Load() != 0 || b.Counters.Conflicts.Load() != 1 || *total > maxStops*maxTime {
+			t.Errorf("%+v: %d commits and %d verdicts, after %v", never, b.Counters.Commits.Load(), b.Counters.Conflicts.Load(), *total)
+		}
+	}
+}
