@@ -12,6 +12,7 @@ Start with the first three.
 | [hot-keys](hot-keys.md) | Where should a transaction that conflicts be tried again? |
 | [hand-off](hand-off.md) | How does the cluster go on without a node, when disks may be old? |
 | [timestamps](timestamps.md) | How are commits stamped, when clocks may be wrong? |
+| [forgetting](forgetting.md) | What may be forgotten by age, when the time can leap? |
 | [complete-snapshots](complete-snapshots.md) | How does a node know that it has every commit up to a timestamp? |
 | [fresh-snapshots](fresh-snapshots.md) | Should a read ask another site, or wait out the clocks? |
 | [placement](placement.md) | Where should the adjudicators be, and how many? |

@@ -53,7 +53,7 @@ that were 20 s old expired, and `tidewater.outcome` said `false` of an acknowled
 We could have had each store keep its own account of running time. That needs a new record on disk, and a rebuilt store has none.
 Instead, an epoch that begins over a minute after its predecessor's cut says so (`Epoch.Resumed`), and the ages of names and
 history count from then. The price is that after a real outage they are kept for up to twice as long. Timestamps stay ahead,
-since they cannot go back.
+since they cannot go back. That was not enough for names, which [now do go by running time](forgetting.md).
 
 Two nodes of nine could do the same, if they started 2 s before the rest and agreed on a wrong time. Clocks that agree are now believed so soon only
 if they are more than a third of all. Otherwise a node waits 10 s for more, and no longer, since so few nodes may be all that there are.

@@ -41,7 +41,7 @@ type Epoch struct {
 	// Start is the previous epoch's cut. Every commit of this epoch lies above it [R7].
 	Start clock.Timestamp
 	// Resumed is when the cluster last went on after its time had leapt, or 0. It was down for a while,
-	// or all its clocks were wrong when it started. Nobody can tell which, so ages count from then.
+	// or all its clocks were wrong when it started. Nobody can tell which, so the age of history counts from then.
 	Resumed clock.Timestamp
 	// Reason says why the previous epoch ended.
 	Reason  string

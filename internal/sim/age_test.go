@@ -48,3 +48,47 @@ func TestTransactionsStayOpenForFiveMinutes(t *testing.T) {
 		s.expect(pgerr.From(tooLong).Code == pgerr.LimitExceeded && strings.Contains(tooLong.Error(), "5m0s"), "%v names the limit", tooLong)
 	}, func(s *shape) { s.tick = 40 * ms })
 }
+
+// leap takes the cluster's time ahead while west sleeps, and goes on until the stores have swept.
+func (s *stage) leap(by time.Duration) {
+	s.west.pause()
+	for _, m := range only(s.east, s.central) {
+		m.kill()
+		m.setClock(by, 0)
+		m.start()
+	}
+	s.runFor(12 * time.Second)
+	s.east.setClock(0, 0)
+	s.central.setClock(0, 0)
+	s.west.resume()
+	s.within(20*time.Second, "all serve again", s.allServe)
+	for range 4 {
+		s.commit(s.east, credit(0))
+		s.runFor(time.Second)
+	}
+	s.expect(s.commit(s.east, credit(0)).Commit > dawn.Add(by), "the time has leapt")
+}
+
+// A transaction is open while its row is deleted, and while the time leaps past the life of the tombstone.
+func TestLeapOfTimeHidesNoDeletion(t *testing.T) {
+	script(t, func(s *stage) {
+		s.commit(s.east, step{kind: claim, row: 1})
+		slow := s.submit(s.west, request{steps: []step{{kind: free, row: 1}}, interactive: true, pause: 30 * time.Second})
+		s.runFor(31 * time.Second)
+		s.commit(s.east, step{kind: free, row: 1})
+		s.leap(time.Hour)
+		s.expect(!slow.over, "the first is still open")
+		s.gets(slow, pgerr.SerializationFailure)
+	}, func(s *shape) { s.tick = 20 * ms })
+}
+
+func TestLeapOfTimeTakesNoName(t *testing.T) {
+	script(t, func(s *stage) {
+		fare := s.gets(s.submit(s.east, request{steps: []step{credit(1)}, Options: txn.Options{Name: "fare"}}), "")
+		s.leap(50 * time.Hour)
+		var asked *operation
+		s.east.process.spawn(func(c *client) { asked = c.askOutcome("fare") })
+		s.within(time.Second, "the outcome is known", func() bool { return asked != nil })
+		s.expect(asked.err == nil && asked.outcome.committed == fare.Commit, "%v finds the fare", asked)
+	}, func(s *shape) { s.tick = 20 * ms })
+}

@@ -159,8 +159,9 @@ type request struct {
 	// local keeps a one-message transaction from being run again beside an adjudicator.
 	local bool
 	// pause comes before each step of an interactive transaction, and before its commit.
-	pause   time.Duration
-	timeout time.Duration
+	// linger is added before the commit.
+	pause, linger time.Duration
+	timeout       time.Duration
 	// tries counts the times that it has been sent, from 1.
 	tries int
 }
@@ -196,6 +197,7 @@ func (c *client) send(r request) *operation {
 	op.answer, op.shown, op.partial = answer, true, err != nil
 	c.checkDurable(op)
 	if err == nil && commit {
+		r.pause += r.linger
 		pause()
 		err = tx.Commit()
 	}

@@ -56,6 +56,7 @@ var allFaults = []fault{
 	{"corrupt store", damage(func(m *machine) { m.disk.engine.corrupt = true })},
 	{"orderly stop", each(drain, (*machine).start)},
 	{"change of members", changeMembers},
+	{"leap of time", leapOfTime},
 }
 
 func emptyDisk() fault {
@@ -241,6 +242,46 @@ func wrongClock(w *world, target []*machine, _ time.Duration) func() {
 			m.setClock(w.between(-w.skew, w.skew), 0)
 		}
 	}
+}
+
+// leapOfTime restarts all other nodes with their clocks hours ahead, which takes the cluster's time there.
+// The target sleeps through that, with its transactions open.
+func leapOfTime(w *world, target []*machine, _ time.Duration) func() {
+	sleeper, leap := target[0], oneOf(w.rand, w.spread(time.Minute, 24*time.Hour), w.between(25*time.Hour, 100*time.Hour))
+	w.tracef("by %v, while %s sleeps", leap, sleeper)
+	sleeper.pause()
+	for _, m := range w.others(target[:1]) {
+		m.kill()
+		m.setClock(m.clockError()+leap, 0)
+		m.start()
+	}
+	return func() {
+		for _, m := range w.machines {
+			m.setClock(w.between(-w.skew, w.skew), 0)
+		}
+		sleeper.resume()
+	}
+}
+
+// sleepThroughLeap begins a run with a leap that surely takes hold. Long transactions are open across it, and
+// their rows are then left alone for a while, since any newer write would show the conflict that a store has forgotten.
+func (w *world) sleepThroughLeap() {
+	w.reach("a node slept through a leap of time")
+	sleeper, steps := oneOf(w.rand, w.machines...), w.steps
+	for i := 0; i < 8 && sleeper.process != nil; i++ {
+		sleeper.process.spawn(func(c *client) {
+			c.sleep(c.between(0, 2*time.Second))
+			r := c.drawRequest()
+			c.send(request{steps: r.steps, interactive: true, linger: c.between(5*time.Second, 20*time.Second)})
+		})
+	}
+	w.runFor(w.between(2*time.Second, 5*time.Second))
+	w.steps = []stepKind{get, post}
+	wake := leapOfTime(w, []*machine{sleeper}, 0)
+	w.runFor(w.between(3*time.Second, 8*time.Second))
+	wake()
+	w.runFor(w.between(0, 12*time.Second))
+	w.steps = steps
 }
 
 // damage loses synced data. The promises allow that in one site, until that site serves again.

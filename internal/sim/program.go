@@ -145,7 +145,8 @@ func (p *program) run(tx rows, buf []byte, pause func()) (answer []byte, commit 
 		x.do(p.steps[i])
 	}
 	if x.deleted && !x.signed && !x.declined {
-		x.bump(rowKey(cardTable, 0), txn.Plain, 1) // Its commit must show whose it is.
+		// Its commit must show whose it is. One card for all would make every two deleters conflict there.
+		x.bump(rowKey(cardTable, uint8(x.id)%x.cards), txn.Plain, 1)
 	}
 	return x.answer, !x.declined, x.err
 }

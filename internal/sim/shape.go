@@ -41,6 +41,8 @@ type shape struct {
 
 	// length is that of the fault phase, and gap the mean time between its faults.
 	length, gap time.Duration
+	// leaps says that the run is about what stores forget: the time leaps, while long transactions insert and delete.
+	leaps bool
 	// calm says that there are no faults, but more clients, and that they may expect more.
 	calm bool
 }
@@ -112,6 +114,10 @@ func drawShape(random *rand.Rand) shape {
 		// Only a lone adjudicator keeps a stock.
 		s.steps, s.settings.Adjudicators, s.settings.Placement = []stepKind{take, take, take, oneOf(random, s.steps...)}, 1, "auto"
 		s.interactive, s.think = min(s.interactive, 0.2), min(s.think, 150*ms)
+	}
+	if s.leaps = !s.calm && percent(4); s.leaps {
+		s.steps, s.cards, s.interactive = []stepKind{claim, claim, free, free, oneOf(random, s.steps...)}, oneOf(random, 8, 32), 0.2
+		s.think, s.clientsPerNode, s.tick = 300*ms, 4, 40*ms
 	}
 	// The cost of a run grows with its nodes times its logs, so the largest get the coarsest timers.
 	if nodes := s.nodes[0] + s.nodes[1] + s.nodes[2]; s.settings.Placement == "spread" && (nodes > 3 || s.length > 10*time.Second) {

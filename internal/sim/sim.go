@@ -70,6 +70,9 @@ func (w *world) randomStory() {
 	if w.misled != 0 {
 		w.misleadClocks()
 	}
+	if w.leaps {
+		w.sleepThroughLeap()
+	}
 	w.beginFaults()
 	w.runFor(w.length)
 	w.endFaults()

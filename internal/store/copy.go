@@ -113,7 +113,8 @@ func (c *Copier) Handle(message any) bool {
 		return true
 	}
 	b.tried, b.newest, b.writing = nil, max(b.newest, m.at), true
-	c.store.background(actor.StoreWrites, func() error { return c.store.writer.writeCopy(m.rows) }, func(ok bool) {
+	running := c.store.running()
+	c.store.background(actor.StoreWrites, func() error { return c.store.writer.writeCopy(m.rows, running) }, func(ok bool) {
 		if !ok {
 			return
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"tidewater/internal/clock"
 	"tidewater/internal/keys"
@@ -12,13 +13,16 @@ import (
 
 // In the Engine a row lies under its own key. Its value is its version, with the top bit set if it
 // is deleted, and then its content. Table 0 of bucket 0 is the store's own.
-var (
-	checkpointKey = []byte("\x00\x00\x00\x00\x00checkpoint")
-	// expiryPrefix is followed by a timestamp and a row's key, and holds the version to remove then.
-	expiryPrefix = []byte("\x00\x00\x00\x00\x00expiry")
-)
+var checkpointKey = []byte("\x00\x00\x00\x00\x00checkpoint")
 
-const deletedBit = 1 << 63
+const (
+	// These begin the entries of the two expiry queues.
+	tombstonePrefix = "\x00\x00\x00\x00\x00expiry"
+	namePrefix      = "\x00\x00\x00\x00\x00names"
+
+	headerLen  = 8
+	deletedBit = 1 << 63
+)
 
 func appendValue(buf []byte, row recent.Row) []byte {
 	header := uint64(row.Version)
@@ -36,15 +40,10 @@ func parseRow(key keys.Key, value []byte) recent.Row {
 		header := binary.BigEndian.Uint64(value)
 		row.Version = clock.Timestamp(header &^ deletedBit)
 		if header&deletedBit == 0 {
-			row.Value = value[8:len(value):len(value)]
+			row.Value = value[headerLen:len(value):len(value)]
 		}
 	}
 	return row
-}
-
-func expiryKey(at clock.Timestamp, key keys.Key) []byte {
-	buf := append(make([]byte, 0, len(expiryPrefix)+8+len(key)), expiryPrefix...)
-	return append(binary.BigEndian.AppendUint64(buf, uint64(at)), key...)
 }
 
 // shelfKey returns the key that has these columns in a bucket and a table.
@@ -63,11 +62,14 @@ func bucketBounds(bucket keys.Bucket) (start, end []byte) {
 type checkpoint struct {
 	at       clock.Timestamp
 	complete keys.Set
+	// running is how long processes have had the store open, in all, by their monotonic clocks.
+	running time.Duration
 }
 
 func (p *checkpoint) Fields(c *wire.Codec) {
 	wire.Fixed(c, &p.at)
 	p.complete.Fields(c)
+	wire.Int(c, &p.running)
 }
 
 func (p *checkpoint) encode() []byte { return wire.Append([]byte{wire.Version}, p) }

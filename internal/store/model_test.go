@@ -204,12 +204,17 @@ func TestNamesAreKeptForADayAlsoInACopy(t *testing.T) {
 	pass(day / 2)
 	p.subject.Hold(only)
 	pass(day/2 - time.Second)
-	for _, kept := range []bool{true, false} {
-		for _, r := range []*rig{p.source, p.subject} {
+	expect := func(atSource, inCopy bool) {
+		t.Helper()
+		for r, kept := range map[*rig]bool{p.source: atSource, p.subject: inCopy} {
 			if row := r.expect(name, r.Frontier(), Answered); (row.Value != nil) != kept {
 				t.Errorf("after %v the name is %v", r.Frontier().Sub(p.log[4].at), row)
 			}
 		}
-		pass(time.Minute)
 	}
+	expect(true, true)
+	pass(day / 4)
+	expect(false, true)
+	pass(day)
+	expect(false, false)
 }

@@ -21,7 +21,7 @@ const (
 	NotHere
 	// Behind means that its frontier has not reached the timestamp.
 	Behind
-	// TooOld means that it no longer has the timestamp's layer.
+	// TooOld means that it no longer has the timestamp's layer, or all the deletions that a scan asks for.
 	TooOld
 	// noRoom means that the reply was full before this key. The same store will answer if it is asked again.
 	noRoom
@@ -56,7 +56,8 @@ func (s *Store) find(at clock.Timestamp, buckets keys.Set) ([]*layer, Refusal) {
 	}
 }
 
-// Get returns a key's row as of a timestamp.
+// Get returns a key's row as of a timestamp. A key of which nothing is known may have been deleted
+// as late as the horizon, so that is its version.
 func (s *Store) Get(key keys.Key, at clock.Timestamp) (recent.Row, Refusal) {
 	var bucket keys.Set
 	bucket.Add(key.Bucket())
@@ -81,6 +82,9 @@ func (s *Store) Get(key keys.Key, at clock.Timestamp) (recent.Row, Refusal) {
 	if err != nil {
 		s.fail(err)
 		return recent.Row{}, NotHere
+	}
+	if value == nil {
+		return recent.Row{Key: key, Version: horizon(at)}, Answered
 	}
 	return parseRow(key, value), Answered
 }
@@ -191,6 +195,9 @@ func (q *Scan) compare(a, b []byte) int {
 
 // Scan returns a page of rows as of a timestamp.
 func (s *Store) Scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
+	if q.Since != 0 && q.Since < horizon(at) {
+		return Page{}, TooOld
+	}
 	// At the head of a queue, all that the Engine has may have been deleted in the last second.
 	const maxEmpty = 1024
 	for rest := *q; ; rest.Limit *= 8 {

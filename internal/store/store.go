@@ -81,6 +81,8 @@ func (b *base) release() {
 type Store struct {
 	env    actor.Env
 	writer writer
+	// born is when, by this process's monotonic clock, the store would have been begun had it never been closed.
+	born time.Duration
 
 	// mu guards the layers against readers. The core need not hold it to look at them.
 	mu sync.RWMutex
@@ -114,7 +116,8 @@ func Open(env actor.Env, engine Engine, nameAge time.Duration) (*Store, error) {
 	now := env.Now()
 	s := &Store{
 		env:      env,
-		writer:   writer{engine: engine, nameAge: nameAge},
+		writer:   newWriter(engine, nameAge),
+		born:     now - p.running,
 		complete: p.complete,
 		copied:   map[keys.Bucket]clock.Timestamp{},
 		written:  p, flushed: p, flushedAt: now,
@@ -207,7 +210,7 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 	s.layers = append(s.layers, next)
 	s.mu.Unlock()
 
-	p := checkpoint{at: start, complete: s.complete}
+	p := checkpoint{at: start, complete: s.complete, running: s.running()}
 	cleared := held.Without(old.held).Union(old.held.Without(held))
 	var snapshot Snapshot
 	s.background(actor.StoreWrites, func() (err error) {
@@ -241,8 +244,7 @@ func (s *Store) background(lane actor.Lane, work func() error, done func(ok bool
 	})
 }
 
-// Resume makes the ages of names count from a timestamp, before which the cluster's time has leapt.
-func (s *Store) Resume(at clock.Timestamp) { s.writer.resumed.Store(int64(at)) }
+func (s *Store) running() time.Duration { return s.env.Now() - s.born }
 
 // Tend does what time has made due. The view's pins say which snapshots are still being read.
 func (s *Store) Tend(view *cluster.View) {

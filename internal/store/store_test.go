@@ -253,8 +253,51 @@ func TestTombstonesNamesAndDroppedTablesGo(t *testing.T) {
 		key   keys.Key
 		kept  bool
 	}{{time.Minute, doomed, false}, {10 * time.Minute, testKey(1), false}, {time.Minute, name, true}, {time.Hour, name, false}, {time.Minute, testKey(2), true}} {
-		if row := r.expect(c.key, pass(c.after), Answered); (row.Version != 0) != c.kept {
+		at := pass(c.after)
+		if row := r.expect(c.key, at, Answered); (row.Value != nil) != c.kept || !c.kept && row.Version != horizon(at) {
 			t.Errorf("%x is %v at %v", c.key, row, r.Frontier().Sub(0))
 		}
+	}
+}
+
+func TestLeapOfTimeHidesNoDeletionAndTakesNoName(t *testing.T) {
+	r, view := newRig(t), &cluster.View{}
+	name := keys.Append(nil, keys.NameTable, []byte("n"))
+	before := r.commit(time.Second, view, keys.Write{Key: testKey(1), Value: []byte{1}}, keys.Write{Key: name, Value: []byte{1}})
+	r.commit(time.Second, view, keys.Write{Key: testKey(1)})
+	for range 3 {
+		r.Advance(r.Frontier().Add(100*time.Hour), func(func(clock.Timestamp, []keys.Write)) {})
+		r.FlushSoon()
+		r.env.Settle()
+	}
+	if row := r.expect(testKey(1), r.Frontier(), Answered); row.Version <= before {
+		t.Errorf("a row that was deleted after %d seems unchanged since %d", before, row.Version)
+	}
+	since := Scan{Span: keys.Span{Table: testTable}, Buckets: keys.All, Limit: 10, Since: before}
+	if page, refusal := r.Scan(&since, r.Frontier()); refusal != TooOld {
+		t.Errorf("a scan for changes from behind the horizon gives %v", page)
+	}
+	if r.expect(name, r.Frontier(), Answered).Value == nil {
+		t.Error("a name has gone after seconds of running time")
+	}
+}
+
+func TestRunningTimeOutlastsARestart(t *testing.T) {
+	r, name := newRig(t), keys.Append(nil, keys.NameTable, []byte("n"))
+	r.commit(time.Second, &cluster.View{}, keys.Write{Key: name, Value: []byte{1}})
+	r.FlushSoon()
+	for _, kept := range []bool{true, false} {
+		for range 4 {
+			r.commit(10*time.Minute, &cluster.View{})
+			r.FlushSoon()
+			r.env.Settle()
+			r.Tend(&cluster.View{})
+			r.env.Settle()
+		}
+		if row := r.expect(name, r.Frontier(), Answered); (row.Value != nil) != kept {
+			t.Errorf("after running for %v the name is %v", r.running(), row)
+		}
+		r.env.Time += 5 * time.Hour // The node is down meanwhile.
+		r.boot(r.fs.CrashClone(vfs.CrashCloneCfg{}))
 	}
 }

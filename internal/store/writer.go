@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"tidewater/internal/clock"
@@ -11,41 +10,36 @@ import (
 	"tidewater/internal/recent"
 )
 
-const (
-	// tombstoneAge is longer than any transaction, which must be able to find out that a row has come
-	// and gone since its start.
-	tombstoneAge = 10 * time.Minute
-	// maxExpired bounds the rows that are removed with one layer.
-	maxExpired = 100_000
-)
-
 // writer makes all changes to the Engine. It runs in one lane, and so sees no other change.
 type writer struct {
 	engine  Engine
 	nameAge time.Duration
-	// resumed is the epoch's. It is set by the core.
-	resumed atomic.Int64
-	// at is the last checkpoint's timestamp, and swept where the expiry queue now begins.
-	at    clock.Timestamp
-	swept []byte
-	value []byte
+	// tombstones are due by the cluster's time, and names by the store's running time.
+	tombstones, names expiryQueue
+	value             []byte
+}
+
+func newWriter(engine Engine, nameAge time.Duration) writer {
+	return writer{
+		engine: engine, nameAge: nameAge,
+		tombstones: expiryQueue{prefix: tombstonePrefix}, names: expiryQueue{prefix: namePrefix},
+	}
 }
 
 // renew goes on with an empty Engine.
 func (w *writer) renew() error {
-	w.swept = nil
+	w.tombstones.swept, w.names.swept = nil, nil
 	return w.engine.Renew()
 }
 
 // writeLayer writes a layer, empties the cleared buckets, and returns a snapshot of the result.
 func (w *writer) writeLayer(l *layer, cleared keys.Set, p checkpoint) (Snapshot, error) {
 	batch := w.engine.NewBatch()
-	if err := w.expire(batch, l.end); err != nil {
+	if err := w.expire(batch, l.end, p.running); err != nil {
 		return nil, err
 	}
-	w.at = p.at
 	for row := range l.writes.Latest() {
-		w.set(batch, row)
+		w.set(batch, row, p.running)
 	}
 	for _, table := range l.dropped {
 		for bucket := range l.held.Each() {
@@ -62,53 +56,27 @@ func (w *writer) writeLayer(l *layer, cleared keys.Set, p checkpoint) (Snapshot,
 	return w.engine.Snapshot(), nil
 }
 
-func (w *writer) set(batch Batch, row recent.Row) {
+func (w *writer) set(batch Batch, row recent.Row, running time.Duration) {
 	w.value = appendValue(w.value[:0], row)
 	batch.Set(row.Key, w.value)
-	var life time.Duration
 	switch {
 	case row.Value == nil:
-		life = tombstoneAge
+		w.tombstones.add(batch, int64(row.Version.Add(tombstoneAge)), row.Key, w.value[:headerLen])
 	case row.Key.Table() == keys.NameTable:
-		life = w.nameAge
-	default:
-		return
+		// A monotonic clock may run a little fast.
+		w.names.add(batch, int64(running+w.nameAge+w.nameAge/100), row.Key, w.value[:headerLen])
 	}
-	batch.Set(expiryKey(max(row.Version.Add(life), w.at), row.Key), w.value[:8])
 }
 
-// expire removes the tombstones and names whose time is up, unless their keys were written again.
-func (w *writer) expire(batch Batch, now clock.Timestamp) error {
-	if w.swept == nil {
-		w.swept = expiryPrefix
-	}
+// expire removes the tombstones and names whose time is up.
+func (w *writer) expire(batch Batch, frontier clock.Timestamp, running time.Duration) error {
 	snapshot := w.engine.Snapshot()
 	defer snapshot.Close()
-	it, err := snapshot.Iterate(w.swept, expiryKey(now, nil))
-	if err != nil {
-		return err
-	}
-	for n, ok := 0, it.First(); ok && n < maxExpired; n, ok = n+1, it.Next() {
-		key := it.Key()[len(expiryPrefix)+8:]
-		value, err := snapshot.Get(key)
-		if err != nil {
-			return errors.Join(err, it.Close())
-		}
-		switch spared := clock.Timestamp(w.resumed.Load()).Add(w.nameAge); {
-		case value == nil || !bytes.Equal(value[:8], it.Value()):
-		case keys.Key(key).Table() == keys.NameTable && now < spared:
-			batch.Set(expiryKey(spared, key), it.Value())
-		default:
-			batch.Delete(key)
-		}
-		batch.Delete(it.Key())
-		w.swept = bytes.Clone(it.Key())
-	}
-	return it.Close()
+	return errors.Join(w.tombstones.sweep(snapshot, batch, int64(frontier)), w.names.sweep(snapshot, batch, int64(running)))
 }
 
 // writeCopy adds rows from another store, in key order, but for those of which we have a newer one.
-func (w *writer) writeCopy(rows []recent.Row) error {
+func (w *writer) writeCopy(rows []recent.Row, running time.Duration) error {
 	if len(rows) == 0 {
 		return nil
 	}
@@ -124,7 +92,7 @@ func (w *writer) writeCopy(rows []recent.Row) error {
 			ok = it.Next()
 		}
 		if !ok || !bytes.Equal(it.Key(), row.Key) || parseRow(nil, it.Value()).Version < row.Version {
-			w.set(batch, row)
+			w.set(batch, row, running)
 		}
 	}
 	if err := it.Close(); err != nil {

@@ -11,7 +11,7 @@ import (
 )
 
 // Version numbers every format on disk and between nodes. A node refuses any other.
-const Version = 3
+const Version = 4
 
 // ErrMalformed reports bytes that no Codec wrote.
 var ErrMalformed = errors.New("malformed encoding")

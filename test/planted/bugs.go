@@ -115,6 +115,14 @@ var bugs = []bug{
 		{"control/council.go", "false, now+time.Duration(", "false, now+wait+time.Duration("},
 	}},
 
+	{name: "forgotten-deletion-never-happened", edits: []edit{
+		{"store/expiry.go", "return max(snapshot.Add(-tombstoneAge), 0)", "return 0"},
+	}},
+	{name: "names-go-by-the-cluster-time", edits: []edit{
+		{"store/writer.go", "int64(running+w.nameAge+w.nameAge/100)", "int64(row.Version.Add(w.nameAge))"},
+		{"store/writer.go", "int64(running))", "int64(frontier))"},
+	}},
+
 	// These break what spares transactions a conflict or a wait.
 	{name: "filter-misses-a-phantom", edits: []edit{
 		{"adjudicator/spans.go", "return read || value != nil && s.match(key, value)", "return read"},
