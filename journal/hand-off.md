@@ -90,7 +90,7 @@ change and borrowed rows took 2.2 s (9a31090). An epoch that ends in any case no
 entries, up to 4 MB, crawled over a connection that had been idle. So they now send 256 KiB at most, and ask for the rest at once
 (fa238a5, ae71ceb). It still took 0.63 s, and the pause 2.107 s (51841bd), so that guess is at best part of the cause. We did not skip
 the copy to a second site, which would leave the last commits with one. Demoting a lost site also paused a cluster that was still working
-off its backlog, so it now waits a second more for each 10,000 commits a second. Without central the load was then held after 14 s, not 18.
+off its backlog, so it now waits a second more for each 10,000 commits a second. Without central the backlog was then gone after 14 s, not 18.
 
 We did not overlap the seal with the council's decision, which would save a planned hand-off 70 ms. A proposal could then
 name a cut that only one disk reaches, and if that disk were lost no later leader could either commit or drop it.

@@ -40,6 +40,9 @@ var (
 	workloadLab  = workloadCommand.PersistentFlags().String("lab", "", "take the URLs, round trips and metrics from the lab in this `folder`")
 )
 
+var workloadFaults = workloadCommand.PersistentFlags().DurationSlice("fault-at", nil,
+	"report the pause and the recovery after each of these `times`, counted from the start of the warm-up")
+
 func init() {
 	root.AddCommand(workloadCommand)
 	workloadCommand.AddCommand(newWorkloadInit(), newWorkloadRun(), newWorkloadAudit())
@@ -302,6 +305,11 @@ func auditWorkload(ctx context.Context, o workload.AuditOptions, asJSON bool) er
 		return err
 	}
 	result.Audit = report
+	var faults []workload.Fault
+	for _, at := range slices.Sorted(slices.Values(*workloadFaults)) {
+		faults = append(faults, workload.Fault{Name: "as given", At: at})
+	}
+	result.JudgeFaults(faults)
 	if asJSON {
 		return json.NewEncoder(os.Stdout).Encode(result)
 	}

@@ -68,11 +68,11 @@ func (c *client) try(r request) {
 		c.fail(r)
 		return
 	}
-	first := r.tries == 0
-	if first {
-		r.sent, r.node = now, n.index
+	if r.tries == 0 {
+		r.sent = now
 	}
-	r.tries++
+	r.tries, r.node = r.tries+1, n.index
+	r.excuseUntil(time.Duration(c.roster.returned[c.site].Load()))
 	n.inFlight.Add(1)
 	answer, err := c.send(&r)
 	n.inFlight.Add(-1)
@@ -85,6 +85,9 @@ func (c *client) try(r request) {
 		return
 	}
 
+	if now := c.clock.now(); now-r.due < c.GiveUp && n.wentAway(err) {
+		r.excuseUntil(now)
+	}
 	if errors.Is(err, errNotSent) {
 		r.tries--
 	} else if inDoubt(err) {
@@ -96,6 +99,8 @@ func (c *client) try(r request) {
 		c.fail(r)
 	}
 }
+
+func (r *request) excuseUntil(t time.Duration) { r.excused = max(r.excused, t-r.due) }
 
 // recover acts on an error, and reports whether to try again.
 func (c *client) recover(err error) bool {
@@ -110,7 +115,7 @@ func (c *client) recover(err error) bool {
 func (c *client) mayRetry(err error, dropRefused bool) bool {
 	switch sqlState(err) {
 	case cannotServe:
-		c.roster.lose(c.conn.node, err.Error())
+		c.roster.lose(c.conn.node, err)
 		c.conn.close()
 	case overloaded:
 		return !dropRefused && c.pause()

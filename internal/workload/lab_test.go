@@ -107,19 +107,73 @@ func TestRunsOnOneLoad(t *testing.T) {
 		clauseInspections: "UPDATE cards SET inspections = inspections + %d WHERE id = 5000",
 		clauseHotRow:      "UPDATE tanks SET draws = draws + %d WHERE id = 1",
 	} {
-		t.Run("tampering with "+clause, func(t *testing.T) {
-			c, err := pgconn.Connect(t.Context(), l.targets[0][0])
-			must(t, err)
-			defer c.Close(t.Context())
-			must(t, c.Exec(t.Context(), fmt.Sprintf(change, 1)).Close())
-			report, err := Audit(t.Context(), AuditOptions{Targets: Targets{2: l.targets[2]}, Records: []*Record{record}})
-			if !errors.Is(err, ErrAuditFailed) || !hasClause(report.Findings, clause) {
-				t.Errorf("got %v", err)
-			}
-			must(t, c.Exec(t.Context(), fmt.Sprintf(change, -1)).Close())
-		})
+		t.Run("tampering with "+clause, func(t *testing.T) { l.tamper(t, record, clause, change) })
 	}
 	l.audited(t, record)
+}
+
+func TestLoadsBesidePeak(t *testing.T) {
+	l := loadLab(t)
+	run := func(o RunOptions, loads ...string) *Record {
+		for _, text := range loads {
+			load, err := ParseLoad(text)
+			must(t, err)
+			o.Loads = append(o.Loads, load)
+		}
+		record, err := Run(t.Context(), o)
+		must(t, err)
+		for _, r := range l.audited(t, record).Loads {
+			if r.Success != 1 {
+				t.Errorf("%v: %.2f%% succeeded: %v", r.Load, 100*r.Success, r.Errors)
+			}
+		}
+		return record
+	}
+	o := l.options(Peak, 2*time.Second)
+	o.StormClients, o.StormForUpdate = 3, true
+	run(o, "tpcc,warehouses=2,shrink=100,clients=3,interactive,for-update", "bulk,rate=10,range", "hot-account,clients=1")
+	record := run(l.options(LoadsOnly, 2*time.Second), "caps,rate=100", "tpcc,rate=100", "queue,clients=3", "bulk,rate=10")
+
+	// Each change adds 1, and is undone by adding -1.
+	for _, c := range []struct{ clause, change string }{
+		{"caps: chain", "UPDATE credits SET amount = amount + %d"},
+		{"caps: requests", "UPDATE credits SET total = total + %d"},
+		{"queue: jobs", "UPDATE jobs SET id = id + 1000 * %d WHERE id %% 1000 = 999"},
+		{"bulk: payouts", "UPDATE payouts SET amount = amount + %d"},
+		{clauseBalances, "UPDATE accounts SET balance = balance + %d WHERE id = 1"},
+		{"tpcc: condition 1", "UPDATE warehouse SET w_ytd = w_ytd + %d WHERE w_id = 2"},
+		{"tpcc: condition 2", "UPDATE district SET d_next_o_id = d_next_o_id + %d WHERE d_id = 3"},
+		{"tpcc: condition 3", "DELETE FROM new_order WHERE no_o_id = 5; INSERT INTO new_order SELECT d_w_id, d_id, 5 FROM district WHERE %d > 0"},
+		{"tpcc: condition 4", "UPDATE orders SET o_ol_cnt = o_ol_cnt + %d WHERE o_id = 7"},
+		{"tpcc: condition 5", "UPDATE orders SET o_carrier_id = nullif(%d, 1) WHERE o_id = 7"},
+		{"tpcc: condition 6", "UPDATE orders SET o_ol_cnt = o_ol_cnt + %d * (2 * o_id - 15) WHERE o_id IN (7, 8)"},
+		{"tpcc: condition 7", "UPDATE order_line SET ol_delivery_d = CASE WHEN %d < 0 THEN now() END WHERE ol_o_id = 7"},
+		{"tpcc: condition 8", "UPDATE history SET h_amount = h_amount + %d WHERE h_c_id = 1"},
+		{"tpcc: condition 9", "UPDATE district SET d_ytd = d_ytd + %d * (2 * d_id - 3) WHERE d_id <= 2"},
+		{"tpcc: condition 10", "UPDATE customer SET c_balance = c_balance + %d, c_ytd_payment = c_ytd_payment - (%[1]d) WHERE c_id = 1"},
+		{"tpcc: condition 11", "UPDATE customer SET c_delivery_cnt = c_delivery_cnt + %d WHERE c_id = 1"},
+		{"tpcc: condition 12", "UPDATE customer SET c_ytd_payment = c_ytd_payment + %d WHERE c_id = 1"},
+		{"tpcc: stock", "UPDATE stock SET s_ytd = s_ytd + %d WHERE s_i_id = 1"},
+		{"tpcc: acknowledged", "UPDATE orders SET o_c_id = o_c_id + %d WHERE o_id > 30"},
+	} {
+		t.Run("tampering with "+c.clause, func(t *testing.T) { l.tamper(t, record, c.clause, c.change) })
+	}
+	if report, err := Audit(t.Context(), AuditOptions{Targets: l.targets}); err != nil || len(report.Loads) != 4 {
+		t.Errorf("an audit with no record: %v, %v", report, err)
+	}
+}
+
+// tamper makes a change with 1, which the audit must find under a clause, and undoes it with -1.
+func (l loadedLab) tamper(t *testing.T, record *Record, clause, change string) {
+	c, err := pgconn.Connect(t.Context(), l.targets[0][0])
+	must(t, err)
+	defer c.Close(t.Context())
+	must(t, c.Exec(t.Context(), fmt.Sprintf(change, 1)).Close())
+	report, err := Audit(t.Context(), AuditOptions{Targets: Targets{2: l.targets[2]}, Records: []*Record{record}})
+	if !errors.Is(err, ErrAuditFailed) || !hasClause(report.Findings, clause) {
+		t.Errorf("got %v", err)
+	}
+	must(t, c.Exec(t.Context(), fmt.Sprintf(change, -1)).Close())
 }
 
 func TestClientsLeaveALostSite(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,7 +35,8 @@ type node struct {
 	config *pgconn.Config
 	dials  chan struct{}
 
-	lost atomic.Bool
+	// lost says that its clients have left it, and away that it was down or cut off when they last did.
+	lost, away atomic.Bool
 	// inFlight and answers count open-loop requests only, since a storm's may rightly wait for
 	// their turn.
 	inFlight, answers atomic.Int64
@@ -76,6 +78,26 @@ func (n *node) result(now, longestWait time.Duration) NodeResult {
 	return NodeResult{Name: n.name, LongestWait: millis(longestWait), Lost: n.whyLost, LostFor: millis(lostFor)}
 }
 
+// showsAbsence reports whether an error says that a node is down or cut off. One that has a wrong clock or is
+// catching up is neither, and what its clients wait is a pause.
+func showsAbsence(err error) bool {
+	switch sqlState(err) {
+	case "", shuttingDown:
+		return true
+	case cannotServe:
+		return strings.Contains(err.Error(), "cut off")
+	}
+	return false
+}
+
+// wentAway reports whether a try ended with err because the node is down or cut off.
+func (n *node) wentAway(err error) bool {
+	if sqlState(err) == "" && n.lost.Load() {
+		return n.away.Load() // The connection was closed at this end.
+	}
+	return showsAbsence(err)
+}
+
 func (n *node) disconnect() {
 	for _, c := range n.connections() {
 		c.close()
@@ -94,6 +116,8 @@ type roster struct {
 	// returning is set from the loss of a site's last node until its clients have connected again.
 	// Otherwise the first node to answer would get them all, and requests would wait for connections.
 	returning [siteCount]atomic.Bool
+	// returned is when that last ended, for a site that had been away.
+	returned [siteCount]atomic.Int64
 	// clients counts each site's.
 	clients [siteCount]int
 	// back is signalled when a node returns, and when ctx ends.
@@ -169,7 +193,7 @@ func (r *roster) connect(site, i int, g *greeting) (*conn, error) {
 	c, err := dial(r.ctx, n, g)
 	if err != nil {
 		if state := sqlState(err); state == "" || state == cannotServe {
-			r.lose(n, err.Error())
+			r.lose(n, err)
 		}
 		return nil, err
 	}
@@ -183,10 +207,11 @@ func (r *roster) connect(site, i int, g *greeting) (*conn, error) {
 }
 
 // lose sends a node's clients elsewhere. Their requests in flight are left in doubt.
-func (r *roster) lose(n *node, why string) {
+func (r *roster) lose(n *node, why error) {
 	if r.ctx.Err() != nil || n.lost.Swap(true) {
 		return
 	}
+	n.away.Store(showsAbsence(why))
 	if r.serving[n.site].Add(-1) == 0 && !r.returning[n.site].Swap(true) {
 		go r.awaitReturn(n.site)
 	}
@@ -228,8 +253,16 @@ func (r *roster) awaitReturn(site int) {
 			break
 		}
 	}
+	if r.allAway(site) {
+		r.returned[site].Store(int64(r.clock.now()))
+	}
 	r.returning[site].Store(false)
 	r.wake()
+}
+
+// allAway reports whether a site that has been lost was down or cut off.
+func (r *roster) allAway(site int) bool {
+	return !slices.ContainsFunc(r.bySite[site], func(n *node) bool { return !n.away.Load() })
 }
 
 func (r *roster) takesRequests(site int) bool {

@@ -139,6 +139,8 @@ func (r *Result) describeTraffic(line lineWriter) {
 			return fmt.Sprintf("%.1f%% (%.1f%%)", 100*r.Sites[i].SuccessShare, 100*r.Sites[i].RequestShare)
 		}))
 		line("pause", "%v ms", r.Pause)
+		line("seconds", "of the measured time: held %v; on target %v", r.HeldFrom, r.OnTargetFrom)
+		r.describeRecoveries(line)
 	}
 	if s := r.Storm; s != nil {
 		line("storm", "%.1f commits a second; %.2f attempts each, at most %d; the unluckiest client committed %d",

@@ -31,8 +31,12 @@ type Result struct {
 	Misses []string `json:"misses,omitempty"`
 	// P99AboveFloor is that of the worst site: of the storm or the first load, if there were no other requests.
 	P99AboveFloor Millis `json:"p99_above_floor_ms"`
-	// Pause is the longest wait at a node that was never lost, or at any if all were.
+	// Pause is the longest wait of a request, less any part of it up to when it left a node that was down or cut off.
 	Pause Millis `json:"pause_ms"`
+	// HeldFrom and OnTargetFrom take the whole measured time as one recovery. JudgeFaults adds more.
+	HeldFrom     Again      `json:"held_from"`
+	OnTargetFrom Again      `json:"on_target_from"`
+	Recoveries   []Recovery `json:"recoveries,omitempty"`
 	// Attempts is from a sample of the commits. It counts the server's, if that tells them.
 	Attempts Attempts `json:"attempts"`
 
@@ -82,7 +86,8 @@ type StormResult struct {
 
 // A NodeResult tells how a node looked to its clients.
 type NodeResult struct {
-	Name        string `json:"name"`
+	Name string `json:"name"`
+	// LongestWait is its part in the pause.
 	LongestWait Millis `json:"longest_wait_ms"`
 	// Lost tells when and why its clients first left it, if they did.
 	Lost string `json:"lost,omitempty"`
@@ -119,6 +124,8 @@ type Second struct {
 	Warmup bool                  `json:"warmup,omitempty"`
 	Sites  [siteCount]SiteSecond `json:"sites"`
 	Loads  []LoadSecond          `json:"loads,omitempty"`
+	// Pause is as in a Result.
+	Pause Millis `json:"pause_ms,omitempty"`
 }
 
 // A SiteSecond is one site's part of a Second. Its Waits leave out reads and the storm.
@@ -136,6 +143,7 @@ func newSecond(at int, p *Plan, figures [siteCount]secondFigures) Second {
 	s := Second{At: at, Warmup: time.Duration(at)*time.Second <= p.Warmup}
 	for site, f := range figures {
 		s.Sites[site] = SiteSecond{f.Requests.waits(), f.Reads, f.StormCommits, f.Refused}
+		s.Pause = max(s.Pause, millis(f.Pause))
 	}
 	return s
 }
@@ -172,7 +180,9 @@ func Summarize(records ...*Record) (*Result, error) {
 	for _, server := range r.Servers {
 		r.CPUPerCommit += ratio(server.CPUSeconds*1e6, float64(commits))
 	}
-	r.findPause()
+	for _, n := range r.Nodes {
+		r.Pause = max(r.Pause, n.LongestWait)
+	}
 	r.judge()
 	return r, nil
 }
@@ -264,15 +274,6 @@ func (r *Result) addSeries(figures *[siteCount]siteFigures) {
 	}
 }
 
-func (r *Result) findPause() {
-	someStayed := slices.ContainsFunc(r.Nodes, func(n NodeResult) bool { return n.Lost == "" })
-	for _, n := range r.Nodes {
-		if n.Lost == "" || !someStayed {
-			r.Pause = max(r.Pause, n.LongestWait)
-		}
-	}
-}
-
 // judge applies the third rule, which speaks of open-loop requests only.
 func (r *Result) judge() {
 	var above []Millis
@@ -292,6 +293,8 @@ func (r *Result) judge() {
 	if !r.Plan.Workload.openLoop() {
 		return
 	}
+	r.JudgeFaults([]Fault{{At: r.Plan.Warmup}})
+	r.HeldFrom, r.OnTargetFrom, r.Recoveries = r.Recoveries[0].Held, r.Recoveries[0].OnTarget, nil
 
 	miss := func(missed bool, format string, args ...any) {
 		if missed {

@@ -2,9 +2,15 @@ package workload
 
 import (
 	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 func TestPercentilesAreNeverLow(t *testing.T) {
@@ -113,11 +119,77 @@ func TestSplitRunNeedsEachRecordOnce(t *testing.T) {
 	}
 }
 
-func TestPauseLeavesOutLostNodes(t *testing.T) {
+// East's clients wait out central's cut, and east is itself cut off later.
+func TestPauseCountsANodeUntilItIsLost(t *testing.T) {
+	plan := Plan{Workload: Peak, Parts: 1, Sample: 100}
+	east := tally{plan: &plan, longest: make([]time.Duration, 2), ledger: newBookkeeper(&plan, datasetFor(Peak, 10_000), 1, 1)}
+	stayed := request{card: 1, due: 20 * time.Second, tries: 1}
+	east.add(&stayed, 1, true, 23*time.Second)
+	left := request{card: 1, due: 110 * time.Second, tries: 2, node: 1}
+	left.excuseUntil(114 * time.Second)
+	east.add(&left, 1, true, 115*time.Second)
+
 	record := recordOf()
-	record.Nodes = []NodeResult{{Name: "a", LongestWait: 900, Lost: ""}, {Name: "b", LongestWait: 5000, Lost: "at 3.0 s: killed"}, {Name: "c", LongestWait: 1200, Lost: ""}}
-	if r, err := Summarize(record); err != nil || r.Pause != 1200 {
+	record.Nodes = []NodeResult{
+		{Name: "east", LongestWait: millis(east.longest[0]), Lost: "at 114.0 s: cut off"},
+		{Name: "west", LongestWait: millis(east.longest[1])},
+	}
+	if r, err := Summarize(record); err != nil || r.Pause != 3000 || r.Nodes[1].LongestWait != 1000 {
 		t.Errorf("got %+v, %v", r, err)
+	}
+}
+
+func TestOnlyAbsenceIsExcused(t *testing.T) {
+	refusal := func(why string) error { return &pgconn.PgError{Code: cannotServe, Message: "it is " + why} }
+	for _, c := range []struct {
+		lostBy, err error
+		excused     bool
+	}{
+		{nil, io.EOF, true},
+		{nil, refusal("cut off"), true},
+		{nil, refusal("catching up"), false},
+		{nil, &pgconn.PgError{Code: overloaded}, false},
+		{errors.New("silent"), net.ErrClosed, true},
+		{refusal("catching up"), net.ErrClosed, false},
+	} {
+		n := new(node)
+		if c.lostBy != nil {
+			n.lost.Store(true)
+			n.away.Store(showsAbsence(c.lostBy))
+		}
+		if n.wentAway(c.err) != c.excused {
+			t.Errorf("%v at a node lost by %v: excused is %v", c.err, c.lostBy, !c.excused)
+		}
+	}
+}
+
+func TestAgainCountsFromTheLastBadSecond(t *testing.T) {
+	r := Result{Plan: Plan{RTT: RTTOf([3]float64{70, 110, 150})}, Seconds: 12}
+	// Each is east's p99 in a second, or 0 if nothing was answered anywhere.
+	for i, p99 := range []Millis{80, 80, 0, 2000, 80, 80, 1500, 200, 80, 80, 80, 400} {
+		s := Second{At: i + 1, Pause: p99}
+		if p99 > 0 {
+			s.Sites[0].Waits, s.Sites[1].Waits, s.Sites[2].Waits = Waits{Count: 100, P99: p99}, Waits{Count: 100}, Waits{Count: 100}
+		}
+		r.Series = append(r.Series, s)
+	}
+	faults := []Fault{{At: 0}, {At: 2 * time.Second}, {At: 10 * time.Second}}
+	r.JudgeFaults(faults)
+	want := []Recovery{
+		{faults[0], 80, 80, Again{}, Again{}},
+		{faults[1], 2000, 2000, Again{After: 5}, Again{After: 6}},
+		{faults[2], 400, 400, Again{2, true}, Again{2, true}},
+	}
+	if !slices.Equal(r.Recoveries, want) {
+		t.Errorf("got %+v\nwant %+v", r.Recoveries, want)
+	}
+}
+
+func TestFloorRisesWhileASiteIsAway(t *testing.T) {
+	var s Second
+	s.Sites[0].Waits, s.Sites[2].Waits = Waits{Count: 100, P99: 185}, Waits{Count: 100, P99: 185}
+	if _, onTarget := s.grades(RTTOf([3]float64{70, 110, 150})); !onTarget {
+		t.Error("35 ms over the round trip from east to west missed the target, though central is away")
 	}
 }
 

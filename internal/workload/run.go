@@ -147,6 +147,9 @@ func (r *run) dispatch(ctx context.Context) time.Duration {
 // enqueue hands a request to the clients of the site that can serve it.
 func (r *run) enqueue(q request) {
 	if site := uint8(r.roster.route(int(q.site), uint64(q.seq))); site != q.site {
+		if r.roster.allAway(int(q.site)) {
+			q.excuseUntil(r.clock.now())
+		}
 		q.site, q.moved = site, true
 	}
 	select {
@@ -184,7 +187,7 @@ func (r *run) watch() {
 	var quiet silence
 	for sleep(r.ctx, watchInterval) {
 		for _, n := range quiet.tick(r.roster.nodes, r.Patience) {
-			r.roster.lose(n, fmt.Sprintf("silent for %v while others answered", r.Patience))
+			r.roster.lose(n, fmt.Errorf("silent for %v while others answered", r.Patience))
 		}
 		for site := range Sites {
 			if r.roster.route(site, 0) != site {

@@ -35,6 +35,8 @@ func (o op) movesMoney() bool { return o <= opTransfer }
 type request struct {
 	// due and sent are times since the run's start. sent is that of the first try.
 	due, sent time.Duration
+	// excused is the part of its wait that it spent on nodes that were down or cut off, which is no pause.
+	excused time.Duration
 	// seq is unique in a process. With the record's tag it makes the request id.
 	seq  uint32
 	card uint32
@@ -44,7 +46,7 @@ type request struct {
 	// tries counts how often the request was sent, and doubts how many of those may have committed
 	// unseen.
 	tries, doubts uint16
-	// node is the one to which it was first sent.
+	// node is the one to which it was last sent.
 	node    uint16
 	op      op
 	site    uint8

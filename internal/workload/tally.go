@@ -38,6 +38,8 @@ type siteFigures struct {
 type secondFigures struct {
 	Requests                     histogram
 	Reads, StormCommits, Refused int64
+	// Pause is the longest wait, less what was excused.
+	Pause time.Duration
 }
 
 func (s *secondFigures) merge(other secondFigures) {
@@ -45,6 +47,7 @@ func (s *secondFigures) merge(other secondFigures) {
 	s.Reads += other.Reads
 	s.StormCommits += other.StormCommits
 	s.Refused += other.Refused
+	s.Pause = max(s.Pause, other.Pause)
 }
 
 // take empties s, and returns what it held.
@@ -72,7 +75,7 @@ type tally struct {
 	mu      sync.Mutex
 	figures siteFigures
 	second  secondFigures
-	// longest holds, for each node, the longest wait of a request that was first sent there.
+	// longest holds, for each node, the longest wait of a request that ended there, less what was excused.
 	longest []time.Duration
 	ledger  *bookkeeper
 }
@@ -94,10 +97,8 @@ func (t *tally) add(r *request, answer int64, succeeded bool, now time.Duration)
 
 	if r.tries > 0 {
 		f.Waits[classQueued].add(r.sent-r.due, true)
-		// The time that a request lost at another site is not this node's pause.
-		if !r.moved || r.tries > 1 {
-			t.longest[r.node] = max(t.longest[r.node], wait)
-		}
+		t.longest[r.node] = max(t.longest[r.node], wait-r.excused)
+		t.second.Pause = max(t.second.Pause, wait-r.excused)
 	}
 	if r.moved {
 		f.Moved++
