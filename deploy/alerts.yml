@@ -76,7 +76,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: 'One in a hundred commits at {{ $labels.instance }} waits over 200 ms more than the network needs.'
+          summary: 'One in a hundred commits at {{ $labels.instance }} takes, from its arrival to its answer, over 200 ms more than the network needs.'
 
       - alert: TidewaterOverloaded
         expr: sum(rate(tidewater_refused_total[1m])) > 0.01 * sum(rate(tidewater_commits_total[1m]))

@@ -39,7 +39,7 @@ func (n *node) statusJSON(p *process) []byte {
 func (n *node) keepDiary(ctx context.Context, p *process) {
 	ticker := time.NewTicker(noteEvery)
 	defer ticker.Stop()
-	m := meter{process: p, waits: &n.waits, at: time.Now(), tally: n.waits.tally(), catalog: catalog.Empty()}
+	m := meter{process: p, waits: &n.commitWaits, at: time.Now(), tally: n.commitWaits.tally(), catalog: catalog.Empty()}
 	for tick := 1; ctx.Err() == nil; tick++ {
 		r := status.New(n.Cluster.Name, p.board.View.Load())
 		n.diary.Note(time.Now(), r)
@@ -59,9 +59,9 @@ type meter struct {
 	*process
 	waits *waits
 
-	at                   time.Time
-	tally                *tally
-	refused, adjudicated uint64
+	at                            time.Time
+	tally                         *tally
+	commits, refused, adjudicated uint64
 	// catalog names the hot keys. schema is its version.
 	catalog *catalog.Catalog
 	schema  []byte
@@ -71,9 +71,10 @@ func (m *meter) read(ctx context.Context) *cluster.Figures {
 	last := *m
 	m.at, m.tally = time.Now(), m.waits.tally()
 	m.refused, m.adjudicated = m.Gateway.Counters.Refused.Load(), m.Adjudicator.Counters.Commits.Load()
+	m.commits = m.Gateway.Counters.Commits.Load()
 	rate := func(count float64) int { return int(math.Round(count / m.at.Sub(last.at).Seconds())) }
 	f := &cluster.Figures{
-		Commits: rate(float64(m.tally.count() - last.tally.count())), Refused: rate(float64(m.refused - last.refused)),
+		Commits: rate(float64(m.commits - last.commits)), Refused: rate(float64(m.refused - last.refused)),
 		Median: m.tally.quantile(last.tally, 0.5), P99: m.tally.quantile(last.tally, 0.99),
 		Connections: m.clients.Connections(), Lag: m.frontierLag(),
 	}

@@ -32,7 +32,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	s := scrape(metrics)
 	s.gauge("disk_bytes", "Size of the data folder.", float64(folderSize(c.DataDir)))
 	s.flag("ready", "Whether /readyz succeeds.", c.unready() == "")
-	s.waits(&c.waits)
+	s.waits("commit_wait_seconds", "Time from the arrival of a request that tried to commit until its answer, errors included.", &c.commitWaits)
+	s.waits("other_wait_seconds", "The same for all other requests: reads, statements within a transaction, and refusals.", &c.otherWaits)
 	if keyring := c.tls.keyring; keyring != nil {
 		s.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate runs out.", float64(keyring.Expiry().Unix()))
 	}
@@ -58,12 +59,12 @@ func (s scrape) counter(name, help string, count *atomic.Uint64) {
 	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidewater_"+name+"_total", help, nil, nil), prometheus.CounterValue, float64(count.Load()))
 }
 
-func (s scrape) waits(w *waits) {
+func (s scrape) waits(name, help string, w *waits) {
 	tally, buckets := w.tally(), map[float64]uint64{}
 	for _, bound := range waitBounds {
 		buckets[float64(bound)/1e3] = tally.below(bound * time.Millisecond)
 	}
-	desc := prometheus.NewDesc("tidewater_commit_wait_seconds", "Time from a commit's submission until it was durable.", nil, nil)
+	desc := prometheus.NewDesc("tidewater_"+name, help, nil, nil)
 	s <- prometheus.MustNewConstHistogram(desc, tally.count(), w.sum().Seconds(), buckets)
 }
 

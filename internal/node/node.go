@@ -47,8 +47,9 @@ type node struct {
 	operators atomic.Int32
 	// current is nil while no process runs.
 	current atomic.Pointer[process]
-	waits   waits
-	diary   status.Diary
+	// commitWaits are those of the requests that tried to commit, and otherWaits of all the rest.
+	commitWaits, otherWaits waits
+	diary                   status.Diary
 }
 
 // process is one run of a node, under one cluster.Boot.
@@ -169,11 +170,10 @@ func (n *node) runProcess(ctx context.Context) error {
 	p.mesh = transport.NewMesh(transport.Options{
 		Cluster: n.Cluster.Name, Board: board, Dial: n.Machine.Dial, Deliver: p.deliver, Serve: p.serve, TLS: n.tls.peers, Logger: n.Logger,
 	}, listen.Guarded(peers, n.files.strangers))
-	p.Gateway.OnCommit = n.waits.observe
 	p.loops[actor.Gateway].pacer = &pacer{poller: poller, inFlight: p.Gateway.InFlight, stepOf: txn.StepOf}
 	p.clients = pgwire.NewServer(pgwire.Options{
 		Engine: sql, Database: p.Gateway, Logger: n.Logger, Poller: poller, MaxConnections: n.files.sessions, SpareLogins: n.files.strangers,
-		Status: func() []byte { return n.statusJSON(p) }, TLS: n.tls.clients, Password: n.Security.Password,
+		OnAnswer: n.noteAnswer, Status: func() []byte { return n.statusJSON(p) }, TLS: n.tls.clients, Password: n.Security.Password,
 	})
 
 	running, stop := context.WithCancel(context.Background())

@@ -13,8 +13,18 @@ const (
 	waitSlots  = 1000
 )
 
-// waits is a histogram of how long commits took. It serves both the metrics and the console, so a
-// commit is counted only once.
+// noteAnswer keeps commits apart, since a transaction's other statements mostly take no time at all, and
+// would hide them.
+func (n *node) noteAnswer(wait time.Duration, commit bool) {
+	if commit {
+		n.commitWaits.observe(wait)
+	} else {
+		n.otherWaits.observe(wait)
+	}
+}
+
+// waits is a histogram of how long clients waited, from a request's arrival to its answer. It serves both
+// the metrics and the console, so a request is counted only once.
 type waits struct {
 	slots [waitSlots]atomic.Uint64
 	total atomic.Int64

@@ -57,6 +57,8 @@ type conn struct {
 	// in[taken:] has been read and not yet handled.
 	in    []byte
 	taken int
+	// arrived is when input was last read, since the server started, or 0 before the first request.
+	arrived time.Duration
 	// reserved is the memory that in has claimed from the node.
 	reserved int
 	// flushWanted is a Flush that is put off while more input is at hand, which may well be its Sync.
@@ -224,6 +226,7 @@ func (c *conn) fill() error {
 	n, err := c.stream.Read(c.in[len(c.in):cap(c.in)])
 	c.in = c.in[:len(c.in)+n]
 	if n > 0 {
+		c.arrived = time.Since(c.server.started)
 		return nil
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"tidewater/internal/pgwire"
 	"tidewater/internal/workload"
 )
 
@@ -109,4 +110,36 @@ func TestStartupParametersAreTheDefaults(t *testing.T) {
 	newer := dial(t, n)
 	newer.Send(&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion32, Parameters: map[string]string{"user": "tidewater"}})
 	newer.expect("NegotiateProtocolVersion\nAuthenticationOk", "Await Ready")
+}
+
+// What a transaction does before it is submitted is part of its client's wait.
+func TestRequestsAreTimedFromArrivalToAnswer(t *testing.T) {
+	type answer struct {
+		wait   time.Duration
+		commit bool
+	}
+	answers := make(chan answer, 1)
+	c := connect(t, start(t, false, func(o *pgwire.Options) {
+		o.OnAnswer = func(wait time.Duration, commit bool) { answers <- answer{wait, commit} }
+	}).url)
+	const nap = 50 * time.Millisecond
+	for _, step := range []struct {
+		sql   string
+		least time.Duration
+		want  bool
+	}{
+		{"CREATE TABLE t (id int)", 0, true},
+		{"SELECT pg_sleep(0.05); INSERT INTO t VALUES (1)", nap, true},
+		{"SELECT pg_sleep(0.05) FROM t", nap, false},
+		{"BEGIN; INSERT INTO t VALUES (2)", 0, false},
+		{"COMMIT", 0, true},
+		{"BEGIN; SELECT FROM t", 0, false},
+		{"COMMIT", 0, false},
+	} {
+		sent := time.Now()
+		c.must(step.sql)
+		if got := <-answers; got.commit != step.want || got.wait < step.least || got.wait > time.Since(sent) {
+			t.Errorf("%s was counted as %+v", step.sql, got)
+		}
+	}
 }

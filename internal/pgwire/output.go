@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"strconv"
 	"strings"
+	"time"
 
 	"tidewater/internal/nowait"
 	"tidewater/internal/pgerr"
@@ -130,6 +131,9 @@ func (c *conn) ParameterStatus(name, value string) {
 func (c *conn) Ready(status byte) {
 	c.out = append(c.out, 'Z', 0, 0, 0, 5, status)
 	c.flush()
+	if onAnswer := c.server.opts.OnAnswer; onAnswer != nil && c.arrived != 0 {
+		onAnswer(time.Since(c.server.started)-c.arrived, c.session.TakeCommitting())
+	}
 	c.flushWanted = false
 	if cap(c.out) > smallBuffer {
 		c.out = nil

@@ -37,6 +37,9 @@ type Options struct {
 	Poller *nowait.Poller
 	// Status returns the JSON that SELECT tidewater.status() shows. It must not wait for other nodes.
 	Status func() []byte
+	// OnAnswer, if set, is told of each request how long it took, from when its last bytes were read until
+	// its answer was written, and whether it tried to commit.
+	OnAnswer func(wait time.Duration, commit bool)
 	// TLS, if set, is required of every client.
 	TLS *tls.Config
 	// Password is that of the superuser tidewater. If it is set, every client needs a password. If not,
@@ -52,7 +55,8 @@ type Options struct {
 
 // Server accepts clients.
 type Server struct {
-	opts Options
+	opts    Options
+	started time.Time
 	// founder is nil if clients need no password.
 	founder  *founder
 	draining atomic.Bool
@@ -84,7 +88,7 @@ func NewServer(opts Options) *Server {
 	if opts.WriteTimeout == 0 {
 		opts.WriteTimeout = time.Minute
 	}
-	s := &Server{opts: opts, founder: newFounder(opts.Password), conns: map[uint32]*conn{}}
+	s := &Server{opts: opts, started: time.Now(), founder: newFounder(opts.Password), conns: map[uint32]*conn{}}
 	s.opts.Password = ""
 	s.sessions, s.hashing = quota.NewPool(opts.MaxConnections), make(chan struct{}, 1)
 	s.strangers = listen.NewGuard(func() int { return min(opts.MaxConnections-s.Connections(), maxLogins) + opts.SpareLogins })

@@ -84,8 +84,6 @@ type Gateway struct {
 	lastSession uint64
 
 	Counters Counters
-	// OnCommit, if set before the core runs, is told how long each commit took from its submission.
-	OnCommit func(time.Duration)
 
 	// The rest belongs to the core. epoch is the newest known, and following the frontier's.
 	epoch     *cluster.Epoch

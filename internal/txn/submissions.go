@@ -173,13 +173,9 @@ func (g *Gateway) receiveVerdicts(from cluster.Process, p *transport.Packet) {
 }
 
 func (g *Gateway) advance(m *frontier.Advance) {
-	now := g.env.Now()
 	for _, commit := range m.Outcomes {
 		if call := g.take(commit.Request); call != nil {
 			call.commit = commit
-			if g.OnCommit != nil {
-				g.OnCommit(now - call.submitted)
-			}
 			call.parker.Unpark()
 		}
 	}

@@ -145,6 +145,7 @@ func (s *Session) run() {
 		opts.Digest = digest(encoded)
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
 		s.attempts, s.last, s.summed = 0, s.txn.Last(), true
+		s.committing = s.committing || err != txn.ErrRefused
 		if s.unseeded = false; err == errUnseeded {
 			encoded, s.encoded, s.answer = s.program.encode(nil), nil, nil
 			continue

@@ -97,6 +97,8 @@ type Session struct {
 
 	// busy is set from the first message of a request to its Ready.
 	busy bool
+	// committing says that the request has tried to commit. See TakeCommitting.
+	committing bool
 	// skipping is set from an error to the end of the request.
 	skipping bool
 	// simple is set in a simple query, and rest holds its statements that have yet to start.
@@ -267,6 +269,14 @@ func (s *Session) Deadline() time.Time {
 }
 
 var errTooOld = pgerr.New(pgerr.LimitExceeded, "the transaction was open for longer than the limit of %s, and was rolled back", txn.MaxAge)
+
+// TakeCommitting reports whether, since the last call, the client has waited for a commit to be decided,
+// whatever came of that. A request that was refused at the door has not.
+func (s *Session) TakeCommitting() bool {
+	was := s.committing
+	s.committing = false
+	return was
+}
 
 // Expire frees what an abandoned transaction holds. If it returns an error the connection must end.
 func (s *Session) Expire() error {

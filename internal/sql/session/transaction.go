@@ -113,6 +113,7 @@ func (s *Session) commitAsRun() error {
 	s.open.SetContext(s.ctx)
 	err := s.open.Commit()
 	s.open, s.last, s.summed = nil, s.txn.Last(), true
+	s.committing = s.committing || err != nil || s.last.Commit != 0
 	return err
 }
 
