@@ -31,6 +31,7 @@ Start with the first three.
 | [sql-execution](sql-execution.md) | How can a stored function cost two microseconds? |
 | [literals](literals.md) | How do queries with values in their text share a plan? |
 | [schema-checks](schema-checks.md) | Which transactions must a schema change abort? |
+| [namespaces](namespaces.md) | How do databases, schemas and revocations fit one catalog and shared plans? |
 | [online-indexes](online-indexes.md) | How is an index built while traffic runs? |
 | [other-applications](other-applications.md) | What did schemas other than Ferrolink's show? |
 | **Testing and operating** | |

@@ -37,10 +37,10 @@ func newFounder(secret string) *founder {
 
 // account returns a user, and the verifier that its password must match. An unknown user is given
 // one that nothing matches, and so fails in the same way and at the same step as a wrong password.
-func (s *Server) account(ctx context.Context, user string, fresh bool) (session.Account, password.Verifier, error) {
+func (s *Server) account(ctx context.Context, user, database string, fresh bool) (session.Account, password.Verifier, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.opts.LoginTimeout)
 	defer cancel()
-	account, err := s.opts.Engine.Account(ctx, s.opts.Database, user, fresh)
+	account, err := s.opts.Engine.Account(ctx, s.opts.Database, user, database, fresh)
 	if err != nil || s.founder == nil {
 		return account, password.Verifier{}, err
 	}
@@ -64,7 +64,7 @@ func (s *Server) Authorize(ctx context.Context, user, secret string) error {
 	if s.founder == nil {
 		return nil
 	}
-	switch account, verifier, err := s.account(ctx, user, false); {
+	switch account, verifier, err := s.account(ctx, user, catalog.DefaultDatabase, false); {
 	case err != nil:
 		return err
 	case !s.matches(ctx, verifier, secret):
@@ -88,9 +88,9 @@ func (s *Server) matches(ctx context.Context, verifier password.Verifier, secret
 	return verifier.Matches(secret)
 }
 
-func (c *conn) authenticate(user string) (session.Login, error) {
+func (c *conn) authenticate(user, database string) (session.Login, error) {
 	needsPassword := c.server.founder != nil
-	account, verifier, err := c.server.account(c.login, user, needsPassword)
+	account, verifier, err := c.server.account(c.login, user, database, needsPassword)
 	if err == nil && needsPassword {
 		err = c.challenge(user, verifier)
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"net"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -27,10 +28,12 @@ func TestPasswordsAndTLS(t *testing.T) {
 	n := start(t, true, func(o *pgwire.Options) {
 		o.TLS, o.Password, o.Logger = testTLS(), "founder-secret", slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	})
-	as := func(login string) string { return "postgres://" + login + "@" + n.address + "/db?sslmode=require" }
+	as := func(login string) string {
+		return "postgres://" + login + "@" + n.address + "/tidewater?sslmode=require"
+	}
 	founder := connect(t, as("tidewater:founder-secret"))
 	// The verifier is what PostgreSQL 15 made of the password "hashed-secret".
-	founder.must(`CREATE USER gate PASSWORD 'gate-secret'; CREATE USER bare; CREATE ROLE nologin PASSWORD 'nologin-secret';
+	founder.must(`CREATE USER gate PASSWORD 'gate-secret'; CREATE USER bare; CREATE USER empty PASSWORD ''; CREATE ROLE nologin PASSWORD 'nologin-secret';
 		CREATE USER hashed PASSWORD 'SCRAM-SHA-256$4096:C/tfXhpWuVs+6X3hJTTeDg==$iAcA4qEFRIzrfcMHvRL2CIvYR7cFHE144m7l1bRRUTo=:juZZq2AtkM8JQ7vBFe6UfB2zNawg5jvRBKdTfLVwIbI='`)
 	for url, want := range map[string]string{
 		as("gate:gate-secret"):       "",
@@ -39,6 +42,7 @@ func TestPasswordsAndTLS(t *testing.T) {
 		as("tidewater:gate-secret"):  "28P01",
 		as("gate:founder-secret"):    "28P01",
 		as("nobody:founder-secret"):  "28P01",
+		as("empty:"):                 "28P01", // CVE-2017-7546
 		as("bare:"):                  "28P01",
 		as("nologin:wrong-secret"):   "28P01",
 		as("nologin:nologin-secret"): "28000",
@@ -56,6 +60,8 @@ func TestPasswordsAndTLS(t *testing.T) {
 	// A large message comes in many records, of which TLS may hold some back.
 	gate, value := connect(t, as("gate:gate-secret")), strings.Repeat("x", 300_000)
 	gate.expect(value, "SELECT '"+value+"'")
+	// CVE-2019-10164
+	gate.must("ALTER ROLE gate PASSWORD 'SCRAM-SHA-256$4096:AAAA$" + strings.Repeat("A", 4000) + ":AAAA'")
 	gate.must("ALTER ROLE gate PASSWORD 'new-secret'")
 	connect(t, as("gate:new-secret"))
 
@@ -69,9 +75,29 @@ func TestPasswordsAndTLS(t *testing.T) {
 	}
 }
 
+// CVE-2021-23214: what a man in the middle sends before the handshake must not be taken for the client's.
+func TestClearTextBeforeTLSIsNotBelieved(t *testing.T) {
+	n := start(t, true, func(o *pgwire.Options) { o.TLS = testTLS() })
+	socket, err := net.Dial("tcp", n.address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	const askForTLS, startup = "\x00\x00\x00\x08\x04\xd2\x16\x2f", "\x00\x00\x00\x18\x00\x03\x00\x00user\x00tidewater\x00\x00"
+	if _, err := socket.Write([]byte(askForTLS + startup)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := socket.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	if tls.Client(socket, &tls.Config{InsecureSkipVerify: true}).Handshake() == nil {
+		t.Error("the handshake succeeded behind a startup message in the clear")
+	}
+}
+
 func TestStatusAndChangesNeedPrivileges(t *testing.T) {
 	n := start(t, false, func(o *pgwire.Options) { o.Password = "secret" })
-	as := func(user string) *client { return connect(t, "postgres://"+user+":secret@"+n.address+"/db") }
+	as := func(user string) *client { return connect(t, "postgres://"+user+":secret@"+n.address+"/tidewater") }
 	founder := as("tidewater")
 	founder.must("CREATE USER gate PASSWORD 'secret'; CREATE USER monitor PASSWORD 'secret'; GRANT EXECUTE ON FUNCTION tidewater.status TO monitor")
 

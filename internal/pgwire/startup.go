@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"crypto/tls"
 	"encoding/binary"
@@ -54,7 +55,7 @@ func (c *conn) logIn() error {
 	case parameters["replication"] != "":
 		return pgerr.New(pgerr.NotSupported, "replication connections are not supported; see tidewater.changes")
 	}
-	login, err := c.authenticate(user)
+	login, err := c.authenticate(user, cmp.Or(parameters["database"], user))
 	if err == nil {
 		err = c.server.countSession(c, user)
 	}
@@ -70,7 +71,6 @@ func (c *conn) startSession(login session.Login, parameters map[string]string) e
 		return err
 	}
 	for name, value := range parameters {
-		// There is one database, whatever the client calls it.
 		if name != "user" && name != "database" && name != "options" {
 			settings[strings.ToLower(name)] = value
 		}

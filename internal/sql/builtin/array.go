@@ -32,11 +32,13 @@ func init() {
 		}
 		return types.NewArray(slices.DeleteFunc(slices.Clone(array.Array()), same(elem)))
 	}, list, item).lax()
-	functions.add("array_position", n, func(array, elem value) value {
-		if i := slices.IndexFunc(elementsOf(array), same(elem)); i >= 0 {
-			return newInt(i + 1)
+	functions.add("array_position", n, func(args []typ) any {
+		return func(array, elem value) value {
+			if i := slices.IndexFunc(elementsOf(array), same(elem)); i >= 0 {
+				return newInt(i + lowerBound(args[0]))
+			}
+			return null
 		}
-		return null
 	}, list, item).lax()
 	functions.addAbsent("array_position", list, item, n)
 
@@ -46,12 +48,18 @@ func init() {
 	operators.add("&&", types.Bool, func(a, b value) value { return types.NewBool(countShared(a, b) > 0) }, anyArray, anyArray)
 
 	functions.add("cardinality", n, func(array value) value { return newInt(len(array.Array())) }, anyArray)
-	for names, limit := range map[string]int{"array_length array_upper": types.MaxLen, "array_lower": 1} {
-		functions.add(names, n, func(array, dimension value) value {
-			if len(array.Array()) == 0 || dimension.Int() != 1 {
-				return null
+	for name, measure := range map[string]func(lower, length int) int{
+		"array_length": func(_, length int) int { return length },
+		"array_lower":  func(lower, _ int) int { return lower },
+		"array_upper":  func(lower, length int) int { return lower + length - 1 },
+	} {
+		functions.add(name, n, func(args []typ) any {
+			return func(array, dimension value) value {
+				if len(array.Array()) == 0 || dimension.Int() != 1 {
+					return null
+				}
+				return newInt(measure(lowerBound(args[0]), len(array.Array())))
 			}
-			return newInt(min(len(array.Array()), limit))
 		}, anyArray, n)
 	}
 
@@ -61,6 +69,13 @@ func init() {
 	functions.add("string_to_array", texts, stringToArray, text, text, text).lax()
 	functions.add("string_to_table", text, unnested(stringToArray), text, text).lax()
 	functions.add("string_to_table", text, unnested(stringToArray), text, text, text).lax()
+}
+
+func lowerBound(array typ) int {
+	if array.IsVector() {
+		return 0
+	}
+	return 1
 }
 
 func elementsOf(array value) []value {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"regexp"
 	"regexp/syntax"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -25,9 +26,10 @@ func init() {
 			return err == nil && re.MatchString(s), err
 		})
 	}
-	functions.addOptional("regexp_like", types.Bool, withRegexp(func(re *regexp.Regexp, s string) value {
-		return types.NewBool(re.MatchString(s))
-	}), 2, text, text, text)
+	functions.addOptional("regexp_like", types.Bool, func(_ Env, args []value) (value, error) {
+		re, err := compile(args[1].Text(), argOr(args, 2, null).Text())
+		return types.NewBool(err == nil && re.MatchString(args[0].Text())), err
+	}, 2, text, text, text)
 	functions.addOptional("regexp_match", texts, withRegexp(func(re *regexp.Regexp, s string) value {
 		if groups := firstMatch(re, s); groups != nil {
 			return types.NewArray(groups)
@@ -55,6 +57,8 @@ type compiled struct {
 	// further is re as it behaves beyond the start of the text, and size counts its instructions.
 	re, further *regexp.Regexp
 	size        int
+	// unsure says that Go may match another part of a text than PostgreSQL does.
+	unsure bool
 }
 
 // recentRegexps spares a scan from compiling its pattern for every row.
@@ -120,15 +124,49 @@ func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 	if !lazyQuantifier.MatchString(pattern) {
 		c.re.Longest()
 		c.further.Longest()
+	} else {
+		c.unsure = !lazyAlike(tree)
 	}
 	slot.Store(c)
 	return c, nil
 }
 
+// compileToLocate is compile for a function that shows what has matched, and not only whether.
+func compileToLocate(pattern, flags string) (*regexp.Regexp, error) {
+	c, err := compilePaying(pattern, flags, func(int) {})
+	if err != nil {
+		return nil, err
+	}
+	if c.unsure {
+		return nil, pgerr.New(pgerr.NotSupported, "this mix of non-greedy quantifiers with others in a regular expression is not supported")
+	}
+	return c.re, nil
+}
+
+// lazyAlike reports whether a pattern with non-greedy quantifiers matches the same in Go as in PostgreSQL.
+// Go lets each quantifier choose in turn. PostgreSQL first settles the whole match, by the first quantifier.
+// They agree if that leaves no choice, or if all want the least, and each repeats a single character.
+func lazyAlike(tree *syntax.Regexp) bool {
+	anchored := tree.Op == syntax.OpConcat && tree.Sub[len(tree.Sub)-1].Op == syntax.OpEndText
+	var alike func(re *syntax.Regexp) bool
+	alike = func(re *syntax.Regexp) bool {
+		switch re.Op {
+		case syntax.OpAlternate:
+			return false
+		case syntax.OpStar, syntax.OpPlus, syntax.OpQuest, syntax.OpRepeat:
+			lazy, fixed := re.Flags&syntax.NonGreedy != 0, re.Op == syntax.OpRepeat && re.Min == re.Max
+			single := len(re.Sub[0].Sub) == 0 && (re.Sub[0].Op != syntax.OpLiteral || len(re.Sub[0].Rune) == 1)
+			return single && (lazy != fixed || anchored && !lazy)
+		}
+		return !slices.ContainsFunc(re.Sub, func(sub *syntax.Regexp) bool { return !alike(sub) })
+	}
+	return alike(tree)
+}
+
 // withRegexp lifts a function of a string, a pattern and optional flags.
 func withRegexp(f func(re *regexp.Regexp, s string) value) naryCode {
 	return func(_ Env, args []value) (value, error) {
-		re, err := compile(args[1].Text(), argOr(args, 2, null).Text())
+		re, err := compileToLocate(args[1].Text(), argOr(args, 2, null).Text())
 		if err != nil {
 			return null, err
 		}
@@ -157,7 +195,7 @@ func compileGlobal(pattern, flags string) (re *regexp.Regexp, limit int, err err
 	if strings.Contains(flags, "g") {
 		limit = -1
 	}
-	re, err = compile(pattern, strings.ReplaceAll(flags, "g", ""))
+	re, err = compileToLocate(pattern, strings.ReplaceAll(flags, "g", ""))
 	return re, limit, err
 }
 

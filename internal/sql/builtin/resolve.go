@@ -58,6 +58,17 @@ func Function(name string, args []types.Type) (*Func, error) {
 	return overloads[i].instantiate("function "+describeCall(name, args), name, signatures[i], bases(args))
 }
 
+// Signatures returns the parameter lists with which a function can take n arguments, for Choose.
+func Signatures(name string, n int) [][]types.Type {
+	_, signatures := functions.fitting(name, n)
+	return signatures
+}
+
+// ShowsArguments reports whether a function only ever uses the text of its arguments.
+func ShowsArguments(name string) bool {
+	return slices.Contains([]string{"concat", "concat_ws", "format", "quote_literal", "quote_nullable"}, name)
+}
+
 // Choose picks among the parameter lists of functions that share a name.
 func Choose(name string, candidates [][]types.Type, args []types.Type) (int, error) {
 	signatures := make([][]typ, len(candidates))
@@ -282,6 +293,8 @@ func (o *overload) instantiate(call, name string, signature, args []typ) (*Func,
 			}
 		case elem == types.Unknown:
 			err = pgerr.New(codeMismatch, "could not determine polymorphic type because input has type unknown")
+		case i < len(args) && args[i].IsVector() && args[i].Elem() == elem:
+			concrete[i] = args[i]
 		case declared == anyArray || declared == anyCompatibleArray:
 			concrete[i], err = types.ArrayOf(elem)
 		default:

@@ -29,11 +29,14 @@ func init() {
 	functions.add("unnest", anyElement, func(_ Env, args []value, emit func(value) error) error {
 		return emitAll(args[0].Array(), identity, emit)
 	}, anyArray)
-	functions.add("generate_subscripts", types.Int4, func(env Env, args []value, emit func(value) error) error {
-		if args[1].Int() != 1 {
-			return nil
+	functions.add("generate_subscripts", types.Int4, func(argTypes []typ) any {
+		first := lowerBound(argTypes[0])
+		return func(env Env, args []value, emit func(value) error) error {
+			if args[1].Int() != 1 {
+				return nil
+			}
+			return integerSeries(env, []value{newInt(first), newInt(first + len(args[0].Array()) - 1)}, emit)
 		}
-		return integerSeries(env, []value{newInt(1), newInt(len(args[0].Array()))}, emit)
 	}, anyArray, types.Int4)
 	functions.addAbsent("generate_subscripts", anyArray, types.Int4, types.Bool)
 	functions.add(expandArray, types.Text, func(_ Env, args []value, emit func(value) error) error {

@@ -32,18 +32,20 @@ const firstOID = 16384
 type Catalog struct {
 	NextID    keys.Table
 	NextOID   uint32
+	Databases []*Database
 	Tables    []*Table    `json:",omitempty"`
 	Functions []*Function `json:",omitempty"`
 	Roles     []*Role     `json:",omitempty"`
-	// System has the grants on the database's own objects, where they have been changed.
+	// System has the grants on the cluster's own objects.
 	System map[string]Grants `json:",omitempty"`
 }
 
 // Table is a table with its constraints and indexes.
 type Table struct {
 	// ID changes when the table is emptied or rewritten, and OID never does.
-	ID      keys.Table
-	OID     uint32
+	ID  keys.Table
+	OID uint32
+	Namespace
 	Name    string
 	Owner   string
 	Grants  Grants `json:",omitempty"`
@@ -110,7 +112,8 @@ type IndexColumn struct {
 
 // Function is a function or a procedure.
 type Function struct {
-	OID      uint32
+	OID uint32
+	Namespace
 	Name     string
 	Owner    string
 	Grants   Grants `json:",omitempty"`
@@ -127,6 +130,8 @@ type Function struct {
 	Volatility      string
 	Procedure       bool `json:",omitempty"`
 	SecurityDefiner bool `json:",omitempty"`
+	// SearchPath is nil if the body goes by its caller's.
+	SearchPath *string `json:",omitempty"`
 }
 
 // Param is an argument or a result of a function.
@@ -136,8 +141,10 @@ type Param struct {
 	Default string `json:",omitempty"`
 }
 
-// Empty returns the catalog of a new database.
-func Empty() *Catalog { return &Catalog{NextID: keys.FirstUserTable, NextOID: firstOID} }
+// Empty returns the catalog of a new cluster.
+func Empty() *Catalog {
+	return &Catalog{NextID: keys.FirstUserTable, NextOID: firstOID, Databases: firstDatabases(), System: map[string]Grants{StatusFunction: {}}}
+}
 
 // Encode returns the stored form of a Catalog or a Table.
 func Encode[T Catalog | Table](v *T) []byte { return marshal(v) }
@@ -156,6 +163,7 @@ func Decode[T Catalog | Table](data []byte) (*T, error) {
 	if err := json.Unmarshal(data, v); err != nil {
 		return nil, fmt.Errorf("the stored catalog is corrupt: %w", err)
 	}
+	any(v).(interface{ upgrade() }).upgrade()
 	return v, nil
 }
 
@@ -193,9 +201,9 @@ func (c *Catalog) NewOID() uint32 {
 }
 
 // Table returns the table of that name, or nil.
-func (c *Catalog) Table(name string) *Table {
+func (c *Catalog) Table(in Namespace, name string) *Table {
 	for _, t := range c.Tables {
-		if t.Name == name {
+		if t.Name == name && t.Namespace == in {
 			return t
 		}
 	}
@@ -203,8 +211,11 @@ func (c *Catalog) Table(name string) *Table {
 }
 
 // Index returns the table that has an index of that name, or nil. The index is nil for a primary key.
-func (c *Catalog) Index(name string) (*Table, *Index) {
+func (c *Catalog) Index(in Namespace, name string) (*Table, *Index) {
 	for _, t := range c.Tables {
+		if t.Namespace != in {
+			continue
+		}
 		if t.KeyName == name {
 			return t, nil
 		}
@@ -218,9 +229,14 @@ func (c *Catalog) Index(name string) (*Table, *Index) {
 }
 
 // HasRelation reports whether a table or an index has the name: they share one name space.
-func (c *Catalog) HasRelation(name string) bool {
-	t, _ := c.Index(name)
-	return t != nil || c.Table(name) != nil
+func (c *Catalog) HasRelation(in Namespace, name string) bool {
+	t, _ := c.Index(in, name)
+	return t != nil || c.Table(in, name) != nil
+}
+
+// Function returns the function of that name and those arguments, or nil.
+func (c *Catalog) Function(in Namespace, name string, args []types.Type) *Function {
+	return Find(c.Functions, func(f *Function) bool { return f.Name == name && f.Namespace == in && slices.Equal(f.ArgTypes(), args) })
 }
 
 // Column returns the ordinal of the column of that name, or -1.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"tidewater/internal/keys"
@@ -11,23 +12,32 @@ import (
 // A definition is all that the catalog says under one name, or that it says nothing. A statement
 // relies on those that it looked up, and a schema change writes those that it changed, so the two
 // conflict only if they meet. Names whose hashes collide merely share their conflicts.
+//
+// A name's definition spans all the schemas of its database, since a search path may lead to any, and
+// has the schemas' own owners and grants. So a new schema or database disturbs nobody.
 
 // Global is the definition on which every statement relies. It has the roles, and the grants on the
-// database's own objects.
+// cluster's own objects.
 var Global = keys.DefinitionOf("")
 
+func definitionIn(database uint32, kind, name string) keys.Definition {
+	return keys.DefinitionOf(fmt.Sprint(database, " ", kind, " ", name))
+}
+
 // RelationDefinition is that of a table with its constraints, indexes and grants, or of an index's name.
-func RelationDefinition(name string) keys.Definition { return keys.DefinitionOf("relation " + name) }
+func RelationDefinition(database uint32, name string) keys.Definition {
+	return definitionIn(database, "relation", name)
+}
 
 // FunctionDefinition is that of all a user's functions of one name.
 //
 // A call of a built-in function relies on there being no such function that fits better. That is
 // part of Global, so that a request need not list every built-in function that it calls.
-func FunctionDefinition(name string) keys.Definition {
+func FunctionDefinition(database uint32, name string) keys.Definition {
 	if builtin.Exists(name) {
 		return Global
 	}
-	return keys.DefinitionOf("function " + name)
+	return definitionIn(database, "function", name)
 }
 
 // Digests has a hash of each definition under which a catalog has something.
@@ -42,21 +52,31 @@ func (c *Catalog) Digests() Digests {
 	}
 	// A field that is added to Catalog is global until it is given a definition here.
 	rest := *c
-	rest.NextID, rest.NextOID, rest.Tables, rest.Functions = 0, 0, nil, nil
+	rest.NextID, rest.NextOID, rest.Databases, rest.Tables, rest.Functions = 0, 0, nil, nil, nil
 	add(Global, &rest)
+	schemas := map[Namespace]any{}
+	for _, d := range c.Databases {
+		add(definitionIn(d.OID, "database", ""), d) // on which only those rely who read the whole catalog
+		for _, s := range d.Schemas {
+			schemas[Namespace{d.OID, s.Name}] = []any{s, d.OwnerOf(s)}
+		}
+	}
+	relation := func(in Namespace, name string, content any) {
+		add(RelationDefinition(in.Database, name), []any{schemas[in], content})
+	}
 	for _, t := range c.Tables {
-		add(RelationDefinition(t.Name), t)
+		relation(t.Namespace, t.Name, t)
 		if t.KeyName != "" {
-			add(RelationDefinition(t.KeyName), t.KeyName)
+			relation(t.Namespace, t.KeyName, t.KeyName)
 		}
 		for _, index := range t.Indexes {
 			if index.Exists() {
-				add(RelationDefinition(index.Name), index.Name)
+				relation(t.Namespace, index.Name, index.Name)
 			}
 		}
 	}
 	for _, f := range c.Functions {
-		add(FunctionDefinition(f.Name), f)
+		add(FunctionDefinition(f.Database, f.Name), []any{schemas[f.Namespace], f})
 	}
 	return digests
 }

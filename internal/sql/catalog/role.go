@@ -20,6 +20,7 @@ type Role struct {
 	Verifier  string `json:",omitempty"`
 	Login     bool   `json:",omitempty"`
 	Superuser bool   `json:",omitempty"`
+	CreateDB  bool   `json:",omitempty"`
 	// MemberOf lists the roles whose privileges this one has too. There are no cycles.
 	MemberOf []string `json:",omitempty"`
 }
@@ -69,28 +70,8 @@ func (p Privileges) Letters() (letters string) {
 // Grants holds what has been granted on an object, by grantee. Its owner needs no grant.
 type Grants map[string]Privileges
 
-// The objects that are part of the database itself, and on which privileges can be granted.
-const (
-	PublicSchema = "schema public"
-	Database     = "database tidewater"
-	// ChangesFunction shows every table's rows. StatusFunction also stands for the nodes' HTTP pages.
-	ChangesFunction = "function tidewater.changes"
-	StatusFunction  = "function tidewater.status"
-)
-
-// SystemGrants returns the grants on one of the database's own objects.
-func (c *Catalog) SystemGrants(object string) Grants {
-	if grants, changed := c.System[object]; changed {
-		return grants
-	}
-	switch object {
-	case PublicSchema:
-		return Grants{Public: Usage}
-	case Database:
-		return Grants{Public: Connect | Temporary}
-	}
-	return Grants{}
-}
+// StatusFunction is the key in Catalog.System of the grants on tidewater.status, which stands for the nodes' HTTP pages too.
+const StatusFunction = "function tidewater.status"
 
 // Role returns the role of that name, or nil.
 func (c *Catalog) Role(name string) *Role {
@@ -139,7 +120,7 @@ func (c *Catalog) Allows(r *Role, wanted Privileges, owner string, grants Grants
 	return held&wanted == wanted
 }
 
-// AllowsSystem is Allows for one of the database's own objects.
-func (c *Catalog) AllowsSystem(r *Role, wanted Privileges, object string) bool {
-	return c.Allows(r, wanted, Founder, c.SystemGrants(object))
+// AllowsStatus reports whether a role may see the nodes' status.
+func (c *Catalog) AllowsStatus(r *Role) bool {
+	return c.Allows(r, Execute, Founder, c.System[StatusFunction])
 }

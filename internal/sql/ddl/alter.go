@@ -48,7 +48,8 @@ func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 	case pg.AlterTableType_AT_ChangeOwner:
 		t.Owner = c.newOwner(cmd.Newowner)
 	case pg.AlterTableType_AT_ColumnDefault:
-		t.Columns[plan.ColumnOf(t, cmd.Name)].Default = text(cmd.Def)
+		column := &t.Columns[plan.ColumnOf(t, cmd.Name)]
+		column.Default = c.bindDefault(column.Type, cmd.Def)
 	case pg.AlterTableType_AT_SetNotNull:
 		t.Columns[plan.ColumnOf(t, cmd.Name)].NotNull = true
 		return rowWork{validate: true}
@@ -73,7 +74,7 @@ func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 }
 
 func (c *Change) dropConstraint(t *catalog.Table, cmd *pg.AlterTableCmd) {
-	_, index := c.Catalog.Index(cmd.Name)
+	_, index := c.Catalog.Index(t.Namespace, cmd.Name)
 	switch {
 	case !hasConstraint(t, cmd.Name) && cmd.MissingOk:
 		c.skip("00000", "constraint %q of relation %q does not exist", cmd.Name, t.Name)
@@ -117,6 +118,7 @@ func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 
 func (c *Change) validate(t *catalog.Table) {
 	layout, w := c.before.Validator(t)
+	defer c.before.ActAs(c.run, t.Owner)()
 	f := c.run.Push(layout)
 	f.Scan(keys.Span{Table: t.ID}, txn.ScanOptions{Mode: txn.Guard}, func(key keys.Key, value []byte) bool {
 		w.Table.Decode(f.Slots[w.New:], nil, key, value)
@@ -128,6 +130,12 @@ func (c *Change) validate(t *catalog.Table) {
 
 func (c *Change) rename(n *pg.RenameStmt) string {
 	switch kind := objectName(n.RenameType); {
+	case kind == "SCHEMA":
+		return c.renameSchema(n)
+	case kind == "DATABASE":
+		return c.renameDatabase(n)
+	case kind == "FUNCTION" || kind == "PROCEDURE" || kind == "ROUTINE":
+		return c.renameFunction(n)
 	case kind != "TABLE" && kind != "COLUMN":
 		fail.Unsupported("RENAME of %s", strings.TrimPrefix(kind, "TAB"))
 	case n.MissingOk && c.before.Find(n.Relation) == nil:
@@ -141,7 +149,7 @@ func (c *Change) rename(n *pg.RenameStmt) string {
 // renameInTable refuses what an expression in the catalog mentions, since those are kept as text.
 func (c *Change) renameInTable(t *catalog.Table, n *pg.RenameStmt) {
 	if n.Subname == "" {
-		c.claim(n.Newname, false)
+		c.claim(t.Namespace, n.Newname, false)
 		t.Name = n.Newname
 	} else {
 		i := plan.ColumnOf(t, n.Subname)

@@ -68,6 +68,8 @@ func Compile(source *parse.Statement) Statement {
 		return func(c *Change) string { return c.dropRole(n.DropRoleStmt) }
 	case *pg.Node_DropOwnedStmt:
 		return func(c *Change) string { return c.dropOwned(n.DropOwnedStmt) }
+	case *pg.Node_ReassignOwnedStmt:
+		return func(c *Change) string { return c.reassignOwned(n.ReassignOwnedStmt) }
 	case *pg.Node_GrantRoleStmt:
 		return func(c *Change) string { return c.grantRole(n.GrantRoleStmt) }
 	case *pg.Node_GrantStmt:
@@ -76,6 +78,16 @@ func Compile(source *parse.Statement) Statement {
 		return func(c *Change) string { return c.alterOwner(n.AlterOwnerStmt) }
 	case *pg.Node_AlterFunctionStmt:
 		return func(c *Change) string { return c.alterFunction(n.AlterFunctionStmt) }
+	case *pg.Node_CreateSchemaStmt:
+		return func(c *Change) string { return c.createSchema(n.CreateSchemaStmt) }
+	case *pg.Node_AlterObjectSchemaStmt:
+		return func(c *Change) string { return c.setSchema(n.AlterObjectSchemaStmt) }
+	case *pg.Node_CreatedbStmt:
+		return func(c *Change) string { return c.createDatabase(n.CreatedbStmt) }
+	case *pg.Node_AlterDatabaseStmt:
+		return func(c *Change) string { return c.alterDatabase(n.AlterDatabaseStmt) }
+	case *pg.Node_DropdbStmt:
+		return func(c *Change) string { return c.dropDatabase(n.DropdbStmt) }
 	case *pg.Node_DropStmt:
 		return func(c *Change) string { return c.drop(n.DropStmt) }
 	}
@@ -94,10 +106,20 @@ func (c *Change) skip(code pgerr.Code, format string, args ...any) {
 // table returns a table that is about to be changed. A change cancels the building of a successor,
 // which could not follow it.
 func (c *Change) table(name *pg.RangeVar) *catalog.Table {
-	t := c.Catalog.Table(c.before.Table(name).Name)
+	t := c.editable(name)
 	c.requireOwner("table", t.Name, t.Owner)
+	// The change could not commit, but an index's function or a constraint would have seen the rows by then.
+	if c.run.Revoked(catalog.Select, t.Object()) {
+		fail.With(plan.InsufficientPrivilege, "must be owner of table %s", t.Name)
+	}
 	c.cancelSuccessor(t)
 	return t
+}
+
+// editable returns the table that a name means, in the catalog that is edited.
+func (c *Change) editable(name *pg.RangeVar) *catalog.Table {
+	t := c.before.Table(name)
+	return c.Catalog.Table(t.Namespace, t.Name)
 }
 
 func (c *Change) cancelSuccessor(t *catalog.Table) {
@@ -108,21 +130,9 @@ func (c *Change) cancelSuccessor(t *catalog.Table) {
 	}
 }
 
-func requirePublic(schema string) {
-	switch schema {
-	case "", "public":
-	case "pg_temp":
-		fail.Unsupported("a temporary object")
-	case "pg_catalog", "information_schema", "tidewater":
-		fail.With("42501", "permission denied for schema %s", schema)
-	default:
-		fail.With("3F000", "schema %q does not exist", schema)
-	}
-}
-
 // claim reports whether a relation may take a name. If it is taken, that is an error or a notice.
-func (c *Change) claim(name string, ifNotExists bool) bool {
-	if !c.Catalog.HasRelation(name) {
+func (c *Change) claim(in catalog.Namespace, name string, ifNotExists bool) bool {
+	if !c.Catalog.HasRelation(in, name) {
 		return true
 	}
 	if !ifNotExists {
@@ -130,6 +140,11 @@ func (c *Change) claim(name string, ifNotExists bool) bool {
 	}
 	c.skip("42P07", "relation %q already exists", name)
 	return false
+}
+
+// taken returns the test by which freeName finds a name for a relation.
+func (c *Change) taken(in catalog.Namespace) func(string) bool {
+	return func(name string) bool { return c.Catalog.HasRelation(in, name) }
 }
 
 // freeName makes up a name as PostgreSQL does.
@@ -175,7 +190,7 @@ func (c *Change) renew(t *catalog.Table) {
 
 func (c *Change) truncate(n *pg.TruncateStmt) string {
 	for _, name := range n.Relations {
-		t := c.Catalog.Table(c.before.Table(name.GetRangeVar()).Name)
+		t := c.editable(name.GetRangeVar())
 		if !c.Catalog.Allows(c.run.Role, catalog.Truncate, t.Owner, t.Grants) {
 			fail.With(plan.InsufficientPrivilege, "permission denied for table %s", t.Name)
 		}
@@ -198,7 +213,9 @@ func (c *Change) drop(n *pg.DropStmt) string {
 		case "TABLE", "INDEX":
 			err = c.dropRelation(kind, parse.Names(object.GetList().Items))
 		case "FUNCTION", "PROCEDURE", "ROUTINE":
-			err = c.dropFunction(object.GetObjectWithArgs())
+			err = c.dropFunction(n.RemoveType, object.GetObjectWithArgs())
+		case "SCHEMA":
+			err = c.dropSchema(object.GetString_().GetSval(), n.Behavior)
 		default:
 			fail.Unsupported("DROP %s", kind)
 		}
@@ -214,23 +231,23 @@ func (c *Change) drop(n *pg.DropStmt) string {
 // dropRelation returns an error only if there is no such relation.
 func (c *Change) dropRelation(kind string, parts []string) *pgerr.Error {
 	name := parts[len(parts)-1]
-	t := c.Catalog.Table(name)
-	indexed, index := c.Catalog.Index(name)
+	in, _ := c.before.Locate(plan.RelationName(parts))
+	t := c.Catalog.Table(in, name)
+	indexed, index := c.Catalog.Index(in, name)
+	path := c.before.Path(c.before.Qualifier(parts))
 	for _, table := range c.Catalog.Tables {
-		if kind == "INDEX" && c.Catalog.Owns(c.run.Role, table.Owner) {
+		if kind == "INDEX" && slices.Contains(path, table.Namespace) && c.Catalog.Owns(c.run.Role, table.Owner) {
 			c.dropBuilds(table, name)
 		}
 	}
 	switch {
-	case t == nil && indexed == nil || len(parts) > 1 && parts[len(parts)-2] != "public":
+	case t == nil && indexed == nil:
 		return pgerr.New(map[string]pgerr.Code{"TABLE": "42P01", "INDEX": "42704"}[kind], "%s %q does not exist", strings.ToLower(kind), name)
 	case (kind == "TABLE") != (t != nil):
 		fail.With("42809", "%q is not %s", name, map[string]string{"TABLE": "a table", "INDEX": "an index"}[kind])
 	case t != nil:
 		c.requireOwner("table", name, t.Owner)
-		c.cancelSuccessor(t)
-		c.retire(t)
-		c.Catalog.Tables = slices.DeleteFunc(c.Catalog.Tables, func(other *catalog.Table) bool { return other == t })
+		c.dropTable(t)
 	case index == nil || index.Constraint:
 		fail.With("2BP01", "cannot drop index %s because constraint %s on table %s requires it", name, name, indexed.Name)
 	default:
@@ -240,13 +257,19 @@ func (c *Change) dropRelation(kind string, parts []string) *pgerr.Error {
 	return nil
 }
 
+func (c *Change) dropTable(t *catalog.Table) {
+	c.cancelSuccessor(t)
+	c.retire(t)
+	c.Catalog.Tables = slices.DeleteFunc(c.Catalog.Tables, func(other *catalog.Table) bool { return other == t })
+}
+
 func (c *Change) dropIndex(t *catalog.Table, index *catalog.Index) {
 	c.cancelSuccessor(t)
 	c.discard(index.ID, index.Progress)
 	t.Indexes = slices.DeleteFunc(t.Indexes, func(other *catalog.Index) bool { return other == index })
 }
 
-// text returns an expression as the catalog stores it, or "" for nil.
+// text returns an expression as it was written, or "" for nil. Most are stored by bind.
 func text(expr *pg.Node) string {
 	if expr == nil {
 		return ""
@@ -267,6 +290,9 @@ func verify(schema *plan.Schema, t *catalog.Table) {
 func (c *Change) requireIntact(code pgerr.Code, action string) {
 	schema := c.after()
 	for _, t := range c.Catalog.Tables {
+		if t.Database != schema.Database.OID {
+			continue
+		}
 		if err := fail.Try(func() { verify(schema, t) }); err != nil {
 			e := pgerr.New(code, "cannot %s because other objects depend on it", action)
 			e.Detail = fmt.Sprintf("A default, constraint or index of table %s would fail: %s.", t.Name, pgerr.From(err).Message)

@@ -17,26 +17,18 @@ import (
 
 const invalidDefinition pgerr.Code = "42P13"
 
-func functionName(list []*pg.Node) string {
-	parts := parse.Names(list)
-	if len(parts) > 1 {
-		requirePublic(parts[len(parts)-2])
-	}
-	return parts[len(parts)-1]
-}
-
 func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
-	c.requireCreate()
-	def := &catalog.Function{Name: functionName(n.Funcname), Owner: c.run.User, Procedure: n.IsProcedure, Volatility: "volatile"}
+	parts := parse.Names(n.Funcname)
+	def := &catalog.Function{
+		Namespace: c.namespaceForName(parts), Name: parts[len(parts)-1], Owner: c.run.User, Procedure: n.IsProcedure, Volatility: "volatile",
+	}
 	if n.SqlBody != nil {
 		def.Language, def.Body = "sql", standardBody(n.SqlBody)
 	}
-	ApplyOptions(def, n.Options)
+	ApplyOptions(def, n.Options, c.before)
 	c.parameters(def, n.Parameters)
 	c.returnType(def, n.ReturnType)
-	i := slices.IndexFunc(c.Catalog.Functions, func(f *catalog.Function) bool {
-		return f.Name == def.Name && slices.Equal(f.ArgTypes(), def.ArgTypes())
-	})
+	i := slices.Index(c.Catalog.Functions, c.Catalog.Function(def.Namespace, def.Name, def.ArgTypes()))
 	if i < 0 {
 		def.OID, def.Grants = c.Catalog.NewOID(), catalog.Grants{catalog.Public: catalog.Execute}
 		c.Catalog.Functions = append(c.Catalog.Functions, def)
@@ -64,9 +56,8 @@ func standardBody(body *pg.Node) string {
 	return "SELECT " + text(body.GetReturnStmt().Returnval)
 }
 
-// ApplyOptions sets what the options of CREATE FUNCTION or DO say. Hints to a planner are ignored,
-// and so is a search_path, since there is only one schema for it to name.
-func ApplyOptions(def *catalog.Function, options []*pg.Node) {
+// ApplyOptions sets what the options of CREATE FUNCTION or DO say. Hints to a planner are ignored.
+func ApplyOptions(def *catalog.Function, options []*pg.Node, schema *plan.Schema) {
 	given := map[string]bool{"as": def.Body != ""}
 	for _, n := range options {
 		if name := n.GetDefElem().Defname; given[name] {
@@ -89,10 +80,10 @@ func ApplyOptions(def *catalog.Function, options []*pg.Node) {
 		case "security":
 			def.SecurityDefiner = option.Arg.GetBoolean().GetBoolval()
 		case "cost", "rows", "parallel", "leakproof":
+		case "set":
+			def.SearchPath = searchPathOption(option.Arg.GetVariableSetStmt(), schema)
 		default:
-			if option.Arg.GetVariableSetStmt().GetName() != "search_path" {
-				fail.Unsupported("the function option %s", strings.ToUpper(option.Defname))
-			}
+			fail.Unsupported("the function option %s", strings.ToUpper(option.Defname))
 		}
 	}
 	switch def.Language {
@@ -107,11 +98,25 @@ func ApplyOptions(def *catalog.Function, options []*pg.Node) {
 	}
 }
 
+func searchPathOption(n *pg.VariableSetStmt, schema *plan.Schema) *string {
+	if n.Kind != pg.VariableSetKind_VAR_RESET_ALL && n.Name != "search_path" {
+		fail.Unsupported("the function option SET %s", n.Name)
+	}
+	switch n.Kind {
+	case pg.VariableSetKind_VAR_SET_VALUE:
+		return new(SettingText(n.Name, n.Args))
+	case pg.VariableSetKind_VAR_SET_CURRENT:
+		return new(schema.Scope().SearchPath)
+	}
+	return nil
+}
+
 func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
 	var names []string
 	for _, n := range list {
 		written := n.GetFunctionParameter()
-		p := catalog.Param{Name: written.Name, Type: c.typeOf(written.ArgType).Base(), Default: text(written.Defexpr)}
+		p := catalog.Param{Name: written.Name, Type: c.typeOf(written.ArgType).Base()}
+		p.Default = c.bindDefault(p.Type, written.Defexpr)
 		if p.Name != "" && slices.Contains(names, p.Name) {
 			fail.With(invalidDefinition, "parameter name %q used more than once", p.Name)
 		}
@@ -148,8 +153,8 @@ func (c *Change) returnType(def *catalog.Function, written *pg.TypeName) {
 		fail.With(invalidDefinition, "function result type must be specified")
 	case slices.Contains([]string{"trigger", "record"}, parts[len(parts)-1]):
 		fail.Unsupported("a function that returns %s", parts[len(parts)-1])
-	case !written.PctType && parts[0] != "pg_catalog" && c.Catalog.Table(parts[len(parts)-1]) != nil:
-		for _, column := range c.Catalog.Table(parts[len(parts)-1]).Columns {
+	case !written.PctType && parts[0] != "pg_catalog" && c.before.Find(plan.RelationName(parts)) != nil:
+		for _, column := range c.before.Find(plan.RelationName(parts)).Columns {
 			def.Results = append(def.Results, catalog.Param{Name: column.Name, Type: column.Type})
 		}
 	default:
@@ -173,34 +178,57 @@ func requireCompatible(old, def *catalog.Function) {
 }
 
 // function returns the function that a statement names, or an error if there is none.
-func (c *Change) function(object *pg.ObjectWithArgs) (*catalog.Function, *pgerr.Error) {
-	name := functionName(object.Objname)
+func (c *Change) function(kind pg.ObjectType, object *pg.ObjectWithArgs) (*catalog.Function, *pgerr.Error) {
+	parts := parse.Names(object.Objname)
+	name, schema := parts[len(parts)-1], c.before.Qualifier(parts)
+	if schema != "" {
+		c.schema(schema)
+	}
 	var args []types.Type
 	var shown []string
 	for _, arg := range object.Objargs {
 		t := c.typeOf(arg.GetTypeName()).Base()
 		args, shown = append(args, t), append(shown, t.String())
 	}
+	isKind := func(f *catalog.Function) bool {
+		return kind == pg.ObjectType_OBJECT_ROUTINE || f.Procedure == (kind == pg.ObjectType_OBJECT_PROCEDURE)
+	}
 	var found *catalog.Function
-	for _, f := range c.Catalog.Functions {
-		if f.Name == name && (object.ArgsUnspecified || slices.Equal(f.ArgTypes(), args)) {
-			if found != nil {
+	for _, in := range c.before.Path(schema) {
+		for _, f := range c.Catalog.Functions {
+			switch {
+			case f.Name != name || f.Namespace != in:
+			case object.ArgsUnspecified && !isKind(f), !object.ArgsUnspecified && !slices.Equal(f.ArgTypes(), args):
+			case found == nil:
+				found = f
+			case !slices.Equal(f.ArgTypes(), found.ArgTypes()):
 				fail.With("42725", "function name %q is not unique", name)
 			}
-			found = f
 		}
 	}
+	word := strings.ToLower(objectName(kind))
 	if found == nil {
-		return nil, pgerr.New("42883", "function %s(%s) does not exist", name, strings.Join(shown, ", "))
+		return nil, pgerr.New("42883", "%s %s(%s) does not exist", word, name, strings.Join(shown, ", "))
+	}
+	if !isKind(found) {
+		fail.With("42809", "%s(%s) is not a %s", name, strings.Join(shown, ", "), word)
 	}
 	return found, nil
 }
 
+func (c *Change) renameFunction(n *pg.RenameStmt) string {
+	def := c.ownFunction(n.RenameType, n.Object.GetObjectWithArgs())
+	c.requireCreate(def.Namespace)
+	c.moveFunction(def, def.Namespace, n.Newname)
+	c.requireIntact(pgerr.NotSupported, "rename it")
+	return "ALTER " + objectName(n.RenameType)
+}
+
 // dropFunction returns an error only if there is no such function.
-func (c *Change) dropFunction(object *pg.ObjectWithArgs) *pgerr.Error {
+func (c *Change) dropFunction(kind pg.ObjectType, object *pg.ObjectWithArgs) *pgerr.Error {
 	var def *catalog.Function
 	var err *pgerr.Error
-	if raised := fail.Try(func() { def, err = c.function(object) }); raised != nil {
+	if raised := fail.Try(func() { def, err = c.function(kind, object) }); raised != nil {
 		// A function of a schema or a type that does not exist is missing too.
 		if err = pgerr.From(raised); err.Code != "3F000" && err.Code != "42704" {
 			fail.Raise(raised)

@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"maps"
 	"slices"
 	"strings"
 
@@ -13,41 +12,14 @@ import (
 	"tidewater/internal/sql/plan"
 )
 
-// object is something on which privileges are granted.
-type object struct {
-	// name begins with the kind, as in "table cards".
-	name, owner string
-	grants      *catalog.Grants
+// statusObject returns the function tidewater.status, whose grants hold in all databases.
+func (c *Change) statusObject() catalog.Object {
+	owner, grants := catalog.Founder, c.Catalog.System[catalog.StatusFunction]
+	return catalog.Object{Kind: "function", Name: "tidewater.status", Owner: &owner, Grants: &grants}
 }
 
-func tableObject(t *catalog.Table) object { return object{"table " + t.Name, t.Owner, &t.Grants} }
-
-func functionObject(f *catalog.Function) object {
-	return object{"function " + f.Name, f.Owner, &f.Grants}
-}
-
-func (c *Change) systemObject(name string) object {
-	grants := c.Catalog.SystemGrants(name)
-	if c.Catalog.System == nil {
-		c.Catalog.System = map[string]catalog.Grants{}
-	}
-	c.Catalog.System[name] = grants
-	return object{name, catalog.Founder, &grants}
-}
-
-func (c *Change) eachObject(visit func(object)) {
-	for _, t := range c.Catalog.Tables {
-		visit(tableObject(t))
-		if t.Successor != nil {
-			visit(tableObject(t.Successor))
-		}
-	}
-	for _, f := range c.Catalog.Functions {
-		visit(functionObject(f))
-	}
-	for _, name := range slices.Sorted(maps.Keys(c.Catalog.System)) {
-		visit(c.systemObject(name))
-	}
+func (c *Change) allObjects() []catalog.Object {
+	return append(slices.Collect(c.Catalog.Objects()), c.statusObject())
 }
 
 // grantable has the privileges of each kind of object.
@@ -74,11 +46,11 @@ func (c *Change) grant(n *pg.GrantStmt) string {
 	}
 	for _, target := range n.Objects {
 		for _, o := range c.objectsOf(n, target) {
-			if !c.Catalog.Owns(c.run.Role, o.owner) {
-				fail.With(plan.InsufficientPrivilege, "permission denied for %s: only its owner may grant or revoke", o.name)
+			if !c.Catalog.Owns(c.run.Role, c.Catalog.OwnerOf(o)) {
+				fail.With(plan.InsufficientPrivilege, "permission denied for %s: only its owner may grant or revoke", o)
 			}
 			for _, grantee := range grantees {
-				o.change(grantee, privileges, n.IsGrant)
+				changeGrants(o, grantee, privileges, n.IsGrant)
 			}
 		}
 	}
@@ -88,11 +60,11 @@ func (c *Change) grant(n *pg.GrantStmt) string {
 	return "REVOKE"
 }
 
-func (o object) change(grantee string, privileges catalog.Privileges, grant bool) {
-	if *o.grants == nil {
-		*o.grants = catalog.Grants{}
+func changeGrants(o catalog.Object, grantee string, privileges catalog.Privileges, grant bool) {
+	if *o.Grants == nil {
+		*o.Grants = catalog.Grants{}
 	}
-	if grants := *o.grants; grant {
+	if grants := *o.Grants; grant {
 		grants[grantee] |= privileges
 	} else if grants[grantee] &^= privileges; grants[grantee] == 0 {
 		delete(grants, grantee)
@@ -127,52 +99,50 @@ func privilegesOf(n *pg.GrantStmt) (privileges catalog.Privileges) {
 }
 
 // objectsOf returns what one of a GRANT's targets stands for.
-func (c *Change) objectsOf(n *pg.GrantStmt, target *pg.Node) (objects []object) {
-	name, everything := target.GetString_().GetSval(), n.Targtype == pg.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA
+func (c *Change) objectsOf(n *pg.GrantStmt, target *pg.Node) []catalog.Object {
+	name := target.GetString_().GetSval()
 	switch {
-	case n.Objtype == pg.ObjectType_OBJECT_DATABASE: // which has whatever name a client gives it
-		return []object{c.systemObject(catalog.Database)}
-	case n.Objtype == pg.ObjectType_OBJECT_SCHEMA && name == "tidewater" && n.IsGrant: // which all may use
+	case n.Targtype == pg.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA:
+		return c.allInSchema(n.Objtype, name)
+	case n.Objtype == pg.ObjectType_OBJECT_DATABASE:
+		return []catalog.Object{c.databaseNamed(name).Object()}
+	case n.Objtype == pg.ObjectType_OBJECT_SCHEMA && catalog.IsSystemSchema(name) && n.IsGrant: // which all may use
 		return nil
 	case n.Objtype == pg.ObjectType_OBJECT_SCHEMA:
-		requirePublic(name)
-		return []object{c.systemObject(catalog.PublicSchema)}
+		return []catalog.Object{c.database().SchemaObject(c.schema(name))}
 	case n.Objtype == pg.ObjectType_OBJECT_TABLE:
-		requirePublic(name)
-		if !everything {
-			name = c.before.Table(target.GetRangeVar()).Name
-		}
-		for _, t := range c.Catalog.Tables {
-			if everything || t.Name == name {
-				objects = append(objects, tableObject(t))
-				if t.Successor != nil {
-					objects = append(objects, tableObject(t.Successor))
-				}
-			}
-		}
-		return objects
-	case everything && name == "tidewater":
-		return []object{c.systemObject(catalog.ChangesFunction), c.systemObject(catalog.StatusFunction)}
-	case everything:
-		requirePublic(name)
-		for _, f := range c.Catalog.Functions {
-			if n.Objtype == pg.ObjectType_OBJECT_ROUTINE || f.Procedure == (n.Objtype == pg.ObjectType_OBJECT_PROCEDURE) {
-				objects = append(objects, functionObject(f))
-			}
-		}
-		return objects
+		oid := c.before.Table(target.GetRangeVar()).OID
+		return slices.DeleteFunc(c.allObjects(), func(o catalog.Object) bool { return o.OID != oid })
 	}
-	return []object{c.grantableFunction(target.GetObjectWithArgs())}
+	return []catalog.Object{c.grantableFunction(n.Objtype, target.GetObjectWithArgs())}
 }
 
-func (c *Change) grantableFunction(named *pg.ObjectWithArgs) object {
-	name := "function " + strings.Join(parse.Names(named.Objname), ".")
-	if name == catalog.ChangesFunction || name == catalog.StatusFunction {
-		return c.systemObject(name)
+func (c *Change) allInSchema(kind pg.ObjectType, schema string) (objects []catalog.Object) {
+	if schema == catalog.TidewaterSchema && kind != pg.ObjectType_OBJECT_TABLE {
+		return []catalog.Object{c.database().Feed(), c.statusObject()}
 	}
-	def, err := c.function(named)
+	in := c.before.Namespace(c.schema(schema).Name)
+	if kind == pg.ObjectType_OBJECT_TABLE {
+		return slices.DeleteFunc(c.allObjects(), func(o catalog.Object) bool { return o.Kind != "table" || *o.In != in })
+	}
+	for _, f := range c.Catalog.Functions {
+		if f.Namespace == in && (kind == pg.ObjectType_OBJECT_ROUTINE || f.Procedure == (kind == pg.ObjectType_OBJECT_PROCEDURE)) {
+			objects = append(objects, f.Object())
+		}
+	}
+	return objects
+}
+
+func (c *Change) grantableFunction(kind pg.ObjectType, named *pg.ObjectWithArgs) catalog.Object {
+	switch strings.Join(parse.Names(named.Objname), ".") {
+	case "tidewater.changes":
+		return c.database().Feed()
+	case "tidewater.status":
+		return c.statusObject()
+	}
+	def, err := c.function(kind, named)
 	if err != nil {
 		fail.Raise(err)
 	}
-	return functionObject(def)
+	return def.Object()
 }

@@ -118,7 +118,7 @@ func (b *Build) Publish(c *Change) {
 	exec.RequireUnspoiled(c.run, b.progress, txn.Guard)
 	c.discard(b.progress)
 	if index != nil {
-		c.requireFree(index.Name)
+		c.requireFree(t.Namespace, index.Name)
 		c.cancelSuccessor(t) // It would lack the index.
 		index.Progress = 0
 		c.dropBuilds(t, index.Name)
@@ -126,13 +126,13 @@ func (b *Build) Publish(c *Change) {
 	}
 	next := t.Successor
 	t.Successor = nil
-	c.requireFree(next.KeyName)
+	c.requireFree(t.Namespace, next.KeyName)
 	c.retire(t)
 	*t = *next
 }
 
-func (c *Change) requireFree(name string) {
-	if c.Catalog.HasRelation(name) {
+func (c *Change) requireFree(in catalog.Namespace, name string) {
+	if c.Catalog.HasRelation(in, name) {
 		fail.Raise(ErrOvertaken)
 	}
 }

@@ -27,12 +27,6 @@ func (c *Change) requireOwner(kind, name, owner string) {
 	}
 }
 
-func (c *Change) requireCreate() {
-	if !c.Catalog.AllowsSystem(c.run.Role, catalog.Create, catalog.PublicSchema) {
-		fail.With(plan.InsufficientPrivilege, "permission denied for schema public")
-	}
-}
-
 func (c *Change) roleName(spec *pg.RoleSpec) string {
 	switch spec.Roletype {
 	case pg.RoleSpecType_ROLESPEC_CSTRING:
@@ -101,6 +95,8 @@ func (c *Change) applyRoleOption(role *catalog.Role, option *pg.DefElem) {
 		role.Verifier = c.verifier(option.Arg)
 	case name == "superuser":
 		role.Superuser = on
+	case name == "createdb":
+		role.CreateDB = on
 	case name == "canlogin":
 		role.Login = on
 	case name == "addroleto":
@@ -113,7 +109,7 @@ func (c *Change) applyRoleOption(role *catalog.Role, option *pg.DefElem) {
 		}
 	// The options that only restate how all roles are.
 	case name == "inherit" && on:
-	case slices.Contains([]string{"createdb", "createrole", "isreplication", "bypassrls"}, name) && !on:
+	case slices.Contains([]string{"createrole", "isreplication", "bypassrls"}, name) && !on:
 	case name == "connectionlimit" && option.Arg.GetInteger().GetIval() == -1:
 	case name == "validUntil" && option.Arg.GetString_().GetSval() == "infinity":
 	default:
@@ -185,13 +181,13 @@ func (c *Change) dropRole(n *pg.DropRoleStmt) string {
 		}
 		role := c.role(name)
 		// An owner that is no role counts as a superuser, so none may be left behind.
-		c.eachObject(func(o object) {
-			if o.owner == name || (*o.grants)[name] != 0 {
+		for _, o := range c.allObjects() {
+			if *o.Owner == name || (*o.Grants)[name] != 0 {
 				e := pgerr.New("2BP01", "role %q cannot be dropped because some objects depend on it", name)
-				e.Detail = "It owns or has privileges on " + o.name + "."
+				e.Detail = "It owns or has privileges on " + o.String() + "."
 				fail.Raise(e)
 			}
-		})
+		}
 		c.Catalog.Roles = slices.DeleteFunc(c.Catalog.Roles, func(r *catalog.Role) bool { return r == role })
 		for _, other := range c.Catalog.Roles {
 			removeMember(role, other)
@@ -200,24 +196,49 @@ func (c *Change) dropRole(n *pg.DropRoleStmt) string {
 	return "DROP ROLE"
 }
 
-// dropOwned revokes all that roles have been granted. It drops no tables or functions.
+// local returns the objects of the connection's database, and those of the whole cluster.
+func (c *Change) local() []catalog.Object {
+	return slices.DeleteFunc(c.allObjects(), func(o catalog.Object) bool { return o.In != nil && o.In.Database != c.before.Database.OID })
+}
+
+// dropOwned drops what roles own in this database, and revokes what they have been granted.
 func (c *Change) dropOwned(n *pg.DropOwnedStmt) string {
 	c.requireSuperuser("drop what a role owns")
 	for _, spec := range n.Roles {
 		name := c.role(c.roleName(spec.GetRoleSpec())).Name
-		c.eachObject(func(o object) {
-			if o.owner == name {
-				fail.Unsupported("DROP OWNED of a role that owns %s (drop that first)", o.name)
+		c.dropAll(func(o catalog.Object) bool { return *o.Owner == name && o.In.Database == c.before.Database.OID })
+		for _, o := range c.local() {
+			delete(*o.Grants, name)
+			if o.Kind == "schema" && *o.Owner == name {
+				c.dropSchema(o.Name, n.Behavior)
 			}
-			delete(*o.grants, name)
-		})
+		}
 	}
+	c.requireIntact("2BP01", "drop what the role owns")
 	return "DROP OWNED"
 }
 
+func (c *Change) reassignOwned(n *pg.ReassignOwnedStmt) string {
+	c.requireSuperuser("reassign what a role owns")
+	heir := c.newOwner(n.Newrole)
+	for _, spec := range n.Roles {
+		name := c.role(c.roleName(spec.GetRoleSpec())).Name
+		for _, o := range c.local() {
+			if *o.Owner == name {
+				*o.Owner = heir
+			}
+		}
+	}
+	return "REASSIGN OWNED"
+}
+
+// newOwner refuses a role that the user could not act as: a SECURITY DEFINER function or an index would run as it.
 func (c *Change) newOwner(spec *pg.RoleSpec) string {
-	c.requireSuperuser("change an owner")
-	return c.existingUser(spec)
+	name := c.existingUser(spec)
+	if !c.Catalog.Owns(c.run.Role, name) {
+		fail.With(plan.InsufficientPrivilege, "must be member of role %q", name)
+	}
+	return name
 }
 
 // ownFunction returns a function that is about to be changed.
@@ -225,7 +246,7 @@ func (c *Change) ownFunction(kind pg.ObjectType, object *pg.ObjectWithArgs) *cat
 	if object == nil {
 		fail.Unsupported("ALTER %s", objectName(kind))
 	}
-	def, err := c.function(object)
+	def, err := c.function(kind, object)
 	if err != nil {
 		fail.Raise(err)
 	}
@@ -234,13 +255,25 @@ func (c *Change) ownFunction(kind pg.ObjectType, object *pg.ObjectWithArgs) *cat
 }
 
 func (c *Change) alterOwner(n *pg.AlterOwnerStmt) string {
-	c.ownFunction(n.ObjectType, n.Object.GetObjectWithArgs()).Owner = c.newOwner(n.Newowner)
+	switch name := n.Object.GetString_().GetSval(); n.ObjectType {
+	case pg.ObjectType_OBJECT_SCHEMA:
+		if s := c.ownSchema(name); n.Newowner.Rolename == catalog.DatabaseOwner {
+			c.ownDatabase(c.database().Name)
+			s.Owner = catalog.DatabaseOwner
+		} else {
+			s.Owner = c.newOwner(n.Newowner)
+		}
+	case pg.ObjectType_OBJECT_DATABASE:
+		c.ownDatabase(name).Owner = c.newOwner(n.Newowner)
+	default:
+		c.ownFunction(n.ObjectType, n.Object.GetObjectWithArgs()).Owner = c.newOwner(n.Newowner)
+	}
 	return "ALTER " + objectName(n.ObjectType)
 }
 
 func (c *Change) alterFunction(n *pg.AlterFunctionStmt) string {
 	def := c.ownFunction(n.Objtype, n.Func)
-	ApplyOptions(def, n.Actions)
+	ApplyOptions(def, n.Actions, c.before)
 	c.requireIntact("2BP01", "alter function "+def.Name)
 	return "ALTER " + objectName(n.Objtype)
 }

@@ -23,15 +23,11 @@ const (
 
 // newTable adds a table without columns, or returns nil if it exists and that is allowed.
 func (c *Change) newTable(name *pg.RangeVar, ifNotExists bool) *catalog.Table {
-	requirePublic(name.Schemaname)
-	if name.Relpersistence == "t" {
-		fail.Unsupported("a temporary table")
-	}
-	c.requireCreate()
-	if !c.claim(name.Relname, ifNotExists) {
+	in := c.namespaceFor(name)
+	if !c.claim(in, name.Relname, ifNotExists) {
 		return nil
 	}
-	t := &catalog.Table{ID: c.Catalog.NewID(), OID: c.Catalog.NewOID(), Name: name.Relname, Owner: c.run.User}
+	t := &catalog.Table{ID: c.Catalog.NewID(), OID: c.Catalog.NewOID(), Namespace: in, Name: name.Relname, Owner: c.run.User}
 	c.Catalog.Tables = append(c.Catalog.Tables, t)
 	return t
 }
@@ -67,8 +63,12 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 	if n.Objtype != pg.ObjectType_OBJECT_TABLE || n.Query.GetSelectStmt() == nil {
 		fail.Unsupported("a materialized view, or CREATE TABLE AS EXECUTE,")
 	}
-	u := plan.NewUnit(c.before)
-	columns := u.CompileNode(source, n.Query).Columns
+	var u *plan.Unit
+	// The new table must not hide one of its name that the query reads from a later schema.
+	var columns []plan.Column
+	query := c.before.Qualify(c.run.Env, n.Query, func(qualifier *plan.Unit, query *pg.Node) {
+		u, columns = qualifier, qualifier.CompileNode(source, query).Columns
+	})
 	if len(u.Params) > 0 {
 		fail.Unsupported("a parameter in CREATE TABLE AS")
 	}
@@ -86,7 +86,7 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 		return "CREATE TABLE AS"
 	}
 	u = plan.NewUnit(c.after())
-	insert := &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: &pg.InsertStmt{Relation: n.Into.Rel, SelectStmt: n.Query}}}
+	insert := &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: &pg.InsertStmt{Relation: plan.RelationName([]string{t.Schema, t.Name}), SelectStmt: query}}}
 	fill := u.CompileNode(source, insert).Bind(func(*exec.Frame) bool { return true })
 	f := c.run.Push(&u.Layout)
 	fill(f)
@@ -120,7 +120,7 @@ func (c *Change) addColumn(t *catalog.Table, def *pg.ColumnDef) (constraints []*
 			if column.Default != "" {
 				fail.With(parse.SyntaxError, "multiple default values specified for column %q of table %q", column.Name, t.Name)
 			}
-			column.Default = text(k.RawExpr)
+			column.Default = c.bindDefault(column.Type, k.RawExpr)
 		default:
 			constraints = append(constraints, &pg.Constraint{
 				Contype: k.Contype, Conname: k.Conname, RawExpr: k.RawExpr, NullsNotDistinct: k.NullsNotDistinct,
@@ -154,8 +154,8 @@ func (c *Change) addConstraint(t *catalog.Table, k *pg.Constraint) {
 		if len(t.Key) > 0 {
 			fail.With("42P16", "multiple primary keys for table %q are not allowed", t.Name)
 		}
-		name := cmp.Or(k.Conname, freeName(c.Catalog.HasRelation, "pkey", t.Name))
-		c.claim(name, false)
+		name := cmp.Or(k.Conname, freeName(c.taken(t.Namespace), "pkey", t.Name))
+		c.claim(t.Namespace, name, false)
 		t.Key, t.KeyName, t.KeyOID = keyColumns(t, k), name, c.Catalog.NewOID()
 		for _, i := range t.Key {
 			t.Columns[i].NotNull = true
@@ -192,7 +192,7 @@ func keyColumns(t *catalog.Table, k *pg.Constraint) (key []int) {
 
 // addCheck keeps the checks in the order of their names, which is the order in which they are tested.
 func (c *Change) addCheck(t *catalog.Table, k *pg.Constraint) {
-	check, stem := catalog.Check{Name: k.Conname, Expr: text(k.RawExpr)}, []string{t.Name}
+	check, stem := catalog.Check{Name: k.Conname, Expr: c.bind(t, k.RawExpr)}, []string{t.Name}
 	if columns := plan.NewUnit(c.before).CheckColumns(exec.NewTable(t), check.Expr); len(columns) == 1 {
 		stem = append(stem, t.Columns[columns[0]].Name)
 	}
@@ -210,8 +210,8 @@ func (c *Change) addIndex(t *catalog.Table, index *catalog.Index, suffix string,
 	if len(index.Columns) > maxIndexColumns {
 		fail.With("54011", "cannot use more than %d columns in an index", maxIndexColumns)
 	}
-	index.Name = cmp.Or(index.Name, freeName(c.Catalog.HasRelation, suffix, append([]string{t.Name}, columns...)...))
-	c.claim(index.Name, false)
+	index.Name = cmp.Or(index.Name, freeName(c.taken(t.Namespace), suffix, append([]string{t.Name}, columns...)...))
+	c.claim(t.Namespace, index.Name, false)
 	index.ID, index.OID = c.Catalog.NewIndexID(t), c.Catalog.NewOID()
 	t.Indexes = append(t.Indexes, index)
 }
@@ -227,7 +227,7 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 		fail.Unsupported("NULLS NOT DISTINCT")
 	}
 	old := catalog.Clone(t)
-	index := &catalog.Index{Name: n.Idxname, Unique: n.Unique, Where: text(n.WhereClause)}
+	index := &catalog.Index{Name: n.Idxname, Unique: n.Unique, Where: c.bind(t, n.WhereClause)}
 	var names []string
 	for _, param := range n.IndexParams {
 		elem := param.GetIndexElem()
@@ -235,7 +235,7 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 		if class := parse.Names(elem.Opclass); len(class) > 0 && !strings.HasSuffix(class[len(class)-1], "_ops") {
 			fail.With("42704", "operator class %q does not exist", class[len(class)-1])
 		}
-		column := catalog.IndexColumn{Expr: text(elem.Expr), Order: plan.OrderOf(elem.Ordering, elem.NullsOrdering)}
+		column := catalog.IndexColumn{Expr: c.bind(t, elem.Expr), Order: plan.OrderOf(elem.Ordering, elem.NullsOrdering)}
 		name := elem.Name
 		if elem.Expr == nil {
 			column.Ordinal = plan.ColumnOf(t, name)
@@ -248,7 +248,7 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 	for _, included := range n.IndexIncludingParams {
 		names = append(names, t.Columns[plan.ColumnOf(t, included.GetIndexElem().Name)].Name)
 	}
-	if n.Idxname == "" || c.claim(n.Idxname, n.IfNotExists) {
+	if n.Idxname == "" || c.claim(t.Namespace, n.Idxname, n.IfNotExists) {
 		c.addIndex(t, index, "idx", names)
 		c.reconcile(old, t, rowWork{})
 	}

@@ -32,7 +32,7 @@ func (db *database) batchSizes(sql string, losses map[int]int) (sizes []int) {
 			}
 			batch++
 			db.must("SELECT 1") // The engine learns the schema from a statement.
-			if n := db.count(db.engine.Latest().Catalog.Table("t").Indexes[0].ID); n > entries {
+			if n := db.count(db.engine.Latest().Catalog.Table(public, "t").Indexes[0].ID); n > entries {
 				sizes, entries = append(sizes, n-entries), n
 			}
 			return nil

@@ -24,19 +24,56 @@ import (
 // Env is all that a statement may know beside its parameters and its Tx.
 type Env = exec.Env
 
+// Scope is where a connection looks names up.
+type Scope = exec.Scope
+
+// DefaultScope is that of a new connection to the default database.
+var DefaultScope = plan.DefaultScope
+
 // Sink receives a statement's rows.
 type Sink = exec.Sink
 
 // keptSchemas is enough for the current schema, those of old snapshots, and some not yet committed.
 const keptSchemas = 16
 
-// Schema is one version of the catalog.
+// Schema is one version of the catalog, as it is seen from some scope.
 type Schema struct {
 	*plan.Schema
 	// id is the value of keys.SchemaVersion, which is absent in a new database.
 	id      string
 	digests catalog.Digests
+	viewers *viewers
 }
+
+// In returns the same version as a user sees it from a scope.
+func (s *Schema) In(scope exec.Scope, user string) *Schema {
+	who := viewer{scope, user}
+	if known, ok := s.viewers.seen.Load(who); ok {
+		return known.(*Schema)
+	}
+	if s.viewers.count.Add(1)%maxViewers == 0 {
+		s.viewers.seen.Clear()
+	}
+	seen := &Schema{s.Schema.In(scope, user), s.id, s.digests, s.viewers}
+	s.viewers.seen.Store(who, seen)
+	return seen
+}
+
+// maxViewers bounds the answers of Schema.In that one version remembers.
+const maxViewers = 4096
+
+type viewer struct {
+	exec.Scope
+	user string
+}
+
+type viewers struct {
+	seen  sync.Map
+	count atomic.Int64
+}
+
+// SameVersion reports whether two schemas are of one catalog.
+func (s *Schema) SameVersion(other *Schema) bool { return s.id == other.id }
 
 // Engine is what a node's executors share. It is safe for concurrent use.
 type Engine struct {
@@ -56,7 +93,7 @@ type Engine struct {
 // New returns an engine.
 func New() *Engine {
 	library := &plan.Library{Functions: system.Functions(), Views: system.Views(), Compile: plpgsql.Compile}
-	e := &Engine{empty: &Schema{Schema: plan.NewSchema(catalog.Empty(), library), digests: catalog.Empty().Digests()}}
+	e := &Engine{empty: &Schema{Schema: plan.NewSchema(catalog.Empty(), library), digests: catalog.Empty().Digests(), viewers: new(viewers)}}
 	e.latest.Store(e.empty)
 	return e
 }
@@ -64,6 +101,12 @@ func New() *Engine {
 // Latest returns the schema that a transaction on this node saw last. It is only a hint: it may be
 // stale, or never commit.
 func (e *Engine) Latest() *Schema { return e.latest.Load() }
+
+// SchemaOf returns the schema of a snapshot.
+func (e *Engine) SchemaOf(tx txn.Tx) (s *Schema, err error) {
+	defer fail.Catch(&err)
+	return e.schemaOf(&exec.Run{Tx: tx}, false), nil
+}
 
 // schemaOf returns the schema of a transaction. As a rule that is one read, and one comparison.
 func (e *Engine) schemaOf(run *exec.Run, compiledOnly bool) *Schema {
@@ -120,7 +163,7 @@ func (e *Engine) find(id string) *Schema {
 }
 
 func (e *Engine) keep(id string, c *catalog.Catalog, digests catalog.Digests) *Schema {
-	s := &Schema{e.empty.With(c), id, digests}
+	s := &Schema{e.empty.With(c), id, digests, new(viewers)}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.kept[e.next], e.next = s, (e.next+1)%keptSchemas

@@ -37,8 +37,13 @@ type Executor struct {
 	// which cannot be metered.
 	CompiledOnly bool
 
+	// Newer is the node's latest schema, if that has changed since the snapshot. It takes effect at Begin.
+	Newer *Schema
+
 	engine *Engine
+	// schema is as viewer sees it, which seldom changes from one attempt to the next.
 	schema *Schema
+	viewer viewer
 	run    exec.Run
 	// relied is the plan whose definitions the Tx was given last.
 	relied *Plan
@@ -60,20 +65,36 @@ func (x *Executor) Begin(tx txn.Tx, env Env) (err error) {
 
 // use moves to a schema, and to the privileges that the user has in it.
 func (x *Executor) use(schema *Schema) {
-	user := x.run.Env.User()
-	x.schema, x.run.Actor = schema, schema.Actor(user)
-	if x.run.Role == nil && !x.run.Env.Trusted() && !schema.HasRole(user) {
+	if who := (viewer{x.run.Env.Scope(), x.admit(schema)}); who != x.viewer || schema.viewers != x.schema.viewers {
+		x.schema, x.viewer = schema.In(who.Scope, who.user), who
+	}
+	x.run.Actor, x.run.Catalog, x.run.Newer = schema.Actor(x.viewer.user), schema.Catalog, nil
+	if x.Newer != nil {
+		x.admit(x.Newer)
+		x.run.Newer = x.Newer.Catalog
+	}
+}
+
+// admit returns the role that the connection acts as, and refuses one that a schema has no place for.
+func (x *Executor) admit(schema *Schema) string {
+	env := x.run.Env
+	user, role := env.User(), env.Role()
+	if database := env.Scope().Database; database != catalog.DefaultDatabaseOID && schema.Catalog.Database(database) == nil {
+		x.refuse("3D000", "the database has been dropped since this connection began")
+	}
+	// The name may have been given to another role since, whose password the client has never shown.
+	if !env.Trusted() && schema.RoleOID(user) != env.UserOID() {
 		x.refuse("28000", "role %q does not exist; it has been dropped since this connection began", user)
 	}
-	switch role := x.run.Env.Role(); {
+	switch {
 	case role == "" || role == user:
-	case role != catalog.Founder && !schema.HasRole(role):
+		return user
+	case role != catalog.Founder && schema.RoleOID(role) == 0:
 		x.refuse("22023", "role %q does not exist", role)
-	case !schema.Catalog.Owns(x.run.Role, role):
+	case !schema.Catalog.Owns(schema.Actor(user).Role, role):
 		x.refuse(plan.InsufficientPrivilege, "permission denied to set role %q", role)
-	default:
-		x.run.Actor = schema.Actor(role)
 	}
+	return role
 }
 
 // refuse raises an error that the catalog's roles have caused.

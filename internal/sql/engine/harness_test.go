@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/clock"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -22,6 +23,8 @@ func (testEnv) RowTime() int64                                    { return time.
 func (testEnv) Zone() *time.Location                              { return nil }
 func (testEnv) Random() uint64                                    { return rand.Uint64() }
 func (testEnv) User() string                                      { return "tidewater" }
+func (testEnv) UserOID() uint32                                   { return 0 }
+func (testEnv) Scope() Scope                                      { return DefaultScope }
 func (testEnv) Role() string                                      { return "" }
 func (testEnv) Trusted() bool                                     { return true }
 func (testEnv) Configure(_, value string, _ bool) (string, error) { return value, nil }
@@ -30,6 +33,8 @@ func (testEnv) SettingNames() []string                            { return nil }
 func (testEnv) Notice(string, *pgerr.Error)                       {}
 func (testEnv) Outcome(string) (clock.Timestamp, error)           { return 0, nil }
 func (testEnv) Last() txn.Summary                                 { return txn.Summary{} }
+
+var public = catalog.Namespace{Database: catalog.DefaultDatabaseOID, Schema: catalog.PublicSchema}
 
 // database is an engine over rows in memory.
 type database struct {

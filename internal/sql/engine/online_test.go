@@ -104,7 +104,7 @@ func TestBuildsRaceWithWriters(t *testing.T) {
 					t.Errorf("the rows WHERE %s differ from the twin's", where)
 				}
 			}
-			def := db.engine.Latest().Catalog.Table("t")
+			def := db.engine.Latest().Catalog.Table(public, "t")
 			for _, index := range def.Indexes {
 				if entries, rows := db.count(index.ID), db.count(def.ID); entries != rows || index.Progress != 0 {
 					t.Errorf("%s has %d entries for %d rows, and progress table %d", index.Name, entries, rows, index.Progress)
@@ -126,7 +126,7 @@ func TestBuildIgnoresHotRows(t *testing.T) {
 			}
 		})
 		db.expect("SELECT count(*) FROM t WHERE hot >= 0", "100")
-		if entries := db.count(db.engine.Latest().Catalog.Table("t").Indexes[0].ID); err != nil || conflicts != 0 || entries != 100 {
+		if entries := db.count(db.engine.Latest().Catalog.Table(public, "t").Indexes[0].ID); err != nil || conflicts != 0 || entries != 100 {
 			t.Errorf("%s met %d conflicts, made %d entries, and ended with %v", build, conflicts, entries, err)
 		}
 	}
@@ -141,7 +141,7 @@ func TestRepairSparesAnEntryThatIsRightAgain(t *testing.T) {
 		}
 	})
 	db.expect("SELECT count(*) FROM t WHERE v IN (false, true)", "1")
-	if entries := db.count(db.engine.Latest().Catalog.Table("t").Indexes[0].ID); err != nil || conflicts != 1 || entries != 1 {
+	if entries := db.count(db.engine.Latest().Catalog.Table(public, "t").Indexes[0].ID); err != nil || conflicts != 1 || entries != 1 {
 		t.Errorf("the build met %d conflicts, made %d entries, and ended with %v", conflicts, entries, err)
 	}
 }
@@ -169,7 +169,7 @@ func TestFailedBuildLeavesNothing(t *testing.T) {
 			t.Errorf("%s: got %v, want %s", build, err, want)
 		}
 		db.must("INSERT INTO t VALUES (2, NULL), (2, NULL)")
-		if def := db.engine.Latest().Catalog.Table("t"); len(def.Indexes) > 0 || def.Successor != nil || db.count(keys.DroppedTable) != 2 {
+		if def := db.engine.Latest().Catalog.Table(public, "t"); len(def.Indexes) > 0 || def.Successor != nil || db.count(keys.DroppedTable) != 2 {
 			t.Errorf("%s left %+v, and %d ids for the stores to drop", build, def, db.count(keys.DroppedTable))
 		}
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,6 +62,9 @@ type Query struct {
 	params    []types.Type
 	// plans has two, since transactions on either side of a schema change overlap.
 	plans [2]atomic.Pointer[fitted]
+	// others has a plan for each other viewpoint than theirs, as where every tenant has a schema. It is
+	// replaced, not changed.
+	others atomic.Pointer[map[string]*fitted]
 	// planning makes those who meet a new schema together wait for one compilation.
 	planning sync.Mutex
 	// failed is kept only for executors that may not plan.
@@ -72,6 +76,9 @@ type failure struct {
 	schema *Schema
 	err    error
 }
+
+// maxViewpoints bounds a query's plans for other viewpoints.
+const maxViewpoints = 32
 
 // fitted is a plan, and a schema for which it is known to be good.
 type fitted struct {
@@ -114,28 +121,55 @@ func (s *Schema) ready(q *Query) *Plan {
 }
 
 func (q *Query) keep(s *Schema, p *Plan) {
-	if last := q.plans[0].Swap(&fitted{s, p}); last != nil && last.schema != s {
+	if last := q.plans[0].Load(); last != nil && last.schema.Viewpoint != s.Viewpoint {
+		others := map[string]*fitted{}
+		if before := q.others.Load(); before != nil && len(*before) < maxViewpoints {
+			maps.Copy(others, *before)
+		}
+		others[s.Viewpoint] = &fitted{s, p}
+		q.others.Store(&others)
+	} else if last := q.plans[0].Swap(&fitted{s, p}); last != nil && last.schema != s {
 		q.plans[1].Store(last)
 	}
 }
 
+func (q *Query) other(schema *Schema) *fitted {
+	if others := q.others.Load(); others != nil {
+		return (*others)[schema.Viewpoint]
+	}
+	return nil
+}
+
 func (q *Query) planned(schema *Schema) *Plan {
 	for i := range q.plans {
-		if f := q.plans[i].Load(); f != nil && f.schema == schema {
+		if f := q.plans[i].Load(); f != nil && f.schema.Schema == schema.Schema {
 			return f.plan
 		}
+	}
+	if f := q.other(schema); f != nil && f.schema.Schema == schema.Schema {
+		return f.plan
 	}
 	return nil
 }
 
 // undisturbed returns a plan of another schema that has the same definitions in this one, or nil.
 func (q *Query) undisturbed(schema *Schema) *Plan {
-	for i := range q.plans {
-		if f := q.plans[i].Load(); f != nil && f.plan.definitions != nil && f.schema.digests.Agree(schema.digests, f.plan.definitions) {
+	for _, f := range [...]*fitted{q.plans[0].Load(), q.plans[1].Load(), q.other(schema)} {
+		if f != nil && f.suits(schema) {
 			return f.plan
 		}
 	}
 	return nil
+}
+
+func (f *fitted) suits(schema *Schema) bool {
+	switch {
+	case f.schema.Viewpoint != schema.Viewpoint:
+		return false
+	case f.schema.SameVersion(schema):
+		return true
+	}
+	return f.plan.definitions != nil && f.schema.digests.Agree(schema.digests, f.plan.definitions)
 }
 
 func (p *Plan) compile(q *Query) {
@@ -153,7 +187,7 @@ func (p *Plan) compile(q *Query) {
 		analyzed = p.compileExplain(source, n.GetExplainStmt())
 	case n.GetDoStmt() != nil:
 		def := &catalog.Function{Language: "plpgsql", Volatility: "volatile", Results: []catalog.Param{{Type: types.Void}}}
-		ddl.ApplyOptions(def, n.GetDoStmt().Args)
+		ddl.ApplyOptions(def, n.GetDoStmt().Args, p.schema.Schema)
 		p.unit, p.body = p.schema.Verify(def)
 		p.tag.Command = "DO"
 	case n.GetVacuumStmt() != nil:
@@ -176,6 +210,9 @@ func (p *Plan) compile(q *Query) {
 		p.definitions = p.unit.Definitions()
 	}
 }
+
+// ReadsCatalog reports whether the statement may depend on any definition.
+func (p *Plan) ReadsCatalog() bool { return p.definitions == nil }
 
 // ChangesSchema reports whether the statements after this one may have to be planned anew.
 func (p *Plan) ChangesSchema() bool { return p.change != nil }

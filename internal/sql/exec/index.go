@@ -100,7 +100,7 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
 		for i, v := range values {
 			shown[i] = f.show(x.Types[i], v)
 		}
-		duplicate(x.Table.Name, x.Index.Name, x.Names, shown)
+		f.duplicate(x.Table, x.Index.Name, x.Names, shown)
 	}
 	f.Write(keys.Insert, f.entry, f.key)
 }

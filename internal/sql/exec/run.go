@@ -59,6 +59,10 @@ type Env interface {
 	builtin.Env
 	// User is the role that logged in.
 	User() string
+	// UserOID is the OID that the role had then, or 0 if it is not in the catalog.
+	UserOID() uint32
+	// Scope says what names mean.
+	Scope() Scope
 	// Role is the role that the user has asked to act as, or "". The executor checks that it may.
 	Role() string
 	// Trusted says that the user is a superuser unless the catalog has a role of that name.
@@ -81,6 +85,14 @@ type Env interface {
 	Outcome(name string) (clock.Timestamp, error)
 }
 
+// Scope is where a connection looks names up.
+type Scope struct {
+	Database   uint32
+	SearchPath string
+	// Temp is the name of its schema of temporary tables, which need not exist, or "".
+	Temp string
+}
+
 // Sink receives a statement's rows. A row is valid only during the call.
 type Sink interface {
 	Row(values []types.Value) error
@@ -98,6 +110,10 @@ type Run struct {
 	Tx  txn.Tx
 	Env Env
 	Actor
+	// Catalog is the attempt's.
+	Catalog *catalog.Catalog
+	// Newer is set if the catalog has changed since the snapshot. What it has revoked is refused.
+	Newer *catalog.Catalog
 	// Builtin is Env, converted once.
 	Builtin builtin.Env
 	// Spender is the method Spend, bound once.
@@ -132,6 +148,17 @@ func (r *Run) Start(tx txn.Tx, env Env) {
 	if r.Spender == nil {
 		r.Spender = r.Spend
 	}
+}
+
+// Revoked reports whether the actor has lost a privilege since the snapshot. A transaction keeps its
+// snapshot's definitions, so it may still read a table that has been dropped.
+func (r *Run) Revoked(privilege catalog.Privileges, old catalog.Object) bool {
+	if r.Newer == nil {
+		return false
+	}
+	role := r.Newer.Role(r.User)
+	o, exists := r.Newer.Find(old)
+	return exists && !r.Newer.AllowsOn(role, privilege, o)
 }
 
 // Layout is the size of a frame. It grows as a statement or a function is compiled.

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -61,8 +62,16 @@ func (w *Writer) rejected(f *Frame, code pgerr.Code, format string, args ...any)
 		shown[i] = f.show(c.Type, f.Slots[w.New+i])
 	}
 	err := pgerr.New(code, format, args...)
-	err.Table, err.Detail = w.Table.Name, "Failing row contains ("+strings.Join(shown, ", ")+")."
+	err.Table = w.Table.Name
+	if f.mayRead(w.Table) {
+		err.Detail = "Failing row contains (" + strings.Join(shown, ", ") + ")."
+	}
 	return err
+}
+
+// mayRead reports whether an error may show values of a table's rows. They need not have come from the statement.
+func (r *Run) mayRead(t *Table) bool {
+	return r.Catalog.Allows(r.Role, catalog.Select, t.Owner, t.Grants) && !r.Revoked(catalog.Select, t.Object())
 }
 
 // show returns a value as an error's detail does.
@@ -78,10 +87,12 @@ func (f *Frame) show(t types.Type, v types.Value) string {
 	return text
 }
 
-func duplicate(table, constraint string, names, values []string) {
+func (f *Frame) duplicate(t *Table, constraint string, names, values []string) {
 	err := pgerr.New(pgerr.UniqueViolation, "duplicate key value violates unique constraint %q", constraint)
-	err.Detail = fmt.Sprintf("Key (%s)=(%s) already exists.", strings.Join(names, ", "), strings.Join(values, ", "))
-	err.Table, err.Constraint = table, constraint
+	if f.mayRead(t) {
+		err.Detail = fmt.Sprintf("Key (%s)=(%s) already exists.", strings.Join(names, ", "), strings.Join(values, ", "))
+	}
+	err.Table, err.Constraint = t.Name, constraint
 	fail.Raise(err)
 }
 
@@ -113,7 +124,7 @@ func (w *Writer) insertRow(f *Frame) {
 		for _, i := range t.Key {
 			names, values = append(names, t.Columns[i].Name), append(values, f.show(t.Columns[i].Type, row[i]))
 		}
-		duplicate(t.Name, t.KeyName, names, values)
+		f.duplicate(t, t.KeyName, names, values)
 	}
 	f.value = t.Codec.AppendValue(f.value[:0], row)
 	f.Write(keys.Insert, f.key, f.value)

@@ -71,6 +71,12 @@ func means(text string, expr *pg.Node) bool {
 	return err == nil && proto.Equal(essence(parsed), essence(expr))
 }
 
+// Same reports whether two queries were written alike.
+func Same(a, b *pg.SelectStmt) bool {
+	wrap := func(s *pg.SelectStmt) *pg.Node { return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: s}} }
+	return a != nil && b != nil && proto.Equal(essence(wrap(a)), essence(wrap(b)))
+}
+
 // essence returns a copy of a tree without what only says where and how it was written.
 func essence(n *pg.Node) *pg.Node {
 	n = proto.CloneOf(n)

@@ -21,9 +21,9 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 		got.ordered = got.ordered && got.clustered
 	}
 	r = u.windowed(r, b)
-	if len(b.scope.sets) > 0 {
-		r = r.then("ProjectSet", exec.Nest(r.source, u.zip(b.scope.sets)))
-		r.one, r.rows = false, r.rows*100
+	setsLast := b.expandsSetsLast()
+	if !setsLast {
+		r = u.expandSets(r, b)
 	}
 	r, distinct := u.pin(r, b.distinctOn, b.later())
 	if b.distinct && !r.one {
@@ -46,6 +46,9 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	if distinctOn {
 		r = r.then("Unique", exec.Distinct(&u.Layout, r.source, distinct))
 	}
+	if setsLast {
+		r = u.expandSets(r, b)
+	}
 	if b.limit != nil {
 		r = r.then("Limit", b.limit.Apply(r.source))
 		r.rows = min(r.rows, 100)
@@ -55,6 +58,24 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 		r = r.then("LockRows", exec.Filter(r.source, lock.Take))
 	}
 	return r
+}
+
+func (u *Unit) expandSets(r rel, b *block) rel {
+	if len(b.scope.sets) > 0 {
+		r = r.then("ProjectSet", exec.Nest(r.source, u.zip(b.scope.sets)))
+		r.one, r.rows = false, r.rows*100
+	}
+	return r
+}
+
+// expandsSetsLast reports whether DISTINCT ON picks its rows before their set-returning functions are
+// called. In PostgreSQL it does if there is an ORDER BY, and no key needs those functions.
+func (b *block) expandsSetsLast() bool {
+	if b.distinct || len(b.distinctOn) == 0 || len(b.orderBy) == 0 {
+		return false
+	}
+	keys := refsOf(slices.Concat(b.distinctOn, keyValues(b.orderBy)))
+	return !slices.ContainsFunc(b.scope.sets, func(set setCall) bool { return keys.has(set.slot) })
 }
 
 // requestOf says what would save the block work, if its tables could be read that way.

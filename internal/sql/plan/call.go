@@ -39,20 +39,20 @@ func (u *Unit) arguments(want []types.Type, args []*expr) []*expr {
 
 func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	name := lastName(n.Funcname)
-	requireSchema(n.Funcname)
+	u.schema.requireSchema(n.Funcname)
 	switch {
 	case n.Over != nil:
 		return u.windowCall(n, s)
-	case isWindowFunction(name) && !n.AggWithinGroup && len(u.routines(n)) == 0:
+	case isWindowFunction(name) && !n.AggWithinGroup && u.meansBuiltin(n, s):
 		u.failAt(n.Location, "42809", "window function %s requires an OVER clause", name)
 	case n.AggWithinGroup:
 		fail.Unsupported("WITHIN GROUP")
-	case builtin.IsAggregate(name) && len(u.routines(n)) == 0:
+	case builtin.IsAggregate(name) && u.meansBuiltin(n, s):
 		return u.aggregateCall(n, s)
 	case isAggregateSyntax(n):
 		u.resolve(n, s)
 		u.failAt(n.Location, "42809", "%s is not an aggregate function", name)
-	case len(n.Args) == 1 && name == "to_jsonb":
+	case len(n.Args) == 1 && name == "to_jsonb" && u.candidatesOf(n).builtins:
 		if row := u.rowNamed(n.Args[0], s); row != nil {
 			return rowObject(row)
 		}
@@ -86,13 +86,24 @@ func isAggregateSyntax(n *pg.FuncCall) bool {
 	return n.AggStar || n.AggDistinct || n.AggFilter != nil || len(n.AggOrder) > 0
 }
 
-// resolve finds the function that a call means, and casts its arguments.
-func (u *Unit) resolve(n *pg.FuncCall, s *scope) *call {
+// meansBuiltin reports whether a call of a name such as sum, which is compiled in a way of its own, is
+// not that of a user's function.
+func (u *Unit) meansBuiltin(n *pg.FuncCall, s *scope) bool {
+	found := u.candidatesOf(n)
+	if len(found.routines) == 0 || !found.builtins {
+		return found.builtins
+	}
+	trial := *s
+	c, argNames := u.callOf(n, &trial)
+	r, _, _ := found.choose(c, argNames)
+	return r == nil || isAggregateSyntax(n)
+}
+
+func (u *Unit) callOf(n *pg.FuncCall, s *scope) (c *call, argNames []string) {
 	if n.FuncVariadic {
 		fail.Unsupported("VARIADIC")
 	}
-	c := &call{name: lastName(n.Funcname)}
-	argNames := make([]string, len(n.Args))
+	c, argNames = &call{name: lastName(n.Funcname)}, make([]string, len(n.Args))
 	for i, arg := range n.Args {
 		if named := arg.GetNamedArgExpr(); named != nil {
 			argNames[i], arg = named.Name, named.Arg
@@ -101,27 +112,46 @@ func (u *Unit) resolve(n *pg.FuncCall, s *scope) *call {
 		}
 		c.args = append(c.args, u.expr(arg, s))
 	}
-	given, schema := typesOf(c.args), qualifier(parse.Names(n.Funcname))
-	routine, positions, err := u.chooseRoutine(n, argNames, given)
-	exact := err == nil && !slices.ContainsFunc(exec.Span(0, len(given)), func(i int) bool { return !given[i].Is(routine.Def.Args[positions[i]].Type) })
-	if !exact && builtin.IsIn(schema, c.name) && (builtin.Exists(c.name) || len(u.routines(n)) == 0) {
-		args := c.args
-		if len(args) > 0 && argNames[len(args)-1] != "" && builtin.Exists(c.name) {
-			args = inBuiltinOrder(c, argNames)
-		}
-		fn, builtinErr := builtin.Function(c.name, typesOf(args))
-		switch {
-		case builtinErr == nil:
-			c.builtin, c.args = fn, u.arguments(fn.Args, args)
-			return c
-		case err != nil:
-			err = builtinErr
-		}
-	}
+	return c, argNames
+}
+
+// resolve finds the function that a call means, and casts its arguments.
+func (u *Unit) resolve(n *pg.FuncCall, s *scope) *call {
+	c, argNames := u.callOf(n, s)
+	found := u.candidatesOf(n)
+	routine, positions, err := found.choose(c, argNames)
 	if err != nil {
 		u.raiseAt(n.Location, err)
 	}
+	if routine == nil {
+		return u.resolveBuiltin(n, c, argNames)
+	}
+	if routine.native == nil {
+		u.QualifyName(&n.Funcname, routine.Def.Schema)
+	}
+	for i, at := range positions {
+		if routine.Def.Args[at].Type == types.Regclass {
+			u.qualifyRegclass(n.Args[i])
+		}
+	}
 	c.routine, c.args = routine, u.routineArguments(routine, positions, c.args)
+	return c
+}
+
+func (u *Unit) resolveBuiltin(n *pg.FuncCall, c *call, argNames []string) *call {
+	args := c.args
+	if len(args) > 0 && argNames[len(args)-1] != "" && builtin.Exists(c.name) {
+		args = inBuiltinOrder(c, argNames)
+	}
+	// A row is held as its text, for which no function of text or cast of it may take it.
+	if slices.ContainsFunc(args, func(arg *expr) bool { return u.fieldsOf(arg) != nil }) && !builtin.ShowsArguments(c.name) {
+		fail.Unsupported("a row as an argument of %s", c.name)
+	}
+	fn, err := builtin.Function(c.name, typesOf(args))
+	if err != nil {
+		u.raiseAt(n.Location, err)
+	}
+	c.builtin, c.args = fn, u.arguments(fn.Args, args)
 	return c
 }
 

@@ -58,6 +58,11 @@ type expr struct {
 	fields []Column
 	// syntax is set on conditions, for EXPLAIN.
 	syntax *pg.Node
+	// written is set on a quoted literal, and subquery on what is opaque.
+	written  *pg.String
+	subquery *pg.SelectStmt
+	// fromZero marks an array that has been cast from a vector, and keeps its subscripts.
+	fromZero bool
 	// liftedIn is set on a lifted literal, and on what is computed from such and from constants alone.
 	liftedIn *Unit
 }
@@ -136,8 +141,10 @@ func (e *expr) same(other *expr) bool {
 		other.needValue()
 	}
 	switch {
-	case e.kind != other.kind || e.kind == opaque:
+	case e.kind != other.kind:
 		return false
+	case e.kind == opaque:
+		return e.op == other.op && e.typ == other.typ && slices.Equal(e.refs, other.refs) && parse.Same(e.subquery, other.subquery)
 	case e.kind == constant:
 		return e.typ.Is(other.typ) && string(types.AppendValue(nil, e.value)) == string(types.AppendValue(nil, other.value))
 	case e.kind == variable || e.kind == column || e.kind == untyped || e.kind == quoted:
@@ -221,7 +228,9 @@ func literal(c *pg.A_Const) *expr {
 	case *pg.A_Const_Boolval:
 		return constantExpr(types.NewBool(v.Boolval.Boolval), types.Bool)
 	case *pg.A_Const_Sval:
-		return constantExpr(types.NewText(v.Sval.Sval), types.Unknown)
+		e := constantExpr(types.NewText(v.Sval.Sval), types.Unknown)
+		e.written = v.Sval
+		return e
 	case *pg.A_Const_Fval:
 		n, err := strconv.ParseInt(v.Fval.Fval, 10, 64)
 		switch {
@@ -267,12 +276,23 @@ func (u *Unit) typeCast(c *pg.TypeCast, s *scope) (e *expr) {
 	if list := c.Arg.GetAArrayExpr(); list != nil && to.IsArray() {
 		elems := u.exprs(list.Elements, s)
 		for i, elem := range elems {
+			if elem.typ.IsArray() {
+				fail.Unsupported("a multidimensional array")
+			}
 			elems[i] = u.coerce(elem, to.Elem(), builtin.Explicit, "")
 		}
 		return arrayOf(to, elems)
 	}
+	if to == types.Regclass {
+		u.qualifyRegclass(c.Arg)
+	}
 	arg := u.expr(c.Arg, s)
 	u.at(max(c.Arg.GetAConst().GetLocation(), c.Location), func() { e = u.coerce(arg, to, builtin.Explicit, "") })
+	if to.IsArray() && (arg.typ.IsVector() || arg.fromZero) {
+		marked := *e
+		marked.fromZero = true
+		return &marked
+	}
 	return e
 }
 
@@ -312,6 +332,10 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 		// A bad literal is an error even if it is never evaluated.
 		if e.typ == types.Unknown {
 			fail.Raise(err)
+		}
+	case e.kind == constant && e.typ == types.Unknown:
+		if settled := u.settle(e, to, conversion); settled != nil {
+			return settled
 		}
 	}
 	arg, convert, work := e.eval, conversion.Convert, builtin.CastWork(e.typ, to)

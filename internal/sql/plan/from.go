@@ -133,8 +133,9 @@ func (u *Unit) fromEntry(node *pg.Node, s *scope) (*joinSet, names) {
 
 func (u *Unit) namedEntry(n *pg.RangeVar, s *scope) (*item, names) {
 	q := u.cteReference(n, s)
-	for _, name := range searchPath(n.Schemaname, n.Relname) {
-		if view := u.schema.views[name]; q == nil && view != nil {
+	if q == nil {
+		var view *Routine
+		if u.at(n.Location, func() { view = u.systemView(n) }); view != nil {
 			q = u.callRows(&call{name: n.Relname, routine: view})
 		}
 	}
@@ -167,9 +168,9 @@ func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
 	var q *query
 	s.clause = "functions in FROM"
 	switch fn := written.GetFuncCall(); {
-	case name == "unnest" && len(fn.GetArgs()) > 1:
+	case name == "unnest" && len(fn.GetArgs()) > 1 && u.meansBuiltin(fn, s):
 		q = u.unnestAll(fn, s)
-	case fn != nil && fn.Over == nil && !builtin.IsAggregate(name) && !isAggregateSyntax(fn):
+	case fn != nil && fn.Over == nil && !(builtin.IsAggregate(name) && u.meansBuiltin(fn, s)) && !isAggregateSyntax(fn):
 		q = u.callRows(u.resolve(fn, s))
 	default:
 		e := u.known(u.expr(written, s))

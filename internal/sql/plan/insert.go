@@ -236,6 +236,9 @@ func (c *change) arbiters(n *pg.OnConflictClause, w *exec.Writer) (found []*exec
 		fail.With(parse.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name")
 	}
 	var named []*expr
+	if n.Infer != nil { // Naming a key lets the statement probe for its values.
+		c.need("SELECT", w.Table)
+	}
 	for _, elem := range n.Infer.GetIndexElems() {
 		if len(elem.GetIndexElem().Opclass)+len(elem.GetIndexElem().Collation) > 0 {
 			fail.Unsupported("an operator class or a collation in ON CONFLICT")

@@ -312,7 +312,7 @@ func (u *Unit) subscript(n *pg.A_Indirection, s *scope) *expr {
 		case indices.IsSlice:
 			fail.Unsupported("an array slice")
 		case e.typ == types.JSONB:
-			e = u.binary("->", e, u.known(u.expr(indices.Uidx, s)), -1)
+			e = u.member(e, u.known(u.expr(indices.Uidx, s)))
 		case e.typ.IsArray():
 			e = element(e, u.coerce(u.expr(indices.Uidx, s), types.Int4, builtin.Assignment, "an array subscript"))
 		default:
@@ -322,9 +322,18 @@ func (u *Unit) subscript(n *pg.A_Indirection, s *scope) *expr {
 	return e
 }
 
+// member compiles a subscript of jsonb. Unlike ->, it is a key or a position as the document needs, whatever its type.
+func (u *Unit) member(document, step *expr) *expr {
+	if step.typ.Category() != 'S' && step.typ != types.Int4 && step.typ != types.Int2 {
+		fail.With("42804", "subscript type %s is not supported; a jsonb subscript must be an integer or a text", step.typ)
+	}
+	path := arrayOf(fail.Must(types.ArrayOf(types.Text)), []*expr{u.coerce(step, types.Text, builtin.Explicit, "")})
+	return u.binary("#>", document, path, -1)
+}
+
 func element(array, index *expr) *expr {
 	first := int64(1)
-	if array.typ == types.Int2Vector {
+	if array.typ.IsVector() || array.fromZero {
 		first = 0
 	}
 	return compose("element", array.typ.Elem(), func(f *exec.Frame) types.Value {

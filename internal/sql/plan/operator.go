@@ -27,7 +27,7 @@ func ordersAlike(a, b types.Type) bool {
 func lastName(list []*pg.Node) string { return list[len(list)-1].GetString_().GetSval() }
 
 func (u *Unit) operatorExpr(n *pg.A_Expr, s *scope) *expr {
-	op := builtinName(n.Name, "42883")
+	op := u.builtinName(n.Name, "42883")
 	switch n.Kind {
 	case pg.A_Expr_Kind_AEXPR_IN:
 		return u.inList(n, s)

@@ -21,19 +21,47 @@ type guard struct {
 	needs   []need
 	// passed has the roles' names. It is replaced, not changed, and a name that a race loses passes again.
 	passed atomic.Pointer[map[string]bool]
+	// schemas are those through which names have been found. Only a newer catalog can refuse their use.
+	schemas []catalog.Object
+	cleared atomic.Pointer[clearance]
 }
 
 type need struct {
 	privilege catalog.Privileges
-	// object is for the error, such as "table cards".
-	object, owner string
-	grants        catalog.Grants
+	object    catalog.Object
 }
 
 func (g *guard) check(f *exec.Frame) {
 	if f.Role != nil && len(g.needs) > 0 {
 		g.checkRole(f.Role)
 	}
+	if f.Newer != nil {
+		g.checkNewer(f)
+	}
+}
+
+type clearance struct {
+	catalog *catalog.Catalog
+	user    string
+}
+
+// checkNewer refuses what has been revoked since the transaction's snapshot.
+func (g *guard) checkNewer(f *exec.Frame) {
+	now := clearance{f.Newer, f.User}
+	if last := g.cleared.Load(); last != nil && *last == now {
+		return
+	}
+	for _, n := range g.needs {
+		if f.Revoked(n.privilege, n.object) {
+			fail.With(InsufficientPrivilege, "permission denied for %s", n.object)
+		}
+	}
+	for _, schema := range g.schemas {
+		if f.Revoked(catalog.Usage, schema) {
+			fail.With(InsufficientPrivilege, "permission denied for %s", schema)
+		}
+	}
+	g.cleared.Store(&now)
 }
 
 func (g *guard) checkRole(role *catalog.Role) {
@@ -42,7 +70,7 @@ func (g *guard) checkRole(role *catalog.Role) {
 		return
 	}
 	for _, n := range g.needs {
-		if !g.catalog.Allows(role, n.privilege, n.owner, n.grants) {
+		if !g.catalog.AllowsOn(role, n.privilege, n.object) {
 			fail.With(InsufficientPrivilege, "permission denied for %s", n.object)
 		}
 	}
@@ -53,20 +81,16 @@ func (g *guard) checkRole(role *catalog.Role) {
 	g.passed.Store(&passed)
 }
 
-func (g *guard) needSystem(privilege catalog.Privileges, object string) {
-	g.needs = append(g.needs, need{privilege, object, catalog.Founder, g.catalog.SystemGrants(object)})
-}
-
-func (g *guard) needInSchema(n need) {
-	if len(g.needs) == 0 {
-		g.needSystem(catalog.Usage, catalog.PublicSchema)
+// Need notes that the statement that is being compiled needs a privilege on an object.
+func (u *Unit) Need(privilege catalog.Privileges, o catalog.Object) {
+	u.guard.needs = append(u.guard.needs, need{privilege, o})
+	if d := u.schema.Database; u.naming != asStored {
+		u.guard.schemas = append(u.guard.schemas, d.SchemaObject(d.Schema(o.In.Schema)))
 	}
-	g.needs = append(g.needs, n)
 }
 
-// need notes that the statement that is being compiled needs a privilege on a table.
 func (u *Unit) need(privilege string, t *exec.Table) {
-	u.guard.needInSchema(need{catalog.PrivilegeNamed(privilege), "table " + t.Name, t.Owner, t.Grants})
+	u.Need(catalog.PrivilegeNamed(privilege), t.Object())
 }
 
 // Authorize refuses a role that may not run the statement. The step that Bind returns does so itself.
@@ -76,10 +100,10 @@ func (s *Statement) Authorize(f *exec.Frame) { s.guard.check(f) }
 // feed is guarded here.
 func (r *Routine) guard() *guard {
 	g := &guard{catalog: r.schema.Catalog}
-	if object := "function " + r.Def.Name; r.native == nil {
-		g.needInSchema(need{catalog.Execute, object, r.Def.Owner, r.Def.Grants})
-	} else if object == catalog.ChangesFunction {
-		g.needSystem(catalog.Execute, object)
+	if r.native == nil {
+		g.needs = []need{{catalog.Execute, r.Def.Object()}}
+	} else if feed := r.schema.Database.Feed(); r.Def.Name == feed.Name {
+		g.needs = []need{{catalog.Execute, feed}}
 	}
 	return g
 }
@@ -95,13 +119,26 @@ func (r *Routine) asOwner(run func(*exec.Frame)) func(*exec.Frame) {
 	}
 }
 
+// ActAs gives a run the privileges of a table's owner, until the function that it returns is called.
+// Whoever rebuilds a table or an index runs the owner's expressions, and must not lend them its own.
+func (s *Schema) ActAs(run *exec.Run, owner string) (restore func()) {
+	before := run.Actor
+	run.Actor = s.Actor(owner)
+	return func() { run.Actor = before }
+}
+
 // Actor returns the privileges of a user, who is a superuser if there is no such role.
-func (s *Schema) Actor(user string) exec.Actor {
-	if role := s.roles[user]; role != nil && !role.Superuser {
+func (v *version) Actor(user string) exec.Actor {
+	if role := v.roles[user]; role != nil && !role.Superuser {
 		return exec.Actor{User: user, Role: role}
 	}
 	return exec.Actor{User: user}
 }
 
-// HasRole reports whether the catalog has a role of that name.
-func (s *Schema) HasRole(name string) bool { return s.roles[name] != nil }
+// RoleOID returns 0 if the catalog has no role of that name.
+func (s *Schema) RoleOID(name string) uint32 {
+	if role := s.roles[name]; role != nil {
+		return role.OID
+	}
+	return 0
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/types"
 )
@@ -24,7 +25,7 @@ func (u *Unit) regclassCast(e *expr, to types.Type, context builtin.Context) *ex
 	case to != types.Regclass || e.typ.Kind() != types.KindText:
 		return nil
 	}
-	found := u.schema.routines["pg_catalog."+name]
+	found := u.schema.routinesIn(u.schema.Namespace(catalog.CatalogSchema), name)
 	if len(found) == 0 {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -34,29 +35,77 @@ func (u *Unit) relyOn(d keys.Definition) {
 	}
 }
 
+// Locate is Schema.Locate.
+func (u *Unit) Locate(name *pg.RangeVar) (catalog.Namespace, bool) {
+	u.relyOn(catalog.RelationDefinition(u.schema.at.Database, name.Relname))
+	in, found := u.schema.locateIn(u.Path(u.schema.Qualifier(NameParts(name))), name.Relname)
+	if found && u.naming == qualifying {
+		name.Catalogname, name.Schemaname = "", in.Schema
+	}
+	return in, found
+}
+
 // Find is Schema.Find.
 func (u *Unit) Find(name *pg.RangeVar) *exec.Table {
-	u.relyOn(catalog.RelationDefinition(name.Relname))
-	return u.schema.Find(name)
+	in, _ := u.Locate(name)
+	return u.schema.tables[qualified{in, name.Relname}]
 }
 
 // Table is Schema.Table.
 func (u *Unit) Table(name *pg.RangeVar) *exec.Table {
-	u.relyOn(catalog.RelationDefinition(name.Relname))
-	return u.schema.Table(name)
+	in, found := u.Locate(name)
+	t := u.schema.tables[qualified{in, name.Relname}]
+	switch {
+	case t != nil:
+	case found && catalog.IsSystemSchema(in.Schema):
+		fail.Unsupported("changing or locking the system view %s", name.Relname)
+	case found:
+		fail.With("42809", "%q is not a table", name.Relname)
+	case name.Schemaname == catalog.InformationSchema, name.Schemaname == catalog.CatalogSchema && strings.HasPrefix(name.Relname, "pg_"):
+		fail.Unsupported("the system view %s.%s", name.Schemaname, name.Relname)
+	default:
+		fail.With("42P01", "relation %q does not exist", strings.Join(NameParts(name), "."))
+	}
+	return t
 }
 
-// routines returns the users' and the library's functions that have a call's name.
-func (u *Unit) routines(n *pg.FuncCall) []*Routine {
-	schema, name := qualifier(parse.Names(n.Funcname)), lastName(n.Funcname)
-	if schema == "" || schema == "public" {
-		u.relyOn(catalog.FunctionDefinition(name))
+// systemView returns the view that a name means, or nil.
+func (u *Unit) systemView(name *pg.RangeVar) *Routine {
+	in, _ := u.Locate(name)
+	if n := u.schema.library.view(in.Schema, name.Relname); n != nil {
+		return u.schema.routine(&n.Function, n)
 	}
-	var all []*Routine
-	for _, full := range searchPath(schema, name) {
-		all = append(all, u.schema.routines[full]...)
+	return nil
+}
+
+// candidates are the functions that a call may mean, in the order of the search path.
+type candidates struct {
+	routines []*Routine
+	// builtins says that package builtin is searched too, after the first before of routines.
+	builtins bool
+	before   int
+}
+
+// candidatesOf never looks among temporary objects unless it is told to, since anybody may make those.
+func (u *Unit) candidatesOf(n *pg.FuncCall) (c candidates) {
+	schema, name := u.schema.requireSchema(n.Funcname), lastName(n.Funcname)
+	for _, in := range u.Path(schema) {
+		switch {
+		case catalog.IsSystemSchema(in.Schema):
+			if builtin.IsIn(in.Schema, name) {
+				c.builtins, c.before = true, len(c.routines)
+			}
+		case schema == "" && in.Schema == u.schema.at.Temp:
+			continue
+		case schema == "" && u.naming == asStored && (builtin.Exists(name) || len(c.routines) > 0):
+			continue
+		}
+		c.routines = append(c.routines, u.schema.routinesIn(in, name)...)
 	}
-	return all
+	if !catalog.IsSystemSchema(schema) {
+		u.relyOn(catalog.FunctionDefinition(u.schema.at.Database, name))
+	}
+	return c
 }
 
 // TypeOf resolves the name of a type, which may be table.column%TYPE.
@@ -64,7 +113,7 @@ func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
 	names := parse.Names(name.Names)
 	last := names[len(names)-1]
 	if name.PctType && len(names) > 1 {
-		t := u.Table(&pg.RangeVar{Relname: names[len(names)-2]})
+		t := u.Table(RelationName(names[:len(names)-1]))
 		return t.Columns[ColumnOf(t.Table, last)].Type
 	}
 	if strings.HasSuffix(last, "serial") || strings.HasPrefix(last, "serial") {
@@ -73,8 +122,7 @@ func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
 	if last == "regproc" { // Drivers only compare it with pg_type's columns, for which a name will do.
 		return types.Name
 	}
-	if _, err := types.Lookup(last, nil, false); err != nil && len(names) == 1 &&
-		(u.Find(&pg.RangeVar{Relname: last}) != nil || u.schema.views["pg_catalog."+last] != nil) {
+	if _, err := types.Lookup(last, nil, false); err != nil && (u.Find(RelationName(names)) != nil || u.systemView(RelationName(names)) != nil) {
 		fail.Unsupported("a table's row as a type")
 	}
 	var mods []int32
@@ -84,5 +132,5 @@ func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
 		}
 		mods = append(mods, mod.GetAConst().GetIval().Ival)
 	}
-	return fail.Must(types.Lookup(builtinName(name.Names, "42704"), mods, len(name.ArrayBounds) > 0))
+	return fail.Must(types.Lookup(u.builtinName(name.Names, "42704"), mods, len(name.ArrayBounds) > 0))
 }

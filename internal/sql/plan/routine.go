@@ -5,31 +5,62 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/types"
 )
 
-// chooseRoutine picks among the functions of a name, and says which parameter each argument is for.
-func (u *Unit) chooseRoutine(n *pg.FuncCall, argNames []string, given []types.Type) (*Routine, []int, error) {
-	var fitting []*Routine
-	var positions [][]int
+// choose picks among the functions of a name, and says which parameter each argument is for. It returns
+// no routine if the call is one for package builtin.
+//
+// As in PostgreSQL the best fit wins wherever it is, and of equal signatures the first in the search path.
+func (c candidates) choose(call *call, argNames []string) (*Routine, []int, error) {
+	type fit struct {
+		routine   *Routine
+		positions []int
+		ambiguous bool
+	}
+	var fits []fit
 	var signatures [][]types.Type
-	for _, r := range u.routines(n) {
-		if at, ok := matchArguments(r.Def, argNames); ok {
-			signature := make([]types.Type, len(at))
-			for i, position := range at {
-				signature[i] = r.Def.Args[position].Type
-			}
-			fitting, positions, signatures = append(fitting, r), append(positions, at), append(signatures, signature)
+	add := func(f fit, signature []types.Type) {
+		switch i := slices.IndexFunc(signatures, func(s []types.Type) bool { return slices.Equal(s, signature) }); {
+		case i < 0:
+			fits, signatures = append(fits, f), append(signatures, signature)
+		case f.routine != nil && fits[i].routine != nil && f.routine.Def.Namespace == fits[i].routine.Def.Namespace:
+			fits[i].ambiguous = true // They differ only in what the call leaves to its default.
 		}
 	}
-	i, err := builtin.Choose(lastName(n.Funcname), signatures, given)
-	if err != nil {
-		return nil, nil, err
+	addRoutines := func(list []*Routine) {
+		for _, r := range list {
+			if at, ok := matchArguments(r.Def, argNames); ok {
+				signature := make([]types.Type, len(at))
+				for i, position := range at {
+					signature[i] = r.Def.Args[position].Type
+				}
+				add(fit{routine: r, positions: at}, signature)
+			}
+		}
 	}
-	return fitting[i], positions[i], nil
+	addRoutines(c.routines[:c.before])
+	if named := len(argNames) > 0 && argNames[len(argNames)-1] != ""; c.builtins && !named {
+		for _, signature := range builtin.Signatures(call.name, len(call.args)) {
+			add(fit{}, signature)
+		}
+	}
+	addRoutines(c.routines[c.before:])
+
+	i, err := builtin.Choose(call.name, signatures, typesOf(call.args))
+	switch {
+	case err == nil && fits[i].ambiguous:
+		return nil, nil, pgerr.New("42725", "function %s is not unique", call.name)
+	case err == nil:
+		return fits[i].routine, fits[i].positions, nil
+	case c.builtins && pgerr.From(err).Code == "42883" && (len(c.routines) == 0 || builtin.Exists(call.name)):
+		return nil, nil, nil // It may be a cast, have named arguments, or be unsupported.
+	}
+	return nil, nil, err
 }
 
 func matchArguments(def *catalog.Function, argNames []string) (positions []int, ok bool) {

@@ -7,7 +7,6 @@ package plan
 
 import (
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -28,6 +27,27 @@ type Library struct {
 	// Compile compiles the body of a user's function in u, whose first slots are the arguments and
 	// then the results. A set-returning function gives its rows to Frame.Return instead.
 	Compile func(u *Unit, def *catalog.Function) func(f *exec.Frame)
+
+	indexing         sync.Once
+	functions, views map[string][]*Native
+}
+
+func (l *Library) index() {
+	byName := func(list []Native) map[string][]*Native {
+		index := map[string][]*Native{}
+		for i := range list {
+			index[list[i].Name] = append(index[list[i].Name], &list[i])
+		}
+		return index
+	}
+	l.functions, l.views = byName(l.Functions), byName(l.Views)
+}
+
+func (l *Library) view(schema, name string) *Native {
+	if found := l.views[schema+"."+name]; found != nil {
+		return found[0]
+	}
+	return nil
 }
 
 // Native is a function written in Go. Its frame is that of a user's function.
@@ -35,48 +55,85 @@ type Native struct {
 	catalog.Function
 	// Local says that it must run on the client's own node.
 	Local bool
-	// ReadsCatalog says that Run needs the catalog, which it is otherwise not given.
+	// ReadsCatalog says that Run needs the schema, which it is otherwise not given.
 	ReadsCatalog bool
-	Run          func(c *catalog.Catalog, f *exec.Frame)
+	Run          func(s *Schema, f *exec.Frame)
 }
 
-// Schema is one version of the catalog, with its functions compiled as they are needed. It is safe
-// for concurrent use.
-type Schema struct {
+// version is one version of the catalog, made ready for lookups.
+type version struct {
 	Catalog *catalog.Catalog
 
-	library  *Library
-	tables   map[string]*exec.Table
-	routines map[string][]*Routine
-	views    map[string]*Routine
-	roles    map[string]*catalog.Role
+	library   *Library
+	tables    map[qualified]*exec.Table
+	functions map[qualified][]*catalog.Function
+	roles     map[string]*catalog.Role
 	// parsed maps the text of a stored expression to its tree.
 	parsed sync.Map
+	family atomic.Pointer[family]
 }
 
-// NewSchema prepares a catalog, which must not change afterwards.
+type qualified struct {
+	in   catalog.Namespace
+	name string
+}
+
+// Schema is one version of the catalog as it is seen from one database and search path, with its
+// functions compiled as they are needed. It is safe for concurrent use.
+type Schema struct {
+	*version
+	// Database is nil if it has been dropped.
+	Database *catalog.Database
+	// Viewpoint is the same for the schemas, of any version, that look for names in the same places.
+	Viewpoint string
+
+	at     viewpoint
+	kin    *family
+	listed []string
+	// routines maps a *catalog.Function to its *Routine.
+	routines sync.Map
+}
+
+// NewSchema prepares a catalog, which must not change afterwards. It is seen from DefaultScope.
 func NewSchema(c *catalog.Catalog, library *Library) *Schema {
-	s := &Schema{Catalog: c, library: library, tables: map[string]*exec.Table{}, routines: map[string][]*Routine{}, views: map[string]*Routine{}}
-	s.roles = map[string]*catalog.Role{}
+	library.indexing.Do(library.index)
+	v := &version{
+		Catalog: c, library: library,
+		tables: map[qualified]*exec.Table{}, functions: map[qualified][]*catalog.Function{}, roles: map[string]*catalog.Role{},
+	}
 	for _, role := range c.Roles {
-		s.roles[role.Name] = role
+		v.roles[role.Name] = role
 	}
 	for _, def := range c.Tables {
-		s.tables[def.Name] = exec.NewTable(def)
+		v.tables[qualified{def.Namespace, def.Name}] = exec.NewTable(def)
 	}
 	for _, def := range c.Functions {
-		name := "public." + def.Name
-		s.routines[name] = append(s.routines[name], &Routine{Def: def, schema: s})
+		name := qualified{def.Namespace, def.Name}
+		v.functions[name] = append(v.functions[name], def)
 	}
-	for i := range library.Functions {
-		n := &library.Functions[i]
-		s.routines[n.Name] = append(s.routines[n.Name], &Routine{Def: &n.Function, schema: s, native: n})
+	v.family.Store(new(family))
+	return v.schema(v.family.Load(), v.viewpointOf(DefaultScope, catalog.Founder))
+}
+
+// Library returns what the schema has beside its catalog.
+func (s *Schema) Library() *Library { return s.library }
+
+func (s *Schema) routine(def *catalog.Function, native *Native) *Routine {
+	r, _ := s.routines.LoadOrStore(def, &Routine{Def: def, schema: s, native: native})
+	return r.(*Routine)
+}
+
+// routinesIn returns the users' or the library's functions of a name.
+func (s *Schema) routinesIn(in catalog.Namespace, name string) (all []*Routine) {
+	if catalog.IsSystemSchema(in.Schema) {
+		for _, n := range s.library.functions[in.Schema+"."+name] {
+			all = append(all, s.routine(&n.Function, n))
+		}
 	}
-	for i := range library.Views {
-		n := &library.Views[i]
-		s.views[n.Name] = &Routine{Def: &n.Function, schema: s, native: n}
+	for _, def := range s.functions[qualified{in, name}] {
+		all = append(all, s.routine(def, nil))
 	}
-	return s
+	return all
 }
 
 func (s *Schema) parse(text string) *pg.Node {
@@ -87,30 +144,9 @@ func (s *Schema) parse(text string) *pg.Node {
 	return node.(*pg.Node)
 }
 
-// searchPath returns the full names that a name may stand for, in the order in which to try them.
-func searchPath(schema, name string) []string {
-	if schema != "" {
-		return []string{schema + "." + name}
-	}
-	return []string{"pg_catalog." + name, "public." + name}
-}
-
-// isSchema reports whether a name's qualifier, if it has one, is a schema that exists.
-func isSchema(qualifier string) bool {
-	return slices.Contains([]string{"", "public", "pg_catalog", "information_schema", "tidewater"}, qualifier)
-}
-
-func requireSchema(name []*pg.Node) string {
-	schema := qualifier(parse.Names(name))
-	if !isSchema(schema) {
-		fail.With("3F000", "schema %q does not exist", schema)
-	}
-	return schema
-}
-
 // builtinName returns the name of a type or an operator, which only pg_catalog has.
-func builtinName(list []*pg.Node, missing pgerr.Code) string {
-	if schema := requireSchema(list); schema != "" && schema != "pg_catalog" {
+func (u *Unit) builtinName(list []*pg.Node, missing pgerr.Code) string {
+	if schema := u.schema.requireSchema(list); schema != "" && schema != "pg_catalog" {
 		fail.With(missing, "%s.%s does not exist", schema, lastName(list))
 	}
 	return lastName(list)
@@ -140,15 +176,15 @@ func (r *Routine) compile() {
 	if r.compiled.Load() {
 		return
 	}
-	r.unit = NewUnit(r.schema)
+	r.unit = NewUnit(r.schema.forBody(r.Def))
 	r.unit.NewSlots(len(r.Def.Args) + len(r.Def.Results))
 	if r.native != nil {
-		var c *catalog.Catalog
+		var s *Schema
 		r.unit.Local, r.unit.ReadsCatalog = r.native.Local, r.native.ReadsCatalog
 		if r.native.ReadsCatalog {
-			c = r.schema.Catalog
+			s = r.schema
 		}
-		r.run = func(f *exec.Frame) { r.native.Run(c, f) }
+		r.run = func(f *exec.Frame) { r.native.Run(s, f) }
 	} else if err := fail.Try(func() { r.run = r.schema.library.Compile(r.unit, r.Def) }); err != nil {
 		fail.IfTransient(err)
 		r.run = func(*exec.Frame) { fail.Raise(err) }
@@ -197,27 +233,10 @@ func reachable(calls []*Routine) []*Routine {
 }
 
 // Find returns the user's table of that name, or nil.
-func (s *Schema) Find(name *pg.RangeVar) *exec.Table {
-	if name.Schemaname != "" && name.Schemaname != "public" {
-		return nil
-	}
-	return s.tables[name.Relname]
-}
+func (s *Schema) Find(name *pg.RangeVar) *exec.Table { return NewUnit(s).Find(name) }
 
 // Table returns the user's table of that name.
-func (s *Schema) Table(name *pg.RangeVar) *exec.Table {
-	t := s.Find(name)
-	if t == nil {
-		if s.Catalog.HasRelation(name.Relname) && name.Schemaname == "" {
-			fail.With("42809", "%q is an index", name.Relname)
-		}
-		if name.Schemaname == "information_schema" || name.Schemaname == "pg_catalog" && strings.HasPrefix(name.Relname, "pg_") {
-			fail.Unsupported("the system view %s.%s", name.Schemaname, name.Relname)
-		}
-		fail.With("42P01", "relation %q does not exist", strings.TrimPrefix(name.Schemaname+"."+name.Relname, "."))
-	}
-	return t
-}
+func (s *Schema) Table(name *pg.RangeVar) *exec.Table { return NewUnit(s).Table(name) }
 
 // ColumnOf returns the ordinal of a column that must exist.
 func ColumnOf(t *catalog.Table, name string) int {
@@ -228,12 +247,15 @@ func ColumnOf(t *catalog.Table, name string) int {
 	return i
 }
 
-// With returns the schema of another catalog, with the same library.
-func (s *Schema) With(c *catalog.Catalog) *Schema { return NewSchema(c, s.library) }
+// With returns the schema of another catalog, with the same library and viewpoint.
+func (s *Schema) With(c *catalog.Catalog) *Schema {
+	next := NewSchema(c, s.library)
+	return next.version.schema(next.kin, s.at)
+}
 
 // Verify compiles a function's body, and raises what is wrong with it. It returns the unit, and the body.
 func (s *Schema) Verify(def *catalog.Function) (*Unit, func(f *exec.Frame)) {
-	u := NewUnit(s)
+	u := NewUnit(s.forBody(def))
 	u.NewSlots(len(def.Args) + len(def.Results))
 	return u, s.library.Compile(u, def)
 }

@@ -50,6 +50,12 @@ type relation struct {
 	scalar bool
 }
 
+// isIn reports whether a relation's dotted name has no schema, or one that the relation may be in.
+func (r *relation) isIn(s *Schema, name []string) bool {
+	schema := s.Qualifier(name)
+	return schema == "" || s.hasRelation(s.Namespace(schema), r.name)
+}
+
 // names is what some entries of a FROM clause make visible.
 type names struct {
 	relations []relation
@@ -174,7 +180,7 @@ func (u *Unit) pick(bindings []binding, name string, location int32) *expr {
 func (u *Unit) findColumn(parts []string, location int32, s *scope) *expr {
 	name := parts[len(parts)-1]
 	if len(parts) > 1 {
-		if r, owner := s.findRelation(qualifier(parts)); r != nil && isSchema(qualifier(parts[:len(parts)-1])) {
+		if r, owner := s.findRelation(qualifier(parts)); r != nil && r.isIn(u.schema, parts[:len(parts)-1]) {
 			if e := u.pick(r.columns, name, location); e != nil {
 				return u.use(e, s, owner)
 			}
@@ -225,7 +231,7 @@ func (u *Unit) columnRef(ref *pg.ColumnRef, s *scope) *expr {
 		}
 		u.failAt(ref.Location, "42703", "column %q does not exist", parts[0])
 	}
-	if r, _ := s.findRelation(qualifier(parts)); r == nil || !isSchema(qualifier(parts[:len(parts)-1])) {
+	if r, _ := s.findRelation(qualifier(parts)); r == nil || !r.isIn(u.schema, parts[:len(parts)-1]) {
 		u.failAt(ref.Location, "42P01", "missing FROM-clause entry for table %q", qualifier(parts))
 	}
 	u.failAt(ref.Location, "42703", "column %s does not exist", strings.Join(parts, "."))

@@ -43,6 +43,8 @@ type query struct {
 	// outer has the slots of enclosing queries that it reads.
 	outer    slots
 	volatile bool
+	// syntax is set on a subquery.
+	syntax *pg.SelectStmt
 }
 
 func (q *query) output(i int) *expr { return slotExpr(column, q.first+i, q.columns[i].Type) }

@@ -23,7 +23,7 @@ func (u *Unit) stored(t *exec.Table, row int, clause string, compile func(s *sco
 	if t != nil {
 		s.names = namesOf(t.Name, nil, columnsOf(t), row)
 	}
-	compile(s)
+	u.AsStored(func() { compile(s) })
 }
 
 func (u *Unit) defaultValue(text string, t types.Type, name string) *expr {
@@ -179,11 +179,12 @@ func (s *Schema) BackfillTable(fromDef, toDef *catalog.Table) *Backfill {
 // Run does the batch that follows last, or the first if that is nil. It fills in up to limit rows, or
 // all if limit is 0, and returns nil if no other batch is needed.
 func (b *Backfill) Run(run *exec.Run, last *exec.Batch, limit int) *exec.Batch {
-	b.unit.relyOn(catalog.RelationDefinition(b.From.Name))
+	b.unit.relyOn(catalog.RelationDefinition(b.From.Database, b.From.Name))
 	if b.unit.AllEffects().ReadsCatalog {
 		run.RelyOnCatalog()
 	}
 	run.Tx.Rely(b.unit.Definitions())
+	defer b.unit.schema.ActAs(run, b.From.Owner)()
 	batch := b.Backfill.Run(run.Push(&b.unit.Layout), last, limit)
 	run.Pop()
 	return batch

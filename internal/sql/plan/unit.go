@@ -30,6 +30,9 @@ type Unit struct {
 	Lookups []*Lookup
 
 	schema *Schema
+	naming naming
+	// author is the session whose text is being qualified.
+	author builtin.Env
 	// definitions are those that it has looked up.
 	definitions []keys.Definition
 	calls       []*Routine

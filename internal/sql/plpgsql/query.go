@@ -197,7 +197,12 @@ func (c *compiler) sqlBody() func(f *exec.Frame) {
 	var steps []exec.Step
 	for i, source := range statements {
 		if void || i < len(statements)-1 {
-			steps = append(steps, c.statement(source).Bind(func(*exec.Frame) bool { return true }))
+			s, step := c.statement(source), func(*exec.Frame) bool { return true }
+			// The result of a function that returns void is NULL, unless its last statement gives one.
+			if i == len(statements)-1 && !c.def.Set && len(s.Columns) == 1 && s.Columns[0].Type == types.Void {
+				step = c.yieldRows(s, builtin.Assignment)
+			}
+			steps = append(steps, s.Bind(step))
 			continue
 		}
 		s := c.statement(source, c.resultTypes()...)
@@ -213,13 +218,9 @@ func (c *compiler) sqlBody() func(f *exec.Frame) {
 			return set || s.Changes
 		}))
 	}
-	result := len(c.def.Args)
 	return func(f *exec.Frame) {
 		for _, step := range steps {
 			step(f)
-		}
-		if void {
-			f.Slots[result] = types.NewText("")
 		}
 	}
 }

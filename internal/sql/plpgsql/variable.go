@@ -5,8 +5,6 @@ import (
 	"strconv"
 	"strings"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -151,7 +149,7 @@ func (v *variable) clear() action {
 func (c *compiler) declareType(v *variable, text string) {
 	s := newScanner(text)
 	name := s.dottedName()
-	last := &pg.RangeVar{Relname: name[len(name)-1]}
+	last := plan.RelationName(name)
 	whole := s.peek().Kind == parse.End
 	switch {
 	case whole && len(name) == 1 && name[0] == "record":
@@ -175,7 +173,7 @@ func (c *compiler) declareType(v *variable, text string) {
 		if len(name) == 1 {
 			fail.With("42704", "variable %q does not exist", name[0])
 		}
-		t := c.unit.Table(&pg.RangeVar{Relname: name[len(name)-2]})
+		t := c.unit.Table(plan.RelationName(name[:len(name)-1]))
 		v.typ = t.Columns[plan.ColumnOf(t.Table, last.Relname)].Type
 	default:
 		if slices.Contains(strings.Fields(strings.ToLower(text)), "collate") {

@@ -80,7 +80,7 @@ func (s *Session) judgeBy(schema *engine.Schema) (v verdict, failed *statement) 
 			if part.statement == nil {
 				continue
 			}
-			switch plan, err := s.plan(part, schema.Plan); {
+			switch plan, err := s.plan(part, o.identity.sees(schema).Plan); {
 			case err != nil:
 				return doesNotCompile, part.statement
 			case plan.Online && len(s.program.ops) == 1:

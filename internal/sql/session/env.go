@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
 )
 
@@ -20,16 +21,14 @@ func (r *runner) Notice(severity string, notice *pgerr.Error) {
 	}
 }
 
-// User, Role, Zone and TransactionTime implement engine.Env, from what the program carries.
+// These implement engine.Env, from what the program carries.
 func (r *runner) User() string           { return r.op.identity.user }
-func (r *runner) Role() string           { return r.role }
+func (r *runner) UserOID() uint32        { return r.assumed.userOID }
+func (r *runner) Trusted() bool          { return r.assumed.trusted }
+func (r *runner) Role() string           { return r.assumed.role }
+func (r *runner) Scope() engine.Scope    { return r.assumed.scope }
 func (r *runner) Zone() *time.Location   { return r.op.identity.zone }
 func (r *runner) TransactionTime() int64 { return r.program.now }
-
-// Trusted implements engine.Env. A query that is answered locally sees no roles, and touches nothing.
-func (r *runner) Trusted() bool {
-	return r.op.identity.trusted || r.op.statement != nil && r.op.statement.local != nil
-}
 
 // ClockTime implements engine.Env. An attempt beside an adjudicator is over in microseconds.
 func (r *runner) ClockTime() int64 {

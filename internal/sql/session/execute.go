@@ -36,6 +36,8 @@ func (s *Session) execute(p *portal, limit int) {
 	case st.local != nil:
 		p.started = true
 		s.runLocal(p, limit)
+	case st.standsAlone() && (s.block != noBlock || s.several || s.started):
+		s.Fail(pgerr.New(activeTransaction, "CREATE DATABASE and DROP DATABASE cannot run inside a transaction block"))
 	case st.Node.GetCopyStmt().GetIsFrom():
 		s.startCopy(p)
 	default:

@@ -28,7 +28,7 @@ func (e *Engine) admit(st *statement) {
 		return
 	}
 	declared := readTypes(&reader{data: []byte(st.key)})
-	if plan, err := r.x.Plan(engine.NewQuery(st.Statement, declared)); err == nil && plan.ReadOnly {
+	if plan, err := r.x.Plan(engine.NewQuery(st.Statement, declared)); err == nil && plan.ReadOnly && !plan.ReadsCatalog() {
 		st.local, st.fixed = plan, st.shapeOf(plan)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/ddl"
 	"tidewater/internal/txn"
 )
 
@@ -15,6 +16,8 @@ const freshLoginWait = time.Second
 // Login is who a client has proved to be.
 type Login struct {
 	User string
+	// UserOID is that of its role, if it has one. Database is the OID of the one that it asked for.
+	UserOID, Database uint32
 	// Trusted makes the user a superuser for as long as no role has its name.
 	Trusted   bool
 	Superuser bool
@@ -32,25 +35,22 @@ type Account struct {
 	Refusal error
 }
 
-// Account looks a user up. One who is no role is Trusted, if the caller lets it in at all. With fresh
-// set, a password that has just been changed at another site counts, unless this site is cut off.
-func (e *Engine) Account(ctx context.Context, db txn.Database, user string, fresh bool) (Account, error) {
-	account := Account{Login: Login{User: user, Trusted: true, Superuser: true, Monitor: true}}
-	if user == catalog.Founder {
+// Account looks a user and a database up. One who is no role is Trusted, if the caller lets it in at all.
+// With fresh set, a password that has just been changed at another site counts, unless this site is cut off.
+// A database that may just have been created or dropped is always looked up so.
+func (e *Engine) Account(ctx context.Context, db txn.Database, user, database string, fresh bool) (Account, error) {
+	account := accountOf(catalog.Empty(), user, database)
+	if user == catalog.Founder && database == catalog.DefaultDatabase {
 		return account, nil
 	}
 	read := func(tx txn.Tx) error {
-		r := e.runners.Get().(*runner)
-		defer r.release(&e.runners)
-		if err := r.begin(tx, new(program), nil); err != nil {
-			return err
+		schema, err := e.sql.SchemaOf(tx)
+		if err == nil {
+			account = accountOf(schema.Catalog, user, database)
 		}
-		if c := r.x.Schema().Catalog; c.Role(user) != nil {
-			account = accountOf(c, c.Role(user))
-		}
-		return nil
+		return err
 	}
-	if fresh && readFresh(ctx, db, read) == nil {
+	if (fresh || database != catalog.DefaultDatabase) && readFresh(ctx, db, read) == nil {
 		return account, nil
 	}
 	err := db.Peek(ctx, read)
@@ -70,15 +70,22 @@ func readFresh(ctx context.Context, db txn.Database, read func(txn.Tx) error) er
 	return read(tx)
 }
 
-func accountOf(c *catalog.Catalog, role *catalog.Role) Account {
-	account := Account{
-		Login:    Login{User: role.Name, Superuser: role.Superuser, Monitor: c.AllowsSystem(role, catalog.Execute, catalog.StatusFunction)},
-		Verifier: role.Verifier,
+func accountOf(c *catalog.Catalog, user, database string) Account {
+	account := Account{Login: Login{User: user, Trusted: true, Superuser: true, Monitor: true}}
+	role, d := c.Role(user), c.DatabaseNamed(database)
+	if role != nil {
+		account.Login = Login{User: user, UserOID: role.OID, Superuser: role.Superuser, Monitor: c.AllowsStatus(role)}
+		account.Verifier = role.Verifier
 	}
-	if !role.Login {
-		account.Refusal = pgerr.New("28000", "role %q is not permitted to log in", role.Name)
-	} else if !c.AllowsSystem(role, catalog.Connect, catalog.Database) {
-		account.Refusal = pgerr.New("42501", "permission denied for database: role %q lacks the privilege CONNECT", role.Name)
+	switch {
+	case role != nil && !role.Login:
+		account.Refusal = pgerr.New("28000", "role %q is not permitted to log in", user)
+	case d == nil:
+		account.Refusal = ddl.ErrNoDatabase(database)
+	case !c.AllowsOn(role, catalog.Connect, d.Object()):
+		account.Refusal = pgerr.New("42501", "permission denied for database %q: role %q lacks the privilege CONNECT", database, user)
+	default:
+		account.Database = d.OID
 	}
 	return account
 }

@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
-	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
 
@@ -99,36 +97,6 @@ type op struct {
 
 // loads reports whether the op runs a COPY FROM.
 func (o *op) loads() bool { return o.kind == opExecute && o.statement.Node.GetCopyStmt().GetIsFrom() }
-
-// identity is the part of a session that every statement may depend on.
-type identity struct {
-	user string
-	// role is what SET ROLE gave, or "".
-	role    string
-	trusted bool
-	zone    *time.Location
-	encoded string
-}
-
-// An encoded identity begins with these.
-const (
-	identityTrusted = 1 << 0
-	identityHasRole = 1 << 1
-)
-
-func newIdentity(user, role string, trusted bool, zoneName string) (id *identity, err error) {
-	encoded := appendString([]byte{byteOf(trusted) * identityTrusted}, user)
-	if role != "" {
-		encoded[0] |= identityHasRole
-		encoded = appendString(encoded, role)
-	}
-	id = &identity{user: user, role: role, trusted: trusted, encoded: string(encoded)}
-	if zoneName != "UTC" {
-		id.encoded += zoneName
-		id.zone, err = types.LoadZone(zoneName)
-	}
-	return id, err
-}
 
 // arguments are what a client binds to a statement: the formats of the results, a byte each, and the
 // parameters as they came. Each parameter follows a varint, which is 0 for NULL, and otherwise one
@@ -258,6 +226,9 @@ func (d *programDecoder) decode(encoded []byte) (*program, bool) {
 	if p.hasSeed {
 		copy(p.seed[:], r.take(uint64(len(p.seed))))
 	}
+	if id == nil {
+		return nil, false
+	}
 	p.ops, p.alters, d.unknown = p.ops[:0], flags&programAlters != 0, nil
 	for len(r.data) > 0 {
 		p.ops = append(p.ops, op{identity: id})
@@ -265,7 +236,7 @@ func (d *programDecoder) decode(encoded []byte) (*program, bool) {
 			return nil, false
 		}
 	}
-	return p, id != nil && !r.short
+	return p, !r.short
 }
 
 // decodeOp fills in the last of ops.
@@ -316,12 +287,12 @@ var unparsed = &statement{Statement: new(parse.Statement)}
 // unprepared asks for the unknown statements to be parsed, and planned for the schema that they will
 // most likely meet.
 func (d *programDecoder) unprepared() error {
-	keys, statements, sql := d.unknown, d.statements, d.engine
+	keys, statements, sql, id := d.unknown, d.statements, d.engine, d.program.ops[0].identity
 	return &txn.Unprepared{Prepare: func() {
 		_ = fail.Try(func() { // An error will be met again.
 			for _, key := range keys {
 				if st := fail.Must(single(statements.get(key, nil))); st.query != nil {
-					_, _ = sql.Latest().Plan(st.query)
+					_, _ = id.sees(sql.Latest()).Plan(st.query)
 				}
 			}
 		})
@@ -332,15 +303,7 @@ func (d *programDecoder) identity(encoded []byte) *identity {
 	if id, ok := d.identities[string(encoded)]; ok {
 		return id
 	}
-	r := reader{data: encoded}
-	flags, user, role, zone := r.byte(), string(r.bytes()), "", "UTC"
-	if flags&identityHasRole != 0 {
-		role = string(r.bytes())
-	}
-	if len(r.data) > 0 {
-		zone = string(r.data)
-	}
-	id, err := newIdentity(user, role, flags&identityTrusted != 0, zone)
+	id, err := decodeIdentity(encoded)
 	if err != nil {
 		return nil
 	}

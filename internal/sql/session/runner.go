@@ -33,8 +33,8 @@ type runner struct {
 	tx      txn.Tx
 	program *program
 	marks   []txn.Savepoint
-	// role is the one that x acts as, or "" for the user.
-	role string
+	// assumed is the identity whose role and scope x has.
+	assumed *identity
 
 	// out holds whole records only.
 	out []byte
@@ -64,24 +64,40 @@ func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 	if len(p.ops) > 0 {
 		r.op = &p.ops[0]
 	}
-	r.marks, r.role, r.seeded, r.strayed = r.marks[:0], "", false, false
+	r.marks, r.assumed, r.seeded, r.strayed = r.marks[:0], r.identity(), false, false
+	if r.assumed.role != "" { // A role that is refused must fail its statement, and not the whole transaction.
+		r.assumed = idleOp.identity
+	}
+	r.x.Newer = nil
+	if r.session != nil && tx == txn.Tx(r.session.open) {
+		r.x.Newer = r.session.newer
+	}
 	r.x.SmallBuildsOnly = p.mayBuildOnline
 	return r.x.Begin(tx, r)
 }
 
-// assume takes the privileges of the running op's role. A query that is answered locally needs none.
+// identity returns that of the running op. A savepoint, or a query that is answered locally, touches nothing
+// and needs no role.
+func (r *runner) identity() *identity {
+	if r.op.statement == nil || r.op.statement.local != nil {
+		return idleOp.identity
+	}
+	return r.op.identity
+}
+
+// assume takes the privileges and the search path of the running op.
 func (r *runner) assume() (err error) {
-	if role := r.op.identity.role; role != r.role && (r.op.statement == nil || r.op.statement.local == nil) {
-		r.role = role
+	if id := r.identity(); id != r.assumed {
+		r.assumed = id
 		if err = r.x.Begin(r.tx, r); err != nil {
-			r.role = ""
+			r.assumed = nil
 		}
 	}
 	return err
 }
 
 // idleOp gives an empty program an environment.
-var idleOp = op{identity: &identity{trusted: true}}
+var idleOp = op{identity: &identity{traits: traits{trusted: true, scope: engine.DefaultScope}}}
 
 // attempt is a txn.Attempt, which appends its answer to buf.
 func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, commit bool, err error) {
@@ -125,6 +141,7 @@ func (r *runner) prefetch() error {
 			if r.op = &r.program.ops[i]; r.op.kind != opExecute || r.op.statement.local != nil || r.op.argsBy != nil {
 				continue
 			}
+			fail.If(r.assume())
 			plan := fail.Must(r.plan())
 			if plan.Local || plan.ChangesSchema() || r.bind(plan) != nil {
 				return
@@ -165,7 +182,7 @@ func (r *runner) run(o *op) (err error) {
 		return nil
 	case opRollbackTo:
 		r.tx.RollbackTo(r.marks[o.index])
-		r.role = ""
+		r.assumed = r.identity()
 		return r.x.Begin(r.tx, r)
 	}
 	r.x.Spend(opWork + argumentWork*(len(o.args)+len(o.copyData)))

@@ -90,6 +90,8 @@ type Session struct {
 	open     txn.Open
 	openedAt time.Time
 	marks    []txn.Savepoint
+	// openedIn is the schema of its snapshot, and newer is the node's latest if that is another.
+	openedIn, newer *engine.Schema
 	// lost is why the transaction cannot go on, even from a savepoint.
 	lost error
 	// expired says that the transaction was ended for its age, and the client has yet to hear.

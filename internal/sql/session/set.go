@@ -1,12 +1,12 @@
 package session
 
 import (
-	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -78,7 +78,7 @@ func (s *Session) set(node *pg.VariableSetStmt) (tag string, err error) {
 	}
 	switch node.Kind {
 	case pg.VariableSetKind_VAR_SET_VALUE:
-		if err = s.assign(name, settingText(name, node.Args), node.IsLocal); err == nil && name == "role" {
+		if err = s.assign(name, ddl.SettingText(name, node.Args), node.IsLocal); err == nil && name == "role" {
 			err = s.checkRole()
 		}
 		return "SET", err
@@ -115,41 +115,11 @@ func (s *Session) checkRole() error {
 	return err
 }
 
-// settingText joins the values that follow SET.
-func settingText(name string, args []*pg.Node) string {
-	parts := make([]string, len(args))
-	for i, arg := range args {
-		constant := arg.GetAConst()
-		if cast := arg.GetTypeCast(); cast != nil { // SET TIME ZONE INTERVAL '+02:00', whose sign is not POSIX's
-			return posixOffset(cast.Arg.GetAConst().GetSval().GetSval())
-		}
-		switch value := constant.GetVal().(type) {
-		case *pg.A_Const_Ival:
-			parts[i] = strconv.Itoa(int(value.Ival.Ival))
-		case *pg.A_Const_Fval:
-			parts[i] = value.Fval.Fval
-		case *pg.A_Const_Sval:
-			if parts[i] = value.Sval.Sval; name == "search_path" && parts[i] == "$user" {
-				parts[i] = `"$user"`
-			}
-		}
-	}
-	return strings.Join(parts, ", ")
-}
-
-func posixOffset(east string) string {
-	if hours, west := strings.CutPrefix(east, "-"); west {
-		return "<-" + hours + ">+" + hours
-	}
-	hours := strings.TrimPrefix(east, "+")
-	return "<+" + hours + ">-" + hours
-}
-
 // setTransaction applies the modes of BEGIN or SET TRANSACTION, to the parameters with a prefix.
 func (s *Session) setTransaction(modes []*pg.Node, prefix string) error {
 	for _, mode := range modes {
 		def := mode.GetDefElem()
-		if err := s.assign(prefix+def.GetDefname(), settingText("", []*pg.Node{def.GetArg()}), false); err != nil {
+		if err := s.assign(prefix+def.GetDefname(), ddl.SettingText("", []*pg.Node{def.GetArg()}), false); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/parse"
 	"tidewater/internal/txn"
 )
 
@@ -94,7 +96,7 @@ var definitions = index([]definition{
 	{"random_page_cost", "4", false, hint},
 	{"role", "none", false, setRole},
 	{"row_security", "on", false, booleanHint},
-	{"search_path", `"$user", public`, false, setSearchPath},
+	{"search_path", engine.DefaultScope.SearchPath, false, setSearchPath},
 	{"server_encoding", "UTF8", true, nil},
 	{"server_version", "15.0 (Tidewater)", true, nil},
 	{"server_version_num", "150000", false, nil},
@@ -123,7 +125,9 @@ func startupSettings(login Login, parameters map[string]string) (in *settings, e
 		values:      map[string]string{"session_authorization": login.User, "is_superuser": onOff(login.Superuser)},
 		minSeverity: slices.Index(severities, "notice"),
 	}
-	if in.identity, err = newIdentity(login.User, "", login.Trusted, "UTC"); err != nil {
+	who := traits{user: login.User, userOID: login.UserOID, trusted: login.Trusted, scope: engine.DefaultScope, zoneName: "UTC"}
+	who.scope.Database = cmp.Or(login.Database, who.scope.Database)
+	if in.identity, err = newIdentity(who); err != nil {
 		return nil, err
 	}
 	for name, value := range parameters {
@@ -231,31 +235,30 @@ func setDateStyle(_ *settings, value string) (string, error) {
 	return "ISO, MDY", nil
 }
 
-func setSearchPath(_ *settings, value string) (string, error) {
-	for part := range strings.SplitSeq(value, ",") {
-		if strings.Trim(part, ` "`) == "public" {
-			return value, nil
-		}
+// maxSearchPath bounds the length of search_path, which travels with every request.
+const maxSearchPath = 4 << 10
+
+func setSearchPath(in *settings, value string) (string, error) {
+	if _, ok := parse.SplitNames(value, ','); !ok || len(value) > maxSearchPath {
+		return "", fmt.Errorf("use a list of names, of at most %d bytes", maxSearchPath)
 	}
-	return "", pgerr.New(pgerr.NotSupported, "all tables and functions are in the schema public")
+	return value, in.change(func(t *traits) { t.scope.SearchPath = value })
 }
 
-func setZone(in *settings, value string) (_ string, err error) {
+func setZone(in *settings, value string) (string, error) {
 	if strings.EqualFold(value, "UTC") {
 		value = "UTC"
 	}
-	in.identity, err = newIdentity(in.identity.user, in.identity.role, in.identity.trusted, value)
-	return value, err
+	return value, in.change(func(t *traits) { t.zoneName = value })
 }
 
 // setRole checks nothing. Each statement does, by its own catalog: see runner.assume.
-func setRole(in *settings, value string) (_ string, err error) {
-	role, zone := value, cmp.Or(in.values["timezone"], "UTC")
+func setRole(in *settings, value string) (string, error) {
+	role := value
 	if role == "none" {
 		role = ""
 	}
-	in.identity, err = newIdentity(in.identity.user, role, in.identity.trusted, zone)
-	return cmp.Or(value, "none"), err
+	return cmp.Or(value, "none"), in.change(func(t *traits) { t.role = role })
 }
 
 var severities = []string{"debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning", "error"}

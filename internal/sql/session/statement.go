@@ -66,6 +66,11 @@ func newStatement(parsed *parse.Statement, declared []types.Type, offset int32) 
 
 func (st *statement) empty() bool { return st.Node == nil }
 
+// standsAlone reports whether the statement must be a transaction by itself, as in PostgreSQL.
+func (st *statement) standsAlone() bool {
+	return st.Node.GetCreatedbStmt() != nil || st.Node.GetDropdbStmt() != nil
+}
+
 // travels reports whether the statement may be given to an adjudicator, which must not be kept busy
 // with a long parse, or with hashing a password.
 func (st *statement) travels() bool {

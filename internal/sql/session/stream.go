@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/txn"
 )
 
@@ -35,9 +36,11 @@ func (s *Session) force() {
 		return
 	}
 	s.startStatement(s.replies[0].state.settings)
+	ready := s.openTransaction
 	if s.open != nil {
-		s.open.SetContext(s.ctx)
-	} else if err := s.openTransaction(); err != nil {
+		ready = s.continueTransaction
+	}
+	if err := ready(); err != nil {
 		s.giveUp(err)
 		return
 	}
@@ -62,10 +65,30 @@ func (s *Session) openTransaction() error {
 	s.start()
 	s.program.hasSeed = false
 	open, err := s.txn.Begin(s.ctx, s.options(s.readOnly && !s.wasWritable()))
-	if err == nil {
-		s.open, s.openedAt = open, time.Now()
+	if err != nil {
+		return err
+	}
+	s.open, s.openedAt, s.newer = open, time.Now(), nil
+	if s.openedIn, err = s.engine.sql.SchemaOf(open); err != nil {
+		s.lost = err
 	}
 	return err
+}
+
+// continueTransaction looks for a schema change since the snapshot, which may have taken privileges
+// away. It goes by this site's newest snapshot, since a fresh one would cost every statement a round trip.
+func (s *Session) continueTransaction() error {
+	s.open.SetContext(s.ctx)
+	if s.settings.identity.user == catalog.Founder && s.settings.identity.role == "" {
+		return nil
+	}
+	return s.db.Peek(s.ctx, func(tx txn.Tx) error {
+		latest, err := s.engine.sql.SchemaOf(tx)
+		if err == nil && !latest.SameVersion(s.openedIn) {
+			s.newer = latest
+		}
+		return err
+	})
 }
 
 // wasWritable reports whether a transaction that is READ ONLY now could write earlier, or could again
@@ -107,7 +130,7 @@ func (s *Session) runOps(r *runner, staysOpen bool) error {
 	for i := 0; i < len(s.program.ops) && !s.skipping; i++ {
 		o := &s.program.ops[i]
 		if staysOpen && o.partial != nil && o.argsBy == nil && o.statement.Node.GetSelectStmt() != nil {
-			if plan, err := r.x.Plan(o.statement.query); err == nil && plan.ReadOnly {
+			if plan, err := o.identity.sees(r.x.Schema()).Plan(o.statement.query); err == nil && plan.ReadOnly {
 				s.suspend(*o)
 				records := appendRecord(r.out, recordCursor, "")
 				r.out = records[:0]

@@ -175,7 +175,7 @@ func (s *Session) transactionCommand(node *pg.TransactionStmt) (tag string, err 
 	case pg.TransactionStmtKind_TRANS_STMT_RELEASE:
 		sp, err := s.findSavepoint("RELEASE SAVEPOINT", node.SavepointName)
 		if err == nil {
-			s.savepoints = sp.outer
+			s.savepoints, s.readOnly = sp.outer, sp.readOnly
 		}
 		return "RELEASE", err
 	case pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:

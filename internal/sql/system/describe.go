@@ -14,18 +14,18 @@ import (
 )
 
 // lookup defines a function of pg_catalog that consults the catalog. Its last arguments may have defaults.
-func lookup(name string, result types.Type, value func(c *catalog.Catalog, args []types.Value) any, args []types.Type, defaults ...string) plan.Native {
+func lookup(name string, result types.Type, value func(c *plan.Schema, args []types.Value) any, args []types.Type, defaults ...string) plan.Native {
 	n := scalar(name, result, nil, args...)
 	for i, text := range defaults {
 		n.Args[len(args)-len(defaults)+i].Default = text
 	}
 	n.ReadsCatalog = true
-	n.Run = func(c *catalog.Catalog, f *exec.Frame) { f.Slots[len(args)] = valueOf(value(c, f.Slots)) }
+	n.Run = func(c *plan.Schema, f *exec.Frame) { f.Slots[len(args)] = valueOf(value(c, f.Slots)) }
 	return n
 }
 
-func always(v any) func(*catalog.Catalog, []types.Value) any {
-	return func(*catalog.Catalog, []types.Value) any { return v }
+func always(v any) func(*plan.Schema, []types.Value) any {
+	return func(*plan.Schema, []types.Value) any { return v }
 }
 
 // describingFunctions are those with which psql turns OIDs into text.
@@ -39,7 +39,7 @@ func describingFunctions() []plan.Native {
 		lookup("pg_get_function_identity_arguments", types.Text, ofFunction(identityArguments), oid),
 		lookup("pg_get_function_result", types.Text, ofFunction(result), oid),
 		// Expressions are stored as text already.
-		lookup("pg_get_expr", types.Text, func(_ *catalog.Catalog, args []types.Value) any { return args[0].Text() },
+		lookup("pg_get_expr", types.Text, func(_ *plan.Schema, args []types.Value) any { return args[0].Text() },
 			[]types.Type{types.Text, types.OID, types.Bool}, "false"),
 		lookup("pg_table_is_visible", types.Bool, always(true), oid),
 		lookup("pg_function_is_visible", types.Bool, always(true), oid),
@@ -58,18 +58,18 @@ func describingFunctions() []plan.Native {
 			return types.Null
 		}, types.Numeric),
 		lookup("pg_encoding_to_char", types.Name, always("UTF8"), []types.Type{types.Int4}),
-		lookup("current_schemas", fail.Must(types.ArrayOf(types.Name)), func(_ *catalog.Catalog, args []types.Value) any {
-			return choose(args[0].Bool(), []string{"pg_catalog", "public"}, []string{"public"})
+		lookup("current_schemas", fail.Must(types.ArrayOf(types.Name)), func(s *plan.Schema, args []types.Value) any {
+			return append([]string{}, s.SearchPath(args[0].Bool())...)
 		}, []types.Type{types.Bool}),
 		lookup("to_regclass", types.Regclass, relationNamed, text),
-		lookup(plan.RegclassIn, types.Regclass, func(c *catalog.Catalog, args []types.Value) any {
+		lookup(plan.RegclassIn, types.Regclass, func(c *plan.Schema, args []types.Value) any {
 			oid := relationNamed(c, args)
 			if oid == nil {
 				fail.With("42P01", "relation %q does not exist", args[0].Text())
 			}
 			return oid
 		}, text),
-		lookup(plan.RegclassOut, types.Text, func(c *catalog.Catalog, args []types.Value) any {
+		lookup(plan.RegclassOut, types.Text, func(c *plan.Schema, args []types.Value) any {
 			r, ok := relationByOID(c, args[0])
 			return choose(ok, builtin.QuoteIdentifier(r.name), strconv.FormatInt(args[0].Int(), 10))
 		}, []types.Type{types.Regclass}),
@@ -77,7 +77,7 @@ func describingFunctions() []plan.Native {
 }
 
 // prettySize uses the first unit that needs no more than 10,239 of itself, as PostgreSQL does.
-func prettySize(_ *catalog.Catalog, args []types.Value) any {
+func prettySize(_ *plan.Schema, args []types.Value) any {
 	size := args[0].Int()
 	if -10240 < size && size < 10240 {
 		return strconv.FormatInt(size, 10) + " bytes"
@@ -89,22 +89,18 @@ func prettySize(_ *catalog.Catalog, args []types.Value) any {
 	return strconv.FormatInt(halves-halves/2, 10) + " " + units[0]
 }
 
-func relationNamed(c *catalog.Catalog, args []types.Value) any {
-	name := strings.TrimPrefix(args[0].Text(), "public.")
-	if oid, err := strconv.ParseUint(name, 10, 32); err == nil {
+func relationNamed(c *plan.Schema, args []types.Value) any {
+	if oid, err := strconv.ParseUint(args[0].Text(), 10, 32); err == nil {
 		return uint32(oid)
 	}
-	if quoted, ok := strings.CutPrefix(name, `"`); ok {
-		name = strings.ReplaceAll(strings.TrimSuffix(quoted, `"`), `""`, `"`)
-	} else {
-		name = strings.ToLower(name)
-	}
-	r, ok := findRelation(c, func(r relation) bool { return r.name == name })
+	name := plan.ParseRelationName(args[0].Text())
+	in, _ := c.Locate(name)
+	r, ok := findRelation(c, func(r relation) bool { return r.name == name.Relname && r.table.Namespace == in })
 	return choose[any](ok, r.oid, nil)
 }
 
-func userByID(c *catalog.Catalog, args []types.Value) any {
-	for _, role := range c.Roles {
+func userByID(c *plan.Schema, args []types.Value) any {
+	for _, role := range c.Catalog.Roles {
 		if int64(role.OID) == args[0].Int() {
 			return role.Name
 		}
@@ -112,7 +108,7 @@ func userByID(c *catalog.Catalog, args []types.Value) any {
 	return choose(args[0].Int() == founderOID, catalog.Founder, "unknown (OID="+strconv.FormatInt(args[0].Int(), 10)+")")
 }
 
-func indexDefinition(c *catalog.Catalog, args []types.Value) any {
+func indexDefinition(c *plan.Schema, args []types.Value) any {
 	switch r, ok := relationByOID(c, args[0]); {
 	case !ok || r.index == nil:
 		return nil
@@ -125,7 +121,7 @@ func indexDefinition(c *catalog.Catalog, args []types.Value) any {
 	}
 }
 
-func constraintDefinition(c *catalog.Catalog, args []types.Value) any {
+func constraintDefinition(c *plan.Schema, args []types.Value) any {
 	for _, k := range constraints(c) {
 		if int64(k.oid) == args[0].Int() {
 			return k.definition
@@ -134,9 +130,9 @@ func constraintDefinition(c *catalog.Catalog, args []types.Value) any {
 	return nil
 }
 
-func ofFunction(describe func(*catalog.Function) any) func(*catalog.Catalog, []types.Value) any {
-	return func(c *catalog.Catalog, args []types.Value) any {
-		for _, f := range c.Functions {
+func ofFunction(describe func(*catalog.Function) any) func(*plan.Schema, []types.Value) any {
+	return func(c *plan.Schema, args []types.Value) any {
+		for _, f := range functions(c) {
 			if int64(f.OID) == args[0].Int() {
 				return describe(f)
 			}

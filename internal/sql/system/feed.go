@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
@@ -25,8 +26,9 @@ const maxFeedBytes = exec.StatementMemory / 2
 // and each row is made only when its reader takes it.
 type feed struct {
 	*exec.Frame
-	catalog *catalog.Catalog
-	yield   func([]types.Value) bool
+	catalog  *catalog.Catalog
+	database uint32
+	yield    func([]types.Value) bool
 	// tables is nil for an id that is no table's, such as an index's.
 	tables map[keys.Table]*feedTable
 
@@ -37,15 +39,15 @@ type feed struct {
 	bytes int
 }
 
-func changes(c *catalog.Catalog, f *exec.Frame) {
+func changes(s *plan.Schema, f *exec.Frame) {
 	d := &feed{
-		Frame: f, catalog: c, tables: map[keys.Table]*feedTable{},
+		Frame: f, catalog: s.Catalog, database: s.Database.OID, tables: map[keys.Table]*feedTable{},
 		after: clock.Timestamp(f.Slots[0].Int()), wanted: int(min(f.Slots[1].Int(), math.MaxInt32)),
 	}
 	if d.wanted < 0 {
 		fail.With("22023", "max_commits must not be negative")
 	}
-	for _, def := range c.Tables {
+	for _, def := range s.Catalog.Tables {
 		d.tables[def.ID] = newFeedTable(def)
 	}
 	f.Stream = d.run
@@ -109,11 +111,11 @@ func (d *feed) show(commit txn.Commit) bool {
 	for _, w := range commit.Writes {
 		d.Tick()
 		t := d.table(w.Key.Table())
-		if t == nil || written[t.Predecessor] || written[t.Progress] {
+		if t == nil || t.Database != d.database || written[t.Predecessor] || written[t.Progress] {
 			continue
 		}
 		key, newRow := t.objects(w)
-		row = append(row[:0], timestamp(commit.Timestamp), types.NewInt(int64(commit.Start)), name, types.NewText(t.Name), types.NewText(w.Op.String()), key, newRow)
+		row = append(row[:0], timestamp(commit.Timestamp), types.NewInt(int64(commit.Start)), name, types.NewText(t.shownName), types.NewText(w.Op.String()), key, newRow)
 		for _, v := range row {
 			d.bytes += v.Size()
 		}
@@ -131,6 +133,8 @@ func (d *feed) show(commit txn.Commit) bool {
 // feedTable turns one table's writes into JSON.
 type feedTable struct {
 	*exec.Table
+	// shownName has the schema unless that is public, whatever the reader's search path.
+	shownName string
 	// key and keyValues are made for the first write. rows has a builder for each number of columns that
 	// the table's rows were written with.
 	key       *types.ObjectBuilder
@@ -138,7 +142,13 @@ type feedTable struct {
 	rows      map[int]*types.ObjectBuilder
 }
 
-func newFeedTable(def *catalog.Table) *feedTable { return &feedTable{Table: exec.NewTable(def)} }
+func newFeedTable(def *catalog.Table) *feedTable {
+	t := &feedTable{Table: exec.NewTable(def), shownName: def.Name}
+	if def.Schema != catalog.PublicSchema {
+		t.shownName = def.Schema + "." + def.Name
+	}
+	return t
+}
 
 func (t *feedTable) builder(ordinals []int) *types.ObjectBuilder {
 	names := make([]string, len(ordinals))

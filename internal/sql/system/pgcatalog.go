@@ -13,7 +13,6 @@ import (
 const (
 	founderOID         = 10
 	catalogSchemaOID   = 11
-	publicSchemaOID    = 2200
 	heapOID, btreeOID  = 2, 403
 	sqlOID, plpgsqlOID = 14, 13561
 )
@@ -23,8 +22,8 @@ func Views() []plan.Native {
 	return append(slices.Concat(relationViews(), objectViews(), emptyViews(), standardViews()), settingsView())
 }
 
-func ownerOID(c *catalog.Catalog, owner string) uint32 {
-	if role := c.Role(owner); role != nil {
+func ownerOID(c *plan.Schema, owner string) uint32 {
+	if role := c.Catalog.Role(owner); role != nil {
 		return role.OID
 	}
 	return founderOID
@@ -47,11 +46,11 @@ func relationViews() []plan.Native {
 		view("pg_attribute", `attrelid oid, attname name, atttypid oid, attstattarget int4, attlen int2, attnum int2, atttypmod int4,
 			attstorage char, attcompression char, attnotnull bool, atthasdef bool, attidentity char, attgenerated char, attisdropped bool,
 			attcollation oid, attacl text[]`, attributeRows),
-		view("pg_attrdef", "adrelid oid, adnum int2, adbin text", func(c *catalog.Catalog, emit func(row)) {
-			for _, t := range c.Tables {
+		view("pg_attrdef", "adrelid oid, adnum int2, adbin text", func(c *plan.Schema, emit func(row)) {
+			for _, t := range tables(c) {
 				for i, column := range t.Columns {
 					if column.Default != "" {
-						emit(row{"adrelid": t.OID, "adnum": i + 1, "adbin": column.Default})
+						emit(row{"adrelid": t.OID, "adnum": i + 1, "adbin": c.Describe(nil, column.Default, column.Type, plan.Style{})})
 					}
 				}
 			}
@@ -61,20 +60,20 @@ func relationViews() []plan.Native {
 			indoption int2vector, indpred text`, indexRows),
 		view("pg_constraint", `oid oid, conname name, connamespace oid, contype char, condeferrable bool, condeferred bool, convalidated bool,
 			conrelid oid, conindid oid, conparentid oid, confrelid oid, confupdtype char, confdeltype char,
-			conkey int2[], confkey int2[]`, func(c *catalog.Catalog, emit func(row)) {
+			conkey int2[], confkey int2[]`, func(c *plan.Schema, emit func(row)) {
 			for _, k := range constraints(c) {
 				emit(row{
-					"oid": k.oid, "conname": k.name, "connamespace": publicSchemaOID, "contype": k.kind, "convalidated": true,
+					"oid": k.oid, "conname": k.name, "connamespace": c.Database.Schema(k.table.Schema).OID, "contype": k.kind, "convalidated": true,
 					"conrelid": k.table.OID, "conindid": k.index, "conkey": k.key,
 				})
 			}
 		}),
-		view("pg_tables", "schemaname name, tablename name, tableowner name, hasindexes bool", func(c *catalog.Catalog, emit func(row)) {
-			for _, t := range c.Tables {
+		view("pg_tables", "schemaname name, tablename name, tableowner name, hasindexes bool", func(c *plan.Schema, emit func(row)) {
+			for _, t := range tables(c) {
 				emit(row{"schemaname": "public", "tablename": t.Name, "tableowner": t.Owner, "hasindexes": hasIndex(t)})
 			}
 		}),
-		view("pg_indexes", "schemaname name, tablename name, indexname name, indexdef text", func(c *catalog.Catalog, emit func(row)) {
+		view("pg_indexes", "schemaname name, tablename name, indexname name, indexdef text", func(c *plan.Schema, emit func(row)) {
 			for r := range relations(c) {
 				if r.index != nil {
 					emit(row{"schemaname": "public", "tablename": r.table.Name, "indexname": r.name, "indexdef": r.indexDefinition("public.")})
@@ -84,11 +83,11 @@ func relationViews() []plan.Native {
 	}
 }
 
-func classRows(c *catalog.Catalog, emit func(row)) {
+func classRows(c *plan.Schema, emit func(row)) {
 	for r := range relations(c) {
 		t := r.table
 		class := row{
-			"oid": r.oid, "relname": r.name, "relnamespace": publicSchemaOID, "relowner": ownerOID(c, t.Owner), "relpersistence": "p",
+			"oid": r.oid, "relname": r.name, "relnamespace": c.Database.Schema(t.Schema).OID, "relowner": ownerOID(c, t.Owner), "relpersistence": "p",
 			"relam": heapOID, "relkind": "r", "relnatts": len(t.Columns), "relreplident": "d",
 			"reltuples": -1.0, // which says that it is not known
 		}
@@ -101,7 +100,7 @@ func classRows(c *catalog.Catalog, emit func(row)) {
 	}
 }
 
-func attributeRows(c *catalog.Catalog, emit func(row)) {
+func attributeRows(c *plan.Schema, emit func(row)) {
 	for r := range relations(c) {
 		for i, column := range r.columns(c) {
 			emit(row{
@@ -113,7 +112,7 @@ func attributeRows(c *catalog.Catalog, emit func(row)) {
 	}
 }
 
-func indexRows(c *catalog.Catalog, emit func(row)) {
+func indexRows(c *plan.Schema, emit func(row)) {
 	for r := range relations(c) {
 		if x := r.index; x != nil {
 			emit(row{
@@ -125,8 +124,8 @@ func indexRows(c *catalog.Catalog, emit func(row)) {
 	}
 }
 
-func fixedRows(rows ...row) func(*catalog.Catalog, func(row)) {
-	return func(_ *catalog.Catalog, emit func(row)) {
+func fixedRows(rows ...row) func(*plan.Schema, func(row)) {
+	return func(_ *plan.Schema, emit func(row)) {
 		for _, r := range rows {
 			emit(r)
 		}
@@ -135,26 +134,33 @@ func fixedRows(rows ...row) func(*catalog.Catalog, func(row)) {
 
 func objectViews() []plan.Native {
 	return []plan.Native{
-		view("pg_namespace", "oid oid, nspname name, nspowner oid", fixedRows(
-			row{"oid": catalogSchemaOID, "nspname": "pg_catalog", "nspowner": founderOID},
-			row{"oid": publicSchemaOID, "nspname": "public", "nspowner": founderOID})),
+		view("pg_namespace", "oid oid, nspname name, nspowner oid", func(c *plan.Schema, emit func(row)) {
+			emit(row{"oid": catalogSchemaOID, "nspname": "pg_catalog", "nspowner": founderOID})
+			for _, s := range c.Database.Schemas {
+				emit(row{"oid": s.OID, "nspname": s.Name, "nspowner": ownerOID(c, c.Database.OwnerOf(s))})
+			}
+		}),
 		view("pg_am", "oid oid, amname name", fixedRows(row{"oid": heapOID, "amname": "heap"}, row{"oid": btreeOID, "amname": "btree"})),
 		view("pg_language", "oid oid, lanname name", fixedRows(row{"oid": sqlOID, "lanname": "sql"}, row{"oid": plpgsqlOID, "lanname": "plpgsql"})),
 		view("pg_database", "oid oid, datname name, datdba oid, encoding int4, datlocprovider char, datcollate text, datctype text, daticulocale text, datacl text[]",
-			fixedRows(row{"oid": 5, "datname": "tidewater", "datdba": founderOID, "encoding": 6, "datlocprovider": "c", "datcollate": "C", "datctype": "C"})),
+			func(c *plan.Schema, emit func(row)) {
+				for _, d := range c.Catalog.Databases {
+					emit(row{"oid": d.OID, "datname": d.Name, "datdba": ownerOID(c, d.Owner), "encoding": 6, "datlocprovider": "c", "datcollate": "C", "datctype": "C"})
+				}
+			}),
 		view("pg_type", `oid oid, typname name, typnamespace oid, typlen int2, typtype char, typcategory char, typdelim char, typrelid oid,
 			typelem oid, typarray oid, typnotnull bool, typbasetype oid, typtypmod int4, typcollation oid, typinput name`, typeRows),
 		view("pg_proc", `oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind char, prosecdef bool, proisstrict bool,
 			proretset bool, provolatile char, proparallel char, pronargs int2, prorettype oid, prosrc text, proacl text[]`, functionRows),
 		view("pg_roles", `oid oid, rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool, rolcanlogin bool,
-			rolreplication bool, rolconnlimit int4, rolvaliduntil timestamptz, rolbypassrls bool`, func(c *catalog.Catalog, emit func(row)) {
+			rolreplication bool, rolconnlimit int4, rolvaliduntil timestamptz, rolbypassrls bool`, func(c *plan.Schema, emit func(row)) {
 			founder := &catalog.Role{OID: founderOID, Name: catalog.Founder, Login: true, Superuser: true}
-			for _, r := range append([]*catalog.Role{founder}, c.Roles...) {
+			for _, r := range append([]*catalog.Role{founder}, c.Catalog.Roles...) {
 				emit(row{"oid": r.OID, "rolname": r.Name, "rolsuper": r.Superuser, "rolinherit": true, "rolcanlogin": r.Login, "rolconnlimit": -1})
 			}
 		}),
-		view("pg_auth_members", "roleid oid, member oid", func(c *catalog.Catalog, emit func(row)) {
-			for _, r := range c.Roles {
+		view("pg_auth_members", "roleid oid, member oid", func(c *plan.Schema, emit func(row)) {
+			for _, r := range c.Catalog.Roles {
 				for _, group := range r.MemberOf {
 					emit(row{"roleid": ownerOID(c, group), "member": r.OID})
 				}
@@ -163,7 +169,7 @@ func objectViews() []plan.Native {
 	}
 }
 
-func typeRows(_ *catalog.Catalog, emit func(row)) {
+func typeRows(_ *plan.Schema, emit func(row)) {
 	for t := range types.All() {
 		array, _ := types.ArrayOf(t) // its OID is 0 if there is none
 		emit(row{
@@ -174,11 +180,11 @@ func typeRows(_ *catalog.Catalog, emit func(row)) {
 	}
 }
 
-func functionRows(c *catalog.Catalog, emit func(row)) {
+func functionRows(c *plan.Schema, emit func(row)) {
 	const recordOID = 2249
-	for _, f := range c.Functions {
+	for _, f := range functions(c) {
 		emit(row{
-			"oid": f.OID, "proname": f.Name, "pronamespace": publicSchemaOID, "proowner": ownerOID(c, f.Owner),
+			"oid": f.OID, "proname": f.Name, "pronamespace": c.Database.Schema(f.Schema).OID, "proowner": ownerOID(c, f.Owner),
 			"prolang": choose(f.Language == "sql", sqlOID, plpgsqlOID), "prokind": choose(f.Procedure, "p", "f"), "prosecdef": f.SecurityDefiner,
 			"proisstrict": f.Strict, "proretset": f.Set, "provolatile": f.Volatility[:1], "proparallel": "u", "pronargs": len(f.Args),
 			"prorettype": choose(len(f.Results) > 1, recordOID, f.Results[0].Type.OID), "prosrc": f.Body, "proacl": accessList(f.Owner, f.Grants),

@@ -3,6 +3,7 @@ package system
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 
 	"tidewater/internal/sql/builtin"
@@ -23,9 +24,17 @@ type relation struct {
 	primary bool
 }
 
-func relations(c *catalog.Catalog) iter.Seq[relation] {
+func tables(s *plan.Schema) []*catalog.Table {
+	return slices.DeleteFunc(slices.Clone(s.Catalog.Tables), func(t *catalog.Table) bool { return t.Database != s.Database.OID })
+}
+
+func functions(s *plan.Schema) []*catalog.Function {
+	return slices.DeleteFunc(slices.Clone(s.Catalog.Functions), func(f *catalog.Function) bool { return f.Database != s.Database.OID })
+}
+
+func relations(c *plan.Schema) iter.Seq[relation] {
 	return func(yield func(relation) bool) {
-		for _, t := range c.Tables {
+		for _, t := range tables(c) {
 			all := []relation{{oid: t.OID, name: t.Name, table: t}}
 			if len(t.Key) > 0 {
 				key := &catalog.Index{Unique: true, Constraint: true}
@@ -48,7 +57,7 @@ func relations(c *catalog.Catalog) iter.Seq[relation] {
 	}
 }
 
-func findRelation(c *catalog.Catalog, match func(relation) bool) (relation, bool) {
+func findRelation(c *plan.Schema, match func(relation) bool) (relation, bool) {
 	for r := range relations(c) {
 		if match(r) {
 			return r, true
@@ -57,12 +66,12 @@ func findRelation(c *catalog.Catalog, match func(relation) bool) (relation, bool
 	return relation{}, false
 }
 
-func relationByOID(c *catalog.Catalog, oid types.Value) (relation, bool) {
+func relationByOID(c *plan.Schema, oid types.Value) (relation, bool) {
 	return findRelation(c, func(r relation) bool { return int64(r.oid) == oid.Int() })
 }
 
 // columns returns those of a table, or those that an index holds.
-func (r relation) columns(c *catalog.Catalog) []catalog.Column {
+func (r relation) columns(c *plan.Schema) []catalog.Column {
 	if r.index == nil {
 		return r.table.Columns
 	}
@@ -77,8 +86,8 @@ func (r relation) columns(c *catalog.Catalog) []catalog.Column {
 	return columns
 }
 
-func (r relation) expressionType(c *catalog.Catalog, column int) types.Type {
-	return plan.NewUnit(plan.NewSchema(c, &plan.Library{})).IndexType(exec.NewTable(r.table), r.index, column)
+func (r relation) expressionType(c *plan.Schema, column int) types.Type {
+	return plan.NewUnit(c).IndexType(exec.NewTable(r.table), r.index, column)
 }
 
 // ordinals returns an index's columns, counted from 1, with 0 for an expression.
@@ -138,11 +147,15 @@ type constraint struct {
 // for one version of it.
 const firstCheckOID = 1 << 31
 
-func constraints(c *catalog.Catalog) (all []constraint) {
+func constraints(c *plan.Schema) (all []constraint) {
 	for r := range relations(c) {
 		if r.index == nil {
 			for _, check := range r.table.Checks {
-				all = append(all, constraint{oid: firstCheckOID + uint32(len(all)), name: check.Name, kind: "c", definition: "CHECK (" + check.Expr + ")", table: r.table})
+				var key []int
+				for _, ordinal := range plan.NewUnit(c).CheckColumns(exec.NewTable(r.table), check.Expr) {
+					key = append(key, ordinal+1)
+				}
+				all = append(all, constraint{key: key, oid: firstCheckOID + uint32(len(all)), name: check.Name, kind: "c", definition: "CHECK (" + check.Expr + ")", table: r.table})
 			}
 		} else if r.index.Constraint {
 			definition := choose(r.primary, "PRIMARY KEY ", "UNIQUE ") + r.indexColumns()

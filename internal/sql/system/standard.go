@@ -12,28 +12,28 @@ import (
 func standardViews() []plan.Native {
 	const table, constraint = "table_catalog name, table_schema name, table_name name, ", "constraint_schema name, constraint_name name, "
 	return []plan.Native{
-		view("information_schema.tables", table+"table_type varchar", func(c *catalog.Catalog, emit func(row)) {
-			for _, t := range c.Tables {
+		view("information_schema.tables", table+"table_type varchar", func(c *plan.Schema, emit func(row)) {
+			for _, t := range tables(c) {
 				emit(ofTable(t, row{"table_type": "BASE TABLE"}))
 			}
 		}),
 		view("information_schema.columns", table+`column_name name, ordinal_position int4, column_default varchar, is_nullable varchar,
 			data_type varchar, character_maximum_length int4, numeric_precision int4, numeric_scale int4, udt_name name`, columnRows),
-		view("information_schema.table_constraints", constraint+table+"constraint_type varchar", func(c *catalog.Catalog, emit func(row)) {
+		view("information_schema.table_constraints", constraint+table+"constraint_type varchar", func(c *plan.Schema, emit func(row)) {
 			kinds := map[string]string{"c": "CHECK", "p": "PRIMARY KEY", "u": "UNIQUE"}
 			for _, k := range constraints(c) {
 				emit(ofConstraint(k, row{"constraint_type": kinds[k.kind]}))
 			}
 		}),
-		view("information_schema.key_column_usage", constraint+table+"column_name name, ordinal_position int4", func(c *catalog.Catalog, emit func(row)) {
+		view("information_schema.key_column_usage", constraint+table+"column_name name, ordinal_position int4", func(c *plan.Schema, emit func(row)) {
 			for _, k := range constraints(c) {
-				for i, ordinal := range k.key {
+				for i, ordinal := range choose(k.kind == "c", nil, k.key) {
 					emit(ofConstraint(k, row{"column_name": k.table.Columns[ordinal-1].Name, "ordinal_position": i + 1}))
 				}
 			}
 		}),
-		view("information_schema.routines", "routine_schema name, routine_name name, routine_type varchar", func(c *catalog.Catalog, emit func(row)) {
-			for _, f := range c.Functions {
+		view("information_schema.routines", "routine_schema name, routine_name name, routine_type varchar", func(c *plan.Schema, emit func(row)) {
+			for _, f := range functions(c) {
 				emit(row{"routine_schema": "public", "routine_name": f.Name, "routine_type": choose(f.Procedure, "PROCEDURE", "FUNCTION")})
 			}
 		}),
@@ -50,13 +50,16 @@ func ofConstraint(k constraint, r row) row {
 	return ofTable(k.table, r)
 }
 
-func columnRows(c *catalog.Catalog, emit func(row)) {
-	for _, t := range c.Tables {
+func columnRows(c *plan.Schema, emit func(row)) {
+	for _, t := range tables(c) {
 		for i, column := range t.Columns {
 			shown := column.Type.Base().String()
 			r := row{
-				"column_name": column.Name, "ordinal_position": i + 1, "column_default": orNull(column.Default), "is_nullable": choose(column.NotNull, "NO", "YES"),
+				"column_name": column.Name, "ordinal_position": i + 1, "column_default": nil, "is_nullable": choose(column.NotNull, "NO", "YES"),
 				"data_type": choose(strings.HasSuffix(shown, "[]"), "ARRAY", shown), "udt_name": column.Type.Name(),
+			}
+			if column.Default != "" {
+				r["column_default"] = c.Describe(nil, column.Default, column.Type, plan.Style{})
 			}
 			r["character_maximum_length"], r["numeric_precision"], r["numeric_scale"] = sizesOf(column.Type)
 			emit(ofTable(t, r))

@@ -25,7 +25,7 @@ func scalar(name string, result types.Type, value func(f *exec.Frame) types.Valu
 	for _, t := range args {
 		n.Args = append(n.Args, catalog.Param{Type: t})
 	}
-	n.Run = func(_ *catalog.Catalog, f *exec.Frame) { f.Slots[len(args)] = value(f) }
+	n.Run = func(_ *plan.Schema, f *exec.Frame) { f.Slots[len(args)] = value(f) }
 	return n
 }
 
@@ -46,8 +46,13 @@ func sessionFunctions() []plan.Native {
 	return []plan.Native{
 		scalar("current_user", types.Name, func(f *exec.Frame) types.Value { return types.NewText(f.User) }),
 		scalar("session_user", types.Name, user),
-		scalar("current_database", types.Name, fixed("tidewater")),
-		scalar("current_schema", types.Name, fixed("public")),
+		lookup("current_database", types.Name, func(s *plan.Schema, _ []types.Value) any { return s.Database.Name }, nil),
+		lookup("current_schema", types.Name, func(s *plan.Schema, _ []types.Value) any {
+			if path := s.SearchPath(false); len(path) > 0 {
+				return path[0]
+			}
+			return nil
+		}, nil),
 		scalar("version", types.Text, fixed("PostgreSQL 15.0 (Tidewater)")),
 		scalar("pg_is_in_recovery", types.Bool, func(*exec.Frame) types.Value { return types.NewBool(false) }),
 		setting,
@@ -59,7 +64,7 @@ func sessionFunctions() []plan.Native {
 // settingsView is pg_settings, in which drivers look up limits.
 func settingsView() plan.Native {
 	n := view("pg_settings", "name text, setting text", nil)
-	n.Local, n.ReadsCatalog, n.Run = true, false, func(_ *catalog.Catalog, f *exec.Frame) {
+	n.Local, n.ReadsCatalog, n.Run = true, false, func(_ *plan.Schema, f *exec.Frame) {
 		for _, name := range f.Env.SettingNames() {
 			value, _ := f.Env.Setting(name)
 			f.Return(types.NewText(name), types.NewText(value))

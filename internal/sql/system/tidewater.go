@@ -10,7 +10,7 @@ import (
 )
 
 func tidewaterFunctions() []plan.Native {
-	define := func(name string, run func(*catalog.Catalog, *exec.Frame), args []catalog.Param, results ...catalog.Param) plan.Native {
+	define := func(name string, run func(*plan.Schema, *exec.Frame), args []catalog.Param, results ...catalog.Param) plan.Native {
 		def := catalog.Function{Name: "tidewater." + name, Args: args, Results: results, Set: true, Strict: true, Volatility: "volatile"}
 		return plan.Native{Function: def, Local: true, Run: run}
 	}
@@ -40,7 +40,7 @@ func timestamp(t clock.Timestamp) types.Value {
 	return types.NewInt(int64(t))
 }
 
-func lastTransaction(_ *catalog.Catalog, f *exec.Frame) {
+func lastTransaction(_ *plan.Schema, f *exec.Frame) {
 	last := f.Env.Last()
 	if last.OnlyName {
 		last.Commit = 0
@@ -49,8 +49,8 @@ func lastTransaction(_ *catalog.Catalog, f *exec.Frame) {
 }
 
 // builds lists the indexes and primary keys that are being built, or whose builders have gone.
-func builds(c *catalog.Catalog, f *exec.Frame) {
-	for _, t := range c.Tables {
+func builds(c *plan.Schema, f *exec.Frame) {
+	for _, t := range tables(c) {
 		if t.Successor != nil {
 			f.Return(types.NewText(t.Name), types.NewText(t.Successor.KeyName))
 		}
@@ -62,7 +62,7 @@ func builds(c *catalog.Catalog, f *exec.Frame) {
 	}
 }
 
-func nodeStatus(_ *catalog.Catalog, f *exec.Frame) {
+func nodeStatus(_ *plan.Schema, f *exec.Frame) {
 	status, allowed := f.Env.Setting("tidewater.status")
 	if !allowed {
 		fail.With(plan.InsufficientPrivilege, "permission denied for function tidewater.status; a grant counts from the next login")
@@ -70,7 +70,7 @@ func nodeStatus(_ *catalog.Catalog, f *exec.Frame) {
 	f.Slots[0] = fail.Must(types.ParseText(types.JSONB, status, nil))
 }
 
-func outcome(_ *catalog.Catalog, f *exec.Frame) {
+func outcome(_ *plan.Schema, f *exec.Frame) {
 	at, err := f.Env.Outcome(f.Slots[0].Text())
 	f.Check(err)
 	f.Return(types.NewBool(at != 0), timestamp(at))

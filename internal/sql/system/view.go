@@ -15,7 +15,7 @@ type row map[string]any
 
 // view defines a view. columns is a list such as "oid oid, relname name, relacl text[]", and rows is
 // nil for a view of things that Tidewater does not have.
-func view(name, columns string, rows func(c *catalog.Catalog, emit func(row))) plan.Native {
+func view(name, columns string, rows func(c *plan.Schema, emit func(row))) plan.Native {
 	if !strings.Contains(name, ".") {
 		name = "pg_catalog." + name
 	}
@@ -27,7 +27,7 @@ func view(name, columns string, rows func(c *catalog.Catalog, emit func(row))) p
 	}
 	results := n.Results
 	n.ReadsCatalog = true
-	n.Run = func(c *catalog.Catalog, f *exec.Frame) {
+	n.Run = func(c *plan.Schema, f *exec.Frame) {
 		if rows == nil {
 			return
 		}

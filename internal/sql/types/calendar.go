@@ -120,9 +120,27 @@ func FromLocal(local int64, zone *time.Location) int64 {
 // abbreviations are the commonest of PostgreSQL's, in minutes ahead of UTC.
 var abbreviations = map[string]int{
 	"z": 0, "zulu": 0, "utc": 0, "uct": 0, "gmt": 0, "wet": 0, "bst": 60, "cet": 60, "cest": 120, "eet": 120, "eest": 180,
-	"msk": 180, "hkt": 480, "sgt": 480, "jst": 540, "kst": 540, "aest": 600, "aedt": 660, "nzst": 720, "nzdt": 780,
+	"hkt": 480, "jst": 540, "kst": 540, "aest": 600, "aedt": 660, "nzst": 720, "nzdt": 780,
 	"edt": -240, "est": -300, "cdt": -300, "cst": -360, "mdt": -360, "mst": -420, "pdt": -420, "pst": -480, "hst": -600,
 }
+
+// moscowStandard is MSK, which is three hours ahead of UTC but was four from March 2011 to October 2014.
+// Unlike Europe/Moscow it has no summer time. Go makes such a zone only from the format of RFC 8536.
+var moscowStandard = func() *time.Location {
+	data := append([]byte("TZif"), make([]byte, 16)...)
+	for _, n := range []uint32{0, 0, 0, 2, 2, 4, 1301180400, 1414274400} { // the counts, and the two changes
+		data = network.AppendUint32(data, n)
+	}
+	data = append(data, 1, 0)
+	for _, hours := range []uint32{3, 4} {
+		data = append(network.AppendUint32(data, hours*3600), 0, 0)
+	}
+	zone, err := time.LoadLocationFromTZData("MSK", append(data, "MSK\x00"...))
+	if err != nil {
+		panic(err)
+	}
+	return zone
+}()
 
 var posixZone = regexp.MustCompile(`^(?:([A-Za-z]{3,})|<([^>]+)>)?([+-]?)(\d{1,3})(?::(\d\d))?$`)
 
@@ -140,6 +158,12 @@ func LoadZone(name string) (*time.Location, error) {
 
 // LookupZone returns the zone that a value or AT TIME ZONE names. There, abbreviations come first.
 func LookupZone(name string) (*time.Location, error) {
+	switch strings.ToLower(name) { // These have not always meant the same.
+	case "msk":
+		return moscowStandard, nil
+	case "sgt":
+		name = "Asia/Singapore"
+	}
 	if minutes, ok := abbreviations[strings.ToLower(name)]; ok {
 		return time.FixedZone(strings.ToUpper(name), 60*minutes), nil
 	}

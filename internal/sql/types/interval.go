@@ -226,6 +226,7 @@ func (sum *intervalSum) addWords(t Type, s string) {
 		s = strings.TrimLeft(s[len(parts[0]):], separators)
 	}
 	if ago {
+		sum.overflow = sum.overflow || sum.micros == math.MinInt64
 		sum.months, sum.days, sum.micros = -sum.months, -sum.days, -sum.micros
 	}
 }
@@ -262,5 +263,7 @@ func (sum *intervalSum) addAmount(amount, word string) {
 	}
 	days, rest := math.Modf(fraction * float64(30*size.Months+size.Days))
 	sum.days += int64(days)
-	sum.micros += int64(math.RoundToEven(rest*float64(Day) + fraction*float64(size.Micros)))
+	micros := int64(math.RoundToEven(rest*float64(Day) + fraction*float64(size.Micros)))
+	sum.overflow = sum.overflow || (sum.micros+micros < sum.micros) != (micros < 0)
+	sum.micros += micros
 }

@@ -126,9 +126,17 @@ func badJSON(detail string) error {
 	return err
 }
 
+// unreadJSON tells a text that is too deep for encoding/json from one that is not JSON.
+func unreadJSON(err error) error {
+	if strings.Contains(err.Error(), "exceeded max depth") {
+		return pgerr.New(pgerr.LimitExceeded, "the JSON is nested too deeply; the limit for jsonb is %d", maxDepth)
+	}
+	return badJSON(err.Error())
+}
+
 func checkJSON(s string) error {
 	if err := json.Unmarshal([]byte(s), new(json.RawMessage)); err != nil {
-		return badJSON(err.Error())
+		return unreadJSON(err)
 	}
 	return nil
 }
@@ -142,7 +150,7 @@ func parseDocument(s string) (*Document, error) {
 	decoder.UseNumber()
 	var tree any
 	if err := decoder.Decode(&tree); err != nil {
-		return nil, badJSON(err.Error())
+		return nil, unreadJSON(err)
 	}
 	if strings.Trim(s[decoder.InputOffset():], " \t\r\n") != "" {
 		return nil, badJSON("Expected end of input.")

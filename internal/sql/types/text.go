@@ -58,7 +58,7 @@ func AppendText(dst []byte, t Type, v Value, zone *time.Location) []byte {
 	case KindJSON:
 		return v.JSON().AppendText(dst)
 	case KindArray:
-		if t == Int2Vector {
+		if t.IsVector() {
 			return appendVector(dst, v.Array())
 		}
 		return appendArray(dst, t.Elem(), v.Array(), zone)
@@ -135,7 +135,7 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 		doc, err := parseDocument(s)
 		return NewJSON(doc), err
 	case KindArray:
-		if t == Int2Vector {
+		if t.IsVector() {
 			s = "{" + strings.Join(strings.Fields(s), ",") + "}"
 		}
 		return parseArray(t.Elem().Base(), s, zone)
@@ -150,9 +150,27 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 	case Name:
 		s = strings.ToValidUTF8(s[:min(len(s), maxNameLen)], "")
 	case QChar:
-		s = FirstChars(s, 1)
+		s = firstByte(s)
 	}
 	return newString(kind, s), nil
+}
+
+// firstByte reads a "char". One beyond ASCII is held, as it is shown, as an escape in octal.
+func firstByte(s string) string {
+	if s == "" {
+		return s
+	}
+	c := uint64(s[0])
+	if code, err := strconv.ParseUint(s[1:], 8, 9); err == nil && len(s) == 4 && c == '\\' {
+		c = code & 0xff
+	}
+	switch {
+	case c == 0:
+		return ""
+	case c >= utf8.RuneSelf:
+		return `\` + strconv.FormatUint(c, 8)
+	}
+	return string(rune(c))
 }
 
 // checkText refuses what is not UTF-8, and zero bytes. The key encoding relies on the latter.

@@ -47,8 +47,9 @@ var (
 	// Unknown is the type of a quoted literal, a NULL or a parameter until its use decides.
 	Unknown = define(pgtype.UnknownOID, 0, "unknown", "unknown", KindText, 'X', -2)
 	Void    = define(2278, 0, "void", "void", KindText, 'P', 4)
-	// Int2Vector is how pg_index lists columns: an array that is subscripted from 0, and shown with spaces.
+	// A vector is how pg_index lists columns: an array that is subscripted from 0, and shown with spaces.
 	Int2Vector = defineVector(22, "int2vector", Int2)
+	OIDVector  = defineVector(30, "oidvector", OID)
 )
 
 // description is a row of PostgreSQL's pg_type.
@@ -127,6 +128,9 @@ func (t Type) Category() byte { return t.describe().category }
 
 // IsArray reports whether t is an array type.
 func (t Type) IsArray() bool { return t.Kind() == KindArray }
+
+// IsVector reports whether t is an array whose first subscript is 0.
+func (t Type) IsVector() bool { return t == Int2Vector || t == OIDVector }
 
 // IsInteger reports whether t is smallint, integer or bigint.
 func (t Type) IsInteger() bool { return t == Int2 || t == Int4 || t == Int8 }

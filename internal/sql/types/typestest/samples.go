@@ -11,7 +11,7 @@ import (
 // Samples returns valid inputs for a type, in the text format. It has none for types that exist only
 // for the catalog's sake.
 func Samples(t types.Type) []string {
-	if t.IsArray() && t != types.Int2Vector {
+	if t.IsArray() && !t.IsVector() {
 		return arraySamples(Samples(t.Elem()))
 	}
 	var list string

@@ -1,0 +1,143 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+)
+
+// A cluster has one catalog for all its databases, as it has one order of commits. So roles, backups and
+// the ids of tables need not know of databases, and an object only says where it is.
+
+// Namespace is a schema of a database, and so the place in which names are unique.
+type Namespace struct {
+	Database uint32
+	Schema   string
+}
+
+// The databases that a cluster begins with. The first cannot be dropped or renamed, so that an operator
+// can connect to it at a node that cannot read the catalog.
+const (
+	DefaultDatabase, DefaultDatabaseOID   = "tidewater", 1
+	postgresDatabase, postgresDatabaseOID = "postgres", 5
+)
+
+// The schemas that have fixed names. Only PublicSchema is in the catalog.
+const (
+	PublicSchema      = "public"
+	CatalogSchema     = "pg_catalog"
+	InformationSchema = "information_schema"
+	TidewaterSchema   = "tidewater"
+	// TempSchema stands for the connection's own schema of temporary tables, whose name begins so.
+	TempSchema = "pg_temp"
+
+	publicSchemaOID = 2200
+)
+
+// DatabaseOwner, as the owner of a schema, stands for whoever owns its database.
+const DatabaseOwner = "pg_database_owner"
+
+// IsSystemSchema reports whether a schema is one of those that every database has built in.
+func IsSystemSchema(name string) bool {
+	return name == CatalogSchema || name == InformationSchema || name == TidewaterSchema
+}
+
+// Database is a set of schemas. No statement reaches beyond its connection's.
+type Database struct {
+	OID     uint32
+	Name    string
+	Owner   string
+	Grants  Grants `json:",omitempty"`
+	Schemas []*Schema
+	// FeedGrants are those on tidewater.changes, which shows every table of the database.
+	FeedGrants Grants `json:",omitempty"`
+}
+
+// Schema is the owner and the grants of a Namespace.
+type Schema struct {
+	OID    uint32
+	Name   string
+	Owner  string
+	Grants Grants `json:",omitempty"`
+}
+
+// NewDatabase returns a database that has only an empty schema public.
+func NewDatabase(oid uint32, name, owner string) *Database {
+	public := &Schema{OID: publicSchemaOID, Name: PublicSchema, Owner: DatabaseOwner, Grants: Grants{Public: Usage}}
+	return &Database{OID: oid, Name: name, Owner: owner, Grants: Grants{Public: Connect | Temporary}, Schemas: []*Schema{public}}
+}
+
+func firstDatabases() []*Database {
+	return []*Database{NewDatabase(DefaultDatabaseOID, DefaultDatabase, Founder), NewDatabase(postgresDatabaseOID, postgresDatabase, Founder)}
+}
+
+// Find returns the first of a list that matches, or nil.
+func Find[T any](list []*T, match func(*T) bool) *T {
+	if i := slices.IndexFunc(list, match); i >= 0 {
+		return list[i]
+	}
+	return nil
+}
+
+// Database returns the database with that OID, or nil.
+func (c *Catalog) Database(oid uint32) *Database {
+	return Find(c.Databases, func(d *Database) bool { return d.OID == oid })
+}
+
+// DatabaseNamed returns the database of that name, or nil.
+func (c *Catalog) DatabaseNamed(name string) *Database {
+	return Find(c.Databases, func(d *Database) bool { return d.Name == name })
+}
+
+// Schema returns the database's schema of that name, or nil.
+func (d *Database) Schema(name string) *Schema {
+	return Find(d.Schemas, func(s *Schema) bool { return s.Name == name })
+}
+
+// OwnerOf returns the role that owns one of the database's schemas.
+func (d *Database) OwnerOf(s *Schema) string {
+	if s.Owner == DatabaseOwner {
+		return d.Owner
+	}
+	return s.Owner
+}
+
+// AllowsInSchema is Allows for a schema. It is false if there is none.
+func (c *Catalog) AllowsInSchema(r *Role, wanted Privileges, in Namespace) bool {
+	d := c.Database(in.Database)
+	if d == nil {
+		return false
+	}
+	s := d.Schema(in.Schema)
+	return s != nil && c.Allows(r, wanted, d.OwnerOf(s), s.Grants)
+}
+
+// upgrade completes a catalog that was written, or backed up, when a cluster had one database with one schema.
+func (c *Catalog) upgrade() {
+	if c.Databases != nil {
+		return
+	}
+	c.Databases = firstDatabases()
+	only := c.Databases[0]
+	for name, place := range map[string]*Grants{
+		"database tidewater": &only.Grants, "schema public": &only.Schemas[0].Grants, "function tidewater.changes": &only.FeedGrants,
+	} {
+		if grants, changed := c.System[name]; changed {
+			*place = grants
+		}
+	}
+	status := Grants{}
+	maps.Copy(status, c.System[StatusFunction])
+	c.System = map[string]Grants{StatusFunction: status}
+	for _, t := range c.Tables {
+		t.upgrade()
+	}
+	for _, f := range c.Functions {
+		f.Namespace = Namespace{DefaultDatabaseOID, PublicSchema}
+	}
+}
+
+func (t *Table) upgrade() {
+	for ; t != nil && t.Namespace == (Namespace{}); t = t.Successor {
+		t.Namespace = Namespace{DefaultDatabaseOID, PublicSchema}
+	}
+}

@@ -1,0 +1,197 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/types"
+)
+
+const undefinedSchema pgerr.Code = "3F000"
+
+// database returns the connection's database in the catalog that is edited.
+func (c *Change) database() *catalog.Database { return c.Catalog.Database(c.before.Database.OID) }
+
+// namespaceFor returns the schema in which a relation is to be created, if the role may do that.
+func (c *Change) namespaceFor(name *pg.RangeVar) catalog.Namespace {
+	if name.Relpersistence == "t" {
+		fail.Unsupported("a temporary table")
+	}
+	return c.namespaceForName(plan.NameParts(name))
+}
+
+// namespaceForName is namespaceFor for any dotted name.
+func (c *Change) namespaceForName(parts []string) catalog.Namespace {
+	schema := c.before.Qualifier(parts)
+	if path := c.before.SearchPath(false); schema == "" && len(path) == 0 {
+		fail.With(undefinedSchema, "no schema has been selected to create in")
+	} else if schema == "" {
+		schema = path[0]
+	}
+	in := c.before.Namespace(c.schema(schema).Name)
+	c.requireCreate(in)
+	return in
+}
+
+func (c *Change) requireCreate(in catalog.Namespace) {
+	if !c.Catalog.AllowsInSchema(c.run.Role, catalog.Create, in) {
+		fail.With(plan.InsufficientPrivilege, "permission denied for schema %s", in.Schema)
+	}
+}
+
+// schema returns one that users may change.
+func (c *Change) schema(name string) *catalog.Schema {
+	s := c.database().Schema(name)
+	switch {
+	case name == catalog.TempSchema:
+		fail.Unsupported("a temporary object")
+	case catalog.IsSystemSchema(name):
+		fail.With(plan.InsufficientPrivilege, "permission denied for schema %s", name)
+	case s == nil:
+		fail.With(undefinedSchema, "schema %q does not exist", name)
+	}
+	return s
+}
+
+func (c *Change) ownSchema(name string) *catalog.Schema {
+	s := c.schema(name)
+	c.requireOwner("schema", name, c.database().OwnerOf(s))
+	return s
+}
+
+// claimSchema is claim for the name of a schema.
+func (c *Change) claimSchema(name string, ifNotExists bool) bool {
+	switch {
+	case !c.Catalog.AllowsOn(c.run.Role, catalog.Create, c.database().Object()):
+		fail.With(plan.InsufficientPrivilege, "permission denied for database %s", c.database().Name)
+	case strings.HasPrefix(name, "pg_"):
+		fail.With("42939", "unacceptable schema name %q: the prefix pg_ is reserved for system schemas", name)
+	case !c.before.HasSchema(name):
+		return true
+	case !ifNotExists:
+		fail.With("42P06", "schema %q already exists", name)
+	}
+	c.skip("42P06", "schema %q already exists", name)
+	return false
+}
+
+func (c *Change) createSchema(n *pg.CreateSchemaStmt) string {
+	if len(n.SchemaElts) > 0 {
+		fail.Unsupported("CREATE SCHEMA with statements inside it")
+	}
+	s := &catalog.Schema{Name: n.Schemaname, Owner: c.run.User}
+	if n.Authrole != nil {
+		s.Owner = c.newOwner(n.Authrole)
+	}
+	if s.Name == "" {
+		s.Name = s.Owner
+	}
+	if c.claimSchema(s.Name, n.IfNotExists) {
+		s.OID = c.Catalog.NewOID()
+		c.database().Schemas = append(c.database().Schemas, s)
+	}
+	return "CREATE SCHEMA"
+}
+
+// dropSchema returns an error only if there is no such schema.
+func (c *Change) dropSchema(name string, behavior pg.DropBehavior) *pgerr.Error {
+	if !c.before.HasSchema(name) {
+		return pgerr.New(undefinedSchema, "schema %q does not exist", name)
+	}
+	s, in := c.ownSchema(name), c.before.Namespace(name)
+	for o := range c.Catalog.Objects() {
+		if o.Kind != "schema" && o.In != nil && *o.In == in && behavior != pg.DropBehavior_DROP_CASCADE {
+			e := pgerr.New("2BP01", "cannot drop schema %s because other objects depend on it", name)
+			e.Detail, e.Hint = o.String()+" depends on schema "+name, "Use DROP ... CASCADE to drop the dependent objects too."
+			fail.Raise(e)
+		}
+	}
+	c.dropAll(func(o catalog.Object) bool { return *o.In == in })
+	c.database().Schemas = slices.DeleteFunc(c.database().Schemas, func(other *catalog.Schema) bool { return other == s })
+	c.requireIntact("2BP01", "drop schema "+name)
+	return nil
+}
+
+// dropAll drops the objects in schemas that match, whoever owns them.
+func (c *Change) dropAll(match func(catalog.Object) bool) {
+	for _, t := range slices.Clone(c.Catalog.Tables) {
+		if match(t.Object()) {
+			c.dropTable(t)
+		}
+	}
+	c.Catalog.Functions = slices.DeleteFunc(c.Catalog.Functions, func(f *catalog.Function) bool { return match(f.Object()) })
+}
+
+func (c *Change) renameSchema(n *pg.RenameStmt) string {
+	s, old := c.ownSchema(n.Subname), c.before.Namespace(n.Subname)
+	c.claimSchema(n.Newname, false)
+	s.Name = n.Newname
+	for o := range c.Catalog.Objects() {
+		if o.In != nil && *o.In == old {
+			o.In.Schema = n.Newname
+		}
+	}
+	c.requireIntact(pgerr.NotSupported, "rename it")
+	return "ALTER SCHEMA"
+}
+
+// setSchema is ALTER ... SET SCHEMA.
+func (c *Change) setSchema(n *pg.AlterObjectSchemaStmt) string {
+	tag := "ALTER " + objectName(n.ObjectType)
+	if n.Relation != nil && n.MissingOk && c.before.Find(n.Relation) == nil {
+		c.skip("00000", "relation %q does not exist", n.Relation.Relname)
+		return tag
+	}
+	to := c.namespaceForName([]string{n.Newschema, ""})
+	if n.ObjectType == pg.ObjectType_OBJECT_TABLE {
+		c.moveTable(c.table(n.Relation), to)
+	} else {
+		def := c.ownFunction(n.ObjectType, n.Object.GetObjectWithArgs())
+		c.moveFunction(def, to, def.Name)
+	}
+	c.requireIntact(pgerr.NotSupported, "move it")
+	return tag
+}
+
+func (c *Change) moveTable(t *catalog.Table, to catalog.Namespace) {
+	if t.Namespace == to {
+		return
+	}
+	c.claim(to, t.Name, false)
+	if t.KeyName != "" {
+		c.claim(to, t.KeyName, false)
+	}
+	for _, index := range t.Indexes {
+		c.claim(to, index.Name, false)
+	}
+	t.Namespace = to
+}
+
+func (c *Change) moveFunction(def *catalog.Function, to catalog.Namespace, name string) {
+	if other := c.Catalog.Function(to, name, def.ArgTypes()); other != nil && other != def {
+		fail.With("42723", "function %s already exists in schema %q", name, to.Schema)
+	}
+	def.Namespace, def.Name = to, name
+}
+
+// bind returns an expression over a table's row as the catalog stores it, or "" for nil.
+func (c *Change) bind(t *catalog.Table, expr *pg.Node) string {
+	if expr == nil {
+		return ""
+	}
+	return text(c.before.QualifyExpr(c.run.Env, t, expr, types.Type{}))
+}
+
+// bindDefault is bind for the default of a column or a parameter.
+func (c *Change) bindDefault(to types.Type, expr *pg.Node) string {
+	if expr == nil {
+		return ""
+	}
+	return text(c.before.QualifyExpr(c.run.Env, nil, expr, to))
+}

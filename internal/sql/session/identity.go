@@ -1,0 +1,89 @@
+package session
+
+import (
+	"cmp"
+	"encoding/binary"
+	"time"
+
+	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/types"
+)
+
+// identity is the part of a session that every statement may depend on. It never changes.
+type identity struct {
+	traits
+	zone    *time.Location
+	encoded string
+}
+
+// traits are what an identity is made from.
+type traits struct {
+	user    string
+	userOID uint32
+	trusted bool
+	// role is what SET ROLE gave, or "".
+	role     string
+	scope    engine.Scope
+	zoneName string
+}
+
+// An encoded identity begins with these. It is in every request, so it leaves out what is as usual.
+const (
+	identityTrusted  = 1 << 0
+	identityHasRole  = 1 << 1
+	identityHasScope = 1 << 2
+)
+
+func newIdentity(t traits) (id *identity, err error) {
+	encoded := appendString([]byte{byteOf(t.trusted) * identityTrusted}, t.user)
+	if !t.trusted {
+		encoded = binary.AppendUvarint(encoded, uint64(t.userOID))
+	}
+	if t.role != "" {
+		encoded[0] |= identityHasRole
+		encoded = appendString(encoded, t.role)
+	}
+	if t.scope != engine.DefaultScope {
+		encoded[0] |= identityHasScope
+		encoded = binary.AppendUvarint(encoded, uint64(t.scope.Database))
+		encoded = appendString(appendString(encoded, t.scope.SearchPath), t.scope.Temp)
+	}
+	id = &identity{traits: t, encoded: string(encoded)}
+	if t.zoneName != "UTC" {
+		id.encoded += t.zoneName
+		id.zone, err = types.LoadZone(t.zoneName)
+	}
+	return id, err
+}
+
+func decodeIdentity(encoded []byte) (*identity, error) {
+	r := reader{data: encoded}
+	flags := r.byte()
+	t := traits{user: string(r.bytes()), trusted: flags&identityTrusted != 0, scope: engine.DefaultScope, zoneName: "UTC"}
+	if !t.trusted {
+		t.userOID = uint32(r.uvarint())
+	}
+	if flags&identityHasRole != 0 {
+		t.role = string(r.bytes())
+	}
+	if flags&identityHasScope != 0 {
+		t.scope = engine.Scope{Database: uint32(r.uvarint()), SearchPath: string(r.bytes()), Temp: string(r.bytes())}
+	}
+	if len(r.data) > 0 {
+		t.zoneName = string(r.data)
+	}
+	return newIdentity(t)
+}
+
+// sees returns a schema as the identity's statements see it.
+func (id *identity) sees(schema *engine.Schema) *engine.Schema {
+	return schema.In(id.scope, cmp.Or(id.role, id.user))
+}
+
+// change gives settings that are being made another identity.
+func (in *settings) change(edit func(*traits)) (err error) {
+	t := in.identity.traits
+	edit(&t)
+	in.identity, err = newIdentity(t)
+	return err
+}

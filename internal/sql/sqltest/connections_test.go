@@ -1,0 +1,173 @@
+package sqltest
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// server is one empty cluster, for the tests that need several connections.
+type server struct {
+	t   *testing.T
+	url string
+}
+
+func newServer(t *testing.T) server {
+	t.Parallel()
+	return server{t, serve(t)}
+}
+
+func (s server) config(user, database string) *pgconn.Config {
+	config, err := pgconn.ParseConfig(s.url)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	config.User, config.Database = user, database
+	return config
+}
+
+func (s server) connect(user, database string) *client { return dial(s.t, s.config(user, database)) }
+
+func (s server) refuses(user, database, code string) {
+	s.t.Helper()
+	_, err := pgconn.ConnectConfig(s.t.Context(), s.config(user, database))
+	if e, ok := errors.AsType[*pgconn.PgError](err); !ok || e.Code != code {
+		s.t.Errorf("connecting as %s to %q gave %v, want %s", user, database, err, code)
+	}
+}
+
+// gives checks that a line, such as a row or an error, is in the answer.
+func (c *client) gives(sql, line string) {
+	c.t.Helper()
+	if got := c.run(sql); !slices.Contains(got, line) {
+		c.t.Errorf("%s\ngot:  %s %s\nwant: %s", sql, strings.Join(got, "\n"), c.message, line)
+	}
+}
+
+func (c *client) must(statements ...string) {
+	c.t.Helper()
+	for _, sql := range statements {
+		if code := sqlstate(c.run(sql)); code != "" {
+			c.t.Fatalf("%s: %s %s", sql, code, c.message)
+		}
+	}
+}
+
+func TestDatabasesAreApart(t *testing.T) {
+	s := newServer(t)
+	s.refuses("tidewater", "app", "3D000")
+	s.refuses("tidewater", "-r/etc/passwd", "3D000") // CVE-2013-1899
+	s.refuses("nobody", "", "3D000")
+	admin := s.connect("tidewater", "postgres")
+	admin.must("CREATE DATABASE app", "CREATE DATABASE app_test TEMPLATE template0 ENCODING 'UTF8'")
+	admin.gives("CREATE DATABASE app", "ERROR 42P04")
+	admin.gives("BEGIN; CREATE DATABASE inside", "ERROR 25001")
+	admin.must("ROLLBACK")
+
+	names := []string{"tidewater", "postgres", "app", "app_test"}
+	clients := map[string]*client{}
+	for _, name := range names {
+		clients[name] = s.connect("tidewater", name)
+		clients[name].must("CREATE TABLE t (name text)", "INSERT INTO t VALUES (current_database())")
+	}
+	for _, name := range names {
+		clients[name].gives("SELECT string_agg(name, ',') FROM t", "| "+name+" |")
+		clients[name].gives("SELECT count(*) FROM pg_tables WHERE tablename = 't'", "| 1 |")
+		clients[name].gives("SELECT string_agg(new_row->>'name', ',') FROM tidewater.changes(0, 100)", "| "+name+" |")
+	}
+
+	admin.gives("DROP DATABASE postgres", "ERROR 55006")
+	admin.must("DROP DATABASE app_test", "DROP DATABASE IF EXISTS app_test", "CREATE DATABASE app_test")
+	clients["app_test"].gives("CREATE TABLE late (n int)", "ERROR 3D000")
+	s.connect("tidewater", "app_test").gives("SELECT * FROM t", "ERROR 42P01")
+	admin.must("ALTER DATABASE app RENAME TO renamed")
+	s.connect("tidewater", "renamed").gives("SELECT * FROM t", "| app |")
+}
+
+func TestPrivilegesOnDatabases(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE USER maker CREATEDB", "CREATE USER plain", "CREATE DATABASE theirs", "GRANT EXECUTE ON FUNCTION tidewater.changes TO plain")
+	maker, plain := s.connect("maker", "postgres"), s.connect("plain", "theirs")
+	plain.gives("CREATE DATABASE d", "ERROR 42501")
+	plain.gives("SELECT * FROM tidewater.changes(0, 1)", "ERROR 42501")
+	maker.gives("DROP DATABASE theirs", "ERROR 42501")
+	maker.gives("CREATE DATABASE d OWNER plain", "ERROR 42501")
+	maker.must("CREATE DATABASE d", "REVOKE CONNECT ON DATABASE d FROM PUBLIC")
+	s.refuses("plain", "d", "42501")
+	s.connect("maker", "d").must("CREATE TABLE t (n int)", "CREATE SCHEMA s")
+	admin.gives("DROP ROLE maker", "ERROR 2BP01")
+	maker.must("DROP DATABASE d")
+	admin.must("DROP ROLE maker")
+}
+
+// CVE-2014-8161
+func TestDetailsShowOnlyWhatMayBeRead(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must(`CREATE USER gate; CREATE TABLE pins (pin text, n int, tries int NOT NULL CHECK (tries < 5), m int, PRIMARY KEY (pin, n), UNIQUE (pin, m));
+		INSERT INTO pins VALUES ('secret', 1, 0, 1), ('secret', 2, 0, 2); GRANT UPDATE ON pins TO gate`)
+	gate := s.connect("gate", "tidewater")
+	for _, mayRead := range []bool{false, true} {
+		for _, change := range []string{"tries = NULL", "tries = 5", "n = 3", "m = 3"} {
+			_, err := gate.conn.Exec(t.Context(), "UPDATE pins SET "+change).ReadAll()
+			e, ok := errors.AsType[*pgconn.PgError](err)
+			if !ok || e.Code[:2] != "23" || strings.Contains(e.Detail, "secret") != mayRead {
+				t.Errorf("SET %s, with SELECT %v: got %#v", change, mayRead, err)
+			}
+		}
+		admin.must("GRANT SELECT ON pins TO gate")
+	}
+}
+
+func TestRevocationsReachOpenTransactions(t *testing.T) {
+	const direct = "GRANT SELECT ON s.pins TO gate"
+	for _, c := range []struct{ grant, use, revoke, want string }{
+		{direct, "SELECT * FROM s.pins", "REVOKE SELECT ON s.pins FROM gate", "ERROR 42501"},
+		{direct, "SELECT * FROM s.pins", "REVOKE USAGE ON SCHEMA s FROM PUBLIC", "ERROR 42501"},
+		{direct, "SELECT * FROM s.pins", "ALTER TABLE s.pins RENAME TO moved; REVOKE ALL ON s.moved FROM gate", "ERROR 42501"},
+		{direct, "SELECT reader()", "REVOKE SELECT ON s.pins FROM gate", "ERROR 42501"},
+		{direct, "SELECT reader()", "REVOKE EXECUTE ON FUNCTION reader FROM PUBLIC", "ERROR 42501"},
+		{direct, "SELECT 1", "DROP OWNED BY gate; DROP ROLE gate", "ERROR 28000"},
+		{direct, "SELECT 1", "DROP OWNED BY gate; DROP ROLE gate; CREATE USER gate SUPERUSER", "ERROR 28000"},
+		{"GRANT staff TO gate", "SELECT * FROM s.pins", "REVOKE staff FROM gate", "ERROR 42501"},
+		{"GRANT staff TO gate", "SET ROLE staff; SELECT * FROM s.pins", "REVOKE staff FROM gate", "ERROR 42501"},
+		{"ALTER ROLE gate SUPERUSER", "SELECT * FROM s.pins", "ALTER ROLE gate NOSUPERUSER", "ERROR 42501"},
+		{"ALTER TABLE s.pins OWNER TO gate", "CREATE INDEX ON s.pins (pin)", "ALTER TABLE s.pins OWNER TO staff", "ERROR 42501"},
+		{"GRANT EXECUTE ON FUNCTION tidewater.changes TO gate", "SELECT * FROM tidewater.changes(0, 9)", "DROP OWNED BY gate", "ERROR 42501"},
+		{direct, "SELECT * FROM s.pins", "REVOKE SELECT ON s.pins FROM staff; CREATE ROLE other", "| secret |"},
+	} {
+		t.Run(c.revoke, func(t *testing.T) {
+			s := newServer(t)
+			admin := s.connect("tidewater", "tidewater")
+			admin.must(`CREATE USER gate; CREATE ROLE staff; CREATE SCHEMA s; GRANT USAGE ON SCHEMA s TO PUBLIC;
+				CREATE TABLE s.pins (pin text); INSERT INTO s.pins VALUES ('secret'); GRANT SELECT ON s.pins TO staff;
+				CREATE FUNCTION reader() RETURNS text LANGUAGE sql AS 'SELECT pin FROM s.pins'`, c.grant)
+			gate := s.connect("gate", "tidewater")
+			gate.must("BEGIN", c.use)
+			admin.must(c.revoke)
+			gate.gives(c.use, c.want)
+		})
+	}
+}
+
+// CVE-2009-3230 and CVE-2009-4136
+func TestFunctionsCannotChangeTheSession(t *testing.T) {
+	c := newServer(t).connect("tidewater", "tidewater")
+	c.must("CREATE TABLE t (n int); INSERT INTO t VALUES (1)")
+	for _, attack := range []string{"PERFORM set_config('role', 'tidewater', false)", "RESET ROLE", "SET search_path = public", "RESET SESSION AUTHORIZATION"} {
+		c.must("CREATE OR REPLACE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN " + attack + "; RETURN 1; END $$")
+		c.gives("CREATE INDEX ON t (f(n))", "ERROR 0A000")
+	}
+}
+
+// CVE-2015-5289
+func TestDeepJSONIsRefused(t *testing.T) {
+	c := newServer(t).connect("tidewater", "tidewater")
+	for _, name := range []string{"json", "jsonb"} {
+		c.gives("SELECT (repeat('[', 1000000) || repeat(']', 1000000))::"+name, "ERROR 54000")
+	}
+}
