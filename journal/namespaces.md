@@ -37,6 +37,13 @@ A transaction sees one catalog, so it did not see a `REVOKE`. Aborting it would 
 and a fresh look for each statement would cost a round trip. So each later statement also looks at its site's newest catalog,
 which is a cached read, and needs its privileges in both.
 
+## Temporary tables
+
+They could live in the gateway's memory, and cost no round trip. But a transaction that joins one with a real table could then never be run
+again beside an adjudicator, and savepoints, limits and indexes would need a second implementation. So they are ordinary tables in a
+schema that one connection can name, with a definition of their own, so that a temporary `cards` aborts no writer of the real one. Their
+creation is a schema change, which is slow beside PostgreSQL. And since they take disk at every site, `PUBLIC` may not make them.
+
 ## What the list of PostgreSQL's flaws found
 
 We expected [the list](../docs/security.md) to repeat what had been reported. It found one more, CVE-2017-15099: `ON CONFLICT (key) DO NOTHING` told a

@@ -51,6 +51,7 @@ func (s Server) Backup(w http.ResponseWriter, r *http.Request) {
 		answer(w, err)
 		return
 	}
+	c.DropTemporary()
 	h.catalog = catalog.Encode(c)
 
 	w.Header().Set("Content-Type", "application/octet-stream")

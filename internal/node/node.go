@@ -154,6 +154,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	board := cluster.NewBoard(cluster.Process{Node: cluster.NodeID(n.Name), Boot: cluster.Boot(rand.Uint64() | 1)}, n.Machine.Clock)
 	p := &process{alive: alive, machinery: newMachinery(board, n.Machine.Clock, n.Logger, func(err error) { die(crash{err}) })}
 	sql := session.NewEngine()
+	sql.NameNode(n.Name)
 	rerunner, stopReruns := newReruns(sql, n.Logger)
 	p.Cores, err = Assemble(Parts{
 		Settings: n.Cluster, Board: board, Clock: n.Machine.Clock, FS: n.fs, Dir: n.DataDir,

@@ -36,6 +36,7 @@ type Catalog struct {
 	Tables    []*Table    `json:",omitempty"`
 	Functions []*Function `json:",omitempty"`
 	Roles     []*Role     `json:",omitempty"`
+	Settings  []Setting   `json:",omitempty"`
 	// System has the grants on the cluster's own objects.
 	System map[string]Grants `json:",omitempty"`
 }
@@ -51,11 +52,12 @@ type Table struct {
 	Grants  Grants `json:",omitempty"`
 	Columns []Column
 	// Key lists the primary key's columns. A table without one gives each row a hidden key.
-	Key     []int    `json:",omitempty"`
-	KeyName string   `json:",omitempty"`
-	KeyOID  uint32   `json:",omitempty"`
-	Checks  []Check  `json:",omitempty"`
-	Indexes []*Index `json:",omitempty"`
+	Key      []int    `json:",omitempty"`
+	KeyName  string   `json:",omitempty"`
+	KeyOID   uint32   `json:",omitempty"`
+	Checks   []Check  `json:",omitempty"`
+	Indexes  []*Index `json:",omitempty"`
+	OnCommit OnCommit `json:",omitempty"`
 	// LastIndex is the id last given to an index under this ID, or 0.
 	LastIndex keys.Table `json:",omitempty"`
 
@@ -67,6 +69,16 @@ type Table struct {
 	Predecessor keys.Table `json:",omitempty"`
 	Progress    keys.Table `json:",omitempty"`
 }
+
+// OnCommit is what becomes of a temporary table when a transaction of its connection commits.
+type OnCommit uint8
+
+// The choices of OnCommit.
+const (
+	PreserveRows OnCommit = iota
+	DeleteRows
+	DropTable
+)
 
 // Column is a column of a table.
 type Column struct {

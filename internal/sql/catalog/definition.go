@@ -40,6 +40,16 @@ func FunctionDefinition(database uint32, name string) keys.Definition {
 	return definitionIn(database, "function", name)
 }
 
+// TempDefinition is that of all one connection's temporary objects, whose names concern no other.
+func TempDefinition(schema string) keys.Definition { return definitionIn(0, "schema", schema) }
+
+func (in Namespace) definition(ofName keys.Definition) keys.Definition {
+	if in.Temporary() {
+		return TempDefinition(in.Schema)
+	}
+	return ofName
+}
+
 // Digests has a hash of each definition under which a catalog has something.
 type Digests map[keys.Definition][sha256.Size]byte
 
@@ -53,7 +63,9 @@ func (c *Catalog) Digests() Digests {
 	// A field that is added to Catalog is global until it is given a definition here.
 	rest := *c
 	rest.NextID, rest.NextOID, rest.Databases, rest.Tables, rest.Functions = 0, 0, nil, nil, nil
+	rest.Settings = nil
 	add(Global, &rest)
+	add(definitionIn(0, "settings", ""), c.Settings) // which only a login reads
 	schemas := map[Namespace]any{}
 	for _, d := range c.Databases {
 		add(definitionIn(d.OID, "database", ""), d) // on which only those rely who read the whole catalog
@@ -62,7 +74,7 @@ func (c *Catalog) Digests() Digests {
 		}
 	}
 	relation := func(in Namespace, name string, content any) {
-		add(RelationDefinition(in.Database, name), []any{schemas[in], content})
+		add(in.definition(RelationDefinition(in.Database, name)), []any{schemas[in], content})
 	}
 	for _, t := range c.Tables {
 		relation(t.Namespace, t.Name, t)
@@ -76,7 +88,7 @@ func (c *Catalog) Digests() Digests {
 		}
 	}
 	for _, f := range c.Functions {
-		add(FunctionDefinition(f.Database, f.Name), []any{schemas[f.Namespace], f})
+		add(f.definition(FunctionDefinition(f.Database, f.Name)), []any{schemas[f.Namespace], f})
 	}
 	return digests
 }

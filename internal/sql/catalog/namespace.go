@@ -3,6 +3,7 @@ package catalog
 import (
 	"maps"
 	"slices"
+	"strings"
 )
 
 // A cluster has one catalog for all its databases, as it has one order of commits. So roles, backups and
@@ -13,6 +14,9 @@ type Namespace struct {
 	Database uint32
 	Schema   string
 }
+
+// Temporary reports whether the schema is one connection's own.
+func (in Namespace) Temporary() bool { return strings.HasPrefix(in.Schema, TempSchema+"_") }
 
 // The databases that a cluster begins with. The first cannot be dropped or renamed, so that an operator
 // can connect to it at a node that cannot read the catalog.
@@ -60,10 +64,11 @@ type Schema struct {
 	Grants Grants `json:",omitempty"`
 }
 
-// NewDatabase returns a database that has only an empty schema public.
+// NewDatabase returns a database that has only an empty schema public. Unlike in PostgreSQL, not everybody
+// may create temporary tables there: they take disk at every site, and ids of which there is an end.
 func NewDatabase(oid uint32, name, owner string) *Database {
 	public := &Schema{OID: publicSchemaOID, Name: PublicSchema, Owner: DatabaseOwner, Grants: Grants{Public: Usage}}
-	return &Database{OID: oid, Name: name, Owner: owner, Grants: Grants{Public: Connect | Temporary}, Schemas: []*Schema{public}}
+	return &Database{OID: oid, Name: name, Owner: owner, Grants: Grants{Public: Connect}, Schemas: []*Schema{public}}
 }
 
 func firstDatabases() []*Database {
@@ -109,6 +114,15 @@ func (c *Catalog) AllowsInSchema(r *Role, wanted Privileges, in Namespace) bool 
 	}
 	s := d.Schema(in.Schema)
 	return s != nil && c.Allows(r, wanted, d.OwnerOf(s), s.Grants)
+}
+
+// DropTemporary removes all temporary objects from a copy of the catalog.
+func (c *Catalog) DropTemporary() {
+	c.Tables = slices.DeleteFunc(c.Tables, (*Table).Temporary)
+	c.Functions = slices.DeleteFunc(c.Functions, (*Function).Temporary)
+	for _, d := range c.Databases {
+		d.Schemas = slices.DeleteFunc(d.Schemas, func(s *Schema) bool { return Namespace{Schema: s.Name}.Temporary() })
+	}
 }
 
 // upgrade completes a catalog that was written, or backed up, when a cluster had one database with one schema.

@@ -28,7 +28,7 @@ type Role struct {
 // Privileges is a set of things that a role may do with an object.
 type Privileges uint16
 
-// The privileges. References, Trigger and Temporary can be granted, and permit nothing that exists.
+// The privileges. References and Trigger can be granted, and permit nothing that exists.
 const (
 	Insert Privileges = 1 << iota
 	Select

@@ -113,6 +113,7 @@ func (c *Change) dropDatabase(n *pg.DropdbStmt) string {
 	}
 	d := c.removableDatabase(n.Dbname)
 	c.dropAll(func(o catalog.Object) bool { return o.In.Database == d.OID })
+	c.forgetSettings(func(s catalog.Setting) bool { return s.Database == d.OID })
 	c.Catalog.Databases = slices.DeleteFunc(c.Catalog.Databases, func(other *catalog.Database) bool { return other == d })
 	return "DROP DATABASE"
 }

@@ -86,6 +86,10 @@ func Compile(source *parse.Statement) Statement {
 		return func(c *Change) string { return c.createDatabase(n.CreatedbStmt) }
 	case *pg.Node_AlterDatabaseStmt:
 		return func(c *Change) string { return c.alterDatabase(n.AlterDatabaseStmt) }
+	case *pg.Node_AlterDatabaseSetStmt:
+		return func(c *Change) string { return c.alterDatabaseSet(n.AlterDatabaseSetStmt) }
+	case *pg.Node_AlterRoleSetStmt:
+		return func(c *Change) string { return c.alterRoleSet(n.AlterRoleSetStmt) }
 	case *pg.Node_DropdbStmt:
 		return func(c *Change) string { return c.dropDatabase(n.DropdbStmt) }
 	case *pg.Node_DropStmt:

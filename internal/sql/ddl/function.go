@@ -42,11 +42,20 @@ func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
 		def.OID, def.Owner, def.Grants = old.OID, old.Owner, old.Grants
 		c.Catalog.Functions[i] = def
 	}
-	c.after().Verify(def)
+	c.verifyBody(def)
 	if def.Procedure {
 		return "CREATE PROCEDURE"
 	}
 	return "CREATE FUNCTION"
+}
+
+// verifyBody lets a dump define a function before the tables that it uses.
+func (c *Change) verifyBody(def *catalog.Function) {
+	if err := fail.Try(func() { c.after().Verify(def) }); err != nil {
+		if check, _ := c.run.Env.Setting("check_function_bodies"); check != "off" || pgerr.From(err).Code[:2] != "42" {
+			fail.Raise(err)
+		}
+	}
 }
 
 func standardBody(body *pg.Node) string {

@@ -20,10 +20,14 @@ func (c *Change) database() *catalog.Database { return c.Catalog.Database(c.befo
 
 // namespaceFor returns the schema in which a relation is to be created, if the role may do that.
 func (c *Change) namespaceFor(name *pg.RangeVar) catalog.Namespace {
-	if name.Relpersistence == "t" {
-		fail.Unsupported("a temporary table")
+	if name.Relpersistence != "t" {
+		return c.namespaceForName(plan.NameParts(name))
 	}
-	return c.namespaceForName(plan.NameParts(name))
+	in := c.tempSchema()
+	if name.Schemaname != "" && c.before.Namespace(name.Schemaname) != in {
+		fail.With("42P16", "cannot create temporary relation in non-temporary schema")
+	}
+	return in
 }
 
 // namespaceForName is namespaceFor for any dotted name.
@@ -34,23 +38,27 @@ func (c *Change) namespaceForName(parts []string) catalog.Namespace {
 	} else if schema == "" {
 		schema = path[0]
 	}
+	if schema == catalog.TempSchema || schema == c.before.Scope().Temp {
+		return c.tempSchema()
+	}
 	in := c.before.Namespace(c.schema(schema).Name)
+	if in.Temporary() {
+		fail.With("42P16", "cannot create relations in temporary schemas of other sessions")
+	}
 	c.requireCreate(in)
 	return in
 }
 
 func (c *Change) requireCreate(in catalog.Namespace) {
-	if !c.Catalog.AllowsInSchema(c.run.Role, catalog.Create, in) {
+	if !in.Temporary() && !c.Catalog.AllowsInSchema(c.run.Role, catalog.Create, in) {
 		fail.With(plan.InsufficientPrivilege, "permission denied for schema %s", in.Schema)
 	}
 }
 
 // schema returns one that users may change.
 func (c *Change) schema(name string) *catalog.Schema {
-	s := c.database().Schema(name)
+	s := c.database().Schema(c.before.Namespace(name).Schema)
 	switch {
-	case name == catalog.TempSchema:
-		fail.Unsupported("a temporary object")
 	case catalog.IsSystemSchema(name):
 		fail.With(plan.InsufficientPrivilege, "permission denied for schema %s", name)
 	case s == nil:
@@ -162,6 +170,9 @@ func (c *Change) setSchema(n *pg.AlterObjectSchemaStmt) string {
 func (c *Change) moveTable(t *catalog.Table, to catalog.Namespace) {
 	if t.Namespace == to {
 		return
+	}
+	if t.Temporary() || to.Temporary() {
+		fail.Unsupported("moving an object into or out of a temporary schema")
 	}
 	c.claim(to, t.Name, false)
 	if t.KeyName != "" {

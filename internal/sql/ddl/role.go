@@ -188,6 +188,7 @@ func (c *Change) dropRole(n *pg.DropRoleStmt) string {
 				fail.Raise(e)
 			}
 		}
+		c.forgetSettings(func(s catalog.Setting) bool { return s.Role == name })
 		c.Catalog.Roles = slices.DeleteFunc(c.Catalog.Roles, func(r *catalog.Role) bool { return r == role })
 		for _, other := range c.Catalog.Roles {
 			removeMember(role, other)

@@ -1,12 +1,16 @@
 package ddl
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
 )
 
 // SettingText joins the values that follow SET.
@@ -37,4 +41,62 @@ func posixOffset(east string) string {
 	}
 	hours := strings.TrimPrefix(east, "+")
 	return "<+" + hours + ">-" + hours
+}
+
+// maxSettingsBytes bounds what is set for one role in one database. Any role may set its own.
+const maxSettingsBytes = 8 << 10
+
+func (c *Change) alterRoleSet(n *pg.AlterRoleSetStmt) string {
+	var target catalog.Setting
+	if n.Role != nil {
+		target.Role = c.existingUser(n.Role)
+	}
+	if n.Database != "" {
+		target.Database = c.databaseNamed(n.Database).OID
+	}
+	switch {
+	case n.Role == nil && n.Database != "":
+		c.ownDatabase(n.Database)
+	case target.Role != c.run.User:
+		c.requireSuperuser("alter another role's settings")
+	}
+	c.set(target, n.Setstmt)
+	return "ALTER ROLE"
+}
+
+func (c *Change) alterDatabaseSet(n *pg.AlterDatabaseSetStmt) string {
+	c.set(catalog.Setting{Database: c.ownDatabase(n.Dbname).OID}, n.Setstmt)
+	return "ALTER DATABASE"
+}
+
+func (c *Change) set(s catalog.Setting, n *pg.VariableSetStmt) {
+	sameTarget := func(other catalog.Setting) bool { return other.Database == s.Database && other.Role == s.Role }
+	c.forgetSettings(func(other catalog.Setting) bool {
+		return sameTarget(other) && (n.Kind == pg.VariableSetKind_VAR_RESET_ALL || strings.EqualFold(other.Name, n.Name))
+	})
+	switch n.Kind {
+	case pg.VariableSetKind_VAR_SET_VALUE:
+		s.Value = SettingText(strings.ToLower(n.Name), n.Args)
+	case pg.VariableSetKind_VAR_SET_CURRENT:
+		s.Value, _ = c.run.Env.Setting(n.Name)
+	case pg.VariableSetKind_VAR_SET_MULTI:
+		fail.Unsupported("SET %s for a role or a database", n.Name)
+	default:
+		return
+	}
+	s.Name = fail.Must(c.run.Env.CheckSetting(n.Name, s.Value))
+	c.Catalog.Settings = append(c.Catalog.Settings, s)
+	size := 0
+	for _, other := range c.Catalog.Settings {
+		if sameTarget(other) {
+			size += len(other.Name) + len(other.Value)
+		}
+	}
+	if size > maxSettingsBytes {
+		fail.With(pgerr.LimitExceeded, "the settings of a role or a database may take %d bytes", maxSettingsBytes)
+	}
+}
+
+func (c *Change) forgetSettings(match func(catalog.Setting) bool) {
+	c.Catalog.Settings = slices.DeleteFunc(c.Catalog.Settings, match)
 }

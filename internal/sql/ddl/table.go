@@ -41,6 +41,7 @@ func (c *Change) createTable(n *pg.CreateStmt) string {
 	if t == nil {
 		return "CREATE TABLE"
 	}
+	setOnCommit(t, n.Oncommit)
 	var constraints []*pg.Constraint
 	for _, element := range n.TableElts {
 		switch {
@@ -76,6 +77,7 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 		fail.With(parse.SyntaxError, "too many column names were specified")
 	}
 	t := c.newTable(n.Into.Rel, n.IfNotExists)
+	setOnCommit(t, n.Into.OnCommit)
 	for i := 0; t != nil && i < len(columns); i++ {
 		if i < len(n.Into.ColNames) {
 			columns[i].Name = parse.Names(n.Into.ColNames)[i]

@@ -27,6 +27,9 @@ type Env = exec.Env
 // Scope is where a connection looks names up.
 type Scope = exec.Scope
 
+// Setting describes a run-time parameter.
+type Setting = exec.Setting
+
 // DefaultScope is that of a new connection to the default database.
 var DefaultScope = plan.DefaultScope
 

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -29,7 +30,8 @@ func (testEnv) Role() string                                      { return "" }
 func (testEnv) Trusted() bool                                     { return true }
 func (testEnv) Configure(_, value string, _ bool) (string, error) { return value, nil }
 func (testEnv) Setting(string) (string, bool)                     { return "", false }
-func (testEnv) SettingNames() []string                            { return nil }
+func (testEnv) CheckSetting(name, _ string) (string, error)       { return name, nil }
+func (testEnv) Settings() []exec.Setting                          { return nil }
 func (testEnv) Notice(string, *pgerr.Error)                       {}
 func (testEnv) Outcome(string) (clock.Timestamp, error)           { return 0, nil }
 func (testEnv) Last() txn.Summary                                 { return txn.Summary{} }

@@ -72,8 +72,10 @@ type Env interface {
 	RowTime() int64
 	// Setting returns a run-time parameter, as SHOW would.
 	Setting(name string) (value string, ok bool)
-	// SettingNames lists those that SHOW ALL would.
-	SettingNames() []string
+	// Settings lists those that SHOW ALL would.
+	Settings() []Setting
+	// CheckSetting returns a parameter's proper name, if SET would take the value.
+	CheckSetting(name, value string) (string, error)
 	// Configure changes a run-time parameter, as SET would, and returns its new value.
 	Configure(name, value string, local bool) (string, error)
 	// Notice queues a message for the client. It is part of the attempt's answer.
@@ -83,6 +85,14 @@ type Env interface {
 	// Outcome returns the commit timestamp of a named transaction, or 0 if it will never have one.
 	// Only Local plans call it, and its errors are the Tx's.
 	Outcome(name string) (clock.Timestamp, error)
+}
+
+// Setting describes a run-time parameter.
+type Setting struct {
+	Name, Value string
+	// Initial is the value of a new cluster, and Reset that of a new connection.
+	Initial, Reset string
+	Changeable     bool
 }
 
 // Scope is where a connection looks names up.

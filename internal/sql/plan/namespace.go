@@ -57,16 +57,13 @@ func (s *Schema) In(scope exec.Scope, user string) *Schema {
 }
 
 func (v *version) viewpointOf(scope exec.Scope, user string) viewpoint {
-	at, role, temp := viewpoint{Scope: scope}, v.Actor(user).Role, scope.Temp
-	at.Temp = ""
+	at, role := viewpoint{Scope: scope}, v.Actor(user).Role
 	database := v.Catalog.Database(scope.Database)
 	if database == nil {
 		return at
 	}
 	for _, schema := range database.Schemas {
 		switch {
-		case schema.Name == temp:
-			at.Temp = temp
 		case strings.HasPrefix(schema.Name, catalog.TempSchema):
 		case !v.Catalog.Allows(role, catalog.Usage, database.OwnerOf(schema), schema.Grants):
 			at.denied = append(at.denied, schema.Name)
@@ -151,7 +148,7 @@ func (s *Schema) Namespace(schema string) catalog.Namespace {
 func (s *Schema) SearchPath(implicit bool) []string {
 	path := s.listed
 	for _, first := range []string{catalog.CatalogSchema, s.at.Temp} {
-		if implicit && first != "" && !slices.Contains(path, first) {
+		if implicit && s.HasSchema(first) && !slices.Contains(path, first) {
 			path = append([]string{first}, path...)
 		}
 	}

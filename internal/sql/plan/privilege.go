@@ -84,7 +84,7 @@ func (g *guard) checkRole(role *catalog.Role) {
 // Need notes that the statement that is being compiled needs a privilege on an object.
 func (u *Unit) Need(privilege catalog.Privileges, o catalog.Object) {
 	u.guard.needs = append(u.guard.needs, need{privilege, o})
-	if d := u.schema.Database; u.naming != asStored {
+	if d := u.schema.Database; u.naming != asStored && !o.In.Temporary() {
 		u.guard.schemas = append(u.guard.schemas, d.SchemaObject(d.Schema(o.In.Schema)))
 	}
 }

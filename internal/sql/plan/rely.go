@@ -22,6 +22,9 @@ import (
 // AllEffects says ReadsCatalog. Like AllEffects, it must not be used while a function is being compiled.
 func (u *Unit) Definitions() []keys.Definition {
 	all := append([]keys.Definition{catalog.Global}, u.definitions...)
+	if temp := u.schema.at.Temp; temp != "" {
+		all = append(all, catalog.TempDefinition(temp))
+	}
 	for _, r := range reachable(u.calls) {
 		all = append(all, r.unit.definitions...)
 	}

@@ -36,11 +36,13 @@ type Engine struct {
 	// Reruns have statements of their own, so that they never wait for a session.
 	statements, rerunStatements statementCache
 	buffered                    atomic.Int64
+	janitor                     janitor
 }
 
 // NewEngine returns the SQL engine of a node.
 func NewEngine() *Engine {
 	e := &Engine{sql: engine.New(), bare: engine.New()}
+	e.NameNode("")
 	e.runners.New = func() any { return newRunner(e.sql) }
 	e.bareRunners.New = func() any { return newRunner(e.bare) }
 	return e

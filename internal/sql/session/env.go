@@ -1,8 +1,10 @@
 package session
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -75,12 +77,23 @@ func (r *runner) Setting(name string) (string, bool) {
 	return r.session.setting(r.op.settings, strings.ToLower(name))
 }
 
-// SettingNames implements engine.Env.
-func (r *runner) SettingNames() (names []string) {
-	for _, name := range definitionNames {
-		names = append(names, definitions[name].name)
+// Settings implements engine.Env.
+func (r *runner) Settings() (list []engine.Setting) {
+	for _, name := range slices.Concat(definitionNames, transactionSettings) {
+		d := definitions[name]
+		s := engine.Setting{Name: cmp.Or(d.name, name), Initial: d.initial, Changeable: d.apply != nil || d.name == ""}
+		s.Value, _ = r.Setting(name)
+		s.Reset, _ = r.session.defaults.get(name)
+		list = append(list, s)
 	}
-	return names
+	return list
+}
+
+// CheckSetting implements engine.Env.
+func (r *runner) CheckSetting(name, value string) (string, error) {
+	name = strings.ToLower(name)
+	_, err := (&settings{values: map[string]string{}, identity: r.op.identity}).with(name, value)
+	return cmp.Or(definitions[name].name, name), err
 }
 
 // Configure implements engine.Env. Only a query that is answered locally runs exactly once, and in its turn.

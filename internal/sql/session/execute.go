@@ -144,6 +144,10 @@ func (s *Session) discard(target pg.DiscardMode) (tag string, err error) {
 	case pg.DiscardMode_DISCARD_SEQUENCES:
 		return "DISCARD SEQUENCES", nil
 	case pg.DiscardMode_DISCARD_TEMP:
+		if s.temporary.schema != "" && (s.block != noBlock || s.started) {
+			return "", pgerr.New(pgerr.NotSupported, "DISCARD TEMP inside a transaction is not supported; use DROP TABLE")
+		}
+		s.discardTemporary()
 		return "DISCARD TEMP", nil
 	}
 	if s.block != noBlock || s.several || s.started {
@@ -151,5 +155,6 @@ func (s *Session) discard(target pg.DiscardMode) (tag string, err error) {
 	}
 	s.deallocateAll()
 	s.resetAll()
+	s.discardTemporary()
 	return "DISCARD ALL", nil
 }

@@ -25,6 +25,8 @@ type traits struct {
 	role     string
 	scope    engine.Scope
 	zoneName string
+	// tidies is temporary.tidies. Such a transaction stays with its gateway.
+	tidies bool
 }
 
 // An encoded identity begins with these. It is in every request, so it leaves out what is as usual.

@@ -24,6 +24,8 @@ type Login struct {
 	// Monitor is the privilege to see a node's status, which is settled at login, since a node must be
 	// able to show its status when it cannot read the catalog.
 	Monitor bool
+	// Settings are those of its role and its database.
+	Settings []catalog.Setting
 }
 
 // Account is what the catalog says of a user.
@@ -40,15 +42,20 @@ type Account struct {
 // A database that may just have been created or dropped is always looked up so.
 func (e *Engine) Account(ctx context.Context, db txn.Database, user, database string, fresh bool) (Account, error) {
 	account := accountOf(catalog.Empty(), user, database)
-	if user == catalog.Founder && database == catalog.DefaultDatabase {
-		return account, nil
-	}
 	read := func(tx txn.Tx) error {
 		schema, err := e.sql.SchemaOf(tx)
 		if err == nil {
 			account = accountOf(schema.Catalog, user, database)
+			e.janitor.sweep(e, db, schema.Catalog)
 		}
 		return err
+	}
+	// An operator must get in at a node that can read nothing, and then does without settings.
+	if user == catalog.Founder && database == catalog.DefaultDatabase {
+		ctx, cancel := context.WithTimeout(ctx, freshLoginWait)
+		defer cancel()
+		_ = db.Peek(ctx, read)
+		return account, nil
 	}
 	if (fresh || database != catalog.DefaultDatabase) && readFresh(ctx, db, read) == nil {
 		return account, nil
@@ -85,7 +92,7 @@ func accountOf(c *catalog.Catalog, user, database string) Account {
 	case !c.AllowsOn(role, catalog.Connect, d.Object()):
 		account.Refusal = pgerr.New("42501", "permission denied for database %q: role %q lacks the privilege CONNECT", database, user)
 	default:
-		account.Database = d.OID
+		account.Database, account.Settings = d.OID, c.SettingsFor(d.OID, user)
 	}
 	return account
 }

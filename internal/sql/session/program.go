@@ -150,7 +150,7 @@ func (p *program) encode(dst []byte) []byte {
 	var previous *statement
 	for i := range p.ops {
 		o := &p.ops[i]
-		if o.identity != id || len(dst)+len(o.args)+len(o.copyData) > maxProgram ||
+		if o.identity != id || id.tidies || len(dst)+len(o.args)+len(o.copyData) > maxProgram ||
 			o.statement != nil && !o.statement.travels() {
 			return nil
 		}

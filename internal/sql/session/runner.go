@@ -107,6 +107,9 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	for i := 0; i < len(p.ops) && err == nil; i++ {
 		err = r.run(&p.ops[i])
 	}
+	if err == nil && p.commit && r.op.identity.tidies && !r.op.readOnly {
+		err = r.tidy()
+	}
 	answer, r.out = r.out, nil
 	switch {
 	case err != nil && r.fromTx(err):

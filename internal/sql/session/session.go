@@ -72,6 +72,8 @@ type Session struct {
 	// counts says that the present transaction is more than a SET or a SHOW, and summed that last is its own.
 	counts, summed bool
 
+	temporary temporary
+
 	prepared      map[string]*prepared
 	preparedBytes int
 	portals       map[string]*portal
@@ -159,6 +161,7 @@ func (s *Session) Close() {
 	s.forgetPending()
 	s.endTransaction(false)
 	s.txn.Close()
+	s.discardTemporary()
 }
 
 // Busy reports whether a request has begun, and not ended.

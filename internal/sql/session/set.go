@@ -17,6 +17,8 @@ const (
 	maxNameBytes    = 1024
 )
 
+var transactionSettings = []string{"transaction_deferrable", "transaction_isolation", "transaction_read_only"}
+
 // setting returns a run-time parameter, including those that belong to the transaction.
 func (s *Session) setting(in *settings, name string) (string, bool) {
 	switch name {

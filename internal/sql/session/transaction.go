@@ -111,6 +111,9 @@ func (s *Session) commitOpen(commit bool) {
 
 func (s *Session) commitAsRun() error {
 	s.open.SetContext(s.ctx)
+	if err := s.tidyOpen(); err != nil {
+		return err
+	}
 	err := s.open.Commit()
 	s.open, s.last, s.summed = nil, s.txn.Last(), true
 	s.committing = s.committing || err != nil || s.last.Commit != 0

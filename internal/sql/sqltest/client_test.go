@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/pgwire"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )
 
@@ -62,12 +63,16 @@ func tidewater(t testing.TB) *client {
 }
 
 func serve(t testing.TB) (url string) {
+	engine := session.NewEngine()
+	return serveWith(t, engine, txntest.New(txntest.Options{Rerun: engine.NewRerun()}))
+}
+
+func serveWith(t testing.TB, engine *session.Engine, db txn.Database) (url string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	engine := session.NewEngine()
-	server := pgwire.NewServer(pgwire.Options{Engine: engine, Database: txntest.New(txntest.Options{Rerun: engine.NewRerun()})})
+	server := pgwire.NewServer(pgwire.Options{Engine: engine, Database: db})
 	go server.Serve(listener)
 	t.Cleanup(func() { server.Close() })
 	return "postgres://tidewater@" + listener.Addr().String() + "/tidewater?sslmode=disable"

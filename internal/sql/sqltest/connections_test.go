@@ -2,11 +2,16 @@ package sqltest
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"tidewater/internal/sql/session"
+	"tidewater/internal/txn/txntest"
 )
 
 // server is one empty cluster, for the tests that need several connections.
@@ -170,4 +175,71 @@ func TestDeepJSONIsRefused(t *testing.T) {
 	for _, name := range []string{"json", "jsonb"} {
 		c.gives("SELECT (repeat('[', 1000000) || repeat(']', 1000000))::"+name, "ERROR 54000")
 	}
+}
+
+func TestTemporaryTablesAreOneConnections(t *testing.T) {
+	s := newServer(t)
+	admin, first, second := s.connect("tidewater", "postgres"), s.connect("tidewater", "postgres"), s.connect("tidewater", "postgres")
+	admin.must("CREATE TABLE t (n int); CREATE USER plain")
+	s.connect("plain", "postgres").gives("CREATE TEMP TABLE t (n int)", "ERROR 42501")
+
+	admin.must("BEGIN", "INSERT INTO t VALUES (0)")
+	first.must("CREATE TEMP TABLE t AS SELECT 1 AS n")
+	second.must("CREATE TEMP TABLE t AS SELECT 2 AS n")
+	admin.must("COMMIT")
+	for i, c := range []*client{admin, first, second} {
+		c.gives("SELECT sum(n) FROM t", fmt.Sprintf("| %d |", i))
+	}
+	theirs := strings.Trim(first.run("SELECT (current_schemas(true))[1]")[1], "| ")
+	second.gives("SELECT * FROM "+theirs+".t", "ERROR 42501")
+	admin.gives("SELECT count(*) FROM tidewater.changes(0, 100)", "| 1 |")
+
+	first.conn.Close(t.Context())
+	admin.awaits("SELECT count(*) FROM pg_class WHERE relname = 't'", "| 2 |")
+	second.gives("SELECT n FROM t", "| 2 |")
+}
+
+func (c *client) awaits(sql, line string) {
+	c.t.Helper()
+	for end := time.Now().Add(time.Minute); !slices.Contains(c.run(sql), line) && time.Now().Before(end); {
+		time.Sleep(5 * time.Millisecond)
+	}
+	c.gives(sql, line)
+}
+
+func TestANodeDropsTheTemporaryTablesOfItsLastProcess(t *testing.T) {
+	db := txntest.New(txntest.Options{})
+	process := func(node string) *client {
+		engine := session.NewEngine()
+		engine.NameNode(node)
+		return server{t, serveWith(t, engine, db)}.connect("tidewater", "tidewater")
+	}
+	process("east-1").must("CREATE TEMP TABLE t (n int)")
+	neighbour := process("east-2")
+	neighbour.must("CREATE TEMP TABLE t (n int)")
+	process("east-1").awaits("SELECT count(*) FROM pg_class WHERE relname = 't'", "| 1 |")
+	neighbour.must("SELECT * FROM t")
+}
+
+func TestSettingsOfRolesAndDatabases(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE USER ann", "CREATE USER bob", "ALTER ROLE ann IN DATABASE postgres SET app.who = 'both'",
+		"ALTER ROLE ann SET app.who = 'role'", "ALTER DATABASE postgres SET app.who = 'database'", "ALTER ROLE ALL SET app.who = 'all'",
+		"CREATE SCHEMA s; CREATE TABLE s.t (n int); ALTER ROLE tidewater SET search_path TO s")
+	s.connect("ann", "postgres").gives("SHOW app.who", "| both |")
+	s.connect("bob", "postgres").gives("SET app.who = 'x'; RESET ALL; SHOW app.who", "| database |")
+	s.connect("bob", "tidewater").gives("SHOW app.who", "| all |")
+	s.connect("tidewater", "tidewater").must("SELECT * FROM t")
+
+	ann := s.connect("ann", "tidewater")
+	ann.gives("SHOW app.who", "| role |")
+	ann.gives("ALTER ROLE bob SET app.who = 'x'", "ERROR 42501")
+	ann.gives("ALTER DATABASE postgres SET app.who = 'x'", "ERROR 42501")
+	ann.gives("ALTER ROLE ann SET statement_timeout = 'soon'", "ERROR 22023")
+	ann.gives("ALTER ROLE ann SET app.big = '"+strings.Repeat("x", 10_000)+"'", "ERROR 54000")
+	ann.must("ALTER ROLE ann SET role = 'tidewater'")
+	s.connect("ann", "tidewater").gives("SELECT * FROM s.t", "ERROR 42501")
+	admin.must("DROP ROLE ann; CREATE USER ann")
+	s.connect("ann", "postgres").gives("SHOW app.who", "| database |")
 }

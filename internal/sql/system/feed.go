@@ -111,7 +111,7 @@ func (d *feed) show(commit txn.Commit) bool {
 	for _, w := range commit.Writes {
 		d.Tick()
 		t := d.table(w.Key.Table())
-		if t == nil || t.Database != d.database || written[t.Predecessor] || written[t.Progress] {
+		if t == nil || t.Database != d.database || t.Temporary() || written[t.Predecessor] || written[t.Progress] {
 			continue
 		}
 		key, newRow := t.objects(w)

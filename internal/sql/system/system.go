@@ -63,11 +63,10 @@ func sessionFunctions() []plan.Native {
 
 // settingsView is pg_settings, in which drivers look up limits.
 func settingsView() plan.Native {
-	n := view("pg_settings", "name text, setting text", nil)
+	n := view("pg_settings", "name text, setting text, context text, source text, boot_val text, reset_val text", nil)
 	n.Local, n.ReadsCatalog, n.Run = true, false, func(_ *plan.Schema, f *exec.Frame) {
-		for _, name := range f.Env.SettingNames() {
-			value, _ := f.Env.Setting(name)
-			f.Return(types.NewText(name), types.NewText(value))
+		for _, s := range f.Env.Settings() {
+			f.Return(arrayOf([]string{s.Name, s.Value, choose(s.Changeable, "user", "internal"), "default", s.Initial, s.Reset}).Array()...)
 		}
 	}
 	return n
