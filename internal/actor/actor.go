@@ -42,7 +42,7 @@ type Core interface {
 // Lane is a queue of slow work, which must not hold up a core.
 type Lane uint8
 
-// Work in one lane runs in order, except in Reads and Compiles, where it runs side by side.
+// Work in one lane runs in order, except in Reads, Scans and Compiles, where it runs side by side.
 const (
 	Reads Lane = iota
 	LogWrites
@@ -52,6 +52,8 @@ const (
 	ControlWrites
 	DiskProbes
 	Compiles
+	// Scans is for the pages of long scans, which give way to all other work.
+	Scans
 	Lanes
 )
 

@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/actor"
 	"tidewater/internal/cluster"
+	"tidewater/internal/governor"
 	"tidewater/internal/wire"
 )
 
@@ -216,6 +217,9 @@ func (l *loop) Post(part actor.Part, event any) {
 }
 
 func (l *loop) Background(id actor.Lane, work, done func()) {
+	if page := work; id == actor.Scans {
+		work = func() { governor.InSlot(page) }
+	}
 	if done == nil {
 		l.lanes[id].add(work)
 		return

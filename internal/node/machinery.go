@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/actor"
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
+	"tidewater/internal/governor"
 	"tidewater/internal/transport"
 )
 
@@ -41,6 +42,7 @@ func newMachinery(board *cluster.Board, source clock.Source, logger *slog.Logger
 	}
 	// Reads may wait for the disk, so there are more of them than cores.
 	m.lanes[actor.Reads].width = 4 * runtime.GOMAXPROCS(0)
+	m.lanes[actor.Scans].width = governor.Slots
 	m.lanes[actor.Compiles].width = max(runtime.GOMAXPROCS(0)/2, 2)
 	return m
 }

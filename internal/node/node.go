@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/cluster"
 	"tidewater/internal/config"
+	"tidewater/internal/governor"
 	"tidewater/internal/listen"
 	"tidewater/internal/nowait"
 	"tidewater/internal/pgwire"
@@ -93,6 +94,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer web.Close()
+	governor.LimitHeap()
 	go paceCollector(ctx)
 
 	for {

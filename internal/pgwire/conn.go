@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/governor"
 	"tidewater/internal/listen"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/session"
@@ -59,8 +60,8 @@ type conn struct {
 	taken int
 	// arrived is when input was last read, since the server started, or 0 before the first request.
 	arrived time.Duration
-	// reserved is the memory that in has claimed from the node.
-	reserved int
+	// buffer counts in against the node's memory for requests.
+	buffer governor.Account
 	// flushWanted is a Flush that is put off while more input is at hand, which may well be its Sync.
 	flushWanted bool
 	// deadline is when the session has a timeout to enforce, or zero.
@@ -99,8 +100,9 @@ func (c *conn) serve() {
 		if r := recover(); r != nil {
 			c.server.opts.Logger.Error("a connection met a bug, and was closed", "panic", r, "stack", string(debug.Stack()))
 		}
-		c.server.opts.Engine.Release(c.reserved)
+		c.buffer.Close()
 	}()
+	c.buffer = c.server.opts.Engine.Buffer()
 	err := c.logIn()
 	if err == nil {
 		defer c.session.Close()
@@ -214,7 +216,7 @@ func (c *conn) fill() error {
 		size = smallBuffer
 	}
 	if size != cap(c.in) {
-		if err := c.reserve(size); err != nil {
+		if err := c.buffer.Set(c.session.User(), size); err != nil {
 			return err
 		}
 		c.in = append(make([]byte, 0, size), unread...)
@@ -230,22 +232,6 @@ func (c *conn) fill() error {
 		return nil
 	}
 	return err
-}
-
-// reserve counts an input buffer of a new size against the node's memory for requests, if it is a large one.
-func (c *conn) reserve(size int) error {
-	if size <= largeBuffer {
-		size = 0
-	}
-	if size > c.reserved {
-		if err := c.server.opts.Engine.Reserve(size - c.reserved); err != nil {
-			return err
-		}
-	} else if size < c.reserved {
-		c.server.opts.Engine.Release(c.reserved - size)
-	}
-	c.reserved = size
-	return nil
 }
 
 // flush writes the output. After a failure it drops it, and stops the statement that is making it.

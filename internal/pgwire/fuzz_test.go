@@ -103,8 +103,8 @@ func survive(t *testing.T, input []byte) (output []byte) {
 	if log.Len() > 0 || bytes.Contains(output, []byte("CXX000\x00")) {
 		t.Fatalf("the node met a bug: %s\n%q", &log, output)
 	}
-	if err := engine.Reserve(2 << 30); err != nil {
-		t.Fatalf("memory is still reserved: %v", err)
+	if used := engine.Used(); used != 0 {
+		t.Fatalf("%d bytes are still reserved", used)
 	}
 	return output
 }

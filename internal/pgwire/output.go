@@ -30,9 +30,19 @@ func (c *conn) finish(start int) {
 }
 
 func (c *conn) message(kind byte, body []byte) {
-	start := c.open(kind)
-	c.out = append(c.out, body...)
-	c.finish(start)
+	c.out = append(c.out, kind)
+	c.int32(uint32(4 + len(body)))
+	c.bytes(body)
+}
+
+// bytes adds to a message whose length has been written. It needs no room for all of it at once.
+func (c *conn) bytes(data []byte) {
+	for len(c.out)+len(data) >= largeBuffer {
+		n := max(largeBuffer-len(c.out), 0)
+		c.out, data = append(c.out, data[:n]...), data[n:]
+		c.flush()
+	}
+	c.out = append(c.out, data...)
 }
 
 func (c *conn) int16(n int)    { c.out = binary.BigEndian.AppendUint16(c.out, uint16(n)) }
@@ -86,19 +96,24 @@ func formatCode(isBinary bool) int {
 }
 
 func (c *conn) DataRow(row session.Row) {
-	start, count := c.open('D'), uint16(0)
-	c.int16(0)
+	count, length := 0, 4+2
 	for value := range row.Values() {
-		count++
+		count, length = count+1, length+4+len(value)
+	}
+	c.out = append(c.out, 'D')
+	c.int32(uint32(length))
+	c.int16(count)
+	for value := range row.Values() {
 		if value == nil {
 			c.int32(^uint32(0))
-			continue
+		} else {
+			c.int32(uint32(len(value)))
 		}
-		c.int32(uint32(len(value)))
-		c.out = append(c.out, value...)
+		c.bytes(value)
 	}
-	binary.BigEndian.PutUint16(c.out[start+4:], count)
-	c.finish(start)
+	if len(c.out) >= largeBuffer {
+		c.flush()
+	}
 }
 
 func (c *conn) CommandComplete(tag []byte) {

@@ -14,6 +14,8 @@ const (
 	maxParked = 500 * time.Millisecond
 	// maxParkedReads bounds them.
 	maxParkedReads = 10_000
+	// A scan that asks for more than shortPage rows at a time has already gone far, or is going to.
+	shortPage = 1024
 )
 
 // Server answers other cores' reads of a Store.
@@ -28,6 +30,7 @@ type Server struct {
 type parkedRead struct {
 	at    clock.Timestamp
 	until time.Duration
+	lane  actor.Lane
 	serve func()
 }
 
@@ -42,7 +45,7 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 		for i := range m.gets {
 			at = max(at, m.gets[i].at)
 		}
-		s.serveAt(at, func() {
+		s.serveAt(at, actor.Reads, func() {
 			reply := &getReply{id: m.id, results: make([]result, len(m.gets))}
 			size := 0
 			for i, g := range m.gets {
@@ -56,7 +59,11 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 			s.env.Send(from.Node, m.reply, reply)
 		})
 	case *scanRequest:
-		s.serveAt(m.at, func() {
+		lane := actor.Reads
+		if m.scan.Limit > shortPage {
+			lane = actor.Scans
+		}
+		s.serveAt(m.at, lane, func() {
 			page, refusal := s.store.Scan(&m.scan, m.at)
 			s.env.Send(from.Node, m.reply, &scanReply{id: m.id, refusal: refusal, page: page})
 		})
@@ -68,11 +75,11 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 	return true
 }
 
-func (s *Server) serveAt(at clock.Timestamp, serve func()) {
+func (s *Server) serveAt(at clock.Timestamp, lane actor.Lane, serve func()) {
 	if at > s.store.Frontier() && len(s.parked) < maxParkedReads {
-		s.parked = append(s.parked, parkedRead{at, s.env.Now() + maxParked, serve})
+		s.parked = append(s.parked, parkedRead{at, s.env.Now() + maxParked, lane, serve})
 	} else {
-		s.env.Background(actor.Reads, serve, nil)
+		s.env.Background(lane, serve, nil)
 	}
 }
 
@@ -82,7 +89,7 @@ func (s *Server) Flush() {
 	s.parked = slices.DeleteFunc(s.parked, func(r parkedRead) bool {
 		due := r.at <= s.store.Frontier() || now > r.until
 		if due {
-			s.env.Background(actor.Reads, r.serve, nil)
+			s.env.Background(r.lane, r.serve, nil)
 		}
 		return due
 	})

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
 	"tidewater/internal/frontier"
+	"tidewater/internal/governor"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/quota"
 	"tidewater/internal/store"
@@ -46,6 +47,7 @@ func NewParker() Parker { return make(channelParker, 1) }
 func (p channelParker) Unpark() { p <- struct{}{} }
 
 func (p channelParker) Park(ctx context.Context) bool {
+	governor.Pause(ctx)
 	if ctx.Done() == nil {
 		<-p // which costs much less than a select
 		return true

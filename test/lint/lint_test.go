@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"control"},
 	{"adjudicator", "frontier"},
 	{"commitlog", "store"},
-	{"transport", "nowait", "listen", "quota", "actor", "recent", "wire", "cluster", "clock", "keys", "config", "certs", "pgerr"},
+	{"transport", "nowait", "listen", "quota", "governor", "actor", "recent", "wire", "cluster", "clock", "keys", "config", "certs", "pgerr"},
 }
 
 // sources returns the module's Go files by their path from its root. Reading them also tells the

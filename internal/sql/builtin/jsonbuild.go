@@ -52,11 +52,14 @@ func built(d *document, err error) (value, error) {
 func buildArray(argTypes []typ) naryCode {
 	return func(env Env, args []value) (_ value, err error) {
 		elems := make([]*document, len(args))
-		for i := 0; i < len(args) && err == nil; i++ {
-			elems[i], err = types.ToDocument(argTypes[i%len(argTypes)], args[i], env.Zone())
-		}
-		if err != nil {
-			return null, err
+		size := 0
+		for i, arg := range args {
+			if elems[i], err = types.ToDocument(argTypes[i%len(argTypes)], arg, env.Zone()); err != nil {
+				return null, err
+			}
+			if size += types.NewJSON(elems[i]).Size(); size > types.MaxSize {
+				return null, types.ErrTooLarge
+			}
 		}
 		return built(types.ArrayDocument(elems), nil)
 	}

@@ -39,18 +39,24 @@ func init() {
 	functions.addOptional("regexp_matches", texts, regexpMatches, 2, text, text, text)
 	functions.add("substring", text, withRegexp(func(re *regexp.Regexp, s string) value { return argOr(firstMatch(re, s), 0, null) }), text, text)
 	functions.addAbsent("substring", text, text, text)
-	splitToArray := withRegexp(func(re *regexp.Regexp, s string) value {
-		if s == "" {
-			return textArray([]string{""})
-		}
-		return textArray(re.Split(s, -1))
-	})
-	functions.addOptional("regexp_split_to_array", texts, splitToArray, 2, text, text, text)
-	functions.addOptional("regexp_split_to_table", text, unnested(splitToArray), 2, text, text, text)
+	functions.addOptional("regexp_split_to_array", texts, regexpSplit, 2, text, text, text)
+	functions.addOptional("regexp_split_to_table", text, unnested(regexpSplit), 2, text, text, text)
 	functions.addOptional("regexp_replace", text, regexpReplace, 3, text, text, text, text)
 	functions.addOptional("regexp_replace", typ{}, nil, 4, text, text, text, types.Int4, types.Int4, text)
 	functions.addOptional("similar_to_escape", text, similarToRegexp, 1, text, text)
 }
+
+const (
+	maxPatternBytes = 256 << 10
+	// maxRegexpSize bounds the product of a pattern's instructions and groups. A search may have a thread at
+	// each instruction, and each thread has the bounds of all groups.
+	maxRegexpSize = 1 << 20
+	// Only patterns up to maxKeptSize, in instructions and in bytes, are kept for the next call.
+	maxKeptSize = 16 << 10
+)
+
+var errComplexRegexp = pgerr.New(pgerr.LimitExceeded, "the regular expression is too complex: the limits are %d KiB, "+
+	"and %d instructions, counted once for each group", maxPatternBytes>>10, maxRegexpSize)
 
 type compiled struct {
 	pattern, flags string
@@ -83,7 +89,11 @@ func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 	if recent := slot.Load(); recent != nil && recent.pattern == pattern && recent.flags == flags {
 		return recent, nil
 	}
+	if len(pattern)+len(flags) > maxPatternBytes {
+		return nil, errComplexRegexp
+	}
 	spend(parseStep * len(pattern))
+	pattern, flags = strings.Clone(pattern), strings.Clone(flags)
 	prefix := "(?s)"
 	for _, flag := range flags {
 		switch {
@@ -112,6 +122,9 @@ func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 	tree, err := syntax.Parse(prefix+pattern, syntax.Perl)
 	if err == nil {
 		c.size = instructions(tree)
+		if c.size*(1+tree.MaxCap()) > maxRegexpSize {
+			return nil, errComplexRegexp
+		}
 		spend(compileStep * c.size)
 		c.further, err = beyondStart(tree)
 	}
@@ -127,7 +140,9 @@ func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 	} else {
 		c.unsure = !lazyAlike(tree)
 	}
-	slot.Store(c)
+	if max(c.size, len(pattern)) <= maxKeptSize {
+		slot.Store(c)
+	}
 	return c, nil
 }
 
@@ -189,6 +204,40 @@ func groupsOf(re *regexp.Regexp, s string, bounds []int) (groups []value) {
 	return groups
 }
 
+// maxMatches returns how many matches there is memory for, given the groups that are kept of each.
+func maxMatches(groups int) int { return types.MaxSize / 2 / (48 + 16*groups) }
+
+var errManyMatches = pgerr.New(pgerr.LimitExceeded, "the matches of a regular expression would take more than the limit of %d MiB", types.MaxSize/2>>20)
+
+// findAll returns the bounds of the first match and its groups, or of all if limit is -1.
+func findAll(re *regexp.Regexp, s string, limit int) ([][]int, error) {
+	most := maxMatches(re.NumSubexp())
+	if limit < 0 {
+		limit = most + 1
+	}
+	matches := re.FindAllStringSubmatchIndex(s, limit)
+	if len(matches) > most {
+		return nil, errManyMatches
+	}
+	return matches, nil
+}
+
+func regexpSplit(_ Env, args []value) (value, error) {
+	re, err := compile(args[1].Text(), argOr(args, 2, null).Text())
+	if err != nil {
+		return null, err
+	}
+	if args[0].Text() == "" {
+		return textArray([]string{""}), nil
+	}
+	most := maxMatches(re.NumSubexp())
+	parts := re.Split(args[0].Text(), most+1)
+	if len(parts) >= most {
+		return null, errManyMatches
+	}
+	return textArray(parts), nil
+}
+
 // compileGlobal is compile for a function that takes the flag g. limit is how many matches it wants, or -1.
 func compileGlobal(pattern, flags string) (re *regexp.Regexp, limit int, err error) {
 	limit = 1
@@ -205,7 +254,11 @@ func regexpMatches(_ Env, args []value, emit func(value) error) error {
 		return err
 	}
 	s := args[0].Text()
-	return emitAll(re.FindAllStringSubmatchIndex(s, limit), func(bounds []int) value { return types.NewArray(groupsOf(re, s, bounds)) }, emit)
+	matches, err := findAll(re, s, limit)
+	if err != nil {
+		return err
+	}
+	return emitAll(matches, func(bounds []int) value { return types.NewArray(groupsOf(re, s, bounds)) }, emit)
 }
 
 var replacementSyntax = strings.NewReplacer(`$`, `$$`, `\\`, `\`, `\&`, `${0}`, `\1`, `${1}`, `\2`, `${2}`, `\3`, `${3}`,
@@ -219,9 +272,13 @@ func regexpReplace(_ Env, args []value) (value, error) {
 	}
 	template := replacementSyntax.Replace(args[2].Text())
 	references := strings.Count(template, "${")
+	matches, err := findAll(re, s, limit)
+	if err != nil {
+		return null, err
+	}
 	var out []byte
 	done := 0
-	for _, match := range re.FindAllStringSubmatchIndex(s, limit) {
+	for _, match := range matches {
 		if err := checkLen(len(out) + len(template) + references*(match[1]-match[0])); err != nil {
 			return null, err
 		}

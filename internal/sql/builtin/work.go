@@ -29,7 +29,7 @@ func workOf(f *Func) func(args []value) int {
 		return pairwise(64)
 	case "regexp_replace":
 		return func(args []value) int { return totalSize(args) + len(args[0].Text())*len(args[2].Text())/16 }
-	case "translate":
+	case "to_jsonb", "jsonb_build_array", "jsonb_build_object", "string_to_array", "string_to_table", "split_part", "reverse", "initcap", "translate":
 		return func(args []value) int { return 16 * totalSize(args) }
 	case "replace":
 		return func(args []value) int { return totalSize(args) + args[0].Size()*len(args[2].Text()) }

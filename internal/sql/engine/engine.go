@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewater/internal/governor"
 	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -82,7 +83,7 @@ func (s *Schema) SameVersion(other *Schema) bool { return s.id == other.id }
 type Engine struct {
 	empty  *Schema
 	latest atomic.Pointer[Schema]
-	memory atomic.Int64
+	memory *governor.Budget
 
 	// decoding is held while a catalog is made ready, which all transactions ask for at the same moment.
 	decoding sync.Mutex
@@ -97,9 +98,13 @@ type Engine struct {
 func New() *Engine {
 	library := &plan.Library{Functions: system.Functions(), Views: system.Views(), Compile: plpgsql.Compile}
 	e := &Engine{empty: &Schema{Schema: plan.NewSchema(catalog.Empty(), library), digests: catalog.Empty().Digests(), viewers: new(viewers)}}
+	e.memory = governor.NewBudget(exec.NodeMemory, "running statements")
 	e.latest.Store(e.empty)
 	return e
 }
+
+// Used returns the memory that running statements have been granted.
+func (e *Engine) Used() int { return e.memory.Used() }
 
 // Latest returns the schema that a transaction on this node saw last. It is only a hint: it may be
 // stale, or never commit.

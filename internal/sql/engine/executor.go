@@ -3,6 +3,7 @@ package engine
 import (
 	"strconv"
 
+	"tidewater/internal/governor"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
@@ -44,14 +45,14 @@ type Executor struct {
 	// schema is as viewer sees it, which seldom changes from one attempt to the next.
 	schema *Schema
 	viewer viewer
-	run    exec.Run
+	run    *exec.Run
 	// relied is the plan whose definitions the Tx was given last.
 	relied *Plan
 }
 
 // NewExecutor returns an executor.
 func (e *Engine) NewExecutor() *Executor {
-	return &Executor{engine: e, schema: e.empty, run: exec.Run{Pool: &e.memory}}
+	return &Executor{engine: e, schema: e.empty, run: exec.NewRun(e.memory)}
 }
 
 // Begin binds the executor to an attempt, and finds its schema. Call it again after Tx.RollbackTo.
@@ -59,7 +60,7 @@ func (x *Executor) Begin(tx txn.Tx, env Env) (err error) {
 	defer fail.Catch(&err)
 	x.run.Start(tx, env)
 	x.relied = nil
-	x.use(x.engine.schemaOf(&x.run, x.CompiledOnly))
+	x.use(x.engine.schemaOf(x.run, x.CompiledOnly))
 	return nil
 }
 
@@ -138,6 +139,18 @@ func (x *Executor) compiled(q *Query) (*Plan, error) {
 
 // Spend counts work that the caller does for a statement, in about nanoseconds. It may raise the Tx's error.
 func (x *Executor) Spend(work int) { x.run.Spend(work) }
+
+// Passing claims memory for the row that a Sink is making. It may raise an error.
+func (x *Executor) Passing(bytes int) { x.run.Passing(bytes) }
+
+// Govern makes the statements part of a task, or of none. It pauses the one before.
+func (x *Executor) Govern(task *governor.Task) {
+	x.run.Task.Pause()
+	x.run.Task = task
+}
+
+// Finish gives back what Spend or Anticipate has taken, when no statement follows them.
+func (x *Executor) Finish() { x.run.Finish() }
 
 func (x *Executor) relyOn(p *Plan) {
 	switch {
@@ -220,7 +233,7 @@ func (x *Executor) CopyIn(p *Plan, next func() ([]types.Value, error)) (Tag, err
 func (x *Executor) change(edit func(c *ddl.Change)) {
 	x.run.RelyOnCatalog()
 	x.run.Check(catalog.Guard(x.run.Tx))
-	c := ddl.NewChange(&x.run, x.schema.Schema)
+	c := ddl.NewChange(x.run, x.schema.Schema)
 	edit(c)
-	x.use(x.engine.store(&x.run, x.schema, c.Catalog))
+	x.use(x.engine.store(x.run, x.schema, c.Catalog))
 }

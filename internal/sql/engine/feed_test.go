@@ -59,7 +59,7 @@ func TestFeedMakesRowsAsTheyAreTaken(t *testing.T) {
 		t.Errorf("%d rows of %d MiB took the heap from %d to %d MiB", sink.rows, sink.bytes>>20, before>>20, sink.highest>>20)
 	}
 	db.expect(`SELECT key FROM tidewater.changes((SELECT commit_ts FROM tidewater.changes(0, 1) LIMIT 1), 5)`, `{"id": 0}`)
-	if held := db.engine.memory.Load(); held != 0 {
+	if held := db.engine.Used(); held != 0 {
 		t.Errorf("%d bytes of the node's budget were not given back", held)
 	}
 }

@@ -83,6 +83,9 @@ func TestEndlessWorkIsStoppedAndCannotCatchIt(t *testing.T) {
 func TestLimits(t *testing.T) {
 	db := newDatabase(t, `
 		CREATE FUNCTION down(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN CASE WHEN n = 0 THEN 0 ELSE 1 + down(n - 1) END; END';
+		CREATE FUNCTION hoard(n int, s text) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN CASE WHEN n > 0 THEN hoard(n - 1, s || n) END; END';
+		CREATE FUNCTION pass(n int, s text) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN CASE WHEN n > 0 AND s > '''' THEN pass(n - 1, s) END; END';
+		CREATE FUNCTION many(n int) RETURNS SETOF text LANGUAGE sql AS 'SELECT s FROM repeat(''x'', 1 << 20) s, generate_series(1, n)';
 		CREATE FUNCTION tall(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN tall(n)`+strings.Repeat("+n", 1400)+`; END'`)
 	// Each row counts as a megabyte, though they all share one string.
 	const heavy = "(SELECT i, repeat('x', 1 << 20) s FROM generate_series(1, 600) i) t"
@@ -102,6 +105,22 @@ func TestLimits(t *testing.T) {
 		{"SELECT length(s) FROM " + heavy + " ORDER BY -i", "54000"},
 		{"SELECT length(s) FROM " + heavy + " ORDER BY -i LIMIT 3", ""},
 		{"SELECT length(s) FROM " + heavy, ""},
+		// Large values in variables, in a row, in the state of groups, and in the results of functions.
+		{"SELECT hoard(100, repeat('x', 1 << 20))", ""},
+		{"SELECT hoard(1000, repeat('x', 1 << 20))", "54000"},
+		{"SELECT pass(1000, repeat('x', 1 << 20))", ""},
+		{"SELECT " + nested("", "s", ", s || 'y'", 600) + " FROM repeat('x', 1 << 20) s", "54000"},
+		{"SELECT count(m) FROM (SELECT max(s) m FROM " + heavy + " GROUP BY i) g", "54000"},
+		{"SELECT count(*) FROM many(300) a, LATERAL many(300 + 0 * length(a)) b", "54000"},
+		// A few bytes of input that make a large part of a value.
+		{"SELECT ('[' || repeat('0,', 20000000) || '0]')::jsonb", "54000"},
+		{"SELECT ('{' || repeat('0,', 20000000) || '0}')::int[]", "54000"},
+		{"SELECT ('{' || repeat('1e-16000,', 30000) || '0}')::numeric[]", "54000"},
+		{"SELECT ('{' || repeat('a,', 1000) || 'a}')::char(1000000)[]", "54000"},
+		{"SELECT 'a' ~ repeat('(a?)', 10000)", "54000"},
+		{"SELECT count(*) FROM regexp_matches(repeat('a', 200000), 'a|b' || repeat('()', 100), 'g')", "54000"},
+		// A comparison of rows nests deeper than it is written.
+		{"SELECT " + nested("("+strings.Repeat("1, ", 1000), "random() > 0", ") < ("+strings.Repeat("1, ", 1000)+"true)", 20), ""},
 		{"SELECT btrim(repeat('é', 1 << 20), repeat('ü', 1 << 20))", "54000"},
 		{"SELECT length(regexp_replace(repeat('some  words ', 20000), ' +', ' ', 'g'))", ""},
 		{fmt.Sprintf("DO $$BEGIN FOR n IN 1..9 LOOP PERFORM length(s) FROM %s WHERE i < 100 ORDER BY -i; END LOOP; END$$", heavy), ""},
@@ -110,7 +129,7 @@ func TestLimits(t *testing.T) {
 			t.Errorf("%.80s: got %v, want %q", c.sql, err, c.want)
 		}
 	}
-	if held := db.engine.memory.Load(); held != 0 {
+	if held := db.engine.Used(); held != 0 {
 		t.Errorf("%d bytes of the node's budget were not given back", held)
 	}
 }

@@ -61,7 +61,7 @@ func (q *Query) build(transact Transact) (tag Tag, err error) {
 	if err == nil {
 		err = transact.do(func(x *Executor) {
 			if unrepaired != nil {
-				build.Fill(&x.run, x.schema.Schema, unrepaired, 0)
+				build.Fill(x.run, x.schema.Schema, unrepaired, 0)
 			}
 			x.change(build.Publish)
 		})
@@ -86,7 +86,7 @@ func (t Transact) fill(build *ddl.Build) (*exec.Batch, error) {
 			if attempts++; attempts > 1 {
 				limit = max(1, limit/4)
 			}
-			batch = build.Fill(&x.run, x.schema.Schema, last, limit)
+			batch = build.Fill(x.run, x.schema.Schema, last, limit)
 		})
 		if err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown {
 			// Whatever became of the batch, the build will not be published.

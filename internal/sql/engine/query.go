@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -32,6 +33,8 @@ type Copy struct {
 // Plan is a statement compiled for one Schema, and good for all that agree with it on its definitions.
 // Goroutines may share it.
 type Plan struct {
+	// Serial tells plans apart without keeping them alive.
+	Serial uint64
 	Params []types.Type
 	// Columns are those of the result, or those that a COPY carries.
 	Columns     []Column
@@ -55,6 +58,8 @@ type Plan struct {
 	body   func(f *exec.Frame)
 	tag    Tag
 }
+
+var serials atomic.Uint64
 
 // Query is a statement and its plans. Goroutines may share it.
 type Query struct {
@@ -83,7 +88,21 @@ const maxViewpoints = 32
 // fitted is a plan, and a schema for which it is known to be good.
 type fitted struct {
 	schema *Schema
-	plan   *Plan
+	// A plan that is far larger than its statement is only in large, and lasts until the next collection.
+	// So whoever keeps a statement can tell from that how much memory it keeps.
+	usual *Plan
+	large weak.Pointer[Plan]
+}
+
+// A usual plan has at most leastPlan, and planFactor times the memory of its statement.
+const leastPlan, planFactor = 64 << 10, 8
+
+// plan may return nil.
+func (f *fitted) plan() *Plan {
+	if f.usual != nil {
+		return f.usual
+	}
+	return f.large.Value()
 }
 
 // NewQuery takes the declared types of the parameters. The zero Type, or too few, leaves them to be inferred.
@@ -101,7 +120,7 @@ func (s *Schema) Plan(q *Query) (*Plan, error) {
 	if p := s.ready(q); p != nil {
 		return p, nil
 	}
-	p := &Plan{schema: s, unit: plan.NewUnit(s.Schema)}
+	p := &Plan{Serial: serials.Add(1), schema: s, unit: plan.NewUnit(s.Schema)}
 	if err := fail.Try(func() { p.compile(q) }); err != nil {
 		return nil, err
 	}
@@ -121,14 +140,18 @@ func (s *Schema) ready(q *Query) *Plan {
 }
 
 func (q *Query) keep(s *Schema, p *Plan) {
+	f := &fitted{schema: s, usual: p}
+	if p.unit.Memory() > leastPlan+planFactor*q.Statement.Memory {
+		f.usual, f.large = nil, weak.Make(p)
+	}
 	if last := q.plans[0].Load(); last != nil && last.schema.Viewpoint != s.Viewpoint {
 		others := map[string]*fitted{}
 		if before := q.others.Load(); before != nil && len(*before) < maxViewpoints {
 			maps.Copy(others, *before)
 		}
-		others[s.Viewpoint] = &fitted{s, p}
+		others[s.Viewpoint] = f
 		q.others.Store(&others)
-	} else if last := q.plans[0].Swap(&fitted{s, p}); last != nil && last.schema != s {
+	} else if last := q.plans[0].Swap(f); last != nil && last.schema != s {
 		q.plans[1].Store(last)
 	}
 }
@@ -143,11 +166,11 @@ func (q *Query) other(schema *Schema) *fitted {
 func (q *Query) planned(schema *Schema) *Plan {
 	for i := range q.plans {
 		if f := q.plans[i].Load(); f != nil && f.schema.Schema == schema.Schema {
-			return f.plan
+			return f.plan()
 		}
 	}
 	if f := q.other(schema); f != nil && f.schema.Schema == schema.Schema {
-		return f.plan
+		return f.plan()
 	}
 	return nil
 }
@@ -155,21 +178,26 @@ func (q *Query) planned(schema *Schema) *Plan {
 // undisturbed returns a plan of another schema that has the same definitions in this one, or nil.
 func (q *Query) undisturbed(schema *Schema) *Plan {
 	for _, f := range [...]*fitted{q.plans[0].Load(), q.plans[1].Load(), q.other(schema)} {
-		if f != nil && f.suits(schema) {
-			return f.plan
+		if p := f.suited(schema); p != nil {
+			return p
 		}
 	}
 	return nil
 }
 
-func (f *fitted) suits(schema *Schema) bool {
-	switch {
-	case f.schema.Viewpoint != schema.Viewpoint:
-		return false
-	case f.schema.SameVersion(schema):
-		return true
+// suited returns the plan if it is good for a schema, and otherwise nil.
+func (f *fitted) suited(schema *Schema) *Plan {
+	if f == nil || f.schema.Viewpoint != schema.Viewpoint {
+		return nil
 	}
-	return f.plan.definitions != nil && f.schema.digests.Agree(schema.digests, f.plan.definitions)
+	p := f.plan()
+	switch {
+	case p == nil || f.schema.SameVersion(schema):
+		return p
+	case p.definitions != nil && f.schema.digests.Agree(schema.digests, p.definitions):
+		return p
+	}
+	return nil
 }
 
 func (p *Plan) compile(q *Query) {

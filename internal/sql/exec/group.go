@@ -46,6 +46,8 @@ type accumulator struct {
 	builtin.Accumulator
 	// waiting holds the inputs of an aggregate with DISTINCT or ORDER BY.
 	waiting *waiting
+	// largest is the size of the largest input, which an aggregate such as max may keep.
+	largest int
 }
 
 type waiting struct {
@@ -166,8 +168,13 @@ func (a *Aggregate) add(f *Frame, s *groups, state *accumulator) {
 	case a.Order != nil:
 		state.waiting.rows.add(f)
 	default:
-		for i := 0; a.Collects && i < len(args); i++ {
-			s.charge(f, args[i].Size())
+		for _, arg := range args {
+			if size := arg.Size(); a.Collects {
+				s.charge(f, size)
+			} else if size > max(state.largest, accumulatorBytes) {
+				s.charge(f, size-state.largest)
+				state.largest = size
+			}
 		}
 		fail.If(state.Add(f.Builtin, args))
 	}

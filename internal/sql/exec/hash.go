@@ -255,6 +255,6 @@ func Collect(layout *Layout, input Source, value int) Expr {
 		shared.Fill(f)
 		values := f.State[shared.state].(*buffer).values
 		shared.Forget(f)
-		return types.NewArray(values)
+		return f.Made(types.NewArray(values))
 	}
 }

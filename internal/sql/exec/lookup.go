@@ -30,7 +30,7 @@ func (f *Frame) Anticipate(l *Lookup) {
 // FetchAnticipated fetches the keys that have been noted, in one round trip.
 func (r *Run) FetchAnticipated() {
 	list := r.anticipated
-	if r.anticipated, r.anticipatedBytes = list[:0], r.anticipatedBytes[:0]; cap(r.anticipatedBytes) > memoryUnit {
+	if r.anticipated, r.anticipatedBytes = list[:0], r.anticipatedBytes[:0]; cap(r.anticipatedBytes) > keptBytes {
 		r.anticipated, r.anticipatedBytes = nil, nil
 	}
 	r.Prefetch(list)

@@ -9,9 +9,9 @@ package exec
 
 import (
 	"iter"
-	"sync/atomic"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/governor"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
@@ -27,14 +27,9 @@ const (
 	// can then nest about 1,500 deep, and no statement comes near Go's own limit, which is fatal.
 	maxStack    = 200_000
 	frameHeight = 100
-	// StatementMemory bounds what one statement keeps for sorts, hashes and buffered rows.
-	StatementMemory = 512 << 20
-	// NodeMemory bounds the same for all of a node's statements together.
-	NodeMemory = 4 << 30
 
-	// memoryUnit is what a statement may use unseen by the node, and what it takes at a time.
-	memoryUnit = 1 << 20
-
+	slotBytes             = 24
+	keptBytes             = 1 << 20
 	keptFrames, keptSlots = 16, 4096
 )
 
@@ -133,17 +128,15 @@ type Run struct {
 	Sink  Sink
 	// Input is the source of a COPY FROM.
 	Input func() ([]types.Value, error)
-	// Pool counts the bytes that the node's statements have reserved.
-	Pool *atomic.Int64
+	// Task makes a long statement give way to others. It is nil beside an adjudicator.
+	Task *governor.Task
 
 	frames []*Frame
 	depth  int
 	// unreported is the work that the Tx has yet to be told of.
-	unreported       int
-	memory, reserved int
-	// made and heapBefore belong to Made.
-	made, heapBefore int
-	lastRowTime      int64
+	unreported, sinceStackCheck int
+	memory                      usage
+	lastRowTime                 int64
 	// anticipated are keys to prefetch, which lie in anticipatedBytes.
 	anticipated      []keys.Key
 	anticipatedBytes []byte
@@ -212,6 +205,7 @@ type Frame struct {
 // Push returns a frame whose slots are all NULL.
 func (r *Run) Push(layout *Layout) *Frame {
 	r.Spend(layout.Slots + layout.States)
+	r.grow(layout.Slots*slotBytes + layout.Height)
 	stack := 0
 	if r.depth > 0 {
 		if stack = r.frames[r.depth-1].stack + frameHeight + layout.Height + layout.Slots/16; stack > maxStack {
@@ -246,60 +240,40 @@ func (r *Run) Pop() {
 type Mark struct{ depth, memory int }
 
 // Mark returns the present point.
-func (r *Run) Mark() Mark { return Mark{r.depth, r.memory} }
+func (r *Run) Mark() Mark { return Mark{r.depth, r.memory.charged} }
 
 // Unwind drops the frames and the memory that were taken since the mark.
 func (r *Run) Unwind(m Mark) {
 	for r.depth > m.depth {
 		r.Pop()
 	}
-	r.memory = m.memory
+	r.memory.charged = m.memory
 }
 
 // Finish ends a statement, however it went.
 func (r *Run) Finish() {
 	r.Unwind(Mark{})
-	r.Sink, r.Input, r.made, r.heapBefore = nil, nil, 0, 0
-	if r.reserved > 0 {
-		r.Pool.Add(-int64(r.reserved))
-		r.reserved = 0
-	}
+	r.memory.account.Close()
+	r.Sink, r.Input, r.memory = nil, nil, usage{account: r.memory.account}
 	// A Run is kept for long, and must not stay as large as its largest statement.
-	if cap(r.value)+cap(r.key) > memoryUnit {
-		r.value, r.key = nil, nil
+	if cap(r.value)+cap(r.key)+cap(r.oldKey)+cap(r.entry)+cap(r.oldEntry) > keptBytes {
+		r.value, r.key, r.oldKey, r.entry, r.oldEntry = nil, nil, nil, nil, nil
 	}
 	if len(r.frames) > keptFrames || len(r.frames) > 0 && cap(r.frames[0].Slots) > keptSlots {
 		r.frames = nil
 	}
 }
 
-// charge counts bytes against the budgets, or gives them back if negative.
-func (r *Run) charge(bytes int) {
-	if r.memory += bytes; r.memory <= r.reserved+memoryUnit {
-		return
-	}
-	if r.memory > StatementMemory {
-		fail.With(pgerr.LimitExceeded, "the statement needs more than its memory budget of %d MiB to sort, group or join; "+
-			"work on a range of keys at a time, or add an index", StatementMemory>>20)
-	}
-	more := r.memory - r.reserved
-	r.reserved += more
-	if r.Pool.Add(int64(more)) > NodeMemory {
-		fail.With(pgerr.LimitExceeded, "this node's statements together have used their memory budget of %d MiB; "+
-			"try again later, or at another node", NodeMemory>>20)
-	}
-}
-
 // Return adds a row to the result of a set-returning function.
 func (f *Frame) Return(row ...types.Value) {
-	for _, v := range row {
-		f.resultBytes += v.Size()
-	}
-	if f.resultBytes > StatementMemory {
-		fail.With(pgerr.LimitExceeded, "the function's result is larger than the memory budget of %d MiB", StatementMemory>>20)
-	}
+	size := types.NewArray(row).Size() - slotBytes
+	f.resultBytes += size
+	f.grow(size)
 	f.Result = append(f.Result, row...)
 }
+
+// ResultBytes returns the size of the rows that Return has been given.
+func (f *Frame) ResultBytes() int { return f.resultBytes }
 
 // Keeping runs work while this many bytes count against the budgets.
 func (r *Run) Keeping(bytes int, work func()) {

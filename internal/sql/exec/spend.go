@@ -1,7 +1,8 @@
 package exec
 
 import (
-	"runtime/metrics"
+	"strings"
+	"time"
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
@@ -10,21 +11,19 @@ import (
 	"tidewater/internal/txn"
 )
 
-// All work is counted, in about nanoseconds, so that a statement can be cancelled, and an adjudicator can give
-// a rerun back before it is stalled. What cannot be stopped, such as one call of a built-in function, is
-// paid for beforehand.
+// All work is counted, in about nanoseconds. So a statement can be cancelled, a long one gives way to others,
+// and an adjudicator can give a rerun back before it is stalled. What cannot be stopped, such as one call of
+// a built-in function, is paid for beforehand.
 const (
 	// maxWork bounds one call.
 	maxWork = 1 << 33
-	// reportEvery is how much work is done between calls of Tx.Step.
-	reportEvery         = 64 * builtin.TickWork
+	// reportEvery is how much work is done between calls of Tx.Step, and checkStackEvery between looks at the stack.
+	reportEvery, checkStackEvery = 64 * builtin.TickWork, 1 << 20
+
 	writeWork, scanWork = 256, 1024
 	smallValue          = 512
-
-	// heapCheck is how many bytes of values a statement makes between looks at the heap.
-	heapCheck = 128 << 20
-	// largeValue is the least size that counts towards heapCheck.
-	largeValue = 64 << 10
+	// A call of more than largeCall may need memory in proportion, up to a statement's.
+	largeCall, bytesPerWork = 1 << 20, 2
 )
 
 // Tick is called in every turn of a loop, and for every row that is made or visited.
@@ -44,38 +43,58 @@ func (r *Run) report() {
 	if work > maxWork {
 		fail.With(pgerr.LimitExceeded, "one call of a function could take %d steps, and the limit is %d; use smaller values", work, maxWork)
 	}
+	r.Passing(0)
+	fail.If(r.Task.Spend(time.Duration(work)))
 	r.Check(r.Tx.Step(work / int(txn.StepWork)))
+	if work > largeCall {
+		r.Passing(min(bytesPerWork*work, StatementMemory))
+	}
+	if r.sinceStackCheck += work; r.sinceStackCheck > checkStackEvery {
+		r.sinceStackCheck = 0
+		checkStack()
+	}
 }
 
 // Handle comes with decoding, comparing or keeping this many bytes. A row's own Tick pays for a small one.
 func (r *Run) Handle(bytes int) {
 	if bytes > smallValue {
+		r.grow(bytes)
 		r.Spend(bytes)
 	}
 }
 
-// Made follows a call, and returns its result.
-//
-// Values in slots and in half-evaluated expressions count against no budget, for nothing says when they
-// die, and a thousand large ones could end the process. So a statement that makes many is held to
-// answer for the growth of the live heap.
+// Made follows whatever makes a value that may be large, and returns that.
 func (r *Run) Made(v types.Value) types.Value {
-	size := v.Size()
-	r.Handle(size)
-	if size < largeValue {
-		return v
-	}
-	if r.made += size; r.made >= heapCheck {
-		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-		metrics.Read(live)
-		now := int(live[0].Value.Uint64())
-		r.made = 0
-		if r.heapBefore == 0 {
-			r.heapBefore = now + 1
-		}
-		if now-r.heapBefore > 2*StatementMemory {
-			fail.With(pgerr.LimitExceeded, "the statement holds more than %d MiB of large values at once", 2*StatementMemory>>20)
-		}
+	if size := v.Size(); size > smallValue {
+		RequireSize(size)
+		r.Handle(size)
 	}
 	return v
+}
+
+// Call calls a function that has an estimate of its Work. It clears args, which would keep their values alive.
+func (r *Run) Call(fn *builtin.Func, args []types.Value) types.Value {
+	work := r.Prepay(fn, args)
+	v := types.Null
+	if fn.Meter != nil {
+		v = fn.Meter(args, r.Spender)
+	}
+	if v.IsNull() {
+		v = fail.Must(fn.Call(r.Builtin, args))
+	}
+	clear(args)
+	// A short result may be part of a long argument, all of which it would keep unseen.
+	if v.Kind() == types.KindText && work > 4*smallValue && len(v.Text()) < work/4 {
+		v = types.NewText(strings.Clone(v.Text()))
+	}
+	return r.Made(v)
+}
+
+// Prepay comes before a call of a function that has an estimate of its Work, and returns that.
+func (r *Run) Prepay(fn *builtin.Func, args []types.Value) (work int) {
+	if work = fn.Work(args); work > types.MaxSize {
+		RequireSize(types.NewArray(args).Size())
+	}
+	r.Spend(work)
+	return work
 }

@@ -166,6 +166,7 @@ func (c *WindowCall) aggregate(f *Frame, p *partition, state *running, start, en
 		row := p.row(state.end)
 		for i := range args {
 			args[i] = row[c.Inputs[i]]
+			f.Handle(args[i].Size())
 		}
 		if row[c.Inputs[len(args)]].Bool() && !(c.Aggregate.Strict && hasNull(args)) {
 			fail.If(state.Add(f.Builtin, args))

@@ -30,7 +30,7 @@ func MemoryLimit(textBytes int) int { return treeMemory(treeLimit(textBytes), te
 
 // treeMemory estimates a decoded tree. What is long in a text is mostly strings, which do not grow.
 func treeMemory(encodedBytes, textBytes int) int {
-	return encodedBytes + textBytes + decodedPerByte*min(encodedBytes, maxTree)
+	return 2*textBytes + decodedPerByte*max(encodedBytes-textBytes, 0)
 }
 
 // parseTree returns the tree of a text, and about how much memory that takes.

@@ -233,13 +233,7 @@ func (u *Unit) caller(fn *builtin.Func, args []exec.Expr) exec.Expr {
 			if !ok {
 				return types.Null
 			}
-			f.Spend(fn.Work(values))
-			if fn.Meter != nil {
-				if v := fn.Meter(values, f.Spender); !v.IsNull() {
-					return v
-				}
-			}
-			return f.Made(fail.Must(fn.Call(f.Builtin, values)))
+			return f.Call(fn, values)
 		}
 	case fn.Strict && fn.Unary != nil && len(args) == 1:
 		a, call := args[0], fn.Unary
@@ -312,7 +306,7 @@ func (u *Unit) callRows(c *call) *query {
 				return true
 			}
 			if c.builtin.Work != nil {
-				f.Spend(c.builtin.Work(args))
+				f.Prepay(c.builtin, args)
 			}
 			if c.builtin.Meter != nil {
 				c.builtin.Meter(args, f.Spender)

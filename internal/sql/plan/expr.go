@@ -54,6 +54,8 @@ type expr struct {
 	size int
 	// debt counts those whose work eval does not pay for: see meter.go.
 	debt int
+	// depth counts the levels below, within its own query.
+	depth int
 	// fields is set on the text of a function's several results.
 	fields []Column
 	// syntax is set on conditions, for EXPLAIN.
@@ -95,9 +97,11 @@ func compose(op string, t types.Type, eval exec.Expr, args ...*expr) *expr {
 	for _, arg := range args {
 		e.mutable, e.volatile = e.mutable || arg.mutable, e.volatile || arg.volatile
 		e.size, e.debt = e.size+1+arg.size, e.debt+arg.debt
+		e.depth = max(e.depth, 1+arg.depth)
 	}
 	e.eval, e.debt = owe(eval, e.debt, len(args))
 	requireSimple(e.size)
+	requireShallow(e.depth)
 	return e
 }
 

@@ -1,23 +1,29 @@
 package plan
 
-import "tidewater/internal/sql/fail"
+import (
+	"tidewater/internal/governor"
+	"tidewater/internal/sql/fail"
+)
 
-// Neither compiling a statement nor evaluating one expression can be cancelled, and either may
-// happen beside an adjudicator. These limits keep both short, and the stack shallow, whatever the
-// statement: a few nested BETWEENs would otherwise double the work at each level.
+// Compiling a statement cannot be cancelled. These limits keep it short, and the stack shallow, whatever
+// the statement: nested recursive queries would otherwise double the work at each level.
 const (
 	// maxParams is the most that the protocol can bind, and maxWidth is PostgreSQL's limit on a list.
 	maxParams = 65535
 	maxWidth  = 1664
 	// maxJoin bounds the entries of one FROM clause, and so the work of ordering them.
 	maxJoin = 64
-	// maxNodes bounds a statement's expressions, and maxQueries its queries and tables.
-	maxNodes   = 4 << 20
+	// maxNodes bounds the expressions and slots of a statement or a function, maxDepth the height of one
+	// expression, and maxQueries a statement's queries and tables.
+	maxDepth   = 16 << 10
+	maxNodes   = 2 << 20
 	maxQueries = 10_000
 	// maxFolded bounds the work of a call that is made while compiling.
 	maxFolded = 4096
 	// queryHeight estimates the closures through which a row passes in one query or join.
 	queryHeight = 16
+	// nodeBytes estimates the memory of a node or a slot, and restEvery of them take a few milliseconds to compile.
+	nodeBytes, restEvery = 256, 8 << 10
 )
 
 func requireSimple(nodes int) {
@@ -36,12 +42,33 @@ func requireNarrow(entries int) {
 func (u *Unit) descend() {
 	u.nesting++
 	u.nodes++
-	requireSimple(u.nodes)
+	u.checkSize()
 	u.Height = max(u.Height, u.nesting+queryHeight*u.queries)
+}
+
+// Memory estimates the bytes of what has been compiled.
+func (u *Unit) Memory() int { return (u.nodes + u.Slots) * nodeBytes }
+
+// checkSize refuses a unit that is too large, and has a large one give way to others.
+func (u *Unit) checkSize() {
+	size := u.nodes + u.Slots
+	requireSimple(size)
+	if size >= u.restedAt+restEvery {
+		u.restedAt = size
+		u.pacer.Rest()
+		fail.If(governor.CheckHeap())
+	}
+}
+
+func requireShallow(depth int) {
+	if depth > maxDepth {
+		fail.With("54001", "an expression comes to more than %d levels of operations", maxDepth)
+	}
 }
 
 // countQuery counts a query or a table, given the lengths of its lists.
 func (u *Unit) countQuery(lists ...int) {
+	u.checkSize()
 	if u.queries++; u.queries > maxQueries {
 		fail.With("54001", "the statement is too complex: it has more than %d queries and tables", maxQueries)
 	}

@@ -294,10 +294,13 @@ func arrayOf(t types.Type, elems []*expr) *expr {
 	}
 	evals := evalsOf(elems)
 	return compose("array", t, func(f *exec.Frame) types.Value {
-		values := make([]types.Value, len(evals))
+		values, size := make([]types.Value, len(evals)), 0
 		for i, e := range evals {
 			values[i] = e(f)
+			size += values[i].Size()
+			exec.RequireSize(size)
 		}
+		f.Handle(size)
 		return types.NewArray(values)
 	}, elems...)
 }

@@ -112,6 +112,8 @@ func (u *Unit) compareRows(op string, left, right []*expr, location int32) *expr
 	if len(left) == 1 {
 		return u.binary(op, left[0], right[0], location)
 	}
+	u.nodes += 6 // as many as a field takes at most
+	u.checkSize()
 	first := func(op string) *expr { return u.binary(op, left[0], right[0], location) }
 	rest := u.compareRows(op, left[1:], right[1:], location)
 	switch op {

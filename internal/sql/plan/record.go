@@ -24,7 +24,7 @@ func rowObject(row []binding) *expr {
 		names = append(names, b.name)
 	}
 	return compose(fmt.Sprintf("to_jsonb %q", names), types.JSONB, func(f *exec.Frame) types.Value {
-		return types.ObjectOf(names, fieldTypes, values(f).Array(), f.Env.Zone())
+		return f.Made(types.ObjectOf(names, fieldTypes, values(f).Array(), f.Env.Zone()))
 	}, fields...).mark(builtin.Stable)
 }
 
@@ -32,16 +32,18 @@ func rowObject(row []binding) *expr {
 func recordText(fields []*expr) *expr {
 	quoter := strings.NewReplacer(`"`, `""`, `\`, `\\`)
 	return compose("record", types.Text, func(f *exec.Frame) types.Value {
-		shown := make([]string, len(fields))
+		shown, size := make([]string, len(fields)), 0
 		for i, field := range fields {
 			if v := field.eval(f); !v.IsNull() {
 				shown[i] = string(types.AppendText(nil, field.typ, v, f.Env.Zone()))
+				size += len(shown[i])
+				exec.RequireSize(size)
 				if shown[i] == "" || strings.ContainsAny(shown[i], "\"\\(), \t\n\r") {
 					shown[i] = `"` + quoter.Replace(shown[i]) + `"`
 				}
 			}
 		}
-		return types.NewText("(" + strings.Join(shown, ",") + ")")
+		return f.Made(types.NewText("(" + strings.Join(shown, ",") + ")"))
 	}, fields...)
 }
 
@@ -79,7 +81,7 @@ func (u *Unit) selectField(record *expr, name string) *expr {
 		}
 		f.Handle(v.Size())
 		if text, ok := fieldText(v.Text(), i); ok {
-			return fail.Must(types.ParseText(t, text, f.Env.Zone()))
+			return f.Made(fail.Must(types.ParseText(t, text, f.Env.Zone())))
 		}
 		return types.Null
 	}, record)

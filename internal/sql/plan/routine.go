@@ -157,20 +157,21 @@ func (u *Unit) routineRows(c *call, q *query) {
 			if callee.Stream != nil {
 				return streamRows(f, callee, row, next)
 			}
-			rows := callee.Result
+			rows, bytes := callee.Result, callee.ResultBytes()
 			copy(row, callee.Slots[len(def.Args):])
 			f.Pop()
 			if !def.Set {
 				return next(f)
 			}
-			for ; len(rows) > 0; rows = rows[width:] {
-				f.Tick()
-				copy(row, rows)
-				if !next(f) {
-					return false
+			more := true
+			f.Keeping(bytes, func() {
+				for ; more && len(rows) > 0; rows = rows[width:] {
+					f.Tick()
+					copy(row, rows)
+					more = next(f)
 				}
-			}
-			return true
+			})
+			return more
 		}
 	}
 }

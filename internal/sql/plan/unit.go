@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/governor"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
@@ -42,6 +43,9 @@ type Unit struct {
 	records map[int][]Column
 	// volatiles counts the volatile calls compiled so far.
 	volatiles int
+	// nodes counts all its expressions. restedAt is its size when pacer last rested.
+	nodes, restedAt int
+	pacer           governor.Pacer
 	statement
 }
 
@@ -66,7 +70,7 @@ type statement struct {
 	subplans []*node
 	guard    *guard
 	// These are kept within the limits of limits.go.
-	nesting, nodes, queries int
+	nesting, queries int
 }
 
 // Variable is a parameter or a function's variable.

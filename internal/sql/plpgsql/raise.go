@@ -153,8 +153,9 @@ func (c *compiler) format() exec.Expr {
 				text = types.AppendText(text, argTypes[i], v, f.Env.Zone())
 			}
 			text = append(text, pieces[i+1]...)
+			exec.RequireSize(len(text))
 		}
-		return types.NewText(string(text))
+		return f.Made(types.NewText(string(text)))
 	}
 }
 

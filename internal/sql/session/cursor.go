@@ -46,7 +46,7 @@ func (s *Session) declare(p *portal, node *pg.DeclareCursorStmt) error {
 	outer := p.prepared.statement
 	text := textAfter(outer.Text, "for")
 	s.scratch = appendKey(s.scratch[:0], outer.fixed.params, text)
-	st, err := single(s.engine.parse(s.scratch))
+	st, err := single(s.parse(s.scratch))
 	if err != nil {
 		return err
 	}

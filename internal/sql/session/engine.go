@@ -16,15 +16,12 @@ package session
 
 import (
 	"sync"
-	"sync/atomic"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/governor"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/parse"
 	"tidewater/internal/txn"
 )
-
-// maxBuffered bounds the input that all of a node's sessions together may hold.
-const maxBuffered = 2 << 30
 
 // Engine is what the sessions of a node share.
 type Engine struct {
@@ -35,7 +32,7 @@ type Engine struct {
 	bareRunners sync.Pool
 	// Reruns have statements of their own, so that they never wait for a session.
 	statements, rerunStatements statementCache
-	buffered                    atomic.Int64
+	buffered, kept              *governor.Budget
 	janitor                     janitor
 }
 
@@ -43,6 +40,8 @@ type Engine struct {
 func NewEngine() *Engine {
 	e := &Engine{sql: engine.New(), bare: engine.New()}
 	e.NameNode("")
+	e.buffered = governor.NewBudget(maxBuffered, "unfinished requests")
+	e.kept = governor.NewBudget(maxKeptByAll, "prepared statements, portals and savepoints")
 	e.runners.New = func() any { return newRunner(e.sql) }
 	e.bareRunners.New = func() any { return newRunner(e.bare) }
 	return e
@@ -61,33 +60,24 @@ func (e *Engine) NewRerun() txn.Rerun {
 		}
 		// What follows a schema change is planned for a catalog that only this attempt has.
 		r.x.CompiledOnly = !p.alters
+		defer r.x.Finish()
 		return r.attempt(tx, p, buf)
 	}
 }
 
-// treeFactor is about how much larger than its text a query is while it is being parsed.
-const treeFactor = 32
-
 // parse returns the statements of the query that key names.
-func (e *Engine) parse(key []byte) ([]*statement, error) {
+func (s *Session) parse(key []byte) ([]*statement, error) {
+	e := s.engine
 	if len(key) > maxCachedText {
-		size := min(treeFactor*len(key), maxBuffered/2)
-		if err := e.Reserve(size); err != nil {
+		s.task.Pause()
+		parsing := e.Buffer()
+		if err := parsing.Set(s.User(), min(treeFactor*len(key), parse.MemoryLimit(len(key)))); err != nil {
 			return nil, err
 		}
-		defer e.Release(size)
+		defer parsing.Close()
 	}
 	return e.statements.get(key, e.admit)
 }
 
-// Reserve claims memory for a client's input, so that many large requests cannot exhaust the node.
-func (e *Engine) Reserve(bytes int) error {
-	if e.buffered.Add(int64(bytes)) > maxBuffered {
-		e.Release(bytes)
-		return pgerr.New(pgerr.Overloaded, "this node already holds %d MiB of unfinished requests; retry after a pause", maxBuffered>>20)
-	}
-	return nil
-}
-
-// Release returns what Reserve claimed.
-func (e *Engine) Release(bytes int) { e.buffered.Add(-int64(bytes)) }
+// treeFactor is about how much larger than its text a query is while it is being parsed.
+const treeFactor = 128

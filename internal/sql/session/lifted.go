@@ -41,17 +41,18 @@ type piece struct {
 func (s *Session) split(text []byte) ([]piece, error) {
 	if size := liftFactor * len(text); len(text) <= maxLifted {
 		if len(text) > maxCachedText {
-			if err := s.engine.Reserve(size); err != nil {
+			lifting := s.engine.Buffer()
+			if err := lifting.Set(s.User(), size); err != nil {
 				return nil, err
 			}
-			defer s.engine.Release(size)
+			defer lifting.Close()
 		}
 		if pieces := s.lift(string(text)); pieces != nil {
 			return pieces, nil
 		}
 	}
 	s.scratch = appendKey(s.scratch[:0], nil, text)
-	list, err := s.engine.parse(s.scratch)
+	list, err := s.parse(s.scratch)
 	pieces := make([]piece, len(list))
 	for i, st := range list {
 		pieces[i].statement = st
@@ -64,7 +65,7 @@ func (s *Session) lift(query string) (pieces []piece) {
 	l := lifters.Get().(*parse.Lifter)
 	defer lifters.Put(l)
 	defer l.Reset("")
-	counted, offset := 0, 0
+	counted, offset, memory := 0, 0, 0
 	for l.Reset(query); l.Next(); {
 		counted, offset = l.Start, offset+utf8.RuneCountInString(query[counted:l.Start])
 		p := piece{statement: s.template(l), offset: int32(offset)}
@@ -75,6 +76,10 @@ func (s *Session) lift(query string) (pieces []piece) {
 			if p.statement, err = s.parseWritten(l.Statement); err != nil {
 				return nil
 			}
+		}
+		// Each piece may have a tree out of all proportion, which the limits on the whole would not allow.
+		if memory += p.statement.unshared(); memory > parse.MemoryLimit(len(query)) {
+			return nil
 		}
 		pieces = append(pieces, p)
 	}
@@ -93,7 +98,7 @@ func (s *Session) template(l *parse.Lifter) *statement {
 	if s.scratch = append(append(key, templateMark...), l.Template...); len(l.Literals) == 0 || len(s.scratch) > maxCachedText {
 		return nil
 	}
-	if st, err := single(s.engine.parse(s.scratch)); err == nil && st.fixed == nil && !st.mayBeLocal {
+	if st, err := single(s.parse(s.scratch)); err == nil && st.fixed == nil && !st.mayBeLocal {
 		return st
 	}
 	return nil
@@ -101,7 +106,7 @@ func (s *Session) template(l *parse.Lifter) *statement {
 
 func (s *Session) parseWritten(text string) (*statement, error) {
 	s.scratch = appendKey(s.scratch[:0], nil, text)
-	return single(s.engine.parse(s.scratch))
+	return single(s.parse(s.scratch))
 }
 
 func literalArguments(l *parse.Lifter) arguments {

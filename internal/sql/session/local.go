@@ -56,7 +56,7 @@ func namesOnlyLocalFunctions(text string) (found bool) {
 // runLocal answers a query that admit has recognised.
 func (s *Session) runLocal(p *portal, limit int) {
 	r := s.engine.bareRunners.Get().(*runner)
-	r.session = s
+	r.serve(s)
 	local := program{now: int64(s.db.Now()), ops: []op{s.newOp(opExecute, p.prepared.statement)}}
 	local.ops[0].args, local.ops[0].argsBy = p.args, p.argsBy
 	err := r.begin(noDatabase{s.ctx}, &local, r.own[:0])

@@ -67,7 +67,7 @@ func (s *Session) Parse(name, text []byte, paramOIDs []uint32) {
 		key = binary.AppendUvarint(key, uint64(oid))
 	}
 	s.scratch = append(key, text...)
-	st, err := single(s.engine.parse(s.scratch))
+	st, err := single(s.parse(s.scratch))
 	if err != nil {
 		s.Fail(err)
 	} else if s.allows(st) && s.prepare(string(name), st) {
@@ -106,7 +106,7 @@ func (s *Session) Bind(portalName, statementName []byte, params []Param, results
 		}
 		p.args = append(binary.AppendUvarint(p.args, header), param.Data...)
 	}
-	if len(portalName) == 0 || s.portalsFit() {
+	if len(portalName) == 0 && s.kept.Covers(len(p.args)) || s.portalsFit() {
 		s.signal(BindComplete)
 	}
 }

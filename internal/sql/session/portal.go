@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"iter"
 	"strconv"
@@ -70,12 +71,8 @@ func (s *Session) newPortal(name []byte, prepared *prepared) *portal {
 
 // portalsFit checks the limits after a named portal has been added.
 func (s *Session) portalsFit() bool {
-	size := 0
-	for _, p := range s.portals {
-		size += len(p.args) + len(p.rest)
-	}
-	if len(s.portals) > maxPortals || size > maxPortalBytes {
-		s.Fail(pgerr.New(pgerr.LimitExceeded, "a transaction may have %d portals, of %d MiB in all; close some", maxPortals, maxPortalBytes>>20))
+	if err := s.checkKept(); err != nil {
+		s.Fail(err)
 	}
 	return !s.skipping
 }
@@ -136,7 +133,7 @@ func (s *Session) suspend(o op) {
 			}
 			return nil
 		}
-		err := r.begin(tx, alone, r.own[:0])
+		err := cmp.Or(r.begin(tx, alone, r.own[:0]), s.checkKept())
 		if err == nil {
 			err = r.run(&alone.ops[0])
 		}
@@ -161,6 +158,7 @@ func (s *Session) fetch(to *reply) {
 	for to.limit == 0 || rows < to.limit || !p.prepared.results().returnsRows {
 		if len(p.rest) == 0 && p.more != nil {
 			p.rest, _ = p.more()
+			s.task.Pause()
 		}
 		if len(p.rest) == 0 {
 			s.failAt(to, pgerr.New("55000", "the portal cannot be run, because its statement has ended"))

@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/governor"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
@@ -15,6 +16,7 @@ import (
 const (
 	maxPreparedBytes = 128 << 20
 	preparedCharge   = 4 << 10
+	maxStatementName = 1 << 10
 )
 
 // prepared is a statement as one session knows it.
@@ -31,6 +33,8 @@ type prepared struct {
 	// target is what an EXECUTE statement runs, or the query of a FETCH's cursor.
 	target *prepared
 	size   int
+	// retained is the statement as it was prepared, unless that is unnamed and small.
+	retained *statement
 	// offset is how many characters of a simple query come before the statement's Source.
 	offset int32
 }
@@ -42,14 +46,19 @@ type undo struct {
 }
 
 func (s *Session) newPrepared(st *statement) *prepared {
-	p := &prepared{statement: st, shape: st.fixed, pinned: st.fixed != nil, size: len(st.Text) + preparedCharge}
+	p := &prepared{statement: st, shape: st.fixed, pinned: st.fixed != nil, size: st.unshared() + preparedCharge}
 	if execute := st.Node.GetExecuteStmt(); execute != nil {
-		p.target = s.prepared[execute.Name]
+		// One that names another EXECUTE is refused when it is run. It must not keep a chain of them alive.
+		if target := s.prepared[execute.Name]; target != nil && !target.executes() {
+			p.target = target
+		}
 	} else if fetch := st.Node.GetFetchStmt(); fetch != nil && !fetch.Ismove && s.portals[fetch.Portalname] != nil {
 		p.target = s.portals[fetch.Portalname].prepared
 	}
 	return p
 }
+
+func (p *prepared) executes() bool { return p.statement.Node.GetExecuteStmt() != nil }
 
 // results returns the shape whose columns the statement returns.
 func (p *prepared) results() *shape {
@@ -61,10 +70,21 @@ func (p *prepared) results() *shape {
 
 func (s *Session) prepare(name string, st *statement) bool {
 	p := s.newPrepared(st)
+	if len(name) > maxStatementName {
+		s.Fail(pgerr.New(pgerr.LimitExceeded, "the name of a prepared statement may have %d bytes", maxStatementName))
+		return false
+	}
+	var unpaid error
+	if name != "" || p.size > governor.Free {
+		unpaid, p.retained = s.retain(st), st
+		defer s.letGo(st)
+	}
 	switch {
+	case unpaid != nil && s.preparedBytes+p.size > governor.Free:
+		s.Fail(unpaid)
 	case s.prepared[name] != nil:
 		s.Fail(pgerr.New("42P05", "prepared statement %q already exists", name))
-	case s.preparedBytes+p.size > maxPreparedBytes:
+	case name != "" && s.preparedBytes+p.size > maxPreparedBytes:
 		s.Fail(pgerr.New(pgerr.LimitExceeded, "the connection has %d prepared statements, which is its limit of %d MiB; close some", len(s.prepared), maxPreparedBytes>>20))
 	default:
 		s.describeLater(p)
@@ -87,7 +107,7 @@ func (s *Session) describeLater(p *prepared) {
 		o.expect = guess.hash
 	}
 	p.describedBy = len(s.program.ops) + 1
-	s.postpone(o, reply{kind: replyShape, prepared: p, guess: guess}, len(p.statement.Text))
+	s.postpone(o, reply{kind: replyShape, prepared: p, guess: guess}, p.statement.unshared())
 }
 
 // pin fixes the types that were inferred for the parameters, as PostgreSQL does. The client encodes
@@ -95,7 +115,7 @@ func (s *Session) describeLater(p *prepared) {
 func (s *Session) pin(p *prepared) error {
 	if len(p.shape.params) > 0 {
 		s.scratch = appendKey(s.scratch[:0], p.shape.params, p.statement.Source)
-		st, err := single(s.engine.parse(s.scratch))
+		st, err := single(s.parse(s.scratch))
 		if err != nil {
 			return err
 		}
@@ -110,7 +130,9 @@ func (s *Session) findPrepared(name []byte) *prepared {
 	if p == nil {
 		s.Fail(errNoStatement(string(name)))
 	} else if p.tentative && s.block != failedBlock && !s.expired {
+		retained := p.retained
 		p = s.newPrepared(p.statement)
+		p.retained = retained
 		s.describeLater(p)
 		s.setPrepared(string(name), p)
 		if s.skipping {
@@ -135,14 +157,23 @@ func (s *Session) setPrepared(name string, p *prepared) {
 	}
 	if len(s.replies) > 0 {
 		s.undo = append(s.undo, undo{name, previous})
+		if previous != nil {
+			s.held += previous.statement.unshared() // The next reply checks that.
+		}
 	}
 	s.replacePrepared(name, p)
 }
 
 func (s *Session) replacePrepared(name string, p *prepared) {
+	if p != nil && p.retained != nil {
+		_ = s.retain(p.retained) // prepare has judged that.
+	}
 	if previous := s.prepared[name]; previous != nil {
 		s.preparedBytes -= previous.size
 		delete(s.prepared, name)
+		if previous.retained != nil {
+			s.letGo(previous.retained)
+		}
 	}
 	if p != nil {
 		s.preparedBytes += p.size
@@ -182,7 +213,7 @@ func (s *Session) prepareCommand(text string, node *pg.PrepareStmt) error {
 		declared[i] = t
 	}
 	s.scratch = appendKey(s.scratch[:0], declared, textAfter(text, "as"))
-	st, err := single(s.engine.parse(s.scratch))
+	st, err := single(s.parse(s.scratch))
 	if err == nil {
 		s.prepare(node.Name, st)
 	}
@@ -201,6 +232,9 @@ func (s *Session) executeCommand(p *portal, node *pg.ExecuteStmt) (err error) {
 	if target == nil {
 		return errNoStatement(node.Name)
 	}
+	if target.executes() {
+		return pgerr.New(pgerr.NotSupported, "EXECUTE of a statement that is itself an EXECUTE is not supported")
+	}
 	if !target.answersLike(described) {
 		return errChangedShape
 	}
@@ -211,7 +245,7 @@ func (s *Session) executeCommand(p *portal, node *pg.ExecuteStmt) (err error) {
 	}
 	s.scratch = appendKey(s.scratch[:0], nil, list)
 	p.prepared = target
-	p.argsBy, err = single(s.engine.parse(s.scratch))
+	p.argsBy, err = single(s.parse(s.scratch))
 	return err
 }
 

@@ -13,8 +13,6 @@ const (
 	maxHeld = 512 << 20
 	// replyCharge is about the memory of a reply that waits, with its op and portal.
 	replyCharge = 400
-	// reserveStep is how much of the node's memory a session claims at a time. The first is free.
-	reserveStep = 64 << 10
 )
 
 type replyKind uint8
@@ -111,12 +109,10 @@ func (s *Session) hold(size int) {
 	s.held += size
 	if s.held > maxHeld {
 		s.giveUp(pgerr.New(pgerr.LimitExceeded, "the request has grown past the limit of %d MiB; split it into several transactions", maxHeld>>20))
-	} else if need := s.held - s.reserved; need > reserveStep {
-		if err := s.engine.Reserve(need); err != nil {
+	} else if !s.buffered.Covers(s.held) {
+		if err := s.buffered.Set(s.User(), s.held); err != nil {
 			s.giveUp(err)
-			return
 		}
-		s.reserved += need
 	}
 }
 
@@ -124,10 +120,7 @@ func (s *Session) hold(size int) {
 func (s *Session) forgetPending() {
 	s.program.ops, s.replies, s.undo = emptied(s.program.ops), emptied(s.replies), emptied(s.undo)
 	s.executes, s.sent, s.held, s.spilled = 0, 0, 0, false
-	if s.reserved > 0 {
-		s.engine.Release(s.reserved)
-		s.reserved = 0
-	}
+	s.buffered.Close()
 }
 
 // emptied returns a slice for reuse, unless it has grown too large to keep in an idle session.
@@ -141,6 +134,7 @@ func emptied[T any](list []T) []T {
 
 // deliver sends the waiting replies, for as far as there are records to fill them.
 func (s *Session) deliver(records []byte) {
+	s.task.Pause() // The client may be slow.
 	if s.replay != nil {
 		s.replay.shown.Write(records)
 	}
@@ -178,7 +172,15 @@ func (s *Session) setAside(r *reply, kind recordKind, record []byte) {
 	case kind == recordCursor:
 		s.fetch(r)
 	default:
+		grows := len(p.rest)+len(record) > cap(p.rest)
 		p.rest = append(p.rest, record...)
+		// An answer that is whole may have been committed, and must not be followed by an error.
+		if s.spilled && (grows || kind.ends()) {
+			if err := s.checkKept(); err != nil {
+				s.failAt(r, err)
+				return
+			}
+		}
 		if kind.ends() {
 			s.firstFetch(r)
 		}

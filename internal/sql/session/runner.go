@@ -1,8 +1,10 @@
 package session
 
 import (
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"slices"
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
@@ -17,6 +19,8 @@ import (
 const (
 	// maxAnswer bounds the results that are held back until their transaction is decided.
 	maxAnswer = 64 << 20
+	// maxRow bounds one row of a result. It has room for any row of tidewater.changes, as JSON.
+	largeRow, maxRow = 128 << 10, 640 << 20
 	// spillAt is how much of a streamed result is made at a time.
 	spillAt = 32 << 10
 
@@ -275,7 +279,7 @@ func (r *runner) bind(plan *engine.Plan) (err error) {
 	if len(r.op.args) == 0 && len(plan.Params) > 0 {
 		return pgerr.New("42P02", "there is no parameter $%d", len(plan.Params))
 	}
-	for len(in.data) > 0 {
+	for size := 0; len(in.data) > 0; {
 		v := types.Null
 		if header := in.uvarint(); header != 0 {
 			data := in.take(header>>1 - 1)
@@ -284,6 +288,9 @@ func (r *runner) bind(plan *engine.Plan) (err error) {
 			}
 		}
 		r.params = append(r.params, v)
+		if size += v.Size(); size > types.MaxSize {
+			return types.ErrTooLarge
+		}
 	}
 	if len(r.params) != len(plan.Params) {
 		return pgerr.New(protocolViolation, "bind message supplies %d parameters, but the prepared statement requires %d", len(r.params), len(plan.Params))
@@ -342,7 +349,11 @@ func (r *runner) Row(values []types.Value) error {
 	for _, v := range values {
 		size += v.Size()
 	}
-	r.x.Spend(valueWork*len(values) + resultWork*size)
+	if size > largeRow {
+		r.makeRoom(values, size)
+	} else {
+		r.x.Spend(valueWork*len(values) + resultWork*size)
+	}
 	if r.copy != nil {
 		out, start := openRecord(r.out, recordCopyData)
 		r.out = closeSized(r.copy.AppendRow(out, values, r.Zone()), start, 0)
@@ -366,12 +377,41 @@ func (r *runner) Row(values []types.Value) error {
 	return r.drain()
 }
 
+// makeRoom claims the memory for a large row before any of it is made, since a row may name one large value
+// many times.
+func (r *runner) makeRoom(values []types.Value, size int) {
+	length := size // which spares going through all of a row that is far too large
+	if size <= maxRow {
+		r.x.Spend(resultWork * size)
+		length = binary.MaxVarintLen64
+		for _, v := range values {
+			length += binary.MaxVarintLen32 + v.MaxTextLen()
+		}
+	}
+	if length > maxRow {
+		fail.With(pgerr.LimitExceeded, "a row of the result could take %d MiB, and the limit is %d; select fewer or shorter columns", length>>20, maxRow>>20)
+	}
+	if r.spill == nil && size > 4*maxAnswer {
+		fail.Raise(errAnswerTooLarge)
+	}
+	// COPY makes each value aside, and may double it by quoting.
+	if r.copy != nil {
+		r.x.Passing(3 * length)
+	} else {
+		r.x.Passing(length)
+	}
+	r.out = slices.Grow(r.out, length)
+}
+
 // drain keeps the records that the runner holds within bounds.
 func (r *runner) drain() error {
 	switch {
 	case r.spill != nil && len(r.out) >= r.guesses.from+spillAt && !r.guesses.made:
 		records := r.out
 		r.out, r.guesses.from, r.guesses.allowed = r.out[:0], 0, false
+		if cap(records) > 2*largeRow {
+			r.out = nil
+		}
 		return r.spill(records)
 	case len(r.out) > maxAnswer:
 		return errAnswerTooLarge

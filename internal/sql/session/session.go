@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/governor"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/types"
@@ -85,8 +86,11 @@ type Session struct {
 	replies  []reply
 	sent     int
 	undo     []undo
-	// held estimates the memory of what is waiting, of which reserved has been claimed from the node.
-	held, reserved int
+	// held estimates the memory of what is waiting, which is counted in buffered. kept is for checkKept.
+	held           int
+	buffered, kept governor.Account
+	// task is the work of the present request.
+	task governor.Task
 
 	// open is the interactive transaction, once it has a snapshot.
 	open     txn.Open
@@ -143,7 +147,7 @@ func (e *Engine) NewSession(opts Options) (*Session, error) {
 	}
 	s := &Session{
 		engine: e, db: opts.Database, txn: opts.Database.NewSession(), out: opts.Output, status: opts.Status,
-		defaults: defaults, prepared: map[string]*prepared{},
+		defaults: defaults, prepared: map[string]*prepared{}, buffered: e.Buffer(), kept: e.kept.Account(),
 	}
 	if !opts.Login.Monitor {
 		s.status = nil
@@ -156,12 +160,22 @@ func (e *Engine) NewSession(opts Options) (*Session, error) {
 
 // Close rolls back whatever has not been committed.
 func (s *Session) Close() {
+	defer s.giveBack()
 	s.stopTimer()
 	s.copying = nil
 	s.forgetPending()
 	s.endTransaction(false)
 	s.txn.Close()
 	s.discardTemporary()
+}
+
+// giveBack frees all that the session has of the node's.
+func (s *Session) giveBack() {
+	s.task.End()
+	s.kept.Close()
+	for name := range s.prepared {
+		s.replacePrepared(name, nil)
+	}
 }
 
 // Busy reports whether a request has begun, and not ended.
@@ -194,7 +208,7 @@ func (s *Session) renewContext() {
 		return
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	s.timer = nil
+	s.ctx, s.timer = s.task.Attach(s.ctx), nil
 }
 
 // enter begins the handling of a message, and reports whether it is to be carried out.
@@ -220,6 +234,10 @@ func (s *Session) ready() {
 	}
 	s.busy, s.skipping, s.simple, s.several, s.rest = false, false, false, false, nil
 	s.scratch, s.replay = reuse(s.scratch), nil
+	s.task.End()
+	if s.kept.Counted() {
+		_ = s.checkKept() // What has passed a limit has been refused already.
+	}
 	s.out.Ready("ITE"[s.block])
 }
 
@@ -267,7 +285,7 @@ func (s *Session) Deadline() time.Time {
 	if s.open != nil {
 		return s.openedAt.Add(txn.MaxAge + txn.AgeGrace)
 	}
-	if s.reserved > 0 {
+	if s.buffered.Counted() {
 		return time.Now().Add(txn.MaxAge + txn.AgeGrace)
 	}
 	return time.Time{}

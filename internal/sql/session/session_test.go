@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/governor"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
@@ -28,15 +29,20 @@ func (o *transcript) Ready(status byte)                       { o.words = append
 func (o *transcript) ParameterStatus(string, string)          {}
 func (o *transcript) RowDescription([]engine.Column, Formats) {}
 func (o *transcript) Notice(string, *pgerr.Error)             {}
+func (o *transcript) Signal(Signal)                           {}
 func (o *transcript) DataRow(Row)                             {}
 func (o *transcript) CopyResponse(bool, bool, int)            {}
 
 func (o *transcript) expect(t *testing.T, want string) {
 	t.Helper()
-	if got := strings.Join(o.words, ", "); got != want {
+	if got := o.take(); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
-	o.words = nil
+}
+
+func (o *transcript) take() string {
+	defer func() { o.words = nil }()
+	return strings.Join(o.words, ", ")
 }
 
 func start(t *testing.T, db txn.Database) (*Session, *transcript) {
@@ -71,11 +77,9 @@ func TestAbandonedTransactionIsRolledBack(t *testing.T) {
 
 func TestFullNodeRefusesLargeRequests(t *testing.T) {
 	s, out := start(t, txntest.New(txntest.Options{}))
-	if err := s.engine.Reserve(maxBuffered); err != nil {
-		t.Fatal(err)
-	}
+	exhaust(s, s.engine.buffered)
 	s.Query([]byte("COPY t FROM STDIN"))
-	s.CopyData(make([]byte, 2*reserveStep))
+	s.CopyData(make([]byte, 2*governor.Free))
 	out.expect(t, "53000, I")
 	s.Query([]byte("SELECT '" + strings.Repeat("x", 2*maxCachedText) + "'"))
 	out.expect(t, "53000, I")

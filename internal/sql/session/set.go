@@ -171,7 +171,10 @@ func (s *Session) assign(name, value string, local bool) error {
 		s.ifCommit = kept
 	}
 	s.settings = changed
-	return nil
+	if len(s.replies) > 0 {
+		s.held += changed.size // The next reply keeps them, and checks that.
+	}
+	return s.checkKept()
 }
 
 func (s *Session) setIsolation(level txn.Isolation) error {

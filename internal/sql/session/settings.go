@@ -18,12 +18,15 @@ const (
 	// The limits on the settings that an application invents, such as app.user.
 	maxSettings     = 256
 	maxSettingBytes = 64 << 10
+	settingCharge   = 64
 )
 
 // settings are a session's run-time parameters. They never change: SET makes new ones.
 type settings struct {
 	// values holds the text of those that have been set, by their names in lower case.
 	values map[string]string
+	// size estimates their memory.
+	size int
 
 	identity                      *identity
 	isolation                     txn.Isolation
@@ -83,7 +86,11 @@ func (in *settings) with(name, value string) (*settings, error) {
 		return nil, errBadSetting(name, value, err)
 	}
 	changed.values = maps.Clone(in.values)
-	changed.values[name] = shown
+	changed.values[strings.Clone(name)] = strings.Clone(shown)
+	changed.size = 0
+	for name, value := range changed.values {
+		changed.size += settingCharge + len(name) + len(value)
+	}
 	if len(changed.values) > maxSettings || len(name)+len(value) > maxSettingBytes {
 		return nil, pgerr.New(pgerr.LimitExceeded, "a connection may have %d settings, of %d bytes each", maxSettings, maxSettingBytes)
 	}

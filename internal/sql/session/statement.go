@@ -36,6 +36,8 @@ type statement struct {
 	latest atomic.Pointer[shape]
 	// random is set once the statement has been seen to draw a random number.
 	random atomic.Bool
+
+	retention retention
 }
 
 func newStatement(parsed *parse.Statement, declared []types.Type, offset int32) *statement {
@@ -89,7 +91,8 @@ func (st *statement) alters() bool {
 
 // shape is what a client can learn about a statement without running it.
 type shape struct {
-	plan        *engine.Plan
+	// plan is the Serial of the plan that it was made from.
+	plan        uint64
 	params      []types.Type
 	columns     []engine.Column
 	returnsRows bool
@@ -98,10 +101,10 @@ type shape struct {
 }
 
 func (st *statement) shapeOf(plan *engine.Plan) *shape {
-	if sh := st.latest.Load(); sh != nil && sh.plan == plan {
+	if sh := st.latest.Load(); sh != nil && sh.plan == plan.Serial {
 		return sh
 	}
-	sh := &shape{plan: plan, params: plan.Params, columns: plan.Columns, returnsRows: plan.ReturnsRows && plan.Copy == nil}
+	sh := &shape{plan: plan.Serial, params: plan.Params, columns: plan.Columns, returnsRows: plan.ReturnsRows && plan.Copy == nil}
 	if plan.Copy != nil && !plan.Copy.In {
 		sh.columns = nil // Each execution tells the client anew how many there are.
 	}
@@ -161,20 +164,20 @@ func appendKey[S string | []byte](dst []byte, declared []types.Type, text S) []b
 	return append(appendTypes(dst, declared), text...)
 }
 
-// The limits on each generation of a statementCache. A plan is some tens of times its text.
+// The limits on each generation of a statementCache. A plan is a few times its tree.
 const (
-	maxCachedText  = 16 << 10
-	generationText = 256 << 10
-	generationSize = 1024
+	maxCachedText    = 16 << 10
+	generationMemory = 16 << 20
+	generationSize   = 1024
 )
 
 // statementCache remembers parsed queries. It has two generations: a hit moves to the young one, and
 // when that is full the old one is dropped. So queries that come only once pass
 // through without displacing those in constant use.
 type statementCache struct {
-	mu         sync.Mutex
-	young, old map[string][]*statement
-	youngText  int
+	mu          sync.Mutex
+	young, old  map[string][]*statement
+	youngMemory int
 }
 
 // get returns the statements of the query that key names. admit, if set, sees those that are new.
@@ -239,9 +242,11 @@ func (c *statementCache) lookup(key []byte) ([]*statement, bool) {
 }
 
 func (c *statementCache) add(key []byte, list []*statement) {
-	if c.young == nil || len(c.young) >= generationSize || c.youngText >= generationText {
-		c.young, c.old, c.youngText = map[string][]*statement{}, c.young, 0
+	if c.young == nil || len(c.young) >= generationSize || c.youngMemory >= generationMemory {
+		c.young, c.old, c.youngMemory = map[string][]*statement{}, c.young, 0
 	}
 	c.young[string(key)] = list
-	c.youngText += len(key)
+	for _, st := range list {
+		c.youngMemory += len(key)/len(list) + st.Memory
+	}
 }

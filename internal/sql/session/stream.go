@@ -12,8 +12,13 @@ import (
 
 func (s *Session) takeRunner() *runner {
 	r := s.engine.runners.Get().(*runner)
-	r.session = s
+	r.serve(s)
 	return r
+}
+
+func (r *runner) serve(s *Session) {
+	r.session = s
+	r.x.Govern(&s.task)
 }
 
 // release returns a runner to its pool, with its buffer if that was in use and is of a usual size.
@@ -21,6 +26,8 @@ func (r *runner) release(pool *sync.Pool) {
 	if r.out != nil && cap(r.out) <= 4*spillAt {
 		r.own = r.out
 	}
+	r.x.Govern(nil)
+	r.x.Finish()
 	r.session, r.tx, r.program, r.op, r.out, r.spill = nil, nil, nil, nil, nil, nil
 	clear(r.params)
 	pool.Put(r)

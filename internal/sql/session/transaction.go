@@ -44,6 +44,15 @@ type savepoint struct {
 	outer              *savepoint
 	readOnly           bool
 	settings, ifCommit *settings
+	// bytes is the memory of this savepoint and the outer ones.
+	bytes int
+}
+
+func (sp *savepoint) size() int {
+	if sp == nil {
+		return 0
+	}
+	return sp.bytes
 }
 
 func (sp *savepoint) depth() int {
@@ -230,10 +239,18 @@ func (s *Session) savepoint(name string) error {
 	switch {
 	case s.block == noBlock:
 		return pgerr.New(noActiveTransaction, "SAVEPOINT can only be used in transaction blocks")
-	case index >= maxSavepoints:
-		return pgerr.New(pgerr.LimitExceeded, "a transaction may have %d savepoints at a time; release some", maxSavepoints)
+	case index >= maxSavepoints || s.savepoints.size() > maxSavepointBytes:
+		return pgerr.New(pgerr.LimitExceeded, "a transaction may have %d savepoints at a time, of %d MiB with their settings; release some",
+			maxSavepoints, maxSavepointBytes>>20)
 	}
-	s.savepoints = &savepoint{name: name, index: index, outer: s.savepoints, readOnly: s.readOnly, settings: s.settings, ifCommit: s.ifCommit}
+	if err := s.checkKept(); err != nil {
+		return err
+	}
+	bytes := s.savepoints.size() + savepointCharge
+	if s.savepoints != nil && s.savepoints.settings != s.settings {
+		bytes += s.settings.size
+	}
+	s.savepoints = &savepoint{name: name, index: index, outer: s.savepoints, readOnly: s.readOnly, settings: s.settings, ifCommit: s.ifCommit, bytes: bytes}
 	if s.open != nil && len(s.program.ops) == 0 {
 		s.marks = append(s.marks[:index], s.open.Savepoint())
 		s.recordSavepointOp(opSavepoint, index)

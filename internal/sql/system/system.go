@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
 )
 
 // Functions returns the functions.
@@ -85,12 +86,11 @@ func currentSetting(f *exec.Frame) types.Value {
 
 // sleep wakes often, to see whether it has been cancelled.
 func sleep(f *exec.Frame) types.Value {
-	// Tx.Step may look at its context only now and then.
-	const ticks, nap = 1024, 5 * time.Millisecond
+	const nap = 5 * time.Millisecond
 	for start := time.Now(); time.Since(start).Seconds() < f.Slots[0].Float(); time.Sleep(nap) {
-		for range ticks {
-			f.Tick()
-		}
+		// Beside an adjudicator that is more than any allowance.
+		f.Check(f.Tx.Step(int(nap / txn.StepWork)))
+		f.Task.Pause()
 	}
 	return types.NewText("")
 }

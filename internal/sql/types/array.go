@@ -12,12 +12,16 @@ import (
 // MapArray returns the array of f of each element. NULL elements stay NULL.
 func MapArray(array Value, f func(Value) (Value, error)) (Value, error) {
 	elems := slices.Clone(array.Array())
+	var size tally
 	for i, elem := range elems {
 		if elem.IsNull() {
 			continue
 		}
 		var err error
 		if elems[i], err = f(elem); err != nil {
+			return Null, err
+		}
+		if err = size.add(elems[i].Size()); err != nil {
 			return Null, err
 		}
 	}
@@ -74,9 +78,13 @@ func parseArray(elemType Type, s string, zone *time.Location) (Value, error) {
 		return NewArray(nil), nil
 	}
 	var texts []Value
+	var size tally
 	for {
 		text, after, ok := cutElement(rest)
 		texts = append(texts, text)
+		if err := size.add(text.Size()); err != nil {
+			return Null, err
+		}
 		if ok && after == "}" {
 			break
 		}
@@ -151,6 +159,7 @@ func parseArrayBinary(t Type, b []byte) (Value, error) {
 	}
 	count, b := network.Uint32(b[12:]), b[20:]
 	var elems []Value
+	var total tally
 	for range count {
 		if len(b) < 4 {
 			return Null, shortBinary()
@@ -168,6 +177,9 @@ func parseArrayBinary(t Type, b []byte) (Value, error) {
 			b = b[size:]
 		}
 		elems = append(elems, elem)
+		if err := total.add(elem.Size()); err != nil {
+			return Null, err
+		}
 	}
 	if len(b) > 0 {
 		return Null, badBinary(t)

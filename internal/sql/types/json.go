@@ -146,6 +146,9 @@ var jsonEscape = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|(u0000)|(ud[
 
 // parseDocument reads a jsonb.
 func parseDocument(s string) (*Document, error) {
+	if countParts(s)*new(Document).size() > MaxSize {
+		return nil, ErrTooLarge
+	}
 	decoder := json.NewDecoder(strings.NewReader(s))
 	decoder.UseNumber()
 	var tree any
@@ -155,22 +158,53 @@ func parseDocument(s string) (*Document, error) {
 	if strings.Trim(s[decoder.InputOffset():], " \t\r\n") != "" {
 		return nil, badJSON("Expected end of input.")
 	}
-	for _, escape := range jsonEscape.FindAllStringSubmatch(s, -1) {
-		if escape[1] != "" {
-			return nil, pgerr.New("22P05", "unsupported Unicode escape sequence")
-		}
-		if escape[2] != "" {
-			return nil, badJSON("Unicode surrogates must come in pairs.")
-		}
+	if err := checkEscapes(s); err != nil {
+		return nil, err
 	}
-	d, err := fromTree(tree)
+	d, err := fromTree(tree, new(tally))
 	if err != nil {
 		return nil, err
 	}
 	return d, d.CheckLimits()
 }
 
-func fromTree(tree any) (d *Document, err error) {
+// countParts returns about how many values a text has, before memory is spent on them.
+func countParts(s string) (parts int) {
+	inString := false
+	for i := 0; i < len(s); i++ {
+		switch c := s[i]; {
+		case c == '"':
+			inString = !inString
+		case c == '\\':
+			i++
+		case !inString && (c == ',' || c == '[' || c == '{'):
+			parts++
+		}
+	}
+	return parts
+}
+
+// checkEscapes takes valid JSON.
+func checkEscapes(s string) error {
+	const longest = len(`\ud800\udc00`)
+	for at := strings.IndexByte(s, '\\'); at >= 0; at = strings.IndexByte(s, '\\') {
+		if s = s[at:]; s[1] != 'u' {
+			s = s[2:]
+			continue
+		}
+		escape := jsonEscape.FindStringSubmatch(s[:min(len(s), longest)])
+		if escape[1] != "" {
+			return pgerr.New("22P05", "unsupported Unicode escape sequence")
+		}
+		if escape[2] != "" {
+			return badJSON("Unicode surrogates must come in pairs.")
+		}
+		s = s[len(escape[0]):]
+	}
+	return nil
+}
+
+func fromTree(tree any, numbers *tally) (d *Document, err error) {
 	switch tree := tree.(type) {
 	case string:
 		return scalarDocument(NewText(tree)), nil
@@ -178,11 +212,11 @@ func fromTree(tree any) (d *Document, err error) {
 		return scalarDocument(NewBool(tree)), nil
 	case json.Number:
 		number, err := parseNumeric(string(tree))
-		return scalarDocument(number), err
+		return scalarDocument(number), cmp.Or(err, numbers.add(number.Size()))
 	case []any:
 		elems := make([]*Document, len(tree))
 		for i, elem := range tree {
-			if elems[i], err = fromTree(elem); err != nil {
+			if elems[i], err = fromTree(elem, numbers); err != nil {
 				return nil, err
 			}
 		}
@@ -190,7 +224,7 @@ func fromTree(tree any) (d *Document, err error) {
 	case map[string]any:
 		fields := make(map[string]*Document, len(tree))
 		for key, elem := range tree {
-			if fields[key], err = fromTree(elem); err != nil {
+			if fields[key], err = fromTree(elem, numbers); err != nil {
 				return nil, err
 			}
 		}
@@ -210,8 +244,12 @@ func ToDocument(t Type, v Value, zone *time.Location) (d *Document, err error) {
 		return scalarDocument(NewText(string(appendDatetime(nil, t, v.n, zone, true)))), nil
 	case KindArray:
 		elems := make([]*Document, v.n)
+		var size tally
 		for i, elem := range v.Array() {
 			if elems[i], err = ToDocument(t.Elem(), elem, zone); err != nil {
+				return nil, err
+			}
+			if err = size.add(elems[i].size()); err != nil {
 				return nil, err
 			}
 		}

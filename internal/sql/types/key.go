@@ -38,6 +38,7 @@ type Order struct{ Descending, NullsFirst bool }
 
 // AppendKey appends v so that keys sort ascending, with NULL last.
 func AppendKey(dst []byte, v Value) []byte {
+	requireRoom(dst)
 	// No recursion may include this function: the compiler would put every caller's dst on the heap.
 	if v.kind == KindJSON || v.kind == KindArray {
 		return append(dst, nestedKey(v)...)

@@ -78,6 +78,7 @@ func (c *RowCodec) AppendValue(dst []byte, row []Value) []byte {
 		if v := row[c.fields[i].ordinal]; v.IsNull() {
 			dst[nulls+i/8] |= 1 << (i % 8)
 		} else {
+			requireRoom(dst)
 			dst = appendField(dst, v)
 		}
 	}

@@ -150,7 +150,8 @@ func (v Value) Size() int {
 	size := int(unsafe.Sizeof(v))
 	switch v.kind {
 	case KindNumeric:
-		return size + int(v.Numeric().Size())
+		// Its zeros count too, so that no value's text is more than a few times its size.
+		return size + int(v.Numeric().Size()) - min(int(v.Numeric().Exponent), 0)
 	case KindInterval:
 		return size + int(unsafe.Sizeof(Duration{}))
 	case KindJSON:

@@ -1,0 +1,144 @@
+package exec
+
+import (
+	"runtime"
+	"unsafe"
+
+	"tidewater/internal/governor"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/types"
+)
+
+// A statement's memory is of three kinds. Operators charge for what they keep. Values in slots come and go
+// unannounced, so the frames are measured now and then, whatever code has filled them. What is left, such as
+// the operands of a half-evaluated expression, shows in the growth of the heap.
+
+const (
+	// StatementMemory bounds the first two kinds together.
+	StatementMemory = 512 << 20
+	// NodeMemory bounds the same for all of a node's statements, with the calls and the rows that they are making.
+	NodeMemory = 4 << 30
+
+	// heapCheck is how many bytes of values a statement handles between looks at the heap.
+	heapCheck = 128 << 20
+	// stackPerHeight is about how many bytes of Go's stack a unit of Layout.Height takes.
+	stackPerHeight = 256
+	// maxCalls bounds the depth of Go's stack, whose own limit is fatal, should a Height be wrong.
+	maxCalls = 2 * maxStack
+)
+
+// usage is the memory of a Run's statement.
+type usage struct {
+	account governor.Account
+	// charged is what operators keep, and measured what the frames had when they were last measured.
+	charged, measured int
+	// passing is for the call or the row that is being made.
+	passing int
+	// sinceMeasured and sinceHeap count the bytes of values that it has handled.
+	sinceMeasured, sinceHeap int
+	// heapBefore is one more than the live heap at its first look.
+	heapBefore int
+}
+
+// NewRun returns a Run whose statements share a budget with others'.
+func NewRun(budget *governor.Budget) *Run { return &Run{memory: usage{account: budget.Account()}} }
+
+// charge counts bytes that an operator keeps, or gives them back if negative.
+func (r *Run) charge(bytes int) {
+	m := &r.memory
+	if m.charged += bytes; bytes > 0 && !m.account.Covers(m.charged+m.measured+m.passing) {
+		r.settle()
+	}
+}
+
+// Passing claims the node's memory for something that is made and soon dropped, in place of the last such.
+func (r *Run) Passing(bytes int) {
+	if bytes != r.memory.passing {
+		r.memory.passing = bytes
+		r.settle()
+	}
+}
+
+func (r *Run) settle() {
+	m := &r.memory
+	if m.charged+m.measured > StatementMemory {
+		r.measure() // The frames may have shrunk.
+	}
+	if m.charged+m.measured > StatementMemory {
+		fail.With(pgerr.LimitExceeded, "the statement needs more than its memory budget of %d MiB for its values, or to sort, group or join; "+
+			"work on a range of keys at a time, or add an index", StatementMemory>>20)
+	}
+	fail.If(m.account.Set(r.Env.User(), m.charged+m.measured+m.passing))
+}
+
+// grow notes bytes that may have come to stay in a frame. To measure takes time in proportion to what is
+// found, so it is done each time that this could have grown by a part of itself.
+func (r *Run) grow(bytes int) {
+	m := &r.memory
+	if m.sinceMeasured += bytes; m.sinceMeasured > max(m.measured/4, governor.Free) {
+		m.sinceHeap += m.sinceMeasured
+		r.measure()
+		r.settle()
+		r.checkHeapGrowth()
+	}
+}
+
+func (r *Run) measure() {
+	// A large value is often in several slots, as it is passed from query to query or call to call.
+	const worthFinding = 4 << 10
+	var seen map[unsafe.Pointer]int
+	bytes := 0
+	for _, f := range r.frames[:r.depth] {
+		bytes += f.resultBytes
+		for _, v := range f.Slots {
+			if v.Kind() == types.KindArray && seen[v.Address()] > 0 {
+				continue // which spares going through its elements
+			}
+			size := v.Size()
+			if size > worthFinding {
+				if seen == nil {
+					seen = map[unsafe.Pointer]int{}
+				}
+				counted := seen[v.Address()]
+				seen[v.Address()], size = max(size, counted), max(size-counted, 0)
+			}
+			bytes += size
+		}
+	}
+	if r.depth > 0 {
+		bytes += r.frames[r.depth-1].stack * stackPerHeight
+	}
+	r.memory.measured, r.memory.sinceMeasured = bytes, 0
+}
+
+// checkHeapGrowth holds a statement that handles many large values to answer for the growth of the live heap,
+// as far as no budget explains that.
+func (r *Run) checkHeapGrowth() {
+	m := &r.memory
+	if m.sinceHeap < heapCheck {
+		return
+	}
+	unexplained := max(governor.LiveHeap()-m.account.OthersHave(), 0)
+	if m.sinceHeap = 0; m.heapBefore == 0 {
+		m.heapBefore = unexplained + 1
+	}
+	if unexplained-m.heapBefore > 2*StatementMemory {
+		fail.With(pgerr.LimitExceeded, "the statement holds more than %d MiB of large values at once", 2*StatementMemory>>20)
+	}
+}
+
+// checkStack takes as long as the stack is deep, which is seldom more than a few dozen calls.
+func checkStack() {
+	var one [1]uintptr
+	if runtime.Callers(maxCalls, one[:]) > 0 {
+		fail.With("54001", "stack depth limit exceeded: the statement's queries and expressions are nested too deeply")
+	}
+}
+
+// RequireSize refuses a value, or a call's arguments together, that has grown too large.
+func RequireSize(bytes int) {
+	if bytes > types.MaxSize {
+		fail.Raise(types.ErrTooLarge)
+	}
+}

@@ -1,0 +1,96 @@
+package session
+
+import (
+	"sync"
+
+	"tidewater/internal/governor"
+	"tidewater/internal/pgerr"
+)
+
+// A connection has its own limits, and so that many connections cannot add up, it shares two budgets with the rest.
+const (
+	// maxBuffered is for requests that are being received, parsed or answered.
+	maxBuffered = 2 << 30
+	// maxKeptByAll is for what lasts between requests: prepared statements, portals, savepoints and settings.
+	maxKeptByAll = 2 << 30
+
+	// maxSavepointBytes bounds one transaction's savepoints, each of which may keep a set of settings.
+	maxSavepointBytes = 64 << 20
+	savepointCharge   = 128
+	// suspendedCharge is for the stack, the page and the buffer of a statement that is fetched in parts.
+	suspendedCharge = 1 << 20
+)
+
+// Buffer returns an account for a connection's input.
+func (e *Engine) Buffer() governor.Account { return e.buffered.Account() }
+
+// Used returns the memory that all sessions and statements have been granted.
+func (e *Engine) Used() int { return e.buffered.Used() + e.kept.Used() + e.sql.Used() }
+
+// User returns the role that has logged in.
+func (s *Session) User() string { return s.defaults.identity.user }
+
+// checkKept follows any growth of the portals, savepoints or settings.
+func (s *Session) checkKept() error {
+	portalBytes, suspended := 0, 0
+	for name, p := range s.portals {
+		portalBytes += len(name) + len(p.args) + len(p.rest) + p.prepared.statement.unshared()
+		if p.more != nil {
+			suspended++
+		}
+	}
+	if len(s.portals) > maxPortals || portalBytes > maxPortalBytes {
+		return pgerr.New(pgerr.LimitExceeded, "a transaction may have %d portals, of %d MiB in all; close some", maxPortals, maxPortalBytes>>20)
+	}
+	if p := s.unnamed; p != nil {
+		portalBytes += len(p.args) + len(p.rest)
+	}
+	return s.kept.Set(s.User(), portalBytes+suspended*suspendedCharge+s.savepoints.size()+s.settings.size)
+}
+
+// unshared returns the memory of a statement, unless that is small and most likely in the cache.
+func (st *statement) unshared() int {
+	const smallTree = 32 << 10
+	if st.Memory > smallTree || len(st.Source) > maxCachedText {
+		return st.Memory
+	}
+	return len(st.Text)
+}
+
+// retention counts the sessions that have a statement prepared. Thousands may share it, so only the first pays.
+type retention struct {
+	mu       sync.Mutex
+	sessions int
+	payer    string
+	paid     int
+}
+
+// retain counts the session even if it returns an error, which says that nobody pays for the statement.
+func (s *Session) retain(st *statement) error {
+	r := &st.retention
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.sessions++; r.paid > 0 {
+		return nil
+	}
+	// It is parsed once more when its parameters' types are known, and each has a plan.
+	bytes := preparedCharge + 4*st.Memory
+	if len(st.Source) > maxCachedText {
+		bytes = 2 * st.Memory
+	}
+	if err := s.engine.kept.Take(s.User(), bytes); err != nil {
+		return err
+	}
+	r.payer, r.paid = s.User(), bytes
+	return nil
+}
+
+func (s *Session) letGo(st *statement) {
+	r := &st.retention
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.sessions--; r.sessions == 0 {
+		s.engine.kept.Return(r.payer, r.paid)
+		r.paid = 0
+	}
+}

@@ -1,0 +1,89 @@
+package types
+
+import (
+	"unsafe"
+
+	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/fail"
+)
+
+// MaxSize bounds the Size of any value, and of whatever is built from several. It has room for the
+// largest jsonb, and something to go with it.
+const MaxSize = 5 * MaxLen
+
+// ErrTooLarge is the error of passing MaxSize.
+var ErrTooLarge = pgerr.New(pgerr.LimitExceeded, "a value, a row or a call's arguments would take more than the limit of %d MiB", MaxSize>>20)
+
+// requireRoom comes before each value is appended to an encoding. A row may name one large value many times.
+func requireRoom(dst []byte) {
+	if len(dst) > 2*MaxLen {
+		fail.With(pgerr.LimitExceeded, "a row or a key would take more than the limit of %d MiB", 2*MaxLen>>20)
+	}
+}
+
+// Address is the same for a value and its copies. It is nil for one that holds no other memory.
+func (v Value) Address() unsafe.Pointer { return v.p }
+
+// MaxTextLen returns a length that neither the text nor the binary form of a value can pass.
+func (v Value) MaxTextLen() int {
+	// This is enough for a number, a time, a name of a type, or an array's header.
+	const anyScalar = 80
+	switch v.kind {
+	case KindText, KindPadded:
+		return len(v.Text())
+	case KindBytes:
+		return 2 + 2*len(v.Text())
+	case KindNumeric:
+		return 3 * v.Size()
+	case KindJSON:
+		return 1 + v.JSON().maxTextLen()
+	case KindArray:
+		length := anyScalar
+		for _, elem := range v.Array() {
+			length += 4 + 2*elem.MaxTextLen()
+		}
+		return length
+	case KindNull, KindBool:
+		return 4
+	case KindInt, KindFloat:
+		return anyScalar / 2
+	}
+	return anyScalar
+}
+
+func (d *Document) maxTextLen() int {
+	length := len(`"": false, `)
+	if d.Shape == JSONNumber {
+		return length + d.Scalar.MaxTextLen()
+	}
+	length += escapedLen(d.Scalar.Text())
+	for _, key := range d.Keys {
+		length += escapedLen(key)
+	}
+	for _, elem := range d.Elems {
+		length += elem.maxTextLen()
+	}
+	return length
+}
+
+func escapedLen(s string) int {
+	length := len(s)
+	for _, c := range []byte(s) {
+		if c < ' ' {
+			length += len(`u0000`)
+		} else if c == '"' || c == '\\' {
+			length++
+		}
+	}
+	return length
+}
+
+// tally adds up the parts of a value as they are made, since a few bytes of input can make a large part.
+type tally int
+
+func (t *tally) add(bytes int) error {
+	if *t += tally(bytes); *t > MaxSize {
+		return ErrTooLarge
+	}
+	return nil
+}
