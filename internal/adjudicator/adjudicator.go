@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
+	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
 	"tidewater/internal/store"
 	"tidewater/internal/transport"
@@ -69,7 +70,7 @@ type tenure struct {
 	// last is at or above every timestamp that this adjudicator has stamped, closed or been told of
 	// in a release. It starts at the cut [R7].
 	last    clock.Timestamp
-	memory  memory
+	history *conflict.History
 	windows windows
 	gaps    gaps
 	stock   stock
@@ -99,6 +100,7 @@ type tenure struct {
 	request Request
 	spare   []*txn
 	wave    []*txn
+	hashes  []uint64
 	source  source
 	amended []byte
 	share   claim
@@ -117,7 +119,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 		a.board.Clock.Observe(epoch.Start)
 		t := &tenure{
 			Adjudicator: a, epoch: epoch, log: cluster.LogID(id), owners: epoch.Owners(),
-			last: epoch.Start, memory: newMemory(epoch.Start, a.env.Now()), claims: claims{byKey: map[uint64]*holders{}},
+			last: epoch.Start, history: conflict.NewHistory(epoch.Start, a.env.Now()), claims: claims{byKey: map[uint64]*holders{}},
 			undecided: map[uint64]*txn{}, held: map[rank]*claim{}, turns: newTurns(), windows: windows{byScope: map[scope][]*window{}},
 			contention: contention{queued: map[keys.Table]int{}, seen: map[keys.Table]time.Duration{}},
 			entry:      wire.Encoder(commitlog.NewEntry(0)), peers: make([]*transport.Stream, len(epoch.Logs)),
@@ -246,7 +248,7 @@ func (a *Adjudicator) Flush() time.Duration {
 		t.sweepWaiting(now)
 		t.reviewContention(now)
 		t.windows.closeIdle(now)
-		t.memory.age(now, a.board.Store.Load().Frontier)
+		t.history.Age(now, a.board.Store.Load().Frontier)
 	}
 	t.advanceAll()
 	t.runPostponed()

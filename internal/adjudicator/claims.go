@@ -130,8 +130,8 @@ type claims struct {
 // holders are the claims in the table that want one key.
 type holders struct{ shared, exclusive []*claim }
 
-// conflict is why a claim must wait.
-type conflict struct {
+// obstacle is why a claim must wait.
+type obstacle struct {
 	with *claim
 	// key is the hash of the key, or of the table if a span is involved.
 	key   uint64
@@ -170,9 +170,9 @@ func (c *claim) inTurn(other *claim) int {
 func (c *claim) slow() bool { return c.state == reserved || c.state == queuing }
 
 // conflict returns something that keeps c from being granted, if anything does.
-func (t *claims) conflict(c *claim) (conflict, bool) {
+func (t *claims) conflict(c *claim) (obstacle, bool) {
 	if len(t.entered) == 0 {
-		return conflict{}, false
+		return obstacle{}, false
 	}
 	for i := range c.items {
 		if item := &c.items[i]; item.own {
@@ -184,36 +184,36 @@ func (t *claims) conflict(c *claim) (conflict, bool) {
 	for i := range c.spans {
 		for _, other := range t.entered {
 			if span := &c.spans[i]; !span.own.Empty() && other.blocks(c) && other.writesIn(span) {
-				return conflict{other, tableKey(span.span.Table), span.span.Table}, true
+				return obstacle{other, tableKey(span.Span.Table), span.Span.Table}, true
 			}
 		}
 	}
-	return conflict{}, false
+	return obstacle{}, false
 }
 
-func (t *claims) keyConflict(c *claim, item *item) (conflict, bool) {
+func (t *claims) keyConflict(c *claim, item *item) (obstacle, bool) {
 	h := t.byKey[item.hash]
 	if h != nil {
 		for _, other := range h.exclusive {
 			if other.blocks(c) {
-				return conflict{other, item.hash, item.key.Table()}, true
+				return obstacle{other, item.hash, item.key.Table()}, true
 			}
 		}
 	}
 	if !item.exclusive {
-		return conflict{}, false
+		return obstacle{}, false
 	}
 	for i := 0; h != nil && i < len(h.shared); i++ {
 		if h.shared[i].blocks(c) {
-			return conflict{h.shared[i], item.hash, item.key.Table()}, true
+			return obstacle{h.shared[i], item.hash, item.key.Table()}, true
 		}
 	}
 	for _, other := range t.scanning {
 		if other.blocks(c) && slices.ContainsFunc(other.spans, func(s spanItem) bool { return s.meets(item) }) {
-			return conflict{other, tableKey(item.key.Table()), item.key.Table()}, true
+			return obstacle{other, tableKey(item.key.Table()), item.key.Table()}, true
 		}
 	}
-	return conflict{}, false
+	return obstacle{}, false
 }
 
 func (c *claim) writesIn(span *spanItem) bool {

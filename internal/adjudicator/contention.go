@@ -31,7 +31,7 @@ type contention struct {
 // noteQueue counts a claim that is parked behind others that wait. The keys that the first of them
 // needs from elsewhere are to blame as well, even before it has those here: a table that is left out
 // now may have to wait seconds for the next epoch. No gathering would shorten a line of schema changes.
-func (t *tenure) noteQueue(obstacle conflict) {
+func (t *tenure) noteQueue(obstacle obstacle) {
 	other := obstacle.with
 	if len(t.peers) == 1 || other.age == schemaAge || len(other.waiters) == 0 && other.state == granted {
 		return

@@ -6,6 +6,7 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
+	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
 	"tidewater/internal/transport"
 )
@@ -229,17 +230,27 @@ func (t *tenure) check(x *txn) {
 		if item.unchecked {
 			continue
 		}
-		if row, ok := t.memory.newer(item.key, item.hash, item.version); ok {
+		switch row, verdict := t.history.CheckKey(item.key, item.hash, item.version); verdict {
+		case conflict.Conflict:
 			x.update(item, row)
-		} else if !t.memory.covers(item.key.Bucket(), item.key.Table(), item.version) {
+		case conflict.TooOld:
 			x.tooOld = true
 		}
 	}
 	for i := range x.spans {
 		span := &x.spans[i]
-		x.tooOld = x.tooOld || !t.coversSpan(span, span.span.Buckets())
 		span.current = false
-		x.checkSpan(span, t.memory.newerIn(span.span, span.span.Buckets(), span.asOf))
+		x.noteSpan(t.history.CheckSpan(&span.Predicate, span.asOf))
+	}
+}
+
+// noteSpan takes the verdict on one of its spans. No amendment can make up for a change in one.
+func (x *txn) noteSpan(verdict conflict.Verdict) {
+	switch verdict {
+	case conflict.Conflict:
+		x.stale, x.changed = true, true
+	case conflict.TooOld:
+		x.tooOld = true
 	}
 }
 
@@ -261,7 +272,7 @@ func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 	}
 	c.Fields(&t.entry)
 	for _, w := range writes {
-		t.memory.add(w, c.Timestamp)
+		t.history.Add(w, c.Timestamp)
 		t.windows.apply(w)
 	}
 	t.Counters.Commits.Add(1)

@@ -41,7 +41,7 @@ type gaps struct {
 func (t *tenure) vacant(key keys.Key) (clock.Timestamp, bool) {
 	now := t.env.Now()
 	for _, g := range slices.Backward(t.gaps.known) {
-		if now < g.until && g.span.Contains(key) && t.memory.covers(key.Bucket(), key.Table(), g.at) {
+		if now < g.until && g.span.Contains(key) && t.history.Covers(key.Bucket(), key.Table(), g.at) {
 			return g.at, true
 		}
 	}

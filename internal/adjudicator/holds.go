@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
+	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
 	"tidewater/internal/recent"
 	"tidewater/internal/wire"
@@ -59,7 +60,7 @@ func (t *tenure) askOwners(x *txn) {
 			}
 		}
 		for _, s := range x.spans {
-			if !t.owners.Share(owner, s.span).Empty() {
+			if !t.owners.Share(owner, s.Span).Empty() {
 				share.spans = append(share.spans, s)
 			}
 		}
@@ -136,7 +137,7 @@ func (t *tenure) takeHold(c *claim) {
 		c.items[i].hash, c.items[i].own = c.items[i].key.Hash(), true
 	}
 	for i := range c.spans {
-		c.spans[i].own = t.owners.Share(t.log, c.spans[i].span)
+		c.spans[i].own = t.owners.Share(t.log, c.spans[i].Span)
 	}
 	// The new hold gets the first try at the keys that the one it replaces gives up.
 	t.schedule(c)
@@ -165,17 +166,18 @@ func (t *tenure) tryGrant(c *claim) {
 	m := grant{id: c.id, round: c.round, floor: t.last}
 	for i := range c.items {
 		item := &c.items[i]
-		if row, ok := t.memory.newer(item.key, item.hash, item.asOf); ok {
+		switch row, verdict := t.history.CheckKey(item.key, item.hash, item.asOf); verdict {
+		case conflict.Conflict:
 			m.newer = append(m.newer, row)
-		} else if !t.memory.covers(item.key.Bucket(), item.key.Table(), item.asOf) {
+		case conflict.TooOld:
 			m.tooOld = true
 		}
 	}
 	for i := range c.spans {
 		span := &c.spans[i]
-		m.tooOld = m.tooOld || !t.coversSpan(span, span.own)
+		m.tooOld = m.tooOld || !t.history.CoversAll(span.own, span.Span.Table, span.asOf)
 		// A row may have matched a filter only for a while. That matters unless a rerun takes the newest.
-		versions := slices.Collect(t.memory.newerIn(span.span, span.own, span.asOf))
+		versions := slices.Collect(t.history.NewerIn(span.Span, span.own, span.asOf))
 		if c.rerunnable {
 			versions = recent.Newest(versions)
 		}
@@ -203,9 +205,9 @@ func (t *tenure) takeGrant(x *txn, m *grant) {
 	for i := range x.spans {
 		span := &x.spans[i]
 		newer := slices.DeleteFunc(slices.Clone(m.newer), func(row recent.Row) bool {
-			return row.Version <= span.asOf || !span.span.Contains(row.Key)
+			return row.Version <= span.asOf || !span.Span.Contains(row.Key)
 		})
-		x.checkSpan(span, slices.Values(newer))
+		x.noteSpan(span.Check(slices.Values(newer)))
 		// A rerun needs those that do not match too: they may supersede one that it finds here.
 		if x.program != nil && !span.bare {
 			span.take(newer)
@@ -220,7 +222,7 @@ func (t *tenure) takeRelease(decider cluster.LogID, m *release) {
 	// Whoever writes a key that this transaction read or wrote is now stamped above it [R2].
 	t.last = max(t.last, m.timestamp)
 	for _, w := range m.writes {
-		t.memory.add(w, m.timestamp)
+		t.history.Add(w, m.timestamp)
 	}
 	t.dropHold(decider, m.id)
 	if cap(m.writes) > smallTxn {

@@ -222,7 +222,7 @@ func (h *hold) Fields(c *wire.Codec) {
 	}
 	wire.Len(c, &h.claim.spans)
 	for i := range h.claim.spans {
-		h.claim.spans[i].span.Fields(c)
+		h.claim.spans[i].Span.Fields(c)
 		wire.Fixed(c, &h.claim.spans[i].asOf)
 	}
 }

@@ -161,7 +161,7 @@ func (s *source) Get(key keys.Key) []byte {
 		return item.value
 	}
 	for i := range s.x.spans {
-		if span := &s.x.spans[i]; !span.bare && span.span.Contains(key) {
+		if span := &s.x.spans[i]; !span.bare && span.Span.Contains(key) {
 			if value, known := s.t.valueInSpan(span, key); known {
 				return value
 			}
@@ -171,7 +171,7 @@ func (s *source) Get(key keys.Key) []byte {
 		return value
 	}
 	if item == nil && s.t.owns(key) {
-		if row, ok := s.t.memory.newer(key, key.Hash(), 0); ok {
+		if row, ok := s.t.history.Newer(key, key.Hash(), 0); ok {
 			item = s.t.addItem(s.x, row.Key, row.Version)
 			item.known, item.value, s.grew = true, row.Value, true
 			return row.Value
@@ -209,12 +209,12 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 	refiltered, long := false, s.window != nil || s.x.extensions > 0
 	for i := range s.x.spans {
 		switch span := &s.x.spans[i]; {
-		case !coversFirst(span.span, q):
+		case !coversFirst(span.Span, q):
 		case span.bare:
 			long = true
 		case span.filter != nil && !bytes.Equal(span.filter, filter):
 			refiltered = true
-		case best == nil || reachesFurther(span.span, best.span, q.Reverse):
+		case best == nil || reachesFurther(span.Span, best.Span, q.Reverse):
 			best = span
 		}
 	}
@@ -235,10 +235,10 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 		s.lost = true
 		return store.Page{}
 	}
-	if newer >= hotWrites || s.x.extensions > 0 && len(best.first) > fetchRows {
+	if newer >= hotWrites || s.x.extensions > 0 && len(best.Matched) > fetchRows {
 		s.t.openWindow(best, q, filter)
 	}
-	return pageOf(best.rows, best.span, q)
+	return pageOf(best.rows, best.Span, q)
 }
 
 // claimForWriting makes sure that the transaction wants a key to itself.
@@ -262,7 +262,7 @@ func (s *source) claimForWriting(key keys.Key, value []byte) {
 // fetch reads what a rerun missed from the stores, and then advances the transaction.
 func (t *tenure) fetch(x *txn, s *source) {
 	// Memory has every write above this timestamp, and the stores every write up to it.
-	at := max(t.board.Store.Load().Frontier, t.memory.horizon)
+	at := max(t.board.Store.Load().Frontier, t.history.Horizon())
 	start := func(read *store.Read, learn func()) {
 		read.At, read.Deadline = at, t.env.Now()+fetchTimeout
 		read.Done = func() {

@@ -13,7 +13,7 @@ import (
 // expand makes keys of the transaction's definitions if they may have to be checked, and reports
 // whether there were new ones. A client that has failed often has them reserved with its rows.
 func (t *tenure) expand(x *txn) bool {
-	calm := t.claims.altering == 0 && t.memory.untouched(keys.SchemaTable, x.checked)
+	calm := t.claims.altering == 0 && t.history.Untouched(keys.SchemaTable, x.checked)
 	if x.expanded == len(x.relies) || calm && x.tries < lastChance {
 		return false
 	}

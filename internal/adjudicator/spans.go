@@ -2,101 +2,57 @@ package adjudicator
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
 	"tidewater/internal/recent"
 	"tidewater/internal/store"
 )
 
 const (
-	// maxNewerRows bounds the newer rows that are tried against a filter, or sent to another decider.
-	maxNewerRows = 2048
+	// maxNewerRows bounds the newer rows that are sent to another decider.
+	maxNewerRows = conflict.MaxTried
 	// maxCatchUp bounds those with which a transaction is run again.
 	maxCatchUp = 16 << 10
 )
 
 // Match reports whether a scan wants a row.
-type Match func(key keys.Key, value []byte) bool
+type Match = conflict.Match
 
-// spanItem is a span that a transaction read.
-//
-// With a filter it stands for a predicate: a write conflicts only if the row matched when it was
-// read, or matches now. Otherwise one scan with no index would conflict with every write to its
-// table, and have to stop them all to get its turn. Only the decider knows the filter. Other owners
-// hold the whole span, and tell it what was written there.
+// spanItem is a span that a transaction read. Only the decider knows its filter. Other owners hold
+// the whole span, and tell it what was written there.
 type spanItem struct {
-	span keys.Span
+	conflict.Predicate
 	asOf clock.Timestamp
 	// own is those of its buckets that this adjudicator owns.
 	own keys.Set
 	// rows are its content in order, if the transaction can be run again. They include deletions,
-	// and with a filter may leave out rows that do not match. first are those that the first attempt read.
-	rows, first []recent.Row
+	// and with a filter may leave out rows that do not match.
+	rows []recent.Row
 	// bare says that it is only to be checked, and has no rows.
 	bare bool
 	// current says that rows also have what this adjudicator remembers, as of the last check.
 	current bool
-	// match is made from filter. Both are nil if the scan wanted every row.
+	// filter is what Match is made from.
 	filter []byte
-	match  Match
 }
 
 func (t *tenure) addSpan(x *txn, read SpanRead, asOf clock.Timestamp) {
-	s := spanItem{span: read.Span, asOf: asOf, own: t.owners.Share(t.log, read.Span), rows: read.Rows, first: read.Rows, filter: read.Filter, bare: read.Bare}
+	s := spanItem{
+		Predicate: conflict.Predicate{Span: read.Span, Matched: read.Rows},
+		asOf:      asOf, own: t.owners.Share(t.log, read.Span), rows: read.Rows, filter: read.Filter, bare: read.Bare,
+	}
 	if s.filter != nil {
-		s.match = t.reruns.Compile(s.filter)
+		s.Match = t.reruns.Compile(s.filter)
 	}
 	x.spans = append(x.spans, s)
 }
 
-func searchRows(rows []recent.Row, columns []byte) (int, bool) {
-	return slices.BinarySearchFunc(rows, columns, func(row recent.Row, columns []byte) int {
-		return bytes.Compare(row.Key.Columns(), columns)
-	})
-}
-
-func findRow(rows []recent.Row, key keys.Key) (recent.Row, bool) {
-	if at, found := searchRows(rows, key.Columns()); found {
-		return rows[at], true
-	}
-	return recent.Row{}, false
-}
-
-// changedBy reports whether a write of a key in the span changes what was read. A deletion has no value.
-func (s *spanItem) changedBy(key keys.Key, value []byte) bool {
-	if s.match == nil {
-		return true
-	}
-	_, read := findRow(s.first, key)
-	return read || value != nil && s.match(key, value)
-}
-
 // meets reports whether an item that its transaction means to write conflicts with the span.
 func (s *spanItem) meets(written *item) bool {
-	return s.span.Contains(written.key) && (!written.foreseen || s.changedBy(written.key, written.next))
-}
-
-func (t *tenure) coversSpan(s *spanItem, buckets keys.Set) bool {
-	for bucket := range buckets.Each() {
-		if !t.memory.covers(bucket, s.span.Table, s.asOf) {
-			return false
-		}
-	}
-	return true
-}
-
-// checkSpan aborts the attempt if any of the versions that were written since it read a span matter.
-func (x *txn) checkSpan(span *spanItem, newer iter.Seq[recent.Row]) {
-	tried := 0
-	for row := range newer {
-		if tried++; tried > maxNewerRows || span.changedBy(row.Key, row.Value) {
-			x.stale, x.changed = true, true
-			return
-		}
-	}
+	return s.Span.Contains(written.key) && (!written.foreseen || s.ChangedBy(written.key, written.next))
 }
 
 // take merges versions into the span's rows.
@@ -112,7 +68,7 @@ func (t *tenure) catchUp(s *spanItem) (int, bool) {
 		return 0, true
 	}
 	var newer []recent.Row
-	for row := range t.memory.newerIn(s.span, s.span.Buckets(), s.asOf) {
+	for row := range t.history.NewerIn(s.Span, s.Span.Buckets(), s.asOf) {
 		if newer = append(newer, row); len(newer) > maxCatchUp {
 			return 0, false
 		}
@@ -124,8 +80,8 @@ func (t *tenure) catchUp(s *spanItem) (int, bool) {
 
 // valueInSpan returns the value of a key in the span, unless the filter has left it out.
 func (t *tenure) valueInSpan(s *spanItem, key keys.Key) (value []byte, known bool) {
-	row, found := findRow(s.rows, key)
-	if newer, ok := t.memory.newer(key, key.Hash(), max(s.asOf, row.Version)); ok {
+	row, found := recent.Find(s.rows, key)
+	if newer, ok := t.history.Newer(key, key.Hash(), max(s.asOf, row.Version)); ok {
 		return newer.Value, true
 	}
 	return row.Value, found || s.filter == nil
@@ -134,10 +90,10 @@ func (t *tenure) valueInSpan(s *spanItem, key keys.Key) (value []byte, known boo
 // pageOf answers a scan from the rows of a span that covers its beginning.
 func pageOf(rows []recent.Row, known keys.Span, q *store.Scan) store.Page {
 	page := store.Page{More: reachesFurther(q.Span, known, q.Reverse), Edge: farEdge(known, q.Reverse)}
-	from, _ := searchRows(rows, q.Span.Start)
+	from, _ := recent.Search(rows, q.Span.Start)
 	rows = rows[from:]
 	if len(q.Span.End) > 0 {
-		to, _ := searchRows(rows, q.Span.End)
+		to, _ := recent.Search(rows, q.Span.End)
 		rows = rows[:to]
 	}
 	inOrder := slices.All(rows)

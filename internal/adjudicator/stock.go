@@ -41,7 +41,7 @@ type stocked struct {
 // inStock returns a row that has not expired, and whose later writes the memory has [R4].
 func (t *tenure) inStock(key keys.Key) (stocked, bool) {
 	row, ok := t.stock.rows[string(key)]
-	return row, ok && t.env.Now() < row.until && t.memory.covers(key.Bucket(), key.Table(), row.at)
+	return row, ok && t.env.Now() < row.until && t.history.Covers(key.Bucket(), key.Table(), row.at)
 }
 
 // following returns the keys of the rows that the window's entries point to, after the entry that points

@@ -109,7 +109,7 @@ func (t *tenure) restingUntil(x *txn) (until time.Duration) {
 		until = max(until, t.resting[x.items[i].hash])
 	}
 	for i := range x.spans {
-		until = max(until, t.resting[tableKey(x.spans[i].span.Table)])
+		until = max(until, t.resting[tableKey(x.spans[i].Span.Table)])
 	}
 	return until
 }

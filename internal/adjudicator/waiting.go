@@ -52,7 +52,7 @@ func (t *tenure) withdraw(c *claim) {
 
 // park makes a claim wait. If it is the older of the two, the other is wounded, so no cycle of waits
 // can last.
-func (t *tenure) park(c *claim, obstacle conflict) {
+func (t *tenure) park(c *claim, obstacle obstacle) {
 	other := obstacle.with
 	if c.parkedOn == other {
 		return

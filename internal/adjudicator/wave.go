@@ -1,5 +1,7 @@
 package adjudicator
 
+import "tidewater/internal/cluster"
+
 // Checking and remembering a key each begin with a cache miss. So requests that nothing is likely to
 // stop are gathered in a wave, whose misses are all taken at once, and are then decided one by one.
 
@@ -20,7 +22,7 @@ func (t *tenure) joinWave(x *txn) bool {
 }
 
 func (t *tenure) decideWave() {
-	t.memory.warm(t.wave)
+	t.warm()
 	for _, x := range t.wave {
 		t.advance(x)
 		t.keep(x)
@@ -28,4 +30,19 @@ func (t *tenure) decideWave() {
 	}
 	clear(t.wave)
 	t.wave = t.wave[:0]
+}
+
+// warm takes the cache misses of the wave's written keys.
+func (t *tenure) warm() {
+	hashes, oldest := t.hashes[:0], cluster.Never
+	for _, x := range t.wave {
+		oldest = min(oldest, x.checked)
+		for i := range x.items {
+			if item := &x.items[i]; item.exclusive {
+				hashes = append(hashes, item.hash)
+			}
+		}
+	}
+	t.history.Warm(hashes, oldest)
+	t.hashes = hashes
 }

@@ -83,7 +83,7 @@ func (ws *windows) apply(w keys.Write) {
 }
 
 func (w *window) set(key keys.Key, value []byte) {
-	at, found := searchRows(w.rows, key.Columns())
+	at, found := recent.Search(w.rows, key.Columns())
 	if found {
 		w.bytes -= len(key) + len(w.rows[at].Value)
 		w.rows = slices.Delete(w.rows, at, at+1)
@@ -116,7 +116,7 @@ func (ws *windows) get(key keys.Key) (value []byte, shown bool) {
 			if !w.span.Contains(key) {
 				continue
 			}
-			if row, found := findRow(w.rows, key); found || w.filter == nil {
+			if row, found := recent.Find(w.rows, key); found || w.filter == nil {
 				return row.Value, true
 			}
 		}
@@ -140,8 +140,8 @@ func (t *tenure) openWindow(known *spanItem, q *store.Scan, filter []byte) {
 	if len(t.peers) > 1 || ws.count == maxWindows || len(ws.byScope[scopeOf(span)]) == maxPerScope {
 		return
 	}
-	if reachesFurther(span, known.span, q.Reverse) {
-		span, _ = q.Split(farEdge(known.span, q.Reverse))
+	if reachesFurther(span, known.Span, q.Reverse) {
+		span, _ = q.Split(farEdge(known.Span, q.Reverse))
 	}
 	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
 	w := &window{span: span, filter: bytes.Clone(filter), reverse: q.Reverse, used: t.env.Now()}

@@ -253,3 +253,18 @@ func Newest(rows []Row) []Row {
 	})
 	return slices.CompactFunc(rows, func(a, b Row) bool { return bytes.Equal(a.Key, b.Key) })
 }
+
+// Search returns where some columns belong among rows of one table that are in order, and whether they are there.
+func Search(rows []Row, columns []byte) (int, bool) {
+	return slices.BinarySearchFunc(rows, columns, func(row Row, columns []byte) int {
+		return bytes.Compare(row.Key.Columns(), columns)
+	})
+}
+
+// Find returns a key's row among rows of its table that are in order.
+func Find(rows []Row, key keys.Key) (Row, bool) {
+	if at, found := Search(rows, key.Columns()); found {
+		return rows[at], true
+	}
+	return Row{}, false
+}

@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"txn"},
 	{"control"},
 	{"adjudicator", "frontier"},
-	{"commitlog", "store"},
+	{"commitlog", "store", "conflict"},
 	{"transport", "nowait", "listen", "quota", "governor", "actor", "recent", "wire", "cluster", "clock", "keys", "config", "certs", "pgerr"},
 }
 

@@ -44,7 +44,7 @@ var bugs = []bug{
 		{"commitlog/logs.go", "m.Round, r.files.closed()}", "m.Round, r.readable(cluster.Never)}"},
 	}},
 	{name: "R4-trust-the-memory", edits: []edit{
-		{"adjudicator/memory.go", "return asOf >= m.horizon ||", "return asOf >= 0 ||"},
+		{"conflict/history.go", "return asOf >= h.horizon ||", "return asOf >= 0 ||"},
 	}},
 	{name: "R5-resume-the-epoch", edits: []edit{
 		{"cluster/view.go", "b := &Board{Self: self,", "b := &Board{Self: Process{self.Node, Boot(len(self.Node)) | Boot(self.Node[0])<<8 | Boot(self.Node[len(self.Node)-1])<<16},"},
@@ -125,13 +125,13 @@ var bugs = []bug{
 
 	// These break what spares transactions a conflict or a wait.
 	{name: "filter-misses-a-phantom", edits: []edit{
-		{"adjudicator/spans.go", "return read || value != nil && s.match(key, value)", "return read"},
+		{"conflict/conflict.go", "return value != nil && p.Match(key, value)", "return false"},
 	}},
 	{name: "filter-misses-a-row-that-leaves", edits: []edit{
-		{"adjudicator/spans.go", "return read || value != nil &&", "return read && value == nil || value != nil &&"},
+		{"conflict/conflict.go", "recent.Find(p.Matched, key); matched {", "recent.Find(p.Matched, key); matched && value == nil {"},
 	}},
 	{name: "definitions-go-unchecked", edits: []edit{
-		{"adjudicator/schema.go", "t.claims.altering == 0 && t.memory.untouched(keys.SchemaTable, x.checked)", "t.claims.altering == 0"},
+		{"adjudicator/schema.go", "t.claims.altering == 0 && t.history.Untouched(keys.SchemaTable, x.checked)", "t.claims.altering == 0"},
 	}},
 	{name: "window-goes-stale", edits: []edit{
 		{"adjudicator/decide.go", "t.windows.apply(w)", ""},

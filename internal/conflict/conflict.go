@@ -1,0 +1,87 @@
+// Package conflict is the optimistic check: has anything that a transaction read been written since?
+//
+// It knows keys, timestamps and the writes of the last seconds. It makes nobody wait, and knows
+// nothing of those who do, so no mistake in scheduling can make it pass what it should not.
+package conflict
+
+import (
+	"iter"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/recent"
+)
+
+// Verdict is what the check says of a read.
+type Verdict uint8
+
+const (
+	// Commit means that the read still holds.
+	Commit Verdict = iota
+	// Conflict means that a later write may have changed it.
+	Conflict
+	// TooOld means that the history does not reach back to the read, so nothing is known [R4].
+	TooOld
+)
+
+func (v Verdict) String() string { return [...]string{"commit", "conflict", "too old"}[v] }
+
+// MaxTried bounds the writes that are tried against one predicate. More than that are a conflict.
+const MaxTried = 2048
+
+// Match reports whether a scan wants a row.
+type Match func(key keys.Key, value []byte) bool
+
+// Predicate is what a scan read: the rows of a span, or those of them that match a filter.
+//
+// With a filter, a write conflicts only if the row matched when it was read, or matches now. Otherwise
+// one scan with no index would conflict with every write to its table.
+type Predicate struct {
+	Span keys.Span
+	// Match is nil if the scan wanted every row. If it is not, Matched has the rows that it found, in order.
+	Match   Match
+	Matched []recent.Row
+}
+
+// ChangedBy reports whether a write of a key in the span changes what was read. A deletion has no value.
+func (p *Predicate) ChangedBy(key keys.Key, value []byte) bool {
+	if p.Match == nil {
+		return true
+	}
+	if _, matched := recent.Find(p.Matched, key); matched {
+		return true
+	}
+	return value != nil && p.Match(key, value)
+}
+
+// Check tries the predicate against versions of keys in its span, all of which are newer than the read.
+func (p *Predicate) Check(newer iter.Seq[recent.Row]) Verdict {
+	tried := 0
+	for row := range newer {
+		if tried++; tried > MaxTried || p.ChangedBy(row.Key, row.Value) {
+			return Conflict
+		}
+	}
+	return Commit
+}
+
+// CheckKey checks a key that was read or written as of a timestamp. With a Conflict it returns the
+// key's newest version.
+func (h *History) CheckKey(key keys.Key, hash uint64, asOf clock.Timestamp) (recent.Row, Verdict) {
+	if row, ok := h.Newer(key, hash, asOf); ok {
+		return row, Conflict
+	}
+	if !h.Covers(key.Bucket(), key.Table(), asOf) {
+		return recent.Row{}, TooOld
+	}
+	return recent.Row{}, Commit
+}
+
+// CheckSpan checks a scan that was made as of a timestamp.
+func (h *History) CheckSpan(p *Predicate, asOf clock.Timestamp) Verdict {
+	buckets := p.Span.Buckets()
+	if !h.CoversAll(buckets, p.Span.Table, asOf) {
+		return TooOld
+	}
+	return p.Check(h.NewerIn(p.Span, buckets, asOf))
+}
