@@ -25,8 +25,9 @@ type Access struct {
 	// Equal is evaluated into the slots from Scratch on.
 	Equal   []Expr
 	Scratch int
-	// List is the one member of Equal that gives an array of alternatives, or -1.
-	List int
+	// Lists has the members of Equal that give arrays of alternatives. The arrays of one list have one
+	// length, and are read side by side.
+	Lists [][]int
 	// Nulls has the members of Equal that look for NULL.
 	Nulls     []int
 	Low, High Bound
@@ -66,8 +67,8 @@ func (a *Access) ID() keys.Table {
 // Rows is the Source of the rows, in the order of the key or index.
 func (a *Access) Rows(next Step) Step {
 	switch {
-	case a.List >= 0:
-		return func(f *Frame) bool { return a.readList(f, next) }
+	case len(a.Lists) > 0:
+		return func(f *Frame) bool { return a.readLists(f, next) }
 	case a.Point() && !a.repeated:
 		return func(f *Frame) bool {
 			values := a.evaluate(f)
@@ -141,53 +142,6 @@ func (a *Access) readRows(f *Frame, list []keys.Key, next Step) bool {
 		}
 	}
 	return true
-}
-
-func (a *Access) readList(f *Frame, next Step) bool {
-	prefixes := a.listPrefixes(f)
-	if !a.Point() {
-		for _, prefix := range prefixes {
-			f.Tick()
-			if !a.readRange(f, prefix, next) {
-				return false
-			}
-		}
-		return true
-	}
-	for batch := range slices.Chunk(prefixes, maxBatch) {
-		if a.Index != nil {
-			f.Prefetch(batch)
-			for i, entry := range batch {
-				batch[i] = f.read(entry, txn.Plain)
-			}
-			batch = slices.DeleteFunc(batch, func(key keys.Key) bool { return key == nil })
-		}
-		if !a.readRows(f, batch, next) {
-			return false
-		}
-	}
-	return true
-}
-
-// listPrefixes returns the start of a key for each distinct alternative, in the order of the scan.
-func (a *Access) listPrefixes(f *Frame) []keys.Key {
-	values := a.evaluate(f)
-	if values == nil {
-		return nil
-	}
-	var prefixes []keys.Key
-	for _, v := range values[a.List].Array() {
-		values[a.List] = v
-		if !v.IsNull() {
-			prefixes = append(prefixes, appendKey(nil, a.ID(), a.Orders, values))
-		}
-	}
-	slices.SortFunc(prefixes, func(x, y keys.Key) int { return bytes.Compare(x.Columns(), y.Columns()) })
-	prefixes = slices.CompactFunc(prefixes, func(x, y keys.Key) bool { return bytes.Equal(x, y) })
-	if a.Reverse {
-		slices.Reverse(prefixes)
-	}
-	return prefixes
 }
 
 func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {

@@ -84,9 +84,16 @@ func (u *Unit) aggregateCall(n *pg.FuncCall, s *scope) *expr {
 	return a.result
 }
 
-// extremeOrder returns the order in which the first row answers a query for one min or max, or nil.
+// extremeOrder returns the order in which the first row answers a query for the min or max of one value, or nil.
+// If it asks for both, that is the order for the first.
 func extremeOrder(aggregates []*aggregate) []sortKey {
-	if len(aggregates) != 1 || aggregates[0].Filter != nil {
+	for _, a := range aggregates {
+		extreme := a.Func.Name == "min" || a.Func.Name == "max"
+		if !extreme || a.Filter != nil || !a.result.args[0].same(aggregates[0].result.args[0]) {
+			return nil
+		}
+	}
+	if len(aggregates) == 0 {
 		return nil
 	}
 	switch a := aggregates[0]; a.Func.Name {

@@ -14,8 +14,7 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	r, got := u.join(b.from, want)
 	if b.grouped {
 		if got.ordered && len(b.groupBy) == 0 {
-			r = r.filter([]*expr{isNull(want.order[0].value, false)})
-			r = r.then("Limit", exec.NewLimit(&u.Layout, constantExpr(types.NewInt(1), types.Int8).eval, nil).Apply(r.source))
+			r = u.extremes(r, b, want)
 		}
 		r = u.group(r, b, got.clustered)
 		got.ordered = got.ordered && got.clustered
@@ -76,6 +75,30 @@ func (b *block) expandsSetsLast() bool {
 	}
 	keys := refsOf(slices.Concat(b.distinctOn, keyValues(b.orderBy)))
 	return !slices.ContainsFunc(b.scope.sets, func(set setCall) bool { return keys.has(set.slot) })
+}
+
+// extremes keeps of a block's rows only those that its min and max need, given that r has them in the
+// order of the first. If it has both, the other comes from reading the same rows from their other end.
+func (u *Unit) extremes(r rel, b *block, want request) rel {
+	first := func(r rel) rel {
+		r = r.filter([]*expr{isNull(want.order[0].value, false)})
+		return r.then("Limit", exec.NewLimit(&u.Layout, constantExpr(types.NewInt(1), types.Int8).eval, nil).Apply(r.source))
+	}
+	all := b.scope.aggregates
+	other := slices.IndexFunc(all, func(a *aggregate) bool { return a.Func.Name != all[0].Func.Name })
+	if other < 0 {
+		return first(r)
+	}
+	if len(b.from.items) > 1 || slices.ContainsFunc(b.from.where, func(c *expr) bool { return !c.effectless() }) {
+		return r
+	}
+	want.order = extremeOrder(all[other:])
+	back, got := u.join(b.from, want)
+	if !got.ordered {
+		return r
+	}
+	r, back = first(r), first(back)
+	return rel{source: exec.Concat(r.source, back.source), rows: 2, explain: &node{label: "Append", children: []*node{r.explain, back.explain}}}
 }
 
 // requestOf says what would save the block work, if its tables could be read that way.

@@ -29,6 +29,8 @@ const (
 	comparison
 	// A membership is true if its first argument equals, in the same way, an element of its second.
 	membership
+	// A rowMembership has pairs of such arguments, and is true if each is equal at one position of the arrays.
+	rowMembership
 	aggregated
 	// An invoked expression is the call of a routine.
 	invoked

@@ -33,6 +33,8 @@ type item struct {
 	optional   bool
 	on         []*expr
 	isSubquery bool
+	// inherited is what a table's columns must equal, because they are joined to others that do.
+	inherited []fact
 }
 
 func queryItem(q *query) *item { return &item{query: q, slots: q.outputSlots(), outer: q.outer} }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"strings"
 
 	"tidewater/internal/sql/exec"
@@ -82,4 +83,37 @@ func calendarBounds(f fact) (facts []fact) {
 		}))
 	}
 	return facts
+}
+
+// spreadValues tells the tables of an inner join what a = b AND b = 5 says of a.
+func (j *joinSet) spreadValues() {
+	var known, links []fact
+	for _, c := range j.where {
+		for _, f := range factsOf(c) {
+			switch {
+			case f.op != "=" || f.subject.kind != column:
+			case len(f.value.refs) == 0 && f.value.effectless(): // An outer row's value would go stale in a hash.
+				known = append(known, f)
+			case f.value.kind == column:
+				links = append(links, f)
+			}
+		}
+	}
+	valued, written := map[int]bool{}, len(known)
+	for _, f := range known {
+		valued[f.subject.slot] = true
+	}
+	for i := 0; i < len(known); i++ {
+		for _, link := range links {
+			if link.value.slot == known[i].subject.slot && !valued[link.subject.slot] {
+				valued[link.subject.slot] = true
+				known = append(known, fact{subject: link.subject, op: "=", value: known[i].value, source: &expr{}})
+			}
+		}
+	}
+	for _, it := range j.items {
+		if !it.optional {
+			it.inherited = slices.DeleteFunc(slices.Clone(known[written:]), func(f fact) bool { return !it.slots.has(f.subject.slot) })
+		}
+	}
 }

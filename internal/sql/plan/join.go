@@ -48,6 +48,9 @@ func (u *Unit) join(set *joinSet, want request) (rel, outcome) {
 		r.source, r.explain = exec.Nest(oneRow().filter(gate).source, r.source), r.explain.note("One-Time Filter", gate)
 		return r, got
 	}
+	if len(set.items) > 1 {
+		set.spreadValues()
+	}
 	var best []*joinStep
 	least := math.Inf(1)
 	for _, first := range set.items {
@@ -80,7 +83,11 @@ func (u *Unit) orderFrom(first *item, set *joinSet, want request) (steps []*join
 				unknown := pending.without(it.slots)
 				// A volatile condition is tested for each row of the whole join.
 				usable := slices.DeleteFunc(slices.Clone(where), func(c *expr) bool { return c.refs.meets(unknown) || c.volatile && len(left) > 1 })
-				if step := u.planStep(it, usable, steps == nil, it.outer.meets(all), want); best == nil || price(step) < price(best) {
+				step := u.planStep(it, usable, steps == nil, it.outer.meets(all), want)
+				if step.path != nil && step.path.awaitsKeys(left, where) {
+					step.once += rangeRows * hashCost
+				}
+				if best == nil || price(step) < price(best) {
 					best = step
 				}
 			}
@@ -95,6 +102,29 @@ func (u *Unit) orderFrom(first *item, set *joinSet, want request) (steps []*join
 		want = request{}
 	}
 	return steps, cost
+}
+
+// awaitsKeys reports whether the path reads all rows under a prefix, though an input that is left would
+// supply the next column of the key. Nothing bounds the rows under a prefix, such as a tenant's, while a
+// list or a function is mostly as short as the client's request. So that input had better go first.
+func (p *path) awaitsKeys(left []*item, where []*expr) bool {
+	if len(p.equal) == 0 || len(p.equal) == len(p.columns) {
+		return false
+	}
+	var supplied slots
+	for _, it := range left {
+		if it.query != nil && !it.optional && it.query.rows < rangeRows {
+			supplied = supplied.union(it.slots)
+		}
+	}
+	for _, c := range where {
+		for _, f := range factsOf(c) {
+			if f.op == "=" && f.value.refs.meets(supplied) && f.subject.same(p.columns[len(p.equal)].value) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // planStep chooses between looking an input up for each row before it, and hashing it.

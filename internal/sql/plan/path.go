@@ -1,75 +1,25 @@
 package plan
 
 import (
+	"math"
 	"slices"
 
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
-	"tidewater/internal/sql/types"
 )
 
 // The planner's guesses of how many rows a read finds. They need only rank the choices.
 const (
 	tableRows  = 1e6
 	rangeRows  = 1e4
-	prefixRows = 20
+	prefixRows = 22
 	listLength = 5
+	// Each further column of a prefix keeps columnShare of the rows, and a bound on the next boundShare.
+	// Each step gains more than indexPenalty costs, so an index that uses more of the conditions wins.
+	columnShare, boundShare = 0.3, 0.55
 	// indexPenalty is the cost of reading a row through an index, beside reading it directly.
 	indexPenalty = 1.5
 )
-
-// fact is what a condition says of one expression, in a form that a key can use.
-type fact struct {
-	subject *expr
-	// op is a comparison, "is null", or "in" if value is an array.
-	op    string
-	value *expr
-	// implies is the condition that need not be tested if the fact is used, or nil.
-	implies *expr
-	source  *expr
-}
-
-var mirrored = map[string]string{"=": "=", "<>": "<>", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
-
-func factsOf(e *expr) []fact {
-	switch {
-	case e.volatile:
-	case e.kind == comparison && e.op != "<>":
-		return []fact{{e.args[0], e.op, e.args[1], e, e}, {e.args[1], mirrored[e.op], e.args[0], e, e}}
-	case e.kind == membership:
-		return []fact{{e.args[0], "in", e.args[1], e, e}}
-	case e.kind == computed && e.op == "or":
-		return alternatives(e)
-	}
-	return nil
-}
-
-// alternatives finds the expressions for which every arm of an OR names a value.
-func alternatives(e *expr) (facts []fact) {
-	var values [][]*expr
-	for i, arm := range e.terms("or") {
-		var equalities []fact
-		for _, term := range arm.terms("and") {
-			if term.kind == comparison && term.op == "=" {
-				equalities = append(equalities, slices.DeleteFunc(factsOf(term), func(f fact) bool { return f.subject.fixed() })...)
-			}
-		}
-		if i == 0 {
-			facts, values = equalities, make([][]*expr, len(equalities))
-		}
-		for j := len(facts) - 1; j >= 0; j-- {
-			if k := slices.IndexFunc(equalities, func(f fact) bool { return f.subject.same(facts[j].subject) }); k >= 0 {
-				values[j] = append(values[j], equalities[k].value)
-			} else {
-				facts, values = slices.Delete(facts, j, j+1), slices.Delete(values, j, j+1)
-			}
-		}
-	}
-	for j := range facts {
-		facts[j] = fact{subject: facts[j].subject, op: "in", value: arrayOf(types.Type{}, values[j]), source: e}
-	}
-	return facts
-}
 
 // path is one way to read a table.
 type path struct {
@@ -78,7 +28,8 @@ type path struct {
 	// columns are those of the key or the index.
 	columns []sortKey
 	equal   []fact
-	list    int
+	// lists has the members of equal that are IN, those of one condition together.
+	lists [][]int
 	// nulls has the members of equal that are IS NULL.
 	nulls     []int
 	low, high *fact
@@ -109,6 +60,7 @@ func (u *Unit) bestPath(it *item, conditions []*expr, want request) *path {
 			facts = append(facts, slices.DeleteFunc(derive(c), func(f fact) bool { return f.value.refs.meets(it.slots) })...)
 		}
 	}
+	facts = append(facts, it.inherited...)
 	best := &path{item: it}
 	for _, i := range it.table.Key {
 		best.columns = append(best.columns, sortKey{value: it.column(i)})
@@ -130,7 +82,7 @@ func (u *Unit) bestPath(it *item, conditions []*expr, want request) *path {
 		if where != nil {
 			p.cost /= 2 * indexPenalty
 		}
-		if p.cost < best.cost && (!index.Sparse || len(p.facts()) > 0) {
+		if p.beats(best) && (!index.Sparse || len(p.facts()) > 0) {
 			best = p
 		}
 	}
@@ -146,16 +98,15 @@ func (p *path) point() bool {
 	return len(p.equal) > 0 && len(p.equal)-len(p.nulls) == len(p.columns) && (p.index == nil || p.index.Unique)
 }
 
-func (p *path) one() bool { return p.point() && p.list < 0 }
+func (p *path) one() bool { return p.point() && p.lists == nil }
 
 // followsOuterRow reports whether the path looks up a primary key that starts with a value of an outer row.
 func (p *path) followsOuterRow() bool {
-	return p.index == nil && p.list < 0 && slices.ContainsFunc(p.equal, func(f fact) bool { return len(f.value.refs) > 0 })
+	return p.index == nil && p.lists == nil && slices.ContainsFunc(p.equal, func(f fact) bool { return len(f.value.refs) > 0 })
 }
 
 // fit uses as many facts as the columns allow, and estimates the result.
 func (p *path) fit(facts []fact, want request) {
-	p.list = -1
 	for _, c := range p.columns {
 		find := func(ops ...string) *fact {
 			if i := slices.IndexFunc(facts, func(f fact) bool { return slices.Contains(ops, f.op) && f.subject.same(c.value) }); i >= 0 {
@@ -164,9 +115,9 @@ func (p *path) fit(facts []fact, want request) {
 			return nil
 		}
 		f := find("=")
-		if f == nil && p.list < 0 {
+		if f == nil {
 			if f = find("in"); f != nil {
-				p.list = len(p.equal)
+				p.addToList(f.source)
 			}
 		}
 		if f == nil && p.index != nil && !p.index.Sparse {
@@ -184,7 +135,7 @@ func (p *path) fit(facts []fact, want request) {
 	p.ordered = len(want.order) > 0 && p.provides(want.order)
 	p.clustered = len(want.group) > 0 && p.clusters(want.group)
 	if p.ordered && want.expect != nil {
-		p.rows = min(p.rows, p.rows/1000+prefixRows+1)
+		p.rows = min(p.rows, p.rows/1000+prefixRows-1)
 	}
 	p.cost = p.rows
 	if p.index != nil {
@@ -193,6 +144,26 @@ func (p *path) fit(facts []fact, want request) {
 	if p.ordered || p.clustered {
 		p.cost *= 0.9
 	}
+}
+
+// addToList notes that the next member of equal is an IN that comes from source.
+func (p *path) addToList(source *expr) {
+	i := slices.IndexFunc(p.lists, func(list []int) bool { return p.equal[list[0]].source == source })
+	if i < 0 {
+		i, p.lists = len(p.lists), append(p.lists, nil)
+	}
+	p.lists[i] = append(p.lists[i], len(p.equal))
+}
+
+// beats ranks two paths to one table. A whole key bounds the rows read, where a prefix only suggests it.
+func (p *path) beats(other *path) bool {
+	total := func(p *path) float64 {
+		if p.point() {
+			return p.cost
+		}
+		return p.cost + scanCost
+	}
+	return total(p) < total(other)
 }
 
 func (p *path) estimate() {
@@ -206,10 +177,11 @@ func (p *path) estimate() {
 		if bounded {
 			p.rows = rangeRows
 		}
-	case len(p.equal) > 0 && bounded:
-		p.rows = 2 + prefixRows/float64(len(p.equal)+1)
 	case len(p.equal) > 0:
-		p.rows = 2 + prefixRows/float64(len(p.equal))
+		p.rows = prefixRows * math.Pow(columnShare, float64(len(p.equal)-1))
+		if bounded {
+			p.rows *= boundShare
+		}
 	case p.low != nil && p.high != nil:
 		p.rows = rangeRows
 	case bounded:
@@ -217,7 +189,7 @@ func (p *path) estimate() {
 	default:
 		p.rows = tableRows
 	}
-	if p.list >= 0 {
+	if p.lists != nil {
 		p.rows *= listLength
 	}
 }
@@ -225,7 +197,7 @@ func (p *path) estimate() {
 // varying splits the columns into those that an equality fixes, and the rest, by which rows are ordered.
 func (p *path) varying() (fixed []*expr, rest []sortKey) {
 	for i, c := range p.columns {
-		if i < len(p.equal) && i != p.list {
+		if i < len(p.equal) && p.equal[i].op != "in" {
 			fixed = append(fixed, c.value)
 		} else {
 			rest = append(rest, c)
@@ -233,7 +205,9 @@ func (p *path) varying() (fixed []*expr, rest []sortKey) {
 	}
 	if p.index != nil {
 		for _, i := range p.item.table.Key {
-			rest = append(rest, sortKey{value: p.item.column(i)})
+			if c := p.item.column(i); !slices.ContainsFunc(fixed, c.same) {
+				rest = append(rest, sortKey{value: c})
+			}
 		}
 	}
 	return fixed, rest
@@ -289,9 +263,7 @@ func (p *path) facts() []fact {
 // residual returns the conditions that the path does not enforce.
 func (p *path) residual(conditions []*expr) []*expr {
 	used := p.facts()
-	return slices.DeleteFunc(slices.Clone(conditions), func(c *expr) bool {
-		return slices.ContainsFunc(used, func(f fact) bool { return f.implies == c })
-	})
+	return slices.DeleteFunc(slices.Clone(conditions), func(c *expr) bool { return enforces(used, c) })
 }
 
 // access compiles the path. Every expression that reads the table must have been compiled.
@@ -301,7 +273,7 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	if p.index != nil {
 		u.accessed = append(u.accessed, p.index.ID)
 	}
-	a := &exec.Access{Table: it.table, Index: p.index, Row: it.row, List: p.list, Nulls: p.nulls, Reverse: p.reverse, Scratch: u.NewSlots(len(p.equal))}
+	a := &exec.Access{Table: it.table, Index: p.index, Row: it.row, Lists: p.lists, Nulls: p.nulls, Reverse: p.reverse, Scratch: u.NewSlots(len(p.equal))}
 	for _, c := range p.columns {
 		a.Orders = append(a.Orders, c.Order)
 	}
@@ -325,5 +297,5 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	if !p.point() {
 		a.Sieve = u.sieveOf(p, residual)
 	}
-	return a, rel{source: a.Rows, rows: p.rows, one: p.one(), explain: p.describe()}.filter(residual)
+	return a, rel{source: a.Rows, rows: p.rows, one: p.one(), explain: p.describe(residual)}.filter(residual)
 }

@@ -72,7 +72,14 @@ func (u *Unit) subLink(n *pg.SubLink, s *scope) *expr {
 			return e
 		}
 	}
-	return u.quantifiedRows(op, left, q, isAny, n.Location)
+	if len(q.outer) == 0 {
+		q.source = exec.NewShared(&u.Layout, q.source, q.outputSlots()).Rows(q.first)
+	}
+	e := u.quantifiedRows(op, left, q, isAny, n.Location)
+	if len(left) > 1 && len(q.outer) == 0 && op == "=" && isAny {
+		return u.rowInSet(e, left, q, n.Location)
+	}
+	return e
 }
 
 func (q *query) onlyColumn() types.Type {
@@ -115,21 +122,35 @@ func (u *Unit) inSet(left, member *expr, q *query) *expr {
 	return e
 }
 
+// rowInSet gives the test of a row IN (a query that reads no outer row) a form that a key can use.
+func (u *Unit) rowInSet(test *expr, left []*expr, q *query, location int32) *expr {
+	var args []*expr
+	for i := range left {
+		equal := u.binary("=", left[i], q.output(i), location)
+		if equal.kind != comparison {
+			return test
+		}
+		slot := u.NewSlots(1)
+		column := exec.Collect(&u.Layout, exec.Project(q.source, slot, []exec.Expr{equal.args[1].eval}), slot)
+		args = append(args, equal.args[0], u.result(q, types.Type{}, column))
+	}
+	e := compose("row = any", types.Bool, test.eval, args...)
+	e.kind = rowMembership
+	return e
+}
+
 // quantifiedRows compiles left op ANY (query), or ALL, as a loop.
 func (u *Unit) quantifiedRows(op string, left []*expr, q *query, isAny bool, location int32) *expr {
 	held, fills := make([]*expr, len(left)), make([]exec.Expr, len(left))
 	for i, e := range left {
 		held[i], fills[i] = u.hold(e)
 	}
-	test, source := u.compareRows(op, held, q.outputs(), location), q.source
+	test := u.compareRows(op, held, q.outputs(), location)
 	if test.typ != types.Bool {
 		u.failAt(location, "42804", "row comparison operator must yield type boolean, not type %s", test.typ)
 	}
-	if len(q.outer) == 0 {
-		source = exec.NewShared(&u.Layout, source, q.outputSlots()).Rows(q.first)
-	}
 	result := u.NewSlots(1)
-	run := source(func(f *exec.Frame) bool {
+	run := q.source(func(f *exec.Frame) bool {
 		v := test.eval(f)
 		if v.IsNull() || v.Bool() == isAny {
 			f.Slots[result] = v
