@@ -267,7 +267,7 @@ func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 	// All its keys are checked and held up to this moment, so its reads are also a snapshot at this
 	// moment. That start is above every version that it read or overwrote [R1].
 	c.Start, c.Timestamp = t.stamp(x.floor)
-	if x.start != 0 {
+	if x.start != 0 && x.reruns == 0 {
 		c.Start = x.start
 	}
 	c.Fields(&t.entry)

@@ -218,11 +218,15 @@ func (s *session) commitOpen(summary *Summary) error {
 	if commit != nil && commit.Wrote {
 		summary.Commit, summary.OnlyName = commit.Timestamp, commit.OnlyName
 	}
-	if err != errConflict || s.opts.Name == "" {
+	if err != errConflict {
 		return err
 	}
-	// If it is the name that was taken meanwhile, the client must not be told to try again.
-	if s.start(s.line.floor, false, false) == nil {
+	return s.conflictUnlessNameTaken()
+}
+
+// conflictUnlessNameTaken keeps a client from being told to try again if it is its name that was taken meanwhile.
+func (s *session) conflictUnlessNameTaken() error {
+	if s.opts.Name != "" && s.start(s.line.floor, false, false) == nil {
 		if taken := s.checkName(s.opts.Name); taken != nil && pgerr.From(taken).Code == pgerr.UniqueViolation {
 			return taken
 		}

@@ -159,6 +159,10 @@ type Open interface {
 	SetContext(context.Context)
 	// Commit ends the transaction. If it neither wrote nor read for update, that costs nothing.
 	Commit() error
+	// CommitOrReplay is Commit, but after a conflict it makes other attempts as Session.Run does, and keeps
+	// the client's place in line. They have no answers. One that may not commit leaves the error 40001:
+	// replay says so with commit false, and a Rerun of program with any error.
+	CommitOrReplay(program []byte, replay Attempt) error
 	// Rollback ends the transaction, and does nothing if it has ended.
 	Rollback()
 }

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 
 	"tidewater/internal/pgerr"
@@ -29,7 +28,7 @@ func (s *Session) startCopy(p *portal) {
 		return
 	}
 	if s.simple && s.open == nil && (s.block != noBlock || s.executes > 0) {
-		s.replay = &replay{shown: sha256.New()}
+		s.transcript = &transcript{oneMessage: true}
 	}
 	s.force()
 	if s.skipping {

@@ -130,6 +130,7 @@ func takeRows(r *reply) (records []byte) {
 		kind, body, rest := nextRecord(r.cursor.rest)
 		record := r.cursor.rest[:len(r.cursor.rest)-len(rest)]
 		r.cursor.rest = rest
+		r.cursor.shown.note(kind, body)
 		switch {
 		case kind == recordNotice:
 			records = append(records, record...)

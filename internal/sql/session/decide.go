@@ -221,6 +221,7 @@ func (s *Session) failInteractively() bool {
 	} else if err = s.runOps(r, false); err == nil {
 		r.release(&s.engine.runners)
 		s.rollbackOpen()
+		s.unwatchReplies()
 		return false
 	}
 	s.marks = append(s.marks[:0], r.marks...)

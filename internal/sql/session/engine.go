@@ -55,12 +55,18 @@ func (e *Engine) NewRerun() txn.Rerun {
 		switch {
 		case len(decoder.unknown) > 0:
 			return nil, false, decoder.unprepared()
+		case !ok && isReplay(program):
+			return nil, false, errStrayed
 		case !ok:
 			return appendRecord(buf, recordNeedsGateway, ""), false, nil
 		}
 		// What follows a schema change is planned for a catalog that only this attempt has.
 		r.x.CompiledOnly = !p.alters
 		defer r.x.Finish()
+		if p.replays {
+			err = r.replay(tx, p)
+			return buf, err == nil, err
+		}
 		return r.attempt(tx, p, buf)
 	}
 }

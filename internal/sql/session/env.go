@@ -40,8 +40,11 @@ func (r *runner) ClockTime() int64 {
 	return int64(r.session.db.Now())
 }
 
-// RowTime implements engine.Env. An open transaction has only one attempt, so it may use the clock.
+// RowTime implements engine.Env. An open transaction uses the clock, and its replays the same readings.
 func (r *runner) RowTime() int64 {
+	if r.op.shown != nil {
+		return r.op.shown.began
+	}
 	if r.session != nil && r.session.open != nil {
 		return r.ClockTime()
 	}
@@ -58,6 +61,9 @@ func (r *runner) Random() uint64 {
 		if r.program.hasSeed {
 			seed = [32]byte{}
 			copy(seed[:], r.program.seed[:])
+		}
+		if r.op.shown != nil {
+			binary.LittleEndian.PutUint64(seed[len(r.program.seed):], uint64(r.op.shown.began))
 		}
 		r.random.Seed(seed)
 		r.seeded = true

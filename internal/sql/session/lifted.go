@@ -153,7 +153,7 @@ func (r *runner) plan() (*engine.Plan, error) {
 		return o.statement.local, nil
 	case !o.statement.Lifted:
 		return r.x.Plan(o.statement.query)
-	case r.session == nil:
+	case r.session == nil, r.program.replays:
 		// The literals come with the op that executes the statement.
 		plan, err := r.x.Plan(o.statement.query)
 		if err != nil && r.fromTx(err) {

@@ -12,7 +12,7 @@ import (
 // them, and whether it was sent back.
 type watched struct {
 	*Session
-	out      *transcript
+	out      *listener
 	program  string
 	sentBack bool
 	// prepared counts the times that the adjudicator has asked for something to be compiled aside.

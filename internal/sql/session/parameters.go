@@ -116,6 +116,10 @@ var definitions = index([]definition{
 	{"tcp_keepalives_interval", "0", false, hint},
 	{"temp_buffers", "8MB", false, hint},
 	{"tidewater.max_staleness", "0", false, duration(func(in *settings) *time.Duration { return &in.maxStaleness })},
+	{"tidewater.replay", "off", false, func(in *settings, v string) (_ string, err error) {
+		in.replay, err = parseBool(v)
+		return onOff(in.replay), err
+	}},
 	{"TimeZone", "UTC", true, setZone},
 	{"transform_null_equals", "off", false, always(false)},
 	{"work_mem", "4MB", false, hint},

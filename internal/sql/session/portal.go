@@ -36,6 +36,8 @@ type portal struct {
 	stop func()
 	// done is set once the tag has been sent.
 	done bool
+	// shown follows what the client takes from rest, if there is a transcript.
+	shown *shown
 }
 
 func (p *portal) close() {
@@ -122,7 +124,10 @@ var errPortalClosed = errors.New("the portal was closed")
 // size in parts, between other statements.
 func (s *Session) suspend(o op) {
 	o.index, o.expect = 0, 0
-	alone, tx := &program{ops: []op{o}, now: s.program.now}, s.open
+	alone, tx := &program{ops: []op{o}, now: s.program.now, seed: s.program.seed, hasSeed: s.program.hasSeed}, s.open
+	if o.shown != nil {
+		o.shown.ending = endUnreached
+	}
 	o.partial.more, o.partial.stop = iter.Pull(func(yield func([]byte) bool) {
 		r := s.takeRunner()
 		defer r.release(&s.engine.runners)
@@ -166,6 +171,7 @@ func (s *Session) fetch(to *reply) {
 		}
 		kind, body, rest := nextRecord(p.rest)
 		p.rest = rest
+		p.shown.note(kind, body)
 		if kind == recordRow {
 			rows++
 		}

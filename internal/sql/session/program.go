@@ -31,8 +31,8 @@ type program struct {
 	// only for statements that have been seen to need it.
 	seed    [16]byte
 	hasSeed bool
-	// shown, if not nil, is the hash of the only answer with which it may commit: see replay.
-	shown []byte
+	// replays says that the ops are a transcript's, and must give what they have shown.
+	replays bool
 }
 
 type opKind byte
@@ -61,7 +61,7 @@ const (
 	programCommits = 1 << 0
 	programHasSeed = 1 << 1
 	programAlters  = 1 << 2
-	programShown   = 1 << 3
+	programReplays = 1 << 3
 )
 
 // op is one step of a program.
@@ -86,6 +86,8 @@ type op struct {
 
 	// copyData is the input of a COPY FROM.
 	copyData []byte
+	// shown is set on the statements of a transaction that has a transcript.
+	shown *shown
 
 	// The rest stays with the gateway.
 	settings *settings
@@ -132,14 +134,10 @@ func (p *program) encode(dst []byte) []byte {
 		return nil
 	}
 	id := p.ops[0].identity
-	dst = append(dst, byteOf(p.commit)*programCommits)
+	dst = append(dst, byteOf(p.commit)*programCommits|byteOf(p.replays)*programReplays)
 	flags := len(dst) - 1
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(p.now))
 	dst = appendString(dst, id.encoded)
-	if p.shown != nil {
-		dst[flags] |= programShown
-		dst = appendString(dst, p.shown)
-	}
 	for i := range p.ops {
 		if st := p.ops[i].statement; st != nil && st.random.Load() {
 			dst[flags] |= programHasSeed
@@ -158,9 +156,15 @@ func (p *program) encode(dst []byte) []byte {
 			dst[flags] |= programAlters
 		}
 		dst, previous = o.encode(dst, previous), o.statement
+		if p.replays && o.statement != nil {
+			dst = o.shown.encode(dst, p.now)
+		}
 	}
 	return dst
 }
+
+// isReplay reports whether an encoded program is a transcript's.
+func isReplay(encoded []byte) bool { return len(encoded) > 0 && encoded[0]&programReplays != 0 }
 
 // digest returns a hash of an encoded program without its flags and its time, or 0 if there is none.
 func digest(encoded []byte) uint64 {
@@ -205,6 +209,7 @@ const maxIdentities = 4096
 // programDecoder decodes without allocating, once it has met a program's statements and identity.
 type programDecoder struct {
 	program    program
+	shown      []shown
 	engine     *engine.Engine
 	statements *statementCache
 	identities map[string]*identity
@@ -216,24 +221,25 @@ type programDecoder struct {
 func (d *programDecoder) decode(encoded []byte) (*program, bool) {
 	p, r := &d.program, reader{data: encoded}
 	flags := r.byte()
-	p.commit, p.hasSeed = flags&programCommits != 0, flags&programHasSeed != 0
+	p.commit, p.hasSeed, p.replays = flags&programCommits != 0, flags&programHasSeed != 0, flags&programReplays != 0
 	p.now = int64(r.uint32()) | int64(r.uint32())<<32
 	id := d.identity(r.bytes())
-	p.shown = nil
-	if flags&programShown != 0 {
-		p.shown = r.bytes()
-	}
 	if p.hasSeed {
 		copy(p.seed[:], r.take(uint64(len(p.seed))))
 	}
 	if id == nil {
 		return nil, false
 	}
-	p.ops, p.alters, d.unknown = p.ops[:0], flags&programAlters != 0, nil
+	p.ops, d.shown, p.alters, d.unknown = p.ops[:0], d.shown[:0], flags&programAlters != 0, nil
 	for len(r.data) > 0 {
 		p.ops = append(p.ops, op{identity: id})
 		if !d.decodeOp(&r, p.ops) {
 			return nil, false
+		}
+		if o := &p.ops[len(p.ops)-1]; p.replays && o.statement != nil {
+			d.shown = append(d.shown, shown{})
+			o.shown = &d.shown[len(d.shown)-1]
+			o.shown.decode(&r, p.now)
 		}
 	}
 	return p, !r.short

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"hash"
@@ -10,109 +9,124 @@ import (
 	"tidewater/internal/txn"
 )
 
-// replay lets a simple query with a COPY FROM in it outlive a conflict.
-//
-// The protocol has the client told the results so far before it is asked for COPY's data, so such a
-// transaction is opened like an interactive one. But it came in one message. So it may be
-// run again, and commits provided that all which the client has been told still holds.
-type replay struct {
-	ops []op
-	// shown is a hash of the records that the ops have made.
-	shown hash.Hash
-}
+// A transaction with a transcript outlives a conflict as a one-message transaction does: its statements
+// are a program, which an adjudicator or else the gateway runs again. But the client has acted on the
+// results that it saw, so a replay may commit only if each of them comes out the same.
 
-// record adds ops that have been run, and whose replies have been sent. An execution refers to its
-// description by its place in the program, which is now that much further on.
-func (p *replay) record(ops []op) {
-	base := len(p.ops)
-	for _, o := range ops {
-		if o.kind == opExecute && o.index > 0 {
-			o.index += base
-		}
-		if o.kind == opDescribe && o.lifted != nil {
-			o.lifted.prepared.describedBy += base
-		}
-		p.ops = append(p.ops, o)
-	}
-}
+// errDiffers ends a replay that may not commit. Beside an adjudicator it hands the transaction back to
+// its gateway, with a place in line for the client's own retry.
+var errDiffers = errors.New("a result that the client has seen comes out differently")
 
-// allows reports whether the program may commit with this answer.
-func (p *program) allows(answer []byte) bool {
-	if p.shown == nil {
-		return true
-	}
-	sum := sha256.Sum256(answer)
-	return bytes.Equal(sum[:], p.shown)
-}
+// errSeenEnough stops a query where its client stopped reading.
+var errSeenEnough = errors.New("the client has seen no more rows")
 
-// commitByReplay ends the open transaction. It is 40001 only if that conflicts, and no other attempt
-// can give the answers that it gave.
-func (s *Session) commitByReplay() (err error) {
-	s.program.ops, s.program.commit, s.program.shown = s.replay.ops, true, s.replay.shown.Sum(nil)
-	s.program.drawSeed()
-	defer func() {
-		s.program.shown, s.replayFailed = nil, isConflict(err)
-		s.forgetPending()
-	}()
-	// A small one goes first as a program, which need not wait for a turn on a hot row. The open
-	// transaction is kept meanwhile, since answers such as the time never come twice.
-	// But a retry may have been given its turn, and the program would wait for that to end.
-	if encoded := s.program.encode(nil); encoded != nil && !s.replayFailed {
-		aside := s.db.NewSession()
-		defer aside.Close()
-		switch decided, err := s.runReplay(aside, encoded); {
-		case decided:
-			s.open.Rollback()
-			s.open = nil
-			return err
-		case err != errNeedsGateway:
-			return s.commitAsRun()
+// commitOrReplay ends an open transaction that has a transcript.
+func (s *Session) commitOrReplay() error {
+	p := &s.program
+	p.ops, p.commit, p.replays = s.transcript.ops, true, true
+	defer func() { p.ops, p.replays = nil, false }()
+	for i := range p.ops {
+		if sh := p.ops[i].shown; sh != nil {
+			sh.seal()
 		}
 	}
-	conflict := s.commitAsRun()
-	if !isConflict(conflict) {
-		return conflict
+	var failure error
+	s.open.SetContext(s.ctx)
+	err := s.open.CommitOrReplay(p.encode(nil), func(tx txn.Tx) ([]byte, bool, error) {
+		r := s.takeRunner()
+		defer r.release(&s.engine.runners)
+		err := r.replay(tx, p)
+		if failure = r.comparison.failure; err == errDiffers {
+			return nil, false, nil
+		}
+		return nil, err == nil, err
+	})
+	s.open, s.last, s.summed = nil, s.txn.Last(), true
+	// A client that sent one message is owed the error that its statements now meet, and not a conflict.
+	if isConflict(err) && failure != nil && s.transcript.oneMessage {
+		return failure
 	}
-	if decided, err := s.runReplay(s.txn, nil); decided {
-		return err
-	}
-	return conflict
+	return err
 }
 
 func isConflict(err error) bool {
 	return err != nil && pgerr.From(err).Code == pgerr.SerializationFailure
 }
 
-var errNeedsGateway = errors.New("the program cannot be run again beside an adjudicator")
-
-// runReplay reports false if nothing has been committed, because the answers have changed or else with
-// errNeedsGateway.
-func (s *Session) runReplay(in txn.Session, encoded []byte) (decided bool, err error) {
-	answer, err := in.Run(s.ctx, s.options(false), encoded, s.attemptFunc)
-	s.attempts, s.answer, s.last, s.summed = 0, nil, in.Last(), true
-	s.last.Attempts++ // The open transaction was one too.
-	if err != nil || s.program.allows(answer) {
-		return true, err
-	}
-	for len(answer) > 0 {
-		kind, body, rest := nextRecord(answer)
-		answer = rest
-		switch kind {
-		case recordError:
-			_, failure := decodeReport(body)
-			return true, failure
-		case recordNeedsGateway:
-			return false, errNeedsGateway
-		}
-	}
-	return false, nil
+// comparison hashes the records of one op of a replay, as far as the client saw them the first time.
+type comparison struct {
+	want    *shown
+	hash    hash.Hash
+	records int
+	// spill is the method take, bound once.
+	spill func([]byte) error
+	// failure is the error of the statement at which the replay differed, if it had one.
+	failure error
 }
 
-// recordSavepointOp records an op that was made directly on the open transaction, and so is in no program.
-func (s *Session) recordSavepointOp(kind opKind, index int) {
-	if s.replay != nil {
-		o := s.newOp(kind, nil)
-		o.index = index
-		s.replay.record([]op{o})
+// replay runs a transcript's program. It returns errDiffers, an error of the Tx, or nil if it may commit.
+func (r *runner) replay(tx txn.Tx, p *program) error {
+	c := &r.comparison
+	if c.failure = nil; c.hash == nil {
+		c.hash, c.spill = sha256.New(), c.take
 	}
+	r.spill = c.spill
+	defer func() { r.own, r.out, r.spill, c.want = reuse(r.out), nil, nil, nil }()
+	err := r.begin(tx, p, r.own[:0])
+	if err == nil {
+		err = r.prefetch()
+	}
+	for i := 0; i < len(p.ops) && err == nil; i++ {
+		err = r.replayOp(&p.ops[i])
+	}
+	switch {
+	case err == nil, err == errDiffers:
+		return err
+	case r.fromTx(err):
+		return r.x.TxErr()
+	}
+	return errDiffers
+}
+
+func (r *runner) replayOp(o *op) error {
+	if o.shown == nil {
+		return r.run(o)
+	}
+	c := &r.comparison
+	c.want, c.records = o.shown, 0
+	c.hash.Reset()
+	err := r.run(o)
+	switch {
+	case err != nil && r.fromTx(err):
+		return err
+	case r.strayed:
+		return errStrayed
+	case err != nil:
+		r.out = r.appendError(r.out, err)
+	}
+	_ = c.take(r.out) // It has ended, so there is nothing to stop.
+	r.out = r.out[:0]
+	// Only a query that the client left suspended may fail unnoticed, in rows that it never asked for.
+	if digestOf(c.hash) != o.shown.digest || err != nil && o.shown.ending == endUnread {
+		c.failure = err
+		return errDiffers
+	}
+	return nil
+}
+
+func (c *comparison) take(records []byte) error {
+	for len(records) > 0 {
+		kind, body, rest := nextRecord(records)
+		switch records = rest; {
+		case kind.ends() && c.want.ending == endShown:
+			hashRecord(c.hash, kind, body)
+		case !kind.ends() && c.records < c.want.extent:
+			hashRecord(c.hash, kind, body)
+			c.records++
+		}
+	}
+	if c.want.ending == endUnreached && c.records == c.want.extent {
+		return errSeenEnough
+	}
+	return nil
 }

@@ -45,6 +45,8 @@ type reply struct {
 	// guess is the shape that an empty recordShape stands for.
 	guess   *shape
 	records []byte
+	// shown is that of the reply's op, if there is a transcript.
+	shown *shown
 	// state and undo are what the session goes back to, if this reply turns out to be an error.
 	state state
 	undo  int
@@ -135,9 +137,6 @@ func emptied[T any](list []T) []T {
 // deliver sends the waiting replies, for as far as there are records to fill them.
 func (s *Session) deliver(records []byte) {
 	s.task.Pause() // The client may be slow.
-	if s.replay != nil {
-		s.replay.shown.Write(records)
-	}
 	for s.sent < len(s.replies) {
 		r := &s.replies[s.sent]
 		if r.kind < replyShape {
@@ -153,6 +152,7 @@ func (s *Session) deliver(records []byte) {
 			s.sent++
 		}
 		if r.limit == 0 {
+			r.shown.note(kind, body)
 			s.sendRecord(r, kind, body)
 		} else {
 			s.setAside(r, kind, records[:len(records)-len(rest)])
@@ -166,6 +166,7 @@ func (s *Session) setAside(r *reply, kind recordKind, record []byte) {
 	switch p := r.portal; {
 	case kind == recordError:
 		_, body, _ := nextRecord(record)
+		r.shown.noteOnlyError(body)
 		s.sendRecord(r, kind, body)
 	case s.spilled && len(p.rest) > maxAnswer: // an answer that is whole has been limited already
 		s.failAt(r, errAnswerTooLarge)

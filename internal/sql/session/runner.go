@@ -54,6 +54,8 @@ type runner struct {
 	copy    *copyio.Format
 	params  []types.Value
 	guesses guesses
+	// comparison is used by replays.
+	comparison comparison
 
 	random rand.ChaCha8
 	seeded bool
@@ -123,7 +125,7 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	case r.strayed:
 		return appendRecord(buf, recordNeedsGateway, ""), false, nil
 	case err == nil:
-		return answer, p.commit && p.allows(answer), nil
+		return answer, p.commit, nil
 	case r.op.guarded:
 		return appendRecord(buf, recordRecoverable, ""), false, nil
 	}
@@ -183,6 +185,9 @@ var errChangedShape = &pgerr.Error{Code: pgerr.NotSupported, Message: ChangedSha
 func (r *runner) run(o *op) (err error) {
 	defer fail.Catch(&err)
 	r.op = o
+	if o.shown != nil {
+		r.seeded = false
+	}
 	switch o.kind {
 	case opSavepoint:
 		r.marks = append(r.marks[:o.index], r.tx.Savepoint())
@@ -229,10 +234,11 @@ func (r *runner) stray() error {
 }
 
 func (r *runner) execute(plan *engine.Plan) error {
-	if r.session != nil {
-		r.session.startStatement(r.op.settings)
-	} else if plan.Local {
+	switch {
+	case r.session == nil && plan.Local:
 		return r.stray()
+	case r.session != nil && !r.program.replays: // A replay is a part of its COMMIT.
+		r.session.startStatement(r.op.settings)
 	}
 	if plan.Local {
 		return r.runGuessing(plan)

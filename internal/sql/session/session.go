@@ -113,10 +113,8 @@ type Session struct {
 	simple, several bool
 	rest            []piece
 	copying         *copyIn
-	// replay is set from the time that the query's COPY opens a transaction.
-	replay *replay
-	// replayFailed says that the last such query got 40001, so that the next is likely to be its retry.
-	replayFailed bool
+	// transcript is set if the open transaction may be replayed.
+	transcript *transcript
 
 	// attempts counts the calls of attemptFunc in the present Run.
 	attempts    int
@@ -233,7 +231,12 @@ func (s *Session) ready() {
 		s.reported = s.settings
 	}
 	s.busy, s.skipping, s.simple, s.several, s.rest = false, false, false, false, nil
-	s.scratch, s.replay = reuse(s.scratch), nil
+	s.scratch = reuse(s.scratch)
+	if t := s.transcript; t != nil && t.oneMessage { // The message has ended, and its transaction has not.
+		if t.oneMessage = false; !s.settings.replay {
+			s.dropTranscript()
+		}
+	}
 	s.task.End()
 	if s.kept.Counted() {
 		_ = s.checkKept() // What has passed a limit has been refused already.

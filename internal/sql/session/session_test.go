@@ -17,36 +17,36 @@ import (
 // Most of this package is tested through its protocol, in package pgwire. Here is what takes too long
 // or too much memory that way.
 
-// transcript keeps tags, error codes and the status of each Ready.
-type transcript struct {
+// listener keeps tags, error codes and the status of each Ready.
+type listener struct {
 	Output
 	words []string
 }
 
-func (o *transcript) CommandComplete(tag []byte)              { o.words = append(o.words, string(tag)) }
-func (o *transcript) Error(err *pgerr.Error)                  { o.words = append(o.words, string(err.Code)) }
-func (o *transcript) Ready(status byte)                       { o.words = append(o.words, string(status)) }
-func (o *transcript) ParameterStatus(string, string)          {}
-func (o *transcript) RowDescription([]engine.Column, Formats) {}
-func (o *transcript) Notice(string, *pgerr.Error)             {}
-func (o *transcript) Signal(Signal)                           {}
-func (o *transcript) DataRow(Row)                             {}
-func (o *transcript) CopyResponse(bool, bool, int)            {}
+func (o *listener) CommandComplete(tag []byte)              { o.words = append(o.words, string(tag)) }
+func (o *listener) Error(err *pgerr.Error)                  { o.words = append(o.words, string(err.Code)) }
+func (o *listener) Ready(status byte)                       { o.words = append(o.words, string(status)) }
+func (o *listener) ParameterStatus(string, string)          {}
+func (o *listener) RowDescription([]engine.Column, Formats) {}
+func (o *listener) Notice(string, *pgerr.Error)             {}
+func (o *listener) Signal(Signal)                           {}
+func (o *listener) DataRow(Row)                             {}
+func (o *listener) CopyResponse(bool, bool, int)            {}
 
-func (o *transcript) expect(t *testing.T, want string) {
+func (o *listener) expect(t *testing.T, want string) {
 	t.Helper()
 	if got := o.take(); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
 
-func (o *transcript) take() string {
+func (o *listener) take() string {
 	defer func() { o.words = nil }()
 	return strings.Join(o.words, ", ")
 }
 
-func start(t *testing.T, db txn.Database) (*Session, *transcript) {
-	out := new(transcript)
+func start(t *testing.T, db txn.Database) (*Session, *listener) {
+	out := new(listener)
 	s, err := NewEngine().NewSession(Options{Database: db, Output: out, Login: Login{User: "tidewater", Trusted: true}})
 	if err != nil {
 		t.Fatal(err)

@@ -30,7 +30,7 @@ type settings struct {
 
 	identity                      *identity
 	isolation                     txn.Isolation
-	readOnly                      bool
+	readOnly, replay              bool
 	maxStaleness                  time.Duration
 	statementTimeout, idleTimeout time.Duration
 	minSeverity                   int

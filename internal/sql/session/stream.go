@@ -61,16 +61,13 @@ func (s *Session) force() {
 		err = s.runOps(r, true)
 		s.marks = append(s.marks[:0], r.marks...)
 	}
-	if s.replay != nil {
-		s.replay.record(s.program.ops)
-	}
 	s.deliverAll(r, err)
 }
 
 // openTransaction takes the snapshot of an interactive transaction.
 func (s *Session) openTransaction() error {
 	s.start()
-	s.program.hasSeed = false
+	s.startTranscript()
 	open, err := s.txn.Begin(s.ctx, s.options(s.readOnly && !s.wasWritable()))
 	if err != nil {
 		return err
@@ -132,20 +129,26 @@ func (s *Session) spill(records []byte) error {
 // runOps runs the program. If the transaction stays open, a query that is fetched in parts is only started.
 func (s *Session) runOps(r *runner, staysOpen bool) error {
 	if err := r.prefetch(); err != nil {
+		s.dropTranscript()
 		return err
+	}
+	if s.transcript != nil {
+		s.watchReplies()
 	}
 	for i := 0; i < len(s.program.ops) && !s.skipping; i++ {
 		o := &s.program.ops[i]
 		if staysOpen && o.partial != nil && o.argsBy == nil && o.statement.Node.GetSelectStmt() != nil {
 			if plan, err := o.identity.sees(r.x.Schema()).Plan(o.statement.query); err == nil && plan.ReadOnly {
 				s.suspend(*o)
+				s.transcribe(*o)
 				records := appendRecord(r.out, recordCursor, "")
 				r.out = records[:0]
 				s.deliver(records)
 				continue
 			}
 		}
-		if err := r.run(o); err != nil {
+		err := r.run(o)
+		if s.transcribe(*o); err != nil {
 			return err
 		}
 	}
@@ -173,8 +176,12 @@ func (s *Session) deliverAll(r *runner, err error) {
 }
 
 // noteLoss remembers an error after which not even a savepoint can save the transaction.
+// One that a savepoint can get past is a cancellation, which no replay would repeat.
 func (s *Session) noteLoss(r *runner, err error) {
-	if r.fromTx(err) && pgerr.From(err).Code != pgerr.QueryCanceled {
+	if !r.fromTx(err) {
+		return
+	}
+	if s.dropTranscript(); pgerr.From(err).Code != pgerr.QueryCanceled {
 		s.lost = err
 	}
 }

@@ -109,8 +109,8 @@ func (s *Session) commitOpen(commit bool) {
 	s.dropPortals(0)
 	s.startStatement(s.settings)
 	end := s.commitAsRun
-	if s.replay != nil {
-		end = s.commitByReplay
+	if t := s.transcript; t != nil && (t.oneMessage || s.settings.replay) {
+		end = s.commitOrReplay
 	}
 	if err := end(); err != nil {
 		s.block = noBlock
@@ -130,6 +130,7 @@ func (s *Session) commitAsRun() error {
 }
 
 func (s *Session) rollbackOpen() {
+	s.dropTranscript()
 	if s.open != nil {
 		s.dropPortals(0)
 		s.open.Rollback()
@@ -145,7 +146,7 @@ func (s *Session) endTransaction(committed bool) {
 	s.counts, s.summed = false, false
 	s.forgetPending()
 	s.dropPortals(0)
-	s.program.now, s.marks, s.lost, s.expired, s.replay = 0, nil, nil, false, nil
+	s.program.now, s.marks, s.lost, s.expired = 0, nil, nil, false
 	if committed {
 		s.resetState(s.ifCommit)
 	} else {
@@ -253,7 +254,7 @@ func (s *Session) savepoint(name string) error {
 	s.savepoints = &savepoint{name: name, index: index, outer: s.savepoints, readOnly: s.readOnly, settings: s.settings, ifCommit: s.ifCommit, bytes: bytes}
 	if s.open != nil && len(s.program.ops) == 0 {
 		s.marks = append(s.marks[:index], s.open.Savepoint())
-		s.recordSavepointOp(opSavepoint, index)
+		s.transcribeSavepointOp(opSavepoint, index)
 	} else {
 		s.postponeSavepointOp(opSavepoint, index)
 	}
@@ -294,7 +295,7 @@ func (s *Session) rollbackTo(name string) error {
 	s.readOnly, s.settings, s.ifCommit = sp.readOnly, sp.settings, sp.ifCommit
 	if s.open != nil && len(s.program.ops) == 0 {
 		s.open.RollbackTo(s.marks[sp.index])
-		s.recordSavepointOp(opRollbackTo, sp.index)
+		s.transcribeSavepointOp(opRollbackTo, sp.index)
 	} else {
 		s.postponeSavepointOp(opRollbackTo, sp.index)
 	}

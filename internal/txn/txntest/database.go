@@ -5,6 +5,7 @@
 package txntest
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -27,8 +28,8 @@ type Options struct {
 
 // Database implements txn.Database.
 type Database struct {
-	opts       Options
-	roundTrips atomic.Int64
+	opts                    Options
+	roundTrips, replaysHere atomic.Int64
 	// turn makes Runs take turns, so that they cannot starve each other, and Rerun has one caller.
 	turn sync.Mutex
 
@@ -67,6 +68,9 @@ func New(opts Options) *Database {
 
 // RoundTrips counts the calls that would have crossed a wide-area link in a cluster.
 func (db *Database) RoundTrips() int64 { return db.roundTrips.Load() }
+
+// ReplaysHere counts the replays that Options.Rerun did not settle.
+func (db *Database) ReplaysHere() int64 { return db.replaysHere.Load() }
 
 // NewSession implements txn.Database.
 func (db *Database) NewSession() txn.Session { return &session{db: db} }
@@ -191,6 +195,29 @@ func (o *open) Commit() (err error) {
 		err = o.session.commit(o.tx)
 	}
 	return err
+}
+
+func (o *open) CommitOrReplay(program []byte, replay txn.Attempt) error {
+	db, conflict := o.db, o.Commit()
+	if conflict == nil || pgerr.From(conflict).Code != pgerr.SerializationFailure {
+		return conflict
+	}
+	db.turn.Lock()
+	defer db.turn.Unlock()
+	t, same := db.begin(o.ctx, o.opts), false
+	if db.opts.Rerun != nil && program != nil {
+		_, same, _ = db.opts.Rerun(t, program, nil)
+	}
+	if !same {
+		db.replaysHere.Add(1)
+		t = db.begin(o.ctx, o.opts)
+		var err error
+		if _, same, err = replay(t); !same {
+			return cmp.Or(err, conflict)
+		}
+	}
+	o.session.last = txn.Summary{Start: t.start, Attempts: 2}
+	return o.session.commit(t)
 }
 
 func (o *open) Rollback() {
