@@ -3,6 +3,7 @@ package adjudicator
 import (
 	"slices"
 
+	"tidewater/internal/keys"
 	"tidewater/internal/recent"
 )
 
@@ -12,7 +13,7 @@ import (
 
 // Amend appends what an attempt would write to a row that holds is, given that it wrote wrote when the
 // row held was. recipe is the attempt's own. It reports false if only a rerun can tell.
-type Amend func(dst, recipe, was, wrote, is []byte) ([]byte, bool)
+type Amend func(dst, recipe, was, wrote, is []byte) (value []byte, changed keys.Parts, ok bool)
 
 // amendment says that one of a transaction's first writes can be made again by itself.
 type amendment struct {
@@ -21,13 +22,20 @@ type amendment struct {
 	recipe, was []byte
 }
 
-// update gives an item a row's value, if that is newer. The attempt is then aborted, and stale too
-// unless it can be amended.
+// update gives an item a row's value, if that is newer. If the attempt used what has changed it is
+// aborted, and stale too unless it can be amended.
 func (x *txn) update(item *item, row recent.Row) {
+	if row.Version <= item.asOf {
+		return
+	}
+	matters := item.used.Meets(row.Changed)
 	if row.Version > item.version {
 		item.known, item.value, item.version = true, row.Value, row.Version
-		x.changed = true
-		x.stale = x.stale || row.Value == nil || !slices.ContainsFunc(x.amendments, func(a amendment) bool { return &x.items[a.item] == item })
+		x.changed = x.changed || matters
+	}
+	// An owner may report a version that matters after a later one, which did not, has been seen here.
+	if matters && !x.stale {
+		x.stale = row.Value == nil || !slices.ContainsFunc(x.amendments, func(a amendment) bool { return &x.items[a.item] == item })
 	}
 }
 
@@ -37,12 +45,12 @@ func (t *tenure) amend(x *txn) bool {
 	t.amended = t.amended[:0]
 	for _, a := range x.amendments {
 		if item, write := &x.items[a.item], &x.writes[a.write]; item.version > item.asOf {
-			values, ok := t.reruns.Amend(t.amended, a.recipe, a.was, write.Value, item.value)
+			values, changed, ok := t.reruns.Amend(t.amended, a.recipe, a.was, write.Value, item.value)
 			if !ok {
 				x.stale = true
 				return false
 			}
-			write.Value, t.amended = values[len(t.amended):], values
+			write.Value, write.Changed, t.amended = values[len(t.amended):], changed, values
 		}
 	}
 	x.reruns++

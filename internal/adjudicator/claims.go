@@ -89,6 +89,8 @@ type item struct {
 	// start says nothing about a slower log that can still commit below it [R1].
 	asOf      clock.Timestamp
 	exclusive bool
+	// used is what the first attempt used of a row that it only read, and otherwise the Whole.
+	used keys.Parts
 	// own says that this adjudicator owns the key. Only the decider's claim has others.
 	own bool
 	// unchecked says that the key is only brought along for a rerun, and is neither held nor checked.

@@ -96,7 +96,7 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 	for i := range r.Accesses {
 		a := &r.Accesses[i]
 		item := t.addItem(x, a.Key, r.Checked)
-		item.known, item.value, item.exclusive = a.Seen, a.Old, a.Op != 0
+		item.known, item.value, item.exclusive, item.used = a.Seen, a.Old, a.Op != 0, a.Used
 		item.foreseen, item.next = a.Op != 0, a.New
 		item.unchecked, item.own = a.Unchecked, item.own && !a.Unchecked
 		// A schema change that has found nothing to do still reads the catalog, and stands in the same line.
@@ -107,7 +107,7 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 			x.amendments = append(x.amendments, amendment{len(x.items) - 1, len(x.writes), a.Recipe, a.Old})
 		}
 		if a.Op != 0 {
-			x.writes = append(x.writes, keys.Write{Op: a.Op, Key: a.Key, Value: a.New})
+			x.writes = append(x.writes, keys.Write{Op: a.Op, Key: a.Key, Value: a.New, Changed: a.Changed})
 		}
 	}
 	for _, s := range r.Spans {
@@ -230,12 +230,9 @@ func (t *tenure) check(x *txn) {
 		if item.unchecked {
 			continue
 		}
-		switch row, verdict := t.history.CheckKey(item.key, item.hash, item.version); verdict {
-		case conflict.Conflict:
-			x.update(item, row)
-		case conflict.TooOld:
-			x.tooOld = true
-		}
+		newest, verdict := t.history.CheckKey(item.key, item.hash, item.version, item.used)
+		x.update(item, newest)
+		x.tooOld = x.tooOld || verdict == conflict.TooOld
 	}
 	for i := range x.spans {
 		span := &x.spans[i]

@@ -166,11 +166,11 @@ func (t *tenure) tryGrant(c *claim) {
 	m := grant{id: c.id, round: c.round, floor: t.last}
 	for i := range c.items {
 		item := &c.items[i]
-		switch row, verdict := t.history.CheckKey(item.key, item.hash, item.asOf); verdict {
-		case conflict.Conflict:
-			m.newer = append(m.newer, row)
-		case conflict.TooOld:
+		switch newest, verdict := t.history.CheckKey(item.key, item.hash, item.asOf, item.used); {
+		case verdict == conflict.TooOld:
 			m.tooOld = true
+		case verdict == conflict.Conflict, c.rerunnable && newest.Key != nil:
+			m.newer = append(m.newer, newest)
 		}
 	}
 	for i := range c.spans {
@@ -180,6 +180,8 @@ func (t *tenure) tryGrant(c *claim) {
 		versions := slices.Collect(t.history.NewerIn(span.Span, span.own, span.asOf))
 		if c.rerunnable {
 			versions = recent.Newest(versions)
+		} else {
+			versions = slices.DeleteFunc(versions, func(row recent.Row) bool { return !span.Used.Meets(row.Changed) })
 		}
 		m.newer = append(m.newer, versions...)
 	}

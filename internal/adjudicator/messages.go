@@ -68,9 +68,12 @@ type Access struct {
 	Old  []byte
 	// Unchecked says that a later write to the key does not matter.
 	Unchecked bool
-	// Op is 0 if it wrote nothing.
-	Op  keys.Op
-	New []byte
+	// Used is what it used of a row that it only read. A writer uses the Whole.
+	Used keys.Parts
+	// Op is 0 if it wrote nothing. Changed is where New differs from what it read.
+	Op      keys.Op
+	New     []byte
+	Changed keys.Parts
 	// Recipe, if not nil, says that Old went into New and nowhere else, and how: see Amend.
 	Recipe []byte
 }
@@ -79,6 +82,7 @@ type Access struct {
 // are sent with a Program. Without one, a Filter comes with just their keys.
 type SpanRead struct {
 	Span   keys.Span
+	Used   keys.Parts
 	Filter []byte
 	Rows   []recent.Row
 	// Bare says that the rows were too many to send. A rerun fetches them.
@@ -175,8 +179,10 @@ func (r *Request) Fields(c *wire.Codec) {
 		if wire.Int(c, &a.Op); a.Op != 0 {
 			wire.Bytes(c, &a.New)
 			wire.Bytes(c, &a.Recipe)
-		} else if c.Decoding() {
-			a.New, a.Recipe = nil, nil
+			wire.Int(c, &a.Changed)
+			a.Used = keys.Whole
+		} else if wire.Int(c, &a.Used); c.Decoding() {
+			a.New, a.Recipe, a.Changed = nil, nil, keys.Whole
 		}
 		c.Require(a.Recipe == nil || a.Op == keys.Update)
 		c.Require(a.Op <= keys.Delete && (a.Op == 0 || !a.Unchecked && (a.Op == keys.Delete) == (a.New == nil)))
@@ -184,6 +190,7 @@ func (r *Request) Fields(c *wire.Codec) {
 	wire.Len(c, &r.Spans)
 	for i := range r.Spans {
 		r.Spans[i].Span.Fields(c)
+		wire.Int(c, &r.Spans[i].Used)
 		if c.Decoding() {
 			r.Spans[i].Rows = nil // An earlier request may still be using them.
 		}
@@ -219,11 +226,13 @@ func (h *hold) Fields(c *wire.Codec) {
 		item.key.Fields(c)
 		wire.Fixed(c, &item.asOf)
 		wire.Bool(c, &item.exclusive)
+		wire.Int(c, &item.used)
 	}
 	wire.Len(c, &h.claim.spans)
 	for i := range h.claim.spans {
 		h.claim.spans[i].Span.Fields(c)
 		wire.Fixed(c, &h.claim.spans[i].asOf)
+		wire.Int(c, &h.claim.spans[i].Used)
 	}
 }
 
@@ -233,13 +242,19 @@ func (g *grant) Fields(c *wire.Codec) {
 	wire.Fixed(c, &g.floor)
 	wire.Bool(c, &g.stale)
 	wire.Bool(c, &g.tooOld)
-	wire.Slice(c, &g.newer)
+	wire.Each(c, &g.newer, func(c *wire.Codec, row *recent.Row) {
+		row.Fields(c)
+		wire.Int(c, &row.Changed)
+	})
 }
 
 func (r *release) Fields(c *wire.Codec) {
 	wire.Int(c, &r.id)
 	wire.Fixed(c, &r.timestamp)
-	wire.Slice(c, &r.writes)
+	wire.Each(c, &r.writes, func(c *wire.Codec, w *keys.Write) {
+		w.Fields(c)
+		wire.Int(c, &w.Changed)
+	})
 }
 
 func (w *wound) Fields(c *wire.Codec) {

@@ -27,7 +27,8 @@ const (
 func (v Verdict) String() string { return [...]string{"commit", "conflict", "too old"}[v] }
 
 // MaxTried bounds the writes that are tried against one predicate. More than that are a conflict.
-const MaxTried = 2048
+// One that changed none of the parts that were used is much cheaper to pass, and maxPassed bounds those.
+const MaxTried, maxPassed = 2048, 32 << 10
 
 // Match reports whether a scan wants a row.
 type Match func(key keys.Key, value []byte) bool
@@ -38,13 +39,18 @@ type Match func(key keys.Key, value []byte) bool
 // one scan with no index would conflict with every write to its table.
 type Predicate struct {
 	Span keys.Span
+	// Used is what it used of each row, which includes all that Match looks at.
+	Used keys.Parts
 	// Match is nil if the scan wanted every row. If it is not, Matched has the rows that it found, in order.
 	Match   Match
 	Matched []recent.Row
 }
 
 // ChangedBy reports whether a write of a key in the span changes what was read. A deletion has no value.
-func (p *Predicate) ChangedBy(key keys.Key, value []byte) bool {
+func (p *Predicate) ChangedBy(key keys.Key, value []byte, changed keys.Parts) bool {
+	if !p.Used.Meets(changed) {
+		return false
+	}
 	if p.Match == nil {
 		return true
 	}
@@ -56,25 +62,37 @@ func (p *Predicate) ChangedBy(key keys.Key, value []byte) bool {
 
 // Check tries the predicate against versions of keys in its span, all of which are newer than the read.
 func (p *Predicate) Check(newer iter.Seq[recent.Row]) Verdict {
-	tried := 0
+	tried, passed := 0, 0
 	for row := range newer {
-		if tried++; tried > MaxTried || p.ChangedBy(row.Key, row.Value) {
+		if p.Used.Meets(row.Changed) {
+			tried++
+		} else {
+			passed++
+		}
+		if tried > MaxTried || passed > maxPassed || p.ChangedBy(row.Key, row.Value, row.Changed) {
 			return Conflict
 		}
 	}
 	return Commit
 }
 
-// CheckKey checks a key that was read or written as of a timestamp. With a Conflict it returns the
-// key's newest version.
-func (h *History) CheckKey(key keys.Key, hash uint64, asOf clock.Timestamp) (recent.Row, Verdict) {
-	if row, ok := h.Newer(key, hash, asOf); ok {
-		return row, Conflict
+// CheckKey checks the parts of a row that were used as of a timestamp, which for a writer are the Whole.
+//
+// It also returns the row's newest version, if that is above asOf, even with a Commit: another attempt
+// may use other parts. That version's Changed meets the parts if, and only if, the verdict is a Conflict.
+func (h *History) CheckKey(key keys.Key, hash uint64, asOf clock.Timestamp, used keys.Parts) (recent.Row, Verdict) {
+	newest, written := h.Newer(key, hash, asOf)
+	if written && (used.Meets(newest.Changed) || h.changes(key, hash, asOf, used)) {
+		newest.Changed = keys.Whole
+		return newest, Conflict
 	}
-	if !h.Covers(key.Bucket(), key.Table(), asOf) {
+	switch {
+	case !h.Covers(key.Bucket(), key.Table(), asOf):
 		return recent.Row{}, TooOld
+	case !written:
+		return recent.Row{}, Commit
 	}
-	return recent.Row{}, Commit
+	return newest, Commit
 }
 
 // CheckSpan checks a scan that was made as of a timestamp.

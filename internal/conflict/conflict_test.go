@@ -44,14 +44,24 @@ func rowKey(table keys.Table, row int) keys.Key {
 
 func (w *world) table() keys.Table { return keys.FirstUserTable + keys.Table(w.IntN(2)*w.IntN(3)) }
 
+func (w *world) parts() keys.Parts {
+	return []keys.Parts{keys.Whole, keys.NoParts, keys.Part(0), keys.Part(1), keys.Part(1), keys.Part(2).Union(keys.Part(0))}[w.IntN(6)]
+}
+
 func (w *world) step() {
 	w.last += clock.Timestamp(1 + w.IntN(3))
 	write := keys.Write{Key: rowKey(w.table(), w.IntN(rowsPerTable))}
 	if w.IntN(4) > 0 {
 		write.Value = []byte{byte(w.IntN(6))}
 	}
+	// Filters look at part 0, which is the value. The other parts are only said to change.
+	if old := w.model.valueAt(write.Key, w.last); old != nil && write.Value != nil {
+		if write.Changed = w.parts(); !write.Changed.Meets(keys.Part(0)) {
+			write.Value = old
+		}
+	}
 	w.history.Add(write, w.last)
-	w.model = append(w.model, recent.Row{Key: write.Key, Version: w.last, Value: write.Value})
+	w.model = append(w.model, recent.Row{Key: write.Key, Version: w.last, Value: write.Value, Changed: write.Changed})
 	w.now += time.Duration(w.IntN(400)) * time.Millisecond
 	w.durable = max(w.durable, w.last-clock.Timestamp(w.IntN(400)))
 	w.history.Age(w.now, w.durable)
@@ -65,7 +75,7 @@ func (w *world) snapshot() clock.Timestamp {
 // scan reads a random predicate from the model.
 func (w *world) scan(asOf clock.Timestamp) *Predicate {
 	table, from := w.table(), w.IntN(rowsPerTable)
-	p := &Predicate{Span: keys.Span{Table: table}}
+	p := &Predicate{Span: keys.Span{Table: table}, Used: w.parts()}
 	switch first := rowKey(table, from); w.IntN(3) {
 	case 0:
 		p.Span.Start, p.Span.End = first.Columns(), rowKey(table, from+w.IntN(8)).Columns()
@@ -77,6 +87,7 @@ func (w *world) scan(asOf clock.Timestamp) *Predicate {
 		return p
 	}
 	wanted := byte(w.IntN(6))
+	p.Used = p.Used.Union(keys.Part(0))
 	p.Match = func(_ keys.Key, value []byte) bool { return value[0] == wanted }
 	for row := range rowsPerTable {
 		if key := rowKey(table, row); p.Span.Contains(key) && matches(p, key, w.model.valueAt(key, asOf)) {
@@ -110,17 +121,25 @@ func TestVerdictsAgreeWithAModel(t *testing.T) {
 		for range 500 {
 			w.step()
 			key, asOf := rowKey(w.table(), w.IntN(rowsPerTable)), w.snapshot()
-			newest, got := w.history.CheckKey(key, key.Hash(), asOf)
-			w.judge(t, got, slices.ContainsFunc(w.model, func(r recent.Row) bool { return r.Version > asOf && bytes.Equal(r.Key, key) }), asOf)
-			if got == Conflict && !bytes.Equal(newest.Value, w.model.valueAt(key, w.last)) {
-				t.Fatalf("seed %d: the conflict on %x came with a version that is not the newest", seed, key)
+			used, written, changed := w.parts(), false, false
+			for _, r := range w.model {
+				if r.Version > asOf && bytes.Equal(r.Key, key) {
+					written, changed = true, changed || r.Changed.Meets(used)
+				}
+			}
+			newest, got := w.history.CheckKey(key, key.Hash(), asOf, used)
+			if w.judge(t, got, changed, asOf); got != TooOld && written && newest.Changed.Meets(used) != changed {
+				t.Fatalf("seed %d: the newest version of %x belies the verdict", seed, key)
+			}
+			if got != TooOld && written && !bytes.Equal(newest.Value, w.model.valueAt(key, w.last)) {
+				t.Fatalf("seed %d: the verdict on %x came with a version that is not the newest", seed, key)
 			}
 			ofKeys[got]++
 
 			p := w.scan(asOf)
 			got = w.history.CheckSpan(p, asOf)
 			w.judge(t, got, slices.ContainsFunc(w.model, func(r recent.Row) bool {
-				if r.Version <= asOf || !p.Span.Contains(r.Key) {
+				if r.Version <= asOf || !p.Span.Contains(r.Key) || !r.Changed.Meets(p.Used) {
 					return false
 				}
 				return p.Match == nil || matches(p, r.Key, r.Value) || matches(p, r.Key, w.model.valueAt(r.Key, asOf))

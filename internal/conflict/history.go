@@ -61,7 +61,7 @@ func (h *History) lastWrite(table keys.Table) *clock.Timestamp {
 // Add remembers a write. The versions of one key must be added in order.
 func (h *History) Add(w keys.Write, ts clock.Timestamp) {
 	g := &h.generations[len(h.generations)-1]
-	g.writes.Add(w.Key, w.Key.Hash(), ts, w.Value)
+	g.writes.AddChange(w.Key, w.Key.Hash(), ts, w.Value, w.Changed)
 	written := h.lastWrite(w.Key.Table())
 	g.newest, *written = max(g.newest, ts), max(*written, ts)
 }
@@ -77,6 +77,19 @@ func (h *History) Newer(key keys.Key, hash uint64, asOf clock.Timestamp) (recent
 		}
 	}
 	return recent.Row{}, false
+}
+
+// changes reports whether a version of the key above asOf has changed any of some parts, or may have.
+func (h *History) changes(key keys.Key, hash uint64, asOf clock.Timestamp, parts keys.Parts) bool {
+	tried := 0
+	for i := len(h.generations) - 1; i >= 0 && h.generations[i].newest > asOf; i-- {
+		for changed := range h.generations[i].writes.Changes(key, hash, asOf) {
+			if tried++; tried > MaxTried || changed.Meets(parts) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Warm brings into the processor's cache what checking and adding some keys will read. It is given

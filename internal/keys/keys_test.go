@@ -88,7 +88,7 @@ func TestSetAgreesWithItsMembers(t *testing.T) {
 
 func TestImpossibleWritesAreRefused(t *testing.T) {
 	key := Append(nil, 20, nil)
-	for _, w := range []Write{{Insert, key[:HeaderLen-1], []byte{}}, {0, key, []byte{}}, {Delete + 1, key, nil}, {Update, key, nil}, {Delete, key, []byte{}}} {
+	for _, w := range []Write{{Insert, key[:HeaderLen-1], []byte{}, Whole}, {0, key, []byte{}, Whole}, {Delete + 1, key, nil, Whole}, {Update, key, nil, Whole}, {Delete, key, []byte{}, Whole}} {
 		if wire.Decode(wire.Append(nil, &w), new(Write)) == nil {
 			t.Errorf("%d of %x to %#v was taken", w.Op, w.Key, w.Value)
 		}

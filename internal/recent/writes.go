@@ -21,6 +21,8 @@ type Row struct {
 	Version clock.Timestamp
 	// Value is nil if the row is absent or deleted.
 	Value []byte
+	// Changed is what the commit changed, where that is known. It is not encoded.
+	Changed keys.Parts
 }
 
 // Fields implements wire.Value.
@@ -71,7 +73,9 @@ const (
 	atNextOnShelf = 20
 	atKeyLen      = 24
 	atValueLen    = 28 // 0 for a deletion, or the length plus 1
-	atKey         = 32
+	atChanged     = 32
+	atNextUnlike  = 40 // the next by hash that changed other parts
+	atKey         = 44
 )
 
 const (
@@ -132,6 +136,11 @@ func (w *Writes) grow() {
 
 // Add copies in a version of the key, whose hash the caller has at hand.
 func (w *Writes) Add(key keys.Key, hash uint64, version clock.Timestamp, value []byte) {
+	w.AddChange(key, hash, version, value, keys.Whole)
+}
+
+// AddChange is Add for a version of which it is known what it changed.
+func (w *Writes) AddChange(key keys.Key, hash uint64, version clock.Timestamp, value []byte, changed keys.Parts) {
 	table := w.tables[key.Table()]
 	if table == nil {
 		table = new(shelves)
@@ -154,6 +163,14 @@ func (w *Writes) Add(key keys.Key, hash uint64, version clock.Timestamp, value [
 	if value != nil {
 		le.PutUint32(header[atValueLen:], uint32(len(value))+1)
 	}
+	if changed != keys.Whole {
+		unlike := s.at
+		if unlike != 0 && keys.Parts(le.Uint64(w.arena[unlike+atChanged:])) == changed {
+			unlike = le.Uint32(w.arena[unlike+atNextUnlike:])
+		}
+		le.PutUint64(header[atChanged:], uint64(changed))
+		le.PutUint32(header[atNextUnlike:], unlike)
+	}
 	shelf.at = uint32(len(w.arena))
 	*s = slot{uint32(hash >> 32), shelf.at}
 	w.arena = append(append(append(w.arena, header[:]...), key...), value...)
@@ -170,6 +187,7 @@ func (w *Writes) row(at uint32) Row {
 	record := w.arena[at:]
 	keyEnd := atKey + le.Uint32(record[atKeyLen:])
 	row := Row{Key: record[atKey:keyEnd:keyEnd], Version: clock.Timestamp(le.Uint64(record[atVersion:]))}
+	row.Changed = keys.Parts(le.Uint64(record[atChanged:]))
 	if n := le.Uint32(record[atValueLen:]); n > 0 {
 		row.Value = record[keyEnd : keyEnd+n-1 : keyEnd+n-1]
 	}
@@ -184,6 +202,25 @@ func (w *Writes) Get(key keys.Key, hash uint64, upTo clock.Timestamp) (Row, bool
 		}
 	}
 	return Row{}, false
+}
+
+// Changes yields what the key's versions above after have changed. A hot row's versions mostly change
+// the same parts, and such a run takes one step.
+func (w *Writes) Changes(key keys.Key, hash uint64, after clock.Timestamp) iter.Seq[keys.Parts] {
+	return func(yield func(keys.Parts) bool) {
+		for at := w.slot(uint32(hash >> 32)).at; at != 0; {
+			row, next := w.row(at), uint32(atNextByHash)
+			if bytes.Equal(row.Key, key) {
+				if row.Version <= after || !yield(row.Changed) {
+					return
+				}
+				if row.Changed != keys.Whole {
+					next = atNextUnlike
+				}
+			}
+			at = le.Uint32(w.arena[at+next:])
+		}
+	}
 }
 
 // InSpan yields every version in (after, upTo] of the span's keys in the buckets, unordered.
@@ -243,7 +280,8 @@ func (w *Writes) Latest() iter.Seq[Row] {
 	}
 }
 
-// Newest sorts rows of one table by their columns, and keeps each key's highest version.
+// Newest sorts rows of one table by their columns, and keeps each key's highest version, with what
+// all its versions changed.
 func Newest(rows []Row) []Row {
 	slices.SortFunc(rows, func(a, b Row) int {
 		if order := bytes.Compare(a.Key.Columns(), b.Key.Columns()); order != 0 {
@@ -251,6 +289,11 @@ func Newest(rows []Row) []Row {
 		}
 		return int(min(max(b.Version-a.Version, -1), 1))
 	})
+	for i := len(rows) - 1; i > 0; i-- {
+		if newer := &rows[i-1]; newer.Changed != keys.Whole && bytes.Equal(newer.Key, rows[i].Key) {
+			newer.Changed = newer.Changed.Union(rows[i].Changed)
+		}
+	}
 	return slices.CompactFunc(rows, func(a, b Row) bool { return bytes.Equal(a.Key, b.Key) })
 }
 

@@ -212,9 +212,14 @@ func (j *judge) checkSerial() {
 		if op.Isolation == txn.RepeatableRead {
 			checked = r.guarded
 		}
-		for _, key := range checked {
-			if at := j.get(key, c.Timestamp-1).at; at > c.Start {
-				j.fail("serial", "%v committed at %s, although %x was written at %s", op, stamp(c.Timestamp), key, stamp(at))
+		for _, read := range checked {
+			was, now := j.get(read.key, c.Start), j.get(read.key, c.Timestamp-1)
+			switch {
+			case now.at <= c.Start:
+			case read.use != nil && bytes.Equal(visible(read.use, was.value), visible(read.use, now.value)):
+				j.reach("a commit outlived a write to other parts of a row that it read")
+			default:
+				j.fail("serial", "%v committed at %s, although %x was written at %s", op, stamp(c.Timestamp), read.key, stamp(now.at))
 			}
 		}
 		for _, p := range r.passed {

@@ -110,7 +110,7 @@ func (c *client) drawRequest() request {
 	r := request{interactive: c.chance(c.interactive), local: c.chance(0.1)}
 	for range oneOf(c.rand, 1, 1, 2, 2, 3, 5) {
 		s := step{oneOf(c.rand, c.steps...), uint8(min(c.rand.IntN(c.cards), c.rand.IntN(c.cards))), uint8(c.rand.IntN(6))}
-		if s.kind == history || s.kind == survey || s.kind == sift {
+		if s.kind == history || s.kind == survey || s.kind == sift || s.kind == count {
 			s.arg = uint8(c.rand.IntN(48))
 		}
 		r.steps = append(r.steps, s)
@@ -118,6 +118,7 @@ func (c *client) drawRequest() request {
 	if c.chance(c.repeatable) {
 		r.Isolation = txn.RepeatableRead
 	}
+	r.replays = c.replaying > 0 && c.chance(c.replaying)
 	if c.chance(0.15) {
 		r.Name = fmt.Sprint("n", len(c.record.names))
 		c.record.names = append(c.record.names, r.Name)
@@ -156,8 +157,10 @@ type request struct {
 	txn.Options
 	steps       []step
 	interactive bool
-	// local keeps a one-message transaction from being run again beside an adjudicator.
+	// local keeps a transaction from being run again beside an adjudicator.
 	local bool
+	// replays has an interactive transaction made again after a conflict, if that gives the same answer.
+	replays bool
 	// pause comes before each step of an interactive transaction, and before its commit.
 	// linger is added before the commit.
 	pause, linger time.Duration
@@ -199,10 +202,28 @@ func (c *client) send(r request) *operation {
 	if err == nil && commit {
 		r.pause += r.linger
 		pause()
-		err = tx.Commit()
+		err = c.commit(tx, op)
 	}
 	tx.Rollback()
 	return c.end(op, err)
+}
+
+func (c *client) commit(tx txn.Open, op *operation) error {
+	if !op.replays {
+		return tx.Commit()
+	}
+	var encoded []byte
+	if sent := op.program; !op.local {
+		sent.shownAnswer = op.answer
+		encoded = wire.Append(nil, &sent)
+	}
+	return tx.CommitOrReplay(encoded, func(tx txn.Tx) ([]byte, bool, error) {
+		same, err := op.replay(tx, op.answer)
+		if same {
+			c.reach("a gateway replayed an interactive transaction")
+		}
+		return nil, same, err
+	})
 }
 
 func (c *client) askOutcome(name string) *operation {

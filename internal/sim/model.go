@@ -70,12 +70,18 @@ type replay struct {
 	log []keys.Write
 	// read are the rows that it read, or that ever lay in a span that it read, and guarded those of
 	// them that are checked at every level.
-	read, guarded []keys.Key
+	read, guarded []used
 	// passed are the rows that a filter left out, which must not have come to match it.
 	passed []passed
 
 	answer []byte
 	commit bool
+}
+
+// used is a read of a row, or of some parts of it.
+type used struct {
+	key keys.Key
+	use *txn.Use
 }
 
 type passed struct {
@@ -112,9 +118,16 @@ func (r *replay) writes() map[string][]byte {
 }
 
 func (r *replay) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	r.read = append(r.read, key)
+	return r.GetParts(key, mode, nil)
+}
+
+func (r *replay) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
+	if mode == txn.ForUpdate {
+		use = nil
+	}
+	r.read = append(r.read, used{key, use})
 	if mode != txn.Plain {
-		r.guarded = append(r.guarded, key)
+		r.guarded = append(r.guarded, used{key, use})
 	}
 	return r.value(key), nil
 }
@@ -141,7 +154,7 @@ func (r *replay) Scan(span keys.Span, options txn.ScanOptions, visit func(keys.K
 		if mode == txn.ForUpdate && r.value(key) == nil {
 			mode = txn.Plain
 		}
-		if value, _ := r.Get(key, mode); value != nil {
+		if value, _ := r.GetParts(key, mode, options.Use); value != nil {
 			if more, err := visit(key, value); !more {
 				return err
 			}
@@ -158,6 +171,7 @@ func (r *replay) Write(op keys.Op, key keys.Key, value []byte) error {
 // Rely does nothing: a replay counts its Unchecked reads as guarded, which comes to the same.
 func (r *replay) Rely([]keys.Definition) {}
 
+func (r *replay) Updated(keys.Parts)             {}
 func (r *replay) Amendable(keys.Key, []byte)     {}
 func (r *replay) Savepoint() txn.Savepoint       { return txn.Savepoint(len(r.log)) }
 func (r *replay) RollbackTo(point txn.Savepoint) { r.log = r.log[:point] }

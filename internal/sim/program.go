@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -28,6 +29,8 @@ type program struct {
 	id    uint32
 	cards uint8
 	steps []step
+	// shownAnswer is set on its way to an adjudicator, if its client has seen that answer.
+	shownAnswer []byte
 }
 
 type step struct {
@@ -68,10 +71,18 @@ const (
 	take
 	// audit reads every row.
 	audit
+	// The rest use only parts of rows: see parts.go. glance reads a card's number, and count those of all
+	// cards, by sift's filter if row is odd. probe learns whether a claim or a card is there.
+	glance
+	count
+	probe
+	// sign writes a card and leaves its number as it is.
+	sign
 )
 
 func (s step) String() string {
-	names := [...]string{"get", "lock", "add", "total", "post", "follow", "claim", "free", "history", "survey", "sift", "regret", "migrate", "tally", take: "take", audit: "audit"}
+	names := [...]string{"get", "lock", "add", "total", "post", "follow", "claim", "free", "history", "survey", "sift", "regret", "migrate", "tally", take: "take", audit: "audit",
+		glance: "glance", count: "count", probe: "probe", sign: "sign"}
 	return fmt.Sprintf("%s(%d,%d)", names[s.kind], s.row, s.arg)
 }
 
@@ -83,11 +94,14 @@ func (p *program) Fields(c *wire.Codec) {
 		wire.Int(c, &s.row)
 		wire.Int(c, &s.arg)
 	})
+	wire.Bytes(c, &p.shownAnswer)
 }
 
 // rows is what a program needs of a txn.Tx.
 type rows interface {
 	Get(keys.Key, txn.ReadMode) ([]byte, error)
+	GetParts(keys.Key, txn.ReadMode, *txn.Use) ([]byte, error)
+	Updated(keys.Parts)
 	Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool, error)) error
 	Write(keys.Op, keys.Key, []byte) error
 	Rely([]keys.Definition)
@@ -102,16 +116,23 @@ func rerun(tx txn.Tx, encoded, buf []byte) ([]byte, bool, error) {
 	if err := wire.Decode(encoded, &p); err != nil {
 		return nil, false, err
 	}
-	return p.run(tx, buf, func() {})
+	if p.shownAnswer == nil {
+		return p.run(tx, buf, func() {})
+	}
+	if same, err := p.replay(tx, p.shownAnswer); !same {
+		return nil, false, cmp.Or(err, errOtherAnswer)
+	}
+	return buf, true, nil
 }
 
 // amend is the clients' adjudicator.Amend, which repeats a tally.
-func amend(dst, _, was, wrote, is []byte) ([]byte, bool) {
+func amend(dst, _, was, wrote, is []byte) ([]byte, keys.Parts, bool) {
 	const last = valueLen - 1
 	if len(was) != valueLen || len(wrote) != valueLen || len(is) != valueLen || is[last] == full {
-		return nil, false
+		return nil, keys.Whole, false
 	}
-	return append(append(dst, wrote[:last]...), (is[last]+wrote[last]-was[last])%8), true
+	value := append(append(dst, wrote[:last]...), (is[last]+wrote[last]-was[last])%8)
+	return value, changedParts(is, value[len(dst):]), true
 }
 
 // A value is a mark that is found nowhere else, the id of its writer, and a number.
@@ -130,6 +151,8 @@ type execution struct {
 	tx     rows
 	answer []byte
 	sum    uint8
+	// last is the value that it read last, which is the one that a write replaces.
+	last []byte
 	// deleted and signed say whether it has deleted a row, and written one that bears its id.
 	declined, deleted, signed bool
 	err                       error
@@ -208,6 +231,19 @@ func (x *execution) do(s step) {
 		if found && !x.declined && x.err == nil {
 			x.tx.Amendable(card, []byte{})
 		}
+	case glance:
+		x.readParts(card, txn.Plain, useNumber)
+	case count:
+		options := txn.ScanOptions{Use: useNumber}
+		if s.row%2 == 1 {
+			options.Filter = []byte{s.arg}
+			options.Match = compile(options.Filter)
+		}
+		x.scanWith(keys.Span{Table: cardTable}, s.arg, options)
+	case probe:
+		x.readParts(rowKey(cardTable+2*keys.Table(s.arg%2), s.row), txn.Guard, txn.Existence)
+	case sign:
+		x.bump(card, txn.Plain, 0)
 	case take:
 		x.take(s)
 	case audit:
@@ -249,6 +285,7 @@ func (x *execution) read(key keys.Key, mode txn.ReadMode) (n uint8, found bool) 
 	if x.err != nil {
 		return 0, false
 	}
+	x.last = value
 	return x.see(key, value), value != nil
 }
 
@@ -257,8 +294,12 @@ func (x *execution) write(key keys.Key, exists bool, n uint8) {
 	if exists {
 		op = keys.Update
 	}
+	value := append(binary.BigEndian.AppendUint32([]byte(valueMark), x.id), n)
 	if x.err == nil {
-		x.signed, x.err = true, x.tx.Write(op, key, append(binary.BigEndian.AppendUint32([]byte(valueMark), x.id), n))
+		x.signed, x.err = true, x.tx.Write(op, key, value)
+	}
+	if x.err == nil && exists {
+		x.tx.Updated(changedParts(x.last, value))
 	}
 }
 
@@ -277,7 +318,7 @@ func (x *execution) scanWith(span keys.Span, arg uint8, options txn.ScanOptions)
 	limit := arg >> 1 & 3
 	if x.err == nil {
 		x.err = x.tx.Scan(span, options, func(key keys.Key, value []byte) (bool, error) {
-			x.see(key, value)
+			x.see(key, visible(options.Use, value))
 			limit--
 			return limit != 0, nil
 		})

@@ -94,7 +94,7 @@ func stamp(ts clock.Timestamp) string {
 
 func (c *client) begin(r request) *operation {
 	op := &operation{
-		request: r, program: program{uint32(len(c.record.operations)), uint8(c.cards), r.steps},
+		request: r, program: program{id: uint32(len(c.record.operations)), cards: uint8(c.cards), steps: r.steps},
 		node: c.id, follows: len(c.record.ended), began: c.now, asked: c.now, clocksRightFor: c.clocksRightFor(),
 	}
 	c.record.operations, c.busy = append(c.record.operations, op), op

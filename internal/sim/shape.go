@@ -34,8 +34,8 @@ type shape struct {
 	// cards is how many rows the clients share, and steps what their programs are made of.
 	cards int
 	steps []stepKind
-	// interactive and repeatable are the shares of such transactions.
-	interactive, repeatable float64
+	// interactive, repeatable and replaying are the shares of such transactions.
+	interactive, repeatable, replaying float64
 	// staleReaders gives each node one more client, which reads only under max_staleness.
 	staleReaders bool
 
@@ -118,6 +118,12 @@ func drawShape(random *rand.Rand) shape {
 	if s.leaps = !s.calm && percent(4); s.leaps {
 		s.steps, s.cards, s.interactive = []stepKind{claim, claim, free, free, oneOf(random, s.steps...)}, oneOf(random, 8, 32), 0.2
 		s.think, s.clientsPerNode, s.tick = 300*ms, 4, 40*ms
+	}
+	if percent(40) {
+		s.steps = append(s.steps, glance, count, probe, sign, sign, oneOf(random, total, tally, free))
+	}
+	if s.replaying = oneOf(random, 0, 0, 0.3, 0.9); s.replaying > 0 {
+		s.steps = append(s.steps, tally) // It shows nothing of its card, so its replays can succeed.
 	}
 	// The cost of a run grows with its nodes times its logs, so the largest get the coarsest timers.
 	if nodes := s.nodes[0] + s.nodes[1] + s.nodes[2]; s.settings.Placement == "spread" && (nodes > 3 || s.length > 10*time.Second) {

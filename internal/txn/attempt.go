@@ -66,8 +66,9 @@ type attempt struct {
 	// needsGateway says that it has done what only a gateway can.
 	needsGateway bool
 	// brought counts the rows that scans have read, of which maxBrought are kept.
-	brought int
-	steps   int
+	brought   int
+	steps     int
+	lastWrite lastWrite
 	// few is where a few rows are read without allocating.
 	few [4]recent.Row
 }
@@ -80,14 +81,17 @@ type row struct {
 	sameHash int32
 	fetched  bool
 	// read says that the attempt has used the snapshot's value, and guarded that it was not Plain.
+	// Only noteRead sets them.
 	read, guarded bool
+	usage
 	// peeked says that the value is there for Unchecked reads alone.
 	peeked bool
 	// shelved says that it is in byShelf.
 	shelved bool
-	// op is the net write, or 0, and written its value.
+	// op is the net write, or 0, and written its value, which differs from the snapshot's in wrote at most.
 	op      keys.Op
 	written []byte
+	wrote   keys.Parts
 	// uses counts the times that it was got or set, and recipe is as given to Amendable.
 	uses   int
 	recipe []byte
@@ -97,6 +101,7 @@ type undo struct {
 	row     int32
 	op      keys.Op
 	written []byte
+	wrote   keys.Parts
 }
 
 // reset readies the attempt for another transaction.
@@ -154,7 +159,10 @@ func (a *attempt) untracked(key keys.Key) bool {
 }
 
 // Get implements Tx.
-func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) {
+func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) { return a.GetParts(key, mode, nil) }
+
+// GetParts implements Tx.
+func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error) {
 	a.locked = a.locked || mode == ForUpdate
 	if a.untracked(key) {
 		a.readTable(key.Table(), mode != Plain)
@@ -184,7 +192,7 @@ func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) {
 		}
 	}
 	if mode != Unchecked {
-		r.read, r.guarded = true, r.guarded || mode != Plain
+		r.noteRead(mode, use)
 	}
 	return r.Value, nil
 }
@@ -247,7 +255,7 @@ func (a *attempt) Write(op keys.Op, key keys.Key, value []byte) error {
 	i := a.touch(key)
 	r := &a.rows[i]
 	if a.undoable {
-		a.undo = append(a.undo, undo{int32(i), r.op, r.written})
+		a.undo = append(a.undo, undo{int32(i), r.op, r.written, r.wrote})
 	}
 	value = a.arena.Copy(value)
 	if op == keys.Delete {
@@ -256,12 +264,14 @@ func (a *attempt) Write(op keys.Op, key keys.Key, value []byte) error {
 	switch {
 	case r.op == keys.Insert && op == keys.Delete:
 		// Nothing is left to write, but the attempt has relied on the key being free.
-		op, r.fetched, r.read, r.guarded = 0, true, true, true
+		op, r.fetched = 0, true
+		r.noteRead(Guard, nil)
 	case r.op == keys.Insert:
 		op = keys.Insert
 	case r.op != 0 && op == keys.Insert:
 		op = keys.Update
 	}
+	a.noteWrite(i)
 	a.set(i, op, value)
 	return a.account()
 }
@@ -307,6 +317,7 @@ func (a *attempt) Savepoint() Savepoint {
 func (a *attempt) RollbackTo(point Savepoint) {
 	for _, u := range slices.Backward(a.undo[point:]) {
 		a.set(int(u.row), u.op, u.written)
+		a.rows[u.row].wrote = u.wrote
 	}
 	a.undo = a.undo[:point]
 }

@@ -93,7 +93,7 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		buf, writes = answer, writes[:0]
 		for i := 0; commit && i < len(a.rows); i++ {
 			if r := &a.rows[i]; r.op != 0 {
-				writes = append(writes, keys.Write{Op: r.op, Key: r.Key, Value: r.written})
+				writes = append(writes, keys.Write{Op: r.op, Key: r.Key, Value: r.written, Changed: r.wrote})
 			}
 		}
 		result.Writes, result.Answer = writes, answer

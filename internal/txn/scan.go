@@ -17,6 +17,8 @@ type spanRead struct {
 	span    keys.Span
 	guarded bool
 	filter  []byte
+	match   Match
+	use     *Use
 	// rows are those read, unless the read is partial: there were too many to keep.
 	rows    []recent.Row
 	partial bool
@@ -36,7 +38,7 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 		whole.Limit = min(opts.Expect+1, lastPage)
 	}
 	a.locked = a.locked || opts.Mode == ForUpdate
-	read := spanRead{span: span, guarded: opts.Mode == Guard, filter: bytes.Clone(opts.Filter)}
+	read := spanRead{span: span, guarded: opts.Mode == Guard, filter: bytes.Clone(opts.Filter), match: opts.Match, use: opts.Use}
 	// A visit that fails has seen the rows so far as well, and its error may be the answer.
 	defer func() { a.readSpan(read, opts.Reverse) }()
 
@@ -98,7 +100,8 @@ func (a *attempt) visitRow(found recent.Row, mode ReadMode, visit func(keys.Key,
 				return false, err
 			}
 		}
-		r.Version, r.Value, r.fetched, r.read, r.guarded = found.Version, found.Value, true, true, true
+		r.Version, r.Value, r.fetched = found.Version, found.Value, true
+		r.noteRead(ForUpdate, nil)
 	}
 	return visit(found.Key, found.Value)
 }
@@ -165,7 +168,7 @@ func (a *attempt) readTable(table keys.Table, guarded bool) {
 	a.needsGateway = true
 	for i := len(a.spans) - 1; i >= 0; i-- {
 		if s := &a.spans[i]; s.span.Table == table && !s.span.Narrow && len(s.span.Start)+len(s.span.End) == 0 {
-			s.guarded, s.partial = s.guarded || guarded, true
+			s.guarded, s.partial, s.match, s.use = s.guarded || guarded, true, nil, nil
 			return
 		}
 	}

@@ -59,6 +59,8 @@ type session struct {
 	reading    *readCall
 	submitting *submitCall
 	program    []byte
+	// checkedAt is the level at which the request in submitting is checked.
+	checkedAt Isolation
 }
 
 // SetContext implements Open.

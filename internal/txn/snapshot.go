@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
@@ -177,33 +176,4 @@ func (s *session) checkAge() error {
 func (s *session) Outcomes(names ...string) (Committed, error) {
 	s.attempt.needsGateway = true
 	return s.g.outcomes(s.ctx, s.opts.Role, names, s.waited)
-}
-
-// changedSince reports whether the stores, as of s.at, show a write above since to anything that a
-// request is to be checked for. It does for the time before an adjudicator's memory what the
-// adjudicator does for the rest [R4].
-func (s *session) changedSince(since clock.Timestamp, accessed []keys.Key, spans []keys.Span) (bool, error) {
-	const batch = 4096
-	accessed = slices.DeleteFunc(accessed, func(key keys.Key) bool { return s.g.written.Last(key.Table()) <= since })
-	for chunk := range slices.Chunk(accessed, batch) {
-		rows := make([]recent.Row, len(chunk))
-		for i, key := range chunk {
-			rows[i].Key = key
-		}
-		if err := s.fill(rows); err != nil || slices.ContainsFunc(rows, func(r recent.Row) bool { return r.Version > since }) {
-			return true, err
-		}
-	}
-	for _, span := range spans {
-		q := store.Scan{Span: span, Buckets: span.Buckets(), Limit: lastPage, Since: since}
-		for more := s.g.written.Last(span.Table) > since; more; {
-			page, err := s.scan(&q, nil)
-			if err != nil || len(page.Rows) > 0 {
-				return true, err
-			}
-			more = page.More
-			_, q.Span = q.Split(page.Edge)
-		}
-	}
-	return false, nil
 }

@@ -33,6 +33,7 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		s.submitting = new(submitCall)
 	}
 	s.join()
+	s.checkedAt = isolation
 	// A client that writes more than a name has moved on, and must not wait for its own reservation.
 	if s.writes > 1 || s.writes == 1 && s.opts.Name == "" {
 		s.leave(&s.aside)
@@ -52,13 +53,13 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	newest := clock.Timestamp(-2)
 	for i := range s.rows {
 		r := &s.rows[i]
-		if r.op == 0 && !r.guarded && !(r.read && isolation == Serializable) {
+		if !r.checked(isolation) {
 			if r.peeked && program != nil {
 				call.Accesses = append(call.Accesses, adjudicator.Access{Key: r.Key, Seen: true, Old: r.Value, Unchecked: true})
 			}
 			continue
 		}
-		access := adjudicator.Access{Key: r.Key, Op: r.op, New: r.written}
+		access := adjudicator.Access{Key: r.Key, Op: r.op, New: r.written, Used: r.checkedParts(isolation), Changed: r.wrote}
 		if program != nil && (r.fetched || r.peeked) {
 			access.Seen, access.Old = true, r.Value
 			if s.amendable(r) {
@@ -86,19 +87,19 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 
 // request returns what an adjudicator needs to check the read, and if rerun to make it again.
 func (read *spanRead) request(rerun bool) adjudicator.SpanRead {
+	request := adjudicator.SpanRead{Span: read.span, Used: read.use.parts()}
 	switch {
 	case read.partial:
-		return adjudicator.SpanRead{Span: read.span, Bare: true}
+		request.Bare = true
 	case rerun:
-		return adjudicator.SpanRead{Span: read.span, Filter: read.filter, Rows: read.rows}
-	case read.filter == nil:
-		return adjudicator.SpanRead{Span: read.span}
+		request.Filter, request.Rows = read.filter, read.rows
+	case read.filter != nil:
+		request.Filter, request.Rows = read.filter, make([]recent.Row, len(read.rows))
+		for i := range request.Rows {
+			request.Rows[i].Key = read.rows[i].Key
+		}
 	}
-	matched := make([]recent.Row, len(read.rows))
-	for i := range matched {
-		matched[i].Key = read.rows[i].Key
-	}
-	return adjudicator.SpanRead{Span: read.span, Filter: read.filter, Rows: matched}
+	return request
 }
 
 // submit has the session's request decided. Its errors include errConflict and errVoid.
@@ -165,22 +166,12 @@ func (s *session) submit() (*commitlog.Commit, error) {
 // checkAgain checks a request against the stores up to the frontier, so that an adjudicator need
 // check it only from there. That is how a transaction outlives a hand-off, or runs for minutes.
 func (s *session) checkAgain(r *adjudicator.Request) (err error) {
-	accessed := make([]keys.Key, 0, len(r.Accesses)+len(r.Relies))
-	for i := range r.Accesses {
-		accessed = append(accessed, r.Accesses[i].Key)
-	}
-	for _, d := range r.Relies {
-		accessed = append(accessed, d.Key())
-	}
-	spans := make([]keys.Span, len(r.Spans))
-	for i := range spans {
-		spans[i] = r.Spans[i].Span
-	}
+	// The old snapshot stays pinned meanwhile, since what a scan read is not all kept.
 	s.at = s.g.frontier()
-	s.pin.Store(int64(s.at))
 	if !r.Stale {
-		r.Stale, err = s.changedSince(r.Checked, accessed, spans)
+		r.Stale, err = s.changedSince(r.Checked, s.checkedAt)
 	}
+	s.pin.Store(int64(s.at))
 	r.Checked = s.at
 	return err
 }

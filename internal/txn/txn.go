@@ -60,6 +60,9 @@ type Tx interface {
 	// Get returns the key's value, or nil if there is none. It may cross the site's network, except
 	// for a key that Get, Prefetch or a write has touched before in this attempt.
 	Get(key keys.Key, mode ReadMode) ([]byte, error)
+	// GetParts is Get for a caller that uses only some parts of the value. A commit that changes none of
+	// them, nor whether the row is there, is then no conflict, unless the attempt also writes or locks the row.
+	GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error)
 	// Prefetch fetches many keys in one round trip, ahead of their Gets. It is only a hint.
 	Prefetch(keys []keys.Key) error
 	// Prefetches reports whether Prefetch does anything. Beside an adjudicator it does not.
@@ -72,6 +75,8 @@ type Tx interface {
 	// Write buffers a write. The caller has made sure, by a read or by the key's construction, that
 	// the row is absent for an Insert and present otherwise. Only an index entry may be Updated unseen.
 	Write(op keys.Op, key keys.Key, value []byte) error
+	// Updated says of the Write just before it, an Update, that it changed only some parts of the value.
+	Updated(changed keys.Parts)
 	// Amendable says of the key's last Get and Write that the value which was read went into the one
 	// that was written and nowhere else, in a way that adjudicator.Amend can repeat from recipe. It is
 	// only a hint, which lapses if the attempt uses the key in any other way. recipe must never change.
@@ -113,6 +118,8 @@ type ScanOptions struct {
 	// match later. It must be a pure function. Filter says the same in a form that any node can compile.
 	Match  Match
 	Filter []byte
+	// Use is as for GetParts. It must include all that Match looks at.
+	Use *Use
 }
 
 // Match reports whether a scan wants a row.

@@ -130,6 +130,24 @@ var bugs = []bug{
 	{name: "filter-misses-a-row-that-leaves", edits: []edit{
 		{"conflict/conflict.go", "recent.Find(p.Matched, key); matched {", "recent.Find(p.Matched, key); matched && value == nil {"},
 	}},
+	{name: "parts-of-the-newest-write-only", edits: []edit{
+		{"conflict/conflict.go", " || h.changes(key, hash, asOf, used))", ")"},
+	}},
+	{name: "parts-of-the-last-read-only", edits: []edit{
+		{"txn/parts.go", "r.used = r.used.Union(use.parts());", "r.used = use.parts();"},
+	}},
+	{name: "parts-of-the-last-write-only", edits: []edit{
+		{"txn/parts.go", "a.lastWrite.before.Union(changed)", "changed"},
+	}},
+	{name: "parts-pass-the-stores", edits: []edit{
+		{"txn/recheck.go", "return parts != keys.NoParts && parts.Meets(changed(was, is))", "return false"},
+	}},
+	{name: "replay-keeps-its-start", edits: []edit{
+		{"adjudicator/decide.go", "x.start != 0 && x.reruns == 0", "x.start != 0"},
+	}},
+	{name: "replay-amends-unchecked-reads", edits: []edit{
+		{"txn/replay.go", "request.Accesses[i].Recipe = nil", "_ = i"},
+	}},
 	{name: "definitions-go-unchecked", edits: []edit{
 		{"adjudicator/schema.go", "t.claims.altering == 0 && t.history.Untouched(keys.SchemaTable, x.checked)", "t.claims.altering == 0"},
 	}},

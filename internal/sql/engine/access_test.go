@@ -18,13 +18,17 @@ type meter struct {
 }
 
 func (m *meter) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
+	return m.GetParts(key, mode, nil)
+}
+
+func (m *meter) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
 	if key.Table() >= keys.FirstUserTable {
 		if m.rows++; !m.fetched[string(key)] {
 			m.fetched[string(key)] = true
 			m.trips++
 		}
 	}
-	return m.Tx.Get(key, mode)
+	return m.Tx.GetParts(key, mode, use)
 }
 
 func (m *meter) Prefetch(list []keys.Key) error {

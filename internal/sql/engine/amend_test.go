@@ -28,10 +28,15 @@ type watchedTx struct {
 	txn.Tx
 	uses               int
 	was, wrote, recipe []byte
+	changed            keys.Parts
 }
 
 func (w *watchedTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	value, err := w.Tx.Get(key, mode)
+	return w.GetParts(key, mode, nil)
+}
+
+func (w *watchedTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
+	value, err := w.Tx.GetParts(key, mode, use)
 	if key.Table() >= keys.FirstUserTable {
 		w.uses, w.was = w.uses+1, value
 	}
@@ -43,6 +48,7 @@ func (w *watchedTx) Write(op keys.Op, key keys.Key, value []byte) error {
 	return w.Tx.Write(op, key, value)
 }
 
+func (w *watchedTx) Updated(changed keys.Parts)          { w.changed = changed }
 func (w *watchedTx) Amendable(_ keys.Key, recipe []byte) { w.recipe = recipe }
 
 func (db *database) watch(sql string) (*watchedTx, error) {
@@ -114,7 +120,10 @@ func TestAmendingGivesWhatRunningAgainWould(t *testing.T) {
 			if first.recipe == nil || first.uses != 2 {
 				t.Fatalf("%s is not amendable", sql)
 			}
-			value, ok := types.Amend([]byte("kept"), first.recipe, first.was, first.wrote, again.was)
+			value, changed, ok := types.Amend([]byte("kept"), first.recipe, first.was, first.wrote, again.was)
+			if ok && err == nil && changed != again.changed {
+				t.Fatalf("%s: amending changed the parts %b, and running again %b", sql, changed, again.changed)
+			}
 			if ok && (err != nil || string(value) != "kept"+string(again.wrote)) {
 				t.Fatalf("%s on %x gives %x and %v, but was amended to %x", sql, again.was, again.wrote, err, value)
 			} else if ok {
@@ -131,7 +140,7 @@ func TestRowThatLacksAColumnIsNotAmended(t *testing.T) {
 	const sql = "UPDATE t SET n = n + 1 WHERE id = 1"
 	db := newDatabase(t, amendSchema+"; ALTER TABLE t ADD later int DEFAULT 5")
 	w, err := db.watch(sql)
-	if _, ok := types.Amend(nil, w.recipe, w.was, w.wrote, w.was); ok || err != nil {
+	if _, _, ok := types.Amend(nil, w.recipe, w.was, w.wrote, w.was); ok || err != nil {
 		t.Errorf("it was amended, or failed with %v", err)
 	}
 }

@@ -18,6 +18,10 @@ type replayTx struct {
 }
 
 func (r *replayTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
+	return r.GetParts(key, mode, nil)
+}
+
+func (r *replayTx) GetParts(key keys.Key, mode txn.ReadMode, _ *txn.Use) ([]byte, error) {
 	if r.next++; r.next > len(r.values) {
 		value, err := r.Tx.Get(key, mode)
 		r.values = append(r.values, value)
@@ -29,6 +33,7 @@ func (r *replayTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 func (r *replayTx) Write(keys.Op, keys.Key, []byte) error { r.writes++; return nil }
 func (r *replayTx) Prefetches() bool                      { return r.gateway }
 func (r *replayTx) Prefetch(list []keys.Key) error        { r.prefetched += len(list); return nil }
+func (r *replayTx) Updated(keys.Parts)                    {}
 func (r *replayTx) Step(int) error                        { return nil }
 func (r *replayTx) Rely([]keys.Definition)                {}
 

@@ -21,6 +21,8 @@ type Access struct {
 	// Row is the first slot of the row, and Want says which of its slots are read.
 	Row  int
 	Want []bool
+	// Use says the same to the conflict check. What is not decoded cannot be used, so it cannot say too little.
+	Use *txn.Use
 
 	// Equal is evaluated into the slots from Scratch on.
 	Equal   []Expr
@@ -96,7 +98,7 @@ func (a *Access) Keys(f *Frame, list []keys.Key) []keys.Key {
 // RowKeys appends the key of the row to which a Point access of an index is about to lead.
 func (a *Access) RowKeys(f *Frame, list []keys.Key) []keys.Key {
 	for _, entry := range a.Keys(f, nil) {
-		if row := f.read(entry, txn.Plain); row != nil {
+		if row := f.read(entry, txn.Plain, nil); row != nil {
 			list = append(list, row)
 		}
 	}
@@ -116,7 +118,7 @@ func (a *Access) evaluate(f *Frame) []types.Value {
 
 func (a *Access) readPoint(f *Frame, key keys.Key) bool {
 	if a.Index != nil {
-		if key = f.read(key, txn.Plain); key == nil {
+		if key = f.read(key, txn.Plain, nil); key == nil {
 			return false
 		}
 	}
@@ -124,7 +126,7 @@ func (a *Access) readPoint(f *Frame, key keys.Key) bool {
 }
 
 func (a *Access) readRow(f *Frame, key keys.Key) bool {
-	value := f.read(key, a.Mode)
+	value := f.read(key, a.Mode, a.Use)
 	if value == nil {
 		return false
 	}
@@ -168,7 +170,7 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 		a.Sieve.apply(f, &opts)
 	}
 	if a.Index == nil {
-		opts.Mode = a.Mode
+		opts.Mode, opts.Use = a.Mode, a.Use
 		return f.readSpan(span, opts, func(key keys.Key, value []byte) bool {
 			a.Table.decode(f, a.Row, a.Want, key, value)
 			return next(f)

@@ -51,7 +51,7 @@ func (a *Access) readAhead(f *Frame, span keys.Span, next Step) (more, ok bool) 
 		if !w.worthFilling(span) {
 			return false, false
 		}
-		w.fill(f, span)
+		w.fill(f, span, a.Use)
 		if !w.covers(span) {
 			return false, false
 		}
@@ -91,10 +91,10 @@ func (w *window) worthFilling(span keys.Span) bool {
 	return w.rising >= w.patience
 }
 
-func (w *window) fill(f *Frame, from keys.Span) {
+func (w *window) fill(f *Frame, from keys.Span, use *txn.Use) {
 	w.span, w.rows, w.filled, w.served = keys.Span{Table: from.Table, Start: from.Start}, w.rows[:0], true, 0
 	size := 0
-	f.readSpan(w.span, txn.ScanOptions{Expect: maxBatch + 1}, func(key keys.Key, value []byte) bool {
+	f.readSpan(w.span, txn.ScanOptions{Expect: maxBatch + 1, Use: use}, func(key keys.Key, value []byte) bool {
 		if len(w.rows) == maxBatch || size > batchBytes {
 			w.span.End = key.Columns()
 			return false

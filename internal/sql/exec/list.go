@@ -118,7 +118,7 @@ func (a *Access) readPoints(f *Frame, list []keys.Key, next Step) bool {
 		f.Prefetch(list)
 		for i, entry := range list {
 			f.Tick()
-			list[i] = f.read(entry, txn.Plain)
+			list[i] = f.read(entry, txn.Plain, nil)
 		}
 		list = slices.DeleteFunc(list, func(key keys.Key) bool { return key == nil })
 	}

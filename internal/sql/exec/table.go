@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
 )
 
 // MaxKeyBytes bounds the key of a row or an index entry.
@@ -49,6 +50,11 @@ func (t *Table) Decode(row []types.Value, want []bool, key keys.Key, value []byt
 	if n := len(t.Columns); t.Keyless() && (want == nil || want[n]) {
 		row[n] = types.NewBytes(string(key))
 	}
+}
+
+// UseOf returns what a read uses that decodes the wanted slots.
+func (t *Table) UseOf(want []bool) *txn.Use {
+	return &txn.Use{Parts: t.Codec.Parts(want), Changed: t.Codec.ChangedValues}
 }
 
 // decode is Decode into the slots from first on, and is paid for.

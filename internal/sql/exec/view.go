@@ -66,9 +66,9 @@ func (v *view) kept(key keys.Key) (value []byte, ok bool) {
 	return old.Value, ok
 }
 
-// read is Get through the frame's view, if it has one.
-func (f *Frame) read(key keys.Key, mode txn.ReadMode) []byte {
-	value := f.Get(key, mode)
+// read is GetParts through the frame's view, if it has one.
+func (f *Frame) read(key keys.Key, mode txn.ReadMode, use *txn.Use) []byte {
+	value := f.GetParts(key, mode, use)
 	if old, ok := f.view.kept(key); ok {
 		return old
 	}

@@ -119,7 +119,7 @@ func (w *Writer) insertRow(f *Frame) {
 	t, row := w.Table, f.Slots[w.New:]
 	f.key = t.appendKey(f.key[:0], row)
 	checkKeySize(f.key, t.KeyName)
-	if !t.Keyless() && f.Get(f.key, probe(t.Progress)) != nil {
+	if !t.Keyless() && f.GetParts(f.key, probe(t.Progress), txn.Existence) != nil {
 		var names, values []string
 		for _, i := range t.Key {
 			names, values = append(names, t.Columns[i].Name), append(values, f.show(t.Columns[i].Type, row[i]))
@@ -143,6 +143,7 @@ func (w *Writer) Update(f *Frame) {
 	}
 	f.value = t.Codec.AppendValue(f.value[:0], f.Slots[w.New:])
 	f.Write(keys.Update, f.key, f.value)
+	f.Tx.Updated(t.Codec.Changed(f.Slots[w.Old:], f.Slots[w.New:]))
 	if w.Recipe != nil {
 		f.Tx.Amendable(f.key, w.Recipe)
 	}
@@ -182,17 +183,18 @@ func (w *Writer) load(f *Frame, key keys.Key) bool {
 }
 
 // Conflict reports whether a row stands in the way of the new one in a unique index, or in the
-// primary key if index is nil. If so, that is now the old row.
-func (w *Writer) Conflict(f *Frame, index *IndexWriter) bool {
+// primary key if index is nil. If so, and load is set, that is now the old row.
+func (w *Writer) Conflict(f *Frame, index *IndexWriter, load bool) bool {
+	var key keys.Key
 	if index == nil {
 		f.key = w.Table.appendKey(f.key[:0], f.Slots[w.New:])
-		return w.load(f, f.key)
+		key = f.key
+	} else if entry := index.uniqueKey(f); entry != nil {
+		key = f.Get(entry, txn.Plain)
 	}
-	entry := index.uniqueKey(f)
-	if entry == nil {
-		return false
+	if key != nil && !load {
+		return f.GetParts(key, txn.Plain, txn.Existence) != nil
 	}
-	key := f.Get(entry, txn.Plain)
 	return key != nil && w.load(f, key)
 }
 

@@ -119,7 +119,7 @@ func (u *Unit) requestOf(b *block, opts queryOptions) request {
 		}
 	case b.limit != nil:
 		want.expect = b.limit.Wanted
-	case opts.firstRow:
+	case opts.existence:
 		want.expect = one
 	}
 	return want

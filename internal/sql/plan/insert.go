@@ -184,7 +184,7 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool)
 	conflicts := func(f *exec.Frame) bool {
 		w.Validate(f)
 		for _, index := range arbiters {
-			if w.Conflict(f, index) {
+			if w.Conflict(f, index, n.Action != pg.OnConflictAction_ONCONFLICT_NOTHING) {
 				return true
 			}
 		}

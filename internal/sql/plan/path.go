@@ -294,6 +294,7 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	for _, slot := range it.slots {
 		a.Want = append(a.Want, u.used[slot])
 	}
+	a.Use = it.table.UseOf(a.Want)
 	if !p.point() {
 		a.Sieve = u.sieveOf(p, residual)
 	}

@@ -63,8 +63,8 @@ type queryOptions struct {
 	hints []types.Type
 	// open leaves the type of literals for which there is no hint to the caller.
 	open bool
-	// firstRow says that the caller stops after one row.
-	firstRow bool
+	// existence says that the caller only looks whether there is a row.
+	existence bool
 }
 
 type sortKey struct {
@@ -134,7 +134,9 @@ func (u *Unit) query(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *que
 		b.from = u.from(stmt.FromClause, b.scope)
 		b.from.where = append(b.from.where, u.clause(stmt.WhereClause, b.scope, "WHERE")...)
 		b.scope.allowSets = true
-		b.targets = u.targets(stmt.TargetList, b.scope, opts)
+		if !opts.existence || !selectsOnlyStar(stmt) {
+			b.targets = u.targets(stmt.TargetList, b.scope, opts)
+		}
 	}
 	b.scope.ordering = true
 	u.resolveOrdering(stmt, b)
@@ -146,6 +148,16 @@ func (u *Unit) query(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *que
 	q.source = b.scope.forgetting(q.source)
 	q.outer, q.volatile = b.scope.outer, u.volatiles > volatiles
 	return q
+}
+
+// selectsOnlyStar recognises EXISTS (SELECT * …). To compile that list would make it conflict on every column.
+func selectsOnlyStar(stmt *pg.SelectStmt) bool {
+	if len(stmt.TargetList) != 1 || len(stmt.FromClause) == 0 || stmt.HavingClause != nil {
+		return false
+	}
+	ref := stmt.TargetList[0].GetResTarget().Val.GetColumnRef()
+	mayReferToList := len(stmt.GroupClause)+len(stmt.SortClause)+len(stmt.DistinctClause) > 0
+	return isStar(ref) && len(ref.Fields) == 1 && !mayReferToList
 }
 
 // over makes the block a SELECT * from q.

@@ -82,10 +82,13 @@ func (noDatabase) Prefetches() bool                                   { return f
 func (noDatabase) Write(keys.Op, keys.Key, []byte) error              { return errNoDatabase }
 func (noDatabase) Rely([]keys.Definition)                             {}
 func (noDatabase) Amendable(keys.Key, []byte)                         {}
+func (noDatabase) Updated(keys.Parts)                                 {}
 func (noDatabase) Savepoint() txn.Savepoint                           { return 0 }
 func (noDatabase) RollbackTo(txn.Savepoint)                           {}
 func (noDatabase) Changes(clock.Timestamp, int) ([]txn.Commit, error) { return nil, errNoDatabase }
 func (noDatabase) Outcomes(...string) (txn.Committed, error)          { return nil, errNoDatabase }
+
+func (noDatabase) GetParts(keys.Key, txn.ReadMode, *txn.Use) ([]byte, error) { return nil, nil }
 
 func (noDatabase) Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool, error)) error {
 	return nil

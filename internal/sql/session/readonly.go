@@ -32,10 +32,14 @@ func refuseInReadOnly(st *statement) error {
 type readOnlyTx struct{ txn.Tx }
 
 func (t readOnlyTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
+	return t.GetParts(key, mode, nil)
+}
+
+func (t readOnlyTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
 	if mode == txn.ForUpdate {
 		return nil, errReadOnly("SELECT FOR UPDATE")
 	}
-	return t.Tx.Get(key, mode)
+	return t.Tx.GetParts(key, mode, use)
 }
 
 func (t readOnlyTx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {

@@ -1,8 +1,11 @@
 package types
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
+
+	"tidewater/internal/keys"
 )
 
 // Change is what an UPDATE does to a column.
@@ -40,21 +43,23 @@ func (c *RowCodec) Recipe(changes []Change) []byte {
 	return slices.Clip(recipe[:last+1])
 }
 
-// Amend appends the value that an UPDATE makes of is, given that it made wrote of was. It reports
-// false where only running the statement can tell: for a NULL, an overflow, or a row that lacks columns.
-func Amend(dst, recipe, was, wrote, is []byte) ([]byte, bool) {
+// Amend appends the value that an UPDATE makes of is, given that it made wrote of was, and returns
+// the parts that it changes. It reports false where only running the statement can tell: for a NULL, an
+// overflow, or a row that lacks columns.
+func Amend(dst, recipe, was, wrote, is []byte) ([]byte, keys.Parts, bool) {
 	old, made, now := newFieldReader(was), newFieldReader(wrote), newFieldReader(is)
 	if old.count != made.count || now.count != made.count || len(recipe) > made.count {
-		return nil, false
+		return nil, keys.Whole, false
 	}
 	dst = append(dst, is[:len(is)-len(now.rest)]...)
-	nulls := len(dst) - len(now.nulls)
+	nulls, changed := len(dst)-len(now.nulls), keys.NoParts
 	for i, code := range recipe {
 		change, kind := Change(code>>changeShift), Kind(code&kindMask)
 		if change == Increased {
 			kind = KindInt
 		}
 		before, after, field := old.next(i, kind), made.next(i, kind), now.next(i, kind)
+		start := len(dst)
 		switch change {
 		case Kept:
 			dst = append(dst, field...)
@@ -65,12 +70,15 @@ func Amend(dst, recipe, was, wrote, is []byte) ([]byte, bool) {
 		default:
 			sum, ok := increase(before, after, field, code&kindMask)
 			if !ok {
-				return nil, false
+				return nil, keys.Whole, false
 			}
 			dst = binary.AppendVarint(dst, sum)
 		}
+		if change != Kept && !bytes.Equal(dst[start:], field) {
+			changed = changed.Union(keys.Part(i))
+		}
 	}
-	return append(dst, now.rest...), old.rest != nil && made.rest != nil && now.rest != nil
+	return append(dst, now.rest...), changed, old.rest != nil && made.rest != nil && now.rest != nil
 }
 
 // increase adds the difference between two encoded integers to a third, which is so many bytes wide.

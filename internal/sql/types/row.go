@@ -93,6 +93,10 @@ func (c *RowCodec) Decode(row []Value, want []bool, key keys.Key, value []byte) 
 			return err
 		}
 	}
+	return c.decodeFields(row, want, value)
+}
+
+func (c *RowCodec) decodeFields(row []Value, want []bool, value []byte) error {
 	count, nulls, src := splitRow(value)
 	if src == nil {
 		return corrupt("row")

@@ -102,7 +102,7 @@ func (db *Database) commit(t *tx) (clock.Timestamp, error) {
 	defer db.mu.Unlock()
 	for i := len(db.commits) - 1; i >= 0 && db.commits[i].Timestamp > t.start; i-- {
 		for _, w := range db.commits[i].Writes {
-			if t.dependsOn(w.Key) {
+			if t.dependsOn(w) {
 				return 0, pgerr.New(pgerr.SerializationFailure, "could not serialize access due to concurrent update")
 			}
 		}

@@ -29,9 +29,14 @@ type tx struct {
 	latest *btreemap.BTreeMap[string, int]
 
 	// The reads that are to be checked at commit.
-	keys      map[string]bool
-	spans     []keys.Span
+	keys      map[string]keys.Parts
+	spans     []spanRead
 	forUpdate bool
+}
+
+type spanRead struct {
+	keys.Span
+	used keys.Parts
 }
 
 type logged struct {
@@ -63,14 +68,27 @@ func (t *tx) checks(mode txn.ReadMode) bool {
 	return mode != txn.Unchecked && (mode != txn.Plain || t.opts.Isolation == txn.Serializable)
 }
 
-func (t *tx) noteRead(key keys.Key, mode txn.ReadMode) {
+func (t *tx) noteRead(key keys.Key, mode txn.ReadMode, use *txn.Use) {
 	t.forUpdate = t.forUpdate || mode == txn.ForUpdate
 	if t.checks(mode) {
 		if t.keys == nil {
-			t.keys = map[string]bool{}
+			t.keys = map[string]keys.Parts{}
 		}
-		t.keys[string(key)] = true
+		used := partsOf(use)
+		if mode == txn.ForUpdate {
+			used = keys.Whole
+		} else if earlier, ok := t.keys[string(key)]; ok {
+			used = used.Union(earlier)
+		}
+		t.keys[string(key)] = used
 	}
+}
+
+func partsOf(use *txn.Use) keys.Parts {
+	if use == nil {
+		return keys.Whole
+	}
+	return use.Parts
 }
 
 func (t *tx) lastWrite(key keys.Key) int {
@@ -82,13 +100,17 @@ func (t *tx) lastWrite(key keys.Key) int {
 	return -1
 }
 
-func (t *tx) dependsOn(key keys.Key) bool {
-	return t.keys[string(key)] || t.lastWrite(key) >= 0 ||
-		slices.ContainsFunc(t.spans, func(s keys.Span) bool { return s.Contains(key) })
+func (t *tx) dependsOn(w keys.Write) bool {
+	if used, read := t.keys[string(w.Key)]; read && used.Meets(w.Changed) {
+		return true
+	}
+	return t.lastWrite(w.Key) >= 0 || slices.ContainsFunc(t.spans, func(s spanRead) bool { return s.Contains(w.Key) && s.used.Meets(w.Changed) })
 }
 
-func (t *tx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	t.noteRead(key, mode)
+func (t *tx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) { return t.GetParts(key, mode, nil) }
+
+func (t *tx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
+	t.noteRead(key, mode, use)
 	if i := t.lastWrite(key); i >= 0 {
 		return t.log[i].Value, nil
 	}
@@ -102,7 +124,7 @@ func (t *tx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 
 func (t *tx) Rely(definitions []keys.Definition) {
 	for _, d := range definitions {
-		t.noteRead(d.Key(), txn.Guard)
+		t.noteRead(d.Key(), txn.Guard, nil)
 	}
 }
 
@@ -139,7 +161,7 @@ func (t *tx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []b
 			continue
 		}
 		if opts.Mode == txn.ForUpdate {
-			t.noteRead(r.Key, txn.ForUpdate)
+			t.noteRead(r.Key, txn.ForUpdate, nil)
 		}
 		var more bool
 		if more, err = visit(r.Key, r.Value); more && err == nil {
@@ -153,7 +175,7 @@ func (t *tx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []b
 		break
 	}
 	if opts.Mode == txn.Guard || t.checks(txn.Plain) {
-		t.spans = append(t.spans, span)
+		t.spans = append(t.spans, spanRead{span, partsOf(opts.Use)})
 	}
 	return err
 }
@@ -172,6 +194,14 @@ func (t *tx) Write(op keys.Op, key keys.Key, value []byte) error {
 	t.log = append(t.log, logged{w, t.lastWrite(key)})
 	t.latest.ReplaceOrInsert(order(key), len(t.log)-1)
 	return nil
+}
+
+func (t *tx) Updated(changed keys.Parts) {
+	last := &t.log[len(t.log)-1]
+	if last.previous >= 0 {
+		changed = changed.Union(t.log[last.previous].Changed)
+	}
+	last.Changed = changed
 }
 
 func (t *tx) Amendable(keys.Key, []byte) {}
