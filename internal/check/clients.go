@@ -23,6 +23,7 @@ func (r *run) work(ctx context.Context, c *client) {
 		p, nameable := drawPlan(c.rng, r.keys, r.options.Hot)
 		inLine := !p.roams
 		for try := 1; try <= attemptsInLine && ctx.Err() == nil; try++ {
+			p.conflicts = try - 1
 			t := r.tryOnce(c, p, nameable)
 			if t == nil {
 				break

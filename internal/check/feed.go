@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/fnv"
+	"slices"
 	"time"
 
 	"tidewater/internal/check/history"
@@ -92,21 +93,31 @@ func (f *feedReader) addRow(c *history.Commit, row [][]byte) {
 	if f.detailed && table == "check_mirrors" {
 		c.MirrorRows++
 	}
-	if !f.detailed || table != "check_lists" && table != "check_seats" {
+	if !f.detailed || !slices.Contains([]string{"check_lists", "check_seats", "check_pairs"}, table) {
 		return
 	}
 	var key, value struct {
-		K, Claimant, Seat int64
-		Items             string
+		K, Claimant, Seat, Latest int64
+		Items, First, Second      string
 	}
 	right := json.Unmarshal(row[5], &key) == nil && json.Unmarshal(row[6], &value) == nil &&
 		key.K == value.K && key.Claimant == value.Claimant
 	written := history.Append{Key: history.Key(-value.Seat), Len: 1, Writer: history.TxnID(value.Claimant)}
-	if table == "check_lists" {
-		list := history.Saw(history.Key(value.K), parseList([]byte(value.Items)))
+	// A row is inserted with its first element, and the two lists of a pair count together.
+	elements := 1
+	if table != "check_seats" {
+		key, items := history.Key(value.K), value.Items
+		if table == "check_pairs" {
+			key, items = history.Key(value.Latest), value.First
+			if key >= history.SecondOfPair {
+				items = value.Second
+			}
+		}
+		list := history.Saw(key, parseList([]byte(items)))
 		written = history.Append{Key: list.Key, Len: list.Min, Writer: list.Last}
+		elements = len(parseList([]byte(value.Items + value.First + value.Second)))
 	}
-	if !right || written.Len == 1 && op != "insert" || written.Len != 1 && op != "update" {
+	if !right || elements == 1 && op != "insert" || elements != 1 && op != "update" {
 		f.rec.notice(history.OneOrder, "the changes at %s show %q, which no client wrote", f.node.Name, row)
 	}
 	c.Appends = append(c.Appends, written)

@@ -61,6 +61,11 @@ func (c *client) readState() (history.State, bool) {
 		})
 	}
 	ok := readLists("check_lists", state.Lists) && readLists("check_mirrors", state.Mirrors) &&
+		c.readPages(pairRows, "k", func(row [][]byte) {
+			first, second := listsOf(number(row[0]))
+			state.Lists[first] = append(state.Lists[first], parseList(row[1])...)
+			state.Lists[second] = append(state.Lists[second], parseList(row[2])...)
+		}) &&
 		c.readPages("SELECT claimant, seat FROM check_seats", "claimant", func(row [][]byte) {
 			seat := history.Key(-number(row[1]))
 			state.Lists[seat] = append(state.Lists[seat], history.TxnID(number(row[0])))

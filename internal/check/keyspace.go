@@ -19,10 +19,10 @@ const (
 // keyspace deals out keys so that transactions meet: a few hot rows, many cold ones, and the rows
 // that were written a moment ago, where a stale read shows best.
 type keyspace struct {
-	mu     sync.Mutex
-	groups [hotGroups + coldGroups]group
-	opened int64
-	claims int64
+	mu                sync.Mutex
+	groups            [hotGroups + coldGroups]group
+	opened            int64
+	claims, pairPicks int64
 	// recent is the key of the latest acknowledged append, and acked each key's length after one.
 	recent history.Key
 	acked  map[history.Key]int32

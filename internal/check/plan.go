@@ -18,8 +18,12 @@ type plan struct {
 	steps []step
 
 	mayConflict bool // it writes or locks
+	replays     bool // it is interactive, and sets tidewater.replay
 	// roams is set when a second attempt may touch other rows than the first.
 	roams bool
+
+	// conflicts counts the 40001s that it has had so far.
+	conflicts int
 
 	name string
 	// nameSpent is set when tidewater.outcome is, or was, asked about the name, which may forbid the commit.
@@ -58,10 +62,14 @@ func drawPlan(rng *rand.Rand, keys *keyspace, hot float64) (p plan, nameable boo
 		d.level = history.Stale
 	}
 
+	d.replays = d.form == history.Interactive && !readOnly && rng.IntN(3) == 0
+
 	for len(d.steps) < count {
 		switch {
 		case d.form == history.Function:
 			d.addCall()
+		case !readOnly && (rng.IntN(10) == 0 || d.replays && rng.IntN(3) == 0):
+			d.addPairWrite()
 		case readOnly || !single && rng.IntN(5) < 2:
 			d.addRead()
 		case !single && rng.IntN(3) == 0:
@@ -83,7 +91,11 @@ func (d *planner) add(s step) { d.steps = append(d.steps, s) }
 func (d *planner) addRead() {
 	key := d.keys.pick(d.rng, d.hot)
 	least := d.keys.threshold(d.rng, key)
-	switch choice := d.rng.IntN(10); {
+	switch choice := d.rng.IntN(13); {
+	case choice == 10:
+		d.add(func(a *attempt) statement { return a.exists(key) })
+	case choice > 10:
+		d.addPairRead()
 	case choice < 2:
 		d.roams = true
 		d.add(func(a *attempt) statement { return a.scan(groupOf(key)) })

@@ -68,6 +68,8 @@ func reportAnswers(h *history.History, out io.Writer) {
 		t := &h.Txns[i]
 		ending := t.Code
 		switch {
+		case t.Replayed:
+			ending = "committed by a replay"
 		case t.Result == history.OK && len(t.Writes) > 0:
 			ending = "committed"
 		case t.Result == history.OK:

@@ -3,6 +3,7 @@
 DROP TABLE IF EXISTS check_lists;
 DROP TABLE IF EXISTS check_mirrors;
 DROP TABLE IF EXISTS check_seats;
+DROP TABLE IF EXISTS check_pairs;
 
 CREATE TABLE check_lists (
     k     bigint PRIMARY KEY,
@@ -24,6 +25,14 @@ CREATE TABLE check_mirrors (
 CREATE TABLE check_seats (
     claimant bigint PRIMARY KEY,
     seat     bigint NOT NULL UNIQUE
+);
+
+-- Two lists in one row. latest is the key of the one that was written last.
+CREATE TABLE check_pairs (
+    k      bigint PRIMARY KEY,
+    latest bigint NOT NULL,
+    first  text   NOT NULL DEFAULT '',
+    second text   NOT NULL DEFAULT ''
 );
 
 CREATE OR REPLACE FUNCTION check_append(p_k bigint, p_id bigint) RETURNS text AS $$

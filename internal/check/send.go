@@ -52,7 +52,7 @@ func (c *client) run(p plan) *history.Txn {
 
 	a := &attempt{rec: c.rec, txn: c.rec.begin(c.node, p.form, p.level), appended: map[history.Key]int32{}}
 	t := a.txn
-	t.Name, t.MayConflict = p.name, p.mayConflict
+	t.Name, t.MayConflict, t.Replays = p.name, p.mayConflict, p.replays
 	if p.form == history.Interactive {
 		c.converse(a, p, way)
 	} else {
@@ -88,6 +88,7 @@ func (c *client) configure(p plan) bool {
 		return err == nil
 	}
 	return set(p.level == history.Stale, "SET tidewater.max_staleness = '%v'", history.MaxStaleness) &&
+		set(p.replays, "SET tidewater.replay = %v", true) &&
 		set(p.name != "", "SET tidewater.next_name = '%s'", p.name) &&
 		set(p.timeout > 0, "SET statement_timeout = %d", p.timeout.Milliseconds())
 }
@@ -109,13 +110,17 @@ func (c *client) tidy(p plan, t *history.Txn) {
 		_, _ = c.queryHere("rollback", "ROLLBACK")
 	}
 	if t.Result == history.OK {
-		rows, err := c.queryHere("last_transaction", "SELECT start_ts, commit_ts FROM tidewater.last_transaction()")
-		if len(rows) == 1 && len(rows[0]) == 2 {
+		rows, err := c.queryHere("last_transaction", "SELECT start_ts, commit_ts, attempts FROM tidewater.last_transaction()")
+		if len(rows) == 1 && len(rows[0]) == 3 {
 			t.StartTS, t.CommitTS = number(rows[0][0]), number(rows[0][1])
+			t.Replayed = p.replays && number(rows[0][2]) > int64(p.conflicts+1)
 		}
 		if err == nil && t.StartTS == 0 {
 			c.rec.notice(history.OneOrder, "after %v, tidewater.last_transaction gave %q", t, rows)
 		}
+	}
+	if p.replays {
+		_, _ = c.queryHere("set", "RESET tidewater.replay")
 	}
 	if p.level == history.Stale {
 		_, _ = c.queryHere("set", "SET tidewater.max_staleness = '0'")

@@ -46,16 +46,22 @@ type Key int64
 // GroupSize is the number of adjacent keys that one predicate covers.
 const GroupSize = 8
 
+// The keys from FirstOfPair and from SecondOfPair on name lists that share their rows, two by two.
+const FirstOfPair, SecondOfPair Key = 1 << 40, 2 << 40
+
 // Seat reports whether k is a seat.
 func (k Key) Seat() bool { return k < 0 }
 
 // Mirrored reports whether each append to k also replaces a row in a second table, whose primary
 // key includes the list's length. Which rows such a write touches depends on the value that it reads.
-func (k Key) Mirrored() bool { return k >= 0 && k%4 == 1 }
+func (k Key) Mirrored() bool { return k >= 0 && k < FirstOfPair && k%4 == 1 }
 
 func (k Key) String() string {
 	if k.Seat() {
 		return fmt.Sprintf("seat %d", -int64(k))
+	}
+	if k >= FirstOfPair {
+		return fmt.Sprintf("list %d of pair %d", int64(k/FirstOfPair), int64(k%FirstOfPair))
 	}
 	return fmt.Sprintf("row %d", int64(k))
 }
@@ -128,6 +134,9 @@ type Txn struct {
 	Invited bool `json:",omitempty"`
 	// MayConflict is set when it writes or reads FOR UPDATE.
 	MayConflict bool `json:",omitempty"`
+	// Replays is set under tidewater.replay, and Replayed if it then committed at a further attempt.
+	Replays  bool `json:",omitempty"`
+	Replayed bool `json:",omitempty"`
 	// Attempt counts from 1 the consecutive tries of one connection on one fixed set of rows, each
 	// shorter than a second. It is 0 for a transaction that has no claim to a place in line.
 	Attempt int `json:",omitempty"`

@@ -113,7 +113,11 @@ func (j *judge) addRealTime(edges []edge, events int) (all []edge, vertices int)
 		}
 		i, _ := slices.BinarySearch(begins, t.Begin)
 		edges = append(edges, edge{vertex(events + i), snapshotOf(t.ID), realTime})
-		over(snapshotOf(t.ID), t.Snapshot)
+		if t.Replays && j.fates[t.ID].appends > 0 { // A replay takes a new snapshot as late as its COMMIT.
+			over(snapshotOf(t.ID), j.fates[t.ID].acked)
+		} else {
+			over(snapshotOf(t.ID), t.Snapshot)
+		}
 		if j.fates[t.ID].appends > 0 {
 			over(commitOf(t.ID), j.fates[t.ID].acked)
 		}
