@@ -94,7 +94,7 @@ func (s *keyspace) acknowledge(appended map[history.Key]int32) {
 	defer s.mu.Unlock()
 	for key, length := range appended {
 		s.acked[key] = max(s.acked[key], length)
-		if !key.Seat() && length < picksPerGroup/2 {
+		if !key.Seat() && !key.Paired() && length < picksPerGroup/2 {
 			s.recent = key
 		}
 	}

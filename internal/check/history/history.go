@@ -49,18 +49,21 @@ const GroupSize = 8
 // The keys from FirstOfPair and from SecondOfPair on name lists that share their rows, two by two.
 const FirstOfPair, SecondOfPair Key = 1 << 40, 2 << 40
 
+// Paired reports whether k shares its row with another list.
+func (k Key) Paired() bool { return k >= FirstOfPair }
+
 // Seat reports whether k is a seat.
 func (k Key) Seat() bool { return k < 0 }
 
 // Mirrored reports whether each append to k also replaces a row in a second table, whose primary
 // key includes the list's length. Which rows such a write touches depends on the value that it reads.
-func (k Key) Mirrored() bool { return k >= 0 && k < FirstOfPair && k%4 == 1 }
+func (k Key) Mirrored() bool { return k >= 0 && !k.Paired() && k%4 == 1 }
 
 func (k Key) String() string {
 	if k.Seat() {
 		return fmt.Sprintf("seat %d", -int64(k))
 	}
-	if k >= FirstOfPair {
+	if k.Paired() {
 		return fmt.Sprintf("list %d of pair %d", int64(k/FirstOfPair), int64(k%FirstOfPair))
 	}
 	return fmt.Sprintf("row %d", int64(k))

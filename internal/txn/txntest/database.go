@@ -206,7 +206,7 @@ func (o *open) CommitOrReplay(program []byte, replay txn.Attempt) error {
 	defer db.turn.Unlock()
 	t, same := db.begin(o.ctx, o.opts), false
 	if db.opts.Rerun != nil && program != nil {
-		_, same, _ = db.opts.Rerun(t, program, nil)
+		_, same, _ = Prepared(db.opts.Rerun)(t, program, nil)
 	}
 	if !same {
 		db.replaysHere.Add(1)
