@@ -79,6 +79,21 @@ func TestStatementsReadLittle(t *testing.T) {
 			INSERT INTO orders VALUES (friend, 9);
 			INSERT INTO people VALUES (a + 2000, 'new' || a::text);
 			UPDATE people SET town = 0 WHERE id = a;
+		END $$;
+		CREATE FUNCTION order_all(ids int[], last int) RETURNS void LANGUAGE plpgsql AS $$
+		DECLARE who int;
+		BEGIN
+			FOR i IN 1 .. cardinality(ids) LOOP
+				UPDATE people SET town = 0 WHERE id = ids[i];
+				INSERT INTO orders VALUES (1, 10 + i);
+			END LOOP;
+			FOREACH who IN ARRAY ids LOOP
+				PERFORM FROM orders WHERE person = who AND n = 1;
+			END LOOP;
+			FOR i IN REVERSE 2000000000 .. 1 BY 2 LOOP
+				PERFORM FROM people WHERE id = i;
+				EXIT WHEN i <= 2000000000 - last;
+			END LOOP;
 		END $$`)
 	for _, c := range []struct{ sql, want string }{
 		{"SELECT * FROM people WHERE id = 5", "1 trips, 0 wide, 1 rows"},
@@ -113,6 +128,7 @@ func TestStatementsReadLittle(t *testing.T) {
 		{"UPDATE people SET town = twice(town)", "1 trips, 1 wide, 1000 rows"},
 		{"INSERT INTO people VALUES (2001, 'new')", "1 trips, 0 wide, 2 rows"},
 		{"SELECT visit(5, 6)", "2 trips, 0 wide, 8 rows"},
+		{"SELECT order_all(ARRAY[5, 9, 7, 3], 60)", "4 trips, 0 wide, 43 rows"},
 		{"SELECT visit(5, 0)", "2 trips, 0 wide, 2 rows"},
 		{"INSERT INTO towns SELECT generate_series(1, 100)", "0 trips, 0 wide, 0 rows"},
 	} {

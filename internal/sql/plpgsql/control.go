@@ -5,15 +5,18 @@ import (
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
 )
 
 // statements compiles up to the word that ends a block or a branch.
-func (c *compiler) statements() action {
+func (c *compiler) statements() action { return c.schedule().action() }
+
+func (c *compiler) schedule() *schedule {
 	if c.nesting++; c.nesting > maxNesting {
 		fail.With(pgerr.LimitExceeded, "a function's statements may be nested %d deep", maxNesting)
 	}
-	list, outer := schedule{settled: map[int]int{}}, c.unit.Lookups
+	list, outer := &schedule{settled: map[int]int{}}, c.unit.Lookups
 	for !c.at("end", "else", "elsif", "elseif", "when", "exception") {
 		c.unit.Lookups = nil
 		before := len(c.assigned)
@@ -22,7 +25,7 @@ func (c *compiler) statements() action {
 	}
 	c.nesting--
 	c.unit.Lookups = outer
-	return list.action()
+	return list
 }
 
 func (c *compiler) anyStatement() action {
@@ -202,6 +205,10 @@ func (c *compiler) jump() action {
 type loop struct {
 	*block
 	body action
+	// counts says that the values of its variable are known beforehand. ahead then has the keys that each
+	// turn will read, and that depend on nothing else that changes.
+	counts bool
+	ahead  []*plan.Lookup
 }
 
 // turn runs the body once. If the loop is over, it says with what signal.
@@ -240,7 +247,11 @@ func (c *compiler) loopStatement(label string) (a action) {
 		}
 	}
 	c.expect("loop")
-	l.body = c.statements()
+	body := c.schedule()
+	if l.counts {
+		l.ahead = body.hoist()
+	}
+	l.body = body.action()
 	c.expect("end", "loop")
 	c.endLabel(label)
 	return a
@@ -264,6 +275,7 @@ func (c *compiler) forLoop(l *loop) action {
 		by = c.valueUntil(types.Int4, "loop")
 	}
 	counter, found := c.declare(name, types.Int4), c.found
+	l.counts = true
 	return func(f *exec.Frame) (s signal) {
 		from, to, step := first(f), last(f), by(f)
 		if from.IsNull() || to.IsNull() || step.IsNull() {
@@ -272,11 +284,12 @@ func (c *compiler) forLoop(l *loop) action {
 		if step.Int() <= 0 {
 			fail.With("22023", "BY value of FOR loop must be greater than zero")
 		}
-		for i, over := from.Int(), false; !over && sign*i <= sign*to.Int(); i += sign * step.Int() {
-			counter.set(f, types.NewInt(i))
-			s, over = l.turn(f)
+		turns, stride := int64(0), sign*step.Int()
+		if distance := sign * (to.Int() - from.Int()); distance >= 0 {
+			turns = distance/step.Int() + 1
 		}
-		f.Slots[found] = types.NewBool(sign*from.Int() <= sign*to.Int())
+		s = l.count(f, counter, turns, func(i int64) types.Value { return types.NewInt(from.Int() + i*stride) })
+		f.Slots[found] = types.NewBool(turns > 0)
 		return s
 	}
 }
@@ -322,15 +335,13 @@ func (c *compiler) arrayLoop(l *loop) action {
 	}
 	c.expect("in", "array")
 	array := c.valueUntil(fail.Must(types.ArrayOf(v.typ)), "loop")
+	l.counts = true
 	return func(f *exec.Frame) (s signal) {
 		list := array(f)
 		if list.IsNull() {
 			fail.With("22004", "FOREACH expression must not be null")
 		}
-		for i, over := 0, false; !over && i < len(list.Array()); i++ {
-			v.set(f, list.Array()[i])
-			s, over = l.turn(f)
-		}
+		s = l.count(f, v, int64(len(list.Array())), func(i int64) types.Value { return list.Array()[i] })
 		f.Slots[found] = types.NewBool(len(list.Array()) > 0)
 		return s
 	}

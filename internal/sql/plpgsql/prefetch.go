@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/types"
 )
 
 // maxTogether bounds the keys of one prefetch, and so what a function that returns early has wasted.
@@ -64,4 +65,45 @@ func prefetch(lookups []*plan.Lookup) action {
 		}
 		return proceed
 	}
+}
+
+// A loop fetches for firstTurns turns at once, and then for twice as many each time, up to maxTurns.
+const firstTurns, maxTurns = 16, 256
+
+// hoist takes from a loop's body the keys that depend on no variable that the body sets.
+func (s *schedule) hoist() (ahead []*plan.Lookup) {
+	if len(s.fetches) == 0 {
+		return nil
+	}
+	s.fetches[0] = slices.DeleteFunc(s.fetches[0], func(l *plan.Lookup) bool {
+		if slices.ContainsFunc(l.Variables, func(slot int) bool { return s.settled[slot] > 0 }) {
+			return false
+		}
+		ahead = append(ahead, l)
+		return true
+	})
+	return ahead
+}
+
+// count runs a loop whose variable takes known values, and fetches the keys of many turns together.
+func (l *loop) count(f *exec.Frame, v *variable, turns int64, value func(turn int64) types.Value) (s signal) {
+	fetched, batch := turns, int64(firstTurns)
+	if len(l.ahead) > 0 && f.Tx.Prefetches() {
+		fetched = 0
+	}
+	for turn, over := int64(0), false; !over && turn < turns; turn++ {
+		if turn == fetched {
+			for end := min(turn+batch, turns); fetched < end; fetched++ {
+				f.Slots[v.slot] = value(fetched)
+				for _, lookup := range l.ahead {
+					f.Anticipate(&lookup.Lookup)
+				}
+			}
+			f.FetchAnticipated()
+			batch = min(2*batch, maxTurns)
+		}
+		v.set(f, value(turn))
+		s, over = l.turn(f)
+	}
+	return s
 }
