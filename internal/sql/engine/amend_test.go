@@ -29,6 +29,7 @@ type watchedTx struct {
 	uses               int
 	was, wrote, recipe []byte
 	changed            keys.Parts
+	rows               string
 }
 
 func (w *watchedTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
@@ -55,14 +56,21 @@ func (db *database) watch(sql string) (*watchedTx, error) {
 	tx := db.begin(txn.Serializable)
 	defer tx.Rollback()
 	w := &watchedTx{Tx: tx}
-	_, err := db.runIn(w, sql)
+	var err error
+	w.rows, err = db.runIn(w, sql)
 	return w, err
 }
 
-func TestUpdateThatLearnsOfItsRowIsNotAmendable(t *testing.T) {
-	db := newDatabase(t, amendSchema)
+// Each statement meets a change of each column. It may be amended only where it did not look.
+func TestUpdateIsNotAmendedOverWhatItSaw(t *testing.T) {
+	amended := 0
 	for _, sql := range []string{
 		"UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n",
+		"UPDATE t SET n = n + 1, last = note, d = d + big WHERE id = 1 RETURNING last, x, (SELECT j)",
+		"UPDATE t SET n = n + 1, big = n WHERE id = 1",
+		"UPDATE t SET n = n + 1, note = NULL WHERE id = 1 AND note = 'a' RETURNING note",
+		"UPDATE t SET n = n + d WHERE id = 1",
+		"UPDATE t SET d = d + x WHERE id = 1",
 		"UPDATE t SET n = n + 1 WHERE id = 1 AND big > 0",
 		"UPDATE t SET n = n + 1 WHERE id = 1 AND EXISTS (SELECT WHERE big > 0)",
 		"UPDATE t SET n = n + 1 FROM (VALUES (1)) v(a) WHERE id = 1 AND a = big",
@@ -87,8 +95,57 @@ func TestUpdateThatLearnsOfItsRowIsNotAmendable(t *testing.T) {
 		"UPDATE t SET n = n + 1 WHERE id = 1; SELECT n FROM t WHERE id = 1",
 		"SELECT look_first()",
 	} {
-		if w, err := db.watch(sql); err != nil || w.wrote == nil || w.recipe != nil && w.uses == 2 {
-			t.Errorf("%s: recipe %x after %d uses, with %v", sql, w.recipe, w.uses, err)
+		for _, change := range []string{
+			"t SET note = NULL", "t SET x = 1e20", "t SET small = 7", "t SET n = -70000", "t SET d = 2.5", "t SET d = 2", "t SET j = '2'",
+			"t SET day = '2001-01-01'", "t SET big = -40000", "t SET last = 'y'", "guarded SET checked = 5", "guarded SET indexed = 5", "guarded SET n = 5",
+		} {
+			db := newDatabase(t, amendSchema)
+			first, err := db.watch(sql)
+			if err != nil || first.wrote == nil {
+				t.Fatalf("%s wrote nothing, with %v", sql, err)
+			}
+			if first.recipe == nil || first.uses != 2 {
+				break
+			}
+			db.must("UPDATE " + change)
+			again, err := db.watch(sql)
+			value, _, ok := types.Amend(nil, first.recipe, first.was, first.wrote, again.was)
+			if ok && (err != nil || !bytes.Equal(value, again.wrote) || first.rows != again.rows) {
+				t.Errorf("%s was amended over %s, which gives %x and %q, with %v", sql, change, again.wrote, again.rows, err)
+			}
+			if ok {
+				amended++
+			}
+		}
+	}
+	if amended < 150 {
+		t.Errorf("only %d were amended", amended)
+	}
+}
+
+func TestAmendingANumericGivesWhatRunningAgainWould(t *testing.T) {
+	db, random := newDatabase(t, "CREATE TABLE t (id int PRIMARY KEY, free numeric, money numeric(4, 2), tens numeric(3, -1)); INSERT INTO t VALUES (1)"), rand.New(rand.NewPCG(1, 2))
+	numbers := []string{"0", "0.00", "1", "-1", "0.005", "-0.005", "0.01", "-0.01", "1.50", "-1.50", "5", "-5", "45.25", "-45.25", "98.99", "-98.99", "0.015", "'NaN'", "NULL"}
+	number := func() string { return numbers[random.IntN(len(numbers))] }
+	for _, column := range []string{"free", "money", "tens"} {
+		amended := 0
+		for range 3000 {
+			sql := "UPDATE t SET " + column + " = " + column + []string{" + ", " - "}[random.IntN(2)] + number() + " WHERE id = 1"
+			db.must("UPDATE t SET " + column + " = " + number())
+			first, err := db.watch(sql)
+			if err != nil {
+				continue
+			}
+			db.must("UPDATE t SET " + column + " = " + number())
+			again, err := db.watch(sql)
+			if value, _, ok := types.Amend(nil, first.recipe, first.was, first.wrote, again.was); ok {
+				if amended++; err != nil || !bytes.Equal(value, again.wrote) {
+					t.Fatalf("%s made %x of %x, and then %x of %x with %v, but was amended to %x", sql, first.wrote, first.was, again.wrote, again.was, err, value)
+				}
+			}
+		}
+		if amended < 30 {
+			t.Errorf("%s was amended only %d times", column, amended)
 		}
 	}
 }

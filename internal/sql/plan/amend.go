@@ -10,8 +10,8 @@ import (
 )
 
 // Most hot rows are counters and balances, which transactions add to without looking at them. Such an
-// UPDATE does the same whatever the row holds. So if the row has changed by the time of the commit, the
-// write can be amended, and nothing else need be run again: see txn.Tx.Amendable.
+// UPDATE does the same whatever those columns hold. So if the row has changed by the time of the commit, but
+// in no column that it did look at, the write can be amended, and nothing else need be run again: see txn.Tx.Amendable.
 
 // assignment is one member of a SET list.
 type assignment struct {
@@ -20,38 +20,40 @@ type assignment struct {
 	syntax *pg.Node
 }
 
-// recipe returns the recipe for amending an UPDATE's writes. It is nil unless all that the statement
-// learns of a row is its key, and all that it derives from the row is the new value.
+// recipe returns the recipe for amending an UPDATE's writes, or nil if there can be none. RETURNING reads
+// the new row, from the slots of w.
 func (c *change) recipe(set *joinSet, list []assignment, returning []binding, w *exec.Writer) []byte {
-	t := c.target.table
-	content := slices.DeleteFunc(everyColumn(t, c.target.row), func(slot int) bool {
-		i := slot - c.target.row
-		return slices.Contains(t.Key, i) && t.Columns[i].Type.KeyKeepsValue()
-	})
-	if len(set.items) > 1 || len(returning) > 0 || refsOf(set.where).meets(content) ||
-		w.KeyChanges || len(w.Checks)+len(w.Indexes)+len(w.Builds) > 0 {
+	if len(set.items) > 1 || w.KeyChanges || len(w.Checks)+len(w.Indexes)+len(w.Builds) > 0 {
 		return nil
 	}
-	changes := make([]types.Change, len(t.Columns))
+	t, returned := c.target.table, refsOf(valuesOf(returning))
+	changes, seen := make([]types.Change, len(t.Columns)), refsOf(set.where)
 	for _, a := range list {
-		changes[a.column] = types.Replaced
-		if a.value.refs.meets(content) {
-			if by := a.addend(c.target.row + a.column); by == nil || by.refs.meets(content) {
-				return nil
-			}
-			changes[a.column] = types.Increased
+		if by := a.addend(w.Old + a.column); by != nil {
+			changes[a.column], seen = types.Increased, seen.union(by.refs)
+		} else {
+			changes[a.column], seen = types.Replaced, seen.union(a.value.refs)
+		}
+	}
+	for i, change := range changes {
+		if seen.has(w.Old+i) || returned.has(w.New+i) && change != types.Replaced {
+			changes[i] = types.Seen
 		}
 	}
 	return t.Codec.Recipe(changes)
 }
 
-// addend returns x if the value is the integer in a slot plus or minus x, and otherwise nil.
+// addend returns x if the value is the number in a slot plus or minus x, exactly, and otherwise nil.
 func (a assignment) addend(slot int) *expr {
 	sum := a.value
 	if sum.op == "cast" && a.syntax.GetAExpr() != nil {
-		sum = sum.args[0] // to the column's type, whose range Amend checks
+		sum = sum.args[0] // to the column's type, whose range and rounding Amend checks
 	}
-	if sum.kind != computed || len(sum.args) != 2 || slices.ContainsFunc([]*expr{a.value, sum.args[0], sum.args[1]}, notInteger) {
+	if sum.kind != computed || len(sum.args) != 2 {
+		return nil
+	}
+	terms := []*expr{a.value, sum.args[0], sum.args[1]}
+	if slices.ContainsFunc(terms, notInteger) && slices.ContainsFunc(terms, notNumeric) {
 		return nil
 	}
 	isColumn := func(e *expr) bool { return e.kind == column && e.slot == slot }
@@ -67,3 +69,5 @@ func (a assignment) addend(slot int) *expr {
 func notInteger(e *expr) bool {
 	return e.typ != types.Int2 && e.typ != types.Int4 && e.typ != types.Int8
 }
+
+func notNumeric(e *expr) bool { return e.typ.Kind() != types.KindNumeric }

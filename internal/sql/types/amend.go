@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cockroachdb/apd/v3"
+
 	"tidewater/internal/keys"
 )
 
@@ -14,25 +16,35 @@ type Change uint8
 const (
 	// Kept columns are left as they are.
 	Kept Change = iota
-	// Replaced columns get a value that does not depend on the row.
+	// Replaced columns get a value that depends on none but Seen columns.
 	Replaced
-	// Increased columns are integers, and have such a value added.
+	// Increased columns are integers or numerics, and have such a value added.
 	Increased
+	// Seen columns have gone into a condition, a result or a new value, and so must be as they were.
+	Seen
+	// increasedNumeric is how a recipe says that of a numeric.
+	increasedNumeric
 )
 
-// A recipe has a byte for each field up to the last that changes: its Kind, and above that its Change.
-// Increased fields are all of KindInt, and have their width in bytes instead.
+// A recipe has a byte for each field up to the last that is not Kept: its Kind, and above that its Change.
+// Increased integers have their width in bytes instead.
 const (
 	changeShift = 5
 	kindMask    = 1<<changeShift - 1
 )
 
 // Recipe returns what Amend needs to know of an UPDATE, given its change to each column.
+// It is nil if the UPDATE has seen them all.
 func (c *RowCodec) Recipe(changes []Change) []byte {
+	if !slices.ContainsFunc(c.fields, func(f field) bool { return changes[f.ordinal] != Seen }) {
+		return nil
+	}
 	recipe, last := make([]byte, len(c.fields)), -1
 	for i, f := range c.fields {
 		change, detail := changes[f.ordinal], byte(f.kind)
-		if change == Increased {
+		if change == Increased && f.kind == KindNumeric {
+			change = increasedNumeric
+		} else if change == Increased {
 			detail = byte(f.Type.Len())
 		}
 		recipe[i] = byte(change)<<changeShift | detail
@@ -63,10 +75,19 @@ func Amend(dst, recipe, was, wrote, is []byte) ([]byte, keys.Parts, bool) {
 		switch change {
 		case Kept:
 			dst = append(dst, field...)
-		case Replaced:
+		case Replaced, Seen:
+			if change == Seen && !bytes.Equal(before, field) {
+				return nil, keys.Whole, false
+			}
 			bit := byte(1) << (i % 8)
 			dst[nulls+i/8] = dst[nulls+i/8]&^bit | made.nulls[i/8]&bit
 			dst = append(dst, after...)
+		case increasedNumeric:
+			sum, ok := increaseNumeric(before, after, field)
+			if !ok {
+				return nil, keys.Whole, false
+			}
+			dst = appendField(dst, sum)
 		default:
 			sum, ok := increase(before, after, field, code&kindMask)
 			if !ok {
@@ -90,6 +111,30 @@ func increase(before, after, field []byte, width byte) (int64, bool) {
 	sum := n + by
 	return sum, len(before) > 0 && len(after) > 0 && len(field) > 0 &&
 		(by < b) == (a > 0) && (sum < n) == (by < 0) && sum<<spare>>spare == sum
+}
+
+// increaseNumeric is increase for numerics. The addend is known only as it came out after the column's
+// rounding, which repeats for a sum of the same scale and sign. The column's precision holds one of as many digits.
+func increaseNumeric(before, after, field []byte) (Value, bool) {
+	var terms [3]*apd.Decimal
+	for i, encoded := range [...][]byte{before, after, field} {
+		v, rest := readField(encoded, KindNumeric, true)
+		if rest == nil {
+			return Null, false
+		}
+		if terms[i] = v.Numeric(); terms[i].Form != apd.Finite || terms[i].Exponent != terms[0].Exponent {
+			return Null, false
+		}
+	}
+	var sum apd.Decimal
+	exact, made := apd.BaseContext, terms[1]
+	if _, err := exact.Sub(&sum, made, terms[0]); err != nil {
+		return Null, false
+	}
+	if _, err := exact.Add(&sum, &sum, terms[2]); err != nil {
+		return Null, false
+	}
+	return NewNumeric(&sum), sum.Sign() != 0 && sum.Sign() == made.Sign() && sum.NumDigits() <= made.NumDigits()
 }
 
 // fieldReader splits a row's value into its fields. rest is nil if the value is corrupt.
