@@ -28,7 +28,7 @@ func (s *Session) startCopy(p *portal) {
 		return
 	}
 	if s.simple && s.open == nil && (s.block != noBlock || s.executes > 0) {
-		s.transcript = &transcript{oneMessage: true}
+		s.transcript = &transcript{oneMessage: true, memory: s.engine.kept.Account()}
 	}
 	s.force()
 	if s.skipping {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/governor"
 	"tidewater/internal/txn/txntest"
 )
 
@@ -67,7 +68,6 @@ type viewer struct {
 	rows []string
 }
 
-func (v *viewer) Signal(Signal)   {}
 func (v *viewer) CopyData([]byte) {}
 
 func (v *viewer) DataRow(row Row) {
@@ -106,9 +106,8 @@ func eachWayToReplay(t *testing.T, test func(r *replayer)) {
 			}
 			defer r.Close()
 			r.send("BEGIN; UPDATE hot SET n = n + 1")
-			test(r)
-			if held := r.engine.buffered.Load(); held != 0 {
-				t.Errorf("%d bytes are still held", held)
+			if test(r); r.transcript != nil {
+				t.Error("the transcript has outlived its transaction")
 			}
 		})
 	}
@@ -249,11 +248,8 @@ func TestReplayRunsBesideTheAdjudicatorIfItCan(t *testing.T) {
 
 func TestTranscriptGivesWayToAFullNode(t *testing.T) {
 	eachWayToReplay(t, func(r *replayer) {
-		if err := r.engine.Reserve(maxBuffered); err != nil {
-			t.Fatal(err)
-		}
-		r.send(strings.Repeat("SELECT n FROM c WHERE id = 1;", 2*reserveStep/replyCharge))
-		r.engine.Release(maxBuffered)
+		exhaust(r.Session, r.engine.kept)
+		r.send(strings.Repeat("SELECT n FROM c WHERE id = 1;", 2*governor.Free/replyCharge))
 		r.commit("", "40001")
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"hash"
 	"math"
+
+	"tidewater/internal/governor"
 )
 
 // transcript is what an open transaction has run, and what its client has been shown of each result.
@@ -20,9 +22,10 @@ type transcript struct {
 	oneMessage bool
 	// latest is when the last op began.
 	latest int64
-	// charged has the statements that size counts. Of size, reserved has been claimed from the node.
-	charged        map[*statement]bool
-	size, reserved int
+	// charged has the statements that size counts, and memory is what the node has granted for that.
+	charged map[*statement]bool
+	size    int
+	memory  governor.Account
 }
 
 // ending is what a client knows of how a statement ended.
@@ -101,7 +104,7 @@ func (sh *shown) seal() {
 // startTranscript is called as a transaction takes its snapshot.
 func (s *Session) startTranscript() {
 	if s.settings.replay && s.transcript == nil {
-		s.transcript = new(transcript)
+		s.transcript = &transcript{memory: s.engine.kept.Account()}
 	}
 	if s.program.hasSeed = false; s.transcript != nil {
 		s.program.drawSeed()
@@ -110,7 +113,7 @@ func (s *Session) startTranscript() {
 
 func (s *Session) dropTranscript() {
 	if s.transcript != nil {
-		s.engine.Release(s.transcript.reserved)
+		s.transcript.memory.Close()
 		s.transcript = nil
 	}
 }
@@ -160,26 +163,23 @@ func (s *Session) transcribe(o op) {
 	}
 	o.args, o.partial, o.lifted = bytes.Clone(o.args), nil, nil
 	t.ops = append(t.ops, o)
-	if t.charge(&o); t.size > maxHeld {
+	if t.charge(&o); t.size > maxHeld || t.memory.Set(s.User(), t.size) != nil {
 		s.dropTranscript()
-	} else if need := t.size - t.reserved; need > reserveStep {
-		if s.engine.Reserve(need) != nil {
-			s.dropTranscript()
-			return
-		}
-		t.reserved += need
 	}
 }
 
 // charge counts an op's memory. A statement may outlive its place in the node's cache here.
 func (t *transcript) charge(o *op) {
 	t.size += replyCharge + len(o.args) + len(o.copyData)
+	if n := len(t.ops); n > 1 && t.ops[n-2].settings != o.settings {
+		t.size += o.settings.size
+	}
 	for _, st := range [...]*statement{o.statement, o.argsBy} {
 		if st != nil && !t.charged[st] {
 			if t.charged == nil {
 				t.charged = map[*statement]bool{}
 			}
-			t.charged[st], t.size = true, t.size+treeFactor*len(st.key)
+			t.charged[st], t.size = true, t.size+st.unshared()
 		}
 	}
 }
