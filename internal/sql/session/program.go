@@ -97,9 +97,6 @@ type op struct {
 	lifted *portal
 }
 
-// loads reports whether the op runs a COPY FROM.
-func (o *op) loads() bool { return o.kind == opExecute && o.statement.Node.GetCopyStmt().GetIsFrom() }
-
 // arguments are what a client binds to a statement: the formats of the results, a byte each, and the
 // parameters as they came. Each parameter follows a varint, which is 0 for NULL, and otherwise one
 // more than its length, doubled, plus its format. Only a plan can tell their types.
