@@ -121,3 +121,28 @@ func TestMemoryThatNobodyCountsStopsOnlyWhatIsLarge(t *testing.T) {
 		runtime.Gosched()
 	}
 }
+
+func TestPagesAreAskedForInTurnUnlessTheStoresHaveStalled(t *testing.T) {
+	answer, asked := make(chan struct{}), make(chan time.Time)
+	var scans sync.WaitGroup
+	began := time.Now()
+	for range cap(pagesInFlight) + 1 {
+		scans.Go(func() {
+			_ = ReadPage(new(Task).Attach(context.Background()), func() error {
+				asked <- time.Now()
+				<-answer
+				return nil
+			})
+		})
+	}
+	var last time.Time
+	for range cap(pagesInFlight) + 1 {
+		if at := <-asked; at.After(last) {
+			last = at
+		}
+	}
+	close(answer)
+	if scans.Wait(); last.Sub(began) < stalledAfter || len(pagesInFlight) > 0 {
+		t.Errorf("the last page was asked for after %v, and %d are still in flight", last.Sub(began), len(pagesInFlight))
+	}
+}

@@ -100,15 +100,9 @@ func (t *Task) Attach(ctx context.Context) context.Context {
 }
 
 // Pause pauses the context's task, if it has one. Only the task's own goroutine may call it.
-func Pause(ctx context.Context) {
-	t, _ := ctx.Value(taskKey{}).(*Task)
-	t.Pause()
-}
+func Pause(ctx context.Context) { taskOf(ctx).Pause() }
 
-// InSlot does a few milliseconds of work for a long statement, perhaps of another node. It goes ahead of
-// the veterans, which would only ask for more.
-func InSlot(work func()) {
-	sliced.take(nil, veteran/2)
-	defer sliced.give()
-	work()
+func taskOf(ctx context.Context) *Task {
+	t, _ := ctx.Value(taskKey{}).(*Task)
+	return t
 }

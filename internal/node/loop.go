@@ -218,7 +218,7 @@ func (l *loop) Post(part actor.Part, event any) {
 
 func (l *loop) Background(id actor.Lane, work, done func()) {
 	if page := work; id == actor.Scans {
-		work = func() { governor.InSlot(page) }
+		work = func() { governor.ServePage(page) }
 	}
 	if done == nil {
 		l.lanes[id].add(work)

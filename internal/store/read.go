@@ -100,6 +100,9 @@ type Scan struct {
 	Since clock.Timestamp
 }
 
+// Long reports whether the scan has gone far already, or is going to. Its pages give way to other reads.
+func (q *Scan) Long() bool { return q.Limit > 1024 }
+
 // Page is the answer to a Scan.
 type Page struct {
 	// Rows are in the order of the scan.

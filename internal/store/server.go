@@ -14,8 +14,6 @@ const (
 	maxParked = 500 * time.Millisecond
 	// maxParkedReads bounds them.
 	maxParkedReads = 10_000
-	// A scan that asks for more than shortPage rows at a time has already gone far, or is going to.
-	shortPage = 1024
 )
 
 // Server answers other cores' reads of a Store.
@@ -60,7 +58,7 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 		})
 	case *scanRequest:
 		lane := actor.Reads
-		if m.scan.Limit > shortPage {
+		if m.scan.Long() {
 			lane = actor.Scans
 		}
 		s.serveAt(m.at, lane, func() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/cluster"
+	"tidewater/internal/governor"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/recent"
@@ -117,12 +118,19 @@ func (s *session) scan(q *store.Scan, _ []byte) (store.Page, error) {
 	}
 	call, asked := s.readCall(), *q
 	call.Rows, call.Scan = call.Rows[:0], &asked
-	if err := s.read(call); err != nil {
+	if err := s.readPage(call); err != nil {
 		return store.Page{}, err
 	}
 	page := q.Merge(call.Pages)
 	call.Pages = nil
 	return page, nil
+}
+
+func (s *session) readPage(call *readCall) error {
+	if !call.Scan.Long() {
+		return s.read(call)
+	}
+	return governor.ReadPage(s.ctx, func() error { return s.read(call) })
 }
 
 func (s *session) readCall() *readCall {
