@@ -54,8 +54,7 @@ func TestFeedMakesRowsAsTheyAreTaken(t *testing.T) {
 	if _, err := x.Run(plan, nil, sink); err != nil {
 		t.Fatal(err)
 	}
-	// The call ends early, and with the whole of the large commit.
-	if sink.rows != 8000 || sink.bytes < 1<<30 || sink.highest > before+16<<20 {
+	if sink.rows != 8001 || sink.bytes < 1<<30 || sink.highest > before+16<<20 {
 		t.Errorf("%d rows of %d MiB took the heap from %d to %d MiB", sink.rows, sink.bytes>>20, before>>20, sink.highest>>20)
 	}
 	db.expect(`SELECT key FROM tidewater.changes((SELECT commit_ts FROM tidewater.changes(0, 1) LIMIT 1), 5)`, `{"id": 0}`)

@@ -15,15 +15,12 @@ import (
 	"tidewater/internal/txn"
 )
 
-// maxFeedBytes ends a call of tidewater.changes early, at a whole commit. Most drivers keep a whole result
-// in memory, and so does a sort.
-const maxFeedBytes = exec.StatementMemory / 2
-
 // feed turns commits into the rows of tidewater.changes.
 //
 // A commit's JSON can be thousands of times its stored size, and a reader must be able to pass every
 // commit. So commits are kept as they are stored, a few megabytes of them or one large one at a time,
-// and each row is made only when its reader takes it.
+// and each row is made only when its reader takes it. No size ends a call early, since a reader that gets
+// fewer commits than it asked for takes that to be the end of the order.
 type feed struct {
 	*exec.Frame
 	catalog  *catalog.Catalog
@@ -35,8 +32,6 @@ type feed struct {
 	// after is the last commit that was passed, and wanted how many more may be shown.
 	after  clock.Timestamp
 	wanted int
-	// bytes is the size of the rows so far.
-	bytes int
 }
 
 func changes(s *plan.Schema, f *exec.Frame) {
@@ -69,7 +64,7 @@ func (d *feed) run(yield func([]types.Value) bool) {
 // showAll reports whether the call may go on after these commits.
 func (d *feed) showAll(commits []txn.Commit) bool {
 	for _, commit := range commits {
-		if slices.ContainsFunc(commit.Writes, d.tooNew) || !d.show(commit) || d.bytes > maxFeedBytes {
+		if slices.ContainsFunc(commit.Writes, d.tooNew) || !d.show(commit) {
 			return false
 		}
 		d.after = commit.Timestamp
@@ -116,9 +111,6 @@ func (d *feed) show(commit txn.Commit) bool {
 		}
 		key, newRow := t.objects(w)
 		row = append(row[:0], timestamp(commit.Timestamp), types.NewInt(int64(commit.Start)), name, types.NewText(t.shownName), types.NewText(w.Op.String()), key, newRow)
-		for _, v := range row {
-			d.bytes += v.Size()
-		}
 		if !d.yield(row) {
 			return false
 		}
