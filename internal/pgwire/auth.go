@@ -21,6 +21,9 @@ const (
 	authSASLFinal    = 12
 )
 
+// longestHash is more than a password takes to check, unless the node is kept from its processor meanwhile.
+const longestHash = 10 * time.Millisecond
+
 // founder is what a server keeps of Options.Password, which is that of the superuser catalog.Founder.
 type founder struct {
 	verifier password.Verifier
@@ -77,7 +80,8 @@ func (s *Server) Authorize(ctx context.Context, user, secret string) error {
 	return nil
 }
 
-// matches checks one password at a time, since that takes milliseconds of the node's and none of the guesser's.
+// matches checks a password, which takes milliseconds of the node's time and none of a guesser's. So it
+// checks one at a time, and rests after a wrong one: guesses get a tenth of one core.
 func (s *Server) matches(ctx context.Context, verifier password.Verifier, secret string) bool {
 	select {
 	case s.hashing <- struct{}{}:
@@ -85,7 +89,12 @@ func (s *Server) matches(ctx context.Context, verifier password.Verifier, secret
 		return false
 	}
 	defer func() { <-s.hashing }()
-	return verifier.Matches(secret)
+	began := time.Now()
+	if verifier.Matches(secret) {
+		return true
+	}
+	time.Sleep(9 * min(time.Since(began), longestHash))
+	return false
 }
 
 func (c *conn) authenticate(user, database string) (session.Login, error) {
