@@ -234,10 +234,18 @@ func (t *tenure) check(x *txn) {
 		x.update(item, newest)
 		x.tooOld = x.tooOld || verdict == conflict.TooOld
 	}
+	var many []conflict.SpanRead
 	for i := range x.spans {
 		span := &x.spans[i]
 		span.current = false
-		x.noteSpan(t.history.CheckSpan(&span.Predicate, span.asOf))
+		if len(x.spans) <= conflict.FewSpans {
+			x.noteSpan(t.history.CheckSpan(&span.Predicate, span.asOf))
+		} else {
+			many = append(many, conflict.SpanRead{Predicate: &span.Predicate, AsOf: span.asOf})
+		}
+	}
+	if many != nil {
+		x.noteSpan(t.history.CheckSpans(many))
 	}
 }
 
