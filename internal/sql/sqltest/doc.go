@@ -7,4 +7,7 @@
 //	export POSTGRES_URL=postgres://postgres@localhost/postgres
 //	go test -tags postgres ./internal/sql/sqltest                          # random statements, side by side
 //	go test -tags postgres ./internal/sql/sqltest -run Recorded -rewrite   # record the scripts' answers
+//	go test -tags postgres ./internal/sql/sqltest -run Mutants -rewrite    # record the mutants that differ
+//
+// .ci/postgres starts a PostgreSQL and runs them all, or else the go test whose arguments it is given.
 package sqltest

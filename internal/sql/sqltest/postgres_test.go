@@ -14,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-var rewrite = flag.Bool("rewrite", false, "write PostgreSQL's answers into the scripts")
+var rewrite = flag.Bool("rewrite", false, "write PostgreSQL's answers into the scripts, and the mutants that differ into their list")
 
 // postgres connects to a new, empty database.
 func postgres(t *testing.T) *client {

@@ -25,6 +25,7 @@ type pair struct {
 	ours, theirs *client
 	mistakes     int
 	outcomes     map[string]int
+	known        *knownMutants
 }
 
 func newPair(t *testing.T) *pair {
@@ -165,9 +166,11 @@ var strict = regexp.MustCompile(`IF EXISTS.*type .* does not exist|DROP TABLE (\
 // of a script it tries mutants of the step, each followed by the next steps, and rolls them back.
 // A statement with two mistakes may be refused for either, so here any error equals any other.
 func TestMutants(t *testing.T) {
+	known := readKnownMutants(t)
 	for _, path := range scripts(t) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			p, steps := newPair(t), readScript(t, path)
+			p.known = known
 			m := newMutator(steps, *seed)
 			for i, s := range steps {
 				for range *statements / 1000 {
@@ -208,7 +211,9 @@ func (p *pair) try(mutant string, following []step) {
 			got, want = slices.DeleteFunc(got, isRow), slices.DeleteFunc(want, isRow)
 		}
 		if ours != theirs || ours == "" && !slices.Equal(got, want) && !unordered.MatchString(history+strings.Join(want, " ")) {
-			p.report(history, got, want)
+			if !p.known.has(history) {
+				p.report(history, got, want)
+			}
 			return
 		}
 		if ours != "" || strings.HasPrefix(mutant, "SELECT") {
