@@ -23,10 +23,17 @@ func newCheck() *cobra.Command {
 and judges the record against each promise in docs/promises.md. If one is broken it exits 1, and
 keeps the history and the lab's logs.
 
-Faults: ` + strings.Join(check.FaultKinds(), ", ") + ".",
+Faults: ` + strings.Join(check.FaultKinds(), ", ") + `.
+
+With --hostile there are no faults. A client with no privilege on the others' tables attacks a secure
+lab instead, and the others' p99 must stay under 300 ms during each attack.
+
+Attacks: ` + strings.Join(check.Attacks(), ", ") + ".",
 		Example: `  tidewater check
   tidewater check --duration 30m --placement spread --clients 64
   tidewater check --faults kill-node,kill-site --trials 10
+  tidewater check --hostile
+  tidewater check --hostile=names,parser --duration 1m
   tidewater check --dir /tmp/lab --faults none
   tidewater check --history /tmp/lab/history-7.jsonl.gz`,
 		Args: cobra.NoArgs,
@@ -36,6 +43,9 @@ Faults: ` + strings.Join(check.FaultKinds(), ", ") + ".",
 			}
 			if !cmd.Flags().Changed("seed") {
 				options.Seed = uint64(rand.Int32())
+			}
+			if len(options.Hostile) > 0 && !cmd.Flags().Changed("faults") {
+				options.Faults = []string{"none"}
 			}
 			if options.Executable, err = os.Executable(); err != nil {
 				return err
@@ -48,6 +58,8 @@ Faults: ` + strings.Join(check.FaultKinds(), ", ") + ".",
 	flags.IntVar(&options.Trials, "trials", 0, "instead of a duration, make each kind of fault this many times")
 	flags.StringSliceVar(&options.Faults, "faults", []string{"all"}, "kinds of fault, or all, or none")
 	flags.StringArrayVar(&options.Outside, "outside", nil, "with --faults none, expect a fault that you make: `KIND,TARGET,TIME,DURATION`, as in lost,east-1,1800000000,40s; the kinds are lost, clock and slow")
+	flags.StringSliceVar(&options.Hostile, "hostile", nil, "instead of faults, have a hostile client make these attacks")
+	flags.Lookup("hostile").NoOptDefVal = "all"
 	flags.BoolVar(&options.NoFeed, "no-feed", false, "do not read or judge tidewater.changes, as beside a heavy load")
 	flags.DurationVar(&options.Hold, "hold", 12*time.Second, "the longest that a fault stays in force; the shortest is a third of it")
 	flags.Uint64Var(&options.Seed, "seed", 0, "decides the faults and the transactions (default: random)")

@@ -7,7 +7,8 @@
 // Clients (clients.go) draw random transactions (plan.go) from a few kinds of statement
 // (statements.go), and send them (send.go). Meanwhile one goroutine makes faults, one episode at a
 // time (faults.go, disks.go, episode.go), another changes the schema (ddl.go), and one at each site
-// reads the change feed (feed.go). Package history is the record, and package judge the verdict.
+// reads the change feed (feed.go). In place of faults there may be a hostile client (hostile.go).
+// Package history is the record, and package judge the verdict.
 package check
 
 import (
@@ -56,6 +57,8 @@ type Options struct {
 	Hold time.Duration
 	// Outside lists faults that someone else makes. There must then be no Faults.
 	Outside []string
+	// Hostile lists the attacks of a hostile client. There must then be no faults.
+	Hostile []string
 	// NoFeed leaves tidewater.changes unread. Beside a heavy load, no one client could keep up with it.
 	NoFeed bool
 
@@ -91,6 +94,13 @@ func Run(ctx context.Context, options Options, out io.Writer) (err error) {
 	if len(options.Outside) > 0 && len(kinds) > 0 {
 		return errors.New("the check cannot make faults of its own beside outside ones; add --faults none")
 	}
+	attacks, err := chooseAttacks(options.Hostile)
+	if err != nil {
+		return err
+	}
+	if len(attacks) > 0 && len(kinds)+len(options.Outside) > 0 {
+		return errors.New("beside faults, the check could not tell what harm a hostile client does; choose one or the other")
+	}
 	fmt.Fprintf(out, "seed %d\n", options.Seed)
 
 	l := &lab{executable: options.Executable, dir: options.Dir}
@@ -105,8 +115,12 @@ func Run(ctx context.Context, options Options, out io.Writer) (err error) {
 				fmt.Fprintf(out, "the lab's logs and data are in %s\n", l.dir)
 			}
 		}()
-		err = l.command("up", "--placement", options.Placement, "--nodes-per-site", strconv.Itoa(options.NodesPerSite),
-			"--seed", strconv.FormatUint(options.Seed, 10))
+		up := []string{"up", "--placement", options.Placement, "--nodes-per-site", strconv.Itoa(options.NodesPerSite),
+			"--seed", strconv.FormatUint(options.Seed, 10)}
+		if len(attacks) > 0 {
+			up, l.files = append(up, "--secure"), hostileFiles
+		}
+		err = l.command(up...)
 		if err != nil {
 			return err
 		}
@@ -121,7 +135,7 @@ func Run(ctx context.Context, options Options, out io.Writer) (err error) {
 	}
 	fmt.Fprintf(out, "%d nodes in %s, %d clients a site; times count from %s\n",
 		len(l.nodes), l.dir, options.Clients, r.rec.start.Format("15:04:05.000"))
-	h, trouble := r.record(ctx, kinds)
+	h, trouble := r.record(ctx, kinds, attacks)
 	if h == nil {
 		return trouble
 	}
@@ -137,8 +151,13 @@ func Run(ctx context.Context, options Options, out io.Writer) (err error) {
 
 // record runs the clients and the faults. It returns a history whenever there is one to judge, and
 // an error if the check itself could not go on.
-func (r *run) record(ctx context.Context, kinds []faultKind) (*history.History, error) {
+func (r *run) record(ctx context.Context, kinds []faultKind, attacks []attack) (*history.History, error) {
 	n := &nemesis{lab: r.lab, rec: r.rec, rng: rand.New(rand.NewPCG(r.options.Seed, 1)), hold: r.options.Hold}
+	if len(attacks) > 0 {
+		if err := r.prepareHostility(); err != nil {
+			return nil, fmt.Errorf("create the hostile client's roles: %w", err)
+		}
+	}
 	origin, err := r.createTables()
 	if err != nil {
 		return nil, fmt.Errorf("create the check's tables: %w", err)
@@ -167,11 +186,22 @@ func (r *run) record(ctx context.Context, kinds []faultKind) (*history.History, 
 	for _, at := range r.lab.nodes {
 		start(at, r.probe)
 		start(at, r.resolve)
+		if len(attacks) > 0 {
+			start(at, r.visit)
+			for range extraProbes {
+				start(at, r.probe)
+			}
+		}
 	}
 	start(r.lab.nodes[0], r.changeSchema)
 
 	began := r.rec.now()
-	trouble := r.injectFaults(ctx, n, kinds)
+	var trouble error
+	if len(attacks) > 0 {
+		r.attackInTurn(ctx, attacks)
+	} else {
+		trouble = r.injectFaults(ctx, n, kinds)
+	}
 	duration := r.rec.now() - began
 	stop()
 	clients.Wait()

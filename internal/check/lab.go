@@ -19,10 +19,14 @@ const commandLimit = 2 * time.Minute
 
 // node is one entry of lab.json, and what the check has learned about it.
 type node struct {
-	Name string `json:"name"`
-	Site string `json:"site"`
-	SQL  string `json:"sql"`
-	Data string `json:"data"`
+	Name    string `json:"name"`
+	Site    string `json:"site"`
+	SQL     string `json:"sql"`
+	HTTP    string `json:"http"`
+	Data    string `json:"data"`
+	PIDFile string `json:"pid_file"`
+	// peer is where it listens for other nodes, if the hostile client has asked.
+	peer string
 
 	// incarnation changes when the node is started again.
 	incarnation atomic.Int64
@@ -36,6 +40,8 @@ type lab struct {
 	dir        string
 	nodes      []*node
 	sites      []string
+	// files, if not 0, limits the open files of the nodes that it starts.
+	files int
 }
 
 // command runs `tidewater lab` with args. It is not interrupted with the check, so that it never
@@ -43,7 +49,12 @@ type lab struct {
 func (l *lab) command(args ...string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), commandLimit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, l.executable, slices.Concat([]string{"lab"}, args, []string{"--dir", l.dir})...)
+	line := slices.Concat([]string{l.executable, "lab"}, args, []string{"--dir", l.dir})
+	if l.files != 0 {
+		// If the limit cannot be set, it is lower already.
+		line = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d; exec "$@"`, l.files), "sh"}, line...)
+	}
+	cmd := exec.CommandContext(ctx, line[0], line[1:]...)
 	cmd.WaitDelay = time.Second
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("tidewater lab %s: %w: %s", strings.Join(args, " "), err, bytes.TrimSpace(output))

@@ -36,6 +36,7 @@ func Report(h *history.History, out io.Writer) error {
 	verdict := judge.Judge(h)
 	reportAnswers(h, out)
 	reportPauses(h, out)
+	reportAttacks(h, out)
 
 	fmt.Fprintln(out)
 	if h.NoFeed {
@@ -115,6 +116,28 @@ func reportPauses(h *history.History, out io.Writer) {
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", f.Kind, history.Format(f.Begin), history.Format(lasted),
 			orDash(pause), orDash(f.PauseLimit), strings.Join(f.Commands[:min(1, len(f.Commands))], ""))
+	}
+	table.Flush()
+}
+
+// reportAttacks shows how the other clients fared under each attack, and what the hostile one was told.
+func reportAttacks(h *history.History, out io.Writer) {
+	if len(h.Attacks) == 0 {
+		return
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nattack\tothers' requests\tp99\tlongest\tp99 on hot rows\tlargest node\tits own answers")
+	for _, a := range append([]history.Attack{{Name: "(none)", End: h.Attacks[0].Begin}}, h.Attacks...) {
+		var answers []string
+		for _, answer := range slices.Sorted(maps.Keys(a.Answers)) {
+			answers = append(answers, fmt.Sprintf("%s: %d", answer, a.Answers[answer]))
+		}
+		waits, memory := judge.Bystanders(h, &a), "-"
+		if a.PeakMemory != 0 {
+			memory = fmt.Sprintf("%d MiB", a.PeakMemory>>20)
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", a.Name, waits.Count, history.Format(waits.P99), history.Format(waits.Max),
+			history.Format(judge.Contenders(h, &a).P99), memory, strings.Join(answers, ", "))
 	}
 	table.Flush()
 }

@@ -26,6 +26,7 @@ type History struct {
 	Txns     []Txn
 	Outcomes []OutcomeAnswer
 	Faults   []Fault
+	Attacks  []Attack `json:",omitempty"`
 	Feeds    []Feed
 	// NoFeed says that the changes were left unread, so that their order cannot be judged.
 	NoFeed bool `json:",omitempty"`
@@ -238,6 +239,23 @@ type Fault struct {
 
 // Overlaps reports whether the episode overlaps the span from begin to end.
 func (f *Fault) Overlaps(begin, end Time) bool { return begin <= f.Recovered && f.Begin <= end }
+
+// Attack is one attempt of the hostile client's to harm the others.
+type Attack struct {
+	Name       string
+	Begin, End Time
+	// Answers counts what the hostile client was told, by SQLSTATE or other ending.
+	Answers map[string]int
+	// MustBeRefused says that the attack passes a stated limit.
+	MustBeRefused bool
+	// PeakMemory is the most bytes that any node had resident meanwhile, or 0 if that is not known.
+	PeakMemory int
+}
+
+// Refusals counts the answers that say that a limit was reached. 54001 is PostgreSQL's for too much depth.
+func Refusals(answers map[string]int) int {
+	return answers["54000"] + answers["54001"] + answers["53000"]
+}
 
 // Feed is what one site showed through tidewater.changes, followed throughout the run.
 type Feed struct {

@@ -30,13 +30,14 @@ const (
 	Pause             Promise = "short pauses"
 	Recovery          Promise = "recovery"
 	Progress          Promise = "progress"
+	NoHarm            Promise = "one client cannot harm the rest"
 )
 
 // Promises lists every promise, in the order of a report.
 var Promises = []Promise{
 	Saved, Fresh, Clean, NoLostUpdate, OneOrder, CutOff, Fencing, Serializability, SnapshotIsolation,
 	Atomic, NothingCommitted, Unique, SchemaChanges, Names, Staleness, Conflicts, PlaceInLine, Errors,
-	Door, Drag, AnswerTime, Pause, Recovery, Progress,
+	Door, Drag, AnswerTime, Pause, Recovery, Progress, NoHarm,
 }
 
 // Violation is evidence that a promise was broken.

@@ -39,6 +39,7 @@ func Judge(h *history.History) *Verdict {
 	j.checkDrag()
 	j.checkPauses()
 	j.checkProgress()
+	j.checkHarm()
 	if len(h.Final) == 0 {
 		j.broke(history.Recovery, "the final rows could not be read, so no promise about data was judged")
 		return j.verdict
