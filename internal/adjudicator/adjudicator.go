@@ -30,6 +30,8 @@ const (
 	entryBytes = 1 << 20
 
 	sweepEvery = 20 * time.Millisecond
+	// logBits is how many low bits of a number tell the logs apart.
+	logBits = 8
 )
 
 // Counters count what an adjudicator has done since the node started.
@@ -40,6 +42,10 @@ type Counters struct {
 	Fetches, Vacant, Stocked, Windows atomic.Uint64
 	// Postponed counts the reruns that had to wait for a budget, and Stopped those that passed their time.
 	Postponed, Stopped atomic.Uint64
+	// Delayed counts the times that a commit has waited for a reservation.
+	Delayed, Deadlocks atomic.Uint64
+	// Waiting and Queued are gauges: of the commit requests that wait for anything, and the lock requests in line.
+	Waiting, Queued atomic.Int64
 }
 
 // Adjudicator is the core. On a node that owns no ranges it does nothing.
@@ -76,19 +82,17 @@ type tenure struct {
 	stock   stock
 	pacing  pacing
 	budget  budget
-	claims  claims
-	// runnable are the claims to advance, in order.
-	runnable []*claim
+	holds   holdTable
+	// runnable are the holds to advance, in order.
+	runnable []*hold
 
 	// undecided has the transactions that have had to wait, by id, and waiting the same in order.
 	undecided map[uint64]*txn
 	waiting   []*txn
 	nextID    uint64
-	// congestedTill is until when newcomers are turned away.
-	congestedTill time.Duration
-	// held has the claims of other deciders' transactions.
-	held map[rank]*claim
-	turns
+	// held has the holds of other deciders' transactions.
+	held map[rank]*hold
+	locking
 	contention contention
 
 	// entry gathers the commits for the next log entry.
@@ -103,7 +107,7 @@ type tenure struct {
 	hashes  []uint64
 	source  source
 	amended []byte
-	share   claim
+	share   hold
 	release release
 }
 
@@ -114,13 +118,15 @@ func New(env actor.Env, board *cluster.Board, reruns Reruns) *Adjudicator {
 
 func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 	a.number, a.tenure = epoch.Number, nil
+	a.Counters.Waiting.Store(0)
+	a.Counters.Queued.Store(0)
 	id := slices.IndexFunc(epoch.Logs, func(l cluster.Log) bool { return l.Adjudicator() == a.board.Self })
 	if id >= 0 {
 		a.board.Clock.Observe(epoch.Start)
 		t := &tenure{
 			Adjudicator: a, epoch: epoch, log: cluster.LogID(id), owners: epoch.Owners(),
-			last: epoch.Start, history: conflict.NewHistory(epoch.Start, a.env.Now()), claims: claims{byKey: map[uint64]*holders{}},
-			undecided: map[uint64]*txn{}, held: map[rank]*claim{}, turns: newTurns(), windows: windows{byScope: map[scope][]*window{}},
+			last: epoch.Start, history: conflict.NewHistory(epoch.Start, a.env.Now()),
+			undecided: map[uint64]*txn{}, held: map[rank]*hold{}, locking: newLocking(), windows: windows{byScope: map[scope][]*window{}},
 			contention: contention{queued: map[keys.Table]int{}, seen: map[keys.Table]time.Duration{}},
 			entry:      wire.Encoder(commitlog.NewEntry(0)), peers: make([]*transport.Stream, len(epoch.Logs)),
 		}
@@ -191,48 +197,57 @@ func (t *tenure) fromGateway(gateway *transport.Stream, kind record, c *wire.Cod
 		if c.Err() == nil {
 			t.admit(gateway, &t.request)
 		}
-	case yieldRecord:
-		var n number
-		n.Fields(c)
-		if t.reservations[ticket{gateway, n.value}] != nil {
-			t.end(t.reservations[ticket{gateway, n.value}], 0, nil)
+	case lockRecord:
+		var m LockRequest
+		if m.Fields(c); c.Err() == nil {
+			t.admitLock(gateway, &m)
+		}
+	case unlockRecord:
+		var m Unlock
+		if m.Fields(c); c.Err() == nil {
+			t.unlock(gateway, &m)
 		}
 	default:
 		c.Require(false)
 	}
 }
 
-// advanceAll moves on every claim that may be able to, including those that this frees in turn.
+// advanceAll moves on everything that may be able to, including what this frees in turn.
 func (t *tenure) advanceAll() {
+	for t.advanceHolds(); t.queue.Pending(); t.advanceHolds() {
+		t.serveQueue()
+	}
+}
+
+func (t *tenure) advanceHolds() {
 	for i := 0; i < len(t.runnable); i++ {
-		c := t.runnable[i]
-		c.queued = false
+		h := t.runnable[i]
+		h.scheduled = false
 		switch {
-		case c.ended:
-		case c.txn != nil:
-			t.advance(c.txn)
+		case h.state == ended:
+		case h.txn != nil:
+			t.advance(h.txn)
 		default:
-			t.tryGrant(c)
+			t.tryGrant(h)
 		}
 	}
 	clear(t.runnable)
 	t.runnable = t.runnable[:0]
 }
 
-func (t *tenure) schedule(c *claim) {
-	c.parkedOn = nil
-	if !c.queued {
-		c.queued = true
-		t.runnable = append(t.runnable, c)
+func (t *tenure) schedule(h *hold) {
+	h.parkedOn = nil
+	if !h.scheduled {
+		h.scheduled = true
+		t.runnable = append(t.runnable, h)
 	}
 }
 
 // stamp returns the next commit timestamp above floor, and the moment just before it. The log's
 // number is in its low bits, so no two logs give the same one.
 func (t *tenure) stamp(floor clock.Timestamp) (before, ts clock.Timestamp) {
-	const logBits = 0xff
 	before = max(t.last, floor, t.board.Clock.Now())
-	t.last = (before | logBits) + 1 + clock.Timestamp(t.log)
+	t.last = (before | (1<<logBits - 1)) + 1 + clock.Timestamp(t.log)
 	return before, t.last
 }
 
@@ -246,6 +261,7 @@ func (a *Adjudicator) Flush() time.Duration {
 	t.decideWave()
 	if now = a.env.Now(); t.sweep.Due(now, sweepEvery) {
 		t.sweepWaiting(now)
+		t.sweepLocks(now)
 		t.reviewContention(now)
 		t.windows.closeIdle(now)
 		t.history.Age(now, a.board.Store.Load().Frontier)

@@ -1,8 +1,6 @@
 package adjudicator
 
 import (
-	"slices"
-
 	"tidewater/internal/keys"
 	"tidewater/internal/recent"
 )
@@ -35,7 +33,7 @@ func (x *txn) update(item *item, row recent.Row) {
 	}
 	// An owner may report a version that matters after a later one, which did not, has been seen here.
 	if matters && !x.stale {
-		x.stale = row.Value == nil || !slices.ContainsFunc(x.amendments, func(a amendment) bool { return &x.items[a.item] == item })
+		x.stale = row.Value == nil || !item.amendable
 	}
 }
 

@@ -61,7 +61,7 @@ func (t *tenure) allowance(x *txn) Allowance {
 	if t.budget.spent < turnWork && !wouldPass {
 		a.Work = MaxWork
 	}
-	if x.age == schemaAge {
+	if x.altersSchema() {
 		// It encodes the whole catalog. Pacing has charged for that, and it must not be stopped for it.
 		for i := range x.items {
 			a.Time += time.Duration(len(x.items[i].value)) * debtPerByte
@@ -117,8 +117,8 @@ func (t *tenure) postpone(x *txn, client uint16) {
 }
 
 func (t *tenure) resume(x *txn) {
-	if x.fetching--; !x.ended && t.tenure == t {
-		t.schedule(&x.claim)
+	if x.fetching--; x.state != ended && t.tenure == t {
+		t.schedule(&x.hold)
 	}
 }
 

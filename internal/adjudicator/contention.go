@@ -15,7 +15,7 @@ import (
 // and control gives those whole to one adjudicator, which can run their transactions again.
 
 const (
-	// A table is contended once queueLimit claims have joined a queue within contentionWindow.
+	// A table is contended once queueLimit holds have joined a queue within contentionWindow.
 	queueLimit       = 6
 	contentionWindow = 2 * time.Second
 )
@@ -28,12 +28,12 @@ type contention struct {
 	seen map[keys.Table]time.Duration
 }
 
-// noteQueue counts a claim that is parked behind others that wait. The keys that the first of them
+// noteQueue counts a hold that is parked behind others that wait. The keys that the first of them
 // needs from elsewhere are to blame as well, even before it has those here: a table that is left out
 // now may have to wait seconds for the next epoch. No gathering would shorten a line of schema changes.
 func (t *tenure) noteQueue(obstacle obstacle) {
-	other := obstacle.with
-	if len(t.peers) == 1 || other.age == schemaAge || len(other.waiters) == 0 && other.state == granted {
+	other := obstacle.hold
+	if alone := len(other.waiters) == 0 && other.state == granted; alone || other.altersSchema() {
 		return
 	}
 	t.blame(obstacle.table)
@@ -45,7 +45,7 @@ func (t *tenure) noteQueue(obstacle obstacle) {
 }
 
 func (t *tenure) blame(table keys.Table) {
-	if table < keys.FirstUserTable && table != keys.NameTable {
+	if len(t.peers) == 1 || table < keys.FirstUserTable && table != keys.NameTable {
 		return
 	}
 	c, family := &t.contention, table.Family()

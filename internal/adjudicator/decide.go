@@ -1,6 +1,7 @@
 package adjudicator
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/clock"
@@ -8,6 +9,8 @@ import (
 	"tidewater/internal/commitlog"
 	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+	"tidewater/internal/reservation"
 	"tidewater/internal/transport"
 )
 
@@ -21,16 +24,18 @@ const (
 
 // txn is a transaction that this adjudicator decides.
 type txn struct {
-	claim
+	hold
 	// These are as in its Request.
-	ticket          ticket
-	request         uint64
-	start           clock.Timestamp
-	tries           int
-	lease, patience time.Duration
-	oneMessage      bool
-	program         []byte
-	checked         clock.Timestamp
+	gateway  *transport.Stream
+	client   reservation.Client
+	request  uint64
+	start    clock.Timestamp
+	patience time.Duration
+	program  []byte
+	checked  clock.Timestamp
+	reserved bool
+	// tried are the rows that its first attempt locked without waiting.
+	tried []lock.Lock
 	// relies are the definitions that it used. The first expanded of them have been made items.
 	relies   []keys.Definition
 	expanded int
@@ -67,9 +72,11 @@ type txn struct {
 	// paced says that it has had to wait for its rerun of a schema change.
 	paced bool
 
-	// deadline is when it gives up, or its reservation ends. Both are 0 until it has had to wait.
-	arrived, deadline time.Duration
-	turn
+	// delayed is its place in the wait queue, once it has had to wait for a reservation.
+	delayed *reservation.Request
+	// deadline is when it gives up. It is 0 until it has had to wait. resumeAt is when it goes on after it
+	// has stood back, or 0.
+	deadline, resumeAt time.Duration
 }
 
 // admit takes in a request, and decides it at once or with its wave if nothing is in its way.
@@ -82,13 +89,11 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 	}
 	t.nextID++
 	*x = txn{
-		claim:  claim{rank: rank{r.Checked, t.log, t.nextID}, seniority: r.Age, items: x.items[:0], txn: x},
-		ticket: ticket{gateway, r.Ticket}, request: r.ID, start: r.Start, tries: r.Tries, lease: r.Lease, patience: r.Patience,
+		hold:    hold{rank: rank{r.Checked, t.log, t.nextID}, items: x.items[:0], txn: x},
+		gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
+		start: r.Start, patience: r.Patience, reserved: r.Reserved, tried: r.Tried,
 		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: r.Checked, stale: r.Stale,
 		writes: x.writes[:0], amendments: x.amendments[:0],
-	}
-	if x.oneMessage = r.OneMessage; x.oneMessage {
-		x.seniority = r.Age.Add(-headStart)
 	}
 	if r.Program != nil {
 		x.program, x.rerunnable, x.age = r.Program, true, r.Age
@@ -101,9 +106,9 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 		item.unchecked, item.own = a.Unchecked, item.own && !a.Unchecked
 		// A schema change that has found nothing to do still reads the catalog, and stands in the same line.
 		if table := a.Key.Table(); a.Op != 0 && table == keys.SchemaTable || !a.Unchecked && table == keys.CatalogTable {
-			x.age, x.seniority = schemaAge, r.Age.Add(-time.Hour)
+			x.age = schemaAge
 		}
-		if a.Recipe != nil {
+		if item.amendable = a.Recipe != nil; item.amendable {
 			x.amendments = append(x.amendments, amendment{len(x.items) - 1, len(x.writes), a.Recipe, a.Old})
 		}
 		if a.Op != 0 {
@@ -115,11 +120,6 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 	}
 	if len(r.Accesses) > smallTxn {
 		r.Accesses = nil
-	}
-	reservation := t.reservations[x.ticket]
-	x.promised = reservation != nil
-	if reservation != nil {
-		t.inherit(x, reservation)
 	}
 	switch {
 	case len(t.undecided) >= maxUndecided:
@@ -134,15 +134,32 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 
 // keep puts a transaction that has had its first chance among those that wait, or else reuses it.
 func (t *tenure) keep(x *txn) {
-	if !x.ended {
+	if x.state != ended {
 		t.undecided[x.id], t.waiting = x, append(t.waiting, x)
-		x.arrived = t.env.Now()
-		if x.state != reserved {
-			x.deadline = t.env.Now() + x.patience
-		}
-	} else if !x.queued && cap(x.items) <= smallTxn && len(t.spare) < maxWave {
+		x.deadline = t.env.Now() + x.patience
+	} else if !x.scheduled && x.delayed == nil && cap(x.items) <= smallTxn && len(t.spare) < maxWave {
 		t.spare = append(t.spare, x)
 	}
+}
+
+// sweepWaiting acts on the deadlines of the transactions that wait.
+func (t *tenure) sweepWaiting(now time.Duration) {
+	var due []*txn
+	t.waiting = slices.DeleteFunc(t.waiting, func(x *txn) bool {
+		switch {
+		case x.state == ended:
+		case now > x.deadline:
+			t.refuse(x, Busy)
+		case x.resumeAt != 0 && now >= x.resumeAt:
+			x.resumeAt, due = 0, append(due, x)
+		}
+		return x.state == ended
+	})
+	slices.SortFunc(due, func(a, b *txn) int { return a.compare(b.rank) })
+	for _, x := range due {
+		t.schedule(&x.hold)
+	}
+	t.Counters.Waiting.Store(int64(len(t.waiting)))
 }
 
 // owns reports whether the key is checked here. Every adjudicator checks the schema.
@@ -158,68 +175,47 @@ func (t *tenure) addItem(x *txn, key keys.Key, asOf clock.Timestamp) *item {
 // advance takes a transaction as far as it can go. It is called again whenever what it waits for
 // may have come.
 func (t *tenure) advance(x *txn) {
-	for x.fetching == 0 && x.state != reserved && t.acquire(x) {
+	for x.fetching == 0 {
+		t.expand(x)
 		t.check(x)
 		if x.stale || x.changed {
 			t.noteConflict(x)
 		}
+		if ruling := x.hopeless(); ruling != 0 {
+			t.refuse(x, ruling)
+			return
+		}
+		// What a rerun will write is not known yet, so it looks for reservations itself.
+		if !x.stale && t.yields(x, x.writes) || !t.acquire(x) {
+			return
+		}
 		switch {
-		case x.tooOld && (!x.stale || x.program != nil): // One that has lost anyway still gets its turn.
-			t.refuse(x, TooOld)
 		case !x.stale && !x.changed:
 			t.commit(x, x.writes, nil)
-		case !x.stale && t.amend(x):
-		case (x.rerunnable || x.tries < urgentTries && x.age != schemaAge) && x.schemaChanged() && !x.replans():
-			// Its gateway must plan it anew. All on a table meet this at once, so they get no reservations.
-			t.refuse(x, Conflict)
-		case x.program == nil:
-			t.takeTurn(x)
-		case x.age == schemaAge && t.pace(x):
-		default:
-			if t.rerun(x) {
-				continue
+			return
+		case !x.stale:
+			if t.amend(x) {
+				return
 			}
+		case x.altersSchema() && t.pace(x), !t.rerun(x):
+			return
 		}
-		return
 	}
 }
 
-// acquire reports whether the transaction has its holds at all other owners, and nothing is in its
-// way here. If not, it has been set to wait.
-func (t *tenure) acquire(x *txn) bool {
-	t.expand(x)
-	obstacle, blocked := t.claims.conflict(&x.claim)
-	if x.wounded && (blocked || !x.current && len(t.peers) > 1) {
-		t.letGo(x)
-		t.schedule(&x.claim)
-		return false
+// hopeless returns why no attempt that is made here can commit the transaction, or 0. Its gateway hears
+// that at once, and has the retry wait for its turn.
+func (x *txn) hopeless() Ruling {
+	if x.stale && x.schemaChanged() && !x.replans() {
+		return SchemaChanged
 	}
-	if blocked && obstacle.with.slow() {
-		// That will take a round trip to some client, so hold nothing meanwhile.
-		// A schema change must then keep its place while it asks again, or the whole line would pass it.
-		x.grip = x.grip || x.age == schemaAge && x.rerunnable
-		t.letGoElsewhere(x)
-		t.park(&x.claim, obstacle)
-		return false
+	if x.stale && x.program == nil {
+		return Conflict
 	}
-	if x.state == queuing {
-		t.withdraw(&x.claim)
+	if x.tooOld {
+		return TooOld
 	}
-	if !blocked && !x.current && t.outdated(x) {
-		return true
-	}
-	if !x.current && !(blocked && (x.grip || x.age == schemaAge)) {
-		t.askOwners(x)
-	}
-	switch {
-	case blocked && (x.awaiting == 0 || x.grip):
-		t.park(&x.claim, obstacle)
-	case x.awaiting == 0:
-		return true
-	case x.grip:
-		t.claims.enter(&x.claim, granted)
-	}
-	return false
+	return 0
 }
 
 // check brings the transaction up to date with the recent writes: all those to this adjudicator's
@@ -247,6 +243,9 @@ func (t *tenure) check(x *txn) {
 	if many != nil {
 		x.noteSpan(t.history.CheckSpans(many))
 	}
+	for i := range x.tried {
+		x.stale = x.stale || t.queue.Taken(x.client, &x.tried[i])
+	}
 }
 
 // noteSpan takes the verdict on one of its spans. No amendment can make up for a change in one.
@@ -265,7 +264,7 @@ func (x *txn) stopReruns() { x.program, x.rerunnable = nil, false }
 // commit stamps the transaction, and puts it in the log.
 func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 	c := commitlog.Commit{
-		Origin: x.ticket.gateway.Peer().Boot, Request: x.request,
+		Origin: x.client.Gateway, Request: x.request,
 		Reruns: x.reruns, Amended: x.reruns > 0 && !x.stale, Answer: answer, Wrote: len(writes) > 0, Writes: writes,
 		OnlyName: len(writes) == 1 && writes[0].Key.Table() == keys.NameTable,
 	}
@@ -283,32 +282,28 @@ func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 	t.Counters.Commits.Add(1)
 	t.Hot.note(x)
 	t.end(x, c.Timestamp, writes)
+	t.leaveQueue(x, 0)
 	if len(t.entry.Buffer()) > entryBytes {
 		t.appendEntry(t.env.Now())
 	}
 }
 
-// tell sends the gateway a verdict. The transaction keeps what it holds.
-func (t *tenure) tell(x *txn, ruling Ruling) {
+func (t *tenure) refuse(x *txn, ruling Ruling) {
 	verdict := Verdict{ID: x.request, Ruling: ruling, Floor: max(t.last, x.floor)}
 	if ruling == TooOld {
 		verdict.Floor = x.floor + 1
 	}
-	verdict.Fields(&x.ticket.gateway.Out)
+	write(x.gateway, verdictRecord, &verdict)
 	t.Counters.Conflicts.Add(1)
-}
-
-func (t *tenure) refuse(x *txn, ruling Ruling) {
-	t.tell(x, ruling)
 	t.end(x, 0, nil)
+	t.leaveQueue(x, ruling)
 }
 
-// end releases everything that the transaction holds. ts is 0 unless it has committed.
+// end releases the transaction's holds. ts is 0 unless it has committed.
 func (t *tenure) end(x *txn, ts clock.Timestamp, writes []keys.Write) {
-	t.endReservation(x)
 	t.releaseOwners(x, ts, writes)
-	t.withdraw(&x.claim)
-	x.ended = true
+	t.withdraw(&x.hold)
+	x.state = ended
 	if x.deadline != 0 {
 		delete(t.undecided, x.id)
 	}

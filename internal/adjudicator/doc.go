@@ -5,19 +5,19 @@
 // owners of its keys check and hold them. It knows keys and timestamps, and no SQL. It keeps nothing
 // on disk, and starts each epoch empty.
 //
-// Start with advance, in decide.go. It takes a request through three steps.
+// Start with advance, in decide.go. It takes a request through four steps.
 //
-//  1. Acquire. The request's keys and spans are its claim (claims.go). If other adjudicators own some
-//     of them, it asks those for holds (holds.go). A claim that meets another waits, and the older of
-//     two may make the younger let go, as in wound-wait locking (waiting.go).
-//  2. Check. Each key, span and definition is looked up among the last seconds' writes (memory.go,
-//     spans.go, schema.go). If none has changed, the request is stamped and put in the log.
-//  3. Otherwise, make another attempt. A request that brought its program is run again on the spot
-//     (rerun.go), or just has its additions redone (amend.go). Any other goes back to its gateway,
-//     with its keys reserved for the retry (turns.go).
+//  1. Check. Each key, span and definition is looked up among the last seconds' writes (package conflict,
+//     spans.go, schema.go). A request that has conflicted and cannot be run again here is refused at once.
+//  2. Yield. If its writes would spoil another client's reservation, it waits for that to end (locks.go, and
+//     package reservation). This step only schedules, and could be left out without harm to any promise of safety.
+//  3. Acquire. If other adjudicators own some of its keys, it asks them for holds (holds.go, holdtable.go), which
+//     are taken as in wound-wait locking (woundwait.go). Their answers are checked too.
+//  4. Commit: it is stamped and put in the log. If something has changed, it is first run again on the spot
+//     (rerun.go), or just has its additions redone (amend.go).
 //
-// With one adjudicator and only one-message transactions, the first step finds nothing to wait for.
+// With one adjudicator and only one-message transactions, steps 2 and 3 find nothing to wait for.
 // gaps.go, windows.go and stock.go spare reruns their reads of stores, and wave.go spares checks their
-// cache misses. pacing.go keeps schema changes from taking all the time.
-// contention.go and hot.go only report.
+// cache misses. budget.go and pacing.go keep costly reruns from taking all the time.
+// contention.go and hot.go only report, and invariants.go is for the simulator.
 package adjudicator

@@ -12,8 +12,8 @@ import (
 	"tidewater/internal/wire"
 )
 
-// A hold is a claim at an adjudicator that owns some of a transaction's keys and does not decide it.
-// The decider sends a hold, the owner answers with a grant once nothing is in its way, and the decider
+// A transaction needs a hold at each adjudicator that owns some of its keys and does not decide it.
+// The decider asks for it, the owner answers with a grant once nothing is in its way, and the decider
 // ends it with a release. In between, the owner may send a wound to ask for it back.
 
 // concerns reports whether another owner must hold a key, and learn of a write to it.
@@ -45,9 +45,9 @@ func (t *tenure) askOwners(x *txn) {
 	}
 	x.round++
 	share := &t.share
-	share.rank, share.round, share.rerunnable, share.seniority, share.skipsLine = x.rank, x.round, x.rerunnable, x.seniority, x.skipsLine
+	share.rank, share.round, share.rerunnable = x.rank, x.round, x.rerunnable
 	// A schema change needs no more than its grip on the version here to keep the next one back.
-	share.pooled = x.rerunnable && (!x.grip || x.age == schemaAge)
+	share.pooled = x.rerunnable && (!x.grip || x.altersSchema())
 	for id, peer := range t.peers {
 		owner := cluster.LogID(id)
 		if peer == nil {
@@ -66,7 +66,7 @@ func (t *tenure) askOwners(x *txn) {
 		}
 		switch i := slices.Index(x.asked, owner); {
 		case len(share.items)+len(share.spans) > 0:
-			write(peer, holdRecord, &hold{share})
+			write(peer, holdRecord, &holdRequest{share})
 			x.awaiting++
 			if i < 0 {
 				x.asked = append(x.asked, owner)
@@ -99,10 +99,10 @@ func (t *tenure) releaseOwners(x *txn, ts clock.Timestamp, writes []keys.Write) 
 func (t *tenure) fromPeer(peer cluster.LogID, kind record, c *wire.Codec) {
 	switch kind {
 	case holdRecord:
-		m := hold{&claim{rank: rank{decider: peer}}}
+		m := holdRequest{&hold{rank: rank{decider: peer}}}
 		m.Fields(c)
 		if c.Err() == nil {
-			t.takeHold(m.claim)
+			t.takeHold(m.hold)
 		}
 	case releaseRecord:
 		t.release.Fields(c)
@@ -115,12 +115,6 @@ func (t *tenure) fromPeer(peer cluster.LogID, kind record, c *wire.Codec) {
 		if x := t.undecided[m.id]; c.Err() == nil && x != nil && x.round == m.round {
 			t.takeGrant(x, &m)
 		}
-	case reserveRecord:
-		var id number
-		id.Fields(c)
-		if t.held[rank{decider: peer, id: id.value}] != nil {
-			t.reserve(t.held[rank{decider: peer, id: id.value}])
-		}
 	case woundRecord:
 		var m wound
 		m.Fields(c)
@@ -128,11 +122,11 @@ func (t *tenure) fromPeer(peer cluster.LogID, kind record, c *wire.Codec) {
 			t.wound(x)
 		}
 	default:
-		c.Require(false)
+		t.receiveAboutCopy(peer, kind, c)
 	}
 }
 
-func (t *tenure) takeHold(c *claim) {
+func (t *tenure) takeHold(c *hold) {
 	for i := range c.items {
 		c.items[i].hash, c.items[i].own = c.items[i].key.Hash(), true
 	}
@@ -149,20 +143,17 @@ func (t *tenure) dropHold(decider cluster.LogID, id uint64) {
 	if old := t.held[rank{decider: decider, id: id}]; old != nil {
 		delete(t.held, rank{decider: decider, id: id})
 		t.withdraw(old)
-		old.ended = true
+		old.state = ended
 	}
 }
 
-// tryGrant grants another decider's claim, and tells it what has changed, unless it must wait.
-func (t *tenure) tryGrant(c *claim) {
-	if obstacle, blocked := t.claims.conflict(c); blocked {
+// tryGrant grants another decider's hold, and tells it what has changed, unless it must wait.
+func (t *tenure) tryGrant(c *hold) {
+	if obstacle, blocked := t.holds.obstacle(c); blocked {
 		t.park(c, obstacle)
 		return
 	}
-	if c.state == queuing {
-		t.withdraw(c) // Those who queued behind it may be older, and must now ask it to let go.
-	}
-	t.claims.enter(c, granted)
+	t.holds.enter(c, granted)
 	m := grant{id: c.id, round: c.round, floor: t.last}
 	for i := range c.items {
 		item := &c.items[i]
@@ -216,7 +207,7 @@ func (t *tenure) takeGrant(x *txn, m *grant) {
 		}
 	}
 	if x.awaiting--; x.awaiting == 0 {
-		t.schedule(&x.claim)
+		t.schedule(&x.hold)
 	}
 }
 

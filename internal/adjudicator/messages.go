@@ -6,6 +6,7 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
+	"tidewater/internal/lock"
 	"tidewater/internal/recent"
 	"tidewater/internal/transport"
 	"tidewater/internal/wire"
@@ -18,12 +19,17 @@ type record uint8
 
 const (
 	requestRecord record = iota
-	yieldRecord
+	verdictRecord
+	lockRecord
+	lockReplyRecord
+	unlockRecord
 	holdRecord
 	grantRecord
 	releaseRecord
 	woundRecord
-	reserveRecord
+	copyRecord
+	copiedRecord
+	endCopyRecord
 )
 
 func write(s *transport.Stream, kind record, v wire.Value) {
@@ -36,13 +42,10 @@ func write(s *transport.Stream, kind record, v wire.Value) {
 type Request struct {
 	// ID numbers the gateway's requests, and Ticket its client connections.
 	ID, Ticket uint64
-	// Age is when the client first tried, and gives its place in line. Tries counts its failures.
-	Age   clock.Timestamp
-	Tries int
-	// OneMessage says that its client cannot be told to try again.
-	OneMessage bool
-	// Lease is how long to reserve its keys for a retry, should it conflict.
-	Lease time.Duration
+	// Age is when the client first tried.
+	Age clock.Timestamp
+	// Reserved says that the client has reservations, which end when the request is decided.
+	Reserved bool
 	// Patience is how long it may wait for its keys.
 	Patience time.Duration
 	// Start is its snapshot. It is 0 if every read is checked and the client has seen none, so that
@@ -56,6 +59,8 @@ type Request struct {
 	Spans    []SpanRead
 	// Relies are the parts of the schema that must be unchanged too.
 	Relies []keys.Definition
+	// Tried are the rows that it locked with NOWAIT or SKIP LOCKED. It is aborted if another client has one.
+	Tried []lock.Lock
 	// Program, if not nil, lets the adjudicator run the transaction again.
 	Program []byte
 }
@@ -87,13 +92,32 @@ type SpanRead struct {
 	Rows   []recent.Row
 	// Bare says that the rows were too many to send. A rerun fetches them.
 	Bare bool
+	// Skips and Unread are as in a conflict.Predicate.
+	Skips  bool
+	Unread []recent.Row
 }
 
 // Submit writes a request to the stream to its decider.
 func Submit(s *transport.Stream, r *Request) { write(s, requestRecord, r) }
 
-// Yield gives up the keys that are reserved for a connection.
-func Yield(s *transport.Stream, ticket uint64) { write(s, yieldRecord, &number{ticket}) }
+// ReadReplies calls one of two functions for each reply in what a gateway has received.
+func ReadReplies(data []byte, onVerdict func(*Verdict), onLockReply func(*LockReply)) {
+	for c := wire.Decoder(data); c.More(); {
+		var kind record
+		if wire.Int(&c, &kind); kind == verdictRecord {
+			var m Verdict
+			if m.Fields(&c); c.Err() == nil {
+				onVerdict(&m)
+			}
+			continue
+		}
+		var m LockReply
+		c.Require(kind == lockReplyRecord)
+		if m.Fields(&c); c.Err() == nil {
+			onLockReply(&m)
+		}
+	}
+}
 
 // Ruling is why a request was not committed.
 type Ruling uint8
@@ -101,15 +125,12 @@ type Ruling uint8
 const (
 	// Conflict means that something it touched has been written since.
 	Conflict Ruling = iota + 1
-	// Reserved is a Conflict, after which its keys are kept for its retry.
-	Reserved
+	// SchemaChanged is a Conflict on a definition, so that its gateway must plan it anew.
+	SchemaChanged
 	// TooOld means that it was checked only to below what the adjudicator remembers [R4].
 	TooOld
-	// Busy means that its turn did not come in time.
+	// Busy means that it could not have its keys in time.
 	Busy
-	// Doomed means that it has conflicted, and that another verdict will follow when its turn comes.
-	// Should that one be lost in a fault, the gateway still knows that nothing was committed.
-	Doomed
 )
 
 // Verdict tells a gateway that a request has not committed, and never will.
@@ -120,9 +141,9 @@ type Verdict struct {
 	Floor clock.Timestamp
 }
 
-// hold asks an owner to check and hold its share of a transaction's keys. It replaces any earlier
+// holdRequest asks an owner to check and hold its share of a transaction's keys. It replaces any earlier
 // hold of the transaction there.
-type hold struct{ claim *claim }
+type holdRequest struct{ hold *hold }
 
 // grant answers a hold.
 type grant struct {
@@ -150,9 +171,6 @@ type wound struct {
 	round int
 }
 
-// number is the body of a yield, which names a ticket, or of a reserve, which names a transaction.
-type number struct{ value uint64 }
-
 // stamped tells the other adjudicators that a log is in use, so that they must close theirs often.
 type stamped struct {
 	epoch     cluster.EpochNumber
@@ -164,9 +182,7 @@ func (r *Request) Fields(c *wire.Codec) {
 	wire.Int(c, &r.ID)
 	wire.Int(c, &r.Ticket)
 	wire.Fixed(c, &r.Age)
-	wire.Int(c, &r.Tries)
-	wire.Flags(c, &r.OneMessage, &r.Stale)
-	wire.Int(c, &r.Lease)
+	wire.Flags(c, &r.Reserved, &r.Stale)
 	wire.Int(c, &r.Patience)
 	wire.Int(c, &r.Start)
 	wire.Fixed(c, &r.Checked)
@@ -192,16 +208,21 @@ func (r *Request) Fields(c *wire.Codec) {
 		r.Spans[i].Span.Fields(c)
 		wire.Int(c, &r.Spans[i].Used)
 		if c.Decoding() {
-			r.Spans[i].Rows = nil // An earlier request may still be using them.
+			r.Spans[i].Rows, r.Spans[i].Unread = nil, nil // An earlier request may still be using them.
 		}
 		wire.Bytes(c, &r.Spans[i].Filter)
-		wire.Bool(c, &r.Spans[i].Bare)
+		wire.Flags(c, &r.Spans[i].Bare, &r.Spans[i].Skips)
+		wire.Slice(c, &r.Spans[i].Unread)
 		wire.Slice(c, &r.Spans[i].Rows)
 	}
 	wire.Len(c, &r.Relies)
 	for i := range r.Relies {
 		wire.Int(c, &r.Relies[i])
 	}
+	if c.Decoding() {
+		r.Tried = nil
+	}
+	wire.Slice(c, &r.Tried)
 	wire.Bytes(c, &r.Program)
 }
 
@@ -212,27 +233,25 @@ func (v *Verdict) Fields(c *wire.Codec) {
 	wire.Fixed(c, &v.Floor)
 }
 
-func (h *hold) Fields(c *wire.Codec) {
-	wire.Int(c, &h.claim.id)
-	wire.Int(c, &h.claim.round)
-	wire.Fixed(c, &h.claim.age)
-	wire.Bool(c, &h.claim.rerunnable)
-	wire.Fixed(c, &h.claim.seniority)
-	wire.Bool(c, &h.claim.skipsLine)
-	wire.Bool(c, &h.claim.pooled)
-	wire.Len(c, &h.claim.items)
-	for i := range h.claim.items {
-		item := &h.claim.items[i]
+func (h *holdRequest) Fields(c *wire.Codec) {
+	wire.Int(c, &h.hold.id)
+	wire.Int(c, &h.hold.round)
+	wire.Fixed(c, &h.hold.age)
+	wire.Bool(c, &h.hold.rerunnable)
+	wire.Bool(c, &h.hold.pooled)
+	wire.Len(c, &h.hold.items)
+	for i := range h.hold.items {
+		item := &h.hold.items[i]
 		item.key.Fields(c)
 		wire.Fixed(c, &item.asOf)
 		wire.Bool(c, &item.exclusive)
 		wire.Int(c, &item.used)
 	}
-	wire.Len(c, &h.claim.spans)
-	for i := range h.claim.spans {
-		h.claim.spans[i].Span.Fields(c)
-		wire.Fixed(c, &h.claim.spans[i].asOf)
-		wire.Int(c, &h.claim.spans[i].Used)
+	wire.Len(c, &h.hold.spans)
+	for i := range h.hold.spans {
+		h.hold.spans[i].Span.Fields(c)
+		wire.Fixed(c, &h.hold.spans[i].asOf)
+		wire.Int(c, &h.hold.spans[i].Used)
 	}
 }
 
@@ -261,8 +280,6 @@ func (w *wound) Fields(c *wire.Codec) {
 	wire.Int(c, &w.id)
 	wire.Int(c, &w.round)
 }
-
-func (n *number) Fields(c *wire.Codec) { wire.Int(c, &n.value) }
 
 func (s *stamped) Fields(c *wire.Codec) {
 	wire.Int(c, &s.epoch)

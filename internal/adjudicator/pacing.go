@@ -29,7 +29,7 @@ func (t *tenure) pace(x *txn) bool {
 			p.lineUntil = now + 2*sweepEvery
 		}
 		t.letGo(x)
-		x.paced, x.restUntil = true, now
+		x.paced, x.resumeAt = true, now
 		return true
 	}
 	p.paidAt = max(p.paidAt, now)

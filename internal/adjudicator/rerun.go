@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/lock"
 	"tidewater/internal/recent"
 	"tidewater/internal/store"
 )
@@ -31,6 +32,8 @@ type Source interface {
 	// Scan may leave out rows that do not match the filter.
 	Scan(q *store.Scan, filter []byte) store.Page
 	Rely(d keys.Definition)
+	// Taken reports whether another client has a row locked, so that it could not be locked at once.
+	Taken(key keys.Key, mode lock.Mode) bool
 }
 
 // Runner runs a request's program.
@@ -110,14 +113,16 @@ func (t *tenure) rerun(x *txn) bool {
 	}
 	// The rows of a new table get new keys with every schema change that goes first. So such a change
 	// keeps the catalog, and asks for all its holds in one round trip.
-	alters := x.age == schemaAge
+	alters := x.altersSchema()
 	for i := 0; i < len(writes) && (complete || alters); i++ {
-		s.claimForWriting(writes[i].Key, writes[i].Value)
+		s.holdForWriting(writes[i].Key, writes[i].Value)
 	}
 	// New keys need new holds [R1], but this adjudicator's own are to be had on the spot.
 	if complete && !s.unsure && (!s.grew || x.current && !t.blocked(x)) {
-		x.reruns++
-		t.commit(x, writes, answer)
+		if !t.yields(x, writes) {
+			x.reruns++
+			t.commit(x, writes, answer)
+		}
 		return false
 	}
 	if x.extensions++; x.extensions > maxExtensions || len(x.items) > maxItems {
@@ -126,14 +131,14 @@ func (t *tenure) rerun(x *txn) bool {
 	}
 	// If its keys depend on a value that keeps changing, it gets nowhere unless it keeps that value.
 	if x.grip = x.grip || alters || keepsChanging; x.grip && !t.blocked(x) {
-		t.claims.enter(&x.claim, granted)
+		t.holds.enter(&x.hold, granted)
 	}
 	t.fetch(x, s)
 	return true
 }
 
 func (t *tenure) blocked(x *txn) bool {
-	_, blocked := t.claims.conflict(&x.claim)
+	_, blocked := t.holds.obstacle(&x.hold)
 	return blocked
 }
 
@@ -143,6 +148,11 @@ func (s *source) Peek(key keys.Key) []byte {
 		return item.value
 	}
 	return s.Get(key)
+}
+
+// Taken implements Source.
+func (s *source) Taken(key keys.Key, mode lock.Mode) bool {
+	return s.t.queue.Taken(s.x.client, &lock.Lock{Mode: mode, Key: key})
 }
 
 // startChecking makes an ordinary item of one that was only brought along.
@@ -241,8 +251,8 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 	return pageOf(best.rows, best.Span, q)
 }
 
-// claimForWriting makes sure that the transaction wants a key to itself.
-func (s *source) claimForWriting(key keys.Key, value []byte) {
+// holdForWriting makes sure that the transaction wants a key to itself.
+func (s *source) holdForWriting(key keys.Key, value []byte) {
 	item := s.x.item(key)
 	s.startChecking(item)
 	if item == nil {
@@ -251,7 +261,7 @@ func (s *source) claimForWriting(key keys.Key, value []byte) {
 	}
 	if !item.exclusive {
 		item.exclusive, s.grew = true, true
-		if len(s.t.claims.scanning) > 0 {
+		if s.t.holds.index.Len() > 0 {
 			// Without the value it would wait for every filter on its table.
 			item.foreseen, item.next = true, bytes.Clone(value)
 		}
@@ -267,7 +277,7 @@ func (t *tenure) fetch(x *txn, s *source) {
 		read.At, read.Deadline = at, t.env.Now()+fetchTimeout
 		read.Done = func() {
 			x.fetching--
-			if x.ended || t.tenure != t {
+			if x.state == ended || t.tenure != t {
 				return
 			}
 			x.tooOld = x.tooOld || read.Err != nil
@@ -275,7 +285,7 @@ func (t *tenure) fetch(x *txn, s *source) {
 				learn()
 			}
 			x.floor, x.current = max(x.floor, at), false
-			t.schedule(&x.claim)
+			t.schedule(&x.hold)
 		}
 		x.fetching++
 		t.Counters.Fetches.Add(1)

@@ -11,10 +11,10 @@ import (
 // checks them for itself, since a schema change holds its keys at all of them [R9].
 
 // expand makes keys of the transaction's definitions if they may have to be checked, and reports
-// whether there were new ones. A client that has failed often has them reserved with its rows.
+// whether there were new ones.
 func (t *tenure) expand(x *txn) bool {
-	calm := t.claims.altering == 0 && t.history.Untouched(keys.SchemaTable, x.checked)
-	if x.expanded == len(x.relies) || calm && x.tries < lastChance {
+	calm := t.holds.altering == 0 && t.history.Untouched(keys.SchemaTable, x.checked)
+	if x.expanded == len(x.relies) || calm {
 		return false
 	}
 	for _, d := range x.relies[x.expanded:] {
@@ -38,16 +38,6 @@ func (x *txn) schemaChanged() bool {
 // all that it reads is checked, the catalog included, as for a schema change.
 func (x *txn) replans() bool {
 	return x.program != nil && !slices.ContainsFunc(x.items, func(item item) bool { return item.unchecked })
-}
-
-// outdated reports whether a schema change has been overtaken by another. It then takes its turn here
-// alone, since to ask all other owners first would double the time that each keeps the line.
-func (t *tenure) outdated(x *txn) bool {
-	if x.age != schemaAge || x.program != nil || x.tries >= urgentTries {
-		return false
-	}
-	t.check(x)
-	return x.schemaChanged()
 }
 
 // Rely implements Source.

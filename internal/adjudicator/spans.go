@@ -41,18 +41,13 @@ type spanItem struct {
 
 func (t *tenure) addSpan(x *txn, read SpanRead, asOf clock.Timestamp) {
 	s := spanItem{
-		Predicate: conflict.Predicate{Span: read.Span, Used: read.Used, Matched: read.Rows},
+		Predicate: conflict.Predicate{Span: read.Span, Used: read.Used, Matched: read.Rows, Skips: read.Skips, Unread: read.Unread},
 		asOf:      asOf, own: t.owners.Share(t.log, read.Span), rows: read.Rows, filter: read.Filter, bare: read.Bare,
 	}
 	if s.filter != nil {
 		s.Match = t.reruns.Compile(s.filter)
 	}
 	x.spans = append(x.spans, s)
-}
-
-// meets reports whether an item that its transaction means to write conflicts with the span.
-func (s *spanItem) meets(written *item) bool {
-	return s.Span.Contains(written.key) && (!written.foreseen || s.ChangedBy(written.key, written.next, keys.Whole))
 }
 
 // take merges versions into the span's rows.

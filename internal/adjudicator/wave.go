@@ -10,7 +10,7 @@ const maxWave = 64
 
 // joinWave reports whether the transaction will be decided with the next wave.
 func (t *tenure) joinWave(x *txn) bool {
-	if len(t.peers) > 1 || !x.rerunnable || x.promised || len(x.spans) > 0 {
+	if len(t.peers) > 1 || !x.rerunnable || len(x.spans) > 0 {
 		return false
 	}
 	if t.wave = append(t.wave, x); len(t.wave) == maxWave {

@@ -44,12 +44,20 @@ type Predicate struct {
 	// Match is nil if the scan wanted every row. If it is not, Matched has the rows that it found, in order.
 	Match   Match
 	Matched []recent.Row
+	// Skips says that the scan was for SKIP LOCKED. The rows that it locked are checked as keys, so only a row
+	// that has come to match can change its answer, unless it is among the Unread, which are in order.
+	Skips  bool
+	Unread []recent.Row
 }
 
 // ChangedBy reports whether a write of a key in the span changes what was read. A deletion has no value.
 func (p *Predicate) ChangedBy(key keys.Key, value []byte, changed keys.Parts) bool {
 	if !p.Used.Meets(changed) {
 		return false
+	}
+	if p.Skips {
+		_, unread := recent.Find(p.Unread, key)
+		return !unread && value != nil && (p.Match == nil || p.Match(key, value))
 	}
 	if p.Match == nil {
 		return true

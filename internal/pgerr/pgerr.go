@@ -19,6 +19,7 @@ const (
 	LimitExceeded        Code = "54000"
 	NotSupported         Code = "0A000"
 	UniqueViolation      Code = "23505"
+	LockNotAvailable     Code = "55P03"
 	SnapshotTooOld       Code = "72000"
 	Internal             Code = "XX000"
 )

@@ -35,6 +35,9 @@ func (w *world) runCalmly() {
 		if op.code() == pgerr.SerializationFailure && op.tries >= 5 && w.keepsItsRows(op) {
 			w.fail("calm", "%v lost its fifth try", op)
 		}
+		if op.code() == pgerr.SerializationFailure && op.takesTurn() && op.Name == "" && w.keepsItsRows(op) {
+			w.fail("calm", "%v conflicted, although it had waited for its turn", op)
+		}
 	}
 	for _, e := range w.handOffs() {
 		if !strings.Contains(e.Reason, "commits are faster") {

@@ -92,6 +92,7 @@ func (j *judge) checkErrors() {
 			j.fail("errors", "%v committed at %s all the same", op, stamp(j.commits[op].Timestamp))
 		case code == pgerr.CannotServe || code == pgerr.Overloaded:
 		case code == pgerr.SerializationFailure && op.interactive && op.outcome == nil:
+		case code == pgerr.LockNotAvailable && op.mayWaitInLine():
 		case code == pgerr.QueryCanceled && op.timeout > 0:
 		case code == pgerr.UniqueViolation && op.Name != "":
 		case code == pgerr.SnapshotTooOld && op.changes != nil:

@@ -115,6 +115,9 @@ func (c *client) drawRequest() request {
 		}
 		r.steps = append(r.steps, s)
 	}
+	if r.interactive && r.steps[0].kind == lock && c.chance(0.5) {
+		r.steps = takeTurn(r.steps[0].row)
+	}
 	if c.chance(c.repeatable) {
 		r.Isolation = txn.RepeatableRead
 	}
@@ -186,11 +189,17 @@ func (c *client) send(r request) *operation {
 		op.answer, op.shown = answer, err == nil
 		return c.end(op, err)
 	}
+	r.FirstLocks = op.firstLocks()
 	tx, err := c.session.Begin(ctx, r.Options)
 	if err != nil {
 		return c.end(op, err)
 	}
+	begins := r.FirstLocks != nil
 	pause := func() {
+		if begins { // Begin has been part of this statement.
+			begins = false
+			return
+		}
 		c.answered(op)
 		c.sleep(r.pause)
 		op.asked = c.now

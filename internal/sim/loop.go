@@ -61,6 +61,11 @@ func (l *loop) run() {
 	}
 	l.spare, l.due = batch, l.now+max(l.core.Flush(), l.tick)
 	l.setAlarm()
+	if checked, ok := l.core.(interface{ CheckInvariants() error }); ok {
+		if err := checked.CheckInvariants(); err != nil {
+			l.fail("invariants", "at %s, %v", l.id, err)
+		}
+	}
 	if !l.served && l.serving() {
 		l.served = true
 		l.tempt(l.machine)

@@ -63,7 +63,9 @@ func (p *process) count() {
 	p.reached["a rerun knew from a gap that a key was free"] += int(a.Vacant.Load())
 	p.reached["a rerun found a row in stock"] += int(a.Stocked.Load())
 	p.reached["reruns shared a window on a span"] += int(a.Windows.Load())
-	p.reached["keys were reserved for a retry"] += int(a.Reservations.Load())
+	p.reached["keys were reserved for a client"] += int(a.Reservations.Load())
+	p.reached["a commit waited for a reservation"] += int(a.Delayed.Load())
+	p.reached["two clients waited for each other"] += int(a.Deadlocks.Load())
 	p.reached["a transaction let go for an older one"] += int(a.Wounds.Load())
 	p.reached["a request was submitted again in a later epoch"] += int(g.Resubmitted.Load())
 }

@@ -165,7 +165,7 @@ func (p *program) run(tx rows, buf []byte, pause func()) (answer []byte, commit 
 	x.lookUp(cardTable)
 	for i := 0; i < len(p.steps) && x.err == nil && !x.declined; i++ {
 		pause()
-		x.do(p.steps[i])
+		x.statement(p.steps[i])
 	}
 	if x.deleted && !x.signed && !x.declined {
 		// Its commit must show whose it is. One card for all would make every two deleters conflict there.
@@ -314,7 +314,7 @@ func (x *execution) scan(span keys.Span, arg uint8) { x.scanWith(span, arg, txn.
 
 // scanWith takes its direction, its limit, its page size and its mode from the bits of arg.
 func (x *execution) scanWith(span keys.Span, arg uint8, options txn.ScanOptions) {
-	options.Reverse, options.Expect, options.Mode = arg&1 != 0, int(arg>>3&1), txn.ReadMode(arg>>4%3)
+	options.Reverse, options.Expect, options.Mode = arg&1 != 0, int(arg>>3&1), scanMode(arg)
 	limit := arg >> 1 & 3
 	if x.err == nil {
 		x.err = x.tx.Scan(span, options, func(key keys.Key, value []byte) (bool, error) {

@@ -109,7 +109,7 @@ func TestContendedTableIsGathered(t *testing.T) {
 	}, spread)
 }
 
-// A client waits in line, and then its node is cut off. It has conflicted, so there is no doubt.
+// A client that has conflicted waits in line, and then its node is cut off. Nothing of its is in doubt.
 func TestClientInLineIsNotLeftInDoubt(t *testing.T) {
 	script(t, func(s *stage) {
 		r := request{steps: []step{credit(1)}, interactive: true, pause: 100 * ms}
@@ -117,11 +117,14 @@ func TestClientInLineIsNotLeftInDoubt(t *testing.T) {
 			s.east.process.spawn(func(c *client) { c.transact(r) })
 		}
 		s.runFor(50 * ms)
-		last := s.submit(s.west, r)
+		var first, retry *operation
+		s.west.process.spawn(func(c *client) { first = c.send(r); retry = c.send(r) })
 		s.runFor(2 * time.Second)
-		s.expect(!last.over, "it is still in line")
+		s.gets(first, pgerr.SerializationFailure)
+		s.expect(retry == nil, "its retry is still in line")
 		defer s.isolate(s.west)()
-		s.gets(last, pgerr.SerializationFailure)
+		s.within(10*time.Second, "the retry ends", func() bool { return retry != nil })
+		s.gets(retry, pgerr.CannotServe)
 	})
 }
 

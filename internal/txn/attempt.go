@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/clock"
 	"tidewater/internal/keys"
+	"tidewater/internal/lock"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/recent"
 	"tidewater/internal/store"
@@ -34,6 +35,10 @@ type backing interface {
 	// reserve asks for more memory for the attempt, and release gives all of it back.
 	reserve(bytes int) error
 	release(bytes int)
+	// lockRow reports whether a row can be locked, as far as it knows.
+	lockRow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool, error)
+	// expectSkips returns how many rows SKIP LOCKED will probably pass over.
+	expectSkips() int
 	Prefetches() bool
 	// foresee returns the keys to prefetch: those wanted, and any that are likely to be wanted next.
 	foresee(wanted []keys.Key) []keys.Key
@@ -61,8 +66,11 @@ type attempt struct {
 	// writes counts the rows that have an op, and writeBytes all bytes ever written.
 	writes, writeBytes int
 	footprint
-	// locked says that something was read for update.
-	locked bool
+	// locked says that something was read for update, and triesLocks that it has used NOWAIT or SKIP LOCKED.
+	locked, triesLocks bool
+	skims              skims
+	// pinned counts the reads that rest on this very snapshot: scans that have not ended, and of the change feed.
+	pinned int
 	// needsGateway says that it has done what only a gateway can.
 	needsGateway bool
 	// brought counts the rows that scans have read, of which maxBrought are kept.
@@ -84,6 +92,9 @@ type row struct {
 	// Only noteRead sets them.
 	read, guarded bool
 	usage
+	// forUpdate says that it was read so, and tried that it was locked without waiting. skimmed says that
+	// it has been read in no other mode than Skim.
+	forUpdate, tried, skimmed bool
 	// peeked says that the value is there for Unchecked reads alone.
 	peeked bool
 	// shelved says that it is in byShelf.
@@ -163,15 +174,19 @@ func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) { return a.Ge
 
 // GetParts implements Tx.
 func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error) {
-	a.locked = a.locked || mode == ForUpdate
+	a.locked = a.locked || mode.Locks()
 	if a.untracked(key) {
-		a.readTable(key.Table(), mode != Plain)
+		a.readTable(key.Table(), mode != Plain && mode != Skim)
 		a.few[0] = recent.Row{Key: bytes.Clone(key)}
 		err := a.fill(a.few[:1])
 		return a.few[0].Value, err
 	}
-	r := &a.rows[a.touch(key)]
+	i := a.touch(key)
+	r := &a.rows[i]
 	r.uses++
+	if mode.Locks() {
+		a.waitFor(r, mode)
+	}
 	if r.op != 0 {
 		return r.written, nil
 	}
@@ -194,7 +209,17 @@ func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error
 	if mode != Unchecked {
 		r.noteRead(mode, use)
 	}
+	if mode == Skim {
+		a.noteSkimmed(i)
+	}
 	return r.Value, nil
+}
+
+// waitFor notes that the statement is to wait for a row's turn, unless the row is the attempt's own.
+func (a *attempt) waitFor(r *row, mode ReadMode) {
+	if r.op != keys.Insert {
+		_, _ = a.lockRow(r.Key, mode.lockMode(), Wait) // Only a row that is not waited for can be refused.
+	}
 }
 
 // Rely implements Tx.

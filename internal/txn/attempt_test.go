@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/lock"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/recent"
 	"tidewater/internal/store"
@@ -31,8 +32,9 @@ func (r rows) Get(key keys.Key) []byte {
 	return nil
 }
 
-func (r rows) Peek(key keys.Key) []byte { return r.Get(key) }
-func (r rows) Rely(keys.Definition)     {}
+func (r rows) Peek(key keys.Key) []byte       { return r.Get(key) }
+func (r rows) Taken(keys.Key, lock.Mode) bool { return false }
+func (r rows) Rely(keys.Definition)           {}
 
 func (r rows) in(span keys.Span, reverse bool) (found []recent.Row) {
 	for _, n := range slices.Sorted(maps.Keys(r)) {

@@ -54,6 +54,7 @@ func (s *session) Changes(after clock.Timestamp, limit int) ([]Commit, error) {
 		return nil, errNeedFresh
 	}
 	s.attempt.needsGateway = true
+	s.attempt.pinned++
 	var commits []Commit
 	for at, size := max(after, 0), 0; at < s.at && len(commits) < limit && size < maxChangeBytes; {
 		answers, err := s.askLogs(at, limit-len(commits))

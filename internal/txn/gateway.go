@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/internal/actor"
+	"tidewater/internal/adjudicator"
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
@@ -92,6 +93,7 @@ type Gateway struct {
 	following cluster.EpochNumber
 	stores    *store.Client
 	submissions
+	reservations
 	awaits
 	dating     dating
 	histories  []*historyCall
@@ -106,7 +108,7 @@ func NewGateway(env actor.Env, board *cluster.Board, local *store.Store, written
 		env: env, board: board, store: local, written: written, newParker: newParker,
 		sessions: map[uint64]*session{}, epoch: &cluster.Epoch{}, stores: store.NewClient(env, board, actor.Gateway),
 	}
-	g.cache.written = written
+	g.cache.written, g.clients = written, map[uint64]*lockClient{}
 	g.memory, g.bulk, g.names.roles = quota.NewPool(nodeMemory), quota.NewPool(bulkInFlight), map[string]nameQuota{}
 	g.door.own.Store(cluster.AdmitAll)
 	g.door.others.Store(cluster.AdmitAll)
@@ -240,17 +242,22 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.sleepers = append(g.sleepers, m)
 	case stop:
 		g.stopped = true
-	case *yield:
-		g.yield(m)
+	case *lockCall:
+		g.startLock(m)
+	case *lockWait:
+		g.waitForLock(m)
+	case *adjudicator.Unlock:
+		g.unlock(m)
 	case *frontier.Advance:
 		g.advance(m)
 	case *cluster.Epoch:
 		g.epoch = m
 		g.connect()
+		g.reassertLocks()
 		g.voidEarlier()
 		g.askAgain()
 	case *transport.Packet:
-		g.receiveVerdicts(from, m)
+		g.receiveReplies(from, m)
 	case *commitlog.Closed:
 		g.receiveClosed(from, m)
 	case *commitlog.History:
@@ -269,6 +276,7 @@ func (g *Gateway) Flush() time.Duration {
 	if g.sweep.Due(now, sweepEvery) {
 		g.expireSubmissions(view, now)
 		g.expireAwaits(view, now)
+		g.sweepLocks(view, now)
 		g.reviewHistories(view, now)
 		g.wakeSleepers(now)
 		g.board.Blocked.Store(slices.ContainsFunc(g.streams, func(s *transport.Stream) bool { return s.Stalled(now) > blockedAfter }))
@@ -278,6 +286,7 @@ func (g *Gateway) Flush() time.Duration {
 	if g.pin.Due(now, pinEvery) {
 		g.publishPins()
 	}
+	g.flushLocks()
 	g.stores.Flush(now)
 	for _, s := range g.streams {
 		s.Flush(view, now)

@@ -29,16 +29,17 @@ type usage struct {
 
 // noteRead records that the attempt has used the snapshot's value of the row.
 func (r *row) noteRead(mode ReadMode, use *Use) {
-	if mode == ForUpdate {
-		use = nil
+	if mode.Locks() {
+		use, r.forUpdate = nil, r.forUpdate || mode == ForUpdate
 	}
+	r.skimmed = mode == Skim && (r.skimmed || !r.read)
 	if !r.read {
 		r.read, r.used = true, keys.NoParts
 	}
 	if r.used = r.used.Union(use.parts()); use != nil && use.Changed != nil {
 		r.changed = use.Changed
 	}
-	if mode == Plain {
+	if mode == Plain || mode == Skim {
 		return
 	}
 	if !r.guarded {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
 	"tidewater/internal/recent"
 	"tidewater/internal/store"
@@ -14,10 +15,11 @@ import (
 // of what each commit changed, so a read of some parts is checked by comparing values. One that was changed
 // and changed back passes. That is as serializable, since the read holds at the commit's timestamp too.
 
+const recheckBatch = 4096
+
 // changedSince reports whether the stores, as of s.at, show a write above since to anything of the
 // attempt that a level checks. The snapshot at since must still be pinned.
 func (s *session) changedSince(since clock.Timestamp, isolation Isolation) (bool, error) {
-	const batch = 4096
 	definitions := make([]row, len(s.relies))
 	var checked []*row
 	for i, d := range s.relies {
@@ -31,7 +33,7 @@ func (s *session) changedSince(since clock.Timestamp, isolation Isolation) (bool
 		}
 	}
 	checked = slices.DeleteFunc(checked, func(r *row) bool { return s.g.written.Last(r.Key.Table()) <= since })
-	for chunk := range slices.Chunk(checked, batch) {
+	for chunk := range slices.Chunk(checked, recheckBatch) {
 		now := make([]recent.Row, len(chunk))
 		for i, r := range chunk {
 			now[i].Key = r.Key
@@ -83,6 +85,10 @@ func (s *session) spanChangedSince(since clock.Timestamp, read *spanRead) (bool,
 
 // rowsMatterTo compares rows that have been written in a scan's span with what they were at since.
 func (s *session) rowsMatterTo(read *spanRead, since clock.Timestamp, newer []recent.Row) (bool, error) {
+	if read.skips && len(newer) > 0 {
+		p := conflict.Predicate{Span: read.span, Match: read.match, Skips: true, Unread: s.unreadIn(read.span)}
+		return p.Check(slices.Values(newer)) != conflict.Commit, nil
+	}
 	if len(newer) == 0 || read.use == nil && read.match == nil {
 		return len(newer) > 0, nil
 	}
@@ -107,4 +113,40 @@ func (s *session) rowsMatterTo(read *spanRead, since clock.Timestamp, newer []re
 		}
 	}
 	return false, nil
+}
+
+// writtenSince reports whether the stores, as of s.at, show a write above since to any of some keys.
+func (s *session) writtenSince(since clock.Timestamp, wanted []keys.Key) (bool, error) {
+	rows := make([]recent.Row, len(wanted))
+	for i, key := range wanted {
+		rows[i].Key = key
+	}
+	for chunk := range slices.Chunk(rows, recheckBatch) {
+		if err := s.fill(chunk); err != nil || slices.ContainsFunc(chunk, func(r recent.Row) bool { return r.Version > since }) {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// refresh follows a move of the snapshot. What the attempt has used still holds, but not what it only has at hand:
+// rows that it prefetched, and the parts of rows that it did not use.
+func (s *session) refresh() error {
+	var stale []keys.Key
+	for i := range s.rows {
+		r := &s.rows[i]
+		if r.op != 0 || r.read && r.used == keys.Whole {
+			continue
+		}
+		if r.fetched, r.peeked = false, false; r.read {
+			stale = append(stale, r.Key)
+		}
+	}
+	for i := range s.spans {
+		// A replay would take these for the rows of the new snapshot.
+		if read := &s.spans[i]; read.use != nil || read.skips {
+			read.outdated = true
+		}
+	}
+	return s.Prefetch(stale)
 }

@@ -12,10 +12,10 @@ const maxReplays = 3
 
 // CommitOrReplay implements Open.
 func (s *session) CommitOrReplay(program []byte, replay Attempt) error {
-	if !s.open || s.writes == 0 && !s.locked {
+	if !s.open || s.aborted || s.writes == 0 && !s.locked {
 		return s.Commit()
 	}
-	summary := Summary{Start: s.at, Attempts: s.line.tries + 1}
+	summary := Summary{Start: s.at, Attempts: s.place.tries + 1}
 	err := s.commitReplayable(program, &summary)
 	for replays := 0; err == errConflict && replays < maxReplays && s.waited < patience/2; replays++ {
 		var same bool
@@ -36,7 +36,7 @@ func (s *session) CommitOrReplay(program []byte, replay Attempt) error {
 // replayHere makes another attempt, at a snapshot that shows what the last one conflicted with. That
 // is later than the first, and so as fresh. If the attempt may not commit, the conflict stands.
 func (s *session) replayHere(replay Attempt) (same bool, err error) {
-	if err = s.start(s.line.floor, false, true); err == nil {
+	if err = s.startInTurn(false, true); err == nil {
 		_, same, err = replay(&s.attempt)
 	}
 	if err == nil && !same || err != nil && pgerr.From(err).Code == pgerr.SerializationFailure {

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/clock"
 	"tidewater/internal/keys"
+	"tidewater/internal/lock"
 	"tidewater/internal/recent"
 	"tidewater/internal/store"
 	"tidewater/internal/wire"
@@ -146,6 +147,12 @@ func (b *accepted) fillWithin(rows []recent.Row, _ int) error { return b.fill(ro
 
 // Prefetches implements Tx. A row that a rerun does not need must not be counted as missing.
 func (b *accepted) Prefetches() bool { return false }
+
+func (b *accepted) lockRow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool, error) {
+	return policy == Wait || !b.source.Taken(key, mode), nil
+}
+
+func (b *accepted) expectSkips() int { return 0 }
 
 func (b *accepted) foresee(wanted []keys.Key) []keys.Key { return wanted }
 

@@ -16,12 +16,16 @@ const firstPage, lastPage = 128, 8192
 type spanRead struct {
 	span    keys.Span
 	guarded bool
-	filter  []byte
-	match   Match
-	use     *Use
+	// skips says that it was for SKIP LOCKED.
+	skips  bool
+	filter []byte
+	match  Match
+	use    *Use
 	// rows are those read, unless the read is partial: there were too many to keep.
 	rows    []recent.Row
 	partial bool
+	// outdated says that the snapshot has moved since, so that only the keys of rows are still right.
+	outdated bool
 }
 
 // Scan implements Tx.
@@ -37,10 +41,17 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 	if opts.Expect > 0 {
 		whole.Limit = min(opts.Expect+1, lastPage)
 	}
-	a.locked = a.locked || opts.Mode == ForUpdate
-	read := spanRead{span: span, guarded: opts.Mode == Guard, filter: bytes.Clone(opts.Filter), match: opts.Match, use: opts.Use}
+	if opts.Mode == Skim && opts.Expect > 0 {
+		whole.Limit = min(whole.Limit+a.expectSkips(), lastPage)
+	}
+	a.locked = a.locked || opts.Mode.Locks()
+	read := spanRead{span: span, guarded: opts.Mode == Guard, skips: opts.Mode == Skim, filter: bytes.Clone(opts.Filter), match: opts.Match, use: opts.Use}
 	// A visit that fails has seen the rows so far as well, and its error may be the answer.
-	defer func() { a.readSpan(read, opts.Reverse) }()
+	a.pinned++
+	defer func() {
+		a.pinned--
+		a.readSpan(read, opts.Reverse)
+	}()
 
 	own := whole.Sort(a.writesIn(span))
 	for i := 0; opts.Match != nil && i < len(own); i++ {
@@ -61,7 +72,13 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 		if opts.Match != nil {
 			page.Rows = matching(page.Rows, opts.Match)
 		}
-		for _, r := range q.Overlay(page.Rows, ownHere) {
+		rows, provided := q.Overlay(page.Rows, ownHere), 0
+		for i, r := range rows {
+			if opts.Leads && a.Prefetches() {
+				if provided, err = a.prefetchAhead(rows, i, provided); err != nil {
+					return err
+				}
+			}
 			more, err := a.visitRow(r, opts.Mode, visit)
 			if !more || err != nil {
 				edge := q.EdgeAfter(r.Key)
@@ -91,17 +108,20 @@ func (a *attempt) visitRow(found recent.Row, mode ReadMode, visit func(keys.Key,
 	if found.Value == nil {
 		return true, nil
 	}
-	if mode == ForUpdate && a.untracked(found.Key) {
+	if mode.Locks() && a.untracked(found.Key) {
 		a.readTable(found.Key.Table(), true)
-	} else if mode == ForUpdate && found.Version != ownVersion {
+	} else if mode.Locks() {
 		r := &a.rows[a.touch(found.Key)]
+		if a.waitFor(r, mode); found.Version == ownVersion {
+			return visit(found.Key, found.Value)
+		}
 		if !r.fetched {
 			if err := a.keep(len(found.Value)); err != nil {
 				return false, err
 			}
 		}
 		r.Version, r.Value, r.fetched = found.Version, found.Value, true
-		r.noteRead(ForUpdate, nil)
+		r.noteRead(mode, nil)
 	}
 	return visit(found.Key, found.Value)
 }
@@ -168,7 +188,7 @@ func (a *attempt) readTable(table keys.Table, guarded bool) {
 	a.needsGateway = true
 	for i := len(a.spans) - 1; i >= 0; i-- {
 		if s := &a.spans[i]; s.span.Table == table && !s.span.Narrow && len(s.span.Start)+len(s.span.End) == 0 {
-			s.guarded, s.partial, s.match, s.use = s.guarded || guarded, true, nil, nil
+			s.guarded, s.partial, s.skips, s.match, s.use = s.guarded || guarded, true, false, nil, nil
 			return
 		}
 	}

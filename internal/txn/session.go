@@ -42,6 +42,8 @@ type session struct {
 	foresight        foresight
 	opts             Options
 	open, oneMessage bool
+	// aborted says that a statement of the open transaction has failed with a conflict.
+	aborted bool
 	// at is the snapshot. fresh says that it has every commit from before the transaction began.
 	at    clock.Timestamp
 	fresh bool
@@ -54,7 +56,8 @@ type session struct {
 	last        Summary
 
 	// aside is the place of a client that has run something else between two tries.
-	line, aside line
+	place, aside place
+	locks        locks
 	// reading and submitting are used again, unless a call is abandoned.
 	reading    *readCall
 	submitting *submitCall
@@ -64,7 +67,10 @@ type session struct {
 }
 
 // SetContext implements Open.
-func (s *session) SetContext(ctx context.Context) { s.ctx, s.waited = ctx, 0 }
+func (s *session) SetContext(ctx context.Context) { s.ctx, s.waited, s.locks.waited = ctx, 0, 0 }
+
+// SetLockTimeout implements Open.
+func (s *session) SetLockTimeout(limit time.Duration) { s.opts.LockTimeout = limit }
 
 // Last implements Session.
 func (s *session) Last() Summary { return s.last }
@@ -72,8 +78,8 @@ func (s *session) Last() Summary { return s.last }
 // Close implements Session.
 func (s *session) Close() {
 	s.Rollback()
-	s.leave(&s.line)
-	s.leave(&s.aside)
+	s.locks.asked = s.locks.lastID != 0 // A turn may have been kept for a retry that never came.
+	s.releaseLocks()
 	s.attempt.reset(s)
 	s.g.forget(s)
 }
@@ -145,18 +151,28 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 		s.readAt(at)
 	} else if err := s.admit(); err != nil {
 		return nil, err
-	} else if err := s.waitWithStandIn(); err != nil {
-		return nil, err
-	} else if err := s.start(s.line.floor, true, false); err != nil {
+	} else if err := s.startInteractive(); err != nil {
+		s.releaseLocks()
+		s.pin.Store(0)
 		return nil, err
 	}
-	s.open = true
+	s.open, s.aborted, s.opts.FirstLocks = true, false, nil
 	return s, nil
+}
+
+func (s *session) startInteractive() error {
+	if s.place.age == 0 {
+		s.place.age = s.g.Now()
+	}
+	if s.opts.FirstLocks != nil && len(s.place.touched) == 0 {
+		return s.startLocking(s.opts.FirstLocks)
+	}
+	return s.startInTurn(true, false)
 }
 
 // admit asks the door. A client that has been promised its turn is let in whatever the load.
 func (s *session) admit() error {
-	if s.line.tries > 0 {
+	if s.place.tries > 0 {
 		return nil
 	}
 	err := s.g.admit()
@@ -173,14 +189,17 @@ func (s *session) admit() error {
 
 // Rollback implements Open.
 func (s *session) Rollback() {
-	if s.open {
-		s.finish(Summary{Start: s.at, Attempts: s.line.tries + 1}, s.idle())
+	switch {
+	case s.open && s.aborted:
+		s.finish(Summary{Start: s.at, Attempts: s.place.tries}, true)
+	case s.open:
+		s.finish(Summary{Start: s.at, Attempts: s.place.tries + 1}, s.idle())
 	}
 }
 
 func (s *session) finish(summary Summary, staysInLine bool) {
-	if !staysInLine {
-		s.leave(&s.line)
+	if s.releaseLocks(); !staysInLine {
+		s.place = place{}
 	}
 	s.open, s.last = false, summary
 	s.pin.Store(0)
@@ -192,7 +211,11 @@ func (s *session) Commit() error {
 	if !s.open {
 		return pgerr.New(pgerr.Internal, "no transaction is open")
 	}
-	summary := Summary{Start: s.at, Attempts: s.line.tries + 1}
+	if s.aborted {
+		s.Rollback()
+		return errConflict
+	}
+	summary := Summary{Start: s.at, Attempts: s.place.tries + 1}
 	err := s.commitOpen(&summary)
 	s.finish(summary, err == errConflict || s.idle())
 	return err
@@ -228,11 +251,12 @@ func (s *session) commitOpen(summary *Summary) error {
 
 // conflictUnlessNameTaken keeps a client from being told to try again if it is its name that was taken meanwhile.
 func (s *session) conflictUnlessNameTaken() error {
-	if s.opts.Name != "" && s.start(s.line.floor, false, false) == nil {
+	if s.opts.Name != "" && s.start(s.place.floor, false, false) == nil {
 		if taken := s.checkName(s.opts.Name); taken != nil && pgerr.From(taken).Code == pgerr.UniqueViolation {
 			return taken
 		}
 	}
+	s.waitBeforeFailing()
 	return errConflict
 }
 
@@ -247,9 +271,9 @@ func (s *session) Run(ctx context.Context, opts Options, program []byte, attempt
 func (s *session) run(ctx context.Context, waited time.Duration, opts Options, program []byte, attempt Attempt) ([]byte, error) {
 	s.Rollback()
 	s.takePlace(false)
-	s.ctx, s.waited = ctx, waited
+	s.ctx, s.waited, s.locks.waited = ctx, waited, 0
 	s.opts, s.oneMessage, s.fresh, s.borrowed, s.handedOver = opts, true, opts.Since != 0, 0, false
-	s.line.floor = opts.Since
+	s.place.floor = opts.Since
 	if err := s.admit(); err != nil {
 		s.last = Summary{Start: s.g.frontier()}
 		return nil, err
@@ -265,7 +289,7 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 	// But snapshot isolation that cannot be rerun is better off with no such check.
 	for fresh := program == nil && opts.Isolation == RepeatableRead; ; {
 		earlier := s.worthPrefetching()
-		if err := s.start(s.line.floor, fresh, true); err != nil {
+		if err := s.startInTurn(fresh, true); err != nil {
 			return nil, err
 		}
 		summary.Start = s.at
@@ -288,7 +312,7 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 		switch late := s.waited >= patience-2*verdictSlack || summary.Attempts >= maxAttempts; {
 		case late && err != errConflict:
 			return nil, s.g.unavailable("commit")
-		case late, err == errConflict && s.line.tries > 1 && s.took > adjudicator.MaxLease:
+		case late, err == errConflict && s.place.tries > 1 && s.took > adjudicator.MaxLease:
 			return nil, s.g.gaveUp()
 		}
 	}
@@ -297,7 +321,7 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 // worthPrefetching returns what the last attempt read. Reads that went one after another can then go
 // together, which matters if they are borrowed. An attempt that will be handed over again needs none.
 func (s *session) worthPrefetching() []keys.Key {
-	if s.handedOver && s.line.reservation == (decider{}) {
+	if s.handedOver && len(s.place.touched) == 0 {
 		return nil
 	}
 	return s.fetchedKeys()
@@ -319,6 +343,10 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 		s.request(Serializable, s.program).Stale = true
 		return s.decide(nil, summary)
 	}
+	if err == nil && s.triesLocks && s.mustLockHere(program, answer) {
+		answer, commit, err = s.attemptWithLocks(attempt)
+		summary.Start = s.at
+	}
 	if err == nil && commit && s.writes == 0 && s.opts.Name != "" && !s.rerunnable(program, answer) {
 		return s.commitName(answer, summary)
 	}
@@ -332,7 +360,7 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 		s.discardWrites()
 	}
 	// An error that rests on the whole schema could be sent back by every change of it.
-	isolation, rerunnable := Serializable, s.rerunnable(program, answer) && (s.writes > 0 || s.line.tries == 0)
+	isolation, rerunnable := Serializable, s.rerunnable(program, answer) && (s.writes > 0 || s.place.tries == 0)
 	switch {
 	case s.writes == 0 && s.fresh:
 		return answer, nil
@@ -354,6 +382,25 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 	return s.decide(answer, summary)
 }
 
+// mustLockHere reports whether an attempt that has used NOWAIT or SKIP LOCKED must ask which rows are free, because no
+// adjudicator is going to run it again if they are not.
+func (s *session) mustLockHere(program, answer []byte) bool {
+	return !s.rerunnable(program, answer) || s.place.tries > 0 || s.writes == 0 && s.fresh
+}
+
+// attemptWithLocks makes the attempt again, as one statement that locks.
+func (s *session) attemptWithLocks(attempt Attempt) (answer []byte, commit bool, err error) {
+	s.attempt.reset(s)
+	if err := s.checkName(s.opts.Name); err != nil {
+		return nil, false, err
+	}
+	err = s.Locking(func() (err error) {
+		answer, commit, err = attempt(&s.attempt)
+		return err
+	})
+	return answer, commit, err
+}
+
 // commitName ends a named attempt that only read, and too much to be run again. Its reads might never
 // pass a check, and on a fresh snapshot they need none.
 func (s *session) commitName(answer []byte, summary *Summary) ([]byte, error) {
@@ -370,7 +417,7 @@ func (s *session) commitName(answer []byte, summary *Summary) ([]byte, error) {
 
 // runOrHandOver makes the attempt, unless it turns out that the adjudicator had better: errTooFar.
 func (s *session) runOrHandOver(program []byte, attempt Attempt) ([]byte, bool, error) {
-	s.mayHandOver = program != nil && len(program) < maxRerunBytes/4 && s.line.reservation == decider{}
+	s.mayHandOver = program != nil && len(program) < maxRerunBytes/4 && !s.locks.asked
 	defer func() { s.mayHandOver = false }()
 	return attempt(&s.attempt)
 }

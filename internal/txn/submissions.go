@@ -12,7 +12,6 @@ import (
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/transport"
-	"tidewater/internal/wire"
 )
 
 // submissions is the part of the gateway's core that sees requests through to their fate.
@@ -51,15 +50,14 @@ type submitCall struct {
 	parker Parker
 	// after is that of Step.
 	after time.Duration
-	// The decider is the owner of bucket, unless one of this epoch is given.
+	// The decider is the owner of bucket, unless the request needs the wait queue, which is atHome.
+	atHome                      bool
 	bucket                      keys.Bucket
 	decider                     decider
 	size                        int
 	submitted, deadline, maxLag time.Duration
 	// sent is false if it is waiting for the frontier to reach the newest epoch.
 	sent bool
-	// doomed says that it is known not to commit, and waits only for its turn to try again.
-	doomed bool
 
 	// One of these three is set when it is settled.
 	commit  *commitlog.Commit
@@ -72,11 +70,6 @@ type voidedCall struct {
 	due    time.Duration
 }
 
-type yield struct {
-	decider decider
-	ticket  uint64
-}
-
 func (g *Gateway) connect() {
 	g.streams, g.owners = nil, g.epoch.Owners()
 	for i := range g.epoch.Logs {
@@ -85,8 +78,12 @@ func (g *Gateway) connect() {
 }
 
 func (g *Gateway) submit(call *submitCall) {
+	if call.atHome && !call.Reserved && g.env.Now() < g.sendLocksFrom {
+		g.heldBack = append(g.heldBack, call)
+		return
+	}
 	call.ID, call.submitted = g.firstID+uint64(len(g.pending)), g.env.Now()
-	call.verdict, call.doomed, call.sent = adjudicator.Verdict{}, call.Stale && call.Program == nil, g.following == g.epoch.Number && len(g.streams) > 0
+	call.verdict, call.sent = adjudicator.Verdict{}, g.following == g.epoch.Number && len(g.streams) > 0
 	g.pending = append(g.pending, call)
 	g.door.inFlight.Add(1)
 	g.door.inFlightBytes.Add(int64(call.size))
@@ -95,19 +92,19 @@ func (g *Gateway) submit(call *submitCall) {
 		call.decider = decider{epoch: min(g.following, g.epoch.Number)}
 		return
 	}
-	if call.decider.epoch != g.epoch.Number {
-		call.decider = decider{g.epoch.Number, g.chooseDecider(call)}
-	}
-	lease, rtt := call.Lease, g.board.View.Load().Peer(g.streams[call.decider.log].Peer().Node).RTT
-	// The decider gives up before the gateway does, so that a long line ends in a verdict, not in doubt.
-	call.Lease, call.Patience = lease+2*rtt, max(call.deadline-call.submitted-rtt-verdictSlack, 0)
+	call.decider = decider{g.epoch.Number, g.chooseDecider(call)}
+	rtt := g.board.View.Load().Peer(g.streams[call.decider.log].Peer().Node).RTT
+	// The decider gives up before the gateway does, so that a long wait ends in a verdict, not in doubt.
+	call.Patience = max(call.deadline-call.submitted-rtt-verdictSlack, 0)
 	adjudicator.Submit(g.streams[call.decider.log], &call.Request)
-	call.Lease = lease
 }
 
 // chooseDecider returns the owner of the request's hottest key, as far as that can be told. Schema
 // changes all conflict with each other, so they stand in one line.
 func (g *Gateway) chooseDecider(call *submitCall) cluster.LogID {
+	if call.atHome || call.Reserved {
+		return g.epoch.Home
+	}
 	atHome := func(a adjudicator.Access) bool {
 		return g.owners.Gathered(a.Key.Table()) || a.Op != 0 && a.Key.Table() == keys.SchemaTable
 	}
@@ -116,12 +113,6 @@ func (g *Gateway) chooseDecider(call *submitCall) cluster.LogID {
 		return g.epoch.Home
 	}
 	return g.owners.OfBucket(call.bucket)
-}
-
-func (g *Gateway) yield(m *yield) {
-	if m.decider.epoch == g.epoch.Number {
-		adjudicator.Yield(g.streams[m.decider.log], m.ticket)
-	}
 }
 
 // find returns a pending request, or nil if it has been settled.
@@ -153,22 +144,18 @@ func (g *Gateway) settleEach(settle func(*submitCall) bool) {
 	}
 }
 
-func (g *Gateway) receiveVerdicts(from cluster.Process, p *transport.Packet) {
+func (g *Gateway) receiveReplies(from cluster.Process, p *transport.Packet) {
 	i := slices.IndexFunc(g.streams, func(s *transport.Stream) bool { return s.Peer() == from })
 	if i < 0 || p.Epoch != g.epoch.Number || p.To != g.board.Self.Boot {
 		return
 	}
-	for c := wire.Decoder(g.streams[i].Receive(p)); c.More(); {
-		var verdict adjudicator.Verdict
-		if verdict.Fields(&c); c.Err() != nil {
-			return
-		}
-		if call := g.find(verdict.ID); call != nil && verdict.Ruling == adjudicator.Doomed {
-			call.doomed = true
-		} else if call := g.take(verdict.ID); call != nil {
-			call.verdict = verdict
-			call.parker.Unpark()
-		}
+	adjudicator.ReadReplies(g.streams[i].Receive(p), g.receiveVerdict, g.receiveLockReply)
+}
+
+func (g *Gateway) receiveVerdict(verdict *adjudicator.Verdict) {
+	if call := g.take(verdict.ID); call != nil {
+		call.verdict = *verdict
+		call.parker.Unpark()
 	}
 }
 
@@ -232,7 +219,7 @@ func (g *Gateway) expireSubmissions(view *cluster.View, now time.Duration) {
 
 // giveUp settles a request whose fate has not been heard. It always reports true, for settleEach.
 func (g *Gateway) giveUp(call *submitCall) bool {
-	if call.doomed {
+	if call.Stale && call.Program == nil {
 		call.verdict = adjudicator.Verdict{Ruling: adjudicator.Conflict}
 	} else if call.err = g.unavailable("commit"); call.sent {
 		g.Counters.Unknown.Add(1)

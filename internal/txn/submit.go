@@ -15,11 +15,8 @@ import (
 )
 
 const (
-	// A reservation is short at first, since the client may never come back. After that it has room
-	// for the one-second attempt that the contract allows. Round trips to the decider are added.
-	firstLease = 400 * time.Millisecond
-	laterLease = time.Second + leaseSlack
-	leaseSlack = 100 * time.Millisecond
+	// An attempt that is too large to be run again can still be amended, if it has no more than maxAmended rows.
+	maxAmended = 8192
 	// slowestRate, in bytes a second, gives a large commit more than the usual patience.
 	slowestRate = 5 << 20
 )
@@ -32,23 +29,15 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	if s.submitting == nil {
 		s.submitting = new(submitCall)
 	}
-	s.join()
-	s.checkedAt = isolation
-	// A client that writes more than a name has moved on, and must not wait for its own reservation.
-	if s.writes > 1 || s.writes == 1 && s.opts.Name == "" {
-		s.leave(&s.aside)
+	if s.place.age == 0 {
+		s.place.age = s.at
 	}
-	call, lease := s.submitting, firstLease
-	s.took = s.g.env.Now() - s.began
-	if s.oneMessage {
-		lease += 2 * s.took
-	} else if s.line.tries > 0 {
-		lease = laterLease
-	}
-	*call = submitCall{Request: adjudicator.Request{
-		Ticket: s.line.ticket, Age: s.line.age, Tries: s.line.tries, OneMessage: s.oneMessage, Lease: lease,
-		Checked: s.at, Accesses: call.Accesses[:0], Relies: s.relies, Program: program,
+	call := s.submitting
+	s.checkedAt, s.took = isolation, s.g.env.Now()-s.began
+	*call = submitCall{atHome: s.triesLocks, Request: adjudicator.Request{
+		Ticket: s.id, Age: s.place.age, Checked: s.at, Accesses: call.Accesses[:0], Relies: s.relies, Tried: s.triedRows(), Program: program,
 	}}
+	amends := program != nil || s.oneMessage && isolation == Serializable && s.smallEnoughToAmend()
 	// The owner of its hottest key decides. The best guess at that is the one written last.
 	newest := clock.Timestamp(-2)
 	for i := range s.rows {
@@ -62,9 +51,9 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		access := adjudicator.Access{Key: r.Key, Op: r.op, New: r.written, Used: r.checkedParts(isolation), Changed: r.wrote}
 		if program != nil && (r.fetched || r.peeked) {
 			access.Seen, access.Old = true, r.Value
-			if s.amendable(r) {
-				access.Recipe = r.recipe
-			}
+		}
+		if amends && s.amendable(r) {
+			access.Seen, access.Old, access.Recipe = true, r.Value, r.recipe
 		}
 		call.Accesses = append(call.Accesses, access)
 		heat := r.Version
@@ -79,19 +68,26 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	}
 	for _, read := range s.spans {
 		if read.guarded || isolation == Serializable {
-			call.Spans = append(call.Spans, read.request(program != nil))
+			call.Spans = append(call.Spans, s.spanRequest(&read, program != nil))
 		}
 	}
 	return &call.Request
 }
 
-// request returns what an adjudicator needs to check the read, and if rerun to make it again.
-func (read *spanRead) request(rerun bool) adjudicator.SpanRead {
+func (a *attempt) smallEnoughToAmend() bool {
+	return len(a.rows) <= maxAmended && len(a.spans) <= smallAttempt && a.writeBytes <= maxAmended<<10
+}
+
+// spanRequest returns what an adjudicator needs to check a read, and if rerun to make it again.
+func (a *attempt) spanRequest(read *spanRead, rerun bool) adjudicator.SpanRead {
 	request := adjudicator.SpanRead{Span: read.span, Used: read.use.parts()}
+	if read.skips {
+		request.Skips, request.Unread, request.Filter = true, a.unreadIn(read.span), read.filter
+	}
+	request.Bare = read.partial || read.outdated
 	switch {
 	case read.partial:
-		request.Bare = true
-	case rerun:
+	case rerun && !read.outdated:
 		request.Filter, request.Rows = read.filter, read.rows
 	case read.filter != nil:
 		request.Filter, request.Rows = read.filter, make([]recent.Row, len(read.rows))
@@ -110,7 +106,7 @@ func (s *session) submit() (*commitlog.Commit, error) {
 		if cap(call.Accesses) > smallAttempt {
 			call.Accesses = nil
 		}
-		call.Spans, call.commit = nil, nil
+		call.Spans, call.Tried, call.commit = nil, nil, nil
 	}()
 	weight, err := s.makeWay()
 	if err != nil {
@@ -129,9 +125,8 @@ func (s *session) submit() (*commitlog.Commit, error) {
 				return nil, err
 			}
 		}
-		call.parker, call.decider, call.size, call.maxLag = s.parker, s.line.reservation, s.requestBytes(), s.opts.MaxLag
+		call.parker, call.Reserved, call.size, call.maxLag = s.parker, s.locks.asked, s.requestBytes(), s.opts.MaxLag
 		call.deadline = s.deadline() + time.Duration(call.size)*time.Second/slowestRate
-		s.line.reservation = decider{}
 		if s.reading != nil {
 			call.after = s.reading.started
 		}
@@ -141,24 +136,16 @@ func (s *session) submit() (*commitlog.Commit, error) {
 		case call.err != nil || call.commit != nil:
 			return call.commit, call.err
 		case ruling == adjudicator.TooOld && call.Program != nil:
-			s.line.floor = call.verdict.Floor
+			s.place.floor = call.verdict.Floor
 			return nil, errVoid
 		case ruling == adjudicator.TooOld && s.waited < patience-2*verdictSlack:
 			continue
-		case ruling == adjudicator.Busy && s.oneMessage && s.line.tries == 0 && call.deadline-call.submitted < patience/2:
+		case ruling == adjudicator.Busy && s.oneMessage && s.place.tries == 0 && call.deadline-call.submitted < patience/2:
 			return nil, s.g.unavailable("commit") // A fault took most of its time, and not the line.
 		case ruling == adjudicator.Busy && s.oneMessage:
 			return nil, s.g.gaveUp()
-		case ruling == adjudicator.Busy:
-			s.line.standIn = newStandIn(call)
-		case ruling == adjudicator.Reserved:
-			s.line.reservation, s.line.reserved = call.decider, s.g.env.Now()
-			if !s.oneMessage && s.line.tries > 0 {
-				s.line.standIn = newStandIn(call)
-			}
 		}
-		s.line.floor = call.verdict.Floor
-		s.line.tries++
+		s.lose(call.verdict, true)
 		return nil, errConflict
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/clock"
 	"tidewater/internal/keys"
+	"tidewater/internal/lock"
 )
 
 // The limits on one transaction. Passing one is error 54000. A commit is one log entry, and one of
@@ -42,10 +43,42 @@ const (
 	// is then written, and writes are always checked.
 	Guard
 	// ForUpdate reads are checked at both levels, even if the transaction writes nothing.
+	// In a statement that is run by Open.Locking, they also wait for their rows' turn.
 	ForUpdate
 	// Unchecked reads are never checked. A rerun may see the first attempt's value, or a later one.
 	// They are for the catalog, since Rely says which parts of it matter. Only Get takes this mode.
 	Unchecked
+	// ForShare is ForUpdate, but its lock does not exclude others of its kind.
+	ForShare
+	// Skim is Plain, for the rows among which SKIP LOCKED chooses: see Unread.
+	Skim
+)
+
+// Locks reports whether a read in this mode locks its row.
+func (m ReadMode) Locks() bool { return m == ForUpdate || m == ForShare }
+
+func (m ReadMode) lockMode() lock.Mode {
+	if m == ForUpdate {
+		return lock.Exclusive
+	}
+	return lock.Shared
+}
+
+func readModeOf(mode lock.Mode) ReadMode {
+	if mode == lock.Exclusive {
+		return ForUpdate
+	}
+	return ForShare
+}
+
+// LockPolicy says what a read for update does about a row that another transaction has locked.
+type LockPolicy uint8
+
+// The policies, from the most patient to the least.
+const (
+	Wait LockPolicy = iota
+	SkipLocked
+	NoWait
 )
 
 // Tx is one attempt at a transaction: a snapshot, overlaid by the attempt's own writes. It belongs
@@ -82,6 +115,12 @@ type Tx interface {
 	// only a hint, which lapses if the attempt uses the key in any other way. recipe must never change.
 	Amendable(key keys.Key, recipe []byte)
 
+	// TryLock reads a row that exists ForUpdate or ForShare, unless another transaction has it locked.
+	TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (locked bool, err error)
+	// Unread says that a row which was read in the mode Skim would do for SKIP LOCKED. Unless it is then locked or read
+	// in another way, a write of it is no conflict.
+	Unread(key keys.Key)
+
 	// Rely makes the attempt conflict with a change of any of the definitions since its snapshot, at
 	// both levels, if it has to be adjudicated.
 	Rely(definitions []keys.Definition)
@@ -114,6 +153,8 @@ type ScanOptions struct {
 	Expect int
 	// Buckets, if not empty, has the bucket of every key that the span could hold.
 	Buckets keys.Set
+	// Leads says that the values are keys, which visit is going to Get one by one.
+	Leads bool
 	// Match, if not nil, picks the rows to visit, and only those count as read, with any that come to
 	// match later. It must be a pure function. Filter says the same in a form that any node can compile.
 	Match  Match
@@ -154,6 +195,11 @@ type Options struct {
 	// MaxLag, if not 0, makes Run give up once the node's frontier is that old, or a read has taken that
 	// long. It is for one of several transactions that make up a statement.
 	MaxLag time.Duration
+	// LockTimeout, if not 0, shortens the time that a statement may wait for rows.
+	LockTimeout time.Duration
+	// FirstLocks, if not nil, runs the first statement of an interactive transaction, which locks rows. Begin calls it
+	// to learn which, and takes the snapshot after waiting for them. Its results must be thrown away.
+	FirstLocks func(Tx) error
 	// Digest, if not 0, is the same when a client sends a request again. The door goes by it.
 	Digest uint64
 }
@@ -164,6 +210,13 @@ type Open interface {
 	// SetContext sets the context of the calls that follow. Its end is error 57014, or its cause if
 	// that is a *pgerr.Error.
 	SetContext(context.Context)
+	// SetLockTimeout changes Options.LockTimeout.
+	SetLockTimeout(time.Duration)
+	// Locking runs a statement that may lock rows. It calls run until that wants only rows that it has been granted,
+	// and takes back what all but the last call did to the Tx. Only the last one's results may be shown. run returns
+	// only errors of the Tx. Between two calls the snapshot may move forward, if all earlier reads still hold there.
+	// Its errors include 40001, and 55P03, after which the transaction can go on.
+	Locking(run func() error) error
 	// Commit ends the transaction. If it neither wrote nor read for update, that costs nothing.
 	Commit() error
 	// CommitOrReplay is Commit, but after a conflict it makes other attempts as Session.Run does, and keeps

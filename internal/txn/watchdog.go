@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/keys"
+	"tidewater/internal/lock"
 	"tidewater/internal/store"
 )
 
@@ -256,4 +257,10 @@ func (w *worker) Rely(d keys.Definition) {
 	if w.state == running {
 		w.source.Rely(d)
 	}
+}
+
+func (w *worker) Taken(key keys.Key, mode lock.Mode) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.state == running && w.source.Taken(key, mode)
 }

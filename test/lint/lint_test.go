@@ -30,7 +30,8 @@ var layers = [][]string{
 	{"txn"},
 	{"control"},
 	{"adjudicator", "frontier"},
-	{"commitlog", "store", "conflict"},
+	{"reservation"},
+	{"commitlog", "store", "conflict", "lock"},
 	{"transport", "nowait", "listen", "quota", "governor", "actor", "recent", "wire", "cluster", "clock", "keys", "config", "certs", "pgerr"},
 }
 

@@ -28,7 +28,7 @@ var bugs = []bug{
 		{"txn/session.go", "case s.writes == 0 && s.fresh:", "case s.writes == 0:"},
 	}, "--faults none"},
 	{"hold-times-out", []edit{
-		{"adjudicator/claims.go", "type claim struct {", "type claim struct { sweeps int;"},
+		{"adjudicator/holdtable.go", "type hold struct {", "type hold struct { sweeps int;"},
 		{"adjudicator/adjudicator.go", "t.sweepWaiting(now)", "t.sweepWaiting(now); for _, c := range t.held { if c.state == granted { if c.sweeps++; c.sweeps > 10 { t.dropHold(c.decider, c.id) } } }"},
 	}, "--placement spread --faults slow-link,cut-link"},
 	{"old-disk-votes", []edit{
@@ -149,7 +149,16 @@ var bugs = []bug{
 		{"txn/replay.go", "request.Accesses[i].Recipe = nil", "_ = i"},
 	}},
 	{name: "definitions-go-unchecked", edits: []edit{
-		{"adjudicator/schema.go", "t.claims.altering == 0 && t.history.Untouched(keys.SchemaTable, x.checked)", "t.claims.altering == 0"},
+		{"adjudicator/schema.go", "t.holds.altering == 0 && t.history.Untouched(keys.SchemaTable, x.checked)", "t.holds.altering == 0"},
+	}},
+	{name: "snapshot-moves-past-a-read", edits: []edit{
+		{"txn/forupdate.go", "s.changedSince(from, Serializable)", "s.changedSince(from, RepeatableRead)"},
+	}},
+	{name: "snapshot-moves-and-keeps-old-rows", edits: []edit{
+		{"txn/recheck.go", "if r.op != 0 || r.read && r.used == keys.Whole {", "if r.op != 0 || r.read {"},
+	}},
+	{name: "waiter-is-not-woken", edits: []edit{
+		{"reservation/queue.go", "if waiter.parkedOn == r {", "if waiter.parkedOn == r && state != Draining {"},
 	}},
 	{name: "window-goes-stale", edits: []edit{
 		{"adjudicator/decide.go", "t.windows.apply(w)", ""},

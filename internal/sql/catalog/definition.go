@@ -20,6 +20,9 @@ import (
 // cluster's own objects.
 var Global = keys.DefinitionOf("")
 
+// passwords is apart from Global, since anyone may change their own, and that must abort nobody else.
+var passwords = definitionIn(0, "passwords", "")
+
 func definitionIn(database uint32, kind, name string) keys.Definition {
 	return keys.DefinitionOf(fmt.Sprint(database, " ", kind, " ", name))
 }
@@ -64,6 +67,13 @@ func (c *Catalog) Digests() Digests {
 	rest := *c
 	rest.NextID, rest.NextOID, rest.Databases, rest.Tables, rest.Functions = 0, 0, nil, nil, nil
 	rest.Settings = nil
+	rest.Roles = nil
+	for _, role := range c.Roles {
+		withoutPassword := *role
+		withoutPassword.Verifier = ""
+		rest.Roles = append(rest.Roles, &withoutPassword)
+		add(passwords, []string{role.Name, role.Verifier})
+	}
 	add(Global, &rest)
 	add(definitionIn(0, "settings", ""), c.Settings) // which only a login reads
 	schemas := map[Namespace]any{}

@@ -41,6 +41,8 @@ type Plan struct {
 	ReturnsRows bool
 	// ReadOnly says that neither the statement nor any function that it calls can write or lock.
 	ReadOnly bool
+	// Locks says that one of them has FOR UPDATE or FOR SHARE.
+	Locks bool
 	// Local plans can run only on the client's own node.
 	Local bool
 	Copy  *Copy
@@ -234,6 +236,7 @@ func (p *Plan) compile(q *Query) {
 	}
 	effects := p.unit.AllEffects()
 	p.ReadOnly, p.Local, p.Online = p.change == nil && !(effects.Writes && analyzed), effects.Local, ddl.CanBeOnline(source.Node)
+	p.Locks = effects.Locks && analyzed
 	if p.change == nil && !effects.ReadsCatalog {
 		p.definitions = p.unit.Definitions()
 	}

@@ -98,7 +98,7 @@ func (a *Access) Keys(f *Frame, list []keys.Key) []keys.Key {
 // RowKeys appends the key of the row to which a Point access of an index is about to lead.
 func (a *Access) RowKeys(f *Frame, list []keys.Key) []keys.Key {
 	for _, entry := range a.Keys(f, nil) {
-		if row := f.read(entry, txn.Plain, nil); row != nil {
+		if row := f.read(entry, a.entryMode(), nil); row != nil {
 			list = append(list, row)
 		}
 	}
@@ -116,9 +116,17 @@ func (a *Access) evaluate(f *Frame) []types.Value {
 	return values
 }
 
+// entryMode is the mode in which an index's entries are read. It is their rows that are locked.
+func (a *Access) entryMode() txn.ReadMode {
+	if a.Mode == txn.Skim {
+		return txn.Skim
+	}
+	return txn.Plain
+}
+
 func (a *Access) readPoint(f *Frame, key keys.Key) bool {
 	if a.Index != nil {
-		if key = f.read(key, txn.Plain, nil); key == nil {
+		if key = f.read(key, a.entryMode(), nil); key == nil {
 			return false
 		}
 	}
@@ -175,6 +183,11 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 			a.Table.decode(f, a.Row, a.Want, key, value)
 			return next(f)
 		})
+	}
+	if a.Mode == txn.Skim {
+		// A batch would read on past the last row that is locked, and so conflict with what joins the queue there.
+		opts.Mode, opts.Leads = txn.Skim, true
+		return f.readSpan(span, opts, func(_ keys.Key, row []byte) bool { return !a.readRow(f, row) || next(f) })
 	}
 	var batch []keys.Key
 	size := firstBatch
@@ -239,30 +252,4 @@ func (a *Access) bucketsBetween(from, to types.Value) (buckets keys.Set) {
 		buckets.Add(keys.BucketOf(a.Orders[0].AppendKey(column[:0], types.NewInt(low+int64(i)))))
 	}
 	return buckets
-}
-
-// Lock reads a row for update after it has been read plainly and has proved to be wanted.
-type Lock struct {
-	Table *Table
-	Row   int
-}
-
-// Keys appends the row's key, unless an outer join found no row.
-func (l Lock) Keys(f *Frame, list []keys.Key) []keys.Key {
-	witness := len(l.Table.Columns)
-	if !l.Table.Keyless() {
-		witness = l.Table.Key[0]
-	}
-	if row := f.Slots[l.Row:]; !row[witness].IsNull() {
-		list = append(list, l.Table.appendKey(nil, row))
-	}
-	return list
-}
-
-// Take locks the row.
-func (l Lock) Take(f *Frame) bool {
-	for _, key := range l.Keys(f, nil) {
-		f.Get(key, txn.ForUpdate)
-	}
-	return true
 }

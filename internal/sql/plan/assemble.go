@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
 )
 
 // assemble stacks the operators of a block, up to but without its select list. That is evaluated
@@ -12,6 +13,11 @@ import (
 func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	want := u.requestOf(b, opts)
 	r, got := u.join(b.from, want)
+	for _, it := range b.locked {
+		if it.skipsLocked() {
+			r.source = exec.Filter(r.source, it.lock.Consider)
+		}
+	}
 	if b.grouped {
 		if got.ordered && len(b.groupBy) == 0 {
 			r = u.extremes(r, b, want)
@@ -29,6 +35,8 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 		r = r.then("Unique", exec.Distinct(&u.Layout, r.source, distinct))
 	}
 	distinctOn := !b.distinct && len(distinct) > 0
+	// A row that is skipped does not count towards the limit. Otherwise only rows that are returned are locked.
+	skips := slices.ContainsFunc(b.locked, (*item).skipsLocked)
 	var carry slots
 	if !got.locked {
 		for _, it := range b.locked {
@@ -37,6 +45,9 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	}
 	if len(b.orderBy) > 0 && !got.ordered && !r.one {
 		limit := b.limit
+		if skips {
+			limit = nil
+		}
 		if distinctOn {
 			limit, carry = nil, carry.union(slices.Sorted(slices.Values(distinct)))
 		}
@@ -48,13 +59,24 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	if setsLast {
 		r = u.expandSets(r, b)
 	}
+	if skips {
+		r = b.lockRows(r)
+	}
 	if b.limit != nil {
 		r = r.then("Limit", b.limit.Apply(r.source))
 		r.rows = min(r.rows, 100)
 	}
-	for i := 0; !got.locked && i < len(b.locked); i++ {
-		lock := exec.Lock{Table: b.locked[i].table, Row: b.locked[i].row}
-		r = r.then("LockRows", exec.Filter(r.source, lock.Take))
+	if !skips && !got.locked {
+		r = b.lockRows(r)
+	}
+	return r
+}
+
+func (it *item) skipsLocked() bool { return it.lock.Policy == txn.SkipLocked }
+
+func (b *block) lockRows(r rel) rel {
+	for _, it := range b.locked {
+		r = r.then("LockRows", exec.Filter(r.source, it.lock.Take))
 	}
 	return r
 }

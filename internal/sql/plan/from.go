@@ -35,6 +35,8 @@ type item struct {
 	isSubquery bool
 	// inherited is what a table's columns must equal, because they are joined to others that do.
 	inherited []fact
+	// lock is how a table is locked, if its Mode says that it is.
+	lock exec.Lock
 }
 
 func queryItem(q *query) *item { return &item{query: q, slots: q.outputSlots(), outer: q.outer} }

@@ -259,8 +259,11 @@ func tune(a *exec.Access, s *joinStep, want request, alone bool) (locks bool) {
 	if exact && len(want.group) == 0 {
 		a.Expect = want.expect
 	}
-	if locks = alone && len(want.locked) > 0 && (exact || s.path.one()); locks {
-		a.Mode = txn.ForUpdate
+	if !alone || len(want.locked) == 0 || s.item.lock.Policy != txn.Wait {
+		return false
+	}
+	if locks = exact || s.path.one(); locks {
+		a.Mode = s.item.lock.Mode
 	}
 	return locks
 }

@@ -198,6 +198,8 @@ func (r *Routine) compile() {
 type Effects struct {
 	// Writes covers reading for update too: either needs an adjudicator.
 	Writes bool
+	// Locks is set by FOR UPDATE and its kin.
+	Locks bool
 	// Local is set by functions that must run on the client's own node.
 	Local bool
 	// UsesTables is set by any statement that names one.
@@ -212,7 +214,7 @@ func (u *Unit) AllEffects() Effects { return withCalls(u.Effects, u.calls) }
 func withCalls(all Effects, calls []*Routine) Effects {
 	for _, r := range reachable(calls) {
 		e := r.unit.Effects
-		all = Effects{all.Writes || e.Writes, all.Local || e.Local, all.UsesTables || e.UsesTables, all.ReadsCatalog || e.ReadsCatalog}
+		all = Effects{all.Writes || e.Writes, all.Locks || e.Locks, all.Local || e.Local, all.UsesTables || e.UsesTables, all.ReadsCatalog || e.ReadsCatalog}
 	}
 	return all
 }

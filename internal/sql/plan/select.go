@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
 )
 
 // rel is a source of rows, and what the planner knows of it.
@@ -393,8 +394,7 @@ func (u *Unit) resolveGrouping(stmt *pg.SelectStmt, b *block) {
 	}
 }
 
-// resolveLocking treats every strength of lock as FOR UPDATE. No row is ever locked against others, so
-// NOWAIT has nothing to wait for, and SKIP LOCKED nothing to skip.
+// resolveLocking knows two strengths of lock: FOR KEY SHARE is FOR SHARE, and FOR NO KEY UPDATE is FOR UPDATE.
 func (u *Unit) resolveLocking(stmt *pg.SelectStmt, b *block) {
 	for _, n := range stmt.LockingClause {
 		clause := n.GetLockingClause()
@@ -417,10 +417,27 @@ func (u *Unit) resolveLocking(stmt *pg.SelectStmt, b *block) {
 			case it.isSubquery:
 				fail.Unsupported("FOR UPDATE of a subquery (write it inside the subquery)")
 			case it.table != nil:
-				b.locked, u.Writes = append(b.locked, it), true
+				b.lock(it, clause)
+				u.Writes, u.Locks = true, true
 				u.need("UPDATE", it.table)
 			}
 		}
+	}
+}
+
+// lock has a table locked as a clause says. Of several clauses, the strongest and the least patient count.
+func (b *block) lock(it *item, clause *pg.LockingClause) {
+	if !it.lock.Mode.Locks() {
+		b.locked, it.lock = append(b.locked, it), exec.Lock{Table: it.table, Row: it.row, Mode: txn.ForShare}
+	}
+	if clause.Strength >= pg.LockClauseStrength_LCS_FORNOKEYUPDATE {
+		it.lock.Mode = txn.ForUpdate
+	}
+	switch clause.WaitPolicy {
+	case pg.LockWaitPolicy_LockWaitSkip:
+		it.lock.Policy = max(it.lock.Policy, txn.SkipLocked)
+	case pg.LockWaitPolicy_LockWaitError:
+		it.lock.Policy = txn.NoWait
 	}
 }
 

@@ -51,23 +51,29 @@ func (r *runner) RowTime() int64 {
 	return r.program.now
 }
 
+// seed starts the random numbers, unless that has been done.
+func (r *runner) seed() {
+	if r.seeded {
+		return
+	}
+	var seed [32]byte
+	for i := 0; i < len(seed); i += 8 {
+		binary.LittleEndian.PutUint64(seed[i:], rand.Uint64())
+	}
+	if r.program.hasSeed {
+		seed = [32]byte{}
+		copy(seed[:], r.program.seed[:])
+	}
+	if r.op.shown != nil {
+		binary.LittleEndian.PutUint64(seed[len(r.program.seed):], uint64(r.op.shown.began))
+	}
+	r.random.Seed(seed)
+	r.seeded = true
+}
+
 // Random implements engine.Env.
 func (r *runner) Random() uint64 {
-	if !r.seeded {
-		var seed [32]byte
-		for i := 0; i < len(seed); i += 8 {
-			binary.LittleEndian.PutUint64(seed[i:], rand.Uint64())
-		}
-		if r.program.hasSeed {
-			seed = [32]byte{}
-			copy(seed[:], r.program.seed[:])
-		}
-		if r.op.shown != nil {
-			binary.LittleEndian.PutUint64(seed[len(r.program.seed):], uint64(r.op.shown.began))
-		}
-		r.random.Seed(seed)
-		r.seeded = true
-	}
+	r.seed()
 	if st := r.op.statement; st != nil && !st.random.Load() {
 		st.random.Store(true)
 	}

@@ -95,3 +95,6 @@ func (noDatabase) Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool,
 }
 
 func (d noDatabase) Step(int) error { return context.Cause(d.ctx) }
+
+func (noDatabase) TryLock(keys.Key, txn.ReadMode, txn.LockPolicy) (bool, error) { return true, nil }
+func (noDatabase) Unread(keys.Key)                                              {}

@@ -84,7 +84,7 @@ var definitions = index([]definition{
 	{"lc_monetary", "C", false, hint},
 	{"lc_numeric", "C", false, hint},
 	{"lc_time", "C", false, hint},
-	{"lock_timeout", "0", false, duration(func(*settings) *time.Duration { return new(time.Duration) })},
+	{"lock_timeout", "0", false, duration(func(in *settings) *time.Duration { return &in.lockTimeout })},
 	{"log_min_duration_statement", "-1", false, hint},
 	{"log_min_messages", "warning", false, hint},
 	{"log_statement", "none", false, hint},

@@ -36,17 +36,21 @@ func (t readOnlyTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 }
 
 func (t readOnlyTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
-	if mode == txn.ForUpdate {
+	if mode.Locks() {
 		return nil, errReadOnly("SELECT FOR UPDATE")
 	}
 	return t.Tx.GetParts(key, mode, use)
 }
 
 func (t readOnlyTx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
-	if opts.Mode == txn.ForUpdate {
+	if opts.Mode.Locks() {
 		return errReadOnly("SELECT FOR UPDATE")
 	}
 	return t.Tx.Scan(span, opts, visit)
+}
+
+func (readOnlyTx) TryLock(keys.Key, txn.ReadMode, txn.LockPolicy) (bool, error) {
+	return false, errReadOnly("SELECT FOR UPDATE")
 }
 
 func (readOnlyTx) Write(op keys.Op, _ keys.Key, _ []byte) error {

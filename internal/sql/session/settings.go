@@ -33,6 +33,7 @@ type settings struct {
 	readOnly, replay              bool
 	maxStaleness                  time.Duration
 	statementTimeout, idleTimeout time.Duration
+	lockTimeout                   time.Duration
 	minSeverity                   int
 }
 

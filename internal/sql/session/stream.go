@@ -68,7 +68,9 @@ func (s *Session) force() {
 func (s *Session) openTransaction() error {
 	s.start()
 	s.startTranscript()
-	open, err := s.txn.Begin(s.ctx, s.options(s.readOnly && !s.wasWritable()))
+	opts := s.options(s.readOnly && !s.wasWritable())
+	opts.FirstLocks, opts.LockTimeout = s.firstLocks(), s.settings.lockTimeout
+	open, err := s.txn.Begin(s.ctx, opts)
 	if err != nil {
 		return err
 	}
@@ -147,7 +149,7 @@ func (s *Session) runOps(r *runner, staysOpen bool) error {
 				continue
 			}
 		}
-		err := r.run(o)
+		err := s.runOp(r, o)
 		if s.transcribe(*o); err != nil {
 			return err
 		}

@@ -188,6 +188,10 @@ type open struct {
 
 func (o *open) SetContext(ctx context.Context) { o.ctx = ctx }
 
+func (o *open) SetLockTimeout(time.Duration) {}
+
+func (o *open) Locking(run func() error) error { return run() }
+
 func (o *open) Commit() (err error) {
 	o.Rollback()
 	if len(o.log) > 0 || o.forUpdate || o.opts.Name != "" {

@@ -65,17 +65,17 @@ func within[V any](tree *btreemap.BTreeMap[string, V], span keys.Span, yield fun
 }
 
 func (t *tx) checks(mode txn.ReadMode) bool {
-	return mode != txn.Unchecked && (mode != txn.Plain || t.opts.Isolation == txn.Serializable)
+	return mode != txn.Unchecked && (mode != txn.Plain && mode != txn.Skim || t.opts.Isolation == txn.Serializable)
 }
 
 func (t *tx) noteRead(key keys.Key, mode txn.ReadMode, use *txn.Use) {
-	t.forUpdate = t.forUpdate || mode == txn.ForUpdate
+	t.forUpdate = t.forUpdate || mode.Locks()
 	if t.checks(mode) {
 		if t.keys == nil {
 			t.keys = map[string]keys.Parts{}
 		}
 		used := partsOf(use)
-		if mode == txn.ForUpdate {
+		if mode.Locks() {
 			used = keys.Whole
 		} else if earlier, ok := t.keys[string(key)]; ok {
 			used = used.Union(earlier)
@@ -122,6 +122,14 @@ func (t *tx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, er
 	return nil, nil
 }
 
+// TryLock implements txn.Tx. Nobody waits in this database, so every row is free.
+func (t *tx) TryLock(key keys.Key, mode txn.ReadMode, _ txn.LockPolicy) (bool, error) {
+	t.noteRead(key, mode, nil)
+	return true, nil
+}
+
+func (t *tx) Unread(keys.Key) {}
+
 func (t *tx) Rely(definitions []keys.Definition) {
 	for _, d := range definitions {
 		t.noteRead(d.Key(), txn.Guard, nil)
@@ -160,7 +168,7 @@ func (t *tx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []b
 		if opts.Match != nil && !opts.Match(r.Key, r.Value) || !opts.Buckets.Empty() && !opts.Buckets.Has(r.Key.Bucket()) {
 			continue
 		}
-		if opts.Mode == txn.ForUpdate {
+		if opts.Mode.Locks() {
 			t.noteRead(r.Key, txn.ForUpdate, nil)
 		}
 		var more bool

@@ -1,0 +1,195 @@
+package adjudicator
+
+import (
+	"bytes"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+)
+
+// hold is what a transaction needs of one adjudicator while it is being decided: its written keys to itself,
+// and its read keys and spans shared. It gets all of them at once or none.
+//
+// Holds are for safety. They last for round trips between nodes and never wait for a client, so they know
+// nothing of reservations.
+type hold struct {
+	rank
+	// round counts the times that the decider has asked.
+	round int
+	items []item
+	spans []spanItem
+	// rerunnable says that the transaction can be run again by its decider.
+	rerunnable bool
+	// pooled holds of one decider do not exclude each other, since that decider orders them, and
+	// checks each against the others' writes. So a hot key that another adjudicator owns takes any
+	// number of commits in a round trip, rather than one. A decider's own holds are never pooled.
+	pooled bool
+	// txn is the transaction if it is decided here, and otherwise nil.
+	txn *txn
+
+	state holdState
+	// Invariant: it has entries in the table only while it is waiting or granted.
+	entries []lock.Entry[*hold]
+	// waiters are parked on this hold, and parkedOn is the hold that this one waits for.
+	waiters  []*hold
+	parkedOn *hold
+	// scheduled says that it is in the list of holds to advance.
+	scheduled bool
+}
+
+type holdState uint8
+
+const (
+	// An idle hold stands in nobody's way.
+	idle holdState = iota
+	// A waiting hold keeps younger ones from going ahead of it. Otherwise a stream of readers would starve
+	// a writer, and holds would be granted only to be taken back.
+	waiting
+	granted
+	ended
+)
+
+// rank orders transactions the same way at every adjudicator, to say who must let go for whom. The
+// lower rank is the older, and wins.
+type rank struct {
+	age     clock.Timestamp
+	decider cluster.LogID
+	id      uint64
+}
+
+// schemaAge comes before any real age. A schema change conflicts with everyone, and would wait behind everyone.
+const schemaAge clock.Timestamp = 1
+
+func (r rank) altersSchema() bool { return r.age == schemaAge }
+
+func (r rank) order() lock.Rank { return lock.Rank{Age: r.age, Tie: r.id<<logBits | uint64(r.decider)} }
+
+func (r rank) compare(s rank) int { return r.order().Compare(s.order()) }
+
+// item is a key of a transaction.
+type item struct {
+	key  keys.Key
+	hash uint64
+	// asOf is the timestamp from which the key must be checked. Each has its own, since a rerun's
+	// start says nothing about a slower log that can still commit below it [R1].
+	asOf      clock.Timestamp
+	exclusive bool
+	// used is what the first attempt used of a row that it only read, and otherwise the Whole.
+	used keys.Parts
+	// amendable says that its write is among the amendments.
+	amendable bool
+	// own says that this adjudicator owns the key. Only the decider's hold has others.
+	own bool
+	// unchecked says that the key is only brought along for a rerun, and is neither held nor checked.
+	unchecked bool
+
+	// known says that value is the key's, as of version.
+	known   bool
+	value   []byte
+	version clock.Timestamp
+	// foreseen says that next is what some attempt wrote, so that others' filters can be tried on it.
+	foreseen bool
+	next     []byte
+}
+
+// item returns the hold's item for a key, or nil.
+func (c *hold) item(key keys.Key) *item {
+	for i := range c.items {
+		if item := &c.items[i]; item.key.Bucket() == key.Bucket() && bytes.Equal(item.key, key) {
+			return item
+		}
+	}
+	return nil
+}
+
+func (i *item) lock() lock.Lock {
+	if i.exclusive {
+		return lock.Lock{Mode: lock.Exclusive, Key: i.key, Foreseen: i.foreseen, Value: i.next}
+	}
+	return lock.Lock{Key: i.key}
+}
+
+func (s *spanItem) lock() lock.Lock { return lock.Lock{Span: &s.Predicate} }
+
+func (h *hold) poolsWith(other *hold) bool {
+	return h.pooled && other.pooled && h.decider == other.decider
+}
+
+// holdTable has the holds that are waiting or granted. With one adjudicator it is mostly empty, and costs nothing.
+type holdTable struct {
+	// index ranks a waiting hold by its age, and one that is granted before all others.
+	index lock.Index[*hold]
+	// altering counts the entries that are for writing the schema.
+	altering int
+}
+
+// obstacle is a hold that another must wait for, and a table in which they meet.
+type obstacle struct {
+	*hold
+	table keys.Table
+}
+
+// obstacle returns something that keeps h from being granted, if anything does.
+func (t *holdTable) obstacle(h *hold) (obstacle, bool) {
+	if t.index.Len() == 0 {
+		return obstacle{}, false
+	}
+	blocks := func(e *lock.Entry[*hold]) bool { return e.Owner != h && !h.poolsWith(e.Owner) }
+	for i := range h.items {
+		if l := h.items[i].lock(); h.items[i].own {
+			if e := t.index.Find(&l, h.order(), blocks); e != nil {
+				return obstacle{e.Owner, l.Table()}, true
+			}
+		}
+	}
+	for i := range h.spans {
+		if l := h.spans[i].lock(); !h.spans[i].own.Empty() {
+			if e := t.index.Find(&l, h.order(), blocks); e != nil {
+				return obstacle{e.Owner, l.Table()}, true
+			}
+		}
+	}
+	return obstacle{}, false
+}
+
+// enter puts the hold in the table with all that it now wants, as waiting or granted.
+func (t *holdTable) enter(h *hold, state holdState) {
+	t.leave(h)
+	var set lock.Set
+	for i := range h.items {
+		if h.items[i].own {
+			set.Add(h.items[i].lock())
+		}
+	}
+	for i := range h.spans {
+		if !h.spans[i].own.Empty() {
+			set.Add(h.spans[i].lock())
+		}
+	}
+	rank := h.order()
+	if state == granted {
+		rank = lock.Rank{}
+	}
+	h.state, h.entries = state, t.index.Insert(set.Locks, rank, h)
+	t.altering += schemaWrites(h.entries)
+}
+
+// leave makes the hold idle, unless it has ended.
+func (t *holdTable) leave(h *hold) {
+	if h.state == waiting || h.state == granted {
+		t.index.Remove(h.entries)
+		t.altering -= schemaWrites(h.entries)
+		h.state, h.entries = idle, nil
+	}
+}
+
+func schemaWrites(entries []lock.Entry[*hold]) (n int) {
+	for i := range entries {
+		if l := entries[i].Lock; l.Mode == lock.Exclusive && l.Table() == keys.SchemaTable {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,79 @@
+package adjudicator
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewater/internal/lock"
+	"tidewater/internal/reservation"
+)
+
+// CheckInvariants returns an error if the adjudicator's state contradicts itself. It is slow, and for the
+// simulator, which calls it after each Flush.
+func (a *Adjudicator) CheckInvariants() error {
+	t := a.tenure
+	if t == nil {
+		return nil
+	}
+	var holds []*hold
+	var delayed []*reservation.Request
+	for _, x := range t.undecided {
+		if !x.willGoOn() {
+			return fmt.Errorf("transaction %d waits for nothing, and so for ever", x.id)
+		}
+		if holds = append(holds, &x.hold); x.delayed != nil {
+			delayed = append(delayed, x.delayed)
+		}
+		if x.isBlocked() && (x.state != idle || len(x.asked) > 0) {
+			return fmt.Errorf("transaction %d keeps holds while it waits for a client", x.id)
+		}
+	}
+	for _, h := range t.held {
+		holds = append(holds, h)
+	}
+	entries := 0
+	for _, h := range holds {
+		if err := t.checkHold(h); err != nil {
+			return fmt.Errorf("the hold of transaction %d of log %d %w", h.id, h.decider, err)
+		}
+		entries += len(h.entries)
+	}
+	if entries != t.holds.index.Len() {
+		return fmt.Errorf("the table has %d locks, and the holds have %d", t.holds.index.Len(), entries)
+	}
+	return t.queue.Check(delayed)
+}
+
+func (x *txn) isBlocked() bool { return x.delayed != nil && x.delayed.State() == reservation.Blocked }
+
+// willGoOn reports whether something is going to advance the transaction.
+func (x *txn) willGoOn() bool {
+	if x.scheduled || x.parkedOn != nil || x.isBlocked() {
+		return true
+	}
+	return x.fetching > 0 || x.awaiting > 0 || x.resumeAt != 0
+}
+
+func (t *tenure) checkHold(h *hold) error {
+	switch on := h.parkedOn; {
+	case h.state == ended:
+		return fmt.Errorf("has ended, and is still kept")
+	case h.state == idle && len(h.entries)+len(h.waiters) > 0:
+		return fmt.Errorf("is idle, and in the way of others")
+	case on != nil && !slices.Contains(on.waiters, h):
+		return fmt.Errorf("will not be woken")
+	case h.state != granted:
+		return nil
+	}
+	// This is what safety rests on [R2]. Spans are left out, since a rerun may change what a predicate was tried on.
+	for i := range h.entries {
+		l := h.entries[i].Lock
+		rival := t.holds.index.Find(l, lock.Rank{Age: schemaAge}, func(e *lock.Entry[*hold]) bool {
+			return e.Owner != h && e.Lock.Key != nil && !h.poolsWith(e.Owner)
+		})
+		if l.Key != nil && rival != nil {
+			return fmt.Errorf("is granted, and so is another on %x", l.Key)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,330 @@
+package adjudicator
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/conflict"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+	"tidewater/internal/reservation"
+	"tidewater/internal/transport"
+	"tidewater/internal/wire"
+)
+
+// This file joins the wait queue to the rest of the adjudicator. All lock requests go to one adjudicator, the
+// epoch's home, so there is one order and no distributed deadlock. It copies each reservation that it grants to
+// the others, and every decider keeps its own commits from spoiling one. Holds play no part in that.
+
+const (
+	// MaxLease is the longest that a client may need. Those who wait meanwhile can still be answered in time.
+	MaxLease = 6 * time.Second
+	// maxLocks bounds the queue's memory. Beyond it only small requests are taken, of which a connection has few.
+	maxLocks = 1 << 20
+	// The locks of a gateway's clients are dropped when it has been away for abandonAfter.
+	abandonAfter = 2 * time.Second
+)
+
+// locking is a tenure's part in lock requests.
+type locking struct {
+	queue reservation.Queue
+	// copied has the reservations that are at several adjudicators, by the number that home gave them.
+	copied   map[uint64]*lockRequest
+	lastCopy uint64
+	// lastSeen is when each gateway was last known to run.
+	lastSeen map[*transport.Stream]time.Duration
+}
+
+func newLocking() locking {
+	return locking{copied: map[uint64]*lockRequest{}, lastSeen: map[*transport.Stream]time.Duration{}}
+}
+
+// lockRequest is one that is in the queue.
+type lockRequest struct {
+	reservation.Request
+	// from is its gateway, or for a copy the home adjudicator.
+	from     *transport.Stream
+	kind     LockKind
+	lease    time.Duration
+	snapshot clock.Timestamp
+	reply    LockReply
+	// number is its key in copied, or 0. awaiting counts the copies that are not yet in force.
+	number   uint64
+	awaiting int
+}
+
+func (t *tenure) isHome() bool { return t.log == t.epoch.Home }
+
+func (t *tenure) admitLock(gateway *transport.Stream, m *LockRequest) {
+	r := &lockRequest{from: gateway, kind: m.Kind, lease: min(m.Lease, MaxLease), snapshot: m.Snapshot, reply: LockReply{ID: m.ID, Ticket: m.Ticket}}
+	r.Client, r.Age = reservation.Client{Gateway: gateway.Peer().Boot, Ticket: m.Ticket}, m.Age
+	r.Locks, r.OutlastsLease, r.Subject = m.Locks, m.ForUpdate, r
+	if m.Kind == TryRows {
+		t.pickRows(r, m)
+	}
+	t.adopt(r.Locks)
+	switch {
+	case len(r.Locks) > smallTxn && t.queue.Locks()+len(r.Locks) > maxLocks:
+		r.answer(NoRoom)
+	case m.Kind == WaitInLine:
+		t.queue.Enqueue(&r.Request)
+	default:
+		t.queue.Seize(&r.Request)
+	}
+}
+
+// adopt makes decoded locks ready for use. A key may be kept for minutes, and must not keep its whole packet.
+func (t *tenure) adopt(locks []lock.Lock) {
+	for i := range locks {
+		l := &locks[i]
+		if l.Key = bytes.Clone(l.Key); l.Filter != nil {
+			l.Span.Match = t.reruns.Compile(l.Filter)
+		}
+	}
+}
+
+// pickRows narrows a TryRows to the rows that it gets.
+func (t *tenure) pickRows(r *lockRequest, m *LockRequest) {
+	r.Locks = nil
+	for i := 0; i < len(m.Locks) && len(r.Locks) < m.Want; i++ {
+		l, outcome := &m.Locks[i], RowGranted
+		if t.queue.Taken(r.Client, l) {
+			outcome = RowTaken
+		} else if at := t.changedAt(l, r.snapshot); at != 0 && !m.Firm[i] {
+			outcome, r.reply.Floor = RowChanged, max(r.reply.Floor, at)
+		} else {
+			r.Locks = append(r.Locks, *l)
+		}
+		r.reply.Rows = append(r.reply.Rows, outcome)
+	}
+}
+
+// changedAt returns a timestamp at or above every write that a snapshot lacks of what a lock is on, or 0 if
+// it lacks none that this adjudicator owns or has decided.
+func (t *tenure) changedAt(l *lock.Lock, snapshot clock.Timestamp) clock.Timestamp {
+	if l.Key == nil {
+		if t.history.CheckSpan(l.Span, snapshot) == conflict.Commit {
+			return 0
+		}
+		return t.last
+	}
+	newest, verdict := t.history.CheckKey(l.Key, l.Key.Hash(), snapshot, keys.Whole)
+	if verdict == conflict.TooOld {
+		return t.history.Horizon()
+	}
+	return newest.Version
+}
+
+func (r *lockRequest) answer(outcome LockOutcome) {
+	if r.reply.Outcome = outcome; r.kind != Reassert {
+		write(r.from, lockReplyRecord, &r.reply)
+	}
+}
+
+func (t *tenure) unlock(gateway *transport.Stream, m *Unlock) {
+	client, now := reservation.Client{Gateway: gateway.Peer().Boot, Ticket: m.Ticket}, t.env.Now()
+	switch {
+	case len(m.Rows) > 0:
+		t.queue.Unlock(client, m.Rows)
+	case m.ID != 0:
+		t.queue.Cancel(client, now, func(r *reservation.Request) bool { return r.Subject.(*lockRequest).reply.ID == m.ID })
+	default:
+		t.queue.Release(client, now)
+	}
+}
+
+// serveQueue acts on the next news from the wait queue.
+func (t *tenure) serveQueue() {
+	next := t.queue.Next(t.env.Now())
+	if next == nil {
+		return
+	}
+	if next.State() == reservation.Deadlocked {
+		t.Counters.Deadlocks.Add(1)
+	}
+	switch subject := next.Subject.(type) {
+	case *txn:
+		t.serveCommit(subject)
+	case *lockRequest:
+		t.serveLock(subject)
+	}
+}
+
+func (t *tenure) serveCommit(x *txn) {
+	switch x.delayed.State() {
+	case reservation.Passing:
+		t.schedule(&x.hold)
+	case reservation.Deadlocked:
+		t.refuse(x, Conflict)
+	}
+}
+
+func (t *tenure) serveLock(r *lockRequest) {
+	switch r.State() {
+	case reservation.Granted:
+		t.grantLock(r)
+	case reservation.Deadlocked:
+		r.answer(Deadlock)
+	default:
+		t.endCopies(r)
+	}
+}
+
+// grantLock follows a reservation's coming into force here. No commit that this adjudicator stamps from now on
+// can spoil it, so a snapshot that has the earlier ones will still be good at the client's commit.
+func (t *tenure) grantLock(r *lockRequest) {
+	for i := range r.Locks {
+		r.reply.Floor = max(r.reply.Floor, t.changedAt(&r.Locks[i], r.snapshot))
+	}
+	if !t.isHome() {
+		write(r.from, copiedRecord, &copyNote{r.number, r.reply.Floor})
+		return
+	}
+	if r.Waited() {
+		r.reply.Floor = max(r.reply.Floor, t.last) // The snapshot is to be from after the wait.
+		t.blame(r.Locks[0].Table())
+	}
+	if r.lease > 0 && len(t.peers) > 1 && slices.ContainsFunc(r.Locks, t.decidedElsewhere) {
+		t.sendCopies(r)
+	} else {
+		t.startLease(r)
+	}
+}
+
+// decidedElsewhere reports whether gateways may send a write of what is locked to another adjudicator than home.
+func (t *tenure) decidedElsewhere(l lock.Lock) bool {
+	table := l.Table()
+	return table != keys.SchemaTable && table != keys.CatalogTable && !t.owners.Gathered(table)
+}
+
+func (t *tenure) startLease(r *lockRequest) {
+	lease := r.lease
+	if lease > 0 {
+		// The snapshot must become durable and reach the client's site, and the commit must come back and get its holds.
+		lease += 2*t.farthest() + 2*t.roundTrip()
+		t.Counters.Reservations.Add(1)
+	}
+	r.answer(Granted)
+	t.queue.StartLease(&r.Request, t.env.Now(), lease)
+}
+
+// farthest returns the longest round trip to a node that is in touch.
+func (t *tenure) farthest() (rtt time.Duration) {
+	for _, peer := range t.board.View.Load().Peers {
+		if peer.Alive {
+			rtt = max(rtt, peer.RTT)
+		}
+	}
+	return min(rtt, maxUsualRTT)
+}
+
+func (t *tenure) sendCopies(r *lockRequest) {
+	t.lastCopy++
+	r.number, r.awaiting, t.copied[t.lastCopy] = t.lastCopy, len(t.peers)-1, r
+	t.broadcast(copyRecord, &copyRequest{r.number, r.Client, r.kind == WaitInLine, r.snapshot, r.Locks})
+}
+
+func (t *tenure) endCopies(r *lockRequest) {
+	if t.isHome() && t.copied[r.number] != nil {
+		delete(t.copied, r.number)
+		t.broadcast(endCopyRecord, &copyNote{number: r.number})
+	}
+}
+
+func (t *tenure) broadcast(kind record, m wire.Value) {
+	for _, peer := range t.peers {
+		if peer != nil {
+			write(peer, kind, m)
+		}
+	}
+}
+
+func (t *tenure) receiveAboutCopy(peer cluster.LogID, kind record, c *wire.Codec) {
+	if kind == copyRecord {
+		var m copyRequest
+		if m.Fields(c); c.Err() == nil {
+			t.takeCopy(t.peers[peer], &m)
+		}
+		return
+	}
+	var m copyNote
+	c.Require(kind == copiedRecord || kind == endCopyRecord)
+	m.Fields(c)
+	switch r := t.copied[m.number]; {
+	case r == nil || c.Err() != nil:
+	case kind == endCopyRecord:
+		delete(t.copied, m.number)
+		t.queue.Cancel(r.Client, t.env.Now(), func(other *reservation.Request) bool { return other == &r.Request })
+	default:
+		r.reply.Floor = max(r.reply.Floor, m.floor)
+		if r.awaiting--; r.awaiting == 0 {
+			t.startLease(r)
+		}
+	}
+}
+
+func (t *tenure) takeCopy(home *transport.Stream, m *copyRequest) {
+	r := &lockRequest{from: home, snapshot: m.snapshot, number: m.number}
+	r.Client, r.Locks, r.Subject, t.copied[m.number] = m.client, m.locks, r, r
+	if t.adopt(r.Locks); m.waits {
+		t.queue.Copy(&r.Request)
+	} else {
+		t.queue.Seize(&r.Request)
+	}
+}
+
+// yields reports whether some writes would spoil another client's reservation. The transaction then waits for
+// that to end, which takes a round trip to the client, so it holds nothing meanwhile.
+func (t *tenure) yields(x *txn, writes []keys.Write) bool {
+	obstacle, found := t.queue.Obstacle(x.client, writes)
+	if !found {
+		return false
+	}
+	var set lock.Set
+	for _, w := range writes {
+		if x.stale { // These are a rerun's, and last only until the next.
+			w.Key, w.Value = bytes.Clone(w.Key), bytes.Clone(w.Value)
+		}
+		set.Add(lock.ForWrite(w))
+	}
+	if x.delayed == nil {
+		x.delayed = &reservation.Request{Client: x.client, Subject: x}
+	}
+	t.letGo(x)
+	x.resumeAt = 0
+	t.blame(obstacle.Key.Table())
+	t.Counters.Delayed.Add(1)
+	t.queue.Block(x.delayed, set.Locks, obstacle, t.env.Now())
+	return true
+}
+
+// leaveQueue follows a transaction's commit, or the ruling with which it was refused.
+func (t *tenure) leaveQueue(x *txn, ruling Ruling) {
+	if x.delayed != nil {
+		t.queue.Done(x.delayed, ruling == Conflict, t.env.Now())
+	}
+	// The next in line need not wait for the gateway to say so. But what is TooOld will be submitted again.
+	if x.reserved && ruling != TooOld {
+		t.queue.Release(x.client, t.env.Now())
+	}
+}
+
+func (t *tenure) sweepLocks(now time.Duration) {
+	t.queue.Tick(now)
+	view := t.board.View.Load()
+	for _, gateway := range t.gateways {
+		seen, known := t.lastSeen[gateway]
+		if !known || view.Running(gateway.Peer()) {
+			t.lastSeen[gateway] = now
+		} else if now > seen+abandonAfter && t.isHome() {
+			for _, client := range t.queue.Clients(gateway.Peer().Boot) {
+				t.queue.Release(client, now)
+			}
+			t.lastSeen[gateway] = now
+		}
+	}
+	t.Counters.Queued.Store(int64(t.queue.Count(reservation.Queued) + t.queue.Count(reservation.Resting) + t.queue.Count(reservation.Draining)))
+}

@@ -1,0 +1,98 @@
+package adjudicator
+
+import (
+	"slices"
+	"time"
+)
+
+// A hold that cannot be granted is parked on one hold that is in its way, and looks again when that one
+// leaves the table. If it is the older of the two, the other is wounded, and lets go of all that it has. So no
+// cycle of waits can last.
+
+// maxBackoff is the most round trips that a transaction stands back after it has had to let go.
+const maxBackoff = 4
+
+// acquire reports whether the transaction has its holds at all other owners, and nothing is in its
+// way here. If not, it has been set to wait.
+func (t *tenure) acquire(x *txn) bool {
+	obstacle, blocked := t.holds.obstacle(&x.hold)
+	mustAsk := !x.current && len(t.peers) > 1
+	if x.wounded && (blocked || mustAsk) {
+		t.letGo(x)
+		t.schedule(&x.hold)
+		return false
+	}
+	// One that has a grip needs the keys here first. So does a schema change, or a line of them would stop every owner.
+	if hereFirst := x.grip || x.altersSchema(); !x.current && !(blocked && hereFirst) {
+		t.askOwners(x)
+	}
+	switch {
+	case blocked && (x.awaiting == 0 || x.grip):
+		t.park(&x.hold, obstacle)
+	case x.awaiting == 0:
+		return true
+	case x.grip:
+		t.holds.enter(&x.hold, granted)
+	}
+	return false
+}
+
+// letGo releases everything, for a transaction that will ask again. Grants that are on their way will be ignored.
+func (t *tenure) letGo(x *txn) {
+	t.releaseOwners(x, 0, nil)
+	t.withdraw(&x.hold)
+	x.current, x.awaiting, x.wounded, x.extensions = false, 0, false, 0
+	x.round++
+}
+
+// withdraw takes a hold out of the table, and wakes those that wait for it, oldest first.
+func (t *tenure) withdraw(h *hold) {
+	t.holds.leave(h)
+	if h.parkedOn = nil; len(h.waiters) == 0 {
+		return
+	}
+	slices.SortFunc(h.waiters, func(a, b *hold) int { return a.compare(b.rank) })
+	for _, waiter := range h.waiters {
+		if waiter.parkedOn == h {
+			t.schedule(waiter)
+		}
+	}
+	h.waiters = nil
+}
+
+func (t *tenure) park(h *hold, obstacle obstacle) {
+	other := obstacle.hold
+	if h.parkedOn == other {
+		return
+	}
+	t.noteQueue(obstacle)
+	if h.state != waiting {
+		t.withdraw(h)
+		t.holds.enter(h, waiting)
+	}
+	h.parkedOn, other.waiters = other, append(other.waiters, h)
+	switch {
+	case other.state != granted || h.compare(other.rank) > 0: // It just waits.
+	case other.txn != nil:
+		t.wound(other.txn)
+	default:
+		write(t.peers[other.decider], woundRecord, &wound{other.id, other.round})
+	}
+}
+
+// wound makes a transaction let go of its holds, for an older one that waits for them.
+func (t *tenure) wound(x *txn) {
+	if x.fetching > 0 {
+		x.wounded = true // It waits for no hold, and may well finish without another.
+		return
+	}
+	t.Counters.Wounds.Add(1)
+	t.letGo(x)
+	// If it asked again at once, it would take the keys that the older one needs next, and each of
+	// that one's steps would cost another round trip to get them back.
+	if x.wounds++; x.wounds > 1 || len(x.spans) > 0 {
+		x.resumeAt = t.env.Now() + time.Duration(min(x.wounds+1, maxBackoff))*t.roundTrip()
+	} else {
+		t.schedule(&x.hold)
+	}
+}

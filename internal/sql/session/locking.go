@@ -1,0 +1,79 @@
+package session
+
+import (
+	"tidewater/internal/pgerr"
+	"tidewater/internal/txn"
+)
+
+// runOp runs an op whose transaction has its snapshot.
+func (s *Session) runOp(r *runner, o *op) error {
+	if s.open == nil || o.kind != opExecute || o.readOnly {
+		return r.run(o)
+	}
+	// An error is left for the op itself to raise.
+	if plan, err := s.plan(o, r.x.Schema().Plan); err != nil || !plan.Locks {
+		return r.run(o)
+	}
+	return s.runLocking(r, o)
+}
+
+// runLocking runs a statement that may wait for rows. It may be run several times, so its results are held back until
+// it has ended, and each run draws the same random numbers.
+func (s *Session) runLocking(r *runner, o *op) (answer error) {
+	r.op = o
+	r.seed()
+	spill, start, random := r.spill, len(r.out), r.random
+	r.spill = nil
+	defer func() { r.spill = spill }()
+
+	s.open.SetLockTimeout(o.settings.lockTimeout)
+	err := s.open.Locking(func() error {
+		r.out, r.random = r.out[:start], random
+		if answer = r.x.Begin(r.tx, r); answer == nil {
+			answer = r.run(o)
+		}
+		if answer != nil && r.fromTx(answer) {
+			return r.x.TxErr()
+		}
+		return nil
+	})
+	if err == nil {
+		return answer
+	}
+	r.out = r.out[:start]
+	if r.x.Abort(err); pgerr.From(err).Code == pgerr.LockNotAvailable {
+		r.x.Abort(nil) // A savepoint can still save the transaction.
+	}
+	return err
+}
+
+// firstLocks returns a function that runs the program's first statement, if that locks rows, and otherwise nil.
+func (s *Session) firstLocks() func(txn.Tx) error {
+	var first op
+	for _, first = range s.program.ops {
+		if first.kind == opExecute {
+			break
+		}
+	}
+	if first.kind != opExecute || first.statement == nil || first.readOnly {
+		return nil
+	}
+	// The node's latest catalog is only a hint. If it misleads, the statement takes a round trip more.
+	if plan, err := s.plan(&first, s.engine.sql.Latest().Plan); err != nil || !plan.Locks || plan.Local {
+		return nil
+	}
+	first.index, first.expect = 0, 0
+	alone := &program{ops: []op{first}, now: s.program.now}
+	return func(tx txn.Tx) error {
+		r := s.takeRunner()
+		defer r.release(&s.engine.runners)
+		err := r.begin(tx, alone, r.own[:0])
+		if err == nil {
+			err = r.run(&alone.ops[0])
+		}
+		if err != nil && r.fromTx(err) {
+			return r.x.TxErr()
+		}
+		return nil
+	}
+}

@@ -1,0 +1,288 @@
+package txn
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+)
+
+// A statement that locks rows cannot wait for each in turn: that would be a round trip for each, and the wait
+// outdates the snapshot in which it found them. So it is run in passes. A pass takes every row to be free, and
+// notes it. All are then asked for at once. If they have changed meanwhile, the snapshot is moved forward and the
+// statement is run again, until a pass wants only what it has.
+
+const (
+	// SKIP LOCKED offers the adjudicator at least minSpare rows beyond those that it wants, and at most maxSpare.
+	minSpare, maxSpare = 32, 4096
+	// From this try on, a transaction that is aborted by a FOR UPDATE is told so only at its commit. The next try
+	// then has all its rows reserved, and not only those up to that statement.
+	runsToTheEndFrom = 3
+)
+
+// pass is one run of a statement.
+type pass struct {
+	// waits and tries are the rows that it wants and has not got: those to wait for, and those to have only if free.
+	waits, tries []lock.Lock
+	// firm has an element for each of tries.
+	firm []bool
+	seen map[string]lock.Mode
+	// skips says that some of tries are for SKIP LOCKED.
+	skips bool
+	// scouts, if not 0, has it skip rows until it has seen that many, to learn which it would take next.
+	scouts int
+}
+
+func (p *pass) want(key keys.Key, mode lock.Mode, policy LockPolicy, firm bool) {
+	if had, seen := p.seen[string(key)]; seen && had >= mode {
+		return
+	}
+	p.seen[string(key)] = mode
+	l := lock.Lock{Mode: mode, Key: bytes.Clone(key)}
+	if policy == Wait {
+		p.waits = append(p.waits, l)
+	} else {
+		p.tries, p.firm, p.skips = append(p.tries, l), append(p.firm, firm), p.skips || policy == SkipLocked
+	}
+}
+
+func (p *pass) satisfied() bool { return len(p.waits)+len(p.tries) == 0 }
+
+// statement is one that locks rows, and the attempt as it was before.
+type statement struct {
+	run    func() error
+	before attempt
+}
+
+// Locking implements Open.
+func (s *session) Locking(run func() error) error {
+	st := &statement{run, s.attempt.clone()}
+	var p *pass
+	defer func() { s.endStatement(p) }()
+	for {
+		var err error
+		if p, err = s.runPass(st, 0); err != nil || p.satisfied() {
+			return err
+		}
+		call, err := s.askFor(st, p)
+		stands := false
+		if err == nil {
+			stands, err = s.take(st, p, call)
+		}
+		if err != nil {
+			p = nil // It has locked nothing, and shown nothing of what it read.
+			s.attempt.revert(&st.before)
+			return err
+		}
+		if stands {
+			for _, row := range s.locks.recent {
+				if _, wanted := p.seen[string(row.Key)]; wanted {
+					row.wantedBy = p
+				}
+			}
+			return nil
+		}
+		s.attempt.revert(&st.before)
+	}
+}
+
+func (s *session) runPass(st *statement, scouts int) (*pass, error) {
+	p := &pass{seen: map[string]lock.Mode{}, scouts: scouts}
+	s.locks.pass = p
+	err := st.run()
+	s.locks.pass = nil
+	return p, err
+}
+
+// askFor sends the lock request for what a pass wants. Rows that are to be tried come first, since the others may
+// depend on which it gets.
+func (s *session) askFor(st *statement, p *pass) (*lockCall, error) {
+	r := adjudicator.LockRequest{ForUpdate: true, Lease: interactiveLease}
+	limit := maxLockWait
+	switch {
+	case p.skips:
+		s.attempt.revert(&st.before)
+		scout, err := s.runPass(st, len(p.tries)+min(max(2*s.locks.skipped, minSpare), maxSpare))
+		if err != nil && err != errScouted {
+			return nil, err
+		}
+		if len(scout.tries) < len(p.tries) {
+			scout = p // The statement took another course.
+		}
+		r.Kind, r.Locks, r.Firm, r.Want, limit = adjudicator.TryRows, scout.tries, scout.firm, len(p.tries), patience
+	case len(p.tries) > 0:
+		r.Kind, r.Locks, r.Firm, r.Want, limit = adjudicator.TryRows, p.tries, p.firm, len(p.tries), patience
+	case s.locks.covers(p.waits, s.g.env.Now()):
+		r.Kind, r.Locks, r.Lease = adjudicator.Reassert, p.waits, 0
+	default:
+		var set lock.Set
+		for _, l := range p.waits {
+			set.Add(l)
+		}
+		r.Locks = set.Locks
+	}
+	if s.locks.count+len(r.Locks) > maxLocked+maxSpare {
+		return nil, errTooManyLocks
+	}
+	if s.timeInLine(limit) <= 0 {
+		return nil, errLockTimeout(s.waited + s.locks.waited)
+	}
+	return s.requestLocks(r, limit), nil
+}
+
+// take waits for a pass's lock request, and moves the snapshot if it must. It reports whether the pass's answer stands.
+func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err error) {
+	if call.Kind == adjudicator.Reassert {
+		s.recordAll(p.waits)
+		return true, nil
+	}
+	if err := s.awaitLocks(call); err != nil {
+		return false, err
+	}
+	switch call.reply.Outcome {
+	case adjudicator.Granted:
+	case adjudicator.Deadlock:
+		s.recordAll(p.waits)
+		return true, s.abortByLock(st, p)
+	case adjudicator.NoRoom:
+		return false, errNoRoom
+	default:
+		if call.Kind == adjudicator.TryRows {
+			return false, s.g.unavailable("lock the rows")
+		}
+		return false, errLockTimeout(s.waited + s.locks.waited)
+	}
+	rows := s.recordGrant(p, call)
+	if call.reply.Floor <= s.at {
+		return call.Kind == adjudicator.WaitInLine, nil
+	}
+	switch moved, outdated, err := s.moveSnapshot(st, rows); {
+	case err != nil:
+		return false, err
+	case outdated && !moved:
+		return false, s.abortByLock(st, p)
+	}
+	return false, nil
+}
+
+func (s *session) recordAll(granted []lock.Lock) {
+	for _, l := range granted {
+		s.locks.record(l, adjudicator.RowGranted)
+	}
+}
+
+// recordGrant notes what a lock request was granted, and returns the rows whose newest version the statement needs.
+func (s *session) recordGrant(p *pass, call *lockCall) (rows []keys.Key) {
+	if call.Kind == adjudicator.WaitInLine {
+		s.recordAll(p.waits)
+		s.locks.count += len(call.Locks)
+		for _, l := range p.waits {
+			rows = append(rows, l.Key)
+		}
+		return rows
+	}
+	s.locks.skipped = len(call.reply.Rows)
+	for i, outcome := range call.reply.Rows {
+		if s.locks.record(call.Locks[i], outcome); outcome != adjudicator.RowTaken {
+			rows = append(rows, call.Locks[i].Key)
+		}
+		if outcome == adjudicator.RowGranted {
+			s.locks.count++
+			s.locks.skipped--
+		}
+	}
+	return rows
+}
+
+// abortByLock deals with a transaction that cannot commit, because of the rows that a pass wants.
+func (s *session) abortByLock(st *statement, p *pass) error {
+	if s.oneMessage || s.place.tries+1 >= runsToTheEndFrom {
+		return nil
+	}
+	s.attempt.revert(&st.before)
+	for _, l := range p.waits {
+		s.rows[s.touch(l.Key)].noteRead(readModeOf(l.Mode), nil)
+	}
+	s.took, s.aborted = s.g.env.Now()-s.began, true
+	s.lose(adjudicator.Verdict{Ruling: adjudicator.Conflict}, false)
+	return errConflict
+}
+
+// moveSnapshot moves the snapshot to the frontier, if nothing that the transaction has touched before this
+// statement has changed. It stays if it is not outdated, which means that it lacks a write of one of the rows,
+// unless this is the first statement. The attempt is left as it was before the statement.
+func (s *session) moveSnapshot(st *statement, rows []keys.Key) (moved, outdated bool, err error) {
+	from := s.at
+	s.attempt.revert(&st.before)
+	s.at = s.g.frontier()
+	defer func() {
+		if !moved {
+			s.at = from
+		}
+	}()
+	if outdated, err = s.writtenSince(from, rows); err != nil || !outdated && !s.idle() || s.pinned > 0 {
+		return false, outdated, err
+	}
+	if changed, err := s.changedSince(from, Serializable); changed || err != nil {
+		return false, outdated, err
+	}
+	if err := s.refresh(); err != nil {
+		s.attempt.revert(&st.before)
+		return false, outdated, err
+	}
+	s.pin.Store(int64(s.at))
+	st.before = s.attempt.clone()
+	return true, outdated, nil
+}
+
+// scout runs a transaction's first statement on the site's newest snapshot, and asks for the rows that it locks.
+// That is only a guess, so nothing that goes wrong here counts. It returns nil if there is nothing to wait for.
+func (s *session) scout(first func(Tx) error) (*pass, *lockCall) {
+	if s.g.trouble(true) != "" {
+		return nil, nil
+	}
+	s.readAt(s.g.frontier())
+	st := &statement{func() error { return first(&s.attempt) }, s.attempt.clone()}
+	p, err := s.runPass(st, 0)
+	if err != nil || p.satisfied() {
+		return nil, nil
+	}
+	call, _ := s.askFor(st, p)
+	return p, call
+}
+
+// startLocking begins an interactive transaction whose first statement locks rows, at a snapshot from after the wait.
+func (s *session) startLocking(first func(Tx) error) error {
+	p, call := s.scout(first)
+	if call == nil {
+		return s.start(s.place.floor, true, false)
+	}
+	if err := s.startWhenGranted(call, true, false); err != nil {
+		return err
+	}
+	if call.granted() {
+		s.recordGrant(p, call)
+	}
+	return nil
+}
+
+// clone returns a copy of the attempt that later reads and writes do not change.
+func (a *attempt) clone() attempt {
+	c := *a
+	c.rows, c.byHash, c.byShelf = slices.Clone(a.rows), maps.Clone(a.byHash), nil
+	c.spans, c.relies = slices.Clone(a.spans), slices.Clone(a.relies)
+	for i := range c.rows {
+		c.rows[i].shelved = false
+	}
+	return c
+}
+
+// revert takes the attempt back to a clone. The arena goes on, since what it has handed out may still be in use.
+func (a *attempt) revert(to *attempt) {
+	arena, reserved := a.arena, a.reserved
+	*a = to.clone()
+	a.arena, a.reserved = arena, reserved
+}

@@ -1,0 +1,216 @@
+package txn
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/cluster"
+	"tidewater/internal/lock"
+	"tidewater/internal/transport"
+)
+
+// reservations is the part of the gateway's core that sees lock requests through, and keeps what they were granted.
+//
+// An adjudicator begins each epoch with an empty queue, and an epoch can end with no fault at all. So every gateway
+// then reasserts its clients' reservations, and holds back new requests until the other gateways have had time to.
+type reservations struct {
+	// clients has the connections that have made lock requests and not released them, by ticket.
+	clients map[uint64]*lockClient
+	// lockCalls are those under way, oldest first. None is sent before sendLocksFrom.
+	lockCalls     []*lockCall
+	sendLocksFrom time.Duration
+	// answeredLocks are those among them that wait for the frontier.
+	answeredLocks []*lockCall
+	// heldBack are commit requests that ask which rows are locked, and so must not be sent before sendLocksFrom either.
+	heldBack []*submitCall
+}
+
+const (
+	reassertGrace = 300 * time.Millisecond
+	// A lease is renewed in a new epoch unless it has been over for handOffTakes, since its client could not commit.
+	handOffTakes = time.Second
+)
+
+type lockClient struct {
+	waiting *lockCall
+	granted []grant
+}
+
+type grant struct {
+	adjudicator.LockRequest
+	at time.Duration
+}
+
+type lockCall struct {
+	adjudicator.LockRequest
+	deadline time.Duration
+	state    lockCallState
+	// parker is nil until the session waits.
+	parker Parker
+
+	// If it has ended with neither of these, its time ran out.
+	reply adjudicator.LockReply
+	err   error
+}
+
+type lockCallState uint8
+
+const (
+	lockUnsent lockCallState = iota
+	lockSent
+	// lockAnswered waits for the frontier to reach the reply's floor.
+	lockAnswered
+	lockEnded
+)
+
+func (call *lockCall) granted() bool { return call.reply.Outcome == adjudicator.Granted }
+
+// lockWait blocks a session until a call that it has made before has ended.
+type lockWait struct {
+	call   *lockCall
+	parker Parker
+}
+
+// home returns the stream to the adjudicator that has the wait queue.
+func (g *Gateway) home() *transport.Stream { return g.streams[g.epoch.Home] }
+
+func (g *Gateway) startLock(call *lockCall) {
+	if g.clients[call.Ticket] == nil {
+		g.clients[call.Ticket] = new(lockClient)
+	}
+	client, now := g.clients[call.Ticket], g.env.Now()
+	if call.Kind == adjudicator.Reassert {
+		client.granted = append(client.granted, grant{call.LockRequest, now})
+		adjudicator.Lock(g.home(), &call.LockRequest)
+		return
+	}
+	client.waiting, g.lockCalls = call, append(g.lockCalls, call)
+	g.sendLock(call, now)
+}
+
+func (g *Gateway) sendLock(call *lockCall, now time.Duration) {
+	if call.state == lockUnsent && now >= g.sendLocksFrom && len(g.streams) > 0 {
+		call.state = lockSent
+		adjudicator.Lock(g.home(), &call.LockRequest)
+	}
+}
+
+func (g *Gateway) waitForLock(w *lockWait) {
+	if w.call.parker = w.parker; w.call.state == lockEnded {
+		w.parker.Unpark()
+	}
+}
+
+func (g *Gateway) receiveLockReply(reply *adjudicator.LockReply) {
+	client := g.clients[reply.Ticket]
+	if client == nil || client.waiting == nil || client.waiting.ID != reply.ID {
+		return
+	}
+	call := client.waiting
+	if call.reply, call.state = *reply, lockAnswered; call.granted() {
+		kept := call.LockRequest
+		if kept.Kind == adjudicator.TryRows {
+			kept.Locks = nil
+			for i, outcome := range reply.Rows {
+				if outcome == adjudicator.RowGranted {
+					kept.Locks = append(kept.Locks, call.Locks[i])
+				}
+			}
+		}
+		kept.Kind, kept.Firm = adjudicator.Reassert, nil
+		client.granted = append(client.granted, grant{kept, g.env.Now()})
+	}
+	g.answeredLocks = append(g.answeredLocks, call)
+}
+
+// flushLocks ends the calls that have been answered, and whose snapshot is there.
+func (g *Gateway) flushLocks() {
+	g.answeredLocks = slices.DeleteFunc(g.answeredLocks, func(call *lockCall) bool {
+		if call.state == lockAnswered && call.reply.Floor <= g.frontier() {
+			g.endLock(call)
+		}
+		return call.state != lockAnswered
+	})
+}
+
+func (g *Gateway) endLock(call *lockCall) {
+	g.clients[call.Ticket].waiting, call.state = nil, lockEnded
+	if call.parker != nil {
+		call.parker.Unpark()
+	}
+}
+
+func (g *Gateway) sweepLocks(view *cluster.View, now time.Duration) {
+	if now >= g.sendLocksFrom {
+		for _, call := range g.heldBack {
+			g.submit(call)
+		}
+		g.heldBack = nil
+	}
+	hopeless := g.stopped || view.Trouble == cluster.CutOff && now > view.TroubleSince+doubtAfter
+	g.lockCalls = slices.DeleteFunc(g.lockCalls, func(call *lockCall) bool {
+		if g.sendLock(call, now); call.state != lockEnded && (hopeless || now > call.deadline) {
+			if call.reply = (adjudicator.LockReply{}); hopeless || g.trouble(false) != "" {
+				call.err = g.unavailable("lock the rows")
+			}
+			g.unlock(&adjudicator.Unlock{ID: call.ID, Ticket: call.Ticket})
+		}
+		return call.state == lockEnded
+	})
+}
+
+func (g *Gateway) unlock(m *adjudicator.Unlock) {
+	client := g.clients[m.Ticket]
+	if client == nil {
+		return
+	}
+	if len(g.streams) > 0 {
+		adjudicator.Release(g.home(), m)
+	}
+	if len(m.Rows) > 0 {
+		client.forgetRows(m)
+		return
+	}
+	if call := client.waiting; call != nil && (m.ID == 0 || m.ID == call.ID) {
+		g.endLock(call)
+	}
+	client.granted = slices.DeleteFunc(client.granted, func(kept grant) bool { return kept.ID == m.ID })
+	if m.ID == 0 {
+		delete(g.clients, m.Ticket)
+	}
+}
+
+func (c *lockClient) forgetRows(m *adjudicator.Unlock) {
+	gone := map[string]bool{}
+	for _, key := range m.Rows {
+		gone[string(key)] = true
+	}
+	for i := range c.granted {
+		if kept := &c.granted[i]; kept.ForUpdate {
+			kept.Locks = slices.DeleteFunc(slices.Clone(kept.Locks), func(l lock.Lock) bool { return gone[string(l.Key)] })
+		}
+	}
+}
+
+// reassertLocks tells a new epoch's adjudicator what the old one had granted.
+func (g *Gateway) reassertLocks() {
+	now := g.env.Now()
+	g.sendLocksFrom = now + reassertGrace
+	for _, ticket := range slices.Sorted(maps.Keys(g.clients)) {
+		client := g.clients[ticket]
+		for i := range client.granted {
+			kept := &client.granted[i]
+			if now > kept.at+kept.Lease+handOffTakes {
+				kept.Lease = 0
+			}
+			if len(kept.Locks) > 0 && len(g.streams) > 0 {
+				adjudicator.Lock(g.home(), &kept.LockRequest)
+			}
+		}
+		if call := client.waiting; call != nil && call.state == lockSent {
+			call.state = lockUnsent
+		}
+	}
+}
