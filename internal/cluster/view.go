@@ -81,6 +81,8 @@ type Link struct {
 	Direct bool
 	// RTT is 0 until it has been measured.
 	RTT time.Duration
+	// Delivery is about the other direction: what the node sends.
+	Delivery
 }
 
 // Link returns how the node hears another, if it does.
@@ -101,7 +103,7 @@ type Peer struct {
 	Since time.Duration
 	// Quiet says that the peer is late, and is best avoided although it is not yet given up.
 	Quiet bool
-	// Via is the node that relays to the peer when the direct link is cut, or "".
+	// Via is the node that relays to the peer when the direct link is cut or lossy, or "".
 	Via NodeID
 	RTT time.Duration
 	// Offset is how far the peer's wall clock is ahead of this node's.
@@ -221,6 +223,8 @@ type Board struct {
 	Queue atomic.Int64
 	// Figures is posted by the node, once a second.
 	Figures atomic.Pointer[Figures]
+	// Deliveries is posted by the transport, for the peers at other sites.
+	Deliveries atomic.Pointer[map[NodeID]Delivery]
 }
 
 // AdmitAll is the Admit of a node that is not overloaded.
@@ -233,6 +237,7 @@ func NewBoard(self Process, source clock.Source) *Board {
 	b.Pins.Store(&Pins{})
 	b.Contended.Store(new([]keys.Table))
 	b.Figures.Store(&Figures{})
+	b.Deliveries.Store(new(map[NodeID]Delivery))
 	b.Admit.Store(AdmitAll)
 	return b
 }
@@ -261,4 +266,5 @@ func (l *Link) Fields(c *wire.Codec) {
 	wire.String(c, &l.Node)
 	wire.Bool(c, &l.Direct)
 	wire.Int(c, &l.RTT)
+	l.Delivery.Fields(c)
 }

@@ -158,7 +158,7 @@ func (c *Control) links(now time.Duration) []cluster.Link {
 	for i := range c.epoch.Members {
 		id := c.epoch.Members[i].ID
 		if p := c.peers[id]; p != nil && p.heardWithin(deadAfter, now) {
-			link := cluster.Link{Node: id, Direct: p.direct != 0 && now < p.direct+quietAfter}
+			link := cluster.Link{Node: id, Direct: p.direct != 0 && now < p.direct+quietAfter, Delivery: c.delivery(id)}
 			if estimate, ok := p.clock.Estimate(now); ok {
 				p.rtt, link.RTT = estimate.RTT, estimate.RTT
 			}
@@ -166,6 +166,10 @@ func (c *Control) links(now time.Duration) []cluster.Link {
 		}
 	}
 	return links
+}
+
+func (c *Control) delivery(to cluster.NodeID) cluster.Delivery {
+	return (*c.board.Deliveries.Load())[to]
 }
 
 // describe returns this node's beliefs about the others, nearest first, after an empty place for itself.
@@ -182,7 +186,7 @@ func (c *Control) describe(now time.Duration) []cluster.Peer {
 			Process: cluster.Process{Node: member.ID, Boot: p.boot}, Site: member.Site,
 			Quiet: !p.heardWithin(quietAfter, now), RTT: p.rtt, Status: p.last.status,
 		}
-		if _, direct := p.hears(self, now); !direct {
+		if _, direct := p.hears(self, now); !direct || c.delivery(member.ID).Lossy {
 			described.Via, described.RTT = c.relay(member.ID, now)
 		}
 		if offset, _, ok := c.wallOffset(p, now); ok {
@@ -213,14 +217,14 @@ func (c *Control) describe(now time.Duration) []cluster.Peer {
 	return peers
 }
 
-// relay returns the best node through which to reach one that does not hear us, and the round trip
-// by that way. If there is none, it returns the direct link's.
+// relay returns the best node through which to reach one that does not hear us well, and the round
+// trip by that way. If there is none, it returns the direct link's.
 func (c *Control) relay(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
 	target := c.peer(to)
 	for i := range c.epoch.Members {
 		id := c.epoch.Members[i].ID
 		p := c.peers[id]
-		if p == nil || id == to {
+		if p == nil || id == to || c.delivery(to).Lossy && !c.avoidsLoss(id, to) {
 			continue
 		}
 		_, first := p.hears(c.board.Self.Node, now)
@@ -237,4 +241,14 @@ func (c *Control) relay(to cluster.NodeID, now time.Duration) (via cluster.NodeI
 		return "", target.rtt
 	}
 	return via, rtt
+}
+
+// avoidsLoss reports whether a relay leads around a lossy link. One at either end's site would use that same link.
+func (c *Control) avoidsLoss(via, to cluster.NodeID) bool {
+	site := c.epoch.SiteOf(via)
+	if site == c.epoch.SiteOf(c.board.Self.Node) || site == c.epoch.SiteOf(to) {
+		return false
+	}
+	onward, _ := c.peer(via).last.status.Link(to)
+	return !c.delivery(via).Lossy && !onward.Lossy
 }

@@ -5,8 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -32,9 +34,10 @@ const (
 // While that goroutine has nothing to do, senders write for themselves what is too small to compress,
 // since waking it costs more than the write. Under TLS, which cannot write in part, they do not.
 type link struct {
-	mesh *Mesh
-	peer cluster.NodeID
-	wake chan struct{}
+	mesh   *Mesh
+	peer   cluster.NodeID
+	wake   chan struct{}
+	bundle atomic.Pointer[bundle]
 
 	mu     sync.Mutex
 	queued []byte
@@ -93,33 +96,58 @@ func (l *link) run() {
 
 // serve connects to the peer, and writes until the connection fails.
 func (l *link) serve() error {
-	member := l.mesh.opts.Board.View.Load().Epoch.Member(l.peer)
+	epoch := l.mesh.opts.Board.View.Load().Epoch
+	member := epoch.Member(l.peer)
 	if member == nil {
 		return errors.New("not a member")
 	}
-	dialing, cancel := context.WithTimeout(l.mesh.ctx, dialTimeout+l.rtt())
-	raw, err := l.mesh.opts.Dial(dialing, string(l.peer), member.Peer)
+	ctx, hangUp := context.WithCancel(l.mesh.ctx)
+	defer hangUp()
+	if member.Site == epoch.SiteOf(l.mesh.opts.Board.Self.Node) {
+		conn, _, err := l.connect(ctx, hangUp, member, 0)
+		if err != nil {
+			return err
+		}
+		l.mesh.workers.Go(func() { l.watch(ctx, hangUp) })
+		return l.write(ctx, conn)
+	}
+	b := &bundle{conns: make([]net.Conn, bundleWidth), sockets: make([]net.Conn, bundleWidth)}
+	id, errs := rand.Uint64()|1, make([]error, bundleWidth)
+	var dialers sync.WaitGroup
+	for i := range bundleWidth {
+		dialers.Go(func() { b.conns[i], b.sockets[i], errs[i] = l.connect(ctx, hangUp, member, id) })
+	}
+	dialers.Wait()
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	l.bundle.Store(b)
+	l.mesh.workers.Go(func() { l.watch(ctx, hangUp) })
+	return l.write(ctx, b)
+}
+
+// connect opens a connection that lasts until ctx ends.
+func (l *link) connect(ctx context.Context, hangUp func(), member *cluster.Member, bundle uint64) (conn, raw net.Conn, err error) {
+	dialing, cancel := context.WithTimeout(ctx, dialTimeout+l.rtt())
+	raw, err = l.mesh.opts.Dial(dialing, string(l.peer), member.Peer)
 	cancel()
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		l.mesh.opts.Deliver(l.mesh.opts.Board.Self, actor.Control, &Refused{l.peer})
 	}
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	raw = nowait.Wrap(raw)
-	ctx, hangUp := context.WithCancel(l.mesh.ctx)
-	defer hangUp()
 	context.AfterFunc(ctx, func() { raw.Close() })
-	conn, err := l.handshake(raw, hangUp)
-	if err != nil {
-		return err
+	if conn, err = l.handshake(raw, hangUp); err != nil {
+		return nil, nil, err
 	}
 	l.mesh.workers.Go(func() {
 		io.Copy(io.Discard, conn) // Returns when the peer dies, so that we redial before the next write.
 		hangUp()
 	})
-	l.mesh.workers.Go(func() { l.watch(ctx, hangUp) })
-	return l.write(ctx, conn)
+	_, err = conn.Write(appendFrame(nil, &strand{bundle}))
+	return conn, raw, err
 }
 
 // write writes what is queued, until the connection fails or ctx ends.
@@ -181,7 +209,8 @@ func (l *link) watch(ctx context.Context, hangUp func()) {
 		case <-ticker.C:
 		}
 		unheard += time.Second
-		if peer := l.mesh.opts.Board.View.Load().Peer(l.peer); peer.Alive && peer.Via == "" {
+		peer := l.mesh.opts.Board.View.Load().Peer(l.peer)
+		if us, _ := peer.Status.Link(l.mesh.opts.Board.Self.Node); peer.Alive && us.Direct {
 			unheard = 0
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -49,6 +50,7 @@ type Mesh struct {
 	links map[linkID]*link
 	// complained is when a peer was last complained of, in seconds, to keep the log readable.
 	complained atomic.Int64
+	bundles    sync.Map
 }
 
 type linkID struct {
@@ -70,6 +72,7 @@ func NewMesh(opts Options, listener net.Listener) *Mesh {
 			}
 		}
 	})
+	m.workers.Go(m.measure)
 	return m
 }
 
@@ -154,8 +157,18 @@ func (m *Mesh) receive(conn net.Conn) {
 	if err == nil {
 		listen.Trust(raw)
 	}
+	var part strand
+	if err == nil {
+		err = (&frameReader{from: conn}).read(maxHello, &part)
+	}
 	conn.SetDeadline(time.Time{})
-	buffer := bufio.NewReaderSize(conn, 64<<10)
+	var stream io.Reader = conn
+	if err == nil && part.bundle != 0 {
+		if stream = m.join(part.bundle, conn); stream == nil {
+			return
+		}
+	}
+	buffer := bufio.NewReaderSize(stream, 64<<10)
 	trickling := func() {
 		for _, part := range []actor.Part{actor.CommitLog, actor.Frontier, actor.Gateway} {
 			m.opts.Deliver(m.opts.Board.Self, part, &Trickling{theirs.from})

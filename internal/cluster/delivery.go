@@ -1,0 +1,28 @@
+package cluster
+
+import (
+	"time"
+
+	"tidewater/internal/wire"
+)
+
+// Delivery is what has lately become of the packets that one node sends straight to another site's.
+type Delivery struct {
+	// Packets were sent in the last DeliveryWindow, and Lost of them did not arrive.
+	Packets, Lost int
+	// Rate is how many bytes were sent in the last second, with all that the transport adds.
+	Rate int
+	// Lossy says that the link loses more than the transport can make up for, so that a detour is quicker.
+	Lossy bool
+}
+
+// DeliveryWindow is long enough for pings alone to show that a link is still lossy.
+const DeliveryWindow = 6 * time.Second
+
+// Fields implements wire.Value.
+func (d *Delivery) Fields(c *wire.Codec) {
+	wire.Int(c, &d.Packets)
+	wire.Int(c, &d.Lost)
+	wire.Int(c, &d.Rate)
+	wire.Bool(c, &d.Lossy)
+}
