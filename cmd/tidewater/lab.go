@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"tidewater/internal/lab"
+	"tidewater/internal/lab/fault"
 )
 
 var labCommand = &cobra.Command{
@@ -144,16 +146,27 @@ func newLabCut() *cobra.Command {
 
 func newLabSlow() *cobra.Command {
 	f := pflag.NewFlagSet("slow", pflag.ContinueOnError)
-	delay := f.Duration("delay", 2*time.Second, "add this to each direction; with --mbit, only if given")
+	delay := f.Duration("delay", 2*time.Second, "add this to each direction; with other flags, only if given")
 	mbit := f.Float64("mbit", 0, "cap each direction at so many Mbit/s, which all nodes of the targets share")
-	cmd := labAction("slow TARGET [TARGET]", "Add delay or cap bandwidth between two targets, or between one and all other nodes",
-		"east --mbit 5", cobra.RangeArgs(1, 2), func(l *lab.Lab, a, b string) error {
-			if f.Changed("mbit") {
-				if err := l.Cap(a, b, *mbit); err != nil || !f.Changed("delay") {
-					return err
-				}
+	loss := f.Float64("loss", 0, "lose this `percentage` of the packets, each way")
+	burst := f.Float64("burst", 1, "lose them in runs of so many `packets`, on average")
+	reorder := f.Float64("reorder", 0, "hold this `percentage` of the datagrams for 10 ms, so that others overtake them")
+	duplicate := f.Float64("duplicate", 0, "deliver this `percentage` of the datagrams twice")
+	largest := f.Int("max-datagram", 0, "lose every datagram of more `bytes`; 1 blocks UDP")
+	cmd := labAction("slow TARGET [TARGET]", "Add delay, cap bandwidth or lose packets between two targets, or between one and all other nodes",
+		"east central --loss 0.1", cobra.RangeArgs(1, 2), func(l *lab.Lab, a, b string) error {
+			var err error
+			noisy := slices.ContainsFunc([]string{"loss", "burst", "reorder", "duplicate", "max-datagram"}, f.Changed)
+			if noisy {
+				err = l.Disturb(a, b, fault.Noise{Loss: *loss / 100, Burst: *burst, Reorder: *reorder / 100, Duplicate: *duplicate / 100, MaxDatagram: *largest})
 			}
-			return l.Slow(a, b, *delay)
+			if err == nil && f.Changed("mbit") {
+				err = l.Cap(a, b, *mbit)
+			}
+			if err == nil && (f.Changed("delay") || !noisy && !f.Changed("mbit")) {
+				err = l.Slow(a, b, *delay)
+			}
+			return err
 		})
 	cmd.Flags().AddFlagSet(f)
 	return cmd

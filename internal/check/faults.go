@@ -33,6 +33,12 @@ var faultKinds = []faultKind{
 	{"cut-link", cutLink},
 	{"cut-one-way", cutOneWay},
 	{"slow-link", slowLink},
+	{"packet-loss", losePackets},
+	{"loss-bursts", losePacketsInBursts},
+	{"heavy-loss", loseMostPackets},
+	{"reordering", reorderPackets},
+	{"duplication", duplicatePackets},
+	{"no-datagrams", blockDatagrams},
 	{"slow-disk", slowDisk},
 	{"full-disk", fullDisk},
 	{"clock-skew", handOffAcrossSkew},
@@ -134,6 +140,39 @@ func slowLink(e *episode) {
 	ends := oneOf(e.rng, []string{a, b}, []string{e.partOf(a)})
 	slowness := oneOf(e.rng, "--mbit=1", "--mbit=5", fmt.Sprint("--delay=", e.between(100*time.Millisecond, time.Second)), "--delay=2s")
 	e.impair(slices.Concat([]string{"slow"}, ends, []string{slowness})...)
+	e.keep()
+}
+
+// disturb impairs one link between sites, all of a site's, or all between nodes.
+func (e *episode) disturb(flags ...string) {
+	a, b, _ := e.sites()
+	e.impair(slices.Concat([]string{"slow"}, oneOf(e.rng, []string{a, b}, []string{a}, []string{"all"}), flags)...)
+	e.keep()
+}
+
+// Ordinary noise excuses nobody: no client may get an error by it.
+
+func losePackets(e *episode) { e.disturb(oneOf(e.rng, "--loss=0.1", "--loss=1", "--loss=2")) }
+
+func losePacketsInBursts(e *episode) {
+	e.disturb(oneOf(e.rng, "--loss=0.1", "--loss=1"), oneOf(e.rng, "--burst=3", "--burst=10", "--burst=30"))
+}
+
+func reorderPackets(e *episode) {
+	e.disturb("--loss=0.1", oneOf(e.rng, "--reorder=1", "--reorder=10", "--reorder=50"))
+}
+
+func duplicatePackets(e *episode) {
+	e.disturb("--loss=0.1", "--reorder=1", oneOf(e.rng, "--duplicate=1", "--duplicate=100"))
+}
+
+func blockDatagrams(e *episode) { e.disturb(oneOf(e.rng, "--max-datagram=1", "--max-datagram=1000")) }
+
+// loseMostPackets leaves one link somewhere between working and cut, which is held to the promises of a cut.
+func loseMostPackets(e *episode) {
+	a, b, _ := e.sites()
+	e.excuse(a, b)
+	e.impair("slow", a, b, oneOf(e.rng, "--loss=20", "--loss=50", "--loss=90"))
 	e.keep()
 }
 

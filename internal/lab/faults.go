@@ -76,6 +76,23 @@ func (l *Lab) Cap(a, b string, mbit float64) error {
 	return errors.Join(l.board.Cap(there, int64(mbit*1e6)), l.board.Cap(back, int64(mbit*1e6)))
 }
 
+// Disturb sets what happens to single packets in each direction between two targets.
+func (l *Lab) Disturb(a, b string, noise fault.Noise) error {
+	there, back, err := l.paths(a, b)
+	if err != nil {
+		return err
+	}
+	for _, share := range []float64{noise.Loss, noise.Reorder, noise.Duplicate} {
+		if !(share >= 0 && share <= 1) {
+			return fmt.Errorf("cannot disturb %v%% of the packets; give 0 to 100", 100*share)
+		}
+	}
+	if !(noise.Burst >= 0 && noise.Burst <= 1e6) || noise.MaxDatagram < 0 {
+		return errors.New("the length of a burst and the size of a datagram must be from 0 to 1000000")
+	}
+	return l.board.SetNoise(append(there, back...), noise)
+}
+
 // SlowDisk adds a delay to each sync at the nodes of target.
 func (l *Lab) SlowDisk(target string, delay time.Duration) error {
 	if err := notNegative(delay); err != nil {
@@ -89,7 +106,7 @@ func (l *Lab) FillDisk(target string, full bool) error {
 	return set(l, target, l.board.FillDisks, full)
 }
 
-// Heal ends all cuts, slowness and disk faults. It touches no clock and no process.
+// Heal ends all cuts, slowness, noise and disk faults. It touches no clock and no process.
 func (l *Lab) Heal() error { return l.board.Heal() }
 
 // OffsetClock makes the clocks of target wrong by exactly offset. A drift that was set goes on from there.

@@ -42,6 +42,12 @@ func (l *Lab) NodeOptions(name string, logger *slog.Logger) (node.Options, error
 		}
 		return network.Dial(ctx, index(peer), address)
 	}
+	path := func(peer string, send func([][]byte)) func([][]byte) {
+		if index(peer) < 0 {
+			return func([][]byte) {}
+		}
+		return network.Path(index(peer), send)
+	}
 	var security node.Security
 	if l.Password != "" {
 		security = node.Security{Certs: l.path(certsDir), Password: l.Password}
@@ -51,7 +57,7 @@ func (l *Lab) NodeOptions(name string, logger *slog.Logger) (node.Options, error
 		Cluster:  cluster,
 		Name:     name,
 		DataDir:  l.Nodes[self].Data,
-		Machine:  node.Machine{Clock: l.board.Clock(self), FS: disk, Dial: dial},
+		Machine:  node.Machine{Clock: l.board.Clock(self), FS: disk, Dial: dial, Path: path},
 		Logger:   logger,
 	}, nil
 }

@@ -170,7 +170,12 @@ func (n *node) runProcess(ctx context.Context) error {
 		poller.Close()
 		return err
 	}
+	port, err := nowait.ListenUDP(n.self.Peer)
+	if err != nil {
+		n.Logger.Warn("this node takes no datagrams, and reaches other sites over TCP; free its peer port for UDP too", "error", err)
+	}
 	p.mesh = transport.NewMesh(transport.Options{
+		Port: port, Address: n.self.Peer, Path: n.Machine.Path,
 		Cluster: n.Cluster.Name, Board: board, Dial: n.Machine.Dial, Deliver: p.deliver, Serve: p.serve, TLS: n.tls.peers, Logger: n.Logger,
 	}, listen.Guarded(peers, n.files.strangers))
 	p.loops[actor.Gateway].pacer = &pacer{poller: poller, inFlight: p.Gateway.InFlight, stepOf: txn.StepOf}

@@ -33,9 +33,11 @@ type Machine struct {
 	Clock clock.Source
 	// FS carries every access to DataDir.
 	FS vfs.FS
-	// Dial connects to another node. After a handshake only the dialer writes, so all that a node
-	// sends to a peer goes through the few connections that it dialed.
+	// Dial connects to another node. After a handshake the other end writes only acknowledgements, so a
+	// node's messages go through the few connections that it dialed, or as datagrams.
 	Dial func(ctx context.Context, peer, address string) (net.Conn, error)
+	// Path, if not nil, stands between the node and what sends its datagrams to a peer.
+	Path func(peer string, send func([][]byte)) func([][]byte)
 }
 
 // RealMachine returns this machine's clocks, disks and network.
@@ -44,7 +46,7 @@ func RealMachine() Machine {
 		Clock: clock.System(),
 		FS:    vfs.Default,
 		Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return (&net.Dialer{Control: avoidBBR}).DialContext(ctx, "tcp", address)
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		},
 	}
 }

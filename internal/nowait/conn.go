@@ -21,6 +21,11 @@ type Writer interface {
 	WriteNow(p []byte) int
 }
 
+// Counter is a connection that is no socket, and keeps its own counts for Retransmissions.
+type Counter interface {
+	Retransmissions() (packets, again int)
+}
+
 // Conn is a socket that still waits in Go's poller, under its deadlines, when it is not ready.
 type Conn struct {
 	net.Conn

@@ -4,8 +4,14 @@ package nowait
 
 import "net"
 
-// Retransmissions returns zeros, since only Linux is asked.
-func Retransmissions(net.Conn) (packets, again, bytes int) { return 0, 0, 0 }
+// Retransmissions knows only of a Counter, since only Linux is asked.
+func Retransmissions(conn net.Conn) (packets, again int, ok bool) {
+	c, ok := conn.(Counter)
+	if ok {
+		packets, again = c.Retransmissions()
+	}
+	return packets, again, ok
+}
 
-// Unsent returns 0 likewise.
-func Unsent(net.Conn) int { return 0 }
+// TolerateLoss leaves the congestion control as it is.
+func TolerateLoss(net.Conn, bool) {}

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -32,12 +31,14 @@ const (
 // gathers during one write goes out in the next, so batches grow with the load.
 //
 // While that goroutine has nothing to do, senders write for themselves what is too small to compress,
-// since waking it costs more than the write. Under TLS, which cannot write in part, they do not.
+// since waking it costs more than the write. On a TLS connection, which cannot write in part, they do not.
 type link struct {
-	mesh   *Mesh
-	peer   cluster.NodeID
-	wake   chan struct{}
-	bundle atomic.Pointer[bundle]
+	mesh  *Mesh
+	peer  cluster.NodeID
+	wake  chan struct{}
+	class Class
+	// far is the last stream that was opened, if the peer is at another site.
+	far atomic.Pointer[farStream]
 
 	mu     sync.Mutex
 	queued []byte
@@ -101,53 +102,50 @@ func (l *link) serve() error {
 	if member == nil {
 		return errors.New("not a member")
 	}
-	ctx, hangUp := context.WithCancel(l.mesh.ctx)
-	defer hangUp()
-	if member.Site == epoch.SiteOf(l.mesh.opts.Board.Self.Node) {
-		conn, _, err := l.connect(ctx, hangUp, member, 0)
-		if err != nil {
-			return err
-		}
-		l.mesh.workers.Go(func() { l.watch(ctx, hangUp) })
-		return l.write(ctx, conn)
-	}
-	b := &bundle{conns: make([]net.Conn, bundleWidth), sockets: make([]net.Conn, bundleWidth)}
-	id, errs := rand.Uint64()|1, make([]error, bundleWidth)
-	var dialers sync.WaitGroup
-	for i := range bundleWidth {
-		dialers.Go(func() { b.conns[i], b.sockets[i], errs[i] = l.connect(ctx, hangUp, member, id) })
-	}
-	dialers.Wait()
-	if err := errors.Join(errs...); err != nil {
-		return err
-	}
-	l.bundle.Store(b)
-	l.mesh.workers.Go(func() { l.watch(ctx, hangUp) })
-	return l.write(ctx, b)
-}
-
-// connect opens a connection that lasts until ctx ends.
-func (l *link) connect(ctx context.Context, hangUp func(), member *cluster.Member, bundle uint64) (conn, raw net.Conn, err error) {
-	dialing, cancel := context.WithTimeout(ctx, dialTimeout+l.rtt())
-	raw, err = l.mesh.opts.Dial(dialing, string(l.peer), member.Peer)
+	dialing, cancel := context.WithTimeout(l.mesh.ctx, dialTimeout+l.rtt())
+	raw, err := l.mesh.opts.Dial(dialing, string(l.peer), member.Peer)
 	cancel()
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		l.mesh.opts.Deliver(l.mesh.opts.Board.Self, actor.Control, &Refused{l.peer})
 	}
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	raw = nowait.Wrap(raw)
+	nowait.TolerateLoss(raw, false)
+	ctx, hangUp := context.WithCancel(l.mesh.ctx)
+	defer hangUp()
 	context.AfterFunc(ctx, func() { raw.Close() })
-	if conn, err = l.handshake(raw, hangUp); err != nil {
-		return nil, nil, err
+	conn, err := l.handshake(raw, hangUp)
+	if err != nil {
+		return err
 	}
+	l.mesh.workers.Go(func() { l.watch(ctx, hangUp) })
+	if member.Site == epoch.SiteOf(l.mesh.opts.Board.Self.Node) {
+		return l.serveNear(ctx, hangUp, conn)
+	}
+	far, err := l.openStream(conn, raw)
+	if err != nil {
+		return err
+	}
+	l.far.Store(far)
+	l.mesh.workers.Go(func() {
+		l.mesh.complain(string(l.peer), far.Run())
+		hangUp()
+	})
+	return l.write(ctx, far)
+}
+
+// serveNear writes to a peer of the same site, where a loss costs TCP little.
+func (l *link) serveNear(ctx context.Context, hangUp func(), conn net.Conn) error {
 	l.mesh.workers.Go(func() {
 		io.Copy(io.Discard, conn) // Returns when the peer dies, so that we redial before the next write.
 		hangUp()
 	})
-	_, err = conn.Write(appendFrame(nil, &strand{bundle}))
-	return conn, raw, err
+	if _, err := conn.Write(appendFrame(nil, new(offer))); err != nil {
+		return err
+	}
+	return l.write(ctx, conn)
 }
 
 // write writes what is queued, until the connection fails or ctx ends.

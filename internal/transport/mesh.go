@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/cluster"
 	"tidewater/internal/listen"
 	"tidewater/internal/nowait"
+	"tidewater/internal/transport/datagram"
 	"tidewater/internal/wire"
 )
 
@@ -29,6 +30,11 @@ type Options struct {
 	// Board gives the members' addresses, and the routes to them.
 	Board *cluster.Board
 	Dial  func(ctx context.Context, peer, address string) (net.Conn, error)
+	// Port, if not nil, is for datagrams, and is closed with the mesh. Address is where peers reach it.
+	Port    *nowait.UDP
+	Address string
+	// Path, if not nil, stands between the node and what sends its datagrams to a peer.
+	Path func(peer string, send func([][]byte)) func([][]byte)
 	// TLS, if not nil, secures connections in both roles. The dialer sets ServerName to the peer.
 	TLS *tls.Config
 	// Deliver takes each message for this node, and must not block.
@@ -39,7 +45,8 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Mesh connects a node to all others over TCP. A connection carries messages one way only.
+// Mesh connects a node to all others. A connection carries messages one way only, in order, and loses none
+// while it lasts. Between sites they travel as datagrams where they can.
 type Mesh struct {
 	opts    Options
 	ctx     context.Context
@@ -50,7 +57,7 @@ type Mesh struct {
 	links map[linkID]*link
 	// complained is when a peer was last complained of, in seconds, to keep the log readable.
 	complained atomic.Int64
-	bundles    sync.Map
+	endpoint   datagram.Endpoint
 }
 
 type linkID struct {
@@ -72,6 +79,10 @@ func NewMesh(opts Options, listener net.Listener) *Mesh {
 			}
 		}
 	})
+	if opts.Port != nil {
+		context.AfterFunc(m.ctx, func() { opts.Port.Close() })
+		m.workers.Go(func() { opts.Port.Serve(m.endpoint.Receive) })
+	}
 	m.workers.Go(m.measure)
 	return m
 }
@@ -105,7 +116,7 @@ func (m *Mesh) link(peer cluster.NodeID, class Class) *link {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if l = m.links[id]; l == nil {
-		l = &link{mesh: m, peer: peer, wake: make(chan struct{}, 1)}
+		l = &link{mesh: m, peer: peer, class: class, wake: make(chan struct{}, 1)}
 		m.links[id] = l
 		if m.ctx.Err() == nil {
 			m.workers.Go(l.run)
@@ -157,27 +168,37 @@ func (m *Mesh) receive(conn net.Conn) {
 	if err == nil {
 		listen.Trust(raw)
 	}
-	var part strand
+	var terms offer
 	if err == nil {
-		err = (&frameReader{from: conn}).read(maxHello, &part)
+		err = (&frameReader{from: conn}).read(maxHello, &terms)
 	}
 	conn.SetDeadline(time.Time{})
-	var stream io.Reader = conn
-	if err == nil && part.bundle != 0 {
-		if stream = m.join(part.bundle, conn); stream == nil {
-			return
+	var frames io.Reader = conn
+	if err == nil && len(terms.nonce) > 0 {
+		var stream *datagram.Reader
+		if stream, err = m.acceptStream(conn, raw, theirs.from, &terms); err == nil {
+			frames = stream
+			defer stream.Close()
 		}
 	}
-	buffer := bufio.NewReaderSize(stream, 64<<10)
+	if err == nil {
+		err = m.dispatch(frames, theirs.from)
+	}
+	m.complain(conn.RemoteAddr().String(), err)
+}
+
+// dispatch delivers or relays the messages that come from a peer, until that fails.
+func (m *Mesh) dispatch(frames io.Reader, peer cluster.NodeID) error {
+	buffer := bufio.NewReaderSize(frames, 64<<10)
 	trickling := func() {
 		for _, part := range []actor.Part{actor.CommitLog, actor.Frontier, actor.Gateway} {
-			m.opts.Deliver(m.opts.Board.Self, part, &Trickling{theirs.from})
+			m.opts.Deliver(m.opts.Board.Self, part, &Trickling{peer})
 		}
 	}
-	for in := (frameReader{from: buffer, trickling: trickling}); err == nil; {
+	for in := (frameReader{from: buffer, trickling: trickling}); ; {
 		var e Envelope
-		if err = in.read(maxFrame, &e); err != nil {
-			break
+		if err := in.read(maxFrame, &e); err != nil {
+			return err
 		}
 		if here := e.To == m.opts.Board.Self.Node; here && buffer.Buffered()+len(in.unpacked) == 0 && ClassOf(e.Message) == Normal {
 			m.opts.Serve(e.From, e.Part, e.Message)
@@ -187,7 +208,6 @@ func (m *Mesh) receive(conn net.Conn) {
 			m.link(e.To, ClassOf(e.Message)).push(&e)
 		}
 	}
-	m.complain(conn.RemoteAddr().String(), err)
 }
 
 func (m *Mesh) hello(to cluster.NodeID) *hello {

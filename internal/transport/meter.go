@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"tidewater/internal/cluster"
@@ -11,8 +13,9 @@ const (
 	samplesKept      = int(cluster.DeliveryWindow / time.Second * samplesPerSecond)
 	// A link is lossy once two spells in a row are, so that one burst moves nothing.
 	spell = 3 // samples
-	// TCP waits a round trip for each loss. Above this share, it waits for longer than a detour takes.
-	connectionTolerance = 0.03
+	// These are the shares of loss above which a detour is quicker. TCP waits a round trip for each loss.
+	// Datagrams wait only once there can be no more parity.
+	connectionTolerance, datagramTolerance = 0.03, 0.4
 )
 
 // tally counts what has been sent.
@@ -31,6 +34,20 @@ func (t tally) exceeds(share float64) bool {
 	return t.lost > 1 && float64(t.lost) > share*float64(t.packets)
 }
 
+// sample is what has been sent to a peer in a short time.
+type sample struct {
+	carrier cluster.Carrier
+	narrow  bool
+	// datagrams has the bytes of both carriers.
+	datagrams, connection tally
+}
+
+func (s *sample) add(t sample) {
+	s.carrier, s.narrow = max(s.carrier, t.carrier), s.narrow || t.narrow
+	s.datagrams.add(t.datagrams)
+	s.connection.add(t.connection)
+}
+
 // meter judges the way to one peer.
 type meter struct {
 	// samples is newest first.
@@ -38,23 +55,30 @@ type meter struct {
 	lossy   bool
 }
 
-// note takes what has been sent since the last sample, by a transport that makes up for loss up to tolerance.
-func (m *meter) note(sample tally, tolerance float64) cluster.Delivery {
+// note takes the next sample.
+func (m *meter) note(s sample) cluster.Delivery {
+	sent, tolerance := s.datagrams, datagramTolerance
+	if s.carrier != cluster.Datagrams {
+		sent.packets, sent.lost, tolerance = s.connection.packets, s.connection.lost, connectionTolerance
+	}
 	copy(m.samples[1:], m.samples[:])
-	m.samples[0] = sample
+	m.samples[0] = sent
 	all := m.sum(0, samplesKept)
 	if m.sum(0, spell).exceeds(tolerance) && m.sum(spell, 2*spell).exceeds(tolerance) {
 		m.lossy = true
-	} else if float64(all.lost) < tolerance/2*float64(all.packets) {
+	} else if float64(all.lost) < tolerance*3/4*float64(all.packets) {
 		// Every change of route reorders messages, so the way back is taken only when it is clearly good.
 		m.lossy = false
 	}
-	return cluster.Delivery{Packets: all.packets, Lost: min(all.lost, all.packets), Rate: m.sum(0, samplesPerSecond).bytes, Lossy: m.lossy}
+	return cluster.Delivery{
+		Carrier: s.carrier, Packets: all.packets, Lost: min(all.lost, all.packets), Rate: m.sum(0, samplesPerSecond).bytes,
+		Lossy: m.lossy, Narrow: s.narrow,
+	}
 }
 
 func (m *meter) sum(from, to int) (total tally) {
-	for _, sample := range m.samples[from:to] {
-		total.add(sample)
+	for _, sent := range m.samples[from:to] {
+		total.add(sent)
 	}
 	return total
 }
@@ -64,23 +88,34 @@ func (m *Mesh) measure() {
 	meters := map[cluster.NodeID]*meter{}
 	for m.ctx.Err() == nil {
 		m.sleep(time.Second / samplesPerSecond)
-		samples := map[cluster.NodeID]tally{}
-		m.mu.RLock()
-		for id, l := range m.links {
-			if b := l.bundle.Load(); b != nil {
-				sample := samples[id.peer]
-				sample.add(b.sample())
-				samples[id.peer] = sample
-			}
-		}
-		m.mu.RUnlock()
-		deliveries := map[cluster.NodeID]cluster.Delivery{}
-		for peer, sample := range samples {
+		samples, deliveries := m.sampleLinks(), map[cluster.NodeID]cluster.Delivery{}
+		maps.DeleteFunc(meters, func(peer cluster.NodeID, _ *meter) bool { return samples[peer] == nil })
+		for peer, s := range samples {
 			if meters[peer] == nil {
 				meters[peer] = new(meter)
 			}
-			deliveries[peer] = meters[peer].note(sample, connectionTolerance)
+			deliveries[peer] = meters[peer].note(*s)
 		}
 		m.opts.Board.Deliveries.Store(&deliveries)
 	}
+}
+
+func (m *Mesh) sampleLinks() map[cluster.NodeID]*sample {
+	m.mu.RLock()
+	links := slices.Collect(maps.Values(m.links))
+	m.mu.RUnlock()
+	samples := map[cluster.NodeID]*sample{}
+	for _, l := range links {
+		far := l.far.Load()
+		if far == nil {
+			continue
+		}
+		if samples[l.peer] == nil {
+			samples[l.peer] = new(sample)
+		}
+		s := far.sample()
+		s.narrow = s.narrow && l.class == Normal
+		samples[l.peer].add(s)
+	}
+	return samples
 }

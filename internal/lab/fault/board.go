@@ -45,6 +45,7 @@ type link struct {
 	distance atomic.Int64 // the delay when healthy, in nanoseconds
 	slowness atomic.Int64 // added to distance
 	cut      atomic.Bool
+	noise    noiseSetting
 
 	// A bandwidth cap covers a group of links, which take turns on the busyUntil of one of them.
 	group     atomic.Int32 // that link, counted along the rows of links
@@ -53,6 +54,9 @@ type link struct {
 }
 
 func (l *link) delay() time.Duration { return time.Duration(l.distance.Load() + l.slowness.Load()) }
+
+// clear reports whether bytes arrive at once.
+func (l *link) clear() bool { return l.delay() == 0 && !l.cut.Load() && l.noise.loss.Load() == 0 }
 
 type diskSetting struct {
 	delay atomic.Int64
@@ -105,7 +109,7 @@ func (b *Board) SetDistance(paths []Path, d time.Duration) error {
 	return b.changeLinks(paths, func(l *link) { l.distance.Store(int64(d)) })
 }
 
-// Cut holds back all bytes along paths, those on their way included.
+// Cut holds back the bytes of connections along paths, and loses datagrams, those on their way included.
 func (b *Board) Cut(paths []Path) error {
 	return b.changeLinks(paths, func(l *link) { l.cut.Store(true) })
 }
@@ -141,7 +145,7 @@ func (b *Board) FillDisks(nodes []int, full bool) error {
 	})
 }
 
-// Heal ends all cuts, slowness and disk faults. Distances and clocks stay.
+// Heal ends all cuts, slowness, noise and disk faults. Distances and clocks stay.
 func (b *Board) Heal() error {
 	return b.change(func() {
 		for from := range b.links {
@@ -149,6 +153,7 @@ func (b *Board) Heal() error {
 				l := &b.links[from][to]
 				l.cut.Store(false)
 				l.slowness.Store(0)
+				l.noise.store(Noise{})
 				l.bitRate.Store(0)
 				l.busyUntil.Store(0)
 			}

@@ -44,6 +44,7 @@ type conn struct {
 	parcels  []parcel // divide queue. Invariant: the courier knows of this conn if there are any
 	broken   error    // why the socket took no more
 	closedAt instant
+	recovery recovery
 }
 
 // A parcel is some bytes that set out together. One without bytes stands for the end of the stream.
@@ -81,7 +82,7 @@ func (c *conn) Write(p []byte) (written int, err error) {
 		}
 
 		bitRate := c.out.bitRate.Load()
-		if idle && bitRate == 0 && c.out.delay() == 0 && !c.out.cut.Load() {
+		if idle && bitRate == 0 && c.out.clear() {
 			n, err := c.Conn.Write(p[written:])
 			return written + n, err
 		}
@@ -113,7 +114,7 @@ func (c *conn) WriteNow(p []byte) int {
 	switch {
 	case c.broken != nil || c.closedAt != 0 || c.out.bitRate.Load() > 0 || c.queue.Len()+len(p) > window:
 		return 0
-	case len(c.parcels) == 0 && c.out.delay() == 0 && !c.out.cut.Load():
+	case len(c.parcels) == 0 && c.out.clear():
 		n, _ := c.writeNow(p)
 		return n
 	}
@@ -124,9 +125,17 @@ func (c *conn) WriteNow(p []byte) int {
 // send queues p. The caller holds mu.
 func (c *conn) send(p []byte, sent instant) {
 	c.queue.Write(p)
+	sent = sent.add(c.recovery.wait(&c.out.noise, len(p), c.out.delay()+c.back.delay(), sent))
 	if c.parcels = append(c.parcels, parcel{len(p), sent}); len(c.parcels) == 1 {
 		c.network.post(c, sent.add(c.out.delay()))
 	}
+}
+
+// Retransmissions implements nowait.Counter.
+func (c *conn) Retransmissions() (packets, again int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.recovery.packets, c.recovery.resent
 }
 
 // deliver writes to the socket what is due, without blocking, and returns when to call it again.
@@ -194,8 +203,8 @@ func (c *conn) finish() instant {
 	return never
 }
 
-// Read delays the peer's part of the handshake, and the news that it has gone. Only the dialer
-// writes after the handshake, so this need be neither exact nor fast.
+// Read delays the peer's part of the handshake, and the news that it has gone. The peer writes
+// only acknowledgements after the handshake, so this need be neither exact nor fast.
 func (c *conn) Read(p []byte) (int, error) {
 	c.reading.Lock()
 	defer c.reading.Unlock()

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/nowait"
@@ -35,8 +36,14 @@ type Network struct {
 	alarm *alarm
 
 	mu      sync.Mutex
-	loaded  []*conn // connections that got bytes to deliver since the courier last looked
+	loaded  []load  // what got bytes to deliver since the courier last looked
 	alarmAt instant // when the courier looks next; 0 while it is looking
+}
+
+// load is a connection, or a path of datagrams.
+type load interface {
+	// deliver passes on what is due, without blocking, and returns when to call it again.
+	deliver() instant
 }
 
 // Network starts a node's courier, which runs until Close.
@@ -86,10 +93,15 @@ func (l *link) remaining(sent instant) time.Duration {
 	return sent.add(l.delay()).sub(now())
 }
 
+// bottleneck returns the busyUntil of the group that shares the cap on l.
+func (n *Network) bottleneck(l *link) *atomic.Int64 {
+	group := l.group.Load()
+	return &n.board.links[group/MaxNodes][group%MaxNodes].busyUntil
+}
+
 // reserve takes the next turn to send size bytes under the cap on l, and returns when it begins and ends.
 func (n *Network) reserve(l *link, size int, bitRate int64) (begin, end instant) {
-	group := l.group.Load()
-	busyUntil := &n.board.links[group/MaxNodes][group%MaxNodes].busyUntil
+	busyUntil := n.bottleneck(l)
 	for {
 		busy := busyUntil.Load()
 		begin = max(instant(busy), now())
@@ -100,8 +112,8 @@ func (n *Network) reserve(l *link, size int, bitRate int64) (begin, end instant)
 	}
 }
 
-// post hands the courier a connection whose first bytes are due at the given time.
-func (n *Network) post(c *conn, due instant) {
+// post hands the courier a load whose first bytes are due at the given time.
+func (n *Network) post(c load, due instant) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.loaded = append(n.loaded, c)
@@ -117,7 +129,7 @@ func (n *Network) setAlarm(at instant) {
 }
 
 func (n *Network) courier() {
-	var busy []*conn
+	var busy []load
 	for n.alarm.wait() {
 		began := now()
 		n.mu.Lock()
@@ -125,7 +137,7 @@ func (n *Network) courier() {
 		n.mu.Unlock()
 
 		next := never
-		busy = slices.DeleteFunc(busy, func(c *conn) bool {
+		busy = slices.DeleteFunc(busy, func(c load) bool {
 			due := c.deliver()
 			next = min(next, due)
 			return due == never

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package node
-
-import "syscall"
-
-func avoidBBR(string, string, syscall.RawConn) error { return nil }

@@ -1,0 +1,328 @@
+package datagram
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"tidewater/internal/cluster"
+)
+
+const (
+	// A group ends with the first write after groupAge, or else by a timer at groupLimit. One group for
+	// each write would repair sooner, but would double the packets of a stream of small messages.
+	groupAge, groupLimit = 3 * time.Millisecond, 6 * time.Millisecond
+	// A segment is lost once one that was sent lateAfter later has arrived. That leaves time for its parity, and
+	// for reordering.
+	lateAfter = 30 * time.Millisecond
+	// A segment that is lost so often, while other datagrams arrive, is probably too large.
+	maxTries = 6
+	// maxBurst fits the smallest buffer that Linux gives a socket.
+	maxBurst = 128 << 10
+)
+
+// outlet takes a sender's packets, and returns their size on the wire.
+type outlet interface {
+	sendDatagram(p *packet) int
+	sendOnConnection(p *packet) int
+	connectionFull() bool
+}
+
+type segmentState uint8
+
+const (
+	unsent segmentState = iota
+	flying
+	// A missing segment is in the queue to be sent again.
+	missing
+	arrived
+)
+
+type segment struct {
+	data  []byte
+	kind  kind
+	state segmentState
+	// secured says that it has gone on the connection, which will deliver it or break.
+	secured bool
+	tries   int
+	sent    time.Duration
+}
+
+// sender cuts a stream into segments, adds parity, and sends again what that does not repair.
+type sender struct {
+	out     outlet
+	route   route
+	control controller
+
+	// segments has those from number base on, which is the first that is not known to have arrived.
+	// Invariant: exactly those from number next on are unsent, and next-base <= window.
+	segments   []segment
+	base, next uint64
+	// backlog is the size of the unsent ones.
+	backlog int
+	again   []uint64
+
+	// group has the segments just below next that have no parity yet. The first was sent at groupBegan.
+	group                [][]byte
+	groupBegan, lastSent time.Duration
+	encoder              encoder
+
+	// allowance is how many bytes might be sent at allowed. Parity does not wait for it, and may leave a debt.
+	allowance float64
+	allowed   time.Duration
+
+	// rtt rises at once and falls slowly. awaited is since when an acknowledgement has been outstanding.
+	rtt, awaited time.Duration
+	progress     progress
+	// Of the numbered datagrams that the receiver knows of, at most lost have been missing at once.
+	numbered, lost int
+	// bytes counts what has been sent by either carrier.
+	bytes int
+	// packet saves an allocation for each.
+	packet packet
+}
+
+func newSender(out outlet, policy Policy, now time.Duration) *sender {
+	s := &sender{out: out, control: newController(policy), allowed: now}
+	s.route.change(cluster.Blocked, now)
+	s.allowance = s.burst()
+	return s
+}
+
+// write adds to the stream. The segments are of even size, since parity is as large as the largest.
+func (s *sender) write(p []byte) {
+	if len(p) == 0 {
+		return
+	}
+	count := (len(p) + maxSegment - 1) / maxSegment
+	for data := range slices.Chunk(bytes.Clone(p), (len(p)+count-1)/count) {
+		s.segments = append(s.segments, segment{data: data})
+	}
+	s.segments[len(s.segments)-1].kind = pushPacket
+	s.backlog += len(p)
+}
+
+// flush sends what is due, and returns when to call it again.
+func (s *sender) flush(now time.Duration) (due time.Duration) {
+	if s.awaitsDatagram() && now >= s.givesUpAt() {
+		s.fallBack(now)
+	}
+	s.allowance = min(s.allowance+s.control.rate*(now-s.allowed).Seconds(), s.burst())
+	s.allowed = now
+	sparse := now > s.lastSent+groupLimit
+	for s.hasWork() && !s.overRate() {
+		if len(s.again) > 0 {
+			s.resend(now)
+		} else {
+			s.sendNext(now)
+		}
+	}
+	// No write is likely to join a sparse stream's group, so waiting would only cost a wake-up.
+	if len(s.group) > 0 && (sparse || now >= s.groupBegan+groupAge) {
+		s.endGroup(now)
+	}
+	if s.probing() && now >= s.route.nextProbe {
+		s.probe(now)
+	}
+	return s.due(now)
+}
+
+func (s *sender) due(now time.Duration) time.Duration {
+	due := never
+	if s.hasWork() {
+		due = now + time.Duration((s.burst()/4-s.allowance)/s.control.rate*float64(time.Second))
+	}
+	if len(s.group) > 0 {
+		due = min(due, s.groupBegan+groupLimit)
+	}
+	if s.probing() {
+		due = min(due, s.route.nextProbe)
+	}
+	if s.awaitsDatagram() {
+		due = min(due, s.givesUpAt())
+	}
+	return due
+}
+
+func (s *sender) byDatagram() bool     { return s.route.carrier == cluster.Datagrams }
+func (s *sender) awaitsDatagram() bool { return s.byDatagram() && s.next > s.base }
+func (s *sender) probing() bool        { return !s.byDatagram() || s.next > s.base }
+
+func (s *sender) givesUpAt() time.Duration { return s.awaited + 2*s.rtt + s.control.silence }
+
+func (s *sender) burst() float64 { return min(max(s.control.rate/125, 2*maxDatagram), maxBurst) }
+
+// overRate leaves a connection to TCP's own control, unless the stream is to give way to others.
+func (s *sender) overRate() bool { return s.allowance <= 0 && (s.byDatagram() || s.control.yields) }
+
+// hasWork reports whether anything but the rate keeps a segment from being sent.
+func (s *sender) hasWork() bool {
+	switch {
+	case !s.byDatagram() && s.out.connectionFull():
+		return false
+	case len(s.again) > 0:
+		return true
+	case s.next-s.base == window:
+		// A connection needs no acknowledgements of ours, so it works while the way back is cut.
+		return s.backlog > 0 && !s.byDatagram() && s.segments[0].secured
+	}
+	return s.backlog > 0
+}
+
+func (s *sender) sendNext(now time.Duration) {
+	if s.next-s.base == window {
+		s.forget(s.base + 1)
+	}
+	if s.awaitsNothing() {
+		s.await(now)
+	}
+	seg := &s.segments[s.next-s.base]
+	s.sendSegment(s.next, seg, now)
+	s.next, s.backlog, s.lastSent = s.next+1, s.backlog-len(seg.data), now
+	if !s.byDatagram() || s.control.yields {
+		return
+	}
+	if s.group = append(s.group, seg.data); len(s.group) == 1 {
+		s.groupBegan = now
+	} else if len(s.group) == maxGroup {
+		s.endGroup(now)
+	}
+}
+
+func (s *sender) awaitsNothing() bool { return s.byDatagram() && s.next == s.base }
+
+// await starts the wait for the next acknowledgement. If it is late, a probe finds out whether the last segments were lost.
+func (s *sender) await(now time.Duration) {
+	s.awaited, s.route.nextProbe, s.route.pause = now, now+s.rtt+ackWithin+firstProbe, firstProbe
+}
+
+func (s *sender) resend(now time.Duration) {
+	seq := s.again[0]
+	if s.again = s.again[1:]; seq < s.base || s.segments[seq-s.base].state != missing {
+		return
+	}
+	seg := &s.segments[seq-s.base]
+	s.sendSegment(seq, seg, now)
+	// The stream is waiting for this one, and it has no parity. But a narrow link has no room for copies.
+	if s.byDatagram() && !s.control.yields && s.control.narrowUntil == 0 {
+		s.send(true, packet{kind: seg.kind, sent: now, seq: seq, body: seg.data})
+	}
+}
+
+func (s *sender) sendSegment(seq uint64, seg *segment, now time.Duration) {
+	seg.state, seg.sent, seg.tries, seg.secured = flying, now, seg.tries+1, seg.secured || !s.byDatagram()
+	s.send(s.byDatagram(), packet{kind: seg.kind, sent: now, seq: seq, body: seg.data})
+}
+
+func (s *sender) endGroup(now time.Duration) {
+	shape := shapeFor(len(s.group), s.control.loss())
+	// On a link that is full, parity would only push out data.
+	if !s.control.queueing {
+		for i, shard := range s.encoder.encode(shape, s.group) {
+			s.send(true, packet{kind: parityPacket, sent: now, seq: s.next - uint64(shape.data), shape: shape, index: i, body: shard})
+		}
+	}
+	clear(s.group)
+	s.group = s.group[:0]
+}
+
+// padding makes a probe as large as any other packet.
+var padding [maxSegment + 8]byte
+
+func (s *sender) probe(now time.Duration) {
+	s.route.probed(now)
+	if !s.byDatagram() {
+		s.send(true, packet{kind: probePacket, sent: now, body: padding[:]})
+	}
+	s.send(true, packet{kind: probePacket, sent: now})
+}
+
+func (s *sender) send(asDatagram bool, p packet) {
+	var size int
+	if s.packet = p; asDatagram {
+		size = s.out.sendDatagram(&s.packet)
+	} else {
+		size = s.out.sendOnConnection(&s.packet)
+	}
+	s.bytes += size
+	if s.byDatagram() || s.control.yields {
+		s.allowance -= float64(size)
+	}
+}
+
+// fallBack turns to the connection, beginning with all that may have been lost.
+func (s *sender) fallBack(now time.Duration) {
+	s.route.change(cluster.Blocked, now)
+	s.group, s.again = nil, nil
+	for i := range s.next - s.base {
+		switch seg := &s.segments[i]; {
+		case seg.state == arrived:
+		case seg.secured:
+			seg.state, seg.tries = flying, 0
+		default:
+			seg.state, seg.tries, s.again = missing, 0, append(s.again, s.base+i)
+		}
+	}
+}
+
+// acknowledge takes an ack, and reports false if it tells of what was never sent.
+func (s *sender) acknowledge(a *ack, asDatagram bool, now time.Duration) (ok bool) {
+	if a.next > s.next || a.echo > now {
+		return false
+	}
+	s.count(a)
+	if asDatagram {
+		s.route.heard(a, now)
+	} else {
+		s.route.answered(now)
+	}
+	if asDatagram && s.byDatagram() {
+		s.await(now)
+	}
+	s.forget(max(a.next, s.base))
+	if a.echo < s.progress.sent {
+		return true // It was overtaken.
+	}
+	rtt := max(now-a.echo-a.held, 0)
+	s.rtt = max(rtt, s.rtt-(s.rtt-rtt)/8)
+	s.progress.sent, s.progress.rtt, s.progress.bytes = a.echo, rtt, a.bytes
+	s.control.observe(s.progress, now)
+	s.findLosses(a, now)
+	return true
+}
+
+// count adds up lost datagrams. Those that made the stream turn to its connection, and the probes since, were
+// cut off or blocked, which says nothing of the link once it works.
+func (s *sender) count(a *ack) {
+	// A datagram that is only late is lost for a moment, so the count may fall.
+	numbered, lost := max(a.numbered, s.numbered), max(a.numbered-a.arrived, s.lost)
+	if s.byDatagram() {
+		s.progress.datagrams += numbered - s.numbered
+		s.progress.lost += lost - s.lost
+	}
+	s.numbered, s.lost = numbered, lost
+}
+
+// forget drops the segments below seq.
+func (s *sender) forget(seq uint64) {
+	clear(s.segments[:seq-s.base])
+	s.segments, s.base = s.segments[seq-s.base:], seq
+}
+
+// findLosses goes only by what has arrived, and never by a timer. So a link that has become slow gets no second copies.
+func (s *sender) findLosses(a *ack, now time.Duration) {
+	for seq := s.base; seq < min(s.next, a.next+maxReported); seq++ {
+		seg := &s.segments[seq-s.base]
+		if a.has(int(seq - a.next)) {
+			seg.state = arrived
+		}
+		if seg.state != flying || seg.sent+lateAfter >= a.echo || !s.byDatagram() {
+			continue
+		}
+		if seg.tries >= maxTries {
+			s.fallBack(now)
+			return
+		}
+		seg.state, s.again = missing, append(s.again, seq)
+	}
+}
