@@ -56,6 +56,28 @@ groups:
         annotations:
           summary: 'The site of {{ $labels.instance }} has no direct link to {{ $labels.to }}.'
 
+      # Parity hides less than this.
+      - alert: TidewaterLinkLosesPackets
+        expr: avg_over_time(tidewater_link_loss_ratio[2m]) > 0.02
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: 'The link from the site of {{ $labels.instance }} to {{ $labels.to }} loses {{ $value | humanizePercentage }} of its packets. See "A bad link".'
+
+      - alert: TidewaterLinkTooNarrow
+        expr: avg_over_time(tidewater_link_narrow[5m]) > 0.5
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: 'The link from the site of {{ $labels.instance }} to {{ $labels.to }} has no room for its commits. See "A bad link".'
+
+      - alert: TidewaterLinkWithoutDatagrams
+        expr: tidewater_link_datagrams == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: 'The link from the site of {{ $labels.instance }} to {{ $labels.to }} uses TCP, so every lost packet delays commits. See "A bad link".'
+
       # Healthy clocks can be 80 ms apart, and a node is fenced just beyond that.
       - alert: TidewaterClockNearBound
         expr: abs(tidewater_clock_offset_seconds) > 0.06

@@ -13,6 +13,9 @@ tests:
       - {series: 'tidewater_state{instance="a",state="serving"}', values: 1x40}
       - {series: 'tidewater_missing_buckets{instance="a"}', values: 0+0x40}
       - {series: 'tidewater_link_up{instance="a",to="west"}', values: 1x40}
+      - {series: 'tidewater_link_loss_ratio{instance="a",to="west"}', values: 0.01x40}
+      - {series: 'tidewater_link_narrow{instance="a",to="west"}', values: 0+0x37 1 0 0}
+      - {series: 'tidewater_link_datagrams{instance="a",to="west"}', values: 1x40}
       - {series: 'tidewater_clock_offset_seconds{instance="a"}', values: -0.05x40}
       - {series: 'tidewater_frontier_lag_seconds{instance="a"}', values: 0.1x40}
       - {series: 'tidewater_floor_seconds{instance="a"}', values: 0.07x40}
@@ -53,6 +56,9 @@ tests:
       - {series: 'tidewater_survives_site_loss{instance="a"}', values: 0+0x200}
       - {series: 'tidewater_missing_buckets{instance="a"}', values: 9x200}
       - {series: 'tidewater_link_up{instance="a",to="west"}', values: 0+0x200}
+      - {series: 'tidewater_link_loss_ratio{instance="a",to="central"}', values: 0.05x200}
+      - {series: 'tidewater_link_narrow{instance="a",to="central"}', values: 1x200}
+      - {series: 'tidewater_link_datagrams{instance="a",to="central"}', values: 0+0x200}
       - {series: 'tidewater_clock_offset_seconds{instance="a"}', values: -0.07x200}
       - {series: 'tidewater_frontier_lag_seconds{instance="a"}', values: 2x200}
       - {series: 'tidewater_floor_seconds{instance="a"}', values: 0.07x200}
@@ -69,6 +75,9 @@ tests:
           - {labels: '{alertname="TidewaterCannotLoseASite"}', value: 1}
           - {labels: '{alertname="TidewaterNodeStuckCatchingUp"}', value: 1}
           - {labels: '{alertname="TidewaterLinkDown"}', value: 1}
+          - {labels: '{alertname="TidewaterLinkLosesPackets"}', value: 1}
+          - {labels: '{alertname="TidewaterLinkTooNarrow"}', value: 1}
+          - {labels: '{alertname="TidewaterLinkWithoutDatagrams"}', value: 1}
           - {labels: '{alertname="TidewaterClockNearBound"}', value: 1}
           - {labels: '{alertname="TidewaterFrontierLags"}', value: 1}
           - {labels: '{alertname="TidewaterCommitsAreSlow"}', value: 1}

@@ -69,6 +69,7 @@ second, the worst site's p99 above its floor, and the CPU a commit summed over a
 	f.StringVar(&o.Slow.Site, "slow", "", "slow this `site`'s links as the measured time begins; its clients stay there")
 	f.DurationVar(&o.Slow.Delay, "slow-delay", 0, "by adding this to each direction")
 	f.Float64Var(&o.Slow.Mbit, "slow-mbit", 0, "by capping each direction at so many Mbit/s")
+	f.Float64Var(&o.Slow.Loss, "slow-loss", 0, "by losing this `percentage` of the packets, each way")
 	f.DurationVar(&o.Slow.For, "slow-for", 20*time.Second, "how long they stay slow")
 	f.StringVar(&o.During, "during", "", "measure for as long as this `chore` takes, and judge it: backup, which is then restored, or restarts of all nodes")
 	f.BoolVar(&o.Consoles, "consoles", false, "poll every node as an open console does")

@@ -17,6 +17,8 @@ type Delivery struct {
 	Lossy bool
 	// Narrow says that commits have lately had to be sent more slowly than they came.
 	Narrow bool
+	// Queue is how long they have been queueing on the way.
+	Queue time.Duration
 }
 
 // Carrier is how packets travel between sites.
@@ -38,6 +40,7 @@ func (d *Delivery) Fields(c *wire.Codec) {
 	wire.Int(c, &d.Packets)
 	wire.Int(c, &d.Lost)
 	wire.Int(c, &d.Rate)
+	wire.Int(c, &d.Queue)
 	wire.Flags(c, &d.Lossy, &d.Narrow)
 	wire.Int(c, &d.Carrier)
 	c.Require(d.Carrier <= Blocked)

@@ -83,6 +83,8 @@ type Link struct {
 	RTT time.Duration
 	// Delivery is about the other direction: what the node sends.
 	Delivery
+	// Detour says that it sends through a third site, since the link is Lossy.
+	Detour bool
 }
 
 // Link returns how the node hears another, if it does.
@@ -264,7 +266,7 @@ func (s *Status) Fields(c *wire.Codec) {
 // Fields implements wire.Value.
 func (l *Link) Fields(c *wire.Codec) {
 	wire.String(c, &l.Node)
-	wire.Bool(c, &l.Direct)
+	wire.Flags(c, &l.Direct, &l.Detour)
 	wire.Int(c, &l.RTT)
 	l.Delivery.Fields(c)
 }

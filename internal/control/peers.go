@@ -162,6 +162,10 @@ func (c *Control) links(now time.Duration) []cluster.Link {
 			if estimate, ok := p.clock.Estimate(now); ok {
 				p.rtt, link.RTT = estimate.RTT, estimate.RTT
 			}
+			if link.Lossy {
+				via, _ := c.relay(id, now)
+				link.Detour = via != ""
+			}
 			links = append(links, link)
 		}
 	}

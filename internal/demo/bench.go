@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/lab"
+	"tidewater/internal/lab/fault"
 	"tidewater/internal/workload"
 )
 
@@ -35,11 +36,14 @@ type SlowSite struct {
 	Site  string
 	Delay time.Duration
 	Mbit  float64
-	For   time.Duration
+	// Loss is a percentage.
+	Loss float64
+	For  time.Duration
 }
 
 func (s SlowSite) inflict(ctx context.Context, l *lab.Lab) error {
-	if err := errors.Join(l.Slow(s.Site, lab.Others, s.Delay), l.Cap(s.Site, lab.Others, s.Mbit)); err != nil {
+	lose := l.Disturb(s.Site, lab.Others, fault.Noise{Loss: s.Loss / 100})
+	if err := errors.Join(l.Slow(s.Site, lab.Others, s.Delay), l.Cap(s.Site, lab.Others, s.Mbit), lose); err != nil {
 		return err
 	}
 	select {
@@ -61,8 +65,8 @@ func Bench(ctx context.Context, o BenchOptions, out *os.File) error {
 		}
 	}
 	if o.Slow.Site != "" {
-		if !slices.Contains(lab.Sites[:], o.Slow.Site) || o.Slow.Delay <= 0 && o.Slow.Mbit <= 0 {
-			return fmt.Errorf("cannot slow %q; give one of %v, and a delay or a cap", o.Slow.Site, lab.Sites)
+		if !slices.Contains(lab.Sites[:], o.Slow.Site) || max(o.Slow.Delay.Seconds(), o.Slow.Mbit, o.Slow.Loss) <= 0 {
+			return fmt.Errorf("cannot slow %q; give one of %v, and a delay, a cap or a loss", o.Slow.Site, lab.Sites)
 		}
 		// Otherwise its clients would move, and the other sites' figures would include their waits.
 		o.Plan.Stay, o.Plan.Patience = true, 20*time.Second

@@ -11,6 +11,8 @@ import (
 
 	"tidewater/internal/cluster"
 	"tidewater/internal/status"
+	"tidewater/internal/transport"
+	"tidewater/internal/transport/datagram"
 )
 
 // waitBounds are the buckets of the exported histogram, in milliseconds. Each is the start of a slot.
@@ -39,6 +41,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	if p := c.current.Load(); p != nil {
 		s.process(p)
+		s.droppedDatagrams(p.mesh)
 		s.report(status.New(c.Cluster.Name, p.board.View.Load()))
 	}
 }
@@ -119,8 +122,25 @@ func (s scrape) report(r *status.Report) {
 		for i, end := range link.Sites {
 			if end == self.Site {
 				s.flag("link_up", "Whether the direct link from this node's site to another works.", link.State == "up", "to", string(link.Sites[1-i]))
+				s.direction(&link.Directions[i])
 			}
 		}
+	}
+}
+
+func (s scrape) direction(d *status.Direction) {
+	to := []string{"to", string(d.To)}
+	s.gauge("link_loss_ratio", "Share of the packets from this node's site to another that were lost, in the last seconds.", d.Loss/100, to...)
+	s.gauge("link_bytes_per_second", "What this node's site sends straight to another, parity and headers included.", float64(d.Rate), to...)
+	s.flag("link_direct", "Whether this node's site sends straight to another, and not through the third.", d.Route == "direct", to...)
+	s.flag("link_datagrams", "Whether datagrams get through from this node's site to another.", d.Carrier == status.Datagrams, to...)
+	s.flag("link_narrow", "Whether commits from this node's site to another have had to be slowed.", d.Narrow, to...)
+}
+
+func (s scrape) droppedDatagrams(mesh *transport.Mesh) {
+	desc := prometheus.NewDesc("tidewater_datagrams_dropped_total", "Datagrams that arrived and were ignored.", []string{"reason"}, nil)
+	for _, reason := range datagram.Drops {
+		s <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(mesh.Dropped(reason)), reason.String())
 	}
 }
 

@@ -7,7 +7,6 @@ package status
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -64,14 +63,6 @@ type Traffic struct {
 	Median      Millis `json:"wait_median_ms"`
 	P99         Millis `json:"wait_p99_ms"`
 	Connections int    `json:"connections"`
-}
-
-// Link is the way between two sites.
-type Link struct {
-	Sites [2]cluster.Site `json:"sites"`
-	// State is up, relayed by the third site, down, or unknown if neither end is within reach.
-	State string `json:"state"`
-	RTT   Millis `json:"rtt_ms"`
 }
 
 // Node is a member. If it is not Up, only its place in the epoch is known.
@@ -244,37 +235,6 @@ func roles(epoch *cluster.Epoch, id cluster.NodeID) []string {
 		roles = append(roles, "council")
 	}
 	return roles
-}
-
-// describeLink takes a link to be up if each end that is within reach hears the other directly.
-func describeLink(view *cluster.View, a, b cluster.Site) Link {
-	rtts := map[cluster.Site]time.Duration{}
-	for i := range view.Peers {
-		peer := &view.Peers[i]
-		other := map[cluster.Site]cluster.Site{a: b, b: a}[peer.Site]
-		if other == "" || !up(view, peer) || peer.Quiet {
-			continue
-		}
-		least := rtts[peer.Site]
-		for _, l := range peer.Status.Links {
-			if l.Direct && l.RTT != 0 && view.Epoch.SiteOf(l.Node) == other {
-				least = min(cmp.Or(least, l.RTT), l.RTT)
-			}
-		}
-		rtts[peer.Site] = least
-	}
-	link := Link{Sites: [2]cluster.Site{a, b}}
-	switch ends := slices.Collect(maps.Values(rtts)); {
-	case len(ends) == 0:
-		link.State = "unknown"
-	case slices.Min(ends) != 0:
-		link.State, link.RTT = "up", millis(slices.Min(ends))
-	case len(ends) == 2:
-		link.State = "relayed"
-	default:
-		link.State = "down"
-	}
-	return link
 }
 
 func (r *Report) describeSite(view *cluster.View, name cluster.Site) Site {

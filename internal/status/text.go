@@ -45,6 +45,17 @@ func (r *Report) String() string {
 		fmt.Fprintf(w, "%s\t%d of %d\t%d\t%s\t%s\t%s\n", s.Name, s.NodesUp, s.Nodes, s.Commits, known(s.Floor), known(s.Median), known(s.P99))
 	}
 
+	fmt.Fprintln(w, "\nLINK\tROUND TRIP\tLOSS\tRATE\tROUTE\tCARRIER")
+	for _, link := range r.Links {
+		for _, d := range link.Directions {
+			rate := fmt.Sprintf("%.1f Mbit/s", float64(d.Rate)*8/1e6)
+			if d.Narrow {
+				rate += ", full"
+			}
+			fmt.Fprintf(w, "%s to %s\t%s\t%.2f%%\t%s\t%s\t%s\n", d.From, d.To, known(link.RTT), d.Loss, rate, cmp.Or(d.Route, "-"), d.Carrier)
+		}
+	}
+
 	fmt.Fprintln(w, "\nUTC\tRECENT EVENTS")
 	for _, event := range r.Events[max(len(r.Events)-shownEvents, 0):] {
 		fmt.Fprintf(w, "%s\t%s\n", event.Time.UTC().Format(time.DateTime), event.Text)

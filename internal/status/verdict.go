@@ -125,9 +125,7 @@ func (r *Report) problems() []string {
 		}
 	}
 	for _, link := range r.Links {
-		if link.State == "relayed" {
-			add("The link between %s and %s is down, and the third site relays.", link.Sites[0], link.Sites[1])
-		}
+		problems = append(problems, link.problems()...)
 	}
 	for _, n := range r.Nodes {
 		switch {

@@ -38,12 +38,13 @@ func (t tally) exceeds(share float64) bool {
 type sample struct {
 	carrier cluster.Carrier
 	narrow  bool
+	queue   time.Duration
 	// datagrams has the bytes of both carriers.
 	datagrams, connection tally
 }
 
 func (s *sample) add(t sample) {
-	s.carrier, s.narrow = max(s.carrier, t.carrier), s.narrow || t.narrow
+	s.carrier, s.narrow, s.queue = max(s.carrier, t.carrier), s.narrow || t.narrow, max(s.queue, t.queue)
 	s.datagrams.add(t.datagrams)
 	s.connection.add(t.connection)
 }
@@ -72,7 +73,7 @@ func (m *meter) note(s sample) cluster.Delivery {
 	}
 	return cluster.Delivery{
 		Carrier: s.carrier, Packets: all.packets, Lost: min(all.lost, all.packets), Rate: m.sum(0, samplesPerSecond).bytes,
-		Lossy: m.lossy, Narrow: s.narrow,
+		Lossy: m.lossy, Narrow: s.narrow, Queue: s.queue,
 	}
 }
 
@@ -100,11 +101,13 @@ func (m *Mesh) measure() {
 	}
 }
 
+// sampleLinks returns what has been sent to each peer at another site, and tells their streams which must give way.
 func (m *Mesh) sampleLinks() map[cluster.NodeID]*sample {
 	m.mu.RLock()
 	links := slices.Collect(maps.Values(m.links))
 	m.mu.RUnlock()
-	samples := map[cluster.NodeID]*sample{}
+	view := m.opts.Board.View.Load()
+	samples, crowded := map[cluster.NodeID]*sample{}, crowdedLinks(view)
 	for _, l := range links {
 		far := l.far.Load()
 		if far == nil {
@@ -113,8 +116,11 @@ func (m *Mesh) sampleLinks() map[cluster.NodeID]*sample {
 		if samples[l.peer] == nil {
 			samples[l.peer] = new(sample)
 		}
-		s := far.sample()
-		s.narrow = s.narrow && l.class == Normal
+		s, waits := far.sample(), canWait(view, l.peer, l.class)
+		far.GiveWay(waits && slices.Contains(crowded, view.Epoch.SiteOf(l.peer)))
+		if waits || l.class != Normal {
+			s.narrow, s.queue = false, 0 // They are about commits.
+		}
 		samples[l.peer].add(s)
 	}
 	return samples

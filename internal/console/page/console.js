@@ -2,6 +2,7 @@
 
 const pollEvery = 1000;
 const leastSpan = 30_000; // of a chart, in milliseconds
+const badLoss = 2; // percent
 
 const tones = {
   healthy: "good", degraded: "warn", unavailable: "bad",
@@ -72,6 +73,17 @@ function drawMap(report) {
       svg("text", { class: "note", x, y: y + 31 }, note));
   });
   fill("map", links, sites);
+}
+
+function drawLinks(report) {
+  const cell = (kind, bad, text) => html("td", { class: bad ? `${kind} warn toned` : kind }, text);
+  fill("links", report.links.flatMap((link) => link.directions).map((d) =>
+    html("tr", {},
+      html("td", {}, `${d.from} → ${d.to}`),
+      cell("number", d.loss_percent > badLoss, `${d.loss_percent.toFixed(2)}%`),
+      cell("number", d.narrow, `${d.narrow ? "full at " : ""}${(d.bytes_per_second / 125_000).toFixed(1)}`),
+      cell("", d.route !== "direct", d.route || "none"),
+      cell("", d.carrier !== "datagrams", d.carrier))));
 }
 
 // chart draws lines of [time, value] points, with a gap where a value is missing.
@@ -178,7 +190,7 @@ async function poll() {
   try {
     const [report, samples] = await Promise.all([get("status"), get("traffic")]);
     last = { report, at: Date.now() };
-    for (const draw of [drawVerdict, drawMap, drawTraffic, drawNodes, drawHotKeys, drawEvents]) draw(report, samples);
+    for (const draw of [drawVerdict, drawMap, drawLinks, drawTraffic, drawNodes, drawHotKeys, drawEvents]) draw(report, samples);
     silence.hidden = true;
   } catch (error) {
     const others = last?.report.nodes.filter((node) => node.name !== last.report.node) ?? [];

@@ -43,6 +43,8 @@ const (
 	leastGrowth = 1.0 / 32
 	// narrowFor is how long a link is taken to be narrow after the last cut.
 	narrowFor = 5 * time.Second
+	// A round trip that has not been matched for baseMemory, or at most twice that, is of another path.
+	baseMemory = 10 * time.Second
 	// lossMemory is the time in which a loss fades from the estimate.
 	lossMemory = 3 * time.Second
 )
@@ -75,9 +77,13 @@ type controller struct {
 	Policy
 	rate, growth float64
 
-	// baseRTT is the round trip without a queue. usual has the fading counts of the losses that are not our doing.
-	baseRTT time.Duration
-	usual   round
+	// crowded says that other streams, which cannot wait, are queueing.
+	crowded bool
+
+	// baseRTT is the round trip without a queue. At renewAt it becomes nextBase, the least since the last time.
+	baseRTT, nextBase, renewAt time.Duration
+	// usual has the fading counts of the losses that are not our doing.
+	usual round
 
 	// The round under way is of what was sent from began on. first is its first acknowledgement.
 	began    time.Duration
@@ -88,15 +94,17 @@ type controller struct {
 	// bad counts the bad rounds in a row, of which the last was previous. The last inVain cuts have not helped.
 	bad, inVain int
 	previous    round
-	// queueing says that the last round met a queue.
-	queueing bool
+	// queue is how long the packets of the last round queued.
+	queue time.Duration
 	// before is the rate from before those rounds, and narrowUntil is 0 if it has not been cut lately.
 	before      float64
 	narrowUntil time.Duration
+	// gaveWay says that the last cut was for the sake of other streams.
+	gaveWay bool
 }
 
 func newController(policy Policy) controller {
-	return controller{Policy: policy, rate: policy.opening, growth: policy.maxGrowth, baseRTT: never}
+	return controller{Policy: policy, rate: policy.opening, growth: policy.maxGrowth, baseRTT: never, nextBase: never}
 }
 
 // loss returns the share of datagrams that parity should allow for. Losses from a full queue are not in it,
@@ -106,7 +114,10 @@ func (c *controller) loss() float64 {
 }
 
 func (c *controller) observe(p progress, now time.Duration) {
-	c.baseRTT = min(c.baseRTT, p.rtt)
+	c.baseRTT, c.nextBase = min(c.baseRTT, p.rtt), min(c.nextBase, p.rtt)
+	if now >= c.renewAt {
+		c.baseRTT, c.nextBase, c.renewAt = c.nextBase, never, now+baseMemory
+	}
 	if p.sent < c.began {
 		return
 	}
@@ -122,9 +133,12 @@ func (c *controller) observe(p progress, now time.Duration) {
 		rtt: c.leastRTT, delivered: float64(p.bytes-c.first.bytes) / arriving.Seconds(),
 		datagrams: float64(p.datagrams - c.first.datagrams), lost: float64(p.lost - c.first.lost),
 	}
-	if c.queueing = c.queued(r); c.queueing || c.overflowed(r) {
+	switch c.queue = max(r.rtt-c.baseRTT, 0); {
+	case c.crowded:
+		c.cut(r, now)
+	case c.queued(r) || c.overflowed(r):
 		c.slowDown(r, now)
-	} else {
+	default:
 		c.speedUp(r, now)
 	}
 	c.began, c.acks = now, 0
@@ -146,8 +160,11 @@ func (c *controller) speedUp(r round, now time.Duration) {
 		c.rate, c.narrowUntil = max(c.rate, c.opening), 0
 	}
 	// A rate that is not used says nothing about the link, so it stays near to what is.
-	c.rate = min(c.rate*(1+c.growth), max(c.opening, r.delivered*(1+2*c.maxGrowth)))
-	c.growth = min(2*c.growth, c.maxGrowth)
+	c.rate = min(c.rate+max(c.rate*c.growth, leastRate), max(c.opening, r.delivered*(1+2*c.maxGrowth)))
+	// Each time that a stream overshoots, commits wait. So one that can wait itself creeps up on the limit.
+	if !c.gaveWay || c.narrowUntil == 0 {
+		c.growth = min(2*c.growth, c.maxGrowth)
+	}
 }
 
 func (c *controller) slowDown(r round, now time.Duration) {
@@ -162,17 +179,25 @@ func (c *controller) slowDown(r round, now time.Duration) {
 	}
 	c.previous = r
 	if c.inVain <= c.futile {
-		c.rate, c.growth = max(backOff*min(c.rate, r.delivered), leastRate), leastGrowth
-		c.narrowUntil = now + narrowFor
+		c.cut(r, now)
 		return
 	}
 	if c.queued(r) {
-		c.baseRTT = r.rtt
+		c.baseRTT, c.nextBase = r.rtt, r.rtt
 	}
 	if c.overflowed(r) {
 		c.usual = r
 	}
 	c.rate, c.growth, c.bad, c.inVain, c.narrowUntil = c.before, c.maxGrowth, 0, 0, 0
+}
+
+func (c *controller) cut(r round, now time.Duration) {
+	rate := backOff * min(c.rate, r.delivered)
+	if c.gaveWay = c.yields || c.crowded; c.gaveWay {
+		// Such a stream sends in fits, and is slow to recover. One quiet round must not stop it.
+		rate = max(rate, c.rate/2)
+	}
+	c.rate, c.growth, c.narrowUntil = max(rate, leastRate), leastGrowth, now+narrowFor
 }
 
 // helped reports whether a bad round was clearly less bad than the one before.

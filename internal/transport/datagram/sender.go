@@ -217,7 +217,7 @@ func (s *sender) sendSegment(seq uint64, seg *segment, now time.Duration) {
 func (s *sender) endGroup(now time.Duration) {
 	shape := shapeFor(len(s.group), s.control.loss())
 	// On a link that is full, parity would only push out data.
-	if !s.control.queueing {
+	if s.control.queue <= s.control.maxQueue {
 		for i, shard := range s.encoder.encode(shape, s.group) {
 			s.send(true, packet{kind: parityPacket, sent: now, seq: s.next - uint64(shape.data), shape: shape, index: i, body: shard})
 		}

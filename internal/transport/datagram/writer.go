@@ -138,6 +138,8 @@ type Totals struct {
 	Carrier cluster.Carrier
 	// Narrow says that the rate has lately been cut.
 	Narrow bool
+	// Queue is how long its packets have lately queued on the way, or 0 if it has sent too few to tell.
+	Queue time.Duration
 	// Of so many Datagrams, Lost did not arrive. Bytes are those of both carriers.
 	Datagrams, Lost, Bytes int
 }
@@ -146,8 +148,19 @@ type Totals struct {
 func (w *Writer) Totals() Totals {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	s := w.sender
-	return Totals{s.route.settled(), clock() < s.control.narrowUntil, s.progress.datagrams, s.progress.lost, s.bytes}
+	s, now := w.sender, clock()
+	t := Totals{Carrier: s.route.settled(), Narrow: now < s.control.narrowUntil, Datagrams: s.progress.datagrams, Lost: s.progress.lost, Bytes: s.bytes}
+	if now < s.control.began+time.Second {
+		t.Queue = s.control.queue
+	}
+	return t
+}
+
+// GiveWay has the stream slow down, round after round, until it is called with false.
+func (w *Writer) GiveWay(crowded bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sender.control.crowded = crowded
 }
 
 func (w *Writer) receiveDatagram(datagram []byte, _ time.Duration) Drop {

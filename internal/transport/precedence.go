@@ -1,0 +1,44 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/cluster"
+)
+
+// A stream that can wait slows down when its own packets queue. But a router that shares a link fairly among
+// machines gives each a queue of its own, and a copy would then take half while commits wait. So nodes also tell
+// their site how long their commits queue, and above crowdedAt all that can wait gives way.
+const crowdedAt = 15 * time.Millisecond
+
+// canWait reports whether no commit depends on what is sent to a peer in that class. A node that is
+// catching up can wait too, while its site has a voter that is not.
+func canWait(view *cluster.View, peer cluster.NodeID, class Class) bool {
+	if class != Normal {
+		return class == Bulk
+	}
+	to := view.Peer(peer)
+	if to.Status.Ready || len(view.Epoch.Logs) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(view.Epoch.Logs[0].Voters, func(voter cluster.Process) bool {
+		other := view.Peer(voter.Node)
+		return other.Site == to.Site && other.Alive && other.Status.Ready
+	})
+}
+
+// crowdedLinks returns the sites to which this site's commits are queueing.
+func crowdedLinks(view *cluster.View) (sites []cluster.Site) {
+	for _, peer := range view.Peers {
+		if peer.Site != view.Self().Site || !peer.Alive {
+			continue
+		}
+		for _, link := range peer.Status.Links {
+			if link.Queue > crowdedAt {
+				sites = append(sites, view.Epoch.SiteOf(link.Node))
+			}
+		}
+	}
+	return sites
+}
