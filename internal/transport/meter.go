@@ -37,14 +37,16 @@ func (t tally) exceeds(share float64) bool {
 // sample is what has been sent to a peer in a short time.
 type sample struct {
 	carrier cluster.Carrier
-	narrow  bool
-	queue   time.Duration
+	// connecting says that one of the streams has yet to be heard.
+	connecting, narrow bool
+	queue              time.Duration
 	// datagrams has the bytes of both carriers.
 	datagrams, connection tally
 }
 
 func (s *sample) add(t sample) {
 	s.carrier, s.narrow, s.queue = max(s.carrier, t.carrier), s.narrow || t.narrow, max(s.queue, t.queue)
+	s.connecting = s.connecting || t.connecting
 	s.datagrams.add(t.datagrams)
 	s.connection.add(t.connection)
 }
@@ -67,7 +69,7 @@ func (m *meter) note(s sample) cluster.Delivery {
 	all := m.sum(0, samplesKept)
 	if m.sum(0, spell).exceeds(tolerance) && m.sum(spell, 2*spell).exceeds(tolerance) {
 		m.lossy = true
-	} else if float64(all.lost) < tolerance*3/4*float64(all.packets) {
+	} else if float64(all.lost) < tolerance*3/4*float64(all.packets) && !s.connecting {
 		// Every change of route reorders messages, so the way back is taken only when it is clearly good.
 		m.lossy = false
 	}

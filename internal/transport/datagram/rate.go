@@ -11,8 +11,10 @@ type Policy struct {
 	yields bool
 	// opening is the rate, in bytes a second, on a link that is not known to be narrow.
 	opening float64
-	// maxGrowth is the most by which the rate rises in a round, as a share.
-	maxGrowth float64
+	// maxGrowth is the most by which the rate rises in a round, as a share. For narrowFor after a cut, the
+	// link is taken to be narrow, and the most is narrowGrowth.
+	maxGrowth, narrowGrowth float64
+	narrowFor               time.Duration
 	// A round is bad if its packets all queued for longer than maxQueue, or if maxLoss more of them were
 	// lost than is usual. So of two streams on one link, that with the lower limits gives way.
 	maxQueue time.Duration
@@ -26,23 +28,29 @@ type Policy struct {
 
 var (
 	// Prompt is for commits. It opens wide, since a fail-over moves a site's whole load to a stream that was idle.
-	Prompt = Policy{opening: 16 << 20, maxGrowth: 1, maxQueue: 75 * time.Millisecond, maxLoss: 0.05, ignored: 1, futile: 3, silence: 500 * time.Millisecond}
+	Prompt = Policy{
+		opening: 16 << 20, maxGrowth: 1, narrowGrowth: 1.0 / 8, narrowFor: 5 * time.Second,
+		maxQueue: 75 * time.Millisecond, maxLoss: 0.05, ignored: 1, futile: 3, silence: 500 * time.Millisecond,
+	}
 	// Vital is for pings. If datagrams stop, it turns to the connection before its node is given up for dead.
-	Vital = Policy{opening: 16 << 20, maxGrowth: 1, maxQueue: 75 * time.Millisecond, maxLoss: 0.05, ignored: 1, futile: 3, silence: 60 * time.Millisecond}
-	// Yielding is for copies, and takes what the others leave.
-	Yielding = Policy{yields: true, opening: 1 << 20, maxGrowth: 0.5, maxQueue: 10 * time.Millisecond, maxLoss: 0.02, futile: 12, silence: 500 * time.Millisecond}
+	Vital = func(p Policy) Policy { p.silence = 60 * time.Millisecond; return p }(Prompt)
+	// Yielding is for copies, and takes what the others leave. Whenever it overshoots, commits wait, so it creeps.
+	Yielding = Policy{
+		yields: true, opening: 1 << 20, maxGrowth: 0.25, narrowGrowth: 1.0 / 16, narrowFor: 20 * time.Second,
+		maxQueue: 10 * time.Millisecond, maxLoss: 0.02, futile: 8, silence: 500 * time.Millisecond,
+	}
 )
 
 const (
 	leastRate = 16 << 10
 	// A round is what was sent in roundLength, once leastAcks have told of it. Fewer could all be of one stall.
 	roundLength, leastAcks = 60 * time.Millisecond, 3
+	// If it meets loss on a narrow link, it goes on until it has enough datagrams to judge loss by, or for longestRound.
+	leastDatagrams, longestRound = 40, 300 * time.Millisecond
 	// backOff is the share of what was delivered that is sent after a bad round, so that the queue drains.
 	backOff = 0.8
 	// The rate then rises by leastGrowth, and by twice as much with each good round.
 	leastGrowth = 1.0 / 32
-	// narrowFor is how long a link is taken to be narrow after the last cut.
-	narrowFor = 5 * time.Second
 	// A round trip that has not been matched for baseMemory, or at most twice that, is of another path.
 	baseMemory = 10 * time.Second
 	// lossMemory is the time in which a loss fades from the estimate.
@@ -75,7 +83,7 @@ func (r *round) loss() float64 { return r.lost / max(r.datagrams, 1) }
 // help, it takes what it sees as the link's nature, and goes back to its rate.
 type controller struct {
 	Policy
-	rate, growth float64
+	pace
 
 	// crowded says that other streams, which cannot wait, are queueing.
 	crowded bool
@@ -96,15 +104,19 @@ type controller struct {
 	previous    round
 	// queue is how long the packets of the last round queued.
 	queue time.Duration
-	// before is the rate from before those rounds, and narrowUntil is 0 if it has not been cut lately.
-	before      float64
+	// before is the pace from before those rounds.
+	before pace
+}
+
+// pace is how fast a stream sends, and how it will speed up.
+type pace struct {
+	rate, growth float64
+	// narrowUntil is narrowFor after the last cut.
 	narrowUntil time.Duration
-	// gaveWay says that the last cut was for the sake of other streams.
-	gaveWay bool
 }
 
 func newController(policy Policy) controller {
-	return controller{Policy: policy, rate: policy.opening, growth: policy.maxGrowth, baseRTT: never, nextBase: never}
+	return controller{Policy: policy, pace: pace{rate: policy.opening, growth: policy.maxGrowth}, baseRTT: never, nextBase: never}
 }
 
 // loss returns the share of datagrams that parity should allow for. Losses from a full queue are not in it,
@@ -115,23 +127,13 @@ func (c *controller) loss() float64 {
 
 func (c *controller) observe(p progress, now time.Duration) {
 	c.baseRTT, c.nextBase = min(c.baseRTT, p.rtt), min(c.nextBase, p.rtt)
-	if now >= c.renewAt {
+	// On a narrow link the queue may never be empty, and would become part of the base.
+	if now >= c.renewAt && !c.narrow(now) {
 		c.baseRTT, c.nextBase, c.renewAt = c.nextBase, never, now+baseMemory
 	}
-	if p.sent < c.began {
+	r, complete := c.extendRound(p, now)
+	if !complete {
 		return
-	}
-	if c.acks++; c.acks == 1 {
-		c.first, c.leastRTT = p, p.rtt
-	}
-	c.leastRTT = min(c.leastRTT, p.rtt)
-	if c.acks < leastAcks || p.sent < c.first.sent+roundLength {
-		return
-	}
-	arriving := max(p.sent+p.rtt-c.first.sent-c.first.rtt, roundLength/2)
-	r := round{
-		rtt: c.leastRTT, delivered: float64(p.bytes-c.first.bytes) / arriving.Seconds(),
-		datagrams: float64(p.datagrams - c.first.datagrams), lost: float64(p.lost - c.first.lost),
 	}
 	switch c.queue = max(r.rtt-c.baseRTT, 0); {
 	case c.crowded:
@@ -144,66 +146,101 @@ func (c *controller) observe(p progress, now time.Duration) {
 	c.began, c.acks = now, 0
 }
 
-func (c *controller) queued(r round) bool { return r.rtt > c.baseRTT+c.maxQueue }
+func (c *controller) extendRound(p progress, now time.Duration) (r round, complete bool) {
+	if p.sent < c.began {
+		return r, false
+	}
+	if c.acks++; c.acks == 1 {
+		c.first, c.leastRTT = p, p.rtt
+	}
+	c.leastRTT = min(c.leastRTT, p.rtt)
+	sending, arriving := p.sent-c.first.sent, max(p.sent+p.rtt-c.first.sent-c.first.rtt, roundLength/2)
+	r = round{
+		rtt: c.leastRTT, delivered: float64(p.bytes-c.first.bytes) / arriving.Seconds(),
+		datagrams: float64(p.datagrams - c.first.datagrams), lost: float64(p.lost - c.first.lost),
+	}
+	switch {
+	case c.acks < leastAcks || sending < roundLength:
+		return r, false
+	case r.lost > 0 && c.narrow(now) && !c.queued(r):
+		return r, r.datagrams >= leastDatagrams || sending >= longestRound
+	}
+	return r, true
+}
 
-// overflowed reports whether more was lost than chance explains.
+func (c *controller) narrow(now time.Duration) bool { return now < c.narrowUntil }
+func (c *controller) queued(r round) bool           { return r.rtt > c.baseRTT+c.maxQueue }
+
+// overflowed reports whether more was lost than is usual. To begin a series of cuts, it must be more than chance
+// explains. But one lucky round must not end the series.
 func (c *controller) overflowed(r round) bool {
 	expected := (c.usual.loss() + c.maxLoss) * r.datagrams
+	if c.bad > c.ignored {
+		return r.lost > expected
+	}
 	return r.lost > expected+2*math.Sqrt(expected)+1
 }
 
 func (c *controller) speedUp(r round, now time.Duration) {
-	fade := math.Exp(-(now - c.began).Seconds() / lossMemory.Seconds())
-	c.usual.datagrams, c.usual.lost = c.usual.datagrams*fade+r.datagrams, c.usual.lost*fade+r.lost
 	c.bad, c.inVain = 0, 0
-	if now > c.narrowUntil {
-		c.rate, c.narrowUntil = max(c.rate, c.opening), 0
+	c.learnLoss(r, now)
+	limit := c.narrowGrowth
+	if !c.narrow(now) {
+		c.rate, limit = max(c.rate, c.opening), c.maxGrowth
+	} else if c.queue > c.maxQueue/2 {
+		return // The link is full already.
 	}
 	// A rate that is not used says nothing about the link, so it stays near to what is.
-	c.rate = min(c.rate+max(c.rate*c.growth, leastRate), max(c.opening, r.delivered*(1+2*c.maxGrowth)))
-	// Each time that a stream overshoots, commits wait. So one that can wait itself creeps up on the limit.
-	if !c.gaveWay || c.narrowUntil == 0 {
-		c.growth = min(2*c.growth, c.maxGrowth)
+	c.rate = min(c.rate+max(c.rate*c.growth, leastRate/2), max(c.opening, r.delivered*(1+3*c.maxGrowth)))
+	c.growth = min(2*c.growth, limit)
+}
+
+func (c *controller) learnLoss(r round, now time.Duration) {
+	if c.narrow(now) && r.delivered > c.rate/2 {
+		// More loss than usual may be our own doing, and must not become usual bit by bit.
+		r.lost = min(r.lost, c.usual.loss()*r.datagrams)
 	}
+	fade := math.Exp(-(now - c.began).Seconds() / lossMemory.Seconds())
+	c.usual.datagrams, c.usual.lost = c.usual.datagrams*fade+r.datagrams, c.usual.lost*fade+r.lost
 }
 
 func (c *controller) slowDown(r round, now time.Duration) {
 	if c.bad++; c.bad == 1 {
-		c.before, c.previous = c.rate, r
+		c.before, c.previous = c.pace, r
 	}
-	if c.bad <= c.ignored && c.narrowUntil == 0 {
+	if c.bad <= c.ignored && !c.narrow(now) && c.queue < 4*c.maxQueue {
 		return
 	}
-	if c.inVain++; c.helped(r) {
+	if c.inVain++; !c.unmoved(r) {
 		c.inVain = 0
 	}
-	c.previous = r
-	if c.inVain <= c.futile {
+	if c.previous = r; c.inVain <= c.futile {
 		c.cut(r, now)
 		return
 	}
 	if c.queued(r) {
-		c.baseRTT, c.nextBase = r.rtt, r.rtt
-	}
-	if c.overflowed(r) {
+		c.baseRTT, c.nextBase, c.queue = r.rtt, r.rtt, 0
+	} else {
 		c.usual = r
 	}
-	c.rate, c.growth, c.bad, c.inVain, c.narrowUntil = c.before, c.maxGrowth, 0, 0, 0
+	c.pace, c.bad, c.inVain = c.before, 0, 0
+}
+
+// unmoved reports whether a bad round was just like the one before. A queue grows or drains, and if it stays
+// full it overflows too. A path that is longer, or noisier, is the same at any rate.
+func (c *controller) unmoved(r round) bool {
+	if c.queued(r) {
+		return (r.rtt-c.previous.rtt).Abs() < roundLength/10 && !c.overflowed(r)
+	}
+	return r.loss() > c.previous.loss()/4
 }
 
 func (c *controller) cut(r round, now time.Duration) {
-	rate := backOff * min(c.rate, r.delivered)
-	if c.gaveWay = c.yields || c.crowded; c.gaveWay {
+	// A long queue is drained within about a second.
+	rate := min(c.rate, r.delivered) * min(backOff, max(1-c.queue.Seconds(), 0.25))
+	if c.yields || c.crowded {
 		// Such a stream sends in fits, and is slow to recover. One quiet round must not stop it.
 		rate = max(rate, c.rate/2)
 	}
-	c.rate, c.growth, c.narrowUntil = max(rate, leastRate), leastGrowth, now+narrowFor
-}
-
-// helped reports whether a bad round was clearly less bad than the one before.
-func (c *controller) helped(r round) bool {
-	if c.queued(r) {
-		return r.rtt < c.previous.rtt-roundLength/10
-	}
-	return r.loss() < c.previous.loss()/2
+	c.rate, c.growth, c.narrowUntil = max(rate, leastRate), leastGrowth, now+c.narrowFor
 }

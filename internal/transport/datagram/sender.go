@@ -15,8 +15,6 @@ const (
 	// A segment is lost once one that was sent lateAfter later has arrived. That leaves time for its parity, and
 	// for reordering.
 	lateAfter = 30 * time.Millisecond
-	// A segment that is lost so often, while other datagrams arrive, is probably too large.
-	maxTries = 6
 	// maxBurst fits the smallest buffer that Linux gives a socket.
 	maxBurst = 128 << 10
 )
@@ -44,7 +42,6 @@ type segment struct {
 	state segmentState
 	// secured says that it has gone on the connection, which will deliver it or break.
 	secured bool
-	tries   int
 	sent    time.Duration
 }
 
@@ -71,9 +68,10 @@ type sender struct {
 	allowance float64
 	allowed   time.Duration
 
-	// rtt rises at once and falls slowly. awaited is since when an acknowledgement has been outstanding.
-	rtt, awaited time.Duration
-	progress     progress
+	// rtt rises at once and falls slowly. awaited is since when the stream has been waiting to get on, and padded
+	// is when the last large probe to arrive was sent.
+	rtt, awaited, padded time.Duration
+	progress             progress
 	// Of the numbered datagrams that the receiver knows of, at most lost have been missing at once.
 	numbered, lost int
 	// bytes counts what has been sent by either carrier.
@@ -204,13 +202,13 @@ func (s *sender) resend(now time.Duration) {
 	seg := &s.segments[seq-s.base]
 	s.sendSegment(seq, seg, now)
 	// The stream is waiting for this one, and it has no parity. But a narrow link has no room for copies.
-	if s.byDatagram() && !s.control.yields && s.control.narrowUntil == 0 {
+	if s.byDatagram() && !s.control.yields && !s.control.narrow(now) {
 		s.send(true, packet{kind: seg.kind, sent: now, seq: seq, body: seg.data})
 	}
 }
 
 func (s *sender) sendSegment(seq uint64, seg *segment, now time.Duration) {
-	seg.state, seg.sent, seg.tries, seg.secured = flying, now, seg.tries+1, seg.secured || !s.byDatagram()
+	seg.state, seg.sent, seg.secured = flying, now, seg.secured || !s.byDatagram()
 	s.send(s.byDatagram(), packet{kind: seg.kind, sent: now, seq: seq, body: seg.data})
 }
 
@@ -231,10 +229,11 @@ var padding [maxSegment + 8]byte
 
 func (s *sender) probe(now time.Duration) {
 	s.route.probed(now)
-	if !s.byDatagram() {
-		s.send(true, packet{kind: probePacket, sent: now, body: padding[:]})
-	}
+	s.send(true, packet{kind: probePacket, sent: now, body: padding[:]})
 	s.send(true, packet{kind: probePacket, sent: now})
+	if !s.byDatagram() && !s.out.connectionFull() {
+		s.send(false, packet{kind: probePacket, sent: now})
+	}
 }
 
 func (s *sender) send(asDatagram bool, p packet) {
@@ -258,9 +257,9 @@ func (s *sender) fallBack(now time.Duration) {
 		switch seg := &s.segments[i]; {
 		case seg.state == arrived:
 		case seg.secured:
-			seg.state, seg.tries = flying, 0
+			seg.state = flying
 		default:
-			seg.state, seg.tries, s.again = missing, 0, append(s.again, s.base+i)
+			seg.state, s.again = missing, append(s.again, s.base+i)
 		}
 	}
 }
@@ -276,9 +275,11 @@ func (s *sender) acknowledge(a *ack, asDatagram bool, now time.Duration) (ok boo
 	} else {
 		s.route.answered(now)
 	}
-	if asDatagram && s.byDatagram() {
+	// Acknowledgements alone do not show that datagrams work, since it may be that only small ones pass.
+	if s.byDatagram() && (a.next > s.base || a.padded > s.padded) {
 		s.await(now)
 	}
+	s.padded = max(s.padded, a.padded)
 	s.forget(max(a.next, s.base))
 	if a.echo < s.progress.sent {
 		return true // It was overtaken.
@@ -287,7 +288,7 @@ func (s *sender) acknowledge(a *ack, asDatagram bool, now time.Duration) (ok boo
 	s.rtt = max(rtt, s.rtt-(s.rtt-rtt)/8)
 	s.progress.sent, s.progress.rtt, s.progress.bytes = a.echo, rtt, a.bytes
 	s.control.observe(s.progress, now)
-	s.findLosses(a, now)
+	s.findLosses(a)
 	return true
 }
 
@@ -310,19 +311,14 @@ func (s *sender) forget(seq uint64) {
 }
 
 // findLosses goes only by what has arrived, and never by a timer. So a link that has become slow gets no second copies.
-func (s *sender) findLosses(a *ack, now time.Duration) {
+func (s *sender) findLosses(a *ack) {
 	for seq := s.base; seq < min(s.next, a.next+maxReported); seq++ {
 		seg := &s.segments[seq-s.base]
 		if a.has(int(seq - a.next)) {
 			seg.state = arrived
 		}
-		if seg.state != flying || seg.sent+lateAfter >= a.echo || !s.byDatagram() {
-			continue
+		if seg.state == flying && seg.sent+lateAfter < a.echo && s.byDatagram() {
+			seg.state, s.again = missing, append(s.again, seq)
 		}
-		if seg.tries >= maxTries {
-			s.fallBack(now)
-			return
-		}
-		seg.state, s.again = missing, append(s.again, seq)
 	}
 }

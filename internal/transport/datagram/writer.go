@@ -138,6 +138,8 @@ type Totals struct {
 	Carrier cluster.Carrier
 	// Narrow says that the rate has lately been cut.
 	Narrow bool
+	// Answered says that the other end has been heard.
+	Answered bool
 	// Queue is how long its packets have lately queued on the way, or 0 if it has sent too few to tell.
 	Queue time.Duration
 	// Of so many Datagrams, Lost did not arrive. Bytes are those of both carriers.
@@ -149,7 +151,8 @@ func (w *Writer) Totals() Totals {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s, now := w.sender, clock()
-	t := Totals{Carrier: s.route.settled(), Narrow: now < s.control.narrowUntil, Datagrams: s.progress.datagrams, Lost: s.progress.lost, Bytes: s.bytes}
+	t := Totals{Carrier: s.route.settled(), Narrow: s.control.narrow(now), Datagrams: s.progress.datagrams, Lost: s.progress.lost, Bytes: s.bytes}
+	t.Answered = s.progress.sent != 0 && !w.closed
 	if now < s.control.began+time.Second {
 		t.Queue = s.control.queue
 	}

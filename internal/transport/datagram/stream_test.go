@@ -1,0 +1,128 @@
+package datagram
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater/internal/cluster"
+)
+
+// A commit log at 50,000 commits a second is an entry of logEntry bytes every logEvery.
+const (
+	logEntry, logEvery = 11_000, 4 * ms
+	logRate            = logEntry * float64(time.Second/logEvery)
+)
+
+func TestParityHidesLoss(t *testing.T) {
+	for _, c := range []struct{ loss, overhead float64 }{{0, 0.15}, {0.001, 0.22}, {0.01, 0.35}, {0.2, 1.7}} {
+		t.Run(fmt.Sprint(c.loss), func(t *testing.T) {
+			w := newWorld(t)
+			w.loss = c.loss
+			log, acks := w.add(Prompt, logEntry, logEvery), w.add(Prompt, 40, logEvery)
+			w.run(3 * time.Second)
+			bytes, written := log.sender.bytes, log.written
+			w.run(20 * time.Second)
+			atMost(t, "the log's p99", log.late(0.99), 10*ms)
+			atMost(t, "the small messages' p99", acks.late(0.99), 10*ms)
+			atMost(t, "overhead", float64(log.sender.bytes-bytes)/float64(log.written-written)-1, c.overhead)
+		})
+	}
+}
+
+// The world checks every byte. This makes sure that they all come, whatever the link does meanwhile.
+func TestStreamIsWholeOnAnyLink(t *testing.T) {
+	w := newWorld(t)
+	flows := []*simFlow{w.add(Prompt, 3000, 5*ms), w.add(Vital, 300, 100*ms), w.add(Yielding, 20_000, 50*ms)}
+	pick := func(choices ...float64) float64 { return choices[w.random.IntN(len(choices))] }
+	for range 150 {
+		w.loss, w.reorder, w.duplicate = pick(0, 0.01, 0.3, 0.7, 1), pick(0, 0.5), pick(0, 0.5)
+		w.delay, w.largest = time.Duration(pick(0, 35, 75, 600))*ms, int(pick(maxDatagram, maxDatagram, 600))
+		w.rate, w.buffer = pick(0, 0, 300e3), time.Duration(pick(5, 200))*ms
+		w.run(time.Duration(pick(50, 500, 2000)) * ms)
+	}
+	w.loss, w.rate, w.delay, w.largest = 0.05, 0, 35*ms, maxDatagram
+	for _, f := range flows {
+		f.size = 0
+	}
+	w.run(30 * time.Second)
+	for _, f := range flows {
+		if f.read != f.written || len(f.sender.segments) > 0 || f.due != never {
+			t.Errorf("%d of %d bytes have arrived, and %d segments are kept", f.read, f.written, len(f.sender.segments))
+		}
+	}
+}
+
+func TestSuddenLossOrDelayIsNotTakenForCongestion(t *testing.T) {
+	for name, change := range map[string]func(*world){
+		"loss":  func(w *world) { w.loss = 0.2 },
+		"delay": func(w *world) { w.delay += 60 * ms },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			log := w.add(Prompt, logEntry, logEvery)
+			w.run(3 * time.Second)
+			change(w)
+			w.run(2 * time.Second)
+			atMost(t, "the longest wait at first", log.late(1), 900*ms)
+			w.run(10 * time.Second)
+			atMost(t, "p99 from 2 s on", log.late(0.99), 10*ms)
+		})
+	}
+}
+
+func TestNarrowLinkIsNotFlooded(t *testing.T) {
+	// A policer, which has no buffer to speak of, shows only loss.
+	for _, buffer := range []time.Duration{10 * ms, 200 * ms, 2 * time.Second} {
+		t.Run(fmt.Sprint(buffer), func(t *testing.T) {
+			w := newWorld(t)
+			flows := []*simFlow{w.add(Prompt, logEntry, logEvery), w.add(Prompt, logEntry/2, logEvery), w.add(Prompt, logEntry/2, logEvery)}
+			ping := w.add(Vital, 300, 100*ms)
+			w.run(2 * time.Second)
+			w.rate, w.buffer = 5e6/8, buffer
+			w.run(10 * time.Second)
+			read := flows[0].read + flows[1].read + flows[2].read
+			w.run(20 * time.Second)
+			read = flows[0].read + flows[1].read + flows[2].read - read
+			atMost(t, "the share offered in vain", 1-float64(w.carried)/float64(w.offered), 0.15)
+			atMost(t, "the share of the link that brings no data", 1-float64(read)/20/w.rate, 0.4)
+			atMost(t, "a ping's median delay", ping.late(0.5), 200*ms)
+			w.rate = 0
+			w.run(25 * time.Second)
+			w.run(time.Second)
+			atMost(t, "the wait once the link is wide again", flows[0].late(1), 10*ms)
+		})
+	}
+}
+
+func TestCopiesGiveWayToCommits(t *testing.T) {
+	w := newWorld(t)
+	w.rate, w.buffer = 1.5*1.12*logRate, 200*ms
+	log := w.add(Prompt, logEntry, logEvery)
+	w.run(2 * time.Second)
+	copies := []*simFlow{w.add(Yielding, 64<<10, ms), w.add(Yielding, 64<<10, ms)}
+	w.run(60 * time.Second)
+	atMost(t, "the log's p99", log.late(0.99), 60*ms)
+	atMost(t, "the share of the spare room that is left unused", 1-float64(copies[0].read+copies[1].read)/60/(w.rate/3), 0.4)
+
+	copies[0].sender.control.crowded = true
+	w.run(3 * time.Second)
+	atMost(t, "the rate of a copy that is told to give way", copies[0].sender.control.rate, leastRate)
+}
+
+func TestConnectionStandsInForDatagrams(t *testing.T) {
+	w := newWorld(t)
+	log, ping := w.add(Prompt, logEntry, logEvery), w.add(Vital, 300, 100*ms)
+	for _, c := range []struct {
+		largest int
+		carrier cluster.Carrier
+	}{{maxDatagram, cluster.Datagrams}, {0, cluster.Blocked}, {maxDatagram, cluster.Datagrams}, {1000, cluster.TooLarge}, {maxDatagram, cluster.Datagrams}} {
+		w.largest = c.largest
+		w.run(6 * time.Second)
+		if got := log.sender.route.settled(); got != c.carrier {
+			t.Errorf("with datagrams of up to %d bytes, the carrier is %d, want %d", c.largest, got, c.carrier)
+		}
+		atMost(t, "the log's longest wait", log.late(1), time.Second)
+		atMost(t, "a ping's longest wait", ping.late(1), 250*ms)
+	}
+}
