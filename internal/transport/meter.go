@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/cluster"
+	"tidewater/internal/transport/datagram"
 )
 
 const (
@@ -14,8 +15,8 @@ const (
 	// A link is lossy once two spells in a row are, so that one burst moves nothing.
 	spell = 3 // samples
 	// These are the shares of loss above which a detour is quicker. TCP waits a round trip for each loss.
-	// Datagrams wait only once there can be no more parity.
-	connectionTolerance, datagramTolerance = 0.03, 0.4
+	// Datagrams wait only once loss must be taken for a full link.
+	connectionTolerance, datagramTolerance = 0.03, datagram.MaxNoise
 )
 
 // tally counts what has been sent.

@@ -19,9 +19,8 @@ type Policy struct {
 	// lost than is usual. So of two streams on one link, that with the lower limits gives way.
 	maxQueue time.Duration
 	maxLoss  float64
-	// ignored is how many bad rounds in a row are put down to chance, and futile how many cuts in a row
-	// must fail to help before the trouble is put down to the link.
-	ignored, futile int
+	// ignored is how many bad rounds in a row are put down to chance.
+	ignored int
 	// silence is added to two round trips, for how long datagrams may go unanswered.
 	silence time.Duration
 }
@@ -30,27 +29,35 @@ var (
 	// Prompt is for commits. It opens wide, since a fail-over moves a site's whole load to a stream that was idle.
 	Prompt = Policy{
 		opening: 16 << 20, maxGrowth: 1, narrowGrowth: 1.0 / 8, narrowFor: 5 * time.Second,
-		maxQueue: 75 * time.Millisecond, maxLoss: 0.05, ignored: 1, futile: 3, silence: 500 * time.Millisecond,
+		maxQueue: 75 * time.Millisecond, maxLoss: 0.05, ignored: 1, silence: 500 * time.Millisecond,
 	}
 	// Vital is for pings. If datagrams stop, it turns to the connection before its node is given up for dead.
 	Vital = func(p Policy) Policy { p.silence = 60 * time.Millisecond; return p }(Prompt)
 	// Yielding is for copies, and takes what the others leave. Whenever it overshoots, commits wait, so it creeps.
 	Yielding = Policy{
 		yields: true, opening: 1 << 20, maxGrowth: 0.25, narrowGrowth: 1.0 / 16, narrowFor: 20 * time.Second,
-		maxQueue: 10 * time.Millisecond, maxLoss: 0.02, futile: 8, silence: 500 * time.Millisecond,
+		maxQueue: 10 * time.Millisecond, maxLoss: 0.02, silence: 500 * time.Millisecond,
 	}
 )
 
+// MaxNoise is the greatest share of lost datagrams that is ever put down to the link. Above it a stream slows
+// down until it nearly stops, so its messages had better go another way.
+const MaxNoise = 0.3
+
 const (
 	leastRate = 16 << 10
+	// Loss that may be noise cuts no stream below leastNoisyRate, where it would send too little to find out.
+	leastNoisyRate = 128 << 10
 	// A round is what was sent in roundLength, once leastAcks have told of it. Fewer could all be of one stall.
 	roundLength, leastAcks = 60 * time.Millisecond, 3
-	// If it meets loss on a narrow link, it goes on until it has enough datagrams to judge loss by, or for longestRound.
+	// While loss is in question, it goes on until it has enough datagrams to judge loss by, or for longestRound.
 	leastDatagrams, longestRound = 40, 300 * time.Millisecond
 	// backOff is the share of what was delivered that is sent after a bad round, so that the queue drains.
 	backOff = 0.8
 	// The rate then rises by leastGrowth, and by twice as much with each good round.
 	leastGrowth = 1.0 / 32
+	// Once so many cuts in a row have not helped, the trouble is put down to the link.
+	futile = 3
 	// A round trip that has not been matched for baseMemory, or at most twice that, is of another path.
 	baseMemory = 10 * time.Second
 	// lossMemory is the time in which a loss fades from the estimate.
@@ -76,6 +83,12 @@ type round struct {
 
 func (r *round) loss() float64 { return r.lost / max(r.datagrams, 1) }
 
+// lostMore reports whether more than that share was lost, by more than chance explains.
+func (r *round) lostMore(share float64) bool {
+	expected := share * r.datagrams
+	return r.lost > expected+2*math.Sqrt(expected)+1
+}
+
 // controller finds the rate at which a stream may send.
 //
 // Delay and loss may mean that the stream is too fast for its link, or only that the link has become longer or
@@ -83,7 +96,9 @@ func (r *round) loss() float64 { return r.lost / max(r.datagrams, 1) }
 // help, it takes what it sees as the link's nature, and goes back to its rate.
 type controller struct {
 	Policy
-	pace
+	rate, growth float64
+	// narrowUntil is narrowFor after the last cut.
+	narrowUntil time.Duration
 
 	// crowded says that other streams, which cannot wait, are queueing.
 	crowded bool
@@ -104,19 +119,12 @@ type controller struct {
 	previous    round
 	// queue is how long the packets of the last round queued.
 	queue time.Duration
-	// before is the pace from before those rounds.
-	before pace
-}
-
-// pace is how fast a stream sends, and how it will speed up.
-type pace struct {
-	rate, growth float64
-	// narrowUntil is narrowFor after the last cut.
-	narrowUntil time.Duration
+	// tried sums up the rounds of those cuts.
+	tried round
 }
 
 func newController(policy Policy) controller {
-	return controller{Policy: policy, pace: pace{rate: policy.opening, growth: policy.maxGrowth}, baseRTT: never, nextBase: never}
+	return controller{Policy: policy, rate: policy.opening, growth: policy.maxGrowth, baseRTT: never, nextBase: never}
 }
 
 // loss returns the share of datagrams that parity should allow for. Losses from a full queue are not in it,
@@ -162,7 +170,9 @@ func (c *controller) extendRound(p progress, now time.Duration) (r round, comple
 	switch {
 	case c.acks < leastAcks || sending < roundLength:
 		return r, false
-	case r.lost > 0 && c.narrow(now) && !c.queued(r):
+	case c.queued(r) || c.crowded:
+		return r, true
+	case c.bad > 0 || r.lost > 0 && c.narrow(now):
 		return r, r.datagrams >= leastDatagrams || sending >= longestRound
 	}
 	return r, true
@@ -174,15 +184,15 @@ func (c *controller) queued(r round) bool           { return r.rtt > c.baseRTT+c
 // overflowed reports whether more was lost than is usual. To begin a series of cuts, it must be more than chance
 // explains. But one lucky round must not end the series.
 func (c *controller) overflowed(r round) bool {
-	expected := (c.usual.loss() + c.maxLoss) * r.datagrams
+	usual := min(c.usual.loss()+c.maxLoss, MaxNoise)
 	if c.bad > c.ignored {
-		return r.lost > expected
+		return r.loss() > usual
 	}
-	return r.lost > expected+2*math.Sqrt(expected)+1
+	return r.lostMore(usual)
 }
 
 func (c *controller) speedUp(r round, now time.Duration) {
-	c.bad, c.inVain = 0, 0
+	c.bad, c.inVain, c.tried = 0, 0, round{}
 	c.learnLoss(r, now)
 	limit := c.narrowGrowth
 	if !c.narrow(now) {
@@ -206,24 +216,28 @@ func (c *controller) learnLoss(r round, now time.Duration) {
 
 func (c *controller) slowDown(r round, now time.Duration) {
 	if c.bad++; c.bad == 1 {
-		c.before, c.previous = c.pace, r
+		c.previous = r
 	}
 	if c.bad <= c.ignored && !c.narrow(now) && c.queue < 4*c.maxQueue {
 		return
 	}
-	if c.inVain++; !c.unmoved(r) {
-		c.inVain = 0
+	if r.lostMore(MaxNoise) {
+		c.usual = round{} // If we took a full link for a noisy one, this is where that leads.
 	}
-	if c.previous = r; c.inVain <= c.futile {
+	if c.unmoved(r) {
+		c.inVain, c.tried.datagrams, c.tried.lost = c.inVain+1, c.tried.datagrams+r.datagrams, c.tried.lost+r.lost
+	} else {
+		c.inVain, c.tried = 0, round{}
+	}
+	if c.previous = r; c.inVain <= futile || c.tried.loss() > MaxNoise {
 		c.cut(r, now)
 		return
 	}
 	if c.queued(r) {
 		c.baseRTT, c.nextBase, c.queue = r.rtt, r.rtt, 0
-	} else {
-		c.usual = r
 	}
-	c.pace, c.bad, c.inVain = c.before, 0, 0
+	c.usual, c.tried, c.bad, c.inVain, c.narrowUntil = c.tried, round{}, 0, 0, 0
+	c.rate, c.growth = max(c.rate, c.opening), c.maxGrowth
 }
 
 // unmoved reports whether a bad round was just like the one before. A queue grows or drains, and if it stays
@@ -232,7 +246,7 @@ func (c *controller) unmoved(r round) bool {
 	if c.queued(r) {
 		return (r.rtt-c.previous.rtt).Abs() < roundLength/10 && !c.overflowed(r)
 	}
-	return r.loss() > c.previous.loss()/4
+	return r.loss() > c.previous.loss()/4 && !r.lostMore(MaxNoise)
 }
 
 func (c *controller) cut(r round, now time.Duration) {
@@ -241,6 +255,9 @@ func (c *controller) cut(r round, now time.Duration) {
 	if c.yields || c.crowded {
 		// Such a stream sends in fits, and is slow to recover. One quiet round must not stop it.
 		rate = max(rate, c.rate/2)
+	}
+	if !c.crowded && !c.queued(r) && !r.lostMore(MaxNoise) {
+		rate = max(rate, min(c.rate, leastNoisyRate))
 	}
 	c.rate, c.growth, c.narrowUntil = max(rate, leastRate), leastGrowth, now+c.narrowFor
 }

@@ -92,12 +92,16 @@ func (s *sender) write(p []byte) {
 	if len(p) == 0 {
 		return
 	}
+	s.backlog += len(p)
+	if last := len(s.segments) - 1; last >= 0 && s.segments[last].state == unsent && len(s.segments[last].data)+len(p) <= maxSegment {
+		s.segments[last].data = append(s.segments[last].data, p...)
+		return
+	}
 	count := (len(p) + maxSegment - 1) / maxSegment
 	for data := range slices.Chunk(bytes.Clone(p), (len(p)+count-1)/count) {
 		s.segments = append(s.segments, segment{data: data})
 	}
 	s.segments[len(s.segments)-1].kind = pushPacket
-	s.backlog += len(p)
 }
 
 // flush sends what is due, and returns when to call it again.

@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"bytes"
+	"flag"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -33,8 +34,10 @@ type world struct {
 	offered, carried int
 }
 
+var seed = flag.Uint64("seed", 1, "decides which datagrams are lost")
+
 func newWorld(t *testing.T) *world {
-	return &world{t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Second, events: map[time.Duration][]func(){}, delay: 35 * ms, largest: maxDatagram}
+	return &world{t: t, random: rand.New(rand.NewPCG(*seed, 2)), now: time.Second, events: map[time.Duration][]func(){}, delay: 35 * ms, largest: maxDatagram}
 }
 
 // simFlow is a stream to which size bytes are written every so often, unless much is waiting.
