@@ -218,14 +218,18 @@ func (s *sender) sendSegment(seq uint64, seg *segment, now time.Duration) {
 
 func (s *sender) endGroup(now time.Duration) {
 	shape := shapeFor(len(s.group), s.control.loss())
-	// On a link that is full, parity would only push out data.
-	if s.control.queue <= s.control.maxQueue {
+	if !s.linkFull(now) {
 		for i, shard := range s.encoder.encode(shape, s.group) {
 			s.send(true, packet{kind: parityPacket, sent: now, seq: s.next - uint64(shape.data), shape: shape, index: i, body: shard})
 		}
 	}
 	clear(s.group)
 	s.group = s.group[:0]
+}
+
+// linkFull reports whether parity would only push out data, which is late already.
+func (s *sender) linkFull(now time.Duration) bool {
+	return s.control.queue > s.control.maxQueue || s.control.narrow(now) && float64(s.backlog) > 2*s.burst()
 }
 
 // padding makes a probe as large as any other packet.

@@ -107,7 +107,7 @@ func TestCopiesGiveWayToCommits(t *testing.T) {
 
 	copies[0].sender.control.crowded = true
 	w.run(3 * time.Second)
-	atMost(t, "the rate of a copy that is told to give way", copies[0].sender.control.rate, 2*leastRate)
+	atMost(t, "the rate of a copy that is told to give way", copies[0].sender.control.rate, leastRate)
 }
 
 func TestConnectionStandsInForDatagrams(t *testing.T) {
