@@ -12,7 +12,7 @@ func init() { Register[Packet](0, Normal) }
 
 const (
 	ackDelay = 20 * time.Millisecond
-	// minResend is added to two round trips. TCP loses nothing while a connection lasts, so packets
+	// minResend is added to two round trips. A link loses nothing while a connection lasts, so packets
 	// go missing only when a link breaks or a route changes, and patience costs little.
 	minResend = 250 * time.Millisecond
 	maxResend = 2 * time.Second
@@ -29,6 +29,8 @@ type Packet struct {
 	// Seq numbers packets that have Data, from 0. Ack is the next one that the sender expects.
 	Seq, Ack uint64
 	Data     []byte
+	// More says that Data goes on in the next packet.
+	More bool
 }
 
 // Fields implements wire.Value.
@@ -39,6 +41,7 @@ func (p *Packet) Fields(c *wire.Codec) {
 	wire.Int(c, &p.Seq)
 	wire.Int(c, &p.Ack)
 	wire.Bytes(c, &p.Data)
+	wire.Bool(c, &p.More)
 }
 
 // Stream is one end of a conversation between two processes, for the length of an epoch. What is
@@ -53,7 +56,7 @@ type Stream struct {
 	// Out is what has been written since the last Flush.
 	Out wire.Codec
 	// unacked are the data of the packets from number acked on.
-	unacked [][]byte
+	unacked []piece
 	acked   uint64
 	// waiting is since when the oldest of them has been waiting, and backoff how often in vain.
 	waiting time.Duration
@@ -62,9 +65,19 @@ type Stream struct {
 	progressed time.Duration
 
 	expected uint64
+	// begun is the data of the packets so far that had More.
+	begun []byte
 	// ackDue is when an acknowledgement must leave by itself, or 0 if none is owed.
 	ackDue time.Duration
 }
+
+type piece struct {
+	data []byte
+	more bool
+}
+
+// maxPiece keeps a packet within a frame, however much was written between two flushes. Tests lower it.
+var maxPiece = maxFrame / 4
 
 // NewStream returns self's end of the stream to a part of peer.
 func NewStream(env actor.Env, epoch cluster.EpochNumber, self actor.Part, peer cluster.Process, part actor.Part) *Stream {
@@ -82,7 +95,7 @@ func (s *Stream) Stalled(now time.Duration) time.Duration {
 	return now - s.progressed
 }
 
-// Receive returns the packet's data if it is next in order, and otherwise nil.
+// Receive returns the packet's data if it is next in order and completes what was flushed, and otherwise nil.
 func (s *Stream) Receive(p *Packet) []byte {
 	if n := p.Ack - s.acked; p.Ack > s.acked && n <= uint64(len(s.unacked)) {
 		clear(s.unacked[:n])
@@ -100,7 +113,14 @@ func (s *Stream) Receive(p *Packet) []byte {
 		return nil
 	}
 	s.expected++
-	return p.Data
+	if s.begun == nil && !p.More {
+		return p.Data
+	}
+	data := append(s.begun, p.Data...)
+	if s.begun = nil; p.More {
+		s.begun, data = data, nil
+	}
+	return data
 }
 
 // Flush sends what is written, and whatever else is due.
@@ -112,30 +132,34 @@ func (s *Stream) Flush(view *cluster.View, now time.Duration) {
 		if len(s.unacked) == 0 {
 			s.waiting, s.progressed = now, now
 		}
-		s.send(s.acked+uint64(len(s.unacked)), data)
-		s.unacked = append(s.unacked, data)
+		for rest := data; len(rest) > 0; {
+			size := min(len(rest), maxPiece)
+			next := piece{rest[:size], size < len(rest)}
+			s.send(s.acked+uint64(len(s.unacked)), next)
+			s.unacked, rest = append(s.unacked, next), rest[size:]
+		}
 		s.Out = wire.Encoder(make([]byte, 0, min(len(data)+len(data)/4, 64<<10)))
 	}
 	if s.ackDue != 0 && now >= s.ackDue {
-		s.send(0, nil)
+		s.send(0, piece{})
 	}
 }
 
 func (s *Stream) resend(peer *cluster.Peer, now time.Duration) {
 	patience := min(minResend<<s.backoff, maxResend) + 2*peer.RTT +
-		time.Duration(len(s.unacked[0]))*time.Second/slowestRate
+		time.Duration(len(s.unacked[0].data))*time.Second/slowestRate
 	if now < s.waiting+patience || !peer.Alive || peer.Boot != s.peer.Boot {
 		return
 	}
 	s.waiting, s.backoff = now, min(s.backoff+1, 4)
-	for i, data := range s.unacked {
-		s.send(s.acked+uint64(i), data)
+	for i, unacked := range s.unacked {
+		s.send(s.acked+uint64(i), unacked)
 	}
 }
 
-func (s *Stream) send(seq uint64, data []byte) {
+func (s *Stream) send(seq uint64, p piece) {
 	s.ackDue = 0
 	s.env.Send(s.peer.Node, s.part, &Packet{
-		Epoch: s.epoch, From: s.self, To: s.peer.Boot, Seq: seq, Ack: s.expected, Data: data,
+		Epoch: s.epoch, From: s.self, To: s.peer.Boot, Seq: seq, Ack: s.expected, Data: p.data, More: p.more,
 	})
 }

@@ -54,6 +54,22 @@ func TestStreamDeliversOnceAndInOrder(t *testing.T) {
 	}
 }
 
+func TestStreamCutsWhatIsTooLargeForAFrame(t *testing.T) {
+	defer func(was int) { maxPiece = was }(maxPiece)
+	maxPiece = 4
+	env, text := actortest.NewEnv(t), "eleven long"
+	from, to := NewStream(env, 1, actor.Gateway, ends[1], actor.Gateway), NewStream(env, 1, actor.Gateway, ends[0], actor.Gateway)
+	wire.String(&from.Out, &text)
+	from.Flush(bothRun, env.Time)
+	var got []string
+	for _, m := range env.Take() {
+		got = append(got, string(to.Receive(m.(*Packet))))
+	}
+	if want := []string{"", "", "\x0beleven long"}; !slices.Equal(got, want) {
+		t.Errorf("received %q, want %q", got, want)
+	}
+}
+
 func TestStreamDoesNotRepeatItselfToAnotherProcess(t *testing.T) {
 	env, one := actortest.NewEnv(t), 1
 	s := NewStream(env, 1, actor.Gateway, cluster.Process{Node: "b", Boot: 3}, actor.Adjudicator)

@@ -17,6 +17,7 @@ const (
 func TestParityHidesLoss(t *testing.T) {
 	for _, c := range []struct{ loss, overhead float64 }{{0, 0.15}, {0.001, 0.22}, {0.01, 0.35}, {0.2, 1.7}} {
 		t.Run(fmt.Sprint(c.loss), func(t *testing.T) {
+			t.Parallel()
 			w := newWorld(t)
 			w.loss = c.loss
 			log, acks := w.add(Prompt, logEntry, logEvery), w.add(Prompt, 40, logEvery)
@@ -32,6 +33,7 @@ func TestParityHidesLoss(t *testing.T) {
 
 // The world checks every byte. This makes sure that they all come, whatever the link does meanwhile.
 func TestStreamIsWholeOnAnyLink(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	flows := []*simFlow{w.add(Prompt, 3000, 5*ms), w.add(Vital, 300, 100*ms), w.add(Yielding, 20_000, 50*ms)}
 	pick := func(choices ...float64) float64 { return choices[w.random.IntN(len(choices))] }
@@ -59,6 +61,7 @@ func TestSuddenLossOrDelayIsNotTakenForCongestion(t *testing.T) {
 		"delay": func(w *world) { w.delay += 60 * ms },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := newWorld(t)
 			log := w.add(Prompt, logEntry, logEvery)
 			w.run(3 * time.Second)
@@ -75,6 +78,7 @@ func TestNarrowLinkIsNotFlooded(t *testing.T) {
 	// A policer, which has no buffer to speak of, shows only loss.
 	for _, buffer := range []time.Duration{10 * ms, 200 * ms, 2 * time.Second} {
 		t.Run(fmt.Sprint(buffer), func(t *testing.T) {
+			t.Parallel()
 			w := newWorld(t)
 			flows := []*simFlow{w.add(Prompt, logEntry, logEvery), w.add(Prompt, logEntry/2, logEvery), w.add(Prompt, logEntry/2, logEvery)}
 			ping := w.add(Vital, 300, 100*ms)
@@ -96,6 +100,7 @@ func TestNarrowLinkIsNotFlooded(t *testing.T) {
 }
 
 func TestCopiesGiveWayToCommits(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.rate, w.buffer = 1.5*1.12*logRate, 200*ms
 	log := w.add(Prompt, logEntry, logEvery)
@@ -111,6 +116,7 @@ func TestCopiesGiveWayToCommits(t *testing.T) {
 }
 
 func TestConnectionStandsInForDatagrams(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	log, ping := w.add(Prompt, logEntry, logEvery), w.add(Vital, 300, 100*ms)
 	for _, c := range []struct {
