@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -96,7 +97,7 @@ func readCatalog(tx txn.Tx) (*catalog.Catalog, error) {
 
 // liveTables returns all that holds rows. An index that is being built is copied as it stands.
 func liveTables(c *catalog.Catalog) []keys.Table {
-	tables := []keys.Table{keys.NameTable}
+	tables := slices.Clone(ownTables)
 	add := func(id keys.Table) {
 		if id != 0 {
 			tables = append(tables, id)

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -42,6 +43,9 @@ const (
 
 // maxFrame has room for the largest row that can be written, after a batch that was nearly full.
 const maxFrame = 2 * txn.MaxWriteBytes
+
+// ownTables are those of the database's own tables that a backup holds.
+var ownTables = []keys.Table{keys.NameTable, keys.SeriesTable, keys.CounterTable}
 
 type header struct {
 	// id is random, and lets an unfinished restore be told from one of another backup.
@@ -77,7 +81,7 @@ func (f *failure) Fields(c *wire.Codec) { wire.String(c, &f.message) }
 func (r *row) Fields(c *wire.Codec) {
 	wire.Bytes(c, &r.key)
 	wire.Bytes(c, &r.value)
-	c.Require(r.value != nil && len(r.key) >= keys.HeaderLen && (r.key.Table() >= keys.FirstUserTable || r.key.Table() == keys.NameTable))
+	c.Require(r.value != nil && len(r.key) >= keys.HeaderLen && (r.key.Table() >= keys.FirstUserTable || slices.Contains(ownTables, r.key.Table())))
 }
 
 // writer writes a backup.

@@ -51,6 +51,10 @@ const (
 	NameTable Table = 3
 	// DroppedTable has a row for each table whose rows the stores may discard: see Dropped.
 	DroppedTable Table = 4
+	// SeriesTable says, of each sequence, from where it was last started, and CounterTable how far the nodes
+	// have claimed its values since. They are apart because the first is seldom written, and so is cached.
+	SeriesTable  Table = 5
+	CounterTable Table = 6
 
 	FirstUserTable Table = 16
 )

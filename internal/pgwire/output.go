@@ -78,8 +78,12 @@ func (c *conn) RowDescription(columns []engine.Column, formats session.Formats) 
 	c.int16(len(columns))
 	for i, column := range columns {
 		c.string(column.Name)
-		c.int32(0) // the table and the column's number, which a result need not give
-		c.int16(0)
+		c.int32(column.Origin.Table)
+		if column.Origin.Table == 0 {
+			c.int16(0)
+		} else {
+			c.int16(column.Origin.Ordinal + 1)
+		}
 		c.int32(column.Type.OID)
 		c.int16(int(column.Type.Len()))
 		c.int32(uint32(column.Type.Typmod()))

@@ -61,6 +61,7 @@ type attempt struct {
 	// undo has what each write replaced, from the first savepoint on.
 	undo     []undo
 	undoable bool
+	pending  any
 	arena    recent.Arena
 
 	// writes counts the rows that have an op, and writeBytes all bytes ever written.
@@ -108,12 +109,16 @@ type row struct {
 	recipe []byte
 }
 
+// undo has what a write replaced, or what SetPending did if row is noRow.
 type undo struct {
 	row     int32
 	op      keys.Op
 	written []byte
 	wrote   keys.Parts
+	pending any
 }
+
+const noRow = -1
 
 // reset readies the attempt for another transaction.
 func (a *attempt) reset(b backing) {
@@ -280,7 +285,7 @@ func (a *attempt) Write(op keys.Op, key keys.Key, value []byte) error {
 	i := a.touch(key)
 	r := &a.rows[i]
 	if a.undoable {
-		a.undo = append(a.undo, undo{int32(i), r.op, r.written, r.wrote})
+		a.undo = append(a.undo, undo{row: int32(i), op: r.op, written: r.written, wrote: r.wrote})
 	}
 	value = a.arena.Copy(value)
 	if op == keys.Delete {
@@ -341,10 +346,25 @@ func (a *attempt) Savepoint() Savepoint {
 // RollbackTo implements Tx.
 func (a *attempt) RollbackTo(point Savepoint) {
 	for _, u := range slices.Backward(a.undo[point:]) {
+		if u.row == noRow {
+			a.pending = u.pending
+			continue
+		}
 		a.set(int(u.row), u.op, u.written)
 		a.rows[u.row].wrote = u.wrote
 	}
 	a.undo = a.undo[:point]
+}
+
+// Pending implements Tx.
+func (a *attempt) Pending() any { return a.pending }
+
+// SetPending implements Tx.
+func (a *attempt) SetPending(pending any) {
+	if a.undoable {
+		a.undo = append(a.undo, undo{row: noRow, pending: a.pending})
+	}
+	a.pending = pending
 }
 
 // discardWrites turns the attempt into one that failed: its answer still rests on its reads.

@@ -116,7 +116,10 @@ func endingOf(err error) (_ adjudicator.Ending, prepare func()) {
 func appendProgram(buf []byte, opts *Options, program []byte) []byte {
 	c := wire.Encoder(binary.LittleEndian.AppendUint16(buf, uint16(xxhash.Sum64String(opts.Role))))
 	wire.String(&c, &opts.Name)
-	return append(c.Buffer(), program...)
+	if buf = c.Buffer(); opts.Preamble != nil {
+		buf = append(buf, *opts.Preamble...)
+	}
+	return append(buf, program...)
 }
 
 const clientBytes = 2

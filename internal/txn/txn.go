@@ -129,6 +129,11 @@ type Tx interface {
 	Savepoint() Savepoint
 	RollbackTo(Savepoint)
 
+	// Pending is whatever the caller has put off until the commit, or nil. It never leaves the attempt.
+	// RollbackTo restores it, so a value that has been set must not change.
+	Pending() any
+	SetPending(any)
+
 	// Step counts work in units of StepWork, and must be called every few dozen of them. It fails when the
 	// statement is cancelled, or when an attempt beside an adjudicator has used its allowance.
 	Step(n int) error
@@ -202,6 +207,9 @@ type Options struct {
 	FirstLocks func(Tx) error
 	// Digest, if not 0, is the same when a client sends a request again. The door goes by it.
 	Digest uint64
+	// Preamble, if not nil, is read after each attempt of Run, and put before the program. It lets an
+	// attempt leave something for its reruns.
+	Preamble *[]byte
 }
 
 // Open is a transaction that shows its results before it commits.

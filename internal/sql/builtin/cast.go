@@ -45,6 +45,9 @@ func Cast(from, to types.Type, context Context) (c Conversion, ok bool) {
 }
 
 func castsImplicitly(from, to typ) bool {
+	if to == types.Regclass && (from.Is(types.Text) || from.Is(types.Varchar)) {
+		return true // The planner makes that cast, which needs the catalog.
+	}
 	_, ok := castBase(from.Base(), to.Base(), Implicit)
 	return ok
 }
@@ -80,7 +83,7 @@ func viaText(from, to typ) Conversion {
 
 // textVolatility says whether a type's text form depends on the time zone.
 func textVolatility(t typ) Volatility {
-	if t.Is(types.Timestamptz) || t.Elem().Is(types.Timestamptz) {
+	if t.Is(types.Timestamptz) || t.Elem().Is(types.Timestamptz) || t == types.Record {
 		return Stable
 	}
 	return Immutable

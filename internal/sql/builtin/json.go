@@ -7,7 +7,9 @@ import (
 // json is text that keeps its order and its repeated keys. It can be built, stored and cast to jsonb.
 
 func init() {
-	functions.add("to_json", types.JSON, func(args []typ) any { return jsonText(args, "", "", "", "") }, anyElement).stable()
+	for name, t := range map[string]typ{"to_json": anyElement, "row_to_json": types.Record, "array_to_json": anyArray} {
+		functions.add(name, types.JSON, func(args []typ) any { return jsonText(args, "", "", "", "") }, t).stable()
+	}
 	for name, bind := range map[string]func([]typ) any{
 		"json_build_array":  func(args []typ) any { return jsonText(args, "[", "]", ", ", ", ") },
 		"json_build_object": func(args []typ) any { return withValidKeys(args, jsonText(args, "{", "}", " : ", ", ")) },
@@ -15,7 +17,13 @@ func init() {
 		functions.add(name, types.JSON, bind).stable().lax()
 		functions.add(name, types.JSON, bind, anyType).stable().lax().repeated()
 	}
-	functions.add("json_agg", types.JSON, func(args []typ) any { return collecting(jsonText(args, "[", "]", ", ", ", ")) }, anyElement).stable().lax()
+	functions.add("json_agg", types.JSON, func(args []typ) any {
+		separator := ", "
+		if args[0] == types.Record || args[0].IsArray() {
+			separator = ", \n "
+		}
+		return collecting(jsonText(args, "[", "]", separator, separator))
+	}, anyElement).stable().lax()
 }
 
 // jsonText joins its arguments as JSON, with a separator for after the odd ones and one for after the even.
@@ -52,6 +60,15 @@ func appendJSON(dst []byte, t typ, v value, env Env) []byte {
 			dst = appendJSON(dst, t.Elem(), elem, env)
 		}
 		return append(dst, ']')
+	case t == types.Record:
+		dst = append(dst, '{')
+		for i, field := range v.Row().Fields {
+			if i > 0 {
+				dst = append(dst, ',')
+			}
+			dst = appendJSON(append(types.AppendJSONString(dst, field.Name), ':'), field.Type, v.Row().Values[i], env)
+		}
+		return append(dst, '}')
 	case t == types.JSON:
 		return append(dst, v.Text()...)
 	}

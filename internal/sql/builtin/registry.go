@@ -31,6 +31,7 @@ var (
 	anyArray           = typ{OID: 2277}
 	anyElement         = typ{OID: 2283}
 	anyNonArray        = typ{OID: 2776}
+	anyEnum            = typ{OID: 3500}
 	anyCompatible      = typ{OID: 5077}
 	anyCompatibleArray = typ{OID: 5078}
 )

@@ -64,11 +64,6 @@ func Signatures(name string, n int) [][]types.Type {
 	return signatures
 }
 
-// ShowsArguments reports whether a function only ever uses the text of its arguments.
-func ShowsArguments(name string) bool {
-	return slices.Contains([]string{"concat", "concat_ws", "format", "quote_literal", "quote_nullable"}, name)
-}
-
 // Choose picks among the parameter lists of functions that share a name.
 func Choose(name string, candidates [][]types.Type, args []types.Type) (int, error) {
 	signatures := make([][]typ, len(candidates))
@@ -152,7 +147,7 @@ func exactMatch(signatures [][]typ, args []typ) []int {
 
 func preferred(t typ) bool {
 	switch t {
-	case types.Bool, types.Float8, types.OID, types.Text, types.Timestamptz, types.Interval:
+	case types.Bool, types.Float8, types.OID, types.Text, types.Timestamptz, types.Interval, types.Inet:
 		return true
 	}
 	return false
@@ -259,7 +254,7 @@ func elementType(signature, args []typ) (elem typ, ok bool) {
 				return typ{}, false
 			}
 			uses = append(uses, actual.Elem())
-		case declared == anyNonArray && actual.IsArray():
+		case declared == anyNonArray && actual.IsArray(), declared == anyEnum && !actual.IsEnum():
 			return typ{}, false
 		default:
 			uses = append(uses, actual)

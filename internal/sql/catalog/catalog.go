@@ -24,9 +24,6 @@ func RetiredKey(id keys.Table) keys.Key {
 	return keys.Append(nil, keys.CatalogTable, binary.BigEndian.AppendUint32(nil, uint32(id)))
 }
 
-// firstOID keeps the OIDs of users' objects clear of PostgreSQL's own.
-const firstOID = 16384
-
 // Catalog is every definition in the database. One that has been published never changes: a schema
 // change edits a Clone. Expressions are kept as SQL text.
 type Catalog struct {
@@ -35,6 +32,9 @@ type Catalog struct {
 	Databases []*Database
 	Tables    []*Table    `json:",omitempty"`
 	Functions []*Function `json:",omitempty"`
+	Sequences []*Sequence `json:",omitempty"`
+	Views     []*View     `json:",omitempty"`
+	Enums     []*Enum     `json:",omitempty"`
 	Roles     []*Role     `json:",omitempty"`
 	Settings  []Setting   `json:",omitempty"`
 	// System has the grants on the cluster's own objects.
@@ -52,12 +52,17 @@ type Table struct {
 	Grants  Grants `json:",omitempty"`
 	Columns []Column
 	// Key lists the primary key's columns. A table without one gives each row a hidden key.
-	Key      []int    `json:",omitempty"`
-	KeyName  string   `json:",omitempty"`
-	KeyOID   uint32   `json:",omitempty"`
-	Checks   []Check  `json:",omitempty"`
-	Indexes  []*Index `json:",omitempty"`
-	OnCommit OnCommit `json:",omitempty"`
+	Key         []int         `json:",omitempty"`
+	KeyName     string        `json:",omitempty"`
+	KeyOID      uint32        `json:",omitempty"`
+	Checks      []Check       `json:",omitempty"`
+	Indexes     []*Index      `json:",omitempty"`
+	ForeignKeys []*ForeignKey `json:",omitempty"`
+	// Triggers are in the order of their names.
+	Triggers []*Trigger `json:",omitempty"`
+	// TriggersOff is set by DISABLE TRIGGER ALL. The table's writers then ignore all foreign keys.
+	TriggersOff bool     `json:",omitempty"`
+	OnCommit    OnCommit `json:",omitempty"`
 	// LastIndex is the id last given to an index under this ID, or 0.
 	LastIndex keys.Table `json:",omitempty"`
 
@@ -86,12 +91,19 @@ type Column struct {
 	Type    types.Type
 	NotNull bool   `json:",omitempty"`
 	Default string `json:",omitempty"`
+	// A column has at most one of a Default, an Identity and an expression by which it is Generated.
+	Identity  Identity `json:",omitempty"`
+	Generated string   `json:",omitempty"`
 	// Missing is the value, by types.AppendValue, in rows that are older than the column.
 	Missing []byte `json:",omitempty"`
 }
 
 // Check is a CHECK constraint.
-type Check struct{ Name, Expr string }
+type Check struct {
+	Name, Expr string
+	// NotValid says that the rows which are older than the constraint have not been checked.
+	NotValid bool `json:",omitempty"`
+}
 
 // Index is a secondary index. An entry's value is its row's key. Its own key is the indexed columns,
 // followed by the row's key unless the index is unique and none of them is NULL.
@@ -104,6 +116,8 @@ type Index struct {
 	Unique  bool   `json:",omitempty"`
 	// Constraint says that the index was declared as a UNIQUE constraint.
 	Constraint bool `json:",omitempty"`
+	// Deferral is set on a deferrable UNIQUE constraint. Such an index is not Unique, since it must hold duplicates for a time.
+	Deferral Deferral `json:",omitempty"`
 	// Sparse says that rows in which its one column is NULL have no entry. An index that is added with
 	// its column is made so, and then starts empty.
 	Sparse bool `json:",omitempty"`
@@ -138,6 +152,8 @@ type Function struct {
 	Outputs bool `json:",omitempty"`
 	Set     bool `json:",omitempty"`
 	Strict  bool `json:",omitempty"`
+	// Trigger says that it RETURNS trigger. Its one result is then a record.
+	Trigger bool `json:",omitempty"`
 	// Volatility is "volatile", "stable" or "immutable".
 	Volatility      string
 	Procedure       bool `json:",omitempty"`
@@ -155,7 +171,7 @@ type Param struct {
 
 // Empty returns the catalog of a new cluster.
 func Empty() *Catalog {
-	return &Catalog{NextID: keys.FirstUserTable, NextOID: firstOID, Databases: firstDatabases(), System: map[string]Grants{StatusFunction: {}}}
+	return &Catalog{NextID: keys.FirstUserTable, NextOID: types.FirstUserOID, Databases: firstDatabases(), System: map[string]Grants{StatusFunction: {}}}
 }
 
 // Encode returns the stored form of a Catalog or a Table.
@@ -240,10 +256,43 @@ func (c *Catalog) Index(in Namespace, name string) (*Table, *Index) {
 	return nil, nil
 }
 
-// HasRelation reports whether a table or an index has the name: they share one name space.
+// HasRelation reports whether a table, a view, a sequence or an index has the name: they share one name space.
 func (c *Catalog) HasRelation(in Namespace, name string) bool {
-	t, _ := c.Index(in, name)
-	return t != nil || c.Table(in, name) != nil
+	_, found := c.Relation(in, name)
+	return found
+}
+
+// Relation returns the relation of a name. An index has its table's owner and grants.
+func (c *Catalog) Relation(in Namespace, name string) (o Object, found bool) {
+	if t := c.Table(in, name); t != nil {
+		return t.Object(), true
+	}
+	if v := c.View(in, name); v != nil {
+		return v.Object(), true
+	}
+	if s := c.Sequence(in, name); s != nil {
+		return s.Object(), true
+	}
+	t, index := c.Index(in, name)
+	if t == nil {
+		return o, false
+	}
+	o = t.Object()
+	if o.Kind, o.Name, o.OID = "index", name, t.KeyOID; index != nil {
+		o.OID = index.OID
+	}
+	return o, true
+}
+
+// ColumnsOf returns the columns of a table or a view, or nil.
+func (c *Catalog) ColumnsOf(oid uint32) []Column {
+	if t := c.TableByOID(oid); t != nil {
+		return t.Columns
+	}
+	if v := Find(c.Views, func(v *View) bool { return v.OID == oid }); v != nil {
+		return v.Columns
+	}
+	return nil
 }
 
 // Function returns the function of that name and those arguments, or nil.

@@ -27,7 +27,8 @@ func definitionIn(database uint32, kind, name string) keys.Definition {
 	return keys.DefinitionOf(fmt.Sprint(database, " ", kind, " ", name))
 }
 
-// RelationDefinition is that of a table with its constraints, indexes and grants, or of an index's name.
+// RelationDefinition is that of a table with its constraints, indexes and grants, of a view, a sequence or an
+// enum, or of an index's name.
 func RelationDefinition(database uint32, name string) keys.Definition {
 	return definitionIn(database, "relation", name)
 }
@@ -66,7 +67,7 @@ func (c *Catalog) Digests() Digests {
 	// A field that is added to Catalog is global until it is given a definition here.
 	rest := *c
 	rest.NextID, rest.NextOID, rest.Databases, rest.Tables, rest.Functions = 0, 0, nil, nil, nil
-	rest.Settings = nil
+	rest.Settings, rest.Sequences, rest.Views, rest.Enums = nil, nil, nil, nil
 	rest.Roles = nil
 	for _, role := range c.Roles {
 		withoutPassword := *role
@@ -96,6 +97,25 @@ func (c *Catalog) Digests() Digests {
 				relation(t.Namespace, index.Name, index.Name)
 			}
 		}
+	}
+	// A table's writers must hear of a new foreign key that leads to it.
+	byOID := map[uint32]*Table{}
+	for _, t := range c.Tables {
+		byOID[t.OID] = t
+	}
+	for _, t := range c.Tables {
+		for _, key := range t.ForeignKeys {
+			relation(byOID[key.Parent].Namespace, byOID[key.Parent].Name, key)
+		}
+	}
+	for _, s := range c.Sequences {
+		relation(s.Namespace, s.Name, s)
+	}
+	for _, v := range c.Views {
+		relation(v.Namespace, v.Name, v)
+	}
+	for _, e := range c.Enums {
+		relation(e.Namespace, e.Name, e)
 	}
 	for _, f := range c.Functions {
 		add(f.definition(FunctionDefinition(f.Database, f.Name)), []any{schemas[f.Namespace], f})

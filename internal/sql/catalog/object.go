@@ -54,6 +54,15 @@ func (c *Catalog) Objects() iter.Seq[Object] {
 		for _, f := range c.Functions {
 			all = append(all, f.Object())
 		}
+		for _, s := range c.Sequences {
+			all = append(all, s.Object())
+		}
+		for _, v := range c.Views {
+			all = append(all, v.Object())
+		}
+		for _, e := range c.Enums {
+			all = append(all, e.Object())
+		}
 		for _, d := range c.Databases {
 			all = append(all, d.Object(), d.Feed())
 			for _, s := range d.Schemas {

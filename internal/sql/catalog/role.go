@@ -28,7 +28,7 @@ type Role struct {
 // Privileges is a set of things that a role may do with an object.
 type Privileges uint16
 
-// The privileges. References and Trigger can be granted, and permit nothing that exists.
+// The privileges.
 const (
 	Insert Privileges = 1 << iota
 	Select
@@ -36,7 +36,7 @@ const (
 	Delete
 	Truncate
 	References
-	Trigger
+	Triggers
 	Execute
 	Usage
 	Create

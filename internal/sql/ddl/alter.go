@@ -9,27 +9,37 @@ import (
 	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/txn"
 )
 
 // rowWork is what a table's rows need after its definition has changed, beside new indexes.
-type rowWork struct{ validate, rewrite bool }
+type rowWork struct {
+	validate, rewrite bool
+	// using has the expressions by which a rewrite computes some columns.
+	using map[string]string
+	// then, if not nil, is run once the rows are in place.
+	then func()
+}
 
 func (c *Change) alterTable(n *pg.AlterTableStmt) string {
-	if n.Objtype != pg.ObjectType_OBJECT_TABLE {
+	kind := kindName(n.Objtype)
+	if !slices.Contains([]string{"table", "view", "sequence", "index"}, kind) {
 		fail.Unsupported("ALTER %s", objectName(n.Objtype))
 	}
-	if n.MissingOk && c.before.Find(n.Relation) == nil {
-		c.skip("00000", "relation %q does not exist", n.Relation.Relname)
-		return "ALTER TABLE"
+	o, found := c.ownRelation(n.Relation, kind, n.MissingOk)
+	for i := 0; found && i < len(n.Cmds); i++ {
+		if cmd := n.Cmds[i].GetAlterTableCmd(); o.Kind == "table" {
+			t := c.table(n.Relation)
+			old := catalog.Clone(t)
+			c.reconcile(old, t, c.alter(t, cmd))
+			c.dropDependents(cmd.Name+" of table "+t.Name, cmd.Behavior)
+		} else {
+			c.alterRelation(o, cmd)
+		}
 	}
-	t := c.table(n.Relation)
-	for _, cmd := range n.Cmds {
-		old := catalog.Clone(t)
-		c.reconcile(old, t, c.alter(t, cmd.GetAlterTableCmd()))
-	}
-	return "ALTER TABLE"
+	return "ALTER " + objectName(n.Objtype)
 }
 
 func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
@@ -41,14 +51,34 @@ func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 	case pg.AlterTableType_AT_AlterColumnType:
 		return c.retypeColumn(t, cmd)
 	case pg.AlterTableType_AT_AddConstraint:
-		c.addConstraint(t, cmd.Def.GetConstraint())
-		return rowWork{validate: cmd.Def.GetConstraint().Contype == pg.ConstrType_CONSTR_CHECK}
+		return c.alterAddConstraint(t, cmd.Def.GetConstraint())
+	case pg.AlterTableType_AT_ValidateConstraint:
+		return c.validateConstraint(t, cmd.Name)
+	case pg.AlterTableType_AT_AlterConstraint:
+		c.alterConstraint(t, cmd.Def.GetConstraint())
+	case pg.AlterTableType_AT_AddIdentity:
+		c.addIdentity(t, cmd)
+	case pg.AlterTableType_AT_SetIdentity:
+		c.setIdentity(t, cmd)
+	case pg.AlterTableType_AT_DropIdentity:
+		c.dropIdentity(t, cmd)
+	case pg.AlterTableType_AT_DropExpression:
+		c.dropExpression(t, cmd)
+	case pg.AlterTableType_AT_EnableTrig, pg.AlterTableType_AT_EnableAlwaysTrig, pg.AlterTableType_AT_EnableTrigAll, pg.AlterTableType_AT_EnableTrigUser,
+		pg.AlterTableType_AT_DisableTrig, pg.AlterTableType_AT_DisableTrigAll, pg.AlterTableType_AT_DisableTrigUser:
+		c.switchTriggers(t, cmd)
 	case pg.AlterTableType_AT_DropConstraint:
 		c.dropConstraint(t, cmd)
 	case pg.AlterTableType_AT_ChangeOwner:
 		t.Owner = c.newOwner(cmd.Newowner)
+		for _, s := range c.sequencesOf(t) {
+			s.Owner = t.Owner
+		}
 	case pg.AlterTableType_AT_ColumnDefault:
 		column := &t.Columns[plan.ColumnOf(t, cmd.Name)]
+		if column.Identity != "" || column.Generated != "" {
+			fail.With(parse.SyntaxError, "column %q of relation %q is an identity column or a generated one", cmd.Name, t.Name)
+		}
 		column.Default = c.bindDefault(column.Type, cmd.Def)
 	case pg.AlterTableType_AT_SetNotNull:
 		t.Columns[plan.ColumnOf(t, cmd.Name)].NotNull = true
@@ -57,6 +87,9 @@ func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 		i := plan.ColumnOf(t, cmd.Name)
 		if slices.Contains(t.Key, i) {
 			fail.With("42P16", "column %q is in a primary key", cmd.Name)
+		}
+		if t.Columns[i].Identity != "" {
+			fail.With(parse.SyntaxError, "column %q of relation %q is an identity column", cmd.Name, t.Name)
 		}
 		t.Columns[i].NotNull = false
 	case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions, pg.AlterTableType_AT_SetStatistics:
@@ -73,6 +106,18 @@ func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 	return rowWork{}
 }
 
+func (c *Change) alterAddConstraint(t *catalog.Table, k *pg.Constraint) (work rowWork) {
+	c.addConstraint(t, k)
+	switch {
+	case k.SkipValidation:
+	case k.Contype == pg.ConstrType_CONSTR_CHECK:
+		work.validate = true
+	case k.Contype == pg.ConstrType_CONSTR_FOREIGN:
+		work.then = func() { c.validateForeignKey(t, t.ForeignKeys[len(t.ForeignKeys)-1]) }
+	}
+	return work
+}
+
 func (c *Change) dropConstraint(t *catalog.Table, cmd *pg.AlterTableCmd) {
 	_, index := c.Catalog.Index(t.Namespace, cmd.Name)
 	switch {
@@ -81,7 +126,11 @@ func (c *Change) dropConstraint(t *catalog.Table, cmd *pg.AlterTableCmd) {
 	case !hasConstraint(t, cmd.Name):
 		fail.With("42704", "constraint %q of relation %q does not exist", cmd.Name, t.Name)
 	case t.KeyName == cmd.Name:
-		t.Key, t.KeyName, t.KeyOID = nil, "", 0
+		t.Key, t.KeyName, t.KeyOID, c.gone = nil, "", 0, append(c.gone, cmd.Name)
+	case t.ForeignKey(cmd.Name) != nil:
+		c.dropForeignKey(t, t.ForeignKey(cmd.Name))
+	case t.Trigger(cmd.Name) != nil && t.Trigger(cmd.Name).Constraint:
+		c.dropTrigger(t, t.Trigger(cmd.Name))
 	case slices.Contains(t.Indexes, index):
 		c.dropIndex(t, index)
 	default:
@@ -91,7 +140,8 @@ func (c *Change) dropConstraint(t *catalog.Table, cmd *pg.AlterTableCmd) {
 
 // reconcile brings the rows and indexes of a table from its old definition to its new.
 func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
-	verify(c.before, t)
+	schema := c.after()
+	verify(schema, t)
 	added := t.Indexes[min(len(old.Indexes), len(t.Indexes)):]
 	rekeyed := !slices.Equal(old.Key, t.Key)
 	switch {
@@ -102,7 +152,7 @@ func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 		c.Build = &Build{table: t.OID, progress: added[0].Progress, Contested: added[0].Unique}
 	case rekeyed || work.rewrite:
 		c.renew(t)
-		c.before.BackfillTable(old, t).Run(c.run, nil, 0)
+		schema.BackfillTable(old, t, work.using).Run(c.run, nil, 0)
 		c.retire(old)
 	default:
 		if work.validate {
@@ -110,14 +160,22 @@ func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 		}
 		for _, index := range added {
 			if !index.Sparse {
-				c.before.BackfillIndex(t, index).Run(c.run, nil, 0)
+				schema.BackfillIndex(t, index).Run(c.run, nil, 0)
 			}
 		}
+	}
+	for _, index := range t.Indexes {
+		if index.Deferral != catalog.NotDeferrable && !index.Sparse && (work.rewrite || slices.Contains(added, index)) {
+			schema.ValidateUnique(c.run, t, index)
+		}
+	}
+	if work.then != nil {
+		work.then()
 	}
 }
 
 func (c *Change) validate(t *catalog.Table) {
-	layout, w := c.before.Validator(t)
+	layout, w := c.before.Validator(t.Validated())
 	defer c.before.ActAs(c.run, t.Owner)()
 	f := c.run.Push(layout)
 	f.Scan(keys.Span{Table: t.ID}, txn.ScanOptions{Mode: txn.Guard}, func(key keys.Key, value []byte) bool {
@@ -129,34 +187,26 @@ func (c *Change) validate(t *catalog.Table) {
 }
 
 func (c *Change) rename(n *pg.RenameStmt) string {
-	switch kind := objectName(n.RenameType); {
-	case kind == "SCHEMA":
+	kind := objectName(n.RenameType)
+	switch kind {
+	case "SCHEMA":
 		return c.renameSchema(n)
-	case kind == "DATABASE":
+	case "DATABASE":
 		return c.renameDatabase(n)
-	case kind == "FUNCTION" || kind == "PROCEDURE" || kind == "ROUTINE":
+	case "FUNCTION", "PROCEDURE", "ROUTINE":
 		return c.renameFunction(n)
-	case kind != "TABLE" && kind != "COLUMN":
-		fail.Unsupported("RENAME of %s", strings.TrimPrefix(kind, "TAB"))
-	case n.MissingOk && c.before.Find(n.Relation) == nil:
-		c.skip("00000", "relation %q does not exist", n.Relation.Relname)
-	default:
-		c.renameInTable(c.table(n.Relation), n)
+	case "TABLE", "VIEW", "SEQUENCE", "INDEX":
+		return c.renameRelation(n)
+	case "COLUMN":
+		return c.renameColumn(n)
+	case "TABCONSTRAINT":
+		return c.renameConstraint(n)
+	case "TRIGGER":
+		return c.renameTrigger(n)
+	case "TYPE":
+		e := c.ownEnum(n.Object.GetList().Items)
+		return c.moveEnum(e, e.Namespace, n.Newname)
 	}
-	return "ALTER TABLE"
-}
-
-// renameInTable refuses what an expression in the catalog mentions, since those are kept as text.
-func (c *Change) renameInTable(t *catalog.Table, n *pg.RenameStmt) {
-	if n.Subname == "" {
-		c.claim(t.Namespace, n.Newname, false)
-		t.Name = n.Newname
-	} else {
-		i := plan.ColumnOf(t, n.Subname)
-		if t.Column(n.Newname) >= 0 {
-			fail.With("42701", "column %q of relation %q already exists", n.Newname, t.Name)
-		}
-		t.Columns[i].Name = n.Newname
-	}
-	c.requireIntact("0A000", "rename it")
+	fail.Unsupported("RENAME of %s", kind)
+	return ""
 }

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
 )
@@ -20,14 +21,17 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work r
 		c.skip("42701", "column %q of relation %q already exists", def.Colname, t.Name)
 		return work
 	}
-	oldChecks, oldIndexes := slices.Clone(t.Checks), len(t.Indexes)
-	for _, k := range c.addColumn(t, def) {
-		c.addConstraint(t, k)
+	oldChecks, oldIndexes, oldKeys := slices.Clone(t.Checks), len(t.Indexes), len(t.ForeignKeys)
+	c.addConstraints(t, c.addColumn(t, def))
+	validateKeys := func() {
+		for _, key := range t.ForeignKeys[oldKeys:] {
+			c.validateForeignKey(t, key)
+		}
 	}
-	u, column := plan.NewUnit(c.before), &t.Columns[len(t.Columns)-1]
-	value, volatile := u.Default(column.Default, column.Type, column.Name)
-	if volatile {
-		return rowWork{rewrite: true}
+	u, column := plan.NewUnit(c.after()), &t.Columns[len(t.Columns)-1]
+	value, volatile := u.ColumnDefault(t, len(t.Columns)-1)
+	if volatile || column.Generated != "" {
+		return rowWork{rewrite: true, then: validateKeys}
 	}
 	v := value(c.run.Push(&u.Layout))
 	c.run.Pop()
@@ -36,7 +40,11 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work r
 		index.Sparse = v.IsNull()
 	}
 	checks := slices.DeleteFunc(slices.Clone(t.Checks), func(k catalog.Check) bool { return slices.Contains(oldChecks, k) })
-	return rowWork{validate: !c.passesAlone(&catalog.Table{Name: t.Name, Columns: []catalog.Column{*column}, Checks: checks}, v)}
+	work.validate = !c.passesAlone(&catalog.Table{Name: t.Name, Columns: []catalog.Column{*column}, Checks: checks}, v)
+	if !v.IsNull() {
+		work.then = validateKeys
+	}
+	return work
 }
 
 // passesAlone reports whether v meets the constraints of a table that has only its column. It does
@@ -54,52 +62,173 @@ func (c *Change) passesAlone(t *catalog.Table, v types.Value) bool {
 	return err == nil
 }
 
-// dropColumn also drops the constraints and indexes that mention the column.
 func (c *Change) dropColumn(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 	if cmd.MissingOk && t.Column(cmd.Name) < 0 {
 		c.skip("00000", "column %q of relation %q does not exist", cmd.Name, t.Name)
 		return rowWork{}
 	}
-	gone, u, table := plan.ColumnOf(t, cmd.Name), plan.NewUnit(c.before), exec.NewTable(t)
+	c.removeColumn(t, cmd.Name, cmd.Behavior)
+	return rowWork{rewrite: true}
+}
+
+// dropColumnsAlone drops columns as part of a cascade.
+func (c *Change) dropColumnsAlone(t *catalog.Table, names ...string) {
+	c.cancelSuccessor(t)
+	old := catalog.Clone(t)
+	for _, name := range names {
+		if t.Column(name) >= 0 {
+			c.removeColumn(t, name, pg.DropBehavior_DROP_CASCADE)
+		}
+	}
+	c.reconcile(old, t, rowWork{rewrite: true})
+}
+
+// dependentsOf returns what keeps a column from being dropped or retyped.
+func (c *Change) dependentsOf(t *catalog.Table, ordinal int) (all []dependent) {
+	u, table := plan.NewUnit(c.before), exec.NewTable(t)
+	for _, v := range c.viewsOf(t, ordinal) {
+		all = append(all, dependent{"view " + v.Name, func() { c.dropView(v) }})
+	}
+	for _, g := range t.Triggers {
+		if ofOld, ofNew := u.TriggerColumns(table, g); slices.Contains(slices.Concat(g.Columns, ofOld, ofNew), ordinal) {
+			all = append(all, dependent{"trigger " + g.Name, func() { c.dropTrigger(t, g) }})
+		}
+	}
+	for i, column := range t.Columns {
+		if i != ordinal && column.Generated != "" && slices.Contains(u.GeneratedFrom(table, i), ordinal) {
+			all = append(all, dependent{"column " + column.Name, func() { c.removeColumn(t, column.Name, pg.DropBehavior_DROP_CASCADE) }})
+		}
+	}
+	return all
+}
+
+// removeColumn also drops the table's own constraints, indexes and sequences that mention the column.
+// Another table's foreign key is left for dropDependents.
+func (c *Change) removeColumn(t *catalog.Table, name string, behavior pg.DropBehavior) {
+	c.requireNothingDeferred(t, "ALTER TABLE")
+	for _, d := range c.dependentsOf(t, plan.ColumnOf(t, name)) {
+		c.cascade("column "+name+" of table "+t.Name, behavior, d)
+	}
+	gone, u, table := t.Column(name), plan.NewUnit(c.before), exec.NewTable(t)
 	t.Checks = slices.DeleteFunc(t.Checks, func(k catalog.Check) bool { return slices.Contains(u.CheckColumns(table, k.Expr), gone) })
 	t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return slices.Contains(u.IndexColumns(table, x), gone) })
+	t.ForeignKeys = slices.DeleteFunc(t.ForeignKeys, func(k *catalog.ForeignKey) bool { return slices.Contains(k.Columns, gone) })
 	if slices.Contains(t.Key, gone) {
 		t.Key, t.KeyName, t.KeyOID = nil, "", 0
 	}
-	t.Columns = slices.Delete(t.Columns, gone, gone+1)
-	renumber := func(ordinal *int) {
+	for _, s := range c.sequencesOf(t) {
+		if s.OwnedBy.Ordinal == gone {
+			c.dropSequence(s)
+		}
+	}
+	t.Columns, c.gone = slices.Delete(t.Columns, gone, gone+1), append(c.gone, name)
+	for _, ordinal := range c.ordinalsOf(t) {
 		if *ordinal > gone {
 			*ordinal--
 		}
 	}
-	for i := range t.Key {
-		renumber(&t.Key[i])
-	}
-	for _, index := range t.Indexes {
-		for i := range index.Columns {
-			renumber(&index.Columns[i].Ordinal)
-		}
-	}
-	return rowWork{rewrite: true}
 }
 
-func (c *Change) retypeColumn(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
+// ordinalsOf returns every place in the catalog that holds the ordinal of one of a table's columns.
+func (c *Change) ordinalsOf(t *catalog.Table) (places []*int) {
+	add := func(list []int) {
+		for i := range list {
+			places = append(places, &list[i])
+		}
+	}
+	add(t.Key)
+	for _, index := range t.Indexes {
+		for i := range index.Columns {
+			places = append(places, &index.Columns[i].Ordinal)
+		}
+	}
+	for _, key := range t.ForeignKeys {
+		add(key.Columns)
+		add(key.DeleteSets)
+	}
+	for _, key := range c.Catalog.References(t) {
+		add(key.ParentColumns)
+	}
+	for _, g := range t.Triggers {
+		add(g.Columns)
+	}
+	for _, s := range c.sequencesOf(t) {
+		places = append(places, &s.OwnedBy.Ordinal)
+	}
+	for _, v := range c.Catalog.Views {
+		if use := v.Use(t.OID); use != nil {
+			add(use.Columns)
+		}
+	}
+	return places
+}
+
+func (c *Change) dropExpression(t *catalog.Table, cmd *pg.AlterTableCmd) {
+	const problem = "column %q of relation %q is not a stored generated column"
+	switch column := &t.Columns[plan.ColumnOf(t, cmd.Name)]; {
+	case column.Generated != "":
+		column.Generated = ""
+	case cmd.MissingOk:
+		c.skip("00000", problem, cmd.Name, t.Name)
+	default:
+		fail.With(wrongState, problem, cmd.Name, t.Name)
+	}
+}
+
+// retypeColumn rewrites no row if the new type merely has more room than the old.
+func (c *Change) retypeColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work rowWork) {
 	def, i := cmd.Def.GetColumnDef(), plan.ColumnOf(t, cmd.Name)
 	plan.CheckCollation(def.CollClause.GetCollname())
-	if def.RawDefault != nil {
-		fail.Unsupported("ALTER COLUMN ... TYPE with USING")
+	c.requireNothingDeferred(t, "ALTER TABLE")
+	if dependents := c.dependentsOf(t, i); dependents != nil {
+		fail.Unsupported("altering the type of a column on which %s depends", dependents[0].name)
 	}
-	column := &t.Columns[i]
-	column.Type, column.Missing = c.typeOf(def.TypeName), nil
+	column, to := &t.Columns[i], c.typeOf(def.TypeName)
+	if def.RawDefault != nil && column.Generated != "" {
+		fail.With("42611", "cannot specify USING when altering type of generated column")
+	}
+	if !widens(column.Type, to) || !c.onlyCasts(def.RawDefault, column.Name, to) {
+		work.rewrite, column.Missing = true, nil
+		work.using = map[string]string{column.Name: c.bind(t, def.RawDefault)}
+	}
+	column.Type = to
 	requireStorable(*column)
 	if slices.Contains(t.Key, i) {
 		requireOrdered(column.Type)
 	}
-	return rowWork{rewrite: true}
+	if s := c.Catalog.IdentitySequence(t, i); s != nil {
+		c.reconfigure(s, nil, to)
+	}
+	work.then = func() { c.recheckForeignKeys(t, i, work.rewrite) }
+	return work
+}
+
+// onlyCasts reports whether a USING clause is absent, or just casts a column to a type, as frameworks' migrations do.
+func (c *Change) onlyCasts(using *pg.Node, column string, to types.Type) bool {
+	if using == nil {
+		return true
+	}
+	cast := using.GetTypeCast()
+	return slices.Equal(parse.Names(cast.GetArg().GetColumnRef().GetFields()), []string{column}) && c.typeOf(cast.TypeName) == to
+}
+
+// widens reports whether every value of one type is stored just as the same value of another is.
+func widens(from, to types.Type) bool {
+	switch {
+	case from == to:
+		return true
+	case from.IsInteger() && to.IsInteger():
+		return from.Len() <= to.Len()
+	case !from.Is(types.Varchar) && from != types.Text:
+		return false
+	case to.Mod == 0:
+		return to == types.Text || to == types.Varchar
+	}
+	return to.Is(types.Varchar) && from.Mod != 0 && from.Mod <= to.Mod
 }
 
 func requireStorable(column catalog.Column) {
-	if column.Type == types.Void || column.Type == types.Unknown {
+	if column.Type == types.Void || column.Type == types.Unknown || column.Type == types.Record || column.Type.Elem() == types.Record {
 		fail.With("42P16", "column %q has pseudo-type %s", column.Name, column.Type)
 	}
 }

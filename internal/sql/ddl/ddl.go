@@ -33,6 +33,8 @@ type Change struct {
 
 	run    *exec.Run
 	before *plan.Schema
+	// gone has the names of what has been dropped since dropDependents was last called.
+	gone []string
 }
 
 // NewChange starts a change to a schema.
@@ -92,6 +94,18 @@ func Compile(source *parse.Statement) Statement {
 		return func(c *Change) string { return c.alterRoleSet(n.AlterRoleSetStmt) }
 	case *pg.Node_DropdbStmt:
 		return func(c *Change) string { return c.dropDatabase(n.DropdbStmt) }
+	case *pg.Node_CreateSeqStmt:
+		return func(c *Change) string { return c.createSequence(n.CreateSeqStmt) }
+	case *pg.Node_AlterSeqStmt:
+		return func(c *Change) string { return c.alterSequence(n.AlterSeqStmt) }
+	case *pg.Node_ViewStmt:
+		return func(c *Change) string { return c.createView(n.ViewStmt) }
+	case *pg.Node_CreateEnumStmt:
+		return func(c *Change) string { return c.createEnum(n.CreateEnumStmt) }
+	case *pg.Node_AlterEnumStmt:
+		return func(c *Change) string { return c.alterEnum(n.AlterEnumStmt) }
+	case *pg.Node_CreateTrigStmt:
+		return func(c *Change) string { return c.createTrigger(n.CreateTrigStmt) }
 	case *pg.Node_DropStmt:
 		return func(c *Change) string { return c.drop(n.DropStmt) }
 	}
@@ -136,6 +150,9 @@ func (c *Change) cancelSuccessor(t *catalog.Table) {
 
 // claim reports whether a relation may take a name. If it is taken, that is an error or a notice.
 func (c *Change) claim(in catalog.Namespace, name string, ifNotExists bool) bool {
+	if c.Catalog.Enum(in, name) != nil {
+		fail.With(duplicateObject, "type %q already exists", name)
+	}
 	if !c.Catalog.HasRelation(in, name) {
 		return true
 	}
@@ -192,19 +209,6 @@ func (c *Change) renew(t *catalog.Table) {
 	}
 }
 
-func (c *Change) truncate(n *pg.TruncateStmt) string {
-	for _, name := range n.Relations {
-		t := c.editable(name.GetRangeVar())
-		if !c.Catalog.Allows(c.run.Role, catalog.Truncate, t.Owner, t.Grants) {
-			fail.With(plan.InsufficientPrivilege, "permission denied for table %s", t.Name)
-		}
-		c.cancelSuccessor(t)
-		c.retire(t)
-		c.renew(t)
-	}
-	return "TRUNCATE TABLE"
-}
-
 func objectName(kind pg.ObjectType) string {
 	return strings.ReplaceAll(strings.TrimPrefix(kind.String(), "OBJECT_"), "_", " ")
 }
@@ -214,8 +218,12 @@ func (c *Change) drop(n *pg.DropStmt) string {
 	for _, object := range n.Objects {
 		var err *pgerr.Error
 		switch kind {
-		case "TABLE", "INDEX":
-			err = c.dropRelation(kind, parse.Names(object.GetList().Items))
+		case "TABLE", "INDEX", "VIEW", "SEQUENCE":
+			err = c.dropRelation(kindName(n.RemoveType), parse.Names(object.GetList().Items))
+		case "TYPE":
+			err = c.dropType(object.GetTypeName())
+		case "TRIGGER":
+			err = c.dropTriggerNamed(parse.Names(object.GetList().Items))
 		case "FUNCTION", "PROCEDURE", "ROUTINE":
 			err = c.dropFunction(n.RemoveType, object.GetObjectWithArgs())
 		case "SCHEMA":
@@ -229,48 +237,25 @@ func (c *Change) drop(n *pg.DropStmt) string {
 			fail.Raise(err)
 		}
 	}
+	if len(c.gone) > 0 {
+		c.dropDependents(kindName(n.RemoveType)+" "+c.gone[0], n.Behavior)
+	}
 	return "DROP " + kind
-}
-
-// dropRelation returns an error only if there is no such relation.
-func (c *Change) dropRelation(kind string, parts []string) *pgerr.Error {
-	name := parts[len(parts)-1]
-	in, _ := c.before.Locate(plan.RelationName(parts))
-	t := c.Catalog.Table(in, name)
-	indexed, index := c.Catalog.Index(in, name)
-	path := c.before.Path(c.before.Qualifier(parts))
-	for _, table := range c.Catalog.Tables {
-		if kind == "INDEX" && slices.Contains(path, table.Namespace) && c.Catalog.Owns(c.run.Role, table.Owner) {
-			c.dropBuilds(table, name)
-		}
-	}
-	switch {
-	case t == nil && indexed == nil:
-		return pgerr.New(map[string]pgerr.Code{"TABLE": "42P01", "INDEX": "42704"}[kind], "%s %q does not exist", strings.ToLower(kind), name)
-	case (kind == "TABLE") != (t != nil):
-		fail.With("42809", "%q is not %s", name, map[string]string{"TABLE": "a table", "INDEX": "an index"}[kind])
-	case t != nil:
-		c.requireOwner("table", name, t.Owner)
-		c.dropTable(t)
-	case index == nil || index.Constraint:
-		fail.With("2BP01", "cannot drop index %s because constraint %s on table %s requires it", name, name, indexed.Name)
-	default:
-		c.requireOwner("index", name, indexed.Owner)
-		c.dropIndex(indexed, index)
-	}
-	return nil
 }
 
 func (c *Change) dropTable(t *catalog.Table) {
 	c.cancelSuccessor(t)
 	c.retire(t)
-	c.Catalog.Tables = slices.DeleteFunc(c.Catalog.Tables, func(other *catalog.Table) bool { return other == t })
+	c.Catalog.Tables, c.gone = without(c.Catalog.Tables, t), append(c.gone, t.Name)
+	for _, s := range c.sequencesOf(t) {
+		c.dropSequence(s)
+	}
 }
 
 func (c *Change) dropIndex(t *catalog.Table, index *catalog.Index) {
 	c.cancelSuccessor(t)
 	c.discard(index.ID, index.Progress)
-	t.Indexes = slices.DeleteFunc(t.Indexes, func(other *catalog.Index) bool { return other == index })
+	t.Indexes, c.gone = without(t.Indexes, index), append(c.gone, index.Name)
 }
 
 // text returns an expression as it was written, or "" for nil. Most are stored by bind.
@@ -284,8 +269,11 @@ func text(expr *pg.Node) string {
 // verify compiles every expression of a table's definition, and raises what is wrong with one.
 func verify(schema *plan.Schema, t *catalog.Table) {
 	u := plan.NewUnit(schema)
-	for _, column := range t.Columns {
+	for i, column := range t.Columns {
 		u.Default(column.Default, column.Type, column.Name)
+		if column.Generated != "" {
+			u.GeneratedFrom(exec.NewTable(t), i)
+		}
 	}
 	schema.Validator(t)
 }

@@ -125,6 +125,9 @@ func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
 	for _, n := range list {
 		written := n.GetFunctionParameter()
 		p := catalog.Param{Name: written.Name, Type: c.typeOf(written.ArgType).Base()}
+		if p.Type == types.Record {
+			fail.Unsupported("a parameter of type record")
+		}
 		p.Default = c.bindDefault(p.Type, written.Defexpr)
 		if p.Name != "" && slices.Contains(names, p.Name) {
 			fail.With(invalidDefinition, "parameter name %q used more than once", p.Name)
@@ -160,10 +163,15 @@ func (c *Change) returnType(def *catalog.Function, written *pg.TypeName) {
 		def.Results = []catalog.Param{{Type: types.Void}}
 	case written == nil:
 		fail.With(invalidDefinition, "function result type must be specified")
-	case slices.Contains([]string{"trigger", "record"}, parts[len(parts)-1]):
-		fail.Unsupported("a function that returns %s", parts[len(parts)-1])
-	case !written.PctType && parts[0] != "pg_catalog" && c.before.Find(plan.RelationName(parts)) != nil:
-		for _, column := range c.before.Find(plan.RelationName(parts)).Columns {
+	case parts[len(parts)-1] == "trigger":
+		if len(def.Args) > 0 || def.Language == "sql" || def.Set {
+			fail.With(invalidDefinition, "a trigger's function must be in PL/pgSQL, and cannot have declared arguments or return a set")
+		}
+		def.Trigger, def.Results = true, []catalog.Param{{Type: types.Record}}
+	case parts[len(parts)-1] == "record":
+		fail.Unsupported("a function that returns record")
+	case !written.PctType && parts[0] != "pg_catalog" && plan.NewUnit(c.before).RowType(plan.RelationName(parts)) != nil:
+		for _, column := range plan.NewUnit(c.before).RowType(plan.RelationName(parts)) {
 			def.Results = append(def.Results, catalog.Param{Name: column.Name, Type: column.Type})
 		}
 	default:
@@ -229,7 +237,6 @@ func (c *Change) renameFunction(n *pg.RenameStmt) string {
 	def := c.ownFunction(n.RenameType, n.Object.GetObjectWithArgs())
 	c.requireCreate(def.Namespace)
 	c.moveFunction(def, def.Namespace, n.Newname)
-	c.requireIntact(pgerr.NotSupported, "rename it")
 	return "ALTER " + objectName(n.RenameType)
 }
 
@@ -245,8 +252,7 @@ func (c *Change) dropFunction(kind pg.ObjectType, object *pg.ObjectWithArgs) *pg
 	}
 	if err == nil {
 		c.requireOwner("function", def.Name, def.Owner)
-		c.Catalog.Functions = slices.DeleteFunc(c.Catalog.Functions, func(f *catalog.Function) bool { return f == def })
-		c.requireIntact("2BP01", "drop function "+def.Name)
+		c.removeFunction(def)
 	}
 	return err
 }

@@ -22,10 +22,14 @@ func (c *Change) allObjects() []catalog.Object {
 	return append(slices.Collect(c.Catalog.Objects()), c.statusObject())
 }
 
+const sequencePrivileges = catalog.Usage | catalog.Select | catalog.Update
+
 // grantable has the privileges of each kind of object.
 var grantable = map[pg.ObjectType]catalog.Privileges{
 	pg.ObjectType_OBJECT_TABLE: catalog.Select | catalog.Insert | catalog.Update | catalog.Delete | catalog.Truncate |
-		catalog.References | catalog.Trigger,
+		catalog.References | catalog.Triggers,
+	pg.ObjectType_OBJECT_SEQUENCE:  sequencePrivileges,
+	pg.ObjectType_OBJECT_TYPE:      catalog.Usage,
 	pg.ObjectType_OBJECT_FUNCTION:  catalog.Execute,
 	pg.ObjectType_OBJECT_PROCEDURE: catalog.Execute,
 	pg.ObjectType_OBJECT_ROUTINE:   catalog.Execute,
@@ -50,7 +54,7 @@ func (c *Change) grant(n *pg.GrantStmt) string {
 				fail.With(plan.InsufficientPrivilege, "permission denied for %s: only its owner may grant or revoke", o)
 			}
 			for _, grantee := range grantees {
-				changeGrants(o, grantee, privileges, n.IsGrant)
+				changeGrants(o, grantee, fitting(o, n, privileges), n.IsGrant)
 			}
 		}
 	}
@@ -58,6 +62,19 @@ func (c *Change) grant(n *pg.GrantStmt) string {
 		return "GRANT"
 	}
 	return "REVOKE"
+}
+
+// fitting returns the privileges that an object can have. A sequence may be named as if it were a table.
+func fitting(o catalog.Object, n *pg.GrantStmt, privileges catalog.Privileges) catalog.Privileges {
+	switch {
+	case o.Kind == "sequence" && len(n.Privileges) == 0:
+		return sequencePrivileges
+	case o.Kind == "sequence":
+		return privileges & sequencePrivileges
+	case n.Objtype == pg.ObjectType_OBJECT_TABLE && privileges&catalog.Usage != 0:
+		fail.With("0LP01", "invalid privilege type USAGE for a table")
+	}
+	return privileges
 }
 
 func changeGrants(o catalog.Object, grantee string, privileges catalog.Privileges, grant bool) {
@@ -90,6 +107,9 @@ func privilegesOf(n *pg.GrantStmt) (privileges catalog.Privileges) {
 		case privilege == 0:
 			fail.With(parse.SyntaxError, "unrecognized privilege type %q", written.PrivName)
 		}
+		if n.Objtype == pg.ObjectType_OBJECT_TABLE {
+			all |= sequencePrivileges
+		}
 		if privilege&all == 0 {
 			fail.With("0LP01", "invalid privilege type %s for a %s", strings.ToUpper(written.PrivName), strings.ToLower(objectName(n.Objtype)))
 		}
@@ -110,8 +130,14 @@ func (c *Change) objectsOf(n *pg.GrantStmt, target *pg.Node) []catalog.Object {
 		return nil
 	case n.Objtype == pg.ObjectType_OBJECT_SCHEMA:
 		return []catalog.Object{c.database().SchemaObject(c.schema(name))}
-	case n.Objtype == pg.ObjectType_OBJECT_TABLE:
-		oid := c.before.Table(target.GetRangeVar()).OID
+	case n.Objtype == pg.ObjectType_OBJECT_TYPE:
+		return []catalog.Object{c.ownEnum(target.GetList().Items).Object()}
+	case target.GetRangeVar() != nil:
+		o, _ := c.relation(target.GetRangeVar(), kindName(n.Objtype), false)
+		if o.Kind == "index" {
+			fail.With(wrongKind, "%q is an index", o.Name)
+		}
+		oid := o.OID
 		return slices.DeleteFunc(c.allObjects(), func(o catalog.Object) bool { return o.OID != oid })
 	}
 	return []catalog.Object{c.grantableFunction(n.Objtype, target.GetObjectWithArgs())}
@@ -122,8 +148,8 @@ func (c *Change) allInSchema(kind pg.ObjectType, schema string) (objects []catal
 		return []catalog.Object{c.database().Feed(), c.statusObject()}
 	}
 	in := c.before.Namespace(c.schema(schema).Name)
-	if kind == pg.ObjectType_OBJECT_TABLE {
-		return slices.DeleteFunc(c.allObjects(), func(o catalog.Object) bool { return o.Kind != "table" || *o.In != in })
+	if kinds, ok := map[pg.ObjectType][]string{pg.ObjectType_OBJECT_TABLE: {"table", "view"}, pg.ObjectType_OBJECT_SEQUENCE: {"sequence"}}[kind]; ok {
+		return slices.DeleteFunc(c.allObjects(), func(o catalog.Object) bool { return !slices.Contains(kinds, o.Kind) || *o.In != in })
 	}
 	for _, f := range c.Catalog.Functions {
 		if f.Namespace == in && (kind == pg.ObjectType_OBJECT_ROUTINE || f.Procedure == (kind == pg.ObjectType_OBJECT_PROCEDURE)) {

@@ -122,18 +122,24 @@ func (c *Change) dropSchema(name string, behavior pg.DropBehavior) *pgerr.Error 
 	}
 	c.dropAll(func(o catalog.Object) bool { return *o.In == in })
 	c.database().Schemas = slices.DeleteFunc(c.database().Schemas, func(other *catalog.Schema) bool { return other == s })
-	c.requireIntact("2BP01", "drop schema "+name)
 	return nil
 }
 
 // dropAll drops the objects in schemas that match, whoever owns them.
 func (c *Change) dropAll(match func(catalog.Object) bool) {
-	for _, t := range slices.Clone(c.Catalog.Tables) {
-		if match(t.Object()) {
-			c.dropTable(t)
+	dropMatching(c.Catalog.Tables, match, c.dropTable)
+	dropMatching(c.Catalog.Functions, match, c.removeFunction)
+	dropMatching(c.Catalog.Sequences, match, c.dropSequence)
+	dropMatching(c.Catalog.Views, match, c.dropView)
+	dropMatching(c.Catalog.Enums, match, c.dropEnum)
+}
+
+func dropMatching[T interface{ Object() catalog.Object }](list []T, match func(catalog.Object) bool, drop func(T)) {
+	for _, v := range slices.Clone(list) {
+		if match(v.Object()) {
+			drop(v)
 		}
 	}
-	c.Catalog.Functions = slices.DeleteFunc(c.Catalog.Functions, func(f *catalog.Function) bool { return match(f.Object()) })
 }
 
 func (c *Change) renameSchema(n *pg.RenameStmt) string {
@@ -145,50 +151,35 @@ func (c *Change) renameSchema(n *pg.RenameStmt) string {
 			o.In.Schema = n.Newname
 		}
 	}
-	c.requireIntact(pgerr.NotSupported, "rename it")
+	c.followRenaming(n.Subname)
 	return "ALTER SCHEMA"
 }
 
 // setSchema is ALTER ... SET SCHEMA.
 func (c *Change) setSchema(n *pg.AlterObjectSchemaStmt) string {
-	tag := "ALTER " + objectName(n.ObjectType)
-	if n.Relation != nil && n.MissingOk && c.before.Find(n.Relation) == nil {
-		c.skip("00000", "relation %q does not exist", n.Relation.Relname)
-		return tag
-	}
-	to := c.namespaceForName([]string{n.Newschema, ""})
-	if n.ObjectType == pg.ObjectType_OBJECT_TABLE {
-		c.moveTable(c.table(n.Relation), to)
-	} else {
+	to := func() catalog.Namespace { return c.namespaceForName([]string{n.Newschema, ""}) }
+	switch {
+	case n.Relation != nil:
+		if o, found := c.ownRelation(n.Relation, kindName(n.ObjectType), n.MissingOk); found {
+			c.moveRelation(o, to())
+		}
+	case n.ObjectType == pg.ObjectType_OBJECT_TYPE:
+		e := c.ownEnum(n.Object.GetList().Items)
+		c.moveEnum(e, to(), e.Name)
+	default:
 		def := c.ownFunction(n.ObjectType, n.Object.GetObjectWithArgs())
-		c.moveFunction(def, to, def.Name)
+		c.moveFunction(def, to(), def.Name)
 	}
-	c.requireIntact(pgerr.NotSupported, "move it")
-	return tag
-}
-
-func (c *Change) moveTable(t *catalog.Table, to catalog.Namespace) {
-	if t.Namespace == to {
-		return
-	}
-	if t.Temporary() || to.Temporary() {
-		fail.Unsupported("moving an object into or out of a temporary schema")
-	}
-	c.claim(to, t.Name, false)
-	if t.KeyName != "" {
-		c.claim(to, t.KeyName, false)
-	}
-	for _, index := range t.Indexes {
-		c.claim(to, index.Name, false)
-	}
-	t.Namespace = to
+	return "ALTER " + objectName(n.ObjectType)
 }
 
 func (c *Change) moveFunction(def *catalog.Function, to catalog.Namespace, name string) {
 	if other := c.Catalog.Function(to, name, def.ArgTypes()); other != nil && other != def {
 		fail.With("42723", "function %s already exists in schema %q", name, to.Schema)
 	}
+	old := def.Name
 	def.Namespace, def.Name = to, name
+	c.followRenaming(old)
 }
 
 // bind returns an expression over a table's row as the catalog stores it, or "" for nil.

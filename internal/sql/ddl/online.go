@@ -17,8 +17,8 @@ import (
 // CanBeOnline reports whether a statement's work on the rows can be a Build.
 func CanBeOnline(n *pg.Node) bool {
 	if cmds := n.GetAlterTableStmt().GetCmds(); len(cmds) == 1 {
-		kind := cmds[0].GetAlterTableCmd().GetDef().GetConstraint().GetContype()
-		return kind == pg.ConstrType_CONSTR_PRIMARY || kind == pg.ConstrType_CONSTR_UNIQUE
+		k := cmds[0].GetAlterTableCmd().GetDef().GetConstraint()
+		return k.GetContype() == pg.ConstrType_CONSTR_PRIMARY || k.GetContype() == pg.ConstrType_CONSTR_UNIQUE && !k.Deferrable
 	}
 	return n.GetIndexStmt() != nil
 }
@@ -109,7 +109,7 @@ func (b *Build) Fill(run *exec.Run, schema *plan.Schema, last *exec.Batch, limit
 	if index != nil {
 		return schema.BackfillIndex(t, index).Run(run, last, limit)
 	}
-	return schema.BackfillTable(t, t.Successor).Run(run, last, limit)
+	return schema.BackfillTable(t, t.Successor, nil).Run(run, last, limit)
 }
 
 // Publish puts what has been filled into use.

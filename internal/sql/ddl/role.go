@@ -215,7 +215,7 @@ func (c *Change) dropOwned(n *pg.DropOwnedStmt) string {
 			}
 		}
 	}
-	c.requireIntact("2BP01", "drop what the role owns")
+	c.dropDependents("what the role owns", n.Behavior)
 	return "DROP OWNED"
 }
 
@@ -264,6 +264,8 @@ func (c *Change) alterOwner(n *pg.AlterOwnerStmt) string {
 		} else {
 			s.Owner = c.newOwner(n.Newowner)
 		}
+	case pg.ObjectType_OBJECT_TYPE:
+		c.ownEnum(n.Object.GetList().Items).Owner = c.newOwner(n.Newowner)
 	case pg.ObjectType_OBJECT_DATABASE:
 		c.ownDatabase(name).Owner = c.newOwner(n.Newowner)
 	default:

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -53,10 +54,14 @@ func (c *Change) createTable(n *pg.CreateStmt) string {
 			fail.Unsupported("CREATE TABLE (LIKE ...)")
 		}
 	}
-	for _, constraint := range constraints {
-		c.addConstraint(t, constraint)
+	c.addConstraints(t, constraints)
+	for i := range t.Checks { // There are no older rows.
+		t.Checks[i].NotValid = false
 	}
-	verify(c.before, t)
+	for _, key := range t.ForeignKeys {
+		key.NotValid = false
+	}
+	verify(c.after(), t)
 	return "CREATE TABLE"
 }
 
@@ -106,48 +111,73 @@ func appendColumn(t *catalog.Table, column catalog.Column) {
 	t.Columns = append(t.Columns, column)
 }
 
-// addColumn returns those of the column's constraints that are really the table's.
+// addColumn returns those of the column's constraints that must wait until the table has all its columns.
 func (c *Change) addColumn(t *catalog.Table, def *pg.ColumnDef) (constraints []*pg.Constraint) {
 	plan.CheckCollation(def.CollClause.GetCollname())
-	column := catalog.Column{Name: def.Colname, Type: c.typeOf(def.TypeName)}
-	nullable := false
+	typ, serial := serialType(def.TypeName)
+	if !serial {
+		typ = c.typeOf(def.TypeName)
+	}
+	appendColumn(t, catalog.Column{Name: def.Colname, Type: typ, NotNull: serial})
+	i := len(t.Columns) - 1
+	column, nullable, sources := &t.Columns[i], false, 0
+	if serial {
+		c.makeSerial(t, i)
+		sources++
+	}
 	for _, n := range def.Constraints {
 		switch k := n.GetConstraint(); k.Contype {
 		case pg.ConstrType_CONSTR_NULL:
 			nullable = true
-		case pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
 		case pg.ConstrType_CONSTR_NOTNULL:
 			column.NotNull = true
+		case pg.ConstrType_CONSTR_ATTR_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_DEFERRED, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
+			applyAttribute(constraints, k.Contype)
 		case pg.ConstrType_CONSTR_DEFAULT:
-			if column.Default != "" {
-				fail.With(parse.SyntaxError, "multiple default values specified for column %q of table %q", column.Name, t.Name)
-			}
-			column.Default = c.bindDefault(column.Type, k.RawExpr)
+			column.Default, sources = c.bindDefault(column.Type, k.RawExpr), sources+1
+		case pg.ConstrType_CONSTR_IDENTITY:
+			c.makeIdentity(t, i, k)
+			column.NotNull, sources = true, sources+1
 		default:
-			constraints = append(constraints, &pg.Constraint{
-				Contype: k.Contype, Conname: k.Conname, RawExpr: k.RawExpr, NullsNotDistinct: k.NullsNotDistinct,
-				Keys: []*pg.Node{pg.MakeStrNode(column.Name)},
-			})
+			if k.Contype == pg.ConstrType_CONSTR_GENERATED {
+				sources++
+			}
+			k = proto.CloneOf(k)
+			k.Keys = []*pg.Node{pg.MakeStrNode(column.Name)}
+			k.FkAttrs, constraints = k.Keys, append(constraints, k)
 		}
+	}
+	if sources > 1 {
+		fail.With(parse.SyntaxError, "column %q of table %q may have only one default, identity or generation expression", column.Name, t.Name)
 	}
 	if nullable && column.NotNull {
 		fail.With(parse.SyntaxError, "conflicting NULL/NOT NULL declarations for column %q of table %q", column.Name, t.Name)
 	}
-	appendColumn(t, column)
 	return constraints
 }
 
+// addConstraints adds the foreign keys last, since one may lead to a key of the table itself.
+func (c *Change) addConstraints(t *catalog.Table, constraints []*pg.Constraint) {
+	for _, foreign := range []bool{false, true} {
+		for _, k := range constraints {
+			if (k.Contype == pg.ConstrType_CONSTR_FOREIGN) == foreign {
+				c.addConstraint(t, k)
+			}
+		}
+	}
+}
+
 func hasConstraint(t *catalog.Table, name string) bool {
-	return t.KeyName == name || slices.ContainsFunc(t.Checks, func(k catalog.Check) bool { return k.Name == name }) ||
-		slices.ContainsFunc(t.Indexes, func(x *catalog.Index) bool { return x.Constraint && x.Name == name && x.Exists() })
+	_, _, found := t.Constraint(name)
+	return found
 }
 
 func (c *Change) addConstraint(t *catalog.Table, k *pg.Constraint) {
 	switch {
-	case k.Deferrable || k.Contype == pg.ConstrType_CONSTR_ATTR_DEFERRABLE || k.Contype == pg.ConstrType_CONSTR_ATTR_DEFERRED:
-		fail.Unsupported("a DEFERRABLE constraint")
-	case k.NullsNotDistinct || k.Indexname != "" || k.SkipValidation && k.Contype == pg.ConstrType_CONSTR_CHECK:
-		fail.Unsupported("NULLS NOT DISTINCT, USING INDEX or NOT VALID")
+	case k.Contype == pg.ConstrType_CONSTR_PRIMARY && (k.Deferrable || k.Initdeferred):
+		fail.Unsupported("a DEFERRABLE primary key")
+	case k.NullsNotDistinct || k.Indexname != "":
+		fail.Unsupported("NULLS NOT DISTINCT or USING INDEX")
 	}
 	switch k.Contype {
 	case pg.ConstrType_CONSTR_CHECK:
@@ -163,15 +193,16 @@ func (c *Change) addConstraint(t *catalog.Table, k *pg.Constraint) {
 			t.Columns[i].NotNull = true
 		}
 	case pg.ConstrType_CONSTR_UNIQUE:
-		index := &catalog.Index{Name: k.Conname, Unique: true, Constraint: true}
+		index := &catalog.Index{Name: k.Conname, Constraint: true, Deferral: deferralOf(k.Deferrable, k.Initdeferred)}
+		index.Unique = index.Deferral == catalog.NotDeferrable
 		for _, i := range keyColumns(t, k) {
 			index.Columns = append(index.Columns, catalog.IndexColumn{Ordinal: i})
 		}
 		c.addIndex(t, index, "key", parse.Names(k.Keys))
 	case pg.ConstrType_CONSTR_FOREIGN:
-		fail.Unsupported("a FOREIGN KEY constraint (REFERENCES)")
-	case pg.ConstrType_CONSTR_IDENTITY, pg.ConstrType_CONSTR_GENERATED:
-		fail.Unsupported("a GENERATED or IDENTITY column")
+		c.addForeignKey(t, k)
+	case pg.ConstrType_CONSTR_GENERATED:
+		t.Columns[t.Column(parse.Names(k.Keys)[0])].Generated = c.bind(t, k.RawExpr)
 	default:
 		fail.Unsupported("an %s constraint", strings.TrimPrefix(k.Contype.String(), "CONSTR_"))
 	}
@@ -192,18 +223,19 @@ func keyColumns(t *catalog.Table, k *pg.Constraint) (key []int) {
 	return key
 }
 
-// addCheck keeps the checks in the order of their names, which is the order in which they are tested.
 func (c *Change) addCheck(t *catalog.Table, k *pg.Constraint) {
-	check, stem := catalog.Check{Name: k.Conname, Expr: c.bind(t, k.RawExpr)}, []string{t.Name}
+	check := catalog.Check{Expr: c.bind(t, k.RawExpr), NotValid: k.SkipValidation}
+	var stem []string
 	if columns := plan.NewUnit(c.before).CheckColumns(exec.NewTable(t), check.Expr); len(columns) == 1 {
 		stem = append(stem, t.Columns[columns[0]].Name)
 	}
-	if check.Name == "" {
-		check.Name = freeName(func(name string) bool { return hasConstraint(t, name) }, "check", stem...)
-	} else if hasConstraint(t, check.Name) {
-		fail.With("42710", "constraint %q for relation %q already exists", check.Name, t.Name)
-	}
+	check.Name = c.constraintName(t, k.Conname, "check", stem...)
 	t.Checks = append(t.Checks, check)
+	sortChecks(t)
+}
+
+// sortChecks puts them in the order in which they are tested.
+func sortChecks(t *catalog.Table) {
 	slices.SortFunc(t.Checks, func(a, b catalog.Check) int { return strings.Compare(a.Name, b.Name) })
 }
 

@@ -48,11 +48,14 @@ type Executor struct {
 	run    *exec.Run
 	// relied is the plan whose definitions the Tx was given last.
 	relied *Plan
+	host   host
 }
 
 // NewExecutor returns an executor.
 func (e *Engine) NewExecutor() *Executor {
-	return &Executor{engine: e, schema: e.empty, run: exec.NewRun(e.memory)}
+	x := &Executor{engine: e, schema: e.empty, run: exec.NewRun(e.memory)}
+	x.host.x, x.run.Host = x, &x.host
+	return x
 }
 
 // Begin binds the executor to an attempt, and finds its schema. Call it again after Tx.RollbackTo.
@@ -194,12 +197,27 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 		x.Anticipate(p, params)
 		x.run.FetchAnticipated()
 	}
-	x.run.Sink = sink
+	x.run.Sink, x.host.altered = sink, false
+	if p.Local {
+		defer x.host.Enter(p.unit)()
+	}
 	f := x.frame(p, params)
 	p.body(f)
+	x.host.refresh()
 	tag = p.tag
 	tag.Rows = f.Count
 	return tag, nil
+}
+
+// Settle comes before the commit, and runs the checks and the triggers that have been deferred.
+func (x *Executor) Settle() (err error) {
+	if x.run.Pending().Checks == nil {
+		return nil
+	}
+	defer fail.Catch(&err)
+	defer x.run.Finish()
+	x.schema.Settle(x.run, true)
+	return nil
 }
 
 func (x *Executor) frame(p *Plan, params []types.Value) *exec.Frame {
@@ -230,10 +248,13 @@ func (x *Executor) CopyIn(p *Plan, next func() ([]types.Value, error)) (Tag, err
 	return x.Run(p, nil, nil)
 }
 
-func (x *Executor) change(edit func(c *ddl.Change)) {
+func (x *Executor) change(edit func(c *ddl.Change)) { x.use(x.edit(x.schema, edit)) }
+
+// edit stores a changed schema, and returns it.
+func (x *Executor) edit(schema *Schema, edit func(c *ddl.Change)) *Schema {
 	x.run.RelyOnCatalog()
 	x.run.Check(catalog.Guard(x.run.Tx))
-	c := ddl.NewChange(x.run, x.schema.Schema)
+	c := ddl.NewChange(x.run, schema.Schema)
 	edit(c)
-	x.use(x.engine.store(x.run, x.schema, c.Catalog))
+	return x.engine.store(x.run, schema, c.Catalog)
 }

@@ -16,7 +16,7 @@ import (
 	"tidewater/internal/txn/txntest"
 )
 
-type testEnv struct{}
+type testEnv struct{ exec.Env }
 
 func (testEnv) TransactionTime() int64                            { return time.Now().UnixNano() }
 func (testEnv) ClockTime() int64                                  { return time.Now().UnixNano() }

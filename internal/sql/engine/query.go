@@ -59,6 +59,13 @@ type Plan struct {
 	unit   *plan.Unit
 	body   func(f *exec.Frame)
 	tag    Tag
+	enums  []enumParam
+}
+
+// enumParam is a parameter whose value comes with only its label.
+type enumParam struct {
+	index int
+	rank  func(types.Value) (types.Value, error)
 }
 
 var serials atomic.Uint64
@@ -232,6 +239,9 @@ func (p *Plan) compile(q *Query) {
 		if param.Type == types.Unknown {
 			param.Type = types.Text
 		}
+		if rank := p.unit.Ranker(param.Type); rank != nil {
+			p.enums = append(p.enums, enumParam{len(p.Params), rank})
+		}
 		p.Params = append(p.Params, param.Type)
 	}
 	effects := p.unit.AllEffects()
@@ -248,8 +258,13 @@ func (p *Plan) ReadsCatalog() bool { return p.definitions == nil }
 // ChangesSchema reports whether the statements after this one may have to be planned anew.
 func (p *Plan) ChangesSchema() bool { return p.change != nil }
 
-// CastLiterals appends to the values of a template's Params the others that its plan needs.
-func (p *Plan) CastLiterals(env builtin.Env, params []types.Value) ([]types.Value, error) {
+// CastLiterals completes the values of Params, and appends the others that a template's plan needs.
+func (p *Plan) CastLiterals(env builtin.Env, params []types.Value) (_ []types.Value, err error) {
+	for _, e := range p.enums {
+		if params[e.index], err = e.rank(params[e.index]); err != nil {
+			return params, err
+		}
+	}
 	for _, c := range p.unit.Conversions {
 		v, err := c.Convert(env, params[c.From])
 		if err != nil {
@@ -263,7 +278,7 @@ func (p *Plan) CastLiterals(env builtin.Env, params []types.Value) ([]types.Valu
 // output makes the plan send a statement's rows to the sink.
 func (p *Plan) output(s *plan.Statement) {
 	s.NameRelations()
-	p.Columns, p.ReturnsRows, p.tag = s.Columns, s.ReturnsRows, Tag{Command: s.Command, Counted: s.Command != "CALL"}
+	p.Columns, p.ReturnsRows, p.tag = s.Columns, s.ReturnsRows, Tag{Command: s.Command, Counted: s.Changes || s.Command == "SELECT"}
 	first, end, sends := s.First, s.First+len(s.Columns), s.ReturnsRows
 	run := s.Bind(func(f *exec.Frame) bool {
 		if sends {
@@ -294,18 +309,16 @@ func (p *Plan) compileCopy(source *parse.Statement, n *pg.CopyStmt) {
 			fail.Unsupported("COPY of a statement without RETURNING")
 		}
 	default:
-		p.output(p.unit.CompileNode(source, selectColumns(n.Relation, n.Attlist)))
+		p.output(p.unit.CompileNode(source, selectColumns(n.Relation, p.unit.Table(n.Relation).Table, n.Attlist)))
 	}
 	p.Copy, p.ReturnsRows, p.tag.Command = &Copy{In: n.IsFrom, Options: n.Options}, false, "COPY"
 }
 
-func selectColumns(table *pg.RangeVar, columns []*pg.Node) *pg.Node {
-	if len(columns) == 0 {
-		columns = []*pg.Node{pg.MakeAStarNode()}
-	}
-	stmt := &pg.SelectStmt{FromClause: []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: table}}}}
-	for _, column := range columns {
-		stmt.TargetList = append(stmt.TargetList, pg.MakeResTargetNodeWithVal(pg.MakeColumnRefNode([]*pg.Node{column}, -1), -1))
+func selectColumns(name *pg.RangeVar, t *catalog.Table, listed []*pg.Node) *pg.Node {
+	stmt := &pg.SelectStmt{FromClause: []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: name}}}}
+	for _, i := range plan.CopyColumns(t, listed) {
+		column := pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(t.Columns[i].Name)}, -1)
+		stmt.TargetList = append(stmt.TargetList, pg.MakeResTargetNodeWithVal(column, -1))
 	}
 	return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: stmt}}
 }

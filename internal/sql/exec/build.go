@@ -193,21 +193,37 @@ func (b *Backfill) entryOf(f *Frame, row storedRow) keys.Key {
 
 func (b *Backfill) fill(f *Frame, rows []storedRow, batch *Batch) {
 	var reads []keys.Key
+	// A successor's rows are made only once, since a default may draw from a sequence.
+	var made buffer
+	if w := b.Successor; w != nil {
+		made.slots = Span(w.New, len(w.Table.Columns))
+	}
 	for _, row := range rows {
 		reads = b.keys(f, row, reads)
+		made.add(f)
 	}
+	defer made.reset(f)
 	f.Prefetch(reads)
-	for _, row := range rows {
-		if !b.repairs() {
-			if !b.marks() || b.claim(f, row.key) {
-				b.load(f, row)
-				b.reflect(f, false, true)
-			}
-		} else if entry := b.entryOf(f, row); len(entry) > 0 && f.Get(entry, txn.Plain) == nil {
-			checkKeySize(entry, b.Index.Index.Name)
-			f.Write(keys.Insert, entry, row.key)
-			batch.entries = append(batch.entries, slices.Clone(entry))
+	for i, row := range rows {
+		switch {
+		case b.repairs():
+			b.fillUnmarked(f, row, batch)
+		case b.marks() && !b.claim(f, row.key):
+		case b.Successor != nil:
+			made.load(f, i)
+			b.reflect(f, false, true)
+		default:
+			b.load(f, row)
+			b.reflect(f, false, true)
 		}
+	}
+}
+
+func (b *Backfill) fillUnmarked(f *Frame, row storedRow, batch *Batch) {
+	if entry := b.entryOf(f, row); len(entry) > 0 && f.Get(entry, txn.Plain) == nil {
+		checkKeySize(entry, b.Index.Index.Name)
+		f.Write(keys.Insert, entry, row.key)
+		batch.entries = append(batch.entries, slices.Clone(entry))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
 )
 
 // IndexWriter keeps one index in step with its table.
@@ -29,8 +30,8 @@ type Entry struct {
 	Where   Expr
 }
 
-// values returns the indexed values, or nil if the row has no entry.
-func (e *Entry) values(f *Frame) []types.Value {
+// Values returns the indexed values, or nil if the row has no entry.
+func (e *Entry) Values(f *Frame) []types.Value {
 	if e.Where != nil && !e.Where(f).Bool() {
 		return nil
 	}
@@ -50,7 +51,7 @@ func (x *IndexWriter) uniqueKey(f *Frame) keys.Key {
 	if !x.Index.Unique {
 		return nil
 	}
-	if values := x.New.values(f); x.exclusive(values) {
+	if values := x.New.Values(f); x.exclusive(values) {
 		return appendKey(nil, x.Index.ID, x.Orders, values)
 	}
 	return nil
@@ -73,10 +74,10 @@ func (x *IndexWriter) prepare(f *Frame, hasOld, hasNew bool) []types.Value {
 	var before, after []types.Value
 	row := x.Old.Row
 	if hasOld {
-		before = x.Old.values(f)
+		before = x.Old.Values(f)
 	}
 	if hasNew {
-		after, row = x.New.values(f), x.New.Row
+		after, row = x.New.Values(f), x.New.Row
 	}
 	f.key = x.Table.appendKey(f.key[:0], f.Slots[row:])
 	f.oldEntry, f.entry = x.appendEntry(f.oldEntry[:0], before, f.key), x.appendEntry(f.entry[:0], after, f.key)
@@ -96,11 +97,26 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
 	}
 	checkKeySize(f.entry, x.Index.Name)
 	if x.exclusive(values) && f.Get(f.entry, probe(cmp.Or(x.Index.Progress, x.Table.Progress))) != nil {
-		shown := make([]string, len(values))
-		for i, v := range values {
-			shown[i] = f.show(x.Types[i], v)
-		}
-		f.duplicate(x.Table, x.Index.Name, x.Names, shown)
+		x.Refuse(f, values)
 	}
 	f.Write(keys.Insert, f.entry, f.key)
+}
+
+// Refuse raises the error for values that are not unique.
+func (x *IndexWriter) Refuse(f *Frame, values []types.Value) {
+	shown := make([]string, len(values))
+	for i, v := range values {
+		shown[i] = f.Show(x.Types[i], v)
+	}
+	f.duplicate(x.Table, x.Index.Name, x.Names, shown)
+}
+
+// Duplicated reports whether an index that is not Unique has several entries with these values.
+func (x *IndexWriter) Duplicated(f *Frame, values []types.Value) bool {
+	prefix, entries := appendKey(nil, x.Index.ID, x.Orders, values), 0
+	span := keys.Span{Table: x.Index.ID, Start: prefix.Columns(), End: keys.PrefixEnd(prefix.Columns()), Narrow: true, Bucket: prefix.Bucket()}
+	return !f.Scan(span, txn.ScanOptions{Mode: txn.Guard, Expect: 2}, func(keys.Key, []byte) bool {
+		entries++
+		return entries < 2
+	})
 }

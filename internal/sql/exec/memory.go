@@ -88,7 +88,7 @@ func (r *Run) measure() {
 	// A large value is often in several slots, as it is passed from query to query or call to call.
 	const worthFinding = 4 << 10
 	var seen map[unsafe.Pointer]int
-	bytes := 0
+	bytes := r.eventBytes
 	for _, f := range r.frames[:r.depth] {
 		bytes += f.resultBytes
 		for _, v := range f.Slots {

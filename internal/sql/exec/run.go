@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/sequence"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
@@ -80,6 +81,14 @@ type Env interface {
 	// Outcome returns the commit timestamp of a named transaction, or 0 if it will never have one.
 	// Only Local plans call it, and its errors are the Tx's.
 	Outcome(name string) (clock.Timestamp, error)
+
+	// Nextval draws from the sequence with an OID. Every attempt at a transaction gets the same values.
+	Nextval(oid uint32, source sequence.Source) (int64, error)
+	// Currval returns what the connection drew last from a sequence, or from any if oid is 0.
+	Currval(oid uint32) (Drawn, bool)
+	SetCurrval(Drawn)
+	// Reached is sequence.Allocator.Reached.
+	Reached(source sequence.Source) (sequence.Position, error)
 }
 
 // Setting describes a run-time parameter.
@@ -130,6 +139,9 @@ type Run struct {
 	Input func() ([]types.Value, error)
 	// Task makes a long statement give way to others. It is nil beside an adjudicator.
 	Task *governor.Task
+	// Host is the plan.Host, and Triggers counts the triggers that are running.
+	Host     any
+	Triggers int
 
 	frames []*Frame
 	depth  int
@@ -137,6 +149,9 @@ type Run struct {
 	unreported, sinceStackCheck int
 	memory                      usage
 	lastRowTime                 int64
+	// events wait for the ends of the running statements.
+	events     []event
+	eventBytes int
 	// anticipated are keys to prefetch, which lie in anticipatedBytes.
 	anticipated      []keys.Key
 	anticipatedBytes []byte
@@ -259,6 +274,9 @@ func (r *Run) Finish() {
 	if cap(r.value)+cap(r.key)+cap(r.oldKey)+cap(r.entry)+cap(r.oldEntry) > keptBytes {
 		r.value, r.key, r.oldKey, r.entry, r.oldEntry = nil, nil, nil, nil, nil
 	}
+	if cap(r.events) > keptSlots {
+		r.events = nil
+	}
 	if len(r.frames) > keptFrames || len(r.frames) > 0 && cap(r.frames[0].Slots) > keptSlots {
 		r.frames = nil
 	}
@@ -274,6 +292,12 @@ func (f *Frame) Return(row ...types.Value) {
 
 // ResultBytes returns the size of the rows that Return has been given.
 func (f *Frame) ResultBytes() int { return f.resultBytes }
+
+// Retain counts bytes that a function keeps until it returns, or gives them back if negative.
+func (f *Frame) Retain(bytes int) {
+	f.resultBytes += bytes
+	f.grow(max(bytes, 0))
+}
 
 // Keeping runs work while this many bytes count against the budgets.
 func (r *Run) Keeping(bytes int, work func()) {

@@ -28,6 +28,21 @@ type Writer struct {
 	KeyChanges bool
 	// Recipe is set if the writes of an update can be amended.
 	Recipe []byte
+	// The statement runs Before ahead of validating a row, and skips the row if one of them says so. It runs
+	// After once the row is written.
+	Before, After []Step
+	// Parents append the keys of the new row's parents.
+	Parents []func(*Frame, []keys.Key) []keys.Key
+}
+
+// All runs steps until one returns false, and reports whether none did.
+func All(f *Frame, steps []Step) bool {
+	for _, step := range steps {
+		if !step(f) {
+			return false
+		}
+	}
+	return true
 }
 
 // Check is a CHECK constraint on the new row.
@@ -59,23 +74,23 @@ func (w *Writer) Validate(f *Frame) {
 func (w *Writer) rejected(f *Frame, code pgerr.Code, format string, args ...any) *pgerr.Error {
 	shown := make([]string, len(w.Table.Columns))
 	for i, c := range w.Table.Columns {
-		shown[i] = f.show(c.Type, f.Slots[w.New+i])
+		shown[i] = f.Show(c.Type, f.Slots[w.New+i])
 	}
 	err := pgerr.New(code, format, args...)
 	err.Table = w.Table.Name
-	if f.mayRead(w.Table) {
+	if f.MayRead(w.Table) {
 		err.Detail = "Failing row contains (" + strings.Join(shown, ", ") + ")."
 	}
 	return err
 }
 
-// mayRead reports whether an error may show values of a table's rows. They need not have come from the statement.
-func (r *Run) mayRead(t *Table) bool {
+// MayRead reports whether an error may show values of a table's rows. They need not have come from the statement.
+func (r *Run) MayRead(t *Table) bool {
 	return r.Catalog.Allows(r.Role, catalog.Select, t.Owner, t.Grants) && !r.Revoked(catalog.Select, t.Object())
 }
 
-// show returns a value as an error's detail does.
-func (f *Frame) show(t types.Type, v types.Value) string {
+// Show returns a value as an error's detail does.
+func (f *Frame) Show(t types.Type, v types.Value) string {
 	const longest = 64
 	if v.IsNull() {
 		return "null"
@@ -89,7 +104,7 @@ func (f *Frame) show(t types.Type, v types.Value) string {
 
 func (f *Frame) duplicate(t *Table, constraint string, names, values []string) {
 	err := pgerr.New(pgerr.UniqueViolation, "duplicate key value violates unique constraint %q", constraint)
-	if f.mayRead(t) {
+	if f.MayRead(t) {
 		err.Detail = fmt.Sprintf("Key (%s)=(%s) already exists.", strings.Join(names, ", "), strings.Join(values, ", "))
 	}
 	err.Table, err.Constraint = t.Name, constraint
@@ -122,7 +137,7 @@ func (w *Writer) insertRow(f *Frame) {
 	if !t.Keyless() && f.GetParts(f.key, probe(t.Progress), txn.Existence) != nil {
 		var names, values []string
 		for _, i := range t.Key {
-			names, values = append(names, t.Columns[i].Name), append(values, f.show(t.Columns[i].Type, row[i]))
+			names, values = append(names, t.Columns[i].Name), append(values, f.Show(t.Columns[i].Type, row[i]))
 		}
 		f.duplicate(t, t.KeyName, names, values)
 	}
@@ -208,12 +223,18 @@ func (w *Writer) Keys(f *Frame, list []keys.Key) []keys.Key {
 			list = append(list, entry)
 		}
 	}
+	for _, parent := range w.Parents {
+		list = parent(f, list)
+	}
 	return list
 }
 
 // Reads reports whether Keys can return any.
 func (w *Writer) Reads() bool {
-	return !w.Table.Keyless() && w.KeyChanges || slices.ContainsFunc(w.Indexes, func(x *IndexWriter) bool { return x.Index.Unique })
+	if len(w.Before) > 0 { // The row is not yet what will be written.
+		return false
+	}
+	return !w.Table.Keyless() && w.KeyChanges || len(w.Parents) > 0 || slices.ContainsFunc(w.Indexes, func(x *IndexWriter) bool { return x.Index.Unique })
 }
 
 // Touched remembers the rows that one statement has written.

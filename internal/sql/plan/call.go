@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -52,9 +53,9 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	case isAggregateSyntax(n):
 		u.resolve(n, s)
 		u.failAt(n.Location, "42809", "%s is not an aggregate function", name)
-	case len(n.Args) == 1 && name == "to_jsonb" && u.candidatesOf(n).builtins:
-		if row := u.rowNamed(n.Args[0], s); row != nil {
-			return rowObject(row)
+	default:
+		if e := u.catalogCall(n, s); e != nil {
+			return e
 		}
 	}
 	setsBefore := len(s.sets)
@@ -70,7 +71,7 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	rows := u.callRows(c)
 	value := rows.output(0)
 	if len(rows.columns) > 1 {
-		value = recordText(rows.outputs())
+		value = rows.rowValue()
 	}
 	slot := u.NewSlots(1)
 	e := compose("set "+name, value.typ, slotExpr(column, slot, value.typ).eval, c.args...)
@@ -80,6 +81,22 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	}
 	s.sets = append(s.sets, setCall{exec.Project(rows.source, slot, []exec.Expr{value.eval}), slot})
 	return e
+}
+
+// catalogCall compiles the built-in functions whose code depends on a definition. It returns nil for others.
+func (u *Unit) catalogCall(n *pg.FuncCall, s *scope) *expr {
+	name := lastName(n.Funcname)
+	if !slices.Contains([]string{"nextval", "enum_first", "enum_last", "enum_range"}, name) {
+		return nil
+	}
+	found := u.candidatesOf(n)
+	switch {
+	case !found.builtins || slices.ContainsFunc(found.routines, func(r *Routine) bool { return r.native == nil }):
+		return nil
+	case name == "nextval":
+		return u.nextvalOfLiteral(n.Args)
+	}
+	return u.enumCall(name, u.exprs(n.Args, s))
 }
 
 func isAggregateSyntax(n *pg.FuncCall) bool {
@@ -128,6 +145,10 @@ func (u *Unit) resolve(n *pg.FuncCall, s *scope) *call {
 	}
 	if routine.native == nil {
 		u.QualifyName(&n.Funcname, routine.Def.Schema)
+		u.followName(routine.Def.Object(), &n.Funcname)
+	}
+	if routine.Def.Trigger {
+		u.failAt(n.Location, pgerr.NotSupported, "trigger functions can only be called as triggers")
 	}
 	for i, at := range positions {
 		if routine.Def.Args[at].Type == types.Regclass {
@@ -143,9 +164,8 @@ func (u *Unit) resolveBuiltin(n *pg.FuncCall, c *call, argNames []string) *call 
 	if len(args) > 0 && argNames[len(args)-1] != "" && builtin.Exists(c.name) {
 		args = inBuiltinOrder(c, argNames)
 	}
-	// A row is held as its text, for which no function of text or cast of it may take it.
-	if slices.ContainsFunc(args, func(arg *expr) bool { return u.fieldsOf(arg) != nil }) && !builtin.ShowsArguments(c.name) {
-		fail.Unsupported("a row as an argument of %s", c.name)
+	if len(args) == 1 && slices.ContainsFunc(u.fieldsOf(args[0]), func(field Column) bool { return field.Name == c.name }) && !builtin.Exists(c.name) {
+		fail.Unsupported("selecting the field %s as if by a function", c.name)
 	}
 	fn, err := builtin.Function(c.name, typesOf(args))
 	if err != nil {
@@ -181,10 +201,10 @@ func (u *Unit) callValue(c *call) *expr {
 	def := c.routine.Def
 	if len(def.Results) > 1 {
 		rows := u.callRows(c)
-		run, text := rows.source(func(*exec.Frame) bool { return true }), recordText(rows.outputs()).eval
-		e := c.invocation(types.Text, func(f *exec.Frame) types.Value {
+		run, row := rows.source(func(*exec.Frame) bool { return true }), rows.rowValue().eval
+		e := c.invocation(types.Record, func(f *exec.Frame) types.Value {
 			run(f)
-			return text(f)
+			return row(f)
 		})
 		e.fields = rows.columns
 		return e
@@ -287,7 +307,7 @@ func (u *Unit) callRows(c *call) *query {
 		return q
 	}
 	for _, field := range c.builtin.Fields {
-		q.columns = append(q.columns, Column(field))
+		q.columns = append(q.columns, Column{Name: field.Name, Type: field.Type})
 	}
 	if q.columns == nil {
 		q.columns = []Column{{Type: c.builtin.Result}}

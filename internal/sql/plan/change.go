@@ -7,9 +7,11 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/types"
 )
 
 // change compiles an INSERT, UPDATE or DELETE as a query with a row for each row that it changes.
@@ -47,6 +49,8 @@ type change struct {
 	// target is the table's row as it was, and others what FROM or USING makes visible.
 	target *item
 	others names
+	// override is an INSERT's OVERRIDING clause.
+	override pg.OverridingKind
 }
 
 // mayReadOwnWrites reports whether the statement could meet rows that it has written, if it wrote
@@ -127,20 +131,37 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	list := c.assignments(n.TargetList)
 	assign, changed := c.assign(list, newRow)
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
-	w := c.writer(t, c.target.row, newRow, changed)
-	w.Recipe = c.recipe(set, list, returning, w)
+	w := c.write(catalog.OnUpdate, c.target.row, newRow, changed)
+	w.Recipe = c.recipe(set, list, returning, w.Writer)
 	r := c.rows(set)
 	r.source = exec.Filter(r.source, assign)
-	r = c.settle(r, set, w, exec.Span(newRow, t.Width()))
+	r = c.settle(r, set, w.Writer, exec.Span(newRow, t.Width()))
+	return c.finish("Update", r, returning, c.updating(w))
+}
+
+// updating returns the step that replaces the old row with the new, and reports whether it did.
+func (c *change) updating(w *write) exec.Step {
 	reread := c.callsOut()
-	return c.finish("Update", r, returning, func(f *exec.Frame) bool {
-		w.Validate(f)
-		if reread() && !refresh(f, w, changed) {
+	return func(f *exec.Frame) bool {
+		if reread() && !refresh(f, w.Writer, w.set) || !exec.All(f, w.Before) {
 			return false
 		}
+		if len(w.Before) > 0 && reread() {
+			w.requireUnchanged(f)
+		}
+		w.Validate(f)
 		w.Update(f)
-		return true
-	})
+		return exec.All(f, w.After)
+	}
+}
+
+// requireUnchanged refuses to overwrite what a trigger of this very write has done to the row.
+func (w *write) requireUnchanged(f *exec.Frame) {
+	row := f.Slots[w.Old:][:len(w.Table.Columns)]
+	seen := slices.Clone(row)
+	if !w.Reread(f) || slices.CompareFunc(seen, row, types.Compare) != 0 {
+		fail.With("27000", "tuple to be updated or deleted was already modified by an operation triggered by the current command")
+	}
 }
 
 // refresh brings the columns that an update does not set up to date, and reports whether the row is still there.
@@ -161,13 +182,17 @@ func (c *change) delete(n *pg.DeleteStmt) *query {
 	t, row := c.target.table, c.target.row
 	returning := c.returning(n.ReturningList, n.Relation, row)
 	r := c.rows(set)
-	w, reread := c.writer(t, row, row, everyColumn(t, row)), c.callsOut()
-	return c.finish("Delete", c.settle(r, set, w, nil), returning, func(f *exec.Frame) bool {
-		if reread() && !w.Reread(f) {
+	w := c.write(catalog.OnDelete, row, row, everyColumn(t, row))
+	reread := c.callsOut()
+	return c.finish("Delete", c.settle(r, set, w.Writer, nil), returning, func(f *exec.Frame) bool {
+		if reread() && !w.Reread(f) || !exec.All(f, w.Before) {
 			return false
 		}
+		if len(w.Before) > 0 && reread() {
+			w.requireUnchanged(f)
+		}
 		w.Delete(f)
-		return true
+		return exec.All(f, w.After)
 	})
 }
 
@@ -253,15 +278,21 @@ func (c *change) assigned(n *pg.Node, i int) *expr {
 	return c.store(c.expr(n, c.scope), i)
 }
 
-func (c *change) columnDefault(i int) *expr {
-	def := c.target.table.Columns[i]
-	return c.defaultValue(def.Default, def.Type, def.Name)
-}
+func (c *change) columnDefault(i int) *expr { return c.defaultOf(c.target.table.Table, i) }
+
+const generatedAlways = "428C9"
 
 // store casts a value for a column.
 func (c *change) store(e *expr, i int) *expr {
 	def := &c.target.table.Columns[i]
-	if e.typ == def.Type {
+	switch {
+	case def.Identity != "" && c.override == pg.OverridingKind_OVERRIDING_USER_VALUE:
+		return c.columnDefault(i)
+	case def.Generated != "":
+		fail.With(generatedAlways, "column %q is a generated column, and can only be given DEFAULT", def.Name)
+	case def.Identity == catalog.IdentityAlways && c.override != pg.OverridingKind_OVERRIDING_SYSTEM_VALUE:
+		fail.With(generatedAlways, "column %q is an identity column defined as GENERATED ALWAYS; give it DEFAULT, or insert with OVERRIDING SYSTEM VALUE", def.Name)
+	case e.typ == def.Type:
 		return e
 	}
 	return c.coerce(e, def.Type, builtin.Assignment, fmt.Sprintf("column %q", def.Name))

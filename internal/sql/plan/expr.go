@@ -58,8 +58,10 @@ type expr struct {
 	debt int
 	// depth counts the levels below, within its own query.
 	depth int
-	// fields is set on the text of a function's several results.
+	// fields is set on a row whose fields are known.
 	fields []Column
+	// origin is set on a column of a table or a view.
+	origin Origin
 	// syntax is set on conditions, for EXPLAIN.
 	syntax *pg.Node
 	// written is set on a quoted literal, and subquery on what is opaque.
@@ -85,6 +87,7 @@ func slotExpr(kind exprKind, slot int, t types.Type) *expr {
 
 func variableExpr(v Variable) *expr {
 	e := slotExpr(variable, v.Slot, v.Type)
+	e.fromZero = v.FromZero
 	if v.Check != nil {
 		e.eval = func(f *exec.Frame) types.Value {
 			v.Check(f)
@@ -198,6 +201,8 @@ func (u *Unit) anyExpr(node *pg.Node, s *scope) *expr {
 		return u.coalesce(n.CoalesceExpr, s)
 	case *pg.Node_MinMaxExpr:
 		return u.extreme(n.MinMaxExpr, s)
+	case *pg.Node_RowExpr:
+		return u.anonymousRow(u.rowMembers(n.RowExpr, s))
 	case *pg.Node_AArrayExpr:
 		return u.arrayExpr(n.AArrayExpr, s)
 	case *pg.Node_AIndirection:
@@ -318,17 +323,18 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 		e.needValue()
 		return cast
 	}
-	conversion, ok := builtin.Cast(e.typ, to, context)
+	u.followLabel(e.written, to)
+	conversion, ok := u.Cast(e.typ, to, context)
 	switch {
 	case !ok && context == builtin.Explicit:
-		fail.With("42846", "cannot cast type %s to %s", e.typ.Base(), to.Base())
+		fail.With("42846", "cannot cast type %s to %s", u.typeName(e.typ), u.typeName(to))
 	case !ok:
-		fail.With("42804", "%s is of type %s but expression is of type %s", what, to.Base(), e.typ.Base())
+		fail.With("42804", "%s is of type %s but expression is of type %s", what, u.typeName(to), u.typeName(e.typ))
 	case e.kind == quoted:
 		return u.convertQuoted(e, to, conversion)
 	case conversion.Convert == nil || e.kind == constant && e.value.IsNull():
 		relabeled := *e
-		relabeled.typ = to
+		relabeled.typ, relabeled.origin = to, Origin{}
 		return &relabeled
 	case e.kind == constant && conversion.Volatility == builtin.Immutable:
 		v, err := conversion.Convert(nil, e.value)

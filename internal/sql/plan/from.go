@@ -26,6 +26,7 @@ type item struct {
 	row    int
 	query  *query
 	nested *joinSet
+	full   *fullJoin
 
 	// slots are those that it fills, and outer those of other inputs and levels that it reads.
 	slots, outer slots
@@ -69,6 +70,9 @@ func (j *joinSet) eachTable(visit func(*item)) {
 			visit(it)
 		} else if it.nested != nil {
 			it.nested.eachTable(visit)
+		} else if it.full != nil {
+			it.full.left.eachTable(visit)
+			it.full.right.eachTable(visit)
 		}
 	}
 }
@@ -80,15 +84,22 @@ func (j *joinSet) add(other *joinSet) {
 	}
 }
 
+// outer returns the slots of other inputs and levels that the set reads.
+func (j *joinSet) outer() slots {
+	outer := refsOf(j.where)
+	for _, it := range j.items {
+		outer = outer.union(it.outer).union(refsOf(it.on))
+	}
+	return outer.without(j.slots())
+}
+
 // asOptional returns the set as the nullable side of an outer join.
 func (j *joinSet) asOptional(on []*expr) *joinSet {
 	it := j.items[0]
 	if len(j.items) > 1 {
-		it = &item{nested: j, slots: j.slots(), outer: refsOf(j.where)}
-		for _, inner := range j.items {
-			it.outer = it.outer.union(inner.outer).union(refsOf(inner.on))
-		}
-		it.outer = it.outer.without(it.slots)
+		it = &item{nested: j, slots: j.slots(), outer: j.outer()}
+	} else {
+		on = slices.Concat(on, j.where)
 	}
 	it.optional, it.on = true, on
 	return &joinSet{items: []*item{it}}
@@ -113,6 +124,10 @@ func (u *Unit) fromEntry(node *pg.Node, s *scope) (*joinSet, names) {
 	case *pg.Node_JoinExpr:
 		return u.joinExpr(n.JoinExpr, s)
 	case *pg.Node_RangeVar:
+		if v := u.viewNamed(n.RangeVar, s); v != nil {
+			u.countQuery()
+			return u.viewEntry(v, n.RangeVar)
+		}
 		it, visible = u.namedEntry(n.RangeVar, s)
 	case *pg.Node_RangeFunction:
 		it, visible = u.functionEntry(n.RangeFunction, s)
@@ -141,26 +156,37 @@ func (u *Unit) namedEntry(n *pg.RangeVar, s *scope) (*item, names) {
 		var view *Routine
 		if u.at(n.Location, func() { view = u.systemView(n) }); view != nil {
 			q = u.callRows(&call{name: n.Relname, routine: view})
+		} else if sequence := u.findSequence(n); sequence != nil {
+			q = u.sequenceRow(sequence)
+			u.followEntry(sequence.Object(), n)
 		}
 	}
 	if q != nil {
 		return queryItem(q), namesOf(n.Relname, n.Alias, q.columns, q.first)
 	}
-	return u.tableItem(u.table(n, "SELECT"), n.Alias)
+	t := u.table(n, "SELECT")
+	u.followEntry(t.Object(), n)
+	return u.tableItem(t, n.Alias)
 }
 
 func columnsOf(t *exec.Table) []Column {
 	columns := make([]Column, len(t.Columns))
 	for i, c := range t.Columns {
-		columns[i] = Column{c.Name, c.Type}
+		columns[i] = Column{c.Name, c.Type, Origin{t.OID, i}}
 	}
 	return columns
 }
 
 func (u *Unit) tableItem(t *exec.Table, alias *pg.Alias) (*item, names) {
 	row := u.NewSlots(t.Width())
-	visible := namesOf(t.Name, alias, columnsOf(t), row)
-	return &item{name: visible.relations[0].name, table: t, row: row, slots: exec.Span(row, t.Width())}, visible
+	visible := namesOf(t.Name, alias, columnsOf(t), row).of(t.OID)
+	it := &item{name: visible.relations[0].name, table: t, row: row, slots: exec.Span(row, t.Width())}
+	if t.Keyless() && len(t.Columns) > 0 {
+		visible.relations[0].witness = slotExpr(column, it.keySlots()[0], types.Bytea)
+	} else if !t.Keyless() {
+		visible.relations[0].witness = it.column(t.Key[0])
+	}
+	return it, visible
 }
 
 func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
@@ -225,20 +251,20 @@ func before(start func(*exec.Frame), source exec.Source) exec.Source {
 }
 
 func (u *Unit) joinExpr(n *pg.JoinExpr, s *scope) (*joinSet, names) {
-	if n.Jointype == pg.JoinType_JOIN_FULL {
-		fail.Unsupported("FULL JOIN")
-	}
 	if n.JoinUsingAlias != nil {
 		fail.Unsupported("an alias for USING")
 	}
-	left, leftNames := u.fromEntry(n.Larg, s)
+	keepsRight := n.Jointype == pg.JoinType_JOIN_RIGHT || n.Jointype == pg.JoinType_JOIN_FULL
+	left, leftNames := u.joinSide(n.Larg, s, keepsRight)
 	var right *joinSet
 	var rightNames names
 	lateral := s.names
-	if n.Jointype != pg.JoinType_JOIN_RIGHT {
+	if !keepsRight {
 		lateral = s.and(leftNames)
 	}
-	s.within(lateral, func() { right, rightNames = u.fromEntry(n.Rarg, s) })
+	s.within(lateral, func() {
+		right, rightNames = u.joinSide(n.Rarg, s, n.Jointype == pg.JoinType_JOIN_LEFT || n.Jointype == pg.JoinType_JOIN_FULL)
+	})
 	visible := leftNames.and(rightNames)
 	var on []*expr
 	s.within(visible, func() { on = u.clause(n.Quals, s, "JOIN conditions") })
@@ -251,6 +277,8 @@ func (u *Unit) joinExpr(n *pg.JoinExpr, s *scope) (*joinSet, names) {
 	case pg.JoinType_JOIN_RIGHT:
 		right.add(left.asOptional(on))
 		left = right
+	case pg.JoinType_JOIN_FULL:
+		left = newFullJoin(left, right, on)
 	default:
 		right.where = append(right.where, on...)
 		left.add(right)
@@ -262,6 +290,15 @@ func (u *Unit) joinExpr(n *pg.JoinExpr, s *scope) (*joinSet, names) {
 		visible.relations = []relation{{name: n.Alias.Aliasname, columns: visible.columns}}
 	}
 	return left, visible
+}
+
+// joinSide is fromEntry for a side of a join, which the join may fill with NULLs.
+func (u *Unit) joinSide(n *pg.Node, s *scope, nullable bool) (*joinSet, names) {
+	if nullable {
+		u.nullable++
+		defer func() { u.nullable-- }()
+	}
+	return u.fromEntry(n, s)
 }
 
 // using returns the columns and the conditions of a join with USING or NATURAL.
@@ -280,6 +317,8 @@ func (u *Unit) using(n *pg.JoinExpr, left, right []binding, s *scope) (columns [
 		merged := u.unify("JOIN/USING", []*expr{u.use(a, s, s), u.use(b, s, s)})
 		if n.Jointype == pg.JoinType_JOIN_RIGHT {
 			slices.Reverse(merged)
+		} else if n.Jointype == pg.JoinType_JOIN_FULL {
+			merged[0] = coalesceOf(merged)
 		}
 		columns, on = append(columns, binding{name, merged[0]}), append(on, u.binary("=", a, b, -1))
 	}

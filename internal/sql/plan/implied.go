@@ -62,6 +62,9 @@ func calendarBounds(f fact) (facts []fact) {
 		return nil
 	}
 	subject := f.subject.args[0]
+	if f.subject.typ.Is(types.Time) || subject.typ.Is(types.Time) {
+		return nil
+	}
 	if subject.typ != types.Date && subject.typ.Kind() != types.KindTimestamp {
 		return nil
 	}

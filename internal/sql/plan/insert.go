@@ -24,8 +24,10 @@ func (c *change) insert(n *pg.InsertStmt) *query {
 	for _, col := range n.Cols {
 		listed = append(listed, c.targetColumn(col.GetResTarget()))
 	}
+	c.override = n.Override
 	r := c.newRows(n.SelectStmt.GetSelectStmt(), listed, newRow)
-	w := c.writer(t, c.target.row, newRow, everyColumn(t, newRow))
+	c.override = pg.OverridingKind_OVERRIDING_NOT_SET
+	w := c.write(catalog.OnInsert, c.target.row, newRow, everyColumn(t, newRow)).Writer
 	write := plainInsert(w)
 	if n.OnConflictClause != nil {
 		c.scope.names = visible
@@ -37,9 +39,12 @@ func (c *change) insert(n *pg.InsertStmt) *query {
 
 func plainInsert(w *exec.Writer) exec.Step {
 	return func(f *exec.Frame) bool {
+		if !exec.All(f, w.Before) {
+			return false
+		}
 		w.Validate(f)
 		w.Insert(f)
-		return true
+		return exec.All(f, w.After)
 	}
 }
 
@@ -98,6 +103,7 @@ func (c *change) newRows(stmt *pg.SelectStmt, listed []int, row int) rel {
 	}
 	if len(rows) == 1 {
 		c.noteInsert(c.target.table, written)
+		c.noteParents(c.target.table, written)
 	}
 	return valuesRel(row, rows)
 }
@@ -145,14 +151,10 @@ func (c *change) completed(r rel, columns []int, values []*expr, row int) rel {
 // CopyIn compiles a COPY FROM, which reads rows of its Columns from Run.Input.
 func (u *Unit) CopyIn(source *parse.Statement, n *pg.CopyStmt) *Statement {
 	s := u.begin(source)
-	c := &change{Unit: u, scope: &scope{}}
+	c := &change{Unit: u, scope: &scope{}, override: pg.OverridingKind_OVERRIDING_SYSTEM_VALUE}
 	t := u.table(n.Relation, "INSERT")
 	c.target, _ = u.tableItem(t, nil)
-	var listed []int
-	for _, name := range parse.Names(n.Attlist) {
-		listed = append(listed, ColumnOf(t.Table, name))
-	}
-	listed = c.insertColumns(listed)
+	listed := c.insertColumns(CopyColumns(t.Table, n.Attlist))
 	input := &query{first: u.NewSlots(len(listed))}
 	for _, i := range listed {
 		input.columns = append(input.columns, columnsOf(t)[i])
@@ -172,10 +174,32 @@ func (u *Unit) CopyIn(source *parse.Statement, n *pg.CopyStmt) *Statement {
 		}
 	}}
 	row := u.NewSlots(t.Width())
-	w := u.writer(t, c.target.row, row, everyColumn(t, row))
-	r := c.batched(c.completed(input.rel, listed, input.outputs(), row), false, w, everyColumn(t, row))
+	w := c.write(catalog.OnInsert, c.target.row, row, everyColumn(t, row)).Writer
+	values := input.outputs()
+	for i, e := range values {
+		values[i] = u.ranked(e)
+	}
+	r := c.batched(c.completed(input.rel, listed, values, row), false, w, everyColumn(t, row))
 	s.Command, s.Columns, s.Changes, s.rel = "COPY", input.columns, true, c.finish("Copy", r, nil, plainInsert(w)).rel
+	s.rel.source = u.reacting(s.rel.source)
 	return s
+}
+
+// CopyColumns returns the columns that a COPY carries: those listed, or else all that are not generated.
+func CopyColumns(t *catalog.Table, listed []*pg.Node) (ordinals []int) {
+	for _, name := range parse.Names(listed) {
+		i := ColumnOf(t, name)
+		if t.Columns[i].Generated != "" {
+			fail.With("42P10", "column %q is a generated column, and cannot be used in COPY", name)
+		}
+		ordinals = append(ordinals, i)
+	}
+	for i, column := range t.Columns {
+		if len(listed) == 0 && column.Generated == "" {
+			ordinals = append(ordinals, i)
+		}
+	}
+	return ordinals
 }
 
 // onConflict compiles the writing of one row of an INSERT ... ON CONFLICT.
@@ -189,10 +213,11 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool)
 			}
 		}
 		w.Insert(f)
+		exec.All(f, w.After)
 		return false
 	}
 	if n.Action == pg.OnConflictAction_ONCONFLICT_NOTHING {
-		return func(f *exec.Frame) bool { return !conflicts(f) }
+		return func(f *exec.Frame) bool { return exec.All(f, w.Before) && !conflicts(f) }
 	}
 	t := w.Table
 	c.need("UPDATE", t)
@@ -202,12 +227,15 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool)
 	c.scope.names, c.scope.clause = c.scope.and(namesOf("excluded", nil, columnsOf(t), excluded)), "UPDATE"
 	assign, changed := c.assign(c.assignments(n.TargetList), w.New)
 	wanted := allTrue(c.clause(n.WhereClause, c.scope, "WHERE"))
-	update, reread := c.writer(t, w.Old, w.New, changed), c.callsOut()
+	update := c.updating(c.write(catalog.OnUpdate, w.Old, w.New, changed))
 	var touched exec.Touched
 	if !single {
 		touched = exec.NewTouched(&c.Layout)
 	}
 	return func(f *exec.Frame) bool {
+		if !exec.All(f, w.Before) {
+			return false
+		}
 		if conflicts(f) {
 			if !single && touched.Has(f, t, w.Old) {
 				fail.With("21000", "ON CONFLICT DO UPDATE command cannot affect row a second time")
@@ -216,12 +244,9 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool)
 			if !wanted(f) {
 				return false
 			}
-			assign(f)
-			update.Validate(f)
-			if reread() && !refresh(f, update, changed) {
+			if assign(f); !update(f) {
 				return false
 			}
-			update.Update(f)
 		}
 		if !single {
 			touched.Add(f, t, w.New)
@@ -270,6 +295,8 @@ func (c *change) arbiters(n *pg.OnConflictClause, w *exec.Writer) (found []*exec
 	for _, x := range w.Indexes {
 		if x.Index.Unique && fits(x.Index) {
 			found = append(found, x)
+		} else if x.Index.Deferral != catalog.NotDeferrable && fits(x.Index) {
+			fail.With("55000", "ON CONFLICT does not support deferrable unique constraints as arbiters")
 		}
 	}
 	switch {

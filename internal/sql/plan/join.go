@@ -247,6 +247,8 @@ func (u *Unit) read(s *joinStep) (rel, *exec.Access) {
 		return r, a
 	case s.item.query != nil:
 		return s.item.query.filter(s.inner), nil
+	case s.item.full != nil:
+		return u.readFull(s.item.full).filter(s.inner), nil
 	}
 	r, _ := u.join(s.item.nested, request{})
 	return r.filter(s.inner), nil

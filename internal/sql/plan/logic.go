@@ -131,8 +131,8 @@ func (u *Unit) nullTest(n *pg.NullTest, s *scope) *expr {
 			}
 			return types.NewBool(want)
 		}, marker)
-	} else if fields = u.row(n.Arg, s); len(fields) == 1 && u.fieldsOf(fields[0]) != nil {
-		return recordIsNull(fields[0], len(u.fieldsOf(fields[0])), want)
+	} else if fields = u.row(n.Arg, s); n.Arg.GetRowExpr() == nil && fields[0].typ == types.Record {
+		return recordIsNull(fields[0], want)
 	}
 	for i, field := range fields {
 		fields[i] = isNull(field, want)
@@ -222,7 +222,7 @@ func (u *Unit) caseExpr(n *pg.CaseExpr, s *scope) *expr {
 	}
 	results = u.unify("CASE", results)
 	whens, thens := evalsOf(tests), evalsOf(results)
-	return compose("case", results[0].typ, func(f *exec.Frame) types.Value {
+	return u.oneOf(compose("case", results[0].typ, func(f *exec.Frame) types.Value {
 		if fill != nil {
 			fill(f)
 		}
@@ -232,7 +232,7 @@ func (u *Unit) caseExpr(n *pg.CaseExpr, s *scope) *expr {
 			}
 		}
 		return thens[0](f)
-	}, slices.Concat(written, results)...)
+	}, slices.Concat(written, results)...), results)
 }
 
 // forbidSets follows a construct that skips some of its parts, given the count of sets before it.
@@ -245,6 +245,10 @@ func (s *scope) forbidSets(construct string, before int) {
 func (u *Unit) coalesce(n *pg.CoalesceExpr, s *scope) *expr {
 	defer s.forbidSets("COALESCE", len(s.sets))
 	args := u.unify("COALESCE", u.exprs(n.Args, s))
+	return u.oneOf(coalesceOf(args), args)
+}
+
+func coalesceOf(args []*expr) *expr {
 	evals := evalsOf(args)
 	return compose("coalesce", args[0].typ, func(f *exec.Frame) types.Value {
 		for _, e := range evals {

@@ -21,7 +21,15 @@ var verdicts = map[string][3]bool{
 
 // ordersAlike reports whether values of the two types compare as they are, and as their keys do.
 func ordersAlike(a, b types.Type) bool {
-	return a.Ordered() && b.Ordered() && (a.Is(b) || a.Kind() == b.Kind() && !a.IsArray() && a.Kind() != types.KindTimestamp)
+	switch {
+	case !a.Ordered() || !b.Ordered():
+		return false
+	case a.Is(b):
+		return true
+	case a.IsArray() || a.IsEnum() || a.Kind() == types.KindTimestamp:
+		return false
+	}
+	return a.Kind() == b.Kind() && a.Category() == b.Category()
 }
 
 func lastName(list []*pg.Node) string { return list[len(list)-1].GetString_().GetSval() }
@@ -46,7 +54,7 @@ func (u *Unit) operatorExpr(n *pg.A_Expr, s *scope) *expr {
 		arg := u.expr(n.Rexpr, s)
 		return u.apply(u.resolveOperator(op, types.Type{}, arg.typ, n.Location), arg)
 	}
-	left, right := u.row(n.Lexpr, s), u.row(n.Rexpr, s)
+	left, right := u.operands(n.Lexpr, n.Rexpr, s)
 	if len(left) == 1 {
 		return u.compareRows(op, left, right, n.Location)
 	}
@@ -95,8 +103,7 @@ func handled(eval exec.Expr) exec.Expr {
 // row returns the fields of a row constructor, or else the one value.
 func (u *Unit) row(n *pg.Node, s *scope) []*expr {
 	if row := n.GetRowExpr(); row != nil && len(row.Args) > 0 {
-		requireNarrow(len(row.Args))
-		return u.exprs(row.Args, s)
+		return u.rowMembers(row, s)
 	}
 	return []*expr{u.expr(n, s)}
 }
@@ -163,7 +170,7 @@ func (u *Unit) hold(e *expr) (standIn *expr, fill func(f *exec.Frame) types.Valu
 }
 
 func (u *Unit) notDistinct(n *pg.A_Expr, s *scope) *expr {
-	left, right := u.row(n.Lexpr, s), u.row(n.Rexpr, s)
+	left, right := u.operands(n.Lexpr, n.Rexpr, s)
 	requireSameLength(left, right)
 	fields := make([]*expr, len(left))
 	for i := range left {

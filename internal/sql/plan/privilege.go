@@ -19,6 +19,8 @@ const InsufficientPrivilege pgerr.Code = "42501"
 type guard struct {
 	catalog *catalog.Catalog
 	needs   []need
+	// refusal is set if the owner of a view lacks a privilege that it needs.
+	refusal error
 	// passed has the roles' names. It is replaced, not changed, and a name that a race loses passes again.
 	passed atomic.Pointer[map[string]bool]
 	// schemas are those through which names have been found. Only a newer catalog can refuse their use.
@@ -32,6 +34,7 @@ type need struct {
 }
 
 func (g *guard) check(f *exec.Frame) {
+	fail.If(g.refusal)
 	if f.Role != nil && len(g.needs) > 0 {
 		g.checkRole(f.Role)
 	}

@@ -91,6 +91,9 @@ func (u *Unit) qualifyRegclass(n *pg.Node) {
 	name := ParseRelationName(literal.Sval)
 	if in, found := u.Locate(name); found {
 		literal.Sval = FullName(in, name.Relname)
+		if o, ok := u.schema.Catalog.Relation(in, name.Relname); ok {
+			u.follow(o, func(schema, name string) { literal.Sval = FullName(catalog.Namespace{Schema: schema}, name) })
+		}
 	}
 }
 

@@ -3,59 +3,85 @@ package plan
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
 
-// There is no type for rows. Where a function's several results must be one value, that is their text,
-// and the planner remembers its fields, so that one can be selected again.
+// All rows that are values have the type record. Where the planner can tell a row's fields it remembers
+// them, so that one can be selected again.
 
-func rowObject(row []binding) *expr {
-	fields := valuesOf(row)
-	fieldTypes, values := typesOf(fields), arrayOf(types.Type{}, fields).eval
-	var names []string
-	for _, b := range row {
-		names = append(names, b.name)
+// rowValue returns some values as one. It is NULL if witness is, unless that is nil.
+func rowValue(row []binding, witness *expr) *expr {
+	requireNarrow(len(row))
+	fields, columns := make([]types.Field, len(row)), make([]Column, len(row))
+	for i, b := range row {
+		fields[i], columns[i] = types.Field{Name: b.name, Type: b.value.typ}, Column{Name: b.name, Type: b.value.typ}
 	}
-	return compose(fmt.Sprintf("to_jsonb %q", names), types.JSONB, func(f *exec.Frame) types.Value {
-		return f.Made(types.ObjectOf(names, fieldTypes, values(f).Array(), f.Env.Zone()))
-	}, fields...).mark(builtin.Stable)
-}
-
-// recordText returns several results as the text that PostgreSQL shows for a record.
-func recordText(fields []*expr) *expr {
-	quoter := strings.NewReplacer(`"`, `""`, `\`, `\\`)
-	return compose("record", types.Text, func(f *exec.Frame) types.Value {
-		shown, size := make([]string, len(fields)), 0
-		for i, field := range fields {
-			if v := field.eval(f); !v.IsNull() {
-				shown[i] = string(types.AppendText(nil, field.typ, v, f.Env.Zone()))
-				size += len(shown[i])
-				exec.RequireSize(size)
-				if shown[i] == "" || strings.ContainsAny(shown[i], "\"\\(), \t\n\r") {
-					shown[i] = `"` + quoter.Replace(shown[i]) + `"`
-				}
-			}
+	if witness == nil {
+		witness = constantExpr(types.NewBool(true), types.Bool)
+	}
+	args := append(valuesOf(row), witness)
+	evals := evalsOf(args)
+	e := compose(fmt.Sprintf("row %q", fields), types.Record, func(f *exec.Frame) types.Value {
+		if evals[len(fields)](f).IsNull() {
+			return types.Null
 		}
-		return f.Made(types.NewText("(" + strings.Join(shown, ",") + ")"))
-	}, fields...)
+		values := make([]types.Value, len(fields))
+		for i := range values {
+			values[i] = evals[i](f)
+		}
+		return f.Made(fail.Must(types.NewRow(fields, values)))
+	}, args...)
+	e.fields = columns
+	return e
 }
 
-// RecordText returns the text of a function's record, or nil if there is none of that name.
-func (u *Unit) RecordText(name string) exec.Expr {
-	if fields := u.wholeRow(name, nil); fields != nil {
-		return recordText(valuesOf(fields)).eval
+// rowValue returns the results of a function that has several.
+func (q *query) rowValue() *expr { return rowValue(namesOf("", nil, q.columns, q.first).columns, nil) }
+
+// rowMembers compiles the members of a row constructor, of which a star stands for several.
+func (u *Unit) rowMembers(n *pg.RowExpr, s *scope) (members []*expr) {
+	for _, arg := range n.Args {
+		if ref := arg.GetColumnRef(); isStar(ref) {
+			members = append(members, valuesOf(u.star(ref, s))...)
+		} else {
+			members = append(members, u.expr(arg, s))
+		}
+		requireNarrow(len(members))
 	}
-	return nil
+	return members
 }
 
-// fieldsOf returns the fields of a function's results that e holds, or nil.
+func (u *Unit) anonymousRow(members []*expr) *expr {
+	row := make([]binding, len(members))
+	for i, e := range members {
+		row[i] = binding{name: fmt.Sprint("f", i+1), value: u.known(e)}
+	}
+	return rowValue(row, nil)
+}
+
+// wholeValue returns a relation's row or a function's record as one value, or nil if there is none of that name.
+func (u *Unit) wholeValue(name string, s *scope) *expr {
+	row := u.wholeRow(name, s)
+	if row == nil {
+		return nil
+	}
+	if r, owner := s.findRelation(name); r != nil && r.witness != nil {
+		return rowValue(row, u.use(r.witness, s, owner))
+	} else if r != nil {
+		return rowValue(row, nil)
+	}
+	if marker, ok := u.Variables.Marker(name); ok {
+		return rowValue(row, variableExpr(marker))
+	}
+	return rowValue(row, nil)
+}
+
+// fieldsOf returns the fields of the row that e is, or nil if they are not known.
 func (u *Unit) fieldsOf(e *expr) []Column {
 	if e.kind == column {
 		return u.records[e.slot]
@@ -63,25 +89,43 @@ func (u *Unit) fieldsOf(e *expr) []Column {
 	return e.fields
 }
 
+// oneOf gives an expression whose value is that of one of some branches their fields, if they agree.
+func (u *Unit) oneOf(e *expr, branches []*expr) *expr {
+	var fields []Column
+	for _, branch := range branches {
+		own := u.fieldsOf(branch)
+		switch {
+		case branch.kind == constant: // which for a row is NULL
+		case own == nil, fields != nil && !slices.Equal(fields, own):
+			return e
+		default:
+			fields = own
+		}
+	}
+	e.fields = fields
+	return e
+}
+
 // selectField compiles (record).name.
 func (u *Unit) selectField(record *expr, name string) *expr {
 	fields := u.fieldsOf(record)
-	if fields == nil || name == "" {
-		fail.Unsupported("selecting a field of a composite value, other than one of a function's results by its name,")
+	switch {
+	case record.typ != types.Record:
+		fail.With("42809", "column notation .%s applied to type %s, which is not a composite type", name, record.typ)
+	case fields == nil || name == "":
+		fail.Unsupported("selecting a field of a row whose columns are not known at that place")
 	}
 	i := slices.IndexFunc(fields, func(c Column) bool { return c.Name == name })
 	if i < 0 {
 		fail.With("42703", "could not identify column %q in record data type", name)
 	}
-	t := fields[i].Type
-	return compose(fmt.Sprint("field ", i), t, func(f *exec.Frame) types.Value {
-		v := record.eval(f)
-		if v.IsNull() {
-			return v
-		}
-		f.Handle(v.Size())
-		if text, ok := fieldText(v.Text(), i); ok {
-			return f.Made(fail.Must(types.ParseText(t, text, f.Env.Zone())))
+	return fieldAt(record, fields, i)
+}
+
+func fieldAt(record *expr, fields []Column, i int) *expr {
+	return compose(fmt.Sprint("field ", i), fields[i].Type, func(f *exec.Frame) types.Value {
+		if v := record.eval(f); !v.IsNull() {
+			return v.Row().Values[i]
 		}
 		return types.Null
 	}, record)
@@ -96,47 +140,33 @@ func (u *Unit) expandRecord(n *pg.A_Indirection, s *scope) (bindings []binding) 
 		return row
 	}
 	record := u.expr(n.Arg, s)
-	for _, field := range u.fieldsOf(record) {
-		bindings = append(bindings, binding{field.Name, u.selectField(record, field.Name)})
+	fields := u.fieldsOf(record)
+	for i, field := range fields {
+		bindings = append(bindings, binding{name: field.Name, value: fieldAt(record, fields, i)})
 	}
 	return bindings
 }
 
 // recordIsNull tests that all of a record's fields are NULL, or that none is.
-func recordIsNull(record *expr, width int, want bool) *expr {
+func recordIsNull(record *expr, want bool) *expr {
 	return compose(fmt.Sprint("fields are null ", want), types.Bool, func(f *exec.Frame) types.Value {
 		v := record.eval(f)
 		if v.IsNull() {
 			return types.NewBool(want)
 		}
-		for i := range width {
-			f.Handle(v.Size())
-			if _, present := fieldText(v.Text(), i); present == want {
-				return types.NewBool(false)
-			}
-		}
-		return types.NewBool(true)
+		return types.NewBool(!slices.ContainsFunc(v.Row().Values, func(field types.Value) bool { return field.IsNull() != want }))
 	}, record)
 }
 
-// fieldText returns a field of what recordText made, unless it is NULL.
-func fieldText(record string, wanted int) (text string, ok bool) {
-	var field []byte
-	quoted := false
-	for i := 1; i < len(record)-1 && wanted >= 0; i++ {
-		switch c := record[i]; {
-		case c == ',' && !quoted:
-			wanted--
-		case quoted && (c == '"' || c == '\\') && record[i+1] == c:
-			i++
-			if wanted == 0 {
-				field = append(field, c)
-			}
-		case c == '"':
-			quoted, ok = !quoted, ok || wanted == 0
-		case wanted == 0:
-			field, ok = append(field, c), true
-		}
+// operands compiles the two sides of a comparison. Two row constructors are compared field by field, and
+// one that meets a row value becomes one too.
+func (u *Unit) operands(leftNode, rightNode *pg.Node, s *scope) (left, right []*expr) {
+	left, right = u.row(leftNode, s), u.row(rightNode, s)
+	switch leftRow, rightRow := leftNode.GetRowExpr() != nil, rightNode.GetRowExpr() != nil; {
+	case leftRow && !rightRow && rightNode.GetSubLink() == nil:
+		left = []*expr{u.anonymousRow(left)}
+	case rightRow && !leftRow:
+		right = []*expr{u.anonymousRow(right)}
 	}
-	return string(field), ok
+	return left, right
 }

@@ -48,6 +48,17 @@ func (u *Unit) Locate(name *pg.RangeVar) (catalog.Namespace, bool) {
 	return in, found
 }
 
+func (u *Unit) relyOnRelation(in catalog.Namespace, name string) {
+	u.relyOn(catalog.RelationDefinition(in.Database, name))
+}
+
+// tableByOID returns a table that a definition refers to.
+func (u *Unit) tableByOID(oid uint32) *exec.Table {
+	def := u.schema.Catalog.TableByOID(oid)
+	u.relyOnRelation(def.Namespace, def.Name)
+	return u.schema.tables[qualified{def.Namespace, def.Name}]
+}
+
 // Find is Schema.Find.
 func (u *Unit) Find(name *pg.RangeVar) *exec.Table {
 	in, _ := u.Locate(name)
@@ -62,6 +73,8 @@ func (u *Unit) Table(name *pg.RangeVar) *exec.Table {
 	case t != nil:
 	case found && catalog.IsSystemSchema(in.Schema):
 		fail.Unsupported("changing or locking the system view %s", name.Relname)
+	case u.schema.Catalog.View(in, name.Relname) != nil && u.guard != nil:
+		fail.Unsupported("writing to the view %s", name.Relname)
 	case found:
 		fail.With("42809", "%q is not a table", name.Relname)
 	case name.Schemaname == catalog.InformationSchema, name.Schemaname == catalog.CatalogSchema && strings.HasPrefix(name.Relname, "pg_"):
@@ -70,6 +83,15 @@ func (u *Unit) Table(name *pg.RangeVar) *exec.Table {
 		fail.With("42P01", "relation %q does not exist", strings.Join(NameParts(name), "."))
 	}
 	return t
+}
+
+// RowType returns the columns of the table or the view that a name means, or nil.
+func (u *Unit) RowType(name *pg.RangeVar) []catalog.Column {
+	in, _ := u.Locate(name)
+	if o, found := u.schema.Catalog.Relation(in, name.Relname); found {
+		return u.schema.Catalog.ColumnsOf(o.OID)
+	}
+	return nil
 }
 
 // systemView returns the view that a name means, or nil.
@@ -119,8 +141,8 @@ func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
 		t := u.Table(RelationName(names[:len(names)-1]))
 		return t.Columns[ColumnOf(t.Table, last)].Type
 	}
-	if strings.HasSuffix(last, "serial") || strings.HasPrefix(last, "serial") {
-		fail.Unsupported("type %s, which needs a sequence (use uuid with DEFAULT gen_random_uuid()),", last)
+	if e := u.enumNamed(names); e != nil {
+		return u.enumType(e, name)
 	}
 	if last == "regproc" { // Drivers only compare it with pg_type's columns, for which a name will do.
 		return types.Name

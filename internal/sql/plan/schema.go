@@ -54,7 +54,7 @@ func (l *Library) view(schema, name string) *Native {
 type Native struct {
 	catalog.Function
 	// Local says that it must run on the client's own node.
-	Local bool
+	Local, Writes bool
 	// ReadsCatalog says that Run needs the schema, which it is otherwise not given.
 	ReadsCatalog bool
 	Run          func(s *Schema, f *exec.Frame)
@@ -92,6 +92,8 @@ type Schema struct {
 	listed []string
 	// routines maps a *catalog.Function to its *Routine.
 	routines sync.Map
+	// internal maps an internalKey to its *Routine.
+	internal sync.Map
 }
 
 // NewSchema prepares a catalog, which must not change afterwards. It is seen from DefaultScope.
@@ -158,6 +160,8 @@ type Routine struct {
 
 	schema *Schema
 	native *Native
+	// build, if set, compiles the body in place of the library.
+	build func(u *Unit) func(*exec.Frame)
 	// unit and run are written under compiling, and never again once compiled is set.
 	compiling sync.Mutex
 	compiled  atomic.Bool
@@ -180,12 +184,12 @@ func (r *Routine) compile() {
 	r.unit.NewSlots(len(r.Def.Args) + len(r.Def.Results))
 	if r.native != nil {
 		var s *Schema
-		r.unit.Local, r.unit.ReadsCatalog = r.native.Local, r.native.ReadsCatalog
+		r.unit.Effects = Effects{Writes: r.native.Writes, Local: r.native.Local, ReadsCatalog: r.native.ReadsCatalog}
 		if r.native.ReadsCatalog {
 			s = r.schema
 		}
 		r.run = func(f *exec.Frame) { r.native.Run(s, f) }
-	} else if err := fail.Try(func() { r.run = r.schema.library.Compile(r.unit, r.Def) }); err != nil {
+	} else if err := fail.Try(func() { r.run = r.body() }); err != nil {
 		fail.IfTransient(err)
 		r.run = func(*exec.Frame) { fail.Raise(err) }
 	} else if r.Def.SecurityDefiner {
@@ -193,6 +197,29 @@ func (r *Routine) compile() {
 	}
 	r.compiled.Store(true)
 }
+
+func (r *Routine) body() func(*exec.Frame) {
+	if r.build != nil {
+		return r.build(r.unit)
+	}
+	return r.schema.library.Compile(r.unit, r.Def)
+}
+
+// Host is whoever runs the statement, for the functions that compile as they run.
+type Host interface {
+	// Current returns the attempt's schema, with the changes that it has made, as a unit's code sees it.
+	Current(caller *Unit) *Schema
+	// Alter carries out a schema change.
+	Alter(caller *Unit, source *parse.Statement)
+	// Enter says that a unit's code is running, until leave is called.
+	Enter(u *Unit) (leave func())
+}
+
+// HostOf returns the host of a frame's statement.
+func HostOf(f *exec.Frame) Host { return f.Host.(Host) }
+
+// SearchPath returns the setting by which the unit looks names up.
+func (u *Unit) SearchPath() string { return u.schema.at.SearchPath }
 
 // Effects is what a statement or a function may do.
 type Effects struct {
@@ -258,6 +285,9 @@ func (s *Schema) With(c *catalog.Catalog) *Schema {
 // Verify compiles a function's body, and raises what is wrong with it. It returns the unit, and the body.
 func (s *Schema) Verify(def *catalog.Function) (*Unit, func(f *exec.Frame)) {
 	u := NewUnit(s.forBody(def))
+	if def.Trigger {
+		def, u.Trigger = asTrigger(def, nil)
+	}
 	u.NewSlots(len(def.Args) + len(def.Results))
 	return u, s.library.Compile(u, def)
 }

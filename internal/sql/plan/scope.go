@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 )
@@ -48,6 +49,11 @@ type relation struct {
 	columns []binding
 	// scalar says that it is a function of one column, for which its name stands too.
 	scalar bool
+	// witness, if not nil, is NULL only if an outer join has found no row.
+	witness *expr
+	// oid is that of the table or the view that it is, or 0. An alias has renamed so many of its columns.
+	oid     uint32
+	renamed int
 }
 
 // isIn reports whether a relation's dotted name has no schema, or one that the relation may be in.
@@ -96,9 +102,19 @@ func namesOf(name string, alias *pg.Alias, columns []Column, first int) names {
 			c.Name = renamed[i]
 		}
 		bindings[i] = binding{c.Name, slotExpr(column, first+i, c.Type)}
-		bindings[i].value.op = name + "." + c.Name
+		bindings[i].value.op, bindings[i].value.origin = name+"."+c.Name, c.Origin
 	}
-	return names{[]relation{{name: name, columns: bindings}}, bindings}
+	return names{[]relation{{name: name, columns: bindings, renamed: len(renamed)}}, bindings}
+}
+
+// of says which table or view the one relation is.
+func (n names) of(oid uint32) names {
+	n.relations[0].oid = oid
+	return n
+}
+
+func tableNames(t *exec.Table, name string, row int) names {
+	return namesOf(name, nil, columnsOf(t), row).of(t.OID)
 }
 
 // scope is one level of a query.
@@ -142,6 +158,9 @@ func (s *scope) reach(owner *scope, read slots) {
 func (u *Unit) use(e *expr, from, owner *scope) *expr {
 	for _, slot := range e.refs {
 		u.used[slot] = true
+	}
+	if e.origin.Table != 0 {
+		u.uses(e.origin.Table, e.origin.Ordinal)
 	}
 	from.reach(owner, e.refs)
 	return e
@@ -201,7 +220,8 @@ func isStar(ref *pg.ColumnRef) bool {
 
 func (u *Unit) columnRef(ref *pg.ColumnRef, s *scope) *expr {
 	if isStar(ref) {
-		fail.Unsupported("a whole row as a value")
+		u.star(ref, s) // which fails if there is no such row
+		return u.wholeValue(qualifier(parse.Names(ref.Fields)), s)
 	}
 	parts := parse.Names(ref.Fields)
 	e := u.findColumn(parts, ref.Location, s)
@@ -214,6 +234,7 @@ func (u *Unit) columnRef(ref *pg.ColumnRef, s *scope) *expr {
 		}
 	}
 	if e != nil {
+		u.followColumn(ref, e, s)
 		return e
 	}
 	if name := parts[len(parts)-1]; slices.Contains([]string{"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}, name) {
@@ -226,8 +247,8 @@ func (u *Unit) columnRef(ref *pg.ColumnRef, s *scope) *expr {
 		if s.clause == defaultClause {
 			fail.Unsupported("a column reference in a DEFAULT expression")
 		}
-		if u.wholeRow(parts[0], s) != nil {
-			fail.Unsupported("a whole row as a value")
+		if row := u.wholeValue(parts[0], s); row != nil {
+			return row
 		}
 		u.failAt(ref.Location, "42703", "column %q does not exist", parts[0])
 	}

@@ -87,6 +87,8 @@ type block struct {
 	grouped    bool
 	// distinct is DISTINCT without ON, for which distinctOn is the whole select list.
 	distinct bool
+	// volatiles is the unit's count from before the block.
+	volatiles int
 }
 
 // later returns the places of the expressions that are evaluated after grouping.
@@ -116,6 +118,11 @@ func valuesOf(bindings []binding) []*expr {
 }
 
 func (u *Unit) query(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *query {
+	return u.finish(u.block(stmt, parent, opts), opts)
+}
+
+// block resolves the names of a query.
+func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *block {
 	switch {
 	case stmt.IntoClause != nil:
 		fail.Unsupported("SELECT INTO a table (use CREATE TABLE AS)")
@@ -123,8 +130,7 @@ func (u *Unit) query(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *que
 		fail.Unsupported("FETCH WITH TIES")
 	}
 	u.countQuery(len(stmt.TargetList), len(stmt.GroupClause), len(stmt.SortClause), len(stmt.DistinctClause))
-	volatiles := u.volatiles
-	b := &block{scope: &scope{parent: parent, namedWindows: stmt.WindowClause}}
+	b := &block{volatiles: u.volatiles, scope: &scope{parent: parent, namedWindows: stmt.WindowClause}}
 	u.with(stmt.WithClause, b.scope)
 	switch {
 	case stmt.Larg != nil:
@@ -137,6 +143,7 @@ func (u *Unit) query(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *que
 		b.scope.allowSets = true
 		if !opts.existence || !selectsOnlyStar(stmt) {
 			b.targets = u.targets(stmt.TargetList, b.scope, opts)
+			u.followTargets(stmt, b.scope)
 		}
 	}
 	b.scope.ordering = true
@@ -145,9 +152,18 @@ func (u *Unit) query(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *que
 	u.resolveGrouping(stmt, b)
 	u.resolveLocking(stmt, b)
 	b.limit = u.limit(stmt, b.scope)
+	return b
+}
+
+// finish plans a block.
+func (u *Unit) finish(b *block, opts queryOptions) *query {
+	origins := valuesOf(b.targets) // Sorting and grouping may put stand-ins in their places.
 	q := u.project(u.assemble(b, opts), b.targets)
+	for i, e := range origins {
+		q.columns[i].Origin = e.origin
+	}
 	q.source = b.scope.forgetting(q.source)
-	q.outer, q.volatile = b.scope.outer, u.volatiles > volatiles
+	q.outer, q.volatile = b.scope.outer, u.volatiles > b.volatiles
 	return q
 }
 
@@ -172,7 +188,7 @@ func (u *Unit) project(r rel, targets []binding) *query {
 	requireNarrow(len(targets))
 	q := &query{rel: r, first: u.NewSlots(len(targets))}
 	for i, t := range targets {
-		q.columns = append(q.columns, Column{t.name, t.value.typ})
+		q.columns = append(q.columns, Column{t.name, t.value.typ, t.value.origin})
 		if fields := u.fieldsOf(t.value); fields != nil {
 			u.records[q.first+i] = fields
 		}
@@ -250,6 +266,8 @@ func columnName(node *pg.Node) (name string, firm bool) {
 		return "case", false
 	case *pg.Node_CoalesceExpr:
 		return "coalesce", true
+	case *pg.Node_RowExpr:
+		return "row", true
 	case *pg.Node_AArrayExpr:
 		return "array", true
 	case *pg.Node_MinMaxExpr:
@@ -412,7 +430,7 @@ func (u *Unit) resolveLocking(stmt *pg.SelectStmt, b *block) {
 		for _, it := range b.from.items {
 			switch {
 			case named != nil && !slices.Contains(named, it.name):
-			case it.optional:
+			case it.optional || it.full != nil:
 				fail.Unsupported("FOR UPDATE of the nullable side of an outer join")
 			case it.isSubquery:
 				fail.Unsupported("FOR UPDATE of a subquery (write it inside the subquery)")

@@ -30,7 +30,7 @@ func (u *Unit) values(lists []*pg.Node, s *scope) *query {
 	rows := make([][]exec.Expr, len(lists))
 	for j, column := range columns {
 		column = u.unify("VALUES", column)
-		q.columns = append(q.columns, Column{fmt.Sprint("column", j+1), column[0].typ})
+		q.columns = append(q.columns, Column{Name: fmt.Sprint("column", j+1), Type: column[0].typ})
 		for i, e := range column {
 			rows[i] = append(rows[i], e.eval)
 		}
@@ -59,7 +59,7 @@ func (u *Unit) setOperation(stmt *pg.SelectStmt, s *scope) *query {
 	q := &query{first: u.NewSlots(len(left.columns)), outer: s.outer}
 	for i, c := range left.columns {
 		c.Type = commonType(name, []types.Type{c.Type, right.columns[i].Type})
-		q.columns = append(q.columns, c)
+		q.columns = append(q.columns, Column{Name: c.Name, Type: c.Type})
 		if !stmt.All || name != "UNION" {
 			requireOrdered(c.Type)
 		}

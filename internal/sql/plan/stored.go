@@ -42,6 +42,27 @@ func (u *Unit) Default(text string, t types.Type, name string) (value exec.Expr,
 	return e.eval, e.volatile
 }
 
+// generatedValue compiles a generated column of the row that starts at a slot.
+func (u *Unit) generatedValue(t *exec.Table, row, ordinal int) (e *expr) {
+	column := &t.Columns[ordinal]
+	u.stored(t, row, "column generation expressions", func(s *scope) {
+		e = u.coerce(u.expr(u.schema.parse(column.Generated), s), column.Type, builtin.Assignment, fmt.Sprintf("column %q", column.Name))
+	})
+	return e
+}
+
+// GeneratedFrom compiles a generated column, and returns the ordinals of the columns that it reads.
+func (u *Unit) GeneratedFrom(t *exec.Table, ordinal int) []int {
+	e := u.generatedValue(t, 0, ordinal)
+	if e.mutable {
+		fail.With("42P17", "generation expression is not immutable")
+	}
+	if slices.ContainsFunc(e.refs, func(i int) bool { return t.Columns[i].Generated != "" }) {
+		fail.With("42P17", "cannot use a generated column in a column generation expression")
+	}
+	return e.refs
+}
+
 func (u *Unit) storedCondition(t *exec.Table, row int, text, clause string) (e *expr) {
 	u.stored(t, row, clause, func(s *scope) { e = u.condition(u.schema.parse(text), s, clause) })
 	return e
@@ -159,21 +180,28 @@ func (s *Schema) BackfillIndex(def *catalog.Table, index *catalog.Index) *Backfi
 }
 
 // BackfillTable compiles the copying of a table's rows into another table, whose constraints they
-// must meet. A column is copied from that of the same name, or else gets its default.
-func (s *Schema) BackfillTable(fromDef, toDef *catalog.Table) *Backfill {
-	u, from, to := NewUnit(s), exec.NewTable(fromDef), exec.NewTable(toDef)
+// must meet. A column is computed from the old row if using has an expression for it. Otherwise it is
+// copied from that of the same name, or else is generated or gets its default.
+func (s *Schema) BackfillTable(fromDef, toDef *catalog.Table, using map[string]string) *Backfill {
+	u, from, to := NewUnit(s), exec.NewTable(fromDef), exec.NewTable(toDef.Validated())
 	row, newRow := u.NewSlots(from.Width()), u.NewSlots(to.Width())
-	values := make([]exec.Expr, len(to.Columns))
+	values := make([]*expr, len(to.Columns))
 	for i, c := range to.Columns {
-		if j := from.Column(c.Name); j >= 0 {
-			values[i] = u.Convert(row+j, from.Columns[j].Type, c.Type, builtin.Assignment)
-		} else {
-			values[i], _ = u.Default(c.Default, c.Type, c.Name)
+		switch j := from.Column(c.Name); {
+		case using[c.Name] != "":
+			u.stored(from, row, "transform expressions", func(in *scope) { values[i] = u.expr(s.parse(using[c.Name]), in) })
+		case j >= 0:
+			values[i] = u.relabeled(slotExpr(variable, row+j, from.Columns[j].Type))
+		case c.Generated != "":
+			values[i] = u.generatedValue(to, newRow, i)
+		default:
+			values[i] = u.defaultOf(toDef, i)
 		}
+		values[i] = u.coerce(values[i], c.Type, builtin.Assignment, fmt.Sprintf("column %q", c.Name))
 	}
 	w := u.writer(to, newRow, newRow, everyColumn(to, newRow))
 	build := exec.Build{Progress: to.Progress, Successor: w}
-	return &Backfill{exec.Backfill{Build: build, From: from, Row: row, Prepare: exec.Assign(newRow, values, proceed)}, u}
+	return &Backfill{exec.Backfill{Build: build, From: from, Row: row, Prepare: exec.Assign(newRow, evalsOf(values), proceed)}, u}
 }
 
 // Run does the batch that follows last, or the first if that is nil. It fills in up to limit rows, or

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -27,11 +28,16 @@ type Unit struct {
 	NeedsValues bool
 	// Variables is set in a function, and then resolves $1 too.
 	Variables Variables
+	// Trigger is set in a trigger's function.
+	Trigger *TriggerRows
 	// Lookups collects the keys that the statements will read. The caller may take them out.
 	Lookups []*Lookup
 
-	schema *Schema
-	naming naming
+	schema  *Schema
+	naming  naming
+	definer *definer
+	// cascading is set for a foreign key's action, whose reactions join those of the statement that caused it.
+	cascading bool
 	// author is the session whose text is being qualified.
 	author builtin.Env
 	// definitions are those that it has looked up.
@@ -68,7 +74,14 @@ type statement struct {
 	// changing has the WITH queries that write.
 	changing []*cte
 	subplans []*node
-	guard    *guard
+	// guard is usersGuard, except within a view that has its owner's privileges.
+	guard, usersGuard *guard
+	// views are those whose queries are being compiled, and nullable counts the enclosing nullable sides of outer joins.
+	views    []*catalog.View
+	nullable int
+	// opening and closing run its statement triggers, and reacts says that it may queue reactions.
+	opening, closing []exec.Step
+	reacts           bool
 	// These are kept within the limits of limits.go.
 	nesting, queries int
 }
@@ -79,6 +92,8 @@ type Variable struct {
 	Type types.Type
 	// Check, if set, is called before each read.
 	Check func(f *exec.Frame)
+	// FromZero is set on an array whose first subscript is 0.
+	FromZero bool
 }
 
 // Variables resolves the names in a function's statements that are not columns.
@@ -106,8 +121,15 @@ func NewUnit(schema *Schema) *Unit {
 
 // Column is a column of a result.
 type Column struct {
-	Name string
-	Type types.Type
+	Name   string
+	Type   types.Type
+	Origin Origin
+}
+
+// Origin is the column of a table or a view that a value is. It is zero for a value that is computed.
+type Origin struct {
+	Table   uint32
+	Ordinal int
 }
 
 // Statement is a compiled SELECT, INSERT, UPDATE, DELETE or CALL.
@@ -129,6 +151,7 @@ type Statement struct {
 
 func (u *Unit) begin(source *parse.Statement) *Statement {
 	u.statement = statement{source: source, mentions: map[*exec.Table]int{}, guard: &guard{catalog: u.schema.Catalog}}
+	u.usersGuard = u.guard
 	return &Statement{unit: u, firstState: u.States, guard: u.guard}
 }
 
@@ -146,15 +169,22 @@ func (u *Unit) CompileNode(source *parse.Statement, n *pg.Node, hints ...types.T
 		s.Command, q = "SELECT", u.query(n.GetSelectStmt(), nil, queryOptions{hints: hints})
 	case n.GetCallStmt() != nil:
 		s.Command, q = "CALL", u.procedureCall(n.GetCallStmt().Funccall)
+	case n.GetConstraintsSetStmt() != nil:
+		s.Command, q = "SET CONSTRAINTS", u.utility(u.setConstraints(n.GetConstraintsSetStmt()))
 	default:
 		s.Command, q = u.change(n, nil)
 		s.Changes = true
 	}
 	s.Columns, s.First, s.rel = q.columns, q.first, u.withChanging(q.rel)
-	s.rel.source = u.viewing(s.rel.source)
+	s.rel.source = u.reacting(u.viewing(s.rel.source))
 	s.ReturnsRows = s.Command == "SELECT" || len(q.columns) > 0
 	s.rel.explain = s.rel.explain.with(u.subplans...)
 	return s
+}
+
+// utility makes a statement of a step that gives no rows.
+func (u *Unit) utility(step exec.Step) *query {
+	return &query{rel: rel{source: func(exec.Step) exec.Step { return step }, explain: &node{label: "Utility"}}}
 }
 
 func (u *Unit) mayNeedView() bool {

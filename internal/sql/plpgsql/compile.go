@@ -7,6 +7,7 @@
 package plpgsql
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -49,12 +50,21 @@ type compiler struct {
 	signals         signal
 	// records are the RECORD variables in the order of the text, and foreseen the same from an earlier pass.
 	records, foreseen []*variable
+	// late says that the function is bound late: see late.go.
+	late bool
 }
 
 // Compile compiles a function's body. It is plan.Library's Compile.
 func Compile(u *plan.Unit, def *catalog.Function) func(f *exec.Frame) {
-	first := &compiler{unit: u, def: def}
-	run := first.function()
+	blank, first := *u, &compiler{unit: u, def: def}
+	var run func(f *exec.Frame)
+	if err := fail.Try(func() { run = first.function() }); errors.Is(err, errBindLate) {
+		*u = blank
+		u.Effects = plan.Effects{Writes: true, Local: true, UsesTables: true, ReadsCatalog: true}
+		return (&compiler{unit: u, def: def, late: true}).function()
+	} else if err != nil {
+		fail.Raise(err)
+	}
 	if slices.ContainsFunc(first.records, (*variable).namedTooEarly) {
 		second := &compiler{unit: u, def: def, foreseen: first.records}
 		return second.function()
@@ -128,10 +138,26 @@ func (c *compiler) value(text string, to types.Type) (exec.Expr, types.Type) {
 		fail.With(parse.SyntaxError, "missing expression at or near %q", c.peek().Text)
 	}
 	statement := parseSQL("SELECT " + text)
+	if c.late {
+		value := c.lateValue(statement, to)
+		return func(f *exec.Frame) types.Value {
+			v, _ := value(f)
+			return v
+		}, to
+	}
 	return deferred(func() (e func(*exec.Frame) types.Value) {
 		e, to = c.unit.Value(statement, to)
 		return e
 	}), to
+}
+
+// anyValue compiles an expression of whatever type.
+func (c *compiler) anyValue(text string) argument {
+	if c.late {
+		return c.lateValue(parseSQL("SELECT "+text), types.Type{})
+	}
+	value, t := c.value(text, types.Type{})
+	return func(f *exec.Frame) (types.Value, types.Type) { return value(f), t }
 }
 
 // valueUntil compiles the expression that ends before one of the words.
@@ -142,7 +168,11 @@ func (c *compiler) valueUntil(to types.Type, ends ...string) exec.Expr {
 
 // statement compiles an SQL statement.
 func (c *compiler) statement(source *parse.Statement, hints ...types.Type) *plan.Statement {
-	s := c.unit.Compile(source, hints...)
+	return c.statementIn(c.unit, source, hints...)
+}
+
+func (c *compiler) statementIn(u *plan.Unit, source *parse.Statement, hints ...types.Type) *plan.Statement {
+	s := u.Compile(source, hints...)
 	if s.Changes && c.def.Volatility != "volatile" {
 		fail.With(pgerr.NotSupported, "%s is not allowed in a non-volatile function", strings.Fields(s.Command)[0])
 	}

@@ -31,7 +31,9 @@ func (c *compiler) schedule() *schedule {
 func (c *compiler) anyStatement() action {
 	if ahead := c.scanner; ahead.atName() && fail.Try(func() { ahead.dottedName() }) == nil && ahead.at(":=", "=", "[") {
 		v := c.target()
-		c.next()
+		if c.next().Is("[") {
+			return c.elementAssignment(v)
+		}
 		return c.assignment(v)
 	}
 	var a action
@@ -58,10 +60,17 @@ func (c *compiler) anyStatement() action {
 		a = c.diagnostics()
 	case c.accept("null"):
 		a = sequence(nil)
-	case c.at("execute"):
-		fail.Unsupported("EXECUTE of dynamic SQL")
-	case c.at("open", "fetch", "move", "close"):
-		fail.Unsupported("a cursor (use FOR ... IN SELECT)")
+	case c.accept("execute"):
+		a = c.executeStatement()
+	case c.accept("open"):
+		a = c.openStatement()
+	case c.at("fetch", "move"):
+		a = c.fetchStatement(c.next().Is("fetch"))
+	case c.accept("close"):
+		a = c.closeStatement()
+	case c.at("create", "alter", "drop", "truncate", "grant", "revoke", "comment", "reassign"):
+		c.requireLate()
+		a = c.discard(parseSQL(c.textUntil(";")), false)
 	case c.at("commit", "rollback"):
 		fail.Unsupported("ending a transaction inside a function")
 	default:
@@ -153,7 +162,11 @@ func (c *compiler) caseStatement() action {
 	defer c.leave()
 	var start []action
 	prefix, suffix := "", ""
-	if !c.at("when") {
+	if !c.at("when") && c.late { // Only a RECORD can hold a value of any type.
+		subject := c.declareRow("case subject")
+		prefix, suffix = `"case subject".value IN (`, "\n)"
+		start = append(start, c.query(parseSQL("SELECT ("+c.textUntil("when")+"\n) AS value"), []*variable{subject}, false, false))
+	} else if !c.at("when") {
 		value, t := c.value(c.textUntil("when"), types.Type{})
 		subject := c.declare("case subject", t)
 		prefix, suffix = `"case subject" IN (`, "\n)"
@@ -258,6 +271,12 @@ func (c *compiler) loopStatement(label string) (a action) {
 }
 
 func (c *compiler) forLoop(l *loop) action {
+	if ahead := *c; ahead.name() != "" && ahead.accept("in") && ahead.atCursor() {
+		name := c.name()
+		c.expect("in")
+		query := c.boundQuery(c.cursorName())
+		return c.lateLoop(l, []*variable{c.declareRow(name)}, query)
+	}
 	ahead := c.scanner
 	ahead.textUntil("..", "loop")
 	if ahead.at("loop") {
@@ -297,8 +316,8 @@ func (c *compiler) forLoop(l *loop) action {
 func (c *compiler) queryLoop(l *loop) action {
 	targets := c.targets()
 	c.expect("in")
-	if c.at("execute") {
-		fail.Unsupported("EXECUTE of dynamic SQL")
+	if c.late || c.at("execute") {
+		return c.lateLoop(l, targets, c.queryUntil("loop"))
 	}
 	source, found := parseSQL(c.textUntil("loop")), c.found
 	ending, turned := c.unit.NewSlots(1), c.unit.NewSlots(1)

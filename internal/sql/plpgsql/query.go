@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -49,6 +50,9 @@ func (c *compiler) counted(run exec.Step) action {
 }
 
 func (c *compiler) discard(source *parse.Statement, perform bool) action {
+	if c.late {
+		return c.lateInto(c.lateStatement(source), nil, intoRules{setsFound: ddl.Compile(source) == nil, discards: perform})
+	}
 	return deferred(func() func(*exec.Frame) signal {
 		s := c.statement(source)
 		if s.ReturnsRows && s.Command == "CALL" {
@@ -63,6 +67,9 @@ func (c *compiler) discard(source *parse.Statement, perform bool) action {
 
 // query compiles a statement whose first row goes into variables.
 func (c *compiler) query(source *parse.Statement, targets []*variable, strict, setsFound bool) action {
+	if c.late {
+		return c.lateInto(c.lateStatement(source), targets, intoRules{strict: strict, setsFound: setsFound})
+	}
 	return deferred(func() func(*exec.Frame) signal {
 		s := c.statement(source)
 		if !s.ReturnsRows {
@@ -155,6 +162,9 @@ func (c *compiler) yieldWritten() exec.Step {
 		return c.yield(slices.Repeat([]exec.Expr{func(*exec.Frame) types.Value { return types.Null }}, len(c.def.Results)))
 	}
 	source := parseSQL(c.rowQuery(text))
+	if c.late {
+		return c.lateYield(c.lateStatement(source), builtin.PLAssignment)
+	}
 	return deferred(func() func(*exec.Frame) bool {
 		s := c.statement(source, c.resultTypes()...)
 		return s.Bind(c.yieldRows(s, builtin.PLAssignment))
@@ -167,8 +177,8 @@ func (c *compiler) returnStatement() action {
 	case c.at("next", "query") && !c.def.Set:
 		fail.With("42804", "cannot use RETURN %s in a non-SETOF function", c.peek().Text)
 	case c.accept("query"):
-		if c.at("execute") {
-			fail.Unsupported("EXECUTE of dynamic SQL")
+		if c.late || c.at("execute") {
+			return c.counted(c.lateYield(c.queryUntil(";"), builtin.Implicit))
 		}
 		source := parseSQL(c.textUntil(";"))
 		return deferred(func() func(*exec.Frame) signal {

@@ -135,11 +135,9 @@ func (c *compiler) format() exec.Expr {
 	for i, piece := range pieces {
 		pieces[i] = strings.ReplaceAll(piece, "\x00", "%")
 	}
-	var args []exec.Expr
-	var argTypes []types.Type
+	var args []argument
 	for c.accept(",") {
-		arg, t := c.shown(c.textUntil(",", ";", "using"))
-		args, argTypes = append(args, arg), append(argTypes, t)
+		args = append(args, c.anyValue(c.textUntil(",", ";", "using")))
 	}
 	if len(args) != len(pieces)-1 {
 		fail.With(parse.SyntaxError, "RAISE has %d parameters for %d places in its message", len(args), len(pieces)-1)
@@ -147,26 +145,16 @@ func (c *compiler) format() exec.Expr {
 	return func(f *exec.Frame) types.Value {
 		text := []byte(pieces[0])
 		for i, arg := range args {
-			if v := arg(f); v.IsNull() {
+			if v, t := arg(f); v.IsNull() {
 				text = append(text, "<NULL>"...)
 			} else {
-				text = types.AppendText(text, argTypes[i], v, f.Env.Zone())
+				text = types.AppendText(text, t, v, f.Env.Zone())
 			}
 			text = append(text, pieces[i+1]...)
 			exec.RequireSize(len(text))
 		}
 		return f.Made(types.NewText(string(text)))
 	}
-}
-
-// shown compiles an argument of a message, which may be a whole record.
-func (c *compiler) shown(text string) (exec.Expr, types.Type) {
-	if s := newScanner(text); s.atName() {
-		if record := c.unit.RecordText(s.name()); record != nil && s.peek().Kind == parse.End {
-			return record, types.Text
-		}
-	}
-	return c.value(text, types.Type{})
 }
 
 func (c *compiler) assert() action {

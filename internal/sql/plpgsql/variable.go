@@ -1,6 +1,7 @@
 package plpgsql
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -41,6 +42,11 @@ type variable struct {
 	shape  int
 	// early says that it was asked for fields that no assignment had yet given it.
 	early bool
+	// optional is set on a trigger's NEW and OLD, whose own slot is NULL if there is no such row.
+	optional bool
+	// within is set on a field of a RECORD that holds a row, and cursor on a cursor.
+	within *variable
+	cursor *cursorVariable
 }
 
 func (c *compiler) enter(label string) *block {
@@ -57,11 +63,31 @@ func (c *compiler) declare(name string, t types.Type) *variable {
 	return v
 }
 
+// declareRow declares a RECORD of a function that is bound late.
+func (c *compiler) declareRow(name string) *variable {
+	v := c.declare(name, types.Record)
+	v.record = true
+	return v
+}
+
+func (c *compiler) declareTriggerRow(name string, slot int) {
+	v := &variable{name: name, slot: slot, record: true, fixed: true, optional: true}
+	for i, column := range c.unit.Trigger.Columns {
+		v.fields = append(v.fields, &variable{name: column.Name, slot: slot + 1 + i, typ: column.Type})
+	}
+	v.shapes, c.block.variables[name] = [][]*variable{v.fields}, v
+}
+
 func (c *compiler) declareParameters() {
 	names := c.enter(c.def.Name).variables
 	for i, p := range c.def.Args {
 		v := &variable{name: p.Name, slot: i, typ: p.Type}
 		names[p.Name], names["$"+strconv.Itoa(i+1)] = v, v
+	}
+	if rows := c.unit.Trigger; rows != nil {
+		maps.DeleteFunc(names, func(name string, _ *variable) bool { return !strings.HasPrefix(name, "tg_") })
+		c.declareTriggerRow("old", rows.Old)
+		c.declareTriggerRow("new", rows.New)
 	}
 	for i, p := range c.def.Results {
 		if c.def.Outputs && names[p.Name] == nil && c.def.Language != "sql" {
@@ -91,6 +117,8 @@ func (c *compiler) find(name []string) (v, record *variable) {
 func (c *compiler) Lookup(name []string) (plan.Variable, bool) {
 	v, record := c.find(name)
 	switch {
+	case v == nil && record != nil && record.fixed:
+		record.failWithout(name[len(name)-1])
 	case v == nil && record != nil:
 		record.early = true
 		if record.shapes == nil {
@@ -102,7 +130,7 @@ func (c *compiler) Lookup(name []string) (plan.Variable, bool) {
 	case record != nil && !record.fixed:
 		return plan.Variable{Slot: v.slot, Type: v.typ, Check: record.checkField(v)}, true
 	}
-	return plan.Variable{Slot: v.slot, Type: v.typ}, true
+	return plan.Variable{Slot: v.slot, Type: v.typ, FromZero: v.name == plan.TriggerArgv && c.def.Trigger}, true
 }
 
 // Conflict implements plan.Variables.
@@ -119,8 +147,8 @@ func (c *compiler) declaration() action {
 		c.expect(";")
 		return func(*exec.Frame) signal { return proceed }
 	}
-	if c.at("cursor", "scroll", "no") {
-		fail.Unsupported("a cursor (use FOR ... IN SELECT)")
+	if c.at("cursor", "scroll", "no", "refcursor") {
+		return c.declareCursor(name)
 	}
 	v := &variable{name: name, slot: c.unit.NewSlots(1), constant: c.accept("constant")}
 	c.declareType(v, c.textUntil(";", ":=", "=", "default", "not"))
@@ -152,15 +180,20 @@ func (c *compiler) declareType(v *variable, text string) {
 	last := plan.RelationName(name)
 	whole := s.peek().Kind == parse.End
 	switch {
+	case whole && len(name) == 1 && name[0] == "record" && c.late:
+		v.record, v.typ = true, types.Record
 	case whole && len(name) == 1 && name[0] == "record":
 		if i := len(c.records); i < len(c.foreseen) && c.foreseen[i].namedTooEarly() {
 			v.shapes = c.foreseen[i].shapes
 			v.fields = v.shapes[0]
 		}
 		v.record, c.records = true, append(c.records, v)
-	case s.accept("%", "rowtype"), whole && !isType(last.Relname) && c.unit.Find(last) != nil:
+	case s.accept("%", "rowtype"), whole && !isType(last.Relname) && c.unit.RowType(last) != nil:
 		var columns []plan.Column
-		for _, column := range c.unit.Table(last).Columns {
+		if c.unit.RowType(last) == nil {
+			c.unit.Table(last) // which says why not
+		}
+		for _, column := range c.unit.RowType(last) {
 			columns = append(columns, plan.Column{Name: column.Name, Type: column.Type})
 		}
 		c.reshape(v, columns)
@@ -196,17 +229,22 @@ func isType(name string) bool {
 func (c *compiler) target() *variable {
 	name := c.dottedName()
 	v, record := c.find(name)
-	switch {
+	switch field := name[len(name)-1]; {
+	case record != nil && record.holdsRow():
+		return &variable{name: field, within: record}
+	case v == nil && record != nil && record.optional: // The function may serve other tables too.
+		return &variable{name: field, slot: record.slot, typ: types.Text, check: func(*exec.Frame) { record.failWithout(field) }}
 	case v == nil:
 		fail.With(parse.SyntaxError, "%q is not a known variable", strings.Join(name, "."))
 	case v.constant:
 		fail.With("22005", "variable %q is declared CONSTANT", v.name)
-	case c.at("["):
-		fail.Unsupported("assigning to an element of an array")
 	}
 	c.assigned = append(c.assigned, v)
 	if record != nil && !record.fixed {
 		return &variable{name: v.name, slot: v.slot, typ: v.typ, check: record.checkField(v)}
+	}
+	if record != nil && record.optional {
+		return &variable{name: v.name, slot: v.slot, typ: v.typ, check: func(f *exec.Frame) { f.Slots[record.slot] = types.NewInt(0) }}
 	}
 	return v
 }
@@ -239,6 +277,14 @@ func (c *compiler) assignment(v *variable) action {
 	if v.record {
 		return c.query(parseSQL(c.rowQuery(text)), []*variable{v}, false, false)
 	}
+	if unit := c.unit; v.within != nil {
+		value := c.anyValue(text)
+		return func(f *exec.Frame) signal {
+			given, t := value(f)
+			v.setLate(f, unit, given, t)
+			return proceed
+		}
+	}
 	value, _ := c.value(text, v.typ)
 	return func(f *exec.Frame) signal {
 		v.set(f, value(f))
@@ -263,6 +309,8 @@ func (c *compiler) rowQuery(text string) string {
 		return "SELECT " + text + "\n.*"
 	case n.GetFuncCall() != nil:
 		return "SELECT * FROM " + text
+	case n.GetCoalesceExpr() != nil, n.GetCaseExpr() != nil:
+		return "SELECT (" + text + "\n).*"
 	case n.GetRowExpr() != nil:
 		return "SELECT " + text[strings.Index(text, "(")+1:strings.LastIndex(text, ")")]
 	}

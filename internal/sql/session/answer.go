@@ -29,12 +29,21 @@ const (
 	// recordCursor stands for the records that the portal's cursor will make on demand.
 	recordCursor
 
-	// The last two are whole answers, which commit nothing and are not for the client.
+	// The next three are whole answers, which commit nothing and are not for the client.
 
 	// recordNeedsGateway says that the program used something that only its own session knows.
 	recordNeedsGateway
 	// recordRecoverable says that a statement failed after a savepoint, to which the client may return.
 	recordRecoverable
+	// recordNeedsValues says that a rerun wanted more values of a sequence than the program had.
+	recordNeedsValues
+
+	// The rest follow the records of the last statement.
+
+	// recordDrawn has the values that a rerun drew last.
+	recordDrawn
+	// recordRefusal is the error of a constraint or a trigger that was deferred until the commit.
+	recordRefusal
 )
 
 func (k recordKind) ends() bool { return k >= recordTag }

@@ -113,6 +113,7 @@ func (s *Session) read() bool {
 		}
 		r := s.takeRunner()
 		r.spill = s.spillFunc
+		s.draws.rewind()
 		v := readsOnly
 		if err = r.begin(tx, &s.program, r.own[:0]); err == nil {
 			if v, _ = s.judgeBy(r.x.Schema()); v == readsOnly || v == doesNotCompile {
@@ -140,7 +141,7 @@ func (s *Session) read() bool {
 func (s *Session) run() {
 	encoded := s.program.encode(s.encoded[:0])
 	s.unseeded = encoded != nil && encoded[0]&programHasSeed == 0
-	for {
+	for shortages := 0; ; {
 		opts := s.options(false)
 		opts.Digest = digest(encoded)
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
@@ -163,7 +164,13 @@ func (s *Session) run() {
 			s.refuse(err)
 			return
 		}
-		switch kind, _, _ := nextRecord(answer); {
+		switch kind, body, _ := nextRecord(answer); {
+		case kind == recordNeedsValues:
+			// Whatever keeps it from drawing, the gateway's next attempt will meet too.
+			if shortages++; shortages > maxShortages || s.drawMore(body) != nil {
+				encoded = nil
+			}
+			s.encoded, s.answer = nil, nil
 		case kind == recordNeedsGateway && encoded != nil:
 			encoded, s.encoded, s.answer = nil, nil, nil
 		case kind == recordRecoverable:
@@ -171,11 +178,31 @@ func (s *Session) run() {
 				return
 			}
 		default:
-			if s.deliver(answer); !s.skipping {
+			if s.conclude(s.deliver(answer)); !s.skipping {
 				s.forgetPending()
 			}
 			s.encoded, s.answer = reuse(encoded), reuse(s.answer)
 			return
+		}
+	}
+}
+
+// maxShortages is how often a program is sent again with more values of a sequence.
+const maxShortages = 4
+
+// conclude takes the records that follow those of an answer's last statement.
+func (s *Session) conclude(records []byte) {
+	for len(records) > 0 {
+		kind, body, rest := nextRecord(records)
+		switch records = rest; kind {
+		case recordDrawn:
+			s.draws.readLatest(body)
+		case recordNotice:
+			s.sendRecord(&reply{state: s.state}, kind, body)
+		case recordRefusal:
+			_, err := decodeReport(body)
+			s.block = noBlock
+			s.abort(err)
 		}
 	}
 }
@@ -197,6 +224,7 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 		err = errUnseeded
 	}
 	r.release(&s.engine.runners)
+	s.draws.encode()
 	return answer, commit, err
 }
 
@@ -214,6 +242,7 @@ func (s *Session) failInteractively() bool {
 		s.refuse(err)
 		return true
 	}
+	s.draws.rewind()
 	r := s.takeRunner()
 	err := r.begin(s.open, &s.program, r.own[:0])
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/governor"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/sequence"
 	"tidewater/internal/txn"
 )
 
@@ -33,6 +34,7 @@ type Engine struct {
 	// Reruns have statements of their own, so that they never wait for a session.
 	statements, rerunStatements statementCache
 	buffered, kept              *governor.Budget
+	sequences                   sequence.Allocator
 	janitor                     janitor
 }
 
@@ -51,6 +53,9 @@ func NewEngine() *Engine {
 func (e *Engine) NewRerun() txn.Rerun {
 	r, decoder := newRunner(e.sql), &programDecoder{engine: e.sql, statements: &e.rerunStatements}
 	return func(tx txn.Tx, program, buf []byte) (answer []byte, commit bool, err error) {
+		if len(program) > 0 && program[0] == sequence.ProgramMark {
+			return sequence.Rerun(tx, program, buf)
+		}
 		p, ok := decoder.decode(program)
 		switch {
 		case len(decoder.unknown) > 0:

@@ -142,6 +142,7 @@ func (s *Session) discard(target pg.DiscardMode) (tag string, err error) {
 	case pg.DiscardMode_DISCARD_PLANS:
 		return "DISCARD PLANS", nil
 	case pg.DiscardMode_DISCARD_SEQUENCES:
+		s.discardSequences()
 		return "DISCARD SEQUENCES", nil
 	case pg.DiscardMode_DISCARD_TEMP:
 		if s.temporary.schema != "" && (s.block != noBlock || s.started) {
@@ -154,6 +155,7 @@ func (s *Session) discard(target pg.DiscardMode) (tag string, err error) {
 		return "", pgerr.New(activeTransaction, "DISCARD ALL cannot run inside a transaction block")
 	}
 	s.deallocateAll()
+	s.discardSequences()
 	s.resetAll()
 	s.discardTemporary()
 	return "DISCARD ALL", nil

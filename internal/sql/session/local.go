@@ -83,6 +83,8 @@ func (noDatabase) Write(keys.Op, keys.Key, []byte) error              { return e
 func (noDatabase) Rely([]keys.Definition)                             {}
 func (noDatabase) Amendable(keys.Key, []byte)                         {}
 func (noDatabase) Updated(keys.Parts)                                 {}
+func (noDatabase) Pending() any                                       { return nil }
+func (noDatabase) SetPending(any)                                     {}
 func (noDatabase) Savepoint() txn.Savepoint                           { return 0 }
 func (noDatabase) RollbackTo(txn.Savepoint)                           {}
 func (noDatabase) Changes(clock.Timestamp, int) ([]txn.Commit, error) { return nil, errNoDatabase }

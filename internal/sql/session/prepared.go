@@ -104,7 +104,7 @@ func (s *Session) describeLater(p *prepared) {
 	}
 	o, guess := s.newOp(opDescribe, p.statement), p.statement.latest.Load()
 	if guess != nil {
-		o.expect = guess.hash
+		o.expect = guess.wholeHash
 	}
 	p.describedBy = len(s.program.ops) + 1
 	s.postpone(o, reply{kind: replyShape, prepared: p, guess: guess}, p.statement.unshared())

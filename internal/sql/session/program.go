@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/sequence"
 	"tidewater/internal/txn"
 )
 
@@ -33,6 +34,8 @@ type program struct {
 	hasSeed bool
 	// replays says that the ops are a transcript's, and must give what they have shown.
 	replays bool
+	// draws is used only beside an adjudicator. A session keeps its own, which outlast a program.
+	draws draws
 }
 
 type opKind byte
@@ -62,6 +65,8 @@ const (
 	programHasSeed = 1 << 1
 	programAlters  = 1 << 2
 	programReplays = 1 << 3
+	// programDraws is no set of flags, but begins each part of a preamble: see draws.
+	programDraws = sequence.ProgramMark - 1
 )
 
 // op is one step of a program.
@@ -75,8 +80,8 @@ type op struct {
 	// index is the depth of a savepoint. For opExecute, if it is not 0, it is one more than the index
 	// of the opDescribe that stands in for expect.
 	index int
-	// seen is the hash of the shape that the present attempt found.
-	seen uint32
+	// seen is of the shape that the present attempt found.
+	seen hashes
 
 	statement *statement
 	args      arguments
@@ -216,7 +221,8 @@ type programDecoder struct {
 
 // decode returns a program that is valid until the next call, and while encoded does not change.
 func (d *programDecoder) decode(encoded []byte) (*program, bool) {
-	p, r := &d.program, reader{data: encoded}
+	p := &d.program
+	r := reader{data: p.draws.decode(encoded)}
 	flags := r.byte()
 	p.commit, p.hasSeed, p.replays = flags&programCommits != 0, flags&programHasSeed != 0, flags&programReplays != 0
 	p.now = int64(r.uint32()) | int64(r.uint32())<<32

@@ -31,11 +31,13 @@ func (s *Session) commitOrReplay() error {
 		}
 	}
 	var failure error
+	s.draws.encode()
 	s.open.SetContext(s.ctx)
 	err := s.open.CommitOrReplay(p.encode(nil), func(tx txn.Tx) ([]byte, bool, error) {
 		r := s.takeRunner()
 		defer r.release(&s.engine.runners)
 		err := r.replay(tx, p)
+		s.draws.encode()
 		if failure = r.comparison.failure; err == errDiffers {
 			return nil, false, nil
 		}
@@ -73,13 +75,20 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 	r.spill = c.spill
 	defer func() { r.own, r.out, r.spill, c.want = reuse(r.out), nil, nil, nil }()
 	err := r.begin(tx, p, r.own[:0])
+	r.draws().rewind()
 	if err == nil {
 		err = r.prefetch()
 	}
 	for i := 0; i < len(p.ops) && err == nil; i++ {
 		err = r.replayOp(&p.ops[i])
 	}
+	if err == nil && tx.Pending() != nil {
+		r.spill = nil
+		err = r.settle()
+	}
 	switch {
+	case err == nil && r.strayed:
+		return errDiffers
 	case err == nil, err == errDiffers:
 		return err
 	case r.fromTx(err):

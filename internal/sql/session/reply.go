@@ -134,8 +134,8 @@ func emptied[T any](list []T) []T {
 	return list[:0]
 }
 
-// deliver sends the waiting replies, for as far as there are records to fill them.
-func (s *Session) deliver(records []byte) {
+// deliver sends the waiting replies, for as far as there are records to fill them. It returns those left over.
+func (s *Session) deliver(records []byte) []byte {
 	s.task.Pause() // The client may be slow.
 	for s.sent < len(s.replies) {
 		r := &s.replies[s.sent]
@@ -145,7 +145,7 @@ func (s *Session) deliver(records []byte) {
 			continue
 		}
 		if len(records) == 0 {
-			return
+			return nil
 		}
 		kind, body, rest := nextRecord(records)
 		if kind.ends() || kind == recordShape {
@@ -159,6 +159,7 @@ func (s *Session) deliver(records []byte) {
 		}
 		records = rest
 	}
+	return records
 }
 
 // setAside gathers the records of a portal whose rows are fetched in parts, and then sends the first.

@@ -12,8 +12,10 @@ import (
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/sequence"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
+	"tidewater/internal/wire"
 )
 
 const (
@@ -61,6 +63,8 @@ type runner struct {
 	seeded bool
 	// strayed is set when an attempt beside an adjudicator asks for what only the session knows.
 	strayed bool
+	// lacks is set if that was a value of a sequence.
+	lacks sequence.Source
 }
 
 func newRunner(e *engine.Engine) *runner { return &runner{x: e.NewExecutor()} }
@@ -107,11 +111,18 @@ var idleOp = op{identity: &identity{traits: traits{trusted: true, scope: engine.
 
 // attempt is a txn.Attempt, which appends its answer to buf.
 func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, commit bool, err error) {
-	if err = r.begin(tx, p, buf); err == nil {
+	err = r.begin(tx, p, buf)
+	drawn := r.draws()
+	drawn.rewind()
+	if err == nil {
 		err = r.prefetch()
 	}
 	for i := 0; i < len(p.ops) && err == nil; i++ {
 		err = r.run(&p.ops[i])
+	}
+	ran := err == nil
+	if ran && p.commit && tx.Pending() != nil {
+		err = r.settle()
 	}
 	if err == nil && p.commit && r.op.identity.tidies && !r.op.readOnly {
 		err = r.tidy()
@@ -123,13 +134,40 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	case errors.Is(err, engine.ErrLarge):
 		return nil, false, err
 	case r.strayed:
-		return appendRecord(buf, recordNeedsGateway, ""), false, nil
+		return r.giveBack(buf), false, nil
 	case err == nil:
-		return answer, p.commit, nil
+		commit = p.commit
+	case ran:
+		answer = appendReport(answer, recordRefusal, "", pgerr.From(err))
 	case r.op.guarded:
 		return appendRecord(buf, recordRecoverable, ""), false, nil
+	default:
+		answer = r.appendError(answer, err)
 	}
-	return r.appendError(answer, err), false, nil
+	if r.session == nil && len(drawn.runs) > 0 {
+		answer = drawn.appendLatest(answer)
+	}
+	return answer, commit, nil
+}
+
+// settle runs what the transaction has deferred, as its last statement's user.
+func (r *runner) settle() error {
+	if r.assumed != r.op.identity {
+		r.assumed = r.op.identity
+		if err := r.x.Begin(r.tx, r); err != nil {
+			return err
+		}
+	}
+	return r.x.Settle()
+}
+
+// giveBack returns the answer of a rerun that has strayed.
+func (r *runner) giveBack(buf []byte) []byte {
+	lacks := r.lacks
+	if r.lacks = (sequence.Source{}); lacks != r.lacks {
+		return appendRecord(buf, recordNeedsValues, string(wire.Append(nil, &lacks)))
+	}
+	return appendRecord(buf, recordNeedsGateway, "")
 }
 
 // prefetch fetches together the rows that the program's statements name by key. It stops at one that
@@ -209,7 +247,7 @@ func (r *runner) run(o *op) (err error) {
 	}
 	expect := o.expect
 	if o.index > 0 {
-		expect = r.program.ops[o.index-1].seen
+		expect = r.program.ops[o.index-1].seen.hash
 	}
 	if expect != 0 && expect != o.statement.shapeOf(plan).hash {
 		return errChangedShape
@@ -219,8 +257,8 @@ func (r *runner) run(o *op) (err error) {
 
 func (r *runner) describe(sh *shape) {
 	out, start := openRecord(r.out, recordShape)
-	r.op.seen = sh.hash
-	if sh.hash != r.op.expect {
+	r.op.seen = sh.hashes
+	if sh.wholeHash != r.op.expect {
 		out = sh.append(out)
 	}
 	r.out = closeSized(out, start, 0)
@@ -346,7 +384,8 @@ func (r *runner) evaluateArguments(plan *engine.Plan) error {
 			r.params[i] = fail.Must(cast.Convert(r, r.params[i]))
 		}
 	}
-	return nil
+	r.params, err = plan.CastLiterals(r, r.params)
+	return err
 }
 
 // Row implements engine.Sink.

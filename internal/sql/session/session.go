@@ -74,6 +74,10 @@ type Session struct {
 	counts, summed bool
 
 	temporary temporary
+	draws     draws
+	// currvals has what earlier transactions drew last from each sequence, and lastDrawn is the latest one's OID.
+	currvals  map[uint32]int64
+	lastDrawn uint32
 
 	prepared      map[string]*prepared
 	preparedBytes int

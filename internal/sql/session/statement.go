@@ -77,13 +77,14 @@ func (st *statement) standsAlone() bool {
 // travels reports whether the statement may be given to an adjudicator, which must not be kept busy
 // with a long parse, or with hashing a password.
 func (st *statement) travels() bool {
-	return len(st.key) <= maxCachedText && (st.fixed == nil || st.Node.GetDoStmt() != nil || st.alters())
+	return len(st.key) <= maxCachedText && (st.fixed == nil || st.Node.GetDoStmt() != nil || st.Node.GetConstraintsSetStmt() != nil || st.alters())
 }
 
 // alters reports whether the statement is a schema change of the kinds that applications make.
 func (st *statement) alters() bool {
 	switch st.Node.GetNode().(type) {
-	case *pg.Node_CreateStmt, *pg.Node_IndexStmt, *pg.Node_AlterTableStmt, *pg.Node_TruncateStmt, *pg.Node_CreateFunctionStmt, *pg.Node_DropStmt:
+	case *pg.Node_CreateStmt, *pg.Node_IndexStmt, *pg.Node_AlterTableStmt, *pg.Node_TruncateStmt, *pg.Node_CreateFunctionStmt, *pg.Node_DropStmt,
+		*pg.Node_CreateSeqStmt, *pg.Node_ViewStmt, *pg.Node_CreateEnumStmt, *pg.Node_CreateTrigStmt:
 		return true
 	}
 	return false
@@ -96,8 +97,14 @@ type shape struct {
 	params      []types.Type
 	columns     []engine.Column
 	returnsRows bool
+	hashes
+}
+
+type hashes struct {
 	// hash is never 0. It lets a program say in four bytes what its gateway expects.
 	hash uint32
+	// wholeHash covers the columns' origins too. A statement that has been prepared outlives a change of those.
+	wholeHash uint32
 }
 
 func (st *statement) shapeOf(plan *engine.Plan) *shape {
@@ -108,16 +115,27 @@ func (st *statement) shapeOf(plan *engine.Plan) *shape {
 	if plan.Copy != nil && !plan.Copy.In {
 		sh.columns = nil // Each execution tells the client anew how many there are.
 	}
-	var buf [256]byte
-	sh.hash = hashShape(sh.append(buf[:0]))
+	sh.computeHashes()
 	st.latest.Store(sh)
 	return sh
 }
 
-func hashShape(encoded []byte) uint32 { return uint32(xxhash.Sum64(encoded)) | 1 }
+func (sh *shape) computeHashes() {
+	var buf [256]byte
+	sh.hash = uint32(xxhash.Sum64(sh.appendTypes(buf[:0]))) | 1
+	sh.wholeHash = uint32(xxhash.Sum64(sh.append(buf[:0]))) | 1
+}
 
 func (sh *shape) append(dst []byte) []byte {
-	dst = append(appendTypes(dst, sh.params), byteOf(sh.returnsRows))
+	dst = sh.appendTypes(dst)
+	for _, c := range sh.columns {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.Origin.Table)), uint64(c.Origin.Ordinal))
+	}
+	return dst
+}
+
+func (sh *shape) appendTypes(dst []byte) []byte {
+	dst = binary.AppendUvarint(append(appendTypes(dst, sh.params), byteOf(sh.returnsRows)), uint64(len(sh.columns)))
 	for _, c := range sh.columns {
 		dst = appendString(dst, c.Name)
 		dst = binary.AppendUvarint(dst, uint64(c.Type.OID))
@@ -128,13 +146,18 @@ func (sh *shape) append(dst []byte) []byte {
 
 func decodeShape(body []byte) *shape {
 	r := reader{data: body}
-	sh := &shape{params: readTypes(&r), returnsRows: r.byte() != 0, hash: hashShape(body)}
-	for len(r.data) > 0 {
+	sh := &shape{params: readTypes(&r), returnsRows: r.byte() != 0}
+	for n := r.uvarint(); n > 0 && !r.short; n-- {
 		sh.columns = append(sh.columns, engine.Column{
 			Name: string(r.bytes()),
 			Type: types.Type{OID: uint32(r.uvarint()), Mod: int32(r.uvarint())},
 		})
 	}
+	for i := range sh.columns {
+		origin := &sh.columns[i].Origin
+		origin.Table, origin.Ordinal = uint32(r.uvarint()), int(r.uvarint())
+	}
+	sh.computeHashes()
 	return sh
 }
 

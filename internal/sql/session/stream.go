@@ -109,7 +109,7 @@ func (s *Session) wasWritable() bool {
 }
 
 func (s *Session) options(cannotWrite bool) txn.Options {
-	opts := txn.Options{Isolation: s.isolation, Name: s.name, Role: s.settings.identity.user}
+	opts := txn.Options{Isolation: s.isolation, Name: s.name, Role: s.settings.identity.user, Preamble: &s.draws.encoded}
 	if cannotWrite && s.name == "" {
 		opts.ReadOnly, opts.MaxStaleness = true, s.settings.maxStaleness
 	}

@@ -112,7 +112,11 @@ func (s *Session) commitOpen(commit bool) {
 	if t := s.transcript; t != nil && (t.oneMessage || s.settings.replay) {
 		end = s.commitOrReplay
 	}
-	if err := end(); err != nil {
+	err := s.settleOpen()
+	if err == nil {
+		err = end()
+	}
+	if err != nil {
 		s.block = noBlock
 		s.abort(err)
 	}
@@ -126,6 +130,22 @@ func (s *Session) commitAsRun() error {
 	err := s.open.Commit()
 	s.open, s.last, s.summed = nil, s.txn.Last(), true
 	s.committing = s.committing || err != nil || s.last.Commit != 0
+	return err
+}
+
+// settleOpen runs what the open transaction has deferred until its commit.
+func (s *Session) settleOpen() error {
+	if s.open.Pending() == nil {
+		return nil
+	}
+	s.open.SetContext(s.ctx)
+	r := s.takeRunner()
+	defer r.release(&s.engine.runners)
+	err := r.begin(s.open, &program{ops: []op{s.newOp(opExecute, nil)}, now: s.program.now}, r.own[:0])
+	if err == nil {
+		err = r.settle()
+	}
+	s.conclude(r.out)
 	return err
 }
 
@@ -144,6 +164,7 @@ func (s *Session) endTransaction(committed bool) {
 		s.last = txn.Summary{Start: s.db.Now(), Attempts: 1}
 	}
 	s.counts, s.summed = false, false
+	s.keepDraws()
 	s.forgetPending()
 	s.dropPortals(0)
 	s.program.now, s.marks, s.lost, s.expired = 0, nil, nil, false

@@ -153,9 +153,9 @@ func (s *Session) transcribe(o op) {
 	}
 	switch {
 	case o.kind == opDescribe:
-		o.expect = o.seen
+		o.expect = o.seen.wholeHash
 	case o.kind == opExecute && o.index > 0:
-		o.expect, o.index = s.program.ops[o.index-1].seen, 0
+		o.expect, o.index = s.program.ops[o.index-1].seen.hash, 0
 		// To expect the shape here makes a description just before it needless.
 		if last := len(t.ops) - 1; last >= 0 && t.ops[last].kind == opDescribe && t.ops[last].statement == o.statement {
 			t.ops = t.ops[:last]

@@ -102,7 +102,7 @@ func (c *client) describe(ctx context.Context, sql string) []string {
 	}
 	var lines []string
 	for i, oid := range description.ParamOIDs {
-		lines = append(lines, fmt.Sprintf("$%d %s", i+1, types.Type{OID: oid}))
+		lines = append(lines, fmt.Sprintf("$%d %s", i+1, typeName(types.Type{OID: oid})))
 	}
 	return c.finish(sql, append(lines, heading(description.Fields)...), nil)
 }
@@ -118,13 +118,21 @@ func (c *client) finish(sql string, lines []string, err error) []string {
 	return lines
 }
 
+// typeName gives all the types that a script has made one name, since their OIDs differ from run to run.
+func typeName(t types.Type) string {
+	if t.OID >= types.FirstUserOID {
+		return "user-defined"
+	}
+	return t.String()
+}
+
 func heading(fields []pgconn.FieldDescription) []string {
 	if len(fields) == 0 {
 		return nil
 	}
 	var cells []string
 	for _, field := range fields {
-		cells = append(cells, fmt.Sprintf("%s %s", field.Name, types.Type{OID: field.DataTypeOID, Mod: field.TypeModifier + 1}))
+		cells = append(cells, fmt.Sprintf("%s %s", field.Name, typeName(types.Type{OID: field.DataTypeOID, Mod: field.TypeModifier + 1})))
 	}
 	return []string{"(" + strings.Join(cells, ", ") + ")"}
 }

@@ -95,8 +95,8 @@ func relationNamed(c *plan.Schema, args []types.Value) any {
 	}
 	name := plan.ParseRelationName(args[0].Text())
 	in, _ := c.Locate(name)
-	r, ok := findRelation(c, func(r relation) bool { return r.name == name.Relname && r.table.Namespace == in })
-	return choose[any](ok, r.oid, nil)
+	o, ok := c.Catalog.Relation(in, name.Relname)
+	return choose[any](ok, o.OID, nil)
 }
 
 func userByID(c *plan.Schema, args []types.Value) any {

@@ -15,7 +15,7 @@ import (
 
 // Functions returns the functions.
 func Functions() []plan.Native {
-	return slices.Concat(tidewaterFunctions(), sessionFunctions(), describingFunctions())
+	return slices.Concat(tidewaterFunctions(), sessionFunctions(), describingFunctions(), sequenceFunctions())
 }
 
 func param(name string, t types.Type) catalog.Param { return catalog.Param{Name: name, Type: t} }
@@ -56,6 +56,7 @@ func sessionFunctions() []plan.Native {
 		}, nil),
 		scalar("version", types.Text, fixed("PostgreSQL 15.0 (Tidewater)")),
 		scalar("pg_is_in_recovery", types.Bool, func(*exec.Frame) types.Value { return types.NewBool(false) }),
+		scalar("pg_trigger_depth", types.Int4, func(f *exec.Frame) types.Value { return types.NewInt(int64(f.Triggers)) }),
 		setting,
 		configure,
 		sleep,

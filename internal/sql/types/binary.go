@@ -39,6 +39,14 @@ func AppendBinary(dst []byte, t Type, v Value) []byte {
 		return v.JSON().AppendText(append(dst, jsonbVersion))
 	case KindArray:
 		return appendArrayBinary(dst, t.Elem(), v.Array())
+	case KindRow:
+		return v.Row().appendBinary(dst)
+	}
+	if t.IsEnum() {
+		return append(dst, v.Label()...)
+	}
+	if t.isInet() {
+		return appendInetBinary(dst, t, v.Inet())
 	}
 	if t == QChar && v.n == 0 {
 		return append(dst, 0)
@@ -85,6 +93,9 @@ func parseBinary(t Type, b []byte) (Value, error) {
 	case KindNumeric:
 		return parseNumericBinary(b)
 	case KindBytes, KindUUID:
+		if t.isInet() {
+			return parseInetBinary(t, b)
+		}
 		return newString(kind, string(b)), nil
 	case KindDate:
 		switch days := int64(int32(network.Uint32(b))); days {
@@ -97,6 +108,9 @@ func parseBinary(t Type, b []byte) (Value, error) {
 		}
 	case KindTimestamp:
 		micros := int64(network.Uint64(b))
+		if t == Time {
+			return MakeTime(micros)
+		}
 		if micros == Infinity || micros == MinusInfinity {
 			return NewTimestamp(micros), nil
 		}

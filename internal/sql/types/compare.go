@@ -30,6 +30,8 @@ func Compare(a, b Value) int {
 		return bytes.Compare(a.JSON().appendKey(nil), b.JSON().appendKey(nil))
 	case KindArray:
 		return slices.CompareFunc(a.Array(), b.Array(), Compare)
+	case KindRow:
+		return slices.CompareFunc(a.Row().Values, b.Row().Values, Compare)
 	}
 	return cmp.Compare(a.n, b.n)
 }

@@ -18,6 +18,9 @@ func appendDatetime(dst []byte, t Type, n int64, zone *time.Location, json bool)
 	case MinusInfinity:
 		return append(dst, "-infinity"...)
 	}
+	if t.Is(Time) {
+		return appendClock(dst, uint64(n))
+	}
 	days, micros, offset := n, int64(0), int64(0)
 	if t.Is(Timestamptz) {
 		_, offset = ZoneAt(n, zone)

@@ -242,6 +242,8 @@ func ToDocument(t Type, v Value, zone *time.Location) (d *Document, err error) {
 		return v.JSON(), nil
 	case KindDate, KindTimestamp:
 		return scalarDocument(NewText(string(appendDatetime(nil, t, v.n, zone, true)))), nil
+	case KindRow:
+		return v.Row().document(zone)
 	case KindArray:
 		elems := make([]*Document, v.n)
 		var size tally

@@ -40,7 +40,7 @@ type Order struct{ Descending, NullsFirst bool }
 func AppendKey(dst []byte, v Value) []byte {
 	requireRoom(dst)
 	// No recursion may include this function: the compiler would put every caller's dst on the heap.
-	if v.kind == KindJSON || v.kind == KindArray {
+	if v.kind >= KindJSON {
 		return append(dst, nestedKey(v)...)
 	}
 	return appendScalarKey(dst, v)
@@ -74,9 +74,9 @@ func nestedKey(v Value) []byte {
 		return v.JSON().appendKey(nil)
 	}
 	key := []byte{keyPresent}
-	for _, elem := range v.Array() {
-		if elem.kind == KindJSON {
-			key = elem.JSON().appendKey(key)
+	for _, elem := range v.members() {
+		if elem.kind >= KindJSON {
+			key = append(key, nestedKey(elem)...)
 		} else {
 			key = appendScalarKey(key, elem)
 		}

@@ -12,12 +12,11 @@ import (
 const modifierBias = 4 + 1
 
 // absentTypes are PostgreSQL's other types: unsupported, rather than misspelt.
-var absentTypes = strings.Fields(`time timetz money inet cidr macaddr macaddr8 bit varbit xml point line
+var absentTypes = strings.Fields(`timetz money macaddr macaddr8 bit varbit xml point line
 	lseg box path polygon circle tsvector tsquery int4range int8range numrange tsrange tstzrange daterange
 	int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange jsonpath pg_lsn
-	xid xid8 tid cid refcursor record trigger event_trigger anyelement anyarray anycompatible regproc
-	regprocedure regoper regoperator regrole regconfig int2vector oidvector aclitem cstring
-	serial serial2 serial4 serial8 smallserial bigserial`)
+	xid xid8 tid cid refcursor trigger event_trigger anyelement anyarray anycompatible regproc
+	regprocedure regoper regoperator regrole regconfig int2vector oidvector aclitem cstring`)
 
 // Lookup returns the type that has this name in pg_type, with the modifiers that the parser found.
 func Lookup(name string, mods []int32, array bool) (Type, error) {

@@ -44,6 +44,9 @@ func AppendText(dst []byte, t Type, v Value, zone *time.Location) []byte {
 	case KindNumeric:
 		return v.Numeric().Append(dst, 'f')
 	case KindBytes:
+		if t.isInet() {
+			return appendInet(dst, t, v.Inet())
+		}
 		return hex.AppendEncode(append(dst, `\x`...), []byte(v.Text()))
 	case KindUUID:
 		u := []byte(v.Text())
@@ -62,13 +65,18 @@ func AppendText(dst []byte, t Type, v Value, zone *time.Location) []byte {
 			return appendVector(dst, v.Array())
 		}
 		return appendArray(dst, t.Elem(), v.Array(), zone)
+	case KindRow:
+		return v.Row().appendText(dst, zone)
+	}
+	if t.IsEnum() {
+		return append(dst, v.Label()...)
 	}
 	return append(dst, v.Text()...)
 }
 
 // Format is AppendText for a string.
 func Format(t Type, v Value, zone *time.Location) string {
-	if v.kind == KindText || v.kind == KindPadded {
+	if v.kind == KindText && !t.IsEnum() || v.kind == KindPadded {
 		return v.Text()
 	}
 	return string(AppendText(make([]byte, 0, 32), t, v, zone))
@@ -124,11 +132,19 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 	case KindNumeric:
 		return parseNumeric(s)
 	case KindBytes:
+		if t.isInet() {
+			return parseInet(t, s)
+		}
 		return parseBytes(s)
 	case KindUUID:
 		return parseUUID(s)
 	case KindDate, KindTimestamp:
+		if t.Is(Time) {
+			return parseTime(s)
+		}
 		return parseDatetime(t.Base(), s, zone)
+	case KindRow:
+		return Null, pgerr.New(pgerr.NotSupported, "input of anonymous composite types is not supported")
 	case KindInterval:
 		return parseInterval(t, s)
 	case KindJSON:
@@ -141,6 +157,9 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 		return parseArray(t.Elem().Base(), s, zone)
 	case KindNull:
 		return Null, pgerr.New(pgerr.NotSupported, "the type with OID %d is not supported", t.OID)
+	}
+	if t.IsEnum() {
+		return NewEnum("", s), nil
 	}
 	switch t {
 	case JSON:

@@ -3,6 +3,7 @@ package types
 import (
 	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -37,6 +38,10 @@ var (
 	Date         = define(pgtype.DateOID, pgtype.DateArrayOID, "date", "date", KindDate, 'D', 4)
 	Timestamp    = define(pgtype.TimestampOID, pgtype.TimestampArrayOID, "timestamp", "timestamp without time zone", KindTimestamp, 'D', 8)
 	Timestamptz  = define(pgtype.TimestamptzOID, pgtype.TimestamptzArrayOID, "timestamptz", "timestamp with time zone", KindTimestamp, 'D', 8)
+	Time         = define(pgtype.TimeOID, pgtype.TimeArrayOID, "time", "time without time zone", KindTimestamp, 'D', 8)
+	Inet         = define(pgtype.InetOID, pgtype.InetArrayOID, "inet", "inet", KindBytes, 'I', -1)
+	Cidr         = define(pgtype.CIDROID, pgtype.CIDRArrayOID, "cidr", "cidr", KindBytes, 'I', -1)
+	Record       = define(pgtype.RecordOID, pgtype.RecordArrayOID, "record", "record", KindRow, 'P', -1)
 	Interval     = define(pgtype.IntervalOID, pgtype.IntervalArrayOID, "interval", "interval", KindInterval, 'T', 16)
 	JSON         = define(pgtype.JSONOID, pgtype.JSONArrayOID, "json", "json", KindText, 'U', -1)
 	JSONB        = define(pgtype.JSONBOID, pgtype.JSONBArrayOID, "jsonb", "jsonb", KindJSON, 'U', -1)
@@ -84,6 +89,12 @@ var undescribed = description{name: "???", display: "???"}
 func (t Type) describe() *description {
 	if t.OID < uint32(len(descriptions)) && descriptions[t.OID] != nil {
 		return descriptions[t.OID]
+	}
+	switch {
+	case t.IsEnum():
+		return &enumDescription
+	case t.HasEnum():
+		return &enumArrayDescription
 	}
 	return &undescribed
 }
@@ -136,11 +147,19 @@ func (t Type) IsVector() bool { return t == Int2Vector || t == OIDVector }
 func (t Type) IsInteger() bool { return t == Int2 || t == Int4 || t == Int8 }
 
 // Elem returns the type of an array's elements.
-func (t Type) Elem() Type { return Type{OID: t.describe().elem.OID, Mod: t.Mod} }
+func (t Type) Elem() Type {
+	if t.HasEnum() && !t.IsEnum() {
+		return Type{OID: t.OID - 1}
+	}
+	return Type{OID: t.describe().elem.OID, Mod: t.Mod}
+}
 
 // ArrayOf returns the type of arrays of elem.
 func ArrayOf(elem Type) (Type, error) {
 	array := elem.describe().array
+	if elem.IsEnum() {
+		array.OID = elem.OID + 1
+	}
 	if array.OID == 0 {
 		return Type{}, pgerr.New(pgerr.NotSupported, "arrays of %s are not supported", elem)
 	}
@@ -167,7 +186,8 @@ func (t Type) String() string {
 		precision, scale := t.PrecisionAndScale()
 		return fmt.Sprintf("numeric(%d,%d)", precision, scale)
 	case t.Kind() == KindTimestamp:
-		return fmt.Sprintf("timestamp(%d)%s", t.Typmod(), display[len("timestamp"):])
+		name, zone, _ := strings.Cut(display, " ")
+		return fmt.Sprintf("%s(%d) %s", name, t.Typmod(), zone)
 	case t.Is(Interval):
 		return display + t.intervalModifier()
 	}

@@ -19,15 +19,16 @@ const (
 	KindInt            // smallint, integer, bigint, oid, regclass, regtype, regnamespace
 	KindFloat          // real, double precision
 	KindNumeric        // numeric
-	KindText           // text, varchar, name, "char", json, unknown, void
+	KindText           // text, varchar, name, "char", json, unknown, void, enums
 	KindPadded         // char(n), whose trailing spaces do not count
-	KindBytes          // bytea
+	KindBytes          // bytea, inet, cidr
 	KindUUID           // uuid
 	KindDate           // date, in days since 2000-01-01
-	KindTimestamp      // timestamp and timestamptz, in microseconds since 2000-01-01
+	KindTimestamp      // timestamp and timestamptz, in microseconds since 2000-01-01; time
 	KindInterval       // interval
 	KindJSON           // jsonb
 	KindArray          // any array
+	KindRow            // record
 )
 
 // Value is an immutable SQL value. The zero Value is NULL. Its Type is known from where it stands.
@@ -156,6 +157,8 @@ func (v Value) Size() int {
 		return size + int(unsafe.Sizeof(Duration{}))
 	case KindJSON:
 		return size + v.JSON().size()
+	case KindRow:
+		return size + v.Row().size
 	case KindArray:
 		for _, elem := range v.Array() {
 			size += elem.Size()

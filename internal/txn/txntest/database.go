@@ -7,6 +7,7 @@ package txntest
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,7 +31,7 @@ type Options struct {
 type Database struct {
 	opts                    Options
 	roundTrips, replaysHere atomic.Int64
-	// turn makes Runs take turns, so that they cannot starve each other, and Rerun has one caller.
+	// turn gives Rerun one caller at a time. No other attempt holds it, since one may wait for another Run.
 	turn sync.Mutex
 
 	mu      sync.RWMutex
@@ -147,16 +148,18 @@ func (s *session) Begin(ctx context.Context, opts txn.Options) (txn.Open, error)
 
 func (s *session) Run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
 	s.db.roundTrips.Add(1)
-	s.db.turn.Lock()
-	defer s.db.turn.Unlock()
+	rerun, run := s.db.opts.Rerun != nil && program != nil, attempt
 	for attempts := 1; ; attempts++ {
-		t := s.db.begin(ctx, opts)
-		s.last = txn.Summary{Start: t.start, Attempts: attempts}
-		rerun := s.db.opts.Rerun != nil && program != nil
-		run := attempt
-		if rerun && attempts > 1 {
+		if rerun && attempts == 2 {
+			s.db.turn.Lock()
+			defer s.db.turn.Unlock()
+			if opts.Preamble != nil {
+				program = slices.Concat(*opts.Preamble, program)
+			}
 			run = func(tx txn.Tx) ([]byte, bool, error) { return Prepared(s.db.opts.Rerun)(tx, program, nil) }
 		}
+		t := s.db.begin(ctx, opts)
+		s.last = txn.Summary{Start: t.start, Attempts: attempts}
 		answer, commit, err := run(t)
 		switch {
 		case err != nil:
@@ -206,11 +209,14 @@ func (o *open) CommitOrReplay(program []byte, replay txn.Attempt) error {
 	if conflict == nil || pgerr.From(conflict).Code != pgerr.SerializationFailure {
 		return conflict
 	}
-	db.turn.Lock()
-	defer db.turn.Unlock()
 	t, same := db.begin(o.ctx, o.opts), false
 	if db.opts.Rerun != nil && program != nil {
+		db.turn.Lock()
+		if o.opts.Preamble != nil {
+			program = slices.Concat(*o.opts.Preamble, program)
+		}
 		_, same, _ = Prepared(db.opts.Rerun)(t, program, nil)
+		db.turn.Unlock()
 	}
 	if !same {
 		db.replaysHere.Add(1)

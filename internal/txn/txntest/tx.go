@@ -32,6 +32,15 @@ type tx struct {
 	keys      map[string]keys.Parts
 	spans     []spanRead
 	forUpdate bool
+
+	pending any
+	// savepoints has what each savepoint goes back to.
+	savepoints []savepoint
+}
+
+type savepoint struct {
+	writes  int
+	pending any
 }
 
 type spanRead struct {
@@ -235,9 +244,17 @@ func (t *tx) netWrites() []keys.Write {
 	return writes
 }
 
-func (t *tx) Savepoint() txn.Savepoint { return txn.Savepoint(len(t.log)) }
+func (t *tx) Pending() any           { return t.pending }
+func (t *tx) SetPending(pending any) { t.pending = pending }
 
-func (t *tx) RollbackTo(mark txn.Savepoint) {
+func (t *tx) Savepoint() txn.Savepoint {
+	t.savepoints = append(t.savepoints, savepoint{len(t.log), t.pending})
+	return txn.Savepoint(len(t.savepoints) - 1)
+}
+
+func (t *tx) RollbackTo(point txn.Savepoint) {
+	mark := t.savepoints[point].writes
+	t.pending = t.savepoints[point].pending
 	for _, w := range slices.Backward(t.log[mark:]) {
 		if w.previous < 0 {
 			t.latest.Delete(order(w.Key))

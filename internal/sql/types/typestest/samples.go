@@ -45,6 +45,12 @@ func Samples(t types.Type) []string {
 	case types.Timestamp, types.Timestamptz:
 		list = "2000-01-01|1999-12-31 23:59:59.999999|2024-01-31 12:30:45.5|2024-02-29T01:02:03+05:30|2023-03-12 02:30|2023-11-05 01:30|" +
 			"2023-03-11 12:00|1969-07-20 20:17:40Z|0044-03-15 12:00 BC|290000-01-01|infinity|-infinity"
+	case types.Time:
+		list = "00:00|24:00|12:30:45.5|23:59:59.999999|1:02:03 pm|04:05:06+02|2024-01-31 06:00|040506"
+	case types.Inet:
+		list = "10.0.0.1|10.0.0.1/8|10.1.2.3/16|10/8|0.0.0.0/0|255.255.255.255|::1|2001:db8::1/32|::ffff:1.2.3.4"
+	case types.Cidr:
+		list = "10.0.0.0/8|10.1/16|192.168.1|10.0.0.1|2001:db8::/32|::/0"
 	case types.Interval:
 		list = "0|1 day|24 hours|1 mon|30 days|-1 year 2 mons|1 mon -1 day 00:00:01.5|-00:00:00.000001|36:45:10.25|1.5 weeks|100 days -3 hours|2500 years|178000000 years"
 	case types.JSON, types.JSONB:

@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"slices"
+
+	"tidewater/internal/sql/types"
+)
+
+// Enum is a type whose values are a list of labels.
+type Enum struct {
+	Namespace
+	// The OID after this one is that of its arrays: see types.FirstUserOID.
+	OID   uint32
+	Name  string
+	Owner string
+	// Grants are only shown: whoever may use the schema may use the type.
+	Grants Grants `json:",omitempty"`
+	// Labels are in the type's order.
+	Labels []Label `json:",omitempty"`
+}
+
+// Label is one value of an Enum.
+type Label struct {
+	OID  uint32
+	Name string
+	// Rank orders the values, and is stored in each: see types.NewEnum.
+	Rank string
+}
+
+// Type returns the enum as a type.
+func (e *Enum) Type() types.Type { return types.Type{OID: e.OID} }
+
+// Enum returns the enum of that name, or nil.
+func (c *Catalog) Enum(in Namespace, name string) *Enum {
+	return Find(c.Enums, func(e *Enum) bool { return e.Name == name && e.Namespace == in })
+}
+
+// EnumOf returns the enum that t is, or is an array of, or nil.
+func (c *Catalog) EnumOf(t types.Type) *Enum {
+	return Find(c.Enums, func(e *Enum) bool { return e.OID == t.OID || e.OID+1 == t.OID })
+}
+
+// Object returns the enum as one.
+func (e *Enum) Object() Object {
+	return Object{"type", e.Name, e.OID, &e.Namespace, &e.Owner, &e.Grants}
+}
+
+// Label returns the place of a label in the enum, or -1.
+func (e *Enum) Label(name string) int {
+	return slices.IndexFunc(e.Labels, func(l Label) bool { return l.Name == name })
+}
+
+// NewEnumOID returns the OID for an enum, and takes the next for its arrays.
+func (c *Catalog) NewEnumOID() uint32 {
+	c.NextOID += c.NextOID%2 + 2
+	return c.NextOID - 2
+}

@@ -1,0 +1,224 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/types"
+)
+
+// The catalog has no table of dependencies that could fall out of step with it. A DROP removes what it
+// names, and then whatever is left dangling depended on that: a reference to an OID that is gone, or a
+// stored text that no longer compiles.
+
+// dependent is a part of the catalog that cannot stay.
+type dependent struct {
+	name string
+	drop func()
+}
+
+// storedText is an expression or a query in the catalog.
+type storedText struct {
+	dependent
+	plan.Stored
+	text *string
+}
+
+func without[T comparable](list []T, gone T) []T {
+	return slices.DeleteFunc(list, func(v T) bool { return v == gone })
+}
+
+// storedTexts returns those of the database that may mention one of some names.
+func (c *Change) storedTexts(names []string) (all []storedText) {
+	add := func(text *string, stored plan.Stored, name string, drop func()) {
+		if *text != "" && slices.ContainsFunc(names, func(name string) bool { return mayMention(*text, name) }) {
+			all = append(all, storedText{dependent{name, drop}, stored, text})
+		}
+	}
+	database := c.before.Database.OID
+	for _, t := range c.Catalog.Tables {
+		if t.Database == database {
+			c.tableTexts(t, add)
+		}
+	}
+	for _, v := range c.Catalog.Views {
+		if v.Database == database {
+			add(&v.Query, plan.Stored{Query: true}, "view "+v.Name, func() { c.dropView(v) })
+		}
+	}
+	for _, f := range c.Catalog.Functions {
+		for i := 0; f.Database == database && i < len(f.Args); i++ {
+			add(&f.Args[i].Default, plan.Stored{Type: f.Args[i].Type}, "function "+f.Name, func() { c.removeFunction(f) })
+		}
+	}
+	return all
+}
+
+// mayMention reports whether a name stands in a text as a word. It allows for quotes, which the text has doubled.
+func mayMention(text, name string) bool {
+	inWord := func(i int) bool {
+		return i >= 0 && i < len(text) && (text[i] == '_' || unicode.IsLetter(rune(text[i])) || unicode.IsDigit(rune(text[i])))
+	}
+	for at := range len(text) {
+		if strings.HasPrefix(text[at:], name) && !inWord(at-1) && !inWord(at+len(name)) {
+			return true
+		}
+	}
+	return strings.ContainsAny(name, `'"\`)
+}
+
+func (c *Change) tableTexts(t *catalog.Table, add func(text *string, stored plan.Stored, name string, drop func())) {
+	row, of := plan.Stored{Table: t.OID}, " of table "+t.Name
+	for i := range t.Columns {
+		column := &t.Columns[i]
+		add(&column.Default, plan.Stored{Type: column.Type}, "default value for column "+column.Name+of, func() {
+			c.cancelSuccessor(t)
+			column.Default = ""
+		})
+		add(&column.Generated, plan.Stored{Table: t.OID, Type: column.Type}, "column "+column.Name+of, func() { c.dropColumnsAlone(t, column.Name) })
+	}
+	for i, check := range t.Checks {
+		add(&t.Checks[i].Expr, row, "constraint "+check.Name+of, func() {
+			c.cancelSuccessor(t)
+			t.Checks = slices.Delete(t.Checks, i, i+1)
+		})
+	}
+	for _, index := range t.Indexes {
+		drop := func() { c.dropIndex(t, index) }
+		add(&index.Where, row, "index "+index.Name, drop)
+		for i := range index.Columns {
+			add(&index.Columns[i].Expr, row, "index "+index.Name, drop)
+		}
+	}
+	for _, g := range t.Triggers {
+		add(&g.When, plan.Stored{Table: t.OID, OldAndNew: true}, "trigger "+g.Name+of, func() { c.dropTrigger(t, g) })
+	}
+}
+
+// dropDependents follows the dropping of some objects, which what describes.
+func (c *Change) dropDependents(what string, behavior pg.DropBehavior) {
+	for d := c.dangling(); d != nil; d = c.dangling() {
+		c.run.Tick()
+		c.cascade(what, behavior, *d)
+	}
+	c.gone = nil
+}
+
+func (c *Change) cascade(what string, behavior pg.DropBehavior, d dependent) {
+	if behavior != pg.DropBehavior_DROP_CASCADE {
+		err := pgerr.New("2BP01", "cannot drop %s because other objects depend on it", what)
+		err.Detail, err.Hint = d.name+" depends on "+what, "Use DROP ... CASCADE to drop the dependent objects too."
+		fail.Raise(err)
+	}
+	c.run.Env.Notice("NOTICE", pgerr.New("00000", "drop cascades to %s", d.name))
+	d.drop()
+}
+
+// dangling returns something that depends on what has been dropped, or nil.
+func (c *Change) dangling() *dependent {
+	if len(c.gone) == 0 {
+		return nil
+	}
+	exists := map[uint32]bool{}
+	for o := range c.Catalog.Objects() {
+		exists[o.OID] = true
+	}
+	for _, t := range c.Catalog.Tables {
+		exists[t.KeyOID] = true
+		for _, index := range t.Indexes {
+			exists[index.OID] = true
+		}
+	}
+	for _, v := range c.Catalog.Views {
+		if slices.ContainsFunc(v.Uses, func(use catalog.Dependency) bool { return !exists[use.OID] }) {
+			return &dependent{"view " + v.Name, func() { c.dropView(v) }}
+		}
+	}
+	for _, t := range c.Catalog.Tables {
+		for _, key := range t.ForeignKeys {
+			if !exists[key.ParentIndex] {
+				return &dependent{"constraint " + key.Name + " on table " + t.Name, func() { c.dropForeignKey(t, key) }}
+			}
+		}
+		for _, g := range t.Triggers {
+			if !exists[g.Function] {
+				return &dependent{"trigger " + g.Name + " on table " + t.Name, func() { c.dropTrigger(t, g) }}
+			}
+		}
+	}
+	if d := c.brokenText(); d != nil {
+		return d
+	}
+	return c.ofLostType(func(t types.Type) bool { return t.HasEnum() && !exists[t.OID&^1] })
+}
+
+func (c *Change) brokenText() *dependent {
+	texts := c.storedTexts(c.gone)
+	if len(texts) == 0 {
+		return nil
+	}
+	schema := c.after()
+	for _, s := range texts {
+		if fail.Try(func() { schema.CompileStored(s.Stored, *s.text) }) != nil {
+			return &s.dependent
+		}
+	}
+	return nil
+}
+
+func (c *Change) ofLostType(lost func(types.Type) bool) *dependent {
+	for _, f := range c.Catalog.Functions {
+		if slices.ContainsFunc(slices.Concat(f.Args, f.Results), func(p catalog.Param) bool { return lost(p.Type) }) {
+			return &dependent{"function " + f.Name, func() { c.removeFunction(f) }}
+		}
+	}
+	for _, t := range c.Catalog.Tables {
+		var names []string
+		for _, column := range t.Columns {
+			if lost(column.Type) {
+				names = append(names, column.Name)
+			}
+		}
+		if names != nil {
+			return &dependent{"column " + names[0] + " of table " + t.Name, func() { c.dropColumnsAlone(t, names...) }}
+		}
+	}
+	return nil
+}
+
+func (c *Change) dropForeignKey(t *catalog.Table, key *catalog.ForeignKey) {
+	c.cancelSuccessor(t)
+	t.ForeignKeys = without(t.ForeignKeys, key)
+}
+
+func (c *Change) removeFunction(f *catalog.Function) {
+	c.Catalog.Functions, c.gone = without(c.Catalog.Functions, f), append(c.gone, f.Name)
+}
+
+// followRenaming rewrites the stored texts that mention something whose name, or whose schema, has changed.
+func (c *Change) followRenaming(oldNames ...string) {
+	texts := c.storedTexts(oldNames)
+	if len(texts) == 0 {
+		return
+	}
+	for _, s := range texts {
+		c.run.Tick()
+		*s.text = c.before.Requalify(c.run.Env, s.Stored, *s.text, c.Catalog)
+		if t := c.Catalog.TableByOID(s.Table); t != nil {
+			c.cancelSuccessor(t)
+		}
+	}
+	schema := c.after()
+	for _, s := range texts {
+		if err := fail.Try(func() { schema.CompileStored(s.Stored, *s.text) }); err != nil {
+			fail.Unsupported("a new name with which %s would fail (%s)", s.name, pgerr.From(err).Message)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package ddl
+
+import (
+	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/plan"
+)
+
+func (c *Change) truncate(n *pg.TruncateStmt) string {
+	var tables []*catalog.Table
+	add := func(t *catalog.Table) {
+		if !c.Catalog.AllowsOn(c.run.Role, catalog.Truncate, t.Object()) {
+			fail.With(plan.InsufficientPrivilege, "permission denied for table %s", t.Name)
+		}
+		if !slices.Contains(tables, t) {
+			tables = append(tables, t)
+		}
+	}
+	for _, name := range n.Relations {
+		add(c.editable(name.GetRangeVar()))
+	}
+	for i := 0; i < len(tables); i++ {
+		for child := range c.Catalog.References(tables[i]) {
+			if !slices.Contains(tables, child) && n.Behavior != pg.DropBehavior_DROP_CASCADE {
+				err := pgerr.New(pgerr.NotSupported, "cannot truncate a table referenced in a foreign key constraint")
+				err.Detail = fmt.Sprintf("Table %q references %q.", child.Name, tables[i].Name)
+				err.Hint = fmt.Sprintf("Truncate table %q at the same time, or use TRUNCATE ... CASCADE.", child.Name)
+				fail.Raise(err)
+			}
+			add(child)
+		}
+	}
+	for _, t := range tables {
+		c.requireNothingDeferred(t, "TRUNCATE")
+		c.before.FireOnTruncate(c.run, t, true)
+	}
+	for _, t := range tables {
+		c.empty(t, n.RestartSeqs)
+	}
+	for _, t := range tables {
+		if len(t.Triggers) > 0 {
+			c.after().FireOnTruncate(c.run, t, false)
+		}
+	}
+	return "TRUNCATE TABLE"
+}
+
+func (c *Change) empty(t *catalog.Table, restartIdentity bool) {
+	c.cancelSuccessor(t)
+	c.retire(t)
+	c.renew(t)
+	for _, s := range c.sequencesOf(t) {
+		if restartIdentity {
+			c.requireOwner("sequence", s.Name, s.Owner)
+			c.restart(s, s.Start)
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package ddl
+
+import (
+	"slices"
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/types"
+)
+
+const invalidTableDefinition = "42P16"
+
+func (c *Change) createView(n *pg.ViewStmt) string {
+	if n.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION {
+		fail.Unsupported("WITH CHECK OPTION")
+	}
+	v := c.before.DefineView(c.run.Env, n.Query)
+	v.Namespace, v.Name, v.Owner = c.namespaceFor(n.View), n.View.Relname, c.run.User
+	applyViewOptions(v, n.Options, true)
+	if len(n.Aliases) > len(v.Columns) {
+		fail.With(parse.SyntaxError, "CREATE VIEW specifies more column names than columns")
+	}
+	for i, name := range parse.Names(n.Aliases) {
+		v.Columns[i].Name = name
+	}
+	distinct := &catalog.Table{Name: v.Name}
+	for _, column := range v.Columns {
+		appendColumn(distinct, column)
+	}
+	for o := range c.Catalog.Objects() {
+		if o.In != nil && o.In.Temporary() && !v.Temporary() && v.Use(o.OID) != nil {
+			fail.Unsupported("a view of a temporary table, without TEMPORARY,")
+		}
+	}
+
+	o, exists := c.Catalog.Relation(v.Namespace, v.Name)
+	if !n.Replace || !exists {
+		c.claim(v.Namespace, v.Name, false)
+		v.OID = c.Catalog.NewOID()
+		c.Catalog.Views = append(c.Catalog.Views, v)
+		return "CREATE VIEW"
+	}
+	old := c.Catalog.View(v.Namespace, v.Name)
+	if old == nil {
+		fail.With(wrongKind, "%q is not a view", v.Name)
+	}
+	c.requireOwner(o.Kind, o.Name, old.Owner)
+	same := func(a, b catalog.Column) bool { return a.Name == b.Name && a.Type == b.Type }
+	if len(v.Columns) < len(old.Columns) || !slices.EqualFunc(old.Columns, v.Columns[:len(old.Columns)], same) {
+		fail.With(invalidTableDefinition, "cannot drop, rename or change the data type of a view's columns")
+	}
+	old.Query, old.Columns, old.Uses, old.SecurityInvoker, old.SecurityBarrier = v.Query, v.Columns, v.Uses, v.SecurityInvoker, v.SecurityBarrier
+	return "CREATE VIEW"
+}
+
+// applyViewOptions sets some options, or resets them.
+func applyViewOptions(v *catalog.View, options []*pg.Node, set bool) {
+	for _, n := range options {
+		option, on := n.GetDefElem(), set
+		if set && option.Arg != nil {
+			word := option.Arg.GetString_().GetSval()
+			if name := option.Arg.GetTypeName(); name != nil {
+				word = parse.Names(name.Names)[0]
+			} else if number := option.Arg.GetInteger(); number != nil {
+				word = strconv.Itoa(int(number.Ival))
+			}
+			value, err := types.ParseText(types.Bool, word, nil)
+			if on = value.Bool(); err != nil && option.Defname != "check_option" {
+				fail.With(invalidValue, "invalid value for boolean option %q: %s", option.Defname, word)
+			}
+		}
+		switch option.Defname {
+		case "security_invoker":
+			v.SecurityInvoker = on
+		case "security_barrier":
+			v.SecurityBarrier = on
+		case "check_option":
+			fail.Unsupported("WITH CHECK OPTION")
+		default:
+			fail.With(invalidValue, "unrecognized parameter %q", option.Defname)
+		}
+	}
+}
+
+func (c *Change) dropView(v *catalog.View) {
+	c.Catalog.Views, c.gone = without(c.Catalog.Views, v), append(c.gone, v.Name)
+}
+
+// viewsOf returns the views that name a column of a table.
+func (c *Change) viewsOf(t *catalog.Table, ordinal int) []*catalog.View {
+	return slices.DeleteFunc(slices.Clone(c.Catalog.Views), func(v *catalog.View) bool {
+		use := v.Use(t.OID)
+		return use == nil || !slices.Contains(use.Columns, ordinal)
+	})
+}

@@ -1,0 +1,154 @@
+package exec
+
+import (
+	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/types"
+)
+
+// Reaction is work that a changed row causes, such as a foreign key's action or an AFTER trigger. It is
+// given some of the row's values. As in PostgreSQL it runs once the statement has made all its writes.
+type Reaction func(f *Frame, values []types.Value)
+
+// event is a reaction that waits.
+type event struct {
+	react  Reaction
+	values []types.Value
+	bytes  int
+}
+
+// eventOverhead estimates the memory of a waiting reaction, beside its values.
+const eventOverhead = 64
+
+func sizeOf(values []types.Value) int {
+	size := eventOverhead
+	for _, v := range values {
+		size += v.Size()
+	}
+	return size
+}
+
+// Queue keeps values for a reaction at the end of the statement.
+func (f *Frame) Queue(react Reaction, values []types.Value) {
+	e := event{react, values, sizeOf(values)}
+	f.Handle(e.bytes)
+	f.events, f.eventBytes = append(f.events, e), f.eventBytes+e.bytes
+	f.grow(e.bytes)
+}
+
+// Reacting produces the rows of a statement, and then runs the reactions that it has queued. A reaction
+// may queue more, so a cascade of any length needs no stack.
+func Reacting(source Source) Source {
+	return func(next Step) Step {
+		run := source(next)
+		return func(f *Frame) bool {
+			first, before := len(f.events), f.eventBytes
+			defer func() {
+				clear(f.events[first:])
+				f.events, f.eventBytes = f.events[:first], before
+			}()
+			more := run(f)
+			for i := first; i < len(f.events); i++ {
+				f.Tick()
+				e := f.events[i]
+				e.react(f, e.values)
+				f.events[i].values, f.eventBytes = nil, f.eventBytes-e.bytes+eventOverhead
+			}
+			return more
+		}
+	}
+}
+
+// Pending is what a transaction has put off until its commit. It is kept in the Tx, which takes it back
+// to a savepoint, so it is replaced and never changed.
+type Pending struct {
+	// Checks and Modes have the latest first.
+	Checks *List[Deferred]
+	Modes  *List[Mode]
+	// bytes estimates the memory of all that has ever been added.
+	bytes int
+}
+
+// List is an immutable list.
+type List[T any] struct {
+	Head T
+	Tail *List[T]
+}
+
+// Reversed returns the members of the list from last to first.
+func (l *List[T]) Reversed() []T {
+	n := 0
+	for rest := l; rest != nil; rest = rest.Tail {
+		n++
+	}
+	all := make([]T, n)
+	for ; l != nil; l = l.Tail {
+		n--
+		all[n] = l.Head
+	}
+	return all
+}
+
+// Deferred is a reaction that waits for the commit. It names its constraint by OID, because the schema
+// may change meanwhile.
+type Deferred struct {
+	Constraint uint32
+	// Tables has the OIDs of those whose columns the values are.
+	Tables [2]uint32
+	Values []types.Value
+	// OfParent says that it was a parent's row that changed.
+	OfParent bool
+	// Settle runs the reaction, if the schema is still that of the Catalog in which it was deferred.
+	Settle   func(f *Frame, d Deferred)
+	Catalog  *catalog.Catalog
+	Deferral catalog.Deferral
+}
+
+// Mode is what SET CONSTRAINTS has said of a constraint, or of all if its OID is 0.
+type Mode struct {
+	Constraint uint32
+	Deferred   bool
+}
+
+// maxPendingBytes bounds what a transaction puts off.
+const maxPendingBytes = 128 << 20
+
+// Pending returns a copy of what the transaction has put off.
+func (r *Run) Pending() Pending {
+	if p, ok := r.Tx.Pending().(*Pending); ok {
+		return *p
+	}
+	return Pending{}
+}
+
+// SetPending replaces what the transaction has put off, to which so many bytes have been added.
+func (r *Run) SetPending(p Pending, added int) {
+	if p.bytes += added + eventOverhead; p.bytes > maxPendingBytes {
+		fail.With(pgerr.LimitExceeded, "a transaction may put off %d MiB of constraint checks and notifications until its commit; split it into several",
+			maxPendingBytes>>20)
+	}
+	r.Tx.SetPending(&p)
+}
+
+// Defers reports whether a constraint is now deferred.
+func (r *Run) Defers(constraint uint32, deferral catalog.Deferral) bool {
+	if deferral == catalog.NotDeferrable {
+		return false
+	}
+	for m := r.Pending().Modes; m != nil; m = m.Tail {
+		r.Tick()
+		if m.Head.Constraint == constraint || m.Head.Constraint == 0 {
+			return m.Head.Deferred
+		}
+	}
+	return deferral == catalog.InitiallyDeferred
+}
+
+// Defer puts off a reaction until the commit.
+func (r *Run) Defer(d Deferred) {
+	p := r.Pending()
+	d.Catalog = r.Catalog
+	p.Checks = &List[Deferred]{d, p.Checks}
+	r.SetPending(p, sizeOf(d.Values))
+}

@@ -1,0 +1,70 @@
+package exec
+
+import (
+	"errors"
+
+	"tidewater/internal/keys"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/sequence"
+)
+
+// Drawn is a value of the sequence with an OID.
+type Drawn struct {
+	Sequence uint32
+	Value    int64
+}
+
+// Sequence is a sequence's definition, ready for use.
+type Sequence struct {
+	*catalog.Sequence
+	handle sequence.Handle
+}
+
+// NewSequence prepares a definition.
+func NewSequence(def *catalog.Sequence) *Sequence { return &Sequence{def, sequence.HandleOf(def.OID)} }
+
+func (s *Sequence) source(r *Run) sequence.Source {
+	series, err := s.handle.Current(r.Tx)
+	r.Check(err)
+	return sequence.Source{Series: series, Range: s.Range}
+}
+
+// Next is nextval.
+func (s *Sequence) Next(r *Run) int64 {
+	r.Tick()
+	v, err := r.Env.Nextval(s.OID, s.source(r))
+	switch exhausted := errors.Is(err, sequence.ErrExhausted); {
+	case exhausted && s.Increment < 0:
+		fail.With("2200H", "nextval: reached minimum value of sequence %q (%d)", s.Name, s.Min)
+	case exhausted:
+		fail.With("2200H", "nextval: reached maximum value of sequence %q (%d)", s.Name, s.Max)
+	}
+	return fail.Must(v, err)
+}
+
+// Reached returns a position beyond which no value has been given.
+func (s *Sequence) Reached(r *Run) sequence.Position { return fail.Must(r.Env.Reached(s.source(r))) }
+
+// Create gives a new sequence its first position.
+func (s *Sequence) Create(r *Run, from sequence.Position) { s.start(r, keys.Insert, from) }
+
+// Restart moves the sequence, as of the transaction's commit.
+func (s *Sequence) Restart(r *Run, from sequence.Position) { s.start(r, keys.Update, from) }
+
+func (s *Sequence) start(r *Run, op keys.Op, from sequence.Position) {
+	r.Check(s.handle.Start(r.Tx, op, sequence.Series{ID: r.Env.Random(), From: from}))
+}
+
+// Drop removes the sequence's position.
+func (s *Sequence) Drop(r *Run) { r.Check(s.handle.Drop(r.Tx)) }
+
+// Require refuses an actor that has none of some privileges.
+func (s *Sequence) Require(r *Run, anyOf ...catalog.Privileges) {
+	for _, privilege := range anyOf {
+		if r.Catalog.AllowsOn(r.Role, privilege, s.Object()) && !r.Revoked(privilege, s.Object()) {
+			return
+		}
+	}
+	fail.With("42501", "permission denied for sequence %s", s.Name)
+}

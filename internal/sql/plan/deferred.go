@@ -1,0 +1,151 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
+)
+
+// Settle runs what the transaction has deferred, in order: all of it, or what is now immediate. The
+// statements that deferred it have relied on the definitions.
+func (s *Schema) Settle(run *exec.Run, all bool) {
+	recompiled := map[uint32]exec.Deferred{}
+	f := run.Push(&exec.Layout{})
+	for again := true; again; {
+		again = false
+		pending := run.Pending()
+		checks := pending.Checks.Reversed()
+		pending.Checks = nil
+		run.SetPending(pending, 0)
+		for _, d := range checks {
+			run.Tick()
+			if d.Catalog != run.Catalog {
+				now, known := recompiled[d.Constraint]
+				if !known {
+					now = s.deferrable(d)
+					recompiled[d.Constraint] = now
+				}
+				d.Settle, d.Deferral = now.Settle, now.Deferral
+			}
+			switch {
+			case d.Settle == nil: // The constraint has been dropped.
+			case !all && run.Defers(d.Constraint, d.Deferral):
+				run.Defer(d)
+			default:
+				d.Settle(f, d)
+				again = all // A trigger may have deferred more.
+			}
+		}
+	}
+	run.Pop()
+}
+
+// deferrable compiles anew the constraint of what was deferred in another schema.
+func (s *Schema) deferrable(old exec.Deferred) exec.Deferred {
+	if s.Catalog.TableByOID(old.Tables[0]) == nil {
+		return exec.Deferred{}
+	}
+	u := NewUnit(s)
+	t := u.tableByOID(old.Tables[0])
+	if def := catalog.Find(t.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.OID == old.Constraint }); def != nil {
+		return u.foreignKey(t.Table, def).deferrable()
+	}
+	if index := t.IndexByOID(old.Constraint); index != nil {
+		x, _ := u.indexWriter(t, index, 0, 0)
+		return deferrableUnique(x)
+	}
+	if def := catalog.Find(t.Triggers, func(g *catalog.Trigger) bool { return g.OID == old.Constraint }); def != nil {
+		return u.trigger(t, def).deferrable()
+	}
+	return exec.Deferred{}
+}
+
+// nowOrLater returns the reaction that settles a constraint at once, unless it is deferred. harmless, if
+// not nil, finds the values for which it need not be settled at all.
+func nowOrLater(constraint exec.Deferred, harmless func(f *exec.Frame, values []types.Value) bool) exec.Reaction {
+	return func(f *exec.Frame, values []types.Value) {
+		d := constraint
+		switch d.Values = values; {
+		case !f.Defers(d.Constraint, d.Deferral):
+			d.Settle(f, d)
+		case harmless == nil || !harmless(f, values):
+			f.Defer(d)
+		}
+	}
+}
+
+func deferrableUnique(x *exec.IndexWriter) exec.Deferred {
+	return exec.Deferred{Constraint: x.Index.OID, Deferral: x.Index.Deferral, Tables: [2]uint32{x.Table.OID}, Settle: func(f *exec.Frame, d exec.Deferred) {
+		if x.Duplicated(f, d.Values) {
+			x.Refuse(f, d.Values)
+		}
+	}}
+}
+
+func (u *Unit) setConstraints(n *pg.ConstraintsSetStmt) exec.Step {
+	oids := []uint32{0}
+	if len(n.Constraints) > 0 {
+		oids, u.ReadsCatalog = nil, true
+	}
+	for _, name := range n.Constraints {
+		oids = append(oids, u.deferrablesNamed(name.GetRangeVar(), n.Deferred)...)
+	}
+	return func(f *exec.Frame) bool {
+		pending := f.Pending()
+		if slices.Contains(oids, 0) {
+			pending.Modes = nil
+		}
+		for _, oid := range oids {
+			pending.Modes = &exec.List[exec.Mode]{Head: exec.Mode{Constraint: oid, Deferred: n.Deferred}, Tail: pending.Modes}
+		}
+		f.SetPending(pending, len(oids)*types.Null.Size())
+		if !n.Deferred {
+			HostOf(f).Current(u).Settle(f.Run, false)
+		}
+		return true
+	}
+}
+
+// deferrablesNamed returns the OIDs of the constraints of a name, in the first schema that has any.
+func (u *Unit) deferrablesNamed(name *pg.RangeVar, toDefer bool) (oids []uint32) {
+	for _, in := range u.Path(name.Schemaname) {
+		found := false
+		for _, t := range u.schema.Catalog.Tables {
+			oid, deferral, ok := t.Constraint(name.Relname)
+			if !ok || t.Namespace != in {
+				continue
+			}
+			if found = true; deferral != catalog.NotDeferrable {
+				oids = append(oids, oid)
+			} else if toDefer {
+				fail.With("42809", "constraint %q is not deferrable", name.Relname)
+			}
+		}
+		if found {
+			return oids
+		}
+	}
+	fail.With("42704", "constraint %q does not exist", name.Relname)
+	return nil
+}
+
+// ValidateUnique fails if the rows of a table break a deferrable UNIQUE constraint.
+func (s *Schema) ValidateUnique(run *exec.Run, def *catalog.Table, index *catalog.Index) {
+	u, t := NewUnit(s), exec.NewTable(def)
+	row := u.NewSlots(t.Width())
+	x, _ := u.indexWriter(t, index, row, row)
+	all := &exec.Access{Table: t, Row: row, Mode: txn.Guard}
+	all.Rows(func(f *exec.Frame) bool {
+		if values := x.New.Values(f); !slices.ContainsFunc(values, types.Value.IsNull) && x.Duplicated(f, values) {
+			x.Refuse(f, values)
+		}
+		return true
+	})(run.Push(&u.Layout))
+	run.Pop()
+}

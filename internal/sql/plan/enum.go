@@ -1,0 +1,186 @@
+package plan
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/types"
+)
+
+// enum returns the enum that t is, or is an array of.
+func (u *Unit) enum(t types.Type) *catalog.Enum {
+	def := u.schema.Catalog.EnumOf(t)
+	if def == nil {
+		fail.With("42704", "type with OID %d does not exist", t.OID)
+	}
+	u.relyOnRelation(def.Namespace, def.Name)
+	u.uses(def.OID)
+	return def
+}
+
+// enumNamed returns the enum that a type's name means, or nil.
+func (u *Unit) enumNamed(parts []string) *catalog.Enum {
+	name := parts[len(parts)-1]
+	for _, in := range u.Path(u.schema.Qualifier(parts)) {
+		if _, err := types.Lookup(name, nil, false); in.Schema == catalog.CatalogSchema && err == nil {
+			break
+		}
+		u.relyOnRelation(in, name)
+		if def := u.schema.Catalog.Enum(in, name); def != nil {
+			return def
+		}
+	}
+	return nil
+}
+
+func (u *Unit) enumType(def *catalog.Enum, written *pg.TypeName) types.Type {
+	u.QualifyName(&written.Names, def.Schema)
+	u.followName(def.Object(), &written.Names)
+	switch {
+	case len(written.Typmods) > 0:
+		fail.With(parse.SyntaxError, "type modifier is not allowed for type %q", def.Name)
+	case len(written.ArrayBounds) > 0:
+		return fail.Must(types.ArrayOf(def.Type()))
+	}
+	return def.Type()
+}
+
+// Ranker returns what makes a value of t from one that has only a label, as types.ParseText gives it. It is
+// nil if t has no enum.
+func (u *Unit) Ranker(t types.Type) func(types.Value) (types.Value, error) {
+	if !t.HasEnum() {
+		return nil
+	}
+	def := u.enum(t)
+	values := make(map[string]types.Value, len(def.Labels))
+	for _, label := range def.Labels {
+		values[label.Name] = types.NewEnum(label.Rank, label.Name)
+	}
+	rank := func(v types.Value) (types.Value, error) {
+		ranked, ok := values[v.Label()]
+		if !ok && !v.IsNull() {
+			return v, pgerr.New("22P02", "invalid input value for enum %s: %q", def.Name, v.Label())
+		}
+		return ranked, nil
+	}
+	if t.IsEnum() {
+		return rank
+	}
+	return func(array types.Value) (types.Value, error) {
+		if array.IsNull() {
+			return array, nil
+		}
+		return types.MapArray(array, rank)
+	}
+}
+
+// Cast is builtin.Cast for the catalog's types too.
+func (u *Unit) Cast(from, to types.Type, context builtin.Context) (builtin.Conversion, bool) {
+	conversion, ok := builtin.Cast(from, to, context)
+	if read := conversion.Convert; ok && read != nil && to.HasEnum() {
+		rank := u.Ranker(to)
+		conversion.Convert = func(env builtin.Env, v types.Value) (types.Value, error) {
+			v, err := read(env, v)
+			if err != nil {
+				return v, err
+			}
+			return rank(v)
+		}
+	}
+	return conversion, ok
+}
+
+// ranked returns a value that has come from the client as one of its type.
+func (u *Unit) ranked(e *expr) *expr {
+	rank := u.Ranker(e.typ)
+	if rank == nil {
+		return e
+	}
+	return compose("rank", e.typ, func(f *exec.Frame) types.Value { return fail.Must(rank(e.eval(f))) }, e)
+}
+
+// relabeled gives the values of an enum the labels that their ranks now have.
+func (u *Unit) relabeled(e *expr) *expr {
+	def := u.schema.Catalog.EnumOf(e.typ)
+	if def == nil {
+		return e
+	}
+	labels := map[string]string{}
+	for _, label := range def.Labels {
+		labels[label.Rank] = label.Name
+	}
+	relabel := func(v types.Value) (types.Value, error) { return types.NewEnum(v.Rank(), labels[v.Rank()]), nil }
+	return compose("relabel", e.typ, func(f *exec.Frame) types.Value {
+		switch v := e.eval(f); {
+		case v.IsNull():
+			return v
+		case e.typ.IsArray():
+			return fail.Must(types.MapArray(v, relabel))
+		default:
+			return fail.Must(relabel(v))
+		}
+	}, e)
+}
+
+// typeName names a type for an error.
+func (u *Unit) typeName(t types.Type) string {
+	switch def := u.schema.Catalog.EnumOf(t); {
+	case def == nil:
+		return t.Base().String()
+	case t.IsArray():
+		return def.Name + "[]"
+	default:
+		return def.Name
+	}
+}
+
+// enumCall compiles enum_first, enum_last and enum_range, and returns nil for any other call.
+func (u *Unit) enumCall(name string, args []*expr) *expr {
+	if len(args) == 0 || len(args) > 2 {
+		return nil
+	}
+	t := args[0].typ
+	if t == types.Unknown {
+		t = args[len(args)-1].typ
+	}
+	if !t.IsEnum() || len(args) == 2 && name != "enum_range" {
+		return nil
+	}
+	var all []types.Value
+	for _, label := range u.enum(t).Labels {
+		all = append(all, types.NewEnum(label.Rank, label.Name))
+	}
+	switch {
+	case name == "enum_range":
+		return u.enumRange(t, all, args)
+	case len(all) == 0:
+		fail.With("55000", "enum %s contains no values", u.typeName(t))
+	case name == "enum_first":
+		return constantExpr(all[0], t)
+	}
+	return constantExpr(all[len(all)-1], t)
+}
+
+func (u *Unit) enumRange(t types.Type, all []types.Value, bounds []*expr) *expr {
+	array := fail.Must(types.ArrayOf(t))
+	if len(bounds) == 1 {
+		return constantExpr(types.NewArray(all), array)
+	}
+	bounds = u.arguments([]types.Type{t, t}, bounds)
+	return compose("enum_range", array, func(f *exec.Frame) types.Value {
+		low, high := bounds[0].eval(f), bounds[1].eval(f)
+		var within []types.Value
+		for _, v := range all {
+			f.Tick()
+			if (low.IsNull() || types.Compare(low, v) <= 0) && types.Compare(v, high) <= 0 {
+				within = append(within, v)
+			}
+		}
+		return types.NewArray(within)
+	}, bounds...)
+}

@@ -1,0 +1,128 @@
+package plan
+
+import (
+	"slices"
+
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/types"
+)
+
+// write is one kind of write that a statement makes to its table.
+type write struct {
+	*exec.Writer
+	event catalog.Events
+	// set has the slots of the new row that the statement sets, and changed all those that may differ
+	// from the old row's.
+	set, changed slots
+}
+
+func (w *write) sets(ordinal int) bool    { return w.set.has(w.New + ordinal) }
+func (w *write) changes(ordinal int) bool { return w.changed.has(w.New + ordinal) }
+
+// write compiles the writing of one row, with all that comes before it and follows from it.
+func (c *change) write(event catalog.Events, oldRow, newRow int, set slots) *write {
+	t := c.target.table
+	w := &write{Writer: &exec.Writer{Table: t, Old: oldRow, New: newRow}, event: event, set: set, changed: set}
+	before := c.beforeTriggers(w)
+	if len(before) > 0 {
+		w.changed = everyColumn(t, newRow)
+	}
+	if event != catalog.OnDelete {
+		before = append(before, c.generate(w)...)
+	}
+	w.Writer = c.writer(t, oldRow, newRow, w.changed)
+	w.Before = before
+
+	if !t.TriggersOff {
+		c.watchChildren(w)
+		c.watchParents(w)
+	}
+	c.watchUniqueness(w)
+	c.afterTriggers(w)
+	c.reacts = c.reacts || len(w.After) > 0
+	return w
+}
+
+// generate returns the steps that compute the generated columns which a write can affect.
+func (c *change) generate(w *write) (steps []exec.Step) {
+	for i, column := range w.Table.Columns {
+		if column.Generated == "" {
+			continue
+		}
+		if e := c.generatedValue(w.Table, w.New, i); w.changes(i) || e.refs.meets(w.changed) {
+			steps = append(steps, exec.Assign(w.New+i, []exec.Expr{e.eval}, proceed))
+			w.set, w.changed = w.set.union(slots{w.New + i}), w.changed.union(slots{w.New + i})
+		}
+	}
+	return steps
+}
+
+// reacting adds to a statement's rows what comes before and after all of them.
+func (u *Unit) reacting(source exec.Source) exec.Source {
+	opening, closing := u.opening, u.closing
+	if len(opening)+len(closing) > 0 {
+		rows := source
+		source = func(next exec.Step) exec.Step {
+			run := rows(next)
+			return func(f *exec.Frame) bool {
+				exec.All(f, opening)
+				more := run(f)
+				exec.All(f, closing)
+				return more
+			}
+		}
+	}
+	if !u.reacts || u.cascading {
+		return source
+	}
+	return exec.Reacting(source)
+}
+
+// watchUniqueness checks the deferrable UNIQUE constraints. Their indexes take duplicates, so whoever
+// adds an entry scans for another, and that scan is checked at both levels.
+func (c *change) watchUniqueness(w *write) {
+	for _, x := range w.Indexes {
+		if x.Index.Deferral == catalog.NotDeferrable || w.event == catalog.OnDelete {
+			continue
+		}
+		react := nowOrLater(deferrableUnique(x), func(f *exec.Frame, values []types.Value) bool { return !x.Duplicated(f, values) })
+		w.After = append(w.After, func(f *exec.Frame) bool {
+			if values := x.New.Values(f); !slices.ContainsFunc(values, types.Value.IsNull) && values != nil {
+				f.Queue(react, slices.Clone(values))
+			}
+			return true
+		})
+	}
+}
+
+// internalKey names a routine that the database has made for a constraint or a trigger.
+type internalKey struct {
+	oid     uint32
+	purpose string
+}
+
+// internalRoutine returns a routine that build compiles when it is first needed, and makes the unit's
+// effects and definitions include that routine's.
+func (u *Unit) internalRoutine(key internalKey, def *catalog.Function, build func(u *Unit) func(*exec.Frame)) *Routine {
+	found, _ := u.schema.internal.LoadOrStore(key, &Routine{Def: def, schema: u.schema, build: build})
+	r := found.(*Routine)
+	if !slices.Contains(u.calls, r) {
+		u.calls = append(u.calls, r)
+	}
+	return r
+}
+
+// call runs an internal routine, and returns its one result.
+func (r *Routine) call(f *exec.Frame, args ...[]types.Value) types.Value {
+	r.compile()
+	f.Tick()
+	callee, n := f.Push(&r.unit.Layout), 0
+	for _, part := range args {
+		n += copy(callee.Slots[n:], part)
+	}
+	r.run(callee)
+	result := callee.Slots[len(r.Def.Args)]
+	f.Pop()
+	return result
+}

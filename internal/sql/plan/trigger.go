@@ -1,0 +1,202 @@
+package plan
+
+import (
+	"slices"
+
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/types"
+)
+
+// A trigger's function is compiled once for each trigger, so that NEW and OLD have the table's columns
+// in slots like any other variable. It runs in the writer's attempt and has no other effect, so a rerun
+// fires it again.
+
+// TriggerRows are the records of a trigger's function. Each has a slot that is NULL if there is no such
+// row, and then a slot for each column.
+type TriggerRows struct {
+	Columns  []Column
+	Old, New int
+}
+
+// TriggerArgv is the one array whose first subscript is 0.
+const TriggerArgv = "tg_argv"
+
+// triggerVariables are the first arguments of a trigger's function. The last one varies, and the rows follow it.
+var triggerVariables = []catalog.Param{
+	{Name: "tg_name", Type: types.Name}, {Name: "tg_when", Type: types.Text}, {Name: "tg_level", Type: types.Text},
+	{Name: "tg_relid", Type: types.OID}, {Name: "tg_relname", Type: types.Name}, {Name: "tg_table_name", Type: types.Name},
+	{Name: "tg_table_schema", Type: types.Name}, {Name: "tg_nargs", Type: types.Int4},
+	{Name: TriggerArgv, Type: fail.Must(types.ArrayOf(types.Text))}, {Name: "tg_op", Type: types.Text},
+}
+
+var eventNames = map[catalog.Events]string{catalog.OnInsert: "INSERT", catalog.OnDelete: "DELETE", catalog.OnUpdate: "UPDATE", catalog.OnTruncate: "TRUNCATE"}
+
+// asTrigger returns a trigger's function with the arguments that it has for a table with these columns.
+func asTrigger(fn *catalog.Function, columns []Column) (*catalog.Function, *TriggerRows) {
+	def, rows := *fn, &TriggerRows{Columns: columns, Old: len(triggerVariables), New: len(triggerVariables) + 1 + len(columns)}
+	def.Args = append(slices.Clone(triggerVariables), make([]catalog.Param, 2*(1+len(columns)))...)
+	def.Results = []catalog.Param{{Type: types.Record}}
+	return &def, rows
+}
+
+// trigger is a trigger, compiled.
+type trigger struct {
+	*catalog.Trigger
+	table    *exec.Table
+	function *Routine
+	// fixed has the arguments that are the same in every call.
+	fixed []types.Value
+	react exec.Reaction
+}
+
+func (u *Unit) trigger(t *exec.Table, def *catalog.Trigger) *trigger {
+	fn := catalog.Find(u.schema.Catalog.Functions, func(f *catalog.Function) bool { return f.OID == def.Function })
+	u.relyOn(catalog.FunctionDefinition(fn.Database, fn.Name))
+	fn, rows := asTrigger(fn, columnsOf(t))
+	g := &trigger{Trigger: def, table: t}
+	g.function = u.internalRoutine(internalKey{oid: def.OID}, fn, func(u *Unit) func(*exec.Frame) {
+		u.Trigger = rows
+		return u.schema.library.Compile(u, fn)
+	})
+
+	when, level, argv := "AFTER", "STATEMENT", types.Null
+	if def.Before {
+		when = "BEFORE"
+	}
+	if def.ForEachRow {
+		level = "ROW"
+	}
+	var args []types.Value
+	for _, arg := range def.Args {
+		args = append(args, types.NewText(arg))
+		argv = types.NewArray(args)
+	}
+	name := types.NewText(t.Name)
+	g.fixed = []types.Value{
+		types.NewText(def.Name), types.NewText(when), types.NewText(level), types.NewInt(int64(t.OID)), name, name,
+		types.NewText(t.Schema), types.NewInt(int64(len(args))), argv,
+	}
+	g.react = nowOrLater(g.deferrable(), nil)
+	return g
+}
+
+func (g *trigger) fire(f *exec.Frame, varying []types.Value) types.Value {
+	f.Triggers++
+	defer func() { f.Triggers-- }()
+	return g.function.call(f, g.fixed, varying)
+}
+
+// varying returns the rest of the function's arguments: the operation, the old row and the new.
+func (g *trigger) varying(f *exec.Frame, w *write) []types.Value {
+	width := len(g.table.Columns)
+	values := make([]types.Value, 1+2*(1+width))
+	values[0] = types.NewText(eventNames[w.event])
+	put := func(at, row int) {
+		values[at] = types.NewInt(0)
+		copy(values[at+1:], f.Slots[row:][:width])
+	}
+	if g.ForEachRow && w.event != catalog.OnInsert {
+		put(1, w.Old)
+	}
+	if g.ForEachRow && w.event != catalog.OnDelete {
+		put(2+width, w.New)
+	}
+	return values
+}
+
+// triggerCondition compiles a trigger's WHEN for the rows that start at two slots.
+func (u *Unit) triggerCondition(t *exec.Table, def *catalog.Trigger, oldRow, newRow int) (e *expr) {
+	if def.When == "" {
+		return constantExpr(types.NewBool(true), types.Bool)
+	}
+	u.stored(nil, 0, "trigger WHEN conditions", func(s *scope) {
+		s.names = namesOf("old", nil, columnsOf(t), oldRow).and(namesOf("new", nil, columnsOf(t), newRow))
+		e = u.condition(u.schema.parse(def.When), s, "WHEN")
+	})
+	return e
+}
+
+// TriggerColumns compiles a trigger's WHEN, and returns the ordinals of the columns that it reads of each row.
+func (u *Unit) TriggerColumns(t *exec.Table, def *catalog.Trigger) (ofOld, ofNew []int) {
+	width := len(t.Columns)
+	for _, slot := range u.triggerCondition(t, def, 0, width).refs {
+		if slot < width {
+			ofOld = append(ofOld, slot)
+		} else {
+			ofNew = append(ofNew, slot-width)
+		}
+	}
+	return ofOld, ofNew
+}
+
+// triggers compiles those of a write's triggers that come before it, or after. For each it calls do if the
+// condition holds. It returns the steps for each row, and adds those for the statement to perStatement.
+func (u *Unit) triggers(w *write, before bool, perStatement *[]exec.Step, do func(g *trigger, f *exec.Frame) bool) (perRow []exec.Step) {
+	for _, def := range w.Table.Triggers {
+		if def.Before != before || !def.Fires(w.event, w.sets) {
+			continue
+		}
+		g, wanted := u.trigger(w.Table, def), u.triggerCondition(w.Table, def, w.Old, w.New).eval
+		step := func(f *exec.Frame) bool { return !wanted(f).Bool() || do(g, f) }
+		if def.ForEachRow {
+			perRow = append(perRow, step)
+		} else {
+			*perStatement = append(*perStatement, step)
+		}
+		if def.ForEachRow && before {
+			u.volatileCalls = append(u.volatileCalls, g.function) // It runs between the statement's reads.
+		}
+	}
+	return perRow
+}
+
+func (u *Unit) beforeTriggers(w *write) []exec.Step {
+	return u.triggers(w, true, &u.opening, func(g *trigger, f *exec.Frame) bool {
+		row := g.fire(f, g.varying(f, w))
+		if !g.ForEachRow || w.event == catalog.OnDelete || row.IsNull() {
+			return !g.ForEachRow || !row.IsNull()
+		}
+		fits := func(field types.Field, column catalog.Column) bool { return field.Type.Is(column.Type) }
+		if !slices.EqualFunc(row.Row().Fields, g.table.Columns, fits) {
+			fail.With("42804", "returned row structure does not match the structure of the triggering table")
+		}
+		for i, v := range row.Row().Values {
+			f.Slots[w.New+i] = fail.Must(types.Conform(g.table.Columns[i].Type, v, false))
+		}
+		return true
+	})
+}
+
+func (u *Unit) afterTriggers(w *write) {
+	var closing []exec.Step
+	w.After = append(w.After, u.triggers(w, false, &closing, func(g *trigger, f *exec.Frame) bool {
+		f.Queue(g.react, g.varying(f, w))
+		return true
+	})...)
+	u.closing = append(closing, u.closing...) // An upsert ends its UPDATE before its INSERT.
+	u.reacts = u.reacts || len(closing) > 0
+}
+
+func (g *trigger) deferrable() exec.Deferred {
+	return exec.Deferred{Constraint: g.OID, Deferral: g.Deferral, Tables: [2]uint32{g.table.OID}, Settle: func(f *exec.Frame, d exec.Deferred) {
+		g.fire(f, d.Values)
+	}}
+}
+
+// FireOnTruncate runs the triggers that come before a TRUNCATE of a table, or those that come after.
+func (s *Schema) FireOnTruncate(run *exec.Run, def *catalog.Table, before bool) {
+	if len(def.Triggers) == 0 {
+		return
+	}
+	u := NewUnit(s)
+	w := &write{Writer: &exec.Writer{Table: u.tableByOID(def.OID)}, event: catalog.OnTruncate}
+	var steps []exec.Step
+	u.triggers(w, before, &steps, func(g *trigger, f *exec.Frame) bool {
+		g.fire(f, g.varying(f, w))
+		return true
+	})
+	exec.All(run.Push(&u.Layout), steps)
+	run.Pop()
+}

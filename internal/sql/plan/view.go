@@ -1,0 +1,91 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
+)
+
+// viewNamed returns the user's view that an entry of FROM means, or nil.
+func (u *Unit) viewNamed(name *pg.RangeVar, s *scope) (v *catalog.View) {
+	for ; s != nil && name.Schemaname == ""; s = s.parent {
+		if s.ctes[name.Relname] != nil {
+			return nil
+		}
+	}
+	u.at(name.Location, func() {
+		in, _ := u.Locate(name)
+		v = u.schema.Catalog.View(in, name.Relname)
+	})
+	return v
+}
+
+// viewEntry compiles a view in the place of its name. One that only joins and filters becomes part of the
+// query's own join, so that the query's conditions can use its tables' keys.
+func (u *Unit) viewEntry(v *catalog.View, n *pg.RangeVar) (set *joinSet, visible names) {
+	u.Need(catalog.Select, v.Object())
+	u.followEntry(v.Object(), n)
+	var values []*expr
+	u.withinView(v, func(stmt *pg.SelectStmt) {
+		b := u.block(stmt, nil, queryOptions{})
+		if u.merges(stmt, b) && !v.SecurityBarrier {
+			set, values = b.from, valuesOf(b.targets)
+			return
+		}
+		q := u.finish(b, queryOptions{})
+		it := queryItem(q)
+		it.name, it.isSubquery = v.Name, true
+		set, values = &joinSet{items: []*item{it}}, q.outputs()
+	})
+
+	columns := make([]Column, len(v.Columns))
+	for i, c := range v.Columns {
+		columns[i] = Column{Name: c.Name, Type: c.Type, Origin: Origin{v.OID, i}}
+	}
+	visible = namesOf(v.Name, n.Alias, columns, 0).of(v.OID)
+	for i, b := range visible.columns {
+		value := *values[i]
+		value.origin = columns[i].Origin
+		*b.value = value
+	}
+	return set, visible
+}
+
+// merges reports whether a query's rows are just those of its FROM and WHERE, and its columns can be
+// computed from them at any time.
+func (u *Unit) merges(stmt *pg.SelectStmt, b *block) bool {
+	switch {
+	case stmt.WithClause != nil || len(stmt.FromClause) == 0 || b.grouped || b.limit != nil:
+		return false
+	case len(b.distinctOn)+len(b.orderBy)+len(b.locked)+len(b.scope.sets)+len(b.scope.windows) > 0:
+		return false
+	case slices.ContainsFunc(b.from.where, func(e *expr) bool { return e.volatile }):
+		return false
+	}
+	// An outer join makes its NULLs in the slots of columns, which another expression would not pass on.
+	return !slices.ContainsFunc(b.targets, func(t binding) bool { return t.value.kind != column && (u.nullable > 0 || !t.value.effectless()) })
+}
+
+// withinView runs compile on a view's query, which sees nothing of the statement and has its owner's privileges.
+func (u *Unit) withinView(v *catalog.View, compile func(stmt *pg.SelectStmt)) {
+	if slices.Contains(u.views, v) {
+		fail.With("42P17", "infinite recursion detected in rules for relation %q", v.Name)
+	}
+	source, variables, outer := u.source, u.Variables, u.guard
+	u.source, u.Variables, u.views = nil, nil, append(u.views, v)
+	defer func() { u.source, u.Variables, u.guard, u.views = source, variables, outer, u.views[:len(u.views)-1] }()
+
+	u.guard = u.usersGuard
+	if !v.SecurityInvoker {
+		u.guard = &guard{catalog: u.schema.Catalog}
+	}
+	u.AsStored(func() {
+		compile(u.schema.parseStored(Stored{Query: true}, v.Query).GetSubLink().Subselect.GetSelectStmt())
+	})
+	if owner := u.schema.Actor(v.Owner).Role; owner != nil && !v.SecurityInvoker && u.usersGuard.refusal == nil {
+		u.usersGuard.refusal = fail.Try(func() { u.guard.checkRole(owner) })
+	}
+}

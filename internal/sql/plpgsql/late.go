@@ -1,0 +1,386 @@
+package plpgsql
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/ddl"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/types"
+)
+
+// Most functions are compiled whole, with their caller's plan. That cannot be done for one that runs
+// EXECUTE, uses a cursor or changes the schema: its tables, or the fields of its records, are known only
+// as it runs. Such a function is bound late. Each of its statements and expressions is compiled when it is
+// reached, into a frame of its own to which the variables that it reads are copied. A RECORD is then one
+// slot, which holds a row. It runs only at its gateway, and relies on the whole catalog.
+
+// errBindLate abandons a compilation, to begin again with late set.
+var errBindLate = pgerr.New(pgerr.Internal, "the function must be bound late")
+
+func (c *compiler) requireLate() {
+	if !c.late {
+		fail.Raise(errBindLate)
+	}
+}
+
+// result is all the rows of a statement.
+type result struct {
+	fields      []types.Field
+	rows        [][]types.Value
+	bytes       int
+	count       int64
+	returnsRows bool
+	changes     bool
+}
+
+// producer runs a statement. It may stop after limit rows, unless that is 0.
+type producer func(f *exec.Frame, limit int) *result
+
+// lateUnit is a statement or an expression, compiled for one schema and for the rows that its RECORDs had.
+type lateUnit struct {
+	*plan.Unit
+	schema *plan.Schema
+	names  *compiler
+	// outer is the function's frame, while the unit is compiled.
+	outer   *exec.Frame
+	imports []imported
+	shapes  []shape
+
+	value exec.Expr
+	typ   types.Type
+	rows  func(f *exec.Frame, limit int) *result
+}
+
+// imported is a variable, or a field of a RECORD unless that is noField.
+type imported struct{ from, field, to int }
+
+const noField = -1
+
+// shape is the fields that the RECORD in a slot had, or nil if it was NULL.
+type shape struct {
+	slot   int
+	fields []types.Field
+}
+
+func fieldsOf(v types.Value) []types.Field {
+	if v.IsNull() {
+		return nil
+	}
+	return v.Row().Fields
+}
+
+func (l *lateUnit) fits(f *exec.Frame, schema *plan.Schema) bool {
+	differs := func(s shape) bool { return !slices.Equal(s.fields, fieldsOf(f.Slots[s.slot])) }
+	return l != nil && l.schema == schema && !slices.ContainsFunc(l.shapes, differs)
+}
+
+func (l *lateUnit) bring(v plan.Variable, field int) plan.Variable {
+	l.imports = append(l.imports, imported{v.Slot, field, l.NewSlots(1)})
+	v.Slot = l.imports[len(l.imports)-1].to
+	return v
+}
+
+func (l *lateUnit) shapeOf(record *variable) []types.Field {
+	fields := fieldsOf(l.outer.Slots[record.slot])
+	l.shapes = append(l.shapes, shape{record.slot, fields})
+	return fields
+}
+
+// Lookup implements plan.Variables.
+func (l *lateUnit) Lookup(name []string) (plan.Variable, bool) {
+	if _, record := l.names.find(name); record != nil && record.holdsRow() {
+		fields := l.shapeOf(record)
+		i := record.fieldIndex(fields, name[len(name)-1])
+		return l.bring(plan.Variable{Slot: record.slot, Type: fields[i].Type}, i), true
+	}
+	if v, _ := l.names.find(name); v != nil && v.holdsRow() && l.shapeOf(v) == nil {
+		return l.bring(plan.Variable{Slot: v.slot, Type: types.Record}, noField), true
+	}
+	v, ok := l.names.Lookup(name)
+	if ok {
+		v = l.bring(v, noField)
+	}
+	return v, ok
+}
+
+// Fields implements plan.Variables.
+func (l *lateUnit) Fields(name string) (names []string, fields []plan.Variable) {
+	if v, _ := l.names.find([]string{name}); v != nil && v.holdsRow() {
+		for i, field := range l.shapeOf(v) {
+			names, fields = append(names, field.Name), append(fields, l.bring(plan.Variable{Slot: v.slot, Type: field.Type}, i))
+		}
+		return names, fields
+	}
+	names, fields = l.names.Fields(name)
+	for i := range fields {
+		fields[i] = l.bring(fields[i], noField)
+	}
+	return names, fields
+}
+
+// Marker implements plan.Variables.
+func (l *lateUnit) Marker(name string) (plan.Variable, bool) {
+	v, ok := l.names.Marker(name)
+	if ok {
+		v = l.bring(v, noField)
+	}
+	return v, ok
+}
+
+// Conflict implements plan.Variables.
+func (l *lateUnit) Conflict() string { return l.names.conflict }
+
+// site is a place in a function at which something is compiled late.
+type site struct {
+	// names is the compiler as it stood there.
+	names   *compiler
+	compile func(l *lateUnit)
+	last    atomic.Pointer[lateUnit]
+}
+
+func (c *compiler) site(compile func(l *lateUnit)) *site {
+	return &site{names: &compiler{unit: c.unit, def: c.def, block: c.block.frozen(), conflict: c.conflict, late: true}, compile: compile}
+}
+
+// frozen returns the names as they are now, before the rest of a block's declarations.
+func (b *block) frozen() *block {
+	if b == nil {
+		return nil
+	}
+	return &block{parent: b.parent, label: b.label, variables: maps.Clone(b.variables)}
+}
+
+// enter calls run in a frame of the site's unit, which is good for the present schema.
+func (s *site) enter(f *exec.Frame, run func(l *lateUnit, inner *exec.Frame)) {
+	host := plan.HostOf(f)
+	schema, l := host.Current(s.names.unit), s.last.Load()
+	if !l.fits(f, schema) {
+		l = &lateUnit{Unit: plan.NewUnit(schema), schema: schema, names: s.names, outer: f}
+		l.Variables = l
+		s.compile(l)
+		l.outer = nil
+		f.Spend(compileWork)
+		s.last.Store(l)
+	}
+	defer host.Enter(l.Unit)()
+	inner := f.Push(&l.Layout)
+	inner.ShareView(f)
+	for _, v := range l.imports {
+		if inner.Slots[v.to] = f.Slots[v.from]; v.field != noField {
+			inner.Slots[v.to] = f.Slots[v.from].Row().Values[v.field]
+		}
+	}
+	run(l, inner)
+	f.Pop()
+}
+
+// compileWork is about what a small statement costs to compile, in nanoseconds.
+const compileWork = 20_000
+
+// lateValue compiles an expression. If to is the zero Type, it gives its own type too.
+func (c *compiler) lateValue(source *parse.Statement, to types.Type) func(f *exec.Frame) (types.Value, types.Type) {
+	s := c.site(func(l *lateUnit) { l.value, l.typ = l.Value(source, to) })
+	return func(f *exec.Frame) (v types.Value, t types.Type) {
+		s.enter(f, func(l *lateUnit, inner *exec.Frame) { v, t = l.value(inner), l.typ })
+		return v, t
+	}
+}
+
+// lateStatement compiles a statement of any kind.
+func (c *compiler) lateStatement(source *parse.Statement) producer {
+	if ddl.Compile(source) != nil {
+		unit, volatile := c.unit, c.def.Volatility == "volatile"
+		return func(f *exec.Frame, _ int) *result {
+			if !volatile {
+				fail.With(pgerr.NotSupported, "%s is not allowed in a non-volatile function", strings.ToUpper(strings.Fields(source.Text)[0]))
+			}
+			plan.HostOf(f).Alter(unit, source)
+			return new(result)
+		}
+	}
+	s := c.site(func(l *lateUnit) { l.collect(l.names.statementIn(l.Unit, source)) })
+	return func(f *exec.Frame, limit int) (r *result) {
+		s.enter(f, func(l *lateUnit, inner *exec.Frame) { r = l.rows(inner, limit) })
+		return r
+	}
+}
+
+func (l *lateUnit) collect(s *plan.Statement) {
+	type collector struct {
+		result
+		limit int
+	}
+	empty := result{returnsRows: s.ReturnsRows, changes: s.Changes}
+	for _, column := range s.Columns {
+		empty.fields = append(empty.fields, types.Field{Name: column.Name, Type: column.Type})
+	}
+	var state int
+	step := s.Bind(func(f *exec.Frame) bool {
+		r := f.State[state].(*collector)
+		if s.ReturnsRows && (r.limit == 0 || len(r.rows) < r.limit) {
+			row := append([]types.Value{}, f.Slots[s.First:][:len(s.Columns)]...)
+			size := types.NewArray(row).Size()
+			f.Retain(size)
+			r.rows, r.bytes = append(r.rows, row), r.bytes+size
+		}
+		return s.Changes || len(r.rows) != r.limit || r.limit == 0
+	})
+	state = l.NewState() // It comes after the statement's own, which each run clears.
+	l.rows = func(f *exec.Frame, limit int) *result {
+		r := &collector{empty, limit}
+		f.State[state] = r
+		step(f)
+		r.count = f.Count
+		return &r.result
+	}
+}
+
+// convert returns a value as another type, as an assignment does.
+func convert(f *exec.Frame, unit *plan.Unit, v types.Value, from, to types.Type, context builtin.Context) types.Value {
+	if from == to || v.IsNull() {
+		return v
+	}
+	conversion, ok := plan.NewUnit(plan.HostOf(f).Current(unit)).Cast(from, to, context)
+	switch {
+	case !ok:
+		fail.With("42804", "structure of query does not match function result type: it has %s in the place of %s", from, to)
+	case conversion.Convert == nil:
+		return v
+	}
+	return f.Made(fail.Must(conversion.Convert(f.Builtin, v)))
+}
+
+// storeLate moves a row into variables. It is nil if there is none.
+func storeLate(f *exec.Frame, unit *plan.Unit, targets []*variable, fields []types.Field, row []types.Value) {
+	if row == nil {
+		row = make([]types.Value, len(fields))
+	}
+	switch v := targets[0]; {
+	case v.holdsRow():
+		f.Slots[v.slot] = fail.Must(types.NewRow(fields, row))
+		return
+	case v.record:
+		targets, f.Slots[v.slot] = v.fields, types.NewInt(0)
+	}
+	for i, v := range targets {
+		value, t := types.Null, v.typ
+		if i < len(row) {
+			value, t = row[i], fields[i].Type
+		}
+		v.setLate(f, unit, value, t)
+	}
+}
+
+// holdsRow reports whether v is a RECORD of a function that is bound late.
+func (v *variable) holdsRow() bool { return v.record && v.typ == types.Record }
+
+func (v *variable) fieldIndex(fields []types.Field, name string) int {
+	i := slices.IndexFunc(fields, func(field types.Field) bool { return field.Name == name })
+	if fields == nil {
+		v.failUnassigned()
+	} else if i < 0 {
+		v.failWithout(name)
+	}
+	return i
+}
+
+// setLate assigns a value of any type, also to a field of a RECORD that holds a row.
+func (v *variable) setLate(f *exec.Frame, unit *plan.Unit, value types.Value, t types.Type) {
+	if v.within == nil {
+		v.set(f, convert(f, unit, value, t, v.typ, builtin.PLAssignment))
+		return
+	}
+	old := f.Slots[v.within.slot]
+	i := v.within.fieldIndex(fieldsOf(old), v.name)
+	fields, values := old.Row().Fields, slices.Clone(old.Row().Values)
+	values[i] = convert(f, unit, value, t, fields[i].Type, builtin.PLAssignment)
+	f.Slots[v.within.slot] = fail.Must(types.NewRow(fields, values))
+}
+
+// lateInto is query, or discard if there are no targets. rules says which errors and effects it has.
+func (c *compiler) lateInto(produce producer, targets []*variable, rules intoRules) action {
+	unit, found, rowCount := c.unit, c.found, c.rowCount
+	return func(f *exec.Frame) signal {
+		limit := 0
+		if targets != nil {
+			limit = 2
+		}
+		r := produce(f, limit)
+		switch {
+		case targets == nil && r.returnsRows && !rules.discards:
+			fail.With(parse.SyntaxError, "query has no destination for result data; use PERFORM to discard it")
+		case targets == nil:
+		case !r.returnsRows:
+			fail.With(parse.SyntaxError, "INTO used with a command that cannot return data")
+		case len(r.rows) > 1 && (rules.strict || r.changes && rules.setsFound):
+			fail.With("P0003", "query returned more than one row")
+		case len(r.rows) > 0:
+			storeLate(f, unit, targets, r.fields, r.rows[0])
+			r.count = 1
+		case rules.strict:
+			fail.With("P0002", "query returned no rows")
+		default:
+			storeLate(f, unit, targets, r.fields, nil)
+		}
+		if f.Slots[rowCount] = types.NewInt(r.count); rules.setsFound {
+			f.Slots[found] = types.NewBool(r.count > 0)
+		}
+		return proceed
+	}
+}
+
+type intoRules struct{ strict, setsFound, discards bool }
+
+// lateLoop runs a loop's body for each row.
+func (c *compiler) lateLoop(l *loop, targets []*variable, produce producer) action {
+	unit, found := c.unit, c.found
+	return func(f *exec.Frame) (s signal) {
+		r := produce(f, 0)
+		if !r.returnsRows {
+			fail.With("42P11", "cannot loop over a statement that returns no rows")
+		}
+		f.Retain(r.bytes)
+		defer f.Retain(-r.bytes)
+		if len(r.rows) == 0 {
+			storeLate(f, unit, targets, r.fields, nil)
+		}
+		for i, over := 0, false; !over && i < len(r.rows); i++ {
+			storeLate(f, unit, targets, r.fields, r.rows[i])
+			s, over = l.turn(f)
+		}
+		f.Slots[found] = types.NewBool(len(r.rows) > 0)
+		return s
+	}
+}
+
+// lateYield makes a statement's rows the function's result, or more rows of it.
+func (c *compiler) lateYield(produce producer, context builtin.Context) exec.Step {
+	unit, def := c.unit, c.def
+	return func(f *exec.Frame) bool {
+		r := produce(f, 0)
+		if len(r.fields) != len(def.Results) {
+			fail.With("42804", "structure of query does not match function result type: it has %d columns, not %d", len(r.fields), len(def.Results))
+		}
+		for _, row := range r.rows {
+			f.Tick()
+			for i, p := range def.Results {
+				row[i] = convert(f, unit, row[i], r.fields[i].Type, p.Type, context)
+			}
+			if def.Set {
+				f.Return(row...)
+			} else {
+				copy(f.Slots[len(def.Args):], row)
+			}
+		}
+		f.Count = r.count
+		return true
+	}
+}

@@ -1,0 +1,64 @@
+package sequence
+
+import (
+	"tidewater/internal/keys"
+	"tidewater/internal/txn"
+	"tidewater/internal/wire"
+)
+
+// block is count values from first on. It never wraps around.
+type block struct{ first, count int64 }
+
+func (b block) last(r Range) int64 { return b.first + (b.count-1)*r.Increment }
+
+func (b *block) Fields(c *wire.Codec) {
+	wire.Int(c, &b.first)
+	wire.Int(c, &b.count)
+}
+
+// tail is the values after used, up to end, that a node has claimed and will never hand out.
+type tail struct{ used, end Position }
+
+// claim is the transaction that takes a block.
+type claim struct {
+	Source
+	want int64
+	// unused is given back, if nobody has claimed beyond it. It is zero if there is none.
+	unused tail
+}
+
+func (q *claim) Fields(c *wire.Codec) {
+	q.Source.Fields(c)
+	wire.Int(c, &q.want)
+	q.unused.used.Fields(c)
+	q.unused.end.Fields(c)
+}
+
+// ProgramMark is the first byte of a claim's program, and of no other.
+const ProgramMark = 0xff
+
+// Rerun is the txn.Rerun of claims. With it the nodes that claim at one moment need not take turns.
+// The answer is a block, which is empty if the range is exhausted.
+func Rerun(tx txn.Tx, program, buf []byte) (answer []byte, commit bool, err error) {
+	var q claim
+	if err := wire.Decode(program[1:], &q); err != nil {
+		return nil, false, err
+	}
+	at, exists, err := q.claimed(tx, txn.Plain)
+	if err != nil {
+		return nil, false, err
+	}
+	if exists && at == q.unused.end {
+		at = q.unused.used
+	}
+	first, ok := q.after(at)
+	if !ok {
+		return wire.Append(buf, &block{}), false, nil
+	}
+	taken, op := block{first, max(1, min(q.want, q.largestBlock(first)))}, keys.Insert
+	if exists {
+		op = keys.Update
+	}
+	err = tx.Write(op, q.counterKey(), wire.Append(nil, &Position{Last: taken.last(q.Range), Called: true}))
+	return wire.Append(buf, &taken), true, err
+}

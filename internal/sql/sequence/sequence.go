@@ -1,0 +1,168 @@
+// Package sequence hands out the values of sequences.
+//
+// A counter row says how far a sequence has been claimed. A node claims a block of values by moving
+// that row on, in a transaction of its own, and hands out none before that has committed. Blocks are
+// kept only in memory. So no value is given twice, whatever becomes of a node or its disk, and a
+// client's transaction never touches the counter.
+//
+// setval and RESTART must take back every node's blocks. They do not move the counter, but start a new
+// Series with a counter of its own. Which series is current is an ordinary row that every caller reads
+// and is checked for, so the change takes effect at its commit, at all sites at once.
+package sequence
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"tidewater/internal/keys"
+	"tidewater/internal/txn"
+	"tidewater/internal/wire"
+)
+
+// Range is the values that a sequence can take.
+type Range struct {
+	Min, Max, Increment int64
+	Cycle               bool `json:",omitempty"`
+}
+
+// Position is a place in a range. The next value follows Last if Called, and is Last otherwise.
+type Position struct {
+	Last   int64
+	Called bool
+}
+
+// Series is the values of a sequence from one CREATE, RESTART or setval to the next.
+type Series struct {
+	// ID is random, because a series is drawn from before it is known to commit.
+	ID   uint64
+	From Position
+}
+
+// Source is all that is needed to draw a value.
+type Source struct {
+	Series
+	Range
+}
+
+// ErrExhausted says that a range has no next value.
+var ErrExhausted = errors.New("the sequence has reached its end")
+
+// Fields implements wire.Value.
+func (p *Position) Fields(c *wire.Codec) {
+	wire.Int(c, &p.Last)
+	wire.Bool(c, &p.Called)
+}
+
+// Fields implements wire.Value.
+func (s *Series) Fields(c *wire.Codec) {
+	wire.Fixed(c, &s.ID)
+	s.From.Fields(c)
+}
+
+// Fields implements wire.Value.
+func (s *Source) Fields(c *wire.Codec) {
+	s.Series.Fields(c)
+	wire.Int(c, &s.Min)
+	wire.Int(c, &s.Max)
+	wire.Int(c, &s.Increment)
+	wire.Bool(c, &s.Cycle)
+	c.Require(s.Increment != 0)
+}
+
+// Contains reports whether a value lies within the bounds.
+func (r Range) Contains(v int64) bool { return r.Min <= v && v <= r.Max }
+
+// ends returns the bound at which the range begins, and that towards which it moves.
+func (r Range) ends() (first, last int64) {
+	if r.Increment < 0 {
+		return r.Max, r.Min
+	}
+	return r.Min, r.Max
+}
+
+func (r Range) precedes(a, b int64) bool {
+	if r.Increment < 0 {
+		return a > b
+	}
+	return a < b
+}
+
+// stepsAfter returns how many values follow v before the range ends.
+func (r Range) stepsAfter(v int64) uint64 {
+	_, last := r.ends()
+	switch {
+	case !r.precedes(v, last):
+		return 0
+	case r.Increment < 0:
+		return (uint64(v) - uint64(last)) / -uint64(r.Increment)
+	}
+	return (uint64(last) - uint64(v)) / uint64(r.Increment)
+}
+
+// after returns the next value, if there is one.
+func (r Range) after(p Position) (v int64, ok bool) {
+	switch {
+	case !p.Called:
+		return p.Last, true
+	case r.stepsAfter(p.Last) > 0:
+		return p.Last + r.Increment, true
+	}
+	first, _ := r.ends()
+	return first, r.Cycle
+}
+
+// A block takes at most one part in shareOfRest of the values that are left. So a small range is not
+// burnt up by nodes that keep values which they never use, and its last ones are claimed singly.
+const shareOfRest = 64
+
+// largestBlock returns the size of the largest block that may begin at first.
+func (r Range) largestBlock(first int64) int64 {
+	return int64(max(1, min(r.stepsAfter(first)/shareOfRest, math.MaxInt32)))
+}
+
+func seriesKey(dst []byte, oid uint32) keys.Key {
+	var id [4]byte
+	binary.BigEndian.PutUint32(id[:], oid)
+	return keys.Append(dst, keys.SeriesTable, id[:])
+}
+
+// Handle reads and writes the row that names a sequence's current series.
+type Handle struct{ key keys.Key }
+
+// HandleOf returns the handle of the sequence with an OID.
+func HandleOf(oid uint32) Handle { return Handle{seriesKey(nil, oid)} }
+
+// Current returns the current series.
+func (h Handle) Current(tx txn.Tx) (Series, error) {
+	var s Series
+	row, err := tx.Get(h.key, txn.Guard)
+	if err != nil {
+		return s, err
+	}
+	c := wire.Decoder(row)
+	s.Fields(&c)
+	return s, c.Err()
+}
+
+// Start makes a series the current one. op is keys.Insert for a sequence's first.
+func (h Handle) Start(tx txn.Tx, op keys.Op, s Series) error {
+	return tx.Write(op, h.key, wire.Append(nil, &s))
+}
+
+// Drop removes the row. The counters stay, since an old snapshot may yet draw from them.
+func (h Handle) Drop(tx txn.Tx) error { return tx.Write(keys.Delete, h.key, nil) }
+
+func (s Series) counterKey() keys.Key {
+	return keys.Append(nil, keys.CounterTable, wire.Append(nil, &s))
+}
+
+// claimed returns how far the series has been claimed, and whether it has a counter yet.
+func (s Series) claimed(tx txn.Tx, mode txn.ReadMode) (p Position, exists bool, err error) {
+	row, err := tx.Get(s.counterKey(), mode)
+	if row == nil || err != nil {
+		return s.From, false, err
+	}
+	err = wire.Decode(row, &p)
+	return p, true, err
+}

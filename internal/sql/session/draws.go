@@ -1,0 +1,247 @@
+package session
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/sequence"
+	"tidewater/internal/wire"
+)
+
+// draws is the values that a transaction has drawn from sequences. Every attempt gets the same ones
+// again, in the same order. So it writes the same keys, and a rerun beside an adjudicator, which cannot
+// wait for a block, finds its values in the program.
+type draws struct {
+	runs []valueRun
+	// open is an index below which the present attempt has used up every run.
+	open int
+	// latest has what the present attempt drew last from each sequence, with the very last at the end.
+	latest []exec.Drawn
+	// encoded is the runs, as the preamble of a program.
+	encoded []byte
+}
+
+// valueRun is count values of a series, from first on, of which the present attempt has used some.
+type valueRun struct {
+	series                   sequence.Series
+	first, step, count, used int64
+}
+
+const (
+	// maxRuns bounds the memory of a transaction's draws. Beyond it each attempt draws values of its own.
+	maxRuns = 1 << 14
+	// maxEncodedRuns is more than a transaction has that is small enough for a rerun.
+	maxEncodedRuns = 512
+	// maxCurrvals bounds the sequences for which a connection remembers currval.
+	maxCurrvals = 1 << 16
+)
+
+// rewind begins another attempt.
+func (d *draws) rewind() {
+	for i := range d.runs {
+		d.runs[i].used = 0
+	}
+	d.open, d.latest = 0, d.latest[:0]
+}
+
+// again returns the next value that an earlier attempt drew, if there is one.
+func (d *draws) again(source sequence.Source) (v int64, ok bool) {
+	for d.open < len(d.runs) && d.runs[d.open].used == d.runs[d.open].count {
+		d.open++
+	}
+	for i := d.open; i < len(d.runs); i++ {
+		r := &d.runs[i]
+		if r.used == r.count || r.series != source.Series || r.step != source.Increment {
+			continue
+		}
+		v = r.first + r.used*r.step
+		r.used++
+		return v, source.Contains(v)
+	}
+	return 0, false
+}
+
+// add notes a value that has just been drawn.
+func (d *draws) add(source sequence.Source, v int64) {
+	const nearby = 8 // A row seldom draws from more sequences.
+	for i := len(d.runs) - 1; i >= max(0, len(d.runs)-nearby); i-- {
+		r := &d.runs[i]
+		if r.series != source.Series {
+			continue
+		}
+		if r.step == source.Increment && r.first+r.count*r.step == v {
+			r.count++
+			r.used++
+			return
+		}
+		break
+	}
+	if len(d.runs) < maxRuns {
+		d.runs = append(d.runs, valueRun{series: source.Series, first: v, step: source.Increment, count: 1, used: 1})
+	}
+}
+
+func (d *draws) note(drawn exec.Drawn) {
+	d.latest = append(slices.DeleteFunc(d.latest, func(old exec.Drawn) bool { return old.Sequence == drawn.Sequence }), drawn)
+}
+
+func (r *valueRun) Fields(c *wire.Codec) {
+	r.series.Fields(c)
+	wire.Int(c, &r.first)
+	wire.Int(c, &r.step)
+	wire.Int(c, &r.count)
+}
+
+// encode brings encoded up to date. It is empty if nothing has been drawn.
+func (d *draws) encode() {
+	d.encoded = d.encoded[:0]
+	for i := range d.runs[:min(len(d.runs), maxEncodedRuns)] {
+		c := wire.Encoder(append(d.encoded, programDraws))
+		d.runs[i].Fields(&c)
+		d.encoded = c.Buffer()
+	}
+}
+
+// decode reads the preamble of a program, and returns the rest.
+func (d *draws) decode(program []byte) []byte {
+	d.runs = d.runs[:0]
+	for len(program) > 0 && program[0] == programDraws {
+		d.runs = append(d.runs, valueRun{})
+		c := wire.Decoder(program[1:])
+		if d.runs[len(d.runs)-1].Fields(&c); c.Err() != nil {
+			return nil
+		}
+		program = c.Buffer()
+	}
+	return program
+}
+
+// appendLatest tells the gateway what currval is to give, since a rerun may use fewer values than it has.
+func (d *draws) appendLatest(answer []byte) []byte {
+	answer, start := openRecord(answer, recordDrawn)
+	for _, drawn := range d.latest {
+		answer = binary.AppendUvarint(binary.AppendUvarint(answer, uint64(drawn.Sequence)), uint64(drawn.Value))
+	}
+	return closeSized(answer, start, 0)
+}
+
+func (d *draws) readLatest(body []byte) {
+	d.latest = d.latest[:0]
+	for r := (reader{data: body}); len(r.data) > 0; {
+		d.latest = append(d.latest, exec.Drawn{Sequence: uint32(r.uvarint()), Value: int64(r.uvarint())})
+	}
+}
+
+// keepDraws ends a transaction's draws. As in PostgreSQL, currval remembers them however it ended.
+func (s *Session) keepDraws() {
+	d := &s.draws
+	if len(d.runs)+len(d.latest) == 0 {
+		return
+	}
+	if s.currvals == nil || len(s.currvals) > maxCurrvals {
+		s.currvals = map[uint32]int64{}
+	}
+	for _, drawn := range d.latest {
+		s.currvals[drawn.Sequence], s.lastDrawn = drawn.Value, drawn.Sequence
+	}
+	*d = draws{runs: emptied(d.runs), latest: emptied(d.latest), encoded: reuse(d.encoded)}
+}
+
+func (s *Session) discardSequences() {
+	s.force()
+	s.draws.latest, s.currvals, s.lastDrawn = nil, nil, 0
+}
+
+// drawMore follows a rerun that wanted a value which the gateway's own attempt had not. It doubles what
+// the program has of that series.
+func (s *Session) drawMore(wanted []byte) error {
+	var source sequence.Source
+	if err := wire.Decode(wanted, &source); err != nil {
+		return err
+	}
+	more := int64(1)
+	for _, r := range s.draws.runs {
+		if r.series == source.Series {
+			more += r.count
+		}
+	}
+	for range more {
+		v, err := s.engine.sequences.Next(s.ctx, s.db, source)
+		if err != nil {
+			return err
+		}
+		s.draws.add(source, v)
+	}
+	return nil
+}
+
+func (r *runner) draws() *draws {
+	if r.session != nil {
+		return &r.session.draws
+	}
+	return &r.program.draws
+}
+
+// Nextval implements engine.Env.
+func (r *runner) Nextval(oid uint32, source sequence.Source) (v int64, err error) {
+	if r.op.readOnly {
+		return 0, errReadOnly("nextval()")
+	}
+	d := r.draws()
+	v, ok := d.again(source)
+	switch {
+	case ok:
+	case r.session == nil:
+		r.lacks = source
+		return 0, r.stray()
+	default:
+		v, err = r.session.engine.sequences.Next(r.session.ctx, r.session.db, source)
+		if errors.Is(err, sequence.ErrExhausted) {
+			return 0, err
+		} else if err != nil {
+			r.x.Abort(err)
+			return 0, err
+		}
+		d.add(source, v)
+	}
+	d.note(exec.Drawn{Sequence: oid, Value: v})
+	return v, nil
+}
+
+// SetCurrval implements engine.Env.
+func (r *runner) SetCurrval(drawn exec.Drawn) {
+	r.strayed = r.strayed || r.session == nil
+	r.draws().note(drawn)
+}
+
+// Currval implements engine.Env.
+func (r *runner) Currval(oid uint32) (exec.Drawn, bool) {
+	for _, drawn := range slices.Backward(r.draws().latest) {
+		if drawn.Sequence == oid || oid == 0 {
+			return drawn, true
+		}
+	}
+	if r.session == nil {
+		r.strayed = true
+		return exec.Drawn{}, false
+	}
+	if oid == 0 {
+		oid = r.session.lastDrawn
+	}
+	v, ok := r.session.currvals[oid]
+	return exec.Drawn{Sequence: oid, Value: v}, ok
+}
+
+// Reached implements engine.Env.
+func (r *runner) Reached(source sequence.Source) (sequence.Position, error) {
+	if r.session == nil {
+		return sequence.Position{}, r.stray()
+	}
+	at, err := r.session.engine.sequences.Reached(r.tx, source)
+	if err != nil {
+		r.x.Abort(err)
+	}
+	return at, err
+}

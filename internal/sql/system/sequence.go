@@ -1,0 +1,89 @@
+package system
+
+import (
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/sequence"
+	"tidewater/internal/sql/types"
+)
+
+const notYetDefined = "55000"
+
+func sequenceFunctions() []plan.Native {
+	set := ofSequence("setval", setval, types.Int8, types.Bool)
+	set.Args[2].Default, set.Local, set.Writes = "true", true, true
+	last := ofSequence("pg_sequence_last_value", lastValue)
+	last.Local = true
+	lastval := scalar("lastval", types.Int8, nil)
+	lastval.Volatility, lastval.ReadsCatalog, lastval.Run = "volatile", true, lastDrawn
+	serial := scalar("pg_get_serial_sequence", types.Text, nil, types.Text, types.Text)
+	serial.ReadsCatalog, serial.Run = true, serialSequence
+	return []plan.Native{ofSequence("nextval", nextval), ofSequence("currval", currval), set, last, lastval, serial}
+}
+
+// ofSequence defines a function whose first argument is a sequence.
+func ofSequence(name string, value func(s *exec.Sequence, f *exec.Frame) types.Value, more ...types.Type) plan.Native {
+	n := scalar(name, types.Int8, nil, append([]types.Type{types.Regclass}, more...)...)
+	n.Volatility, n.ReadsCatalog = "volatile", true
+	n.Run = func(s *plan.Schema, f *exec.Frame) {
+		def := s.Catalog.SequenceByOID(uint32(f.Slots[0].Int()))
+		if def == nil || def.Database != s.Database.OID {
+			fail.With("42809", "the relation with OID %d is not a sequence", f.Slots[0].Int())
+		}
+		f.Slots[1+len(more)] = value(exec.NewSequence(def), f)
+	}
+	return n
+}
+
+func nextval(s *exec.Sequence, f *exec.Frame) types.Value {
+	s.Require(f.Run, catalog.Usage, catalog.Update)
+	return types.NewInt(s.Next(f.Run))
+}
+
+func currval(s *exec.Sequence, f *exec.Frame) types.Value {
+	s.Require(f.Run, catalog.Usage, catalog.Select)
+	drawn, ok := f.Env.Currval(s.OID)
+	if !ok {
+		fail.With(notYetDefined, "currval of sequence %q is not yet defined in this session", s.Name)
+	}
+	return types.NewInt(drawn.Value)
+}
+
+func lastDrawn(s *plan.Schema, f *exec.Frame) {
+	drawn, ok := f.Env.Currval(0)
+	def := s.Catalog.SequenceByOID(drawn.Sequence)
+	if !ok || def == nil {
+		fail.With(notYetDefined, "lastval is not yet defined in this session")
+	}
+	f.Slots[0] = currval(exec.NewSequence(def), f)
+}
+
+func setval(s *exec.Sequence, f *exec.Frame) types.Value {
+	s.Require(f.Run, catalog.Update)
+	to := sequence.Position{Last: f.Slots[1].Int(), Called: f.Slots[2].Bool()}
+	if !s.Contains(to.Last) {
+		fail.With("22003", "setval: value %d is out of bounds for sequence %q (%d..%d)", to.Last, s.Name, s.Min, s.Max)
+	}
+	s.Restart(f.Run, to)
+	if to.Called {
+		f.Env.SetCurrval(exec.Drawn{Sequence: s.OID, Value: to.Last})
+	}
+	return f.Slots[1]
+}
+
+func lastValue(s *exec.Sequence, f *exec.Frame) types.Value {
+	s.Require(f.Run, catalog.Usage, catalog.Select)
+	if at := s.Reached(f.Run); at.Called {
+		return types.NewInt(at.Last)
+	}
+	return types.Null
+}
+
+func serialSequence(s *plan.Schema, f *exec.Frame) {
+	t := s.Table(plan.ParseRelationName(f.Slots[0].Text())).Table
+	if def := s.Catalog.SequenceOf(t, plan.ColumnOf(t, f.Slots[1].Text())); def != nil {
+		f.Slots[2] = types.NewText(plan.FullName(def.Namespace, def.Name))
+	}
+}

@@ -1,0 +1,81 @@
+package types
+
+import (
+	"net/netip"
+	"strconv"
+	"strings"
+
+	"tidewater/internal/pgerr"
+)
+
+// An inet or a cidr is the bytes of its address's length, its network, its mask's length and its address.
+// In that order bytes compare as PostgreSQL compares addresses.
+
+// NewInet returns an inet, or a cidr if no bit is set beyond the mask.
+func NewInet(p netip.Prefix) Value {
+	b := append([]byte{byte(p.Addr().BitLen())}, p.Masked().Addr().AsSlice()...)
+	return NewBytes(string(append(append(b, byte(p.Bits())), p.Addr().AsSlice()...)))
+}
+
+// Inet returns an inet or a cidr.
+func (v Value) Inet() netip.Prefix {
+	b := v.Text()
+	size := int(b[0]) / 8
+	addr, _ := netip.AddrFromSlice([]byte(b[2+size:]))
+	return netip.PrefixFrom(addr, int(b[1+size]))
+}
+
+func (t Type) isInet() bool { return t == Inet || t == Cidr }
+
+func appendInet(dst []byte, t Type, p netip.Prefix) []byte {
+	if t == Inet && p.IsSingleIP() {
+		return p.Addr().AppendTo(dst)
+	}
+	return p.AppendTo(dst)
+}
+
+func parseInet(t Type, s string) (Value, error) {
+	host, mask, masked := strings.Cut(s, "/")
+	bits, octets := uint64(128), strings.Count(host, ".")+1
+	if !strings.Contains(host, ":") && octets <= 4 {
+		bits = uint64(8 * octets)
+		if masked || t == Cidr { // The network may leave out its last zeros.
+			host += strings.Repeat(".0", 4-octets)
+		}
+	}
+	addr, err := netip.ParseAddr(host)
+	if masked && err == nil {
+		bits, err = strconv.ParseUint(mask, 10, 8)
+	}
+	p := netip.PrefixFrom(addr, int(bits))
+	if err != nil || !p.IsValid() || addr.Zone() != "" {
+		return Null, badText(t, s)
+	}
+	if t == Cidr && p != p.Masked() {
+		return Null, pgerr.New(codeBadText, "invalid cidr value: %q has bits set to right of mask", s)
+	}
+	return NewInet(p), nil
+}
+
+// PostgreSQL's numbers for the families of addresses.
+const family4, family6 = 2, 3
+
+func appendInetBinary(dst []byte, t Type, p netip.Prefix) []byte {
+	family, addr := byte(family6), p.Addr().AsSlice()
+	if p.Addr().Is4() {
+		family = family4
+	}
+	return append(append(dst, family, byte(p.Bits()), byte(NewBool(t == Cidr).n), byte(len(addr))), addr...)
+}
+
+func parseInetBinary(t Type, b []byte) (Value, error) {
+	if len(b) < 4 {
+		return Null, shortBinary()
+	}
+	addr, _ := netip.AddrFromSlice(b[4:])
+	p := netip.PrefixFrom(addr, int(b[1]))
+	if !p.IsValid() || t == Cidr && p != p.Masked() {
+		return Null, badBinary(t)
+	}
+	return NewInet(p), nil
+}
