@@ -89,7 +89,7 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 	}
 	t.nextID++
 	*x = txn{
-		hold:    hold{rank: rank{r.Checked, t.log, t.nextID}, items: x.items[:0], txn: x},
+		hold:    hold{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], len(r.Accesses)+len(r.Accesses)/2), txn: x},
 		gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
 		start: r.Start, patience: r.Patience, reserved: r.Reserved, tried: r.Tried,
 		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: r.Checked, stale: r.Stale,
@@ -234,9 +234,13 @@ func (t *tenure) check(x *txn) {
 	for i := range x.spans {
 		span := &x.spans[i]
 		span.current = false
-		if len(x.spans) <= conflict.FewSpans {
+		switch {
+		case x.stale && !span.scanned:
+			// Once the first attempt is lost, a span matters only if a rerun reads it, which brings it up to date.
+			x.tooOld = x.tooOld || !t.history.CoversAll(span.Span.Buckets(), span.Span.Table, span.asOf)
+		case len(x.spans) <= conflict.FewSpans:
 			x.noteSpan(t.history.CheckSpan(&span.Predicate, span.asOf))
-		} else {
+		default:
 			many = append(many, conflict.SpanRead{Predicate: &span.Predicate, AsOf: span.asOf})
 		}
 	}

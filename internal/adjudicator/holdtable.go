@@ -96,8 +96,9 @@ type item struct {
 
 // item returns the hold's item for a key, or nil.
 func (c *hold) item(key keys.Key) *item {
+	hash := key.Hash()
 	for i := range c.items {
-		if item := &c.items[i]; item.key.Bucket() == key.Bucket() && bytes.Equal(item.key, key) {
+		if item := &c.items[i]; item.hash == hash && bytes.Equal(item.key, key) {
 			return item
 		}
 	}

@@ -32,6 +32,8 @@ type Source interface {
 	// Scan may leave out rows that do not match the filter.
 	Scan(q *store.Scan, filter []byte) store.Page
 	Rely(d keys.Definition)
+	// Missed reports whether it has had to say that of some row.
+	Missed() bool
 	// Taken reports whether another client has a row locked, so that it could not be locked at once.
 	Taken(key keys.Key, mode lock.Mode) bool
 }
@@ -106,7 +108,7 @@ func (t *tenure) rerun(x *txn) bool {
 	writes, answer, ok := result.Writes, result.Answer, result.Ending == Finished
 
 	s.unsure = t.expand(x) || s.unsure
-	complete := !s.unsure && len(s.missingKeys)+len(s.missingScans) == 0
+	complete := !s.unsure && !s.Missed()
 	if s.lost || result.Ending == Stopped || complete && !ok {
 		x.stopReruns()
 		return true
@@ -155,6 +157,9 @@ func (s *source) Taken(key keys.Key, mode lock.Mode) bool {
 	return s.t.queue.Taken(s.x.client, &lock.Lock{Mode: mode, Key: key})
 }
 
+// Missed implements Source.
+func (s *source) Missed() bool { return len(s.missingKeys)+len(s.missingScans) > 0 }
+
 // startChecking makes an ordinary item of one that was only brought along.
 func (s *source) startChecking(item *item) {
 	if item != nil && item.unchecked {
@@ -180,14 +185,15 @@ func (s *source) Get(key keys.Key) []byte {
 	if value, shown := s.t.windows.get(key); shown {
 		return value
 	}
+	vacantAt, vacant := s.t.vacant(key)
 	if item == nil && s.t.owns(key) {
-		if row, ok := s.t.history.Newer(key, key.Hash(), 0); ok {
+		if row, ok := s.t.history.Newer(key, key.Hash(), vacantAt); ok {
 			item = s.t.addItem(s.x, row.Key, row.Version)
 			item.known, item.value, s.grew = true, row.Value, true
 			return row.Value
 		}
 	}
-	if at, ok := s.t.vacant(key); ok && item == nil {
+	if at := vacantAt; vacant && item == nil {
 		s.t.Counters.Vacant.Add(1)
 		item = s.t.addItem(s.x, bytes.Clone(key), at)
 		item.known, s.grew = true, true
@@ -304,10 +310,8 @@ func (t *tenure) fetch(x *txn, s *source) {
 				if !item.known {
 					item.known, item.value, item.asOf, item.version = true, row.Value, at, at
 				}
-				if row.Value == nil && x.grip {
-					t.survey(row.Key, at)
-				}
 			}
+			t.surveyAbsent(x, rows, at)
 		})
 	}
 	for _, q := range s.missingScans {

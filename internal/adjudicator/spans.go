@@ -35,6 +35,8 @@ type spanItem struct {
 	bare bool
 	// current says that rows also have what this adjudicator remembers, as of the last check.
 	current bool
+	// scanned says that a rerun has read it.
+	scanned bool
 	// filter is what Match is made from.
 	filter []byte
 }
@@ -69,7 +71,10 @@ func (t *tenure) catchUp(s *spanItem) (int, bool) {
 		}
 	}
 	s.take(newer)
-	s.current = true
+	s.current, s.scanned = true, true
+	if len(t.peers) == 1 { // A lone adjudicator has every write that is stamped, and need not look at these again.
+		s.asOf = max(s.asOf, t.last)
+	}
 	return len(newer), true
 }
 
@@ -91,6 +96,7 @@ func pageOf(rows []recent.Row, known keys.Span, q *store.Scan) store.Page {
 		to, _ := recent.Search(rows, q.Span.End)
 		rows = rows[:to]
 	}
+	page.Rows = make([]recent.Row, 0, min(len(rows), q.Limit))
 	inOrder := slices.All(rows)
 	if q.Reverse {
 		inOrder = slices.Backward(rows)

@@ -57,6 +57,11 @@ func scopeOf(span keys.Span) scope {
 	return scope{table: span.Table}
 }
 
+// scopesOf returns the two scopes that have a key.
+func scopesOf(key keys.Key) [2]scope {
+	return [2]scope{{key.Table(), true, key.Bucket()}, {table: key.Table()}}
+}
+
 type windows struct {
 	byScope map[scope][]*window
 	count   int
@@ -67,7 +72,8 @@ func (ws *windows) around(key keys.Key) [2][]*window {
 	if ws.count == 0 {
 		return [2][]*window{}
 	}
-	return [2][]*window{ws.byScope[scope{key.Table(), true, key.Bucket()}], ws.byScope[scope{table: key.Table()}]}
+	scopes := scopesOf(key)
+	return [2][]*window{ws.byScope[scopes[0]], ws.byScope[scopes[1]]}
 }
 
 // apply brings the windows up to date with a write that has been stamped.

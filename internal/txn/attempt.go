@@ -127,7 +127,8 @@ func (a *attempt) reset(b backing) {
 	}
 	rows := a.rows
 	clear(rows)
-	if cap(rows) > smallAttempt {
+	// Every connection has an attempt, but an adjudicator only one, which may keep room for any rerun.
+	if _, beside := b.(*accepted); cap(rows) > smallAttempt && (!beside || cap(rows) > 2*maxBrought) {
 		rows = nil
 	}
 	a.arena.Reset()

@@ -35,6 +35,7 @@ func (r rows) Get(key keys.Key) []byte {
 func (r rows) Peek(key keys.Key) []byte       { return r.Get(key) }
 func (r rows) Taken(keys.Key, lock.Mode) bool { return false }
 func (r rows) Rely(keys.Definition)           {}
+func (rows) Missed() bool                     { return false }
 
 func (r rows) in(span keys.Span, reverse bool) (found []recent.Row) {
 	for _, n := range slices.Sorted(maps.Keys(r)) {

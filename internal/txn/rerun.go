@@ -139,6 +139,12 @@ func (a *attempt) rerunnable(program, answer []byte) bool {
 	return len(program)+len(answer)+a.requestBytes()+a.valueBytes <= maxRerunBytes/2
 }
 
+// Missed implements Scout.
+func (a *attempt) Missed() bool {
+	b, beside := a.backing.(*accepted)
+	return beside && b.source.Missed()
+}
+
 func (b *accepted) fill(rows []recent.Row) error {
 	for i := range rows {
 		rows[i].Value = b.source.Get(rows[i].Key)

@@ -147,6 +147,13 @@ type Tx interface {
 	Outcomes(names ...string) (Committed, error)
 }
 
+// Scout is a Tx that does not wait for the rows that it lacks. It says that they are absent, and its attempt
+// is then made again. The more of them that one attempt asks for, the fewer attempts it takes.
+type Scout interface {
+	// Missed reports whether that has happened, so that nothing that the attempt goes on to do will count.
+	Missed() bool
+}
+
 // Committed has the commit timestamps of named transactions.
 type Committed map[string]clock.Timestamp
 

@@ -251,6 +251,12 @@ func (w *worker) Scan(q *store.Scan, filter []byte) store.Page {
 	return w.source.Scan(q, filter)
 }
 
+func (w *worker) Missed() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.state == running && w.source.Missed()
+}
+
 func (w *worker) Rely(d keys.Definition) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -128,6 +128,8 @@ type Run struct {
 	Catalog *catalog.Catalog
 	// Newer is set if the catalog has changed since the snapshot. What it has revoked is refused.
 	Newer *catalog.Catalog
+	// Scout is Tx, if that may say of a row that it lacks that there is none.
+	Scout txn.Scout
 	// Builtin is Env, converted once.
 	Builtin builtin.Env
 	// Spender is the method Spend, bound once.
@@ -163,6 +165,10 @@ type Run struct {
 func (r *Run) Start(tx txn.Tx, env Env) {
 	r.Tx, r.Env, r.Builtin, r.TxErr, r.lastRowTime = tx, env, env, nil, 0
 	r.unreported = 0
+	r.Scout = nil
+	if !tx.Prefetches() {
+		r.Scout, _ = tx.(txn.Scout)
+	}
 	if r.Spender == nil {
 		r.Spender = r.Spend
 	}

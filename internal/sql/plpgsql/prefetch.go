@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
 )
@@ -103,7 +104,24 @@ func (l *loop) count(f *exec.Frame, v *variable, turns int64, value func(turn in
 			batch = min(2*batch, maxTurns)
 		}
 		v.set(f, value(turn))
-		s, over = l.turn(f)
+		if f.Scout != nil {
+			s, over = l.scout(f)
+		} else {
+			s, over = l.turn(f)
+		}
 	}
 	return s
+}
+
+// scout is turn for a Tx that may lack rows. An error that follows from that, such as STRICT's, would hide
+// what the later turns need, and each of them would cost an attempt and a round trip of its own.
+func (l *loop) scout(f *exec.Frame) (s signal, over bool) {
+	mark := f.Mark()
+	err := fail.Try(func() { s, over = l.turn(f) })
+	if err != nil && (f.TxErr != nil || !f.Scout.Missed()) {
+		fail.Raise(err)
+	} else if err != nil {
+		f.Unwind(mark)
+	}
+	return s, over
 }
