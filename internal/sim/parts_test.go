@@ -81,7 +81,7 @@ func TestReplayTakesANewStart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(s *stage) {
 				s.commit(s.west, credit(1))
-				r.interactive, r.replays, r.pause = true, true, max(r.pause, time.Second)
+				r.interactive, r.Replays, r.pause = true, true, max(r.pause, time.Second)
 				op := s.submit(s.east, r)
 				s.runFor(500 * ms)
 				rival := s.commit(s.west, credit(1))
@@ -99,7 +99,7 @@ func TestReplayMustGiveTheSameAnswer(t *testing.T) {
 	for _, isolation := range []txn.Isolation{txn.Serializable, txn.RepeatableRead} {
 		script(t, func(s *stage) {
 			s.commit(s.west, credit(1))
-			r := request{steps: []step{{get, 2, 0}, {tally, 1, 1}}, interactive: true, replays: true, pause: time.Second, Options: txn.Options{Isolation: isolation}}
+			r := request{steps: []step{{get, 2, 0}, {tally, 1, 1}}, interactive: true, pause: time.Second, Options: txn.Options{Isolation: isolation, Replays: true}}
 			both := s.submit(s.east, r)
 			r.steps = []step{{get, 2, 0}, {tally, 3, 1}}
 			onlyRead := s.submit(s.east, r)

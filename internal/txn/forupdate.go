@@ -199,7 +199,7 @@ func (s *session) recordGrant(p *pass, call *lockCall) (rows []keys.Key) {
 
 // abortByLock deals with a transaction that cannot commit, because of the rows that a pass wants.
 func (s *session) abortByLock(st *statement, p *pass) error {
-	if s.oneMessage || s.place.tries+1 >= runsToTheEndFrom {
+	if s.oneMessage || s.opts.Replays || s.place.tries+1 >= runsToTheEndFrom {
 		return nil
 	}
 	s.attempt.revert(&st.before)

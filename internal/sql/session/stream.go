@@ -110,6 +110,7 @@ func (s *Session) wasWritable() bool {
 
 func (s *Session) options(cannotWrite bool) txn.Options {
 	opts := txn.Options{Isolation: s.isolation, Name: s.name, Role: s.settings.identity.user, Preamble: &s.draws.encoded}
+	opts.Replays = s.transcript != nil
 	if cannotWrite && s.name == "" {
 		opts.ReadOnly, opts.MaxStaleness = true, s.settings.maxStaleness
 	}
