@@ -34,10 +34,15 @@ func LimitHeap() {
 }
 
 // LiveHeap returns how many bytes the last collection found in use.
-func LiveHeap() int {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	return int(live[0].Value.Uint64())
+func LiveHeap() int { return metric("/gc/heap/live:bytes") }
+
+// AllocatedHeap returns how many bytes are in use, or are garbage that has yet to be collected.
+func AllocatedHeap() int { return metric("/memory/classes/heap/objects:bytes") }
+
+func metric(name string) int {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return int(samples[0].Value.Uint64())
 }
 
 var collecting atomic.Bool

@@ -119,11 +119,15 @@ func arrayToString(argTypes []typ) any {
 		if args[0].IsNull() || args[1].IsNull() {
 			return null, nil
 		}
-		texts := make([]value, len(args[0].Array()))
+		texts, size := make([]value, len(args[0].Array())), 0
 		for i, elem := range args[0].Array() {
 			texts[i] = argOr(args, 2, null)
 			if !elem.IsNull() {
 				texts[i] = types.NewText(types.Format(argTypes[0].Elem(), elem, env.Zone()))
+			}
+			size += len(texts[i].Text())
+			if err := checkLen(size); err != nil {
+				return null, err
 			}
 		}
 		return joinTexts(texts, args[1].Text())

@@ -56,10 +56,13 @@ func init() {
 func onTexts(f func(texts []value) (value, error)) func([]typ) any {
 	return func(argTypes []typ) any {
 		return func(env Env, args []value) (value, error) {
-			texts := make([]value, len(args))
+			texts, size := make([]value, len(args)), 0
 			for i, arg := range args {
 				if !arg.IsNull() {
 					texts[i] = types.NewText(types.Format(argTypes[i], arg, env.Zone()))
+				}
+				if size += texts[i].Size(); size > types.MaxSize {
+					return null, types.ErrTooLarge
 				}
 			}
 			return f(texts)

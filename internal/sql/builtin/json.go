@@ -57,7 +57,9 @@ func appendJSON(dst []byte, t typ, v value, env Env) []byte {
 			if i > 0 {
 				dst = append(dst, ',')
 			}
-			dst = appendJSON(dst, t.Elem(), elem, env)
+			if dst = appendJSON(dst, t.Elem(), elem, env); checkLen(len(dst)) != nil {
+				break // The caller refuses it.
+			}
 		}
 		return append(dst, ']')
 	case t == types.Record:

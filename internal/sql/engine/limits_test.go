@@ -117,6 +117,8 @@ func TestLimits(t *testing.T) {
 		{"SELECT ('{' || repeat('0,', 20000000) || '0}')::int[]", "54000"},
 		{"SELECT ('{' || repeat('1e-16000,', 30000) || '0}')::numeric[]", "54000"},
 		{"SELECT ('{' || repeat('a,', 1000) || 'a}')::char(1000000)[]", "54000"},
+		{"SELECT 1" + strings.Repeat(", 'a'::char(10000000) IS NULL", 100), "54001"},
+		{"SELECT to_jsonb(ARRAY[s, s])::text FROM repeat(chr(1), 60000000) s", "54000"},
 		{"SELECT 'a' ~ repeat('(a?)', 10000)", "54000"},
 		{"SELECT count(*) FROM regexp_matches(repeat('a', 200000), 'a|b' || repeat('()', 100), 'g')", "54000"},
 		// A comparison of rows nests deeper than it is written.

@@ -21,7 +21,9 @@ const (
 	NodeMemory = 4 << 30
 
 	// heapCheck is how many bytes of values a statement handles between looks at the heap.
-	heapCheck = 128 << 20
+	heapCheck          = 128 << 20
+	maxHeapGrowth      = 2 * StatementMemory
+	looksPerCollection = maxHeapGrowth / heapCheck
 	// stackPerHeight is about how many bytes of Go's stack a unit of Layout.Height takes.
 	stackPerHeight = 256
 	// maxCalls bounds the depth of Go's stack, whose own limit is fatal, should a Height be wrong.
@@ -37,8 +39,8 @@ type usage struct {
 	passing int
 	// sinceMeasured and sinceHeap count the bytes of values that it has handled.
 	sinceMeasured, sinceHeap int
-	// heapBefore is one more than the live heap at its first look.
-	heapBefore int
+	// heapBefore is the live heap at the first of its looks.
+	heapBefore, looks int
 }
 
 // NewRun returns a Run whose statements share a budget with others'.
@@ -119,12 +121,17 @@ func (r *Run) checkHeapGrowth() {
 	if m.sinceHeap < heapCheck {
 		return
 	}
-	unexplained := max(governor.LiveHeap()-m.account.OthersHave(), 0)
-	if m.sinceHeap = 0; m.heapBefore == 0 {
-		m.heapBefore = unexplained + 1
+	growth := func(heap int) int { return max(heap-m.account.OthersHave(), 0) - m.heapBefore }
+	m.sinceHeap = 0
+	if m.looks++; m.looks == 1 {
+		m.heapBefore = growth(governor.LiveHeap())
 	}
-	if unexplained-m.heapBefore > 2*StatementMemory {
-		fail.With(pgerr.LimitExceeded, "the statement holds more than %d MiB of large values at once", 2*StatementMemory>>20)
+	// Only a collection tells what is live, and the next may be gigabytes away.
+	if m.looks%looksPerCollection == 0 && growth(governor.AllocatedHeap()) > maxHeapGrowth {
+		runtime.GC()
+	}
+	if m.looks >= looksPerCollection && growth(governor.LiveHeap()) > maxHeapGrowth {
+		fail.With(pgerr.LimitExceeded, "the statement holds more than %d MiB of large values at once", maxHeapGrowth>>20)
 	}
 }
 

@@ -237,7 +237,7 @@ func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
 		// An error waits until the call is reached, which it may never be.
 		if fn.Meter == nil && (fn.Work == nil || fn.Work(values) <= maxFolded) {
 			if v, err := fn.Call(nil, values); err == nil {
-				return constantExpr(v, fn.Result)
+				return u.folded(v, fn.Result)
 			}
 		}
 	}

@@ -180,7 +180,9 @@ func (u *Unit) expr(node *pg.Node, s *scope) *expr {
 func (u *Unit) anyExpr(node *pg.Node, s *scope) *expr {
 	switch n := node.Node.(type) {
 	case *pg.Node_AConst:
-		return literal(n.AConst)
+		e := literal(n.AConst)
+		u.nodes += e.value.Size() / nodeBytes
+		return e
 	case *pg.Node_ColumnRef:
 		return u.columnRef(n.ColumnRef, s)
 	case *pg.Node_ParamRef:
@@ -339,7 +341,7 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 	case e.kind == constant && conversion.Volatility == builtin.Immutable:
 		v, err := conversion.Convert(nil, e.value)
 		if err == nil {
-			return constantExpr(v, to)
+			return u.folded(v, to)
 		}
 		// A bad literal is an error even if it is never evaluated.
 		if e.typ == types.Unknown {

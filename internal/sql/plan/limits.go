@@ -3,6 +3,7 @@ package plan
 import (
 	"tidewater/internal/governor"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/types"
 )
 
 // Compiling a statement cannot be cancelled. These limits keep it short, and the stack shallow, whatever
@@ -58,6 +59,13 @@ func (u *Unit) checkSize() {
 		u.pacer.Rest()
 		fail.If(governor.CheckHeap())
 	}
+}
+
+// folded returns a constant that was computed while compiling, which may be far larger than its text.
+func (u *Unit) folded(v types.Value, t types.Type) *expr {
+	u.nodes += v.Size() / nodeBytes
+	u.checkSize()
+	return constantExpr(v, t)
 }
 
 func requireShallow(depth int) {

@@ -21,8 +21,8 @@ import (
 const (
 	// maxAnswer bounds the results that are held back until their transaction is decided.
 	maxAnswer = 64 << 20
-	// maxRow bounds one row of a result. It has room for any row of tidewater.changes, as JSON.
-	largeRow, maxRow = 128 << 10, 640 << 20
+	// maxRow bounds one row of a result. One above largeRow is measured before it is made.
+	largeRow, maxRow = 128 << 10, types.MaxText
 	// spillAt is how much of a streamed result is made at a time.
 	spillAt = 32 << 10
 

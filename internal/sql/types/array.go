@@ -33,7 +33,7 @@ func unusualArray() error {
 }
 
 func appendArray(dst []byte, elemType Type, elems []Value, zone *time.Location) []byte {
-	dst = append(dst, '{')
+	dst = append(roomForText(dst, NewArray(elems)), '{')
 	var text []byte
 	for i, elem := range elems {
 		if i > 0 {

@@ -273,7 +273,9 @@ func ToDocument(t Type, v Value, zone *time.Location) (d *Document, err error) {
 }
 
 // AppendText appends the document as PostgreSQL shows it.
-func (d *Document) AppendText(dst []byte) []byte {
+func (d *Document) AppendText(dst []byte) []byte { return d.appendText(roomForText(dst, NewJSON(d))) }
+
+func (d *Document) appendText(dst []byte) []byte {
 	switch d.Shape {
 	case JSONNull:
 		return append(dst, "null"...)
@@ -296,7 +298,7 @@ func (d *Document) AppendText(dst []byte) []byte {
 		if d.Shape == JSONObject {
 			dst = append(AppendJSONString(dst, d.Keys[i]), ": "...)
 		}
-		dst = elem.AppendText(dst)
+		dst = elem.appendText(dst)
 	}
 	return append(dst, brackets[1])
 }

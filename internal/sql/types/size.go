@@ -1,6 +1,7 @@
 package types
 
 import (
+	"slices"
 	"unsafe"
 
 	"tidewater/internal/pgerr"
@@ -11,6 +12,9 @@ import (
 // largest jsonb, and something to go with it.
 const MaxSize = 5 * MaxLen
 
+// MaxText bounds the text of a value, or of a row. It has room for any stored row as JSON.
+const MaxText = 2 * MaxSize
+
 // ErrTooLarge is the error of passing MaxSize.
 var ErrTooLarge = pgerr.New(pgerr.LimitExceeded, "a value, a row or a call's arguments would take more than the limit of %d MiB", MaxSize>>20)
 
@@ -19,6 +23,19 @@ func requireRoom(dst []byte) {
 	if len(dst) > 2*MaxLen {
 		fail.With(pgerr.LimitExceeded, "a row or a key would take more than the limit of %d MiB", 2*MaxLen>>20)
 	}
+}
+
+// roomForText comes before a value of many parts is written out, which can take several times its size.
+func roomForText(dst []byte, v Value) []byte {
+	const large = 1 << 20
+	if v.Size() < large {
+		return dst
+	}
+	length := v.MaxTextLen()
+	if length > MaxText {
+		fail.With(pgerr.LimitExceeded, "the text of a value could take %d MiB, and the limit is %d", length>>20, MaxText>>20)
+	}
+	return slices.Grow(dst, length)
 }
 
 // Address is the same for a value and its copies. It is nil for one that holds no other memory.
