@@ -30,6 +30,10 @@ Start with the first three.
 | [sessions](sessions.md) | How is a one-message transaction told from an interactive one? |
 | [sql-execution](sql-execution.md) | How can a stored function cost two microseconds? |
 | [literals](literals.md) | How do queries with values in their text share a plan? |
+| [parser-processes](parser-processes.md) | How does a node survive whatever text its C parser is given? |
+| [rerun-budget](rerun-budget.md) | How is a rerun kept from stalling the adjudicator? |
+| [statement-memory](statement-memory.md) | How is a statement's memory bounded, in a language that does not say who holds what? |
+| [long-statements](long-statements.md) | How do scans give way to small transactions? |
 | [schema-checks](schema-checks.md) | Which transactions must a schema change abort? |
 | [namespaces](namespaces.md) | How do databases, schemas and revocations fit one catalog and shared plans? |
 | [online-indexes](online-indexes.md) | How is an index built while traffic runs? |

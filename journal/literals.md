@@ -38,7 +38,7 @@ The new ceiling was not looked for.
 ## What else protects the adjudicator
 
 - One program may make it parse 1 KiB of new text. Beyond that the program goes back to its gateway, and another
-  goroutine compiles the statement for the next time.
+  goroutine compiles the statement for the next time. (Since [rerun-budget](rerun-budget.md) it parses nothing.)
 - Decoding, comparing, sorting or hashing a value of more than 512 bytes costs a step for each 128. Before, a loop that
   compared two values of 50 KB was charged as if they were integers.
 

@@ -3,6 +3,7 @@ package adjudicator
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"tidewater/internal/actor"
@@ -53,6 +54,11 @@ type budget struct {
 type rerunState struct {
 	// place is 0 until it has had to queue.
 	place, stops int
+}
+
+// before puts those that have been stopped last, since they will most likely be stopped again.
+func (s rerunState) before(other rerunState) bool {
+	return cmp.Or(cmp.Compare(s.stops, other.stops), cmp.Compare(s.place, other.place)) < 0
 }
 
 func (t *tenure) allowance(x *txn) Allowance {
@@ -112,7 +118,7 @@ func (t *tenure) postpone(x *txn, client uint16) {
 		x.cost.place = max(b.front, b.lastPlace[client]) + 1
 		b.lastPlace[client] = x.cost.place
 	}
-	after, _ := slices.BinarySearchFunc(b.queue, x.cost.place+1, func(other *txn, place int) int { return cmp.Compare(other.cost.place, place) })
+	after := sort.Search(len(b.queue), func(i int) bool { return x.cost.before(b.queue[i].cost) })
 	b.queue = slices.Insert(b.queue, after, x)
 }
 

@@ -46,7 +46,7 @@ type Result struct {
 	Ending Ending
 	Writes []keys.Write
 	Answer []byte
-	// Work is how much it used. Client is the same for all the connections of one user.
+	// Work is how much it used. Client is whose share of the time that is.
 	Work   time.Duration
 	Client uint16
 	// Prepare comes with Unprepared. It is slow, and safe for any goroutine.

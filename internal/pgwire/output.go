@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"encoding/binary"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -41,6 +42,7 @@ func (c *conn) bytes(data []byte) {
 		n := max(largeBuffer-len(c.out), 0)
 		c.out, data = append(c.out, data[:n]...), data[n:]
 		c.flush()
+		runtime.Gosched() // A client that keeps up never makes it wait.
 	}
 	c.out = append(c.out, data...)
 }

@@ -53,7 +53,7 @@ func (s *session) commitReplayable(program []byte, summary *Summary) error {
 	var commit *commitlog.Commit
 	err := errVoid
 	if s.rerunnable(program, nil) {
-		s.program = appendProgram(s.program[:0], &s.opts, program)
+		s.program = s.appendProgram(s.program[:0], program)
 		s.replayableRequest(s.program)
 		commit, err = s.submit()
 	}

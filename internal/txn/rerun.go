@@ -112,14 +112,26 @@ func endingOf(err error) (_ adjudicator.Ending, prepare func()) {
 	return adjudicator.NeedsGateway, nil
 }
 
-// appendProgram appends what a Runner needs: a hash of the role, the transaction's name, and then SQL's own program.
-func appendProgram(buf []byte, opts *Options, program []byte) []byte {
-	c := wire.Encoder(binary.LittleEndian.AppendUint16(buf, uint16(xxhash.Sum64String(opts.Role))))
-	wire.String(&c, &opts.Name)
-	if buf = c.Buffer(); opts.Preamble != nil {
-		buf = append(buf, *opts.Preamble...)
+// appendProgram appends what a Runner needs: the client, the transaction's name, and then SQL's own program.
+func (s *session) appendProgram(buf, program []byte) []byte {
+	c := wire.Encoder(binary.LittleEndian.AppendUint16(buf, s.client()))
+	wire.String(&c, &s.opts.Name)
+	if buf = c.Buffer(); s.opts.Preamble != nil {
+		buf = append(buf, *s.opts.Preamble...)
 	}
 	return append(buf, program...)
+}
+
+// client says with whom the session shares an adjudicator's time for reruns, and its watchdog's suspicion.
+// An application mostly has one role. So that one bad statement does not delay all its others, the sessions
+// whose requests have lately been sent back count as a client of their own.
+func (s *session) client() uint16 {
+	const lately = 10 * time.Second
+	client := uint16(xxhash.Sum64String(s.opts.Role)) &^ 1
+	if s.sentBack != 0 && s.began < s.sentBack+lately {
+		client++
+	}
+	return client
 }
 
 const clientBytes = 2

@@ -53,7 +53,9 @@ type session struct {
 	borrowed                int
 	// began is when the attempt began, by the monotonic clock, and took how long it ran.
 	began, took time.Duration
-	last        Summary
+	// sentBack is when a one-message transaction last had to be tried again here, or 0.
+	sentBack time.Duration
+	last     Summary
 
 	// aside is the place of a client that has run something else between two tries.
 	place, aside place
@@ -339,7 +341,7 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 	answer, commit, err := s.runOrHandOver(program, attempt)
 	if s.handedOver = err == errTooFar; s.handedOver {
 		s.discardWrites()
-		s.program = appendProgram(s.program[:0], &s.opts, program)
+		s.program = s.appendProgram(s.program[:0], program)
 		s.request(Serializable, s.program).Stale = true
 		return s.decide(nil, summary)
 	}
@@ -368,7 +370,7 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 		// A round trip for a fresh snapshot is cheaper than having its reads checked.
 		return nil, errNeedFresh
 	case rerunnable:
-		s.program = appendProgram(s.program[:0], &s.opts, program)
+		s.program = s.appendProgram(s.program[:0], program)
 		program = s.program
 	case s.fresh:
 		isolation = s.opts.Isolation
@@ -425,6 +427,9 @@ func (s *session) runOrHandOver(program []byte, attempt Attempt) ([]byte, bool, 
 // decide submits the request, and returns the answer that counts: this one, or a rerun's.
 func (s *session) decide(answer []byte, summary *Summary) ([]byte, error) {
 	decided, err := s.submit()
+	if err == errConflict {
+		s.sentBack = s.g.env.Now()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -27,9 +27,9 @@ const (
 	// The watchdog sleeps once no rerun has begun for quietLooks.
 	quietLooks = 50
 	// A client has only full allowances, which are rationed, until suspectFor after its abandoned reruns
-	// have ended. While maxAbandoned of them run it has none.
+	// have ended. While maxAbandoned of them run, each on a processor, it has none.
 	suspectFor   = 20 * time.Millisecond
-	maxAbandoned = 8
+	maxAbandoned = 2
 )
 
 type watchdog struct {
@@ -40,18 +40,21 @@ type watchdog struct {
 	asleep     atomic.Bool
 	wake, done chan struct{}
 
-	// suspects counts the abandoned reruns of each client that has any. anySuspect says that it is not empty.
+	// anySuspect says that suspects is not empty.
 	anySuspect atomic.Bool
 	mu         sync.Mutex
-	suspects   map[uint16]int
+	suspects   map[uint16]suspicion
 }
+
+// suspicion counts a client's abandoned reruns that are recent, and those of them that still run.
+type suspicion struct{ recent, running int }
 
 // Watched returns a Runner that keeps to an Allowance's Time whatever it runs. Its caller must not be locked
 // to a thread. stop is for when it will not be called again.
 func Watched(logger *slog.Logger, newRunner func() adjudicator.Runner) (_ adjudicator.Runner, stop func()) {
 	d := &watchdog{
 		logger: logger, newRunner: newRunner,
-		wake: make(chan struct{}, 1), done: make(chan struct{}), suspects: map[uint16]int{},
+		wake: make(chan struct{}, 1), done: make(chan struct{}), suspects: map[uint16]suspicion{},
 	}
 	d.worker.Store(d.newWorker())
 	go d.watch()
@@ -64,10 +67,10 @@ func Watched(logger *slog.Logger, newRunner func() adjudicator.Runner) (_ adjudi
 func (d *watchdog) run(source adjudicator.Source, program []byte, allowed adjudicator.Allowance) adjudicator.Result {
 	if d.anySuspect.Load() {
 		client := clientOf(program)
-		switch count := d.suspect(client, 0); {
-		case count >= maxAbandoned:
+		switch s := d.suspect(client, suspicion{}); {
+		case s.running >= maxAbandoned:
 			return adjudicator.Result{Ending: adjudicator.NeedsGateway}
-		case count > 0 && !allowed.Full():
+		case s.recent > 0 && !allowed.Full():
 			return adjudicator.Result{Ending: adjudicator.OutOfWork, Client: client}
 		}
 	}
@@ -80,22 +83,23 @@ func (d *watchdog) run(source adjudicator.Source, program []byte, allowed adjudi
 		return w.result
 	}
 	client := clientOf(program)
-	d.suspect(client, +1)
+	d.suspect(client, suspicion{recent: 1, running: 1})
 	w.left <- client
 	d.worker.Store(d.newWorker())
 	return adjudicator.Result{Ending: adjudicator.Stopped, Work: allowed.Time, Client: client}
 }
 
-// suspect changes the count of a client's abandoned reruns, and returns it.
-func (d *watchdog) suspect(client uint16, change int) int {
+// suspect adds to a client's counts, and returns them.
+func (d *watchdog) suspect(client uint16, change suspicion) suspicion {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	count := d.suspects[client] + change
-	if d.suspects[client] = count; count == 0 {
+	s := d.suspects[client]
+	s.recent, s.running = s.recent+change.recent, s.running+change.running
+	if d.suspects[client] = s; s.recent == 0 {
 		delete(d.suspects, client)
 	}
 	d.anySuspect.Store(len(d.suspects) > 0)
-	return count
+	return s
 }
 
 // watch counts its looks rather than the time, so that a pause of the whole process stops no rerun.
@@ -172,8 +176,9 @@ func (d *watchdog) newWorker() *worker {
 			w.result = d.survive(run, w)
 			if !w.move(running, idle) {
 				client := <-w.left
+				d.suspect(client, suspicion{running: -1})
 				time.Sleep(suspectFor)
-				d.suspect(client, -1)
+				d.suspect(client, suspicion{recent: -1})
 				return
 			}
 			if !yield(true) {

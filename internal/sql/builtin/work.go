@@ -3,6 +3,8 @@ package builtin
 import (
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"tidewater/internal/sql/types"
 )
@@ -29,8 +31,18 @@ func workOf(f *Func) func(args []value) int {
 		return pairwise(64)
 	case "regexp_replace":
 		return func(args []value) int { return totalSize(args) + len(args[0].Text())*len(args[2].Text())/16 }
-	case "to_jsonb", "jsonb_build_array", "jsonb_build_object", "string_to_array", "string_to_table", "split_part", "reverse", "initcap", "translate":
+	case "to_jsonb", "jsonb_build_array", "jsonb_build_object", "string_to_array", "string_to_table", "split_part", "reverse", "initcap", "translate",
+		"decode", "like_escape", "similar_to_escape", "extract", "date_part":
 		return func(args []value) int { return 16 * totalSize(args) }
+	case "to_char", "timezone", "date_trunc":
+		// They try patterns on each character of a format or of a zone's name. Size would count small ones too high.
+		return func(args []value) int {
+			work := 4 * totalSize(args)
+			for _, arg := range args {
+				work += 256 * len(arg.Text())
+			}
+			return work
+		}
 	case "replace":
 		return func(args []value) int { return totalSize(args) + args[0].Size()*len(args[2].Text()) }
 	case "^", "power", "pow", "exp":
@@ -74,10 +86,33 @@ func CastWork(from, to typ) func(value) int {
 	case from.Len() >= 0 && from.Kind() != types.KindText:
 		return nil
 	case from.Kind() == types.KindNumeric || to.Kind() == types.KindNumeric:
-		// To change the base of a number takes the square of its length.
-		return func(v value) int { return 4*v.Size() + v.Size()*min(v.Size(), maxMagnitude)/256 }
+		return func(v value) int { return 4*v.Size() + digitsWork(v.Size()) + exponentsWork(v.Text()) }
 	case to.Kind() == types.KindJSON || to.IsArray():
-		return func(v value) int { return 32 * v.Size() }
+		return func(v value) int { return 32*v.Size() + exponentsWork(v.Text()) }
+	case to.Category() == 'D' || to.Kind() == types.KindInterval:
+		return func(v value) int { return 64 * len(v.Text()) }
+	case from.Kind() == types.KindJSON:
+		return func(v value) int { return 8 * v.Size() }
 	}
 	return func(v value) int { return 2 * v.Size() }
 }
+
+// digitsWork is that of changing a number's base, which takes the square of its length.
+func digitsWork(digits int) int { return digits * min(digits, mostDigits) / 256 }
+
+// exponentsWork is that of writing out the numbers in a text, such as 1e99999.
+func exponentsWork(text string) (work int) {
+	for at := strings.IndexAny(text, "eE"); at >= 0; at = strings.IndexAny(text, "eE") {
+		followsDigit := at > 0 && text[at-1] >= '.' && text[at-1] <= '9'
+		text = strings.TrimPrefix(text[at+1:], "+")
+		digits := text[:len(text)-len(strings.TrimLeft(text, "0123456789"))]
+		// Such as 5e12345 in a hash are mostly no numbers at all, so an estimate must never refuse the call.
+		if exponent, err := strconv.Atoi(digits); followsDigit && err == nil && exponent <= mostDigits {
+			work = min(work+digitsWork(exponent)/16+8*exponent, maxGuessedWork)
+		}
+	}
+	return work
+}
+
+// No numeric has more than mostDigits.
+const mostDigits, maxGuessedWork = 1 << 17, 1 << 25

@@ -66,6 +66,8 @@ func TestEndlessWorkIsStoppedAndCannotCatchIt(t *testing.T) {
 		"SELECT " + nested("", "sum(g", "+g", 1000) + ") FROM generate_series(1, 1000) g",
 		"SELECT g < ANY ('{0" + strings.Repeat(",0", 1000) + "}') FROM generate_series(1, 1000) g",
 		"SELECT (" + nested("", "SELECT g WHERE g < 0", " UNION ALL SELECT g WHERE g < 0", 100) + ") FROM generate_series(1, 1000) g",
+		"SELECT ('1e9999' || g)::numeric IS NULL FROM generate_series(1, 2) g",
+		"SELECT to_char(now(), repeat('Month', 2000))",
 		"SELECT (repeat('1', 9000) || g)::numeric IS NULL FROM generate_series(1, 10) g",
 		"SELECT ('[' || repeat('0,', 2000) || g || ']')::jsonb IS NULL FROM generate_series(1, 20) g",
 		"DO 'DECLARE v text := (SELECT s FROM wide); BEGIN PERFORM max(v) FROM generate_series(1, 100) i; END'",

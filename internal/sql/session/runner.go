@@ -1,10 +1,8 @@
 package session
 
 import (
-	"encoding/binary"
 	"errors"
 	"math/rand/v2"
-	"slices"
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
@@ -395,10 +393,9 @@ func (r *runner) Row(values []types.Value) error {
 		size += v.Size()
 	}
 	if size > largeRow {
-		r.makeRoom(values, size)
-	} else {
-		r.x.Spend(valueWork*len(values) + resultWork*size)
+		return r.largeRow(values, size)
 	}
+	r.x.Spend(valueWork*len(values) + resultWork*size)
 	if r.copy != nil {
 		out, start := openRecord(r.out, recordCopyData)
 		r.out = closeSized(r.copy.AppendRow(out, values, r.Zone()), start, 0)
@@ -410,42 +407,17 @@ func (r *runner) Row(values []types.Value) error {
 		if v.IsNull() {
 			continue
 		}
-		at := len(out)
-		if r.formats.Binary(i) {
-			out = types.AppendBinary(out, r.columns[i].Type, v)
-		} else {
-			out = types.AppendText(out, r.columns[i].Type, v, r.Zone())
-		}
-		out = closeSized(out, at, 1)
+		out = closeSized(r.appendValue(out, i, v), len(out), 1)
 	}
 	r.out = closeSized(out, start, 0)
 	return r.drain()
 }
 
-// makeRoom claims the memory for a large row before any of it is made, since a row may name one large value
-// many times.
-func (r *runner) makeRoom(values []types.Value, size int) {
-	length := size // which spares going through all of a row that is far too large
-	if size <= maxRow {
-		r.x.Spend(resultWork * size)
-		length = binary.MaxVarintLen64
-		for _, v := range values {
-			length += binary.MaxVarintLen32 + v.MaxTextLen()
-		}
+func (r *runner) appendValue(dst []byte, column int, v types.Value) []byte {
+	if r.formats.Binary(column) {
+		return types.AppendBinary(dst, r.columns[column].Type, v)
 	}
-	if length > maxRow {
-		fail.With(pgerr.LimitExceeded, "a row of the result could take %d MiB, and the limit is %d; select fewer or shorter columns", length>>20, maxRow>>20)
-	}
-	if r.spill == nil && size > 4*maxAnswer {
-		fail.Raise(errAnswerTooLarge)
-	}
-	// COPY makes each value aside, and may double it by quoting.
-	if r.copy != nil {
-		r.x.Passing(3 * length)
-	} else {
-		r.x.Passing(length)
-	}
-	r.out = slices.Grow(r.out, length)
+	return types.AppendText(dst, r.columns[column].Type, v, r.Zone())
 }
 
 // drain keeps the records that the runner holds within bounds.
