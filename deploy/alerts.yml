@@ -36,7 +36,7 @@ groups:
           summary: '{{ $labels.member }} is out of reach. See "A lost node".'
 
       - alert: TidewaterNodeNotServing
-        expr: tidewater_state{state=~"cut off|fenced|slow disk|stuck|blocked"} == 1
+        expr: tidewater_state{state=~"cut off|fenced|slow disk|stuck|blocked|slow"} == 1
         for: 1m
         labels: {severity: ticket}
         annotations:

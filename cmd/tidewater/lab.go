@@ -75,6 +75,7 @@ func labFlags(f *pflag.FlagSet, o *lab.Options) {
 	f.BoolVar(&o.Secure, "secure", o.Secure, "use TLS everywhere, and a password; lab.json has it")
 	c := &o.Cluster
 	f.StringVar(&c.Placement, "placement", c.Placement, "auto gathers the adjudicators where commits are fastest; spread makes every node one")
+	f.StringVar(&c.SecondCopies, "second-copies", c.SecondCopies, "which sites keep each row on two nodes: home, everywhere or nowhere")
 	f.IntVar(&c.Adjudicators, "adjudicators", c.Adjudicators, "how many nodes adjudicate under auto")
 	f.DurationVar(&c.RepairAfter, "repair-after", c.RepairAfter, "how long a node may be away before others take over its data")
 	f.DurationVar(&c.HistoryAge, "history-age", c.HistoryAge, "how long history is kept for the change feed")

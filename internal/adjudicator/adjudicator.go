@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// entryEvery is the least time between log entries. Each costs three syncs and a dozen messages.
+	// entryEvery is the least time between log entries. Each costs a sync at every voter, and some thirty messages.
 	entryEvery = 4 * time.Millisecond
 	// While other logs are in use, a log with no commits is closed every entryEvery times the
 	// number of logs, up to slowestClose. Otherwise it is closed only to show that it is alive.
@@ -98,7 +98,9 @@ type tenure struct {
 	// entry gathers the commits for the next log entry.
 	entry                wire.Codec
 	appended, activeTill time.Duration
-	announce, sweep      actor.Every
+	// awaited says that some read waits for the next entry.
+	awaited         bool
+	announce, sweep actor.Every
 
 	// These are reused from one transaction to the next.
 	request Request
@@ -144,7 +146,11 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 func (a *Adjudicator) Handle(from cluster.Process, message any) {
 	switch m := message.(type) {
 	case *cluster.Epoch:
-		a.enter(m)
+		if m.Number > a.number {
+			a.enter(m)
+		}
+	case *AskFloor:
+		a.answerFloor(from, m)
 	case *transport.Packet:
 		if m.Epoch > a.number {
 			a.early.Hold(from, m)
@@ -255,7 +261,6 @@ func (t *tenure) stamp(floor clock.Timestamp) (before, ts clock.Timestamp) {
 func (a *Adjudicator) Flush() time.Duration {
 	now, t := a.env.Now(), a.tenure
 	if t == nil {
-		a.stores.Flush(now)
 		return time.Second
 	}
 	t.decideWave()
@@ -287,7 +292,7 @@ func (a *Adjudicator) Flush() time.Duration {
 // nextEntry returns when the next log entry is due.
 func (t *tenure) nextEntry(now time.Duration) time.Duration {
 	switch {
-	case len(commitlog.Entry(t.entry.Buffer()).Commits()) > 0:
+	case t.awaited || len(commitlog.Entry(t.entry.Buffer()).Commits()) > 0:
 		return t.appended + entryEvery
 	case now < t.activeTill:
 		return t.appended + min(entryEvery*time.Duration(len(t.peers)-1), slowestClose)
@@ -303,7 +308,7 @@ func (t *tenure) appendIfDue(now time.Duration) {
 
 func (t *tenure) appendEntry(now time.Duration) {
 	entry := commitlog.Entry(t.entry.Buffer())
-	t.last, t.appended = max(t.last, t.board.Clock.Now()), now
+	t.last, t.appended, t.awaited = max(t.last, t.board.Clock.Now()), now, false
 	entry.Close(t.last)
 	t.env.Post(actor.CommitLog, &commitlog.Append{Name: commitlog.Name{Epoch: t.number, Log: t.log}, Entry: entry})
 	size := len(entry.Commits())

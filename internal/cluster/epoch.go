@@ -30,20 +30,32 @@ type Process struct {
 // EpochNumber counts epochs. Epoch 0 is the cluster file: it has members and no logs.
 type EpochNumber uint64
 
+// Revision counts the decisions of councils. Some begin an epoch, and the others keep its logs.
+type Revision uint64
+
 // LogID is a commit log's place among those of its epoch.
 type LogID uint8
 
-// Epoch fixes who does what, until the next one is decided. It is never changed once made.
+// Epoch says who does what, until the next revision is decided. It is never changed once made.
+//
+// An epoch lasts as long as its logs and their adjudicators. Members, shares, voters and the council
+// change by revisions of it, which pause nothing.
 type Epoch struct {
 	// Cluster is drawn at random for epoch 1, and tells a disk from another cluster.
-	Cluster uint64
-	Number  EpochNumber
+	Cluster  uint64
+	Number   EpochNumber
+	Revision Revision
 	// Start is the previous epoch's cut. Every commit of this epoch lies above it [R7].
 	Start clock.Timestamp
+	// Checkpoint is Start, or how far the logs were durable when their voters last changed. Stores flush
+	// through it at once, since a new voter may lack what lies below.
+	Checkpoint clock.Timestamp
 	// Resumed is when the cluster last went on after its time had leapt, or 0. It was down for a while,
 	// or all its clocks were wrong when it started. Nobody can tell which, so the age of history counts from then.
 	Resumed clock.Timestamp
-	// Reason says why the previous epoch ended.
+	// Fled says that the epoch began so as to leave a sluggish machine.
+	Fled bool
+	// Reason says why this revision was needed.
 	Reason  string
 	Members []Member
 	// Logs divide the buckets among them.
@@ -52,7 +64,7 @@ type Epoch struct {
 	// Their rows are wanted too often to be held for a round trip between sites.
 	Gathered []keys.Table
 	Home     LogID
-	// Council decides the next epoch. The first member leads it, until another is elected.
+	// Council decides the next revision. The first member leads it, until another is elected.
 	// Invariant: any majority of it spans two sites.
 	Council []Process
 	// Past is the earlier epochs whose logs may still be needed, oldest first, without gaps.
@@ -64,8 +76,9 @@ type Member struct {
 	ID              NodeID
 	Site            Site
 	Peer, SQL, HTTP string
-	// Stores is the buckets that the node should hold. A site's members share all of them.
-	Stores keys.Set
+	// Stores is the buckets that the node should hold. A site's members share all of them. Second is those
+	// of its Stores that another member of the site holds too, and is asked for first.
+	Stores, Second keys.Set
 	// Leaving says that an operator has asked for the node to be drained.
 	Leaving bool
 }
@@ -73,8 +86,13 @@ type Member struct {
 // Log is an adjudicator and its commit log.
 type Log struct {
 	Buckets keys.Set
-	// Voters are in different sites. The first leads the log, and is the adjudicator.
+	// Voters make up a Quorum, and come site by site. The first is the adjudicator.
 	Voters []Process
+	// Former are earlier lists of voters, by which some node may still be counting. They are dropped
+	// once the present ones have made an entry durable, and until then a seal must stop them too.
+	Former [][]Process
+	// Holders are the members that have been voters at some time.
+	Holders []NodeID
 }
 
 // Past is an epoch that has ended. Its commits are those in its logs up to Cut.
@@ -87,6 +105,9 @@ type Past struct {
 
 // Adjudicator returns the process that stamps the log's commits.
 func (l *Log) Adjudicator() Process { return l.Voters[0] }
+
+// VoterSets returns every list of voters that may be in force.
+func (l *Log) VoterSets() [][]Process { return append([][]Process{l.Voters}, l.Former...) }
 
 // Nodes returns the nodes of the log's voters.
 func (l *Log) Nodes() []NodeID {
@@ -138,11 +159,16 @@ func (e *Epoch) After(ts clock.Timestamp) (Past, bool) {
 			return past, past.Start <= ts
 		}
 	}
+	return e.Current(), e.Start <= ts
+}
+
+// Current describes e as a past epoch would be, with its Cut at Never.
+func (e *Epoch) Current() Past {
 	current := Past{Number: e.Number, Start: e.Start, Cut: Never}
 	for i := range e.Logs {
-		current.Holders = append(current.Holders, e.Logs[i].Nodes())
+		current.Holders = append(current.Holders, e.Logs[i].Holders)
 	}
-	return current, e.Start <= ts
+	return current
 }
 
 // CutOf returns the cut of an epoch up to e, and false if it has been forgotten.
@@ -160,8 +186,11 @@ func (e *Epoch) CutOf(number EpochNumber) (clock.Timestamp, bool) {
 func (e *Epoch) Fields(c *wire.Codec) {
 	wire.Fixed(c, &e.Cluster)
 	wire.Int(c, &e.Number)
+	wire.Int(c, &e.Revision)
 	wire.Fixed(c, &e.Start)
+	wire.Fixed(c, &e.Checkpoint)
 	wire.Int(c, &e.Resumed)
+	wire.Bool(c, &e.Fled)
 	wire.String(c, &e.Reason)
 	wire.Slice(c, &e.Members)
 	wire.Slice(c, &e.Logs)
@@ -180,6 +209,7 @@ func (m *Member) Fields(c *wire.Codec) {
 	wire.String(c, &m.SQL)
 	wire.String(c, &m.HTTP)
 	m.Stores.Fields(c)
+	m.Second.Fields(c)
 	wire.Bool(c, &m.Leaving)
 }
 
@@ -188,6 +218,11 @@ func (l *Log) Fields(c *wire.Codec) {
 	l.Buckets.Fields(c)
 	wire.Slice(c, &l.Voters)
 	c.Require(len(l.Voters) >= 2)
+	wire.Each(c, &l.Former, func(c *wire.Codec, voters *[]Process) {
+		wire.Slice(c, voters)
+		c.Require(len(*voters) >= 2)
+	})
+	wire.Each(c, &l.Holders, wire.String[NodeID])
 }
 
 // Fields implements wire.Value.

@@ -13,11 +13,13 @@ import (
 // Status is what a node tells all others about itself, ten times a second. It steers routing,
 // placement and trimming. No answer to a client rests on it.
 type Status struct {
-	Cluster uint64
-	Epoch   EpochNumber
-	// Sealed says that one of the node's logs in that epoch takes no more entries, or has left a voter behind.
-	Sealed bool
-	// Seated says that it is in that epoch's council, and may vote.
+	Cluster  uint64
+	Epoch    EpochNumber
+	Revision Revision
+	// Sealed says that one of the node's logs is sealed in that revision. Settled says that the log which it
+	// leads has made an entry durable under that revision, and so no longer needs its former voters.
+	Sealed, Settled bool
+	// Seated says that it is in that revision's council, and may vote.
 	Seated bool
 	// Ready says that the node has caught up, and serves clients.
 	Ready                               bool
@@ -30,7 +32,9 @@ type Status struct {
 	// Queue is how long work has been waiting for its busiest core, on account of the load.
 	Queue time.Duration
 	Store StoreStatus
-	Pins  Pins
+	// Late is the store of its site that its gateway does without, or "".
+	Late NodeID
+	Pins Pins
 	// Contended are the families of tables that its adjudicator would have gathered.
 	Contended []keys.Table
 	// Links has an element for each node that it hears.
@@ -105,6 +109,10 @@ type Peer struct {
 	Since time.Duration
 	// Quiet says that the peer is late, and is best avoided although it is not yet given up.
 	Quiet bool
+	// Sluggish says that its neighbours have long found it much slower than each other.
+	Sluggish bool
+	// Second is that of its Member.
+	Second keys.Set
 	// Via is the node that relays to the peer when the direct link is cut or lossy, or "".
 	Via NodeID
 	RTT time.Duration
@@ -207,12 +215,13 @@ type Board struct {
 	View atomic.Pointer[View]
 	// Store is posted by the frontier.
 	Store atomic.Pointer[StoreStatus]
-	// Pins is posted by the gateway.
+	// Pins and Late are posted by the gateway.
+	Late atomic.Pointer[NodeID]
 	Pins atomic.Pointer[Pins]
 	// Contended is posted by the adjudicator.
 	Contended atomic.Pointer[[]keys.Table]
-	// Sealed is the last epoch in which one of this node's logs was sealed.
-	Sealed atomic.Uint64
+	// Sealed and Settled are posted by the commit log. Each is the last Revision in which that was so.
+	Sealed, Settled atomic.Uint64
 	// LogStuck says that a write to a commit log is long overdue.
 	LogStuck atomic.Bool
 	// Stuck is posted by the node, and Blocked by the gateway, for its Status.
@@ -237,6 +246,7 @@ func NewBoard(self Process, source clock.Source) *Board {
 	b := &Board{Self: self, Clock: clock.NewSteady(source)}
 	b.Store.Store(&StoreStatus{})
 	b.Pins.Store(&Pins{})
+	b.Late.Store(new(NodeID))
 	b.Contended.Store(new([]keys.Table))
 	b.Figures.Store(&Figures{})
 	b.Deliveries.Store(new(map[NodeID]Delivery))
@@ -248,11 +258,13 @@ func NewBoard(self Process, source clock.Source) *Board {
 func (s *Status) Fields(c *wire.Codec) {
 	wire.Fixed(c, &s.Cluster)
 	wire.Int(c, &s.Epoch)
-	for _, flag := range [...]*bool{&s.Sealed, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked} {
+	wire.Int(c, &s.Revision)
+	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked} {
 		wire.Bool(c, flag)
 	}
 	wire.Int(c, &s.Admit)
 	wire.Int(c, &s.Queue)
+	wire.String(c, &s.Late)
 	s.Store.Complete.Fields(c)
 	wire.Fixed(c, &s.Store.Frontier)
 	s.Store.Durable.Fields(c)

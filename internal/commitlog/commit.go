@@ -1,12 +1,12 @@
 // Package commitlog makes accepted commits durable in two sites, and hands them to those who ask.
 //
-// Each adjudicator of each epoch has a log of its own: a Raft group with one voter in each site.
-// The epoch appoints the leader, and the log never has another, nor a change of membership. Whatever
-// would call for one seals the log instead, and the next epoch starts new ones. So two holders never
-// differ on an entry, and a log is never truncated.
+// Each adjudicator of each epoch has a log of its own, and nobody else ever makes an entry of it. So two
+// nodes never differ on an entry, a log is never truncated, and there is nothing to elect. What is left of
+// consensus is to spread entries (lane.go), to count who has them (voter.go), and to stop counting when
+// the council asks (seal.go). cluster.Quorum says how many are enough.
 //
-// A holder is any node that has a log on disk: a voter, or a node to which its end was copied at the
-// seal. Each node's frontier subscribes to a holder, and is sent its share of the commits as a feed
+// A holder is any node that has a log on disk: a voter, a former one, or a node to which its end was
+// copied at the seal. Each node's frontier subscribes to a holder, and is sent its share of the commits as a feed
 // (feed.go). That is not the change feed, tidewater.changes, which is answered as history.
 package commitlog
 
@@ -67,7 +67,7 @@ func NewEntry(size int) Entry { return make(Entry, 8, 8+size) }
 // Close sets the closed timestamp.
 func (e Entry) Close(closed clock.Timestamp) { binary.LittleEndian.PutUint64(e, uint64(closed)) }
 
-// Closed returns the closed timestamp. The empty entry with which Raft begins has none, and gives 0.
+// Closed returns the closed timestamp, or 0 if the entry is malformed.
 func (e Entry) Closed() clock.Timestamp {
 	if len(e) < 8 {
 		return 0

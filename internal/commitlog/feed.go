@@ -39,16 +39,34 @@ type subscription struct {
 
 func (s *subscription) hasRoom() bool { return s.sent-s.consumed < FeedWindow }
 
+func (l *Logs) subscribe(from cluster.Process, m *Subscribe) {
+	l.subscriptions = slices.DeleteFunc(l.subscriptions, func(s *subscription) bool {
+		return s.subscriber.Node == from.Node && s.Name == m.Name
+	})
+	l.subscriptions = append(l.subscriptions, &subscription{Subscribe: *m, subscriber: from, expires: l.env.Now() + subscriptionLife})
+}
+
+func (l *Logs) renew(m *Consumed) {
+	for _, s := range l.subscriptions {
+		if s.ID == m.ID && m.Bytes == Unsubscribe {
+			s.expires = 0
+		} else if s.ID == m.ID {
+			s.consumed, s.expires = max(s.consumed, m.Bytes), l.env.Now()+subscriptionLife
+		}
+	}
+}
+
 // each visits the commits in (after, through] in order, as far as one read of the log goes or until
 // visit returns false. It returns how far it got, which is after if the entries are not here. A commit
 // lasts only for its visit.
 func (r *replica) each(after, through clock.Timestamp, visit func(*Commit) bool) clock.Timestamp {
-	if after < r.files.after {
+	run := r.runAfter(after)
+	if run == nil {
 		return after
 	}
-	first, reached := r.files.indexAfter(after), after
+	first, reached := run.indexAfter(after), after
 	var c Commit
-	for i, entry := range r.files.read(first, r.files.indexAfter(through-1)+1, feedStep) {
+	for i, entry := range run.read(first, run.indexAfter(through-1)+1, feedStep) {
 		for in := wire.Decoder(entry.Commits()); in.More(); {
 			c = Commit{Writes: c.Writes}
 			if c.Fields(&in); in.Err() != nil {
@@ -61,9 +79,17 @@ func (r *replica) each(after, through clock.Timestamp, visit func(*Commit) bool)
 				}
 			}
 		}
-		reached = min(r.files.closedBefore(first+uint64(i)+1), through)
+		reached = min(run.closedBefore(first+uint64(i)+1), through)
 	}
 	return reached
+}
+
+// readable returns the timestamp up to which the log may be fed, given its epoch's cut.
+func (r *replica) readable(cut clock.Timestamp) clock.Timestamp {
+	if cut == cluster.Never {
+		cut = r.durable
+	}
+	return min(cut, r.synced())
 }
 
 // feedAll sends each subscriber its next commits, and reports whether there is more to send at once.
@@ -91,8 +117,8 @@ func (l *Logs) feed(s *subscription, unserved []*subscription) (alive, more bool
 	}
 	m := &Feed{ID: s.ID, After: s.After, Through: s.After}
 	if r != nil && known {
-		readable := r.readable(cut)
-		if !s.hasRoom() || readable <= s.After && r.raft != nil && s.After >= r.files.after {
+		readable, skipped := r.readable(cut), r.runAfter(s.After) == nil
+		if !s.hasRoom() || readable <= s.After && r.voter != nil && !skipped {
 			return true, false
 		}
 		if readable > s.After {
@@ -102,7 +128,7 @@ func (l *Logs) feed(s *subscription, unserved []*subscription) (alive, more bool
 			m, s.next = s.next, nil
 			more = m.Through < readable
 		}
-		m.Gone = readable > s.After || s.After < r.files.after
+		m.Gone = readable > s.After || skipped
 	}
 	m.Missing = m.Through == s.After
 	m.Gone = m.Missing && (m.Gone || cut != cluster.Never)
@@ -163,13 +189,13 @@ func (s *subscription) add(c *Commit, writes []keys.Write) []keys.Write {
 func (l *Logs) history(m *AskHistory) *History {
 	reply := &History{ID: m.ID, Through: m.After}
 	r := l.replica(m.Name)
-	if r == nil || m.After < r.files.after {
+	if r == nil || r.runAfter(m.After) == nil {
 		_, known := l.epoch.CutOf(m.Name.Epoch)
 		reply.Missing, reply.Trimmed = true, r != nil || !known || m.Name.Epoch < l.epoch.Number
 		return reply
 	}
 	var out wire.Codec
-	count, through := 0, min(m.Through, r.files.closed())
+	count, through := 0, min(m.Through, r.synced())
 	for step := 0; step < historyBytes/feedStep && reply.Through < through && count < m.Limit; step++ {
 		reply.Through = r.each(reply.Through, through, func(c *Commit) bool {
 			if slices.ContainsFunc(c.Writes, func(w keys.Write) bool { return w.Key.Table() >= keys.FirstUserTable }) {
@@ -181,6 +207,6 @@ func (l *Logs) history(m *AskHistory) *History {
 		})
 	}
 	reply.Commits, reply.Missing = out.Buffer(), reply.Through == m.After
-	reply.Trimmed = reply.Missing && r.raft == nil && m.Name.Epoch < l.epoch.Number
+	reply.Trimmed = reply.Missing && m.Name.Epoch < l.epoch.Number
 	return reply
 }

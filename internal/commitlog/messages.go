@@ -3,8 +3,6 @@ package commitlog
 import (
 	"cmp"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
@@ -13,19 +11,20 @@ import (
 )
 
 func init() {
-	transport.Register[raftMessage](20, transport.Normal)
+	transport.Register[push](20, transport.Normal)
 	transport.Register[Subscribe](21, transport.Normal)
 	transport.Register[Feed](22, transport.Normal)
 	transport.Register[Consumed](23, transport.Normal)
-	transport.Register[AskClosed](24, transport.Normal)
-	transport.Register[Closed](25, transport.Normal)
+	transport.Register[progress](24, transport.Normal)
+	transport.Register[gap](25, transport.Normal)
 	transport.Register[Seal](26, transport.Urgent)
 	transport.Register[Sealed](27, transport.Urgent)
-	transport.Register[tailRequest](28, transport.Urgent)
-	transport.Register[tail](29, transport.Normal)
+	transport.Register[fetch](28, transport.Normal)
+	transport.Register[fetched](29, transport.Normal)
 	transport.Register[AskHistory](30, transport.Bulk)
 	transport.Register[History](31, transport.Bulk)
-	transport.Register[parting](32, transport.Normal)
+	transport.Register[askPast](32, transport.Bulk)
+	transport.Register[pastEntries](33, transport.Bulk)
 }
 
 // Name identifies a log.
@@ -44,11 +43,66 @@ type Append struct {
 	Entry Entry
 }
 
-type raftMessage struct {
-	name Name
-	// pass is the flow's, or in an answer the last that the follower had heard.
-	pass    uint64
-	message raftpb.Message
+// progress is what one voter tells another.
+//
+// Like every message that brings entries or votes, it names the sender's revision, and waits until the
+// receiver knows that too. So nobody counts a later entry by an earlier list of voters.
+type progress struct {
+	name     Name
+	revision cluster.Revision
+	// next is the index after the last entry on its disk, and synced that entry's closed timestamp.
+	next   uint64
+	synced clock.Timestamp
+	// These are as in voter.
+	voted, home, away clock.Timestamp
+	// stalled says that it has got no entry for stallAfter.
+	stalled bool
+}
+
+// stretch is some entries in a row.
+type stretch struct {
+	// first is the index of the first, and after the closed timestamp before it.
+	first uint64
+	after clock.Timestamp
+	// skips says that the sender knows of a gap before them, and will not fill it.
+	skips   bool
+	entries []Entry
+}
+
+// push brings entries by a lane. Without any, it tells where the lane is.
+type push struct {
+	progress
+	pass uint64
+	stretch
+}
+
+// gap answers a push that did not join up.
+type gap struct {
+	progress
+	pass, wanted uint64
+}
+
+// fetch asks for a log's entries from an index on.
+type fetch struct {
+	name  Name
+	first uint64
+}
+
+type fetched struct {
+	name     Name
+	revision cluster.Revision
+	stretch
+}
+
+// askPast asks for the entries of a hole from an index on.
+type askPast struct {
+	hole  hole
+	first uint64
+}
+
+type pastEntries struct {
+	hole hole
+	stretch
 }
 
 // Subscribe asks a holder for the durable commits above After, now and as they come. It replaces
@@ -59,8 +113,8 @@ type Subscribe struct {
 	After clock.Timestamp
 	// Buckets selects the writes. The subscriber also gets the outcomes of its own requests.
 	Buckets keys.Set
-	// Knows is the subscriber's newest epoch. A holder that has yet to hear of it would lack a cut, and so waits.
-	Knows cluster.EpochNumber
+	// Knows is the subscriber's newest revision. A holder that has yet to hear of it might lack a cut, and so waits.
+	Knows cluster.Revision
 }
 
 // Feed is all that a subscriber is to get of the commits in (After, Through].
@@ -83,60 +137,30 @@ type Consumed struct {
 // Unsubscribe ends the subscription, if it is given as the Bytes of a Consumed.
 const Unsubscribe = -1
 
-// AskClosed asks a voter how far its log reaches. Only a voter that is not sealed answers.
-//
-// Every acknowledged commit is closed in every log, at the leader and one more voter. So the higher
-// of any two answers covers all commits that were acknowledged before the question was sent [R3].
-type AskClosed struct {
-	Name  Name
-	Round uint64
-}
-
-// Closed answers AskClosed.
-type Closed struct {
-	// Asker tells the answer from one to an earlier process.
-	Asker  cluster.Boot
-	Name   Name
-	Round  uint64
-	Closed clock.Timestamp
-}
-
-// Seal tells a node to take no more entries for a log, and to report how far it has it.
+// Seal tells a node to vote for no more entries of a log, and to report how far it has.
 type Seal struct {
-	Name Name
-	// CopyFrom, if set, is a sealed holder whose further entries the node is to fetch.
+	Name     Name
+	Revision cluster.Revision
+	Steward  cluster.NodeID
+	// CopyFrom, if set, is a holder whose further entries the node is to fetch.
 	CopyFrom cluster.NodeID
-	// First is the index to begin at, if the node has nothing of the log.
-	First uint64
 }
 
-// Sealed answers Seal.
+// Sealed answers Seal. It is sent again whenever there is news.
 type Sealed struct {
-	Name Name
-	// Closed is the last closed timestamp on the node's disk, or the start of the epoch.
-	Closed clock.Timestamp
-	// Replicated is an index up to which the node knows the log to be in two sites.
-	Replicated uint64
+	Name     Name
+	Revision cluster.Revision
+	// End is at or above all that the process has voted for. If it is no voter, End is what its disk had.
+	End clock.Timestamp
+	// Copies are those that it knows of.
+	Copies []Copy
 }
 
-// tailRequest asks a holder for a sealed log's entries from an index on.
-type tailRequest struct {
-	name  Name
-	first uint64
-	// bytes is about how much to send.
-	bytes int
+// Copy says that a process has synced a log through a timestamp.
+type Copy struct {
+	cluster.Process
+	Synced clock.Timestamp
 }
-
-type tail struct {
-	name  Name
-	first uint64
-	// after is the closed timestamp before the first entry.
-	after   clock.Timestamp
-	entries []Entry
-}
-
-// parting is a voter's last entries, which it sends to the followers when it is sealed.
-type parting struct{ tail }
 
 // AskHistory asks a holder for up to Limit commits that wrote user tables, in (After, Through]. The
 // asker knows that the frontier has passed Through.
@@ -162,10 +186,60 @@ func (n *Name) Fields(c *wire.Codec) {
 	wire.Int(c, &n.Log)
 }
 
-func (m *raftMessage) Fields(c *wire.Codec) {
+func (m *progress) Fields(c *wire.Codec) {
 	m.name.Fields(c)
+	wire.Int(c, &m.revision)
+	wire.Int(c, &m.next)
+	for _, ts := range [...]*clock.Timestamp{&m.synced, &m.voted, &m.home, &m.away} {
+		wire.Fixed(c, ts)
+	}
+	wire.Bool(c, &m.stalled)
+}
+
+func (m *stretch) Fields(c *wire.Codec) {
+	wire.Int(c, &m.first)
+	c.Require(m.first >= firstIndex)
+	wire.Fixed(c, &m.after)
+	wire.Bool(c, &m.skips)
+	wire.Each(c, &m.entries, wire.Bytes[Entry])
+}
+
+func (m *push) Fields(c *wire.Codec) {
+	m.progress.Fields(c)
 	wire.Int(c, &m.pass)
-	RaftFields(c, &m.message)
+	m.stretch.Fields(c)
+}
+
+func (m *gap) Fields(c *wire.Codec) {
+	m.progress.Fields(c)
+	wire.Int(c, &m.pass)
+	wire.Int(c, &m.wanted)
+}
+
+func (m *fetch) Fields(c *wire.Codec) {
+	m.name.Fields(c)
+	wire.Int(c, &m.first)
+}
+
+func (m *fetched) Fields(c *wire.Codec) {
+	m.name.Fields(c)
+	wire.Int(c, &m.revision)
+	m.stretch.Fields(c)
+}
+
+func (h *hole) Fields(c *wire.Codec) {
+	h.name.Fields(c)
+	wire.Int(c, &h.end)
+}
+
+func (m *askPast) Fields(c *wire.Codec) {
+	m.hole.Fields(c)
+	wire.Int(c, &m.first)
+}
+
+func (m *pastEntries) Fields(c *wire.Codec) {
+	m.hole.Fields(c)
+	m.stretch.Fields(c)
 }
 
 // Fields implements wire.Value.
@@ -195,44 +269,25 @@ func (m *Consumed) Fields(c *wire.Codec) {
 }
 
 // Fields implements wire.Value.
-func (m *AskClosed) Fields(c *wire.Codec) {
-	m.Name.Fields(c)
-	wire.Int(c, &m.Round)
-}
-
-// Fields implements wire.Value.
-func (m *Closed) Fields(c *wire.Codec) {
-	wire.Fixed(c, &m.Asker)
-	m.Name.Fields(c)
-	wire.Int(c, &m.Round)
-	wire.Fixed(c, &m.Closed)
-}
-
-// Fields implements wire.Value.
 func (m *Seal) Fields(c *wire.Codec) {
 	m.Name.Fields(c)
+	wire.Int(c, &m.Revision)
+	wire.String(c, &m.Steward)
 	wire.String(c, &m.CopyFrom)
-	wire.Int(c, &m.First)
 }
 
 // Fields implements wire.Value.
 func (m *Sealed) Fields(c *wire.Codec) {
 	m.Name.Fields(c)
-	wire.Fixed(c, &m.Closed)
-	wire.Int(c, &m.Replicated)
+	wire.Int(c, &m.Revision)
+	wire.Fixed(c, &m.End)
+	wire.Slice(c, &m.Copies)
 }
 
-func (m *tailRequest) Fields(c *wire.Codec) {
-	m.name.Fields(c)
-	wire.Int(c, &m.first)
-	wire.Int(c, &m.bytes)
-}
-
-func (m *tail) Fields(c *wire.Codec) {
-	m.name.Fields(c)
-	wire.Int(c, &m.first)
-	wire.Fixed(c, &m.after)
-	wire.Each(c, &m.entries, wire.Bytes[Entry])
+// Fields implements wire.Value.
+func (m *Copy) Fields(c *wire.Codec) {
+	m.Process.Fields(c)
+	wire.Fixed(c, &m.Synced)
 }
 
 // Fields implements wire.Value.

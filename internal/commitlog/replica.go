@@ -4,200 +4,156 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
-
 	"tidewater/internal/actor"
 	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
 )
 
-// Entries flow all the time, so heartbeats are only for finding out that the last ones were lost.
-const heartbeatEvery = 100 * time.Millisecond
-
-// replica is this node's copy of one log.
-//
-// The leader syncs an entry before it sends it. So an entry on a follower's disk is in two sites,
-// and the follower can feed it to its own site at once, without waiting to hear that it is
-// committed. That is what makes a commit from a follower's site cost one round trip.
+// replica is what this node has of one log.
 type replica struct {
-	env   actor.Env
-	files *files
+	env  actor.Env
+	disk Disk
+	name Name
 
-	// raft is nil once the log is sealed here, and for every log that was found on disk [R5].
-	raft    *raft.RawNode
-	storage *storage
-	voters  []cluster.Process
-	// place is this node's among the voters, and leads says that it is the first.
-	place int
-	leads bool
-	// replicated is the last index known to be in two sites. It stays where it is at the seal, so
-	// it never passes what this node reports.
-	replicated uint64
-	// writingSince is when the append in progress began, or 0. writingBytes is its size.
-	writingSince time.Duration
-	writingBytes int
-	heartbeat    actor.Every
-	// flows has the leader's flow to each follower, from the second voter on. pass is the one that a
-	// follower last heard.
-	flows []flow
-	pass  uint64
-	// outran says that a follower needs entries that are trimmed or damaged, so only a new log can help it.
-	outran bool
+	// runs are the stretches that are on disk, in the order of their ends. There is a gap between two
+	// where the node was away or a file is damaged. Invariant: there is one at least.
+	// Invariant: in a current log, the gaps are in what is durable.
+	runs []*run
+	// pending are the entries after the last run that have yet to be synced, and pendingBytes their size.
+	pending      []Entry
+	pendingBytes int
 
-	// steward is who last asked for the seal. copyFrom is where it said that more entries are.
-	steward, copyFrom cluster.NodeID
-	tailAsked         actor.Every
-	// parts says that a sealed voter has yet to send its parting. parting is one that has yet to be written.
-	parts   bool
-	parting *parting
+	// current says that the log is of the present epoch.
+	current bool
+	// voter is nil unless the epoch names this very process as a voter [R5].
+	voter *voter
+	// seal is nil unless a member of the council has asked for one.
+	seal *seal
+	// durable is the timestamp through which the log is known to have been on a quorum.
+	durable clock.Timestamp
 }
 
-// start makes the replica a voter, in the place that the epoch gave to this process.
-func (r *replica) start(voters []cluster.Process, place int) {
-	r.voters, r.place, r.leads = voters, place, place == 0
-	r.storage = &storage{files: r.files, self: uint64(place + 1), members: len(voters)}
-	r.raft = NewRaft(r.storage.self, r.storage)
-	if r.leads {
-		r.flows = make([]flow, len(voters)-1)
-		Appoint(r.raft, len(voters))
+// head returns the run that takes new entries.
+func (r *replica) head() *run { return r.runs[len(r.runs)-1] }
+
+// next returns the index after the last entry, synced or not.
+func (r *replica) next() uint64 { return r.head().next() + uint64(len(r.pending)) }
+
+// synced returns the last closed timestamp on disk.
+func (r *replica) synced() clock.Timestamp { return r.head().closed() }
+
+// closedBefore returns the closed timestamp before an index from the head's first to next.
+func (r *replica) closedBefore(index uint64) clock.Timestamp {
+	if onDisk := r.head().next(); index > onDisk {
+		return r.pending[index-1-onDisk].Closed()
 	}
+	return r.head().closedBefore(index)
 }
 
-func (r *replica) step(from cluster.Process, carrier *raftMessage) {
-	m, place := carrier.message, slices.Index(r.voters, from)
-	// A vote has no place in a group whose leader never changes.
-	if r.raft == nil || m.Term != appointedTerm || m.Type == raftpb.MsgVote || place < 0 || place == r.place || uint64(place+1) != m.From {
+// read returns about maxBytes of the head's and the pending entries, from first on and before end. It
+// returns none if the first is unreadable.
+func (r *replica) read(first, end uint64, maxBytes int) []Entry {
+	onDisk := r.head().next()
+	if first < onDisk {
+		return r.head().read(first, end, maxBytes)
+	}
+	entries := r.pending[first-onDisk : end-onDisk]
+	for i, entry := range entries {
+		if maxBytes -= len(entry); maxBytes < 0 && i > 0 {
+			return slices.Clone(entries[:i])
+		}
+	}
+	return slices.Clone(entries)
+}
+
+// runAfter returns the run that has the first commits above ts, or will have, or else nil.
+func (r *replica) runAfter(ts clock.Timestamp) *run {
+	for _, run := range r.runs {
+		if run.after <= ts && (ts < run.closed() || run == r.head()) {
+			return run
+		}
+	}
+	return nil
+}
+
+// startFor returns the index from which to send to a node whose next is given. One that is far behind
+// skips ahead, as far as the last entry that is known to be durable through safe.
+func (r *replica) startFor(next uint64, safe clock.Timestamp) uint64 {
+	head := r.head()
+	first := max(next, head.first)
+	if later := min(head.indexAfter(safe), head.next()-1); first < later && head.exceeds(first, later, r.disk.SegmentBytes/16) {
+		return later
+	}
+	return first
+}
+
+// take adds the entries that are new, and reports false if there is a gap before them. The entries of a
+// log are made by one process, so two nodes never differ on one, whoever passed it on.
+func (r *replica) take(m *stretch) bool {
+	if m.first > r.next() {
+		if !m.skips || len(m.entries) == 0 || len(r.pending) > 0 {
+			return false
+		}
+		r.head().retire()
+		r.runs, r.durable = append(r.runs, r.newRun(m.first, m.after)), max(r.durable, m.after)
+	}
+	for _, entry := range m.entries[min(r.next()-m.first, uint64(len(m.entries))):] {
+		r.add(entry)
+	}
+	return true
+}
+
+func (r *replica) add(entry Entry) {
+	r.pending, r.pendingBytes = append(r.pending, entry), r.pendingBytes+len(entry)
+}
+
+func (r *replica) newRun(first uint64, after clock.Timestamp) *run {
+	return &run{env: r.env, disk: r.disk, name: r.name, first: first, after: after}
+}
+
+// write begins to sync the pending entries, unless a write is in progress.
+func (r *replica) write() {
+	head, n, bytes := r.head(), len(r.pending), r.pendingBytes
+	if n == 0 || head.writingSince != 0 {
 		return
 	}
-	if !r.leads {
-		r.pass, m = carrier.pass, withoutCommitted(m, r.raft.BasicStatus().Commit)
-	} else if r.flows[place-1].withhold(carrier) {
-		return
-	}
-	_ = r.raft.Step(m) // It fails only for a sender outside the group.
-}
-
-// stepDoubts gives Raft the answers that the flows have withheld.
-func (r *replica) stepDoubts() {
-	for i := range r.flows {
-		m, ok := r.flows[i].takeDoubt()
-		if !ok {
-			continue
+	head.append(slices.Clone(r.pending), r.durable, func() {
+		r.pending, r.pendingBytes = slices.Delete(r.pending, 0, n), r.pendingBytes-bytes
+		if !r.current {
+			r.end()
 		}
-		_ = r.raft.Step(m)
-		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, follower tracker.Progress) {
-			r.outran = r.outran || id == m.From && follower.Next < r.files.first
-		})
-	}
-}
-
-// replicate carries out what Raft wants done: first the disk, then the network. It reports whether
-// messages have been kept for later.
-func (r *replica) replicate(now time.Duration) (more bool) {
-	if r.leads && r.raft != nil && r.heartbeat.Due(now, heartbeatEvery) {
-		r.raft.Tick()
-	}
-	for r.raft != nil && r.writingSince == 0 {
-		r.stepDoubts()
-		if !r.raft.HasReady() {
-			break
-		}
-		r.storage.applying = true
-		ready, pass := r.raft.Ready(), r.pass
-		r.storage.applying = false
-		if len(ready.Entries) == 0 {
-			r.finish(ready, pass)
-			continue
-		}
-		entries := make([]Entry, len(ready.Entries))
-		for i := range entries {
-			entries[i] = ready.Entries[i].Data
-		}
-		r.write(entries, func() { r.finish(ready, pass) })
-	}
-	if r.raft == nil || !r.leads {
-		return false
-	}
-	r.replicated, r.outran = r.raft.BasicStatus().Commit, r.outran || r.storage.unreadable
-	return r.release(now)
-}
-
-// release sends what the flows let go, and reports whether they have more.
-func (r *replica) release(now time.Duration) (more bool) {
-	for i := range r.flows {
-		f := &r.flows[i]
-		f.release(now, r.replicated, func(m raftpb.Message) { r.send(m, f.pass) })
-		more = more || len(f.queue) > 0
-	}
-	return more
-}
-
-func (r *replica) send(m raftpb.Message, pass uint64) {
-	r.env.Send(r.voters[m.To-1].Node, actor.CommitLog, &raftMessage{r.files.name, pass, m})
-}
-
-func (r *replica) write(entries []Entry, done func()) {
-	r.writingSince, r.writingBytes = r.env.Now(), 0
-	for _, entry := range entries {
-		r.writingBytes += len(entry)
-	}
-	r.files.append(entries, func() {
-		r.writingSince = 0
-		done()
 	})
 }
 
-// finish sends the messages of a Ready whose entries are on disk. pass is the one in which they came.
-func (r *replica) finish(ready raft.Ready, pass uint64) {
-	if r.raft == nil {
-		// Sealed during the write. The entries are on disk, but this node has not vouched for them.
-		r.report()
-		r.part()
-		return
-	}
-	if r.leads {
-		for _, m := range ready.Messages {
-			r.flows[m.To-2].add(m) // Raft counts from 1, and the leader has no flow.
+// dropAfterDamage discards the runs that follow a gap which no other node need be able to fill. A cut in
+// one of them would make entries exist that are nowhere. start is the epoch's.
+func (r *replica) dropAfterDamage(start clock.Timestamp) {
+	for r.head().after > r.durable {
+		doomed := r.head()
+		r.env.Logger().Warn("discarding the end of a log, which follows damage", "epoch", r.name.Epoch, "log", r.name.Log, "entries", len(doomed.places))
+		for len(doomed.segments) > 0 {
+			doomed.trimOldest(actor.LogWrites) // The files must be gone before they are made again.
 		}
-		r.release(r.env.Now())
-	} else {
-		r.answer(ready.Messages, pass)
-		r.replicated = r.files.next() - 1
-	}
-	r.raft.Advance(ready)
-}
-
-// answer sends a follower's messages. A rejection goes only if it answers the last append, since an
-// earlier one may be of an earlier pass.
-func (r *replica) answer(messages []raftpb.Message, pass uint64) {
-	last := -1
-	for i := range messages {
-		if messages[i].Type == raftpb.MsgAppResp {
-			last = i
-		}
-	}
-	for i, m := range messages {
-		if !m.Reject || i == last {
-			r.send(m, pass)
+		if r.runs = r.runs[:len(r.runs)-1]; len(r.runs) == 0 {
+			r.runs = append(r.runs, r.newRun(firstIndex, start))
 		}
 	}
 }
 
-// readable returns the timestamp up to which the log may be fed, given its epoch's cut.
-func (r *replica) readable(cut clock.Timestamp) clock.Timestamp {
-	if cut != cluster.Never {
-		return min(cut, r.files.closed())
-	}
-	if r.replicated < r.files.first {
-		return 0
-	}
-	return r.files.closedBefore(r.replicated + 1)
+// end writes what is pending, and lets go of what only a log of the present epoch needs.
+func (r *replica) end() {
+	r.current = false
+	r.write()
+	r.head().retire()
+}
+
+// writing reports whether some entry has yet to reach the disk.
+func (r *replica) writing() bool {
+	return len(r.pending) > 0 || slices.ContainsFunc(r.runs, func(run *run) bool { return run.writingSince != 0 })
 }
 
 // stuck reports whether a write has taken far longer than its size explains.
 func (r *replica) stuck(now time.Duration) bool {
-	const patience, slowestRate = time.Second, 20 << 20
-	return r.writingSince != 0 && now > r.writingSince+patience+time.Duration(r.writingBytes)*time.Second/slowestRate
+	const timeout, slowestRate = time.Second, 20 << 20
+	since := r.head().writingSince
+	return since != 0 && now > since+timeout+time.Duration(r.pendingBytes)*time.Second/slowestRate
 }

@@ -8,9 +8,9 @@ import (
 	"tidewater/internal/cluster"
 )
 
-// A node that has lost its disk fetches back the past logs that it held, newest first. Stores do not
-// need that. But the change feed is read from these logs, and would otherwise be lost once each of
-// their three holders had been replaced.
+// A node that has lost its disk, or has been away, fills the gaps in the logs that it holds, newest log
+// first. Stores do not need that. But the change feed is read from these logs, and would otherwise be
+// lost once each of their holders had been replaced.
 
 const (
 	// These hold the fetching to 5 MB a second.
@@ -21,98 +21,147 @@ const (
 	restoreTimeout = time.Second
 )
 
+// hole is a gap in a log, known by the index at which the node's entries go on. That is 0 for the gap
+// between its last entry and the cut.
+type hole struct {
+	name Name
+	end  uint64
+}
+
 // restoring is how far that has come.
 type restoring struct {
-	// name is the log being fetched, if active, and tries the requests since the last answer.
-	name   Name
-	active bool
-	tries  int
-	// turn says which holder was last asked. It stays with one that answers.
-	turn int
-	due  time.Duration
-	// settled are the logs that are whole here, or of which nobody has more.
-	settled map[Name]bool
+	hole hole
+	// tries counts the requests since the last answer. turn says which holder was last asked, and stays
+	// with one that answers.
+	tries, turn int
+	due         time.Duration
+	// hopeless are the holes of which nobody has more.
+	hopeless map[hole]bool
 }
 
 // restore asks for the next piece of history that this node should have and lacks.
-func (l *Logs) restore(now time.Duration) {
-	s, view := &l.restoring, l.board.View.Load()
+func (l *Logs) restore(view *cluster.View, now time.Duration) {
+	s := &l.restoring
 	if now < s.due || !view.Self().Status.Ready {
 		return
 	}
-	past, log, found := l.lacking()
-	name := Name{past.Number, log}
-	if r := l.replica(s.name); s.active && (!found || name != s.name) {
-		if r != nil && r.writingSince != 0 {
-			return
-		} else if s.active = false; r != nil {
-			r.files.retire()
-		}
-	}
 	s.due = now + restoreTimeout
-	if !found {
+	h, first, holders := l.lacking()
+	if h != s.hole {
+		if r := l.replica(s.hole.name); r != nil {
+			r.rest()
+		}
+		s.hole, s.tries, s.turn = h, 0, 0
+	}
+	if holders == nil {
 		return
 	}
-	if !s.active {
-		s.name, s.active, s.tries, s.turn = name, true, 0, 0
-	}
-	others := slices.DeleteFunc(view.Nearest(past.Holders[log]), func(node cluster.NodeID) bool { return node == l.board.Self.Node })
+	others := slices.DeleteFunc(view.Nearest(holders), func(node cluster.NodeID) bool { return node == l.board.Self.Node })
 	if s.tries >= restoreTries*len(others) {
-		s.settled[name], s.due = true, now
+		s.hopeless[h], s.due = true, now
 		return
-	}
-	request := &tailRequest{name: name, first: BirthIndex + 1, bytes: restoreBytes}
-	if r := l.replica(name); r != nil && r.files.closed() < past.Cut {
-		request.first = r.files.next()
 	}
 	if s.tries > 0 {
 		s.turn++
 	}
-	l.env.Send(others[s.turn%len(others)], actor.CommitLog, request)
 	s.tries++
+	l.env.Send(others[s.turn%len(others)], actor.CommitLog, &askPast{hole: h, first: first})
 }
 
-// lacking returns the newest past log that this node should hold, has not whole, and has room for.
-func (l *Logs) lacking() (cluster.Past, cluster.LogID, bool) {
+// lacking returns the newest hole that is worth filling, its first index, and who may have it. There are
+// no holders if there is no such hole.
+func (l *Logs) lacking() (h hole, first uint64, holders []cluster.NodeID) {
 	// It stays well within the retention, or it would fetch what it has just trimmed.
 	if l.size() > l.retention.Bytes*3/4 {
-		return cluster.Past{}, 0, false
+		return hole{}, 0, nil
 	}
-	for _, past := range slices.Backward(l.epoch.Past) {
-		if l.age(past.Cut) > l.retention.Age*3/4 {
-			break
-		}
+	for _, past := range slices.Backward(append(slices.Clip(l.epoch.Past), l.epoch.Current())) {
 		for id, holders := range past.Holders {
-			name := Name{past.Number, cluster.LogID(id)}
-			if past.Cut == past.Start || l.restoring.settled[name] || !slices.Contains(holders, l.board.Self.Node) {
+			if !slices.Contains(holders, l.board.Self.Node) || past.Cut == past.Start {
 				continue
 			}
-			// A node that was empty at the seal has got only the log's end.
-			if r := l.replica(name); r == nil || r.files.closed() < past.Cut ||
-				r.files.after > past.Start && l.age(r.files.after) < l.retention.Age*3/4 {
-				return past, name.Log, true
+			if h, first, found := l.holeIn(past, Name{past.Number, cluster.LogID(id)}); found {
+				return h, first, holders
 			}
-			l.restoring.settled[name] = true
 		}
 	}
-	return cluster.Past{}, 0, false
+	return hole{}, 0, nil
 }
 
-// takeRestored writes a piece of the log that is being fetched.
-func (l *Logs) takeRestored(m *tail) {
-	s := &l.restoring
-	r := l.replica(m.name)
-	if r == nil {
-		r = l.add(m.name, m.first, m.after)
+// holeIn returns a log's last hole that is recent enough, and of which there is hope.
+func (l *Logs) holeIn(past cluster.Past, name Name) (h hole, first uint64, found bool) {
+	var runs []*run
+	if r := l.replica(name); r != nil {
+		runs = r.runs
 	}
-	if cut, _ := l.epoch.CutOf(m.name.Epoch); m.first < r.files.first && r.writingSince == 0 {
-		s.tries = 0
-		// The end that is here makes way for the whole, once no store can need it.
-		if l.board.View.Load().Flushed() >= cut {
-			r.files.restartAt(m.first, m.after)
+	for i := len(runs); i >= 0; i-- {
+		h, first = hole{name: name}, firstIndex
+		from, until := past.Start, past.Cut
+		if i > 0 {
+			first, from = runs[i-1].next(), runs[i-1].closed()
+		}
+		if i < len(runs) {
+			h.end, until = runs[i].first, runs[i].after
+		}
+		// The end of a log that is still written comes by itself.
+		if from < until && until != cluster.Never && l.age(until) < l.retention.Age*3/4 && !l.restoring.hopeless[h] {
+			return h, first, true
 		}
 	}
-	if r.writingSince == 0 && m.first == r.files.next() && len(m.entries) > 0 {
-		r.write(m.entries, func() { s.tries, s.due = 0, l.env.Now()+restoreEvery })
+	return hole{}, 0, false
+}
+
+// servePast answers an askPast with the first entries of the hole that this node has.
+func (r *replica) servePast(to cluster.NodeID, m *askPast) {
+	for _, run := range r.runs {
+		first, end := max(m.first, run.first), run.next()
+		if m.hole.end != 0 {
+			end = min(end, m.hole.end)
+		}
+		if entries := run.read(first, end, restoreBytes); len(entries) > 0 {
+			r.env.Send(to, actor.CommitLog, &pastEntries{m.hole, stretch{first: first, after: run.closedBefore(first), entries: entries}})
+			return
+		}
+	}
+}
+
+// takePast writes a piece of the hole that is being filled.
+func (l *Logs) takePast(m *pastEntries) {
+	s := &l.restoring
+	if m.hole != s.hole || len(m.entries) == 0 {
+		return
+	}
+	r := l.replica(m.hole.name)
+	if r == nil {
+		r = l.add(m.hole.name, m.first, m.after)
+	}
+	// The entries go after this many runs.
+	i := len(r.runs)
+	if m.hole.end != 0 {
+		i = slices.IndexFunc(r.runs, func(run *run) bool { return run.first == m.hole.end })
+	}
+	if i < 0 || i > 0 && (r.runs[i-1].writingSince != 0 || r.runs[i-1].next() > m.first) || i == len(r.runs) && r.writing() {
+		return
+	}
+	if i == 0 || r.runs[i-1].next() < m.first {
+		r.rest()
+		r.runs = slices.Insert(r.runs, i, r.newRun(m.first, m.after))
+		i++
+	}
+	r.runs[i-1].append(m.entries, r.durable, func() { s.tries, s.due = 0, l.env.Now()+restoreEvery })
+}
+
+// rest closes the files that were being filled, and joins the runs that have met.
+func (r *replica) rest() {
+	for i := len(r.runs) - 1; i >= 0; i-- {
+		run := r.runs[i]
+		if run.writingSince != 0 || run == r.head() && r.current {
+			continue
+		}
+		run.retire()
+		if run != r.head() && run.next() == r.runs[i+1].first {
+			r.runs[i+1].prepend(run)
+			r.runs = slices.Delete(r.runs, i, i+1)
+		}
 	}
 }

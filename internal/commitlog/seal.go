@@ -1,111 +1,93 @@
 package commitlog
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/actor"
+	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 )
 
-const (
-	// The last entries of a sealed log are copied tailBytes at a time, and asked for again after tailTimeout.
-	tailBytes   = 4 << 20
-	tailTimeout = 300 * time.Millisecond
-	// partingEntries covers what one voter can have that another, further from the leader, has not.
-	partingEntries = 32
-	// partingBytes bounds what followers send each other, since their connection is cold.
-	partingBytes = 256 << 10
-)
+// seal is a promise to the council of one revision: this node votes for no more entries of the log.
+//
+// Nothing is written for it, since a process that restarts votes no more anyway. Entries still spread, so
+// that the log's end reaches a second site without anybody asking. If the council decides to keep the
+// log after all, the promise has lapsed.
+type seal struct {
+	revision cluster.Revision
+	// steward is who last asked for it, and reported what that one has been told.
+	steward  cluster.NodeID
+	reported *Sealed
+	// end is how far the node had voted, or for one that is no voter how far it had the log.
+	end clock.Timestamp
+	// source is where the steward has said that more entries are, and asked is when that was last asked.
+	source cluster.NodeID
+	asked  time.Duration
+}
 
-// seal stops the log here, and reports to the steward. Nothing is written for it: a process that
-// restarts is sealed anyway.
-func (r *replica) seal(steward cluster.NodeID, m *Seal, view *cluster.View) {
-	if r.raft != nil {
-		r.parts = r.leads || !view.Running(r.voters[0]) || view.Peer(r.voters[0].Node).Quiet
-		if r.parts && !r.leads && len(r.voters) == 3 {
-			// Under load the other follower's parting may not reach back far enough.
-			r.copyFrom = r.voters[3-r.place].Node
-			r.env.Send(r.copyFrom, actor.CommitLog, &tailRequest{r.files.name, r.files.next(), tailBytes})
+func (r *replica) takeSeal(m *Seal) {
+	if r.seal == nil {
+		r.seal = &seal{revision: m.Revision, end: r.synced()}
+		if r.voter != nil {
+			r.seal.end = r.voter.voted
 		}
 	}
-	r.raft, r.flows, r.steward = nil, nil, steward
-	r.report()
-	r.part()
-	if m.CopyFrom == "" {
-		return
-	}
-	r.copyFrom = m.CopyFrom
-	if r.writingSince == 0 && r.tailAsked.Due(r.env.Now(), tailTimeout) {
-		first := r.files.next()
-		if len(r.files.places) == 0 {
-			first = max(first, m.First)
-		}
-		r.env.Send(r.copyFrom, actor.CommitLog, &tailRequest{r.files.name, first, tailBytes})
+	r.seal.steward, r.seal.reported = m.Steward, nil
+	if now := r.env.Now(); m.CopyFrom != "" && now >= r.seal.asked+fetchTimeout {
+		r.seal.source = m.CopyFrom
+		r.copyOn()
 	}
 }
 
-// part evens out the ends of a sealed log. The cut will be the highest end, and a seal, or the loss of
-// the leader, mostly keeps the last entries from some follower. So the leader sends those again unasked,
-// or if it is lost the followers send theirs to each other. That spares the steward a copy, and the
-// followers' sites a wide-area fetch. Nothing relies on it.
-func (r *replica) part() {
-	if r.steward == "" || r.writingSince != 0 {
-		return
-	}
-	next := r.files.next()
-	if r.parts {
-		r.parts = false
-		first := max(r.files.first, next-min(next, partingEntries))
-		if r.leads {
-			first = max(first, r.replicated+1)
-		} else {
-			first = max(first, r.files.lastWithin(partingBytes))
-		}
-		entries := r.files.read(first, next, tailBytes)
-		for place := 1; place < len(r.voters) && len(entries) > 0; place++ {
-			if place != r.place {
-				r.env.Send(r.voters[place].Node, actor.CommitLog, &parting{tail{name: r.files.name, first: first, entries: entries}})
-			}
+// copyOn asks for the next entries that the steward wants copied here.
+func (r *replica) copyOn() {
+	r.seal.asked = r.env.Now()
+	r.env.Send(r.seal.source, actor.CommitLog, &fetch{name: r.name, first: r.next()})
+}
+
+// report tells the steward whatever is new about the log's end, and about who has it.
+func (r *replica) report(self cluster.Process) {
+	m := &Sealed{Name: r.name, Revision: r.seal.revision, End: r.seal.end, Copies: []Copy{{self, r.synced()}}}
+	for i := 0; r.voter != nil && i < len(r.voter.peers); i++ {
+		if p := r.voter.peers[i]; p.heard.synced != 0 {
+			m.Copies = append(m.Copies, Copy{p.Process, p.heard.synced})
 		}
 	}
-	if m := r.parting; m != nil {
-		r.parting = nil
-		if m.first <= next && next-m.first < uint64(len(m.entries)) {
-			r.write(m.entries[next-m.first:], r.report)
-		}
+	if last := r.seal.reported; last == nil || !slices.Equal(last.Copies, m.Copies) {
+		r.seal.reported = m
+		r.env.Send(r.seal.steward, actor.Control, m)
 	}
 }
 
-func (r *replica) report() {
-	if r.steward != "" {
-		r.env.Send(r.steward, actor.Control, &Sealed{r.files.name, r.files.closed(), r.replicated})
+// serve answers a fetch.
+func (r *replica) serve(to cluster.NodeID, m *fetch, epoch *cluster.Epoch) {
+	first, reply := r.startFor(m.first, epoch.Checkpoint), &fetched{name: r.name, revision: epoch.Revision}
+	if r.seal != nil {
+		first = r.startFor(first, r.durable) // All commits wait for this copy.
 	}
+	reply.stretch = stretch{first: first, skips: first > m.first}
+	if first < r.head().next() {
+		reply.after, reply.entries = r.closedBefore(first), r.read(first, r.head().next(), fetchBytes)
+	}
+	r.env.Send(to, actor.CommitLog, reply)
 }
 
-// sendTail serves a holder that is to become the second copy of this one's last entries.
-func (r *replica) sendTail(to cluster.NodeID, m *tailRequest) {
-	// What has been trimmed is in two sites' stores, so the copy can do without it.
-	first := max(m.first, r.files.first)
-	if entries := r.files.read(first, r.files.next(), min(m.bytes, tailBytes)); len(entries) > 0 {
-		r.env.Send(to, actor.CommitLog, &tail{m.name, first, r.files.closedBefore(first), entries})
+// takeFetched takes the answer to a fetch.
+func (r *replica) takeFetched(from cluster.Process, m *fetched) {
+	before := r.next()
+	switch {
+	case r.seal != nil && r.seal.source == from.Node:
+		if r.take(&m.stretch); r.next() > before {
+			r.copyOn()
+		}
+	case r.voter != nil:
+		r.voter.takeSafely(&m.stretch)
 	}
-}
-
-func (r *replica) takeTail(m *tail) {
-	if r.raft != nil || r.copyFrom == "" || r.writingSince != 0 {
-		return
+	// One whose answer was of no use is not asked again at once.
+	if r.voter != nil && len(m.entries) > 0 && r.next() >= m.first+uint64(len(m.entries)) {
+		if p := r.voter.peer(from); p != nil {
+			p.asked = 0
+		}
 	}
-	if had := min(r.files.next()-m.first, uint64(len(m.entries))); m.first < r.files.next() {
-		m.first, m.entries = m.first+had, m.entries[had:]
-	}
-	if len(m.entries) == 0 {
-		return
-	}
-	if m.first > r.files.next() {
-		r.files.restartAt(m.first, m.after)
-	}
-	r.write(m.entries, func() {
-		r.report()
-		r.env.Send(r.copyFrom, actor.CommitLog, &tailRequest{r.files.name, r.files.next(), tailBytes})
-	})
 }

@@ -25,6 +25,8 @@ type segmentHeader struct {
 	// first is the index of the first entry, and after the closed timestamp before it.
 	first uint64
 	after clock.Timestamp
+	// durable is how far the log was known to be durable when the file was begun.
+	durable clock.Timestamp
 }
 
 func (h *segmentHeader) Fields(c *wire.Codec) {
@@ -32,6 +34,7 @@ func (h *segmentHeader) Fields(c *wire.Codec) {
 	h.name.Fields(c)
 	wire.Int(c, &h.first)
 	wire.Fixed(c, &h.after)
+	wire.Fixed(c, &h.durable)
 }
 
 type segment struct {
@@ -71,7 +74,7 @@ func parseSegment(path string, data []byte) (*segment, []place, error) {
 	if err := wire.Decode(body, &s.segmentHeader); s.version != wire.Version {
 		return s, nil, fmt.Errorf("%s has format %d and this release reads only %d; run the release that wrote it",
 			path, s.version, wire.Version)
-	} else if err != nil || s.first <= BirthIndex {
+	} else if err != nil || s.first < firstIndex {
 		return s, nil, errNoHeader
 	}
 	var places []place

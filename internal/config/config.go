@@ -12,6 +12,9 @@ type Cluster struct {
 	Placement string `toml:"placement"`
 	// Adjudicators is how many nodes adjudicate under automatic placement.
 	Adjudicators int `toml:"adjudicators"`
+	// SecondCopies says which sites keep each row on two of their nodes: "home", which is the adjudicators',
+	// "everywhere" or "nowhere".
+	SecondCopies string `toml:"second_copies"`
 	// RepairAfter is how long a node may be away before its site's other nodes take over its data.
 	RepairAfter time.Duration `toml:"repair_after"`
 	// HistoryAge and HistoryMiB bound the commit logs that a node keeps for the change feed.
@@ -40,6 +43,7 @@ func Defaults() Cluster {
 	return Cluster{
 		Placement:    "auto",
 		Adjudicators: 1,
+		SecondCopies: "home",
 		RepairAfter:  30 * time.Second,
 		HistoryAge:   6 * time.Hour,
 		HistoryMiB:   1024,

@@ -120,6 +120,9 @@ func (c Cluster) Validate() error {
 	if c.Placement != "auto" && c.Placement != "spread" {
 		bad(`placement is %q; give "auto" or "spread"`, c.Placement)
 	}
+	if !slices.Contains([]string{"home", "everywhere", "nowhere"}, c.SecondCopies) {
+		bad(`second_copies is %q; give "home", "everywhere" or "nowhere"`, c.SecondCopies)
+	}
 	checkCount("adjudicators", c.Adjudicators)
 	checkDuration("repair_after", c.RepairAfter)
 	checkDuration("history_age", c.HistoryAge)

@@ -3,9 +3,10 @@
 // Every node pings the others (peers.go), compares clocks (clocks.go), times its disk (disk.go), and
 // posts what it makes of that as its view (view.go).
 //
-// Any change of a role is a new epoch. A member of the council sees the need (steward.go), seals the
-// logs (seal.go), plans the next placement (plan.go, with members.go, shares.go and gather.go), and has
-// the council agree on both (council.go). The decision then spreads from node to node.
+// Any change of a role is a new revision of the epoch. A member of the council sees the need (steward.go,
+// standby.go), plans the next placement (plan.go, with voters.go, members.go, shares.go and gather.go),
+// and has the council agree on it (council.go). If the adjudicators change, it first seals their logs
+// (seal.go), and the revision begins a new epoch. The decision then spreads from node to node.
 package control
 
 import (
@@ -41,6 +42,10 @@ type Control struct {
 	early   actor.Early
 	council *council
 	steward
+	epochWatch
+	// home has the voters of a lone adjudicator's site, if there are several.
+	home   []cluster.Process
+	beats  beats
 	wishes []wish
 
 	peers map[cluster.NodeID]*peer
@@ -84,7 +89,7 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 		}
 		found.epoch = *founding
 	}
-	c.epoch, c.began = &found.epoch, now
+	c.epoch, c.began, c.moved = &found.epoch, now, now
 	c.council = c.takeSeat(found.council)
 	c.publish(now)
 	c.tellCores()
@@ -111,7 +116,7 @@ func (c *Control) tellCores() {
 	}
 }
 
-// announce adopts an epoch that the council has decided, and tells everyone.
+// announce adopts a revision that the council has decided, and tells everyone.
 func (c *Control) announce(next *cluster.Epoch) {
 	former := c.epoch.Members
 	c.adopt(next)
@@ -124,10 +129,14 @@ func (c *Control) announce(next *cluster.Epoch) {
 	}
 }
 
-// adopt enters a decided epoch. Any node may pass one on, since each epoch has only one successor [R7].
+// adopt enters a decided revision. Any node may pass one on, since each has only one successor [R7].
 func (c *Control) adopt(next *cluster.Epoch) {
-	now := c.env.Now()
-	c.epoch, c.steward = next, steward{began: now, moved: now}
+	now, news := c.env.Now(), "the epoch is revised"
+	if next.Number > c.epoch.Number {
+		c.epochWatch, news = epochWatch{began: now, moved: now}, "a new epoch has begun"
+	}
+	c.epoch, c.steward = next, steward{}
+	c.home = c.homeVoters()
 	c.council = c.takeSeat(councilState{})
 	var state councilState
 	if c.council != nil {
@@ -135,10 +144,10 @@ func (c *Control) adopt(next *cluster.Epoch) {
 	}
 	c.save(state, nil)
 	var adjudicators []cluster.NodeID
-	for i := range next.Logs {
-		adjudicators = append(adjudicators, next.Logs[i].Adjudicator().Node)
+	for _, leader := range leaders(next) {
+		adjudicators = append(adjudicators, leader.Node)
 	}
-	c.env.Logger().Info("a new epoch has begun", "epoch", next.Number, "reason", next.Reason, "adjudicators", adjudicators)
+	c.env.Logger().Info(news, "epoch", next.Number, "revision", next.Revision, "reason", next.Reason, "adjudicators", adjudicators)
 	c.publish(now)
 	c.tellCores()
 	c.early.Replay(c)
@@ -147,12 +156,12 @@ func (c *Control) adopt(next *cluster.Epoch) {
 // Handle implements actor.Core.
 func (c *Control) Handle(from cluster.Process, message any) {
 	c.noticePause()
-	// current reports whether a message is about this epoch.
-	current := func(number cluster.EpochNumber) bool {
-		if number > c.epoch.Number {
+	// current reports whether a message is about this revision.
+	current := func(revision cluster.Revision) bool {
+		if revision > c.epoch.Revision {
 			c.early.Hold(from, message)
 		}
-		return number == c.epoch.Number
+		return revision == c.epoch.Revision
 	}
 	switch m := message.(type) {
 	case *ping:
@@ -162,27 +171,34 @@ func (c *Control) Handle(from cluster.Process, message any) {
 	case *transport.Refused:
 		c.peer(m.Node).refused = c.env.Now()
 	case *announcement:
-		if m.epoch.Number > c.epoch.Number && !c.foreign(from.Node, m.epoch.Cluster) {
+		if m.epoch.Revision > c.epoch.Revision && !c.foreign(from.Node, m.epoch.Cluster) {
 			c.adopt(m.epoch)
 		}
 	case *councilMessage:
-		if current(m.epoch) {
+		if current(m.revision) {
 			c.stepCouncil(from, m.message)
 			c.look = actor.Every{}
 		}
 	case *inquiry:
-		if current(m.epoch) && c.council != nil {
-			c.env.Send(from.Node, actor.Control, &testimony{m.epoch, from.Boot, c.council.state})
+		if current(m.revision) && c.council != nil {
+			c.env.Send(from.Node, actor.Control, &testimony{m.revision, from.Boot, c.council.state})
 		}
 	case *testimony:
-		if current(m.epoch) && m.to == c.board.Self.Boot && c.council != nil {
+		if current(m.revision) && m.to == c.board.Self.Boot && c.council != nil {
 			c.council.testimonies[from.Node] = m.state
 			c.look = actor.Every{}
 		}
 	case *commitlog.Sealed:
-		if current(m.Name.Epoch) && c.sealing != nil {
-			c.sealing.add(from, m)
-			c.look = actor.Every{}
+		if current(m.Revision) {
+			c.takeReport(from, m)
+		}
+	case *beat:
+		if len(c.home) > 0 && from == c.home[0] {
+			c.beats.receive(from, c.env.Now())
+		}
+	case *suspicion:
+		if current(m.revision) {
+			c.weighSuspicion(from, c.env.Now())
 		}
 	case *Wish:
 		c.takeWish(from, m)
@@ -206,6 +222,7 @@ func (c *Control) noticePause() {
 func (c *Control) Flush() time.Duration {
 	c.noticePause()
 	now := c.env.Now()
+	nextBeat := c.tendBeats(now)
 	if c.look.Due(now, lookEvery) {
 		c.wishes = slices.DeleteFunc(c.wishes, func(w wish) bool { return now > w.until || w.granted(c.epoch) })
 		c.probeDisk(now)
@@ -216,5 +233,5 @@ func (c *Control) Flush() time.Duration {
 		c.govern(view, now)
 	}
 	c.runCouncil(now)
-	return c.look.Wait(now)
+	return min(c.look.Wait(now), nextBeat)
 }

@@ -10,15 +10,14 @@ import (
 
 	"tidewater/internal/actor"
 	"tidewater/internal/cluster"
-	"tidewater/internal/commitlog"
 	"tidewater/internal/wire"
 )
 
 // councilResend is how often a message of the council that has had no effect is sent again.
 const councilResend = 150 * time.Millisecond
 
-// council is this node's seat in the Raft group that decides the next epoch. The first proposal
-// that it commits is that epoch, which names the next council. So there is exactly one successor
+// council is this node's seat in the Raft group that decides the next revision. The first proposal
+// that it commits is that revision, which names the next council. So there is exactly one successor
 // [R7], and the group needs no snapshots and no changes of membership.
 //
 // Raft assumes that a disk never forgets, and a node that has restarted cannot tell whether its disk
@@ -57,9 +56,9 @@ type councilState struct {
 func (s *councilState) Fields(c *wire.Codec) {
 	wire.Int(c, &s.term)
 	wire.Int(c, &s.vote)
-	wire.Each(c, &s.entries, commitlog.EntryFields)
+	wire.Each(c, &s.entries, entryFields)
 	for i := range s.entries {
-		c.Require(s.entries[i].Index == commitlog.BirthIndex+1+uint64(i))
+		c.Require(s.entries[i].Index == birthIndex+1+uint64(i))
 	}
 }
 
@@ -83,10 +82,10 @@ func (c *Control) takeSeat(found councilState) *council {
 	}
 	s := &council{members: members, self: uint64(place + 1), state: found, testimonies: map[cluster.NodeID]councilState{}}
 	if members[place] == c.board.Self {
-		birth := commitlog.BirthState(s.self)
+		birth := birthState(s.self)
 		s.start(councilState{term: birth.Term, vote: birth.Vote})
 		if place == 0 {
-			commitlog.Appoint(s.raft, len(members))
+			appoint(s.raft, len(members))
 			s.state.term, s.state.vote = s.raft.BasicStatus().Term, s.self
 		}
 	}
@@ -96,10 +95,10 @@ func (c *Control) takeSeat(found councilState) *council {
 func (s *council) start(state councilState) {
 	s.state, s.storage = state, raft.NewMemoryStorage()
 	// None of these can fail on a new MemoryStorage.
-	_ = s.storage.ApplySnapshot(commitlog.BirthSnapshot(len(s.members)))
+	_ = s.storage.ApplySnapshot(birthSnapshot(len(s.members)))
 	_ = s.storage.Append(slices.Clone(state.entries))
-	_ = s.storage.SetHardState(raftpb.HardState{Term: state.term, Vote: state.vote, Commit: commitlog.BirthIndex})
-	s.raft = commitlog.NewRaft(s.self, s.storage)
+	_ = s.storage.SetHardState(raftpb.HardState{Term: state.term, Vote: state.vote, Commit: birthIndex})
+	s.raft = newRaft(s.self, s.storage)
 }
 
 // canDecide reports whether the members within reach are enough: a majority that may vote, or
@@ -111,7 +110,7 @@ func (s *council) canDecide(view *cluster.View) (can, mustRecover bool) {
 		if view.Peer(member.Node).Alive {
 			alive++
 		}
-		if peer := view.Peer(member.Node); view.Running(member) || peer.Alive && peer.Status.Seated && peer.Status.Epoch == view.Epoch.Number {
+		if peer := view.Peer(member.Node); view.Running(member) || peer.Alive && peer.Status.Seated && peer.Status.Revision == view.Epoch.Revision {
 			running++
 			if !peer.Status.SlowDisk {
 				well++
@@ -140,7 +139,7 @@ func (c *Control) recoverSeat(now time.Duration) {
 		if s.resend.Due(now, councilResend) {
 			for _, member := range s.members {
 				if _, heard := s.testimonies[member.Node]; !heard && member.Node != c.board.Self.Node {
-					c.env.Send(member.Node, actor.Control, &inquiry{c.epoch.Number})
+					c.env.Send(member.Node, actor.Control, &inquiry{c.epoch.Revision})
 				}
 			}
 		}
@@ -176,7 +175,7 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 		// Raft would ignore it, and leave the sender to climb to our term one election at a time.
 		if m.Type == raftpb.MsgVote || m.Type == raftpb.MsgApp || m.Type == raftpb.MsgHeartbeat {
 			rebuff := raftpb.Message{Type: raftpb.MsgVoteResp, From: s.self, To: m.From, Term: before.Term, Reject: true}
-			c.env.Send(from.Node, actor.Control, &councilMessage{c.epoch.Number, rebuff})
+			c.env.Send(from.Node, actor.Control, &councilMessage{c.epoch.Revision, rebuff})
 		}
 		return
 	}
@@ -185,7 +184,7 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 	proposes := m.Type == raftpb.MsgApp && slices.ContainsFunc(m.Entries, func(e raftpb.Entry) bool { return len(e.Data) > 0 })
 	switch after := s.raft.BasicStatus(); {
 	case before.RaftState != raft.StateLeader && after.RaftState == raft.StateLeader:
-		commitlog.SkipProbes(s.raft, len(s.members))
+		skipProbes(s.raft, len(s.members))
 	case m.Type == raftpb.MsgVote && after.Vote == 0:
 		s.urged = true
 	case m.Type == raftpb.MsgVote && after.Vote == m.From, proposes:
@@ -207,12 +206,15 @@ func (s *council) leads() bool {
 func (c *Control) seekLead(now, roundTrip time.Duration) {
 	s := c.council
 	// An election and a decision take three round trips. Members wait unequally, to end a duel.
-	wait := time.Duration(s.self) * (3*roundTrip + councilResend)
+	wait := time.Duration(1+(s.self-1)%maxTurns) * (3*roundTrip + councilResend)
 	if s.raft != nil && !s.leads() && (s.campaigned == 0 || now > s.campaigned+wait) {
 		s.urged, s.campaigned = false, now+time.Duration(c.env.Rand().Int64N(int64(councilResend)))
 		_ = s.raft.Campaign()
 	}
 }
+
+// mayPropose reports whether this member leads, and has yet to propose in its term.
+func (s *council) mayPropose() bool { return s.leads() && s.proposedIn != s.raft.BasicStatus().Term }
 
 func (s *council) propose(next *cluster.Epoch) {
 	s.proposedIn = s.raft.BasicStatus().Term
@@ -225,7 +227,7 @@ func (c *Control) runCouncil(now time.Duration) {
 	if s == nil || s.raft == nil {
 		return
 	}
-	if s.leads() && s.raft.BasicStatus().Commit < commitlog.BirthIndex+uint64(len(s.state.entries)) && s.resend.Due(now, councilResend) {
+	if s.leads() && s.raft.BasicStatus().Commit < birthIndex+uint64(len(s.state.entries)) && s.resend.Due(now, councilResend) {
 		s.raft.Tick()
 	}
 	for c.council == s && !s.saving && s.raft.HasReady() {
@@ -235,7 +237,7 @@ func (c *Control) runCouncil(now time.Duration) {
 		}
 		if len(ready.Entries) > 0 {
 			_ = s.storage.Append(ready.Entries) // Raft hands over only entries that join up.
-			kept := s.state.entries[:ready.Entries[0].Index-commitlog.BirthIndex-1]
+			kept := s.state.entries[:ready.Entries[0].Index-birthIndex-1]
 			s.state.entries = slices.Concat(kept, ready.Entries)
 		}
 		if s.saving = ready.MustSync; s.saving {
@@ -252,7 +254,7 @@ func (c *Control) finishReady(s *council, ready raft.Ready) {
 		return
 	}
 	for _, m := range ready.Messages {
-		c.env.Send(s.members[m.To-1].Node, actor.Control, &councilMessage{c.epoch.Number, m})
+		c.env.Send(s.members[m.To-1].Node, actor.Control, &councilMessage{c.epoch.Revision, m})
 	}
 	for _, entry := range ready.CommittedEntries {
 		if next := new(cluster.Epoch); len(entry.Data) > 0 && wire.Decode(entry.Data, next) == nil {

@@ -36,7 +36,7 @@ func (p *planner) grantWishes() {
 		member := p.next.Member(w.Member.ID)
 		switch {
 		case w.Change == Add && member == nil && slices.Contains(p.next.Sites(), w.Member.Site):
-			w.Member.Stores, w.Member.Leaving = keys.Set{}, false
+			w.Member.Stores, w.Member.Second, w.Member.Leaving = keys.Set{}, keys.Set{}, false
 			p.next.Members = append(p.next.Members, w.Member)
 			p.because("%s was added", w.Member.ID)
 		case member == nil:
@@ -74,14 +74,13 @@ func HasStayingMate(view *cluster.View, members []cluster.Member, member *cluste
 func Drained(view *cluster.View, id cluster.NodeID) bool {
 	epoch := view.Epoch
 	is := func(p cluster.Process) bool { return p.Node == id }
-	if member := epoch.Member(id); member == nil || !member.Leaving || !member.Stores.Empty() || slices.ContainsFunc(epoch.Council, is) ||
-		slices.ContainsFunc(epoch.Logs, func(l cluster.Log) bool { return slices.ContainsFunc(l.Voters, is) }) {
+	if member := epoch.Member(id); member == nil || !member.Leaving || !member.Stores.Empty() || epoch.Names(is) {
 		return false
 	}
-	for _, past := range slices.Backward(epoch.Past) {
+	for _, past := range slices.Backward(append(slices.Clip(epoch.Past), epoch.Current())) {
 		// Until stores have flushed them, a log's commits are in two sites only if it keeps its holders.
 		if slices.Contains(slices.Concat(past.Holders...), id) {
-			if view.Flushed() < past.Cut {
+			if view.Flushed() < min(past.Cut, epoch.Checkpoint) {
 				return false
 			}
 			break

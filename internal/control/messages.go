@@ -7,7 +7,6 @@ import (
 
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
-	"tidewater/internal/commitlog"
 	"tidewater/internal/transport"
 	"tidewater/internal/wire"
 )
@@ -20,6 +19,8 @@ func init() {
 	transport.Register[inquiry](54, transport.Urgent)
 	transport.Register[testimony](55, transport.Urgent)
 	transport.Register[Wish](56, transport.Urgent)
+	transport.Register[beat](57, transport.Urgent)
+	transport.Register[suspicion](58, transport.Urgent)
 }
 
 // ping goes from every node to every other, over the direct link.
@@ -36,22 +37,28 @@ type ping struct {
 // relayedPing goes through a third node, while the direct link is cut. Its times are not measured.
 type relayedPing struct{ ping }
 
-// announcement spreads an epoch that has been decided.
+// beat goes from a lone adjudicator's node to the other voters of its site.
+type beat struct{}
+
+// suspicion asks a voter to seal the log if it does not hear the adjudicator either.
+type suspicion struct{ revision cluster.Revision }
+
+// announcement spreads a revision that has been decided.
 type announcement struct{ epoch *cluster.Epoch }
 
 type councilMessage struct {
-	epoch   cluster.EpochNumber
-	message raftpb.Message
+	revision cluster.Revision
+	message  raftpb.Message
 }
 
 // inquiry is how a member of a council that has restarted asks the others what it may have forgotten.
-type inquiry struct{ epoch cluster.EpochNumber }
+type inquiry struct{ revision cluster.Revision }
 
 // testimony answers an inquiry.
 type testimony struct {
-	epoch cluster.EpochNumber
-	to    cluster.Boot
-	state councilState
+	revision cluster.Revision
+	to       cluster.Boot
+	state    councilState
 }
 
 // Wish is an operator's request to change the membership. Any node takes one, posted to its control.
@@ -95,14 +102,18 @@ func (a *announcement) Fields(c *wire.Codec) {
 }
 
 func (m *councilMessage) Fields(c *wire.Codec) {
-	wire.Int(c, &m.epoch)
-	commitlog.RaftFields(c, &m.message)
+	wire.Int(c, &m.revision)
+	raftFields(c, &m.message)
 }
 
-func (m *inquiry) Fields(c *wire.Codec) { wire.Int(c, &m.epoch) }
+func (*beat) Fields(*wire.Codec) {}
+
+func (m *suspicion) Fields(c *wire.Codec) { wire.Int(c, &m.revision) }
+
+func (m *inquiry) Fields(c *wire.Codec) { wire.Int(c, &m.revision) }
 
 func (m *testimony) Fields(c *wire.Codec) {
-	wire.Int(c, &m.epoch)
+	wire.Int(c, &m.revision)
 	wire.Fixed(c, &m.to)
 	m.state.Fields(c)
 }

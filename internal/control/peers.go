@@ -37,6 +37,9 @@ type peer struct {
 	last ping
 	// heard is when a ping last arrived by any route, and direct over the direct link.
 	heard, direct time.Duration
+	// accusedSince is since when its neighbours have found it late, and clearSince since when they have not. One is 0.
+	accusedSince, clearSince time.Duration
+	sluggish                 bool
 	// refused is when its machine last refused a connection.
 	refused time.Duration
 	// echo is the mono of the last direct ping, and echoAt when that arrived.
@@ -79,7 +82,7 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 			p.clock.Add(now, max(rtt, time.Microsecond), m.mono)
 		}
 	}
-	if m.status.Epoch < c.epoch.Number && p.announced.Due(now, 3*pingEvery+2*min(p.rtt, farRoundTrip)) {
+	if m.status.Revision < c.epoch.Revision && p.announced.Due(now, 3*pingEvery+2*min(p.rtt, farRoundTrip)) {
 		c.env.Send(from.Node, actor.Control, &announcement{c.epoch})
 	}
 }
@@ -187,7 +190,7 @@ func (c *Control) describe(now time.Duration) []cluster.Peer {
 		}
 		p := c.peer(member.ID)
 		described := cluster.Peer{
-			Process: cluster.Process{Node: member.ID, Boot: p.boot}, Site: member.Site,
+			Process: cluster.Process{Node: member.ID, Boot: p.boot}, Site: member.Site, Second: member.Second,
 			Quiet: !p.heardWithin(quietAfter, now), RTT: p.rtt, Status: p.last.status,
 		}
 		if _, direct := p.hears(self, now); !direct || c.delivery(member.ID).Lossy {

@@ -12,25 +12,6 @@ import (
 	"tidewater/internal/keys"
 )
 
-const (
-	// A node is given an adjudicator that others could have only after it has been well this long.
-	// If the epoch ends in any case, briefSettleTime will do, which saves a second pause soon after.
-	settleTime, briefSettleTime = 5 * time.Second, time.Second
-	// A site that has been away this long loses its votes, so that the other two can get over a
-	// restart without it. Until then it keeps them, so that it can stand in for either at once,
-	// unless its voter is known to have ended: a new process could not.
-	demoteAfter = 6 * time.Second
-	// A busy cluster first works off the fail-over's backlog, and gets a second for each backlogRate
-	// commits a second, up to maxBacklog.
-	backlogRate, maxBacklog = 10_000, 14 * time.Second
-	// The adjudicators move to a site that has been better by moveGain, summed over the sites' waits,
-	// for moveAfter.
-	moveGain  = 15 * time.Millisecond
-	moveAfter = 2 * time.Second
-	// A change that can wait does so until the epoch is this old, or one client would sit out both pauses.
-	leastLife = 1500 * time.Millisecond
-)
-
 // grade is how fit a node is for a role.
 type grade int
 
@@ -38,6 +19,8 @@ const (
 	absent grade = iota
 	// An impaired node has a slow disk or a stuck core, or is on its way out.
 	impaired
+	// A sluggish node works, but more slowly than its neighbours.
+	sluggish
 	// A fenced node can vote, but should not stamp.
 	fenced
 	healthy
@@ -45,29 +28,58 @@ const (
 	settled
 )
 
+// scope says how much a plan may change.
+type scope uint8
+
+const (
+	// keepLogs leaves the adjudicators as they are.
+	keepLogs scope = iota
+	// asNeeded moves them if that is worth a pause.
+	asNeeded
+	// endEpoch takes the pause for granted, so that no gain need be waited for.
+	endEpoch
+)
+
+// change is a planned revision.
+type change struct {
+	// next is nil if too little of the cluster is left for any.
+	next *cluster.Epoch
+	// reason is the first way in which it differs from the present one, or "".
+	reason string
+	// ends says that it needs new logs.
+	ends bool
+}
+
+func (c change) orBecause(reason string) change {
+	if c.next != nil && c.reason == "" {
+		c.reason = reason
+	}
+	return c
+}
+
 // planner works out the placement that is best now. It keeps whatever is good enough from the
-// current epoch, so the plan differs from that epoch only if there is a reason to change.
+// current revision, so the plan differs from that only if there is a reason to change.
 type planner struct {
 	*Control
-	view *cluster.View
-	now  time.Duration
-	next *cluster.Epoch
+	view  *cluster.View
+	now   time.Duration
+	scope scope
+	next  *cluster.Epoch
 	// sites are those with a node alive, and voting also those that were lost only lately.
 	sites, voting []cluster.Site
 	// trips caches directTrip.
 	trips map[[2]cluster.Site]time.Duration
-	// free says that a change need not be urgent: the epoch ends in any case, or has had its leastLife.
+	// free says that a hand-off need not be urgent: the epoch ends in any case, or has had its leastLife.
 	free bool
 	// reason is the first difference found.
 	reason string
 }
 
-// plan returns the next epoch's placement and why it differs, or nil if there can be none. ending
-// says that the epoch ends in any case, so that a gain need not be waited for.
-func (c *Control) plan(view *cluster.View, now time.Duration, ending bool) (*cluster.Epoch, string) {
+// plan returns the next placement.
+func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) change {
 	p := &planner{
-		Control: c, view: view, now: now, trips: map[[2]cluster.Site]time.Duration{},
-		next: &cluster.Epoch{Members: slices.Clone(c.epoch.Members)}, free: ending || now >= c.began+leastLife,
+		Control: c, view: view, now: now, scope: scope, trips: map[[2]cluster.Site]time.Duration{},
+		next: &cluster.Epoch{Members: slices.Clone(c.epoch.Members)}, free: scope == endEpoch || now >= c.began+leastLife,
 	}
 	if c.epoch.Number == 0 {
 		p.because("the cluster was founded")
@@ -76,22 +88,37 @@ func (c *Control) plan(view *cluster.View, now time.Duration, ending bool) (*clu
 	for _, site := range p.next.Sites() {
 		if len(p.nodes(site, impaired)) > 0 {
 			p.sites, p.voting = append(p.sites, site), append(p.voting, site)
-		} else if voter, votes := p.voterIn(site, p.oldVoters(0)); votes && now < p.lostSince(site)+demoteAfter+p.backlog() && !c.peer(voter.Node).gone(now) {
+		} else if p.keepsVote(site) {
 			p.voting = append(p.voting, site)
-		} else if votes {
-			p.because("site %s is gone, and loses its vote", site)
 		}
 	}
 	if len(p.sites) < 2 || !p.mayFound(view) {
-		return nil, ""
+		return change{}
 	}
-	p.placeLogs(p.adjudicators(ending))
-	p.gatherTables()
+	if scope == keepLogs {
+		p.placeLogs(leaders(c.epoch))
+		p.next.Gathered, p.next.Home = c.epoch.Gathered, c.epoch.Home
+	} else {
+		p.placeLogs(p.adjudicators(scope == endEpoch))
+		p.gatherTables()
+	}
+	ends := scope == endEpoch || !slices.Equal(leaders(c.epoch), leaders(p.next)) || !slices.Equal(c.epoch.Gathered, p.next.Gathered)
+	if !ends {
+		p.next.Home = c.epoch.Home
+	}
 	p.placeCouncil()
 	for _, site := range p.sites {
 		p.placeStores(site)
 	}
-	return p.next, p.reason
+	return change{p.next, p.reason, ends}
+}
+
+// leaders returns an epoch's adjudicators.
+func leaders(epoch *cluster.Epoch) (adjudicators []cluster.Process) {
+	for i := range epoch.Logs {
+		adjudicators = append(adjudicators, epoch.Logs[i].Adjudicator())
+	}
+	return adjudicators
 }
 
 func (p *planner) because(format string, args ...any) {
@@ -105,8 +132,12 @@ func (p *planner) grade(id cluster.NodeID) grade {
 	switch status := peer.Status; {
 	case !peer.Alive || member == nil:
 		return absent
+	case p.confirmed && p.scope != keepLogs && p.lost(peer):
+		return absent
 	case status.SlowDisk, status.Stuck, status.Draining, member.Leaving:
 		return impaired
+	case p.sluggish(peer):
+		return sluggish
 	case status.Fenced:
 		return fenced
 	case status.Ready && p.now >= p.peer(id).wellSince+settleTime:
@@ -115,11 +146,18 @@ func (p *planner) grade(id cluster.NodeID) grade {
 	return healthy
 }
 
+// sluggish reports whether a node should give up its roles for being slow. An adjudicator that was chosen
+// in place of such a one must first have been well for a time. If it never is, then what slows the machine is
+// the role, and moving it again would only cost another pause.
+func (p *planner) sluggish(peer *cluster.Peer) bool {
+	return peer.Sluggish && (p.proven || !p.epoch.Fled || !slices.Contains(leaders(p.epoch), peer.Process))
+}
+
 // ailment says what is wrong with a process that has to give up a role.
 func (p *planner) ailment(process cluster.Process) string {
 	peer, what := p.view.Peer(process.Node), "is being drained"
 	switch {
-	case !peer.Alive:
+	case !peer.Alive || p.lost(peer):
 		what = "is out of reach"
 	case peer.Boot != process.Boot:
 		what = "has restarted"
@@ -129,6 +167,8 @@ func (p *planner) ailment(process cluster.Process) string {
 		what = "is stuck"
 	case peer.Status.Fenced:
 		what = "has a wrong clock"
+	case peer.Sluggish:
+		what = "is slower than its neighbours"
 	}
 	return fmt.Sprintf("%s %s", process.Node, what)
 }
@@ -153,6 +193,14 @@ func (p *planner) clients(node cluster.Process) int {
 	return bits.Len(uint(p.view.Peer(node.Node).Status.Figures.Connections / 100))
 }
 
+// successor returns the standby if it is among the nodes, since gateways send it their requests.
+func (p *planner) successor(nodes []cluster.Process) cluster.Process {
+	if standby, ok := p.epoch.Standby(); ok && slices.Contains(nodes, standby) {
+		return standby
+	}
+	return p.freest(nodes)
+}
+
 // freest returns the first of the nodes, or one that has fewer clients and is not behind it. Grades cannot
 // tell that in a fail-over, when all fall behind the clock and some have not said so yet.
 func (p *planner) freest(nodes []cluster.Process) cluster.Process {
@@ -175,42 +223,10 @@ func (p *planner) fit(site cluster.Site, enough grade) []cluster.Process {
 	return p.nodes(site, min(enough, p.grade(nodes[0].Node)))
 }
 
-// backlog returns how long the cluster is given to work off what has piled up in a fail-over.
-func (p *planner) backlog() time.Duration {
-	commits := 0
-	for _, peer := range p.view.Peers {
-		commits += peer.Status.Figures.Commits // A lost node's last figure stands for its clients, who have moved.
-	}
-	return min(time.Duration(commits/backlogRate)*time.Second, maxBacklog)
-}
-
-func (p *planner) lostSince(site cluster.Site) (since time.Duration) {
-	for _, peer := range p.view.Peers {
-		if peer.Site == site {
-			since = max(since, peer.Since)
-		}
-	}
-	return since
-}
-
-func (p *planner) oldVoters(log int) []cluster.Process {
-	if len(p.epoch.Logs) == 0 {
-		return nil
-	}
-	return p.epoch.Logs[min(log, len(p.epoch.Logs)-1)].Voters
-}
-
-func (p *planner) voterIn(site cluster.Site, voters []cluster.Process) (cluster.Process, bool) {
-	i := slices.IndexFunc(voters, func(v cluster.Process) bool { return p.epoch.SiteOf(v.Node) == site })
-	if i < 0 {
-		return cluster.Process{}, false
-	}
-	return voters[i], true
-}
-
 // adjudicators chooses the processes that lead logs.
 func (p *planner) adjudicators(ending bool) []cluster.Process {
 	fit, count := p.fit("", healthy), keys.Buckets
+	p.next.Fled = slices.ContainsFunc(leaders(p.epoch), func(old cluster.Process) bool { return p.grade(old.Node) == sluggish })
 	if p.settings.Placement != "spread" {
 		fit, count = p.fit(p.home(fit, ending), healthy), max(p.settings.Adjudicators, 1)
 	}
@@ -225,7 +241,7 @@ func (p *planner) adjudicators(ending bool) []cluster.Process {
 	// When there is no other choice, the best nodes serve before they have settled.
 	least := settled
 	if len(chosen) == 0 {
-		least, chosen = p.grade(fit[0].Node), append(chosen, p.freest(fit))
+		least, chosen = p.grade(fit[0].Node), append(chosen, p.successor(fit))
 		p.because("%s can adjudicate", chosen[0].Node)
 	} else if !p.free {
 		fit = nil
@@ -317,82 +333,4 @@ func (p *planner) directTrip(a, b cluster.Site) time.Duration {
 	}
 	p.trips[pair] = least
 	return least
-}
-
-// placeLogs gives each adjudicator an equal range of buckets, and a voter in each other site.
-func (p *planner) placeLogs(adjudicators []cluster.Process) {
-	load := map[cluster.NodeID]int{}
-	for _, leader := range adjudicators {
-		load[leader.Node]++
-	}
-	for i, leader := range adjudicators {
-		log := cluster.Log{Voters: []cluster.Process{leader}}
-		for b := i * keys.Buckets / len(adjudicators); b < (i+1)*keys.Buckets/len(adjudicators); b++ {
-			log.Buckets.Add(keys.Bucket(b))
-		}
-		same := slices.IndexFunc(p.epoch.Logs, func(l cluster.Log) bool { return l.Adjudicator() == leader })
-		for _, site := range p.voting {
-			if site == p.next.SiteOf(leader.Node) {
-				continue
-			}
-			old, had := p.voterIn(site, p.oldVoters(max(same, 0)))
-			fit := p.fit(site, fenced)
-			if len(fit) > 0 && (same < 0 || !slices.Contains(fit, old)) {
-				if had {
-					p.because("%s", p.ailment(old))
-				}
-				p.because("site %s is back", site)
-				old = slices.MinFunc(fit, func(a, b cluster.Process) int { return cmp.Compare(load[a.Node], load[b.Node]) })
-			}
-			if old.Node != "" {
-				log.Voters = append(log.Voters, old)
-				load[old.Node]++
-			}
-		}
-		p.next.Logs = append(p.next.Logs, log)
-	}
-}
-
-// placeCouncil seats one node of each site, or two of each if only two sites vote, so that it
-// survives the loss of any node. It prefers nodes that do not adjudicate, and puts the adjudicators'
-// site first: then the loss of an adjudicator needs no election.
-func (p *planner) placeCouncil() {
-	seats := 1
-	if len(p.voting) == 2 && len(p.nodes(p.voting[0], fenced)) > 1 && len(p.nodes(p.voting[1], fenced)) > 1 {
-		seats = 2
-	}
-	home, sites := p.next.SiteOf(p.next.Logs[p.next.Home].Adjudicator().Node), slices.Clone(p.voting)
-	distance := func(site cluster.Site) time.Duration {
-		if site == home {
-			return 0
-		}
-		return p.roundTrip(home, site)
-	}
-	slices.SortStableFunc(sites, func(a, b cluster.Site) int { return cmp.Compare(distance(a), distance(b)) })
-	preference := func(node cluster.Process) int {
-		n := 0
-		if !slices.Contains(p.epoch.Council, node) {
-			n++
-		}
-		if p.reason != "" && slices.ContainsFunc(p.next.Logs, func(l cluster.Log) bool { return l.Adjudicator() == node }) {
-			n += 2
-		}
-		return n
-	}
-	for _, site := range sites {
-		fit := p.fit(site, fenced)
-		if old, had := p.voterIn(site, p.epoch.Council); len(fit) == 0 && had {
-			fit = append(fit, old)
-		}
-		slices.SortStableFunc(fit, func(a, b cluster.Process) int { return cmp.Compare(preference(a), preference(b)) })
-		p.next.Council = append(p.next.Council, fit[:min(seats, len(fit))]...)
-	}
-	for _, old := range p.epoch.Council {
-		if !slices.Contains(p.next.Council, old) {
-			p.because("%s", p.ailment(old))
-		}
-	}
-	if len(p.next.Council) > len(p.epoch.Council) {
-		p.because("the council can have more members")
-	}
 }

@@ -10,13 +10,11 @@ import (
 	"tidewater/internal/commitlog"
 )
 
-const sealResend = 150 * time.Millisecond
-
 // sealing ends an epoch's logs, and finds its cut. Anyone may seal at any time without harm to a
 // promise, and any cut that it finds is a right one. The council only picks among them.
 type sealing struct {
 	began time.Duration
-	// reports has, for each log, the highest report of each node.
+	// reports has, for each log, the last report of each process.
 	reports [][]report
 	resend  actor.Every
 	// copying says for which logs a copy has been asked since the last resend.
@@ -36,49 +34,33 @@ func (s *sealing) add(from cluster.Process, m *commitlog.Sealed) {
 	if int(m.Name.Log) >= len(s.reports) {
 		return
 	}
-	reports := &s.reports[m.Name.Log]
-	i := slices.IndexFunc(*reports, func(r report) bool { return r.from == from })
-	if i < 0 {
-		*reports = append(*reports, report{from, *m})
-	} else if m.Closed >= (*reports)[i].Closed {
-		(*reports)[i].Sealed = *m
-	}
+	reports := slices.DeleteFunc(s.reports[m.Name.Log], func(r report) bool { return r.from == from })
+	s.reports[m.Name.Log] = append(reports, report{from, *m})
 }
 
-// end returns the report that bounds all that any frontier can have seen of a log, if the reports
-// are enough to tell.
+// end returns a timestamp that bounds all that any frontier can have seen of a log, if the reports are
+// enough to tell.
 //
-// An entry counts once it is on the leader and one follower. So each such pair must be stopped, and
-// must be known about: through a member of it that has not restarted, or else through both, since
-// at most one site's disks are old. When that is in doubt, the cluster waits for the site that knows.
-// Also no two voters may be left that could call a snapshot fresh.
-func end(log *cluster.Log, reports []report) (highest report, ok bool) {
-	heard := func(voter cluster.Process) (answered, trusted bool) {
-		for _, r := range reports {
-			if r.from.Node == voter.Node {
-				answered, trusted = true, trusted || r.from == voter
-				if highest.from.Node == "" || r.Closed > highest.Closed {
-					highest = r
-				}
+// Every quorum that could have made an entry durable must have a member that has stopped, and that
+// remembers its votes. A node that has restarted has stopped, but its disk may be old. That is so in one
+// site at most, and nobody knows in which, so the reports must be enough whichever it is [R8].
+func end(epoch *cluster.Epoch, log *cluster.Log, reports []report) (highest clock.Timestamp, ok bool) {
+	for _, old := range epoch.Sites() {
+		remembers := func(voter cluster.Process) bool {
+			return slices.ContainsFunc(reports, func(r report) bool {
+				return r.from == voter || r.from.Node == voter.Node && epoch.SiteOf(voter.Node) != old
+			})
+		}
+		for _, voters := range log.VoterSets() {
+			if !epoch.Quorum(voters).Blocks(remembers) {
+				return 0, false
 			}
 		}
-		return answered, trusted
 	}
-	leaderAnswered, leaderTrusted := heard(log.Voters[0])
-	silent := 0
-	if !leaderAnswered {
-		silent++
+	for _, r := range reports {
+		highest = max(highest, r.End)
 	}
-	for _, follower := range log.Voters[1:] {
-		answered, trusted := heard(follower)
-		if !answered {
-			silent++
-		}
-		if !leaderTrusted && !trusted && !(leaderAnswered && answered) {
-			return report{}, false
-		}
-	}
-	return highest, silent <= 1
+	return highest, true
 }
 
 // seal asks for what is still missing. Once every log is sealed and in two sites, it returns the
@@ -87,36 +69,69 @@ func end(log *cluster.Log, reports []report) (highest report, ok bool) {
 func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, bool) {
 	s, epoch := c.sealing, c.epoch
 	past := cluster.Past{Number: epoch.Number, Start: epoch.Start, Cut: cluster.Never}
-	resend := s.resend.Due(now, sealResend)
-	ends, sealed := make([]report, len(epoch.Logs)), true
-	for id := range epoch.Logs {
-		var ok bool
-		ends[id], ok = end(&epoch.Logs[id], s.reports[id])
-		past.Cut, sealed = min(past.Cut, ends[id].Closed), sealed && ok
-		if resend {
-			s.copying[id] = false
-			for _, voter := range epoch.Logs[id].Voters {
-				c.env.Send(voter.Node, actor.CommitLog, &commitlog.Seal{Name: commitlog.Name{Epoch: epoch.Number, Log: cluster.LogID(id)}})
-			}
-		}
+	if s.resend.Due(now, sealResend) {
+		clear(s.copying)
+		c.sendSeals()
 	}
-	if !sealed || c.disproved(view, past.Cut, now) {
+	for id := range epoch.Logs {
+		highest, ok := end(epoch, &epoch.Logs[id], s.reports[id])
+		if !ok {
+			return past, false
+		}
+		past.Cut = min(past.Cut, highest)
+	}
+	if c.disproved(view, past.Cut, now) {
 		return past, false
 	}
+	sealed := true
 	for id := range epoch.Logs {
-		holders, sites := epoch.Logs[id].Nodes(), []cluster.Site(nil)
-		for _, r := range s.reports[id] {
-			if r.Closed >= past.Cut {
-				holders, sites = appendNew(holders, r.from.Node), appendNew(sites, epoch.SiteOf(r.from.Node))
-			}
+		holders, sites := slices.Clone(epoch.Logs[id].Holders), []cluster.Site(nil)
+		copies := c.copies(view, cluster.LogID(id), past.Cut)
+		for _, node := range copies {
+			holders, sites = appendNew(holders, node), appendNew(sites, epoch.SiteOf(node))
 		}
 		past.Holders = append(past.Holders, holders)
 		if len(sites) < 2 {
 			sealed = false
-			c.secure(view, cluster.LogID(id), past.Cut)
+			c.secure(view, cluster.LogID(id), copies)
 		}
 	}
 	return past, sealed
+}
+
+func (c *Control) sendSeals() {
+	for id := range c.epoch.Logs {
+		var asked []cluster.NodeID
+		for _, voter := range slices.Concat(c.epoch.Logs[id].VoterSets()...) {
+			if !slices.Contains(asked, voter.Node) {
+				asked = append(asked, voter.Node)
+				c.env.Send(voter.Node, actor.CommitLog, c.sealOf(cluster.LogID(id)))
+			}
+		}
+	}
+}
+
+func (c *Control) sealOf(id cluster.LogID) *commitlog.Seal {
+	return &commitlog.Seal{Name: commitlog.Name{Epoch: c.epoch.Number, Log: id}, Revision: c.epoch.Revision, Steward: c.board.Self.Node}
+}
+
+// copies returns the nodes within reach that have a log on disk as far as the cut, nearest first. The
+// voters at home go on hearing from the other sites, so mostly this needs no question to those.
+func (c *Control) copies(view *cluster.View, id cluster.LogID, cut clock.Timestamp) []cluster.NodeID {
+	var nodes []cluster.NodeID
+	for _, r := range c.sealing.reports[id] {
+		for _, copy := range r.Copies {
+			if copy.Synced >= cut && view.Running(copy.Process) && !c.lost(view.Peer(copy.Node)) {
+				nodes = appendNew(nodes, copy.Node)
+			}
+		}
+	}
+	return view.Nearest(nodes)
+}
+
+// lost reports whether a peer should be counted out of a hand-off, although it may not yet be given up.
+func (c *Control) lost(peer *cluster.Peer) bool {
+	return peer.Quiet || c.confirmed && peer.Process == c.beats.from && c.beats.overdue()
 }
 
 // disproved reports whether some frontier has passed the cut, which takes bad disks in two sites. To go
@@ -134,10 +149,9 @@ func (c *Control) disproved(view *cluster.View, cut clock.Timestamp, now time.Du
 }
 
 // secure has a log's last entries copied to a second site, since the cut will make them exist.
-func (c *Control) secure(view *cluster.View, id cluster.LogID, cut clock.Timestamp) {
+func (c *Control) secure(view *cluster.View, id cluster.LogID, copies []cluster.NodeID) {
 	s := c.sealing
-	has := slices.IndexFunc(s.reports[id], func(r report) bool { return r.Closed >= cut && view.Running(r.from) })
-	if has < 0 {
+	if len(copies) == 0 {
 		// The only copy has gone away. The other reports may be enough for a lower cut.
 		s.reports[id] = slices.DeleteFunc(s.reports[id], func(r report) bool { return !view.Running(r.from) })
 		return
@@ -146,12 +160,11 @@ func (c *Control) secure(view *cluster.View, id cluster.LogID, cut clock.Timesta
 		return
 	}
 	s.copying[id] = true
-	source := s.reports[id][has]
-	// A node that has nothing begins with an entry that exists, or it would have no end to report.
-	m := &commitlog.Seal{Name: source.Name, CopyFrom: source.from.Node, First: source.Replicated}
+	m := c.sealOf(id)
+	m.CopyFrom = copies[0]
 	// Every voter that is alive is asked, since any of them may be slow. Another node of a second
 	// site stands in if there is no such voter, or its disk is bad.
-	fit := func(peer *cluster.Peer) bool { return peer.Alive && peer.Site != c.epoch.SiteOf(source.from.Node) }
+	fit := func(peer *cluster.Peer) bool { return peer.Alive && peer.Site != c.epoch.SiteOf(m.CopyFrom) }
 	covered := false
 	for _, voter := range c.epoch.Logs[id].Voters {
 		if peer := view.Peer(voter.Node); fit(peer) {

@@ -7,9 +7,62 @@ import (
 	"tidewater/internal/keys"
 )
 
-// placeStores shares a site's buckets evenly among its nodes, and moves as few as it can. A node
-// that is away keeps its share for a while, since most come back sooner than a copy would take.
+// placeStores gives each of a site's buckets to one of its nodes, or to two.
 func (p *planner) placeStores(site cluster.Site) {
+	seconds := map[cluster.NodeID]keys.Set{}
+	doubled := false
+	for i := range p.next.Members {
+		if m := &p.next.Members[i]; m.Site == site {
+			seconds[m.ID], doubled = m.Second, doubled || !m.Second.Empty()
+			m.Stores, m.Second = m.Stores.Without(m.Second), keys.Set{}
+		}
+	}
+	holders := p.placeFirstCopies(site)
+	if p.wantsSecondCopies(site, doubled) {
+		p.placeSecondCopies(holders, seconds)
+	}
+	for i := range p.next.Members {
+		if m := &p.next.Members[i]; m.Site == site {
+			if m.Stores = m.Stores.Union(m.Second); m.Second != seconds[m.ID] {
+				p.because("site %s changes its second copies", site)
+			}
+		}
+	}
+}
+
+// wantsSecondCopies reports whether a site should have each row twice. The adjudicators' site should: others
+// hand it their transactions when they lack a store, and it has nobody to hand them to. A site that is home only
+// during a short fault is spared the copying.
+func (p *planner) wantsSecondCopies(site cluster.Site, has bool) bool {
+	if p.settings.SecondCopies != "home" || p.settings.Placement == "spread" {
+		return p.settings.SecondCopies == "everywhere"
+	}
+	if site == p.next.SiteOf(p.next.Logs[0].Adjudicator().Node) {
+		return has || p.epoch.Number == 0 || p.now > p.began+p.settings.RepairAfter
+	}
+	return has && p.now < p.began+keepCopiesFor
+}
+
+// placeSecondCopies spreads each holder's buckets evenly over the others, so that all share its load if
+// it is lost. It keeps those of the former second copies that it can.
+func (p *planner) placeSecondCopies(holders []*cluster.Member, former map[cluster.NodeID]keys.Set) {
+	for _, first := range holders {
+		others := slices.DeleteFunc(slices.Clone(holders), func(m *cluster.Member) bool { return m == first })
+		free, share := first.Stores, (first.Stores.Len()+len(others)-1)/max(len(others), 1)
+		for _, m := range others {
+			kept := pick(former[m.ID].Intersect(free), keys.Set{}, share)
+			m.Second, free = m.Second.Union(kept), free.Without(kept)
+		}
+		for _, m := range others {
+			gained := pick(free, p.view.Peer(m.ID).Status.Store.Complete, share-m.Second.Intersect(first.Stores).Len())
+			m.Second, free = m.Second.Union(gained), free.Without(gained)
+		}
+	}
+}
+
+// placeFirstCopies shares a site's buckets evenly among its nodes, moves as few as it can, and returns the
+// nodes. One that is away keeps its share for a while, since most come back sooner than a copy would take.
+func (p *planner) placeFirstCopies(site cluster.Site) []*cluster.Member {
 	// Time in which the whole site was away does not count against its slower nodes.
 	back := p.now
 	for _, peer := range p.view.Peers {
@@ -38,7 +91,7 @@ func (p *planner) placeStores(site cluster.Site) {
 			}
 		}
 		if len(holders) == 0 {
-			return
+			return nil
 		}
 	}
 	for _, m := range others {
@@ -62,6 +115,7 @@ func (p *planner) placeStores(site cluster.Site) {
 			p.because("%s takes a share of its site's rows", m.ID)
 		}
 	}
+	return holders
 }
 
 // keptByShort returns the buckets whose rows are still on holders that are short of their share.

@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/cluster"
@@ -17,12 +19,15 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	c.wall = c.clocks.Wall().Add(now - c.env.Now())
 	c.tendClock(now, min(now-c.looked, ownPause))
 	c.looked = now
+	inRevision := func(posted *atomic.Uint64) bool {
+		return c.epoch.Revision > 0 && posted.Load() == uint64(c.epoch.Revision)
+	}
 	status := &cluster.Status{
-		Cluster: c.epoch.Cluster, Epoch: c.epoch.Number, Links: c.links(now),
-		Sealed: c.epoch.Number > 0 && c.board.Sealed.Load() == uint64(c.epoch.Number), Seated: c.council != nil && c.council.raft != nil,
+		Cluster: c.epoch.Cluster, Epoch: c.epoch.Number, Revision: c.epoch.Revision, Links: c.links(now),
+		Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled), Seated: c.council != nil && c.council.raft != nil,
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(),
-		Admit: uint16(c.board.Admit.Load()), Queue: time.Duration(c.board.Queue.Load()), Store: *c.board.Store.Load(), Pins: *c.board.Pins.Load(),
+		Admit: uint16(c.board.Admit.Load()), Queue: time.Duration(c.board.Queue.Load()), Store: *c.board.Store.Load(), Late: *c.board.Late.Load(), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(),
 	}
 	view := &cluster.View{Epoch: c.epoch, Peers: c.describe(now)}
@@ -30,11 +35,12 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Process: c.board.Self, Site: c.epoch.SiteOf(c.board.Self.Node), Status: status,
 		Alive: c.board.Clock.Now() != 0, Since: c.inTouchSince,
 	}
+	c.findSluggish(view, now)
 	view.Trouble, view.Detail = c.diagnose(view, now)
 	view.HasServed = c.everJoined
 	status.Ready = c.joined && c.lag(view) == ""
 	for _, peer := range view.Peers {
-		if s := peer.Status; !peer.Alive || !s.Ready || s.Unwell() {
+		if s := peer.Status; !peer.Alive || !s.Ready || s.Unwell() || peer.Sluggish {
 			c.peer(peer.Node).wellSince = now
 		}
 	}
@@ -50,6 +56,28 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	}
 	c.board.View.Store(view)
 	return view
+}
+
+// findSluggish marks the nodes that two of their neighbours have found late for sluggishAfter. No threshold
+// could tell a slow machine from a busy cluster, but its neighbours have the same load.
+func (c *Control) findSluggish(view *cluster.View, now time.Duration) {
+	for i := range view.Peers {
+		suspect, accusers := &view.Peers[i], 0
+		for j := range view.Peers {
+			if other := &view.Peers[j]; other.Alive && other.Status.Late == suspect.Node {
+				accusers++
+			}
+		}
+		p := c.peer(suspect.Node)
+		if accusers >= 2 {
+			p.accusedSince, p.clearSince = cmp.Or(p.accusedSince, now), 0
+			p.sluggish = p.sluggish || now >= p.accusedSince+sluggishAfter
+		} else {
+			p.accusedSince, p.clearSince = 0, cmp.Or(p.clearSince, now)
+			p.sluggish = p.sluggish && now < p.clearSince+sluggishAfter
+		}
+		suspect.Sluggish = p.sluggish
+	}
 }
 
 // diagnose returns why this node cannot serve, if it cannot. It also notes when the node has lost
@@ -88,7 +116,7 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 		return cluster.CatchingUp, "it waits for an epoch that does not count on what it had before it restarted"
 	case lag != "":
 		return cluster.CatchingUp, lag
-	case !c.everJoined && (missing > 0 || store.Flushed < c.epoch.Start):
+	case !c.everJoined && (missing > 0 || store.Flushed < c.epoch.Checkpoint):
 		return cluster.CatchingUp, fmt.Sprintf("it has %d of its %d buckets on disk", member.Stores.Len()-missing, member.Stores.Len())
 	case !c.everJoined && !siteLacks(view).Empty():
 		return cluster.CatchingUp, fmt.Sprintf("the other nodes of its site have yet to copy %d buckets", siteLacks(view).Len())
@@ -112,9 +140,7 @@ func siteLacks(view *cluster.View) keys.Set {
 // namesFormerSelf reports whether the epoch gives a role to an earlier process of this node, whose
 // disk may have been lost with it.
 func (c *Control) namesFormerSelf() bool {
-	former := func(p cluster.Process) bool { return p.Node == c.board.Self.Node && p != c.board.Self }
-	return slices.ContainsFunc(c.epoch.Council, former) ||
-		slices.ContainsFunc(c.epoch.Logs, func(l cluster.Log) bool { return slices.ContainsFunc(l.Voters, former) })
+	return c.epoch.Names(func(p cluster.Process) bool { return p.Node == c.board.Self.Node && p != c.board.Self })
 }
 
 // lag says how far the frontier is behind, or "" if it is close.

@@ -49,8 +49,8 @@ type Follower struct {
 	latest    *cluster.Epoch
 	following cluster.Past
 	sources   []*source
-	// flushedFor is the last epoch at whose start the store was flushed.
-	flushedFor cluster.EpochNumber
+	// flushedFor lies just above the last checkpoint for which the store was flushed.
+	flushedFor clock.Timestamp
 	tending    actor.Every
 }
 
@@ -83,7 +83,7 @@ func (f *Follower) Handle(from cluster.Process, message any) {
 		}
 	case *commitlog.Feed:
 		for _, s := range f.sources {
-			if slices.Contains(s.ids, m.ID) {
+			if m.ID == s.id || slices.Contains(s.ids, m.ID) {
 				f.receive(s, from.Node, m)
 			}
 		}
@@ -109,13 +109,17 @@ func (f *Follower) follow() {
 		f.dropSources()
 		for id := range epoch.Holders {
 			name := commitlog.Name{Epoch: epoch.Number, Log: cluster.LogID(id)}
-			f.sources = append(f.sources, &source{name: name, closed: f.store.Frontier()})
+			f.sources = append(f.sources, &source{name: name, closed: f.store.Frontier(), advanced: f.env.Now()})
 		}
 		f.env.Post(actor.Gateway, &Advance{Epoch: epoch.Number, Frontier: f.store.Frontier()})
 	}
 	f.following = epoch
 	for id, s := range f.sources {
-		s.holders = epoch.Holders[id]
+		s.holders, s.laneEnds = epoch.Holders[id], nil
+		if epoch.Cut == cluster.Never {
+			// Former voters have the log's past, but get no more of it.
+			s.holders, s.laneEnds = f.latest.Logs[id].Nodes(), laneEnds(f.latest, &f.latest.Logs[id])
+		}
 	}
 }
 
@@ -141,12 +145,14 @@ func (f *Follower) Flush() time.Duration {
 		f.store.Tend(view)
 		f.publish()
 	}
+	wait := tendEvery
 	for _, s := range f.sources {
 		f.tend(s, view, now)
+		wait = min(wait, f.challenge(s, view, now))
 	}
 	f.server.Flush()
 	f.copier.Flush()
-	return tendEvery
+	return wait
 }
 
 // advance applies, in timestamp order, the commits that every log has now passed.
@@ -183,9 +189,9 @@ func (f *Follower) advance() {
 	f.env.Post(actor.Gateway, news)
 	if frontier == f.following.Cut {
 		f.follow()
-	} else if f.following.Cut == cluster.Never && f.flushedFor != f.following.Number {
-		// An epoch often ends because a disk was lost, and with it a copy of the last one's logs.
-		f.flushedFor = f.following.Number
+	} else if f.following.Cut == cluster.Never && f.flushedFor <= f.latest.Checkpoint && f.latest.Checkpoint <= frontier {
+		// Voters often change because a disk was lost, and with it a copy of the logs.
+		f.flushedFor = f.latest.Checkpoint + 1
 		f.store.FlushSoon()
 	}
 }

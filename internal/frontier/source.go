@@ -30,6 +30,8 @@ const (
 type source struct {
 	name    commitlog.Name
 	holders []cluster.NodeID
+	// laneEnds are those of them that hear from another site directly.
+	laneEnds []cluster.NodeID
 
 	// closed is the timestamp up to which the log has arrived. Invariant: it never falls, and is
 	// never below the frontier.
@@ -49,6 +51,10 @@ type source struct {
 	lackingSince time.Duration
 	timeouts     int
 
+	// advanced is when closed last rose, and pace the usual time between that.
+	advanced, pace time.Duration
+	rival          rival
+
 	subscribed, heard, told time.Duration
 	consumed, reported      int64
 }
@@ -62,6 +68,9 @@ type pendingFeed struct {
 // receive takes a feed of the current subscription or a former one. On a narrow link a subscription is
 // often given up while its feeds are on their way, and the next one's then queue behind them.
 func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
+	if m.ID == s.rival.id && m.After <= s.closed && m.Through > s.closed {
+		f.promoteRival(s, f.env.Now())
+	}
 	current := m.ID == s.id
 	if m.Missing {
 		if current {
@@ -98,6 +107,7 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 	}
 	if m.Through > s.closed {
 		s.closed, s.missing, s.lackingSince = m.Through, nil, 0
+		f.notePace(s, f.env.Now())
 	}
 	if current {
 		s.tried, s.timeouts = nil, 0
@@ -125,10 +135,15 @@ func (s *source) pop() {
 }
 
 func (f *Follower) unsubscribe(s *source) {
+	f.dropRival(s)
 	if s.id != 0 {
-		f.env.Send(s.holder, actor.CommitLog, &commitlog.Consumed{ID: s.id, Bytes: commitlog.Unsubscribe})
+		f.cancel(s.holder, s.id)
 		s.id = 0
 	}
+}
+
+func (f *Follower) cancel(holder cluster.NodeID, id uint64) {
+	f.env.Send(holder, actor.CommitLog, &commitlog.Consumed{ID: id, Bytes: commitlog.Unsubscribe})
 }
 
 // tend keeps the source subscribed to a holder that delivers.
@@ -158,11 +173,17 @@ func (f *Follower) tend(s *source, view *cluster.View, now time.Duration) {
 	}
 }
 
-// outdone reports whether a holder much nearer than the present one is alive.
+// outdone reports whether a holder is alive that is much nearer than the present one, or a hop ahead of it.
 func (f *Follower) outdone(s *source, view *cluster.View) bool {
-	nearest := view.Nearest(s.holders)
-	s.subscribed = f.env.Now()
-	return len(nearest) > 0 && view.Peer(nearest[0]).RTT < view.Peer(s.holder).RTT/2
+	ranked := s.ranked(view)
+	if s.subscribed = f.env.Now(); len(ranked) == 0 {
+		return false
+	}
+	best, present := view.Peer(ranked[0]), view.Peer(s.holder)
+	if best.Site == present.Site {
+		return slices.Contains(s.laneEnds, best.Node) && !slices.Contains(s.laneEnds, present.Node)
+	}
+	return best.RTT < present.RTT/2
 }
 
 // hasWellHolder reports whether a holder with a good disk is left to try. A voter feeds only what it has
@@ -175,7 +196,7 @@ func hasWellHolder(s *source, view *cluster.View) bool {
 }
 
 func (f *Follower) subscribe(s *source, view *cluster.View, now time.Duration) {
-	alive := view.Nearest(s.holders)
+	alive := s.ranked(view)
 	i := slices.IndexFunc(alive, func(node cluster.NodeID) bool { return !slices.Contains(s.tried, node) })
 	if i < 0 {
 		// A holder that has only just been lost, or not yet been heard since we started, may have it.
@@ -194,8 +215,19 @@ func (f *Follower) subscribe(s *source, view *cluster.View, now time.Duration) {
 		}
 		return
 	}
-	s.id, s.holder = f.env.Rand().Uint64()|1, alive[i]
-	s.ids = append(s.ids[max(len(s.ids)+1-maxSubscriptions, 0):], s.id)
+	f.dropRival(s)
+	s.adopt(f.open(s, alive[i]), alive[i], now)
+}
+
+// open asks a holder for what follows the source's closed timestamp, and returns the subscription's id.
+func (f *Follower) open(s *source, holder cluster.NodeID) uint64 {
+	id := f.env.Rand().Uint64() | 1
+	s.ids = append(s.ids[max(len(s.ids)+1-maxSubscriptions, 0):], id)
+	f.env.Send(holder, actor.CommitLog, &commitlog.Subscribe{Name: s.name, ID: id, After: s.closed, Buckets: f.store.Held(), Knows: f.latest.Revision})
+	return id
+}
+
+func (s *source) adopt(id uint64, holder cluster.NodeID, now time.Duration) {
+	s.id, s.holder = id, holder
 	s.subscribed, s.heard, s.told, s.consumed, s.reported = now, now, now, 0, 0
-	f.env.Send(s.holder, actor.CommitLog, &commitlog.Subscribe{Name: s.name, ID: s.id, After: s.closed, Buckets: f.store.Held(), Knows: f.latest.Number})
 }

@@ -39,6 +39,5 @@ func (p *process) drain() {
 func (p *process) hasRole() bool {
 	view := p.board.View.Load()
 	return slices.ContainsFunc(view.Peers, func(peer cluster.Peer) bool { return peer.Alive && !peer.Status.Draining }) &&
-		(slices.Contains(view.Epoch.Council, p.board.Self) ||
-			slices.ContainsFunc(view.Epoch.Logs, func(l cluster.Log) bool { return slices.Contains(l.Voters, p.board.Self) }))
+		view.Epoch.LeansOn(p.board.Self)
 }

@@ -109,6 +109,8 @@ func (n *node) unready() string {
 		return "stuck: one of its cores makes no progress"
 	case p.board.Blocked.Load():
 		return "blocked: its requests do not get through to an adjudicator"
+	case view.Self().Sluggish:
+		return "slow: the other nodes of its site get late answers from it"
 	case view.Epoch.Member(p.board.Self.Node).Leaving:
 		return "draining: an operator is taking it out of the cluster"
 	case !view.Self().Status.Ready || p.Gateway.Lags():

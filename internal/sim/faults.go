@@ -148,7 +148,7 @@ func (m *machine) String() string { return string(m.id) }
 func (w *world) drawTarget() []*machine {
 	m := oneOf(w.rand, w.machines...)
 	if e := w.record.epoch(); e.Number > 0 && w.chance(0.4) {
-		m = w.machine(oneOf(w.rand, oneOf(w.rand, e.Logs...).Voters[0], e.Council[0]).Node)
+		m = w.machine(oneOf(w.rand, oneOf(w.rand, e.Logs...).Voters[0], oneOf(w.rand, e.Logs[0].Voters...), e.Council[0]).Node)
 	}
 	switch kind := w.rand.IntN(10); {
 	case kind < 6:

@@ -23,8 +23,8 @@ func TestLogThatOnlyAFollowerHasIsSealed(t *testing.T) {
 		s.central.kill()
 		s.central.start()
 		s.west.start()
-		s.drop(s.central, only(s.west), "raftMessage", "parting")
-		s.drop(s.east, only(s.west), "raftMessage", "parting")
+		s.drop(s.central, only(s.west), replication)
+		s.drop(s.east, only(s.west), replication)
 		s.nextEpoch(10 * time.Second)
 		s.runFor(time.Second)
 		leader := s.machine(s.record.epoch().Logs[0].Adjudicator().Node)
@@ -48,7 +48,7 @@ func TestRebuildBeginsCopiesAgain(t *testing.T) {
 			}
 		}
 		rebuilds := func() int { return s.reached["a store was rebuilt because the logs were trimmed"] }
-		s.east.kill() // A new epoch has the stores flush, and so the logs trimmed.
+		s.east.kill() // A new voter has the stores flush, and so the logs trimmed.
 		s.east.start()
 		s.runFor(4 * time.Second)
 		s.west.kill()
@@ -61,12 +61,12 @@ func TestRebuildBeginsCopiesAgain(t *testing.T) {
 		}})
 		s.hinder(hindrance{from: s.machines, to: only(s.west), loss: 1, only: func(e *transport.Envelope) bool {
 			feed, ok := e.Message.(*commitlog.Feed)
-			return ok && !feed.Missing || slices.Contains([]string{"raftMessage", "parting", "tail"}, nameOf(e.Message))
+			return ok && !feed.Missing || slices.Contains([]string{"push", "fetched", "pastEntries"}, nameOf(e.Message))
 		}})
 		s.runFor(200 * ms)
 		s.commit(s.central, credit(first))
-		s.east.kill()
-		s.east.start()
+		s.central.kill()
+		s.central.start()
 		s.within(4*time.Second, "west rebuilds again", func() bool { return rebuilds() == 2 })
 		s.network.hindrances = nil
 		s.within(10*time.Second, "west has all rows", func() bool { return s.west.process.board.Store.Load().Complete == keys.All })
@@ -86,18 +86,18 @@ func TestClockSetOverASlowLinkComesBack(t *testing.T) {
 }
 
 // The leader does not hear that its entries are in two sites, until the stores have flushed them.
-func TestTrimmingSparesWhatRaftHasYetToCommit(t *testing.T) {
+func TestLeaderTrimsWhatItHasYetToHearIsDurable(t *testing.T) {
 	script(t, func(s *stage) {
-		defer s.drop(s.east, only(s.central), "raftMessage")()
-		defer s.drop(s.west, only(s.central), "raftMessage")()
+		defer s.drop(s.east, only(s.central), replication)()
+		defer s.drop(s.west, only(s.central), replication)()
 		s.runFor(35 * time.Second)
 	}, func(s *shape) { s.settings.HistoryAge, s.segmentBytes = 100*ms, 256 })
 }
 
 // West misses entries until they are trimmed, though it never seems to be away.
-func TestVoterThatIsLeftBehindGetsANewLog(t *testing.T) {
+func TestVoterThatIsLeftBehindSkipsAhead(t *testing.T) {
 	script(t, func(s *stage) {
-		defer s.drop(s.central, only(s.west), "raftMessage", "Feed")()
+		defer s.drop(s.central, only(s.west), replication, "Feed")()
 		defer s.drop(s.east, only(s.west), "Feed")()
 		s.runFor(35 * time.Second)
 	}, func(s *shape) { s.settings.HistoryAge, s.segmentBytes = 100*ms, 256 })
@@ -112,7 +112,6 @@ func TestRestartedVoterServesOnlyInALaterEpoch(t *testing.T) {
 		for _, m := range s.machines {
 			defer s.drop(m, s.machines, "councilMessage", "Seal")()
 		}
-		defer s.drop(s.central, s.machines, "parting")()
 		voter.kill()
 		voter.disk = newDisk()
 		voter.start()
@@ -127,8 +126,8 @@ func TestNodeThatLostItsRowsWaitsForItsSite(t *testing.T) {
 		for _, m := range s.machines {
 			defer s.drop(m, s.machines, "copyReply")()
 		}
-		s.west.kill() // A new epoch has the stores flush, and so the logs trimmed.
-		s.west.start()
+		s.central.kill() // A new epoch has the stores flush, and so the logs trimmed.
+		s.central.start()
 		s.runFor(4 * time.Second)
 		s.east.kill()
 		s.east.disk = newDisk()
@@ -178,10 +177,10 @@ func TestSiteIsDestroyedWhileAnotherIsRebuiltFromIt(t *testing.T) {
 		rebuilds := func() int { return s.reached["a store was rebuilt because the logs were trimmed"] }
 		s.commit(s.west, credit(1))
 		s.west.kill()
-		s.nextEpoch(10 * time.Second)
+		s.nextRevision(10 * time.Second)
 		for range 2 {
 			s.commit(s.central, credit(2))
-			s.east.kill() // A new epoch has the stores flush, and so the logs trimmed.
+			s.east.kill() // A new voter has the stores flush, and so the logs trimmed.
 			s.east.start()
 			s.runFor(8 * time.Second)
 		}
@@ -189,9 +188,9 @@ func TestSiteIsDestroyedWhileAnotherIsRebuiltFromIt(t *testing.T) {
 		s.drop(s.east, only(s.west), "copyReply")
 		s.west.start()
 		s.within(5*time.Second, "west votes", func() bool { return len(s.record.epoch().Logs[0].Voters) == 3 })
+		s.within(2*time.Second, "west has given up its rows", func() bool { return rebuilds() == 1 })
 		s.runFor(200 * ms)
 		s.east.kill()
-		s.expect(rebuilds() == 1, "west has given up its rows")
 		s.commit(s.central, credit(3))
 		s.runFor(30 * time.Second)
 		s.commit(s.central, credit(4))
@@ -280,7 +279,7 @@ func (s *stage) late(kind string) (heal func()) {
 func TestLateFeedsCatchASiteUp(t *testing.T) {
 	script(t, func(s *stage) {
 		s.west.kill()
-		s.nextEpoch(10 * time.Second)
+		s.nextRevision(10 * time.Second)
 		missed := s.commit(s.central, credit(1))
 		defer s.late("Feed")()
 		s.west.start()
@@ -336,7 +335,7 @@ func TestStepOfAStatementGivesUpOnAStall(t *testing.T) {
 	script(t, func(s *stage) {
 		var heals []func()
 		for _, m := range s.machines {
-			heals = append(heals, s.drop(m, s.machines, "raftMessage", "councilMessage"))
+			heals = append(heals, s.drop(m, s.machines, replication, "councilMessage"))
 		}
 		hasty := request{steps: []step{credit(1)}, Options: txn.Options{MaxLag: 3 * time.Second}}
 		first, patient := s.submit(s.east, hasty), s.submit(s.east, request{steps: []step{credit(2)}})
@@ -409,7 +408,7 @@ func TestRestartBesideAFullDisk(t *testing.T) {
 		s.runFor(10 * time.Second)
 		s.west.kill()
 		s.west.start()
-		s.nextEpoch(5 * time.Second)
+		s.nextRevision(5 * time.Second)
 		s.commit(s.east, credit(1))
 	})
 }

@@ -13,20 +13,23 @@ import (
 
 var pathsByLog = []struct{ prefix, path string }{
 	{"a new epoch has begun", ""},
+	{"the epoch is revised", "an epoch was revised, and kept its logs"},
 	{"ending the epoch", "an epoch was sealed"},
 	{"rebuilding the store", "a store was rebuilt because the logs were trimmed"},
 	{"the store is damaged", "a damaged store was rebuilt in place"},
 	{"this node takes no commits", "a node was fenced for its clock"},
 	{"this node's disk is slow", "a node gave up its logs for a slow disk"},
 	{"removing a log segment", "a segment without a whole entry was removed"},
-	{"ignoring a log segment", "a segment after damage was ignored"},
+	{"discarding the end of a log", "the end of a log was discarded after damage"},
 	{"ignoring a damaged file", "control's file was damaged"},
 }
 
 var pathsByMessage = map[string]string{
-	"tail":      "the end of a sealed log was copied to a second site",
-	"testimony": "a member of a council asked what it may have forgotten",
-	"copyReply": "a bucket was copied between stores",
+	"suspicion":   "a voter was asked whether it hears the adjudicator",
+	"gap":         "a lane had to go back",
+	"pastEntries": "a gap in a log's history was filled",
+	"testimony":   "a member of a council asked what it may have forgotten",
+	"copyReply":   "a bucket was copied between stores",
 }
 
 var pathsByReason = []struct{ part, path string }{
@@ -36,6 +39,9 @@ var pathsByReason = []struct{ part, path string }{
 	{"is contended", "a contended table was gathered"},
 	{"was added", "a node was added"},
 	{"was removed", "a node was removed"},
+	{"have taken over", "new voters took over a running log"},
+	{"sealed in vain", "a seal was lifted"},
+	{"could not be sealed", "a seal was given up"},
 	{"stalled", "an epoch ended because commits had stalled"},
 }
 
@@ -49,7 +55,7 @@ func (p *process) noteSent(e *transport.Envelope) {
 	if path, rare := pathsByMessage[name]; rare {
 		p.reach(path)
 	}
-	if name == "tail" || name == "testimony" || name == "councilMessage" && p.chance(0.1) {
+	if name == "Sealed" && p.chance(0.1) || name == "testimony" || name == "councilMessage" && p.chance(0.1) {
 		p.ambush(p.machine)
 	}
 }
@@ -72,7 +78,7 @@ func (p *process) count() {
 
 // countEpochs adds up why epochs ended.
 func (w *world) countEpochs() {
-	for _, e := range w.record.epochs {
+	for _, e := range w.record.revisions {
 		for _, r := range pathsByReason {
 			if strings.Contains(e.Reason, r.part) {
 				w.reach(r.path)

@@ -78,11 +78,13 @@ const (
 	probe
 	// sign writes a card and leaves its number as it is.
 	sign
+	// blind inserts a row that nobody else knows of, and so needs no store. Only scripts have it.
+	blind
 )
 
 func (s step) String() string {
 	names := [...]string{"get", "lock", "add", "total", "post", "follow", "claim", "free", "history", "survey", "sift", "regret", "migrate", "tally", take: "take", audit: "audit",
-		glance: "glance", count: "count", probe: "probe", sign: "sign"}
+		glance: "glance", count: "count", probe: "probe", sign: "sign", blind: "blind"}
 	return fmt.Sprintf("%s(%d,%d)", names[s.kind], s.row, s.arg)
 }
 
@@ -244,6 +246,8 @@ func (x *execution) do(s step) {
 		x.readParts(rowKey(cardTable+2*keys.Table(s.arg%2), s.row), txn.Guard, txn.Existence)
 	case sign:
 		x.bump(card, txn.Plain, 0)
+	case blind:
+		x.write(binary.BigEndian.AppendUint32(rowKey(entryTable, s.row), x.id), false, 1)
 	case take:
 		x.take(s)
 	case audit:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"reflect"
+	"slices"
 	"time"
 
 	"tidewater/internal/actor"
@@ -25,8 +26,8 @@ type record struct {
 	names             []string
 	accepted          []accepted
 	acks              []ack
-	// epochs has each epoch at its number less one.
-	epochs []*cluster.Epoch
+	// epochs has the first revision of each epoch at its number less one, and revisions all of them likewise.
+	epochs, revisions []*cluster.Epoch
 	// frontiers has the highest that any node reached in each epoch.
 	frontiers map[cluster.EpochNumber]clock.Timestamp
 }
@@ -162,9 +163,28 @@ func (p *process) witness(part actor.Part, event any) {
 	case *cluster.Epoch:
 		if int(e.Number) > len(r.epochs) {
 			r.epochs = append(r.epochs, e)
-			p.tracef("epoch %d starts at %s with logs %v and council %v", e.Number, stamp(e.Start), voters(e), e.Council)
-		} else if part == actor.Gateway && !bytes.Equal(wire.Append(nil, e), wire.Append(nil, r.epochs[e.Number-1])) {
-			p.fail("order", "%s has another epoch %d than the one that was decided first", p.id, e.Number)
+		}
+		if int(e.Revision) > len(r.revisions) {
+			r.revisions = append(r.revisions, e)
+			p.tracef("revision %d: epoch %d starts at %s with logs %v and council %v", e.Revision, e.Number, stamp(e.Start), voters(e), e.Council)
+			p.checkQuorums(e)
+		} else if part == actor.Gateway && !bytes.Equal(wire.Append(nil, e), wire.Append(nil, r.revisions[e.Revision-1])) {
+			p.fail("order", "%s has another revision %d than the one that was decided first", p.id, e.Revision)
+		}
+	}
+}
+
+// checkQuorums: no site alone is a majority of the council, and a log's voters are odd in each of two sites or more.
+func (p *process) checkQuorums(e *cluster.Epoch) {
+	for _, site := range e.Quorum(e.Council) {
+		if 2*len(site) > len(e.Council) {
+			p.fail("order", "one site has a majority of the council %v", e.Council)
+		}
+	}
+	for i := range e.Logs {
+		q := e.Quorum(e.Logs[i].Voters)
+		if len(q) < 2 || slices.ContainsFunc(q, func(site []cluster.Process) bool { return len(site)%2 == 0 }) {
+			p.fail("order", "a log has the voters %v", q)
 		}
 	}
 }
@@ -176,12 +196,12 @@ func voters(e *cluster.Epoch) (logs [][]cluster.NodeID) {
 	return logs
 }
 
-// epoch returns the newest epoch that any node knows.
+// epoch returns the newest revision that any node knows.
 func (r *record) epoch() *cluster.Epoch {
 	if len(r.epochs) == 0 {
 		return &cluster.Epoch{}
 	}
-	return r.epochs[len(r.epochs)-1]
+	return r.revisions[len(r.revisions)-1]
 }
 
 // cut returns the timestamp up to which an epoch's commits exist.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/actor"
+	"tidewater/internal/adjudicator"
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
@@ -24,7 +25,7 @@ func TestR1RerunChecksEachReadFromItsOwnTimestamp(t *testing.T) {
 			hot = s.card(s.east, n)
 			next = (hot + 1 + 5) % uint8(s.cards) // What follow comes to once the hot card is 1.
 		}
-		heal := s.drop(s.west, s.machines, "raftMessage")
+		heal := s.drop(s.west, s.machines, replication)
 		slow, rival := s.submit(s.west, request{steps: []step{credit(next)}}), s.submit(s.east, request{steps: []step{credit(hot)}})
 		s.runFor(200 * ms)
 		again := s.submit(s.east, request{steps: []step{{follow, hot, 0}}})
@@ -39,7 +40,7 @@ func TestR1RerunChecksEachReadFromItsOwnTimestamp(t *testing.T) {
 // A decline rests on a write that is accepted and then void. Its client must never hear of it.
 func TestR1DeclineWaitsForTheWritesThatItRestsOn(t *testing.T) {
 	script(t, func(s *stage) {
-		s.drop(s.central, s.machines, "raftMessage", "parting")
+		s.drop(s.central, s.machines, replication)
 		s.awaitStamp(s.submit(s.central, request{steps: []step{{claim, 1, 0}}}))
 		second := s.submit(s.east, request{steps: []step{{claim, 1, 0}}})
 		s.runFor(300 * ms)
@@ -54,7 +55,7 @@ func TestR1DeclineWaitsForTheWritesThatItRestsOn(t *testing.T) {
 // West's snapshot is behind, and shows an empty card that central has acknowledged a top-up of.
 func TestR1DeclineIsFresh(t *testing.T) {
 	script(t, func(s *stage) {
-		heal := s.drop(s.central, only(s.west), "raftMessage")
+		heal := s.drop(s.central, only(s.west), replication)
 		s.commit(s.central, credit(1))
 		fare := s.submit(s.west, request{steps: []step{{add, 1, 1}}})
 		s.runFor(200 * ms)
@@ -80,19 +81,46 @@ func TestR2OnlyTheDeciderReleasesAHold(t *testing.T) {
 	}, spread)
 }
 
-// East acknowledges a commit that the leader does not know to be in two sites. West has not got it,
-// and asks only itself and the leader, whose answer must therefore be what it has appended.
+// East acknowledges a commit that the leader does not know to be in two sites, and that west has not got.
 func TestR3FreshReadCoversWhatAFollowerAcknowledged(t *testing.T) {
 	script(t, func(s *stage) {
-		s.drop(s.east, only(s.central), "raftMessage")
-		s.drop(s.central, only(s.west), "raftMessage")
-		s.drop(s.east, only(s.west), "Closed")
+		s.drop(s.east, only(s.central), replication)
+		s.drop(s.central, only(s.west), replication)
+		s.drop(s.east, only(s.west), "Feed", replication)
 		write := s.commit(s.east, credit(1))
 		read := s.submit(s.west, request{steps: []step{{get, 1, 0}}, interactive: true})
 		s.runFor(500 * ms)
 		s.network.hindrances = nil
 		s.expect(s.gets(read, "").Start >= write.Commit, "the read sees the write")
 	})
+}
+
+// An adjudicator that has been replaced, and does not know, answers a reader. The answer lies above the cut,
+// where the reader's frontier is already, and below a commit of the next epoch. It must not count.
+func TestR3AnswerOfAReplacedAdjudicatorDoesNotCount(t *testing.T) {
+	script(t, func(s *stage) {
+		reader := s.site(2)[1]
+		s.central.process.loops[actor.Control].busyUntil = s.now + time.Minute
+		s.isolate(s.central)
+		epoch := s.nextEpoch(3 * time.Second)
+		s.within(time.Second, "the reader's node follows it", func() bool { return reader.process.board.Store.Load().Frontier > epoch.Start.Add(100*ms) })
+		for _, m := range s.others(only(reader)) {
+			s.drop(m, only(reader), "Feed", "Floor", replication)
+		}
+		s.drop(s.west, only(reader), "Feed")
+		write := s.commit(s.east, credit(1))
+		read := s.submit(reader, request{steps: []step{{get, 1, 0}}, interactive: true})
+		s.runFor(20 * ms)
+		for round := range uint64(1000) {
+			late := &adjudicator.Floor{Asker: reader.process.board.Self.Boot, Epoch: epoch.Number - 1, Round: round, Timestamp: epoch.Start + 1}
+			reader.process.loops[actor.Gateway].deliver(s.central.process.board.Self, late)
+		}
+		s.runFor(200 * ms)
+		s.network.hindrances = nil
+		s.central.kill()
+		s.central.start()
+		s.expect(s.gets(read, "").Start >= write.Commit, "the read sees the write")
+	}, twoNodes)
 }
 
 // Two transactions outlive the adjudicator that saw a write. The one that touched it must still lose.
@@ -153,11 +181,11 @@ func TestR6DuplicatesCommitOnce(t *testing.T) {
 // seen it, and the other did not. West must submit the second again, and only the second.
 func TestR6GatewaySubmitsAgainOnlyWhatMissedTheCut(t *testing.T) {
 	script(t, func(s *stage) {
-		s.drop(s.central, only(s.west), "raftMessage", "Feed")
+		s.drop(s.central, only(s.west), replication, "Feed")
 		heal := s.drop(s.east, only(s.west), "Feed")
 		made := s.submit(s.west, request{steps: []step{credit(1)}})
 		s.runFor(200 * ms)
-		s.drop(s.central, only(s.east), "raftMessage")
+		s.drop(s.central, only(s.east), replication)
 		missed := s.submit(s.west, request{steps: []step{credit(2)}})
 		s.awaitStamp(missed)
 		s.central.kill()
@@ -183,7 +211,7 @@ func TestR6GatewayThatCannotSeeTheCutSaysSo(t *testing.T) {
 // cut is west's end, so both are void, although east's log goes on far above it.
 func TestR7CutIsTheLeastEnd(t *testing.T) {
 	script(t, func(s *stage) {
-		s.drop(s.west, s.machines, "raftMessage")
+		s.drop(s.west, s.machines, replication)
 		s.awaitStamp(s.submit(s.west, request{steps: []step{credit(s.card(s.west, 0))}}))
 		reader := s.submit(s.east, request{steps: []step{{get, s.card(s.west, 0), 0}, {total, s.card(s.east, 0), 0}}})
 		first := s.awaitStamp(reader)
@@ -231,7 +259,9 @@ func TestR8OldDiskDoesNotVouchForItsLog(t *testing.T) {
 func TestR8OldDiskDoesNotVoteInACouncil(t *testing.T) {
 	script(t, func(s *stage) {
 		old, heal := s.central.disk.copy(), s.isolate(s.west)
-		epoch := s.nextEpoch(10 * time.Second)
+		s.nextRevision(10 * time.Second)
+		s.runFor(time.Second) // The next revision drops the former voters.
+		epoch := s.record.epoch()
 		s.commit(s.east, credit(1))
 		s.central.kill()
 		healEast := s.isolate(s.east)
@@ -308,7 +338,7 @@ func TestR10SiteThatLosesANodeVotesAndReadsOn(t *testing.T) {
 		mate, has := s.site(0)[1], func(m *machine) keys.Set { return m.process.board.Store.Load().Complete }
 		s.expect(slices.Contains(s.record.epoch().Logs[0].Nodes(), s.east.id), "east-1 votes")
 		s.east.kill()
-		s.expect(slices.Contains(s.nextEpoch(2 * time.Second).Logs[0].Nodes(), mate.id), "east-2 votes in its place")
+		s.expect(slices.Contains(s.nextRevision(2 * time.Second).Logs[0].Nodes(), mate.id), "east-2 votes in its place")
 		s.gets(s.submit(mate, request{steps: []step{{kind: audit}}, interactive: true}), "")
 		s.expect(has(mate) != keys.All, "it has read rows that it does not have")
 		s.within(15*time.Second, "it has all rows", func() bool { return has(mate) == keys.All })

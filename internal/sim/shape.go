@@ -60,19 +60,27 @@ func drawShape(random *rand.Rand) shape {
 	s := plainShape()
 	percent := func(n int) bool { return random.IntN(100) < n }
 	switch size := random.IntN(100); {
-	case size < 62:
-	case size < 82:
+	case size < 45:
+	case size < 60:
 		s.nodes[random.IntN(3)]++
 		s.nodes[1] += random.IntN(2)
-	case size < 97:
+	case size < 70:
 		s.nodes = [...]int{2, 2, 2}
-	default:
+	case size < 80:
+		s.nodes = [...]int{1 + random.IntN(3), 3, 1 + random.IntN(3)}
+	case size < 95:
 		s.nodes = [...]int{3, 3, 3}
+	default:
+		s.nodes = [...]int{3 + random.IntN(2), 4, 3}
 	}
 	s.settings.Adjudicators = 1 + random.IntN(3)
 	if percent(30) {
 		s.settings.Placement = "spread"
 	}
+	if s.nodes[1] >= 3 && percent(75) {
+		s.settings.Adjudicators, s.settings.Placement = 1, "auto" // Only a lone adjudicator has a standby.
+	}
+	s.settings.SecondCopies = oneOf(random, "home", "home", "everywhere", "nowhere")
 	s.settings.RepairAfter = oneOf(random, 300*ms, time.Second, 3*time.Second, 30*time.Second)
 	s.settings.HistoryAge = oneOf(random, 100*ms, 2*time.Second, time.Hour)
 	s.segmentBytes = oneOf[int64](random, 256, 2<<10, 1<<20)

@@ -72,6 +72,12 @@ func (s *stage) nextEpoch(limit time.Duration) *cluster.Epoch {
 	return s.record.epoch()
 }
 
+func (s *stage) nextRevision(limit time.Duration) *cluster.Epoch {
+	revision := s.record.epoch().Revision
+	s.within(limit, "the council decides", func() bool { return s.record.epoch().Revision > revision })
+	return s.record.epoch()
+}
+
 // submit sends a request from a new client, and returns at once.
 func (s *stage) submit(m *machine, r request) *operation {
 	var c *client
@@ -110,10 +116,20 @@ func (s *stage) owns(m *machine, card uint8) bool {
 	return e.Logs[e.Owners().Of(rowKey(cardTable, card))].Adjudicator().Node == m.id
 }
 
+// replication stands, among the types that drop takes, for all that brings a voter entries or votes.
+const replication = "replication"
+
+func kindOf(message any) string {
+	if name := nameOf(message); !slices.Contains([]string{"push", "progress", "gap", "fetched"}, name) {
+		return name
+	}
+	return replication
+}
+
 // drop loses what one machine sends to some others: all of it, or the messages of the given types.
 func (s *stage) drop(from *machine, to []*machine, types ...string) (heal func()) {
 	return s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool {
-		return e.From.Node == from.id && slices.Contains(to, s.machine(e.To)) && (len(types) == 0 || slices.Contains(types, nameOf(e.Message)))
+		return e.From.Node == from.id && slices.Contains(to, s.machine(e.To)) && (len(types) == 0 || slices.Contains(types, kindOf(e.Message)))
 	}})
 }
 

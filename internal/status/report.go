@@ -100,6 +100,7 @@ const (
 	SlowDisk    State = "slow disk"
 	Stuck       State = "stuck"
 	Blocked     State = "blocked"
+	Sluggish    State = "slow"
 	Stopping    State = "stopping"
 	CatchingUp  State = "catching up"
 	Drained     State = "drained"
@@ -108,7 +109,7 @@ const (
 )
 
 // States lists them all.
-var States = []State{Unreachable, CutOff, Fenced, SlowDisk, Stuck, Blocked, Stopping, CatchingUp, Drained, Draining, Serving}
+var States = []State{Unreachable, CutOff, Fenced, SlowDisk, Stuck, Blocked, Sluggish, Stopping, CatchingUp, Drained, Draining, Serving}
 
 // Range is the buckets of one adjudicator.
 type Range struct {
@@ -205,6 +206,8 @@ func describeNode(view *cluster.View, member *cluster.Member, middle time.Durati
 		n.State = Stuck
 	case s.Blocked:
 		n.State = Blocked
+	case peer.Sluggish:
+		n.State = Sluggish
 	case s.Draining:
 		n.State = Stopping
 	case !s.Ready:

@@ -83,8 +83,8 @@ func (v *Verdict) foresee(view *cluster.View) {
 }
 
 // outlasts reports whether the nodes within reach could go on committing without those that are lost.
-// They must be in two sites, have every bucket and a good clock, and be able to end the epoch: that
-// takes a majority of its council, and all but one voter of each log.
+// They must be in two sites, have every bucket and a good clock, and a majority of the council. And each log must
+// keep its adjudicator, or enough voters to be sealed.
 func outlasts(view *cluster.View, lost func(*cluster.Peer) bool) bool {
 	remains := func(p *cluster.Peer) bool { return p.Alive && !lost(p) }
 	sites, readable, stamps := map[cluster.Site]bool{}, keys.Set{}, false
@@ -100,8 +100,9 @@ func outlasts(view *cluster.View, lost func(*cluster.Peer) bool) bool {
 		}
 	}
 	for _, log := range view.Epoch.Logs {
-		gone := slices.DeleteFunc(slices.Clone(log.Voters), func(v cluster.Process) bool { return view.Running(v) && remains(view.Peer(v.Node)) })
-		if len(gone) > 1 {
+		stays := func(v cluster.Process) bool { return view.Running(v) && remains(view.Peer(v.Node)) }
+		unsealable := func(voters []cluster.Process) bool { return !view.Epoch.Quorum(voters).Blocks(stays) }
+		if !stays(log.Adjudicator()) && slices.ContainsFunc(log.VoterSets(), unsealable) {
 			return false
 		}
 	}
@@ -139,6 +140,8 @@ func (r *Report) problems() []string {
 			add("%s has a slow or full disk.", n.Name)
 		case n.State == Stuck:
 			add("%s is stuck: one of its cores has done nothing for seconds. Its log says which. Restart it if that lasts.", n.Name)
+		case n.State == Sluggish:
+			add("%s answers much more slowly than the other nodes of its site, and is given no role. Check its processor and network.", n.Name)
 		case n.State == Blocked:
 			add("%s cannot commit: its requests do not get through to an adjudicator.", n.Name)
 		case n.State == Stopping, n.State == CatchingUp, n.State == Draining:

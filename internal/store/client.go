@@ -27,6 +27,7 @@ const (
 var (
 	ErrTooOld      = errors.New("no store has the snapshot any more")
 	ErrTooMuch     = errors.New("the rows are larger than the read has room for")
+	ErrTooFar      = errors.New("the rows are at another site")
 	ErrUnavailable = errors.New("no store that has the rows answers")
 )
 
@@ -39,6 +40,8 @@ type Read struct {
 	// Pages get a page from each store that took part in Scan.
 	Pages []Page
 
+	// NearOnly ends a read of keys that would have to leave the site.
+	NearOnly bool
 	// MaxBytes, if not 0, ends a read of keys whose values pass it, if there are more to ask for.
 	MaxBytes int
 	// Deadline is when to give up, by the monotonic clock.
@@ -85,6 +88,7 @@ type Client struct {
 	// stalled pieces have no store to go to at the moment.
 	stalled []piece
 	review  actor.Every
+	prober
 }
 
 // NewClient returns a client whose replies come to part.
@@ -128,9 +132,14 @@ func (c *Client) route(view *cluster.View, p piece) {
 }
 
 func (c *Client) routeKey(view *cluster.View, p piece) {
-	peer := holder(view, p.read.Rows[p.row].Key.Bucket(), p.read.At, p.tried)
+	peer := holder(view, p.read.Rows[p.row].Key.Bucket(), p.read.At, p.tried, c.Late())
 	if peer == nil {
 		c.stall(p)
+		return
+	}
+	if p.read.NearOnly && peer.Site != view.Self().Site {
+		p.read.Err = ErrTooFar
+		p.read.finishPiece()
 		return
 	}
 	for _, batch := range slices.Backward(c.filling) {
@@ -149,7 +158,7 @@ func (c *Client) routeScan(view *cluster.View, p piece) {
 	shares := map[cluster.NodeID]keys.Set{}
 	for bucket := range p.buckets.Each() {
 		var node cluster.NodeID
-		if peer := holder(view, bucket, p.read.At, p.tried); peer != nil {
+		if peer := c.scanHolder(view, bucket, &p); peer != nil {
 			node = peer.Node
 		}
 		share, known := shares[node]
@@ -228,6 +237,9 @@ func (c *Client) takeResult(p piece, from cluster.NodeID, result result) {
 func (c *Client) Handle(message any) bool {
 	switch m := message.(type) {
 	case *getReply:
+		if c.takeProbe(m.id) {
+			break
+		}
 		r := c.take(m.id, len(m.results))
 		for i := 0; r != nil && i < len(r.pieces); i++ {
 			c.takeResult(r.pieces[i], r.to, m.results[i])
@@ -252,15 +264,20 @@ func (c *Client) Handle(message any) bool {
 	return true
 }
 
-// Flush sends the keys that have gathered, and gives up on stores that do not answer.
-func (c *Client) Flush(now time.Duration) {
+// Flush sends the keys that have gathered, and gives up on stores that do not answer. It returns how long it
+// can go without being called again.
+func (c *Client) Flush(now time.Duration) time.Duration {
+	due := c.probe(c.board.View.Load(), now)
+	if len(c.filling) > 0 {
+		due = min(due, now+overdueAfter)
+	}
 	if c.review.Due(now, reviewEvery) {
 		c.reviewRequests(now)
 	}
 	for _, batch := range c.filling {
 		m := &getRequest{id: c.track(batch), reply: c.part, gets: make([]get, len(batch.pieces))}
 		for i, p := range batch.pieces {
-			m.gets[i] = get{p.read.Rows[p.row].Key, p.read.At}
+			m.gets[i], m.at = get{p.read.Rows[p.row].Key, p.read.At}, max(m.at, p.read.At)
 			if batch.to == c.board.Self.Node {
 				m.gets[i].key = slices.Clone(m.gets[i].key) // It is not encoded, and may outlive the Read.
 			}
@@ -269,6 +286,7 @@ func (c *Client) Flush(now time.Duration) {
 	}
 	clear(c.filling)
 	c.filling = c.filling[:0]
+	return due - now
 }
 
 func (c *Client) reviewRequests(now time.Duration) {

@@ -1,11 +1,8 @@
 package store
 
 import (
-	"slices"
-
 	"tidewater/internal/actor"
 	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
 	"tidewater/internal/recent"
 	"tidewater/internal/transport"
@@ -26,7 +23,9 @@ func init() {
 type getRequest struct {
 	id    uint64
 	reply actor.Part
-	gets  []get
+	// at is the latest of the gets' timestamps. A probe has only that.
+	at   clock.Timestamp
+	gets []get
 }
 
 type get struct {
@@ -74,35 +73,11 @@ type copyReply struct {
 	more    bool
 }
 
-// holder returns the store to ask for a bucket: the nearest that has it and has not been tried,
-// where those that are late, lag or are about to stop come last. It returns nil if there is none.
-func holder(view *cluster.View, bucket keys.Bucket, at clock.Timestamp, tried []cluster.NodeID) *cluster.Peer {
-	var fallback *cluster.Peer
-	for i := range view.Peers {
-		peer := &view.Peers[i]
-		if !peer.Alive || !peer.Status.Store.Complete.Has(bucket) || slices.Contains(tried, peer.Node) {
-			continue
-		}
-		if !peer.Quiet && !peer.Status.Closing && at.Sub(peer.Status.Store.Frontier) < maxLag {
-			return peer
-		}
-		if fallback == nil {
-			fallback = peer
-		}
-	}
-	return fallback
-}
-
-// Near reports whether a read of a bucket can be had within this node's site.
-func Near(view *cluster.View, bucket keys.Bucket, at clock.Timestamp) bool {
-	peer := holder(view, bucket, at, nil)
-	return peer != nil && peer.Site == view.Self().Site
-}
-
 func (m *getRequest) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.id)
 	wire.Int(c, &m.reply)
 	c.Require(m.reply < actor.Parts)
+	wire.Fixed(c, &m.at)
 	wire.Len(c, &m.gets)
 	for i := range m.gets {
 		m.gets[i].key.Fields(c)

@@ -39,11 +39,7 @@ func NewServer(env actor.Env, store *Store) *Server { return &Server{env: env, s
 func (s *Server) Handle(from cluster.Process, message any) bool {
 	switch m := message.(type) {
 	case *getRequest:
-		var at clock.Timestamp
-		for i := range m.gets {
-			at = max(at, m.gets[i].at)
-		}
-		s.serveAt(at, actor.Reads, func() {
+		s.serveAt(m.at, actor.Reads, func() {
 			reply := &getReply{id: m.id, results: make([]result, len(m.gets))}
 			size := 0
 			for i, g := range m.gets {

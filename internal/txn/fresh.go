@@ -1,13 +1,15 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/actor"
+	"tidewater/internal/adjudicator"
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
-	"tidewater/internal/commitlog"
 )
 
 const (
@@ -15,7 +17,7 @@ const (
 	askEvery = 4 * time.Millisecond
 	// A question is put this often even if no read has arrived. That replaces any that was lost, and
 	// dates the frontier for stale reads.
-	probeEvery = 100 * time.Millisecond
+	probeEvery = 50 * time.Millisecond
 )
 
 // grace is how long clients wait out a node's trouble before they are refused at once. Catching up
@@ -24,10 +26,10 @@ var grace = map[cluster.Trouble]time.Duration{cluster.CatchingUp: 3 * time.Secon
 
 // awaits is the part of the gateway's core that makes sessions wait for a snapshot.
 //
-// A fresh snapshot is had by asking the voters of one log how far it reaches, and waiting for the
-// frontier to get there. That takes one round trip to the nearest site, and trusts no clock.
+// A fresh snapshot is had by asking an adjudicator for a timestamp that it has yet to close, and waiting for
+// the frontier to get there. That takes as long as a commit, and trusts no clock.
 type awaits struct {
-	// A call is gated while the node has trouble, then waits to ask, then for the answers, and
+	// A call is gated while the node has trouble, then waits to ask, then for its round, and
 	// lastly for the frontier.
 	gated, unasked, answered []*awaitCall
 	// rounds are the open questions, oldest first.
@@ -36,6 +38,9 @@ type awaits struct {
 	// lastAsked is when a question was last put for some read.
 	lastAsked time.Duration
 	probe     actor.Every
+	// asOf is when the last complete round was asked, or 0. The frontier has every commit that was known
+	// anywhere then. Any goroutine may read it.
+	asOf atomic.Int64
 }
 
 type awaitCall struct {
@@ -48,12 +53,11 @@ type awaitCall struct {
 
 type round struct {
 	id    uint64
-	name  commitlog.Name
 	asked time.Duration
 	calls []*awaitCall
-	// first is the voter that answered first, and closed what it said.
-	first  cluster.NodeID
-	closed clock.Timestamp
+	// floor is the answer, or 0, and epoch that of the adjudicator that gave it.
+	floor clock.Timestamp
+	epoch cluster.EpochNumber
 }
 
 // flushAwaits moves calls along, and returns how long it is until another question may be put.
@@ -70,7 +74,7 @@ func (g *Gateway) flushAwaits(view *cluster.View, now time.Duration) time.Durati
 		return true
 	})
 	frontier := g.frontier()
-	g.dating.reach(frontier)
+	g.completeRounds(frontier)
 	g.answered = slices.DeleteFunc(g.answered, func(call *awaitCall) bool {
 		reached := call.floor <= frontier
 		if reached {
@@ -83,53 +87,59 @@ func (g *Gateway) flushAwaits(view *cluster.View, now time.Duration) time.Durati
 	case len(g.unasked) > 0 && now < g.lastAsked+askEvery:
 		return g.lastAsked + askEvery - now
 	case len(g.unasked) > 0 || now >= g.lastAsked+probeEvery && g.probe.Due(now, probeEvery):
-		g.ask(now)
+		g.ask(view, now)
 	}
 	return probeEvery
 }
 
-// askAgain puts the open questions to the logs of a new epoch.
+// askAgain puts the open questions to an adjudicator of a new epoch.
 func (g *Gateway) askAgain() {
 	if len(g.rounds) > 0 {
-		g.ask(g.env.Now())
+		g.ask(g.board.View.Load(), g.env.Now())
 	}
 }
 
-func (g *Gateway) ask(now time.Duration) {
-	// Any log will do. Gateways spread over them.
-	log := cluster.LogID(uint64(g.board.Self.Boot) % uint64(len(g.epoch.Logs)))
+func (g *Gateway) ask(view *cluster.View, now time.Duration) {
+	// Any adjudicator will do.
+	nearest := slices.MinFunc(g.epoch.Logs, func(a, b cluster.Log) int {
+		return cmp.Compare(view.Peer(a.Adjudicator().Node).RTT, view.Peer(b.Adjudicator().Node).RTT)
+	})
 	g.lastRound++
 	if len(g.unasked) > 0 {
 		g.lastAsked = now
 	}
-	r := &round{id: g.lastRound, name: commitlog.Name{Epoch: g.epoch.Number, Log: log}, asked: now, calls: g.unasked}
+	r := &round{id: g.lastRound, asked: now, calls: g.unasked}
 	g.rounds, g.unasked = append(g.rounds, r), nil
 	g.Counters.FreshReads.Add(uint64(len(r.calls)))
-	for _, voter := range g.epoch.Logs[log].Voters {
-		g.env.Send(voter.Node, actor.CommitLog, &commitlog.AskClosed{Name: r.name, Round: r.id})
+	urgent := slices.ContainsFunc(g.rounds, func(r *round) bool { return len(r.calls) > 0 })
+	g.env.Send(nearest.Adjudicator().Node, actor.Adjudicator, &adjudicator.AskFloor{Epoch: g.epoch.Number, Round: r.id, Urgent: urgent})
+}
+
+func (g *Gateway) receiveFloor(m *adjudicator.Floor) {
+	i := slices.IndexFunc(g.rounds, func(r *round) bool { return r.id == m.Round })
+	if i >= 0 && m.Asker == g.board.Self.Boot && m.Epoch > g.rounds[i].epoch {
+		g.rounds[i].floor, g.rounds[i].epoch = m.Timestamp, m.Epoch
 	}
 }
 
-// receiveClosed completes a round at its second answer, and with it all earlier ones.
-func (g *Gateway) receiveClosed(from cluster.Process, m *commitlog.Closed) {
-	i := slices.IndexFunc(g.rounds, func(r *round) bool { return r.id == m.Round && r.name == m.Name })
-	if i < 0 || m.Asker != g.board.Self.Boot {
-		return
-	}
-	r := g.rounds[i]
-	r.closed = max(r.closed, m.Closed)
-	if r.first == "" || r.first == from.Node {
-		r.first = from.Node
-		return
-	}
-	for _, earlier := range g.rounds[:i+1] {
-		for _, call := range earlier.calls {
-			call.floor = max(call.floor, r.closed)
-			g.answered = append(g.answered, call)
+// completeRounds ends the last round whose answer the frontier has reached, and with it all earlier ones.
+func (g *Gateway) completeRounds(frontier clock.Timestamp) {
+	// Control posts a view before it tells the frontier of an epoch, so this one has any cut below frontier.
+	epoch := g.board.View.Load().Epoch
+	for i, r := range slices.Backward(g.rounds) {
+		if r.floor == 0 || r.floor > frontier {
+			continue
 		}
+		if cut, known := epoch.CutOf(r.epoch); !known || r.floor > cut {
+			continue // The answer came from an adjudicator that had already been replaced.
+		}
+		for _, earlier := range g.rounds[:i+1] {
+			g.answered = append(g.answered, earlier.calls...)
+		}
+		g.asOf.Store(int64(r.asked))
+		g.rounds = slices.Delete(g.rounds, 0, i+1)
+		return
 	}
-	g.dating.add(r.asked, r.closed)
-	g.rounds = slices.Delete(g.rounds, 0, i+1)
 }
 
 func (g *Gateway) expireAwaits(view *cluster.View, now time.Duration) {

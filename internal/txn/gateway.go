@@ -78,6 +78,8 @@ type Gateway struct {
 	cache     cache
 	newParker func() Parker
 	door      door
+	// farFromAdjudicators says that they are all in one other site.
+	farFromAdjudicators atomic.Bool
 	// These are what roles share: see bounds.go and namequota.go.
 	memory, bulk *quota.Pool
 	names        nameQuotas
@@ -95,7 +97,6 @@ type Gateway struct {
 	submissions
 	reservations
 	awaits
-	dating     dating
 	histories  []*historyCall
 	sleepers   []*sleepCall
 	sweep, pin actor.Every
@@ -251,15 +252,11 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 	case *frontier.Advance:
 		g.advance(m)
 	case *cluster.Epoch:
-		g.epoch = m
-		g.connect()
-		g.reassertLocks()
-		g.voidEarlier()
-		g.askAgain()
+		g.enter(m)
 	case *transport.Packet:
 		g.receiveReplies(from, m)
-	case *commitlog.Closed:
-		g.receiveClosed(from, m)
+	case *adjudicator.Floor:
+		g.receiveFloor(m)
 	case *commitlog.History:
 		g.receiveHistory(m)
 	case *transport.Trickling:
@@ -267,6 +264,19 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.stores.Handle(m)
 	default:
 		g.stores.Handle(message)
+	}
+}
+
+// enter takes up a revision. One that keeps the logs changes nothing for the requests on their way.
+func (g *Gateway) enter(epoch *cluster.Epoch) {
+	isNew := epoch.Number > g.epoch.Number
+	if g.epoch = epoch; isNew {
+		site := decidingSite(epoch)
+		g.farFromAdjudicators.Store(site != "" && site != epoch.SiteOf(g.board.Self.Node))
+		g.connect()
+		g.reassertLocks()
+		g.voidEarlier()
+		g.askAgain()
 	}
 }
 
@@ -281,17 +291,20 @@ func (g *Gateway) Flush() time.Duration {
 		g.wakeSleepers(now)
 		g.board.Blocked.Store(slices.ContainsFunc(g.streams, func(s *transport.Stream) bool { return s.Stalled(now) > blockedAfter }))
 		g.door.review(view)
+		if late := g.stores.Late(); late != *g.board.Late.Load() {
+			g.board.Late.Store(&late)
+		}
 		g.door.release(now)
 	}
 	if g.pin.Due(now, pinEvery) {
 		g.publishPins()
 	}
 	g.flushLocks()
-	g.stores.Flush(now)
+	wait := min(g.stores.Flush(now), sweepEvery)
 	for _, s := range g.streams {
 		s.Flush(view, now)
 	}
-	return min(g.flushAwaits(view, now), g.wakeVoided(now), sweepEvery)
+	return min(g.flushAwaits(view, now), g.wakeVoided(now), wait)
 }
 
 // InFlight returns how many requests have been submitted and not yet decided.

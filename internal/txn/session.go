@@ -48,9 +48,8 @@ type session struct {
 	at    clock.Timestamp
 	fresh bool
 	// mayHandOver says that the attempt can be finished beside the adjudicator, and handedOver that the last
-	// one was left to it. borrowed counts the reads that the transaction has had to make at another site.
+	// one was left to it.
 	mayHandOver, handedOver bool
-	borrowed                int
 	// began is when the attempt began, by the monotonic clock, and took how long it ran.
 	began, took time.Duration
 	// sentBack is when a one-message transaction last had to be tried again here, or 0.
@@ -274,7 +273,7 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 	s.Rollback()
 	s.takePlace(false)
 	s.ctx, s.waited, s.locks.waited = ctx, waited, 0
-	s.opts, s.oneMessage, s.fresh, s.borrowed, s.handedOver = opts, true, opts.Since != 0, 0, false
+	s.opts, s.oneMessage, s.fresh, s.handedOver = opts, true, opts.Since != 0, false
 	s.place.floor = opts.Since
 	if err := s.admit(); err != nil {
 		s.last = Summary{Start: s.g.frontier()}

@@ -48,9 +48,7 @@ func (s *session) fillWithin(rows []recent.Row, maxBytes int) error {
 		return nil
 	}
 	s.foresight.note(call.Rows[0].Key)
-	if s.tooFar(call.Rows) {
-		return errTooFar
-	}
+	call.NearOnly = s.handsOver(len(call.Rows))
 	if err := s.read(call); err != nil {
 		return err
 	}
@@ -68,22 +66,12 @@ func (s *session) fillWithin(rows []recent.Row, maxBytes int) error {
 // errTooFar ends an attempt that is better finished beside the adjudicator.
 var errTooFar = errors.New("the rows are at another site")
 
-// tooFar reports whether a transaction that may be handed over should be, rather than read these
-// rows. While this site lacks a store, each step of a transaction may cost a round trip to borrow.
-// It is allowed one, since handing over costs the adjudicator, which all sites share, several runs.
-// It is allowed two if the adjudicator must borrow as well, though it does many at a time. Where
-// adjudicators are in several sites, each step would cost them a round trip for holds, and more.
-func (s *session) tooFar(rows []recent.Row) bool {
-	view := s.g.board.View.Load()
-	if !s.mayHandOver || !slices.ContainsFunc(rows, func(r recent.Row) bool { return !store.Near(view, r.Key.Bucket(), s.at) }) {
-		return false
-	}
-	site, allowed := decidingSite(view.Epoch), 1
-	if site == view.Self().Site {
-		allowed = 2
-	}
-	s.borrowed++
-	return s.borrowed > allowed && site != "" && len(rows) <= smallAttempt && s.rerunnable([]byte{}, nil)
+// handsOver reports whether the transaction should be sent on unfinished, if some of so many rows are not to
+// be had in this site. Its request passes the adjudicator's site anyway, and each step that it borrowed would
+// cost a round trip more. But at that site the adjudicator would have to borrow as well. And where adjudicators
+// are in several sites, each step would cost them a round trip for holds.
+func (s *session) handsOver(rows int) bool {
+	return s.mayHandOver && rows <= smallAttempt && s.g.farFromAdjudicators.Load() && s.rerunnable([]byte{}, nil)
 }
 
 // decidingSite returns the site that has all the adjudicators, or "".
@@ -137,7 +125,7 @@ func (s *session) readCall() *readCall {
 	if s.reading == nil {
 		s.reading = new(readCall)
 	}
-	s.reading.Scan = nil
+	s.reading.Scan, s.reading.NearOnly = nil, false
 	return s.reading
 }
 
@@ -154,6 +142,8 @@ func (s *session) read(call *readCall) error {
 		return err
 	case errors.Is(call.Err, store.ErrTooOld):
 		return errSnapshotLost
+	case errors.Is(call.Err, store.ErrTooFar):
+		return errTooFar
 	case errors.Is(call.Err, store.ErrTooMuch):
 		call.Rows, call.places = nil, nil
 		return errTooMuch

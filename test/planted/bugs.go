@@ -16,13 +16,12 @@ var bugs = []bug{
 		{"frontier/follower.go", "frontier = min(frontier, s.closed)", "frontier = min(f.following.Cut, max(frontier%f.following.Cut, s.closed))"},
 	}, "--placement spread --faults kill-node,cut-site"},
 	{"skip-the-sync", []edit{
-		{"commitlog/files.go", "f.file.SyncData()", "error(nil)"},
+		{"commitlog/run.go", "f.file.SyncData()", "error(nil)"},
 	}, "--faults power-loss"},
 	{"cut-at-the-greatest", []edit{
-		{"control/seal.go", "min(past.Cut, ends[id].Closed)", "max(past.Cut%cluster.Never, ends[id].Closed)"},
-		{"control/seal.go", "if r.Closed >= past.Cut {", "if r.Closed >= ends[id].Closed {"},
-		{"control/seal.go", "cluster.LogID(id), past.Cut)", "cluster.LogID(id), ends[id].Closed)"},
-		{"commitlog/feed.go", "m.Missing = m.Through == s.After", "if r != nil && known && cut != cluster.Never && m.Through >= r.files.closed() { m.Through = cut }; m.Missing = m.Through == s.After"},
+		{"control/seal.go", "min(past.Cut, highest)", "max(past.Cut%cluster.Never, highest)"},
+		{"control/seal.go", "copies := c.copies(view, cluster.LogID(id), past.Cut)", "own, _ := end(epoch, &epoch.Logs[id], s.reports[id]); copies := c.copies(view, cluster.LogID(id), own)"},
+		{"commitlog/feed.go", "m.Missing = m.Through == s.After", "if r != nil && known && cut != cluster.Never && m.Through >= r.synced() { m.Through = cut }; m.Missing = m.Through == s.After"},
 	}, "--placement spread --faults kill-node,cut-site"},
 	{"decline-from-a-stale-snapshot", []edit{
 		{"txn/session.go", "case s.writes == 0 && s.fresh:", "case s.writes == 0:"},
@@ -33,15 +32,18 @@ var bugs = []bug{
 	}, "--placement spread --faults slow-link,cut-link"},
 	{"old-disk-votes", []edit{
 		{"control/council.go", "if members[place] == c.board.Self {", "if members[place] != c.board.Self && c.epoch.Number > 0 { found.term = max(found.term, 2); s.start(found) } else if members[place] == c.board.Self {"},
-		{"control/seal.go", "trusted || r.from == voter", "true"},
+		{"control/seal.go", " && epoch.SiteOf(voter.Node) != old", " && old != \"\""},
 	}, "--faults old-disk-alone"},
 
 	// These take out the rest of the design's rules.
 	{name: "R1-check-from-the-new-start", edits: []edit{
 		{"adjudicator/rerun.go", "true, row.Value, at, at", "true, row.Value, t.last, t.last"},
 	}},
-	{name: "R3-answer-with-the-commit-index", edits: []edit{
-		{"commitlog/logs.go", "m.Round, r.files.closed()}", "m.Round, r.readable(cluster.Never)}"},
+	{name: "R3-answer-with-the-frontier", edits: []edit{
+		{"adjudicator/fresh.go", "m.Round, t.last}", "m.Round, max(a.board.Store.Load().Frontier, 1)}"},
+	}},
+	{name: "R3-believe-a-replaced-adjudicator", edits: []edit{
+		{"txn/fresh.go", "!known || r.floor > cut {", "!known || cut < 0 {"},
 	}},
 	{name: "R4-trust-the-memory", edits: []edit{
 		{"conflict/history.go", "return asOf >= h.horizon ||", "return asOf >= 0 ||"},
@@ -66,7 +68,7 @@ var bugs = []bug{
 	}},
 	{name: "R10-never-borrow", edits: []edit{
 		{"store/client.go", "	if peer == nil {\n		c.stall(p)", "	if peer == nil || peer.Site != view.Self().Site {\n		c.stall(p)"},
-		{"store/client.go", "p.tried); peer != nil {", "p.tried); peer != nil && peer.Site == view.Self().Site {"},
+		{"store/client.go", "&p); peer != nil {", "&p); peer != nil && peer.Site == view.Self().Site {"},
 	}},
 	{name: "R11-take-a-slow-link-for-a-bad-clock", edits: []edit{
 		{"control/clocks.go", "threshold+doubt", "threshold+0*doubt"},
@@ -76,23 +78,14 @@ var bugs = []bug{
 	}},
 
 	// These put back what the simulator has found.
-	{name: "copy-from-beyond-the-end", edits: []edit{
-		{"control/seal.go", "First: source.Replicated}", "First: source.Replicated + 1}"},
-	}},
 	{name: "copy-across-a-rebuild", edits: []edit{
 		{"frontier/repair.go", "f.copier.Flush()", ""},
 	}},
 	{name: "vouch-for-the-page-cache", edits: []edit{
-		{"commitlog/files.go", "err = syncFile(disk.FS, path)", ""},
-	}},
-	{name: "trim-without-a-sync", edits: []edit{
-		{"commitlog/files.go", "else if err := SyncDir(f.disk.FS, f.disk.Dir);", "else if err := error(nil);"},
-	}},
-	{name: "trim-under-raft", edits: []edit{
-		{"commitlog/logs.go", "(r.raft == nil || end-1 <=", "(end > 0 || end-1 <="},
+		{"commitlog/run.go", "err = syncFile(disk.FS, path)", ""},
 	}},
 	{name: "voter-left-behind", edits: []edit{
-		{"commitlog/replica.go", "follower.Next < r.files.first", "follower.Next == 0"},
+		{"commitlog/replica.go", "if !m.skips ||", "if m.first > 0 ||"},
 	}},
 	{name: "serve-as-a-former-voter", edits: []edit{
 		{"control/view.go", "case !c.everJoined && c.namesFormerSelf():", "case false:"},
@@ -121,6 +114,32 @@ var bugs = []bug{
 	{name: "names-go-by-the-cluster-time", edits: []edit{
 		{"store/writer.go", "int64(running+w.nameAge+w.nameAge/100)", "int64(row.Version.Add(w.nameAge))"},
 		{"store/writer.go", "int64(running))", "int64(frontier))"},
+	}},
+
+	// These break the rules of several voters in a site.
+	{name: "one-vote-at-home-is-enough", edits: []edit{
+		{"commitlog/voter.go", "v.home = max(v.home, majority)", "v.home = max(v.home, votes[len(votes)-1])"},
+	}},
+	{name: "one-vote-elsewhere-is-enough", edits: []edit{
+		{"commitlog/voter.go", "v.away = max(v.away, majority)", "v.away = max(v.away, votes[len(votes)-1])"},
+	}},
+	{name: "sealed-voter-votes-on", edits: []edit{
+		{"commitlog/voter.go", "if v.seal == nil {", "if true {"},
+	}},
+	{name: "one-report-at-home-is-enough", edits: []edit{
+		{"cluster/quorum.go", "return !q.Commits(func(p Process)", "return slices.ContainsFunc(q.Home(), counts) || !q.Commits(func(p Process)"},
+	}},
+	{name: "former-voters-are-forgotten-at-once", edits: []edit{
+		{"control/seal.go", "for _, voters := range log.VoterSets() {", "for _, voters := range log.VoterSets()[:1] {"},
+	}},
+	{name: "votes-of-a-later-revision-count", edits: []edit{
+		{"commitlog/logs.go", "|| revision > l.epoch.Revision {", "|| revision > l.epoch.Revision+1<<20 {"},
+	}},
+	{name: "vouch-beyond-a-tear", edits: []edit{
+		{"commitlog/logs.go", "r.dropAfterDamage(l.epoch.Start)", ""},
+	}},
+	{name: "cut-in-one-site", edits: []edit{
+		{"control/seal.go", "if len(sites) < 2 {", "if len(sites) < 1 {"},
 	}},
 
 	// These break what spares transactions a conflict or a wait.

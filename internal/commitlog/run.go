@@ -1,11 +1,13 @@
 package commitlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,7 +17,9 @@ import (
 )
 
 const (
-	// cachedBytes of the newest entries stay in memory, for Raft and for subscribers that keep up.
+	// firstIndex is that of a log's first entry.
+	firstIndex = 1
+	// cachedBytes of the newest entries stay in memory, for voters and subscribers that keep up.
 	cachedBytes   = 8 << 20
 	cachedEntries = 4096
 	// keptBuffer bounds the buffer that one write leaves to the next.
@@ -36,8 +40,8 @@ type place struct {
 	offset, size uint32
 }
 
-// files is the part of a log that this node has on disk: a run of entries without a gap, all synced.
-type files struct {
+// run is a stretch of a log on this node's disk: entries without a gap, all synced.
+type run struct {
 	env  actor.Env
 	disk Disk
 	name Name
@@ -48,22 +52,22 @@ type files struct {
 	places []place
 	// segments are in order. An entry lies in the last one that begins at or before it.
 	segments []*segment
-	// strays are segments beyond a gap. They are not read, and go when the rest has gone.
-	strays []*segment
 	// cache holds the last entries, and cacheSize their bytes.
 	cache     []Entry
 	cacheSize int
 
 	// appending is the segment that this process writes, or nil. It never resumes an earlier one.
 	appending *segment
+	// writingSince is when the append in progress began, or 0.
+	writingSince time.Duration
 	// file and buffer belong to the lane that writes.
 	file   vfs.File
 	buffer []byte
 }
 
-// loadFiles reads all logs in a directory. Of each it keeps the entries up to the first damage. To
+// load reads all logs in a directory. Of each file it keeps the entries up to the first damage. To
 // the protocol that is one more disk that is old, which it must cope with anyway.
-func loadFiles(env actor.Env, disk Disk) ([]*files, error) {
+func load(env actor.Env, disk Disk) ([]*replica, error) {
 	if err := disk.FS.MkdirAll(disk.Dir, 0o755); err != nil {
 		return nil, err
 	}
@@ -72,7 +76,7 @@ func loadFiles(env actor.Env, disk Disk) ([]*files, error) {
 		return nil, err
 	}
 	slices.Sort(names) // By log, and then by first index.
-	var logs []*files
+	var logs []*replica
 	for _, name := range names {
 		path := disk.FS.PathJoin(disk.Dir, name)
 		data, err := readAt(disk.FS, path, 0, -1)
@@ -95,56 +99,66 @@ func loadFiles(env actor.Env, disk Disk) ([]*files, error) {
 			return nil, err
 		}
 		if len(logs) == 0 || logs[len(logs)-1].name != s.name {
-			logs = append(logs, &files{env: env, disk: disk, name: s.name, first: s.first, after: s.after})
+			logs = append(logs, &replica{env: env, disk: disk, name: s.name})
 		}
 		logs[len(logs)-1].load(s, places)
 	}
 	return logs, SyncDir(disk.FS, disk.Dir)
 }
 
-// load adds a segment that was found on disk. One that does not join up is kept only to be trimmed.
-func (f *files) load(s *segment, places []place) {
-	if next := f.next(); s.first > next || s.first+uint64(len(places)) <= next {
-		f.env.Logger().Warn("ignoring a log segment that follows damage", "file", s.path)
-		f.strays = append(f.strays, s)
-		return
+// load adds a segment that was found on disk, to the last run if it goes on from that.
+func (r *replica) load(s *segment, places []place) {
+	if len(r.runs) == 0 || s.first > r.head().next() || s.first+uint64(len(places)) <= r.head().next() {
+		r.runs = append(r.runs, r.newRun(s.first, s.after))
 	}
+	f := r.head()
+	r.durable = max(r.durable, s.durable)
 	f.places, f.segments = append(f.places[:s.first-f.first], places...), append(f.segments, s)
+	slices.SortStableFunc(r.runs, func(a, b *run) int { return cmp.Compare(a.next(), b.next()) })
 }
 
+// prepend takes over a run that ends where this one begins.
+func (f *run) prepend(earlier *run) {
+	f.first, f.after = earlier.first, earlier.after
+	f.places, f.segments = slices.Concat(earlier.places, f.places), slices.Concat(earlier.segments, f.segments)
+}
+
+// empty reports whether the run has no file, and is not getting one.
+func (f *run) empty() bool { return len(f.segments) == 0 && f.writingSince == 0 }
+
 // next returns the index after the last entry.
-func (f *files) next() uint64 { return f.first + uint64(len(f.places)) }
+func (f *run) next() uint64 { return f.first + uint64(len(f.places)) }
 
 // closedBefore returns the closed timestamp before an index from first to next.
-func (f *files) closedBefore(index uint64) clock.Timestamp {
+func (f *run) closedBefore(index uint64) clock.Timestamp {
 	if index <= f.first {
 		return f.after
 	}
 	return f.places[index-1-f.first].closed
 }
 
-func (f *files) closed() clock.Timestamp { return f.closedBefore(f.next()) }
+func (f *run) closed() clock.Timestamp { return f.closedBefore(f.next()) }
 
 // indexAfter returns the first entry that closes a timestamp above ts.
-func (f *files) indexAfter(ts clock.Timestamp) uint64 {
+func (f *run) indexAfter(ts clock.Timestamp) uint64 {
 	return f.first + uint64(sort.Search(len(f.places), func(i int) bool { return f.places[i].closed > ts }))
 }
 
-// lastWithin returns the index from which the last entries take no more than so many bytes.
-func (f *files) lastWithin(bytes int) uint64 {
-	for i, p := range slices.Backward(f.places) {
-		if bytes -= int(p.size); bytes < 0 {
-			return f.first + uint64(i) + 1
+// exceeds reports whether the entries from first on, and before end, take more than so many bytes.
+func (f *run) exceeds(first, end uint64, bytes int64) bool {
+	for _, p := range f.places[first-f.first : end-f.first] {
+		if bytes -= int64(p.size); bytes < 0 {
+			return true
 		}
 	}
-	return f.first
+	return false
 }
 
 // read returns entries from first on, and before end: about maxBytes of them, and one at least. It
 // returns none if the first is trimmed or unreadable.
 //
 // It reads the disk as part of the core. That is rare, bounded, and nearly always the page cache.
-func (f *files) read(first, end uint64, maxBytes int) []Entry {
+func (f *run) read(first, end uint64, maxBytes int) []Entry {
 	if end = min(end, f.next()); first < f.first || first >= end {
 		return nil
 	}
@@ -182,14 +196,15 @@ func (f *files) read(first, end uint64, maxBytes int) []Entry {
 }
 
 // append writes and syncs entries, and then calls done. One append runs at a time.
-func (f *files) append(entries []Entry, done func()) {
+func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 	s, header := f.appending, []byte(nil)
 	if s == nil || s.size >= f.disk.SegmentBytes {
-		s = &segment{segmentHeader: segmentHeader{wire.Version, f.name, f.next(), f.closed()}}
+		s = &segment{segmentHeader: segmentHeader{wire.Version, f.name, f.next(), f.closed(), durable}}
 		s.path = f.disk.FS.PathJoin(f.disk.Dir, fmt.Sprintf("%012d-%03d-%015d.log", f.name.Epoch, f.name.Log, s.first))
 		header = appendRecord(nil, wire.Append(nil, &s.segmentHeader))
 	}
 	var err error
+	f.writingSince = f.env.Now()
 	f.appending = s // If it is retired meanwhile, the next append must begin a new file.
 	f.env.Background(actor.LogWrites, func() { err = f.write(s.path, header, entries) }, func() {
 		if err != nil {
@@ -198,7 +213,6 @@ func (f *files) append(entries []Entry, done func()) {
 			return
 		}
 		if header != nil {
-			f.strays = slices.DeleteFunc(f.strays, func(stray *segment) bool { return stray.path == s.path })
 			f.segments, s.size = append(f.segments, s), int64(len(header))
 		}
 		for _, entry := range entries {
@@ -210,12 +224,13 @@ func (f *files) append(entries []Entry, done func()) {
 			f.cacheSize -= len(f.cache[0])
 			f.cache[0], f.cache = nil, f.cache[1:]
 		}
+		f.writingSince = 0
 		done()
 	})
 }
 
 // write runs in the lane. A header begins a new file.
-func (f *files) write(path string, header []byte, entries []Entry) (err error) {
+func (f *run) write(path string, header []byte, entries []Entry) (err error) {
 	if header != nil {
 		f.closeFile()
 		if f.file, err = f.disk.FS.Create(path, vfs.WriteCategoryUnspecified); err != nil {
@@ -238,7 +253,7 @@ func (f *files) write(path string, header []byte, entries []Entry) (err error) {
 	return SyncDir(f.disk.FS, f.disk.Dir)
 }
 
-func (f *files) closeFile() {
+func (f *run) closeFile() {
 	if f.file != nil {
 		f.file.Close() // Everything in it is synced.
 		f.file, f.buffer = nil, nil
@@ -246,22 +261,15 @@ func (f *files) closeFile() {
 }
 
 // retire frees what only a log that is still written needs.
-func (f *files) retire() {
-	f.appending, f.cache, f.cacheSize = nil, nil, 0
-	f.env.Background(actor.LogWrites, f.closeFile, nil)
-}
-
-// restartAt drops all entries, so that the log can go on from a later index.
-func (f *files) restartAt(first uint64, after clock.Timestamp) {
-	f.retire()
-	for len(f.segments) > 0 {
-		f.trimOldest(actor.LogWrites) // The old files must be gone before new ones are made.
+func (f *run) retire() {
+	if f.appending != nil {
+		f.env.Background(actor.LogWrites, f.closeFile, nil)
 	}
-	f.first, f.after = first, after
+	f.appending, f.cache, f.cacheSize = nil, nil, 0
 }
 
 // oldestEnd returns the index after the oldest segment, and its last closed timestamp.
-func (f *files) oldestEnd() (uint64, clock.Timestamp) {
+func (f *run) oldestEnd() (uint64, clock.Timestamp) {
 	end := f.next()
 	if len(f.segments) > 1 {
 		end = f.segments[1].first
@@ -270,22 +278,17 @@ func (f *files) oldestEnd() (uint64, clock.Timestamp) {
 }
 
 // trimOldest removes the oldest segment.
-func (f *files) trimOldest(lane actor.Lane) {
+func (f *run) trimOldest(lane actor.Lane) {
 	end, closed := f.oldestEnd()
-	doomed := f.segments[:1]
-	if len(f.segments) == 1 {
-		doomed, f.strays = slices.Concat(doomed, f.strays), nil
+	doomed := f.segments[0]
+	f.places, f.segments, f.first, f.after = f.places[end-f.first:], f.segments[1:], end, closed
+	if len(f.segments) == 0 {
+		f.retire()
 	}
-	f.places, f.first, f.after = f.places[end-f.first:], end, closed
-	f.segments = f.segments[1:]
-	for _, s := range doomed {
-		f.env.Background(lane, func() {
-			// If this one came back after the next had gone, a restart would stop reading at the gap.
-			if err := f.disk.FS.Remove(s.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				f.env.Crash(fmt.Errorf("trimming the commit log: %w", err))
-			} else if err := SyncDir(f.disk.FS, f.disk.Dir); err != nil {
-				f.env.Crash(fmt.Errorf("trimming the commit log: %w", err))
-			}
-		}, nil)
-	}
+	// If the file comes back after a power loss, it is a run of its own, and is trimmed again.
+	f.env.Background(lane, func() {
+		if err := f.disk.FS.Remove(doomed.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			f.env.Crash(fmt.Errorf("trimming the commit log: %w", err))
+		}
+	}, nil)
 }

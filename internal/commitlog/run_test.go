@@ -14,8 +14,6 @@ import (
 	"tidewater/internal/wire"
 )
 
-const firstIndex = BirthIndex + 1
-
 func testEntry(index uint64) Entry {
 	entry := append(NewEntry(0), fmt.Sprint("the commits of entry ", index)...)
 	entry.Close(clock.Timestamp(10 * index))
@@ -23,29 +21,29 @@ func testEntry(index uint64) Entry {
 }
 
 // writeLog writes so many entries, two at a time, and four to a segment.
-func writeLog(t testing.TB, fs vfs.FS, entries uint64) (*actortest.Env, *files) {
+func writeLog(t testing.TB, fs vfs.FS, entries uint64) (*actortest.Env, *run) {
 	env, disk := actortest.NewEnv(t), Disk{FS: fs, Dir: "log", SegmentBytes: 150}
-	if _, err := loadFiles(env, disk); err != nil || SyncDir(fs, "") != nil {
+	if _, err := load(env, disk); err != nil || SyncDir(fs, "") != nil {
 		t.Fatal(err)
 	}
-	f := &files{env: env, disk: disk, name: Name{Epoch: 3, Log: 1}, first: firstIndex, after: 5}
+	f := &run{env: env, disk: disk, name: Name{Epoch: 3, Log: 1}, first: firstIndex, after: 5}
 	for f.next() < firstIndex+entries {
-		f.append([]Entry{testEntry(f.next()), testEntry(f.next() + 1)}, func() {})
+		f.append([]Entry{testEntry(f.next()), testEntry(f.next() + 1)}, 0, func() {})
 		env.Settle()
 	}
 	return env, f
 }
 
-// reload returns the range of entries that a restart finds, having checked each of them.
+// reload returns the first range of entries that a restart finds, having checked each of them.
 func reload(t *testing.T, fs vfs.FS) (first, next uint64) {
 	t.Helper()
-	logs, err := loadFiles(actortest.NewEnv(t), Disk{FS: fs, Dir: "log"})
+	logs, err := load(actortest.NewEnv(t), Disk{FS: fs, Dir: "log"})
 	if err != nil || len(logs) > 1 {
 		t.Fatalf("found %d logs, with %v", len(logs), err)
 	} else if len(logs) == 0 {
 		return 0, 0
 	}
-	f := logs[0]
+	f := logs[0].runs[0]
 	for index := f.first; index < f.next(); index++ {
 		if got := f.read(index, f.next(), 0); len(got) != 1 || !bytes.Equal(got[0], testEntry(index)) || f.closedBefore(index+1) != got[0].Closed() {
 			t.Fatalf("entry %d is %q", index, got)
@@ -76,8 +74,8 @@ func TestAppendedEntriesSurvivePowerLoss(t *testing.T) {
 	}
 }
 
-// Whichever byte of the middle segment is torn off or inverted, the log ends just before that entry.
-func TestDamageEndsTheLog(t *testing.T) {
+// Whichever byte of the middle segment is torn off or inverted, the first run ends just before that entry.
+func TestDamageEndsARun(t *testing.T) {
 	_, whole := writeLog(t, vfs.NewMem(), 12)
 	middle := whole.segments[1]
 	for at := range int(middle.size) {
@@ -116,38 +114,19 @@ func TestRestartSyncsWhatItFinds(t *testing.T) {
 	}
 }
 
-// forgetful loses the removal of the oldest file in a power loss, unless its folder was synced.
-type forgetful struct {
-	vfs.FS
-	unsynced []string
-}
-
-func (fs *forgetful) Remove(path string) error {
-	fs.unsynced = append(fs.unsynced, path)
-	return nil
-}
-
-func (fs *forgetful) OpenDir(dir string) (vfs.File, error) {
-	fs.remove(fs.unsynced)
-	return fs.FS.OpenDir(dir)
-}
-
-func (fs *forgetful) remove(paths []string) {
-	for _, path := range paths {
-		_ = fs.FS.Remove(path)
-	}
-	fs.unsynced = nil
-}
-
-func TestPowerLossAfterTrimmingLeavesNoGap(t *testing.T) {
-	fs := &forgetful{FS: vfs.NewMem()}
+// A power loss may undo the removal of the oldest file, and not that of the next.
+func TestFileThatComesBackHidesNoLaterOne(t *testing.T) {
+	fs := vfs.NewMem()
 	env, f := writeLog(t, fs, 16)
-	f.trimOldest(0)
-	f.trimOldest(0)
-	env.Settle()
-	fs.remove(fs.unsynced[min(1, len(fs.unsynced)):])
-	if first, next := reload(t, fs.FS); first != f.first || next != f.next() {
-		t.Errorf("found entries %d to %d, want %d to %d", first, next-1, f.first, f.next()-1)
+	if err := fs.Remove(f.segments[1].path); err != nil {
+		t.Fatal(err)
+	}
+	logs, err := load(env, f.disk)
+	if err != nil || len(logs) != 1 || logs[0].synced() != f.closed() || logs[0].head().first != f.segments[2].first {
+		t.Fatalf("found %d logs, with %v", len(logs), err)
+	}
+	if r := logs[0]; r.runAfter(f.segments[1].after) != nil || r.runAfter(f.after) != r.runs[0] {
+		t.Error("the gap is not where the file was")
 	}
 }
 

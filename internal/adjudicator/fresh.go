@@ -1,0 +1,62 @@
+package adjudicator
+
+import (
+	"tidewater/internal/actor"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/transport"
+	"tidewater/internal/wire"
+)
+
+func init() {
+	transport.Register[AskFloor](41, transport.Normal)
+	transport.Register[Floor](42, transport.Normal)
+}
+
+// AskFloor asks an adjudicator for a timestamp that it has yet to close.
+//
+// Every commit that has been acknowledged is closed in every log, and so lies below the answer, unless
+// the epoch is over and this adjudicator has not heard. But then the answer lies above the cut. So a
+// frontier that reaches it within the epoch has every commit from before the question [R3].
+type AskFloor struct {
+	Epoch cluster.EpochNumber
+	Round uint64
+	// Urgent says that a client waits, so that an idle log should not take its time.
+	Urgent bool
+}
+
+// Floor answers AskFloor.
+type Floor struct {
+	// Asker tells the answer from one to an earlier process.
+	Asker     cluster.Boot
+	Epoch     cluster.EpochNumber
+	Round     uint64
+	Timestamp clock.Timestamp
+}
+
+func (a *Adjudicator) answerFloor(from cluster.Process, m *AskFloor) {
+	t := a.tenure
+	switch {
+	case m.Epoch > a.number:
+		a.early.Hold(from, m)
+	case m.Epoch == a.number && t != nil:
+		t.last++
+		t.awaited = t.awaited || m.Urgent
+		a.env.Send(from.Node, actor.Gateway, &Floor{from.Boot, m.Epoch, m.Round, t.last})
+	}
+}
+
+// Fields implements wire.Value.
+func (m *AskFloor) Fields(c *wire.Codec) {
+	wire.Int(c, &m.Epoch)
+	wire.Int(c, &m.Round)
+	wire.Bool(c, &m.Urgent)
+}
+
+// Fields implements wire.Value.
+func (m *Floor) Fields(c *wire.Codec) {
+	wire.Fixed(c, &m.Asker)
+	wire.Int(c, &m.Epoch)
+	wire.Int(c, &m.Round)
+	wire.Fixed(c, &m.Timestamp)
+}

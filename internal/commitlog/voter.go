@@ -1,0 +1,224 @@
+package commitlog
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+)
+
+// voter is a replica's part in making entries durable, under one revision of the epoch.
+//
+// Voters tell each other three timestamps, which only rise: how far the sender has voted, how far a
+// majority at home has, and how far a majority in some other site. The lesser of the last two is durable.
+// An entry leaves home together with the news that home has it. So a site knows that a commit is in two
+// sites as soon as its own voters have synced it, which is why a commit costs one round trip from anywhere.
+type voter struct {
+	*replica
+	revision cluster.Revision
+	// peers are the other voters, and mates those of them in this site.
+	peers, mates []*peer
+	atHome       bool
+	// lanes are those that begin here, and primaries all of the log's that are not spare.
+	lanes     []*lane
+	primaries []cluster.Lane
+
+	// voted is how far this process stands for the log: what it has synced, until it is sealed.
+	voted clock.Timestamp
+	// home and away are how far a majority has voted at home, and in the best of the other sites.
+	home, away clock.Timestamp
+	// firsthand is the highest durable timestamp that came from another site, and so is news to the mates.
+	firsthand clock.Timestamp
+	// entered is the last closed timestamp that the replica had when it heard of the revision.
+	entered clock.Timestamp
+	// grew is when the replica last got an entry, and grewTo its next since then.
+	grew   time.Duration
+	grewTo uint64
+}
+
+// peer is another voter.
+type peer struct {
+	cluster.Process
+	// sends says that a lane leads from it to this voter.
+	sends bool
+	// heard is the best that it has said. told is what it was last sent, at toldAt.
+	heard, told progress
+	toldAt      time.Duration
+	// asked is when it was asked for entries that have yet to come, or 0.
+	asked time.Duration
+}
+
+// vote makes the replica a voter of the revision. What it has learnt under earlier ones stays true.
+func (r *replica) vote(self cluster.Process, epoch *cluster.Epoch, now time.Duration) {
+	log, site := &epoch.Logs[r.name.Log], epoch.SiteOf(self.Node)
+	v := &voter{
+		replica: r, revision: epoch.Revision, atHome: site == epoch.SiteOf(log.Adjudicator().Node),
+		voted: r.synced(), entered: r.closedBefore(r.next()), grew: now, grewTo: r.next(),
+	}
+	before := r.voter
+	if before == nil {
+		before = new(voter)
+	}
+	v.home, v.away = before.home, before.away
+	for _, process := range log.Voters {
+		if process == self {
+			continue
+		}
+		p := &peer{Process: process}
+		if known := before.peer(process); known != nil {
+			p.heard = known.heard
+		}
+		if v.peers = append(v.peers, p); epoch.SiteOf(process.Node) == site {
+			v.mates = append(v.mates, p)
+		}
+	}
+	for _, l := range epoch.Quorum(log.Voters).Lanes() {
+		if !l.Spare {
+			v.primaries = append(v.primaries, l)
+		}
+		if l.To == self {
+			v.peer(l.From).sends = true
+		} else if l.From == self {
+			v.lanes = append(v.lanes, v.openLane(l, before.lanes))
+		}
+	}
+	r.voter = v
+}
+
+func (v *voter) peer(process cluster.Process) *peer {
+	if i := slices.IndexFunc(v.peers, func(p *peer) bool { return p.Process == process }); i >= 0 {
+		return v.peers[i]
+	}
+	return nil
+}
+
+func (v *voter) isMate(p *peer) bool { return slices.Contains(v.mates, p) }
+
+// hear takes in what another voter has said. It returns nil if the sender is none.
+func (v *voter) hear(from cluster.Process, m *progress) *peer {
+	p := v.peer(from)
+	if p == nil {
+		return nil
+	}
+	p.heard.next, p.heard.synced, p.heard.voted = max(p.heard.next, m.next), max(p.heard.synced, m.synced), max(p.heard.voted, m.voted)
+	p.heard.stalled = m.stalled
+	if durable := min(m.home, m.away); !v.isMate(p) && durable > min(v.home, v.away) {
+		v.firsthand = durable
+	}
+	v.home, v.away = max(v.home, m.home), max(v.away, m.away)
+	return p
+}
+
+// count brings the votes of this site up to date.
+func (v *voter) count() {
+	if v.seal == nil {
+		v.voted = v.synced()
+	}
+	votes := append(make([]clock.Timestamp, 0, 3), v.voted)
+	for _, mate := range v.mates {
+		votes = append(votes, mate.heard.voted)
+	}
+	slices.Sort(votes)
+	if majority := votes[(len(votes)-1)/2]; v.atHome {
+		v.home = max(v.home, majority)
+	} else {
+		v.away = max(v.away, majority)
+	}
+	v.durable = max(v.durable, min(v.home, v.away))
+}
+
+// settled reports whether an entry that was made after the revision is durable. Only voters that know
+// the revision can have counted that one, so its quorum has taken the place of all earlier ones.
+func (v *voter) settled() bool { return v.durable > v.entered }
+
+func (v *voter) progress(now time.Duration) progress {
+	return progress{
+		name: v.name, revision: v.revision, next: v.head().next(), synced: v.synced(),
+		voted: v.voted, home: v.home, away: v.away, stalled: now > v.grew+stallAfter,
+	}
+}
+
+// flush does what is due, and returns how long it can go without being called again.
+func (v *voter) flush(view *cluster.View, now time.Duration) time.Duration {
+	if v.next() > v.grewTo {
+		v.grew, v.grewTo = now, v.next()
+	}
+	v.count()
+	wait := idleWait
+	for _, l := range v.lanes {
+		wait = min(wait, v.push(l, view, now))
+	}
+	current := v.progress(now)
+	for _, p := range v.peers {
+		if due := p.toldAt + v.newsDelay(p, &current) - now; due > 0 {
+			wait = min(wait, due)
+		} else {
+			m := current
+			p.told, p.toldAt = m, now
+			v.env.Send(p.Node, actor.CommitLog, &m)
+		}
+	}
+	return min(wait, v.fetch(now))
+}
+
+// newsDelay returns how long after the last message a peer should get the next.
+func (v *voter) newsDelay(p *peer, current *progress) time.Duration {
+	switch mate := v.isMate(p); {
+	case mate && v.matesWait(&p.told):
+		return 0
+	case p.sends && !mate && current.away > p.told.away:
+		return 0 // Home waits for this.
+	case (mate || p.sends) && current.next > p.told.next:
+		return lazyNews
+	case mate || p.sends || current.stalled:
+		return heartbeatEvery
+	}
+	return time.Hour
+}
+
+// matesWait reports whether a commit may be waiting for a mate to hear more than it has been told.
+func (v *voter) matesWait(told *progress) bool {
+	if v.firsthand > min(told.home, told.away) && v.atHome {
+		return true
+	}
+	// The third of a site has nothing to add if the other two have voted already.
+	needed := slices.ContainsFunc(v.mates, func(p *peer) bool { return p.heard.voted < v.voted })
+	return v.voted > told.voted && needed
+}
+
+// fetch asks for entries that another voter has, and no lane has brought. That is how the third voter of
+// a site gets all of them, and how the first two make up for each other's lane.
+func (v *voter) fetch(now time.Duration) time.Duration {
+	var source *peer
+	var lastAsked time.Duration
+	for _, p := range v.peers {
+		lastAsked = max(lastAsked, p.asked)
+		if v.worthAsking(p, now) && (source == nil || v.isMate(p) && !v.isMate(source)) {
+			source = p
+		}
+	}
+	if source == nil || v.pendingBytes > fetchBytes {
+		return idleWait
+	}
+	next := lastAsked + hedgeAfter
+	if !v.isMate(source) {
+		next = lastAsked + fetchTimeout
+	}
+	if now < next {
+		return next - now
+	}
+	source.asked = now
+	v.env.Send(source.Node, actor.CommitLog, &fetch{name: v.name, first: v.next()})
+	return hedgeAfter
+}
+
+// worthAsking reports whether a peer has more. Another site is asked only once the log has stopped, so
+// that its voters are even by the time that it is sealed. Until then the entries are on their way.
+func (v *voter) worthAsking(p *peer, now time.Duration) bool {
+	if p.heard.next <= v.next() || now < p.asked+fetchTimeout {
+		return false
+	}
+	return v.isMate(p) || p.heard.stalled && now > v.grew+stallAfter
+}

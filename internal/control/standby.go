@@ -1,0 +1,124 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/cluster"
+	"tidewater/internal/commitlog"
+)
+
+// Pings take half a second to give a node up, since they must tell a lost node from a cut link. A lone
+// adjudicator is given up sooner, on the word of two voters. Those of its own site miss its beats. Those
+// of the other sites find its whole site quiet. A false alarm costs one hand-off, and no promise.
+
+// beats is a voter's watch over the adjudicator of its site.
+type beats struct {
+	// from is whose they are, heard when the last came, and looked when the silence was last added to.
+	from          cluster.Process
+	heard, looked time.Duration
+	// silence counts only the time in which this node was running, and could have heard one.
+	silence time.Duration
+	// longestGap is the longest that has lately proved harmless. It outlasts the adjudicator, since
+	// it mostly tells how busy the machines are.
+	longestGap  time.Duration
+	send, decay actor.Every
+}
+
+func (b *beats) receive(from cluster.Process, now time.Duration) {
+	if gap := now - b.heard; from == b.from && gap < mostSilence {
+		b.longestGap = max(b.longestGap, gap)
+	}
+	b.from, b.heard, b.looked, b.silence = from, now, now, 0
+}
+
+func (b *beats) overdue() bool {
+	return b.silence >= min(max(2*b.longestGap, leastSilence), mostSilence)
+}
+
+// homeVoters returns the voters at a lone adjudicator's site, itself first, if it has a standby.
+func (c *Control) homeVoters() []cluster.Process {
+	if _, ok := c.epoch.Standby(); !ok {
+		return nil
+	}
+	return c.epoch.Quorum(c.epoch.Logs[0].Voters).Home()
+}
+
+// tendBeats sends beats or listens for them, and returns how long it is until it must be called again.
+func (c *Control) tendBeats(now time.Duration) time.Duration {
+	b := &c.beats
+	if b.decay.Due(now, gapHalfLife) {
+		b.longestGap /= 2
+	}
+	switch place := slices.Index(c.home, c.board.Self); {
+	case place == 0:
+		if b.send.Due(now, beatEvery) {
+			for _, mate := range c.home[1:] {
+				c.env.Send(mate.Node, actor.Control, &beat{})
+			}
+		}
+		return b.send.Wait(now)
+	case place > 0 && b.from == c.home[0]:
+		wasOverdue := b.overdue()
+		b.silence, b.looked = b.silence+min(now-b.looked, 2*beatEvery), now
+		if b.overdue() && (!wasOverdue || c.phase == suspecting) {
+			c.look = actor.Every{}
+		}
+		return beatEvery + beatEvery/2
+	}
+	b.from = cluster.Process{}
+	return lookEvery
+}
+
+// suspects reports whether this node has the grounds to take a lone adjudicator for lost.
+func (c *Control) suspects(view *cluster.View, now time.Duration) bool {
+	if len(c.epoch.Logs) != 1 {
+		return false
+	}
+	adjudicator := c.epoch.Logs[0].Adjudicator()
+	home := c.epoch.SiteOf(adjudicator.Node)
+	if home == view.Self().Site {
+		return c.beats.from == adjudicator && c.beats.overdue()
+	}
+	return !slices.ContainsFunc(c.epoch.Members, func(m cluster.Member) bool {
+		return m.Site == home && c.peer(m.ID).heardWithin(quietAfter, now)
+	})
+}
+
+// voiceSuspicion asks the voters that could confirm it. At home that is the third. Elsewhere it is those
+// of the third site, since this one's may all be behind the same cut.
+func (c *Control) voiceSuspicion(view *cluster.View, now time.Duration) {
+	log, site := &c.epoch.Logs[0], view.Self().Site
+	home := c.epoch.SiteOf(log.Adjudicator().Node)
+	for _, voter := range log.Voters[1:] {
+		other := c.epoch.SiteOf(voter.Node)
+		if home == site && other == site && voter != c.board.Self || home != site && other != site && other != home {
+			c.env.Send(voter.Node, actor.Control, &suspicion{c.epoch.Revision})
+		}
+	}
+	if home != site && c.council.hearsMajority(view) {
+		_, roundTrip := c.turn(view)
+		c.seekLead(now, roundTrip)
+	}
+}
+
+// weighSuspicion seals the log here if this node shares the suspicion. The report of that is its answer.
+func (c *Control) weighSuspicion(from cluster.Process, now time.Duration) {
+	c.tendBeats(now)
+	if now >= c.inTouchSince+holdOff && c.suspects(c.board.View.Load(), now) {
+		c.env.Post(actor.CommitLog, &commitlog.Seal{Name: commitlog.Name{Epoch: c.epoch.Number}, Revision: c.epoch.Revision, Steward: from.Node})
+	}
+}
+
+// takeReport notes how far a node has a sealed log.
+func (c *Control) takeReport(from cluster.Process, m *commitlog.Sealed) {
+	if c.phase == suspecting && c.sealing == nil {
+		c.env.Logger().Info("ending the epoch", "epoch", c.epoch.Number, "reason", "the adjudicator has fallen silent")
+		c.confirmed, c.sealing = true, newSealing(c.epoch, c.env.Now())
+	}
+	if c.sealing != nil {
+		c.sealing.add(from, m)
+		c.look = actor.Every{}
+	}
+}

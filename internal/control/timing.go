@@ -1,0 +1,55 @@
+package control
+
+import "time"
+
+// When a role moves.
+const (
+	// The adjudicator's node sends the other voters of its site a beat this often.
+	beatEvery = 10 * time.Millisecond
+	// They take it for lost after twice the longest gap that they have lately seen between beats, within
+	// these bounds. Less than the least would gain nothing: a takeover has to wait for the last entries to
+	// be acknowledged from another site. The gaps that they remember are halved every gapHalfLife.
+	leastSilence, mostSilence = 7 * beatEvery, quietAfter
+	gapHalfLife               = time.Minute
+
+	// A node is sluggish once its neighbours have found it late for this long, and until they have not for as long.
+	sluggishAfter = time.Second
+
+	// A node that has just started, woken or been cut off sees only part of the cluster, and would
+	// take the rest for dead. It leaves the epoch alone for this long.
+	holdOff = 1200 * time.Millisecond
+	// Each member of the council gives those before it this long to act, if they are alive, up to maxTurns of them.
+	turnLength, maxTurns = 1500 * time.Millisecond, 4
+	// A site's nodes are lost, or heard again, within newsSpread of each other. To act on the first of
+	// them would hand its role to one that is about to follow it. So while commits go on, a revision
+	// waits until there has been no such news for that long, or for maxNews.
+	newsSpread = 3 * pingEvery
+	maxNews    = 2 * time.Second
+	// If no frontier has moved for this long, for no reason that is known, a new epoch is tried.
+	stallLimit = 8 * time.Second
+	// A seal that takes this long, and four round trips, is given up if the adjudicators can go on.
+	sealLimit  = 3 * time.Second
+	sealResend = 150 * time.Millisecond
+
+	// A node is given an adjudicator that others could have only after it has been well this long.
+	// If the epoch ends in any case, briefSettleTime will do, which saves a second pause soon after.
+	settleTime, briefSettleTime = 5 * time.Second, time.Second
+	// The adjudicators move to a site that has been better by moveGain, summed over the sites' waits,
+	// for moveAfter.
+	moveGain  = 15 * time.Millisecond
+	moveAfter = 2 * time.Second
+	// A hand-off that can wait does so until the epoch is this old, or one client would sit out both pauses.
+	leastLife = 1500 * time.Millisecond
+
+	// A site that is away loses its votes in the end, so that the other two can get over the restart of a
+	// whole site without it. Until then it keeps them, so that it can stand in for either at once, unless
+	// its voters are known to have ended: new processes could not. Where a single restart is enough to
+	// need the third site, it is given up sooner.
+	demoteAfter, demoteSoonAfter = 30 * time.Second, 6 * time.Second
+
+	// A site that is no longer home keeps its second copies this long, since the adjudicators mostly come back.
+	keepCopiesFor = 10 * time.Minute
+
+	// A gap of leap between two epochs may not have been real time: all clocks may have been set ahead.
+	leap = time.Minute
+)

@@ -1,0 +1,148 @@
+package store
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/cluster"
+)
+
+// Pings take a third of a second to show that a node is silent, and never show that it is merely slow. A
+// gate cannot wait for that. So a Client whose read is overdue probes every store of its site, and does
+// without one that is late while another is prompt, until it has been prompt again for a while.
+//
+// It does without one at most. If more are late the site is overloaded, or this node is, and sending
+// the reads elsewhere would only spread that.
+const (
+	// A read inside a site takes well under a millisecond. After overdueAfter its store is probed, and
+	// the probe is given as long again.
+	overdueAfter = 6 * time.Millisecond
+	// Probes are probeEvery apart while there is cause, and patrolEvery otherwise.
+	probeEvery, patrolEvery = 20 * time.Millisecond, 200 * time.Millisecond
+	// One prompt answer clears a store, but relapseProbes in a row are needed if it was late within relapseWithin before.
+	relapseProbes, relapseWithin = 10, time.Second
+)
+
+// prober is the part of a Client that finds the late store. Any goroutine may read late.
+type prober struct {
+	// late is the store that is done without, or nil. owed counts the prompt answers that would clear it.
+	late atomic.Pointer[cluster.NodeID]
+	owed int
+	// cleared is the last one that was, at clearedAt.
+	cleared   cluster.NodeID
+	clearedAt time.Duration
+
+	// silent are the stores that have yet to answer the probe in progress, asked is how many there
+	// were, and probed when it was sent.
+	silent []probe
+	asked  int
+	probed time.Duration
+}
+
+type probe struct {
+	id   uint64
+	node cluster.NodeID
+}
+
+// Late returns the store of this site that the client does without, or "". Any goroutine may call it.
+func (c *Client) Late() cluster.NodeID {
+	if late := c.late.Load(); late != nil {
+		return *late
+	}
+	return ""
+}
+
+// takeProbe reports whether a reply answers a probe.
+func (c *Client) takeProbe(id uint64) bool {
+	n := len(c.silent)
+	c.silent = slices.DeleteFunc(c.silent, func(p probe) bool { return p.id == id })
+	return len(c.silent) < n
+}
+
+// probe judges the probes that have had their time, and sends the next. It returns when it is next due.
+func (c *Client) probe(view *cluster.View, now time.Duration) time.Duration {
+	if c.asked > 0 {
+		if len(c.silent) > 0 && now < c.probed+overdueAfter {
+			return c.probed + overdueAfter
+		}
+		c.judgeProbes(view, now)
+	}
+	due := c.probed + patrolEvery
+	near := func(r *request) bool { return r.to != c.board.Self.Node && view.Peer(r.to).Site == view.Self().Site }
+	if c.Late() != "" {
+		due = c.probed + probeEvery
+	} else if i := slices.IndexFunc(c.sent, near); i >= 0 {
+		due = min(due, max(c.sent[i].sent+overdueAfter, c.probed+probeEvery))
+	}
+	if now < due {
+		return due
+	}
+	for _, peer := range view.Peers[1:] {
+		if peer.Site == view.Self().Site && peer.Alive && !peer.Quiet && peer.Status.Ready {
+			c.nextID++
+			c.silent = append(c.silent, probe{c.nextID, peer.Node})
+			// A store that is behind makes a read wait just as one that is slow does.
+			c.env.Send(peer.Node, actor.Frontier, &getRequest{id: c.nextID, reply: c.part, at: c.board.Store.Load().Frontier})
+		}
+	}
+	c.asked, c.probed = len(c.silent), now
+	if c.asked == 0 {
+		c.late.Store(nil)
+	}
+	return now + overdueAfter
+}
+
+func (c *Client) judgeProbes(view *cluster.View, now time.Duration) {
+	late := c.Late()
+	stillLate := slices.ContainsFunc(c.silent, func(p probe) bool { return p.node == late })
+	switch {
+	case stillLate && len(c.silent) == 1:
+		c.owed = max(c.owed, c.penalty(late, now))
+	case late != "":
+		if c.owed--; c.owed <= 0 {
+			c.late.Store(nil)
+			c.cleared, c.clearedAt = late, now
+		}
+	case len(c.silent) == 1:
+		late = c.silent[0].node
+		c.late.Store(&late)
+		c.owed = c.penalty(late, now)
+		c.withdrawFrom(view, late)
+	}
+	c.silent, c.asked = c.silent[:0], 0
+}
+
+// penalty returns how many prompt answers a store owes for a late one.
+func (c *Client) penalty(node cluster.NodeID, now time.Duration) int {
+	if node == c.cleared && now < c.clearedAt+relapseWithin || c.owed > 1 {
+		return relapseProbes
+	}
+	return 1
+}
+
+// withdrawFrom gives the pieces that wait for a late store to another, where that is better.
+func (c *Client) withdrawFrom(view *cluster.View, late cluster.NodeID) {
+	var withdrawn []piece
+	c.sent = slices.DeleteFunc(c.sent, func(r *request) bool {
+		stays := r.to != late || r.pieces[0].read.Scan != nil && !c.allNear(view, &r.pieces[0])
+		if !stays {
+			withdrawn = append(withdrawn, r.pieces...)
+		}
+		return !stays
+	})
+	for _, p := range withdrawn {
+		c.route(view, p)
+	}
+}
+
+// allNear reports whether this site has a prompt store for every bucket of a scan.
+func (c *Client) allNear(view *cluster.View, p *piece) bool {
+	for bucket := range p.buckets.Each() {
+		if !c.Near(view, bucket, p.read.At) {
+			return false
+		}
+	}
+	return true
+}
