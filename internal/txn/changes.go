@@ -33,6 +33,8 @@ type historyCall struct {
 	// open counts the questions without an answer.
 	open    int
 	trimmed bool
+	// trickled says that some of its time went on a large message.
+	trickled bool
 }
 
 type question struct {
@@ -124,7 +126,9 @@ func (s *session) askLogs(after clock.Timestamp, limit int) ([]question, error) 
 	case call.open > 0:
 		return nil, s.g.unavailable("read the changes")
 	}
-	s.waited = waited // However long a large answer took, it was progress.
+	if call.trickled {
+		s.waited = waited // However long a large answer took, it was progress.
+	}
 	return call.questions, nil
 }
 
@@ -161,7 +165,7 @@ func (g *Gateway) awaitTrickle(m *transport.Trickling) {
 	for _, call := range g.histories {
 		for i := range call.questions {
 			if q := &call.questions[i]; q.answer == nil && slices.ContainsFunc(q.tried, carried) {
-				q.due, call.deadline = max(q.due, until), max(call.deadline, until)
+				q.due, call.deadline, call.trickled = max(q.due, until), max(call.deadline, until), true
 			}
 		}
 	}
