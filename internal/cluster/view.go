@@ -32,9 +32,9 @@ type Status struct {
 	// Queue is how long work has been waiting for its busiest core, on account of the load.
 	Queue time.Duration
 	Store StoreStatus
-	// Late is the store of its site that its gateway does without, or "".
-	Late NodeID
-	Pins Pins
+	// Accuses is a node of its site whose store answers it much more slowly than the others, or "".
+	Accuses NodeID
+	Pins    Pins
 	// Contended are the families of tables that its adjudicator would have gathered.
 	Contended []keys.Table
 	// Links has an element for each node that it hears.
@@ -215,9 +215,9 @@ type Board struct {
 	View atomic.Pointer[View]
 	// Store is posted by the frontier.
 	Store atomic.Pointer[StoreStatus]
-	// Pins and Late are posted by the gateway.
-	Late atomic.Pointer[NodeID]
-	Pins atomic.Pointer[Pins]
+	// Pins and Accuses are posted by the gateway.
+	Accuses atomic.Pointer[NodeID]
+	Pins    atomic.Pointer[Pins]
 	// Contended is posted by the adjudicator.
 	Contended atomic.Pointer[[]keys.Table]
 	// Sealed and Settled are posted by the commit log. Each is the last Revision in which that was so.
@@ -246,7 +246,7 @@ func NewBoard(self Process, source clock.Source) *Board {
 	b := &Board{Self: self, Clock: clock.NewSteady(source)}
 	b.Store.Store(&StoreStatus{})
 	b.Pins.Store(&Pins{})
-	b.Late.Store(new(NodeID))
+	b.Accuses.Store(new(NodeID))
 	b.Contended.Store(new([]keys.Table))
 	b.Figures.Store(&Figures{})
 	b.Deliveries.Store(new(map[NodeID]Delivery))
@@ -264,7 +264,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	}
 	wire.Int(c, &s.Admit)
 	wire.Int(c, &s.Queue)
-	wire.String(c, &s.Late)
+	wire.String(c, &s.Accuses)
 	s.Store.Complete.Fields(c)
 	wire.Fixed(c, &s.Store.Frontier)
 	s.Store.Durable.Fields(c)

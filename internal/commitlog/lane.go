@@ -33,10 +33,10 @@ type sent struct {
 	bytes int
 }
 
-// openLane goes on with one of the former lanes if it can. A new one begins at the log's end, and is
-// called back by its receiver if that is too far.
+// openLane goes on with one of the former lanes if it can. A new one begins after what is durable,
+// which another lane has sent by now. Its receiver calls it back if that is too far.
 func (v *voter) openLane(l cluster.Lane, former []*lane) *lane {
-	opened := &lane{pass: uint64(v.revision) << 32, next: v.next()}
+	opened := &lane{pass: uint64(v.revision) << 32, next: v.head().indexAfter(v.durable)}
 	if i := slices.IndexFunc(former, func(f *lane) bool { return f.to.Process == l.To }); i >= 0 {
 		opened = former[i]
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/actor"
+	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 )
 
@@ -35,6 +36,8 @@ type restoring struct {
 	// with one that answers.
 	tries, turn int
 	due         time.Duration
+	// trimmed is how far this process has trimmed the logs itself.
+	trimmed clock.Timestamp
 	// hopeless are the holes of which nobody has more.
 	hopeless map[hole]bool
 }
@@ -103,8 +106,10 @@ func (l *Logs) holeIn(past cluster.Past, name Name) (h hole, first uint64, found
 		if i < len(runs) {
 			h.end, until = runs[i].first, runs[i].after
 		}
-		// The end of a log that is still written comes by itself.
-		if from < until && until != cluster.Never && l.age(until) < l.retention.Age*3/4 && !l.restoring.hopeless[h] {
+		if until == cluster.Never {
+			continue // The end of a log that is still written comes by itself.
+		}
+		if max(from, l.restoring.trimmed) < until && l.age(until) < l.retention.Age*3/4 && !l.restoring.hopeless[h] {
 			return h, first, true
 		}
 	}

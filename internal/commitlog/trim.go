@@ -37,6 +37,7 @@ func (l *Logs) trimHistory() {
 		}
 		total -= oldest.segments[0].size
 		oldest.trimOldest(actor.LogTrims)
+		l.restoring.trimmed = max(l.restoring.trimmed, through)
 	}
 	l.replicas = slices.DeleteFunc(l.replicas, func(r *replica) bool {
 		head := r.head()

@@ -27,7 +27,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled), Seated: c.council != nil && c.council.raft != nil,
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(),
-		Admit: uint16(c.board.Admit.Load()), Queue: time.Duration(c.board.Queue.Load()), Store: *c.board.Store.Load(), Late: *c.board.Late.Load(), Pins: *c.board.Pins.Load(),
+		Admit: uint16(c.board.Admit.Load()), Queue: time.Duration(c.board.Queue.Load()), Store: *c.board.Store.Load(), Accuses: *c.board.Accuses.Load(), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(),
 	}
 	view := &cluster.View{Epoch: c.epoch, Peers: c.describe(now)}
@@ -58,13 +58,13 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	return view
 }
 
-// findSluggish marks the nodes that two of their neighbours have found late for sluggishAfter. No threshold
+// findSluggish marks the nodes that two of their neighbours have accused for sluggishAfter. No threshold
 // could tell a slow machine from a busy cluster, but its neighbours have the same load.
 func (c *Control) findSluggish(view *cluster.View, now time.Duration) {
 	for i := range view.Peers {
 		suspect, accusers := &view.Peers[i], 0
 		for j := range view.Peers {
-			if other := &view.Peers[j]; other.Alive && other.Status.Late == suspect.Node {
+			if other := &view.Peers[j]; other.Alive && other.Status.Accuses == suspect.Node {
 				accusers++
 			}
 		}

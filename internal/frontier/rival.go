@@ -10,9 +10,11 @@ import (
 // A feed that falls silent holds up every commit of this node, long before pings would show its holder to
 // be lost. So after a silence of a few entries the source subscribes to another voter of its site as well, and
 // keeps whichever delivers first. If it is the log that has paused, that has cost two small messages.
+// A holder that is steadily late is never silent, so there is such a race now and then in any case.
 
 const (
 	leastSilence = 8 * time.Millisecond
+	raceEvery    = 500 * time.Millisecond
 	// Gaps beyond longestGap are pauses, and say nothing of the log's pace.
 	longestGap = 100 * time.Millisecond
 )
@@ -55,9 +57,10 @@ func (f *Follower) challenge(s *source, view *cluster.View, now time.Duration) t
 		return tendEvery
 	}
 	due := s.advanced + max(leastSilence, s.pace*5/2)<<s.rival.count
-	if now < due {
+	if now < due && (s.rival.count > 0 || now < s.raced+raceEvery) {
 		return due - now
 	}
+	s.raced = now
 	mates := slices.DeleteFunc(s.ranked(view), func(node cluster.NodeID) bool {
 		return node == s.holder || view.Peer(node).Site != view.Self().Site
 	})

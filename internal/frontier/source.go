@@ -51,9 +51,9 @@ type source struct {
 	lackingSince time.Duration
 	timeouts     int
 
-	// advanced is when closed last rose, and pace the usual time between that.
-	advanced, pace time.Duration
-	rival          rival
+	// advanced is when closed last rose, and pace the usual time between that. raced is when it last got a rival.
+	advanced, pace, raced time.Duration
+	rival                 rival
 
 	subscribed, heard, told time.Duration
 	consumed, reported      int64
@@ -173,17 +173,11 @@ func (f *Follower) tend(s *source, view *cluster.View, now time.Duration) {
 	}
 }
 
-// outdone reports whether a holder is alive that is much nearer than the present one, or a hop ahead of it.
+// outdone reports whether a holder much nearer than the present one is alive.
 func (f *Follower) outdone(s *source, view *cluster.View) bool {
-	ranked := s.ranked(view)
-	if s.subscribed = f.env.Now(); len(ranked) == 0 {
-		return false
-	}
-	best, present := view.Peer(ranked[0]), view.Peer(s.holder)
-	if best.Site == present.Site {
-		return slices.Contains(s.laneEnds, best.Node) && !slices.Contains(s.laneEnds, present.Node)
-	}
-	return best.RTT < present.RTT/2
+	nearest := view.Nearest(s.holders)
+	s.subscribed = f.env.Now()
+	return len(nearest) > 0 && view.Peer(s.holder).Site != view.Self().Site && view.Peer(nearest[0]).RTT < view.Peer(s.holder).RTT/2
 }
 
 // hasWellHolder reports whether a holder with a good disk is left to try. A voter feeds only what it has

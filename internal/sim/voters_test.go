@@ -219,3 +219,40 @@ func TestEntriesAfterATearDoNotCount(t *testing.T) {
 		s.commit(s.west, credit(1))
 	}, func(s *shape) { s.segmentBytes = 256 })
 }
+
+// slowly makes all that a machine sends 60 ms late.
+func (s *stage) slowly(m *machine) (heal func()) {
+	return s.hinder(hindrance{from: only(m), to: s.machines, delay: 60 * ms})
+}
+
+// haltingly stops a machine's process for 50 ms in every 150.
+func (s *stage) haltingly(m *machine) (heal func()) {
+	halting := true
+	var halt func()
+	halt = func() {
+		if halting {
+			m.pause()
+			s.after(50*ms, m.resume)
+			s.after(150*ms, halt)
+		}
+	}
+	halt()
+	return func() { halting = false }
+}
+
+func TestRolesLeaveASlowMachine(t *testing.T) {
+	for _, slow := range []func(*stage, *machine) func(){(*stage).slowly, (*stage).haltingly} {
+		for place := range 5 {
+			script(t, func(s *stage) {
+				victim := s.machine(s.record.epoch().Logs[0].Voters[place].Node)
+				defer slow(s, victim)()
+				s.within(3*time.Second, "it has no role", func() bool {
+					return !slices.Contains(s.record.epoch().Logs[0].Nodes(), victim.id)
+				})
+				s.runFor(time.Second)
+				excess := s.longestExcess(2*time.Second, only(victim), func() {})
+				s.expect(excess < 30*ms, "no request is %v above its floor", excess)
+			}, fourNodes)
+		}
+	}
+}

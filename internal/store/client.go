@@ -93,7 +93,9 @@ type Client struct {
 
 // NewClient returns a client whose replies come to part.
 func NewClient(env actor.Env, board *cluster.Board, part actor.Part) *Client {
-	return &Client{env: env, board: board, part: part, nextID: env.Rand().Uint64()}
+	c := &Client{env: env, board: board, part: part, nextID: env.Rand().Uint64()}
+	c.average = map[cluster.NodeID]time.Duration{}
+	return c
 }
 
 // Start begins a read.
@@ -237,7 +239,7 @@ func (c *Client) takeResult(p piece, from cluster.NodeID, result result) {
 func (c *Client) Handle(message any) bool {
 	switch m := message.(type) {
 	case *getReply:
-		if c.takeProbe(m.id) {
+		if c.endProbes(c.env.Now(), func(p probe) bool { return p.id == m.id }) {
 			break
 		}
 		r := c.take(m.id, len(m.results))

@@ -20,9 +20,14 @@ const (
 	// the probe is given as long again.
 	overdueAfter = 6 * time.Millisecond
 	// Probes are probeEvery apart while there is cause, and patrolEvery otherwise.
-	probeEvery, patrolEvery = 20 * time.Millisecond, 200 * time.Millisecond
+	probeEvery, patrolEvery = 20 * time.Millisecond, 110 * time.Millisecond
 	// One prompt answer clears a store, but relapseProbes in a row are needed if it was late within relapseWithin before.
 	relapseProbes, relapseWithin = 10, time.Second
+
+	// A late store is reported as slow, which costs it its roles, if its answers take slowAnswer on average and
+	// slowFactor times as long as those of every other. One answer counts for longestAnswer at most.
+	slowAnswer, slowFactor = 4 * time.Millisecond, 4
+	longestAnswer          = 60 * time.Millisecond
 )
 
 // prober is the part of a Client that finds the late store. Any goroutine may read late.
@@ -34,16 +39,18 @@ type prober struct {
 	cleared   cluster.NodeID
 	clearedAt time.Duration
 
-	// silent are the stores that have yet to answer the probe in progress, asked is how many there
-	// were, and probed when it was sent.
-	silent []probe
-	asked  int
-	probed time.Duration
+	// unanswered are the probes that are still awaited. The last were sent at probed, and have yet to be judged if judging.
+	unanswered []probe
+	probed     time.Duration
+	judging    bool
+	// average is how long each store's answers have lately taken.
+	average map[cluster.NodeID]time.Duration
 }
 
 type probe struct {
 	id   uint64
 	node cluster.NodeID
+	sent time.Duration
 }
 
 // Late returns the store of this site that the client does without, or "". Any goroutine may call it.
@@ -54,20 +61,55 @@ func (c *Client) Late() cluster.NodeID {
 	return ""
 }
 
-// takeProbe reports whether a reply answers a probe.
-func (c *Client) takeProbe(id uint64) bool {
-	n := len(c.silent)
-	c.silent = slices.DeleteFunc(c.silent, func(p probe) bool { return p.id == id })
-	return len(c.silent) < n
+// Slow returns the late store if it is much slower than all others of the site, and otherwise "". On busy
+// machines every store is late now and then.
+func (c *Client) Slow(view *cluster.View) cluster.NodeID {
+	late := c.Late()
+	comparable := func(peer cluster.Peer) bool {
+		return peer.Node != late && probes(view, &peer) && slowFactor*c.average[peer.Node] > c.average[late]
+	}
+	if c.average[late] < slowAnswer || slices.ContainsFunc(view.Peers[1:], comparable) {
+		return ""
+	}
+	return late
+}
+
+// probes reports whether a peer is one of those that are probed.
+func probes(view *cluster.View, peer *cluster.Peer) bool {
+	return peer.Site == view.Self().Site && peer.Alive && !peer.Quiet && peer.Status.Ready
+}
+
+// endProbes stops waiting for some probes, and reports whether there were any.
+func (c *Client) endProbes(now time.Duration, ends func(probe) bool) bool {
+	n := len(c.unanswered)
+	c.unanswered = slices.DeleteFunc(c.unanswered, func(p probe) bool {
+		if ends(p) {
+			c.average[p.node] += (min(now-p.sent, longestAnswer) - c.average[p.node]) / 16
+		}
+		return ends(p)
+	})
+	return len(c.unanswered) < n
+}
+
+// silent returns the stores that have yet to answer the last probe.
+func (c *Client) silent() (nodes []cluster.NodeID) {
+	for _, p := range c.unanswered {
+		if p.sent == c.probed {
+			nodes = append(nodes, p.node)
+		}
+	}
+	return nodes
 }
 
 // probe judges the probes that have had their time, and sends the next. It returns when it is next due.
 func (c *Client) probe(view *cluster.View, now time.Duration) time.Duration {
-	if c.asked > 0 {
-		if len(c.silent) > 0 && now < c.probed+overdueAfter {
+	if c.judging {
+		silent := c.silent()
+		if len(silent) > 0 && now < c.probed+overdueAfter {
 			return c.probed + overdueAfter
 		}
-		c.judgeProbes(view, now)
+		c.judging = false
+		c.judgeProbes(view, silent, now)
 	}
 	due := c.probed + patrolEvery
 	near := func(r *request) bool { return r.to != c.board.Self.Node && view.Peer(r.to).Site == view.Self().Site }
@@ -79,39 +121,37 @@ func (c *Client) probe(view *cluster.View, now time.Duration) time.Duration {
 	if now < due {
 		return due
 	}
+	c.endProbes(now, func(p probe) bool { return now > p.sent+longestAnswer })
 	for _, peer := range view.Peers[1:] {
-		if peer.Site == view.Self().Site && peer.Alive && !peer.Quiet && peer.Status.Ready {
+		if probes(view, &peer) {
 			c.nextID++
-			c.silent = append(c.silent, probe{c.nextID, peer.Node})
+			c.unanswered, c.judging = append(c.unanswered, probe{c.nextID, peer.Node, now}), true
 			// A store that is behind makes a read wait just as one that is slow does.
 			c.env.Send(peer.Node, actor.Frontier, &getRequest{id: c.nextID, reply: c.part, at: c.board.Store.Load().Frontier})
 		}
 	}
-	c.asked, c.probed = len(c.silent), now
-	if c.asked == 0 {
+	if c.probed = now; !c.judging {
 		c.late.Store(nil)
 	}
 	return now + overdueAfter
 }
 
-func (c *Client) judgeProbes(view *cluster.View, now time.Duration) {
+func (c *Client) judgeProbes(view *cluster.View, silent []cluster.NodeID, now time.Duration) {
 	late := c.Late()
-	stillLate := slices.ContainsFunc(c.silent, func(p probe) bool { return p.node == late })
 	switch {
-	case stillLate && len(c.silent) == 1:
+	case len(silent) == 1 && silent[0] == late:
 		c.owed = max(c.owed, c.penalty(late, now))
 	case late != "":
 		if c.owed--; c.owed <= 0 {
 			c.late.Store(nil)
 			c.cleared, c.clearedAt = late, now
 		}
-	case len(c.silent) == 1:
-		late = c.silent[0].node
+	case len(silent) == 1:
+		late = silent[0]
 		c.late.Store(&late)
 		c.owed = c.penalty(late, now)
 		c.withdrawFrom(view, late)
 	}
-	c.silent, c.asked = c.silent[:0], 0
 }
 
 // penalty returns how many prompt answers a store owes for a late one.

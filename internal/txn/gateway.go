@@ -291,8 +291,8 @@ func (g *Gateway) Flush() time.Duration {
 		g.wakeSleepers(now)
 		g.board.Blocked.Store(slices.ContainsFunc(g.streams, func(s *transport.Stream) bool { return s.Stalled(now) > blockedAfter }))
 		g.door.review(view)
-		if late := g.stores.Late(); late != *g.board.Late.Load() {
-			g.board.Late.Store(&late)
+		if slow := g.stores.Slow(view); slow != *g.board.Accuses.Load() {
+			g.board.Accuses.Store(&slow)
 		}
 		g.door.release(now)
 	}

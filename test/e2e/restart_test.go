@@ -63,7 +63,7 @@ func TestHistoryOutlivesEveryDisk(t *testing.T) {
 		check(t, l.Kill(n.Name))
 		check(t, errors.Join(os.RemoveAll(n.Data), l.Start(n.Name), l.Wait(t.Context(), lab.All)))
 		eventually(t, n.Name+" has fetched back the beginning of the first log", func() bool {
-			segments, _ := filepath.Glob(filepath.Join(n.Data, "log", "000000000001-000-000000000000002.log"))
+			segments, _ := filepath.Glob(filepath.Join(n.Data, "log", "000000000001-000-000000000000001.log"))
 			return len(segments) > 0
 		})
 	}
