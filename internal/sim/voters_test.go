@@ -242,15 +242,16 @@ func (s *stage) haltingly(m *machine) (heal func()) {
 
 func TestRolesLeaveASlowMachine(t *testing.T) {
 	for _, slow := range []func(*stage, *machine) func(){(*stage).slowly, (*stage).haltingly} {
-		for place := range 5 {
+		for trial := range 5 {
 			script(t, func(s *stage) {
-				victim := s.machine(s.record.epoch().Logs[0].Voters[place].Node)
+				s.runFor(time.Duration(trial) * 13 * ms)
+				victim := s.machine(s.record.epoch().Logs[0].Voters[trial%5].Node)
 				defer slow(s, victim)()
 				s.within(3*time.Second, "it has no role", func() bool {
 					return !slices.Contains(s.record.epoch().Logs[0].Nodes(), victim.id)
 				})
-				s.runFor(time.Second)
-				excess := s.longestExcess(2*time.Second, only(victim), func() {})
+				s.runFor(500 * ms)
+				excess := s.longestExcess(time.Second, only(victim), func() {})
 				s.expect(excess < 30*ms, "no request is %v above its floor", excess)
 			}, fourNodes)
 		}

@@ -126,8 +126,7 @@ func (c *Client) probe(view *cluster.View, now time.Duration) time.Duration {
 		if probes(view, &peer) {
 			c.nextID++
 			c.unanswered, c.judging = append(c.unanswered, probe{c.nextID, peer.Node, now}), true
-			// A store that is behind makes a read wait just as one that is slow does.
-			c.env.Send(peer.Node, actor.Frontier, &getRequest{id: c.nextID, reply: c.part, at: c.board.Store.Load().Frontier})
+			c.env.Send(peer.Node, actor.Frontier, &getRequest{id: c.nextID, reply: c.part})
 		}
 	}
 	if c.probed = now; !c.judging {
@@ -141,6 +140,7 @@ func (c *Client) judgeProbes(view *cluster.View, silent []cluster.NodeID, now ti
 	switch {
 	case len(silent) == 1 && silent[0] == late:
 		c.owed = max(c.owed, c.penalty(late, now))
+	case slices.Contains(silent, late):
 	case late != "":
 		if c.owed--; c.owed <= 0 {
 			c.late.Store(nil)

@@ -23,7 +23,7 @@ func init() {
 type getRequest struct {
 	id    uint64
 	reply actor.Part
-	// at is the latest of the gets' timestamps. A probe has only that.
+	// at is the latest of the gets' timestamps. A probe has none.
 	at   clock.Timestamp
 	gets []get
 }
