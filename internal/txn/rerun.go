@@ -127,14 +127,15 @@ func (s *session) appendProgram(buf, program []byte) []byte {
 // whose requests have lately been sent back count as a client of their own.
 func (s *session) client() uint16 {
 	const lately = 10 * time.Second
-	client := uint16(xxhash.Sum64String(s.opts.Role)) &^ 1
+	client := uint16(xxhash.Sum64String(s.opts.Role)) &^ sentBackLately
 	if s.sentBack != 0 && s.began < s.sentBack+lately {
-		client++
+		client |= sentBackLately
 	}
 	return client
 }
 
-const clientBytes = 2
+// A client takes clientBytes, of which sentBackLately is one bit.
+const clientBytes, sentBackLately = 2, 1
 
 func clientOf(program []byte) uint16 {
 	if len(program) < clientBytes {

@@ -27,7 +27,8 @@ const (
 	// The watchdog sleeps once no rerun has begun for quietLooks.
 	quietLooks = 50
 	// A client has only full allowances, which are rationed, until suspectFor after its abandoned reruns
-	// have ended. While maxAbandoned of them run, each on a processor, it has none.
+	// have ended. While maxAbandoned of them run, each on a processor, it has none. Nor has
+	// it any if its requests have been sent back lately too, so it cannot have the adjudicator wait in every turn.
 	suspectFor   = 20 * time.Millisecond
 	maxAbandoned = 2
 )
@@ -68,7 +69,7 @@ func (d *watchdog) run(source adjudicator.Source, program []byte, allowed adjudi
 	if d.anySuspect.Load() {
 		client := clientOf(program)
 		switch s := d.suspect(client, suspicion{}); {
-		case s.running >= maxAbandoned:
+		case s.running >= maxAbandoned, s.recent > 0 && client&sentBackLately != 0:
 			return adjudicator.Result{Ending: adjudicator.NeedsGateway}
 		case s.recent > 0 && !allowed.Full():
 			return adjudicator.Result{Ending: adjudicator.OutOfWork, Client: client}

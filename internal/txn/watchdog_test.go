@@ -58,7 +58,7 @@ func watched(t *testing.T) (run func(client, does byte, allowed adjudicator.Allo
 	t.Cleanup(stop)
 	return func(client, does byte, allowed adjudicator.Allowance) adjudicator.Ending {
 		source.gets++ // The race detector objects if an abandoned rerun can still reach it.
-		return runner(source, []byte{client, 0, does}, allowed).Ending
+		return runner(source, []byte{0, client, does}, allowed).Ending
 	}, release
 }
 
@@ -107,5 +107,20 @@ func TestAbandonedRerunsAreBoundedAndForgiven(t *testing.T) {
 	}
 	for release(); run(1, behaves, cheap) != adjudicator.Finished; {
 		runtime.Gosched()
+	}
+}
+
+func TestASuspectThatKeepsBeingSentBackHasNoReruns(t *testing.T) {
+	u := &unmetered{release: make(chan struct{})}
+	run, stop := Watched(slog.New(slog.DiscardHandler), func() adjudicator.Runner { return u.run })
+	defer close(u.release)
+	defer stop()
+	source := new(countingSource)
+	run(source, []byte{sentBackLately, 1, blocks}, hurried)
+	if got := run(source, []byte{sentBackLately, 1, behaves}, patient).Ending; got != adjudicator.NeedsGateway {
+		t.Errorf("its rerun ended with %d", got)
+	}
+	if got := run(source, []byte{0, 1, behaves}, cheap).Ending; got != adjudicator.Finished {
+		t.Errorf("the rerun of another session of its role ended with %d", got)
 	}
 }
