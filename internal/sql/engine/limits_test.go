@@ -29,6 +29,14 @@ func nested(before, middle, after string, levels int) string {
 	return strings.Repeat(before, levels) + middle + strings.Repeat(after, levels)
 }
 
+func numbered(format string, n int) string {
+	var all []byte
+	for i := range n {
+		all = fmt.Appendf(all, format, i)
+	}
+	return string(all)
+}
+
 func TestEndlessWorkIsStoppedAndCannotCatchIt(t *testing.T) {
 	db := newDatabase(t, `CREATE FUNCTION fork(n int) RETURNS int LANGUAGE plpgsql AS
 		'BEGIN IF n = 0 THEN RETURN 0; END IF; RETURN fork(n - 1) + fork(n - 1); END';
@@ -121,6 +129,10 @@ func TestLimits(t *testing.T) {
 		{"SELECT ('{' || repeat('a,', 1000) || 'a}')::char(1000000)[]", "54000"},
 		{"SELECT 1" + strings.Repeat(", 'a'::char(10000000) IS NULL", 100), "54001"},
 		{"SELECT to_jsonb(ARRAY[s, s])::text FROM repeat(chr(1), 60000000) s", "54000"},
+		{"SELECT r::text FROM (SELECT to_jsonb(s) FROM repeat(chr(1), 60000000) s) r", "54000"},
+		// A function that is bound late keeps, for each statement, the names that it can see.
+		{"DO $$DECLARE " + numbered("v%d int; ", 5000) + "BEGIN EXECUTE ''; " + strings.Repeat("v1 := 1; ", 5000) + "END$$", "54001"},
+		{"DO 'BEGIN " + strings.Repeat("NULL; ", 300_000) + "END'", "54001"},
 		{"SELECT 'a' ~ repeat('(a?)', 10000)", "54000"},
 		{"SELECT count(*) FROM regexp_matches(repeat('a', 200000), 'a|b' || repeat('()', 100), 'g')", "54000"},
 		// A comparison of rows nests deeper than it is written.

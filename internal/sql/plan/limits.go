@@ -63,9 +63,14 @@ func (u *Unit) checkSize() {
 
 // folded returns a constant that was computed while compiling, which may be far larger than its text.
 func (u *Unit) folded(v types.Value, t types.Type) *expr {
-	u.nodes += v.Size() / nodeBytes
-	u.checkSize()
+	u.Grow(v.Size())
 	return constantExpr(v, t)
+}
+
+// Grow counts compiled code or data that is neither an expression nor a slot.
+func (u *Unit) Grow(bytes int) {
+	u.nodes += bytes / nodeBytes
+	u.checkSize()
 }
 
 func requireShallow(depth int) {

@@ -30,9 +30,11 @@ func rowValue(row []binding, witness *expr) *expr {
 		if evals[len(fields)](f).IsNull() {
 			return types.Null
 		}
-		values := make([]types.Value, len(fields))
+		values, size := make([]types.Value, len(fields)), 0
 		for i := range values {
 			values[i] = evals[i](f)
+			size += values[i].Size()
+			exec.RequireSize(size)
 		}
 		return f.Made(fail.Must(types.NewRow(fields, values)))
 	}, args...)

@@ -26,6 +26,9 @@ const maxNesting = 200
 // These are the work of a statement or a test, beside what its SQL counts, and of raising or catching an error.
 const statementWork, raiseWork = 32, 1024
 
+// These estimate the memory of a compiled statement with its tree, and of a variable's entry in a block.
+const statementBytes, nameBytes = 2 << 10, 64
+
 // signal says where control goes after a statement. Each block and loop has signals of its own.
 type signal int
 

@@ -19,6 +19,7 @@ func (c *compiler) schedule() *schedule {
 	list, outer := &schedule{settled: map[int]int{}}, c.unit.Lookups
 	for !c.at("end", "else", "elsif", "elseif", "when", "exception") {
 		c.unit.Lookups = nil
+		c.unit.Grow(statementBytes)
 		before := len(c.assigned)
 		a := c.anyStatement()
 		list.add(a, c.unit.Lookups, c.assigned[before:])

@@ -147,6 +147,9 @@ type site struct {
 }
 
 func (c *compiler) site(compile func(l *lateUnit)) *site {
+	for b := c.block; b != nil; b = b.parent {
+		c.unit.Grow(nameBytes * len(b.variables))
+	}
 	return &site{names: &compiler{unit: c.unit, def: c.def, block: c.block.frozen(), conflict: c.conflict, late: true}, compile: compile}
 }
 

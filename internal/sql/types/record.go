@@ -45,7 +45,7 @@ func NewRow(fields []Field, values []Value) (Value, error) {
 func (v Value) Row() *Row { return (*Row)(v.pointer(KindRow)) }
 
 func (r *Row) appendText(dst []byte, zone *time.Location) []byte {
-	dst = append(dst, '(')
+	dst = append(roomForText(dst, Value{kind: KindRow, p: unsafe.Pointer(r)}), '(')
 	var text []byte
 	for i, v := range r.Values {
 		if i > 0 {

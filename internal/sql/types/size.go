@@ -54,10 +54,10 @@ func (v Value) MaxTextLen() int {
 		return 3 * v.Size()
 	case KindJSON:
 		return 1 + v.JSON().maxTextLen()
-	case KindArray:
+	case KindArray, KindRow:
 		length := anyScalar
-		for _, elem := range v.Array() {
-			length += 4 + 2*elem.MaxTextLen()
+		for _, elem := range v.members() {
+			length += 8 + 2*elem.MaxTextLen()
 		}
 		return length
 	case KindNull, KindBool:
