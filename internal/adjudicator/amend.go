@@ -29,7 +29,7 @@ func (x *txn) update(item *item, row recent.Row) {
 	matters := item.used.Meets(row.Changed)
 	if row.Version > item.version {
 		item.known, item.value, item.version = true, row.Value, row.Version
-		x.changed = x.changed || matters
+		x.changed, item.contended = x.changed || matters, item.contended || matters
 	}
 	// An owner may report a version that matters after a later one, which did not, has been seen here.
 	if matters && !x.stale {

@@ -36,7 +36,7 @@ func (t *tenure) noteQueue(obstacle obstacle) {
 	if alone := len(other.waiters) == 0 && other.state == granted; alone || other.altersSchema() {
 		return
 	}
-	t.blame(obstacle.table)
+	t.blame(obstacle.wanted.Table())
 	for i := 0; other.txn != nil && i < min(len(other.items), smallTxn); i++ {
 		if item := &other.items[i]; !item.own && !item.unchecked {
 			t.blame(item.key.Table())

@@ -64,8 +64,8 @@ type txn struct {
 	// fetching counts its reads of stores. wounded says that an older transaction waits meanwhile.
 	fetching int
 	wounded  bool
-	// wounds counts the times that it has had to let go.
-	wounds int
+	// parks counts the times that it has waited for a hold, and wounds that it has had to let go.
+	parks, wounds int
 
 	cost rerunState
 

@@ -153,7 +153,7 @@ func (t *tenure) tryGrant(c *hold) {
 		t.park(c, obstacle)
 		return
 	}
-	t.holds.enter(c, granted)
+	t.holds.enter(c, granted, c.allLocks())
 	m := grant{id: c.id, round: c.round, floor: t.last}
 	for i := range c.items {
 		item := &c.items[i]

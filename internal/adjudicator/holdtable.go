@@ -78,6 +78,8 @@ type item struct {
 	exclusive bool
 	// used is what the first attempt used of a row that it only read, and otherwise the Whole.
 	used keys.Parts
+	// contended says that a commit has changed what the transaction used of it.
+	contended bool
 	// amendable says that its write is among the amendments.
 	amendable bool
 	// own says that this adjudicator owns the key. Only the decider's hold has others.
@@ -126,10 +128,10 @@ type holdTable struct {
 	altering int
 }
 
-// obstacle is a hold that another must wait for, and a table in which they meet.
+// obstacle is a hold that another must wait for, and the lock of the other's that it excludes.
 type obstacle struct {
 	*hold
-	table keys.Table
+	wanted lock.Lock
 }
 
 // obstacle returns something that keeps h from being granted, if anything does.
@@ -141,27 +143,26 @@ func (t *holdTable) obstacle(h *hold) (obstacle, bool) {
 	for i := range h.items {
 		if l := h.items[i].lock(); h.items[i].own {
 			if e := t.index.Find(&l, h.order(), blocks); e != nil {
-				return obstacle{e.Owner, l.Table()}, true
+				return obstacle{e.Owner, l}, true
 			}
 		}
 	}
 	for i := range h.spans {
 		if l := h.spans[i].lock(); !h.spans[i].own.Empty() {
 			if e := t.index.Find(&l, h.order(), blocks); e != nil {
-				return obstacle{e.Owner, l.Table()}, true
+				return obstacle{e.Owner, l}, true
 			}
 		}
 	}
 	return obstacle{}, false
 }
 
-// enter puts the hold in the table with all that it now wants, as waiting or granted.
-func (t *holdTable) enter(h *hold, state holdState) {
-	t.leave(h)
+// locks returns those of its own keys that a function picks, and its spans.
+func (h *hold) locks(picks func(*item) bool) []lock.Lock {
 	var set lock.Set
 	for i := range h.items {
-		if h.items[i].own {
-			set.Add(h.items[i].lock())
+		if item := &h.items[i]; item.own && picks(item) {
+			set.Add(item.lock())
 		}
 	}
 	for i := range h.spans {
@@ -169,11 +170,20 @@ func (t *holdTable) enter(h *hold, state holdState) {
 			set.Add(h.spans[i].lock())
 		}
 	}
+	return set.Locks
+}
+
+func (h *hold) allLocks() []lock.Lock { return h.locks(func(*item) bool { return true }) }
+
+// enter puts the hold in the table, as waiting or granted. A hold that is granted to another decider must be entered
+// with all its locks. Any other entry only schedules, since a decider checks its own keys as it stamps.
+func (t *holdTable) enter(h *hold, state holdState, locks []lock.Lock) {
+	t.leave(h)
 	rank := h.order()
 	if state == granted {
 		rank = lock.Rank{}
 	}
-	h.state, h.entries = state, t.index.Insert(set.Locks, rank, h)
+	h.state, h.entries = state, t.index.Insert(locks, rank, h)
 	t.altering += schemaWrites(h.entries)
 }
 

@@ -133,7 +133,7 @@ func (t *tenure) rerun(x *txn) bool {
 	}
 	// If its keys depend on a value that keeps changing, it gets nowhere unless it keeps that value.
 	if x.grip = x.grip || alters || keepsChanging; x.grip && !t.blocked(x) {
-		t.holds.enter(&x.hold, granted)
+		t.takeGrip(x)
 	}
 	t.fetch(x, s)
 	return true

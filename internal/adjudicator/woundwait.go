@@ -3,14 +3,32 @@ package adjudicator
 import (
 	"slices"
 	"time"
+
+	"tidewater/internal/lock"
 )
 
 // A hold that cannot be granted is parked on one hold that is in its way, and looks again when that one
 // leaves the table. If it is the older of the two, the other is wounded, and lets go of all that it has. So no
 // cycle of waits can last.
 
-// maxBackoff is the most round trips that a transaction stands back after it has had to let go.
-const maxBackoff = 4
+const (
+	// maxBackoff is the most round trips that a transaction stands back after it has had to let go.
+	maxBackoff = 4
+	// After insistAfter waits, a transaction keeps younger ones from all its keys.
+	insistAfter = 8
+)
+
+// modest reports whether the transaction puts in the table only the locks that it has had trouble with. If each that
+// waited stopped others on all its keys, one wait would spread to every transaction that shares any row with it.
+func (x *txn) modest() bool { return x.parks < insistAfter && len(x.asked) == 0 && !x.altersSchema() }
+
+// takeGrip has a transaction keep keys while it waits for a store or for other owners. Nothing may be in its way.
+func (t *tenure) takeGrip(x *txn) {
+	if x.state == waiting {
+		t.withdraw(&x.hold) // Those behind it may want only what it is not going to keep.
+	}
+	t.holds.enter(&x.hold, granted, x.locks(func(item *item) bool { return item.contended || !x.modest() }))
+}
 
 // acquire reports whether the transaction has its holds at all other owners, and nothing is in its
 // way here. If not, it has been set to wait.
@@ -32,7 +50,7 @@ func (t *tenure) acquire(x *txn) bool {
 	case x.awaiting == 0:
 		return true
 	case x.grip:
-		t.holds.enter(&x.hold, granted)
+		t.takeGrip(x)
 	}
 	return false
 }
@@ -66,9 +84,13 @@ func (t *tenure) park(h *hold, obstacle obstacle) {
 		return
 	}
 	t.noteQueue(obstacle)
-	if h.state != waiting {
+	if x := h.txn; x != nil && x.modest() {
+		x.parks++
 		t.withdraw(h)
-		t.holds.enter(h, waiting)
+		t.holds.enter(h, waiting, []lock.Lock{obstacle.wanted})
+	} else if h.state != waiting || len(h.entries) == 1 {
+		t.withdraw(h)
+		t.holds.enter(h, waiting, h.allLocks())
 	}
 	h.parkedOn, other.waiters = other, append(other.waiters, h)
 	switch {
