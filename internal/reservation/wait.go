@@ -119,9 +119,14 @@ func (q *Queue) stops(r *Request) func(*lock.Entry[*Request]) bool {
 		case other.state == Granted || !hasOthers:
 			return true
 		default:
-			return !q.waitsFor(other, r.Client)
+			return !q.keepsFrom(r.Client, e.Lock) && !q.waitsFor(other, r.Client)
 		}
 	}
+}
+
+// keepsFrom reports whether a client has a reservation in force that excludes a lock.
+func (q *Queue) keepsFrom(by Client, l *lock.Lock) bool {
+	return q.reserved.Find(l, lock.Last, func(e *lock.Entry[*Request]) bool { return e.Owner.Client == by && e.Owner.state == Granted }) != nil
 }
 
 // waitsFor reports whether a request, or its client if it is Granted, is parked behind a request of another client.

@@ -127,6 +127,9 @@ func (g *Gateway) receiveLockReply(reply *adjudicator.LockReply) {
 
 // flushLocks ends the calls that have been answered, and whose snapshot is there.
 func (g *Gateway) flushLocks() {
+	if len(g.answeredLocks) == 0 || g.board.View.Load().Epoch.Number > g.epoch.Number {
+		return // The frontier may be in an epoch of which this core has yet to hear.
+	}
 	g.answeredLocks = slices.DeleteFunc(g.answeredLocks, func(call *lockCall) bool {
 		if call.state == lockAnswered && call.reply.Floor <= g.frontier() {
 			g.endLock(call)
@@ -200,6 +203,11 @@ func (g *Gateway) reassertLocks() {
 	g.sendLocksFrom = now + reassertGrace
 	for _, ticket := range slices.Sorted(maps.Keys(g.clients)) {
 		client := g.clients[ticket]
+		// A grant whose snapshot has not come may have followed a commit that is now void, and that must go first again.
+		if call := client.waiting; call != nil {
+			call.state, call.reply = lockUnsent, adjudicator.LockReply{}
+			client.granted = slices.DeleteFunc(client.granted, func(kept grant) bool { return kept.ID == call.ID })
+		}
 		for i := range client.granted {
 			kept := &client.granted[i]
 			if now > kept.at+kept.Lease+handOffTakes {
@@ -208,9 +216,6 @@ func (g *Gateway) reassertLocks() {
 			if len(kept.Locks) > 0 && len(g.streams) > 0 {
 				adjudicator.Lock(g.home(), &kept.LockRequest)
 			}
-		}
-		if call := client.waiting; call != nil && call.state == lockSent {
-			call.state = lockUnsent
 		}
 	}
 }
