@@ -28,8 +28,8 @@ func httpAddress(n *node) string { return hostOf(n.HTTP) }
 func sqlAddress(n *node) string  { return hostOf(n.SQL) }
 func peerAddress(n *node) string { return n.peer }
 
-// crowd keeps connections open to a port at two sites, and replaces them all the time. Every other one
-// sends an opening, and none sends more.
+// crowd opens connections to a port at two sites, leaves them idle for a while, and then replaces them all
+// the time. Every other one sends an opening, and none sends more.
 func (s *assault) crowd(address func(*node) string, opening string) {
 	// That is 4,000 a second at each node.
 	const perTick, tick = 40, 10 * time.Millisecond
@@ -39,6 +39,9 @@ func (s *assault) crowd(address func(*node) string, opening string) {
 			ticker := time.NewTicker(tick)
 			defer ticker.Stop()
 			for i := 0; s.ctx.Err() == nil; i++ {
+				if i == len(open) {
+					sleep(s.ctx, leastAttack/2)
+				}
 				if i%perTick == 0 {
 					<-ticker.C
 				}

@@ -9,9 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -116,7 +114,7 @@ func (r *run) attackInTurn(ctx context.Context, chosen []attack) {
 		record := history.Attack{Name: a.name, MustBeRefused: a.refused, Begin: r.rec.now()}
 		watching, stop := context.WithCancel(ctx)
 		var watcher sync.WaitGroup
-		watcher.Go(func() { record.PeakMemory = r.watchMemory(watching) })
+		watcher.Go(func() { record.PeakMemory, record.OutOfFiles = r.watchProcesses(watching) })
 		record.Answers = r.assail(ctx, a, length)
 		sleep(ctx, aftermath)
 		stop()
@@ -209,21 +207,6 @@ func send(c *pgconn.PgConn, queries ...string) (first error) {
 		}
 	}
 	return first
-}
-
-// watchMemory returns the most that any node has resident until ctx ends, or 0 where there is no /proc.
-func (r *run) watchMemory(ctx context.Context) (peak int) {
-	for sleep(ctx, visitEvery/2) {
-		for _, n := range r.lab.nodes {
-			pid, _ := os.ReadFile(n.PIDFile) // A node that is down has no memory.
-			statm, _ := os.ReadFile("/proc/" + strings.TrimSpace(string(pid)) + "/statm")
-			if fields := strings.Fields(string(statm)); len(fields) > 1 {
-				pages, _ := strconv.Atoi(fields[1])
-				peak = max(peak, pages*os.Getpagesize())
-			}
-		}
-	}
-	return peak
 }
 
 // visit logs in anew and asks /readyz, again and again. A node must have room for both, whatever others do.

@@ -250,6 +250,8 @@ type Attack struct {
 	MustBeRefused bool
 	// PeakMemory is the most bytes that any node had resident meanwhile, or 0 if that is not known.
 	PeakMemory int
+	// OutOfFiles says that some node had as many files open as it may.
+	OutOfFiles bool
 }
 
 // Refusals counts the answers that say that a limit was reached. 54001 is PostgreSQL's for too much depth.

@@ -80,6 +80,9 @@ func (j *judge) checkHarm() {
 		if a.PeakMemory > memoryLimit {
 			j.broke(history.NoHarm, "the attack %s took a node to %d MiB; the limit is %d", a.Name, a.PeakMemory>>20, memoryLimit>>20)
 		}
+		if a.OutOfFiles {
+			j.broke(history.NoHarm, "the attack %s left a node with no files", a.Name)
+		}
 		if a.MustBeRefused && history.Refusals(a.Answers) == 0 {
 			j.broke(history.NoHarm, "the attack %s was never given 54000 or 53000, but %v", a.Name, a.Answers)
 		}
