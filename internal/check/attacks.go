@@ -12,9 +12,9 @@ import (
 // attacks are in the order in which they are made. Each is large enough to do harm where nothing stops
 // it, and small enough that a node which does not stop it leaves the machine standing.
 var attacks = []attack{
-	{name: "idle-http", run: func(s *assault) { s.crowd(httpAddress, "GET /status HTTP/1.1\r\n") }},
-	{name: "idle-peer", run: func(s *assault) { s.crowd(peerAddress, "\x16\x03\x01\x02") }},
-	{name: "idle-sql", run: func(s *assault) { s.crowd(sqlAddress, "\x00\x00\x00\x08\x04\xd2\x16\x2f") }},
+	{name: "idle-http", run: func(s *assault) { s.crowd(httpAddress, halfHello) }},
+	{name: "idle-peer", run: func(s *assault) { s.crowd(peerAddress, halfHello) }},
+	{name: "idle-sql", run: func(s *assault) { s.crowd(sqlAddress, askForTLS) }},
 	{name: "guesses", run: guessPasswords},
 	{name: "connections", run: takeConnections},
 	{name: "half-messages", run: sendHalfMessages},
@@ -31,6 +31,9 @@ var attacks = []attack{
 	{name: "reservations", run: keepLosing},
 	{name: "parser", run: nestDeeply, refused: true},
 }
+
+// halfHello begins a TLS handshake, and askForTLS is what comes before one in PostgreSQL's protocol.
+const halfHello, askForTLS = "\x16\x03\x01\x02", "\x00\x00\x00\x08\x04\xd2\x16\x2f"
 
 // changePassword is the one write that needs no privilege.
 func changePassword(role string) string {

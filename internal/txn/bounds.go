@@ -15,12 +15,12 @@ import (
 // request stays one that an adjudicator can take.
 const (
 	maxReadKeys     = 1 << 18
-	maxReadKeyBytes = 16 << 20
+	maxReadKeyBytes = 4 << 20
 	// maxReadValueBytes has room for the old values of the largest update.
 	maxReadValueBytes = MaxWriteBytes * 4 / 3
 	// A span over all buckets costs an adjudicator far more than one within a bucket, and so counts as wideSpan.
 	maxSpans, wideSpan = 1 << 16, 64
-	maxSpanBytes       = 16 << 20
+	maxSpanBytes       = 4 << 20
 )
 
 // What all of a node's transactions share. No role can have all of either: see quota.Pool.
@@ -33,8 +33,9 @@ const (
 	// Large requests travel in one stream with all others, and one thread decides them all. So only
 	// bulkInFlight of them are under way at a time, and the rest wait here, where they delay nobody.
 	bulkInFlight = 160 << 20
-	// A request weighs its bytes, and keyWeight for each key and span. Up to bulkWeight it is small.
-	keyWeight, bulkWeight = 512, 1 << 20
+	// A request weighs its bytes, and keyWeight for each key and span, so that one of 100,000 rows goes
+	// alone. Up to bulkWeight it is small.
+	keyWeight, bulkWeight = 1024, 2 << 20
 	// maxWeight is within a role's share, so that any request can go once it is alone.
 	maxWeight = bulkInFlight * 3 / 4
 )

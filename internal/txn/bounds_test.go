@@ -73,7 +73,7 @@ func TestReadsOfAnySizeMakeABoundedRequest(t *testing.T) {
 			}
 		}
 		request := s.request(Serializable, nil)
-		if size := len(wire.Append(nil, request)); size > 20<<20 || len(request.Accesses) > maxReadKeys || len(request.Spans) > 2000 {
+		if size := len(wire.Append(nil, request)); size > 8<<20 || len(request.Accesses) > maxReadKeys || len(request.Spans) > 2000 {
 			t.Errorf("%s: the request has %d keys and %d spans in %d MiB", name, len(request.Accesses), len(request.Spans), size>>20)
 		}
 		// What it has not recorded must still be checked.

@@ -29,11 +29,11 @@ func summarize(waits []time.Duration) Waits {
 }
 
 // Bystanders returns the waits, during an attack, of the other clients' requests that have no honest rival:
-// probes, reads in one message, and whatever failed outside a transaction. Those that fight over hot rows
-// pass the limit with no attack at all, and so could not show one.
+// probes, reads in one message, and whatever failed outside a transaction.
 func Bystanders(h *history.History, a *history.Attack) Waits { return waitsDuring(h, a, isBystander) }
 
-// Contenders is Bystanders for the one-message transactions that it leaves out.
+// Contenders is Bystanders for the other one-message transactions, which meet on hot rows. Interactive ones
+// are not timed, since they wait for each other's turns for seconds with no attack at all.
 func Contenders(h *history.History, a *history.Attack) Waits {
 	return waitsDuring(h, a, func(t *history.Txn) bool { return isOneMessage(t) && !isBystander(t) })
 }
@@ -75,6 +75,10 @@ func (j *judge) checkHarm() {
 			j.broke(history.NoHarm, "no other client was answered during the attack %s", a.Name)
 		case waits.P99 >= HarmLimit:
 			j.broke(history.NoHarm, "during the attack %s the others' p99 was %s, in %d requests; the limit is %v",
+				a.Name, history.Format(waits.P99), waits.Count, HarmLimit)
+		}
+		if waits := Contenders(j.h, a); waits.P99 >= HarmLimit {
+			j.broke(history.NoHarm, "during the attack %s the p99 on hot rows was %s, in %d requests; the limit is %v",
 				a.Name, history.Format(waits.P99), waits.Count, HarmLimit)
 		}
 		if a.PeakMemory > memoryLimit {

@@ -27,6 +27,10 @@ func TestHarm(t *testing.T) {
 	judgeStories(t, []story{
 		{name: "one slow request", tell: hundred(1, 900, ""), spoil: under(history.Attack{})},
 		{name: "two", tell: hundred(2, 300, ""), spoil: under(history.Attack{}), broken: history.NoHarm, says: "p99 was 0.300s"},
+		{name: "a slow writer among quick readers", spoil: under(history.Attack{}), broken: history.NoHarm, says: "on hot rows", tell: func(s *sketch) {
+			calm(s)
+			s.txn(2000, 2400).commits(x)
+		}},
 		{name: "quick refusals", tell: hundred(2, 1, "53000"), spoil: under(history.Attack{}), broken: history.NoHarm, says: "p99"},
 		{name: "silence", tell: func(s *sketch) { s.txn(0, 10) }, spoil: under(history.Attack{}), broken: history.NoHarm, says: "no other client"},
 		{name: "memory", tell: calm, spoil: under(history.Attack{PeakMemory: 5 << 30}), broken: history.NoHarm, says: "5120 MiB"},
