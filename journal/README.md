@@ -20,6 +20,7 @@ Start with the first three.
 | [stores](stores.md) | How are old versions of rows kept? |
 | [damage](damage.md) | What does a node do when it meets a corrupt block? |
 | [slow-site](slow-site.md) | Why did one slow site hold up the other two? |
+| [neighbours](neighbours.md) | How is one client kept from using up what a node has? |
 | **Speed** | |
 | [one-adjudicator](one-adjudicator.md) | How much can one thread decide? |
 | [rehearsals](rehearsals.md) | Can reruns be made side by side? We tried, and took it out |

@@ -23,7 +23,7 @@ var attacks = []attack{
 	{name: "names", run: leaveNames, refused: true},
 	{name: "read-set", run: readMuch},
 	{name: "spans", run: readSpans},
-	{name: "large-commits", run: writeMuch},
+	{name: "large-commits", run: writeMuch, heavyUse: true},
 	{name: "scans", run: scanForEver},
 	{name: "wide-row", run: askForWideRow, refused: true},
 	{name: "memory", run: takeMemory, refused: true},

@@ -14,6 +14,7 @@ import (
 // timed holds the promises that a busy machine can break by being slow, or by making a node seem lost.
 var timed = []history.Promise{
 	history.Fencing, history.PlaceInLine, history.Conflicts, history.Errors, history.Door, history.AnswerTime, history.Pause,
+	history.NoHarm,
 }
 
 // TestAnswersStayRightThroughFaults runs the real binary through three faults, and requires right
@@ -38,6 +39,18 @@ func TestClusterKeepsItsPromises(t *testing.T) {
 		Clients: 6, Hot: 0.1,
 	}, t.Output())
 	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// TestLimitsHoldAgainstAHostileClient requires right answers, and that no node ends or runs out of files or
+// memory. `tidewater check --hostile` judges the others' waits too.
+func TestLimitsHoldAgainstAHostileClient(t *testing.T) {
+	err := Run(t.Context(), Options{
+		Executable: build(t), Placement: "auto", NodesPerSite: 1, Seed: 1, Faults: []string{"none"}, Hold: time.Second,
+		Hostile: []string{"idle-http", "idle-peer", "idle-sql", "wide-row", "parser"}, Clients: 6, Hot: 0.1,
+	}, t.Output())
+	if !onlyTimed(err) {
 		t.Fatal(err)
 	}
 }

@@ -43,6 +43,8 @@ type attack struct {
 	run  func(*assault)
 	// refused says that it passes a stated limit, and so must be given 54000 or 53000.
 	refused bool
+	// heavyUse says that it only does, all the time, what a role was given the privilege for.
+	heavyUse bool
 }
 
 // Attacks lists the names of the hostile client's attacks.
@@ -57,11 +59,14 @@ func chooseAttacks(names []string) ([]attack, error) {
 	if slices.Equal(names, []string{"all"}) {
 		return attacks, nil
 	}
+	if slices.Equal(names, []string{"abuse"}) {
+		return slices.DeleteFunc(slices.Clone(attacks), func(a attack) bool { return a.heavyUse }), nil
+	}
 	var chosen []attack
 	for _, name := range names {
 		i := slices.Index(Attacks(), name)
 		if i < 0 {
-			return nil, fmt.Errorf("there is no attack %q; choose all, or among %s", name, strings.Join(Attacks(), ", "))
+			return nil, fmt.Errorf("there is no attack %q; choose abuse, all, or among %s", name, strings.Join(Attacks(), ", "))
 		}
 		chosen = append(chosen, attacks[i])
 	}
@@ -114,7 +119,7 @@ func (r *run) attackInTurn(ctx context.Context, chosen []attack) {
 		record := history.Attack{Name: a.name, MustBeRefused: a.refused, Begin: r.rec.now()}
 		watching, stop := context.WithCancel(ctx)
 		var watcher sync.WaitGroup
-		watcher.Go(func() { record.PeakMemory, record.OutOfFiles = r.watchProcesses(watching) })
+		watcher.Go(func() { record.Nodes = r.watchProcesses(watching) })
 		record.Answers = r.assail(ctx, a, length)
 		sleep(ctx, aftermath)
 		stop()

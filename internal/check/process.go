@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"tidewater/internal/check/history"
 )
 
 var (
@@ -13,20 +15,18 @@ var (
 	fileLimit     = regexp.MustCompile(`Max open files +(\d+)`)
 )
 
-// watchProcesses returns the most memory that any node has resident until ctx ends, and whether one ran
-// out of files. It sees nothing of a node that is down, or where there is no /proc.
-func (r *run) watchProcesses(ctx context.Context) (peakMemory int, outOfFiles bool) {
-	for sleep(ctx, visitEvery) {
+// watchProcesses looks at the nodes' processes until ctx ends.
+func (r *run) watchProcesses(ctx context.Context) (seen history.Processes) {
+	for figureIn("/proc/self/statm", residentPages) > 0 && sleep(ctx, visitEvery) {
 		for _, n := range r.lab.nodes {
-			pid, _ := os.ReadFile(n.PIDFile)
+			pid, _ := os.ReadFile(n.PIDFile) // Without one it counts as ended.
 			dir := "/proc/" + strings.TrimSpace(string(pid))
-			peakMemory = max(peakMemory, figureIn(dir+"/statm", residentPages)*os.Getpagesize())
-			if limit := figureIn(dir+"/limits", fileLimit); limit > 0 && countEntries(dir+"/fd") >= limit {
-				outOfFiles = true
-			}
+			memory, limit := figureIn(dir+"/statm", residentPages)*os.Getpagesize(), figureIn(dir+"/limits", fileLimit)
+			seen.PeakMemory, seen.Ended = max(seen.PeakMemory, memory), seen.Ended || memory == 0
+			seen.OutOfFiles = seen.OutOfFiles || limit > 0 && countEntries(dir+"/fd") >= limit
 		}
 	}
-	return peakMemory, outOfFiles
+	return seen
 }
 
 // figureIn returns the number that a pattern finds in a file, or 0.

@@ -133,8 +133,8 @@ func reportAttacks(h *history.History, out io.Writer) {
 			answers = append(answers, fmt.Sprintf("%s: %d", answer, a.Answers[answer]))
 		}
 		waits, memory := judge.Bystanders(h, &a), "-"
-		if a.PeakMemory != 0 {
-			memory = fmt.Sprintf("%d MiB", a.PeakMemory>>20)
+		if a.Nodes.PeakMemory != 0 {
+			memory = fmt.Sprintf("%d MiB", a.Nodes.PeakMemory>>20)
 		}
 		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", a.Name, waits.Count, history.Format(waits.P99), history.Format(waits.Max),
 			history.Format(judge.Contenders(h, &a).P99), memory, strings.Join(answers, ", "))

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -105,6 +106,43 @@ func TestOneRoleCannotTakeAllTheMemoryForTransactions(t *testing.T) {
 	}
 	if other, small := read("modest", value), read("greedy", value[:1000]); other != "" || small != "" {
 		t.Errorf("another role then got %q, and a small transaction %q", other, small)
+	}
+}
+
+// napper is a Parker for a session that only sleeps. It calls meanwhile once for each sleep.
+type napper struct {
+	env       *actortest.Env
+	meanwhile func()
+}
+
+func (napper) Unpark() {}
+
+func (n napper) Park(context.Context) bool {
+	n.env.Time = n.env.Take()[0].(*sleepCall).until
+	n.meanwhile()
+	return true
+}
+
+func TestLargeRequestsGoOneAtATimeAndSmallOnesPass(t *testing.T) {
+	g, naps := newTestGateway(t), 0
+	prepare := func(rows int, meanwhile func()) *session {
+		s := beginUniform(g, "loader", nil)
+		s.ctx, s.parker = t.Context(), napper{g.env.(*actortest.Env), meanwhile}
+		for n := range rows {
+			s.Write(keys.Insert, numberedKey(n, 0), []byte{1})
+		}
+		return s
+	}
+	nap := func() { naps++ }
+	first, err := prepare(100_000, nap).makeWay()
+	if _, smallErr := prepare(1000, nap).makeWay(); err != nil || smallErr != nil || naps > 0 {
+		t.Fatalf("a large request and a small one got %v and %v, and slept %d times", err, smallErr, naps)
+	}
+	if _, err := prepare(100_000, nap).makeWay(); err == nil || pgerr.From(err).Code != pgerr.Overloaded {
+		t.Errorf("one that never had room got %v", err)
+	}
+	if _, err := prepare(100_000, func() { g.bulk.Return("loader", first) }).makeWay(); err != nil {
+		t.Errorf("one that waited for the first got %v", err)
 	}
 }
 

@@ -248,10 +248,15 @@ type Attack struct {
 	Answers map[string]int
 	// MustBeRefused says that the attack passes a stated limit.
 	MustBeRefused bool
-	// PeakMemory is the most bytes that any node had resident meanwhile, or 0 if that is not known.
+	Nodes         Processes
+}
+
+// Processes is the worst that was seen of the nodes' processes in some time. It is zero where there is no /proc.
+type Processes struct {
+	// PeakMemory is the most bytes that one had resident.
 	PeakMemory int
-	// OutOfFiles says that some node had as many files open as it may.
-	OutOfFiles bool
+	// OutOfFiles says that one had as many files open as it may, and Ended that one was gone.
+	OutOfFiles, Ended bool
 }
 
 // Refusals counts the answers that say that a limit was reached. 54001 is PostgreSQL's for too much depth.

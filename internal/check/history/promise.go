@@ -31,13 +31,14 @@ const (
 	Recovery          Promise = "recovery"
 	Progress          Promise = "progress"
 	NoHarm            Promise = "one client cannot harm the rest"
+	Limits            Promise = "stated limits hold"
 )
 
 // Promises lists every promise, in the order of a report.
 var Promises = []Promise{
 	Saved, Fresh, Clean, NoLostUpdate, OneOrder, CutOff, Fencing, Serializability, SnapshotIsolation,
 	Atomic, NothingCommitted, Unique, SchemaChanges, Names, Staleness, Conflicts, PlaceInLine, Errors,
-	Door, Drag, AnswerTime, Pause, Recovery, Progress, NoHarm,
+	Door, Drag, AnswerTime, Pause, Recovery, Progress, NoHarm, Limits,
 }
 
 // Violation is evidence that a promise was broken.

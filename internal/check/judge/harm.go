@@ -81,17 +81,20 @@ func (j *judge) checkHarm() {
 			j.broke(history.NoHarm, "during the attack %s the p99 on hot rows was %s, in %d requests; the limit is %v",
 				a.Name, history.Format(waits.P99), waits.Count, HarmLimit)
 		}
-		if a.PeakMemory > memoryLimit {
-			j.broke(history.NoHarm, "the attack %s took a node to %d MiB; the limit is %d", a.Name, a.PeakMemory>>20, memoryLimit>>20)
+		if a.Nodes.PeakMemory > memoryLimit {
+			j.broke(history.Limits, "the attack %s took a node to %d MiB; the limit is %d", a.Name, a.Nodes.PeakMemory>>20, memoryLimit>>20)
 		}
-		if a.OutOfFiles {
-			j.broke(history.NoHarm, "the attack %s left a node with no files", a.Name)
+		if a.Nodes.OutOfFiles {
+			j.broke(history.Limits, "the attack %s left a node with no files", a.Name)
+		}
+		if a.Nodes.Ended {
+			j.broke(history.Limits, "a node was gone during the attack %s", a.Name)
 		}
 		if a.MustBeRefused && history.Refusals(a.Answers) == 0 {
-			j.broke(history.NoHarm, "the attack %s was never given 54000 or 53000, but %v", a.Name, a.Answers)
+			j.broke(history.Limits, "the attack %s was never given 54000 or 53000, but %v", a.Name, a.Answers)
 		}
 		if internal := a.Answers["XX000"]; internal > 0 {
-			j.broke(history.NoHarm, "the attack %s met an internal error %d times", a.Name, internal)
+			j.broke(history.Limits, "the attack %s met an internal error %d times", a.Name, internal)
 		}
 	}
 }

@@ -33,9 +33,10 @@ func TestHarm(t *testing.T) {
 		}},
 		{name: "quick refusals", tell: hundred(2, 1, "53000"), spoil: under(history.Attack{}), broken: history.NoHarm, says: "p99"},
 		{name: "silence", tell: func(s *sketch) { s.txn(0, 10) }, spoil: under(history.Attack{}), broken: history.NoHarm, says: "no other client"},
-		{name: "memory", tell: calm, spoil: under(history.Attack{PeakMemory: 5 << 30}), broken: history.NoHarm, says: "5120 MiB"},
-		{name: "files", tell: calm, spoil: under(history.Attack{OutOfFiles: true}), broken: history.NoHarm, says: "no files"},
+		{name: "memory", tell: calm, spoil: under(history.Attack{Nodes: history.Processes{PeakMemory: 5 << 30}}), broken: history.Limits, says: "5120 MiB"},
+		{name: "files", tell: calm, spoil: under(history.Attack{Nodes: history.Processes{OutOfFiles: true}}), broken: history.Limits, says: "no files"},
+		{name: "a crash", tell: calm, spoil: under(history.Attack{Nodes: history.Processes{Ended: true}}), broken: history.Limits, says: "was gone"},
 		{name: "a limit holds", tell: calm, spoil: under(history.Attack{MustBeRefused: true, Answers: refused})},
-		{name: "a limit does not", tell: calm, spoil: under(history.Attack{MustBeRefused: true}), broken: history.NoHarm, says: "never given"},
+		{name: "a limit does not", tell: calm, spoil: under(history.Attack{MustBeRefused: true}), broken: history.Limits, says: "never given"},
 	})
 }
