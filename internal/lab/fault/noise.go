@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -58,14 +59,18 @@ func (l *losses) next(s *noiseSetting) (lost bool) {
 const (
 	// Linux resends after minTimeout and a round trip, if no later packet has shown the loss by then.
 	minTimeout, maxTimeout = 200 * time.Millisecond, 10 * time.Second
+	// Under loss, a connection between sites uses BBR. Once in probeEvery, that all but stops a busy one
+	// for probeFor and a round trip.
+	probeEvery, probeFor = 10 * time.Second, 200 * time.Millisecond
+	betweenSites, busy   = 5 * time.Millisecond, 20 * time.Millisecond
 )
 
 // recovery is what loss does to a TCP connection. The window is taken not to shrink, as under BBR, or
 // inside a site.
 type recovery struct {
 	losses
-	// wrote is when the connection last sent. Of its packets, resent were sent again.
-	wrote           instant
+	// The connection first sent at began, and last at wrote. Of its packets, resent were sent again.
+	began, wrote    instant
 	packets, resent int
 }
 
@@ -73,7 +78,7 @@ type recovery struct {
 func (r *recovery) wait(s *noiseSetting, size int, roundTrip time.Duration, t instant) (longest time.Duration) {
 	// The next write is guessed to be as far off as the last.
 	pause, count := min(t.sub(r.wrote), minTimeout), (size+packet-1)/packet
-	r.wrote, r.packets = t, r.packets+count
+	r.began, r.wrote, r.packets = cmp.Or(r.began, t), t, r.packets+count
 	for i := range count {
 		if !r.next(s) {
 			continue
@@ -88,6 +93,9 @@ func (r *recovery) wait(s *noiseSetting, size int, roundTrip time.Duration, t in
 			wait, r.packets, r.resent = wait+timeout, r.packets+1, r.resent+1
 		}
 		longest = max(longest, wait)
+	}
+	if s.loss.Load() > 0 && roundTrip > betweenSites && pause < busy {
+		longest = max(longest, probeFor+roundTrip-t.sub(r.began)%probeEvery)
 	}
 	return longest
 }

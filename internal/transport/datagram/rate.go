@@ -164,6 +164,9 @@ func (c *controller) speedUp(r round, now time.Duration) {
 		r.lost = min(r.lost, c.noise.loss()*r.datagrams) // More may be our own doing.
 	}
 	fade := math.Exp(-r.length.Seconds() / lossMemory.Seconds())
+	if r.lostMore(2*c.noise.loss() + overflow) {
+		fade = 0 // The link has changed, and commits wait until parity has caught up.
+	}
 	c.noise.datagrams, c.noise.lost = c.noise.datagrams*fade+r.datagrams, c.noise.lost*fade+r.lost
 	if c.narrow(now) && c.queue > c.maxQueue/2 {
 		return // The link is nearly full as it is.

@@ -15,6 +15,8 @@ const (
 	// A segment is lost once one that was sent lateAfter later has arrived. That leaves time for its parity, and
 	// for reordering.
 	lateAfter = 30 * time.Millisecond
+	// A segment that is sent again is followed by up to maxCopies more.
+	maxCopies = 3
 	// maxBurst fits the smallest buffer that Linux gives a socket.
 	maxBurst = 128 << 10
 )
@@ -206,7 +208,10 @@ func (s *sender) resend(now time.Duration) {
 	seg := &s.segments[seq-s.base]
 	s.sendSegment(seq, seg, now)
 	// The stream is waiting for this one, and it has no parity. But a narrow link has no room for copies.
-	if s.byDatagram() && !s.control.yields && !s.control.narrow(now) {
+	if !s.byDatagram() || s.control.yields || s.control.narrow(now) {
+		return
+	}
+	for range min(shapeFor(1, s.control.loss()).parity, maxCopies) {
 		s.send(true, packet{kind: seg.kind, sent: now, seq: seq, body: seg.data})
 	}
 }

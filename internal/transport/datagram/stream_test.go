@@ -132,3 +132,19 @@ func TestConnectionStandsInForDatagrams(t *testing.T) {
 		atMost(t, "a ping's longest wait", ping.late(1), 250*ms)
 	}
 }
+
+// Control takes a link to be cut once a ping is 250 ms late, and a change of route costs commits far more than loss does.
+func TestPingsKeepTimeUnderHeavyLoss(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ping := w.add(Vital, 300, 100*ms)
+	for range 10 {
+		w.loss = 0
+		w.run(60 * time.Second)
+		w.loss = 0.2
+		w.run(2 * time.Second)
+		atMost(t, "the longest wait at first", ping.late(1), 400*ms)
+		w.run(60 * time.Second)
+		atMost(t, "the longest wait from 2 s on", ping.late(1), 200*ms)
+	}
+}
