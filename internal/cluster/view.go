@@ -91,6 +91,9 @@ type Link struct {
 	Detour bool
 }
 
+// Usable reports whether commits can cross the link itself, and take its RTT.
+func (l *Link) Usable() bool { return l.Direct && l.RTT != 0 && !l.Lossy }
+
 // Link returns how the node hears another, if it does.
 func (s *Status) Link(id NodeID) (Link, bool) {
 	if i := slices.IndexFunc(s.Links, func(l Link) bool { return l.Node == id }); i >= 0 {

@@ -325,7 +325,7 @@ func (p *planner) directTrip(a, b cluster.Site) time.Duration {
 	least := unlinked
 	for _, peer := range p.view.Peers {
 		for _, link := range peer.Status.Links {
-			if peer.Alive && link.Direct && link.RTT != 0 && link.RTT < least &&
+			if peer.Alive && link.Usable() && link.RTT < least &&
 				(peer.Site == a && p.next.SiteOf(link.Node) == b || peer.Site == b && p.next.SiteOf(link.Node) == a) {
 				least = link.RTT
 			}

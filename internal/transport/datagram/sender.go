@@ -301,7 +301,7 @@ func (s *sender) acknowledge(a *ack, asDatagram bool, now time.Duration) (ok boo
 	s.rtt = max(rtt, s.rtt-(s.rtt-rtt)/8)
 	s.progress.sent, s.progress.rtt, s.progress.bytes = a.echo, rtt, a.bytes
 	s.control.observe(s.progress, now)
-	s.findLosses(a)
+	s.findLosses(a, now)
 	return true
 }
 
@@ -324,11 +324,15 @@ func (s *sender) forget(seq uint64) {
 }
 
 // findLosses goes only by what has arrived, and never by a timer. So a link that has become slow gets no second copies.
-func (s *sender) findLosses(a *ack) {
+func (s *sender) findLosses(a *ack, now time.Duration) {
 	for seq := s.base; seq < min(s.next, a.next+maxReported); seq++ {
 		seg := &s.segments[seq-s.base]
-		if a.has(int(seq - a.next)) {
+		if a.has(int(seq-a.next)) && seg.state != arrived {
 			seg.state = arrived
+			// Then the first is not too large, but only unlucky.
+			if s.byDatagram() && len(seg.data) >= len(s.segments[0].data) {
+				s.await(now)
+			}
 		}
 		if seg.state == flying && seg.sent+lateAfter < a.echo && s.byDatagram() {
 			seg.state, s.again = missing, append(s.again, seq)
