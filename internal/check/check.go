@@ -7,7 +7,8 @@
 // Clients (clients.go) draw random transactions (plan.go) from a few kinds of statement
 // (statements.go), and send them (send.go). Meanwhile one goroutine makes faults, one episode at a
 // time (faults.go, disks.go, episode.go), another changes the schema (ddl.go), and one at each site
-// reads the change feed (feed.go). In place of faults there may be a hostile client (hostile.go).
+// reads the change feed (feed.go). Others take turns at a few rows (locks.go).
+// In place of faults there may be a hostile client (hostile.go).
 // Package history is the record, and package judge the verdict.
 package check
 
@@ -186,6 +187,7 @@ func (r *run) record(ctx context.Context, kinds []faultKind, attacks []attack) (
 	for _, at := range r.lab.nodes {
 		start(at, r.probe)
 		start(at, r.resolve)
+		start(at, r.takeTurns)
 		if len(attacks) > 0 {
 			start(at, r.visit)
 			for range extraProbes {

@@ -4,6 +4,7 @@ DROP TABLE IF EXISTS check_lists;
 DROP TABLE IF EXISTS check_mirrors;
 DROP TABLE IF EXISTS check_seats;
 DROP TABLE IF EXISTS check_pairs;
+DROP TABLE IF EXISTS check_turns;
 
 CREATE TABLE check_lists (
     k     bigint PRIMARY KEY,
@@ -34,6 +35,10 @@ CREATE TABLE check_pairs (
     first  text   NOT NULL DEFAULT '',
     second text   NOT NULL DEFAULT ''
 );
+
+-- Counts that are only ever read FOR UPDATE.
+CREATE TABLE check_turns (k int PRIMARY KEY, n bigint NOT NULL);
+INSERT INTO check_turns VALUES (1, 0), (2, 0), (3, 0);
 
 CREATE OR REPLACE FUNCTION check_append(p_k bigint, p_id bigint) RETURNS text AS $$
 DECLARE

@@ -203,8 +203,11 @@ func (c *client) exchange(a *attempt, way protocol, hangUp time.Duration, statem
 			a.add(statements[i].implies)
 		}
 	}
-	if len(t.Reads) > 0 {
-		t.Snapshot = min(t.Snapshot, now)
+	switch {
+	case len(t.Reads) > 0 && t.Snapshot == history.Never:
+		t.Snapshot, t.FirstReads = now, len(t.Reads)
+	case len(t.Reads) > 0 && statements[0].locks:
+		t.Moved = now
 	}
 	return err == nil
 }

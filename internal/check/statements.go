@@ -15,6 +15,7 @@ type statement struct {
 	sql    string
 	args   []any
 	writes []history.Write
+	locks  bool
 	// answered is given the rows, each of which has this many columns.
 	columns  int
 	answered func(rows [][][]byte)
@@ -124,7 +125,7 @@ func (a *attempt) readMirror(key history.Key) statement {
 }
 
 func (a *attempt) lock(key history.Key) statement {
-	return statement{label: "lock", sql: "SELECT items FROM check_lists WHERE k = $1 FOR UPDATE", args: []any{int64(key)}, columns: 1,
+	return statement{label: "lock", sql: "SELECT items FROM check_lists WHERE k = $1 FOR UPDATE", args: []any{int64(key)}, columns: 1, locks: true,
 		answered: func(rows [][][]byte) {
 			before := len(a.txn.Reads)
 			a.saw(key, a.only(key, rows))

@@ -130,6 +130,10 @@ type Txn struct {
 	Submitted Time // just before the message that commits it was sent, or Never
 	End       Time
 	Slowest   time.Duration // the longest wait for any one answer
+	// Moved is when the last FOR UPDATE after its first result was answered, or 0. That may have moved its snapshot.
+	Moved Time `json:",omitempty"`
+	// FirstReads counts the Reads that came with its first result.
+	FirstReads int `json:",omitempty"`
 
 	Result  Result
 	Code    string `json:",omitempty"`
@@ -147,6 +151,8 @@ type Txn struct {
 
 	Reads  []Read  `json:",omitempty"`
 	Writes []Write `json:",omitempty"`
+
+	Lock *Lock `json:",omitempty"`
 
 	// StartTS and CommitTS are what tidewater.last_transaction claimed, or 0.
 	StartTS  int64 `json:",omitempty"`
@@ -168,6 +174,29 @@ func Format(t Time) string {
 		return "never"
 	}
 	return fmt.Sprintf("%.3fs", t.Seconds())
+}
+
+// TurnRows is how many rows there are for transactions that begin with a Lock. Their keys start at 1.
+const TurnRows = 3
+
+// LockPolicy is what follows FOR UPDATE.
+type LockPolicy string
+
+// The policies.
+const (
+	Waits      LockPolicy = ""
+	NoWait     LockPolicy = "NOWAIT"
+	SkipLocked LockPolicy = "SKIP LOCKED"
+)
+
+// Lock is the first statement of a transaction that then adds one to the count in the row that it has got.
+type Lock struct {
+	Policy LockPolicy
+	// Wanted is 0 for SKIP LOCKED, which wants the first row that is free. Got is 0 if it got none.
+	Wanted, Got int
+	Saw         int64
+	// Answered is Never if it failed.
+	Answered Time
 }
 
 // Unbounded is the Max of a read that sets no upper bound.

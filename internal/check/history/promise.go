@@ -23,6 +23,8 @@ const (
 	Staleness         Promise = "bounded staleness"
 	Conflicts         Promise = "who gets 40001"
 	PlaceInLine       Promise = "place in line"
+	Turns             Promise = "FOR UPDATE takes its turn"
+	Locked            Promise = "NOWAIT and SKIP LOCKED"
 	Errors            Promise = "only the contract's errors"
 	Door              Promise = "refused at the door"
 	Drag              Promise = "timestamps keep time"
@@ -37,7 +39,7 @@ const (
 // Promises lists every promise, in the order of a report.
 var Promises = []Promise{
 	Saved, Fresh, Clean, NoLostUpdate, OneOrder, CutOff, Fencing, Serializability, SnapshotIsolation,
-	Atomic, NothingCommitted, Unique, SchemaChanges, Names, Staleness, Conflicts, PlaceInLine, Errors,
+	Atomic, NothingCommitted, Unique, SchemaChanges, Names, Staleness, Conflicts, PlaceInLine, Turns, Locked, Errors,
 	Door, Drag, AnswerTime, Pause, Recovery, Progress, NoHarm, Limits,
 }
 

@@ -116,7 +116,7 @@ func (j *judge) addRealTime(edges []edge, events int) (all []edge, vertices int)
 		if t.Replays && j.fates[t.ID].appends > 0 { // A replay takes a new snapshot as late as its COMMIT.
 			over(snapshotOf(t.ID), j.fates[t.ID].acked)
 		} else {
-			over(snapshotOf(t.ID), t.Snapshot)
+			over(snapshotOf(t.ID), max(t.Snapshot, t.Moved))
 		}
 		if j.fates[t.ID].appends > 0 {
 			over(commitOf(t.ID), j.fates[t.ID].acked)

@@ -40,6 +40,7 @@ func Judge(h *history.History) *Verdict {
 	j.checkPauses()
 	j.checkProgress()
 	j.checkHarm()
+	j.checkLocks()
 	if len(h.Final) == 0 {
 		j.broke(history.Recovery, "the final rows could not be read, so no promise about data was judged")
 		return j.verdict

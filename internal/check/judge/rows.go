@@ -102,10 +102,12 @@ func (j *judge) checkFreshness() {
 		}
 	}
 	for t := range j.txns {
-		for _, r := range t.Reads {
+		for i, r := range t.Reads {
 			if t.Level != history.Stale && j.seen(r) != 0 {
 				known := &j.rows[r.Key].known[r.Min-1]
-				*known = min(*known, t.End)
+				if *known = min(*known, t.End); i < t.FirstReads {
+					*known = min(*known, t.Snapshot)
+				}
 			}
 		}
 	}

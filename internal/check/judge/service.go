@@ -54,6 +54,8 @@ func (j *judge) checkAnswers() {
 			}
 		case "40001":
 			j.checkConflict(t)
+		case "55P03":
+			j.checkLockTimeout(t)
 		case "57P03", "40003", history.Broken, history.NoAnswer:
 			j.checkUnavailable(t)
 		default:
