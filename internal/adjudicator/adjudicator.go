@@ -42,6 +42,8 @@ type Counters struct {
 	Fetches, Vacant, Stocked, Windows atomic.Uint64
 	// Postponed counts the reruns that had to wait for a budget, and Stopped those that passed their time.
 	Postponed, Stopped atomic.Uint64
+	// Carried counts the requests that were taken over from the last epoch.
+	Carried atomic.Uint64
 	// Delayed counts the times that a commit has waited for a reservation.
 	Delayed, Deadlocks atomic.Uint64
 	// Waiting and Queued are gauges: of the commit requests that wait for anything, and the lock requests in line.
@@ -58,6 +60,7 @@ type Adjudicator struct {
 	number cluster.EpochNumber
 	// tenure is nil unless this process adjudicates in the epoch.
 	tenure *tenure
+	standby
 
 	Counters Counters
 	Hot      HotKeys
@@ -75,14 +78,15 @@ type tenure struct {
 
 	// last is at or above every timestamp that this adjudicator has stamped, closed or been told of
 	// in a release. It starts at the cut [R7].
-	last    clock.Timestamp
-	history *conflict.History
-	windows windows
-	gaps    gaps
-	stock   stock
-	pacing  pacing
-	budget  budget
-	holds   holdTable
+	last      clock.Timestamp
+	history   *conflict.History
+	inherited inheritance
+	windows   windows
+	gaps      gaps
+	stock     stock
+	pacing    pacing
+	budget    budget
+	holds     holdTable
 	// runnable are the holds to advance, in order.
 	runnable []*hold
 
@@ -128,6 +132,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 		t := &tenure{
 			Adjudicator: a, epoch: epoch, log: cluster.LogID(id), owners: epoch.Owners(),
 			last: epoch.Start, history: conflict.NewHistory(epoch.Start, a.env.Now()),
+			inherited: inheritance{cluster.Never, map[requestID]struct{}{}},
 			undecided: map[uint64]*txn{}, held: map[rank]*hold{}, locking: newLocking(), windows: windows{byScope: map[scope][]*window{}},
 			contention: contention{queued: map[keys.Table]int{}, seen: map[keys.Table]time.Duration{}},
 			entry:      wire.Encoder(commitlog.NewEntry(0)), peers: make([]*transport.Stream, len(epoch.Logs)),
@@ -139,7 +144,6 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 		}
 		a.tenure = t
 	}
-	a.early.Replay(a)
 }
 
 // Handle implements actor.Core.
@@ -147,8 +151,12 @@ func (a *Adjudicator) Handle(from cluster.Process, message any) {
 	switch m := message.(type) {
 	case *cluster.Epoch:
 		if m.Number > a.number {
-			a.enter(m)
+			a.learn(m)
 		}
+	case *commitlog.Tail:
+		a.takeTail(m)
+	case *Ahead:
+		a.takeAhead(from, m)
 	case *AskFloor:
 		a.answerFloor(from, m)
 	case *transport.Packet:
@@ -175,12 +183,17 @@ func (t *tenure) receive(from cluster.Process, p *transport.Packet) {
 		}
 		return
 	}
-	i := slices.IndexFunc(t.gateways, is)
-	if i < 0 {
-		i, t.gateways = len(t.gateways), append(t.gateways, transport.NewStream(t.env, t.number, actor.Adjudicator, from, actor.Gateway))
-	}
-	gateway := t.gateways[i]
+	gateway := t.gateway(from)
 	t.readRecords(gateway.Receive(p), func(kind record, c *wire.Codec) { t.fromGateway(gateway, kind, c) })
+}
+
+// gateway returns the stream to a gateway, which may be new.
+func (t *tenure) gateway(peer cluster.Process) *transport.Stream {
+	i := slices.IndexFunc(t.gateways, func(s *transport.Stream) bool { return s.Peer() == peer })
+	if i < 0 {
+		i, t.gateways = len(t.gateways), append(t.gateways, transport.NewStream(t.env, t.number, actor.Adjudicator, peer, actor.Gateway))
+	}
+	return t.gateways[i]
 }
 
 func (t *tenure) readRecords(data []byte, handle func(record, *wire.Codec)) {
@@ -202,6 +215,10 @@ func (t *tenure) fromGateway(gateway *transport.Stream, kind record, c *wire.Cod
 		t.request.Fields(c)
 		if c.Err() == nil {
 			t.admit(gateway, &t.request)
+		}
+	case carriedRecord:
+		if t.request.Fields(c); c.Err() == nil {
+			t.admitCarried(gateway, &t.request)
 		}
 	case lockRecord:
 		var m LockRequest

@@ -30,6 +30,7 @@ const (
 	copyRecord
 	copiedRecord
 	endCopyRecord
+	carriedRecord
 )
 
 func write(s *transport.Stream, kind record, v wire.Value) {

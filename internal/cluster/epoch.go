@@ -64,6 +64,9 @@ type Epoch struct {
 	// Their rows are wanted too often to be held for a round trip between sites.
 	Gathered []keys.Table
 	Home     LogID
+	// Standby, if there is one, is to take over from a lone adjudicator. It is the next voter at home, or one
+	// of a better site to which the adjudicator is about to move.
+	Standby Process
 	// Council decides the next revision. The first member leads it, until another is elected.
 	// Invariant: any majority of it spans two sites.
 	Council []Process
@@ -197,6 +200,7 @@ func (e *Epoch) Fields(c *wire.Codec) {
 	wire.Each(c, &e.Gathered, wire.Int[keys.Table])
 	wire.Int(c, &e.Home)
 	c.Require(int(e.Home) < max(len(e.Logs), 1))
+	e.Standby.Fields(c)
 	wire.Slice(c, &e.Council)
 	wire.Slice(c, &e.Past)
 }

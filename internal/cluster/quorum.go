@@ -79,13 +79,23 @@ func (q Quorum) Lanes() []Lane {
 	return lanes
 }
 
-// Standby returns the process that watches a lone adjudicator and takes over from it, if there is one.
-func (e *Epoch) Standby() (Process, bool) {
+// Succeeds reports whether a process is the lone adjudicator of an epoch whose predecessor had one too.
+func (e *Epoch) Succeeds(p Process) bool {
+	lone := len(e.Logs) == 1 && e.Logs[0].Adjudicator() == p
+	return lone && len(e.Past) > 0 && len(e.Past[len(e.Past)-1].Holders) == 1
+}
+
+// Heirs returns the processes that are likeliest to succeed a lone adjudicator: the standby if there is one,
+// and for the loss of its whole site the first member of the council elsewhere.
+func (e *Epoch) Heirs() (standby, elsewhere Process) {
 	if len(e.Logs) != 1 {
-		return Process{}, false
+		return Process{}, Process{}
 	}
-	voters := e.Logs[0].Voters
-	return voters[1], e.SiteOf(voters[1].Node) == e.SiteOf(voters[0].Node)
+	home := e.SiteOf(e.Logs[0].Adjudicator().Node)
+	if i := slices.IndexFunc(e.Council, func(p Process) bool { return e.SiteOf(p.Node) != home }); i >= 0 {
+		elsewhere = e.Council[i]
+	}
+	return e.Standby, elsewhere
 }
 
 // Names reports whether the epoch counts on some process of which is is true, as a voter or in the council.

@@ -98,6 +98,9 @@ func (l *Logs) size() (total int64) {
 
 // enter takes up a revision, which lifts all seals: the council that they were promised to has decided.
 func (l *Logs) enter(epoch *cluster.Epoch) {
+	if epoch.Number > l.epoch.Number {
+		l.postTail(epoch)
+	}
 	l.epoch = epoch
 	l.current = slices.DeleteFunc(l.current, func(r *replica) bool {
 		r.seal = nil

@@ -43,7 +43,7 @@ type Control struct {
 	council *council
 	steward
 	epochWatch
-	// home has the voters of a lone adjudicator's site, if there are several.
+	// home has the voters of a lone adjudicator's site.
 	home   []cluster.Process
 	beats  beats
 	wishes []wish
@@ -135,7 +135,7 @@ func (c *Control) adopt(next *cluster.Epoch) {
 	if next.Number > c.epoch.Number {
 		c.epochWatch, news = epochWatch{began: now, moved: now}, "a new epoch has begun"
 	}
-	c.epoch, c.steward = next, steward{}
+	c.epoch, c.steward = next, steward{adopted: now}
 	c.home = c.homeVoters()
 	c.council = c.takeSeat(councilState{})
 	var state councilState

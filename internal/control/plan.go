@@ -71,6 +71,8 @@ type planner struct {
 	trips map[[2]cluster.Site]time.Duration
 	// free says that a hand-off need not be urgent: the epoch ends in any case, or has had its leastLife.
 	free bool
+	// better is a site to which the adjudicator is about to move, or "".
+	better cluster.Site
 	// reason is the first difference found.
 	reason string
 }
@@ -106,6 +108,7 @@ func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) chang
 	if !ends {
 		p.next.Home = c.epoch.Home
 	}
+	p.placeStandby()
 	p.placeCouncil()
 	for _, site := range p.sites {
 		p.placeStores(site)
@@ -193,12 +196,35 @@ func (p *planner) clients(node cluster.Process) int {
 	return bits.Len(uint(p.view.Peer(node.Node).Status.Figures.Connections / 100))
 }
 
-// successor returns the standby if it is among the nodes, since gateways send it their requests.
+// successor returns an heir if one is among the nodes, since gateways send those their requests. Otherwise
+// it prefers a voter, which has the end of the log.
 func (p *planner) successor(nodes []cluster.Process) cluster.Process {
-	if standby, ok := p.epoch.Standby(); ok && slices.Contains(nodes, standby) {
+	if standby, elsewhere := p.epoch.Heirs(); slices.Contains(nodes, standby) {
 		return standby
+	} else if slices.Contains(nodes, elsewhere) && p.clients(elsewhere) <= p.clients(p.freest(nodes))+1 {
+		return elsewhere
+	}
+	voters := slices.DeleteFunc(slices.Clone(p.oldVoters(0)), func(v cluster.Process) bool { return !slices.Contains(nodes, v) })
+	if len(voters) > 0 && p.clients(p.freest(voters)) <= p.clients(p.freest(nodes)) {
+		return p.freest(voters)
 	}
 	return p.freest(nodes)
+}
+
+// placeStandby names the voter that is to take over from a lone adjudicator.
+func (p *planner) placeStandby() {
+	if len(p.next.Logs) != 1 {
+		return
+	}
+	log := &p.next.Logs[0]
+	site := cmp.Or(p.better, p.next.SiteOf(log.Adjudicator().Node))
+	fit := p.nodes(site, healthy)
+	if i := slices.IndexFunc(log.Voters[1:], func(v cluster.Process) bool { return slices.Contains(fit, v) }); i >= 0 {
+		p.next.Standby = log.Voters[1+i]
+	}
+	if p.next.Standby != p.epoch.Standby {
+		p.because("the standby is now %s", cmp.Or(p.next.Standby.Node, "nobody"))
+	}
 }
 
 // freest returns the first of the nodes, or one that has fewer clients and is not behind it. Grades cannot
@@ -283,7 +309,13 @@ func (p *planner) home(fit []cluster.Process, ending bool) cluster.Site {
 		p.betterSince = 0
 		return current
 	}
-	if p.betterSince = cmp.Or(p.betterSince, p.now); !ending && p.now < p.betterSince+moveAfter {
+	if p.betterSince = cmp.Or(p.betterSince, p.now); !ending && p.now < p.betterSince+moveAfter/2 {
+		return current
+	}
+	// A standby there will have the requests on their way, and end the epoch a message sooner than one here.
+	prepared := p.now >= p.betterSince+moveAfter || p.epoch.SiteOf(p.epoch.Standby.Node) == bestSettled && p.now >= p.adopted+moveAfter/4
+	if !ending && !prepared {
+		p.better = bestSettled
 		return current
 	}
 	p.because("commits are faster with the adjudicators at %s", bestSettled)

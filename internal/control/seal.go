@@ -131,7 +131,15 @@ func (c *Control) copies(view *cluster.View, id cluster.LogID, cut clock.Timesta
 
 // lost reports whether a peer should be counted out of a hand-off, although it may not yet be given up.
 func (c *Control) lost(peer *cluster.Peer) bool {
-	return peer.Quiet || c.confirmed && peer.Process == c.beats.from && c.beats.overdue()
+	switch {
+	case peer.Quiet:
+		return true
+	case !c.confirmed || peer.Node == c.board.Self.Node:
+		return false
+	case peer.Process == c.beats.from:
+		return c.beats.overdue()
+	}
+	return !c.peer(peer.Node).heardWithin(siteSilence, c.looked)
 }
 
 // disproved reports whether some frontier has passed the cut, which takes bad disks in two sites. To go

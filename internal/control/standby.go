@@ -37,9 +37,9 @@ func (b *beats) overdue() bool {
 	return b.silence >= min(max(2*b.longestGap, leastSilence), mostSilence)
 }
 
-// homeVoters returns the voters at a lone adjudicator's site, itself first, if it has a standby.
+// homeVoters returns the voters at a lone adjudicator's site, itself first.
 func (c *Control) homeVoters() []cluster.Process {
-	if _, ok := c.epoch.Standby(); !ok {
+	if len(c.epoch.Logs) != 1 {
 		return nil
 	}
 	return c.epoch.Quorum(c.epoch.Logs[0].Voters).Home()
@@ -52,7 +52,7 @@ func (c *Control) tendBeats(now time.Duration) time.Duration {
 		b.longestGap /= 2
 	}
 	switch place := slices.Index(c.home, c.board.Self); {
-	case place == 0:
+	case place == 0 && len(c.home) > 1:
 		if b.send.Due(now, beatEvery) {
 			for _, mate := range c.home[1:] {
 				c.env.Send(mate.Node, actor.Control, &beat{})
@@ -81,8 +81,12 @@ func (c *Control) suspects(view *cluster.View, now time.Duration) bool {
 	if home == view.Self().Site {
 		return c.beats.from == adjudicator && c.beats.overdue()
 	}
+	silence := quietAfter
+	if len(c.home) > 1 {
+		silence = siteSilence
+	}
 	return !slices.ContainsFunc(c.epoch.Members, func(m cluster.Member) bool {
-		return m.Site == home && c.peer(m.ID).heardWithin(quietAfter, now)
+		return m.Site == home && c.peer(m.ID).heardWithin(silence, now)
 	})
 }
 

@@ -31,7 +31,9 @@ const (
 
 // steward is a member of the council as it looks after one revision.
 type steward struct {
-	phase phase
+	// adopted is when this node learned of the revision.
+	adopted time.Duration
+	phase   phase
 	// since is when a change was first called for.
 	since time.Duration
 	// confirmed says that another voter has not heard the adjudicator either.
@@ -240,7 +242,7 @@ func (c *Control) turn(view *cluster.View) (wait, roundTrip time.Duration) {
 			continue
 		}
 		trips = append(trips, peer.RTT)
-		prompt := !peer.Quiet && peer.RTT < farRoundTrip
+		prompt := c.peer(member.Node).heardWithin(siteSilence, c.looked) && peer.RTT < farRoundTrip
 		if uint64(i+1) < s.self && prompt && (slowDisk || !peer.Status.SlowDisk) {
 			wait += turnLength
 		}

@@ -12,6 +12,8 @@ const (
 	leastSilence, mostSilence = 7 * beatEvery, quietAfter
 	gapHalfLife               = time.Minute
 
+	// A home of several machines is taken for lost once none of them has been heard for siteSilence.
+	siteSilence = 2*pingEvery + pingEvery/2
 	// A node is sluggish once its neighbours have found it late for this long, and until they have not for as long.
 	sluggishAfter = time.Second
 
@@ -35,7 +37,7 @@ const (
 	// If the epoch ends in any case, briefSettleTime will do, which saves a second pause soon after.
 	settleTime, briefSettleTime = 5 * time.Second, time.Second
 	// The adjudicators move to a site that has been better by moveGain, summed over the sites' waits,
-	// for moveAfter.
+	// for moveAfter at most. Halfway through that, a node of the site is made the standby.
 	moveGain  = 15 * time.Millisecond
 	moveAfter = 2 * time.Second
 	// A hand-off that can wait does so until the epoch is this old, or one client would sit out both pauses.

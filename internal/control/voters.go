@@ -150,12 +150,12 @@ func (p *planner) explain(old, planned []cluster.Process) {
 }
 
 // placeCouncil seats the voters of the first log, and in the adjudicator's place another node if there is
-// one. The adjudicator's site comes first, and there its standby: then a takeover needs no election.
+// one. The standby comes first, and else the adjudicator's site: then a takeover needs no election.
 func (p *planner) placeCouncil() {
 	log := &p.next.Logs[p.next.Home]
 	var candidates [][]cluster.Process
 	var voters []int
-	for _, site := range p.sitesFrom(p.next.SiteOf(log.Adjudicator().Node)) {
+	for _, site := range p.sitesFrom(p.next.SiteOf(cmp.Or(p.next.Standby.Node, log.Adjudicator().Node))) {
 		own := p.in(site, log.Voters)
 		candidates, voters = append(candidates, p.rankSeats(site, own, log.Adjudicator())), append(voters, len(own))
 	}
@@ -201,7 +201,7 @@ func seatings(voters []int) [][]int {
 // rankSeats returns a site's nodes in the order in which they get seats.
 func (p *planner) rankSeats(site cluster.Site, voters []cluster.Process, adjudicator cluster.Process) []cluster.Process {
 	fit := p.fit(site, sluggish+1)
-	preferred := slices.Concat(voters, p.in(site, p.epoch.Council), fit)
+	preferred := slices.Concat([]cluster.Process{p.next.Standby}, voters, p.in(site, p.epoch.Council), fit)
 	preferred = slices.DeleteFunc(preferred, func(v cluster.Process) bool { return v == adjudicator || !slices.Contains(fit, v) })
 	ranked := appendNew(nil, preferred...)
 	for _, process := range slices.Concat(fit, voters) {

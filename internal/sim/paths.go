@@ -26,6 +26,7 @@ var pathsByLog = []struct{ prefix, path string }{
 
 var pathsByMessage = map[string]string{
 	"suspicion":   "a voter was asked whether it hears the adjudicator",
+	"Ahead":       "requests were sent ahead to the standby",
 	"gap":         "a lane had to go back",
 	"pastEntries": "a gap in a log's history was filled",
 	"testimony":   "a member of a council asked what it may have forgotten",
@@ -72,6 +73,7 @@ func (p *process) count() {
 	p.reached["keys were reserved for a client"] += int(a.Reservations.Load())
 	p.reached["a commit waited for a reservation"] += int(a.Delayed.Load())
 	p.reached["two clients waited for each other"] += int(a.Deadlocks.Load())
+	p.reached["a request was carried over to the next adjudicator"] += int(a.Carried.Load())
 	p.reached["a transaction let go for an older one"] += int(a.Wounds.Load())
 	p.reached["a request was submitted again in a later epoch"] += int(g.Resubmitted.Load())
 }

@@ -73,7 +73,7 @@ func TestStandbyTakesOver(t *testing.T) {
 			old, standby := s.adjudicator(), s.voters(1)[1]
 			excess := s.longestExcess(2*time.Second, only(old), old.pause)
 			s.expect(s.adjudicator() == standby && s.record.epoch().Number == 2, "the standby adjudicates")
-			s.expect(excess < 450*ms-110*ms, "no request is %v above its floor", excess)
+			s.expect(excess < 300*ms-110*ms-20*ms, "no request is %v above its floor", excess)
 			old.resume()
 		}, size)
 	}
@@ -256,4 +256,74 @@ func TestRolesLeaveASlowMachine(t *testing.T) {
 			}, fourNodes)
 		}
 	}
+}
+
+func TestAdjudicatorGoesBackToTheBestSite(t *testing.T) {
+	script(t, func(s *stage) {
+		heal := s.isolate(s.site(1)...)
+		s.nextEpoch(time.Second)
+		s.runFor(time.Second)
+		heal()
+		s.within(5*time.Second, "all serve", s.allServe)
+		s.runFor(3 * time.Second)
+		s.expect(s.adjudicator().site == 0, "east adjudicates")
+		excess := s.longestExcess(5*time.Second, nil, func() {})
+		s.expect(s.adjudicator().site == 1 && excess < 300*ms-110*ms, "central adjudicates, and no request was %v above its floor", excess)
+	}, threeNodes)
+}
+
+func TestLossOfHomeCostsUnderASecond(t *testing.T) {
+	script(t, func(s *stage) {
+		var heal func()
+		excess := s.longestExcess(2*time.Second, s.site(1), func() { heal = s.isolate(s.site(1)...) })
+		s.expect(excess < 900*ms-110*ms, "no request is %v above its floor", excess)
+		heal()
+	}, threeNodes)
+}
+
+// hedge makes a machine's gateway send a request ahead, by keeping the log from it while the others go on.
+func (s *stage) hedge(m *machine, r request) (op *operation, heal func()) {
+	var heals []func()
+	for _, other := range s.others(only(m)) {
+		heals = append(heals, s.drop(other, only(m), replication, "Feed"))
+	}
+	op = s.submit(m, r)
+	s.within(time.Second, "it is sent ahead", func() bool { return s.reached["requests were sent ahead to the standby"] > 0 })
+	return op, func() {
+		for _, heal := range heals {
+			heal()
+		}
+	}
+}
+
+// A request commits just before its adjudicator is lost, and the standby gets it too. It must commit once.
+func TestStandbyKnowsWhatHasCommitted(t *testing.T) {
+	script(t, func(s *stage) {
+		op, heal := s.hedge(s.site(1)[3], request{steps: []step{{kind: blind}, credit(1)}})
+		old := s.adjudicator()
+		old.kill()
+		s.nextEpoch(time.Second)
+		s.runFor(200 * ms)
+		heal()
+		s.expect(len(s.stamps(s.gets(op, ""))) == 1, "it is accepted once")
+		old.start()
+	}, fourNodes)
+}
+
+// The adjudicator refuses a request of which the standby has a copy, and is then lost. The client must not hear
+// of that verdict, since the copy may commit. Here it would, because the write that it met turns out to be void.
+func TestVerdictWaitsWhileTheStandbyHasACopy(t *testing.T) {
+	script(t, func(s *stage) {
+		old := s.adjudicator()
+		op := s.submit(s.west, request{steps: []step{credit(1)}, interactive: true, pause: 300 * ms})
+		s.runFor(500 * ms)
+		s.drop(old, s.machines, replication)
+		rival := s.submit(old, request{steps: []step{credit(1)}})
+		s.awaitStamp(rival)
+		s.runFor(600 * ms)
+		old.kill()
+		s.network.hindrances = nil
+		s.gets(op, "")
+		old.start()
+	}, threeNodes)
 }

@@ -111,8 +111,11 @@ func (g *Gateway) ask(view *cluster.View, now time.Duration) {
 	r := &round{id: g.lastRound, asked: now, calls: g.unasked}
 	g.rounds, g.unasked = append(g.rounds, r), nil
 	g.Counters.FreshReads.Add(uint64(len(r.calls)))
-	urgent := slices.ContainsFunc(g.rounds, func(r *round) bool { return len(r.calls) > 0 })
-	g.env.Send(nearest.Adjudicator().Node, actor.Adjudicator, &adjudicator.AskFloor{Epoch: g.epoch.Number, Round: r.id, Urgent: urgent})
+	g.env.Send(nearest.Adjudicator().Node, actor.Adjudicator, &adjudicator.AskFloor{Epoch: g.epoch.Number, Round: r.id, Urgent: g.readsWait()})
+}
+
+func (g *Gateway) readsWait() bool {
+	return slices.ContainsFunc(g.rounds, func(r *round) bool { return len(r.calls) > 0 })
 }
 
 func (g *Gateway) receiveFloor(m *adjudicator.Floor) {

@@ -269,12 +269,13 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 
 // enter takes up a revision. One that keeps the logs changes nothing for the requests on their way.
 func (g *Gateway) enter(epoch *cluster.Epoch) {
-	isNew := epoch.Number > g.epoch.Number
-	if g.epoch = epoch; isNew {
+	former := g.epoch
+	if g.epoch = epoch; epoch.Number > former.Number {
 		site := decidingSite(epoch)
 		g.farFromAdjudicators.Store(site != "" && site != epoch.SiteOf(g.board.Self.Node))
 		g.connect()
 		g.reassertLocks()
+		g.carryOver(former)
 		g.voidEarlier()
 		g.askAgain()
 	}
@@ -304,7 +305,7 @@ func (g *Gateway) Flush() time.Duration {
 	for _, s := range g.streams {
 		s.Flush(view, now)
 	}
-	return min(g.flushAwaits(view, now), g.wakeVoided(now), wait)
+	return min(g.flushAwaits(view, now), g.hedge(now), g.wakeVoided(now), wait)
 }
 
 // InFlight returns how many requests have been submitted and not yet decided.

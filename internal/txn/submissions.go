@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
+	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
 	"tidewater/internal/frontier"
@@ -27,6 +28,7 @@ type submissions struct {
 	firstID uint64
 	// voided are settled requests whose sessions have yet to be woken, oldest first.
 	voided []voidedCall
+	hedging
 }
 
 const (
@@ -59,6 +61,9 @@ type submitCall struct {
 	// sent is false if it is waiting for the frontier to reach the newest epoch.
 	sent bool
 
+	// aheadUntil, if not 0, is that of the last copy that was sent ahead.
+	aheadUntil clock.Timestamp
+
 	// One of these three is set when it is settled.
 	commit  *commitlog.Commit
 	verdict adjudicator.Verdict
@@ -83,6 +88,7 @@ func (g *Gateway) submit(call *submitCall) {
 		return
 	}
 	call.ID, call.submitted = g.firstID+uint64(len(g.pending)), g.env.Now()
+	call.aheadUntil = 0
 	call.verdict, call.sent = adjudicator.Verdict{}, g.following == g.epoch.Number && len(g.streams) > 0
 	g.pending = append(g.pending, call)
 	g.door.inFlight.Add(1)
@@ -153,16 +159,21 @@ func (g *Gateway) receiveReplies(from cluster.Process, p *transport.Packet) {
 }
 
 func (g *Gateway) receiveVerdict(verdict *adjudicator.Verdict) {
-	if call := g.take(verdict.ID); call != nil {
-		call.verdict = *verdict
-		call.parker.Unpark()
+	call := g.find(verdict.ID)
+	if call == nil {
+		return
+	}
+	if call.verdict = *verdict; g.isFinal(call) {
+		g.take(call.ID).parker.Unpark()
+	} else {
+		g.withheld = append(g.withheld, call.ID)
 	}
 }
 
 func (g *Gateway) advance(m *frontier.Advance) {
 	for _, commit := range m.Outcomes {
 		if call := g.take(commit.Request); call != nil {
-			call.commit = commit
+			call.commit, call.verdict = commit, adjudicator.Verdict{}
 			call.parker.Unpark()
 		}
 	}
@@ -174,6 +185,10 @@ func (g *Gateway) advance(m *frontier.Advance) {
 		g.following = m.Epoch
 		g.voidEarlier()
 	}
+	if m.Frontier > g.reached {
+		g.notePace(g.env.Now())
+	}
+	g.releaseVerdicts(m.Frontier)
 }
 
 // voidEarlier settles the requests of epochs that the frontier has left behind.

@@ -135,6 +135,19 @@ var bugs = []bug{
 	{name: "votes-of-a-later-revision-count", edits: []edit{
 		{"commitlog/logs.go", "|| revision > l.epoch.Revision {", "|| revision > l.epoch.Revision+1<<20 {"},
 	}},
+	{name: "standby-forgets-what-has-committed", edits: []edit{
+		{"adjudicator/takeover.go", "known[requestID{c.Origin, c.Request}] = struct{}{}", ""},
+	}},
+	{name: "standby-takes-what-is-older-than-its-tail", edits: []edit{
+		{"adjudicator/takeover.go", "if r.Checked < t.inherited.after {", "if r.Checked = max(r.Checked, t.history.Horizon()); false {"},
+	}},
+	{name: "verdict-does-not-wait-for-the-copy", edits: []edit{
+		{"txn/standby.go", "(call.aheadUntil == 0 ||", "(call.aheadUntil >= 0 ||"},
+	}},
+	{name: "copy-counts-at-any-cut", edits: []edit{
+		{"adjudicator/takeover.go", "t.epoch.Start > m.Until {", "m.Until == 0 {"},
+		{"adjudicator/takeover.go", "frontier := a.board.Store.Load().Frontier", "var frontier clock.Timestamp"},
+	}},
 	{name: "vouch-beyond-a-tear", edits: []edit{
 		{"commitlog/logs.go", "r.dropAfterDamage(l.epoch.Start)", ""},
 	}},

@@ -1,0 +1,132 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/wire"
+)
+
+// When one lone adjudicator succeeds another, the gateway carries its pending requests over, and the new one
+// tells which of them have committed already. But news of that takes half a round trip to get here, and the
+// requests as long to get back. So as soon as the log falls silent, they are sent ahead to the standby.
+//
+// A request that may still commit in one place must not be given up on the word of another [R6]. So a verdict
+// waits until every other copy of its request is known to be void.
+
+const (
+	// The log counts as silent after leastSilence, or after three times the usual gap between its entries.
+	leastSilence = 20 * time.Millisecond
+	longestGap   = 100 * time.Millisecond
+	// After awayAfter, the standby would have taken over. So the whole site may be lost.
+	awayAfter = 200 * time.Millisecond
+	// A copy counts if the cut is no more than aheadFor above the frontier at which the log fell silent.
+	aheadFor = 60 * time.Millisecond
+	// Larger requests wait for the cut.
+	maxCarried = 64 << 10
+)
+
+// hedging is the part of the gateway's core that sends requests ahead.
+type hedging struct {
+	// advanced is when the frontier last moved, and pace the usual time between that.
+	advanced, pace         time.Duration
+	toStandby, toElsewhere sentAhead
+	// withheld are the pending requests that have a verdict.
+	withheld []uint64
+	// reached is the frontier of which the core has had all outcomes.
+	reached clock.Timestamp
+}
+
+// sentAhead says how much an heir has been sent in this silence: the requests before one, and the rounds up to one.
+type sentAhead struct{ request, round uint64 }
+
+// carriable reports whether another adjudicator could decide the request as it is. One that has to do with
+// reservations must wait until those have been reasserted.
+func (call *submitCall) carriable() bool {
+	return call.sent && !call.Reserved && !call.atHome && call.size <= maxCarried
+}
+
+// notePace records that the frontier has moved.
+func (g *Gateway) notePace(now time.Duration) {
+	g.pace += (min(now-g.advanced, longestGap) - g.pace) / 8
+	g.advanced, g.toStandby, g.toElsewhere = now, sentAhead{}, sentAhead{}
+}
+
+// hedge sends requests ahead if the log is silent, and returns how long it is until that could be so.
+func (g *Gateway) hedge(now time.Duration) time.Duration {
+	if wait := g.advanced + max(leastSilence, 3*g.pace) - now; wait > 0 {
+		return wait
+	}
+	standby, elsewhere := g.epoch.Heirs()
+	g.sendAhead(standby, &g.toStandby)
+	if now > g.advanced+awayAfter && elsewhere != standby {
+		g.sendAhead(elsewhere, &g.toElsewhere)
+	}
+	return sweepEvery
+}
+
+// sendAhead sends an heir what it has yet to get.
+func (g *Gateway) sendAhead(heir cluster.Process, sent *sentAhead) {
+	if heir.Node == "" || g.following != g.epoch.Number {
+		return
+	}
+	m := &adjudicator.Ahead{Epoch: g.epoch.Number, Until: g.frontier().Add(aheadFor)}
+	var out wire.Codec
+	for _, call := range g.pending[max(sent.request, g.firstID)-g.firstID:] {
+		if call != nil && call.carriable() && call.decider.epoch == g.epoch.Number && call.verdict.Ruling == 0 {
+			call.Request.Fields(&out)
+			call.aheadUntil = m.Until
+		}
+	}
+	sent.request, m.Requests = g.firstID+uint64(len(g.pending)), out.Buffer()
+	if g.lastRound > sent.round && g.readsWait() {
+		m.Round, sent.round = g.lastRound, g.lastRound
+	}
+	if len(m.Requests) > 0 || m.Round != 0 {
+		g.env.Send(heir.Node, actor.Adjudicator, m)
+	}
+}
+
+// carryOver submits the pending requests of the former epoch to this one, where that can tell which have committed.
+func (g *Gateway) carryOver(former *cluster.Epoch) {
+	heir := g.epoch.Logs[0].Adjudicator()
+	next := g.epoch.Number == former.Number+1
+	carries := next && g.epoch.Succeeds(heir) && slices.Contains(g.epoch.Past[len(g.epoch.Past)-1].Holders[0], heir.Node)
+	for _, call := range g.pending {
+		switch {
+		case call == nil || call.decider.epoch != former.Number:
+		case next && g.epoch.Succeeds(heir) && (call.aheadUntil != 0 || carries && call.carriable()):
+			call.decider, call.verdict, call.aheadUntil = decider{epoch: g.epoch.Number}, adjudicator.Verdict{}, 0
+			adjudicator.Carry(g.streams[0], &call.Request)
+		case call.aheadUntil != 0 && !next:
+			// The epoch in between may have had its copy.
+			call.decider, call.verdict, call.aheadUntil = decider{epoch: former.Number + 1}, adjudicator.Verdict{}, 0
+		}
+	}
+}
+
+// isFinal reports whether a verdict is the last word on a request: the frontier has left the epochs in which it was
+// submitted before, and has passed the cuts at which a copy would count.
+func (g *Gateway) isFinal(call *submitCall) bool {
+	return g.following == call.decider.epoch && (call.aheadUntil == 0 || g.reached > call.aheadUntil)
+}
+
+// releaseVerdicts settles the requests whose verdicts have become final. The frontier is at reached, in g.following.
+func (g *Gateway) releaseVerdicts(reached clock.Timestamp) {
+	g.reached = reached
+	g.withheld = slices.DeleteFunc(g.withheld, func(id uint64) bool {
+		call := g.find(id)
+		if call == nil || call.verdict.Ruling == 0 {
+			return true
+		}
+		if g.isFinal(call) {
+			g.take(id).parker.Unpark()
+			return true
+		}
+		return false
+	})
+}
