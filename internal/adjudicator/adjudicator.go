@@ -276,12 +276,13 @@ func (t *tenure) stamp(floor clock.Timestamp) (before, ts clock.Timestamp) {
 
 // Flush implements actor.Core.
 func (a *Adjudicator) Flush() time.Duration {
-	now, t := a.env.Now(), a.tenure
+	t := a.tenure
 	if t == nil {
 		return time.Second
 	}
 	t.decideWave()
-	if now = a.env.Now(); t.sweep.Due(now, sweepEvery) {
+	now := a.env.Now()
+	if t.sweep.Due(now, sweepEvery) {
 		t.sweepWaiting(now)
 		t.sweepLocks(now)
 		t.reviewContention(now)

@@ -79,7 +79,7 @@ type Gateway struct {
 	newParker func() Parker
 	door      door
 	// farFromAdjudicators says that they are all in one other site.
-	farFromAdjudicators atomic.Bool
+	farFromAdjudicators, siteLacksRows atomic.Bool
 	// These are what roles share: see bounds.go and namequota.go.
 	memory, bulk *quota.Pool
 	names        nameQuotas
@@ -295,6 +295,7 @@ func (g *Gateway) Flush() time.Duration {
 		if slow := g.stores.Slow(view); slow != *g.board.Accuses.Load() {
 			g.board.Accuses.Store(&slow)
 		}
+		g.siteLacksRows.Store(lacksRows(view))
 		g.door.release(now)
 	}
 	if g.pin.Due(now, pinEvery) {

@@ -275,6 +275,9 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 	s.ctx, s.waited, s.locks.waited = ctx, waited, 0
 	s.opts, s.oneMessage, s.fresh, s.handedOver = opts, true, opts.Since != 0, false
 	s.place.floor = opts.Since
+	if opts.OnlyIfFar {
+		return s.readFar(program, attempt)
+	}
 	if err := s.admit(); err != nil {
 		s.last = Summary{Start: s.g.frontier()}
 		return nil, err
@@ -339,10 +342,7 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 	}
 	answer, commit, err := s.runOrHandOver(program, attempt)
 	if s.handedOver = err == errTooFar; s.handedOver {
-		s.discardWrites()
-		s.program = s.appendProgram(s.program[:0], program)
-		s.request(Serializable, s.program).Stale = true
-		return s.decide(nil, summary)
+		return s.handOver(program, summary)
 	}
 	if err == nil && s.triesLocks && s.mustLockHere(program, answer) {
 		answer, commit, err = s.attemptWithLocks(attempt)
@@ -421,6 +421,14 @@ func (s *session) runOrHandOver(program []byte, attempt Attempt) ([]byte, bool, 
 	s.mayHandOver = program != nil && len(program) < maxRerunBytes/4 && !s.locks.asked
 	defer func() { s.mayHandOver = false }()
 	return attempt(&s.attempt)
+}
+
+// handOver has an unfinished attempt made beside the adjudicator.
+func (s *session) handOver(program []byte, summary *Summary) ([]byte, error) {
+	s.discardWrites()
+	s.program = s.appendProgram(s.program[:0], program)
+	s.request(Serializable, s.program).Stale = true
+	return s.decide(nil, summary)
 }
 
 // decide submits the request, and returns the answer that counts: this one, or a rerun's.

@@ -96,6 +96,9 @@ func (s *session) foresee(wanted []keys.Key) []keys.Key {
 func (s *session) peek(rows []recent.Row) error { return s.fill(rows) }
 
 func (s *session) scan(q *store.Scan, _ []byte) (store.Page, error) {
+	if s.opts.OnlyIfFar {
+		return store.Page{}, ErrReadHere
+	}
 	if err := s.proceed(0); err != nil {
 		return store.Page{}, err
 	}
@@ -156,6 +159,9 @@ func (s *session) read(call *readCall) error {
 func (s *session) proceed(int) error {
 	if s.ctx.Err() != nil {
 		return cancelled(s.ctx)
+	}
+	if s.opts.OnlyIfFar && s.g.env.Now() > s.began+farReadWork {
+		return ErrReadHere
 	}
 	if s.attempt.writes > 0 || s.oneMessage {
 		return s.checkAge()

@@ -203,6 +203,8 @@ type Options struct {
 	// MaxStaleness, if not 0, lets Begin use the site's newest snapshot if it is that recent. Set it
 	// only for a transaction that cannot write.
 	MaxStaleness time.Duration
+	// OnlyIfFar has Run end with ErrReadHere, unless the transaction, which must only read, is best handed over.
+	OnlyIfFar bool
 	// Since, if not 0, is a commit that was made after the client's request arrived. Every snapshot that
 	// has it is fresh, so Run need not ask for one.
 	Since clock.Timestamp
@@ -285,6 +287,8 @@ type Database interface {
 	NewSession() Session
 	// Now is the cluster's time, which does not follow this machine's clock when that is wrong.
 	Now() clock.Timestamp
+	// LacksRows reports whether reads are worth trying with OnlyIfFar just now.
+	LacksRows() bool
 	// Peek reads this site's newest snapshot without crossing a wide-area link, for what need not
 	// be fresh, such as checking a password. It fails with 57P03 if the node has no snapshot yet.
 	Peek(ctx context.Context, read func(Tx) error) error

@@ -79,6 +79,9 @@ func (db *Database) NewSession() txn.Session { return &session{db: db} }
 // Now implements txn.Database.
 func (db *Database) Now() clock.Timestamp { return clock.Timestamp(time.Now().UnixNano()) }
 
+// LacksRows implements txn.Database.
+func (db *Database) LacksRows() bool { return false }
+
 // Peek implements txn.Database.
 func (db *Database) Peek(ctx context.Context, read func(txn.Tx) error) error {
 	return read(db.begin(ctx, txn.Options{}))

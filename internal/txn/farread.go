@@ -1,0 +1,57 @@
+package txn
+
+import (
+	"errors"
+	"time"
+
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
+)
+
+// A read costs a round trip for its snapshot. While its site lacks a store it would cost a second to borrow the
+// rows, so one that goes by keys is handed over like any transaction, and logged like one that declines.
+
+// ErrReadHere ends a Run with Options.OnlyIfFar that is better done on a fresh snapshot of this site.
+var ErrReadHere = errors.New("the read is not to be handed over")
+
+// farReadLag is how long a stalled cluster may keep such a read from its ordinary way, and farReadWork how
+// long its attempt may run.
+const farReadLag, farReadWork = 700 * time.Millisecond, 50 * time.Millisecond
+
+// LacksRows implements Database.
+func (g *Gateway) LacksRows() bool {
+	return g.farFromAdjudicators.Load() && (g.stores.Late() != "" || g.siteLacksRows.Load())
+}
+
+// lacksRows reports whether some bucket is on no node of this site that answers.
+func lacksRows(view *cluster.View) bool {
+	var held keys.Set
+	for _, peer := range view.Peers {
+		if peer.Site == view.Self().Site && peer.Alive && !peer.Quiet && !peer.Status.Closing {
+			held = held.Union(peer.Status.Store.Complete)
+		}
+	}
+	return held != keys.All
+}
+
+// readFar hands a read over if its attempt meets a row that this site lacks.
+func (s *session) readFar(program []byte, attempt Attempt) ([]byte, error) {
+	if s.g.trouble(true) != "" {
+		return nil, ErrReadHere
+	}
+	summary, last := Summary{Attempts: 1}, s.last
+	defer func() { s.finish(last, false) }()
+	s.opts.MaxLag = farReadLag
+	s.readAt(s.g.frontier())
+	if _, _, err := s.runOrHandOver(program, attempt); err != errTooFar {
+		return nil, ErrReadHere
+	}
+	switch answer, err := s.handOver(program, &summary); {
+	case err == nil:
+		last = summary
+		return answer, nil
+	case s.waited < ordinaryWait:
+		return nil, ErrReadHere
+	}
+	return nil, s.g.unavailable("read the rows")
+}
