@@ -37,6 +37,7 @@ Start with the first three.
 | [long-statements](long-statements.md) | How do scans give way to small transactions? |
 | [schema-checks](schema-checks.md) | Which transactions must a schema change abort? |
 | [namespaces](namespaces.md) | How do databases, schemas and revocations fit one catalog and shared plans? |
+| [system-catalogs](system-catalogs.md) | How are PostgreSQL's catalogs made complete enough for any tool? |
 | [online-indexes](online-indexes.md) | How is an index built while traffic runs? |
 | [other-applications](other-applications.md) | What did schemas other than Ferrolink's show? |
 | **Testing and operating** | |

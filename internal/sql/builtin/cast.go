@@ -138,7 +138,7 @@ func init() {
 	addCast(types.JSONB, types.JSON, Assignment, Immutable, unaryCode(viaText(types.JSONB, types.JSON).Convert))
 	addCast(types.JSONB, types.Bool, Explicit, Immutable, scalarOf(types.JSONBoolean, types.Bool))
 
-	for _, t := range []typ{types.OID, types.Regclass, types.Regtype, types.Regnamespace} {
+	for _, t := range []typ{types.OID, types.Regclass, types.Regtype, types.Regnamespace, types.Regproc, types.Regprocedure, types.Regrole} {
 		wrap := func(v value) value { return types.NewInt(int64(uint32(v.Int()))) }
 		addCast(types.Int2, t, Implicit, Immutable, wrap)
 		addCast(types.Int4, t, Implicit, Immutable, wrap)
@@ -148,6 +148,9 @@ func init() {
 		addCast(t, types.OID, Implicit, Immutable, nil)
 		addCast(types.OID, t, Implicit, Immutable, nil)
 	}
+	addCast(types.Regproc, types.Regprocedure, Implicit, Immutable, nil)
+	addCast(types.Regprocedure, types.Regproc, Implicit, Immutable, nil)
+	addCast(types.NodeTree, types.Text, Implicit, Immutable, nil)
 }
 
 func addNumberCasts() {

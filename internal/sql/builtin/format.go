@@ -34,22 +34,6 @@ func init() {
 	functions.add("pg_typeof", types.Regtype, func(args []typ) any {
 		return func(value) value { return types.NewInt(int64(args[0].OID)) }
 	}, anyType).lax()
-	functions.add("format_type", text, func(oid, typmod value) value {
-		if oid.IsNull() {
-			return null
-		}
-		t := typ{OID: uint32(oid.Int())}
-		switch _, known := types.ByOID(t.OID); {
-		case t.OID == 0:
-			return types.NewText("-")
-		case !known || typmod.IsNull():
-		case typmod.Int() > 4 && (t.Len() < 0 || t == types.Interval) || typmod.Int() >= 0 && t.Category() == 'D':
-			t.Mod = int32(typmod.Int()) + 1
-		case t == types.BPChar:
-			return types.NewText(t.Name())
-		}
-		return types.NewText(t.String())
-	}, types.OID, types.Int4).lax()
 }
 
 // onTexts binds a function that needs only the text forms of its arguments.

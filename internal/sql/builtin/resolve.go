@@ -64,6 +64,15 @@ func Signatures(name string, n int) [][]types.Type {
 	return signatures
 }
 
+// textTakers are the functions that use only the text of any argument that JSON would make a string of.
+var textTakers = strings.Fields(`concat concat_ws format quote_literal quote_nullable array_to_string
+	to_json to_jsonb json_build_object jsonb_build_object json_build_array jsonb_build_array`)
+
+// TakesText reports whether a call is of one of those, or joins texts.
+func (f *Func) TakesText() bool {
+	return slices.Contains(textTakers, f.Name) || f.Name == "||" && f.Result == types.Text
+}
+
 // Choose picks among the parameter lists of functions that share a name.
 func Choose(name string, candidates [][]types.Type, args []types.Type) (int, error) {
 	signatures := make([][]typ, len(candidates))

@@ -27,16 +27,18 @@ func RetiredKey(id keys.Table) keys.Key {
 // Catalog is every definition in the database. One that has been published never changes: a schema
 // change edits a Clone. Expressions are kept as SQL text.
 type Catalog struct {
-	NextID    keys.Table
-	NextOID   uint32
-	Databases []*Database
-	Tables    []*Table    `json:",omitempty"`
-	Functions []*Function `json:",omitempty"`
-	Sequences []*Sequence `json:",omitempty"`
-	Views     []*View     `json:",omitempty"`
-	Enums     []*Enum     `json:",omitempty"`
-	Roles     []*Role     `json:",omitempty"`
-	Settings  []Setting   `json:",omitempty"`
+	NextID     keys.Table
+	NextOID    uint32
+	Databases  []*Database
+	Tables     []*Table         `json:",omitempty"`
+	Functions  []*Function      `json:",omitempty"`
+	Sequences  []*Sequence      `json:",omitempty"`
+	Views      []*View          `json:",omitempty"`
+	Enums      []*Enum          `json:",omitempty"`
+	Extensions []*Extension     `json:",omitempty"`
+	Defaults   []*DefaultGrants `json:",omitempty"`
+	Roles      []*Role          `json:",omitempty"`
+	Settings   []Setting        `json:",omitempty"`
 	// System has the grants on the cluster's own objects.
 	System map[string]Grants `json:",omitempty"`
 }
@@ -63,6 +65,9 @@ type Table struct {
 	// TriggersOff is set by DISABLE TRIGGER ALL. The table's writers then ignore all foreign keys.
 	TriggersOff bool     `json:",omitempty"`
 	OnCommit    OnCommit `json:",omitempty"`
+	Comment     string   `json:",omitempty"`
+	// Comments has those on its indexes, constraints and triggers, by their OIDs.
+	Comments map[uint32]string `json:",omitempty"`
 	// LastIndex is the id last given to an index under this ID, or 0.
 	LastIndex keys.Table `json:",omitempty"`
 
@@ -96,10 +101,12 @@ type Column struct {
 	Generated string   `json:",omitempty"`
 	// Missing is the value, by types.AppendValue, in rows that are older than the column.
 	Missing []byte `json:",omitempty"`
+	Comment string `json:",omitempty"`
 }
 
 // Check is a CHECK constraint.
 type Check struct {
+	OID        uint32 `json:",omitempty"`
 	Name, Expr string
 	// NotValid says that the rows which are older than the constraint have not been checked.
 	NotValid bool `json:",omitempty"`
@@ -114,6 +121,9 @@ type Index struct {
 	Columns []IndexColumn
 	Where   string `json:",omitempty"`
 	Unique  bool   `json:",omitempty"`
+	// Hash and Include say how it was declared, as does a column's Class. They are only shown.
+	Hash    bool  `json:",omitempty"`
+	Include []int `json:",omitempty"`
 	// Constraint says that the index was declared as a UNIQUE constraint.
 	Constraint bool `json:",omitempty"`
 	// Deferral is set on a deferrable UNIQUE constraint. Such an index is not Unique, since it must hold duplicates for a time.
@@ -134,6 +144,7 @@ type IndexColumn struct {
 	Ordinal int
 	Expr    string      `json:",omitempty"`
 	Order   types.Order `json:",omitzero"`
+	Class   string      `json:",omitempty"`
 }
 
 // Function is a function or a procedure.
@@ -152,6 +163,9 @@ type Function struct {
 	Outputs bool `json:",omitempty"`
 	Set     bool `json:",omitempty"`
 	Strict  bool `json:",omitempty"`
+	// ReturnsTable says that the outputs were declared by RETURNS TABLE. RowType is the OID of the relation whose rows it returns.
+	ReturnsTable bool   `json:",omitempty"`
+	RowType      uint32 `json:",omitempty"`
 	// Trigger says that it RETURNS trigger. Its one result is then a record.
 	Trigger bool `json:",omitempty"`
 	// Volatility is "volatile", "stable" or "immutable".
@@ -160,6 +174,9 @@ type Function struct {
 	SecurityDefiner bool `json:",omitempty"`
 	// SearchPath is nil if the body goes by its caller's.
 	SearchPath *string `json:",omitempty"`
+	Comment    string  `json:",omitempty"`
+	// Extension is the OID of the one that it is a member of, or 0.
+	Extension uint32 `json:",omitempty"`
 }
 
 // Param is an argument or a result of a function.

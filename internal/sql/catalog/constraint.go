@@ -131,3 +131,39 @@ func (t *Table) Validated() *Table {
 	valid.Checks = slices.DeleteFunc(slices.Clone(t.Checks), func(k Check) bool { return k.NotValid })
 	return &valid
 }
+
+// ConstraintOID returns the OID of one of the table's constraints, or 0. That of a key is its index's.
+func (t *Table) ConstraintOID(name string) uint32 {
+	if i := slices.IndexFunc(t.Checks, func(k Check) bool { return k.Name == name }); i >= 0 {
+		return t.Checks[i].OID
+	}
+	switch unique := Find(t.Indexes, func(x *Index) bool { return x.Name == name && x.Constraint && x.Exists() }); {
+	case t.KeyName == name:
+		return t.KeyOID
+	case unique != nil:
+		return unique.OID
+	case t.ForeignKey(name) != nil:
+		return t.ForeignKey(name).OID
+	case t.Trigger(name) != nil:
+		return t.Trigger(name).OID
+	}
+	return 0
+}
+
+// PartOIDs returns the OIDs of the table's indexes, constraints and triggers.
+func (t *Table) PartOIDs() []uint32 {
+	oids := []uint32{t.KeyOID}
+	for _, index := range t.Indexes {
+		oids = append(oids, index.OID)
+	}
+	for _, check := range t.Checks {
+		oids = append(oids, check.OID)
+	}
+	for _, key := range t.ForeignKeys {
+		oids = append(oids, key.OID)
+	}
+	for _, g := range t.Triggers {
+		oids = append(oids, g.OID)
+	}
+	return oids
+}

@@ -75,8 +75,9 @@ func (c *Catalog) Digests() Digests {
 		rest.Roles = append(rest.Roles, &withoutPassword)
 		add(passwords, []string{role.Name, role.Verifier})
 	}
+	rest.Extensions, rest.Defaults = nil, nil
 	add(Global, &rest)
-	add(definitionIn(0, "settings", ""), c.Settings) // which only a login reads
+	add(definitionIn(0, "settings", ""), []any{c.Settings, c.Extensions, c.Defaults}) // which only logins and schema changes read
 	schemas := map[Namespace]any{}
 	for _, d := range c.Databases {
 		add(definitionIn(d.OID, "database", ""), d) // on which only those rely who read the whole catalog

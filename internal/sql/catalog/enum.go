@@ -16,7 +16,8 @@ type Enum struct {
 	// Grants are only shown: whoever may use the schema may use the type.
 	Grants Grants `json:",omitempty"`
 	// Labels are in the type's order.
-	Labels []Label `json:",omitempty"`
+	Labels  []Label `json:",omitempty"`
+	Comment string  `json:",omitempty"`
 }
 
 // Label is one value of an Enum.

@@ -54,20 +54,22 @@ type Database struct {
 	Schemas []*Schema
 	// FeedGrants are those on tidewater.changes, which shows every table of the database.
 	FeedGrants Grants `json:",omitempty"`
+	Comment    string `json:",omitempty"`
 }
 
 // Schema is the owner and the grants of a Namespace.
 type Schema struct {
-	OID    uint32
-	Name   string
-	Owner  string
-	Grants Grants `json:",omitempty"`
+	OID     uint32
+	Name    string
+	Owner   string
+	Grants  Grants `json:",omitempty"`
+	Comment string `json:",omitempty"`
 }
 
 // NewDatabase returns a database that has only an empty schema public. Unlike in PostgreSQL, not everybody
 // may create temporary tables there: they take disk at every site, and ids of which there is an end.
 func NewDatabase(oid uint32, name, owner string) *Database {
-	public := &Schema{OID: publicSchemaOID, Name: PublicSchema, Owner: DatabaseOwner, Grants: Grants{Public: Usage}}
+	public := &Schema{OID: publicSchemaOID, Name: PublicSchema, Owner: DatabaseOwner, Grants: Grants{Public: Usage}, Comment: "standard public schema"}
 	return &Database{OID: oid, Name: name, Owner: owner, Grants: Grants{Public: Connect}, Schemas: []*Schema{public}}
 }
 
@@ -120,6 +122,11 @@ func (c *Catalog) AllowsInSchema(r *Role, wanted Privileges, in Namespace) bool 
 func (c *Catalog) DropTemporary() {
 	c.Tables = slices.DeleteFunc(c.Tables, (*Table).Temporary)
 	c.Functions = slices.DeleteFunc(c.Functions, (*Function).Temporary)
+	c.Sequences = slices.DeleteFunc(c.Sequences, (*Sequence).Temporary)
+	c.Views = slices.DeleteFunc(c.Views, (*View).Temporary)
+	c.Enums = slices.DeleteFunc(c.Enums, (*Enum).Temporary)
+	c.Extensions = slices.DeleteFunc(c.Extensions, (*Extension).Temporary)
+	c.Defaults = slices.DeleteFunc(c.Defaults, (*DefaultGrants).Temporary)
 	for _, d := range c.Databases {
 		d.Schemas = slices.DeleteFunc(d.Schemas, func(s *Schema) bool { return Namespace{Schema: s.Name}.Temporary() })
 	}

@@ -63,6 +63,12 @@ func (c *Catalog) Objects() iter.Seq[Object] {
 		for _, e := range c.Enums {
 			all = append(all, e.Object())
 		}
+		for _, e := range c.Extensions {
+			all = append(all, e.Object())
+		}
+		for _, d := range c.Defaults {
+			all = append(all, d.Object())
+		}
 		for _, d := range c.Databases {
 			all = append(all, d.Object(), d.Feed())
 			for _, s := range d.Schemas {

@@ -23,6 +23,7 @@ type Role struct {
 	CreateDB  bool   `json:",omitempty"`
 	// MemberOf lists the roles whose privileges this one has too. There are no cycles.
 	MemberOf []string `json:",omitempty"`
+	Comment  string   `json:",omitempty"`
 }
 
 // Privileges is a set of things that a role may do with an object.
@@ -65,6 +66,16 @@ func (p Privileges) Letters() (letters string) {
 		}
 	}
 	return letters
+}
+
+// Names returns the set as SQL's words.
+func (p Privileges) Names() (names []string) {
+	for i, name := range privilegeNames {
+		if p&(1<<i) != 0 {
+			names = append(names, strings.ToUpper(name))
+		}
+	}
+	return names
 }
 
 // Grants holds what has been granted on an object, by grantee. Its owner needs no grant.

@@ -19,6 +19,7 @@ type Sequence struct {
 	// OwnedBy is the column with which it is dropped, and Identity says that it is part of that column.
 	OwnedBy  ColumnRef `json:",omitzero"`
 	Identity bool      `json:",omitempty"`
+	Comment  string    `json:",omitempty"`
 }
 
 // ColumnRef names a column of the table with an OID.

@@ -18,7 +18,8 @@ type View struct {
 	// SecurityBarrier keeps a query's conditions from seeing the rows that the view's own leave out.
 	SecurityBarrier bool `json:",omitempty"`
 	// Uses has all that the query names.
-	Uses []Dependency `json:",omitempty"`
+	Uses    []Dependency `json:",omitempty"`
+	Comment string       `json:",omitempty"`
 }
 
 // Dependency is a use of the relation, function or type with an OID, and of the columns that it names.

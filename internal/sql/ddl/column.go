@@ -111,7 +111,9 @@ func (c *Change) removeColumn(t *catalog.Table, name string, behavior pg.DropBeh
 	}
 	gone, u, table := t.Column(name), plan.NewUnit(c.before), exec.NewTable(t)
 	t.Checks = slices.DeleteFunc(t.Checks, func(k catalog.Check) bool { return slices.Contains(u.CheckColumns(table, k.Expr), gone) })
-	t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return slices.Contains(u.IndexColumns(table, x), gone) })
+	t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool {
+		return slices.Contains(u.IndexColumns(table, x), gone) || slices.Contains(x.Include, gone)
+	})
 	t.ForeignKeys = slices.DeleteFunc(t.ForeignKeys, func(k *catalog.ForeignKey) bool { return slices.Contains(k.Columns, gone) })
 	if slices.Contains(t.Key, gone) {
 		t.Key, t.KeyName, t.KeyOID = nil, "", 0
@@ -140,6 +142,9 @@ func (c *Change) ordinalsOf(t *catalog.Table) (places []*int) {
 	for _, index := range t.Indexes {
 		for i := range index.Columns {
 			places = append(places, &index.Columns[i].Ordinal)
+		}
+		for i := range index.Include {
+			places = append(places, &index.Include[i])
 		}
 	}
 	for _, key := range t.ForeignKeys {

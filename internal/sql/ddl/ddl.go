@@ -92,6 +92,12 @@ func Compile(source *parse.Statement) Statement {
 		return func(c *Change) string { return c.alterDatabaseSet(n.AlterDatabaseSetStmt) }
 	case *pg.Node_AlterRoleSetStmt:
 		return func(c *Change) string { return c.alterRoleSet(n.AlterRoleSetStmt) }
+	case *pg.Node_CommentStmt:
+		return func(c *Change) string { return c.comment(n.CommentStmt) }
+	case *pg.Node_CreateExtensionStmt:
+		return func(c *Change) string { return c.createExtension(n.CreateExtensionStmt) }
+	case *pg.Node_AlterDefaultPrivilegesStmt:
+		return func(c *Change) string { return c.alterDefaultPrivileges(n.AlterDefaultPrivilegesStmt) }
 	case *pg.Node_DropdbStmt:
 		return func(c *Change) string { return c.dropDatabase(n.DropdbStmt) }
 	case *pg.Node_CreateSeqStmt:
@@ -226,6 +232,8 @@ func (c *Change) drop(n *pg.DropStmt) string {
 			err = c.dropTriggerNamed(parse.Names(object.GetList().Items))
 		case "FUNCTION", "PROCEDURE", "ROUTINE":
 			err = c.dropFunction(n.RemoveType, object.GetObjectWithArgs())
+		case "EXTENSION":
+			err = c.dropExtensionNamed(object.GetString_().GetSval())
 		case "SCHEMA":
 			err = c.dropSchema(object.GetString_().GetSval(), n.Behavior)
 		default:

@@ -22,7 +22,7 @@ func (c *Change) createEnum(n *pg.CreateEnumStmt) string {
 	parts := parse.Names(n.TypeName)
 	e := &catalog.Enum{Namespace: c.namespaceForName(parts), Name: parts[len(parts)-1], Owner: c.run.User}
 	c.claimType(e.Namespace, e.Name)
-	e.OID, e.Grants = c.Catalog.NewEnumOID(), catalog.Grants{catalog.Public: catalog.Usage}
+	e.OID = c.Catalog.NewEnumOID()
 	for _, name := range parse.Names(n.Vals) {
 		if e.Label(name) >= 0 {
 			fail.With(pgerr.UniqueViolation, "enum label %q is given twice", name)
@@ -30,6 +30,7 @@ func (c *Change) createEnum(n *pg.CreateEnumStmt) string {
 		c.insertLabel(e, len(e.Labels), name)
 	}
 	c.Catalog.Enums = append(c.Catalog.Enums, e)
+	c.Catalog.GrantDefaults(e.Object())
 	return "CREATE TYPE"
 }
 

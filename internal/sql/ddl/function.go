@@ -30,8 +30,9 @@ func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
 	c.returnType(def, n.ReturnType)
 	i := slices.Index(c.Catalog.Functions, c.Catalog.Function(def.Namespace, def.Name, def.ArgTypes()))
 	if i < 0 {
-		def.OID, def.Grants = c.Catalog.NewOID(), catalog.Grants{catalog.Public: catalog.Execute}
+		def.OID = c.Catalog.NewOID()
 		c.Catalog.Functions = append(c.Catalog.Functions, def)
+		c.Catalog.GrantDefaults(def.Object())
 	} else {
 		old := c.Catalog.Functions[i]
 		if !n.Replace {
@@ -39,7 +40,7 @@ func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
 		}
 		c.requireOwner("function", old.Name, old.Owner)
 		requireCompatible(old, def)
-		def.OID, def.Owner, def.Grants = old.OID, old.Owner, old.Grants
+		def.OID, def.Owner, def.Grants, def.Comment, def.Extension = old.OID, old.Owner, old.Grants, old.Comment, old.Extension
 		c.Catalog.Functions[i] = def
 	}
 	c.verifyBody(def)
@@ -146,6 +147,7 @@ func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
 		}
 		if mode == "OUT" || mode == "INOUT" || mode == "TABLE" {
 			def.Results, def.Outputs = append(def.Results, catalog.Param{Name: p.Name, Type: p.Type}), true
+			def.ReturnsTable = mode == "TABLE"
 		}
 	}
 	for i := range def.Results {
@@ -171,6 +173,8 @@ func (c *Change) returnType(def *catalog.Function, written *pg.TypeName) {
 	case parts[len(parts)-1] == "record":
 		fail.Unsupported("a function that returns record")
 	case !written.PctType && parts[0] != "pg_catalog" && plan.NewUnit(c.before).RowType(plan.RelationName(parts)) != nil:
+		relation, _ := c.relation(plan.RelationName(parts), anyKind, false)
+		def.RowType = relation.OID
 		for _, column := range plan.NewUnit(c.before).RowType(plan.RelationName(parts)) {
 			def.Results = append(def.Results, catalog.Param{Name: column.Name, Type: column.Type})
 		}
@@ -252,6 +256,9 @@ func (c *Change) dropFunction(kind pg.ObjectType, object *pg.ObjectWithArgs) *pg
 	}
 	if err == nil {
 		c.requireOwner("function", def.Name, def.Owner)
+		if def.Extension != 0 {
+			fail.With("2BP01", "cannot drop function %s because an extension requires it", def.Name)
+		}
 		c.removeFunction(def)
 	}
 	return err

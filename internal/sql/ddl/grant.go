@@ -39,15 +39,7 @@ var grantable = map[pg.ObjectType]catalog.Privileges{
 
 func (c *Change) grant(n *pg.GrantStmt) string {
 	privileges := privilegesOf(n)
-	if n.GrantOption || n.Grantor != nil {
-		fail.Unsupported("WITH GRANT OPTION or GRANTED BY")
-	}
-	grantees := make([]string, len(n.Grantees))
-	for i, grantee := range n.Grantees {
-		if grantees[i] = c.roleName(grantee.GetRoleSpec()); grantees[i] != catalog.Public {
-			c.existingUser(grantee.GetRoleSpec())
-		}
-	}
+	grantees := c.grantees(n)
 	for _, target := range n.Objects {
 		for _, o := range c.objectsOf(n, target) {
 			if !c.Catalog.Owns(c.run.Role, c.Catalog.OwnerOf(o)) {
@@ -62,6 +54,19 @@ func (c *Change) grant(n *pg.GrantStmt) string {
 		return "GRANT"
 	}
 	return "REVOKE"
+}
+
+func (c *Change) grantees(n *pg.GrantStmt) []string {
+	if n.GrantOption || n.Grantor != nil {
+		fail.Unsupported("WITH GRANT OPTION or GRANTED BY")
+	}
+	names := make([]string, len(n.Grantees))
+	for i, grantee := range n.Grantees {
+		if names[i] = c.roleName(grantee.GetRoleSpec()); names[i] != catalog.Public {
+			c.existingUser(grantee.GetRoleSpec())
+		}
+	}
+	return names
 }
 
 // fitting returns the privileges that an object can have. A sequence may be named as if it were a table.

@@ -103,6 +103,7 @@ func (c *Change) createSchema(n *pg.CreateSchemaStmt) string {
 	if c.claimSchema(s.Name, n.IfNotExists) {
 		s.OID = c.Catalog.NewOID()
 		c.database().Schemas = append(c.database().Schemas, s)
+		c.Catalog.GrantDefaults(c.database().SchemaObject(s))
 	}
 	return "CREATE SCHEMA"
 }
@@ -114,7 +115,10 @@ func (c *Change) dropSchema(name string, behavior pg.DropBehavior) *pgerr.Error 
 	}
 	s, in := c.ownSchema(name), c.before.Namespace(name)
 	for o := range c.Catalog.Objects() {
-		if o.Kind != "schema" && o.In != nil && *o.In == in && behavior != pg.DropBehavior_DROP_CASCADE {
+		if o.Kind == "schema" || o.Kind == catalog.DefaultsKind {
+			continue
+		}
+		if o.In != nil && *o.In == in && behavior != pg.DropBehavior_DROP_CASCADE {
 			e := pgerr.New("2BP01", "cannot drop schema %s because other objects depend on it", name)
 			e.Detail, e.Hint = o.String()+" depends on schema "+name, "Use DROP ... CASCADE to drop the dependent objects too."
 			fail.Raise(e)
@@ -132,6 +136,8 @@ func (c *Change) dropAll(match func(catalog.Object) bool) {
 	dropMatching(c.Catalog.Sequences, match, c.dropSequence)
 	dropMatching(c.Catalog.Views, match, c.dropView)
 	dropMatching(c.Catalog.Enums, match, c.dropEnum)
+	dropMatching(c.Catalog.Extensions, match, c.dropExtension)
+	dropMatching(c.Catalog.Defaults, match, c.dropDefaults)
 }
 
 func dropMatching[T interface{ Object() catalog.Object }](list []T, match func(catalog.Object) bool, drop func(T)) {

@@ -115,6 +115,7 @@ func (c *Change) newSequence(in catalog.Namespace, name string, options sequence
 	s := &catalog.Sequence{Namespace: in, OID: c.Catalog.NewOID(), Name: name, Owner: c.run.User}
 	c.configure(s, options, t)
 	c.Catalog.Sequences = append(c.Catalog.Sequences, s)
+	c.Catalog.GrantDefaults(s.Object())
 	exec.NewSequence(s).Create(c.run, sequence.Position{Last: requireWithin(s, "RESTART", options.number("restart", s.Start, s.Start))})
 	return s
 }

@@ -30,6 +30,7 @@ func (c *Change) newTable(name *pg.RangeVar, ifNotExists bool) *catalog.Table {
 	}
 	t := &catalog.Table{ID: c.Catalog.NewID(), OID: c.Catalog.NewOID(), Namespace: in, Name: name.Relname, Owner: c.run.User}
 	c.Catalog.Tables = append(c.Catalog.Tables, t)
+	c.Catalog.GrantDefaults(t.Object())
 	return t
 }
 
@@ -198,7 +199,10 @@ func (c *Change) addConstraint(t *catalog.Table, k *pg.Constraint) {
 		for _, i := range keyColumns(t, k) {
 			index.Columns = append(index.Columns, catalog.IndexColumn{Ordinal: i})
 		}
-		c.addIndex(t, index, "key", parse.Names(k.Keys))
+		for _, name := range parse.Names(k.Including) {
+			index.Include = append(index.Include, plan.ColumnOf(t, name))
+		}
+		c.addIndex(t, index, "key", parse.Names(slices.Concat(k.Keys, k.Including)))
 	case pg.ConstrType_CONSTR_FOREIGN:
 		c.addForeignKey(t, k)
 	case pg.ConstrType_CONSTR_GENERATED:
@@ -224,7 +228,7 @@ func keyColumns(t *catalog.Table, k *pg.Constraint) (key []int) {
 }
 
 func (c *Change) addCheck(t *catalog.Table, k *pg.Constraint) {
-	check := catalog.Check{Expr: c.bind(t, k.RawExpr), NotValid: k.SkipValidation}
+	check := catalog.Check{OID: c.Catalog.NewOID(), Expr: c.bind(t, k.RawExpr), NotValid: k.SkipValidation}
 	var stem []string
 	if columns := plan.NewUnit(c.before).CheckColumns(exec.NewTable(t), check.Expr); len(columns) == 1 {
 		stem = append(stem, t.Columns[columns[0]].Name)
@@ -250,7 +254,7 @@ func (c *Change) addIndex(t *catalog.Table, index *catalog.Index, suffix string,
 	t.Indexes = append(t.Indexes, index)
 }
 
-// createIndex ignores INCLUDE and operator classes, and makes a hash index an ordered one: none of
+// createIndex only notes INCLUDE and operator classes, and makes a hash index an ordered one: none of
 // that changes a result.
 func (c *Change) createIndex(n *pg.IndexStmt) string {
 	t := c.table(n.Relation)
@@ -261,7 +265,7 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 		fail.Unsupported("NULLS NOT DISTINCT")
 	}
 	old := catalog.Clone(t)
-	index := &catalog.Index{Name: n.Idxname, Unique: n.Unique, Where: c.bind(t, n.WhereClause)}
+	index := &catalog.Index{Name: n.Idxname, Unique: n.Unique, Hash: n.AccessMethod == "hash", Where: c.bind(t, n.WhereClause)}
 	var names []string
 	for _, param := range n.IndexParams {
 		elem := param.GetIndexElem()
@@ -270,6 +274,9 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 			fail.With("42704", "operator class %q does not exist", class[len(class)-1])
 		}
 		column := catalog.IndexColumn{Expr: c.bind(t, elem.Expr), Order: plan.OrderOf(elem.Ordering, elem.NullsOrdering)}
+		if class := parse.Names(elem.Opclass); len(class) > 0 {
+			column.Class = class[len(class)-1]
+		}
 		name := elem.Name
 		if elem.Expr == nil {
 			column.Ordinal = plan.ColumnOf(t, name)
@@ -280,7 +287,8 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 		index.Columns, names = append(index.Columns, column), append(names, name)
 	}
 	for _, included := range n.IndexIncludingParams {
-		names = append(names, t.Columns[plan.ColumnOf(t, included.GetIndexElem().Name)].Name)
+		name := included.GetIndexElem().Name
+		index.Include, names = append(index.Include, plan.ColumnOf(t, name)), append(names, name)
 	}
 	if n.Idxname == "" || c.claim(t.Namespace, n.Idxname, n.IfNotExists) {
 		c.addIndex(t, index, "idx", names)

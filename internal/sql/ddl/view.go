@@ -42,6 +42,7 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 		c.claim(v.Namespace, v.Name, false)
 		v.OID = c.Catalog.NewOID()
 		c.Catalog.Views = append(c.Catalog.Views, v)
+		c.Catalog.GrantDefaults(v.Object())
 		return "CREATE VIEW"
 	}
 	old := c.Catalog.View(v.Namespace, v.Name)

@@ -26,6 +26,7 @@ func (testEnv) Random() uint64                                    { return rand.
 func (testEnv) User() string                                      { return "tidewater" }
 func (testEnv) UserOID() uint32                                   { return 0 }
 func (testEnv) Scope() Scope                                      { return DefaultScope }
+func (testEnv) ISOIntervals() bool                                { return false }
 func (testEnv) Role() string                                      { return "" }
 func (testEnv) Trusted() bool                                     { return true }
 func (testEnv) Configure(_, value string, _ bool) (string, error) { return value, nil }

@@ -277,7 +277,7 @@ func (p *Plan) CastLiterals(env builtin.Env, params []types.Value) (_ []types.Va
 
 // output makes the plan send a statement's rows to the sink.
 func (p *Plan) output(s *plan.Statement) {
-	s.NameRelations()
+	s.ShowNames()
 	p.Columns, p.ReturnsRows, p.tag = s.Columns, s.ReturnsRows, Tag{Command: s.Command, Counted: s.Changes || s.Command == "SELECT"}
 	first, end, sends := s.First, s.First+len(s.Columns), s.ReturnsRows
 	run := s.Bind(func(f *exec.Frame) bool {

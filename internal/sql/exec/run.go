@@ -61,6 +61,8 @@ type Env interface {
 	Scope() Scope
 	// Role is the role that the user has asked to act as, or "". The executor checks that it may.
 	Role() string
+	// ISOIntervals says that IntervalStyle is iso_8601.
+	ISOIntervals() bool
 	// Trusted says that the user is a superuser unless the catalog has a role of that name.
 	Trusted() bool
 	// RowTime is the time for hidden keys. It is the same in all attempts at a transaction, so that
@@ -94,6 +96,8 @@ type Env interface {
 // Setting describes a run-time parameter.
 type Setting struct {
 	Name, Value string
+	// Unit is that of the values, or "".
+	Unit string
 	// Initial is the value of a new cluster, and Reset that of a new connection.
 	Initial, Reset string
 	Changeable     bool

@@ -226,6 +226,9 @@ func (c *call) invocation(t types.Type, eval exec.Expr) *expr {
 // apply compiles a call of an operator or a built-in function.
 func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
 	args = u.arguments(fn.Args, args)
+	for i := 0; i < len(args) && fn.TakesText(); i++ {
+		args[i] = u.shown(args[i])
+	}
 	if fn.Volatility == builtin.Volatile {
 		u.volatiles++
 	}

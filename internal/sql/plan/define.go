@@ -107,6 +107,17 @@ func (s *Schema) Define(env builtin.Env, kind Stored, n *pg.Node) string {
 	return text
 }
 
+// Uses returns what a text of the catalog names.
+func (s *Schema) Uses(kind Stored, text string) []catalog.Dependency {
+	d := &definer{next: s.Catalog}
+	plain := s.In(exec.Scope{Database: s.Database.OID, SearchPath: catalog.PublicSchema}, catalog.Founder)
+	plain.Qualify(inUTC{}, s.parseStored(kind, text), func(u *Unit, n *pg.Node) {
+		u.definer = d
+		u.compileStored(kind, n)
+	})
+	return d.uses
+}
+
 // DefineView returns a view with its query, columns and uses.
 func (s *Schema) DefineView(env builtin.Env, query *pg.Node) *catalog.View {
 	kind, link := Stored{Query: true}, &pg.SubLink{SubLinkType: pg.SubLinkType_EXPR_SUBLINK, Subselect: query}

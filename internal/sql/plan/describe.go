@@ -18,8 +18,9 @@ import (
 // Style says how Describe writes.
 type Style struct {
 	// Pretty leaves out the brackets that precedence makes needless.
-	Pretty bool
-	Zone   *time.Location
+	Pretty       bool
+	Zone         *time.Location
+	ISOIntervals bool
 }
 
 // Describe returns a stored expression as PostgreSQL's catalog shows it: with the type of each literal,
@@ -40,6 +41,16 @@ func (s *Schema) Describe(t *catalog.Table, text string, to types.Type, style St
 		} else {
 			shown = d.node(n).text
 		}
+	})
+	return shown
+}
+
+// DescribeWhen is Describe for the condition of a trigger.
+func (s *Schema) DescribeWhen(def *catalog.Table, text string, style Style) (shown string) {
+	u, t := NewUnit(s), exec.NewTable(def)
+	u.stored(nil, 0, "a definition", func(in *scope) {
+		in.names = tableNames(t, "old", u.NewSlots(t.Width())).and(tableNames(t, "new", u.NewSlots(t.Width())))
+		shown = describer{u, in, style}.node(s.parse(text)).text
 	})
 	return shown
 }
@@ -93,7 +104,33 @@ func (s *Schema) TypeName(t types.Type) string {
 	if t.Mod == 0 && (t == types.BPChar || t.IsArray() && t.Elem() == types.BPChar) {
 		return strings.Replace(t.String(), "character", "bpchar", 1) // which without a length would mean one character
 	}
-	return t.String()
+	text, _ := s.TypeText(t)
+	return text
+}
+
+// TypeText is format_type. It reports false if there is no such type.
+func (s *Schema) TypeText(t types.Type) (string, bool) {
+	if !t.HasEnum() {
+		_, known := types.ByOID(t.OID)
+		return t.String(), known
+	}
+	def := s.Catalog.EnumOf(t)
+	if def == nil {
+		return "", false
+	}
+	text := FullName(def.Namespace, def.Name)
+	if s.SeesEnum(def) {
+		text = builtin.QuoteIdentifier(def.Name)
+	}
+	if t.IsArray() {
+		text += "[]"
+	}
+	return text, true
+}
+
+// SeesEnum reports whether an enum's bare name leads to it.
+func (s *Schema) SeesEnum(def *catalog.Enum) bool {
+	return NewUnit(s).enumNamed([]string{def.Name}) == def
 }
 
 // as describes a node whose value is used as another type.
@@ -138,7 +175,11 @@ func (d describer) literal(v types.Value, t types.Type) phrase {
 	case t.Kind() == types.KindText && t != types.QChar:
 		return d.constant(v.Text(), t)
 	}
-	return d.constant(types.Format(t, fail.Must(types.ParseText(t.Base(), v.Text(), nil)), d.Zone), t)
+	value := fail.Must(types.ParseText(t.Base(), v.Text(), nil))
+	if d.ISOIntervals {
+		value = types.InISO8601(value)
+	}
+	return d.constant(types.Format(t, value, d.Zone), t)
 }
 
 // constant leaves out the type where the bare text would be read as of that type.
@@ -165,6 +206,9 @@ func (d describer) node(node *pg.Node) phrase {
 		}
 		return atom("NULL")
 	case *pg.Node_ColumnRef:
+		if len(d.scope.relations) > 1 {
+			return atom(fail.Must(parse.Deparse(node)))
+		}
 		return atom(builtin.QuoteIdentifier(lastName(n.ColumnRef.Fields)))
 	case *pg.Node_TypeCast:
 		return d.typeCast(n.TypeCast)

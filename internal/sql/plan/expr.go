@@ -315,14 +315,16 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 		p := &u.Params[e.value.Int()]
 		if p.Type == types.Unknown {
 			p.Type = to.Base()
+			if to.IsAlias() { // A client gives a name, which only the catalog can read.
+				p.Type, context = types.Text, builtin.Explicit
+			}
 		}
 		e = variableExpr(*p)
 	}
 	if e.typ == to || to == types.Unknown {
 		return e
 	}
-	if cast := u.regclassCast(e, to, context); cast != nil {
-		e.needValue()
+	if cast := u.textCast(e, to, context); cast != nil {
 		return cast
 	}
 	u.followLabel(e.written, to)

@@ -155,7 +155,7 @@ func (u *Unit) namedEntry(n *pg.RangeVar, s *scope) (*item, names) {
 	if q == nil {
 		var view *Routine
 		if u.at(n.Location, func() { view = u.systemView(n) }); view != nil {
-			q = u.callRows(&call{name: n.Relname, routine: view})
+			return u.systemEntry(view, n)
 		} else if sequence := u.findSequence(n); sequence != nil {
 			q = u.sequenceRow(sequence)
 			u.followEntry(sequence.Object(), n)
@@ -167,6 +167,20 @@ func (u *Unit) namedEntry(n *pg.RangeVar, s *scope) (*item, names) {
 	t := u.table(n, "SELECT")
 	u.followEntry(t.Object(), n)
 	return u.tableItem(t, n.Alias)
+}
+
+// TableOID is the last result of a system catalog. It is the column tableoid, which a star leaves out.
+const TableOID = "tableoid"
+
+func (u *Unit) systemEntry(view *Routine, n *pg.RangeVar) (*item, names) {
+	q := u.callRows(&call{name: n.Relname, routine: view})
+	last := len(q.columns) - 1
+	if q.columns[last].Name != TableOID {
+		return queryItem(q), namesOf(n.Relname, n.Alias, q.columns, q.first)
+	}
+	visible := namesOf(n.Relname, n.Alias, q.columns[:last], q.first)
+	visible.relations[0].hidden = []binding{{TableOID, q.output(last)}}
+	return queryItem(q), visible
 }
 
 func columnsOf(t *exec.Table) []Column {
@@ -318,7 +332,7 @@ func (u *Unit) using(n *pg.JoinExpr, left, right []binding, s *scope) (columns [
 		if n.Jointype == pg.JoinType_JOIN_RIGHT {
 			slices.Reverse(merged)
 		} else if n.Jointype == pg.JoinType_JOIN_FULL {
-			merged[0] = coalesceOf(merged)
+			merged[0] = coalesceOf(slices.Clone(merged))
 		}
 		columns, on = append(columns, binding{name, merged[0]}), append(on, u.binary("=", a, b, -1))
 	}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -77,8 +78,8 @@ func (u *Unit) Table(name *pg.RangeVar) *exec.Table {
 		fail.Unsupported("writing to the view %s", name.Relname)
 	case found:
 		fail.With("42809", "%q is not a table", name.Relname)
-	case name.Schemaname == catalog.InformationSchema, name.Schemaname == catalog.CatalogSchema && strings.HasPrefix(name.Relname, "pg_"):
-		fail.Unsupported("the system view %s.%s", name.Schemaname, name.Relname)
+	case name.Schemaname == catalog.InformationSchema, cmp.Or(name.Schemaname, catalog.CatalogSchema) == catalog.CatalogSchema && strings.HasPrefix(name.Relname, "pg_"):
+		fail.Unsupported("the system view %s", name.Relname)
 	default:
 		fail.With("42P01", "relation %q does not exist", strings.Join(NameParts(name), "."))
 	}
@@ -143,9 +144,6 @@ func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
 	}
 	if e := u.enumNamed(names); e != nil {
 		return u.enumType(e, name)
-	}
-	if last == "regproc" { // Drivers only compare it with pg_type's columns, for which a name will do.
-		return types.Name
 	}
 	if _, err := types.Lookup(last, nil, false); err != nil && (u.Find(RelationName(names)) != nil || u.systemView(RelationName(names)) != nil) {
 		fail.Unsupported("a table's row as a type")

@@ -28,6 +28,7 @@ type Library struct {
 	// then the results. A set-returning function gives its rows to Frame.Return instead.
 	Compile func(u *Unit, def *catalog.Function) func(f *exec.Frame)
 
+	memos            memos
 	indexing         sync.Once
 	functions, views map[string][]*Native
 }
@@ -116,9 +117,6 @@ func NewSchema(c *catalog.Catalog, library *Library) *Schema {
 	v.family.Store(new(family))
 	return v.schema(v.family.Load(), v.viewpointOf(DefaultScope, catalog.Founder))
 }
-
-// Library returns what the schema has beside its catalog.
-func (s *Schema) Library() *Library { return s.library }
 
 func (s *Schema) routine(def *catalog.Function, native *Native) *Routine {
 	r, _ := s.routines.LoadOrStore(def, &Routine{Def: def, schema: s, native: native})

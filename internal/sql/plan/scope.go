@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -47,6 +48,8 @@ type binding struct {
 type relation struct {
 	name    string
 	columns []binding
+	// hidden are its system columns.
+	hidden []binding
 	// scalar says that it is a function of one column, for which its name stands too.
 	scalar bool
 	// witness, if not nil, is NULL only if an outer join has found no row.
@@ -200,7 +203,7 @@ func (u *Unit) findColumn(parts []string, location int32, s *scope) *expr {
 	name := parts[len(parts)-1]
 	if len(parts) > 1 {
 		if r, owner := s.findRelation(qualifier(parts)); r != nil && r.isIn(u.schema, parts[:len(parts)-1]) {
-			if e := u.pick(r.columns, name, location); e != nil {
+			if e := cmp.Or(u.pick(r.columns, name, location), u.pick(r.hidden, name, location)); e != nil {
 				return u.use(e, s, owner)
 			}
 		}
@@ -208,6 +211,13 @@ func (u *Unit) findColumn(parts []string, location int32, s *scope) *expr {
 	}
 	for owner := s; owner != nil; owner = owner.parent {
 		if e := u.pick(owner.columns, name, location); e != nil {
+			return u.use(e, s, owner)
+		}
+		var hidden []binding
+		for _, r := range owner.relations {
+			hidden = append(hidden, r.hidden...)
+		}
+		if e := u.pick(hidden, name, location); e != nil {
 			return u.use(e, s, owner)
 		}
 	}

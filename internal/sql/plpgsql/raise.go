@@ -128,6 +128,18 @@ func reraise(caught int) action {
 	}
 }
 
+// shownValue is anyValue for a value of which only the text is wanted.
+func (c *compiler) shownValue(text string) argument {
+	if c.late {
+		return c.anyValue(text)
+	}
+	value, t := c.value(text, types.Type{})
+	if t.IsAlias() {
+		value, t = c.value(text, types.Text)
+	}
+	return func(f *exec.Frame) (types.Value, types.Type) { return value(f), t }
+}
+
 // format compiles a message with its arguments.
 func (c *compiler) format() exec.Expr {
 	// No SQL text holds a zero byte, so it can stand for %% while the message is split.
@@ -137,7 +149,7 @@ func (c *compiler) format() exec.Expr {
 	}
 	var args []argument
 	for c.accept(",") {
-		args = append(args, c.anyValue(c.textUntil(",", ";", "using")))
+		args = append(args, c.shownValue(c.textUntil(",", ";", "using")))
 	}
 	if len(args) != len(pieces)-1 {
 		fail.With(parse.SyntaxError, "RAISE has %d parameters for %d places in its message", len(args), len(pieces)-1)

@@ -29,6 +29,7 @@ func (r *runner) UserOID() uint32        { return r.assumed.userOID }
 func (r *runner) Trusted() bool          { return r.assumed.trusted }
 func (r *runner) Role() string           { return r.assumed.role }
 func (r *runner) Scope() engine.Scope    { return r.assumed.scope }
+func (r *runner) ISOIntervals() bool     { return r.op.identity.isoIntervals }
 func (r *runner) Zone() *time.Location   { return r.op.identity.zone }
 func (r *runner) TransactionTime() int64 { return r.program.now }
 
@@ -96,6 +97,9 @@ func (r *runner) Settings() (list []engine.Setting) {
 		s := engine.Setting{Name: cmp.Or(d.name, name), Initial: d.initial, Changeable: d.apply != nil || d.name == ""}
 		s.Value, _ = r.Setting(name)
 		s.Reset, _ = r.session.defaults.get(name)
+		if strings.HasSuffix(name, "_timeout") {
+			s.Unit, s.Value, s.Initial, s.Reset = "ms", inMilliseconds(s.Value), inMilliseconds(s.Initial), inMilliseconds(s.Reset)
+		}
 		list = append(list, s)
 	}
 	return list

@@ -22,9 +22,10 @@ type traits struct {
 	userOID uint32
 	trusted bool
 	// role is what SET ROLE gave, or "".
-	role     string
-	scope    engine.Scope
-	zoneName string
+	role         string
+	scope        engine.Scope
+	zoneName     string
+	isoIntervals bool
 	// tidies is temporary.tidies. Such a transaction stays with its gateway.
 	tidies bool
 }
@@ -34,10 +35,11 @@ const (
 	identityTrusted  = 1 << 0
 	identityHasRole  = 1 << 1
 	identityHasScope = 1 << 2
+	identityISO      = 1 << 3
 )
 
 func newIdentity(t traits) (id *identity, err error) {
-	encoded := appendString([]byte{byteOf(t.trusted) * identityTrusted}, t.user)
+	encoded := appendString([]byte{byteOf(t.trusted)*identityTrusted | byteOf(t.isoIntervals)*identityISO}, t.user)
 	if !t.trusted {
 		encoded = binary.AppendUvarint(encoded, uint64(t.userOID))
 	}
@@ -62,6 +64,7 @@ func decodeIdentity(encoded []byte) (*identity, error) {
 	r := reader{data: encoded}
 	flags := r.byte()
 	t := traits{user: string(r.bytes()), trusted: flags&identityTrusted != 0, scope: engine.DefaultScope, zoneName: "UTC"}
+	t.isoIntervals = flags&identityISO != 0
 	if !t.trusted {
 		t.userOID = uint32(r.uvarint())
 	}

@@ -59,7 +59,7 @@ func (s *Session) firstLocks() func(txn.Tx) error {
 		return nil
 	}
 	// The node's latest catalog is only a hint. If it misleads, the statement takes a round trip more.
-	if plan, err := s.plan(&first, s.engine.sql.Latest().Plan); err != nil || !plan.Locks || plan.Local {
+	if plan, err := s.plan(&first, first.identity.sees(s.engine.sql.Latest()).Plan); err != nil || !plan.Locks || plan.Local {
 		return nil
 	}
 	first.index, first.expect = 0, 0

@@ -74,7 +74,7 @@ var definitions = index([]definition{
 	{"idle_in_transaction_session_timeout", "0", false, duration(func(in *settings) *time.Duration { return &in.idleTimeout })},
 	{"in_hot_standby", "off", true, nil},
 	{"integer_datetimes", "on", true, nil},
-	{"IntervalStyle", "postgres", true, only("postgres")},
+	{"IntervalStyle", "postgres", true, setIntervalStyle},
 	{"is_superuser", "off", true, nil},
 	{"jit", "off", false, booleanHint},
 	{"join_collapse_limit", "8", false, hint},
@@ -89,6 +89,7 @@ var definitions = index([]definition{
 	{"log_min_messages", "warning", false, hint},
 	{"log_statement", "none", false, hint},
 	{"maintenance_work_mem", "64MB", false, hint},
+	{"max_connections", "100", false, nil},
 	{"max_function_args", "100", false, nil},
 	{"max_identifier_length", "63", false, nil},
 	{"max_index_keys", "32", false, nil},
@@ -182,6 +183,14 @@ func setDateStyle(_ *settings, value string) (string, error) {
 		}
 	}
 	return "ISO, MDY", nil
+}
+
+func setIntervalStyle(in *settings, value string) (string, error) {
+	value, err := only("postgres", "iso_8601")(in, value)
+	if err == nil {
+		err = in.change(func(t *traits) { t.isoIntervals = value == "iso_8601" })
+	}
+	return value, err
 }
 
 // maxSearchPath bounds the length of search_path, which travels with every request.
@@ -285,4 +294,12 @@ func duration(field func(*settings) *time.Duration) func(*settings, string) (str
 		}
 		return "0", nil
 	}
+}
+
+func inMilliseconds(value string) string {
+	var d time.Duration
+	if _, err := duration(func(*settings) *time.Duration { return &d })(nil, value); err != nil {
+		return value
+	}
+	return strconv.FormatInt(d.Milliseconds(), 10)
 }

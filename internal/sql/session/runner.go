@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
@@ -388,6 +389,9 @@ func (r *runner) evaluateArguments(plan *engine.Plan) error {
 
 // Row implements engine.Sink.
 func (r *runner) Row(values []types.Value) error {
+	if r.op.identity.isoIntervals {
+		values = r.restyled(values)
+	}
 	size := 0
 	for _, v := range values {
 		size += v.Size()
@@ -418,6 +422,18 @@ func (r *runner) appendValue(dst []byte, column int, v types.Value) []byte {
 		return types.AppendBinary(dst, r.columns[column].Type, v)
 	}
 	return types.AppendText(dst, r.columns[column].Type, v, r.Zone())
+}
+
+// restyled returns a row with the intervals that are sent as text in the session's style.
+func (r *runner) restyled(values []types.Value) []types.Value {
+	values = slices.Clone(values)
+	for i, column := range r.columns {
+		isBinary := r.formats.Binary(i) || r.copy != nil && r.copy.Binary
+		if !isBinary && (column.Type.Is(types.Interval) || column.Type.Elem().Is(types.Interval)) {
+			values[i] = types.InISO8601(values[i])
+		}
+	}
+	return values
 }
 
 // drain keeps the records that the runner holds within bounds.

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"strconv"
 	"sync"
 	"time"
 
@@ -52,6 +53,8 @@ type Options struct {
 	Login    Login
 	// Parameters are the settings of the startup message.
 	Parameters map[string]string
+	// MaxConnections is the node's limit, which is only shown.
+	MaxConnections int
 	// Status returns the JSON that tidewater.status() shows.
 	Status func() []byte
 }
@@ -147,6 +150,7 @@ func (e *Engine) NewSession(opts Options) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
+	defaults.values["max_connections"] = strconv.Itoa(opts.MaxConnections)
 	s := &Session{
 		engine: e, db: opts.Database, txn: opts.Database.NewSession(), out: opts.Output, status: opts.Status,
 		defaults: defaults, prepared: map[string]*prepared{}, buffered: e.Buffer(), kept: e.kept.Account(),

@@ -2,6 +2,7 @@
 package system
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 
 // Functions returns the functions.
 func Functions() []plan.Native {
-	return slices.Concat(tidewaterFunctions(), sessionFunctions(), describingFunctions(), sequenceFunctions())
+	return slices.Concat(tidewaterFunctions(), sessionFunctions(), describingFunctions(), aliasFunctions(), privilegeFunctions(), sequenceFunctions())
 }
 
 func param(name string, t types.Type) catalog.Param { return catalog.Param{Name: name, Type: t} }
@@ -27,6 +28,13 @@ func scalar(name string, result types.Type, value func(f *exec.Frame) types.Valu
 		n.Args = append(n.Args, catalog.Param{Type: t})
 	}
 	n.Run = func(_ *plan.Schema, f *exec.Frame) { f.Slots[len(args)] = value(f) }
+	return n
+}
+
+// ofScope defines a function that tells where the connection looks names up.
+func ofScope(name string, result types.Type, value func(s *plan.Schema, args arguments) any, args ...types.Type) plan.Native {
+	n := scalar(name, result, nil, args...)
+	n.ReadsCatalog, n.Run = true, func(s *plan.Schema, f *exec.Frame) { f.Slots[len(args)] = valueOf(value(s, f.Slots)) }
 	return n
 }
 
@@ -47,13 +55,13 @@ func sessionFunctions() []plan.Native {
 	return []plan.Native{
 		scalar("current_user", types.Name, func(f *exec.Frame) types.Value { return types.NewText(f.User) }),
 		scalar("session_user", types.Name, user),
-		lookup("current_database", types.Name, func(s *plan.Schema, _ []types.Value) any { return s.Database.Name }, nil),
-		lookup("current_schema", types.Name, func(s *plan.Schema, _ []types.Value) any {
-			if path := s.SearchPath(false); len(path) > 0 {
-				return path[0]
-			}
-			return nil
-		}, nil),
+		ofScope("current_database", types.Name, func(s *plan.Schema, _ arguments) any { return s.Database.Name }),
+		ofScope("current_schema", types.Name, func(s *plan.Schema, _ arguments) any { return orNull(cmp.Or(s.SearchPath(false)...)) }),
+		ofScope("current_schemas", fail.Must(types.ArrayOf(types.Name)), func(s *plan.Schema, args arguments) any {
+			return append([]string{}, s.SearchPath(args[0].Bool())...)
+		}, types.Bool),
+		scalar("getdatabaseencoding", types.Name, fixed("UTF8")),
+		scalar("pg_client_encoding", types.Name, fixed("UTF8")),
 		scalar("version", types.Text, fixed("PostgreSQL 15.0 (Tidewater)")),
 		scalar("pg_is_in_recovery", types.Bool, func(*exec.Frame) types.Value { return types.NewBool(false) }),
 		scalar("pg_trigger_depth", types.Int4, func(f *exec.Frame) types.Value { return types.NewInt(int64(f.Triggers)) }),
@@ -61,17 +69,6 @@ func sessionFunctions() []plan.Native {
 		configure,
 		sleep,
 	}
-}
-
-// settingsView is pg_settings, in which drivers look up limits.
-func settingsView() plan.Native {
-	n := view("pg_settings", "name text, setting text, context text, source text, boot_val text, reset_val text", nil)
-	n.Local, n.ReadsCatalog, n.Run = true, false, func(_ *plan.Schema, f *exec.Frame) {
-		for _, s := range f.Env.Settings() {
-			f.Return(arrayOf([]string{s.Name, s.Value, choose(s.Changeable, "user", "internal"), "default", s.Initial, s.Reset}).Array()...)
-		}
-	}
-	return n
 }
 
 func currentSetting(f *exec.Frame) types.Value {

@@ -50,7 +50,7 @@ func lastTransaction(_ *plan.Schema, f *exec.Frame) {
 
 // builds lists the indexes and primary keys that are being built, or whose builders have gone.
 func builds(c *plan.Schema, f *exec.Frame) {
-	for _, t := range tables(c) {
+	for _, t := range local(inventoryOf(c), c.Catalog.Tables) {
 		if t.Successor != nil {
 			f.Return(types.NewText(t.Name), types.NewText(t.Successor.KeyName))
 		}

@@ -38,6 +38,9 @@ func AppendBinary(dst []byte, t Type, v Value) []byte {
 	case KindJSON:
 		return v.JSON().AppendText(append(dst, jsonbVersion))
 	case KindArray:
+		if t.IsAlias() { // from NewNamed
+			return AppendBinary(dst, t, v.Array()[0])
+		}
 		return appendArrayBinary(dst, t.Elem(), v.Array())
 	case KindRow:
 		return v.Row().appendBinary(dst)

@@ -245,6 +245,9 @@ func ToDocument(t Type, v Value, zone *time.Location) (d *Document, err error) {
 	case KindRow:
 		return v.Row().document(zone)
 	case KindArray:
+		if t.IsAlias() { // from NewNamed
+			break
+		}
 		elems := make([]*Document, v.n)
 		var size tally
 		for i, elem := range v.Array() {

@@ -31,7 +31,7 @@ const (
 func AppendText(dst []byte, t Type, v Value, zone *time.Location) []byte {
 	switch v.kind {
 	case KindInt:
-		if t == Regtype {
+		if t == Regtype { // as in a row, where the planner has not named it
 			if named, ok := ByOID(uint32(v.n)); ok {
 				return append(dst, named.String()...)
 			}
@@ -61,6 +61,9 @@ func AppendText(dst []byte, t Type, v Value, zone *time.Location) []byte {
 	case KindJSON:
 		return v.JSON().AppendText(dst)
 	case KindArray:
+		if t.IsAlias() { // from NewNamed
+			return append(dst, v.Array()[1].Text()...)
+		}
 		if t.IsVector() {
 			return appendVector(dst, v.Array())
 		}
@@ -166,6 +169,8 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 		if err := checkJSON(s); err != nil {
 			return Null, err
 		}
+	case NodeTree:
+		return Null, pgerr.New(pgerr.NotSupported, "cannot accept a value of type pg_node_tree")
 	case Name:
 		s = strings.ToValidUTF8(s[:min(len(s), maxNameLen)], "")
 	case QChar:
@@ -173,6 +178,9 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 	}
 	return newString(kind, s), nil
 }
+
+// FirstByte returns a text's first byte as a "char".
+func FirstByte(s string) Value { return NewText(firstByte(s[:min(1, len(s))])) }
 
 // firstByte reads a "char". One beyond ASCII is held, as it is shown, as an escape in octal.
 func firstByte(s string) string {
@@ -224,9 +232,6 @@ func parseInt(t Type, s string) (Value, error) {
 		n, err = strconv.ParseInt(strings.Trim(s, spaces), 10, 64)
 	}
 	if errors.Is(err, strconv.ErrSyntax) {
-		if t == Regtype {
-			return parseTypeName(s)
-		}
 		return Null, badText(t, s)
 	}
 	least, greatest := t.IntRange()
@@ -237,20 +242,6 @@ func parseInt(t Type, s string) (Value, error) {
 		return Null, pgerr.New(codeOutOfRange, `value "%s" is out of range for type %s`, s, t)
 	}
 	return NewInt(n), nil
-}
-
-func parseTypeName(s string) (Value, error) {
-	name := strings.TrimPrefix(strings.ToLower(strings.Trim(s, spaces)), "pg_catalog.")
-	if alias, ok := map[string]string{"int": "int4", "decimal": "numeric", "float": "float8", "char": "bpchar"}[name]; ok {
-		name = alias
-	}
-	for t := range All() {
-		if t.Name() == name || t.String() == name {
-			return NewInt(int64(t.OID)), nil
-		}
-	}
-	_, err := Lookup(name, nil, false)
-	return Null, err
 }
 
 func parseBool(s string) (Value, error) {

@@ -49,6 +49,12 @@ var (
 	Regclass     = define(2205, 2210, "regclass", "regclass", KindInt, 'N', 4)
 	Regtype      = define(2206, 2211, "regtype", "regtype", KindInt, 'N', 4)
 	Regnamespace = define(4089, 4090, "regnamespace", "regnamespace", KindInt, 'N', 4)
+	Regproc      = define(24, 1008, "regproc", "regproc", KindInt, 'N', 4)
+	Regprocedure = define(2202, 2207, "regprocedure", "regprocedure", KindInt, 'N', 4)
+	Regrole      = define(4096, 4097, "regrole", "regrole", KindInt, 'N', 4)
+	// ACLItem is a grant, and NodeTree a stored expression, as the system catalogs show them.
+	ACLItem  = define(pgtype.ACLItemOID, pgtype.ACLItemArrayOID, "aclitem", "aclitem", KindText, 'U', 12)
+	NodeTree = define(194, 0, "pg_node_tree", "pg_node_tree", KindText, 'Z', -1)
 	// Unknown is the type of a quoted literal, a NULL or a parameter until its use decides.
 	Unknown = define(pgtype.UnknownOID, 0, "unknown", "unknown", KindText, 'X', -2)
 	Void    = define(2278, 0, "void", "void", KindText, 'P', 4)
@@ -67,7 +73,7 @@ type description struct {
 }
 
 // descriptions is indexed by OID, because codecs ask for a type's kind once a value.
-var descriptions [4096]*description
+var descriptions [4098]*description
 
 func define(oid, arrayOID uint32, name, display string, kind Kind, category byte, length int16) Type {
 	t, array := Type{OID: oid}, Type{OID: arrayOID}

@@ -1,0 +1,73 @@
+package ddl
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/plan"
+)
+
+// alwaysInstalled is the extension that is no part of the catalog.
+const alwaysInstalled = "plpgsql"
+
+func (c *Change) extension(name string) *catalog.Extension {
+	return catalog.Find(c.Catalog.Extensions, func(e *catalog.Extension) bool { return e.Name == name && e.Database == c.before.Database.OID })
+}
+
+func (c *Change) createExtension(n *pg.CreateExtensionStmt) string {
+	known, ok := catalog.KnownExtensions[n.Extname]
+	switch installed := n.Extname == alwaysInstalled || c.extension(n.Extname) != nil; {
+	case !ok:
+		fail.Unsupported("the extension %s", n.Extname)
+	case installed && n.IfNotExists:
+		c.skip("42710", "extension %q already exists", n.Extname)
+		return "CREATE EXTENSION"
+	case installed:
+		fail.With("42710", "extension %q already exists", n.Extname)
+	case !c.Catalog.AllowsOn(c.run.Role, catalog.Create, c.database().Object()):
+		fail.With(plan.InsufficientPrivilege, "permission denied to create extension %q", n.Extname)
+	}
+	name := []string{n.Extname}
+	for _, option := range n.Options {
+		if def := option.GetDefElem(); def.Defname == "schema" {
+			name = []string{def.Arg.GetString_().GetSval(), n.Extname}
+		}
+	}
+	e := &catalog.Extension{Namespace: c.namespaceForName(name), OID: c.Catalog.NewOID(), Name: n.Extname, Owner: c.run.User, Comment: known.Comment}
+	c.Catalog.Extensions = append(c.Catalog.Extensions, e)
+	// None is created OR REPLACE, which would let whoever made one beforehand keep it.
+	for _, function := range known.Functions {
+		c.createFunction(fail.Must(parse.One("CREATE FUNCTION " + builtin.QuoteIdentifier(e.Schema) + "." + function)).Node.GetCreateFunctionStmt())
+		c.Catalog.Functions[len(c.Catalog.Functions)-1].Extension = e.OID
+	}
+	return "CREATE EXTENSION"
+}
+
+// dropExtensionNamed returns an error only if there is no such extension.
+func (c *Change) dropExtensionNamed(name string) *pgerr.Error {
+	if name == alwaysInstalled {
+		fail.Unsupported("dropping the extension %s", name)
+	}
+	e := c.extension(name)
+	if e == nil {
+		return pgerr.New(undefinedObject, "extension %q does not exist", name)
+	}
+	c.requireOwner("extension", name, e.Owner)
+	c.dropExtension(e)
+	return nil
+}
+
+func (c *Change) dropExtension(e *catalog.Extension) {
+	c.Catalog.Extensions = without(c.Catalog.Extensions, e)
+	for _, f := range slices.Clone(c.Catalog.Functions) {
+		if f.Extension == e.OID {
+			c.removeFunction(f)
+		}
+	}
+}

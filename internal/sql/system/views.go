@@ -1,0 +1,107 @@
+package system
+
+import (
+	"maps"
+	"slices"
+
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+)
+
+// pgViews are the views of pg_catalog.
+func pgViews() map[string]viewRows {
+	return map[string]viewRows{
+		"pg_tables": perRelation(tableKind, func(r reader, rel *relation) row {
+			t := rel.table
+			return row{
+				"tablename": rel.name, "tableowner": rel.owner, "hasrules": false, "rowsecurity": false,
+				"hasindexes": len(t.Key) > 0 || slices.ContainsFunc(t.Indexes, (*catalog.Index).Exists), "hastriggers": r.hasTriggers(t),
+			}
+		}),
+		"pg_indexes": perRelation(indexKind, func(r reader, rel *relation) row {
+			return row{"tablename": rel.table.Name, "indexname": rel.name, "indexdef": r.indexDefinition(rel, false)}
+		}),
+		"pg_views": perRelation(viewKind, func(_ reader, rel *relation) row {
+			return row{"viewname": rel.name, "viewowner": rel.owner, "definition": viewDefinition(rel.view)}
+		}),
+		"pg_sequences": perRelation(sequenceKind, sequenceRow),
+		"pg_roles":     roleRows, "pg_user": userRows, "pg_group": groupRows,
+		"pg_settings": parameterRows, "pg_available_extensions": availableRows,
+	}
+}
+
+// hasTriggers counts foreign keys, which PostgreSQL keeps by triggers: psql looks for them only where it sees some.
+func (db *inventory) hasTriggers(t *catalog.Table) bool {
+	return len(t.Triggers)+len(t.ForeignKeys) > 0 || db.referenced[t.OID]
+}
+
+func perRelation(kind string, describe func(r reader, rel *relation) row) viewRows {
+	return func(r reader, emit func(row)) {
+		for _, rel := range r.ofKind(kind) {
+			emit(describe(r, rel).with(row{"schemaname": rel.Schema}))
+		}
+	}
+}
+
+func sequenceRow(r reader, rel *relation) row {
+	s := rel.sequence
+	described := row{
+		"sequencename": rel.name, "sequenceowner": rel.owner, "data_type": s.Type.OID, "start_value": s.Start, "min_value": s.Min, "max_value": s.Max,
+		"increment_by": s.Increment, "cycle": s.Cycle, "cache_size": s.Cache,
+	}
+	if r.holds(r.frame.Role, "select, usage", onSequence, rel.target()) {
+		described["last_value"] = lastValue(exec.NewSequence(s), r.frame)
+	}
+	return described
+}
+
+const hiddenPassword = "********"
+
+func roleRows(r reader, emit func(row)) {
+	for _, role := range r.roles() {
+		founder := role.OID == founderOID
+		emit(row{
+			"oid": role.OID, "rolname": role.Name, "rolsuper": role.Superuser, "rolinherit": true, "rolcreaterole": founder, "rolcreatedb": role.CreateDB,
+			"rolcanlogin": role.Login, "rolreplication": false, "rolconnlimit": -1, "rolpassword": hiddenPassword, "rolbypassrls": false,
+			"rolconfig": r.settingsOf(0, role.Name),
+		})
+	}
+}
+
+func userRows(r reader, emit func(row)) {
+	for _, role := range r.roles() {
+		if role.Login {
+			emit(row{
+				"usename": role.Name, "usesysid": role.OID, "usecreatedb": role.CreateDB, "usesuper": role.Superuser, "userepl": false,
+				"usebypassrls": false, "passwd": hiddenPassword, "useconfig": r.settingsOf(0, role.Name),
+			})
+		}
+	}
+}
+
+func groupRows(r reader, emit func(row)) {
+	for _, group := range r.roles() {
+		members := slices.DeleteFunc(r.roles(), func(role *catalog.Role) bool { return !slices.Contains(role.MemberOf, group.Name) })
+		if !group.Login {
+			emit(row{"groname": group.Name, "grosysid": group.OID, "grolist": each(members, func(role *catalog.Role) uint32 { return role.OID })})
+		}
+	}
+}
+
+func parameterRows(r reader, emit func(row)) {
+	for _, s := range r.frame.Env.Settings() {
+		emit(row{
+			"name": s.Name, "setting": s.Value, "unit": orNull(s.Unit), "context": choose(s.Changeable, "user", "internal"), "pending_restart": false,
+			"vartype": choose(s.Initial == "on" || s.Initial == "off", "bool", "string"),
+			"source":  choose(s.Value == s.Initial, "default", "session"), "boot_val": s.Initial, "reset_val": s.Reset,
+		})
+	}
+}
+
+func availableRows(r reader, emit func(row)) {
+	for _, name := range slices.Sorted(maps.Keys(catalog.KnownExtensions)) {
+		known := catalog.KnownExtensions[name]
+		installed := slices.ContainsFunc(r.extensions(), func(e *catalog.Extension) bool { return e.Name == name })
+		emit(row{"name": name, "default_version": known.Version, "installed_version": choose[any](installed, known.Version, nil), "comment": known.Comment})
+	}
+}
