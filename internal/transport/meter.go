@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	samplesPerSecond = 4
+	samplesPerSecond = 10
 	samplesKept      = int(cluster.DeliveryWindow / time.Second * samplesPerSecond)
 	// A link is lossy once two spells in a row are, so that one burst moves nothing.
-	spell = 3 // samples
+	spell = 7 // samples
 	// These are the shares of loss above which a detour is quicker. TCP waits a round trip for each loss.
 	// Datagrams wait only once loss must be taken for a full link.
 	connectionTolerance, datagramTolerance = 0.03, datagram.MaxNoise
@@ -110,7 +110,7 @@ func (m *Mesh) sampleLinks() map[cluster.NodeID]*sample {
 	links := slices.Collect(maps.Values(m.links))
 	m.mu.RUnlock()
 	view := m.opts.Board.View.Load()
-	samples, crowded := map[cluster.NodeID]*sample{}, crowdedLinks(view)
+	samples, pressure := map[cluster.NodeID]*sample{}, pressures(view)
 	for _, l := range links {
 		far := l.far.Load()
 		if far == nil {
@@ -120,7 +120,11 @@ func (m *Mesh) sampleLinks() map[cluster.NodeID]*sample {
 			samples[l.peer] = new(sample)
 		}
 		s, waits := far.sample(), canWait(view, l.peer, l.class)
-		far.GiveWay(waits && slices.Contains(crowded, view.Epoch.SiteOf(l.peer)))
+		if waits {
+			far.GiveWay(pressure[view.Epoch.SiteOf(l.peer)])
+		} else {
+			far.GiveWay(datagram.Pressure{})
+		}
 		if waits || l.class != Normal {
 			s.narrow, s.queue = false, 0 // They are about commits.
 		}

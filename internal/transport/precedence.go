@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"tidewater/internal/cluster"
+	"tidewater/internal/transport/datagram"
 )
 
 // A stream that can wait slows down when its own packets queue. But a router that shares a link fairly among
 // machines gives each a queue of its own, and a copy would then take half while commits wait. So nodes also tell
 // their site how long their commits queue, and above crowdedAt all that can wait gives way.
-const crowdedAt = 15 * time.Millisecond
+const crowdedAt = 25 * time.Millisecond
 
 // canWait reports whether no commit depends on what is sent to a peer in that class. A node that is
 // catching up can wait too, while its site has a voter that is not.
@@ -28,17 +29,20 @@ func canWait(view *cluster.View, peer cluster.NodeID, class Class) bool {
 	})
 }
 
-// crowdedLinks returns the sites to which this site's commits are queueing.
-func crowdedLinks(view *cluster.View) (sites []cluster.Site) {
+// pressures returns how this site's commits are faring on their way to each other site.
+func pressures(view *cluster.View) map[cluster.Site]datagram.Pressure {
+	bySite := map[cluster.Site]datagram.Pressure{}
 	for _, peer := range view.Peers {
 		if peer.Site != view.Self().Site || !peer.Alive {
 			continue
 		}
 		for _, link := range peer.Status.Links {
-			if link.Queue > crowdedAt {
-				sites = append(sites, view.Epoch.SiteOf(link.Node))
+			if link.Queue > crowdedAt || link.Narrow {
+				site := view.Epoch.SiteOf(link.Node)
+				was := bySite[site]
+				bySite[site] = datagram.Pressure{Queueing: was.Queueing || link.Queue > crowdedAt, Slowed: was.Slowed || link.Narrow}
 			}
 		}
 	}
-	return sites
+	return bySite
 }

@@ -15,6 +15,8 @@ const (
 	leastNoisyRate = 128 << 10
 	// overflow is how much more loss than usual shows that a narrow link is full again.
 	overflow = 0.03
+	// shortQueue is more than jitter explains.
+	shortQueue = 20 * time.Millisecond
 	// backOff is the share of what was delivered that is sent after a bad round, so that the queue drains.
 	backOff = 0.8
 	// The rate then rises by leastGrowth, and by twice as much with each good round.
@@ -36,12 +38,11 @@ const (
 type controller struct {
 	Policy
 	rounds
+	restraint
 	rate, growth float64
 	// The link is taken to be narrow until narrowUntil, which is narrowFor after the last cut. Cuts for light loss
 	// do not put that beyond doubtAt, since the loss may be noise. doubtAt is trust after the link was surely full.
 	narrowUntil, doubtAt, trust time.Duration
-	// crowded says that other streams, which cannot wait, are queueing.
-	crowded bool
 
 	// baseRTT is the round trip without a queue. At renewAt it becomes nextBase, the least since the last time.
 	baseRTT, nextBase, renewAt time.Duration
@@ -77,11 +78,11 @@ func (c *controller) observe(p progress, now time.Duration) {
 	}
 	c.restart(now)
 	c.measureQueue(r)
-	if c.full++; c.queue <= c.maxQueue && !r.lostMore(MaxNoise) {
+	if c.full++; !c.looksFull(r) {
 		c.full = 0
 	}
 	switch {
-	case c.crowded, c.surelyFull(now):
+	case c.pressure.Queueing, c.surelyFull(now):
 		c.cut(r, leastRate)
 		c.noteFull(r, now)
 	case c.full > 0:
@@ -92,11 +93,12 @@ func (c *controller) observe(p progress, now time.Duration) {
 	default:
 		c.speedUp(r, now)
 	}
+	c.rate = c.limit(c.rate, r, now)
 }
 
 // undecided reports whether a round on a narrow link has met loss, and has too few datagrams yet to say how much.
 func (c *controller) undecided(r round, now time.Duration) bool {
-	if !c.narrow(now) || c.crowded || r.rtt > c.baseRTT+c.maxQueue {
+	if !c.narrow(now) || c.pressure.Queueing || r.rtt > c.baseRTT+c.maxQueue {
 		return false
 	}
 	return r.lost > 0 && !c.overflowed(r, now) && r.datagrams < 2/overflow
@@ -114,6 +116,14 @@ func (c *controller) measureQueue(r round) {
 		c.baseRTT, c.nextBase, c.queue, c.unmoved, c.narrowUntil = r.rtt, r.rtt, 0, 0, 0
 		c.rate = max(c.rate, c.opening)
 	}
+}
+
+func (c *controller) looksFull(r round) bool {
+	if c.queue > c.maxQueue || r.lostMore(MaxNoise) {
+		return true
+	}
+	// A short buffer overflows before its queue is long. Taking that for noise would add parity, and more loss.
+	return c.queue > shortQueue && r.lostMore(c.noise.loss()+overflow)
 }
 
 // surelyFull lets one bad round pass, unless it costs little to be wrong or much to wait.
@@ -148,7 +158,7 @@ func (c *controller) noteFull(r round, now time.Duration) {
 func (c *controller) cut(r round, least float64) {
 	// A long queue is drained within about a second.
 	rate := min(c.rate, r.delivered) * min(backOff, max(1-c.queue.Seconds(), 0.25))
-	if c.crowded {
+	if c.pressure.Queueing {
 		rate = c.rate / 2
 	} else if c.yields {
 		// Such a stream sends in fits, and is slow to recover. One quiet round must not stop it.

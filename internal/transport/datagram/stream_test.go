@@ -110,9 +110,28 @@ func TestCopiesGiveWayToCommits(t *testing.T) {
 	atMost(t, "the log's p99", log.late(0.99), 60*ms)
 	atMost(t, "the share of the spare room that is left unused", 1-float64(copies[0].read+copies[1].read)/60/(w.rate/3), 0.4)
 
-	copies[0].sender.control.crowded = true
+	copies[0].sender.control.pressure.Queueing = true
 	w.run(3 * time.Second)
 	atMost(t, "the rate of a copy that is told to give way", copies[0].sender.control.rate, leastRate)
+}
+
+func TestCopyThatSlowedCommitsHoldsBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.rate, w.buffer = 400e3, 200*ms
+	f := w.add(Yielding, 64<<10, 10*ms)
+	rate := func(d time.Duration) float64 {
+		read := f.read
+		w.run(d)
+		return float64(f.read-read) / d.Seconds()
+	}
+	before := rate(10 * time.Second)
+	f.sender.control.pressure.Slowed = true
+	w.run(time.Second)
+	f.sender.control.pressure.Slowed = false
+	atMost(t, "the rate afterwards", rate(restrainedFor-10*time.Second), 0.65*before)
+	w.run(20 * time.Second)
+	atMost(t, "the share of the rate that is missing in the end", 1-rate(10*time.Second)/before, 0.2)
 }
 
 func TestConnectionStandsInForDatagrams(t *testing.T) {

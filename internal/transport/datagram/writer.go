@@ -159,11 +159,11 @@ func (w *Writer) Totals() Totals {
 	return t
 }
 
-// GiveWay has the stream slow down, round after round, until it is called with false.
-func (w *Writer) GiveWay(crowded bool) {
+// GiveWay has the stream slow down for the sake of others, until it is called with no pressure.
+func (w *Writer) GiveWay(pressure Pressure) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.sender.control.crowded = crowded
+	w.sender.control.pressure = pressure
 }
 
 func (w *Writer) receiveDatagram(datagram []byte, _ time.Duration) Drop {
