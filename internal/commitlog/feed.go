@@ -185,6 +185,18 @@ func (s *subscription) add(c *Commit, writes []keys.Write) []keys.Write {
 	return writes
 }
 
+// shows returns what the answer is to have of a commit's writes.
+func (m *AskHistory) shows(writes []keys.Write) (shown []keys.Write) {
+	for _, w := range writes {
+		if table := w.Key.Table(); m.Only == 0 && table >= keys.FirstUserTable {
+			return writes
+		} else if table == m.Only {
+			shown = append(shown, w)
+		}
+	}
+	return shown
+}
+
 // history answers a question of the change feed.
 func (l *Logs) history(m *AskHistory) *History {
 	reply := &History{ID: m.ID, Through: m.After}
@@ -198,8 +210,8 @@ func (l *Logs) history(m *AskHistory) *History {
 	count, through := 0, min(m.Through, r.synced())
 	for step := 0; step < historyBytes/feedStep && reply.Through < through && count < m.Limit; step++ {
 		reply.Through = r.each(reply.Through, through, func(c *Commit) bool {
-			if slices.ContainsFunc(c.Writes, func(w keys.Write) bool { return w.Key.Table() >= keys.FirstUserTable }) {
-				shown := Commit{Timestamp: c.Timestamp, Start: c.Start, Writes: c.Writes}
+			if writes := m.shows(c.Writes); len(writes) > 0 {
+				shown := Commit{Timestamp: c.Timestamp, Start: c.Start, Writes: writes}
 				shown.Fields(&out)
 				count++
 			}

@@ -169,6 +169,8 @@ type AskHistory struct {
 	ID             uint64
 	After, Through clock.Timestamp
 	Limit          int
+	// Only, if not 0, asks instead for the commits that wrote this table, with those writes alone.
+	Only keys.Table
 }
 
 // History answers AskHistory with the commits up to Through, which may be less than was asked for.
@@ -297,6 +299,7 @@ func (m *AskHistory) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.After)
 	wire.Fixed(c, &m.Through)
 	wire.Int(c, &m.Limit)
+	wire.Int(c, &m.Only)
 }
 
 // Fields implements wire.Value.

@@ -55,6 +55,11 @@ const (
 	// have claimed its values since. They are apart because the first is seldom written, and so is cached.
 	SeriesTable  Table = 5
 	CounterTable Table = 6
+	// NotificationTable has no rows. A notification is the deletion of a key, which its listeners find in the log.
+	NotificationTable Table = 7
+	// LockTable holds advisory locks, and FenceTable the holders that have lost theirs, which is seldom written.
+	LockTable  Table = 8
+	FenceTable Table = 9
 
 	FirstUserTable Table = 16
 )

@@ -157,7 +157,10 @@ func (c *conn) pump() error {
 				return err
 			}
 		}
-		if c.killed.Load() {
+		if err := c.session.Attend(); err != nil {
+			return err
+		}
+		if c.flush(); c.killed.Load() || c.writeErr != nil {
 			return io.EOF
 		}
 		if c.server.draining.Load() && c.session.Idle() {

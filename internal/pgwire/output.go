@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/nowait"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/notify"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/sql/types"
 )
@@ -146,6 +147,14 @@ func (c *conn) ParameterStatus(name, value string) {
 	start := c.open('S')
 	c.string(name)
 	c.string(value)
+	c.finish(start)
+}
+
+func (c *conn) Notification(n *notify.Notification) {
+	start := c.open('A')
+	c.int32(n.Sender)
+	c.string(n.Name)
+	c.string(n.Payload)
 	c.finish(start)
 }
 

@@ -206,6 +206,8 @@ func formatReply(m pgproto3.BackendMessage) string {
 		return m.Severity + " " + m.Code
 	case *pgproto3.ParameterStatus:
 		return fmt.Sprintf("Parameter %s = %q", m.Name, m.Value)
+	case *pgproto3.NotificationResponse:
+		return fmt.Sprintf("Notification %s %q", m.Channel, m.Payload)
 	case *pgproto3.CopyData:
 		return fmt.Sprintf("CopyData %q", m.Data)
 	case *pgproto3.ParameterDescription:

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -88,7 +89,7 @@ func NewServer(opts Options) *Server {
 	if opts.WriteTimeout == 0 {
 		opts.WriteTimeout = time.Minute
 	}
-	s := &Server{opts: opts, started: time.Now(), founder: newFounder(opts.Password), conns: map[uint32]*conn{}}
+	s := &Server{lastID: rand.Uint32N(1 << 30), opts: opts, started: time.Now(), founder: newFounder(opts.Password), conns: map[uint32]*conn{}}
 	s.opts.Password = ""
 	s.sessions, s.hashing = quota.NewPool(opts.MaxConnections), make(chan struct{}, 1)
 	s.strangers = listen.NewGuard(func() int { return min(opts.MaxConnections-s.Connections(), maxLogins) + opts.SpareLogins })

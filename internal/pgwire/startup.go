@@ -76,7 +76,10 @@ func (c *conn) startSession(login session.Login, parameters map[string]string) e
 		}
 	}
 	opts := &c.server.opts
-	c.session, err = opts.Engine.NewSession(session.Options{Database: opts.Database, Output: c, Login: login, Parameters: settings, Status: opts.Status, MaxConnections: opts.MaxConnections})
+	c.session, err = opts.Engine.NewSession(session.Options{
+		Database: opts.Database, Output: c, Login: login, Parameters: settings, Status: opts.Status, MaxConnections: opts.MaxConnections,
+		ProcessID: c.id, Wake: c.wake,
+	})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 	"unsafe"
@@ -57,9 +58,38 @@ func (s *session) Changes(after clock.Timestamp, limit int) ([]Commit, error) {
 	}
 	s.attempt.needsGateway = true
 	s.attempt.pinned++
+	return s.changes(after, limit, 0)
+}
+
+// Written implements Database.
+func (g *Gateway) Written(table keys.Table) (last, frontier clock.Timestamp) {
+	frontier = g.frontier()
+	return g.cache.written.Last(table), frontier
+}
+
+// Notifications implements Database.
+func (g *Gateway) Notifications(ctx context.Context, after clock.Timestamp) (commits []Commit, through clock.Timestamp, err error) {
+	const limit = 1024
+	s := g.newSession()
+	defer s.Close()
+	s.SetContext(ctx)
+	s.at = g.frontier()
+	commits, err = s.changes(after, limit, keys.NotificationTable)
+	size := 0
+	for i := range commits {
+		size += commits[i].Size()
+	}
+	if len(commits) == limit || size >= maxChangeBytes {
+		return commits, commits[len(commits)-1].Timestamp, err
+	}
+	return commits, s.at, err
+}
+
+// changes reads the logs up to the snapshot. only is as in commitlog.AskHistory.
+func (s *session) changes(after clock.Timestamp, limit int, only keys.Table) ([]Commit, error) {
 	var commits []Commit
 	for at, size := max(after, 0), 0; at < s.at && len(commits) < limit && size < maxChangeBytes; {
-		answers, err := s.askLogs(at, limit-len(commits))
+		answers, err := s.askLogs(at, limit-len(commits), only)
 		if err != nil {
 			return nil, err
 		}
@@ -73,17 +103,17 @@ func (s *session) Changes(after clock.Timestamp, limit int) ([]Commit, error) {
 		}
 		slices.SortFunc(found, func(a, b commitlog.Commit) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 		for i := 0; i < len(found) && found[i].Timestamp <= at && len(commits) < limit; i++ {
-			commit := shown(&found[i])
+			commit := shown(&found[i], only)
 			commits, size = append(commits, commit), size+commit.Size()
 		}
 	}
 	return commits, nil
 }
 
-func shown(c *commitlog.Commit) Commit {
+func shown(c *commitlog.Commit, only keys.Table) Commit {
 	commit := Commit{Start: c.Start, Timestamp: c.Timestamp, Writes: c.Writes[:0]}
 	for _, w := range c.Writes {
-		if table := w.Key.Table(); table >= keys.FirstUserTable {
+		if table := w.Key.Table(); table >= keys.FirstUserTable || table == only {
 			commit.Writes = append(commit.Writes, w)
 		} else if table == keys.NameTable {
 			commit.Name = string(w.Key.Columns())
@@ -102,13 +132,13 @@ func (c *Commit) Size() int {
 }
 
 // askLogs returns each log's first commits after a timestamp, in the epoch that has them.
-func (s *session) askLogs(after clock.Timestamp, limit int) ([]question, error) {
+func (s *session) askLogs(after clock.Timestamp, limit int, only keys.Table) ([]question, error) {
 	// Control posts a view before it tells the frontier of an epoch, so this one covers s.at.
 	epoch, known := s.g.board.View.Load().Epoch.After(after)
 	call := &historyCall{parker: s.parker, deadline: s.deadline(), trimmed: !known}
 	for log, holders := range epoch.Holders {
 		call.questions = append(call.questions, question{holders: holders, AskHistory: commitlog.AskHistory{
-			Name: commitlog.Name{Epoch: epoch.Number, Log: cluster.LogID(log)}, After: after, Through: min(s.at, epoch.Cut), Limit: limit,
+			Name: commitlog.Name{Epoch: epoch.Number, Log: cluster.LogID(log)}, After: after, Through: min(s.at, epoch.Cut), Limit: limit, Only: only,
 		}})
 	}
 	waited := s.waited

@@ -64,7 +64,13 @@ func (s *session) Locking(run func() error) error {
 	defer func() { s.endStatement(p) }()
 	for {
 		var err error
-		if p, err = s.runPass(st, 0); err != nil || p.satisfied() {
+		p, err = s.runPass(st, 0)
+		if interlude, ok := err.(*Interlude); ok && !s.oneMessage {
+			if p, err = nil, s.sitOut(st, interlude); err == nil {
+				continue
+			}
+		}
+		if err != nil || p.satisfied() {
 			return err
 		}
 		call, err := s.askFor(st, p)
@@ -87,6 +93,19 @@ func (s *session) Locking(run func() error) error {
 		}
 		s.attempt.revert(&st.before)
 	}
+}
+
+// sitOut waits for an interlude, with the attempt as it was before the statement.
+func (s *session) sitOut(st *statement, interlude *Interlude) error {
+	s.attempt.revert(&st.before)
+	floor, err := interlude.Wait()
+	if err != nil || floor <= s.at {
+		return err
+	}
+	if err = s.await(floor, false, false); err == nil {
+		_, _, err = s.moveSnapshot(st, nil)
+	}
+	return err
 }
 
 func (s *session) runPass(st *statement, scouts int) (*pass, error) {
@@ -213,7 +232,7 @@ func (s *session) abortByLock(st *statement, p *pass) error {
 
 // moveSnapshot moves the snapshot to the frontier, if nothing that the transaction has touched before this
 // statement has changed. It stays if it is not outdated, which means that it lacks a write of one of the rows,
-// unless this is the first statement. The attempt is left as it was before the statement.
+// unless this is the first statement or no rows are given. The attempt is left as it was before the statement.
 func (s *session) moveSnapshot(st *statement, rows []keys.Key) (moved, outdated bool, err error) {
 	from := s.at
 	s.attempt.revert(&st.before)
@@ -223,7 +242,7 @@ func (s *session) moveSnapshot(st *statement, rows []keys.Key) (moved, outdated 
 			s.at = from
 		}
 	}()
-	if outdated, err = s.writtenSince(from, rows); err != nil || !outdated && !s.idle() || s.pinned > 0 {
+	if outdated, err = s.writtenSince(from, rows); err != nil || !outdated && len(rows) > 0 && !s.idle() || s.pinned > 0 {
 		return false, outdated, err
 	}
 	if changed, err := s.changedSince(from, Serializable); changed || err != nil {

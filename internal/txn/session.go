@@ -73,6 +73,9 @@ func (s *session) SetContext(ctx context.Context) { s.ctx, s.waited, s.locks.wai
 // SetLockTimeout implements Open.
 func (s *session) SetLockTimeout(limit time.Duration) { s.opts.LockTimeout = limit }
 
+// SetIsolation implements Open.
+func (s *session) SetIsolation(level Isolation) { s.opts.Isolation = level }
+
 // Last implements Session.
 func (s *session) Last() Summary { return s.last }
 
@@ -173,7 +176,7 @@ func (s *session) startInteractive() error {
 
 // admit asks the door. A client that has been promised its turn is let in whatever the load.
 func (s *session) admit() error {
-	if s.place.tries > 0 {
+	if s.place.tries > 0 || s.opts.Upkeep {
 		return nil
 	}
 	err := s.g.admit()

@@ -221,7 +221,18 @@ type Options struct {
 	// Preamble, if not nil, is read after each attempt of Run, and put before the program. It lets an
 	// attempt leave something for its reruns.
 	Preamble *[]byte
+	// Upkeep is for what the node does to keep a promise, which the door lets in whatever the load.
+	Upkeep bool
 }
+
+// Interlude is the error with which a statement asks to wait for something outside its transaction, and then
+// to be run again, in a snapshot that has the timestamp that Wait returns. Locking sees to that, as far as
+// it can move the snapshot. Run returns it, and has then committed nothing.
+type Interlude struct {
+	Wait func() (clock.Timestamp, error)
+}
+
+func (*Interlude) Error() string { return "the statement must wait, and be run again" }
 
 // Open is a transaction that shows its results before it commits.
 type Open interface {
@@ -231,6 +242,8 @@ type Open interface {
 	SetContext(context.Context)
 	// SetLockTimeout changes Options.LockTimeout.
 	SetLockTimeout(time.Duration)
+	// SetIsolation changes Options.Isolation, for earlier reads too.
+	SetIsolation(Isolation)
 	// Locking runs a statement that may lock rows. It calls run until that wants only rows that it has been granted,
 	// and takes back what all but the last call did to the Tx. Only the last one's results may be shown. run returns
 	// only errors of the Tx. Between two calls the snapshot may move forward, if all earlier reads still hold there.
@@ -292,4 +305,9 @@ type Database interface {
 	// Peek reads this site's newest snapshot without crossing a wide-area link, for what need not
 	// be fresh, such as checking a password. It fails with 57P03 if the node has no snapshot yet.
 	Peek(ctx context.Context, read func(Tx) error) error
+	// Written returns that snapshot's timestamp, and one above which the table has no write in it. It costs nothing.
+	Written(table keys.Table) (last, frontier clock.Timestamp)
+	// Notifications returns in order the commits in (after, through] that wrote keys.NotificationTable, with those
+	// writes alone. through is this site's newest snapshot, unless there are very many.
+	Notifications(ctx context.Context, after clock.Timestamp) (commits []Commit, through clock.Timestamp, err error)
 }

@@ -2,9 +2,11 @@ package exec
 
 import (
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
 )
 
 // Reaction is work that a changed row causes, such as a foreign key's action or an AFTER trigger. It is
@@ -66,6 +68,8 @@ type Pending struct {
 	// Checks and Modes have the latest first.
 	Checks *List[Deferred]
 	Modes  *List[Mode]
+	// Locks are those that are released when the transaction ends.
+	Locks *List[advisory.Claim]
 	// bytes estimates the memory of all that has ever been added.
 	bytes int
 }
@@ -115,8 +119,11 @@ type Mode struct {
 const maxPendingBytes = 128 << 20
 
 // Pending returns a copy of what the transaction has put off.
-func (r *Run) Pending() Pending {
-	if p, ok := r.Tx.Pending().(*Pending); ok {
+func (r *Run) Pending() Pending { return PendingOf(r.Tx) }
+
+// PendingOf is Pending, between statements.
+func PendingOf(tx txn.Tx) Pending {
+	if p, ok := tx.Pending().(*Pending); ok {
 		return *p
 	}
 	return Pending{}
@@ -125,7 +132,7 @@ func (r *Run) Pending() Pending {
 // SetPending replaces what the transaction has put off, to which so many bytes have been added.
 func (r *Run) SetPending(p Pending, added int) {
 	if p.bytes += added + eventOverhead; p.bytes > maxPendingBytes {
-		fail.With(pgerr.LimitExceeded, "a transaction may put off %d MiB of constraint checks and notifications until its commit; split it into several",
+		fail.With(pgerr.LimitExceeded, "a transaction may put off %d MiB of constraint checks, triggers and locks until its commit; split it into several",
 			maxPendingBytes>>20)
 	}
 	r.Tx.SetPending(&p)

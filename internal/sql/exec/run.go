@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/governor"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
@@ -91,6 +92,14 @@ type Env interface {
 	SetCurrval(Drawn)
 	// Reached is sequence.Allocator.Reached.
 	Reached(source sequence.Source) (sequence.Position, error)
+
+	// ProcessID is pg_backend_pid, and Channels are those on which the connection listens.
+	ProcessID() uint32
+	Channels() []string
+	// Lock is for Run.Lock. Unlock reports whether the connection had the lock for its session.
+	Lock(c advisory.Claim, lifetime Lifetime, wait bool) (bool, error)
+	Unlock(advisory.Claim) bool
+	UnlockAll()
 }
 
 // Setting describes a run-time parameter.

@@ -59,12 +59,14 @@ func (s *Sequence) start(r *Run, op keys.Op, from sequence.Position) {
 // Drop removes the sequence's position.
 func (s *Sequence) Drop(r *Run) { r.Check(s.handle.Drop(r.Tx)) }
 
-// Require refuses an actor that has none of some privileges.
-func (s *Sequence) Require(r *Run, anyOf ...catalog.Privileges) {
+func (s *Sequence) Require(r *Run, anyOf ...catalog.Privileges) { r.RequireAny(s.Object(), anyOf...) }
+
+// RequireAny fails unless the role has one of some privileges on an object.
+func (r *Run) RequireAny(o catalog.Object, anyOf ...catalog.Privileges) {
 	for _, privilege := range anyOf {
-		if r.Catalog.AllowsOn(r.Role, privilege, s.Object()) && !r.Revoked(privilege, s.Object()) {
+		if r.Catalog.AllowsOn(r.Role, privilege, o) && !r.Revoked(privilege, o) {
 			return
 		}
 	}
-	fail.With("42501", "permission denied for sequence %s", s.Name)
+	fail.With("42501", "permission denied for %s", o)
 }

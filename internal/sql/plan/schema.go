@@ -55,7 +55,7 @@ func (l *Library) view(schema, name string) *Native {
 type Native struct {
 	catalog.Function
 	// Local says that it must run on the client's own node.
-	Local, Writes bool
+	Local, Writes, Locks bool
 	// ReadsCatalog says that Run needs the schema, which it is otherwise not given.
 	ReadsCatalog bool
 	Run          func(s *Schema, f *exec.Frame)
@@ -182,7 +182,7 @@ func (r *Routine) compile() {
 	r.unit.NewSlots(len(r.Def.Args) + len(r.Def.Results))
 	if r.native != nil {
 		var s *Schema
-		r.unit.Effects = Effects{Writes: r.native.Writes, Local: r.native.Local, ReadsCatalog: r.native.ReadsCatalog}
+		r.unit.Effects = Effects{Writes: r.native.Writes, Locks: r.native.Locks, Local: r.native.Local, ReadsCatalog: r.native.ReadsCatalog}
 		if r.native.ReadsCatalog {
 			s = r.schema
 		}

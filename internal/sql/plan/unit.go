@@ -171,6 +171,10 @@ func (u *Unit) CompileNode(source *parse.Statement, n *pg.Node, hints ...types.T
 		s.Command, q = "CALL", u.procedureCall(n.GetCallStmt().Funccall)
 	case n.GetConstraintsSetStmt() != nil:
 		s.Command, q = "SET CONSTRAINTS", u.utility(u.setConstraints(n.GetConstraintsSetStmt()))
+	case n.GetLockStmt() != nil:
+		s.Command, q = "LOCK TABLE", u.utility(u.lockTables(n.GetLockStmt()))
+	case n.GetNotifyStmt() != nil:
+		s.Command, q = "NOTIFY", u.utility(u.notify(n.GetNotifyStmt()))
 	default:
 		s.Command, q = u.change(n, nil)
 		s.Changes = true

@@ -56,7 +56,7 @@ func (s *Session) runStep(ctx context.Context, opts txn.Options, step func(*engi
 	const pause, tries = 100 * time.Millisecond, 100
 	for try := 1; ; try++ {
 		answer, err := s.txn.Run(ctx, opts, nil, func(tx txn.Tx) ([]byte, bool, error) { return s.attemptStep(tx, step) })
-		if err == nil || opts.Since == 0 || try == tries || ctx.Err() != nil || pgerr.From(err).Code != pgerr.Overloaded {
+		if s.noteOutcome(err); err == nil || opts.Since == 0 || try == tries || ctx.Err() != nil || pgerr.From(err).Code != pgerr.Overloaded {
 			return answer, err
 		}
 		time.Sleep(pause)
@@ -71,6 +71,9 @@ func (s *Session) attemptStep(tx txn.Tx, step func(*engine.Executor) error) (ans
 	}
 	if err == nil {
 		err = step(r.x)
+	}
+	if err == nil {
+		err = r.passFence()
 	}
 	answer, r.out = r.out, nil
 	switch {

@@ -20,8 +20,8 @@ import (
 // keepAll is the limit of a reply whose rows all stay in its portal.
 const keepAll = -1
 
-// The bits of DeclareCursorStmt.Options that are not supported: BINARY, SCROLL and WITH HOLD.
-const unsupportedCursors = 0x1 | 0x2 | 0x20
+// Bits of DeclareCursorStmt.Options. Those that are not supported are BINARY and SCROLL.
+const unsupportedCursors, withHold = 0x1 | 0x2, 0x20
 
 // cursorParams gives the parameters that were not declared no type. The query infers them when it runs.
 func cursorParams(text string, declared []types.Type) []types.Type {
@@ -39,8 +39,8 @@ func cursorParams(text string, declared []types.Type) []types.Type {
 func (s *Session) declare(p *portal, node *pg.DeclareCursorStmt) error {
 	switch {
 	case node.Options&unsupportedCursors != 0 || len(node.Query.GetSelectStmt().GetLockingClause()) > 0:
-		return pgerr.New(pgerr.NotSupported, "BINARY, SCROLL, WITH HOLD and FOR UPDATE cursors are not supported")
-	case s.block == noBlock && !s.several:
+		return pgerr.New(pgerr.NotSupported, "BINARY, SCROLL and FOR UPDATE cursors are not supported")
+	case s.block == noBlock && !s.several && node.Options&withHold == 0:
 		return pgerr.New(noActiveTransaction, "DECLARE CURSOR can only be used in transaction blocks")
 	}
 	outer := p.prepared.statement
@@ -58,7 +58,9 @@ func (s *Session) declare(p *portal, node *pg.DeclareCursorStmt) error {
 	if _, params := p.args.split(); len(params.data) > 0 {
 		cursor.args = append(arguments{0}, params.data...) // its rows are kept as text
 	}
-	cursor.declared = true
+	if cursor.declared = true; node.Options&withHold != 0 {
+		cursor.hold = heldIfCommitted
+	}
 	if s.portalsFit() {
 		s.describeLater(cursor.prepared)
 	}
@@ -89,13 +91,30 @@ func (s *Session) findCursor(name string) (*portal, error) {
 	}
 }
 
+func (s *Session) closeCursors() {
+	for name, p := range s.portals {
+		if p.declared {
+			s.dropPortal(name)
+		}
+	}
+}
+
+// holdCursors ends a transaction's cursors WITH HOLD, or lets them outlast it.
+func (s *Session) holdCursors(committed bool) {
+	for name, p := range s.portals {
+		switch {
+		case p.hold != heldIfCommitted:
+		case committed:
+			p.hold, p.shown = held, nil
+		default:
+			s.dropPortal(name)
+		}
+	}
+}
+
 func (s *Session) closeCursor(name string) (tag string, err error) {
 	if name == "" {
-		for name, p := range s.portals {
-			if p.declared {
-				s.dropPortal(name)
-			}
-		}
+		s.closeCursors()
 		return "CLOSE CURSOR ALL", nil
 	}
 	if _, err = s.findCursor(name); err == nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewater/internal/clock"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
@@ -135,7 +136,7 @@ func (s *Session) read() bool {
 		}
 		r := s.takeRunner()
 		r.spill = s.spillFunc
-		s.draws.rewind()
+		s.rewindAttempt()
 		v := readsOnly
 		if err = r.begin(tx, &s.program, r.own[:0]); err == nil {
 			if v, _ = s.judgeBy(r.x.Schema()); v == readsOnly || v == doesNotCompile {
@@ -163,10 +164,21 @@ func (s *Session) read() bool {
 func (s *Session) run() {
 	encoded := s.program.encode(s.encoded[:0])
 	s.unseeded = encoded != nil && encoded[0]&programHasSeed == 0
+	var since clock.Timestamp
 	for shortages := 0; ; {
 		opts := s.options(false)
-		opts.Digest = digest(encoded)
+		opts.Digest, opts.Since = digest(encoded), since
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
+		if s.noteOutcome(err); err != nil {
+			s.locks.rewind(0)
+		}
+		if interlude, ok := err.(*txn.Interlude); ok {
+			var floor clock.Timestamp
+			if floor, err = interlude.Wait(); err == nil {
+				since, s.attempts, s.unseeded, encoded = max(since, floor), 0, false, nil
+				continue
+			}
+		}
 		s.attempts, s.last, s.summed = 0, s.txn.Last(), true
 		s.committing = s.committing || err != txn.ErrRefused
 		if s.unseeded = false; err == errUnseeded {
@@ -233,9 +245,17 @@ func (s *Session) conclude(records []byte) {
 // seed every rerun would want other keys than the last, and could never have its holds.
 var errUnseeded = errors.New("the program must be encoded again, with its seed")
 
+// rewindAttempt takes back what the last attempt did to the connection.
+func (s *Session) rewindAttempt() {
+	s.draws.rewind()
+	s.locks.rewind(0)
+}
+
 // attempt is the session's txn.Attempt. Only the first uses the session's buffer, since any may count.
 func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 	r := s.takeRunner()
+	r.startsOver = true
+	s.locks.rewind(0)
 	if s.attempts++; s.attempts == 1 {
 		answer, commit, err = r.attempt(tx, &s.program, s.answer[:0])
 		s.answer = answer
@@ -246,7 +266,7 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 		err = errUnseeded
 	}
 	r.release(&s.engine.runners)
-	s.draws.encode()
+	s.encodePreamble()
 	return answer, commit, err
 }
 
@@ -264,7 +284,7 @@ func (s *Session) failInteractively() bool {
 		s.refuse(err)
 		return true
 	}
-	s.draws.rewind()
+	s.rewindAttempt()
 	r := s.takeRunner()
 	err := r.begin(s.open, &s.program, r.own[:0])
 	if err != nil {

@@ -19,8 +19,6 @@ type draws struct {
 	open int
 	// latest has what the present attempt drew last from each sequence, with the very last at the end.
 	latest []exec.Drawn
-	// encoded is the runs, as the preamble of a program.
-	encoded []byte
 }
 
 // valueRun is count values of a series, from first on, of which the present attempt has used some.
@@ -32,8 +30,6 @@ type valueRun struct {
 const (
 	// maxRuns bounds the memory of a transaction's draws. Beyond it each attempt draws values of its own.
 	maxRuns = 1 << 14
-	// maxEncodedRuns is more than a transaction has that is small enough for a rerun.
-	maxEncodedRuns = 512
 	// maxCurrvals bounds the sequences for which a connection remembers currval.
 	maxCurrvals = 1 << 16
 )
@@ -44,6 +40,18 @@ func (d *draws) rewind() {
 		d.runs[i].used = 0
 	}
 	d.open, d.latest = 0, d.latest[:0]
+}
+
+// mark returns a function that takes the present attempt back to where it is now.
+func (d *draws) mark() (back func()) {
+	runs, latest := slices.Clone(d.runs), slices.Clone(d.latest)
+	return func() {
+		d.rewind()
+		for i := range runs {
+			d.runs[i].used = runs[i].used
+		}
+		d.latest = append(d.latest, latest...)
+	}
 }
 
 // again returns the next value that an earlier attempt drew, if there is one.
@@ -94,30 +102,6 @@ func (r *valueRun) Fields(c *wire.Codec) {
 	wire.Int(c, &r.count)
 }
 
-// encode brings encoded up to date. It is empty if nothing has been drawn.
-func (d *draws) encode() {
-	d.encoded = d.encoded[:0]
-	for i := range d.runs[:min(len(d.runs), maxEncodedRuns)] {
-		c := wire.Encoder(append(d.encoded, programDraws))
-		d.runs[i].Fields(&c)
-		d.encoded = c.Buffer()
-	}
-}
-
-// decode reads the preamble of a program, and returns the rest.
-func (d *draws) decode(program []byte) []byte {
-	d.runs = d.runs[:0]
-	for len(program) > 0 && program[0] == programDraws {
-		d.runs = append(d.runs, valueRun{})
-		c := wire.Decoder(program[1:])
-		if d.runs[len(d.runs)-1].Fields(&c); c.Err() != nil {
-			return nil
-		}
-		program = c.Buffer()
-	}
-	return program
-}
-
 // appendLatest tells the gateway what currval is to give, since a rerun may use fewer values than it has.
 func (d *draws) appendLatest(answer []byte) []byte {
 	answer, start := openRecord(answer, recordDrawn)
@@ -146,7 +130,8 @@ func (s *Session) keepDraws() {
 	for _, drawn := range d.latest {
 		s.currvals[drawn.Sequence], s.lastDrawn = drawn.Value, drawn.Sequence
 	}
-	*d = draws{runs: emptied(d.runs), latest: emptied(d.latest), encoded: reuse(d.encoded)}
+	*d = draws{runs: emptied(d.runs), latest: emptied(d.latest)}
+	s.preamble = reuse(s.preamble)
 }
 
 func (s *Session) discardSequences() {

@@ -18,7 +18,9 @@ import (
 	"sync"
 
 	"tidewater/internal/governor"
+	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/notify"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/txn"
@@ -35,12 +37,14 @@ type Engine struct {
 	statements, rerunStatements statementCache
 	buffered, kept              *governor.Budget
 	sequences                   sequence.Allocator
+	locks                       advisory.Manager
+	hub                         *notify.Hub
 	janitor                     janitor
 }
 
 // NewEngine returns the SQL engine of a node.
 func NewEngine() *Engine {
-	e := &Engine{sql: engine.New(), bare: engine.New()}
+	e := &Engine{sql: engine.New(), bare: engine.New(), hub: notify.NewHub()}
 	e.NameNode("")
 	e.buffered = governor.NewBudget(maxBuffered, "unfinished requests")
 	e.kept = governor.NewBudget(maxKeptByAll, "prepared statements, portals and savepoints")
@@ -55,6 +59,9 @@ func (e *Engine) NewRerun() txn.Rerun {
 	return func(tx txn.Tx, program, buf []byte) (answer []byte, commit bool, err error) {
 		if len(program) > 0 && program[0] == sequence.ProgramMark {
 			return sequence.Rerun(tx, program, buf)
+		}
+		if len(program) > 0 && program[0] == advisory.ProgramMark {
+			return advisory.Rerun(tx, program, buf)
 		}
 		p, ok := decoder.decode(program)
 		switch {

@@ -38,6 +38,8 @@ func (s *Session) execute(p *portal, limit int) {
 		s.runLocal(p, limit)
 	case st.standsAlone() && (s.block != noBlock || s.several || s.started):
 		s.Fail(pgerr.New(activeTransaction, "CREATE DATABASE and DROP DATABASE cannot run inside a transaction block"))
+	case st.Node.GetLockStmt() != nil && s.block == noBlock && !s.several:
+		s.Fail(pgerr.New(noActiveTransaction, "LOCK TABLE can only be used in transaction blocks"))
 	case st.Node.GetCopyStmt().GetIsFrom():
 		s.startCopy(p)
 	default:
@@ -121,6 +123,10 @@ func (s *Session) command(p *portal, limit int) {
 		err = s.fetchCommand(p, node.FetchStmt, limit)
 	case *pg.Node_ClosePortalStmt:
 		tag, err = s.closeCursor(node.ClosePortalStmt.Portalname)
+	case *pg.Node_ListenStmt:
+		tag, err = "LISTEN", s.changeChannels(node.ListenStmt.Conditionname, true)
+	case *pg.Node_UnlistenStmt:
+		tag, err = "UNLISTEN", s.changeChannels(node.UnlistenStmt.Conditionname, false)
 	case *pg.Node_ExecuteStmt:
 		if err = s.executeCommand(p, node.ExecuteStmt); err == nil {
 			s.execute(p, limit)
@@ -157,6 +163,9 @@ func (s *Session) discard(target pg.DiscardMode) (tag string, err error) {
 	s.deallocateAll()
 	s.discardSequences()
 	s.resetAll()
+	s.unlockAll()
+	s.stopListening()
+	s.closeCursors()
 	s.discardTemporary()
 	return "DISCARD ALL", nil
 }

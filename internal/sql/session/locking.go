@@ -2,6 +2,7 @@ package session
 
 import (
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/advisory"
 	"tidewater/internal/txn"
 )
 
@@ -18,17 +19,20 @@ func (s *Session) runOp(r *runner, o *op) error {
 }
 
 // runLocking runs a statement that may wait for rows. It may be run several times, so its results are held back until
-// it has ended, and each run draws the same random numbers.
+// it has ended, and each run draws the same random numbers and values of sequences.
 func (s *Session) runLocking(r *runner, o *op) (answer error) {
 	r.op = o
 	r.seed()
 	spill, start, random := r.spill, len(r.out), r.random
-	r.spill = nil
-	defer func() { r.spill = spill }()
+	redraw, lockSteps := s.draws.mark(), len(s.locks.steps)
+	r.spill, r.startsOver = nil, true
+	defer func() { r.spill, r.startsOver = spill, false }()
 
 	s.open.SetLockTimeout(o.settings.lockTimeout)
 	err := s.open.Locking(func() error {
 		r.out, r.random = r.out[:start], random
+		redraw()
+		s.locks.rewind(lockSteps)
 		if answer = r.x.Begin(r.tx, r); answer == nil {
 			answer = r.run(o)
 		}
@@ -41,7 +45,9 @@ func (s *Session) runLocking(r *runner, o *op) (answer error) {
 		return answer
 	}
 	r.out = r.out[:start]
-	if r.x.Abort(err); pgerr.From(err).Code == pgerr.LockNotAvailable {
+	s.locks.rewind(lockSteps)
+	r.x.Abort(err)
+	if code := pgerr.From(err).Code; code == pgerr.LockNotAvailable || code == advisory.Deadlock {
 		r.x.Abort(nil) // A savepoint can still save the transaction.
 	}
 	return err
@@ -67,6 +73,7 @@ func (s *Session) firstLocks() func(txn.Tx) error {
 	return func(tx txn.Tx) error {
 		r := s.takeRunner()
 		defer r.release(&s.engine.runners)
+		s.draws.rewind()
 		err := r.begin(tx, alone, r.own[:0])
 		if err == nil {
 			err = r.run(&alone.ops[0])

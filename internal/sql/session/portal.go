@@ -24,6 +24,7 @@ type portal struct {
 	started  bool
 	// declared is set on a cursor, and filled once it has all its rows.
 	declared, filled bool
+	hold             hold
 	// written is the statement with its literals, if prepared is its template.
 	written string
 	// depth is how many savepoints there were when the portal was made.
@@ -39,6 +40,15 @@ type portal struct {
 	// shown follows what the client takes from rest, if there is a transcript.
 	shown *shown
 }
+
+// hold says whether a cursor outlasts its transaction.
+type hold uint8
+
+const (
+	notHeld hold = iota
+	heldIfCommitted
+	held
+)
 
 func (p *portal) close() {
 	if p.stop != nil {
@@ -109,7 +119,8 @@ func (s *Session) dropPortal(name string) {
 // dropPortals drops those that were made at or after a depth of savepoints.
 func (s *Session) dropPortals(depth int) {
 	for name, p := range s.portals {
-		if p.depth >= depth {
+		// Whether the whole transaction commits is for holdCursors to hear.
+		if p.depth >= depth && (p.hold == notHeld || p.hold == heldIfCommitted && depth > 0) {
 			s.dropPortal(name)
 		}
 	}

@@ -35,7 +35,8 @@ type program struct {
 	// replays says that the ops are a transcript's, and must give what they have shown.
 	replays bool
 	// draws is used only beside an adjudicator. A session keeps its own, which outlast a program.
-	draws draws
+	draws  draws
+	sender sender
 }
 
 type opKind byte
@@ -65,8 +66,9 @@ const (
 	programHasSeed = 1 << 1
 	programAlters  = 1 << 2
 	programReplays = 1 << 3
-	// programDraws is no set of flags, but begins each part of a preamble: see draws.
-	programDraws = sequence.ProgramMark - 1
+	// These are no sets of flags, but begin the parts of a preamble.
+	programDraws  = sequence.ProgramMark - 1
+	programSender = sequence.ProgramMark - 2
 )
 
 // op is one step of a program.
@@ -222,7 +224,7 @@ type programDecoder struct {
 // decode returns a program that is valid until the next call, and while encoded does not change.
 func (d *programDecoder) decode(encoded []byte) (*program, bool) {
 	p := &d.program
-	r := reader{data: p.draws.decode(encoded)}
+	r := reader{data: p.decodePreamble(encoded)}
 	flags := r.byte()
 	p.commit, p.hasSeed, p.replays = flags&programCommits != 0, flags&programHasSeed != 0, flags&programReplays != 0
 	p.now = int64(r.uint32()) | int64(r.uint32())<<32

@@ -21,7 +21,7 @@ func errReadOnly(what string) error {
 // calls may well not write this time.
 func refuseInReadOnly(st *statement) error {
 	switch st.Node.GetNode().(type) {
-	case *pg.Node_SelectStmt, *pg.Node_ExplainStmt, *pg.Node_DoStmt:
+	case *pg.Node_SelectStmt, *pg.Node_ExplainStmt, *pg.Node_DoStmt, *pg.Node_LockStmt:
 		return nil
 	}
 	lexer := parse.Lexer{Text: st.Text}

@@ -31,13 +31,13 @@ func (s *Session) commitOrReplay() error {
 		}
 	}
 	var failure error
-	s.draws.encode()
+	s.encodePreamble()
 	s.open.SetContext(s.ctx)
 	err := s.open.CommitOrReplay(p.encode(nil), func(tx txn.Tx) ([]byte, bool, error) {
 		r := s.takeRunner()
 		defer r.release(&s.engine.runners)
 		err := r.replay(tx, p)
-		s.draws.encode()
+		s.encodePreamble()
 		if failure = r.comparison.failure; err == errDiffers {
 			return nil, false, nil
 		}
@@ -85,6 +85,9 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 	if err == nil && tx.Pending() != nil {
 		r.spill = nil
 		err = r.settle()
+	}
+	if err == nil {
+		err = r.passFence()
 	}
 	switch {
 	case err == nil && r.strayed:

@@ -62,6 +62,8 @@ type runner struct {
 	seeded bool
 	// strayed is set when an attempt beside an adjudicator asks for what only the session knows.
 	strayed bool
+	// startsOver says that whoever runs the statement will heed a txn.Interlude.
+	startsOver bool
 	// lacks is set if that was a value of a sequence.
 	lacks sequence.Source
 }
@@ -122,6 +124,9 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	ran := err == nil
 	if ran && p.commit && tx.Pending() != nil {
 		err = r.settle()
+	}
+	if err == nil && p.commit {
+		err = r.passFence()
 	}
 	if err == nil && p.commit && r.op.identity.tidies && !r.op.readOnly {
 		err = r.tidy()

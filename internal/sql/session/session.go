@@ -4,11 +4,13 @@ import (
 	"context"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/governor"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/notify"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
@@ -42,6 +44,7 @@ type Output interface {
 	Notice(severity string, notice *pgerr.Error)
 	Error(*pgerr.Error)
 	ParameterStatus(name, value string)
+	Notification(*notify.Notification)
 	// Ready ends the replies to a request. status is I, T or E.
 	Ready(status byte)
 }
@@ -57,6 +60,10 @@ type Options struct {
 	MaxConnections int
 	// Status returns the JSON that tidewater.status() shows.
 	Status func() []byte
+	// ProcessID is what the client has been told to cancel requests with.
+	ProcessID uint32
+	// Wake, if not nil, is called on any goroutine when Attend has something to do. It must not block.
+	Wake func()
 }
 
 // Session serves one client. Only Cancel and Abandon may be called from a second goroutine.
@@ -75,6 +82,13 @@ type Session struct {
 	last txn.Summary
 	// counts says that the present transaction is more than a SET or a SHOW, and summed that last is its own.
 	counts, summed bool
+
+	wake func()
+	// showsProcess says that a statement has asked for process.
+	process      uint32
+	showsProcess bool
+	listening    listening
+	locks        advisoryLocks
 
 	temporary temporary
 	draws     draws
@@ -132,8 +146,8 @@ type Session struct {
 	spilled   bool
 	spillFunc func([]byte) error
 	// Buffers that last from one request to the next.
-	scratch, encoded, answer []byte
-	tag                      [32]byte
+	scratch, encoded, preamble, answer []byte
+	tag                                [32]byte
 
 	// ctx is replaced only after it has been cancelled, so that a request needs none of its own.
 	ctx       context.Context
@@ -142,6 +156,8 @@ type Session struct {
 	abandoned bool
 	timer     *time.Timer
 	timing    bool
+	// fatal is why the connection must end.
+	fatal atomic.Pointer[pgerr.Error]
 }
 
 // NewSession starts a session. Nothing is sent to the client before the first Sync.
@@ -154,6 +170,9 @@ func (e *Engine) NewSession(opts Options) (*Session, error) {
 	s := &Session{
 		engine: e, db: opts.Database, txn: opts.Database.NewSession(), out: opts.Output, status: opts.Status,
 		defaults: defaults, prepared: map[string]*prepared{}, buffered: e.Buffer(), kept: e.kept.Account(),
+	}
+	if s.process, s.wake = opts.ProcessID, opts.Wake; s.wake == nil {
+		s.wake = func() {}
 	}
 	if !opts.Login.Monitor {
 		s.status = nil
@@ -170,7 +189,9 @@ func (s *Session) Close() {
 	s.stopTimer()
 	s.copying = nil
 	s.forgetPending()
+	s.unlockAll()
 	s.endTransaction(false)
+	s.stopListening()
 	s.txn.Close()
 	s.discardTemporary()
 }
@@ -205,6 +226,25 @@ func (s *Session) Abandon() {
 	defer s.mu.Unlock()
 	s.abandoned = true
 	s.cancel(errCancelled)
+}
+
+// terminate, which any goroutine may call, ends the connection.
+func (s *Session) terminate(why error) {
+	s.fatal.CompareAndSwap(nil, pgerr.From(why))
+	s.mu.Lock()
+	s.abandoned = true
+	s.cancel(why)
+	s.mu.Unlock()
+	s.wake()
+}
+
+// Attend sends what has come for the client since its last request. If it returns an error the connection must end.
+func (s *Session) Attend() error {
+	if why := s.fatal.Load(); why != nil {
+		return why
+	}
+	s.deliverNotifications()
+	return nil
 }
 
 func (s *Session) renewContext() {
@@ -245,7 +285,15 @@ func (s *Session) ready() {
 			s.dropTranscript()
 		}
 	}
+	if s.locks.holder != nil {
+		s.releaseLocks()
+	}
 	s.task.End()
+	if l := s.listening.listener; l != nil && s.block == noBlock {
+		// As in PostgreSQL, what the client has seen committed is delivered before it may go on.
+		l.CatchUp(s.ctx, max(s.last.Start, s.last.Commit))
+		s.deliverNotifications()
+	}
 	if s.kept.Counted() {
 		_ = s.checkKept() // What has passed a limit has been refused already.
 	}

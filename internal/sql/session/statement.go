@@ -49,7 +49,7 @@ func newStatement(parsed *parse.Statement, declared []types.Type, offset int32) 
 	switch node := parsed.Node.GetNode().(type) {
 	case nil, *pg.Node_TransactionStmt, *pg.Node_VariableSetStmt, *pg.Node_DiscardStmt,
 		*pg.Node_PrepareStmt, *pg.Node_ExecuteStmt, *pg.Node_DeallocateStmt,
-		*pg.Node_FetchStmt, *pg.Node_ClosePortalStmt:
+		*pg.Node_FetchStmt, *pg.Node_ClosePortalStmt, *pg.Node_ListenStmt, *pg.Node_UnlistenStmt:
 		st.fixed = &shape{params: declared}
 		return st
 	case *pg.Node_DeclareCursorStmt:
@@ -77,7 +77,11 @@ func (st *statement) standsAlone() bool {
 // travels reports whether the statement may be given to an adjudicator, which must not be kept busy
 // with a long parse, or with hashing a password.
 func (st *statement) travels() bool {
-	return len(st.key) <= maxCachedText && (st.fixed == nil || st.Node.GetDoStmt() != nil || st.Node.GetConstraintsSetStmt() != nil || st.alters())
+	switch st.Node.GetNode().(type) {
+	case *pg.Node_DoStmt, *pg.Node_ConstraintsSetStmt, *pg.Node_NotifyStmt:
+		return len(st.key) <= maxCachedText
+	}
+	return len(st.key) <= maxCachedText && (st.fixed == nil || st.alters())
 }
 
 // alters reports whether the statement is a schema change of the kinds that applications make.

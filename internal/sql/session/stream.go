@@ -28,6 +28,7 @@ func (r *runner) release(pool *sync.Pool) {
 	}
 	r.x.Govern(nil)
 	r.x.Finish()
+	r.startsOver = false
 	r.session, r.tx, r.program, r.op, r.out, r.spill = nil, nil, nil, nil, nil, nil
 	clear(r.params)
 	pool.Put(r)
@@ -71,6 +72,7 @@ func (s *Session) openTransaction() error {
 	opts := s.options(s.readOnly && !s.wasWritable())
 	opts.FirstLocks, opts.LockTimeout = s.firstLocks(), s.settings.lockTimeout
 	open, err := s.txn.Begin(s.ctx, opts)
+	s.draws.rewind() // Begin may have run the first statement.
 	if err != nil {
 		return err
 	}
@@ -109,7 +111,10 @@ func (s *Session) wasWritable() bool {
 }
 
 func (s *Session) options(cannotWrite bool) txn.Options {
-	opts := txn.Options{Isolation: s.isolation, Name: s.name, Role: s.settings.identity.user, Preamble: &s.draws.encoded}
+	opts := txn.Options{Isolation: s.isolation, Name: s.name, Role: s.settings.identity.user, Preamble: &s.preamble}
+	if s.locks.keepsWritersOut {
+		opts.Isolation = txn.Serializable
+	}
 	opts.Replays = s.transcript != nil
 	if cannotWrite && s.name == "" {
 		opts.ReadOnly, opts.MaxStaleness = true, s.settings.maxStaleness

@@ -4,6 +4,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/txn"
 )
 
@@ -34,6 +35,7 @@ type state struct {
 	// name is this transaction's, and nextName is tidewater.next_name.
 	name, nextName string
 	savepoints     *savepoint
+	channelChanges *exec.List[channelChange]
 	// settings are in force now. ifCommit leaves out SET LOCAL, and ifRollback all of the transaction.
 	settings, ifCommit, ifRollback *settings
 }
@@ -44,6 +46,7 @@ type savepoint struct {
 	outer              *savepoint
 	readOnly           bool
 	settings, ifCommit *settings
+	channelChanges     *exec.List[channelChange]
 	// bytes is the memory of this savepoint and the outer ones.
 	bytes int
 }
@@ -115,6 +118,7 @@ func (s *Session) commitOpen(commit bool) {
 	err := s.settleOpen()
 	if err == nil {
 		err = end()
+		s.noteOutcome(err)
 	}
 	if err != nil {
 		s.block = noBlock
@@ -135,7 +139,7 @@ func (s *Session) commitAsRun() error {
 
 // settleOpen runs what the open transaction has deferred until its commit.
 func (s *Session) settleOpen() error {
-	if s.open.Pending() == nil {
+	if s.open.Pending() == nil && s.locks.holder == nil {
 		return nil
 	}
 	s.open.SetContext(s.ctx)
@@ -144,6 +148,9 @@ func (s *Session) settleOpen() error {
 	err := r.begin(s.open, &program{ops: []op{s.newOp(opExecute, nil)}, now: s.program.now}, r.own[:0])
 	if err == nil {
 		err = r.settle()
+	}
+	if err == nil {
+		err = r.passFence()
 	}
 	s.conclude(r.out)
 	return err
@@ -165,8 +172,15 @@ func (s *Session) endTransaction(committed bool) {
 	}
 	s.counts, s.summed = false, false
 	s.keepDraws()
+	if s.locks.holder != nil {
+		s.endLocks()
+	}
+	if s.listening.changed {
+		s.settleChannels(committed)
+	}
 	s.forgetPending()
 	s.dropPortals(0)
+	s.holdCursors(committed)
 	s.program.now, s.marks, s.lost, s.expired = 0, nil, nil, false
 	if committed {
 		s.resetState(s.ifCommit)
@@ -272,7 +286,10 @@ func (s *Session) savepoint(name string) error {
 	if s.savepoints != nil && s.savepoints.settings != s.settings {
 		bytes += s.settings.size
 	}
-	s.savepoints = &savepoint{name: name, index: index, outer: s.savepoints, readOnly: s.readOnly, settings: s.settings, ifCommit: s.ifCommit, bytes: bytes}
+	s.savepoints = &savepoint{
+		name: name, index: index, outer: s.savepoints, readOnly: s.readOnly, settings: s.settings, ifCommit: s.ifCommit,
+		channelChanges: s.channelChanges, bytes: bytes,
+	}
 	if s.open != nil && len(s.program.ops) == 0 {
 		s.marks = append(s.marks[:index], s.open.Savepoint())
 		s.transcribeSavepointOp(opSavepoint, index)
@@ -314,6 +331,7 @@ func (s *Session) rollbackTo(name string) error {
 	s.dropPortals(sp.index + 1)
 	s.block, s.savepoints = inBlock, sp
 	s.readOnly, s.settings, s.ifCommit = sp.readOnly, sp.settings, sp.ifCommit
+	s.channelChanges, s.locks.stirred = sp.channelChanges, true
 	if s.open != nil && len(s.program.ops) == 0 {
 		s.open.RollbackTo(s.marks[sp.index])
 		s.transcribeSavepointOp(opRollbackTo, sp.index)

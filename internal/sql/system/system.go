@@ -16,7 +16,8 @@ import (
 
 // Functions returns the functions.
 func Functions() []plan.Native {
-	return slices.Concat(tidewaterFunctions(), sessionFunctions(), describingFunctions(), aliasFunctions(), privilegeFunctions(), sequenceFunctions())
+	return slices.Concat(tidewaterFunctions(), sessionFunctions(), describingFunctions(), aliasFunctions(), privilegeFunctions(),
+		sequenceFunctions(), signalFunctions())
 }
 
 func param(name string, t types.Type) catalog.Param { return catalog.Param{Name: name, Type: t} }

@@ -7,7 +7,9 @@ package txntest
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -85,6 +87,40 @@ func (db *Database) LacksRows() bool { return false }
 // Peek implements txn.Database.
 func (db *Database) Peek(ctx context.Context, read func(txn.Tx) error) error {
 	return read(db.begin(ctx, txn.Options{}))
+}
+
+// Written implements txn.Database.
+func (db *Database) Written(keys.Table) (last, frontier clock.Timestamp) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if n := len(db.commits); n > 0 {
+		last = db.commits[n-1].Timestamp
+	}
+	return last, db.tick()
+}
+
+// Notifications implements txn.Database.
+func (db *Database) Notifications(ctx context.Context, after clock.Timestamp) ([]txn.Commit, clock.Timestamp, error) {
+	t := db.begin(ctx, txn.Options{})
+	commits := db.commitsOf(after, math.MaxInt, func(table keys.Table) bool { return table == keys.NotificationTable })
+	return slices.DeleteFunc(commits, func(c txn.Commit) bool { return c.Timestamp > t.start }), t.start, nil
+}
+
+// commitsOf returns the first commits after a timestamp that wrote some tables, with those writes alone.
+func (db *Database) commitsOf(after clock.Timestamp, limit int, wanted func(keys.Table) bool) (commits []txn.Commit) {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	all := db.commits
+	for _, c := range all[sort.Search(len(all), func(i int) bool { return all[i].Timestamp > after }):] {
+		if len(commits) >= limit {
+			break
+		}
+		c.Writes = slices.DeleteFunc(slices.Clone(c.Writes), func(w keys.Write) bool { return !wanted(w.Key.Table()) })
+		if len(c.Writes) > 0 {
+			commits = append(commits, c)
+		}
+	}
+	return commits
 }
 
 // tick returns a timestamp above all earlier ones. The caller holds mu.
@@ -196,7 +232,26 @@ func (o *open) SetContext(ctx context.Context) { o.ctx = ctx }
 
 func (o *open) SetLockTimeout(time.Duration) {}
 
-func (o *open) Locking(run func() error) error { return run() }
+func (o *open) SetIsolation(level txn.Isolation) { o.opts.Isolation = level }
+
+// Locking moves the snapshot only for a transaction that has touched nothing.
+func (o *open) Locking(run func() error) error {
+	for {
+		before, idle := o.Savepoint(), len(o.log)+len(o.keys)+len(o.spans) == 0
+		err := run()
+		interlude, ok := err.(*txn.Interlude)
+		if !ok {
+			return err
+		}
+		o.RollbackTo(before)
+		if _, err := interlude.Wait(); err != nil {
+			return err
+		}
+		if idle {
+			o.start, o.keys, o.spans = o.db.begin(o.ctx, o.opts).start, nil, nil
+		}
+	}
+}
 
 func (o *open) Commit() (err error) {
 	o.Rollback()

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"sort"
 	"strings"
 
 	"github.com/RaduBerinde/btreemap"
@@ -276,22 +275,7 @@ func (t *tx) Step(int) error {
 }
 
 func (t *tx) Changes(after clock.Timestamp, limit int) ([]txn.Commit, error) {
-	t.db.mu.RLock()
-	defer t.db.mu.RUnlock()
-	all := t.db.commits
-	var commits []txn.Commit
-	for _, c := range all[sort.Search(len(all), func(i int) bool { return all[i].Timestamp > after }):] {
-		if len(commits) >= limit {
-			break
-		}
-		c.Writes = slices.DeleteFunc(slices.Clone(c.Writes), func(w keys.Write) bool {
-			return w.Key.Table() < keys.FirstUserTable
-		})
-		if len(c.Writes) > 0 {
-			commits = append(commits, c)
-		}
-	}
-	return commits, nil
+	return t.db.commitsOf(after, limit, func(table keys.Table) bool { return table >= keys.FirstUserTable }), nil
 }
 
 func (t *tx) Outcomes(names ...string) (txn.Committed, error) {

@@ -1,0 +1,203 @@
+package advisory
+
+import (
+	"context"
+	"slices"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/txn"
+	"tidewater/internal/wire"
+)
+
+type action uint8
+
+const (
+	tryLock action = iota
+	joinQueue
+	// joinHolding is joinQueue for one that holds locks, and so may come to be in a deadlock.
+	joinHolding
+	release
+	renew
+	retire
+)
+
+type outcome uint8
+
+const (
+	done outcome = iota
+	// refused says that others have the lock. After joinQueue the holder is in line.
+	refused
+	crowded
+	revoked
+)
+
+// request is a transaction on locks. To make it twice is the same as to make it once.
+type request struct {
+	action action
+	holder holderID
+	claims []Claim
+	now    moment
+	// fence is the request's own, and closes are those of earlier transactions that may still be on their way.
+	fence  Fence
+	closes []Fence
+}
+
+type moment clock.Timestamp
+
+func (m *moment) Fields(c *wire.Codec) { wire.Fixed(c, m) }
+
+func (q *request) Fields(c *wire.Codec) {
+	wire.Int(c, &q.action)
+	q.holder.Fields(c)
+	wire.Slice(c, &q.claims)
+	q.now.Fields(c)
+	q.fence.Fields(c)
+	wire.Slice(c, &q.closes)
+}
+
+// send returns the outcome, and a timestamp at which it was so.
+func (q *request) send(ctx context.Context, db txn.Database) (outcome, clock.Timestamp, error) {
+	session := db.NewSession()
+	defer session.Close()
+	q.now = moment(db.Now())
+	program := wire.Append([]byte{ProgramMark}, q)
+	// To refuse what keeps or frees a lock would only add to an overload.
+	opts := txn.Options{Upkeep: q.action >= release}
+	answer, err := session.Run(ctx, opts, program, func(tx txn.Tx) ([]byte, bool, error) { return Rerun(tx, program, nil) })
+	if err != nil {
+		return 0, 0, err
+	}
+	return outcome(answer[0]), max(session.Last().Start, session.Last().Commit), nil
+}
+
+// ProgramMark is the first byte of a request's program, and of no other.
+const ProgramMark = 0xfc
+
+// Rerun is the txn.Rerun of requests.
+func Rerun(tx txn.Tx, program, buf []byte) (answer []byte, commit bool, err error) {
+	var q request
+	if err := wire.Decode(program[1:], &q); err != nil {
+		return nil, false, err
+	}
+	result, err := q.apply(tx)
+	return append(buf, byte(result)), err == nil, err
+}
+
+func (q *request) apply(tx txn.Tx) (outcome, error) {
+	if open, err := q.fence.Open(tx); !open {
+		return revoked, err
+	}
+	for _, f := range q.closes {
+		if err := f.close(tx); err != nil {
+			return 0, err
+		}
+	}
+	switch q.action {
+	case renew:
+		return done, save(tx, beatKey(q.holder.tenure), wire.Append(nil, &q.now))
+	case retire:
+		return done, save(tx, beatKey(q.holder.tenure), nil)
+	case release:
+		return done, q.release(tx)
+	}
+	return q.acquire(tx, q.claims[0])
+}
+
+func (q *request) release(tx txn.Tx) error {
+	wanted := []keys.Key{q.holder.waitKey()}
+	for _, c := range q.claims {
+		wanted = append(wanted, c.key())
+	}
+	if err := tx.Prefetch(wanted); err != nil {
+		return err
+	}
+	for _, c := range q.claims {
+		line, err := loadQueue(tx, c.Name)
+		if err != nil {
+			return err
+		}
+		line.remove(func(e entry) bool { return e == entry{q.holder, c.Mode} })
+		if err := line.save(tx, c.Name); err != nil {
+			return err
+		}
+	}
+	return save(tx, q.holder.waitKey(), nil)
+}
+
+func loadQueue(tx txn.Tx, name Name) (line queue, err error) {
+	if _, err = load(tx, name.key(), &line); err == nil {
+		err = tx.Step(1 + (len(line.held)+1)*(len(line.waiting)+1)/16)
+	}
+	return line, err
+}
+
+func (q *request) acquire(tx txn.Tx, c Claim) (result outcome, err error) {
+	if err := q.startTenure(tx); err != nil {
+		return 0, err
+	}
+	line, err := loadQueue(tx, c.Name)
+	if err != nil {
+		return 0, err
+	}
+	me := entry{q.holder, c.Mode}
+	if !line.admits(me, line.waiting) {
+		if err := q.revokeSilent(tx, &line); err != nil {
+			return 0, err
+		}
+	}
+	switch {
+	case slices.Contains(line.held, me):
+	case slices.Contains(line.waiting, me):
+		result = refused
+	case len(line.held)+len(line.waiting) >= maxEntries:
+		result = crowded
+	case line.admits(me, line.waiting):
+		line.held = append(line.held, me)
+	case q.action == tryLock:
+		result = refused
+	default:
+		result, line.waiting = refused, append(line.waiting, me)
+	}
+	if result == refused && q.action == joinHolding {
+		if err := save(tx, q.holder.waitKey(), wire.Append(nil, &c.Name)); err != nil {
+			return 0, err
+		}
+	}
+	return result, line.save(tx, c.Name)
+}
+
+// startTenure writes the first beat. It does not depend on later ones, so that it conflicts with none.
+func (q *request) startTenure(tx txn.Tx) error {
+	key := beatKey(q.holder.tenure)
+	if beat, err := tx.GetParts(key, txn.Guard, txn.Existence); beat != nil || err != nil {
+		return err
+	}
+	return tx.Write(keys.Insert, key, wire.Append(nil, &q.now))
+}
+
+func silent(tx txn.Tx, tenure uint64, now moment) (bool, error) {
+	var beat moment
+	found, err := load(tx, beatKey(tenure), &beat)
+	return err == nil && (!found || clock.Timestamp(now).Sub(clock.Timestamp(beat)) > revokeAfter), err
+}
+
+// revokeSilent takes the lock from the tenures that have not been renewed.
+func (q *request) revokeSilent(tx txn.Tx, line *queue) error {
+	for _, tenure := range line.tenures() {
+		if tenure == q.holder.tenure {
+			continue
+		}
+		gone, err := silent(tx, tenure, q.now)
+		if gone {
+			line.remove(func(e entry) bool { return e.holder.tenure == tenure })
+			if err = tenureFence(tenure).close(tx); err == nil {
+				err = save(tx, beatKey(tenure), nil)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

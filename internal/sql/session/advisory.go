@@ -1,0 +1,239 @@
+package session
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/advisory"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/txn"
+)
+
+// advisoryLocks is what a connection has of advisory locks and table locks.
+//
+// A statement may be run many times, and only its last run counts. So a run only notes which locks it
+// wants, here or, if they end with the transaction, in exec.Pending. One that it lacks is got between
+// two runs. Those that are no longer wanted are released when the request or the transaction ends.
+type advisoryLocks struct {
+	// holder is nil unless the connection has locks, or has had some in the present transaction.
+	holder *advisory.Holder
+	// counts says how often each lock has been taken for the session, and steps how the present attempt changed that.
+	counts map[advisory.Claim]int
+	steps  []lockStep
+	// refusals counts the tries of the present request that found a lock taken, and heeded those that the present run has used.
+	refusals, heeded map[advisory.Claim]int
+	// stirred says that some of the holder's locks may no longer be wanted.
+	stirred bool
+	// keepsWritersOut says that the transaction has locked a table against writes.
+	keepsWritersOut bool
+}
+
+type lockStep struct {
+	claim advisory.Claim
+	by    int
+}
+
+// maxLockSteps bounds the memory of one transaction's steps.
+const maxLockSteps = 1 << 18
+
+func (l *advisoryLocks) count(c advisory.Claim, by int) {
+	if l.counts[c] += by; l.counts[c] == 0 {
+		delete(l.counts, c)
+	}
+	l.stirred = true
+}
+
+func (l *advisoryLocks) step(c advisory.Claim, by int) {
+	l.count(c, by)
+	l.steps = append(l.steps, lockStep{c, by})
+}
+
+// rewind takes back all but the first steps, for another run.
+func (l *advisoryLocks) rewind(steps int) {
+	for _, step := range slices.Backward(l.steps[steps:]) {
+		l.count(step.claim, -step.by)
+	}
+	l.steps = l.steps[:steps]
+	clear(l.heeded)
+}
+
+// Lock implements engine.Env.
+func (r *runner) Lock(c advisory.Claim, lifetime exec.Lifetime, wait bool) (bool, error) {
+	s := r.session
+	if s == nil {
+		return false, r.stray()
+	}
+	l := &s.locks
+	if len(l.steps) >= maxLockSteps {
+		return false, pgerr.New(pgerr.LimitExceeded, "a transaction may take or release advisory locks %d times", maxLockSteps)
+	}
+	s.dropTranscript() // A replay could not give the same answers.
+	if c.Space == advisory.Relation && c.Mode >= advisory.Share {
+		s.keepWritersOut()
+	}
+	for l.holder == nil || !l.holder.Holds(c) {
+		if !wait && l.heeded[c] < l.refusals[c] {
+			l.heeded[c]++
+			return false, nil
+		}
+		timeout := r.op.settings.lockTimeout
+		acquire := func() (clock.Timestamp, error) { return s.acquire(c, wait, timeout) }
+		if r.startsOver {
+			err := &txn.Interlude{Wait: acquire}
+			r.x.Abort(err)
+			return false, err
+		}
+		if _, err := acquire(); err != nil {
+			return false, err
+		}
+	}
+	if l.stirred = true; lifetime == exec.ForSession {
+		l.step(c, 1)
+	}
+	return true, nil
+}
+
+// keepWritersOut stands in for a lock that would make writers wait: they go ahead, and the transaction
+// conflicts with those that change what it reads, whatever its level.
+func (s *Session) keepWritersOut() {
+	if s.locks.keepsWritersOut = true; s.open != nil {
+		s.open.SetIsolation(txn.Serializable)
+	}
+}
+
+var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due to lock timeout")
+
+// acquire asks for a lock, and notes a refusal. It returns what a snapshot must have once the lock is held, or 0.
+func (s *Session) acquire(c advisory.Claim, wait bool, timeout time.Duration) (clock.Timestamp, error) {
+	l, ctx := &s.locks, s.ctx
+	if l.holder == nil {
+		l.holder = s.engine.locks.NewHolder(s.db, func() { s.terminate(advisory.ErrLost) })
+		l.counts, l.refusals, l.heeded = map[advisory.Claim]int{}, map[advisory.Claim]int{}, map[advisory.Claim]int{}
+	}
+	if wait && timeout > 0 {
+		// A lock that is free takes a round trip, which is no wait for another.
+		const roundTrip = 250 * time.Millisecond
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, max(timeout, roundTrip), errLockTimeout)
+		defer cancel()
+	}
+	if s.open != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadlineCause(ctx, s.openedAt.Add(txn.MaxAge), errTooOld)
+		defer cancel()
+	}
+	s.task.Pause()
+	l.stirred = true
+	ok, at, err := l.holder.Acquire(ctx, c, wait)
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return 0, context.Cause(ctx)
+	case err != nil:
+		return 0, err
+	case !ok:
+		l.refusals[c]++
+		return 0, nil
+	}
+	return at, nil
+}
+
+// Unlock implements engine.Env.
+func (r *runner) Unlock(c advisory.Claim) bool {
+	if r.session == nil {
+		r.strayed = true
+		return false
+	}
+	l := &r.session.locks
+	if l.counts[c] == 0 {
+		return false
+	}
+	r.session.dropTranscript()
+	l.step(c, -1)
+	return true
+}
+
+// UnlockAll implements engine.Env.
+func (r *runner) UnlockAll() {
+	if r.session == nil {
+		r.strayed = true
+		return
+	}
+	r.session.unlockAll()
+}
+
+func (s *Session) unlockAll() {
+	for c, count := range s.locks.counts {
+		s.dropTranscript()
+		s.locks.step(c, -count)
+	}
+}
+
+// releaseLocks releases those that neither the session nor its open transaction wants.
+func (s *Session) releaseLocks() {
+	l := &s.locks
+	clear(l.refusals)
+	clear(l.heeded)
+	if !l.stirred {
+		return
+	}
+	wanted := map[advisory.Claim]bool{}
+	if s.open != nil {
+		for held := exec.PendingOf(s.open).Locks; held != nil; held = held.Tail {
+			wanted[held.Head] = true
+		}
+	}
+	s.task.Pause()
+	l.holder.Keep(func(c advisory.Claim) bool { return l.counts[c] > 0 || wanted[c] })
+	l.stirred = false
+}
+
+// endLocks ends a transaction of a connection that has a holder.
+func (s *Session) endLocks() {
+	l := &s.locks
+	l.stirred, l.steps, l.keepsWritersOut = true, nil, false
+	if s.releaseLocks(); l.holder.Close() {
+		*l = advisoryLocks{}
+	}
+}
+
+// noteOutcome follows a commit. One that may yet take effect must not do so after a lock has changed hands.
+func (s *Session) noteOutcome(err error) {
+	if h := s.locks.holder; h != nil && err != nil && !isConflict(err) && err != txn.ErrRefused {
+		if code := pgerr.From(err).Code; code == pgerr.CompletionUnknown || s.ctx.Err() != nil {
+			h.Doubt()
+		}
+	}
+}
+
+// fence returns what the transaction must find open, to commit.
+func (r *runner) fence() advisory.Fence {
+	switch {
+	case r.session == nil:
+		return r.program.sender.fence
+	case r.session.locks.holder == nil:
+		return advisory.Fence{}
+	}
+	return r.session.locks.holder.Fence()
+}
+
+// passFence keeps a transaction from committing once its connection's locks have been given to others.
+func (r *runner) passFence() error {
+	f := r.fence()
+	if f == (advisory.Fence{}) {
+		return nil
+	}
+	open, err := f.Open(r.tx)
+	switch {
+	case err != nil:
+		r.x.Abort(err)
+		return err
+	case open:
+		return nil
+	case r.session != nil:
+		r.session.locks.holder.Lose()
+	}
+	return advisory.ErrLost
+}

@@ -1,0 +1,137 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater/internal/lab"
+	"tidewater/internal/lab/labtest"
+)
+
+// All sites update one row, so most transactions are decided by reruns. Each draws an id, fires a trigger
+// and sends a notification, and listeners at all sites hear of them in the order of their commits.
+func testTriggersAndNotificationsInReruns(t *testing.T, l *lab.Lab) {
+	const clients, each = 9, 6
+	admin := connect(t, l, "central")
+	admin.must(`CREATE TABLE meters (id int PRIMARY KEY, n int); INSERT INTO meters VALUES (1, 0);
+		CREATE TABLE readings (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, meter int REFERENCES meters, n int UNIQUE);
+		CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			INSERT INTO readings (meter, n) VALUES (NEW.id, NEW.n); PERFORM pg_notify('meters', NEW.n::text); RETURN NULL; END $$;
+		CREATE TRIGGER note AFTER UPDATE ON meters FOR EACH ROW EXECUTE FUNCTION note()`)
+	admin.must("NOTIFY meters, 'too early'")
+	var listeners []client
+	for _, site := range lab.Sites {
+		listeners = append(listeners, connect(t, l, site))
+		listeners[len(listeners)-1].must("LISTEN meters")
+	}
+	var attempts atomic.Int64
+	together(t, clients, func(t *testing.T, i int) {
+		c := connect(t, l, site(i))
+		for range each {
+			n := c.number("UPDATE meters SET n = n + 1 WHERE id = 1 RETURNING n")
+			attempts.Add(c.number("SELECT attempts FROM tidewater.last_transaction()"))
+			c.expect(fmt.Sprint(n), "SELECT n FROM readings WHERE id = (SELECT lastval())")
+		}
+	})
+	if attempts.Load() == clients*each {
+		t.Error("no transaction was run again")
+	}
+	admin.expect(fmt.Sprint(clients*each), "SELECT count(*) FROM readings")
+	for _, c := range listeners {
+		for n := 1; n <= clients*each; n++ {
+			got, err := c.conn.WaitForNotification(c.context())
+			if check(t, err); got.Payload != fmt.Sprint(n) {
+				t.Fatalf("%s heard %q in place of %d", c.node.Name, got.Payload, n)
+			}
+		}
+	}
+	// A commit that only notifies is no change.
+	admin.must("NOTIFY meters")
+	_, commit := admin.lastCommit()
+	admin.expect("0", "SELECT count(*) FROM tidewater.changes(%d, 1) WHERE commit_ts = %d", commit-1, commit)
+}
+
+// Under a lock of any kind, a read and a write in separate statements lose no update, and never conflict.
+func testAdvisoryLocksExclude(t *testing.T, l *lab.Lab) {
+	const clients, each = 3, 3
+	admin := connect(t, l, "central")
+	admin.must("CREATE TABLE guarded (id int PRIMARY KEY, n int); INSERT INTO guarded VALUES (0, 0), (1, 0)")
+	ways := []struct {
+		row          int
+		lock, unlock string
+	}{
+		{0, "SELECT pg_advisory_lock(70)", "SELECT pg_advisory_unlock(70)"},
+		{0, "BEGIN; SELECT pg_advisory_xact_lock(70)", "COMMIT"},
+		{1, "BEGIN; LOCK guarded", "COMMIT"},
+	}
+	together(t, clients*len(ways), func(t *testing.T, i int) {
+		c, way := connect(t, l, site(i)), ways[i/clients]
+		for range each {
+			c.must("%s", way.lock)
+			c.must("UPDATE guarded SET n = %d WHERE id = %d", c.number("SELECT n FROM guarded WHERE id = %d", way.row)+1, way.row)
+			c.must("%s", way.unlock)
+		}
+	})
+	admin.expect(fmt.Sprintf("%d\n%d", 2*clients*each, clients*each), "SELECT n FROM guarded ORDER BY id")
+}
+
+func testAdvisoryDeadlock(t *testing.T, l *lab.Lab) {
+	var clients []client
+	for i, site := range lab.Sites {
+		clients = append(clients, connect(t, l, site))
+		clients[i].must("BEGIN; SELECT pg_advisory_xact_lock(71, %d)", i)
+	}
+	answers := make([]string, len(clients))
+	together(t, len(clients), func(_ *testing.T, i int) {
+		answers[i] = clients[i].answer("SELECT pg_advisory_xact_lock(71, %d)", (i+1)%len(clients))
+		clients[i].must("ROLLBACK")
+	})
+	if slices.Sort(answers); strings.Join(answers, ",") != ",,ERROR 40P01" {
+		t.Errorf("the cycle ended with %q", answers)
+	}
+}
+
+// A frozen node cannot tell its clients that their locks are gone, so only the fence keeps them from committing.
+func TestAdvisoryLockOfAFrozenNode(t *testing.T) {
+	l := labtest.Up(t, labtest.Options(2))
+	next, survivor := connect(t, l, "central"), connect(t, l, "east")
+	next.must("CREATE TABLE log (id bigserial PRIMARY KEY, who text); LISTEN log")
+	survivor.must("SELECT pg_advisory_lock(3)")
+	open, idle := connect(t, l, "west"), connect(t, l, "west")
+	open.must("SELECT pg_advisory_lock(1); BEGIN; INSERT INTO log (who) VALUES ('open')")
+	idle.must("SELECT pg_advisory_lock(2); INSERT INTO log (who) VALUES ('in time')")
+
+	check(t, l.Pause(open.node.Name))
+	began := time.Now()
+	eventually(t, "the lock is given to another", func() bool { return next.answer("SELECT pg_advisory_lock(1)") == "" })
+	t.Logf("that took %v", time.Since(began))
+	failures := make(chan error, 2)
+	go func() { failures <- errorOf(open.query("COMMIT")) }()
+	go func() { failures <- errorOf(idle.query("INSERT INTO log (who) VALUES ('idle')")) }()
+	next.expect("t|f", "SELECT pg_try_advisory_lock(2), pg_try_advisory_lock(3)")
+	check(t, l.Resume(open.node.Name))
+	for range 2 {
+		if err := <-failures; err == nil {
+			t.Error("a former holder was told that it had committed")
+		}
+	}
+	for _, c := range []client{open, idle} {
+		eventually(t, "a former holder's connection is closed", func() bool { return errorOf(c.query("")) != nil && c.conn.IsClosed() })
+	}
+	survivor.expect("in time", "NOTIFY log, 'after'; SELECT who FROM log")
+	got, err := next.conn.WaitForNotification(next.context())
+	if check(t, err); got.Payload != "after" || got.PID != survivor.conn.PgConn().PID() {
+		t.Errorf("the listener heard %+v", got)
+	}
+
+	// A client that goes away frees its locks at once, and the node that was frozen can get them.
+	check(t, next.conn.Close(t.Context()))
+	again := connect(t, l, "west")
+	eventually(t, "the lock is free", func() bool { return again.answer("SELECT pg_try_advisory_lock(1)") == "t" })
+}
+
+func errorOf(_ string, err error) error { return err }
