@@ -9,6 +9,7 @@
 // time (faults.go, disks.go, episode.go), another changes the schema (ddl.go), and one at each site
 // reads the change feed (feed.go). Others take turns at a few rows (locks.go).
 // In place of faults there may be a hostile client (hostile.go).
+// A few use sequences, foreign keys, advisory locks and notifications (objects.go).
 // Package history is the record, and package judge the verdict.
 package check
 
@@ -80,6 +81,7 @@ type run struct {
 	// names counts the names given out, and doubts has those that tidewater.outcome is to be asked about.
 	names  atomic.Int64
 	doubts chan string
+	drawn  drawn
 }
 
 // Run makes a check and writes its report to out. It returns an error if a promise was broken, and
@@ -179,6 +181,9 @@ func (r *run) record(ctx context.Context, kinds []faultKind, attacks []attack) (
 		for c := range r.options.Clients {
 			start(nodes[c%len(nodes)], r.work)
 		}
+		for _, role := range []func(context.Context, *client){r.keepFamilies, r.holdLock, r.listen} {
+			start(nodes[r.rng.IntN(len(nodes))], role)
+		}
 		f := &feedReader{client: r.newClient(nodes[0]), nodes: nodes, idle: r.options.NoFeed, detailed: i == 0, after: origin, feed: history.Feed{Site: site}}
 		defer f.close()
 		readers = append(readers, f)
@@ -229,7 +234,7 @@ func (r *run) record(ctx context.Context, kinds []faultKind, attacks []attack) (
 func (r *run) createTables() (origin int64, err error) {
 	c := r.newClient(r.lab.nodes[0])
 	defer c.close()
-	for _, sql := range []string{schemaSQL, "SELECT count(*) FROM check_lists"} {
+	for _, sql := range []string{schemaSQL, objectsSQL, "SELECT count(*) FROM check_lists"} {
 		// Beside a heavy load the door may refuse, which is no reason not to check.
 		_, err := c.query("set up", sql)
 		for deadline := time.Now().Add(time.Minute); refused(err) && time.Now().Before(deadline); {

@@ -18,6 +18,10 @@ const (
 	Atomic            Promise = "all or nothing"
 	NothingCommitted  Promise = "errors commit nothing"
 	Unique            Promise = "unique index"
+	ForeignKeys       Promise = "foreign keys"
+	Sequences         Promise = "sequences never repeat"
+	AdvisoryLocks     Promise = "advisory locks"
+	Notifications     Promise = "notifications"
 	SchemaChanges     Promise = "schema changes"
 	Names             Promise = "named transactions"
 	Staleness         Promise = "bounded staleness"
@@ -39,7 +43,8 @@ const (
 // Promises lists every promise, in the order of a report.
 var Promises = []Promise{
 	Saved, Fresh, Clean, NoLostUpdate, OneOrder, CutOff, Fencing, Serializability, SnapshotIsolation,
-	Atomic, NothingCommitted, Unique, SchemaChanges, Names, Staleness, Conflicts, PlaceInLine, Turns, Locked, Errors,
+	Atomic, NothingCommitted, Unique, ForeignKeys, Sequences, AdvisoryLocks, Notifications, SchemaChanges,
+	Names, Staleness, Conflicts, PlaceInLine, Turns, Locked, Errors,
 	Door, Drag, AnswerTime, Pause, Recovery, Progress, NoHarm, Limits,
 }
 

@@ -49,7 +49,7 @@ const (
 // releaseWait is how long a client is kept waiting for a release, which otherwise goes on without it.
 const releaseWait = 900 * time.Millisecond
 
-var errUnavailable = pgerr.New(pgerr.CannotServe, "this node cannot get locks at the moment, since it has been out of touch with the cluster")
+var errUnavailable = pgerr.New(pgerr.CannotServe, "this node cannot get locks at the moment, since it has been cut off from the cluster")
 
 // Fence returns what the client's transactions must find open.
 func (h *Holder) Fence() Fence {

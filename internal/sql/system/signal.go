@@ -20,7 +20,7 @@ func signalFunctions() []plan.Native {
 	send.Volatility, send.Strict, send.Writes = "volatile", false, true
 
 	channels := plan.Native{Local: true, Function: catalog.Function{
-		Name: "pg_listening_channels", Results: []catalog.Param{{Type: types.Text}}, Set: true, Volatility: "stable",
+		Name: "pg_catalog.pg_listening_channels", Results: []catalog.Param{{Type: types.Text}}, Set: true, Volatility: "stable",
 	}}
 	channels.Run = func(_ *plan.Schema, f *exec.Frame) {
 		for _, name := range f.Env.Channels() {
