@@ -13,12 +13,14 @@ import (
 // gate cannot wait for that. So a Client whose read is overdue probes every store of its site, and does
 // without one that is late while another is prompt, until it has been prompt again for a while.
 //
-// It does without one at most. If more are late the site is overloaded, or this node is, and sending
-// the reads elsewhere would only spread that.
+// It does without one at most, and only while the others are quick. Otherwise the site is overloaded, or
+// this node is, and sending the reads elsewhere would only spread that.
 const (
 	// A read inside a site takes well under a millisecond. After overdueAfter its store is probed, and
 	// the probe is given as long again.
 	overdueAfter = 6 * time.Millisecond
+	// The others count as quick while their answers take quickAnswer on average.
+	quickAnswer = overdueAfter / 2
 	// Probes are probeEvery apart while there is cause, and patrolEvery otherwise.
 	probeEvery, patrolEvery = 20 * time.Millisecond, 110 * time.Millisecond
 	// One prompt answer clears a store, but relapseProbes in a row are needed if it was late within relapseWithin before.
@@ -137,7 +139,15 @@ func (c *Client) probe(view *cluster.View, now time.Duration) time.Duration {
 
 func (c *Client) judgeProbes(view *cluster.View, silent []cluster.NodeID, now time.Duration) {
 	late := c.Late()
+	suspect := late
+	if suspect == "" && len(silent) == 1 {
+		suspect = silent[0]
+	}
 	switch {
+	case suspect == "":
+	case !c.othersQuick(view, suspect):
+		c.late.Store(nil)
+		c.owed = 0
 	case len(silent) == 1 && silent[0] == late:
 		c.owed = max(c.owed, c.penalty(late, now))
 	case slices.Contains(silent, late):
@@ -146,12 +156,17 @@ func (c *Client) judgeProbes(view *cluster.View, silent []cluster.NodeID, now ti
 			c.late.Store(nil)
 			c.cleared, c.clearedAt = late, now
 		}
-	case len(silent) == 1:
-		late = silent[0]
-		c.late.Store(&late)
-		c.owed = c.penalty(late, now)
-		c.withdrawFrom(view, late)
+	default:
+		c.late.Store(&suspect)
+		c.owed = c.penalty(suspect, now)
+		c.withdrawFrom(view, suspect)
 	}
+}
+
+func (c *Client) othersQuick(view *cluster.View, but cluster.NodeID) bool {
+	return !slices.ContainsFunc(view.Peers[1:], func(peer cluster.Peer) bool {
+		return peer.Node != but && probes(view, &peer) && c.average[peer.Node] > quickAnswer
+	})
 }
 
 // penalty returns how many prompt answers a store owes for a late one.
