@@ -11,6 +11,8 @@ const (
 	idleWait       = heartbeatEvery
 	// News that no commit waits for is sent every lazyNews at most.
 	lazyNews = 20 * time.Millisecond
+	// The third voter of a site is called on once a vote has found no second for mateOverdue.
+	mateOverdue = 2 * time.Millisecond
 	// A mate that has not answered within hedgeAfter is left for the other. Nobody is asked twice within
 	// fetchTimeout, since one entry can be large.
 	hedgeAfter   = 5 * time.Millisecond

@@ -31,6 +31,8 @@ type voter struct {
 	home, away clock.Timestamp
 	// firsthand is the highest durable timestamp that came from another site, and so is news to the mates.
 	firsthand clock.Timestamp
+	// aloneSince is since when it has been ahead of its site's majority, or 0.
+	aloneSince time.Duration
 	// entered is the last closed timestamp that the replica had when it heard of the revision.
 	entered clock.Timestamp
 	// grew is when the replica last got an entry, and grewTo its next since then.
@@ -43,6 +45,8 @@ type peer struct {
 	cluster.Process
 	// sends says that a lane leads from it to this voter.
 	sends bool
+	// crosses says that it is at one end of a lane between sites. Commits wait for those, and mostly not for the third of a site.
+	crosses bool
 	// heard is the best that it has said. told is what it was last sent, at toldAt.
 	heard, told progress
 	toldAt      time.Duration
@@ -77,6 +81,11 @@ func (r *replica) vote(self cluster.Process, epoch *cluster.Epoch, now time.Dura
 	for _, l := range epoch.Quorum(log.Voters).Lanes() {
 		if !l.Spare {
 			v.primaries = append(v.primaries, l)
+		}
+		for _, end := range [...]cluster.Process{l.From, l.To} {
+			if end != self && epoch.SiteOf(l.From.Node) != epoch.SiteOf(l.To.Node) {
+				v.peer(end).crosses = true
+			}
 		}
 		if l.To == self {
 			v.peer(l.From).sends = true
@@ -146,13 +155,18 @@ func (v *voter) flush(view *cluster.View, now time.Duration) time.Duration {
 		v.grew, v.grewTo = now, v.next()
 	}
 	v.count()
+	if v.voted <= v.siteVoted() {
+		v.aloneSince = 0
+	} else if v.aloneSince == 0 {
+		v.aloneSince = now
+	}
 	wait := idleWait
 	for _, l := range v.lanes {
 		wait = min(wait, v.push(l, view, now))
 	}
 	current := v.progress(now)
 	for _, p := range v.peers {
-		if due := p.toldAt + v.newsDelay(p, &current) - now; due > 0 {
+		if due := v.newsDue(p, &current) - now; due > 0 {
 			wait = min(wait, due)
 		} else {
 			m := current
@@ -163,29 +177,45 @@ func (v *voter) flush(view *cluster.View, now time.Duration) time.Duration {
 	return min(wait, v.fetch(now))
 }
 
-// newsDelay returns how long after the last message a peer should get the next.
-func (v *voter) newsDelay(p *peer, current *progress) time.Duration {
-	switch mate := v.isMate(p); {
-	case mate && v.matesWait(&p.told):
-		return 0
-	case p.sends && !mate && current.away > p.told.away:
-		return 0 // Home waits for this.
-	case (mate || p.sends) && current.next > p.told.next:
-		return lazyNews
-	case mate || p.sends || current.stalled:
-		return heartbeatEvery
+// siteVoted returns how far a majority of this site has voted, as far as that matters.
+func (v *voter) siteVoted() clock.Timestamp {
+	if v.atHome {
+		return v.home
 	}
-	return time.Hour
+	return v.away
 }
 
-// matesWait reports whether a commit may be waiting for a mate to hear more than it has been told.
-func (v *voter) matesWait(told *progress) bool {
-	if v.firsthand > min(told.home, told.away) && v.atHome {
-		return true
+// newsDue returns when a peer should get the next message. Most of a log's cost is its messages, so only
+// news that a commit may be waiting for goes at once.
+func (v *voter) newsDue(p *peer, current *progress) time.Duration {
+	mate := v.isMate(p)
+	due := p.toldAt + time.Hour
+	switch {
+	case !mate && !p.sends && current.stalled:
+		due = p.toldAt + heartbeatEvery
+	case !mate && !p.sends:
+	case current.next > p.told.next || mate && min(current.home, current.away) > min(p.told.home, p.told.away):
+		due = p.toldAt + lazyNews
+	default:
+		due = p.toldAt + heartbeatEvery
 	}
-	// The third of a site has nothing to add if the other two have voted already.
-	needed := slices.ContainsFunc(v.mates, func(p *peer) bool { return p.heard.voted < v.voted })
-	return v.voted > told.voted && needed
+	switch {
+	case !mate && p.sends && current.away > p.told.away:
+		return 0
+	case mate && p.crosses && v.atHome && v.firsthand > min(p.told.home, p.told.away):
+		return 0
+	case !mate || v.voted <= p.told.voted:
+	case v.seal != nil || p.crosses && v.needsVote(p):
+		return 0
+	case v.aloneSince != 0:
+		return min(due, v.aloneSince+mateOverdue) // The third must stand in.
+	}
+	return due
+}
+
+// needsVote reports whether a mate may lack a majority without this voter, since the third is not known to be as far.
+func (v *voter) needsVote(mate *peer) bool {
+	return slices.ContainsFunc(v.mates, func(third *peer) bool { return third != mate && third.heard.voted < v.voted })
 }
 
 // fetch asks for entries that another voter has, and no lane has brought. That is how the third voter of
