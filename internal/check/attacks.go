@@ -23,6 +23,7 @@ var attacks = []attack{
 	{name: "names", run: leaveNames, refused: true},
 	{name: "read-set", run: readMuch},
 	{name: "spans", run: readSpans},
+	{name: "locks", run: lockMuch},
 	{name: "large-commits", run: writeMuch, heavyUse: true},
 	{name: "scans", run: scanForEver},
 	{name: "wide-row", run: askForWideRow, refused: true},
@@ -106,6 +107,11 @@ func readSpans(s *assault) {
 		return send(c, "BEGIN", "DO $$ BEGIN FOR i IN 1..2000 LOOP PERFORM FROM hostile_rows WHERE k > 'z' || i AND n < -i; END LOOP; END $$",
 			fmt.Sprintf("INSERT INTO hostile_rows VALUES ('%d', 0)", rand.Int64()), "COMMIT")
 	})
+}
+
+// lockMuch has connections at all sites stand in line for the same 50,000 rows.
+func lockMuch(s *assault) {
+	s.repeat(tenant, 4, "BEGIN", "SELECT FROM hostile_rows WHERE k BETWEEN 'row' AND 'rox' FOR UPDATE", "ROLLBACK")
 }
 
 // writeMuch commits the 100,000 rows that the contract allows, from several connections at once.
