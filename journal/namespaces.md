@@ -49,3 +49,7 @@ creation is a schema change, which is slow beside PostgreSQL. And since they tak
 We expected [the list](../docs/security.md) to repeat what had been reported. It found one more, CVE-2017-15099: `ON CONFLICT (key) DO NOTHING` told a
 role without `SELECT` which keys exist. Reading the code beside it found another: a connection outlived `DROP ROLE` if the name was
 used again, and got the new role's privileges. A connection now knows its role by OID.
+
+The list was run again once there were triggers and dynamic SQL, and two flaws that had not applied now did. An index's function, running as
+the table's owner, could queue a deferred trigger that fired as the superuser who built the index (CVE-2020-25695), or create a temporary
+table in that session (CVE-2009-4136). Both are refused during a rebuild. So the list belongs to every new feature, and not to one review.

@@ -121,7 +121,14 @@ func Compile(source *parse.Statement) Statement {
 // after returns the schema as edited so far.
 func (c *Change) after() *plan.Schema { return c.before.With(c.Catalog) }
 
-func (c *Change) typeOf(name *pg.TypeName) types.Type { return plan.NewUnit(c.before).TypeOf(name) }
+// typeOf resolves a type for a definition, which makes the definition depend on it.
+func (c *Change) typeOf(name *pg.TypeName) types.Type {
+	t := plan.NewUnit(c.before).TypeOf(name)
+	if e := c.Catalog.EnumOf(t); e != nil && !c.Catalog.AllowsOn(c.run.Role, catalog.Usage, e.Object()) {
+		fail.With(plan.InsufficientPrivilege, "permission denied for type %s", e.Name)
+	}
+	return t
+}
 
 func (c *Change) skip(code pgerr.Code, format string, args ...any) {
 	c.run.Env.Notice("NOTICE", pgerr.New(code, format+", skipping", args...))

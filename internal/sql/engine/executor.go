@@ -252,6 +252,7 @@ func (x *Executor) change(edit func(c *ddl.Change)) { x.use(x.edit(x.schema, edi
 
 // edit stores a changed schema, and returns it.
 func (x *Executor) edit(schema *Schema, edit func(c *ddl.Change)) *Schema {
+	x.run.RefuseInRebuild("change the schema")
 	x.run.RelyOnCatalog()
 	x.run.Check(catalog.Guard(x.run.Tx))
 	c := ddl.NewChange(x.run, schema.Schema)

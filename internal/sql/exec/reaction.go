@@ -154,6 +154,7 @@ func (r *Run) Defers(constraint uint32, deferral catalog.Deferral) bool {
 
 // Defer puts off a reaction until the commit.
 func (r *Run) Defer(d Deferred) {
+	r.RefuseInRebuild("defer a trigger or a constraint")
 	p := r.Pending()
 	d.Catalog = r.Catalog
 	p.Checks = &List[Deferred]{d, p.Checks}

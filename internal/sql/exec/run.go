@@ -137,6 +137,8 @@ type Run struct {
 	Tx  txn.Tx
 	Env Env
 	Actor
+	// Rebuilding is set while a table's expressions run as its owner, for another who rebuilds it.
+	Rebuilding bool
 	// Catalog is the attempt's.
 	Catalog *catalog.Catalog
 	// Newer is set if the catalog has changed since the snapshot. What it has revoked is refused.
@@ -184,6 +186,13 @@ func (r *Run) Start(tx txn.Tx, env Env) {
 	}
 	if r.Spender == nil {
 		r.Spender = r.Spend
+	}
+}
+
+// RefuseInRebuild is called for an act that would outlast a rebuild, and then meet the builder's privileges.
+func (r *Run) RefuseInRebuild(act string) {
+	if r.Rebuilding {
+		fail.With("42501", "cannot %s while an index is built, or a table is checked or rewritten", act)
 	}
 }
 

@@ -125,9 +125,9 @@ func (r *Routine) asOwner(run func(*exec.Frame)) func(*exec.Frame) {
 // ActAs gives a run the privileges of a table's owner, until the function that it returns is called.
 // Whoever rebuilds a table or an index runs the owner's expressions, and must not lend them its own.
 func (s *Schema) ActAs(run *exec.Run, owner string) (restore func()) {
-	before := run.Actor
-	run.Actor = s.Actor(owner)
-	return func() { run.Actor = before }
+	actor, rebuilding := run.Actor, run.Rebuilding
+	run.Actor, run.Rebuilding = s.Actor(owner), true
+	return func() { run.Actor, run.Rebuilding = actor, rebuilding }
 }
 
 // Actor returns the privileges of a user, who is a superuser if there is no such role.

@@ -1,0 +1,122 @@
+//go:build postgres
+
+package sqltest
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// zoo makes databases at one server, with the same owner at both.
+type zoo struct {
+	t      *testing.T
+	config *pgconn.Config
+}
+
+func zoos(t *testing.T) (ours, theirs zoo) {
+	var both [2]zoo
+	for i, url := range []string{serve(t), os.Getenv("POSTGRES_URL")} {
+		config, err := pgconn.ParseConfig(url)
+		if err != nil {
+			t.Fatal(err)
+		}
+		admin := dial(t, config.Copy())
+		admin.run("CREATE ROLE zoo_reader") // which an earlier run may have left
+		admin.run("CREATE USER zoo_keeper SUPERUSER")
+		both[i] = zoo{t, config}
+	}
+	return both[0], both[1]
+}
+
+// database returns a connection string for a new one, into which a script has been loaded.
+func (z zoo) database(name, script string) string {
+	admin := dial(z.t, z.config.Copy())
+	admin.must("DROP DATABASE IF EXISTS "+name, "CREATE DATABASE "+name)
+	z.t.Cleanup(func() { z.run("", "psql", z.at(z.config.Database), "-c", "DROP DATABASE "+name+" WITH (FORCE)") })
+	z.psql(z.at(name), script)
+	return z.at(name)
+}
+
+func (z zoo) at(database string) string {
+	return fmt.Sprintf("host=%s port=%d user=zoo_keeper dbname=%s", z.config.Host, z.config.Port, database)
+}
+
+func (z zoo) run(input, program string, args ...string) string {
+	z.t.Helper()
+	var errors strings.Builder
+	cmd := exec.Command(program, args...)
+	cmd.Stdin, cmd.Stderr, cmd.Env = strings.NewReader(input), &errors, append(os.Environ(), "PGTZ=UTC")
+	out, err := cmd.Output()
+	if err != nil {
+		z.t.Fatalf("%s %v: %v\n%s", program, args, err, &errors)
+	}
+	return string(out)
+}
+
+func (z zoo) psql(database, script string) string {
+	z.t.Helper()
+	return z.run(script, "psql", "-XAe", "-v", "ON_ERROR_STOP=1", database)
+}
+
+// The lines of a dump that tell where it came from, and the queries of views, which Tidewater lays out in its own way.
+var (
+	provenance = regexp.MustCompile(`(?m)^(\\(un)?restrict|-- Dumped).*\n`)
+	viewQuery  = regexp.MustCompile(`(?s)(CREATE VIEW \S+ AS)\n.*?;`)
+)
+
+func (z zoo) dump(database string) string {
+	z.t.Helper()
+	return provenance.ReplaceAllString(z.run("", "pg_dump", database), "")
+}
+
+func sameLines(t *testing.T, what, got, want string) {
+	t.Helper()
+	gotLines, wantLines := strings.Split(got+"\n(the end)", "\n"), strings.Split(want+"\n(the end)", "\n")
+	for i := range min(len(gotLines), len(wantLines)) {
+		if gotLines[i] != wantLines[i] {
+			t.Fatalf("%s differs at line %d, after %q\ngot:  %s\nwant: %s", what, i+1, wantLines[max(0, i-3):i], gotLines[i], wantLines[i])
+		}
+	}
+}
+
+func readZoo(t *testing.T) string {
+	script, err := os.ReadFile("testdata/zoo.sql")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(script)
+}
+
+func TestDumpsGoBothWays(t *testing.T) {
+	ours, theirs := zoos(t)
+	source := theirs.database("zoo_source", readZoo(t))
+	original := theirs.dump(source)
+	sameLines(t, "the dump of the same statements",
+		viewQuery.ReplaceAllString(ours.dump(ours.database("zoo_made", readZoo(t))), "$1"), viewQuery.ReplaceAllString(original, "$1"))
+
+	// PostgreSQL words some expressions otherwise once it has read its own dump.
+	want := theirs.dump(theirs.database("zoo_control", original))
+	moved := ours.database("zoo_moved", original)
+	sameLines(t, "a dump that has been through Tidewater", theirs.dump(theirs.database("zoo_back", ours.dump(moved))), want)
+
+	archive := theirs.run("", "pg_dump", "--format=custom", source)
+	ours.run(archive, "pg_restore", "--clean", "--if-exists", "--single-transaction", "--dbname", moved)
+	sameLines(t, "an archive that has replaced it", theirs.dump(theirs.database("zoo_again", ours.dump(moved))), want)
+}
+
+func TestPsqlDescribesAlike(t *testing.T) {
+	script := strings.Join([]string{
+		`\d`, `\d+ people`, `\d billing.invoices`, `\d "Odd Name"."Line Items"`, `\d people_seen`, `\d+ people_email`, `\d billing.invoices_pkey`,
+		`\d billing.numbers`, `\d people_id_seq`, `\d billing.invoices_id_seq`, `\d debts`, `\di billing.*`, `\ds`, `\dv`, `\dm`, `\df+ named`,
+		`\df billing.*`, `\df forget`, `\sf note`, `\sf split`, `\sf forget`, `\sf counts`, `\dT+`, `\dn+`, `\du+ zoo*`, `\dp`, `\ddp`, `\dx`, `\dd`,
+		`\dD`, `\da`, `\dc`, `\do`, `\dO`, `\dE`, `\des`, `\dew`, `\deu`, `\det`, `\dl`, `\dP`, `\dRp`, `\dRs`, `\drds zoo*`, `\dX`, `\dy`,
+	}, "\n")
+	ours, theirs := zoos(t)
+	sameLines(t, "what psql shows", ours.psql(ours.database("zoo_shown", readZoo(t)), script), theirs.psql(theirs.database("zoo_shown", readZoo(t)), script))
+}
