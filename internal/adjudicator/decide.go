@@ -175,6 +175,9 @@ func (t *tenure) addItem(x *txn, key keys.Key, asOf clock.Timestamp) *item {
 // advance takes a transaction as far as it can go. It is called again whenever what it waits for
 // may have come.
 func (t *tenure) advance(x *txn) {
+	if t.stillWaits(x) {
+		return
+	}
 	for x.fetching == 0 {
 		t.expand(x)
 		t.check(x)

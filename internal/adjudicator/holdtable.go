@@ -139,22 +139,30 @@ func (t *holdTable) obstacle(h *hold) (obstacle, bool) {
 	if t.index.Len() == 0 {
 		return obstacle{}, false
 	}
-	blocks := func(e *lock.Entry[*hold]) bool { return e.Owner != h && !h.poolsWith(e.Owner) }
 	for i := range h.items {
 		if l := h.items[i].lock(); h.items[i].own {
-			if e := t.index.Find(&l, h.order(), blocks); e != nil {
-				return obstacle{e.Owner, l}, true
+			if found, ok := t.obstacleTo(h, &l); ok {
+				return found, true
 			}
 		}
 	}
 	for i := range h.spans {
 		if l := h.spans[i].lock(); !h.spans[i].own.Empty() {
-			if e := t.index.Find(&l, h.order(), blocks); e != nil {
-				return obstacle{e.Owner, l}, true
+			if found, ok := t.obstacleTo(h, &l); ok {
+				return found, true
 			}
 		}
 	}
 	return obstacle{}, false
+}
+
+// obstacleTo is obstacle for one of h's locks.
+func (t *holdTable) obstacleTo(h *hold, l *lock.Lock) (obstacle, bool) {
+	e := t.index.Find(l, h.order(), func(e *lock.Entry[*hold]) bool { return e.Owner != h && !h.poolsWith(e.Owner) })
+	if e == nil {
+		return obstacle{}, false
+	}
+	return obstacle{e.Owner, *l}, true
 }
 
 // locks returns those of its own keys that a function picks, and its spans.

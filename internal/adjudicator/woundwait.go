@@ -14,7 +14,7 @@ import (
 const (
 	// maxBackoff is the most round trips that a transaction stands back after it has had to let go.
 	maxBackoff = 4
-	// After insistAfter waits, a transaction keeps younger ones from all its keys.
+	// After it has waited for insistAfter locks, one after another, a transaction keeps younger ones from all its keys.
 	insistAfter = 8
 )
 
@@ -55,6 +55,19 @@ func (t *tenure) acquire(x *txn) bool {
 	return false
 }
 
+// stillWaits parks a transaction again if the one lock that it was waiting for has gone to another. All who wait for
+// a grip are woken together, and that must cost far less than to check each of them and look up all its keys.
+func (t *tenure) stillWaits(x *txn) bool {
+	if x.state != waiting || len(x.entries) != 1 || !x.modest() {
+		return false
+	}
+	obstacle, blocked := t.holds.obstacleTo(&x.hold, x.entries[0].Lock)
+	if blocked {
+		t.parkOn(&x.hold, obstacle.hold)
+	}
+	return blocked
+}
+
 // letGo releases everything, for a transaction that will ask again. Grants that are on their way will be ignored.
 func (t *tenure) letGo(x *txn) {
 	t.releaseOwners(x, 0, nil)
@@ -92,6 +105,10 @@ func (t *tenure) park(h *hold, obstacle obstacle) {
 		t.withdraw(h)
 		t.holds.enter(h, waiting, h.allLocks())
 	}
+	t.parkOn(h, other)
+}
+
+func (t *tenure) parkOn(h, other *hold) {
 	h.parkedOn, other.waiters = other, append(other.waiters, h)
 	switch {
 	case other.state != granted || h.compare(other.rank) > 0: // It just waits.
