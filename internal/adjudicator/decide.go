@@ -229,9 +229,12 @@ func (t *tenure) check(x *txn) {
 		if item.unchecked {
 			continue
 		}
-		newest, verdict := t.history.CheckKey(item.key, item.hash, item.version, item.used)
+		newest, verdict := t.history.CheckKey(item.key, item.hash, max(item.version, item.checked), item.used)
 		x.update(item, newest)
 		x.tooOld = x.tooOld || verdict == conflict.TooOld
+		if len(t.peers) == 1 && item.known {
+			item.checked = t.last
+		}
 	}
 	var many []conflict.SpanRead
 	for i := range x.spans {

@@ -91,6 +91,9 @@ type item struct {
 	known   bool
 	value   []byte
 	version clock.Timestamp
+	// checked, if not 0, is how far the history has been searched for a later version. Only a lone adjudicator,
+	// which has every write that is stamped, can know that.
+	checked clock.Timestamp
 	// foreseen says that next is what some attempt wrote, so that others' filters can be tried on it.
 	foreseen bool
 	next     []byte

@@ -62,7 +62,7 @@ func (t *tenure) checkHold(h *hold) error {
 		return fmt.Errorf("is idle, and in the way of others")
 	case on != nil && !slices.Contains(on.waiters, h):
 		return fmt.Errorf("will not be woken")
-	case h.state != granted:
+	case h.state != granted || len(t.peers) == 1:
 		return nil
 	}
 	// This is what safety rests on [R2]. Spans are left out, since a rerun may change what a predicate was tried on.

@@ -140,7 +140,7 @@ func (t *tenure) rerun(x *txn) bool {
 }
 
 func (t *tenure) blocked(x *txn) bool {
-	_, blocked := t.holds.obstacle(&x.hold)
+	_, blocked := t.obstacle(x)
 	return blocked
 }
 
@@ -225,7 +225,7 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 	refiltered, long := false, s.window != nil || s.x.extensions > 0
 	for i := range s.x.spans {
 		switch span := &s.x.spans[i]; {
-		case !coversFirst(span.Span, q):
+		case !coversFirst(span.Span, q) || s.t.cheaperToFetch(s.x, span):
 		case span.bare:
 			long = true
 		case span.filter != nil && !bytes.Equal(span.filter, filter):

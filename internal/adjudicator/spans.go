@@ -3,6 +3,7 @@ package adjudicator
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"tidewater/internal/clock"
 	"tidewater/internal/conflict"
@@ -15,7 +16,8 @@ const (
 	// maxNewerRows bounds the newer rows that are sent to another decider.
 	maxNewerRows = conflict.MaxTried
 	// maxCatchUp bounds those with which a transaction is run again.
-	maxCatchUp = 16 << 10
+	maxCatchUp   = 16 << 10
+	refetchAfter = 300 * time.Millisecond
 )
 
 // Match reports whether a scan wants a row.
@@ -57,6 +59,12 @@ func (s *spanItem) take(newer []recent.Row) {
 	if len(newer) > 0 {
 		s.rows = recent.Newest(append(newer, s.rows...))
 	}
+}
+
+// cheaperToFetch reports whether a span that came with the request is too old to bring up to date. To do that walks
+// all newer writes of its bucket, so in a backlog each rerun would cost more, and the backlog would never drain.
+func (t *tenure) cheaperToFetch(x *txn, s *spanItem) bool {
+	return s.Span.Narrow && s.asOf == x.checked && t.board.Store.Load().Frontier.Sub(s.asOf) > refetchAfter
 }
 
 // catchUp makes a span current, and returns how many versions that took, or false if too many.

@@ -33,7 +33,7 @@ func (t *tenure) takeGrip(x *txn) {
 // acquire reports whether the transaction has its holds at all other owners, and nothing is in its
 // way here. If not, it has been set to wait.
 func (t *tenure) acquire(x *txn) bool {
-	obstacle, blocked := t.holds.obstacle(&x.hold)
+	obstacle, blocked := t.obstacle(x)
 	mustAsk := !x.current && len(t.peers) > 1
 	if x.wounded && (blocked || mustAsk) {
 		t.letGo(x)
@@ -53,6 +53,15 @@ func (t *tenure) acquire(x *txn) bool {
 		t.takeGrip(x)
 	}
 	return false
+}
+
+// obstacle returns a hold that a transaction must wait for. A lone adjudicator has only grips, which just schedule. There
+// one that has a grip waits for no other, so it ends soon, and need not look up its keys again at every step.
+func (t *tenure) obstacle(x *txn) (obstacle, bool) {
+	if len(t.peers) == 1 && x.state == granted && !x.altersSchema() {
+		return obstacle{}, false
+	}
+	return t.holds.obstacle(&x.hold)
 }
 
 // stillWaits parks a transaction again if the one lock that it was waiting for has gone to another. All who wait for

@@ -317,7 +317,7 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 			return answer, err
 		}
 		switch late := s.waited >= patience-2*verdictSlack || summary.Attempts >= maxAttempts; {
-		case late && err != errConflict:
+		case late && err != errConflict && s.place.tries == 0:
 			return nil, s.g.unavailable("commit")
 		case late, err == errConflict && s.place.tries > 1 && s.took > adjudicator.MaxLease:
 			return nil, s.g.gaveUp()

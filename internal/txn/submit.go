@@ -137,6 +137,9 @@ func (s *session) submit() (*commitlog.Commit, error) {
 			return call.commit, call.err
 		case ruling == adjudicator.TooOld && call.Program != nil:
 			s.place.floor = call.verdict.Floor
+			if s.oneMessage && call.Checked >= s.g.board.View.Load().Epoch.Start && s.waited > ordinaryWait {
+				s.place.tries++ // It grew old in a queue, and not in a fail-over.
+			}
 			return nil, errVoid
 		case ruling == adjudicator.TooOld && s.waited < patience-2*verdictSlack:
 			continue
