@@ -13,6 +13,8 @@ type Delivery struct {
 	Packets, Lost int
 	// Rate is how many bytes were sent in the last second, with all that the transport adds.
 	Rate int
+	// CommitRate is the part of that which cannot wait.
+	CommitRate int
 	// Lossy says that the link loses more than the transport can make up for, so that a detour is quicker.
 	Lossy bool
 	// Narrow says that commits have lately had to be sent more slowly than they came.
@@ -40,6 +42,7 @@ func (d *Delivery) Fields(c *wire.Codec) {
 	wire.Int(c, &d.Packets)
 	wire.Int(c, &d.Lost)
 	wire.Int(c, &d.Rate)
+	wire.Int(c, &d.CommitRate)
 	wire.Int(c, &d.Queue)
 	wire.Flags(c, &d.Lossy, &d.Narrow)
 	wire.Int(c, &d.Carrier)

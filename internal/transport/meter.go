@@ -20,14 +20,14 @@ const (
 )
 
 // tally counts what has been sent.
-type tally struct{ packets, lost, bytes int }
+type tally struct{ packets, lost, bytes, commitBytes int }
 
 func (t *tally) add(u tally) {
-	t.packets, t.lost, t.bytes = t.packets+u.packets, t.lost+u.lost, t.bytes+u.bytes
+	*t = tally{t.packets + u.packets, t.lost + u.lost, t.bytes + u.bytes, t.commitBytes + u.commitBytes}
 }
 
 func (t tally) since(u tally) tally {
-	return tally{t.packets - u.packets, t.lost - u.lost, t.bytes - u.bytes}
+	return tally{t.packets - u.packets, t.lost - u.lost, t.bytes - u.bytes, t.commitBytes - u.commitBytes}
 }
 
 // exceeds reports whether more than that share was lost. One packet alone proves nothing.
@@ -67,7 +67,7 @@ func (m *meter) note(s sample) cluster.Delivery {
 	}
 	copy(m.samples[1:], m.samples[:])
 	m.samples[0] = sent
-	all := m.sum(0, samplesKept)
+	all, second := m.sum(0, samplesKept), m.sum(0, samplesPerSecond)
 	if m.sum(0, spell).exceeds(tolerance) && m.sum(spell, 2*spell).exceeds(tolerance) {
 		m.lossy = true
 	} else if float64(all.lost) < tolerance*3/4*float64(all.packets) && !s.connecting {
@@ -75,7 +75,7 @@ func (m *meter) note(s sample) cluster.Delivery {
 		m.lossy = false
 	}
 	return cluster.Delivery{
-		Carrier: s.carrier, Packets: all.packets, Lost: min(all.lost, all.packets), Rate: m.sum(0, samplesPerSecond).bytes,
+		Carrier: s.carrier, Packets: all.packets, Lost: min(all.lost, all.packets), Rate: second.bytes, CommitRate: second.commitBytes,
 		Lossy: m.lossy, Narrow: s.narrow, Queue: s.queue,
 	}
 }
@@ -127,6 +127,8 @@ func (m *Mesh) sampleLinks() map[cluster.NodeID]*sample {
 		}
 		if waits || l.class != Normal {
 			s.narrow, s.queue = false, 0 // They are about commits.
+		} else {
+			s.datagrams.commitBytes = s.datagrams.bytes
 		}
 		samples[l.peer].add(s)
 	}

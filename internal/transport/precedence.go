@@ -37,11 +37,11 @@ func pressures(view *cluster.View) map[cluster.Site]datagram.Pressure {
 			continue
 		}
 		for _, link := range peer.Status.Links {
-			if link.Queue > crowdedAt || link.Narrow {
-				site := view.Epoch.SiteOf(link.Node)
-				was := bySite[site]
-				bySite[site] = datagram.Pressure{Queueing: was.Queueing || link.Queue > crowdedAt, Slowed: was.Slowed || link.Narrow}
-			}
+			site := view.Epoch.SiteOf(link.Node)
+			sum := bySite[site]
+			sum.Queueing, sum.Slowed = sum.Queueing || link.Queue > crowdedAt, sum.Slowed || link.Narrow
+			sum.Rate += link.CommitRate
+			bySite[site] = sum
 		}
 	}
 	return bySite

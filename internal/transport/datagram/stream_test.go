@@ -115,6 +115,17 @@ func TestCopiesGiveWayToCommits(t *testing.T) {
 	atMost(t, "the rate of a copy that is told to give way", copies[0].sender.control.rate, leastRate)
 }
 
+func TestCopyCreepsUpBesideHeavyCommits(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.rate, w.buffer = 1.5*1.12*logRate, 200*ms
+	log, copying := w.add(Prompt, logEntry, logEvery), w.add(Yielding, 64<<10, 10*ms)
+	copying.sender.control.pressure.Rate = int(logRate)
+	w.run(40 * time.Second)
+	atMost(t, "the log's longest wait", log.late(1), 45*ms)
+	atMost(t, "the share of the spare room that is left unused", 1-float64(copying.read)/40/(w.rate/3), 0.4)
+}
+
 func TestCopyThatSlowedCommitsHoldsBack(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

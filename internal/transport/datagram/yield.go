@@ -6,12 +6,18 @@ import "time"
 type Pressure struct {
 	// Queueing says that their packets wait on the way, and Slowed that they have had to cut their rate.
 	Queueing, Slowed bool
+	// Rate is how many bytes a second they send.
+	Rate int
 }
 
 const (
 	// Commits take seconds to recover from being slowed. So a stream that may have done that to them keeps to
 	// half of the rate that did it for restrainedFor, and does not try the limit again every few seconds.
 	restrainedFor = 3 * time.Minute
+	// Nobody knows how much room a link has until it is full. So beside commits of more than heavy bytes a
+	// second, a stream starts at a share of their rate, and adds only creep a second to the link's whole load.
+	// Their queue then grows slowly enough for the news to come in time.
+	heavy, startShare, creep = 1 << 20, 1.0 / 8, 0.03
 	// peakFade is what is left of a peak after a round. News of commits takes a few rounds to come.
 	peakFade = 0.97
 )
@@ -21,6 +27,8 @@ type restraint struct {
 	pressure Pressure
 	// peak is the most that it has lately delivered.
 	peak float64
+	// allowed is how far it has crept.
+	allowed float64
 	// It keeps under ceiling until lifted. slowed says that the last round was under that kind of pressure too.
 	ceiling float64
 	lifted  time.Duration
@@ -30,6 +38,13 @@ type restraint struct {
 // limit takes a round, and returns the rate, or less.
 func (y *restraint) limit(rate float64, r round, now time.Duration) float64 {
 	y.peak = max(y.peak*peakFade, r.delivered)
+	commits := float64(y.pressure.Rate)
+	y.allowed = min(y.allowed+creep*(commits+y.allowed)*min(r.length.Seconds(), 1), rate, 2*y.peak)
+	if y.allowed = max(y.allowed, startShare*commits); commits > heavy {
+		rate = min(rate, y.allowed)
+	} else {
+		y.allowed = min(rate, y.peak)
+	}
 	// A stream that sent next to nothing was not to blame.
 	if y.pressure.Slowed && !y.slowed && y.peak > 2*leastNoisyRate {
 		y.ceiling, y.lifted = y.peak/2, now+restrainedFor
