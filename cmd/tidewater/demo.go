@@ -47,7 +47,7 @@ second, the worst site's p99 above its floor, and the CPU a commit summed over a
 		Example: "  tidewater bench --workload peak --rate 20000 --cards 1000000 --links 70,110,150 --duration 60s",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := mix.apply(&o.Plan, cmd.Flags().Changed("rate")); err != nil {
+			if err := mix.apply(&o.Plan, cmd.Flags().Changed); err != nil {
 				return err
 			}
 			return demo.Bench(cmd.Context(), o, os.Stdout)
@@ -55,6 +55,7 @@ second, the worst site's p99 above its floor, and the CPU a commit summed over a
 	}
 	f := cmd.Flags()
 	mix.define(f)
+	mix.defineRough(f, &o.Plan)
 	f.Float64Var(&o.Plan.Rate, "rate", 1000, "requests a second")
 	f.Int64Var(&o.Cards, "cards", 100_000, "how many cards to load")
 	f.DurationVar(&o.Plan.Duration, "duration", 30*time.Second, "how long to measure, after the warm-up")

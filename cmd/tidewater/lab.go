@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
@@ -36,7 +37,7 @@ var labDir = labCommand.PersistentFlags().String("dir", "tidewater-lab", "the la
 func init() {
 	root.AddCommand(labCommand)
 	labCommand.AddCommand(
-		newLabUp(), newLabKill(), newLabCut(), newLabSlow(), newLabDisk(), newLabClock(),
+		newLabUp(), newLabKill(), newLabCut(), newLabSlow(), newLabStutter(), newLabDisk(), newLabClock(),
 		labAction("down", "Stop every node, and keep the data", "", cobra.NoArgs,
 			func(l *lab.Lab, _, _ string) error { return l.Down() }),
 		labAction("start TARGET", "Start nodes again on the same ports, without waiting for them to catch up", "east-1", cobra.ExactArgs(1),
@@ -148,6 +149,7 @@ func newLabCut() *cobra.Command {
 func newLabSlow() *cobra.Command {
 	f := pflag.NewFlagSet("slow", pflag.ContinueOnError)
 	delay := f.Duration("delay", 2*time.Second, "add this to each direction; with other flags, only if given")
+	oneWay := f.Bool("one-way", false, "delay only what the first target sends")
 	mbit := f.Float64("mbit", 0, "cap each direction at so many Mbit/s, which all nodes of the targets share")
 	loss := f.Float64("loss", 0, "lose this `percentage` of the packets, each way")
 	burst := f.Float64("burst", 1, "lose them in runs of so many `packets`, on average")
@@ -165,11 +167,30 @@ func newLabSlow() *cobra.Command {
 				err = l.Cap(a, b, *mbit)
 			}
 			if err == nil && (f.Changed("delay") || !noisy && !f.Changed("mbit")) {
-				err = l.Slow(a, b, *delay)
+				slow := l.Slow
+				if *oneWay {
+					slow = l.SlowOneWay
+				}
+				err = slow(a, b, *delay)
 			}
 			return err
 		})
 	cmd.Flags().AddFlagSet(f)
+	return cmd
+}
+
+func newLabStutter() *cobra.Command {
+	var stopped, every, lasts time.Duration
+	var cmd *cobra.Command
+	cmd = labAction("stutter TARGET", "Stop nodes again and again, as if they were short of processor time, and return when that is over",
+		"central-1 --for 30s", cobra.ExactArgs(1), func(l *lab.Lab, target, _ string) error {
+			ctx, cancel := context.WithTimeout(cmd.Context(), lasts)
+			defer cancel()
+			return l.Stutter(ctx, target, stopped, every)
+		})
+	cmd.Flags().DurationVar(&stopped, "stop", 50*time.Millisecond, "how long each stop lasts")
+	cmd.Flags().DurationVar(&every, "every", 150*time.Millisecond, "how often one comes")
+	cmd.Flags().DurationVar(&lasts, "for", 30*time.Second, "how long that goes on")
 	return cmd
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/term"
 
+	"tidewater/internal/drill"
 	"tidewater/internal/lab"
 	"tidewater/internal/workload"
 )
@@ -45,48 +46,62 @@ var workloadFaults = workloadCommand.PersistentFlags().DurationSlice("fault-at",
 
 func init() {
 	root.AddCommand(workloadCommand)
-	workloadCommand.AddCommand(newWorkloadInit(), newWorkloadRun(), newWorkloadAudit())
+	workloadCommand.AddCommand(newWorkloadInit(), newWorkloadRun(), newWorkloadSchedule(), newWorkloadAudit())
 }
 
 // workloadNodes returns what --url and --lab say of the nodes.
 func workloadNodes() (o workload.RunOptions, err error) {
-	if o.Targets, err = workload.ParseTargets(*workloadURLs); err != nil || *workloadLab == "" {
-		return o, err
+	given, err := workload.ParseTargets(*workloadURLs)
+	if err != nil || *workloadLab == "" {
+		return workload.RunOptions{Targets: given}, err
 	}
 	l, err := lab.Open(*workloadLab)
 	if err != nil {
 		return o, err
 	}
-	o.RTT, o.HTTP = workload.RTTOf(l.RTT), l.HTTPClient()
-	for _, n := range l.Nodes {
-		err = errors.Join(err, o.Targets.Add(n.Site, n.SQL))
-		o.Metrics = append(o.Metrics, n.HTTP+"/metrics")
+	o, err = drill.Traffic(l)
+	for site, urls := range given {
+		o.Targets[site] = append(o.Targets[site], urls...)
 	}
 	return o, errors.Join(err, l.Close())
 }
 
+const hedgeHelp = "send a request again through another node after this long, and avoid nodes that are not ready; 0 does neither"
+
 // mixFlags choose the traffic.
 type mixFlags struct {
-	workload string
-	beside   []string
+	workload     string
+	beside       []string
+	troubleEvery time.Duration
+}
+
+// defineRough adds the flags of the commands that can run rough.
+func (m *mixFlags) defineRough(f *pflag.FlagSet, p *workload.Plan) {
+	f.DurationVar(&m.troubleEvery, "trouble-every", workload.DefaultTroubleEvery, "how often rough brings a trouble; its default duration is 13 of these")
+	f.DurationVar(&p.Hedge, "hedge", 0, hedgeHelp+" (default 200ms for rough)")
 }
 
 func (m *mixFlags) define(f *pflag.FlagSet) {
-	f.StringVar(&m.workload, "workload", string(workload.Peak), "peak, uniform, storm, hotrow (which changes one row from all sites), or a load")
+	f.StringVar(&m.workload, "workload", string(workload.Peak), "peak, uniform, storm, rough, hotrow (which changes one row from all sites), or a load")
 	f.StringArrayVar(&m.beside, "beside", nil, "a `load` to run beside the workload; repeat it for more")
 }
 
 // apply completes a plan. A load that takes the workload's place also takes the flags that describe its traffic.
-func (m *mixFlags) apply(p *workload.Plan, rateGiven bool) error {
+func (m *mixFlags) apply(p *workload.Plan, given func(flag string) bool) error {
 	switch kind := workload.Kind(m.workload); kind {
 	case workload.Peak, workload.Uniform, workload.Storm, workload.HotRow:
 		p.Workload = kind
+	case "rough":
+		p.Workload, p.TroubleEvery = workload.Peak, cmp.Or(m.troubleEvery, workload.DefaultTroubleEvery)
+		if !given("duration") {
+			p.Duration = workload.RoughTroubles * p.TroubleEvery
+		}
 	default:
 		l, err := workload.ParseLoad(m.workload)
 		if err != nil {
-			return fmt.Errorf("the workload is none of peak, uniform, storm and hotrow, and %w", err)
+			return fmt.Errorf("the workload is none of peak, uniform, storm, rough and hotrow, and %w", err)
 		}
-		if rateGiven {
+		if given("rate") {
 			l.Rate = p.Rate
 		}
 		l.SurgeRate, l.SurgeFor = cmp.Or(l.SurgeRate, p.SurgeRate), cmp.Or(l.SurgeFor, p.SurgeFor)
@@ -120,7 +135,7 @@ func newWorkloadInit() *cobra.Command {
 				return err
 			}
 			var plan workload.Plan
-			if err := mix.apply(&plan, false); err != nil {
+			if err := mix.apply(&plan, cmd.Flags().Changed); err != nil {
 				return err
 			}
 			began := time.Now()
@@ -145,6 +160,7 @@ func newWorkloadInit() *cobra.Command {
 type workloadRunFlags struct {
 	mix                   mixFlags
 	rtt                   []float64
+	ready                 []string
 	part, startAt, record string
 	json, noAudit         bool
 }
@@ -163,6 +179,7 @@ writes a --record, and "workload audit" takes them all and reports.
 
 ` + workload.LoadsHelp + " A load's tables are filled first, if they are missing.",
 		Example: `  tidewater workload run --lab /tmp/lab --rate 50000 --duration 5m
+  tidewater workload run --lab /tmp/lab --workload rough --rate 30000
   tidewater workload run --lab /tmp/lab --workload storm --storm-clients 30 --storm-cards 1
   tidewater workload run --lab /tmp/lab --rate 20000 --storm-clients 3000 --json
   tidewater workload run --lab /tmp/lab --workload tpcc,clients=450,interactive,for-update,replay
@@ -173,7 +190,7 @@ writes a --record, and "workload audit" takes them all and reports.
 			if err := flags.apply(&o, cmd.Flags().Changed("rtt")); err != nil {
 				return err
 			}
-			if err := flags.mix.apply(&o.Plan, cmd.Flags().Changed("rate")); err != nil {
+			if err := flags.mix.apply(&o.Plan, cmd.Flags().Changed); err != nil {
 				return err
 			}
 			return runWorkload(cmd.Context(), o, flags)
@@ -182,6 +199,8 @@ writes a --record, and "workload audit" takes them all and reports.
 	f := cmd.Flags()
 	f.SortFlags = false
 	flags.mix.define(f)
+	flags.mix.defineRough(f, &o.Plan)
+	f.StringSliceVar(&flags.ready, "ready", nil, "with --hedge, each node's readiness check as `[SITE=]URL`, in the order of --url")
 	f.Float64Var(&o.Rate, "rate", 1000, "requests a second; a tenth as many reads come on top")
 	f.DurationVar(&o.Duration, "duration", 30*time.Second, "the measured time; 0 runs until interrupted")
 	f.DurationVar(&o.Warmup, "warmup", 5*time.Second, "time before that, at most 10s")
@@ -215,6 +234,11 @@ func (f *workloadRunFlags) apply(o *workload.RunOptions, rttGiven bool) error {
 		return err
 	}
 	o.Targets, o.RTT, o.HTTP, o.Metrics = nodes.Targets, nodes.RTT, nodes.HTTP, append(o.Metrics, nodes.Metrics...)
+	if o.Ready = nodes.Ready; len(f.ready) > 0 {
+		if o.Ready, err = workload.ParseTargets(f.ready); err != nil {
+			return err
+		}
+	}
 	if len(f.rtt) != len(o.RTT) || slices.Min(f.rtt) < 0 {
 		return fmt.Errorf("--rtt is %v; give three round trips, such as 70,110,150", f.rtt)
 	}
@@ -244,10 +268,10 @@ func runWorkload(ctx context.Context, o workload.RunOptions, flags workloadRunFl
 	if flags.json {
 		progress = os.Stderr
 	}
-	o.OnStart = func(p workload.Plan) { fmt.Fprintln(progress, p) }
+	o.OnStart = func(p workload.Plan) { p.Announce(progress) }
 	o.OnSecond = func(s workload.Second) { fmt.Fprintln(progress, s) }
-	o.Quiesce = 10 * time.Second // The longest that a node works on a request.
-	record, err := workload.Run(ctx, o)
+	o.Quiesce = workload.LongestWork
+	record, err := sendTraffic(ctx, o, progress)
 	if err == nil && flags.record != "" {
 		err = record.Save(flags.record)
 	}
@@ -257,6 +281,57 @@ func runWorkload(ctx context.Context, o workload.RunOptions, flags workloadRunFl
 	fmt.Fprint(progress, "auditing every site\n\n")
 	// The first interrupt ended the traffic. A second one ends the process.
 	return auditWorkload(context.WithoutCancel(ctx), workload.AuditOptions{Targets: o.Targets, Records: []*workload.Record{record}}, flags.json)
+}
+
+// sendTraffic makes a rough run's troubles too, if it is on a lab. Of a split run, the first process does.
+func sendTraffic(ctx context.Context, o workload.RunOptions, progress io.Writer) (*workload.Record, error) {
+	first := o.Part == 0 && cmp.Or(o.Site, workload.Sites[0]) == workload.Sites[0]
+	if *workloadLab == "" || !first {
+		return workload.Run(ctx, o)
+	}
+	l, err := lab.Open(*workloadLab)
+	if err != nil {
+		return nil, err
+	}
+	defer l.Close()
+	return drill.Run(ctx, l, o, progress)
+}
+
+func newWorkloadSchedule() *cobra.Command {
+	var p workload.Plan
+	var nodesPerSite int
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "schedule",
+		Short: "Print the troubles of a rough run, for making them on other machines",
+		Long: `Print the troubles of "workload run --workload rough" with the same flags. With --lab that run makes them
+itself. Elsewhere make them at these times after its --start-at. east-2 is the second of east's URLs, and
+"tidewater status" names the adjudicator.`,
+		Example: "  tidewater workload schedule --seed 7 --nodes-per-site 4 --json",
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) (err error) {
+			if p.Seed == 0 || nodesPerSite < 1 || p.TroubleEvery <= 0 {
+				return errors.New("give the run's --seed, and a --nodes-per-site and --trouble-every above 0")
+			}
+			p.Duration = cmp.Or(p.Duration, workload.RoughTroubles*p.TroubleEvery)
+			if p.Troubles, err = p.DrawTroubles(nodesPerSite); err != nil {
+				return err
+			}
+			if asJSON {
+				return json.NewEncoder(os.Stdout).Encode(p.Troubles)
+			}
+			p.WriteTroubles(os.Stdout)
+			return nil
+		},
+	}
+	f := cmd.Flags()
+	f.Uint64Var(&p.Seed, "seed", 0, "the run's seed")
+	f.IntVar(&nodesPerSite, "nodes-per-site", 3, "how many URLs each site has")
+	f.DurationVar(&p.Warmup, "warmup", 5*time.Second, "the run's warm-up")
+	f.DurationVar(&p.Duration, "duration", 0, "its measured time (default: 13 troubles)")
+	f.DurationVar(&p.TroubleEvery, "trouble-every", workload.DefaultTroubleEvery, "how often a trouble comes")
+	f.BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
 }
 
 func newWorkloadAudit() *cobra.Command {
@@ -309,7 +384,9 @@ func auditWorkload(ctx context.Context, o workload.AuditOptions, asJSON bool) er
 	for _, at := range slices.Sorted(slices.Values(*workloadFaults)) {
 		faults = append(faults, workload.Fault{Name: "as given", At: at})
 	}
-	result.JudgeFaults(faults)
+	if len(faults) > 0 {
+		result.JudgeFaults(faults)
+	}
 	if asJSON {
 		return json.NewEncoder(os.Stdout).Encode(result)
 	}

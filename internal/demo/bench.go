@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/drill"
 	"tidewater/internal/lab"
 	"tidewater/internal/lab/fault"
 	"tidewater/internal/workload"
@@ -109,7 +110,7 @@ func Bench(ctx context.Context, o BenchOptions, out *os.File) error {
 				})
 			}
 		}
-		record, err := workload.Run(sending, s.traffic)
+		record, err := drill.Run(sending, s.lab, s.traffic, out)
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/term"
 
+	"tidewater/internal/drill"
 	"tidewater/internal/lab"
 	"tidewater/internal/workload"
 )
@@ -57,13 +58,14 @@ func onStage(ctx context.Context, o Options, out *os.File, play func(*stage) err
 	fmt.Fprintf(out, "every site commits; round trips of %v, %v and %v ms; clocks off by up to %v (seed %d)\n",
 		l.RTT[0], l.RTT[1], l.RTT[2], o.Lab.Skew, l.Seed)
 
-	s := &stage{lab: l, traffic: workload.RunOptions{Plan: o.Plan, HTTP: l.HTTPClient()}}
-	s.traffic.RTT = workload.RTTOf(l.RTT)
-	if s.traffic.Targets, err = targetsOf(l); err != nil {
+	s := &stage{lab: l}
+	if s.traffic, err = drill.Traffic(l); err != nil {
 		return err
 	}
-	for _, n := range l.Nodes {
-		s.traffic.Metrics = append(s.traffic.Metrics, n.HTTP+"/metrics")
+	o.Plan.RTT = s.traffic.RTT
+	s.traffic.Plan = o.Plan
+	if o.Plan.Hedge > 0 || o.Plan.TroubleEvery > 0 {
+		s.traffic.Quiesce = workload.LongestWork
 	}
 	fmt.Fprintln(out, "loading the tables")
 	err = workload.Init(ctx, workload.InitOptions{
@@ -87,7 +89,7 @@ func isTerminal(f *os.File) bool { return term.IsTerminal(int(f.Fd())) }
 
 // printLines makes the traffic print its plan, and then a line a second.
 func (s *stage) printLines(out io.Writer) {
-	s.traffic.OnStart = func(p workload.Plan) { fmt.Fprintln(out, p) }
+	s.traffic.OnStart = func(p workload.Plan) { p.Announce(out) }
 	s.traffic.OnSecond = func(second workload.Second) { fmt.Fprintln(out, second) }
 }
 

@@ -63,6 +63,15 @@ func (l *Lab) Slow(a, b string, delay time.Duration) error {
 	return l.board.Slow(append(there, back...), delay)
 }
 
+// SlowOneWay adds a delay to what one target sends to another.
+func (l *Lab) SlowOneWay(from, to string, delay time.Duration) error {
+	there, _, err := l.paths(from, to)
+	if err = errors.Join(err, notNegative(delay)); err != nil {
+		return err
+	}
+	return l.board.Slow(there, delay)
+}
+
 // Cap limits each direction between two targets to so many megabits a second, which all of their
 // nodes share. 0 lifts the cap.
 func (l *Lab) Cap(a, b string, mbit float64) error {

@@ -126,6 +126,9 @@ func (l *Lab) Destroy() error { return errors.Join(l.Kill(All), os.RemoveAll(l.d
 // Dir returns the absolute path of the lab's folder.
 func (l *Lab) Dir() string { return l.dir }
 
+// ClusterFile returns the path of the lab's cluster file.
+func (l *Lab) ClusterFile() string { return l.path(clusterFile) }
+
 func (l *Lab) path(name ...string) string { return filepath.Join(l.dir, filepath.Join(name...)) }
 
 func (l *Lab) ledgerDir(n Node) string { return l.path(n.Name, "unsynced") }

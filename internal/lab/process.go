@@ -215,6 +215,29 @@ func (l *Lab) Pause(target string) error {
 // Resume wakes the nodes of target with SIGCONT.
 func (l *Lab) Resume(target string) error { return l.withProcesses(target, processes.resume) }
 
+// Stutter stops the nodes of target for a part of every period, as a machine that is short of processor time
+// would, until ctx ends. It leaves them running.
+func (l *Lab) Stutter(ctx context.Context, target string, stopped, period time.Duration) error {
+	if stopped <= 0 || stopped >= period {
+		return fmt.Errorf("cannot stop a node for %v in every %v; give a part of the period", stopped, period)
+	}
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for {
+		wake := time.After(stopped)
+		err := l.Pause(target)
+		<-wake
+		if err = errors.Join(err, l.Resume(target)); err != nil {
+			return err
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
 // Drain ends the nodes of target with SIGTERM, and waits for them.
 func (l *Lab) Drain(target string) error {
 	return l.withProcesses(target, func(running processes) error { return running.signal(syscall.SIGTERM, signalWait, running.gone) })

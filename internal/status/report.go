@@ -25,6 +25,8 @@ type Report struct {
 	Verdict
 	Epoch       cluster.EpochNumber `json:"epoch"`
 	EpochReason string              `json:"epoch_reason"`
+	// Revision rises with each epoch, and with each change of roles within one.
+	Revision cluster.Revision `json:"revision"`
 	// ClockBound is how far apart two healthy clocks can be.
 	ClockBound Millis   `json:"clock_bound_ms"`
 	Sites      []Site   `json:"sites"`
@@ -132,7 +134,7 @@ const MaxHotKeys = 6
 func New(name string, view *cluster.View) *Report {
 	r := &Report{
 		Cluster: name, Node: view.Self().Node, Epoch: view.Epoch.Number, EpochReason: view.Epoch.Reason, ClockBound: millis(control.ClockBound),
-		Ranges: []Range{}, HotKeys: []HotKey{}, Events: []Event{},
+		Revision: view.Epoch.Revision, Ranges: []Range{}, HotKeys: []HotKey{}, Events: []Event{},
 	}
 	sites, middle := view.Epoch.Sites(), medianOffset(view)
 	for i, site := range sites {

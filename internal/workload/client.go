@@ -21,8 +21,9 @@ type client struct {
 	site, number int
 	greeting     *greeting
 	// work sends the client's traffic, and returns when the run is over.
-	work func()
-	conn *conn
+	work   func()
+	conn   *conn
+	flight flight
 }
 
 // reconnect makes sure that the client has a connection, and reports false once the run is over.
@@ -40,7 +41,7 @@ func (c *client) pause() bool { return sleep(c.ctx, refusedPause/2+rand.N(refuse
 
 // goHome now and then drops a connection to a stand-in, once the client's own node is back.
 func (c *client) goHome() {
-	if home := c.roster.home(c.site, c.number); c.conn.node != home && !home.lost.Load() && rand.N(homingOdds) == 0 {
+	if home := c.roster.home(c.site, c.number); c.conn.node != home && home.usable() && rand.N(homingOdds) == 0 {
 		c.conn.close()
 	}
 }
@@ -54,6 +55,12 @@ func (c *client) serve() {
 			return
 		case c.conn.closed.Load():
 			c.enqueue(r)
+		case c.roster.avoids(c.conn.node):
+			c.enqueue(r)
+			c.roster.awaitUse(c.conn)
+		case r.bounces > 0 && r.node == c.conn.node.index:
+			r.bounces--
+			c.enqueue(r)
 		default:
 			c.try(r)
 			c.goHome()
@@ -64,22 +71,23 @@ func (c *client) serve() {
 // try sends a request once, and settles it or queues it again.
 func (c *client) try(r request) {
 	n, now := c.conn.node, c.clock.now()
-	if now-r.due > c.GiveUp {
+	if now-r.due > c.GiveUp || r.hedged && c.hedges.answered(r.seq) {
 		c.fail(r)
 		return
 	}
 	if r.tries == 0 {
-		r.sent = now
+		r.sent, r.first = now, n.index
 	}
 	r.tries, r.node = r.tries+1, n.index
 	r.excuseUntil(time.Duration(c.roster.returned[c.site].Load()))
 	n.inFlight.Add(1)
-	answer, err := c.send(&r)
+	answer, err := c.sendOpenToHedge(&r, now)
 	n.inFlight.Add(-1)
 	if err == nil || sqlState(err) != "" {
 		n.answers.Add(1)
 	}
 	if err == nil {
+		n.newestAnswered.Store(max(int64(now), n.newestAnswered.Load()))
 		c.succeed(r, answer)
 		c.sampleAttempts(r)
 		return
@@ -123,6 +131,17 @@ func (c *client) mayRetry(err error, dropRefused bool) bool {
 	return transient(err)
 }
 
+// sendOpenToHedge is send, during which a second copy may set out.
+func (c *client) sendOpenToHedge(r *request, now time.Duration) (int64, error) {
+	if c.Hedge == 0 || r.hedged {
+		return c.send(r)
+	}
+	c.flight.begin(*r, now)
+	answer, err := c.send(r)
+	r.hedged = c.flight.end()
+	return answer, err
+}
+
 func (c *client) send(r *request) (int64, error) {
 	id, card, other := requestID(c.tag, r.seq), int64(r.card), int64(r.other)
 	switch r.op {
@@ -140,7 +159,7 @@ func (c *client) send(r *request) (int64, error) {
 
 // sampleAttempts adds the attempts that the server made to the client's own, for a few requests.
 func (c *client) sampleAttempts(r request) {
-	if r.op == opRead || r.seq%attemptsSample != 0 || r.due < c.Warmup {
+	if r.op == opRead || r.hedged || r.seq%attemptsSample != 0 || r.due < c.Warmup {
 		return
 	}
 	attempts := int64(1)

@@ -38,7 +38,7 @@ type SurgeResult struct {
 	MeanCommits  float64 `json:"mean_commits"`
 	LeastCommits int64   `json:"least_commits"`
 	// NormalAfter counts the seconds from the surge's end to the last in which a transaction failed or was refused,
-	// or p99 was over gateTime and over twice that of the warm-up's last second.
+	// or p99 was over GateTime and over twice that of the warm-up's last second.
 	NormalAfter int `json:"normal_after_s"`
 }
 
@@ -80,7 +80,7 @@ func (r *Result) addLoad(i int, records []*Record) (commits int64) {
 	}
 	for site := range sites {
 		w := sites[site].waits()
-		result.Sites[site], result.Held = w, result.Held && w.P99 < millis(gateTime)
+		result.Sites[site], result.Held = w, result.Held && w.P99 < millis(GateTime)
 		commits, count = commits+w.Succeeded(), count+w.Count
 	}
 	result.CommitsPerSecond, result.Success, result.Retried = ratio(float64(commits), r.Seconds), ratio(commits, count), ratio(retried, count)
@@ -102,14 +102,14 @@ func (r *Result) addLoad(i int, records []*Record) (commits int64) {
 }
 
 func (r *Result) judgeSurge(load int) *SurgeResult {
-	s, limit := new(SurgeResult), millis(gateTime)
+	s, limit := new(SurgeResult), millis(GateTime)
 	calm := int((r.Plan.Warmup + r.Plan.Loads[load].SurgeFor) / time.Second)
 	var commits []int64
 	var total int64
 	for _, second := range r.Series {
 		switch l := second.Loads[load]; {
 		case second.Warmup:
-			limit = max(millis(gateTime), 2*l.P99)
+			limit = max(millis(GateTime), 2*l.P99)
 		case second.At <= calm:
 			commits, total = append(commits, l.Succeeded()), total+l.Succeeded()
 		case l.Failed+l.Refused > 0 || l.P99 > limit && r.measured(second):

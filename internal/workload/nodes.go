@@ -37,6 +37,10 @@ type node struct {
 
 	// lost says that its clients have left it, and away that it was down or cut off when they last did.
 	lost, away atomic.Bool
+	// unready says that its readiness check has lately failed.
+	unready atomic.Bool
+	// newestAnswered is about when the youngest request that it has answered was sent.
+	newestAnswered atomic.Int64
 	// inFlight and answers count open-loop requests only, since a storm's may rightly wait for
 	// their turn.
 	inFlight, answers atomic.Int64
@@ -120,7 +124,7 @@ type roster struct {
 	returned [siteCount]atomic.Int64
 	// clients counts each site's.
 	clients [siteCount]int
-	// back is signalled when a node returns, and when ctx ends.
+	// back is signalled when a node is lost, returns or changes its readiness, and when ctx ends.
 	back *sync.Cond
 	ctx  context.Context
 }
@@ -223,6 +227,7 @@ func (r *roster) lose(n *node, why error) {
 	n.mu.Unlock()
 	go func() {
 		n.disconnect()
+		r.wake()
 		for sleep(r.ctx, probeInterval) {
 			if r.serves(n) {
 				r.serving[n.site].Add(1)
@@ -266,7 +271,7 @@ func (r *roster) allAway(site int) bool {
 }
 
 func (r *roster) takesRequests(site int) bool {
-	return r.serving[site].Load() > 0 && !r.returning[site].Load()
+	return r.serving[site].Load() > 0 && !r.returning[site].Load() && !r.noneReady(site)
 }
 
 func (r *roster) serves(n *node) bool {

@@ -27,7 +27,7 @@ type Plan struct {
 	Seed uint64 `json:"seed"`
 	// RTT gives the floors. It delays nothing.
 	RTT RTT `json:"rtt_ns"`
-	// Connections defaults to enough for a wait of about 200 ms.
+	// Connections defaults to enough for a wait of about 200 ms, or 300 with a Hedge.
 	Connections int `json:"connections"`
 	// StormClients adds a storm on the first StormCards fleet cards to any workload. Storm alone
 	// defaults to 3,000 clients, and any storm to all the fleet cards.
@@ -43,6 +43,12 @@ type Plan struct {
 	Stay bool `json:"stay"`
 	// Patience is how long a node may be silent, while others answer, before its clients leave it.
 	Patience time.Duration `json:"patience_ns"`
+	// Hedge, if not 0, has clients follow the recipe for a node that is lost or slow: they send a request again through
+	// another node after this long, and avoid a node that is not ready.
+	Hedge time.Duration `json:"hedge_ns,omitempty"`
+	// TroubleEvery, if not 0, makes the run a rough one. Its Troubles are then drawn, for someone else to make.
+	TroubleEvery time.Duration `json:"trouble_every_ns,omitempty"`
+	Troubles     []Trouble     `json:"troubles,omitempty"`
 	// GiveUp is the wait after which a request is not tried again.
 	GiveUp time.Duration `json:"give_up_ns"`
 	// Sample makes the audit check the declines and reads of one card in so many. The default is 1,
@@ -64,11 +70,17 @@ type RunOptions struct {
 	StartAt time.Time
 	// Metrics holds the servers' Prometheus URLs, from which their CPU, memory and disk are read.
 	Metrics []string
-	// HTTP, if set, fetches them.
+	// Ready may hold, for a site, the URL of each of its Targets' readiness checks. They are asked if there is a Hedge.
+	Ready Targets
+	// HTTP, if set, fetches both.
 	HTTP *http.Client
 
 	// OnStart, if set, is given the plan with its defaults filled in, before connecting.
 	OnStart func(Plan)
+	// OnClock, if set, is told when the warm-up began, as it does.
+	OnClock func(start time.Time)
+	// OnSettled, if set, is called for each open-loop request, from any goroutine. It holds up a client.
+	OnSettled func(Settled)
 	// OnSecond, if set, is called as each second ends. It does not hold up the traffic.
 	OnSecond func(Second)
 	// Quiesce is how long after the last try that was left in doubt Run returns at the earliest. Such
@@ -80,7 +92,12 @@ type RunOptions struct {
 const (
 	DefaultPatience = 2 * time.Second
 	DefaultGiveUp   = 30 * time.Second
+	// DefaultHedge is that of a rough run.
+	DefaultHedge = 200 * time.Millisecond
 )
+
+// LongestWork is the longest that a node works on a request, and so the Quiesce that is always enough.
+const LongestWork = 10 * time.Second
 
 const (
 	maxWarmup = 10 * time.Second
@@ -93,10 +110,16 @@ func (o *RunOptions) Split() bool { return o.Parts > 1 || o.Site != "" }
 func (o *RunOptions) sends(site int) bool { return o.Site == "" || o.Site == Sites[site] }
 
 // settle checks the options and fills in their defaults.
-func (o *RunOptions) settle() error {
+func (o *RunOptions) settle() (err error) {
 	o.Workload = cmp.Or(o.Workload, Peak)
 	if o.Workload == Storm {
 		o.StormClients = cmp.Or(o.StormClients, 3000)
+	}
+	if o.TroubleEvery > 0 {
+		o.Hedge = cmp.Or(o.Hedge, DefaultHedge)
+	}
+	if o.Hedge > 0 {
+		o.Connections = cmp.Or(o.Connections, 60+int(o.topRate()/3))
 	}
 	if o.Workload.openLoop() {
 		o.Connections = cmp.Or(o.Connections, 60+int(o.topRate()/5))
@@ -123,7 +146,11 @@ func (o *RunOptions) settle() error {
 	for o.Seed == 0 {
 		o.Seed = rand.Uint64N(1e15) // exact in JSON's numbers
 	}
-	return nil
+	if o.TroubleEvery > 0 {
+		own, _ := siteIndex(cmp.Or(o.Site, Sites[0]))
+		o.Troubles, err = o.DrawTroubles(len(o.Targets[own]))
+	}
+	return err
 }
 
 func (o *RunOptions) validate() error {
@@ -136,15 +163,20 @@ func (o *RunOptions) validate() error {
 		if o.sends(site) && len(urls) == 0 {
 			return fmt.Errorf("no URL was given for %s; name the nodes with --url or --lab", Sites[site])
 		}
+		if checks := len(o.Ready[site]); checks != 0 && checks != len(urls) {
+			return fmt.Errorf("%s has %d nodes and %d readiness checks; give --ready for each --url, in the same order", Sites[site], len(urls), checks)
+		}
 	}
 	switch {
+	case o.Hedge > 0 && o.Workload != Peak && o.Workload != Uniform:
+		return errors.New("only the requests of peak, uniform and rough can be sent twice; leave out --hedge")
 	case o.Workload == LoadsOnly && len(o.Loads) == 0:
 		return errors.New("there is nothing to send; choose a workload, or give a load")
 	case o.Workload.openLoop() && !(o.Rate > 0):
 		return fmt.Errorf("the rate is %v; it must be above 0", o.Rate)
 	case o.SurgeRate < 0 || (o.SurgeRate > 0) != (o.SurgeFor > 0):
 		return fmt.Errorf("a surge of %v a second for %v: give both a rate and a length, or neither", o.SurgeRate, o.SurgeFor)
-	case min(o.Duration, o.Warmup, o.Patience, o.GiveUp) < 0 || o.Connections < 0 || o.Sample < 0:
+	case min(o.Duration, o.Warmup, o.Patience, o.GiveUp, o.Hedge, o.TroubleEvery) < 0 || o.Connections < 0 || o.Sample < 0:
 		return errors.New("durations, connections and the sample must not be negative")
 	case o.Warmup > maxWarmup:
 		return fmt.Errorf("the warm-up is %v; the rules allow at most %v", o.Warmup, maxWarmup)
@@ -211,6 +243,6 @@ func (p *Plan) connectionsAt(site int) int {
 	if p.Connections == 0 {
 		return 0
 	}
-	need := func(site int) float64 { return siteShares[site] * (p.RTT.Floor(site) + targetMargin).Seconds() }
+	need := func(site int) float64 { return siteShares[site] * (p.RTT.Floor(site) + TargetMargin).Seconds() }
 	return max(1, int(float64(p.Connections)/float64(p.Parts)*need(site)/(need(0)+need(1)+need(2))+0.5))
 }

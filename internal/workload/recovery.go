@@ -19,6 +19,9 @@ type Recovery struct {
 	// Pause is by the fourth rule of measurement. WorstP99 is of the worst site in the worst second.
 	Pause    Millis `json:"pause_ms"`
 	WorstP99 Millis `json:"worst_p99_ms"`
+	// WorstSite and WorstSecond say which, as a Second's At does.
+	WorstSite   string `json:"worst_site"`
+	WorstSecond int    `json:"worst_second"`
 	// Held and OnTarget are by the seventh.
 	Held     Again `json:"held"`
 	OnTarget Again `json:"on_target"`
@@ -59,8 +62,10 @@ func (r *Result) JudgeFaults(faults []Fault) {
 				continue
 			}
 			recovery.Pause = max(recovery.Pause, s.Pause)
-			for _, site := range s.Sites {
-				recovery.WorstP99 = max(recovery.WorstP99, site.P99)
+			for j, site := range s.Sites {
+				if site.P99 > recovery.WorstP99 {
+					recovery.WorstP99, recovery.WorstSite, recovery.WorstSecond = site.P99, Sites[j], s.At
+				}
 			}
 			// The seconds after the measured time have only stragglers, which can show a miss but no recovery.
 			held, onTarget := s.grades(r.Plan.RTT)
@@ -86,8 +91,8 @@ func (s Second) grades(rtt RTT) (held, onTarget bool) {
 	held, onTarget = true, true
 	for i, site := range s.Sites {
 		failed += site.Failed
-		held = held && site.P99 < millis(gateTime)
-		onTarget = onTarget && site.P99 <= millis(s.floor(rtt, i)+targetMargin) && site.P999 < millis(gateTime)
+		held = held && site.P99 < millis(GateTime)
+		onTarget = onTarget && site.P99 <= millis(s.floor(rtt, i)+TargetMargin) && site.P999 < millis(GateTime)
 	}
 	held = held && ratio(s.requests()-failed, s.requests()) >= leastSuccess
 	return held, held && onTarget
@@ -107,7 +112,7 @@ func (s Second) floor(rtt RTT, site int) time.Duration {
 
 func (r *Result) describeRecoveries(line lineWriter) {
 	for _, f := range r.Recoveries {
-		line("fault", "at %.0f s, %s: pause %v ms, worst p99 %v ms; held %v; on target %v",
-			f.At.Seconds(), f.Name, f.Pause, f.WorstP99, f.Held, f.OnTarget)
+		line("fault", "at %.0f s, %s: pause %v ms, worst p99 %v ms (%s, at %d s); held %v; on target %v",
+			f.At.Seconds(), f.Name, f.Pause, f.WorstP99, f.WorstSite, f.WorstSecond, f.Held, f.OnTarget)
 	}
 }

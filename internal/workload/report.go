@@ -13,6 +13,12 @@ func (p Plan) String() string {
 	if p.Workload.openLoop() {
 		what = append(what, fmt.Sprintf("%s at %.0f a second on %d connections", p.Workload, p.Rate, p.Connections))
 	}
+	if p.TroubleEvery > 0 {
+		what = append(what, fmt.Sprintf("rough, with a trouble every %v", p.TroubleEvery))
+	}
+	if p.Hedge > 0 {
+		what = append(what, fmt.Sprintf("hedged after %v", p.Hedge))
+	}
 	if p.SurgeFor > 0 {
 		what = append(what, fmt.Sprintf("surge to %.0f for %v", p.SurgeRate, p.SurgeFor))
 	}
@@ -128,9 +134,9 @@ func bySite(describe func(site int) string) string {
 }
 
 func (r *Result) describeTraffic(line lineWriter) {
-	var declines, moved int64
+	var declines, moved, hedged int64
 	for _, s := range r.Sites {
-		declines, moved = declines+s.Declined, moved+s.Moved
+		declines, moved, hedged = declines+s.Declined, moved+s.Moved, hedged+s.Hedged
 	}
 	line("commits", "%.1f a second; %.4f%% succeeded; %d were declines", r.CommitsPerSecond, 100*r.Success, declines)
 	if r.Plan.Workload.openLoop() {
@@ -151,6 +157,9 @@ func (r *Result) describeTraffic(line lineWriter) {
 		if n.Lost != "" {
 			line("lost", "%s, for %v ms in all, first %s", n.Name, n.LostFor, strings.Join(strings.Fields(n.Lost), " "))
 		}
+	}
+	if hedged > 0 {
+		line("hedged", "%d requests were late, and were sent again through another node", hedged)
 	}
 	if moved > 0 {
 		line("moved", "%d requests left a lost site", moved)

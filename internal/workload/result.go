@@ -10,8 +10,8 @@ import (
 // The limits of the third rule of measurement.
 const (
 	leastSuccess = 0.9999
-	gateTime     = 300 * time.Millisecond
-	targetMargin = 40 * time.Millisecond
+	GateTime     = 300 * time.Millisecond
+	TargetMargin = 40 * time.Millisecond
 )
 
 // A Result is what a run measured after its warm-up. A commit is a request that was answered, be it
@@ -72,6 +72,8 @@ type SiteResult struct {
 	Moved        int64   `json:"moved"`
 	RequestShare float64 `json:"request_share"`
 	SuccessShare float64 `json:"success_share"`
+	// Hedged counts those that were sent again while the first try was unanswered.
+	Hedged int64 `json:"hedged,omitempty"`
 }
 
 // A StormResult covers the interactive top-ups.
@@ -193,6 +195,7 @@ func (f *siteFigures) merge(other siteFigures) {
 	}
 	f.Declined += other.Declined
 	f.Moved += other.Moved
+	f.Hedged += other.Hedged
 	f.Attempts.merge(other.Attempts)
 	f.StormAttempts.merge(other.StormAttempts)
 	f.StormCommits = append(f.StormCommits, other.StormCommits...)
@@ -226,7 +229,7 @@ func (r *Result) addSites(figures *[siteCount]siteFigures) (commits int64) {
 	for site := range figures {
 		f := &figures[site]
 		s := SiteResult{
-			Site: Sites[site], Floor: millis(r.Plan.RTT.Floor(site)), Declined: f.Declined, Moved: f.Moved,
+			Site: Sites[site], Floor: millis(r.Plan.RTT.Floor(site)), Declined: f.Declined, Moved: f.Moved, Hedged: f.Hedged,
 			Requests: f.Waits[classRequests].waits(), Fleet: f.Waits[classFleet].waits(),
 			Chasing: f.Waits[classChasing].waits(), Reads: f.Waits[classReads].waits(), Queued: f.Waits[classQueued].waits(),
 		}
@@ -294,14 +297,15 @@ func (r *Result) judge() {
 		return
 	}
 	r.JudgeFaults([]Fault{{At: r.Plan.Warmup}})
-	r.HeldFrom, r.OnTargetFrom, r.Recoveries = r.Recoveries[0].Held, r.Recoveries[0].OnTarget, nil
+	r.HeldFrom, r.OnTargetFrom = r.Recoveries[0].Held, r.Recoveries[0].OnTarget
+	r.JudgeFaults(r.Plan.troublesAsFaults())
 
 	miss := func(missed bool, format string, args ...any) {
 		if missed {
 			r.Misses = append(r.Misses, fmt.Sprintf(format, args...))
 		}
 	}
-	limit := millis(gateTime)
+	limit := millis(GateTime)
 	miss(r.Success < leastSuccess, "%.3f%% of requests succeeded, under %.2f%%", 100*r.Success, 100*leastSuccess)
 	for _, s := range r.Sites {
 		miss(s.Requests.P99 >= limit, "%s: p99 is %v, not under %v ms", s.Site, s.Requests.P99, limit)
@@ -310,7 +314,7 @@ func (r *Result) judge() {
 		return
 	}
 	for _, s := range r.Sites {
-		target := s.Floor + millis(targetMargin)
+		target := s.Floor + millis(TargetMargin)
 		for _, row := range s.rows() {
 			miss(row.waits.P99 > target, "%s: p99 of %s is %v, over %v ms", s.Site, row.name, row.waits.P99, target)
 		}

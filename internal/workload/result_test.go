@@ -176,9 +176,9 @@ func TestAgainCountsFromTheLastBadSecond(t *testing.T) {
 	faults := []Fault{{At: 0}, {At: 2 * time.Second}, {At: 10 * time.Second}}
 	r.JudgeFaults(faults)
 	want := []Recovery{
-		{faults[0], 80, 80, Again{}, Again{}},
-		{faults[1], 2000, 2000, Again{After: 5}, Again{After: 6}},
-		{faults[2], 400, 400, Again{2, true}, Again{2, true}},
+		{faults[0], 80, 80, "east", 1, Again{}, Again{}},
+		{faults[1], 2000, 2000, "east", 4, Again{After: 5}, Again{After: 6}},
+		{faults[2], 400, 400, "east", 12, Again{2, true}, Again{2, true}},
 	}
 	if !slices.Equal(r.Recoveries, want) {
 		t.Errorf("got %+v\nwant %+v", r.Recoveries, want)

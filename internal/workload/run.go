@@ -1,8 +1,10 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +44,7 @@ type run struct {
 	roster  *roster
 	queues  [siteCount]chan request
 	tallies [siteCount]tally
+	hedges  hedges
 	tank    tank
 	loads   []*loadRun
 	// unsettled counts the open-loop requests that are queued or with a client, and the clients of closed
@@ -86,6 +89,17 @@ func Run(ctx context.Context, o RunOptions) (*Record, error) {
 	watching.Go(r.watch)
 	watching.Go(r.roster.closeStuck)
 	watching.Go(r.countSeconds)
+	if o.Hedge > 0 {
+		watching.Go(func() { r.hedgeLate(clients) })
+		for site, urls := range o.Ready {
+			for i, url := range urls {
+				watching.Go(func() { r.roster.watchReady(r.roster.bySite[site][i], cmp.Or(o.HTTP, http.DefaultClient), url) })
+			}
+		}
+	}
+	if o.OnClock != nil {
+		o.OnClock(record.Start)
+	}
 	sending, stopSending := context.WithCancel(r.ctx)
 	watching.Go(func() { record.Servers, record.GeneratorCPU = measureUsage(sending, o.Warmup, o.HTTP, o.Metrics) })
 
@@ -150,6 +164,9 @@ func (r *run) enqueue(q request) {
 		if r.roster.allAway(int(q.site)) {
 			q.excuseUntil(r.clock.now())
 		}
+		if !q.moved {
+			q.origin = q.site
+		}
 		q.site, q.moved = site, true
 	}
 	select {
@@ -159,14 +176,46 @@ func (r *run) enqueue(q request) {
 	}
 }
 
-func (r *run) succeed(q request, answer int64) {
-	r.tallies[q.site].add(&q, answer, true, r.clock.now())
-	r.unsettled.Add(-1)
+func (r *run) succeed(q request, answer int64) { r.conclude(q, answer, true) }
+
+func (r *run) fail(q request) { r.conclude(q, 0, false) }
+
+func (r *run) conclude(q request, answer int64, succeeded bool) {
+	defer r.unsettled.Add(-1)
+	t, now := &r.tallies[q.site], r.clock.now()
+	switch {
+	case !q.hedged:
+		t.add(&q, answer, succeeded, now)
+	case r.hedges.settle(t, q, answer, succeeded, now):
+		t.addHedged(&q, answer, succeeded, now)
+	default:
+		return
+	}
+	if r.OnSettled != nil {
+		r.OnSettled(q.settled(succeeded, now))
+	}
 }
 
-func (r *run) fail(q request) {
-	r.tallies[q.site].add(&q, 0, false, r.clock.now())
-	r.unsettled.Add(-1)
+// Settled tells how an open-loop request ended.
+type Settled struct {
+	// Due and End are since the run's start.
+	Due, End  time.Duration
+	Succeeded bool
+	// Origin is the site whose request it was, and Site the one that served it.
+	Origin, Site uint8
+	// Node counts through all sites' URLs to the one to which it was first sent. It is -1 if it never was.
+	Node int16
+}
+
+func (q *request) settled(succeeded bool, now time.Duration) Settled {
+	s := Settled{Due: q.due, End: now, Succeeded: succeeded, Origin: q.site, Site: q.site, Node: -1}
+	if q.moved {
+		s.Origin = q.origin
+	}
+	if q.tries > 0 {
+		s.Node = int16(q.first)
+	}
+	return s
 }
 
 // unqueue passes on what a site's queue holds at this moment.

@@ -46,13 +46,17 @@ type request struct {
 	// tries counts how often the request was sent, and doubts how many of those may have committed
 	// unseen.
 	tries, doubts uint16
-	// node is the one to which it was last sent.
-	node    uint16
-	op      op
-	site    uint8
-	chasing bool
-	// moved says that the request left a lost site.
-	moved bool
+	// node is the one to which it was last sent, and first the one to which it first was.
+	node, first uint16
+	op          op
+	site        uint8
+	chasing     bool
+	// moved says that the request left a lost site, which was origin.
+	moved  bool
+	origin uint8
+	// hedged is set in both copies of a request. The second may pass over so many bounces connections to node.
+	hedged  bool
+	bounces uint8
 }
 
 const (

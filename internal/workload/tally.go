@@ -27,6 +27,8 @@ type siteFigures struct {
 	// Moved counts the requests that this site served for a lost one.
 	Moved                   int64
 	Attempts, StormAttempts Attempts
+	// Hedged counts the requests that had a second copy, those of the warm-up too.
+	Hedged int64
 	// StormCommits holds each storm client's count of commits.
 	StormCommits []int64
 	// Errors goes by SQLSTATE, and includes the warm-up.
@@ -85,6 +87,24 @@ func (t *tally) add(r *request, answer int64, succeeded bool, now time.Duration)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.ledger.add(r, answer, succeeded, now)
+	t.measure(r, answer, succeeded, now)
+}
+
+// book and addHedged are the halves of add, for a request that is booked for each copy and measured once.
+func (t *tally) book(r *request, answer int64, succeeded bool, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.ledger.add(r, answer, succeeded, now)
+}
+
+func (t *tally) addHedged(r *request, answer int64, succeeded bool, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.figures.Hedged++
+	t.measure(r, answer, succeeded, now)
+}
+
+func (t *tally) measure(r *request, answer int64, succeeded bool, now time.Duration) {
 	wait, f := now-r.due, &t.figures
 	if r.op != opRead {
 		t.second.Requests.add(wait, succeeded)

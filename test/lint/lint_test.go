@@ -23,6 +23,7 @@ const root = "../.."
 // import from its own layer and from those below.
 var layers = [][]string{
 	{"demo"},
+	{"drill"},
 	{"lab", "workload", "check", "sim"},
 	{"node", "console", "status", "admin", "backup"},
 	{"pgwire"},

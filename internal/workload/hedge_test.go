@@ -1,0 +1,71 @@
+package workload
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestBothCopiesOfARequestAreBookedAsOne(t *testing.T) {
+	const lost = -2 // the copy is left in doubt
+	for _, c := range []struct {
+		op                           op
+		answers                      [2]int64
+		entries, doubts, inspections int
+	}{
+		{opTap, [2]int64{500, 500}, 1, 0, 0},
+		{opTap, [2]int64{500, lost}, 1, 0, 0},
+		{opTap, [2]int64{lost, 500}, 1, 0, 0},
+		{opTap, [2]int64{declined, 500}, 1, 0, 0},
+		{opTap, [2]int64{declined, declined}, 0, 0, 0},
+		{opTap, [2]int64{declined, lost}, 0, 1, 0},
+		{opTap, [2]int64{lost, declined}, 0, 1, 0},
+		{opTap, [2]int64{lost, lost}, 0, 1, 0},
+		{opTap, [2]int64{500, 400}, 2, 0, 0}, // charged twice, which no table can then match
+		{opInspect, [2]int64{1, 1}, 0, 0, 2},
+		{opInspect, [2]int64{1, lost}, 0, 1, 1},
+	} {
+		t.Run(fmt.Sprint(statements[c.op].Name, c.answers), func(t *testing.T) {
+			books := &tally{ledger: newBookkeeper(&Plan{Sample: 1, Duration: time.Second}, datasetFor(Peak, 5000), 1, 1)}
+			var s hedges
+			s.add(7)
+			waits := 0
+			for _, answer := range c.answers {
+				q := request{op: c.op, seq: 7, card: 1, other: 1, hedged: true}
+				if answer == lost {
+					q.doubts = 1
+				}
+				if s.settle(books, q, answer, answer != lost, time.Second) {
+					waits++
+				}
+			}
+			span := books.ledger.Spans[0]
+			got := []int{int(span.Entries.Count), len(books.ledger.Doubts) + int(span.DoubtedInspections), int(span.Inspections.Count), waits, len(s.bySeq)}
+			if want := []int{c.entries, c.doubts, c.inspections, 1, 0}; !slices.Equal(got, want) {
+				t.Errorf("entries, doubts, inspections, waits and hedges left are %v, want %v", got, want)
+			}
+		})
+	}
+}
+
+func TestRoughGivesTheAdjudicatorEveryKind(t *testing.T) {
+	for seed := range uint64(50) {
+		p := Plan{Seed: seed, Duration: time.Duration(7+seed%9) * time.Minute, TroubleEvery: time.Minute}
+		troubles, err := p.DrawTroubles(4)
+		must(t, err)
+		for _, kind := range append(machineTroubles, PacketLoss) {
+			if !slices.ContainsFunc(troubles, func(t Trouble) bool { return t.Kind == kind && (t.Target == Adjudicator || kind == PacketLoss) }) {
+				t.Errorf("seed %d has no %s: %v", seed, kind, troubles)
+			}
+		}
+		for i, trouble := range troubles {
+			if int(trouble.At/time.Minute) != i || trouble.Lasts != 30*time.Second {
+				t.Errorf("seed %d: trouble %d is %+v", seed, i, trouble)
+			}
+		}
+	}
+	if _, err := (&Plan{Duration: 6 * time.Minute, TroubleEvery: time.Minute}).DrawTroubles(4); err == nil {
+		t.Error("six minutes were taken for seven kinds")
+	}
+}
