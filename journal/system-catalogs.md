@@ -26,6 +26,12 @@ A `regclass` is shown by a name that depends on the catalog and the search path,
 every function that makes text would have touched the hot path and some thirty callers. The planner instead replaces such a value by its
 text where that is about to be taken. It misses a field inside a row value, which shows as a number.
 
+## Many tables
+
+With 600 tables, 1,800 indexes and sequences, on two shared cores, `\d table` takes about 150 ms, a query of `information_schema.columns` 40 ms
+and `pg_dump` 0.8 s. Creating them took 39 s, against PostgreSQL's 1 s, since each change copied the catalog by encoding and decoding it. A
+direct copy made that 23 s. The rest is hashing and writing the whole catalog for each change, which only a row for each definition would end.
+
 ## What we guessed wrong
 
 We expected `pg_dump` to need many rounds. With all columns present it needed two things more: `LOCK TABLE`, and `typname[0]`, a

@@ -80,10 +80,17 @@ type client struct {
 // connect picks the last node of a target, which is less likely than the first to be special.
 func connect(t *testing.T, l *lab.Lab, target string) client {
 	t.Helper()
+	return connectTo(t, l, target, "tidewater")
+}
+
+func connectTo(t *testing.T, l *lab.Lab, target, database string) client {
+	t.Helper()
 	nodes := l.Select(target)
 	c := client{t: t, node: nodes[len(nodes)-1]}
-	var err error
-	c.conn, err = pgx.Connect(c.context(), c.node.SQL)
+	config, err := pgx.ParseConfig(c.node.SQL)
+	check(t, err)
+	config.Database = database
+	c.conn, err = pgx.ConnectConfig(c.context(), config)
 	check(t, err)
 	t.Cleanup(func() { c.conn.Close(context.Background()) })
 	return c

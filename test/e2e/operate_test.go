@@ -130,6 +130,10 @@ func TestBackupUnderLoadRestores(t *testing.T) {
 		CREATE ROLE watch LOGIN PASSWORD 'secret'; GRANT EXECUTE ON FUNCTION tidewater.status TO watch`)
 	c.must("SET tidewater.next_name = 'before'")
 	c.must("INSERT INTO notes VALUES ('one', 1), ('two', 2); INSERT INTO bare VALUES (7)")
+	c.must("CREATE DATABASE other")
+	c.must("ALTER DATABASE other SET search_path = app")
+	c.must("CREATE TEMP TABLE scratch (id serial); CREATE TEMP VIEW over AS SELECT * FROM scratch")
+	connectTo(t, source, "west", "other").must("CREATE SCHEMA app; CREATE TABLE notes AS SELECT 'elsewhere' AS note; COMMENT ON TABLE notes IS 'kept'")
 	path := filepath.Join(t.TempDir(), "whole")
 	underLoad(t, source, targets(t, source), func() {
 		// At this rate it takes seconds, so a copy that was not at one timestamp would fail the audit.
@@ -159,6 +163,8 @@ func TestBackupUnderLoadRestores(t *testing.T) {
 	c.expect("two", "SELECT note FROM notes WHERE tag = 2")
 	c.expect("ERROR 23505", "INSERT INTO notes VALUES ('again', 1)")
 	c.expect("7", "SELECT id FROM bare")
+	c.expect("0", "SELECT count(*) FROM pg_class WHERE relpersistence = 't'")
+	connectTo(t, l, "east", "other").expect("elsewhere|kept", "SELECT note, obj_description('app.notes'::regclass) FROM notes")
 	c.expect("t", "SELECT committed FROM tidewater.outcome('before')")
 	c.expect("0", "CREATE TABLE later (id int PRIMARY KEY); SELECT count(*) FROM later")
 	audit(t, l, runFerrolink(t, l, time.Second, nil))

@@ -212,15 +212,6 @@ func Decode[T Catalog | Table](data []byte) (*T, error) {
 	return v, nil
 }
 
-// Clone returns a copy that shares nothing with v.
-func Clone[T Catalog | Table](v *T) *T {
-	clone, err := Decode[T](Encode(v))
-	if err != nil {
-		panic(err)
-	}
-	return clone
-}
-
 // NewID returns an id that begins a family.
 func (c *Catalog) NewID() keys.Table {
 	if c.NextID > keys.LastFamily {

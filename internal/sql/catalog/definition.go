@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"bytes"
 	"crypto/sha256"
-	"fmt"
+	"encoding/json"
 	"slices"
+	"strconv"
 
 	"tidewater/internal/keys"
 	"tidewater/internal/sql/builtin"
@@ -24,7 +26,7 @@ var Global = keys.DefinitionOf("")
 var passwords = definitionIn(0, "passwords", "")
 
 func definitionIn(database uint32, kind, name string) keys.Definition {
-	return keys.DefinitionOf(fmt.Sprint(database, " ", kind, " ", name))
+	return keys.DefinitionOf(strconv.FormatUint(uint64(database), 10) + " " + kind + " " + name)
 }
 
 // RelationDefinition is that of a table with its constraints, indexes and grants, of a view, a sequence or an
@@ -60,33 +62,43 @@ type Digests map[keys.Definition][sha256.Size]byte
 // Digests covers all of the catalog but its counters, which only schema changes go by.
 func (c *Catalog) Digests() Digests {
 	digests := Digests{}
-	add := func(d keys.Definition, content any) {
+	var hashed bytes.Buffer
+	encoder := json.NewEncoder(&hashed)
+	add := func(d keys.Definition, contents ...any) {
 		before := digests[d]
-		digests[d] = sha256.Sum256(append(before[:], marshal(content)...))
+		hashed.Reset()
+		hashed.Write(before[:])
+		for _, content := range contents {
+			if encoded, ok := content.([]byte); ok {
+				hashed.Write(encoded)
+			} else if err := encoder.Encode(content); err != nil {
+				panic(err) // The definitions are plain data.
+			}
+		}
+		digests[d] = sha256.Sum256(hashed.Bytes())
 	}
 	// A field that is added to Catalog is global until it is given a definition here.
 	rest := *c
 	rest.NextID, rest.NextOID, rest.Databases, rest.Tables, rest.Functions = 0, 0, nil, nil, nil
 	rest.Settings, rest.Sequences, rest.Views, rest.Enums = nil, nil, nil, nil
-	rest.Roles = nil
+	rest.Extensions, rest.Defaults, rest.Roles = nil, nil, nil
 	for _, role := range c.Roles {
 		withoutPassword := *role
 		withoutPassword.Verifier = ""
 		rest.Roles = append(rest.Roles, &withoutPassword)
 		add(passwords, []string{role.Name, role.Verifier})
 	}
-	rest.Extensions, rest.Defaults = nil, nil
 	add(Global, &rest)
 	add(definitionIn(0, "settings", ""), []any{c.Settings, c.Extensions, c.Defaults}) // which only logins and schema changes read
-	schemas := map[Namespace]any{}
+	schemas := map[Namespace][]byte{}
 	for _, d := range c.Databases {
 		add(definitionIn(d.OID, "database", ""), d) // on which only those rely who read the whole catalog
 		for _, s := range d.Schemas {
-			schemas[Namespace{d.OID, s.Name}] = []any{s, d.OwnerOf(s)}
+			schemas[Namespace{d.OID, s.Name}] = marshal([]any{s, d.OwnerOf(s)})
 		}
 	}
 	relation := func(in Namespace, name string, content any) {
-		add(in.definition(RelationDefinition(in.Database, name)), []any{schemas[in], content})
+		add(in.definition(RelationDefinition(in.Database, name)), schemas[in], content)
 	}
 	for _, t := range c.Tables {
 		relation(t.Namespace, t.Name, t)
@@ -119,7 +131,7 @@ func (c *Catalog) Digests() Digests {
 		relation(e.Namespace, e.Name, e)
 	}
 	for _, f := range c.Functions {
-		add(f.definition(FunctionDefinition(f.Database, f.Name)), []any{schemas[f.Namespace], f})
+		add(f.definition(FunctionDefinition(f.Database, f.Name)), schemas[f.Namespace], f)
 	}
 	return digests
 }
