@@ -94,7 +94,7 @@ type tenure struct {
 	undecided map[uint64]*txn
 	waiting   []*txn
 	nextID    uint64
-	// held has the holds of other deciders' transactions.
+	// held has the holds of other coordinators' transactions.
 	held map[rank]*hold
 	locking
 	contention contention

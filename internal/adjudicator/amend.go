@@ -20,8 +20,8 @@ type amendment struct {
 	recipe, was []byte
 }
 
-// update gives an item a row's value, if that is newer. If the attempt used what has changed it is
-// aborted, and stale too unless it can be amended.
+// update gives an item a row's value, if that is newer. If the attempt used what has changed, it is
+// aborted unless it can be amended.
 func (x *txn) update(item *item, row recent.Row) {
 	if row.Version <= item.asOf {
 		return
@@ -32,20 +32,24 @@ func (x *txn) update(item *item, row recent.Row) {
 		x.changed, item.contended = x.changed || matters, item.contended || matters
 	}
 	// An owner may report a version that matters after a later one, which did not, has been seen here.
-	if matters && !x.stale {
-		x.stale = row.Value == nil || !item.amendable
+	switch {
+	case !matters:
+	case item.amendable && row.Value != nil:
+		x.attempt = max(x.attempt, amendable)
+	default:
+		x.attempt = aborted
 	}
 }
 
-// amend commits a transaction that is not stale, with its writes brought up to date. If it cannot, it
-// reports false and the transaction is stale.
+// amend commits an amendable transaction, with its writes brought up to date. If it cannot, it
+// reports false and the attempt is aborted.
 func (t *tenure) amend(x *txn) bool {
 	t.amended = t.amended[:0]
 	for _, a := range x.amendments {
 		if item, write := &x.items[a.item], &x.writes[a.write]; item.version > item.asOf {
 			values, changed, ok := t.reruns.Amend(t.amended, a.recipe, a.was, write.Value, item.value)
 			if !ok {
-				x.stale = true
+				x.attempt = aborted
 				return false
 			}
 			write.Value, write.Changed, t.amended = values[len(t.amended):], changed, values

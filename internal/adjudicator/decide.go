@@ -50,11 +50,12 @@ type txn struct {
 	awaiting int
 	// floor is the highest timestamp that its reads rest on, or that an owner has reported.
 	floor clock.Timestamp
-	// changed says that something it read has been written since its last attempt, and stale that its
-	// first attempt is aborted and beyond amending. tooOld says that memory does not reach back to it.
-	// Invariant: stale and tooOld are never cleared, and only a rerun commits a stale transaction.
-	stale, changed, tooOld bool
-	reruns                 int
+	// Invariant: attempt never falls, and tooOld, which says that the history does not reach back to it, is never cleared.
+	attempt attemptState
+	tooOld  bool
+	// changed says that something that it has read has been written since its last rerun.
+	changed bool
+	reruns  int
 
 	// grip says that it keeps this adjudicator's keys while it waits for other owners or for a store.
 	// Normally it does not, so that a hot key is never held across a network hop.
@@ -79,6 +80,18 @@ type txn struct {
 	deadline, resumeAt time.Duration
 }
 
+// attemptState says what has become of the attempt that a request brought.
+type attemptState uint8
+
+const (
+	// An intact attempt can commit as it is.
+	intact attemptState = iota
+	// An amendable one has conflicted, but only on rows that it adds to.
+	amendable
+	// After an aborted one, only a rerun can commit the transaction.
+	aborted
+)
+
 // admit takes in a request, and decides it at once or with its wave if nothing is in its way.
 func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 	var x *txn
@@ -92,8 +105,11 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 		hold:    hold{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], len(r.Accesses)+len(r.Accesses)/2), txn: x},
 		gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
 		start: r.Start, patience: r.Patience, reserved: r.Reserved, tried: r.Tried,
-		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: r.Checked, stale: r.Stale,
+		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: r.Checked,
 		writes: x.writes[:0], amendments: x.amendments[:0],
+	}
+	if r.Aborted {
+		x.attempt = aborted
 	}
 	if r.Program != nil {
 		x.program, x.rerunnable, x.age = r.Program, true, r.Age
@@ -181,7 +197,7 @@ func (t *tenure) advance(x *txn) {
 	for x.fetching == 0 {
 		t.expand(x)
 		t.check(x)
-		if x.stale || x.changed {
+		if x.attempt != intact {
 			t.noteConflict(x)
 		}
 		if ruling := x.hopeless(); ruling != 0 {
@@ -189,14 +205,17 @@ func (t *tenure) advance(x *txn) {
 			return
 		}
 		// What a rerun will write is not known yet, so it looks for reservations itself.
-		if !x.stale && t.yields(x, x.writes) || !t.acquire(x) {
+		if x.attempt != aborted && t.yields(x, x.writes) {
+			return
+		}
+		if !t.acquire(x) {
 			return
 		}
 		switch {
-		case !x.stale && !x.changed:
+		case x.attempt == intact:
 			t.commit(x, x.writes, nil)
 			return
-		case !x.stale:
+		case x.attempt == amendable:
 			if t.amend(x) {
 				return
 			}
@@ -209,10 +228,10 @@ func (t *tenure) advance(x *txn) {
 // hopeless returns why no attempt that is made here can commit the transaction, or 0. Its gateway hears
 // that at once, and has the retry wait for its turn.
 func (x *txn) hopeless() Ruling {
-	if x.stale && x.schemaChanged() && !x.replans() {
+	if x.attempt == aborted && x.schemaChanged() && !x.replans() {
 		return SchemaChanged
 	}
-	if x.stale && x.program == nil {
+	if x.attempt == aborted && x.program == nil {
 		return Conflict
 	}
 	if x.tooOld {
@@ -241,7 +260,7 @@ func (t *tenure) check(x *txn) {
 		span := &x.spans[i]
 		span.current = false
 		switch {
-		case x.stale && !span.scanned:
+		case x.attempt == aborted && !span.scanned:
 			// Once the first attempt is lost, a span matters only if a rerun reads it, which brings it up to date.
 			x.tooOld = x.tooOld || !t.history.CoversAll(span.Span.Buckets(), span.Span.Table, span.asOf)
 		case len(x.spans) <= conflict.FewSpans:
@@ -254,7 +273,9 @@ func (t *tenure) check(x *txn) {
 		x.noteSpan(t.history.CheckSpans(many))
 	}
 	for i := range x.tried {
-		x.stale = x.stale || t.queue.Taken(x.client, &x.tried[i])
+		if t.queue.Taken(x.client, &x.tried[i]) {
+			x.attempt = aborted
+		}
 	}
 }
 
@@ -262,7 +283,7 @@ func (t *tenure) check(x *txn) {
 func (x *txn) noteSpan(verdict conflict.Verdict) {
 	switch verdict {
 	case conflict.Conflict:
-		x.stale, x.changed = true, true
+		x.attempt, x.changed = aborted, true
 	case conflict.TooOld:
 		x.tooOld = true
 	}
@@ -275,7 +296,7 @@ func (x *txn) stopReruns() { x.program, x.rerunnable = nil, false }
 func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 	c := commitlog.Commit{
 		Origin: x.client.Gateway, Request: x.request,
-		Reruns: x.reruns, Amended: x.reruns > 0 && !x.stale, Answer: answer, Wrote: len(writes) > 0, Writes: writes,
+		Reruns: x.reruns, Amended: x.attempt == amendable, Answer: answer, Wrote: len(writes) > 0, Writes: writes,
 		OnlyName: len(writes) == 1 && writes[0].Key.Table() == keys.NameTable,
 	}
 	// All its keys are checked and held up to this moment, so its reads are also a snapshot at this

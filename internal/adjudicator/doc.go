@@ -1,7 +1,7 @@
 // Package adjudicator decides transactions: it checks them against the recent writes to its key
 // ranges, and stamps them or aborts them.
 //
-// A transaction goes whole into the log of one adjudicator, its decider, which first has the other
+// A transaction goes whole into the log of one adjudicator, its coordinator, which first has the other
 // owners of its keys check and hold them. It knows keys and timestamps, and no SQL. It keeps nothing
 // on disk, and starts each epoch empty.
 //

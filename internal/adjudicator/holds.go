@@ -13,7 +13,7 @@ import (
 )
 
 // A transaction needs a hold at each adjudicator that owns some of its keys and does not decide it.
-// The decider asks for it, the owner answers with a grant once nothing is in its way, and the decider
+// The coordinator asks for it, the owner answers with a grant once nothing is in its way, and the coordinator
 // ends it with a release. In between, the owner may send a wound to ask for it back.
 
 // concerns reports whether another owner must hold a key, and learn of a write to it.
@@ -99,7 +99,7 @@ func (t *tenure) releaseOwners(x *txn, ts clock.Timestamp, writes []keys.Write) 
 func (t *tenure) fromPeer(peer cluster.LogID, kind record, c *wire.Codec) {
 	switch kind {
 	case holdRecord:
-		m := holdRequest{&hold{rank: rank{decider: peer}}}
+		m := holdRequest{&hold{rank: rank{coordinator: peer}}}
 		m.Fields(c)
 		if c.Err() == nil {
 			t.takeHold(m.hold)
@@ -135,19 +135,19 @@ func (t *tenure) takeHold(c *hold) {
 	}
 	// The new hold gets the first try at the keys that the one it replaces gives up.
 	t.schedule(c)
-	t.dropHold(c.decider, c.id)
-	t.held[rank{decider: c.decider, id: c.id}] = c
+	t.dropHold(c.coordinator, c.id)
+	t.held[rank{coordinator: c.coordinator, id: c.id}] = c
 }
 
-func (t *tenure) dropHold(decider cluster.LogID, id uint64) {
-	if old := t.held[rank{decider: decider, id: id}]; old != nil {
-		delete(t.held, rank{decider: decider, id: id})
+func (t *tenure) dropHold(coordinator cluster.LogID, id uint64) {
+	if old := t.held[rank{coordinator: coordinator, id: id}]; old != nil {
+		delete(t.held, rank{coordinator: coordinator, id: id})
 		t.withdraw(old)
 		old.state = ended
 	}
 }
 
-// tryGrant grants another decider's hold, and tells it what has changed, unless it must wait.
+// tryGrant grants another coordinator's hold, and tells it what has changed, unless it must wait.
 func (t *tenure) tryGrant(c *hold) {
 	if obstacle, blocked := t.holds.obstacle(c); blocked {
 		t.park(c, obstacle)
@@ -176,18 +176,18 @@ func (t *tenure) tryGrant(c *hold) {
 		}
 		m.newer = append(m.newer, versions...)
 	}
-	m.stale = len(m.newer) > 0
+	m.changed = len(m.newer) > 0
 	if !c.rerunnable && len(c.spans) == 0 || len(m.newer) > maxNewerRows {
 		m.newer = nil
 	}
-	write(t.peers[c.decider], grantRecord, &m)
+	write(t.peers[c.coordinator], grantRecord, &m)
 }
 
 // takeGrant brings the transaction up to date with what an owner has reported.
 func (t *tenure) takeGrant(x *txn, m *grant) {
 	x.floor, x.tooOld = max(x.floor, m.floor), x.tooOld || m.tooOld
-	if m.stale && len(m.newer) == 0 {
-		x.stale = true
+	if m.changed && len(m.newer) == 0 {
+		x.attempt = aborted
 		x.stopReruns()
 	}
 	for _, row := range m.newer {
@@ -211,13 +211,13 @@ func (t *tenure) takeGrant(x *txn, m *grant) {
 	}
 }
 
-func (t *tenure) takeRelease(decider cluster.LogID, m *release) {
+func (t *tenure) takeRelease(coordinator cluster.LogID, m *release) {
 	// Whoever writes a key that this transaction read or wrote is now stamped above it [R2].
 	t.last = max(t.last, m.timestamp)
 	for _, w := range m.writes {
 		t.history.Add(w, m.timestamp)
 	}
-	t.dropHold(decider, m.id)
+	t.dropHold(coordinator, m.id)
 	if cap(m.writes) > smallTxn {
 		m.writes = nil
 	}

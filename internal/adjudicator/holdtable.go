@@ -16,15 +16,15 @@ import (
 // nothing of reservations.
 type hold struct {
 	rank
-	// round counts the times that the decider has asked.
+	// round counts the times that the coordinator has asked.
 	round int
 	items []item
 	spans []spanItem
-	// rerunnable says that the transaction can be run again by its decider.
+	// rerunnable says that the transaction can be run again by its coordinator.
 	rerunnable bool
-	// pooled holds of one decider do not exclude each other, since that decider orders them, and
+	// pooled holds of one coordinator do not exclude each other, since that coordinator orders them, and
 	// checks each against the others' writes. So a hot key that another adjudicator owns takes any
-	// number of commits in a round trip, rather than one. A decider's own holds are never pooled.
+	// number of commits in a round trip, rather than one. A coordinator's own holds are never pooled.
 	pooled bool
 	// txn is the transaction if it is decided here, and otherwise nil.
 	txn *txn
@@ -54,9 +54,9 @@ const (
 // rank orders transactions the same way at every adjudicator, to say who must let go for whom. The
 // lower rank is the older, and wins.
 type rank struct {
-	age     clock.Timestamp
-	decider cluster.LogID
-	id      uint64
+	age         clock.Timestamp
+	coordinator cluster.LogID
+	id          uint64
 }
 
 // schemaAge comes before any real age. A schema change conflicts with everyone, and would wait behind everyone.
@@ -64,7 +64,9 @@ const schemaAge clock.Timestamp = 1
 
 func (r rank) altersSchema() bool { return r.age == schemaAge }
 
-func (r rank) order() lock.Rank { return lock.Rank{Age: r.age, Tie: r.id<<logBits | uint64(r.decider)} }
+func (r rank) order() lock.Rank {
+	return lock.Rank{Age: r.age, Tie: r.id<<logBits | uint64(r.coordinator)}
+}
 
 func (r rank) compare(s rank) int { return r.order().Compare(s.order()) }
 
@@ -82,7 +84,7 @@ type item struct {
 	contended bool
 	// amendable says that its write is among the amendments.
 	amendable bool
-	// own says that this adjudicator owns the key. Only the decider's hold has others.
+	// own says that this adjudicator owns the key. Only the coordinator's hold has others.
 	own bool
 	// unchecked says that the key is only brought along for a rerun, and is neither held nor checked.
 	unchecked bool
@@ -120,7 +122,7 @@ func (i *item) lock() lock.Lock {
 func (s *spanItem) lock() lock.Lock { return lock.Lock{Span: &s.Predicate} }
 
 func (h *hold) poolsWith(other *hold) bool {
-	return h.pooled && other.pooled && h.decider == other.decider
+	return h.pooled && other.pooled && h.coordinator == other.coordinator
 }
 
 // holdTable has the holds that are waiting or granted. With one adjudicator it is mostly empty, and costs nothing.
@@ -186,8 +188,8 @@ func (h *hold) locks(picks func(*item) bool) []lock.Lock {
 
 func (h *hold) allLocks() []lock.Lock { return h.locks(func(*item) bool { return true }) }
 
-// enter puts the hold in the table, as waiting or granted. A hold that is granted to another decider must be entered
-// with all its locks. Any other entry only schedules, since a decider checks its own keys as it stamps.
+// enter puts the hold in the table, as waiting or granted. A hold that is granted to another coordinator must be entered
+// with all its locks. Any other entry only schedules, since a coordinator checks its own keys as it stamps.
 func (t *holdTable) enter(h *hold, state holdState, locks []lock.Lock) {
 	t.leave(h)
 	rank := h.order()

@@ -34,7 +34,7 @@ func (a *Adjudicator) CheckInvariants() error {
 	entries := 0
 	for _, h := range holds {
 		if err := t.checkHold(h); err != nil {
-			return fmt.Errorf("the hold of transaction %d of log %d %w", h.id, h.decider, err)
+			return fmt.Errorf("the hold of transaction %d of log %d %w", h.id, h.coordinator, err)
 		}
 		entries += len(h.entries)
 	}

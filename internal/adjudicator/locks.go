@@ -6,18 +6,15 @@ import (
 	"time"
 
 	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
 	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
 	"tidewater/internal/lock"
 	"tidewater/internal/reservation"
 	"tidewater/internal/transport"
-	"tidewater/internal/wire"
 )
 
 // This file joins the wait queue to the rest of the adjudicator. All lock requests go to one adjudicator, the
-// epoch's home, so there is one order and no distributed deadlock. It copies each reservation that it grants to
-// the others, and every decider keeps its own commits from spoiling one. Holds play no part in that.
+// epoch's home, so there is one order and no distributed deadlock.
 
 const (
 	// MaxLease is the longest that a client may need. Those who wait meanwhile can still be answered in time.
@@ -194,12 +191,6 @@ func (t *tenure) grantLock(r *lockRequest) {
 	}
 }
 
-// decidedElsewhere reports whether gateways may send a write of what is locked to another adjudicator than home.
-func (t *tenure) decidedElsewhere(l lock.Lock) bool {
-	table := l.Table()
-	return table != keys.SchemaTable && table != keys.CatalogTable && !t.owners.Gathered(table)
-}
-
 func (t *tenure) startLease(r *lockRequest) {
 	lease := r.lease
 	if lease > 0 {
@@ -221,61 +212,6 @@ func (t *tenure) farthest() (rtt time.Duration) {
 	return min(rtt, maxUsualRTT)
 }
 
-func (t *tenure) sendCopies(r *lockRequest) {
-	t.lastCopy++
-	r.number, r.awaiting, t.copied[t.lastCopy] = t.lastCopy, len(t.peers)-1, r
-	t.broadcast(copyRecord, &copyRequest{r.number, r.Client, r.kind == WaitInLine, r.snapshot, r.Locks})
-}
-
-func (t *tenure) endCopies(r *lockRequest) {
-	if t.isHome() && t.copied[r.number] != nil {
-		delete(t.copied, r.number)
-		t.broadcast(endCopyRecord, &copyNote{number: r.number})
-	}
-}
-
-func (t *tenure) broadcast(kind record, m wire.Value) {
-	for _, peer := range t.peers {
-		if peer != nil {
-			write(peer, kind, m)
-		}
-	}
-}
-
-func (t *tenure) receiveAboutCopy(peer cluster.LogID, kind record, c *wire.Codec) {
-	if kind == copyRecord {
-		var m copyRequest
-		if m.Fields(c); c.Err() == nil {
-			t.takeCopy(t.peers[peer], &m)
-		}
-		return
-	}
-	var m copyNote
-	c.Require(kind == copiedRecord || kind == endCopyRecord)
-	m.Fields(c)
-	switch r := t.copied[m.number]; {
-	case r == nil || c.Err() != nil:
-	case kind == endCopyRecord:
-		delete(t.copied, m.number)
-		t.queue.Cancel(r.Client, t.env.Now(), func(other *reservation.Request) bool { return other == &r.Request })
-	default:
-		r.reply.Floor = max(r.reply.Floor, m.floor)
-		if r.awaiting--; r.awaiting == 0 {
-			t.startLease(r)
-		}
-	}
-}
-
-func (t *tenure) takeCopy(home *transport.Stream, m *copyRequest) {
-	r := &lockRequest{from: home, snapshot: m.snapshot, number: m.number}
-	r.Client, r.Locks, r.Subject, t.copied[m.number] = m.client, m.locks, r, r
-	if t.adopt(r.Locks); m.waits {
-		t.queue.Copy(&r.Request)
-	} else {
-		t.queue.Seize(&r.Request)
-	}
-}
-
 // yields reports whether some writes would spoil another client's reservation. The transaction then waits for
 // that to end, which takes a round trip to the client, so it holds nothing meanwhile.
 func (t *tenure) yields(x *txn, writes []keys.Write) bool {
@@ -285,7 +221,7 @@ func (t *tenure) yields(x *txn, writes []keys.Write) bool {
 	}
 	var set lock.Set
 	for _, w := range writes {
-		if x.stale { // These are a rerun's, and last only until the next.
+		if x.attempt == aborted { // These are a rerun's, and last only until the next.
 			w.Key, w.Value = bytes.Clone(w.Key), bytes.Clone(w.Value)
 		}
 		set.Add(lock.ForWrite(w))

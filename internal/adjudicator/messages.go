@@ -54,8 +54,8 @@ type Request struct {
 	Start clock.Timestamp
 	// Checked is the timestamp up to which its keys and spans are known to be unchanged.
 	Checked clock.Timestamp
-	// Stale says that the attempt cannot commit: it has met a conflict, or was left unfinished.
-	Stale    bool
+	// Aborted says that the attempt cannot commit: it has met a conflict, or was left unfinished.
+	Aborted  bool
 	Accesses []Access
 	Spans    []SpanRead
 	// Relies are the parts of the schema that must be unchanged too.
@@ -98,7 +98,7 @@ type SpanRead struct {
 	Unread []recent.Row
 }
 
-// Submit writes a request to the stream to its decider.
+// Submit writes a request to the stream to its coordinator.
 func Submit(s *transport.Stream, r *Request) { write(s, requestRecord, r) }
 
 // ReadReplies calls one of two functions for each reply in what a gateway has received.
@@ -152,13 +152,13 @@ type grant struct {
 	round int
 	// floor is at or above every read and write of the keys that the owner has allowed.
 	floor clock.Timestamp
-	// stale says that something was written since it was checked, and newer has those rows if the
+	// changed says that something was written since it was checked, and newer has those rows if the
 	// transaction can be run again or may have a filter, and they are not too many.
-	stale, tooOld bool
-	newer         []recent.Row
+	changed, tooOld bool
+	newer           []recent.Row
 }
 
-// release is the decider's final word on a hold, and the only thing that ends it [R2].
+// release is the coordinator's final word on a hold, and the only thing that ends it [R2].
 type release struct {
 	id uint64
 	// timestamp is 0 if the transaction did not commit.
@@ -166,7 +166,7 @@ type release struct {
 	writes    []keys.Write
 }
 
-// wound asks a decider to let go of a transaction's holds, since an older one waits for them.
+// wound asks a coordinator to let go of a transaction's holds, since an older one waits for them.
 type wound struct {
 	id    uint64
 	round int
@@ -183,7 +183,7 @@ func (r *Request) Fields(c *wire.Codec) {
 	wire.Int(c, &r.ID)
 	wire.Int(c, &r.Ticket)
 	wire.Fixed(c, &r.Age)
-	wire.Flags(c, &r.Reserved, &r.Stale)
+	wire.Flags(c, &r.Reserved, &r.Aborted)
 	wire.Int(c, &r.Patience)
 	wire.Int(c, &r.Start)
 	wire.Fixed(c, &r.Checked)
@@ -260,7 +260,7 @@ func (g *grant) Fields(c *wire.Codec) {
 	wire.Int(c, &g.id)
 	wire.Int(c, &g.round)
 	wire.Fixed(c, &g.floor)
-	wire.Bool(c, &g.stale)
+	wire.Bool(c, &g.changed)
 	wire.Bool(c, &g.tooOld)
 	wire.Each(c, &g.newer, func(c *wire.Codec, row *recent.Row) {
 		row.Fields(c)

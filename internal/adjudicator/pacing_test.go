@@ -74,7 +74,7 @@ func (b *bench) send(accesses ...Access) {
 	stream := transport.Stream{Out: wire.Encoder(nil)}
 	Submit(&stream, &Request{
 		ID: uint64(n), Ticket: uint64(n), Age: clock.Timestamp(b.env.Time), Patience: 7 * time.Second,
-		Stale: true, Accesses: accesses, Program: []byte{byte(n)},
+		Aborted: true, Accesses: accesses, Program: []byte{byte(n)},
 	})
 	b.Handle(b.gateway, &transport.Packet{Epoch: 1, From: actor.Gateway, To: b.board.Self.Boot, Seq: uint64(n), Data: stream.Out.Buffer()})
 }

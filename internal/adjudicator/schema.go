@@ -7,7 +7,7 @@ import (
 )
 
 // Every transaction relies on a few definitions, and they hardly ever change. So they are left as
-// bare numbers, and become keys to hold and check only while the schema is changing. Each decider
+// bare numbers, and become keys to hold and check only while the schema is changing. Each coordinator
 // checks them for itself, since a schema change holds its keys at all of them [R9].
 
 // expand makes keys of the transaction's definitions if they may have to be checked, and reports

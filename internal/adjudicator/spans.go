@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxNewerRows bounds the newer rows that are sent to another decider.
+	// maxNewerRows bounds the newer rows that are sent to another coordinator.
 	maxNewerRows = conflict.MaxTried
 	// maxCatchUp bounds those with which a transaction is run again.
 	maxCatchUp   = 16 << 10
@@ -23,7 +23,7 @@ const (
 // Match reports whether a scan wants a row.
 type Match = conflict.Match
 
-// spanItem is a span that a transaction read. Only the decider knows its filter. Other owners hold
+// spanItem is a span that a transaction read. Only the coordinator knows its filter. Other owners hold
 // the whole span, and tell it what was written there.
 type spanItem struct {
 	conflict.Predicate

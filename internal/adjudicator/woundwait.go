@@ -124,7 +124,7 @@ func (t *tenure) parkOn(h, other *hold) {
 	case other.txn != nil:
 		t.wound(other.txn)
 	default:
-		write(t.peers[other.decider], woundRecord, &wound{other.id, other.round})
+		write(t.peers[other.coordinator], woundRecord, &wound{other.id, other.round})
 	}
 }
 

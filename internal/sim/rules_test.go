@@ -65,7 +65,7 @@ func TestR1DeclineIsFresh(t *testing.T) {
 }
 
 // West holds a key for east, whose final word is late. A second writer must wait however long that is.
-func TestR2OnlyTheDeciderReleasesAHold(t *testing.T) {
+func TestR2OnlyTheCoordinatorReleasesAHold(t *testing.T) {
 	script(t, func(s *stage) {
 		first := s.submit(s.east, request{steps: []step{credit(s.card(s.east, 0)), credit(s.card(s.west, 0))}})
 		s.runFor(40 * ms) // The hold is on its way, and the release will be lost.

@@ -50,7 +50,7 @@ func TestRerunDoesNotWaitForAPredicateThatItMisses(t *testing.T) {
 	})
 }
 
-// A card comes to match and ceases to. Its owner must report both versions, wherever the decider is.
+// A card comes to match and ceases to. Its owner must report both versions, wherever the coordinator is.
 func TestRowThatPassesThroughAPredicateConflicts(t *testing.T) {
 	script(t, func(s *stage) {
 		for i, owner := range s.machines {

@@ -430,7 +430,7 @@ func (s *session) runOrHandOver(program []byte, attempt Attempt) ([]byte, bool, 
 func (s *session) handOver(program []byte, summary *Summary) ([]byte, error) {
 	s.discardWrites()
 	s.program = s.appendProgram(s.program[:0], program)
-	s.request(Serializable, s.program).Stale = true
+	s.request(Serializable, s.program).Aborted = true
 	return s.decide(nil, summary)
 }
 

@@ -77,7 +77,7 @@ func (g *Gateway) sendAhead(heir cluster.Process, sent *sentAhead) {
 	m := &adjudicator.Ahead{Epoch: g.epoch.Number, Until: g.frontier().Add(aheadFor)}
 	var out wire.Codec
 	for _, call := range g.pending[max(sent.request, g.firstID)-g.firstID:] {
-		if call != nil && call.carriable() && call.decider.epoch == g.epoch.Number && call.verdict.Ruling == 0 {
+		if call != nil && call.carriable() && call.coordinator.epoch == g.epoch.Number && call.verdict.Ruling == 0 {
 			call.Request.Fields(&out)
 			call.aheadUntil = m.Until
 		}
@@ -98,13 +98,13 @@ func (g *Gateway) carryOver(former *cluster.Epoch) {
 	carries := next && g.epoch.Succeeds(heir) && slices.Contains(g.epoch.Past[len(g.epoch.Past)-1].Holders[0], heir.Node)
 	for _, call := range g.pending {
 		switch {
-		case call == nil || call.decider.epoch != former.Number:
+		case call == nil || call.coordinator.epoch != former.Number:
 		case next && g.epoch.Succeeds(heir) && (call.aheadUntil != 0 || carries && call.carriable()):
-			call.decider, call.verdict, call.aheadUntil = decider{epoch: g.epoch.Number}, adjudicator.Verdict{}, 0
+			call.coordinator, call.verdict, call.aheadUntil = coordinator{epoch: g.epoch.Number}, adjudicator.Verdict{}, 0
 			adjudicator.Carry(g.streams[0], &call.Request)
 		case call.aheadUntil != 0 && !next:
 			// The epoch in between may have had its copy.
-			call.decider, call.verdict, call.aheadUntil = decider{epoch: former.Number + 1}, adjudicator.Verdict{}, 0
+			call.coordinator, call.verdict, call.aheadUntil = coordinator{epoch: former.Number + 1}, adjudicator.Verdict{}, 0
 		}
 	}
 }
@@ -112,7 +112,7 @@ func (g *Gateway) carryOver(former *cluster.Epoch) {
 // isFinal reports whether a verdict is the last word on a request: the frontier has left the epochs in which it was
 // submitted before, and has passed the cuts at which a copy would count.
 func (g *Gateway) isFinal(call *submitCall) bool {
-	return g.following == call.decider.epoch && (call.aheadUntil == 0 || g.reached > call.aheadUntil)
+	return g.following == call.coordinator.epoch && (call.aheadUntil == 0 || g.reached > call.aheadUntil)
 }
 
 // releaseVerdicts settles the requests whose verdicts have become final. The frontier is at reached, in g.following.

@@ -17,7 +17,7 @@ import (
 
 // submissions is the part of the gateway's core that sees requests through to their fate.
 //
-// A request goes to one decider in one epoch. Its commit comes back through the frontier, and is
+// A request goes to one coordinator in one epoch. Its commit comes back through the frontier, and is
 // acknowledged only then. If the frontier passes the epoch's cut without it, it is void [R6].
 type submissions struct {
 	// streams has one to each of the epoch's adjudicators.
@@ -41,8 +41,8 @@ const (
 	replaySpeed, replayLimit = 2, 150 * time.Millisecond
 )
 
-// decider is an adjudicator in an epoch. The zero value is none.
-type decider struct {
+// coordinator is an adjudicator in an epoch. The zero value is none.
+type coordinator struct {
 	epoch cluster.EpochNumber
 	log   cluster.LogID
 }
@@ -52,10 +52,10 @@ type submitCall struct {
 	parker Parker
 	// after is that of Step.
 	after time.Duration
-	// The decider is the owner of bucket, unless the request needs the wait queue, which is atHome.
+	// The coordinator is the owner of bucket, unless the request needs the wait queue, which is atHome.
 	atHome                      bool
 	bucket                      keys.Bucket
-	decider                     decider
+	coordinator                 coordinator
 	size                        int
 	submitted, deadline, maxLag time.Duration
 	// sent is false if it is waiting for the frontier to reach the newest epoch.
@@ -95,19 +95,19 @@ func (g *Gateway) submit(call *submitCall) {
 	g.door.inFlightBytes.Add(int64(call.size))
 	if !call.sent {
 		// It counts as submitted to the older of the two, and so is void once they agree.
-		call.decider = decider{epoch: min(g.following, g.epoch.Number)}
+		call.coordinator = coordinator{epoch: min(g.following, g.epoch.Number)}
 		return
 	}
-	call.decider = decider{g.epoch.Number, g.chooseDecider(call)}
-	rtt := g.board.View.Load().Peer(g.streams[call.decider.log].Peer().Node).RTT
-	// The decider gives up before the gateway does, so that a long wait ends in a verdict, not in doubt.
+	call.coordinator = coordinator{g.epoch.Number, g.chooseCoordinator(call)}
+	rtt := g.board.View.Load().Peer(g.streams[call.coordinator.log].Peer().Node).RTT
+	// The coordinator gives up before the gateway does, so that a long wait ends in a verdict, not in doubt.
 	call.Patience = max(call.deadline-call.submitted-rtt-verdictSlack, 0)
-	adjudicator.Submit(g.streams[call.decider.log], &call.Request)
+	adjudicator.Submit(g.streams[call.coordinator.log], &call.Request)
 }
 
-// chooseDecider returns the owner of the request's hottest key, as far as that can be told. Schema
+// chooseCoordinator returns the owner of the request's hottest key, as far as that can be told. Schema
 // changes all conflict with each other, so they stand in one line.
-func (g *Gateway) chooseDecider(call *submitCall) cluster.LogID {
+func (g *Gateway) chooseCoordinator(call *submitCall) cluster.LogID {
 	if call.atHome || call.Reserved {
 		return g.epoch.Home
 	}
@@ -199,7 +199,7 @@ func (g *Gateway) voidEarlier() {
 	frontier, now := g.frontier(), g.env.Now()
 	oldest := now
 	for _, call := range g.pending {
-		if call != nil && call.decider.epoch < g.following {
+		if call != nil && call.coordinator.epoch < g.following {
 			g.take(call.ID).verdict = adjudicator.Verdict{Ruling: adjudicator.TooOld, Floor: max(frontier, 1)}
 			g.Counters.Resubmitted.Add(1)
 			oldest = min(oldest, call.submitted)
@@ -234,7 +234,7 @@ func (g *Gateway) expireSubmissions(view *cluster.View, now time.Duration) {
 
 // giveUp settles a request whose fate has not been heard. It always reports true, for settleEach.
 func (g *Gateway) giveUp(call *submitCall) bool {
-	if call.Stale && call.Program == nil {
+	if call.Aborted && call.Program == nil {
 		call.verdict = adjudicator.Verdict{Ruling: adjudicator.Conflict}
 	} else if call.err = g.unavailable("commit"); call.sent {
 		g.Counters.Unknown.Add(1)

@@ -58,7 +58,7 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		call.Accesses = append(call.Accesses, access)
 		heat := r.Version
 		if r.Key.Table() == keys.CatalogTable {
-			heat = math.MaxInt64 // Schema changes all conflict, so they meet at one decider.
+			heat = math.MaxInt64 // Schema changes all conflict, so they meet at one coordinator.
 		} else if r.op == 0 {
 			heat = -1
 		}
@@ -158,8 +158,8 @@ func (s *session) submit() (*commitlog.Commit, error) {
 func (s *session) checkAgain(r *adjudicator.Request) (err error) {
 	// The old snapshot stays pinned meanwhile, since what a scan read is not all kept.
 	s.at = s.g.frontier()
-	if !r.Stale {
-		r.Stale, err = s.changedSince(r.Checked, s.checkedAt)
+	if !r.Aborted {
+		r.Aborted, err = s.changedSince(r.Checked, s.checkedAt)
 	}
 	s.pin.Store(int64(s.at))
 	r.Checked = s.at

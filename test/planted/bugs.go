@@ -28,7 +28,7 @@ var bugs = []bug{
 	}, "--faults none"},
 	{"hold-times-out", []edit{
 		{"adjudicator/holdtable.go", "type hold struct {", "type hold struct { sweeps int;"},
-		{"adjudicator/adjudicator.go", "t.sweepWaiting(now)", "t.sweepWaiting(now); for _, c := range t.held { if c.state == granted { if c.sweeps++; c.sweeps > 10 { t.dropHold(c.decider, c.id) } } }"},
+		{"adjudicator/adjudicator.go", "t.sweepWaiting(now)", "t.sweepWaiting(now); for _, c := range t.held { if c.state == granted { if c.sweeps++; c.sweeps > 10 { t.dropHold(c.coordinator, c.id) } } }"},
 	}, "--placement spread --faults slow-link,cut-link"},
 	{"old-disk-votes", []edit{
 		{"control/council.go", "if members[place] == c.board.Self {", "if members[place] != c.board.Self && c.epoch.Number > 0 { found.term = max(found.term, 2); s.start(found) } else if members[place] == c.board.Self {"},
@@ -55,7 +55,7 @@ var bugs = []bug{
 		{"transport/stream.go", "if p.Seq != s.expected {", "if p.Seq+1 == s.expected { return p.Data } else if p.Seq != s.expected {"},
 	}},
 	{name: "R6-submit-again-before-the-cut", edits: []edit{
-		{"txn/submissions.go", "call.decider.epoch < g.following", "call.decider.epoch < g.following || call.sent && call.decider.epoch < g.epoch.Number"},
+		{"txn/submissions.go", "call.coordinator.epoch < g.following", "call.coordinator.epoch < g.following || call.sent && call.coordinator.epoch < g.epoch.Number"},
 		{"txn/submissions.go", "g.following == g.epoch.Number && len(g.streams) > 0", "len(g.streams) > 0"},
 	}},
 	{name: "R7-stamp-by-the-clock-alone", edits: []edit{

@@ -1,0 +1,75 @@
+package adjudicator
+
+import (
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+	"tidewater/internal/reservation"
+	"tidewater/internal/transport"
+	"tidewater/internal/wire"
+)
+
+// Where there are several adjudicators, home copies each reservation that it grants to the others, and answers its
+// client once all have it in force. Every coordinator then keeps its own commits from spoiling one, so holds play no
+// part in it. Copies arrive everywhere in the order granted, and so cannot wait for each other in a cycle.
+
+// decidedElsewhere reports whether gateways may send a write of what is locked to another adjudicator than home.
+func (t *tenure) decidedElsewhere(l lock.Lock) bool {
+	table := l.Table()
+	return table != keys.SchemaTable && table != keys.CatalogTable && !t.owners.Gathered(table)
+}
+
+func (t *tenure) sendCopies(r *lockRequest) {
+	t.lastCopy++
+	r.number, r.awaiting, t.copied[t.lastCopy] = t.lastCopy, len(t.peers)-1, r
+	t.broadcast(copyRecord, &copyRequest{r.number, r.Client, r.kind == WaitInLine, r.snapshot, r.Locks})
+}
+
+func (t *tenure) endCopies(r *lockRequest) {
+	if t.isHome() && t.copied[r.number] != nil {
+		delete(t.copied, r.number)
+		t.broadcast(endCopyRecord, &copyNote{number: r.number})
+	}
+}
+
+func (t *tenure) broadcast(kind record, m wire.Value) {
+	for _, peer := range t.peers {
+		if peer != nil {
+			write(peer, kind, m)
+		}
+	}
+}
+
+func (t *tenure) receiveAboutCopy(peer cluster.LogID, kind record, c *wire.Codec) {
+	if kind == copyRecord {
+		var m copyRequest
+		if m.Fields(c); c.Err() == nil {
+			t.takeCopy(t.peers[peer], &m)
+		}
+		return
+	}
+	var m copyNote
+	c.Require(kind == copiedRecord || kind == endCopyRecord)
+	m.Fields(c)
+	switch r := t.copied[m.number]; {
+	case r == nil || c.Err() != nil:
+	case kind == endCopyRecord:
+		delete(t.copied, m.number)
+		t.queue.Cancel(r.Client, t.env.Now(), func(other *reservation.Request) bool { return other == &r.Request })
+	default:
+		r.reply.Floor = max(r.reply.Floor, m.floor)
+		if r.awaiting--; r.awaiting == 0 {
+			t.startLease(r)
+		}
+	}
+}
+
+func (t *tenure) takeCopy(home *transport.Stream, m *copyRequest) {
+	r := &lockRequest{from: home, snapshot: m.snapshot, number: m.number}
+	r.Client, r.Locks, r.Subject, t.copied[m.number] = m.client, m.locks, r, r
+	if t.adopt(r.Locks); m.waits {
+		t.queue.Copy(&r.Request)
+	} else {
+		t.queue.Seize(&r.Request)
+	}
+}
