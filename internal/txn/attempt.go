@@ -56,8 +56,10 @@ type attempt struct {
 	// made by the first scan that needs it.
 	byHash  map[uint64]int32
 	byShelf map[recent.Shelf][]int32
-	spans   []spanRead
-	relies  []keys.Definition
+	// spareIndex is an empty map for byHash, or nil.
+	spareIndex map[uint64]int32
+	spans      []spanRead
+	relies     []keys.Definition
 	// undo has what each write replaced, from the first savepoint on.
 	undo     []undo
 	undoable bool
@@ -127,12 +129,18 @@ func (a *attempt) reset(b backing) {
 	}
 	rows := a.rows
 	clear(rows)
+	var spareIndex map[uint64]int32
 	// Every connection has an attempt, but an adjudicator only one, which may keep room for any rerun.
-	if _, beside := b.(*accepted); cap(rows) > smallAttempt && (!beside || cap(rows) > 2*maxBrought) {
+	if _, beside := b.(*accepted); beside && cap(rows) <= 2*maxBrought {
+		if spareIndex = a.spareIndex; a.byHash != nil {
+			clear(a.byHash)
+			spareIndex = a.byHash
+		}
+		a.arena.Reuse()
+	} else if a.arena.Reset(); cap(rows) > smallAttempt {
 		rows = nil
 	}
-	a.arena.Reset()
-	*a = attempt{backing: b, rows: rows[:0], relies: a.relies[:0], arena: a.arena}
+	*a = attempt{backing: b, rows: rows[:0], relies: a.relies[:0], arena: a.arena, spareIndex: spareIndex}
 }
 
 func (a *attempt) find(key keys.Key, hash uint64) int {
@@ -161,7 +169,9 @@ func (a *attempt) touch(key keys.Key) int {
 	a.keyBytes += len(key)
 	indexed := len(a.rows) - 1
 	if a.byHash == nil && len(a.rows) > smallAttempt {
-		a.byHash, indexed = map[uint64]int32{}, 0
+		if a.byHash, a.spareIndex, indexed = a.spareIndex, nil, 0; a.byHash == nil {
+			a.byHash = make(map[uint64]int32, 4*smallAttempt)
+		}
 	}
 	for ; a.byHash != nil && indexed < len(a.rows); indexed++ {
 		r := &a.rows[indexed]

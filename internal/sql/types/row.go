@@ -214,13 +214,16 @@ func appendField(dst []byte, v Value) []byte {
 	case KindPadded:
 		// The spaces are counted instead of stored: they are often most of a row.
 		text := v.significantText()
-		body = append(binary.AppendUvarint(make([]byte, 0, 64), uint64(len(v.Text())-len(text))), text...)
+		return append(appendHeaded(dst, uint64(len(v.Text())-len(text)), len(text)), text...)
 	case KindText, KindBytes, KindUUID:
 		return append(binary.AppendUvarint(dst, uint64(v.n)), v.Text()...)
 	case KindNumeric:
 		d := v.Numeric()
 		header := uint64(-d.Exponent)<<3 | uint64(d.Form)<<1 | uint64(NewBool(d.Negative).n)
-		body = append(binary.AppendUvarint(make([]byte, 0, 24), header), d.Coeff.Bytes()...)
+		size := (d.Coeff.BitLen() + 7) / 8
+		dst = append(appendHeaded(dst, header, size), make([]byte, size)...)
+		d.Coeff.FillBytes(dst[len(dst)-size:])
+		return dst
 	case KindInterval:
 		body = v.Interval().appendBinary(make([]byte, 0, 16))
 	case KindJSON:
@@ -231,6 +234,13 @@ func appendField(dst []byte, v Value) []byte {
 		}
 	}
 	return append(binary.AppendUvarint(dst, uint64(len(body))), body...)
+}
+
+// appendHeaded begins counted bytes that are a varint and size bytes more.
+func appendHeaded(dst []byte, header uint64, size int) []byte {
+	var buf [binary.MaxVarintLen64]byte
+	n := binary.PutUvarint(buf[:], header)
+	return append(binary.AppendUvarint(dst, uint64(n+size)), buf[:n]...)
 }
 
 // readField passes one field, and decodes it if it is wanted. rest is nil if src is corrupt.
@@ -267,6 +277,9 @@ func decodeBody(body []byte, kind Kind) Value {
 		spaces, n := binary.Uvarint(body)
 		if n <= 0 || spaces > 2*MaxLen {
 			return Null
+		}
+		if spaces == 0 {
+			return NewPadded(string(body[n:]))
 		}
 		return NewPadded(string(body[n:]) + strings.Repeat(" ", int(spaces)))
 	case KindNumeric:
