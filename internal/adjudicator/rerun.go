@@ -72,9 +72,10 @@ const (
 	// A transaction that still needs more after this many extensions goes back to its gateway.
 	maxExtensions = 16
 	maxItems      = 2048
-	// A scan fetches fetchRows, or readAhead where that is evidently too few.
-	fetchRows, readAhead = 64, 1024
-	fetchTimeout         = 3 * time.Second
+	// A scan fetches fetchRows, or readAhead where that is evidently too few. One that expects a row or two
+	// fetches fewestRows, since the stores may still have some that have been taken meanwhile.
+	fewestRows, fetchRows, readAhead = 16, 64, 1024
+	fetchTimeout                     = 3 * time.Second
 )
 
 // source implements Source, for one rerun.
@@ -239,7 +240,7 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 		s.lost = s.lost || refiltered && !q.Span.Narrow && len(q.Span.Start)+len(q.Span.End) == 0
 		missing := *q
 		missing.Span.Start, missing.Span.End = bytes.Clone(q.Span.Start), bytes.Clone(q.Span.End)
-		missing.Limit = fetchRows
+		missing.Limit = min(max(2*q.Limit, fewestRows), fetchRows)
 		if long {
 			missing.Limit = readAhead
 		}
