@@ -51,6 +51,8 @@ type conn struct {
 	// seenPhase is what the server's slowConns last saw of it.
 	phase     atomic.Uint32
 	seenPhase uint32
+	// status is that of the last ReadyForQuery.
+	status atomic.Uint32
 	// running is session, for other goroutines.
 	running atomic.Pointer[session.Session]
 	session *session.Session

@@ -159,6 +159,10 @@ func (c *conn) Notification(n *notify.Notification) {
 }
 
 func (c *conn) Ready(status byte) {
+	if c.status.Load() != uint32(status) {
+		c.status.Store(uint32(status))
+	}
+
 	c.out = append(c.out, 'Z', 0, 0, 0, 5, status)
 	c.flush()
 	if onAnswer := c.server.opts.OnAnswer; onAnswer != nil && c.arrived != 0 {

@@ -78,7 +78,7 @@ func (c *conn) startSession(login session.Login, parameters map[string]string) e
 	opts := &c.server.opts
 	c.session, err = opts.Engine.NewSession(session.Options{
 		Database: opts.Database, Output: c, Login: login, Parameters: settings, Status: opts.Status, MaxConnections: opts.MaxConnections,
-		ProcessID: c.id, Wake: c.wake,
+		ProcessID: c.id, Neighbours: c.server, Wake: c.wake,
 	})
 	if err != nil {
 		return err

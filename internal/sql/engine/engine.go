@@ -31,6 +31,12 @@ type Scope = exec.Scope
 // Setting describes a run-time parameter.
 type Setting = exec.Setting
 
+// Backend is a client connection, and Backends tells of a node's.
+type (
+	Backend  = exec.Backend
+	Backends = exec.Backends
+)
+
 // DefaultScope is that of a new connection to the default database.
 var DefaultScope = plan.DefaultScope
 

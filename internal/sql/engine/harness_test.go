@@ -27,6 +27,8 @@ func (testEnv) User() string                                      { return "tide
 func (testEnv) UserOID() uint32                                   { return 0 }
 func (testEnv) Scope() Scope                                      { return DefaultScope }
 func (testEnv) ISOIntervals() bool                                { return false }
+func (testEnv) Backends() []Backend                               { return nil }
+func (testEnv) Backend(uint32) (Backend, bool)                    { return Backend{}, false }
 func (testEnv) Role() string                                      { return "" }
 func (testEnv) Trusted() bool                                     { return true }
 func (testEnv) Configure(_, value string, _ bool) (string, error) { return value, nil }

@@ -54,6 +54,7 @@ type Source func(next Step) Step
 // Env is all that a statement may know beside its parameters and its Tx.
 type Env interface {
 	builtin.Env
+	Backends
 	// User is the role that logged in.
 	User() string
 	// UserOID is the OID that the role had then, or 0 if it is not in the catalog.

@@ -132,3 +132,19 @@ func (r *runner) Last() txn.Summary {
 	}
 	return r.session.last
 }
+
+// Backends implements engine.Env.
+func (r *runner) Backends() []engine.Backend {
+	if r.session.neighbours == nil {
+		return nil
+	}
+	return r.session.neighbours.Backends()
+}
+
+// Backend implements engine.Env.
+func (r *runner) Backend(id uint32) (engine.Backend, bool) {
+	if r.session.neighbours == nil {
+		return engine.Backend{}, false
+	}
+	return r.session.neighbours.Backend(id)
+}

@@ -58,6 +58,8 @@ type Options struct {
 	Parameters map[string]string
 	// MaxConnections is the node's limit, which is only shown.
 	MaxConnections int
+	// Neighbours, if set, has the node's connections.
+	Neighbours engine.Backends
 	// Status returns the JSON that tidewater.status() shows.
 	Status func() []byte
 	// ProcessID is what the client has been told to cancel requests with.
@@ -66,12 +68,14 @@ type Options struct {
 	Wake func()
 }
 
-// Session serves one client. Only Cancel and Abandon may be called from a second goroutine.
+// Session serves one client. Only Cancel, Abandon and Backend may be called from a second goroutine.
 type Session struct {
-	engine *Engine
-	db     txn.Database
-	txn    txn.Session
-	out    Output
+	engine     *Engine
+	db         txn.Database
+	txn        txn.Session
+	out        Output
+	neighbours engine.Backends
+	began      time.Time
 	// status is nil if the user may not see it.
 	status func() []byte
 
@@ -169,7 +173,7 @@ func (e *Engine) NewSession(opts Options) (*Session, error) {
 	defaults.values["max_connections"] = strconv.Itoa(opts.MaxConnections)
 	s := &Session{
 		engine: e, db: opts.Database, txn: opts.Database.NewSession(), out: opts.Output, status: opts.Status,
-		defaults: defaults, prepared: map[string]*prepared{}, buffered: e.Buffer(), kept: e.kept.Account(),
+		neighbours: opts.Neighbours, began: time.Now(), defaults: defaults, prepared: map[string]*prepared{}, buffered: e.Buffer(), kept: e.kept.Account(),
 	}
 	if s.process, s.wake = opts.ProcessID, opts.Wake; s.wake == nil {
 		s.wake = func() {}
@@ -203,6 +207,13 @@ func (s *Session) giveBack() {
 	for name := range s.prepared {
 		s.replacePrepared(name, nil)
 	}
+}
+
+// Backend returns what never changes of the connection, and how to cancel its request.
+func (s *Session) Backend() engine.Backend {
+	id := s.defaults.identity
+	application, _ := s.defaults.get("application_name")
+	return engine.Backend{ID: s.process, Database: id.scope.Database, User: id.user, Application: application, Started: s.began, Cancel: s.Cancel}
 }
 
 // Busy reports whether a request has begun, and not ended.

@@ -201,8 +201,10 @@ func TestTemporaryTablesAreOneConnections(t *testing.T) {
 
 func (c *client) awaits(sql, line string) {
 	c.t.Helper()
-	for end := time.Now().Add(time.Minute); !slices.Contains(c.run(sql), line) && time.Now().Before(end); {
-		time.Sleep(5 * time.Millisecond)
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+		if slices.Contains(c.run(sql), line) {
+			return
+		}
 	}
 	c.gives(sql, line)
 }
@@ -242,4 +244,27 @@ func TestSettingsOfRolesAndDatabases(t *testing.T) {
 	s.connect("ann", "tidewater").gives("SELECT * FROM s.t", "ERROR 42501")
 	admin.must("DROP ROLE ann; CREATE USER ann")
 	s.connect("ann", "postgres").gives("SHOW app.who", "| database |")
+}
+
+// CVE-2023-5870
+func TestSignallingConnections(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE USER boss SUPERUSER; CREATE USER ann; CREATE USER bob; GRANT boss TO ann")
+	ann, sleeper, bob := s.connect("ann", "tidewater"), s.connect("ann", "postgres"), s.connect("bob", "tidewater")
+	s.connect("boss", "tidewater")
+	for _, user := range []string{"tidewater", "boss", "bob"} {
+		ann.gives("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = '"+user+"'", "ERROR 42501")
+	}
+	bob.must("BEGIN")
+	admin.awaits("SELECT state FROM pg_stat_activity WHERE usename = 'bob'", "| idle in transaction |")
+	ann.gives("SELECT state, client_addr FROM pg_stat_activity WHERE usename = 'bob'", "| ∅ | ∅ |")
+	ann.gives("SELECT datname, now() - backend_start < '1h' FROM pg_stat_activity WHERE pid = pg_backend_pid()", "| tidewater | t |")
+
+	sleeping := sleeper.conn.Exec(t.Context(), "SELECT pg_sleep(600)")
+	ann.awaits("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'postgres' AND state = 'active'", "| t |")
+	if sleeping.Close() == nil {
+		t.Error("a connection that was terminated finished its query")
+	}
+	admin.awaits("SELECT count(*) FROM pg_stat_activity", "| 4 |")
 }

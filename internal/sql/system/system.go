@@ -16,7 +16,7 @@ import (
 
 // Functions returns the functions.
 func Functions() []plan.Native {
-	return slices.Concat(tidewaterFunctions(), sessionFunctions(), describingFunctions(), aliasFunctions(), privilegeFunctions(),
+	return slices.Concat(tidewaterFunctions(), sessionFunctions(), describingFunctions(), activityFunctions(), aliasFunctions(), privilegeFunctions(),
 		sequenceFunctions(), signalFunctions())
 }
 

@@ -26,7 +26,7 @@ func pgViews() map[string]viewRows {
 		}),
 		"pg_sequences": perRelation(sequenceKind, sequenceRow),
 		"pg_roles":     roleRows, "pg_user": userRows, "pg_group": groupRows,
-		"pg_settings": parameterRows, "pg_available_extensions": availableRows,
+		"pg_stat_activity": activityRows, "pg_settings": parameterRows, "pg_available_extensions": availableRows,
 	}
 }
 
