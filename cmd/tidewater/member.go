@@ -17,7 +17,7 @@ func init() {
 		Args: cobra.NoArgs, // so that a misspelt command fails
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	member.AddCommand(newMemberAdd(), newMemberDrain(), newMemberRemove())
+	member.AddCommand(newMemberAdd(), newMemberDrain(), newMemberRemove(), newMemberAbandon())
 	root.AddCommand(member)
 }
 
@@ -69,5 +69,21 @@ func newMemberRemove() *cobra.Command {
 	}
 	return talking(cmd, func(client *admin.Client, args []string) error {
 		return client.Remove(cmd.Context(), args[0], cmd.OutOrStdout())
+	})
+}
+
+func newMemberAbandon() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "abandon SITE|NODE...",
+		Short: "Have a cluster that waits for a lost site go on without it",
+		Long: `Have a cluster that waits for a lost site, or for lost nodes, go on without them. That is needed only if
+"tidewater status" says that it waits, and they will never come back with their disks. It says what could be
+lost, and changes nothing without --accept-loss. The abandoned nodes are refused until they have been wiped.`,
+		Example: "  tidewater member abandon west --url http://10.1.0.1:8432",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	sure := cmd.Flags().Bool("accept-loss", false, "go on, although commits are lost if a disk that is left is old")
+	return talking(cmd, func(client *admin.Client, args []string) error {
+		return client.Abandon(cmd.Context(), args, *sure, cmd.OutOrStdout())
 	})
 }

@@ -116,7 +116,7 @@ func (c *Client) change(ctx context.Context, req request, progress io.Writer, st
 // would not grant it and returns nil.
 func ReadWish(w http.ResponseWriter, r *http.Request, view *cluster.View) *control.Wish {
 	var req request
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4096)).Decode(&req); err != nil || req.Change < control.Add || req.Change > control.Remove {
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4096)).Decode(&req); err != nil || req.Change < control.Add || req.Change > control.Abandon {
 		http.Error(w, "this is no request of `tidewater member`", http.StatusBadRequest)
 		return nil
 	}
@@ -142,6 +142,9 @@ func check(wish *control.Wish, view *cluster.View) error {
 		return fmt.Errorf("node %s is not yet a member itself; give the URL of a node that is", view.Self().Node)
 	case view.Trouble == cluster.CutOff:
 		return fmt.Errorf("node %s cannot change the members, since %s; give the URL of another node", view.Self().Node, view.Detail)
+	case wish.Change == control.Abandon && view.Peer(wanted.ID).Alive:
+		return fmt.Errorf("%s is within reach, so it need not be abandoned", wanted.ID)
+	case wish.Change == control.Abandon:
 	case wish.Change == control.Add:
 		return checkNewcomer(epoch, wanted)
 	case member != nil && !member.Leaving && !control.HasStayingMate(view, epoch.Members, member):

@@ -84,6 +84,8 @@ type Member struct {
 	Stores, Second keys.Set
 	// Leaving says that an operator has asked for the node to be drained.
 	Leaving bool
+	// Abandoned says that an operator has had the cluster go on without it, and that it has yet to be wiped.
+	Abandoned bool
 }
 
 // Log is an adjudicator and its commit log.
@@ -214,7 +216,7 @@ func (m *Member) Fields(c *wire.Codec) {
 	wire.String(c, &m.HTTP)
 	m.Stores.Fields(c)
 	m.Second.Fields(c)
-	wire.Bool(c, &m.Leaving)
+	wire.Flags(c, &m.Leaving, &m.Abandoned)
 }
 
 // Fields implements wire.Value.

@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	// Folder is where in its data folder a node keeps its logs.
+	Folder = "log"
 	// firstIndex is that of a log's first entry.
 	firstIndex = 1
 	// cachedBytes of the newest entries stay in memory, for voters and subscribers that keep up.

@@ -47,6 +47,8 @@ type Control struct {
 	home   []cluster.Process
 	beats  beats
 	wishes []wish
+	// blank says that the process began with no epoch and no log. refused says that it is abandoned, and was not blank.
+	blank, refused bool
 
 	peers map[cluster.NodeID]*peer
 	// wall is the wall clock at looked, which is when the view was last made.
@@ -83,6 +85,8 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 		return nil, err
 	}
 	if found == nil || found.epoch.Number == 0 {
+		logs, _ := fs.List(fs.PathJoin(dir, commitlog.Folder))
+		c.blank = len(logs) == 0
 		founding := foundingEpoch(settings)
 		if found == nil {
 			found = new(saved)
@@ -156,6 +160,9 @@ func (c *Control) adopt(next *cluster.Epoch) {
 // Handle implements actor.Core.
 func (c *Control) Handle(from cluster.Process, message any) {
 	c.noticePause()
+	if c.shuns(from, message) {
+		return
+	}
 	// current reports whether a message is about this revision.
 	current := func(revision cluster.Revision) bool {
 		if revision > c.epoch.Revision {
@@ -171,7 +178,7 @@ func (c *Control) Handle(from cluster.Process, message any) {
 	case *transport.Refused:
 		c.peer(m.Node).refused = c.env.Now()
 	case *announcement:
-		if m.epoch.Revision > c.epoch.Revision && !c.foreign(from.Node, m.epoch.Cluster) {
+		if !c.foreign(from.Node, m.epoch.Cluster) && c.mayAdopt(m.epoch) && m.epoch.Revision > c.epoch.Revision {
 			c.adopt(m.epoch)
 		}
 	case *councilMessage:
@@ -180,7 +187,7 @@ func (c *Control) Handle(from cluster.Process, message any) {
 			c.look = actor.Every{}
 		}
 	case *inquiry:
-		if current(m.revision) && c.council != nil {
+		if current(m.revision) && c.council != nil && slices.Equal(m.without, c.shunned()) {
 			c.env.Send(from.Node, actor.Control, &testimony{m.revision, from.Boot, c.council.state})
 		}
 	case *testimony:

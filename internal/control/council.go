@@ -34,6 +34,8 @@ type council struct {
 	raft        *raft.RawNode
 	storage     *raft.MemoryStorage
 	testimonies map[cluster.NodeID]councilState
+	// without are the abandoned members whose testimony it does without.
+	without []cluster.NodeID
 
 	saving bool
 	// proposedIn is the term in which this member last proposed.
@@ -107,17 +109,39 @@ func (s *council) start(state councilState) {
 func (s *council) canDecide(view *cluster.View) (can, mustRecover bool) {
 	var alive, running, well int
 	for _, member := range s.members {
-		if view.Peer(member.Node).Alive {
+		if view.Peer(member.Node).Alive || slices.Contains(s.without, member.Node) {
 			alive++
 		}
-		if peer := view.Peer(member.Node); view.Running(member) || peer.Alive && peer.Status.Seated && peer.Status.Revision == view.Epoch.Revision {
+		if isSeated(view, member) {
 			running++
-			if !peer.Status.SlowDisk {
+			if !view.Peer(member.Node).Status.SlowDisk {
 				well++
 			}
 		}
 	}
 	return 2*running > len(s.members) || alive == len(s.members), 2*well <= len(s.members)
+}
+
+// isSeated reports whether a member of the council is within reach, and may vote.
+func isSeated(view *cluster.View, member cluster.Process) bool {
+	peer := view.Peer(member.Node)
+	return view.Running(member) || peer.Alive && peer.Status.Seated && peer.Status.Revision == view.Epoch.Revision
+}
+
+// doWithout says whose testimony is not needed. A seat that was recovered without one that now is needed
+// again, because the operator's word has lapsed, is in doubt once more.
+func (s *council) doWithout(nodes []cluster.NodeID, recovered bool) {
+	if slices.Equal(nodes, s.without) {
+		return
+	}
+	if recovered && slices.ContainsFunc(s.without, func(node cluster.NodeID) bool { return !slices.Contains(nodes, node) }) {
+		if s.saving {
+			return
+		}
+		s.raft = nil
+	}
+	s.without = nodes
+	clear(s.testimonies)
 }
 
 // hearsMajority reports whether most members are not only alive but prompt. A node that is being cut
@@ -135,12 +159,14 @@ func (s *council) hearsMajority(view *cluster.View) bool {
 // recoverSeat asks the other members for their states, and takes the seat once all have answered.
 func (c *Control) recoverSeat(now time.Duration) {
 	s := c.council
-	if len(s.testimonies) < len(s.members)-1 {
+	unheard := slices.DeleteFunc(slices.Clone(s.members), func(member cluster.Process) bool {
+		_, heard := s.testimonies[member.Node]
+		return heard || member.Node == c.board.Self.Node || slices.Contains(s.without, member.Node)
+	})
+	if len(unheard) > 0 {
 		if s.resend.Due(now, councilResend) {
-			for _, member := range s.members {
-				if _, heard := s.testimonies[member.Node]; !heard && member.Node != c.board.Self.Node {
-					c.env.Send(member.Node, actor.Control, &inquiry{c.epoch.Revision})
-				}
+			for _, member := range unheard {
+				c.env.Send(member.Node, actor.Control, &inquiry{c.epoch.Revision, s.without})
 			}
 		}
 		return

@@ -32,6 +32,13 @@ func (c *Control) takeWish(from cluster.Process, m *Wish) {
 
 // grantWishes changes the membership as operators have asked, as far as that is safe by now.
 func (p *planner) grantWishes() {
+	for i := range p.next.Members {
+		// Only one that has been wiped is listened to.
+		if m := &p.next.Members[i]; m.Abandoned && p.view.Peer(m.ID).Alive && p.view.Peer(m.ID).Boot == p.peer(m.ID).wiped {
+			m.Abandoned = false
+			p.because("%s has been wiped, and is back", m.ID)
+		}
+	}
 	for _, w := range p.wishes {
 		member := p.next.Member(w.Member.ID)
 		switch {
@@ -40,6 +47,9 @@ func (p *planner) grantWishes() {
 			p.next.Members = append(p.next.Members, w.Member)
 			p.because("%s was added", w.Member.ID)
 		case member == nil:
+		case w.Change == Abandon:
+			member.Abandoned = true
+			p.because("an operator has abandoned %s", member.ID)
 		case w.Change == Add && member.Leaving:
 			member.Leaving = false
 			p.because("%s is to stay", member.ID)
@@ -60,7 +70,15 @@ func (w wish) granted(epoch *cluster.Epoch) bool {
 	if member == nil {
 		return w.Change != Add
 	}
-	return w.Change == Add && !member.Leaving || w.Change == Drain && member.Leaving
+	switch w.Change {
+	case Add:
+		return !member.Leaving
+	case Drain:
+		return member.Leaving
+	case Abandon:
+		return member.Abandoned
+	}
+	return false
 }
 
 // HasStayingMate reports whether another of the members could take over from one that leaves.

@@ -52,7 +52,11 @@ type councilMessage struct {
 }
 
 // inquiry is how a member of a council that has restarted asks the others what it may have forgotten.
-type inquiry struct{ revision cluster.Revision }
+type inquiry struct {
+	revision cluster.Revision
+	// without are the members that it does not ask. Only one that shuns them too may answer.
+	without []cluster.NodeID
+}
 
 // testimony answers an inquiry.
 type testimony struct {
@@ -78,6 +82,8 @@ const (
 	Drain
 	// Remove forgets a member that is drained, or dead.
 	Remove
+	// Abandon goes on without the word of a member that is out of reach.
+	Abandon
 )
 
 func (p *ping) Fields(c *wire.Codec) {
@@ -110,7 +116,10 @@ func (*beat) Fields(*wire.Codec) {}
 
 func (m *suspicion) Fields(c *wire.Codec) { wire.Int(c, &m.revision) }
 
-func (m *inquiry) Fields(c *wire.Codec) { wire.Int(c, &m.revision) }
+func (m *inquiry) Fields(c *wire.Codec) {
+	wire.Int(c, &m.revision)
+	wire.Each(c, &m.without, wire.String[cluster.NodeID])
+}
 
 func (m *testimony) Fields(c *wire.Codec) {
 	wire.Int(c, &m.revision)

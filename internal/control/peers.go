@@ -40,6 +40,8 @@ type peer struct {
 	// accusedSince is since when its neighbours have found it late, and clearSince since when they have not. One is 0.
 	accusedSince, clearSince time.Duration
 	sluggish                 bool
+	// wiped is its process that has shown itself wiped, if it is an abandoned node.
+	wiped cluster.Boot
 	// refused is when its machine last refused a connection.
 	refused time.Duration
 	// echo is the mono of the last direct ping, and echoAt when that arrived.
@@ -70,9 +72,10 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 	}
 	p, now := c.peer(from.Node), c.env.Now()
 	if p.boot != from.Boot {
-		*p = peer{boot: from.Boot, last: *m, rtt: p.rtt, since: now, wellSince: now}
+		*p = peer{wiped: p.wiped, boot: from.Boot, last: *m, rtt: p.rtt, since: now, wellSince: now}
 	}
 	p.heard = now
+	c.beats.hearFrom(from, now)
 	if m.mono >= p.last.mono {
 		p.last = *m
 	}

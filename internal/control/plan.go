@@ -133,7 +133,7 @@ func (p *planner) because(format string, args ...any) {
 func (p *planner) grade(id cluster.NodeID) grade {
 	peer, member := p.view.Peer(id), p.next.Member(id)
 	switch status := peer.Status; {
-	case !peer.Alive || member == nil:
+	case !peer.Alive || member == nil || member.Abandoned:
 		return absent
 	case p.confirmed && p.scope != keepLogs && p.lost(peer):
 		return absent

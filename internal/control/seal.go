@@ -57,10 +57,14 @@ func end(epoch *cluster.Epoch, log *cluster.Log, reports []report) (highest cloc
 			}
 		}
 	}
+	return highestEnd(reports), true
+}
+
+func highestEnd(reports []report) (highest clock.Timestamp) {
 	for _, r := range reports {
 		highest = max(highest, r.End)
 	}
-	return highest, true
+	return highest
 }
 
 // seal asks for what is still missing. Once every log is sealed and in two sites, it returns the
@@ -75,6 +79,9 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 	}
 	for id := range epoch.Logs {
 		highest, ok := end(epoch, &epoch.Logs[id], s.reports[id])
+		if shunned := c.shunned(); !ok && len(shunned) > 0 {
+			highest, ok = endWithout(shunned, &epoch.Logs[id], s.reports[id])
+		}
 		if !ok {
 			return past, false
 		}

@@ -22,7 +22,10 @@ type beats struct {
 	silence time.Duration
 	// longestGap is the longest that has lately proved harmless. It outlasts the adjudicator, since
 	// it mostly tells how busy the machines are.
-	longestGap  time.Duration
+	longestGap time.Duration
+	// silenced is the last one whose beats were overdue, and silencedAt when it was heard before that.
+	silenced    cluster.Process
+	silencedAt  time.Duration
 	send, decay actor.Every
 }
 
@@ -30,7 +33,21 @@ func (b *beats) receive(from cluster.Process, now time.Duration) {
 	if gap := now - b.heard; from == b.from && gap < mostSilence {
 		b.longestGap = max(b.longestGap, gap)
 	}
+	if from == b.silenced {
+		b.silenced = cluster.Process{}
+	}
 	b.from, b.heard, b.looked, b.silence = from, now, now, 0
+}
+
+// hearFrom notes a ping. If that is from an adjudicator whose silence was acted on, the alarm may have been false.
+func (b *beats) hearFrom(from cluster.Process, now time.Duration) {
+	if from != b.silenced {
+		return
+	}
+	if gap := now - b.silencedAt; gap < falseAlarm {
+		b.longestGap = max(b.longestGap, min(gap, mostSilence))
+	}
+	b.silenced = cluster.Process{}
 }
 
 func (b *beats) overdue() bool {
@@ -62,6 +79,9 @@ func (c *Control) tendBeats(now time.Duration) time.Duration {
 	case place > 0 && b.from == c.home[0]:
 		wasOverdue := b.overdue()
 		b.silence, b.looked = b.silence+min(now-b.looked, 2*beatEvery), now
+		if b.overdue() && !wasOverdue {
+			b.silenced, b.silencedAt = b.from, b.heard
+		}
 		if b.overdue() && (!wasOverdue || c.phase == suspecting) {
 			c.look = actor.Every{}
 		}

@@ -12,6 +12,8 @@ const (
 	leastSilence, mostSilence = 7 * beatEvery, quietAfter
 	gapHalfLife               = time.Minute
 
+	// An adjudicator that is heard again within falseAlarm had only stalled, and the next is given longer.
+	falseAlarm = time.Second
 	// A home of several machines is taken for lost once none of them has been heard for siteSilence.
 	siteSilence = 2*pingEvery + pingEvery/2
 	// A node is sluggish once its neighbours have found it late for this long, and until they have not for as long.

@@ -24,7 +24,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	}
 	status := &cluster.Status{
 		Cluster: c.epoch.Cluster, Epoch: c.epoch.Number, Revision: c.epoch.Revision, Links: c.links(now),
-		Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled), Seated: c.council != nil && c.council.raft != nil,
+		Wiped: c.wiped(), Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled), Seated: c.council != nil && c.council.raft != nil,
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(),
 		Admit: uint16(c.board.Admit.Load()), Queue: time.Duration(c.board.Queue.Load()), Store: *c.board.Store.Load(), Accuses: *c.board.Accuses.Load(), Pins: *c.board.Pins.Load(),
@@ -90,6 +90,9 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 	}
 	if !slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Site != self.Site }) {
 		c.inTouchSince, c.joined = now, false
+		if c.refused {
+			return cluster.CutOff, "an operator has abandoned it, and its data folder must be emptied"
+		}
 		if !self.Alive {
 			return cluster.CatchingUp, "it has just started, and is cut off until it reaches another site"
 		}

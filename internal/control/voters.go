@@ -16,7 +16,7 @@ const fullSite = 3
 // keepsVote reports whether a site that has no node alive should still have its voters.
 func (p *planner) keepsVote(site cluster.Site) bool {
 	voters := p.in(site, p.oldVoters(0))
-	if !cluster.Majority(voters, func(v cluster.Process) bool { return !p.peer(v.Node).gone(p.now) }) {
+	if !cluster.Majority(voters, func(v cluster.Process) bool { return !p.peer(v.Node).gone(p.now) && !p.next.Member(v.Node).Abandoned }) {
 		return false
 	}
 	limit := demoteSoonAfter
@@ -123,7 +123,10 @@ func (p *planner) chooseVoters(site cluster.Site, old []cluster.Process, leads b
 			ranked = append(ranked, voter)
 		}
 	}
-	ranked = slices.DeleteFunc(ranked, func(v cluster.Process) bool { return p.next.Member(v.Node).Leaving && v != ranked[0] })
+	ranked = slices.DeleteFunc(ranked, func(v cluster.Process) bool {
+		m := p.next.Member(v.Node)
+		return (m.Leaving || m.Abandoned) && v != ranked[0]
+	})
 	if len(ranked) < fullSite {
 		return ranked[:1]
 	}

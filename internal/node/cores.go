@@ -55,7 +55,7 @@ func Assemble(p Parts) (*Cores, error) {
 	}
 	c := new(Cores)
 	retention := commitlog.Retention{Age: p.Settings.HistoryAge, Bytes: int64(p.Settings.HistoryMiB) << 20}
-	disk := commitlog.Disk{FS: p.FS, Dir: p.FS.PathJoin(p.Dir, "log"), SegmentBytes: p.SegmentBytes}
+	disk := commitlog.Disk{FS: p.FS, Dir: p.FS.PathJoin(p.Dir, commitlog.Folder), SegmentBytes: p.SegmentBytes}
 	if disk.SegmentBytes == 0 {
 		disk.SegmentBytes = min(retention.Bytes/16, 32<<20)
 	}

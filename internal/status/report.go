@@ -79,7 +79,7 @@ type Node struct {
 	// Leaving says that an operator has asked for it to be drained, and Drained that it has been.
 	Leaving bool `json:"leaving"`
 	Drained bool `json:"drained"`
-	// Roles are among adjudicator, voter and council.
+	// Roles are among adjudicator, standby, voter and council.
 	Roles []string `json:"roles"`
 	// Stores are the buckets that it should hold. It has BucketsOnDisk of those BucketsAssigned.
 	Stores          string `json:"stores"`
@@ -96,6 +96,7 @@ type State string
 
 // The states, the gravest first.
 const (
+	Abandoned   State = "abandoned"
 	Unreachable State = "unreachable"
 	CutOff      State = "cut off"
 	Fenced      State = "fenced"
@@ -111,7 +112,7 @@ const (
 )
 
 // States lists them all.
-var States = []State{Unreachable, CutOff, Fenced, SlowDisk, Stuck, Blocked, Sluggish, Stopping, CatchingUp, Drained, Draining, Serving}
+var States = []State{Abandoned, Unreachable, CutOff, Fenced, SlowDisk, Stuck, Blocked, Sluggish, Stopping, CatchingUp, Drained, Draining, Serving}
 
 // Range is the buckets of one adjudicator.
 type Range struct {
@@ -195,6 +196,9 @@ func describeNode(view *cluster.View, member *cluster.Member, middle time.Durati
 		Roles: roles(view.Epoch, member.ID), Stores: spell(member.Stores), BucketsAssigned: member.Stores.Len(),
 	}
 	switch s := peer.Status; {
+	case member.Abandoned:
+		n.State = Abandoned
+		return n
 	case !n.Up:
 		n.State = Unreachable
 		return n
@@ -232,6 +236,9 @@ func roles(epoch *cluster.Epoch, id cluster.NodeID) []string {
 	roles := []string{}
 	if slices.ContainsFunc(epoch.Logs, func(l cluster.Log) bool { return l.Adjudicator().Node == id }) {
 		roles = append(roles, "adjudicator")
+	}
+	if epoch.Standby.Node == id {
+		roles = append(roles, "standby")
 	}
 	if slices.ContainsFunc(epoch.Logs, func(l cluster.Log) bool { return slices.Contains(l.Nodes()[1:], id) }) {
 		roles = append(roles, "voter")

@@ -78,7 +78,7 @@ func TestVerdicts(t *testing.T) {
 		},
 		"a site, and a voter that has restarted": {
 			fault:  func(v *cluster.View) { lose(v, "west-1", "west-2"); v.Peer("central-1").Boot++ },
-			health: Unavailable, says: []string{"does not commit"},
+			health: Unavailable, says: []string{"waits for site west", "central-1 restarted"},
 		},
 		"two sites": {
 			fault:  func(v *cluster.View) { lose(v, "west-1", "west-2", "central-1", "central-2") },

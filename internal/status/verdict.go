@@ -1,11 +1,13 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
 	"tidewater/internal/cluster"
+	"tidewater/internal/control"
 	"tidewater/internal/keys"
 )
 
@@ -19,6 +21,28 @@ type Verdict struct {
 	// These say that commits would go on after the loss of any one site, or of any one node.
 	SurvivesSite bool `json:"survives_any_site"`
 	SurvivesNode bool `json:"survives_any_node"`
+	// Awaits is set while the cluster cannot safely go on without some nodes.
+	Awaits *Awaits `json:"awaits,omitempty"`
+}
+
+// Awaits is a control.Wait. What names its nodes, or their sites.
+type Awaits struct {
+	What        string           `json:"what"`
+	Nodes       []cluster.NodeID `json:"nodes"`
+	Restarted   []cluster.NodeID `json:"restarted"`
+	Abandonable bool             `json:"abandonable"`
+}
+
+func (a *Awaits) explain() string {
+	if !a.Abandonable {
+		return fmt.Sprintf("The cluster waits for %s, since too few of the nodes that decide on roles are within reach. Bring it back.", a.What)
+	}
+	var restarted []string
+	for _, node := range a.Restarted {
+		restarted = append(restarted, string(node))
+	}
+	return fmt.Sprintf("The cluster waits for %s. That is because %s restarted, and nobody within reach can tell whether a disk is old. "+
+		"Bring it back, or if it is lost for good see `tidewater member abandon --help`.", a.What, cmp.Or(list(restarted, "and"), "some node"))
 }
 
 // Health is the verdict in a word.
@@ -36,6 +60,7 @@ const (
 func (r *Report) judge(view *cluster.View) Verdict {
 	v := Verdict{Health: Unavailable, Problems: r.problems(), Survives: "This node cannot tell which further failure the cluster would survive."}
 	serves := slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Status.Commits() })
+	wait := control.Awaited(view)
 	switch self := r.Member(r.Node); {
 	case self == nil:
 		v.Summary = fmt.Sprintf("%s has been removed from the cluster. Stop it, and ask another node.", r.Node)
@@ -45,6 +70,9 @@ func (r *Report) judge(view *cluster.View) Verdict {
 	case self.State == CutOff:
 		v.Summary = fmt.Sprintf("%s is cut off. It reaches no other site, so it commits nothing and serves no fresh read. "+
 			"The other two sites go on if they reach each other.", r.Node)
+	case wait != nil:
+		v.Awaits = &Awaits{wait.Describe(view), wait.Nodes, wait.Restarted, wait.Abandonable}
+		v.Summary = v.Awaits.explain()
 	case !serves || !outlasts(view, func(*cluster.Peer) bool { return false }):
 		v.Summary = "The cluster does not commit. That lasts a few seconds in a fail-over. " +
 			"If it lasts longer, the others cannot safely go on without the nodes that are out of reach: " +
@@ -130,6 +158,8 @@ func (r *Report) problems() []string {
 	}
 	for _, n := range r.Nodes {
 		switch {
+		case n.State == Abandoned:
+			add("%s was abandoned. Empty its data folder and start it, or remove it.", n.Name)
 		case n.State == Unreachable && reached[n.Site]:
 			add("%s is out of reach.", n.Name)
 		case n.State == Fenced:

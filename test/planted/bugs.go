@@ -148,6 +148,9 @@ var bugs = []bug{
 		{"adjudicator/takeover.go", "t.epoch.Start > m.Until {", "m.Until == 0 {"},
 		{"adjudicator/takeover.go", "frontier := a.board.Store.Load().Frontier", "var frontier clock.Timestamp"},
 	}},
+	{name: "abandoned-node-is-let-in", edits: []edit{
+		{"control/abandon.go", "return c.epoch.Number == 0 && c.blank &&", "return true || c.blank &&"},
+	}},
 	{name: "vouch-beyond-a-tear", edits: []edit{
 		{"commitlog/logs.go", "r.dropAfterDamage(l.epoch.Start)", ""},
 	}},

@@ -1,0 +1,148 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+)
+
+// A node that has restarted cannot tell whether its disk is old, so the cluster sometimes waits for nodes
+// that could [R8]. If those will never answer, an operator can abandon them, and thereby vouches for the
+// disks that are left. The others then stop listening to them, recover their seats and seal the logs without
+// their word, and mark them in the next revision. A node that is so marked may have commits, or whole
+// epochs, that the rest have gone on without. So it is shunned until it has been wiped.
+
+// Wait is why a cluster commits nothing although two of its sites are in touch.
+type Wait struct {
+	// Nodes are out of reach, and needed.
+	Nodes []cluster.NodeID
+	// Restarted are the nodes within reach whose disks are in doubt.
+	Restarted []cluster.NodeID
+	// Abandonable says that the rest could go on without Nodes, on an operator's word.
+	Abandonable bool
+}
+
+// Awaited returns what the cluster waits for, or nil if it commits or can get there by itself.
+func Awaited(view *cluster.View) *Wait {
+	epoch := view.Epoch
+	stopped := func(l cluster.Log) bool {
+		return !view.Running(l.Adjudicator()) || !epoch.Quorum(l.Voters).Commits(view.Running)
+	}
+	if !slices.ContainsFunc(epoch.Logs, stopped) {
+		return nil
+	}
+	alive := func(p cluster.Process) bool { return view.Peer(p.Node).Alive }
+	seated := func(p cluster.Process) bool { return isSeated(view, p) }
+	var needed []cluster.Process
+	if !cluster.Majority(epoch.Council, seated) {
+		needed = epoch.Council
+	}
+	for i := range epoch.Logs {
+		if log := &epoch.Logs[i]; !view.Running(log.Adjudicator()) && !sealable(view, log) {
+			needed = slices.Concat(needed, slices.Concat(log.VoterSets()...))
+		}
+	}
+	w := &Wait{Abandonable: cluster.Majority(epoch.Council, alive)}
+	for _, p := range needed {
+		if !alive(p) {
+			w.Nodes = appendNew(w.Nodes, p.Node)
+		} else if !view.Running(p) {
+			w.Restarted = appendNew(w.Restarted, p.Node)
+		}
+	}
+	if len(w.Nodes) == 0 {
+		return nil
+	}
+	slices.Sort(w.Nodes)
+	slices.Sort(w.Restarted)
+	return w
+}
+
+// sealable reports whether the answers of the nodes within reach would be enough to end a log.
+func sealable(view *cluster.View, log *cluster.Log) bool {
+	var reports []report
+	for _, peer := range view.Peers {
+		if peer.Alive {
+			reports = append(reports, report{from: peer.Process})
+		}
+	}
+	_, ok := end(view.Epoch, log, reports)
+	return ok
+}
+
+// Describe names the awaited nodes, and whole sites by their own names.
+func (w *Wait) Describe(view *cluster.View) string {
+	var names []string
+	for _, node := range w.Nodes {
+		site := view.Epoch.SiteOf(node)
+		if slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Site == site && p.Alive }) {
+			names = append(names, string(node))
+		} else {
+			names = appendNew(names, fmt.Sprint("site ", site))
+		}
+	}
+	return strings.Join(names, " and ")
+}
+
+// shunned returns the members that an operator has asked to abandon, and that no revision marks yet.
+func (c *Control) shunned() (nodes []cluster.NodeID) {
+	for _, w := range c.wishes {
+		if w.Change == Abandon && !w.granted(c.epoch) {
+			nodes = append(nodes, w.Member.ID)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// shuns reports whether a message is from a node that has been abandoned, and has not been wiped since.
+func (c *Control) shuns(from cluster.Process, message any) bool {
+	member := c.epoch.Member(from.Node)
+	if member == nil || from == c.board.Self {
+		return false
+	}
+	if !member.Abandoned {
+		return slices.Contains(c.shunned(), from.Node)
+	}
+	p := c.peer(from.Node)
+	if m, ok := message.(*ping); ok && m.status.Wiped {
+		p.wiped = from.Boot
+	} else if ok && p.announced.Due(c.env.Now(), complainEvery) {
+		c.env.Send(from.Node, actor.Control, &announcement{c.epoch}) // So that it can tell its operator.
+	}
+	return p.wiped != from.Boot
+}
+
+// wiped reports whether this node has nothing from before it was abandoned, if it has been. One that has
+// anything never adopts a revision that marks it.
+func (c *Control) wiped() bool {
+	self := c.epoch.Member(c.board.Self.Node)
+	return c.epoch.Number == 0 && c.blank && c.board.Store.Load().Frontier == 0 || self != nil && self.Abandoned
+}
+
+// mayAdopt reports false of a revision that has gone on without this node, until its data is gone.
+func (c *Control) mayAdopt(next *cluster.Epoch) bool {
+	if self := next.Member(c.board.Self.Node); self == nil || !self.Abandoned || c.wiped() {
+		return true
+	}
+	if c.refused = true; c.complain.Due(c.env.Now(), complainEvery) {
+		c.env.Logger().Error("an operator has abandoned this node, and the cluster has gone on without it; " +
+			"stop it, empty its data folder, and start it again")
+	}
+	return false
+}
+
+// endWithout is end on an operator's word: all voters that are left have answered, and no disk is old.
+func endWithout(abandoned []cluster.NodeID, log *cluster.Log, reports []report) (highest clock.Timestamp, ok bool) {
+	for _, voter := range slices.Concat(log.VoterSets()...) {
+		answered := slices.ContainsFunc(reports, func(r report) bool { return r.from.Node == voter.Node })
+		if !answered && !slices.Contains(abandoned, voter.Node) {
+			return 0, false
+		}
+	}
+	return highestEnd(reports), len(reports) > 0
+}
