@@ -17,6 +17,9 @@ Start with the first three.
 | [fresh-snapshots](fresh-snapshots.md) | Should a read ask another site, or wait out the clocks? |
 | [placement](placement.md) | Where should the adjudicators be, and how many? |
 | [holds](holds.md) | Who waits for whom, when transactions want the same keys? |
+| [wait-queue](wait-queue.md) | How do retries and `FOR UPDATE` take turns without slowing a fare? |
+| [skip-locked](skip-locked.md) | How does a statement lock rows that it has yet to find, in one round trip? |
+| [grips](grips.md) | Why did TPC-C collapse, twice? |
 | [stores](stores.md) | How are old versions of rows kept? |
 | [damage](damage.md) | What does a node do when it meets a corrupt block? |
 | [slow-site](slow-site.md) | Why did one slow site hold up the other two? |

@@ -1,5 +1,7 @@
 # Who waits for whom
 
+Reservations have since been taken out of this scheme: see [wait-queue.md](wait-queue.md).
+
 ## The problem
 
 With several adjudicators a transaction holds keys while it asks the other owners, and an interactive one has

@@ -85,10 +85,11 @@ func (t *tenure) adopt(locks []lock.Lock) {
 
 // pickRows narrows a TryRows to the rows that it gets.
 func (t *tenure) pickRows(r *lockRequest, m *LockRequest) {
+	now := t.env.Now()
 	r.Locks = nil
 	for i := 0; i < len(m.Locks) && len(r.Locks) < m.Want; i++ {
 		l, outcome := &m.Locks[i], RowGranted
-		if t.queue.Taken(r.Client, l) {
+		if t.queue.Taken(r.Client, l) || t.queue.Overdrawn(l, now) {
 			outcome = RowTaken
 		} else if at := t.changedAt(l, r.snapshot); at != 0 && !m.Firm[i] {
 			outcome, r.reply.Floor = RowChanged, max(r.reply.Floor, at)

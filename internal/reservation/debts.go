@@ -23,6 +23,9 @@ const (
 	// A debt below allowance makes nobody rest, since one unlucky commit says little about a key.
 	allowance = 500 * time.Millisecond
 	maxDebt   = 30 * time.Second
+	// A request that may not wait cannot rest either. It is refused instead, but only once the debt is more than any
+	// one reservation can leave, since its client will take that to mean that somebody has the row.
+	overdraft = 8 * time.Second
 	// The charge for a span is put on maxSamples of the keys that were wanted in it. A later request that covers
 	// as much then finds one, and one for a few rows mostly does not.
 	maxSamples = 4
@@ -133,6 +136,11 @@ func (ds *debts) paidAt(l *lock.Lock) (at time.Duration) {
 		return false
 	})
 	return at
+}
+
+// Overdrawn reports whether reservations that did not rest have had more than their share of a row.
+func (q *Queue) Overdrawn(l *lock.Lock, now time.Duration) bool {
+	return q.debts.paidAt(l) > now+overdraft
 }
 
 // clearAt returns when the locks may be reserved.

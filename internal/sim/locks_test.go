@@ -207,6 +207,27 @@ func TestReportsHaveASmallShareOfABusyTable(t *testing.T) {
 	})
 }
 
+// A client locks a hot card with NOWAIT, keeps it for a second, and does so again at once.
+func TestNoWaitHasASmallShareOfAHotRow(t *testing.T) {
+	script(t, func(s *stage) {
+		s.commit(s.west, credit(1))
+		commits, stop := s.loops(8, func(int) request { return request{steps: []step{credit(1)}} })
+		s.runFor(5 * time.Second)
+		alone, locks, done := *commits, 0, false
+		s.central.process.spawn(func(c *client) {
+			for !done {
+				c.tryLock(1, func() { locks++; c.sleep(time.Second) })
+			}
+		})
+		s.runFor(40 * time.Second)
+		beside := (*commits - alone) / 8
+		done = true
+		stop()
+		s.runFor(2 * time.Second)
+		s.expect(3*beside > 2*alone && locks >= 5, "writers keep their rate, but had %d of %d beside %d locks", beside, alone, locks)
+	})
+}
+
 // Two cards are each reserved without a break, and never change hands at the same moment.
 func TestCommitOfManyRowsIsNotStarvedByReservations(t *testing.T) {
 	script(t, func(s *stage) {
