@@ -29,11 +29,8 @@ type Status struct {
 	// Stuck says that one of its cores has stopped making progress. Blocked says that an adjudicator
 	// has long left its requests unacknowledged. Pings go on through both, and the node cannot commit.
 	Stuck, Blocked bool
-	// Admit is the share of new requests, in thousandths, that the node has the time for.
-	Admit uint16
-	// Queue is how long work has been waiting for its busiest core, on account of the load.
-	Queue time.Duration
-	Store StoreStatus
+	Load           Load
+	Store          StoreStatus
 	// Accuses is a node of its site whose store answers it much more slowly than the others, or "".
 	Accuses NodeID
 	Pins    Pins
@@ -233,18 +230,13 @@ type Board struct {
 	Stuck, Blocked atomic.Bool
 	// Draining says that the process is to stop, and wants no role. Closing follows, and turns reads away too.
 	Draining, Closing atomic.Bool
-	// Admit is the share of new requests, in thousandths, that this node has the time for.
-	Admit atomic.Uint32
-	// Queue is posted by the node, for its Status.
-	Queue atomic.Int64
+	// Load is posted by the gateway, for the node's Status.
+	Load atomic.Pointer[Load]
 	// Figures is posted by the node, once a second.
 	Figures atomic.Pointer[Figures]
 	// Deliveries is posted by the transport, for the peers at other sites.
 	Deliveries atomic.Pointer[map[NodeID]Delivery]
 }
-
-// AdmitAll is the Admit of a node that is not overloaded.
-const AdmitAll = 1000
 
 // NewBoard returns the board of a process that has just started.
 func NewBoard(self Process, source clock.Source) *Board {
@@ -255,7 +247,7 @@ func NewBoard(self Process, source clock.Source) *Board {
 	b.Contended.Store(new([]keys.Table))
 	b.Figures.Store(&Figures{})
 	b.Deliveries.Store(new(map[NodeID]Delivery))
-	b.Admit.Store(AdmitAll)
+	b.Load.Store(&Load{})
 	return b
 }
 
@@ -267,8 +259,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Wiped, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked} {
 		wire.Bool(c, flag)
 	}
-	wire.Int(c, &s.Admit)
-	wire.Int(c, &s.Queue)
+	s.Load.Fields(c)
 	wire.String(c, &s.Accuses)
 	s.Store.Complete.Fields(c)
 	wire.Fixed(c, &s.Store.Frontier)

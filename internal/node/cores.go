@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
+	"tidewater/internal/admission"
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
@@ -30,6 +31,8 @@ type Parts struct {
 	OpenEngine func() (store.Engine, error)
 	Reruns     adjudicator.Reruns
 	NewParker  func() txn.Parker
+	// Measure returns the waits for processors and cores since it was last called, and the connections.
+	Measure func() admission.Node
 	// SegmentBytes is the size of a log's files, or 0 for a sixteenth of the history.
 	SegmentBytes int64
 }
@@ -74,10 +77,23 @@ func Assemble(p Parts) (*Cores, error) {
 	follower := frontier.NewFollower(p.Env(actor.Frontier), p.Board, c.store)
 	c.Adjudicator = adjudicator.New(p.Env(actor.Adjudicator), p.Board, p.Reruns)
 	c.Gateway = txn.NewGateway(p.Env(actor.Gateway), p.Board, c.store, follower.Written(), p.NewParker)
+	c.Gateway.Measure = c.withAdjudicator(p.Measure)
 	c.All = [...]actor.Core{
 		actor.Control: ctl, actor.CommitLog: c.logs, actor.Adjudicator: c.Adjudicator, actor.Frontier: follower, actor.Gateway: c.Gateway,
 	}
 	return c, nil
+}
+
+// withAdjudicator adds the adjudicator's load and queue to what measure returns.
+func (c *Cores) withAdjudicator(measure func() admission.Node) func() admission.Node {
+	var before uint64
+	return func() admission.Node {
+		n, counters := measure(), &c.Adjudicator.Counters
+		decided := counters.Commits.Load()
+		n.Decided, before = int64(decided-before), decided
+		n.Parked = counters.Waiting.Load() + counters.Queued.Load()
+		return n
+	}
 }
 
 // close releases the files. The cores, their background work and all sessions must have stopped.

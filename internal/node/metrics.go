@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"tidewater/internal/cluster"
 	"tidewater/internal/status"
 	"tidewater/internal/transport"
 	"tidewater/internal/transport/datagram"
@@ -74,7 +73,7 @@ func (s scrape) waits(name, help string, w *waits) {
 func (s scrape) process(p *process) {
 	gateway, adjudicator := &p.Gateway.Counters, &p.Adjudicator.Counters
 	s.counter("commits", "Requests of this node's clients that were decided and made durable.", &gateway.Commits)
-	s.counter("refused", "Requests refused at the door.", &gateway.Refused)
+	s.counter("refused", "Requests refused by admission control.", &gateway.Refused)
 	s.counter("resubmitted", "Requests that the end of an epoch made void.", &gateway.Resubmitted)
 	s.counter("unknown_outcomes", "Requests answered with 40003.", &gateway.Unknown)
 	s.counter("fresh_reads", "Snapshots that were shown to be fresh by asking another site.", &gateway.FreshReads)
@@ -89,7 +88,7 @@ func (s scrape) process(p *process) {
 	s.counter("delayed_commits", "Times that a commit waited for a reservation.", &adjudicator.Delayed)
 	s.counter("deadlocks", "Times that two clients each waited for rows of the other's.", &adjudicator.Deadlocks)
 	s.counter("wounds", "Times that a transaction gave up its holds to an older one.", &adjudicator.Wounds)
-	s.gauge("admitted_share", "Share of new requests that this node has the time for.", float64(p.board.Admit.Load())/cluster.AdmitAll)
+	s.gauge("admitted_share", "Share of the offered work that this node has the time for.", 1-float64(p.board.Load.Load().Refusing)/1000)
 	s.gauge("in_flight", "Requests submitted and not yet decided.", float64(p.Gateway.InFlight()))
 	s.gauge("connections", "Clients that are logged in.", float64(p.clients.Connections()))
 	s.gauge("frontier_lag_seconds", "How far this node's frontier trails the cluster's time.", p.frontierLag().Seconds())

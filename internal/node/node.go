@@ -58,6 +58,8 @@ type process struct {
 	*machinery
 	*Cores
 	clients *pgwire.Server
+	// scheduling is the latest wait for a processor.
+	scheduling atomic.Int64
 	// alive ends when the process begins to stop. Backups and restores hold copies for reading.
 	alive  context.Context
 	copies sync.RWMutex
@@ -164,6 +166,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		OpenEngine: n.openEngine,
 		Reruns:     rerunner,
 		NewParker:  txn.NewParker,
+		Measure:    p.measure,
 	})
 	if err != nil {
 		stopReruns()
@@ -187,7 +190,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	running, stop := context.WithCancel(context.Background())
 	defer stop()
 	p.run(running, p.All)
-	p.workers.Go(func() { p.watchPressure(running) })
+	p.workers.Go(func() { p.watchScheduling(running) })
 	p.workers.Go(func() { p.watchCores(running) })
 	p.workers.Go(func() { p.connectAll(running) })
 	p.workers.Go(func() { n.keepDiary(running, p) })

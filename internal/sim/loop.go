@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/actor"
+	"tidewater/internal/admission"
 	"tidewater/internal/cluster"
 	"tidewater/internal/wire"
 )
@@ -19,6 +20,10 @@ type loop struct {
 	// waking says that a run is on its way. No run begins before busyUntil.
 	waking    bool
 	busyUntil time.Duration
+	// waitingSince is when the inbox got its first mail. leastDelay is the shortest time from then to a run, since it was last reset.
+	waitingSince, leastDelay time.Duration
+	// cost is for how long each piece of mail keeps the core busy.
+	cost time.Duration
 	// due is when the core wants to run, and alarm when the next timer in the queue goes off, or 0.
 	due, alarm      time.Duration
 	onWake, onAlarm func()
@@ -38,6 +43,9 @@ func (l *loop) init(p *process) {
 }
 
 func (l *loop) deliver(from cluster.Process, message any) {
+	if len(l.inbox) == 0 {
+		l.waitingSince = l.now
+	}
 	l.inbox = append(l.inbox, mail{from, message})
 	l.wake()
 }
@@ -52,6 +60,10 @@ func (l *loop) wake() {
 func (l *loop) run() {
 	batch := l.inbox
 	l.inbox, l.waking = l.spare[:0], false
+	l.busyUntil = max(l.busyUntil, l.now+time.Duration(len(batch))*l.cost)
+	if delay := l.busyUntil - l.waitingSince; len(batch) > 0 && (l.leastDelay == 0 || delay < l.leastDelay) {
+		l.leastDelay = delay
+	}
 	for _, m := range batch {
 		if done, ok := m.message.(finished); ok {
 			done()
@@ -70,6 +82,16 @@ func (l *loop) run() {
 		l.served = true
 		l.tempt(l.machine)
 	}
+}
+
+// measure implements node.Parts.Measure. Sessions take no time here, so only cores can be busy.
+func (p *process) measure() admission.Node {
+	n := admission.Node{Connections: len(p.clients)}
+	for part := range p.loops {
+		l := &p.loops[part]
+		n.CoreDelay, l.leastDelay = max(n.CoreDelay, l.leastDelay), 0
+	}
+	return n
 }
 
 func (l *loop) setAlarm() {

@@ -103,6 +103,7 @@ func (m *machine) start() {
 		OpenEngine: func() (store.Engine, error) { return &m.disk.engine, nil },
 		Reruns:     adjudicator.Reruns{Run: txn.NewRunner(rerun), Amend: amend, Compile: compile},
 		NewParker:  func() txn.Parker { return &parker{client: m.current} },
+		Measure:    p.measure,
 	})
 	if err != nil {
 		m.fail("progress", "%s cannot start: %v", m.id, err)

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
+	"tidewater/internal/admission"
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
@@ -77,7 +78,9 @@ type Gateway struct {
 	written   *frontier.Written
 	cache     cache
 	newParker func() Parker
-	door      door
+	gate      admission.Gate
+	// inFlight counts the requests that have been submitted and not yet decided.
+	inFlight, inFlightBytes atomic.Int64
 	// farFromAdjudicators says that they are all in one other site.
 	farFromAdjudicators, siteLacksRows atomic.Bool
 	// These are what roles share: see bounds.go and namequota.go.
@@ -89,6 +92,8 @@ type Gateway struct {
 	lastSession uint64
 
 	Counters Counters
+	// Measure, if set before the core runs, tells admission control what the gateway cannot see by itself.
+	Measure func() admission.Node
 
 	// The rest belongs to the core. epoch is the newest known, and following the frontier's.
 	epoch     *cluster.Epoch
@@ -97,10 +102,12 @@ type Gateway struct {
 	submissions
 	reservations
 	awaits
-	histories  []*historyCall
-	sleepers   []*sleepCall
-	sweep, pin actor.Every
-	stopped    bool
+	histories        []*historyCall
+	sleepers         []*sleepCall
+	sweep, pin, tick actor.Every
+	// tickedAt is the frontier at admission control's last tick.
+	tickedAt clock.Timestamp
+	stopped  bool
 }
 
 // NewGateway returns the gateway of a node whose frontier keeps local and written.
@@ -111,8 +118,6 @@ func NewGateway(env actor.Env, board *cluster.Board, local *store.Store, written
 	}
 	g.cache.written, g.clients = written, map[uint64]*lockClient{}
 	g.memory, g.bulk, g.names.roles = quota.NewPool(nodeMemory), quota.NewPool(bulkInFlight), map[string]nameQuota{}
-	g.door.own.Store(cluster.AdmitAll)
-	g.door.others.Store(cluster.AdmitAll)
 	return g
 }
 
@@ -237,8 +242,6 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.gated = append(g.gated, m)
 	case *historyCall:
 		g.startHistory(m)
-	case *refusalCall:
-		g.door.held = append(g.door.held, m)
 	case *sleepCall:
 		g.sleepers = append(g.sleepers, m)
 	case stop:
@@ -291,12 +294,13 @@ func (g *Gateway) Flush() time.Duration {
 		g.reviewHistories(view, now)
 		g.wakeSleepers(now)
 		g.board.Blocked.Store(slices.ContainsFunc(g.streams, func(s *transport.Stream) bool { return s.Stalled(now) > blockedAfter }))
-		g.door.review(view)
 		if slow := g.stores.Slow(view); slow != *g.board.Accuses.Load() {
 			g.board.Accuses.Store(&slow)
 		}
 		g.siteLacksRows.Store(lacksRows(view))
-		g.door.release(now)
+	}
+	if g.tick.Due(now, admission.TickEvery) {
+		g.tickAdmission(view, now)
 	}
 	if g.pin.Due(now, pinEvery) {
 		g.publishPins()
@@ -310,4 +314,4 @@ func (g *Gateway) Flush() time.Duration {
 }
 
 // InFlight returns how many requests have been submitted and not yet decided.
-func (g *Gateway) InFlight() int { return int(g.door.inFlight.Load()) }
+func (g *Gateway) InFlight() int { return int(g.inFlight.Load()) }

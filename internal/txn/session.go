@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -39,6 +38,7 @@ type session struct {
 	waited time.Duration
 
 	attempt
+	admitted
 	foresight        foresight
 	opts             Options
 	open, oneMessage bool
@@ -68,7 +68,10 @@ type session struct {
 }
 
 // SetContext implements Open.
-func (s *session) SetContext(ctx context.Context) { s.ctx, s.waited, s.locks.waited = ctx, 0, 0 }
+func (s *session) SetContext(ctx context.Context) {
+	s.ctx, s.waited, s.locks.waited = ctx, 0, 0
+	s.statements++
+}
 
 // SetLockTimeout implements Open.
 func (s *session) SetLockTimeout(limit time.Duration) { s.opts.LockTimeout = limit }
@@ -101,6 +104,11 @@ func (s *session) call(c any) error {
 }
 
 func (s *session) post(ctx context.Context, c any) bool {
+	switch c.(type) {
+	case *submitCall, *lockWait:
+		s.ticket.Block()
+		defer s.ticket.Unblock()
+	}
 	start := s.g.env.Now()
 	s.g.env.Post(actor.Gateway, c)
 	done := s.parker.Park(ctx)
@@ -157,6 +165,7 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 		return nil, err
 	} else if err := s.startInteractive(); err != nil {
 		s.releaseLocks()
+		s.discharge(1)
 		s.pin.Store(0)
 		return nil, err
 	}
@@ -174,23 +183,6 @@ func (s *session) startInteractive() error {
 	return s.startInTurn(true, false)
 }
 
-// admit asks the door. A client that has been promised its turn is let in whatever the load.
-func (s *session) admit() error {
-	if s.place.tries > 0 || s.opts.Upkeep {
-		return nil
-	}
-	err := s.g.admit()
-	if err == ErrRefused {
-		if pause := s.g.door.pause(s.opts.Digest); pause > 0 {
-			return cmp.Or(s.call(&refusalCall{s.parker, s.g.env.Now() + pause}), err)
-		}
-	}
-	if err == nil && !s.oneMessage {
-		s.g.door.begun.Add(1)
-	}
-	return err
-}
-
 // Rollback implements Open.
 func (s *session) Rollback() {
 	switch {
@@ -206,6 +198,7 @@ func (s *session) finish(summary Summary, staysInLine bool) {
 		s.place = place{}
 	}
 	s.open, s.last = false, summary
+	s.discharge(summary.Attempts)
 	s.pin.Store(0)
 	s.attempt.reset(s)
 }
@@ -286,12 +279,8 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 		return nil, err
 	}
 	var summary Summary
-	admitted := s.g.env.Now()
-	s.g.door.waiting.Add(1)
-	defer func() {
-		s.g.door.noteWait(s.g.env.Now() - admitted)
-		s.finish(summary, false)
-	}()
+	defer s.noteCommit(s.g.env.Now())
+	defer func() { s.finish(summary, false) }()
 	// The first attempt does not ask for a fresh snapshot. The check of its reads makes up for that.
 	// But snapshot isolation that cannot be rerun is better off with no such check.
 	for fresh := program == nil && opts.Isolation == RepeatableRead; ; {

@@ -91,8 +91,8 @@ func (g *Gateway) submit(call *submitCall) {
 	call.aheadUntil = 0
 	call.verdict, call.sent = adjudicator.Verdict{}, g.following == g.epoch.Number && len(g.streams) > 0
 	g.pending = append(g.pending, call)
-	g.door.inFlight.Add(1)
-	g.door.inFlightBytes.Add(int64(call.size))
+	g.inFlight.Add(1)
+	g.inFlightBytes.Add(int64(call.size))
 	if !call.sent {
 		// It counts as submitted to the older of the two, and so is void once they agree.
 		call.coordinator = coordinator{epoch: min(g.following, g.epoch.Number)}
@@ -136,8 +136,8 @@ func (g *Gateway) take(id uint64) *submitCall {
 		return nil
 	}
 	g.pending[id-g.firstID] = nil
-	g.door.inFlight.Add(-1)
-	g.door.inFlightBytes.Add(-int64(call.size))
+	g.inFlight.Add(-1)
+	g.inFlightBytes.Add(-int64(call.size))
 	return call
 }
 

@@ -100,6 +100,9 @@ func (a *attempt) spanRequest(read *spanRead, rerun bool) adjudicator.SpanRead {
 
 // submit has the session's request decided. Its errors include errConflict and errVoid.
 func (s *session) submit() (*commitlog.Commit, error) {
+	if !s.oneMessage {
+		defer s.noteCommit(s.g.env.Now())
+	}
 	call := s.submitting
 	defer func() {
 		clear(call.Accesses)

@@ -216,8 +216,9 @@ type Options struct {
 	// FirstLocks, if not nil, runs the first statement of an interactive transaction, which locks rows. Begin calls it
 	// to learn which, and takes the snapshot after waiting for them. Its results must be thrown away.
 	FirstLocks func(Tx) error
-	// Digest, if not 0, is the same when a client sends a request again. The door goes by it.
-	Digest uint64
+	// Admission control goes by these. Fingerprint is a hash of the first statement, without its values. Digest, if not 0, is
+	// the same when a client sends a request again.
+	Fingerprint, Digest uint64
 	// Preamble, if not nil, is read after each attempt of Run, and put before the program. It lets an
 	// attempt leave something for its reruns.
 	Preamble *[]byte

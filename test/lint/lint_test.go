@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"pgwire"},
 	{"sql"},
 	{"txn"},
-	{"control"},
+	{"control", "admission"},
 	{"adjudicator", "frontier"},
 	{"reservation"},
 	{"commitlog", "store", "conflict", "lock"},

@@ -170,6 +170,16 @@ func (p *program) encode(dst []byte) []byte {
 // isReplay reports whether an encoded program is a transcript's.
 func isReplay(encoded []byte) bool { return len(encoded) > 0 && encoded[0]&programReplays != 0 }
 
+// fingerprint returns that of the first statement that touches data or the schema, or 0.
+func (p *program) fingerprint() uint64 {
+	for i := range p.ops {
+		if st := p.ops[i].statement; st != nil && st.query != nil {
+			return st.fingerprint
+		}
+	}
+	return 0
+}
+
 // digest returns a hash of an encoded program without its flags and its time, or 0 if there is none.
 func digest(encoded []byte) uint64 {
 	if encoded == nil {

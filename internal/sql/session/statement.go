@@ -21,6 +21,8 @@ type statement struct {
 	*parse.Statement
 	// key is the declared types and the text, from which any node can make the same statement.
 	key string
+	// fingerprint is a hash of key, by which admission control tells kinds of transaction apart.
+	fingerprint uint64
 	// offset is how many characters of Source come before Text.
 	offset int32
 	// query is nil for a statement that the session carries out itself.
@@ -46,6 +48,7 @@ func newStatement(parsed *parse.Statement, declared []types.Type, offset int32) 
 		text = templateMark + text
 	}
 	st := &statement{Statement: parsed, key: string(appendKey(nil, declared, text)), offset: offset, temporary: tempUseOf(parsed)}
+	st.fingerprint = xxhash.Sum64String(st.key)
 	switch node := parsed.Node.GetNode().(type) {
 	case nil, *pg.Node_TransactionStmt, *pg.Node_VariableSetStmt, *pg.Node_DiscardStmt,
 		*pg.Node_PrepareStmt, *pg.Node_ExecuteStmt, *pg.Node_DeallocateStmt,

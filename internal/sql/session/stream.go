@@ -116,6 +116,7 @@ func (s *Session) options(cannotWrite bool) txn.Options {
 		opts.Isolation = txn.Serializable
 	}
 	opts.Replays = s.transcript != nil
+	opts.Fingerprint = s.program.fingerprint()
 	if cannotWrite && s.name == "" {
 		opts.ReadOnly, opts.MaxStaleness = true, s.settings.maxStaleness
 	}

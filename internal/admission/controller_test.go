@@ -1,4 +1,4 @@
-package node
+package admission
 
 import (
 	"slices"
@@ -6,49 +6,49 @@ import (
 	"time"
 
 	"tidewater/internal/cluster"
-	"tidewater/internal/txn"
 )
 
 // plant is a node that serves 10,000 requests a second.
 type plant struct {
-	valve
+	controller
 	epoch             cluster.EpochNumber
 	capacity, backlog float64
 	// refusalCost is a refusal's cost in requests, and base the wait that no refusing will end.
 	refusalCost float64
 	base        time.Duration
-	// shares are on their way to the door, and answers on theirs to the valve.
+	// shares are on their way to the gate, and answers on theirs to the controller.
 	shares  []float64
-	answers []txn.Traffic
+	answers []sample
 }
 
 // withEachLag runs a test on plants that learn late, in one way or another, what a share has done.
 func withEachLag(t *testing.T, test func(*testing.T, *plant)) {
-	for name, lag := range map[string]struct{ door, answers time.Duration }{
+	for name, lag := range map[string]struct{ gate, answers time.Duration }{
 		"answers take 150 ms":        {0, 150 * time.Millisecond},
 		"answers take 300 ms":        {0, 300 * time.Millisecond},
-		"the door hears 300 ms late": {300 * time.Millisecond, 0},
+		"the gate hears 300 ms late": {300 * time.Millisecond, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			test(t, &plant{
 				epoch: 1, capacity: 10_000, base: 10 * time.Millisecond,
-				shares: slices.Repeat([]float64{1}, max(int(lag.door/pressureEvery), 1)), answers: make([]txn.Traffic, lag.answers/pressureEvery),
+				shares: slices.Repeat([]float64{1}, max(int(lag.gate/TickEvery), 1)), answers: make([]sample, lag.answers/TickEvery),
 			})
 		})
 	}
 }
 
-// look serves what it can of its backlog, which connections bound, and shows the valve what it has seen.
+// look serves what it can of its backlog, which connections bound, and shows the controller what it has seen.
 func (p *plant) look(offered, repeated, connections float64) (served float64) {
 	admitted := offered * p.shares[0]
-	served = min(p.backlog+admitted, max(p.capacity*pressureEvery.Seconds()-p.refusalCost*(offered-admitted), 0))
+	served = min(p.backlog+admitted, max(p.capacity*TickEvery.Seconds()-p.refusalCost*(offered-admitted), 0))
 	p.backlog = min(p.backlog+admitted-served, connections)
 	wait := min(time.Duration(p.backlog/max(p.capacity, 1)*float64(time.Second))+p.base, 300*time.Millisecond)
-	p.answers = append(p.answers, txn.Traffic{Answered: int64(served), Excess: time.Duration(served) * wait})
+	p.answers = append(p.answers, sample{served: served, commits: served, excess: time.Duration(served) * wait})
 	seen := p.answers[0]
-	seen.Offered, seen.Waiting = int64(offered), int64(p.backlog)
-	seen.Refused, seen.Repeated = int64(offered-admitted), int64(repeated*(1-p.shares[0]))
-	share, _ := p.adjust(signs{Traffic: seen, scheduling: wait / 10, connections: 20_000, epoch: p.epoch})
+	seen.interval, seen.requests, seen.offered, seen.waiting = TickEvery, offered, offered, p.backlog
+	seen.refused, seen.repeated = offered-admitted, repeated*(1-p.shares[0])
+	seen.Node = Node{Scheduling: wait / 10, Connections: 20_000, Epoch: p.epoch, Stalled: p.capacity == 0}
+	share, _ := p.tick(seen)
 	p.shares, p.answers = append(p.shares[1:], share), p.answers[1:]
 	return served
 }
@@ -56,15 +56,15 @@ func (p *plant) look(offered, repeated, connections float64) (served float64) {
 // offer returns the least and the most that were admitted at any look, as rates.
 func (p *plant) offer(rate float64, d time.Duration) (least, most float64) {
 	least = rate
-	for range d / pressureEvery {
+	for range d / TickEvery {
 		admitted := rate * p.shares[0]
 		least, most = min(least, admitted), max(most, admitted)
-		p.look(rate*pressureEvery.Seconds(), 0, 3000)
+		p.look(rate*TickEvery.Seconds(), 0, 3000)
 	}
 	return least, most
 }
 
-func TestValveNeverStarvesTheNodeAsASurgeBegins(t *testing.T) {
+func TestNeverStarvesTheNodeAsASurgeBegins(t *testing.T) {
 	for _, rate := range []float64{20_000, 100_000} {
 		withEachLag(t, func(t *testing.T, p *plant) {
 			p.offer(3000, 5*time.Second)
@@ -75,7 +75,7 @@ func TestValveNeverStarvesTheNodeAsASurgeBegins(t *testing.T) {
 	}
 }
 
-func TestValveHoldsItsRateWhenClientsTryAgain(t *testing.T) {
+func TestHoldsItsRateWhenClientsTryAgain(t *testing.T) {
 	withEachLag(t, func(t *testing.T, p *plant) {
 		p.refusalCost = 0.05
 		p.offer(12_000, 10*time.Second)
@@ -87,7 +87,7 @@ func TestValveHoldsItsRateWhenClientsTryAgain(t *testing.T) {
 	})
 }
 
-func TestValveKeepsServingWhenRefusingDoesNotShortenWaits(t *testing.T) {
+func TestKeepsServingWhenRefusingDoesNotShortenWaits(t *testing.T) {
 	withEachLag(t, func(t *testing.T, p *plant) {
 		p.base = 130 * time.Millisecond
 		if least, _ := p.offer(20_000, 20*time.Second); least < 6500 {
@@ -96,7 +96,7 @@ func TestValveKeepsServingWhenRefusingDoesNotShortenWaits(t *testing.T) {
 	})
 }
 
-func TestValveFollowsTheCapacity(t *testing.T) {
+func TestFollowsTheCapacity(t *testing.T) {
 	withEachLag(t, func(t *testing.T, p *plant) {
 		p.offer(30_000, 10*time.Second)
 		for _, capacity := range []float64{4000, 0, 15_000} {
@@ -113,18 +113,18 @@ func TestValveFollowsTheCapacity(t *testing.T) {
 	})
 }
 
-func TestValveRefusesForAnAdjudicatorElsewhere(t *testing.T) {
-	var v valve
+func TestRefusesForAnAdjudicatorElsewhere(t *testing.T) {
+	var v controller
 	share := 1.0
-	for range 2 * time.Second / pressureEvery {
-		share, _ = v.adjust(signs{Traffic: txn.Traffic{Offered: 40, Answered: 20, QueueElsewhere: 3 * targetDelay}})
+	for range 2 * time.Second / TickEvery {
+		share, _ = v.tick(sample{interval: TickEvery, requests: 40, offered: 40, served: 20, delayElsewhere: 3 * targetDelay})
 	}
 	if share > 0.5 {
 		t.Errorf("it admits %.2f of requests, though only half are being answered", share)
 	}
 }
 
-func TestValveSettlesAtCapacityAndReopens(t *testing.T) {
+func TestSettlesAtCapacityAndReopens(t *testing.T) {
 	withEachLag(t, func(t *testing.T, p *plant) {
 		p.offer(20_000, 10*time.Second)
 		if least, most := p.offer(20_000, 20*time.Second); least < 9000 || most > 11_000 {
@@ -137,7 +137,7 @@ func TestValveSettlesAtCapacityAndReopens(t *testing.T) {
 	})
 }
 
-func TestValveLetsAFailOversBacklogIn(t *testing.T) {
+func TestLetsAFailOversBacklogIn(t *testing.T) {
 	withEachLag(t, func(t *testing.T, p *plant) {
 		p.offer(5000, time.Second)
 		p.epoch++
@@ -147,7 +147,7 @@ func TestValveLetsAFailOversBacklogIn(t *testing.T) {
 	})
 }
 
-func TestValveLetsALongPausesBacklogIn(t *testing.T) {
+func TestLetsALongPausesBacklogIn(t *testing.T) {
 	withEachLag(t, func(t *testing.T, p *plant) {
 		p.offer(8000, 5*time.Second)
 		p.capacity = 0
@@ -169,14 +169,14 @@ type retriers struct {
 
 // send makes one look, and returns how many requests have yet to be served.
 func (c *retriers) send(p *plant) (backlog float64) {
-	c.unsent += 9000 * pressureEvery.Seconds()
+	c.unsent += 9000 * TickEvery.Seconds()
 	busy := p.backlog
 	for _, n := range c.returning {
 		busy += n
 	}
 	fresh, again := min(c.unsent, max(c.connections-busy, 0)), c.returning[0]
 	c.unsent -= fresh
-	// A client pauses for one look, and the door holds a second refusal back for ten more.
+	// A client pauses for one look, and the gate holds a second refusal back for ten more.
 	copy(c.returning[:], c.returning[1:])
 	c.returning[0] += fresh * (1 - p.shares[0])
 	c.returning[10] = again * (1 - p.shares[0])
@@ -185,21 +185,21 @@ func (c *retriers) send(p *plant) (backlog float64) {
 
 // At nine tenths of the capacity, refusals that cost a quarter of a request each can take all the
 // time that is left for a backlog, which then grows for ever.
-func TestValveLetsABacklogDrainThatOutlastsItsExcuse(t *testing.T) {
+func TestLetsABacklogDrainThatOutlastsTheRecovery(t *testing.T) {
 	for _, pause := range []time.Duration{time.Second, 4 * time.Second, 10 * time.Second} {
 		for _, connections := range []float64{1500, 3000, 6000, 15_000} {
 			withEachLag(t, func(t *testing.T, p *plant) {
 				p.refusalCost = 0.25
 				clients := retriers{connections: connections}
-				for range 5 * time.Second / pressureEvery {
+				for range 5 * time.Second / TickEvery {
 					clients.send(p)
 				}
 				for p.capacity = 0; clients.send(p) < 9000*pause.Seconds(); {
 				}
 				p.capacity, p.epoch = 10_000, p.epoch+1
-				// With no door at all it would take nine times the pause.
+				// With no admission control it would take nine times the pause.
 				limit, took := 9*pause*5/4, time.Duration(0)
-				for ; clients.send(p) > 100; took += pressureEvery {
+				for ; clients.send(p) > 100; took += TickEvery {
 					if took > limit {
 						t.Fatalf("on %.0f connections, %.0f requests were left %v after a pause of %v", connections, clients.send(p), limit, pause)
 					}
@@ -209,25 +209,25 @@ func TestValveLetsABacklogDrainThatOutlastsItsExcuse(t *testing.T) {
 	}
 }
 
-func TestValveRefusesABacklogThatIsNotSentAgain(t *testing.T) {
+func TestRefusesABacklogThatIsNotSentAgain(t *testing.T) {
 	withEachLag(t, func(t *testing.T, p *plant) {
 		p.offer(8000, 5*time.Second)
 		p.capacity = 0
 		p.offer(8000, 4*time.Second)
 		p.capacity, p.epoch = 10_000, p.epoch+1
-		p.offer(20_000, maxExcuse+10*time.Second)
+		p.offer(20_000, mostRecovery+10*time.Second)
 		if least, most := p.offer(20_000, time.Minute); least < 9000 || most > 11_000 {
 			t.Errorf("long after the pause it admitted from %.0f to %.0f a second, want about 10,000", least, most)
 		}
 	})
 }
 
-func TestValveDoesNotExcuseAnOverloadForEver(t *testing.T) {
+func TestDoesNotTakeAnOverloadForABacklogForEver(t *testing.T) {
 	withEachLag(t, func(t *testing.T, p *plant) {
 		p.offer(8000, 5*time.Second)
 		p.epoch++
-		const offered = 20_000 * float64(pressureEvery) / float64(time.Second)
-		for elapsed := time.Duration(0); elapsed < 5*time.Minute; elapsed += pressureEvery {
+		const offered = 20_000 * float64(TickEvery) / float64(time.Second)
+		for elapsed := time.Duration(0); elapsed < 5*time.Minute; elapsed += TickEvery {
 			if p.look(offered, offered/10, 15_000); elapsed > 150*time.Second && p.shares[0] == 1 {
 				t.Fatalf("%v after a new epoch it still admits twice what it can serve", elapsed)
 			}
@@ -235,22 +235,22 @@ func TestValveDoesNotExcuseAnOverloadForEver(t *testing.T) {
 	})
 }
 
-func TestValveTellsAHiddenQueueFromClientsThatRetry(t *testing.T) {
+func TestTellsAHiddenQueueFromClientsThatRetry(t *testing.T) {
 	for _, c := range []struct {
 		name              string
-		waiting, repeated int64
+		waiting, repeated float64
 		refuses           bool
 	}{
 		{"with connections to spare", 400, 0, false},
 		{"with nearly all connections waiting", 800, 0, true},
 		{"with clients that try again", 800, 10, false},
 	} {
-		var v valve
+		var v controller
+		s := steady(300, 70*time.Millisecond, Node{Scheduling: 2 * busyDelay, Connections: 1000})
+		s.waiting, s.refused, s.repeated = c.waiting, c.repeated, c.repeated
 		refused := false
-		for range 10 * time.Second / pressureEvery {
-			share, _ := v.adjust(signs{scheduling: 2 * busyDelay, connections: 1000, Traffic: txn.Traffic{
-				Offered: 300, Answered: 300, Excess: 300 * 70 * time.Millisecond, Waiting: c.waiting, Refused: c.repeated, Repeated: c.repeated,
-			}})
+		for range 10 * time.Second / TickEvery {
+			share, _ := v.tick(s)
 			refused = refused || share < 1
 		}
 		if refused != c.refuses {
@@ -259,11 +259,11 @@ func TestValveTellsAHiddenQueueFromClientsThatRetry(t *testing.T) {
 	}
 }
 
-func TestValveBearsMildStrainForAWhile(t *testing.T) {
-	v, mild := valve{}, signs{queue: targetDelay * 3 / 2, Traffic: txn.Traffic{Offered: 500, Answered: 500}}
+func TestBearsMildPressureForAWhile(t *testing.T) {
+	v, mild := controller{}, steady(500, 0, Node{CoreDelay: targetDelay * 3 / 2})
 	var open time.Duration
-	for ; open < time.Minute; open += pressureEvery {
-		if share, _ := v.adjust(mild); share < 1 {
+	for ; open < time.Minute; open += TickEvery {
+		if share, _ := v.tick(mild); share < 1 {
 			break
 		}
 	}
@@ -272,16 +272,24 @@ func TestValveBearsMildStrainForAWhile(t *testing.T) {
 	}
 }
 
-func TestValveBlamesOnlyTheLoad(t *testing.T) {
-	for name, s := range map[string]signs{
-		"a light load on a starved machine": {scheduling: time.Second, queue: time.Second, Traffic: txn.Traffic{Excess: time.Second, Answered: 5, Offered: 6}},
-		"a slow link":                       {Traffic: txn.Traffic{Excess: 100 * time.Second, Answered: 500, Offered: 500}},
+func TestBlamesOnlyTheLoad(t *testing.T) {
+	for name, s := range map[string]sample{
+		"a light load on a starved machine": steady(6, 200*time.Millisecond, Node{Scheduling: time.Second, CoreDelay: time.Second}),
+		"a slow link":                       steady(500, 200*time.Millisecond, Node{}),
 	} {
-		var v valve
+		var v controller
 		for range 1000 {
-			if share, _ := v.adjust(s); share != 1 {
+			if share, _ := v.tick(s); share != 1 {
 				t.Fatalf("%s: the share fell to %v", name, share)
 			}
 		}
+	}
+}
+
+// steady is a tick in which so many requests came and were served, each with that excess.
+func steady(requests float64, excess time.Duration, n Node) sample {
+	return sample{
+		Node: n, interval: TickEvery, requests: requests, offered: requests, served: requests,
+		commits: requests, excess: time.Duration(requests) * excess,
 	}
 }

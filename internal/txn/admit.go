@@ -1,0 +1,96 @@
+package txn
+
+import (
+	"cmp"
+	"time"
+
+	"tidewater/internal/admission"
+	"tidewater/internal/cluster"
+	"tidewater/internal/pgerr"
+)
+
+// These bound what waits for adjudicators and logs, whatever admission control says.
+const (
+	maxInFlight      = 50_000
+	maxInFlightBytes = 512 << 20
+)
+
+// ErrRefused is the answer to a request of which nothing has been kept or sent. It is made once, since refusing must
+// cost next to nothing.
+var ErrRefused = &pgerr.Error{
+	Code:    pgerr.Overloaded,
+	Message: "the cluster is overloaded, and has refused this request without starting it",
+	Hint:    "Try again after a pause. The metric tidewater_admitted_share says how much each node admits.",
+}
+
+// admitted is what a session keeps for admission control.
+type admitted struct {
+	// ticket and statements are of the open transaction.
+	ticket     admission.Ticket
+	statements int
+	// idleSince is when the last transaction ended, or 0.
+	idleSince time.Duration
+}
+
+// admit asks admission control whether the transaction may begin.
+func (s *session) admit() error {
+	if s.opts.Upkeep {
+		return nil
+	}
+	g := s.g
+	request := admission.Request{
+		Class: admission.ClassID{Role: s.opts.Role, Statement: s.opts.Fingerprint}, Digest: s.opts.Digest,
+		Interactive: !s.oneMessage, Retry: s.place.tries > 0,
+		BackToBack: s.idleSince != 0 && g.env.Now()-s.idleSince < admission.BackToBack,
+	}
+	ok, delay := false, time.Duration(0)
+	if request.Retry || g.inFlight.Load() < maxInFlight && g.inFlightBytes.Load() < maxInFlightBytes {
+		s.ticket, ok, delay = g.gate.Admit(request)
+	}
+	if ok {
+		s.statements = 1
+		return nil
+	}
+	if g.trouble(true) != "" {
+		return g.unavailable("serve")
+	}
+	g.Counters.Refused.Add(1)
+	if delay > 0 {
+		return cmp.Or(s.sleep(delay), error(ErrRefused))
+	}
+	return ErrRefused
+}
+
+func (s *session) noteCommit(began time.Duration) { s.g.gate.NoteCommit(s.g.env.Now() - began) }
+
+// discharge tells admission control what the transaction took, in so many attempts like its last.
+func (s *session) discharge(attempts int) {
+	if s.ticket == (admission.Ticket{}) {
+		return
+	}
+	if !s.oneMessage {
+		attempts = 1 // Each is admitted by itself.
+	}
+	s.ticket.Finish(admission.Usage{
+		Statements: s.statements,
+		Rows:       attempts * (len(s.rows) + s.brought + s.writes),
+		Computing:  time.Duration(attempts*s.steps) * StepWork,
+	})
+	s.admitted = admitted{idleSince: s.g.env.Now()}
+}
+
+// tickAdmission shows admission control what the node has measured, and posts what it makes of that.
+func (g *Gateway) tickAdmission(view *cluster.View, now time.Duration) {
+	var node admission.Node
+	if g.Measure != nil {
+		node = g.Measure()
+	}
+	frontier, before := g.frontier(), g.gate.State()
+	node.Epoch, node.Stalled, g.tickedAt = view.Epoch.Number, frontier == g.tickedAt, frontier
+	if load := g.gate.Tick(now, node, view); load != *g.board.Load.Load() {
+		g.board.Load.Store(new(load))
+	}
+	if state := g.gate.State(); state != before {
+		g.env.Logger().Info("admission control changed its state", "from", before, "to", state)
+	}
+}
