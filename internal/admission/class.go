@@ -67,15 +67,19 @@ type class struct {
 	// Sessions add to these. Retries of a transaction count only in rows and in blocked.
 	arrived, finished, rows, blocked atomic.Int64
 	interactive                      atomic.Bool
-	// credit grows by 1 - refusing with each request, and one is admitted each time it passes a whole number.
-	credit atomic.Uint64
+	// admitted grows by 1 - refusing with each request, and one is admitted each time it passes a whole number.
+	admitted atomic.Uint64
 
 	// A tick sets these. refusing is in thousandths. With maxBlocked waiting for the adjudicator, a request is refused; with
 	// maxNewcomers, one of a client that had been idle. 0 is no limit.
 	refusing                 atomic.Uint32
 	maxBlocked, maxNewcomers atomic.Int64
 
+	// queueing says that the class is in its slow start.
+	queueing atomic.Bool
+
 	// The rest belongs to the tick. The averages are by the second.
+	slowStart
 	arrivals, throughput, rowRate average
 	idle                          time.Duration
 	queue                         queueState
@@ -105,7 +109,7 @@ func (c *class) collect(s *sample) {
 		c.rowRate.addRate(rows, s.interval, time.Second)
 	}
 	c.idle += s.interval
-	if arrived+finished+blocked > 0 {
+	if arrived+finished+blocked > 0 || len(c.waiters) > 0 {
 		c.idle = 0
 	}
 	s.requests, s.waiting = s.requests+arrived, s.waiting+blocked

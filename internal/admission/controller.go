@@ -66,6 +66,8 @@ type controller struct {
 	gauges
 	state State
 	epoch cluster.EpochNumber
+	// lastPressure is that of the last tick.
+	lastPressure float64
 
 	// burst is for how long Normal has borne pressure, and stall for how long nothing has committed.
 	burst, stall time.Duration
@@ -91,12 +93,12 @@ func (c *controller) tick(s sample) (now, published float64) {
 	}
 	pressure := c.pressure(s.delayElsewhere, c.leniency())
 	newEpoch := s.Epoch != c.epoch
-	c.epoch = s.Epoch
+	c.epoch, c.lastPressure = s.Epoch, pressure
 
 	switch c.state {
 	case Normal, Recovering:
 		c.noteStall(s, newEpoch)
-		c.bear(pressure, s.interval)
+		c.bear(pressure, s.queueing, s.interval)
 	case Shedding:
 		// If those who are refused a stall's backlog come back, refusing only takes the time that would work it off.
 		if c.backlog > 0 && c.retrying() {
@@ -134,12 +136,16 @@ func (c *controller) noteStall(s sample, newEpoch bool) {
 }
 
 // bear waits out a recovery or a burst, and begins Shedding if the pressure outlasts them.
-func (c *controller) bear(pressure float64, interval time.Duration) {
+func (c *controller) bear(pressure float64, queueing bool, interval time.Duration) {
 	switch {
 	case c.state == Recovering:
 		c.burst, c.recovery = 0, max(c.recovery-interval, 0)
 		if c.recovery == 0 {
 			c.state = Normal
+		}
+	case queueing: // The pressure is mild only because a surge is being held back.
+		if pressure >= slightPressure {
+			c.burst += interval
 		}
 	case pressure < slightPressure:
 		c.burst, c.backlog = max(c.burst-interval, 0), 0

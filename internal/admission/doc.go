@@ -8,6 +8,8 @@
 //   - When a class waits for its own rows, or for its turns at the adjudicator, only that class suffers. Its queue is
 //     then limited to what it can work off in a moment, whatever the other classes do.
 //
+// Before either shows, a class that surges beside steady traffic is let in by a slow start.
+//
 // It has no goroutine, clock or I/O. The gateway tells a Gate of each transaction, and ticks it with what the node and its
 // peers have measured, so the simulator runs it too. It only schedules: no answer rests on it.
 package admission

@@ -34,8 +34,10 @@ type Gate struct {
 	refusals
 
 	// The rest belongs to Tick.
-	controller controller
-	ticked     time.Duration
+	controller       controller
+	ticked, released time.Duration
+	// queues has the classes that have waiters.
+	queues []*class
 }
 
 // A Request is a transaction that wants to begin.
@@ -56,23 +58,38 @@ type Ticket struct {
 	retry bool
 }
 
-// Admit decides on a request. If it is refused, the refusal should be held back for delay.
-func (g *Gate) Admit(r Request) (t Ticket, admitted bool, delay time.Duration) {
+// A Decision is what becomes of a request.
+type Decision uint8
+
+const (
+	// Admit lets it begin.
+	Admit Decision = iota
+	// Queue has it wait at the gate: see Enqueue.
+	Queue
+	// Refuse turns it away.
+	Refuse
+)
+
+// Decide decides on a request. A refusal has no ticket, and should be held back for delay.
+func (g *Gate) Decide(r Request) (d Decision, t Ticket, delay time.Duration) {
 	c := g.class(r.Class)
 	if r.Retry {
-		return Ticket{c, true}, true, 0
+		return Admit, Ticket{c, true}, 0
 	}
 	if c.interactive.Load() != r.Interactive {
 		c.interactive.Store(r.Interactive)
 	}
 	if c.queueIsFull(r.BackToBack) {
-		return Ticket{}, false, g.refuse(r.Digest, thousand)
+		return Refuse, Ticket{}, g.refuse(r.Digest, thousand)
 	}
 	c.arrived.Add(1)
-	if share := uint64(thousand - c.refusing.Load()); share < thousand && c.credit.Add(share)%thousand >= share {
-		return Ticket{}, false, g.refuse(r.Digest, share)
+	if share := uint64(thousand - c.refusing.Load()); share < thousand && c.admitted.Add(share)%thousand >= share {
+		return Refuse, Ticket{}, g.refuse(r.Digest, share)
 	}
-	return Ticket{c, false}, true, 0
+	if c.queueing.Load() {
+		return Queue, Ticket{c, false}, 0
+	}
+	return Admit, Ticket{c, false}, 0
 }
 
 // Block notes that the transaction begins to wait for an adjudicator.
@@ -162,7 +179,7 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 	peers := survey(view)
 	g.floor.Store(int64(peers.floor))
 	s := sample{
-		Node: n, interval: min(max(now-g.ticked, time.Millisecond), time.Second), delayElsewhere: peers.delay,
+		Node: n, interval: min(max(now-g.ticked, time.Millisecond), time.Second), delayElsewhere: peers.delay, queueing: len(g.queues) > 0,
 		commits: float64(g.commits.Swap(0)), excess: time.Duration(g.excess.Swap(0)),
 		refused: float64(g.refused.Swap(0)), repeated: float64(g.repeated.Swap(0)),
 	}
@@ -170,8 +187,11 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	var steady average
 	for _, c := range g.classes {
-		c.collect(&s)
+		if c.collect(&s); c.steady() {
+			steady += c.arrivals
+		}
 	}
 	if forgotten := func(c *class) bool { return c.idle > classLife }; slices.ContainsFunc(g.classes, forgotten) {
 		g.setClasses(slices.DeleteFunc(g.classes, forgotten))
@@ -193,6 +213,7 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 	}
 	for _, c := range g.classes {
 		c.refusing.Store(uint32(thousandths(1 - limit/max(c.blame(), 1))))
+		c.ramp(g.controller.state, g.controller.lastPressure, steady >= leastOffered, s.interval)
 		c.limitQueue(peers.parked, s.interval)
 	}
 	return load

@@ -38,6 +38,8 @@ type sample struct {
 	// commits waited excess longer than the links explain, in all. waiting have yet to be answered.
 	commits, waiting float64
 	excess           time.Duration
+	// queueing says that requests wait at the gate.
+	queueing bool
 	// delayElsewhere is the longest standing queue at a node that this one needs.
 	delayElsewhere time.Duration
 }

@@ -32,6 +32,21 @@ type admitted struct {
 	idleSince time.Duration
 }
 
+// A queueCall waits at the gate. It implements admission.Waiter.
+type queueCall struct {
+	ticket   admission.Ticket
+	parker   Parker
+	decision admission.Decision
+}
+
+// Wake implements admission.Waiter.
+func (c *queueCall) Wake(admitted bool) {
+	if c.decision = admission.Refuse; admitted {
+		c.decision = admission.Admit
+	}
+	c.parker.Unpark()
+}
+
 // admit asks admission control whether the transaction may begin.
 func (s *session) admit() error {
 	if s.opts.Upkeep {
@@ -43,12 +58,19 @@ func (s *session) admit() error {
 		Interactive: !s.oneMessage, Retry: s.place.tries > 0,
 		BackToBack: s.idleSince != 0 && g.env.Now()-s.idleSince < admission.BackToBack,
 	}
-	ok, delay := false, time.Duration(0)
+	decision, ticket, delay := admission.Refuse, admission.Ticket{}, time.Duration(0)
 	if request.Retry || g.inFlight.Load() < maxInFlight && g.inFlightBytes.Load() < maxInFlightBytes {
-		s.ticket, ok, delay = g.gate.Admit(request)
+		decision, ticket, delay = g.gate.Decide(request)
 	}
-	if ok {
-		s.statements = 1
+	if decision == admission.Queue {
+		call := &queueCall{ticket: ticket, parker: s.parker}
+		if err := s.call(call); err != nil {
+			return err
+		}
+		decision = call.decision
+	}
+	if decision == admission.Admit {
+		s.ticket, s.statements = ticket, 1
 		return nil
 	}
 	if g.trouble(true) != "" {

@@ -244,6 +244,8 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.startHistory(m)
 	case *sleepCall:
 		g.sleepers = append(g.sleepers, m)
+	case *queueCall:
+		g.gate.Enqueue(m.ticket, m)
 	case stop:
 		g.stopped = true
 	case *lockCall:
@@ -302,6 +304,7 @@ func (g *Gateway) Flush() time.Duration {
 	if g.tick.Due(now, admission.TickEvery) {
 		g.tickAdmission(view, now)
 	}
+	g.gate.Release(now)
 	if g.pin.Due(now, pinEvery) {
 		g.publishPins()
 	}

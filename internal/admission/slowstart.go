@@ -1,0 +1,85 @@
+package admission
+
+import "time"
+
+// Pressure shows a quarter of a second late, and is then borne for a while in case it is a burst. By that time a class that
+// surges to three times the capacity has put a second's work ahead of everyone else. So if there is anyone else, the surge
+// queues at the gate, and is let in at a rate that grows only while the node keeps up. Nothing is refused for this alone.
+//
+// The backlog of a hiccup swells all classes alike, and leaves none steady. It goes straight in.
+const (
+	// A class is steady up to steadyGrowth times its usual rate, and surges beyond surgeGrowth times.
+	steadyGrowth, surgeGrowth = 1.25, 2
+	// leastSurge is in work a second. Less harms nobody.
+	leastSurge = 300
+	// The rate changes by rampStep in a tick.
+	rampStep = 1.1
+)
+
+// A Waiter is a request that queues at the gate.
+type Waiter interface {
+	// Wake ends its wait.
+	Wake(admitted bool)
+}
+
+// slowStart is a class's part in that. It belongs to the goroutine that ticks.
+type slowStart struct {
+	// usual is the class's rate over several seconds.
+	usual average
+	// rate is in requests a second, or 0 if they need not queue. credit is how many may go in now.
+	rate, credit float64
+	waiters      []Waiter
+}
+
+func (c *class) steady() bool { return c.arrivals <= steadyGrowth*c.usual }
+
+// ramp begins, paces or ends the class's slow start.
+func (c *class) ramp(state State, pressure float64, bystanders bool, interval time.Duration) {
+	least := max(steadyGrowth*float64(c.usual), leastSurge/c.work())
+	switch {
+	case state != Normal || c.rate > 0 && len(c.waiters) == 0 && c.rate > float64(c.arrivals):
+		c.rate, c.usual = 0, c.arrivals
+	case c.rate == 0:
+		c.usual.add(float64(c.arrivals), interval, 3*time.Second)
+		if bystanders && float64(c.arrivals) > max(surgeGrowth*float64(c.usual), least) {
+			c.rate = least
+		}
+	case pressure < slightPressure:
+		c.rate *= rampStep
+	case pressure > 1:
+		c.rate = max(c.rate/rampStep, least)
+	}
+	c.queueing.Store(c.rate > 0)
+}
+
+// Enqueue takes a request that was told to Queue. It is for the goroutine that ticks.
+func (g *Gate) Enqueue(t Ticket, w Waiter) {
+	if len(t.class.waiters) == 0 {
+		g.queues = append(g.queues, t.class)
+	}
+	t.class.waiters = append(t.class.waiters, w)
+}
+
+// Release wakes the requests whose time has come. It is for the goroutine that ticks, which should call it more often than that.
+func (g *Gate) Release(now time.Duration) {
+	elapsed := min(now-g.released, TickEvery)
+	g.released = now
+	queues := g.queues[:0]
+	for _, c := range g.queues {
+		due := len(c.waiters)
+		if c.rate > 0 {
+			c.credit += c.rate * elapsed.Seconds()
+			due = min(due, int(c.credit))
+			c.credit -= float64(int(c.credit))
+		}
+		for _, w := range c.waiters[:due] {
+			w.Wake(g.controller.state != Shedding)
+		}
+		if c.waiters = c.waiters[due:]; len(c.waiters) > 0 {
+			queues = append(queues, c)
+		} else {
+			c.waiters = nil
+		}
+	}
+	g.queues = queues
+}
