@@ -14,6 +14,8 @@ const (
 	leastSurge = 300
 	// The rate changes by rampStep in a tick.
 	rampStep = 1.1
+	// One that has queued for lateToRefuse is let in even if the node has begun to shed: a refusal must be prompt.
+	lateToRefuse = 1500 * time.Millisecond
 )
 
 // A Waiter is a request that queues at the gate.
@@ -28,7 +30,12 @@ type slowStart struct {
 	usual average
 	// rate is in requests a second, or 0 if they need not queue. credit is how many may go in now.
 	rate, credit float64
-	waiters      []Waiter
+	waiters      []waiter
+}
+
+type waiter struct {
+	Waiter
+	since time.Duration
 }
 
 func (c *class) steady() bool { return c.arrivals <= steadyGrowth*c.usual }
@@ -53,11 +60,11 @@ func (c *class) ramp(state State, pressure float64, bystanders bool, interval ti
 }
 
 // Enqueue takes a request that was told to Queue. It is for the goroutine that ticks.
-func (g *Gate) Enqueue(t Ticket, w Waiter) {
+func (g *Gate) Enqueue(t Ticket, w Waiter, now time.Duration) {
 	if len(t.class.waiters) == 0 {
 		g.queues = append(g.queues, t.class)
 	}
-	t.class.waiters = append(t.class.waiters, w)
+	t.class.waiters = append(t.class.waiters, waiter{w, now})
 }
 
 // Release wakes the requests whose time has come. It is for the goroutine that ticks, which should call it more often than that.
@@ -73,7 +80,7 @@ func (g *Gate) Release(now time.Duration) {
 			c.credit -= float64(int(c.credit))
 		}
 		for _, w := range c.waiters[:due] {
-			w.Wake(g.controller.state != Shedding)
+			w.Wake(g.controller.state != Shedding || now-w.since > lateToRefuse)
 		}
 		if c.waiters = c.waiters[due:]; len(c.waiters) > 0 {
 			queues = append(queues, c)

@@ -245,7 +245,7 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 	case *sleepCall:
 		g.sleepers = append(g.sleepers, m)
 	case *queueCall:
-		g.gate.Enqueue(m.ticket, m)
+		g.gate.Enqueue(m.ticket, m, g.env.Now())
 	case stop:
 		g.stopped = true
 	case *lockCall:
