@@ -1,9 +1,7 @@
 package admission
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -81,6 +79,8 @@ type class struct {
 	// The rest belongs to the tick. The averages are by the second.
 	slowStart
 	arrivals, throughput, rowRate average
+	// baseline is arrivals as they were before any overload.
+	baseline average
 	idle                          time.Duration
 	queue                         queueState
 	// queueFor is for how long it has been too long, or since it last was if it is limited.
@@ -94,10 +94,6 @@ func (c *class) work() float64 {
 	}
 	return min(float64(c.rowRate/c.throughput), mostRows) / ordinaryRows
 }
-
-// blame returns what the class adds to everyone's wait. A queue's mean wait goes with the rate of its jobs times the
-// square of their length, so one costly transaction does more harm than the same work in cheap ones.
-func (c *class) blame() float64 { return float64(c.arrivals) * c.work() * c.work() }
 
 // collect adds the class's counts to a sample, and starts them afresh.
 func (c *class) collect(s *sample) {
@@ -159,22 +155,3 @@ func (c *class) queueIsFull(backToBack bool) bool {
 	return c.blocked.Load() >= limit
 }
 
-// apportion returns the limit on each class's blame with which they add up to a share of the work that they offer. A class
-// below the limit is not refused at all. It reorders classes.
-func apportion(classes []*class, share float64) (limit float64) {
-	slices.SortStableFunc(classes, func(a, b *class) int { return cmp.Compare(a.blame(), b.blame()) })
-	// A class that is held to the limit does limit/work of work.
-	var left, perBlame float64
-	for _, c := range classes {
-		left += share * float64(c.arrivals) * c.work()
-		perBlame += 1 / c.work()
-	}
-	for _, c := range classes {
-		if limit = left / perBlame; limit < c.blame() {
-			return limit
-		}
-		left -= float64(c.arrivals) * c.work()
-		perBlame -= 1 / c.work()
-	}
-	return math.Inf(1)
-}

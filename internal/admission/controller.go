@@ -54,6 +54,8 @@ const (
 	enough, mostLenient = 0.88, 2.5
 	// It also does for retryMemory after clients have retried. They wait no less for being refused.
 	retryMemory = 20 * time.Second
+	// But bystanders would pay for all that. Beside them it bears only this part of the usual wait.
+	strictness = 0.5
 	// It ends once it has admitted everything for this long.
 	calmLength = time.Second
 )
@@ -91,7 +93,7 @@ func (c *controller) tick(s sample) (now, published float64) {
 	if c.retrying() {
 		c.lenient = retryMemory
 	}
-	pressure := c.pressure(s.delayElsewhere, c.leniency())
+	pressure := c.pressure(s.delayElsewhere, c.leniency(s.bystanders))
 	newEpoch := s.Epoch != c.epoch
 	c.epoch, c.lastPressure = s.Epoch, pressure
 
@@ -111,8 +113,10 @@ func (c *controller) tick(s sample) (now, published float64) {
 	return c.shed(pressure, s.interval)
 }
 
-func (c *controller) leniency() float64 {
+func (c *controller) leniency(bystanders bool) float64 {
 	switch {
+	case bystanders && c.state == Shedding:
+		return strictness
 	case c.lenient > 0:
 		return mostLenient
 	case c.state == Shedding && c.usual < enough*c.best:

@@ -196,6 +196,7 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 	if forgotten := func(c *class) bool { return c.idle > classLife }; slices.ContainsFunc(g.classes, forgotten) {
 		g.setClasses(slices.DeleteFunc(g.classes, forgotten))
 	}
+	s.bystanders = hasBystanders(g.classes)
 	own, published := g.controller.tick(s)
 	load := cluster.Load{Refusing: thousandths(1 - published), Delay: g.controller.standingDelay(), Parked: n.Parked}
 
@@ -214,6 +215,7 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 	for _, c := range g.classes {
 		c.refusing.Store(uint32(thousandths(1 - limit/max(c.blame(), 1))))
 		c.ramp(g.controller.state, g.controller.lastPressure, steady >= leastOffered, s.interval)
+		c.followBaseline(g.controller.state == Shedding || c.rate > 0, s.interval)
 		c.limitQueue(peers.parked, s.interval)
 	}
 	return load
