@@ -113,6 +113,11 @@ func (c *controller) tick(s sample) (now, published float64) {
 	return c.shed(pressure, s.interval)
 }
 
+// troubled reports whether the node is overloaded, or may be about to be.
+func (c *controller) troubled() bool {
+	return c.state == Shedding || c.state == Normal && c.lastPressure >= slightPressure
+}
+
 func (c *controller) leniency(bystanders bool) float64 {
 	switch {
 	case bystanders && c.state == Shedding:

@@ -92,7 +92,7 @@ func (g *Gate) Decide(r Request) (d Decision, t Ticket, delay time.Duration) {
 	return Admit, Ticket{c, false}, 0
 }
 
-// Block notes that the transaction begins to wait for an adjudicator.
+// Block notes that the transaction begins to wait for an adjudicator. A one-message transaction does so all its life.
 func (t Ticket) Block() {
 	if t.class != nil {
 		t.class.blocked.Add(1)
@@ -192,11 +192,13 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 		if c.collect(&s); c.steady() {
 			steady += c.arrivals
 		}
+		c.followGrowth(g.controller.troubled() || c.rate > 0 || c.queue != queueFree, s.interval)
 	}
 	if forgotten := func(c *class) bool { return c.idle > classLife }; slices.ContainsFunc(g.classes, forgotten) {
 		g.setClasses(slices.DeleteFunc(g.classes, forgotten))
 	}
-	s.bystanders = hasBystanders(g.classes)
+	var spareBystanders bool
+	s.bystanders, spareBystanders = markBystanders(g.classes)
 	own, published := g.controller.tick(s)
 	load := cluster.Load{Refusing: thousandths(1 - published), Delay: g.controller.standingDelay(), Parked: n.Parked}
 
@@ -213,10 +215,13 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 		peers.parked = 0
 	}
 	for _, c := range g.classes {
-		c.refusing.Store(uint32(thousandths(1 - limit/max(c.blame(), 1))))
+		refusing := 1 - limit/max(c.blame(), 1)
+		if c.bystander && spareBystanders {
+			refusing = 0
+		}
+		c.refusing.Store(uint32(thousandths(refusing)))
+		c.limitQueue(peers, s.interval)
 		c.ramp(g.controller.state, g.controller.lastPressure, steady >= leastOffered, s.interval)
-		c.followBaseline(g.controller.state == Shedding || c.rate > 0, s.interval)
-		c.limitQueue(peers.parked, s.interval)
 	}
 	return load
 }

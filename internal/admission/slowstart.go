@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Pressure shows a quarter of a second late, and is then borne for a while in case it is a burst. By that time a class that
 // surges to three times the capacity has put a second's work ahead of everyone else. So if there is anyone else, the surge
@@ -15,7 +18,8 @@ const (
 	// The rate changes by rampStep in a tick.
 	rampStep = 1.1
 	// One that has queued for lateToRefuse is let in even if the node has begun to shed: a refusal must be prompt.
-	lateToRefuse = 1500 * time.Millisecond
+	lateToRefuse    = 1500 * time.Millisecond
+	longestQueueing = 2 * lateToRefuse
 )
 
 // A Waiter is a request that queues at the gate.
@@ -24,8 +28,10 @@ type Waiter interface {
 	Wake(admitted bool)
 }
 
-// slowStart is a class's part in that. It belongs to the goroutine that ticks.
+// slowStart is a class's part in that.
 type slowStart struct {
+	// queueing says that rate is not 0.
+	queueing atomic.Bool
 	// usual is the class's rate over several seconds.
 	usual average
 	// rate is in requests a second, or 0 if they need not queue. credit is how many may go in now.
@@ -41,17 +47,17 @@ type waiter struct {
 func (c *class) steady() bool { return c.arrivals <= steadyGrowth*c.usual }
 
 // ramp begins, paces or ends the class's slow start.
-func (c *class) ramp(state State, pressure float64, bystanders bool, interval time.Duration) {
+func (c *class) ramp(state State, pressure float64, othersSteady bool, interval time.Duration) {
 	least := max(steadyGrowth*float64(c.usual), leastSurge/c.work())
 	switch {
-	case state != Normal || c.rate > 0 && len(c.waiters) == 0 && c.rate > float64(c.arrivals):
+	case state != Normal, c.queue == queueLimited, c.rate > 0 && len(c.waiters) == 0 && c.rate > float64(c.arrivals):
 		c.rate, c.usual = 0, c.arrivals
 	case c.rate == 0:
 		c.usual.add(float64(c.arrivals), interval, 3*time.Second)
-		if bystanders && float64(c.arrivals) > max(surgeGrowth*float64(c.usual), least) {
+		if othersSteady && float64(c.arrivals) > max(surgeGrowth*float64(c.usual), least) {
 			c.rate = least
 		}
-	case pressure < slightPressure:
+	case pressure < slightPressure && c.queue == queueFree:
 		c.rate *= rampStep
 	case pressure > 1:
 		c.rate = max(c.rate/rampStep, least)
@@ -79,8 +85,12 @@ func (g *Gate) Release(now time.Duration) {
 			due = min(due, int(c.credit))
 			c.credit -= float64(int(c.credit))
 		}
+		for due < len(c.waiters) && now-c.waiters[due].since > longestQueueing {
+			due++
+		}
+		overloaded := g.controller.state == Shedding || c.queue == queueLimited
 		for _, w := range c.waiters[:due] {
-			w.Wake(g.controller.state != Shedding || now-w.since > lateToRefuse)
+			w.Wake(!overloaded || now-w.since > lateToRefuse)
 		}
 		if c.waiters = c.waiters[due:]; len(c.waiters) > 0 {
 			queues = append(queues, c)

@@ -106,8 +106,10 @@ func (s *session) call(c any) error {
 func (s *session) post(ctx context.Context, c any) bool {
 	switch c.(type) {
 	case *submitCall, *lockWait:
-		s.ticket.Block()
-		defer s.ticket.Unblock()
+		if !s.oneMessage {
+			s.ticket.Block()
+			defer s.ticket.Unblock()
+		}
 	}
 	start := s.g.env.Now()
 	s.g.env.Post(actor.Gateway, c)
@@ -279,6 +281,8 @@ func (s *session) run(ctx context.Context, waited time.Duration, opts Options, p
 		return nil, err
 	}
 	var summary Summary
+	s.ticket.Block()
+	defer s.ticket.Unblock()
 	defer s.noteCommit(s.g.env.Now())
 	defer func() { s.finish(summary, false) }()
 	// The first attempt does not ask for a fresh snapshot. The check of its reads makes up for that.
