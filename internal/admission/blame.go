@@ -1,83 +1,106 @@
 package admission
 
 import (
-	"cmp"
-	"math"
-	"slices"
 	"time"
+
+	"tidewater/internal/cluster"
 )
 
 const (
-	// A class's growth counts up to mostGrowth, and from a baseline of at least leastOffered.
-	mostGrowth = 32
-	// A bystander's requests each weigh under 1/bystanderRatio of those of the class that is most to blame.
-	bystanderRatio = 10
-	// Bystanders are spared as long as the others still do this share of the work.
-	leastCulpritShare = 0.1
+	// A class has surged if its rate has grown by leastSurgeGrowth times.
+	leastSurgeGrowth = 1.5
+	// A bystander has grown by under 1/bystanderRatio of what the culprit has, or if that has not surged, does under
+	// 1/bystanderRatio of its work in a transaction.
+	bystanderRatio = 3
+	// Bystanders are spared until the others are down to this share of the work.
+	leastCulpritShare = 0.05
 )
 
 // suspicion is what points to a class as the cause of an overload.
 type suspicion struct {
-	// baseline is its rate before any overload, and growth how far it has since risen above that.
-	baseline  average
-	growth    float64
-	bystander bool
+	// recent is its rate over a second or so, and baseline that before any overload.
+	recent, baseline average
+	bystander        bool
 }
 
-// followGrowth keeps the baseline and the highest growth while there is trouble, so that its cause stays known.
-func (c *class) followGrowth(trouble bool, interval time.Duration) {
+// followRate keeps the baseline nearly still while there is trouble, so that its cause stays known.
+func (c *class) followRate(trouble bool, interval time.Duration) {
 	span := 3 * time.Second
 	if trouble {
 		span = 5 * time.Minute
 	}
+	c.recent.add(float64(c.arrivals), interval, 700*time.Millisecond)
 	c.baseline.add(float64(c.arrivals), interval, span)
-	growth := min(float64(c.arrivals/max(c.baseline, leastOffered)), mostGrowth)
-	c.growth = max(growth, c.growth*(1-float64(interval)/float64(span)))
 }
 
-// weight is how much one request of the class is to blame for an overload. A queue's mean wait goes with the square of its
-// jobs' length, so one costly transaction does more harm than the same work in cheap ones. And what has changed is a
-// likelier cause than what the cluster has been serving all along.
-func (c *class) weight() float64 { return math.Pow(c.work()*max(c.growth, 1), 2) }
+// traffic describes the class. A small one's rate swings too much to tell whether it has grown.
+func (c *class) traffic() cluster.Traffic {
+	return cluster.Traffic{Rate: float64(c.recent), Work: c.work(), Growth: max(float64(c.recent/max(c.baseline, leastOffered)), 1)}
+}
 
-func (c *class) blame() float64 { return float64(c.arrivals) * c.weight() }
+// blame is how likely some traffic is to be the cause of an overload. A queue's mean wait goes with the rate of its jobs
+// times the square of their length, so one costly transaction does more harm than the same work in cheap ones. And what has
+// changed is a likelier cause than what the cluster has been serving all along.
+func blame(t cluster.Traffic) float64 { return t.Rate * t.Work * t.Work * t.Growth * t.Growth }
 
-// markBystanders finds the classes that are hardly to blame. It reports whether there are enough of them to matter, and
-// whether refusing the others could still help them.
-func markBystanders(classes []*class) (present, spared bool) {
-	if len(classes) == 0 {
-		return false, false
+func moreToBlame(a, b cluster.Traffic) cluster.Traffic {
+	if blame(b) > blame(a) {
+		return b
 	}
-	worst := slices.MaxFunc(classes, byBlame).weight()
-	var rate, work, culpritsWork average
+	return a
+}
+
+// standsBy reports whether some traffic has no part in what a culprit does. An application's transactions surge together,
+// and so are refused alike, which keeps their mix.
+func standsBy(t, culprit cluster.Traffic) bool {
+	if culprit.Growth < leastSurgeGrowth {
+		return bystanderRatio*t.Work < culprit.Work
+	}
+	return bystanderRatio*(t.Growth-1) < culprit.Growth-1 && t.Work < 2*culprit.Work
+}
+
+// A split divides a node's traffic into bystanders and culprits.
+type split struct {
+	// worst is the node's own class that is most to blame.
+	worst cluster.Traffic
+	// bystanders counts requests a second. The others are the offered work.
+	bystanders, bystandersWork, culpritsWork float64
+	// spared says that refusing culprits can still help.
+	spared bool
+}
+
+// splitClasses marks the bystanders. A node may have none of the traffic that causes an overload and see it all the same, so
+// the culprit may be one that another node is refusing.
+func splitClasses(classes []*class, elsewhere cluster.Traffic) (s split) {
 	for _, c := range classes {
-		work += c.rowRate
-		if c.bystander = bystanderRatio*c.weight() < worst; c.bystander {
-			rate += c.arrivals
+		s.worst = moreToBlame(s.worst, c.traffic())
+	}
+	culprit := moreToBlame(s.worst, elsewhere)
+	var served, servedToCulprits average
+	for _, c := range classes {
+		served += c.rowRate
+		offered := float64(c.arrivals) * c.work()
+		if c.bystander = standsBy(c.traffic(), culprit); c.bystander {
+			s.bystanders, s.bystandersWork = s.bystanders+float64(c.arrivals), s.bystandersWork+offered
 		} else {
-			culpritsWork += c.rowRate
+			s.culpritsWork, servedToCulprits = s.culpritsWork+offered, servedToCulprits+c.rowRate
 		}
 	}
-	return rate >= leastOffered, culpritsWork >= leastCulpritShare*work
+	s.spared = servedToCulprits >= leastCulpritShare*served || s.culpritsWork == 0
+	return s
 }
 
-func byBlame(a, b *class) int { return cmp.Compare(a.blame(), b.blame()) }
-
-// apportion returns the limit on each class's blame with which they add up to a share of the work that they offer. A class
-// below the limit is not refused at all. It reorders classes.
-func apportion(classes []*class, share float64) (limit float64) {
-	slices.SortStableFunc(classes, byBlame)
-	var left, workPerBlame float64
-	for _, c := range classes {
-		left += share * float64(c.arrivals) * c.work()
-		workPerBlame += c.work() / c.weight()
+// apportion returns the shares of bystanders' and culprits' requests that add up to a share of all the work.
+func (s split) apportion(share float64) (bystanders, culprits float64) {
+	if share >= 1 {
+		return 1, 1
 	}
-	for _, c := range classes {
-		if limit = left / workPerBlame; limit < c.blame() {
-			return limit
-		}
-		left -= float64(c.arrivals) * c.work()
-		workPerBlame -= c.work() / c.weight()
+	allowed := share * (s.bystandersWork + s.culpritsWork)
+	// A few culprits always get in, so that their cost stays known and none starves.
+	forCulprits := max(allowed-s.bystandersWork, allowed*leastCulpritShare/2)
+	bystanders, culprits = 1, min(forCulprits/max(s.culpritsWork, 1), 1)
+	if !s.spared {
+		bystanders = min((allowed-forCulprits)/max(s.bystandersWork, 1), 1)
 	}
-	return math.Inf(1)
+	return bystanders, culprits
 }

@@ -55,7 +55,7 @@ const (
 	// It also does for retryMemory after clients have retried. They wait no less for being refused.
 	retryMemory = 20 * time.Second
 	// But bystanders would pay for all that. Beside them it bears only this part of the usual wait.
-	strictness = 0.5
+	strictness = 0.6
 	// It ends once it has admitted everything for this long.
 	calmLength = time.Second
 )
@@ -93,7 +93,7 @@ func (c *controller) tick(s sample) (now, published float64) {
 	if c.retrying() {
 		c.lenient = retryMemory
 	}
-	pressure := c.pressure(s.delayElsewhere, c.leniency(s.bystanders))
+	pressure := c.pressure(s.delayElsewhere, c.leniency(s))
 	newEpoch := s.Epoch != c.epoch
 	c.epoch, c.lastPressure = s.Epoch, pressure
 
@@ -118,9 +118,9 @@ func (c *controller) troubled() bool {
 	return c.state == Shedding || c.state == Normal && c.lastPressure >= slightPressure
 }
 
-func (c *controller) leniency(bystanders bool) float64 {
+func (c *controller) leniency(s sample) float64 {
 	switch {
-	case bystanders && c.state == Shedding:
+	case s.queueing, s.bystanders && c.state == Shedding:
 		return strictness
 	case c.lenient > 0:
 		return mostLenient

@@ -4,7 +4,7 @@
 // It sorts transactions into classes, by their role and first statement, and knows two kinds of overload.
 //
 //   - When processors are short, every class waits. The controller then works out what share of the offered work the node
-//     can serve, and apportion takes the rest from the classes that add most to everyone's wait.
+//     can serve, and the rest is taken from the culprits: the class that is most to blame, and those like it. Bystanders are spared.
 //   - When a class waits for its own rows, or for its turns at the adjudicator, only that class suffers. Its queue is
 //     then limited to what it can work off in a moment, whatever the other classes do.
 //

@@ -192,34 +192,30 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 		if c.collect(&s); c.steady() {
 			steady += c.arrivals
 		}
-		c.followGrowth(g.controller.troubled() || c.rate > 0 || c.queue != queueFree, s.interval)
+		c.followRate(g.controller.troubled() || c.rate > 0 || c.queue != queueFree, s.interval)
 	}
 	if forgotten := func(c *class) bool { return c.idle > classLife }; slices.ContainsFunc(g.classes, forgotten) {
 		g.setClasses(slices.DeleteFunc(g.classes, forgotten))
 	}
-	var spareBystanders bool
-	s.bystanders, spareBystanders = markBystanders(g.classes)
+	split := splitClasses(g.classes, peers.culprit)
+	s.bystanders = split.bystanders >= leastOffered
 	own, published := g.controller.tick(s)
 	load := cluster.Load{Refusing: thousandths(1 - published), Delay: g.controller.standingDelay(), Parked: n.Parked}
+	share := min(own, peers.share)
+	if share < 1 && split.spared {
+		load.Culprit = split.worst
+	}
 
-	limit := math.Inf(1)
-	if share := min(own, peers.share); share < 1 {
-		limit = apportion(g.classes, share)
-	}
-	if !math.IsInf(limit, 1) {
-		load.BlameLimit = int64(limit)
-	}
-	// A node that has none of the traffic that causes an overload sees it all the same, and must not refuse what it does have.
-	limit = max(limit, peers.blameLimit/innocence)
+	bystanders, culprits := split.apportion(share)
 	if g.controller.state == Recovering || n.Stalled {
 		peers.parked = 0
 	}
 	for _, c := range g.classes {
-		refusing := 1 - limit/max(c.blame(), 1)
-		if c.bystander && spareBystanders {
-			refusing = 0
+		admitted := culprits
+		if c.bystander {
+			admitted = bystanders
 		}
-		c.refusing.Store(uint32(thousandths(refusing)))
+		c.refusing.Store(uint32(thousandths(1 - admitted)))
 		c.limitQueue(peers, s.interval)
 		c.ramp(g.controller.state, g.controller.lastPressure, steady >= leastOffered, s.interval)
 	}

@@ -6,10 +6,6 @@ import (
 	"tidewater/internal/cluster"
 )
 
-// A class is left alone while its blame is under 1/innocence of what another node allows those that it refuses. The same
-// class's rate may differ by less than that between nodes.
-const innocence = 4
-
 // peerLoad sums up the nodes that this one's requests need: those of its own site, and the adjudicators.
 type peerLoad struct {
 	// share is what they have the time for.
@@ -17,8 +13,8 @@ type peerLoad struct {
 	// delay is the longest standing queue at a core, and parked the number of requests that wait at the adjudicators.
 	delay  time.Duration
 	parked int64
-	// blameLimit is the highest of any other node that is refusing, or 0.
-	blameLimit float64
+	// culprit is the worst that any other node is refusing.
+	culprit cluster.Traffic
 	// floor is what the links make a commit wait.
 	floor time.Duration
 }
@@ -36,7 +32,7 @@ func survey(view *cluster.View) (p peerLoad) {
 		}
 		mostAnywhere = max(mostAnywhere, peer.Status.Load.Refusing)
 		if peer != self {
-			p.blameLimit = max(p.blameLimit, float64(peer.Status.Load.BlameLimit))
+			p.culprit = moreToBlame(p.culprit, peer.Status.Load.Culprit)
 		}
 		if peer.Site == self.Site {
 			need(peer)

@@ -1,13 +1,14 @@
 package admission
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 )
 
 // Pressure shows a quarter of a second late, and is then borne for a while in case it is a burst. By that time a class that
 // surges to three times the capacity has put a second's work ahead of everyone else. So if there is anyone else, the surge
-// queues at the gate, and is let in at a rate that grows only while the node keeps up. Nothing is refused for this alone.
+// queues at the gate, and is let in at a rate that grows only while the node keeps up.
 //
 // The backlog of a hiccup swells all classes alike, and leaves none steady. It goes straight in.
 const (
@@ -17,9 +18,8 @@ const (
 	leastSurge = 300
 	// The rate changes by rampStep in a tick.
 	rampStep = 1.1
-	// One that has queued for lateToRefuse is let in even if the node has begun to shed: a refusal must be prompt.
-	lateToRefuse    = 1500 * time.Millisecond
-	longestQueueing = 2 * lateToRefuse
+	// A refusal must be prompt, so no request queues for longer than this.
+	longestQueueing = 1500 * time.Millisecond
 )
 
 // A Waiter is a request that queues at the gate.
@@ -79,24 +79,30 @@ func (g *Gate) Release(now time.Duration) {
 	g.released = now
 	queues := g.queues[:0]
 	for _, c := range g.queues {
+		if g.controller.state == Shedding || c.queue == queueLimited {
+			c.wake(len(c.waiters), false)
+		}
+		for len(c.waiters) > 0 && now-c.waiters[0].since > longestQueueing {
+			c.wake(1, false)
+		}
 		due := len(c.waiters)
 		if c.rate > 0 {
 			c.credit += c.rate * elapsed.Seconds()
 			due = min(due, int(c.credit))
-			c.credit -= float64(int(c.credit))
+			c.credit -= math.Floor(c.credit)
 		}
-		for due < len(c.waiters) && now-c.waiters[due].since > longestQueueing {
-			due++
-		}
-		overloaded := g.controller.state == Shedding || c.queue == queueLimited
-		for _, w := range c.waiters[:due] {
-			w.Wake(!overloaded || now-w.since > lateToRefuse)
-		}
-		if c.waiters = c.waiters[due:]; len(c.waiters) > 0 {
+		if c.wake(due, true); len(c.waiters) > 0 {
 			queues = append(queues, c)
-		} else {
-			c.waiters = nil
 		}
 	}
 	g.queues = queues
+}
+
+func (c *class) wake(n int, admitted bool) {
+	for _, w := range c.waiters[:n] {
+		w.Wake(admitted)
+	}
+	if c.waiters = c.waiters[n:]; len(c.waiters) == 0 {
+		c.waiters = nil
+	}
 }
