@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	// A class is used to a rate after a few times baselineSpan.
+	baselineSpan = 1500 * time.Millisecond
 	// A class has surged if its rate has grown by leastSurgeGrowth times.
 	leastSurgeGrowth = 1.5
 	// A bystander has grown by under 1/bystanderRatio of what the culprit has, or if that has not surged, does under
@@ -25,7 +27,7 @@ type suspicion struct {
 
 // followRate keeps the baseline nearly still while there is trouble, so that its cause stays known.
 func (c *class) followRate(trouble bool, interval time.Duration) {
-	span := 3 * time.Second
+	span := baselineSpan
 	if trouble {
 		span = 5 * time.Minute
 	}

@@ -18,6 +18,8 @@ type Usage struct {
 	Statements, Rows int
 	// Computing is the work of its SQL, as the executor counts it.
 	Computing time.Duration
+	// Conflicted says that it was aborted, and so has taken all that and served nobody.
+	Conflicted bool
 }
 
 // Work is counted and not timed, since a goroutine's processor time cannot be had. These weights are rough, and need only
@@ -39,7 +41,7 @@ func (u Usage) rows() int64 {
 type class struct {
 	id ClassID
 
-	// Sessions add to these. Retries of a transaction count only in rows and in blocked.
+	// Sessions add to these. However often a transaction is tried, it arrives and finishes once.
 	arrived, finished, rows, blocked atomic.Int64
 	interactive                      atomic.Bool
 	// admitted grows by the admitted share with each request, which gets in if that passes a whole number.

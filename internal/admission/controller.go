@@ -54,8 +54,8 @@ const (
 	enough, mostLenient = 0.88, 2.5
 	// It also does for retryMemory after clients have retried. They wait no less for being refused.
 	retryMemory = 20 * time.Second
-	// But bystanders would pay for all that. Beside them it bears only this part of the usual wait.
-	strictness = 0.6
+	// But bystanders would pay for all that. Beside them it bears only this part of the usual wait, and cuts haste times as deep.
+	strictness, haste = 0.6, 3
 	// It ends once it has admitted everything for this long.
 	calmLength = time.Second
 )
@@ -93,7 +93,7 @@ func (c *controller) tick(s sample) (now, published float64) {
 	if c.retrying() {
 		c.lenient = retryMemory
 	}
-	pressure := c.pressure(s.delayElsewhere, c.leniency(s))
+	pressure := max(c.pressure(s.delayElsewhere, c.leniency(s)), s.onSteady)
 	newEpoch := s.Epoch != c.epoch
 	c.epoch, c.lastPressure = s.Epoch, pressure
 
@@ -110,7 +110,7 @@ func (c *controller) tick(s sample) (now, published float64) {
 	if c.state != Shedding {
 		return 1, 1
 	}
-	return c.shed(pressure, s.interval)
+	return c.shed(pressure, s)
 }
 
 // troubled reports whether the node is overloaded, or may be about to be.
@@ -171,7 +171,8 @@ func (c *controller) bear(pressure float64, queueing bool, interval time.Duratio
 	}
 }
 
-func (c *controller) shed(pressure float64, interval time.Duration) (now, published float64) {
+func (c *controller) shed(pressure float64, s sample) (now, published float64) {
+	interval := s.interval
 	c.best.add(float64(c.usual), interval, time.Minute)
 	c.best = max(c.best, c.usual)
 	if pressure < slightPressure {
@@ -179,7 +180,11 @@ func (c *controller) shed(pressure float64, interval time.Duration) (now, publis
 	} else {
 		c.probe *= 0.9
 	}
-	rate := float64(min(c.usual, slump*c.served)) * (1 + gain*(1-min(pressure, severePressure)) + c.probe)
+	change := gain * (1 - min(pressure, severePressure))
+	if change < 0 && s.bystanders {
+		change *= haste
+	}
+	rate := float64(min(c.usual, slump*c.served)) * (1 + change + c.probe)
 	share := min(max(rate, leastOffered)/float64(c.offered), 1)
 	c.published.add(share, interval, 2*time.Second)
 	c.calm += interval

@@ -53,10 +53,7 @@ type Request struct {
 }
 
 // A Ticket stands for a transaction that was admitted. The methods of the zero Ticket do nothing.
-type Ticket struct {
-	class *class
-	retry bool
-}
+type Ticket struct{ class *class }
 
 // A Decision is what becomes of a request.
 type Decision uint8
@@ -74,7 +71,7 @@ const (
 func (g *Gate) Decide(r Request) (d Decision, t Ticket, delay time.Duration) {
 	c := g.class(r.Class)
 	if r.Retry {
-		return Admit, Ticket{c, true}, 0
+		return Admit, Ticket{c}, 0
 	}
 	if c.interactive.Load() != r.Interactive {
 		c.interactive.Store(r.Interactive)
@@ -87,9 +84,9 @@ func (g *Gate) Decide(r Request) (d Decision, t Ticket, delay time.Duration) {
 		return Refuse, Ticket{}, g.refuse(r.Digest, share)
 	}
 	if c.queueing.Load() {
-		return Queue, Ticket{c, false}, 0
+		return Queue, Ticket{c}, 0
 	}
-	return Admit, Ticket{c, false}, 0
+	return Admit, Ticket{c}, 0
 }
 
 // Block notes that the transaction begins to wait for an adjudicator. A one-message transaction does so all its life.
@@ -112,7 +109,7 @@ func (t Ticket) Finish(u Usage) {
 		return
 	}
 	t.class.rows.Add(u.rows())
-	if !t.retry {
+	if !u.Conflicted {
 		t.class.finished.Add(1)
 	}
 }
@@ -178,6 +175,7 @@ type Node struct {
 func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load {
 	peers := survey(view)
 	g.floor.Store(int64(peers.floor))
+	n.Stalled = n.Stalled && peers.delay < targetDelay // An adjudicator that is behind commits in fits and starts too.
 	s := sample{
 		Node: n, interval: min(max(now-g.ticked, time.Millisecond), time.Second), delayElsewhere: peers.delay, queueing: len(g.queues) > 0,
 		commits: float64(g.commits.Swap(0)), excess: time.Duration(g.excess.Swap(0)),
@@ -187,15 +185,19 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	var steady average
 	for _, c := range g.classes {
-		if c.collect(&s); c.steady() {
-			steady += c.arrivals
+		c.collect(&s)
+		if len(g.queues) == 0 {
+			c.usualBlocked.add(float64(c.blocked.Load()), s.interval, baselineSpan)
 		}
 		c.followRate(g.controller.troubled() || c.rate > 0 || c.queue != queueFree, s.interval)
 	}
 	if forgotten := func(c *class) bool { return c.idle > classLife }; slices.ContainsFunc(g.classes, forgotten) {
 		g.setClasses(slices.DeleteFunc(g.classes, forgotten))
+	}
+	steady, onSteady := steadyTraffic(g.classes)
+	if s.queueing {
+		s.onSteady = onSteady
 	}
 	split := splitClasses(g.classes, peers.culprit)
 	s.bystanders = split.bystanders >= leastOffered

@@ -40,6 +40,8 @@ type sample struct {
 	excess           time.Duration
 	// queueing says that requests wait at the gate.
 	queueing bool
+	// onSteady is then the pressure on the classes that do not.
+	onSteady float64
 	// bystanders says that much of the traffic is hardly to blame.
 	bystanders bool
 	// delayElsewhere is the longest standing queue at a node that this one needs.

@@ -13,7 +13,7 @@ import (
 // The backlog of a hiccup swells all classes alike, and leaves none steady. It goes straight in.
 const (
 	// A class is steady up to steadyGrowth times its usual rate, and surges beyond surgeGrowth times.
-	steadyGrowth, surgeGrowth = 1.25, 2
+	steadyGrowth, surgeGrowth = 1.4, 2
 	// leastSurge is in work a second. Less harms nobody.
 	leastSurge = 300
 	// The rate changes by rampStep in a tick.
@@ -32,11 +32,13 @@ type Waiter interface {
 type slowStart struct {
 	// queueing says that rate is not 0.
 	queueing atomic.Bool
-	// usual is the class's rate over several seconds.
-	usual average
+	// usual and usualBlocked are the class's rate and its requests at the adjudicators, before any surge.
+	usual, usualBlocked average
 	// rate is in requests a second, or 0 if they need not queue. credit is how many may go in now.
 	rate, credit float64
-	waiters      []waiter
+	// paused says that none may, until the others have caught up.
+	paused  bool
+	waiters []waiter
 }
 
 type waiter struct {
@@ -46,6 +48,21 @@ type waiter struct {
 
 func (c *class) steady() bool { return c.arrivals <= steadyGrowth*c.usual }
 
+// steadyTraffic returns the rate of the steady classes, and the pressure on them. By Little's law, more of them in flight
+// means a longer wait, and that shows before any of them is answered.
+func steadyTraffic(classes []*class) (rate, pressure float64) {
+	var extra float64
+	for _, c := range classes {
+		if c.steady() && c.rate == 0 {
+			rate, extra = rate+float64(c.arrivals), extra+float64(c.blocked.Load())-float64(c.usualBlocked)
+		}
+	}
+	if rate < leastOffered {
+		return rate, 0
+	}
+	return rate, extra / rate / (strictness * targetExcess.Seconds())
+}
+
 // ramp begins, paces or ends the class's slow start.
 func (c *class) ramp(state State, pressure float64, othersSteady bool, interval time.Duration) {
 	least := max(steadyGrowth*float64(c.usual), leastSurge/c.work())
@@ -53,7 +70,7 @@ func (c *class) ramp(state State, pressure float64, othersSteady bool, interval 
 	case state != Normal, c.queue == queueLimited, c.rate > 0 && len(c.waiters) == 0 && c.rate > float64(c.arrivals):
 		c.rate, c.usual = 0, c.arrivals
 	case c.rate == 0:
-		c.usual.add(float64(c.arrivals), interval, 3*time.Second)
+		c.usual.add(float64(c.arrivals), interval, baselineSpan)
 		if othersSteady && float64(c.arrivals) > max(surgeGrowth*float64(c.usual), least) {
 			c.rate = least
 		}
@@ -62,6 +79,7 @@ func (c *class) ramp(state State, pressure float64, othersSteady bool, interval 
 	case pressure > 1:
 		c.rate = max(c.rate/rampStep, least)
 	}
+	c.paused = pressure > 1
 	c.queueing.Store(c.rate > 0)
 }
 
@@ -86,7 +104,9 @@ func (g *Gate) Release(now time.Duration) {
 			c.wake(1, false)
 		}
 		due := len(c.waiters)
-		if c.rate > 0 {
+		if c.rate > 0 && c.paused {
+			due = 0
+		} else if c.rate > 0 {
 			c.credit += c.rate * elapsed.Seconds()
 			due = min(due, int(c.credit))
 			c.credit -= math.Floor(c.credit)

@@ -28,7 +28,20 @@ func (p *process) watchScheduling(ctx context.Context) {
 func (p *process) measure() admission.Node {
 	n := admission.Node{Scheduling: time.Duration(p.scheduling.Load()), Connections: p.clients.Connections()}
 	for _, part := range []actor.Part{actor.Adjudicator, actor.CommitLog, actor.Frontier, actor.Gateway} {
-		n.CoreDelay = max(n.CoreDelay, time.Duration(p.loops[part].leastDelay.Swap(0)))
+		n.CoreDelay = max(n.CoreDelay, p.loops[part].takeDelay())
 	}
 	return n
+}
+
+// takeDelay returns the least delay since the last call. If no turn has ended, that is the age of the oldest mail.
+func (l *loop) takeDelay() time.Duration {
+	if least := l.leastDelay.Swap(0); least != 0 {
+		return time.Duration(least)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.inbox) == 0 {
+		return 0
+	}
+	return l.clock.Mono() - l.waitingSince
 }

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/actor"
 	"tidewater/internal/admission"
 	"tidewater/internal/cluster"
+	"tidewater/internal/transport"
 	"tidewater/internal/wire"
 )
 
@@ -22,8 +23,8 @@ type loop struct {
 	busyUntil time.Duration
 	// waitingSince is when the inbox got its first mail. leastDelay is the shortest time from then to a run, since it was last reset.
 	waitingSince, leastDelay time.Duration
-	// cost is for how long each piece of mail keeps the core busy.
-	cost time.Duration
+	// costPerByte is for how long each byte of a stream keeps the core busy.
+	costPerByte time.Duration
 	// due is when the core wants to run, and alarm when the next timer in the queue goes off, or 0.
 	due, alarm      time.Duration
 	onWake, onAlarm func()
@@ -60,7 +61,12 @@ func (l *loop) wake() {
 func (l *loop) run() {
 	batch := l.inbox
 	l.inbox, l.waking = l.spare[:0], false
-	l.busyUntil = max(l.busyUntil, l.now+time.Duration(len(batch))*l.cost)
+	l.busyUntil = max(l.busyUntil, l.now)
+	for _, m := range batch {
+		if packet, ok := m.message.(*transport.Packet); ok {
+			l.busyUntil += time.Duration(len(packet.Data)) * l.costPerByte
+		}
+	}
 	if delay := l.busyUntil - l.waitingSince; len(batch) > 0 && (l.leastDelay == 0 || delay < l.leastDelay) {
 		l.leastDelay = delay
 	}
@@ -89,6 +95,9 @@ func (p *process) measure() admission.Node {
 	n := admission.Node{Connections: len(p.clients)}
 	for part := range p.loops {
 		l := &p.loops[part]
+		if l.leastDelay == 0 && len(l.inbox) > 0 {
+			l.leastDelay = p.now - l.waitingSince
+		}
 		n.CoreDelay, l.leastDelay = max(n.CoreDelay, l.leastDelay), 0
 	}
 	return n

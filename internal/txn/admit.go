@@ -25,9 +25,9 @@ var ErrRefused = &pgerr.Error{
 
 // admitted is what a session keeps for admission control.
 type admitted struct {
-	// ticket and statements are of the open transaction.
-	ticket     admission.Ticket
-	statements int
+	// These are of the open transaction. triesBefore is how often its client had conflicted when it began.
+	ticket                  admission.Ticket
+	statements, triesBefore int
 	// idleSince is when the last transaction ended, or 0.
 	idleSince time.Duration
 }
@@ -70,7 +70,7 @@ func (s *session) admit() error {
 		decision = call.decision
 	}
 	if decision == admission.Admit {
-		s.ticket, s.statements = ticket, 1
+		s.ticket, s.statements, s.triesBefore = ticket, 1, s.place.tries
 		return nil
 	}
 	if g.trouble(true) != "" {
@@ -97,6 +97,7 @@ func (s *session) discharge(attempts int) {
 		Statements: s.statements,
 		Rows:       attempts * (len(s.rows) + s.brought + s.writes),
 		Computing:  time.Duration(attempts*s.steps) * StepWork,
+		Conflicted: s.place.tries > s.triesBefore,
 	})
 	s.admitted = admitted{idleSince: s.g.env.Now()}
 }
