@@ -1,43 +1,20 @@
 package admission
 
-import (
-	"time"
-
-	"tidewater/internal/cluster"
-)
+import "tidewater/internal/cluster"
 
 const (
-	// A class is used to a rate after a few times baselineSpan.
-	baselineSpan = 1500 * time.Millisecond
 	// A class has surged if its rate has grown by leastSurgeGrowth times.
 	leastSurgeGrowth = 1.5
-	// A bystander has grown by under 1/bystanderRatio of what the culprit has, or if that has not surged, does under
-	// 1/bystanderRatio of its work in a transaction.
-	bystanderRatio = 3
+	// A bystander has grown by under 1/growthRatio of what the culprit has, or if that has not surged, does under
+	// 1/workRatio of its work in a transaction.
+	growthRatio, workRatio = 3, 2
 	// Bystanders are spared until the others are down to this share of the work.
 	leastCulpritShare = 0.05
 )
 
-// suspicion is what points to a class as the cause of an overload.
-type suspicion struct {
-	// recent is its rate over a second or so, and baseline that before any overload.
-	recent, baseline average
-	bystander        bool
-}
-
-// followRate keeps the baseline nearly still while there is trouble, so that its cause stays known.
-func (c *class) followRate(trouble bool, interval time.Duration) {
-	span := baselineSpan
-	if trouble {
-		span = 5 * time.Minute
-	}
-	c.recent.add(float64(c.arrivals), interval, 700*time.Millisecond)
-	c.baseline.add(float64(c.arrivals), interval, span)
-}
-
 // traffic describes the class. A small one's rate swings too much to tell whether it has grown.
 func (c *class) traffic() cluster.Traffic {
-	return cluster.Traffic{Rate: float64(c.recent), Work: c.work(), Growth: max(float64(c.recent/max(c.baseline, leastOffered)), 1)}
+	return cluster.Traffic{Rate: float64(c.recent), Work: c.work(), Growth: max(float64(c.recent/max(c.usual, leastOffered)), 1)}
 }
 
 // blame is how likely some traffic is to be the cause of an overload. A queue's mean wait goes with the rate of its jobs
@@ -56,9 +33,9 @@ func moreToBlame(a, b cluster.Traffic) cluster.Traffic {
 // and so are refused alike, which keeps their mix.
 func standsBy(t, culprit cluster.Traffic) bool {
 	if culprit.Growth < leastSurgeGrowth {
-		return bystanderRatio*t.Work < culprit.Work
+		return workRatio*t.Work < culprit.Work
 	}
-	return bystanderRatio*(t.Growth-1) < culprit.Growth-1 && t.Work < 2*culprit.Work
+	return growthRatio*(t.Growth-1) < culprit.Growth-1 && t.Work < workRatio*culprit.Work
 }
 
 // A split divides a node's traffic into bystanders and culprits.

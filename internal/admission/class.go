@@ -50,9 +50,11 @@ type class struct {
 	refusing atomic.Uint32
 
 	// The rest belongs to the tick, but for what is atomic. The averages are by the second.
-	arrivals, throughput, rowRate average
-	idle                          time.Duration
-	suspicion
+	// recent is arrivals over a longer time.
+	arrivals, recent, throughput, rowRate average
+	idle                                  time.Duration
+	bystander                             bool
+	baseline
 	slowStart
 	queueLimit
 }
@@ -70,6 +72,7 @@ func (c *class) collect(s *sample) {
 	arrived, finished, blocked := float64(c.arrived.Swap(0)), float64(c.finished.Swap(0)), float64(c.blocked.Load())
 	rows := float64(c.rows.Swap(0))
 	c.arrivals.addRate(arrived, s.interval, 200*time.Millisecond)
+	c.recent.addRate(arrived, s.interval, 700*time.Millisecond)
 	if !s.Stalled {
 		c.throughput.addRate(finished, s.interval, time.Second)
 		c.rowRate.addRate(rows, s.interval, time.Second)

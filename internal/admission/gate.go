@@ -36,6 +36,8 @@ type Gate struct {
 	// The rest belongs to Tick.
 	controller       controller
 	ticked, released time.Duration
+	// established is for how much longer the baselines count as those of a calm time.
+	established time.Duration
 	// queues has the classes that have waiters.
 	queues []*class
 }
@@ -187,10 +189,6 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 	defer g.mu.Unlock()
 	for _, c := range g.classes {
 		c.collect(&s)
-		if len(g.queues) == 0 {
-			c.usualBlocked.add(float64(c.blocked.Load()), s.interval, baselineSpan)
-		}
-		c.followRate(g.controller.troubled() || c.rate > 0 || c.queue != queueFree, s.interval)
 	}
 	if forgotten := func(c *class) bool { return c.idle > classLife }; slices.ContainsFunc(g.classes, forgotten) {
 		g.setClasses(slices.DeleteFunc(g.classes, forgotten))
@@ -199,6 +197,8 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 	if s.queueing {
 		s.onSteady = onSteady
 	}
+	g.noteSurges()
+	g.followBaselines(steady, s.interval)
 	split := splitClasses(g.classes, peers.culprit)
 	s.bystanders = split.bystanders >= leastOffered
 	own, published := g.controller.tick(s)
@@ -219,7 +219,7 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 		}
 		c.refusing.Store(uint32(thousandths(1 - admitted)))
 		c.limitQueue(peers, s.interval)
-		c.ramp(g.controller.state, g.controller.lastPressure, steady >= leastOffered, s.interval)
+		c.ramp(g.controller.state, g.controller.lastPressure, steady)
 	}
 	return load
 }

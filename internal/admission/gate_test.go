@@ -211,6 +211,18 @@ func TestASurgeThatFitsIsNeverRefused(t *testing.T) {
 	}
 }
 
+func TestAHiccupsBacklogGoesStraightIn(t *testing.T) {
+	fares, reads := &source{rate: 3000, rows: ordinary}, &source{rate: 300, rows: ordinary}
+	r := newRig(fares, reads)
+	r.run(10 * time.Second)
+	fares.rate, reads.rate = 0, 0
+	r.run(200 * time.Millisecond)
+	fares.rate, reads.rate = 9000, 900
+	if r.run(400 * time.Millisecond); fares.admitted != 3600 {
+		t.Errorf("%d of 3,600 were admitted at once", fares.admitted)
+	}
+}
+
 func TestANodeWithoutTheCulpritRefusesNothing(t *testing.T) {
 	fares := &source{rate: 3000, rows: ordinary}
 	r := newRig(fares)

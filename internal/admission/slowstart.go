@@ -12,8 +12,8 @@ import (
 //
 // The backlog of a hiccup swells all classes alike, and leaves none steady. It goes straight in.
 const (
-	// A class is steady up to steadyGrowth times its usual rate, and surges beyond surgeGrowth times.
-	steadyGrowth, surgeGrowth = 1.4, 2
+	// A class surges beyond surgeGrowth times its usual rate.
+	surgeGrowth = 2
 	// leastSurge is in work a second. Less harms nobody.
 	leastSurge = 300
 	// The rate changes by rampStep in a tick.
@@ -32,8 +32,8 @@ type Waiter interface {
 type slowStart struct {
 	// queueing says that rate is not 0.
 	queueing atomic.Bool
-	// usual and usualBlocked are the class's rate and its requests at the adjudicators, before any surge.
-	usual, usualBlocked average
+	// ramped says that this surge has had its slow start.
+	ramped bool
 	// rate is in requests a second, or 0 if they need not queue. credit is how many may go in now.
 	rate, credit float64
 	// paused says that none may, until the others have caught up.
@@ -46,38 +46,38 @@ type waiter struct {
 	since time.Duration
 }
 
-func (c *class) steady() bool { return c.arrivals <= steadyGrowth*c.usual }
-
-// steadyTraffic returns the rate of the steady classes, and the pressure on them. By Little's law, more of them in flight
-// means a longer wait, and that shows before any of them is answered.
-func steadyTraffic(classes []*class) (rate, pressure float64) {
-	var extra float64
-	for _, c := range classes {
-		if c.steady() && c.rate == 0 {
-			rate, extra = rate+float64(c.arrivals), extra+float64(c.blocked.Load())-float64(c.usualBlocked)
+// noteSurges begins the slow start of the classes that have surged, if others have not.
+func (g *Gate) noteSurges() {
+	var others average
+	for _, c := range g.classes {
+		if c.steady() && c.arrivals <= steadyGrowth*c.usual {
+			others += c.arrivals
 		}
 	}
-	if rate < leastOffered {
-		return rate, 0
+	if others < leastOffered || g.controller.state != Normal {
+		return
 	}
-	return rate, extra / rate / (strictness * targetExcess.Seconds())
+	for _, c := range g.classes {
+		if !c.ramped && float64(c.arrivals) > max(surgeGrowth*float64(c.usual), c.leastRate()) {
+			c.rate, c.ramped, c.steadyFor = c.leastRate(), true, 0
+		}
+	}
 }
 
-// ramp begins, paces or ends the class's slow start.
-func (c *class) ramp(state State, pressure float64, othersSteady bool, interval time.Duration) {
-	least := max(steadyGrowth*float64(c.usual), leastSurge/c.work())
+func (c *class) leastRate() float64 { return max(steadyGrowth*float64(c.usual), leastSurge/c.work()) }
+
+// ramp paces or ends the class's slow start.
+func (c *class) ramp(state State, pressure, steadyRate float64) {
+	caughtUp := len(c.waiters) == 0 && c.rate > float64(c.arrivals)
 	switch {
-	case state != Normal, c.queue == queueLimited, c.rate > 0 && len(c.waiters) == 0 && c.rate > float64(c.arrivals):
-		c.rate, c.usual = 0, c.arrivals
 	case c.rate == 0:
-		c.usual.add(float64(c.arrivals), interval, baselineSpan)
-		if othersSteady && float64(c.arrivals) > max(surgeGrowth*float64(c.usual), least) {
-			c.rate = least
-		}
+		c.ramped = c.ramped && c.arrivals > steadyGrowth*c.usual
+	case caughtUp, state != Normal, c.queue == queueLimited, steadyRate < leastOffered:
+		c.rate = 0
 	case pressure < slightPressure && c.queue == queueFree:
 		c.rate *= rampStep
 	case pressure > 1:
-		c.rate = max(c.rate/rampStep, least)
+		c.rate = max(c.rate/rampStep, c.leastRate())
 	}
 	c.paused = pressure > 1
 	c.queueing.Store(c.rate > 0)

@@ -173,8 +173,8 @@ func isReplay(encoded []byte) bool { return len(encoded) > 0 && encoded[0]&progr
 // fingerprint returns that of the first statement that touches data or the schema, or 0.
 func (p *program) fingerprint() uint64 {
 	for i := range p.ops {
-		if st := p.ops[i].statement; st != nil && st.query != nil {
-			return st.fingerprint
+		if o := &p.ops[i]; o.kind == opExecute && o.statement.query != nil {
+			return o.statement.fingerprint
 		}
 	}
 	return 0
