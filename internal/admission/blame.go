@@ -1,20 +1,26 @@
 package admission
 
-import "tidewater/internal/cluster"
+import (
+	"math"
+
+	"tidewater/internal/cluster"
+)
 
 const (
 	// A class has surged if its rate has grown by leastSurgeGrowth times.
 	leastSurgeGrowth = 1.5
-	// A bystander has grown by under 1/growthRatio of what the culprit has, or if that has not surged, does under
-	// 1/workRatio of its work in a transaction.
-	growthRatio, workRatio = 3, 2
+	// Growth is counted from at least leastBaseline, below which a rate swings too much.
+	leastBaseline = 10
+	// A bystander's growth is under the cube root of the culprit's, or if that has not surged, its transactions do under
+	// 1/workRatio of the work.
+	workRatio = 2
 	// Bystanders are spared until the others are down to this share of the work.
 	leastCulpritShare = 0.05
 )
 
-// traffic describes the class. A small one's rate swings too much to tell whether it has grown.
+// traffic describes the class.
 func (c *class) traffic() cluster.Traffic {
-	return cluster.Traffic{Rate: float64(c.recent), Work: c.work(), Growth: max(float64(c.recent/max(c.usual, leastOffered)), 1)}
+	return cluster.Traffic{Rate: float64(c.recent), Work: c.work(), Growth: max(float64(c.recent/max(c.usual, leastBaseline)), 1)}
 }
 
 // blame is how likely some traffic is to be the cause of an overload. A queue's mean wait goes with the rate of its jobs
@@ -35,7 +41,7 @@ func standsBy(t, culprit cluster.Traffic) bool {
 	if culprit.Growth < leastSurgeGrowth {
 		return workRatio*t.Work < culprit.Work
 	}
-	return growthRatio*(t.Growth-1) < culprit.Growth-1 && t.Work < workRatio*culprit.Work
+	return t.Growth < math.Cbrt(culprit.Growth) && t.Work < workRatio*culprit.Work
 }
 
 // A split divides a node's traffic into bystanders and culprits.
