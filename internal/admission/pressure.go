@@ -64,6 +64,10 @@ func (g *gauges) observe(s sample) {
 	g.crowding.add(s.waiting/float64(max(s.Connections, 1)), s.interval, 400*ms)
 	g.requests.addRate(s.requests, s.interval, 200*ms)
 	g.offered.addRate(s.offered, s.interval, 200*ms)
+	// Clients that have been kept waiting send their backlog at once, and bystanders would feel it before an average did.
+	if rate := average(s.offered / s.interval.Seconds()); s.bystanders && rate > steadyGrowth*g.offered {
+		g.offered = rate
+	}
 	g.load.addRate(s.requests+float64(s.Decided), s.interval, 400*ms)
 	g.refused.addRate(s.refused, s.interval, time.Second)
 	g.repeated.addRate(s.repeated, s.interval, time.Second)
