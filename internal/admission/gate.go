@@ -32,6 +32,8 @@ type Gate struct {
 	// floor is what the links make a commit wait. The others are those of a sample.
 	floor, commits, excess atomic.Int64
 	refusals
+	// congested is set by Tick.
+	congested atomic.Bool
 
 	// The rest belongs to Tick.
 	controller       controller
@@ -177,6 +179,7 @@ type Node struct {
 func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load {
 	peers := survey(view)
 	g.floor.Store(int64(peers.floor))
+	g.congested.Store(peers.adjudicatorDelay >= targetDelay)
 	n.Stalled = n.Stalled && peers.delay < targetDelay // An adjudicator that is behind commits in fits and starts too.
 	s := sample{
 		Node: n, interval: min(max(now-g.ticked, time.Millisecond), time.Second), delayElsewhere: peers.delay, queueing: len(g.queues) > 0,
@@ -223,6 +226,9 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 	}
 	return load
 }
+
+// Congested reports whether work stands in a queue at an adjudicator, which should then be given none that can be done elsewhere.
+func (g *Gate) Congested() bool { return g.congested.Load() }
 
 // State returns that of the last tick. It is for the goroutine that ticks.
 func (g *Gate) State() State { return g.controller.state }

@@ -222,7 +222,7 @@ type Options struct {
 	// Preamble, if not nil, is read after each attempt of Run, and put before the program. It lets an
 	// attempt leave something for its reruns.
 	Preamble *[]byte
-	// Upkeep is for what the node does to keep a promise, which the door lets in whatever the load.
+	// Upkeep is for what the node does to keep a promise, which admission control lets in whatever the load.
 	Upkeep bool
 }
 

@@ -364,7 +364,7 @@ func (s *Session) Deadline() time.Time {
 var errTooOld = pgerr.New(pgerr.LimitExceeded, "the transaction was open for longer than the limit of %s, and was rolled back", txn.MaxAge)
 
 // TakeCommitting reports whether, since the last call, the client has waited for a commit to be decided,
-// whatever came of that. A request that was refused at the door has not.
+// whatever came of that. A request that was refused by admission control has not.
 func (s *Session) TakeCommitting() bool {
 	was := s.committing
 	s.committing = false
