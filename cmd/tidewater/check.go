@@ -47,6 +47,9 @@ Attacks: ` + strings.Join(check.Attacks(), ", ") + ".",
 			if len(options.Hostile) > 0 && !cmd.Flags().Changed("faults") {
 				options.Faults = []string{"none"}
 			}
+			if (len(options.Hostile) > 0 || options.Dir != "") && !cmd.Flags().Changed("load") {
+				options.Load = 0
+			}
 			if options.Executable, err = os.Executable(); err != nil {
 				return err
 			}
@@ -64,6 +67,7 @@ Attacks: ` + strings.Join(check.Attacks(), ", ") + ".",
 	flags.DurationVar(&options.Hold, "hold", 12*time.Second, "the longest that a fault stays in force; the shortest is a third of it")
 	flags.Uint64Var(&options.Seed, "seed", 0, "decides the faults and the transactions (default: random)")
 	flags.IntVar(&options.Clients, "clients", 18, "connections that send transactions at each site")
+	flags.Float64Var(&options.Load, "load", 500, "requests a second of Ferrolink's peak, held to the same pauses and audited; with --dir or --hostile, none unless given")
 	flags.Float64Var(&options.Hot, "hot", 0.1, "the share of row accesses that go to a few hot rows")
 	flags.StringVar(&options.Placement, "placement", "auto", "the lab's placement: auto or spread")
 	flags.IntVar(&options.NodesPerSite, "nodes-per-site", 3, "the lab's size")

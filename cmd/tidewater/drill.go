@@ -41,7 +41,7 @@ Cases: ` + strings.Join(drill.Cases(), ", ") + ".",
 				trials.JSON = file
 			}
 			if o.Plan.Connections == 0 {
-				o.Plan.Connections = 60 + int(o.Plan.Rate/2)
+				o.Plan.Connections = 60 + int(o.Plan.Rate*0.8) // so that one site can carry all
 			}
 			return demo.Drill(cmd.Context(), o, trials, os.Stdout)
 		},
@@ -56,7 +56,7 @@ Cases: ` + strings.Join(drill.Cases(), ", ") + ".",
 	f.StringVar(&jsonFile, "json", "", "also write the trials to this `file`, one a line")
 	f.Float64Var(&o.Plan.Rate, "rate", 2000, "requests a second")
 	f.Int64Var(&o.Cards, "cards", 100_000, "how many cards to load")
-	f.IntVar(&o.Plan.Connections, "connections", 0, "connections in all (default: half the rate, plus 60)")
+	f.IntVar(&o.Plan.Connections, "connections", 0, "connections in all (default: four fifths of the rate, plus 60)")
 	f.DurationVar(&o.Plan.Hedge, "hedge", workload.DefaultHedge, hedgeHelp)
 	labFlags(f, &o.Lab)
 	return cmd

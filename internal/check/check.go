@@ -8,7 +8,7 @@
 // (statements.go), and send them (send.go). Meanwhile one goroutine makes faults, one episode at a
 // time (faults.go, disks.go, episode.go), another changes the schema (ddl.go), and one at each site
 // reads the change feed (feed.go). Others take turns at a few rows (locks.go).
-// In place of faults there may be a hostile client (hostile.go).
+// An open-loop load runs beside them (load.go). In place of faults there may be a hostile client (hostile.go).
 // A few use sequences, foreign keys, advisory locks and notifications (objects.go).
 // Package history is the record, and package judge the verdict.
 package check
@@ -64,6 +64,9 @@ type Options struct {
 	// NoFeed leaves tidewater.changes unread. Beside a heavy load, no one client could keep up with it.
 	NoFeed bool
 
+	// Load is the rate of Ferrolink's peak beside the check's own clients, or 0. Its tables are replaced.
+	Load float64
+
 	Clients int     // for each site
 	Hot     float64 // the share of row accesses that go to a few hot rows
 }
@@ -76,6 +79,7 @@ type run struct {
 	rec     *recorder
 	rng     *rand.Rand
 	keys    *keyspace
+	load    *load // or nil
 	// nonce keeps names apart from those of an earlier check in the same lab.
 	nonce string
 	// names counts the names given out, and doubts has those that tidewater.outcome is to be asked about.
@@ -166,13 +170,19 @@ func (r *run) record(ctx context.Context, kinds []faultKind, attacks []attack) (
 		return nil, fmt.Errorf("create the check's tables: %w", err)
 	}
 
-	load, stop := context.WithCancel(ctx)
+	sending, stop := context.WithCancel(ctx)
+	defer stop()
+	if r.options.Load > 0 {
+		if r.load, err = r.startLoad(sending); err != nil {
+			return nil, fmt.Errorf("start the load: %w", err)
+		}
+	}
 	var clients sync.WaitGroup
 	start := func(at *node, role func(context.Context, *client)) {
 		c := r.newClient(at)
 		clients.Go(func() {
 			defer c.close()
-			role(load, c)
+			role(sending, c)
 		})
 	}
 	var readers []*feedReader
@@ -187,7 +197,7 @@ func (r *run) record(ctx context.Context, kinds []faultKind, attacks []attack) (
 		f := &feedReader{client: r.newClient(nodes[0]), nodes: nodes, idle: r.options.NoFeed, detailed: i == 0, after: origin, feed: history.Feed{Site: site}}
 		defer f.close()
 		readers = append(readers, f)
-		clients.Go(func() { f.follow(load) })
+		clients.Go(func() { f.follow(sending) })
 	}
 	for _, at := range r.lab.nodes {
 		start(at, r.probe)
@@ -217,6 +227,10 @@ func (r *run) record(ctx context.Context, kinds []faultKind, attacks []attack) (
 	}
 	if errors.Is(trouble, errStalled) {
 		trouble = nil // the history holds it as a violation
+	}
+
+	if r.load != nil {
+		trouble = errors.Join(trouble, r.load.finish(ctx))
 	}
 
 	reading, cancel := context.WithTimeout(ctx, recoveryLimit+duration/10)
@@ -271,6 +285,9 @@ func (r *run) injectFaults(ctx context.Context, n *nemesis, kinds []faultKind) e
 		}
 		f, err := n.inject(ctx, kinds[i%len(kinds)])
 		fmt.Fprintf(r.out, "%9s to %-9s %s: %s\n", history.Format(f.Begin), history.Format(f.Recovered), f.Kind, strings.Join(f.Commands, "; "))
+		if err == nil && r.load != nil {
+			err = r.load.awaitCatchUp(ctx, f)
+		}
 		if err != nil {
 			return err
 		}

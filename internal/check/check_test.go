@@ -23,22 +23,22 @@ func TestAnswersStayRightThroughFaults(t *testing.T) {
 	err := Run(t.Context(), Options{
 		Executable: build(t), Placement: "auto", NodesPerSite: 1,
 		Seed: 1, Faults: []string{"cut-site", "power-loss", "empty-disk"}, Trials: 1, Hold: 6 * time.Second,
-		Clients: 6, Hot: 0.1,
+		Clients: 6, Hot: 0.1, Load: 100,
 	}, t.Output())
 	if !onlyTimed(err) {
 		t.Fatal(err)
 	}
 }
 
-// TestClusterKeepsItsPromises judges every promise, with the adjudicators spread. Its faults have no
-// limit on the pause, because speed is not judged in tests.
+// TestClusterKeepsItsPromises judges every promise, with the adjudicators spread, but for the limits
+// on the pause, because speed is not judged in tests.
 func TestClusterKeepsItsPromises(t *testing.T) {
 	err := Run(t.Context(), Options{
 		Executable: build(t), Placement: "spread", NodesPerSite: 2,
 		Seed: 1, Faults: []string{"clock-skew", "power-loss", "empty-disk"}, Trials: 1, Hold: 6 * time.Second,
 		Clients: 6, Hot: 0.1,
 	}, t.Output())
-	if err != nil {
+	if !onlyBroke(err, history.Pause) {
 		t.Fatal(err)
 	}
 }
@@ -64,11 +64,13 @@ func build(t *testing.T) string {
 	return executable
 }
 
-func onlyTimed(err error) bool {
+func onlyTimed(err error) bool { return onlyBroke(err, timed...) }
+
+func onlyBroke(err error, promises ...history.Promise) bool {
 	if joined, ok := err.(interface{ Unwrap() []error }); ok {
-		return !slices.ContainsFunc(joined.Unwrap(), func(err error) bool { return !onlyTimed(err) })
+		return !slices.ContainsFunc(joined.Unwrap(), func(err error) bool { return !onlyBroke(err, promises...) })
 	}
 	var broken *brokenError
 	return err == nil || errors.As(err, &broken) &&
-		!slices.ContainsFunc(broken.promises, func(name string) bool { return !slices.Contains(timed, history.Promise(name)) })
+		!slices.ContainsFunc(broken.promises, func(name string) bool { return !slices.Contains(promises, history.Promise(name)) })
 }

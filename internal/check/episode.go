@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,9 +47,23 @@ func (n *nemesis) inject(ctx context.Context, kind faultKind) (history.Fault, er
 		Kind: kind.name, Begin: n.rec.now(), Applied: history.Never, Lifted: history.Never, Recovered: history.Never,
 	}}
 	kind.script(e)
+	e.fault.PauseLimit = cmp.Or(e.fault.PauseLimit, e.limitByTargets())
 	e.finish()
 	n.rec.update(func(h *history.History) { h.Faults = append(h.Faults, e.fault) })
 	return e.fault, e.err
+}
+
+// limitByTargets holds a fault to the pause of a node's loss, or of a site's if it struck more. One that excuses
+// every node leaves nobody to hold to it.
+func (e *episode) limitByTargets() time.Duration {
+	struckSite := func(site string) bool { return e.fault.Excuses(e.lab.names(site)...) }
+	switch {
+	case struckSite("all"):
+		return 0
+	case slices.ContainsFunc(e.lab.sites, struckSite):
+		return sitePauseLimit
+	}
+	return nodePauseLimit
 }
 
 // do runs a lab command.

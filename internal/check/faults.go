@@ -33,6 +33,8 @@ var faultKinds = []faultKind{
 	{"cut-link", cutLink},
 	{"cut-one-way", cutOneWay},
 	{"slow-link", slowLink},
+	{"slow-node", slowNode},
+	{"stutter-node", stutterNode},
 	{"packet-loss", losePackets},
 	{"loss-bursts", losePacketsInBursts},
 	{"heavy-loss", loseMostPackets},
@@ -54,6 +56,8 @@ var faultKinds = []faultKind{
 	{"corrupt-file", damageFile(corrupt)},
 	{"second-fault", secondFault},
 	{"restart-alone", restartWithSiteGone},
+	{"site-then-node", loseNodeWithSiteGone},
+	{"cut-moves", moveCut},
 	{"node-away", loseNode(stayAway)},
 	{"site-away", loseSite(stayAway)},
 }
@@ -90,7 +94,7 @@ func stayAway(e *episode, target string) {
 	e.wait(longAbsence)
 }
 
-// loseNode and loseSite return faults under which the rest of the cluster is held to a limit on its pause.
+// loseNode holds the rest of the cluster to a node's limit, even if that node is all of its site.
 func loseNode(lose func(*episode, string)) func(*episode) {
 	return func(e *episode) {
 		e.fault.PauseLimit = nodePauseLimit
@@ -132,15 +136,26 @@ func cutOneWay(e *episode) {
 	e.keep()
 }
 
-// Under lag anywhere, a read may fail rather than miss a write, so these faults excuse every node.
-
 func slowLink(e *episode) {
 	a, b, _ := e.sites()
-	e.excuse("all")
 	ends := oneOf(e.rng, []string{a, b}, []string{e.partOf(a)})
+	e.excuse(ends...)
 	slowness := oneOf(e.rng, "--mbit=1", "--mbit=5", fmt.Sprint("--delay=", e.between(100*time.Millisecond, time.Second)), "--delay=2s")
 	e.impair(slices.Concat([]string{"slow"}, ends, []string{slowness})...)
 	e.keep()
+}
+
+// slowNode delays all that one node sends. That makes its clock seem wrong, so it may be fenced.
+func slowNode(e *episode) {
+	target := e.node("all")
+	e.excuse(target)
+	e.impair("slow", target, "--one-way", oneOf(e.rng, "--delay=60ms", "--delay=60ms", "--delay=300ms"))
+	e.keep()
+}
+
+// stutterNode stops a node for 50 ms in every 150, which excuses not even that one.
+func stutterNode(e *episode) {
+	e.do("stutter", e.node("all"), fmt.Sprint("--for=", e.between(e.hold/3, e.hold)))
 }
 
 // disturb impairs one link between sites, all of a site's, or all between nodes.
@@ -177,15 +192,16 @@ func loseMostPackets(e *episode) {
 }
 
 func slowDisk(e *episode) {
-	e.excuse("all")
-	e.impair("disk", e.partOf(e.site()), oneOf(e.rng, "--delay=50ms", "--delay=200ms", "--delay=2s"))
+	target := e.partOf(e.site())
+	e.excuse(target)
+	e.impair("disk", target, oneOf(e.rng, "--delay=50ms", "--delay=200ms", "--delay=2s"))
 	e.keep()
 }
 
 func fullDisk(e *episode) {
-	site := e.site()
-	e.excuse(site)
-	e.impair("disk", e.partOf(site), "--full")
+	target := e.partOf(e.site())
+	e.excuse(target)
+	e.impair("disk", target, "--full")
 	e.keep()
 }
 
@@ -267,4 +283,32 @@ func restartWithSiteGone(e *episode) {
 	e.kill(target, "--lose-unsynced")
 	e.start(target)
 	e.await(b, c)
+}
+
+// loseNodeWithSiteGone has one node die or restart at any time after another site has gone. Commits must go on.
+func loseNodeWithSiteGone(e *episode) {
+	gone, b, _ := e.sites()
+	if len(e.lab.within(b)) < 3 {
+		e.excuse("all") // The contract promises this of three nodes a site.
+	}
+	oneOf(e.rng, kill, (*episode).pause, func(e *episode, site string) { e.excuse(site); e.impair("cut", site) })(e, gone)
+	e.wait(e.between(0, oneOf(e.rng, 0, time.Second, 3*time.Second, 10*time.Second, 5*e.hold)))
+	target := e.node(b)
+	e.kill(target, oneOf(e.rng, nil, []string{"--lose-unsynced"})...)
+	if e.rng.IntN(2) == 0 {
+		e.start(target)
+	}
+	e.keep()
+}
+
+// moveCut lets one site back in just as another is cut off. The third must go on with the first.
+func moveCut(e *episode) {
+	first, second, _ := e.sites()
+	e.excuse(first)
+	e.impair("cut", first)
+	e.wait(e.between(0, min(oneOf(e.rng, e.hold/3, e.hold, 2*e.hold), 29*time.Second)))
+	e.do("heal")
+	e.wait(e.between(0, oneOf(e.rng, 0, time.Second)))
+	e.isolate(second)
+	e.keep()
 }

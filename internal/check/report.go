@@ -101,7 +101,7 @@ func reportPauses(h *history.History, out io.Writer) {
 		return
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nfault\tat\tlasted\tpause\tlimit\tfirst command")
+	fmt.Fprintln(table, "\nfault\tat\tlasted\tpause\tcontended\tload\tlimit\tfirst command")
 	orDash := func(t history.Time) string {
 		if t == 0 {
 			return "-"
@@ -114,8 +114,8 @@ func reportPauses(h *history.History, out io.Writer) {
 		if lasted != history.Never {
 			lasted -= f.Begin
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", f.Kind, history.Format(f.Begin), history.Format(lasted),
-			orDash(pause), orDash(f.PauseLimit), strings.Join(f.Commands[:min(1, len(f.Commands))], ""))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", f.Kind, history.Format(f.Begin), history.Format(lasted),
+			orDash(pause.Probes), orDash(pause.Contended), orDash(pause.Load), orDash(f.PauseLimit), strings.Join(f.Commands[:min(1, len(f.Commands))], ""))
 	}
 	table.Flush()
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -45,6 +46,20 @@ func (d *drill) requests() []workload.Settled {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.settled
+}
+
+// allNodesUsed reports whether each node has lately had a request. Clients take a while to come back to one.
+func (d *drill) allNodesUsed() bool {
+	used, since := make([]bool, len(d.lab.Nodes)), d.now()-time.Second/2
+	for _, r := range slices.Backward(d.requests()) {
+		if r.End < since {
+			break
+		}
+		if r.Node >= 0 {
+			used[r.Node] = true
+		}
+	}
+	return !slices.Contains(used, false)
 }
 
 // forget keeps only what the next trial needs of the time before it.

@@ -16,8 +16,8 @@ import (
 const (
 	// recoveryLimit is how long the cluster has to become whole again.
 	recoveryLimit = 90 * time.Second
-	// calmFor is how long it must then stay so, in which the clients come back to a node that they left.
-	calmFor = 2500 * time.Millisecond
+	// calmFor is how long it must then stay so.
+	calmFor = 1500 * time.Millisecond
 	// lookEvery is how often a trial asks for the status, while it waits for something.
 	lookEvery = 200 * time.Millisecond
 )
@@ -173,14 +173,16 @@ func (t *trial) await(what string, lasting time.Duration, holds func(*status.Rep
 	}
 }
 
-// awaitCalm returns once the cluster is healthy, and has as many voters as it had and its adjudicators where they were.
+// awaitCalm returns once the cluster is healthy and has clients at every node, as many voters as it had, and its
+// adjudicators where they were.
 func (t *trial) awaitCalm() {
 	before := t.status()
 	if len(t.parts) > 0 {
 		before = t.parts[0].opening
 	}
 	t.await("calm", calmFor, func(r *status.Report) bool {
-		return r.Health == status.Healthy && homeOf(r) == homeOf(before) && len(holders(r, voter)) >= len(holders(before, voter))
+		asBefore := homeOf(r) == homeOf(before) && len(holders(r, voter)) >= len(holders(before, voter))
+		return r.Health == status.Healthy && asBefore && t.allNodesUsed()
 	})
 }
 

@@ -21,14 +21,19 @@ type client struct {
 	site, number int
 	greeting     *greeting
 	// work sends the client's traffic, and returns when the run is over.
-	work   func()
-	conn   *conn
+	work func()
+	conn *conn
+	// pooled says that it waits for its own node when that is lost, since the other nodes' pools have room.
+	pooled bool
 	flight flight
 }
 
 // reconnect makes sure that the client has a connection, and reports false once the run is over.
 func (c *client) reconnect() bool {
 	for c.conn == nil || c.conn.closed.Load() {
+		if c.pooled {
+			c.roster.awaitBack(c.roster.home(c.site, c.number))
+		}
 		var err error
 		if c.conn, err = c.roster.connect(c.site, c.number, c.greeting); err != nil && !c.pause() {
 			return false

@@ -99,7 +99,7 @@ func (r *run) clients() (clients []*client) {
 			}
 		}
 		for i := range count {
-			c := &client{run: r, site: site, number: r.Part*count + i, greeting: greeting}
+			c := &client{run: r, site: site, number: r.Part*count + i, greeting: greeting, pooled: r.Hedge > 0}
 			c.work = c.serve
 			clients = append(clients, c)
 		}

@@ -61,6 +61,15 @@ func (r *roster) awaitUse(c *conn) {
 	}
 }
 
+// awaitBack returns when a node is not lost, or the run is over.
+func (r *roster) awaitBack(n *node) {
+	r.back.L.Lock()
+	defer r.back.L.Unlock()
+	for n.lost.Load() && r.ctx.Err() == nil {
+		r.back.Wait()
+	}
+}
+
 // noneReady reports whether every node of a site fails its readiness check.
 func (r *roster) noneReady(site int) bool {
 	nodes := r.bySite[site]

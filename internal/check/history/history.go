@@ -9,6 +9,7 @@ package history
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -27,7 +28,9 @@ type History struct {
 	Outcomes []OutcomeAnswer
 	Faults   []Fault
 	Attacks  []Attack `json:",omitempty"`
-	Feeds    []Feed
+	// Load holds the longest wait of the load beside the check, for each second and node.
+	Load  []LoadWait `json:",omitempty"`
+	Feeds []Feed
 	// NoFeed says that the changes were left unread, so that their order cannot be judged.
 	NoFeed bool `json:",omitempty"`
 	// Final has each site's rows after the last fault healed. It is empty if they could not be read.
@@ -268,6 +271,27 @@ type Fault struct {
 
 // Overlaps reports whether the episode overlaps the span from begin to end.
 func (f *Fault) Overlaps(begin, end Time) bool { return begin <= f.Recovered && f.Begin <= end }
+
+// Excuses reports whether the episode excuses all of some nodes.
+func (f *Fault) Excuses(nodes ...string) bool {
+	return !slices.ContainsFunc(nodes, func(node string) bool { return !slices.Contains(f.Excused, node) })
+}
+
+// LoadWait is one request of an open-loop load, from when it was due.
+type LoadWait struct {
+	// Nodes holds the one to which it was first sent, or all of its site's if none of them could take it.
+	Nodes      []string
+	Begin, End Time
+	Failed     bool `json:",omitempty"`
+}
+
+// Wait is Never for a request that failed.
+func (w LoadWait) Wait() time.Duration {
+	if w.Failed {
+		return Never
+	}
+	return w.End - w.Begin
+}
 
 // Attack is one attempt of the hostile client's to harm the others.
 type Attack struct {

@@ -34,6 +34,7 @@ const (
 	Drag              Promise = "timestamps keep time"
 	AnswerTime        Promise = "answers within 10 s"
 	Pause             Promise = "short pauses"
+	Audit             Promise = "the load passes its audit"
 	Recovery          Promise = "recovery"
 	Progress          Promise = "progress"
 	NoHarm            Promise = "one client cannot harm the rest"
@@ -45,7 +46,7 @@ var Promises = []Promise{
 	Saved, Fresh, Clean, NoLostUpdate, OneOrder, CutOff, Fencing, Serializability, SnapshotIsolation,
 	Atomic, NothingCommitted, Unique, ForeignKeys, Sequences, AdvisoryLocks, Notifications, SchemaChanges,
 	Names, Staleness, Conflicts, PlaceInLine, Turns, Locked, Errors,
-	Door, Drag, AnswerTime, Pause, Recovery, Progress, NoHarm, Limits,
+	Door, Drag, AnswerTime, Pause, Audit, Recovery, Progress, NoHarm, Limits,
 }
 
 // Violation is evidence that a promise was broken.

@@ -109,43 +109,6 @@ func (j *judge) checkRefusals() {
 	}
 }
 
-// Pauses returns, for each fault, the longest that a probe waited for a commit at a node that was
-// not excused, from the first command until every node was back.
-func Pauses(h *history.History) []time.Duration {
-	pauses := make([]time.Duration, len(h.Faults))
-	// A node has one probe at a time, so its probes are in order. A failed one prolongs the wait.
-	waitingSince := map[string]history.Time{}
-	for i := range h.Txns {
-		t := &h.Txns[i]
-		if t.Form != history.Probe {
-			continue
-		}
-		since, waiting := waitingSince[t.Node]
-		if !waiting {
-			since = t.Begin
-		}
-		for f := range h.Faults {
-			if fault := &h.Faults[f]; fault.Overlaps(since, t.End) && !slices.Contains(fault.Excused, t.Node) {
-				pauses[f] = max(pauses[f], t.End-since)
-			}
-		}
-		waitingSince[t.Node] = since
-		if t.Result == history.OK {
-			delete(waitingSince, t.Node)
-		}
-	}
-	return pauses
-}
-
-func (j *judge) checkPauses() {
-	for i, pause := range Pauses(j.h) {
-		if f := j.h.Faults[i]; f.PauseLimit > 0 && pause > f.PauseLimit {
-			j.broke(history.Pause, "%s at %s (%s) paused the other nodes for %s; the limit is %v",
-				f.Kind, history.Format(f.Begin), strings.Join(f.Commands, "; "), history.Format(pause), f.PauseLimit)
-		}
-	}
-}
-
 // checkProgress fails a run in which little committed, since a database that refuses everything
 // breaks no other promise. Probes do not count: they meet no conflicts.
 func (j *judge) checkProgress() {

@@ -80,10 +80,28 @@ func TestLiveness(t *testing.T) {
 			s.txn(1300, 2500).as(history.Probe).commits(x)
 		}
 	}
+	during := func(excused string, tell func(*sketch)) func(*sketch) {
+		return func(s *sketch) {
+			f := s.fault(0, 5000)
+			f.PauseLimit, f.Excused = 2*time.Second, []string{excused}
+			tell(s)
+		}
+	}
+	contends := func(s *sketch) { s.txn(0, 2500).commits(x) }
+	loadWaits := func(w history.LoadWait) func(*history.History) {
+		return func(h *history.History) { h.Load = []history.LoadWait{w} }
+	}
+	late := history.LoadWait{Nodes: []string{"east-1"}, End: 2500 * time.Millisecond}
+	failed := history.LoadWait{Nodes: []string{"east-1", "east-2"}, End: time.Second, Failed: true}
 	nothing := func(*sketch) {}
 	judgeStories(t, []story{
 		{name: "a long pause", tell: probes("west-1"), broken: history.Pause, says: "2.500s"},
 		{name: "a long pause at the node that was lost", tell: probes("east-1")},
+		{name: "a contended request waits", tell: during("west-1", contends), broken: history.Pause, says: "contended"},
+		{name: "or does so at the node that was lost", tell: during("east-1", contends)},
+		{name: "the load waits", tell: during("west-1", nothing), spoil: loadWaits(late), broken: history.Pause, says: "the load"},
+		{name: "or does so at the node that was lost", tell: during("east-1", nothing), spoil: loadWaits(late)},
+		{name: "the load fails at a site that is partly up", tell: during("east-1", nothing), spoil: loadWaits(failed), broken: history.Pause, says: "never"},
 		{name: "little committed", tell: nothing, broken: history.Progress, says: "less than once a second",
 			spoil: func(h *history.History) { h.Duration = time.Minute }},
 		{name: "one form never committed", tell: nothing, broken: history.Progress, says: "no interactive",
