@@ -38,7 +38,7 @@ func Awaited(view *cluster.View) *Wait {
 	alive := func(p cluster.Process) bool { return view.Peer(p.Node).Alive }
 	seated := func(p cluster.Process) bool { return isSeated(view, p) }
 	var needed []cluster.Process
-	if !cluster.Majority(epoch.Council, seated) {
+	if _, recoverable := dispensable(view); !recoverable && !cluster.Majority(epoch.Council, seated) {
 		needed = epoch.Council
 	}
 	for i := range epoch.Logs {

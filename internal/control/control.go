@@ -187,11 +187,11 @@ func (c *Control) Handle(from cluster.Process, message any) {
 			c.look = actor.Every{}
 		}
 	case *inquiry:
-		if current(m.revision) && c.council != nil && slices.Equal(m.without, c.shunned()) {
-			c.env.Send(from.Node, actor.Control, &testimony{m.revision, from.Boot, c.council.state})
+		if current(m.revision) && c.council != nil && c.agreesTo(m) {
+			c.env.Send(from.Node, actor.Control, &testimony{m.revision, from.Boot, m.without, c.council.state})
 		}
 	case *testimony:
-		if current(m.revision) && m.to == c.board.Self.Boot && c.council != nil {
+		if current(m.revision) && m.to == c.board.Self.Boot && c.council != nil && slices.Equal(m.without, c.council.without) {
 			c.council.testimonies[from.Node] = m.state
 			c.look = actor.Every{}
 		}

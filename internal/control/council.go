@@ -21,7 +21,7 @@ const councilResend = 150 * time.Millisecond
 // [R7], and the group needs no snapshots and no changes of membership.
 //
 // Raft assumes that a disk never forgets, and a node that has restarted cannot tell whether its disk
-// has. So it does not vote until it has heard from every other member [R8]. Mostly the others decide
+// has. So it does not vote until it has heard from the other members [R8]: see recovery.go. Mostly the others decide
 // without it, and it never has to.
 type council struct {
 	members []cluster.Process
@@ -34,8 +34,11 @@ type council struct {
 	raft        *raft.RawNode
 	storage     *raft.MemoryStorage
 	testimonies map[cluster.NodeID]councilState
-	// without are the abandoned members whose testimony it does without.
+	// without are the members whose testimony it does without, and vouched says that this is on an operator's word.
 	without []cluster.NodeID
+	vouched bool
+	// deaf is a member whose Raft messages it ignores, since another has recovered its seat without that one.
+	deaf cluster.NodeID
 
 	saving bool
 	// proposedIn is the term in which this member last proposed.
@@ -128,22 +131,6 @@ func isSeated(view *cluster.View, member cluster.Process) bool {
 	return view.Running(member) || peer.Alive && peer.Status.Seated && peer.Status.Revision == view.Epoch.Revision
 }
 
-// doWithout says whose testimony is not needed. A seat that was recovered without one that now is needed
-// again, because the operator's word has lapsed, is in doubt once more.
-func (s *council) doWithout(nodes []cluster.NodeID, recovered bool) {
-	if slices.Equal(nodes, s.without) {
-		return
-	}
-	if recovered && slices.ContainsFunc(s.without, func(node cluster.NodeID) bool { return !slices.Contains(nodes, node) }) {
-		if s.saving {
-			return
-		}
-		s.raft = nil
-	}
-	s.without = nodes
-	clear(s.testimonies)
-}
-
 // hearsMajority reports whether most members are not only alive but prompt. A node that is being cut
 // off gives up its peers one by one, and must not end the epoch for the sake of the first.
 func (s *council) hearsMajority(view *cluster.View) bool {
@@ -156,41 +143,12 @@ func (s *council) hearsMajority(view *cluster.View) bool {
 	return 2*prompt > len(s.members)
 }
 
-// recoverSeat asks the other members for their states, and takes the seat once all have answered.
-func (c *Control) recoverSeat(now time.Duration) {
-	s := c.council
-	unheard := slices.DeleteFunc(slices.Clone(s.members), func(member cluster.Process) bool {
-		_, heard := s.testimonies[member.Node]
-		return heard || member.Node == c.board.Self.Node || slices.Contains(s.without, member.Node)
-	})
-	if len(unheard) > 0 {
-		if s.resend.Due(now, councilResend) {
-			for _, member := range unheard {
-				c.env.Send(member.Node, actor.Control, &inquiry{c.epoch.Revision, s.without})
-			}
-		}
-		return
-	}
-	// Whatever this node promised or accepted, some other member knows of it. It takes the best log,
-	// and counts as having voted in a term above all that it has heard of. The term is drawn at
-	// random, so that a message of its former self, still on its way, cannot be in the same one.
-	best, term := s.state, s.state.term
-	for _, member := range s.members {
-		if other, ok := s.testimonies[member.Node]; ok {
-			term = max(term, other.term)
-			if compareLogs(other, best) > 0 {
-				best = other
-			}
-		}
-	}
-	s.start(councilState{term: term + 3 + uint64(c.env.Rand().Uint32()), vote: s.self, entries: best.entries})
-	s.saving = true
-	c.save(s.state, func() { s.saving = false })
-}
-
 func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 	s := c.council
 	if s == nil || s.raft == nil || m.From-1 >= uint64(len(s.members)) || s.members[m.From-1].Node != from.Node {
+		return
+	}
+	if from.Node == s.deaf {
 		return
 	}
 	before := s.raft.BasicStatus()

@@ -54,14 +54,17 @@ type councilMessage struct {
 // inquiry is how a member of a council that has restarted asks the others what it may have forgotten.
 type inquiry struct {
 	revision cluster.Revision
-	// without are the members that it does not ask. Only one that shuns them too may answer.
+	// without are the members that it does not ask. Only one that stops listening to them may answer.
 	without []cluster.NodeID
+	// vouched says that an operator has abandoned them.
+	vouched bool
 }
 
 // testimony answers an inquiry.
 type testimony struct {
 	revision cluster.Revision
 	to       cluster.Boot
+	without  []cluster.NodeID
 	state    councilState
 }
 
@@ -119,11 +122,13 @@ func (m *suspicion) Fields(c *wire.Codec) { wire.Int(c, &m.revision) }
 func (m *inquiry) Fields(c *wire.Codec) {
 	wire.Int(c, &m.revision)
 	wire.Each(c, &m.without, wire.String[cluster.NodeID])
+	wire.Bool(c, &m.vouched)
 }
 
 func (m *testimony) Fields(c *wire.Codec) {
 	wire.Int(c, &m.revision)
 	wire.Fixed(c, &m.to)
+	wire.Each(c, &m.without, wire.String[cluster.NodeID])
 	m.state.Fields(c)
 }
 

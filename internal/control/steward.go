@@ -84,7 +84,7 @@ func (c *Control) mayGovern(view *cluster.View, now time.Duration) bool {
 	if s == nil {
 		return false
 	}
-	s.doWithout(c.shunned(), s.members[s.self-1] != c.board.Self)
+	c.chooseWitnesses(view, now)
 	can, mustRecover := s.canDecide(view)
 	if s.raft == nil && mustRecover && can && c.mayFound(view) {
 		c.recoverSeat(now)

@@ -29,6 +29,8 @@ const (
 	// waits until there has been no such news for that long, or for maxNews.
 	newsSpread = 3 * pingEvery
 	maxNews    = 2 * time.Second
+	// Members of the council that have restarted wait this long for the last of them, before they do without it.
+	awaitWitnessFor = 3 * time.Second
 	// If no frontier has moved for this long, for no reason that is known, a new epoch is tried.
 	stallLimit = 8 * time.Second
 	// A seal that takes this long, and four round trips, is given up if the adjudicators can go on.

@@ -52,19 +52,38 @@ func TestAbandonedSiteIsRefusedUntilItIsWiped(t *testing.T) {
 	}, threeNodes, func(s *shape) { s.tick = 20 * ms })
 }
 
-// After a power loss everywhere, one machine does not start again. No commit is in doubt, but its seat is.
-func TestAbandonOneNodeAfterAPowerLoss(t *testing.T) {
+// After a power loss everywhere, one machine does not start again. The cluster needs no operator for that.
+func TestPowerLossEverywhereNeedsNotEveryNode(t *testing.T) {
+	for lost := range 9 {
+		script(t, func(s *stage) {
+			s.commit(s.west, credit(1))
+			for _, m := range s.machines {
+				if m.losePower(); m.index != lost {
+					m.start()
+				}
+			}
+			s.nextEpoch(10 * time.Second)
+			s.runFor(2 * time.Second)
+			s.commit(s.machines[(lost+1)%9], credit(1))
+			s.startAll()
+		}, threeNodes, func(s *shape) { s.tick = 20 * ms })
+	}
+}
+
+// Two do not. No commit is in doubt, but their seats are.
+func TestAbandonTwoNodesAfterAPowerLoss(t *testing.T) {
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
+		lost := only(s.central, s.west)
 		for _, m := range s.machines {
-			if m.losePower(); m != s.west {
+			if m.losePower(); !slices.Contains(lost, m) {
 				m.start()
 			}
 		}
-		s.abandon(s.east, s.west)
+		s.abandon(s.east, lost...)
 		s.commit(s.site(2)[1], credit(1))
-		s.west.disk = newDisk()
-		s.west.start()
+		s.central.disk, s.west.disk = newDisk(), newDisk()
+		s.startAll()
 	}, threeNodes, func(s *shape) { s.tick = 20 * ms })
 }
 

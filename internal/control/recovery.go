@@ -1,0 +1,100 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/cluster"
+)
+
+// A member of the council that has restarted may have forgotten votes that it cast. It takes its seat again
+// once it has the testimony of all others, since one of them knows of each.
+//
+// Among nine, it can do without one, so that a machine which does not survive a power loss holds nothing up.
+// If its own disk is old, those of the other sites are not. And its own site with one more is no majority, so every
+// majority that it was part of has a witness. The absent one might still be counting votes that the former
+// process cast, and complete a majority later. So whoever testifies stops listening to it, for this revision.
+
+// dispensable returns the one absent member of the council, if the rest can recover their seats without it.
+func dispensable(view *cluster.View) (*cluster.Peer, bool) {
+	epoch := view.Epoch
+	absent := slices.DeleteFunc(slices.Clone(epoch.Council), func(member cluster.Process) bool { return view.Peer(member.Node).Alive })
+	couldOutvote := func(site []cluster.Process) bool { return 2*(len(site)+1) > len(epoch.Council) }
+	if len(absent) != 1 || slices.ContainsFunc(epoch.Quorum(epoch.Council), couldOutvote) {
+		return nil, false
+	}
+	return view.Peer(absent[0].Node), true
+}
+
+// chooseWitnesses settles whose testimony this member does without.
+func (c *Control) chooseWitnesses(view *cluster.View, now time.Duration) {
+	s, without := c.council, c.shunned()
+	vouched := len(without) > 0
+	if absent, ok := dispensable(view); ok && !vouched && now > max(absent.Since, c.inTouchSince)+awaitWitnessFor {
+		without = []cluster.NodeID{absent.Node}
+	}
+	if slices.Equal(without, s.without) && vouched == s.vouched {
+		return
+	}
+	lapsed := s.vouched && slices.ContainsFunc(s.without, func(node cluster.NodeID) bool { return !vouched || !slices.Contains(without, node) })
+	if lapsed && s.members[s.self-1] != c.board.Self {
+		if s.saving {
+			return
+		}
+		s.raft = nil // A seat that rests on an operator's word is in doubt once more.
+	}
+	s.without, s.vouched = without, vouched
+	clear(s.testimonies)
+}
+
+// agreesTo reports whether this member stops listening to those that an inquiry leaves out. Short of an
+// operator's word it does that for one at most, or the council could be left without a majority.
+func (c *Control) agreesTo(m *inquiry) bool {
+	s := c.council
+	switch {
+	case m.vouched:
+		return slices.Equal(m.without, c.shunned())
+	case len(m.without) == 0:
+		return true
+	case s.deaf == "":
+		s.deaf = m.without[0]
+	}
+	return len(m.without) == 1 && s.deaf == m.without[0]
+}
+
+// recoverSeat asks the other members for their states, and takes the seat once all have answered.
+func (c *Control) recoverSeat(now time.Duration) {
+	s := c.council
+	m := &inquiry{c.epoch.Revision, s.without, s.vouched}
+	if !c.agreesTo(m) {
+		return
+	}
+	unheard := slices.DeleteFunc(slices.Clone(s.members), func(member cluster.Process) bool {
+		_, heard := s.testimonies[member.Node]
+		return heard || member.Node == c.board.Self.Node || slices.Contains(s.without, member.Node)
+	})
+	if len(unheard) > 0 {
+		if s.resend.Due(now, councilResend) {
+			for _, member := range unheard {
+				c.env.Send(member.Node, actor.Control, m)
+			}
+		}
+		return
+	}
+	// Whatever this node promised or accepted, some other member knows of it. It takes the best log,
+	// and counts as having voted in a term above all that it has heard of. The term is drawn at
+	// random, so that a message of its former self, still on its way, cannot be in the same one.
+	best, term := s.state, s.state.term
+	for _, member := range s.members {
+		if other, ok := s.testimonies[member.Node]; ok {
+			term = max(term, other.term)
+			if compareLogs(other, best) > 0 {
+				best = other
+			}
+		}
+	}
+	s.start(councilState{term: term + 3 + uint64(c.env.Rand().Uint32()), vote: s.self, entries: best.entries})
+	s.saving = true
+	c.save(s.state, func() { s.saving = false })
+}
