@@ -15,6 +15,7 @@ A reader of the code found two wrong answers in that at 4d04225. 293 random faul
 | what | by which time | who asks about it later is told |
 | --- | --- | --- |
 | a tombstone | the cluster's, 10 minutes | that the key may have been written as late as the horizon; a scan for changes from behind it is refused. Either ends in 40001 |
+| the same tombstone, to a chunk of a copy that is older | | nothing: the chunk is dropped and asked for again, or it would bring the row back. The simulator found this one, in 2 of 4,000 seeds, once it made the time leap |
 | a name | the store's running time, `name_age` | nothing: the one exception, since a name carries no date |
 | an adjudicator's recent writes | monotonic, 8 s, and never above the frontier | "too old", and is checked against the stores |
 | a store's old versions | monotonic, or when no snapshot pins them | "too old", which is 40001 or a new attempt |

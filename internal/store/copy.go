@@ -112,6 +112,11 @@ func (c *Copier) Handle(message any) bool {
 	if m.refusal != Answered {
 		return true
 	}
+	if m.at < horizon(c.store.Frontier()) {
+		// One of its rows may have been deleted since, and the tombstone that would outdo it is gone.
+		b.request.atLeast = c.store.Frontier()
+		return true
+	}
 	b.tried, b.newest, b.writing = nil, max(b.newest, m.at), true
 	running := c.store.running()
 	c.store.background(actor.StoreWrites, func() error { return c.store.writer.writeCopy(m.rows, running) }, func(ok bool) {

@@ -218,3 +218,37 @@ func TestNamesAreKeptForADayAlsoInACopy(t *testing.T) {
 	pass(day)
 	expect(false, false)
 }
+
+// A chunk is on its way while one of its rows is deleted, and the time leaps past the life of the tombstone.
+func TestOldChunkBringsNoRowBack(t *testing.T) {
+	p, key := newPair(t, 0), modelKey(testTable, 1)
+	pass := func(d time.Duration, writes ...keys.Write) {
+		p.commit(d, writes...)
+		p.follow(0)
+		p.subject.FlushSoon()
+		p.subject.env.Settle()
+	}
+	var bucket keys.Set
+	bucket.Add(key.Bucket())
+	p.subject.Hold(keys.Set{})
+	pass(time.Second, keys.Write{Key: key, Value: []byte{1}})
+	p.subject.Hold(bucket)
+	p.board.View.Store(&cluster.View{Epoch: new(cluster.Epoch), Peers: []cluster.Peer{
+		{Process: cluster.Process{Node: "source"}, Alive: true, Status: &cluster.Status{Store: p.source.Status()}},
+	}})
+	p.copier.Flush()
+	p.source.serveCopy("subject", p.subject.env.Take()[0].(*copyRequest))
+	p.source.env.Settle()
+	chunk := p.source.env.Take()[0]
+
+	pass(time.Second, keys.Write{Key: key})
+	pass(time.Hour)
+	p.copier.Handle(chunk)
+	for range 4 {
+		pass(time.Second)
+		p.exchange()
+	}
+	if row := p.subject.expect(key, p.subject.Frontier(), Answered); row.Value != nil {
+		t.Errorf("the deleted row is back: %v", row)
+	}
+}

@@ -111,6 +111,9 @@ var bugs = []bug{
 	{name: "forgotten-deletion-never-happened", edits: []edit{
 		{"store/expiry.go", "return max(snapshot.Add(-tombstoneAge), 0)", "return 0"},
 	}},
+	{name: "old-chunk-brings-a-row-back", edits: []edit{
+		{"store/copy.go", "if m.at < horizon(c.store.Frontier()) {", "if false {"},
+	}},
 	{name: "names-go-by-the-cluster-time", edits: []edit{
 		{"store/writer.go", "int64(running+w.nameAge+w.nameAge/100)", "int64(row.Version.Add(w.nameAge))"},
 		{"store/writer.go", "int64(running))", "int64(frontier))"},

@@ -80,7 +80,7 @@ func try(b bug) (caught bool, err error) {
 		fmt.Printf("  %-10s %q %s\n", what, slices.Compact(names), seedCount.Find(out))
 		caught = caught || len(names) > 0
 	}
-	run("scripts", failedTest, "go", "test", "-vet=off", "-overlay", overlay, "-skip", "Seed|Fuzz", "./internal/sim", "./internal/commitlog")
+	run("scripts", failedTest, "go", "test", "-vet=off", "-overlay", overlay, "-skip", "Seed|Fuzz", "./internal/sim", "./internal/commitlog", "./internal/control", "./internal/store")
 	run("simulator", failedSeed, binary, "simulate", "--seeds", *seeds, "--workers", *workers, "--max-failures", "20")
 	if *lab && b.lab != "" {
 		run("lab", brokenPromise, append([]string{binary}, strings.Fields("check --seed 1 --nodes-per-site 1 --duration 45s --hold 4s "+b.lab)...)...)
