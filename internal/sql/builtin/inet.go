@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"math/big"
 	"net/netip"
 
 	"tidewater/internal/pgerr"
@@ -28,6 +29,14 @@ func init() {
 	} {
 		operators.add(name, types.Bool, func(a, b value) value { return types.NewBool(test(a.Inet(), b.Inet())) }, inet, inet)
 	}
+
+	operators.add("+", inet, func(_ Env, v, n value) (value, error) { return moveInet(v, big.NewInt(n.Int())) }, inet, types.Int8)
+	operators.add("+", inet, func(_ Env, n, v value) (value, error) { return moveInet(v, big.NewInt(n.Int())) }, types.Int8, inet)
+	operators.add("-", inet, func(_ Env, v, n value) (value, error) { return moveInet(v, big.NewInt(-n.Int())) }, inet, types.Int8)
+	operators.add("-", types.Int8, inetDistance, inet, inet)
+	operators.add("&", inet, inetBits(func(a, b byte) byte { return a & b }), inet, inet)
+	operators.add("|", inet, inetBits(func(a, b byte) byte { return a | b }), inet, inet)
+	operators.add("~", inet, func(env Env, v value) (value, error) { return inetBits(func(a, _ byte) byte { return ^a })(env, v, v) }, inet)
 
 	functions.add("host", types.Text, func(v value) value { return types.NewText(v.Inet().Addr().String()) }, inet)
 	functions.add("masklen", types.Int4, func(v value) value { return newInt(v.Inet().Bits()) }, inet)
@@ -57,4 +66,52 @@ func setMasklen(_ Env, v, bits value) (value, error) {
 		return types.NewInet(p), nil
 	}
 	return null, pgerr.New(codeBadParameter, "invalid mask length: %d", n)
+}
+
+var (
+	errInetRange    = pgerr.New("22003", "result is out of range")
+	errInetFamilies = pgerr.New(codeBadParameter, "cannot combine inet values of different sizes")
+)
+
+func inetNumber(v value) *big.Int { return new(big.Int).SetBytes(v.Inet().Addr().AsSlice()) }
+
+func makeInet(addr []byte, bits int) value {
+	a, _ := netip.AddrFromSlice(addr)
+	return types.NewInet(netip.PrefixFrom(a, bits))
+}
+
+func moveInet(v value, by *big.Int) (value, error) {
+	sum, width := by.Add(by, inetNumber(v)), v.Inet().Addr().BitLen()
+	if sum.Sign() < 0 || sum.BitLen() > width {
+		return null, errInetRange
+	}
+	return makeInet(sum.FillBytes(make([]byte, width/8)), v.Inet().Bits()), nil
+}
+
+func inetDistance(_ Env, a, b value) (value, error) {
+	if a.Inet().Addr().Is4() != b.Inet().Addr().Is4() {
+		return null, errInetFamilies
+	}
+	d := new(big.Int).Sub(inetNumber(a), inetNumber(b))
+	// As in PostgreSQL, addresses of IPv6 wrap around.
+	if all := new(big.Int).Lsh(big.NewInt(1), 128); !d.IsInt64() {
+		d.Sub(d, all.Mul(all, big.NewInt(int64(d.Sign()))))
+	}
+	if !d.IsInt64() {
+		return null, errInetRange
+	}
+	return types.NewInt(d.Int64()), nil
+}
+
+func inetBits(combine func(a, b byte) byte) func(Env, value, value) (value, error) {
+	return func(_ Env, a, b value) (value, error) {
+		x, y := a.Inet().Addr().AsSlice(), b.Inet().Addr().AsSlice()
+		if len(x) != len(y) {
+			return null, errInetFamilies
+		}
+		for i := range x {
+			x[i] = combine(x[i], y[i])
+		}
+		return makeInet(x, max(a.Inet().Bits(), b.Inet().Bits())), nil
+	}
 }

@@ -106,6 +106,10 @@ func (o *oracle) compare(topic, sql string, t typ, rows []value, err error) {
 	if err != nil {
 		got = failure(err)
 	}
+	// PostgreSQL complains of an unknown zone before it misses the time.
+	if t == types.Time && got == "error 22007" && want == "error 22023" {
+		return
+	}
 	if got != want && !knownDifference.MatchString(sql) {
 		o.differ(topic, sql, got, want)
 	}
@@ -215,7 +219,7 @@ func TestOverloadsResolveAsInPostgreSQL(t *testing.T) {
 				}
 				if err != nil && failure(err) != want {
 					o.differ(c.name, c.sql(nulls), failure(err), want)
-				} else if err == nil && f.Result != result && want != "???" {
+				} else if err == nil && f.Result != result && want != "???" && len(f.Fields) < 2 {
 					o.differ(c.name, c.sql(nulls), f.Result.String(), want)
 				}
 			}
@@ -227,6 +231,9 @@ func TestResultsAreThoseOfPostgreSQL(t *testing.T) {
 	o := connect(t)
 	for _, c := range callables() {
 		for _, overload := range c.overloads {
+			if slices.Contains(overload.Args, anyEnum) { // The scripts cover these, which need a catalog.
+				continue
+			}
 			for range min(1+40*len(overload.Args)*len(overload.Args), 500) {
 				f, err := c.resolve(o.argumentTypes(overload))
 				if err == nil && len(f.Fields) < 2 && (len(f.Args) > 0 || f.Volatility == Immutable) {

@@ -2,6 +2,7 @@ package types
 
 import (
 	"net/netip"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -34,11 +35,13 @@ func appendInet(dst []byte, t Type, p netip.Prefix) []byte {
 	return p.AppendTo(dst)
 }
 
+var leadingZeros = regexp.MustCompile(`\b0+(\d)`)
+
 func parseInet(t Type, s string) (Value, error) {
 	host, mask, masked := strings.Cut(s, "/")
 	bits, octets := uint64(128), strings.Count(host, ".")+1
 	if !strings.Contains(host, ":") && octets <= 4 {
-		bits = uint64(8 * octets)
+		bits, host = uint64(8*octets), leadingZeros.ReplaceAllString(host, "$1")
 		if masked || t == Cidr { // The network may leave out its last zeros.
 			host += strings.Repeat(".0", 4-octets)
 		}

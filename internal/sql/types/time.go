@@ -18,6 +18,9 @@ func parseTime(s string) (Value, error) {
 	if rest, dated := f.readDate(clock[1:]); dated && strings.Contains(rest, ":") {
 		clock = rest
 	}
+	if before, _, fraction := strings.Cut(clock, "."); fraction && strings.Count(before, ":") == 1 { // minutes and seconds
+		clock = " 0:" + strings.TrimLeft(clock, " ")
+	}
 	rest := f.readClock(clock)
 	ok, err := f.readSuffixes(rest)
 	switch {
