@@ -34,15 +34,15 @@ func (f *Fence) Fields(c *wire.Codec) {
 	f.serial.Fields(c)
 }
 
-// tenureFence returns the fence that all the holders of a tenure are behind.
-func tenureFence(tenure uint64) Fence { return Fence{holderID{tenure: tenure}, 1} }
+// leaseFence returns the fence that all the holders of a lease are behind.
+func leaseFence(lease uint64) Fence { return Fence{holderID{lease: lease}, 1} }
 
 // key is of the row that has the highest serial that is shut out.
 func (f Fence) key() keys.Key { return keys.Append(nil, keys.FenceTable, wire.Append(nil, &f.holder)) }
 
 // Open reports whether a transaction may commit, and makes it conflict with whatever changes that.
 func (f Fence) Open(tx txn.Tx) (bool, error) {
-	for _, f := range [...]Fence{tenureFence(f.holder.tenure), f} {
+	for _, f := range [...]Fence{leaseFence(f.holder.lease), f} {
 		var closed serial
 		if _, err := load(tx, f.key(), &closed); err != nil || closed >= f.serial {
 			return false, err

@@ -14,7 +14,7 @@ import (
 type Holder struct {
 	manager *Manager
 	db      txn.Database
-	tenure  *tenure
+	lease   *lease
 	lost    func()
 
 	state  holderState
@@ -75,8 +75,8 @@ func (h *Holder) doubt(f *Fence) {
 	f.serial++
 }
 
-// Lose ends the tenure, of which the caller has found a fence closed.
-func (h *Holder) Lose() { h.manager.lose(h.tenure) }
+// Lose ends the lease, of which the caller has found a fence closed.
+func (h *Holder) Lose() { h.manager.lose(h.lease) }
 
 func (h *Holder) send(ctx context.Context, action action, claims ...Claim) (outcome, clock.Timestamp, error) {
 	m := h.manager
@@ -132,7 +132,7 @@ func (h *Holder) ask(c Claim, wait bool) (action, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	switch {
-	case h.tenure.ctx.Err() != nil:
+	case h.lease.ctx.Err() != nil:
 		return 0, errUnavailable
 	case len(h.claims) >= maxClaims || m.claims >= maxClaimsInAll:
 		return 0, pgerr.New("53200", "a connection may have %d advisory and table locks, and a node %d", maxClaims, maxClaimsInAll)
@@ -159,7 +159,7 @@ func (h *Holder) note(c Claim, result outcome) error {
 	case result == refused:
 		delete(h.claims, c)
 		m.claims--
-	case h.tenure.ctx.Err() != nil:
+	case h.lease.ctx.Err() != nil:
 		return errUnavailable
 	default:
 		h.claims[c], h.state = granted, holding
@@ -200,12 +200,12 @@ func (h *Holder) Keep(wanted func(Claim) bool) {
 	}
 }
 
-// release tries until it succeeds, or until the tenure ends, which frees the locks as well.
+// release tries until it succeeds, or until the lease ends, which frees the locks as well.
 func (h *Holder) release(claims []Claim) {
 	const batch, pause = 256, 100 * time.Millisecond
 	for some := range slices.Chunk(claims, batch) {
-		for h.tenure.ctx.Err() == nil {
-			if _, _, err := h.send(h.tenure.ctx, release, some...); err == nil {
+		for h.lease.ctx.Err() == nil {
+			if _, _, err := h.send(h.lease.ctx, release, some...); err == nil {
 				break
 			}
 			time.Sleep(pause)
@@ -222,6 +222,6 @@ func (h *Holder) Close() bool {
 		return false
 	}
 	h.state = closed
-	delete(h.tenure.holders, h)
+	delete(h.lease.holders, h)
 	return true
 }

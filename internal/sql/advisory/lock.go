@@ -1,7 +1,7 @@
 // Package advisory has the locks that clients ask for by name: advisory locks, and those of LOCK TABLE.
 //
 // A lock is a row, with its holders and its queue, so transactions make it exclusive across sites. A
-// node holds locks under a tenure, which it renews every second. Whoever finds a lock held under a tenure
+// node holds locks under a lease, which it renews every second. Whoever finds a lock held under a lease
 // that has fallen silent revokes that. Time decides only when this happens: every transaction of a holder
 // reads its Fence, so none commits after a revocation, whatever the holder believes.
 package advisory
@@ -67,8 +67,8 @@ type Claim struct {
 
 // holderID is unique among all holders that there have ever been.
 type holderID struct {
-	// tenure is random.
-	tenure, number uint64
+	// lease is random.
+	lease, number uint64
 }
 
 type entry struct {
@@ -111,11 +111,11 @@ func (q *queue) remove(gone func(entry) bool) {
 	q.waiting = still
 }
 
-// tenures returns each tenure that the queue has.
-func (q *queue) tenures() (list []uint64) {
+// leases returns each lease that the queue has.
+func (q *queue) leases() (list []uint64) {
 	for _, e := range slices.Concat(q.held, q.waiting) {
-		if !slices.Contains(list, e.holder.tenure) {
-			list = append(list, e.holder.tenure)
+		if !slices.Contains(list, e.holder.lease) {
+			list = append(list, e.holder.lease)
 		}
 	}
 	return list
@@ -138,7 +138,7 @@ func (cl *Claim) Fields(c *wire.Codec) {
 }
 
 func (h *holderID) Fields(c *wire.Codec) {
-	wire.Fixed(c, &h.tenure)
+	wire.Fixed(c, &h.lease)
 	wire.Int(c, &h.number)
 }
 
@@ -156,7 +156,7 @@ func (q *queue) Fields(c *wire.Codec) {
 const (
 	// queueRow is a lock's queue.
 	queueRow = iota
-	// beatRow has the time at which a tenure was last renewed.
+	// beatRow has the time at which a lease was last renewed.
 	beatRow
 	// waitRow has the lock that a holder of others waits for, or once did.
 	waitRow
@@ -166,8 +166,8 @@ func (n Name) key() keys.Key {
 	return keys.Append(nil, keys.LockTable, wire.Append([]byte{queueRow}, &n))
 }
 
-func beatKey(tenure uint64) keys.Key {
-	return keys.Append(nil, keys.LockTable, binary.BigEndian.AppendUint64([]byte{beatRow}, tenure))
+func beatKey(lease uint64) keys.Key {
+	return keys.Append(nil, keys.LockTable, binary.BigEndian.AppendUint64([]byte{beatRow}, lease))
 }
 
 func (h holderID) waitKey() keys.Key {

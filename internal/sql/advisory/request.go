@@ -95,9 +95,9 @@ func (q *request) apply(tx txn.Tx) (outcome, error) {
 	}
 	switch q.action {
 	case renew:
-		return done, save(tx, beatKey(q.holder.tenure), wire.Append(nil, &q.now))
+		return done, save(tx, beatKey(q.holder.lease), wire.Append(nil, &q.now))
 	case retire:
-		return done, save(tx, beatKey(q.holder.tenure), nil)
+		return done, save(tx, beatKey(q.holder.lease), nil)
 	case release:
 		return done, q.release(tx)
 	}
@@ -133,7 +133,7 @@ func loadQueue(tx txn.Tx, name Name) (line queue, err error) {
 }
 
 func (q *request) acquire(tx txn.Tx, c Claim) (result outcome, err error) {
-	if err := q.startTenure(tx); err != nil {
+	if err := q.startLease(tx); err != nil {
 		return 0, err
 	}
 	line, err := loadQueue(tx, c.Name)
@@ -167,32 +167,32 @@ func (q *request) acquire(tx txn.Tx, c Claim) (result outcome, err error) {
 	return result, line.save(tx, c.Name)
 }
 
-// startTenure writes the first beat. It does not depend on later ones, so that it conflicts with none.
-func (q *request) startTenure(tx txn.Tx) error {
-	key := beatKey(q.holder.tenure)
+// startLease writes the first beat. It does not depend on later ones, so that it conflicts with none.
+func (q *request) startLease(tx txn.Tx) error {
+	key := beatKey(q.holder.lease)
 	if beat, err := tx.GetParts(key, txn.Guard, txn.Existence); beat != nil || err != nil {
 		return err
 	}
 	return tx.Write(keys.Insert, key, wire.Append(nil, &q.now))
 }
 
-func silent(tx txn.Tx, tenure uint64, now moment) (bool, error) {
+func silent(tx txn.Tx, lease uint64, now moment) (bool, error) {
 	var beat moment
-	found, err := load(tx, beatKey(tenure), &beat)
+	found, err := load(tx, beatKey(lease), &beat)
 	return err == nil && (!found || clock.Timestamp(now).Sub(clock.Timestamp(beat)) > revokeAfter), err
 }
 
-// revokeSilent takes the lock from the tenures that have not been renewed.
+// revokeSilent takes the lock from the leases that have not been renewed.
 func (q *request) revokeSilent(tx txn.Tx, line *queue) error {
-	for _, tenure := range line.tenures() {
-		if tenure == q.holder.tenure {
+	for _, lease := range line.leases() {
+		if lease == q.holder.lease {
 			continue
 		}
-		gone, err := silent(tx, tenure, q.now)
+		gone, err := silent(tx, lease, q.now)
 		if gone {
-			line.remove(func(e entry) bool { return e.holder.tenure == tenure })
-			if err = tenureFence(tenure).close(tx); err == nil {
-				err = save(tx, beatKey(tenure), nil)
+			line.remove(func(e entry) bool { return e.holder.lease == lease })
+			if err = leaseFence(lease).close(tx); err == nil {
+				err = save(tx, beatKey(lease), nil)
 			}
 		}
 		if err != nil {

@@ -21,7 +21,7 @@ type waiter struct {
 	entry
 	// since is a timestamp at which it was in line.
 	since clock.Timestamp
-	// granted takes a timestamp at which it holds the lock, and stalled word that a tenure ahead of it is silent.
+	// granted takes a timestamp at which it holds the lock, and stalled word that a lease ahead of it is silent.
 	granted chan clock.Timestamp
 	stalled chan struct{}
 }
@@ -48,10 +48,10 @@ func (h *Holder) await(ctx context.Context, c Claim, action action, since clock.
 			return at, nil
 		case <-ctx.Done():
 			return 0, context.Cause(ctx)
-		case <-h.tenure.ctx.Done():
+		case <-h.lease.ctx.Done():
 			return 0, errUnavailable
 		case <-w.stalled:
-			// If it fails it is tried again, for as long as the tenure lasts.
+			// If it fails it is tried again, for as long as the lease lasts.
 			if result, at, err := h.send(ctx, action, c); err == nil && result == done {
 				return at, nil
 			}
@@ -111,7 +111,7 @@ func (m *Manager) watch(db txn.Database) {
 }
 
 // look reads a lock's row in a snapshot that is no older than from, and tells its waiters what it finds.
-func look(db txn.Database, name Name, waiters []*waiter, from clock.Timestamp, checkTenures bool) error {
+func look(db txn.Database, name Name, waiters []*waiter, from clock.Timestamp, checkLeases bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), renewEvery)
 	defer cancel()
 	return db.Peek(ctx, func(tx txn.Tx) error {
@@ -126,11 +126,11 @@ func look(db txn.Database, name Name, waiters []*waiter, from clock.Timestamp, c
 				offer(w.granted, at)
 			}
 		}
-		if !checkTenures {
+		if !checkLeases {
 			return nil
 		}
-		for _, tenure := range line.tenures() {
-			if gone, _ := silent(tx, tenure, moment(db.Now())); gone {
+		for _, lease := range line.leases() {
+			if gone, _ := silent(tx, lease, moment(db.Now())); gone {
 				offer(waiters[0].stalled, struct{}{})
 			}
 		}
@@ -146,7 +146,7 @@ func offer[T any](to chan T, v T) {
 }
 
 func (h holderID) precedes(other holderID) bool {
-	return h.tenure < other.tenure || h.tenure == other.tenure && h.number < other.number
+	return h.lease < other.lease || h.lease == other.lease && h.number < other.number
 }
 
 // isVictim reports whether the holder is in a cycle of waiters, and has the highest ID in it. A waiter is

@@ -11,14 +11,14 @@ import (
 func init() {
 	inet, cidr := types.Inet, types.Cidr
 	network := func(v value) value { return types.NewInet(v.Inet().Masked()) }
-	withMask := func(v value) value { return types.NewText(v.Inet().String()) }
+	withMask := func(v value) value { return types.NewText(types.Format(cidr, v, nil)) }
 
 	addCast(cidr, inet, Implicit, Immutable, nil)
 	addCast(inet, cidr, Assignment, Immutable, network)
 	for _, t := range []typ{types.Text, types.Varchar} {
 		addCast(inet, t, Assignment, Immutable, withMask)
 	}
-	addCast(inet, types.BPChar, Assignment, Immutable, func(v value) value { return types.NewPadded(v.Inet().String()) })
+	addCast(inet, types.BPChar, Assignment, Immutable, func(v value) value { return types.NewPadded(withMask(v).Text()) })
 
 	for name, test := range map[string]func(a, b netip.Prefix) bool{
 		"<<":  func(a, b netip.Prefix) bool { return a.Bits() > b.Bits() && a.Overlaps(b) },
@@ -38,7 +38,7 @@ func init() {
 	operators.add("|", inet, inetBits(func(a, b byte) byte { return a | b }), inet, inet)
 	operators.add("~", inet, func(env Env, v value) (value, error) { return inetBits(func(a, _ byte) byte { return ^a })(env, v, v) }, inet)
 
-	functions.add("host", types.Text, func(v value) value { return types.NewText(v.Inet().Addr().String()) }, inet)
+	functions.add("host", types.Text, func(v value) value { return types.NewText(string(types.AppendAddress(nil, v.Inet().Addr()))) }, inet)
 	functions.add("masklen", types.Int4, func(v value) value { return newInt(v.Inet().Bits()) }, inet)
 	functions.add("network", cidr, network, inet)
 	functions.add("family", types.Int4, func(v value) value {

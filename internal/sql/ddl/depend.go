@@ -166,11 +166,21 @@ func (c *Change) brokenText() *dependent {
 	}
 	schema := c.after()
 	for _, s := range texts {
-		if fail.Try(func() { schema.CompileStored(s.Stored, *s.text) }) != nil {
+		if fail.Try(func() { schema.CompileStored(s.Stored, *s.text) }) != nil && !c.wasCircular(s) {
 			return &s.dependent
 		}
 	}
 	return nil
+}
+
+// wasCircular reports whether a text is that of a view which is defined by itself, or by one that is. Such a
+// view can never be compiled, and must not stand in the way of other changes.
+func (c *Change) wasCircular(s storedText) bool {
+	if !s.Query {
+		return false
+	}
+	err := fail.Try(func() { c.before.CompileStored(s.Stored, *s.text) })
+	return err != nil && pgerr.From(err).Code == plan.Circular
 }
 
 func (c *Change) ofLostType(lost func(types.Type) bool) *dependent {
@@ -204,7 +214,7 @@ func (c *Change) removeFunction(f *catalog.Function) {
 
 // followRenaming rewrites the stored texts that mention something whose name, or whose schema, has changed.
 func (c *Change) followRenaming(oldNames ...string) {
-	texts := c.storedTexts(oldNames)
+	texts := slices.DeleteFunc(c.storedTexts(oldNames), c.wasCircular)
 	if len(texts) == 0 {
 		return
 	}

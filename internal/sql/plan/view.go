@@ -5,9 +5,13 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 )
+
+// Circular is the code of the error for a view that is defined by itself.
+const Circular pgerr.Code = "42P17"
 
 // viewNamed returns the user's view that an entry of FROM means, or nil.
 func (u *Unit) viewNamed(name *pg.RangeVar, s *scope) (v *catalog.View) {
@@ -72,7 +76,7 @@ func (u *Unit) merges(stmt *pg.SelectStmt, b *block) bool {
 // withinView runs compile on a view's query, which sees nothing of the statement and has its owner's privileges.
 func (u *Unit) withinView(v *catalog.View, compile func(stmt *pg.SelectStmt)) {
 	if slices.Contains(u.views, v) {
-		fail.With("42P17", "infinite recursion detected in rules for relation %q", v.Name)
+		fail.With(Circular, "infinite recursion detected in rules for relation %q", v.Name)
 	}
 	source, variables, outer := u.source, u.Variables, u.guard
 	u.source, u.Variables, u.views = nil, nil, append(u.views, v)

@@ -42,11 +42,12 @@ func (p *pair) run(sql string) (got, want []string) {
 
 var modifier = regexp.MustCompile(`\([\d,]+\)`)
 
-// withoutModifiers drops what PostgreSQL knows of a computed column's type only from folding constants.
+// withoutModifiers drops what PostgreSQL knows of a computed column's type only from folding constants. It
+// also drops the type that it has for each table's rows, which here are all of the type record.
 func withoutModifiers(answer []string) []string {
 	for i, line := range answer {
 		if strings.HasPrefix(line, "(") {
-			answer[i] = modifier.ReplaceAllString(line, "")
+			answer[i] = strings.ReplaceAll(modifier.ReplaceAllString(line, ""), " record", " user-defined")
 		}
 	}
 	return answer

@@ -29,10 +29,18 @@ func (v Value) Inet() netip.Prefix {
 func (t Type) isInet() bool { return t == Inet || t == Cidr }
 
 func appendInet(dst []byte, t Type, p netip.Prefix) []byte {
-	if t == Inet && p.IsSingleIP() {
-		return p.Addr().AppendTo(dst)
+	if dst = AppendAddress(dst, p.Addr()); t == Inet && p.IsSingleIP() {
+		return dst
 	}
-	return p.AppendTo(dst)
+	return strconv.AppendInt(append(dst, '/'), int64(p.Bits()), 10)
+}
+
+// AppendAddress appends an address as PostgreSQL shows it, which takes one whose first 96 bits are 0 for one of IPv4.
+func AppendAddress(dst []byte, addr netip.Addr) []byte {
+	if b := addr.As16(); addr.Is6() && [12]byte(b[:]) == [12]byte{} && b[12]|b[13] != 0 {
+		return netip.AddrFrom4([4]byte(b[12:])).AppendTo(append(dst, "::"...))
+	}
+	return addr.AppendTo(dst)
 }
 
 var leadingZeros = regexp.MustCompile(`\b0+(\d)`)

@@ -12,23 +12,23 @@ import (
 // These are variables so that tests can shorten them.
 var (
 	renewEvery = time.Second
-	// A node gives up a tenure that it has failed to renew for giveUpAfter, which outlasts a fail-over. Others
+	// A node gives up a lease that it has failed to renew for giveUpAfter, which outlasts a fail-over. Others
 	// wait somewhat longer, so that its clients are told before their locks are taken, unless it is frozen.
 	giveUpAfter, revokeAfter = 10 * time.Second, 12 * time.Second
 )
 
 const (
-	// A tenure is retired when it has had no holder at idleRenewals renewals in a row.
+	// A lease is retired when it has had no holder at idleRenewals renewals in a row.
 	idleRenewals = 10
 	// maxClaims bounds the locks of a connection, and maxClaimsInAll those of a node.
 	maxClaims, maxClaimsInAll = 4096, 1 << 18
 )
 
-// Manager has a node's tenure. Its zero value is ready, and it is safe for concurrent use.
+// Manager has a node's lease. Its zero value is ready, and it is safe for concurrent use.
 type Manager struct {
-	// mu guards all of the manager, its tenures and their holders.
+	// mu guards all of the manager, its leases and their holders.
 	mu      sync.Mutex
-	current *tenure
+	current *lease
 	claims  int
 
 	waiters map[Name][]*waiter
@@ -36,11 +36,11 @@ type Manager struct {
 	watching bool
 }
 
-type tenure struct {
+type lease struct {
 	id      uint64
 	holders map[*Holder]bool
 	numbers uint64
-	// ctx ends when the tenure does.
+	// ctx ends when the lease does.
 	ctx context.Context
 	end context.CancelFunc
 }
@@ -50,7 +50,7 @@ func (m *Manager) NewHolder(db txn.Database, lost func()) *Holder {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.current == nil {
-		t := &tenure{id: rand.Uint64(), holders: map[*Holder]bool{}}
+		t := &lease{id: rand.Uint64(), holders: map[*Holder]bool{}}
 		t.ctx, t.end = context.WithCancel(context.Background())
 		m.current = t
 		go m.keep(db, t)
@@ -58,15 +58,15 @@ func (m *Manager) NewHolder(db txn.Database, lost func()) *Holder {
 	t := m.current
 	t.numbers += 2
 	h := &Holder{
-		manager: m, db: db, tenure: t, lost: lost, claims: map[Claim]standing{},
+		manager: m, db: db, lease: t, lost: lost, claims: map[Claim]standing{},
 		commits: Fence{holderID{t.id, t.numbers}, 1}, requests: Fence{holderID{t.id, t.numbers + 1}, 1},
 	}
 	t.holders[h] = true
 	return h
 }
 
-// keep renews a tenure until it ends.
-func (m *Manager) keep(db txn.Database, t *tenure) {
+// keep renews a lease until it ends.
+func (m *Manager) keep(db txn.Database, t *lease) {
 	expiry := time.AfterFunc(giveUpAfter, func() { m.lose(t) })
 	defer expiry.Stop()
 	ticker := time.NewTicker(renewEvery)
@@ -77,7 +77,7 @@ func (m *Manager) keep(db txn.Database, t *tenure) {
 			return
 		case <-ticker.C:
 		}
-		q := &request{action: renew, holder: holderID{tenure: t.id}, fence: tenureFence(t.id)}
+		q := &request{action: renew, holder: holderID{lease: t.id}, fence: leaseFence(t.id)}
 		if idle = m.countIdle(t, idle); idle == idleRenewals {
 			q.action = retire
 			_, _, _ = q.send(t.ctx, db) // At worst a row is left behind.
@@ -96,7 +96,7 @@ func (m *Manager) keep(db txn.Database, t *tenure) {
 }
 
 // countIdle counts the renewals without a holder. At idleRenewals it sees to it that none comes.
-func (m *Manager) countIdle(t *tenure, idle int) int {
+func (m *Manager) countIdle(t *lease, idle int) int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if len(t.holders) > 0 {
@@ -108,8 +108,8 @@ func (m *Manager) countIdle(t *tenure, idle int) int {
 	return idle
 }
 
-// lose ends a tenure that has been revoked, or soon may be.
-func (m *Manager) lose(t *tenure) {
+// lose ends a lease that has been revoked, or soon may be.
+func (m *Manager) lose(t *lease) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.current == t {
