@@ -6,7 +6,7 @@ PostgreSQL keeps a foreign key with locks: a child takes `FOR KEY SHARE` on its 
 
 A child's insertion reads that its parent exists, and a parent's deletion reads that no child does. Both reads are checked at the commit at either
 isolation level, as those of the schema are. Whichever commits second finds its read overwritten. Nothing was added to the protocol. The child's read is of
-[existence only](columns.md), or every fare would conflict with the last one on its card's balance.
+existence only, or every fare would conflict with the last one on its card's balance.
 
 ## When they run
 

@@ -24,6 +24,9 @@ A fixed size cannot suit both a `smallserial` on nine nodes that restart and 50,
 A rerun cannot wait for a block, and with other values it would write other keys than those that it has been given holds for. So the values that the
 first attempt drew travel before the program, as runs, and every attempt gets the same. A rerun that wants more sends the transaction back for twice as many.
 
+That second trip was thought to be rare. But a tap that chases its top-up is declined on its site's snapshot, draws nothing, and succeeds only
+in the rerun: with an identity column the p99 of those taps was 155 ms and not 95, and the load was off target in four runs of four. So once a statement has been short, for a minute it draws beforehand.
+
 ## setval
 
 PostgreSQL's `setval` is not transactional. Here it must void blocks at nodes that may be cut off, and the only thing that reaches those in time is
@@ -32,4 +35,12 @@ transactional. The claims' counter is in another table, so that the first is sel
 
 ## Cost
 
-COST
+CPU for each commit of `peak` at 4,000 a second, with three nodes on two cores of a busy machine, three runs each:
+
+| | µs |
+| --- | --- |
+| before these objects (5c368be) | 217, 226, 228 |
+| with them, unused (7c3937e) | 216, 216, 219 |
+| with an identity column and a foreign key on `entries`, and one on `gates` (7c3937e) | 220, 220, 229 |
+
+At that rate waking up is most of the cost, so this understates the share at 50,000 a second.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -135,3 +136,31 @@ func TestAdvisoryLockOfAFrozenNode(t *testing.T) {
 }
 
 func errorOf(_ string, err error) error { return err }
+
+func TestBackupAndChangesHaveEveryKindOfObject(t *testing.T) {
+	l, restored := labtest.Up(t, labtest.Options(1)), labtest.Up(t, labtest.Options(1))
+	c := connect(t, l, "east")
+	c.must(`CREATE TYPE tier AS ENUM ('low', 'high'); CREATE SEQUENCE spare START 50;
+		CREATE TABLE riders (id serial PRIMARY KEY, tier tier, at time, host inet, twice int GENERATED ALWAYS AS (2 * id) STORED);
+		CREATE TABLE rides (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, rider int REFERENCES riders ON DELETE CASCADE);
+		CREATE FUNCTION first_ride() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO rides (rider) VALUES (NEW.id); RETURN NULL; END $$;
+		CREATE TRIGGER first_ride AFTER INSERT ON riders FOR EACH ROW EXECUTE FUNCTION first_ride();
+		CREATE VIEW best AS SELECT id FROM riders WHERE tier > 'low'`)
+	_, created := c.lastCommit()
+	c.must("SELECT pg_advisory_lock(1), setval('spare', 70)")
+	c.must("INSERT INTO riders (tier, at, host) VALUES ('high', '08:30', '10.0.0.1')")
+	c.must("DELETE FROM riders")
+	c.expect(`riders|insert|{"at": "08:30:00", "id": 1, "host": "10.0.0.1", "tier": "high", "twice": 2}
+rides|insert|{"id": 1, "rider": 1}
+riders|delete|
+rides|delete|`, "SELECT table_name, op, new_row FROM tidewater.changes(%d, 9) ORDER BY commit_ts, 1", created)
+	last := connect(t, l, "west").number("INSERT INTO riders (tier) VALUES ('high') RETURNING id")
+
+	backup := filepath.Join(t.TempDir(), "backup")
+	says(t, l, true, "100%", "backup "+backup+" --url "+c.node.HTTP)
+	says(t, restored, true, "loaded", "restore "+backup+" --url "+restored.Nodes[0].HTTP)
+	c = connect(t, restored, "central")
+	c.expect("t", "INSERT INTO riders (tier) VALUES ('low') RETURNING id > %d", last)
+	c.expect(fmt.Sprint(last, "|2|71|t"), "SELECT id, (SELECT count(*) FROM rides), nextval('spare'), pg_try_advisory_lock(1) FROM best")
+	c.expect("ERROR 23503", "INSERT INTO rides (rider) VALUES (0)")
+}

@@ -93,6 +93,23 @@ func (a *Allocator) Next(ctx context.Context, db txn.Database, source Source) (i
 	}
 }
 
+// Spare is Next for a value that may not be needed. It waits for nothing, and gives none of a small range.
+func (a *Allocator) Spare(db txn.Database, source Source) (int64, bool) {
+	const ample = 1 << 30
+	s := a.find(source.Series)
+	if first, _ := source.ends(); s == nil || source.stepsAfter(first) < ample {
+		return 0, false
+	}
+	s.mu.Lock()
+	altered := s.Range != source.Range
+	s.mu.Unlock()
+	if altered {
+		return 0, false
+	}
+	v, pending := s.take(db, source)
+	return v, pending == nil
+}
+
 // take returns a value, or else the claim to wait for.
 func (s *supply) take(db txn.Database, source Source) (int64, *pendingClaim) {
 	s.mu.Lock()

@@ -164,6 +164,7 @@ func (s *Session) read() bool {
 func (s *Session) run() {
 	encoded := s.program.encode(s.encoded[:0])
 	s.unseeded = encoded != nil && encoded[0]&programHasSeed == 0
+	s.drawSpares()
 	var since clock.Timestamp
 	for shortages := 0; ; {
 		opts := s.options(false)

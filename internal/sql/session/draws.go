@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/sequence"
@@ -159,7 +160,56 @@ func (s *Session) drawMore(wanted []byte) error {
 		}
 		s.draws.add(source, v)
 	}
+	if st := s.program.firstExecuted(); st != nil {
+		st.noteShortage(shortage{source, min(2*more-1, maxSpares), time.Now().Add(shortageMemory)})
+	}
 	return nil
+}
+
+// shortage says that a rerun of a program has lacked values. For a while, programs that begin with the same
+// statement draw so many beforehand. Those that no attempt uses are a gap, which is cheaper than a round trip.
+type shortage struct {
+	source sequence.Source
+	count  int64
+	until  time.Time
+}
+
+const shortageMemory, maxSpares, maxShortagesKept = time.Minute, 16, 4
+
+func (p *program) firstExecuted() *statement {
+	for i := range p.ops {
+		if p.ops[i].kind == opExecute {
+			return p.ops[i].statement
+		}
+	}
+	return nil
+}
+
+func (st *statement) noteShortage(latest shortage) {
+	list := []shortage{latest}
+	if old := st.shortages.Load(); old != nil {
+		for _, earlier := range *old {
+			if earlier.source.Series != latest.source.Series && len(list) < maxShortagesKept {
+				list = append(list, earlier)
+			}
+		}
+	}
+	st.shortages.Store(&list)
+}
+
+// drawSpares comes before a one-message transaction's first attempt.
+func (s *Session) drawSpares() {
+	st := s.program.firstExecuted()
+	if st == nil || st.shortages.Load() == nil || len(s.draws.runs) > 0 {
+		return
+	}
+	for _, short := range *st.shortages.Load() {
+		for i := int64(0); i < short.count && time.Now().Before(short.until); i++ {
+			if v, ok := s.engine.sequences.Spare(s.db, short.source); ok {
+				s.draws.add(short.source, v)
+			}
+		}
+	}
 }
 
 func (r *runner) draws() *draws {

@@ -38,6 +38,8 @@ type statement struct {
 	latest atomic.Pointer[shape]
 	// random is set once the statement has been seen to draw a random number.
 	random atomic.Bool
+	// shortages, once set, is never nil again.
+	shortages atomic.Pointer[[]shortage]
 
 	retention retention
 }
