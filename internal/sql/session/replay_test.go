@@ -253,3 +253,26 @@ func TestTranscriptGivesWayToAFullNode(t *testing.T) {
 		r.commit("", "40001")
 	})
 }
+
+func TestReplayKeepsItsSequenceValues(t *testing.T) {
+	eachWayToReplay(t, func(r *replayer) {
+		r.send("ROLLBACK; CREATE TABLE numbered (id serial PRIMARY KEY, n int); BEGIN; UPDATE hot SET n = n + 1")
+		seen := r.send("INSERT INTO numbered (n) VALUES (1), (2) RETURNING *; SAVEPOINT a; INSERT INTO numbered (n) VALUES (3); ROLLBACK TO a")
+		seen = append(seen, r.send("INSERT INTO numbered (n) VALUES (4); SELECT currval('numbered_id_seq'), 4")...)
+		r.commit("SELECT nextval('numbered_id_seq')", "COMMIT")
+		if got := r.send("TABLE numbered"); len(got) != 3 || !slices.Equal(got, seen) {
+			t.Errorf("the table has %q, and its writer saw %q", got, seen)
+		}
+	})
+}
+
+func TestReplayChecksForeignKeysAgain(t *testing.T) {
+	for _, when := range []string{"", "DEFERRABLE INITIALLY DEFERRED"} {
+		for meanwhile, want := range map[string]string{"UPDATE c SET n = 1": "COMMIT", "DELETE FROM c WHERE id = 3": "40001"} {
+			eachWayToReplay(t, func(r *replayer) {
+				r.send("ROLLBACK; CREATE TABLE child (id int REFERENCES c " + when + "); BEGIN; UPDATE hot SET n = n + 1; INSERT INTO child VALUES (3)")
+				r.commit(meanwhile, want)
+			})
+		}
+	}
+}
