@@ -110,7 +110,7 @@ func (m *Mesh) sampleLinks() map[cluster.NodeID]*sample {
 	links := slices.Collect(maps.Values(m.links))
 	m.mu.RUnlock()
 	view := m.opts.Board.View.Load()
-	samples, pressure := map[cluster.NodeID]*sample{}, pressures(view)
+	samples, pressures := map[cluster.NodeID]*sample{}, pressureBySite(view)
 	for _, l := range links {
 		far := l.far.Load()
 		if far == nil {
@@ -120,11 +120,9 @@ func (m *Mesh) sampleLinks() map[cluster.NodeID]*sample {
 			samples[l.peer] = new(sample)
 		}
 		s, waits := far.sample(), canWait(view, l.peer, l.class)
-		if waits {
-			far.GiveWay(pressure[view.Epoch.SiteOf(l.peer)])
-		} else {
-			far.GiveWay(datagram.Pressure{})
-		}
+		pressure := pressures[view.Epoch.SiteOf(l.peer)]
+		pressure.Queueing = pressure.Queueing && waits
+		far.GiveWay(pressure)
 		if waits || l.class != Normal {
 			s.narrow, s.queue = false, 0 // They are about commits.
 		} else {

@@ -29,8 +29,8 @@ func canWait(view *cluster.View, peer cluster.NodeID, class Class) bool {
 	})
 }
 
-// pressures returns how this site's commits are faring on their way to each other site.
-func pressures(view *cluster.View) map[cluster.Site]datagram.Pressure {
+// pressureBySite returns how this site's commits are faring on their way to each other site.
+func pressureBySite(view *cluster.View) map[cluster.Site]datagram.Pressure {
 	bySite := map[cluster.Site]datagram.Pressure{}
 	for _, peer := range view.Peers {
 		if peer.Site != view.Self().Site || !peer.Alive {

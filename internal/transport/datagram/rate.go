@@ -93,7 +93,10 @@ func (c *controller) observe(p progress, now time.Duration) {
 	default:
 		c.speedUp(r, now)
 	}
-	c.rate = c.limit(c.rate, r, now)
+	// Any other stream that gives way does so only for the moment, since commits may soon depend on it.
+	if c.yields {
+		c.rate = c.limit(c.rate, r, now)
+	}
 }
 
 // undecided reports whether a round on a narrow link has met loss, and has too few datagrams yet to say how much.

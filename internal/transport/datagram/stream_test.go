@@ -145,6 +145,19 @@ func TestCopyThatSlowedCommitsHoldsBack(t *testing.T) {
 	atMost(t, "the share of the rate that is missing in the end", 1-rate(10*time.Second)/before, 0.2)
 }
 
+func TestStreamThatCaughtUpIsNotHeldBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	log := w.add(Prompt, logEntry, logEvery)
+	w.run(time.Second)
+	log.sender.control.pressure = Pressure{Queueing: true, Slowed: true, Rate: int(logRate)}
+	w.run(time.Second)
+	log.sender.control.pressure.Queueing = false
+	w.run(12 * time.Second)
+	w.run(time.Second)
+	atMost(t, "the wait", log.late(1), 10*ms)
+}
+
 func TestConnectionStandsInForDatagrams(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

@@ -159,7 +159,8 @@ func (w *Writer) Totals() Totals {
 	return t
 }
 
-// GiveWay has the stream slow down for the sake of others, until it is called with no pressure.
+// GiveWay has the stream slow down for the sake of others, until it is called with no pressure. Only
+// a Yielding one heeds more than Queueing.
 func (w *Writer) GiveWay(pressure Pressure) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
