@@ -47,14 +47,10 @@ const (
 	gain = 0.12
 	// While the pressure is slight, it admits this much more each second.
 	probing = 0.5
-	// If the node now serves so much less than it used to, it goes by the present.
-	slump = 1.2
 	// Refusing takes time too, and a flood of it keeps the waits long however little is admitted. So below enough of the
 	// most that the node has lately served, it bears waits that are longer, by up to mostLenient times.
 	enough, mostLenient = 0.88, 2.5
-	// It also does for retryMemory after clients have retried. They wait no less for being refused.
-	retryMemory = 20 * time.Second
-	// But bystanders would pay for all that. Beside them it bears only this part of the usual wait, and cuts haste times as deep.
+	// But bystanders would pay for that. Beside them it bears only this part of the usual wait, and cuts haste times as deep.
 	strictness, haste = 0.6, 3
 	// It ends once it has admitted everything for this long.
 	calmLength = time.Second
@@ -75,8 +71,6 @@ type controller struct {
 	burst, stall time.Duration
 	// recovery is how much longer Recovering lasts, and backlog how much longer the pressure may be put down to a stall.
 	recovery, backlog time.Duration
-	// lenient is how much longer clients count as retrying.
-	lenient time.Duration
 
 	// The rest belongs to Shedding. probe is the rate's part that is due to probing, and calm for how long all has been admitted.
 	probe float64
@@ -89,10 +83,7 @@ type controller struct {
 // tick returns the share that this node should admit now, and the one to tell the others.
 func (c *controller) tick(s sample) (now, published float64) {
 	c.observe(s)
-	c.backlog, c.lenient = max(c.backlog-s.interval, 0), max(c.lenient-s.interval, 0)
-	if c.retrying() {
-		c.lenient = retryMemory
-	}
+	c.backlog = max(c.backlog-s.interval, 0)
 	pressure := max(c.pressure(s.delayElsewhere, c.leniency(s)), s.onSteady)
 	newEpoch := s.Epoch != c.epoch
 	c.epoch, c.lastPressure = s.Epoch, pressure
@@ -122,8 +113,6 @@ func (c *controller) leniency(s sample) float64 {
 	switch {
 	case s.queueing, s.bystanders && c.state == Shedding:
 		return strictness
-	case c.lenient > 0:
-		return mostLenient
 	case c.state == Shedding && c.usual < enough*c.best:
 		return min(math.Pow(float64(enough*c.best/max(c.usual, 1)), 4), mostLenient)
 	}
@@ -184,7 +173,7 @@ func (c *controller) shed(pressure float64, s sample) (now, published float64) {
 	if change < 0 && s.bystanders {
 		change *= haste
 	}
-	rate := float64(min(c.usual, slump*c.served)) * (1 + change + c.probe)
+	rate := float64(c.usual) * (1 + change + c.probe)
 	share := min(max(rate, leastOffered)/float64(c.offered), 1)
 	c.published.add(share, interval, 2*time.Second)
 	c.calm += interval

@@ -47,7 +47,7 @@ func (p *plant) look(offered, repeated, connections float64) (served float64) {
 	seen := p.answers[0]
 	seen.interval, seen.requests, seen.offered, seen.waiting = TickEvery, offered, offered, p.backlog
 	seen.refused, seen.repeated = offered-admitted, repeated*(1-p.shares[0])
-	seen.Node = Node{Scheduling: wait / 10, Connections: 20_000, Epoch: p.epoch, Stalled: p.capacity == 0}
+	seen.Node = Node{Scheduling: wait / 10, Epoch: p.epoch, Stalled: p.capacity == 0}
 	share, _ := p.tick(seen)
 	p.shares, p.answers = append(p.shares[1:], share), p.answers[1:]
 	return served
@@ -233,30 +233,6 @@ func TestDoesNotTakeAnOverloadForABacklogForEver(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestTellsAHiddenQueueFromClientsThatRetry(t *testing.T) {
-	for _, c := range []struct {
-		name              string
-		waiting, repeated float64
-		refuses           bool
-	}{
-		{"with connections to spare", 400, 0, false},
-		{"with nearly all connections waiting", 800, 0, true},
-		{"with clients that try again", 800, 10, false},
-	} {
-		var v controller
-		s := steady(300, 70*time.Millisecond, Node{Scheduling: 2 * busyDelay, Connections: 1000})
-		s.waiting, s.refused, s.repeated = c.waiting, c.repeated, c.repeated
-		refused := false
-		for range 10 * time.Second / TickEvery {
-			share, _ := v.tick(s)
-			refused = refused || share < 1
-		}
-		if refused != c.refuses {
-			t.Errorf("%s: refusing is %v", c.name, refused)
-		}
-	}
 }
 
 func TestBearsMildPressureForAWhile(t *testing.T) {

@@ -167,7 +167,6 @@ func (g *Gate) setClasses(classes []*class) {
 type Node struct {
 	// Scheduling is a wait for a processor, and CoreDelay the least wait for the busiest core.
 	Scheduling, CoreDelay time.Duration
-	Connections           int
 	// Decided counts the requests that its adjudicator took, and Parked those that wait there now.
 	Decided, Parked int64
 	// Stalled says that its frontier has not moved.

@@ -104,7 +104,7 @@ func (r *rig) run(d time.Duration) {
 			node.Scheduling = (r.now - r.queue[0].came) / 10
 		}
 		if r.now%TickEvery == 0 {
-			node.Connections, r.view.Peers[1].Status.Load = 100_000, r.peer
+			r.view.Peers[1].Status.Load = r.peer
 			r.view.Self().Status.Load = r.Tick(r.now, node, &r.view)
 		}
 		r.Release(r.now)

@@ -17,9 +17,6 @@ const (
 	// busyDelay for a processor: otherwise a link, a disk or the transaction itself is slow.
 	targetExcess = 80 * time.Millisecond
 	busyDelay    = 3 * time.Millisecond
-	// Clients that have few idle connections left queue their requests where no node can see them. So with more than
-	// crowded of them waiting, the target is crowdedExcess.
-	crowded, crowdedExcess = 0.65, 55 * time.Millisecond
 	// A node that handles fewer requests a second than leastLoad is not slow on their account, and one whose own
 	// clients send fewer than leastOffered would not help another by refusing them.
 	leastLoad, leastOffered = 1000, 100
@@ -50,7 +47,7 @@ type sample struct {
 
 // gauges smooths the samples.
 type gauges struct {
-	scheduling, coreDelay, excess, commits, crowding average
+	scheduling, coreDelay, excess, commits average
 	// These are by the second. usual is served over a longer time.
 	requests, load, offered, served, usual, refused, repeated average
 }
@@ -61,7 +58,6 @@ func (g *gauges) observe(s sample) {
 	g.coreDelay.add(float64(min(s.CoreDelay, 3*targetDelay)), s.interval, 150*ms)
 	g.excess.addRate(float64(s.excess), s.interval, 100*ms)
 	g.commits.addRate(s.commits, s.interval, 100*ms)
-	g.crowding.add(s.waiting/float64(max(s.Connections, 1)), s.interval, 400*ms)
 	g.requests.addRate(s.requests, s.interval, 200*ms)
 	g.offered.addRate(s.offered, s.interval, 200*ms)
 	// Clients that have been kept waiting send their backlog at once, and bystanders would feel it before an average did.
@@ -98,7 +94,6 @@ func (g *gauges) pressure(elsewhere time.Duration, leniency float64) float64 {
 	if g.load < leastLoad {
 		return pressure
 	}
-	excess := float64(g.excess / max(g.commits, 1))
-	late := max(excess/float64(targetExcess), min(excess/float64(crowdedExcess), float64(g.crowding)/crowded))
+	late := float64(g.excess/max(g.commits, 1)) / float64(targetExcess)
 	return max(pressure, min(late/leniency, float64(g.scheduling)/float64(busyDelay)))
 }

@@ -31,7 +31,7 @@ type Parts struct {
 	OpenEngine func() (store.Engine, error)
 	Reruns     adjudicator.Reruns
 	NewParker  func() txn.Parker
-	// Measure returns the waits for processors and cores since it was last called, and the connections.
+	// Measure returns the waits for processors and cores since it was last called.
 	Measure func() admission.Node
 	// SegmentBytes is the size of a log's files, or 0 for a sixteenth of the history.
 	SegmentBytes int64

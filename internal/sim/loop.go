@@ -92,7 +92,7 @@ func (l *loop) run() {
 
 // measure implements node.Parts.Measure. Sessions take no time here, so only cores can be busy.
 func (p *process) measure() admission.Node {
-	n := admission.Node{Connections: len(p.clients)}
+	var n admission.Node
 	for part := range p.loops {
 		l := &p.loops[part]
 		if l.leastDelay == 0 && len(l.inbox) > 0 {
