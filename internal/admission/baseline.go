@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -53,14 +54,16 @@ func (c *class) followBaseline(trouble bool, interval time.Duration) {
 // steadyTraffic returns the rate of the steady classes, and the pressure on them. By Little's law, more of them in flight
 // means a longer wait, and that shows before any of them is answered.
 func steadyTraffic(classes []*class) (rate, pressure float64) {
-	var extra float64
+	var blocked, usual float64
 	for _, c := range classes {
 		if c.steady() {
-			rate, extra = rate+float64(c.arrivals), extra+float64(c.blocked.Load())-float64(c.usualBlocked)
+			rate, blocked, usual = rate+float64(c.arrivals), blocked+float64(c.blocked.Load()), usual+float64(c.usualBlocked)
 		}
 	}
 	if rate < leastOffered {
 		return rate, 0
 	}
+	// Random arrivals alone put about the square root of the usual number more in flight.
+	extra := blocked - usual - 1.5*math.Sqrt(usual)
 	return rate, extra / rate / (strictness * targetExcess.Seconds())
 }
