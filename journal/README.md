@@ -29,6 +29,7 @@ Start with the first three.
 | [rehearsals](rehearsals.md) | Can reruns be made side by side? We tried, and took it out |
 | [wake-ups](wake-ups.md) | Where does a commit's CPU go? |
 | [overload](overload.md) | How does a node know when to refuse? |
+| [admission](admission.md) | Whom should it refuse, and which of its rules does it need? |
 | [full-size](full-size.md) | What did real machines show that the lab had not? |
 | **SQL** | |
 | [sessions](sessions.md) | How is a one-message transaction told from an interactive one? |
@@ -52,4 +53,5 @@ Start with the first three.
 | [sql-against-postgres](sql-against-postgres.md) | How do we know that an answer is PostgreSQL's? |
 | [lab](lab.md) | How are faults made without root, and what is not modelled? |
 | [load-generator](load-generator.md) | How is a load sent and audited without bending its figures? |
+| [loads](loads.md) | How do other applications run beside Ferrolink, and what is a pause? |
 | [operations](operations.md) | What do restarts, backups and metrics cost? |

@@ -1,7 +1,8 @@
 # Overload: what should the door go by?
 
 Each node posts the share of requests that it has the time for. A gateway admits the least share among the nodes that it
-needs, and refuses the rest with 53000. The question is how a node knows.
+needs, and refuses the rest with 53000. The question is how a node knows. [A later entry](admission.md) tells how the valve and the door
+became package `admission`.
 
 ## What did not work
 
@@ -27,7 +28,7 @@ The first two were tried on a busy machine, with the servers on 6 cores.
 
 ## The choice
 
-The [valve](../internal/node/valve.go) goes by how much longer than their floor a node's own clients wait, and aims at 80 ms, or at 55
+The valve goes by how much longer than their floor a node's own clients wait, and aims at 80 ms, or at 55
 when most connections are busy. It blames the load only as far as work also waits for a processor, and never under 1,000 requests a
 second, so a slow link or a starved machine is not refused. It bears twice its target for 0.7 s, anything less for 2.8 s, and a
 backlog for 14 times the pause that made it, up to 25 s.
@@ -36,7 +37,7 @@ It then admits **a rate**: what the node has been serving, give or take 12%. The
 wind down quickly, and more requests change the share and not the load. Sites that are short of time refuse alike, since each
 stores what all commit.
 
-A refusal still costs a read and a write, which we estimate at a fifth to a quarter of a commit. So the [door](../internal/txn/door.go) remembers
+A refusal still costs a read and a write, which we estimate at a fifth to a quarter of a commit. So the door remembers
 digests of what it has refused, and holds a second refusal back for 500 ms; and while clients retry, the valve bears longer waits.
 Before the latter, a backlog of 4 s stood for the rest of a run at 65,000 a second. With it, one of 2 s drained in 5 s at 60,000, on a faster host.
 That is one run each, and retries after a real fail-over were not measured again.
