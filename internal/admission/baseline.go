@@ -64,6 +64,8 @@ func steadyTraffic(classes []*class) (rate, pressure float64) {
 		return rate, 0
 	}
 	// Random arrivals alone put about the square root of the usual number more in flight.
-	extra := blocked - usual - 1.5*math.Sqrt(usual)
-	return rate, extra / rate / (strictness * targetExcess.Seconds())
+	if blocked-usual < 1.5*math.Sqrt(usual) {
+		return rate, 0
+	}
+	return rate, (blocked - usual) / rate / (strictness * targetExcess.Seconds())
 }
