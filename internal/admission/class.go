@@ -50,10 +50,10 @@ type class struct {
 	refusing atomic.Uint32
 
 	// The rest belongs to the tick, but for what is atomic. The averages are by the second.
-	// recent is arrivals over a longer time.
-	arrivals, recent, throughput, rowRate average
-	idle                                  time.Duration
-	bystander                             bool
+	// recent is arrivals over a longer time, and lately is throughput over a shorter.
+	arrivals, recent, throughput, lately, rowRate average
+	idle                                          time.Duration
+	bystander                                     bool
 	baseline
 	slowStart
 	queueLimit
@@ -74,6 +74,7 @@ func (c *class) collect(s *sample) {
 	c.arrivals.addRate(arrived, s.interval, 200*time.Millisecond)
 	c.recent.addRate(arrived, s.interval, 700*time.Millisecond)
 	if !s.Stalled {
+		c.lately.addRate(finished, s.interval, 200*time.Millisecond)
 		c.throughput.addRate(finished, s.interval, time.Second)
 		c.rowRate.addRate(rows, s.interval, time.Second)
 	}

@@ -46,7 +46,11 @@ func (c *class) limitQueue(peers peerLoad, interval time.Duration) {
 	} else if c.bystander {
 		target = queueTarget // It is more likely to be waiting behind others.
 	}
-	limit := max(least, int64(math.Ceil(float64(c.throughput)*(peers.floor+target).Seconds())))
+	throughput := c.throughput
+	if c.queue != queueLimited {
+		throughput = max(throughput, c.lately) // The class may have only just begun.
+	}
+	limit := max(least, int64(math.Ceil(float64(throughput)*(peers.floor+target).Seconds())))
 	// Those that are on their way there or back are not parked.
 	tooLong := c.blocked.Load() >= limit && 2*peers.parked >= limit
 

@@ -83,3 +83,17 @@ func TestASurgeIsRefusedForABusyAdjudicator(t *testing.T) {
 		s.expect(fares.count("") == len(fares.sent), "every fare commits, but %d of %d did", fares.count(""), len(fares.sent))
 	})
 }
+
+// West's requests are long in flight, and at first none has been answered. That is no queue, whoever else is parked.
+func TestTrafficThatBeginsBesideAQueueIsNotRefused(t *testing.T) {
+	script(t, func(s *stage) {
+		hot := s.openLoop(s.east, 20*ms, func(int) request { return request{steps: []step{credit(0)}, interactive: true} })
+		s.runFor(1500 * ms)
+		fares := s.openLoop(s.west, 4*ms, func(n int) request {
+			return request{Options: txn.Options{Fingerprint: 1}, steps: []step{credit(uint8(1 + n%31))}}
+		})
+		s.runFor(2 * time.Second)
+		hot.ended, fares.ended = true, true
+		s.expect(fares.count("") == len(fares.sent), "every fare commits, but %d of %d did", fares.count(""), len(fares.sent))
+	})
+}
