@@ -42,12 +42,25 @@ func Majority(processes []Process, counts func(Process) bool) bool {
 
 // Commits reports whether the voters that count are enough to make an entry durable.
 func (q Quorum) Commits(counts func(Process) bool) bool {
-	return Majority(q.Home(), counts) && slices.ContainsFunc(q.Away(), func(site []Process) bool { return Majority(site, counts) })
+	return Majority(q.Home(), counts) && q.hasSecondSite(counts)
 }
 
-// Blocks reports whether every set of voters that Commits has one that counts.
-func (q Quorum) Blocks(counts func(Process) bool) bool {
-	return !q.Commits(func(p Process) bool { return !counts(p) })
+func (q Quorum) hasSecondSite(counts func(Process) bool) bool {
+	return slices.ContainsFunc(q.Away(), func(site []Process) bool { return Majority(site, counts) })
+}
+
+// Blocks reports whether every set of voters that can have made an entry of a log durable has one that counts.
+//
+// A voter remembers across revisions how far home has voted, and how far another site. So an entry can have its
+// majority at home under one list of voters, and its second site under another. It is not enough to block each list by itself.
+func (e *Epoch) Blocks(log *Log, counts func(Process) bool) bool {
+	others := func(p Process) bool { return !counts(p) }
+	var home, away bool
+	for _, voters := range log.VoterSets() {
+		q := e.Quorum(voters)
+		home, away = home || Majority(q.Home(), others), away || q.hasSecondSite(others)
+	}
+	return !home || !away
 }
 
 // Lane is a pair of voters of which one sends the other each entry unasked.

@@ -51,10 +51,8 @@ func end(epoch *cluster.Epoch, log *cluster.Log, reports []report) (highest cloc
 				return r.from == voter || r.from.Node == voter.Node && epoch.SiteOf(voter.Node) != old
 			})
 		}
-		for _, voters := range log.VoterSets() {
-			if !epoch.Quorum(voters).Blocks(remembers) {
-				return 0, false
-			}
+		if !epoch.Blocks(log, remembers) {
+			return 0, false
 		}
 	}
 	return highestEnd(reports), true

@@ -46,6 +46,7 @@ func TestWhichReportsEndALog(t *testing.T) {
 		{"after a power loss, two of each site are enough", "abcefgwxy", "a'0 b'0 e'7 f'6 w'5 x'5", 7},
 		{"some may still count by the former voters", "abdefgwxy/abcefgwxy", "b7 d7", inDoubt},
 		{"until those are stopped too", "abdefgwxy/abcefgwxy", "b7 c8 d7", 8},
+		{"home may have voted under one list, and east under the other", "abdefhwxy/abcefgwxy", "b7 d7 e7 g7 w7 x7", inDoubt},
 	} {
 		var sets [][]cluster.Process
 		for names := range strings.SplitSeq(c.voters, "/") {

@@ -129,8 +129,7 @@ func outlasts(view *cluster.View, lost func(*cluster.Peer) bool) bool {
 	}
 	for _, log := range view.Epoch.Logs {
 		stays := func(v cluster.Process) bool { return view.Running(v) && remains(view.Peer(v.Node)) }
-		unsealable := func(voters []cluster.Process) bool { return !view.Epoch.Quorum(voters).Blocks(stays) }
-		if !stays(log.Adjudicator()) && slices.ContainsFunc(log.VoterSets(), unsealable) {
+		if !stays(log.Adjudicator()) && !view.Epoch.Blocks(&log, stays) {
 			return false
 		}
 	}

@@ -72,6 +72,9 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		if err == nil && len(answer)+a.writeBytes > maxRerunBytes {
 			err = errNotHere
 		}
+		if err == nil && commit && a.writes > 0 && isRead(program) {
+			err = errNotHere // Its gateway judged it by an old catalog, and would take a doubt about its fate for harmless.
+		}
 		if err == nil && commit {
 			err = a.claimName(name)
 		}
@@ -114,7 +117,11 @@ func endingOf(err error) (_ adjudicator.Ending, prepare func()) {
 
 // appendProgram appends what a Runner needs: the client, the transaction's name, and then SQL's own program.
 func (s *session) appendProgram(buf, program []byte) []byte {
-	c := wire.Encoder(binary.LittleEndian.AppendUint16(buf, s.client()))
+	header := s.client()
+	if s.opts.OnlyIfFar {
+		header |= onlyReads
+	}
+	c := wire.Encoder(binary.LittleEndian.AppendUint16(buf, header))
 	wire.String(&c, &s.opts.Name)
 	if buf = c.Buffer(); s.opts.Preamble != nil {
 		buf = append(buf, *s.opts.Preamble...)
@@ -127,21 +134,23 @@ func (s *session) appendProgram(buf, program []byte) []byte {
 // whose requests have lately been sent back count as a client of their own.
 func (s *session) client() uint16 {
 	const lately = 10 * time.Second
-	client := uint16(xxhash.Sum64String(s.opts.Role)) &^ sentBackLately
+	client := uint16(xxhash.Sum64String(s.opts.Role)) &^ (sentBackLately | onlyReads)
 	if s.sentBack != 0 && s.began < s.sentBack+lately {
 		client |= sentBackLately
 	}
 	return client
 }
 
-// A client takes clientBytes, of which sentBackLately is one bit.
-const clientBytes, sentBackLately = 2, 1
+// A client takes clientBytes, of which sentBackLately is one bit. The bit onlyReads is no part of it.
+const clientBytes, sentBackLately, onlyReads = 2, 1, 2
+
+func isRead(program []byte) bool { return len(program) > 0 && program[0]&onlyReads != 0 }
 
 func clientOf(program []byte) uint16 {
 	if len(program) < clientBytes {
 		return 0
 	}
-	return binary.LittleEndian.Uint16(program)
+	return binary.LittleEndian.Uint16(program) &^ onlyReads
 }
 
 // rerunnable reports whether the attempt was small enough to be run again beside an adjudicator.

@@ -130,10 +130,16 @@ var bugs = []bug{
 		{"commitlog/voter.go", "if v.seal == nil {", "if true {"},
 	}},
 	{name: "one-report-at-home-is-enough", edits: []edit{
-		{"cluster/quorum.go", "return !q.Commits(func(p Process)", "return slices.ContainsFunc(q.Home(), counts) || !q.Commits(func(p Process)"},
+		{"cluster/quorum.go", "return !home || !away", "return !home || !away || slices.ContainsFunc(e.Quorum(log.Voters).Home(), counts)"},
 	}},
 	{name: "former-voters-are-forgotten-at-once", edits: []edit{
-		{"control/seal.go", "for _, voters := range log.VoterSets() {", "for _, voters := range log.VoterSets()[:1] {"},
+		{"cluster/quorum.go", "for _, voters := range log.VoterSets() {", "for _, voters := range log.VoterSets()[:1] {"},
+	}},
+	{name: "each-list-of-voters-is-blocked-by-itself", edits: []edit{
+		{"cluster/quorum.go", "home, away = home || Majority(q.Home(), others), away || q.hasSecondSite(others)", "home, away = home || q.Commits(others), true"},
+	}},
+	{name: "far-read-may-write", edits: []edit{
+		{"txn/rerun.go", "if err == nil && commit && a.writes > 0 && isRead(program) {", "if false {"},
 	}},
 	{name: "votes-of-a-later-revision-count", edits: []edit{
 		{"commitlog/logs.go", "|| revision > l.epoch.Revision {", "|| revision > l.epoch.Revision+1<<20 {"},
