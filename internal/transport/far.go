@@ -110,7 +110,7 @@ func (f *farStream) sample() sample {
 	if packets, lost, ok := nowait.Retransmissions(f.socket); ok {
 		connection = tally{packets: packets, lost: lost}
 	}
-	s := sample{totals.Carrier, !totals.Answered, totals.Narrow, totals.Queue, datagrams.since(f.datagrams), connection.since(f.connection)}
+	s := sample{totals.Carrier, !totals.Answered, totals.Full, totals.Narrow, totals.Queue, datagrams.since(f.datagrams), connection.since(f.connection)}
 	f.datagrams, f.connection = datagrams, connection
 	f.chooseCongestionControl(s.carrier != cluster.Datagrams && s.connection.lost > 0)
 	return s

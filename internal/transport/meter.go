@@ -39,15 +39,16 @@ func (t tally) exceeds(share float64) bool {
 type sample struct {
 	carrier cluster.Carrier
 	// connecting says that one of the streams has yet to be heard.
-	connecting, narrow bool
-	queue              time.Duration
+	// full says that one of them meets a long queue.
+	connecting, full, narrow bool
+	queue                    time.Duration
 	// datagrams has the bytes of both carriers.
 	datagrams, connection tally
 }
 
 func (s *sample) add(t sample) {
 	s.carrier, s.narrow, s.queue = max(s.carrier, t.carrier), s.narrow || t.narrow, max(s.queue, t.queue)
-	s.connecting = s.connecting || t.connecting
+	s.connecting, s.full = s.connecting || t.connecting, s.full || t.full
 	s.datagrams.add(t.datagrams)
 	s.connection.add(t.connection)
 }
@@ -57,6 +58,8 @@ type meter struct {
 	// samples is newest first.
 	samples [samplesKept]tally
 	lossy   bool
+	// calm counts the samples since the link was last full.
+	calm int
 }
 
 // note takes the next sample.
@@ -68,7 +71,11 @@ func (m *meter) note(s sample) cluster.Delivery {
 	copy(m.samples[1:], m.samples[:])
 	m.samples[0] = sent
 	all, second := m.sum(0, samplesKept), m.sum(0, samplesPerSecond)
-	if m.sum(0, spell).exceeds(tolerance) && m.sum(spell, 2*spell).exceeds(tolerance) {
+	// A full link loses packets too, until its streams have slowed down. A detour would only fill another.
+	if m.calm++; s.full && s.carrier == cluster.Datagrams {
+		m.calm = 0
+	}
+	if m.calm > 2*spell && m.sum(0, spell).exceeds(tolerance) && m.sum(spell, 2*spell).exceeds(tolerance) {
 		m.lossy = true
 	} else if float64(all.lost) < tolerance*3/4*float64(all.packets) && !s.connecting {
 		// Every change of route reorders messages, so the way back is taken only when it is clearly good.

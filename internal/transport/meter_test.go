@@ -19,6 +19,7 @@ func TestMeterTakesADetourOnlyForLastingLoss(t *testing.T) {
 		{"no loss", datagrams(0), 10, false},
 		{"one burst", datagrams(100), 0.25, false},
 		{"no loss after the burst", datagrams(0), 10, false},
+		{"a full link", sample{full: true, datagrams: tally{packets: 100, lost: 60}}, 10, false},
 		{"heavy loss", datagrams(50), 10, true},
 		{"loss just under the limit", datagrams(28), 10, true},
 		{"a healed link with a stream yet to connect", sample{connecting: true, datagrams: tally{packets: 100}}, 10, true},

@@ -10,7 +10,7 @@ import (
 const MaxNoise = 0.3
 
 const (
-	leastRate = 16 << 10
+	leastRate = 8 << 10
 	// Loss that may be noise cuts no stream below leastNoisyRate.
 	leastNoisyRate = 128 << 10
 	// overflow is how much more loss than usual shows that a narrow link is full again.
@@ -111,7 +111,7 @@ func (c *controller) measureQueue(r round) {
 	last := c.queue
 	c.queue = max(r.rtt-c.baseRTT, 0)
 	// A queue grows or drains, and if it stays full it overflows too.
-	steady := (c.queue-last).Abs() < roundLength/10 && !r.lostMore(c.noise.loss()+overflow)
+	steady := (c.queue-last).Abs() < roundLength/10 && r.loss() <= 2*c.noise.loss()
 	if c.unmoved++; c.queue <= c.maxQueue || !steady {
 		c.unmoved = 0
 	}
@@ -174,6 +174,8 @@ func (c *controller) speedUp(r round, now time.Duration) {
 	maxGrowth := c.maxGrowth
 	if c.narrow(now) {
 		maxGrowth = c.narrowGrowth
+	}
+	if c.narrow(now) || c.queue > shortQueue {
 		r.lost = min(r.lost, c.noise.loss()*r.datagrams) // More may be our own doing.
 	}
 	fade := math.Exp(-r.length.Seconds() / lossMemory.Seconds())
@@ -185,6 +187,6 @@ func (c *controller) speedUp(r round, now time.Duration) {
 		return // The link is nearly full as it is.
 	}
 	// A rate that is not used says nothing about the link, so it stays near to what is.
-	c.rate = min(c.rate+max(c.rate*c.growth, leastRate/2), max(c.opening, r.delivered*(1+3*c.maxGrowth)))
+	c.rate = min(c.rate+max(c.rate*c.growth, leastRate), max(c.opening, r.delivered*(1+3*c.maxGrowth)))
 	c.growth = min(2*c.growth, maxGrowth)
 }

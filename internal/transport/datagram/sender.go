@@ -17,6 +17,8 @@ const (
 	lateAfter = 30 * time.Millisecond
 	// A segment that is sent again is followed by up to maxCopies more.
 	maxCopies = 3
+	// On a full link silence is to be expected, and a second copy of all by the connection would add to it.
+	fullSilence = 5 * time.Second
 	// maxBurst fits the smallest buffer that Linux gives a socket.
 	maxBurst = 128 << 10
 )
@@ -152,7 +154,15 @@ func (s *sender) byDatagram() bool     { return s.route.carrier == cluster.Datag
 func (s *sender) awaitsDatagram() bool { return s.byDatagram() && s.next > s.base }
 func (s *sender) probing() bool        { return !s.byDatagram() || s.next > s.base }
 
-func (s *sender) givesUpAt() time.Duration { return s.awaited + 2*s.rtt + s.control.silence }
+// queueing reports whether the last acknowledgement came through a long queue. It tells sooner than a round does.
+func (s *sender) queueing() bool { return s.progress.rtt-s.control.maxQueue > s.control.baseRTT }
+
+func (s *sender) givesUpAt() time.Duration {
+	if s.queueing() {
+		return s.awaited + 2*s.rtt + fullSilence
+	}
+	return s.awaited + 2*s.rtt + s.control.silence
+}
 
 func (s *sender) burst() float64 { return min(max(s.control.rate/125, 2*maxDatagram), maxBurst) }
 
@@ -208,7 +218,7 @@ func (s *sender) resend(now time.Duration) {
 	seg := &s.segments[seq-s.base]
 	s.sendSegment(seq, seg, now)
 	// The stream is waiting for this one, and it has no parity. But a narrow link has no room for copies.
-	if !s.byDatagram() || s.control.yields || s.control.narrow(now) {
+	if !s.byDatagram() || s.control.yields || s.control.narrow(now) || s.queueing() {
 		return
 	}
 	for range min(shapeFor(1, s.control.loss()).parity, maxCopies) {
@@ -234,7 +244,7 @@ func (s *sender) endGroup(now time.Duration) {
 
 // linkFull reports whether parity would only push out data, which is late already.
 func (s *sender) linkFull(now time.Duration) bool {
-	return s.control.queue > s.control.maxQueue || s.control.narrow(now) && float64(s.backlog) > 2*s.burst()
+	return s.queueing() || s.control.narrow(now) && float64(s.backlog) > 2*s.burst()
 }
 
 // padding makes a probe as large as any other packet.
@@ -242,6 +252,9 @@ var padding [maxSegment + 8]byte
 
 func (s *sender) probe(now time.Duration) {
 	s.route.probed(now)
+	if s.queueing() {
+		s.route.nextProbe = now + lastProbe // Dozens of streams may share the link, and probes alone could fill it.
+	}
 	s.send(true, packet{kind: probePacket, sent: now, body: padding[:]})
 	s.send(true, packet{kind: probePacket, sent: now})
 	if !s.byDatagram() && !s.out.connectionFull() {
