@@ -11,6 +11,7 @@ package keys
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -148,4 +149,11 @@ func PrefixEnd(prefix []byte) []byte {
 		}
 	}
 	return nil
+}
+
+// In returns the key with the same columns in another table.
+func (k Key) In(table Table) Key {
+	other := slices.Clone(k)
+	binary.BigEndian.PutUint32(other[1:], uint32(table))
+	return other
 }

@@ -41,6 +41,9 @@ func init() {
 		}
 	}, list, item).lax()
 	functions.addAbsent("array_position", list, item, n)
+	numbers, _ := types.ArrayOf(n)
+	functions.add("array_fill", anyArray, arrayFill, anyElement, numbers).lax()
+	functions.addAbsent("array_fill", anyElement, numbers, numbers)
 
 	contains := func(a, b value) value { return types.NewBool(countShared(a, b) == len(b.Array())) }
 	operators.add("@>", types.Bool, contains, anyArray, anyArray)
@@ -76,6 +79,23 @@ func lowerBound(array typ) int {
 		return 0
 	}
 	return 1
+}
+
+func arrayFill(_ Env, elem, dimensions value) (value, error) {
+	if dimensions.IsNull() || slices.ContainsFunc(dimensions.Array(), value.IsNull) {
+		return null, pgerr.New(codeNullArgument, "dimension array or low bound array cannot be null")
+	}
+	count := int(argOr(dimensions.Array(), 0, newInt(0)).Int())
+	switch {
+	case len(dimensions.Array()) > 1:
+		return null, pgerr.New(pgerr.NotSupported, "multidimensional arrays are not supported")
+	case count < 0:
+		return null, pgerr.New(pgerr.LimitExceeded, "an array cannot have %d elements", count)
+	}
+	if err := checkLen(count * elem.Size()); err != nil {
+		return null, err
+	}
+	return types.NewArray(slices.Repeat([]value{elem}, count)), nil
 }
 
 func elementsOf(array value) []value {

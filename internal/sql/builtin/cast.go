@@ -138,7 +138,7 @@ func init() {
 	addCast(types.JSONB, types.JSON, Assignment, Immutable, unaryCode(viaText(types.JSONB, types.JSON).Convert))
 	addCast(types.JSONB, types.Bool, Explicit, Immutable, scalarOf(types.JSONBoolean, types.Bool))
 
-	for _, t := range []typ{types.OID, types.Regclass, types.Regtype, types.Regnamespace, types.Regproc, types.Regprocedure, types.Regrole} {
+	for _, t := range append([]typ{types.OID}, types.Aliases...) {
 		wrap := func(v value) value { return types.NewInt(int64(uint32(v.Int()))) }
 		addCast(types.Int2, t, Implicit, Immutable, wrap)
 		addCast(types.Int4, t, Implicit, Immutable, wrap)

@@ -4,7 +4,7 @@ import (
 	"tidewater/internal/sql/types"
 )
 
-// json is text that keeps its order and its repeated keys. It can be built, stored and cast to jsonb.
+// json is text that keeps its order and its repeated keys. This file builds it.
 
 func init() {
 	for name, t := range map[string]typ{"to_json": anyElement, "row_to_json": types.Record, "array_to_json": anyArray} {

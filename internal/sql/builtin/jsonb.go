@@ -39,9 +39,6 @@ func init() {
 			d := args[0].JSON()
 			return emitAll(d.Keys, func(key string) value { return types.NewArray([]value{types.NewText(key), convert(d.Field(key))}) }, emit)
 		}, jsonb).Fields = []Field{{"key", text}, {"value", form.result}}
-		operators.addAbsent("-"+form.arrow, types.JSON, text)
-		operators.addAbsent("-"+form.arrow, types.JSON, types.Int4)
-		operators.addAbsent("#"+form.arrow, types.JSON, texts)
 	}
 	operators.addAbsent("@? @@", jsonb, text)
 

@@ -18,7 +18,13 @@ func workOf(f *Func) func(args []value) int {
 	if !slices.ContainsFunc(f.Args, func(t typ) bool { return t.Len() < 0 }) {
 		return f.Work
 	}
+	if f.Args[0] == types.JSON && !f.TakesText() {
+		// Each step of a path reads all that is left of the text.
+		return func(args []value) int { return 64 * args[0].Size() * (1 + totalSize(args[1:])/null.Size()) }
+	}
 	switch f.Name {
+	case "array_fill":
+		return func(args []value) int { return args[0].Size() * int(max(0, argOr(elementsOf(args[1]), 0, null).Int())) }
 	case "array_length", "array_lower", "array_upper", "cardinality", "jsonb_array_length", "jsonb_typeof", "->", "#>":
 		return nil
 	case "repeat":

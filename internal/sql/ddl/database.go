@@ -45,8 +45,18 @@ func isTemplate(name string) bool { return name == "template0" || name == "templ
 func (c *Change) createDatabase(n *pg.CreatedbStmt) string {
 	c.claimDatabase(n.Dbname)
 	d := catalog.NewDatabase(c.Catalog.NewOID(), n.Dbname, c.run.User)
+	given := map[string]bool{}
 	for _, option := range n.Options {
-		c.applyDatabaseOption(d, option.GetDefElem())
+		def := option.GetDefElem()
+		if given[def.Defname] {
+			fail.With(parse.SyntaxError, "conflicting or redundant options")
+		}
+		given[def.Defname] = true
+		if template := def.Arg.GetString_().GetSval(); def.Defname != "template" {
+			c.applyDatabaseOption(d, def)
+		} else if def.Arg != nil && !isTemplate(template) {
+			c.copyDatabase(c.ownDatabase(template), d)
+		}
 	}
 	c.Catalog.Databases = append(c.Catalog.Databases, d)
 	return "CREATE DATABASE"
@@ -63,10 +73,6 @@ func (c *Change) applyDatabaseOption(d *catalog.Database, option *pg.DefElem) {
 			d.Owner = c.newOwner(&pg.RoleSpec{Roletype: pg.RoleSpecType_ROLESPEC_CSTRING, Rolename: value})
 		}
 		return
-	case "template":
-		if usual = isTemplate(value); !usual && option.Arg != nil {
-			c.databaseNamed(value)
-		}
 	case "encoding":
 		usual = plain == "utf8" || plain == "unicode"
 	case "locale", "lc_collate":

@@ -134,6 +134,11 @@ func (u *Unit) candidatesOf(n *pg.FuncCall) (c candidates) {
 	return c
 }
 
+// standardDomains are the types of information_schema, which are taken for those that they are made of.
+var standardDomains = map[string]types.Type{
+	"sql_identifier": types.Name, "character_data": types.Varchar, "yes_or_no": types.Varchar, "cardinal_number": types.Int4, "time_stamp": types.Timestamptz,
+}
+
 // TypeOf resolves the name of a type, which may be table.column%TYPE.
 func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
 	names := parse.Names(name.Names)
@@ -144,6 +149,19 @@ func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
 	}
 	if e := u.enumNamed(names); e != nil {
 		return u.enumType(e, name)
+	}
+	// The type of an enum's arrays has its name, after an underscore.
+	if elem, isArray := strings.CutPrefix(last, "_"); isArray {
+		if e := u.enumNamed(append(names[:len(names)-1:len(names)-1], elem)); e != nil {
+			if u.naming == qualifying {
+				name.Names, name.ArrayBounds = []*pg.Node{pg.MakeStrNode(elem)}, []*pg.Node{pg.MakeIntNode(-1)}
+				return u.enumType(e, name)
+			}
+			return fail.Must(types.ArrayOf(e.Type()))
+		}
+	}
+	if t, ok := standardDomains[last]; ok && qualifier(names) == catalog.InformationSchema && len(name.ArrayBounds) == 0 {
+		return t
 	}
 	if _, err := types.Lookup(last, nil, false); err != nil && (u.Find(RelationName(names)) != nil || u.systemView(RelationName(names)) != nil) {
 		fail.Unsupported("a table's row as a type")

@@ -3,6 +3,7 @@ package sqltest
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -267,4 +268,41 @@ func TestSignallingConnections(t *testing.T) {
 		t.Error("a connection that was terminated finished its query")
 	}
 	admin.awaits("SELECT count(*) FROM pg_stat_activity", "| 4 |")
+}
+
+func TestATemplateIsCopiedWhole(t *testing.T) {
+	script, err := os.ReadFile("testdata/zoo.sql")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE USER zoo_reader CREATEDB", "CREATE DATABASE template")
+	s.connect("zoo_reader", "postgres").gives("CREATE DATABASE stolen TEMPLATE template", "ERROR 42501")
+	template := s.connect("tidewater", "template")
+	template.must(string(script), "CREATE TEMP TABLE scratch (n int)")
+	admin.must("CREATE DATABASE copy TEMPLATE template")
+	template.must("DISCARD TEMP")
+	template.awaits("SELECT count(*) FROM pg_class WHERE relname = 'scratch'", "| 0 |")
+
+	// Whatever the copy still had of the template's would dangle once that is gone.
+	queries := []string{
+		"SELECT pg_describe_object(classid, objid, objsubid), pg_describe_object(refclassid, refobjid, refobjsubid) FROM pg_depend ORDER BY 1, 2",
+		"SELECT pg_describe_object(classoid, objoid, objsubid), description FROM pg_description ORDER BY 1",
+		"SELECT pg_get_functiondef(oid) FROM pg_proc WHERE oid >= 16384 ORDER BY 1",
+		"SELECT name, feelings::text FROM people WHERE lower(email) = 'a@b' AND active",
+		"SELECT * FROM debts ORDER BY name",
+		"INSERT INTO people (email) VALUES ('A@b')",
+		"INSERT INTO people (name) VALUES ('new') RETURNING id > 2, feeling::text",
+		"DELETE FROM people WHERE id = 2; SELECT (SELECT count(*) FROM billing.invoices), count(*) FROM log",
+	}
+	var want [][]string
+	for _, sql := range queries {
+		want = append(want, template.run(sql))
+	}
+	admin.must("DROP DATABASE template")
+	c := s.connect("tidewater", "copy")
+	for i, sql := range queries {
+		c.expect("the copy", step{sql: sql}, want[i])
+	}
 }

@@ -32,6 +32,7 @@ func aliasFunctions() (all []plan.Native) {
 		{types.Regtype, findType, undefinedObject, func(r reader, oid uint32) string { return r.typeName(types.Type{OID: oid}) }},
 		{types.Regproc, findFunction, undefinedFunction, functionName},
 		{types.Regprocedure, findFunction, undefinedFunction, functionSignature},
+		{types.Regoper, findOperator, undefinedFunction, nameless}, {types.Regoperator, findOperator, undefinedFunction, nameless},
 		{types.Regnamespace, func(r reader, name string) uint32 { return r.schemaNamed(oneName(name)).OID }, undefinedSchema, schemaName},
 		{types.Regrole, func(r reader, name string) uint32 { return r.roleNamed(oneName(name)).OID }, undefinedObject, roleName},
 	} {
@@ -159,6 +160,13 @@ func findFunction(r reader, text string) uint32 {
 	fail.With(undefinedFunction, "function %q does not exist", text)
 	return 0
 }
+
+func findOperator(_ reader, text string) uint32 {
+	fail.Unsupported("the OID of the operator %s", text)
+	return 0
+}
+
+func nameless(reader, uint32) string { return "" }
 
 func functionName(r reader, oid uint32) string {
 	if i := int(oid) - firstIOFunctionOID; i >= 0 && i < len(ioFunctions()) {

@@ -97,6 +97,12 @@ func describingFunctions() []plan.Native {
 			return nil
 		}), oid, types.Int4),
 
+		lookup("pg_relation_is_updatable", types.Int4, ofRelation(func(_ reader, rel *relation, _ arguments) any {
+			return choose(rel.updatable(), int(catalog.OnInsert|catalog.OnDelete|catalog.OnUpdate), 0)
+		}), types.Regclass, flag),
+		lookup("pg_column_is_updatable", flag, ofRelation(func(_ reader, rel *relation, _ arguments) any { return rel.updatable() }), types.Regclass, types.Int2, flag),
+		lookup("pg_index_column_has_property", flag, ofRelation(indexProperty), types.Regclass, types.Int4, text),
+		availableExtensions(),
 		lookup("pg_relation_is_publishable", flag, always(false), types.Regclass),
 		lookup("pg_tablespace_location", text, always(""), oid),
 		lookup("pg_encoding_to_char", types.Name, func(_ reader, args arguments) any { return choose(args[0].Int() == utf8Encoding, "UTF8", "") }, types.Int4),
@@ -120,6 +126,9 @@ func describingFunctions() []plan.Native {
 	// No node knows how large a table is without reading it, so sizes are NULL.
 	for _, name := range []string{"pg_table_size", "pg_relation_size", "pg_total_relation_size", "pg_indexes_size"} {
 		all = append(all, lookup(name, types.Int8, always(nil), types.Regclass))
+	}
+	for _, name := range []string{"pg_stat_get_live_tuples", "pg_stat_get_dead_tuples"} {
+		all = append(all, lookup(name, types.Int8, always(nil), oid))
 	}
 	for _, name := range []string{"pg_database_size", "pg_tablespace_size"} {
 		all = append(all, lookup(name, types.Int8, always(nil), oid), lookup(name, types.Int8, always(nil), types.Name))
@@ -217,6 +226,25 @@ func indexText(r reader, x *relation, args arguments) any {
 	default:
 		return r.indexColumn(x, column-1, args[2].Bool())
 	}
+}
+
+func indexProperty(_ reader, x *relation, args arguments) any {
+	i := int(args[1].Int()) - 1
+	if x.index == nil || i < 0 || i >= len(x.index.Columns) {
+		return nil
+	}
+	order, ordered := x.index.Columns[i].Order, !x.index.Hash
+	has, known := map[string]bool{
+		"asc": !order.Descending, "desc": order.Descending, "nulls_first": order.NullsFirst, "nulls_last": !order.NullsFirst,
+		"orderable": true, "returnable": true, "search_array": true, "search_nulls": true, "distance_orderable": false,
+	}[strings.ToLower(args[2].Text())]
+	return choose[any](known, has && ordered, nil)
+}
+
+func availableExtensions() plan.Native {
+	return rowsOf("pg_available_extensions", func(r reader, _ arguments) {
+		availableRows(r, func(e row) { r.frame.Return(valueOf(e["name"]), valueOf(e["default_version"]), valueOf(e["comment"])) })
+	}, nil, param("name", types.Name), param("default_version", types.Text), param("comment", types.Text))
 }
 
 func constraintText(r reader, args arguments) any {

@@ -19,7 +19,7 @@ func sequenceFunctions() []plan.Native {
 	lastval := scalar("lastval", types.Int8, nil)
 	lastval.Volatility, lastval.ReadsCatalog, lastval.Run = "volatile", true, lastDrawn
 	serial := scalar("pg_get_serial_sequence", types.Text, nil, types.Text, types.Text)
-	serial.ReadsCatalog, serial.Run = true, serialSequence
+	serial.ReadsCatalog, serial.Local, serial.Run = true, true, serialSequence
 	return []plan.Native{ofSequence("nextval", nextval), ofSequence("currval", currval), set, last, lastval, serial}
 }
 
@@ -82,8 +82,9 @@ func lastValue(s *exec.Sequence, f *exec.Frame) types.Value {
 }
 
 func serialSequence(s *plan.Schema, f *exec.Frame) {
-	t := s.Table(plan.ParseRelationName(f.Slots[0].Text())).Table
-	if def := s.Catalog.SequenceOf(t, plan.ColumnOf(t, f.Slots[1].Text())); def != nil {
+	r := readerOf(s, f).relationNamed(f.Slots[0].Text())
+	ordinal := plan.ColumnOf(&catalog.Table{Name: r.name, Columns: r.columns}, f.Slots[1].Text())
+	if def := s.Catalog.SequenceOf(&catalog.Table{OID: r.oid}, ordinal); def != nil {
 		f.Slots[2] = types.NewText(plan.FullName(def.Namespace, def.Name))
 	}
 }

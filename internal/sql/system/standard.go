@@ -63,10 +63,12 @@ func schemataRows(r reader, emit func(row)) {
 	}
 }
 
+func (r *relation) updatable() bool { return r.kind == tableKind && r.table != nil }
+
 func tableRows(r reader, emit func(row)) {
 	for _, rel := range r.visible(r.all, tableKind, viewKind) {
 		kind := choose(rel.Temporary(), "LOCAL TEMPORARY", choose(rel.kind == viewKind, "VIEW", "BASE TABLE"))
-		emit(r.named("table", rel.Namespace, rel.name).with(row{"table_type": kind, "is_insertable_into": yesOrNo(rel.table != nil), "is_typed": "NO"}))
+		emit(r.named("table", rel.Namespace, rel.name).with(row{"table_type": kind, "is_insertable_into": yesOrNo(rel.updatable()), "is_typed": "NO"}))
 	}
 }
 
@@ -74,7 +76,8 @@ func standardViewRows(r reader, emit func(row)) {
 	for _, rel := range r.visible(r.relations, viewKind) {
 		emit(r.named("table", rel.Namespace, rel.name).with(row{
 			"view_definition": choose[any](r.catalog.Owns(r.frame.Role, rel.owner), viewDefinition(rel.view), nil), "check_option": "NONE",
-			"is_updatable": "NO", "is_insertable_into": "NO", "is_trigger_updatable": "NO", "is_trigger_deletable": "NO", "is_trigger_insertable_into": "NO",
+			"is_updatable": yesOrNo(rel.updatable()), "is_insertable_into": yesOrNo(rel.updatable()),
+			"is_trigger_updatable": "NO", "is_trigger_deletable": "NO", "is_trigger_insertable_into": "NO",
 		}))
 	}
 }
@@ -119,7 +122,7 @@ func columnRows(r reader, emit func(row)) {
 		for i, column := range rel.columns {
 			described := r.named("table", rel.Namespace, rel.name).with(r.standardType(column.Type, "")).with(standardSizes(column.Type)).with(row{
 				"column_name": column.Name, "ordinal_position": i + 1, "dtd_identifier": strconv.Itoa(i + 1), "is_nullable": yesOrNo(!column.NotNull),
-				"is_self_referencing": "NO", "is_identity": "NO", "identity_cycle": "NO", "is_generated": "NEVER", "is_updatable": yesOrNo(rel.table != nil),
+				"is_self_referencing": "NO", "is_identity": "NO", "identity_cycle": "NO", "is_generated": "NEVER", "is_updatable": yesOrNo(rel.updatable()),
 			})
 			switch {
 			case column.Default != "":

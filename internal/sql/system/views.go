@@ -10,7 +10,7 @@ import (
 
 // pgViews are the views of pg_catalog.
 func pgViews() map[string]viewRows {
-	return map[string]viewRows{
+	views := map[string]viewRows{
 		"pg_tables": perRelation(tableKind, func(r reader, rel *relation) row {
 			t := rel.table
 			return row{
@@ -28,6 +28,14 @@ func pgViews() map[string]viewRows {
 		"pg_roles":     roleRows, "pg_user": userRows, "pg_group": groupRows,
 		"pg_stat_activity": activityRows, "pg_settings": parameterRows, "pg_available_extensions": availableRows,
 	}
+	// Nothing is counted, so the counters are NULL. Tools also use these views to go from a name to an OID.
+	for _, prefix := range []string{"pg_stat_all", "pg_stat_user", "pg_statio_all", "pg_statio_user"} {
+		views[prefix+"_tables"] = perRelation(tableKind, func(_ reader, rel *relation) row { return row{"relid": rel.oid, "relname": rel.name} })
+		views[prefix+"_indexes"] = perRelation(indexKind, func(_ reader, rel *relation) row {
+			return row{"relid": rel.table.OID, "relname": rel.table.Name, "indexrelid": rel.oid, "indexrelname": rel.name}
+		})
+	}
+	return views
 }
 
 // hasTriggers counts foreign keys, which PostgreSQL keeps by triggers: psql looks for them only where it sees some.

@@ -16,7 +16,7 @@ var absentTypes = strings.Fields(`timetz money macaddr macaddr8 bit varbit xml p
 	lseg box path polygon circle tsvector tsquery int4range int8range numrange tsrange tstzrange daterange
 	int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange jsonpath pg_lsn
 	xid xid8 tid cid refcursor trigger event_trigger anyelement anyarray anycompatible
-	regoper regoperator regconfig regcollation regdictionary cstring`)
+	regconfig regcollation regdictionary cstring`)
 
 // Lookup returns the type that has this name in pg_type, with the modifiers that the parser found.
 func Lookup(name string, mods []int32, array bool) (Type, error) {

@@ -1,13 +1,17 @@
 package types
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 )
 
-// IsAlias reports whether t is regclass or one of its kin, whose values are OIDs that are shown as names.
+// Aliases are regclass and its kin, whose values are OIDs that are shown as names.
+var Aliases = []Type{Regclass, Regtype, Regnamespace, Regproc, Regprocedure, Regoper, Regoperator, Regrole}
+
+// IsAlias reports whether t is one of the Aliases.
 func (t Type) IsAlias() bool {
-	return t == Regclass || t == Regtype || t == Regnamespace || t == Regproc || t == Regprocedure || t == Regrole
+	return slices.Contains(Aliases, t)
 }
 
 // NewNamed returns an OID with its name. It can only be sent, or turned into text.

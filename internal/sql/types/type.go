@@ -51,6 +51,8 @@ var (
 	Regnamespace = define(4089, 4090, "regnamespace", "regnamespace", KindInt, 'N', 4)
 	Regproc      = define(24, 1008, "regproc", "regproc", KindInt, 'N', 4)
 	Regprocedure = define(2202, 2207, "regprocedure", "regprocedure", KindInt, 'N', 4)
+	Regoper      = define(2203, 2208, "regoper", "regoper", KindInt, 'N', 4)
+	Regoperator  = define(2204, 2209, "regoperator", "regoperator", KindInt, 'N', 4)
 	Regrole      = define(4096, 4097, "regrole", "regrole", KindInt, 'N', 4)
 	// ACLItem is a grant, and NodeTree a stored expression, as the system catalogs show them.
 	ACLItem  = define(pgtype.ACLItemOID, pgtype.ACLItemArrayOID, "aclitem", "aclitem", KindText, 'U', 12)

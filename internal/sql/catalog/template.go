@@ -1,0 +1,113 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"tidewater/internal/sql/types"
+)
+
+// CopyOf returns a catalog that has only the lasting objects of one database, moved to another and
+// numbered anew from c. The tables keep their IDs, and originals has each sequence's source.
+func (c *Catalog) CopyOf(from, to uint32) (copied *Catalog, originals map[*Sequence]*Sequence) {
+	copied, originals = Clone(c), map[*Sequence]*Sequence{}
+	for i, s := range copied.Sequences {
+		originals[s] = c.Sequences[i]
+	}
+	copied.DropTemporary()
+	copied.Databases = []*Database{copied.Database(from)}
+	copied.Tables, copied.Functions, copied.Sequences = moved(copied.Tables, from, to), moved(copied.Functions, from, to), moved(copied.Sequences, from, to)
+	copied.Views, copied.Enums = moved(copied.Views, from, to), moved(copied.Enums, from, to)
+	copied.Extensions, copied.Defaults = moved(copied.Extensions, from, to), moved(copied.Defaults, from, to)
+
+	renumbered := map[uint32]uint32{}
+	for _, e := range copied.Enums {
+		oid := c.NewEnumOID()
+		renumbered[e.OID], renumbered[e.OID+1] = oid, oid+1
+	}
+	copied.eachOID(func(oids ...*uint32) {
+		for _, oid := range oids {
+			if *oid < types.FirstUserOID {
+				continue
+			}
+			if renumbered[*oid] == 0 {
+				renumbered[*oid] = c.NewOID()
+			}
+			*oid = renumbered[*oid]
+		}
+	})
+	return copied, originals
+}
+
+func moved[T interface{ Object() Object }](list []T, from, to uint32) []T {
+	list = slices.DeleteFunc(list, func(v T) bool { return v.Object().In.Database != from })
+	for _, v := range list {
+		v.Object().In.Database = to
+	}
+	return list
+}
+
+// eachOID visits every OID of, and every reference by OID between, the things in databases. Stored text has none.
+func (c *Catalog) eachOID(visit func(...*uint32)) {
+	for _, t := range c.Tables {
+		t.eachOID(visit)
+	}
+	for _, f := range c.Functions {
+		visit(&f.OID, &f.RowType, &f.Extension)
+		for _, params := range [][]Param{f.Args, f.Results} {
+			for i := range params {
+				visit(&params[i].Type.OID)
+			}
+		}
+	}
+	for _, s := range c.Sequences {
+		visit(&s.OID, &s.OwnedBy.Table)
+	}
+	for _, v := range c.Views {
+		visit(&v.OID)
+		for i := range v.Columns {
+			visit(&v.Columns[i].Type.OID)
+		}
+		for i := range v.Uses {
+			visit(&v.Uses[i].OID)
+		}
+	}
+	for _, e := range c.Enums {
+		visit(&e.OID)
+		for i := range e.Labels {
+			visit(&e.Labels[i].OID)
+		}
+	}
+	for _, e := range c.Extensions {
+		visit(&e.OID)
+	}
+	for _, d := range c.Defaults {
+		visit(&d.OID)
+	}
+}
+
+func (t *Table) eachOID(visit func(...*uint32)) {
+	visit(&t.OID, &t.KeyOID)
+	for i := range t.Columns {
+		visit(&t.Columns[i].Type.OID)
+	}
+	for i := range t.Checks {
+		visit(&t.Checks[i].OID)
+	}
+	for _, index := range t.Indexes {
+		visit(&index.OID)
+	}
+	for _, key := range t.ForeignKeys {
+		visit(&key.OID, &key.Parent, &key.ParentIndex)
+	}
+	for _, g := range t.Triggers {
+		visit(&g.OID, &g.Function)
+	}
+	comments := map[uint32]string{}
+	for _, oid := range slices.Sorted(maps.Keys(t.Comments)) {
+		text := t.Comments[oid]
+		visit(&oid)
+		comments[oid] = text
+	}
+	t.Comments = comments
+}
