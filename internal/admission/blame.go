@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 
 	"tidewater/internal/cluster"
 )
@@ -38,54 +39,81 @@ func moreToBlame(a, b cluster.Traffic) cluster.Traffic {
 // standsBy reports whether some traffic has no part in what a culprit does. An application's transactions surge together,
 // and so are refused alike, which keeps their mix.
 func standsBy(t, culprit cluster.Traffic) bool {
-	if culprit.Growth < leastSurgeGrowth {
-		return workRatio*t.Work < culprit.Work
+	cheap := workRatio*t.Work < culprit.Work
+	switch {
+	case culprit.Growth < leastSurgeGrowth:
+		return cheap
+	case t.Growth < leastSurgeGrowth && cheap:
+		return true
 	}
 	return t.Growth < math.Cbrt(culprit.Growth) && t.Work < workRatio*culprit.Work
 }
 
-// A split divides a node's traffic into bystanders and culprits.
-type split struct {
-	// worst is the node's own class that is most to blame.
+// A tier is some classes that are refused alike.
+type tier struct {
+	// worst is the one of them that is most to blame.
 	worst cluster.Traffic
-	// bystanders counts requests a second. The others are the offered work.
-	bystanders, bystandersWork, culpritsWork float64
-	// spared says that refusing culprits can still help.
-	spared bool
+	// requests and offered are what comes in a second, and served is in rows.
+	requests, offered, served float64
+	admitted                  float64
 }
 
-// splitClasses marks the bystanders. A node may have none of the traffic that causes an overload and see it all the same, so
-// the culprit may be one that another node is refusing.
-func splitClasses(classes []*class, elsewhere cluster.Traffic) (s split) {
-	for _, c := range classes {
-		s.worst = moreToBlame(s.worst, c.traffic())
+// maxTiers bounds the work of a tick. The last takes all classes that are left.
+const maxTiers = 4
+
+// rank puts each class in a tier. The first has the culprit and those like it, the second the same among its bystanders, and so
+// on. A node may have none of the traffic that causes an overload and see it all the same, so the first culprit may be one that
+// another node is refusing, and its tier empty.
+func rank(classes []*class, elsewhere cluster.Traffic) (tiers []tier) {
+	left := slices.Clone(classes)
+	for ; len(left) > 0; elsewhere = (cluster.Traffic{}) {
+		var t tier
+		for _, c := range left {
+			t.worst = moreToBlame(t.worst, c.traffic())
+		}
+		culprit := moreToBlame(t.worst, elsewhere)
+		left = slices.DeleteFunc(left, func(c *class) bool {
+			if len(tiers) < maxTiers-1 && standsBy(c.traffic(), culprit) {
+				return false
+			}
+			c.tier = len(tiers)
+			t.requests, t.offered, t.served = t.requests+float64(c.arrivals), t.offered+float64(c.arrivals)*c.work(), t.served+float64(c.rowRate)
+			return true
+		})
+		tiers = append(tiers, t)
 	}
-	culprit := moreToBlame(s.worst, elsewhere)
-	var served, servedToCulprits average
-	for _, c := range classes {
-		served += c.rowRate
-		offered := float64(c.arrivals) * c.work()
-		if c.bystander = standsBy(c.traffic(), culprit); c.bystander {
-			s.bystanders, s.bystandersWork = s.bystanders+float64(c.arrivals), s.bystandersWork+offered
-		} else {
-			s.culpritsWork, servedToCulprits = s.culpritsWork+offered, servedToCulprits+c.rowRate
+	return tiers
+}
+
+func total(tiers []tier) (sum tier) {
+	for _, t := range tiers {
+		sum.requests, sum.offered, sum.served = sum.requests+t.requests, sum.offered+t.offered, sum.served+t.served
+	}
+	return sum
+}
+
+// apportion sets the share of each tier's requests that is admitted, so that they add up to a share of all the work. It returns
+// the traffic of which it would refuse more, if that could spare bystanders at any node.
+//
+// A cut takes a while to show, and the share swings meanwhile. So a tier is touched only when those before it really do next to nothing.
+func apportion(tiers []tier, share float64) (culprit cluster.Traffic) {
+	for i := range tiers {
+		tiers[i].admitted = 1
+	}
+	if share >= 1 || len(tiers) == 0 || tiers[0].offered == 0 {
+		return culprit
+	}
+	all := total(tiers)
+	excess := (1 - share) * all.offered
+	for i := range tiers {
+		t := &tiers[i]
+		// A few always get in, so that their cost stays known and none starves.
+		least := min(t.offered, share*all.offered*leastCulpritShare/2)
+		cut := min(excess, t.offered-least)
+		t.admitted, excess = 1-cut/max(t.offered, 1), excess-cut
+		if t.served >= leastCulpritShare*all.served {
+			return t.worst
 		}
 	}
-	s.spared = servedToCulprits >= leastCulpritShare*served || s.culpritsWork == 0
-	return s
-}
-
-// apportion returns the shares of bystanders' and culprits' requests that add up to a share of all the work.
-func (s split) apportion(share float64) (bystanders, culprits float64) {
-	if share >= 1 {
-		return 1, 1
-	}
-	allowed := share * (s.bystandersWork + s.culpritsWork)
-	// A few culprits always get in, so that their cost stays known and none starves.
-	forCulprits := max(allowed-s.bystandersWork, allowed*leastCulpritShare/2)
-	bystanders, culprits = 1, min(forCulprits/max(s.culpritsWork, 1), 1)
-	if !s.spared {
-		bystanders = min((allowed-forCulprits)/max(s.bystandersWork, 1), 1)
-	}
-	return bystanders, culprits
+	return culprit
 }

@@ -43,7 +43,9 @@ type class struct {
 
 	// Sessions add to these. However often a transaction is tried, it arrives and finishes once.
 	arrived, finished, rows, blocked atomic.Int64
-	interactive                      atomic.Bool
+	// again counts those arrivals that follow a refusal.
+	again       atomic.Int64
+	interactive atomic.Bool
 	// admitted grows by the admitted share with each request, which gets in if that passes a whole number.
 	admitted atomic.Uint64
 	// refusing is in thousandths, and is set by a tick.
@@ -53,7 +55,7 @@ type class struct {
 	// recent is arrivals over a longer time, and lately is throughput over a shorter.
 	arrivals, recent, throughput, lately, rowRate average
 	idle                                          time.Duration
-	bystander                                     bool
+	tier                                          int
 	baseline
 	slowStart
 	queueLimit
@@ -72,7 +74,8 @@ func (c *class) collect(s *sample) {
 	arrived, finished, blocked := float64(c.arrived.Swap(0)), float64(c.finished.Swap(0)), float64(c.blocked.Load())
 	rows := float64(c.rows.Swap(0))
 	c.arrivals.addRate(arrived, s.interval, 200*time.Millisecond)
-	c.recent.addRate(arrived, s.interval, 700*time.Millisecond)
+	// Otherwise a class would seem to grow for being refused.
+	c.recent.addRate(max(arrived-float64(c.again.Swap(0)), 0), s.interval, 700*time.Millisecond)
 	if !s.Stalled {
 		c.lately.addRate(finished, s.interval, 200*time.Millisecond)
 		c.throughput.addRate(finished, s.interval, time.Second)

@@ -52,6 +52,8 @@ type Request struct {
 	Retry bool
 	// BackToBack says that its connection's last transaction has only just ended.
 	BackToBack bool
+	// Again says that its connection has only just been refused a request of this class.
+	Again bool
 	// Digest, if not 0, is the same when a client sends a request again.
 	Digest uint64
 }
@@ -84,6 +86,9 @@ func (g *Gate) Decide(r Request) (d Decision, t Ticket, delay time.Duration) {
 		return Refuse, Ticket{}, g.refuse(r.Digest, thousand)
 	}
 	c.arrived.Add(1)
+	if r.Again {
+		c.again.Add(1)
+	}
 	if share := uint64(thousand - c.refusing.Load()); share < thousand && c.admitted.Add(share)%thousand >= share {
 		return Refuse, Ticket{}, g.refuse(r.Digest, share)
 	}
@@ -201,25 +206,19 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 	}
 	g.noteSurges()
 	g.followBaselines(steady, s.interval)
-	split := splitClasses(g.classes, peers.culprit)
-	s.bystanders = split.bystanders >= leastOffered
+	tiers := rank(g.classes, peers.culprit)
+	s.bystanders = len(tiers) > 1 && total(tiers[1:]).requests >= leastOffered
 	own, published := g.controller.tick(s)
-	load := cluster.Load{Refusing: thousandths(1 - published), Delay: g.controller.standingDelay(), Parked: n.Parked}
-	share := min(own, peers.share)
-	if share < 1 && split.spared {
-		load.Culprit = split.worst
+	load := cluster.Load{
+		Refusing: thousandths(1 - published), Culprit: apportion(tiers, min(own, peers.share)),
+		Delay: g.controller.standingDelay(), Parked: n.Parked,
 	}
 
-	bystanders, culprits := split.apportion(share)
 	if g.controller.state == Recovering || n.Stalled {
 		peers.parked = 0
 	}
 	for _, c := range g.classes {
-		admitted := culprits
-		if c.bystander {
-			admitted = bystanders
-		}
-		c.refusing.Store(uint32(thousandths(1 - admitted)))
+		c.refusing.Store(uint32(thousandths(1 - tiers[c.tier].admitted)))
 		c.limitQueue(peers, s.interval)
 		c.ramp(g.controller.state, g.controller.lastPressure, steady)
 	}

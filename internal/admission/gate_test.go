@@ -177,6 +177,16 @@ func TestCostTellsTheCulpritIfAllBeganTogether(t *testing.T) {
 	}
 }
 
+func TestCostlyClassesAreRefusedInOrder(t *testing.T) {
+	fares, orders, deliveries := &source{rate: 3000, rows: ordinary}, &source{rate: 2000, rows: fiveOrdinary}, &source{rate: 100, rows: mostRows}
+	r := newRig(fares, orders, deliveries)
+	r.run(10 * time.Second)
+	if r.run(time.Minute); fares.refused > 0 || fares.slow > 0 || orders.refused == 0 || deliveries.admitted == 0 {
+		t.Errorf("%d fares were refused and %d slow; %d orders were refused, and %d deliveries admitted",
+			fares.refused, fares.slow, orders.refused, deliveries.admitted)
+	}
+}
+
 func TestClassesThatSurgeTogetherKeepTheirMix(t *testing.T) {
 	orders, payments := &source{rate: 500, rows: fiveOrdinary}, &source{rate: 500, rows: ordinary}
 	r := newRig(orders, payments)

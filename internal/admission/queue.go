@@ -43,8 +43,8 @@ func (c *class) limitQueue(peers peerLoad, interval time.Duration) {
 	target, least := oneMessageQueueTarget, int64(leastOneMessageQueue)
 	if c.interactive.Load() {
 		target, least = queueTarget, leastQueue
-	} else if c.bystander {
-		target = queueTarget // It is more likely to be waiting behind others.
+	} else if c.tier > 0 {
+		target = queueTarget // A bystander is more likely to be waiting behind others.
 	}
 	throughput := c.throughput
 	if c.queue != queueLimited {

@@ -30,6 +30,9 @@ type admitted struct {
 	statements, triesBefore int
 	// idleSince is when the last transaction ended, or 0.
 	idleSince time.Duration
+	// refused is the fingerprint of a request that has been refused since, at refusedAt.
+	refused   uint64
+	refusedAt time.Duration
 }
 
 // A queueCall waits at the gate. It implements admission.Waiter.
@@ -57,6 +60,7 @@ func (s *session) admit() error {
 		Class: admission.ClassID{Role: s.opts.Role, Statement: s.opts.Fingerprint}, Digest: s.opts.Digest,
 		Interactive: !s.oneMessage, Retry: s.place.tries > 0,
 		BackToBack: s.idleSince != 0 && g.env.Now()-s.idleSince < admission.BackToBack,
+		Again:      s.refusedAt != 0 && s.refused == s.opts.Fingerprint && g.env.Now()-s.refusedAt < admission.BackToBack,
 	}
 	decision, ticket, delay := admission.Refuse, admission.Ticket{}, time.Duration(0)
 	if request.Retry || g.inFlight.Load() < maxInFlight && g.inFlightBytes.Load() < maxInFlightBytes {
@@ -77,6 +81,7 @@ func (s *session) admit() error {
 		return g.unavailable("serve")
 	}
 	g.Counters.Refused.Add(1)
+	s.refused, s.refusedAt = s.opts.Fingerprint, g.env.Now()+delay
 	if delay > 0 {
 		return cmp.Or(s.sleep(delay), error(ErrRefused))
 	}
