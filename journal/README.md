@@ -54,4 +54,5 @@ Start with the first three.
 | [lab](lab.md) | How are faults made without root, and what is not modelled? |
 | [load-generator](load-generator.md) | How is a load sent and audited without bending its figures? |
 | [loads](loads.md) | How do other applications run beside Ferrolink, and what is a pause? |
+| [hedging](hedging.md) | How are a lost node's own clients answered, and how is a fault measured? |
 | [operations](operations.md) | What do restarts, backups and metrics cost? |
