@@ -25,6 +25,9 @@ Plans are shared by all roles, which the adjudicator needs. But `"$user"` and `U
 Keying plans by role would compile every function once for each. They are keyed by what the role *sees*: the database, the search
 path, its own schema if it has one, and the schemas that it may not use.
 
+Asking each attempt for its scope and role is not free: `pgwire`'s `BenchmarkRerun` went from 423 to 461 ns with 0b69e60. That is
+small beside a commit, but `peak` was not measured before and after.
+
 ## Stored expressions
 
 Defaults, checks and index expressions are text, and were resolved anew with each plan. With a search path that would corrupt an index.

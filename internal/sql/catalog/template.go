@@ -61,7 +61,7 @@ func (c *Catalog) eachOID(visit func(...*uint32)) {
 		}
 	}
 	for _, s := range c.Sequences {
-		visit(&s.OID, &s.OwnedBy.Table)
+		visit(&s.OID, &s.Type.OID, &s.OwnedBy.Table)
 	}
 	for _, v := range c.Views {
 		visit(&v.OID)
