@@ -171,7 +171,7 @@ func (a *Adjudicator) Handle(from cluster.Process, message any) {
 			a.tenure.activeTill = a.env.Now() + activeFor
 		}
 	default:
-		a.stores.Handle(message)
+		a.stores.Handle(from, message)
 	}
 }
 

@@ -157,7 +157,9 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 	}
 	if m.Term < before.Term {
 		// Raft would ignore it, and leave the sender to climb to our term one election at a time.
-		if m.Type == raftpb.MsgVote || m.Type == raftpb.MsgApp || m.Type == raftpb.MsgHeartbeat {
+		// A term that is not on our disk must not depose anyone: with a stuck disk we could never lead in it.
+		saved := !s.saving && s.state.term == before.Term
+		if saved && (m.Type == raftpb.MsgVote || m.Type == raftpb.MsgApp || m.Type == raftpb.MsgHeartbeat) {
 			rebuff := raftpb.Message{Type: raftpb.MsgVoteResp, From: s.self, To: m.From, Term: before.Term, Reject: true}
 			c.env.Send(from.Node, actor.Control, &councilMessage{c.epoch.Revision, rebuff})
 		}
@@ -238,7 +240,9 @@ func (c *Control) finishReady(s *council, ready raft.Ready) {
 		return
 	}
 	for _, m := range ready.Messages {
-		c.env.Send(s.members[m.To-1].Node, actor.Control, &councilMessage{c.epoch.Revision, m})
+		if to := s.members[m.To-1].Node; to != s.deaf { // Our testimony may have left out what this one acknowledges.
+			c.env.Send(to, actor.Control, &councilMessage{c.epoch.Revision, m})
+		}
 	}
 	for _, entry := range ready.CommittedEntries {
 		if next := new(cluster.Epoch); len(entry.Data) > 0 && wire.Decode(entry.Data, next) == nil {

@@ -305,7 +305,8 @@ func (p *planner) home(fit []cluster.Process, ending bool) cluster.Site {
 	if current == "" {
 		return cmp.Or(bestSettled, best)
 	}
-	if bestSettled == "" || p.cost(bestSettled) >= p.cost(current)-moveGain {
+	// A site that has just come back is waited for, if it will be better still.
+	if bestSettled == "" || p.cost(bestSettled) >= p.cost(current)-moveGain || !ending && p.cost(best) < p.cost(bestSettled)-moveGain {
 		p.betterSince = 0
 		return current
 	}

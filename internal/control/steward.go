@@ -141,7 +141,7 @@ func (c *Control) nextPhase(change change, view *cluster.View, now time.Duration
 		waited = now - c.since
 	}
 	switch s := c.council; {
-	case waited < maxNews && inFlux(view, now) && c.canWait(change, view):
+	case waited < maxNews && c.inFlux(view, now) && c.canWait(change, view):
 		return waiting
 	case s.leads() || s.urged:
 		return acting
@@ -192,9 +192,10 @@ func (c *Control) standForElection(view *cluster.View, now time.Duration) {
 	}
 }
 
-// inFlux reports whether a peer has just been lost or found, or may be about to be lost.
-func inFlux(view *cluster.View, now time.Duration) bool {
-	return slices.ContainsFunc(view.Peers[1:], func(p cluster.Peer) bool { return p.Alive && p.Quiet || now < p.Since+newsSpread })
+// inFlux reports whether a peer has just been lost or found, or may be about to be lost. After a takeover
+// that is so of the last adjudicator, which pings have yet to give up.
+func (c *Control) inFlux(view *cluster.View, now time.Duration) bool {
+	return now < c.began+quietAfter || slices.ContainsFunc(view.Peers[1:], func(p cluster.Peer) bool { return p.Alive && p.Quiet || now < p.Since+newsSpread })
 }
 
 // canWait reports whether commits go on without a change.

@@ -77,14 +77,11 @@ func (f *Follower) challenge(s *source, view *cluster.View, now time.Duration) t
 // hears from the other sites itself, and so learns a hop sooner than the rest what is durable.
 func (s *source) ranked(view *cluster.View) []cluster.NodeID {
 	nodes := view.Nearest(s.holders)
-	best := slices.IndexFunc(nodes, func(node cluster.NodeID) bool {
+	first := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.NodeID) bool {
 		peer := view.Peer(node)
-		return slices.Contains(s.laneEnds, node) && peer.Site == view.Self().Site && !peer.Quiet && !peer.Status.SlowDisk
+		return !slices.Contains(s.laneEnds, node) || peer.Site != view.Self().Site || peer.Quiet || peer.Status.SlowDisk
 	})
-	if best > 0 {
-		nodes[0], nodes[best] = nodes[best], nodes[0]
-	}
-	return nodes
+	return append(first, slices.DeleteFunc(nodes, func(node cluster.NodeID) bool { return slices.Contains(first, node) })...)
 }
 
 // laneEnds returns the voters at either end of a lane between two sites.

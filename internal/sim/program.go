@@ -80,11 +80,13 @@ const (
 	sign
 	// blind inserts a row that nobody else knows of, and so needs no store. Only scripts have it.
 	blind
+	// nothing leaves a transaction only its snapshot to wait for.
+	nothing
 )
 
 func (s step) String() string {
 	names := [...]string{"get", "lock", "add", "total", "post", "follow", "claim", "free", "history", "survey", "sift", "regret", "migrate", "tally", take: "take", audit: "audit",
-		glance: "glance", count: "count", probe: "probe", sign: "sign", blind: "blind"}
+		glance: "glance", count: "count", probe: "probe", sign: "sign", blind: "blind", nothing: "nothing"}
 	return fmt.Sprintf("%s(%d,%d)", names[s.kind], s.row, s.arg)
 }
 

@@ -27,20 +27,21 @@ func (s *stage) voters(site int) (voters []*machine) {
 
 func (s *stage) adjudicator() *machine { return s.machine(s.record.epoch().Logs[0].Adjudicator().Node) }
 
-// longestExcess has every node but the spared ones send a request every few milliseconds while something
+// longestExcess has every node but the spared ones send a write or a read every few milliseconds while something
 // happens, and returns how far the longest wait at any site was above its floor.
 func (s *stage) longestExcess(length time.Duration, spared []*machine, happens func()) (excess time.Duration) {
-	first, end := len(s.record.operations), s.now+length
+	end := s.now + length
 	for _, m := range s.others(spared) {
 		for range 12 {
 			m.process.spawn(func(c *client) {
 				for c.sleep(c.between(0, 100*ms)); c.now < end; {
-					c.send(request{steps: []step{{kind: blind, row: uint8(c.index)}}})
+					c.send(oneOf(c.rand, request{steps: []step{{kind: blind, row: uint8(c.index)}}}, request{steps: []step{{kind: nothing}}, interactive: true}))
 				}
 			})
 		}
 	}
-	s.runFor(500 * ms)
+	s.runFor(500 * ms) // The gateways fill their caches.
+	first := len(s.record.operations)
 	happens()
 	s.runFor(end - s.now + time.Second)
 	for _, op := range s.record.operations[first:] {
@@ -326,4 +327,27 @@ func TestVerdictWaitsWhileTheStandbyHasACopy(t *testing.T) {
 		s.gets(op, "")
 		old.start()
 	}, threeNodes)
+}
+
+func TestHomeWithStuckDisksIsLeft(t *testing.T) {
+	script(t, func(s *stage) {
+		for _, m := range s.site(1) {
+			m.stuckUntil = s.now + 10*time.Second
+		}
+		s.nextEpoch(2 * time.Second)
+		s.commit(s.east, credit(1))
+	}, threeNodes)
+}
+
+func TestLeavingAHaltingAdjudicator(t *testing.T) {
+	for trial := range 5 {
+		script(t, func(s *stage) {
+			s.runFor(time.Duration(trial) * 31 * ms)
+			old := s.adjudicator()
+			var heal func()
+			excess := s.longestExcess(3*time.Second, only(old), func() { heal = s.haltingly(old) })
+			s.expect(s.adjudicator() != old && excess < 450*ms-110*ms, "another adjudicates, and no request was %v above its floor", excess)
+			heal()
+		}, fourNodes)
+	}
 }

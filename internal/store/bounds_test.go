@@ -67,7 +67,7 @@ func TestWideRowsComeInBoundedReplies(t *testing.T) {
 			for _, result := range reply.(*getReply).results {
 				size += len(result.value)
 			}
-			if client.Handle(reply); size > maxPageBytes+width {
+			if client.Handle(cluster.Process{}, reply); size > maxPageBytes+width {
 				t.Fatalf("a reply has %d bytes", size)
 			}
 		}

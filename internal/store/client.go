@@ -94,7 +94,7 @@ type Client struct {
 // NewClient returns a client whose replies come to part.
 func NewClient(env actor.Env, board *cluster.Board, part actor.Part) *Client {
 	c := &Client{env: env, board: board, part: part, nextID: env.Rand().Uint64()}
-	c.average = map[cluster.NodeID]time.Duration{}
+	c.average, c.silentSince = map[cluster.NodeID]time.Duration{}, map[cluster.NodeID]time.Duration{}
 	return c
 }
 
@@ -236,9 +236,10 @@ func (c *Client) takeResult(p piece, from cluster.NodeID, result result) {
 }
 
 // Handle reports whether the message was for the client.
-func (c *Client) Handle(message any) bool {
+func (c *Client) Handle(from cluster.Process, message any) bool {
 	switch m := message.(type) {
 	case *getReply:
+		delete(c.silentSince, from.Node)
 		if c.endProbes(c.env.Now(), func(p probe) bool { return p.id == m.id }) {
 			break
 		}

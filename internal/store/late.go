@@ -47,6 +47,8 @@ type prober struct {
 	judging    bool
 	// average is how long each store's answers have lately taken.
 	average map[cluster.NodeID]time.Duration
+	// silentSince has the stores that have answered nothing since they were probed, and when that was.
+	silentSince map[cluster.NodeID]time.Duration
 }
 
 type probe struct {
@@ -115,7 +117,7 @@ func (c *Client) probe(view *cluster.View, now time.Duration) time.Duration {
 	}
 	due := c.probed + patrolEvery
 	near := func(r *request) bool { return r.to != c.board.Self.Node && view.Peer(r.to).Site == view.Self().Site }
-	if c.Late() != "" {
+	if c.Late() != "" || len(c.silentSince) > 0 {
 		due = c.probed + probeEvery
 	} else if i := slices.IndexFunc(c.sent, near); i >= 0 {
 		due = min(due, max(c.sent[i].sent+overdueAfter, c.probed+probeEvery))
@@ -125,7 +127,13 @@ func (c *Client) probe(view *cluster.View, now time.Duration) time.Duration {
 	}
 	c.endProbes(now, func(p probe) bool { return now > p.sent+longestAnswer })
 	for _, peer := range view.Peers[1:] {
-		if probes(view, &peer) {
+		if !probes(view, &peer) {
+			delete(c.average, peer.Node)
+			delete(c.silentSince, peer.Node)
+		} else {
+			if _, silent := c.silentSince[peer.Node]; !silent {
+				c.silentSince[peer.Node] = now
+			}
 			c.nextID++
 			c.unanswered, c.judging = append(c.unanswered, probe{c.nextID, peer.Node, now}), true
 			c.env.Send(peer.Node, actor.Frontier, &getRequest{id: c.nextID, reply: c.part})
@@ -145,7 +153,7 @@ func (c *Client) judgeProbes(view *cluster.View, silent []cluster.NodeID, now ti
 	}
 	switch {
 	case suspect == "":
-	case !c.othersQuick(view, suspect):
+	case !c.standsOut(view, suspect, now):
 		c.late.Store(nil)
 		c.owed = 0
 	case len(silent) == 1 && silent[0] == late:
@@ -163,10 +171,17 @@ func (c *Client) judgeProbes(view *cluster.View, silent []cluster.NodeID, now ti
 	}
 }
 
-func (c *Client) othersQuick(view *cluster.View, but cluster.NodeID) bool {
-	return !slices.ContainsFunc(view.Peers[1:], func(peer cluster.Peer) bool {
-		return peer.Node != but && probes(view, &peer) && c.average[peer.Node] > quickAnswer
-	})
+// standsOut reports whether a late store differs from the others: they are quick, or it has answered nothing at
+// all for much longer than they take.
+func (c *Client) standsOut(view *cluster.View, node cluster.NodeID, now time.Duration) bool {
+	var usual time.Duration
+	for _, peer := range view.Peers[1:] {
+		if peer.Node != node && probes(view, &peer) {
+			usual = max(usual, c.average[peer.Node])
+		}
+	}
+	since, silent := c.silentSince[node]
+	return usual <= quickAnswer || silent && now > since+overdueAfter+slowFactor*usual
 }
 
 // penalty returns how many prompt answers a store owes for a late one.

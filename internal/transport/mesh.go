@@ -99,6 +99,9 @@ func (m *Mesh) Close() {
 func (m *Mesh) Send(to cluster.NodeID, part actor.Part, message wire.Value) {
 	class := ClassOf(message)
 	hop := NextHop(m.opts.Board.View.Load(), to, class)
+	if class == Probe {
+		m.link(to, Normal) // Any node may be given a role at a moment when commits cannot wait for a handshake.
+	}
 	m.link(hop, class).push(&Envelope{From: m.opts.Board.Self, To: to, Part: part, Message: message})
 }
 

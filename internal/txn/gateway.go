@@ -266,9 +266,9 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.receiveHistory(m)
 	case *transport.Trickling:
 		g.awaitTrickle(m)
-		g.stores.Handle(m)
+		g.stores.Handle(from, m)
 	default:
-		g.stores.Handle(message)
+		g.stores.Handle(from, message)
 	}
 }
 
