@@ -26,6 +26,13 @@ By going on you vouch that every disk that is left is the one that its node last
 %s will be refused until their data folders have been emptied. Keep them stopped until this command has ended.
 `
 
+const quorumWarning = `The cluster waits for %s, which were enough to commit by themselves.
+
+The last commits that they acknowledged may be on no other node. By going on you give those up for good, and
+their names can commit again. If one of these disks can be had, start its node instead.
+%s will be refused until their data folders have been emptied. Keep them stopped until this command has ended.
+`
+
 // Abandon has a cluster that waits go on without some sites or nodes, and returns once it commits. It first
 // says what could be lost, and stops there unless sure.
 func (c *Client) Abandon(ctx context.Context, targets []string, sure bool, out io.Writer) error {
@@ -37,7 +44,11 @@ func (c *Client) Abandon(ctx context.Context, targets []string, sure bool, out i
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(out, abandonWarning, report.Awaits.What, join(report.Awaits.Restarted), join(nodes))
+	if wait := report.Awaits; wait.Quorum {
+		fmt.Fprintf(out, quorumWarning, wait.What, join(nodes))
+	} else {
+		fmt.Fprintf(out, abandonWarning, wait.What, join(wait.Restarted), join(nodes))
+	}
 	if !sure {
 		return errors.New("nothing was changed; add --accept-loss to go on")
 	}

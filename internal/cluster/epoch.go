@@ -86,6 +86,8 @@ type Member struct {
 	Leaving bool
 	// Abandoned says that an operator has had the cluster go on without it, and that it has yet to be wiped.
 	Abandoned bool
+	// Generation counts the times that it has been abandoned. A disk from an earlier one is refused for good.
+	Generation uint32
 }
 
 // Log is an adjudicator and its commit log.
@@ -217,6 +219,7 @@ func (m *Member) Fields(c *wire.Codec) {
 	m.Stores.Fields(c)
 	m.Second.Fields(c)
 	wire.Flags(c, &m.Leaving, &m.Abandoned)
+	wire.Int(c, &m.Generation)
 }
 
 // Fields implements wire.Value.

@@ -21,8 +21,8 @@ type Status struct {
 	Sealed, Settled bool
 	// Seated says that it is in that revision's council, and may vote.
 	Seated bool
-	// Wiped says that it has nothing from before it was abandoned, if it has been.
-	Wiped bool
+	// Generation is its own, as the revision on its disk has it.
+	Generation uint32
 	// Ready says that the node has caught up, and serves clients.
 	Ready                               bool
 	Fenced, SlowDisk, Draining, Closing bool
@@ -256,7 +256,8 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Fixed(c, &s.Cluster)
 	wire.Int(c, &s.Epoch)
 	wire.Int(c, &s.Revision)
-	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Wiped, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked} {
+	wire.Int(c, &s.Generation)
+	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked} {
 		wire.Bool(c, flag)
 	}
 	s.Load.Fields(c)

@@ -14,7 +14,8 @@ import (
 // that could [R8]. If those will never answer, an operator can abandon them, and thereby vouches for the
 // disks that are left. The others then stop listening to them, recover their seats and seal the logs without
 // their word, and mark them in the next revision. A node that is so marked may have commits, or whole
-// epochs, that the rest have gone on without. So it is shunned until it has been wiped.
+// epochs, that the rest have gone on without. So it is shunned until it shows its new
+// generation, which only a blank disk takes on.
 
 // Wait is why a cluster commits nothing although two of its sites are in touch.
 type Wait struct {
@@ -24,6 +25,8 @@ type Wait struct {
 	Restarted []cluster.NodeID
 	// Abandonable says that the rest could go on without Nodes, on an operator's word.
 	Abandonable bool
+	// Quorum says that Nodes were enough to commit, so that no other node need have what they acknowledged.
+	Quorum bool
 }
 
 // Awaited returns what the cluster waits for, or nil if it commits or can get there by itself.
@@ -56,6 +59,11 @@ func Awaited(view *cluster.View) *Wait {
 	}
 	if len(w.Nodes) == 0 {
 		return nil
+	}
+	for i := range epoch.Logs {
+		w.Quorum = w.Quorum || slices.ContainsFunc(epoch.Logs[i].VoterSets(), func(voters []cluster.Process) bool {
+			return epoch.Quorum(voters).Commits(func(p cluster.Process) bool { return !alive(p) })
+		})
 	}
 	slices.Sort(w.Nodes)
 	slices.Sort(w.Restarted)
@@ -105,28 +113,38 @@ func (c *Control) shuns(from cluster.Process, message any) bool {
 	if member == nil || from == c.board.Self {
 		return false
 	}
-	if !member.Abandoned {
-		return slices.Contains(c.shunned(), from.Node)
+	if slices.Contains(c.shunned(), from.Node) {
+		return true
 	}
-	p := c.peer(from.Node)
-	if m, ok := message.(*ping); ok && m.status.Wiped {
-		p.wiped = from.Boot
-	} else if ok && p.announced.Due(c.env.Now(), complainEvery) {
-		c.env.Send(from.Node, actor.Control, &announcement{c.epoch}) // So that it can tell its operator.
+	p, shown := c.peer(from.Node), uint32(0)
+	m, pinged := message.(*ping)
+	if relayed, ok := message.(*relayedPing); ok {
+		m, pinged = &relayed.ping, true
 	}
-	return p.wiped != from.Boot
+	if pinged {
+		shown = m.status.Generation
+	} else if p.boot == from.Boot {
+		shown = p.last.status.Generation
+	}
+	if shown < member.Generation && pinged && !c.refused && p.announced.Due(c.env.Now(), 3*pingEvery) {
+		c.env.Send(from.Node, actor.Control, &announcement{c.epoch}) // It adopts this if it is blank, or else tells its operator.
+	}
+	return shown < member.Generation
 }
 
-// wiped reports whether this node has nothing from before it was abandoned, if it has been. One that has
-// anything never adopts a revision that marks it.
-func (c *Control) wiped() bool {
-	self := c.epoch.Member(c.board.Self.Node)
-	return c.epoch.Number == 0 && c.blank && c.board.Store.Load().Frontier == 0 || self != nil && self.Abandoned
+// generation returns how often a node had been abandoned by the time of a revision.
+func generation(epoch *cluster.Epoch, node cluster.NodeID) uint32 {
+	if member := epoch.Member(node); member != nil {
+		return member.Generation
+	}
+	return 0
 }
 
 // mayAdopt reports false of a revision that has gone on without this node, until its data is gone.
 func (c *Control) mayAdopt(next *cluster.Epoch) bool {
-	if self := next.Member(c.board.Self.Node); self == nil || !self.Abandoned || c.wiped() {
+	self := c.board.Self.Node
+	wiped := c.epoch.Number == 0 && c.blank && c.board.Store.Load().Frontier == 0
+	if wiped || generation(next, self) <= generation(c.epoch, self) {
 		return true
 	}
 	if c.refused = true; c.complain.Due(c.env.Now(), complainEvery) {

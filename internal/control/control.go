@@ -122,6 +122,9 @@ func (c *Control) tellCores() {
 
 // announce adopts a revision that the council has decided, and tells everyone.
 func (c *Control) announce(next *cluster.Epoch) {
+	if !c.mayAdopt(next) {
+		return
+	}
 	former := c.epoch.Members
 	c.adopt(next)
 	var told []cluster.NodeID

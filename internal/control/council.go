@@ -216,7 +216,7 @@ func (c *Control) runCouncil(now time.Duration) {
 	if s.leads() && s.raft.BasicStatus().Commit < birthIndex+uint64(len(s.state.entries)) && s.resend.Due(now, councilResend) {
 		s.raft.Tick()
 	}
-	for c.council == s && !s.saving && s.raft.HasReady() {
+	for c.council == s && !c.refused && !s.saving && s.raft.HasReady() {
 		ready := s.raft.Ready()
 		if !raft.IsEmptyHardState(ready.HardState) {
 			s.state.term, s.state.vote = ready.Term, ready.Vote

@@ -33,8 +33,7 @@ func (c *Control) takeWish(from cluster.Process, m *Wish) {
 // grantWishes changes the membership as operators have asked, as far as that is safe by now.
 func (p *planner) grantWishes() {
 	for i := range p.next.Members {
-		// Only one that has been wiped is listened to.
-		if m := &p.next.Members[i]; m.Abandoned && p.view.Peer(m.ID).Alive && p.view.Peer(m.ID).Boot == p.peer(m.ID).wiped {
+		if m := &p.next.Members[i]; m.Abandoned && p.view.Peer(m.ID).Alive && p.view.Peer(m.ID).Status.Generation == m.Generation {
 			m.Abandoned = false
 			p.because("%s has been wiped, and is back", m.ID)
 		}
@@ -47,13 +46,14 @@ func (p *planner) grantWishes() {
 			p.next.Members = append(p.next.Members, w.Member)
 			p.because("%s was added", w.Member.ID)
 		case member == nil:
-		case w.Change == Abandon:
+		case w.Change == Abandon && !member.Abandoned:
 			member.Abandoned = true
+			member.Generation++
 			p.because("an operator has abandoned %s", member.ID)
 		case w.Change == Add && member.Leaving:
 			member.Leaving = false
 			p.because("%s is to stay", member.ID)
-		case w.Change != Add && !member.Leaving && HasStayingMate(p.view, p.next.Members, member):
+		case (w.Change == Drain || w.Change == Remove) && !member.Leaving && HasStayingMate(p.view, p.next.Members, member):
 			member.Leaving = true
 			p.because("%s is being drained", member.ID)
 		case w.Change == Remove && member.Leaving && Drained(p.view, member.ID):

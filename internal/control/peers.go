@@ -40,8 +40,6 @@ type peer struct {
 	// accusedSince is since when its neighbours have found it late, and clearSince since when they have not. One is 0.
 	accusedSince, clearSince time.Duration
 	sluggish                 bool
-	// wiped is its process that has shown itself wiped, if it is an abandoned node.
-	wiped cluster.Boot
 	// refused is when its machine last refused a connection.
 	refused time.Duration
 	// echo is the mono of the last direct ping, and echoAt when that arrived.
@@ -72,7 +70,7 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 	}
 	p, now := c.peer(from.Node), c.env.Now()
 	if p.boot != from.Boot {
-		*p = peer{wiped: p.wiped, boot: from.Boot, last: *m, rtt: p.rtt, since: now, wellSince: now}
+		*p = peer{boot: from.Boot, last: *m, rtt: p.rtt, since: now, wellSince: now}
 	}
 	p.heard = now
 	c.beats.hearFrom(from, now)
@@ -85,7 +83,7 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 			p.clock.Add(now, max(rtt, time.Microsecond), m.mono)
 		}
 	}
-	if m.status.Revision < c.epoch.Revision && p.announced.Due(now, 3*pingEvery+2*min(p.rtt, farRoundTrip)) {
+	if m.status.Revision < c.epoch.Revision && !c.refused && p.announced.Due(now, 3*pingEvery+2*min(p.rtt, farRoundTrip)) {
 		c.env.Send(from.Node, actor.Control, &announcement{c.epoch})
 	}
 }

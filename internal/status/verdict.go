@@ -31,6 +31,7 @@ type Awaits struct {
 	Nodes       []cluster.NodeID `json:"nodes"`
 	Restarted   []cluster.NodeID `json:"restarted"`
 	Abandonable bool             `json:"abandonable"`
+	Quorum      bool             `json:"quorum"`
 }
 
 func (a *Awaits) explain() string {
@@ -71,7 +72,7 @@ func (r *Report) judge(view *cluster.View) Verdict {
 		v.Summary = fmt.Sprintf("%s is cut off. It reaches no other site, so it commits nothing and serves no fresh read. "+
 			"The other two sites go on if they reach each other.", r.Node)
 	case wait != nil:
-		v.Awaits = &Awaits{wait.Describe(view), wait.Nodes, wait.Restarted, wait.Abandonable}
+		v.Awaits = &Awaits{wait.Describe(view), wait.Nodes, wait.Restarted, wait.Abandonable, wait.Quorum}
 		v.Summary = v.Awaits.explain()
 	case !serves || !outlasts(view, func(*cluster.Peer) bool { return false }):
 		v.Summary = "The cluster does not commit. That lasts a few seconds in a fail-over. " +

@@ -158,7 +158,7 @@ var bugs = []bug{
 		{"adjudicator/takeover.go", "frontier := a.board.Store.Load().Frontier", "var frontier clock.Timestamp"},
 	}},
 	{name: "abandoned-node-is-let-in", edits: []edit{
-		{"control/abandon.go", "return c.epoch.Number == 0 && c.blank &&", "return true || c.blank &&"},
+		{"control/abandon.go", "wiped := c.epoch.Number == 0 && c.blank &&", "wiped := true || c.blank &&"},
 	}},
 	{name: "vouch-beyond-a-tear", edits: []edit{
 		{"commitlog/logs.go", "r.dropAfterDamage(l.epoch.Start)", ""},
