@@ -175,6 +175,9 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 		s.urged = true
 	case m.Type == raftpb.MsgVote && after.Vote == m.From, proposes:
 		s.stirrer, s.stirred = from.Node, c.env.Now()
+		if s.campaigned != 0 {
+			s.campaigned = s.stirred // As Raft does, a rival that has given way waits anew. Otherwise many could duel for good.
+		}
 	}
 }
 
