@@ -11,6 +11,10 @@ Start with the first three.
 | **The protocol** | |
 | [hot-keys](hot-keys.md) | Where should a transaction that conflicts be tried again? |
 | [hand-off](hand-off.md) | How does the cluster go on without a node, when disks may be old? |
+| [voters](voters.md) | How can a voter be lost, or replaced, without a pause? |
+| [standby](standby.md) | How can the adjudicator be lost within a gate's 300 ms? |
+| [late-stores](late-stores.md) | What does a gateway do about a store that is dead, or only slow? |
+| [doubt](doubt.md) | When must two good sites wait, and what may an operator do about it? |
 | [timestamps](timestamps.md) | How are commits stamped, when clocks may be wrong? |
 | [forgetting](forgetting.md) | What may be forgotten by age, when the time can leap? |
 | [complete-snapshots](complete-snapshots.md) | How does a node know that it has every commit up to a timestamp? |
