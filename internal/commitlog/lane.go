@@ -54,19 +54,25 @@ func (v *voter) rewind(from *peer, m *gap, checkpoint clock.Timestamp) {
 	}
 }
 
+// released returns the timestamp through which entries may leave home by a lane.
+func (v *voter) released() clock.Timestamp {
+	if v.seal == nil {
+		return v.home
+	}
+	// The cut will be the highest vote at home, and must be in a second site. What lies above it is void.
+	through := max(v.home, v.voted)
+	for _, mate := range v.mates {
+		through = max(through, mate.heard.voted)
+	}
+	return through
+}
+
 // limit returns the index before which entries may take a lane.
 func (v *voter) limit(l *lane) uint64 {
-	through := v.home
-	switch {
-	case v.seal != nil:
-		// The cut will be the highest vote at home, and must be in a second site. What lies above it is void.
-		through = max(through, v.voted)
-		for _, mate := range v.mates {
-			through = max(through, mate.heard.voted)
-		}
-	case v.isMate(l.to):
+	if v.seal == nil && v.isMate(l.to) {
 		return v.next() // The voters at home sync side by side.
 	}
+	through := v.released()
 	limit := v.head().indexAfter(through)
 	for limit >= v.head().next() && limit < v.next() && v.closedBefore(limit+1) <= through {
 		limit++
@@ -89,6 +95,10 @@ func (v *voter) push(l *lane, view *cluster.View, now time.Duration) time.Durati
 		l.next, l.skips = first, true
 	}
 	for l.next < limit && l.bytes < windowBytes && now >= l.resume {
+		if !v.mayShip(l.next, l.to.Process, !l.spare, view) {
+			limit = l.next // The lane goes on once the receiver says that it has the entry.
+			break
+		}
 		v.send(l, v.read(l.next, limit, messageBytes), limit, now)
 	}
 	if now >= l.beat {
@@ -107,10 +117,7 @@ func (v *voter) givesWay(l *lane, view *cluster.View) bool {
 	if !l.spare || l.to.heard.synced == 0 || v.home.Sub(l.to.heard.synced) < spareLag {
 		return false
 	}
-	site := view.Peer(l.to.Node).Site
-	return slices.ContainsFunc(v.primaries, func(other cluster.Lane) bool {
-		return view.Peer(other.To.Node).Site == site && view.Running(other.From) && view.Running(other.To)
-	})
+	return v.hasPrimary(view.Peer(l.to.Node).Site, view)
 }
 
 func (v *voter) send(l *lane, entries []Entry, limit uint64, now time.Duration) {

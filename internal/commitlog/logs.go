@@ -146,7 +146,7 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 		}
 	case *fetch:
 		if r := l.replica(m.name); r != nil && r.current {
-			r.serve(from.Node, m, l.epoch)
+			r.serve(from, m, l.epoch, l.board.View.Load())
 		}
 	case *fetched:
 		if r := l.replica(m.name); r != nil {

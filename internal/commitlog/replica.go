@@ -30,6 +30,8 @@ type replica struct {
 	seal *seal
 	// durable is the timestamp through which the log is known to have been on a quorum.
 	durable clock.Timestamp
+	// shipments has one for each site that has been sent a large entry.
+	shipments []shipment
 }
 
 // head returns the run that takes new entries.

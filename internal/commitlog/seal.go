@@ -61,16 +61,16 @@ func (r *replica) report(self cluster.Process) {
 }
 
 // serve answers a fetch.
-func (r *replica) serve(to cluster.NodeID, m *fetch, epoch *cluster.Epoch) {
+func (r *replica) serve(to cluster.Process, m *fetch, epoch *cluster.Epoch, view *cluster.View) {
 	first, reply := r.startFor(m.first, epoch.Checkpoint), &fetched{name: r.name, revision: epoch.Revision}
 	if r.seal != nil {
 		first = r.startFor(first, r.durable) // All commits wait for this copy.
 	}
 	reply.stretch = stretch{first: first, skips: first > m.first}
-	if first < r.head().next() {
+	if first < r.head().next() && r.mayShip(first, to, false, view) {
 		reply.after, reply.entries = r.closedBefore(first), r.read(first, r.head().next(), fetchBytes)
 	}
-	r.env.Send(to, actor.CommitLog, reply)
+	r.env.Send(to.Node, actor.CommitLog, reply)
 }
 
 // takeFetched takes the answer to a fetch.

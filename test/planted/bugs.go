@@ -160,6 +160,18 @@ var bugs = []bug{
 	{name: "abandoned-node-is-let-in", edits: []edit{
 		{"control/abandon.go", "wiped := c.epoch.Number == 0 && c.blank &&", "wiped := true || c.blank &&"},
 	}},
+	{name: "lane-goes-back-for-every-complaint", edits: []edit{
+		{"commitlog/lane.go", "l.to == from && l.pass == m.pass", "l.to == from"},
+	}},
+	{name: "damaged-file-blocks-a-lane", edits: []edit{
+		{"commitlog/lane.go", "l.next, l.skips, l.resume = max(l.next+1, min(v.head().indexAfter(v.durable), limit)), true, now+heartbeatEvery", "l.resume = now + heartbeatEvery"},
+	}},
+	{name: "large-entry-is-sent-to-all-who-ask", edits: []edit{
+		{"commitlog/large.go", "if size <= largeEntry {", "if size >= 0 {"},
+	}},
+	{name: "large-entry-waits-for-a-lane-that-will-not-take-it", edits: []edit{
+		{"commitlog/large.go", "r.closedBefore(index+1) <= r.voter.released()", "index > 0"},
+	}},
 	{name: "vouch-beyond-a-tear", edits: []edit{
 		{"commitlog/logs.go", "r.dropAfterDamage(l.epoch.Start)", ""},
 	}},
