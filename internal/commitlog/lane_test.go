@@ -75,10 +75,10 @@ func (n *node) Send(to cluster.NodeID, _ actor.Part, message wire.Value) {
 
 func (n *node) log() *replica { return n.current[0] }
 
-// add has the leader make an entry.
+// add has the leader make an entry, which closes its own index.
 func (v *voters) add(bytes int) {
 	leader, entry := v.nodes[0], append(NewEntry(bytes), make([]byte, bytes)...)
-	entry.Close(clock.Timestamp(v.now + 1))
+	entry.Close(clock.Timestamp(leader.log().next()))
 	leader.Handle(leader.board.Self, &Append{Name: Name{Epoch: 1}, Entry: entry})
 }
 
@@ -109,7 +109,7 @@ func (v *voters) expectAllEven(t *testing.T) {
 	leader := v.nodes[0].log()
 	for _, n := range v.nodes {
 		if r := n.log(); r.next() != leader.next() || r.durable != leader.synced() {
-			t.Errorf("of %d entries %s has %d, and knows of %v less to be durable", leader.next()-1, n.board.Self.Node, r.next()-1, leader.synced().Sub(r.durable))
+			t.Errorf("of %d entries %s has %d, and knows %d to be durable", leader.next()-1, n.board.Self.Node, r.next()-1, r.durable)
 		}
 	}
 }
@@ -178,6 +178,9 @@ func TestLeaderOutlivesDamageToItsOwnLog(t *testing.T) {
 	rewrite(t, leader.disk.FS, leader.log().head().segments[0].path, func(data []byte) []byte { return make([]byte, len(data)) })
 	cut = false
 	v.run(time.Second, 10)
+	if behind := leader.log().next() - v.nodes[2].log().next(); behind > 2 {
+		t.Errorf("west is %d entries behind", behind)
+	}
 	v.run(time.Second, 0)
 	v.expectAllEven(t)
 }

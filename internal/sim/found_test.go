@@ -282,6 +282,7 @@ func TestLateFeedsCatchASiteUp(t *testing.T) {
 		s.nextRevision(10 * time.Second)
 		missed := s.commit(s.central, credit(1))
 		defer s.late("Feed")()
+		defer s.dropAll(s.machines, only(s.west), replication, "pastEntries")() // Or west would feed itself.
 		s.west.start()
 		s.within(time.Minute, "west has the commit", func() bool { return s.west.process.board.Store.Load().Frontier >= missed.Commit })
 	}, func(s *shape) { s.tick = 20 * ms })
@@ -410,5 +411,18 @@ func TestRestartBesideAFullDisk(t *testing.T) {
 		s.west.start()
 		s.nextRevision(5 * time.Second)
 		s.commit(s.east, credit(1))
+	})
+}
+
+// The same, when the restart ends the epoch, and the seal needs the word of the node with the full disk.
+func TestAdjudicatorRestartsBesideAFullDisk(t *testing.T) {
+	script(t, func(s *stage) {
+		s.central.stuckUntil = s.now + 20*time.Second
+		s.runFor(10 * time.Second)
+		old := s.adjudicator()
+		old.kill()
+		old.start()
+		s.nextEpoch(5 * time.Second)
+		s.commit(s.west, credit(1))
 	})
 }

@@ -84,6 +84,9 @@ var bugs = []bug{
 	{name: "vouch-for-the-page-cache", edits: []edit{
 		{"commitlog/run.go", "err = syncFile(disk.FS, path)", ""},
 	}},
+	{name: "late-feed-is-thrown-away", edits: []edit{
+		{"frontier/follower.go", "m.ID == s.id || slices.Contains(s.ids, m.ID)", "m.ID == s.id || slices.Contains(s.ids, m.ID) && m.ID == s.rival.id"},
+	}},
 	{name: "voter-left-behind", edits: []edit{
 		{"commitlog/replica.go", "if !m.skips ||", "if m.first > 0 ||"},
 	}},
