@@ -22,7 +22,7 @@ const (
 type shipment struct {
 	site cluster.Site
 	to   cluster.Process
-	// through is the index of the newest, and due is when all should have arrived.
+	// through is the index of the newest, and due is when that should have arrived.
 	through uint64
 	due     time.Duration
 	repeats int
@@ -59,7 +59,7 @@ func (r *replica) mayShip(index uint64, to cluster.Process, primary bool, view *
 	}
 	switch s := &r.shipments[i]; {
 	case index > s.through || !works(s.to, view):
-		*s = shipment{site: site, to: to, through: index, due: max(s.due, now) + transit(size)}
+		*s = shipment{site: site, to: to, through: index, due: now + transit(size)}
 	case now < s.due:
 		return false
 	default:
