@@ -23,6 +23,9 @@ so that the queues, which hold 20 s of traffic, stay free of pointers for the co
 neighbours in the worst second, and the drill charged it to the database. After a home node was killed, central was off target for all of the 4 s that were
 watched (9d6c37d), and for 1 or 2 s once those clients just waited for their node (55c55d6). These were single trials on a busy machine. Pools with room to spare are simpler too.
 
+Those clients then all came back at once, and stayed side by side in the line of idle connections, so each node got its whole site's traffic for a fifth of a second in turn.
+They now come back at random within a second.
+
 **A decline is not idempotent.** `tap` records only what it charges, so one copy can be declined and the other charged. The audit books each copy: both must
 give the same balance if both were told of the entry, and a request is in doubt only if a copy was never answered and none was told.
 

@@ -50,7 +50,7 @@ func (d *drill) requests() []workload.Settled {
 
 // allNodesUsed reports whether each node has lately had a request. Clients take a while to come back to one.
 func (d *drill) allNodesUsed() bool {
-	used, since := make([]bool, len(d.lab.Nodes)), d.now()-time.Second/2
+	used, since := make([]bool, len(d.lab.Nodes)), d.now()-time.Second
 	for _, r := range slices.Backward(d.requests()) {
 		if r.End < since {
 			break

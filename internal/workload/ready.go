@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -13,6 +14,9 @@ const (
 	readyTimeout  = 200 * time.Millisecond
 	// readyAgain is how long a node must have been ready to be used again, so that one that falters is left alone.
 	readyAgain = time.Second
+	// Idle clients take requests in turn. If a node's all came back at once they would stay side by side in that line,
+	// and it would get its whole site's traffic in bursts.
+	rejoinWithin = time.Second
 )
 
 // watchReady keeps requests from a node for as long as its readiness check fails. Its connections stay open, and
@@ -54,20 +58,23 @@ func (r *roster) avoids(n *node) bool {
 
 // awaitUse returns when a connection is closed, its node is no longer avoided, or the run is over.
 func (r *roster) awaitUse(c *conn) {
-	r.back.L.Lock()
-	defer r.back.L.Unlock()
-	for r.avoids(c.node) && !c.closed.Load() && r.ctx.Err() == nil {
-		r.back.Wait()
-	}
+	r.rest(func() bool { return r.avoids(c.node) && !c.closed.Load() })
 }
 
 // awaitBack returns when a node is not lost, or the run is over.
-func (r *roster) awaitBack(n *node) {
+func (r *roster) awaitBack(n *node) { r.rest(n.lost.Load) }
+
+// rest keeps a client idle for as long as a condition holds, and then for a part of rejoinWithin.
+func (r *roster) rest(while func() bool) {
+	if !while() {
+		return
+	}
 	r.back.L.Lock()
-	defer r.back.L.Unlock()
-	for n.lost.Load() && r.ctx.Err() == nil {
+	for while() && r.ctx.Err() == nil {
 		r.back.Wait()
 	}
+	r.back.L.Unlock()
+	sleep(r.ctx, rand.N(rejoinWithin))
 }
 
 // noneReady reports whether every node of a site fails its readiness check.
