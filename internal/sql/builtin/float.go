@@ -86,7 +86,7 @@ func init() {
 	} {
 		functions.add(names, double, total(f), double)
 	}
-	for name, f := range map[string]func(float64) float64{"sin": sin, "cos": cos, "tan": tan, "asin": asin, "acos": acos} {
+	for name, f := range map[string]func(float64) float64{"sin": sin, "cos": cos, "tan": tan, "cot": cot, "asin": asin, "acos": acos} {
 		functions.add(name, double, partial(f, codeOutOfRange, "input is out of range"), double)
 	}
 	for name, op := range map[string]byte{"radians": '*', "degrees": '/'} {

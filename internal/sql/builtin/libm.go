@@ -15,6 +15,7 @@ func pow(a, b float64) float64   { return float64(C.pow(C.double(a), C.double(b)
 func sin(f float64) float64      { return float64(C.sin(C.double(f))) }
 func cos(f float64) float64      { return float64(C.cos(C.double(f))) }
 func tan(f float64) float64      { return float64(C.tan(C.double(f))) }
+func cot(f float64) float64      { return 1 / tan(f) }
 func asin(f float64) float64     { return float64(C.asin(C.double(f))) }
 func acos(f float64) float64     { return float64(C.acos(C.double(f))) }
 func atan(f float64) float64     { return float64(C.atan(C.double(f))) }

@@ -121,6 +121,8 @@ type Index struct {
 	Columns []IndexColumn
 	Where   string `json:",omitempty"`
 	Unique  bool   `json:",omitempty"`
+	// NullsEqual is NULLS NOT DISTINCT.
+	NullsEqual bool `json:",omitempty"`
 	// Hash and Include say how it was declared, as does a column's Class. They are only shown.
 	Hash    bool  `json:",omitempty"`
 	Include []int `json:",omitempty"`

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
 
@@ -107,6 +108,10 @@ func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 }
 
 func (c *Change) alterAddConstraint(t *catalog.Table, k *pg.Constraint) (work rowWork) {
+	if k.Indexname != "" {
+		c.adoptIndex(t, k)
+		return work
+	}
 	c.addConstraint(t, k)
 	switch {
 	case k.SkipValidation:
@@ -116,6 +121,28 @@ func (c *Change) alterAddConstraint(t *catalog.Table, k *pg.Constraint) (work ro
 		work.then = func() { c.validateForeignKey(t, t.ForeignKeys[len(t.ForeignKeys)-1]) }
 	}
 	return work
+}
+
+// adoptIndex is ADD UNIQUE USING INDEX. A primary key places the rows, and so cannot be made of an index.
+func (c *Change) adoptIndex(t *catalog.Table, k *pg.Constraint) {
+	_, index := c.Catalog.Index(t.Namespace, k.Indexname)
+	plain := func(column catalog.IndexColumn) bool { return column.Expr == "" && column.Order == types.Order{} }
+	switch {
+	case k.Contype == pg.ConstrType_CONSTR_PRIMARY || k.Deferrable || k.Initdeferred:
+		fail.Unsupported("USING INDEX for a primary key or a deferrable constraint")
+	case index == nil && k.Indexname != t.KeyName || index != nil && index.Progress != 0:
+		fail.With("42704", "index %q does not exist", k.Indexname)
+	case !slices.Contains(t.Indexes, index) || index.Constraint:
+		fail.With("55000", "index %q belongs to another table, or to a constraint", k.Indexname)
+	case !index.Unique || index.Where != "" || slices.ContainsFunc(index.Columns, func(column catalog.IndexColumn) bool { return !plain(column) }):
+		fail.With("42809", "index %q is not a unique index of plain columns and all rows", k.Indexname)
+	}
+	if k.Conname != "" && k.Conname != index.Name {
+		c.claim(t.Namespace, k.Conname, false)
+		index.Name = k.Conname
+	}
+	c.cancelSuccessor(t)
+	index.Constraint = true
 }
 
 func (c *Change) dropConstraint(t *catalog.Table, cmd *pg.AlterTableCmd) {

@@ -37,7 +37,7 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work r
 	c.run.Pop()
 	column.Missing = types.AppendValue(nil, v)
 	for _, index := range t.Indexes[oldIndexes:] {
-		index.Sparse = v.IsNull()
+		index.Sparse = v.IsNull() && !index.NullsEqual
 	}
 	checks := slices.DeleteFunc(slices.Clone(t.Checks), func(k catalog.Check) bool { return slices.Contains(oldChecks, k) })
 	work.validate = !c.passesAlone(&catalog.Table{Name: t.Name, Columns: []catalog.Column{*column}, Checks: checks}, v)

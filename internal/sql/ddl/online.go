@@ -18,7 +18,7 @@ import (
 func CanBeOnline(n *pg.Node) bool {
 	if cmds := n.GetAlterTableStmt().GetCmds(); len(cmds) == 1 {
 		k := cmds[0].GetAlterTableCmd().GetDef().GetConstraint()
-		return k.GetContype() == pg.ConstrType_CONSTR_PRIMARY || k.GetContype() == pg.ConstrType_CONSTR_UNIQUE && !k.Deferrable
+		return k.GetContype() == pg.ConstrType_CONSTR_PRIMARY || k.GetContype() == pg.ConstrType_CONSTR_UNIQUE && !k.Deferrable && k.Indexname == ""
 	}
 	return n.GetIndexStmt() != nil
 }

@@ -177,8 +177,8 @@ func (c *Change) addConstraint(t *catalog.Table, k *pg.Constraint) {
 	switch {
 	case k.Contype == pg.ConstrType_CONSTR_PRIMARY && (k.Deferrable || k.Initdeferred):
 		fail.Unsupported("a DEFERRABLE primary key")
-	case k.NullsNotDistinct || k.Indexname != "":
-		fail.Unsupported("NULLS NOT DISTINCT or USING INDEX")
+	case k.Indexname != "":
+		fail.Unsupported("USING INDEX in CREATE TABLE")
 	}
 	switch k.Contype {
 	case pg.ConstrType_CONSTR_CHECK:
@@ -194,7 +194,7 @@ func (c *Change) addConstraint(t *catalog.Table, k *pg.Constraint) {
 			t.Columns[i].NotNull = true
 		}
 	case pg.ConstrType_CONSTR_UNIQUE:
-		index := &catalog.Index{Name: k.Conname, Constraint: true, Deferral: deferralOf(k.Deferrable, k.Initdeferred)}
+		index := &catalog.Index{Name: k.Conname, Constraint: true, NullsEqual: k.NullsNotDistinct, Deferral: deferralOf(k.Deferrable, k.Initdeferred)}
 		index.Unique = index.Deferral == catalog.NotDeferrable
 		for _, i := range keyColumns(t, k) {
 			index.Columns = append(index.Columns, catalog.IndexColumn{Ordinal: i})
@@ -258,14 +258,12 @@ func (c *Change) addIndex(t *catalog.Table, index *catalog.Index, suffix string,
 // that changes a result.
 func (c *Change) createIndex(n *pg.IndexStmt) string {
 	t := c.table(n.Relation)
-	switch {
-	case n.AccessMethod != "btree" && n.AccessMethod != "hash":
+	if n.AccessMethod != "btree" && n.AccessMethod != "hash" {
 		fail.Unsupported("an index USING %s", n.AccessMethod)
-	case n.NullsNotDistinct:
-		fail.Unsupported("NULLS NOT DISTINCT")
 	}
 	old := catalog.Clone(t)
-	index := &catalog.Index{Name: n.Idxname, Unique: n.Unique, Hash: n.AccessMethod == "hash", Where: c.bind(t, n.WhereClause)}
+	index := &catalog.Index{Name: n.Idxname, Unique: n.Unique, NullsEqual: n.NullsNotDistinct, Hash: n.AccessMethod == "hash"}
+	index.Where = c.bind(t, n.WhereClause)
 	var names []string
 	for _, param := range n.IndexParams {
 		elem := param.GetIndexElem()

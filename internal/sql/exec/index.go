@@ -43,7 +43,12 @@ func (e *Entry) Values(f *Frame) []types.Value {
 }
 
 func (x *IndexWriter) exclusive(values []types.Value) bool {
-	return x.Index.Unique && values != nil && !hasNull(values)
+	return x.Index.Unique && x.MustDiffer(values)
+}
+
+// MustDiffer reports whether a row's indexed values count for uniqueness.
+func (x *IndexWriter) MustDiffer(values []types.Value) bool {
+	return values != nil && (x.Index.NullsEqual || !hasNull(values))
 }
 
 // uniqueKey returns the new row's entry, if no other row may have the same.

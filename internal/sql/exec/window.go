@@ -117,6 +117,14 @@ func (c *WindowCall) value(f *Frame, p *partition, state *running) types.Value {
 		return types.NewInt(int64(p.peerGroups))
 	case c.Name == "lag" || c.Name == "lead":
 		return c.neighbour(p)
+	case c.Name == "percent_rank":
+		return types.NewFloat(float64(p.firstPeer) / float64(max(len(p.order)-1, 1)))
+	case c.Name == "cume_dist":
+		return types.NewFloat(float64(p.pastPeers) / float64(len(p.order)))
+	case c.Name == "ntile":
+		return p.tile(p.row(0)[c.Inputs[0]])
+	case c.Name == "nth_value":
+		return c.nth(p, start, end)
 	case start == end:
 		return types.Null
 	case c.Name == "first_value":
@@ -135,6 +143,32 @@ func (c *WindowCall) frame(p *partition) (start, end int) {
 	}
 	start = max(0, min(start, len(p.order)))
 	return start, max(start, min(end, len(p.order)))
+}
+
+// tile is ntile. The first tiles have a row more, if the rows do not divide evenly.
+func (p *partition) tile(tiles types.Value) types.Value {
+	if tiles.IsNull() {
+		return types.Null
+	}
+	if tiles.Int() <= 0 {
+		fail.With("22014", "argument of ntile must be greater than zero")
+	}
+	size, larger := len(p.order)/int(tiles.Int()), len(p.order)%int(tiles.Int())
+	if p.current < larger*(size+1) {
+		return types.NewInt(int64(p.current/(size+1) + 1))
+	}
+	return types.NewInt(int64((p.current-larger)/size + 1))
+}
+
+func (c *WindowCall) nth(p *partition, start, end int) types.Value {
+	switch n := p.row(p.current)[c.Inputs[1]]; {
+	case n.IsNull():
+	case n.Int() <= 0:
+		fail.With("22016", "argument of nth_value must be greater than zero")
+	case start+int(n.Int()) <= end:
+		return p.row(start + int(n.Int()) - 1)[c.Inputs[0]]
+	}
+	return types.Null
 }
 
 // neighbour is lag or lead, whose inputs are a value, a distance and a default.

@@ -142,7 +142,7 @@ func (s *Schema) ValidateUnique(run *exec.Run, def *catalog.Table, index *catalo
 	x, _ := u.indexWriter(t, index, row, row)
 	all := &exec.Access{Table: t, Row: row, Mode: txn.Guard}
 	all.Rows(func(f *exec.Frame) bool {
-		if values := x.New.Values(f); !slices.ContainsFunc(values, types.Value.IsNull) && x.Duplicated(f, values) {
+		if values := x.New.Values(f); x.MustDiffer(values) && x.Duplicated(f, values) {
 			x.Refuse(f, values)
 		}
 		return true

@@ -88,7 +88,7 @@ func (c *change) watchUniqueness(w *write) {
 		}
 		react := nowOrLater(deferrableUnique(x), func(f *exec.Frame, values []types.Value) bool { return !x.Duplicated(f, values) })
 		w.After = append(w.After, func(f *exec.Frame) bool {
-			if values := x.New.Values(f); !slices.ContainsFunc(values, types.Value.IsNull) && values != nil {
+			if values := x.New.Values(f); x.MustDiffer(values) {
 				f.Queue(react, slices.Clone(values))
 			}
 			return true

@@ -37,6 +37,7 @@ type window struct {
 // windowArity has the least and the most arguments of each function that only a window can have.
 var windowArity = map[string][2]int{
 	"row_number": {0, 0}, "rank": {0, 0}, "dense_rank": {0, 0}, "lag": {1, 3}, "lead": {1, 3}, "first_value": {1, 1}, "last_value": {1, 1},
+	"percent_rank": {0, 0}, "cume_dist": {0, 0}, "ntile": {1, 1}, "nth_value": {2, 2},
 }
 
 func isWindowFunction(name string) bool {
@@ -99,18 +100,26 @@ func (u *Unit) windowArguments(n *pg.FuncCall, call *exec.WindowCall, s *scope) 
 	case !isWindowFunction(call.Name):
 		u.resolve(n, s)
 		u.failAt(n.Location, "42809", "OVER specified, but %s is not a window function nor an aggregate function", call.Name)
-	case len(args) < arity[0] || len(args) > arity[1] || len(args) > 1 && !slices.Contains([]types.Type{types.Int2, types.Int4, types.Unknown}, args[1].typ):
+	case len(args) < arity[0] || len(args) > arity[1] || len(args) > 1 && !isCount(args[1]), call.Name == "ntile" && !isCount(args[0]):
 		u.failAt(n.Location, "42883", "function %s does not exist for these arguments", call.Name)
 	case n.AggFilter != nil:
 		fail.Unsupported("FILTER for a window function that is no aggregate")
+	case call.Name == "percent_rank" || call.Name == "cume_dist":
+		return nil, types.Float8
 	case len(args) == 0:
 		return nil, types.Int8
+	case call.Name == "ntile":
+		return []*expr{u.coerce(args[0], types.Int4, builtin.Implicit, "the count")}, types.Int4
 	case args[0].typ == types.Unknown && len(args) < 3:
 		fail.With("42804", "could not determine polymorphic type because input has type unknown")
 	}
 	args = append(args, []*expr{constantExpr(types.NewInt(1), types.Int4), constantExpr(types.Null, types.Unknown)}[len(args)-1:]...)
 	values := u.unify(call.Name, []*expr{args[0], args[2]})
 	return []*expr{values[0], u.coerce(args[1], types.Int4, builtin.Implicit, "the offset"), values[1]}, values[0].typ.Base()
+}
+
+func isCount(e *expr) bool {
+	return e.typ == types.Int2 || e.typ == types.Int4 || e.typ == types.Unknown
 }
 
 // windowOf finds or adds a window. Calls that share one see tied rows in the same order.

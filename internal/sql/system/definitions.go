@@ -85,7 +85,7 @@ func (r reader) indexDefinition(x *relation, pretty bool) string {
 		columns = append(columns, text)
 	}
 	text := "CREATE " + choose(x.index.Unique || x.index.Constraint, "UNIQUE ", "") + "INDEX " + builtin.QuoteIdentifier(x.name) + " ON " + r.tableName(x.table, pretty) +
-		" USING " + choose(x.index.Hash, "hash", "btree") + " (" + strings.Join(columns, ", ") + ")" + includeClause(x)
+		" USING " + choose(x.index.Hash, "hash", "btree") + " (" + strings.Join(columns, ", ") + ")" + includeClause(x) + choose(x.index.NullsEqual, " NULLS NOT DISTINCT", "")
 	if x.index.Where != "" {
 		text += " WHERE " + r.expression(x.table, x.index.Where, types.Bool, pretty)
 	}
@@ -104,7 +104,7 @@ func (r reader) constraintDefinition(k *constraint, pretty bool) string {
 	case primaryKind:
 		text = "PRIMARY KEY " + columns
 	case uniqueKind:
-		text = "UNIQUE " + columns + includeClause(k.index)
+		text = "UNIQUE " + choose(k.index.index.NullsEqual, "NULLS NOT DISTINCT ", "") + columns + includeClause(k.index)
 	case foreignKind:
 		text = "FOREIGN KEY " + columns + r.references(k)
 	case triggerKind:
