@@ -186,6 +186,8 @@ type Param struct {
 	Name    string `json:",omitempty"`
 	Type    types.Type
 	Default string `json:",omitempty"`
+	// Table is set on an output of the type record, which is a row of that table.
+	Table uint32 `json:",omitempty"`
 }
 
 // Empty returns the catalog of a new cluster.

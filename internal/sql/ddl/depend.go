@@ -153,6 +153,11 @@ func (c *Change) dangling() *dependent {
 			}
 		}
 	}
+	for _, f := range c.Catalog.Functions {
+		if slices.ContainsFunc(f.Results, func(p catalog.Param) bool { return p.Table != 0 && !exists[p.Table] }) {
+			return &dependent{"function " + f.Name, func() { c.removeFunction(f) }}
+		}
+	}
 	if d := c.brokenText(); d != nil {
 		return d
 	}

@@ -125,9 +125,11 @@ func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
 	var names []string
 	for _, n := range list {
 		written := n.GetFunctionParameter()
-		p := catalog.Param{Name: written.Name, Type: c.typeOf(written.ArgType).Base()}
-		if p.Type == types.Record {
-			fail.Unsupported("a parameter of type record")
+		p := catalog.Param{Name: written.Name, Type: types.Record, Table: c.outputTable(written)}
+		if p.Table == 0 {
+			if p.Type = c.typeOf(written.ArgType).Base(); p.Type == types.Record {
+				fail.Unsupported("a parameter of type record")
+			}
 		}
 		p.Default = c.bindDefault(p.Type, written.Defexpr)
 		if p.Name != "" && slices.Contains(names, p.Name) {
@@ -146,15 +148,32 @@ func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
 			def.Args = append(def.Args, p)
 		}
 		if mode == "OUT" || mode == "INOUT" || mode == "TABLE" {
-			def.Results, def.Outputs = append(def.Results, catalog.Param{Name: p.Name, Type: p.Type}), true
+			def.Results, def.Outputs = append(def.Results, catalog.Param{Name: p.Name, Type: p.Type, Table: p.Table}), true
 			def.ReturnsTable = mode == "TABLE"
 		}
 	}
 	for i := range def.Results {
+		if def.Results[i].Table != 0 && (len(def.Results) == 1 || def.Language == "sql") {
+			fail.Unsupported("a table's row as the only output, or as one of a function in SQL,")
+		}
 		if def.Results[i].Name == "" && len(def.Results) > 1 {
 			def.Results[i].Name = fmt.Sprint("column", i+1)
 		}
 	}
+}
+
+// outputTable returns the OID of the table that is the type of a named OUT parameter, or 0.
+func (c *Change) outputTable(p *pg.FunctionParameter) uint32 {
+	parts := parse.Names(p.ArgType.Names)
+	if p.Mode != pg.FunctionParameterMode_FUNC_PARAM_OUT || p.Name == "" || p.ArgType.PctType || len(p.ArgType.ArrayBounds) > 0 {
+		return 0
+	}
+	if _, err := types.Lookup(parts[len(parts)-1], nil, false); err != nil {
+		if t := plan.NewUnit(c.before).Find(plan.RelationName(parts)); t != nil {
+			return t.OID
+		}
+	}
+	return 0
 }
 
 func (c *Change) returnType(def *catalog.Function, written *pg.TypeName) {
@@ -187,7 +206,7 @@ func (c *Change) returnType(def *catalog.Function, written *pg.TypeName) {
 }
 
 func requireCompatible(old, def *catalog.Function) {
-	sameType := func(a, b catalog.Param) bool { return a.Type == b.Type }
+	sameType := func(a, b catalog.Param) bool { return a.Type == b.Type && a.Table == b.Table }
 	if old.Set != def.Set || old.Procedure != def.Procedure || !slices.EqualFunc(old.Results, def.Results, sameType) {
 		fail.With(invalidDefinition, "cannot change return type of existing function; use DROP FUNCTION first")
 	}

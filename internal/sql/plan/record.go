@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
@@ -89,6 +90,14 @@ func (u *Unit) fieldsOf(e *expr) []Column {
 		return u.records[e.slot]
 	}
 	return e.fields
+}
+
+// FieldsOfOutput returns the fields of an output parameter that is a table's row.
+func (u *Unit) FieldsOfOutput(p catalog.Param) (fields []Column) {
+	for _, column := range u.tableByOID(p.Table).Columns {
+		fields = append(fields, Column{Name: column.Name, Type: column.Type})
+	}
+	return fields
 }
 
 // oneOf gives an expression whose value is that of one of some branches their fields, if they agree.

@@ -151,6 +151,11 @@ func (u *Unit) routineRows(c *call, q *query) {
 	}
 	width := len(q.columns)
 	q.first = u.NewSlots(width)
+	for i, p := range def.Results {
+		if p.Table != 0 {
+			u.records[q.first+i] = u.FieldsOfOutput(p)
+		}
+	}
 	q.source = func(next exec.Step) exec.Step {
 		return func(f *exec.Frame) bool {
 			callee, row := invoke(f), f.Slots[q.first:][:width]

@@ -138,6 +138,11 @@ func (c *compiler) yieldRows(s *plan.Statement, context builtin.Context) exec.St
 func (c *compiler) yieldOutputs() exec.Step {
 	var values []exec.Expr
 	for i, p := range c.def.Results {
+		if p.Table != 0 {
+			row, _ := c.value(builtin.QuoteIdentifier(p.Name), types.Record)
+			values = append(values, row)
+			continue
+		}
 		slot := slices.IndexFunc(c.def.Args, func(arg catalog.Param) bool { return arg.Name == p.Name && p.Name != "" })
 		if slot < 0 {
 			slot = len(c.def.Args) + i

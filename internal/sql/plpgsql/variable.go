@@ -93,6 +93,10 @@ func (c *compiler) declareParameters() {
 		if c.def.Outputs && names[p.Name] == nil && c.def.Language != "sql" {
 			names[p.Name] = &variable{name: p.Name, slot: len(c.def.Args) + i, typ: p.Type}
 		}
+		if v := names[p.Name]; p.Table != 0 {
+			v.slot, v.record, v.fixed = c.unit.NewSlots(1), true, true
+			c.reshape(v, c.unit.FieldsOfOutput(p))
+		}
 	}
 }
 

@@ -95,6 +95,9 @@ func functionRows(db *inventory, emit func(row)) {
 }
 
 func (r reader) declaration(p catalog.Param) string {
+	if p.Table != 0 {
+		p.Type = types.Type{OID: p.Table}
+	}
 	return choose(p.Name == "", "", builtin.QuoteIdentifier(p.Name)+" ") + r.typeName(p.Type)
 }
 
