@@ -29,6 +29,8 @@ var KnownExtensions = map[string]KnownExtension{
 		"uuid_nil() RETURNS uuid IMMUTABLE RETURN '00000000-0000-0000-0000-000000000000'::uuid",
 	}},
 	"pgcrypto": {"1.3", "cryptographic functions", []string{
+		"digest(bytea, text) RETURNS bytea IMMUTABLE STRICT RETURN pg_catalog.pg_digest($1, $2)",
+		"digest(text, text) RETURNS bytea IMMUTABLE STRICT RETURN pg_catalog.pg_digest(pg_catalog.convert_to($1, 'UTF8'), $2)",
 		"gen_random_uuid() RETURNS uuid RETURN pg_catalog.gen_random_uuid()",
 	}},
 }

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
@@ -187,4 +188,14 @@ func appendInFormats(dst []byte, row Row, columns []engine.Column, formats Forma
 		i++
 	}
 	return closeSized(dst, start, 0), nil
+}
+
+// Cursors implements engine.Env.
+func (r *runner) Cursors() (list []exec.Cursor) {
+	for name, p := range r.session.portals {
+		if p.declared {
+			list = append(list, exec.Cursor{Name: name, Query: p.prepared.statement.Text, Held: p.hold != notHeld})
+		}
+	}
+	return list
 }

@@ -63,3 +63,9 @@ func (r reader) requireMaySignal(b exec.Backend) {
 		}
 	}
 }
+
+func cursorRows(r reader, emit func(row)) {
+	for _, c := range r.frame.Env.Cursors() {
+		emit(row{"name": c.Name, "statement": c.Query, "is_holdable": c.Held, "is_binary": false, "is_scrollable": false})
+	}
+}
