@@ -56,7 +56,7 @@ func (c *Catalog) eachOID(visit func(...*uint32)) {
 		visit(&f.OID, &f.RowType, &f.Extension)
 		for _, params := range [][]Param{f.Args, f.Results} {
 			for i := range params {
-				visit(&params[i].Type.OID)
+				visit(&params[i].Type.OID, &params[i].Table)
 			}
 		}
 	}
