@@ -12,7 +12,8 @@ another is away now go on. A lost site can then keep its votes for 30 s in place
 
 After a power loss everywhere, a member of the council takes its seat again once all others have testified. With nine seats, one machine that does not
 come back would then stop everything, which is three times as likely as before. So it can do without one (db2673b): its own site and one more node are no majority, and whoever
-testifies stops listening to the absent one.
+testifies stops listening to the absent one. We forgot that it may come back before the recovery is done. It then made up a majority on paper
+that could elect nobody (seed 53059), so members now say whom they ignore.
 
 ## What is left
 

@@ -21,6 +21,8 @@ type Status struct {
 	Sealed, Settled bool
 	// Seated says that it is in that revision's council, and may vote.
 	Seated bool
+	// Ignores is a member of that revision's council to whom it no longer listens, or "".
+	Ignores NodeID
 	// Generation is its own, as the revision on its disk has it.
 	Generation uint32
 	// Ready says that the node has caught up, and serves clients.
@@ -257,6 +259,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Int(c, &s.Epoch)
 	wire.Int(c, &s.Revision)
 	wire.Int(c, &s.Generation)
+	wire.String(c, &s.Ignores)
 	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked} {
 		wire.Bool(c, flag)
 	}

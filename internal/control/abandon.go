@@ -39,7 +39,7 @@ func Awaited(view *cluster.View) *Wait {
 		return nil
 	}
 	alive := func(p cluster.Process) bool { return view.Peer(p.Node).Alive }
-	seated := func(p cluster.Process) bool { return isSeated(view, p) }
+	seated := func(p cluster.Process) bool { return IsSeated(view, p) }
 	var needed []cluster.Process
 	if _, recoverable := dispensable(view); !recoverable && !cluster.Majority(epoch.Council, seated) {
 		needed = epoch.Council

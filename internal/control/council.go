@@ -115,7 +115,7 @@ func (s *council) canDecide(view *cluster.View) (can, mustRecover bool) {
 		if view.Peer(member.Node).Alive || slices.Contains(s.without, member.Node) {
 			alive++
 		}
-		if isSeated(view, member) {
+		if IsSeated(view, member) {
 			running++
 			if !view.Peer(member.Node).Status.SlowDisk {
 				well++
@@ -125,8 +125,14 @@ func (s *council) canDecide(view *cluster.View) (can, mustRecover bool) {
 	return 2*running > len(s.members) || alive == len(s.members), 2*well <= len(s.members)
 }
 
-// isSeated reports whether a member of the council is within reach, and may vote.
-func isSeated(view *cluster.View, member cluster.Process) bool {
+// IsSeated reports whether a member of the council is within reach, may vote, and is listened to.
+func IsSeated(view *cluster.View, member cluster.Process) bool {
+	ignores := func(p cluster.Peer) bool {
+		return p.Alive && p.Status.Revision == view.Epoch.Revision && p.Status.Ignores == member.Node
+	}
+	if slices.ContainsFunc(view.Peers, ignores) {
+		return false
+	}
 	peer := view.Peer(member.Node)
 	return view.Running(member) || peer.Alive && peer.Status.Seated && peer.Status.Revision == view.Epoch.Revision
 }

@@ -124,7 +124,7 @@ func outlasts(view *cluster.View, lost func(*cluster.Peer) bool) bool {
 	}
 	seated := 0
 	for _, member := range view.Epoch.Council {
-		if peer := view.Peer(member.Node); remains(peer) && (view.Running(member) || peer.Status.Seated) {
+		if remains(view.Peer(member.Node)) && control.IsSeated(view, member) {
 			seated++
 		}
 	}
