@@ -12,7 +12,7 @@ const (
 	leastSurgeGrowth = 1.5
 	// Growth is counted from at least leastBaseline, below which a rate swings too much.
 	leastBaseline = 10
-	// A bystander's growth is under the cube root of the culprit's, or if that has not surged, its transactions do under
+	// A bystander's growth is under the square root of the culprit's, or if that has not surged, its transactions do under
 	// 1/workRatio of the work.
 	workRatio = 2
 	// Bystanders are spared until the others are down to this share of the work.
@@ -21,7 +21,7 @@ const (
 
 // traffic describes the class.
 func (c *class) traffic() cluster.Traffic {
-	return cluster.Traffic{Rate: float64(c.recent), Work: c.work(), Growth: max(float64(c.recent/max(c.usual, leastBaseline)), 1)}
+	return cluster.Traffic{Rate: float64(c.recent), Work: c.work(), Growth: max(float64(max(c.recent, c.crest)/max(c.usual, leastBaseline)), 1)}
 }
 
 // blame is how likely some traffic is to be the cause of an overload. A queue's mean wait goes with the rate of its jobs
@@ -46,7 +46,7 @@ func standsBy(t, culprit cluster.Traffic) bool {
 	case t.Growth < leastSurgeGrowth && cheap:
 		return true
 	}
-	return t.Growth < math.Cbrt(culprit.Growth) && t.Work < workRatio*culprit.Work
+	return t.Growth < math.Sqrt(culprit.Growth) && t.Work < workRatio*culprit.Work
 }
 
 // A tier is some classes that are refused alike.

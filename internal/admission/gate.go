@@ -222,6 +222,7 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 		c.limitQueue(peers, s.interval)
 		c.ramp(g.controller.state, g.controller.lastPressure, steady)
 	}
+	g.pushBack(g.classes, float64(g.controller.usual), s.bystanders && g.controller.lastPressure >= slightPressure)
 	return load
 }
 

@@ -272,6 +272,21 @@ func TestAClosedLoopMayQueue(t *testing.T) {
 	}
 }
 
+func TestAFloodOfRefusalsIsPushedBackOnlyWhileItIsCostly(t *testing.T) {
+	fares, batch := &source{rate: 3000, rows: ordinary}, &source{rate: 500, rows: fiveOrdinary}
+	r := newRig(fares, batch)
+	r.run(10 * time.Second)
+	for _, c := range []struct {
+		rate    float64
+		delayed bool
+	}{{4000, false}, {40_000, true}, {4000, false}} {
+		batch.rate = c.rate
+		if r.run(15 * time.Second); (r.backPressure.Load() > 0) != c.delayed {
+			t.Errorf("at %v a second, refusals are held back for %v", c.rate, time.Duration(r.backPressure.Load()))
+		}
+	}
+}
+
 func TestClassesAreBoundedAndForgotten(t *testing.T) {
 	r := newRig()
 	for i := range uint64(10 * maxClasses) {

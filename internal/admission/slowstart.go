@@ -34,6 +34,8 @@ type slowStart struct {
 	queueing atomic.Bool
 	// ramped says that this surge has had its slow start.
 	ramped bool
+	// crest is then its highest rate. A surge seems to ebb once its clients' connections are all waiting.
+	crest average
 	// rate is in requests a second, or 0 if they need not queue. credit is how many may go in now.
 	rate, credit float64
 	// paused says that none may, until the others have caught up.
@@ -71,13 +73,16 @@ func (c *class) ramp(state State, pressure, steadyRate float64) {
 	caughtUp := len(c.waiters) == 0 && c.rate > float64(c.arrivals)
 	switch {
 	case c.rate == 0:
-		c.ramped = c.ramped && c.arrivals > steadyGrowth*c.usual
+		c.ramped = c.ramped && (state == Shedding || c.arrivals > steadyGrowth*c.usual)
 	case caughtUp, state != Normal, c.queue == queueLimited, steadyRate < leastOffered:
 		c.rate = 0
 	case pressure < slightPressure && c.queue == queueFree:
 		c.rate *= rampStep
 	case pressure > 1:
 		c.rate = max(c.rate/rampStep, c.leastRate())
+	}
+	if c.crest = max(c.crest, c.recent); !c.ramped || c.recent < steadyGrowth*c.usual && state != Shedding {
+		c.crest = 0
 	}
 	c.paused = pressure > 1
 	c.queueing.Store(c.rate > 0)
