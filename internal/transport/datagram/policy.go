@@ -9,6 +9,8 @@ type Policy struct {
 	yields bool
 	// opening is the rate, in bytes a second, on a link that is not known to be narrow.
 	opening float64
+	// least is the rate below which it is never cut, if that is more than leastRate.
+	least float64
 	// maxGrowth is the most by which the rate rises in a round, as a share. For narrowFor after the link was
 	// full, the most is narrowGrowth.
 	maxGrowth, narrowGrowth float64
@@ -26,16 +28,15 @@ var (
 		opening: 16 << 20, maxGrowth: 1, narrowGrowth: 1.0 / 8, narrowFor: 5 * time.Second,
 		maxQueue: 75 * time.Millisecond, silence: 500 * time.Millisecond,
 	}
-	// Vital is for pings. If datagrams stop, it turns to the connection before its node is given up for dead.
-	Vital = Prompt.withSilence(60 * time.Millisecond)
+	// Vital is for pings, which must never wait for their own rate: a node whose pings are late is given up, and
+	// may give up the others. For the same reason it turns to the connection soon, if datagrams stop.
+	Vital = Policy{
+		opening: 16 << 20, least: 64 << 10, maxGrowth: 1, narrowGrowth: 1.0 / 8, narrowFor: 5 * time.Second,
+		maxQueue: 75 * time.Millisecond, silence: 60 * time.Millisecond,
+	}
 	// Yielding is for copies, and takes what the others leave. Whenever it overshoots, commits wait, so it creeps.
 	Yielding = Policy{
 		yields: true, opening: 1 << 20, maxGrowth: 0.25, narrowGrowth: 1.0 / 16, narrowFor: 20 * time.Second,
 		maxQueue: 10 * time.Millisecond, silence: 500 * time.Millisecond,
 	}
 )
-
-func (p Policy) withSilence(d time.Duration) Policy {
-	p.silence = d
-	return p
-}

@@ -61,7 +61,7 @@ func newController(policy Policy) controller {
 // loss returns the share of datagrams that parity should allow for. Losses from a full queue are not in it,
 // since more parity would only add to them. It errs upwards while few have been seen.
 func (c *controller) loss() float64 {
-	return (c.noise.lost + math.Sqrt(c.noise.lost)) / max(c.noise.datagrams, 1)
+	return min((c.noise.lost+math.Sqrt(c.noise.lost))/max(c.noise.datagrams, 1), MaxNoise)
 }
 
 func (c *controller) narrow(now time.Duration) bool { return now < c.narrowUntil }
@@ -167,7 +167,7 @@ func (c *controller) cut(r round, least float64) {
 		// Such a stream sends in fits, and is slow to recover. One quiet round must not stop it.
 		rate = max(rate, c.rate/2)
 	}
-	c.rate, c.growth = max(rate, least), leastGrowth
+	c.rate, c.growth = max(rate, least, c.least), leastGrowth
 }
 
 func (c *controller) speedUp(r round, now time.Duration) {

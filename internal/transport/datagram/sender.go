@@ -218,7 +218,7 @@ func (s *sender) resend(now time.Duration) {
 	seg := &s.segments[seq-s.base]
 	s.sendSegment(seq, seg, now)
 	// The stream is waiting for this one, and it has no parity. But a narrow link has no room for copies.
-	if !s.byDatagram() || s.control.yields || s.control.narrow(now) || s.queueing() {
+	if !s.byDatagram() || s.control.yields || s.linkFull(now) {
 		return
 	}
 	for range min(shapeFor(1, s.control.loss()).parity, maxCopies) {
@@ -242,10 +242,8 @@ func (s *sender) endGroup(now time.Duration) {
 	s.group = s.group[:0]
 }
 
-// linkFull reports whether parity would only push out data, which is late already.
-func (s *sender) linkFull(now time.Duration) bool {
-	return s.queueing() || s.control.narrow(now) && float64(s.backlog) > 2*s.burst()
-}
+// linkFull reports whether parity and copies would only push out data.
+func (s *sender) linkFull(now time.Duration) bool { return s.queueing() || s.control.narrow(now) }
 
 // padding makes a probe as large as any other packet.
 var padding [maxSegment + 8]byte
