@@ -19,6 +19,8 @@ type Delivery struct {
 	Lossy bool
 	// Narrow says that commits have lately had to be sent more slowly than they came.
 	Narrow bool
+	// Full says that packets of any class meet a long queue.
+	Full bool
 	// Queue is how long they have been queueing on the way.
 	Queue time.Duration
 }
@@ -44,7 +46,7 @@ func (d *Delivery) Fields(c *wire.Codec) {
 	wire.Int(c, &d.Rate)
 	wire.Int(c, &d.CommitRate)
 	wire.Int(c, &d.Queue)
-	wire.Flags(c, &d.Lossy, &d.Narrow)
+	wire.Flags(c, &d.Lossy, &d.Narrow, &d.Full)
 	wire.Int(c, &d.Carrier)
 	c.Require(d.Carrier <= Blocked)
 }

@@ -110,7 +110,10 @@ func (f *farStream) sample() sample {
 	if packets, lost, ok := nowait.Retransmissions(f.socket); ok {
 		connection = tally{packets: packets, lost: lost}
 	}
-	s := sample{totals.Carrier, !totals.Answered, totals.Full, totals.Narrow, totals.Queue, datagrams.since(f.datagrams), connection.since(f.connection)}
+	s := sample{
+		carrier: totals.Carrier, connecting: !totals.Answered, full: totals.Full, narrow: totals.Narrow, queue: totals.Queue,
+		datagrams: datagrams.since(f.datagrams), connection: connection.since(f.connection),
+	}
 	f.datagrams, f.connection = datagrams, connection
 	f.chooseCongestionControl(s.carrier != cluster.Datagrams && s.connection.lost > 0)
 	return s

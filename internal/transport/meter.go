@@ -41,7 +41,9 @@ type sample struct {
 	// connecting says that one of the streams has yet to be heard.
 	// full says that one of them meets a long queue.
 	connecting, full, narrow bool
-	queue                    time.Duration
+	// siteFull says that most streams between the two sites do.
+	siteFull bool
+	queue    time.Duration
 	// datagrams has the bytes of both carriers.
 	datagrams, connection tally
 }
@@ -72,7 +74,7 @@ func (m *meter) note(s sample) cluster.Delivery {
 	m.samples[0] = sent
 	all, second := m.sum(0, samplesKept), m.sum(0, samplesPerSecond)
 	// A full link loses packets too, until its streams have slowed down. A detour would only fill another.
-	if m.calm++; s.full && s.carrier == cluster.Datagrams {
+	if m.calm++; (s.full || s.siteFull) && s.carrier == cluster.Datagrams {
 		m.calm = 0
 	}
 	if m.calm > 2*spell && m.sum(0, spell).exceeds(tolerance) && m.sum(spell, 2*spell).exceeds(tolerance) {
@@ -83,7 +85,7 @@ func (m *meter) note(s sample) cluster.Delivery {
 	}
 	return cluster.Delivery{
 		Carrier: s.carrier, Packets: all.packets, Lost: min(all.lost, all.packets), Rate: second.bytes, CommitRate: second.commitBytes,
-		Lossy: m.lossy, Narrow: s.narrow, Queue: s.queue,
+		Lossy: m.lossy, Narrow: s.narrow, Full: s.full && s.carrier == cluster.Datagrams, Queue: s.queue,
 	}
 }
 
@@ -136,6 +138,7 @@ func (m *Mesh) sampleLinks() map[cluster.NodeID]*sample {
 			s.datagrams.commitBytes = s.datagrams.bytes
 		}
 		samples[l.peer].add(s)
+		samples[l.peer].siteFull = pressure.Full
 	}
 	return samples
 }

@@ -32,6 +32,8 @@ func canWait(view *cluster.View, peer cluster.NodeID, class Class) bool {
 // pressureBySite returns how this site's commits are faring on their way to each other site.
 func pressureBySite(view *cluster.View) map[cluster.Site]datagram.Pressure {
 	bySite := map[cluster.Site]datagram.Pressure{}
+	// lead is by how many the full links outnumber the others. One slow machine must not slow its whole site.
+	lead := map[cluster.Site]int{}
 	for _, peer := range view.Peers {
 		if peer.Site != view.Self().Site || !peer.Alive {
 			continue
@@ -41,6 +43,12 @@ func pressureBySite(view *cluster.View) map[cluster.Site]datagram.Pressure {
 			sum := bySite[site]
 			sum.Queueing, sum.Slowed = sum.Queueing || link.Queue > crowdedAt, sum.Slowed || link.Narrow
 			sum.Rate += link.CommitRate
+			if link.Full {
+				lead[site]++
+			} else {
+				lead[site]--
+			}
+			sum.Full = lead[site] > 0
 			bySite[site] = sum
 		}
 	}

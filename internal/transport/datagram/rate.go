@@ -48,6 +48,8 @@ type controller struct {
 	baseRTT, nextBase, renewAt time.Duration
 	// queue is how long the packets of the last round queued.
 	queue time.Duration
+	// delivered is the rate at which they arrived.
+	delivered float64
 	// noise has the fading counts of the losses that are not our doing.
 	noise round
 	// full counts the last rounds in which the link was full, and unmoved those in which the queue stayed as it was.
@@ -77,12 +79,19 @@ func (c *controller) observe(p progress, now time.Duration) {
 		return
 	}
 	c.restart(now)
+	c.delivered = r.delivered
+	before := c.queue
 	c.measureQueue(r)
 	if c.full++; !c.looksFull(r) {
 		c.full = 0
 	}
 	switch {
-	case c.pressure.Queueing, c.surelyFull(now):
+	case c.pressure.Queueing:
+		c.cut(r, leastRate)
+		c.noteFull(r, now)
+	case c.full > 1 && c.narrow(now) && c.queue < before-roundLength/2:
+		c.noteFull(r, now) // The last cut is draining the queue. Another would leave the link idle afterwards.
+	case c.surelyFull(r, now):
 		c.cut(r, leastRate)
 		c.noteFull(r, now)
 	case c.full > 0:
@@ -129,12 +138,16 @@ func (c *controller) looksFull(r round) bool {
 	return c.queue > shortQueue && r.lostMore(c.noise.loss()+overflow)
 }
 
-// surelyFull lets one bad round pass, unless it costs little to be wrong or much to wait.
-func (c *controller) surelyFull(now time.Duration) bool {
+// surelyFull lets one bad round pass, unless it costs little to be wrong.
+func (c *controller) surelyFull(r round, now time.Duration) bool {
 	if c.full != 1 {
 		return c.full > 1
 	}
-	return c.yields || c.narrow(now) || c.queue > 4*c.maxQueue
+	if c.yields || c.narrow(now) {
+		return true
+	}
+	// No stall explains so long a queue, or one that overflows. Meanwhile pings are being lost in it.
+	return c.queue > 4*c.maxQueue || c.queue > c.maxQueue && r.lostMore(c.noise.loss()+overflow)
 }
 
 // overflowed reports whether light loss is to be taken for congestion.
@@ -143,6 +156,19 @@ func (c *controller) overflowed(r round, now time.Duration) bool {
 		return r.lostMore(overflow)
 	}
 	return c.narrow(now) && r.lostMore(c.noise.loss()+overflow)
+}
+
+// heed takes the news of the whole site. On a link that is full, a stream that was idle or is new must not open wide
+// to find that out for itself: there may be dozens, and one after another they would drown the pings.
+func (c *controller) heed(pressure Pressure, now time.Duration) {
+	if c.pressure = pressure; !pressure.Full || c.narrow(now) {
+		return
+	}
+	if now > c.began+time.Second {
+		c.delivered = 0
+	}
+	c.rate, c.growth = min(c.rate, max(c.delivered, 2*leastRate, c.least)), leastGrowth
+	c.noteFull(round{}, now)
 }
 
 func (c *controller) noteFull(r round, now time.Duration) {

@@ -157,8 +157,10 @@ func (s *sender) probing() bool        { return !s.byDatagram() || s.next > s.ba
 // queueing reports whether the last acknowledgement came through a long queue. It tells sooner than a round does.
 func (s *sender) queueing() bool { return s.progress.rtt-s.control.maxQueue > s.control.baseRTT }
 
+func (s *sender) crowded() bool { return s.queueing() || s.control.pressure.Full }
+
 func (s *sender) givesUpAt() time.Duration {
-	if s.queueing() {
+	if s.crowded() {
 		return s.awaited + 2*s.rtt + fullSilence
 	}
 	return s.awaited + 2*s.rtt + s.control.silence
@@ -243,14 +245,14 @@ func (s *sender) endGroup(now time.Duration) {
 }
 
 // linkFull reports whether parity and copies would only push out data.
-func (s *sender) linkFull(now time.Duration) bool { return s.queueing() || s.control.narrow(now) }
+func (s *sender) linkFull(now time.Duration) bool { return s.crowded() || s.control.narrow(now) }
 
 // padding makes a probe as large as any other packet.
 var padding [maxSegment + 8]byte
 
 func (s *sender) probe(now time.Duration) {
 	s.route.probed(now)
-	if s.queueing() {
+	if s.crowded() {
 		s.route.nextProbe = now + lastProbe // Dozens of streams may share the link, and probes alone could fill it.
 	}
 	s.send(true, packet{kind: probePacket, sent: now, body: padding[:]})

@@ -158,6 +158,17 @@ func TestStreamThatCaughtUpIsNotHeldBack(t *testing.T) {
 	atMost(t, "the wait", log.late(1), 10*ms)
 }
 
+func TestIdleStreamsDoNotOpenWideOnAFullLink(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	idle := w.add(Prompt, 0, logEvery)
+	w.run(2 * time.Second)
+	w.rate, w.buffer, idle.size = 5e6/8, 200*ms, logEntry
+	idle.sender.control.heed(Pressure{Full: true}, w.now)
+	w.run(time.Second)
+	atMost(t, "the share offered in vain", 1-float64(w.carried)/float64(w.offered), 0)
+}
+
 func TestConnectionStandsInForDatagrams(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

@@ -163,11 +163,11 @@ func (w *Writer) Totals() Totals {
 }
 
 // GiveWay has the stream slow down for the sake of others, until it is called with no pressure. Only
-// a Yielding one heeds more than Queueing.
+// a Yielding one heeds Slowed and Rate.
 func (w *Writer) GiveWay(pressure Pressure) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.sender.control.pressure = pressure
+	w.sender.control.heed(pressure, clock())
 }
 
 func (w *Writer) receiveDatagram(datagram []byte, _ time.Duration) Drop {

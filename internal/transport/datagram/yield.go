@@ -6,6 +6,8 @@ import "time"
 type Pressure struct {
 	// Queueing says that their packets wait on the way, and Slowed that they have had to cut their rate.
 	Queueing, Slowed bool
+	// Full says that most nodes of the site meet a long queue on the link. Every stream heeds that.
+	Full bool
 	// Rate is how many bytes a second they send.
 	Rate int
 }
