@@ -62,6 +62,11 @@ func TestPasswordsAndTLS(t *testing.T) {
 	gate.expect(value, "SELECT '"+value+"'")
 	// CVE-2019-10164
 	gate.must("ALTER ROLE gate PASSWORD 'SCRAM-SHA-256$4096:AAAA$" + strings.Repeat("A", 4000) + ":AAAA'")
+	// Its salt, or what pads it, would be part of every later schema change.
+	hash := strings.Repeat("A", 43) + "="
+	for _, salt := range []string{strings.Repeat("A", 4000), "AAAA" + strings.Repeat("$", 4000)} {
+		gate.expect("ERROR 54000", "ALTER ROLE gate PASSWORD 'SCRAM-SHA-256$4096:"+salt+"$"+hash+":"+hash+"'")
+	}
 	gate.must("ALTER ROLE gate PASSWORD 'new-secret'")
 	connect(t, as("gate:new-secret"))
 

@@ -117,10 +117,16 @@ func (c *Change) applyRoleOption(role *catalog.Role, option *pg.DefElem) {
 	}
 }
 
+// maxVerifierLen keeps a role's own password, which it needs no privilege to set, from swelling the catalog.
+const maxVerifierLen = 512
+
 // verifier takes a password in the clear, or one that the client has hashed, as psql's \password does.
 func (c *Change) verifier(arg *pg.Node) string {
 	given := arg.GetString_().GetSval()
 	if _, hashed := password.Decode(given); hashed {
+		if len(given) > maxVerifierLen {
+			fail.With(pgerr.LimitExceeded, "an encrypted password may have %d bytes", maxVerifierLen)
+		}
 		return given
 	}
 	switch {
