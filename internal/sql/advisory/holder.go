@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/clock"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/quota"
 	"tidewater/internal/txn"
 )
 
@@ -14,6 +15,7 @@ import (
 type Holder struct {
 	manager *Manager
 	db      txn.Database
+	role    string
 	lease   *lease
 	lost    func()
 
@@ -134,11 +136,13 @@ func (h *Holder) ask(c Claim, wait bool) (action, error) {
 	switch {
 	case h.lease.ctx.Err() != nil:
 		return 0, errUnavailable
-	case len(h.claims) >= maxClaims || m.claims >= maxClaimsInAll:
-		return 0, pgerr.New("53200", "a connection may have %d advisory and table locks, and a node %d", maxClaims, maxClaimsInAll)
-	case h.claims[c] == 0:
+	case h.claims[c] != 0:
+	case len(h.claims) >= maxClaims:
+		return 0, pgerr.New(pgerr.LimitExceeded, "a connection may have %d advisory and table locks", maxClaims)
+	case m.claims.Take(h.role, 1) != quota.Granted:
+		return 0, pgerr.New(pgerr.Overloaded, "role %q has its share of this node's %d advisory and table locks; release some", h.role, m.claims.Limit())
+	default:
 		h.claims[c] = asked
-		m.claims++
 	}
 	switch {
 	case !wait:
@@ -155,10 +159,10 @@ func (h *Holder) note(c Claim, result outcome) error {
 	defer m.mu.Unlock()
 	switch {
 	case result == crowded:
-		return pgerr.New("53200", "%d connections hold this lock or wait for it, which is the limit", maxEntries)
+		return pgerr.New(pgerr.LimitExceeded, "%d connections hold this lock or wait for it, which is the limit", maxEntries)
 	case result == refused:
 		delete(h.claims, c)
-		m.claims--
+		m.claims.Return(h.role, 1)
 	case h.lease.ctx.Err() != nil:
 		return errUnavailable
 	default:
@@ -178,7 +182,7 @@ func (h *Holder) Keep(wanted func(Claim) bool) {
 			delete(h.claims, c)
 		}
 	}
-	m.claims -= len(spare)
+	m.claims.Return(h.role, len(spare))
 	m.mu.Unlock()
 	if len(spare) == 0 {
 		return

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/quota"
 	"tidewater/internal/txn"
 )
 
@@ -24,17 +25,22 @@ const (
 	maxClaims, maxClaimsInAll = 4096, 1 << 18
 )
 
-// Manager has a node's lease. Its zero value is ready, and it is safe for concurrent use.
+// Manager has a node's lease. It is safe for concurrent use.
 type Manager struct {
+	// claims shares maxClaimsInAll among roles.
+	claims *quota.Pool
+
 	// mu guards all of the manager, its leases and their holders.
 	mu      sync.Mutex
 	current *lease
-	claims  int
 
 	waiters map[Name][]*waiter
 	// watching says that the goroutine that serves the waiters is running.
 	watching bool
 }
+
+// NewManager returns a manager without a lease, which costs nothing.
+func NewManager() *Manager { return &Manager{claims: quota.NewPool(maxClaimsInAll)} }
 
 type lease struct {
 	id      uint64
@@ -46,7 +52,7 @@ type lease struct {
 }
 
 // NewHolder returns a holder with no locks. lost is called, on any goroutine, if it loses those that it gets.
-func (m *Manager) NewHolder(db txn.Database, lost func()) *Holder {
+func (m *Manager) NewHolder(db txn.Database, role string, lost func()) *Holder {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.current == nil {
@@ -58,7 +64,7 @@ func (m *Manager) NewHolder(db txn.Database, lost func()) *Holder {
 	t := m.current
 	t.numbers += 2
 	h := &Holder{
-		manager: m, db: db, lease: t, lost: lost, claims: map[Claim]standing{},
+		manager: m, db: db, role: role, lease: t, lost: lost, claims: map[Claim]standing{},
 		commits: Fence{holderID{t.id, t.numbers}, 1}, requests: Fence{holderID{t.id, t.numbers + 1}, 1},
 	}
 	t.holders[h] = true

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/quota"
 	"tidewater/internal/txn"
 )
 
@@ -35,18 +36,23 @@ type Hub struct {
 	turn   chan struct{}
 	cursor atomic.Int64
 
+	// subscriptions shares maxSubscriptions among roles.
+	subscriptions *quota.Pool
+
 	// mu guards the rest, and the listeners.
-	mu            sync.Mutex
-	listeners     map[*Listener]bool
-	channels      map[Channel]map[*Listener]bool
-	subscriptions int
-	queued        int
-	polling       bool
+	mu        sync.Mutex
+	listeners map[*Listener]bool
+	channels  map[Channel]map[*Listener]bool
+	queued    int
+	polling   bool
 }
 
 // NewHub returns a hub without listeners, which costs nothing.
 func NewHub() *Hub {
-	return &Hub{turn: make(chan struct{}, 1), listeners: map[*Listener]bool{}, channels: map[Channel]map[*Listener]bool{}}
+	return &Hub{
+		turn: make(chan struct{}, 1), subscriptions: quota.NewPool(maxSubscriptions),
+		listeners: map[*Listener]bool{}, channels: map[Channel]map[*Listener]bool{},
+	}
 }
 
 // message is a notification that some listeners have yet to take.

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/quota"
 	"tidewater/internal/txn"
 )
 
@@ -15,6 +16,7 @@ import (
 type Listener struct {
 	hub  *Hub
 	db   txn.Database
+	role string
 	wake func()
 	fail func(error)
 
@@ -26,7 +28,7 @@ type Listener struct {
 
 // NewListener returns a listener with no channels. wake says that it has something to take, and fail that it has
 // missed something, and gets no more. They are called on any goroutine, and must not block.
-func (h *Hub) NewListener(db txn.Database, wake func(), fail func(error)) *Listener {
+func (h *Hub) NewListener(db txn.Database, role string, wake func(), fail func(error)) *Listener {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.listeners) == 0 {
@@ -37,7 +39,7 @@ func (h *Hub) NewListener(db txn.Database, wake func(), fail func(error)) *Liste
 		h.polling = true
 		go h.poll(db)
 	}
-	l := &Listener{hub: h, db: db, wake: wake, fail: fail, since: map[Channel]clock.Timestamp{}}
+	l := &Listener{hub: h, db: db, role: role, wake: wake, fail: fail, since: map[Channel]clock.Timestamp{}}
 	h.listeners[l] = true
 	return l
 }
@@ -71,13 +73,14 @@ func (l *Listener) subscribe(c Channel) (isNew bool, err error) {
 	switch _, has := l.since[c]; {
 	case has || !h.listeners[l]:
 		return false, nil
-	case len(l.since) >= maxChannels || h.subscriptions >= maxSubscriptions:
-		return false, pgerr.New(pgerr.LimitExceeded, "a connection may listen on %d channels, and those of a node on %d", maxChannels, maxSubscriptions)
+	case len(l.since) >= maxChannels:
+		return false, pgerr.New(pgerr.LimitExceeded, "a connection may listen on %d channels", maxChannels)
+	case h.subscriptions.Take(l.role, 1) != quota.Granted:
+		return false, pgerr.New(pgerr.Overloaded, "role %q has its share of the %d channels on which this node's connections may listen", l.role, h.subscriptions.Limit())
 	case h.channels[c] == nil:
 		h.channels[c] = map[*Listener]bool{}
 	}
 	h.channels[c][l], l.since[c] = true, math.MaxInt64
-	h.subscriptions++
 	return true, nil
 }
 
@@ -95,7 +98,7 @@ func (l *Listener) Keep(wanted func(Channel) bool) {
 func (l *Listener) unsubscribe(c Channel) {
 	h := l.hub
 	delete(l.since, c)
-	h.subscriptions--
+	h.subscriptions.Return(l.role, 1)
 	if delete(h.channels[c], l); len(h.channels[c]) == 0 {
 		delete(h.channels, c)
 	}

@@ -110,7 +110,7 @@ var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due 
 func (s *Session) acquire(c advisory.Claim, wait bool, timeout time.Duration) (clock.Timestamp, error) {
 	l, ctx := &s.locks, s.ctx
 	if l.holder == nil {
-		l.holder = s.engine.locks.NewHolder(s.db, func() { s.terminate(advisory.ErrLost) })
+		l.holder = s.engine.locks.NewHolder(s.db, s.User(), func() { s.terminate(advisory.ErrLost) })
 		l.counts, l.refusals, l.heeded = map[advisory.Claim]int{}, map[advisory.Claim]int{}, map[advisory.Claim]int{}
 	}
 	if wait && timeout > 0 {

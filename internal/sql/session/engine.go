@@ -37,14 +37,14 @@ type Engine struct {
 	statements, rerunStatements statementCache
 	buffered, kept              *governor.Budget
 	sequences                   sequence.Allocator
-	locks                       advisory.Manager
+	locks                       *advisory.Manager
 	hub                         *notify.Hub
 	janitor                     janitor
 }
 
 // NewEngine returns the SQL engine of a node.
 func NewEngine() *Engine {
-	e := &Engine{sql: engine.New(), bare: engine.New(), hub: notify.NewHub()}
+	e := &Engine{sql: engine.New(), bare: engine.New(), hub: notify.NewHub(), locks: advisory.NewManager()}
 	e.NameNode("")
 	e.buffered = governor.NewBudget(maxBuffered, "unfinished requests")
 	e.kept = governor.NewBudget(maxKeptByAll, "prepared statements, portals and savepoints")

@@ -42,7 +42,7 @@ func (s *Session) changeChannels(name string, listens bool) error {
 	l.changed = true
 	if listens {
 		if l.listener == nil {
-			l.listener, l.channels = s.engine.hub.NewListener(s.db, s.wake, s.terminate), map[string]bool{}
+			l.listener, l.channels = s.engine.hub.NewListener(s.db, s.User(), s.wake, s.terminate), map[string]bool{}
 		}
 		if err := l.listener.Listen(s.ctx, notify.Channel{Database: s.defaults.identity.scope.Database, Name: name}); err != nil {
 			return err
