@@ -21,6 +21,8 @@ var attacks = []attack{
 	{name: "unread-results", run: leaveResultsUnread},
 	{name: "snapshots", run: pinSnapshots},
 	{name: "names", run: leaveNames, refused: true},
+	{name: "notifications", run: notifyMuch, refused: true},
+	{name: "long-password", run: setLongPassword, refused: true},
 	{name: "read-set", run: readMuch},
 	{name: "spans", run: readSpans},
 	{name: "locks", run: lockMuch},
@@ -128,6 +130,22 @@ func leaveNames(s *assault) {
 	s.sessions(s.targets, nobody, 16, func(c *pgconn.PgConn) error {
 		return send(c, "SET tidewater.next_name = '"+name()+"'", "SELECT 1")
 	})
+}
+
+// notifyMuch makes large commits with no privilege.
+func notifyMuch(s *assault) {
+	for i, count := range []int{500_000, 20_000} {
+		s.sessions(s.targets[i:i+1], nobody, 2, func(c *pgconn.PgConn) error {
+			return send(c, fmt.Sprintf("SELECT count(pg_notify('hostile', g::text)) FROM generate_series(1, %d) g", count))
+		})
+	}
+}
+
+// setLongPassword puts a salt of 20 MB into the catalog, which every schema change writes whole.
+func setLongPassword(s *assault) {
+	hash := strings.Repeat("A", 43) + "="
+	sql := fmt.Sprintf("ALTER ROLE %s PASSWORD 'SCRAM-SHA-256$4096:%s$%s:%[3]s'", nobody, strings.Repeat("A", 20_000_000), hash)
+	s.sessions(s.targets[:1], nobody, 1, func(c *pgconn.PgConn) error { return send(c, sql) })
 }
 
 // pinSnapshots keeps a transaction open from every moment of the attack.

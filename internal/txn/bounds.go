@@ -129,6 +129,9 @@ func (s *session) makeWay() (weight int, err error) {
 	if err := s.payForName(); err != nil {
 		return 0, err
 	}
+	if err := s.payForNotifications(); err != nil {
+		return 0, err
+	}
 	if weight = min(s.requestBytes()+keyWeight*(len(s.rows)+s.spanCount), maxWeight); weight <= bulkWeight {
 		return 0, nil
 	}

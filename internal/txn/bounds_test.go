@@ -178,6 +178,39 @@ func TestBareNamesAreBoundedAndPaced(t *testing.T) {
 	}
 }
 
+func TestNotificationsWithoutAWriteAreBoundedAndPaced(t *testing.T) {
+	g := newTestGateway(t)
+	env := g.env.(*actortest.Env)
+	send := func(role string, count int, others ...keys.Key) pgerr.Code {
+		s := beginUniform(g, role, nil)
+		s.ctx, s.parker = t.Context(), napper{env, func() {}}
+		for n := range count {
+			s.Write(keys.Delete, numberedKey(n, 20).In(keys.NotificationTable), nil)
+		}
+		for _, key := range others {
+			s.Write(keys.Insert, key, []byte{1})
+		}
+		weight, err := s.makeWay()
+		if g.bulk.Return(role, weight); err != nil {
+			return pgerr.From(err).Code
+		}
+		return ""
+	}
+	if bare, beside := send("hostile", 100_000), send("loader", 100_000, numberedKey(0, 0)); bare != pgerr.LimitExceeded || beside != "" {
+		t.Errorf("100,000 notifications got %q alone, and %q beside a write", bare, beside)
+	}
+	began := env.Time
+	for range 10 {
+		if code := send("hostile", 20_000); code != "" {
+			t.Fatalf("20,000 notifications got %q", code)
+		}
+	}
+	flooded := env.Time
+	if code := send("other", 20_000); flooded-began < 7*time.Second || code != "" || env.Time != flooded {
+		t.Errorf("200,000 took %v, and another role's then got %q after %v", flooded-began, code, env.Time-flooded)
+	}
+}
+
 func TestARoleWithManyPinsDisplacesOnlyItsOwn(t *testing.T) {
 	var many []int64
 	for second := range int64(3 * maxPins) {

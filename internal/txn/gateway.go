@@ -84,8 +84,9 @@ type Gateway struct {
 	// farFromAdjudicators says that they are all in one other site.
 	farFromAdjudicators, siteLacksRows atomic.Bool
 	// These are what roles share: see bounds.go and namequota.go.
-	memory, bulk *quota.Pool
-	names        nameQuotas
+	memory, bulk  *quota.Pool
+	names         nameQuotas
+	notifications notificationQuotas
 
 	mu          sync.Mutex
 	sessions    map[uint64]*session
@@ -118,6 +119,7 @@ func NewGateway(env actor.Env, board *cluster.Board, local *store.Store, written
 	}
 	g.cache.written, g.clients = written, map[uint64]*lockClient{}
 	g.memory, g.bulk, g.names.roles = quota.NewPool(nodeMemory), quota.NewPool(bulkInFlight), map[string]nameQuota{}
+	g.notifications.roles = map[string]quota.Bucket{}
 	return g
 }
 
