@@ -39,9 +39,11 @@ func requireNarrow(entries int) {
 	}
 }
 
-// descend counts an expression that is entered.
+// descend counts an expression that is entered. The parser's limit on nesting is not enough, since views and
+// defaults are compiled in place, and a parameter's default may call its own function.
 func (u *Unit) descend() {
 	u.nesting++
+	requireShallow(u.nesting)
 	u.nodes++
 	u.checkSize()
 	u.Height = max(u.Height, u.nesting+queryHeight*u.queries)
