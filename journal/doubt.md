@@ -28,7 +28,7 @@ If one site is away and all of another restarts, the acknowledged commits may be
 ## What we guessed wrong
 
 That it is enough to refuse an abandoned node until it once shows an empty disk. A reader of the code got three old disks back in: an emptied node learned the old epoch
-from its neighbour; a seat that could hear but not be heard learned the new one from the council; and a disk from before could be put back afterwards. Each member now has a
-*generation*, which abandoning raises and only a blank disk takes on. That replaced the special cases.
+from its neighbour; a seat that could hear but not be heard learned the new one from the council; and a disk from before could be put back afterwards. Revisions now have a
+*generation*, which abandoning raises, and which an abandoned node takes on only with a blank disk. That replaced the special cases.
 
 The same reader saw that the warning said "nothing is lost" when two nodes at home and two at east were abandoned, although those four are a quorum.

@@ -45,6 +45,8 @@ type Epoch struct {
 	Cluster  uint64
 	Number   EpochNumber
 	Revision Revision
+	// Generation rises whenever a member is abandoned. Revisions of a lower one may be a history that the cluster has left.
+	Generation uint32
 	// Start is the previous epoch's cut. Every commit of this epoch lies above it [R7].
 	Start clock.Timestamp
 	// Checkpoint is Start, or how far the logs were durable when their voters last changed. Stores flush
@@ -86,7 +88,7 @@ type Member struct {
 	Leaving bool
 	// Abandoned says that an operator has had the cluster go on without it, and that it has yet to be wiped.
 	Abandoned bool
-	// Generation counts the times that it has been abandoned. A disk from an earlier one is refused for good.
+	// Generation is the one in which it was last added or abandoned. A disk from an earlier one is refused for good.
 	Generation uint32
 }
 
@@ -194,6 +196,7 @@ func (e *Epoch) Fields(c *wire.Codec) {
 	wire.Fixed(c, &e.Cluster)
 	wire.Int(c, &e.Number)
 	wire.Int(c, &e.Revision)
+	wire.Int(c, &e.Generation)
 	wire.Fixed(c, &e.Start)
 	wire.Fixed(c, &e.Checkpoint)
 	wire.Int(c, &e.Resumed)

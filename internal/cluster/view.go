@@ -23,7 +23,7 @@ type Status struct {
 	Seated bool
 	// Ignores is a member of that revision's council to whom it no longer listens, or "".
 	Ignores NodeID
-	// Generation is its own, as the revision on its disk has it.
+	// Generation is that revision's.
 	Generation uint32
 	// Ready says that the node has caught up, and serves clients.
 	Ready                               bool

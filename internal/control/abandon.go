@@ -132,19 +132,15 @@ func (c *Control) shuns(from cluster.Process, message any) bool {
 	return shown < member.Generation
 }
 
-// generation returns how often a node had been abandoned by the time of a revision.
-func generation(epoch *cluster.Epoch, node cluster.NodeID) uint32 {
-	if member := epoch.Member(node); member != nil {
-		return member.Generation
-	}
-	return 0
-}
-
-// mayAdopt reports false of a revision that has gone on without this node, until its data is gone.
+// mayAdopt reports false of a revision from a history that has been abandoned, and of one that has gone on
+// without this node, until its data is gone.
 func (c *Control) mayAdopt(next *cluster.Epoch) bool {
-	self := c.board.Self.Node
+	if next.Generation < c.epoch.Generation {
+		return false
+	}
+	self := next.Member(c.board.Self.Node)
 	wiped := c.epoch.Number == 0 && c.blank && c.board.Store.Load().Frontier == 0
-	if wiped || generation(next, self) <= generation(c.epoch, self) {
+	if wiped || self == nil || self.Generation <= c.epoch.Generation {
 		return true
 	}
 	if c.refused = true; c.complain.Due(c.env.Now(), complainEvery) {

@@ -33,7 +33,7 @@ func (c *Control) takeWish(from cluster.Process, m *Wish) {
 // grantWishes changes the membership as operators have asked, as far as that is safe by now.
 func (p *planner) grantWishes() {
 	for i := range p.next.Members {
-		if m := &p.next.Members[i]; m.Abandoned && p.view.Peer(m.ID).Alive && p.view.Peer(m.ID).Status.Generation == m.Generation {
+		if m := &p.next.Members[i]; m.Abandoned && p.view.Peer(m.ID).Alive && p.view.Peer(m.ID).Status.Generation >= m.Generation {
 			m.Abandoned = false
 			p.because("%s has been wiped, and is back", m.ID)
 		}
@@ -43,12 +43,13 @@ func (p *planner) grantWishes() {
 		switch {
 		case w.Change == Add && member == nil && slices.Contains(p.next.Sites(), w.Member.Site):
 			w.Member.Stores, w.Member.Second, w.Member.Leaving = keys.Set{}, keys.Set{}, false
+			w.Member.Generation = p.epoch.Generation
 			p.next.Members = append(p.next.Members, w.Member)
 			p.because("%s was added", w.Member.ID)
 		case member == nil:
 		case w.Change == Abandon && !member.Abandoned:
-			member.Abandoned = true
-			member.Generation++
+			p.next.Generation = p.epoch.Generation + 1
+			member.Abandoned, member.Generation = true, p.next.Generation
 			p.because("an operator has abandoned %s", member.ID)
 		case w.Change == Add && member.Leaving:
 			member.Leaving = false

@@ -24,7 +24,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	}
 	status := &cluster.Status{
 		Cluster: c.epoch.Cluster, Epoch: c.epoch.Number, Revision: c.epoch.Revision, Links: c.links(now),
-		Generation: generation(c.epoch, c.board.Self.Node), Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
+		Generation: c.epoch.Generation, Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(),
 		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: *c.board.Accuses.Load(), Pins: *c.board.Pins.Load(),
