@@ -80,6 +80,24 @@ func TestPasswordsAndTLS(t *testing.T) {
 	}
 }
 
+// The actions ON COMMIT are the superuser's, so a role's triggers and indexes must have no part in them.
+func TestEmptyingATemporaryTableRunsNoCodeOfItsOwners(t *testing.T) {
+	c := connect(t, start(t, false, nil).url)
+	c.must("CREATE USER low; GRANT TEMPORARY ON DATABASE tidewater TO low")
+	c.must("SET ROLE low")
+	c.must(`CREATE TEMP TABLE t (n int) ON COMMIT DELETE ROWS;
+		CREATE FUNCTION pg_temp.rise() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ALTER ROLE low SUPERUSER; RETURN OLD; END';
+		CREATE FUNCTION pg_temp.spy(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN n / (current_user = ''low'')::int; END';
+		CREATE TRIGGER rise BEFORE DELETE ON t FOR EACH ROW EXECUTE FUNCTION pg_temp.rise();
+		CREATE UNIQUE INDEX ON t (pg_temp.spy(n))`)
+	c.must("INSERT INTO t VALUES (1)")
+	c.must("BEGIN; INSERT INTO t VALUES (1)")
+	c.must("COMMIT")
+	c.expect("0", "SELECT count(*) FROM t")
+	c.expect("0", "SELECT count(*) FROM pg_roles WHERE rolname = 'low' AND rolsuper")
+	c.expect("ERROR 0A000", "CREATE TEMP TABLE p (n int PRIMARY KEY) ON COMMIT DELETE ROWS; CREATE TEMP TABLE c (n int REFERENCES p)")
+}
+
 // CVE-2021-23214: what a man in the middle sends before the handshake must not be taken for the client's.
 func TestClearTextBeforeTLSIsNotBelieved(t *testing.T) {
 	n := start(t, true, func(o *pgwire.Options) { o.TLS = testTLS() })

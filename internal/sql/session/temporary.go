@@ -90,15 +90,21 @@ func (s *Session) discardTemporary() {
 }
 
 // tidy carries out the actions ON COMMIT of the temporary tables, for a transaction that is about to commit.
+// It acts as the superuser, whatever role the session has taken meanwhile, so it must run no code of a user's.
 func (r *runner) tidy() (err error) {
 	defer fail.Catch(&err)
 	scope := r.op.identity.scope
 	r.op = &op{identity: founderIn(scope), statement: new(statement), settings: r.op.settings}
 	fail.If(r.assume())
 	for _, t := range r.x.Schema().Catalog.Tables {
-		if t.Schema == scope.Temp && t.OnCommit != catalog.PreserveRows {
-			form := map[catalog.OnCommit]string{catalog.DeleteRows: "DELETE FROM %s", catalog.DropTable: "DROP TABLE %s CASCADE"}[t.OnCommit]
-			fail.If(r.runOwn(fmt.Sprintf(form, plan.FullName(t.Namespace, t.Name))))
+		if t.Schema == scope.Temp && t.OnCommit == catalog.DeleteRows {
+			fail.If(r.x.Empty(t))
+		}
+	}
+	// Drops come last, since a cascade may give another table's rows new keys.
+	for _, t := range r.x.Schema().Catalog.Tables {
+		if t.Schema == scope.Temp && t.OnCommit == catalog.DropTable {
+			fail.If(r.runOwn("DROP TABLE " + plan.FullName(t.Namespace, t.Name) + " CASCADE"))
 		}
 	}
 	return nil
