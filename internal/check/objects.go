@@ -24,9 +24,9 @@ var objectsSQL string
 const (
 	objectGap = 50 * time.Millisecond
 	// parentsInUse is so few that a parent's deletion often races a child's insertion.
-	parentsInUse = 4
+	parentsInUse = 2
 	// valuesAtOnce makes each node claim several blocks in a run.
-	valuesAtOnce = 100
+	valuesAtOnce = 500
 )
 
 // drawn has every value that the sequence has shown.

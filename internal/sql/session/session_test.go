@@ -45,13 +45,19 @@ func (o *listener) take() string {
 	return strings.Join(o.words, ", ")
 }
 
-func start(t *testing.T, db txn.Database) (*Session, *listener) {
+// join connects through a node of its own.
+func join(t *testing.T, db txn.Database) (*Session, *listener) {
 	out := new(listener)
 	s, err := NewEngine().NewSession(Options{Database: db, Output: out, Login: Login{User: "tidewater", Trusted: true}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(s.Close)
+	return s, out
+}
+
+func start(t *testing.T, db txn.Database) (*Session, *listener) {
+	s, out := join(t, db)
 	s.Query([]byte("CREATE TABLE t (id uuid PRIMARY KEY DEFAULT gen_random_uuid())"))
 	out.expect(t, "CREATE TABLE, I")
 	return s, out

@@ -1,0 +1,77 @@
+package session
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/txn"
+	"tidewater/internal/txn/txntest"
+)
+
+// later is a node to which all others seem to have been silent for a minute.
+type later struct{ txn.Database }
+
+func (db later) Now() clock.Timestamp { return db.Database.Now() + clock.Timestamp(time.Minute) }
+
+// The holder's node has had no time to learn of the revocation, so only the fence can stop these.
+func TestFormerHolderOfALockCommitsNothing(t *testing.T) {
+	const insert = "INSERT INTO t DEFAULT VALUES"
+	for _, c := range []struct{ before, after string }{
+		{"SELECT pg_advisory_lock(1)", insert},
+		{"SELECT pg_advisory_lock(1)", "CREATE INDEX by_id ON t (id DESC)"},
+		{"BEGIN; SELECT pg_advisory_xact_lock(1); " + insert, "COMMIT"},
+		{"SELECT pg_advisory_lock(1); BEGIN; " + insert, "SELECT pg_advisory_unlock(1); COMMIT"},
+		{"SET tidewater.replay = on; SELECT pg_advisory_lock(1); COMMIT; BEGIN; " + insert, "COMMIT"},
+	} {
+		db := txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()})
+		holder, out := start(t, db)
+		holder.Query([]byte(c.before))
+		next, seen := join(t, later{db})
+		next.Query([]byte("SELECT WHERE pg_try_advisory_lock(1)"))
+		seen.expect(t, "SELECT 1, I")
+		out.take()
+		holder.Query([]byte(c.after))
+		if got := out.take(); !strings.Contains(got, "57P01") && !strings.Contains(got, "40001") {
+			t.Errorf("after %q, %q gave %s", c.before, c.after, got)
+		}
+		next.Query([]byte("SELECT FROM t UNION ALL SELECT FROM pg_class WHERE relname = 'by_id'"))
+		seen.expect(t, "SELECT 0, I")
+	}
+}
+
+// meddler runs a function between the gateway's attempt at a transaction and its rerun.
+type meddler struct {
+	txn.Database
+	txn.Session
+	between *func()
+}
+
+func (m meddler) NewSession() txn.Session {
+	m.Session = m.Database.NewSession()
+	return m
+}
+
+func (m meddler) Run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
+	return m.Session.Run(ctx, opts, program, func(tx txn.Tx) ([]byte, bool, error) {
+		if between := *m.between; between != nil && opts.Preamble != nil {
+			*m.between = nil
+			defer between()
+		}
+		return attempt(tx)
+	})
+}
+
+func TestRerunHeedsTheFence(t *testing.T) {
+	db := meddler{Database: txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()}), between: new(func())}
+	holder, out := start(t, db)
+	next, seen := join(t, later{db.Database})
+	holder.Query([]byte("SELECT pg_advisory_lock(1)"))
+	*db.between = func() { next.Query([]byte("SELECT WHERE pg_try_advisory_lock(1)")) }
+	holder.Query([]byte("INSERT INTO t DEFAULT VALUES"))
+	out.expect(t, "SELECT 1, I, INSERT 0 1, 57P01, I")
+	next.Query([]byte("TABLE t"))
+	seen.expect(t, "SELECT 1, I, SELECT 0, I")
+}

@@ -1,0 +1,57 @@
+package session
+
+import (
+	"slices"
+	"testing"
+
+	"tidewater/internal/txn/txntest"
+)
+
+// A rerun that wants a value which its gateway's attempt did not draw costs a round trip more, but only once.
+func TestRerunThatIsShortOfValues(t *testing.T) {
+	memory := txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()})
+	db := meddler{Database: memory, between: new(func())}
+	s, out := start(t, db)
+	other, _ := join(t, memory)
+	s.Query([]byte("CREATE TABLE taken (id serial PRIMARY KEY); INSERT INTO taken DEFAULT VALUES"))
+	out.take()
+	for _, want := range []int64{2, 1} {
+		other.Query([]byte("DELETE FROM t"))
+		var before int64
+		*db.between = func() {
+			other.Query([]byte("INSERT INTO t DEFAULT VALUES"))
+			before = memory.RoundTrips() - 1
+		}
+		s.Query([]byte("INSERT INTO taken SELECT FROM t"))
+		if out.expect(t, "INSERT 0 1, I"); memory.RoundTrips()-before != want {
+			t.Errorf("it took %d round trips, want %d", memory.RoundTrips()-before, want)
+		}
+	}
+}
+
+func TestReplayKeepsItsValuesOfSequences(t *testing.T) {
+	eachWayToReplay(t, func(r *replayer) {
+		r.send("ROLLBACK; CREATE SEQUENCE s")
+		r.send("BEGIN; UPDATE hot SET n = n + 1")
+		r.send("INSERT INTO log SELECT nextval('s') FROM c WHERE id < 3 FOR UPDATE")
+		r.commit("", "COMMIT")
+		if got := r.send("SELECT entry FROM log UNION ALL SELECT nextval('s')::text ORDER BY 1"); !slices.Equal(got, []string{"1", "2", "3"}) {
+			t.Errorf("the values are %q", got)
+		}
+	})
+}
+
+// Each engine is a node that has just started, and is lost with the rest of its block.
+func TestRestartsDoNotUseUpASmallSequence(t *testing.T) {
+	db := txntest.New(txntest.Options{})
+	s, out := start(t, db)
+	s.Query([]byte("CREATE TABLE few (id smallserial PRIMARY KEY)"))
+	out.take()
+	for range 100 {
+		node, out := join(t, db)
+		node.Query([]byte("INSERT INTO few SELECT FROM generate_series(1, 3)"))
+		out.expect(t, "INSERT 0 3, I")
+	}
+	s.Query([]byte("SELECT FROM few WHERE id > 32767 / 10"))
+	out.expect(t, "SELECT 0, I")
+}
