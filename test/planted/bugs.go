@@ -34,6 +34,15 @@ var bugs = []bug{
 		{"control/council.go", "if members[place] == c.board.Self {", "if members[place] != c.board.Self && c.epoch.Number > 0 { found.term = max(found.term, 2); s.start(found) } else if members[place] == c.board.Self {"},
 		{"control/seal.go", " && epoch.SiteOf(voter.Node) != old", " && old != \"\""},
 	}, "--faults old-disk-alone"},
+	{"parent-unchecked-at-snapshot-isolation", []edit{
+		{"sql/exec/run.go", "r.GetParts(key, txn.Guard, txn.Existence)", "r.GetParts(key, txn.Plain, txn.Existence)"},
+	}, "--faults none --duration 3m"},
+	{"blocks-overlap", []edit{
+		{"sql/sequence/claim.go", "if exists && at == q.unused.end {", "if exists && q.want > firstBlock { at.Last -= 5 }; if exists && at == q.unused.end {"},
+	}, "--faults none --duration 90s"},
+	{"two-hold-a-lock", []edit{
+		{"sql/advisory/lock.go", "if slices.ContainsFunc(q.held, e.excludes) {", "if len(q.held) > 1 {"},
+	}, "--faults none"},
 
 	// These take out the rest of the design's rules.
 	{name: "R1-check-from-the-new-start", edits: []edit{
