@@ -19,11 +19,24 @@ func (p *planner) keepsVote(site cluster.Site) bool {
 	if !cluster.Majority(voters, func(v cluster.Process) bool { return !p.peer(v.Node).gone(p.now) && !p.next.Member(v.Node).Abandoned }) {
 		return false
 	}
+	if p.unfitVoters() >= 2 {
+		return false // The council is about to shrink. With seats for this site, one restart would then need it back.
+	}
 	limit := demoteSoonAfter
 	if len(p.epoch.Council) == fullSite*len(p.epoch.Sites()) {
 		limit = demoteAfter
 	}
 	return p.now < p.lostSince(site)+limit
+}
+
+// unfitVoters counts the voters that ail or are away, and that cannot be replaced, in the sites of three that are within reach.
+func (p *planner) unfitVoters() (n int) {
+	for _, site := range p.next.Sites() {
+		if len(p.in(site, p.oldVoters(0))) == fullSite && len(p.nodes(site, impaired)) > 0 {
+			n += max(fullSite-len(p.nodes(site, sluggish)), 0)
+		}
+	}
+	return n
 }
 
 func (p *planner) lostSince(site cluster.Site) (since time.Duration) {

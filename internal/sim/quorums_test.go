@@ -126,3 +126,45 @@ func TestVotersCountNoEntryOfARevisionThatTheyLack(t *testing.T) {
 		s.startAll()
 	}, fourNodes)
 }
+
+// While west is away, one node of a site has a stuck disk and another is paused, so that the third votes alone. The two have
+// just recovered when some node restarts.
+func TestRestartAfterASiteHasDwindledToOneVoter(t *testing.T) {
+	for site := range 2 {
+		for victim := range 6 {
+			script(t, func(s *stage) {
+				defer s.isolate(s.site(2)...)()
+				stuck, paused := s.voters(site)[1], s.voters(site)[2]
+				stuck.stuckUntil = s.now + 3*time.Second
+				s.runFor(2 * time.Second)
+				paused.pause()
+				s.within(3*time.Second, "one node votes", func() bool { return len(s.voters(site)) == 1 })
+				s.runFor(max(stuck.stuckUntil-s.now, 500*ms))
+				paused.resume()
+				s.machines[victim].losePower()
+				s.machines[victim].start()
+				op := s.submit(s.machines[(victim+1)%6], request{steps: []step{credit(1)}})
+				s.within(5*time.Second, "commits go on", func() bool { return op.over && op.err == nil })
+			}, threeNodes, func(s *shape) { s.tick = 20 * ms })
+		}
+	}
+}
+
+// The same with the two in different sites, which leaves too few good nodes for a council of nine.
+func TestRestartAfterTheCouncilHasShrunk(t *testing.T) {
+	script(t, func(s *stage) {
+		defer s.isolate(s.site(2)...)()
+		slow, paused := s.voters(1)[2], s.voters(0)[2]
+		slow.slowSync = 100 * ms
+		s.runFor(3 * time.Second)
+		paused.pause()
+		s.within(3*time.Second, "the council shrinks", func() bool { return len(s.record.epoch().Council) < 9 })
+		s.runFor(500 * ms)
+		slow.slowSync = 0
+		paused.resume()
+		first := s.machine(s.record.epoch().Council[0].Node)
+		first.losePower()
+		first.start()
+		s.within(5*time.Second, "it serves again", first.serving)
+	}, threeNodes, func(s *shape) { s.tick = 20 * ms })
+}

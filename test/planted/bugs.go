@@ -187,6 +187,9 @@ var bugs = []bug{
 	{name: "vouch-beyond-a-tear", edits: []edit{
 		{"commitlog/logs.go", "r.dropAfterDamage(l.epoch.Start)", ""},
 	}},
+	{name: "absent-site-keeps-its-seats-in-a-small-council", edits: []edit{
+		{"control/voters.go", "p.unfitVoters() >= 2", "p.unfitVoters() < 0"},
+	}},
 	{name: "cut-in-one-site", edits: []edit{
 		{"control/seal.go", "if len(sites) < 2 {", "if len(sites) < 1 {"},
 	}},
