@@ -22,6 +22,11 @@ var errSeenEnough = errors.New("the client has seen no more rows")
 
 // commitOrReplay ends an open transaction that has a transcript.
 func (s *Session) commitOrReplay() error {
+	s.open.SetContext(s.ctx)
+	if err := s.tidyOpen(); err != nil {
+		return err
+	}
+	s.showHeldCursors()
 	p := &s.program
 	p.ops, p.commit, p.replays = s.transcript.ops, true, true
 	defer func() { p.ops, p.replays = nil, false }()
@@ -32,7 +37,6 @@ func (s *Session) commitOrReplay() error {
 	}
 	var failure error
 	s.encodePreamble()
-	s.open.SetContext(s.ctx)
 	err := s.open.CommitOrReplay(p.encode(nil), func(tx txn.Tx) ([]byte, bool, error) {
 		r := s.takeRunner()
 		defer r.release(&s.engine.runners)
@@ -49,6 +53,17 @@ func (s *Session) commitOrReplay() error {
 		return failure
 	}
 	return err
+}
+
+// showHeldCursors counts as seen all the rows that the client can still fetch after the commit.
+func (s *Session) showHeldCursors() {
+	for _, p := range s.portals {
+		for records := p.rest; p.hold == heldIfCommitted && len(records) > 0; {
+			kind, body, rest := nextRecord(records)
+			p.shown.note(kind, body)
+			records = rest
+		}
+	}
 }
 
 func isConflict(err error) bool {
@@ -82,12 +97,15 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 	for i := 0; i < len(p.ops) && err == nil; i++ {
 		err = r.replayOp(&p.ops[i])
 	}
+	r.spill = nil
 	if err == nil && tx.Pending() != nil {
-		r.spill = nil
 		err = r.settle()
 	}
 	if err == nil {
 		err = r.passFence()
+	}
+	if err == nil && r.op.identity.tidies && !r.op.readOnly {
+		err = r.tidy()
 	}
 	switch {
 	case err == nil && r.strayed:

@@ -137,6 +137,18 @@ func (r *replayer) commit(meanwhile, want string) {
 	}
 }
 
+func TestReplayTakesTheActionsOnCommit(t *testing.T) {
+	const left = "SELECT count(*) + (SELECT count(*) FROM pg_class WHERE relname = 'brief') FROM emptied"
+	eachWayToReplay(t, func(r *replayer) {
+		r.send("CREATE TEMP TABLE emptied (n int) ON COMMIT DELETE ROWS; CREATE TEMP TABLE brief () ON COMMIT DROP; INSERT INTO emptied VALUES (1)")
+		r.commit("", "COMMIT")
+		replayed := r.send(left)[0]
+		if atOnce := r.send("BEGIN; INSERT INTO emptied VALUES (1); COMMIT;" + left)[0]; replayed != "0" || atOnce != "0" {
+			r.t.Errorf("%s rows and tables were left after a replay, and %s without a conflict", replayed, atOnce)
+		}
+	})
+}
+
 func TestReplayCommitsOnlyWhatTheClientSaw(t *testing.T) {
 	const (
 		bump       = "UPDATE c SET n = n + 1 WHERE id = 3"
@@ -173,6 +185,8 @@ func TestReplayCommitsOnlyWhatTheClientSaw(t *testing.T) {
 		{"INSERT INTO log VALUES ('a'); SAVEPOINT a; ROLLBACK TO a; INSERT INTO log VALUES ('b'), ('c'); TABLE log", "", "COMMIT"},
 		{"CREATE TABLE mine (n int); INSERT INTO mine VALUES (1); TABLE mine", "", "COMMIT"},
 		{withCursor + "FETCH 2 k", bump, "COMMIT"},
+		{"DECLARE k CURSOR WITH HOLD FOR SELECT n FROM c ORDER BY id; FETCH 2 k", bump, "40001"},
+		{"DECLARE k CURSOR WITH HOLD FOR SELECT id FROM c ORDER BY id; FETCH 2 k", bump, "COMMIT"},
 		{withCursor + "FETCH 2 k; FETCH 1 k", bump, "40001"},
 		{withCursor + "FETCH 2 k", fill, "40001"},
 		{withCursor + "FETCH 5 k", "INSERT INTO c VALUES (6, 0)", "COMMIT"},
