@@ -68,10 +68,27 @@ The others' p99, in seconds, from single runs on three nodes and nine cores of a
 The old nodes were not restarted between attacks, so their later rows include the earlier ones' damage.
 
 - **Large commits still miss.** Sending them one at a time gained little: 0.55 became 0.45 and 0.51. One of 100,000 rows adds 100 to 170 ms at every site, and more at its own
-  node, whose other requests wait behind it on the link. That needs a stream of its own for large requests, and entries that can be applied in parts. The attack is left out of
-  plain `--hostile`, as a use of a privilege rather than an abuse, and fails under `--hostile=all`.
+  node, whose other requests wait behind it on the link. That needs a stream of its own for large requests, and entries that can be applied in parts. For a while the attack was left out of
+  plain `--hostile`, as a use of a privilege rather than an abuse. That excused a real miss, and `NOTIFY` then made such commits with no privilege, so it is back, and fails.
 - **The first floods could not fail.** They replaced their connections so fast that the old nodes always had a file again, and one sent plain HTTP to a TLS port, which closed it
   at once. We learned that only by running them against the old nodes.
 - **Who is timed changed twice.** At first all one-message transactions were pooled, but those on hot rows had a p99 of 0.30 to 0.35 with no attack, so only the
   uncontended were judged. The wait queue then took that to 0.22, and now each of the two groups must pass by itself.
 - **On three cores** for all nodes, the clients and the attacker, the figures were the operating system's: even harmless attacks gave 0.33.
+
+## What a second reader found
+
+Each of these was shown on a lab. Most lay where two features met that had been written at the same time.
+
+| attack | before | now |
+| --- | --- | --- |
+| a million `pg_notify` in one statement, with no privilege | the others' p99 2.6 s | 0.08 s, and 0.11 at the largest size allowed |
+| a password verifier with a salt of 30 MB, with no privilege | 1.2 s, at every later schema change | 54000 |
+| a parameter's default that calls its own function | the node's stack overflowed | 54001 |
+| a trigger on a temporary table with `ON COMMIT DELETE ROWS` | ran as the superuser | does not run |
+| `tidewater.replay` with a cursor `WITH HOLD` | the cursor showed the aborted attempt's rows | 40001 if they differ |
+| `tidewater.replay` with `ON COMMIT` | the actions were skipped | they are taken |
+
+Notifications beside a write to a table are not paced, since a trigger may send one for each row, and whoever can write rows can make a large commit anyway.
+Running the `DELETE` as the table's owner would have closed the hole too, but PostgreSQL fires no trigger there, so the keys are removed as they are stored.
+Twenty-four races against foreign keys, at both levels, left no orphan.

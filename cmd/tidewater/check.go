@@ -61,8 +61,8 @@ Attacks: ` + strings.Join(check.Attacks(), ", ") + ".",
 	flags.IntVar(&options.Trials, "trials", 0, "instead of a duration, make each kind of fault this many times")
 	flags.StringSliceVar(&options.Faults, "faults", []string{"all"}, "kinds of fault, or all, or none")
 	flags.StringArrayVar(&options.Outside, "outside", nil, "with --faults none, expect a fault that you make: `KIND,TARGET,TIME,DURATION`, as in lost,east-1,1800000000,40s; the kinds are lost, clock and slow")
-	flags.StringSliceVar(&options.Hostile, "hostile", nil, "instead of faults, have a hostile client make these attacks, or all, or abuse: all but large-commits")
-	flags.Lookup("hostile").NoOptDefVal = "abuse"
+	flags.StringSliceVar(&options.Hostile, "hostile", nil, "instead of faults, have a hostile client make these attacks, or all")
+	flags.Lookup("hostile").NoOptDefVal = "all"
 	flags.BoolVar(&options.NoFeed, "no-feed", false, "do not read or judge tidewater.changes, as beside a heavy load")
 	flags.DurationVar(&options.Hold, "hold", 12*time.Second, "the longest that a fault stays in force; the shortest is a third of it")
 	flags.Uint64Var(&options.Seed, "seed", 0, "decides the faults and the transactions (default: random)")

@@ -26,7 +26,7 @@ var attacks = []attack{
 	{name: "read-set", run: readMuch},
 	{name: "spans", run: readSpans},
 	{name: "locks", run: lockMuch},
-	{name: "large-commits", run: writeMuch, heavyUse: true},
+	{name: "large-commits", run: writeMuch},
 	{name: "scans", run: scanForEver},
 	{name: "wide-row", run: askForWideRow, refused: true},
 	{name: "memory", run: takeMemory, refused: true},

@@ -43,8 +43,6 @@ type attack struct {
 	run  func(*assault)
 	// refused says that it passes a stated limit, and so must be given 54000 or 53000.
 	refused bool
-	// heavyUse says that it only does, all the time, what a role was given the privilege for.
-	heavyUse bool
 }
 
 // Attacks lists the names of the hostile client's attacks.
@@ -59,14 +57,11 @@ func chooseAttacks(names []string) ([]attack, error) {
 	if slices.Equal(names, []string{"all"}) {
 		return attacks, nil
 	}
-	if slices.Equal(names, []string{"abuse"}) {
-		return slices.DeleteFunc(slices.Clone(attacks), func(a attack) bool { return a.heavyUse }), nil
-	}
 	var chosen []attack
 	for _, name := range names {
 		i := slices.Index(Attacks(), name)
 		if i < 0 {
-			return nil, fmt.Errorf("there is no attack %q; choose abuse, all, or among %s", name, strings.Join(Attacks(), ", "))
+			return nil, fmt.Errorf("there is no attack %q; choose all, or among %s", name, strings.Join(Attacks(), ", "))
 		}
 		chosen = append(chosen, attacks[i])
 	}
