@@ -111,7 +111,7 @@ func (f *farStream) sample() sample {
 		connection = tally{packets: packets, lost: lost}
 	}
 	s := sample{
-		carrier: totals.Carrier, connecting: !totals.Answered, full: totals.Full, narrow: totals.Narrow, queue: totals.Queue,
+		carrier: totals.Carrier, connecting: !totals.Answered, delayed: totals.Delayed, full: totals.Full, narrow: totals.Narrow, queue: totals.Queue,
 		datagrams: datagrams.since(f.datagrams), connection: connection.since(f.connection),
 	}
 	f.datagrams, f.connection = datagrams, connection

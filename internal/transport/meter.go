@@ -39,18 +39,16 @@ func (t tally) exceeds(share float64) bool {
 type sample struct {
 	carrier cluster.Carrier
 	// connecting says that one of the streams has yet to be heard.
-	// full says that one of them meets a long queue.
-	connecting, full, narrow bool
-	// siteFull says that most streams between the two sites do.
-	siteFull bool
-	queue    time.Duration
+	// delayed says that one of them, or the whole site, meets a long queue, and full that one has for some time.
+	connecting, delayed, full, narrow bool
+	queue                             time.Duration
 	// datagrams has the bytes of both carriers.
 	datagrams, connection tally
 }
 
 func (s *sample) add(t sample) {
 	s.carrier, s.narrow, s.queue = max(s.carrier, t.carrier), s.narrow || t.narrow, max(s.queue, t.queue)
-	s.connecting, s.full = s.connecting || t.connecting, s.full || t.full
+	s.connecting, s.delayed, s.full = s.connecting || t.connecting, s.delayed || t.delayed, s.full || t.full
 	s.datagrams.add(t.datagrams)
 	s.connection.add(t.connection)
 }
@@ -74,7 +72,7 @@ func (m *meter) note(s sample) cluster.Delivery {
 	m.samples[0] = sent
 	all, second := m.sum(0, samplesKept), m.sum(0, samplesPerSecond)
 	// A full link loses packets too, until its streams have slowed down. A detour would only fill another.
-	if m.calm++; (s.full || s.siteFull) && s.carrier == cluster.Datagrams {
+	if m.calm++; s.delayed || s.full {
 		m.calm = 0
 	}
 	if m.calm > 2*spell && m.sum(0, spell).exceeds(tolerance) && m.sum(spell, 2*spell).exceeds(tolerance) {
@@ -85,7 +83,7 @@ func (m *meter) note(s sample) cluster.Delivery {
 	}
 	return cluster.Delivery{
 		Carrier: s.carrier, Packets: all.packets, Lost: min(all.lost, all.packets), Rate: second.bytes, CommitRate: second.commitBytes,
-		Lossy: m.lossy, Narrow: s.narrow, Full: s.full && s.carrier == cluster.Datagrams, Queue: s.queue,
+		Lossy: m.lossy, Narrow: s.narrow, Full: s.full, Queue: s.queue,
 	}
 }
 
@@ -137,8 +135,8 @@ func (m *Mesh) sampleLinks() map[cluster.NodeID]*sample {
 		} else {
 			s.datagrams.commitBytes = s.datagrams.bytes
 		}
+		s.delayed = s.delayed || pressure.Full
 		samples[l.peer].add(s)
-		samples[l.peer].siteFull = pressure.Full
 	}
 	return samples
 }

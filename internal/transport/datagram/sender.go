@@ -157,7 +157,10 @@ func (s *sender) probing() bool        { return !s.byDatagram() || s.next > s.ba
 // queueing reports whether the last acknowledgement came through a long queue. It tells sooner than a round does.
 func (s *sender) queueing() bool { return s.progress.rtt-s.control.maxQueue > s.control.baseRTT }
 
-func (s *sender) crowded() bool { return s.queueing() || s.control.pressure.Full }
+// standing reports whether that queue has lasted for a whole round, and so is no stall of either machine.
+func (s *sender) standing() bool { return s.queueing() && s.control.queue > s.control.maxQueue }
+
+func (s *sender) crowded() bool { return s.standing() || s.control.pressure.Full }
 
 func (s *sender) givesUpAt() time.Duration {
 	if s.crowded() {
@@ -245,7 +248,9 @@ func (s *sender) endGroup(now time.Duration) {
 }
 
 // linkFull reports whether parity and copies would only push out data.
-func (s *sender) linkFull(now time.Duration) bool { return s.crowded() || s.control.narrow(now) }
+func (s *sender) linkFull(now time.Duration) bool {
+	return s.queueing() || s.crowded() || s.control.narrow(now)
+}
 
 // padding makes a probe as large as any other packet.
 var padding [maxSegment + 8]byte

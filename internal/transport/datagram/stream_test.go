@@ -169,6 +169,26 @@ func TestIdleStreamsDoNotOpenWideOnAFullLink(t *testing.T) {
 	atMost(t, "the share offered in vain", 1-float64(w.carried)/float64(w.offered), 0)
 }
 
+func TestOneLateAnswerIsNoFullLink(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ping := w.add(Vital, 300, 100*ms)
+	w.run(2 * time.Second)
+	w.delay += 85 * ms
+	w.run(20 * ms)
+	w.delay -= 85 * ms
+	late := false
+	for range 100 {
+		w.run(10 * ms)
+		if late = late || ping.sender.queueing(); ping.sender.crowded() {
+			t.Fatal("the link is taken to be full")
+		}
+	}
+	if !late {
+		t.Error("no answer was late")
+	}
+}
+
 func TestConnectionStandsInForDatagrams(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

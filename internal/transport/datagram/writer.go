@@ -140,8 +140,8 @@ type Totals struct {
 	Narrow bool
 	// Answered says that the other end has been heard.
 	Answered bool
-	// Full says that the last answer came through a long queue.
-	Full bool
+	// Delayed says that the last answer came through a long queue, and Full that those of a whole round did.
+	Delayed, Full bool
 	// Queue is how long its packets have lately queued on the way, or 0 if it has sent too few to tell.
 	Queue time.Duration
 	// Of so many Datagrams, Lost did not arrive. Bytes are those of both carriers.
@@ -153,8 +153,10 @@ func (w *Writer) Totals() Totals {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s, now := w.sender, clock()
-	t := Totals{Carrier: s.route.settled(), Narrow: s.control.narrow(now), Datagrams: s.progress.datagrams, Lost: s.progress.lost, Bytes: s.bytes}
-	t.Full = s.queueing() && now < s.progress.sent+s.progress.rtt+fullSilence
+	t := Totals{Carrier: s.route.settled(), Narrow: s.byDatagram() && s.control.narrow(now), Datagrams: s.progress.datagrams, Lost: s.progress.lost, Bytes: s.bytes}
+	if s.byDatagram() && now < s.progress.sent+s.progress.rtt+fullSilence {
+		t.Delayed, t.Full = s.queueing(), s.standing()
+	}
 	t.Answered = s.progress.sent != 0 && !w.closed
 	if now < s.control.began+time.Second {
 		t.Queue = s.control.queue
