@@ -50,6 +50,8 @@ type controller struct {
 	queue time.Duration
 	// delivered is the rate at which they arrived.
 	delivered float64
+	// drained is the rate to go on at once a queue has drained: less than the link delivered while it was the limit.
+	drained float64
 	// noise has the fading counts of the losses that are not our doing.
 	noise round
 	// full counts the last rounds in which the link was full, and unmoved those in which the queue stayed as it was.
@@ -185,6 +187,9 @@ func (c *controller) noteFull(r round, now time.Duration) {
 }
 
 func (c *controller) cut(r round, least float64) {
+	if !c.yields && !c.pressure.Queueing && r.delivered < c.rate {
+		c.drained = backOff * r.delivered
+	}
 	// A long queue is drained within about a second.
 	rate := min(c.rate, r.delivered) * min(backOff, max(1-c.queue.Seconds(), 0.25))
 	if c.pressure.Queueing {
@@ -212,6 +217,7 @@ func (c *controller) speedUp(r round, now time.Duration) {
 	if c.narrow(now) && c.queue > c.maxQueue/2 {
 		return // The link is nearly full as it is.
 	}
+	c.rate, c.drained = max(c.rate, c.drained), 0
 	// A rate that is not used says nothing about the link, so it stays near to what is.
 	c.rate = min(c.rate+max(c.rate*c.growth, leastRate), max(c.opening, r.delivered*(1+3*c.maxGrowth)))
 	c.growth = min(2*c.growth, maxGrowth)
