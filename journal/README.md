@@ -28,6 +28,7 @@ Start with the first three.
 | [damage](damage.md) | What does a node do when it meets a corrupt block? |
 | [slow-site](slow-site.md) | Why did one slow site hold up the other two? |
 | [neighbours](neighbours.md) | How is one client kept from using up what a node has? |
+| [lossy-links](lossy-links.md) | How do commits cross a link that loses packets, or is narrow? |
 | **Speed** | |
 | [one-adjudicator](one-adjudicator.md) | How much can one thread decide? |
 | [rehearsals](rehearsals.md) | Can reruns be made side by side? We tried, and took it out |
