@@ -21,6 +21,8 @@ Start with the first three.
 | [fresh-snapshots](fresh-snapshots.md) | Should a read ask another site, or wait out the clocks? |
 | [placement](placement.md) | Where should the adjudicators be, and how many? |
 | [holds](holds.md) | Who waits for whom, when transactions want the same keys? |
+| [columns](columns.md) | How is a read checked by column, by an adjudicator that knows no SQL? |
+| [replay](replay.md) | How can a transaction be run again after its client has seen results? |
 | [wait-queue](wait-queue.md) | How do retries and `FOR UPDATE` take turns without slowing a fare? |
 | [skip-locked](skip-locked.md) | How does a statement lock rows that it has yet to find, in one round trip? |
 | [grips](grips.md) | Why did TPC-C collapse, twice? |
@@ -53,6 +55,7 @@ Start with the first three.
 | [advisory-locks](advisory-locks.md) | How is a lock exclusive when its holder may be frozen? |
 | [online-indexes](online-indexes.md) | How is an index built while traffic runs? |
 | [other-applications](other-applications.md) | What did schemas other than Ferrolink's show? |
+| [tpcc](tpcc.md) | What did TPC-C need of the planner, and of reruns? |
 | **Testing and operating** | |
 | [simulator](simulator.md) | How are rare races found, and which were? |
 | [sql-against-postgres](sql-against-postgres.md) | How do we know that an answer is PostgreSQL's? |
