@@ -38,3 +38,6 @@ wanted is released when the request ends.
 
 At 7c3937e, in a lab: a frozen node's lock passed to a waiter after 12.2 s, and neither a `COMMIT` nor a one-message write that
 waited in its sockets went through. Nine clients that lock, read and write at three sites got no 40001.
+
+That test also passed with the fence taken out: the waking node's own timer closed the connections first. So the fence has tests of its own, in which
+the holder has had no time to notice.

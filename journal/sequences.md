@@ -43,4 +43,4 @@ CPU for each commit of `peak` at 4,000 a second, with three nodes on two cores o
 | with them, unused (7c3937e) | 216, 216, 219 |
 | with an identity column and a foreign key on `entries`, and one on `gates` (7c3937e) | 220, 220, 229 |
 
-At that rate waking up is most of the cost, so this understates the share at 50,000 a second.
+With the spare values (5a438fe) the last took 222, 224 and 230 µs. One of those runs was on target; in the others the machine was so busy that reads, and plain `peak`, missed too. At that rate waking up is most of the cost, so this understates the share at 50,000 a second.

@@ -97,7 +97,7 @@ type Env interface {
 	// ProcessID is pg_backend_pid, and Channels are those on which the connection listens.
 	ProcessID() uint32
 	Channels() []string
-	// Cursors lists those that DECLARE has made. Only Local plans call it.
+	// Cursors lists those that DECLARE has made.
 	Cursors() []Cursor
 	// Lock is for Run.Lock. Unlock reports whether the connection had the lock for its session.
 	Lock(c advisory.Claim, lifetime Lifetime, wait bool) (bool, error)

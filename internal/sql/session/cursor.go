@@ -192,6 +192,10 @@ func appendInFormats(dst []byte, row Row, columns []engine.Column, formats Forma
 
 // Cursors implements engine.Env.
 func (r *runner) Cursors() (list []exec.Cursor) {
+	if r.session == nil {
+		r.strayed = true
+		return nil
+	}
 	for name, p := range r.session.portals {
 		if p.declared {
 			list = append(list, exec.Cursor{Name: name, Query: p.prepared.statement.Text, Held: p.hold != notHeld})
