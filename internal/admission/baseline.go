@@ -67,5 +67,5 @@ func steadyTraffic(classes []*class) (rate, pressure float64) {
 	if blocked-usual < 1.5*math.Sqrt(usual) {
 		return rate, 0
 	}
-	return rate, (blocked - usual) / rate / (strictness * targetExcess.Seconds())
+	return rate, (blocked - usual) / rate / (slowStartStrictness * targetExcess.Seconds())
 }

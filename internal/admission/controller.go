@@ -51,7 +51,7 @@ const (
 	// most that the node has lately served, it bears waits that are longer, by up to mostLenient times.
 	enough, mostLenient = 0.88, 2.5
 	// But bystanders would pay for that. Beside them it bears only this part of the usual wait, and cuts haste times as deep.
-	strictness, haste = 0.6, 3
+	strictness, haste = 0.35, 3
 	// It ends once it has admitted everything for this long.
 	calmLength = time.Second
 )
@@ -111,7 +111,9 @@ func (c *controller) troubled() bool {
 
 func (c *controller) leniency(s sample) float64 {
 	switch {
-	case s.queueing, s.bystanders && c.state == Shedding:
+	case s.queueing:
+		return slowStartStrictness
+	case s.bystanders && c.state == Shedding:
 		return strictness
 	case c.state == Shedding && c.usual < enough*c.best:
 		return min(math.Pow(float64(enough*c.best/max(c.usual, 1)), 4), mostLenient)

@@ -16,6 +16,8 @@ const (
 	surgeGrowth = 2
 	// leastSurge is in work a second. Less harms nobody.
 	leastSurge = 300
+	// The steady traffic may be delayed by this part of the usual target. A surge is not yet known to be an overload.
+	slowStartStrictness = 0.6
 	// The rate changes by rampStep in a tick.
 	rampStep = 1.1
 	// A refusal must be prompt, so no request queues for longer than this.
