@@ -57,5 +57,5 @@ Twelve nodes on one busy machine, `peak` at 20,000 a second: the median rose by 
 | it is enough that a seal stops each list of voters | a reader of the code found a lost commit. How far home has voted, and how far another site has, both carry across a revision. So an entry can be durable by the old list at home and the new one elsewhere, while the seal stops the old one elsewhere and the new one at home. Over 40,000 seeds had not found it. A seal now stops the same half of every list (b647abc) |
 | an absent site can keep its seats for 30 s whatever else happens | with two other nodes unfit the council shrank, and the absent site then held three of seven seats, or one of three. The next restart waited for it: 3 in 400 chains of faults. It now loses its vote in that revision |
 | a lane can start afresh at a revision | it left a gap, and mending that took a round trip. Lanes whose ends stay now go on |
-| a council of nine elects as one of three does | after a power loss six members campaigned at once, and deposed each other for 25 s. Seed 23512, one in 40,000. We had left out Raft's rule that a vote restarts the voter's own timer |
+| a council of nine elects as one of three does | after a power loss six members campaigned at once, and deposed each other for 25 s. Seed 23512, one in 40,000. Unequal timers and restarting them on a vote left duels of 2 s. Candidates are now ranked, by log and then by seat, and the lesser gives way |
 | a member may tell a lagging leader of its own higher term | one with a stuck disk had a term that it could never save, and deposed every leader with it: a pause of 5.2 s, which the check found |

@@ -69,11 +69,11 @@ func (s *councilState) Fields(c *wire.Codec) {
 
 // compareLogs orders states by how complete Raft takes their logs to be.
 func compareLogs(a, b councilState) int {
-	last := func(s councilState) (e raftpb.Entry) {
-		if len(s.entries) > 0 {
-			e = s.entries[len(s.entries)-1]
+	last := func(s councilState) raftpb.Entry {
+		if len(s.entries) == 0 {
+			return raftpb.Entry{Term: birthTerm, Index: birthIndex}
 		}
-		return e
+		return s.entries[len(s.entries)-1]
 	}
 	return cmp.Or(cmp.Compare(last(a).Term, last(b).Term), cmp.Compare(last(a).Index, last(b).Index))
 }
@@ -87,8 +87,7 @@ func (c *Control) takeSeat(found councilState) *council {
 	}
 	s := &council{members: members, self: uint64(place + 1), state: found, testimonies: map[cluster.NodeID]councilState{}}
 	if members[place] == c.board.Self {
-		birth := birthState(s.self)
-		s.start(councilState{term: birth.Term, vote: birth.Vote})
+		s.start(birthState(s.self))
 		if place == 0 {
 			appoint(s.raft, len(members))
 			s.state.term, s.state.vote = s.raft.BasicStatus().Term, s.self
@@ -158,8 +157,15 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 		return
 	}
 	before := s.raft.BasicStatus()
-	if m.From < s.self && m.Type == raftpb.MsgVote {
-		s.stirrer, s.stirred = from.Node, c.env.Now() // Of two candidates, the later in the council gives way.
+	if m.Type == raftpb.MsgVote {
+		// Of two candidates, the one with the shorter log gives way, since it may be unable to win. Otherwise the later in the council does.
+		theirs := councilState{entries: []raftpb.Entry{{Term: m.LogTerm, Index: m.Index}}}
+		switch order := compareLogs(theirs, s.state); {
+		case order < 0:
+			s.urged = true
+		case order > 0, m.From < s.self:
+			s.stirrer, s.stirred = from.Node, c.env.Now()
+		}
 	}
 	if m.Term < before.Term {
 		// Raft would ignore it, and leave the sender to climb to our term one election at a time.
@@ -177,13 +183,8 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 	switch after := s.raft.BasicStatus(); {
 	case before.RaftState != raft.StateLeader && after.RaftState == raft.StateLeader:
 		skipProbes(s.raft, len(s.members))
-	case m.Type == raftpb.MsgVote && after.Vote == 0:
-		s.urged = true
 	case m.Type == raftpb.MsgVote && after.Vote == m.From, proposes:
 		s.stirrer, s.stirred = from.Node, c.env.Now()
-		if s.campaigned != 0 {
-			s.campaigned = s.stirred // As Raft does, a rival that has given way waits anew. Otherwise many could duel for good.
-		}
 	}
 }
 
@@ -197,12 +198,11 @@ func (s *council) leads() bool {
 	return s.raft != nil && s.raft.BasicStatus().RaftState == raft.StateLeader
 }
 
-// seekLead starts an election, unless this member leads or has lately started one.
+// seekLead starts an election, unless this member leads, has lately started one, or gives way to another.
 func (c *Control) seekLead(now, roundTrip time.Duration) {
 	s := c.council
-	// An election and a decision take three round trips. Members wait unequally, to end a duel.
-	wait := time.Duration(1+(s.self-1)%maxTurns) * (3*roundTrip + councilResend)
-	if s.raft != nil && !s.leads() && (s.campaigned == 0 || now > s.campaigned+wait) {
+	wait := 3*roundTrip + councilResend // An election and a decision take three round trips.
+	if s.raft != nil && !s.leads() && !s.anotherActs(c.board.View.Load(), now) && (s.campaigned == 0 || now > s.campaigned+wait) {
 		s.urged, s.campaigned = false, now+time.Duration(c.env.Rand().Int64N(int64(councilResend)))
 		_ = s.raft.Campaign()
 	}

@@ -20,11 +20,14 @@ const (
 )
 
 // birthState returns the state with which member self of a new group starts. Members count from 1.
-func birthState(self uint64) raftpb.HardState {
+//
+// The others are born with the empty entry that member 1 appends on taking office. One that was out of reach
+// just then would otherwise have a shorter log than the rest for good, and stand for election in vain.
+func birthState(self uint64) councilState {
 	if self == 1 {
-		return raftpb.HardState{Term: birthTerm, Commit: birthIndex}
+		return councilState{term: birthTerm}
 	}
-	return raftpb.HardState{Term: appointedTerm, Vote: 1, Commit: birthIndex}
+	return councilState{term: appointedTerm, vote: 1, entries: []raftpb.Entry{{Term: appointedTerm, Index: birthIndex + 1}}}
 }
 
 // birthSnapshot returns the imaginary entry of a group with so many members.

@@ -36,13 +36,13 @@ type Awaits struct {
 
 func (a *Awaits) explain() string {
 	if !a.Abandonable {
-		return fmt.Sprintf("The cluster waits for %s, since too few of the nodes that decide on roles are within reach. Bring it back.", a.What)
+		return fmt.Sprintf("The cluster does not commit, and waits for %s, since too few of the nodes that decide on roles are within reach. Bring it back.", a.What)
 	}
 	var restarted []string
 	for _, node := range a.Restarted {
 		restarted = append(restarted, string(node))
 	}
-	return fmt.Sprintf("The cluster waits for %s. That is because %s restarted, and nobody within reach can tell whether a disk is old. "+
+	return fmt.Sprintf("The cluster does not commit, and waits for %s. That is because %s restarted, and nobody within reach can tell whether a disk is old. "+
 		"Bring it back, or if it is lost for good see `tidewater member abandon --help`.", a.What, cmp.Or(list(restarted, "and"), "some node"))
 }
 

@@ -56,7 +56,7 @@ func TestAnotherReleaseIsRefused(t *testing.T) {
 	}
 }
 
-// This is the way out that docs/runbook.md gives, for a site that is destroyed as all nodes lose power.
+// A site is destroyed as all nodes lose power. If its nodes can start on empty disks, nobody need abandon it.
 func TestEmptyNodesStandInForADestroyedSite(t *testing.T) {
 	l := labtest.Up(t, labtest.Options(1))
 	connect(t, l, "central").must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
