@@ -33,7 +33,7 @@ type stage struct {
 }
 
 // onStage calls play with a stage that is gone afterwards. If anything fails, the nodes' logs are
-// kept, since they are all that is left to say why.
+// kept, since they are all that is left to say why. So is their data, if that is what is wrong.
 func onStage(ctx context.Context, o Options, out *os.File, play func(*stage) error) (err error) {
 	dir, err := os.MkdirTemp("", "tidewater-")
 	if err != nil {
@@ -51,6 +51,9 @@ func onStage(ctx context.Context, o Options, out *os.File, play func(*stage) err
 			return
 		}
 		err = errors.Join(fmt.Errorf("%w\nthe nodes' logs are in %s", err, dir), l.Kill(lab.All))
+		if errors.Is(err, workload.ErrAuditFailed) {
+			return
+		}
 		for _, n := range l.Nodes {
 			err = errors.Join(err, os.RemoveAll(n.Data))
 		}

@@ -27,6 +27,8 @@ type drill struct {
 	rtt workload.RTT
 	// start is when the load's warm-up began.
 	start time.Time
+	// lifted is when a fault last ended.
+	lifted time.Time
 
 	mu sync.Mutex
 	// settled holds the requests that have ended since the last trial was judged.
@@ -96,6 +98,8 @@ func beside(ctx context.Context, l *lab.Lab, o workload.RunOptions, disturb func
 	}
 	record, err := workload.Run(ctx, o)
 	disturbing.Wait()
+	// A node that was stopped or cut off may yet commit a request that its client gave up long ago.
+	time.Sleep(time.Until(d.lifted.Add(o.Quiesce)))
 	if errors.Is(failure, context.Canceled) {
 		failure = nil // An interrupted run ends in order, and can be audited.
 	}

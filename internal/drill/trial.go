@@ -57,7 +57,7 @@ func on(target string, action func(string) error) func() error {
 
 func (t *trial) lift() {
 	for _, undo := range slices.Backward(t.undo) {
-		t.err = errors.Join(t.err, undo())
+		t.err, t.lifted = errors.Join(t.err, undo()), time.Now()
 	}
 	t.undo = nil
 }
