@@ -16,6 +16,8 @@ const (
 	// go missing only when a link breaks or a route changes, and patience costs little.
 	minResend = 250 * time.Millisecond
 	maxResend = 2 * time.Second
+	// On a link that is full a packet is only waiting, and a second copy would make it wait longer.
+	narrowResend = 5 * time.Second
 	// slowestRate, in bytes a second, gives a large packet the time to arrive.
 	slowestRate = 20 << 20
 )
@@ -126,7 +128,7 @@ func (s *Stream) Receive(p *Packet) []byte {
 // Flush sends what is written, and whatever else is due.
 func (s *Stream) Flush(view *cluster.View, now time.Duration) {
 	if len(s.unacked) > 0 && now > s.waiting+minResend {
-		s.resend(view.Peer(s.peer.Node), now)
+		s.resend(view, now)
 	}
 	if data := s.Out.Buffer(); len(data) > 0 {
 		if len(s.unacked) == 0 {
@@ -145,9 +147,13 @@ func (s *Stream) Flush(view *cluster.View, now time.Duration) {
 	}
 }
 
-func (s *Stream) resend(peer *cluster.Peer, now time.Duration) {
+func (s *Stream) resend(view *cluster.View, now time.Duration) {
+	peer := view.Peer(s.peer.Node)
 	patience := min(minResend<<s.backoff, maxResend) + 2*peer.RTT +
 		time.Duration(len(s.unacked[0].data))*time.Second/slowestRate
+	if waitsForRoom(view, peer) {
+		patience += narrowResend
+	}
 	if now < s.waiting+patience || !peer.Alive || peer.Boot != s.peer.Boot {
 		return
 	}
@@ -155,6 +161,15 @@ func (s *Stream) resend(peer *cluster.Peer, now time.Duration) {
 	for i, unacked := range s.unacked {
 		s.send(s.acked+uint64(i), unacked)
 	}
+}
+
+// waitsForRoom reports whether what this node sends straight to the peer has to wait for room.
+func waitsForRoom(view *cluster.View, peer *cluster.Peer) bool {
+	if peer.Via != "" || !peer.Alive || view.Self().Status == nil {
+		return false
+	}
+	link, _ := view.Self().Status.Link(peer.Node)
+	return link.Narrow
 }
 
 func (s *Stream) send(seq uint64, p piece) {

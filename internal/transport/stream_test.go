@@ -70,6 +70,20 @@ func TestStreamCutsWhatIsTooLargeForAFrame(t *testing.T) {
 	}
 }
 
+func TestStreamIsPatientOnANarrowLink(t *testing.T) {
+	env, one := actortest.NewEnv(t), 1
+	status := &cluster.Status{Links: []cluster.Link{{Node: "b", Delivery: cluster.Delivery{Narrow: true}}}}
+	view := &cluster.View{Peers: []cluster.Peer{{Process: ends[0], Status: status}, bothRun.Peers[1]}}
+	s := NewStream(env, 1, actor.Gateway, ends[1], actor.Adjudicator)
+	wire.Int(&s.Out, &one)
+	for after, want := range []int{1, 0, 1} {
+		s.Flush(view, env.Time+time.Duration(after)*4*time.Second)
+		if sent := env.Take(); len(sent) != want {
+			t.Errorf("after %d s it sent %d packets, want %d", 4*after, len(sent), want)
+		}
+	}
+}
+
 func TestStreamDoesNotRepeatItselfToAnotherProcess(t *testing.T) {
 	env, one := actortest.NewEnv(t), 1
 	s := NewStream(env, 1, actor.Gateway, cluster.Process{Node: "b", Boot: 3}, actor.Adjudicator)
