@@ -302,7 +302,7 @@ func (s *sender) acknowledge(a *ack, asDatagram bool, now time.Duration) (ok boo
 	}
 	s.count(a)
 	if asDatagram {
-		s.route.heard(a, now)
+		s.hear(a, now)
 	} else {
 		s.route.answered(now)
 	}
@@ -321,6 +321,18 @@ func (s *sender) acknowledge(a *ack, asDatagram bool, now time.Duration) (ok boo
 	s.control.observe(s.progress, now)
 	s.findLosses(a, now)
 	return true
+}
+
+// hear takes an acknowledgement that came as a datagram, and may end a time on the connection.
+func (s *sender) hear(a *ack, now time.Duration) {
+	wasSettled := s.route.settled() != cluster.Datagrams
+	s.route.heard(a, now)
+	// TCP's own stalls looked like queues, and cut a rate that was not in use.
+	if wasSettled && s.byDatagram() {
+		pressure := s.control.pressure
+		s.control = newController(s.control.Policy)
+		s.control.heed(pressure, now)
+	}
 }
 
 // count adds up lost datagrams. Those that made the stream turn to its connection, and the probes since, were
