@@ -24,12 +24,12 @@ on four cores of a busy machine, with two warehouses at 1,000 a second unless it
 | a loop fetches the keys of 16 turns at once; payments are amended, numerics and all | e31aa6f, a3405cf | half of all commits need no rerun. But it collapses: waits of 10 s, with 5 of the thread's 9 s in checking deliveries' spans again |
 | spans that no rerun reads are not checked, and the others only once; a loop goes on past a missing row; gaps within one bucket | 8967ea4 | held, with a p99 of 135 ms at west; 150 µs of the thread for each transaction |
 | those who wait stop others only on the keys that they had trouble with | 2adc1ee | with 10 warehouses, waiting deliveries had stopped every table |
-| the same, by whole tables | not kept | at 3,000 a second on three warehouses it beat 2adc1ee, with a median of 140 ms against 300. 235c9bc then did as well, in less of the thread |
+| the same, by whole tables | never committed | at 3,000 a second on three warehouses it beat 2adc1ee, with a median of 140 ms against 300. 235c9bc then did as well, in less of the thread |
 
 A delivery reads a queue's head, then that order, then its customer, in each of ten districts. A rerun learns what to fetch by being told that a row is absent, and
 `INTO STRICT` then ended it at the first district: 30 rounds, of which 16 are allowed. Now a counted loop goes on with its next turn once the attempt is void anyway, and it takes three.
 
-**What is left** is flat. Of the 150 µs, about 60 are new orders' reruns, 45 deliveries', and 40 the deciding itself. No function has a tenth of it. A cache of ranges would save deliveries
+**What is left** is flat. Of the 150 µs, we reckon from the profile that about 60 are new orders' reruns, 45 deliveries', and 40 the deciding itself. No function has a tenth of it. A cache of ranges would save deliveries
 two rounds but, by our arithmetic, no CPU, so we did not build it. Warehouses share almost nothing, so the cure is to run their reruns side by side.
 
 ## What we guessed wrong
