@@ -35,7 +35,7 @@ of the packets. At 50,000 a second [on separate machines](../bench/links.md), cu
 
 ## Datagrams
 
-`fa61b2d` and the commits after it. The same machines, for about a minute each. These bytes leave out what west sends, which we lack for TCP.
+`fa61b2d` and the commits after it. The same machines, mostly for about a minute each. These bytes leave out what west sends, which we lack for TCP.
 
 | | loss | p99 | µs of CPU | bytes |
 | --- | --- | --- | --- | --- |
@@ -66,7 +66,7 @@ groups are small, and they cost 25% more with no loss. Their price is 1,900 line
 - **Pings and copies use it too.** At 20% of loss, pings on TCP stall, and routes flap. And only a sender that sees its own queue can give way.
 - **A detour is for over 30%.** East's way through west takes 260 ms, so parity is quicker for as long as it works. Placement then takes the link for cut. Before it did,
   at 50% the adjudicator moved between central and west three times in 11 s.
-- **No sysctl.** Linux may grant a socket 208 KiB, which is 17 ms of peak. A port then has up to 16 sockets. With that limit set, no measured run overflowed one.
+- **No sysctl.** Linux may grant a socket 208 KiB, which is 17 ms of peak. A port then has up to 16 sockets. With that limit set, they overflowed by a few dozen datagrams, and only outside the measured times.
 - **On TCP alone** a stream uses cubic, and BBR for a minute after each loss. That survives 1%, and is not held even at 0.1%.
 
 ## The rate, which was the hard part
@@ -81,6 +81,7 @@ A stream must not slow down at 20% of noise, and must at 20% of overflow.
 4. **Dozens of streams each found out alone.** With east capped at a quarter of its need, nine nodes offered up to three times the link, pings were lost for seconds,
    and the deaf site sealed the log for all. Streams that had been idle opened wide in turn, silence made others send everything again by TCP, probes filled what was
    left, and pings waited for their own rate. Our simulation had four streams, and showed none of it. Now nodes tell their site that the link is full (`0480af0`, `f1acf4d`).
+   At first one late answer was enough for that, and a stalled machine slowed its whole site. The queue must now last for a round.
 
 **Copies** give way at 10 ms of queue, and commits at 75. That is enough in one queue. But the machines' link shares its rate equally among busy senders,
 so the copy saw no queue while the log starved. With east capped at 1.5 times its need during a repair:
@@ -117,4 +118,6 @@ The two lab runs that stand out shared their cores with builds and fuzzers. The 
 - Parity does not repair a burst that takes most of a group. That costs a round trip, as on TCP.
 - Above 3% of loss a copy slows to 128 KiB a second, since it cannot tell noise from a policer, and must give way.
 - A link that is merely narrow is not gone around. A site whose links all lose over 30% nearly stops.
-- The tests of the rate pass with their own seed. With other seeds, about one run in three passes a limit on a narrow link, mostly by little.
+- A stream that has been idle opens at 16 MB a second. Its first burst on a link of a few Mbit/s loses pings for some hundreds of milliseconds.
+- Roles do not move off a site whose links are too narrow for the log.
+- The tests of the rate keep their limits with their own seed, and did with nine of nine at `7bd4779`. At the commits before, a third of the seeds went over one.
