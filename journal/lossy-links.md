@@ -66,7 +66,7 @@ groups are small, and they cost 25% more with no loss. Their price is 1,900 line
 - **Pings and copies use it too.** At 20% of loss, pings on TCP stall, and routes flap. And only a sender that sees its own queue can give way.
 - **A detour is for over 30%.** East's way through west takes 260 ms, so parity is quicker for as long as it works. Placement then takes the link for cut. Before it did,
   at 50% the adjudicator moved between central and west three times in 11 s.
-- **No sysctl.** Linux may grant a socket 208 KiB, which is 17 ms of peak. A port then has up to 16 sockets. With that limit set, they overflowed by a few dozen datagrams, and only outside the measured times.
+- **No sysctl.** Linux may grant a socket 208 KiB, which is 17 ms of peak. A port then has up to 16 sockets. With that limit set, they overflowed while two runs were measured, by 32 and 117 datagrams.
 - **On TCP alone** a stream uses cubic, and BBR for a minute after each loss. That survives 1%, and is not held even at 0.1%.
 
 ## The rate, which was the hard part
