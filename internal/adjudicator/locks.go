@@ -19,8 +19,6 @@ import (
 const (
 	// MaxLease is the longest that a client may need. Those who wait meanwhile can still be answered in time.
 	MaxLease = 6 * time.Second
-	// maxLocks bounds the queue's memory. Beyond it only small requests are taken, of which a connection has few.
-	maxLocks = 1 << 20
 	// The locks of a gateway's clients are dropped when it has been away for abandonAfter.
 	abandonAfter = 2 * time.Second
 )
@@ -64,7 +62,7 @@ func (t *tenure) admitLock(gateway *transport.Stream, m *LockRequest) {
 	}
 	t.adopt(r.Locks)
 	switch {
-	case len(r.Locks) > smallTxn && t.queue.Locks()+len(r.Locks) > maxLocks:
+	case !t.queue.HasRoom(r.Client, len(r.Locks)):
 		r.answer(NoRoom)
 	case m.Kind == WaitInLine:
 		t.queue.Enqueue(&r.Request)
@@ -89,7 +87,7 @@ func (t *tenure) pickRows(r *lockRequest, m *LockRequest) {
 	r.Locks = nil
 	for i := 0; i < len(m.Locks) && len(r.Locks) < m.Want; i++ {
 		l, outcome := &m.Locks[i], RowGranted
-		if t.queue.Taken(r.Client, l) || t.queue.Overdrawn(l, now) {
+		if t.queue.Taken(r.Client, l) || t.queue.Awaited(r.Client, l) || t.queue.Overdrawn(l, now) {
 			outcome = RowTaken
 		} else if at := t.changedAt(l, r.snapshot); at != 0 && !m.Firm[i] {
 			outcome, r.reply.Floor = RowChanged, max(r.reply.Floor, at)

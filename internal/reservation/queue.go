@@ -174,6 +174,12 @@ func (q *Queue) Taken(by Client, l *lock.Lock) bool {
 	return q.reserved.Find(l, lock.Last, counts) != nil || q.lapsed.Find(l, lock.Last, counts) != nil
 }
 
+// Awaited reports whether a commit is waiting to write a row, and not for this client's reservation of it. A request that
+// is Seized passes all who wait, so a few of those in turn could otherwise keep the commit out for ever.
+func (q *Queue) Awaited(by Client, l *lock.Lock) bool {
+	return q.commits.Find(l, lock.Last, func(e *lock.Entry[*Request]) bool { return !q.keepsFrom(by, e.Lock) }) != nil
+}
+
 // Release ends all of a client's lock requests.
 func (q *Queue) Release(by Client, now time.Duration) {
 	if c := q.clients[by]; c != nil {

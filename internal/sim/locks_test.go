@@ -262,3 +262,27 @@ func TestFifthTryWinsInALineOfAMinute(t *testing.T) {
 		s.expect(s.now-began > 55*time.Second, "the line was nearly a minute long, and not %v", s.now-began)
 	})
 }
+
+// Two cards are each locked with NOWAIT without a break, and never change hands at the same moment.
+func TestCommitOfManyRowsIsNotStarvedByNoWait(t *testing.T) {
+	underBothPlacements(t, func(s *stage) {
+		s.commit(s.west, credit(0), credit(1))
+		done := false
+		for card := range uint8(2) {
+			s.adjudicator().process.spawn(func(c *client) {
+				for !done {
+					if !c.tryLock(card, func() { c.sleep(900 * ms) }) {
+						c.sleep(10 * ms)
+					}
+				}
+			})
+			s.runFor(450 * ms)
+		}
+		for range 5 {
+			op := s.submit(s.west, request{steps: []step{credit(0), credit(1)}})
+			s.within(2500*ms, "it waits for one turn on each card", func() bool { return op.over && op.err == nil })
+		}
+		done = true
+		s.runFor(2 * time.Second)
+	})
+}
