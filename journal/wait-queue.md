@@ -49,6 +49,10 @@ sysbench's `oltp_read_write`, 32 threads a site, one run each, side by side: wit
   a reservation. But clients that start together time out together, the line was then empty, and all were let through at once, each with one wait fewer.
 - **That a client's own waiters can be found by following who waits for whom.** A renewal has to pass the line behind it, which was longer than the search (4b481fc).
 - **That a grant is a grant.** One that follows a commit which a hand-off then makes void was reasserted beside that commit's own, and got 40001 (4b481fc).
+- **That debts keep `NOWAIT` from starving a commit.** A debt is charged when the commit ends. Three connections that took turns with `FOR SHARE NOWAIT` kept a row's writer out
+  for its 8 s, and two with `FOR UPDATE NOWAIT` did so to a writer of two rows again and again. A row for which a commit waits now counts as locked.
+- **That one bound on all locks is enough.** Eleven connections filled it, and everybody's `FOR UPDATE` of over 64 rows got 53000. Now the fuller the queue, the less one client may have.
+- **That a plan knows whether it locks.** One with `EXECUTE` in it did not, and its `SKIP LOCKED` gave two workers the same job.
 - **That reservations were all that the password test showed.** With them cured, writers still fell from 136 commits a second to 43: every change of a password changed the
   definition that all statements rely on. Passwords now have their own.
 

@@ -245,7 +245,7 @@ func (s *session) moveSnapshot(st *statement, rows []keys.Key) (moved, outdated 
 	if outdated, err = s.writtenSince(from, rows); err != nil || !outdated && len(rows) > 0 && !s.idle() || s.pinned > 0 {
 		return false, outdated, err
 	}
-	if changed, err := s.changedSince(from, Serializable); changed || err != nil {
+	if changed, err := s.changedSince(from, Serializable, forMove); changed || err != nil {
 		return false, outdated, err
 	}
 	if err := s.refresh(); err != nil {

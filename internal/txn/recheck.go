@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -17,9 +18,22 @@ import (
 
 const recheckBatch = 4096
 
+// purpose is why the stores are asked.
+type purpose uint8
+
+const (
+	forCommit purpose = iota
+	// A snapshot may not move past any commit that touched what was read, and an attempt that is refused that has lost little.
+	forMove
+)
+
+// suspects reports whether a row that has been written counts as changed because it is all as it was, or is absent
+// again. It may have been anything in between.
+func (p purpose) suspects(was, is []byte) bool { return p == forMove && bytes.Equal(was, is) }
+
 // changedSince reports whether the stores, as of s.at, show a write above since to anything of the
 // attempt that a level checks. The snapshot at since must still be pinned.
-func (s *session) changedSince(since clock.Timestamp, isolation Isolation) (bool, error) {
+func (s *session) changedSince(since clock.Timestamp, isolation Isolation, why purpose) (bool, error) {
 	definitions := make([]row, len(s.relies))
 	var checked []*row
 	for i, d := range s.relies {
@@ -42,14 +56,17 @@ func (s *session) changedSince(since clock.Timestamp, isolation Isolation) (bool
 			return true, err
 		}
 		for i, r := range chunk {
-			if now[i].Version > since && differs(r.checkedParts(isolation), r.changed, r.Value, now[i].Value) {
+			if now[i].Version <= since {
+				continue
+			}
+			if why.suspects(r.Value, now[i].Value) || differs(r.checkedParts(isolation), r.changed, r.Value, now[i].Value) {
 				return true, nil
 			}
 		}
 	}
 	for i := range s.spans {
 		if read := &s.spans[i]; read.guarded || isolation == Serializable {
-			if changed, err := s.spanChangedSince(since, read); changed || err != nil {
+			if changed, err := s.spanChangedSince(since, read, why); changed || err != nil {
 				return true, err
 			}
 		}
@@ -67,14 +84,14 @@ func differs(parts keys.Parts, changed func(was, is []byte) keys.Parts, was, is 
 }
 
 // spanChangedSince reports whether the stores, as of s.at, show a write above since that matters to a scan.
-func (s *session) spanChangedSince(since clock.Timestamp, read *spanRead) (bool, error) {
+func (s *session) spanChangedSince(since clock.Timestamp, read *spanRead, why purpose) (bool, error) {
 	q := store.Scan{Span: read.span, Buckets: read.span.Buckets(), Limit: lastPage, Since: since}
 	for more := s.g.written.Last(read.span.Table) > since; more; {
 		page, err := s.scan(&q, nil)
 		if err != nil {
 			return true, err
 		}
-		if changed, err := s.rowsMatterTo(read, since, page.Rows); changed || err != nil {
+		if changed, err := s.rowsMatterTo(read, since, page.Rows, why); changed || err != nil {
 			return true, err
 		}
 		more = page.More
@@ -84,7 +101,7 @@ func (s *session) spanChangedSince(since clock.Timestamp, read *spanRead) (bool,
 }
 
 // rowsMatterTo compares rows that have been written in a scan's span with what they were at since.
-func (s *session) rowsMatterTo(read *spanRead, since clock.Timestamp, newer []recent.Row) (bool, error) {
+func (s *session) rowsMatterTo(read *spanRead, since clock.Timestamp, newer []recent.Row, why purpose) (bool, error) {
 	if read.skips && len(newer) > 0 {
 		p := conflict.Predicate{Span: read.span, Match: read.match, Skips: true, Unread: s.unreadIn(read.span)}
 		return p.Check(slices.Values(newer)) != conflict.Commit, nil
@@ -106,7 +123,9 @@ func (s *session) rowsMatterTo(read *spanRead, since clock.Timestamp, newer []re
 	}
 	wanted := func(r recent.Row) bool { return read.match == nil || r.Value != nil && read.match(r.Key, r.Value) }
 	for i, is := range newer {
-		if was := older[i]; wanted(was) || wanted(is) {
+		if was := older[i]; why.suspects(was.Value, is.Value) {
+			return true, nil
+		} else if wanted(was) || wanted(is) {
 			if read.use == nil || differs(read.use.Parts, read.use.Changed, was.Value, is.Value) {
 				return true, nil
 			}

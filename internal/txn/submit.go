@@ -162,7 +162,7 @@ func (s *session) checkAgain(r *adjudicator.Request) (err error) {
 	// The old snapshot stays pinned meanwhile, since what a scan read is not all kept.
 	s.at = s.g.frontier()
 	if !r.Aborted {
-		r.Aborted, err = s.changedSince(r.Checked, s.checkedAt)
+		r.Aborted, err = s.changedSince(r.Checked, s.checkedAt, forCommit)
 	}
 	s.pin.Store(int64(s.at))
 	r.Checked = s.at

@@ -40,6 +40,8 @@ func TestContract(t *testing.T) {
 			run("ForUpdateTakesTurns", testForUpdateTakesTurns)
 			run("EachJobRunsOnce", testEachJobRunsOnce)
 			run("LocksLastAsLongAsTheirTransaction", testLocksLastAsLongAsTheirTransaction)
+			run("LocksOfStatementsThatAreCompiledLate", testLocksOfStatementsThatAreCompiledLate)
+			run("SnapshotStaysBehindWhatWasUndone", testSnapshotStaysBehindWhatWasUndone)
 			run("LockingInOppositeOrders", testLockingInOppositeOrders)
 			run("WritersInFlightMissNothing", testWritersInFlightMissNothing)
 			run("SchemaChangesAtOnce", testSchemaChangesAtOnce)

@@ -109,3 +109,34 @@ func testLockingInOppositeOrders(t *testing.T, l *lab.Lab) {
 	})
 	admin.expect("4", "SELECT sum(n) FROM forks")
 }
+
+// What these statements lock is known only as they run.
+func testLocksOfStatementsThatAreCompiledLate(t *testing.T, l *lab.Lab) {
+	const take = "SELECT id FROM parcels ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
+	first, second, third := connect(t, l, "east"), connect(t, l, "central"), connect(t, l, "west")
+	first.must(`CREATE TABLE parcels (id int PRIMARY KEY); INSERT INTO parcels SELECT generate_series(1, 4);
+		CREATE FUNCTION take_parcel() RETURNS int LANGUAGE plpgsql AS $$ DECLARE v int; BEGIN EXECUTE '%s' INTO v; RETURN v; END $$`, take)
+	first.expect("1", "BEGIN; SELECT take_parcel()")
+	second.expect("2", "BEGIN; SELECT take_parcel()")
+	third.expect("3", "BEGIN; CREATE TEMP TABLE batch AS %s; SELECT id FROM batch", take)
+	connect(t, l, "east").expect("4", "%s", take)
+}
+
+// A later FOR UPDATE cannot move the snapshot past commits that touched what was read, even if they undid each other.
+func testSnapshotStaysBehindWhatWasUndone(t *testing.T, l *lab.Lab) {
+	other := connect(t, l, "central")
+	other.must("CREATE TABLE dials (id int PRIMARY KEY, n int, note text); INSERT INTO dials VALUES (1, 0), (2, 0); CREATE TABLE levers AS SELECT 0 AS n")
+	for _, c := range []struct{ read, do, undo, want string }{
+		{"SELECT n FROM dials WHERE id = 1", "UPDATE dials SET note = 'a'", "UPDATE dials SET note = 'b'", "locked"},
+		{"SELECT n FROM dials WHERE id = 1", "UPDATE dials SET n = 7", "UPDATE dials SET n = 0", "ERROR 40001"},
+		{"SELECT id FROM dials WHERE n = 7", "UPDATE dials SET n = 7", "UPDATE dials SET n = 0", "ERROR 40001"},
+		{"SELECT id FROM dials WHERE n = 7", "INSERT INTO dials VALUES (3, 7)", "DELETE FROM dials WHERE id = 3", "ERROR 40001"},
+	} {
+		mover := connect(t, l, "east")
+		mover.must("BEGIN; %s", c.read)
+		other.must("%s", c.do)
+		other.must("%s; UPDATE levers SET n = n + 1", c.undo)
+		mover.expect(c.want, "SELECT 'locked' FROM levers FOR UPDATE")
+		mover.must("ROLLBACK")
+	}
+}

@@ -223,7 +223,7 @@ var bugs = []bug{
 		{"adjudicator/schema.go", "t.holds.altering == 0 && t.history.Untouched(keys.SchemaTable, x.checked)", "t.holds.altering == 0"},
 	}},
 	{name: "snapshot-moves-past-a-read", edits: []edit{
-		{"txn/forupdate.go", "s.changedSince(from, Serializable)", "s.changedSince(from, RepeatableRead)"},
+		{"txn/forupdate.go", "s.changedSince(from, Serializable,", "s.changedSince(from, RepeatableRead,"},
 	}},
 	{name: "snapshot-moves-and-keeps-old-rows", edits: []edit{
 		{"txn/recheck.go", "if r.op != 0 || r.read && r.used == keys.Whole {", "if r.op != 0 || r.read {"},

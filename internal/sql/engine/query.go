@@ -41,7 +41,7 @@ type Plan struct {
 	ReturnsRows bool
 	// ReadOnly says that neither the statement nor any function that it calls can write or lock.
 	ReadOnly bool
-	// Locks says that one of them has FOR UPDATE or FOR SHARE.
+	// Locks says that one of them may have FOR UPDATE or FOR SHARE.
 	Locks bool
 	// Local plans can run only on the client's own node.
 	Local bool
@@ -246,7 +246,8 @@ func (p *Plan) compile(q *Query) {
 	}
 	effects := p.unit.AllEffects()
 	p.ReadOnly, p.Local, p.Online = p.change == nil && !(effects.Writes && analyzed), effects.Local, ddl.CanBeOnline(source.Node)
-	p.Locks = effects.Locks && analyzed
+	// The query of CREATE TABLE AS is compiled only as it runs.
+	p.Locks = effects.Locks && analyzed || source.Node.GetCreateTableAsStmt() != nil
 	if p.change == nil && !effects.ReadsCatalog {
 		p.definitions = p.unit.Definitions()
 	}

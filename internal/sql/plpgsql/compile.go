@@ -63,7 +63,7 @@ func Compile(u *plan.Unit, def *catalog.Function) func(f *exec.Frame) {
 	var run func(f *exec.Frame)
 	if err := fail.Try(func() { run = first.function() }); errors.Is(err, errBindLate) {
 		*u = blank
-		u.Effects = plan.Effects{Writes: true, Local: true, UsesTables: true, ReadsCatalog: true}
+		u.Effects = plan.Effects{Writes: true, Locks: true, Local: true, UsesTables: true, ReadsCatalog: true}
 		return (&compiler{unit: u, def: def, late: true}).function()
 	} else if err != nil {
 		fail.Raise(err)
