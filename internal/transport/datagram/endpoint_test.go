@@ -92,6 +92,21 @@ func TestKeysChangeBeforeTheyWearOut(t *testing.T) {
 	}
 }
 
+// Two probes a second use up a key's numbers in some weeks, and a firewall may be closed for longer.
+func TestDatagramsPassAfterMillionsWereBlocked(t *testing.T) {
+	s, o := sealer{keys: testTerms.packetKeys(), next: 5 << keyBits}, opener{keys: testTerms.packetKeys()}
+	forger := sealer{keys: keys{id: s.id, secret: []byte("a guess")}, next: 9 << keyBits}
+	for range 2 {
+		if _, drop := o.open(s.seal(nil, []byte("probe"))); drop != notDropped {
+			t.Errorf("an honest datagram is taken for %v", drop)
+		}
+		kept := o.cached
+		if _, drop := o.open(forger.seal(nil, []byte("probe"))); drop != Forged || o.cached != kept {
+			t.Errorf("a forged one is taken for %q, or has pushed out a key", drop)
+		}
+	}
+}
+
 // With goroutines and real time: a large write arrives, although datagrams are lossy and then stop.
 func TestWriterAndReader(t *testing.T) {
 	var here, there Endpoint

@@ -102,15 +102,16 @@ type opener struct {
 func (o *opener) open(datagram []byte) ([]byte, Drop) {
 	nonce, sealed := datagram[:sealHeader], datagram[sealHeader:]
 	number := binary.LittleEndian.Uint64(nonce[idSize:])
-	// Only numbers near the present have their key looked up, or a forger could have us derive one for each.
 	const reach = 1 << (keyBits - 1)
+	from := &o.keys
 	switch {
 	case number >= uint64(o.numbered)+reach:
-		return nil, Forged
+		// Weeks of probes may have been blocked. The key is not kept, or a forger could push out the one in use.
+		from = &keys{id: o.id, secret: o.secret}
 	case number+reach < uint64(o.numbered):
 		return nil, Replayed
 	}
-	plain, err := o.of(number).Open(sealed[:0], nonce, sealed, nil)
+	plain, err := from.of(number).Open(sealed[:0], nonce, sealed, nil)
 	if err != nil {
 		return nil, Forged
 	}
