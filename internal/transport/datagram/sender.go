@@ -19,6 +19,9 @@ const (
 	maxCopies = 3
 	// On a full link silence is to be expected, and a second copy of all by the connection would add to it.
 	fullSilence = 5 * time.Second
+	// One acknowledgement adds at most maxRise to the round trip. It may have waited out a pause of this process,
+	// and an idle stream has no others to put that right.
+	maxRise = time.Second
 	// maxBurst fits the smallest buffer that Linux gives a socket.
 	maxBurst = 128 << 10
 )
@@ -72,7 +75,7 @@ type sender struct {
 	allowance float64
 	allowed   time.Duration
 
-	// rtt rises at once and falls slowly. awaited is since when the stream has been waiting to get on, and padded
+	// rtt rises quickly and falls slowly. awaited is since when the stream has been waiting to get on, and padded
 	// is when the last large probe to arrive was sent.
 	rtt, awaited, padded time.Duration
 	progress             progress
@@ -316,7 +319,7 @@ func (s *sender) acknowledge(a *ack, asDatagram bool, now time.Duration) (ok boo
 		return true // It was overtaken.
 	}
 	rtt := max(now-a.echo-a.held, 0)
-	s.rtt = max(rtt, s.rtt-(s.rtt-rtt)/8)
+	s.rtt = min(max(rtt, s.rtt-(s.rtt-rtt)/8), s.rtt+maxRise)
 	s.progress.sent, s.progress.rtt, s.progress.bytes = a.echo, rtt, a.bytes
 	s.control.observe(s.progress, now)
 	s.findLosses(a, now)
