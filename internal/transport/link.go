@@ -179,8 +179,17 @@ func (l *link) rtt() time.Duration {
 	return time.Second
 }
 
+// handshakeLimit is short for a peer that is reached through a relay. Its link may have been losing nearly all,
+// and TCP then backs off for seconds beyond the healing, in which the two nodes would depend on the relay alone.
+func (l *link) handshakeLimit() time.Duration {
+	if peer := l.mesh.opts.Board.View.Load().Peer(l.peer); peer.Alive && peer.Via != "" {
+		return min(dialTimeout+2*l.rtt(), handshakeTimeout)
+	}
+	return handshakeTimeout
+}
+
 func (l *link) handshake(conn net.Conn, hangUp func()) (net.Conn, error) {
-	defer time.AfterFunc(handshakeTimeout, hangUp).Stop()
+	defer time.AfterFunc(l.handshakeLimit(), hangUp).Stop()
 	if config := l.mesh.opts.TLS; config != nil {
 		config = config.Clone()
 		config.ServerName = string(l.peer)

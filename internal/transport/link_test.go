@@ -6,8 +6,11 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
@@ -109,5 +112,22 @@ func TestLinkToAStrangerEnds(t *testing.T) {
 	m.Send("removed", 0, &Packet{})
 	if m.workers.Wait(); len(m.links) > 0 {
 		t.Error("the link is still kept")
+	}
+}
+
+// If the relay fails, the two nodes have only the link that they are waiting for.
+func TestStalledHandshakeIsGivenUpSoonBesideARelay(t *testing.T) {
+	for via, want := range map[cluster.NodeID]time.Duration{"": handshakeTimeout, "c": 1800 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			board := cluster.NewBoard(cluster.Process{Node: "a"}, clock.System())
+			peer := cluster.Peer{Process: cluster.Process{Node: "b"}, Alive: true, Via: via, RTT: 200 * time.Millisecond}
+			board.View.Store(&cluster.View{Peers: []cluster.Peer{peer}})
+			l := &link{mesh: &Mesh{opts: Options{Board: board}}, peer: "b"}
+			stalled, _ := net.Pipe()
+			began := time.Now()
+			if _, err := l.handshake(stalled, func() { stalled.Close() }); err == nil || time.Since(began) != want {
+				t.Errorf("with relay %q, it ended after %v with %v, want a failure after %v", via, time.Since(began), err, want)
+			}
+		})
 	}
 }
