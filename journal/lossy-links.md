@@ -113,6 +113,16 @@ Without that pause it gave 167 / 148 / 254 at 0.1%. `bench/kernel 8000 25` again
 
 The two lab runs that stand out shared their cores with builds and fuzzers. The lab does not model cubic's window, so it is too kind to a kernel without BBR.
 
+## What a second reader found
+
+- **A healed link stayed down for 7 s.** At 90% of loss the connections are replaced, and a new one's handshake sat in TCP's back-off until its limit of 10 s.
+  `tidewater check` (seed 1525154660) paused the relay 3 s after the healing, and the other two sites were cut off from each other. The limit is now about 2 s while
+  a relay stands in. The same steps by hand cut them off in five trials of five before, and in none after. This was seen on the lab's model of TCP, not on the kernel's.
+- **A pause became the round trip.** An acknowledgement that waited out a minute's pause of its process left an idle stream to wait 35 s for its next lost segment.
+- **Datagrams that were blocked for 24 days stayed so**, and were counted as forged, since the probes' numbers had run out of the receiver's reach.
+- Not mended: a link that was full, and then comes back some 70 ms longer and with jitter, can hold a stream at its least rate for 40 s. The new path looks like a queue
+  just under the limit, and the base round trip is not renewed while a link seems narrow. Letting such rounds not end the count of futile cuts helped copies, but not commits.
+
 ## What is left
 
 - Parity does not repair a burst that takes most of a group. That costs a round trip, as on TCP.
