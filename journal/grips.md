@@ -32,3 +32,4 @@ A backlog lasts if an old request costs more than a new one. Here it did in thre
 spans were brought up to date through more writes. None shows at a load that is held.
 
 Deliveries still queue up during an overload, since each of their fetches waits behind all the requests in the adjudicator's mailbox. It is for admission control to keep that short.
+With that in place, shortly before 5fde2bb, the same surge was over in 2 s, deliveries included (one run).
