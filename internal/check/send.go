@@ -206,7 +206,7 @@ func (c *client) exchange(a *attempt, way protocol, hangUp time.Duration, statem
 	switch {
 	case len(t.Reads) > 0 && t.Snapshot == history.Never:
 		t.Snapshot, t.FirstReads = now, len(t.Reads)
-	case len(t.Reads) > 0 && statements[0].locks:
+	case len(t.Reads) > 0 && statements[0].locks && err == nil:
 		t.Moved = now
 	}
 	return err == nil

@@ -52,7 +52,11 @@ func (a *siteAudit) readFerrolink(ctx context.Context, urls []string, scans int)
 	}
 	accounts = append(accounts, a.data.accounts()+1)
 
-	err := inParallel(ctx, urls, scans, 1+accounts.count()+a.spans.count(), func(ctx context.Context, s *session, job int) error {
+	before, err := digestAccounts(ctx, urls)
+	if err != nil {
+		return err
+	}
+	err = inParallel(ctx, urls, scans, 1+accounts.count()+a.spans.count(), func(ctx context.Context, s *session, job int) error {
 		switch {
 		case job == 0:
 			return errors.Join(a.readHotRow(ctx, s), a.readPayouts(ctx, s))
@@ -61,10 +65,32 @@ func (a *siteAudit) readFerrolink(ctx context.Context, urls []string, scans int)
 		}
 		return a.readSpan(ctx, s, job-1-accounts.count())
 	})
-	if err == nil {
-		a.finish()
+	if err != nil {
+		return err
 	}
-	return err
+	after, err := digestAccounts(ctx, urls)
+	if err != nil {
+		return err
+	}
+	if after != before {
+		// The reads have snapshots of their own, so one late commit would look just like a lost update.
+		a.add(clauseSites, "its accounts were written during the audit, so its other findings may be false")
+	}
+	a.finish()
+	return nil
+}
+
+// digestAccounts returns a sum that changes with any account's balance.
+func digestAccounts(ctx context.Context, urls []string) (digest sum, err error) {
+	s := &session{urls: urls}
+	defer s.close()
+	parts, err := collect(ctx, s, "SELECT id, balance FROM accounts", func(row [][]byte) sum {
+		return perCard(integer(row[0]), integer(row[1]))
+	})
+	for _, part := range parts {
+		digest.add(part)
+	}
+	return digest, err
 }
 
 func (a *siteAudit) readHotRow(ctx context.Context, s *session) error {
