@@ -251,6 +251,12 @@ func (t *tenure) sweepLocks(now time.Duration) {
 	t.queue.Tick(now)
 	view := t.board.View.Load()
 	for _, gateway := range t.gateways {
+		// A gateway that is silent will not use its leases, and each would stop a row's writers for a second.
+		if t.isHome() && (!view.Running(gateway.Peer()) || view.Peer(gateway.Peer().Node).Quiet) {
+			for _, client := range t.queue.Clients(gateway.Peer().Boot) {
+				t.queue.Lapse(client, now)
+			}
+		}
 		seen, known := t.lastSeen[gateway]
 		if !known || view.Running(gateway.Peer()) {
 			t.lastSeen[gateway] = now

@@ -165,6 +165,17 @@ func (q *Queue) StartLease(r *Request, now, lease time.Duration) {
 	}
 }
 
+// Lapse ends the leases of a client's reservations early.
+func (q *Queue) Lapse(by Client, now time.Duration) {
+	if c := q.clients[by]; c != nil {
+		for _, r := range slices.Clone(c.requests) {
+			if r.state == Granted && r.due != 0 {
+				q.endLease(r, now)
+			}
+		}
+	}
+}
+
 // Taken reports whether a lock on a row could not be had at once, because another client has it for
 // writing or has read it for update. A reservation of what a retry has merely read does not count.
 func (q *Queue) Taken(by Client, l *lock.Lock) bool {
