@@ -134,7 +134,7 @@ func (c *Client) route(view *cluster.View, p piece) {
 }
 
 func (c *Client) routeKey(view *cluster.View, p piece) {
-	peer := holder(view, p.read.Rows[p.row].Key.Bucket(), p.read.At, p.tried, c.Late())
+	peer := holder(c.board, view, p.read.Rows[p.row].Key.Bucket(), p.read.At, p.tried, c.Late())
 	if peer == nil {
 		c.stall(p)
 		return

@@ -75,10 +75,10 @@ func (c *Copier) Flush() {
 
 func (c *Copier) ask(b *bucketCopy, now time.Duration) {
 	view, avoided := c.board.View.Load(), append(slices.Clip(b.tried), c.board.Self.Node)
-	peer := holder(view, b.request.bucket, b.request.atLeast, avoided, "")
+	peer := holder(c.board, view, b.request.bucket, b.request.atLeast, avoided, "")
 	// Every commit passes through a lone adjudicator's machine, so that is spared if it can be.
 	if logs := view.Epoch.Logs; peer != nil && len(logs) == 1 && peer.Process == logs[0].Adjudicator() {
-		peer = cmp.Or(holder(view, b.request.bucket, b.request.atLeast, append(avoided, peer.Node), ""), peer)
+		peer = cmp.Or(holder(c.board, view, b.request.bucket, b.request.atLeast, append(avoided, peer.Node), ""), peer)
 	}
 	if peer == nil {
 		b.tried, b.due = nil, now+copyPace
