@@ -32,6 +32,7 @@ processors each, and so one slot, on three cores of a shared machine. One run ea
 | calls on 10 MB | 1,041, 1,520 | 72, 82 | 18.7, 8.8 |
 
 Four other runs of Q1, from 7415db6 on, had a p99 of 81, 82, 90 and 140; the 140 was beside a run of the tests. With 300 clients it was 87.
+On 32 quiet cores, nine nodes later gave 204, 165 and 162 (e8dfd35), so what follows is not the whole cause.
 With nine nodes on the same three cores it was 135, which misses the aim of 110. There the three slots of east alone fill
 the cores, and we did not measure it on more.
 

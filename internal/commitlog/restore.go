@@ -149,7 +149,10 @@ func (l *Logs) takePast(m *pastEntries) {
 		return
 	}
 	if i == 0 || r.runs[i-1].next() < m.first {
-		r.rest()
+		r.rest() // It may join runs, and so move the place.
+		if i = slices.IndexFunc(r.runs, func(run *run) bool { return run.first > m.first }); i < 0 {
+			i = len(r.runs)
+		}
 		r.runs = slices.Insert(r.runs, i, r.newRun(m.first, m.after))
 		i++
 	}
