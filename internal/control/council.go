@@ -126,14 +126,17 @@ func (s *council) canDecide(view *cluster.View) (can, mustRecover bool) {
 
 // IsSeated reports whether a member of the council is within reach, may vote, and is listened to.
 func IsSeated(view *cluster.View, member cluster.Process) bool {
-	ignores := func(p cluster.Peer) bool {
-		return p.Alive && p.Status.Revision == view.Epoch.Revision && p.Status.Ignores == member.Node
-	}
-	if slices.ContainsFunc(view.Peers, ignores) {
+	if isIgnored(view, member.Node) {
 		return false
 	}
 	peer := view.Peer(member.Node)
 	return view.Running(member) || peer.Alive && peer.Status.Seated && peer.Status.Revision == view.Epoch.Revision
+}
+
+func isIgnored(view *cluster.View, node cluster.NodeID) bool {
+	return slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool {
+		return p.Alive && p.Status.Revision == view.Epoch.Revision && p.Status.Ignores == node
+	})
 }
 
 // hearsMajority reports whether most members are not only alive but prompt. A node that is being cut

@@ -89,7 +89,8 @@ func (c *Control) mayGovern(view *cluster.View, now time.Duration) bool {
 	if s.raft == nil && mustRecover && can && c.mayFound(view) {
 		c.recoverSeat(now)
 	}
-	if !can || s.raft == nil {
+	// One that others ignore would draw the votes of the rest, and could never win.
+	if !can || s.raft == nil || isIgnored(view, c.board.Self.Node) {
 		return false
 	}
 	if view.Trouble == cluster.CutOff || !view.Self().Alive {
