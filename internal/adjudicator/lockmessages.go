@@ -3,12 +3,12 @@ package adjudicator
 import (
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/reservation"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/adjudicator/reservation"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/transport"
-	"tidewater/internal/wire"
 )
 
 // LockRequest asks the epoch's home adjudicator for a reservation.
@@ -16,7 +16,9 @@ type LockRequest struct {
 	// ID numbers the lock requests of the connection that has the Ticket.
 	ID, Ticket uint64
 	Kind       LockKind
-	// Age is when the client first tried, and gives its place in line.
+	// Role is a hash of who has logged in.
+	Role uint64
+	// Age is when the client first tried, and gives its place in the queue.
 	Age   clock.Timestamp
 	Locks []lock.Lock
 	// ForUpdate says that the locks are on rows that the transaction reads for update. Otherwise they are on
@@ -37,8 +39,8 @@ type LockRequest struct {
 type LockKind uint8
 
 const (
-	// WaitInLine is granted all its locks together, when their turn comes.
-	WaitInLine LockKind = iota
+	// WaitInQueue is granted all its locks together, after all older requests.
+	WaitInQueue LockKind = iota
 	// TryRows is granted at once what nobody else has.
 	TryRows
 	// Reassert states what the client has been granted before, and gets no reply.
@@ -49,8 +51,8 @@ const (
 type LockReply struct {
 	ID, Ticket uint64
 	Outcome    LockOutcome
-	// Floor is the least snapshot that has all earlier writes of what was granted.
-	Floor clock.Timestamp
+	// MinTS is the least snapshot that has all earlier writes of what was granted.
+	MinTS clock.Timestamp
 	// Rows says what became of the first so many of a TryRows' locks.
 	Rows []RowOutcome
 }
@@ -98,10 +100,10 @@ type copyRequest struct {
 	locks    []lock.Lock
 }
 
-// copyNote says of a copy that it is in force, with the floor that its adjudicator knows of, or that it is to end.
+// copyNote says of a copy that it is in force, with the MinTS that its adjudicator knows of, or that it is to end.
 type copyNote struct {
 	number uint64
-	floor  clock.Timestamp
+	minTS  clock.Timestamp
 }
 
 // Fields implements wire.Value.
@@ -109,6 +111,7 @@ func (r *LockRequest) Fields(c *wire.Codec) {
 	wire.Int(c, &r.ID)
 	wire.Int(c, &r.Ticket)
 	wire.Int(c, &r.Kind)
+	wire.Fixed(c, &r.Role)
 	wire.Fixed(c, &r.Age)
 	wire.Slice(c, &r.Locks)
 	wire.Bool(c, &r.ForUpdate)
@@ -124,7 +127,7 @@ func (r *LockReply) Fields(c *wire.Codec) {
 	wire.Int(c, &r.ID)
 	wire.Int(c, &r.Ticket)
 	wire.Int(c, &r.Outcome)
-	wire.Fixed(c, &r.Floor)
+	wire.Fixed(c, &r.MinTS)
 	wire.Each(c, &r.Rows, wire.Int)
 }
 
@@ -146,5 +149,5 @@ func (r *copyRequest) Fields(c *wire.Codec) {
 
 func (n *copyNote) Fields(c *wire.Codec) {
 	wire.Int(c, &n.number)
-	wire.Fixed(c, &n.floor)
+	wire.Fixed(c, &n.minTS)
 }

@@ -3,8 +3,8 @@ package control
 import (
 	"slices"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
 )
 
 // placeStores gives each of a site's buckets to one of its nodes, or to two.
@@ -73,13 +73,16 @@ func (p *planner) placeFirstCopies(site cluster.Site) []*cluster.Member {
 	var holders, others []*cluster.Member
 	for i := range p.next.Members {
 		m := &p.next.Members[i]
+		if m.Site != site {
+			continue
+		}
 		peer := p.view.Peer(m.ID)
 		awaited := !m.Stores.Empty() && p.now < max(peer.Since, back)+p.settings.RepairAfter
 		// A node that has no share gets one only once it has shown that it stays.
-		ready := peer.Alive && (!m.Stores.Empty() || p.epoch.Number == 0 || p.grade(m.ID) == settled)
-		if m.Site == site && !m.Leaving && (ready || awaited) {
+		stays := !m.Stores.Empty() || p.epoch.Number == 0 || p.grade(m.ID) == settled
+		if available := peer.Alive && stays || awaited; available && !m.Leaving {
 			holders = append(holders, m)
-		} else if m.Site == site {
+		} else {
 			others = append(others, m)
 		}
 	}

@@ -11,27 +11,25 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/cluster"
-	"tidewater/internal/nowait"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/transport/nowait"
 )
 
 const (
 	// maxQueued bounds what waits for one connection. One more message of any size may pass it.
-	maxQueued   = 32 << 20
-	keptBuffer  = 1 << 20
-	redialPause = 50 * time.Millisecond
-	dialTimeout = time.Second
-	// A connection that has not got through for this long is replaced. TCP would go on trying, but
-	// at ever longer intervals, and so would find out late that a cut has healed.
-	giveUpAfter = 5 * time.Second
+	maxQueued = 32 << 20
+	// maxDirect is the largest message that its sender writes, which keeps that for about 50 µs.
+	maxDirect  = 32 << 10
+	keptBuffer = 1 << 20
 )
 
 // link is the queue for one connection to a peer, and the goroutine that writes it. Whatever
 // gathers during one write goes out in the next, so batches grow with the load.
 //
-// While that goroutine has nothing to do, senders write for themselves what is too small to compress,
-// since waking it costs more than the write. On a TLS connection, which cannot write in part, they do not.
+// While that goroutine has nothing to do, senders write for themselves all but large messages, since waking it
+// costs more than the write.
 type link struct {
 	mesh  *Mesh
 	peer  cluster.NodeID
@@ -42,21 +40,26 @@ type link struct {
 
 	mu     sync.Mutex
 	queued []byte
-	// begun is how much of the first queued frame a sender has written.
-	begun int
+	// version is that of the queued frames: the last connection's, which the next will mostly have too.
+	version wire.Version
+	// ready is how much of queued a sender has packed already, and perhaps written the start of.
+	ready int
 	// idle is the connection while senders may write to it. Nothing is queued then.
 	idle nowait.Writer
+	// packer compresses for the connection. It belongs to the senders while that is idle, and otherwise to the goroutine.
+	packer frameWriter
 }
 
 func (l *link) push(e *Envelope) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.queued) < maxQueued {
-		l.queued = appendFrame(l.queued, e)
+		l.queued = appendFrameIn(l.version, l.queued, e)
 	}
-	if l.idle != nil && len(l.queued) < minPacked {
-		if l.begun = l.idle.WriteNow(l.queued); l.begun == len(l.queued) {
-			l.queued, l.begun = l.queued[:0], 0
+	if l.idle != nil && len(l.queued) <= maxDirect {
+		frame := l.packer.pack(l.queued)
+		l.queued = append(l.queued[:0], frame[l.idle.WriteNow(frame):]...)
+		if l.ready = len(l.queued); l.ready == 0 {
 			return
 		}
 	}
@@ -69,25 +72,27 @@ func (l *link) push(e *Envelope) {
 
 // take returns what is queued, in exchange for a buffer that is no longer needed. If there is
 // nothing, it leaves conn, which may be nil, to the senders.
-func (l *link) take(spare []byte, conn nowait.Writer) (queued []byte, begun int) {
+func (l *link) take(spare []byte, conn nowait.Writer) (queued []byte, ready int) {
 	if cap(spare) > keptBuffer {
 		spare = nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	queued, begun = l.queued, l.begun
-	l.queued, l.begun, l.idle = spare[:0], 0, nil
+	queued, ready = l.queued, l.ready
+	l.queued, l.ready, l.idle = spare[:0], 0, nil
 	if len(queued) == 0 {
 		l.idle = conn
 	}
-	return queued, begun
+	return queued, ready
 }
 
 func (l *link) run() {
 	for l.mesh.ctx.Err() == nil {
+		began := time.Now()
 		l.mesh.complain(string(l.peer), l.serve())
 		l.take(nil, nil) // Senders repeat what still matters.
-		l.mesh.sleep(redialPause)
+		// The first refusal tells control that the peer's process has ended, so that one is not put off.
+		l.mesh.sleep(redialPause - time.Since(began))
 		if l.mesh.opts.Board.View.Load().Epoch.Member(l.peer) == nil {
 			l.mesh.forget(l)
 			return
@@ -116,12 +121,14 @@ func (l *link) serve() error {
 	ctx, hangUp := context.WithCancel(l.mesh.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { raw.Close() })
-	conn, err := l.handshake(raw, hangUp)
+	near := member.Site == epoch.SiteOf(l.mesh.opts.Board.Self.Node)
+	conn, err := l.handshake(raw, near, hangUp)
 	if err != nil {
 		return err
 	}
 	l.mesh.workers.Go(func() { l.watch(ctx, hangUp) })
-	if member.Site == epoch.SiteOf(l.mesh.opts.Board.Self.Node) {
+	l.packer = frameWriter{}
+	if near {
 		return l.serveNear(ctx, hangUp, conn)
 	}
 	far, err := l.openStream(conn, raw)
@@ -129,6 +136,9 @@ func (l *link) serve() error {
 		return err
 	}
 	l.far.Store(far)
+	if l.version >= wire.Overlap {
+		l.packer.wantsSequel = far.savesBytes
+	}
 	l.mesh.workers.Go(func() {
 		l.mesh.complain(string(l.peer), far.Run())
 		hangUp()
@@ -151,14 +161,15 @@ func (l *link) serveNear(ctx context.Context, hangUp func(), conn net.Conn) erro
 // write writes what is queued, until the connection fails or ctx ends.
 func (l *link) write(ctx context.Context, conn io.Writer) (err error) {
 	direct, _ := conn.(nowait.Writer)
-	out := frameWriter{to: conn}
 	var batch []byte
-	for begun := 0; err == nil; {
-		switch batch, begun = l.take(batch, direct); {
-		case begun > 0:
-			_, err = conn.Write(batch[begun:])
+	for ready := 0; err == nil; {
+		switch batch, ready = l.take(batch, direct); {
+		case ready > 0:
+			if _, err = conn.Write(batch[:ready]); err == nil {
+				err = l.packer.write(conn, batch[ready:])
+			}
 		case len(batch) > 0:
-			err = out.write(batch)
+			err = l.packer.write(conn, batch)
 		default:
 			select {
 			case <-l.wake:
@@ -176,7 +187,7 @@ func (l *link) rtt() time.Duration {
 	if peer := l.mesh.opts.Board.View.Load().Peer(l.peer); peer.Alive {
 		return 2 * peer.RTT
 	}
-	return time.Second
+	return unknownTrip
 }
 
 // handshakeLimit is short for a peer that is reached through a relay. Its link may have been losing nearly all,
@@ -188,12 +199,16 @@ func (l *link) handshakeLimit() time.Duration {
 	return handshakeTimeout
 }
 
-func (l *link) handshake(conn net.Conn, hangUp func()) (net.Conn, error) {
+func (l *link) handshake(conn net.Conn, near bool, hangUp func()) (net.Conn, error) {
 	defer time.AfterFunc(l.handshakeLimit(), hangUp).Stop()
 	if config := l.mesh.opts.TLS; config != nil {
 		config = config.Clone()
 		config.ServerName = string(l.peer)
-		conn = tls.Client(conn, config)
+		if near {
+			conn = nowait.TLSClient(conn, config)
+		} else {
+			conn = tls.Client(conn, config)
+		}
 	}
 	ours, theirs := l.mesh.hello(l.peer), new(hello)
 	if _, err := conn.Write(appendFrame(nil, ours)); err != nil {
@@ -202,12 +217,25 @@ func (l *link) handshake(conn net.Conn, hangUp func()) (net.Conn, error) {
 	if err := (&frameReader{from: conn}).read(maxHello, theirs); err != nil {
 		return nil, err
 	}
-	return conn, ours.check(theirs)
+	version, err := ours.agree(theirs)
+	if err == nil {
+		l.speak(version)
+	}
+	return conn, err
+}
+
+// speak sets the version for a connection that has carried nothing yet.
+func (l *link) speak(version wire.Version) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if version != l.version {
+		l.version, l.queued = version, nil // Senders repeat what still matters.
+	}
 }
 
 // watch hangs up once the peer has not heard us directly for giveUpAfter.
 func (l *link) watch(ctx context.Context, hangUp func()) {
-	ticker := time.NewTicker(time.Second)
+	ticker := time.NewTicker(watchEvery)
 	defer ticker.Stop()
 	for unheard := time.Duration(0); unheard < giveUpAfter; {
 		select {
@@ -215,7 +243,7 @@ func (l *link) watch(ctx context.Context, hangUp func()) {
 			return
 		case <-ticker.C:
 		}
-		unheard += time.Second
+		unheard += watchEvery
 		peer := l.mesh.opts.Board.View.Load().Peer(l.peer)
 		if us, _ := peer.Status.Link(l.mesh.opts.Board.Self.Node); peer.Alive && us.Direct {
 			unheard = 0

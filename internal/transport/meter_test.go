@@ -3,7 +3,7 @@ package transport
 import (
 	"testing"
 
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/cluster"
 )
 
 func TestMeterTakesADetourOnlyForLastingLoss(t *testing.T) {

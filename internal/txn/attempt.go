@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"slices"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/pgerr"
-	"tidewater/internal/recent"
-	"tidewater/internal/store"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
 )
 
 const (
@@ -40,8 +40,8 @@ type backing interface {
 	// expectSkips returns how many rows SKIP LOCKED will probably pass over.
 	expectSkips() int
 	Prefetches() bool
-	// foresee returns the keys to prefetch: those wanted, and any that are likely to be wanted next.
-	foresee(wanted []keys.Key) []keys.Key
+	// extendPrefetch returns the keys to prefetch: those wanted, and any that are likely to be wanted next.
+	extendPrefetch(wanted []keys.Key) []keys.Key
 	Changes(after clock.Timestamp, limit int) ([]Commit, error)
 	Outcomes(names ...string) (Committed, error)
 }
@@ -52,14 +52,16 @@ type attempt struct {
 
 	// rows are the keys touched, in the order of their first touch.
 	rows []row
-	// byHash and byShelf index the rows once there are many. byShelf has only written ones, and is
+	// byHash and byPartition index the rows once there are many. byPartition has only written ones, and is
 	// made by the first scan that needs it.
-	byHash  map[uint64]int32
-	byShelf map[recent.Shelf][]int32
+	byHash      map[uint64]int32
+	byPartition map[recent.Partition][]int32
 	// spareIndex is an empty map for byHash, or nil.
 	spareIndex map[uint64]int32
 	spans      []spanRead
 	relies     []keys.Definition
+	// placed are the tables in which it has chosen keys by Beside.
+	placed []keys.Table
 	// undo has what each write replaced, from the first savepoint on.
 	undo     []undo
 	undoable bool
@@ -100,15 +102,15 @@ type row struct {
 	forUpdate, tried, skimmed bool
 	// peeked says that the value is there for Unchecked reads alone.
 	peeked bool
-	// shelved says that it is in byShelf.
-	shelved bool
+	// indexed says that it is in byPartition.
+	indexed bool
 	// op is the net write, or 0, and written its value, which differs from the snapshot's in wrote at most.
 	op      keys.Op
 	written []byte
-	wrote   keys.Parts
-	// uses counts the times that it was got or set, and recipe is as given to Amendable.
-	uses   int
-	recipe []byte
+	wrote   keys.ColumnMask
+	// uses counts the times that it was got or set, and delta is as given to Commutative.
+	uses  int
+	delta []byte
 }
 
 // undo has what a write replaced, or what SetPending did if row is noRow.
@@ -116,7 +118,7 @@ type undo struct {
 	row     int32
 	op      keys.Op
 	written []byte
-	wrote   keys.Parts
+	wrote   keys.ColumnMask
 	pending any
 }
 
@@ -140,7 +142,7 @@ func (a *attempt) reset(b backing) {
 	} else if a.arena.Reset(); cap(rows) > smallAttempt {
 		rows = nil
 	}
-	*a = attempt{backing: b, rows: rows[:0], relies: a.relies[:0], arena: a.arena, spareIndex: spareIndex}
+	*a = attempt{backing: b, rows: rows[:0], relies: a.relies[:0], placed: a.placed[:0], arena: a.arena, spareIndex: spareIndex}
 }
 
 func (a *attempt) find(key keys.Key, hash uint64) int {
@@ -186,10 +188,12 @@ func (a *attempt) untracked(key keys.Key) bool {
 }
 
 // Get implements Tx.
-func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) { return a.GetParts(key, mode, nil) }
+func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) {
+	return a.GetColumns(key, mode, nil)
+}
 
-// GetParts implements Tx.
-func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error) {
+// GetColumns implements Tx.
+func (a *attempt) GetColumns(key keys.Key, mode ReadMode, use *Use) ([]byte, error) {
 	a.locked = a.locked || mode.Locks()
 	if a.untracked(key) {
 		a.readTable(key.Table(), mode != Plain && mode != Skim)
@@ -231,7 +235,7 @@ func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error
 	return r.Value, nil
 }
 
-// waitFor notes that the statement is to wait for a row's turn, unless the row is the attempt's own.
+// waitFor notes that the statement is to wait for a row's lock, unless the row is the attempt's own.
 func (a *attempt) waitFor(r *row, mode ReadMode) {
 	if r.op != keys.Insert {
 		_, _ = a.lockRow(r.Key, mode.lockMode(), Wait) // Only a row that is not waited for can be refused.
@@ -253,7 +257,7 @@ func (a *attempt) Prefetch(wanted []keys.Key) error {
 		return nil
 	}
 	rows, places := a.few[:0], make([]int, 0, len(a.few))
-	for _, key := range a.foresee(wanted) {
+	for _, key := range a.extendPrefetch(wanted) {
 		if a.untracked(key) {
 			break
 		}
@@ -328,23 +332,27 @@ func (a *attempt) set(i int, op keys.Op, value []byte) {
 	if op != 0 {
 		a.writes++
 		a.writtenKeyBytes += len(r.Key)
-		a.shelve(i)
+		a.indexWrite(i)
 	}
 }
 
-// Amendable implements Tx.
-func (a *attempt) Amendable(key keys.Key, recipe []byte) { a.rows[a.touch(key)].recipe = recipe }
-
-// amendable reports whether the row was got once and then updated, by a recipe, and used no more.
-func (a *attempt) amendable(r *row) bool {
-	return r.recipe != nil && r.uses == 2 && r.read && r.op == keys.Update &&
-		!slices.ContainsFunc(a.spans, func(s spanRead) bool { return s.span.Contains(r.Key) })
+// Commutative implements Tx.
+func (a *attempt) Commutative(key keys.Key, delta []byte) {
+	if r := &a.rows[a.touch(key)]; r.uses == 2 && a.deltaBytes+len(delta) <= maxDeltaBytes {
+		r.delta, a.deltaBytes = a.arena.Copy(delta), a.deltaBytes+len(delta)
+	}
 }
 
-func (a *attempt) shelve(i int) {
-	if r := &a.rows[i]; a.byShelf != nil && !r.shelved {
-		shelf := recent.ShelfOf(r.Key.Bucket(), r.Key.Table())
-		r.shelved, a.byShelf[shelf] = true, append(a.byShelf[shelf], int32(i))
+// commutative reports whether the row was got once and then updated, by a delta, and used no more.
+func (a *attempt) commutative(r *row) bool {
+	readThenUpdated := r.uses == 2 && r.read && r.op == keys.Update
+	return readThenUpdated && r.delta != nil && !slices.ContainsFunc(a.spans, func(s spanRead) bool { return s.span.Contains(r.Key) })
+}
+
+func (a *attempt) indexWrite(i int) {
+	if r := &a.rows[i]; a.byPartition != nil && !r.indexed {
+		partition := recent.PartitionOf(r.Key.Bucket(), r.Key.Table())
+		r.indexed, a.byPartition[partition] = true, append(a.byPartition[partition], int32(i))
 	}
 }
 

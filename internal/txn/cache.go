@@ -3,12 +3,11 @@ package txn
 import (
 	"bytes"
 	"sync/atomic"
-	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/frontier"
-	"tidewater/internal/keys"
-	"tidewater/internal/recent"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/frontier"
 )
 
 // cache keeps rows of tables that are seldom written, such as prices and the schema's version, which
@@ -21,13 +20,11 @@ type cache struct {
 
 type cachedRow struct {
 	recent.Row
-	asOf   clock.Timestamp
-	sequel sequel
+	asOf      clock.Timestamp
+	successor successor
 }
 
 const (
-	// A table that was written within quietFor of a snapshot is not worth caching.
-	quietFor     = 250 * time.Millisecond
 	maxCachedRow = 512
 )
 

@@ -2,8 +2,8 @@ package txn
 
 import (
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/commitlog"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/storage/commitlog"
 )
 
 // maxReplays bounds the attempts that a gateway makes for one COMMIT. Each has the rows of the last
@@ -12,12 +12,13 @@ const maxReplays = 3
 
 // CommitOrReplay implements Open.
 func (s *session) CommitOrReplay(program []byte, replay Attempt) error {
-	if !s.open || s.aborted || s.writes == 0 && !s.locked {
+	onlyRead := s.writes == 0 && !s.locked
+	if s.state != open || onlyRead {
 		return s.Commit()
 	}
 	summary := Summary{Start: s.at, Attempts: s.place.tries + 1}
 	err := s.commitReplayable(program, &summary)
-	for replays := 0; err == errConflict && replays < maxReplays && s.waited < patience/2; replays++ {
+	for replays := 0; err == errConflict && replays < maxReplays && s.used() < waitTimeout/2; replays++ {
 		var same bool
 		if same, err = s.replayHere(replay); !same {
 			break
@@ -36,10 +37,11 @@ func (s *session) CommitOrReplay(program []byte, replay Attempt) error {
 // replayHere makes another attempt, at a snapshot that shows what the last one conflicted with. That
 // is later than the first, and so as fresh. If the attempt may not commit, the conflict stands.
 func (s *session) replayHere(replay Attempt) (same bool, err error) {
-	if err = s.startInTurn(false, true); err == nil {
+	if err = s.startReserved(false, true); err == nil {
 		_, same, err = replay(&s.attempt)
 	}
-	if err == nil && !same || err != nil && pgerr.From(err).Code == pgerr.SerializationFailure {
+	differs := err == nil && !same
+	if differs || err != nil && pgerr.From(err).Code == pgerr.SerializationFailure {
 		return false, errConflict
 	}
 	return same, err
@@ -47,21 +49,22 @@ func (s *session) replayHere(replay Attempt) (same bool, err error) {
 
 // commitReplayable has the attempt decided, and lets its adjudicator replay it if it is small enough.
 func (s *session) commitReplayable(program []byte, summary *Summary) error {
-	if err := s.claimName(s.opts.Name); err != nil {
+	if err := s.insertName(s.opts.Name); err != nil {
 		return err
 	}
 	var commit *commitlog.Commit
-	err := errVoid
+	var err error
+	fate := void
 	if s.rerunnable(program, nil) {
 		s.program = s.appendProgram(s.program[:0], program)
 		s.replayableRequest(s.program)
-		commit, err = s.submit()
+		commit, fate, err = s.submitOpen()
 	}
 	// An attempt that is older than the adjudicator's memory has not conflicted for that. The stores can
 	// still check it, where a one-message transaction would simply start over.
-	if err == errVoid {
+	if fate == void {
 		s.request(s.opts.Isolation, nil).Start = summary.Start
-		commit, err = s.submit()
+		commit, _, err = s.submitOpen()
 	}
 	if commit == nil {
 		return err
@@ -79,12 +82,14 @@ func (s *session) replayableRequest(program []byte) {
 	if s.opts.Isolation == Serializable {
 		return
 	}
-	// An amended attempt takes a new start, which only reads that are all checked can follow.
+	// An attempt whose deltas are applied takes a new start, which only reads that are all checked can follow.
 	for i := range request.Accesses {
-		request.Accesses[i].Recipe = nil
+		request.Accesses[i].Delta = nil
 	}
 	for i := range s.rows {
-		if r := &s.rows[i]; r.read && r.op == 0 && !r.guarded && !r.peeked {
+		r := &s.rows[i]
+		onlyRead := r.read && r.op == 0
+		if onlyRead && !r.guarded && !r.peeked {
 			request.Accesses = append(request.Accesses, adjudicator.Access{Key: r.Key, Seen: true, Old: r.Value, Unchecked: true})
 		}
 	}

@@ -23,7 +23,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/sql/types/typestest"
 )
@@ -168,7 +168,9 @@ type callable struct {
 func callables() (list []callable) {
 	for i, c := range []catalog{operators, functions} {
 		for _, name := range slices.Sorted(maps.Keys(c)) {
-			list = append(list, callable{name, i == 0, c[name]})
+			if !IsOrderedSet(name) { // The scripts cover those, which have a syntax of their own.
+				list = append(list, callable{name, i == 0, c[name]})
+			}
 		}
 	}
 	return list

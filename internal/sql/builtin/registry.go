@@ -4,8 +4,9 @@ import (
 	_ "embed"
 	"slices"
 	"strings"
+	"sync"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/types"
 )
 
@@ -135,13 +136,18 @@ func checkLen(bytes int) error {
 	return nil
 }
 
-// absent names functions of PostgreSQL's, so that a call to one is unsupported rather than misspelt.
+// absent names the functions of PostgreSQL's, in order, so that a call to one that is lacking here is unsupported
+// rather than misspelt.
 //
 //go:embed absent.txt
 var absent string
 
-func isAbsent(name string) bool {
-	return strings.HasPrefix(name, "pg_") || slices.Contains(strings.Fields(absent), name)
+var absentNames = sync.OnceValue(func() []string { return strings.Fields(absent) })
+
+// InPostgreSQL reports whether PostgreSQL has a built-in function of the name.
+func InPostgreSQL(name string) bool {
+	_, listed := slices.BinarySearch(absentNames(), name)
+	return listed || strings.HasPrefix(name, "pg_")
 }
 
 // Exists reports whether any built-in function has the name.

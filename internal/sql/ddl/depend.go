@@ -1,13 +1,14 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/plan"
@@ -48,9 +49,9 @@ func (c *Change) storedTexts(names []string) (all []storedText) {
 			c.tableTexts(t, add)
 		}
 	}
-	for _, v := range c.Catalog.Views {
-		if v.Database == database {
-			add(&v.Query, plan.Stored{Query: true}, "view "+v.Name, func() { c.dropView(v) })
+	for _, q := range c.storedQueries() {
+		if q.database == database {
+			add(&q.Query, plan.Stored{Query: true}, q.name, q.drop)
 		}
 	}
 	for _, f := range c.Catalog.Functions {
@@ -136,9 +137,9 @@ func (c *Change) dangling() *dependent {
 			exists[index.OID] = true
 		}
 	}
-	for _, v := range c.Catalog.Views {
+	for _, v := range c.storedQueries() {
 		if slices.ContainsFunc(v.Uses, func(use catalog.Dependency) bool { return !exists[use.OID] }) {
-			return &dependent{"view " + v.Name, func() { c.dropView(v) }}
+			return &v.dependent
 		}
 	}
 	for _, t := range c.Catalog.Tables {
@@ -158,7 +159,7 @@ func (c *Change) dangling() *dependent {
 			return &dependent{"function " + f.Name, func() { c.removeFunction(f) }}
 		}
 	}
-	if d := c.brokenText(); d != nil {
+	if d := cmp.Or(c.brokenText(), c.ofLostCollation()); d != nil {
 		return d
 	}
 	return c.ofLostType(func(t types.Type) bool { return t.HasEnum() && !exists[t.OID&^1] })

@@ -1,7 +1,7 @@
 package exec
 
 import (
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
@@ -69,7 +69,9 @@ type Pending struct {
 	Checks *List[Deferred]
 	Modes  *List[Mode]
 	// Locks are those that are released when the transaction ends.
-	Locks *List[advisory.Claim]
+	Locks *List[advisory.Lock]
+	// Settings are the calls of set_config that still count, with the latest first.
+	Settings *List[Configured]
 	// bytes estimates the memory of all that has ever been added.
 	bytes int
 }

@@ -7,7 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -47,7 +47,9 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	case isWindowFunction(name) && !n.AggWithinGroup && u.meansBuiltin(n, s):
 		u.failAt(n.Location, "42809", "window function %s requires an OVER clause", name)
 	case n.AggWithinGroup:
-		fail.Unsupported("WITHIN GROUP")
+		return u.orderedSetCall(n, s)
+	case builtin.IsOrderedSet(name) && u.meansBuiltin(n, s):
+		u.failAt(n.Location, "42809", "WITHIN GROUP is required for ordered-set aggregate %s", name)
 	case builtin.IsAggregate(name) && u.meansBuiltin(n, s):
 		return u.aggregateCall(n, s)
 	case isAggregateSyntax(n):
@@ -155,7 +157,8 @@ func (u *Unit) resolve(n *pg.FuncCall, s *scope) *call {
 			u.qualifyRegclass(n.Args[i])
 		}
 	}
-	c.routine, c.args = routine, u.routineArguments(routine, positions, c.args)
+	c.args = u.routineArguments(routine, positions, c.args)
+	c.routine = routine.under(commonCollation(c.args...).Collate)
 	return c
 }
 
@@ -226,6 +229,7 @@ func (c *call) invocation(t types.Type, eval exec.Expr) *expr {
 // apply compiles a call of an operator or a built-in function.
 func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
 	args = u.arguments(fn.Args, args)
+	fn = collatedFunc(fn, args)
 	for i := 0; i < len(args) && fn.TakesText(); i++ {
 		args[i] = u.shown(args[i])
 	}
@@ -240,11 +244,11 @@ func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
 		// An error waits until the call is reached, which it may never be.
 		if fn.Meter == nil && (fn.Work == nil || fn.Work(values) <= maxFolded) {
 			if v, err := fn.Call(nil, values); err == nil {
-				return u.folded(v, fn.Result)
+				return u.folded(v, fn.Result).in(commonCollation(args...))
 			}
 		}
 	}
-	return compose(fn.Name, fn.Result, u.caller(fn, evalsOf(args)), args...).mark(fn.Volatility)
+	return compose(fn.Name+fn.Variant, fn.Result, u.caller(fn, evalsOf(args)), args...).mark(fn.Volatility)
 }
 
 func (u *Unit) caller(fn *builtin.Func, args []exec.Expr) exec.Expr {
@@ -313,7 +317,7 @@ func (u *Unit) callRows(c *call) *query {
 		q.columns = append(q.columns, Column{Name: field.Name, Type: field.Type})
 	}
 	if q.columns == nil {
-		q.columns = []Column{{Type: c.builtin.Result}}
+		q.columns = []Column{{Type: c.builtin.Result, Collate: commonCollation(c.args...).Collate}}
 	}
 	width := len(q.columns)
 	q.first = u.NewSlots(width)

@@ -1,7 +1,7 @@
 package plan
 
 import (
-	"tidewater/internal/governor"
+	"tidewater/internal/base/governor"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
@@ -58,7 +58,7 @@ func (u *Unit) checkSize() {
 	requireSimple(size)
 	if size >= u.restedAt+restEvery {
 		u.restedAt = size
-		u.pacer.Rest()
+		u.throttle.Rest()
 		fail.If(governor.CheckHeap())
 	}
 }

@@ -24,7 +24,8 @@ func (u *Unit) systemCall(name string, arg *expr) *expr {
 
 // textCast returns nil unless it is given a cast between text and one of those types.
 func (u *Unit) textCast(e *expr, to types.Type, context builtin.Context) *expr {
-	fromText := e.typ == types.Unknown || e.typ.Category() == 'S' && (context != builtin.Implicit || to == types.Regclass)
+	allowed := context != builtin.Implicit || to == types.Regclass
+	fromText := e.typ == types.Unknown || e.typ.Category() == 'S' && allowed
 	switch {
 	case fromText && scalarOf(to).IsAlias():
 		e.needValue()

@@ -1,8 +1,8 @@
 package session
 
 import (
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/advisory"
-	"tidewater/internal/wire"
 )
 
 // A program's preamble has what its attempts at the gateway have found that its reruns will need: the
@@ -12,12 +12,12 @@ import (
 type sender struct {
 	known   bool
 	process uint32
-	fence   advisory.Fence
+	token   advisory.Token
 }
 
 func (s *sender) Fields(c *wire.Codec) {
 	wire.Int(c, &s.process)
-	s.fence.Fields(c)
+	s.token.Fields(c)
 }
 
 // maxEncodedRuns is more than a transaction has that is small enough for a rerun.
@@ -32,7 +32,7 @@ func (s *Session) encodePreamble() {
 	if h := s.locks.holder; h != nil || s.showsProcess {
 		from := sender{process: s.process}
 		if h != nil {
-			from.fence = h.Fence()
+			from.token = h.Token()
 		}
 		s.preamble = wire.Append(append(s.preamble, programSender), &from)
 	}

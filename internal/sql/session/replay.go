@@ -5,7 +5,7 @@ import (
 	"errors"
 	"hash"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn"
 )
 
@@ -47,7 +47,8 @@ func (s *Session) commitOrReplay() error {
 		}
 		return nil, err == nil, err
 	})
-	s.open, s.last, s.summed = nil, s.txn.Last(), true
+	s.open = nil
+	s.takeSummary()
 	// A client that sent one message is owed the error that its statements now meet, and not a conflict.
 	if isConflict(err) && failure != nil && s.transcript.oneMessage {
 		return failure
@@ -102,7 +103,7 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 		err = r.settle()
 	}
 	if err == nil {
-		err = r.passFence()
+		err = r.checkToken()
 	}
 	if err == nil && r.op.identity.tidies && !r.op.readOnly {
 		err = r.tidy()

@@ -5,7 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/copyio"
 	"tidewater/internal/sql/engine"
@@ -14,7 +15,6 @@ import (
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
-	"tidewater/internal/wire"
 )
 
 const (
@@ -62,13 +62,23 @@ type runner struct {
 	seeded bool
 	// strayed is set when an attempt beside an adjudicator asks for what only the session knows.
 	strayed bool
-	// startsOver says that whoever runs the statement will heed a txn.Interlude.
+	// startsOver says that whoever runs the statement will heed a txn.RetryAfter.
 	startsOver bool
 	// lacks is set if that was a value of a sequence.
 	lacks sequence.Source
 }
 
-func newRunner(e *engine.Engine) *runner { return &runner{x: e.NewExecutor()} }
+func newRunner(e *engine.Engine) *runner {
+	r := &runner{x: e.NewExecutor()}
+	r.x.Tidies = func() bool { return r.op.identity.tidies }
+	r.x.RequireGateway = func() error {
+		if r.session == nil {
+			return r.stray()
+		}
+		return nil
+	}
+	return r
+}
 
 func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 	r.tx, r.program, r.out, r.op = tx, p, out, &idleOp
@@ -126,9 +136,9 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 		err = r.settle()
 	}
 	if err == nil && p.commit {
-		err = r.passFence()
+		err = r.checkToken()
 	}
-	if err == nil && p.commit && r.op.identity.tidies && !r.op.readOnly {
+	if tidies := r.op.identity.tidies && !r.op.readOnly; tidies && err == nil && p.commit {
 		err = r.tidy()
 	}
 	answer, r.out = r.out, nil
@@ -162,7 +172,19 @@ func (r *runner) settle() error {
 			return err
 		}
 	}
-	return r.x.Settle()
+	if r.session == nil {
+		return r.x.Settle()
+	}
+	// A SET may have followed that statement, and a deferred trigger may call set_config.
+	last, atCommit := r.op, *r.op
+	if atCommit.settings = r.session.settings; last.answeredLocally() {
+		atCommit.statement = nil
+	}
+	r.op = &atCommit
+	err := r.x.Settle()
+	r.noteConfigured()
+	r.op = last
+	return err
 }
 
 // giveBack returns the answer of a rerun that has strayed.
@@ -227,6 +249,9 @@ var errChangedShape = &pgerr.Error{Code: pgerr.NotSupported, Message: ChangedSha
 func (r *runner) run(o *op) (err error) {
 	defer fail.Catch(&err)
 	r.op = o
+	if r.session != nil {
+		defer r.noteConfigured()
+	}
 	if o.shown != nil {
 		r.seeded = false
 	}
@@ -238,6 +263,9 @@ func (r *runner) run(o *op) (err error) {
 		r.tx.RollbackTo(r.marks[o.index])
 		r.assumed = r.identity()
 		return r.x.Begin(r.tx, r)
+	}
+	if s := r.session; s != nil && o.kind == opExecute {
+		defer s.monitored.Executed(s.monitored.Execute(o.call))
 	}
 	r.x.Spend(opWork + argumentWork*(len(o.args)+len(o.copyData)))
 	fail.If(r.assume())
@@ -280,7 +308,7 @@ func (r *runner) execute(plan *engine.Plan) error {
 	case r.session == nil && plan.Local:
 		return r.stray()
 	case r.session != nil && !r.program.replays: // A replay is a part of its COMMIT.
-		r.session.startStatement(r.op.settings)
+		r.session.startStatement(r.settings())
 	}
 	if plan.Local {
 		return r.runGuessing(plan)

@@ -10,8 +10,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
@@ -42,6 +43,7 @@ type statement struct {
 	shortages atomic.Pointer[[]shortage]
 
 	retention retention
+	form      monitor.Form
 }
 
 func newStatement(parsed *parse.Statement, declared []types.Type, offset int32) *statement {

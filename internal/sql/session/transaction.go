@@ -3,8 +3,9 @@ package session
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/txn"
 )
 
@@ -74,7 +75,9 @@ func (s *Session) resetState(in *settings) {
 
 // spendName gives tidewater.next_name to this transaction, unless it was set too late for that.
 func (s *Session) spendName() {
-	s.counts = true
+	if s.summary == summaryUnneeded {
+		s.summary = summaryOwed
+	}
 	if !s.started && s.nextName != "" {
 		s.name, s.nextName = s.nextName, ""
 	}
@@ -99,14 +102,14 @@ func (s *Session) finish(commit bool) {
 	default:
 		s.describeOnly()
 	}
-	if !s.skipping {
+	if !s.skipping() {
 		s.endTransaction(commit)
 	}
 }
 
 func (s *Session) commitOpen(commit bool) {
 	s.force()
-	if s.skipping || !commit {
+	if s.skipping() || !commit {
 		return
 	}
 	s.dropPortals(0)
@@ -117,7 +120,9 @@ func (s *Session) commitOpen(commit bool) {
 	}
 	err := s.settleOpen()
 	if err == nil {
+		s.monitored.Await(monitor.CommitWait)
 		err = end()
+		s.monitored.Await(monitor.NoWait)
 		s.noteOutcome(err)
 	}
 	if err != nil {
@@ -132,7 +137,8 @@ func (s *Session) commitAsRun() error {
 		return err
 	}
 	err := s.open.Commit()
-	s.open, s.last, s.summed = nil, s.txn.Last(), true
+	s.open = nil
+	s.takeSummary()
 	s.committing = s.committing || err != nil || s.last.Commit != 0
 	return err
 }
@@ -150,7 +156,7 @@ func (s *Session) settleOpen() error {
 		err = r.settle()
 	}
 	if err == nil {
-		err = r.passFence()
+		err = r.checkToken()
 	}
 	s.conclude(r.out)
 	return err
@@ -161,17 +167,21 @@ func (s *Session) rollbackOpen() {
 	if s.open != nil {
 		s.dropPortals(0)
 		s.open.Rollback()
-		s.open, s.last, s.summed = nil, s.txn.Last(), true
+		s.open = nil
+		s.takeSummary()
 	}
 }
 
 func (s *Session) endTransaction(committed bool) {
 	s.rollbackOpen()
-	if s.counts && !s.summed { // It never had a snapshot.
+	if s.summary == summaryOwed { // It never had a snapshot.
 		s.last = txn.Summary{Start: s.db.Now(), Attempts: 1}
 	}
-	s.counts, s.summed = false, false
+	s.summary = summaryUnneeded
 	s.keepDraws()
+	if s.configured.used {
+		s.keepConfigured()
+	}
 	if s.locks.holder != nil {
 		s.endLocks()
 	}
@@ -236,7 +246,7 @@ func (s *Session) begin(options []*pg.Node) error {
 	if s.block != noBlock {
 		s.warn(activeTransaction, "there is already a transaction in progress")
 	}
-	if s.skipping {
+	if s.skipping() {
 		return nil
 	}
 	s.block = inBlock
@@ -260,10 +270,10 @@ func (s *Session) end(commit, chain bool) error {
 		return s.lost
 	}
 	isolation, readOnly := s.isolation, s.readOnly
-	if !s.skipping {
+	if !s.skipping() {
 		s.finish(commit)
 	}
-	if chain && !s.skipping {
+	if chain && !s.skipping() {
 		s.isolation, s.readOnly = isolation, readOnly
 		return s.begin(nil)
 	}
@@ -334,6 +344,7 @@ func (s *Session) rollbackTo(name string) error {
 	s.channelChanges, s.locks.stirred = sp.channelChanges, true
 	if s.open != nil && len(s.program.ops) == 0 {
 		s.open.RollbackTo(s.marks[sp.index])
+		s.configured.latest = exec.PendingOf(s.open).Settings
 		s.transcribeSavepointOp(opRollbackTo, sp.index)
 	} else {
 		s.postponeSavepointOp(opRollbackTo, sp.index)

@@ -57,6 +57,8 @@ func (d dependencies) onUses(from address, uses []catalog.Dependency) {
 			d.onColumns(from, use.OID, use.Columns, normal)
 		case d.function[use.OID] != nil:
 			d.add(from, address{pgProc, use.OID, 0}, normal)
+		case d.catalog.CollationByOID(use.OID) != nil:
+			d.onCollation(from, catalog.Collate{OID: use.OID})
 		default:
 			d.onType(from, types.Type{OID: use.OID})
 		}
@@ -86,6 +88,9 @@ func dependencyRows(db *inventory, emit func(row)) {
 		d.onSchema(address{pgType, e.OID, 0}, e.Namespace)
 		d.add(address{pgType, e.OID + 1, 0}, address{pgType, e.OID, 0}, internal)
 	}
+	for _, def := range local(db, db.catalog.Collations) {
+		d.onSchema(address{pgCollation, def.OID, 0}, def.Namespace)
+	}
 	for _, f := range db.functions {
 		d.ofFunction(f)
 	}
@@ -104,6 +109,7 @@ func (d dependencies) ofRelation(r *relation) {
 	d.onSchema(self, r.Namespace)
 	for i, column := range r.columns {
 		d.onType(address{pgClass, r.oid, i + 1}, column.Type)
+		d.onCollation(address{pgClass, r.oid, i + 1}, column.Collate)
 	}
 	switch r.kind {
 	case sequenceKind:
@@ -111,7 +117,7 @@ func (d dependencies) ofRelation(r *relation) {
 			d.onColumns(self, by.Table, []int{by.Ordinal}, choose(r.sequence.Identity, internal, automatic))
 		}
 		return
-	case viewKind:
+	case viewKind, materializedKind:
 		d.add(address{pgRewrite, r.oid, 0}, self, internal)
 		d.onUses(address{pgRewrite, r.oid, 0}, r.view.Uses)
 	case tableKind:
@@ -131,7 +137,8 @@ func (d dependencies) ofIndex(self address, r *relation) {
 	columns := plan.NewUnit(d.neutral).IndexColumns(exec.NewTable(r.table), r.index)
 	d.onColumns(self, r.table.OID, slices.Concat(columns, r.index.Include), automatic)
 	d.onText(self, plan.Stored{Table: r.table.OID}, r.index.Where)
-	for _, column := range r.index.Columns {
+	for i, column := range r.index.Columns {
+		d.onCollation(self, r.columns[i].Collate)
 		d.onText(self, plan.Stored{Table: r.table.OID}, column.Expr)
 	}
 }
@@ -167,7 +174,8 @@ func describeObject(r reader, args arguments) any {
 		if rel == nil || column < 0 || column > len(rel.columns) {
 			return nil
 		}
-		text := map[string]string{tableKind: "table ", indexKind: "index ", sequenceKind: "sequence ", viewKind: "view "}[rel.kind] + relationName(r, oid)
+		text := map[string]string{tableKind: "table ", indexKind: "index ", sequenceKind: "sequence ", viewKind: "view ", materializedKind: "materialized view "}[rel.kind]
+		text += relationName(r, oid)
 		if column > 0 {
 			text = "column " + rel.columns[column-1].Name + " of " + text
 		}
@@ -254,6 +262,9 @@ func (db *inventory) comments() (all commentList) {
 	}
 	for _, e := range db.enums {
 		all.add(pgType, e.OID, 0, e.Comment)
+	}
+	for _, def := range local(db, db.catalog.Collations) {
+		all.add(pgCollation, def.OID, 0, def.Comment)
 	}
 	for _, e := range db.extensions() {
 		all.add(pgExtension, e.OID, 0, e.Comment)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -92,7 +93,7 @@ func Views() (views []plan.Native) {
 		case computed[r.name] != nil:
 			n.Run = func(s *plan.Schema, f *exec.Frame) {
 				computed[r.name](readerOf(s, f), func(values row) {
-					f.Tick()
+					f.Spend(builtin.TickWork * len(r.columns)) // Each column goes through a map.
 					f.Return(r.values(values)...)
 				})
 			}

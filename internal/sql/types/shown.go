@@ -25,7 +25,8 @@ func WithTypmod(oid uint32, typmod int64) Type {
 		scalar = t.Elem()
 	}
 	sized := scalar == Numeric || scalar == Varchar || scalar == BPChar
-	if sized && typmod >= modifierBias || typmod >= 0 && (scalar.Kind() == KindTimestamp || scalar == Interval) {
+	unbiased := scalar.Kind() == KindTimestamp || scalar == Interval || scalar.IsBits()
+	if biased := sized && typmod >= modifierBias; biased || unbiased && typmod >= 0 {
 		t.Mod = int32(typmod) + 1
 	}
 	return t

@@ -9,7 +9,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 )
 
 // MaxLen is the size in bytes of the largest value that a function may build.
@@ -164,11 +164,13 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 	if t.IsEnum() {
 		return NewEnum("", s), nil
 	}
-	switch t {
+	switch t.Base() {
 	case JSON:
 		if err := checkJSON(s); err != nil {
 			return Null, err
 		}
+	case Bit, Varbit:
+		return parseBits(s)
 	case NodeTree:
 		return Null, pgerr.New(pgerr.NotSupported, "cannot accept a value of type pg_node_tree")
 	case Name:

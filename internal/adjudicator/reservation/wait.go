@@ -1,0 +1,236 @@
+package reservation
+
+import (
+	"time"
+
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/keys"
+)
+
+// A request that cannot go on is parked on one request that is in its way, and looks again when that one
+// moves. Among those who want one key that is the one just ahead, so a release wakes one waiter however many there are.
+
+// maxCycle bounds the search for a deadlock. A longer one ends with the first lease in it.
+const maxCycle = 16
+
+// Next returns a request of which there is news, or nil if there is none. It is Granted, Passing or
+// Deadlocked, or has become Lapsed or Idle.
+func (q *Queue) Next(now time.Duration) *Request {
+	for len(q.woken) > 0 {
+		r := q.woken[0]
+		q.woken[0], q.woken, r.woken = nil, q.woken[1:], false
+		if q.advance(r, now) {
+			return r
+		}
+	}
+	return nil
+}
+
+// Pending reports whether Next has anything to look at.
+func (q *Queue) Pending() bool { return len(q.woken) > 0 }
+
+// advance takes a request as far as it can go, and reports whether that is news.
+func (q *Queue) advance(r *Request, now time.Duration) bool {
+	switch r.state {
+	case Queued, Resting:
+		if ahead := q.aheadInQueue(r); ahead != nil {
+			q.become(r, Queued)
+			return q.park(r, ahead)
+		}
+		if q.rests(r, now) {
+			return false
+		}
+		q.arrive(r, now)
+		q.move(r, Draining)
+		fallthrough
+	case Draining:
+		if earlier := q.earlier(r); earlier != nil {
+			return q.park(r, earlier)
+		}
+		q.become(r, Granted)
+		r.since, r.due = now, 0
+		if c := q.clients[r.Client]; c.since == 0 {
+			c.since = now
+		}
+	case Blocked:
+		q.become(r, Passing)
+		r.until = now
+	case Granted, Passing:
+		return false
+	}
+	return true
+}
+
+// aheadInQueue returns an older request that wants to write any of r's keys, or a reservation of what r wants
+// to write. For reservations of what it only reads it waits when Draining: a scan might never find them all gone.
+func (q *Queue) aheadInQueue(r *Request) *Request {
+	stops := q.stops(r)
+	if older := firstFound(&q.queued, r.Locks, r.byAge(), stops); older != nil {
+		return older
+	}
+	for i := range r.entries {
+		if e := q.reserved.Find(r.entries[i].Lock, lock.Last, stops); e != nil {
+			return e.Owner
+		}
+	}
+	return nil
+}
+
+// rests has a request wait for the debts on its keys, if there are any. It does so once, since others
+// may run up new debts on what it only reads.
+func (q *Queue) rests(r *Request, now time.Duration) bool {
+	if r.onlyKeepsSchema() {
+		return false
+	}
+	if r.restEnd == 0 {
+		r.restEnd = max(q.debts.clearAt(r.Locks), now)
+	}
+	if now >= r.restEnd {
+		return false
+	}
+	q.become(r, Resting)
+	q.setDue(r, min(r.restEnd, now+idleAfter))
+	r.waited = true
+	return true
+}
+
+// earlier returns a reservation or a commit that a Draining request must wait for.
+func (q *Queue) earlier(r *Request) *Request {
+	stops := q.stops(r)
+	isAhead := func(e *lock.Entry[*Request]) bool {
+		return (e.Owner.state == Granted || e.Owner.arrival < r.arrival) && stops(e)
+	}
+	switch r.origin {
+	case enqueued:
+		if reservation := firstFound(&q.reserved, r.Locks, lock.Last, isAhead); reservation != nil {
+			return reservation
+		}
+		return firstFound(&q.commits, r.Locks, r.byArrival(), stops)
+	case copied:
+		// No commit has a head start here. It could wait for a later copy, whose original waits for this one elsewhere.
+		return firstFound(&q.commits, r.Locks, r.byArrival(), isAhead)
+	}
+	return nil
+}
+
+func firstFound(index *lock.Index[*Request], locks []lock.Lock, limit lock.Rank, accept func(*lock.Entry[*Request]) bool) *Request {
+	for i := range locks {
+		if e := index.Find(&locks[i], limit, accept); e != nil {
+			return e.Owner
+		}
+	}
+	return nil
+}
+
+// stops returns the test of whether r must wait for the owner of an entry that excludes it. A client that has a
+// reservation and needs more passes those who are waiting for that very reservation. It does so only for a while,
+// or by taking a waiter's rows one after another it could keep that out for as many leases as there are rows.
+func (q *Queue) stops(r *Request) func(*lock.Entry[*Request]) bool {
+	c := q.clients[r.Client]
+	return func(e *lock.Entry[*Request]) bool {
+		other := e.Owner
+		if other.Client == r.Client {
+			return false
+		}
+		if other.state == Granted || len(c.requests) == 1 {
+			return true
+		}
+		if r.origin == enqueued && r.arrivedAt > max(other.arrivedAt, c.since)+passFor {
+			return true
+		}
+		return !q.keepsFrom(r.Client, e.Lock) && !q.waitsFor(other, r.Client)
+	}
+}
+
+// keepsFrom reports whether a client has a reservation in force that excludes a lock.
+func (q *Queue) keepsFrom(by Client, l *lock.Lock) bool {
+	return q.reserved.Find(l, lock.Last, func(e *lock.Entry[*Request]) bool { return e.Owner.Client == by && e.Owner.state == Granted }) != nil
+}
+
+// waitsFor reports whether a request, or its client if it is Granted, is parked behind a request of another client.
+func (q *Queue) waitsFor(r *Request, other Client) bool {
+	end, _ := q.follow(r, other)
+	return end != nil
+}
+
+// follow returns the request of a client at which a chain of waits ends, or nil if it does not come to that client.
+// It also returns the last request on the way that waits although its own client has a reservation.
+func (q *Queue) follow(r *Request, to Client) (end, holder *Request) {
+	for hops := 0; r != nil && hops < maxCycle; hops++ {
+		switch {
+		case r.Client == to:
+			return r, holder
+		case r.state != Granted:
+			r = r.parkedOn
+		case q.clients[r.Client].waiting != nil:
+			holder = q.clients[r.Client].waiting
+			r = holder.parkedOn
+		default:
+			return nil, nil
+		}
+	}
+	return nil, nil
+}
+
+// park makes r wait for another request. If that would close a cycle through a reservation of r's client, then r is
+// Deadlocked, and park reports true. A client that is waited for only because it is older is never the victim.
+func (q *Queue) park(r, on *Request) (deadlocked bool) {
+	r.waited = true
+	if c := q.clients[r.Client]; c != nil && r.origin == enqueued {
+		end, holder := q.follow(on, r.Client)
+		if end != nil && (end.state == Granted || holder == nil) {
+			q.move(r, Deadlocked)
+			return true
+		}
+		if c.waiting = r; end != nil {
+			q.wake(holder) // It will pass r, now that r waits for it, or find the cycle itself.
+		}
+	}
+	r.parkedOn, on.waiters = on, append(on.waiters, r)
+	return false
+}
+
+// Obstacle is a reservation that a commit would spoil, and the write by which it would.
+type Obstacle struct {
+	reservation *Request
+	lock        *lock.Lock
+	Key         keys.Key
+}
+
+// Obstacle returns a reservation of another client that some writes would spoil, if there is one.
+func (q *Queue) Obstacle(by Client, writes []keys.Write) (Obstacle, bool) {
+	if q.counts[Granted] == 0 {
+		return Obstacle{}, false
+	}
+	inForce := func(e *lock.Entry[*Request]) bool { return e.Owner.state == Granted && e.Owner.Client != by }
+	for _, w := range writes {
+		l := lock.ForWrite(w)
+		if e := q.reserved.Find(&l, lock.Last, inForce); e != nil {
+			return Obstacle{e.Owner, e.Lock, w.Key}, true
+		}
+	}
+	return Obstacle{}, false
+}
+
+// Block makes a commit wait for an obstacle, with locks for its writes. One that has waited before keeps its
+// place. Next returns it when it is Passing, or Deadlocked.
+func (q *Queue) Block(commit *Request, locks []lock.Lock, o Obstacle, now time.Duration) {
+	if commit.state == Idle {
+		q.arrive(commit, now)
+	}
+	commit.Locks = locks
+	commit.noteDelay(o, now)
+	q.move(commit, Blocked)
+	if q.park(commit, o.reservation) {
+		q.wake(commit)
+	}
+}
+
+// Done takes out a commit that has been Blocked. If it has lost a conflict, then the reservations that it
+// waited for have cost it nothing. Otherwise they are charged.
+func (q *Queue) Done(commit *Request, conflicted bool, now time.Duration) {
+	if !conflicted {
+		q.debts.charge(commit, now)
+	}
+	q.move(commit, Idle)
+}

@@ -1,0 +1,29 @@
+#include "textflag.h"
+
+// func prefetch(address, size uintptr)
+TEXT ·prefetch(SB), NOSPLIT, $0-16
+	MOVD address+0(FP), R0
+	MOVD size+8(FP), R1
+	ADD  R0, R1
+	AND  $-64, R0
+
+next:
+	PRFM (R0), PLDL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  next
+	RET
+
+// func prefetchToWrite(address, size uintptr)
+TEXT ·prefetchToWrite(SB), NOSPLIT, $0-16
+	MOVD address+0(FP), R0
+	MOVD size+8(FP), R1
+	ADD  R0, R1
+	AND  $-64, R0
+
+next:
+	PRFM (R0), PSTL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  next
+	RET

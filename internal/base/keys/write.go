@@ -1,0 +1,32 @@
+package keys
+
+// Op is what a write does to its row.
+type Op uint8
+
+// The three kinds of write.
+const (
+	Insert Op = iota + 1
+	Update
+	Delete
+)
+
+// String returns the name that the change feed shows.
+func (op Op) String() string { return [...]string{"", "insert", "update", "delete"}[op] }
+
+// Write is one transaction's net effect on one key.
+type Write struct {
+	Op  Op
+	Key Key
+	// Value is nil for a Delete, and may be empty but is not nil otherwise.
+	Value []byte
+	// Changed is the columns that an Update changed, for the conflict check. Any other write changes the Whole.
+	Changed ColumnMask
+}
+
+// SizeOf returns the bytes of the writes' keys and values.
+func SizeOf(writes []Write) (size int) {
+	for i := range writes {
+		size += len(writes[i].Key) + len(writes[i].Value)
+	}
+	return size
+}

@@ -1,0 +1,294 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
+)
+
+const commutativeSchema = `
+	CREATE TABLE t (id int PRIMARY KEY, note text, x float8, small int2, n int, d numeric, j jsonb, day date, big bigint, last text);
+	CREATE TABLE guarded (id numeric PRIMARY KEY, checked int CHECK (checked >= 0), indexed int UNIQUE, n int);
+	INSERT INTO t VALUES (1, 'a', 1, 1, 1, 1, '1', '2000-01-01', 1, 'z');
+	INSERT INTO guarded VALUES (1, 1, 1, 1);
+	CREATE FUNCTION look_first() RETURNS void LANGUAGE plpgsql AS $$
+	DECLARE seen int;
+	BEGIN
+		SELECT n INTO seen FROM t WHERE id = 1 FOR UPDATE;
+		UPDATE t SET n = n + seen WHERE id = 1;
+	END $$`
+
+// watchedTx notes what an attempt does with the one row that it uses.
+type watchedTx struct {
+	txn.Tx
+	uses              int
+	was, wrote, delta []byte
+	changed           keys.ColumnMask
+	rows              string
+}
+
+func (w *watchedTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
+	return w.GetColumns(key, mode, nil)
+}
+
+func (w *watchedTx) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
+	value, err := w.Tx.GetColumns(key, mode, use)
+	if key.Table() >= keys.FirstUserTable {
+		w.uses, w.was = w.uses+1, value
+	}
+	return value, err
+}
+
+func (w *watchedTx) Write(op keys.Op, key keys.Key, value []byte) error {
+	w.uses, w.wrote = w.uses+1, bytes.Clone(value)
+	return w.Tx.Write(op, key, value)
+}
+
+func (w *watchedTx) Updated(changed keys.ColumnMask)      { w.changed = changed }
+func (w *watchedTx) Commutative(_ keys.Key, delta []byte) { w.delta = bytes.Clone(delta) }
+
+func (db *database) watch(sql string) (*watchedTx, error) {
+	tx := db.begin(txn.Serializable)
+	defer tx.Rollback()
+	w := &watchedTx{Tx: tx}
+	var err error
+	w.rows, err = db.runIn(w, sql)
+	return w, err
+}
+
+// Each statement meets a change of each column. Its delta may apply only where it did not look.
+func TestDeltaDoesNotApplyOverWhatItSaw(t *testing.T) {
+	applied := 0
+	for _, sql := range []string{
+		"UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n",
+		"UPDATE t SET n = n + 1, last = note, d = d + big WHERE id = 1 RETURNING last, x, (SELECT j)",
+		"UPDATE t SET n = n + 1, big = n WHERE id = 1",
+		"UPDATE t SET n = n + 1, note = NULL WHERE id = 1 AND note = 'a' RETURNING note",
+		"UPDATE t SET n = n + d WHERE id = 1",
+		"UPDATE t SET d = d + x WHERE id = 1",
+		"UPDATE t SET n = n + 1 WHERE id = 1 AND big > 0",
+		"UPDATE t SET n = n + 1 WHERE id = 1 AND EXISTS (SELECT WHERE big > 0)",
+		"UPDATE t SET n = n + 1 FROM (VALUES (1)) v(a) WHERE id = 1 AND a = big",
+		"UPDATE t SET n = n + n WHERE id = 1",
+		"UPDATE t SET n = n + (SELECT big) WHERE id = 1",
+		"UPDATE t SET n = n + (SELECT n FROM t WHERE id = 1) WHERE id = 1",
+		"UPDATE t SET n = big + 1 WHERE id = 1",
+		"UPDATE t SET n = 5 - n WHERE id = 1",
+		"UPDATE t SET n = n * 2 WHERE id = 1",
+		"UPDATE t SET n = n + 0.5 WHERE id = 1",
+		"UPDATE t SET big = (big + 1)::int2 WHERE id = 1",
+		"UPDATE t SET big = big::int2 + 1 WHERE id = 1",
+		"UPDATE t SET n = n + 1, note = note || 'b' WHERE id = 1",
+		"UPDATE t SET (n, big) = (SELECT big, n) WHERE id = 1",
+		"UPDATE t SET d = d + 1 WHERE id = 1",
+		"UPDATE t SET day = day + 1 WHERE id = 1",
+		"UPDATE t SET id = 1, n = n + 1 WHERE id = 1",
+		"UPDATE guarded SET checked = checked + 1 WHERE id = 1",
+		"UPDATE guarded SET indexed = indexed + 1 WHERE id = 1",
+		"UPDATE guarded SET n = n + 1 WHERE id = 1 AND id::text = '1'",
+		"SELECT n FROM t WHERE id = 1; UPDATE t SET n = n + 1 WHERE id = 1",
+		"UPDATE t SET n = n + 1 WHERE id = 1; SELECT n FROM t WHERE id = 1",
+		"SELECT look_first()",
+	} {
+		for _, change := range []string{
+			"t SET note = NULL", "t SET x = 1e20", "t SET small = 7", "t SET n = -70000", "t SET d = 2.5", "t SET d = 2", "t SET j = '2'",
+			"t SET day = '2001-01-01'", "t SET big = -40000", "t SET last = 'y'", "guarded SET checked = 5", "guarded SET indexed = 5", "guarded SET n = 5",
+		} {
+			db := newDatabase(t, commutativeSchema)
+			first, err := db.watch(sql)
+			if err != nil || first.wrote == nil {
+				t.Fatalf("%s wrote nothing, with %v", sql, err)
+			}
+			if first.delta == nil || first.uses != 2 {
+				break
+			}
+			db.must("UPDATE " + change)
+			again, err := db.watch(sql)
+			value, _, ok := types.ApplyDelta(nil, first.delta, first.was, first.wrote, again.was)
+			if ok && (err != nil || !bytes.Equal(value, again.wrote) || first.rows != again.rows) {
+				t.Errorf("%s was applied over %s, which gives %x and %q, with %v", sql, change, again.wrote, again.rows, err)
+			}
+			if ok {
+				applied++
+			}
+		}
+	}
+	if applied < 150 {
+		t.Errorf("only %d were applied", applied)
+	}
+}
+
+func TestNumericDeltaGivesWhatRunningAgainWould(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes seconds")
+	}
+	db, random := newDatabase(t, "CREATE TABLE t (id int PRIMARY KEY, free numeric, money numeric(4, 2), tens numeric(3, -1)); INSERT INTO t VALUES (1)"), rand.New(rand.NewPCG(1, 2))
+	numbers := []string{"0", "0.00", "1", "-1", "0.005", "-0.005", "0.01", "-0.01", "1.50", "-1.50", "5", "-5", "45.25", "-45.25", "98.99", "-98.99", "0.015", "'NaN'", "NULL"}
+	number := func() string { return numbers[random.IntN(len(numbers))] }
+	for _, column := range []string{"free", "money", "tens"} {
+		applied := 0
+		for range 3000 {
+			sql := "UPDATE t SET " + column + " = " + column + []string{" + ", " - "}[random.IntN(2)] + number() + " WHERE id = 1"
+			db.must("UPDATE t SET " + column + " = " + number())
+			first, err := db.watch(sql)
+			if err != nil {
+				continue
+			}
+			db.must("UPDATE t SET " + column + " = " + number())
+			again, err := db.watch(sql)
+			if value, _, ok := types.ApplyDelta(nil, first.delta, first.was, first.wrote, again.was); ok {
+				if applied++; err != nil || !bytes.Equal(value, again.wrote) {
+					t.Fatalf("%s made %x of %x, and then %x of %x with %v, but its delta made %x", sql, first.wrote, first.was, again.wrote, again.was, err, value)
+				}
+			}
+		}
+		if applied < 30 {
+			t.Errorf("%s was applied only %d times", column, applied)
+		}
+	}
+}
+
+func TestDeltaGivesWhatRunningAgainWould(t *testing.T) {
+	db, random := newDatabase(t, commutativeSchema), rand.New(rand.NewPCG(1, 2))
+	oneOf := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+	shuffle := func() {
+		db.must(fmt.Sprintf("UPDATE t SET note = %s, x = %s, small = %s, n = %s, d = %s, j = %s, big = %s, last = %s",
+			oneOf("NULL", "''", "repeat('n', 200)"), oneOf("NULL", "0.5"), oneOf("NULL", "0", "7", "32767", "-32768"),
+			oneOf("NULL", "-3", "900", "2147483647", "-2147483648"), oneOf("NULL", "1.50"), oneOf("NULL", "'[1]'"),
+			oneOf("NULL", "-1", "0", "70000", "9223372036854775807", "-9223372036854775808"), oneOf("NULL", "'y'")))
+	}
+	const beyondBigint = "big = big - (-9223372036854775807 - 1)"
+	for _, set := range []string{
+		"n = n + 1", "n = 4 + n", "n = n - 2147483647", "n = n + 3000000000", "n = n + id", "small = small - 1", "small = small + 40000",
+		"big = big + 9223372036854775807", beyondBigint, "big = big - 5, n = n + 5, note = 'b'",
+		"last = NULL, x = 2, n = n + 0", "d = 2.5, j = DEFAULT",
+	} {
+		sql, applied := "UPDATE t SET "+set+" WHERE id = 1", 0
+		for range 400 {
+			shuffle()
+			first, err := db.watch(sql)
+			if err != nil {
+				continue
+			}
+			shuffle()
+			again, err := db.watch(sql)
+			if first.delta == nil || first.uses != 2 {
+				t.Fatalf("%s is not commutative", sql)
+			}
+			value, changed, ok := types.ApplyDelta([]byte("kept"), first.delta, first.was, first.wrote, again.was)
+			if ok && err == nil && changed != again.changed {
+				t.Fatalf("%s: the delta changed the parts %b, and running again %b", sql, changed, again.changed)
+			}
+			if ok && (err != nil || string(value) != "kept"+string(again.wrote)) {
+				t.Fatalf("%s on %x gives %x and %v, but its delta made %x", sql, again.was, again.wrote, err, value)
+			} else if ok {
+				applied++
+			}
+		}
+		if (applied == 0) != (set == beyondBigint) {
+			t.Errorf("%s was applied %d times", sql, applied)
+		}
+	}
+}
+
+// A delta must apply where its statement would still pass its guards and CHECKs, and nowhere else.
+func TestDeltaCarriesItsBounds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes seconds")
+	}
+	db, random := newDatabase(t, `
+		CREATE TABLE t (id int PRIMARY KEY, n int, d numeric(6, 2), floor int,
+			checked int CHECK (checked BETWEEN -6 AND 6), money numeric(6, 2) CHECK (money + floor >= 0), odd int CHECK (odd % 2 = 1));
+		INSERT INTO t VALUES (1)`), rand.New(rand.NewPCG(1, 2))
+	oneOf := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+	shuffle := func() {
+		db.must(fmt.Sprintf("UPDATE t SET n = %s, d = %s, floor = %s, checked = %d, money = %s, odd = %s",
+			oneOf("NULL", "-2147483648", "-1", "2", "3", "4", "2147483640"), oneOf("NULL", "'NaN'", "-2.50", "2.49", "2.50", "2.51", "7.00"),
+			oneOf("NULL", "3", "3", "3", "4"), random.IntN(13)-6, oneOf("-3.00", "-1.51", "-1.50", "-1.49", "3.00", "5.25"), oneOf("1", "3")))
+	}
+	for _, c := range []struct {
+		change string
+		// crosses says that the column may be found on the wrong side of a bound, and commutes that it may have changed.
+		crosses, commutes bool
+	}{
+		{"n = n - 3 WHERE n >= 3", true, true},
+		{"n = n - 3 WHERE 3 < n", true, true},
+		{"n = n + 1 WHERE n BETWEEN 2 AND 3", true, true},
+		{"n = n + 1 WHERE n > 2.5", true, true},
+		{"n = n + 1 WHERE n > floor", true, true},
+		{"n = n + 1 WHERE n - 3 >= 0", true, true},
+		{"n = n + 1 WHERE 10 + n > 12", true, true},
+		{"n = n + 1 WHERE n - 10 < 0", true, true},
+		{"d = d - 2.5 WHERE d >= 2.5", true, true},
+		{"d = d + 1 WHERE d < 3", true, true},
+		{"d = d + 1 WHERE d - 2.504 >= 0", true, true},
+		{"d = d + 1, n = n + 1 WHERE d > 2.49 AND n < 4", true, true},
+		{"d = d + 1, n = n + 1 WHERE n < 4 AND d > 2.49 AND n > 0", true, true},
+		{"checked = checked + 4 WHERE true", true, true},
+		{"checked = checked - 4 WHERE checked < 3", true, true},
+		{"money = money - 1.5 WHERE true", true, true},
+		{"money = money - 1.5, floor = 3 WHERE true", true, true},
+		{"d = d + 1 WHERE d < 'NaN'", false, false},
+		{"n = n + 1 WHERE n % 2 = 0", false, false},
+		{"n = n + 1 WHERE n > 2 OR n < 0", false, false},
+		{"n = n + 1 WHERE n > (SELECT 2)", false, false},
+		{"n = n + 1 WHERE n > 2::float8", false, false},
+		{"n = n + 1 WHERE n >= 2 * n - 3", false, false},
+		{"n = n + 1 WHERE n >= 3 RETURNING n", false, false},
+		{"odd = odd + 2 WHERE true", false, false},
+	} {
+		sql := "UPDATE t SET " + strings.Replace(c.change, "WHERE", "WHERE id = 1 AND (", 1) + ")"
+		sql = strings.Replace(sql, " RETURNING n)", ") RETURNING n", 1)
+		column, _, _ := strings.Cut(c.change, " ")
+		var crossed, commuted bool
+		for range 250 {
+			shuffle()
+			before := db.must("SELECT " + column + " FROM t")
+			first, err := db.watch(sql)
+			if err != nil || first.delta == nil {
+				continue
+			}
+			shuffle()
+			again, err := db.watch(sql)
+			value, _, ok := types.ApplyDelta(nil, first.delta, first.was, first.wrote, again.was)
+			if ok && (err != nil || !bytes.Equal(value, again.wrote) || first.rows != again.rows) {
+				t.Fatalf("%s on %x gives %x and %v, but its delta made %x", sql, again.was, again.wrote, err, value)
+			}
+			crossed = crossed || err != nil || again.wrote == nil
+			commuted = commuted || ok && before != db.must("SELECT "+column+" FROM t")
+		}
+		if commuted != c.commutes || c.crosses && !crossed {
+			t.Errorf("%s: applied to another value: %v; met a row beyond its bounds: %v", sql, commuted, crossed)
+		}
+	}
+}
+
+func TestDeltaDoesNotApplyToARowThatLacksAColumn(t *testing.T) {
+	const sql = "UPDATE t SET n = n + 1 WHERE id = 1"
+	db := newDatabase(t, commutativeSchema+"; ALTER TABLE t ADD later int DEFAULT 5")
+	w, err := db.watch(sql)
+	if _, _, ok := types.ApplyDelta(nil, w.delta, w.was, w.wrote, w.was); ok || err != nil {
+		t.Errorf("it was applied, or failed with %v", err)
+	}
+}
+
+// An adjudicator counts no work for a delta, so a statement must not be able to make one long or slow.
+func TestDeltaIsShortAndCheap(t *testing.T) {
+	db := newDatabase(t, commutativeSchema)
+	for _, guard := range []string{strings.Repeat(" AND n > -1", 500), " AND n < 1e90000"} {
+		if w, err := db.watch("UPDATE t SET n = n + 1 WHERE id = 1" + guard); err != nil || w.wrote == nil || w.delta != nil {
+			t.Errorf("%.40s has a delta of %d bytes, with %v", guard, len(w.delta), err)
+		}
+	}
+	db.must("UPDATE t SET d = 1e90000")
+	w, err := db.watch("UPDATE t SET d = d + 1 WHERE id = 1")
+	if _, _, ok := types.ApplyDelta(nil, w.delta, w.was, w.wrote, w.was); ok || err != nil {
+		t.Errorf("a delta was applied to a numeric of 90,000 digits, or it failed with %v", err)
+	}
+}

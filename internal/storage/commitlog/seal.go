@@ -1,0 +1,102 @@
+package commitlog
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+)
+
+// seal is a promise to the council of one revision: this node votes for nothing in the log beyond an end.
+//
+// Nothing is written for it, since a process that restarts votes no more anyway. Entries still spread, so
+// that the log's end reaches a second site without anybody asking. If the council decides to keep the
+// log after all, the promise has lapsed.
+type seal struct {
+	revision cluster.Revision
+	// proposer is who last asked for it, and reported what that one has been told.
+	proposer cluster.NodeID
+	reported *Sealed
+	// end is how far the node has voted or may yet, or for one that is no voter how far it had the log. It never rises.
+	end clock.Timestamp
+	// source is where the proposer has said that more entries are, and asked is when that was last asked.
+	source cluster.NodeID
+	asked  time.Duration
+}
+
+func (l *Logs) takeSeal(m *Seal) {
+	if live := l.epoch.Live(m.Name.Epoch); m.Revision == l.epoch.Revision && live != nil && int(m.Name.Log) < len(live.Logs) {
+		l.board.Sealed.Store(uint64(m.Revision))
+		l.ensure(live, m.Name.Log).takeSeal(m)
+	}
+}
+
+func (r *replica) takeSeal(m *Seal) {
+	end := r.synced()
+	if r.voter != nil {
+		end = r.voter.voted.Add(m.Grace)
+	}
+	if r.seal == nil {
+		r.seal = &seal{revision: m.Revision, end: end}
+	}
+	r.seal.end = min(r.seal.end, end)
+	r.seal.proposer, r.seal.reported = m.Proposer, nil
+	if now := r.env.Now(); m.CopyFrom != "" && now >= r.seal.asked+fetchTimeout {
+		r.seal.source = m.CopyFrom
+		r.copyOn()
+	}
+}
+
+// copyOn asks for the next entries that the proposer wants copied here.
+func (r *replica) copyOn() {
+	r.seal.asked = r.env.Now()
+	r.env.Send(r.seal.source, actor.CommitLog, &fetch{name: r.name, first: r.next()})
+}
+
+// report tells the proposer whatever is new about the log's end, and about who has it.
+func (r *replica) report(self cluster.Process) {
+	m := &Sealed{Name: r.name, Revision: r.seal.revision, End: r.seal.end, Copies: []Copy{{self, r.synced()}}}
+	for i := 0; r.voter != nil && i < len(r.voter.peers); i++ {
+		if p := r.voter.peers[i]; p.heard.synced != 0 {
+			m.Copies = append(m.Copies, Copy{p.Process, p.heard.synced})
+		}
+	}
+	if last := r.seal.reported; last == nil || !slices.Equal(last.Copies, m.Copies) {
+		r.seal.reported = m
+		r.env.Send(r.seal.proposer, actor.Control, m)
+	}
+}
+
+// serve answers a fetch.
+func (r *replica) serve(to cluster.Process, m *fetch, epoch *cluster.Epoch, view *cluster.View) {
+	first, reply := r.startFor(m.first, epoch.Checkpoint), &fetched{name: r.name, revision: epoch.Revision}
+	if r.seal != nil {
+		first = r.startFor(first, r.durable) // All commits wait for this copy.
+	}
+	reply.stretch = stretch{first: first, skips: first > m.first}
+	if first < r.head().next() && r.mayShip(first, to, false, view) {
+		reply.after, reply.entries = r.closedBefore(first), r.read(first, r.head().next(), fetchBytes)
+	}
+	r.env.Send(to.Node, actor.CommitLog, reply)
+}
+
+// takeFetched takes the answer to a fetch.
+func (r *replica) takeFetched(from cluster.Process, m *fetched) {
+	before := r.next()
+	switch {
+	case r.seal != nil && r.seal.source == from.Node:
+		if r.take(&m.stretch); r.next() > before {
+			r.copyOn()
+		}
+	case r.voter != nil:
+		r.voter.takeSafely(&m.stretch)
+	}
+	// One whose answer was of no use is not asked again at once.
+	if r.voter != nil && len(m.entries) > 0 && r.next() >= m.first+uint64(len(m.entries)) {
+		if p := r.voter.peer(from); p != nil {
+			p.asked = 0
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package txn
+
+import "tidewater/internal/base/keys"
+
+// Use says which columns of its rows' values a read uses. It must not change. A nil Use is all of them.
+type Use struct {
+	Columns keys.ColumnMask
+	// Changed returns the columns in which two values of a row differ. An adjudicator is told that by each
+	// writer, but a store keeps only values. It may be nil if Columns is NoColumns.
+	Changed func(was, is []byte) keys.ColumnMask
+}
+
+// Existence is the Use of a read that learns only whether its row is there.
+var Existence = &Use{Columns: keys.NoColumns}
+
+func (u *Use) columns() keys.ColumnMask {
+	if u == nil {
+		return keys.Whole
+	}
+	return u.Columns
+}
+
+// usage is what all of an attempt's reads have used of one row.
+type usage struct {
+	// used is valid once the row has been read, and guardedUse once it has been read other than Plain.
+	used, guardedUse keys.ColumnMask
+	changed          func(was, is []byte) keys.ColumnMask
+}
+
+// noteRead records that the attempt has used the snapshot's value of the row.
+func (r *row) noteRead(mode ReadMode, use *Use) {
+	if mode.Locks() {
+		use, r.forUpdate = nil, r.forUpdate || mode == ForUpdate
+	}
+	r.skimmed = mode == Skim && (r.skimmed || !r.read)
+	if !r.read {
+		r.read, r.used = true, keys.NoColumns
+	}
+	if r.used = r.used.Union(use.columns()); use != nil && use.Changed != nil {
+		r.changed = use.Changed
+	}
+	if mode == Plain || mode == Skim {
+		return
+	}
+	if !r.guarded {
+		r.guarded, r.guardedUse = true, keys.NoColumns
+	}
+	r.guardedUse = r.guardedUse.Union(use.columns())
+}
+
+// checked reports whether a level checks the row.
+func (r *row) checked(isolation Isolation) bool {
+	if r.op != 0 || r.guarded {
+		return true
+	}
+	return r.read && isolation == Serializable
+}
+
+// checkedColumns returns the columns of the row that must be unchanged at a level.
+func (r *row) checkedColumns(isolation Isolation) keys.ColumnMask {
+	switch {
+	case r.op != 0:
+		return keys.Whole
+	case isolation == Serializable:
+		return r.used
+	}
+	return r.guardedUse
+}
+
+// Updated implements Tx.
+func (a *attempt) Updated(changed keys.ColumnMask) {
+	a.rows[a.lastWrite.row].wrote = a.lastWrite.before.Union(changed)
+}
+
+// lastWrite is what Updated needs to know of the Write before it.
+type lastWrite struct {
+	row int
+	// before is what the attempt's earlier writes have changed of the row.
+	before keys.ColumnMask
+}
+
+// noteWrite takes a write to change all of its row, until Updated says otherwise.
+func (a *attempt) noteWrite(i int) {
+	r := &a.rows[i]
+	if a.lastWrite = (lastWrite{i, r.wrote}); r.op == 0 {
+		a.lastWrite.before = keys.NoColumns
+	}
+	r.wrote = keys.Whole
+}
