@@ -114,28 +114,6 @@ groups:
         annotations:
           summary: 'The certificate of {{ $labels.instance }} has under 30 days left. See "Renew the certificates".'
 
-      - alert: TidewaterSecretsDiffer
-        expr: min(tidewater_secrets_agree) == 0
-        for: 15m
-        labels: {severity: ticket}
-        annotations:
-          summary: Some nodes have another password or authority than the rest. `tidewater status` says which.
-
-      - alert: TidewaterDiskFillsUp
-        expr: tidewater_disk_free_bytes < 0.25 * tidewater_disk_bytes
-        for: 10m
-        labels: {severity: ticket}
-        annotations:
-          summary: 'The disk of {{ $labels.instance }} has room for less than a quarter more. See "Size".'
-
-      # Once the lag passes what the logs keep, the archive has a gap.
-      # A cluster that restarts as a whole forgets its archiver, so if you run one, also alert on tidewater_archived == 0.
-      - alert: TidewaterArchiveLags
-        expr: max(tidewater_archive_lag_seconds) > 60
-        labels: {severity: page}
-        annotations:
-          summary: 'The archive of the commit log is {{ $value | humanizeDuration }} behind. See "Restore to a point in time".'
-
       - alert: TidewaterEpochsFlap
         expr: max(changes(tidewater_epoch[10m])) > 20
         labels: {severity: ticket}

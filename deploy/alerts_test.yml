@@ -68,7 +68,6 @@ tests:
       - {series: 'tidewater_refused_total{instance="a"}', values: 0+20x200}
       - {series: 'tidewater_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x200}
       - {series: 'tidewater_epoch{instance="a"}', values: 1+1x200}
-      - {series: 'tidewater_archive_lag_seconds{instance="a"}', values: 0+10x200}
     promql_expr_test:
       - expr: *firing
         eval_time: 32m
@@ -85,4 +84,3 @@ tests:
           - {labels: '{alertname="TidewaterOverloaded"}', value: 1}
           - {labels: '{alertname="TidewaterCertificateExpires"}', value: 1}
           - {labels: '{alertname="TidewaterEpochsFlap"}', value: 1}
-          - {labels: '{alertname="TidewaterArchiveLags"}', value: 1}

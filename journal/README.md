@@ -11,49 +11,30 @@ Start with the first three.
 | **The protocol** | |
 | [hot-keys](hot-keys.md) | Where should a transaction that conflicts be tried again? |
 | [hand-off](hand-off.md) | How does the cluster go on without a node, when disks may be old? |
-| [narrow-links](narrow-links.md) | What is sent on a link that is too narrow, and what rests? |
-| [one-deadline](one-deadline.md) | How does every statement get its answer within 10 s? |
 | [voters](voters.md) | How can a voter be lost, or replaced, without a pause? |
 | [standby](standby.md) | How can the adjudicator be lost within a gate's 300 ms? |
-| [choked-sites](choked-sites.md) | How do the adjudicators leave a site whose links carry too little? |
 | [late-stores](late-stores.md) | What does a gateway do about a store that is dead, or only slow? |
 | [doubt](doubt.md) | When must two good sites wait, and what may an operator do about it? |
-| [waiting-for-a-site](waiting-for-a-site.md) | When does a lost site lose its vote, and when must the cluster stop? |
-| [open-cut](open-cut.md) | How can the adjudicators move without a pause? |
-| [pause](pause.md) | Where does the time of a fail-over go? |
 | [timestamps](timestamps.md) | How are commits stamped, when clocks may be wrong? |
-| [clocks-at-boot](clocks-at-boot.md) | Which clocks does a node believe when it starts? |
-| [snapshot-age](snapshot-age.md) | How does a node know the age of its snapshot, without trusting the time? |
 | [forgetting](forgetting.md) | What may be forgotten by age, when the time can leap? |
 | [complete-snapshots](complete-snapshots.md) | How does a node know that it has every commit up to a timestamp? |
 | [fresh-snapshots](fresh-snapshots.md) | Should a read ask another site, or wait out the clocks? |
 | [placement](placement.md) | Where should the adjudicators be, and how many? |
-| [ranges](ranges.md) | How do several machines share the deciding, and who says how many? |
 | [holds](holds.md) | Who waits for whom, when transactions want the same keys? |
-| [place-in-line](place-in-line.md) | What is a retry owed, and what does that cost others? |
 | [columns](columns.md) | How is a read checked by column, by an adjudicator that knows no SQL? |
 | [replay](replay.md) | How can a transaction be run again after its client has seen results? |
 | [wait-queue](wait-queue.md) | How do retries and `FOR UPDATE` take turns without slowing a fare? |
-| [lock-liveness](lock-liveness.md) | Which of the wait queue's rules did a million seeds show to be wrong? |
-| [long-waits](long-waits.md) | Why did some requests wait for seconds under a fault, while the rest went on? |
-| [undone-changes](undone-changes.md) | How do stores that keep only values see a change that was undone? |
 | [skip-locked](skip-locked.md) | How does a statement lock rows that it has yet to find, in one round trip? |
 | [grips](grips.md) | Why did TPC-C collapse, twice? |
 | [stores](stores.md) | How are old versions of rows kept? |
-| [flushes](flushes.md) | Why did every change of a role cost all sites a bad second? |
-| [store-cost](store-cost.md) | Why did a commit cost half as much again at full size, and where do a log's syncs go? |
 | [damage](damage.md) | What does a node do when it meets a corrupt block? |
 | [slow-site](slow-site.md) | Why did one slow site hold up the other two? |
 | [neighbours](neighbours.md) | How is one client kept from using up what a node has? |
 | [lossy-links](lossy-links.md) | How do commits cross a link that loses packets, or is narrow? |
-| [send-rate](send-rate.md) | How does a stream tell a noisy link from a full one? |
 | **Speed** | |
 | [one-adjudicator](one-adjudicator.md) | How much can one thread decide? |
 | [rehearsals](rehearsals.md) | Can reruns be made side by side? We tried, and took it out |
-| [threads](threads.md) | How are reruns made side by side, with the log of one thread? |
-| [bounded-deltas](bounded-deltas.md) | How does an addition commute, if a `CHECK` or a guard looks at it? |
 | [wake-ups](wake-ups.md) | Where does a commit's CPU go? |
-| [cpu](cpu.md) | How is the CPU that redundancy took won back? |
 | [overload](overload.md) | How does a node know when to refuse? |
 | [admission](admission.md) | Whom should it refuse, and which of its rules does it need? |
 | [full-size](full-size.md) | What did real machines show that the lab had not? |
@@ -64,11 +45,8 @@ Start with the first three.
 | [parser-processes](parser-processes.md) | How does a node survive whatever text its C parser is given? |
 | [rerun-budget](rerun-budget.md) | How is a rerun kept from stalling the adjudicator? |
 | [statement-memory](statement-memory.md) | How is a statement's memory bounded, in a language that does not say who holds what? |
-| [large-commits](large-commits.md) | How does a large commit keep out of the others' way? |
-| [catalog-size](catalog-size.md) | What does a schema change cost in a large catalog? |
 | [long-statements](long-statements.md) | How do scans give way to small transactions? |
 | [schema-checks](schema-checks.md) | Which transactions must a schema change abort? |
-| [scan-filters](scan-filters.md) | How does a scan conflict only with the writes that it would have seen? |
 | [namespaces](namespaces.md) | How do databases, schemas and revocations fit one catalog and shared plans? |
 | [system-catalogs](system-catalogs.md) | How are PostgreSQL's catalogs made complete enough for any tool? |
 | [sequences](sequences.md) | How does `nextval` stay local, and survive a rerun? |
@@ -83,13 +61,6 @@ Start with the first three.
 | [sql-against-postgres](sql-against-postgres.md) | How do we know that an answer is PostgreSQL's? |
 | [lab](lab.md) | How are faults made without root, and what is not modelled? |
 | [load-generator](load-generator.md) | How is a load sent and audited without bending its figures? |
-| [collations](collations.md) | How is text ordered by a language, when keys are bytes? |
-| [other-tools](other-tools.md) | What did tools need that nobody had named? |
 | [loads](loads.md) | How do other applications run beside Ferrolink, and what is a pause? |
 | [hedging](hedging.md) | How are a lost node's own clients answered, and how is a fault measured? |
-| [monitoring](monitoring.md) | How are the statements of all nodes counted, and what is a statement's time? |
-| [changing-secrets](changing-secrets.md) | How do the password and the authority change while clients log in? |
-| [operations](operations.md) | What do backups and metrics cost? |
-| [rolling-restart](rolling-restart.md) | How is every node restarted with no failed request? |
-| [upgrades](upgrades.md) | How does a cluster change its formats while it runs? |
-| [archive](archive.md) | How is a backup rolled forward to any commit? |
+| [operations](operations.md) | What do restarts, backups and metrics cost? |

@@ -4,7 +4,7 @@
 offered beyond its best took the fares down with it, and an open loop of sysbench was never refused at all. It was also in two packages, had no named states, and ran on a
 goroutine of its own, which the simulator never started.
 
-It is now [one package](../internal/txn/admission/doc.go), which the gateway's core ticks (`cfa5c55`). [The guide](../docs/overload.md) tells what it does. Runs marked *quiet* were on the
+It is now [one package](../internal/admission/doc.go), which the gateway's core ticks (`cfa5c55`). [The guide](../docs/overload.md) tells what it does. Runs marked *quiet* were on the
 [benchmarks' machine](../bench/overload/README.md); the others had three or nine nodes on four cores of a busy one. Most were made once.
 
 ## Whom to refuse
@@ -49,28 +49,6 @@ refusing took over half of the processors, and the controller answered by refusi
 - **Holding refusals back** until the clients run out of connections (`59016d1`) keeps the throughput and spares the bystanders. It leaves the backlog with those clients, who are
   not normal for long after the surge. We chose that, since a fare matters more. Where processors are the limit we see no way to have all three.
 
-## Answering refusals at once
-
-Later, with cheaper commits, we tried again to have all three. `caps` on 8 of 16 otherwise idle cores had a best of 20,600 a second beside `peak` at 10,000. It was offered 62,000 for 12 to 15 s,
-or 54,000 on the first line. Each was run once, but the last line but one twice. Only 13c9943 was committed: the others were its constants, or its parent's, set by hand.
-
-| | commits a second | normal after | `peak`'s p99 over the floor, at the worst site |
-| --- | --- | --- | --- |
-| as it is: refusals are held back for up to 1.5 s | 16,735 | **12 s** | 173, held |
-| held back only once a class is refused three times in four | **9,321** | **6 s** | **299** |
-| never held back | 17,288 | 2 s | **411** |
-| that, with gentler cuts, and no leap in the estimate of what is offered | 20,370 | 1 s | **778** |
-| 13c9943: held back only while the culprits are all but shut out, and a slow start that ends in shedding sooner | **12,490**, **12,182** | 1 s | **241**, **191** |
-| six variants of that, with a looser target or a faster climb | 17,163 to 21,549 | 1 s | **774 to 1,200** |
-
-So refusing at once is affordable in the steady state: some seconds into the surge, those runs committed over 80% of the best with east's p99 mostly under 250 ms. **What fails is the first
-three or four seconds.** A slow start parks the surge's connections, their clients build a backlog, and that comes all at once when shedding begins. Shedding then starts from what was served in the last 0.4 s, and
-moves by a few percent a second. Begun early it stayed near 12,000, and begun late it took seconds to come down. We took 13c9943 back (fbb3a3a), since a fare matters most. What we would try next is a
-rate that follows the pressure within a few ticks, in place of both the slow start and the average.
-
-On a slower machine, where 62,000 was five times the best, every variant of 13c9943 left the fares 15 s and more behind, and three of ten audits found that the sites' counts of rows differed by up to 18.
-The generator, which sends both loads, had given up connections that were stuck, so we think that their last requests committed while the audit read. We did not prove it.
-
 ## Which rules the benchmark needs
 
 *Quiet*, at `72f966e` or near it: `peak` offered 75,000 a second on 6 cores, three labs at a time. `bench/overload/without` builds the variants. The rounds differ more than most rules do, and the code
@@ -93,6 +71,3 @@ With all five gone the sites' shares were least fair, so the square stays. The p
 Three rules went (`4c179cc`), with the one test that pinned two of them. On 12 cores the row then had 66,341 a second, against 52,165 just before, though other changes lay between.
 
 The state of recovering is not for overload at all. The model of clients that retry after a stall still needs it, and passes with the limits that it had.
-
-The loss of a site is now a reason to recover too (959d881). Its clients bring a second's backlog to the other two, with no stall or hand-off to announce it. In both of two cuts of east, one node of central then shed for a second,
-and its own clients waited up to 371 ms. In two cuts since, they waited 151 and 201.

@@ -39,13 +39,5 @@ wanted is released when the request ends.
 At 7c3937e, in a lab: a frozen node's lock passed to a waiter after 12.2 s, and neither a `COMMIT` nor a one-message write that
 waited in its sockets went through. Nine clients that lock, read and write at three sites got no 40001.
 
-That test also passed with the fencing token taken out: the waking node's own timer closed the connections first. So the token has tests of its own, in which
+That test also passed with the fence taken out: the waking node's own timer closed the connections first. So the fence has tests of its own, in which
 the holder has had no time to notice.
-
-## A pause is not a loss
-
-That timer then failed a check (seed 1558463249). West was frozen for 9 s, and half a second after it woke, a node closed a holder's connection: 10 s had
-passed since its last renewal, though nobody had taken the lock. The first report said that another site had been paused; the check's log shows that it was the node's own.
-
-The timer is there only to warn a holder before others act, and a frozen node is too late for that anyway. So it now counts ticks, and hence only the time in which
-the node runs (87a7996). A node that wakes renews its lease, and learns from that whether it still has it. A longer timeout would only have moved the edge.

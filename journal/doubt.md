@@ -31,8 +31,4 @@ That it is enough to refuse an abandoned node until it once shows an empty disk.
 from its neighbour; a seat that could hear but not be heard learned the new one from the council; and a disk from before could be put back afterwards. Revisions now have a
 *generation*, which abandoning raises, and which an abandoned node takes on only with a blank disk. That replaced the special cases.
 
-That a store which says it has a bucket on disk has its rows. A blank one has every bucket, as of the beginning of time. A restarted node took a new neighbour's word for that and served, the
-simulator took that as leave to empty another site, and rows were lost (seed 4362029, one in a million). A store now counts for its site only once it has flushed through the checkpoint (4bbc923).
-The price: without second copies, a node that restarts does not serve while a neighbour's disk is stuck.
-
 The same reader saw that the warning said "nothing is lost" when two nodes at home and two at east were abandoned, although those four are a quorum.

@@ -38,7 +38,7 @@ key or a span in a table that has been written since.
 ## Names
 
 Each store adds up its own running time in its checkpoint, and keeps a name for `name_age` and 1% of that. We had
-[turned this down](clocks-at-boot.md) because a rebuilt store has no such record. It needs none: a
+[turned this down](timestamps.md#when-every-clock-is-wrong-at-boot) because a rebuilt store has no such record. It needs none: a
 copied name starts its life anew. So a name may be kept for longer than a day, and for longer at one site than at another.
 
 ## What we guessed wrong

@@ -24,7 +24,7 @@ as medians at an east node: about 6 ms to and from the client, 7 for each round 
 
 A fare made two such round trips, since its account's key is in the gate's row. That row is cached, but the function's list of keys to fetch cannot see
 through it. Now each cached row remembers the key that transactions went on to fetch, once that was the same twice running, and it is fetched with the first
-batch (`txn/prefetcher.go`, 285bae7). That needs nothing from SQL, and a wrong guess costs one read. Round trips fell from 1.53 a transaction to 1.07. The gain in
+batch (`txn/foresight.go`, 285bae7). That needs nothing from SQL, and a wrong guess costs one read. Round trips fell from 1.53 a transaction to 1.07. The gain in
 the wait, which should be about 3 ms, was lost in the machines' noise.
 
 | also tried, at 150,000 a second | p99 at east, ms |

@@ -1,6 +1,6 @@
 # Who waits for whom
 
-Reservations have since been taken out of this scheme: see [wait-queue.md](wait-queue.md), and [place-in-line.md](place-in-line.md) for what a retry is owed.
+Reservations have since been taken out of this scheme: see [wait-queue.md](wait-queue.md).
 
 ## The problem
 
@@ -50,7 +50,7 @@ Only the chosen ones were built. The same command, with seed 20637, on a busy ma
 | and SQL sends filters and definitions (seeds 20631 and 20632) | f328a8b | 152, 161 | 0 | 224, 243 |
 | and no line for whole-table writers, nor making waiters young again | 590ddb7 | 164, 168 | 0 | 243, 240 |
 
-So two of the ten changes above were taken out again. The long checks are in [their log](../bench/checks.md).
+So two of the ten changes above were taken out again. The long checks are in [the promises](../docs/promises.md).
 
 **What it costs.** Gathering is a hand-off, so under `spread` the first contention in a table pauses everyone for
 about 0.6 s although nothing has failed. Until then, for a second or two, its clients queue and some may get 53000. A
@@ -67,3 +67,29 @@ after ten minutes without a conflict.
   then kept for a round trip to that table's owner (e05fb8d, d37c4f1).
 - That a write which does not match a filter can be ignored. A rerun needs it, or an older version that does match,
   reported later by another owner, takes its place. The simulator found that in its first 400 seeds.
+
+## Two promises that a long line cannot both keep
+
+A retry wins within five tries, and no request waits over 10 s. Four waits of 8 s make 32 s, so a longer line breaks one of them:
+60 clients that think for half a second needed up to eight tries. We tried letting the fourth try wait for its turn however long
+that takes. The simulator's check of the 10 s then failed, rightly, and we kept the check and dropped the change. Instead a retry's first
+statement now waits in line too, which brings the limit to about a minute.
+
+## What counts as the retry
+
+At first it was simply the connection's next transaction. A black-box test then sent `SELECT 1`, as pools do, or asked `tidewater.outcome` between
+two tries. That used up the reservation, and on a row with one-message writers the client lost 11 tries of 11. Now its place is set aside for a transaction
+that is read-only or comes in one message, and given up only if that one writes (7a2b297). The price is that a client which gives up and then only reads
+leaves its keys reserved until the lease ends, half a second or a little more. A client that slept for over a second between tries never won either. A longer
+lease would let one slow client stop a hot row for seconds, so from its third try on it renews its reservation when it wakes, for one more round trip.
+
+## Reservations starved schema changes
+
+In 30 minutes of faults under `spread`, `CREATE INDEX` took 11.3 s once (3fefd4c). We blamed the slow disks of that moment, and cut a build to three commits.
+The next such run had builds of 10.8 and 12.7 s (9a31090), one of them with no fault in force but an absent node. Only then did we trace the steps: filling took under
+a second, and publishing, a commit of six keys, took up to 3.1 s. It was waiting for a moment in which no client's reservation included the table's definition. And while a
+schema change waited, every new reservation came to include it.
+
+A definition is reserved only so that a schema change cannot cost a client its fifth try. So it is now left out until that try (4bac3bf). Beside the check's
+clients, on 14,000 rows, builds took 2.4 to 4.4 s before and 0.9 to 1.6 s after: four and five builds, in one run of each. The price is that a client has no try to
+spare if two schema changes of its table abort two tries running.

@@ -35,10 +35,6 @@ ledger instead, with the old bytes of every overwrite since its last sync.
 the bound behind, and another as far ahead. A drift that is set also moves the monotonic clock, as on real
 quartz; otherwise a node could find its drift alone, which no real one can.
 
-**Ports.** No socket holds a node's ports while it is down. We first drew a free run below 32768, and nodes failed to start again: another lab had drawn
-the same, or the kernel's ephemeral range began lower and an outgoing connection had one. A process that holds the sockets would be a supervisor, and would
-accept connections for a dead node. So a lab reads the kernel's range, and enters its block in a list that all the user's labs share, until its folder is deleted.
-
 ## What it does not model
 
 - A node that is killed takes its bytes in flight with it. A real network would deliver some of them.

@@ -7,7 +7,7 @@ that can run 10 ms, and a commit passes through several, each of which waited fo
 
 ## Options
 
-Of these, only the last was built.
+Only the last was built.
 
 - **Yield often.** That shortens each turn but not the queue. And the scheduler looks at the network only when it has nothing
   to run, or every 10 ms.
@@ -46,18 +46,3 @@ all while the node is idle would not do: it cannot know that the next packet is 
 That pages could simply queue for their slots. In one run a client's scan failed. We did not keep the error, but a gateway takes a
 store that has not answered in 1.5 s for lost, and 48 pages waited behind 48 young statements. Now a gateway asks
 for only twice as many long pages as it has slots, and pages go first (8333f47). It has not happened since.
-
-## The collector takes the free processors
-
-The miss with nine nodes was Go's own. Its execution trace showed the node's goroutines runnable for 13 to 30 ms at a time, mostly while the collector marked:
-that takes a quarter of the processors, which is just what the slots leave. And the parts of a page were merged before their statement had a slot again.
-
-| 48 of Q1, nine nodes, one run each | 8 cores, 3 processors a node: p99, Q1 a second | 32 cores, 4 a node |
-| --- | --- | --- |
-| before | 145, 2.9 (while traced) | 162 to 204 |
-| merging in a slot (2e7e133) | 95, 2.9 | |
-| and fewer slots (f427ed9) | 76, 1.5 | 89, 2.6 |
-| spare processors for Go in their place (74d87cb); on 8 cores three, set by hand | 81, 2.8 | 84, 4.0 |
-
-We kept the spare processors, which cost the scans nothing. They are there only while long work is. Under a control group's limit on CPU they may bring
-on throttling, which we did not measure. We had suspected the stores of the site's other nodes, and changed nothing there.

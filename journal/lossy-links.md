@@ -69,7 +69,31 @@ groups are small, and they cost 25% more with no loss. Their price is 1,900 line
 - **No sysctl.** Linux may grant a socket 208 KiB, which is 17 ms of peak. A port then has up to 16 sockets. With that limit set, they overflowed while two runs were measured, by 32 and 117 datagrams.
 - **On TCP alone** a stream uses cubic, and BBR for a minute after each loss. That survives 1%, and is not held even at 0.1%.
 
-How fast a stream may send was the hard part, and has [an entry of its own](send-rate.md).
+## The rate, which was the hard part
+
+A stream must not slow down at 20% of noise, and must at 20% of overflow.
+
+1. `a37fe8a` **tried**: it cut its rate, and if three cuts did not help, took the loss for noise. Three streams on one link without a buffer make each
+   other's cuts look futile. In simulated time, a quarter of the seeds wasted 35 to 95% of what they sent. Three patches (`52d49fb`) moved the failure about. And on real
+   machines the trial itself cost east three bad seconds, with waits of 1.3 s.
+2. `f430eea` **does not try**. Up to 30% is noise, unless the link has lately been full by its queue, or by more loss than that. It wastes about 15% behind a policer.
+3. Parity followed a three-second mean of the loss, so after a sudden 20% east was not held for 7 s. It now jumps (`de32c50`), and one second is bad.
+4. **Dozens of streams each found out alone.** With east capped at a quarter of its need, nine nodes offered up to three times the link, pings were lost for seconds,
+   and the deaf site sealed the log for all. Streams that had been idle opened wide in turn, silence made others send everything again by TCP, probes filled what was
+   left, and pings waited for their own rate. Our simulation had four streams, and showed none of it. Now nodes tell their site that the link is full (`0480af0`, `f1acf4d`).
+   At first one late answer was enough for that, and a stalled machine slowed its whole site. The queue must now last for a round.
+
+**Copies** give way at 10 ms of queue, and commits at 75. That is enough in one queue. But the machines' link shares its rate equally among busy senders,
+so the copy saw no queue while the log starved. With east capped at 1.5 times its need during a repair:
+
+| | east's p99 |
+| --- | --- |
+| nodes tell their site when commits queue, and copies then halve (`4a150dc`) | 2,818: the copy tried the limit again every ten seconds. That run's machines were noisy too |
+| a copy that has slowed commits keeps to half for three minutes (`296ef28`) | 301: the first overshoot alone took 2 s |
+| beside heavy commits, it adds only 3% a second to the link's load (`d03fba8`) | 178 |
+
+So a repair beside heavy commits takes most of a minute to reach its full 10 MB a second, even on a wide link. We first let that three-minute limit hold a node's log stream too, while it caught up.
+In one run of three east then did not recover in time after a cap, which we put down to that (`1b2701d`).
 
 ## The lab against the kernel
 
@@ -89,17 +113,21 @@ Without that pause it gave 167 / 148 / 254 at 0.1%. `bench/kernel 8000 25` again
 
 The two lab runs that stand out shared their cores with builds and fuzzers. The lab does not model cubic's window, so it is too kind to a kernel without BBR.
 
-## What we got wrong, and a second reader found
+## What a second reader found
 
 - **A healed link stayed down for 7 s.** At 90% of loss the connections are replaced, and a new one's handshake sat in TCP's back-off until its limit of 10 s.
   `tidewater check` (seed 1525154660) paused the relay 3 s after the healing, and the other two sites were cut off from each other. The limit is now about 2 s while
   a relay stands in. The same steps by hand cut them off in five trials of five before, and in none after. This was seen on the lab's model of TCP, not on the kernel's.
+- **A pause became the round trip.** An acknowledgement that waited out a minute's pause of its process left an idle stream to wait 35 s for its next lost segment.
 - **Datagrams that were blocked for 24 days stayed so**, and were counted as forged, since the probes' numbers had run out of the receiver's reach.
-- **A path that stopped passing large datagrams paused commits for up to 1.96 s.** Each stream finds that out alone, at its first large segment, and waited as long as for silence.
-  A commit could meet two such waits in a row. We blamed compression, which makes segments small, but it was 1.9 s without that too. A stream now turns to its connection once small datagrams have
-  overtaken a large one for a round trip and 100 ms. With three nodes, the four pauses of one seed went from 0.8–1.9 s to 0.4–1.1 s. Under simulated loss of 2 to 50%, no stream turns more often than before.
+- Not mended: a link that was full, and then comes back some 70 ms longer and with jitter, can hold a stream at its least rate for 40 s. The new path looks like a queue
+  just under the limit, and the base round trip is not renewed while a link seems narrow. Letting such rounds not end the count of futile cuts helped copies, but not commits.
 
 ## What is left
 
 - Parity does not repair a burst that takes most of a group. That costs a round trip, as on TCP.
+- Above 3% of loss a copy slows to 128 KiB a second, since it cannot tell noise from a policer, and must give way.
 - A link that is merely narrow is not gone around. A site whose links all lose over 30% nearly stops.
+- A stream that has been idle opens at 16 MB a second. Its first burst on a link of a few Mbit/s loses pings for some hundreds of milliseconds.
+- Roles do not move off a site whose links are too narrow for the log.
+- The tests of the rate keep their limits with their own seed, and did with nine of nine at `7bd4779`. At the commits before, a third of the seeds went over one.

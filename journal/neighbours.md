@@ -69,7 +69,7 @@ The old nodes were not restarted between attacks, so their later rows include th
 
 - **Large commits still miss.** Sending them one at a time gained little: 0.55 became 0.45 and 0.51. One of 100,000 rows adds 100 to 170 ms at every site, and more at its own
   node, whose other requests wait behind it on the link. That needs a stream of its own for large requests, and entries that can be applied in parts. For a while the attack was left out of
-  plain `--hostile`, as a use of a privilege rather than an abuse. That excused a real miss, and `NOTIFY` then made such commits with no privilege, so it is back, and passes only narrowly. [large-commits](large-commits.md) has what was done about it.
+  plain `--hostile`, as a use of a privilege rather than an abuse. That excused a real miss, and `NOTIFY` then made such commits with no privilege, so it is back, and fails.
 - **The first floods could not fail.** They replaced their connections so fast that the old nodes always had a file again, and one sent plain HTTP to a TLS port, which closed it
   at once. We learned that only by running them against the old nodes.
 - **Who is timed changed twice.** At first all one-message transactions were pooled, but those on hot rows had a p99 of 0.30 to 0.35 with no attack, so only the

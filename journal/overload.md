@@ -4,7 +4,7 @@ Each node posts the share of requests that it has the time for. A gateway admits
 needs, and refuses the rest with 53000. The question is how a node knows. [A later entry](admission.md) tells how the valve and the door
 became package `admission`.
 
-## The options that did not work
+## What did not work
 
 The first two were tried on a busy machine, with the servers on 6 cores.
 
@@ -42,9 +42,9 @@ digests of what it has refused, and holds a second refusal back for 500 ms; and 
 Before the latter, a backlog of 4 s stood for the rest of a run at 65,000 a second. With it, one of 2 s drained in 5 s at 60,000, on a faster host.
 That is one run each, and retries after a real fail-over were not measured again.
 
-Two more rules came of runs in which those failed.
+## A backlog that outlasts its excuse
 
-**A backlog may outlast its excuse.** The rules above still had the collapse of [full-size.md](full-size.md) in them. We added to the valve's tests a model of clients that try
+Those rules still had the collapse of [full-size.md](full-size.md) in them. We added to the valve's tests a model of clients that try
 again, at nine tenths of the capacity, with a refusal costing a quarter of a request. After a pause of 10 s, on 6,000 connections, a
 backlog of 90,000 had grown to 188,000 two minutes later. Now, if the strain has lasted ever since a pause and those who are refused come back,
 the backlog is excused for another 25 s. It then drains within 1.25 times the time that it would with no door. Since 9a31090 that
@@ -53,7 +53,9 @@ overload, from clients that try again, mostly waits for its first two minutes. O
 
 The model's feedback is late by 150 ms, or by 300 ms in either of two ways. Mild strain with no pause before it is still borne for only 2.8 s.
 
-**Refusals must not cause more refusals.** With 160,000 a second offered, the worst seconds came while the generator's backlog was being refused, at up to 195,000 a second, and
+## The worst second
+
+With 160,000 a second offered, the worst seconds came while the generator's backlog was being refused, at up to 195,000 a second, and
 after it, as the valve went on cutting for waits that the refusals caused. It bore longer waits only once it served under 75% of its best, which is the target itself. It now begins
 at 88%, and more steeply (`ea298d2`). In turn on one machine, for 28 s each, the worst second had 42, 40 and 63 thousand commits before,
 and 60, 60 and 66 after. The host was very busy in the run with 40. On another busy host, the old rule had wound down to 31 and 39 thousand.
@@ -62,7 +64,19 @@ A profile of such a run has 28% of the CPU in the clients' two system calls, whi
 
 ## Measured
 
-[The benchmarks](../bench/README.md#targets) have the runs with these rules, whose worst seconds were 74 to 76% of the held load. The runs of the earlier rules follow, oldest first.
+[The benchmarks](../bench/README.md#targets) have the runs with these rules, whose worst seconds were 74 to 76% of the held load.
+
+`bench/targets confined overload` at `3fefd4c`, on two machines:
+
+| held | offered | commits a second | in the worst second | shares, of 45/35/20% | most memory | on target again |
+| --- | --- | --- | --- | --- | --- | --- |
+| 80,000, and no more was tried | 140,000 | 86,842 | 55,092 | 44.4/34.4/21.2 | 1,029 MiB | after 1 s |
+| 70,000, and not 80,000 | 140,000 | 77,245 | 53,254 | 44.1/34.5/21.4 | 1,000 MiB | after 1 s |
+
+The second is the run that the target asks for, and its worst second is 76% of the held load. In the first it is 69%. East's
+median wait was 1.5 and 2.4 s, nearly all of it in the generator, whose connections are too few to have all its requests refused in time.
+
+## Measured before
 
 On 12 cores of the [benchmarks' machine](../bench/README.md), `peak` was held at 55,000 a second, at 70,000 in one run
 of two, and not at 85,000. So we offered 140,000:
@@ -80,13 +94,3 @@ bench/run --cards 1000000 --cores 12 --rate 20000 --surge 140000 --surge-for 60s
 The target is 52,500, which each mean meets and no worst second does. Recovery is the last second with a failure, or with
 east's p99 over its target; a mistake in `bench/line` lost it for the first two runs. At `fac0a9d` the median wait at east was 4 s: the
 generator's 19,000 connections were all busy, and the door cannot see a queue that is at the client.
-
-`bench/targets confined overload` at `3fefd4c`, on two machines:
-
-| held | offered | commits a second | in the worst second | shares, of 45/35/20% | most memory | on target again |
-| --- | --- | --- | --- | --- | --- | --- |
-| 80,000, and no more was tried | 140,000 | 86,842 | 55,092 | 44.4/34.4/21.2 | 1,029 MiB | after 1 s |
-| 70,000, and not 80,000 | 140,000 | 77,245 | 53,254 | 44.1/34.5/21.4 | 1,000 MiB | after 1 s |
-
-The second is the run that the target asks for, and its worst second is 76% of the held load. In the first it is 69%. East's
-median wait was 1.5 and 2.4 s, nearly all of it in the generator, whose connections are too few to have all its requests refused in time.

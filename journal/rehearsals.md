@@ -1,6 +1,6 @@
 # The adjudicator's one thread
 
-Rehearsals have since been removed: [one-adjudicator.md](one-adjudicator.md) says why, and what took their place. [Threads](threads.md) took up the idea again.
+Rehearsals have since been removed: [one-adjudicator.md](one-adjudicator.md) says why, and what took their place.
 
 ## The problem
 

@@ -6,7 +6,10 @@ Every transaction read the schema's version, and was checked for it. So any `CRE
 writer, and sent every request in flight back to its gateway for a second round trip. A migration of one statement a
 second doubled the p99 of traffic that it had nothing to do with.
 
-## The choice: definitions
+A scan had the same fault. `UPDATE herd SET n = n + 1 WHERE pen = 7`, with no index on `pen`, counted as a read of the whole
+table. It conflicted with every write to it, and over 512 rows it could not be run again beside the adjudicator.
+
+## Definitions
 
 The version is still read, to find the catalog, but is not checked. A plan lists the *definitions* that went into it,
 with those of every function that it can reach, and a request names them in two bytes each. A schema change writes
@@ -37,6 +40,30 @@ A rerun has its gateway's version, but a node that has not seen that catalog can
 since the definitions are checked from the gateway's snapshot. It must not be cached under the older version, so the
 catalog's row names its own.
 
+## Filters
+
+The first design (`c4a6456`) gave the scan the query's own compiled condition, and a hash of it. That would have let a rerun
+use the few rows that matched, but no adjudicator could test a *write* against it, so we dropped it unmeasured.
+A filter (`sql/filter`) instead says where its columns lie in a stored row and what they are compared with. It may match
+too much, so it needs no errors and no `NOT`, and the query still tests each row that is visited.
+
+The `UPDATE` above, on 2,000 rows in pens of three, from 30 `pgbench` clients at east that pick among four pens. Three nodes,
+8 s a run, alternately, on a machine with more work than cores. The rows' sum matched the count of commits after each run.
+
+| | `7d209b1` | `f7fe43b` |
+| --- | --- | --- |
+| commits a second | 12, 12, 11 | 225, 183, 184 |
+| mean wait in ms | 2,555, 2,467, 2,755 | 133, 164, 163 |
+
+## What it costs, and what is left
+
+- A function that mentions twenty tables relies on all of them, whichever branch it takes.
+- Names share 65,536 definitions, so one change in some thousands aborts writers that it need not.
+- The catalog is still one row, which each change rewrites: 500 tables in one transaction took 4.6 s, and one more table
+  after them 35 to 47 ms, with sites 10 ms apart.
+- Only the decider tests a filter. Where a table is spread over adjudicators, the others hold the whole span until it has decided.
+- The stores still send the gateway every row of a scan.
+
 ## Many changes at once
 
 All schema changes conflict, on the catalog's row, and they took turns. Now a one-message change carries its program and is run again beside
@@ -50,17 +77,7 @@ the adjudicator (3b1e646). Twelve clients at three sites each create and fill a 
 | refused with 53000 | 8, 6, 11 | 0, 0, 0 |
 | longest wait in s | 11.9, 17.1, 12.1 | 2.6, 2.6, 2.6 |
 
-A change that is too large to be run again still takes turns: one that loads more than about 500 rows, or any once the catalog passes about 128 KiB.
-Under `spread`, a dozen clients that each create a table and load thousands of rows in one transaction still get 53000.
-
-## What it costs, and what is left
-
-- A function that mentions twenty tables relies on all of them, whichever branch it takes.
-- Names share 65,536 definitions, so one change in some thousands aborts writers that it need not.
-- The catalog is still one row, which each change rewrites: 500 tables in one transaction took 4.6 s, and one more table
-  after them 35 to 47 ms, with sites 10 ms apart.
-
-## What we guessed wrong
+What we got wrong on the way:
 
 - We let any request that writes the schema be planned anew. The simulator failed 10 seeds of 135, since such a request may
   have brought along an unchecked part of the catalog. The rule is now that it has nothing unchecked.
@@ -68,3 +85,6 @@ Under `spread`, a dozen clients that each create a table and load thousands of r
 - A statement's first use on a node travelled without its random seed. Every rerun then wanted new keys, and new holds.
 - To judge by their rate, a rerun takes about 5 ms with 250 tables. With 250 clients changing the schema, a bystander's median wait was 0.38 to 1.13 s.
   Such reruns now get a quarter of the adjudicator's time: the median was 0.08 s, the longest 0.20 to 0.43 s, and the changes went at a third of the rate.
+
+A change that is too large to be run again still takes turns: one that loads more than about 500 rows, or any once the catalog passes about 128 KiB.
+Under `spread`, a dozen clients that each create a table and load thousands of rows in one transaction still get 53000.

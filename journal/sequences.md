@@ -19,19 +19,6 @@ A block lives only in memory, and is used only after its claim has committed. So
 A fixed size cannot suit both a `smallserial` on nine nodes that restart and 50,000 inserts a second. The first block is a 1,024th of the range, up to
 1,024 values. Later ones are sized for 10 s at the rate seen, and claimed at the half, which outlasts a fail-over.
 
-## The first value at a node
-
-A node's first `nextval` waits for its claim: one commit, once for each sequence, restart and `setval`. Three ways to claim beforehand were weighed, and none was built. Each would be
-safe, since a claim is a claim whenever it is made. But a block that is claimed and not used shows in the values.
-
-| who claims, and when | against it |
-| --- | --- |
-| every node, when it sees the sequence or a `setval` | one node in nine begins at 1, and after `setval('s', 100)` only one gives 101. Fixtures and test runners rely on both. A sequence that nobody has used has a `last_value` of 9,216, which `pg_dump` writes out. Each `RESTART IDENTITY` costs nine commits a table |
-| every other node, once one has drawn | the first 1,024 values are as expected, but `last_value` is exact only at the node that claimed last, so it jumps for an application that uses one node |
-| a node that plans a statement which draws | most drivers execute as soon as they have prepared, so they wait all the same; and one that only prepares takes the 1 from the node that inserts |
-
-Smaller blocks shrink the jumps and do not remove them, and run out before the next claim is back.
-
 ## Reruns
 
 A rerun cannot wait for a block, and with other values it would write other keys than those that it has been given holds for. So the values that the

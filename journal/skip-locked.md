@@ -24,7 +24,7 @@ With 30 workers that each take 10 ms, 3,338 jobs ran 3,338 times, at 166 a secon
 The contract makes one exception to serializability, for skipped rows. That was not enough by itself.
 
 - Without an index the query sorts *all* waiting jobs, and so has read those that later workers take. We count as unread every row that met the condition and was not locked. Nobody
-  can tell those from skipped rows, since whoever changes one has it locked at some time. That was wrong of a plain `UPDATE`: see [what replaced it](undone-changes.md#rows-that-skip-locked-has-sorted).
+  can tell those from skipped rows, since whoever changes one has it locked at some time.
 - A scan through an index read its entries in batches, past the last job, to where new ones are added. For `SKIP LOCKED` it now visits them one by one, and only prefetches ahead.
 - A row that *comes to match* is still a conflict. Otherwise two transactions that each find no such row, and make one, would both commit. So a worker that finds fewer jobs
   than its `LIMIT` is aborted by a new job. We chose the letter of the contract there, and `REPEATABLE READ` avoids it.

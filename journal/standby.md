@@ -17,7 +17,7 @@ decision each took a round trip. Then gateways waited for the cut, and ran every
 In a lab of twelve at 8,000 a second, the new epoch begins 150 to 165 ms after the kill. With all four steps, the longest write at west took
 273 to 293 ms, and its longest read up to 345. The loss of all of home took 966 to 996 ms. [bench/faults.md](../bench/faults.md) has later figures.
 
-[An open cut](open-cut.md) later took out the wait for a second site, and the reads' lost answers. Another way is to let the standby decide before the council has. We did not build it: that makes two writers in one epoch, on which every other rule rests.
+The other way to the same figure is to let the standby decide before the council has. We did not build it: that makes two writers in one epoch, on which every other rule rests.
 
 ## A request in two places
 
@@ -30,9 +30,6 @@ The successor finds in the log's tail which requests have committed, and refuses
 70 ms of silence is common on busy cores. A false alarm costs one hand-off and no promise, but the next adjudicator is as busy. So the voters wait for twice the
 longest gap that has lately proved harmless, up to 350 ms, and count only time in which they were running themselves. On a machine that is short of processors a real
 loss therefore costs up to 280 ms more.
-
-The gaps were at first learnt by the clock, although the alarm counts only the time in which the listener ran. So a stall of the listener made it wait longer for a minute, and
-two fail-overs of three in one lab took 81 and 126 ms to begin. Both are now counted alike.
 
 ## What we guessed wrong
 

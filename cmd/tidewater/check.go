@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/harness/check"
+	"tidewater/internal/check"
 )
 
 func init() { root.AddCommand(newCheck()) }
@@ -70,13 +70,11 @@ Attacks: ` + strings.Join(check.Attacks(), ", ") + ".",
 	flags.Float64Var(&options.Load, "load", 500, "requests a second of Ferrolink's peak, held to the same pauses and audited; with --dir or --hostile, none unless given")
 	flags.Float64Var(&options.Hot, "hot", 0.1, "the share of row accesses that go to a few hot rows")
 	flags.StringVar(&options.Placement, "placement", "auto", "the lab's placement: auto or spread")
-	flags.IntVar(&options.Adjudicators, "adjudicators", 0, "how many of the lab's nodes adjudicate under auto; 0 is as many as the load needs")
 	flags.IntVar(&options.NodesPerSite, "nodes-per-site", 3, "the lab's size")
 	flags.StringVar(&options.Dir, "dir", "", "use this running lab instead of starting one; its check_* tables are replaced")
 	flags.StringVar(&saved, "history", "", "judge this saved history again, and run nothing")
 	cmd.MarkFlagsMutuallyExclusive("duration", "trials")
 	cmd.MarkFlagsMutuallyExclusive("dir", "placement")
-	cmd.MarkFlagsMutuallyExclusive("dir", "adjudicators")
 	cmd.MarkFlagsMutuallyExclusive("dir", "nodes-per-site")
 	return cmd
 }

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/harness/demo"
-	"tidewater/internal/harness/lab"
-	"tidewater/internal/harness/workload"
+	"tidewater/internal/demo"
+	"tidewater/internal/lab"
+	"tidewater/internal/workload"
 )
 
 func init() { root.AddCommand(newDemo(), newBench()) }

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"tidewater/internal/harness/lab"
-	"tidewater/internal/harness/lab/fault"
+	"tidewater/internal/lab"
+	"tidewater/internal/lab/fault"
 )
 
 var labCommand = &cobra.Command{
@@ -75,14 +75,13 @@ func labFlags(f *pflag.FlagSet, o *lab.Options) {
 	f.IntVar(&o.Cores, "cores", o.Cores, "confine all nodes together to so many cores")
 	f.BoolVar(&o.Secure, "secure", o.Secure, "use TLS everywhere, and a password; lab.json has it")
 	c := &o.Cluster
-	f.StringVar(&c.Placement, "placement", c.Placement, "auto puts the adjudicators where commits are fastest; spread makes every node one")
+	f.StringVar(&c.Placement, "placement", c.Placement, "auto gathers the adjudicators where commits are fastest; spread makes every node one")
 	f.StringVar(&c.SecondCopies, "second-copies", c.SecondCopies, "which sites keep each row on two nodes: home, everywhere or nowhere")
-	f.IntVar(&c.Adjudicators, "adjudicators", c.Adjudicators, "how many nodes adjudicate under auto; 0 is as many as the load needs")
-	f.IntVar(&c.AdjudicatorThreads, "adjudicator-threads", 0, "the most threads of an adjudicator (default: half of its cores, up to 8)")
+	f.IntVar(&c.Adjudicators, "adjudicators", c.Adjudicators, "how many nodes adjudicate under auto")
 	f.DurationVar(&c.RepairAfter, "repair-after", c.RepairAfter, "how long a node may be away before others take over its data")
 	f.DurationVar(&c.HistoryAge, "history-age", c.HistoryAge, "how long history is kept for the change feed")
 	f.IntVar(&c.HistoryMiB, "history-mib", c.HistoryMiB, "how much history a node keeps")
-	f.IntVar(&c.CacheMiB, "cache-mib", c.CacheMiB, "the size of each node's caches of rows and blocks")
+	f.IntVar(&c.CacheMiB, "cache-mib", c.CacheMiB, "the size of each node's block cache")
 }
 
 func newLabUp() *cobra.Command {

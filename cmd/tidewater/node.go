@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/base/config"
-	"tidewater/internal/harness/lab"
-	"tidewater/internal/server/node"
+	"tidewater/internal/config"
+	"tidewater/internal/lab"
+	"tidewater/internal/node"
 )
 
 func init() {
@@ -18,7 +18,7 @@ func init() {
 }
 
 func newNode() *cobra.Command {
-	var clusterFile string
+	var clusterFile, passwordFile string
 	var level slog.Level
 	options := node.Options{Machine: node.RealMachine()}
 	cmd := &cobra.Command{
@@ -29,12 +29,16 @@ func newNode() *cobra.Command {
   tidewater node --cluster cluster.toml --name east-1 --data data --insecure`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			node.PrepareProcess()
 			if options.Cluster, err = config.Load(clusterFile); err != nil {
 				return err
 			}
 			if _, err := options.Cluster.Node(options.Name); err != nil {
 				return err
+			}
+			if passwordFile != "" {
+				if options.Security.Password, err = node.ReadPassword(passwordFile); err != nil {
+					return err
+				}
 			}
 			options.Logger = newLogger(level)
 			return node.Run(cmd.Context(), options)
@@ -45,7 +49,7 @@ func newNode() *cobra.Command {
 	f.StringVar(&options.Name, "name", "", "this node's name in the cluster file")
 	f.StringVar(&options.DataDir, "data", "", "the `folder` for all of this node's durable state")
 	f.StringVar(&options.Security.Certs, "certs", "", "the `folder` with ca.crt and this node's certificate and key; turns on TLS on every port")
-	f.StringVar(&options.Security.PasswordFile, "password-file", "", "a `file` with the password of the superuser tidewater, the same on every node; makes every client log in, and may change while it runs")
+	f.StringVar(&passwordFile, "password-file", "", "a `file` with the password of the superuser tidewater, the same on every node; makes every client log in")
 	f.BoolVar(&options.Security.Insecure, "insecure", false, "listen beyond loopback even without --certs and --password-file")
 	f.TextVar(&level, "log-level", level, "the least `level` to log: debug, info, warn or error")
 	for _, name := range []string{"cluster", "name", "data"} {
@@ -66,7 +70,6 @@ func newLabNode() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			node.PrepareProcess()
 			var level slog.Level
 			if text := os.Getenv("TIDEWATER_LOG_LEVEL"); text != "" {
 				if err := level.UnmarshalText([]byte(text)); err != nil {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/harness/sim"
+	"tidewater/internal/sim"
 )
 
 func init() { root.AddCommand(newSimulate()) }

@@ -6,42 +6,34 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/server/admin"
-	"tidewater/internal/server/node"
+	"tidewater/internal/admin"
+	"tidewater/internal/node"
 )
 
 func init() { root.AddCommand(newStatus()) }
 
 // talking gives a command the flags that say how to reach a node, and runs it with a client of that node.
 func talking(cmd *cobra.Command, run func(client *admin.Client, args []string) error) *cobra.Command {
-	url := cmd.Flags().String("url", "", "the `URL` of any one node")
+	var target admin.Target
+	var passwordFile string
+	f := cmd.Flags()
+	f.StringVar(&target.URL, "url", "", "the `URL` of any one node")
+	f.StringVar(&target.Authority, "ca", "", "the `file` of the certificate authority to trust")
+	f.StringVar(&passwordFile, "password-file", "", "a `file` with the password of the URL's user, who is by default tidewater")
 	cobra.CheckErr(cmd.MarkFlagRequired("url"))
-	connect := loginFlags(cmd)
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		client, err := connect(*url)
+	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
+		if passwordFile != "" {
+			if target.Password, err = node.ReadPassword(passwordFile); err != nil {
+				return err
+			}
+		}
+		client, err := admin.NewClient(target)
 		if err != nil {
 			return err
 		}
 		return run(client, args)
 	}
 	return cmd
-}
-
-// loginFlags gives a command the flags that say how to log in, and returns what makes a client by them.
-func loginFlags(cmd *cobra.Command) func(url string) (*admin.Client, error) {
-	authority := cmd.Flags().String("ca", "", "the `file` of the certificate authority to trust")
-	passwordFile := cmd.Flags().String("password-file", "", "a `file` with the password of the URL's user, who is by default tidewater")
-	return func(url string) (*admin.Client, error) {
-		target := admin.Target{URL: url, Authority: *authority}
-		if *passwordFile != "" {
-			passwords, err := node.ReadPasswords(*passwordFile)
-			if err != nil {
-				return nil, err
-			}
-			target.Password = passwords[0]
-		}
-		return admin.NewClient(target)
-	}
 }
 
 func newStatus() *cobra.Command {

@@ -2,46 +2,38 @@ package main
 
 import (
 	"fmt"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/base/build"
-	"tidewater/internal/base/wire"
-	"tidewater/internal/server/admin"
+	"tidewater/internal/wire"
 )
 
-func init() { root.AddCommand(newVersion(), newUpgrade()) }
+// release is the one that this source leads up to.
+const release = "0.1.0-dev"
 
-func newVersion() *cobra.Command {
-	return &cobra.Command{
+func init() {
+	root.AddCommand(&cobra.Command{
 		Use:   "version",
-		Short: "Print the release, its commit, and the cluster versions that it speaks",
-		Long: `Print the release, its commit, and the cluster versions that it speaks. The commit is unknown if the Go tool
-recorded none, as under "go run" or -buildvcs=false. deploy/package always records it.`,
-		Args: cobra.NoArgs,
+		Short: "Print the release, its commit and its format",
+		Args:  cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			fmt.Fprintf(cmd.OutOrStdout(), "tidewater %s, commit %s, cluster %v\n", build.Release, build.Commit(), wire.Spoken)
+			fmt.Fprintf(cmd.OutOrStdout(), "tidewater %s, commit %s, format %d\n", release, commit(), wire.Version)
 		},
-	}
+	})
 }
 
-func newUpgrade() *cobra.Command {
-	upgrade := &cobra.Command{
-		Use:   "upgrade",
-		Short: "End an upgrade, once every node runs the new release",
-		Args:  cobra.NoArgs, // so that a misspelt command fails
-		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+// commit returns what the Go tool recorded of the checkout. It records nothing under `go run`, or outside a repository.
+func commit() string {
+	revision, changes := "unknown", ""
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, s := range info.Settings {
+			if s.Key == "vcs.revision" {
+				revision = s.Value
+			} else if s.Key == "vcs.modified" && s.Value == "true" {
+				changes = " with changes"
+			}
+		}
 	}
-	finalize := &cobra.Command{
-		Use:   "finalize",
-		Short: "Raise the cluster's version to the highest that all its nodes speak",
-		Long: `Raise the cluster's version to the highest that all its nodes speak. Until then the cluster keeps to its old formats,
-and any node may go back to the release before. Afterwards none can. Every member must be up. Commits do not pause.`,
-		Example: "  tidewater upgrade finalize --url http://10.1.0.1:8432",
-		Args:    cobra.NoArgs,
-	}
-	upgrade.AddCommand(talking(finalize, func(client *admin.Client, _ []string) error {
-		return client.Finalize(finalize.Context(), finalize.OutOrStdout())
-	}))
-	return upgrade
+	return revision + changes
 }

@@ -16,9 +16,9 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/term"
 
-	"tidewater/internal/harness/drill"
-	"tidewater/internal/harness/lab"
-	"tidewater/internal/harness/workload"
+	"tidewater/internal/drill"
+	"tidewater/internal/lab"
+	"tidewater/internal/workload"
 )
 
 var workloadCommand = &cobra.Command{
@@ -82,14 +82,14 @@ func (m *mixFlags) defineRough(f *pflag.FlagSet, p *workload.Plan) {
 }
 
 func (m *mixFlags) define(f *pflag.FlagSet) {
-	f.StringVar(&m.workload, "workload", string(workload.Peak), "peak, tiered, uniform, storm, rough, hotrow (which changes one row from all sites), or a load")
+	f.StringVar(&m.workload, "workload", string(workload.Peak), "peak, uniform, storm, rough, hotrow (which changes one row from all sites), or a load")
 	f.StringArrayVar(&m.beside, "beside", nil, "a `load` to run beside the workload; repeat it for more")
 }
 
 // apply completes a plan. A load that takes the workload's place also takes the flags that describe its traffic.
 func (m *mixFlags) apply(p *workload.Plan, given func(flag string) bool) error {
 	switch kind := workload.Kind(m.workload); kind {
-	case workload.Peak, workload.Tiered, workload.Uniform, workload.Storm, workload.HotRow:
+	case workload.Peak, workload.Uniform, workload.Storm, workload.HotRow:
 		p.Workload = kind
 	case "rough":
 		p.Workload, p.TroubleEvery = workload.Peak, cmp.Or(m.troubleEvery, workload.DefaultTroubleEvery)
@@ -99,7 +99,7 @@ func (m *mixFlags) apply(p *workload.Plan, given func(flag string) bool) error {
 	default:
 		l, err := workload.ParseLoad(m.workload)
 		if err != nil {
-			return fmt.Errorf("the workload is none of peak, tiered, uniform, storm, rough and hotrow, and %w", err)
+			return fmt.Errorf("the workload is none of peak, uniform, storm, rough and hotrow, and %w", err)
 		}
 		if given("rate") {
 			l.Rate = p.Rate

@@ -37,7 +37,7 @@ public class Fare {
                     continue;
                 }
                 if (code.equals("40003") || code.startsWith("08")) inDoubt = true; // 08 is a broken connection.
-                else if (!List.of("53000", "57P03").contains(code)) throw error; // These committed nothing.
+                else if (!List.of("53000", "57P01", "57P03").contains(code)) throw error; // These committed nothing.
                 if (conn != null) conn.close();
                 conn = null;
                 Thread.sleep(100L << Math.min(attempt, 4));

@@ -26,7 +26,7 @@ async function retry(work) {
         continue;
       }
       if (code === "40003" || code === "broken") inDoubt = true;
-      else if (!["53000", "57P03"].includes(code)) throw error; // These committed nothing.
+      else if (!["53000", "57P01", "57P03"].includes(code)) throw error; // These committed nothing.
       await conn.end();
       conn = undefined;
       await sleep(100 * 2 ** Math.min(attempt, 4));

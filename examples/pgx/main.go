@@ -44,7 +44,7 @@ func (c *client) retry(ctx context.Context, work func(inDoubt bool) error) (err 
 			continue
 		case "40003", "broken":
 			inDoubt = true
-		case "53000", "57P03": // Nothing was committed, but this node cannot help just now.
+		case "53000", "57P01", "57P03": // Nothing was committed, but this node cannot help just now.
 		default:
 			return err
 		}

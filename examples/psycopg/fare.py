@@ -27,7 +27,7 @@ def retry(work):
                 continue
             if error.sqlstate in ("40003", None):  # None is a broken connection.
                 in_doubt = True
-            elif error.sqlstate not in ("53000", "57P03"):  # These committed nothing.
+            elif error.sqlstate not in ("53000", "57P01", "57P03"):  # These committed nothing.
                 raise
             if conn:
                 conn.close()

@@ -6,15 +6,13 @@ import (
 	"sort"
 	"time"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/keys"
+	"tidewater/internal/actor"
 )
 
 // Every other transaction waits while one is run again. So each rerun has an allowance, and the costly
-// ones share a budget for each Flush of the core. When that is spent, cheap reruns still go at once, and the
-// others queue for later ones. The core then asks for its next Flush at once, so they get all the time
-// that nobody else wants, and no number of them delays the rest by more than one. Threads that work side by side
-// each have that budget.
+// ones share a budget for each turn of the core. When that is spent, cheap reruns still go at once, and the
+// others queue for later turns. The core then asks for its next turn at once, so they get all the time
+// that nobody else wants, and no number of them delays the rest by more than a turn.
 //
 // Work is counted by the Runner, and not timed, so a simulation repeats. All of this only schedules.
 
@@ -23,8 +21,8 @@ const (
 	cheapWork = 128 * time.Microsecond
 	// MaxWork is the most that a rerun may take. What needs more goes back to its gateway.
 	MaxWork = 2 * time.Millisecond
-	// flushWork is the budget of a Flush, for work beyond cheapWork.
-	flushWork = time.Millisecond
+	// turnWork is the budget of a turn, for work beyond cheapWork.
+	turnWork = time.Millisecond
 
 	// maxTime is when a rerun is stopped, whatever work it admits to.
 	maxTime = 2 * MaxWork
@@ -63,17 +61,10 @@ func (s rerunState) before(other rerunState) bool {
 	return cmp.Or(cmp.Compare(s.stops, other.stops), cmp.Compare(s.place, other.place)) < 0
 }
 
-// left returns what remains of this Flush's budget for a transaction that has a place in the queue, or has none.
-func (b *budget) left(queued bool) time.Duration {
-	if len(b.queue) > 0 && !queued {
-		return 0
-	}
-	return flushWork - b.spent
-}
-
-func allowance(x *txn, full bool) Allowance {
+func (t *tenure) allowance(x *txn) Allowance {
 	a := Allowance{Work: cheapWork, Time: maxTime}
-	if full {
+	wouldPass := len(t.budget.queue) > 0 && x.cost.place == 0
+	if t.budget.spent < turnWork && !wouldPass {
 		a.Work = MaxWork
 	}
 	if x.altersSchema() {
@@ -86,11 +77,10 @@ func allowance(x *txn, full bool) Allowance {
 	return a
 }
 
-// costlyWork is what a rerun takes of the budget.
-func (r *Result) costlyWork() time.Duration { return max(r.Work-cheapWork, 0) }
-
-// suspends sets the transaction to wait, and reports true, if its rerun could not finish but a later one may.
-func (t *term) suspends(x *txn, allowed Allowance, result *Result) bool {
+// suspends charges for a rerun. If that could not finish but a later one may, it sets the transaction
+// to wait, and reports true.
+func (t *tenure) suspends(x *txn, allowed Allowance, result *Result) bool {
+	t.budget.spent += max(result.Work-cheapWork, 0)
 	switch result.Ending {
 	case OutOfWork:
 		if allowed.Full() {
@@ -115,40 +105,8 @@ func (t *term) suspends(x *txn, allowed Allowance, result *Result) bool {
 	return true
 }
 
-// filterMeter counts the work of a transaction's filters, which a check tries on the writes of others.
-type filterMeter struct {
-	// allowed is 0 outside a check, where nothing limits them.
-	spent, allowed time.Duration
-}
-
-func (m *filterMeter) exhausted() bool { return m.allowed != 0 && m.spent > m.allowed }
-
-// limited returns a Match for which every row matches, and so ends the check, once the meter is exhausted.
-func (m *filterMeter) limited(match Match) Match {
-	if match == nil {
-		return nil
-	}
-	return func(key keys.Key, value []byte) bool { return m.exhausted() || match(key, value) }
-}
-
-// checkOnBudget checks a transaction, and charges for its filters as for a rerun. It reports false if it has had to postpone that.
-func (t *term) checkOnBudget(x *txn) bool {
-	if len(x.spans) == 0 {
-		return t.check(x, 0)
-	}
-	finished := t.check(x, allowance(x, t.budget.left(x.cost.place != 0) > 0).Work)
-	t.budget.spent += max(x.filters.spent-cheapWork, 0)
-	if !finished {
-		t.postpone(x, checkingClient)
-	}
-	return finished
-}
-
-// checkingClient is the one client of the queue to which all costly checks count, since a request without a program names none.
-const checkingClient = 0
-
-// postpone queues a transaction. It waits as it would for a store, but keeps nothing meanwhile.
-func (t *term) postpone(x *txn, client uint16) {
+// postpone queues a transaction. It waits as it would for a store, but holds nothing meanwhile.
+func (t *tenure) postpone(x *txn, client uint16) {
 	b := &t.budget
 	t.Counters.Postponed.Add(1)
 	t.letGo(x)
@@ -164,16 +122,16 @@ func (t *term) postpone(x *txn, client uint16) {
 	b.queue = slices.Insert(b.queue, after, x)
 }
 
-func (t *term) resume(x *txn) {
-	if x.fetching--; x.state != ended && t.term == t {
-		t.schedule(&x.intent)
+func (t *tenure) resume(x *txn) {
+	if x.fetching--; x.state != ended && t.tenure == t {
+		t.schedule(&x.hold)
 	}
 }
 
-// runPostponed ends a Flush: it gives what is left of the budget to the queue, and starts a new budget.
-func (t *term) runPostponed() {
+// runPostponed ends a turn: it gives what is left of the budget to the queue, and starts a new budget.
+func (t *tenure) runPostponed() {
 	b := &t.budget
-	for len(b.queue) > 0 && b.spent < flushWork {
+	for len(b.queue) > 0 && b.spent < turnWork {
 		x := b.queue[0]
 		b.queue[0], b.queue, b.front = nil, b.queue[1:], max(b.front, x.cost.place)
 		t.resume(x)

@@ -5,10 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/wire"
-	"tidewater/internal/transport"
+	"tidewater/internal/keys"
 )
 
 // costing makes the bench's reruns take the work that cost gives for a request's number, and returns the
@@ -54,7 +51,7 @@ func TestCostlyRerunsDelayOthersByOneTurnAtMost(t *testing.T) {
 			t.Fatal("a cheap rerun waited for costly ones")
 		case turn == 3 && !slices.Contains(b.order, otherClient):
 			t.Fatal("a costly rerun waited for all those of another client")
-		case turn > 0 && *total-before > flushWork+MaxWork:
+		case turn > 0 && *total-before > turnWork+MaxWork:
 			t.Fatalf("turn %d took %v", turn, *total-before)
 		case wait > 0 && len(b.order) < len(b.sent):
 			t.Fatal("the adjudicator rests while reruns wait")
@@ -75,42 +72,6 @@ func TestARerunThatNeverFitsGoesBackToItsGateway(t *testing.T) {
 		b.runFor(time.Second)
 		if b.Counters.Commits.Load() != 0 || b.Counters.Conflicts.Load() != 1 || *total > maxStops*maxTime {
 			t.Errorf("%+v: %d commits and %d verdicts, after %v", never, b.Counters.Commits.Load(), b.Counters.Conflicts.Load(), *total)
-		}
-	}
-}
-
-// Each request has scanned with a filter that none of the later writes matches, and that is slow to say so.
-func TestCostlyFiltersDelayOthersByOneTurnAtMost(t *testing.T) {
-	const crowd, writes = 50, 100
-	for _, c := range []struct {
-		match   time.Duration
-		commits uint64
-	}{{MaxWork / writes, crowd}, {2 * MaxWork / writes, 0}} {
-		b, total := newBench(t), time.Duration(0)
-		b.reruns.Compile = func(_ []byte, spent *time.Duration) Match {
-			return func(keys.Key, []byte) bool {
-				*spent, total = *spent+c.match, total+c.match
-				return false
-			}
-		}
-		before := b.term.last
-		for n := range writes {
-			b.submit(ownRow(n))
-		}
-		stream := transport.Stream{Out: wire.Encoder(nil)}
-		for n := range uint64(crowd) {
-			Submit(&stream, &Request{
-				ID: writes + n, Ticket: writes + n, Timeout: time.Minute, Checked: before,
-				Spans: []SpanRead{{Span: keys.Span{Table: keys.FirstUserTable}, Filter: []byte{1}}},
-			})
-		}
-		b.Handle(b.gateway, &transport.Packet{Epoch: 1, From: actor.Gateway, To: b.board.Self.Boot, Seq: writes, Data: stream.Out.Buffer()})
-		if most := flushWork + MaxWork + crowd*(cheapWork+c.match); total > most {
-			t.Errorf("the checks took %v at once, and not %v", total, most)
-		}
-		b.runFor(time.Second)
-		if commits, conflicts := b.Counters.Commits.Load()-writes, b.Counters.Conflicts.Load(); commits != c.commits || commits+conflicts != crowd {
-			t.Errorf("with matches of %v, %d committed and %d conflicted", c.match, commits, conflicts)
 		}
 	}
 }

@@ -5,31 +5,34 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/keys"
+	"tidewater/internal/actor"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
 )
 
 // A row that several sites' adjudicators take in turns changes hands about ten times a second, and
 // no rule of waiting can improve on that. So an adjudicator reports the tables in which queues form,
 // and control gives those whole to one adjudicator, which can run their transactions again.
 
-// A table is contended once queueLimit intents have joined a queue within contentionWindow.
-const queueLimit = 6
+const (
+	// A table is contended once queueLimit holds have joined a queue within contentionWindow.
+	queueLimit       = 6
+	contentionWindow = 2 * time.Second
+)
 
 // contention is kept by family of tables, and for one epoch.
 type contention struct {
 	queued map[keys.Table]int
 	window actor.Every
-	// seen is when a family was last found contended, or had a conflict if it is unsplit.
+	// seen is when a family was last found contended, or had a conflict if it is gathered.
 	seen map[keys.Table]time.Duration
 }
 
-// noteQueue counts an intent that is parked behind others that wait. The keys that the first of them
+// noteQueue counts a hold that is parked behind others that wait. The keys that the first of them
 // needs from elsewhere are to blame as well, even before it has those here: a table that is left out
-// now may have to wait seconds for the next epoch. No one owner would shorten a line of schema changes.
-func (t *term) noteQueue(obstacle obstacle) {
-	other := obstacle.intent
+// now may have to wait seconds for the next epoch. No gathering would shorten a line of schema changes.
+func (t *tenure) noteQueue(obstacle obstacle) {
+	other := obstacle.hold
 	if alone := len(other.waiters) == 0 && other.state == granted; alone || other.altersSchema() {
 		return
 	}
@@ -41,35 +44,35 @@ func (t *term) noteQueue(obstacle obstacle) {
 	}
 }
 
-func (t *term) blame(table keys.Table) {
+func (t *tenure) blame(table keys.Table) {
 	if len(t.peers) == 1 || table < keys.FirstUserTable && table != keys.NameTable {
 		return
 	}
 	c, family := &t.contention, table.Family()
-	if c.queued[family]++; c.queued[family] == queueLimit && len(c.seen) < cluster.MaxUnsplit {
+	if c.queued[family]++; c.queued[family] == queueLimit && len(c.seen) < cluster.MaxGathered {
 		c.seen[family] = t.env.Now()
 		t.reportContention()
 	}
 }
 
-// noteConflict keeps the unsplit tables of a transaction that has conflicted from being split again.
-func (t *term) noteConflict(x *txn) {
-	for i := 0; len(t.epoch.Unsplit) > 0 && i < min(len(x.items), smallTxn); i++ {
-		if item := &x.items[i]; item.version > item.asOf && t.owners.Unsplit(item.key.Table()) {
+// noteConflict keeps the gathered tables of a transaction that has conflicted from being scattered.
+func (t *tenure) noteConflict(x *txn) {
+	for i := 0; len(t.epoch.Gathered) > 0 && i < min(len(x.items), smallTxn); i++ {
+		if item := &x.items[i]; item.version > item.asOf && t.owners.Gathered(item.key.Table()) {
 			t.contention.seen[item.key.Table().Family()] = t.env.Now()
 		}
 	}
 }
 
-func (t *term) reviewContention(now time.Duration) {
+func (t *tenure) reviewContention(now time.Duration) {
 	if c := &t.contention; c.window.Due(now, contentionWindow) {
 		clear(c.queued)
-		maps.DeleteFunc(c.seen, func(_ keys.Table, at time.Duration) bool { return now > at+cluster.UnsplitFor })
+		maps.DeleteFunc(c.seen, func(_ keys.Table, at time.Duration) bool { return now > at+cluster.GatherFor })
 		t.reportContention()
 	}
 }
 
-func (t *term) reportContention() {
+func (t *tenure) reportContention() {
 	families := slices.Sorted(maps.Keys(t.contention.seen))
 	t.board.Contended.Store(&families)
 }

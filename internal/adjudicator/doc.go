@@ -2,7 +2,7 @@
 // ranges, and stamps them or aborts them.
 //
 // A transaction goes whole into the log of one adjudicator, its coordinator, which first has the other
-// owners of its keys check and lock them. It knows keys and timestamps, and no SQL. It keeps nothing
+// owners of its keys check and hold them. It knows keys and timestamps, and no SQL. It keeps nothing
 // on disk, and starts each epoch empty.
 //
 // Start with advance, in decide.go. It takes a request through four steps.
@@ -11,15 +11,13 @@
 //     spans.go, schema.go). A request that has conflicted and cannot be run again here is refused at once.
 //  2. Yield. If its writes would spoil another client's reservation, it waits for that to end (locks.go, and
 //     package reservation). This step only schedules, and could be left out without harm to any promise of safety.
-//  3. Acquire. If other adjudicators own some of its keys, it asks them for intents (intents.go, intenttable.go), which
+//  3. Acquire. If other adjudicators own some of its keys, it asks them for holds (holds.go, holdtable.go), which
 //     are taken as in wound-wait locking (woundwait.go). Their answers are checked too.
 //  4. Commit: it is stamped and put in the log. If something has changed, it is first run again on the spot
-//     (rerun.go), or just has its additions redone (commutative.go).
+//     (rerun.go), or just has its additions redone (amend.go).
 //
-// A one-message transaction whose keys are all this adjudicator's mostly finds nothing to wait for in steps 2 and 3. Reads of
-// a quiet table count as such (tableintents.go).
-// The range cache, which readahead.go fills, spares reruns their reads of stores, and batch.go spares checks their
-// cache misses. If a batch's reruns are heavy, other threads make them ahead of step 4 (parallel.go), and under a backlog one decodes (arrivals.go).
-// budget.go and pacing.go keep costly reruns from taking all the time.
-// contention.go, hot.go and load.go only report, and invariants.go is for the simulator.
+// With one adjudicator and only one-message transactions, steps 2 and 3 find nothing to wait for.
+// gaps.go, windows.go and stock.go spare reruns their reads of stores, and wave.go spares checks their
+// cache misses. budget.go and pacing.go keep costly reruns from taking all the time.
+// contention.go and hot.go only report, and invariants.go is for the simulator.
 package adjudicator

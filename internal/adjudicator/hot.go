@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 )
 
 const (

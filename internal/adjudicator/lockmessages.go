@@ -3,12 +3,12 @@ package adjudicator
 import (
 	"time"
 
-	"tidewater/internal/adjudicator/lock"
-	"tidewater/internal/adjudicator/reservation"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+	"tidewater/internal/reservation"
 	"tidewater/internal/transport"
+	"tidewater/internal/wire"
 )
 
 // LockRequest asks the epoch's home adjudicator for a reservation.
@@ -16,9 +16,7 @@ type LockRequest struct {
 	// ID numbers the lock requests of the connection that has the Ticket.
 	ID, Ticket uint64
 	Kind       LockKind
-	// Role is a hash of who has logged in.
-	Role uint64
-	// Age is when the client first tried, and gives its place in the queue.
+	// Age is when the client first tried, and gives its place in line.
 	Age   clock.Timestamp
 	Locks []lock.Lock
 	// ForUpdate says that the locks are on rows that the transaction reads for update. Otherwise they are on
@@ -39,8 +37,8 @@ type LockRequest struct {
 type LockKind uint8
 
 const (
-	// WaitInQueue is granted all its locks together, after all older requests.
-	WaitInQueue LockKind = iota
+	// WaitInLine is granted all its locks together, when their turn comes.
+	WaitInLine LockKind = iota
 	// TryRows is granted at once what nobody else has.
 	TryRows
 	// Reassert states what the client has been granted before, and gets no reply.
@@ -51,8 +49,8 @@ const (
 type LockReply struct {
 	ID, Ticket uint64
 	Outcome    LockOutcome
-	// MinTS is the least snapshot that has all earlier writes of what was granted.
-	MinTS clock.Timestamp
+	// Floor is the least snapshot that has all earlier writes of what was granted.
+	Floor clock.Timestamp
 	// Rows says what became of the first so many of a TryRows' locks.
 	Rows []RowOutcome
 }
@@ -100,10 +98,10 @@ type copyRequest struct {
 	locks    []lock.Lock
 }
 
-// copyNote says of a copy that it is in force, with the MinTS that its adjudicator knows of, or that it is to end.
+// copyNote says of a copy that it is in force, with the floor that its adjudicator knows of, or that it is to end.
 type copyNote struct {
 	number uint64
-	minTS  clock.Timestamp
+	floor  clock.Timestamp
 }
 
 // Fields implements wire.Value.
@@ -111,7 +109,6 @@ func (r *LockRequest) Fields(c *wire.Codec) {
 	wire.Int(c, &r.ID)
 	wire.Int(c, &r.Ticket)
 	wire.Int(c, &r.Kind)
-	wire.Fixed(c, &r.Role)
 	wire.Fixed(c, &r.Age)
 	wire.Slice(c, &r.Locks)
 	wire.Bool(c, &r.ForUpdate)
@@ -127,7 +124,7 @@ func (r *LockReply) Fields(c *wire.Codec) {
 	wire.Int(c, &r.ID)
 	wire.Int(c, &r.Ticket)
 	wire.Int(c, &r.Outcome)
-	wire.Fixed(c, &r.MinTS)
+	wire.Fixed(c, &r.Floor)
 	wire.Each(c, &r.Rows, wire.Int)
 }
 
@@ -149,5 +146,5 @@ func (r *copyRequest) Fields(c *wire.Codec) {
 
 func (n *copyNote) Fields(c *wire.Codec) {
 	wire.Int(c, &n.number)
-	wire.Fixed(c, &n.minTS)
+	wire.Fixed(c, &n.floor)
 }

@@ -5,31 +5,32 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/adjudicator/conflict"
-	"tidewater/internal/adjudicator/lock"
-	"tidewater/internal/adjudicator/reservation"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/keys"
+	"tidewater/internal/clock"
+	"tidewater/internal/conflict"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+	"tidewater/internal/reservation"
 	"tidewater/internal/transport"
 )
 
 // This file joins the wait queue to the rest of the adjudicator. All lock requests go to one adjudicator, the
 // epoch's home, so there is one order and no distributed deadlock.
 
-// locking is a term's part in lock requests.
+const (
+	// MaxLease is the longest that a client may need. Those who wait meanwhile can still be answered in time.
+	MaxLease = 6 * time.Second
+	// The locks of a gateway's clients are dropped when it has been away for abandonAfter.
+	abandonAfter = 2 * time.Second
+)
+
+// locking is a tenure's part in lock requests.
 type locking struct {
 	queue reservation.Queue
 	// copied has the reservations that are at several adjudicators, by the number that home gave them.
 	copied   map[uint64]*lockRequest
 	lastCopy uint64
-	// leased are the reservations that home has granted, until their end is durable.
-	leased []*lockRequest
-	// reservingUntil is when the status is to stop saying that it has been asked for reservations.
-	reservingUntil time.Duration
 	// lastSeen is when each gateway was last known to run.
 	lastSeen map[*transport.Stream]time.Duration
-	trail    frontierTrail
 }
 
 func newLocking() locking {
@@ -39,54 +40,49 @@ func newLocking() locking {
 // lockRequest is one that is in the queue.
 type lockRequest struct {
 	reservation.Request
-	// from is its gateway, or for a copy the home adjudicator. It is nil if the last epoch passed it on.
+	// from is its gateway, or for a copy the home adjudicator.
 	from     *transport.Stream
 	kind     LockKind
 	lease    time.Duration
 	snapshot clock.Timestamp
 	reply    LockReply
-	// endedAt is the last timestamp before its lease ended, or cluster.Never until then.
-	endedAt clock.Timestamp
-	// lookedAt is the timestamp up to which stillWritten has looked, or 0.
-	lookedAt clock.Timestamp
 	// number is its key in copied, or 0. awaiting counts the copies that are not yet in force.
 	number   uint64
 	awaiting int
 }
 
-func (t *term) isHome() bool { return t.log == t.epoch.Home }
+func (t *tenure) isHome() bool { return t.log == t.epoch.Home }
 
-func (t *term) admitLock(gateway *transport.Stream, m *LockRequest) {
+func (t *tenure) admitLock(gateway *transport.Stream, m *LockRequest) {
 	r := &lockRequest{from: gateway, kind: m.Kind, lease: min(m.Lease, MaxLease), snapshot: m.Snapshot, reply: LockReply{ID: m.ID, Ticket: m.Ticket}}
-	r.Client, r.Role, r.Age = reservation.Client{Gateway: gateway.Peer().Boot, Ticket: m.Ticket}, m.Role, m.Age
+	r.Client, r.Age = reservation.Client{Gateway: gateway.Peer().Boot, Ticket: m.Ticket}, m.Age
 	r.Locks, r.OutlastsLease, r.Subject = m.Locks, m.ForUpdate, r
 	if m.Kind == TryRows {
 		t.pickRows(r, m)
 	}
 	t.adopt(r.Locks)
-	t.reservingUntil = t.env.Now() + reservingFor
 	switch {
-	case !t.queue.HasRoom(&r.Request):
+	case !t.queue.HasRoom(r.Client, len(r.Locks)):
 		r.answer(NoRoom)
-	case m.Kind == WaitInQueue:
-		t.queue.Enqueue(&r.Request, t.env.Now())
+	case m.Kind == WaitInLine:
+		t.queue.Enqueue(&r.Request)
 	default:
-		t.queue.Seize(&r.Request, t.env.Now())
+		t.queue.Seize(&r.Request)
 	}
 }
 
 // adopt makes decoded locks ready for use. A key may be kept for minutes, and must not keep its whole packet.
-func (t *term) adopt(locks []lock.Lock) {
+func (t *tenure) adopt(locks []lock.Lock) {
 	for i := range locks {
 		l := &locks[i]
 		if l.Key = bytes.Clone(l.Key); l.Filter != nil {
-			l.Span.Match = t.reruns.Compile(l.Filter, nil)
+			l.Span.Match = t.reruns.Compile(l.Filter)
 		}
 	}
 }
 
 // pickRows narrows a TryRows to the rows that it gets.
-func (t *term) pickRows(r *lockRequest, m *LockRequest) {
+func (t *tenure) pickRows(r *lockRequest, m *LockRequest) {
 	now := t.env.Now()
 	r.Locks = nil
 	for i := 0; i < len(m.Locks) && len(r.Locks) < m.Want; i++ {
@@ -94,7 +90,7 @@ func (t *term) pickRows(r *lockRequest, m *LockRequest) {
 		if t.queue.Taken(r.Client, l) || t.queue.Awaited(r.Client, l) || t.queue.Overdrawn(l, now) {
 			outcome = RowTaken
 		} else if at := t.changedAt(l, r.snapshot); at != 0 && !m.Firm[i] {
-			outcome, r.reply.MinTS = RowChanged, max(r.reply.MinTS, at)
+			outcome, r.reply.Floor = RowChanged, max(r.reply.Floor, at)
 		} else {
 			r.Locks = append(r.Locks, *l)
 		}
@@ -104,7 +100,7 @@ func (t *term) pickRows(r *lockRequest, m *LockRequest) {
 
 // changedAt returns a timestamp at or above every write that a snapshot lacks of what a lock is on, or 0 if
 // it lacks none that this adjudicator owns or has decided.
-func (t *term) changedAt(l *lock.Lock, snapshot clock.Timestamp) clock.Timestamp {
+func (t *tenure) changedAt(l *lock.Lock, snapshot clock.Timestamp) clock.Timestamp {
 	if l.Key == nil {
 		if t.history.CheckSpan(l.Span, snapshot) == conflict.Commit {
 			return 0
@@ -124,7 +120,7 @@ func (r *lockRequest) answer(outcome LockOutcome) {
 	}
 }
 
-func (t *term) unlock(gateway *transport.Stream, m *Unlock) {
+func (t *tenure) unlock(gateway *transport.Stream, m *Unlock) {
 	client, now := reservation.Client{Gateway: gateway.Peer().Boot, Ticket: m.Ticket}, t.env.Now()
 	switch {
 	case len(m.Rows) > 0:
@@ -137,7 +133,7 @@ func (t *term) unlock(gateway *transport.Stream, m *Unlock) {
 }
 
 // serveQueue acts on the next news from the wait queue.
-func (t *term) serveQueue() {
+func (t *tenure) serveQueue() {
 	next := t.queue.Next(t.env.Now())
 	if next == nil {
 		return
@@ -153,47 +149,39 @@ func (t *term) serveQueue() {
 	}
 }
 
-func (t *term) serveCommit(x *txn) {
+func (t *tenure) serveCommit(x *txn) {
 	switch x.delayed.State() {
 	case reservation.Passing:
-		t.schedule(&x.intent)
+		t.schedule(&x.hold)
 	case reservation.Deadlocked:
 		t.refuse(x, Conflict)
 	}
 }
 
-func (t *term) serveLock(r *lockRequest) {
+func (t *tenure) serveLock(r *lockRequest) {
 	switch r.State() {
 	case reservation.Granted:
 		t.grantLock(r)
 	case reservation.Deadlocked:
 		r.answer(Deadlock)
 	default:
-		r.endedAt = min(r.endedAt, t.last)
 		t.endCopies(r)
 	}
 }
 
 // grantLock follows a reservation's coming into force here. No commit that this adjudicator stamps from now on
 // can spoil it, so a snapshot that has the earlier ones will still be good at the client's commit.
-func (t *term) grantLock(r *lockRequest) {
-	if r.from == nil {
-		t.queue.StartLease(&r.Request, t.env.Now(), r.lease)
-		return
-	}
+func (t *tenure) grantLock(r *lockRequest) {
 	for i := range r.Locks {
-		r.reply.MinTS = max(r.reply.MinTS, t.changedAt(&r.Locks[i], r.snapshot))
+		r.reply.Floor = max(r.reply.Floor, t.changedAt(&r.Locks[i], r.snapshot))
 	}
 	if !t.isHome() {
-		write(r.from, copiedRecord, &copyNote{r.number, r.reply.MinTS})
+		write(r.from, copiedRecord, &copyNote{r.number, r.reply.Floor})
 		return
 	}
 	if r.Waited() {
-		r.reply.MinTS = max(r.reply.MinTS, t.last) // The snapshot is to be from after the wait.
+		r.reply.Floor = max(r.reply.Floor, t.last) // The snapshot is to be from after the wait.
 		t.blame(r.Locks[0].Table())
-	}
-	if !t.canUseLease(r.from.Peer()) {
-		r.lease = 0
 	}
 	if r.lease > 0 && len(t.peers) > 1 && slices.ContainsFunc(r.Locks, t.decidedElsewhere) {
 		t.sendCopies(r)
@@ -202,20 +190,19 @@ func (t *term) grantLock(r *lockRequest) {
 	}
 }
 
-func (t *term) startLease(r *lockRequest) {
+func (t *tenure) startLease(r *lockRequest) {
 	lease := r.lease
 	if lease > 0 {
-		// The snapshot must become durable and reach the client's site, and the commit must come back and get its intents.
+		// The snapshot must become durable and reach the client's site, and the commit must come back and get its holds.
 		lease += 2*t.farthest() + 2*t.roundTrip()
 		t.Counters.Reservations.Add(1)
-		r.endedAt, t.leased = cluster.Never, append(t.leased, r)
 	}
 	r.answer(Granted)
 	t.queue.StartLease(&r.Request, t.env.Now(), lease)
 }
 
 // farthest returns the longest round trip to a node that is in touch.
-func (t *term) farthest() (rtt time.Duration) {
+func (t *tenure) farthest() (rtt time.Duration) {
 	for _, peer := range t.board.View.Load().Peers {
 		if peer.Alive {
 			rtt = max(rtt, peer.RTT)
@@ -225,8 +212,8 @@ func (t *term) farthest() (rtt time.Duration) {
 }
 
 // yields reports whether some writes would spoil another client's reservation. The transaction then waits for
-// that to end, which takes a round trip to the client, so it keeps nothing meanwhile.
-func (t *term) yields(x *txn, writes []keys.Write) bool {
+// that to end, which takes a round trip to the client, so it holds nothing meanwhile.
+func (t *tenure) yields(x *txn, writes []keys.Write) bool {
 	obstacle, found := t.queue.Obstacle(x.client, writes)
 	if !found {
 		return false
@@ -249,37 +236,23 @@ func (t *term) yields(x *txn, writes []keys.Write) bool {
 	return true
 }
 
-// isBlocked reports whether the transaction has yielded, and only the wait queue may now resume it.
-func (x *txn) isBlocked() bool { return x.delayed != nil && x.delayed.State() == reservation.Blocked }
-
 // leaveQueue follows a transaction's commit, or the ruling with which it was refused.
-func (t *term) leaveQueue(x *txn, ruling Ruling) {
+func (t *tenure) leaveQueue(x *txn, ruling Ruling) {
 	if x.delayed != nil {
 		t.queue.Done(x.delayed, ruling == Conflict, t.env.Now())
 	}
-	// The next waiter need not wait for the gateway to say so. But what is TooOld will be submitted again.
+	// The next in line need not wait for the gateway to say so. But what is TooOld will be submitted again.
 	if x.reserved && ruling != TooOld {
 		t.queue.Release(x.client, t.env.Now())
 	}
 }
 
-// stillWritten reports whether the writers for whom a request is resting have been at work since the last call.
-func (t *term) stillWritten(resting *reservation.Request) bool {
-	r := resting.Subject.(*lockRequest)
-	since := max(r.lookedAt, r.snapshot, t.epoch.Start)
-	r.lookedAt = t.last
-	return slices.ContainsFunc(t.queue.Indebted(resting, t.env.Now()), func(l *lock.Lock) bool { return t.changedAt(l, since) != 0 })
-}
-
-func (t *term) sweepLocks(now time.Duration) {
-	t.queue.Tick(now, t.stillWritten)
-	t.board.Reserving.Store(now < t.reservingUntil)
-	frontier := t.board.Store.Load().Frontier
-	t.forgetLeased(frontier)
-	t.trail.extend(now, frontier)
+func (t *tenure) sweepLocks(now time.Duration) {
+	t.queue.Tick(now)
 	view := t.board.View.Load()
 	for _, gateway := range t.gateways {
-		if t.isHome() && !t.canUseLease(gateway.Peer()) {
+		// A gateway that is silent will not use its leases, and each would stop a row's writers for a second.
+		if t.isHome() && (!view.Running(gateway.Peer()) || view.Peer(gateway.Peer().Node).Quiet) {
 			for _, client := range t.queue.Clients(gateway.Peer().Boot) {
 				t.queue.Lapse(client, now)
 			}

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/actor/actortest"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/actor"
+	"tidewater/internal/actor/actortest"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
 	"tidewater/internal/transport"
+	"tidewater/internal/wire"
 )
 
 // A rerun on a catalog of catalogBytes takes rerunTakes.
@@ -37,11 +37,11 @@ type bench struct {
 	times []time.Duration
 }
 
-func newBench(t testing.TB) *bench {
+func newBench(t *testing.T) *bench {
 	self := cluster.Process{Node: "a", Boot: 1}
 	b := &bench{env: actortest.NewEnv(t), gateway: cluster.Process{Node: "b", Boot: 2}}
 	epoch := &cluster.Epoch{Number: 1, Logs: []cluster.Log{{Buckets: keys.All, Voters: []cluster.Process{self}}}}
-	board := cluster.NewBlackboard(self, clock.System())
+	board := cluster.NewBoard(self, clock.System())
 	board.View.Store(&cluster.View{Epoch: epoch, Peers: []cluster.Peer{{Process: self, Status: &cluster.Status{}}}})
 	b.Adjudicator = New(b.env, board, Reruns{Run: func(source Source, program []byte, _ Allowance) Result {
 		b.order, b.times = append(b.order, int(program[0])), append(b.times, b.env.Time)
@@ -73,7 +73,7 @@ func (b *bench) send(accesses ...Access) {
 	b.sent = append(b.sent, accesses)
 	stream := transport.Stream{Out: wire.Encoder(nil)}
 	Submit(&stream, &Request{
-		ID: uint64(n), Ticket: uint64(n), Age: clock.Timestamp(b.env.Time), Timeout: 7 * time.Second,
+		ID: uint64(n), Ticket: uint64(n), Age: clock.Timestamp(b.env.Time), Patience: 7 * time.Second,
 		Aborted: true, Accesses: accesses, Program: []byte{byte(n)},
 	})
 	b.Handle(b.gateway, &transport.Packet{Epoch: 1, From: actor.Gateway, To: b.board.Self.Boot, Seq: uint64(n), Data: stream.Out.Buffer()})

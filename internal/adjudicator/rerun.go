@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"time"
 
-	"tidewater/internal/adjudicator/lock"
-	"tidewater/internal/adjudicator/rangecache"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/recent"
-	"tidewater/internal/storage/store"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+	"tidewater/internal/recent"
+	"tidewater/internal/store"
 )
 
 // A one-message transaction that conflicts is run again here, on the newest accepted values. So a
@@ -18,11 +16,10 @@ import (
 
 // Reruns is what an adjudicator is handed in place of a knowledge of SQL.
 type Reruns struct {
-	Run        Runner
-	Threads    Threads
-	ApplyDelta ApplyDelta
-	// Compile makes sense of a span's filter, or returns nil. Each match adds its work to spent, unless that is nil.
-	Compile func(filter []byte, spent *time.Duration) Match
+	Run   Runner
+	Amend Amend
+	// Compile makes sense of a span's filter, or returns nil.
+	Compile func(filter []byte) Match
 }
 
 // Source is what a rerun reads. It never waits: for a row that it does not know, it makes a note
@@ -34,13 +31,11 @@ type Source interface {
 	Peek(key keys.Key) []byte
 	// Scan may leave out rows that do not match the filter.
 	Scan(q *store.Scan, filter []byte) store.Page
-	Rely(definitions []keys.Definition)
+	Rely(d keys.Definition)
 	// Missed reports whether it has had to say that of some row.
 	Missed() bool
 	// Taken reports whether another client has a row locked, so that it could not be locked at once.
 	Taken(key keys.Key, mode lock.Mode) bool
-	// Owns reports whether a key is in this adjudicator's range.
-	Owns(key keys.Key) bool
 }
 
 // Runner runs a request's program.
@@ -77,57 +72,56 @@ const (
 	// A transaction that still needs more after this many extensions goes back to its gateway.
 	maxExtensions = 16
 	maxItems      = 2048
-	// A scan fetches fetchRows, or mostRows where that is evidently too few. One that expects a row or two
+	// A scan fetches fetchRows, or readAhead where that is evidently too few. One that expects a row or two
 	// fetches fewestRows, since the stores may still have some that have been taken meanwhile.
-	fewestRows, fetchRows, mostRows = 16, 64, 1024
+	fewestRows, fetchRows, readAhead = 16, 64, 1024
+	fetchTimeout                     = 3 * time.Second
 )
 
 // source implements Source, for one rerun.
 type source struct {
-	t *term
+	t *tenure
 	x *txn
-	// grew says that the transaction has got an item that its intents may not cover.
+	// grew says that the transaction has got an item that its holds may not cover.
 	grew bool
 	// unsure says that it has read what has yet to be checked, and lost what cannot be had here.
 	unsure, lost bool
-	// scanned is the last cached range that it has read, and missedAfter what that was when it first missed a key.
-	scanned, missedAfter *rangecache.Range
-	missingKeys          []recent.Row
-	missingScans         []store.Scan
-
-	// readOnly says that other threads are reading the term, which must therefore stay as it is. Then touched has the cached
-	// ranges that it has read, and needsTerm says that it wanted more of the term than it may have.
-	readOnly, needsTerm bool
-	touched             []*rangecache.Range
+	// window is the last that it has looked through, and missedAfter what that was when it first missed a key.
+	window, missedAfter *window
+	missingKeys         []recent.Row
+	missingScans        []store.Scan
 }
 
-// rerun makes another attempt at a transaction that has all its intents. It reports whether the
+// rerun makes another attempt at a transaction that has all its holds. It reports whether the
 // transaction should be advanced again at once.
-func (t *term) rerun(x *txn) bool {
-	s, allowed, result := t.attemptAgain(x)
+func (t *tenure) rerun(x *txn) bool {
+	s := &t.source
+	*s = source{t: t, x: x}
 	keepsChanging, changed := x.changed && x.extensions > 0, x.changed
 	x.changed = false
 	t.Counters.Reruns.Add(1)
-	t.noteRerun(&result)
+	allowed := t.allowance(x)
+	result := t.reruns.Run(s, x.program, allowed)
 	if t.suspends(x, allowed, &result) {
 		x.changed = changed
 		return true
 	}
-	writes, answer := result.Writes, result.Answer
+	writes, answer, ok := result.Writes, result.Answer, result.Ending == Finished
 
 	s.unsure = t.expand(x) || s.unsure
 	complete := !s.unsure && !s.Missed()
-	if s.lost || result.failedForGood(complete) || t.evadesReservations(writes) {
+	if s.lost || result.Ending == Stopped || complete && !ok {
 		x.stopReruns()
 		return true
 	}
 	// The rows of a new table get new keys with every schema change that goes first. So such a change
-	// keeps the catalog, and asks for all its intents in one round trip.
+	// keeps the catalog, and asks for all its holds in one round trip.
 	alters := x.altersSchema()
 	for i := 0; i < len(writes) && (complete || alters); i++ {
-		s.lockForWriting(writes[i].Key, writes[i].Value)
+		s.holdForWriting(writes[i].Key, writes[i].Value)
 	}
-	if complete && s.intentsSuffice() {
+	// New keys need new holds [R1], but this adjudicator's own are to be had on the spot.
+	if complete && !s.unsure && (!s.grew || x.current && !t.blocked(x)) {
 		if !t.yields(x, writes) {
 			x.reruns++
 			t.commit(x, writes, answer)
@@ -139,44 +133,14 @@ func (t *term) rerun(x *txn) bool {
 		return true
 	}
 	// If its keys depend on a value that keeps changing, it gets nowhere unless it keeps that value.
-	x.pessimistic = x.pessimistic || alters || keepsChanging
-	if x.pessimistic && !t.blocked(x) {
-		t.lockLocally(x)
+	if x.grip = x.grip || alters || keepsChanging; x.grip && !t.blocked(x) {
+		t.takeGrip(x)
 	}
 	t.fetch(x, s)
 	return true
 }
 
-// attemptAgain runs the transaction's program, unless another thread has done so on the same values.
-func (t *term) attemptAgain(x *txn) (*source, Allowance, Result) {
-	if ready := t.takeSpeculation(x); ready != nil {
-		return &ready.source, ready.allowed, ready.result
-	}
-	t.source = source{t: t, x: x}
-	allowed := allowance(x, t.budget.left(x.cost.place != 0) > 0)
-	result := t.reruns.Run(&t.source, x.program, allowed)
-	t.budget.spent += result.costlyWork()
-	return &t.source, allowed, result
-}
-
-// failedForGood reports whether no later rerun will do better. One that lacked some rows may have failed for that.
-func (r *Result) failedForGood(hadAllRows bool) bool {
-	return r.Ending == Stopped || hadAllRows && r.Ending != Finished
-}
-
-// intentsSuffice reports whether all that the rerun touched is checked and locked. New keys need new intents [R1],
-// but this adjudicator's own are to be had on the spot.
-func (s *source) intentsSuffice() bool {
-	switch {
-	case s.unsure:
-		return false
-	case s.grew:
-		return s.x.current && !s.t.blocked(s.x)
-	}
-	return true
-}
-
-func (t *term) blocked(x *txn) bool {
+func (t *tenure) blocked(x *txn) bool {
 	_, blocked := t.obstacle(x)
 	return blocked
 }
@@ -194,9 +158,6 @@ func (s *source) Taken(key keys.Key, mode lock.Mode) bool {
 	return s.t.queue.Taken(s.x.client, &lock.Lock{Mode: mode, Key: key})
 }
 
-// Owns implements Source.
-func (s *source) Owns(key keys.Key) bool { return s.t.owns(key) }
-
 // Missed implements Source.
 func (s *source) Missed() bool { return len(s.missingKeys)+len(s.missingScans) > 0 }
 
@@ -204,7 +165,7 @@ func (s *source) Missed() bool { return len(s.missingKeys)+len(s.missingScans) >
 func (s *source) startChecking(item *item) {
 	if item != nil && item.unchecked {
 		item.unchecked, item.own, s.unsure = false, s.t.owns(item.key), true
-		s.x.current = s.x.current && !s.t.needsOwner(item)
+		s.x.current = s.x.current && item.own
 	}
 }
 
@@ -222,49 +183,47 @@ func (s *source) Get(key keys.Key) []byte {
 			}
 		}
 	}
-	hit, cached := s.t.cached(key)
-	if hit.AsOf == rangecache.Current {
-		return hit.Value
+	if value, shown := s.t.windows.get(key); shown {
+		return value
 	}
+	vacantAt, vacant := s.t.vacant(key)
 	if item == nil && s.t.owns(key) {
-		if row, ok := s.t.history.Newer(key, key.Hash(), hit.AsOf); ok {
-			return s.learn(row.Key, row.Value, row.Version)
+		if row, ok := s.t.history.Newer(key, key.Hash(), vacantAt); ok {
+			item = s.t.addItem(s.x, row.Key, row.Version)
+			item.known, item.value, s.grew = true, row.Value, true
+			return row.Value
 		}
 	}
-	if item == nil && cached {
-		s.t.Counters.CacheHits.Add(1)
-		s.x.minTS = max(s.x.minTS, hit.AsOf)
-		return s.learn(bytes.Clone(key), hit.Value, hit.AsOf)
+	if at := vacantAt; vacant && item == nil {
+		s.t.Counters.Vacant.Add(1)
+		item = s.t.addItem(s.x, bytes.Clone(key), at)
+		item.known, s.grew = true, true
+		s.x.floor, s.x.current = max(s.x.floor, at), s.x.current && item.own
+		return nil
+	}
+	if row, ok := s.t.inStock(key); ok && item == nil {
+		s.t.Counters.Stocked.Add(1)
+		item = s.t.addItem(s.x, bytes.Clone(key), row.at)
+		item.known, item.value, s.grew = true, row.value, true
+		s.x.floor = max(s.x.floor, row.at)
+		return row.value
 	}
 	if len(s.missingKeys) == 0 {
-		s.missedAfter = s.scanned
+		s.missedAfter = s.window
 	}
 	s.missingKeys = append(s.missingKeys, recent.Row{Key: bytes.Clone(key)})
 	return nil
 }
 
-// learn makes an item of a key whose value is known as of a timestamp, from which it is then checked [R1].
-func (s *source) learn(key keys.Key, value []byte, asOf clock.Timestamp) []byte {
-	item := s.t.addItem(s.x, key, asOf)
-	item.known, item.value, s.grew = true, value, true
-	s.x.current = s.x.current && !s.t.needsOwner(item)
-	return value
-}
-
-// Scan implements Source. It answers from the cached range, or else the transaction's own span, that covers
+// Scan implements Source. It answers from the window, or else the transaction's own span, that covers
 // the most of q's beginning.
 func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
-	if r := s.t.cachedRange(q, filter); r != nil {
-		if s.readOnly {
-			s.touched = append(s.touched, r)
-		} else {
-			s.t.cache.Touch(r, s.t.env.Now())
-		}
-		s.scanned = r
-		return pageOf(r.Rows, r.Span, q)
+	if w := s.t.windows.find(q, filter); w != nil {
+		w.used, s.window = s.t.env.Now(), w
+		return pageOf(w.rows, w.span, q)
 	}
 	var best *spanItem
-	refiltered, long := false, s.scanned != nil || s.x.extensions > 0
+	refiltered, long := false, s.window != nil || s.x.extensions > 0
 	for i := range s.x.spans {
 		switch span := &s.x.spans[i]; {
 		case !coversFirst(span.Span, q) || s.t.cheaperToFetch(s.x, span):
@@ -278,13 +237,12 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 	}
 	if best == nil {
 		// A whole table is too much to fetch a page at a time.
-		wholeTable := !q.Span.Narrow && len(q.Span.Start)+len(q.Span.End) == 0
-		s.lost = s.lost || refiltered && wholeTable
+		s.lost = s.lost || refiltered && !q.Span.Narrow && len(q.Span.Start)+len(q.Span.End) == 0
 		missing := *q
 		missing.Span.Start, missing.Span.End = bytes.Clone(q.Span.Start), bytes.Clone(q.Span.End)
 		missing.Limit = min(max(2*q.Limit, fewestRows), fetchRows)
 		if long {
-			missing.Limit = mostRows
+			missing.Limit = readAhead
 		}
 		s.missingScans = append(s.missingScans, missing)
 		return store.Page{}
@@ -295,46 +253,46 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 		return store.Page{}
 	}
 	if newer >= hotWrites || s.x.extensions > 0 && len(best.Matched) > fetchRows {
-		s.cacheSpan(best, q, filter)
+		s.t.openWindow(best, q, filter)
 	}
 	return pageOf(best.rows, best.Span, q)
 }
 
-// lockForWriting makes sure that the transaction wants a key to itself.
-func (s *source) lockForWriting(key keys.Key, value []byte) {
+// holdForWriting makes sure that the transaction wants a key to itself.
+func (s *source) holdForWriting(key keys.Key, value []byte) {
 	item := s.x.item(key)
 	s.startChecking(item)
 	if item == nil {
 		// Either it did not read the key, or a span covers that. So there is nothing to check.
-		item = s.t.addItem(s.x, bytes.Clone(key), max(s.t.last, s.x.minTS))
+		item = s.t.addItem(s.x, bytes.Clone(key), max(s.t.last, s.x.floor))
 	}
 	if !item.exclusive {
 		item.exclusive, s.grew = true, true
-		if s.t.intents.index.Len() > 0 {
+		if s.t.holds.index.Len() > 0 {
 			// Without the value it would wait for every filter on its table.
 			item.foreseen, item.next = true, bytes.Clone(value)
 		}
-		s.x.current = s.x.current && !s.t.needsOwner(item)
+		s.x.current = s.x.current && (len(s.t.peers) == 1 || item.own && key.Table() != keys.SchemaTable)
 	}
 }
 
 // fetch reads what a rerun missed from the stores, and then advances the transaction.
-func (t *term) fetch(x *txn, s *source) {
+func (t *tenure) fetch(x *txn, s *source) {
 	// Memory has every write above this timestamp, and the stores every write up to it.
 	at := max(t.board.Store.Load().Frontier, t.history.Horizon())
 	start := func(read *store.Read, learn func()) {
 		read.At, read.Deadline = at, t.env.Now()+fetchTimeout
 		read.Done = func() {
 			x.fetching--
-			if x.state == ended || t.term != t {
+			if x.state == ended || t.tenure != t {
 				return
 			}
 			x.tooOld = x.tooOld || read.Err != nil
 			if read.Err == nil {
 				learn()
 			}
-			x.minTS, x.current = max(x.minTS, at), false
-			t.fetched(x)
+			x.floor, x.current = max(x.floor, at), false
+			t.schedule(&x.hold)
 		}
 		x.fetching++
 		t.Counters.Fetches.Add(1)
@@ -342,7 +300,7 @@ func (t *term) fetch(x *txn, s *source) {
 	}
 	if rows := s.missingKeys; len(rows) > 0 {
 		if s.missedAfter != nil {
-			t.fetchFollowing(s.missedAfter, rows[0].Key, at)
+			t.restock(s.missedAfter, rows[0].Key, at)
 		}
 		start(&store.Read{Rows: rows}, func() {
 			for _, row := range rows {
@@ -354,7 +312,7 @@ func (t *term) fetch(x *txn, s *source) {
 					item.known, item.value, item.asOf, item.version = true, row.Value, at, at
 				}
 			}
-			t.probeAbsent(x, rows, at)
+			t.surveyAbsent(x, rows, at)
 		})
 	}
 	for _, q := range s.missingScans {

@@ -3,17 +3,17 @@ package adjudicator
 import (
 	"slices"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 )
 
 // Every transaction relies on a few definitions, and they hardly ever change. So they are left as
-// bare numbers, and become keys to lock and check only while the schema is changing. Each coordinator
-// checks them for itself, since a schema change locks its keys at all of them [R9].
+// bare numbers, and become keys to hold and check only while the schema is changing. Each coordinator
+// checks them for itself, since a schema change holds its keys at all of them [R9].
 
 // expand makes keys of the transaction's definitions if they may have to be checked, and reports
 // whether there were new ones.
-func (t *term) expand(x *txn) bool {
-	calm := t.intents.altering == 0 && t.history.Untouched(keys.SchemaTable, x.checked)
+func (t *tenure) expand(x *txn) bool {
+	calm := t.holds.altering == 0 && t.history.Untouched(keys.SchemaTable, x.checked)
 	if x.expanded == len(x.relies) || calm {
 		return false
 	}
@@ -41,13 +41,8 @@ func (x *txn) replans() bool {
 }
 
 // Rely implements Source.
-func (s *source) Rely(definitions []keys.Definition) {
-	if slices.Equal(s.x.relies, definitions) {
-		return
-	}
-	for _, d := range definitions {
-		if !slices.Contains(s.x.relies, d) {
-			s.x.relies = append(s.x.relies, d)
-		}
+func (s *source) Rely(d keys.Definition) {
+	if !slices.Contains(s.x.relies, d) {
+		s.x.relies = append(s.x.relies, d)
 	}
 }

@@ -3,25 +3,27 @@ package adjudicator
 import (
 	"bytes"
 	"slices"
+	"time"
 
-	"tidewater/internal/adjudicator/conflict"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/recent"
-	"tidewater/internal/storage/store"
+	"tidewater/internal/clock"
+	"tidewater/internal/conflict"
+	"tidewater/internal/keys"
+	"tidewater/internal/recent"
+	"tidewater/internal/store"
 )
 
 const (
 	// maxNewerRows bounds the newer rows that are sent to another coordinator.
 	maxNewerRows = conflict.MaxTried
 	// maxCatchUp bounds those with which a transaction is run again.
-	maxCatchUp = 16 << 10
+	maxCatchUp   = 16 << 10
+	refetchAfter = 300 * time.Millisecond
 )
 
 // Match reports whether a scan wants a row.
 type Match = conflict.Match
 
-// spanItem is a span that a transaction read. Only the coordinator knows its filter. Other owners lock
+// spanItem is a span that a transaction read. Only the coordinator knows its filter. Other owners hold
 // the whole span, and tell it what was written there.
 type spanItem struct {
 	conflict.Predicate
@@ -41,13 +43,13 @@ type spanItem struct {
 	filter []byte
 }
 
-func (t *term) addSpan(x *txn, read SpanRead, asOf clock.Timestamp) {
+func (t *tenure) addSpan(x *txn, read SpanRead, asOf clock.Timestamp) {
 	s := spanItem{
-		Predicate: conflict.Predicate{Span: read.Span, Used: read.Used, Matched: read.Rows, Skipping: read.Skipping},
+		Predicate: conflict.Predicate{Span: read.Span, Used: read.Used, Matched: read.Rows, Skips: read.Skips, Unread: read.Unread},
 		asOf:      asOf, own: t.owners.Share(t.log, read.Span), rows: read.Rows, filter: read.Filter, bare: read.Bare,
 	}
 	if s.filter != nil {
-		s.Match = x.filters.limited(t.reruns.Compile(s.filter, &x.filters.spent))
+		s.Match = t.reruns.Compile(s.filter)
 	}
 	x.spans = append(x.spans, s)
 }
@@ -61,12 +63,12 @@ func (s *spanItem) take(newer []recent.Row) {
 
 // cheaperToFetch reports whether a span that came with the request is too old to bring up to date. To do that walks
 // all newer writes of its bucket, so in a backlog each rerun would cost more, and the backlog would never drain.
-func (t *term) cheaperToFetch(x *txn, s *spanItem) bool {
+func (t *tenure) cheaperToFetch(x *txn, s *spanItem) bool {
 	return s.Span.Narrow && s.asOf == x.checked && t.board.Store.Load().Frontier.Sub(s.asOf) > refetchAfter
 }
 
 // catchUp makes a span current, and returns how many versions that took, or false if too many.
-func (t *term) catchUp(s *spanItem) (int, bool) {
+func (t *tenure) catchUp(s *spanItem) (int, bool) {
 	if s.current {
 		return 0, true
 	}
@@ -78,14 +80,14 @@ func (t *term) catchUp(s *spanItem) (int, bool) {
 	}
 	s.take(newer)
 	s.current, s.scanned = true, true
-	if t.hasAllWrites(s.Span) { // Then it need not look at these again.
+	if len(t.peers) == 1 { // A lone adjudicator has every write that is stamped, and need not look at these again.
 		s.asOf = max(s.asOf, t.last)
 	}
 	return len(newer), true
 }
 
 // valueInSpan returns the value of a key in the span, unless the filter has left it out.
-func (t *term) valueInSpan(s *spanItem, key keys.Key) (value []byte, known bool) {
+func (t *tenure) valueInSpan(s *spanItem, key keys.Key) (value []byte, known bool) {
 	row, found := recent.Find(s.rows, key)
 	if newer, ok := t.history.Newer(key, key.Hash(), max(s.asOf, row.Version)); ok {
 		return newer.Value, true
@@ -130,8 +132,7 @@ func farEdge(span keys.Span, reverse bool) []byte {
 // coversFirst reports whether a known span includes the keys with which a scan begins.
 func coversFirst(known keys.Span, q *store.Scan) bool {
 	want := q.Span
-	hasBuckets := !known.Narrow || want.Narrow && want.Bucket == known.Bucket
-	if known.Table != want.Table || !hasBuckets {
+	if known.Table != want.Table || known.Narrow && (!want.Narrow || want.Bucket != known.Bucket) {
 		return false
 	}
 	if q.Reverse {

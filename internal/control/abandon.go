@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
+	"tidewater/internal/actor"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
 )
 
 // A node that has restarted cannot tell whether its disk is old, so the cluster sometimes waits for nodes
@@ -35,8 +35,7 @@ func Awaited(view *cluster.View) *Wait {
 	stopped := func(l cluster.Log) bool {
 		return !view.Running(l.Adjudicator()) || !epoch.Quorum(l.Voters).Commits(view.Running)
 	}
-	inDoubt := epoch.Ending != nil && !cutStands(view)
-	if !inDoubt && !slices.ContainsFunc(epoch.Logs, stopped) {
+	if !slices.ContainsFunc(epoch.Logs, stopped) {
 		return nil
 	}
 	alive := func(p cluster.Process) bool { return view.Peer(p.Node).Alive }
@@ -46,12 +45,7 @@ func Awaited(view *cluster.View) *Wait {
 		needed = epoch.Council
 	}
 	for i := range epoch.Logs {
-		if log := &epoch.Logs[i]; !view.Running(log.Adjudicator()) && !sealable(view, epoch, log) {
-			needed = slices.Concat(needed, slices.Concat(log.VoterSets()...))
-		}
-	}
-	for i := 0; inDoubt && i < len(epoch.Ending.Logs); i++ {
-		if log := &epoch.Ending.Logs[i]; !sealable(view, epoch.Ending, log) {
+		if log := &epoch.Logs[i]; !view.Running(log.Adjudicator()) && !sealable(view, log) {
 			needed = slices.Concat(needed, slices.Concat(log.VoterSets()...))
 		}
 	}
@@ -66,8 +60,10 @@ func Awaited(view *cluster.View) *Wait {
 	if len(w.Nodes) == 0 {
 		return nil
 	}
-	for live := epoch; live != nil; live = live.Ending {
-		w.Quorum = w.Quorum || slices.ContainsFunc(live.Logs, func(l cluster.Log) bool { return !live.Blocks(&l, alive) })
+	for i := range epoch.Logs {
+		w.Quorum = w.Quorum || slices.ContainsFunc(epoch.Logs[i].VoterSets(), func(voters []cluster.Process) bool {
+			return epoch.Quorum(voters).Commits(func(p cluster.Process) bool { return !alive(p) })
+		})
 	}
 	slices.Sort(w.Nodes)
 	slices.Sort(w.Restarted)
@@ -75,14 +71,14 @@ func Awaited(view *cluster.View) *Wait {
 }
 
 // sealable reports whether the answers of the nodes within reach would be enough to end a log.
-func sealable(view *cluster.View, epoch *cluster.Epoch, log *cluster.Log) bool {
+func sealable(view *cluster.View, log *cluster.Log) bool {
 	var reports []report
 	for _, peer := range view.Peers {
 		if peer.Alive {
 			reports = append(reports, report{from: peer.Process})
 		}
 	}
-	_, ok := end(epoch, log, reports)
+	_, ok := end(view.Epoch, log, reports)
 	return ok
 }
 
@@ -102,7 +98,7 @@ func (w *Wait) Describe(view *cluster.View) string {
 
 // shunned returns the members that an operator has asked to abandon, and that no revision marks yet.
 func (c *Control) shunned() (nodes []cluster.NodeID) {
-	for _, w := range c.pendingChanges {
+	for _, w := range c.wishes {
 		if w.Change == Abandon && !w.granted(c.epoch) {
 			nodes = append(nodes, w.Member.ID)
 		}
@@ -130,19 +126,16 @@ func (c *Control) shuns(from cluster.Process, message any) bool {
 	} else if p.boot == from.Boot {
 		shown = p.last.status.Generation
 	}
-	if shown >= member.Generation {
-		return false
-	}
-	if pinged && !c.refused && p.announced.Due(c.env.Now(), 3*pingEvery) {
+	if shown < member.Generation && pinged && !c.refused && p.announced.Due(c.env.Now(), 3*pingEvery) {
 		c.env.Send(from.Node, actor.Control, &announcement{c.epoch}) // It adopts this if it is blank, or else tells its operator.
 	}
-	return true
+	return shown < member.Generation
 }
 
 // mayAdopt reports false of a revision from a history that has been abandoned, and of one that has gone on
 // without this node, until its data is gone.
 func (c *Control) mayAdopt(next *cluster.Epoch) bool {
-	if next.Generation < c.epoch.Generation || !c.canRun(next) {
+	if next.Generation < c.epoch.Generation {
 		return false
 	}
 	self := next.Member(c.board.Self.Node)

@@ -5,8 +5,23 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+)
+
+const (
+	// ClockBound is how far apart two healthy clocks can be. One that is 130 ms off is at least 90 ms from
+	// any healthy one. The threshold lies between, and leaves 5 ms either way for measuring.
+	ClockBound = 80 * time.Millisecond
+	threshold  = 85 * time.Millisecond
+	// When all clocks are stepped together, each disagrees with the others' last pings for a moment.
+	fenceAfter = 500 * time.Millisecond
+	// A node that starts takes no commits until the other sites' clocks have agreed with its own for
+	// vouchAfter, or else for probation. By then it has been fenced if its own is the wrong one.
+	vouchAfter, probation = 2 * pingEvery, 3 * fenceAfter
+	// When no peer knows the time, a node that starts waits awaitClocksFor to hear all clocks. It waits
+	// awaitWitnessesFor while those that agree could all be among the third that may be wrong.
+	awaitClocksFor, awaitWitnessesFor = 2 * time.Second, 10 * time.Second
 )
 
 // wallOffset returns how far a peer's wall clock is ahead of ours, and by how much that may be wrong.

@@ -3,10 +3,10 @@
 // Every node pings the others (peers.go), compares clocks (clocks.go), times its disk (disk.go), and
 // posts what it makes of that as its view (view.go).
 //
-// Any change of a role is a new revision of the epoch. A member of the council sees the need (proposer.go,
-// standby.go), plans the next placement (plan.go, with voters.go, members.go, shares.go and unsplit.go),
+// Any change of a role is a new revision of the epoch. A member of the council sees the need (steward.go,
+// standby.go), plans the next placement (plan.go, with voters.go, members.go, shares.go and gather.go),
 // and has the council agree on it (council.go). If the adjudicators change, it first seals their logs
-// (seal.go, opencut.go), and the revision begins a new epoch. The decision then spreads from node to node.
+// (seal.go), and the revision begins a new epoch. The decision then spreads from node to node.
 package control
 
 import (
@@ -15,19 +15,24 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/config"
-	"tidewater/internal/base/wire"
-	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/actor"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/commitlog"
+	"tidewater/internal/config"
 	"tidewater/internal/transport"
 )
+
+// lookEvery is how often the view is made anew, and the epoch is reviewed.
+const lookEvery = 50 * time.Millisecond
+
+// complainEvery is how often an error that needs an operator is logged again.
+const complainEvery = 10 * time.Second
 
 // Control is the core.
 type Control struct {
 	env      actor.Env
-	board    *cluster.Blackboard
+	board    *cluster.Board
 	clocks   clock.Source
 	fs       vfs.FS
 	dir      string
@@ -36,13 +41,12 @@ type Control struct {
 	epoch   *cluster.Epoch
 	early   actor.Early
 	council *council
-	proposer
+	steward
 	epochWatch
-	balancing balancing
 	// home has the voters of a lone adjudicator's site.
-	home           []cluster.Process
-	heartbeats     heartbeats
-	pendingChanges []pendingChange
+	home   []cluster.Process
+	beats  beats
+	wishes []wish
 	// blank says that the process began with no epoch and no log. refused says that it is abandoned, and was not blank.
 	blank, refused bool
 
@@ -70,7 +74,7 @@ type Control struct {
 
 // Open reads control's state in dir, and posts the first view. The other cores are told of the
 // epoch when this one first runs.
-func Open(env actor.Env, board *cluster.Blackboard, clocks clock.Source, fs vfs.FS, dir string, settings config.Cluster) (*Control, error) {
+func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, dir string, settings config.Cluster) (*Control, error) {
 	now := env.Now()
 	c := &Control{
 		env: env, board: board, clocks: clocks, fs: fs, dir: dir, settings: settings,
@@ -98,7 +102,7 @@ func Open(env actor.Env, board *cluster.Blackboard, clocks clock.Source, fs vfs.
 
 // foundingEpoch returns epoch 0. No process is named in its council, so all of it must agree.
 func foundingEpoch(settings config.Cluster) *cluster.Epoch {
-	epoch := &cluster.Epoch{Version: wire.Spoken.Oldest}
+	epoch := new(cluster.Epoch)
 	for _, n := range settings.Nodes {
 		if !slices.Contains(epoch.Sites(), cluster.Site(n.Site)) {
 			epoch.Council = append(epoch.Council, cluster.Process{Node: cluster.NodeID(n.Name)})
@@ -138,7 +142,7 @@ func (c *Control) adopt(next *cluster.Epoch) {
 	if next.Number > c.epoch.Number {
 		c.epochWatch, news = epochWatch{began: now, moved: now}, "a new epoch has begun"
 	}
-	c.epoch, c.proposer = next, proposer{adopted: now}
+	c.epoch, c.steward = next, steward{adopted: now}
 	c.home = c.homeVoters()
 	c.council = c.takeSeat(councilState{})
 	var state councilState
@@ -176,7 +180,6 @@ func (c *Control) Handle(from cluster.Process, message any) {
 		c.receivePing(from, &m.ping, false)
 	case *transport.Refused:
 		c.peer(m.Node).refused = c.env.Now()
-		c.heartbeats.noteEnded(m.Node)
 	case *announcement:
 		if !c.foreign(from.Node, m.epoch.Cluster) && c.mayAdopt(m.epoch) && m.epoch.Revision > c.epoch.Revision {
 			c.adopt(m.epoch)
@@ -191,7 +194,7 @@ func (c *Control) Handle(from cluster.Process, message any) {
 			c.env.Send(from.Node, actor.Control, &testimony{m.revision, from.Boot, m.without, c.council.state})
 		}
 	case *testimony:
-		if current(m.revision) && c.askedFor(m) {
+		if current(m.revision) && m.to == c.board.Self.Boot && c.council != nil && slices.Equal(m.without, c.council.without) {
 			c.council.testimonies[from.Node] = m.state
 			c.look = actor.Every{}
 		}
@@ -199,16 +202,16 @@ func (c *Control) Handle(from cluster.Process, message any) {
 		if current(m.Revision) {
 			c.takeReport(from, m)
 		}
-	case *heartbeat:
+	case *beat:
 		if len(c.home) > 0 && from == c.home[0] {
-			c.heartbeats.receive(from, c.env.Now())
+			c.beats.receive(from, c.env.Now())
 		}
 	case *suspicion:
 		if current(m.revision) {
 			c.weighSuspicion(from, c.env.Now())
 		}
-	case *MembershipChange:
-		c.takeMembershipChange(from, m)
+	case *Wish:
+		c.takeWish(from, m)
 	}
 }
 
@@ -216,7 +219,7 @@ func (c *Control) Handle(from cluster.Process, message any) {
 func (c *Control) noticePause() {
 	now := c.env.Now()
 	if gap := now - c.ran; gap > ownPause {
-		c.discount(gap)
+		c.excuse(gap)
 		c.suspectSince, c.moved = now, now
 		if gap > deadAfter-2*pingEvery {
 			c.inTouchSince = now
@@ -229,9 +232,9 @@ func (c *Control) noticePause() {
 func (c *Control) Flush() time.Duration {
 	c.noticePause()
 	now := c.env.Now()
-	nextHeartbeat := c.tendHeartbeats(now)
+	nextBeat := c.tendBeats(now)
 	if c.look.Due(now, lookEvery) {
-		c.pendingChanges = slices.DeleteFunc(c.pendingChanges, func(w pendingChange) bool { return now > w.until || w.granted(c.epoch) })
+		c.wishes = slices.DeleteFunc(c.wishes, func(w wish) bool { return now > w.until || w.granted(c.epoch) })
 		c.probeDisk(now)
 		view := c.publish(now)
 		if c.ping.Due(now, pingEvery-lookEvery/4) {
@@ -240,5 +243,5 @@ func (c *Control) Flush() time.Duration {
 		c.govern(view, now)
 	}
 	c.runCouncil(now)
-	return min(c.look.Wait(now), nextHeartbeat)
+	return min(c.look.Wait(now), nextBeat)
 }

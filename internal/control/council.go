@@ -8,10 +8,13 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/actor"
+	"tidewater/internal/cluster"
+	"tidewater/internal/wire"
 )
+
+// councilResend is how often a message of the council that has had no effect is sent again.
+const councilResend = 150 * time.Millisecond
 
 // council is this node's seat in the Raft group that decides the next revision. The first proposal
 // that it commits is that revision, which names the next council. So there is exactly one successor
@@ -121,24 +124,13 @@ func (s *council) canDecide(view *cluster.View) (can, mustRecover bool) {
 	return 2*running > len(s.members) || alive == len(s.members), 2*well <= len(s.members)
 }
 
-// standsAside reports whether a member's disk is slow, and those with good ones are a majority. One of them can
-// then win without it. If it stood too, its late votes would depose that one again and again, just before a decision.
-func (s *council) standsAside(view *cluster.View, member *cluster.Peer) bool {
-	well := func(p cluster.Process) bool { return IsSeated(view, p) && !view.Peer(p.Node).Status.SlowDisk }
-	return member.Status.SlowDisk && cluster.Majority(s.members, well)
-}
-
 // IsSeated reports whether a member of the council is within reach, may vote, and is listened to.
 func IsSeated(view *cluster.View, member cluster.Process) bool {
 	if isIgnored(view, member.Node) {
 		return false
 	}
-	if view.Running(member) {
-		return true
-	}
-	// Its node has restarted, and may have recovered the seat.
 	peer := view.Peer(member.Node)
-	return peer.Alive && peer.Status.Seated && peer.Status.Revision == view.Epoch.Revision
+	return view.Running(member) || peer.Alive && peer.Status.Seated && peer.Status.Revision == view.Epoch.Revision
 }
 
 func isIgnored(view *cluster.View, node cluster.NodeID) bool {
@@ -161,10 +153,10 @@ func (s *council) hearsMajority(view *cluster.View) bool {
 
 func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 	s := c.council
-	if s == nil || s.raft == nil {
+	if s == nil || s.raft == nil || m.From-1 >= uint64(len(s.members)) || s.members[m.From-1].Node != from.Node {
 		return
 	}
-	if !s.hasSeat(from.Node, m.From) || from.Node == s.deaf {
+	if from.Node == s.deaf {
 		return
 	}
 	before := s.raft.BasicStatus()
@@ -182,8 +174,7 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 		// Raft would ignore it, and leave the sender to climb to our term one election at a time.
 		// A term that is not on our disk must not depose anyone: with a stuck disk we could never lead in it.
 		saved := !s.saving && s.state.term == before.Term
-		wouldLead := m.Type == raftpb.MsgVote || m.Type == raftpb.MsgApp || m.Type == raftpb.MsgHeartbeat
-		if saved && wouldLead {
+		if saved && (m.Type == raftpb.MsgVote || m.Type == raftpb.MsgApp || m.Type == raftpb.MsgHeartbeat) {
 			rebuff := raftpb.Message{Type: raftpb.MsgVoteResp, From: s.self, To: m.From, Term: before.Term, Reject: true}
 			c.env.Send(from.Node, actor.Control, &councilMessage{c.epoch.Revision, rebuff})
 		}
@@ -200,18 +191,9 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 	}
 }
 
-// hasSeat reports whether a Raft id is the node's.
-func (s *council) hasSeat(node cluster.NodeID, id uint64) bool {
-	return id-1 < uint64(len(s.members)) && s.members[id-1].Node == node
-}
-
-// anotherActs reports whether a member that is still at work has lately campaigned or proposed.
+// anotherActs reports whether a member that is still alive has lately campaigned or proposed.
 func (s *council) anotherActs(view *cluster.View, now time.Duration) bool {
-	if s.stirrer == "" || now >= s.stirred+staggerStep {
-		return false
-	}
-	other := view.Peer(s.stirrer)
-	return other.Alive && !s.standsAside(view, other)
+	return s.stirrer != "" && now < s.stirred+turnLength && view.Peer(s.stirrer).Alive
 }
 
 // leads reports whether this member may propose.
@@ -222,11 +204,8 @@ func (s *council) leads() bool {
 // seekLead starts an election, unless this member leads, has lately started one, or gives way to another.
 func (c *Control) seekLead(now, roundTrip time.Duration) {
 	s := c.council
-	if s.raft == nil || s.leads() || s.anotherActs(c.board.View.Load(), now) {
-		return
-	}
 	wait := 3*roundTrip + councilResend // An election and a decision take three round trips.
-	if s.campaigned == 0 || now > s.campaigned+wait {
+	if s.raft != nil && !s.leads() && !s.anotherActs(c.board.View.Load(), now) && (s.campaigned == 0 || now > s.campaigned+wait) {
 		s.urged, s.campaigned = false, now+time.Duration(c.env.Rand().Int64N(int64(councilResend)))
 		_ = s.raft.Campaign()
 	}
@@ -235,9 +214,9 @@ func (c *Control) seekLead(now, roundTrip time.Duration) {
 // mayPropose reports whether this member leads, and has yet to propose in its term.
 func (s *council) mayPropose() bool { return s.leads() && s.proposedIn != s.raft.BasicStatus().Term }
 
-func (s *council) propose(version wire.Version, next *cluster.Epoch) {
+func (s *council) propose(next *cluster.Epoch) {
 	s.proposedIn = s.raft.BasicStatus().Term
-	_ = s.raft.Propose(encodeProposal(version, next)) // A leader without limits drops nothing.
+	_ = s.raft.Propose(wire.Append(nil, next)) // A leader without limits drops nothing.
 }
 
 // runCouncil carries out what Raft wants done: the disk, then the network, then the decision.
@@ -249,9 +228,7 @@ func (c *Control) runCouncil(now time.Duration) {
 	if s.leads() && s.raft.BasicStatus().Commit < birthIndex+uint64(len(s.state.entries)) && s.resend.Due(now, councilResend) {
 		s.raft.Tick()
 	}
-	// What is committed in one pass may end this council, or this node's membership.
-	sits := func() bool { return c.council == s && !c.refused }
-	for sits() && !s.saving && s.raft.HasReady() {
+	for c.council == s && !c.refused && !s.saving && s.raft.HasReady() {
 		ready := s.raft.Ready()
 		if !raft.IsEmptyHardState(ready.HardState) {
 			s.state.term, s.state.vote = ready.Term, ready.Vote
@@ -280,7 +257,7 @@ func (c *Control) finishReady(s *council, ready raft.Ready) {
 		}
 	}
 	for _, entry := range ready.CommittedEntries {
-		if next := new(cluster.Epoch); decodeProposal(entry.Data, next) {
+		if next := new(cluster.Epoch); len(entry.Data) > 0 && wire.Decode(entry.Data, next) == nil {
 			c.announce(next)
 			return
 		}

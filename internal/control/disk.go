@@ -10,17 +10,22 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/wire"
-	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/actor"
+	"tidewater/internal/cluster"
+	"tidewater/internal/commitlog"
+	"tidewater/internal/wire"
 )
 
 const (
 	stateFile = "control"
 	probeFile = "probe"
 
+	probeEvery = 200 * time.Millisecond
+	// A disk is slow after slowProbes syncs in a row that took over slowSync, or fewer that take
+	// stuckAfter in all. It is well again after as many that were quick.
+	slowSync   = 60 * time.Millisecond
 	slowProbes = 5
+	stuckAfter = time.Second
 )
 
 // saved is all that control keeps on disk: the newest epoch, and this node's part in its council.
@@ -54,9 +59,9 @@ func (c *Control) load() (*saved, error) {
 	s := new(saved)
 	intact := len(data) > 5 && binary.LittleEndian.Uint32(data) == wire.Checksum(data[4:])
 	switch {
-	case intact && wire.Version(data[4]).Runnable() != nil:
-		return nil, fmt.Errorf("the data folder %s cannot be used, and is unchanged: %w", c.dir, wire.Version(data[4]).Runnable())
-	case !intact || wire.Version(data[4]).Decode(data[5:], s) != nil:
+	case intact && data[4] != wire.Version:
+		return nil, fmt.Errorf("%s has format %d and this release reads only %d; run the release that wrote it", path, data[4], wire.Version)
+	case !intact || wire.Decode(data[5:], s) != nil:
 		c.env.Logger().Warn("ignoring a damaged file; the other nodes will say what it held", "file", path)
 		return nil, nil
 	case s.node != c.board.Self.Node:
@@ -67,7 +72,7 @@ func (c *Control) load() (*saved, error) {
 
 // save writes the epoch and the council's state, and then calls done if that is not nil.
 func (c *Control) save(state councilState, done func()) {
-	data := c.epoch.Version.Append([]byte{0, 0, 0, 0, byte(c.epoch.Version)}, &saved{c.board.Self.Node, *c.epoch, state})
+	data := wire.Append([]byte{0, 0, 0, 0, wire.Version}, &saved{c.board.Self.Node, *c.epoch, state})
 	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
 	path := c.fs.PathJoin(c.dir, stateFile)
 	var err error

@@ -4,22 +4,25 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/keys"
+	"tidewater/internal/actor"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
 )
 
-// pendingChange is a MembershipChange that is being kept until the council grants it.
-type pendingChange struct {
-	MembershipChange
+// A Wish that has not been granted within wishLife is forgotten.
+const wishLife = 30 * time.Second
+
+// wish is a Wish that is being kept until the council grants it.
+type wish struct {
+	Wish
 	until time.Duration
 }
 
-// takeMembershipChange keeps a membership change for a while, in place of any other about that node. One that was made here
+// takeWish keeps a wish for a while, in place of any other about that node. One that was made here
 // is passed on to all, since any of them may be in a council before it is granted.
-func (c *Control) takeMembershipChange(from cluster.Process, m *MembershipChange) {
-	c.pendingChanges = slices.DeleteFunc(c.pendingChanges, func(w pendingChange) bool { return w.Member.ID == m.Member.ID })
-	c.pendingChanges = append(c.pendingChanges, pendingChange{*m, c.env.Now() + pendingChangeLife})
+func (c *Control) takeWish(from cluster.Process, m *Wish) {
+	c.wishes = slices.DeleteFunc(c.wishes, func(w wish) bool { return w.Member.ID == m.Member.ID })
+	c.wishes = append(c.wishes, wish{*m, c.env.Now() + wishLife})
 	for i := 0; from == c.board.Self && i < len(c.epoch.Members); i++ {
 		if id := c.epoch.Members[i].ID; id != from.Node {
 			c.env.Send(id, actor.Control, m)
@@ -27,16 +30,16 @@ func (c *Control) takeMembershipChange(from cluster.Process, m *MembershipChange
 	}
 }
 
-// changeMembership changes the membership as operators have asked, as far as that is safe by now.
-func (p *planner) changeMembership() {
+// grantWishes changes the membership as operators have asked, as far as that is safe by now.
+func (p *planner) grantWishes() {
 	for i := range p.next.Members {
 		if m := &p.next.Members[i]; m.Abandoned && p.view.Peer(m.ID).Alive && p.view.Peer(m.ID).Status.Generation >= m.Generation {
 			m.Abandoned = false
 			p.because("%s has been wiped, and is back", m.ID)
 		}
 	}
-	for _, w := range p.pendingChanges {
-		member, leaves := p.next.Member(w.Member.ID), w.Change == Drain || w.Change == Remove
+	for _, w := range p.wishes {
+		member := p.next.Member(w.Member.ID)
 		switch {
 		case w.Change == Add && member == nil && slices.Contains(p.next.Sites(), w.Member.Site):
 			w.Member.Stores, w.Member.Second, w.Member.Leaving = keys.Set{}, keys.Set{}, false
@@ -51,7 +54,7 @@ func (p *planner) changeMembership() {
 		case w.Change == Add && member.Leaving:
 			member.Leaving = false
 			p.because("%s is to stay", member.ID)
-		case leaves && !member.Leaving && HasStayingNeighbour(p.view, p.next.Members, member):
+		case (w.Change == Drain || w.Change == Remove) && !member.Leaving && HasStayingMate(p.view, p.next.Members, member):
 			member.Leaving = true
 			p.because("%s is being drained", member.ID)
 		case w.Change == Remove && member.Leaving && Drained(p.view, member.ID):
@@ -61,9 +64,9 @@ func (p *planner) changeMembership() {
 	}
 }
 
-// granted reports whether an epoch has what a membership change asks for. The membership change must then be dropped, or a node
+// granted reports whether an epoch has what a wish asks for. The wish must then be dropped, or a node
 // that missed the operator's next one would undo that.
-func (w pendingChange) granted(epoch *cluster.Epoch) bool {
+func (w wish) granted(epoch *cluster.Epoch) bool {
 	member := epoch.Member(w.Member.ID)
 	if member == nil {
 		return w.Change != Add
@@ -79,11 +82,10 @@ func (w pendingChange) granted(epoch *cluster.Epoch) bool {
 	return false
 }
 
-// HasStayingNeighbour reports whether another of the members could take over from one that leaves.
-func HasStayingNeighbour(view *cluster.View, members []cluster.Member, member *cluster.Member) bool {
+// HasStayingMate reports whether another of the members could take over from one that leaves.
+func HasStayingMate(view *cluster.View, members []cluster.Member, member *cluster.Member) bool {
 	return slices.ContainsFunc(members, func(m cluster.Member) bool {
-		neighbour := m.Site == member.Site && m.ID != member.ID
-		return neighbour && !m.Leaving && view.Peer(m.ID).Alive
+		return m.Site == member.Site && m.ID != member.ID && !m.Leaving && view.Peer(m.ID).Alive
 	})
 }
 
@@ -91,11 +93,7 @@ func HasStayingNeighbour(view *cluster.View, members []cluster.Member, member *c
 func Drained(view *cluster.View, id cluster.NodeID) bool {
 	epoch := view.Epoch
 	is := func(p cluster.Process) bool { return p.Node == id }
-	member := epoch.Member(id)
-	if member == nil || !member.Leaving {
-		return false
-	}
-	if !member.Stores.Empty() || epoch.Names(is) {
+	if member := epoch.Member(id); member == nil || !member.Leaving || !member.Stores.Empty() || epoch.Names(is) {
 		return false
 	}
 	for _, past := range slices.Backward(append(slices.Clip(epoch.Past), epoch.Current())) {
@@ -107,14 +105,10 @@ func Drained(view *cluster.View, id cluster.NodeID) bool {
 			break
 		}
 	}
-	// A store lets go of a bucket once its successor has flushed as far. The logs may reach back no further.
-	if leaver := view.Peer(id); leaver.Alive && !leaver.Status.Store.Durable.Empty() {
-		return false
-	}
 	var held keys.Set
 	for _, peer := range view.Peers {
 		if peer.Node != id && peer.Alive && peer.Site == epoch.SiteOf(id) {
-			held = held.Union(peer.Status.Store.DurableThrough(epoch.Checkpoint))
+			held = held.Union(peer.Status.Store.Durable)
 		}
 	}
 	return held == keys.All

@@ -5,10 +5,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
 	"tidewater/internal/transport"
+	"tidewater/internal/wire"
 )
 
 func init() {
@@ -18,8 +18,8 @@ func init() {
 	transport.Register[councilMessage](53, transport.Urgent)
 	transport.Register[inquiry](54, transport.Urgent)
 	transport.Register[testimony](55, transport.Urgent)
-	transport.Register[MembershipChange](56, transport.Urgent)
-	transport.Register[heartbeat](57, transport.Urgent)
+	transport.Register[Wish](56, transport.Urgent)
+	transport.Register[beat](57, transport.Urgent)
 	transport.Register[suspicion](58, transport.Urgent)
 }
 
@@ -37,8 +37,8 @@ type ping struct {
 // relayedPing goes through a third node, while the direct link is cut. Its times are not measured.
 type relayedPing struct{ ping }
 
-// heartbeat goes from a lone adjudicator's node to the other voters of its site.
-type heartbeat struct{}
+// beat goes from a lone adjudicator's node to the other voters of its site.
+type beat struct{}
 
 // suspicion asks a voter to seal the log if it does not hear the adjudicator either.
 type suspicion struct{ revision cluster.Revision }
@@ -68,14 +68,14 @@ type testimony struct {
 	state    councilState
 }
 
-// MembershipChange is an operator's request to change the membership. Any node takes one, posted to its control.
-type MembershipChange struct {
+// Wish is an operator's request to change the membership. Any node takes one, posted to its control.
+type Wish struct {
 	Change Change
 	// Member needs only its ID, unless it is to be added.
 	Member cluster.Member
 }
 
-// Change is what a membership change asks for.
+// Change is what a Wish asks for.
 type Change uint8
 
 const (
@@ -115,7 +115,7 @@ func (m *councilMessage) Fields(c *wire.Codec) {
 	raftFields(c, &m.message)
 }
 
-func (*heartbeat) Fields(*wire.Codec) {}
+func (*beat) Fields(*wire.Codec) {}
 
 func (m *suspicion) Fields(c *wire.Codec) { wire.Int(c, &m.revision) }
 
@@ -133,7 +133,7 @@ func (m *testimony) Fields(c *wire.Codec) {
 }
 
 // Fields implements wire.Value.
-func (w *MembershipChange) Fields(c *wire.Codec) {
+func (w *Wish) Fields(c *wire.Codec) {
 	wire.Int(c, &w.Change)
 	w.Member.Fields(c)
 }

@@ -5,9 +5,29 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
+	"tidewater/internal/actor"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+)
+
+const (
+	pingEvery = 100 * time.Millisecond
+	// A peer that has not been heard for quietAfter is avoided, and a relay is tried. After deadAfter
+	// it is given up. The gap is time enough for a relayed ping to arrive.
+	quietAfter = 350 * time.Millisecond
+	deadAfter  = 750 * time.Millisecond
+	// If nobody else hears it either, there is no relay to wait for.
+	unheardAfter = 550 * time.Millisecond
+	// A peer whose machine refuses connections is given up after goneAfter.
+	goneAfter = 250 * time.Millisecond
+	// If this core has not run for so long, the silence was its own.
+	ownPause = 300 * time.Millisecond
+	// An echo older than this says too little about the link as it is.
+	maxHeld = time.Second
+	// A ping that took longer sat out a cut. It would make the peer's clock seem seconds off.
+	maxTrip = 8 * time.Second
+	// farRoundTrip is more than any healthy link takes.
+	farRoundTrip = time.Second
 )
 
 // peer is what has been heard from another member.
@@ -17,8 +37,9 @@ type peer struct {
 	last ping
 	// heard is when a ping last arrived by any route, and direct over the direct link.
 	heard, direct time.Duration
-	// straggled is when its neighbours last found it slower than the rest, or 0.
-	straggled time.Duration
+	// accusedSince is since when its neighbours have found it late, and clearSince since when they have not. One is 0.
+	accusedSince, clearSince time.Duration
+	sluggish                 bool
 	// refused is when its machine last refused a connection.
 	refused time.Duration
 	// echo is the mono of the last direct ping, and echoAt when that arrived.
@@ -26,8 +47,6 @@ type peer struct {
 	clock        clock.Remote
 	// rtt is the last round trip measured over the direct link.
 	rtt time.Duration
-	// latest are the last two. They show that a link has become slow seconds before rtt does.
-	latest [2]time.Duration
 
 	alive bool
 	since time.Duration
@@ -54,7 +73,7 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 		*p = peer{boot: from.Boot, last: *m, rtt: p.rtt, since: now, wellSince: now}
 	}
 	p.heard = now
-	c.heartbeats.hearFrom(from, now)
+	c.beats.hearFrom(from, now)
 	if m.mono >= p.last.mono {
 		p.last = *m
 	}
@@ -62,7 +81,6 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 		p.direct, p.echo, p.echoAt = now, m.mono, now
 		if rtt := now - m.echo - m.held; m.echoBoot == c.board.Self.Boot && m.held < maxHeld && rtt < maxTrip {
 			p.clock.Add(now, max(rtt, time.Microsecond), m.mono)
-			p.latest = [2]time.Duration{rtt, p.latest[0]}
 		}
 	}
 	if m.status.Revision < c.epoch.Revision && !c.refused && p.announced.Due(now, 3*pingEvery+2*min(p.rtt, farRoundTrip)) {
@@ -93,9 +111,9 @@ func (c *Control) sendPings(view *cluster.View, now time.Duration) {
 	}
 }
 
-// discount makes up for a time in which this node was not listening, so that it does not wake up
+// excuse makes up for a time in which this node was not listening, so that it does not wake up
 // from a pause believing that everyone else is dead.
-func (c *Control) discount(gap time.Duration) {
+func (c *Control) excuse(gap time.Duration) {
 	for _, p := range c.peers {
 		now := c.env.Now()
 		if p.heard != 0 {
@@ -111,30 +129,17 @@ func (p *peer) heardWithin(d, now time.Duration) bool {
 	return p.heard != 0 && now < p.heard+d && !p.gone(now)
 }
 
-func (p *peer) straggledWithin(d, now time.Duration) bool {
-	return p.straggled != 0 && now < p.straggled+d
-}
-
 // gone reports whether the process that was last heard has surely ended.
 func (p *peer) gone(now time.Duration) bool { return p.refused > p.heard && now >= p.heard+goneAfter }
 
 // unheard reports whether a peer has been silent for unheardAfter, and another confirms that, and
 // none denies it.
 func (c *Control) unheard(id cluster.NodeID, now time.Duration) bool {
-	// All commits wait for one of several adjudicators, and nobody listens for its heartbeats. It is of no use once its
-	// own site does not hear it, and other sites' word of that comes later.
-	silence, urgent := unheardAfter, c.oneOfSeveral(id)
-	if urgent {
-		silence = quietAfter
-	}
-	if c.peer(id).heardWithin(silence, now) {
+	if c.peer(id).heardWithin(unheardAfter, now) {
 		return false
 	}
 	confirmed := false
 	for i := range c.epoch.Members {
-		if urgent && c.epoch.Members[i].Site != c.epoch.SiteOf(id) {
-			continue
-		}
 		if witness := c.peers[c.epoch.Members[i].ID]; witness != nil && witness.heardWithin(quietAfter, now) {
 			if _, hears := witness.hears(id, now); hears {
 				return false
@@ -161,8 +166,8 @@ func (c *Control) links(now time.Duration) []cluster.Link {
 			if estimate, ok := p.clock.Estimate(now); ok {
 				p.rtt, link.RTT = estimate.RTT, estimate.RTT
 			}
-			if link.Direct {
-				via, _ := c.detour(id, now)
+			if link.Lossy {
+				via, _ := c.relay(id, now)
 				link.Detour = via != ""
 			}
 			links = append(links, link)
@@ -189,18 +194,15 @@ func (c *Control) describe(now time.Duration) []cluster.Peer {
 			Process: cluster.Process{Node: member.ID, Boot: p.boot}, Site: member.Site, Second: member.Second,
 			Quiet: !p.heardWithin(quietAfter, now), RTT: p.rtt, Status: p.last.status,
 		}
-		if _, direct := p.hears(self, now); direct {
-			described.Via, described.RTT = c.detour(member.ID, now)
-		} else {
-			described.Via, described.RTT = c.relay(member.ID, c.delivery(member.ID).Lossy, now)
+		if _, direct := p.hears(self, now); !direct || c.delivery(member.ID).Lossy {
+			described.Via, described.RTT = c.relay(member.ID, now)
 		}
 		if offset, _, ok := c.wallOffset(p, now); ok {
 			described.Offset = offset
 		}
 		_, mutual := p.last.status.Link(self)
-		inTouch := mutual && p.heardWithin(deadAfter, now) && !c.unheard(member.ID, now)
 		// A node whose clock is not yet set can take no role, and so does not count.
-		alive := inTouch && p.last.steady != 0 && described.RTT != 0
+		alive := mutual && p.heardWithin(deadAfter, now) && !c.unheard(member.ID, now) && p.last.steady != 0 && described.RTT != 0
 		if alive != p.alive {
 			p.alive, p.since = alive, now
 			news := "lost touch with a node"
@@ -223,33 +225,14 @@ func (c *Control) describe(now time.Duration) []cluster.Peer {
 	return peers
 }
 
-// detour is relay for a peer that the direct link reaches. It returns a relay only if that link is lossy, or far slower.
-func (c *Control) detour(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
-	p, lossy := c.peer(to), c.delivery(to).Lossy
-	direct := p.rtt
-	if latest := min(p.latest[0], p.latest[1]); latest > direct+4*detourGain {
-		direct = latest // No queue that pings meet is so long.
-	}
-	if lossy || direct > detourGain {
-		if via, rtt := c.relay(to, true, now); lossy || rtt < direct-detourGain {
-			return via, rtt
-		}
-	}
-	return "", p.rtt
-}
-
 // relay returns the best node through which to reach one that does not hear us well, and the round
-// trip by that way. If there is none, it returns the direct link's. aroundLink says that the trouble
-// is the link between the two sites.
-func (c *Control) relay(to cluster.NodeID, aroundLink bool, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
+// trip by that way. If there is none, it returns the direct link's.
+func (c *Control) relay(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
 	target := c.peer(to)
 	for i := range c.epoch.Members {
 		id := c.epoch.Members[i].ID
 		p := c.peers[id]
-		if p == nil || id == to {
-			continue
-		}
-		if aroundLink && !c.avoidsLink(id, to) {
+		if p == nil || id == to || c.delivery(to).Lossy && !c.avoidsLoss(id, to) {
 			continue
 		}
 		_, first := p.hears(c.board.Self.Node, now)
@@ -257,10 +240,8 @@ func (c *Control) relay(to cluster.NodeID, aroundLink bool, now time.Duration) (
 		if !target.heardWithin(quietAfter, now) {
 			link, second = p.hears(to, now) // We cannot tell whom it hears, so guess that links work both ways.
 		}
-		if measured := p.rtt != 0 && link.RTT != 0; !first || !second || !measured {
-			continue
-		}
-		if total := p.rtt + link.RTT; via == "" || total < rtt-relayGain {
+		// Among relays that are about as good, keep to the first, since a change reorders messages.
+		if total := p.rtt + link.RTT; first && second && p.rtt != 0 && link.RTT != 0 && (via == "" || total < rtt-10*time.Millisecond) {
 			via, rtt = id, total
 		}
 	}
@@ -270,8 +251,8 @@ func (c *Control) relay(to cluster.NodeID, aroundLink bool, now time.Duration) (
 	return via, rtt
 }
 
-// avoidsLink reports whether a relay leads around a bad link. One at either end's site would use that same link.
-func (c *Control) avoidsLink(via, to cluster.NodeID) bool {
+// avoidsLoss reports whether a relay leads around a lossy link. One at either end's site would use that same link.
+func (c *Control) avoidsLoss(via, to cluster.NodeID) bool {
 	site := c.epoch.SiteOf(via)
 	if site == c.epoch.SiteOf(c.board.Self.Node) || site == c.epoch.SiteOf(to) {
 		return false

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/keys"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
 )
 
 // grade is how fit a node is for a role.
@@ -19,8 +19,8 @@ const (
 	absent grade = iota
 	// An impaired node has a slow disk or a stuck core, or is on its way out.
 	impaired
-	// A straggling node works, but more slowly than its neighbours.
-	straggling
+	// A sluggish node works, but more slowly than its neighbours.
+	sluggish
 	// A fenced node can vote, but should not stamp.
 	fenced
 	healthy
@@ -71,8 +71,6 @@ type planner struct {
 	trips map[[2]cluster.Site]time.Duration
 	// free says that a hand-off need not be urgent: the epoch ends in any case, or has had its leastLife.
 	free bool
-	// avoided is a site that should have no adjudicator, or "".
-	avoided cluster.Site
 	// better is a site to which the adjudicator is about to move, or "".
 	better cluster.Site
 	// reason is the first difference found.
@@ -88,9 +86,7 @@ func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) chang
 	if c.epoch.Number == 0 {
 		p.because("the cluster was founded")
 	}
-	p.agreeVersion()
-	p.changeMembership()
-	p.noteChoked()
+	p.grantWishes()
 	for _, site := range p.next.Sites() {
 		if len(p.nodes(site, impaired)) > 0 {
 			p.sites, p.voting = append(p.sites, site), append(p.voting, site)
@@ -103,13 +99,12 @@ func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) chang
 	}
 	if scope == keepLogs {
 		p.placeLogs(leaders(c.epoch))
-		p.next.Unsplit, p.next.Home = c.epoch.Unsplit, c.epoch.Home
+		p.next.Gathered, p.next.Home = c.epoch.Gathered, c.epoch.Home
 	} else {
 		p.placeLogs(p.adjudicators(scope == endEpoch))
-		p.chooseUnsplit()
+		p.gatherTables()
 	}
-	ends := scope == endEpoch || !slices.Equal(leaders(c.epoch), leaders(p.next)) || !slices.Equal(c.epoch.Unsplit, p.next.Unsplit)
-	ends = ends || !slices.Equal(rangesOf(c.epoch), rangesOf(p.next))
+	ends := scope == endEpoch || !slices.Equal(leaders(c.epoch), leaders(p.next)) || !slices.Equal(c.epoch.Gathered, p.next.Gathered)
 	if !ends {
 		p.next.Home = c.epoch.Home
 	}
@@ -144,8 +139,8 @@ func (p *planner) grade(id cluster.NodeID) grade {
 		return absent
 	case status.SlowDisk, status.Stuck, status.Draining, member.Leaving:
 		return impaired
-	case p.straggling(peer):
-		return straggling
+	case p.sluggish(peer):
+		return sluggish
 	case status.Fenced:
 		return fenced
 	case status.Ready && p.now >= p.peer(id).wellSince+settleTime:
@@ -154,12 +149,11 @@ func (p *planner) grade(id cluster.NodeID) grade {
 	return healthy
 }
 
-// straggling reports whether a node should give up its roles for being slow. An adjudicator that was chosen
+// sluggish reports whether a node should give up its roles for being slow. An adjudicator that was chosen
 // in place of such a one must first have been well for a time. If it never is, then what slows the machine is
 // the role, and moving it again would only cost another pause.
-func (p *planner) straggling(peer *cluster.Peer) bool {
-	onTrial := p.epoch.LeftStraggler && !p.proven && slices.Contains(leaders(p.epoch), peer.Process)
-	return peer.Straggling && !onTrial
+func (p *planner) sluggish(peer *cluster.Peer) bool {
+	return peer.Sluggish && (p.proven || !p.epoch.Fled || !slices.Contains(leaders(p.epoch), peer.Process))
 }
 
 // ailment says what is wrong with a process that has to give up a role.
@@ -176,12 +170,8 @@ func (p *planner) ailment(process cluster.Process) string {
 		what = "is stuck"
 	case peer.Status.Fenced:
 		what = "has a wrong clock"
-	case peer.Straggling:
+	case peer.Sluggish:
 		what = "is slower than its neighbours"
-	case peer.Site == p.next.Choked:
-		what = "is behind links that are too narrow"
-	case peer.Site == p.avoided:
-		what = "is at a site that fell silent"
 	}
 	return fmt.Sprintf("%s %s", process.Node, what)
 }
@@ -206,10 +196,10 @@ func (p *planner) clients(node cluster.Process) int {
 	return bits.Len(uint(p.view.Peer(node.Node).Status.Figures.Connections / 100))
 }
 
-// successor returns one of the epoch's Successors if it can, since gateways send those their requests. Otherwise
+// successor returns an heir if one is among the nodes, since gateways send those their requests. Otherwise
 // it prefers a voter, which has the end of the log.
 func (p *planner) successor(nodes []cluster.Process) cluster.Process {
-	if standby, elsewhere := p.epoch.Successors(); slices.Contains(nodes, standby) {
+	if standby, elsewhere := p.epoch.Heirs(); slices.Contains(nodes, standby) {
 		return standby
 	} else if slices.Contains(nodes, elsewhere) && p.clients(elsewhere) <= p.clients(p.freest(nodes))+1 {
 		return elsewhere
@@ -229,13 +219,8 @@ func (p *planner) placeStandby() {
 	log := &p.next.Logs[0]
 	site := cmp.Or(p.better, p.next.SiteOf(log.Adjudicator().Node))
 	fit := p.nodes(site, healthy)
-	// One that has voted before has the end of the log. One that has lately straggled may well do so again.
-	voters := slices.Concat(p.oldVoters(0), log.Voters)
-	straggled := func(v cluster.Process) bool { return p.peer(v.Node).straggledWithin(stragglerRecord, p.now) }
-	candidates := slices.Concat([]cluster.Process{p.epoch.Standby}, slices.DeleteFunc(slices.Clone(voters), straggled), voters)
-	suits := func(v cluster.Process) bool { return slices.Contains(fit, v) && slices.Contains(log.Voters[1:], v) }
-	if i := slices.IndexFunc(candidates, suits); i >= 0 {
-		p.next.Standby = candidates[i]
+	if i := slices.IndexFunc(log.Voters[1:], func(v cluster.Process) bool { return slices.Contains(fit, v) }); i >= 0 {
+		p.next.Standby = log.Voters[1+i]
 	}
 	if p.next.Standby != p.epoch.Standby {
 		p.because("the standby is now %s", cmp.Or(p.next.Standby.Node, "nobody"))
@@ -266,13 +251,10 @@ func (p *planner) fit(site cluster.Site, enough grade) []cluster.Process {
 
 // adjudicators chooses the processes that lead logs.
 func (p *planner) adjudicators(ending bool) []cluster.Process {
-	fit, count := p.unchoked(p.fit("", healthy)), keys.Buckets
-	p.next.LeftStraggler = slices.ContainsFunc(leaders(p.epoch), func(old cluster.Process) bool { return p.grade(old.Node) == straggling })
-	p.next.FailOver = p.next.LeftStraggler || slices.ContainsFunc(leaders(p.epoch), func(old cluster.Process) bool {
-		return p.grade(old.Node) == absent || p.view.Peer(old.Node).Status.Stuck
-	})
+	fit, count := p.fit("", healthy), keys.Buckets
+	p.next.Fled = slices.ContainsFunc(leaders(p.epoch), func(old cluster.Process) bool { return p.grade(old.Node) == sluggish })
 	if p.settings.Placement != "spread" {
-		fit, count = p.fit(p.home(fit, ending), healthy), p.adjudicatorCount()
+		fit, count = p.fit(p.home(fit, ending), healthy), max(p.settings.Adjudicators, 1)
 	}
 	var chosen []cluster.Process
 	for i := range p.epoch.Logs {
@@ -308,11 +290,6 @@ func (p *planner) adjudicators(ending bool) []cluster.Process {
 // there every site pays just its own floor.
 func (p *planner) home(fit []cluster.Process, ending bool) cluster.Site {
 	var current, best, bestSettled cluster.Site
-	// Of two sites that are as good, take that of the likely successor, to which gateways have sent their requests.
-	_, likely := p.epoch.Successors()
-	if i := slices.Index(fit, likely); i > 0 {
-		fit = slices.Concat(fit[i:i+1], fit)
-	}
 	for _, node := range fit {
 		site := p.next.SiteOf(node.Node)
 		if len(p.epoch.Logs) > 0 && site == p.epoch.SiteOf(p.epoch.Logs[0].Adjudicator().Node) {
@@ -328,9 +305,8 @@ func (p *planner) home(fit []cluster.Process, ending bool) cluster.Site {
 	if current == "" {
 		return cmp.Or(bestSettled, best)
 	}
-	worthMoving := bestSettled != "" && p.cost(bestSettled) < p.cost(current)-moveGain
 	// A site that has just come back is waited for, if it will be better still.
-	if !worthMoving || !ending && p.cost(best) < p.cost(bestSettled)-moveGain {
+	if bestSettled == "" || p.cost(bestSettled) >= p.cost(current)-moveGain || !ending && p.cost(best) < p.cost(bestSettled)-moveGain {
 		p.betterSince = 0
 		return current
 	}
@@ -359,20 +335,20 @@ func (p *planner) cost(home cluster.Site) (total time.Duration) {
 	return total + nearest
 }
 
-// roundTrip returns the least that any node has measured between two sites. If their link is cut or
-// far slower, it is the way through the third.
+// roundTrip returns the least that any node has measured between two sites. If their link is cut,
+// it is the way through the third.
 func (p *planner) roundTrip(a, b cluster.Site) time.Duration {
 	least := p.directTrip(a, b)
 	for _, third := range p.sites {
-		if third == a || third == b {
-			continue
-		}
-		if around := p.directTrip(a, third) + p.directTrip(third, b); least == unlinked || around < least-detourGain {
-			least = around
+		if third != a && third != b && least == unlinked {
+			least = p.directTrip(a, third) + p.directTrip(third, b)
 		}
 	}
 	return least
 }
+
+// unlinked is the round trip of two sites that have no direct link.
+const unlinked = time.Minute
 
 func (p *planner) directTrip(a, b cluster.Site) time.Duration {
 	pair := [2]cluster.Site{min(a, b), max(a, b)}
@@ -382,10 +358,8 @@ func (p *planner) directTrip(a, b cluster.Site) time.Duration {
 	least := unlinked
 	for _, peer := range p.view.Peers {
 		for _, link := range peer.Status.Links {
-			if !peer.Alive || !link.Usable() || link.RTT >= least {
-				continue
-			}
-			if far := p.next.SiteOf(link.Node); pair == [2]cluster.Site{min(peer.Site, far), max(peer.Site, far)} {
+			if peer.Alive && link.Usable() && link.RTT < least &&
+				(peer.Site == a && p.next.SiteOf(link.Node) == b || peer.Site == b && p.next.SiteOf(link.Node) == a) {
 				least = link.RTT
 			}
 		}

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
 )
 
 func TestWhichNodeIsFreest(t *testing.T) {

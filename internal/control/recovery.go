@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/cluster"
+	"tidewater/internal/actor"
+	"tidewater/internal/cluster"
 )
 
 // A member of the council that has restarted may have forgotten votes that it cast. It takes its seat again
@@ -97,9 +97,4 @@ func (c *Control) recoverSeat(now time.Duration) {
 	s.start(councilState{term: term + 3 + uint64(c.env.Rand().Uint32()), vote: s.self, entries: best.entries})
 	s.saving = true
 	c.save(s.state, func() { s.saving = false })
-}
-
-// askedFor reports whether a testimony answers this process's latest inquiry.
-func (c *Control) askedFor(m *testimony) bool {
-	return m.to == c.board.Self.Boot && c.council != nil && slices.Equal(m.without, c.council.without)
 }

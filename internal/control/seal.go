@@ -4,74 +4,38 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/actor"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/commitlog"
 )
 
 // sealing ends an epoch's logs, and finds its cut. Anyone may seal at any time without harm to a
 // promise, and any cut that it finds is a right one. The council only picks among them.
 type sealing struct {
 	began time.Duration
-	// leaves is a site whose adjudicators are given up since it is silent or choked, or "".
-	leaves cluster.Site
-	// logs are the epoch's, and then those of the one before while its cut is in doubt.
-	logs   []*logSeal
-	resend actor.Every
-	// open says that the cut is to be left open (opencut.go). The voters then go on for grace.
-	open  bool
-	grace time.Duration
+	// reports has, for each log, the last report of each process.
+	reports [][]report
+	resend  actor.Every
+	// copying says for which logs a copy has been asked since the last resend.
+	copying []bool
 }
-
-// logSeal is the sealing of one log.
-type logSeal struct {
-	name  commitlog.Name
-	epoch *cluster.Epoch
-	*cluster.Log
-	// reports has the last report of each process.
-	reports []report
-	// reach says which of its voters are asked.
-	reach reach
-	// copying says that a copy has been asked for since the last resend.
-	copying bool
-}
-
-// reach is a choice of voters to seal. Either home or all the other sites are enough, and the log goes on for as long
-// as the rest still vote.
-type reach uint8
-
-const (
-	undecided reach = iota
-	// homeFirst lets what has left home become durable, so that fewer requests wait for the next epoch.
-	homeFirst
-	// awayOnly gives up what is stuck at a home that is being left. A cut above that would have to wait for it.
-	awayOnly
-	everyVoter
-)
 
 type report struct {
 	from cluster.Process
 	commitlog.Sealed
 }
 
-func (c *Control) newSealing(leaves cluster.Site, now time.Duration) *sealing {
-	s := &sealing{began: now, leaves: leaves}
-	for epoch := c.epoch; epoch != nil; epoch = epoch.Ending {
-		for id := range epoch.Logs {
-			s.logs = append(s.logs, &logSeal{name: commitlog.Name{Epoch: epoch.Number, Log: cluster.LogID(id)}, epoch: epoch, Log: &epoch.Logs[id]})
-		}
-	}
-	c.considerOpenCut(s, c.board.View.Load(), now)
-	return s
+func newSealing(epoch *cluster.Epoch, now time.Duration) *sealing {
+	return &sealing{began: now, reports: make([][]report, len(epoch.Logs)), copying: make([]bool, len(epoch.Logs))}
 }
 
 func (s *sealing) add(from cluster.Process, m *commitlog.Sealed) {
-	for _, log := range s.logs {
-		if log.name == m.Name {
-			log.reports = append(slices.DeleteFunc(log.reports, func(r report) bool { return r.from == from }), report{from, *m})
-		}
+	if int(m.Name.Log) >= len(s.reports) {
+		return
 	}
+	reports := slices.DeleteFunc(s.reports[m.Name.Log], func(r report) bool { return r.from == from })
+	s.reports[m.Name.Log] = append(reports, report{from, *m})
 }
 
 // end returns a timestamp that bounds all that any frontier can have seen of a log, if the reports are
@@ -101,162 +65,68 @@ func highestEnd(reports []report) (highest clock.Timestamp) {
 	return highest
 }
 
-// ending is how an epoch is to end.
-type ending struct {
-	// past is all earlier epochs as they will be remembered, with this one last.
-	past []cluster.Past
-	open bool
-}
-
-func (e ending) cut() clock.Timestamp { return e.past[len(e.past)-1].Cut }
-
-// seal asks for what is still missing, and reports whether the epoch can end. The cut is the least of the logs' ends:
-// whatever lies above it, in any log, is void, and no frontier got there. Unless it is left open, every log must be in two sites that far.
-func (c *Control) seal(view *cluster.View, now time.Duration) (ending, bool) {
-	s := c.sealing
-	if c.cutStands {
-		s.logs = s.logs[:len(c.epoch.Logs)]
+// seal asks for what is still missing. Once every log is sealed and in two sites, it returns the
+// epoch as it will be remembered. The cut is the least of the logs' ends: whatever lies above it, in
+// any log, is void, and no frontier got there.
+func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, bool) {
+	s, epoch := c.sealing, c.epoch
+	past := cluster.Past{Number: epoch.Number, Start: epoch.Start, Cut: cluster.Never}
+	if s.resend.Due(now, sealResend) {
+		clear(s.copying)
+		c.sendSeals()
 	}
-	c.askVoters(view, now)
-	cut, ok := c.leastEnd(view)
-	if !ok || c.disproved(view, cut, now) {
-		return ending{}, false
-	}
-	e := ending{past: append(slices.Clone(c.epoch.Past), c.epoch.Current()), open: s.open}
-	// A cut below the epoch's start lowers the open one before it, and leaves this epoch empty [R12].
-	for i := max(len(e.past)-2, 0); i < len(e.past); i++ {
-		past := &e.past[i]
-		past.Start, past.Cut, past.Holders = min(past.Start, cut), min(past.Cut, cut), slices.Clone(past.Holders)
-	}
-	if e.open {
-		return e, true
-	}
-	for _, log := range s.logs {
-		past := &e.past[len(e.past)-1-int(c.epoch.Number-log.name.Epoch)]
-		copies, sites := c.copies(view, log, past.Cut), []cluster.Site(nil)
-		for _, node := range copies {
-			sites = appendNew(sites, c.epoch.SiteOf(node))
-		}
-		past.Holders[log.name.Log] = appendNew(slices.Clone(past.Holders[log.name.Log]), copies...)
-		if len(sites) < 2 {
-			ok = false
-			c.secure(view, log, copies)
-		}
-	}
-	return e, ok
-}
-
-// leastEnd returns the least of the logs' ends, if the reports are enough to tell.
-func (c *Control) leastEnd(view *cluster.View) (least clock.Timestamp, ok bool) {
-	least = cluster.Never
-	for _, log := range c.sealing.logs {
-		highest, ok := end(log.epoch, log.Log, c.usable(log, view))
+	for id := range epoch.Logs {
+		highest, ok := end(epoch, &epoch.Logs[id], s.reports[id])
 		if shunned := c.shunned(); !ok && len(shunned) > 0 {
-			highest, ok = endWithout(shunned, log.Log, log.reports)
+			highest, ok = endWithout(shunned, &epoch.Logs[id], s.reports[id])
 		}
 		if !ok {
-			return 0, false
+			return past, false
 		}
-		if log.epoch == c.epoch || highest < c.epoch.Start {
-			least = min(least, highest)
+		past.Cut = min(past.Cut, highest)
+	}
+	if c.disproved(view, past.Cut, now) {
+		return past, false
+	}
+	sealed := true
+	for id := range epoch.Logs {
+		holders, sites := slices.Clone(epoch.Logs[id].Holders), []cluster.Site(nil)
+		copies := c.copies(view, cluster.LogID(id), past.Cut)
+		for _, node := range copies {
+			holders, sites = appendNew(holders, node), appendNew(sites, epoch.SiteOf(node))
+		}
+		past.Holders = append(past.Holders, holders)
+		if len(sites) < 2 {
+			sealed = false
+			c.secure(view, cluster.LogID(id), copies)
 		}
 	}
-	return least, true
+	return past, sealed
 }
 
-// askVoters sends the seals that are due.
-func (c *Control) askVoters(view *cluster.View, now time.Duration) {
-	s := c.sealing
-	resend := s.resend.Due(now, sealResend)
-	if s.open && c.mustCloseCut(view, now) {
-		s.open, s.grace = false, 0
-		for _, log := range s.logs {
-			log.reports, log.reach = nil, undecided // Their ends may lie where the log never gets.
-		}
-	}
-	for _, log := range s.logs {
-		log.copying = log.copying && !resend
-		if next := c.nextReach(log, view, now); resend || next != log.reach {
-			log.reach = next
-			c.sendSeals(log)
-		}
-	}
-}
-
-// prompt reports whether a voter can be counted on in a hand-off.
-func (c *Control) prompt(view *cluster.View, voter cluster.Process) bool {
-	return view.Running(voter) && !c.lost(view.Peer(voter.Node))
-}
-
-// homeOverdue reports whether the voters at a log's home should have answered by now.
-func (s *sealing) homeOverdue(log *logSeal, view *cluster.View, now time.Duration) bool {
-	return now >= s.began+sealResend+min(view.Peer(log.Adjudicator().Node).RTT, sealResend)
-}
-
-func (c *Control) nextReach(log *logSeal, view *cluster.View, now time.Duration) reach {
-	s, home := c.sealing, log.epoch.Quorum(log.Voters).Home()
-	if s.open {
-		return homeFirst // The other sites have yet to vote.
-	}
-	_, enough := end(log.epoch, log.Log, log.reports)
-	switch log.reach {
-	case undecided:
-		if log.epoch.SiteOf(home[0].Node) == s.leaves {
-			return awayOnly
-		} else if cluster.Majority(home, func(voter cluster.Process) bool { return c.prompt(view, voter) }) {
-			return homeFirst
-		}
-	case homeFirst:
-		if enough {
-			return awayOnly // They are asked for their copies.
-		} else if !s.homeOverdue(log, view, now) {
-			return homeFirst
-		}
-	case awayOnly:
-		if now < s.began+farRoundTrip || enough && s.leaves != "" {
-			return awayOnly
-		}
-	}
-	return everyVoter
-}
-
-func (c *Control) sendSeals(log *logSeal) {
-	var asked []cluster.NodeID
-	if log.reach == homeFirst && c.canSealAround(log) {
-		asked = append(asked, log.Adjudicator().Node)
-	}
-	for _, voter := range slices.Concat(log.VoterSets()...) {
-		atHome := log.epoch.SiteOf(voter.Node) == log.epoch.SiteOf(log.Adjudicator().Node)
-		spared := log.reach == homeFirst
-		if atHome {
-			spared = log.reach == awayOnly
-		}
-		if !spared && !slices.Contains(asked, voter.Node) {
-			asked = append(asked, voter.Node)
-			c.env.Send(voter.Node, actor.CommitLog, c.sealOf(log))
+func (c *Control) sendSeals() {
+	for id := range c.epoch.Logs {
+		var asked []cluster.NodeID
+		for _, voter := range slices.Concat(c.epoch.Logs[id].VoterSets()...) {
+			if !slices.Contains(asked, voter.Node) {
+				asked = append(asked, voter.Node)
+				c.env.Send(voter.Node, actor.CommitLog, c.sealOf(cluster.LogID(id)))
+			}
 		}
 	}
 }
 
-// canSealAround reports whether a log's adjudicator is a straggler that the other voters at home can do without. Its
-// last entries would raise the cut, and be slow to reach a second site.
-func (c *Control) canSealAround(log *logSeal) bool {
-	view, others := c.board.View.Load(), log.epoch.Quorum(log.Voters).Home()[1:]
-	absent := func(voter cluster.Process) bool { return !view.Running(voter) || view.Peer(voter.Node).Quiet }
-	return view.Peer(log.Adjudicator().Node).Straggling && len(others) == fullSite-1 && !slices.ContainsFunc(others, absent)
-}
-
-func (c *Control) sealOf(log *logSeal) *commitlog.Seal {
-	return &commitlog.Seal{Name: log.name, Revision: c.epoch.Revision, Proposer: c.board.Self.Node, Grace: c.sealing.grace}
+func (c *Control) sealOf(id cluster.LogID) *commitlog.Seal {
+	return &commitlog.Seal{Name: commitlog.Name{Epoch: c.epoch.Number, Log: id}, Revision: c.epoch.Revision, Steward: c.board.Self.Node}
 }
 
 // copies returns the nodes within reach that have a log on disk as far as the cut, nearest first. The
 // voters at home go on hearing from the other sites, so mostly this needs no question to those.
-func (c *Control) copies(view *cluster.View, log *logSeal, cut clock.Timestamp) []cluster.NodeID {
+func (c *Control) copies(view *cluster.View, id cluster.LogID, cut clock.Timestamp) []cluster.NodeID {
 	var nodes []cluster.NodeID
-	for _, r := range log.reports {
+	for _, r := range c.sealing.reports[id] {
 		for _, copy := range r.Copies {
-			if copy.Synced >= cut && c.prompt(view, copy.Process) {
+			if copy.Synced >= cut && view.Running(copy.Process) && !c.lost(view.Peer(copy.Node)) {
 				nodes = appendNew(nodes, copy.Node)
 			}
 		}
@@ -271,8 +141,8 @@ func (c *Control) lost(peer *cluster.Peer) bool {
 		return true
 	case !c.confirmed || peer.Node == c.board.Self.Node:
 		return false
-	case peer.Process == c.heartbeats.from:
-		return c.heartbeats.overdue()
+	case peer.Process == c.beats.from:
+		return c.beats.overdue()
 	}
 	return !c.peer(peer.Node).heardWithin(siteSilence, c.looked)
 }
@@ -292,23 +162,24 @@ func (c *Control) disproved(view *cluster.View, cut clock.Timestamp, now time.Du
 }
 
 // secure has a log's last entries copied to a second site, since the cut will make them exist.
-func (c *Control) secure(view *cluster.View, log *logSeal, copies []cluster.NodeID) {
+func (c *Control) secure(view *cluster.View, id cluster.LogID, copies []cluster.NodeID) {
+	s := c.sealing
 	if len(copies) == 0 {
 		// The only copy has gone away. The other reports may be enough for a lower cut.
-		log.reports = slices.DeleteFunc(log.reports, func(r report) bool { return !view.Running(r.from) })
+		s.reports[id] = slices.DeleteFunc(s.reports[id], func(r report) bool { return !view.Running(r.from) })
 		return
 	}
-	if log.copying {
+	if s.copying[id] {
 		return
 	}
-	log.copying = true
-	m := c.sealOf(log)
+	s.copying[id] = true
+	m := c.sealOf(id)
 	m.CopyFrom = copies[0]
 	// Every voter that is alive is asked, since any of them may be slow. Another node of a second
 	// site stands in if there is no such voter, or its disk is bad.
 	fit := func(peer *cluster.Peer) bool { return peer.Alive && peer.Site != c.epoch.SiteOf(m.CopyFrom) }
 	covered := false
-	for _, voter := range log.Voters {
+	for _, voter := range c.epoch.Logs[id].Voters {
 		if peer := view.Peer(voter.Node); fit(peer) {
 			covered = covered || !peer.Status.SlowDisk && peer.RTT < farRoundTrip
 			c.env.Send(voter.Node, actor.CommitLog, m)

@@ -3,8 +3,8 @@ package control
 import (
 	"slices"
 
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/keys"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
 )
 
 // placeStores gives each of a site's buckets to one of its nodes, or to two.
@@ -73,16 +73,13 @@ func (p *planner) placeFirstCopies(site cluster.Site) []*cluster.Member {
 	var holders, others []*cluster.Member
 	for i := range p.next.Members {
 		m := &p.next.Members[i]
-		if m.Site != site {
-			continue
-		}
 		peer := p.view.Peer(m.ID)
 		awaited := !m.Stores.Empty() && p.now < max(peer.Since, back)+p.settings.RepairAfter
 		// A node that has no share gets one only once it has shown that it stays.
-		stays := !m.Stores.Empty() || p.epoch.Number == 0 || p.grade(m.ID) == settled
-		if available := peer.Alive && stays || awaited; available && !m.Leaving {
+		ready := peer.Alive && (!m.Stores.Empty() || p.epoch.Number == 0 || p.grade(m.ID) == settled)
+		if m.Site == site && !m.Leaving && (ready || awaited) {
 			holders = append(holders, m)
-		} else {
+		} else if m.Site == site {
 			others = append(others, m)
 		}
 	}

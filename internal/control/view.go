@@ -7,9 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/keys"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
 )
+
+// A node has caught up when its frontier is within caughtUp of the present, plus a round trip.
+const caughtUp = time.Second
 
 // publish posts a new view on the board.
 func (c *Control) publish(now time.Duration) *cluster.View {
@@ -23,12 +26,10 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Cluster: c.epoch.Cluster, Epoch: c.epoch.Number, Revision: c.epoch.Revision, Links: c.links(now),
 		Generation: c.epoch.Generation, Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
-		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), Reserving: c.board.Reserving.Load(),
-		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: cmp.Or(*c.board.Accuses.Load(), c.remotePartner(now)), Pins: *c.board.Pins.Load(),
-		Contended: *c.board.Contended.Load(), Deciding: *c.board.Deciding.Load(), Figures: *c.board.Figures.Load(),
+		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(),
+		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: *c.board.Accuses.Load(), Pins: *c.board.Pins.Load(),
+		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(),
 	}
-	status.Entered = c.board.Entered.Load() == uint64(c.epoch.Number)
-	status.Program, status.Finalizing, status.Archived = cluster.ThisProgram, c.board.Finalizing.Load() > 0, c.archived()
 	if s := c.council; s != nil {
 		status.Seated, status.Ignores = s.raft != nil, s.deaf
 	}
@@ -37,12 +38,12 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Process: c.board.Self, Site: c.epoch.SiteOf(c.board.Self.Node), Status: status,
 		Alive: c.board.Clock.Now() != 0, Since: c.inTouchSince,
 	}
-	c.findStragglers(view, now)
+	c.findSluggish(view, now)
 	view.Trouble, view.Detail = c.diagnose(view, now)
 	view.HasServed = c.everJoined
 	status.Ready = c.joined && c.lag(view) == ""
 	for _, peer := range view.Peers {
-		if serves := peer.Alive && peer.Status.Ready; !serves || peer.Status.Unwell() || peer.Straggling {
+		if s := peer.Status; !peer.Alive || !s.Ready || s.Unwell() || peer.Sluggish {
 			c.peer(peer.Node).wellSince = now
 		}
 	}
@@ -60,9 +61,9 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	return view
 }
 
-// findStragglers marks the nodes that two of their neighbours have lately accused, or their only one. No threshold
+// findSluggish marks the nodes that two of their neighbours have accused for sluggishAfter. No threshold
 // could tell a slow machine from a busy cluster, but its neighbours have the same load.
-func (c *Control) findStragglers(view *cluster.View, now time.Duration) {
+func (c *Control) findSluggish(view *cluster.View, now time.Duration) {
 	for i := range view.Peers {
 		suspect, accusers := &view.Peers[i], 0
 		for j := range view.Peers {
@@ -71,10 +72,14 @@ func (c *Control) findStragglers(view *cluster.View, now time.Duration) {
 			}
 		}
 		p := c.peer(suspect.Node)
-		if accusers >= 2 || accusers == 1 && c.partner(suspect.Node) != "" {
-			p.straggled = now
+		if accusers >= 2 {
+			p.accusedSince, p.clearSince = cmp.Or(p.accusedSince, now), 0
+			p.sluggish = p.sluggish || now >= p.accusedSince+sluggishAfter
+		} else {
+			p.accusedSince, p.clearSince = 0, cmp.Or(p.clearSince, now)
+			p.sluggish = p.sluggish && now < p.clearSince+sluggishAfter
 		}
-		suspect.Straggling = p.straggledWithin(stragglerMemory, now)
+		suspect.Sluggish = p.sluggish
 	}
 }
 
@@ -127,12 +132,12 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 }
 
 // siteLacks returns the buckets that are given to live nodes of this site, and are on none of their
-// disks up to the checkpoint. They may have been this node's when it lost them.
+// disks. They may have been this node's when it lost them.
 func siteLacks(view *cluster.View) keys.Set {
 	var given, held keys.Set
 	for _, peer := range view.Peers {
 		if member := view.Epoch.Member(peer.Node); member != nil && peer.Alive && peer.Site == view.Self().Site {
-			given, held = given.Union(member.Stores), held.Union(peer.Status.Store.DurableThrough(view.Epoch.Checkpoint))
+			given, held = given.Union(member.Stores), held.Union(peer.Status.Store.Durable)
 		}
 	}
 	return given.Without(held)

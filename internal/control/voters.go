@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/base/cluster"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
 )
 
 // fullSite is how many voters a site has if it can, and how many seats in the council. Otherwise it has
@@ -32,7 +33,7 @@ func (p *planner) keepsVote(site cluster.Site) bool {
 func (p *planner) unfitVoters() (n int) {
 	for _, site := range p.next.Sites() {
 		if len(p.in(site, p.oldVoters(0))) == fullSite && len(p.nodes(site, impaired)) > 0 {
-			n += max(fullSite-len(p.nodes(site, straggling)), 0)
+			n += max(fullSite-len(p.nodes(site, sluggish)), 0)
 		}
 	}
 	return n
@@ -72,27 +73,27 @@ func (p *planner) sitesFrom(home cluster.Site) []cluster.Site {
 	return slices.SortedStableFunc(slices.Values(p.voting), func(a, b cluster.Site) int { return cmp.Compare(distance(a), distance(b)) })
 }
 
-// placeLogs gives each adjudicator a range of buckets, and voters in each site.
+// placeLogs gives each adjudicator an equal range of buckets, and voters in each site.
 func (p *planner) placeLogs(adjudicators []cluster.Process) {
 	load := map[cluster.NodeID]int{}
 	for _, leader := range adjudicators {
 		load[leader.Node]++
 	}
-	ranges := p.divideBuckets(len(adjudicators))
 	for i, leader := range adjudicators {
-		log := cluster.Log{Buckets: ranges[i]}
+		var log cluster.Log
+		for b := i * keys.Buckets / len(adjudicators); b < (i+1)*keys.Buckets/len(adjudicators); b++ {
+			log.Buckets.Add(keys.Bucket(b))
+		}
 		same := slices.IndexFunc(p.epoch.Logs, func(l cluster.Log) bool { return l.Adjudicator() == leader })
 		home := p.next.SiteOf(leader.Node)
 		for _, site := range appendNew([]cluster.Site{home}, p.voting...) {
 			old := p.in(site, p.oldVoters(max(same, 0)))
-			if same < 0 && len(adjudicators) > 1 && slices.Contains(p.sites, site) {
-				old = nil // A further log gets the voters that have least to do.
-			}
 			if site == home {
 				old = appendNew([]cluster.Process{leader}, old...)
+			} else if same < 0 && len(adjudicators) > 1 && slices.Contains(p.sites, site) {
+				old = nil
 			}
 			voters := p.chooseVoters(site, old, site == home, load)
-			p.keepRoute(site, voters, site == home, p.in(site, p.oldVoters(max(same, 0))))
 			for _, voter := range voters[:min(len(voters), 2)] {
 				load[voter.Node]++
 			}
@@ -109,10 +110,10 @@ func (p *planner) placeLogs(adjudicators []cluster.Process) {
 	}
 }
 
-// chooseVoters returns a site's voters, with those that are fit for a route first. It keeps the old ones
+// chooseVoters returns a site's voters, with those that are fit for a lane first. It keeps the old ones
 // where it can. leads says that the first of them is the adjudicator, who stays.
 func (p *planner) chooseVoters(site cluster.Site, old []cluster.Process, leads bool, load map[cluster.NodeID]int) []cluster.Process {
-	fit := p.fit(site, straggling+1)
+	fit := p.fit(site, sluggish+1)
 	if len(fit) == 0 {
 		return old
 	}
@@ -123,7 +124,7 @@ func (p *planner) chooseVoters(site cluster.Site, old []cluster.Process, leads b
 	}
 	ranked = appendNew(ranked, slices.DeleteFunc(slices.Clone(old), func(v cluster.Process) bool { return !slices.Contains(fit, v) })...)
 	ranked = appendNew(ranked, fit...)
-	ranked = appendNew(ranked, p.nodes(site, straggling)...)
+	ranked = appendNew(ranked, p.nodes(site, sluggish)...)
 	if len(ranked) < fullSite-1 {
 		return ranked
 	}
@@ -145,28 +146,13 @@ func (p *planner) chooseVoters(site cluster.Site, old []cluster.Process, leads b
 	return ranked[:fullSite]
 }
 
-// keepRoute reorders a site's voters so that one whose route works stays in its place. All commits take that route
-// while the other is being opened, and a new voter catches up.
-func (p *planner) keepRoute(site cluster.Site, voters []cluster.Process, atHome bool, old []cluster.Process) {
-	if len(voters) < fullSite || len(old) < fullSite {
-		return
-	}
-	ends, oldEnds := voters[:2], old[:2]
-	if atHome {
-		ends, oldEnds = voters[1:], old[1:]
-	}
-	if ends[0] == oldEnds[1] && slices.Contains(p.fit(site, straggling+1), ends[1]) {
-		ends[0], ends[1] = ends[1], ends[0]
-	}
-}
-
 // explain gives the reason for a change in a list of processes, if there is any.
 func (p *planner) explain(old, planned []cluster.Process) {
 	for _, process := range old {
 		site := p.epoch.SiteOf(process.Node)
 		if !slices.Contains(p.voting, site) {
 			p.because("site %s is gone, and loses its vote", site)
-		} else if slices.Index(planned, process) != slices.Index(old, process) && !slices.Contains(p.fit(site, straggling+1), process) {
+		} else if slices.Index(planned, process) != slices.Index(old, process) && !slices.Contains(p.fit(site, sluggish+1), process) {
 			p.because("%s", p.ailment(process))
 		}
 	}
@@ -230,16 +216,10 @@ func seatings(voters []int) [][]int {
 
 // rankSeats returns a site's nodes in the order in which they get seats.
 func (p *planner) rankSeats(site cluster.Site, voters []cluster.Process, adjudicator cluster.Process) []cluster.Process {
-	fit := p.fit(site, straggling+1)
+	fit := p.fit(site, sluggish+1)
 	preferred := slices.Concat([]cluster.Process{p.next.Standby}, voters, p.in(site, p.epoch.Council), fit)
 	preferred = slices.DeleteFunc(preferred, func(v cluster.Process) bool { return v == adjudicator || !slices.Contains(fit, v) })
-	// The loss of an adjudicator should not cost an election too.
-	ranked := appendNew(nil, slices.DeleteFunc(slices.Clone(preferred), p.next.Adjudicates)...)
-	if len(ranked) == fullSite-1 {
-		// A majority need not wait for a site's last seat, so a straggler may have it. It would lose and regain it for nothing.
-		ranked = appendNew(ranked, slices.DeleteFunc(p.nodes(site, straggling), p.next.Adjudicates)...)
-	}
-	ranked = appendNew(ranked, preferred...)
+	ranked := appendNew(nil, preferred...)
 	for _, process := range slices.Concat(fit, voters) {
 		if !slices.ContainsFunc(ranked, func(v cluster.Process) bool { return v.Node == process.Node }) {
 			ranked = append(ranked, process)

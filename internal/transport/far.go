@@ -6,22 +6,18 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
-	"sync/atomic"
 	"time"
 
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/cluster"
+	"tidewater/internal/nowait"
 	"tidewater/internal/transport/datagram"
-	"tidewater/internal/transport/nowait"
+	"tidewater/internal/wire"
 )
 
 // policies say how each class shares a link between sites.
 var policies = [Probe]datagram.Policy{Urgent: datagram.Vital, Normal: datagram.Prompt, Bulk: datagram.Yielding}
 
 const nonceSize = 32
-
-// lightRate, in bytes a second, is the most for which compression by history is always worth its time.
-const lightRate = 256 << 10
 
 // offer follows the dialer's hello. Inside a site it is empty, and frames follow on the connection. Between
 // sites, the frames are a datagram stream.
@@ -71,18 +67,12 @@ type socketCloser struct {
 type farStream struct {
 	*datagram.Writer
 	socket net.Conn
-	// heavy says that it has lately sent over lightRate, on a link that has room for that.
-	heavy atomic.Bool
 
 	// The rest belongs to the meter. These are the totals at its last sample.
 	datagrams, connection tally
-	// rate is in bytes a second, and fades within about one.
-	rate int
 	// lostAt is when the connection last lost a packet while it carried the stream, or zero if that was long ago.
 	lostAt time.Time
 }
-
-func (f *farStream) savesBytes() bool { return !f.heavy.Load() }
 
 // openStream makes a stream of a connection that the link has dialed.
 func (l *link) openStream(conn, socket net.Conn) (*farStream, error) {
@@ -121,13 +111,10 @@ func (f *farStream) sample() sample {
 		connection = tally{packets: packets, lost: lost}
 	}
 	s := sample{
-		carrier: totals.Carrier, connecting: !totals.Answered, delayed: totals.Delayed, full: totals.Full, queue: totals.Queue,
-		narrow: totals.Narrow, scarce: totals.Scarce,
+		carrier: totals.Carrier, connecting: !totals.Answered, delayed: totals.Delayed, full: totals.Full, narrow: totals.Narrow, queue: totals.Queue,
 		datagrams: datagrams.since(f.datagrams), connection: connection.since(f.connection),
 	}
 	f.datagrams, f.connection = datagrams, connection
-	f.rate += s.datagrams.bytes - f.rate/samplesPerSecond
-	f.heavy.Store(f.rate > lightRate && !totals.Scarce)
 	f.chooseCongestionControl(s.carrier != cluster.Datagrams && s.connection.lost > 0)
 	return s
 }
@@ -141,7 +128,7 @@ func (f *farStream) chooseCongestionControl(lost bool) {
 			nowait.TolerateLoss(f.socket, true)
 		}
 		f.lostAt = time.Now()
-	case !f.lostAt.IsZero() && time.Since(f.lostAt) > tolerateLossFor:
+	case !f.lostAt.IsZero() && time.Since(f.lostAt) > time.Minute:
 		nowait.TolerateLoss(f.socket, false)
 		f.lostAt = time.Time{}
 	}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -9,14 +10,15 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"tidewater/internal/base/wire"
+	"tidewater/internal/cluster"
+	"tidewater/internal/wire"
 )
 
 // A frame is the length of its body, the body's checksum, and the body. That is a message, or if the
-// length has packedBit, other frames in compressed form. With sequelBit too, they are compressed by what came before.
+// length has packedBit, other frames in compressed form.
 const (
-	frameHeader          = 8
-	packedBit, sequelBit = 1 << 31, 1 << 30
+	frameHeader = 8
+	packedBit   = 1 << 31
 	// maxFrame has room for the largest transaction.
 	maxFrame = 1 << 30
 	maxHello = 1 << 10
@@ -26,12 +28,9 @@ const (
 	minPacked, maxPacked = 2 << 10, 4 << 20
 )
 
-// appendFrame is for the frames of a handshake, which are the same in every version.
-func appendFrame(buf []byte, v wire.Value) []byte { return appendFrameIn(wire.First, buf, v) }
-
-func appendFrameIn(version wire.Version, buf []byte, v wire.Value) []byte {
+func appendFrame(buf []byte, v wire.Value) []byte {
 	start := len(buf)
-	buf = version.Append(append(buf, make([]byte, frameHeader)...), v)
+	buf = wire.Append(append(buf, make([]byte, frameHeader)...), v)
 	fillHeader(buf[start:], 0)
 	return buf
 }
@@ -44,20 +43,18 @@ func fillHeader(frame []byte, flags uint32) {
 
 // frameWriter compresses the frames that it writes, where that pays.
 type frameWriter struct {
+	to     io.Writer
 	packed []byte
-	// wantsSequel, if set, reports whether bytes are now worth more than processor time.
-	wantsSequel func() bool
-	sequels     sequelWriter
 }
 
 // write writes whole frames.
-func (w *frameWriter) write(to io.Writer, frames []byte) error {
+func (w *frameWriter) write(frames []byte) error {
 	for len(frames) > 0 {
 		size := frameLen(frames)
 		for size < len(frames) && size+frameLen(frames[size:]) <= maxPacked {
 			size += frameLen(frames[size:])
 		}
-		if _, err := to.Write(w.pack(frames[:size])); err != nil {
+		if _, err := w.to.Write(w.pack(frames[:size])); err != nil {
 			return err
 		}
 		frames = frames[size:]
@@ -70,11 +67,8 @@ func (w *frameWriter) write(to io.Writer, frames []byte) error {
 
 func frameLen(frames []byte) int { return frameHeader + int(binary.LittleEndian.Uint32(frames)) }
 
-// pack returns one frame that holds the others, or else the frames as they are. What it returns must be sent.
+// pack returns one frame that holds the others, or else the frames as they are.
 func (w *frameWriter) pack(frames []byte) []byte {
-	if w.wantsSequel != nil && len(frames) <= maxSequel && w.wantsSequel() {
-		return w.sequels.pack(frames)
-	}
 	if len(frames) < minPacked || len(frames) > maxPacked {
 		return frames
 	}
@@ -89,11 +83,9 @@ func (w *frameWriter) pack(frames []byte) []byte {
 
 // frameReader reads messages, whether or not they were packed.
 type frameReader struct {
-	from    io.Reader
-	version wire.Version
+	from io.Reader
 	// unpacked are the frames that are left of the last packed one.
 	unpacked []byte
-	sequels  sequelReader
 	// trickling, if set, is called now and then while a large frame is slow to arrive.
 	trickling func()
 }
@@ -101,13 +93,16 @@ type frameReader struct {
 // read fills v from the next message, which may have up to limit bytes. v keeps the frame's memory.
 func (r *frameReader) read(limit uint32, v wire.Value) error {
 	if len(r.unpacked) == 0 {
-		body, flags, err := r.readFrame(limit)
+		body, packed, err := r.readFrame(limit)
 		if err != nil {
 			return err
-		} else if flags == 0 {
-			return r.version.Decode(body, v)
+		} else if !packed {
+			return wire.Decode(body, v)
 		}
-		if r.unpacked, err = r.unpack(body, flags, limit); err != nil {
+		if size, err := s2.DecodedLen(body); err != nil || size > min(maxPacked, int(limit)) {
+			return errBadPacking
+		}
+		if r.unpacked, err = s2.Decode(nil, body); err != nil {
 			return errBadPacking
 		}
 	}
@@ -121,43 +116,30 @@ func (r *frameReader) read(limit uint32, v wire.Value) error {
 	if err := verify(frame, frame[frameHeader:]); err != nil {
 		return err
 	}
-	return r.version.Decode(frame[frameHeader:], v)
-}
-
-func (r *frameReader) unpack(body []byte, flags, limit uint32) ([]byte, error) {
-	if flags&sequelBit != 0 && r.version >= wire.Overlap {
-		return r.sequels.unpack(body)
-	}
-	if size, err := s2.DecodedLen(body); err != nil || size > min(maxPacked, int(limit)) {
-		return nil, errBadPacking
-	}
-	return s2.Decode(nil, body)
+	return wire.Decode(frame[frameHeader:], v)
 }
 
 var errBadPacking = fmt.Errorf("%w: a compressed frame does not hold whole frames", wire.ErrMalformed)
 
-func (r *frameReader) readFrame(limit uint32) (body []byte, flags uint32, err error) {
+func (r *frameReader) readFrame(limit uint32) (body []byte, packed bool, err error) {
 	var header [frameHeader]byte
 	if _, err := io.ReadFull(r.from, header[:]); err != nil {
-		return nil, 0, err
+		return nil, false, err
 	}
 	length := binary.LittleEndian.Uint32(header[:])
-	if length&packedBit != 0 {
-		flags = length & (packedBit | sequelBit)
-	}
-	size := length &^ flags
+	size := length &^ packedBit
 	if size > limit {
-		return nil, 0, fmt.Errorf("%w: a frame of %d bytes, where the limit is %d", wire.ErrMalformed, size, limit)
+		return nil, false, fmt.Errorf("%w: a frame of %d bytes, where the limit is %d", wire.ErrMalformed, size, limit)
 	}
 	body = make([]byte, size)
 	if err := r.fill(body); err != nil {
-		return nil, 0, err
+		return nil, false, err
 	}
-	return body, flags, verify(header[:], body)
+	return body, size != length, verify(header[:], body)
 }
 
 func (r *frameReader) fill(body []byte) error {
-	const piece = 16 << 10
+	const piece, reportEvery = 16 << 10, 100 * time.Millisecond
 	if r.trickling != nil && len(body) > piece {
 		for reported := time.Now(); len(body) > piece; {
 			n, err := io.ReadAtLeast(r.from, body, piece)
@@ -165,7 +147,7 @@ func (r *frameReader) fill(body []byte) error {
 			if err != nil {
 				return err
 			}
-			if now := time.Now(); now.Sub(reported) > trickleEvery {
+			if now := time.Now(); now.Sub(reported) > reportEvery {
 				reported = now
 				r.trickling()
 			}
@@ -178,6 +160,38 @@ func (r *frameReader) fill(body []byte) error {
 func verify(header, body []byte) error {
 	if wire.Checksum(body) != binary.LittleEndian.Uint32(header[4:]) {
 		return fmt.Errorf("%w: a frame fails its checksum", wire.ErrMalformed)
+	}
+	return nil
+}
+
+// hello is the first frame in each direction. Its layout is the same in every version.
+type hello struct {
+	version  uint32
+	cluster  string
+	from, to cluster.NodeID
+}
+
+func (h *hello) Fields(c *wire.Codec) {
+	wire.Int(c, &h.version)
+	wire.String(c, &h.cluster)
+	wire.String(c, &h.from)
+	wire.String(c, &h.to)
+}
+
+var errRefused = errors.New("refusing a peer")
+
+// check reports why the sender of theirs cannot talk to the sender of h.
+func (h *hello) check(theirs *hello) error {
+	switch {
+	case theirs.version != h.version:
+		return fmt.Errorf("%w: %s speaks protocol version %d and this node %d; run the same release on both",
+			errRefused, theirs.from, theirs.version, h.version)
+	case theirs.cluster != h.cluster:
+		return fmt.Errorf("%w: %s belongs to cluster %q, not %q; check the cluster files",
+			errRefused, theirs.from, theirs.cluster, h.cluster)
+	case theirs.to != h.from:
+		return fmt.Errorf("%w: %s takes this node for %s; check the addresses in the cluster files",
+			errRefused, theirs.from, theirs.to)
 	}
 	return nil
 }

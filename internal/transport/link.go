@@ -11,25 +11,27 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/wire"
-	"tidewater/internal/transport/nowait"
+	"tidewater/internal/actor"
+	"tidewater/internal/cluster"
+	"tidewater/internal/nowait"
 )
 
 const (
 	// maxQueued bounds what waits for one connection. One more message of any size may pass it.
-	maxQueued = 32 << 20
-	// maxDirect is the largest message that its sender writes, which keeps that for about 50 µs.
-	maxDirect  = 32 << 10
-	keptBuffer = 1 << 20
+	maxQueued   = 32 << 20
+	keptBuffer  = 1 << 20
+	redialPause = 50 * time.Millisecond
+	dialTimeout = time.Second
+	// A connection that has not got through for this long is replaced. TCP would go on trying, but
+	// at ever longer intervals, and so would find out late that a cut has healed.
+	giveUpAfter = 5 * time.Second
 )
 
 // link is the queue for one connection to a peer, and the goroutine that writes it. Whatever
 // gathers during one write goes out in the next, so batches grow with the load.
 //
-// While that goroutine has nothing to do, senders write for themselves all but large messages, since waking it
-// costs more than the write.
+// While that goroutine has nothing to do, senders write for themselves what is too small to compress,
+// since waking it costs more than the write. On a TLS connection, which cannot write in part, they do not.
 type link struct {
 	mesh  *Mesh
 	peer  cluster.NodeID
@@ -40,26 +42,21 @@ type link struct {
 
 	mu     sync.Mutex
 	queued []byte
-	// version is that of the queued frames: the last connection's, which the next will mostly have too.
-	version wire.Version
-	// ready is how much of queued a sender has packed already, and perhaps written the start of.
-	ready int
+	// begun is how much of the first queued frame a sender has written.
+	begun int
 	// idle is the connection while senders may write to it. Nothing is queued then.
 	idle nowait.Writer
-	// packer compresses for the connection. It belongs to the senders while that is idle, and otherwise to the goroutine.
-	packer frameWriter
 }
 
 func (l *link) push(e *Envelope) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.queued) < maxQueued {
-		l.queued = appendFrameIn(l.version, l.queued, e)
+		l.queued = appendFrame(l.queued, e)
 	}
-	if l.idle != nil && len(l.queued) <= maxDirect {
-		frame := l.packer.pack(l.queued)
-		l.queued = append(l.queued[:0], frame[l.idle.WriteNow(frame):]...)
-		if l.ready = len(l.queued); l.ready == 0 {
+	if l.idle != nil && len(l.queued) < minPacked {
+		if l.begun = l.idle.WriteNow(l.queued); l.begun == len(l.queued) {
+			l.queued, l.begun = l.queued[:0], 0
 			return
 		}
 	}
@@ -72,27 +69,25 @@ func (l *link) push(e *Envelope) {
 
 // take returns what is queued, in exchange for a buffer that is no longer needed. If there is
 // nothing, it leaves conn, which may be nil, to the senders.
-func (l *link) take(spare []byte, conn nowait.Writer) (queued []byte, ready int) {
+func (l *link) take(spare []byte, conn nowait.Writer) (queued []byte, begun int) {
 	if cap(spare) > keptBuffer {
 		spare = nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	queued, ready = l.queued, l.ready
-	l.queued, l.ready, l.idle = spare[:0], 0, nil
+	queued, begun = l.queued, l.begun
+	l.queued, l.begun, l.idle = spare[:0], 0, nil
 	if len(queued) == 0 {
 		l.idle = conn
 	}
-	return queued, ready
+	return queued, begun
 }
 
 func (l *link) run() {
 	for l.mesh.ctx.Err() == nil {
-		began := time.Now()
 		l.mesh.complain(string(l.peer), l.serve())
 		l.take(nil, nil) // Senders repeat what still matters.
-		// The first refusal tells control that the peer's process has ended, so that one is not put off.
-		l.mesh.sleep(redialPause - time.Since(began))
+		l.mesh.sleep(redialPause)
 		if l.mesh.opts.Board.View.Load().Epoch.Member(l.peer) == nil {
 			l.mesh.forget(l)
 			return
@@ -121,14 +116,12 @@ func (l *link) serve() error {
 	ctx, hangUp := context.WithCancel(l.mesh.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { raw.Close() })
-	near := member.Site == epoch.SiteOf(l.mesh.opts.Board.Self.Node)
-	conn, err := l.handshake(raw, near, hangUp)
+	conn, err := l.handshake(raw, hangUp)
 	if err != nil {
 		return err
 	}
 	l.mesh.workers.Go(func() { l.watch(ctx, hangUp) })
-	l.packer = frameWriter{}
-	if near {
+	if member.Site == epoch.SiteOf(l.mesh.opts.Board.Self.Node) {
 		return l.serveNear(ctx, hangUp, conn)
 	}
 	far, err := l.openStream(conn, raw)
@@ -136,9 +129,6 @@ func (l *link) serve() error {
 		return err
 	}
 	l.far.Store(far)
-	if l.version >= wire.Overlap {
-		l.packer.wantsSequel = far.savesBytes
-	}
 	l.mesh.workers.Go(func() {
 		l.mesh.complain(string(l.peer), far.Run())
 		hangUp()
@@ -161,15 +151,14 @@ func (l *link) serveNear(ctx context.Context, hangUp func(), conn net.Conn) erro
 // write writes what is queued, until the connection fails or ctx ends.
 func (l *link) write(ctx context.Context, conn io.Writer) (err error) {
 	direct, _ := conn.(nowait.Writer)
+	out := frameWriter{to: conn}
 	var batch []byte
-	for ready := 0; err == nil; {
-		switch batch, ready = l.take(batch, direct); {
-		case ready > 0:
-			if _, err = conn.Write(batch[:ready]); err == nil {
-				err = l.packer.write(conn, batch[ready:])
-			}
+	for begun := 0; err == nil; {
+		switch batch, begun = l.take(batch, direct); {
+		case begun > 0:
+			_, err = conn.Write(batch[begun:])
 		case len(batch) > 0:
-			err = l.packer.write(conn, batch)
+			err = out.write(batch)
 		default:
 			select {
 			case <-l.wake:
@@ -187,7 +176,7 @@ func (l *link) rtt() time.Duration {
 	if peer := l.mesh.opts.Board.View.Load().Peer(l.peer); peer.Alive {
 		return 2 * peer.RTT
 	}
-	return unknownTrip
+	return time.Second
 }
 
 // handshakeLimit is short for a peer that is reached through a relay. Its link may have been losing nearly all,
@@ -199,16 +188,12 @@ func (l *link) handshakeLimit() time.Duration {
 	return handshakeTimeout
 }
 
-func (l *link) handshake(conn net.Conn, near bool, hangUp func()) (net.Conn, error) {
+func (l *link) handshake(conn net.Conn, hangUp func()) (net.Conn, error) {
 	defer time.AfterFunc(l.handshakeLimit(), hangUp).Stop()
 	if config := l.mesh.opts.TLS; config != nil {
 		config = config.Clone()
 		config.ServerName = string(l.peer)
-		if near {
-			conn = nowait.TLSClient(conn, config)
-		} else {
-			conn = tls.Client(conn, config)
-		}
+		conn = tls.Client(conn, config)
 	}
 	ours, theirs := l.mesh.hello(l.peer), new(hello)
 	if _, err := conn.Write(appendFrame(nil, ours)); err != nil {
@@ -217,25 +202,12 @@ func (l *link) handshake(conn net.Conn, near bool, hangUp func()) (net.Conn, err
 	if err := (&frameReader{from: conn}).read(maxHello, theirs); err != nil {
 		return nil, err
 	}
-	version, err := ours.agree(theirs)
-	if err == nil {
-		l.speak(version)
-	}
-	return conn, err
-}
-
-// speak sets the version for a connection that has carried nothing yet.
-func (l *link) speak(version wire.Version) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if version != l.version {
-		l.version, l.queued = version, nil // Senders repeat what still matters.
-	}
+	return conn, ours.check(theirs)
 }
 
 // watch hangs up once the peer has not heard us directly for giveUpAfter.
 func (l *link) watch(ctx context.Context, hangUp func()) {
-	ticker := time.NewTicker(watchEvery)
+	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for unheard := time.Duration(0); unheard < giveUpAfter; {
 		select {
@@ -243,7 +215,7 @@ func (l *link) watch(ctx context.Context, hangUp func()) {
 			return
 		case <-ticker.C:
 		}
-		unheard += watchEvery
+		unheard += time.Second
 		peer := l.mesh.opts.Board.View.Load().Peer(l.peer)
 		if us, _ := peer.Status.Link(l.mesh.opts.Board.Self.Node); peer.Alive && us.Direct {
 			unheard = 0

@@ -12,9 +12,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/wire"
 )
 
 // socket takes only a part of most direct writes.
@@ -106,7 +106,7 @@ func FuzzPackedFrame(f *testing.F) {
 }
 
 func TestLinkToAStrangerEnds(t *testing.T) {
-	board := cluster.NewBlackboard(cluster.Process{Node: "a"}, clock.System())
+	board := cluster.NewBoard(cluster.Process{Node: "a"}, clock.System())
 	board.View.Store(&cluster.View{Epoch: &cluster.Epoch{}})
 	m := &Mesh{opts: Options{Board: board}, ctx: t.Context(), links: map[linkID]*link{}}
 	m.Send("removed", 0, &Packet{})
@@ -119,13 +119,13 @@ func TestLinkToAStrangerEnds(t *testing.T) {
 func TestStalledHandshakeIsGivenUpSoonBesideARelay(t *testing.T) {
 	for via, want := range map[cluster.NodeID]time.Duration{"": handshakeTimeout, "c": 1800 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
-			board := cluster.NewBlackboard(cluster.Process{Node: "a"}, clock.System())
+			board := cluster.NewBoard(cluster.Process{Node: "a"}, clock.System())
 			peer := cluster.Peer{Process: cluster.Process{Node: "b"}, Alive: true, Via: via, RTT: 200 * time.Millisecond}
-			board.View.Store(&cluster.View{Epoch: new(cluster.Epoch), Peers: []cluster.Peer{peer}})
+			board.View.Store(&cluster.View{Peers: []cluster.Peer{peer}})
 			l := &link{mesh: &Mesh{opts: Options{Board: board}}, peer: "b"}
 			stalled, _ := net.Pipe()
 			began := time.Now()
-			if _, err := l.handshake(stalled, true, func() { stalled.Close() }); err == nil || time.Since(began) != want {
+			if _, err := l.handshake(stalled, func() { stalled.Close() }); err == nil || time.Since(began) != want {
 				t.Errorf("with relay %q, it ended after %v with %v, want a failure after %v", via, time.Since(began), err, want)
 			}
 		})

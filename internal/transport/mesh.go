@@ -13,20 +13,22 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/actor"
+	"tidewater/internal/cluster"
+	"tidewater/internal/listen"
+	"tidewater/internal/nowait"
 	"tidewater/internal/transport/datagram"
-	"tidewater/internal/transport/listen"
-	"tidewater/internal/transport/nowait"
+	"tidewater/internal/wire"
 )
+
+const handshakeTimeout = 10 * time.Second
 
 // Options configure a Mesh.
 type Options struct {
 	// Cluster is the cluster's name.
 	Cluster string
 	// Board gives the members' addresses, and the routes to them.
-	Board *cluster.Blackboard
+	Board *cluster.Board
 	Dial  func(ctx context.Context, peer, address string) (net.Conn, error)
 	// Port, if not nil, is for datagrams, and is closed with the mesh. Address is where peers reach it.
 	Port    *nowait.UDP
@@ -117,7 +119,7 @@ func (m *Mesh) link(peer cluster.NodeID, class Class) *link {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if l = m.links[id]; l == nil {
-		l = &link{mesh: m, peer: peer, class: class, version: wire.Spoken.Newest, wake: make(chan struct{}, 1)}
+		l = &link{mesh: m, peer: peer, class: class, wake: make(chan struct{}, 1)}
 		m.links[id] = l
 		if m.ctx.Err() == nil {
 			m.workers.Go(l.run)
@@ -159,12 +161,11 @@ func (m *Mesh) receive(conn net.Conn) {
 	}
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	var theirs hello
-	var version wire.Version
 	err := (&frameReader{from: conn}).read(maxHello, &theirs)
 	if err == nil {
 		ours := m.hello(theirs.from)
 		if _, err = conn.Write(appendFrame(nil, ours)); err == nil {
-			version, err = ours.agree(&theirs)
+			err = ours.check(&theirs)
 		}
 	}
 	if err == nil {
@@ -184,21 +185,20 @@ func (m *Mesh) receive(conn net.Conn) {
 		}
 	}
 	if err == nil {
-		err = m.dispatch(frames, theirs.from, version)
+		err = m.dispatch(frames, theirs.from)
 	}
 	m.complain(conn.RemoteAddr().String(), err)
 }
 
 // dispatch delivers or relays the messages that come from a peer, until that fails.
-func (m *Mesh) dispatch(frames io.Reader, peer cluster.NodeID, version wire.Version) error {
+func (m *Mesh) dispatch(frames io.Reader, peer cluster.NodeID) error {
 	buffer := bufio.NewReaderSize(frames, 64<<10)
 	trickling := func() {
 		for _, part := range []actor.Part{actor.CommitLog, actor.Frontier, actor.Gateway} {
 			m.opts.Deliver(m.opts.Board.Self, part, &Trickling{peer})
 		}
 	}
-	in := frameReader{from: buffer, version: version, trickling: trickling}
-	for {
+	for in := (frameReader{from: buffer, trickling: trickling}); ; {
 		var e Envelope
 		if err := in.read(maxFrame, &e); err != nil {
 			return err
@@ -214,11 +214,7 @@ func (m *Mesh) dispatch(frames io.Reader, peer cluster.NodeID, version wire.Vers
 }
 
 func (m *Mesh) hello(to cluster.NodeID) *hello {
-	h := &hello{speaks: wire.Spoken, cluster: m.opts.Cluster, from: m.opts.Board.Self.Node, to: to}
-	if epoch := m.opts.Board.View.Load().Epoch; epoch.Number > 0 {
-		h.decided = epoch.Version
-	}
-	return h
+	return &hello{version: wire.Version, cluster: m.opts.Cluster, from: m.opts.Board.Self.Node, to: to}
 }
 
 // complain logs an error that an operator must mend. Broken links are control's to report.

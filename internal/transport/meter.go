@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/base/cluster"
+	"tidewater/internal/cluster"
 	"tidewater/internal/transport/datagram"
 )
 
@@ -40,8 +40,8 @@ type sample struct {
 	carrier cluster.Carrier
 	// connecting says that one of the streams has yet to be heard.
 	// delayed says that one of them, or the whole site, meets a long queue, and full that one has for some time.
-	connecting, delayed, full, narrow, scarce bool
-	queue                                     time.Duration
+	connecting, delayed, full, narrow bool
+	queue                             time.Duration
 	// datagrams has the bytes of both carriers.
 	datagrams, connection tally
 }
@@ -49,7 +49,6 @@ type sample struct {
 func (s *sample) add(t sample) {
 	s.carrier, s.narrow, s.queue = max(s.carrier, t.carrier), s.narrow || t.narrow, max(s.queue, t.queue)
 	s.connecting, s.delayed, s.full = s.connecting || t.connecting, s.delayed || t.delayed, s.full || t.full
-	s.scarce = s.scarce || t.scarce
 	s.datagrams.add(t.datagrams)
 	s.connection.add(t.connection)
 }
@@ -84,7 +83,7 @@ func (m *meter) note(s sample) cluster.Delivery {
 	}
 	return cluster.Delivery{
 		Carrier: s.carrier, Packets: all.packets, Lost: min(all.lost, all.packets), Rate: second.bytes, CommitRate: second.commitBytes,
-		Lossy: m.lossy, Narrow: s.narrow, Scarce: s.scarce, Full: s.full, Queue: s.queue,
+		Lossy: m.lossy, Narrow: s.narrow, Full: s.full, Queue: s.queue,
 	}
 }
 
@@ -132,7 +131,7 @@ func (m *Mesh) sampleLinks() map[cluster.NodeID]*sample {
 		pressure.Queueing = pressure.Queueing && waits
 		far.GiveWay(pressure)
 		if waits || l.class != Normal {
-			s.narrow, s.scarce, s.queue = false, false, 0 // They are about commits.
+			s.narrow, s.queue = false, 0 // They are about commits.
 		} else {
 			s.datagrams.commitBytes = s.datagrams.bytes
 		}

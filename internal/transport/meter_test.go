@@ -3,7 +3,7 @@ package transport
 import (
 	"testing"
 
-	"tidewater/internal/base/cluster"
+	"tidewater/internal/cluster"
 )
 
 func TestMeterTakesADetourOnlyForLastingLoss(t *testing.T) {

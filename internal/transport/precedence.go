@@ -2,10 +2,16 @@ package transport
 
 import (
 	"slices"
+	"time"
 
-	"tidewater/internal/base/cluster"
+	"tidewater/internal/cluster"
 	"tidewater/internal/transport/datagram"
 )
+
+// A stream that can wait slows down when its own packets queue. But a router that shares a link fairly among
+// machines gives each a queue of its own, and a copy would then take half while commits wait. So nodes also tell
+// their site how long their commits queue, and above crowdedAt all that can wait gives way.
+const crowdedAt = 25 * time.Millisecond
 
 // canWait reports whether no commit depends on what is sent to a peer in that class. A node that is
 // catching up can wait too, while its site has a voter that is not.

@@ -1,17 +1,23 @@
 package transport
 
 import (
-	"slices"
 	"time"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/actor"
+	"tidewater/internal/cluster"
+	"tidewater/internal/wire"
 )
 
 func init() { Register[Packet](0, Normal) }
 
 const (
+	ackDelay = 20 * time.Millisecond
+	// minResend is added to two round trips. A link loses nothing while a connection lasts, so packets
+	// go missing only when a link breaks or a route changes, and patience costs little.
+	minResend = 250 * time.Millisecond
+	maxResend = 2 * time.Second
+	// On a link that is full a packet is only waiting, and a second copy would make it wait longer.
+	narrowResend = 5 * time.Second
 	// slowestRate, in bytes a second, gives a large packet the time to arrive.
 	slowestRate = 20 << 20
 )
@@ -61,9 +67,6 @@ type Stream struct {
 	progressed time.Duration
 
 	expected uint64
-	// early has packets from beyond that, by their numbers, and earlyBytes is their size.
-	early      map[uint64]piece
-	earlyBytes int
 	// begun is the data of the packets so far that had More.
 	begun []byte
 	// ackDue is when an acknowledgement must leave by itself, or 0 if none is owed.
@@ -74,9 +77,6 @@ type piece struct {
 	data []byte
 	more bool
 }
-
-// maxEarlyBytes is about a second of a busy gateway's requests.
-const maxEarlyBytes = 4 << 20
 
 // maxPiece keeps a packet within a frame, however much was written between two flushes. Tests lower it.
 var maxPiece = maxFrame / 4
@@ -97,7 +97,7 @@ func (s *Stream) Stalled(now time.Duration) time.Duration {
 	return now - s.progressed
 }
 
-// Receive returns the data that the packet completes, which is whole flushes in order, or nil.
+// Receive returns the packet's data if it is next in order and completes what was flushed, and otherwise nil.
 func (s *Stream) Receive(p *Packet) []byte {
 	if n := p.Ack - s.acked; p.Ack > s.acked && n <= uint64(len(s.unacked)) {
 		clear(s.unacked[:n])
@@ -112,41 +112,17 @@ func (s *Stream) Receive(p *Packet) []byte {
 		s.ackDue = s.env.Now() + ackDelay
 	}
 	if p.Seq != s.expected {
-		s.keepEarly(p)
 		return nil
 	}
-	data := s.take(piece{slices.Clip(p.Data), p.More})
-	for next, kept := s.early[s.expected]; kept; next, kept = s.early[s.expected] {
-		delete(s.early, s.expected)
-		s.earlyBytes -= len(next.data)
-		data = append(data, s.take(next)...)
-	}
-	return data
-}
-
-// take accepts the next piece, and returns what that completes.
-func (s *Stream) take(p piece) []byte {
 	s.expected++
-	if s.begun == nil && !p.more {
-		return p.data
+	if s.begun == nil && !p.More {
+		return p.Data
 	}
-	data := append(s.begun, p.data...)
-	if s.begun = nil; p.more {
+	data := append(s.begun, p.Data...)
+	if s.begun = nil; p.More {
 		s.begun, data = data, nil
 	}
 	return data
-}
-
-// keepEarly keeps a packet that has overtaken others. All do for a while when a quicker route is found, and
-// to wait for their second copies would cost two round trips of the slower one.
-func (s *Stream) keepEarly(p *Packet) {
-	if _, kept := s.early[p.Seq]; kept || p.Seq < s.expected || s.earlyBytes+len(p.Data) > maxEarlyBytes {
-		return
-	}
-	if s.early == nil {
-		s.early = map[uint64]piece{}
-	}
-	s.early[p.Seq], s.earlyBytes = piece{slices.Clone(p.Data), p.More}, s.earlyBytes+len(p.Data)
 }
 
 // Flush sends what is written, and whatever else is due.
@@ -173,12 +149,12 @@ func (s *Stream) Flush(view *cluster.View, now time.Duration) {
 
 func (s *Stream) resend(view *cluster.View, now time.Duration) {
 	peer := view.Peer(s.peer.Node)
-	timeout := min(minResend<<s.backoff, maxResend) + 2*peer.RTT +
+	patience := min(minResend<<s.backoff, maxResend) + 2*peer.RTT +
 		time.Duration(len(s.unacked[0].data))*time.Second/slowestRate
 	if waitsForRoom(view, peer) {
-		timeout += narrowResend
+		patience += narrowResend
 	}
-	if now < s.waiting+timeout || !peer.Alive || peer.Boot != s.peer.Boot {
+	if now < s.waiting+patience || !peer.Alive || peer.Boot != s.peer.Boot {
 		return
 	}
 	s.waiting, s.backoff = now, min(s.backoff+1, 4)

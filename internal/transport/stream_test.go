@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/actor/actortest"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/actor"
+	"tidewater/internal/actor/actortest"
+	"tidewater/internal/cluster"
+	"tidewater/internal/wire"
 )
 
 var (
@@ -51,22 +51,6 @@ func TestStreamDeliversOnceAndInOrder(t *testing.T) {
 				return fate > 2
 			})
 		}
-	}
-}
-
-func TestStreamNeedsNoSecondCopyOfWhatCameEarly(t *testing.T) {
-	env := actortest.NewEnv(t)
-	sender, receiver := NewStream(env, 1, actor.Gateway, ends[1], actor.Gateway), NewStream(env, 1, actor.Gateway, ends[0], actor.Gateway)
-	for _, text := range []string{"a", "b", "c"} {
-		sender.Out = wire.Encoder([]byte(text))
-		sender.Flush(bothRun, env.Time)
-	}
-	var read []byte
-	for _, p := range slices.Backward(env.Take()) {
-		read = append(read, receiver.Receive(p.(*Packet))...)
-	}
-	if string(read) != "abc" {
-		t.Errorf("read %q", read)
 	}
 }
 

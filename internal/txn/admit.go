@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/control"
-	"tidewater/internal/txn/admission"
+	"tidewater/internal/admission"
+	"tidewater/internal/cluster"
+	"tidewater/internal/pgerr"
 )
 
 // These bound what waits for adjudicators and logs, whatever admission control says.
@@ -108,8 +107,8 @@ func (s *session) discharge(attempts int) {
 	s.admitted = admitted{idleSince: s.g.env.Now()}
 }
 
-// mayForward reports whether the adjudicators are the better place to read what this site lacks, and have the time for it.
-func (g *Gateway) mayForward() bool { return g.farFromAdjudicators.Load() && !g.gate.Congested() }
+// mayHandOver reports whether the adjudicators are the better place to read what this site lacks, and have the time for it.
+func (g *Gateway) mayHandOver() bool { return g.farFromAdjudicators.Load() && !g.gate.Congested() }
 
 // tickAdmission shows admission control what the node has measured, and posts what it makes of that.
 func (g *Gateway) tickAdmission(view *cluster.View, now time.Duration) {
@@ -118,13 +117,7 @@ func (g *Gateway) tickAdmission(view *cluster.View, now time.Duration) {
 		node = g.Measure()
 	}
 	frontier, before := g.frontier(), g.gate.State()
-	// A hand-off's backlog is let in, unless the ranges were changed for the load. The adjudicators are then likely to
-	// be saturated, and would only fall further behind.
-	if view.Epoch.Number > g.tickedIn && !control.ChangedForLoad(view.Epoch) {
-		g.lastHandOff = view.Epoch.Number
-	}
-	g.tickedIn = view.Epoch.Number
-	node.Epoch, node.Stalled, g.tickedAt = g.lastHandOff, frontier == g.tickedAt, frontier
+	node.Epoch, node.Stalled, g.tickedAt = view.Epoch.Number, frontier == g.tickedAt, frontier
 	if load := g.gate.Tick(now, node, view); load != *g.board.Load.Load() {
 		g.board.Load.Store(new(load))
 	}

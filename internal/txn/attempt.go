@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"slices"
 
-	"tidewater/internal/adjudicator/lock"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/recent"
-	"tidewater/internal/storage/store"
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/recent"
+	"tidewater/internal/store"
 )
 
 const (
@@ -40,8 +40,8 @@ type backing interface {
 	// expectSkips returns how many rows SKIP LOCKED will probably pass over.
 	expectSkips() int
 	Prefetches() bool
-	// extendPrefetch returns the keys to prefetch: those wanted, and any that are likely to be wanted next.
-	extendPrefetch(wanted []keys.Key) []keys.Key
+	// foresee returns the keys to prefetch: those wanted, and any that are likely to be wanted next.
+	foresee(wanted []keys.Key) []keys.Key
 	Changes(after clock.Timestamp, limit int) ([]Commit, error)
 	Outcomes(names ...string) (Committed, error)
 }
@@ -52,16 +52,14 @@ type attempt struct {
 
 	// rows are the keys touched, in the order of their first touch.
 	rows []row
-	// byHash and byPartition index the rows once there are many. byPartition has only written ones, and is
+	// byHash and byShelf index the rows once there are many. byShelf has only written ones, and is
 	// made by the first scan that needs it.
-	byHash      map[uint64]int32
-	byPartition map[recent.Partition][]int32
+	byHash  map[uint64]int32
+	byShelf map[recent.Shelf][]int32
 	// spareIndex is an empty map for byHash, or nil.
 	spareIndex map[uint64]int32
 	spans      []spanRead
 	relies     []keys.Definition
-	// placed are the tables in which it has chosen keys by Beside.
-	placed []keys.Table
 	// undo has what each write replaced, from the first savepoint on.
 	undo     []undo
 	undoable bool
@@ -102,15 +100,15 @@ type row struct {
 	forUpdate, tried, skimmed bool
 	// peeked says that the value is there for Unchecked reads alone.
 	peeked bool
-	// indexed says that it is in byPartition.
-	indexed bool
+	// shelved says that it is in byShelf.
+	shelved bool
 	// op is the net write, or 0, and written its value, which differs from the snapshot's in wrote at most.
 	op      keys.Op
 	written []byte
-	wrote   keys.ColumnMask
-	// uses counts the times that it was got or set, and delta is as given to Commutative.
-	uses  int
-	delta []byte
+	wrote   keys.Parts
+	// uses counts the times that it was got or set, and recipe is as given to Amendable.
+	uses   int
+	recipe []byte
 }
 
 // undo has what a write replaced, or what SetPending did if row is noRow.
@@ -118,7 +116,7 @@ type undo struct {
 	row     int32
 	op      keys.Op
 	written []byte
-	wrote   keys.ColumnMask
+	wrote   keys.Parts
 	pending any
 }
 
@@ -142,7 +140,7 @@ func (a *attempt) reset(b backing) {
 	} else if a.arena.Reset(); cap(rows) > smallAttempt {
 		rows = nil
 	}
-	*a = attempt{backing: b, rows: rows[:0], relies: a.relies[:0], placed: a.placed[:0], arena: a.arena, spareIndex: spareIndex}
+	*a = attempt{backing: b, rows: rows[:0], relies: a.relies[:0], arena: a.arena, spareIndex: spareIndex}
 }
 
 func (a *attempt) find(key keys.Key, hash uint64) int {
@@ -188,12 +186,10 @@ func (a *attempt) untracked(key keys.Key) bool {
 }
 
 // Get implements Tx.
-func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) {
-	return a.GetColumns(key, mode, nil)
-}
+func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) { return a.GetParts(key, mode, nil) }
 
-// GetColumns implements Tx.
-func (a *attempt) GetColumns(key keys.Key, mode ReadMode, use *Use) ([]byte, error) {
+// GetParts implements Tx.
+func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error) {
 	a.locked = a.locked || mode.Locks()
 	if a.untracked(key) {
 		a.readTable(key.Table(), mode != Plain && mode != Skim)
@@ -235,7 +231,7 @@ func (a *attempt) GetColumns(key keys.Key, mode ReadMode, use *Use) ([]byte, err
 	return r.Value, nil
 }
 
-// waitFor notes that the statement is to wait for a row's lock, unless the row is the attempt's own.
+// waitFor notes that the statement is to wait for a row's turn, unless the row is the attempt's own.
 func (a *attempt) waitFor(r *row, mode ReadMode) {
 	if r.op != keys.Insert {
 		_, _ = a.lockRow(r.Key, mode.lockMode(), Wait) // Only a row that is not waited for can be refused.
@@ -257,7 +253,7 @@ func (a *attempt) Prefetch(wanted []keys.Key) error {
 		return nil
 	}
 	rows, places := a.few[:0], make([]int, 0, len(a.few))
-	for _, key := range a.extendPrefetch(wanted) {
+	for _, key := range a.foresee(wanted) {
 		if a.untracked(key) {
 			break
 		}
@@ -332,27 +328,23 @@ func (a *attempt) set(i int, op keys.Op, value []byte) {
 	if op != 0 {
 		a.writes++
 		a.writtenKeyBytes += len(r.Key)
-		a.indexWrite(i)
+		a.shelve(i)
 	}
 }
 
-// Commutative implements Tx.
-func (a *attempt) Commutative(key keys.Key, delta []byte) {
-	if r := &a.rows[a.touch(key)]; r.uses == 2 && a.deltaBytes+len(delta) <= maxDeltaBytes {
-		r.delta, a.deltaBytes = a.arena.Copy(delta), a.deltaBytes+len(delta)
-	}
+// Amendable implements Tx.
+func (a *attempt) Amendable(key keys.Key, recipe []byte) { a.rows[a.touch(key)].recipe = recipe }
+
+// amendable reports whether the row was got once and then updated, by a recipe, and used no more.
+func (a *attempt) amendable(r *row) bool {
+	return r.recipe != nil && r.uses == 2 && r.read && r.op == keys.Update &&
+		!slices.ContainsFunc(a.spans, func(s spanRead) bool { return s.span.Contains(r.Key) })
 }
 
-// commutative reports whether the row was got once and then updated, by a delta, and used no more.
-func (a *attempt) commutative(r *row) bool {
-	readThenUpdated := r.uses == 2 && r.read && r.op == keys.Update
-	return readThenUpdated && r.delta != nil && !slices.ContainsFunc(a.spans, func(s spanRead) bool { return s.span.Contains(r.Key) })
-}
-
-func (a *attempt) indexWrite(i int) {
-	if r := &a.rows[i]; a.byPartition != nil && !r.indexed {
-		partition := recent.PartitionOf(r.Key.Bucket(), r.Key.Table())
-		r.indexed, a.byPartition[partition] = true, append(a.byPartition[partition], int32(i))
+func (a *attempt) shelve(i int) {
+	if r := &a.rows[i]; a.byShelf != nil && !r.shelved {
+		shelf := recent.ShelfOf(r.Key.Bucket(), r.Key.Table())
+		r.shelved, a.byShelf[shelf] = true, append(a.byShelf[shelf], int32(i))
 	}
 }
 

@@ -11,11 +11,11 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/adjudicator/lock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/recent"
-	"tidewater/internal/storage/store"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/recent"
+	"tidewater/internal/store"
 )
 
 const testKeys = 60
@@ -34,9 +34,8 @@ func (r rows) Get(key keys.Key) []byte {
 
 func (r rows) Peek(key keys.Key) []byte       { return r.Get(key) }
 func (r rows) Taken(keys.Key, lock.Mode) bool { return false }
-func (r rows) Rely([]keys.Definition)         {}
+func (r rows) Rely(keys.Definition)           {}
 func (rows) Missed() bool                     { return false }
-func (rows) Owns(keys.Key) bool               { return true }
 
 func (r rows) in(span keys.Span, reverse bool) (found []recent.Row) {
 	for _, n := range slices.Sorted(maps.Keys(r)) {

@@ -5,9 +5,9 @@ import (
 	"time"
 	"unsafe"
 
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/quota"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/quota"
 )
 
 // What one transaction keeps of its reads. Beyond any of these, further reads count as reads of their
@@ -30,8 +30,8 @@ const (
 	nodeMemory = 4 << 30
 	freeMemory = 64 << 10
 
-	// All commits wait while a large one is decided and applied. So only bulkInFlight of them are under way
-	// at a time, and the rest wait here, where they delay nobody.
+	// Large requests travel in one stream with all others, and one thread decides them all. So only
+	// bulkInFlight of them are under way at a time, and the rest wait here, where they delay nobody.
 	bulkInFlight = 160 << 20
 	// A request weighs its bytes, and keyWeight for each key and span, so that one of 100,000 rows goes
 	// alone. Up to bulkWeight it is small.
@@ -53,8 +53,6 @@ type footprint struct {
 	valueBytes int
 	// spanCount is weighted as maxSpans says.
 	spanCount, spanBytes int
-	// deltaBytes counts the deltas of its commutative updates.
-	deltaBytes int
 	// reserved is how much of the node's memory it has been granted.
 	reserved int
 	// prefetchedTooMuch says that it reads rows so wide that they must be fetched one by one.
@@ -122,7 +120,7 @@ func (s *session) release(bytes int) { s.g.memory.Return(s.payer, bytes) }
 
 // requestBytes returns about how large the attempt's request is.
 func (a *attempt) requestBytes() int {
-	return a.writeBytes + a.keyBytes - a.writtenKeyBytes + a.spanBytes + a.deltaBytes
+	return a.writeBytes + a.keyBytes - a.writtenKeyBytes + a.spanBytes
 }
 
 // makeWay waits until the attempt's request may be sent. If it returns a weight, that must be given
@@ -137,8 +135,13 @@ func (s *session) makeWay() (weight int, err error) {
 	if weight = min(s.requestBytes()+keyWeight*(len(s.rows)+s.spanCount), maxWeight); weight <= bulkWeight {
 		return 0, nil
 	}
-	if err := s.queueForBulk(weight); err != nil {
-		return 0, err
+	for s.g.bulk.Take(s.opts.Role, weight) != quota.Granted {
+		if s.waited > patience/2 {
+			return 0, pgerr.New(pgerr.Overloaded, "node %s already has its limit of large commits under way; try again after a pause", s.g.board.Self.Node)
+		}
+		if err := s.sleep(sweepEvery); err != nil {
+			return 0, err
+		}
 	}
 	return weight, nil
 }
@@ -158,7 +161,7 @@ type sleepCall struct {
 	until  time.Duration
 }
 
-// sleep uses up that much of the statement's timeout, or up to a sweep more.
+// sleep uses up that much of the statement's patience, or up to a sweep more.
 func (s *session) sleep(d time.Duration) error {
 	return s.call(&sleepCall{s.parker, s.g.env.Now() + d})
 }

@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/base/actor/actortest"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/recent"
-	"tidewater/internal/base/wire"
-	"tidewater/internal/storage/store"
+	"tidewater/internal/actor/actortest"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/recent"
+	"tidewater/internal/store"
+	"tidewater/internal/wire"
 )
 
 // uniform is a session whose snapshot has the same value under every key, and nothing in any span.
@@ -33,7 +33,7 @@ func (u uniform) fill(rows []recent.Row) error {
 func (uniform) scan(*store.Scan, []byte) (store.Page, error) { return store.Page{}, nil }
 
 func newTestGateway(t *testing.T) *Gateway {
-	return NewGateway(actortest.NewEnv(t), cluster.NewBlackboard(cluster.Process{Node: "east-1"}, clock.System()), nil, nil, NewParker)
+	return NewGateway(actortest.NewEnv(t), cluster.NewBoard(cluster.Process{Node: "east-1"}, clock.System()), nil, nil, NewParker)
 }
 
 func beginUniform(g *Gateway, role string, value []byte) *session {
@@ -146,7 +146,7 @@ func TestLargeRequestsGoOneAtATimeAndSmallOnesPass(t *testing.T) {
 	}
 }
 
-func TestNamesWithoutWritesAreBoundedAndPaced(t *testing.T) {
+func TestBareNamesAreBoundedAndPaced(t *testing.T) {
 	names, now := nameQuotas{roles: map[string]nameQuota{}}, time.Hour
 	const cost = 1000
 	flood := func(role string, length time.Duration) (spent int) {
@@ -173,7 +173,7 @@ func TestNamesWithoutWritesAreBoundedAndPaced(t *testing.T) {
 	names.earn("busy", cost, now)
 	for range nameReward {
 		if _, ok := names.spend("busy", cost, now, time.Second); !ok {
-			t.Fatal("a write did not earn its further names")
+			t.Fatal("a write did not earn its bare names")
 		}
 	}
 }
@@ -220,29 +220,6 @@ func TestARoleWithManyPinsDisplacesOnlyItsOwn(t *testing.T) {
 	for _, want := range []cluster.Pin{{Second: 7}, {Second: 100}, {Second: many[len(many)-1]}} {
 		if len(pins) != maxPins || !slices.Contains(pins, want) {
 			t.Errorf("there are %d pins, and %v should be among them", len(pins), want)
-		}
-	}
-}
-
-func TestDeltasAreCountedInTheirRequest(t *testing.T) {
-	for name, c := range map[string]struct{ rows, old, delta int }{
-		"long deltas":      {rows: 4000, old: 8, delta: 2000},
-		"large old values": {rows: 100, old: 1 << 20, delta: 2},
-	} {
-		s := beginUniform(newTestGateway(t), "app", make([]byte, c.old))
-		s.oneMessage = true
-		for n := range c.rows {
-			key := numberedKey(n, 0)
-			if _, err := s.Get(key, Plain); err != nil {
-				t.Fatal(err)
-			}
-			if err := s.Write(keys.Update, key, []byte("cleared")); err != nil {
-				t.Fatal(err)
-			}
-			s.Commutative(key, make([]byte, c.delta))
-		}
-		if size := len(wire.Append(nil, s.request(Serializable, nil))); size > 3*s.requestBytes() || size > 1<<20 {
-			t.Errorf("%s: a request of %d bytes counts as %d", name, size, s.requestBytes())
 		}
 	}
 }

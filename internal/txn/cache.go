@@ -3,11 +3,12 @@ package txn
 import (
 	"bytes"
 	"sync/atomic"
+	"time"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/recent"
-	"tidewater/internal/storage/frontier"
+	"tidewater/internal/clock"
+	"tidewater/internal/frontier"
+	"tidewater/internal/keys"
+	"tidewater/internal/recent"
 )
 
 // cache keeps rows of tables that are seldom written, such as prices and the schema's version, which
@@ -20,11 +21,13 @@ type cache struct {
 
 type cachedRow struct {
 	recent.Row
-	asOf      clock.Timestamp
-	successor successor
+	asOf   clock.Timestamp
+	sequel sequel
 }
 
 const (
+	// A table that was written within quietFor of a snapshot is not worth caching.
+	quietFor     = 250 * time.Millisecond
 	maxCachedRow = 512
 )
 

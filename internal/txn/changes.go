@@ -7,19 +7,21 @@ import (
 	"time"
 	"unsafe"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/wire"
-	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/actor"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/commitlog"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/transport"
 )
 
 // The change feed is read from the commit logs themselves, so it costs a commit nothing.
 
 const (
+	historyTimeout = time.Second
+	// Holders that have all been asked in vain are asked again after repeatEvery.
+	repeatEvery = 200 * time.Millisecond
 	// maxChangeBytes ends a call of Changes early, at a whole commit.
 	maxChangeBytes = 4 << 20
 )
@@ -67,25 +69,12 @@ func (g *Gateway) Written(table keys.Table) (last, frontier clock.Timestamp) {
 
 // Notifications implements Database.
 func (g *Gateway) Notifications(ctx context.Context, after clock.Timestamp) (commits []Commit, through clock.Timestamp, err error) {
-	return g.follow(ctx, after, 1024, keys.NotificationTable)
-}
-
-// Log returns in order the commits in (after, through], with all their writes. through is this site's newest
-// snapshot, unless there are very many.
-func (g *Gateway) Log(ctx context.Context, after clock.Timestamp) (commits []Commit, through clock.Timestamp, err error) {
-	if version := g.board.View.Load().Epoch.Version; version < wire.Archive {
-		return nil, 0, pgerr.New(pgerr.NotSupported,
-			"the commit log can be archived from version %d on, and the cluster has version %d; finalize its upgrade first", wire.Archive, version)
-	}
-	return g.follow(ctx, after, 2048, commitlog.AllTables)
-}
-
-func (g *Gateway) follow(ctx context.Context, after clock.Timestamp, limit int, only keys.Table) (commits []Commit, through clock.Timestamp, err error) {
+	const limit = 1024
 	s := g.newSession()
 	defer s.Close()
 	s.SetContext(ctx)
 	s.at = g.frontier()
-	commits, err = s.changes(after, limit, only)
+	commits, err = s.changes(after, limit, keys.NotificationTable)
 	size := 0
 	for i := range commits {
 		size += commits[i].Size()
@@ -122,9 +111,6 @@ func (s *session) changes(after clock.Timestamp, limit int, only keys.Table) ([]
 }
 
 func shown(c *commitlog.Commit, only keys.Table) Commit {
-	if only == commitlog.AllTables {
-		return Commit{Start: c.Start, Timestamp: c.Timestamp, Writes: c.Writes}
-	}
 	commit := Commit{Start: c.Start, Timestamp: c.Timestamp, Writes: c.Writes[:0]}
 	for _, w := range c.Writes {
 		if table := w.Key.Table(); table >= keys.FirstUserTable || table == only {
@@ -248,7 +234,7 @@ func (g *Gateway) askHolder(q *question, view *cluster.View, now time.Duration) 
 	// A holder that is away may have it still. It is waited for, unless it has been away for long.
 	awaited := slices.ContainsFunc(q.holders, func(node cluster.NodeID) bool {
 		peer := view.Peer(node)
-		return !peer.Alive && view.Epoch.Member(node) != nil && now < peer.Since+waitTimeout
+		return !peer.Alive && view.Epoch.Member(node) != nil && now < peer.Since+patience
 	})
 	trimmed = q.gone == len(q.tried) && !awaited
 	q.tried, q.gone, q.due = nil, 0, now+repeatEvery

@@ -4,20 +4,20 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/base/actor/actortest"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/actor/actortest"
+	"tidewater/internal/cluster"
+	"tidewater/internal/commitlog"
 	"tidewater/internal/transport"
 )
 
 // askedHolder returns a gateway that has just asked the one holder of a log for its history.
 func askedHolder(t *testing.T) (*Gateway, *actortest.Env, *historyCall) {
-	env, board := actortest.NewEnv(t), cluster.NewBlackboard(cluster.Process{Node: "east-1"}, nil)
+	env, board := actortest.NewEnv(t), cluster.NewBoard(cluster.Process{Node: "east-1"}, nil)
 	board.View.Store(&cluster.View{Epoch: &cluster.Epoch{}, Peers: []cluster.Peer{
 		{Process: cluster.Process{Node: "west-1"}, Alive: true, Status: &cluster.Status{}},
 	}})
 	g := NewGateway(env, board, nil, nil, NewParker)
-	call := &historyCall{parker: NewParker(), deadline: env.Time + waitTimeout, questions: []question{{holders: []cluster.NodeID{"west-1"}}}}
+	call := &historyCall{parker: NewParker(), deadline: env.Time + patience, questions: []question{{holders: []cluster.NodeID{"west-1"}}}}
 	g.Handle(cluster.Process{}, call)
 	return g, env, call
 }
@@ -35,7 +35,7 @@ func TestALargeCommitMayComeLate(t *testing.T) {
 
 func TestALargeCommitIsAwaitedWhileItArrives(t *testing.T) {
 	g, env, _ := askedHolder(t)
-	for end := env.Time + 3*waitTimeout; env.Time < end; env.Time += 100 * time.Millisecond {
+	for end := env.Time + 3*patience; env.Time < end; env.Time += 100 * time.Millisecond {
 		g.Handle(cluster.Process{}, &transport.Trickling{Node: "west-1"})
 		g.reviewHistories(g.board.View.Load(), env.Time)
 	}

@@ -2,61 +2,54 @@ package txn
 
 import (
 	"errors"
+	"time"
 
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/keys"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
 )
 
-// A read costs a round trip for its snapshot. While its site lacks a store it would cost a second to fetch the
-// rows, so one that goes by keys is forwarded like any transaction, and logged like one that declines.
+// A read costs a round trip for its snapshot. While its site lacks a store it would cost a second to borrow the
+// rows, so one that goes by keys is handed over like any transaction, and logged like one that declines.
 
 // ErrReadHere ends a Run with Options.OnlyIfFar that is better done on a fresh snapshot of this site.
-var ErrReadHere = errors.New("the read is not to be forwarded")
+var ErrReadHere = errors.New("the read is not to be handed over")
+
+// farReadLag is how long a stalled cluster may keep such a read from its ordinary way, and farReadWork how
+// long its attempt may run.
+const farReadLag, farReadWork = 700 * time.Millisecond, 50 * time.Millisecond
 
 // LacksRows implements Database.
 func (g *Gateway) LacksRows() bool {
-	copies := g.leastCopies.Load()
-	if !g.mayForward() {
-		return false
-	}
-	return copies == 0 || copies == 1 && g.stores.Late() != ""
+	return g.mayHandOver() && (g.stores.Late() != "" || g.siteLacksRows.Load())
 }
 
-// leastCopies returns how many nodes of this site that answer have its rarest bucket, counting up to two.
-func leastCopies(view *cluster.View) int32 {
-	var once, twice keys.Set
+// lacksRows reports whether some bucket is on no node of this site that answers.
+func lacksRows(view *cluster.View) bool {
+	var held keys.Set
 	for _, peer := range view.Peers {
-		if answers := peer.Alive && !peer.Quiet && !peer.Status.Closing; answers && peer.Site == view.Self().Site {
-			held := peer.Status.Store.Complete
-			once, twice = once.Union(held), twice.Union(once.Intersect(held))
+		if peer.Site == view.Self().Site && peer.Alive && !peer.Quiet && !peer.Status.Closing {
+			held = held.Union(peer.Status.Store.Complete)
 		}
 	}
-	switch keys.All {
-	case twice:
-		return 2
-	case once:
-		return 1
-	}
-	return 0
+	return held != keys.All
 }
 
-// readFar forwards a read if its attempt meets a row that this site lacks.
+// readFar hands a read over if its attempt meets a row that this site lacks.
 func (s *session) readFar(program []byte, attempt Attempt) ([]byte, error) {
 	if s.g.trouble(true) != "" {
 		return nil, ErrReadHere
 	}
-	t, last := oneMessageTxn{program: program, summary: Summary{Attempts: 1}}, s.last
+	summary, last := Summary{Attempts: 1}, s.last
 	defer func() { s.finish(last, false) }()
 	s.opts.MaxLag = farReadLag
 	s.readAt(s.g.frontier())
-	if _, _, err := s.runOrForward(program, attempt); err != errTooFar {
+	if _, _, err := s.runOrHandOver(program, attempt); err != errTooFar {
 		return nil, ErrReadHere
 	}
-	s.forward(&t)
-	switch {
-	case s.decide(&t) == answered:
-		last = t.summary
-		return t.answer, nil
+	switch answer, err := s.handOver(program, &summary); {
+	case err == nil:
+		last = summary
+		return answer, nil
 	case s.waited < ordinaryWait:
 		return nil, ErrReadHere
 	}

@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/adjudicator/lock"
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
 )
 
-// A statement that locks rows cannot wait for them one by one: that would be a round trip for each, and the wait
+// A statement that locks rows cannot wait for each in turn: that would be a round trip for each, and the wait
 // outdates the snapshot in which it found them. So it is run in passes. A pass takes every row to be free, and
 // notes it. All are then asked for at once. If they have changed meanwhile, the snapshot is moved forward and the
 // statement is run again, until a pass wants only what it has.
@@ -55,20 +55,18 @@ func (p *pass) satisfied() bool { return len(p.waits)+len(p.tries) == 0 }
 type statement struct {
 	run    func() error
 	before attempt
-	// first says that the transaction has read no table before it, and so has nothing to lose.
-	first bool
 }
 
 // Locking implements Open.
 func (s *session) Locking(run func() error) error {
-	st := &statement{run: run, before: s.attempt.clone(), first: s.idle()}
+	st := &statement{run, s.attempt.clone()}
 	var p *pass
 	defer func() { s.endStatement(p) }()
 	for {
 		var err error
 		p, err = s.runPass(st, 0)
-		if retry, ok := err.(*RetryAfter); ok && !s.oneMessage {
-			if p, err = nil, s.sitOut(st, retry); err == nil {
+		if interlude, ok := err.(*Interlude); ok && !s.oneMessage {
+			if p, err = nil, s.sitOut(st, interlude); err == nil {
 				continue
 			}
 		}
@@ -97,14 +95,14 @@ func (s *session) Locking(run func() error) error {
 	}
 }
 
-// sitOut waits for what a RetryAfter asks for, with the attempt as it was before the statement.
-func (s *session) sitOut(st *statement, retry *RetryAfter) error {
+// sitOut waits for an interlude, with the attempt as it was before the statement.
+func (s *session) sitOut(st *statement, interlude *Interlude) error {
 	s.attempt.revert(&st.before)
-	minTS, err := retry.Wait()
-	if err != nil || minTS <= s.at {
+	floor, err := interlude.Wait()
+	if err != nil || floor <= s.at {
 		return err
 	}
-	if err = s.await(minTS, false, false); err == nil {
+	if err = s.await(floor, false, false); err == nil {
 		_, _, err = s.moveSnapshot(st, nil)
 	}
 	return err
@@ -133,9 +131,9 @@ func (s *session) askFor(st *statement, p *pass) (*lockCall, error) {
 		if len(scout.tries) < len(p.tries) {
 			scout = p // The statement took another course.
 		}
-		r.Kind, r.Locks, r.Firm, r.Want, limit = adjudicator.TryRows, scout.tries, scout.firm, len(p.tries), waitTimeout
+		r.Kind, r.Locks, r.Firm, r.Want, limit = adjudicator.TryRows, scout.tries, scout.firm, len(p.tries), patience
 	case len(p.tries) > 0:
-		r.Kind, r.Locks, r.Firm, r.Want, limit = adjudicator.TryRows, p.tries, p.firm, len(p.tries), waitTimeout
+		r.Kind, r.Locks, r.Firm, r.Want, limit = adjudicator.TryRows, p.tries, p.firm, len(p.tries), patience
 	case s.locks.covers(p.waits, s.g.env.Now()):
 		r.Kind, r.Locks, r.Lease = adjudicator.Reassert, p.waits, 0
 	default:
@@ -143,19 +141,13 @@ func (s *session) askFor(st *statement, p *pass) (*lockCall, error) {
 		for _, l := range p.waits {
 			set.Add(l)
 		}
-		// The contract gives a first statement a second from its answer, so the rows that it has need a new lease too.
-		for i := 0; st.first && i < len(s.locks.recent); i++ {
-			if row := s.locks.recent[i]; row.wantedBy == p {
-				set.Add(row.Lock)
-			}
-		}
 		r.Locks = set.Locks
 	}
 	if s.locks.count+len(r.Locks) > maxLocked+maxSpare {
 		return nil, errTooManyLocks
 	}
-	if s.lockWaitLeft(limit) <= 0 {
-		return nil, errLockTimeout(s.waited + s.excused)
+	if s.timeInLine(limit) <= 0 {
+		return nil, errLockTimeout(s.waited + s.locks.waited)
 	}
 	return s.requestLocks(r, limit), nil
 }
@@ -172,10 +164,6 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 	switch call.reply.Outcome {
 	case adjudicator.Granted:
 	case adjudicator.Deadlock:
-		if st.first {
-			s.releaseLocks() // It will ask for all its rows together, and then holds none while it waits.
-			return false, nil
-		}
 		s.recordAll(p.waits)
 		return true, s.abortByLock(st, p)
 	case adjudicator.NoRoom:
@@ -184,11 +172,11 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 		if call.Kind == adjudicator.TryRows {
 			return false, s.g.unavailable("lock the rows")
 		}
-		return false, errLockTimeout(s.waited + s.excused)
+		return false, errLockTimeout(s.waited + s.locks.waited)
 	}
 	rows := s.recordGrant(p, call)
-	if call.reply.MinTS <= s.at {
-		return call.Kind == adjudicator.WaitInQueue, nil
+	if call.reply.Floor <= s.at {
+		return call.Kind == adjudicator.WaitInLine, nil
 	}
 	switch moved, outdated, err := s.moveSnapshot(st, rows); {
 	case err != nil:
@@ -207,9 +195,9 @@ func (s *session) recordAll(granted []lock.Lock) {
 
 // recordGrant notes what a lock request was granted, and returns the rows whose newest version the statement needs.
 func (s *session) recordGrant(p *pass, call *lockCall) (rows []keys.Key) {
-	if call.Kind == adjudicator.WaitInQueue {
+	if call.Kind == adjudicator.WaitInLine {
 		s.recordAll(p.waits)
-		s.locks.count += min(len(call.Locks), len(p.waits))
+		s.locks.count += len(call.Locks)
 		for _, l := range p.waits {
 			rows = append(rows, l.Key)
 		}
@@ -237,7 +225,7 @@ func (s *session) abortByLock(st *statement, p *pass) error {
 	for _, l := range p.waits {
 		s.rows[s.touch(l.Key)].noteRead(readModeOf(l.Mode), nil)
 	}
-	s.took, s.state = s.g.env.Now()-s.began, aborted
+	s.took, s.aborted = s.g.env.Now()-s.began, true
 	s.lose(adjudicator.Verdict{Ruling: adjudicator.Conflict}, false)
 	return errConflict
 }
@@ -254,13 +242,10 @@ func (s *session) moveSnapshot(st *statement, rows []keys.Key) (moved, outdated 
 			s.at = from
 		}
 	}()
-	if outdated, err = s.writtenSince(from, rows); err != nil || s.pinned > 0 {
+	if outdated, err = s.writtenSince(from, rows); err != nil || !outdated && len(rows) > 0 && !s.idle() || s.pinned > 0 {
 		return false, outdated, err
 	}
-	if needed := outdated || len(rows) == 0; !needed && !st.first {
-		return false, false, nil
-	}
-	if changed, err := s.changedSince(from, Serializable, true); changed || err != nil {
+	if changed, err := s.changedSince(from, Serializable, forMove); changed || err != nil {
 		return false, outdated, err
 	}
 	if err := s.refresh(); err != nil {
@@ -279,7 +264,7 @@ func (s *session) scout(first func(Tx) error) (*pass, *lockCall) {
 		return nil, nil
 	}
 	s.readAt(s.g.frontier())
-	st := &statement{run: func() error { return first(&s.attempt) }, before: s.attempt.clone(), first: true}
+	st := &statement{func() error { return first(&s.attempt) }, s.attempt.clone()}
 	p, err := s.runPass(st, 0)
 	if err != nil || p.satisfied() {
 		return nil, nil
@@ -292,7 +277,7 @@ func (s *session) scout(first func(Tx) error) (*pass, *lockCall) {
 func (s *session) startLocking(first func(Tx) error) error {
 	p, call := s.scout(first)
 	if call == nil {
-		return s.start(s.place.minTS, true, false)
+		return s.start(s.place.floor, true, false)
 	}
 	if err := s.startWhenGranted(call, true, false); err != nil {
 		return err
@@ -306,10 +291,10 @@ func (s *session) startLocking(first func(Tx) error) error {
 // clone returns a copy of the attempt that later reads and writes do not change.
 func (a *attempt) clone() attempt {
 	c := *a
-	c.rows, c.byHash, c.byPartition = slices.Clone(a.rows), maps.Clone(a.byHash), nil
+	c.rows, c.byHash, c.byShelf = slices.Clone(a.rows), maps.Clone(a.byHash), nil
 	c.spans, c.relies = slices.Clone(a.spans), slices.Clone(a.relies)
 	for i := range c.rows {
-		c.rows[i].indexed = false
+		c.rows[i].shelved = false
 	}
 	return c
 }

@@ -6,11 +6,23 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
 )
+
+const (
+	// askEvery is the least time between questions, which all reads that have arrived then share.
+	askEvery = 4 * time.Millisecond
+	// A question is put this often even if no read has arrived. That replaces any that was lost, and
+	// dates the frontier for stale reads.
+	probeEvery = 50 * time.Millisecond
+)
+
+// grace is how long clients wait out a node's trouble before they are refused at once. Catching up
+// usually ends soon. Being cut off may not, and the clients are better off at another site.
+var grace = map[cluster.Trouble]time.Duration{cluster.CatchingUp: 3 * time.Second, cluster.CutOff: 500 * time.Millisecond}
 
 // awaits is the part of the gateway's core that makes sessions wait for a snapshot.
 //
@@ -34,7 +46,7 @@ type awaits struct {
 type awaitCall struct {
 	parker           Parker
 	deadline, maxLag time.Duration
-	minTS            clock.Timestamp
+	floor            clock.Timestamp
 	ask, toCommit    bool
 	err              error
 }
@@ -43,8 +55,8 @@ type round struct {
 	id    uint64
 	asked time.Duration
 	calls []*awaitCall
-	// minTS is the answer, or 0, and epoch that of the adjudicator that gave it.
-	minTS clock.Timestamp
+	// floor is the answer, or 0, and epoch that of the adjudicator that gave it.
+	floor clock.Timestamp
 	epoch cluster.EpochNumber
 }
 
@@ -64,7 +76,7 @@ func (g *Gateway) flushAwaits(view *cluster.View, now time.Duration) time.Durati
 	frontier := g.frontier()
 	g.completeRounds(frontier)
 	g.answered = slices.DeleteFunc(g.answered, func(call *awaitCall) bool {
-		reached := call.minTS <= frontier
+		reached := call.floor <= frontier
 		if reached {
 			call.parker.Unpark()
 		}
@@ -99,17 +111,17 @@ func (g *Gateway) ask(view *cluster.View, now time.Duration) {
 	r := &round{id: g.lastRound, asked: now, calls: g.unasked}
 	g.rounds, g.unasked = append(g.rounds, r), nil
 	g.Counters.FreshReads.Add(uint64(len(r.calls)))
-	g.env.Send(nearest.Adjudicator().Node, actor.Adjudicator, &adjudicator.AskFresh{Epoch: g.epoch.Number, Round: r.id, Urgent: g.readsWait()})
+	g.env.Send(nearest.Adjudicator().Node, actor.Adjudicator, &adjudicator.AskFloor{Epoch: g.epoch.Number, Round: r.id, Urgent: g.readsWait()})
 }
 
 func (g *Gateway) readsWait() bool {
 	return slices.ContainsFunc(g.rounds, func(r *round) bool { return len(r.calls) > 0 })
 }
 
-func (g *Gateway) receiveFresh(m *adjudicator.Fresh) {
+func (g *Gateway) receiveFloor(m *adjudicator.Floor) {
 	i := slices.IndexFunc(g.rounds, func(r *round) bool { return r.id == m.Round })
 	if i >= 0 && m.Asker == g.board.Self.Boot && m.Epoch > g.rounds[i].epoch {
-		g.rounds[i].minTS, g.rounds[i].epoch = m.Timestamp, m.Epoch
+		g.rounds[i].floor, g.rounds[i].epoch = m.Timestamp, m.Epoch
 	}
 }
 
@@ -118,10 +130,10 @@ func (g *Gateway) completeRounds(frontier clock.Timestamp) {
 	// Control posts a view before it tells the frontier of an epoch, so this one has any cut below frontier.
 	epoch := g.board.View.Load().Epoch
 	for i, r := range slices.Backward(g.rounds) {
-		if r.minTS == 0 || r.minTS > frontier {
+		if r.floor == 0 || r.floor > frontier {
 			continue
 		}
-		if cut, known := epoch.CutOf(r.epoch); !known || r.minTS > cut {
+		if cut, known := epoch.CutOf(r.epoch); !known || r.floor > cut {
 			continue // The answer came from an adjudicator that had already been replaced.
 		}
 		for _, earlier := range g.rounds[:i+1] {

@@ -8,18 +8,59 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/quota"
-	"tidewater/internal/storage/commitlog"
-	"tidewater/internal/storage/frontier"
-	"tidewater/internal/storage/store"
+	"tidewater/internal/admission"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/commitlog"
+	"tidewater/internal/frontier"
+	"tidewater/internal/governor"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/quota"
+	"tidewater/internal/store"
 	"tidewater/internal/transport"
-	"tidewater/internal/txn/admission"
 )
+
+const (
+	sweepEvery = 20 * time.Millisecond
+	pinEvery   = 500 * time.Millisecond
+	// maxPinned is when the stores stop keeping a snapshot for a transaction that only reads.
+	maxPinned = time.Hour
+	// A node whose frontier is this old counts as catching up.
+	maxLag = 6 * time.Second
+	// blockedAfter is longer than a fail-over, which replaces the streams to the adjudicators.
+	blockedAfter = maxLag / 2
+)
+
+// Parker blocks a session until the core is done with its call. Each Unpark ends one Park, and may
+// come before it. The simulator has its own, so that it decides when sessions run.
+type Parker interface {
+	// Park reports false if ctx ended first.
+	Park(ctx context.Context) bool
+	Unpark()
+}
+
+type channelParker chan struct{}
+
+// NewParker returns a Parker for a session that has a goroutine.
+func NewParker() Parker { return make(channelParker, 1) }
+
+func (p channelParker) Unpark() { p <- struct{}{} }
+
+func (p channelParker) Park(ctx context.Context) bool {
+	governor.Pause(ctx)
+	if ctx.Done() == nil {
+		<-p // which costs much less than a select
+		return true
+	}
+	select {
+	case <-p:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
 
 // Counters count what a gateway has done since the node started.
 type Counters struct {
@@ -32,7 +73,7 @@ type Counters struct {
 // implements Database, whose methods, unlike those of actor.Core, any goroutine may call.
 type Gateway struct {
 	env       actor.Env
-	board     *cluster.Blackboard
+	board     *cluster.Board
 	store     *store.Store
 	written   *frontier.Written
 	cache     cache
@@ -41,12 +82,9 @@ type Gateway struct {
 	// inFlight counts the requests that have been submitted and not yet decided.
 	inFlight, inFlightBytes atomic.Int64
 	// farFromAdjudicators says that they are all in one other site.
-	farFromAdjudicators atomic.Bool
-	// leastCopies is what the function of that name last returned.
-	leastCopies atomic.Int32
+	farFromAdjudicators, siteLacksRows atomic.Bool
 	// These are what roles share: see bounds.go and namequota.go.
 	memory, bulk  *quota.Pool
-	bulkQueue     bulkQueue
 	names         nameQuotas
 	notifications notificationQuotas
 
@@ -57,8 +95,6 @@ type Gateway struct {
 	Counters Counters
 	// Measure, if set before the core runs, tells admission control what the gateway cannot see by itself.
 	Measure func() admission.Node
-	// PreloadAbove is the size from which a request's bytes are sent ahead of it. The simulator lowers it.
-	PreloadAbove int
 
 	// The rest belongs to the core. epoch is the newest known, and following the frontier's.
 	epoch     *cluster.Epoch
@@ -68,21 +104,17 @@ type Gateway struct {
 	reservations
 	awaits
 	histories        []*historyCall
-	preloading       []*preloadCall
-	lastPreload      uint64
 	sleepers         []*sleepCall
 	sweep, pin, tick actor.Every
 	// tickedAt is the frontier at admission control's last tick.
 	tickedAt clock.Timestamp
-	// tickedIn is the epoch at that tick, and lastHandOff the last one of which it has been told.
-	tickedIn, lastHandOff cluster.EpochNumber
-	stopped               bool
+	stopped  bool
 }
 
 // NewGateway returns the gateway of a node whose frontier keeps local and written.
-func NewGateway(env actor.Env, board *cluster.Blackboard, local *store.Store, written *frontier.Written, newParker func() Parker) *Gateway {
+func NewGateway(env actor.Env, board *cluster.Board, local *store.Store, written *frontier.Written, newParker func() Parker) *Gateway {
 	g := &Gateway{
-		env: env, board: board, store: local, written: written, newParker: newParker, PreloadAbove: DefaultPreloadAbove,
+		env: env, board: board, store: local, written: written, newParker: newParker,
 		sessions: map[uint64]*session{}, epoch: &cluster.Epoch{}, stores: store.NewClient(env, board, actor.Gateway),
 	}
 	g.cache.written, g.clients = written, map[uint64]*lockClient{}
@@ -164,7 +196,7 @@ func (g *Gateway) gaveUp() error {
 	if g.trouble(true) != "" {
 		return g.unavailable("commit")
 	}
-	return pgerr.New(pgerr.Overloaded, "too many transactions are waiting for the same rows for this one to get them in time; try again after a pause, or have it scan less")
+	return pgerr.New(pgerr.Overloaded, "too many transactions are waiting for the same rows for this one to get its turn in time; try again after a pause, or have it scan less")
 }
 
 type stop struct{}
@@ -208,10 +240,6 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.stores.Start(&m.Read)
 	case *submitCall:
 		g.submit(m)
-	case *preloadCall:
-		g.startPreload(m)
-	case *transport.Preloaded:
-		g.receivePreloaded(from, m)
 	case *awaitCall:
 		g.gated = append(g.gated, m)
 	case *historyCall:
@@ -234,10 +262,8 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.enter(m)
 	case *transport.Packet:
 		g.receiveReplies(from, m)
-	case *adjudicator.Notice:
-		g.takeNotice(m)
-	case *adjudicator.Fresh:
-		g.receiveFresh(m)
+	case *adjudicator.Floor:
+		g.receiveFloor(m)
 	case *commitlog.History:
 		g.receiveHistory(m)
 	case *transport.Trickling:
@@ -252,14 +278,13 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 func (g *Gateway) enter(epoch *cluster.Epoch) {
 	former := g.epoch
 	if g.epoch = epoch; epoch.Number > former.Number {
-		site := epoch.HomeSite()
+		site := decidingSite(epoch)
 		g.farFromAdjudicators.Store(site != "" && site != epoch.SiteOf(g.board.Self.Node))
 		g.connect()
 		g.reassertLocks()
 		g.carryOver(former)
 		g.voidEarlier()
 		g.askAgain()
-		g.early.Replay(g)
 	}
 }
 
@@ -271,13 +296,12 @@ func (g *Gateway) Flush() time.Duration {
 		g.expireAwaits(view, now)
 		g.sweepLocks(view, now)
 		g.reviewHistories(view, now)
-		g.reviewPreloads(view)
 		g.wakeSleepers(now)
 		g.board.Blocked.Store(slices.ContainsFunc(g.streams, func(s *transport.Stream) bool { return s.Stalled(now) > blockedAfter }))
-		if slow := g.stores.Straggler(now); slow != *g.board.Accuses.Load() {
+		if slow := g.stores.Slow(view); slow != *g.board.Accuses.Load() {
 			g.board.Accuses.Store(&slow)
 		}
-		g.leastCopies.Store(leastCopies(view))
+		g.siteLacksRows.Store(lacksRows(view))
 	}
 	if g.tick.Due(now, admission.TickEvery) {
 		g.tickAdmission(view, now)

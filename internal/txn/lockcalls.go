@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/adjudicator/lock"
-	"tidewater/internal/base/cluster"
+	"tidewater/internal/cluster"
+	"tidewater/internal/lock"
 	"tidewater/internal/transport"
 )
 
@@ -27,6 +27,12 @@ type reservations struct {
 	heldBack []*submitCall
 }
 
+const (
+	reassertGrace = 300 * time.Millisecond
+	// A lease is renewed in a new epoch unless it has been over for handOffTakes, since its client could not commit.
+	handOffTakes = time.Second
+)
+
 type lockClient struct {
 	waiting *lockCall
 	granted []grant
@@ -39,9 +45,8 @@ type grant struct {
 
 type lockCall struct {
 	adjudicator.LockRequest
-	// The wait in the queue may outlast its statement's deadline, but only on a node that is well.
-	deadline, statementDeadline time.Duration
-	state                       lockCallState
+	deadline time.Duration
+	state    lockCallState
 	// parker is nil until the session waits.
 	parker Parker
 
@@ -55,7 +60,7 @@ type lockCallState uint8
 const (
 	lockUnsent lockCallState = iota
 	lockSent
-	// lockAnswered waits for the frontier to reach the reply's MinTS.
+	// lockAnswered waits for the frontier to reach the reply's floor.
 	lockAnswered
 	lockEnded
 )
@@ -126,7 +131,7 @@ func (g *Gateway) flushLocks() {
 		return // The frontier may be in an epoch of which this core has yet to hear.
 	}
 	g.answeredLocks = slices.DeleteFunc(g.answeredLocks, func(call *lockCall) bool {
-		if call.state == lockAnswered && call.reply.MinTS <= g.frontier() {
+		if call.state == lockAnswered && call.reply.Floor <= g.frontier() {
 			g.endLock(call)
 		}
 		return call.state != lockAnswered
@@ -149,8 +154,7 @@ func (g *Gateway) sweepLocks(view *cluster.View, now time.Duration) {
 	}
 	hopeless := g.stopped || view.Trouble == cluster.CutOff && now > view.TroubleSince+doubtAfter
 	g.lockCalls = slices.DeleteFunc(g.lockCalls, func(call *lockCall) bool {
-		expired := now > call.deadline || now > call.statementDeadline && g.trouble(false) != ""
-		if g.sendLock(call, now); call.state != lockEnded && (hopeless || expired) {
+		if g.sendLock(call, now); call.state != lockEnded && (hopeless || now > call.deadline) {
 			if call.reply = (adjudicator.LockReply{}); hopeless || g.trouble(false) != "" {
 				call.err = g.unavailable("lock the rows")
 			}

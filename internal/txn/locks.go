@@ -4,14 +4,20 @@ import (
 	"errors"
 	"time"
 
+	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/adjudicator/lock"
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+	"tidewater/internal/pgerr"
 )
 
 const (
+	// maxLockWait is how long a statement may be in line for rows. The contract says 10 s.
+	maxLockWait = 10 * time.Second
+	// Even a request that waits for nobody takes a round trip, which a lock_timeout is not meant to count.
+	lockTrip = 300 * time.Millisecond
+	// afterLockWait is the least patience that a statement has left for its reads.
+	afterLockWait = 900 * time.Millisecond
 	// maxLocked bounds the locks of one transaction, where a span that stands for many rows counts as one.
 	maxLocked = 100_000
 )
@@ -23,8 +29,8 @@ type locks struct {
 	// asked says that there is something to release, and count how many locks that is.
 	asked bool
 	count int
-	// waitedInAll is how long the attempt has waited for rows.
-	waitedInAll time.Duration
+	// waited is how long the present statement has been in line, and waitedInAll the attempt.
+	waited, waitedInAll time.Duration
 
 	// rows has the rows that it has been granted by FOR UPDATE or FOR SHARE. recent lists those that the present
 	// statement was the first to get, and refused has those that it has tried for in vain.
@@ -52,26 +58,22 @@ func (s *session) requestLocks(r adjudicator.LockRequest, limit time.Duration) *
 	s.locks.lastID++
 	s.locks.asked = true
 	r.ID, r.Ticket, r.Age, r.Snapshot = s.locks.lastID, s.id, s.place.age, s.at
-	r.Role = keys.Key(s.opts.Role).Hash()
-	if s.oneMessage {
-		r.Age = r.Age.Add(-oneMessageHeadStart)
-	}
 	if !r.ForUpdate {
 		r.Snapshot = s.g.frontier()
 	}
-	call := &lockCall{LockRequest: r, deadline: s.g.env.Now() + s.lockWaitLeft(limit), statementDeadline: s.deadline()}
+	call := &lockCall{LockRequest: r, deadline: s.g.env.Now() + s.timeInLine(limit)}
 	s.g.env.Post(actor.Gateway, call)
 	return call
 }
 
-func (s *session) lockWaitLeft(limit time.Duration) time.Duration {
+func (s *session) timeInLine(limit time.Duration) time.Duration {
 	if s.opts.LockTimeout > 0 {
 		limit = min(limit, s.opts.LockTimeout+lockTrip)
 	}
-	return limit - s.waited - s.excused
+	return limit - s.waited - s.locks.waited
 }
 
-// awaitLocks returns when a lock request has ended. If it was granted, the frontier has reached its MinTS.
+// awaitLocks returns when a lock request has ended. If it was granted, the frontier has reached its floor.
 func (s *session) awaitLocks(call *lockCall) error {
 	before := s.waited
 	if err := s.call(&lockWait{call, s.parker}); err != nil {
@@ -79,9 +81,9 @@ func (s *session) awaitLocks(call *lockCall) error {
 		return err
 	}
 	s.locks.waitedInAll += s.waited - before
-	// The wait for rows is longer than a statement's timeout, of which some must be left.
-	if over := s.used() - (waitTimeout - afterLockWait); over > 0 {
-		s.waited, s.excused = s.waited-over, s.excused+over
+	// The wait in line is longer than a statement's patience, of which some must be left.
+	if over := s.waited - (patience - afterLockWait); over > 0 {
+		s.waited, s.locks.waited = s.waited-over, s.locks.waited+over
 	}
 	return call.err
 }
@@ -90,7 +92,7 @@ func (s *session) awaitLocks(call *lockCall) error {
 func (s *session) releaseLocks() {
 	if s.locks.asked {
 		s.g.env.Post(actor.Gateway, &adjudicator.Unlock{Ticket: s.id})
-		s.locks = locks{lastID: s.locks.lastID, skipped: s.locks.skipped}
+		s.locks = locks{lastID: s.locks.lastID, waited: s.locks.waited, skipped: s.locks.skipped}
 	}
 }
 
@@ -98,8 +100,7 @@ func (s *session) releaseLocks() {
 func (l *locks) cover(call *lockCall, now time.Duration) {
 	l.reserved, l.reservedUntil = make(map[string]lock.Mode, len(call.Locks)), now+call.Lease
 	for _, held := range call.Locks {
-		// A lock on some columns, or for one value, leaves the row to readers who would then be in the way.
-		if held.Key != nil && held.Columns == keys.Whole && !held.Foreseen {
+		if held.Key != nil && (held.Mode == lock.Exclusive || held.Parts == keys.Whole) {
 			l.reserved[string(held.Key)] = max(held.Mode, l.reserved[string(held.Key)])
 		}
 	}
@@ -184,7 +185,7 @@ func (s *session) lockRow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool
 }
 
 func errLockTimeout(waited time.Duration) error {
-	return pgerr.New(pgerr.LockNotAvailable, "could not lock the rows, for which other transactions were waiting first, within %v; try again later",
+	return pgerr.New(pgerr.LockNotAvailable, "could not lock the rows, for which other transactions were in line first, within %v; try again later",
 		waited.Round(100*time.Millisecond))
 }
 

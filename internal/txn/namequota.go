@@ -5,13 +5,13 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/quota"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/quota"
 )
 
 // A name stays on a disk at every site for a day, and it takes no privilege to leave one: tidewater.outcome
 // does whenever it says false, and so does a named transaction that writes no table. So each role has
-// an allowance of such names at each node.
+// an allowance of such bare names at each node.
 var (
 	// The burst has room for all the requests that a lost node can leave in doubt, several times over.
 	nameAllowance = quota.Rate{Burst: 32 << 20, PerSecond: 8 << 10}
@@ -24,7 +24,7 @@ const (
 	nameOverhead = 64
 	// namesAtOnce bounds the cost of the names that one transaction forbids.
 	namesAtOnce = 256 << 10
-	// A named transaction that writes a table earns nameReward that write none. An application that names all its
+	// A named transaction that writes a table earns nameReward bare names. An application that names all its
 	// requests, of which some decline or only read, then never runs short, however busy it is.
 	nameReward = 8
 	// maxIdleRoles is when roles that owe nothing are forgotten.
@@ -41,7 +41,7 @@ type nameQuotas struct {
 
 type nameQuota struct{ allowance, pace quota.Bucket }
 
-// spend returns how long the role must wait before it leaves names of that cost, or false if it may not.
+// spend returns how long the role must wait before it writes bare names of that cost, or false if it may not.
 func (n *nameQuotas) spend(role string, cost int, now, longest time.Duration) (wait time.Duration, ok bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -76,11 +76,11 @@ func (s *session) payForName() error {
 		s.g.names.earn(s.opts.Role, nameCost(s.opts.Name), s.g.env.Now())
 		return nil
 	}
-	return s.spendNameQuota(nameCost(s.opts.Name))
+	return s.payForBareNames(nameCost(s.opts.Name))
 }
 
-func (s *session) spendNameQuota(cost int) error {
-	wait, ok := s.g.names.spend(s.opts.Role, cost, s.g.env.Now(), max(waitTimeout/2-s.used(), 0))
+func (s *session) payForBareNames(cost int) error {
+	wait, ok := s.g.names.spend(s.opts.Role, cost, s.g.env.Now(), max(patience/2-s.waited, 0))
 	switch {
 	case !ok:
 		return pgerr.New(pgerr.Overloaded, "role %q is over this node's limit on names that come with no write to a table, such as those for which "+

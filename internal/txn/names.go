@@ -2,10 +2,11 @@ package txn
 
 import (
 	"context"
+	"time"
 
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/recent"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/recent"
 )
 
 // A transaction's name is a key that it inserts, so the ordinary check lets it commit only once.
@@ -19,8 +20,8 @@ const (
 
 func nameKey(name string) keys.Key { return keys.Append(nil, keys.NameTable, []byte(name)) }
 
-// insertName makes the attempt insert its name, if it has one.
-func (a *attempt) insertName(name string) error {
+// claimName makes the attempt insert its name, if it has one.
+func (a *attempt) claimName(name string) error {
 	if name == "" {
 		return nil
 	}
@@ -59,9 +60,9 @@ func nameTaken(name string, fate []byte) error {
 	return pgerr.New(pgerr.UniqueViolation, "the transaction named %q can no longer commit, since tidewater.outcome has said that it did not", name)
 }
 
-// outcomes settles names in transactions of its own, within the deadline of the statement that asks.
+// outcomes settles names in transactions of its own, for a statement that has waited so long already.
 // It forbids them in order, a part at a time, and stops at the first part in which one has committed.
-func (g *Gateway) outcomes(ctx context.Context, role string, names []string, asker *stopwatch) (Committed, error) {
+func (g *Gateway) outcomes(ctx context.Context, role string, names []string, waited time.Duration) (Committed, error) {
 	for _, name := range names {
 		if len(name) > maxNameLen {
 			return nil, errLongName(name)
@@ -69,7 +70,7 @@ func (g *Gateway) outcomes(ctx context.Context, role string, names []string, ask
 	}
 	s := g.newSession()
 	defer s.Close()
-	for done := 0; done < len(names); {
+	for done := 0; done < len(names); waited = 0 {
 		part := 0
 		for cost := 0; done+part < len(names) && cost < namesAtOnce; part++ {
 			cost += nameCost(names[done+part])
@@ -79,26 +80,21 @@ func (g *Gateway) outcomes(ctx context.Context, role string, names []string, ask
 		if done == 0 {
 			looked = names
 		}
-		s.stopwatch = *asker
-		committed, err := s.settle(ctx, role, looked, part)
-		// Each part but the last is progress, and so is one that was as quick as an ordinary read.
-		if done += part; done == len(names) && s.waited > asker.waited+ordinaryWait {
-			asker.waited = s.waited
-		}
-		if err != nil || len(committed) > 0 {
+		if committed, err := s.settle(ctx, role, looked, part, waited); err != nil || len(committed) > 0 {
 			return committed, err
 		}
+		done += part
 	}
 	return Committed{}, nil
 }
 
 // settle returns those of the names that have committed. If there are none, it forbids the first count.
-func (s *session) settle(ctx context.Context, role string, names []string, count int) (Committed, error) {
+func (s *session) settle(ctx context.Context, role string, names []string, count int, waited time.Duration) (Committed, error) {
 	fates, committed := make([]recent.Row, len(names)), Committed{}
 	for i, name := range names {
 		fates[i].Key = nameKey(name)
 	}
-	_, err := s.run(ctx, Options{Role: role}, nil, func(Tx) ([]byte, bool, error) {
+	_, err := s.run(ctx, waited, Options{Role: role}, nil, func(Tx) ([]byte, bool, error) {
 		if err := s.fill(fates); err != nil {
 			return nil, false, err
 		}
@@ -121,7 +117,7 @@ func (s *session) settle(ctx context.Context, role string, names []string, count
 			s.fresh = true // A fate never changes, so any snapshot that shows one is fresh enough.
 			return nil, false, nil
 		}
-		return nil, true, s.spendNameQuota(cost)
+		return nil, true, s.payForBareNames(cost)
 	})
 	if err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown {
 		// The question itself has nothing to commit that the client could lose.

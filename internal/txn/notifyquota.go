@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/quota"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/quota"
 )
 
 // It takes no privilege to notify, and a notification costs every site what a row does. So those of a
@@ -43,8 +43,8 @@ func (n *notificationQuotas) spend(role string, cost int, now, longest time.Dura
 	return wait, true
 }
 
-// notificationsWithoutWrites returns the cost of the attempt's notifications, or 0 if it writes a table.
-func (a *attempt) notificationsWithoutWrites() (cost int) {
+// bareNotifications returns the cost of the attempt's notifications, or 0 if it writes a table.
+func (a *attempt) bareNotifications() (cost int) {
 	for i := range a.rows {
 		switch r := &a.rows[i]; {
 		case r.op == 0:
@@ -59,7 +59,7 @@ func (a *attempt) notificationsWithoutWrites() (cost int) {
 
 // payForNotifications accounts for those of a transaction that is about to be submitted.
 func (s *session) payForNotifications() error {
-	cost := s.notificationsWithoutWrites()
+	cost := s.bareNotifications()
 	switch {
 	case cost == 0:
 		return nil
@@ -67,7 +67,7 @@ func (s *session) payForNotifications() error {
 		return pgerr.New(pgerr.LimitExceeded, "a transaction that writes no table may send %d MiB of notifications, or about 20,000 short ones; split it into several",
 			notificationsAtOnce>>20)
 	}
-	wait, ok := s.g.notifications.spend(s.opts.Role, cost, s.g.env.Now(), max(waitTimeout/2-s.used(), 0))
+	wait, ok := s.g.notifications.spend(s.opts.Role, cost, s.g.env.Now(), max(patience/2-s.waited, 0))
 	switch {
 	case !ok:
 		return pgerr.New(pgerr.Overloaded, "role %q is over this node's limit on notifications that come with no write to a table, which is %d MiB a second; "+

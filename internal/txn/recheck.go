@@ -1,59 +1,39 @@
 package txn
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/recent"
-	"tidewater/internal/storage/store"
+	"tidewater/internal/clock"
+	"tidewater/internal/conflict"
+	"tidewater/internal/keys"
+	"tidewater/internal/recent"
+	"tidewater/internal/store"
 )
 
-// The stores can check an attempt for the time before an adjudicator's history [R4], and say whether its snapshot
-// may move. They keep values, and not what each commit changed. So a row that has been written is first compared with
-// what it was. If the read still holds, something may yet have been changed and changed back. That is ruled out if no
-// commit has changed those columns in any row of the table, and otherwise by going through the row's versions. A read
-// of which neither can be shown counts as changed.
+// The stores can check an attempt for the time before an adjudicator's history [R4]. They keep no record
+// of what each commit changed, so a read of some parts is checked by comparing values. One that was changed
+// and changed back passes. That is as serializable, since the read holds at the commit's timestamp too.
+
+const recheckBatch = 4096
+
+// purpose is why the stores are asked.
+type purpose uint8
 
 const (
-	recheckBatch = 4096
-	// maxVersions bounds the versions that one check goes through. Each is a read of its own.
-	maxVersions = 512
+	forCommit purpose = iota
+	// A snapshot may not move past any commit that touched what was read, and an attempt that is refused that has lost little.
+	forMove
 )
 
-// recheck is one check of an attempt against the stores, for the commits above since and up to the session's snapshot.
-type recheck struct {
-	*session
-	since clock.Timestamp
-	// versionsLeft is what is left of maxVersions.
-	versionsLeft int
-	// keepsStart says that the transaction is to keep its start timestamp. One that will be given a new one needs
-	// its reads to hold only then, as if it had been run again.
-	keepsStart bool
-}
-
-// rowTest reports whether it matters to a read that a row has gone from one value to another.
-type rowTest func(was, is []byte) bool
+// suspects reports whether a row that has been written counts as changed because it is all as it was, or is absent
+// again. It may have been anything in between.
+func (p purpose) suspects(was, is []byte) bool { return p == forMove && bytes.Equal(was, is) }
 
 // changedSince reports whether the stores, as of s.at, show a write above since to anything of the
 // attempt that a level checks. The snapshot at since must still be pinned.
-func (s *session) changedSince(since clock.Timestamp, isolation Isolation, keepsStart bool) (bool, error) {
-	c := &recheck{session: s, since: since, versionsLeft: maxVersions, keepsStart: keepsStart}
-	changed, err := c.rowsChanged(isolation)
-	for i := 0; i < len(s.spans) && !changed && err == nil; i++ {
-		if read := &s.spans[i]; read.guarded || isolation == Serializable {
-			changed, err = c.spanChanged(read)
-		}
-	}
-	if errors.Is(err, errVersionLost) {
-		return true, nil
-	}
-	return changed || err != nil, err
-}
-
-func (c *recheck) rowsChanged(isolation Isolation) (bool, error) {
-	s, since := c.session, c.since
+func (s *session) changedSince(since clock.Timestamp, isolation Isolation, why purpose) (bool, error) {
 	definitions := make([]row, len(s.relies))
 	var checked []*row
 	for i, d := range s.relies {
@@ -79,9 +59,14 @@ func (c *recheck) rowsChanged(isolation Isolation) (bool, error) {
 			if now[i].Version <= since {
 				continue
 			}
-			used := r.checkedColumns(isolation)
-			matters := func(was, is []byte) bool { return differs(used, r.changed, was, is) }
-			if changed, err := c.rowChanged(r.Value, now[i], used, matters); changed || err != nil {
+			if why.suspects(r.Value, now[i].Value) || differs(r.checkedParts(isolation), r.changed, r.Value, now[i].Value) {
+				return true, nil
+			}
+		}
+	}
+	for i := range s.spans {
+		if read := &s.spans[i]; read.guarded || isolation == Serializable {
+			if changed, err := s.spanChangedSince(since, read, why); changed || err != nil {
 				return true, err
 			}
 		}
@@ -89,59 +74,24 @@ func (c *recheck) rowsChanged(isolation Isolation) (bool, error) {
 	return false, nil
 }
 
-// rowChanged reports whether any write that took a row from was to its newest version matters. If the two do not
-// differ in a way that matters, then such a write must have deleted it or changed one of the watched columns.
-func (c *recheck) rowChanged(was []byte, newest recent.Row, watched keys.ColumnMask, matters rowTest) (bool, error) {
-	if matters(was, newest.Value) {
-		return true, nil
-	}
-	if !c.keepsStart || c.g.written.LastChange(newest.Key.Table(), watched) <= c.since {
-		return false, nil
-	}
-	for version := newest; version.Version > c.since; {
-		if c.versionsLeft--; c.versionsLeft < 0 {
-			return true, nil
-		}
-		before := []recent.Row{{Key: newest.Key}}
-		if err := c.fillAsOf(version.Version-1, before); err != nil || matters(before[0].Value, version.Value) {
-			return true, err
-		}
-		version = before[0]
-	}
-	return false, nil
-}
-
-// errVersionLost says that no store has the versions of an earlier time any more.
-var errVersionLost = errors.New("the rows' earlier versions are no longer kept")
-
-func (c *recheck) fillAsOf(at clock.Timestamp, rows []recent.Row) error {
-	now := c.at
-	c.at = at
-	err := c.fill(rows)
-	if c.at = now; errors.Is(err, errSnapshotLost) {
-		return errVersionLost
-	}
-	return err
-}
-
-// differs reports whether two versions of a row differ in any of some columns. A row that is absent in
+// differs reports whether two versions of a row differ in any of some parts. A row that is absent in
 // either has come or gone between them.
-func differs(columns keys.ColumnMask, changed func(was, is []byte) keys.ColumnMask, was, is []byte) bool {
-	if columns == keys.Whole || was == nil || is == nil {
+func differs(parts keys.Parts, changed func(was, is []byte) keys.Parts, was, is []byte) bool {
+	if parts == keys.Whole || was == nil || is == nil {
 		return true
 	}
-	return columns != keys.NoColumns && columns.Meets(changed(was, is))
+	return parts != keys.NoParts && parts.Meets(changed(was, is))
 }
 
-// spanChanged reports whether any write in a scan's span matters to it.
-func (c *recheck) spanChanged(read *spanRead) (bool, error) {
-	q := store.Scan{Span: read.span, Buckets: read.span.Buckets(), Limit: lastPage, Since: c.since}
-	for more := c.g.written.Last(read.span.Table) > c.since; more; {
-		page, err := c.scan(&q, nil)
+// spanChangedSince reports whether the stores, as of s.at, show a write above since that matters to a scan.
+func (s *session) spanChangedSince(since clock.Timestamp, read *spanRead, why purpose) (bool, error) {
+	q := store.Scan{Span: read.span, Buckets: read.span.Buckets(), Limit: lastPage, Since: since}
+	for more := s.g.written.Last(read.span.Table) > since; more; {
+		page, err := s.scan(&q, nil)
 		if err != nil {
 			return true, err
 		}
-		if changed, err := c.rowsMatterTo(read, page.Rows); changed || err != nil {
+		if changed, err := s.rowsMatterTo(read, since, page.Rows, why); changed || err != nil {
 			return true, err
 		}
 		more = page.More
@@ -150,11 +100,11 @@ func (c *recheck) spanChanged(read *spanRead) (bool, error) {
 	return false, nil
 }
 
-// rowsMatterTo compares rows that have been written in a scan's span with what they were.
-func (c *recheck) rowsMatterTo(read *spanRead, newer []recent.Row) (bool, error) {
-	if read.skips {
-		skipping := c.skipping(read)
-		newer = slices.DeleteFunc(newer, func(r recent.Row) bool { return r.Value == nil || !skipping.Watches(r.Key) })
+// rowsMatterTo compares rows that have been written in a scan's span with what they were at since.
+func (s *session) rowsMatterTo(read *spanRead, since clock.Timestamp, newer []recent.Row, why purpose) (bool, error) {
+	if read.skips && len(newer) > 0 {
+		p := conflict.Predicate{Span: read.span, Match: read.match, Skips: true, Unread: s.unreadIn(read.span)}
+		return p.Check(slices.Values(newer)) != conflict.Commit, nil
 	}
 	if len(newer) == 0 || read.use == nil && read.match == nil {
 		return len(newer) > 0, nil
@@ -163,35 +113,25 @@ func (c *recheck) rowsMatterTo(read *spanRead, newer []recent.Row) (bool, error)
 	for i := range older {
 		older[i].Key = newer[i].Key
 	}
-	if err := c.fillAsOf(c.since, older); err != nil {
+	now := s.at
+	s.at = since
+	err := s.fill(older)
+	if s.at = now; errors.Is(err, errSnapshotLost) {
+		return true, nil
+	} else if err != nil {
 		return true, err
 	}
-	for i, row := range newer {
-		// A row that the filter leaves out can come to matter only by the columns that the filter looks at.
-		watched := read.use.columns()
-		if !read.wants(row.Key, row.Value) && !read.wants(row.Key, older[i].Value) {
-			watched = read.filtered
-		}
-		matters := func(was, is []byte) bool { return read.changedBy(row.Key, was, is) }
-		if changed, err := c.rowChanged(older[i].Value, row, watched, matters); changed || err != nil {
-			return true, err
+	wanted := func(r recent.Row) bool { return read.match == nil || r.Value != nil && read.match(r.Key, r.Value) }
+	for i, is := range newer {
+		if was := older[i]; why.suspects(was.Value, is.Value) {
+			return true, nil
+		} else if wanted(was) || wanted(is) {
+			if read.use == nil || differs(read.use.Parts, read.use.Changed, was.Value, is.Value) {
+				return true, nil
+			}
 		}
 	}
 	return false, nil
-}
-
-// wants reports whether a scan would visit a row.
-func (read *spanRead) wants(key keys.Key, value []byte) bool {
-	return value != nil && (read.match == nil || read.match(key, value))
-}
-
-// changedBy reports whether a scan's answer may change as a row goes from one value to another. SKIP LOCKED has the rows
-// that it took checked by themselves, and does not miss any other that leaves.
-func (read *spanRead) changedBy(key keys.Key, was, is []byte) bool {
-	if !read.wants(key, is) && (read.skips || !read.wants(key, was)) {
-		return false
-	}
-	return read.use == nil || differs(read.use.Columns, read.use.Changed, was, is)
 }
 
 // writtenSince reports whether the stores, as of s.at, show a write above since to any of some keys.
@@ -209,7 +149,7 @@ func (s *session) writtenSince(since clock.Timestamp, wanted []keys.Key) (bool, 
 }
 
 // refresh follows a move of the snapshot. What the attempt has used still holds, but not what it only has at hand:
-// rows that it prefetched, and the columns of rows that it did not use.
+// rows that it prefetched, and the parts of rows that it did not use.
 func (s *session) refresh() error {
 	var stale []keys.Key
 	for i := range s.rows {

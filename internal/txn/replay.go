@@ -2,8 +2,8 @@ package txn
 
 import (
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/commitlog"
+	"tidewater/internal/pgerr"
 )
 
 // maxReplays bounds the attempts that a gateway makes for one COMMIT. Each has the rows of the last
@@ -12,13 +12,12 @@ const maxReplays = 3
 
 // CommitOrReplay implements Open.
 func (s *session) CommitOrReplay(program []byte, replay Attempt) error {
-	onlyRead := s.writes == 0 && !s.locked
-	if s.state != open || onlyRead {
+	if !s.open || s.aborted || s.writes == 0 && !s.locked {
 		return s.Commit()
 	}
 	summary := Summary{Start: s.at, Attempts: s.place.tries + 1}
 	err := s.commitReplayable(program, &summary)
-	for replays := 0; err == errConflict && replays < maxReplays && s.used() < waitTimeout/2; replays++ {
+	for replays := 0; err == errConflict && replays < maxReplays && s.waited < patience/2; replays++ {
 		var same bool
 		if same, err = s.replayHere(replay); !same {
 			break
@@ -37,11 +36,10 @@ func (s *session) CommitOrReplay(program []byte, replay Attempt) error {
 // replayHere makes another attempt, at a snapshot that shows what the last one conflicted with. That
 // is later than the first, and so as fresh. If the attempt may not commit, the conflict stands.
 func (s *session) replayHere(replay Attempt) (same bool, err error) {
-	if err = s.startReserved(false, true); err == nil {
+	if err = s.startInTurn(false, true); err == nil {
 		_, same, err = replay(&s.attempt)
 	}
-	differs := err == nil && !same
-	if differs || err != nil && pgerr.From(err).Code == pgerr.SerializationFailure {
+	if err == nil && !same || err != nil && pgerr.From(err).Code == pgerr.SerializationFailure {
 		return false, errConflict
 	}
 	return same, err
@@ -49,22 +47,21 @@ func (s *session) replayHere(replay Attempt) (same bool, err error) {
 
 // commitReplayable has the attempt decided, and lets its adjudicator replay it if it is small enough.
 func (s *session) commitReplayable(program []byte, summary *Summary) error {
-	if err := s.insertName(s.opts.Name); err != nil {
+	if err := s.claimName(s.opts.Name); err != nil {
 		return err
 	}
 	var commit *commitlog.Commit
-	var err error
-	fate := void
+	err := errVoid
 	if s.rerunnable(program, nil) {
 		s.program = s.appendProgram(s.program[:0], program)
 		s.replayableRequest(s.program)
-		commit, fate, err = s.submitOpen()
+		commit, err = s.submit()
 	}
 	// An attempt that is older than the adjudicator's memory has not conflicted for that. The stores can
 	// still check it, where a one-message transaction would simply start over.
-	if fate == void {
+	if err == errVoid {
 		s.request(s.opts.Isolation, nil).Start = summary.Start
-		commit, _, err = s.submitOpen()
+		commit, err = s.submit()
 	}
 	if commit == nil {
 		return err
@@ -82,14 +79,12 @@ func (s *session) replayableRequest(program []byte) {
 	if s.opts.Isolation == Serializable {
 		return
 	}
-	// An attempt whose deltas are applied takes a new start, which only reads that are all checked can follow.
+	// An amended attempt takes a new start, which only reads that are all checked can follow.
 	for i := range request.Accesses {
-		request.Accesses[i].Delta = nil
+		request.Accesses[i].Recipe = nil
 	}
 	for i := range s.rows {
-		r := &s.rows[i]
-		onlyRead := r.read && r.op == 0
-		if onlyRead && !r.guarded && !r.peeked {
+		if r := &s.rows[i]; r.read && r.op == 0 && !r.guarded && !r.peeked {
 			request.Accesses = append(request.Accesses, adjudicator.Access{Key: r.Key, Seen: true, Old: r.Value, Unchecked: true})
 		}
 	}

@@ -9,19 +9,18 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/adjudicator/lock"
-	"tidewater/internal/base/cacheline"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/recent"
-	"tidewater/internal/base/wire"
-	"tidewater/internal/storage/store"
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+	"tidewater/internal/recent"
+	"tidewater/internal/store"
+	"tidewater/internal/wire"
 )
 
 // StepWork is the work that a step stands for.
 const StepWork = 128 * time.Nanosecond
 
-// What does not fit in these is tried again at its gateway, and reserves its rows like an interactive transaction.
+// What does not fit in these is tried again at its gateway, and takes turns like an interactive transaction.
 const (
 	maxRerunSteps = int(adjudicator.MaxWork / StepWork)
 	maxRerunBytes = 512 << 10
@@ -54,63 +53,56 @@ type accepted struct {
 // NewRunner returns the function with which an adjudicator runs requests again. It goes by work alone,
 // so a node gives it to Watched.
 func NewRunner(rerun Rerun) adjudicator.Runner {
-	return (&runner{rerun: rerun}).run
-}
-
-// runner belongs to one thread. What it writes shares no cache line with another's.
-type runner struct {
-	_       [cacheline.Size]byte
-	rerun   Rerun
-	attempt attempt
-	backing accepted
-	writes  []keys.Write
-	buf     []byte
-	_       [cacheline.Size]byte
-}
-
-func (r *runner) try(program []byte) (answer []byte, commit bool, err error) {
-	var name string
-	a, c := &r.attempt, wire.Decoder(program[min(clientBytes, len(program)):])
-	if wire.String(&c, &name); c.Err() != nil {
-		return nil, false, errNotHere
+	var (
+		a       attempt
+		backing accepted
+		writes  []keys.Write
+		buf     []byte
+	)
+	run := func(program []byte) (answer []byte, commit bool, err error) {
+		var name string
+		c := wire.Decoder(program[min(clientBytes, len(program)):])
+		if wire.String(&c, &name); c.Err() != nil {
+			return nil, false, errNotHere
+		}
+		if err := cmp.Or(backing.spend(len(program)/bytesPerStep), a.checkName(name)); err != nil {
+			return nil, false, err
+		}
+		answer, commit, err = rerun(&a, c.Buffer(), buf[:0])
+		if err == nil && len(answer)+a.writeBytes > maxRerunBytes {
+			err = errNotHere
+		}
+		if err == nil && commit && a.writes > 0 && isRead(program) {
+			err = errNotHere // Its gateway judged it by an old catalog, and would take a doubt about its fate for harmless.
+		}
+		if err == nil && commit {
+			err = a.claimName(name)
+		}
+		return answer, commit, err
 	}
-	if err := cmp.Or(r.backing.spend(len(program)/bytesPerStep), a.checkName(name)); err != nil {
-		return nil, false, err
-	}
-	answer, commit, err = r.rerun(a, c.Buffer(), r.buf[:0])
-	if err == nil && len(answer)+a.writeBytes > maxRerunBytes {
-		err = errNotHere
-	}
-	if writes := commit && a.writes > 0; err == nil && writes && isRead(program) {
-		err = errNotHere // Its gateway judged it by an old catalog, and would take a doubt about its fate for harmless.
-	}
-	if err == nil && commit {
-		err = a.insertName(name)
-	}
-	return answer, commit, err
-}
-
-func (r *runner) run(source adjudicator.Source, program []byte, allowed adjudicator.Allowance) adjudicator.Result {
-	a, backing := &r.attempt, &r.backing
-	*backing = accepted{source: source, attempt: a, allowed: int(allowed.Work / StepWork)}
-	a.reset(backing)
-	answer, commit, err := r.try(program)
-	result := adjudicator.Result{
-		Work: time.Duration(min(a.steps+backing.ownSteps, backing.allowed)) * StepWork, Client: clientOf(program),
-	}
-	if err != nil {
-		result.Ending, result.Prepare = endingOf(err)
+	return func(source adjudicator.Source, program []byte, allowed adjudicator.Allowance) adjudicator.Result {
+		backing = accepted{source: source, attempt: &a, allowed: int(allowed.Work / StepWork)}
+		a.reset(&backing)
+		answer, commit, err := run(program)
+		result := adjudicator.Result{
+			Work: time.Duration(min(a.steps+backing.ownSteps, backing.allowed)) * StepWork, Client: clientOf(program),
+		}
+		if err != nil {
+			result.Ending, result.Prepare = endingOf(err)
+			return result
+		}
+		for _, d := range a.relies {
+			source.Rely(d)
+		}
+		buf, writes = answer, writes[:0]
+		for i := 0; commit && i < len(a.rows); i++ {
+			if r := &a.rows[i]; r.op != 0 {
+				writes = append(writes, keys.Write{Op: r.op, Key: r.Key, Value: r.written, Changed: r.wrote})
+			}
+		}
+		result.Writes, result.Answer = writes, answer
 		return result
 	}
-	source.Rely(a.relies)
-	r.buf, r.writes = answer, r.writes[:0]
-	for i := 0; commit && i < len(a.rows); i++ {
-		if row := &a.rows[i]; row.op != 0 {
-			r.writes = append(r.writes, keys.Write{Op: row.op, Key: row.Key, Value: row.written, Changed: row.wrote})
-		}
-	}
-	result.Writes, result.Answer = r.writes, answer
-	return result
 }
 
 func endingOf(err error) (_ adjudicator.Ending, prepare func()) {
@@ -141,8 +133,9 @@ func (s *session) appendProgram(buf, program []byte) []byte {
 // An application mostly has one role. So that one bad statement does not delay all its others, the sessions
 // whose requests have lately been sent back count as a client of their own.
 func (s *session) client() uint16 {
+	const lately = 10 * time.Second
 	client := uint16(xxhash.Sum64String(s.opts.Role)) &^ (sentBackLately | onlyReads)
-	if s.sentBack != 0 && s.began < s.sentBack+sentBackFor {
+	if s.sentBack != 0 && s.began < s.sentBack+lately {
 		client |= sentBackLately
 	}
 	return client
@@ -162,10 +155,7 @@ func clientOf(program []byte) uint16 {
 
 // rerunnable reports whether the attempt was small enough to be run again beside an adjudicator.
 func (a *attempt) rerunnable(program, answer []byte) bool {
-	if program == nil || a.needsGateway {
-		return false
-	}
-	if a.steps > maxRerunSteps/2 || a.brought > maxScanned || len(a.rows)+len(a.spans) > maxBrought {
+	if program == nil || a.needsGateway || a.steps > maxRerunSteps/2 || a.brought > maxScanned || len(a.rows)+len(a.spans) > maxBrought {
 		return false
 	}
 	return len(program)+len(answer)+a.requestBytes()+a.valueBytes <= maxRerunBytes/2
@@ -195,7 +185,7 @@ func (b *accepted) lockRow(key keys.Key, mode lock.Mode, policy LockPolicy) (boo
 
 func (b *accepted) expectSkips() int { return 0 }
 
-func (b *accepted) extendPrefetch(wanted []keys.Key) []keys.Key { return wanted }
+func (b *accepted) foresee(wanted []keys.Key) []keys.Key { return wanted }
 
 func (b *accepted) peek(rows []recent.Row) error {
 	for i := range rows {

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"time"
 
+	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/adjudicator/conflict"
-	"tidewater/internal/adjudicator/lock"
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/recent"
+	"tidewater/internal/clock"
+	"tidewater/internal/conflict"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+	"tidewater/internal/recent"
 )
 
 // A transaction that has conflicted is told so at once. Its retry then asks for a reservation of all that the
@@ -18,11 +18,25 @@ import (
 // snapshot share one round trip, and a client that does not come back has kept nobody waiting.
 
 const (
+	// interactiveLease has room for the one second that the contract allows an attempt.
+	interactiveLease = 1100 * time.Millisecond
+	// An attempt that took longer than hopelessAfter would outlast its lease, and have stopped others in vain.
+	hopelessAfter = interactiveLease + 200*time.Millisecond
+	// The lease of a one-message transaction is oneMessageLease, and twice what its last attempt took.
+	oneMessageLease = 400 * time.Millisecond
+
+	// retryWait is how long one statement waits for a retry's turn. After that it goes ahead without.
+	retryWait = patience - 500*time.Millisecond
+	// keepPlaceFor is how long a client may stay away between two tries.
+	keepPlaceFor = time.Minute
+	// comeBackWithin is how long a turn is kept for a client that is between two tries.
+	comeBackWithin = 100 * time.Millisecond
+
 	// Definitions are reserved only for a client's last try of the five that it is promised, or when schema changes
 	// have aborted it again and again. Otherwise a schema change would wait for every client that retries.
 	lastTry, triesAgainstSchema = 5, 3
-	// maxLockValue bounds a written value that goes with a lock request, so that others' filters can be tried on it.
-	maxLockValue = 512
+	// maxForeseen bounds a written value that goes with a lock request, so that others' filters can be tried on it.
+	maxForeseen = 512
 )
 
 // place is a client's place among those who want the same rows. It outlasts a 40001.
@@ -32,14 +46,14 @@ type place struct {
 	// tries counts its failures, the last of which was at failed.
 	tries  int
 	failed time.Duration
-	// minTS is the least snapshot that shows what it last conflicted with.
-	minTS clock.Timestamp
+	// floor is the least snapshot that shows what it last conflicted with.
+	floor clock.Timestamp
 	// touched is what to reserve for the next try, if anything, and lease for how long.
 	touched []lock.Lock
 	lease   time.Duration
-	// timedOut says that the present try ran out of time waiting for its reservation.
-	timedOut bool
-	// kept, if not 0, is the lock request that keeps its rows reserved until the next try has made its own.
+	// missedTurn says that the present try ran out of time in line.
+	missedTurn bool
+	// kept, if not 0, is the lock request that keeps its turn until the next try has made its own.
 	kept uint64
 }
 
@@ -61,7 +75,7 @@ func (s *session) takePlace(mayBeRetry bool) {
 // then what earlier attempts touched is still to be reserved too.
 func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 	p := &s.place
-	p.tries, p.failed, p.minTS = p.tries+1, s.g.env.Now(), max(p.minTS, verdict.MinTS)
+	p.tries, p.failed, p.floor = p.tries+1, s.g.env.Now(), max(p.floor, verdict.Floor)
 	took := s.took - s.locks.waitedInAll
 	s.releaseLocks()
 
@@ -75,19 +89,14 @@ func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 	} else if took > hopelessAfter {
 		return
 	}
-	switch {
-	case verdict.Ruling != adjudicator.SchemaChanged || s.writesSchema():
-		if s.addTouched(&set); p.tries+1 >= lastTry {
-			s.addDefinitions(&set)
+	withSchema := p.tries+1 >= lastTry
+	if verdict.Ruling == adjudicator.SchemaChanged && !s.writesSchema() {
+		// All on a table meet its change at once, and have no quarrel with each other.
+		if withSchema = p.tries+1 >= triesAgainstSchema; !withSchema {
+			return
 		}
-	case p.tries+1 < triesAgainstSchema:
-		return // All on a table meet its change at once, and have no quarrel with each other.
-	case s.oneMessage && s.submitting.Program != nil:
-		s.addDefinitions(&set) // A rerun settles any conflict over rows, with no wait behind the clients who queue for them.
-	default:
-		s.addTouched(&set)
-		s.addDefinitions(&set)
 	}
+	s.addTouched(&set, withSchema)
 	p.touched = set.Locks
 }
 
@@ -100,22 +109,20 @@ func (a *attempt) writesSchema() bool {
 	return false
 }
 
-// addTouched adds locks, with their own memory, for all that the attempt is checked for. It leaves out its name, or the
-// client could not ask what became of it, the rows that it would not wait for, and the definitions that it only read.
-func (s *session) addTouched(set *lock.Set) {
+// addTouched adds locks, with their own memory, for all that the attempt is checked for. It leaves out its
+// name, or the client could not ask what became of it, and the rows that it would not wait for.
+func (s *session) addTouched(set *lock.Set, withSchema bool) {
 	isolation := s.opts.Isolation
 	for i := range s.rows {
 		r := &s.rows[i]
 		switch table := r.Key.Table(); {
 		case !r.checked(isolation) || r.tried || table == keys.NameTable:
-		case r.forUpdate:
-			set.Add(lock.Lock{Mode: lock.Exclusive, Key: bytes.Clone(r.Key)})
-		case r.op != 0 && len(r.written) <= maxLockValue && len(s.rows) <= maxBrought:
+		case r.op != 0 && len(r.written) <= maxForeseen && len(s.rows) <= maxBrought:
 			set.Add(lock.ForWrite(keys.Write{Key: bytes.Clone(r.Key), Value: bytes.Clone(r.written), Changed: r.wrote}))
-		case r.op != 0:
+		case r.op != 0 || r.forUpdate:
 			set.Add(lock.Lock{Mode: lock.Exclusive, Key: bytes.Clone(r.Key)})
-		case table != keys.SchemaTable:
-			set.Add(lock.Lock{Key: bytes.Clone(r.Key), Columns: r.checkedColumns(isolation)})
+		case table != keys.SchemaTable || withSchema:
+			set.Add(lock.Lock{Key: bytes.Clone(r.Key), Parts: r.checkedParts(isolation)})
 		}
 	}
 	for i := range s.spans {
@@ -123,22 +130,13 @@ func (s *session) addTouched(set *lock.Set) {
 			set.Add(read.lock())
 		}
 	}
-}
-
-// addDefinitions adds locks for what the attempt was planned for.
-func (s *session) addDefinitions(set *lock.Set) {
-	for i := range s.rows {
-		if r := &s.rows[i]; r.op == 0 && r.Key.Table() == keys.SchemaTable && r.checked(s.opts.Isolation) {
-			set.Add(lock.Lock{Key: bytes.Clone(r.Key), Columns: r.checkedColumns(s.opts.Isolation)})
-		}
-	}
-	for _, d := range s.relies {
-		set.Add(lock.Lock{Key: d.Key()})
+	for i := 0; withSchema && i < len(s.relies); i++ {
+		set.Add(lock.Lock{Key: s.relies[i].Key()})
 	}
 }
 
 func (read *spanRead) lock() lock.Lock {
-	l := lock.Lock{Span: &conflict.Predicate{Span: read.span, Used: read.use.columns()}}
+	l := lock.Lock{Span: &conflict.Predicate{Span: read.span, Used: read.use.parts()}}
 	if read.filter != nil && !read.partial {
 		l.Filter = read.filter
 		for _, r := range read.rows {
@@ -148,12 +146,12 @@ func (read *spanRead) lock() lock.Lock {
 	return l
 }
 
-// askForReservation sends a retry's lock request, unless it needs none or has had one granted.
-func (s *session) askForReservation(lease time.Duration) *lockCall {
+// askForTurn sends a retry's lock request, unless it needs none or has had one granted.
+func (s *session) askForTurn(lease time.Duration) *lockCall {
 	if len(s.place.touched) == 0 || s.locks.asked || s.g.trouble(true) != "" {
 		return nil
 	}
-	wait := retryWait - s.worked(s.g.env.Now())
+	wait := retryWait
 	if s.oneMessage {
 		wait -= 2 * verdictSlack // It has yet to commit, in the same statement.
 	}
@@ -165,11 +163,11 @@ func (s *session) askForReservation(lease time.Duration) *lockCall {
 	return call
 }
 
-// startReserved begins an attempt. If that is a retry, it first waits for its reservation.
-func (s *session) startReserved(fresh, toCommit bool) error {
-	call := s.askForReservation(s.place.lease)
+// startInTurn begins an attempt. If that is a retry, it first waits for its turn.
+func (s *session) startInTurn(fresh, toCommit bool) error {
+	call := s.askForTurn(s.place.lease)
 	if call == nil {
-		return s.start(s.place.minTS, fresh, toCommit)
+		return s.start(s.place.floor, fresh, toCommit)
 	}
 	switch err := s.startWhenGranted(call, fresh, toCommit); {
 	case err != nil:
@@ -179,7 +177,7 @@ func (s *session) startReserved(fresh, toCommit bool) error {
 	case s.oneMessage:
 		return s.g.gaveUp()
 	}
-	s.place.timedOut = !call.granted()
+	s.place.missedTurn = !call.granted()
 	return nil
 }
 
@@ -194,18 +192,18 @@ func (s *session) startWhenGranted(call *lockCall, fresh, toCommit bool) error {
 		return err
 	}
 	s.locks.waitedInAll = 0 // The attempt begins only now.
-	return s.start(s.place.minTS, fresh, toCommit)
+	return s.start(s.place.floor, fresh, toCommit)
 }
 
-// waitBeforeFailing keeps a client whose lock request has timed out in the queue for one more statement, before it is told of
-// the conflict that followed. No statement may wait over 10 s, and only this way can five tries outlast a queue
-// of a minute. If its reservation is granted meanwhile, that is kept for long enough for its retry to begin.
+// waitBeforeFailing keeps a client that has missed its turn in line for one more statement, before it is told of
+// the conflict that followed. No statement may wait over 10 s, and only this way can five tries outlast a line
+// of a minute. If its turn comes meanwhile, that is kept for long enough for its retry to begin.
 func (s *session) waitBeforeFailing() {
-	if !s.place.timedOut {
+	if !s.place.missedTurn {
 		return
 	}
 	// Whatever ends the wait, the transaction has conflicted.
-	if call := s.askForReservation(comeBackWithin); call != nil && s.awaitLocks(call) == nil && call.granted() {
+	if call := s.askForTurn(comeBackWithin); call != nil && s.awaitLocks(call) == nil && call.granted() {
 		s.place.kept, s.locks.asked = call.ID, false
 	}
 }

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/recent"
-	"tidewater/internal/storage/store"
+	"tidewater/internal/keys"
+	"tidewater/internal/recent"
+	"tidewater/internal/store"
 )
 
 // A scan's pages grow from firstPage to lastPage.
@@ -21,10 +21,6 @@ type spanRead struct {
 	filter []byte
 	match  Match
 	use    *Use
-	// filtered is the columns that match looks at.
-	filtered keys.ColumnMask
-	// passedOver, if not nil, says that this is no scan, but the rows that SKIP LOCKED sorted and may not have come to.
-	passedOver *passedOver
 	// rows are those read, unless the read is partial: there were too many to keep.
 	rows    []recent.Row
 	partial bool
@@ -50,7 +46,6 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 	}
 	a.locked = a.locked || opts.Mode.Locks()
 	read := spanRead{span: span, guarded: opts.Mode == Guard, skips: opts.Mode == Skim, filter: bytes.Clone(opts.Filter), match: opts.Match, use: opts.Use}
-	read.filtered = opts.Filtered
 	// A visit that fails has seen the rows so far as well, and its error may be the answer.
 	a.pinned++
 	defer func() {
@@ -149,16 +144,16 @@ func (a *attempt) writesIn(span keys.Span) (found []recent.Row) {
 		}
 		return found
 	}
-	if a.byPartition == nil {
-		a.byPartition = map[recent.Partition][]int32{}
+	if a.byShelf == nil {
+		a.byShelf = map[recent.Shelf][]int32{}
 		for i := range a.rows {
 			if a.rows[i].op != 0 {
-				a.indexWrite(i)
+				a.shelve(i)
 			}
 		}
 	}
 	for bucket := range span.Buckets().Each() {
-		for _, i := range a.byPartition[recent.PartitionOf(bucket, span.Table)] {
+		for _, i := range a.byShelf[recent.ShelfOf(bucket, span.Table)] {
 			consider(&a.rows[i])
 		}
 	}
@@ -193,7 +188,7 @@ func (a *attempt) readTable(table keys.Table, guarded bool) {
 	a.needsGateway = true
 	for i := len(a.spans) - 1; i >= 0; i-- {
 		if s := &a.spans[i]; s.span.Table == table && !s.span.Narrow && len(s.span.Start)+len(s.span.End) == 0 {
-			*s = spanRead{span: s.span, guarded: s.guarded || guarded, partial: true}
+			s.guarded, s.partial, s.skips, s.match, s.use = s.guarded || guarded, true, false, nil, nil
 			return
 		}
 	}

@@ -6,11 +6,19 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/coroutine"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/recent"
+	"tidewater/internal/actor"
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/recent"
+)
+
+const (
+	// patience is how long a statement may wait in all without progress. The contract says 10 s.
+	patience = 9 * time.Second
+	// A read that took less than this was progress.
+	ordinaryWait = time.Second
 )
 
 // session implements Session and Open. It runs on its client's goroutine, and blocks in calls to the
@@ -18,9 +26,7 @@ import (
 type session struct {
 	g      *Gateway
 	parker Parker
-	// co is the coroutine that it runs in, or nil.
-	co *coroutine.Coroutine
-	id uint64
+	id     uint64
 	// pin is the open snapshot, or 0. The core reads it.
 	pin atomic.Int64
 	// pinnedBy is the role of that snapshot, and payer the one that the attempt's memory counts against.
@@ -28,21 +34,22 @@ type session struct {
 	payer    string
 
 	ctx context.Context
-	stopwatch
+	// waited is how much of the statement's patience is used up.
+	waited time.Duration
 
 	attempt
 	admitted
-	prefetcher prefetcher
-	opts       Options
-	// oneMessage is the kind of the latest transaction, and state how far an interactive one has got.
-	oneMessage bool
-	state      openState
+	foresight        foresight
+	opts             Options
+	open, oneMessage bool
+	// aborted says that a statement of the open transaction has failed with a conflict.
+	aborted bool
 	// at is the snapshot. fresh says that it has every commit from before the transaction began.
 	at    clock.Timestamp
 	fresh bool
-	// mayForward says that the attempt can be finished beside the adjudicator, and forwarded that the last
+	// mayHandOver says that the attempt can be finished beside the adjudicator, and handedOver that the last
 	// one was left to it.
-	mayForward, forwarded bool
+	mayHandOver, handedOver bool
 	// began is when the attempt began, by the monotonic clock, and took how long it ran.
 	began, took time.Duration
 	// sentBack is when a one-message transaction last had to be tried again here, or 0.
@@ -60,20 +67,9 @@ type session struct {
 	checkedAt Isolation
 }
 
-// openState is the state of an interactive transaction.
-type openState uint8
-
-const (
-	notOpen openState = iota
-	open
-	// aborted is open until its client ends it, but one of its statements has failed with a conflict.
-	aborted
-)
-
 // SetContext implements Open.
 func (s *session) SetContext(ctx context.Context) {
-	s.ctx = ctx
-	s.startWatch(0)
+	s.ctx, s.waited, s.locks.waited = ctx, 0, 0
 	s.statements++
 }
 
@@ -83,20 +79,19 @@ func (s *session) SetLockTimeout(limit time.Duration) { s.opts.LockTimeout = lim
 // SetIsolation implements Open.
 func (s *session) SetIsolation(level Isolation) { s.opts.Isolation = level }
 
-// Snapshot implements Open.
-func (s *session) Snapshot() clock.Timestamp { return s.at }
-
 // Last implements Session.
 func (s *session) Last() Summary { return s.last }
 
 // Close implements Session.
 func (s *session) Close() {
 	s.Rollback()
-	s.locks.asked = s.locks.lastID != 0 // A reservation may have been kept for a retry that never came.
+	s.locks.asked = s.locks.lastID != 0 // A turn may have been kept for a retry that never came.
 	s.releaseLocks()
 	s.attempt.reset(s)
 	s.g.forget(s)
 }
+
+func (s *session) deadline() time.Duration { return s.g.env.Now() + patience - s.waited }
 
 // call hands a call to the core, and waits until it is done or the statement is cancelled.
 func (s *session) call(c any) error {
@@ -104,8 +99,7 @@ func (s *session) call(c any) error {
 		return nil
 	}
 	// The core will finish the call some time, so nothing that it can reach may be used again.
-	s.renewParker()
-	s.reading, s.arena = nil, recent.Arena{}
+	s.parker, s.reading, s.arena = s.g.newParker(), nil, recent.Arena{}
 	return cancelled(s.ctx)
 }
 
@@ -120,7 +114,6 @@ func (s *session) post(ctx context.Context, c any) bool {
 	start := s.g.env.Now()
 	s.g.env.Post(actor.Gateway, c)
 	done := s.parker.Park(ctx)
-	s.warmAfter(c)
 	waited := s.g.env.Now() - start
 	switch c.(type) {
 	case *readCall, *historyCall:
@@ -139,9 +132,9 @@ func cancelled(ctx context.Context) error {
 	return pgerr.New(pgerr.QueryCanceled, "canceling statement due to user request")
 }
 
-// start begins an attempt at the newest snapshot, which is at least minTS, and fresh if asked.
-func (s *session) start(minTS clock.Timestamp, fresh, toCommit bool) error {
-	if err := s.await(minTS, fresh && !s.fresh, toCommit); err != nil {
+// start begins an attempt at the newest snapshot, which is at least floor, and fresh if asked.
+func (s *session) start(floor clock.Timestamp, fresh, toCommit bool) error {
+	if err := s.await(floor, fresh && !s.fresh, toCommit); err != nil {
 		return err
 	}
 	s.fresh = s.fresh || fresh
@@ -149,14 +142,13 @@ func (s *session) start(minTS clock.Timestamp, fresh, toCommit bool) error {
 	return nil
 }
 
-// await returns once the node can serve, and its frontier has reached minTS and, if ask, every
+// await returns once the node can serve, and its frontier has reached floor and, if ask, every
 // commit that has been acknowledged anywhere.
-func (s *session) await(minTS clock.Timestamp, ask, toCommit bool) error {
-	serving := s.g.trouble(toCommit) == "" && !s.g.lagsBeyond(s.opts.MaxLag)
-	if serving && !ask && minTS <= s.g.frontier() {
+func (s *session) await(floor clock.Timestamp, ask, toCommit bool) error {
+	if !ask && floor <= s.g.frontier() && s.g.trouble(toCommit) == "" && !s.g.lagsBeyond(s.opts.MaxLag) {
 		return nil
 	}
-	call := &awaitCall{parker: s.parker, deadline: s.deadline(), maxLag: s.opts.MaxLag, minTS: minTS, ask: ask, toCommit: toCommit}
+	call := &awaitCall{parker: s.parker, deadline: s.deadline(), maxLag: s.opts.MaxLag, floor: floor, ask: ask, toCommit: toCommit}
 	if err := s.call(call); err != nil {
 		return err
 	}
@@ -167,8 +159,8 @@ func (s *session) await(minTS clock.Timestamp, ask, toCommit bool) error {
 func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 	s.Rollback()
 	s.takePlace(!opts.ReadOnly)
-	s.ctx, s.opts, s.oneMessage, s.fresh = ctx, opts, false, false
-	s.startWatch(opts.Arrived)
+	s.SetContext(ctx)
+	s.opts, s.oneMessage, s.fresh = opts, false, false
 	if at, ok := s.g.recent(opts.MaxStaleness); ok {
 		s.readAt(at)
 	} else if err := s.admit(); err != nil {
@@ -179,7 +171,7 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 		s.pin.Store(0)
 		return nil, err
 	}
-	s.state, s.opts.FirstLocks = open, nil
+	s.open, s.aborted, s.opts.FirstLocks = true, false, nil
 	return s, nil
 }
 
@@ -190,24 +182,24 @@ func (s *session) startInteractive() error {
 	if s.opts.FirstLocks != nil && len(s.place.touched) == 0 {
 		return s.startLocking(s.opts.FirstLocks)
 	}
-	return s.startReserved(true, false)
+	return s.startInTurn(true, false)
 }
 
 // Rollback implements Open.
 func (s *session) Rollback() {
-	switch s.state {
-	case aborted:
+	switch {
+	case s.open && s.aborted:
 		s.finish(Summary{Start: s.at, Attempts: s.place.tries}, true)
-	case open:
+	case s.open:
 		s.finish(Summary{Start: s.at, Attempts: s.place.tries + 1}, s.idle())
 	}
 }
 
-func (s *session) finish(summary Summary, keepsPlace bool) {
-	if s.releaseLocks(); !keepsPlace {
+func (s *session) finish(summary Summary, staysInLine bool) {
+	if s.releaseLocks(); !staysInLine {
 		s.place = place{}
 	}
-	s.state, s.last = notOpen, summary
+	s.open, s.last = false, summary
 	s.discharge(summary.Attempts)
 	s.pin.Store(0)
 	s.attempt.reset(s)
@@ -215,10 +207,10 @@ func (s *session) finish(summary Summary, keepsPlace bool) {
 
 // Commit implements Open.
 func (s *session) Commit() error {
-	switch s.state {
-	case notOpen:
+	if !s.open {
 		return pgerr.New(pgerr.Internal, "no transaction is open")
-	case aborted:
+	}
+	if s.aborted {
 		s.Rollback()
 		return errConflict
 	}
@@ -241,11 +233,12 @@ func (s *session) commitOpen(summary *Summary) error {
 		}
 		s.attempt.reset(s) // Its reads stand at its snapshot, so only its name can conflict.
 	}
-	if err := s.insertName(s.opts.Name); err != nil {
+	if err := s.claimName(s.opts.Name); err != nil {
 		return err
 	}
-	s.request(s.opts.Isolation, nil).Start = s.at
-	commit, _, err := s.submitOpen()
+	request := s.request(s.opts.Isolation, nil)
+	request.Start = s.at
+	commit, err := s.submit()
 	if commit != nil && commit.Wrote {
 		summary.Commit, summary.OnlyName = commit.Timestamp, commit.OnlyName
 	}
@@ -257,7 +250,7 @@ func (s *session) commitOpen(summary *Summary) error {
 
 // conflictUnlessNameTaken keeps a client from being told to try again if it is its name that was taken meanwhile.
 func (s *session) conflictUnlessNameTaken() error {
-	if s.opts.Name != "" && s.start(s.place.minTS, false, false) == nil {
+	if s.opts.Name != "" && s.start(s.place.floor, false, false) == nil {
 		if taken := s.checkName(s.opts.Name); taken != nil && pgerr.From(taken).Code == pgerr.UniqueViolation {
 			return taken
 		}
@@ -266,11 +259,197 @@ func (s *session) conflictUnlessNameTaken() error {
 	return errConflict
 }
 
+// errNeedFresh ends an attempt that must be made again on a fresh snapshot.
+var errNeedFresh = errors.New("the transaction needs a fresh snapshot")
+
+// Run implements Session.
+func (s *session) Run(ctx context.Context, opts Options, program []byte, attempt Attempt) ([]byte, error) {
+	return s.run(ctx, 0, opts, program, attempt)
+}
+
+func (s *session) run(ctx context.Context, waited time.Duration, opts Options, program []byte, attempt Attempt) ([]byte, error) {
+	s.Rollback()
+	s.takePlace(false)
+	s.ctx, s.waited, s.locks.waited = ctx, waited, 0
+	s.opts, s.oneMessage, s.fresh, s.handedOver = opts, true, opts.Since != 0, false
+	s.place.floor = opts.Since
+	if opts.OnlyIfFar {
+		return s.readFar(program, attempt)
+	}
+	if err := s.admit(); err != nil {
+		s.last = Summary{Start: s.g.frontier()}
+		return nil, err
+	}
+	var summary Summary
+	s.ticket.Block()
+	defer s.ticket.Unblock()
+	defer s.noteCommit(s.g.env.Now())
+	defer func() { s.finish(summary, false) }()
+	// The first attempt does not ask for a fresh snapshot. The check of its reads makes up for that.
+	// But snapshot isolation that cannot be rerun is better off with no such check.
+	for fresh := program == nil && opts.Isolation == RepeatableRead; ; {
+		earlier := s.worthPrefetching()
+		if err := s.startInTurn(fresh, true); err != nil {
+			return nil, err
+		}
+		summary.Start = s.at
+		summary.Attempts++
+		answer, err := []byte(nil), s.Prefetch(earlier)
+		if err == nil {
+			answer, err = s.try(program, attempt, &summary)
+		}
+		switch err {
+		case errNeedFresh:
+			summary.Attempts-- // Nothing aborted it.
+			fresh = true
+		case errConflict:
+			// Snapshot isolation spares it the check of its reads, but only on a fresh snapshot.
+			fresh = opts.Isolation == RepeatableRead
+		case errVoid, errSnapshotLost:
+		default:
+			return answer, err
+		}
+		switch late := s.waited >= patience-2*verdictSlack || summary.Attempts >= maxAttempts; {
+		case late && err != errConflict && s.place.tries == 0:
+			return nil, s.g.unavailable("commit")
+		case late, err == errConflict && s.place.tries > 1 && s.took > adjudicator.MaxLease:
+			return nil, s.g.gaveUp()
+		}
+	}
+}
+
+// worthPrefetching returns what the last attempt read. Reads that went one after another can then go
+// together, which matters if they are borrowed. An attempt that will be handed over again needs none.
+func (s *session) worthPrefetching() []keys.Key {
+	if s.handedOver && len(s.place.touched) == 0 {
+		return nil
+	}
+	return s.fetchedKeys()
+}
+
+// maxAttempts ends a transaction that keeps finding new rows to conflict on. One that is too slow for
+// the longest reservation ends sooner.
+const maxAttempts = 12
+
+// try makes one attempt at a one-message transaction, and has it decided.
+func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte, error) {
+	if err := s.checkName(s.opts.Name); err != nil {
+		return nil, err
+	}
+	answer, commit, err := s.runOrHandOver(program, attempt)
+	if s.handedOver = err == errTooFar; s.handedOver {
+		return s.handOver(program, summary)
+	}
+	if err == nil && s.triesLocks && s.mustLockHere(program, answer) {
+		answer, commit, err = s.attemptWithLocks(attempt)
+		summary.Start = s.at
+	}
+	if err == nil && commit && s.writes == 0 && s.opts.Name != "" && !s.rerunnable(program, answer) {
+		return s.commitName(answer, summary)
+	}
+	if err == nil && commit {
+		err = s.claimName(s.opts.Name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !commit {
+		s.discardWrites()
+	}
+	// An error that rests on the whole schema could be sent back by every change of it.
+	isolation, rerunnable := Serializable, s.rerunnable(program, answer) && (s.writes > 0 || s.place.tries == 0)
+	switch {
+	case s.writes == 0 && s.fresh:
+		return answer, nil
+	case !rerunnable && (s.writes == 0 || !s.fresh && s.opts.Isolation == RepeatableRead && len(s.spans) > 0):
+		// A round trip for a fresh snapshot is cheaper than having its reads checked.
+		return nil, errNeedFresh
+	case rerunnable:
+		s.program = s.appendProgram(s.program[:0], program)
+		program = s.program
+	case s.fresh:
+		isolation = s.opts.Isolation
+		fallthrough
+	default:
+		program = nil
+	}
+	if request := s.request(isolation, program); isolation == RepeatableRead {
+		request.Start = s.at
+	}
+	return s.decide(answer, summary)
+}
+
+// mustLockHere reports whether an attempt that has used NOWAIT or SKIP LOCKED must ask which rows are free, because no
+// adjudicator is going to run it again if they are not.
+func (s *session) mustLockHere(program, answer []byte) bool {
+	return !s.rerunnable(program, answer) || s.place.tries > 0 || s.writes == 0 && s.fresh
+}
+
+// attemptWithLocks makes the attempt again, as one statement that locks.
+func (s *session) attemptWithLocks(attempt Attempt) (answer []byte, commit bool, err error) {
+	s.attempt.reset(s)
+	if err := s.checkName(s.opts.Name); err != nil {
+		return nil, false, err
+	}
+	err = s.Locking(func() (err error) {
+		answer, commit, err = attempt(&s.attempt)
+		return err
+	})
+	return answer, commit, err
+}
+
+// commitName ends a named attempt that only read, and too much to be run again. Its reads might never
+// pass a check, and on a fresh snapshot they need none.
+func (s *session) commitName(answer []byte, summary *Summary) ([]byte, error) {
+	if !s.fresh {
+		return nil, errNeedFresh
+	}
+	s.attempt.reset(s)
+	if err := s.claimName(s.opts.Name); err != nil {
+		return nil, err
+	}
+	s.request(Serializable, nil).Start = s.at
+	return s.decide(answer, summary)
+}
+
+// runOrHandOver makes the attempt, unless it turns out that the adjudicator had better: errTooFar.
+func (s *session) runOrHandOver(program []byte, attempt Attempt) ([]byte, bool, error) {
+	s.mayHandOver = program != nil && len(program) < maxRerunBytes/4 && !s.locks.asked
+	defer func() { s.mayHandOver = false }()
+	return attempt(&s.attempt)
+}
+
+// handOver has an unfinished attempt made beside the adjudicator.
+func (s *session) handOver(program []byte, summary *Summary) ([]byte, error) {
+	s.discardWrites()
+	s.program = s.appendProgram(s.program[:0], program)
+	s.request(Serializable, s.program).Aborted = true
+	return s.decide(nil, summary)
+}
+
+// decide submits the request, and returns the answer that counts: this one, or a rerun's.
+func (s *session) decide(answer []byte, summary *Summary) ([]byte, error) {
+	decided, err := s.submit()
+	if err == errConflict {
+		s.sentBack = s.g.env.Now()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if summary.Start, summary.Attempts = decided.Start, summary.Attempts+decided.Reruns; decided.Wrote {
+		summary.Commit, summary.OnlyName = decided.Timestamp, decided.OnlyName
+	}
+	if decided.Reruns > 0 && !decided.Amended {
+		answer = decided.Answer
+	}
+	return answer, nil
+}
+
 // readAt begins an attempt on a snapshot.
 func (s *session) readAt(at clock.Timestamp) {
 	s.at, s.began = at, s.g.env.Now()
 	s.noteRole()
 	s.pin.Store(int64(at))
-	s.prefetcher.reset()
+	s.foresight.reset()
 	s.attempt.reset(s)
 }

@@ -3,13 +3,15 @@ package txn
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
-	"tidewater/internal/base/governor"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/recent"
-	"tidewater/internal/storage/store"
+	"tidewater/internal/cluster"
+	"tidewater/internal/governor"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/recent"
+	"tidewater/internal/store"
 )
 
 // A session is the backing of its own attempts: it reads the stores as of s.at.
@@ -42,11 +44,11 @@ func (s *session) fillWithin(rows []recent.Row, maxBytes int) error {
 		}
 	}
 	if len(call.Rows) == 0 {
-		s.prefetcher.note(nil)
+		s.foresight.note(nil)
 		return nil
 	}
-	s.prefetcher.note(call.Rows[0].Key)
-	call.NearOnly = s.forwards(len(call.Rows))
+	s.foresight.note(call.Rows[0].Key)
+	call.NearOnly = s.handsOver(len(call.Rows))
 	if err := s.read(call); err != nil {
 		return err
 	}
@@ -64,22 +66,31 @@ func (s *session) fillWithin(rows []recent.Row, maxBytes int) error {
 // errTooFar ends an attempt that is better finished beside the adjudicator.
 var errTooFar = errors.New("the rows are at another site")
 
-// forwards reports whether the transaction should be sent on unfinished, if some of so many rows are not to
-// be had in this site. Its request passes the adjudicator's site anyway, and each read from another site would
-// cost a round trip more. But at that site the adjudicator would have to read afar as well. And where adjudicators
-// are in several sites, each step would cost them a round trip for intents.
-func (s *session) forwards(rows int) bool {
-	if !s.mayForward || rows > smallAttempt {
-		return false
+// handsOver reports whether the transaction should be sent on unfinished, if some of so many rows are not to
+// be had in this site. Its request passes the adjudicator's site anyway, and each step that it borrowed would
+// cost a round trip more. But at that site the adjudicator would have to borrow as well. And where adjudicators
+// are in several sites, each step would cost them a round trip for holds.
+func (s *session) handsOver(rows int) bool {
+	return s.mayHandOver && rows <= smallAttempt && s.g.mayHandOver() && s.rerunnable([]byte{}, nil)
+}
+
+// decidingSite returns the site that has all the adjudicators, or "".
+func decidingSite(e *cluster.Epoch) cluster.Site {
+	if len(e.Logs) == 0 {
+		return ""
 	}
-	return s.g.mayForward() && s.rerunnable([]byte{}, nil)
+	site := e.SiteOf(e.Logs[0].Adjudicator().Node)
+	if slices.ContainsFunc(e.Logs, func(l cluster.Log) bool { return e.SiteOf(l.Adjudicator().Node) != site }) {
+		return ""
+	}
+	return site
 }
 
 // Prefetches implements Tx.
 func (s *session) Prefetches() bool { return true }
 
-func (s *session) extendPrefetch(wanted []keys.Key) []keys.Key {
-	return s.prefetcher.extend(wanted, &s.g.cache, s.at)
+func (s *session) foresee(wanted []keys.Key) []keys.Key {
+	return s.foresight.extend(wanted, &s.g.cache, s.at)
 }
 
 func (s *session) peek(rows []recent.Row) error { return s.fill(rows) }
@@ -121,9 +132,6 @@ func (s *session) readCall() *readCall {
 	return s.reading
 }
 
-// A read that brings largeRead bytes is progress, however long it took.
-const largeRead = 64 << 10
-
 func (s *session) read(call *readCall) error {
 	call.At, call.Deadline, call.leads = s.at, s.deadline(), s.oneMessage && !s.fresh
 	if s.opts.MaxLag != 0 {
@@ -132,12 +140,9 @@ func (s *session) read(call *readCall) error {
 	if call.Done == nil {
 		call.Done = s.parker.Unpark
 	}
-	waited := s.waited
 	switch err := s.call(call); {
 	case err != nil:
 		return err
-	case call.Err == nil && s.waited > waited && call.Size() >= largeRead:
-		s.waited = waited // It was the link that took the time, as when the rows are read from another site.
 	case errors.Is(call.Err, store.ErrTooOld):
 		return errSnapshotLost
 	case errors.Is(call.Err, store.ErrTooFar):
@@ -174,5 +179,5 @@ func (s *session) checkAge() error {
 // Outcomes implements Tx.
 func (s *session) Outcomes(names ...string) (Committed, error) {
 	s.attempt.needsGateway = true
-	return s.g.outcomes(s.ctx, s.opts.Role, names, &s.stopwatch)
+	return s.g.outcomes(s.ctx, s.opts.Role, names, s.waited)
 }

@@ -2,17 +2,16 @@ package txn
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
+	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/cacheline"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/storage/commitlog"
-	"tidewater/internal/storage/frontier"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/commitlog"
+	"tidewater/internal/frontier"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/transport"
 )
 
@@ -24,16 +23,23 @@ type submissions struct {
 	// streams has one to each of the epoch's adjudicators.
 	streams []*transport.Stream
 	owners  *cluster.Owners
-	// published is owners, for sessions.
-	published atomic.Pointer[cluster.Owners]
 	// pending[i] is request firstID+i, or nil once that is settled.
 	pending []*submitCall
 	firstID uint64
 	// voided are settled requests whose sessions have yet to be woken, oldest first.
 	voided []voidedCall
-	early  actor.Early
 	hedging
 }
+
+const (
+	// verdictSlack is the part of a statement's patience that is kept for a verdict to come back.
+	verdictSlack = time.Second
+	// A node that has been cut off for doubtAfter stops hoping to learn its requests' fates.
+	doubtAfter = 2 * time.Second
+	// Void requests start over in the order in which they came, replaySpeed times as fast, and all
+	// within replayLimit. Woken together they would share the processors, and the oldest would end last.
+	replaySpeed, replayLimit = 2, 150 * time.Millisecond
+)
 
 // coordinator is an adjudicator in an epoch. The zero value is none.
 type coordinator struct {
@@ -46,20 +52,16 @@ type submitCall struct {
 	parker Parker
 	// after is that of Step.
 	after time.Duration
-	// The coordinator is the Request's own choice, unless the request needs the wait queue, which is atHome.
-	atHome      bool
-	coordinator coordinator
-	size        int
-	// weight is what it has taken of the gateway's room for large requests.
-	weight                      int
+	// The coordinator is the owner of bucket, unless the request needs the wait queue, which is atHome.
+	atHome                      bool
+	bucket                      keys.Bucket
+	coordinator                 coordinator
+	size                        int
 	submitted, deadline, maxLag time.Duration
 	// sent is false if it is waiting for the frontier to reach the newest epoch.
 	sent bool
 
-	// preloadedAt is the adjudicator that has its Preload.
-	preloadedAt cluster.Process
-
-	// aheadUntil, if not 0, is the highest of the copies that were sent ahead.
+	// aheadUntil, if not 0, is that of the last copy that was sent ahead.
 	aheadUntil clock.Timestamp
 
 	// One of these three is set when it is settled.
@@ -75,7 +77,6 @@ type voidedCall struct {
 
 func (g *Gateway) connect() {
 	g.streams, g.owners = nil, g.epoch.Owners()
-	g.published.Store(g.owners)
 	for i := range g.epoch.Logs {
 		g.streams = append(g.streams, transport.NewStream(g.env, g.epoch.Number, actor.Gateway, g.epoch.Logs[i].Adjudicator(), actor.Adjudicator))
 	}
@@ -88,7 +89,7 @@ func (g *Gateway) submit(call *submitCall) {
 	}
 	call.ID, call.submitted = g.firstID+uint64(len(g.pending)), g.env.Now()
 	call.aheadUntil = 0
-	call.verdict, call.sent = adjudicator.Verdict{}, g.maySend(call)
+	call.verdict, call.sent = adjudicator.Verdict{}, g.following == g.epoch.Number && len(g.streams) > 0
 	g.pending = append(g.pending, call)
 	g.inFlight.Add(1)
 	g.inFlightBytes.Add(int64(call.size))
@@ -100,32 +101,24 @@ func (g *Gateway) submit(call *submitCall) {
 	call.coordinator = coordinator{g.epoch.Number, g.chooseCoordinator(call)}
 	rtt := g.board.View.Load().Peer(g.streams[call.coordinator.log].Peer().Node).RTT
 	// The coordinator gives up before the gateway does, so that a long wait ends in a verdict, not in doubt.
-	call.Timeout = max(call.deadline-call.submitted-rtt-verdictSlack, 0)
-	if call.preloadedAt != g.streams[call.coordinator.log].Peer() {
-		call.Preload = transport.PreloadID{}
-	}
+	call.Patience = max(call.deadline-call.submitted-rtt-verdictSlack, 0)
 	adjudicator.Submit(g.streams[call.coordinator.log], &call.Request)
 }
 
-// maySend reports whether the newest epoch's adjudicators could check a request. Until the frontier is in that epoch,
-// they can only with what they have inherited.
-func (g *Gateway) maySend(call *submitCall) bool {
-	if g.following+1 == g.epoch.Number {
-		return g.epoch.Inherits() && call.portable()
-	}
-	return g.following == g.epoch.Number && len(g.streams) > 0
-}
-
-// chooseCoordinator sends what needs the wait queue to where that is.
+// chooseCoordinator returns the owner of the request's hottest key, as far as that can be told. Schema
+// changes all conflict with each other, so they stand in one line.
 func (g *Gateway) chooseCoordinator(call *submitCall) cluster.LogID {
 	if call.atHome || call.Reserved {
 		return g.epoch.Home
 	}
-	// Only home may write an unsplit table, and an attempt that was forwarded has not shown what it will write.
-	if call.Aborted && len(g.epoch.Unsplit) > 0 {
+	atHome := func(a adjudicator.Access) bool {
+		return g.owners.Gathered(a.Key.Table()) || a.Op != 0 && a.Key.Table() == keys.SchemaTable
+	}
+	if len(g.streams) == 1 || slices.ContainsFunc(call.Accesses, atHome) ||
+		slices.ContainsFunc(call.Spans, func(s adjudicator.SpanRead) bool { return g.owners.Gathered(s.Span.Table) }) {
 		return g.epoch.Home
 	}
-	return call.Coordinator(g.owners)
+	return g.owners.OfBucket(call.bucket)
 }
 
 // find returns a pending request, or nil if it has been settled.
@@ -158,10 +151,6 @@ func (g *Gateway) settleEach(settle func(*submitCall) bool) {
 }
 
 func (g *Gateway) receiveReplies(from cluster.Process, p *transport.Packet) {
-	if p.Epoch > g.epoch.Number {
-		g.early.Hold(from, p) // It answers a request that was sent ahead.
-		return
-	}
 	i := slices.IndexFunc(g.streams, func(s *transport.Stream) bool { return s.Peer() == from })
 	if i < 0 || p.Epoch != g.epoch.Number || p.To != g.board.Self.Boot {
 		return
@@ -182,23 +171,13 @@ func (g *Gateway) receiveVerdict(verdict *adjudicator.Verdict) {
 }
 
 func (g *Gateway) advance(m *frontier.Advance) {
-	for i := range m.Outcomes {
-		if call := g.find(m.Outcomes[i].Request); call != nil {
-			cacheline.Prefetch(call)
-		}
-	}
-	commits := len(m.Outcomes)
-	for i := range m.Outcomes {
-		commit := &m.Outcomes[i]
+	for _, commit := range m.Outcomes {
 		if call := g.take(commit.Request); call != nil {
 			call.commit, call.verdict = commit, adjudicator.Verdict{}
 			call.parker.Unpark()
-		} else if answer := adjudicator.AsFresh(commit, m.Epoch); answer != nil {
-			g.receiveFresh(answer)
-			commits--
 		}
 	}
-	g.Counters.Commits.Add(uint64(commits))
+	g.Counters.Commits.Add(uint64(len(m.Outcomes)))
 	if m.Skipped {
 		g.settleEach(g.giveUp)
 	}
@@ -221,10 +200,10 @@ func (g *Gateway) voidEarlier() {
 	oldest := now
 	for _, call := range g.pending {
 		if call != nil && call.coordinator.epoch < g.following {
-			g.take(call.ID).verdict = adjudicator.Verdict{Ruling: adjudicator.TooOld, MinTS: max(frontier, 1)}
+			g.take(call.ID).verdict = adjudicator.Verdict{Ruling: adjudicator.TooOld, Floor: max(frontier, 1)}
 			g.Counters.Resubmitted.Add(1)
 			oldest = min(oldest, call.submitted)
-			g.voided = append(g.voided, voidedCall{call.parker, now + min((call.submitted-oldest)/restartSpeed, restartLimit)})
+			g.voided = append(g.voided, voidedCall{call.parker, now + min((call.submitted-oldest)/replaySpeed, replayLimit)})
 		}
 	}
 }
@@ -244,8 +223,7 @@ func (g *Gateway) wakeVoided(now time.Duration) time.Duration {
 func (g *Gateway) expireSubmissions(view *cluster.View, now time.Duration) {
 	hopeless := g.stopped || view.Trouble == cluster.CutOff && now > view.TroubleSince+doubtAfter
 	g.settleEach(func(call *submitCall) bool {
-		expired := hopeless || now > call.deadline || g.lagsBeyond(call.maxLag)
-		return expired && g.giveUp(call)
+		return (hopeless || now > call.deadline || g.lagsBeyond(call.maxLag)) && g.giveUp(call)
 	})
 	settled := slices.IndexFunc(g.pending, func(call *submitCall) bool { return call != nil })
 	if settled < 0 {

@@ -7,10 +7,9 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/adjudicator/lock"
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/coroutine"
-	"tidewater/internal/base/keys"
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
 )
 
 // The limits on one transaction. Passing one is error 54000. A commit is one log entry, and one of
@@ -44,7 +43,7 @@ const (
 	// is then written, and writes are always checked.
 	Guard
 	// ForUpdate reads are checked at both levels, even if the transaction writes nothing.
-	// In a statement that is run by Open.Locking, they also wait for their rows' locks.
+	// In a statement that is run by Open.Locking, they also wait for their rows' turn.
 	ForUpdate
 	// Unchecked reads are never checked. A rerun may see the first attempt's value, or a later one.
 	// They are for the catalog, since Rely says which parts of it matter. Only Get takes this mode.
@@ -94,9 +93,9 @@ type Tx interface {
 	// Get returns the key's value, or nil if there is none. It may cross the site's network, except
 	// for a key that Get, Prefetch or a write has touched before in this attempt.
 	Get(key keys.Key, mode ReadMode) ([]byte, error)
-	// GetColumns is Get for a caller that uses only some columns. A commit that changes none of
+	// GetParts is Get for a caller that uses only some parts of the value. A commit that changes none of
 	// them, nor whether the row is there, is then no conflict, unless the attempt also writes or locks the row.
-	GetColumns(key keys.Key, mode ReadMode, use *Use) ([]byte, error)
+	GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error)
 	// Prefetch fetches many keys in one round trip, ahead of their Gets. It is only a hint.
 	Prefetch(keys []keys.Key) error
 	// Prefetches reports whether Prefetch does anything. Beside an adjudicator it does not.
@@ -109,22 +108,18 @@ type Tx interface {
 	// Write buffers a write. The caller has made sure, by a read or by the key's construction, that
 	// the row is absent for an Insert and present otherwise. Only an index entry may be Updated unseen.
 	Write(op keys.Op, key keys.Key, value []byte) error
-	// Updated says of the Write just before it, an Update, that it changed only some columns.
-	Updated(changed keys.ColumnMask)
-	// Commutative says of the key's last Get and Write that the value which was read went into the one
-	// that was written and nowhere else, in a way that adjudicator.ApplyDelta can repeat from delta. It is
-	// only a hint, which lapses if the attempt uses the key in any other way.
-	Commutative(key keys.Key, delta []byte)
+	// Updated says of the Write just before it, an Update, that it changed only some parts of the value.
+	Updated(changed keys.Parts)
+	// Amendable says of the key's last Get and Write that the value which was read went into the one
+	// that was written and nowhere else, in a way that adjudicator.Amend can repeat from recipe. It is
+	// only a hint, which lapses if the attempt uses the key in any other way. recipe must never change.
+	Amendable(key keys.Key, recipe []byte)
 
 	// TryLock reads a row that exists ForUpdate or ForShare, unless another transaction has it locked.
 	TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (locked bool, err error)
-	// Unread says that SKIP LOCKED has skipped a row which was read in the mode Skim. Unless it is then locked or read
+	// Unread says that a row which was read in the mode Skim would do for SKIP LOCKED. Unless it is then locked or read
 	// in another way, a write of it is no conflict.
 	Unread(key keys.Key)
-	// Sorted says that SKIP LOCKED has read some rows of one table in the mode Skim, and will take them in an order that
-	// rests on opts.Use. A row that it does not come to conflicts only if it may have moved up: if it changes in those
-	// columns, and then passes opts.Match. The other options are ignored.
-	Sorted(rows []keys.Key, opts ScanOptions)
 
 	// Rely makes the attempt conflict with a change of any of the definitions since its snapshot, at
 	// both levels, if it has to be adjudicated.
@@ -159,12 +154,6 @@ type Scout interface {
 	Missed() bool
 }
 
-// Placer is a Tx that can help to place a row whose key is arbitrary.
-type Placer interface {
-	// Beside reports whether a key has the same adjudicator as the transaction's other writes, as far as it can tell.
-	Beside(key keys.Key) bool
-}
-
 // Committed has the commit timestamps of named transactions.
 type Committed map[string]clock.Timestamp
 
@@ -182,9 +171,7 @@ type ScanOptions struct {
 	// match later. It must be a pure function. Filter says the same in a form that any node can compile.
 	Match  Match
 	Filter []byte
-	// Filtered is the columns that Match looks at.
-	Filtered keys.ColumnMask
-	// Use is as for GetColumns. It must include all that Match looks at.
+	// Use is as for GetParts. It must include all that Match looks at.
 	Use *Use
 }
 
@@ -216,7 +203,7 @@ type Options struct {
 	// MaxStaleness, if not 0, lets Begin use the site's newest snapshot if it is that recent. Set it
 	// only for a transaction that cannot write.
 	MaxStaleness time.Duration
-	// OnlyIfFar has Run end with ErrReadHere, unless the transaction, which must only read, is best forwarded.
+	// OnlyIfFar has Run end with ErrReadHere, unless the transaction, which must only read, is best handed over.
 	OnlyIfFar bool
 	// Since, if not 0, is a commit that was made after the client's request arrived. Every snapshot that
 	// has it is fresh, so Run need not ask for one.
@@ -224,9 +211,6 @@ type Options struct {
 	// MaxLag, if not 0, makes Run give up once the node's frontier is that old, or a read has taken that
 	// long. It is for one of several transactions that make up a statement.
 	MaxLag time.Duration
-	// Arrived, if not 0, is the Database's Uptime when the client's statement arrived. All transactions that
-	// are begun for one statement then share its deadline.
-	Arrived time.Duration
 	// LockTimeout, if not 0, shortens the time that a statement may wait for rows.
 	LockTimeout time.Duration
 	// FirstLocks, if not nil, runs the first statement of an interactive transaction, which locks rows. Begin calls it
@@ -242,21 +226,19 @@ type Options struct {
 	Upkeep bool
 }
 
-// RetryAfter is the error with which a statement asks to wait for something outside its transaction, and then
+// Interlude is the error with which a statement asks to wait for something outside its transaction, and then
 // to be run again, in a snapshot that has the timestamp that Wait returns. Locking sees to that, as far as
 // it can move the snapshot. Run returns it, and has then committed nothing.
-type RetryAfter struct {
+type Interlude struct {
 	Wait func() (clock.Timestamp, error)
 }
 
-func (*RetryAfter) Error() string { return "the statement must wait, and be run again" }
+func (*Interlude) Error() string { return "the statement must wait, and be run again" }
 
 // Open is a transaction that shows its results before it commits.
 type Open interface {
 	Tx
-	// Snapshot returns the timestamp at which it reads.
-	Snapshot() clock.Timestamp
-	// SetContext sets the context of the next statement, whose time begins. Its end is error 57014, or its cause if
+	// SetContext sets the context of the calls that follow. Its end is error 57014, or its cause if
 	// that is a *pgerr.Error.
 	SetContext(context.Context)
 	// SetLockTimeout changes Options.LockTimeout.
@@ -271,7 +253,7 @@ type Open interface {
 	// Commit ends the transaction. If it neither wrote nor read for update, that costs nothing.
 	Commit() error
 	// CommitOrReplay is Commit, but after a conflict it makes other attempts as Session.Run does, and keeps
-	// the client's place in the wait queue. They have no answers. One that may not commit leaves the error 40001:
+	// the client's place in line. They have no answers. One that may not commit leaves the error 40001:
 	// replay says so with commit false, and a Rerun of program with any error.
 	CommitOrReplay(program []byte, replay Attempt) error
 	// Rollback ends the transaction, and does nothing if it has ended.
@@ -299,7 +281,7 @@ type Summary struct {
 }
 
 // Session is one client connection. It runs one transaction at a time, and keeps the client's place
-// in the wait queue from one try to the next. Its errors are *pgerr.Error.
+// in line from one try to the next. Its errors are *pgerr.Error.
 type Session interface {
 	// Begin takes a fresh snapshot, which costs a round trip to the nearest site. It is for
 	// interactive transactions, and for one-message transactions that are known not to write.
@@ -308,10 +290,6 @@ type Session interface {
 	// that counted. It may call attempt many times. program describes the same work to a Rerun, or is
 	// nil if only this node can do it. Run never returns 40001.
 	Run(ctx context.Context, opts Options, program []byte, attempt Attempt) (answer []byte, err error)
-	// RunIn says that all later calls come from a coroutine, which is to park while they wait. It must precede them all.
-	RunIn(*coroutine.Coroutine)
-	// Warm tells the processor that the session is about to be used. It changes nothing.
-	Warm()
 	// Last describes the last transaction that finished. It is zero if there was none.
 	Last() Summary
 	// Close rolls back what is open.
@@ -323,8 +301,6 @@ type Database interface {
 	NewSession() Session
 	// Now is the cluster's time, which does not follow this machine's clock when that is wrong.
 	Now() clock.Timestamp
-	// Uptime reads the node's monotonic clock.
-	Uptime() time.Duration
 	// LacksRows reports whether reads are worth trying with OnlyIfFar just now.
 	LacksRows() bool
 	// Peek reads this site's newest snapshot without crossing a wide-area link, for what need not

@@ -9,10 +9,9 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/adjudicator/lock"
-	"tidewater/internal/base/cacheline"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/storage/store"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+	"tidewater/internal/store"
 )
 
 // The meter is an estimate, and new code may forget it. So a watchdog also stops reruns by the clock,
@@ -24,11 +23,13 @@ import (
 // and left to end by itself.
 
 const (
+	watchEvery = 2 * time.Millisecond
 	// The watchdog sleeps once no rerun has begun for quietLooks.
 	quietLooks = 50
 	// A client has only full allowances, which are rationed, until suspectFor after its abandoned reruns
 	// have ended. While maxAbandoned of them run, each on a processor, it has none. Nor has
-	// it any if its requests have been sent back lately too, so it cannot have the adjudicator wait in every Flush.
+	// it any if its requests have been sent back lately too, so it cannot have the adjudicator wait in every turn.
+	suspectFor   = 20 * time.Millisecond
 	maxAbandoned = 2
 )
 
@@ -36,8 +37,7 @@ type watchdog struct {
 	logger    *slog.Logger
 	newRunner func() adjudicator.Runner
 
-	// workers has one for each of the adjudicator's threads.
-	workers    []atomic.Pointer[worker]
+	worker     atomic.Pointer[worker]
 	asleep     atomic.Bool
 	wake, done chan struct{}
 
@@ -50,29 +50,22 @@ type watchdog struct {
 // suspicion counts a client's abandoned reruns that are recent, and those of them that still run.
 type suspicion struct{ recent, running int }
 
-// Watched returns a Runner for each of so many threads, which keeps to an Allowance's Time whatever it runs. A client
-// that is suspect on one is so on all. Callers must not be locked to a system thread. stop is for when none will call again.
-func Watched(logger *slog.Logger, threads int, newRunner func() adjudicator.Runner) (runners []adjudicator.Runner, stop func()) {
+// Watched returns a Runner that keeps to an Allowance's Time whatever it runs. Its caller must not be locked
+// to a thread. stop is for when it will not be called again.
+func Watched(logger *slog.Logger, newRunner func() adjudicator.Runner) (_ adjudicator.Runner, stop func()) {
 	d := &watchdog{
-		logger: logger, newRunner: newRunner, workers: make([]atomic.Pointer[worker], threads),
+		logger: logger, newRunner: newRunner,
 		wake: make(chan struct{}, 1), done: make(chan struct{}), suspects: map[uint16]suspicion{},
 	}
-	for i := range d.workers {
-		d.workers[i].Store(d.newWorker())
-		runners = append(runners, func(source adjudicator.Source, program []byte, allowed adjudicator.Allowance) adjudicator.Result {
-			return d.run(&d.workers[i], source, program, allowed)
-		})
-	}
+	d.worker.Store(d.newWorker())
 	go d.watch()
-	return runners, func() {
+	return d.run, func() {
 		close(d.done)
-		for i := range d.workers {
-			d.workers[i].Load().stop()
-		}
+		d.worker.Load().stop()
 	}
 }
 
-func (d *watchdog) run(seat *atomic.Pointer[worker], source adjudicator.Source, program []byte, allowed adjudicator.Allowance) adjudicator.Result {
+func (d *watchdog) run(source adjudicator.Source, program []byte, allowed adjudicator.Allowance) adjudicator.Result {
 	if d.anySuspect.Load() {
 		client := clientOf(program)
 		switch s := d.suspect(client, suspicion{}); {
@@ -82,7 +75,7 @@ func (d *watchdog) run(seat *atomic.Pointer[worker], source adjudicator.Source, 
 			return adjudicator.Result{Ending: adjudicator.OutOfWork, Client: client}
 		}
 	}
-	w := seat.Load()
+	w := d.worker.Load()
 	w.begin(source, program, allowed)
 	if d.asleep.Load() && d.asleep.CompareAndSwap(true, false) {
 		d.wake <- struct{}{}
@@ -93,7 +86,7 @@ func (d *watchdog) run(seat *atomic.Pointer[worker], source adjudicator.Source, 
 	client := clientOf(program)
 	d.suspect(client, suspicion{recent: 1, running: 1})
 	w.left <- client
-	seat.Store(d.newWorker())
+	d.worker.Store(d.newWorker())
 	return adjudicator.Result{Ending: adjudicator.Stopped, Work: allowed.Time, Client: client}
 }
 
@@ -120,7 +113,7 @@ func (d *watchdog) watch() {
 		case <-d.done:
 			return
 		}
-		if d.look() {
+		if d.worker.Load().look() {
 			quiet = 0
 		} else {
 			quiet++
@@ -130,7 +123,7 @@ func (d *watchdog) watch() {
 		}
 		// A rerun that began before asleep was set does not wake it, so it looks once more.
 		d.asleep.Store(true)
-		if d.look() && d.asleep.CompareAndSwap(true, false) {
+		if d.worker.Load().look() && d.asleep.CompareAndSwap(true, false) {
 			continue
 		}
 		ticker.Stop()
@@ -142,13 +135,6 @@ func (d *watchdog) watch() {
 			return
 		}
 	}
-}
-
-func (d *watchdog) look() (inUse bool) {
-	for i := range d.workers {
-		inUse = d.workers[i].Load().look() || inUse
-	}
-	return inUse
 }
 
 type workerState uint8
@@ -181,8 +167,6 @@ type worker struct {
 	source adjudicator.Source
 	// looks counts the watchdog's since the last rerun began.
 	looks int
-	// Workers are made one after another, and used by different threads.
-	_ [cacheline.Size]byte
 }
 
 func (d *watchdog) newWorker() *worker {
@@ -279,11 +263,11 @@ func (w *worker) Missed() bool {
 	return w.state == running && w.source.Missed()
 }
 
-func (w *worker) Rely(definitions []keys.Definition) {
+func (w *worker) Rely(d keys.Definition) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.state == running {
-		w.source.Rely(definitions)
+		w.source.Rely(d)
 	}
 }
 
@@ -291,10 +275,4 @@ func (w *worker) Taken(key keys.Key, mode lock.Mode) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.state == running && w.source.Taken(key, mode)
-}
-
-func (w *worker) Owns(key keys.Key) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.state != running || w.source.Owns(key)
 }

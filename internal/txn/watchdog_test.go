@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 )
 
 // countingSource is not safe for concurrent use, as an adjudicator is not.
@@ -48,7 +48,7 @@ func (u *unmetered) run(source adjudicator.Source, program []byte, _ adjudicator
 
 func watched(t *testing.T) (run func(client, does byte, allowed adjudicator.Allowance) adjudicator.Ending, release func()) {
 	u, source := &unmetered{release: make(chan struct{})}, new(countingSource)
-	runners, stop := Watched(slog.New(slog.DiscardHandler), 3, func() adjudicator.Runner { return u.run })
+	runner, stop := Watched(slog.New(slog.DiscardHandler), func() adjudicator.Runner { return u.run })
 	release = func() {
 		if !u.released.Swap(true) {
 			close(u.release)
@@ -58,16 +58,14 @@ func watched(t *testing.T) (run func(client, does byte, allowed adjudicator.Allo
 	t.Cleanup(stop)
 	return func(client, does byte, allowed adjudicator.Allowance) adjudicator.Ending {
 		source.gets++ // The race detector objects if an abandoned rerun can still reach it.
-		// Each rerun is on another thread than the last.
-		runners = append(runners[1:], runners[0])
-		return runners[0](source, []byte{0, client, does}, allowed).Ending
+		return runner(source, []byte{0, client, does}, allowed).Ending
 	}, release
 }
 
 var (
-	hurried  = adjudicator.Allowance{Work: adjudicator.MaxWork, Time: watchEvery}
-	generous = adjudicator.Allowance{Work: adjudicator.MaxWork, Time: time.Hour}
-	cheap    = adjudicator.Allowance{Work: 1, Time: time.Hour}
+	hurried = adjudicator.Allowance{Work: adjudicator.MaxWork, Time: watchEvery}
+	patient = adjudicator.Allowance{Work: adjudicator.MaxWork, Time: time.Hour}
+	cheap   = adjudicator.Allowance{Work: 1, Time: time.Hour}
 )
 
 func TestARerunThatIgnoresTheMeterIsStoppedFromOutside(t *testing.T) {
@@ -80,7 +78,7 @@ func TestARerunThatIgnoresTheMeterIsStoppedFromOutside(t *testing.T) {
 			t.Errorf("after %c, another client's rerun ended with %d", does, got)
 		}
 	}
-	if got := run(0, panics, generous); got != adjudicator.NeedsGateway {
+	if got := run(0, panics, patient); got != adjudicator.NeedsGateway {
 		t.Errorf("a rerun that panics ended with %d", got)
 	}
 }
@@ -104,7 +102,7 @@ func TestAbandonedRerunsAreBoundedAndForgiven(t *testing.T) {
 	for range maxAbandoned - 1 {
 		run(1, blocks, hurried)
 	}
-	if got := run(1, behaves, generous); got != adjudicator.NeedsGateway {
+	if got := run(1, behaves, patient); got != adjudicator.NeedsGateway {
 		t.Errorf("beside %d abandoned reruns, one more ended with %d", maxAbandoned, got)
 	}
 	for release(); run(1, behaves, cheap) != adjudicator.Finished; {
@@ -114,13 +112,12 @@ func TestAbandonedRerunsAreBoundedAndForgiven(t *testing.T) {
 
 func TestASuspectThatKeepsBeingSentBackHasNoReruns(t *testing.T) {
 	u := &unmetered{release: make(chan struct{})}
-	runners, stop := Watched(slog.New(slog.DiscardHandler), 1, func() adjudicator.Runner { return u.run })
-	run := runners[0]
+	run, stop := Watched(slog.New(slog.DiscardHandler), func() adjudicator.Runner { return u.run })
 	defer close(u.release)
 	defer stop()
 	source := new(countingSource)
 	run(source, []byte{sentBackLately, 1, blocks}, hurried)
-	if got := run(source, []byte{sentBackLately, 1, behaves}, generous).Ending; got != adjudicator.NeedsGateway {
+	if got := run(source, []byte{sentBackLately, 1, behaves}, patient).Ending; got != adjudicator.NeedsGateway {
 		t.Errorf("its rerun ended with %d", got)
 	}
 	if got := run(source, []byte{0, 1, behaves}, cheap).Ending; got != adjudicator.Finished {

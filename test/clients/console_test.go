@@ -8,11 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
-	"tidewater/internal/harness/lab"
-	"tidewater/internal/harness/lab/labtest"
-	"tidewater/internal/harness/workload"
+	"tidewater/internal/lab"
+	"tidewater/internal/lab/labtest"
+	"tidewater/internal/workload"
 )
 
 // TestConsole has headless Chromium draw the page: under load, and on a node that has lost both other sites.
@@ -34,17 +32,8 @@ func TestConsole(t *testing.T) {
 		_, err := workload.Run(ctx, workload.RunOptions{Plan: plan, Targets: targets})
 		ended <- err
 	}()
-	hostile, err := pgx.Connect(t.Context(), l.Nodes[2].SQL)
-	if err == nil {
-		defer hostile.Close(t.Context())
-		_, err = hostile.Exec(t.Context(), `SET application_name = '<i>app'; BEGIN; SELECT 1 AS "<i>column"`)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
 	shows(t, l.Nodes[0], `The cluster is healthy`, `central-1 adjudicates`, `west<b>[1-9]\d+</b>`, `floor 11\d ms`, `median 1\d\d ms`,
-		`accounts </span>id = \d+`, `clock offset, against ±80 ms`, `epoch 1 began`, `>now</text>`, `\d MiB<small> of \d`, `SELECT tap\(\$1, \$2, \$3\)</td>`,
-		`>cards</td><td class="number ">5,000<`, `>&lt;i&gt;app</td>`, `>SELECT 1 AS "&lt;i&gt;column"</td>`)
+		`accounts </span>id = \d+`, `clock offset, against ±80 ms`, `epoch 1 began`)
 	if stop(); <-ended != nil {
 		t.Error("the load failed")
 	}
@@ -52,8 +41,7 @@ func TestConsole(t *testing.T) {
 	if err := l.Cut("east", lab.Others); err != nil {
 		t.Fatal(err)
 	}
-	shows(t, l.Nodes[0], `east-1 is cut off`, `Site west is out of reach`, `>unknown</text>`, `east-1: cut off`,
-		`without central-1, west-1, which did not answer`)
+	shows(t, l.Nodes[0], `east-1 is cut off`, `Site west is out of reach`, `>unknown</text>`, `east-1: cut off`)
 }
 
 // shows loads a node's console until it matches all of the patterns.

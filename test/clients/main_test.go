@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/harness/lab/labtest"
+	"tidewater/internal/lab/labtest"
 )
 
 func TestMain(m *testing.M) { labtest.Main(m) }
@@ -22,13 +22,14 @@ func TestClients(t *testing.T) {
 		urls = append(urls, node.SQL)
 	}
 	t.Run("psql", func(t *testing.T) { testPsql(t, urls[0]) })
+	t.Run("metadata", func(t *testing.T) { testMetadata(t, urls[0]) })
 	t.Run("examples", func(t *testing.T) { testExamples(t, urls) })
 	t.Run("pgbench", func(t *testing.T) { testPgbench(t, urls) })
 }
 
 // run runs a program in the module's root, and returns all that it printed.
 func run(t *testing.T, stdin string, command ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
 	cmd.Dir, cmd.Stdin = "../..", strings.NewReader(stdin)

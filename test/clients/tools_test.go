@@ -20,6 +20,20 @@ func testPsql(t *testing.T, url string) {
 	}
 }
 
+// testMetadata compares what JDBC learns of a schema with testdata/metadata.out, which is PostgreSQL 15's.
+func testMetadata(t *testing.T, address string) {
+	want, err := os.ReadFile("testdata/metadata.out")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, rest, _ := strings.Cut(address, "@")
+	host, _, _ := strings.Cut(rest, "/")
+	url := "jdbc:postgresql://" + host + "/tidewater?user=tidewater&sslmode=disable"
+	if got := mustRun(t, "", "java", "-cp", "/usr/share/java/postgresql.jar", "test/clients/testdata/Metadata.java", url); got != string(want) {
+		t.Errorf("JDBC learnt\n%s\nwant\n%s", got, want)
+	}
+}
+
 const sums = `SELECT (SELECT sum(abalance) FROM pgbench_accounts), (SELECT sum(tbalance) FROM pgbench_tellers),
 	(SELECT sum(bbalance) FROM pgbench_branches), (SELECT sum(delta) FROM pgbench_history), (SELECT count(*) FROM pgbench_history)`
 

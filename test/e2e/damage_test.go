@@ -10,8 +10,8 @@ import (
 	"sync"
 	"testing"
 
-	"tidewater/internal/harness/lab"
-	"tidewater/internal/server/status"
+	"tidewater/internal/lab"
+	"tidewater/internal/status"
 )
 
 const ballastMark = "ballast-to-be-damaged"

@@ -4,7 +4,6 @@ package e2e
 import (
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"strings"
 	"sync"
@@ -14,16 +13,11 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"tidewater/internal/harness/lab"
-	"tidewater/internal/harness/lab/labtest"
+	"tidewater/internal/lab"
+	"tidewater/internal/lab/labtest"
 )
 
-// Every test here runs real processes, so -short runs none.
-func TestMain(m *testing.M) {
-	if flag.Parse(); !testing.Short() {
-		labtest.Main(m)
-	}
-}
+func TestMain(m *testing.M) { labtest.Main(m) }
 
 // patience is far more than anything should take, so that a hang fails its test and not the whole run.
 const patience = time.Minute
@@ -45,7 +39,6 @@ func TestContract(t *testing.T) {
 			run("PlaceInLineOutlastsOtherRequests", testPlaceInLineOutlastsOtherRequests)
 			run("ForUpdateTakesTurns", testForUpdateTakesTurns)
 			run("EachJobRunsOnce", testEachJobRunsOnce)
-			run("SkipLockedMindsTheRowsThatItSorted", testSkipLockedMindsTheRowsThatItSorted)
 			run("LocksLastAsLongAsTheirTransaction", testLocksLastAsLongAsTheirTransaction)
 			run("LocksOfStatementsThatAreCompiledLate", testLocksOfStatementsThatAreCompiledLate)
 			run("SnapshotStaysBehindWhatWasUndone", testSnapshotStaysBehindWhatWasUndone)

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/harness/lab"
+	"tidewater/internal/lab"
 )
 
 // A name commits at most once, and any site can tell for good whether it did.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/harness/lab"
-	"tidewater/internal/harness/lab/labtest"
+	"tidewater/internal/lab"
+	"tidewater/internal/lab/labtest"
 )
 
 // TestLargestCommitsCanBeReadBack makes commits at the contract's limits, whose JSON is far larger than

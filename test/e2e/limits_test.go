@@ -9,8 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"tidewater/internal/harness/lab"
-	"tidewater/internal/harness/lab/labtest"
+	"tidewater/internal/lab"
+	"tidewater/internal/lab/labtest"
 )
 
 const shortNameAge = 4 * time.Second

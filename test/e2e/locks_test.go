@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater/internal/harness/lab"
+	"tidewater/internal/lab"
 )
 
 // Clients that begin with FOR UPDATE never conflict, whatever way they find the row.
@@ -34,8 +34,6 @@ func testEachJobRunsOnce(t *testing.T, l *lab.Lab) {
 		{"", "ORDER BY id LIMIT 1", "DELETE FROM %s"},
 		{"", "WHERE NOT done ORDER BY due LIMIT 1", "UPDATE %s SET done = true"},
 		{"(done, due)", "WHERE done = false ORDER BY due LIMIT 1", "UPDATE %s SET done = true"},
-		{"", "WHERE due < 0 ORDER BY due LIMIT 1", "UPDATE %s SET due = 1"},
-		{"(done)", "WHERE done = false ORDER BY due LIMIT 1", "UPDATE %s SET done = true"},
 		{"(done)", "WHERE done = false ORDER BY due LIMIT 1", "DELETE FROM %s"},
 	}
 	admin := connect(t, l, "central")
@@ -69,26 +67,6 @@ func testEachJobRunsOnce(t *testing.T, l *lab.Lab) {
 	})
 	if runs.Load() != int64(len(shapes)*jobs) {
 		t.Errorf("%d of %d jobs ran", runs.Load(), len(shapes)*jobs)
-	}
-}
-
-// A worker has sorted all jobs and taken the first. The others may leave or change, but not move ahead of it.
-func testSkipLockedMindsTheRowsThatItSorted(t *testing.T, l *lab.Lab) {
-	worker, other := connect(t, l, "east"), connect(t, l, "central")
-	for n, index := range []string{"", "CREATE INDEX ON errands1 (done)"} {
-		table := fmt.Sprint("errands", n)
-		other.must("CREATE TABLE %s (id int PRIMARY KEY, done boolean, due int, note text); %s", table, index)
-		for change, want := range map[string]string{
-			"UPDATE %s SET due = 0 WHERE id = 3":     "ERROR 40001",
-			"UPDATE %s SET note = 'a' WHERE id = 3":  "COMMIT",
-			"UPDATE %s SET done = true WHERE id = 3": "COMMIT",
-			"DELETE FROM %s WHERE id = 3":            "COMMIT",
-		} {
-			other.must("DELETE FROM %s; INSERT INTO %[1]s SELECT i, false, i FROM generate_series(1, 4) i", table)
-			worker.expect("1", "BEGIN; SELECT id FROM (SELECT * FROM %s WHERE done = false ORDER BY due LIMIT 1 FOR UPDATE SKIP LOCKED) job", table)
-			other.must(change, table)
-			worker.expect(want, "DELETE FROM %s WHERE id = 1; COMMIT", table)
-		}
 	}
 }
 
@@ -151,10 +129,6 @@ func testSnapshotStaysBehindWhatWasUndone(t *testing.T, l *lab.Lab) {
 	for _, c := range []struct{ read, do, undo, want string }{
 		{"SELECT n FROM dials WHERE id = 1", "UPDATE dials SET note = 'a'", "UPDATE dials SET note = 'b'", "locked"},
 		{"SELECT n FROM dials WHERE id = 1", "UPDATE dials SET n = 7", "UPDATE dials SET n = 0", "ERROR 40001"},
-		{"SELECT n FROM dials WHERE id = 1", "UPDATE dials SET n = 7", "UPDATE dials SET n = 0, note = 'c'", "ERROR 40001"},
-		{"SELECT n FROM dials", "UPDATE dials SET n = 7", "UPDATE dials SET n = 0, note = 'd'", "ERROR 40001"},
-		{"SELECT id FROM dials WHERE n = 7", "UPDATE dials SET n = 7", "UPDATE dials SET n = 8 WHERE id = 2; UPDATE dials SET n = 0, note = 'e'", "ERROR 40001"},
-		{"SELECT n FROM dials WHERE id = 1", "UPDATE dials SET note = 'f', n = id - 1", "UPDATE dials SET note = 'g', n = 0", "locked"},
 		{"SELECT id FROM dials WHERE n = 7", "UPDATE dials SET n = 7", "UPDATE dials SET n = 0", "ERROR 40001"},
 		{"SELECT id FROM dials WHERE n = 7", "INSERT INTO dials VALUES (3, 7)", "DELETE FROM dials WHERE id = 3", "ERROR 40001"},
 	} {

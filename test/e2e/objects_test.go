@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/harness/lab"
-	"tidewater/internal/harness/lab/labtest"
+	"tidewater/internal/lab"
+	"tidewater/internal/lab/labtest"
 )
 
 // All sites update one row, so most transactions are decided by reruns. Each draws an id, fires a trigger
@@ -133,24 +133,6 @@ func TestAdvisoryLockOfAFrozenNode(t *testing.T) {
 	check(t, next.conn.Close(t.Context()))
 	again := connect(t, l, "west")
 	eventually(t, "the lock is free", func() bool { return again.answer("SELECT pg_try_advisory_lock(1)") == "t" })
-}
-
-// A node that was frozen for longer than it would go without renewing its lease has lost nothing, if nobody wanted its locks.
-func TestAdvisoryLockOutlastsAPause(t *testing.T) {
-	l := labtest.Up(t, labtest.Options(1))
-	holder, other := connect(t, l, "west"), connect(t, l, "east")
-	holder.must("CREATE TABLE log (n int); SELECT pg_advisory_lock(1)")
-	check(t, l.Pause("west"))
-	time.Sleep(10200 * time.Millisecond)
-	check(t, l.Resume("west"))
-	eventually(t, "the holder commits again", func() bool {
-		err := errorOf(holder.query("INSERT INTO log VALUES (1)"))
-		if holder.conn.IsClosed() {
-			t.Fatalf("the holder's connection was closed: %v", err)
-		}
-		return err == nil
-	})
-	other.expect(fmt.Sprint(int32(holder.conn.PgConn().PID()), "|t"), "SELECT pid, granted FROM pg_locks")
 }
 
 func errorOf(_ string, err error) error { return err }

@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/harness/lab"
-	"tidewater/internal/harness/lab/labtest"
-	"tidewater/internal/harness/workload"
-	"tidewater/internal/server/admin"
-	"tidewater/internal/server/status"
+	"tidewater/internal/admin"
+	"tidewater/internal/lab"
+	"tidewater/internal/lab/labtest"
+	"tidewater/internal/status"
+	"tidewater/internal/workload"
 )
 
 func operate(t *testing.T, l *lab.Lab, n lab.Node) *admin.Client {
@@ -35,27 +35,7 @@ func says(t *testing.T, l *lab.Lab, succeeds bool, want, command string) string 
 }
 
 // underLoad runs work while Ferrolink's traffic does, all of which must succeed and pass the audit.
-// A request may first get one of the errors to retry, and no other.
-func underLoad(t *testing.T, l *lab.Lab, targets workload.Targets, work func(), retry ...string) {
-	underTraffic(t, workload.RTTOf(l.RTT), func() workload.Targets { return targets }, work, retry...)
-}
-
-// underTraffic asks for the targets again before the audit, since work may have changed them.
-func underTraffic(t *testing.T, rtt workload.RTT, targets func() workload.Targets, work func(), retry ...string) {
-	record := whilePeakRuns(t, rtt, targets(), work)
-	_, err := workload.Audit(t.Context(), workload.AuditOptions{Targets: targets(), Records: []*workload.Record{record}})
-	check(t, err)
-	result, err := workload.Summarize(record)
-	check(t, err)
-	for _, code := range retry {
-		delete(result.Errors, code)
-	}
-	if result.Success < 1 || len(result.Errors) > 0 {
-		t.Fatalf("%v of the requests succeeded; errors: %v", result.Success, result.Errors)
-	}
-}
-
-func whilePeakRuns(t *testing.T, rtt workload.RTT, targets workload.Targets, work func()) *workload.Record {
+func underLoad(t *testing.T, l *lab.Lab, targets workload.Targets, work func()) {
 	interrupt, started, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
 	var record *workload.Record
 	go func() {
@@ -63,7 +43,7 @@ func whilePeakRuns(t *testing.T, rtt workload.RTT, targets workload.Targets, wor
 		defer stop()
 		var err error
 		record, err = workload.Run(ctx, workload.RunOptions{
-			Plan: workload.Plan{Workload: workload.Peak, Rate: 200, RTT: rtt}, Targets: targets,
+			Plan: workload.Plan{Workload: workload.Peak, Rate: 200, RTT: workload.RTTOf(l.RTT)}, Targets: targets,
 			OnSecond: func(s workload.Second) {
 				if s.At == 2 {
 					close(started)
@@ -85,19 +65,17 @@ func whilePeakRuns(t *testing.T, rtt workload.RTT, targets workload.Targets, wor
 	work()
 	close(interrupt)
 	check(t, <-ended)
-	return record
+	_, err := workload.Audit(t.Context(), workload.AuditOptions{Targets: targets, Records: []*workload.Record{record}})
+	check(t, err)
+	result, err := workload.Summarize(record)
+	check(t, err)
+	if result.Success < 1 || len(result.Errors) > 0 {
+		t.Fatalf("%v of the requests succeeded; errors: %v", result.Success, result.Errors)
+	}
 }
 
-// With second copies, each node of a site of two has all rows. Only without them does a drain have to move any.
 func TestMembersChangeUnderLoad(t *testing.T) {
-	t.Run("SecondCopies", func(t *testing.T) { changeMembers(t, "everywhere", "256") })
-	t.Run("NoSecondCopies", func(t *testing.T) { changeMembers(t, "nowhere", "128") })
-}
-
-func changeMembers(t *testing.T, secondCopies, share string) {
-	options := labtest.Options(2)
-	options.Cluster.SecondCopies = secondCopies
-	l := labtest.Up(t, options)
+	l := labtest.Up(t, labtest.Options(2))
 	loadFerrolink(t, l)
 	var staying workload.Targets
 	for _, site := range lab.Sites {
@@ -118,7 +96,7 @@ func changeMembers(t *testing.T, secondCopies, share string) {
 
 		t.Log("a node with an empty disk joins")
 		check(t, errors.Join(l.Kill(central.Name), os.RemoveAll(central.Data), l.Start(central.Name)))
-		says(t, l, true, "serves, and stores "+share+" buckets", "member add central-1 --cluster cluster.toml"+url)
+		says(t, l, true, "serves, and stores 128 buckets", "member add central-1 --cluster cluster.toml"+url)
 
 		t.Log("it takes over all of its site, and a dead node is removed")
 		says(t, l, true, "is drained", "member drain central-2"+url)
@@ -126,7 +104,7 @@ func changeMembers(t *testing.T, secondCopies, share string) {
 		says(t, l, true, "has been removed", "member remove east-1"+url)
 	})
 
-	t.Log("the rows that it copied are all there, with no other node to read them from")
+	t.Log("the rows that it copied are all there, with no other node to borrow from")
 	const total = "SELECT count(*), sum(balance) FROM cards"
 	want := connect(t, l, "west").must(total)
 	c := connect(t, l, central.Name)

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/harness/lab"
-	"tidewater/internal/harness/lab/labtest"
-	"tidewater/internal/harness/workload"
+	"tidewater/internal/lab"
+	"tidewater/internal/lab/labtest"
+	"tidewater/internal/workload"
 )
 
 func TestRestartKeepsEverything(t *testing.T) {

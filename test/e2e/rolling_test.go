@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -13,12 +12,12 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"tidewater/internal/harness/lab"
-	"tidewater/internal/harness/lab/labtest"
-	"tidewater/internal/server/status"
+	"tidewater/internal/lab"
+	"tidewater/internal/lab/labtest"
+	"tidewater/internal/status"
 )
 
-// Clients that go to their site's next node when they are told that theirs is shutting down get no other error, and each of
+// Clients that go to their site's next node when they are told 57P01 get no other error, and each of
 // their requests takes effect once. The pause is only logged: bench/README.md has measured ones.
 func TestRollingRestart(t *testing.T) {
 	l := labtest.Up(t, labtest.Options(2))
@@ -61,7 +60,7 @@ func countUp(ctx context.Context, nodes []lab.Node, id int) (longest time.Durati
 		}
 		var got int
 		err = conn.QueryRow(requests, "UPDATE counters SET n = n + 1 WHERE id = $1 RETURNING n", pgx.QueryExecModeSimpleProtocol, id).Scan(&got)
-		if told, ok := errors.AsType[*pgconn.PgError](err); ok && told.Code == "57P03" && strings.Contains(told.Message, "shutting down") {
+		if told, ok := errors.AsType[*pgconn.PgError](err); ok && told.Code == "57P01" {
 			conn, err = nil, conn.Close(requests)
 			continue
 		}

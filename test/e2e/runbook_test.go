@@ -1,16 +1,60 @@
 package e2e
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"net"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
-	"tidewater/internal/harness/lab"
-	"tidewater/internal/harness/lab/labtest"
-	"tidewater/internal/server/status"
+	"tidewater/internal/config"
+	"tidewater/internal/lab"
+	"tidewater/internal/lab/labtest"
+	"tidewater/internal/status"
+	"tidewater/internal/wire"
 )
+
+func TestAnotherReleaseIsRefused(t *testing.T) {
+	l := labtest.Up(t, labtest.Options(1))
+	east := l.Nodes[0]
+	cluster, err := config.Load(filepath.Join(l.Dir(), "cluster.toml"))
+	check(t, err)
+
+	t.Log("a peer says hello in the next version")
+	hello, version := wire.Encoder(nil), wire.Version+1
+	wire.Int(&hello, &version)
+	for _, field := range []string{cluster.Name, "west-1", east.Name} {
+		wire.String(&hello, &field)
+	}
+	frame := binary.LittleEndian.AppendUint32(nil, uint32(len(hello.Buffer())))
+	frame = append(binary.LittleEndian.AppendUint32(frame, wire.Checksum(hello.Buffer())), hello.Buffer()...)
+	conn, err := net.Dial("tcp", cluster.Nodes[0].Peer)
+	check(t, err)
+	defer conn.Close()
+	_, err = conn.Write(frame)
+	check(t, err)
+	eventually(t, "the node says why it refuses the peer", func() bool {
+		return strings.Contains(east.LogTail(50), fmt.Sprintf("west-1 speaks protocol version %d and this node %d", version, wire.Version))
+	})
+
+	t.Log("the next version has written the data folder")
+	check(t, l.Kill(east.Name))
+	path := filepath.Join(east.Data, "control")
+	state, err := os.ReadFile(path)
+	check(t, err)
+	state[4]++
+	binary.LittleEndian.PutUint32(state, wire.Checksum(state[4:]))
+	check(t, os.WriteFile(path, state, 0o600))
+	says(t, l, false, fmt.Sprintf("has format %d and this release reads only %d", version, wire.Version),
+		"node --cluster cluster.toml --name east-1 --data "+east.Data)
+	if after, err := os.ReadFile(path); err != nil || string(after) != string(state) {
+		t.Fatalf("the node changed what it could not read (%v)", err)
+	}
+}
 
 // A site is destroyed as all nodes lose power. If its nodes can start on empty disks, nobody need abandon it.
 func TestEmptyNodesStandInForADestroyedSite(t *testing.T) {

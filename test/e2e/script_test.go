@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"tidewater/internal/harness/lab"
+	"tidewater/internal/lab"
 )
 
 // testScripts plays each script in testdata at both isolation levels.

@@ -3,7 +3,6 @@ package e2e
 import (
 	"crypto/tls"
 	"errors"
-	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -15,10 +14,10 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"tidewater/internal/base/certs"
-	"tidewater/internal/base/config"
-	"tidewater/internal/harness/lab"
-	"tidewater/internal/harness/lab/labtest"
+	"tidewater/internal/certs"
+	"tidewater/internal/config"
+	"tidewater/internal/lab"
+	"tidewater/internal/lab/labtest"
 )
 
 func TestSecureLab(t *testing.T) {
@@ -67,22 +66,6 @@ func TestSecureLab(t *testing.T) {
 			check(t, err)
 			if response.Body.Close(); response.StatusCode != c.want {
 				t.Errorf("%s as %q: got %s, want %d", c.path, c.user.Username(), response.Status, c.want)
-			}
-		}
-	})
-
-	t.Run("OnlyTheSuperuserSeesStatements", func(t *testing.T) {
-		browser := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
-		connect(t, l, "west").must("BEGIN; SELECT pg_sleep(0.5) AS private_name")
-		for user, password := range map[string]string{"tidewater": l.Password, "watch": "watch-secret"} {
-			for _, path := range []string{"/statements", "/connections"} {
-				response, err := browser.Get((&url.URL{Scheme: "https", User: url.UserPassword(user, password), Host: cluster.Nodes[0].HTTP, Path: path}).String())
-				check(t, err)
-				page, err := io.ReadAll(response.Body)
-				check(t, errors.Join(err, response.Body.Close()))
-				if !strings.Contains(string(page), `"query"`) || strings.Contains(string(page), "private_name") != (user == "tidewater") {
-					t.Errorf("%s as %s: %s", path, user, page)
-				}
 			}
 		}
 	})

@@ -22,22 +22,23 @@ const root = "../.."
 // layers lists the folders of internal/ from the top down, as docs/style.md does. A package may
 // import from its own layer and from those below.
 var layers = [][]string{
-	{"harness"},
-	{"server"},
+	{"demo"},
+	{"drill"},
+	{"lab", "workload", "check", "sim"},
+	{"node", "console", "status", "admin", "backup"},
+	{"pgwire"},
 	{"sql"},
 	{"txn"},
-	{"control"},
-	{"adjudicator"},
-	{"storage"},
-	{"transport"},
-	{"base"},
+	{"control", "admission"},
+	{"adjudicator", "frontier"},
+	{"reservation"},
+	{"commitlog", "store", "conflict", "lock"},
+	{"transport", "nowait", "listen", "quota", "governor", "actor", "recent", "wire", "cluster", "clock", "keys", "config", "certs", "pgerr"},
 }
 
-func sources(t *testing.T) map[string][]byte { return files(t, ".go") }
-
-// files returns the module's files of one kind, by their path from its root. Reading them also tells the
+// sources returns the module's Go files by their path from its root. Reading them also tells the
 // test cache what these tests depend on.
-func files(t *testing.T, extension string) map[string][]byte {
+func sources(t *testing.T) map[string][]byte {
 	files := map[string][]byte{}
 	module := os.DirFS(root)
 	err := fs.WalkDir(module, ".", func(path string, entry fs.DirEntry, err error) error {
@@ -45,13 +46,13 @@ func files(t *testing.T, extension string) map[string][]byte {
 		case err != nil:
 		case entry.IsDir() && slices.Contains([]string{".git", "node_modules", "testdata"}, entry.Name()):
 			return fs.SkipDir
-		case filepath.Ext(path) == extension:
+		case filepath.Ext(path) == ".go":
 			files[path], err = fs.ReadFile(module, path)
 		}
 		return err
 	})
 	if err != nil || len(files) == 0 {
-		t.Fatalf("found %d files that end in %s, with %v", len(files), extension, err)
+		t.Fatalf("found %d Go files, with %v", len(files), err)
 	}
 	return files
 }
@@ -64,17 +65,11 @@ func TestFormat(t *testing.T) {
 	}
 }
 
-func TestVet(t *testing.T)          { runGo(t, "vet", "./...") }
-func TestStaticcheck(t *testing.T)  { runGo(t, "tool", "staticcheck", "./...") }
-func TestModuleIsTidy(t *testing.T) { runGo(t, "mod", "tidy", "-diff") }
+func TestVet(t *testing.T)         { runGo(t, "vet", "./...") }
+func TestStaticcheck(t *testing.T) { runGo(t, "tool", "staticcheck", "./...") }
 
 func runGo(t *testing.T, args ...string) {
-	if testing.Short() {
-		t.Skip("it loads every package and its dependencies")
-	}
 	sources(t)
-	files(t, ".mod")
-	files(t, ".sum")
 	cmd := exec.Command("go", args...)
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {

@@ -20,10 +20,9 @@ import (
 )
 
 var (
-	seeds    = flag.String("seeds", "1000", "how many seeds to simulate at most")
-	workers  = flag.String("workers", "4", "how many to simulate at a time")
-	lab      = flag.Bool("lab", false, "also run tidewater check, which takes about a minute a bug")
-	postgres = flag.Bool("postgres", false, "also compare a lab's answers with PostgreSQL's, even if the simulator has caught the bug")
+	seeds   = flag.String("seeds", "1000", "how many seeds to simulate at most")
+	workers = flag.String("workers", "4", "how many to simulate at a time")
+	lab     = flag.Bool("lab", false, "also run `tidewater check`, which takes about a minute a bug")
 
 	failedTest    = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 	failedSeed    = regexp.MustCompile(`(?m)^seed \d+: ([a-z ]+):`)
@@ -81,11 +80,8 @@ func try(b bug) (caught bool, err error) {
 		fmt.Printf("  %-10s %q %s\n", what, slices.Compact(names), seedCount.Find(out))
 		caught = caught || len(names) > 0
 	}
-	run("scripts", failedTest, "go", "test", "-vet=off", "-overlay", overlay, "-skip", "Seed|Fuzz", "./internal/harness/sim", "./internal/adjudicator/...", "./internal/storage/commitlog", "./internal/control", "./internal/storage/store")
+	run("scripts", failedTest, "go", "test", "-vet=off", "-overlay", overlay, "-skip", "Seed|Fuzz", "./internal/sim", "./internal/commitlog", "./internal/control", "./internal/store")
 	run("simulator", failedSeed, binary, "simulate", "--seeds", *seeds, "--workers", *workers, "--max-failures", "20")
-	if *postgres || !caught { // The simulator has no SQL.
-		run("PostgreSQL", failedTest, "env", "GOFLAGS=-overlay="+overlay, "TMPDIR=/tmp", ".ci/postgres", "./test/serial")
-	}
 	if *lab && b.lab != "" {
 		run("lab", brokenPromise, append([]string{binary}, strings.Fields("check --seed 1 --nodes-per-site 1 --duration 45s --hold 4s "+b.lab)...)...)
 	}

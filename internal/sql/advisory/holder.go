@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/quota"
+	"tidewater/internal/clock"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/quota"
 	"tidewater/internal/txn"
 )
 
@@ -19,12 +19,12 @@ type Holder struct {
 	lease   *lease
 	lost    func()
 
-	state holderState
-	locks map[Lock]standing
-	// commits is the token of the client's transactions, and requests that of the holder's own. Its ID is that of commits.
-	commits, requests Token
-	// doubted has the tokens of the transactions whose outcome is unknown, until they have been revoked.
-	doubted []Token
+	state  holderState
+	claims map[Claim]standing
+	// commits is the fence of the client's transactions, and requests that of the holder's own. Its ID is that of commits.
+	commits, requests Fence
+	// doubted has the fences of the transactions whose outcome is unknown, until they have been closed.
+	doubted []Fence
 	// released is closed when the last release is over. It is nil if there has been none.
 	released chan struct{}
 }
@@ -43,44 +43,47 @@ const (
 type standing uint8
 
 const (
-	// asked is for a lock that may be in the row, as held or as waiting.
+	// asked is for a claim that may be in the row, as held or as waiting.
 	asked standing = iota + 1
 	granted
 )
 
+// releaseWait is how long a client is kept waiting for a release, which otherwise goes on without it.
+const releaseWait = 900 * time.Millisecond
+
 var errUnavailable = pgerr.New(pgerr.CannotServe, "this node cannot get locks at the moment, since it has been cut off from the cluster")
 
-// Token returns what the client's transactions must find valid.
-func (h *Holder) Token() Token {
+// Fence returns what the client's transactions must find open.
+func (h *Holder) Fence() Fence {
 	h.manager.mu.Lock()
 	defer h.manager.mu.Unlock()
 	return h.commits
 }
 
-// Holds reports whether a lock has been granted.
-func (h *Holder) Holds(c Lock) bool {
+// Holds reports whether a claim has been granted.
+func (h *Holder) Holds(c Claim) bool {
 	h.manager.mu.Lock()
 	defer h.manager.mu.Unlock()
-	return h.locks[c] == granted
+	return h.claims[c] == granted
 }
 
 // Doubt says that the client's last transaction may yet commit. It will not once any lock has been released.
 func (h *Holder) Doubt() { h.doubt(&h.commits) }
 
-func (h *Holder) doubt(f *Token) {
+func (h *Holder) doubt(f *Fence) {
 	h.manager.mu.Lock()
 	defer h.manager.mu.Unlock()
-	h.doubted = append(slices.DeleteFunc(h.doubted, func(old Token) bool { return old.holder == f.holder }), *f)
+	h.doubted = append(slices.DeleteFunc(h.doubted, func(old Fence) bool { return old.holder == f.holder }), *f)
 	f.serial++
 }
 
-// Lose ends the lease, of which the caller has found a token revoked.
+// Lose ends the lease, of which the caller has found a fence closed.
 func (h *Holder) Lose() { h.manager.lose(h.lease) }
 
-func (h *Holder) send(ctx context.Context, action action, locks ...Lock) (outcome, clock.Timestamp, error) {
+func (h *Holder) send(ctx context.Context, action action, claims ...Claim) (outcome, clock.Timestamp, error) {
 	m := h.manager
 	m.mu.Lock()
-	q := &request{action: action, holder: h.commits.holder, locks: locks, token: h.requests, revokes: slices.Clone(h.doubted)}
+	q := &request{action: action, holder: h.commits.holder, claims: claims, fence: h.requests, closes: slices.Clone(h.doubted)}
 	m.mu.Unlock()
 	result, at, err := q.send(ctx, h.db)
 	switch {
@@ -95,7 +98,7 @@ func (h *Holder) send(ctx context.Context, action action, locks ...Lock) (outcom
 		err = errUnavailable
 	default:
 		m.mu.Lock()
-		h.doubted = slices.DeleteFunc(h.doubted, func(f Token) bool { return slices.Contains(q.revokes, f) })
+		h.doubted = slices.DeleteFunc(h.doubted, func(f Fence) bool { return slices.Contains(q.closes, f) })
 		m.mu.Unlock()
 	}
 	return result, at, err
@@ -103,7 +106,7 @@ func (h *Holder) send(ctx context.Context, action action, locks ...Lock) (outcom
 
 // Acquire gets a lock, or if it is not to wait, reports whether it did. If it did, every snapshot from
 // at on has all that the lock's earlier holders committed. After an error the caller must call Keep.
-func (h *Holder) Acquire(ctx context.Context, c Lock, wait bool) (ok bool, at clock.Timestamp, err error) {
+func (h *Holder) Acquire(ctx context.Context, c Claim, wait bool) (ok bool, at clock.Timestamp, err error) {
 	if h.released != nil {
 		select {
 		case <-h.released:
@@ -126,31 +129,31 @@ func (h *Holder) Acquire(ctx context.Context, c Lock, wait bool) (ok bool, at cl
 	return result == done, at, h.note(c, result)
 }
 
-func (h *Holder) ask(c Lock, wait bool) (action, error) {
+func (h *Holder) ask(c Claim, wait bool) (action, error) {
 	m := h.manager
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	switch {
 	case h.lease.ctx.Err() != nil:
 		return 0, errUnavailable
-	case h.locks[c] != 0:
-	case len(h.locks) >= maxLocks:
-		return 0, pgerr.New(pgerr.LimitExceeded, "a connection may have %d advisory and table locks", maxLocks)
-	case m.locks.Take(h.role, 1) != quota.Granted:
-		return 0, pgerr.New(pgerr.Overloaded, "role %q has its share of this node's %d advisory and table locks; release some", h.role, m.locks.Limit())
+	case h.claims[c] != 0:
+	case len(h.claims) >= maxClaims:
+		return 0, pgerr.New(pgerr.LimitExceeded, "a connection may have %d advisory and table locks", maxClaims)
+	case m.claims.Take(h.role, 1) != quota.Granted:
+		return 0, pgerr.New(pgerr.Overloaded, "role %q has its share of this node's %d advisory and table locks; release some", h.role, m.claims.Limit())
 	default:
-		h.locks[c] = asked
+		h.claims[c] = asked
 	}
 	switch {
 	case !wait:
 		return tryLock, nil
-	case len(h.locks) > 1:
+	case len(h.claims) > 1:
 		return joinHolding, nil
 	}
 	return joinQueue, nil
 }
 
-func (h *Holder) note(c Lock, result outcome) error {
+func (h *Holder) note(c Claim, result outcome) error {
 	m := h.manager
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -158,28 +161,28 @@ func (h *Holder) note(c Lock, result outcome) error {
 	case result == crowded:
 		return pgerr.New(pgerr.LimitExceeded, "%d connections hold this lock or wait for it, which is the limit", maxEntries)
 	case result == refused:
-		delete(h.locks, c)
-		m.locks.Return(h.role, 1)
+		delete(h.claims, c)
+		m.claims.Return(h.role, 1)
 	case h.lease.ctx.Err() != nil:
 		return errUnavailable
 	default:
-		h.locks[c], h.state = granted, holding
+		h.claims[c], h.state = granted, holding
 	}
 	return nil
 }
 
 // Keep releases all locks but those that are wanted, and leaves any queue.
-func (h *Holder) Keep(wanted func(Lock) bool) {
+func (h *Holder) Keep(wanted func(Claim) bool) {
 	m := h.manager
 	m.mu.Lock()
-	var spare []Lock
-	for c, standing := range h.locks {
+	var spare []Claim
+	for c, standing := range h.claims {
 		if standing == asked || !wanted(c) {
 			spare = append(spare, c)
-			delete(h.locks, c)
+			delete(h.claims, c)
 		}
 	}
-	m.locks.Return(h.role, len(spare))
+	m.claims.Return(h.role, len(spare))
 	m.mu.Unlock()
 	if len(spare) == 0 {
 		return
@@ -202,9 +205,9 @@ func (h *Holder) Keep(wanted func(Lock) bool) {
 }
 
 // release tries until it succeeds, or until the lease ends, which frees the locks as well.
-func (h *Holder) release(locks []Lock) {
+func (h *Holder) release(claims []Claim) {
 	const batch, pause = 256, 100 * time.Millisecond
-	for some := range slices.Chunk(locks, batch) {
+	for some := range slices.Chunk(claims, batch) {
 		for h.lease.ctx.Err() == nil {
 			if _, _, err := h.send(h.lease.ctx, release, some...); err == nil {
 				break
@@ -219,7 +222,7 @@ func (h *Holder) Close() bool {
 	m := h.manager
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if len(h.locks) > 0 || h.state == dispossessed {
+	if len(h.claims) > 0 || h.state == dispossessed {
 		return false
 	}
 	h.state = closed

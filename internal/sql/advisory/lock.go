@@ -3,16 +3,16 @@
 // A lock is a row, with its holders and its queue, so transactions make it exclusive across sites. A
 // node holds locks under a lease, which it renews every second. Whoever finds a lock held under a lease
 // that has fallen silent revokes that. Time decides only when this happens: every transaction of a holder
-// reads its Token, so none commits after a revocation, whatever the holder believes.
+// reads its Fence, so none commits after a revocation, whatever the holder believes.
 package advisory
 
 import (
 	"encoding/binary"
 	"slices"
 
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/keys"
 	"tidewater/internal/txn"
+	"tidewater/internal/wire"
 )
 
 // Space says what kind of number names a lock.
@@ -59,8 +59,8 @@ var conflicts = [...]string{
 	AccessExclusive:      "xxxxxxxx",
 }
 
-// Lock is a name, and the mode in which it is locked.
-type Lock struct {
+// Claim is a lock in a mode.
+type Claim struct {
 	Name
 	Mode Mode
 }
@@ -69,8 +69,6 @@ type Lock struct {
 type holderID struct {
 	// lease is random.
 	lease, number uint64
-	// process is the connection's pg_backend_pid, which is only shown.
-	process uint32
 }
 
 type entry struct {
@@ -134,7 +132,7 @@ func (m *Mode) Fields(c *wire.Codec) {
 	c.Require(AccessShare <= *m && *m <= AccessExclusive)
 }
 
-func (cl *Lock) Fields(c *wire.Codec) {
+func (cl *Claim) Fields(c *wire.Codec) {
 	cl.Name.Fields(c)
 	cl.Mode.Fields(c)
 }
@@ -142,7 +140,6 @@ func (cl *Lock) Fields(c *wire.Codec) {
 func (h *holderID) Fields(c *wire.Codec) {
 	wire.Fixed(c, &h.lease)
 	wire.Int(c, &h.number)
-	wire.Int(c, &h.process)
 }
 
 func (e *entry) Fields(c *wire.Codec) {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
 	"tidewater/internal/txn"
+	"tidewater/internal/wire"
 )
 
 type action uint8
@@ -26,7 +26,7 @@ type outcome uint8
 
 const (
 	done outcome = iota
-	// refused says that others have the lock. After joinQueue the holder is in the queue.
+	// refused says that others have the lock. After joinQueue the holder is in line.
 	refused
 	crowded
 	revoked
@@ -36,11 +36,11 @@ const (
 type request struct {
 	action action
 	holder holderID
-	locks  []Lock
+	claims []Claim
 	now    moment
-	// token is the request's own, and revokes are those of earlier transactions that may still be on their way.
-	token   Token
-	revokes []Token
+	// fence is the request's own, and closes are those of earlier transactions that may still be on their way.
+	fence  Fence
+	closes []Fence
 }
 
 type moment clock.Timestamp
@@ -50,10 +50,10 @@ func (m *moment) Fields(c *wire.Codec) { wire.Fixed(c, m) }
 func (q *request) Fields(c *wire.Codec) {
 	wire.Int(c, &q.action)
 	q.holder.Fields(c)
-	wire.Slice(c, &q.locks)
+	wire.Slice(c, &q.claims)
 	q.now.Fields(c)
-	q.token.Fields(c)
-	wire.Slice(c, &q.revokes)
+	q.fence.Fields(c)
+	wire.Slice(c, &q.closes)
 }
 
 // send returns the outcome, and a timestamp at which it was so.
@@ -85,11 +85,11 @@ func Rerun(tx txn.Tx, program, buf []byte) (answer []byte, commit bool, err erro
 }
 
 func (q *request) apply(tx txn.Tx) (outcome, error) {
-	if valid, err := q.token.Valid(tx); !valid {
+	if open, err := q.fence.Open(tx); !open {
 		return revoked, err
 	}
-	for _, f := range q.revokes {
-		if err := f.revoke(tx); err != nil {
+	for _, f := range q.closes {
+		if err := f.close(tx); err != nil {
 			return 0, err
 		}
 	}
@@ -101,18 +101,18 @@ func (q *request) apply(tx txn.Tx) (outcome, error) {
 	case release:
 		return done, q.release(tx)
 	}
-	return q.acquire(tx, q.locks[0])
+	return q.acquire(tx, q.claims[0])
 }
 
 func (q *request) release(tx txn.Tx) error {
 	wanted := []keys.Key{q.holder.waitKey()}
-	for _, c := range q.locks {
+	for _, c := range q.claims {
 		wanted = append(wanted, c.key())
 	}
 	if err := tx.Prefetch(wanted); err != nil {
 		return err
 	}
-	for _, c := range q.locks {
+	for _, c := range q.claims {
 		line, err := loadQueue(tx, c.Name)
 		if err != nil {
 			return err
@@ -132,7 +132,7 @@ func loadQueue(tx txn.Tx, name Name) (line queue, err error) {
 	return line, err
 }
 
-func (q *request) acquire(tx txn.Tx, c Lock) (result outcome, err error) {
+func (q *request) acquire(tx txn.Tx, c Claim) (result outcome, err error) {
 	if err := q.startLease(tx); err != nil {
 		return 0, err
 	}
@@ -170,7 +170,7 @@ func (q *request) acquire(tx txn.Tx, c Lock) (result outcome, err error) {
 // startLease writes the first beat. It does not depend on later ones, so that it conflicts with none.
 func (q *request) startLease(tx txn.Tx) error {
 	key := beatKey(q.holder.lease)
-	if beat, err := tx.GetColumns(key, txn.Guard, txn.Existence); beat != nil || err != nil {
+	if beat, err := tx.GetParts(key, txn.Guard, txn.Existence); beat != nil || err != nil {
 		return err
 	}
 	return tx.Write(keys.Insert, key, wire.Append(nil, &q.now))
@@ -191,7 +191,7 @@ func (q *request) revokeSilent(tx txn.Tx, line *queue) error {
 		gone, err := silent(tx, lease, q.now)
 		if gone {
 			line.remove(func(e entry) bool { return e.holder.lease == lease })
-			if err = leaseToken(lease).revoke(tx); err == nil {
+			if err = leaseFence(lease).close(tx); err == nil {
 				err = save(tx, beatKey(lease), nil)
 			}
 		}

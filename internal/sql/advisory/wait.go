@@ -6,18 +6,20 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 )
 
-// Whoever releases a lock gives it to the next in the queue, in the same transaction. So a waiter only has to
+// Whoever releases a lock gives it to the next in line, in the same transaction. So a waiter only has to
 // watch the lock's row, which it does in its own site's snapshots.
+
+const watchEvery = 5 * time.Millisecond
 
 type waiter struct {
 	entry
-	// since is a timestamp at which it was in the queue.
+	// since is a timestamp at which it was in line.
 	since clock.Timestamp
 	// granted takes a timestamp at which it holds the lock, and stalled word that a lease ahead of it is silent.
 	granted chan clock.Timestamp
@@ -32,8 +34,8 @@ var errDeadlock = &pgerr.Error{
 	Detail: "The connection waits for a lock whose holder waits, perhaps through others, for one of its own.",
 }
 
-// await returns once a lock that is waited for has been granted.
-func (h *Holder) await(ctx context.Context, c Lock, action action, since clock.Timestamp) (clock.Timestamp, error) {
+// await returns once a claim that is in line has been granted.
+func (h *Holder) await(ctx context.Context, c Claim, action action, since clock.Timestamp) (clock.Timestamp, error) {
 	w := &waiter{entry{h.commits.holder, c.Mode}, since, make(chan clock.Timestamp, 1), make(chan struct{}, 1)}
 	defer h.manager.watchFor(h.db, c.Name, w)()
 	var search <-chan time.Time

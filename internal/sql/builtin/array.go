@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/types"
 )
 

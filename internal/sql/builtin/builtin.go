@@ -43,8 +43,6 @@ type (
 // Func is an operator or a function, resolved for one call. Exactly one of Call, Rows and Aggregate is set.
 type Func struct {
 	Name string
-	// Variant tells apart the forms that a function has under different collations.
-	Variant string
 	// Args has a type for each argument of the call. The caller casts to it, in the Implicit context.
 	Args   []types.Type
 	Result types.Type

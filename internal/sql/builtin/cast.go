@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/types"
 )
 
@@ -36,9 +36,6 @@ func Cast(from, to types.Type, context Context) (c Conversion, ok bool) {
 	if from == types.Unknown && to.Is(types.Interval) {
 		// The modifier says what a bare number means, as in interval '3' day.
 		return viaText(from, to), true
-	}
-	if to.Is(types.Bit) && (from == types.Int4 || from == types.Int8) {
-		return intToBits(to), context == Explicit
 	}
 	if c, ok = castBase(from.Base(), to.Base(), context); !ok || to.Mod == 0 || from == to {
 		return c, ok
@@ -71,10 +68,8 @@ func castBase(from, to typ, context Context) (Conversion, bool) {
 		}
 		return c, ok
 	}
-	always := from == types.Unknown || context == PLAssignment
-	toText := to.Category() == 'S' && context >= Assignment
-	fromText := from.Category() == 'S' && context == Explicit
-	return viaText(from, to), always || toText || fromText
+	return viaText(from, to), from == types.Unknown || context == PLAssignment ||
+		to.Category() == 'S' && context >= Assignment || from.Category() == 'S' && context == Explicit
 }
 
 func viaText(from, to typ) Conversion {

@@ -3,7 +3,7 @@ package builtin
 import (
 	"math"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/types"
 )
 

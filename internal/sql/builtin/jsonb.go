@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strconv"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/types"
 )
 

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/types"
 )
 
@@ -12,7 +12,6 @@ func init() {
 	addMatchers("~~", Like)
 	addMatchers("~~*", func(s, pattern string) (bool, error) { return Like(strings.ToLower(s), strings.ToLower(pattern)) })
 	operators.addAbsent("~~ !~~", types.Bytea, types.Bytea)
-	operators.addAbsent("~<~ ~<=~ ~>=~ ~>~", types.Text, types.Text)
 	operators.addAbsent("@@", types.Text, types.Text)
 	functions.addAbsent("like_escape", types.Bytea, types.Bytea)
 	functions.add("like_escape", types.Text, likeEscape, types.Text, types.Text)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/types"
 )
 
@@ -30,28 +30,11 @@ func finite(d *apd.Decimal) bool { return d.Form == apd.Finite }
 
 func notANumber() value { return types.NewNumeric(&apd.Decimal{Form: apd.NaN}) }
 
-func addNumerics(_ Env, a, b value) (value, error) {
-	if x, y, ok := types.Aligned(a.Numeric(), b.Numeric()); ok {
-		return types.Short{N: x.N + y.N, Scale: x.Scale}.Value(), nil
-	}
-	return exactly(exact.Add, a, b)
-}
-
-func subtractNumerics(_ Env, a, b value) (value, error) {
-	if x, y, ok := types.Aligned(a.Numeric(), b.Numeric()); ok {
-		return types.Short{N: x.N - y.N, Scale: x.Scale}.Value(), nil
-	}
-	return exactly(exact.Sub, a, b)
-}
-
-func multiplyNumerics(_ Env, a, b value) (value, error) {
-	x, xShort := types.ShortOf(a.Numeric())
-	y, yShort := types.ShortOf(b.Numeric())
-	if product, ok := x.Times(y); ok && xShort && yShort {
-		return product.Value(), nil
-	}
-	return exactly(exact.Mul, a, b)
-}
+var (
+	addNumerics      = exactly(exact.Add)
+	subtractNumerics = exactly(exact.Sub)
+	multiplyNumerics = exactly(exact.Mul)
+)
 
 func init() {
 	t := types.Numeric
@@ -107,15 +90,17 @@ func init() {
 	operators.add("^", t, numericPower, t, t)
 }
 
-func exactly(op func(result, a, b *apd.Decimal) (apd.Condition, error), a, b value) (value, error) {
-	result := new(apd.Decimal)
-	if _, err := op(result, a.Numeric(), b.Numeric()); err != nil {
-		return null, types.NumericOverflow()
+func exactly(op func(result, a, b *apd.Decimal) (apd.Condition, error)) binaryCode {
+	return func(_ Env, a, b value) (value, error) {
+		result := new(apd.Decimal)
+		if _, err := op(result, a.Numeric(), b.Numeric()); err != nil {
+			return null, types.NumericOverflow()
+		}
+		if finite(result) && result.Exponent < -maxScale {
+			result = types.Rescale(result, maxScale, apd.RoundHalfUp)
+		}
+		return types.MakeNumeric(result)
 	}
-	if finite(result) && result.Exponent < -maxScale {
-		result = types.Rescale(result, maxScale, apd.RoundHalfUp)
-	}
-	return types.MakeNumeric(result)
 }
 
 // maxFactorial is the last that a numeric can hold.
@@ -198,9 +183,6 @@ func quotient(a, b *apd.Decimal, scale int32, rounding apd.Rounder) (value, erro
 }
 
 func numericRemainder(env Env, a, b value) (value, error) {
-	if x, y, ok := types.Aligned(a.Numeric(), b.Numeric()); ok && y.N != 0 {
-		return types.Short{N: x.N % y.N, Scale: x.Scale}.Value(), nil
-	}
 	if finite(a.Numeric()) && b.Numeric().Form == apd.Infinite {
 		return a, nil
 	}

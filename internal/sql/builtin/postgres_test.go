@@ -23,7 +23,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/sql/types/typestest"
 )
@@ -168,9 +168,7 @@ type callable struct {
 func callables() (list []callable) {
 	for i, c := range []catalog{operators, functions} {
 		for _, name := range slices.Sorted(maps.Keys(c)) {
-			if !IsOrderedSet(name) { // The scripts cover those, which have a syntax of their own.
-				list = append(list, callable{name, i == 0, c[name]})
-			}
+			list = append(list, callable{name, i == 0, c[name]})
 		}
 	}
 	return list

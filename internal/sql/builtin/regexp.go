@@ -10,7 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/types"
 )
 
@@ -53,8 +53,6 @@ const (
 	maxRegexpSize = 1 << 20
 	// Only patterns up to maxKeptSize, in instructions and in bytes, are kept for the next call.
 	maxKeptSize = 16 << 10
-	// maxWideClasses bounds the uses of \w and its kin, each of which takes wideClassWork to compile.
-	maxWideClasses, wideClassWork = 512, 100_000
 )
 
 var errComplexRegexp = pgerr.New(pgerr.LimitExceeded, "the regular expression is too complex: the limits are %d KiB, "+
@@ -112,14 +110,6 @@ func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 			return nil, pgerr.New(pgerr.NotSupported, "%s in a regular expression is not supported", match[1])
 		}
 	}
-	c := &compiled{pattern: pattern, flags: flags}
-	pattern = widenClasses(pattern)
-	// A class of Unicode's has hundreds of ranges.
-	wideClasses := strings.Count(pattern, `\p`)
-	if wideClasses > maxWideClasses {
-		return nil, errComplexRegexp
-	}
-	spend(wideClassWork * wideClasses)
 	// Alone first, since after the prefix a leading * would have something to repeat.
 	if _, err := syntax.Parse(pattern, syntax.Perl); err != nil {
 		reason := err.Error()
@@ -128,6 +118,7 @@ func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 		}
 		return nil, pgerr.New("2201B", "invalid regular expression: %s", reason)
 	}
+	c := &compiled{pattern: pattern, flags: flags}
 	tree, err := syntax.Parse(prefix+pattern, syntax.Perl)
 	if err == nil {
 		c.size = instructions(tree)
@@ -149,7 +140,7 @@ func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 	} else {
 		c.unsure = !lazyAlike(tree)
 	}
-	if max(c.size, len(pattern), 256*wideClasses) <= maxKeptSize {
+	if max(c.size, len(pattern)) <= maxKeptSize {
 		slot.Store(c)
 	}
 	return c, nil

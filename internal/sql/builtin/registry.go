@@ -4,9 +4,8 @@ import (
 	_ "embed"
 	"slices"
 	"strings"
-	"sync"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/types"
 )
 
@@ -136,18 +135,13 @@ func checkLen(bytes int) error {
 	return nil
 }
 
-// absent names the functions of PostgreSQL's, in order, so that a call to one that is lacking here is unsupported
-// rather than misspelt.
+// absent names functions of PostgreSQL's, so that a call to one is unsupported rather than misspelt.
 //
 //go:embed absent.txt
 var absent string
 
-var absentNames = sync.OnceValue(func() []string { return strings.Fields(absent) })
-
-// InPostgreSQL reports whether PostgreSQL has a built-in function of the name.
-func InPostgreSQL(name string) bool {
-	_, listed := slices.BinarySearch(absentNames(), name)
-	return listed || strings.HasPrefix(name, "pg_")
+func isAbsent(name string) bool {
+	return strings.HasPrefix(name, "pg_") || slices.Contains(strings.Fields(absent), name)
 }
 
 // Exists reports whether any built-in function has the name.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/types"
 )
 
@@ -46,7 +46,7 @@ func Function(name string, args []types.Type) (*Func, error) {
 		if f := castAsFunction(name, args); f != nil {
 			return f, nil
 		}
-		if InPostgreSQL(name) || types.IsAbsent(name) {
+		if isAbsent(name) {
 			return nil, pgerr.New(pgerr.NotSupported, "function %s is not supported", name)
 		}
 	}
@@ -159,7 +159,7 @@ func exactMatch(signatures [][]typ, args []typ) []int {
 
 func preferred(t typ) bool {
 	switch t {
-	case types.Bool, types.Float8, types.OID, types.Text, types.Timestamptz, types.Interval, types.Inet, types.Varbit:
+	case types.Bool, types.Float8, types.OID, types.Text, types.Timestamptz, types.Interval, types.Inet:
 		return true
 	}
 	return false
@@ -318,9 +318,6 @@ func (o *overload) instantiate(call, name string, signature, args []typ) (*Func,
 	}
 	if o.bind != nil {
 		f.setCode(o.bind(f.Args))
-	}
-	if name == "||" && f.Result == types.Text {
-		f.Volatility = max(textVolatility(f.Args[0]), textVolatility(f.Args[1]))
 	}
 	f.Work, f.Meter = workOf(&f), meterOf(&f)
 	return &f, nil

@@ -40,8 +40,6 @@ func workOf(f *Func) func(args []value) int {
 	case "to_jsonb", "jsonb_build_array", "jsonb_build_object", "string_to_array", "string_to_table", "split_part", "reverse", "initcap", "translate",
 		"decode", "like_escape", "similar_to_escape", "extract", "date_part":
 		return func(args []value) int { return 16 * totalSize(args) }
-	case "to_date", "to_timestamp": // which compile their format
-		return func(args []value) int { return 1000 * totalSize(args) }
 	case "to_char", "timezone", "date_trunc":
 		// They try patterns on each character of a format or of a zone's name. Size would count small ones too high.
 		return func(args []value) int {

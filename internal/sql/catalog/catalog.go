@@ -1,6 +1,6 @@
 // Package catalog defines what the database knows of its tables and functions, and how it is stored.
 //
-// The whole catalog is one row, with a line for each object: see image.go. A second, small row, keys.SchemaVersion, holds a random id of it.
+// The whole catalog is one row. A second, small row, keys.SchemaVersion, holds a random id of it.
 // Every transaction reads the id, and a node reads and compiles the catalog itself only when it meets
 // an id that is new to it. What a transaction is checked for is finer: see definition.go.
 package catalog
@@ -12,8 +12,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
@@ -25,7 +25,7 @@ func RetiredKey(id keys.Table) keys.Key {
 }
 
 // Catalog is every definition in the database. One that has been published never changes: a schema
-// change edits a draft. Expressions are kept as SQL text.
+// change edits a Clone. Expressions are kept as SQL text.
 type Catalog struct {
 	NextID     keys.Table
 	NextOID    uint32
@@ -35,7 +35,6 @@ type Catalog struct {
 	Sequences  []*Sequence      `json:",omitempty"`
 	Views      []*View          `json:",omitempty"`
 	Enums      []*Enum          `json:",omitempty"`
-	Collations []*Collation     `json:",omitempty"`
 	Extensions []*Extension     `json:",omitempty"`
 	Defaults   []*DefaultGrants `json:",omitempty"`
 	Roles      []*Role          `json:",omitempty"`
@@ -69,9 +68,6 @@ type Table struct {
 	Comment     string   `json:",omitempty"`
 	// Comments has those on its indexes, constraints and triggers, by their OIDs.
 	Comments map[uint32]string `json:",omitempty"`
-	// Materialized has the Query and the Uses of a materialized view. It is Unpopulated after WITH NO DATA.
-	Materialized *View `json:",omitempty"`
-	Unpopulated  bool  `json:",omitempty"`
 	// LastIndex is the id last given to an index under this ID, or 0.
 	LastIndex keys.Table `json:",omitempty"`
 
@@ -98,9 +94,8 @@ const (
 type Column struct {
 	Name    string
 	Type    types.Type
-	Collate Collate `json:",omitzero"`
-	NotNull bool    `json:",omitempty"`
-	Default string  `json:",omitempty"`
+	NotNull bool   `json:",omitempty"`
+	Default string `json:",omitempty"`
 	// A column has at most one of a Default, an Identity and an expression by which it is Generated.
 	Identity  Identity `json:",omitempty"`
 	Generated string   `json:",omitempty"`
@@ -131,8 +126,6 @@ type Index struct {
 	// Hash and Include say how it was declared, as does a column's Class. They are only shown.
 	Hash    bool  `json:",omitempty"`
 	Include []int `json:",omitempty"`
-	// Unserved is the access method, such as gin, of an index that is only declared. It has no entries.
-	Unserved string `json:",omitempty"`
 	// Constraint says that the index was declared as a UNIQUE constraint.
 	Constraint bool `json:",omitempty"`
 	// Deferral is set on a deferrable UNIQUE constraint. Such an index is not Unique, since it must hold duplicates for a time.
@@ -145,9 +138,6 @@ type Index struct {
 	Progress keys.Table `json:",omitempty"`
 }
 
-// UnservedMethods are the values of Index.Unserved.
-var UnservedMethods = []string{"gin", "gist", "spgist", "brin"}
-
 // Exists reports whether the index has been published. Until then it has no name, and no effect.
 func (x *Index) Exists() bool { return x.Progress == 0 }
 
@@ -157,8 +147,6 @@ type IndexColumn struct {
 	Expr    string      `json:",omitempty"`
 	Order   types.Order `json:",omitzero"`
 	Class   string      `json:",omitempty"`
-	// Collate is nil unless it replaces that of the column or the expression.
-	Collate *Collate `json:",omitempty"`
 }
 
 // Function is a function or a procedure.

@@ -2,7 +2,8 @@ package catalog
 
 import "reflect"
 
-// Clone returns a copy that shares nothing with v. It takes a fraction of the time of encoding and decoding.
+// Clone returns a copy that shares nothing with v. Every schema change begins with one of the whole
+// catalog, for which encoding and decoding it would take half the change's time.
 func Clone[T Catalog | Table](v *T) *T {
 	clone := *v
 	unshare(reflect.ValueOf(&clone).Elem())
@@ -43,34 +44,4 @@ func copyOf(v reflect.Value) reflect.Value {
 	copied.Set(v)
 	unshare(copied)
 	return copied
-}
-
-// same is reflect.DeepEqual for plain data, which that function makes several times slower by looking for cycles.
-func same(a, b reflect.Value) bool {
-	switch a.Kind() {
-	case reflect.String:
-		return a.String() == b.String()
-	case reflect.Struct:
-		for i := range a.NumField() {
-			if !same(a.Field(i), b.Field(i)) {
-				return false
-			}
-		}
-		return true
-	case reflect.Pointer:
-		return a.IsNil() == b.IsNil() && (a.IsNil() || same(a.Elem(), b.Elem()))
-	case reflect.Slice:
-		if a.IsNil() != b.IsNil() || a.Len() != b.Len() {
-			return false
-		}
-		for i := range a.Len() {
-			if !same(a.Index(i), b.Index(i)) {
-				return false
-			}
-		}
-		return true
-	case reflect.Map:
-		return a.IsNil() == b.IsNil() && (a.IsNil() || reflect.DeepEqual(a.Interface(), b.Interface()))
-	}
-	return a.Equal(b)
 }

@@ -4,11 +4,10 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
-	"reflect"
 	"slices"
 	"strconv"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/builtin"
 )
 
@@ -60,10 +59,9 @@ func (in Namespace) definition(ofName keys.Definition) keys.Definition {
 // Digests has a hash of each definition under which a catalog has something.
 type Digests map[keys.Definition][sha256.Size]byte
 
-// digests covers all of the catalog but its counters, which only schema changes go by. sums has a hash of each
-// object, by its pointer.
-func (c *Catalog) digests(sums map[any][]byte) Digests {
-	digests := make(Digests, 3*len(sums))
+// Digests covers all of the catalog but its counters, which only schema changes go by.
+func (c *Catalog) Digests() Digests {
+	digests := Digests{}
 	var hashed bytes.Buffer
 	encoder := json.NewEncoder(&hashed)
 	add := func(d keys.Definition, contents ...any) {
@@ -73,8 +71,6 @@ func (c *Catalog) digests(sums map[any][]byte) Digests {
 		for _, content := range contents {
 			if encoded, ok := content.([]byte); ok {
 				hashed.Write(encoded)
-			} else if reflect.TypeOf(content).Kind() == reflect.Pointer && sums[content] != nil {
-				hashed.Write(sums[content])
 			} else if err := encoder.Encode(content); err != nil {
 				panic(err) // The definitions are plain data.
 			}
@@ -85,7 +81,7 @@ func (c *Catalog) digests(sums map[any][]byte) Digests {
 	rest := *c
 	rest.NextID, rest.NextOID, rest.Databases, rest.Tables, rest.Functions = 0, 0, nil, nil, nil
 	rest.Settings, rest.Sequences, rest.Views, rest.Enums = nil, nil, nil, nil
-	rest.Extensions, rest.Defaults, rest.Roles, rest.Collations = nil, nil, nil, nil
+	rest.Extensions, rest.Defaults, rest.Roles = nil, nil, nil
 	for _, role := range c.Roles {
 		withoutPassword := *role
 		withoutPassword.Verifier = ""
@@ -98,7 +94,7 @@ func (c *Catalog) digests(sums map[any][]byte) Digests {
 	for _, d := range c.Databases {
 		add(definitionIn(d.OID, "database", ""), d) // on which only those rely who read the whole catalog
 		for _, s := range d.Schemas {
-			schemas[Namespace{d.OID, s.Name}] = sumOf(marshal([]any{s, d.OwnerOf(s)}))
+			schemas[Namespace{d.OID, s.Name}] = marshal([]any{s, d.OwnerOf(s)})
 		}
 	}
 	relation := func(in Namespace, name string, content any) {
@@ -134,18 +130,10 @@ func (c *Catalog) digests(sums map[any][]byte) Digests {
 	for _, e := range c.Enums {
 		relation(e.Namespace, e.Name, e)
 	}
-	for _, k := range c.Collations {
-		relation(k.Namespace, k.Name, k)
-	}
 	for _, f := range c.Functions {
 		add(f.definition(FunctionDefinition(f.Database, f.Name)), schemas[f.Namespace], f)
 	}
 	return digests
-}
-
-func sumOf(data []byte) []byte {
-	sum := sha256.Sum256(data)
-	return sum[:]
 }
 
 // Agree reports whether two catalogs say the same under these definitions.

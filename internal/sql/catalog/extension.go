@@ -24,8 +24,6 @@ type KnownExtension struct {
 // KnownExtensions are those that frameworks install for their keys. plpgsql is always installed.
 var KnownExtensions = map[string]KnownExtension{
 	"plpgsql": {"1.0", "PL/pgSQL procedural language", nil},
-	// Its views and its function are in pg_catalog, whether it is installed or not.
-	"pg_stat_statements": {"1.10", "track planning and execution statistics of all SQL statements executed", nil},
 	"uuid-ossp": {"1.1", "generate universally unique identifiers (UUIDs)", []string{
 		"uuid_generate_v4() RETURNS uuid RETURN pg_catalog.gen_random_uuid()",
 		"uuid_nil() RETURNS uuid IMMUTABLE RETURN '00000000-0000-0000-0000-000000000000'::uuid",

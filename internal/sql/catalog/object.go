@@ -63,9 +63,6 @@ func (c *Catalog) Objects() iter.Seq[Object] {
 		for _, e := range c.Enums {
 			all = append(all, e.Object())
 		}
-		for _, k := range c.Collations {
-			all = append(all, k.Object())
-		}
 		for _, e := range c.Extensions {
 			all = append(all, e.Object())
 		}

@@ -3,24 +3,13 @@ package catalog
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
-	"github.com/klauspost/compress/s2"
-
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/txn"
 )
 
-// key is the row that holds the catalog: its version, a zero byte, the mark compressed, and the text of its Image.
-// Older releases wrote the plain JSON of the Catalog after the zero.
+// key is the row that holds the catalog: its version, a zero byte, and its encoding.
 var key = keys.Append(nil, keys.CatalogTable, nil)
-
-const compressed = "z"
-
-// Rows is what Read needs of a txn.Tx.
-type Rows interface {
-	Get(keys.Key, txn.ReadMode) ([]byte, error)
-}
 
 // Stored is a catalog that has been read and not yet decoded.
 type Stored struct {
@@ -34,7 +23,7 @@ type Stored struct {
 //
 // Beside an adjudicator the catalog may be newer than the version that the attempt has read. That
 // is as good, since whatever the attempt relies on is checked from its older snapshot.
-func Read(tx Rows) (Stored, error) {
+func Read(tx txn.Tx) (Stored, error) {
 	row, err := tx.Get(key, txn.Unchecked)
 	version, encoded, ok := bytes.Cut(row, []byte{0})
 	if err == nil && !ok {
@@ -57,41 +46,14 @@ var ErrMissing = errors.New("the database has a schema version but no catalog")
 func (s Stored) Clone() Stored { return Stored{s.Version, bytes.Clone(s.encoded)} }
 
 // Decode returns the catalog.
-func (s Stored) Decode() (*Catalog, error) {
-	m, err := s.Image(new(Image))
-	if err != nil {
-		return nil, err
-	}
-	return m.Catalog, nil
-}
-
-// Image returns the catalog's image, which shares the objects that another has too.
-func (s Stored) Image(like *Image) (*Image, error) {
-	block, ok := bytes.CutPrefix(s.encoded, []byte(compressed))
-	if !ok {
-		c, err := Decode[Catalog](s.encoded)
-		if err != nil {
-			return nil, err
-		}
-		return like.Next(c), nil
-	}
-	var m *Image
-	text, err := s2.Decode(nil, block)
-	if err == nil {
-		m, err = like.parse(text)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("the stored catalog is corrupt: %w", err)
-	}
-	return m, nil
-}
+func (s Stored) Decode() (*Catalog, error) { return Decode[Catalog](s.encoded) }
 
 // Write stores a new version of the catalog, and so aborts whoever relies on a changed definition.
 // The caller has read keys.SchemaVersion with txn.Guard, and op is keys.Insert if it was absent.
-func Write(tx txn.Tx, op keys.Op, version string, m *Image, changed []keys.Definition) error {
+func Write(tx txn.Tx, op keys.Op, version string, c *Catalog, changed []keys.Definition) error {
 	writes := []keys.Write{
 		{Op: op, Key: keys.SchemaVersion, Value: []byte(version)},
-		{Op: op, Key: key, Value: append([]byte(version+"\x00"+compressed), s2.Encode(nil, m.text())...)},
+		{Op: op, Key: key, Value: append([]byte(version+"\x00"), Encode(c)...)},
 	}
 	for _, d := range changed {
 		writes = append(writes, keys.Write{Op: keys.Update, Key: d.Key(), Value: []byte{}})

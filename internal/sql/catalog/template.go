@@ -17,7 +17,7 @@ func (c *Catalog) CopyOf(from, to uint32) (copied *Catalog, originals map[*Seque
 	copied.DropTemporary()
 	copied.Databases = []*Database{copied.Database(from)}
 	copied.Tables, copied.Functions, copied.Sequences = moved(copied.Tables, from, to), moved(copied.Functions, from, to), moved(copied.Sequences, from, to)
-	copied.Views, copied.Enums, copied.Collations = moved(copied.Views, from, to), moved(copied.Enums, from, to), moved(copied.Collations, from, to)
+	copied.Views, copied.Enums = moved(copied.Views, from, to), moved(copied.Enums, from, to)
 	copied.Extensions, copied.Defaults = moved(copied.Extensions, from, to), moved(copied.Defaults, from, to)
 
 	renumbered := map[uint32]uint32{}
@@ -64,16 +64,19 @@ func (c *Catalog) eachOID(visit func(...*uint32)) {
 		visit(&s.OID, &s.Type.OID, &s.OwnedBy.Table)
 	}
 	for _, v := range c.Views {
-		v.eachOID(visit)
+		visit(&v.OID)
+		for i := range v.Columns {
+			visit(&v.Columns[i].Type.OID)
+		}
+		for i := range v.Uses {
+			visit(&v.Uses[i].OID)
+		}
 	}
 	for _, e := range c.Enums {
 		visit(&e.OID)
 		for i := range e.Labels {
 			visit(&e.Labels[i].OID)
 		}
-	}
-	for _, k := range c.Collations {
-		visit(&k.OID)
 	}
 	for _, e := range c.Extensions {
 		visit(&e.OID)
@@ -85,22 +88,14 @@ func (c *Catalog) eachOID(visit func(...*uint32)) {
 
 func (t *Table) eachOID(visit func(...*uint32)) {
 	visit(&t.OID, &t.KeyOID)
-	if t.Materialized != nil {
-		t.Materialized.eachOID(visit)
-	}
 	for i := range t.Columns {
-		visit(&t.Columns[i].Type.OID, &t.Columns[i].Collate.OID)
+		visit(&t.Columns[i].Type.OID)
 	}
 	for i := range t.Checks {
 		visit(&t.Checks[i].OID)
 	}
 	for _, index := range t.Indexes {
 		visit(&index.OID)
-		for _, column := range index.Columns {
-			if column.Collate != nil {
-				visit(&column.Collate.OID)
-			}
-		}
 	}
 	for _, key := range t.ForeignKeys {
 		visit(&key.OID, &key.Parent, &key.ParentIndex)
@@ -115,14 +110,4 @@ func (t *Table) eachOID(visit func(...*uint32)) {
 		comments[oid] = text
 	}
 	t.Comments = comments
-}
-
-func (v *View) eachOID(visit func(...*uint32)) {
-	visit(&v.OID)
-	for i := range v.Columns {
-		visit(&v.Columns[i].Type.OID, &v.Columns[i].Collate.OID)
-	}
-	for i := range v.Uses {
-		visit(&v.Uses[i].OID)
-	}
 }

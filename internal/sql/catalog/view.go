@@ -17,18 +17,10 @@ type View struct {
 	SecurityInvoker bool `json:",omitempty"`
 	// SecurityBarrier keeps a query's conditions from seeing the rows that the view's own leave out.
 	SecurityBarrier bool `json:",omitempty"`
-	// CheckOption, if set, refuses to write a row that the view would not show.
-	CheckOption CheckOption `json:",omitempty"`
 	// Uses has all that the query names.
 	Uses    []Dependency `json:",omitempty"`
 	Comment string       `json:",omitempty"`
 }
-
-// CheckOption says whether the conditions of the views beneath a view count too.
-type CheckOption string
-
-// The check options.
-const LocalCheck, CascadedCheck CheckOption = "local", "cascaded"
 
 // Dependency is a use of the relation, function or type with an OID, and of the columns that it names.
 type Dependency struct {

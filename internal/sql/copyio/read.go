@@ -9,7 +9,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/types"
 )
 
@@ -76,7 +76,7 @@ func (r *Reader) readHeader() error {
 
 // readLine passes each of a line's fields to visit, in r.field. If fields is negative it only skips the line.
 func (r *Reader) readLine(fields int, visit func(i int, null bool) error) error {
-	if len(r.data) == 0 || atEndMarker(r.data) {
+	if rest, marked := bytes.CutPrefix(r.data, []byte(`\.`)); len(r.data) == 0 || marked && (len(rest) == 0 || rest[0] == '\n' || rest[0] == '\r') {
 		return io.EOF
 	}
 	r.line++
@@ -89,10 +89,7 @@ func (r *Reader) readLine(fields int, visit func(i int, null bool) error) error 
 			return pgerr.New(badFormat, "extra data after last expected column")
 		}
 		if i < fields {
-			null := r.forceNull[i] && string(r.field) == r.null // It may be quoted.
-			if string(raw) == r.null {
-				null = !r.forceNotNull[i]
-			}
+			null := string(raw) == r.null && !r.forceNotNull[i] || r.forceNull[i] && string(r.field) == r.null && string(raw) != r.null
 			if err := visit(i, null); err != nil {
 				return err
 			}
@@ -107,15 +104,6 @@ func (r *Reader) readLine(fields int, visit func(i int, null bool) error) error 
 		}
 		return nil
 	}
-}
-
-// atEndMarker reports whether the next line is the one that ends the data.
-func atEndMarker(data []byte) bool {
-	rest, marked := bytes.CutPrefix(data, []byte(`\.`))
-	if !marked {
-		return false
-	}
-	return len(rest) == 0 || rest[0] == '\n' || rest[0] == '\r'
 }
 
 func (r *Reader) skip(c byte) bool {

@@ -6,9 +6,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
-	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
@@ -27,14 +26,13 @@ type rowWork struct {
 
 func (c *Change) alterTable(n *pg.AlterTableStmt) string {
 	kind := kindName(n.Objtype)
-	if !slices.Contains([]string{"table", "view", "sequence", "index", materializedKind}, kind) {
+	if !slices.Contains([]string{"table", "view", "sequence", "index"}, kind) {
 		fail.Unsupported("ALTER %s", objectName(n.Objtype))
 	}
 	o, found := c.ownRelation(n.Relation, kind, n.MissingOk)
 	for i := 0; found && i < len(n.Cmds); i++ {
 		if cmd := n.Cmds[i].GetAlterTableCmd(); o.Kind == "table" {
 			t := c.table(n.Relation)
-			c.requireOriginalValues(t, cmd, n.Cmds[:i])
 			old := catalog.Clone(t)
 			c.reconcile(old, t, c.alter(t, cmd))
 			c.dropDependents(cmd.Name+" of table "+t.Name, cmd.Behavior)
@@ -45,25 +43,7 @@ func (c *Change) alterTable(n *pg.AlterTableStmt) string {
 	return "ALTER " + objectName(n.Objtype)
 }
 
-// requireOriginalValues refuses a USING that reads a column which the statement has already retyped. It
-// should see the rows as they were, but each command rewrites them in its turn.
-func (c *Change) requireOriginalValues(t *catalog.Table, cmd *pg.AlterTableCmd, earlier []*pg.Node) {
-	using := cmd.Def.GetColumnDef().GetRawDefault()
-	if cmd.Subtype != pg.AlterTableType_AT_AlterColumnType || using == nil || len(earlier) == 0 {
-		return
-	}
-	read := plan.NewUnit(c.after()).CheckColumns(exec.NewTable(t), "("+c.bind(t, using)+") IS NULL")
-	for _, n := range earlier {
-		if other := n.GetAlterTableCmd(); other.Subtype == cmd.Subtype && slices.Contains(read, t.Column(other.Name)) {
-			fail.Unsupported("a USING that reads column %q, which the same statement has retyped,", other.Name)
-		}
-	}
-}
-
 func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
-	if cmd.Subtype != pg.AlterTableType_AT_ChangeOwner {
-		requirePlain(t)
-	}
 	switch cmd.Subtype {
 	case pg.AlterTableType_AT_AddColumn:
 		return c.alterAddColumn(t, cmd)
@@ -91,7 +71,7 @@ func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 	case pg.AlterTableType_AT_DropConstraint:
 		c.dropConstraint(t, cmd)
 	case pg.AlterTableType_AT_ChangeOwner:
-		t.Owner = c.newOwnerIn(t.Namespace, cmd.Newowner)
+		t.Owner = c.newOwner(cmd.Newowner)
 		for _, s := range c.sequencesOf(t) {
 			s.Owner = t.Owner
 		}
@@ -150,8 +130,7 @@ func (c *Change) adoptIndex(t *catalog.Table, k *pg.Constraint) {
 	switch {
 	case k.Contype == pg.ConstrType_CONSTR_PRIMARY || k.Deferrable || k.Initdeferred:
 		fail.Unsupported("USING INDEX for a primary key or a deferrable constraint")
-	case index == nil && k.Indexname != t.KeyName,
-		index != nil && index.Progress != 0:
+	case index == nil && k.Indexname != t.KeyName || index != nil && index.Progress != 0:
 		fail.With("42704", "index %q does not exist", k.Indexname)
 	case !slices.Contains(t.Indexes, index) || index.Constraint:
 		fail.With("55000", "index %q belongs to another table, or to a constraint", k.Indexname)
@@ -191,7 +170,6 @@ func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 	schema := c.after()
 	verify(schema, t)
 	added := t.Indexes[min(len(old.Indexes), len(t.Indexes)):]
-	added = slices.DeleteFunc(slices.Clone(added), func(x *catalog.Index) bool { return x.Unserved != "" })
 	rekeyed := !slices.Equal(old.Key, t.Key)
 	switch {
 	case rekeyed && c.stages(old):
@@ -244,7 +222,7 @@ func (c *Change) rename(n *pg.RenameStmt) string {
 		return c.renameDatabase(n)
 	case "FUNCTION", "PROCEDURE", "ROUTINE":
 		return c.renameFunction(n)
-	case "TABLE", "VIEW", "SEQUENCE", "INDEX", "MATERIALIZED VIEW":
+	case "TABLE", "VIEW", "SEQUENCE", "INDEX":
 		return c.renameRelation(n)
 	case "COLUMN":
 		return c.renameColumn(n)
@@ -252,9 +230,6 @@ func (c *Change) rename(n *pg.RenameStmt) string {
 		return c.renameConstraint(n)
 	case "TRIGGER":
 		return c.renameTrigger(n)
-	case "COLLATION":
-		def := c.ownCollation(n.Object)
-		return c.moveCollation(def, def.Namespace, n.Newname)
 	case "TYPE":
 		e := c.ownEnum(n.Object.GetList().Items)
 		return c.moveEnum(e, e.Namespace, n.Newname)

@@ -21,9 +21,6 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work r
 		c.skip("42701", "column %q of relation %q already exists", def.Colname, t.Name)
 		return work
 	}
-	if slices.ContainsFunc(t.Triggers, func(g *catalog.Trigger) bool { return g.Deferral != catalog.NotDeferrable }) {
-		c.requireNothingDeferred(t, "ALTER TABLE") // Their rows have been kept without the new column.
-	}
 	oldChecks, oldIndexes, oldKeys := slices.Clone(t.Checks), len(t.Indexes), len(t.ForeignKeys)
 	c.addConstraints(t, c.addColumn(t, def))
 	validateKeys := func() {
@@ -89,10 +86,8 @@ func (c *Change) dropColumnsAlone(t *catalog.Table, names ...string) {
 // dependentsOf returns what keeps a column from being dropped or retyped.
 func (c *Change) dependentsOf(t *catalog.Table, ordinal int) (all []dependent) {
 	u, table := plan.NewUnit(c.before), exec.NewTable(t)
-	for _, q := range c.storedQueries() {
-		if use := q.Use(t.OID); use != nil && slices.Contains(use.Columns, ordinal) {
-			all = append(all, q.dependent)
-		}
+	for _, v := range c.viewsOf(t, ordinal) {
+		all = append(all, dependent{"view " + v.Name, func() { c.dropView(v) }})
 	}
 	for _, g := range t.Triggers {
 		if ofOld, ofNew := u.TriggerColumns(table, g); slices.Contains(slices.Concat(g.Columns, ofOld, ofNew), ordinal) {
@@ -165,7 +160,7 @@ func (c *Change) ordinalsOf(t *catalog.Table) (places []*int) {
 	for _, s := range c.sequencesOf(t) {
 		places = append(places, &s.OwnedBy.Ordinal)
 	}
-	for _, v := range c.storedQueries() {
+	for _, v := range c.Catalog.Views {
 		if use := v.Use(t.OID); use != nil {
 			add(use.Columns)
 		}
@@ -188,6 +183,7 @@ func (c *Change) dropExpression(t *catalog.Table, cmd *pg.AlterTableCmd) {
 // retypeColumn rewrites no row if the new type merely has more room than the old.
 func (c *Change) retypeColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work rowWork) {
 	def, i := cmd.Def.GetColumnDef(), plan.ColumnOf(t, cmd.Name)
+	plan.CheckCollation(def.CollClause.GetCollname())
 	c.requireNothingDeferred(t, "ALTER TABLE")
 	if dependents := c.dependentsOf(t, i); dependents != nil {
 		fail.Unsupported("altering the type of a column on which %s depends", dependents[0].name)
@@ -200,9 +196,7 @@ func (c *Change) retypeColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work row
 		work.rewrite, column.Missing = true, nil
 		work.using = map[string]string{column.Name: c.bind(t, def.RawDefault)}
 	}
-	collate := c.collateOf(def.CollClause.GetCollname(), to)
-	work.rewrite = work.rewrite || collate != column.Collate // Indexes and checks go by it.
-	column.Type, column.Collate = to, collate
+	column.Type = to
 	requireStorable(*column)
 	if slices.Contains(t.Key, i) {
 		requireOrdered(column.Type)

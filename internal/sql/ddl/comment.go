@@ -6,7 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -22,7 +22,7 @@ func (c *Change) comment(n *pg.CommentStmt) string {
 	}
 	name, parts := n.Object.GetString_().GetSval(), parse.Names(n.Object.GetList().GetItems())
 	switch kind := kindName(n.Objtype); kind {
-	case "table", "view", "sequence", "index", materializedKind:
+	case "table", "view", "sequence", "index":
 		c.commentOnRelation(kind, plan.RelationName(parts), n.Comment)
 	case "column", "tabconstraint", "trigger":
 		if len(parts) < 2 {
@@ -33,8 +33,6 @@ func (c *Change) comment(n *pg.CommentStmt) string {
 		c.ownFunction(n.Objtype, n.Object.GetObjectWithArgs()).Comment = n.Comment
 	case "type":
 		c.ownEnum(n.Object.GetTypeName().Names).Comment = n.Comment
-	case "collation":
-		c.ownCollation(n.Object).Comment = n.Comment
 	case "schema":
 		c.ownSchema(name).Comment = n.Comment
 	case "database":
@@ -53,9 +51,9 @@ func (c *Change) comment(n *pg.CommentStmt) string {
 func (c *Change) commentOnRelation(kind string, name *pg.RangeVar, text string) {
 	o, _ := c.ownRelation(name, kind, false)
 	switch {
-	case c.kindOf(o) != kind:
+	case o.Kind != kind:
 		fail.With(wrongKind, "%q is not a %s", o.Name, kind)
-	case o.Kind == "table":
+	case kind == "table":
 		c.table(name).Comment = text
 	case kind == "view":
 		c.Catalog.View(*o.In, o.Name).Comment = text

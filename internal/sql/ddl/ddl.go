@@ -10,13 +10,14 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/types"
 )
 
 // maxName is the longest name that PostgreSQL's parser lets through.
@@ -29,8 +30,6 @@ type Change struct {
 	Staging Staging
 	// Build is what has been left to the caller, if anything.
 	Build *Build
-	// Afterwards is for the caller to run once it has stored the catalog, each step with the newest schema.
-	Afterwards []func(*plan.Schema)
 
 	run    *exec.Run
 	before *plan.Schema
@@ -38,9 +37,9 @@ type Change struct {
 	gone []string
 }
 
-// NewChange starts a change to a schema, of whose catalog draft is a copy.
-func NewChange(run *exec.Run, schema *plan.Schema, draft *catalog.Catalog) *Change {
-	return &Change{Catalog: draft, run: run, before: schema}
+// NewChange starts a change to a schema.
+func NewChange(run *exec.Run, schema *plan.Schema) *Change {
+	return &Change{Catalog: catalog.Clone(schema.Catalog), run: run, before: schema}
 }
 
 // Statement carries out a statement, and returns its command tag.
@@ -53,12 +52,6 @@ func Compile(source *parse.Statement) Statement {
 		return func(c *Change) string { return c.createTable(n.CreateStmt) }
 	case *pg.Node_CreateTableAsStmt:
 		return func(c *Change) string { return c.createTableAs(source, n.CreateTableAsStmt) }
-	case *pg.Node_SelectStmt:
-		if n.SelectStmt.IntoClause != nil {
-			return func(c *Change) string { return c.selectInto(source, n.SelectStmt) }
-		}
-	case *pg.Node_RefreshMatViewStmt:
-		return func(c *Change) string { return c.refresh(n.RefreshMatViewStmt) }
 	case *pg.Node_IndexStmt:
 		return func(c *Change) string { return c.createIndex(n.IndexStmt) }
 	case *pg.Node_AlterTableStmt:
@@ -119,10 +112,6 @@ func Compile(source *parse.Statement) Statement {
 		return func(c *Change) string { return c.alterEnum(n.AlterEnumStmt) }
 	case *pg.Node_CreateTrigStmt:
 		return func(c *Change) string { return c.createTrigger(n.CreateTrigStmt) }
-	case *pg.Node_DefineStmt:
-		if n.DefineStmt.Kind == pg.ObjectType_OBJECT_COLLATION {
-			return func(c *Change) string { return c.createCollation(n.DefineStmt) }
-		}
 	case *pg.Node_DropStmt:
 		return func(c *Change) string { return c.drop(n.DropStmt) }
 	}
@@ -131,6 +120,15 @@ func Compile(source *parse.Statement) Statement {
 
 // after returns the schema as edited so far.
 func (c *Change) after() *plan.Schema { return c.before.With(c.Catalog) }
+
+// typeOf resolves a type for a definition, which makes the definition depend on it.
+func (c *Change) typeOf(name *pg.TypeName) types.Type {
+	t := plan.NewUnit(c.before).TypeOf(name)
+	if e := c.Catalog.EnumOf(t); e != nil && !c.Catalog.AllowsOn(c.run.Role, catalog.Usage, e.Object()) {
+		fail.With(plan.InsufficientPrivilege, "permission denied for type %s", e.Name)
+	}
+	return t
+}
 
 func (c *Change) skip(code pgerr.Code, format string, args ...any) {
 	c.run.Env.Notice("NOTICE", pgerr.New(code, format+", skipping", args...))
@@ -225,9 +223,6 @@ func (c *Change) renew(t *catalog.Table) {
 }
 
 func objectName(kind pg.ObjectType) string {
-	if kind == pg.ObjectType_OBJECT_MATVIEW {
-		return "MATERIALIZED VIEW"
-	}
 	return strings.ReplaceAll(strings.TrimPrefix(kind.String(), "OBJECT_"), "_", " ")
 }
 
@@ -236,12 +231,10 @@ func (c *Change) drop(n *pg.DropStmt) string {
 	for _, object := range n.Objects {
 		var err *pgerr.Error
 		switch kind {
-		case "TABLE", "INDEX", "VIEW", "SEQUENCE", "MATERIALIZED VIEW":
+		case "TABLE", "INDEX", "VIEW", "SEQUENCE":
 			err = c.dropRelation(kindName(n.RemoveType), parse.Names(object.GetList().Items))
 		case "TYPE":
 			err = c.dropType(object.GetTypeName())
-		case "COLLATION":
-			err = c.dropCollationNamed(object.GetList().Items)
 		case "TRIGGER":
 			err = c.dropTriggerNamed(parse.Names(object.GetList().Items))
 		case "FUNCTION", "PROCEDURE", "ROUTINE":
@@ -298,7 +291,6 @@ func verify(schema *plan.Schema, t *catalog.Table) {
 		}
 	}
 	schema.Validator(t)
-	verifyCollations(schema.Catalog, t)
 }
 
 // requireIntact refuses a change that has broken an expression in a table's definition.

@@ -1,14 +1,13 @@
 package ddl
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"unicode"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/plan"
@@ -49,9 +48,9 @@ func (c *Change) storedTexts(names []string) (all []storedText) {
 			c.tableTexts(t, add)
 		}
 	}
-	for _, q := range c.storedQueries() {
-		if q.database == database {
-			add(&q.Query, plan.Stored{Query: true}, q.name, q.drop)
+	for _, v := range c.Catalog.Views {
+		if v.Database == database {
+			add(&v.Query, plan.Stored{Query: true}, "view "+v.Name, func() { c.dropView(v) })
 		}
 	}
 	for _, f := range c.Catalog.Functions {
@@ -137,9 +136,9 @@ func (c *Change) dangling() *dependent {
 			exists[index.OID] = true
 		}
 	}
-	for _, v := range c.storedQueries() {
+	for _, v := range c.Catalog.Views {
 		if slices.ContainsFunc(v.Uses, func(use catalog.Dependency) bool { return !exists[use.OID] }) {
-			return &v.dependent
+			return &dependent{"view " + v.Name, func() { c.dropView(v) }}
 		}
 	}
 	for _, t := range c.Catalog.Tables {
@@ -159,7 +158,7 @@ func (c *Change) dangling() *dependent {
 			return &dependent{"function " + f.Name, func() { c.removeFunction(f) }}
 		}
 	}
-	if d := cmp.Or(c.brokenText(), c.ofLostCollation()); d != nil {
+	if d := c.brokenText(); d != nil {
 		return d
 	}
 	return c.ofLostType(func(t types.Type) bool { return t.HasEnum() && !exists[t.OID&^1] })

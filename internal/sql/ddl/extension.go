@@ -5,7 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
@@ -40,9 +40,6 @@ func (c *Change) createExtension(n *pg.CreateExtensionStmt) string {
 		}
 	}
 	e := &catalog.Extension{Namespace: c.namespaceForName(name), OID: c.Catalog.NewOID(), Name: n.Extname, Owner: c.run.User, Comment: known.Comment}
-	if e.Temporary() {
-		fail.Unsupported("an extension in a temporary schema")
-	}
 	c.Catalog.Extensions = append(c.Catalog.Extensions, e)
 	// None is created OR REPLACE, which would let whoever made one beforehand keep it.
 	for _, function := range known.Functions {

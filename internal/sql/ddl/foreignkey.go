@@ -7,7 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -43,7 +43,6 @@ func applyAttribute(constraints []*pg.Constraint, attribute pg.ConstrType) {
 func (c *Change) addForeignKey(t *catalog.Table, k *pg.Constraint) {
 	found := c.after().Table(k.Pktable)
 	parent := c.Catalog.TableByOID(found.OID)
-	requirePlain(parent)
 	switch {
 	case !c.Catalog.AllowsOn(c.run.Role, catalog.References, parent.Object()):
 		fail.With(plan.InsufficientPrivilege, "permission denied for table %s", parent.Name)

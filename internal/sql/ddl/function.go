@@ -7,7 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -16,9 +16,6 @@ import (
 )
 
 const invalidDefinition pgerr.Code = "42P13"
-
-// maxArguments is as in PostgreSQL, whose tools count on it.
-const maxArguments = 100
 
 func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
 	parts := parse.Names(n.Funcname)
@@ -30,9 +27,6 @@ func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
 	}
 	ApplyOptions(def, n.Options, c.before)
 	c.parameters(def, n.Parameters)
-	if len(def.Args) > maxArguments {
-		fail.With("54023", "functions cannot have more than %d arguments", maxArguments)
-	}
 	c.returnType(def, n.ReturnType)
 	i := slices.Index(c.Catalog.Functions, c.Catalog.Function(def.Namespace, def.Name, def.ArgTypes()))
 	if i < 0 {
@@ -128,7 +122,7 @@ func searchPathOption(n *pg.VariableSetStmt, schema *plan.Schema) *string {
 }
 
 func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
-	var inputs, outputs []string
+	var names []string
 	for _, n := range list {
 		written := n.GetFunctionParameter()
 		p := catalog.Param{Name: written.Name, Type: types.Record, Table: c.outputTable(written)}
@@ -138,15 +132,10 @@ func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
 			}
 		}
 		p.Default = c.bindDefault(p.Type, written.Defexpr)
-		// In SQL, which has no variables, a result may be named like an argument.
-		names := &inputs
-		if isOutput := written.Mode == pg.FunctionParameterMode_FUNC_PARAM_OUT || written.Mode == pg.FunctionParameterMode_FUNC_PARAM_TABLE; isOutput && def.Language == "sql" {
-			names = &outputs
-		}
-		if p.Name != "" && slices.Contains(*names, p.Name) {
+		if p.Name != "" && slices.Contains(names, p.Name) {
 			fail.With(invalidDefinition, "parameter name %q used more than once", p.Name)
 		}
-		*names = append(*names, p.Name)
+		names = append(names, p.Name)
 		mode := strings.TrimPrefix(written.Mode.String(), "FUNC_PARAM_")
 		if mode == "VARIADIC" || mode == "OUT" && def.Procedure {
 			fail.Unsupported("a %s parameter here", mode)

@@ -6,7 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/plan"
@@ -136,7 +136,6 @@ func (c *Change) dropAll(match func(catalog.Object) bool) {
 	dropMatching(c.Catalog.Sequences, match, c.dropSequence)
 	dropMatching(c.Catalog.Views, match, c.dropView)
 	dropMatching(c.Catalog.Enums, match, c.dropEnum)
-	dropMatching(c.Catalog.Collations, match, c.dropCollation)
 	dropMatching(c.Catalog.Extensions, match, c.dropExtension)
 	dropMatching(c.Catalog.Defaults, match, c.dropDefaults)
 }
@@ -170,9 +169,6 @@ func (c *Change) setSchema(n *pg.AlterObjectSchemaStmt) string {
 		if o, found := c.ownRelation(n.Relation, kindName(n.ObjectType), n.MissingOk); found {
 			c.moveRelation(o, to())
 		}
-	case n.ObjectType == pg.ObjectType_OBJECT_COLLATION:
-		def := c.ownCollation(n.Object)
-		c.moveCollation(def, to(), def.Name)
 	case n.ObjectType == pg.ObjectType_OBJECT_TYPE:
 		e := c.ownEnum(n.Object.GetList().Items)
 		c.moveEnum(e, to(), e.Name)
@@ -197,7 +193,6 @@ func (c *Change) bind(t *catalog.Table, expr *pg.Node) string {
 	if expr == nil {
 		return ""
 	}
-	c.requireUsageIn(expr)
 	return text(c.before.QualifyExpr(c.run.Env, t, expr, types.Type{}))
 }
 
@@ -206,6 +201,5 @@ func (c *Change) bindDefault(to types.Type, expr *pg.Node) string {
 	if expr == nil {
 		return ""
 	}
-	c.requireUsageIn(expr)
 	return text(c.before.QualifyExpr(c.run.Env, nil, expr, to))
 }

@@ -5,8 +5,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -18,10 +18,7 @@ import (
 func CanBeOnline(n *pg.Node) bool {
 	if cmds := n.GetAlterTableStmt().GetCmds(); len(cmds) == 1 {
 		k := cmds[0].GetAlterTableCmd().GetDef().GetConstraint()
-		if k.GetContype() == pg.ConstrType_CONSTR_UNIQUE {
-			return !k.Deferrable && k.Indexname == ""
-		}
-		return k.GetContype() == pg.ConstrType_CONSTR_PRIMARY
+		return k.GetContype() == pg.ConstrType_CONSTR_PRIMARY || k.GetContype() == pg.ConstrType_CONSTR_UNIQUE && !k.Deferrable && k.Indexname == ""
 	}
 	return n.GetIndexStmt() != nil
 }

@@ -6,7 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/plan"
@@ -36,7 +36,7 @@ func (c *Change) relation(name *pg.RangeVar, kind string, missingOK bool) (o cat
 		return o, false
 	case !found:
 		c.before.Table(name) // which says why not
-	case kind != anyKind && kind != c.kindOf(o):
+	case kind != anyKind && kind != o.Kind:
 		fail.With(wrongKind, "%q is not a %s", name.Relname, kind)
 	}
 	return o, true
@@ -46,7 +46,7 @@ func (c *Change) relation(name *pg.RangeVar, kind string, missingOK bool) (o cat
 func (c *Change) alterRelation(o catalog.Object, cmd *pg.AlterTableCmd) {
 	switch cmd.Subtype {
 	case pg.AlterTableType_AT_ChangeOwner:
-		owner := c.newOwnerIn(*o.In, cmd.Newowner)
+		owner := c.newOwner(cmd.Newowner)
 		if s := c.Catalog.SequenceByOID(o.OID); s != nil && s.OwnedBy.Table != 0 && owner != s.Owner {
 			fail.Unsupported("changing the owner of sequence %q apart from that of its table", s.Name)
 		}
@@ -74,7 +74,6 @@ func (c *Change) renameRelation(n *pg.RenameStmt) string {
 	if !found {
 		return "ALTER " + objectName(n.RenameType)
 	}
-	c.requireCreate(*o.In)
 	c.claim(*o.In, n.Newname, false)
 	switch o.Kind {
 	case "table":
@@ -194,11 +193,11 @@ func (c *Change) dropRelation(kind string, parts []string) *pgerr.Error {
 		return pgerr.New(undefinedObject, "index %q does not exist", name)
 	case !found:
 		return pgerr.New("42P01", "%s %q does not exist", kind, name)
-	case kind != c.kindOf(o):
-		fail.With(wrongKind, "%q is no %s; use DROP %s", name, kind, strings.ToUpper(c.kindOf(o)))
+	case kind != o.Kind:
+		fail.With(wrongKind, "%q is no %s; use DROP %s", name, kind, strings.ToUpper(o.Kind))
 	}
 	c.requireOwner(kind, name, *o.Owner)
-	switch o.Kind {
+	switch kind {
 	case "table":
 		c.requireNothingDeferred(c.Catalog.TableByOID(o.OID), "DROP TABLE")
 		c.dropTable(c.Catalog.TableByOID(o.OID))

@@ -6,7 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/password"
@@ -44,9 +44,6 @@ func (c *Change) role(name string) *catalog.Role {
 	if name == catalog.Founder {
 		fail.Unsupported("changing the role %s, whose password is a setting of each node, or its members,", name)
 	} else if role == nil {
-		if strings.HasPrefix(name, "pg_") {
-			fail.Unsupported("the predefined role %s", name)
-		}
 		fail.With(undefinedObject, "role %q does not exist", name)
 	}
 	return role
@@ -273,17 +270,12 @@ func (c *Change) alterOwner(n *pg.AlterOwnerStmt) string {
 		} else {
 			s.Owner = c.newOwner(n.Newowner)
 		}
-	case pg.ObjectType_OBJECT_COLLATION:
-		def := c.ownCollation(n.Object)
-		def.Owner = c.newOwnerIn(def.Namespace, n.Newowner)
 	case pg.ObjectType_OBJECT_TYPE:
-		def := c.ownEnum(n.Object.GetList().Items)
-		def.Owner = c.newOwnerIn(def.Namespace, n.Newowner)
+		c.ownEnum(n.Object.GetList().Items).Owner = c.newOwner(n.Newowner)
 	case pg.ObjectType_OBJECT_DATABASE:
 		c.ownDatabase(name).Owner = c.newOwner(n.Newowner)
 	default:
-		def := c.ownFunction(n.ObjectType, n.Object.GetObjectWithArgs())
-		def.Owner = c.newOwnerIn(def.Namespace, n.Newowner)
+		c.ownFunction(n.ObjectType, n.Object.GetObjectWithArgs()).Owner = c.newOwner(n.Newowner)
 	}
 	return "ALTER " + objectName(n.ObjectType)
 }

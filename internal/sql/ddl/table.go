@@ -9,7 +9,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -53,7 +52,7 @@ func (c *Change) createTable(n *pg.CreateStmt) string {
 		case element.GetConstraint() != nil:
 			constraints = append(constraints, element.GetConstraint())
 		default:
-			c.addLike(t, element.GetTableLikeClause())
+			fail.Unsupported("CREATE TABLE (LIKE ...)")
 		}
 	}
 	c.addConstraints(t, constraints)
@@ -68,11 +67,8 @@ func (c *Change) createTable(n *pg.CreateStmt) string {
 }
 
 func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt) string {
-	if n.Query.GetSelectStmt() == nil {
-		fail.Unsupported("CREATE TABLE AS EXECUTE")
-	}
-	if n.Objtype == pg.ObjectType_OBJECT_MATVIEW {
-		return c.createMaterialized(n)
+	if n.Objtype != pg.ObjectType_OBJECT_TABLE || n.Query.GetSelectStmt() == nil {
+		fail.Unsupported("a materialized view, or CREATE TABLE AS EXECUTE,")
 	}
 	var u *plan.Unit
 	// The new table must not hide one of its name that the query reads from a later schema.
@@ -92,8 +88,7 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 		if i < len(n.Into.ColNames) {
 			columns[i].Name = parse.Names(n.Into.ColNames)[i]
 		}
-		c.requireUsage(columns[i].Type)
-		appendColumn(t, catalog.Column{Name: columns[i].Name, Type: columns[i].Type, Collate: columns[i].Collate})
+		appendColumn(t, catalog.Column{Name: columns[i].Name, Type: columns[i].Type})
 	}
 	if t == nil || n.Into.SkipData {
 		return "CREATE TABLE AS"
@@ -104,15 +99,6 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 	f := c.run.Push(&u.Layout)
 	fill(f)
 	return "SELECT " + strconv.FormatInt(f.Count, 10)
-}
-
-// selectInto is an older spelling of CREATE TABLE AS.
-func (c *Change) selectInto(source *parse.Statement, n *pg.SelectStmt) string {
-	query := proto.CloneOf(n)
-	query.IntoClause = nil
-	return c.createTableAs(source, &pg.CreateTableAsStmt{
-		Objtype: pg.ObjectType_OBJECT_TABLE, Into: n.IntoClause, Query: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}},
-	})
 }
 
 func appendColumn(t *catalog.Table, column catalog.Column) {
@@ -128,11 +114,12 @@ func appendColumn(t *catalog.Table, column catalog.Column) {
 
 // addColumn returns those of the column's constraints that must wait until the table has all its columns.
 func (c *Change) addColumn(t *catalog.Table, def *pg.ColumnDef) (constraints []*pg.Constraint) {
+	plan.CheckCollation(def.CollClause.GetCollname())
 	typ, serial := serialType(def.TypeName)
 	if !serial {
 		typ = c.typeOf(def.TypeName)
 	}
-	appendColumn(t, catalog.Column{Name: def.Colname, Type: typ, Collate: c.collateOf(def.CollClause.GetCollname(), typ), NotNull: serial})
+	appendColumn(t, catalog.Column{Name: def.Colname, Type: typ, NotNull: serial})
 	i := len(t.Columns) - 1
 	column, nullable, sources := &t.Columns[i], false, 0
 	if serial {
@@ -201,7 +188,6 @@ func (c *Change) addConstraint(t *catalog.Table, k *pg.Constraint) {
 			fail.With("42P16", "multiple primary keys for table %q are not allowed", t.Name)
 		}
 		name := cmp.Or(k.Conname, freeName(c.taken(t.Namespace), "pkey", t.Name))
-		c.requireCreate(t.Namespace)
 		c.claim(t.Namespace, name, false)
 		t.Key, t.KeyName, t.KeyOID = keyColumns(t, k), name, c.Catalog.NewOID()
 		for _, i := range t.Key {
@@ -263,7 +249,6 @@ func (c *Change) addIndex(t *catalog.Table, index *catalog.Index, suffix string,
 		fail.With("54011", "cannot use more than %d columns in an index", maxIndexColumns)
 	}
 	index.Name = cmp.Or(index.Name, freeName(c.taken(t.Namespace), suffix, append([]string{t.Name}, columns...)...))
-	c.requireCreate(t.Namespace)
 	c.claim(t.Namespace, index.Name, false)
 	index.ID, index.OID = c.Catalog.NewIndexID(t), c.Catalog.NewOID()
 	t.Indexes = append(t.Indexes, index)
@@ -273,15 +258,16 @@ func (c *Change) addIndex(t *catalog.Table, index *catalog.Index, suffix string,
 // that changes a result.
 func (c *Change) createIndex(n *pg.IndexStmt) string {
 	t := c.table(n.Relation)
+	if n.AccessMethod != "btree" && n.AccessMethod != "hash" {
+		fail.Unsupported("an index USING %s", n.AccessMethod)
+	}
 	old := catalog.Clone(t)
 	index := &catalog.Index{Name: n.Idxname, Unique: n.Unique, NullsEqual: n.NullsNotDistinct, Hash: n.AccessMethod == "hash"}
-	if n.AccessMethod != "btree" && !index.Hash {
-		c.declareOnly(index, n.AccessMethod)
-	}
 	index.Where = c.bind(t, n.WhereClause)
 	var names []string
 	for _, param := range n.IndexParams {
 		elem := param.GetIndexElem()
+		plan.CheckCollation(elem.Collation)
 		if class := parse.Names(elem.Opclass); len(class) > 0 && !strings.HasSuffix(class[len(class)-1], "_ops") {
 			fail.With("42704", "operator class %q does not exist", class[len(class)-1])
 		}
@@ -297,10 +283,6 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 			name = parts[len(parts)-1]
 		}
 		index.Columns, names = append(index.Columns, column), append(names, name)
-		if last := len(index.Columns) - 1; len(elem.Collation) > 0 {
-			indexed := plan.NewUnit(c.before).IndexColumn(exec.NewTable(t), index, last)
-			index.Columns[last].Collate = new(c.collateOf(elem.Collation, indexed.Type))
-		}
 	}
 	for _, included := range n.IndexIncludingParams {
 		name := included.GetIndexElem().Name
@@ -311,17 +293,4 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 		c.reconcile(old, t, rowWork{})
 	}
 	return "CREATE INDEX"
-}
-
-// declareOnly accepts an index of a kind that could only make queries faster. To refuse it would stop a migration
-// or a dump over something that changes no result.
-func (c *Change) declareOnly(index *catalog.Index, method string) {
-	switch {
-	case !slices.Contains(catalog.UnservedMethods, method):
-		fail.With(undefinedObject, "access method %q does not exist", method)
-	case index.Unique:
-		fail.Unsupported("a unique index USING %s", method)
-	}
-	index.Unserved = method
-	c.run.Env.Notice("WARNING", pgerr.New("01000", "an index USING %s is kept in the schema, but is not built, and speeds up no query", method))
 }

@@ -1,7 +1,7 @@
 package ddl
 
 import (
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/txn"
@@ -29,7 +29,6 @@ func (c *Change) copyDatabase(template, d *catalog.Database) {
 		exec.NewSequence(s).Create(c.run, exec.NewSequence(originals[s]).Reached(c.run))
 	}
 	all.Tables, all.Functions = append(all.Tables, copied.Tables...), append(all.Functions, copied.Functions...)
-	all.Collations = append(all.Collations, copied.Collations...)
 	all.Sequences, all.Views, all.Enums = append(all.Sequences, copied.Sequences...), append(all.Views, copied.Views...), append(all.Enums, copied.Enums...)
 	all.Extensions, all.Defaults = append(all.Extensions, copied.Extensions...), append(all.Defaults, copied.Defaults...)
 }

@@ -16,7 +16,7 @@ func (c *Change) tempSchema() catalog.Namespace {
 	name, d := c.before.Scope().Temp, c.database()
 	switch {
 	case name == "":
-		fail.Unsupported("a temporary object of a function's, before the connection itself has created one,")
+		fail.Unsupported("creating a temporary object in this way")
 	case !c.Catalog.AllowsOn(c.run.Role, catalog.Temporary, d.Object()):
 		fail.With(plan.InsufficientPrivilege, "permission denied to create temporary tables in database %q; it needs GRANT TEMPORARY", d.Name)
 	case d.Schema(name) == nil:

@@ -6,7 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -24,7 +24,6 @@ func (c *Change) createTrigger(n *pg.CreateTrigStmt) string {
 		fail.Unsupported("a trigger on a view")
 	}
 	t := c.editable(n.Relation)
-	requirePlain(t)
 	g := &catalog.Trigger{
 		Name: n.Trigname, Args: parse.Names(n.Args), Events: catalog.Events(n.Events), Before: n.Timing == timingBefore,
 		ForEachRow: n.Row, Constraint: n.Isconstraint, Deferral: deferralOf(n.Deferrable, n.Initdeferred),

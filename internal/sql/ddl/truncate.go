@@ -6,7 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/plan"
@@ -15,7 +15,6 @@ import (
 func (c *Change) truncate(n *pg.TruncateStmt) string {
 	var tables []*catalog.Table
 	add := func(t *catalog.Table) {
-		requirePlain(t)
 		if !c.Catalog.AllowsOn(c.run.Role, catalog.Truncate, t.Object()) {
 			fail.With(plan.InsufficientPrivilege, "permission denied for table %s", t.Name)
 		}
@@ -45,12 +44,8 @@ func (c *Change) truncate(n *pg.TruncateStmt) string {
 		c.empty(t, n.RestartSeqs)
 	}
 	for _, t := range tables {
-		if oid := t.OID; len(t.Triggers) > 0 {
-			c.Afterwards = append(c.Afterwards, func(s *plan.Schema) {
-				if emptied := s.Catalog.TableByOID(oid); emptied != nil { // An earlier trigger may have dropped it.
-					s.FireOnTruncate(c.run, emptied, false)
-				}
-			})
+		if len(t.Triggers) > 0 {
+			c.after().FireOnTruncate(c.run, t, false)
 		}
 	}
 	return "TRUNCATE TABLE"

@@ -2,7 +2,7 @@ package ddl
 
 import (
 	"slices"
-	"strings"
+	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -15,16 +15,12 @@ import (
 const invalidTableDefinition = "42P16"
 
 func (c *Change) createView(n *pg.ViewStmt) string {
-	c.requireUsageIn(n.Query)
+	if n.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION {
+		fail.Unsupported("WITH CHECK OPTION")
+	}
 	v := c.before.DefineView(c.run.Env, n.Query)
 	v.Namespace, v.Name, v.Owner = c.namespaceFor(n.View), n.View.Relname, c.run.User
-	v.CheckOption = map[pg.ViewCheckOption]catalog.CheckOption{
-		pg.ViewCheckOption_LOCAL_CHECK_OPTION: catalog.LocalCheck, pg.ViewCheckOption_CASCADED_CHECK_OPTION: catalog.CascadedCheck,
-	}[n.WithCheckOption]
 	applyViewOptions(v, n.Options, true)
-	if v.CheckOption != "" && c.before.WritableColumns(v) == nil {
-		fail.Unsupported("WITH CHECK OPTION on a view that is not automatically updatable")
-	}
 	if len(n.Aliases) > len(v.Columns) {
 		fail.With(parse.SyntaxError, "CREATE VIEW specifies more column names than columns")
 	}
@@ -35,8 +31,10 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 	for _, column := range v.Columns {
 		appendColumn(distinct, column)
 	}
-	if !v.Temporary() && c.usesTemporary(v) {
-		fail.Unsupported("a view of a temporary table, without TEMPORARY,")
+	for o := range c.Catalog.Objects() {
+		if o.In != nil && o.In.Temporary() && !v.Temporary() && v.Use(o.OID) != nil {
+			fail.Unsupported("a view of a temporary table, without TEMPORARY,")
+		}
 	}
 
 	o, exists := c.Catalog.Relation(v.Namespace, v.Name)
@@ -52,11 +50,10 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 		fail.With(wrongKind, "%q is not a view", v.Name)
 	}
 	c.requireOwner(o.Kind, o.Name, old.Owner)
-	same := func(a, b catalog.Column) bool { return a.Name == b.Name && a.Type == b.Type && a.Collate == b.Collate }
+	same := func(a, b catalog.Column) bool { return a.Name == b.Name && a.Type == b.Type }
 	if len(v.Columns) < len(old.Columns) || !slices.EqualFunc(old.Columns, v.Columns[:len(old.Columns)], same) {
 		fail.With(invalidTableDefinition, "cannot drop, rename or change the data type of a view's columns")
 	}
-	old.CheckOption = v.CheckOption
 	old.Query, old.Columns, old.Uses, old.SecurityInvoker, old.SecurityBarrier = v.Query, v.Columns, v.Uses, v.SecurityInvoker, v.SecurityBarrier
 	return "CREATE VIEW"
 }
@@ -64,26 +61,26 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 // applyViewOptions sets some options, or resets them.
 func applyViewOptions(v *catalog.View, options []*pg.Node, set bool) {
 	for _, n := range options {
-		option := n.GetDefElem()
-		flag := func() bool {
-			value, err := types.ParseText(types.Bool, optionText(option), nil)
-			if err != nil {
-				fail.With(invalidValue, "invalid value for boolean option %q: %s", option.Defname, optionText(option))
+		option, on := n.GetDefElem(), set
+		if set && option.Arg != nil {
+			word := option.Arg.GetString_().GetSval()
+			if name := option.Arg.GetTypeName(); name != nil {
+				word = parse.Names(name.Names)[0]
+			} else if number := option.Arg.GetInteger(); number != nil {
+				word = strconv.Itoa(int(number.Ival))
 			}
-			return set && value.Bool()
+			value, err := types.ParseText(types.Bool, word, nil)
+			if on = value.Bool(); err != nil && option.Defname != "check_option" {
+				fail.With(invalidValue, "invalid value for boolean option %q: %s", option.Defname, word)
+			}
 		}
-		switch word := catalog.CheckOption(strings.ToLower(optionText(option))); option.Defname {
+		switch option.Defname {
 		case "security_invoker":
-			v.SecurityInvoker = flag()
+			v.SecurityInvoker = on
 		case "security_barrier":
-			v.SecurityBarrier = flag()
+			v.SecurityBarrier = on
 		case "check_option":
-			if !set {
-				word = ""
-			} else if word != catalog.LocalCheck && word != catalog.CascadedCheck {
-				fail.With(invalidValue, "invalid value for enum option \"check_option\": %s", word)
-			}
-			v.CheckOption = word
+			fail.Unsupported("WITH CHECK OPTION")
 		default:
 			fail.With(invalidValue, "unrecognized parameter %q", option.Defname)
 		}
@@ -94,11 +91,10 @@ func (c *Change) dropView(v *catalog.View) {
 	c.Catalog.Views, c.gone = without(c.Catalog.Views, v), append(c.gone, v.Name)
 }
 
-func (c *Change) usesTemporary(v *catalog.View) bool {
-	for o := range c.Catalog.Objects() {
-		if o.In != nil && o.In.Temporary() && v.Use(o.OID) != nil {
-			return true
-		}
-	}
-	return false
+// viewsOf returns the views that name a column of a table.
+func (c *Change) viewsOf(t *catalog.Table, ordinal int) []*catalog.View {
+	return slices.DeleteFunc(slices.Clone(c.Catalog.Views), func(v *catalog.View) bool {
+		use := v.Use(t.OID)
+		return use == nil || !slices.Contains(use.Columns, ordinal)
+	})
 }

@@ -2,11 +2,10 @@ package engine
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 )
 
@@ -19,17 +18,17 @@ type meter struct {
 }
 
 func (m *meter) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return m.GetColumns(key, mode, nil)
+	return m.GetParts(key, mode, nil)
 }
 
-func (m *meter) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
+func (m *meter) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
 	if key.Table() >= keys.FirstUserTable {
 		if m.rows++; !m.fetched[string(key)] {
 			m.fetched[string(key)] = true
 			m.trips++
 		}
 	}
-	return m.Tx.GetColumns(key, mode, use)
+	return m.Tx.GetParts(key, mode, use)
 }
 
 func (m *meter) Prefetch(list []keys.Key) error {
@@ -223,20 +222,6 @@ func TestReadOnlyFollowsCalls(t *testing.T) {
 		db.must("SELECT")
 		if p, err := db.engine.Latest().Plan(db.query(sql)); err != nil || p.ReadOnly != want {
 			t.Errorf("%s: ReadOnly is not %v, with error %v", sql, want, err)
-		}
-	}
-}
-
-func TestOrUsesAKeyForEachArm(t *testing.T) {
-	db := newDatabase(t, "CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, phone text, note text); CREATE INDEX ON users (phone)")
-	for where, scans := range map[string]bool{
-		"email = 'a' OR phone = 'b'":                       false,
-		"note = 'n' AND (id = 1 OR phone IN ('a', 'b'))":   false,
-		"(phone = 'a' AND note = 'n') OR email LIKE 'ab%'": false,
-		"email = 'a' OR note = 'n'":                        true,
-	} {
-		if plan := db.must("EXPLAIN SELECT * FROM users WHERE " + where); strings.Contains(plan, "Seq Scan") != scans {
-			t.Errorf("%s:\n%s", where, plan)
 		}
 	}
 }

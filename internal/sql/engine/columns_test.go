@@ -3,7 +3,7 @@ package engine
 import (
 	"testing"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 )
 

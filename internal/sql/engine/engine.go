@@ -1,4 +1,4 @@
-// Package engine runs the statements that touch data or the schema. It caches
+// Package engine is the door to SQL for the statements that touch data or the schema. It caches
 // schemas and plans, and runs a plan against a txn.Tx.
 //
 // Nothing here has an effect but on the Tx, the Env and the Sink, so an attempt can be made again,
@@ -11,8 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tidewater/internal/base/governor"
-	"tidewater/internal/base/keys"
+	"tidewater/internal/governor"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -31,6 +31,12 @@ type Scope = exec.Scope
 // Setting describes a run-time parameter.
 type Setting = exec.Setting
 
+// Backend is a client connection, and Backends tells of a node's.
+type (
+	Backend  = exec.Backend
+	Backends = exec.Backends
+)
+
 // DefaultScope is that of a new connection to the default database.
 var DefaultScope = plan.DefaultScope
 
@@ -45,7 +51,7 @@ type Schema struct {
 	*plan.Schema
 	// id is the value of keys.SchemaVersion, which is absent in a new database.
 	id      string
-	image   *catalog.Image
+	digests catalog.Digests
 	viewers *viewers
 }
 
@@ -58,7 +64,7 @@ func (s *Schema) In(scope exec.Scope, user string) *Schema {
 	if s.viewers.count.Add(1)%maxViewers == 0 {
 		s.viewers.seen.Clear()
 	}
-	seen := &Schema{s.Schema.In(scope, user), s.id, s.image, s.viewers}
+	seen := &Schema{s.Schema.In(scope, user), s.id, s.digests, s.viewers}
 	s.viewers.seen.Store(who, seen)
 	return seen
 }
@@ -97,8 +103,7 @@ type Engine struct {
 // New returns an engine.
 func New() *Engine {
 	library := &plan.Library{Functions: system.Functions(), Views: system.Views(), Compile: plpgsql.Compile}
-	empty := catalog.NewImage(catalog.Empty())
-	e := &Engine{empty: &Schema{Schema: plan.NewSchema(empty.Catalog, library), image: empty, viewers: new(viewers)}}
+	e := &Engine{empty: &Schema{Schema: plan.NewSchema(catalog.Empty(), library), digests: catalog.Empty().Digests(), viewers: new(viewers)}}
 	e.memory = governor.NewBudget(exec.NodeMemory, "running statements")
 	e.latest.Store(e.empty)
 	return e
@@ -153,7 +158,8 @@ func (e *Engine) decode(stored catalog.Stored) *Schema {
 	if s := e.find(stored.Version); s != nil {
 		return s
 	}
-	return e.keep(stored.Version, fail.Must(stored.Image(e.Latest().image)))
+	c := fail.Must(stored.Decode())
+	return e.keep(stored.Version, c, c.Digests())
 }
 
 func (e *Engine) find(id string) *Schema {
@@ -170,8 +176,8 @@ func (e *Engine) find(id string) *Schema {
 	return nil
 }
 
-func (e *Engine) keep(id string, image *catalog.Image) *Schema {
-	s := &Schema{e.empty.With(image.Catalog), id, image, new(viewers)}
+func (e *Engine) keep(id string, c *catalog.Catalog, digests catalog.Digests) *Schema {
+	s := &Schema{e.empty.With(c), id, digests, new(viewers)}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.kept[e.next], e.next = s, (e.next+1)%keptSchemas
@@ -180,19 +186,16 @@ func (e *Engine) keep(id string, image *catalog.Image) *Schema {
 
 // store writes a changed catalog. Its id is random, and not a count, because transactions that never
 // commit make schemas too, and no two may share an id.
-func (e *Engine) store(run *exec.Run, old *Schema, draft *catalog.Catalog) *Schema {
-	image := old.image.Next(draft)
-	changed := old.image.Digests.Changed(image.Digests)
-	allocated := image.Catalog.NextID != old.Catalog.NextID || image.Catalog.NextOID != old.Catalog.NextOID
-	if len(changed) == 0 && !allocated {
-		old.image.Reuse(image)
+func (e *Engine) store(run *exec.Run, old *Schema, c *catalog.Catalog) *Schema {
+	digests := c.Digests()
+	changed := old.digests.Changed(digests)
+	if len(changed) == 0 && c.NextID == old.Catalog.NextID && c.NextOID == old.Catalog.NextOID {
 		return old
 	}
-	fail.If(image.CheckGrowth(old.image))
-	s, op := e.keep(rand.Text(), image), keys.Update
+	s, op := e.keep(rand.Text(), c, digests), keys.Update
 	if old.id == "" {
 		op = keys.Insert
 	}
-	run.Check(catalog.Write(run.Tx, op, s.id, image, changed))
+	run.Check(catalog.Write(run.Tx, op, s.id, c, changed))
 	return s
 }

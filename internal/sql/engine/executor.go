@@ -3,8 +3,8 @@ package engine
 import (
 	"strconv"
 
-	"tidewater/internal/base/governor"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/governor"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
@@ -37,10 +37,6 @@ type Executor struct {
 	// CompiledOnly ends an attempt with txn.Unprepared rather than decode a catalog or plan a statement,
 	// which cannot be metered.
 	CompiledOnly bool
-	// RequireGateway returns an error if the attempt is not at its client's node.
-	RequireGateway func() error
-	// Tidies, if set, reports whether the temporary tables' actions ON COMMIT are going to be carried out.
-	Tidies func() bool
 
 	// Newer is the node's latest schema, if that has changed since the snapshot. It takes effect at Begin.
 	Newer *Schema
@@ -53,13 +49,11 @@ type Executor struct {
 	// relied is the plan whose definitions the Tx was given last.
 	relied *Plan
 	host   host
-	// editing says that a draft of the catalog is being changed.
-	editing bool
 }
 
 // NewExecutor returns an executor.
 func (e *Engine) NewExecutor() *Executor {
-	x := &Executor{engine: e, schema: e.empty, run: exec.NewRun(e.memory), RequireGateway: func() error { return nil }}
+	x := &Executor{engine: e, schema: e.empty, run: exec.NewRun(e.memory)}
 	x.host.x, x.run.Host = x, &x.host
 	return x
 }
@@ -175,9 +169,6 @@ func (x *Executor) relyOn(p *Plan) {
 // Schema returns the attempt's schema, with the changes that this executor has made to it.
 func (x *Executor) Schema() *Schema { return x.schema }
 
-// Configure notes a call of set_config by the running statement.
-func (x *Executor) Configure(call exec.Configured) { x.run.Configure(call) }
-
 // TxErr returns the error with which the Tx ended the attempt, if it did. Such an error is no answer.
 func (x *Executor) TxErr() error { return x.run.TxErr }
 
@@ -262,23 +253,9 @@ func (x *Executor) change(edit func(c *ddl.Change)) { x.use(x.edit(x.schema, edi
 // edit stores a changed schema, and returns it.
 func (x *Executor) edit(schema *Schema, edit func(c *ddl.Change)) *Schema {
 	x.run.RefuseInRebuild("change the schema")
-	if x.editing { // Both drafts would give out the same ids, and the outer would then replace the inner.
-		fail.Unsupported("a schema change by a function that another schema change calls")
-	}
 	x.run.RelyOnCatalog()
 	x.run.Check(catalog.Guard(x.run.Tx))
-	x.run.Spend(schema.image.Size()) // The row is small for its text, and must not pass for cheap beside an adjudicator.
-	c := ddl.NewChange(x.run, schema.Schema, schema.image.Draft())
-	func() {
-		defer func() { x.editing = false }()
-		x.editing = true
-		edit(c)
-	}()
-	stored := x.engine.store(x.run, schema, c.Catalog)
-	for _, step := range c.Afterwards {
-		x.host.altered = true
-		step(schema.With(stored.Catalog))
-		stored = x.engine.schemaOf(x.run, false)
-	}
-	return stored
+	c := ddl.NewChange(x.run, schema.Schema)
+	edit(c)
+	return x.engine.store(x.run, schema, c.Catalog)
 }

@@ -6,11 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/clock"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
-	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -28,7 +27,8 @@ func (testEnv) User() string                                      { return "tide
 func (testEnv) UserOID() uint32                                   { return 0 }
 func (testEnv) Scope() Scope                                      { return DefaultScope }
 func (testEnv) ISOIntervals() bool                                { return false }
-func (testEnv) Cluster() *monitor.Reader                          { return nil }
+func (testEnv) Backends() []Backend                               { return nil }
+func (testEnv) Backend(uint32) (Backend, bool)                    { return Backend{}, false }
 func (testEnv) Role() string                                      { return "" }
 func (testEnv) Trusted() bool                                     { return true }
 func (testEnv) Configure(_, value string, _ bool) (string, error) { return value, nil }

@@ -3,7 +3,7 @@ package engine
 import (
 	"slices"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/fail"
@@ -38,8 +38,6 @@ func (h *host) current(caller *plan.Unit) *Schema {
 
 func (h *host) Current(caller *plan.Unit) *plan.Schema { return h.current(caller).Schema }
 
-func (h *host) RequireGateway() { fail.If(h.x.RequireGateway()) }
-
 func (h *host) Enter(u *plan.Unit) (leave func()) {
 	depth := len(h.running)
 	h.running = append(h.running, u)
@@ -58,38 +56,10 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) {
 	h.refresh()
 
 	// Code that has been compiled for the old definitions would go on to write rows that no longer fit.
-	temp := x.viewer.Scope.Temp
-	actsOnCommit := func(t *catalog.Table) bool {
-		return t.Schema == temp && (t.OnCommit == catalog.DropTable || t.OnCommit == catalog.DeleteRows)
-	}
-	if x.Tidies != nil && !x.Tidies() && slices.ContainsFunc(after.Catalog.Tables, actsOnCommit) {
-		fail.Unsupported("ON COMMIT in a function, before the connection itself has created such a table,")
-	}
-
-	// All code relies on the temporary objects as a whole, which matters here only if it has named one.
-	tempNames := append(namesIn(before.Catalog, temp), namesIn(after.Catalog, temp)...)
 	for _, u := range h.running {
-		used := u.Definitions()
-		namesTemp := slices.ContainsFunc(tempNames, func(d keys.Definition) bool { return slices.Contains(used, d) })
-		used = slices.DeleteFunc(used, func(d keys.Definition) bool {
-			return d == catalog.Global || d == catalog.TempDefinition(temp) && !namesTemp
-		})
-		if !before.image.Digests.Agree(after.image.Digests, used) {
+		used := slices.DeleteFunc(u.Definitions(), func(d keys.Definition) bool { return d == catalog.Global })
+		if !before.digests.Agree(after.digests, used) {
 			fail.With("55006", "a function cannot change the definition of something that its callers use; change it in a statement of its own")
 		}
 	}
-}
-
-// namesIn returns the definitions on which a look-up of any object of a schema relies.
-func namesIn(c *catalog.Catalog, schema string) (all []keys.Definition) {
-	for o := range c.Objects() {
-		switch {
-		case o.In == nil || o.In.Schema != schema:
-		case o.Kind == "function":
-			all = append(all, catalog.FunctionDefinition(o.In.Database, o.Name))
-		default:
-			all = append(all, catalog.RelationDefinition(o.In.Database, o.Name))
-		}
-	}
-	return all
 }

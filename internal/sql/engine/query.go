@@ -3,8 +3,6 @@ package engine
 import (
 	"fmt"
 	"maps"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +10,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
@@ -205,7 +203,7 @@ func (f *fitted) suited(schema *Schema) *Plan {
 	switch {
 	case p == nil || f.schema.SameVersion(schema):
 		return p
-	case p.definitions != nil && f.schema.image.Digests.Agree(schema.image.Digests, p.definitions):
+	case p.definitions != nil && f.schema.digests.Agree(schema.digests, p.definitions):
 		return p
 	}
 	return nil
@@ -328,15 +326,14 @@ func selectColumns(name *pg.RangeVar, t *catalog.Table, listed []*pg.Node) *pg.N
 
 // compileExplain reports whether the statement is also run.
 func (p *Plan) compileExplain(source *parse.Statement, n *pg.ExplainStmt) (analyze bool) {
-	format := "text"
 	for _, option := range n.Options {
 		switch name, value := option.GetDefElem().Defname, option.GetDefElem().Arg; name {
 		case "analyze":
 			word := value.GetString_().GetSval()
 			analyze = value == nil || word == "true" || word == "on" || value.GetInteger().GetIval() == 1
 		case "format":
-			if format = strings.ToLower(value.GetString_().GetSval()); !slices.Contains([]string{"text", "json", "yaml", "xml"}, format) {
-				fail.With("22023", "unrecognized value for EXPLAIN option \"format\": %q", format)
+			if format := value.GetString_().GetSval(); format != "text" {
+				fail.Unsupported("EXPLAIN (FORMAT %s)", format)
 			}
 		case "verbose", "costs", "settings", "buffers", "wal", "timing", "summary":
 		default:
@@ -346,25 +343,16 @@ func (p *Plan) compileExplain(source *parse.Statement, n *pg.ExplainStmt) (analy
 	s := p.unit.CompileNode(source, n.Query)
 	lines, run := s.Explain(), s.Bind(func(*exec.Frame) bool { return true })
 	p.Columns, p.ReturnsRows, p.tag = []Column{{Name: "QUERY PLAN", Type: types.Text}}, true, Tag{Command: "EXPLAIN"}
-	if format == "json" {
-		p.Columns[0].Type = types.JSON
-	}
 	p.body = func(f *exec.Frame) {
 		s.Authorize(f)
-		var measured *plan.Measurement
+		line := func(text string) { send(f, []types.Value{types.NewText(text)}) }
+		for _, text := range lines {
+			line(text)
+		}
 		if start := time.Now(); analyze {
 			run(f)
-			measured = &plan.Measurement{Rows: f.Count, Milliseconds: time.Since(start).Seconds() * 1000}
-		}
-		texts := slices.Clip(lines)
-		switch {
-		case format != "text":
-			texts = []string{s.ExplainAs(format, measured)}
-		case analyze:
-			texts = append(texts, fmt.Sprint("Rows: ", measured.Rows), fmt.Sprintf("Execution Time: %.3f ms", measured.Milliseconds))
-		}
-		for _, text := range texts {
-			send(f, []types.Value{types.NewText(text)})
+			line(fmt.Sprint("Rows: ", f.Count))
+			line(fmt.Sprintf("Execution Time: %.3f ms", time.Since(start).Seconds()*1000))
 		}
 	}
 	return analyze

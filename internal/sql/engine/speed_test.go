@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
@@ -18,10 +18,10 @@ type replayTx struct {
 }
 
 func (r *replayTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return r.GetColumns(key, mode, nil)
+	return r.GetParts(key, mode, nil)
 }
 
-func (r *replayTx) GetColumns(key keys.Key, mode txn.ReadMode, _ *txn.Use) ([]byte, error) {
+func (r *replayTx) GetParts(key keys.Key, mode txn.ReadMode, _ *txn.Use) ([]byte, error) {
 	if r.next++; r.next > len(r.values) {
 		value, err := r.Tx.Get(key, mode)
 		r.values = append(r.values, value)
@@ -33,7 +33,7 @@ func (r *replayTx) GetColumns(key keys.Key, mode txn.ReadMode, _ *txn.Use) ([]by
 func (r *replayTx) Write(keys.Op, keys.Key, []byte) error { r.writes++; return nil }
 func (r *replayTx) Prefetches() bool                      { return r.gateway }
 func (r *replayTx) Prefetch(list []keys.Key) error        { r.prefetched += len(list); return nil }
-func (r *replayTx) Updated(keys.ColumnMask)               {}
+func (r *replayTx) Updated(keys.Parts)                    {}
 func (r *replayTx) Step(int) error                        { return nil }
 func (r *replayTx) Rely([]keys.Definition)                {}
 
@@ -128,7 +128,7 @@ func BenchmarkSchemaChange(b *testing.B) {
 }
 
 func ferrolink(t testing.TB) string {
-	schema, err := os.ReadFile("../../harness/workload/schema.sql")
+	schema, err := os.ReadFile("../../workload/schema.sql")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sort"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/txn"
 )
 
@@ -33,8 +33,8 @@ type window struct {
 	served int
 
 	last []byte
-	// rising counts the lookups that were not below the one before, and needed is how many it takes.
-	rising, needed int
+	// rising counts the lookups that were not below the one before, and patience is how many it takes.
+	rising, patience int
 }
 
 // ReadAhead tells a lookup by primary key that it is made again and again in one statement.
@@ -44,7 +44,7 @@ func (a *Access) ReadAhead(layout *Layout) { a.repeated, a.window = true, layout
 func (a *Access) readAhead(f *Frame, span keys.Span, next Step) (more, ok bool) {
 	w, _ := f.State[a.window].(*window)
 	if w == nil {
-		w = &window{needed: risingLookups}
+		w = &window{patience: risingLookups}
 		f.State[a.window] = w
 	}
 	if !w.covers(span) {
@@ -81,14 +81,14 @@ func (w *window) search(columns []byte) int {
 
 func (w *window) worthFilling(span keys.Span) bool {
 	if w.filled && w.served < usefulWindow {
-		w.rising, w.needed = 0, 4*w.needed
+		w.rising, w.patience = 0, 4*w.patience
 	}
 	w.rising++
 	if bytes.Compare(span.Start, w.last) < 0 {
 		w.rising = 0
 	}
 	w.filled, w.last = false, span.Start
-	return w.rising >= w.needed
+	return w.rising >= w.patience
 }
 
 func (w *window) fill(f *Frame, from keys.Span, use *txn.Use) {

@@ -6,8 +6,8 @@ import (
 	"encoding/json"
 	"slices"
 
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )

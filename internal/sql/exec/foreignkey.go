@@ -1,9 +1,7 @@
 package exec
 
 import (
-	"tidewater/internal/base/keys"
-	"tidewater/internal/sql/collation"
-	"tidewater/internal/sql/fail"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
@@ -18,28 +16,21 @@ type Parent struct {
 	Orders []types.Order
 	// Columns has, for each column of that key or index, its place among the foreign key's values.
 	Columns []int
-	// SortKeys has, by the same places, what makes the sort key that the index holds in place of a text.
-	SortKeys map[int]func(types.Value) (types.Value, error)
 }
 
 // AppendKey appends the key that a parent with these values has.
-func (p *Parent) AppendKey(f *Frame, dst []byte, values []types.Value) keys.Key {
+func (p *Parent) AppendKey(dst []byte, values []types.Value) keys.Key {
 	var few [4]types.Value
 	ordered := few[:0]
 	for _, i := range p.Columns {
-		v := values[i]
-		if key := p.SortKeys[i]; key != nil {
-			f.Spend(collation.Work(v.Size()))
-			v = fail.Must(key(v))
-		}
-		ordered = append(ordered, v)
+		ordered = append(ordered, values[i])
 	}
 	return appendKey(dst, p.ID, p.Orders, ordered)
 }
 
 // Exists reports whether there is a parent with these values.
 func (p *Parent) Exists(f *Frame, values []types.Value) bool {
-	f.key = p.AppendKey(f, f.key[:0], values)
+	f.key = p.AppendKey(f.key[:0], values)
 	f.Handle(len(f.key))
 	return f.Exists(f.key)
 }
@@ -68,9 +59,9 @@ func (t guardingTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 	return t.Tx.Get(key, guarded(mode))
 }
 
-// GetColumns implements txn.Tx.
-func (t guardingTx) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
-	return t.Tx.GetColumns(key, guarded(mode), use)
+// GetParts implements txn.Tx.
+func (t guardingTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
+	return t.Tx.GetParts(key, guarded(mode), use)
 }
 
 // Scan implements txn.Tx.

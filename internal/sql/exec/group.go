@@ -23,8 +23,6 @@ type Aggregate struct {
 	Order    []SortKey
 	Filter   Expr
 	Distinct bool
-	// Identity has the slots of Scratch by which Distinct tells inputs apart.
-	Identity []int
 	// Collects says that the state grows with each input, as that of string_agg does.
 	Collects bool
 	// Result is the slot of the result.
@@ -166,7 +164,7 @@ func (a *Aggregate) add(f *Frame, s *groups, state *accumulator) {
 	}
 	switch {
 	case a.Func.Strict && hasNull(args):
-	case a.Distinct && state.waiting.seen.add(f, f.slotsKey(a.Identity), 1) > 0:
+	case a.Distinct && state.waiting.seen.add(f, f.slotsKey(a.Scratch[:len(args)]), 1) > 0:
 	case a.Order != nil:
 		state.waiting.rows.add(f)
 	default:

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -19,14 +19,6 @@ type IndexWriter struct {
 	Names    []string
 	Types    []types.Type
 	Old, New Entry
-	// Texts are shown in place of the sort keys that a unique index holds.
-	Texts []IndexedText
-}
-
-// IndexedText is the new row's value for one of an index's columns.
-type IndexedText struct {
-	Column int
-	Value  Expr
 }
 
 // Entry computes the index entry of the row whose slots start at Row.
@@ -117,9 +109,6 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
 
 // Refuse raises the error for values that are not unique.
 func (x *IndexWriter) Refuse(f *Frame, values []types.Value) {
-	for _, text := range x.Texts {
-		values[text.Column] = text.Value(f)
-	}
 	shown := make([]string, len(values))
 	for i, v := range values {
 		shown[i] = f.Show(x.Types[i], v)

@@ -3,7 +3,7 @@ package exec
 import (
 	"slices"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/types"
 )
 

@@ -1,8 +1,8 @@
 package exec
 
 import (
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )
@@ -27,34 +27,12 @@ func (l Lock) Keys(f *Frame, list []keys.Key) []keys.Key {
 	return list
 }
 
-// Skip says that the row has been skipped.
-func (l Lock) Skip(f *Frame) {
+// Consider is for each row among which SKIP LOCKED will choose.
+func (l Lock) Consider(f *Frame) bool {
 	for _, key := range l.Keys(f, nil) {
 		f.Tx.Unread(key)
 	}
-}
-
-// Sorted passes on the rows among which SKIP LOCKED will choose after a sort. order is what of the table decides how
-// they sort. sieve, if not nil, has conditions that its rows must meet.
-func (l Lock) Sorted(layout *Layout, input Source, order *txn.Use, sieve *Sieve) Source {
-	state := layout.NewState()
-	return func(next Step) Step {
-		read := input(func(f *Frame) bool {
-			rows := f.State[state].(*[]keys.Key)
-			*rows = l.Keys(f, *rows)
-			return next(f)
-		})
-		return func(f *Frame) bool {
-			var rows []keys.Key
-			f.State[state] = &rows
-			more, opts := read(f), txn.ScanOptions{Use: order}
-			if f.State[state] = nil; sieve != nil && len(rows) > 0 {
-				sieve.apply(f, &opts)
-			}
-			f.Tx.Sorted(rows, opts)
-			return more
-		}
-	}
+	return true
 }
 
 // Take locks the row, and reports false if it is to be skipped.

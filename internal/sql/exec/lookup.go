@@ -1,7 +1,7 @@
 package exec
 
 import (
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )

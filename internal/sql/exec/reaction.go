@@ -1,7 +1,7 @@
 package exec
 
 import (
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
@@ -69,9 +69,7 @@ type Pending struct {
 	Checks *List[Deferred]
 	Modes  *List[Mode]
 	// Locks are those that are released when the transaction ends.
-	Locks *List[advisory.Lock]
-	// Settings are the calls of set_config that still count, with the latest first.
-	Settings *List[Configured]
+	Locks *List[advisory.Claim]
 	// bytes estimates the memory of all that has ever been added.
 	bytes int
 }

@@ -10,15 +10,14 @@ package exec
 import (
 	"iter"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/governor"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/clock"
+	"tidewater/internal/governor"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
-	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -55,6 +54,7 @@ type Source func(next Step) Step
 // Env is all that a statement may know beside its parameters and its Tx.
 type Env interface {
 	builtin.Env
+	Backends
 	// User is the role that logged in.
 	User() string
 	// UserOID is the OID that the role had then, or 0 if it is not in the catalog.
@@ -94,16 +94,14 @@ type Env interface {
 	// Reached is sequence.Allocator.Reached.
 	Reached(source sequence.Source) (sequence.Position, error)
 
-	// Cluster tells of the connections, statements and tables of all nodes. Only Local plans call it.
-	Cluster() *monitor.Reader
 	// ProcessID is pg_backend_pid, and Channels are those on which the connection listens.
 	ProcessID() uint32
 	Channels() []string
 	// Cursors lists those that DECLARE has made.
 	Cursors() []Cursor
 	// Lock is for Run.Lock. Unlock reports whether the connection had the lock for its session.
-	Lock(c advisory.Lock, lifetime Lifetime, wait bool) (bool, error)
-	Unlock(advisory.Lock) bool
+	Lock(c advisory.Claim, lifetime Lifetime, wait bool) (bool, error)
+	Unlock(advisory.Claim) bool
 	UnlockAll()
 }
 
@@ -361,15 +359,15 @@ func (r *Run) Get(key keys.Key, mode txn.ReadMode) []byte {
 	return value
 }
 
-// GetColumns is Get for a caller that uses only some columns.
-func (r *Run) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use) []byte {
-	value, err := r.Tx.GetColumns(key, mode, use)
+// GetParts is Get for a caller that uses only some parts of the value.
+func (r *Run) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) []byte {
+	value, err := r.Tx.GetParts(key, mode, use)
 	r.Check(err)
 	return value
 }
 
 // Exists reports whether a key has a row. That is checked at both levels, and no update conflicts with it.
-func (r *Run) Exists(key keys.Key) bool { return r.GetColumns(key, txn.Guard, txn.Existence) != nil }
+func (r *Run) Exists(key keys.Key) bool { return r.GetParts(key, txn.Guard, txn.Existence) != nil }
 
 // RelyOnCatalog makes the attempt conflict with any schema change.
 func (r *Run) RelyOnCatalog() { r.Get(keys.SchemaVersion, txn.Guard) }

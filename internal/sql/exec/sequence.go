@@ -3,7 +3,7 @@ package exec
 import (
 	"errors"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/sequence"
@@ -25,9 +25,9 @@ type Sequence struct {
 func NewSequence(def *catalog.Sequence) *Sequence { return &Sequence{def, sequence.HandleOf(def.OID)} }
 
 func (s *Sequence) source(r *Run) sequence.Source {
-	generation, err := s.handle.Current(r.Tx)
+	series, err := s.handle.Current(r.Tx)
 	r.Check(err)
-	return sequence.Source{Generation: generation, Range: s.Range}
+	return sequence.Source{Series: series, Range: s.Range}
 }
 
 // Next is nextval.
@@ -53,7 +53,7 @@ func (s *Sequence) Create(r *Run, from sequence.Position) { s.start(r, keys.Inse
 func (s *Sequence) Restart(r *Run, from sequence.Position) { s.start(r, keys.Update, from) }
 
 func (s *Sequence) start(r *Run, op keys.Op, from sequence.Position) {
-	r.Check(s.handle.Start(r.Tx, op, sequence.Generation{ID: r.Env.Random(), From: from}))
+	r.Check(s.handle.Start(r.Tx, op, sequence.Series{ID: r.Env.Random(), From: from}))
 }
 
 // Drop removes the sequence's position.

@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/filter"
 	"tidewater/internal/txn"
@@ -14,8 +13,6 @@ type Sieve struct {
 	// slots from Scratch on.
 	Operands []Expr
 	Scratch  int
-	// Columns are those that it looks at.
-	Columns keys.ColumnMask
 }
 
 // apply gives a scan its filter, unless that would be too long. An error in an operand is left for
@@ -36,6 +33,6 @@ func (s *Sieve) apply(f *Frame, opts *txn.ScanOptions) {
 	}
 	encoded := s.Term.Append(make([]byte, 0, 32), values)
 	if opts.Match = filter.Compile(encoded); opts.Match != nil {
-		opts.Filter, opts.Filtered = encoded, s.Columns
+		opts.Filter = encoded
 	}
 }

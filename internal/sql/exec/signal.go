@@ -16,12 +16,12 @@ const (
 )
 
 // Lock takes an advisory lock or a table's. If it is not to wait, it reports whether it did.
-func (r *Run) Lock(c advisory.Lock, lifetime Lifetime, wait bool) bool {
+func (r *Run) Lock(c advisory.Claim, lifetime Lifetime, wait bool) bool {
 	c.Database = r.Env.Scope().Database
 	ok := fail.Must(r.Env.Lock(c, lifetime, wait))
 	if ok && lifetime == ForTransaction {
 		p := r.Pending()
-		p.Locks = &List[advisory.Lock]{c, p.Locks}
+		p.Locks = &List[advisory.Claim]{c, p.Locks}
 		r.SetPending(p, 0)
 	}
 	return ok
@@ -33,27 +33,4 @@ func (r *Run) Notify(channel, payload string) {
 	fail.If(n.Check())
 	r.Spend(writeWork + len(payload))
 	r.Check(n.Send(r.Tx, r.Env.TransactionTime()))
-}
-
-// Configured is a call of set_config by a statement that may be run again.
-type Configured struct {
-	Name, Value string
-	// Follows is the number of the connection's last SET of that name. One with a higher number overrides the call.
-	Follows uint64
-	Local   bool
-}
-
-// Configure notes a call of set_config, and forgets any that it overrides.
-func (r *Run) Configure(call Configured) {
-	r.RefuseInRebuild("change a setting")
-	p := r.Pending()
-	earlier, added := p.Settings.Reversed(), len(call.Name)+len(call.Value)
-	p.Settings = nil
-	for _, old := range earlier {
-		if r.Tick(); old.Name != call.Name || call.Local && !old.Local {
-			p.Settings = &List[Configured]{old, p.Settings}
-		}
-	}
-	p.Settings = &List[Configured]{call, p.Settings}
-	r.SetPending(p, added)
 }

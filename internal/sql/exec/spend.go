@@ -4,7 +4,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"

@@ -3,8 +3,8 @@ package exec
 import (
 	"encoding/binary"
 
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
@@ -54,7 +54,7 @@ func (t *Table) Decode(row []types.Value, want []bool, key keys.Key, value []byt
 
 // UseOf returns what a read uses that decodes the wanted slots.
 func (t *Table) UseOf(want []bool) *txn.Use {
-	return &txn.Use{Columns: t.Codec.Mask(want), Changed: t.Codec.ChangedValues}
+	return &txn.Use{Parts: t.Codec.Parts(want), Changed: t.Codec.ChangedValues}
 }
 
 // decode is Decode into the slots from first on, and is paid for.
@@ -63,24 +63,15 @@ func (t *Table) decode(f *Frame, first int, want []bool, key keys.Key, value []b
 	t.Decode(f.Slots[first:], want, key, value)
 }
 
-// maxPlacings bounds the hidden keys that are tried for one row.
-const maxPlacings = 64
-
 // newHiddenKey returns a key that is unique without a read: the time, and 64 random bits. The time
-// comes first so that a scan returns rows roughly in the order of their insertion. If it can, it is one that
-// needs no further adjudicator.
+// comes first so that a scan returns rows roughly in the order of their insertion.
 func (r *Run) newHiddenKey(table keys.Table) types.Value {
 	r.lastRowTime = max(r.lastRowTime+1, r.Env.RowTime())
 	var id [16]byte
 	binary.BigEndian.PutUint64(id[:], uint64(r.lastRowTime))
-	placer, _ := r.Tx.(txn.Placer)
-	for random, try := r.Env.Random(), uint64(0); ; try++ {
-		binary.BigEndian.PutUint64(id[8:], random+try)
-		r.key = keys.Append(r.key[:0], table, id[:])
-		if placer == nil || try == maxPlacings || placer.Beside(r.key) {
-			return types.NewBytes(string(r.key))
-		}
-	}
+	binary.BigEndian.PutUint64(id[8:], r.Env.Random())
+	r.key = keys.Append(r.key[:0], table, id[:])
+	return types.NewBytes(string(r.key))
 }
 
 // appendKey appends the key, or the start of the keys, with these leading columns.

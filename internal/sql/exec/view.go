@@ -8,7 +8,7 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/txn"
 )
 
@@ -66,9 +66,9 @@ func (v *view) kept(key keys.Key) (value []byte, ok bool) {
 	return old.Value, ok
 }
 
-// read is GetColumns through the frame's view, if it has one.
+// read is GetParts through the frame's view, if it has one.
 func (f *Frame) read(key keys.Key, mode txn.ReadMode, use *txn.Use) []byte {
-	value := f.GetColumns(key, mode, use)
+	value := f.GetParts(key, mode, use)
 	if old, ok := f.view.kept(key); ok {
 		return old
 	}

@@ -23,20 +23,23 @@ type WindowCall struct {
 	Aggregate  *builtin.Func
 	Inputs     []int
 	Start, End FrameEdge
-	Exclusion  Exclusion
 	// Result is the slot of the result.
 	Result int
+}
+
+// FrameEdge is the first or the last row that a call looks at.
+type FrameEdge struct {
+	// Offset counts from the current row, or from its furthest peer if Peers is set.
+	Offset int
+	Peers  bool
 }
 
 // partition is a run of sorted rows, and a place in it.
 type partition struct {
 	rows  *buffer
 	order []int32
-	// by is the window's order, and groups has where each group of peers starts, and then the end.
-	by     []SortKey
-	groups []int
-	// current is a row, and group the one that it is in.
-	current, group int
+	// The current row's peers are those from firstPeer up to pastPeers, and peerGroups counts them and those before.
+	current, firstPeer, pastPeers, peerGroups int
 }
 
 func (p *partition) row(i int) []types.Value { return p.rows.row(int(p.order[i])) }
@@ -73,7 +76,7 @@ func (w *Window) Apply(layout *Layout, input Source) Source {
 			defer b.reset(f)
 			for rest := (partition{rows: b, order: b.sorted(f, by)}); len(rest.order) > 0; {
 				n := rest.run(0, w.Partition)
-				if !w.emit(f, &partition{rows: b, order: rest.order[:n], by: w.Order}, next) {
+				if !w.emit(f, &partition{rows: b, order: rest.order[:n]}, next) {
 					return false
 				}
 				rest.order = rest.order[n:]
@@ -85,14 +88,10 @@ func (w *Window) Apply(layout *Layout, input Source) Source {
 
 func (w *Window) emit(f *Frame, p *partition, next Step) bool {
 	aggregates := make([]running, len(w.Calls))
-	for i := 0; i < len(p.order); i = p.run(i, p.by) {
-		p.groups = append(p.groups, i)
-	}
-	p.groups = append(p.groups, len(p.order))
 	for ; p.current < len(p.order); p.current++ {
 		f.Tick()
-		if p.current == p.groups[p.group+1] {
-			p.group++
+		if p.current == p.pastPeers {
+			p.firstPeer, p.pastPeers, p.peerGroups = p.current, p.run(p.current, w.Order), p.peerGroups+1
 		}
 		p.rows.load(f, int(p.order[p.current]))
 		for i, c := range w.Calls {
@@ -106,34 +105,44 @@ func (w *Window) emit(f *Frame, p *partition, next Step) bool {
 }
 
 func (c *WindowCall) value(f *Frame, p *partition, state *running) types.Value {
-	frame := c.frame(p)
+	start, end := c.frame(p)
 	switch {
 	case c.Aggregate != nil:
-		return c.aggregate(f, p, state, frame)
+		return c.aggregate(f, p, state, start, end)
 	case c.Name == "row_number":
 		return types.NewInt(int64(p.current + 1))
 	case c.Name == "rank":
-		return types.NewInt(int64(p.groups[p.group] + 1))
+		return types.NewInt(int64(p.firstPeer + 1))
 	case c.Name == "dense_rank":
-		return types.NewInt(int64(p.group + 1))
+		return types.NewInt(int64(p.peerGroups))
 	case c.Name == "lag" || c.Name == "lead":
 		return c.neighbour(p)
 	case c.Name == "percent_rank":
-		return types.NewFloat(float64(p.groups[p.group]) / float64(max(len(p.order)-1, 1)))
+		return types.NewFloat(float64(p.firstPeer) / float64(max(len(p.order)-1, 1)))
 	case c.Name == "cume_dist":
-		return types.NewFloat(float64(p.groups[p.group+1]) / float64(len(p.order)))
+		return types.NewFloat(float64(p.pastPeers) / float64(len(p.order)))
 	case c.Name == "ntile":
 		return p.tile(p.row(0)[c.Inputs[0]])
 	case c.Name == "nth_value":
-		return c.nth(p, frame)
+		return c.nth(p, start, end)
+	case start == end:
+		return types.Null
 	case c.Name == "first_value":
-		return p.at(frame, 0, c.Inputs[0])
+		return p.row(start)[c.Inputs[0]]
 	}
-	rows := 0
-	for _, part := range frame {
-		rows += part.end - part.start
+	return p.row(end - 1)[c.Inputs[0]]
+}
+
+func (c *WindowCall) frame(p *partition) (start, end int) {
+	start, end = p.current+c.Start.Offset, p.current+c.End.Offset+1
+	if c.Start.Peers {
+		start = p.firstPeer
 	}
-	return p.at(frame, rows-1, c.Inputs[0])
+	if c.End.Peers {
+		end = p.pastPeers
+	}
+	start = max(0, min(start, len(p.order)))
+	return start, max(start, min(end, len(p.order)))
 }
 
 // tile is ntile. The first tiles have a row more, if the rows do not divide evenly.
@@ -151,13 +160,13 @@ func (p *partition) tile(tiles types.Value) types.Value {
 	return types.NewInt(int64((p.current-larger)/size + 1))
 }
 
-func (c *WindowCall) nth(p *partition, frame [3]rowRange) types.Value {
+func (c *WindowCall) nth(p *partition, start, end int) types.Value {
 	switch n := p.row(p.current)[c.Inputs[1]]; {
 	case n.IsNull():
 	case n.Int() <= 0:
 		fail.With("22016", "argument of nth_value must be greater than zero")
-	default:
-		return p.at(frame, int(n.Int())-1, c.Inputs[0])
+	case start+int(n.Int()) <= end:
+		return p.row(start + int(n.Int()) - 1)[c.Inputs[0]]
 	}
 	return types.Null
 }
@@ -178,28 +187,23 @@ func (c *WindowCall) neighbour(p *partition) types.Value {
 	return row[c.Inputs[2]]
 }
 
-// aggregate goes on from the previous row's frame, if this one only adds to that.
-func (c *WindowCall) aggregate(f *Frame, p *partition, state *running, frame [3]rowRange) types.Value {
-	grows := state.Accumulator != nil && c.Exclusion == ExcludeNothing && state.start == frame[0].start && state.end <= frame[0].end
-	switch {
-	case !grows:
-		*state = running{Accumulator: c.Aggregate.Aggregate(), start: frame[0].start, end: frame[0].start}
-	case state.end == frame[0].end:
+// aggregate goes on from the previous row's frame, unless that began elsewhere.
+func (c *WindowCall) aggregate(f *Frame, p *partition, state *running, start, end int) types.Value {
+	if state.Accumulator == nil || state.start != start {
+		*state = running{Accumulator: c.Aggregate.Aggregate(), start: start, end: start}
+	} else if state.end == end {
 		return state.result
 	}
-	frame[0].start, state.end = state.end, frame[0].end
 	args := make([]types.Value, len(c.Aggregate.Args))
-	for _, part := range frame {
-		for at := part.start; at < part.end; at++ {
-			f.Tick()
-			row := p.row(at)
-			for i := range args {
-				args[i] = row[c.Inputs[i]]
-				f.Handle(args[i].Size())
-			}
-			if row[c.Inputs[len(args)]].Bool() && !(c.Aggregate.Strict && hasNull(args)) {
-				fail.If(state.Add(f.Builtin, args))
-			}
+	for ; state.end < end; state.end++ {
+		f.Tick()
+		row := p.row(state.end)
+		for i := range args {
+			args[i] = row[c.Inputs[i]]
+			f.Handle(args[i].Size())
+		}
+		if row[c.Inputs[len(args)]].Bool() && !(c.Aggregate.Strict && hasNull(args)) {
+			fail.If(state.Add(f.Builtin, args))
 		}
 	}
 	state.result = f.Made(fail.Must(state.Result()))

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
@@ -26,9 +26,8 @@ type Writer struct {
 	Builds  []Build
 	// KeyChanges says that an update may change the primary key.
 	KeyChanges bool
-	// Delta is set if the writes of an update are commutative, within Bounds.
-	Delta  []byte
-	Bounds []DeltaBound
+	// Recipe is set if the writes of an update can be amended.
+	Recipe []byte
 	// The statement runs Before ahead of validating a row, and skips the row if one of them says so. It runs
 	// After once the row is written.
 	Before, After []Step
@@ -50,33 +49,6 @@ func All(f *Frame, steps []Step) bool {
 type Check struct {
 	Name string
 	Expr Expr
-}
-
-// DeltaBound is a condition that a commutative update puts on a column that it adds to.
-type DeltaBound struct {
-	types.Bound
-	Limit Expr
-}
-
-// maxBoundBytes has room for a few dozen bounds. An adjudicator tries them all, and counts no work for that.
-const maxBoundBytes = 256
-
-// boundedDelta returns the delta of the row that has just been updated, or nil. It lasts until the next write.
-func (w *Writer) boundedDelta(f *Frame) []byte {
-	if w.Delta == nil || len(w.Bounds) == 0 {
-		return w.Delta
-	}
-	f.value = append(f.value[:0], w.Delta...)
-	for _, b := range w.Bounds {
-		// The row has passed, so a NULL was a CHECK's, which every value passes.
-		if limit := b.Limit(f); !limit.IsNull() {
-			f.value = w.Table.Codec.AppendBound(f.value, b.Bound, limit)
-		}
-		if len(f.value) > len(w.Delta)+maxBoundBytes {
-			return nil
-		}
-	}
-	return f.value
 }
 
 // Validate checks the new row by itself.
@@ -162,7 +134,7 @@ func (w *Writer) insertRow(f *Frame) {
 	t, row := w.Table, f.Slots[w.New:]
 	f.key = t.appendKey(f.key[:0], row)
 	checkKeySize(f.key, t.KeyName)
-	if !t.Keyless() && f.GetColumns(f.key, probe(t.Progress), txn.Existence) != nil {
+	if !t.Keyless() && f.GetParts(f.key, probe(t.Progress), txn.Existence) != nil {
 		var names, values []string
 		for _, i := range t.Key {
 			names, values = append(names, t.Columns[i].Name), append(values, f.Show(t.Columns[i].Type, row[i]))
@@ -187,8 +159,8 @@ func (w *Writer) Update(f *Frame) {
 	f.value = t.Codec.AppendValue(f.value[:0], f.Slots[w.New:])
 	f.Write(keys.Update, f.key, f.value)
 	f.Tx.Updated(t.Codec.Changed(f.Slots[w.Old:], f.Slots[w.New:]))
-	if delta := w.boundedDelta(f); delta != nil {
-		f.Tx.Commutative(f.key, delta)
+	if w.Recipe != nil {
+		f.Tx.Amendable(f.key, w.Recipe)
 	}
 	w.maintain(f, true, true)
 }
@@ -236,7 +208,7 @@ func (w *Writer) Conflict(f *Frame, index *IndexWriter, load bool) bool {
 		key = f.Get(entry, txn.Plain)
 	}
 	if key != nil && !load {
-		return f.GetColumns(key, txn.Plain, txn.Existence) != nil
+		return f.GetParts(key, txn.Plain, txn.Existence) != nil
 	}
 	return key != nil && w.load(f, key)
 }
@@ -262,8 +234,7 @@ func (w *Writer) Reads() bool {
 	if len(w.Before) > 0 { // The row is not yet what will be written.
 		return false
 	}
-	checksKey := !w.Table.Keyless() && w.KeyChanges
-	return checksKey || len(w.Parents) > 0 || slices.ContainsFunc(w.Indexes, func(x *IndexWriter) bool { return x.Index.Unique })
+	return !w.Table.Keyless() && w.KeyChanges || len(w.Parents) > 0 || slices.ContainsFunc(w.Indexes, func(x *IndexWriter) bool { return x.Index.Unique })
 }
 
 // Touched remembers the rows that one statement has written.

@@ -9,9 +9,8 @@ package filter
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -78,10 +77,7 @@ func (t *Term) Append(dst []byte, values []types.Value) []byte {
 
 // Compile returns the test of a filter, or nil if that is malformed or too long. The test keeps the
 // filter, and is safe for concurrent use.
-func Compile(filter []byte) txn.Match { return CompileCounted(filter, nil) }
-
-// CompileCounted is Compile for a Match that adds its work to spent, unless that is nil.
-func CompileCounted(filter []byte, spent *time.Duration) txn.Match {
+func Compile(filter []byte) txn.Match {
 	if len(filter) > MaxBytes {
 		return nil
 	}
@@ -90,10 +86,7 @@ func CompileCounted(filter []byte, spent *time.Duration) txn.Match {
 		return nil
 	}
 	return func(key keys.Key, value []byte) bool {
-		matches, left := c(key, value, maxWork)
-		if spent != nil {
-			*spent += time.Duration(maxWork - max(left, 0))
-		}
+		matches, _ := c(key, value, maxWork)
 		return matches
 	}
 }

@@ -6,14 +6,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/quota"
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/quota"
 	"tidewater/internal/txn"
 )
 
 const (
+	pollEvery = 5 * time.Millisecond
 	// maxChannels bounds the channels of a connection, and maxSubscriptions those of a node's together.
 	maxChannels, maxSubscriptions = 1 << 14, 1 << 20
 	// These estimate the memory of a notification apart from its text, and of its place in a queue.
@@ -26,7 +27,7 @@ var maxQueued = 256 << 20
 var (
 	errBehind = pgerr.New(pgerr.LimitExceeded,
 		"terminating connection because it has left too many notifications unread, or has stayed in a transaction while they came")
-	errMissed = pgerr.New(pgerr.CannotServe, "terminating connection because its node was cut off for so long that it has missed notifications")
+	errMissed = pgerr.New("57P01", "terminating connection because its node was out of touch for so long that it has missed notifications")
 )
 
 // Hub serves a node's listeners. It is safe for concurrent use.

@@ -5,10 +5,10 @@ import (
 	"math"
 	"time"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/quota"
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/quota"
 	"tidewater/internal/txn"
 )
 
@@ -106,13 +106,14 @@ func (l *Listener) unsubscribe(c Channel) {
 
 // CatchUp fetches what has committed up to a timestamp, unless the cluster keeps it waiting.
 func (l *Listener) CatchUp(ctx context.Context, through clock.Timestamp) {
+	const patience = 500 * time.Millisecond
 	if written, frontier := l.db.Written(keys.NotificationTable); frontier >= through && written <= l.hub.reached() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for _, frontier := l.db.Written(keys.NotificationTable); frontier < through && ctx.Err() == nil; {
-		time.Sleep(catchUpPause)
+		time.Sleep(time.Millisecond)
 		_, frontier = l.db.Written(keys.NotificationTable)
 	}
 	l.hub.catchUp(ctx, l.db)

@@ -3,9 +3,9 @@ package notify
 import (
 	"testing"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/quota"
+	"tidewater/internal/clock"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/quota"
 )
 
 func TestOneRoleCannotTakeAllOfANodesChannels(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/parse/child"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 )
 
 // chains are the ways to make a tree as high as the text is long: a start, a link, a middle and a closing link.
@@ -37,9 +37,6 @@ func chain(parts [4]string, links int) string {
 
 // At every length a chain either parses or is refused. One that ran in this process would end it.
 func TestNoChainOverflowsTheParser(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes seconds")
-	}
 	for name, parts := range chains {
 		if _, err := Parse(chain(parts, 50)); err != nil {
 			t.Errorf("%s: 50 links: %v", name, err)
@@ -70,9 +67,6 @@ func TestAShortTextCannotMakeAHugeTree(t *testing.T) {
 
 // A child's limits grow with its input, and must leave room for any ordinary text.
 func TestDenseTextsFitTheirLimits(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes seconds")
-	}
 	for _, parts := range [][4]string{{"SELECT 1", ",1"}, {"SELECT a", ",a+a*-a"}, {"SELECT", ";SELECT"}, {"VALUES(1)", ",(1)"}} {
 		for _, bytes := range []int{16_000, 250_000} {
 			if _, err := Parse(chain(parts, bytes/len(parts[1]))); err != nil {

@@ -42,8 +42,7 @@ func (u *Unit) aggregateCall(n *pg.FuncCall, s *scope) *expr {
 	}
 	fn := u.resolveAggregate(n, args)
 	args = u.arguments(fn.Args, args)
-	fn = collatedFunc(fn, args)
-	a := &aggregate{Aggregate: exec.Aggregate{Func: fn, Distinct: n.AggDistinct, Collects: strings.HasSuffix(name, "_agg") || n.AggWithinGroup}}
+	a := &aggregate{Aggregate: exec.Aggregate{Func: fn, Distinct: n.AggDistinct, Collects: strings.HasSuffix(name, "_agg")}}
 	for i := 0; a.Distinct && i < len(args); i++ {
 		requireOrdered(u.known(args[i]).typ)
 	}
@@ -53,26 +52,13 @@ func (u *Unit) aggregateCall(n *pg.FuncCall, s *scope) *expr {
 		if a.Distinct && !slices.ContainsFunc(args[:len(fn.Args)], key.same) {
 			fail.With("42P10", "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
 		}
-		a.Order, args = append(a.Order, exec.SortKey{Column: len(args), Order: orderOf(by.GetSortBy())}), append(args, orderKey(key))
+		a.Order, args = append(a.Order, exec.SortKey{Column: len(args), Order: orderOf(by.GetSortBy())}), append(args, key)
 	}
 	// PostgreSQL finds distinct inputs by sorting them, and that shows in what is collected.
-	var identity []int
-	for i := 0; a.Distinct && i < len(fn.Args); i++ {
-		at := i
-		if key := orderKey(args[i]); key != args[i] {
-			at, args = len(args), append(args, key)
-		}
-		if identity = append(identity, at); a.Collects {
-			a.Order = append(a.Order, exec.SortKey{Column: at})
-		}
+	for i := 0; a.Distinct && a.Collects && i < len(fn.Args); i++ {
+		a.Order = append(a.Order, exec.SortKey{Column: i})
 	}
 	a.Inputs, a.Scratch = evalsOf(args), exec.Span(u.NewSlots(len(args)), len(args))
-	if fn.Variant != "" {
-		a.Inputs[0] = payingForKey(args[0]).eval
-	}
-	for _, at := range identity {
-		a.Identity = append(a.Identity, a.Scratch[at])
-	}
 	if n.AggFilter != nil {
 		args = append(args, u.condition(n.AggFilter, s, "FILTER"))
 		a.Filter = args[len(args)-1].eval
@@ -85,8 +71,8 @@ func (u *Unit) aggregateCall(n *pg.FuncCall, s *scope) *expr {
 		u.failAt(n.Location, "42803", "aggregate functions are not allowed in %s", forbidden)
 	}
 	a.Result = u.NewSlots(1)
-	a.result = slotExpr(aggregated, a.Result, fn.Result).in(commonCollation(args[:len(fn.Args)]...))
-	a.result.op, a.result.args = fmt.Sprint(name, fn.Variant, a.Distinct, a.Order, a.Filter != nil), args
+	a.result = slotExpr(aggregated, a.Result, fn.Result)
+	a.result.op, a.result.args = fmt.Sprint(name, a.Distinct, a.Order, a.Filter != nil), args
 	shared := s.ordering || !slices.ContainsFunc(args, func(arg *expr) bool { return arg.volatile })
 	for _, earlier := range s.aggregates {
 		if shared && earlier.result.same(a.result) {
@@ -98,24 +84,12 @@ func (u *Unit) aggregateCall(n *pg.FuncCall, s *scope) *expr {
 	return a.result
 }
 
-func (u *Unit) orderedSetCall(n *pg.FuncCall, s *scope) *expr {
-	if !builtin.IsOrderedSet(lastName(n.Funcname)) || len(n.AggOrder) != 1 {
-		fail.Unsupported("WITHIN GROUP for %s", lastName(n.Funcname))
-	}
-	args := append([]*pg.Node{n.AggOrder[0].GetSortBy().Node}, n.Args...)
-	e := u.aggregateCall(&pg.FuncCall{Funcname: n.Funcname, Args: args, AggOrder: n.AggOrder, AggFilter: n.AggFilter, AggWithinGroup: true, Location: n.Location}, s)
-	if len(refsOf(e.args[1:len(args)])) > 0 {
-		fail.Unsupported("a column as the direct argument of %s", lastName(n.Funcname))
-	}
-	return e
-}
-
 // extremeOrder returns the order in which the first row answers a query for the min or max of one value, or nil.
 // If it asks for both, that is the order for the first.
 func extremeOrder(aggregates []*aggregate) []sortKey {
 	for _, a := range aggregates {
 		extreme := a.Func.Name == "min" || a.Func.Name == "max"
-		if !extreme || a.Filter != nil || a.Func.Variant != "" || !a.result.args[0].same(aggregates[0].result.args[0]) {
+		if !extreme || a.Filter != nil || !a.result.args[0].same(aggregates[0].result.args[0]) {
 			return nil
 		}
 	}

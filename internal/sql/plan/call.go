@@ -7,7 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -47,9 +47,7 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	case isWindowFunction(name) && !n.AggWithinGroup && u.meansBuiltin(n, s):
 		u.failAt(n.Location, "42809", "window function %s requires an OVER clause", name)
 	case n.AggWithinGroup:
-		return u.orderedSetCall(n, s)
-	case builtin.IsOrderedSet(name) && u.meansBuiltin(n, s):
-		u.failAt(n.Location, "42809", "WITHIN GROUP is required for ordered-set aggregate %s", name)
+		fail.Unsupported("WITHIN GROUP")
 	case builtin.IsAggregate(name) && u.meansBuiltin(n, s):
 		return u.aggregateCall(n, s)
 	case isAggregateSyntax(n):
@@ -157,8 +155,7 @@ func (u *Unit) resolve(n *pg.FuncCall, s *scope) *call {
 			u.qualifyRegclass(n.Args[i])
 		}
 	}
-	c.args = u.routineArguments(routine, positions, c.args)
-	c.routine = routine.under(commonCollation(c.args...).Collate)
+	c.routine, c.args = routine, u.routineArguments(routine, positions, c.args)
 	return c
 }
 
@@ -229,7 +226,6 @@ func (c *call) invocation(t types.Type, eval exec.Expr) *expr {
 // apply compiles a call of an operator or a built-in function.
 func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
 	args = u.arguments(fn.Args, args)
-	fn = collatedFunc(fn, args)
 	for i := 0; i < len(args) && fn.TakesText(); i++ {
 		args[i] = u.shown(args[i])
 	}
@@ -244,11 +240,11 @@ func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
 		// An error waits until the call is reached, which it may never be.
 		if fn.Meter == nil && (fn.Work == nil || fn.Work(values) <= maxFolded) {
 			if v, err := fn.Call(nil, values); err == nil {
-				return u.folded(v, fn.Result).in(commonCollation(args...))
+				return u.folded(v, fn.Result)
 			}
 		}
 	}
-	return compose(fn.Name+fn.Variant, fn.Result, u.caller(fn, evalsOf(args)), args...).mark(fn.Volatility)
+	return compose(fn.Name, fn.Result, u.caller(fn, evalsOf(args)), args...).mark(fn.Volatility)
 }
 
 func (u *Unit) caller(fn *builtin.Func, args []exec.Expr) exec.Expr {
@@ -317,7 +313,7 @@ func (u *Unit) callRows(c *call) *query {
 		q.columns = append(q.columns, Column{Name: field.Name, Type: field.Type})
 	}
 	if q.columns == nil {
-		q.columns = []Column{{Type: c.builtin.Result, Collate: commonCollation(c.args...).Collate}}
+		q.columns = []Column{{Type: c.builtin.Result}}
 	}
 	width := len(q.columns)
 	q.first = u.NewSlots(width)

@@ -32,6 +32,16 @@ func (u *Unit) change(node *pg.Node, parent *scope) (command string, q *query) {
 	return "", nil
 }
 
+func targetOf(n *pg.Node) *pg.RangeVar {
+	switch {
+	case n.GetInsertStmt() != nil:
+		return n.GetInsertStmt().Relation
+	case n.GetUpdateStmt() != nil:
+		return n.GetUpdateStmt().Relation
+	}
+	return n.GetDeleteStmt().Relation
+}
+
 // change is the compiler of one statement that writes.
 type change struct {
 	*Unit
@@ -39,11 +49,6 @@ type change struct {
 	// target is the table's row as it was, and others what FROM or USING makes visible.
 	target *item
 	others names
-	// view is set if the statement names one. visible has the names of the old row.
-	view    *writtenView
-	visible names
-	// updated, in an INSERT, is 1 if ON CONFLICT has updated the row instead, and otherwise 0.
-	updated *expr
 	// override is an INSERT's OVERRIDING clause.
 	override pg.OverridingKind
 }
@@ -83,15 +88,12 @@ func (c *change) noteLateReads(mentions, stableCalls int) {
 // find resolves the rows that an UPDATE or a DELETE works on.
 func (c *change) find(name *pg.RangeVar, privilege string, with *pg.WithClause, from []*pg.Node, where *pg.Node) *joinSet {
 	c.with(with, c.scope)
-	c.visible = c.open(name, privilege)
+	var visible names
+	c.target, visible = c.tableItem(c.table(name, privilege), name.Alias)
 	set := &joinSet{items: []*item{c.target}}
-	if c.view != nil {
-		set.where = slices.Clone(c.view.where)
-		c.disownReads()
-	}
 	set.add(c.from(from, c.scope))
 	c.others = c.scope.names
-	c.scope.names = c.visible.and(c.others)
+	c.scope.names = visible.and(c.others)
 	set.where = append(set.where, c.clause(where, c.scope, "WHERE")...)
 	c.scope.clause = privilege
 	return set
@@ -130,9 +132,7 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	assign, changed := c.assign(list, newRow)
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
 	w := c.write(catalog.OnUpdate, c.target.row, newRow, changed)
-	if c.view == nil {
-		c.commute(set, list, returning, w.Writer)
-	}
+	w.Recipe = c.recipe(set, list, returning, w.Writer)
 	r := c.rows(set)
 	r.source = exec.Filter(r.source, assign)
 	r = c.settle(r, set, w.Writer, exec.Span(newRow, t.Width()))
@@ -143,10 +143,7 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 func (c *change) updating(w *write) exec.Step {
 	reread := c.callsOut()
 	return func(f *exec.Frame) bool {
-		if reread() {
-			refresh(f, w.Writer, w.set)
-		}
-		if !exec.All(f, w.Before) {
+		if reread() && !refresh(f, w.Writer, w.set) || !exec.All(f, w.Before) {
 			return false
 		}
 		if len(w.Before) > 0 && reread() {
@@ -163,28 +160,21 @@ func (w *write) requireUnchanged(f *exec.Frame) {
 	row := f.Slots[w.Old:][:len(w.Table.Columns)]
 	seen := slices.Clone(row)
 	if !w.Reread(f) || slices.CompareFunc(seen, row, types.Compare) != 0 {
-		failModified()
+		fail.With("27000", "tuple to be updated or deleted was already modified by an operation triggered by the current command")
 	}
 }
 
-func failModified() {
-	fail.With("27000", "tuple to be updated or deleted was already modified by an operation triggered by the current command")
-}
-
-// refresh brings the columns that an update does not set up to date. It refuses to overwrite
-// what a function of the statement has written to the others, or to miss a row that one has moved.
-func refresh(f *exec.Frame, w *exec.Writer, changed slots) {
-	seen := slices.Clone(f.Slots[w.Old:][:len(w.Table.Columns)])
+// refresh brings the columns that an update does not set up to date, and reports whether the row is still there.
+func refresh(f *exec.Frame, w *exec.Writer, changed slots) bool {
 	if !w.Reread(f) {
-		failModified()
+		return false
 	}
 	for i := range w.Table.Columns {
 		if !changed.has(w.New + i) {
 			f.Slots[w.New+i] = f.Slots[w.Old+i]
-		} else if types.Compare(seen[i], f.Slots[w.Old+i]) != 0 {
-			failModified()
 		}
 	}
+	return true
 }
 
 func (c *change) delete(n *pg.DeleteStmt) *query {
@@ -195,10 +185,7 @@ func (c *change) delete(n *pg.DeleteStmt) *query {
 	w := c.write(catalog.OnDelete, row, row, everyColumn(t, row))
 	reread := c.callsOut()
 	return c.finish("Delete", c.settle(r, set, w.Writer, nil), returning, func(f *exec.Frame) bool {
-		if reread() && !w.Reread(f) {
-			failModified()
-		}
-		if !exec.All(f, w.Before) {
+		if reread() && !w.Reread(f) || !exec.All(f, w.Before) {
 			return false
 		}
 		if len(w.Before) > 0 && reread() {
@@ -223,14 +210,7 @@ func (c *change) returning(list []*pg.Node, name *pg.RangeVar, row int) []bindin
 	t := c.target.table
 	c.need("SELECT", t)
 	defer c.noteLateReads(c.mentions[t], c.stableCalls)
-	visible := c.visible
-	if c.view == nil {
-		visible = namesOf(t.Name, name.Alias, columnsOf(t), row)
-	}
-	if c.updated != nil { // RETURNING xmax = 0 is the usual way to learn what an upsert did.
-		visible.relations[0].hidden = []binding{{"xmax", c.updated}}
-	}
-	c.scope.names, c.scope.clause = visible.and(c.others), "RETURNING"
+	c.scope.names, c.scope.clause = namesOf(t.Name, name.Alias, columnsOf(t), row).and(c.others), "RETURNING"
 	targets := c.targets(list, c.scope, queryOptions{})
 	if len(targets) == 0 {
 		fail.With(parse.SyntaxError, "RETURNING must have at least one column")
@@ -269,13 +249,7 @@ func (c *change) assign(list []assignment, newRow int) (exec.Step, slots) {
 }
 
 func (c *change) targetColumn(target *pg.ResTarget) (i int) {
-	c.at(target.Location, func() {
-		if c.view != nil {
-			i = c.view.columnOf(target.Name)
-		} else {
-			i = ColumnOf(c.target.table.Table, target.Name)
-		}
-	})
+	c.at(target.Location, func() { i = ColumnOf(c.target.table.Table, target.Name) })
 	if len(target.Indirection) > 0 {
 		fail.Unsupported("assigning to a part of a column")
 	}
@@ -297,9 +271,6 @@ func (c *change) assigned(n *pg.Node, i int) *expr {
 			fail.With(parse.SyntaxError, "number of columns does not match number of values")
 		}
 		n = row[multi.Colno-1]
-	}
-	if n.GetSetToDefault() != nil && c.view != nil && c.scope.clause == "UPDATE" {
-		return constantExpr(types.Null, c.target.table.Columns[i].Type) // which is the view's own default
 	}
 	if n.GetSetToDefault() != nil {
 		return c.columnDefault(i)

@@ -127,7 +127,7 @@ func (s *Schema) DefineView(env builtin.Env, query *pg.Node) *catalog.View {
 	}
 	v := &catalog.View{Query: text, Uses: d.uses}
 	for _, c := range d.columns {
-		v.Columns = append(v.Columns, catalog.Column{Name: c.Name, Type: c.Type, Collate: c.Collate})
+		v.Columns = append(v.Columns, catalog.Column{Name: c.Name, Type: c.Type})
 	}
 	return v
 }
@@ -248,16 +248,4 @@ func (u *Unit) followTargets(stmt *pg.SelectStmt, s *scope) {
 		}
 	}
 	d.edits = append(d.edits, func() { stmt.TargetList = list })
-}
-
-// followGrouping puts a position in the place of an output's name, which in GROUP BY yields to any column that is added later.
-func (u *Unit) followGrouping(n *pg.Node, b *block) {
-	d := u.defining()
-	if d == nil || n.GetColumnRef() == nil {
-		return
-	}
-	if output := u.selected(n, b, "GROUP BY"); output != nil {
-		position := 1 + slices.IndexFunc(b.targets, func(t binding) bool { return t.value == output })
-		d.edits = append(d.edits, func() { n.Node = pg.MakeAConstIntNode(int64(position), -1).Node })
-	}
 }

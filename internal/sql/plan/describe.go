@@ -104,9 +104,6 @@ func (s *Schema) TypeName(t types.Type) string {
 	if t.Mod == 0 && (t == types.BPChar || t.IsArray() && t.Elem() == types.BPChar) {
 		return strings.Replace(t.String(), "character", "bpchar", 1) // which without a length would mean one character
 	}
-	if t == types.Bit {
-		return `"bit"`
-	}
 	text, _ := s.TypeText(t)
 	return text
 }
@@ -215,9 +212,6 @@ func (d describer) node(node *pg.Node) phrase {
 		return atom(builtin.QuoteIdentifier(lastName(n.ColumnRef.Fields)))
 	case *pg.Node_TypeCast:
 		return d.typeCast(n.TypeCast)
-	case *pg.Node_CollateClause:
-		collate := d.u.expr(node, d.scope).collation.Collate
-		return d.operation(rankOperator, d.as(n.CollateClause.Arg, d.typeOf(node)).within(rankAtom), " COLLATE ", d.u.schema.CollateText(collate))
 	case *pg.Node_AExpr:
 		if p, ok := d.operator(node, n.AExpr); ok {
 			return p

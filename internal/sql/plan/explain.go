@@ -100,27 +100,23 @@ func (s *Statement) Explain() []string { return s.rel.explain.lines(nil, "", "  
 func (n *node) lines(all []string, lead, indent string) []string {
 	all = append(all, lead+n.label)
 	for _, note := range n.notes {
-		if text := note.text(); text != "" {
-			all = append(all, indent+note.title+": "+text)
+		var written []*pg.Node
+		var texts []string
+		for _, c := range note.conditions {
+			if c.syntax != nil && !slices.Contains(written, c.syntax) {
+				text, _ := parse.Deparse(c.syntax)
+				written, texts = append(written, c.syntax), append(texts, "("+text+")")
+			}
+		}
+		for _, text := range note.derived {
+			texts = append(texts, "("+text+")")
+		}
+		if texts != nil {
+			all = append(all, indent+note.title+": "+strings.Join(texts, " AND "))
 		}
 	}
 	for _, child := range n.children {
 		all = child.lines(all, indent+"->  ", indent+"      ")
 	}
 	return all
-}
-
-func (note note) text() string {
-	var written []*pg.Node
-	var texts []string
-	for _, c := range note.conditions {
-		if c.syntax != nil && !slices.Contains(written, c.syntax) {
-			text, _ := parse.Deparse(c.syntax)
-			written, texts = append(written, c.syntax), append(texts, "("+text+")")
-		}
-	}
-	for _, text := range note.derived {
-		texts = append(texts, "("+text+")")
-	}
-	return strings.Join(texts, " AND ")
 }

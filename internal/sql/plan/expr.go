@@ -7,7 +7,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/sql/builtin"
-	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -59,8 +58,6 @@ type expr struct {
 	debt int
 	// depth counts the levels below, within its own query.
 	depth int
-	// collation counts only if the type is Collatable.
-	collation collated
 	// fields is set on a row whose fields are known.
 	fields []Column
 	// origin is set on a column of a table or a view.
@@ -88,15 +85,9 @@ func slotExpr(kind exprKind, slot int, t types.Type) *expr {
 	return e
 }
 
-func columnExpr(slot int, t types.Type, c catalog.Collate) *expr {
-	e := slotExpr(column, slot, t)
-	e.collation = columnCollation(c)
-	return e
-}
-
 func variableExpr(v Variable) *expr {
 	e := slotExpr(variable, v.Slot, v.Type)
-	e.fromZero, e.collation = v.FromZero, columnCollation(v.Collate)
+	e.fromZero = v.FromZero
 	if v.Check != nil {
 		e.eval = func(f *exec.Frame) types.Value {
 			v.Check(f)
@@ -112,9 +103,6 @@ func compose(op string, t types.Type, eval exec.Expr, args ...*expr) *expr {
 		e.mutable, e.volatile = e.mutable || arg.mutable, e.volatile || arg.volatile
 		e.size, e.debt = e.size+1+arg.size, e.debt+arg.debt
 		e.depth = max(e.depth, 1+arg.depth)
-	}
-	if Collatable(t) {
-		e.collation = commonCollation(args...)
 	}
 	e.eval, e.debt = owe(eval, e.debt, len(args))
 	requireSimple(e.size)
@@ -228,12 +216,20 @@ func (u *Unit) anyExpr(node *pg.Node, s *scope) *expr {
 	case *pg.Node_SubLink:
 		return u.subLink(n.SubLink, s)
 	case *pg.Node_CollateClause:
-		return u.collateClause(n.CollateClause, s)
+		CheckCollation(n.CollateClause.Collname)
+		return u.expr(n.CollateClause.Arg, s)
 	case *pg.Node_SetToDefault:
 		u.failAt(n.SetToDefault.Location, parse.SyntaxError, "DEFAULT is not allowed in this context")
 	}
 	fail.Unsupported("%s", feature(node))
 	return nil
+}
+
+// CheckCollation refuses any collation but that of bytes.
+func CheckCollation(name []*pg.Node) {
+	if parts := parse.Names(name); len(parts) > 0 && !slices.Contains([]string{"C", "POSIX", "default", "ucs_basic"}, parts[len(parts)-1]) {
+		fail.Unsupported("collation %q", parts[len(parts)-1])
+	}
 }
 
 func literal(c *pg.A_Const) *expr {
@@ -248,8 +244,6 @@ func literal(c *pg.A_Const) *expr {
 		e := constantExpr(types.NewText(v.Sval.Sval), types.Unknown)
 		e.written = v.Sval
 		return e
-	case *pg.A_Const_Bsval:
-		return constantExpr(fail.Must(types.ParseText(types.Bit, v.Bsval.Bsval, nil)), types.Bit)
 	case *pg.A_Const_Fval:
 		n, err := strconv.ParseInt(v.Fval.Fval, 10, 64)
 		switch {
@@ -260,7 +254,8 @@ func literal(c *pg.A_Const) *expr {
 		}
 		return constantExpr(types.NewInt(n), types.Int8)
 	}
-	panic("plan: a literal of no known kind")
+	fail.Unsupported("a bit string")
+	return nil
 }
 
 func (u *Unit) param(ref *pg.ParamRef) *expr {
@@ -289,9 +284,6 @@ func (u *Unit) param(ref *pg.ParamRef) *expr {
 }
 
 func (u *Unit) typeCast(c *pg.TypeCast, s *scope) (e *expr) {
-	if row := u.rowCast(c, s); row != nil {
-		return row
-	}
 	var to types.Type
 	u.at(c.TypeName.Location, func() { to = u.TypeOf(c.TypeName) })
 	if list := c.Arg.GetAArrayExpr(); list != nil && to.IsArray() {
@@ -351,7 +343,7 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 	case e.kind == constant && conversion.Volatility == builtin.Immutable:
 		v, err := conversion.Convert(nil, e.value)
 		if err == nil {
-			return u.folded(v, to).in(commonCollation(e))
+			return u.folded(v, to)
 		}
 		// A bad literal is an error even if it is never evaluated.
 		if e.typ == types.Unknown {

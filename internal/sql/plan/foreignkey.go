@@ -8,8 +8,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -46,14 +46,6 @@ func (u *Unit) foreignKey(child *catalog.Table, def *catalog.ForeignKey) *foreig
 	}
 	for _, ordinal := range ordinals {
 		k.lookup.Columns = append(k.lookup.Columns, slices.Index(def.ParentColumns, ordinal))
-	}
-	for i, ordinal := range def.ParentColumns {
-		if rules := k.parent.Columns[ordinal].Collate.Rules; rules.Nondeterministic {
-			if k.lookup.SortKeys == nil {
-				k.lookup.SortKeys = map[int]func(types.Value) (types.Value, error){}
-			}
-			k.lookup.SortKeys[i] = sortKeyOf(rules)
-		}
 	}
 	k.anyChild = k.routine(u, "find", func() *pg.Node {
 		from := []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: k.childName()}}}
@@ -130,7 +122,7 @@ func (c *change) watchParents(w *write) {
 		})
 		w.Parents = append(w.Parents, func(f *exec.Frame, list []keys.Key) []keys.Key {
 			if values := valuesOf(f); values != nil {
-				list = append(list, k.lookup.AppendKey(f, nil, values))
+				list = append(list, k.lookup.AppendKey(nil, values))
 			}
 			return list
 		})
@@ -201,23 +193,12 @@ func (k *foreignKey) action(u *Unit, event catalog.Events) exec.Reaction {
 		}
 		return k.update(action, columns)
 	})
-	// A default may be the very key that has gone. So may a new key, once it is rounded to the child's type.
-	mayStay := action == catalog.SetDefault || event == catalog.OnUpdate && k.mayRound()
 	return func(f *exec.Frame, values []types.Value) {
 		change.call(f, values)
-		if mayStay {
+		if action == catalog.SetDefault { // The default may be the very key that has gone.
 			check(f, values[:n])
 		}
 	}
-}
-
-func (k *foreignKey) mayRound() bool {
-	for i, ordinal := range k.Columns {
-		if k.child.Columns[ordinal].Type != k.parent.Columns[k.ParentColumns[i]].Type {
-			return true
-		}
-	}
-	return false
 }
 
 func (k *foreignKey) holds(f *exec.Frame, values []types.Value) bool {
@@ -294,18 +275,10 @@ func (k *foreignKey) childName() *pg.RangeVar {
 	return &pg.RangeVar{Schemaname: k.child.Schema, Relname: k.child.Name}
 }
 
-// lossyKeyTypes names the types in which a child's value finds a parent that = alone would tell apart from it.
-var lossyKeyTypes = map[uint32]string{types.BPChar.OID: "bpchar", types.Float4.OID: "float4"}
-
 func (k *foreignKey) condition() *pg.Node {
 	var terms []*pg.Node
 	for i, ordinal := range k.Columns {
 		name := pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(k.child.Columns[ordinal].Name)}, -1)
-		own, parent := k.child.Columns[ordinal].Type, k.parent.Columns[k.ParentColumns[i]].Type
-		if to, lossy := lossyKeyTypes[parent.OID]; lossy && !ordersAlike(own, parent) {
-			typeName := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode(catalog.CatalogSchema), pg.MakeStrNode(to)}, Typemod: -1, Location: -1}
-			name = &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: name, TypeName: typeName, Location: -1}}}
-		}
 		terms = append(terms, pg.MakeAExprNode(pg.A_Expr_Kind_AEXPR_OP, []*pg.Node{pg.MakeStrNode("=")}, name, pg.MakeParamRefNode(int32(i+1), -1), -1))
 	}
 	return pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, terms, -1)
@@ -357,7 +330,7 @@ func (s *Schema) ValidateForeignKey(run *exec.Run, child *catalog.Table, def *ca
 	all := &exec.Access{Table: k.child, Row: row, Mode: txn.Guard}
 	validate := exec.Prefetched(&u.Layout, all.Rows, everyColumn(k.child, row), func(f *exec.Frame, list []keys.Key) []keys.Key {
 		if values := valuesOf(f); values != nil {
-			list = append(list, k.lookup.AppendKey(f, nil, values))
+			list = append(list, k.lookup.AppendKey(nil, values))
 		}
 		return list
 	})(func(f *exec.Frame) bool {

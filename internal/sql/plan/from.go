@@ -5,14 +5,12 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
-	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
-	"tidewater/internal/txn"
 )
 
 // joinSet is a FROM clause with its joins flattened, so that they can be made in any order.
@@ -36,32 +34,15 @@ type item struct {
 	optional   bool
 	on         []*expr
 	isSubquery bool
-	// through has the views whose joins have been merged with the query's to get here, outermost first.
-	// viewName is what the query calls the first.
-	through  []*catalog.View
-	viewName string
 	// inherited is what a table's columns must equal, because they are joined to others that do.
 	inherited []fact
 	// lock is how a table is locked, if its Mode says that it is.
 	lock exec.Lock
-	// access is how a table is read for SKIP LOCKED, once that has been compiled.
-	access *exec.Access
 }
 
 func queryItem(q *query) *item { return &item{query: q, slots: q.outputSlots(), outer: q.outer} }
 
-func (it *item) column(i int) *expr {
-	return columnExpr(it.row+i, it.table.Columns[i].Type, it.table.Columns[i].Collate)
-}
-
-// useOf returns what a read uses of a table that needs only some slots.
-func (it *item) useOf(needed slots) *txn.Use {
-	want := make([]bool, len(it.slots))
-	for i, slot := range it.slots {
-		want[i] = needed.has(slot)
-	}
-	return it.table.UseOf(want)
-}
+func (it *item) column(i int) *expr { return slotExpr(column, it.row+i, it.table.Columns[i].Type) }
 
 // keySlots returns the slots that make up a table row's key.
 func (it *item) keySlots() slots {
@@ -165,7 +146,7 @@ func (u *Unit) fromEntry(node *pg.Node, s *scope) (*joinSet, names) {
 		fail.Unsupported("%s", feature(node))
 	}
 	u.countQuery()
-	it.name, visible.relations[0].witness = visible.relations[0].name, u.witnessOf(it)
+	it.name = visible.relations[0].name
 	return &joinSet{items: []*item{it}}, visible
 }
 
@@ -185,9 +166,6 @@ func (u *Unit) namedEntry(n *pg.RangeVar, s *scope) (*item, names) {
 	}
 	t := u.table(n, "SELECT")
 	u.followEntry(t.Object(), n)
-	if renamed := min(len(n.Alias.GetColnames()), len(t.Columns)); u.defining() != nil {
-		u.uses(t.OID, exec.Span(0, renamed)...) // If one were dropped, its name would pass to the next.
-	}
 	return u.tableItem(t, n.Alias)
 }
 
@@ -208,7 +186,7 @@ func (u *Unit) systemEntry(view *Routine, n *pg.RangeVar) (*item, names) {
 func columnsOf(t *exec.Table) []Column {
 	columns := make([]Column, len(t.Columns))
 	for i, c := range t.Columns {
-		columns[i] = Column{c.Name, c.Type, Origin{t.OID, i}, c.Collate}
+		columns[i] = Column{c.Name, c.Type, Origin{t.OID, i}}
 	}
 	return columns
 }
@@ -217,41 +195,23 @@ func (u *Unit) tableItem(t *exec.Table, alias *pg.Alias) (*item, names) {
 	row := u.NewSlots(t.Width())
 	visible := namesOf(t.Name, alias, columnsOf(t), row).of(t.OID)
 	it := &item{name: visible.relations[0].name, table: t, row: row, slots: exec.Span(row, t.Width())}
+	if t.Keyless() && len(t.Columns) > 0 {
+		visible.relations[0].witness = slotExpr(column, it.keySlots()[0], types.Bytea)
+	} else if !t.Keyless() {
+		visible.relations[0].witness = it.column(t.Key[0])
+	}
 	return it, visible
 }
 
-// witnessOf returns a value of an item that is NULL only if an outer join has found no row, or nil if it has none.
-func (u *Unit) witnessOf(it *item) *expr {
-	switch {
-	case it.table != nil && it.table.Keyless():
-		return slotExpr(column, it.keySlots()[0], types.Bytea)
-	case it.table != nil:
-		return it.column(it.table.Key[0])
-	case it.query == nil || u.nullable == 0:
-		return nil
-	}
-	slot := u.NewSlots(1)
-	it.slots = it.slots.union(slots{slot})
-	it.query.source = exec.Project(it.query.source, slot, []exec.Expr{constantExpr(types.NewBool(true), types.Bool).eval})
-	return slotExpr(column, slot, types.Bool)
-}
-
 func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
-	if len(n.Functions) != 1 {
-		fail.Unsupported("ROWS FROM")
+	if len(n.Functions) != 1 || len(n.Coldeflist) > 0 {
+		fail.Unsupported("ROWS FROM or a column definition list")
 	}
 	written := n.Functions[0].GetList().Items[0]
 	name, _ := columnName(written)
 	var q *query
 	s.clause = "functions in FROM"
-	fn := written.GetFuncCall()
-	if fn != nil {
-		q = u.jsonRecords(n, fn, s)
-	}
-	switch {
-	case q != nil:
-	case len(n.Coldeflist) > 0:
-		fail.Unsupported("a column definition list for this function")
+	switch fn := written.GetFuncCall(); {
 	case name == "unnest" && len(fn.GetArgs()) > 1 && u.meansBuiltin(fn, s):
 		q = u.unnestAll(fn, s)
 	case fn != nil && fn.Over == nil && !(builtin.IsAggregate(name) && u.meansBuiltin(fn, s)) && !isAggregateSyntax(fn):
@@ -272,7 +232,7 @@ func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
 		q = u.numbered(q)
 	}
 	visible := namesOf(name, n.Alias, q.columns, q.first)
-	visible.relations[0].scalar = len(q.columns) == 1 && len(n.Coldeflist) == 0
+	visible.relations[0].scalar = len(q.columns) == 1
 	return queryItem(q), visible
 }
 
@@ -361,15 +321,6 @@ func (u *Unit) using(n *pg.JoinExpr, left, right []binding, s *scope) (columns [
 	for _, b := range left {
 		if n.IsNatural && u.pick(right, b.name, -1) != nil {
 			shared = append(shared, b.name)
-		}
-	}
-	if n.IsNatural && u.naming == qualifying { // A column that is added later must not join in.
-		n.IsNatural = false
-		for _, name := range shared {
-			n.UsingClause = append(n.UsingClause, pg.MakeStrNode(name))
-		}
-		if len(shared) == 0 {
-			n.Quals = fail.Must(parse.Expr("true"))
 		}
 	}
 	for _, name := range shared {

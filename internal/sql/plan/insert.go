@@ -16,9 +16,9 @@ import (
 
 func (c *change) insert(n *pg.InsertStmt) *query {
 	c.with(n.WithClause, c.scope)
-	c.visible = c.open(n.Relation, "INSERT")
-	t := c.target.table
-	c.updated = constantExpr(types.NewInt(0), types.OID)
+	t := c.table(n.Relation, "INSERT")
+	var visible names
+	c.target, visible = c.tableItem(t, n.Relation.Alias)
 	newRow := c.NewSlots(t.Width())
 	var listed []int
 	for _, col := range n.Cols {
@@ -30,7 +30,7 @@ func (c *change) insert(n *pg.InsertStmt) *query {
 	w := c.write(catalog.OnInsert, c.target.row, newRow, everyColumn(t, newRow)).Writer
 	write := plainInsert(w)
 	if n.OnConflictClause != nil {
-		c.scope.names = c.visible
+		c.scope.names = visible
 		write = c.onConflict(n.OnConflictClause, w, r.one)
 	}
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
@@ -54,15 +54,6 @@ func (c *change) insertColumns(listed []int) []int {
 		if slices.Contains(listed[:i], ordinal) {
 			fail.With("42701", "column %q specified more than once", c.target.table.Columns[ordinal].Name)
 		}
-	}
-	if listed == nil && c.view != nil {
-		for i := range c.view.columns {
-			if c.view.ordinal(i) < 0 || slices.Contains(listed, c.view.ordinal(i)) {
-				break
-			}
-			listed = append(listed, c.view.ordinal(i))
-		}
-		return listed
 	}
 	if listed == nil {
 		return exec.Span(0, len(c.target.table.Columns))
@@ -228,12 +219,7 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool)
 	if n.Action == pg.OnConflictAction_ONCONFLICT_NOTHING {
 		return func(f *exec.Frame) bool { return exec.All(f, w.Before) && !conflicts(f) }
 	}
-	if c.view != nil {
-		fail.Unsupported("ON CONFLICT DO UPDATE of a view")
-	}
 	t := w.Table
-	updated := c.NewSlots(1)
-	c.updated = slotExpr(column, updated, types.OID)
 	c.need("UPDATE", t)
 	c.need("SELECT", t)
 	defer c.noteLateReads(c.mentions[t], c.stableCalls)
@@ -250,9 +236,7 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool)
 		if !exec.All(f, w.Before) {
 			return false
 		}
-		f.Slots[updated] = types.NewInt(0)
 		if conflicts(f) {
-			f.Slots[updated] = types.NewInt(1)
 			if !single && touched.Has(f, t, w.Old) {
 				fail.With("21000", "ON CONFLICT DO UPDATE command cannot affect row a second time")
 			}
@@ -298,11 +282,7 @@ func (c *change) arbiters(n *pg.OnConflictClause, w *exec.Writer) (found []*exec
 		if name := n.Infer.GetConname(); n.Infer == nil || name != "" {
 			return n.Infer == nil || index.Constraint && index.Name == name
 		}
-		_, where := c.indexExprs(w.Table, index, c.target.row)
-		var values []*expr
-		for _, column := range index.Columns {
-			values = append(values, c.indexed(w.Table, column, c.target.row))
-		}
+		values, where := c.indexExprs(w.Table, index, c.target.row)
 		return covers(values, named) && covers(named, values) && covers(given, where)
 	}
 	primary := &catalog.Index{Name: w.Table.KeyName, Constraint: true}

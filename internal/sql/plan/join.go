@@ -22,9 +22,7 @@ const (
 // joinStep is how one input is joined to those before it.
 type joinStep struct {
 	item *item
-	// A table is read by a path, or by a union of several.
-	path  *path
-	union *union
+	path *path
 	// inner are tested on the input's own rows, and the path may enforce some.
 	inner []*expr
 	// A hashed input is read once. Its rows are found by build = probe, and then tested by joining.
@@ -139,19 +137,12 @@ func (u *Unit) planStep(it *item, conditions []*expr, first, lateral bool, want 
 	hashed := &joinStep{item: it, hashed: true, after: after}
 	hashed.split(conditions)
 	u.estimate(direct, want)
-	cannotHash := len(hashed.build) == 0 || len(it.outer) > 0
-	if lateral || first && cannotHash {
+	if lateral || first && (len(hashed.build) == 0 || len(it.outer) > 0) {
 		return direct
 	}
 	u.estimate(hashed, request{})
 	// A lookup is worth making again and again only if the outer row narrows it.
-	if p := direct.path; p != nil {
-		narrowed := len(p.equal) > 0 || len(hashed.build) == 0
-		if p.one() || p.rows < hashed.rowsRead() && narrowed {
-			return direct
-		}
-	}
-	if direct.union != nil && direct.union.rows < hashed.rowsRead() {
+	if p := direct.path; p != nil && (p.one() || p.rows < hashed.path.rows && (len(p.equal) > 0 || len(hashed.build) == 0)) {
 		return direct
 	}
 	hashed.once, hashed.each = hashCost*hashed.each, 1
@@ -159,14 +150,6 @@ func (u *Unit) planStep(it *item, conditions []*expr, first, lateral bool, want 
 		hashed.fanout = min(hashed.fanout, 2)
 	}
 	return hashed
-}
-
-// rowsRead is the guess for a table.
-func (s *joinStep) rowsRead() float64 {
-	if s.union != nil {
-		return s.union.rows
-	}
-	return s.path.rows
 }
 
 // split sorts conditions into those on the input alone, the equalities that a hash can serve, and the rest.
@@ -197,12 +180,6 @@ func (u *Unit) estimate(s *joinStep, want request) {
 		s.fanout, s.each, tested = s.path.rows, s.path.cost, len(s.path.residual(s.inner))
 		if !s.path.point() {
 			s.each += scanCost
-		}
-		if len(s.path.equal) > 0 || it.skipsLocked() {
-			break
-		}
-		if o := u.bestUnion(it, s.inner); o != nil && o.cost < s.each {
-			s.path, s.union, s.fanout, s.each, tested = nil, o, o.rows, o.cost, len(s.inner)-1
 		}
 	case it.query != nil:
 		s.fanout, s.each = it.query.rows, it.query.rows
@@ -268,8 +245,6 @@ func (u *Unit) read(s *joinStep) (rel, *exec.Access) {
 	case s.path != nil:
 		a, r := u.access(s.path, s.path.residual(s.inner))
 		return r, a
-	case s.union != nil:
-		return u.readUnion(s.item, s.union).filter(s.inner), nil
 	case s.item.query != nil:
 		return s.item.query.filter(s.inner), nil
 	case s.item.full != nil:

@@ -1,7 +1,7 @@
 package plan
 
 import (
-	"tidewater/internal/base/governor"
+	"tidewater/internal/governor"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
@@ -58,7 +58,7 @@ func (u *Unit) checkSize() {
 	requireSimple(size)
 	if size >= u.restedAt+restEvery {
 		u.restedAt = size
-		u.throttle.Rest()
+		u.pacer.Rest()
 		fail.If(governor.CheckHeap())
 	}
 }

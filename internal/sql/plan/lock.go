@@ -3,7 +3,7 @@ package plan
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -39,8 +39,8 @@ func (u *Unit) lockTables(n *pg.LockStmt) exec.Step {
 	return func(f *exec.Frame) bool {
 		for _, t := range tables {
 			f.RequireAny(t, anyOf...)
-			lock := advisory.Lock{Name: advisory.Name{Space: advisory.Relation, ID: int64(t.OID)}, Mode: mode}
-			if mode != advisory.AccessShare && !f.Lock(lock, exec.ForTransaction, !n.Nowait) {
+			claim := advisory.Claim{Name: advisory.Name{Space: advisory.Relation, ID: int64(t.OID)}, Mode: mode}
+			if mode != advisory.AccessShare && !f.Lock(claim, exec.ForTransaction, !n.Nowait) {
 				fail.With(pgerr.LockNotAvailable, "could not obtain lock on relation %q", t.Name)
 			}
 		}

@@ -232,7 +232,7 @@ func (u *Unit) caseExpr(n *pg.CaseExpr, s *scope) *expr {
 			}
 		}
 		return thens[0](f)
-	}, slices.Concat(written, results)...).in(commonCollation(results...)), results)
+	}, slices.Concat(written, results)...), results)
 }
 
 // forbidSets follows a construct that skips some of its parts, given the count of sets before it.
@@ -267,16 +267,13 @@ func (u *Unit) extreme(n *pg.MinMaxExpr, s *scope) *expr {
 	}
 	args := u.unify(name, u.exprs(n.Args, s))
 	requireOrdered(args[0].typ)
-	evals, slot := evalsOf(args), u.NewSlots(1)
-	keyOf := orderKey(slotExpr(variable, slot, args[0].typ).in(commonCollation(args...))).eval
+	evals := evalsOf(args)
 	return compose(name, args[0].typ, func(f *exec.Frame) (best types.Value) {
-		var bestKey types.Value
 		for _, e := range evals {
 			v := e(f)
 			f.Handle(v.Size())
-			f.Slots[slot] = v
-			if key := keyOf(f); !v.IsNull() && (best.IsNull() || sign*types.Compare(key, bestKey) > 0) {
-				best, bestKey = v, key
+			if !v.IsNull() && (best.IsNull() || sign*types.Compare(v, best) > 0) {
+				best = v
 			}
 		}
 		return best
@@ -297,7 +294,7 @@ func arrayOf(t types.Type, elems []*expr) *expr {
 		for i, e := range elems {
 			values[i] = e.value
 		}
-		return constantExpr(types.NewArray(values), t).in(commonCollation(elems...))
+		return constantExpr(types.NewArray(values), t)
 	}
 	evals := evalsOf(elems)
 	return compose("array", t, func(f *exec.Frame) types.Value {

@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/types"
 )
@@ -27,10 +27,7 @@ func (l *Lookup) Same(other *Lookup) bool {
 func (u *Unit) noteLookup(table keys.Table, orders []types.Order, values []*expr) {
 	// Even an immutable function of the user's might read tables, send notices or never end.
 	unknown := func(e *expr) bool {
-		if e == nil || e.mutable || len(e.refs) > 0 {
-			return true
-		}
-		return len(u.otherCalls) > 0 && len(e.args) > 0
+		return e == nil || e.mutable || len(e.refs) > 0 || len(u.otherCalls) > 0 && len(e.args) > 0
 	}
 	if len(values) == 0 || slices.ContainsFunc(values, unknown) {
 		return

@@ -76,7 +76,6 @@ func (u *Unit) binary(op string, left, right *expr, location int32) *expr {
 		return u.apply(fn, left, right)
 	}
 	args := u.arguments(fn.Args, []*expr{left, right})
-	args[0], args[1] = comparands(op, args[0], args[1])
 	a, b := args[0].eval, args[1].eval
 	if fn.Args[0].Len() < 0 {
 		a = handled(a)
@@ -164,7 +163,7 @@ func (u *Unit) hold(e *expr) (standIn *expr, fill func(f *exec.Frame) types.Valu
 		return e, e.eval
 	}
 	slot, eval := u.NewSlots(1), e.eval
-	return slotExpr(variable, slot, e.typ).in(e.collation), func(f *exec.Frame) types.Value {
+	return slotExpr(variable, slot, e.typ), func(f *exec.Frame) types.Value {
 		f.Slots[slot] = eval(f)
 		return f.Slots[slot]
 	}
@@ -247,15 +246,9 @@ func (u *Unit) quantified(op string, left, array *expr, isAny bool, location int
 	if !elem.Is(fn.Args[1]) {
 		array = u.coerce(array, fail.Must(types.ArrayOf(fn.Args[1])), builtin.Implicit, "ANY")
 	}
-	elem = fn.Args[1]
-	if _, compares := verdicts[op]; compares && Collatable(left.typ) {
-		if left, array = comparands(op, left, array); left.typ == types.Bytea {
-			elem = types.Bytea
-		}
-	}
 	held, fill := u.hold(left)
 	slot, elems := u.NewSlots(1), array.eval
-	test := u.binary(op, held, slotExpr(variable, slot, elem).in(array.collation), location)
+	test := u.binary(op, held, slotExpr(variable, slot, fn.Args[1]), location)
 	e := compose(op+map[bool]string{true: " any", false: " all"}[isAny], types.Bool, func(f *exec.Frame) types.Value {
 		fill(f)
 		list := elems(f)

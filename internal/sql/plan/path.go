@@ -62,14 +62,13 @@ func (u *Unit) bestPath(it *item, conditions []*expr, want request) *path {
 		}
 	}
 	facts = append(facts, it.inherited...)
-	facts = append(facts, keyedFacts(facts)...)
 	best := &path{item: it}
 	for _, i := range it.table.Key {
 		best.columns = append(best.columns, sortKey{value: it.column(i)})
 	}
 	best.fit(facts, want)
 	for _, index := range it.table.Indexes {
-		if !index.Exists() || index.Unserved != "" {
+		if !index.Exists() {
 			continue
 		}
 		values, where := u.indexExprs(it.table, index, it.row)
@@ -93,10 +92,7 @@ func (u *Unit) bestPath(it *item, conditions []*expr, want request) *path {
 
 // impliedBy recognises the plain cases in which a condition guarantees a partial index's.
 func (e *expr) impliedBy(condition *expr) bool {
-	if e.same(condition) {
-		return true
-	}
-	return e.op == "is not null" && condition.kind == comparison && slices.ContainsFunc(condition.args, e.args[0].same)
+	return e.same(condition) || e.op == "is not null" && condition.kind == comparison && slices.ContainsFunc(condition.args, e.args[0].same)
 }
 
 func (p *path) point() bool {
@@ -301,7 +297,7 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	}
 	a.Use = it.table.UseOf(a.Want)
 	if it.skipsLocked() {
-		a.Mode, it.access = txn.Skim, a
+		a.Mode = txn.Skim
 	}
 	if !p.point() {
 		a.Sieve = u.sieveOf(p, residual)

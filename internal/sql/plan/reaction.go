@@ -41,9 +41,6 @@ func (c *change) write(event catalog.Events, oldRow, newRow int, set slots) *wri
 	c.watchUniqueness(w)
 	c.afterTriggers(w)
 	c.reacts = c.reacts || len(w.After) > 0
-	if c.view != nil && event != catalog.OnDelete {
-		w.After = append(w.After, c.view.afterWrite(newRow))
-	}
 	return w
 }
 

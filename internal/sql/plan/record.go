@@ -6,11 +6,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
-	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
 
@@ -22,15 +20,14 @@ func rowValue(row []binding, witness *expr) *expr {
 	requireNarrow(len(row))
 	fields, columns := make([]types.Field, len(row)), make([]Column, len(row))
 	for i, b := range row {
-		columns[i] = Column{Name: b.name, Type: b.value.typ, Collate: commonCollation(b.value).Collate}
-		fields[i] = columns[i].Field()
+		fields[i], columns[i] = types.Field{Name: b.name, Type: b.value.typ}, Column{Name: b.name, Type: b.value.typ}
 	}
 	if witness == nil {
 		witness = constantExpr(types.NewBool(true), types.Bool)
 	}
 	args := append(valuesOf(row), witness)
 	evals := evalsOf(args)
-	e := compose(fmt.Sprintf("row %#v", fields), types.Record, func(f *exec.Frame) types.Value {
+	e := compose(fmt.Sprintf("row %q", fields), types.Record, func(f *exec.Frame) types.Value {
 		if evals[len(fields)](f).IsNull() {
 			return types.Null
 		}
@@ -98,7 +95,7 @@ func (u *Unit) fieldsOf(e *expr) []Column {
 // FieldsOfOutput returns the fields of an output parameter that is a table's row.
 func (u *Unit) FieldsOfOutput(p catalog.Param) (fields []Column) {
 	for _, column := range u.tableByOID(p.Table).Columns {
-		fields = append(fields, Column{Name: column.Name, Type: column.Type, Collate: column.Collate})
+		fields = append(fields, Column{Name: column.Name, Type: column.Type})
 	}
 	return fields
 }
@@ -142,7 +139,7 @@ func fieldAt(record *expr, fields []Column, i int) *expr {
 			return v.Row().Values[i]
 		}
 		return types.Null
-	}, record).in(columnCollation(fields[i].Collate))
+	}, record)
 }
 
 // expandRecord compiles (record).* in a select list, and returns nil if n is something else.
@@ -175,15 +172,7 @@ func recordIsNull(record *expr, want bool) *expr {
 // operands compiles the two sides of a comparison. Two row constructors are compared field by field, and
 // one that meets a row value becomes one too.
 func (u *Unit) operands(leftNode, rightNode *pg.Node, s *scope) (left, right []*expr) {
-	left = u.row(leftNode, s)
-	if link := rightNode.GetSubLink(); len(left) > 1 && link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
-		q := u.subquery(link.Subselect.GetSelectStmt(), s, queryOptions{})
-		for i := range q.columns {
-			right = append(right, u.field(q, i))
-		}
-		return left, right
-	}
-	right = u.row(rightNode, s)
+	left, right = u.row(leftNode, s), u.row(rightNode, s)
 	switch leftRow, rightRow := leftNode.GetRowExpr() != nil, rightNode.GetRowExpr() != nil; {
 	case leftRow && !rightRow && rightNode.GetSubLink() == nil:
 		left = []*expr{u.anonymousRow(left)}
@@ -191,60 +180,4 @@ func (u *Unit) operands(leftNode, rightNode *pg.Node, s *scope) (left, right []*
 		right = []*expr{u.anonymousRow(right)}
 	}
 	return left, right
-}
-
-// rowCast compiles the cast of a text, or of a row constructor, to a table's row. It returns nil for any other cast.
-func (u *Unit) rowCast(c *pg.TypeCast, s *scope) *expr {
-	parts := parse.Names(c.TypeName.Names)
-	_, err := types.Lookup(parts[len(parts)-1], nil, false)
-	if err == nil || len(c.TypeName.ArrayBounds) > 0 || u.naming == qualifying { // A stored text could not follow the table.
-		return nil
-	}
-	columns := u.RowType(RelationName(parts))
-	if columns == nil {
-		return nil
-	}
-	var members []*expr
-	var texts, held *expr
-	var fill exec.Expr
-	if constructor := c.Arg.GetRowExpr(); constructor != nil {
-		if members = u.rowMembers(constructor, s); len(members) != len(columns) {
-			fail.With("42846", "cannot cast a row of %d columns to one of %d", len(members), len(columns))
-		}
-	} else {
-		texts = u.splitRow(u.known(u.expr(c.Arg, s)), len(columns))
-		held, fill = u.hold(texts)
-		for i := range columns {
-			members = append(members, element(held, constantExpr(types.NewInt(int64(i+1)), types.Int4)))
-		}
-	}
-	row := make([]binding, len(columns))
-	for i, column := range columns {
-		member := u.coerce(u.coerce(members[i], column.Type.Base(), builtin.Explicit, ""), column.Type, builtin.Assignment, "")
-		row[i] = binding{column.Name, member.in(columnCollation(column.Collate))}
-	}
-	value := rowValue(row, held)
-	if texts == nil {
-		return value
-	}
-	e := compose("row of text", types.Record, func(f *exec.Frame) types.Value {
-		fill(f)
-		return value.eval(f)
-	}, texts, value)
-	e.fields = value.fields
-	return e
-}
-
-func (u *Unit) splitRow(text *expr, width int) *expr {
-	if text.typ.Category() != 'S' {
-		fail.Unsupported("casting a %s to a table's row", text.typ)
-	}
-	return compose("split row", fail.Must(types.ArrayOf(types.Text)), func(f *exec.Frame) types.Value {
-		v := text.eval(f)
-		if v.IsNull() {
-			return v
-		}
-		f.Spend(8 * v.Size())
-		return f.Made(types.NewArray(fail.Must(types.SplitRow(v.Text(), width))))
-	}, text)
 }

@@ -7,7 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -57,25 +57,25 @@ func (u *Unit) relyOnRelation(in catalog.Namespace, name string) {
 func (u *Unit) tableByOID(oid uint32) *exec.Table {
 	def := u.schema.Catalog.TableByOID(oid)
 	u.relyOnRelation(def.Namespace, def.Name)
-	return u.schema.tables[qualified{def.Namespace, def.Name}].get()
+	return u.schema.tables[qualified{def.Namespace, def.Name}]
 }
 
 // Find is Schema.Find.
 func (u *Unit) Find(name *pg.RangeVar) *exec.Table {
 	in, _ := u.Locate(name)
-	return u.schema.tables[qualified{in, name.Relname}].get()
+	return u.schema.tables[qualified{in, name.Relname}]
 }
 
 // Table is Schema.Table.
 func (u *Unit) Table(name *pg.RangeVar) *exec.Table {
 	in, found := u.Locate(name)
-	t := u.schema.tables[qualified{in, name.Relname}].get()
+	t := u.schema.tables[qualified{in, name.Relname}]
 	switch {
 	case t != nil:
 	case found && catalog.IsSystemSchema(in.Schema):
 		fail.Unsupported("changing or locking the system view %s", name.Relname)
 	case u.schema.Catalog.View(in, name.Relname) != nil && u.guard != nil:
-		fail.Unsupported("COPY of the view %s", name.Relname)
+		fail.Unsupported("writing to the view %s", name.Relname)
 	case found:
 		fail.With("42809", "%q is not a table", name.Relname)
 	case name.Schemaname == catalog.InformationSchema, cmp.Or(name.Schemaname, catalog.CatalogSchema) == catalog.CatalogSchema && strings.HasPrefix(name.Relname, "pg_"):

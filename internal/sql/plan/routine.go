@@ -5,7 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -147,7 +147,7 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 func (u *Unit) routineRows(c *call, q *query) {
 	def, invoke := c.routine.Def, u.invoke(c)
 	for _, p := range def.Results {
-		q.columns = append(q.columns, Column{Name: p.Name, Type: p.Type, Collate: c.routine.collate})
+		q.columns = append(q.columns, Column{Name: p.Name, Type: p.Type})
 	}
 	width := len(q.columns)
 	q.first = u.NewSlots(width)

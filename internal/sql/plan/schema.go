@@ -12,7 +12,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -66,29 +66,12 @@ type version struct {
 	Catalog *catalog.Catalog
 
 	library   *Library
-	tables    map[qualified]*lazyTable
+	tables    map[qualified]*exec.Table
 	functions map[qualified][]*catalog.Function
 	roles     map[string]*catalog.Role
 	// parsed maps the text of a stored expression to its tree.
 	parsed sync.Map
 	family atomic.Pointer[family]
-}
-
-// lazyTable is made ready when a statement first names it. Most versions of a catalog last for one statement.
-type lazyTable struct {
-	def   *catalog.Table
-	ready atomic.Pointer[exec.Table]
-}
-
-// get returns nil for nil.
-func (t *lazyTable) get() *exec.Table {
-	if t == nil {
-		return nil
-	}
-	if t.ready.Load() == nil {
-		t.ready.CompareAndSwap(nil, exec.NewTable(t.def))
-	}
-	return t.ready.Load()
 }
 
 type qualified struct {
@@ -119,14 +102,13 @@ func NewSchema(c *catalog.Catalog, library *Library) *Schema {
 	library.indexing.Do(library.index)
 	v := &version{
 		Catalog: c, library: library,
-		tables: make(map[qualified]*lazyTable, len(c.Tables)), functions: map[qualified][]*catalog.Function{}, roles: map[string]*catalog.Role{},
+		tables: map[qualified]*exec.Table{}, functions: map[qualified][]*catalog.Function{}, roles: map[string]*catalog.Role{},
 	}
 	for _, role := range c.Roles {
 		v.roles[role.Name] = role
 	}
-	tables := make([]lazyTable, len(c.Tables))
-	for i, def := range c.Tables {
-		tables[i].def, v.tables[qualified{def.Namespace, def.Name}] = def, &tables[i]
+	for _, def := range c.Tables {
+		v.tables[qualified{def.Namespace, def.Name}] = exec.NewTable(def)
 	}
 	for _, def := range c.Functions {
 		name := qualified{def.Namespace, def.Name}
@@ -176,10 +158,6 @@ type Routine struct {
 
 	schema *Schema
 	native *Native
-	// collate is that of the calls which this form of it serves. The default's keeps the others in collated.
-	collate    catalog.Collate
-	collated   map[catalog.Collate]*Routine
-	collatedMu sync.Mutex
 	// build, if set, compiles the body in place of the library.
 	build func(u *Unit) func(*exec.Frame)
 	// unit and run are written under compiling, and never again once compiled is set.
@@ -201,7 +179,6 @@ func (r *Routine) compile() {
 		return
 	}
 	r.unit = NewUnit(r.schema.forBody(r.Def))
-	r.unit.Collate = r.collate
 	r.unit.NewSlots(len(r.Def.Args) + len(r.Def.Results))
 	if r.native != nil {
 		var s *Schema
@@ -232,8 +209,6 @@ type Host interface {
 	Current(caller *Unit) *Schema
 	// Alter carries out a schema change.
 	Alter(caller *Unit, source *parse.Statement)
-	// RequireGateway ends a rerun beside an adjudicator, where compiling cannot be metered.
-	RequireGateway()
 	// Enter says that a unit's code is running, until leave is called.
 	Enter(u *Unit) (leave func())
 }

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -45,15 +44,11 @@ type query struct {
 	// outer has the slots of enclosing queries that it reads.
 	outer    slots
 	volatile bool
-	// collations, if set, also say how the columns came by theirs.
-	collations []collated
 	// syntax is set on a subquery.
 	syntax *pg.SelectStmt
 }
 
-func (q *query) output(i int) *expr {
-	return columnExpr(q.first+i, q.columns[i].Type, q.columns[i].Collate)
-}
+func (q *query) output(i int) *expr { return slotExpr(column, q.first+i, q.columns[i].Type) }
 func (q *query) outputSlots() slots { return exec.Span(q.first, len(q.columns)) }
 
 func (q *query) outputs() []*expr {
@@ -156,7 +151,6 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 	b.scope.allowSets, b.scope.ordering = false, false
 	u.resolveGrouping(stmt, b)
 	u.resolveLocking(stmt, b)
-	b.collateKeys()
 	b.limit = u.limit(stmt, b.scope)
 	return b
 }
@@ -194,8 +188,7 @@ func (u *Unit) project(r rel, targets []binding) *query {
 	requireNarrow(len(targets))
 	q := &query{rel: r, first: u.NewSlots(len(targets))}
 	for i, t := range targets {
-		q.columns = append(q.columns, Column{t.name, t.value.typ, t.value.origin, commonCollation(t.value).Collate})
-		q.collations = append(q.collations, commonCollation(t.value))
+		q.columns = append(q.columns, Column{t.name, t.value.typ, t.value.origin})
 		if fields := u.fieldsOf(t.value); fields != nil {
 			u.records[q.first+i] = fields
 		}
@@ -232,7 +225,7 @@ func (u *Unit) targets(list []*pg.Node, s *scope, opts queryOptions) []binding {
 		case !opts.open || e.kind != constant:
 			e = u.known(e)
 		}
-		if ofView := e.origin.Table != 0; name == "" && e.kind == opaque && !ofView {
+		if name == "" && e.kind == opaque {
 			name = e.op
 		}
 		if name == "" {
@@ -400,7 +393,6 @@ func (u *Unit) resolveGrouping(stmt *pg.SelectStmt, b *block) {
 		for _, entry := range entries {
 			b.groupBy = append(b.groupBy, u.reference(entry, b, "GROUP BY"))
 		}
-		u.followGrouping(n, b)
 	}
 	keyRefs := refsOf(b.groupBy)
 	if slices.ContainsFunc(b.scope.aggregates, func(a *aggregate) bool { return keyRefs.has(a.Result) }) {
@@ -437,7 +429,7 @@ func (u *Unit) resolveLocking(stmt *pg.SelectStmt, b *block) {
 		}
 		for _, it := range b.from.items {
 			switch {
-			case named != nil && !slices.Contains(named, cmp.Or(it.viewName, it.name)):
+			case named != nil && !slices.Contains(named, it.name):
 			case it.optional || it.full != nil:
 				fail.Unsupported("FOR UPDATE of the nullable side of an outer join")
 			case it.isSubquery:
@@ -445,7 +437,7 @@ func (u *Unit) resolveLocking(stmt *pg.SelectStmt, b *block) {
 			case it.table != nil:
 				b.lock(it, clause)
 				u.Writes, u.Locks = true, true
-				u.needThrough(it.through, "UPDATE", it.table)
+				u.need("UPDATE", it.table)
 			}
 		}
 	}

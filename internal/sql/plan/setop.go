@@ -30,7 +30,7 @@ func (u *Unit) values(lists []*pg.Node, s *scope) *query {
 	rows := make([][]exec.Expr, len(lists))
 	for j, column := range columns {
 		column = u.unify("VALUES", column)
-		q.columns = append(q.columns, Column{Name: fmt.Sprint("column", j+1), Type: column[0].typ, Collate: commonCollation(column...).Collate})
+		q.columns = append(q.columns, Column{Name: fmt.Sprint("column", j+1), Type: column[0].typ})
 		for i, e := range column {
 			rows[i] = append(rows[i], e.eval)
 		}
@@ -59,36 +59,23 @@ func (u *Unit) setOperation(stmt *pg.SelectStmt, s *scope) *query {
 	q := &query{first: u.NewSlots(len(left.columns)), outer: s.outer}
 	for i, c := range left.columns {
 		c.Type = commonType(name, []types.Type{c.Type, right.columns[i].Type})
-		common := commonCollation(left.armOutput(i), right.armOutput(i))
-		q.columns = append(q.columns, Column{Name: c.Name, Type: c.Type, Collate: common.Collate})
+		q.columns = append(q.columns, Column{Name: c.Name, Type: c.Type})
 		if !stmt.All || name != "UNION" {
-			if common.derivation == indeterminate {
-				fail.With("42P21", "collation mismatch between implicit collations")
-			}
 			requireOrdered(c.Type)
 		}
 	}
-	identity, identified := u.identify(q)
-	a, b := identified(u.conform(left, q)), identified(u.conform(right, q))
+	a, b := u.conform(left, q), u.conform(right, q)
 	q.rel = rel{source: exec.Concat(a, b), rows: left.rows + right.rows, explain: &node{label: "Append", children: []*node{left.explain, right.explain}}}
 	switch {
 	case name != "UNION":
 		if !stmt.All {
-			a = exec.Distinct(&u.Layout, a, identity)
+			a = exec.Distinct(&u.Layout, a, q.outputSlots())
 		}
-		q.source, q.explain.label = exec.Match(&u.Layout, a, b, identity, name == "INTERSECT"), "HashSetOp "+name
+		q.source, q.explain.label = exec.Match(&u.Layout, a, b, q.outputSlots(), name == "INTERSECT"), "HashSetOp "+name
 	case !stmt.All:
-		q.rel = q.then("Unique", exec.Distinct(&u.Layout, q.source, identity))
+		q.rel = q.then("Unique", exec.Distinct(&u.Layout, q.source, q.outputSlots()))
 	}
 	return q
-}
-
-// armOutput is output for an arm of a set operation, whose COLLATE clauses still count as such.
-func (q *query) armOutput(i int) *expr {
-	if q.collations == nil {
-		return q.output(i)
-	}
-	return q.output(i).in(q.collations[i])
 }
 
 func requireSameColumns(operation string, left, right *query) {

@@ -24,8 +24,7 @@ func (u *Unit) systemCall(name string, arg *expr) *expr {
 
 // textCast returns nil unless it is given a cast between text and one of those types.
 func (u *Unit) textCast(e *expr, to types.Type, context builtin.Context) *expr {
-	allowed := context != builtin.Implicit || to == types.Regclass
-	fromText := e.typ == types.Unknown || e.typ.Category() == 'S' && allowed
+	fromText := e.typ == types.Unknown || e.typ.Category() == 'S' && (context != builtin.Implicit || to == types.Regclass)
 	switch {
 	case fromText && scalarOf(to).IsAlias():
 		e.needValue()

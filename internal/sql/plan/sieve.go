@@ -12,8 +12,6 @@ import (
 type sieve struct {
 	path     *path
 	operands []*expr
-	// tested are the slots of the columns that its terms look at.
-	tested slots
 }
 
 // sieveOf returns nil if a filter can say nothing of the conditions.
@@ -23,11 +21,7 @@ func (u *Unit) sieveOf(p *path, conditions []*expr) *exec.Sieve {
 	if term == nil {
 		return nil
 	}
-	compiled := &exec.Sieve{Term: term, Operands: evalsOf(s.operands), Scratch: u.NewSlots(len(s.operands))}
-	if p.index == nil {
-		compiled.Columns = p.item.useOf(s.tested).Columns
-	}
-	return compiled
+	return &exec.Sieve{Term: term, Operands: evalsOf(s.operands), Scratch: u.NewSlots(len(s.operands))}
 }
 
 // term returns a test that passes every row for which e has the wanted value, or nil.
@@ -99,7 +93,6 @@ func (s *sieve) list(conditions []*expr, op filter.Op, wanted bool) *filter.Term
 
 func (s *sieve) test(op filter.Op, subject, operand *expr) *filter.Term {
 	place, ok := s.path.place(subject)
-	s.tested = s.tested.union(subject.refs)
 	switch {
 	case !ok:
 		return nil

@@ -8,7 +8,6 @@ import (
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
-	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
 
@@ -83,7 +82,11 @@ func (u *Unit) IndexColumns(t *exec.Table, index *catalog.Index) []int {
 // indexExprs returns the values that an index holds of a row, and the conditions on which it does.
 func (u *Unit) indexExprs(t *exec.Table, index *catalog.Index, row int) (values, where []*expr) {
 	for _, c := range index.Columns {
-		values = append(values, indexKey(index, c, u.indexed(t, c, row)))
+		if c.Expr == "" {
+			values = append(values, slotExpr(column, row+c.Ordinal, t.Columns[c.Ordinal].Type))
+			continue
+		}
+		u.stored(t, row, "index expressions", func(s *scope) { values = append(values, u.known(u.expr(u.schema.parse(c.Expr), s))) })
 	}
 	if index.Where != "" {
 		where = u.storedCondition(t, row, index.Where, "index predicates").terms("and")
@@ -91,23 +94,10 @@ func (u *Unit) indexExprs(t *exec.Table, index *catalog.Index, row int) (values,
 	return values, where
 }
 
-// indexed returns the value of one of an index's columns, as its user thinks of it.
-func (u *Unit) indexed(t *exec.Table, c catalog.IndexColumn, row int) (e *expr) {
-	if c.Expr == "" {
-		e = columnExpr(row+c.Ordinal, t.Columns[c.Ordinal].Type, t.Columns[c.Ordinal].Collate)
-	} else {
-		u.stored(t, row, "index expressions", func(s *scope) { e = u.known(u.expr(u.schema.parse(c.Expr), s)) })
-	}
-	if c.Collate != nil {
-		e = e.in(collated{*c.Collate, fromClause})
-	}
-	return e
-}
-
-// IndexColumn returns the type and the collation of one of an index's columns.
-func (u *Unit) IndexColumn(t *exec.Table, index *catalog.Index, column int) catalog.Column {
-	e := u.indexed(t, index.Columns[column], 0)
-	return catalog.Column{Type: e.typ, Collate: commonCollation(e).Collate}
+// IndexType returns the type of one of an index's columns.
+func (u *Unit) IndexType(t *exec.Table, index *catalog.Index, column int) types.Type {
+	values, _ := u.indexExprs(t, index, 0)
+	return values[column].typ
 }
 
 // indexWriter also returns the slots of the new row on which the entry depends.
@@ -135,9 +125,6 @@ func (u *Unit) indexWriter(t *exec.Table, index *catalog.Index, oldRow, newRow i
 		if !w.Types[i].Ordered() {
 			fail.With("42704", "data type %s has no default operator class for access method \"btree\"", w.Types[i])
 		}
-		if plain := u.indexed(t, c, newRow); plain.rules().Nondeterministic && index.Unique {
-			w.Types[i], w.Texts = plain.typ, append(w.Texts, exec.IndexedText{Column: i, Value: plain.eval})
-		}
 		w.Orders, w.Names = append(w.Orders, c.Order), append(w.Names, c.Expr)
 		if c.Expr == "" {
 			w.Names[i] = t.Columns[c.Ordinal].Name
@@ -164,7 +151,6 @@ func (u *Unit) writer(t *exec.Table, oldRow, newRow int, changed slots) *exec.Wr
 	for _, index := range t.Indexes {
 		switch x, reads := u.indexWriter(t, index, oldRow, newRow); {
 		case !w.KeyChanges && !reads.meets(changed) && len(changed) < len(t.Columns):
-		case index.Unserved != "":
 		case !index.Exists():
 			w.Builds = append(w.Builds, exec.Build{Progress: index.Progress, Index: x})
 		default:
@@ -240,11 +226,3 @@ func (s *Schema) Validator(def *catalog.Table) (*exec.Layout, *exec.Writer) {
 }
 
 func proceed(*exec.Frame) bool { return true }
-
-// ExpressionName returns the name that an index gives a column that is computed.
-func ExpressionName(expr string) string {
-	if call := fail.Must(parse.Expr(expr)).GetFuncCall(); call != nil {
-		return lastName(call.Funcname)
-	}
-	return "expr"
-}

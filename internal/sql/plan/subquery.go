@@ -51,7 +51,7 @@ func (u *Unit) subLink(n *pg.SubLink, s *scope) *expr {
 		return u.scalar(u.subquery(stmt, s, queryOptions{}))
 	case pg.SubLinkType_ARRAY_SUBLINK:
 		q := u.subquery(stmt, s, queryOptions{})
-		return u.result(q, fail.Must(types.ArrayOf(q.onlyColumn().Base())), exec.Collect(&u.Layout, q.source, q.first)).in(q.output(0).collation)
+		return u.result(q, fail.Must(types.ArrayOf(q.onlyColumn().Base())), exec.Collect(&u.Layout, q.source, q.first))
 	}
 	op := "="
 	if len(n.OperName) > 0 {
@@ -63,8 +63,7 @@ func (u *Unit) subLink(n *pg.SubLink, s *scope) *expr {
 		u.failAt(n.Location, parse.SyntaxError, "subquery has %d columns, but %d are compared with it", len(q.columns), len(left))
 	}
 	isAny := n.SubLinkType == pg.SubLinkType_ANY_SUBLINK
-	isIn, isNotIn := op == "=" && isAny, op == "<>" && !isAny
-	if testsMembership := isIn || isNotIn; len(left) == 1 && len(q.outer) == 0 && testsMembership {
+	if len(left) == 1 && len(q.outer) == 0 && (op == "=" && isAny || op == "<>" && !isAny) {
 		if test := u.binary("=", left[0], q.output(0), n.Location); test.kind == comparison {
 			e := u.inSet(test.args[0], test.args[1], q)
 			if !isAny {
@@ -77,7 +76,7 @@ func (u *Unit) subLink(n *pg.SubLink, s *scope) *expr {
 		q.source = exec.NewShared(&u.Layout, q.source, q.outputSlots()).Rows(q.first)
 	}
 	e := u.quantifiedRows(op, left, q, isAny, n.Location)
-	if len(left) > 1 && len(q.outer) == 0 && isIn {
+	if len(left) > 1 && len(q.outer) == 0 && op == "=" && isAny {
 		return u.rowInSet(e, left, q, n.Location)
 	}
 	return e
@@ -111,7 +110,7 @@ func (u *Unit) field(q *query, i int) *expr {
 		f.Slots[value], f.Slots[seen] = types.Null, types.Null
 		run(f)
 		return f.Slots[value]
-	}).in(q.output(i).collation)
+	})
 }
 
 // inSet compiles left IN (a query that reads no outer row).

@@ -194,12 +194,9 @@ func (s *Schema) FireOnTruncate(run *exec.Run, def *catalog.Table, before bool) 
 	w := &write{Writer: &exec.Writer{Table: u.tableByOID(def.OID)}, event: catalog.OnTruncate}
 	var steps []exec.Step
 	u.triggers(w, before, &steps, func(g *trigger, f *exec.Frame) bool {
-		HostOf(f).RequireGateway() // The function may not have been compiled yet.
 		g.fire(f, g.varying(f, w))
 		return true
 	})
-	f := run.Push(&u.Layout)
-	defer HostOf(f).Enter(u)()
-	exec.All(f, steps)
+	exec.All(run.Push(&u.Layout), steps)
 	run.Pop()
 }

@@ -5,9 +5,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/governor"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/governor"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -28,8 +28,6 @@ type Unit struct {
 	NeedsValues bool
 	// Variables is set in a function, and then resolves $1 too.
 	Variables Variables
-	// Collate is the one in which a function's arguments have met. Its parameters and variables have it.
-	Collate catalog.Collate
 	// Trigger is set in a trigger's function.
 	Trigger *TriggerRows
 	// Lookups collects the keys that the statements will read. The caller may take them out.
@@ -40,8 +38,6 @@ type Unit struct {
 	definer *definer
 	// cascading is set for a foreign key's action, whose reactions join those of the statement that caused it.
 	cascading bool
-	// populating is set for the statement that fills a materialized view.
-	populating bool
 	// author is the session whose text is being qualified.
 	author builtin.Env
 	// definitions are those that it has looked up.
@@ -53,9 +49,9 @@ type Unit struct {
 	records map[int][]Column
 	// volatiles counts the volatile calls compiled so far.
 	volatiles int
-	// nodes counts all its expressions. restedAt is its size when throttle last rested.
+	// nodes counts all its expressions. restedAt is its size when pacer last rested.
 	nodes, restedAt int
-	throttle        governor.Throttle
+	pacer           governor.Pacer
 	statement
 }
 
@@ -94,8 +90,6 @@ type statement struct {
 type Variable struct {
 	Slot int
 	Type types.Type
-	// Collate counts only if the type is Collatable.
-	Collate catalog.Collate
 	// Check, if set, is called before each read.
 	Check func(f *exec.Frame)
 	// FromZero is set on an array whose first subscript is 0.
@@ -127,10 +121,9 @@ func NewUnit(schema *Schema) *Unit {
 
 // Column is a column of a result.
 type Column struct {
-	Name    string
-	Type    types.Type
-	Origin  Origin
-	Collate catalog.Collate
+	Name   string
+	Type   types.Type
+	Origin Origin
 }
 
 // Origin is the column of a table or a view that a value is. It is zero for a value that is computed.
@@ -199,9 +192,7 @@ func (u *Unit) utility(step exec.Step) *query {
 }
 
 func (u *Unit) mayNeedView() bool {
-	readsLate := len(u.accessed) > 0 && u.readsLate
-	readsBesideWrites := len(u.accessed)+u.stableCalls > 0 && len(u.volatileCalls) > 0
-	return u.callsLate || readsLate || readsBesideWrites
+	return u.callsLate || len(u.accessed) > 0 && u.readsLate || len(u.accessed)+u.stableCalls > 0 && len(u.volatileCalls) > 0
 }
 
 // viewing hides from the statement's reads what it and its functions write, if they could see that.
@@ -314,9 +305,6 @@ func (u *Unit) Convert(slot int, from, to types.Type, context builtin.Context) e
 func (u *Unit) table(name *pg.RangeVar, privilege string) *exec.Table {
 	var t *exec.Table
 	u.at(name.Location, func() { t = u.Table(name) })
-	if t.Materialized != nil {
-		u.useMaterialized(t, privilege)
-	}
 	u.mentions[t]++
 	u.UsesTables = true
 	u.need(privilege, t)

@@ -5,9 +5,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
-	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 )
 
@@ -34,52 +33,29 @@ func (u *Unit) viewEntry(v *catalog.View, n *pg.RangeVar) (set *joinSet, visible
 	u.Need(catalog.Select, v.Object())
 	u.followEntry(v.Object(), n)
 	var values []*expr
-	var witness *expr
 	u.withinView(v, func(stmt *pg.SelectStmt) {
 		b := u.block(stmt, nil, queryOptions{})
 		if u.merges(stmt, b) && !v.SecurityBarrier {
 			set, values = b.from, valuesOf(b.targets)
-			witness = u.witnessOf(set.items[0])
 			return
 		}
 		q := u.finish(b, queryOptions{})
 		it := queryItem(q)
 		it.name, it.isSubquery = v.Name, true
 		set, values = &joinSet{items: []*item{it}}, q.outputs()
-		witness = u.witnessOf(it)
 	})
 
-	visible = viewNames(v, n.Alias, values)
-	visible.relations[0].witness = witness
-	for _, it := range set.items {
-		it.viewName, it.through = visible.relations[0].name, slices.Insert(it.through, 0, v)
-	}
-	return set, visible
-}
-
-// needThrough is need for a table that lies beneath some views. The owner of each needs the privilege on the next.
-func (u *Unit) needThrough(views []*catalog.View, privilege string, t *exec.Table) {
-	if len(views) == 0 {
-		u.need(privilege, t)
-		return
-	}
-	u.Need(catalog.PrivilegeNamed(privilege), views[0].Object())
-	u.withinView(views[0], func(*pg.SelectStmt) { u.needThrough(views[1:], privilege, t) })
-}
-
-// viewNames names the values that are a view's columns.
-func viewNames(v *catalog.View, alias *pg.Alias, values []*expr) (visible names) {
 	columns := make([]Column, len(v.Columns))
 	for i, c := range v.Columns {
-		columns[i] = Column{Name: c.Name, Type: c.Type, Origin: Origin{v.OID, i}, Collate: c.Collate}
+		columns[i] = Column{Name: c.Name, Type: c.Type, Origin: Origin{v.OID, i}}
 	}
-	visible = namesOf(v.Name, alias, columns, 0).of(v.OID)
+	visible = namesOf(v.Name, n.Alias, columns, 0).of(v.OID)
 	for i, b := range visible.columns {
 		value := *values[i]
-		value.origin, value.collation = columns[i].Origin, columnCollation(columns[i].Collate)
+		value.origin = columns[i].Origin
 		*b.value = value
 	}
-	return visible
+	return set, visible
 }
 
 // merges reports whether a query's rows are just those of its FROM and WHERE, and its columns can be

@@ -1,13 +1,13 @@
 package plan
 
 import (
-	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -16,11 +16,21 @@ import (
 
 const windowingError pgerr.Code = "42P20"
 
+// The bits of WindowDef.FrameOptions. Each of the END bits is twice its START bit.
+const (
+	frameRows      = 0x4
+	frameGroups    = 0x8
+	startCurrent   = 0x200
+	startPreceding = 0x800
+	startFollowing = 0x2000
+	frameExcludes  = 0x38000
+)
+
 // window is a partitioning and an order, with the calls that use it.
 type window struct {
 	partition, order []sortKey
 	calls            []*exec.WindowCall
-	// inputs has the values that each call reads of a row, and then those at the edges of its frame.
+	// inputs has the values that each call reads of a row.
 	inputs [][]*expr
 }
 
@@ -41,52 +51,37 @@ func (u *Unit) windowCall(n *pg.FuncCall, s *scope) *expr {
 		u.failAt(n.Location, "42803", "aggregate function calls cannot contain window function calls")
 	case !s.allowSets || s.clause != "":
 		u.failAt(n.Location, windowingError, "window functions are not allowed here")
-	case builtin.IsOrderedSet(lastName(n.Funcname)):
-		fail.Unsupported("OVER for an ordered-set aggregate")
 	case n.AggDistinct || len(n.AggOrder) > 0:
 		fail.Unsupported("DISTINCT or ORDER BY in the arguments of a window function")
 	}
-	def := u.windowNamed(n.Over, s.namedWindows)
+	def := u.windowNamed(n.Over, s)
 	s.allowSets = false
 	call := &exec.WindowCall{Name: lastName(n.Funcname), Result: u.NewSlots(1)}
 	inputs, result := u.windowArguments(n, call, s)
 	w := u.windowOf(def, s)
-	inputs = append(inputs, u.frame(def, w, call)...)
+	call.Start, call.End = u.frameEdge(def, def.FrameOptions, def.StartOffset, -1), u.frameEdge(def, def.FrameOptions>>1, def.EndOffset, 1)
 	s.allowSets = true
 	w.calls, w.inputs = append(w.calls, call), append(w.inputs, inputs)
 	requireNarrow(len(w.calls) * len(s.windows))
 
-	op := fmt.Sprint("window ", call.Name, slices.Index(s.windows, w), call.Start, call.End, call.Exclusion)
+	op := fmt.Sprint("window ", call.Name, slices.Index(s.windows, w), call.Start, call.End)
 	e := compose(op, result, slotExpr(column, call.Result, result).eval, slices.Concat(inputs, keyValues(w.partition), keyValues(w.order))...)
-	e.refs, e.liftedIn, e.collation = e.refs.union(slots{call.Result}), nil, commonCollation(inputs...)
+	e.refs, e.liftedIn = e.refs.union(slots{call.Result}), nil
 	return e
 }
 
-// windowNamed returns a window's definition, with what it takes from those that it names.
-func (u *Unit) windowNamed(over *pg.WindowDef, named []*pg.Node) *pg.WindowDef {
-	name := cmp.Or(over.Name, over.Refname)
-	if name == "" {
-		return over
+func (u *Unit) windowNamed(over *pg.WindowDef, s *scope) *pg.WindowDef {
+	if over.Name != "" {
+		i := slices.IndexFunc(s.namedWindows, func(n *pg.Node) bool { return n.GetWindowDef().Name == over.Name })
+		if i < 0 {
+			u.failAt(over.Location, "42704", "window %q does not exist", over.Name)
+		}
+		over = s.namedWindows[i].GetWindowDef()
 	}
-	i := slices.IndexFunc(named, func(n *pg.Node) bool { return n.GetWindowDef().Name == name })
-	if i < 0 {
-		u.failAt(over.Location, "42704", "window %q does not exist", name)
+	if over.Refname != "" || over.FrameOptions&(frameGroups|frameExcludes) != 0 {
+		fail.Unsupported("a window that extends another, or has GROUPS or EXCLUDE")
 	}
-	def := named[i].GetWindowDef()
-	base := u.windowNamed(&pg.WindowDef{
-		Refname: def.Refname, PartitionClause: def.PartitionClause, OrderClause: def.OrderClause,
-		FrameOptions: def.FrameOptions, StartOffset: def.StartOffset, EndOffset: def.EndOffset,
-	}, named[:i])
-	switch {
-	case over.Name != "":
-		return base
-	case len(over.PartitionClause) > 0, len(over.OrderClause) > 0 && len(base.OrderClause) > 0, base.FrameOptions&frameWritten != 0:
-		u.failAt(over.Location, windowingError, "cannot override the PARTITION BY, ORDER BY or frame of window %q", name)
-	}
-	return &pg.WindowDef{
-		PartitionClause: base.PartitionClause, OrderClause: slices.Concat(base.OrderClause, over.OrderClause),
-		FrameOptions: over.FrameOptions, StartOffset: over.StartOffset, EndOffset: over.EndOffset,
-	}
+	return over
 }
 
 // windowArguments returns the call's inputs, with those that were left out, and its result's type.
@@ -95,7 +90,7 @@ func (u *Unit) windowArguments(n *pg.FuncCall, call *exec.WindowCall, s *scope) 
 	arity := windowArity[call.Name]
 	switch {
 	case builtin.IsAggregate(call.Name):
-		call.Aggregate = collatedFunc(u.resolveAggregate(n, args), args)
+		call.Aggregate = u.resolveAggregate(n, args)
 		filter := constantExpr(types.NewBool(true), types.Bool)
 		if n.AggFilter != nil {
 			s.clause = "FILTER"
@@ -105,9 +100,7 @@ func (u *Unit) windowArguments(n *pg.FuncCall, call *exec.WindowCall, s *scope) 
 	case !isWindowFunction(call.Name):
 		u.resolve(n, s)
 		u.failAt(n.Location, "42809", "OVER specified, but %s is not a window function nor an aggregate function", call.Name)
-	case len(args) < arity[0], len(args) > arity[1],
-		len(args) > 1 && !isCount(args[1]),
-		call.Name == "ntile" && !isCount(args[0]):
+	case len(args) < arity[0] || len(args) > arity[1] || len(args) > 1 && !isCount(args[1]), call.Name == "ntile" && !isCount(args[0]):
 		u.failAt(n.Location, "42883", "function %s does not exist for these arguments", call.Name)
 	case n.AggFilter != nil:
 		fail.Unsupported("FILTER for a window function that is no aggregate")
@@ -134,7 +127,7 @@ func (u *Unit) windowOf(def *pg.WindowDef, s *scope) *window {
 	key := func(n *pg.Node, order types.Order) sortKey {
 		e := u.known(u.expr(n, s))
 		requireOrdered(e.typ)
-		return sortKey{orderKey(e), order}
+		return sortKey{e, order}
 	}
 	w := new(window)
 	for _, n := range def.PartitionClause {
@@ -151,6 +144,27 @@ func (u *Unit) windowOf(def *pg.WindowDef, s *scope) *window {
 	}
 	s.windows = append(s.windows, w)
 	return w
+}
+
+// frameEdge reads the START bits of options. outward is the direction in which the edge is unbounded.
+func (u *Unit) frameEdge(def *pg.WindowDef, options int32, offset *pg.Node, outward int) exec.FrameEdge {
+	rows := def.FrameOptions&frameRows != 0
+	switch {
+	case options&startCurrent != 0:
+		return exec.FrameEdge{Peers: !rows}
+	case options&(startPreceding|startFollowing) == 0:
+		return exec.FrameEdge{Offset: outward * math.MaxInt32}
+	case !rows || offset.GetAConst().GetIval() == nil:
+		fail.Unsupported("a window frame whose offset is not a plain number of ROWS")
+	}
+	n := int(offset.GetAConst().GetIval().Ival)
+	if n < 0 {
+		fail.With("22013", "frame offset must not be negative")
+	}
+	if options&startPreceding != 0 {
+		n = -n
+	}
+	return exec.FrameEdge{Offset: n}
 }
 
 func keyValues(keys []sortKey) []*expr {
@@ -194,11 +208,6 @@ func (u *Unit) windowed(r rel, b *block) rel {
 		for i, call := range w.calls {
 			for _, e := range w.inputs[i] {
 				call.Inputs = append(call.Inputs, keep(e))
-			}
-			for _, edge := range []*exec.FrameEdge{&call.End, &call.Start} {
-				if last := len(call.Inputs) - 1; edge.Unit == exec.InValues {
-					edge.Bound, call.Inputs = call.Inputs[last], call.Inputs[:last]
-				}
 			}
 		}
 		r = r.then("WindowAgg", op.Apply(&u.Layout, r.source))

@@ -42,7 +42,7 @@ func (u *Unit) with(clause *pg.WithClause, s *scope) {
 				fail.Unsupported("a WITH query that writes, below the top level of a statement,")
 			}
 			_, c.query = u.change(def.Ctequery, s)
-			c.target = u.written[len(u.written)-1]
+			c.target = u.Table(targetOf(def.Ctequery))
 			c.shared = exec.NewShared(&u.Layout, c.query.source, c.query.outputSlots())
 			u.changing = append(u.changing, c)
 		case clause.Recursive && stmt.Op == pg.SetOperation_SETOP_UNION:
@@ -88,8 +88,7 @@ func (u *Unit) recursive(c *cte, def *pg.CommonTableExpr, s *scope) {
 	requireSameColumns("UNION", start, again)
 	source := recursion.Rounds(u.conform(start, q), u.conform(again, q), q.outputSlots())
 	if !stmt.All {
-		identity, identified := u.identify(q)
-		source = exec.Distinct(&u.Layout, identified(source), identity)
+		source = exec.Distinct(&u.Layout, source, q.outputSlots())
 	}
 	q.rel = rel{source: exec.Filter(source, recursion.Keep), rows: 100, explain: &node{label: "Recursive Union", children: []*node{start.explain, again.explain}}}
 	q.outer, q.volatile = start.outer.union(again.outer).without(round), start.volatile || again.volatile

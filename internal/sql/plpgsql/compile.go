@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -64,11 +64,7 @@ func Compile(u *plan.Unit, def *catalog.Function) func(f *exec.Frame) {
 	if err := fail.Try(func() { run = first.function() }); errors.Is(err, errBindLate) {
 		*u = blank
 		u.Effects = plan.Effects{Writes: true, Locks: true, Local: true, UsesTables: true, ReadsCatalog: true}
-		late := (&compiler{unit: u, def: def, late: true}).function()
-		return func(f *exec.Frame) {
-			plan.HostOf(f).RequireGateway() // A schema change is not planned, and so has not seen the Effects.
-			late(f)
-		}
+		return (&compiler{unit: u, def: def, late: true}).function()
 	} else if err != nil {
 		fail.Raise(err)
 	}

@@ -1,7 +1,7 @@
 package plpgsql
 
 import (
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -198,13 +198,7 @@ func (c *compiler) jump() action {
 		label = c.name()
 	}
 	b := c.block
-	isTarget := func() bool {
-		if label == "" {
-			return b.again != 0 // The innermost loop.
-		}
-		return b.label == label
-	}
-	for b != nil && !isTarget() {
+	for b != nil && (label == "" && b.again == 0 || label != "" && b.label != label) {
 		b = b.parent
 	}
 	if b == nil || b.parent == nil || verb.Is("continue") && b.again == 0 {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
@@ -99,7 +99,7 @@ func (l *lateUnit) Lookup(name []string) (plan.Variable, bool) {
 	if _, record := l.names.find(name); record != nil && record.holdsRow() {
 		fields := l.shapeOf(record)
 		i := record.fieldIndex(fields, name[len(name)-1])
-		return l.bring(plan.Variable{Slot: record.slot, Type: fields[i].Type, Collate: plan.CollateOf(fields[i])}, i), true
+		return l.bring(plan.Variable{Slot: record.slot, Type: fields[i].Type}, i), true
 	}
 	if v, _ := l.names.find(name); v != nil && v.holdsRow() && l.shapeOf(v) == nil {
 		return l.bring(plan.Variable{Slot: v.slot, Type: types.Record}, noField), true
@@ -115,8 +115,7 @@ func (l *lateUnit) Lookup(name []string) (plan.Variable, bool) {
 func (l *lateUnit) Fields(name string) (names []string, fields []plan.Variable) {
 	if v, _ := l.names.find([]string{name}); v != nil && v.holdsRow() {
 		for i, field := range l.shapeOf(v) {
-			whole := plan.Variable{Slot: v.slot, Type: field.Type, Collate: plan.CollateOf(field)}
-			names, fields = append(names, field.Name), append(fields, l.bring(whole, i))
+			names, fields = append(names, field.Name), append(fields, l.bring(plan.Variable{Slot: v.slot, Type: field.Type}, i))
 		}
 		return names, fields
 	}
@@ -224,7 +223,7 @@ func (l *lateUnit) collect(s *plan.Statement) {
 	}
 	empty := result{returnsRows: s.ReturnsRows, changes: s.Changes}
 	for _, column := range s.Columns {
-		empty.fields = append(empty.fields, column.Field())
+		empty.fields = append(empty.fields, types.Field{Name: column.Name, Type: column.Type})
 	}
 	var state int
 	step := s.Bind(func(f *exec.Frame) bool {

@@ -22,12 +22,8 @@ func (c *compiler) sqlStatement() action {
 	var targets []*variable
 	var strict bool
 	for !c.at(";") {
-		text += c.textUntil(";", "insert", "merge", "into")
+		text += c.textUntil(";", "insert", "into")
 		switch {
-		case c.accept("merge", "into"):
-			fail.Unsupported("MERGE")
-		case c.accept("merge"):
-			text += " merge "
 		case c.accept("insert", "into"):
 			text += " INSERT INTO "
 		case c.accept("into") && targets == nil:

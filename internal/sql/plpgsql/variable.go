@@ -1,14 +1,12 @@
 package plpgsql
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
 	"tidewater/internal/sql/builtin"
-	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -32,7 +30,6 @@ type variable struct {
 	name              string
 	slot              int
 	typ               types.Type
-	collate           catalog.Collate
 	constant, notNull bool
 	// check is set if it is a field of a RECORD that is assigned to, and fails if the record now lacks it.
 	check func(*exec.Frame)
@@ -61,7 +58,7 @@ func (c *compiler) enter(label string) *block {
 func (c *compiler) leave() { c.block = c.block.parent }
 
 func (c *compiler) declare(name string, t types.Type) *variable {
-	v := &variable{name: name, slot: c.unit.NewSlots(1), typ: t, collate: c.unit.Collate}
+	v := &variable{name: name, slot: c.unit.NewSlots(1), typ: t}
 	c.block.variables[name] = v
 	return v
 }
@@ -76,7 +73,7 @@ func (c *compiler) declareRow(name string) *variable {
 func (c *compiler) declareTriggerRow(name string, slot int) {
 	v := &variable{name: name, slot: slot, record: true, fixed: true, optional: true}
 	for i, column := range c.unit.Trigger.Columns {
-		v.fields = append(v.fields, &variable{name: column.Name, slot: slot + 1 + i, typ: column.Type, collate: column.Collate})
+		v.fields = append(v.fields, &variable{name: column.Name, slot: slot + 1 + i, typ: column.Type})
 	}
 	v.shapes, c.block.variables[name] = [][]*variable{v.fields}, v
 }
@@ -84,7 +81,7 @@ func (c *compiler) declareTriggerRow(name string, slot int) {
 func (c *compiler) declareParameters() {
 	names := c.enter(c.def.Name).variables
 	for i, p := range c.def.Args {
-		v := &variable{name: p.Name, slot: i, typ: p.Type, collate: c.unit.Collate}
+		v := &variable{name: p.Name, slot: i, typ: p.Type}
 		names[p.Name], names["$"+strconv.Itoa(i+1)] = v, v
 	}
 	if rows := c.unit.Trigger; rows != nil {
@@ -94,7 +91,7 @@ func (c *compiler) declareParameters() {
 	}
 	for i, p := range c.def.Results {
 		if c.def.Outputs && names[p.Name] == nil && c.def.Language != "sql" {
-			names[p.Name] = &variable{name: p.Name, slot: len(c.def.Args) + i, typ: p.Type, collate: c.unit.Collate}
+			names[p.Name] = &variable{name: p.Name, slot: len(c.def.Args) + i, typ: p.Type}
 		}
 		if v := names[p.Name]; p.Table != 0 {
 			v.slot, v.record, v.fixed = c.unit.NewSlots(1), true, true
@@ -135,9 +132,9 @@ func (c *compiler) Lookup(name []string) (plan.Variable, bool) {
 	case v == nil || v.record:
 		return plan.Variable{}, false
 	case record != nil && !record.fixed:
-		return plan.Variable{Slot: v.slot, Type: v.typ, Collate: v.collate, Check: record.checkField(v)}, true
+		return plan.Variable{Slot: v.slot, Type: v.typ, Check: record.checkField(v)}, true
 	}
-	return plan.Variable{Slot: v.slot, Type: v.typ, Collate: v.collate, FromZero: v.name == plan.TriggerArgv && c.def.Trigger}, true
+	return plan.Variable{Slot: v.slot, Type: v.typ, FromZero: v.name == plan.TriggerArgv && c.def.Trigger}, true
 }
 
 // Conflict implements plan.Variables.
@@ -201,21 +198,20 @@ func (c *compiler) declareType(v *variable, text string) {
 			c.unit.Table(last) // which says why not
 		}
 		for _, column := range c.unit.RowType(last) {
-			columns = append(columns, plan.Column{Name: column.Name, Type: column.Type, Collate: column.Collate})
+			columns = append(columns, plan.Column{Name: column.Name, Type: column.Type})
 		}
 		c.reshape(v, columns)
 		v.record, v.fixed = true, true
 	case s.accept("%", "type"):
 		if like, _ := c.find(name); like != nil && !like.record {
-			v.typ, v.collate = like.typ, like.collate
+			v.typ = like.typ
 			return
 		}
 		if len(name) == 1 {
 			fail.With("42704", "variable %q does not exist", name[0])
 		}
 		t := c.unit.Table(plan.RelationName(name[:len(name)-1]))
-		column := t.Columns[plan.ColumnOf(t.Table, last.Relname)]
-		v.typ, v.collate = column.Type, cmp.Or(c.unit.Collate, column.Collate)
+		v.typ = t.Columns[plan.ColumnOf(t.Table, last.Relname)].Type
 	default:
 		if slices.Contains(strings.Fields(strings.ToLower(text)), "collate") {
 			fail.Unsupported("COLLATE in a declaration")
@@ -224,7 +220,7 @@ func (c *compiler) declareType(v *variable, text string) {
 		if cast == nil {
 			fail.With(parse.SyntaxError, "invalid type name %q", strings.TrimSpace(text))
 		}
-		v.typ, v.collate = c.unit.TypeOf(cast.TypeName), c.unit.Collate
+		v.typ = c.unit.TypeOf(cast.TypeName)
 	}
 }
 

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
+	"tidewater/internal/wire"
 )
 
 const (
@@ -18,17 +18,17 @@ const (
 	blockLife = 10 * time.Second
 	// A burst says little of what will follow, so a block is at most growth times all that has been used.
 	growth = 16
-	// maxSupplies bounds the generations that a node remembers. To forget one only leaves a gap.
+	// maxSupplies bounds the series that a node remembers. To forget one only leaves a gap.
 	maxSupplies = 1 << 16
 )
 
 // Allocator has a node's blocks. Its zero value is ready, and it is safe for concurrent use.
 type Allocator struct {
 	mu       sync.RWMutex
-	supplies map[Generation]*supply
+	supplies map[Series]*supply
 }
 
-// supply is what a node has of one generation.
+// supply is what a node has of one series.
 type supply struct {
 	mu sync.Mutex
 	// Range is the one for which the blocks were claimed.
@@ -52,29 +52,29 @@ type pendingClaim struct {
 	err error
 }
 
-func (a *Allocator) find(generation Generation) *supply {
+func (a *Allocator) find(series Series) *supply {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	return a.supplies[generation]
+	return a.supplies[series]
 }
 
 func (a *Allocator) supplyOf(source Source) *supply {
-	if s := a.find(source.Generation); s != nil {
+	if s := a.find(source.Series); s != nil {
 		return s
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.supplies == nil || len(a.supplies) >= maxSupplies {
-		a.supplies = map[Generation]*supply{}
+		a.supplies = map[Series]*supply{}
 	}
-	if a.supplies[source.Generation] == nil {
-		a.supplies[source.Generation] = &supply{Range: source.Range}
+	if a.supplies[source.Series] == nil {
+		a.supplies[source.Series] = &supply{Range: source.Range}
 	}
-	return a.supplies[source.Generation]
+	return a.supplies[source.Series]
 }
 
 // Next returns a value that no node has returned before. It waits for a claim only at the node's first
-// use of a generation, or if the values have gone faster than a claim can be made.
+// use of a series, or if the values have gone faster than a claim can be made.
 func (a *Allocator) Next(ctx context.Context, db txn.Database, source Source) (int64, error) {
 	s := a.supplyOf(source)
 	for {
@@ -96,7 +96,7 @@ func (a *Allocator) Next(ctx context.Context, db txn.Database, source Source) (i
 // Spare is Next for a value that may not be needed. It waits for nothing, and gives none of a small range.
 func (a *Allocator) Spare(db txn.Database, source Source) (int64, bool) {
 	const ample = 1 << 30
-	s := a.find(source.Generation)
+	s := a.find(source.Series)
 	if first, _ := source.ends(); s == nil || source.stepsAfter(first) < ample {
 		return 0, false
 	}
@@ -205,7 +205,7 @@ func (q *claim) run(db txn.Database) (taken block, err error) {
 // the latest claim, and otherwise the end of another node's block.
 func (a *Allocator) Reached(tx txn.Tx, source Source) (Position, error) {
 	claimed, exists, err := source.claimed(tx, txn.Unchecked)
-	s := a.find(source.Generation)
+	s := a.find(source.Series)
 	if s == nil || err != nil {
 		return claimed, err
 	}

@@ -6,7 +6,7 @@
 // client's transaction never touches the counter.
 //
 // setval and RESTART must take back every node's blocks. They do not move the counter, but start a new
-// Generation with a counter of its own. Which generation is current is an ordinary row that every caller reads
+// Series with a counter of its own. Which series is current is an ordinary row that every caller reads
 // and is checked for, so the change takes effect at its commit, at all sites at once.
 package sequence
 
@@ -15,9 +15,9 @@ import (
 	"errors"
 	"math"
 
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/keys"
 	"tidewater/internal/txn"
+	"tidewater/internal/wire"
 )
 
 // Range is the values that a sequence can take.
@@ -32,16 +32,16 @@ type Position struct {
 	Called bool
 }
 
-// Generation is the values of a sequence from one CREATE, RESTART or setval to the next.
-type Generation struct {
-	// ID is random, because a generation is drawn from before it is known to commit.
+// Series is the values of a sequence from one CREATE, RESTART or setval to the next.
+type Series struct {
+	// ID is random, because a series is drawn from before it is known to commit.
 	ID   uint64
 	From Position
 }
 
 // Source is all that is needed to draw a value.
 type Source struct {
-	Generation
+	Series
 	Range
 }
 
@@ -55,14 +55,14 @@ func (p *Position) Fields(c *wire.Codec) {
 }
 
 // Fields implements wire.Value.
-func (s *Generation) Fields(c *wire.Codec) {
+func (s *Series) Fields(c *wire.Codec) {
 	wire.Fixed(c, &s.ID)
 	s.From.Fields(c)
 }
 
 // Fields implements wire.Value.
 func (s *Source) Fields(c *wire.Codec) {
-	s.Generation.Fields(c)
+	s.Series.Fields(c)
 	wire.Int(c, &s.Min)
 	wire.Int(c, &s.Max)
 	wire.Int(c, &s.Increment)
@@ -121,21 +121,21 @@ func (r Range) largestBlock(first int64) int64 {
 	return int64(max(1, min(r.stepsAfter(first)/shareOfRest, math.MaxInt32)))
 }
 
-func generationKey(dst []byte, oid uint32) keys.Key {
+func seriesKey(dst []byte, oid uint32) keys.Key {
 	var id [4]byte
 	binary.BigEndian.PutUint32(id[:], oid)
-	return keys.Append(dst, keys.GenerationTable, id[:])
+	return keys.Append(dst, keys.SeriesTable, id[:])
 }
 
-// Handle reads and writes the row that names a sequence's current generation.
+// Handle reads and writes the row that names a sequence's current series.
 type Handle struct{ key keys.Key }
 
 // HandleOf returns the handle of the sequence with an OID.
-func HandleOf(oid uint32) Handle { return Handle{generationKey(nil, oid)} }
+func HandleOf(oid uint32) Handle { return Handle{seriesKey(nil, oid)} }
 
-// Current returns the current generation.
-func (h Handle) Current(tx txn.Tx) (Generation, error) {
-	var s Generation
+// Current returns the current series.
+func (h Handle) Current(tx txn.Tx) (Series, error) {
+	var s Series
 	row, err := tx.Get(h.key, txn.Guard)
 	if err != nil {
 		return s, err
@@ -145,20 +145,20 @@ func (h Handle) Current(tx txn.Tx) (Generation, error) {
 	return s, c.Err()
 }
 
-// Start makes a generation the current one. op is keys.Insert for a sequence's first.
-func (h Handle) Start(tx txn.Tx, op keys.Op, s Generation) error {
+// Start makes a series the current one. op is keys.Insert for a sequence's first.
+func (h Handle) Start(tx txn.Tx, op keys.Op, s Series) error {
 	return tx.Write(op, h.key, wire.Append(nil, &s))
 }
 
 // Drop removes the row. The counters stay, since an old snapshot may yet draw from them.
 func (h Handle) Drop(tx txn.Tx) error { return tx.Write(keys.Delete, h.key, nil) }
 
-func (s Generation) counterKey() keys.Key {
+func (s Series) counterKey() keys.Key {
 	return keys.Append(nil, keys.CounterTable, wire.Append(nil, &s))
 }
 
-// claimed returns how far the generation has been claimed, and whether it has a counter yet.
-func (s Generation) claimed(tx txn.Tx, mode txn.ReadMode) (p Position, exists bool, err error) {
+// claimed returns how far the series has been claimed, and whether it has a counter yet.
+func (s Series) claimed(tx txn.Tx, mode txn.ReadMode) (p Position, exists bool, err error) {
 	row, err := tx.Get(s.counterKey(), mode)
 	if row == nil || err != nil {
 		return s.From, false, err

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/clock"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/txn"
@@ -21,10 +21,10 @@ type advisoryLocks struct {
 	// holder is nil unless the connection has locks, or has had some in the present transaction.
 	holder *advisory.Holder
 	// counts says how often each lock has been taken for the session, and steps how the present attempt changed that.
-	counts map[advisory.Lock]int
+	counts map[advisory.Claim]int
 	steps  []lockStep
 	// refusals counts the tries of the present request that found a lock taken, and heeded those that the present run has used.
-	refusals, heeded map[advisory.Lock]int
+	refusals, heeded map[advisory.Claim]int
 	// stirred says that some of the holder's locks may no longer be wanted.
 	stirred bool
 	// keepsWritersOut says that the transaction has locked a table against writes.
@@ -32,21 +32,21 @@ type advisoryLocks struct {
 }
 
 type lockStep struct {
-	lock advisory.Lock
-	by   int
+	claim advisory.Claim
+	by    int
 }
 
 // maxLockSteps bounds the memory of one transaction's steps.
 const maxLockSteps = 1 << 18
 
-func (l *advisoryLocks) count(c advisory.Lock, by int) {
+func (l *advisoryLocks) count(c advisory.Claim, by int) {
 	if l.counts[c] += by; l.counts[c] == 0 {
 		delete(l.counts, c)
 	}
 	l.stirred = true
 }
 
-func (l *advisoryLocks) step(c advisory.Lock, by int) {
+func (l *advisoryLocks) step(c advisory.Claim, by int) {
 	l.count(c, by)
 	l.steps = append(l.steps, lockStep{c, by})
 }
@@ -54,14 +54,14 @@ func (l *advisoryLocks) step(c advisory.Lock, by int) {
 // rewind takes back all but the first steps, for another run.
 func (l *advisoryLocks) rewind(steps int) {
 	for _, step := range slices.Backward(l.steps[steps:]) {
-		l.count(step.lock, -step.by)
+		l.count(step.claim, -step.by)
 	}
 	l.steps = l.steps[:steps]
 	clear(l.heeded)
 }
 
 // Lock implements engine.Env.
-func (r *runner) Lock(c advisory.Lock, lifetime exec.Lifetime, wait bool) (bool, error) {
+func (r *runner) Lock(c advisory.Claim, lifetime exec.Lifetime, wait bool) (bool, error) {
 	s := r.session
 	if s == nil {
 		return false, r.stray()
@@ -79,10 +79,10 @@ func (r *runner) Lock(c advisory.Lock, lifetime exec.Lifetime, wait bool) (bool,
 			l.heeded[c]++
 			return false, nil
 		}
-		timeout := r.settings().lockTimeout
+		timeout := r.op.settings.lockTimeout
 		acquire := func() (clock.Timestamp, error) { return s.acquire(c, wait, timeout) }
 		if r.startsOver {
-			err := &txn.RetryAfter{Wait: acquire}
+			err := &txn.Interlude{Wait: acquire}
 			r.x.Abort(err)
 			return false, err
 		}
@@ -107,15 +107,17 @@ func (s *Session) keepWritersOut() {
 var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due to lock timeout")
 
 // acquire asks for a lock, and notes a refusal. It returns what a snapshot must have once the lock is held, or 0.
-func (s *Session) acquire(c advisory.Lock, wait bool, timeout time.Duration) (clock.Timestamp, error) {
+func (s *Session) acquire(c advisory.Claim, wait bool, timeout time.Duration) (clock.Timestamp, error) {
 	l, ctx := &s.locks, s.ctx
 	if l.holder == nil {
-		l.holder = s.engine.locks.NewHolder(s.db, s.User(), s.process, func() { s.terminate(advisory.ErrLost) })
-		l.counts, l.refusals, l.heeded = map[advisory.Lock]int{}, map[advisory.Lock]int{}, map[advisory.Lock]int{}
+		l.holder = s.engine.locks.NewHolder(s.db, s.User(), func() { s.terminate(advisory.ErrLost) })
+		l.counts, l.refusals, l.heeded = map[advisory.Claim]int{}, map[advisory.Claim]int{}, map[advisory.Claim]int{}
 	}
 	if wait && timeout > 0 {
+		// A lock that is free takes a round trip, which is no wait for another.
+		const roundTrip = 250 * time.Millisecond
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, max(timeout, lockTrip), errLockTimeout)
+		ctx, cancel = context.WithTimeoutCause(ctx, max(timeout, roundTrip), errLockTimeout)
 		defer cancel()
 	}
 	if s.open != nil {
@@ -139,7 +141,7 @@ func (s *Session) acquire(c advisory.Lock, wait bool, timeout time.Duration) (cl
 }
 
 // Unlock implements engine.Env.
-func (r *runner) Unlock(c advisory.Lock) bool {
+func (r *runner) Unlock(c advisory.Claim) bool {
 	if r.session == nil {
 		r.strayed = true
 		return false
@@ -177,14 +179,14 @@ func (s *Session) releaseLocks() {
 	if !l.stirred {
 		return
 	}
-	wanted := map[advisory.Lock]bool{}
+	wanted := map[advisory.Claim]bool{}
 	if s.open != nil {
 		for held := exec.PendingOf(s.open).Locks; held != nil; held = held.Tail {
 			wanted[held.Head] = true
 		}
 	}
 	s.task.Pause()
-	l.holder.Keep(func(c advisory.Lock) bool { return l.counts[c] > 0 || wanted[c] })
+	l.holder.Keep(func(c advisory.Claim) bool { return l.counts[c] > 0 || wanted[c] })
 	l.stirred = false
 }
 
@@ -199,37 +201,36 @@ func (s *Session) endLocks() {
 
 // noteOutcome follows a commit. One that may yet take effect must not do so after a lock has changed hands.
 func (s *Session) noteOutcome(err error) {
-	settled := err == nil || isConflict(err) || err == txn.ErrRefused
-	if h := s.locks.holder; h != nil && !settled {
+	if h := s.locks.holder; h != nil && err != nil && !isConflict(err) && err != txn.ErrRefused {
 		if code := pgerr.From(err).Code; code == pgerr.CompletionUnknown || s.ctx.Err() != nil {
 			h.Doubt()
 		}
 	}
 }
 
-// token returns what the transaction must find valid, to commit.
-func (r *runner) token() advisory.Token {
+// fence returns what the transaction must find open, to commit.
+func (r *runner) fence() advisory.Fence {
 	switch {
 	case r.session == nil:
-		return r.program.sender.token
+		return r.program.sender.fence
 	case r.session.locks.holder == nil:
-		return advisory.Token{}
+		return advisory.Fence{}
 	}
-	return r.session.locks.holder.Token()
+	return r.session.locks.holder.Fence()
 }
 
-// checkToken keeps a transaction from committing once its connection's locks have been given to others.
-func (r *runner) checkToken() error {
-	f := r.token()
-	if f == (advisory.Token{}) {
+// passFence keeps a transaction from committing once its connection's locks have been given to others.
+func (r *runner) passFence() error {
+	f := r.fence()
+	if f == (advisory.Fence{}) {
 		return nil
 	}
-	valid, err := f.Valid(r.tx)
+	open, err := f.Open(r.tx)
 	switch {
 	case err != nil:
 		r.x.Abort(err)
 		return err
-	case valid:
+	case open:
 		return nil
 	case r.session != nil:
 		r.session.locks.holder.Lose()

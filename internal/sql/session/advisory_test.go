@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/base/clock"
+	"tidewater/internal/clock"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )
@@ -16,7 +16,7 @@ type later struct{ txn.Database }
 
 func (db later) Now() clock.Timestamp { return db.Database.Now() + clock.Timestamp(time.Minute) }
 
-// The holder's node has had no time to learn of the revocation, so only the token can stop these.
+// The holder's node has had no time to learn of the revocation, so only the fence can stop these.
 func TestFormerHolderOfALockCommitsNothing(t *testing.T) {
 	const insert = "INSERT INTO t DEFAULT VALUES"
 	for _, c := range []struct{ before, after string }{
@@ -34,7 +34,7 @@ func TestFormerHolderOfALockCommitsNothing(t *testing.T) {
 		seen.expect(t, "SELECT 1, I")
 		out.take()
 		holder.Query([]byte(c.after))
-		if got := out.take(); !strings.Contains(got, "57P03") && !strings.Contains(got, "40001") {
+		if got := out.take(); !strings.Contains(got, "57P01") && !strings.Contains(got, "40001") {
 			t.Errorf("after %q, %q gave %s", c.before, c.after, got)
 		}
 		next.Query([]byte("SELECT FROM t UNION ALL SELECT FROM pg_class WHERE relname = 'by_id'"))
@@ -64,14 +64,14 @@ func (m meddler) Run(ctx context.Context, opts txn.Options, program []byte, atte
 	})
 }
 
-func TestRerunHeedsTheToken(t *testing.T) {
+func TestRerunHeedsTheFence(t *testing.T) {
 	db := meddler{Database: txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()}), between: new(func())}
 	holder, out := start(t, db)
 	next, seen := join(t, later{db.Database})
 	holder.Query([]byte("SELECT pg_advisory_lock(1)"))
 	*db.between = func() { next.Query([]byte("SELECT WHERE pg_try_advisory_lock(1)")) }
 	holder.Query([]byte("INSERT INTO t DEFAULT VALUES"))
-	out.expect(t, "SELECT 1, I, INSERT 0 1, 57P03, I")
+	out.expect(t, "SELECT 1, I, INSERT 0 1, 57P01, I")
 	next.Query([]byte("TABLE t"))
 	seen.expect(t, "SELECT 1, I, SELECT 0, I")
 }

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
 )
 

@@ -4,10 +4,15 @@ import (
 	"context"
 	"time"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
 )
+
+// Each step of a build has a statement's whole patience, since a build may rightly take minutes. But most
+// take seconds, and like any statement must be answered within 10 s if the cluster stalls. So while a
+// build is young, and has little to lose, it gives up on a stall that is longer than any fail-over's.
+var youngBuild, longestFailOver = 10 * time.Second, 3500 * time.Millisecond
 
 // buildOnline makes an index, or the like, while traffic goes on.
 func (s *Session) buildOnline() {
@@ -19,7 +24,7 @@ func (s *Session) buildOnline() {
 			opts.MaxLag = longestFailOver
 		}
 		answer, err := s.runStep(ctx, opts, step)
-		if s.takeSummary(); s.last.Commit != 0 {
+		if s.last, s.summed = s.txn.Last(), true; s.last.Commit != 0 {
 			opts = txn.Options{Isolation: txn.RepeatableRead, Since: s.last.Commit}
 		}
 		for len(answer) > 0 {
@@ -48,14 +53,13 @@ func (s *Session) buildOnline() {
 // runStep runs one transaction of a build. Once a build is under way it waits out an overload, since
 // to give up would waste all its work.
 func (s *Session) runStep(ctx context.Context, opts txn.Options, step func(*engine.Executor) error) ([]byte, error) {
+	const pause, tries = 100 * time.Millisecond, 100
 	for try := 1; ; try++ {
 		answer, err := s.txn.Run(ctx, opts, nil, func(tx txn.Tx) ([]byte, bool, error) { return s.attemptStep(tx, step) })
-		s.noteOutcome(err)
-		refusedMidway := err != nil && opts.Since != 0 && pgerr.From(err).Code == pgerr.Overloaded
-		if !refusedMidway || try == stepTries || ctx.Err() != nil {
+		if s.noteOutcome(err); err == nil || opts.Since == 0 || try == tries || ctx.Err() != nil || pgerr.From(err).Code != pgerr.Overloaded {
 			return answer, err
 		}
-		time.Sleep(stepPause)
+		time.Sleep(pause)
 	}
 }
 
@@ -69,7 +73,7 @@ func (s *Session) attemptStep(tx txn.Tx, step func(*engine.Executor) error) (ans
 		err = step(r.x)
 	}
 	if err == nil {
-		err = r.checkToken()
+		err = r.passFence()
 	}
 	answer, r.out = r.out, nil
 	switch {

@@ -3,7 +3,7 @@ package session
 import (
 	"encoding/binary"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/copyio"
 	"tidewater/internal/sql/engine"
 )
@@ -27,12 +27,11 @@ func (s *Session) startCopy(p *portal) {
 		s.Fail(err)
 		return
 	}
-	followsOthers := s.block != noBlock || s.executes > 0
-	if s.query != extendedQuery && s.open == nil && followsOthers {
+	if s.simple && s.open == nil && (s.block != noBlock || s.executes > 0) {
 		s.transcript = &transcript{oneMessage: true, memory: s.engine.kept.Account()}
 	}
 	s.force()
-	if s.skipping() {
+	if s.skipping {
 		return
 	}
 	s.stopTimer()
@@ -62,7 +61,7 @@ func (s *Session) CopyFail(err *pgerr.Error) {
 }
 
 func (s *Session) afterCopy() {
-	if s.copying == nil && s.query != extendedQuery {
+	if s.copying == nil && s.simple {
 		s.continueQuery()
 	}
 }

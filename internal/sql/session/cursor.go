@@ -8,7 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/parse"
@@ -41,7 +41,7 @@ func (s *Session) declare(p *portal, node *pg.DeclareCursorStmt) error {
 	switch {
 	case node.Options&unsupportedCursors != 0 || len(node.Query.GetSelectStmt().GetLockingClause()) > 0:
 		return pgerr.New(pgerr.NotSupported, "BINARY, SCROLL and FOR UPDATE cursors are not supported")
-	case !s.inAnyBlock() && node.Options&withHold == 0:
+	case s.block == noBlock && !s.several && node.Options&withHold == 0:
 		return pgerr.New(noActiveTransaction, "DECLARE CURSOR can only be used in transaction blocks")
 	}
 	outer := p.prepared.statement
@@ -65,7 +65,7 @@ func (s *Session) declare(p *portal, node *pg.DeclareCursorStmt) error {
 	if s.portalsFit() {
 		s.describeLater(cursor.prepared)
 	}
-	if !s.skipping() {
+	if !s.skipping {
 		s.execute(cursor, keepAll)
 	}
 	return nil

@@ -3,11 +3,11 @@ package session
 import (
 	"context"
 	"errors"
+	"time"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/clock"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
-	"tidewater/internal/sql/monitor"
 	"tidewater/internal/txn"
 )
 
@@ -28,7 +28,6 @@ const (
 
 // decide runs a one-message transaction, and sends its replies.
 func (s *Session) decide(commit bool) {
-	s.arrived = s.db.Uptime()
 	s.start()
 	s.startStatement(s.settings)
 	s.program.commit = commit
@@ -37,10 +36,8 @@ func (s *Session) decide(commit bool) {
 	if s.name == "" { // a name is a key that the transaction writes
 		v = s.judge()
 	}
-	if v == readsOnly && !s.hasSavepoints() {
-		if s.readFar() || s.read() {
-			return
-		}
+	if v == readsOnly && !s.hasSavepoints() && (s.readFar() || s.read()) {
+		return
 	}
 	s.program.mayBuildOnline = v == buildsOnline && commit && s.block == noBlock
 	s.run()
@@ -66,7 +63,7 @@ func (s *Session) judge() verdict {
 // catchUp shows the engine this site's newest catalog, since the node may have run nothing since a
 // table or a function was made. That is only a hint, and must leave the statement its own time to wait.
 func (s *Session) catchUp() {
-	ctx, cancel := context.WithTimeout(s.ctx, catchUpTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, 500*time.Millisecond)
 	defer cancel()
 	r := s.takeRunner()
 	defer r.release(&s.engine.runners)
@@ -117,14 +114,12 @@ func (s *Session) readFar() bool {
 	answer, err := s.txn.Run(s.ctx, opts, s.program.encode(nil), s.attemptFunc)
 	s.attempts, s.answer = 0, nil
 	switch kind, _, _ := nextRecord(answer); {
-	case err == txn.ErrReadHere:
-		return false
-	case kind == recordNeedsValues, kind == recordNeedsGateway, kind == recordRecoverable:
+	case err == txn.ErrReadHere || kind == recordNeedsValues || kind == recordNeedsGateway || kind == recordRecoverable:
 		return false
 	case err != nil:
 		s.refuse(err)
 	default:
-		s.takeSummary()
+		s.last, s.summed = s.txn.Last(), true
 		s.conclude(s.deliver(answer))
 	}
 	return true
@@ -134,7 +129,7 @@ func (s *Session) readFar() bool {
 // by that snapshot's catalog the program may write after all.
 func (s *Session) read() bool {
 	for rereads := 0; ; rereads++ {
-		tx, err := s.takeSnapshot(s.options(true))
+		tx, err := s.txn.Begin(s.ctx, s.options(true))
 		if err != nil {
 			s.refuse(err)
 			return true
@@ -152,10 +147,9 @@ func (s *Session) read() bool {
 			err = tx.Commit()
 		}
 		tx.Rollback()
-		lostSnapshot := err != nil && pgerr.From(err).Code == pgerr.SerializationFailure && r.fromTx(err)
-		again := lostSnapshot && !s.spilled && rereads < maxRereads
+		again := err != nil && !s.spilled && rereads < maxRereads && pgerr.From(err).Code == pgerr.SerializationFailure && r.fromTx(err)
 		if v == readsOnly && !again {
-			s.takeSummary()
+			s.last, s.summed = s.txn.Last(), true
 			s.deliverAll(r, err)
 			return true
 		}
@@ -166,107 +160,66 @@ func (s *Session) read() bool {
 	}
 }
 
-// submission is how a one-message transaction goes to the gateway.
-type submission struct {
-	// encoded is the program, or nil if it may run only here.
-	encoded []byte
-	// since is the least snapshot that it may read.
-	since     clock.Timestamp
-	shortages int
-}
-
-// run has the program decided by the adjudicators. Conflicts and faults are the gateway's business. A program
-// goes there again only as another transaction, once it has been given something that it lacked.
+// run has the program decided by the adjudicators.
 func (s *Session) run() {
-	next := submission{encoded: s.program.encode(s.encoded[:0])}
-	s.unseeded = next.encoded != nil && next.encoded[0]&programHasSeed == 0
+	encoded := s.program.encode(s.encoded[:0])
+	s.unseeded = encoded != nil && encoded[0]&programHasSeed == 0
 	s.drawSpares()
-	for s.submit(&next) == supplied {
-		// A request may still be on its way, so its buffers are not used again.
-		s.encoded, s.answer = nil, nil
-	}
-}
-
-// submitResult is what has come of a submission.
-type submitResult uint8
-
-const (
-	// replied has told the client the answer, or an error.
-	replied submitResult = iota
-	// supplied has committed nothing, and has given the submission what the program lacked.
-	supplied
-)
-
-func (s *Session) submit(next *submission) submitResult {
-	opts := s.options(false)
-	opts.Digest, opts.Since = digest(next.encoded), next.since
-	s.monitored.Await(monitor.CommitWait)
-	answer, err := s.txn.Run(s.ctx, opts, next.encoded, s.attemptFunc)
-	s.warmOwn()
-	s.monitored.Await(monitor.NoWait)
-	s.attempts, s.unseeded = 0, false
-	if s.noteOutcome(err); err != nil {
-		s.locks.rewind(0)
-	}
-	if retry, ok := err.(*txn.RetryAfter); ok {
-		var minTS clock.Timestamp
-		if minTS, err = retry.Wait(); err == nil {
-			next.since, next.encoded = max(next.since, minTS), nil
-			return supplied
+	var since clock.Timestamp
+	for shortages := 0; ; {
+		opts := s.options(false)
+		opts.Digest, opts.Since = digest(encoded), since
+		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
+		if s.noteOutcome(err); err != nil {
+			s.locks.rewind(0)
+		}
+		if interlude, ok := err.(*txn.Interlude); ok {
+			var floor clock.Timestamp
+			if floor, err = interlude.Wait(); err == nil {
+				since, s.attempts, s.unseeded, encoded = max(since, floor), 0, false, nil
+				continue
+			}
+		}
+		s.attempts, s.last, s.summed = 0, s.txn.Last(), true
+		s.committing = s.committing || err != txn.ErrRefused
+		if s.unseeded = false; err == errUnseeded {
+			encoded, s.encoded, s.answer = s.program.encode(nil), nil, nil
+			continue
+		} else if errors.Is(err, engine.ErrLarge) {
+			s.encoded, s.answer = nil, nil
+			s.buildOnline()
+			return
+		} else if err == txn.ErrRefused {
+			s.encoded = reuse(encoded)
+			s.refuse(err)
+			return
+		} else if err != nil {
+			// A request that has failed may still be on its way, so its buffers are not used again.
+			s.encoded, s.answer = nil, nil
+			s.refuse(err)
+			return
+		}
+		switch kind, body, _ := nextRecord(answer); {
+		case kind == recordNeedsValues:
+			// Whatever keeps it from drawing, the gateway's next attempt will meet too.
+			if shortages++; shortages > maxShortages || s.drawMore(body) != nil {
+				encoded = nil
+			}
+			s.encoded, s.answer = nil, nil
+		case kind == recordNeedsGateway && encoded != nil:
+			encoded, s.encoded, s.answer = nil, nil, nil
+		case kind == recordRecoverable:
+			if s.answer = nil; s.failInteractively() {
+				return
+			}
+		default:
+			if s.conclude(s.deliver(answer)); !s.skipping {
+				s.forgetPending()
+			}
+			s.encoded, s.answer = reuse(encoded), reuse(s.answer)
+			return
 		}
 	}
-	s.takeSummary()
-	if err == nil {
-		s.monitored.Rerun(max(s.last.Attempts-1, 0))
-	}
-	s.committing = s.committing || err != txn.ErrRefused
-	if err != nil {
-		return s.takeError(next, err)
-	}
-	return s.takeAnswer(next, answer)
-}
-
-func (s *Session) takeError(next *submission, err error) submitResult {
-	s.encoded = nil
-	if err == txn.ErrRefused {
-		s.encoded = reuse(next.encoded)
-	} else {
-		s.answer = nil // The request may still be on its way.
-	}
-	switch {
-	case err == errUnseeded:
-		next.encoded = s.program.encode(nil)
-		return supplied
-	case errors.Is(err, engine.ErrLarge):
-		s.buildOnline()
-	default:
-		s.refuse(err)
-	}
-	return replied
-}
-
-func (s *Session) takeAnswer(next *submission, answer []byte) submitResult {
-	switch kind, body, _ := nextRecord(answer); {
-	case kind == recordNeedsValues:
-		// Whatever keeps it from drawing, the gateway's next attempt will meet too.
-		if next.shortages++; next.shortages > maxShortages || s.drawMore(body) != nil {
-			next.encoded = nil
-		}
-		return supplied
-	case kind == recordNeedsGateway && next.encoded != nil:
-		next.encoded = nil
-		return supplied
-	case kind == recordRecoverable:
-		if s.answer = nil; !s.failInteractively() {
-			return supplied
-		}
-	default:
-		if s.conclude(s.deliver(answer)); !s.skipping() {
-			s.forgetPending()
-		}
-		s.encoded, s.answer = reuse(next.encoded), reuse(s.answer)
-	}
-	return replied
 }
 
 // maxShortages is how often a program is sent again with more values of a sequence.
@@ -310,7 +263,7 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 	} else {
 		answer, commit, err = r.attempt(tx, &s.program, nil)
 	}
-	if missesSeed := s.unseeded && r.seeded; missesSeed && s.attempts == 1 && err == nil {
+	if s.unseeded && r.seeded && s.attempts == 1 && err == nil {
 		err = errUnseeded
 	}
 	r.release(&s.engine.runners)

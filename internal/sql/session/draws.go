@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/sequence"
+	"tidewater/internal/wire"
 )
 
 // draws is the values that a transaction has drawn from sequences. Every attempt gets the same ones
@@ -22,9 +22,9 @@ type draws struct {
 	latest []exec.Drawn
 }
 
-// valueRun is count values of a generation, from first on, of which the present attempt has used some.
+// valueRun is count values of a series, from first on, of which the present attempt has used some.
 type valueRun struct {
-	generation               sequence.Generation
+	series                   sequence.Series
 	first, step, count, used int64
 }
 
@@ -62,7 +62,7 @@ func (d *draws) again(source sequence.Source) (v int64, ok bool) {
 	}
 	for i := d.open; i < len(d.runs); i++ {
 		r := &d.runs[i]
-		if r.used == r.count || r.generation != source.Generation || r.step != source.Increment {
+		if r.used == r.count || r.series != source.Series || r.step != source.Increment {
 			continue
 		}
 		v = r.first + r.used*r.step
@@ -77,7 +77,7 @@ func (d *draws) add(source sequence.Source, v int64) {
 	const nearby = 8 // A row seldom draws from more sequences.
 	for i := len(d.runs) - 1; i >= max(0, len(d.runs)-nearby); i-- {
 		r := &d.runs[i]
-		if r.generation != source.Generation {
+		if r.series != source.Series {
 			continue
 		}
 		if r.step == source.Increment && r.first+r.count*r.step == v {
@@ -88,7 +88,7 @@ func (d *draws) add(source sequence.Source, v int64) {
 		break
 	}
 	if len(d.runs) < maxRuns {
-		d.runs = append(d.runs, valueRun{generation: source.Generation, first: v, step: source.Increment, count: 1, used: 1})
+		d.runs = append(d.runs, valueRun{series: source.Series, first: v, step: source.Increment, count: 1, used: 1})
 	}
 }
 
@@ -97,7 +97,7 @@ func (d *draws) note(drawn exec.Drawn) {
 }
 
 func (r *valueRun) Fields(c *wire.Codec) {
-	r.generation.Fields(c)
+	r.series.Fields(c)
 	wire.Int(c, &r.first)
 	wire.Int(c, &r.step)
 	wire.Int(c, &r.count)
@@ -141,7 +141,7 @@ func (s *Session) discardSequences() {
 }
 
 // drawMore follows a rerun that wanted a value which the gateway's own attempt had not. It doubles what
-// the program has of that generation.
+// the program has of that series.
 func (s *Session) drawMore(wanted []byte) error {
 	var source sequence.Source
 	if err := wire.Decode(wanted, &source); err != nil {
@@ -149,7 +149,7 @@ func (s *Session) drawMore(wanted []byte) error {
 	}
 	more := int64(1)
 	for _, r := range s.draws.runs {
-		if r.generation == source.Generation {
+		if r.series == source.Series {
 			more += r.count
 		}
 	}
@@ -174,7 +174,7 @@ type shortage struct {
 	until  time.Time
 }
 
-const maxSpares, maxShortagesKept = 16, 4
+const shortageMemory, maxSpares, maxShortagesKept = time.Minute, 16, 4
 
 func (p *program) firstExecuted() *statement {
 	for i := range p.ops {
@@ -189,7 +189,7 @@ func (st *statement) noteShortage(latest shortage) {
 	list := []shortage{latest}
 	if old := st.shortages.Load(); old != nil {
 		for _, earlier := range *old {
-			if earlier.source.Generation != latest.source.Generation && len(list) < maxShortagesKept {
+			if earlier.source.Series != latest.source.Series && len(list) < maxShortagesKept {
 				list = append(list, earlier)
 			}
 		}

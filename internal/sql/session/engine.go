@@ -4,7 +4,7 @@
 // Whether a transaction is one-message or interactive shows only when it ends, or when the client
 // waits for a result. So a session is lazy. It carries out at once what concerns only itself, such
 // as BEGIN, SET or Bind, and adds each statement that needs the database to a program, as if it had
-// succeeded. The replies queue behind it.
+// succeeded. The replies wait in line behind it.
 //
 //   - If the transaction ends first, the program is run whole, here or beside an adjudicator, and the
 //     answer of the attempt that counted fills the gaps in the replies (decide.go).
@@ -17,10 +17,9 @@ package session
 import (
 	"sync"
 
-	"tidewater/internal/base/governor"
+	"tidewater/internal/governor"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/engine"
-	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/notify"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/sequence"
@@ -40,7 +39,6 @@ type Engine struct {
 	sequences                   sequence.Allocator
 	locks                       *advisory.Manager
 	hub                         *notify.Hub
-	monitor                     *monitor.Monitor
 	janitor                     janitor
 }
 
@@ -48,7 +46,6 @@ type Engine struct {
 func NewEngine() *Engine {
 	e := &Engine{sql: engine.New(), bare: engine.New(), hub: notify.NewHub(), locks: advisory.NewManager()}
 	e.NameNode("")
-	e.SetMonitor(monitor.New(monitor.Options{}))
 	e.buffered = governor.NewBudget(maxBuffered, "unfinished requests")
 	e.kept = governor.NewBudget(maxKeptByAll, "prepared statements, portals and savepoints")
 	e.runners.New = func() any { return newRunner(e.sql) }

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
 )
@@ -87,15 +87,11 @@ func (r *runner) Setting(name string) (string, bool) {
 		r.strayed = true
 		return "", false
 	}
-	return r.session.setting(r.settings(), strings.ToLower(name))
+	return r.session.setting(r.op.settings, strings.ToLower(name))
 }
 
 // Settings implements engine.Env.
 func (r *runner) Settings() (list []engine.Setting) {
-	if r.session == nil {
-		r.strayed = true
-		return nil
-	}
 	for _, name := range slices.Concat(definitionNames, transactionSettings) {
 		d := definitions[name]
 		s := engine.Setting{Name: cmp.Or(d.name, name), Initial: d.initial, Changeable: d.apply != nil || d.name == ""}
@@ -112,8 +108,20 @@ func (r *runner) Settings() (list []engine.Setting) {
 // CheckSetting implements engine.Env.
 func (r *runner) CheckSetting(name, value string) (string, error) {
 	name = strings.ToLower(name)
-	_, err := (&settings{values: map[string]settingValue{}, identity: r.op.identity}).with(name, value)
+	_, err := (&settings{values: map[string]string{}, identity: r.op.identity}).with(name, value)
 	return cmp.Or(definitions[name].name, name), err
+}
+
+// Configure implements engine.Env. Only a query that is answered locally runs exactly once, and in its turn.
+func (r *runner) Configure(name, value string, local bool) (string, error) {
+	if r.op.statement.local == nil {
+		return "", pgerr.New(pgerr.NotSupported, "set_config is not supported in a function, or in a statement that uses tables; call it by itself")
+	}
+	name = strings.ToLower(name)
+	err := r.session.assign(name, value, local)
+	r.op.settings = r.session.settings
+	value, _ = r.Setting(name)
+	return value, err
 }
 
 // Last implements engine.Env.
@@ -123,4 +131,20 @@ func (r *runner) Last() txn.Summary {
 		return txn.Summary{}
 	}
 	return r.session.last
+}
+
+// Backends implements engine.Env.
+func (r *runner) Backends() []engine.Backend {
+	if r.session.neighbours == nil {
+		return nil
+	}
+	return r.session.neighbours.Backends()
+}
+
+// Backend implements engine.Env.
+func (r *runner) Backend(id uint32) (engine.Backend, bool) {
+	if r.session.neighbours == nil {
+		return engine.Backend{}, false
+	}
+	return r.session.neighbours.Backend(id)
 }

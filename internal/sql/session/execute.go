@@ -3,7 +3,7 @@ package session
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 )
 
 // allows reports whether a statement may be prepared or run now, and fails the request if not.
@@ -26,7 +26,7 @@ func (s *Session) allows(st *statement) bool {
 
 func (s *Session) execute(p *portal, limit int) {
 	switch st := p.prepared.statement; {
-	case s.skipping():
+	case s.skipping:
 	case st.empty():
 		s.signal(EmptyQuery)
 	case p.started:
@@ -36,9 +36,9 @@ func (s *Session) execute(p *portal, limit int) {
 	case st.local != nil:
 		p.started = true
 		s.runLocal(p, limit)
-	case st.standsAlone() && (s.inAnyBlock() || s.started):
+	case st.standsAlone() && (s.block != noBlock || s.several || s.started):
 		s.Fail(pgerr.New(activeTransaction, "CREATE DATABASE and DROP DATABASE cannot run inside a transaction block"))
-	case st.Node.GetLockStmt() != nil && !s.inAnyBlock():
+	case st.Node.GetLockStmt() != nil && s.block == noBlock && !s.several:
 		s.Fail(pgerr.New(noActiveTransaction, "LOCK TABLE can only be used in transaction blocks"))
 	case st.Node.GetCopyStmt().GetIsFrom():
 		s.startCopy(p)
@@ -52,7 +52,7 @@ func (s *Session) execute(p *portal, limit int) {
 func (s *Session) resume(p *portal, limit int) {
 	if p.more != nil || p.prepared.shape == nil && p.prepared.statement.Node.GetSelectStmt() == nil {
 		s.force()
-		if s.skipping() {
+		if s.skipping {
 			return
 		}
 	}
@@ -157,7 +157,7 @@ func (s *Session) discard(target pg.DiscardMode) (tag string, err error) {
 		s.discardTemporary()
 		return "DISCARD TEMP", nil
 	}
-	if s.inAnyBlock() || s.started {
+	if s.block != noBlock || s.several || s.started {
 		return "", pgerr.New(activeTransaction, "DISCARD ALL cannot run inside a transaction block")
 	}
 	s.deallocateAll()

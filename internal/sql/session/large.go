@@ -3,7 +3,7 @@ package session
 import (
 	"encoding/binary"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )

@@ -4,9 +4,9 @@ import (
 	"context"
 	"strings"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/txn"
@@ -81,8 +81,8 @@ func (noDatabase) Prefetch([]keys.Key) error                          { return n
 func (noDatabase) Prefetches() bool                                   { return false }
 func (noDatabase) Write(keys.Op, keys.Key, []byte) error              { return errNoDatabase }
 func (noDatabase) Rely([]keys.Definition)                             {}
-func (noDatabase) Commutative(keys.Key, []byte)                       {}
-func (noDatabase) Updated(keys.ColumnMask)                            {}
+func (noDatabase) Amendable(keys.Key, []byte)                         {}
+func (noDatabase) Updated(keys.Parts)                                 {}
 func (noDatabase) Pending() any                                       { return nil }
 func (noDatabase) SetPending(any)                                     {}
 func (noDatabase) Savepoint() txn.Savepoint                           { return 0 }
@@ -90,7 +90,7 @@ func (noDatabase) RollbackTo(txn.Savepoint)                           {}
 func (noDatabase) Changes(clock.Timestamp, int) ([]txn.Commit, error) { return nil, errNoDatabase }
 func (noDatabase) Outcomes(...string) (txn.Committed, error)          { return nil, errNoDatabase }
 
-func (noDatabase) GetColumns(keys.Key, txn.ReadMode, *txn.Use) ([]byte, error) { return nil, nil }
+func (noDatabase) GetParts(keys.Key, txn.ReadMode, *txn.Use) ([]byte, error) { return nil, nil }
 
 func (noDatabase) Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool, error)) error {
 	return nil
@@ -99,5 +99,4 @@ func (noDatabase) Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool,
 func (d noDatabase) Step(int) error { return context.Cause(d.ctx) }
 
 func (noDatabase) TryLock(keys.Key, txn.ReadMode, txn.LockPolicy) (bool, error) { return true, nil }
-func (noDatabase) Sorted([]keys.Key, txn.ScanOptions)                           {}
 func (noDatabase) Unread(keys.Key)                                              {}

@@ -1,9 +1,8 @@
 package session
 
 import (
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/advisory"
-	"tidewater/internal/sql/monitor"
 	"tidewater/internal/txn"
 )
 
@@ -29,7 +28,6 @@ func (s *Session) runLocking(r *runner, o *op) (answer error) {
 	r.spill, r.startsOver = nil, true
 	defer func() { r.spill, r.startsOver = spill, false }()
 
-	defer s.monitored.Await(s.monitored.Await(monitor.RowLockWait))
 	s.open.SetLockTimeout(o.settings.lockTimeout)
 	err := s.open.Locking(func() error {
 		r.out, r.random = r.out[:start], random

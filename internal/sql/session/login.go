@@ -2,13 +2,16 @@ package session
 
 import (
 	"context"
-	"slices"
+	"time"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/txn"
 )
+
+// freshLoginWait is how long a login waits for a fresh catalog, before it makes do with the site's own.
+const freshLoginWait = time.Second
 
 // Login is who a client has proved to be.
 type Login struct {
@@ -52,9 +55,6 @@ func (e *Engine) Account(ctx context.Context, db txn.Database, user, database st
 		ctx, cancel := context.WithTimeout(ctx, freshLoginWait)
 		defer cancel()
 		_ = db.Peek(ctx, read)
-		if account.Refusal != nil { // A restore has no databases until its last commit, which may be on its way.
-			_ = readFresh(ctx, db, read)
-		}
 		return account, nil
 	}
 	if (fresh || database != catalog.DefaultDatabase) && readFresh(ctx, db, read) == nil {
@@ -92,17 +92,7 @@ func accountOf(c *catalog.Catalog, user, database string) Account {
 	case !c.AllowsOn(role, catalog.Connect, d.Object()):
 		account.Refusal = pgerr.New("42501", "permission denied for database %q: role %q lacks the privilege CONNECT", database, user)
 	default:
-		account.Database = d.OID
-		account.Settings = slices.DeleteFunc(c.SettingsFor(d.OID, user), func(s catalog.Setting) bool {
-			// Every statement would be refused, even the one that takes the setting back. PostgreSQL ignores it too.
-			return s.Name == "role" && !mayBecome(c, role, s.Value)
-		})
+		account.Database, account.Settings = d.OID, c.SettingsFor(d.OID, user)
 	}
 	return account
-}
-
-// mayBecome reports whether a role may SET ROLE to a name.
-func mayBecome(c *catalog.Catalog, role *catalog.Role, name string) bool {
-	exists := name == catalog.Founder || c.Role(name) != nil
-	return name == "none" || exists && c.Owns(role, name)
 }

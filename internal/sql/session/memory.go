@@ -3,8 +3,8 @@ package session
 import (
 	"sync"
 
-	"tidewater/internal/base/governor"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/governor"
+	"tidewater/internal/pgerr"
 )
 
 // A connection has its own limits, and so that many connections cannot add up, it shares two budgets with the rest.

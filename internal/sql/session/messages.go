@@ -3,7 +3,7 @@ package session
 import (
 	"encoding/binary"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/types"
 )
 
@@ -14,21 +14,19 @@ func (s *Session) Query(text []byte) {
 	if !s.enter() {
 		return
 	}
-	s.query = simpleQuery
+	s.simple = true
 	s.setPrepared("", nil)
 	list, err := s.split(text)
 	if err != nil {
 		s.Fail(err)
 	}
-	if s.rest = list; len(list) > 1 {
-		s.query = multiQuery
-	}
+	s.rest, s.several = list, len(list) > 1
 	s.continueQuery()
 }
 
 // continueQuery runs a simple query's statements, until they end or one waits for COPY's data.
 func (s *Session) continueQuery() {
-	for len(s.rest) > 0 && !s.skipping() && s.copying == nil {
+	for len(s.rest) > 0 && !s.skipping && s.copying == nil {
 		next := &s.rest[0]
 		s.rest = s.rest[1:]
 		if !s.allows(next.statement) {
@@ -42,7 +40,6 @@ func (s *Session) continueQuery() {
 			o.args, o.lifted = p.args, p
 		}
 		s.send(reply{kind: replyColumnsIfAny, prepared: p.prepared})
-		s.beginCall(p)
 		s.execute(p, 0)
 	}
 	if s.copying == nil {
@@ -97,9 +94,6 @@ func (s *Session) Bind(portalName, statementName []byte, params []Param, results
 		s.Fail(pgerr.New(protocolViolation, "bind message supplies %d parameters, but prepared statement %q requires %d", len(params), statementName, len(sh.params)))
 		return
 	}
-	if prepared.statement.Node.GetFetchStmt() != nil { // Its cursor may be younger than it.
-		prepared = s.newPrepared(prepared.statement)
-	}
 	p := s.newPortal(portalName, prepared)
 	if p == nil {
 		return
@@ -140,7 +134,6 @@ func (s *Session) DescribePortal(name []byte) {
 func (s *Session) Execute(name []byte, limit int) {
 	if s.enter() {
 		if p := s.findPortal(name); p != nil && s.allows(p.prepared.statement) {
-			s.beginCall(p)
 			s.execute(p, max(limit, 0))
 		}
 	}
@@ -164,10 +157,9 @@ func (s *Session) ClosePortal(name []byte) {
 
 // Flush sends every reply that is due. If that includes a result, the transaction becomes interactive.
 func (s *Session) Flush() {
-	if !s.skipping() {
+	if !s.skipping {
 		s.force()
 		s.stopTimer()
-		s.monitored.Pause()
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"maps"
 
-	"tidewater/internal/base/clock"
+	"tidewater/internal/clock"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
 )

@@ -7,7 +7,7 @@ import (
 	"iter"
 	"strconv"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 )
 
 // The limits on the named portals of one transaction.
@@ -86,7 +86,7 @@ func (s *Session) portalsFit() bool {
 	if err := s.checkKept(); err != nil {
 		s.Fail(err)
 	}
-	return !s.skipping()
+	return !s.skipping
 }
 
 func (s *Session) findPortal(name []byte) *portal {
@@ -120,8 +120,7 @@ func (s *Session) dropPortal(name string) {
 func (s *Session) dropPortals(depth int) {
 	for name, p := range s.portals {
 		// Whether the whole transaction commits is for holdCursors to hear.
-		ends := p.hold == notHeld || p.hold == heldIfCommitted && depth > 0
-		if ends && p.depth >= depth {
+		if p.depth >= depth && (p.hold == notHeld || p.hold == heldIfCommitted && depth > 0) {
 			s.dropPortal(name)
 		}
 	}

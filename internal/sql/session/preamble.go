@@ -1,8 +1,8 @@
 package session
 
 import (
-	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/advisory"
+	"tidewater/internal/wire"
 )
 
 // A program's preamble has what its attempts at the gateway have found that its reruns will need: the
@@ -12,12 +12,12 @@ import (
 type sender struct {
 	known   bool
 	process uint32
-	token   advisory.Token
+	fence   advisory.Fence
 }
 
 func (s *sender) Fields(c *wire.Codec) {
 	wire.Int(c, &s.process)
-	s.token.Fields(c)
+	s.fence.Fields(c)
 }
 
 // maxEncodedRuns is more than a transaction has that is small enough for a rerun.
@@ -32,7 +32,7 @@ func (s *Session) encodePreamble() {
 	if h := s.locks.holder; h != nil || s.showsProcess {
 		from := sender{process: s.process}
 		if h != nil {
-			from.token = h.Token()
+			from.fence = h.Fence()
 		}
 		s.preamble = wire.Append(append(s.preamble, programSender), &from)
 	}

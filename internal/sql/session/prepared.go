@@ -6,8 +6,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/governor"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/governor"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
@@ -90,7 +90,7 @@ func (s *Session) prepare(name string, st *statement) bool {
 		s.describeLater(p)
 		s.setPrepared(name, p)
 	}
-	return !s.skipping()
+	return !s.skipping
 }
 
 // describeLater has the statement compiled in the transaction's snapshot, which costs no round trip
@@ -135,7 +135,7 @@ func (s *Session) findPrepared(name []byte) *prepared {
 		p.retained = retained
 		s.describeLater(p)
 		s.setPrepared(string(name), p)
-		if s.skipping() {
+		if s.skipping {
 			return nil
 		}
 	}
@@ -223,11 +223,7 @@ func (s *Session) prepareCommand(text string, node *pg.PrepareStmt) error {
 // answersLike is for a name that may have been given to another statement, since the client was told
 // what to expect.
 func (p *prepared) answersLike(described *prepared) bool {
-	if p == described {
-		return true
-	}
-	bothKnown := described != nil && p.shape != nil && described.shape != nil
-	return bothKnown && p.shape.hash == described.shape.hash
+	return p == described || described != nil && p.shape != nil && described.shape != nil && p.shape.hash == described.shape.hash
 }
 
 // executeCommand is the SQL command EXECUTE. It turns the portal into one of the statement named.

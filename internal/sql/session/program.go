@@ -9,7 +9,6 @@ import (
 
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/fail"
-	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/txn"
@@ -103,8 +102,6 @@ type op struct {
 	partial *portal
 	// lifted is the op's portal, if statement is a template.
 	lifted *portal
-	// call is what the time of its executions at the gateway counts for.
-	call monitor.CallNumber
 }
 
 // arguments are what a client binds to a statement: the formats of the results, a byte each, and the
@@ -117,10 +114,7 @@ type Formats []byte
 
 // Binary reports whether a column is sent in the binary format.
 func (f Formats) Binary(column int) bool {
-	if len(f) == 1 {
-		return f[0] != 0
-	}
-	return column < len(f) && f[column] != 0
+	return len(f) == 1 && f[0] != 0 || column < len(f) && f[column] != 0
 }
 
 func (a arguments) split() (Formats, reader) {
@@ -158,9 +152,8 @@ func (p *program) encode(dst []byte) []byte {
 	var previous *statement
 	for i := range p.ops {
 		o := &p.ops[i]
-		needsSession := o.identity != id || id.tidies
-		staysHere := o.statement != nil && !o.statement.travels()
-		if needsSession || staysHere || len(dst)+len(o.args)+len(o.copyData) > maxProgram {
+		if o.identity != id || id.tidies || len(dst)+len(o.args)+len(o.copyData) > maxProgram ||
+			o.statement != nil && !o.statement.travels() {
 			return nil
 		}
 		if o.statement != nil && o.statement.alters() {
@@ -234,8 +227,6 @@ type programDecoder struct {
 	engine     *engine.Engine
 	statements *statementCache
 	identities map[string]*identity
-	// lately has the last few statements, so that an adjudicator's threads seldom meet at the cache's lock.
-	lately map[string]*statement
 	// unknown has the keys of the program's statements that have yet to be parsed.
 	unknown [][]byte
 }
@@ -300,9 +291,6 @@ func (d *programDecoder) decodeOp(r *reader, ops []op) bool {
 }
 
 func (d *programDecoder) statement(key []byte) *statement {
-	if st, known := d.lately[string(key)]; known {
-		return st
-	}
 	list, known := d.statements.lookup(key)
 	if !known {
 		d.unknown = append(d.unknown, bytes.Clone(key))
@@ -310,15 +298,6 @@ func (d *programDecoder) statement(key []byte) *statement {
 	}
 	if len(list) != 1 || list[0].query == nil {
 		return nil
-	}
-	const most, longest = 16, 1 << 10
-	if d.lately == nil {
-		d.lately = map[string]*statement{}
-	} else if len(d.lately) == most {
-		clear(d.lately)
-	}
-	if len(key) <= longest {
-		d.lately[string(key)] = list[0]
 	}
 	return list[0]
 }

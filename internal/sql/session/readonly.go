@@ -5,8 +5,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/txn"
 )
@@ -32,14 +32,14 @@ func refuseInReadOnly(st *statement) error {
 type readOnlyTx struct{ txn.Tx }
 
 func (t readOnlyTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return t.GetColumns(key, mode, nil)
+	return t.GetParts(key, mode, nil)
 }
 
-func (t readOnlyTx) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
+func (t readOnlyTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
 	if mode.Locks() {
 		return nil, errReadOnly("SELECT FOR UPDATE")
 	}
-	return t.Tx.GetColumns(key, mode, use)
+	return t.Tx.GetParts(key, mode, use)
 }
 
 func (t readOnlyTx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"hash"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 )
 
@@ -47,8 +47,7 @@ func (s *Session) commitOrReplay() error {
 		}
 		return nil, err == nil, err
 	})
-	s.open = nil
-	s.takeSummary()
+	s.open, s.last, s.summed = nil, s.txn.Last(), true
 	// A client that sent one message is owed the error that its statements now meet, and not a conflict.
 	if isConflict(err) && failure != nil && s.transcript.oneMessage {
 		return failure
@@ -103,7 +102,7 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 		err = r.settle()
 	}
 	if err == nil {
-		err = r.checkToken()
+		err = r.passFence()
 	}
 	if err == nil && r.op.identity.tidies && !r.op.readOnly {
 		err = r.tidy()

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
 )
 
@@ -53,7 +53,7 @@ type reply struct {
 }
 
 func (s *Session) signal(signal Signal) {
-	if len(s.replies) == 0 && !s.skipping() {
+	if len(s.replies) == 0 && !s.skipping {
 		s.out.Signal(signal)
 		return
 	}
@@ -62,7 +62,7 @@ func (s *Session) signal(signal Signal) {
 
 // send sends a reply that needs no op, at once unless others are waiting.
 func (s *Session) send(r reply) {
-	if s.skipping() {
+	if s.skipping {
 		return
 	}
 	r.state, r.undo = s.state, len(s.undo)
@@ -92,11 +92,11 @@ func (s *Session) warn(code pgerr.Code, message string) {
 func (s *Session) newOp(kind opKind, st *statement) op {
 	return op{
 		kind: kind, statement: st, readOnly: s.readOnly, guarded: s.savepoints != nil,
-		identity: s.identityFor(st), settings: s.settings, call: s.monitored.Latest(),
+		identity: s.identityFor(st), settings: s.settings,
 	}
 }
 
-// postpone adds an op to the program, and queues its reply. size is the input that it holds.
+// postpone adds an op to the program, and puts its reply in line. size is the input that it holds.
 func (s *Session) postpone(o op, r reply, size int) {
 	r.state, r.undo = s.state, len(s.undo)
 	s.program.ops, s.replies = append(s.program.ops, o), append(s.replies, r)
@@ -273,7 +273,7 @@ func (s *Session) sendSelected(rows int) {
 	s.out.CommandComplete(engine.Tag{Command: "SELECT", Rows: int64(rows), Counted: true}.Append(s.tag[:0]))
 }
 
-// failAt takes back all that the session did after a reply was queued, and sends err in its place.
+// failAt takes back all that the session did after a reply was put in line, and sends err in its place.
 func (s *Session) failAt(r *reply, err error) {
 	s.rewind(r)
 	s.spendName()
@@ -305,7 +305,7 @@ func (s *Session) fail(err error) {
 	} else {
 		s.force()
 	}
-	if !s.skipping() {
+	if !s.skipping {
 		s.abort(err)
 	}
 }
@@ -314,7 +314,7 @@ func (s *Session) fail(err error) {
 // a statement that is still running, so the cleaning up is left to the end of the request.
 func (s *Session) abort(err error) {
 	s.out.Error(pgerr.From(err))
-	s.request, s.copying = requestFailed, nil
+	s.skipping, s.copying = true, nil
 	s.sent = len(s.replies)
 	if s.block != noBlock {
 		s.block = failedBlock

@@ -5,8 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/copyio"
 	"tidewater/internal/sql/engine"
@@ -15,6 +14,7 @@ import (
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
+	"tidewater/internal/wire"
 )
 
 const (
@@ -62,23 +62,13 @@ type runner struct {
 	seeded bool
 	// strayed is set when an attempt beside an adjudicator asks for what only the session knows.
 	strayed bool
-	// startsOver says that whoever runs the statement will heed a txn.RetryAfter.
+	// startsOver says that whoever runs the statement will heed a txn.Interlude.
 	startsOver bool
 	// lacks is set if that was a value of a sequence.
 	lacks sequence.Source
 }
 
-func newRunner(e *engine.Engine) *runner {
-	r := &runner{x: e.NewExecutor()}
-	r.x.Tidies = func() bool { return r.op.identity.tidies }
-	r.x.RequireGateway = func() error {
-		if r.session == nil {
-			return r.stray()
-		}
-		return nil
-	}
-	return r
-}
+func newRunner(e *engine.Engine) *runner { return &runner{x: e.NewExecutor()} }
 
 func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 	r.tx, r.program, r.out, r.op = tx, p, out, &idleOp
@@ -136,9 +126,9 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 		err = r.settle()
 	}
 	if err == nil && p.commit {
-		err = r.checkToken()
+		err = r.passFence()
 	}
-	if tidies := r.op.identity.tidies && !r.op.readOnly; tidies && err == nil && p.commit {
+	if err == nil && p.commit && r.op.identity.tidies && !r.op.readOnly {
 		err = r.tidy()
 	}
 	answer, r.out = r.out, nil
@@ -172,19 +162,7 @@ func (r *runner) settle() error {
 			return err
 		}
 	}
-	if r.session == nil {
-		return r.x.Settle()
-	}
-	// A SET may have followed that statement, and a deferred trigger may call set_config.
-	last, atCommit := r.op, *r.op
-	if atCommit.settings = r.session.settings; last.answeredLocally() {
-		atCommit.statement = nil
-	}
-	r.op = &atCommit
-	err := r.x.Settle()
-	r.noteConfigured()
-	r.op = last
-	return err
+	return r.x.Settle()
 }
 
 // giveBack returns the answer of a rerun that has strayed.
@@ -249,9 +227,6 @@ var errChangedShape = &pgerr.Error{Code: pgerr.NotSupported, Message: ChangedSha
 func (r *runner) run(o *op) (err error) {
 	defer fail.Catch(&err)
 	r.op = o
-	if r.session != nil {
-		defer r.noteConfigured()
-	}
 	if o.shown != nil {
 		r.seeded = false
 	}
@@ -263,9 +238,6 @@ func (r *runner) run(o *op) (err error) {
 		r.tx.RollbackTo(r.marks[o.index])
 		r.assumed = r.identity()
 		return r.x.Begin(r.tx, r)
-	}
-	if s := r.session; s != nil && o.kind == opExecute {
-		defer s.monitored.Executed(s.monitored.Execute(o.call))
 	}
 	r.x.Spend(opWork + argumentWork*(len(o.args)+len(o.copyData)))
 	fail.If(r.assume())
@@ -308,7 +280,7 @@ func (r *runner) execute(plan *engine.Plan) error {
 	case r.session == nil && plan.Local:
 		return r.stray()
 	case r.session != nil && !r.program.replays: // A replay is a part of its COMMIT.
-		r.session.startStatement(r.settings())
+		r.session.startStatement(r.op.settings)
 	}
 	if plan.Local {
 		return r.runGuessing(plan)

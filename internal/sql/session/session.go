@@ -2,17 +2,14 @@ package session
 
 import (
 	"context"
-	"net/netip"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/base/coroutine"
-	"tidewater/internal/base/governor"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/governor"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
-	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/notify"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -61,28 +58,24 @@ type Options struct {
 	Parameters map[string]string
 	// MaxConnections is the node's limit, which is only shown.
 	MaxConnections int
-	// Address is the client's. Kill, if not nil, closes its socket, and may be called on any goroutine.
-	Address netip.AddrPort
-	Kill    func()
+	// Neighbours, if set, has the node's connections.
+	Neighbours engine.Backends
 	// Status returns the JSON that tidewater.status() shows.
 	Status func() []byte
 	// ProcessID is what the client has been told to cancel requests with.
 	ProcessID uint32
-	// Coroutine, if not nil, is the one that calls the session.
-	Coroutine *coroutine.Coroutine
 	// Wake, if not nil, is called on any goroutine when Attend has something to do. It must not block.
 	Wake func()
 }
 
-// Session serves one client. Only Cancel and Abandon may be called from a second goroutine.
+// Session serves one client. Only Cancel, Abandon and Backend may be called from a second goroutine.
 type Session struct {
-	engine    *Engine
-	db        txn.Database
-	txn       txn.Session
-	out       Output
-	monitored monitored
-	// cluster is set once the present request has looked at other nodes.
-	cluster *monitor.Reader
+	engine     *Engine
+	db         txn.Database
+	txn        txn.Session
+	out        Output
+	neighbours engine.Backends
+	began      time.Time
 	// status is nil if the user may not see it.
 	status func() []byte
 
@@ -90,8 +83,9 @@ type Session struct {
 	// defaults are the settings that RESET returns to, and reported those that the client has been told.
 	defaults, reported *settings
 	// last leaves out the snapshots that only served to describe a statement.
-	last    txn.Summary
-	summary summaryState
+	last txn.Summary
+	// counts says that the present transaction is more than a SET or a SHOW, and summed that last is its own.
+	counts, summed bool
 
 	wake func()
 	// showsProcess says that a statement has asked for process.
@@ -99,9 +93,6 @@ type Session struct {
 	showsProcess bool
 	listening    listening
 	locks        advisoryLocks
-	configured   configured
-	// sets numbers the connection's SETs and RESETs.
-	sets uint64
 
 	temporary temporary
 	draws     draws
@@ -137,21 +128,22 @@ type Session struct {
 	// expired says that the transaction was ended for its age, and the client has yet to hear.
 	expired bool
 
-	request requestState
-	query   queryKind
+	// busy is set from the first message of a request to its Ready.
+	busy bool
 	// committing says that the request has tried to commit. See TakeCommitting.
 	committing bool
-	// rest holds the statements of a simple query that have yet to start.
-	rest    []piece
-	copying *copyIn
+	// skipping is set from an error to the end of the request.
+	skipping bool
+	// simple is set in a simple query, and rest holds its statements that have yet to start.
+	simple, several bool
+	rest            []piece
+	copying         *copyIn
 	// transcript is set if the open transaction may be replayed.
 	transcript *transcript
 
 	// attempts counts the calls of attemptFunc in the present Run.
 	attempts    int
 	attemptFunc txn.Attempt
-	// arrived is the node's uptime when the present statement began. All that is run for it has one deadline.
-	arrived time.Duration
 	// unseeded says that the program has been encoded without its seed.
 	unseeded bool
 	// spilled says that the client has been sent part of what the present query has made.
@@ -178,22 +170,20 @@ func (e *Engine) NewSession(opts Options) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	defaults.values["max_connections"] = settingValue{text: strconv.Itoa(opts.MaxConnections)}
+	defaults.values["max_connections"] = strconv.Itoa(opts.MaxConnections)
 	s := &Session{
 		engine: e, db: opts.Database, txn: opts.Database.NewSession(), out: opts.Output, status: opts.Status,
-		defaults: defaults, prepared: map[string]*prepared{}, buffered: e.Buffer(), kept: e.kept.Account(),
+		neighbours: opts.Neighbours, began: time.Now(), defaults: defaults, prepared: map[string]*prepared{}, buffered: e.Buffer(), kept: e.kept.Account(),
 	}
 	if s.process, s.wake = opts.ProcessID, opts.Wake; s.wake == nil {
 		s.wake = func() {}
 	}
-	s.txn.RunIn(opts.Coroutine)
 	if !opts.Login.Monitor {
 		s.status = nil
 	}
 	s.attemptFunc, s.spillFunc = s.attempt, s.spill
 	s.resetState(defaults)
 	s.renewContext()
-	s.startMonitoring(opts)
 	return s, nil
 }
 
@@ -212,7 +202,6 @@ func (s *Session) Close() {
 
 // giveBack frees all that the session has of the node's.
 func (s *Session) giveBack() {
-	s.monitored.Close()
 	s.task.End()
 	s.kept.Close()
 	for name := range s.prepared {
@@ -220,11 +209,18 @@ func (s *Session) giveBack() {
 	}
 }
 
+// Backend returns what never changes of the connection, and how to cancel its request.
+func (s *Session) Backend() engine.Backend {
+	id := s.defaults.identity
+	application, _ := s.defaults.get("application_name")
+	return engine.Backend{ID: s.process, Database: id.scope.Database, User: id.user, Application: application, Started: s.began, Cancel: s.Cancel}
+}
+
 // Busy reports whether a request has begun, and not ended.
-func (s *Session) Busy() bool { return s.request != betweenRequests }
+func (s *Session) Busy() bool { return s.busy }
 
 // Idle reports whether the session is between transactions.
-func (s *Session) Idle() bool { return !s.Busy() && s.block == noBlock }
+func (s *Session) Idle() bool { return !s.busy && s.block == noBlock }
 
 var errCancelled = pgerr.New(pgerr.QueryCanceled, "canceling statement due to user request")
 
@@ -253,12 +249,6 @@ func (s *Session) terminate(why error) {
 	s.wake()
 }
 
-// EndsWith reports whether a statement's error is the reason for which the connection is about to end.
-func (s *Session) EndsWith(err *pgerr.Error) bool {
-	why := s.fatal.Load()
-	return why != nil && why.Code == err.Code && why.Message == err.Message
-}
-
 // Attend sends what has come for the client since its last request. If it returns an error the connection must end.
 func (s *Session) Attend() error {
 	if why := s.fatal.Load(); why != nil {
@@ -280,26 +270,26 @@ func (s *Session) renewContext() {
 
 // enter begins the handling of a message, and reports whether it is to be carried out.
 func (s *Session) enter() bool {
-	if s.request == betweenRequests {
-		s.request = inRequest
+	if !s.busy {
+		s.busy = true
 		if s.ctx.Err() != nil {
 			s.renewContext()
 		}
 	}
-	return !s.skipping()
+	return !s.skipping
 }
 
 // ready ends a request.
 func (s *Session) ready() {
 	s.stopTimer()
-	if s.skipping() {
+	if s.skipping {
 		s.cleanUpAfterError()
 	}
 	if s.settings != s.reported {
 		s.settings.report(s.reported, s.out)
 		s.reported = s.settings
 	}
-	s.request, s.query, s.rest = betweenRequests, extendedQuery, nil
+	s.busy, s.skipping, s.simple, s.several, s.rest = false, false, false, false, nil
 	s.scratch = reuse(s.scratch)
 	if t := s.transcript; t != nil && t.oneMessage { // The message has ended, and its transaction has not.
 		if t.oneMessage = false; !s.settings.replay {
@@ -359,7 +349,7 @@ func (s *Session) stopTimer() {
 
 // Deadline returns when Expire is due, if the client stays silent from now on, or the zero time.
 func (s *Session) Deadline() time.Time {
-	if idleInBlock := s.block != noBlock && !s.Busy(); idleInBlock && s.hasIdleTimeout() {
+	if s.block != noBlock && !s.busy && s.settings.idleTimeout > 0 && s.settings.idleTimeout < txn.MaxAge {
 		return time.Now().Add(s.settings.idleTimeout)
 	}
 	if s.open != nil {
@@ -369,11 +359,6 @@ func (s *Session) Deadline() time.Time {
 		return time.Now().Add(txn.MaxAge + txn.AgeGrace)
 	}
 	return time.Time{}
-}
-
-// hasIdleTimeout reports whether idle_in_transaction_session_timeout would end a transaction before its age does.
-func (s *Session) hasIdleTimeout() bool {
-	return s.settings.idleTimeout > 0 && s.settings.idleTimeout < txn.MaxAge
 }
 
 var errTooOld = pgerr.New(pgerr.LimitExceeded, "the transaction was open for longer than the limit of %s, and was rolled back", txn.MaxAge)
@@ -389,9 +374,9 @@ func (s *Session) TakeCommitting() bool {
 // Expire frees what an abandoned transaction holds. If it returns an error the connection must end.
 func (s *Session) Expire() error {
 	switch {
-	case s.Busy():
+	case s.busy:
 		return errTooOld
-	case s.hasIdleTimeout():
+	case s.settings.idleTimeout > 0 && s.settings.idleTimeout < txn.MaxAge:
 		return pgerr.New("25P03", "terminating connection due to idle-in-transaction timeout")
 	}
 	s.rollbackOpen()

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/base/governor"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/governor"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"

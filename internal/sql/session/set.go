@@ -5,7 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/types"
@@ -50,19 +50,13 @@ func showColumns(name string) []engine.Column {
 }
 
 func (s *Session) show(name string, p *portal, limit int) error {
-	if s.executes > 0 && strings.Contains(name, ".") && !shapesTransactions(name) {
-		// A statement that has yet to run may call set_config.
-		if s.force(); s.skipping() {
-			return nil
-		}
-	}
 	records := s.scratch[:0]
 	if name == "all" {
 		for _, name := range definitionNames {
 			value, _ := s.settings.get(name)
 			records = appendTextRow(records, definitions[name].name, value, "")
 		}
-	} else if value, ok := s.setting(s.settings.overlaid(s.configured.latest), strings.ToLower(name)); ok {
+	} else if value, ok := s.setting(s.settings, strings.ToLower(name)); ok {
 		records = appendTextRow(records, value)
 	} else {
 		return errUnknownSetting(name)
@@ -74,13 +68,13 @@ func (s *Session) show(name string, p *portal, limit int) error {
 
 func (s *Session) set(node *pg.VariableSetStmt) (tag string, err error) {
 	name := strings.ToLower(node.Name)
-	if (node.IsLocal || name == "transaction") && !s.inAnyBlock() {
+	if (node.IsLocal || name == "transaction") && s.block == noBlock && !s.several {
 		command := "SET LOCAL"
 		if !node.IsLocal {
 			command = "SET TRANSACTION"
 		}
 		s.warn(noActiveTransaction, command+" can only be used in transaction blocks")
-		if s.skipping() {
+		if s.skipping {
 			return "", nil
 		}
 	}
@@ -163,15 +157,14 @@ func (s *Session) assign(name, value string, local bool) error {
 		s.nextName = value
 		return nil
 	}
-	s.sets++
-	changed, err := s.settings.withSet(name, value, s.sets)
+	changed, err := s.settings.with(name, value)
 	if err != nil {
 		return err
 	}
 	if !local && s.ifCommit == s.settings {
 		s.ifCommit = changed
 	} else if !local {
-		kept, err := s.ifCommit.withSet(name, value, s.sets)
+		kept, err := s.ifCommit.with(name, value)
 		if err != nil {
 			return err
 		}
@@ -193,7 +186,7 @@ func (s *Session) setIsolation(level txn.Isolation) error {
 }
 
 func (s *Session) setReadOnly(on bool) error {
-	if begun := s.started || s.savepoints != nil; begun && s.readOnly && !on {
+	if s.readOnly && !on && (s.started || s.savepoints != nil) {
 		return pgerr.New(activeTransaction, "transaction read-write mode must be set before any query")
 	}
 	s.readOnly = on
@@ -209,9 +202,4 @@ func (s *Session) reset(name string, local bool) error {
 	return s.assign(name, value, local)
 }
 
-func (s *Session) resetAll() {
-	s.sets++
-	reset := *s.defaults
-	reset.resetBy = s.sets
-	s.settings, s.ifCommit, s.nextName = &reset, &reset, ""
-}
+func (s *Session) resetAll() { s.settings, s.ifCommit, s.nextName = s.defaults, s.defaults, "" }

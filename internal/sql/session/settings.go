@@ -2,13 +2,12 @@ package session
 
 import (
 	"cmp"
-	_ "embed"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
 )
@@ -24,10 +23,8 @@ const (
 
 // settings are a session's run-time parameters. They never change: SET makes new ones.
 type settings struct {
-	// values holds those that have been set, by their names in lower case.
-	values map[string]settingValue
-	// resetBy is the number of the last RESET ALL.
-	resetBy uint64
+	// values holds the text of those that have been set, by their names in lower case.
+	values map[string]string
 	// size estimates their memory.
 	size int
 
@@ -37,22 +34,13 @@ type settings struct {
 	maxStaleness                  time.Duration
 	statementTimeout, idleTimeout time.Duration
 	lockTimeout                   time.Duration
-	// logAfter is log_min_duration_statement, which is negative if it is off.
-	logAfter    time.Duration
-	minSeverity int
-}
-
-type settingValue struct {
-	text string
-	// setBy is the number of the last SET of it, among all of the connection's, or 0.
-	setBy uint64
+	minSeverity                   int
 }
 
 func startupSettings(login Login, parameters map[string]string) (in *settings, err error) {
 	in = &settings{
-		values:      map[string]settingValue{"session_authorization": {text: login.User}, "is_superuser": {text: onOff(login.Superuser)}},
+		values:      map[string]string{"session_authorization": login.User, "is_superuser": onOff(login.Superuser)},
 		minSeverity: slices.Index(severities, "notice"),
-		logAfter:    -1,
 	}
 	who := traits{user: login.User, userOID: login.UserOID, trusted: login.Trusted, scope: engine.DefaultScope, zoneName: "UTC"}
 	who.scope.Database = cmp.Or(login.Database, who.scope.Database)
@@ -75,22 +63,14 @@ func startupSettings(login Login, parameters map[string]string) (in *settings, e
 
 func (in *settings) get(name string) (string, bool) {
 	if value, ok := in.values[name]; ok {
-		return value.text, true
+		return value, true
 	}
 	d, ok := definitions[name]
 	return d.initial, ok
 }
 
-// lastSet returns the number of the last SET or RESET that concerned a parameter.
-func (in *settings) lastSet(name string) uint64 { return max(in.values[name].setBy, in.resetBy) }
-
 // with returns the settings with one changed.
 func (in *settings) with(name, value string) (*settings, error) {
-	return in.withSet(name, value, in.values[name].setBy)
-}
-
-// withSet is with for the SET that has a number.
-func (in *settings) withSet(name, value string, number uint64) (*settings, error) {
 	d, known := definitions[name]
 	switch {
 	case known && d.apply == nil:
@@ -107,10 +87,10 @@ func (in *settings) withSet(name, value string, number uint64) (*settings, error
 		return nil, errBadSetting(name, value, err)
 	}
 	changed.values = maps.Clone(in.values)
-	changed.values[strings.Clone(name)] = settingValue{strings.Clone(shown), number}
+	changed.values[strings.Clone(name)] = strings.Clone(shown)
 	changed.size = 0
 	for name, value := range changed.values {
-		changed.size += settingCharge + len(name) + len(value.text)
+		changed.size += settingCharge + len(name) + len(value)
 	}
 	if len(changed.values) > maxSettings || len(name)+len(value) > maxSettingBytes {
 		return nil, pgerr.New(pgerr.LimitExceeded, "a connection may have %d settings, of %d bytes each", maxSettings, maxSettingBytes)
@@ -118,15 +98,7 @@ func (in *settings) withSet(name, value string, number uint64) (*settings, error
 	return &changed, nil
 }
 
-// absentParameters names those of PostgreSQL's that Tidewater lacks.
-//
-//go:embed absent.txt
-var absentParameters string
-
 func errUnknownSetting(name string) error {
-	if slices.Contains(strings.Fields(absentParameters), strings.ToLower(name)) {
-		return pgerr.New(pgerr.NotSupported, "the configuration parameter %q is not supported", name)
-	}
 	return pgerr.New("42704", "unrecognized configuration parameter %q", name)
 }
 

@@ -10,9 +10,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
-	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
@@ -43,7 +42,6 @@ type statement struct {
 	shortages atomic.Pointer[[]shortage]
 
 	retention retention
-	form      monitor.Form
 }
 
 func newStatement(parsed *parse.Statement, declared []types.Type, offset int32) *statement {

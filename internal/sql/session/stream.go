@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/txn"
 )
@@ -37,13 +37,12 @@ func (r *runner) release(pool *sync.Pool) {
 // force runs the program so far, because the client is waiting and the transaction has not ended.
 func (s *Session) force() {
 	switch {
-	case len(s.replies) == 0 || s.skipping():
+	case len(s.replies) == 0 || s.skipping:
 		return
 	case s.open == nil && s.block == noBlock && s.executes == 0:
 		s.describeOnly()
 		return
 	}
-	s.arrived = s.db.Uptime()
 	s.startStatement(s.replies[0].state.settings)
 	ready := s.openTransaction
 	if s.open != nil {
@@ -72,7 +71,7 @@ func (s *Session) openTransaction() error {
 	s.startTranscript()
 	opts := s.options(s.readOnly && !s.wasWritable())
 	opts.FirstLocks, opts.LockTimeout = s.firstLocks(), s.settings.lockTimeout
-	open, err := s.takeSnapshot(opts)
+	open, err := s.txn.Begin(s.ctx, opts)
 	s.draws.rewind() // Begin may have run the first statement.
 	if err != nil {
 		return err
@@ -112,7 +111,7 @@ func (s *Session) wasWritable() bool {
 }
 
 func (s *Session) options(cannotWrite bool) txn.Options {
-	opts := txn.Options{Isolation: s.isolation, Name: s.name, Role: s.settings.identity.user, Preamble: &s.preamble, Arrived: s.arrived}
+	opts := txn.Options{Isolation: s.isolation, Name: s.name, Role: s.settings.identity.user, Preamble: &s.preamble}
 	if s.locks.keepsWritersOut {
 		opts.Isolation = txn.Serializable
 	}
@@ -130,7 +129,7 @@ var errRequestFailed = errors.New("the request has failed")
 func (s *Session) spill(records []byte) error {
 	s.spilled = true
 	s.deliver(records)
-	if s.skipping() {
+	if s.skipping {
 		return errRequestFailed
 	}
 	return nil
@@ -145,10 +144,9 @@ func (s *Session) runOps(r *runner, staysOpen bool) error {
 	if s.transcript != nil {
 		s.watchReplies()
 	}
-	for i := 0; i < len(s.program.ops) && !s.skipping(); i++ {
+	for i := 0; i < len(s.program.ops) && !s.skipping; i++ {
 		o := &s.program.ops[i]
-		takenInParts := staysOpen && o.partial != nil
-		if takenInParts && o.argsBy == nil && o.statement.Node.GetSelectStmt() != nil {
+		if staysOpen && o.partial != nil && o.argsBy == nil && o.statement.Node.GetSelectStmt() != nil {
 			if plan, err := o.identity.sees(r.x.Schema()).Plan(o.statement.query); err == nil && plan.ReadOnly {
 				s.suspend(*o)
 				s.transcribe(*o)
@@ -169,7 +167,7 @@ func (s *Session) runOps(r *runner, staysOpen bool) error {
 // deliverAll sends the rest of the replies, given how the program ended, and releases the runner.
 func (s *Session) deliverAll(r *runner, err error) {
 	defer r.release(&s.engine.runners)
-	if s.skipping() {
+	if s.skipping {
 		return
 	}
 	if err != nil {
@@ -178,7 +176,7 @@ func (s *Session) deliverAll(r *runner, err error) {
 	}
 	s.deliver(r.out)
 	switch {
-	case s.skipping():
+	case s.skipping:
 	case err != nil:
 		s.giveUp(err)
 	default:
@@ -224,12 +222,14 @@ func (s *Session) describeOnly() {
 	s.deliverAll(r, err)
 }
 
+// tentativeAge bounds the age of the snapshot that a statement is tentatively described in.
+const tentativeAge = time.Second
+
 // describeTentatively answers a lone Parse, which is how libpq prepares a statement, without crossing a
 // wide-area link. All that the client learns is that the statement compiles, and it is described again
 // when it is first used. An error must be fresh, so then this reports false, having sent nothing.
 func (s *Session) describeTentatively() bool {
-	onlyParsed := len(s.replies) == 2 && s.replies[0].kind == replyShape && s.replies[1].signal == ParseComplete
-	if !onlyParsed || len(s.program.ops) != 1 {
+	if len(s.replies) != 2 || s.replies[0].kind != replyShape || s.replies[1].signal != ParseComplete || len(s.program.ops) != 1 {
 		return false
 	}
 	aside := s.db.NewSession()
@@ -245,7 +245,7 @@ func (s *Session) describeTentatively() bool {
 	if err = r.begin(tx, &s.program, r.own[:0]); err == nil {
 		err = s.runOps(r, false)
 	}
-	// A node that could not read the catalog has used up the statement's timeout.
+	// A node that could not read the catalog has used up the client's patience.
 	if err != nil && pgerr.From(err).Code != pgerr.CannotServe {
 		r.release(&s.engine.runners)
 		return false

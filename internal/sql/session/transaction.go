@@ -3,9 +3,8 @@ package session
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/exec"
-	"tidewater/internal/sql/monitor"
 	"tidewater/internal/txn"
 )
 
@@ -75,9 +74,7 @@ func (s *Session) resetState(in *settings) {
 
 // spendName gives tidewater.next_name to this transaction, unless it was set too late for that.
 func (s *Session) spendName() {
-	if s.summary == summaryUnneeded {
-		s.summary = summaryOwed
-	}
+	s.counts = true
 	if !s.started && s.nextName != "" {
 		s.name, s.nextName = s.nextName, ""
 	}
@@ -102,14 +99,14 @@ func (s *Session) finish(commit bool) {
 	default:
 		s.describeOnly()
 	}
-	if !s.skipping() {
+	if !s.skipping {
 		s.endTransaction(commit)
 	}
 }
 
 func (s *Session) commitOpen(commit bool) {
 	s.force()
-	if s.skipping() || !commit {
+	if s.skipping || !commit {
 		return
 	}
 	s.dropPortals(0)
@@ -120,9 +117,7 @@ func (s *Session) commitOpen(commit bool) {
 	}
 	err := s.settleOpen()
 	if err == nil {
-		s.monitored.Await(monitor.CommitWait)
 		err = end()
-		s.monitored.Await(monitor.NoWait)
 		s.noteOutcome(err)
 	}
 	if err != nil {
@@ -137,8 +132,7 @@ func (s *Session) commitAsRun() error {
 		return err
 	}
 	err := s.open.Commit()
-	s.open = nil
-	s.takeSummary()
+	s.open, s.last, s.summed = nil, s.txn.Last(), true
 	s.committing = s.committing || err != nil || s.last.Commit != 0
 	return err
 }
@@ -156,7 +150,7 @@ func (s *Session) settleOpen() error {
 		err = r.settle()
 	}
 	if err == nil {
-		err = r.checkToken()
+		err = r.passFence()
 	}
 	s.conclude(r.out)
 	return err
@@ -167,21 +161,17 @@ func (s *Session) rollbackOpen() {
 	if s.open != nil {
 		s.dropPortals(0)
 		s.open.Rollback()
-		s.open = nil
-		s.takeSummary()
+		s.open, s.last, s.summed = nil, s.txn.Last(), true
 	}
 }
 
 func (s *Session) endTransaction(committed bool) {
 	s.rollbackOpen()
-	if s.summary == summaryOwed { // It never had a snapshot.
+	if s.counts && !s.summed { // It never had a snapshot.
 		s.last = txn.Summary{Start: s.db.Now(), Attempts: 1}
 	}
-	s.summary = summaryUnneeded
+	s.counts, s.summed = false, false
 	s.keepDraws()
-	if s.configured.used {
-		s.keepConfigured()
-	}
 	if s.locks.holder != nil {
 		s.endLocks()
 	}
@@ -246,7 +236,7 @@ func (s *Session) begin(options []*pg.Node) error {
 	if s.block != noBlock {
 		s.warn(activeTransaction, "there is already a transaction in progress")
 	}
-	if s.skipping() {
+	if s.skipping {
 		return nil
 	}
 	s.block = inBlock
@@ -270,10 +260,10 @@ func (s *Session) end(commit, chain bool) error {
 		return s.lost
 	}
 	isolation, readOnly := s.isolation, s.readOnly
-	if !s.skipping() {
+	if !s.skipping {
 		s.finish(commit)
 	}
-	if chain && !s.skipping() {
+	if chain && !s.skipping {
 		s.isolation, s.readOnly = isolation, readOnly
 		return s.begin(nil)
 	}
@@ -344,7 +334,6 @@ func (s *Session) rollbackTo(name string) error {
 	s.channelChanges, s.locks.stirred = sp.channelChanges, true
 	if s.open != nil && len(s.program.ops) == 0 {
 		s.open.RollbackTo(s.marks[sp.index])
-		s.configured.latest = exec.PendingOf(s.open).Settings
 		s.transcribeSavepointOp(opRollbackTo, sp.index)
 	} else {
 		s.postponeSavepointOp(opRollbackTo, sp.index)

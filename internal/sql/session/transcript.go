@@ -7,7 +7,7 @@ import (
 	"hash"
 	"math"
 
-	"tidewater/internal/base/governor"
+	"tidewater/internal/governor"
 )
 
 // transcript is what an open transaction has run, and what its client has been shown of each result.

@@ -142,7 +142,7 @@ func TestRevocationsReachOpenTransactions(t *testing.T) {
 		{"GRANT staff TO gate", "SELECT * FROM s.pins", "REVOKE staff FROM gate", "ERROR 42501"},
 		{"GRANT staff TO gate", "SET ROLE staff; SELECT * FROM s.pins", "REVOKE staff FROM gate", "ERROR 42501"},
 		{"ALTER ROLE gate SUPERUSER", "SELECT * FROM s.pins", "ALTER ROLE gate NOSUPERUSER", "ERROR 42501"},
-		{"GRANT CREATE ON SCHEMA s TO gate; ALTER TABLE s.pins OWNER TO gate", "CREATE INDEX ON s.pins (pin)", "ALTER TABLE s.pins OWNER TO staff", "ERROR 42501"},
+		{"ALTER TABLE s.pins OWNER TO gate", "CREATE INDEX ON s.pins (pin)", "ALTER TABLE s.pins OWNER TO staff", "ERROR 42501"},
 		{"GRANT EXECUTE ON FUNCTION tidewater.changes TO gate", "SELECT * FROM tidewater.changes(0, 9)", "DROP OWNED BY gate", "ERROR 42501"},
 		{direct, "SELECT * FROM s.pins", "REVOKE SELECT ON s.pins FROM staff; CREATE ROLE other", "| secret |"},
 	} {
@@ -222,37 +222,6 @@ func TestANodeDropsTheTemporaryTablesOfItsLastProcess(t *testing.T) {
 	neighbour.must("CREATE TEMP TABLE t (n int)")
 	process("east-1").awaits("SELECT count(*) FROM pg_class WHERE relname = 't'", "| 1 |")
 	neighbour.must("SELECT * FROM t")
-}
-
-func TestTemporaryTablesOfANodeThatStaysAwayAreDropped(t *testing.T) {
-	db, engines := txntest.New(txntest.Options{}), map[string]*session.Engine{}
-	var here *client
-	for _, node := range []string{"gone", "flapping", "here"} {
-		engines[node] = session.NewEngine()
-		engines[node].NameNode(node)
-		here = server{t, serveWith(t, engines[node], db)}.connect("tidewater", "tidewater")
-		here.must("CREATE TEMP TABLE temp_" + node + " (n int)")
-	}
-	alone, both := []string{"here"}, []string{"here", "flapping"}
-	for _, present := range [][]string{alone, alone, nil, alone, alone, both, alone, alone} {
-		engines["here"].DropAbandoned(t.Context(), db, present, 3)
-	}
-	// The janitor drops in order, so once this is gone it has done all that it was going to.
-	other := server{t, serveWith(t, engines["here"], db)}.connect("tidewater", "tidewater")
-	other.must("CREATE TEMP TABLE temp_last (n int)")
-	other.conn.Close(t.Context())
-	here.awaits("SELECT string_agg(relname, ' ' ORDER BY relname) FROM pg_class WHERE relname LIKE 'temp%'", "| temp_flapping temp_here |")
-}
-
-func TestAStoredRoleThatCannotBeTakenLocksNobodyOut(t *testing.T) {
-	s := newServer(t)
-	admin := s.connect("tidewater", "tidewater")
-	admin.must("CREATE USER ann; CREATE ROLE staff; GRANT staff TO ann; ALTER ROLE ann SET role = staff")
-	s.connect("ann", "tidewater").gives("SELECT current_user", "| staff |")
-	admin.must("REVOKE staff FROM ann")
-	s.connect("ann", "tidewater").gives("SELECT current_user", "| ann |")
-	admin.must("ALTER DATABASE tidewater SET role = staff; DROP ROLE staff")
-	s.connect("tidewater", "tidewater").gives("SELECT current_user", "| tidewater |")
 }
 
 func TestSettingsOfRolesAndDatabases(t *testing.T) {
@@ -335,17 +304,5 @@ func TestATemplateIsCopiedWhole(t *testing.T) {
 	c := s.connect("tidewater", "copy")
 	for i, sql := range queries {
 		c.expect("the copy", step{sql: sql}, want[i])
-	}
-}
-
-func TestFetchThatIsPreparedBeforeItsCursor(t *testing.T) {
-	c := tidewater(t)
-	if _, err := c.conn.Prepare(t.Context(), "next", "FETCH ALL c", nil); err != nil {
-		t.Fatal(err)
-	}
-	c.must("BEGIN; DECLARE c CURSOR FOR SELECT 1 AS n")
-	got := readResult(c.conn.ExecPrepared(t.Context(), "next", nil, nil, nil))
-	if want := []string{"(n integer)", "| 1 |", "FETCH 1"}; !slices.Equal(got, want) {
-		t.Errorf("got %q, want %q", got, want)
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
@@ -154,7 +154,7 @@ func findFunction(r reader, text string) uint32 {
 			return found[0].OID
 		}
 	}
-	if builtin.Exists(name) || builtin.InPostgreSQL(name) {
+	if builtin.Exists(name) {
 		fail.Unsupported("the OID of the built-in function %s", name)
 	}
 	fail.With(undefinedFunction, "function %q does not exist", text)

@@ -1,9 +1,7 @@
 package system
 
 import (
-	"cmp"
 	"encoding/json"
-	"maps"
 	"slices"
 	"strings"
 
@@ -20,13 +18,14 @@ func catalogs() map[string]catalogRows {
 		"pg_namespace": namespaceRows, "pg_database": databaseRows, "pg_auth_members": memberRows, "pg_db_role_setting": settingRows,
 		"pg_extension": extensionRows, "pg_default_acl": defaultGrantRows, "pg_init_privs": initialGrantRows,
 		"pg_depend": dependencyRows, "pg_description": commentRows, "pg_shdescription": sharedCommentRows,
-		"pg_am": methodRows,
+		"pg_am": fixedRows(
+			row{"oid": heapOID, "amname": "heap", "amtype": "t"}, row{"oid": btreeOID, "amname": "btree", "amtype": "i"}, row{"oid": hashOID, "amname": "hash", "amtype": "i"}),
 		"pg_language": fixedRows(
 			row{"oid": internalOID, "lanname": "internal", "lanowner": founderOID},
 			row{"oid": sqlOID, "lanname": "sql", "lanowner": founderOID, "lanpltrusted": true},
 			row{"oid": plpgsqlOID, "lanname": "plpgsql", "lanowner": founderOID, "lanpltrusted": true, "lanispl": true, "lanplcallfoid": plpgsqlOID}),
 		"pg_tablespace": fixedRows(row{"oid": tablespaceOID, "spcname": "pg_default", "spcowner": founderOID}),
-		"pg_collation":  collationRows,
+		"pg_collation":  fixedRows(collation(defaultCollationOID, "default"), collation(cCollationOID, "C"), collation(cCollationOID+1, "POSIX")),
 	}
 }
 
@@ -36,6 +35,11 @@ func fixedRows(rows ...row) catalogRows {
 			emit(r)
 		}
 	}
+}
+
+func collation(oid int, name string) row {
+	r := row{"oid": oid, "collname": name, "collnamespace": catalogSchemaOID, "collowner": founderOID, "collisdeterministic": true, "collencoding": -1}
+	return r.with(choose(oid == defaultCollationOID, row{"collprovider": "d"}, row{"collprovider": "c", "collcollate": name, "collctype": name}))
 }
 
 // nodeTree is an entry of the list that a value of pg_node_tree holds. Only pg_get_expr reads it, and no client can make one.
@@ -61,29 +65,23 @@ func classRows(db *inventory, emit func(row)) {
 	for _, r := range db.all {
 		class := row{
 			"oid": r.oid, "relname": r.name, "relnamespace": db.schemaOID(r.Namespace), "relowner": db.roleOID(r.owner), "relkind": r.kind,
-			"relpersistence": choose(r.Temporary(), "t", "p"), "relnatts": len(r.columns), "relispopulated": r.kind != materializedKind || !r.table.Unpopulated, "relreplident": "n",
+			"relpersistence": choose(r.Temporary(), "t", "p"), "relnatts": len(r.columns), "relispopulated": true, "relreplident": "n",
 			"relacl": accessList(r.privileges(), r.owner, r.grants), "relfilenode": choose(r.kind == viewKind, 0, r.oid),
 			"reltuples": -1.0, // which says that it is not known
 		}
-		if r.hasRowType() {
-			class["reltype"] = r.oid
-		}
 		switch t := r.table; {
 		case r.index != nil:
-			class["relam"] = methodOIDs[accessMethod(r.index)]
+			class["relam"] = choose(r.index.Hash, hashOID, btreeOID)
 		case t != nil:
-			class.with(row{"relam": heapOID, "relhasrules": r.view != nil, "relreplident": "d", "relhasindex": indexed[r.oid], "relchecks": len(t.Checks), "relhastriggers": db.hasTriggers(t)})
+			class.with(row{"relam": heapOID, "reltype": r.oid, "relreplident": "d", "relhasindex": indexed[r.oid], "relchecks": len(t.Checks), "relhastriggers": db.hasTriggers(t)})
 		case r.view != nil:
-			class.with(row{"relhasrules": true, "reloptions": viewOptions(r.view)})
+			class.with(row{"reltype": r.oid, "relhasrules": true, "reloptions": viewOptions(r.view)})
 		}
 		emit(class)
 	}
 }
 
 func viewOptions(v *catalog.View) (options []string) {
-	if v.CheckOption != "" {
-		options = append(options, "check_option="+string(v.CheckOption))
-	}
 	if v.SecurityBarrier {
 		options = append(options, "security_barrier=true")
 	}
@@ -101,7 +99,7 @@ func attributeRows(db *inventory, emit func(row)) {
 				"attrelid": r.oid, "attname": column.Name, "atttypid": t.OID, "attstattarget": -1, "attlen": int(t.Len()), "attnum": i + 1,
 				"attndims": choose(t.IsArray(), 1, 0), "attcacheoff": -1, "atttypmod": int(t.Typmod()), "attbyval": byValue(t), "attalign": alignment(t),
 				"attstorage": storage(t), "attcompression": "", "attnotnull": column.NotNull, "atthasdef": column.Default+column.Generated != "",
-				"attidentity": string(column.Identity), "attgenerated": choose(column.Generated == "", "", "s"), "attislocal": true, "attcollation": collationOID(t, column.Collate),
+				"attidentity": string(column.Identity), "attgenerated": choose(column.Generated == "", "", "s"), "attislocal": true, "attcollation": collationOf(t),
 			})
 		}
 	}
@@ -140,7 +138,7 @@ func indexRows(db *inventory, emit func(row)) {
 		for i, column := range x.Columns {
 			key = append(key, choose(column.Expr == "", column.Ordinal+1, 0))
 			options = append(options, choose(column.Order.Descending, 1, 0)+choose(column.Order.NullsFirst, 2, 0))
-			classes, collations = append(classes, r.operatorClass(i).oid), append(collations, collationOID(r.columns[i].Type, r.columns[i].Collate))
+			classes, collations = append(classes, r.operatorClass(i).oid), append(collations, collationOf(r.columns[i].Type))
 		}
 		emit(row{
 			"indexrelid": r.oid, "indrelid": r.table.OID, "indnatts": len(r.columns), "indnkeyatts": len(x.Columns), "indisunique": x.Unique || x.Constraint,
@@ -200,7 +198,7 @@ func sequenceRows(db *inventory, emit func(row)) {
 }
 
 func rewriteRows(db *inventory, emit func(row)) {
-	for _, r := range db.ofKind(viewKind, materializedKind) {
+	for _, r := range db.ofKind(viewKind) {
 		emit(row{"oid": r.oid, "rulename": "_RETURN", "ev_class": r.oid, "ev_type": "1", "ev_enabled": "O", "is_instead": true})
 	}
 }
@@ -281,18 +279,5 @@ func extensionRows(db *inventory, emit func(row)) {
 			"oid": e.OID, "extname": e.Name, "extowner": db.roleOID(e.Owner), "extnamespace": db.schemaOID(e.Namespace),
 			"extversion": catalog.KnownExtensions[e.Name].Version,
 		})
-	}
-}
-
-var methodOIDs = map[string]int{"btree": btreeOID, "hash": hashOID, "gist": 783, "gin": 2742, "brin": 3580, "spgist": 4000}
-
-func accessMethod(x *catalog.Index) string {
-	return cmp.Or(x.Unserved, choose(x.Hash, "hash", "btree"))
-}
-
-func methodRows(_ *inventory, emit func(row)) {
-	emit(row{"oid": heapOID, "amname": "heap", "amtype": "t"})
-	for _, name := range slices.Sorted(maps.Keys(methodOIDs)) {
-		emit(row{"oid": methodOIDs[name], "amname": name, "amtype": "i"})
 	}
 }

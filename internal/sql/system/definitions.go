@@ -46,6 +46,14 @@ func columnList(t *catalog.Table, ordinals []int) string {
 	return strings.Join(each(ordinals, func(i int) string { return builtin.QuoteIdentifier(t.Columns[i].Name) }), ", ")
 }
 
+// expressionName returns the name that an index gives a column that is computed.
+func expressionName(expr string) string {
+	if call := fail.Must(parse.Expr(expr)).GetFuncCall(); call != nil {
+		return parse.Names(call.Funcname)[len(call.Funcname)-1]
+	}
+	return "expr"
+}
+
 func (r reader) indexColumn(x *relation, i int, pretty bool) string {
 	if i >= len(x.index.Columns) || x.index.Columns[i].Expr == "" {
 		return builtin.QuoteIdentifier(x.columns[i].Name)
@@ -53,8 +61,7 @@ func (r reader) indexColumn(x *relation, i int, pretty bool) string {
 	// Only what looks like a function's call stands without brackets.
 	expr := x.index.Columns[i].Expr
 	text, node := r.expression(x.table, expr, types.Type{}, pretty), fail.Must(parse.Expr(expr))
-	call := node.GetFuncCall() != nil && !strings.HasPrefix(text, "(")
-	if call || node.GetCoalesceExpr() != nil || node.GetMinMaxExpr() != nil {
+	if node.GetFuncCall() != nil && !strings.HasPrefix(text, "(") || node.GetCoalesceExpr() != nil || node.GetMinMaxExpr() != nil {
 		return text
 	}
 	return "(" + text + ")"
@@ -68,9 +75,6 @@ func (r reader) indexDefinition(x *relation, pretty bool) string {
 	var columns []string
 	for i, column := range x.index.Columns {
 		text := r.indexColumn(x, i, pretty)
-		if c := x.columns[i].Collate; c != choose(column.Expr == "", x.table.Columns[column.Ordinal].Collate, catalog.Collate{}) {
-			text += " COLLATE " + r.schema.CollateText(c)
-		}
 		if class := x.operatorClass(i); !class.isDefault {
 			text += " " + class.name
 		}
@@ -81,7 +85,7 @@ func (r reader) indexDefinition(x *relation, pretty bool) string {
 		columns = append(columns, text)
 	}
 	text := "CREATE " + choose(x.index.Unique || x.index.Constraint, "UNIQUE ", "") + "INDEX " + builtin.QuoteIdentifier(x.name) + " ON " + r.tableName(x.table, pretty) +
-		" USING " + accessMethod(x.index) + " (" + strings.Join(columns, ", ") + ")" + includeClause(x) + choose(x.index.NullsEqual, " NULLS NOT DISTINCT", "")
+		" USING " + choose(x.index.Hash, "hash", "btree") + " (" + strings.Join(columns, ", ") + ")" + includeClause(x) + choose(x.index.NullsEqual, " NULLS NOT DISTINCT", "")
 	if x.index.Where != "" {
 		text += " WHERE " + r.expression(x.table, x.index.Where, types.Bool, pretty)
 	}

@@ -57,8 +57,6 @@ func (d dependencies) onUses(from address, uses []catalog.Dependency) {
 			d.onColumns(from, use.OID, use.Columns, normal)
 		case d.function[use.OID] != nil:
 			d.add(from, address{pgProc, use.OID, 0}, normal)
-		case d.catalog.CollationByOID(use.OID) != nil:
-			d.onCollation(from, catalog.Collate{OID: use.OID})
 		default:
 			d.onType(from, types.Type{OID: use.OID})
 		}
@@ -88,9 +86,6 @@ func dependencyRows(db *inventory, emit func(row)) {
 		d.onSchema(address{pgType, e.OID, 0}, e.Namespace)
 		d.add(address{pgType, e.OID + 1, 0}, address{pgType, e.OID, 0}, internal)
 	}
-	for _, def := range local(db, db.catalog.Collations) {
-		d.onSchema(address{pgCollation, def.OID, 0}, def.Namespace)
-	}
 	for _, f := range db.functions {
 		d.ofFunction(f)
 	}
@@ -109,7 +104,6 @@ func (d dependencies) ofRelation(r *relation) {
 	d.onSchema(self, r.Namespace)
 	for i, column := range r.columns {
 		d.onType(address{pgClass, r.oid, i + 1}, column.Type)
-		d.onCollation(address{pgClass, r.oid, i + 1}, column.Collate)
 	}
 	switch r.kind {
 	case sequenceKind:
@@ -117,7 +111,7 @@ func (d dependencies) ofRelation(r *relation) {
 			d.onColumns(self, by.Table, []int{by.Ordinal}, choose(r.sequence.Identity, internal, automatic))
 		}
 		return
-	case viewKind, materializedKind:
+	case viewKind:
 		d.add(address{pgRewrite, r.oid, 0}, self, internal)
 		d.onUses(address{pgRewrite, r.oid, 0}, r.view.Uses)
 	case tableKind:
@@ -137,8 +131,7 @@ func (d dependencies) ofIndex(self address, r *relation) {
 	columns := plan.NewUnit(d.neutral).IndexColumns(exec.NewTable(r.table), r.index)
 	d.onColumns(self, r.table.OID, slices.Concat(columns, r.index.Include), automatic)
 	d.onText(self, plan.Stored{Table: r.table.OID}, r.index.Where)
-	for i, column := range r.index.Columns {
-		d.onCollation(self, r.columns[i].Collate)
+	for _, column := range r.index.Columns {
 		d.onText(self, plan.Stored{Table: r.table.OID}, column.Expr)
 	}
 }
@@ -174,8 +167,7 @@ func describeObject(r reader, args arguments) any {
 		if rel == nil || column < 0 || column > len(rel.columns) {
 			return nil
 		}
-		text := map[string]string{tableKind: "table ", indexKind: "index ", sequenceKind: "sequence ", viewKind: "view ", materializedKind: "materialized view "}[rel.kind]
-		text += relationName(r, oid)
+		text := map[string]string{tableKind: "table ", indexKind: "index ", sequenceKind: "sequence ", viewKind: "view "}[rel.kind] + relationName(r, oid)
 		if column > 0 {
 			text = "column " + rel.columns[column-1].Name + " of " + text
 		}
@@ -262,9 +254,6 @@ func (db *inventory) comments() (all commentList) {
 	}
 	for _, e := range db.enums {
 		all.add(pgType, e.OID, 0, e.Comment)
-	}
-	for _, def := range local(db, db.catalog.Collations) {
-		all.add(pgCollation, def.OID, 0, def.Comment)
 	}
 	for _, e := range db.extensions() {
 		all.add(pgExtension, e.OID, 0, e.Comment)

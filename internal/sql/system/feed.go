@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"

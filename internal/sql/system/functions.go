@@ -100,9 +100,7 @@ func describingFunctions() []plan.Native {
 		lookup("pg_relation_is_updatable", types.Int4, ofRelation(func(_ reader, rel *relation, _ arguments) any {
 			return choose(rel.updatable(), int(catalog.OnInsert|catalog.OnDelete|catalog.OnUpdate), 0)
 		}), types.Regclass, flag),
-		lookup("pg_column_is_updatable", flag, ofRelation(func(_ reader, rel *relation, args arguments) any {
-			return rel.columnIsUpdatable(int(args[1].Int()) - 1)
-		}), types.Regclass, types.Int2, flag),
+		lookup("pg_column_is_updatable", flag, ofRelation(func(_ reader, rel *relation, _ arguments) any { return rel.updatable() }), types.Regclass, types.Int2, flag),
 		lookup("pg_index_column_has_property", flag, ofRelation(indexProperty), types.Regclass, types.Int4, text),
 		availableExtensions(),
 		lookup("pg_relation_is_publishable", flag, always(false), types.Regclass),
@@ -125,8 +123,16 @@ func describingFunctions() []plan.Native {
 	for _, kind := range []string{"collation", "conversion", "operator", "opclass", "opfamily", "statistics_obj", "ts_config", "ts_dict", "ts_parser", "ts_template"} {
 		all = append(all, lookup("pg_"+kind+"_is_visible", flag, always(true), oid))
 	}
-	all = append(all, lookup("pg_stat_get_dead_tuples", types.Int8, always(nil), oid),
-		lookup("pg_tablespace_size", types.Int8, always(nil), oid), lookup("pg_tablespace_size", types.Int8, always(nil), types.Name))
+	// No node knows how large a table is without reading it, so sizes are NULL.
+	for _, name := range []string{"pg_table_size", "pg_relation_size", "pg_total_relation_size", "pg_indexes_size"} {
+		all = append(all, lookup(name, types.Int8, always(nil), types.Regclass))
+	}
+	for _, name := range []string{"pg_stat_get_live_tuples", "pg_stat_get_dead_tuples"} {
+		all = append(all, lookup(name, types.Int8, always(nil), oid))
+	}
+	for _, name := range []string{"pg_database_size", "pg_tablespace_size"} {
+		all = append(all, lookup(name, types.Int8, always(nil), oid), lookup(name, types.Int8, always(nil), types.Name))
+	}
 	for _, name := range []string{"pg_partition_ancestors", "pg_partition_tree"} {
 		all = append(all, rowsOf(name, func(reader, arguments) {}, []types.Type{types.Regclass}, param("relid", types.Regclass)))
 	}

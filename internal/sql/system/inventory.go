@@ -24,7 +24,7 @@ const (
 const (
 	pgAttrdef, pgAuthid, pgClass, pgConstraint, pgDatabase  = 2604, 1260, 1259, 2606, 1262
 	pgExtension, pgLanguage, pgNamespace, pgProc, pgRewrite = 3079, 2612, 2615, 1255, 2618
-	pgTrigger, pgType, pgCollation                          = 2620, 1247, 3456
+	pgTrigger, pgType                                       = 2620, 1247
 )
 
 // inventory is one database as PostgreSQL would see it. It never changes.
@@ -53,7 +53,6 @@ type inventory struct {
 // The values of pg_class.relkind.
 const (
 	tableKind, indexKind, sequenceKind, viewKind = "r", "i", "S", "v"
-	materializedKind                             = "m"
 )
 
 type relation struct {
@@ -69,8 +68,6 @@ type relation struct {
 	primary  bool
 	sequence *catalog.Sequence
 	view     *catalog.View
-	// writable says which of a view's columns can be written. It is nil if the view cannot be.
-	writable []bool
 }
 
 // The values of pg_constraint.contype.
@@ -135,7 +132,7 @@ var sequenceColumns = []catalog.Column{
 
 func (db *inventory) collect() {
 	for _, t := range local(db, db.catalog.Tables) {
-		db.add(t.Object(), &relation{kind: choose(t.Materialized == nil, tableKind, materializedKind), columns: t.Columns, comment: t.Comment, table: t, view: t.Materialized})
+		db.add(t.Object(), &relation{kind: tableKind, columns: t.Columns, comment: t.Comment, table: t})
 		db.collectIndexes(t)
 		db.collectConstraints(t)
 	}
@@ -143,7 +140,7 @@ func (db *inventory) collect() {
 		db.add(s.Object(), &relation{kind: sequenceKind, columns: sequenceColumns, comment: s.Comment, sequence: s})
 	}
 	for _, v := range local(db, db.catalog.Views) {
-		db.add(v.Object(), &relation{kind: viewKind, columns: v.Columns, comment: v.Comment, view: v, writable: db.neutral.WritableColumns(v)})
+		db.add(v.Object(), &relation{kind: viewKind, columns: v.Columns, comment: v.Comment, view: v})
 	}
 	db.functions, db.enums = local(db, db.catalog.Functions), local(db, db.catalog.Enums)
 }
@@ -165,15 +162,12 @@ func (db *inventory) addIndex(t *catalog.Table, index *catalog.Index) {
 		Namespace: t.Namespace, oid: index.OID, name: index.Name, kind: indexKind, owner: t.Owner, comment: t.Comments[index.OID],
 		table: t, index: index, primary: index.OID == t.KeyOID,
 	}
-	u, table := plan.NewUnit(db.neutral), exec.NewTable(t)
 	for i, column := range index.Columns {
-		indexed := u.IndexColumn(table, index, i)
 		if column.Expr == "" {
-			indexed.Name = t.Columns[column.Ordinal].Name
+			r.columns = append(r.columns, catalog.Column{Name: t.Columns[column.Ordinal].Name, Type: t.Columns[column.Ordinal].Type})
 		} else {
-			indexed.Name = plan.ExpressionName(column.Expr)
+			r.columns = append(r.columns, catalog.Column{Name: expressionName(column.Expr), Type: plan.NewUnit(db.neutral).IndexType(exec.NewTable(t), index, i)})
 		}
-		r.columns = append(r.columns, indexed)
 	}
 	for _, ordinal := range index.Include {
 		r.columns = append(r.columns, catalog.Column{Name: t.Columns[ordinal].Name, Type: t.Columns[ordinal].Type})

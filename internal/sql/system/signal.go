@@ -1,7 +1,7 @@
 package system
 
 import (
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -54,13 +54,13 @@ func advisoryFunctions(space advisory.Space, mode advisory.Mode, suffix string) 
 	if space == advisory.TwoKeys {
 		args = []types.Type{types.Int4, types.Int4}
 	}
-	define := func(name string, result types.Type, run func(*exec.Frame, advisory.Lock) bool) plan.Native {
+	define := func(name string, result types.Type, run func(*exec.Frame, advisory.Claim) bool) plan.Native {
 		n := scalar(name+suffix, result, func(f *exec.Frame) types.Value {
 			id := f.Slots[0].Int()
 			if space == advisory.TwoKeys {
 				id = id<<32 | int64(uint32(f.Slots[1].Int()))
 			}
-			ok := run(f, advisory.Lock{Name: advisory.Name{Database: f.Env.Scope().Database, Space: space, ID: id}, Mode: mode})
+			ok := run(f, advisory.Claim{Name: advisory.Name{Database: f.Env.Scope().Database, Space: space, ID: id}, Mode: mode})
 			if result == types.Void {
 				return void
 			}
@@ -70,7 +70,7 @@ func advisoryFunctions(space advisory.Space, mode advisory.Mode, suffix string) 
 		return n
 	}
 	lock := func(name string, lifetime exec.Lifetime, result types.Type) plan.Native {
-		n := define(name, result, func(f *exec.Frame, c advisory.Lock) bool { return f.Lock(c, lifetime, result == types.Void) })
+		n := define(name, result, func(f *exec.Frame, c advisory.Claim) bool { return f.Lock(c, lifetime, result == types.Void) })
 		n.Writes, n.Locks = true, true
 		return n
 	}
@@ -83,7 +83,7 @@ func advisoryFunctions(space advisory.Space, mode advisory.Mode, suffix string) 
 	}
 }
 
-func unlock(f *exec.Frame, c advisory.Lock) bool {
+func unlock(f *exec.Frame, c advisory.Claim) bool {
 	if f.Env.Unlock(c) {
 		return true
 	}
@@ -93,22 +93,4 @@ func unlock(f *exec.Frame, c advisory.Lock) bool {
 	}
 	f.Env.Notice("WARNING", pgerr.New("01000", "you don't own a lock of type %s", kind))
 	return false
-}
-
-var modeNames = [...]string{
-	advisory.AccessShare: "AccessShare", advisory.RowShare: "RowShare", advisory.RowExclusive: "RowExclusive",
-	advisory.ShareUpdateExclusive: "ShareUpdateExclusive", advisory.Share: "Share", advisory.ShareRowExclusive: "ShareRowExclusive",
-	advisory.Exclusive: "Exclusive", advisory.AccessExclusive: "AccessExclusive",
-}
-
-// lockRows is pg_locks. Rows and tables are not locked unless a statement asks for that.
-func lockRows(r reader, emit func(row)) {
-	r.frame.Check(advisory.List(r.frame.Tx, func(l advisory.Listed) {
-		lock := row{"database": l.Database, "pid": int(int32(l.ProcessID)), "mode": modeNames[l.Mode] + "Lock", "granted": l.Granted, "fastpath": false}
-		if l.Space == advisory.Relation {
-			emit(lock.with(row{"locktype": "relation", "relation": l.ID}))
-			return
-		}
-		emit(lock.with(row{"locktype": "advisory", "classid": uint32(l.ID >> 32), "objid": uint32(l.ID), "objsubid": choose(l.Space == advisory.OneKey, 1, 2)}))
-	}))
 }

@@ -1,7 +1,6 @@
 package system
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,7 +24,11 @@ func standardViews() map[string]viewRows {
 		"character_sets": func(r reader, emit func(row)) {
 			emit(row{"character_set_name": "UTF8", "character_repertoire": "UCS", "form_of_use": "UTF8", "default_collate_catalog": r.database.Name})
 		},
-		"collations": standardCollationRows,
+		"collations": func(r reader, emit func(row)) {
+			for _, name := range []string{"default", "C", "POSIX"} {
+				emit(r.named("collation", r.schema.Namespace(catalog.CatalogSchema), name).with(row{"pad_attribute": "NO PAD"}))
+			}
+		},
 	}
 }
 
@@ -60,16 +63,7 @@ func schemataRows(r reader, emit func(row)) {
 	}
 }
 
-func (r *relation) updatable() bool {
-	return r.kind == tableKind && r.table != nil || r.writable != nil
-}
-
-func (r *relation) columnIsUpdatable(ordinal int) bool {
-	if r.view == nil {
-		return r.updatable()
-	}
-	return ordinal >= 0 && ordinal < len(r.writable) && r.writable[ordinal]
-}
+func (r *relation) updatable() bool { return r.kind == tableKind && r.table != nil }
 
 func tableRows(r reader, emit func(row)) {
 	for _, rel := range r.visible(r.all, tableKind, viewKind) {
@@ -81,7 +75,7 @@ func tableRows(r reader, emit func(row)) {
 func standardViewRows(r reader, emit func(row)) {
 	for _, rel := range r.visible(r.relations, viewKind) {
 		emit(r.named("table", rel.Namespace, rel.name).with(row{
-			"view_definition": choose[any](r.catalog.Owns(r.frame.Role, rel.owner), viewDefinition(rel.view), nil), "check_option": strings.ToUpper(cmp.Or(string(rel.view.CheckOption), "none")),
+			"view_definition": choose[any](r.catalog.Owns(r.frame.Role, rel.owner), viewDefinition(rel.view), nil), "check_option": "NONE",
 			"is_updatable": yesOrNo(rel.updatable()), "is_insertable_into": yesOrNo(rel.updatable()),
 			"is_trigger_updatable": "NO", "is_trigger_deletable": "NO", "is_trigger_insertable_into": "NO",
 		}))
@@ -126,10 +120,9 @@ func standardSequenceRows(r reader, emit func(row)) {
 func columnRows(r reader, emit func(row)) {
 	for _, rel := range r.visible(r.relations, tableKind, viewKind) {
 		for i, column := range rel.columns {
-			described := r.named("table", rel.Namespace, rel.name).with(r.standardType(column.Type, "")).with(standardSizes(column.Type))
-			described.with(r.standardCollation(column.Collate)).with(row{
+			described := r.named("table", rel.Namespace, rel.name).with(r.standardType(column.Type, "")).with(standardSizes(column.Type)).with(row{
 				"column_name": column.Name, "ordinal_position": i + 1, "dtd_identifier": strconv.Itoa(i + 1), "is_nullable": yesOrNo(!column.NotNull),
-				"is_self_referencing": "NO", "is_identity": "NO", "identity_cycle": "NO", "is_generated": "NEVER", "is_updatable": yesOrNo(rel.columnIsUpdatable(i)),
+				"is_self_referencing": "NO", "is_identity": "NO", "identity_cycle": "NO", "is_generated": "NEVER", "is_updatable": yesOrNo(rel.updatable()),
 			})
 			switch {
 			case column.Default != "":
@@ -238,8 +231,7 @@ func (r reader) eachGrant(t *target, kind grantable, public bool, visit func(row
 	maps.Copy(grants, t.grants)
 	grants[t.owner] = kind.all
 	for _, grantee := range slices.Sorted(maps.Keys(grants)) {
-		party := r.catalog.Owns(r.frame.Role, t.owner) || r.catalog.Owns(r.frame.Role, grantee)
-		concerned := party || public && grantee == catalog.Public
+		concerned := r.catalog.Owns(r.frame.Role, t.owner) || r.catalog.Owns(r.frame.Role, grantee) || public && grantee == catalog.Public
 		for _, name := range (grants[grantee] & kind.all).Names() {
 			if concerned {
 				visit(row{

@@ -56,7 +56,7 @@ func collationOf(t types.Type) uint32 {
 func ioFunction(t types.Type, direction string) string {
 	underscored := []types.Type{
 		types.Numeric, types.UUID, types.Date, types.Time, types.Timestamp, types.Timestamptz, types.Interval, types.JSON, types.JSONB,
-		types.Inet, types.Cidr, types.Record, types.Void, types.NodeTree, types.Bit, types.Varbit,
+		types.Inet, types.Cidr, types.Record, types.Void, types.NodeTree,
 	}
 	switch {
 	case t.IsArray() && !t.IsVector():
@@ -90,7 +90,7 @@ func ioFunctionOID(name string) uint32 {
 
 func typeRow(t types.Type) row {
 	array, _ := types.ArrayOf(t) // its OID is 0 if there is none
-	preferred := []types.Type{types.Bool, types.Float8, types.OID, types.Text, types.Timestamptz, types.Interval, types.Inet, types.Varbit}
+	preferred := []types.Type{types.Bool, types.Float8, types.OID, types.Text, types.Timestamptz, types.Interval, types.Inet}
 	r := row{
 		"oid": t.OID, "typname": t.Name(), "typnamespace": catalogSchemaOID, "typowner": founderOID, "typlen": int(t.Len()), "typbyval": byValue(t),
 		"typtype": choose(t.Category() == 'P' || t == types.Unknown, "p", "b"), "typcategory": string(t.Category()), "typispreferred": slices.Contains(preferred, t),
@@ -117,10 +117,7 @@ func typeRows(db *inventory, emit func(row)) {
 		emit(typeRow(e.Type()).with(where).with(row{"typname": e.Name, "typtype": "e", "typacl": accessList(onType, e.Owner, e.Grants)}))
 		emit(typeRow(types.Type{OID: e.OID + 1}).with(where).with(row{"typname": "_" + e.Name}))
 	}
-	for _, r := range db.all {
-		if !r.hasRowType() {
-			continue
-		}
+	for _, r := range db.ofKind(tableKind, viewKind) {
 		emit(typeRow(types.Record).with(row{
 			"oid": r.oid, "typname": r.name, "typnamespace": db.schemaOID(r.Namespace), "typowner": db.roleOID(r.owner),
 			"typtype": "c", "typcategory": "C", "typrelid": r.oid, "typarray": 0,
@@ -159,7 +156,6 @@ var operatorClasses = sync.OnceValue(func() (all []operatorClass) {
 	for _, name := range []string{"varchar", "text_pattern", "varchar_pattern"} {
 		add(name, types.Text.OID, false)
 	}
-	add("jsonb_path", types.JSONB.OID, false)
 	add("bpchar_pattern", types.BPChar.OID, false)
 	return all
 })
@@ -207,7 +203,7 @@ func (r reader) typeText(t types.Type) (string, bool) {
 	if name, ok := pseudoTypes[t.OID]; ok {
 		return name, true
 	}
-	if rel := r.relation[t.OID]; rel != nil {
+	if rel := r.relation[t.OID]; rel != nil && t.OID >= types.FirstUserOID {
 		return r.schema.RelationText(rel.Namespace, rel.name), true
 	}
 	return r.schema.TypeText(t)
@@ -255,8 +251,6 @@ func standardSizes(t types.Type) row {
 		return row{"character_octet_length": longestValue}
 	case t.Is(types.Varchar) || t.Is(types.BPChar):
 		return row{"character_maximum_length": t.MaxChars(), "character_octet_length": longestCharacter * t.MaxChars()}
-	case t.IsBits() && t.Mod != 0:
-		return row{"character_maximum_length": int(t.Typmod())}
 	case t == types.Date:
 		return row{"datetime_precision": 0}
 	case t.Kind() == types.KindTimestamp:
@@ -270,5 +264,3 @@ func standardSizes(t types.Type) row {
 	}
 	return row{}
 }
-
-func (r *relation) hasRowType() bool { return r.kind != indexKind && r.kind != sequenceKind }

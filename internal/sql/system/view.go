@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 
-	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -93,7 +92,7 @@ func Views() (views []plan.Native) {
 		case computed[r.name] != nil:
 			n.Run = func(s *plan.Schema, f *exec.Frame) {
 				computed[r.name](readerOf(s, f), func(values row) {
-					f.Spend(builtin.TickWork * len(r.columns)) // Each column goes through a map.
+					f.Tick()
 					f.Return(r.values(values)...)
 				})
 			}

@@ -21,20 +21,13 @@ func pgViews() map[string]viewRows {
 		"pg_indexes": perRelation(indexKind, func(r reader, rel *relation) row {
 			return row{"tablename": rel.table.Name, "indexname": rel.name, "indexdef": r.indexDefinition(rel, false)}
 		}),
-		"pg_matviews": perRelation(materializedKind, func(_ reader, rel *relation) row {
-			return row{
-				"matviewname": rel.name, "matviewowner": rel.owner, "hasindexes": len(rel.table.Indexes) > 0,
-				"ispopulated": !rel.table.Unpopulated, "definition": viewDefinition(rel.view),
-			}
-		}),
 		"pg_views": perRelation(viewKind, func(_ reader, rel *relation) row {
 			return row{"viewname": rel.name, "viewowner": rel.owner, "definition": viewDefinition(rel.view)}
 		}),
 		"pg_sequences": perRelation(sequenceKind, sequenceRow),
 		"pg_roles":     roleRows, "pg_user": userRows, "pg_group": groupRows,
-		"pg_cursors":         cursorRows,
-		"pg_stat_statements": statementRows, "pg_stat_statements_info": statementInfoRows,
-		"pg_stat_activity": activityRows, "pg_settings": parameterRows, "pg_locks": lockRows, "pg_available_extensions": availableRows,
+		"pg_cursors":       cursorRows,
+		"pg_stat_activity": activityRows, "pg_settings": parameterRows, "pg_available_extensions": availableRows,
 	}
 	// Nothing is counted, so the counters are NULL. Tools also use these views to go from a name to an OID.
 	for _, prefix := range []string{"pg_stat_all", "pg_stat_user", "pg_statio_all", "pg_statio_user"} {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 )
 
 // MapArray returns the array of f of each element. NULL elements stay NULL.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 )
 
 var network = binary.BigEndian
@@ -50,9 +50,6 @@ func AppendBinary(dst []byte, t Type, v Value) []byte {
 	}
 	if t.isInet() {
 		return appendInetBinary(dst, t, v.Inet())
-	}
-	if t.IsBits() {
-		return appendBitsBinary(dst, v.Text())
 	}
 	if t == QChar && v.n == 0 {
 		return append(dst, 0)
@@ -130,9 +127,6 @@ func parseBinary(t Type, b []byte) (Value, error) {
 		b = b[1:]
 	case KindArray:
 		return parseArrayBinary(t, b)
-	}
-	if t.IsBits() {
-		return parseBitsBinary(t, b)
 	}
 	if t == QChar && string(b) == "\x00" {
 		b = nil

@@ -58,8 +58,5 @@ func compareNumerics(a, b *apd.Decimal) int {
 	if a.Form != apd.Finite || b.Form != apd.Finite {
 		return cmp.Compare(numericClass(a), numericClass(b))
 	}
-	if x, y, ok := Aligned(a, b); ok {
-		return cmp.Compare(x.N, y.N)
-	}
 	return a.Cmp(b)
 }

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 )
 
 // appendDatetime writes a date or a timestamp in DateStyle ISO, or as JSON has it.
@@ -100,12 +100,7 @@ var dateLayouts = []struct {
 }
 
 var (
-	clockSyntax = regexp.MustCompile(`(?i)^(?:t|,?\s+)(?:(\d+):(\d+)(?::(\d+)(\.\d*)?)?|(\d\d)(\d\d)(\d\d)(\.\d*)?)(?:\s*([ap])m\b)?`)
-	relativeDay = regexp.MustCompile(`(?i)^now$|\b(today|tomorrow|yesterday)\b`)
-	// yearLast is how date(1) writes a time, and PostgreSQL's oldest style.
-	yearLast = regexp.MustCompile(weekdayPattern + `(?P<date>[a-z]{3,9}\s+\d\d?)\s+(?P<clock>\d+:[\d:.]+(?:[ap]m)?)\s+(?:(?P<zone>[a-z]\S*)\s+)?(?P<year>\d+)\b`)
-	// rareDate is a Julian day, a day of the year, fields with letters before them, or with only spaces between them.
-	rareDate     = regexp.MustCompile(`(?i)^(j\d|\d{4}\.\d{3}\b|y\d+m\d|\d+ +\d+ +\w+$|\d{9,10} )`)
+	clockSyntax  = regexp.MustCompile(`(?i)^(?:t|,?\s+)(?:(\d+):(\d+)(?::(\d+)(\.\d*)?)?|(\d\d)(\d\d)(\d\d)(\.\d*)?)(?:\s*([ap])m\b)?`)
 	offsetSyntax = regexp.MustCompile(`^([+-])(\d\d?)(?::?(\d\d)(?::(\d\d))?)?$`)
 )
 
@@ -127,12 +122,8 @@ func parseDatetime(t Type, s string, zone *time.Location) (Value, error) {
 		return Value{kind: t.Kind(), n: MinusInfinity}, nil
 	case "epoch":
 		trimmed = "1970-01-01 Z"
-	}
-	if isISO := len(trimmed) > 4 && trimmed[4] == '-'; !isISO {
-		if relativeDay.MatchString(trimmed) {
-			return Null, pgerr.New(pgerr.NotSupported, `the date/time input "%s" is not supported: use now() or current_date`, s)
-		}
-		trimmed = yearLast.ReplaceAllString(trimmed, "$date $year $clock $zone")
+	case "now", "today", "tomorrow", "yesterday":
+		return Null, pgerr.New(pgerr.NotSupported, `the date/time input "%s" is not supported: use now() or current_date`, s)
 	}
 	f := datetimeFields{zone: zone}
 	rest, ok := f.readDate(trimmed)
@@ -141,9 +132,6 @@ func parseDatetime(t Type, s string, zone *time.Location) (Value, error) {
 		if ok, err = f.readSuffixes(f.readClock(rest)); err != nil {
 			return Null, err
 		}
-	}
-	if !ok && rareDate.MatchString(trimmed) {
-		return Null, pgerr.New(pgerr.NotSupported, `this spelling of a date is not supported: "%s"; use ISO 8601`, s)
 	}
 	if !ok {
 		return Null, pgerr.New(codeBadDatetime, `invalid input syntax for type %s: "%s"`, t, s)

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 )
 
 // An interval's typmod holds a set of these fields, and a precision.

@@ -5,23 +5,18 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 )
 
 // A character or numeric typmod includes the size of PostgreSQL's length word, and Mod adds one.
 const modifierBias = 4 + 1
 
 // absentTypes are PostgreSQL's other types: unsupported, rather than misspelt.
-var absentTypes = strings.Fields(`timetz money macaddr macaddr8 xml point line
+var absentTypes = strings.Fields(`timetz money macaddr macaddr8 bit varbit xml point line
 	lseg box path polygon circle tsvector tsquery int4range int8range numrange tsrange tstzrange daterange
 	int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange jsonpath pg_lsn
 	xid xid8 tid cid refcursor trigger event_trigger anyelement anyarray anycompatible
-	regconfig regcollation regdictionary cstring txid_snapshot pg_snapshot gtsvector internal anyenum anynonarray anyrange
-	anymultirange anycompatiblearray anycompatiblenonarray anycompatiblerange anycompatiblemultirange
-	language_handler fdw_handler index_am_handler table_am_handler tsm_handler pg_ddl_command`)
-
-// IsAbsent reports whether a name is that of a type that only PostgreSQL has.
-func IsAbsent(name string) bool { return slices.Contains(absentTypes, strings.TrimPrefix(name, "_")) }
+	regconfig regcollation regdictionary cstring`)
 
 // Lookup returns the type that has this name in pg_type, with the modifiers that the parser found.
 func Lookup(name string, mods []int32, array bool) (Type, error) {
@@ -35,7 +30,7 @@ func Lookup(name string, mods []int32, array bool) (Type, error) {
 		}
 		return ArrayOf(t)
 	}
-	if IsAbsent(name) {
+	if slices.Contains(absentTypes, name) {
 		return Type{}, pgerr.New(pgerr.NotSupported, "type %s is not supported", name)
 	}
 	return Type{}, pgerr.New("42704", "type %q does not exist", name)
@@ -67,11 +62,6 @@ func (t Type) modified(mods []int32) (Type, error) {
 			return t, pgerr.New(codeBadParameter, "length for type %s must be between 1 and %d", t, 10<<20)
 		}
 		t.Mod = first + modifierBias
-	case t.IsBits():
-		if len(mods) > 1 || first < 1 || first > 10<<20 {
-			return t, pgerr.New(codeBadParameter, "length for type %s must be between 1 and %d", t, 10<<20)
-		}
-		t.Mod = first + 1
 	case t.Kind() == KindTimestamp && len(mods) == 1 && first >= 0:
 		t.Mod = min(first, 6) + 1
 	case t == Numeric || t == Interval || t == Varchar || t == BPChar || t.Kind() == KindTimestamp:
@@ -98,9 +88,6 @@ func Conform(t Type, v Value, explicit bool) (Value, error) {
 	}
 	switch v.kind {
 	case KindText, KindPadded:
-		if t.IsBits() {
-			return conformBits(t, v, explicit)
-		}
 		return conformText(t, v, explicit)
 	case KindNumeric:
 		return conformNumeric(t, v)

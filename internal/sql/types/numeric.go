@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 )
 
 // A numeric has at most so many digits before and after the point. PostgreSQL allows 131,072 before.
@@ -75,14 +75,6 @@ func DivideCoefficients(result *apd.Decimal, a, b *apd.BigInt, rounding apd.Roun
 func conformNumeric(t Type, v Value) (Value, error) {
 	d := v.Numeric()
 	precision, scale := t.PrecisionAndScale()
-	if s, ok := ShortOf(d); ok {
-		if s, ok = s.rescaled(scale); ok && s.fits(precision) {
-			if d.Exponent == -scale {
-				return v, nil
-			}
-			return s.Value(), nil
-		}
-	}
 	switch d.Form {
 	case apd.NaN:
 		return v, nil
@@ -136,15 +128,6 @@ const (
 )
 
 func appendNumericBinary(dst []byte, d *apd.Decimal) []byte {
-	if s, ok := ShortOf(d); ok {
-		if dst, ok = s.appendBinary(dst); ok {
-			return dst
-		}
-	}
-	return appendLongBinary(dst, d)
-}
-
-func appendLongBinary(dst []byte, d *apd.Decimal) []byte {
 	sign := [...]uint16{signMinusInfinity, signMinus, signPlus, signPlus, signInfinity, signNaN}[numericClass(d)+2]
 	scale := int(-d.Exponent)
 	var groups []uint16

@@ -2,11 +2,10 @@ package types
 
 import (
 	"bytes"
-	"strings"
 	"time"
 	"unsafe"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 )
 
 // Row is a value of the type record. All rows have that one type, so each says what its fields are. It
@@ -21,8 +20,6 @@ type Row struct {
 type Field struct {
 	Name string
 	Type Type
-	// Collation is the planner's, and nil for the default. It must be comparable.
-	Collation any
 }
 
 // maxRowSize bounds a row's Size. That counts a row inside another twice, as its text doubles the quotes.
@@ -102,31 +99,4 @@ func (v Value) members() []Value {
 		return v.Row().Values
 	}
 	return v.Array()
-}
-
-// SplitRow reads the text of a row into the texts of its fields, or NULLs. There must be width of them.
-func SplitRow(s string, width int) (fields []Value, err error) {
-	malformed := func() error { return pgerr.New(codeBadText, "malformed record literal: %q", s) }
-	rest, ok := strings.CutPrefix(strings.Trim(s, spaces), "(")
-	var text []byte
-	field, quoted := Null, false
-	for ok && rest != "" && len(fields) < width {
-		c := rest[0]
-		switch rest = rest[1:]; {
-		case !quoted && (c == ',' || c == ')'):
-			if fields, field, text = append(fields, field), Null, nil; c == ')' && rest == "" && len(fields) == width {
-				return fields, nil
-			}
-			ok = c == ','
-			continue
-		case c == '\\' && rest != "", c == '"' && quoted && strings.HasPrefix(rest, `"`):
-			text, rest = append(text, rest[0]), rest[1:]
-		case c == '"':
-			quoted = !quoted
-		default:
-			text = append(text, c)
-		}
-		field = NewText(unsafe.String(unsafe.SliceData(text), len(text)))
-	}
-	return nil, malformed()
 }

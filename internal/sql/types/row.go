@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 
-	"tidewater/internal/base/keys"
+	"tidewater/internal/keys"
 )
 
 // Column is what a RowCodec must know of a column.
@@ -88,8 +88,7 @@ func (c *RowCodec) AppendValue(dst []byte, row []Value) []byte {
 // Decode sets row[i] for each column i that is wanted, and leaves the rest alone. A nil want is all
 // columns. The values share no memory with key or value.
 func (c *RowCodec) Decode(row []Value, want []bool, key keys.Key, value []byte) error {
-	wanted := func(f field) bool { return want == nil || want[f.ordinal] }
-	if slices.ContainsFunc(c.key[:c.keyReads], wanted) {
+	if c.keyReads > 0 {
 		if err := c.DecodeKey(row, want, key); err != nil {
 			return err
 		}
@@ -219,7 +218,12 @@ func appendField(dst []byte, v Value) []byte {
 	case KindText, KindBytes, KindUUID:
 		return append(binary.AppendUvarint(dst, uint64(v.n)), v.Text()...)
 	case KindNumeric:
-		return appendDecimal(dst, v.Numeric())
+		d := v.Numeric()
+		header := uint64(-d.Exponent)<<3 | uint64(d.Form)<<1 | uint64(NewBool(d.Negative).n)
+		size := (d.Coeff.BitLen() + 7) / 8
+		dst = append(appendHeaded(dst, header, size), make([]byte, size)...)
+		d.Coeff.FillBytes(dst[len(dst)-size:])
+		return dst
 	case KindInterval:
 		body = v.Interval().appendBinary(make([]byte, 0, 16))
 	case KindJSON:
@@ -230,39 +234,6 @@ func appendField(dst []byte, v Value) []byte {
 		}
 	}
 	return append(binary.AppendUvarint(dst, uint64(len(body))), body...)
-}
-
-// appendDecimal and decodeDecimal go around math/big for a coefficient of one word, as nearly all are.
-func appendDecimal(dst []byte, d *apd.Decimal) []byte {
-	header := uint64(-d.Exponent)<<3 | uint64(d.Form)<<1 | uint64(NewBool(d.Negative).n)
-	size := (d.Coeff.BitLen() + 7) / 8
-	dst = appendHeaded(dst, header, size)
-	if d.Coeff.IsUint64() {
-		var word [8]byte
-		binary.BigEndian.PutUint64(word[:], d.Coeff.Uint64())
-		return append(dst, word[8-size:]...)
-	}
-	dst = append(dst, make([]byte, size)...)
-	d.Coeff.FillBytes(dst[len(dst)-size:])
-	return dst
-}
-
-func decodeDecimal(d *apd.Decimal, body []byte) bool {
-	header, n := binary.Uvarint(body)
-	if n <= 0 || header>>3 > maxScale {
-		return false
-	}
-	d.Exponent, d.Form, d.Negative = -int32(header>>3), apd.Form(header>>1&3), header&1 == 1
-	if len(body)-n > 8 {
-		d.Coeff.SetBytes(body[n:])
-		return true
-	}
-	var word uint64
-	for _, b := range body[n:] {
-		word = word<<8 | uint64(b)
-	}
-	d.Coeff.SetUint64(word)
-	return true
 }
 
 // appendHeaded begins counted bytes that are a varint and size bytes more.
@@ -312,10 +283,13 @@ func decodeBody(body []byte, kind Kind) Value {
 		}
 		return NewPadded(string(body[n:]) + strings.Repeat(" ", int(spaces)))
 	case KindNumeric:
-		if d := new(apd.Decimal); decodeDecimal(d, body) {
-			return NewNumeric(d)
+		header, n := binary.Uvarint(body)
+		if n <= 0 || header>>3 > maxScale {
+			return Null
 		}
-		return Null
+		d := &apd.Decimal{Exponent: -int32(header >> 3), Form: apd.Form(header >> 1 & 3), Negative: header&1 == 1}
+		d.Coeff.SetBytes(body[n:])
+		return NewNumeric(d)
 	case KindInterval:
 		if len(body) != 16 {
 			return Null

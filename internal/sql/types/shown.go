@@ -25,8 +25,7 @@ func WithTypmod(oid uint32, typmod int64) Type {
 		scalar = t.Elem()
 	}
 	sized := scalar == Numeric || scalar == Varchar || scalar == BPChar
-	unbiased := scalar.Kind() == KindTimestamp || scalar == Interval || scalar.IsBits()
-	if biased := sized && typmod >= modifierBias; biased || unbiased && typmod >= 0 {
+	if sized && typmod >= modifierBias || typmod >= 0 && (scalar.Kind() == KindTimestamp || scalar == Interval) {
 		t.Mod = int32(typmod) + 1
 	}
 	return t

@@ -9,7 +9,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 )
 
 // MaxLen is the size in bytes of the largest value that a function may build.
@@ -164,13 +164,11 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 	if t.IsEnum() {
 		return NewEnum("", s), nil
 	}
-	switch t.Base() {
+	switch t {
 	case JSON:
 		if err := checkJSON(s); err != nil {
 			return Null, err
 		}
-	case Bit, Varbit:
-		return parseBits(s)
 	case NodeTree:
 		return Null, pgerr.New(pgerr.NotSupported, "cannot accept a value of type pg_node_tree")
 	case Name:

@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/pgerr"
 )
 
 // Type is a SQL type. The zero Type is no type at all. Types can be compared with ==, which tells
@@ -41,8 +41,6 @@ var (
 	Time         = define(pgtype.TimeOID, pgtype.TimeArrayOID, "time", "time without time zone", KindTimestamp, 'D', 8)
 	Inet         = define(pgtype.InetOID, pgtype.InetArrayOID, "inet", "inet", KindBytes, 'I', -1)
 	Cidr         = define(pgtype.CIDROID, pgtype.CIDRArrayOID, "cidr", "cidr", KindBytes, 'I', -1)
-	Bit          = define(pgtype.BitOID, pgtype.BitArrayOID, "bit", "bit", KindText, 'V', -1)
-	Varbit       = define(pgtype.VarbitOID, pgtype.VarbitArrayOID, "varbit", "bit varying", KindText, 'V', -1)
 	Record       = define(pgtype.RecordOID, pgtype.RecordArrayOID, "record", "record", KindRow, 'P', -1)
 	Interval     = define(pgtype.IntervalOID, pgtype.IntervalArrayOID, "interval", "interval", KindInterval, 'T', 16)
 	JSON         = define(pgtype.JSONOID, pgtype.JSONArrayOID, "json", "json", KindText, 'U', -1)
@@ -198,8 +196,6 @@ func (t Type) String() string {
 	case t.Kind() == KindTimestamp:
 		name, zone, _ := strings.Cut(display, " ")
 		return fmt.Sprintf("%s(%d) %s", name, t.Typmod(), zone)
-	case t.IsBits():
-		return fmt.Sprintf("%s(%d)", display, t.Typmod())
 	case t.Is(Interval):
 		return display + t.intervalModifier()
 	}

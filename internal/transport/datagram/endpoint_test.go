@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/base/wire"
+	"tidewater/internal/wire"
 )
 
 func check(t testing.TB, err error) {

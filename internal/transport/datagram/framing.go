@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"tidewater/internal/base/wire"
+	"tidewater/internal/wire"
 )
 
 // On a connection, each packet or ack follows its length. TLS and TCP do what a datagram's seal does.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/base/wire"
+	"tidewater/internal/wire"
 )
 
 const (

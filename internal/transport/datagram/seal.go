@@ -77,7 +77,7 @@ type Drop uint8
 // The reasons. A datagram that was cut short or damaged is Forged, unless too little is left even to check.
 const (
 	notDropped Drop = iota
-	// Stray datagrams are of no stream: an outsider's, or the last of a connection that has ended.
+	// Stray datagrams are of no stream: a stranger's, or the last of a connection that has ended.
 	Stray
 	Forged
 	Replayed

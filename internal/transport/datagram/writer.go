@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/wire"
+	"tidewater/internal/cluster"
+	"tidewater/internal/wire"
 )
 
 const (
@@ -136,8 +136,8 @@ func (w *Writer) WriteNow(p []byte) int {
 // Totals count what a stream has sent since it began.
 type Totals struct {
 	Carrier cluster.Carrier
-	// Narrow says that the rate has lately been cut, and Scarce that the link is still not trusted to carry more than it must.
-	Narrow, Scarce bool
+	// Narrow says that the rate has lately been cut.
+	Narrow bool
 	// Answered says that the other end has been heard.
 	Answered bool
 	// Delayed says that the last answer came through a long queue, and Full that those of a whole round did.
@@ -157,9 +157,8 @@ func (w *Writer) Totals() Totals {
 	if s.byDatagram() && now < s.progress.sent+s.progress.rtt+fullSilence {
 		t.Delayed, t.Full = s.queueing(), s.standing()
 	}
-	t.Scarce = s.byDatagram() && s.control.scarce(now)
 	t.Answered = s.progress.sent != 0 && !w.closed
-	if now < s.control.began+roundMemory {
+	if now < s.control.began+time.Second {
 		t.Queue = s.control.queue
 	}
 	return t

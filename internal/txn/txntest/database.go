@@ -16,10 +16,9 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/coroutine"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 )
 
@@ -81,9 +80,6 @@ func (db *Database) NewSession() txn.Session { return &session{db: db} }
 
 // Now implements txn.Database.
 func (db *Database) Now() clock.Timestamp { return clock.Timestamp(time.Now().UnixNano()) }
-
-// Uptime implements txn.Database. Nothing here has a deadline.
-func (db *Database) Uptime() time.Duration { return 0 }
 
 // LacksRows implements txn.Database.
 func (db *Database) LacksRows() bool { return false }
@@ -180,13 +176,7 @@ type session struct {
 }
 
 func (s *session) Last() txn.Summary { return s.last }
-
-// RunIn implements txn.Session.
-func (s *session) RunIn(*coroutine.Coroutine) {}
-
-// Warm implements txn.Session.
-func (s *session) Warm()  {}
-func (s *session) Close() {}
+func (s *session) Close()            {}
 
 func (s *session) Begin(ctx context.Context, opts txn.Options) (txn.Open, error) {
 	if opts.MaxStaleness == 0 {
@@ -242,8 +232,6 @@ func (o *open) SetContext(ctx context.Context) { o.ctx = ctx }
 
 func (o *open) SetLockTimeout(time.Duration) {}
 
-func (o *open) Snapshot() clock.Timestamp { return o.start }
-
 func (o *open) SetIsolation(level txn.Isolation) { o.opts.Isolation = level }
 
 // Locking moves the snapshot only for a transaction that has touched nothing.
@@ -251,12 +239,12 @@ func (o *open) Locking(run func() error) error {
 	for {
 		before, idle := o.Savepoint(), len(o.log)+len(o.keys)+len(o.spans) == 0
 		err := run()
-		retry, ok := err.(*txn.RetryAfter)
+		interlude, ok := err.(*txn.Interlude)
 		if !ok {
 			return err
 		}
 		o.RollbackTo(before)
-		if _, err := retry.Wait(); err != nil {
+		if _, err := interlude.Wait(); err != nil {
 			return err
 		}
 		if idle {

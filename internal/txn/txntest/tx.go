@@ -10,9 +10,9 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
-	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/pgerr"
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 )
 
@@ -28,7 +28,7 @@ type tx struct {
 	latest *btreemap.BTreeMap[string, int]
 
 	// The reads that are to be checked at commit.
-	keys      map[string]keys.ColumnMask
+	keys      map[string]keys.Parts
 	spans     []spanRead
 	forUpdate bool
 
@@ -44,7 +44,7 @@ type savepoint struct {
 
 type spanRead struct {
 	keys.Span
-	used keys.ColumnMask
+	used keys.Parts
 }
 
 type logged struct {
@@ -80,9 +80,9 @@ func (t *tx) noteRead(key keys.Key, mode txn.ReadMode, use *txn.Use) {
 	t.forUpdate = t.forUpdate || mode.Locks()
 	if t.checks(mode) {
 		if t.keys == nil {
-			t.keys = map[string]keys.ColumnMask{}
+			t.keys = map[string]keys.Parts{}
 		}
-		used := columnsOf(use)
+		used := partsOf(use)
 		if mode.Locks() {
 			used = keys.Whole
 		} else if earlier, ok := t.keys[string(key)]; ok {
@@ -92,11 +92,11 @@ func (t *tx) noteRead(key keys.Key, mode txn.ReadMode, use *txn.Use) {
 	}
 }
 
-func columnsOf(use *txn.Use) keys.ColumnMask {
+func partsOf(use *txn.Use) keys.Parts {
 	if use == nil {
 		return keys.Whole
 	}
-	return use.Columns
+	return use.Parts
 }
 
 func (t *tx) lastWrite(key keys.Key) int {
@@ -115,11 +115,9 @@ func (t *tx) dependsOn(w keys.Write) bool {
 	return t.lastWrite(w.Key) >= 0 || slices.ContainsFunc(t.spans, func(s spanRead) bool { return s.Contains(w.Key) && s.used.Meets(w.Changed) })
 }
 
-func (t *tx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return t.GetColumns(key, mode, nil)
-}
+func (t *tx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) { return t.GetParts(key, mode, nil) }
 
-func (t *tx) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
+func (t *tx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
 	t.noteRead(key, mode, use)
 	if i := t.lastWrite(key); i >= 0 {
 		return t.log[i].Value, nil
@@ -138,8 +136,7 @@ func (t *tx) TryLock(key keys.Key, mode txn.ReadMode, _ txn.LockPolicy) (bool, e
 	return true, nil
 }
 
-func (t *tx) Unread(keys.Key)                    {}
-func (t *tx) Sorted([]keys.Key, txn.ScanOptions) {}
+func (t *tx) Unread(keys.Key) {}
 
 func (t *tx) Rely(definitions []keys.Definition) {
 	for _, d := range definitions {
@@ -194,7 +191,7 @@ func (t *tx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []b
 		break
 	}
 	if opts.Mode == txn.Guard || t.checks(txn.Plain) {
-		t.spans = append(t.spans, spanRead{span, columnsOf(opts.Use)})
+		t.spans = append(t.spans, spanRead{span, partsOf(opts.Use)})
 	}
 	return err
 }
@@ -215,7 +212,7 @@ func (t *tx) Write(op keys.Op, key keys.Key, value []byte) error {
 	return nil
 }
 
-func (t *tx) Updated(changed keys.ColumnMask) {
+func (t *tx) Updated(changed keys.Parts) {
 	last := &t.log[len(t.log)-1]
 	if last.previous >= 0 {
 		changed = changed.Union(t.log[last.previous].Changed)
@@ -223,7 +220,7 @@ func (t *tx) Updated(changed keys.ColumnMask) {
 	last.Changed = changed
 }
 
-func (t *tx) Commutative(keys.Key, []byte) {}
+func (t *tx) Amendable(keys.Key, []byte) {}
 
 // netWrites returns one write for each key that changed, in the order first made.
 func (t *tx) netWrites() []keys.Write {

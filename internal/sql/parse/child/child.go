@@ -29,8 +29,8 @@ const (
 	// A child has a second of CPU, and one more for each bytesPerSecond.
 	bytesPerSecond, maxSeconds = 256 << 10, 20
 
-	// startTimeout is how long to try to start a child, while the machine is out of files or processes.
-	startTimeout, startAgainAfter = 5 * time.Second, 10 * time.Millisecond
+	// startPatience is how long to try to start a child, while the machine is out of files or processes.
+	startPatience, startAgainAfter = 5 * time.Second, 10 * time.Millisecond
 )
 
 var (
@@ -103,7 +103,7 @@ func startPatiently() (*process, error) {
 		if err == nil {
 			return p, nil
 		}
-		if time.Since(began) > startTimeout {
+		if time.Since(began) > startPatience {
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 	}

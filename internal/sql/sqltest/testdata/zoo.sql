@@ -82,16 +82,3 @@ INSERT INTO people (uid, name, email, feelings, tags, born, seen, made, address,
 	('00000000-0000-0000-0000-000000000002', 'Bob', NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL);
 INSERT INTO billing.invoices (year, person, total) VALUES (2020, 1, 10.50), (2020, 2, 0.01);
 INSERT INTO "Odd Name"."Line Items" ("Year", "order", note) VALUES (2020, 100, E'two\nlines');
-
-CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
-COMMENT ON COLLATION caseless IS 'for addresses';
-CREATE TABLE contacts (email text COLLATE caseless UNIQUE, surname text COLLATE "sv-SE-x-icu", code text CHECK (code COLLATE "C" < 'a'));
-CREATE INDEX ON contacts (surname, code COLLATE "en-x-icu");
-INSERT INTO contacts VALUES ('Asa@example.com', 'Öberg', 'X');
-
-CREATE TABLE beacons (id int PRIMARY KEY, flags bit(3) DEFAULT B'001', payload jsonb);
-CREATE INDEX ON beacons USING gin (payload jsonb_path_ops);
-INSERT INTO beacons VALUES (1, B'101', '{}');
-CREATE VIEW lit_beacons AS SELECT id FROM beacons WHERE flags > B'000' WITH LOCAL CHECK OPTION;
-CREATE MATERIALIZED VIEW beacon_count AS SELECT count(*) FROM lit_beacons;
-CREATE INDEX ON beacon_count (count);

@@ -1,4 +1,4 @@
-// This runs the quick starts of several libraries. Its arguments are the library's name, and a URL.
+// This runs the quick starts of three libraries. Its arguments are the library's name, and a URL.
 package main
 
 import (
@@ -19,7 +19,7 @@ import (
 )
 
 func main() {
-	map[string]func(string){"gorm": useGORM, "goose": useGoose, "golang-migrate": useMigrate, "bun": useBun, "ent": useEnt, "river": useRiver}[os.Args[1]](os.Args[2])
+	map[string]func(string){"gorm": useGORM, "goose": useGoose, "golang-migrate": useMigrate}[os.Args[1]](os.Args[2])
 }
 
 func check(err error) {

@@ -1,0 +1,219 @@
+package adjudicator
+
+import (
+	"bytes"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+)
+
+// hold is what a transaction needs of one adjudicator while it is being decided: its written keys to itself,
+// and its read keys and spans shared. It gets all of them at once or none.
+//
+// Holds are for safety. They last for round trips between nodes and never wait for a client, so they know
+// nothing of reservations.
+type hold struct {
+	rank
+	// round counts the times that the coordinator has asked.
+	round int
+	items []item
+	spans []spanItem
+	// rerunnable says that the transaction can be run again by its coordinator.
+	rerunnable bool
+	// pooled holds of one coordinator do not exclude each other, since that coordinator orders them, and
+	// checks each against the others' writes. So a hot key that another adjudicator owns takes any
+	// number of commits in a round trip, rather than one. A coordinator's own holds are never pooled.
+	pooled bool
+	// txn is the transaction if it is decided here, and otherwise nil.
+	txn *txn
+
+	state holdState
+	// Invariant: it has entries in the table only while it is waiting or granted.
+	entries []lock.Entry[*hold]
+	// waiters are parked on this hold, and parkedOn is the hold that this one waits for.
+	waiters  []*hold
+	parkedOn *hold
+	// scheduled says that it is in the list of holds to advance.
+	scheduled bool
+}
+
+type holdState uint8
+
+const (
+	// An idle hold stands in nobody's way.
+	idle holdState = iota
+	// A waiting hold keeps younger ones from going ahead of it. Otherwise a stream of readers would starve
+	// a writer, and holds would be granted only to be taken back.
+	waiting
+	granted
+	ended
+)
+
+// rank orders transactions the same way at every adjudicator, to say who must let go for whom. The
+// lower rank is the older, and wins.
+type rank struct {
+	age         clock.Timestamp
+	coordinator cluster.LogID
+	id          uint64
+}
+
+// schemaAge comes before any real age. A schema change conflicts with everyone, and would wait behind everyone.
+const schemaAge clock.Timestamp = 1
+
+func (r rank) altersSchema() bool { return r.age == schemaAge }
+
+func (r rank) order() lock.Rank {
+	return lock.Rank{Age: r.age, Tie: r.id<<logBits | uint64(r.coordinator)}
+}
+
+func (r rank) compare(s rank) int { return r.order().Compare(s.order()) }
+
+// item is a key of a transaction.
+type item struct {
+	key  keys.Key
+	hash uint64
+	// asOf is the timestamp from which the key must be checked. Each has its own, since a rerun's
+	// start says nothing about a slower log that can still commit below it [R1].
+	asOf      clock.Timestamp
+	exclusive bool
+	// used is what the first attempt used of a row that it only read, and otherwise the Whole.
+	used keys.Parts
+	// contended says that a commit has changed what the transaction used of it.
+	contended bool
+	// amendable says that its write is among the amendments.
+	amendable bool
+	// own says that this adjudicator owns the key. Only the coordinator's hold has others.
+	own bool
+	// unchecked says that the key is only brought along for a rerun, and is neither held nor checked.
+	unchecked bool
+
+	// known says that value is the key's, as of version.
+	known   bool
+	value   []byte
+	version clock.Timestamp
+	// checked, if not 0, is how far the history has been searched for a later version. Only a lone adjudicator,
+	// which has every write that is stamped, can know that.
+	checked clock.Timestamp
+	// foreseen says that next is what some attempt wrote, so that others' filters can be tried on it.
+	foreseen bool
+	next     []byte
+}
+
+// item returns the hold's item for a key, or nil.
+func (c *hold) item(key keys.Key) *item {
+	hash := key.Hash()
+	for i := range c.items {
+		if item := &c.items[i]; item.hash == hash && bytes.Equal(item.key, key) {
+			return item
+		}
+	}
+	return nil
+}
+
+func (i *item) lock() lock.Lock {
+	if i.exclusive {
+		return lock.Lock{Mode: lock.Exclusive, Key: i.key, Foreseen: i.foreseen, Value: i.next}
+	}
+	return lock.Lock{Key: i.key}
+}
+
+func (s *spanItem) lock() lock.Lock { return lock.Lock{Span: &s.Predicate} }
+
+func (h *hold) poolsWith(other *hold) bool {
+	return h.pooled && other.pooled && h.coordinator == other.coordinator
+}
+
+// holdTable has the holds that are waiting or granted. With one adjudicator it is mostly empty, and costs nothing.
+type holdTable struct {
+	// index ranks a waiting hold by its age, and one that is granted before all others.
+	index lock.Index[*hold]
+	// altering counts the entries that are for writing the schema.
+	altering int
+}
+
+// obstacle is a hold that another must wait for, and the lock of the other's that it excludes.
+type obstacle struct {
+	*hold
+	wanted lock.Lock
+}
+
+// obstacle returns something that keeps h from being granted, if anything does.
+func (t *holdTable) obstacle(h *hold) (obstacle, bool) {
+	if t.index.Len() == 0 {
+		return obstacle{}, false
+	}
+	for i := range h.items {
+		if l := h.items[i].lock(); h.items[i].own {
+			if found, ok := t.obstacleTo(h, &l); ok {
+				return found, true
+			}
+		}
+	}
+	for i := range h.spans {
+		if l := h.spans[i].lock(); !h.spans[i].own.Empty() {
+			if found, ok := t.obstacleTo(h, &l); ok {
+				return found, true
+			}
+		}
+	}
+	return obstacle{}, false
+}
+
+// obstacleTo is obstacle for one of h's locks.
+func (t *holdTable) obstacleTo(h *hold, l *lock.Lock) (obstacle, bool) {
+	e := t.index.Find(l, h.order(), func(e *lock.Entry[*hold]) bool { return e.Owner != h && !h.poolsWith(e.Owner) })
+	if e == nil {
+		return obstacle{}, false
+	}
+	return obstacle{e.Owner, *l}, true
+}
+
+// locks returns those of its own keys that a function picks, and its spans.
+func (h *hold) locks(picks func(*item) bool) []lock.Lock {
+	var set lock.Set
+	for i := range h.items {
+		if item := &h.items[i]; item.own && picks(item) {
+			set.Add(item.lock())
+		}
+	}
+	for i := range h.spans {
+		if !h.spans[i].own.Empty() {
+			set.Add(h.spans[i].lock())
+		}
+	}
+	return set.Locks
+}
+
+func (h *hold) allLocks() []lock.Lock { return h.locks(func(*item) bool { return true }) }
+
+// enter puts the hold in the table, as waiting or granted. A hold that is granted to another coordinator must be entered
+// with all its locks. Any other entry only schedules, since a coordinator checks its own keys as it stamps.
+func (t *holdTable) enter(h *hold, state holdState, locks []lock.Lock) {
+	t.leave(h)
+	rank := h.order()
+	if state == granted {
+		rank = lock.Rank{}
+	}
+	h.state, h.entries = state, t.index.Insert(locks, rank, h)
+	t.altering += schemaWrites(h.entries)
+}
+
+// leave makes the hold idle, unless it has ended.
+func (t *holdTable) leave(h *hold) {
+	if h.state == waiting || h.state == granted {
+		t.index.Remove(h.entries)
+		t.altering -= schemaWrites(h.entries)
+		h.state, h.entries = idle, nil
+	}
+}
+
+func schemaWrites(entries []lock.Entry[*hold]) (n int) {
+	for i := range entries {
+		if l := entries[i].Lock; l.Mode == lock.Exclusive && l.Table() == keys.SchemaTable {
+			n++
+		}
+	}
+	return n
+}

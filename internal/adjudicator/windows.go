@@ -1,0 +1,176 @@
+package adjudicator
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"tidewater/internal/keys"
+	"tidewater/internal/recent"
+	"tidewater/internal/store"
+)
+
+// When all transactions scan the end of one range, for the next number or the next job, each finds its
+// span rewritten by every commit of the last round trip. To merge those writes in for each request costs
+// the square of the rate. So a copy of such a span, a window, is kept up to date here, write by write,
+// and reruns share it.
+//
+// Only a lone adjudicator keeps windows. It has every write the moment that it is stamped, so a rerun
+// that commits at once needs no check of what it saw in one. Any other rerun is made again.
+
+const (
+	// A window is opened on a span that has had hotWrites since it was read, and closed once it has
+	// not been looked through for windowIdle.
+	hotWrites  = 8
+	windowIdle = time.Second
+	// A window that passes either of these is trimmed to the half that scans begin with.
+	maxWindowRows  = 4096
+	maxWindowBytes = 1 << 20
+	// There are at most maxWindows in all, and maxPerScope that one write has to be tried against.
+	maxWindows, maxPerScope = 256, 16
+)
+
+// window is the present content of a span, or those of its rows that match a filter.
+type window struct {
+	span    keys.Span
+	filter  []byte
+	match   Match
+	reverse bool
+	// rows are in order, and have their own memory, of which bytes is the size.
+	rows  []recent.Row
+	bytes int
+	used  time.Duration
+}
+
+// scope is all buckets of a table, or one of them. Windows are filed by it, so that a write is tried
+// against few.
+type scope struct {
+	table  keys.Table
+	narrow bool
+	bucket keys.Bucket
+}
+
+func scopeOf(span keys.Span) scope {
+	if span.Narrow {
+		return scope{span.Table, true, span.Bucket}
+	}
+	return scope{table: span.Table}
+}
+
+// scopesOf returns the two scopes that have a key.
+func scopesOf(key keys.Key) [2]scope {
+	return [2]scope{{key.Table(), true, key.Bucket()}, {table: key.Table()}}
+}
+
+type windows struct {
+	byScope map[scope][]*window
+	count   int
+}
+
+// around returns the windows that may have a key.
+func (ws *windows) around(key keys.Key) [2][]*window {
+	if ws.count == 0 {
+		return [2][]*window{}
+	}
+	scopes := scopesOf(key)
+	return [2][]*window{ws.byScope[scopes[0]], ws.byScope[scopes[1]]}
+}
+
+// apply brings the windows up to date with a write that has been stamped.
+func (ws *windows) apply(w keys.Write) {
+	for _, list := range ws.around(w.Key) {
+		for _, window := range list {
+			if window.span.Contains(w.Key) {
+				window.set(w.Key, w.Value)
+				window.trim()
+			}
+		}
+	}
+}
+
+func (w *window) set(key keys.Key, value []byte) {
+	at, found := recent.Search(w.rows, key.Columns())
+	if found {
+		w.bytes -= len(key) + len(w.rows[at].Value)
+		w.rows = slices.Delete(w.rows, at, at+1)
+	}
+	if value != nil && (w.match == nil || w.match(key, value)) {
+		w.bytes += len(key) + len(value)
+		w.rows = slices.Insert(w.rows, at, recent.Row{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+	}
+}
+
+func (w *window) trim() {
+	for len(w.rows) > 1 && (len(w.rows) > maxWindowRows || w.bytes > maxWindowBytes) {
+		half := len(w.rows) / 2
+		from, to, edge := half, len(w.rows), &w.span.End
+		if w.reverse {
+			from, to, edge = 0, half, &w.span.Start
+		}
+		*edge = w.rows[half].Key.Columns()
+		for _, row := range w.rows[from:to] {
+			w.bytes -= len(row.Key) + len(row.Value)
+		}
+		w.rows = slices.Delete(w.rows, from, to)
+	}
+}
+
+// get returns a key's value, if a window shows it.
+func (ws *windows) get(key keys.Key) (value []byte, shown bool) {
+	for _, list := range ws.around(key) {
+		for _, w := range list {
+			if !w.span.Contains(key) {
+				continue
+			}
+			if row, found := recent.Find(w.rows, key); found || w.filter == nil {
+				return row.Value, true
+			}
+		}
+	}
+	return nil, false
+}
+
+// find returns the window that shows the most of a scan's beginning, or nil.
+func (ws *windows) find(q *store.Scan, filter []byte) (best *window) {
+	for _, w := range ws.byScope[scopeOf(q.Span)] {
+		if bytes.Equal(w.filter, filter) && coversFirst(w.span, q) && (best == nil || reachesFurther(w.span, best.span, q.Reverse)) {
+			best = w
+		}
+	}
+	return best
+}
+
+// openWindow makes a window of a span that is up to date, from where a scan begins in it.
+func (t *tenure) openWindow(known *spanItem, q *store.Scan, filter []byte) {
+	ws, span := &t.windows, q.Span
+	if len(t.peers) > 1 || ws.count == maxWindows || len(ws.byScope[scopeOf(span)]) == maxPerScope {
+		return
+	}
+	if reachesFurther(span, known.Span, q.Reverse) {
+		span, _ = q.Split(farEdge(known.Span, q.Reverse))
+	}
+	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
+	w := &window{span: span, filter: bytes.Clone(filter), reverse: q.Reverse, used: t.env.Now()}
+	if filter != nil {
+		w.match = t.reruns.Compile(w.filter)
+	}
+	for _, row := range known.rows {
+		if span.Contains(row.Key) {
+			w.set(row.Key, row.Value)
+		}
+	}
+	w.trim()
+	ws.byScope[scopeOf(span)] = append(ws.byScope[scopeOf(span)], w)
+	ws.count++
+	t.Counters.Windows.Add(1)
+}
+
+func (ws *windows) closeIdle(now time.Duration) {
+	for scope, list := range ws.byScope {
+		open := slices.DeleteFunc(list, func(w *window) bool { return now > w.used+windowIdle })
+		ws.byScope[scope], ws.count = open, ws.count-len(list)+len(open)
+		if len(open) == 0 {
+			delete(ws.byScope, scope)
+		}
+	}
+}

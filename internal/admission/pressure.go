@@ -1,0 +1,99 @@
+package admission
+
+import "time"
+
+// Pressure is a wait divided by its target, so 1 is as much as the node should bear.
+const (
+	// Below slightPressure there is room to spare.
+	slightPressure = 0.5
+	severePressure = 2
+)
+
+const (
+	// A core's queue that never gets shorter than targetDelay is a standing one, and only adds to the wait.
+	targetDelay = 25 * time.Millisecond
+	// When processors are short, a request waits a little at each of a dozen hops, and no one queue shows it. So its
+	// whole wait beyond the floor is kept to targetExcess too. But that is blamed on the load only as far as work waits
+	// busyDelay for a processor: otherwise a link, a disk or the transaction itself is slow.
+	targetExcess = 80 * time.Millisecond
+	busyDelay    = 3 * time.Millisecond
+	// A node that handles fewer requests a second than leastLoad is not slow on their account, and one whose own
+	// clients send fewer than leastOffered would not help another by refusing them.
+	leastLoad, leastOffered = 1000, 100
+	// With more than retryShare of the refused requests being repeats, clients count as retrying.
+	retryShare = 0.03
+)
+
+// A sample is what a node saw between two ticks.
+type sample struct {
+	Node
+	interval time.Duration
+	// requests were offered, and stood for offered work. Work is in units of an ordinary transaction's.
+	requests, offered, served float64
+	// refused counts requests, and repeated those of them that had been refused before.
+	refused, repeated float64
+	// commits waited excess longer than the links explain, in all. waiting have yet to be answered.
+	commits, waiting float64
+	excess           time.Duration
+	// queueing says that requests wait at the gate.
+	queueing bool
+	// onSteady is then the pressure on the classes that do not.
+	onSteady float64
+	// bystanders says that much of the traffic is hardly to blame.
+	bystanders bool
+	// delayElsewhere is the longest standing queue at a node that this one needs.
+	delayElsewhere time.Duration
+}
+
+// gauges smooths the samples.
+type gauges struct {
+	scheduling, coreDelay, excess, commits average
+	// These are by the second. usual is served over a longer time.
+	requests, load, offered, served, usual, refused, repeated average
+}
+
+func (g *gauges) observe(s sample) {
+	const ms = time.Millisecond
+	g.scheduling.add(float64(s.Scheduling), s.interval, 400*ms)
+	g.coreDelay.add(float64(min(s.CoreDelay, 3*targetDelay)), s.interval, 150*ms)
+	g.excess.addRate(float64(s.excess), s.interval, 100*ms)
+	g.commits.addRate(s.commits, s.interval, 100*ms)
+	g.requests.addRate(s.requests, s.interval, 200*ms)
+	g.offered.addRate(s.offered, s.interval, 200*ms)
+	// Clients that have been kept waiting send their backlog at once, and bystanders would feel it before an average did.
+	if rate := average(s.offered / s.interval.Seconds()); s.bystanders && rate > steadyGrowth*g.offered {
+		g.offered = rate
+	}
+	g.load.addRate(s.requests+float64(s.Decided), s.interval, 400*ms)
+	g.refused.addRate(s.refused, s.interval, time.Second)
+	g.repeated.addRate(s.repeated, s.interval, time.Second)
+	// A stall says nothing of what the node can do.
+	if s.served > 0 || !s.Stalled {
+		g.served.addRate(s.served, s.interval, 400*ms)
+		g.usual.addRate(s.served, s.interval, 2*time.Second)
+	}
+}
+
+// retrying reports whether clients are sending again what has been refused.
+func (g *gauges) retrying() bool { return g.repeated > retryShare*max(g.refused, leastOffered) }
+
+// standingDelay returns the wait for this node's busiest core, if the load is to blame for it.
+func (g *gauges) standingDelay() time.Duration {
+	if g.load < leastLoad {
+		return 0
+	}
+	return time.Duration(g.coreDelay)
+}
+
+// pressure returns the worst of the waits over its target. Clients' own waits may be leniency times theirs.
+func (g *gauges) pressure(elsewhere time.Duration, leniency float64) float64 {
+	if g.requests < leastOffered {
+		return 0
+	}
+	pressure := float64(max(g.standingDelay(), elsewhere)) / float64(targetDelay)
+	if g.load < leastLoad {
+		return pressure
+	}
+	late := float64(g.excess/max(g.commits, 1)) / float64(targetExcess)
+	return max(pressure, min(late/leniency, float64(g.scheduling)/float64(busyDelay)))
+}

@@ -1,0 +1,175 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/admin"
+	"tidewater/internal/keys"
+	"tidewater/internal/wire"
+)
+
+const (
+	// DefaultRate, in rows a second, copies 700 million rows in the hour that a snapshot is kept.
+	DefaultRate = 200_000
+
+	// batchesAtOnce hides the wide-area round trip that each batch of a restore takes.
+	batchesAtOnce = 16
+	// A step of a restore is repeated for retryFor, which outlasts a fail-over or a node's restart.
+	retryFor, retryPause = time.Minute, 250 * time.Millisecond
+)
+
+// Take writes a backup to a new file, at up to rate rows a second. The file gets its name only once it
+// is whole, checked and on disk.
+func Take(ctx context.Context, client *admin.Client, path string, rate int, log io.Writer) error {
+	return take(ctx, client, path, rate, log, silenceLimit)
+}
+
+func take(ctx context.Context, client *admin.Client, path string, rate int, log io.Writer, silence time.Duration) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists, and a backup never replaces a file; give another name", path)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var arrived arrivals
+	go func() { cancel(arrived.watch(ctx, client, silence)) }()
+	body, err := client.Do(ctx, http.MethodGet, fmt.Sprint("/backup?rate=", rate), nil)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer body.Close()
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+
+	copied := newProgress(log, "copied")
+	h, err := read(io.TeeReader(body, io.MultiWriter(&arrived, file)), copied.add)
+	if err != nil {
+		return fmt.Errorf("no backup was made: %w", cmp.Or(context.Cause(ctx), err))
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+		return err
+	}
+	copied.end(h)
+	return nil
+}
+
+// Check reads a whole backup, and fails if it is damaged or partial.
+func Check(ctx context.Context, path string, log io.Writer) error {
+	_, err := check(ctx, path, log)
+	return err
+}
+
+func check(ctx context.Context, path string, log io.Writer) (*header, error) {
+	checked := newProgress(log, "checked")
+	h, err := readFile(path, func(b *batch) error { return errors.Join(checked.add(b), ctx.Err()) })
+	if err != nil {
+		return nil, fmt.Errorf("%s cannot be restored, and nothing was changed: %w", path, err)
+	}
+	checked.end(h)
+	return h, nil
+}
+
+func readFile(path string, visit func(*batch) error) (*header, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return read(file, visit)
+}
+
+// Restore checks a backup, and then loads it into a cluster that has never had a schema. If it is
+// interrupted, the cluster shows no tables, and it may be run again.
+func Restore(ctx context.Context, client *admin.Client, path string, log io.Writer) error {
+	h, err := check(ctx, path, log)
+	if err != nil {
+		return err
+	}
+	address := fmt.Sprintf("/restore/%016x/", h.id)
+	// The first step is not repeated, so that a wrong URL is reported at once.
+	beginning, cancel := context.WithTimeout(ctx, retryFor)
+	defer cancel()
+	if err := client.Post(beginning, address+"begin", h.catalog); err != nil {
+		return err
+	}
+	loaded := newProgress(log, "loaded")
+	senders, sending := errgroup.WithContext(ctx)
+	senders.SetLimit(batchesAtOnce)
+	again, err := readFile(path, func(b *batch) error {
+		senders.Go(func() error { return insist(sending, client, address+"rows", wire.Append(nil, b)) })
+		return errors.Join(loaded.add(b), sending.Err())
+	})
+	if failed := senders.Wait(); failed != nil {
+		err = failed
+	} else if err == nil && again.id != h.id {
+		err = errors.New("the file was replaced while it was being read")
+	} else if err == nil {
+		err = insist(ctx, client, address+"finish", h.catalog)
+	}
+	if err != nil {
+		return fmt.Errorf("the restore did not finish, and may be run again: %w", err)
+	}
+	loaded.end(h)
+	return nil
+}
+
+func insist(ctx context.Context, client *admin.Client, path string, body []byte) error {
+	for start := time.Now(); ; time.Sleep(retryPause) {
+		attempt, cancel := context.WithTimeout(ctx, retryFor)
+		err := client.Post(attempt, path, body)
+		cancel()
+		refusal, refused := errors.AsType[*admin.Refusal](err)
+		if err == nil || refused && refusal.Code != http.StatusServiceUnavailable || ctx.Err() != nil || time.Since(start) > retryFor {
+			return err
+		}
+	}
+}
+
+// progress writes a line a second.
+type progress struct {
+	log         io.Writer
+	verb        string
+	start, said time.Time
+	rows        int
+}
+
+func newProgress(log io.Writer, verb string) *progress {
+	return &progress{log: log, verb: verb, start: time.Now(), said: time.Now()}
+}
+
+func (p *progress) add(b *batch) error {
+	p.rows += len(b.rows)
+	if time.Since(p.said) >= time.Second {
+		p.said = time.Now()
+		fmt.Fprintf(p.log, "%3d%%  %s %d rows\n", 100*int(b.rows[len(b.rows)-1].key.Bucket())/keys.Buckets, p.verb, p.rows)
+	}
+	return nil
+}
+
+func (p *progress) end(h *header) {
+	fmt.Fprintf(p.log, "100%%  %s %d rows in %.1f s: cluster %s as of %s UTC\n",
+		p.verb, p.rows, time.Since(p.start).Seconds(), h.cluster, time.Unix(0, int64(h.taken)).UTC().Format(time.DateTime))
+}

@@ -1,0 +1,76 @@
+package check
+
+import (
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/check/history"
+)
+
+// timed holds the promises that a busy machine can break by being slow, or by making a node seem lost.
+var timed = []history.Promise{
+	history.Fencing, history.PlaceInLine, history.Conflicts, history.Errors, history.Door, history.AnswerTime, history.Pause,
+	history.NoHarm,
+}
+
+// TestAnswersStayRightThroughFaults runs the real binary through three faults, and requires right
+// answers, recovery and progress. It says nothing of the timed promises: `tidewater check` judges those.
+func TestAnswersStayRightThroughFaults(t *testing.T) {
+	err := Run(t.Context(), Options{
+		Executable: build(t), Placement: "auto", NodesPerSite: 1,
+		Seed: 1, Faults: []string{"cut-site", "power-loss", "empty-disk"}, Trials: 1, Hold: 6 * time.Second,
+		Clients: 6, Hot: 0.1, Load: 100,
+	}, t.Output())
+	if !onlyTimed(err) {
+		t.Fatal(err)
+	}
+}
+
+// TestClusterKeepsItsPromises judges every promise, with the adjudicators spread, but for the limits
+// on the pause, because speed is not judged in tests.
+func TestClusterKeepsItsPromises(t *testing.T) {
+	err := Run(t.Context(), Options{
+		Executable: build(t), Placement: "spread", NodesPerSite: 2,
+		Seed: 1, Faults: []string{"clock-skew", "power-loss", "empty-disk"}, Trials: 1, Hold: 6 * time.Second,
+		Clients: 6, Hot: 0.1,
+	}, t.Output())
+	if !onlyBroke(err, history.Pause) {
+		t.Fatal(err)
+	}
+}
+
+// TestLimitsHoldAgainstAHostileClient requires right answers, and that no node ends or runs out of files or
+// memory. `tidewater check --hostile` judges the others' waits too.
+func TestLimitsHoldAgainstAHostileClient(t *testing.T) {
+	err := Run(t.Context(), Options{
+		Executable: build(t), Placement: "auto", NodesPerSite: 1, Seed: 1, Faults: []string{"none"}, Hold: time.Second,
+		Hostile: []string{"idle-http", "idle-peer", "idle-sql", "wide-row", "parser"}, Clients: 6, Hot: 0.1,
+	}, t.Output())
+	if !onlyTimed(err) {
+		t.Fatal(err)
+	}
+}
+
+func build(t *testing.T) string {
+	t.Setenv("TMPDIR", t.TempDir())
+	executable := filepath.Join(t.TempDir(), "tidewater")
+	if output, err := exec.Command("go", "build", "-o", executable, "tidewater/cmd/tidewater").CombinedOutput(); err != nil {
+		t.Fatalf("build the binary: %v\n%s", err, output)
+	}
+	return executable
+}
+
+func onlyTimed(err error) bool { return onlyBroke(err, timed...) }
+
+func onlyBroke(err error, promises ...history.Promise) bool {
+	if joined, ok := err.(interface{ Unwrap() []error }); ok {
+		return !slices.ContainsFunc(joined.Unwrap(), func(err error) bool { return !onlyBroke(err, promises...) })
+	}
+	var broken *brokenError
+	return err == nil || errors.As(err, &broken) &&
+		!slices.ContainsFunc(broken.promises, func(name string) bool { return !slices.Contains(promises, history.Promise(name)) })
+}

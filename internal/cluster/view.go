@@ -1,0 +1,284 @@
+package cluster
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/wire"
+)
+
+// Status is what a node tells all others about itself, ten times a second. It steers routing,
+// placement and trimming. No answer to a client rests on it.
+type Status struct {
+	Cluster  uint64
+	Epoch    EpochNumber
+	Revision Revision
+	// Sealed says that one of the node's logs is sealed in that revision. Settled says that the log which it
+	// leads has made an entry durable under that revision, and so no longer needs its former voters.
+	Sealed, Settled bool
+	// Seated says that it is in that revision's council, and may vote.
+	Seated bool
+	// Ignores is a member of that revision's council to whom it no longer listens, or "".
+	Ignores NodeID
+	// Generation is that revision's.
+	Generation uint32
+	// Ready says that the node has caught up, and serves clients.
+	Ready                               bool
+	Fenced, SlowDisk, Draining, Closing bool
+	// Stuck says that one of its cores has stopped making progress. Blocked says that an adjudicator
+	// has long left its requests unacknowledged. Pings go on through both, and the node cannot commit.
+	Stuck, Blocked bool
+	Load           Load
+	Store          StoreStatus
+	// Accuses is a node of its site whose store answers it much more slowly than the others, or "".
+	Accuses NodeID
+	Pins    Pins
+	// Contended are the families of tables that its adjudicator would have gathered.
+	Contended []keys.Table
+	// Links has an element for each node that it hears.
+	Links   []Link
+	Figures Figures
+}
+
+// Unwell reports whether the node has a fault that makes it a bad choice for a role.
+func (s *Status) Unwell() bool { return s.Fenced || s.SlowDisk || s.Stuck }
+
+// Commits reports whether the node's clients can commit, as far as the node itself can tell.
+func (s *Status) Commits() bool { return s.Ready && !s.Fenced && !s.Stuck && !s.Blocked }
+
+// StoreStatus says what a node's store has.
+type StoreStatus struct {
+	// Complete buckets can be read up to Frontier.
+	Complete keys.Set
+	Frontier clock.Timestamp
+	// Durable buckets survive a power loss up to Flushed.
+	Durable keys.Set
+	Flushed clock.Timestamp
+}
+
+// Pins are the seconds since 1970 in which open snapshots lie, in rising order.
+type Pins []Pin
+
+// Pin asks the stores to keep one second readable.
+type Pin struct {
+	Second int64
+	// Rank is how many newer pins its role has at that node. Stores that are short of room keep the lowest
+	// ranks, so that a role with many snapshots loses its own, and not another's.
+	Rank int
+}
+
+// Fields implements wire.Value.
+func (p *Pin) Fields(c *wire.Codec) {
+	wire.Int(c, &p.Second)
+	wire.Int(c, &p.Rank)
+}
+
+// PinOf returns the pin that keeps a snapshot readable.
+func PinOf(snapshot clock.Timestamp) int64 { return int64(snapshot) / int64(time.Second) }
+
+// Link is how one node hears another.
+type Link struct {
+	Node NodeID
+	// Direct is false if it is heard only through a third node.
+	Direct bool
+	// RTT is 0 until it has been measured.
+	RTT time.Duration
+	// Delivery is about the other direction: what the node sends.
+	Delivery
+	// Detour says that it sends through a third site, since the link is Lossy.
+	Detour bool
+}
+
+// Usable reports whether commits can cross the link itself, and take its RTT.
+func (l *Link) Usable() bool { return l.Direct && l.RTT != 0 && !l.Lossy }
+
+// Link returns how the node hears another, if it does.
+func (s *Status) Link(id NodeID) (Link, bool) {
+	if i := slices.IndexFunc(s.Links, func(l Link) bool { return l.Node == id }); i >= 0 {
+		return s.Links[i], true
+	}
+	return Link{}, false
+}
+
+// Peer is what this node believes about a member, which may be itself.
+type Peer struct {
+	Process
+	Site Site
+	// Alive says that the two nodes hear each other. Since is when that last changed, by this
+	// node's monotonic clock, or when the peer restarted.
+	Alive bool
+	Since time.Duration
+	// Quiet says that the peer is late, and is best avoided although it is not yet given up.
+	Quiet bool
+	// Sluggish says that its neighbours have long found it much slower than each other.
+	Sluggish bool
+	// Second is that of its Member.
+	Second keys.Set
+	// Via is the node that relays to the peer when the direct link is cut or lossy, or "".
+	Via NodeID
+	RTT time.Duration
+	// Offset is how far the peer's wall clock is ahead of this node's.
+	Offset time.Duration
+	Status *Status
+}
+
+// View is this node's picture of the cluster at one moment. It is never changed once published.
+type View struct {
+	Epoch *Epoch
+	// Peers are all members: this node first, then the others, nearest first.
+	Peers []Peer
+	// Trouble is why the node cannot serve, or "". It began at TroubleSince.
+	Trouble      Trouble
+	TroubleSince time.Duration
+	// Detail gives the figures behind Trouble.
+	Detail string
+	// HasServed says that the node has caught up at some time since it started.
+	HasServed bool
+}
+
+// Trouble is a reason to refuse clients, in the words of the contract.
+type Trouble string
+
+// The three troubles.
+const (
+	CutOff     Trouble = "cut off"
+	BadClock   Trouble = "clock"
+	CatchingUp Trouble = "catching up"
+)
+
+// Self returns this node's own entry.
+func (v *View) Self() *Peer { return &v.Peers[0] }
+
+// Peer returns a member's entry. A stranger is not Alive.
+func (v *View) Peer(id NodeID) *Peer {
+	for i := range v.Peers {
+		if v.Peers[i].Node == id {
+			return &v.Peers[i]
+		}
+	}
+	return &Peer{Process: Process{Node: id}, Status: &Status{}}
+}
+
+// Running reports whether that very process is alive.
+func (v *View) Running(p Process) bool {
+	peer := v.Peer(p.Node)
+	return peer.Alive && peer.Boot == p.Boot
+}
+
+// Nearest returns those of the nodes that are alive, nearest first. Those with a slow disk come
+// after the others, and quiet ones last.
+func (v *View) Nearest(nodes []NodeID) []NodeID {
+	var prompt, slow, quiet []NodeID
+	for i := range v.Peers {
+		switch peer := &v.Peers[i]; {
+		case !peer.Alive || !slices.Contains(nodes, peer.Node):
+		case peer.Quiet:
+			quiet = append(quiet, peer.Node)
+		case peer.Status.SlowDisk:
+			slow = append(slow, peer.Node)
+		default:
+			prompt = append(prompt, peer.Node)
+		}
+	}
+	return slices.Concat(prompt, slow, quiet)
+}
+
+// Flushed returns the timestamp up to which stores in two sites have every bucket on disk. Logs
+// below it are needed only by the change feed, and to spare a slow store a rebuild.
+func (v *View) Flushed() clock.Timestamp {
+	flushed := Never
+	for bucket := range keys.All.Each() {
+		var best, second clock.Timestamp
+		var bestSite Site
+		for i := range v.Peers {
+			peer := &v.Peers[i]
+			switch store := &peer.Status.Store; {
+			case !peer.Alive || !store.Durable.Has(bucket):
+			case peer.Site == bestSite:
+				best = max(best, store.Flushed)
+			case store.Flushed > best:
+				best, second, bestSite = store.Flushed, best, peer.Site
+			default:
+				second = max(second, store.Flushed)
+			}
+		}
+		flushed = min(flushed, second)
+	}
+	return flushed
+}
+
+// Board is where a node's cores post what the others may read at any time.
+type Board struct {
+	Self  Process
+	Clock *clock.Steady
+
+	// View is posted by control.
+	View atomic.Pointer[View]
+	// Store is posted by the frontier.
+	Store atomic.Pointer[StoreStatus]
+	// Pins and Accuses are posted by the gateway.
+	Accuses atomic.Pointer[NodeID]
+	Pins    atomic.Pointer[Pins]
+	// Contended is posted by the adjudicator.
+	Contended atomic.Pointer[[]keys.Table]
+	// Sealed and Settled are posted by the commit log. Each is the last Revision in which that was so.
+	Sealed, Settled atomic.Uint64
+	// LogStuck says that a write to a commit log is long overdue.
+	LogStuck atomic.Bool
+	// Stuck is posted by the node, and Blocked by the gateway, for its Status.
+	Stuck, Blocked atomic.Bool
+	// Draining says that the process is to stop, and wants no role. Closing follows, and turns reads away too.
+	Draining, Closing atomic.Bool
+	// Load is posted by the gateway, for the node's Status.
+	Load atomic.Pointer[Load]
+	// Figures is posted by the node, once a second.
+	Figures atomic.Pointer[Figures]
+	// Deliveries is posted by the transport, for the peers at other sites.
+	Deliveries atomic.Pointer[map[NodeID]Delivery]
+}
+
+// NewBoard returns the board of a process that has just started.
+func NewBoard(self Process, source clock.Source) *Board {
+	b := &Board{Self: self, Clock: clock.NewSteady(source)}
+	b.Store.Store(&StoreStatus{})
+	b.Pins.Store(&Pins{})
+	b.Accuses.Store(new(NodeID))
+	b.Contended.Store(new([]keys.Table))
+	b.Figures.Store(&Figures{})
+	b.Deliveries.Store(new(map[NodeID]Delivery))
+	b.Load.Store(&Load{})
+	return b
+}
+
+// Fields implements wire.Value.
+func (s *Status) Fields(c *wire.Codec) {
+	wire.Fixed(c, &s.Cluster)
+	wire.Int(c, &s.Epoch)
+	wire.Int(c, &s.Revision)
+	wire.Int(c, &s.Generation)
+	wire.String(c, &s.Ignores)
+	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked} {
+		wire.Bool(c, flag)
+	}
+	s.Load.Fields(c)
+	wire.String(c, &s.Accuses)
+	s.Store.Complete.Fields(c)
+	wire.Fixed(c, &s.Store.Frontier)
+	s.Store.Durable.Fields(c)
+	wire.Fixed(c, &s.Store.Flushed)
+	wire.Slice(c, (*[]Pin)(&s.Pins))
+	wire.Each(c, &s.Contended, wire.Int[keys.Table])
+	wire.Slice(c, &s.Links)
+	s.Figures.Fields(c)
+}
+
+// Fields implements wire.Value.
+func (l *Link) Fields(c *wire.Codec) {
+	wire.String(c, &l.Node)
+	wire.Flags(c, &l.Direct, &l.Detour)
+	wire.Int(c, &l.RTT)
+	l.Delivery.Fields(c)
+}

@@ -1,0 +1,93 @@
+package commitlog
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+)
+
+// seal is a promise to the council of one revision: this node votes for no more entries of the log.
+//
+// Nothing is written for it, since a process that restarts votes no more anyway. Entries still spread, so
+// that the log's end reaches a second site without anybody asking. If the council decides to keep the
+// log after all, the promise has lapsed.
+type seal struct {
+	revision cluster.Revision
+	// steward is who last asked for it, and reported what that one has been told.
+	steward  cluster.NodeID
+	reported *Sealed
+	// end is how far the node had voted, or for one that is no voter how far it had the log.
+	end clock.Timestamp
+	// source is where the steward has said that more entries are, and asked is when that was last asked.
+	source cluster.NodeID
+	asked  time.Duration
+}
+
+func (r *replica) takeSeal(m *Seal) {
+	if r.seal == nil {
+		r.seal = &seal{revision: m.Revision, end: r.synced()}
+		if r.voter != nil {
+			r.seal.end = r.voter.voted
+		}
+	}
+	r.seal.steward, r.seal.reported = m.Steward, nil
+	if now := r.env.Now(); m.CopyFrom != "" && now >= r.seal.asked+fetchTimeout {
+		r.seal.source = m.CopyFrom
+		r.copyOn()
+	}
+}
+
+// copyOn asks for the next entries that the steward wants copied here.
+func (r *replica) copyOn() {
+	r.seal.asked = r.env.Now()
+	r.env.Send(r.seal.source, actor.CommitLog, &fetch{name: r.name, first: r.next()})
+}
+
+// report tells the steward whatever is new about the log's end, and about who has it.
+func (r *replica) report(self cluster.Process) {
+	m := &Sealed{Name: r.name, Revision: r.seal.revision, End: r.seal.end, Copies: []Copy{{self, r.synced()}}}
+	for i := 0; r.voter != nil && i < len(r.voter.peers); i++ {
+		if p := r.voter.peers[i]; p.heard.synced != 0 {
+			m.Copies = append(m.Copies, Copy{p.Process, p.heard.synced})
+		}
+	}
+	if last := r.seal.reported; last == nil || !slices.Equal(last.Copies, m.Copies) {
+		r.seal.reported = m
+		r.env.Send(r.seal.steward, actor.Control, m)
+	}
+}
+
+// serve answers a fetch.
+func (r *replica) serve(to cluster.Process, m *fetch, epoch *cluster.Epoch, view *cluster.View) {
+	first, reply := r.startFor(m.first, epoch.Checkpoint), &fetched{name: r.name, revision: epoch.Revision}
+	if r.seal != nil {
+		first = r.startFor(first, r.durable) // All commits wait for this copy.
+	}
+	reply.stretch = stretch{first: first, skips: first > m.first}
+	if first < r.head().next() && r.mayShip(first, to, false, view) {
+		reply.after, reply.entries = r.closedBefore(first), r.read(first, r.head().next(), fetchBytes)
+	}
+	r.env.Send(to.Node, actor.CommitLog, reply)
+}
+
+// takeFetched takes the answer to a fetch.
+func (r *replica) takeFetched(from cluster.Process, m *fetched) {
+	before := r.next()
+	switch {
+	case r.seal != nil && r.seal.source == from.Node:
+		if r.take(&m.stretch); r.next() > before {
+			r.copyOn()
+		}
+	case r.voter != nil:
+		r.voter.takeSafely(&m.stretch)
+	}
+	// One whose answer was of no use is not asked again at once.
+	if r.voter != nil && len(m.entries) > 0 && r.next() >= m.first+uint64(len(m.entries)) {
+		if p := r.voter.peer(from); p != nil {
+			p.asked = 0
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package commitlog
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/clock"
+)
+
+// age returns how old a commit is. It goes by the frontier, since the clock may leap before the epoch that says so.
+func (l *Logs) age(ts clock.Timestamp) time.Duration {
+	frontier := l.board.Store.Load().Frontier // The view that is loaded after it has its epoch.
+	return l.board.View.Load().Epoch.Age(ts, frontier)
+}
+
+// trimHistory removes the oldest segments, while they are beyond the retention and stores in two
+// sites have their commits on disk.
+func (l *Logs) trimHistory() {
+	total := l.size()
+	var flushed clock.Timestamp
+	for {
+		oldest, through := l.oldestSegment()
+		if oldest == nil {
+			break
+		}
+		_, known := l.epoch.CutOf(oldest.name.Epoch)
+		if known && total <= l.retention.Bytes && l.age(through) <= l.retention.Age {
+			break
+		}
+		if flushed == 0 {
+			flushed = l.board.View.Load().Flushed()
+		}
+		// Control forgets an epoch only when it has been flushed.
+		if known && through > flushed {
+			break
+		}
+		total -= oldest.segments[0].size
+		oldest.trimOldest(actor.LogTrims)
+		l.restoring.trimmed = max(l.restoring.trimmed, through)
+	}
+	l.replicas = slices.DeleteFunc(l.replicas, func(r *replica) bool {
+		head := r.head()
+		r.runs = slices.DeleteFunc(r.runs, func(run *run) bool { return run != head && run.empty() })
+		return !r.current && len(r.runs) == 1 && head.empty()
+	})
+}
+
+// oldestSegment returns the run whose first segment ends earliest, of those that can spare it.
+func (l *Logs) oldestSegment() (oldest *run, through clock.Timestamp) {
+	for _, r := range l.replicas {
+		for _, run := range r.runs {
+			if !l.canTrim(r, run) {
+				continue
+			}
+			if _, closed := run.oldestEnd(); oldest == nil || closed < through {
+				oldest, through = run, closed
+			}
+		}
+	}
+	return oldest, through
+}
+
+func (l *Logs) canTrim(r *replica, run *run) bool {
+	switch {
+	case len(run.segments) == 0 || r.name.Epoch > l.epoch.Number:
+		return false
+	case r.name.Epoch == l.epoch.Number && run == r.head():
+		// After a restart, the last segment must tell how far the node had voted, and that the gap before it is no damage.
+		_, through := run.oldestEnd()
+		return len(run.segments) > 1 && through <= run.segments[len(run.segments)-1].durable
+	}
+	return len(run.segments) > 1 || !r.writing()
+}

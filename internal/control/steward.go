@@ -1,0 +1,329 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+)
+
+// maxPast bounds the epochs that are remembered for the change feed's sake alone.
+const maxPast = 1000
+
+// phase is where a member of the council stands on the next revision.
+//
+//	watching ──→ waiting ──→ acting ──→ (the council decides, and the next steward begins by watching)
+//	    │                      ↑ │
+//	    └──→ suspecting ───────┘ └─ if the adjudicators change, it seals the logs before it proposes
+type phase uint8
+
+const (
+	// watching finds nothing to change, or is in no position to.
+	watching phase = iota
+	// waiting has found something, and lets the news settle and the members before it act.
+	waiting
+	// suspecting no longer hears the adjudicator, and has asked whether the other voters do.
+	suspecting
+	// acting seeks the council's lead, and proposes as soon as it has that and, if need be, the cut.
+	acting
+)
+
+// steward is a member of the council as it looks after one revision.
+type steward struct {
+	// adopted is when this node learned of the revision.
+	adopted time.Duration
+	phase   phase
+	// since is when a change was first called for.
+	since time.Duration
+	// confirmed says that another voter has not heard the adjudicator either.
+	confirmed bool
+	// sealing is nil until it has begun to end the epoch.
+	sealing *sealing
+}
+
+// epochWatch is what a member of the council notes across the revisions of one epoch.
+type epochWatch struct {
+	// began is when this node learned of the epoch.
+	began time.Duration
+	// betterSince is since when another site has been a better home for the adjudicators, or 0.
+	betterSince time.Duration
+	// proven says that the first adjudicator has been well for settleTime of it.
+	proven bool
+	// highest is the highest frontier that any node has reported, and moved when it last rose.
+	highest clock.Timestamp
+	moved   time.Duration
+}
+
+// govern takes the next step towards another revision, if one is called for and this node's to bring about.
+func (c *Control) govern(view *cluster.View, now time.Duration) {
+	if !c.mayGovern(view, now) {
+		c.phase, c.moved = watching, now
+		return
+	}
+	c.standForElection(view, now)
+	change := c.wanted(view, now)
+	if next := c.nextPhase(change, view, now); next != c.phase {
+		if c.phase == watching || c.phase == suspecting {
+			c.since = now
+		}
+		c.phase = next
+	}
+	switch c.phase {
+	case suspecting:
+		c.voiceSuspicion(view, now)
+	case acting:
+		c.act(change, view, now)
+	}
+}
+
+// mayGovern reports whether this node has a vote in a council that can decide, and sees enough of the
+// cluster to judge it. It begins to recover its seat if the council needs that.
+func (c *Control) mayGovern(view *cluster.View, now time.Duration) bool {
+	s := c.council
+	if s == nil {
+		return false
+	}
+	c.chooseWitnesses(view, now)
+	can, mustRecover := s.canDecide(view)
+	if s.raft == nil && mustRecover && can && c.mayFound(view) {
+		c.recoverSeat(now)
+	}
+	// One that others ignore would draw the votes of the rest, and could never win.
+	if !can || s.raft == nil || isIgnored(view, c.board.Self.Node) {
+		return false
+	}
+	if view.Trouble == cluster.CutOff || !view.Self().Alive {
+		return false
+	}
+	return now >= c.inTouchSince+holdOff || c.epoch.Number == 0
+}
+
+// wanted returns the change that is called for. It has no reason if there is none.
+func (c *Control) wanted(view *cluster.View, now time.Duration) change {
+	stalled := c.stalled(view, now)
+	if len(c.epoch.Logs) > 0 {
+		c.proven = c.proven || now > max(c.began, c.peer(c.epoch.Logs[0].Adjudicator().Node).wellSince)+settleTime
+	}
+	if c.sealing != nil && c.sealOverdue(view, now) {
+		// What the seal lacks may be out of reach, and the logs can go on without it.
+		return c.plan(view, now, keepLogs).orBecause("the logs could not be sealed")
+	}
+	planned := c.plan(view, now, asNeeded)
+	switch {
+	case planned.ends:
+		ending := c.plan(view, now, endEpoch)
+		ending.reason = planned.reason
+		return ending
+	case stalled:
+		return c.plan(view, now, endEpoch).orBecause("commits had stalled")
+	case c.sealing != nil || c.anySealed(view):
+		return planned.orBecause("a log was sealed in vain")
+	}
+	return planned
+}
+
+func (c *Control) nextPhase(change change, view *cluster.View, now time.Duration) phase {
+	turn, _ := c.turn(view)
+	switch {
+	case c.confirmed && change.reason != "":
+		return acting
+	case turn == 0 && !change.ends && c.suspects(view, now):
+		return suspecting
+	case change.reason == "":
+		return watching
+	case c.phase == acting && c.sealing != nil:
+		return acting
+	case !c.council.hearsMajority(view):
+		return waiting
+	}
+	waited := time.Duration(0)
+	if c.phase == waiting || c.phase == acting {
+		waited = now - c.since
+	}
+	switch s := c.council; {
+	case waited < maxNews && c.inFlux(view, now) && c.canWait(change, view):
+		return waiting
+	case s.leads() || s.urged:
+		return acting
+	case waited < turn || s.anotherActs(view, now):
+		return waiting
+	}
+	return acting
+}
+
+func (c *Control) act(change change, view *cluster.View, now time.Duration) {
+	_, roundTrip := c.turn(view)
+	c.seekLead(now, roundTrip)
+	if !change.ends {
+		if c.council.mayPropose() {
+			c.council.propose(c.revise(change, view))
+		}
+		return
+	}
+	if c.sealing == nil {
+		c.env.Logger().Info("ending the epoch", "epoch", c.epoch.Number, "reason", change.reason)
+		c.sealing = newSealing(c.epoch, now)
+	}
+	if past, sealed := c.seal(view, now); sealed && c.council.mayPropose() {
+		c.env.Logger().Info("the logs are sealed", "epoch", c.epoch.Number, "after", (now - c.sealing.began).Round(time.Millisecond))
+		c.council.propose(c.succeed(change, past, view))
+	}
+}
+
+// sealOverdue reports whether sealing has taken far too long, although every adjudicator could go on.
+func (c *Control) sealOverdue(view *cluster.View, now time.Duration) bool {
+	_, roundTrip := c.turn(view)
+	lost := func(l cluster.Log) bool { return !view.Running(l.Adjudicator()) }
+	return c.epoch.Number > 0 && now > c.sealing.began+sealLimit+4*roundTrip && !slices.ContainsFunc(c.epoch.Logs, lost)
+}
+
+// standForElection has the council's next member elected as soon as those before it are overdue. That
+// does no harm if they come back, and otherwise takes two round trips out of a pause.
+func (c *Control) standForElection(view *cluster.View, now time.Duration) {
+	s := c.council
+	before := s.members[:s.self-1]
+	heard := func(member cluster.Process) bool { return c.peer(member.Node).heardWithin(quietAfter+pingEvery, now) }
+	if len(before) == 0 || slices.ContainsFunc(before, heard) {
+		return
+	}
+	if s.campaigned == 0 && !s.anotherActs(view, now) && s.hearsMajority(view) {
+		_, roundTrip := c.turn(view)
+		c.seekLead(now, roundTrip)
+	}
+}
+
+// inFlux reports whether a peer has just been lost or found, or may be about to be lost. After a takeover
+// that is so of the last adjudicator, which pings have yet to give up.
+func (c *Control) inFlux(view *cluster.View, now time.Duration) bool {
+	return now < c.began+quietAfter || slices.ContainsFunc(view.Peers[1:], func(p cluster.Peer) bool { return p.Alive && p.Quiet || now < p.Since+newsSpread })
+}
+
+// canWait reports whether commits go on without a change.
+func (c *Control) canWait(change change, view *cluster.View) bool {
+	if change.ends || c.sealing != nil || c.anySealed(view) {
+		return false
+	}
+	well := func(p cluster.Process) bool { return view.Running(p) && !view.Peer(p.Node).Status.SlowDisk }
+	return !slices.ContainsFunc(c.epoch.Logs, func(l cluster.Log) bool { return !c.epoch.Quorum(l.Voters).Commits(well) })
+}
+
+func (c *Control) anySealed(view *cluster.View) bool {
+	return slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool {
+		return p.Alive && p.Status.Revision == c.epoch.Revision && p.Status.Sealed
+	})
+}
+
+// stalled notes how far the frontiers are, and reports whether none has moved for stallLimit.
+func (c *Control) stalled(view *cluster.View, now time.Duration) bool {
+	for _, peer := range view.Peers {
+		if frontier := peer.Status.Store.Frontier; peer.Alive && frontier > c.highest {
+			c.highest, c.moved = frontier, now
+		}
+	}
+	return now > c.moved+stallLimit
+}
+
+// mayFound reports false in epoch 0 until every node of the cluster file is in touch. A node with an
+// empty disk cannot tell a new cluster from one that it has forgotten, but any of the others can.
+func (c *Control) mayFound(view *cluster.View) bool {
+	return c.epoch.Number > 0 || !slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool {
+		return !p.Alive || p.Status.Epoch > 0 || p.Status.Store.Frontier > 0 ||
+			len(p.Status.Links) < len(view.Peers)-1 || slices.ContainsFunc(p.Status.Links, func(l cluster.Link) bool { return l.RTT == 0 })
+	})
+}
+
+// turn returns how long this member waits for those before it, and its round trip to a majority.
+func (c *Control) turn(view *cluster.View) (wait, roundTrip time.Duration) {
+	s, slowDisk := c.council, view.Self().Status.SlowDisk
+	// If this member has had to recover its seat, the others are about to recover theirs.
+	recovered := !view.Running(s.members[s.self-1])
+	var trips []time.Duration
+	for i, member := range s.members {
+		peer := view.Peer(member.Node)
+		if !peer.Alive || !recovered && !peer.Status.Seated && !view.Running(member) {
+			continue
+		}
+		trips = append(trips, peer.RTT)
+		prompt := c.peer(member.Node).heardWithin(siteSilence, c.looked) && peer.RTT < farRoundTrip
+		if uint64(i+1) < s.self && prompt && (slowDisk || !peer.Status.SlowDisk) {
+			wait += turnLength
+		}
+	}
+	slices.Sort(trips)
+	if len(trips) > 0 {
+		roundTrip = trips[min(len(s.members)/2, len(trips)-1)]
+	}
+	if slowDisk {
+		wait += turnLength
+	}
+	return min(wait, maxTurns*turnLength), roundTrip
+}
+
+// revise completes a planned revision that keeps the logs.
+func (c *Control) revise(change change, view *cluster.View) *cluster.Epoch {
+	old, next := c.epoch, change.next
+	next.Cluster, next.Number, next.Revision, next.Reason = old.Cluster, old.Number, old.Revision+1, change.reason
+	next.Start, next.Checkpoint, next.Resumed, next.Past = old.Start, old.Checkpoint, old.Resumed, old.Past
+	next.Fled = old.Fled
+	for id := range next.Logs {
+		was, log := &old.Logs[id], &next.Logs[id]
+		former := was.VoterSets()
+		if c.settled(was, view) {
+			former = former[:1]
+		}
+		log.Former = slices.DeleteFunc(former, func(voters []cluster.Process) bool { return sameProcesses(voters, log.Voters) })
+		for _, holder := range was.Holders {
+			if next.Member(holder) != nil {
+				log.Holders = appendNew(log.Holders, holder)
+			}
+		}
+		if len(log.Former) > 0 || len(was.Former) > 0 {
+			next.Checkpoint = max(next.Checkpoint, c.highestFrontier(view))
+		}
+	}
+	return next
+}
+
+// settled reports whether a log's voters have taken the place of its former ones.
+func (c *Control) settled(log *cluster.Log, view *cluster.View) bool {
+	status := view.Peer(log.Adjudicator().Node).Status
+	return status.Revision == c.epoch.Revision && status.Settled
+}
+
+func (c *Control) highestFrontier(view *cluster.View) (highest clock.Timestamp) {
+	for _, peer := range view.Peers {
+		if peer.Alive && peer.Status.Epoch == c.epoch.Number {
+			highest = max(highest, peer.Status.Store.Frontier)
+		}
+	}
+	return highest
+}
+
+func sameProcesses(a, b []cluster.Process) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(p cluster.Process) bool { return !slices.Contains(b, p) })
+}
+
+// succeed completes a planned epoch, as the successor of this one.
+func (c *Control) succeed(change change, past cluster.Past, view *cluster.View) *cluster.Epoch {
+	next := change.next
+	next.Cluster, next.Number, next.Revision, next.Reason = c.epoch.Cluster, c.epoch.Number+1, c.epoch.Revision+1, change.reason
+	if c.epoch.Number == 0 {
+		next.Cluster = c.env.Rand().Uint64() | 1
+		return next
+	}
+	next.Start, next.Checkpoint, next.Past = past.Cut, past.Cut, append(slices.Clone(c.epoch.Past), past)
+	now := c.board.Clock.Now()
+	for _, member := range c.epoch.Members {
+		now = max(now, c.peer(member.ID).last.steady)
+	}
+	next.Resumed = c.epoch.Resumed
+	if now.Sub(past.Cut) > leap {
+		next.Resumed = now
+	}
+	for flushed := view.Flushed(); len(next.Past) > 1 && next.Past[0].Cut <= flushed &&
+		(len(next.Past) > maxPast || next.Age(next.Past[0].Cut, past.Cut) > c.settings.HistoryAge); {
+		next.Past = next.Past[1:]
+	}
+	return next
+}

@@ -1,0 +1,149 @@
+// Package listen keeps strangers' connections from using up a node's files, or from crowding out others.
+package listen
+
+import (
+	"container/list"
+	"hash/maphash"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// Sources share these queues by a hash, so that finding the longest takes no search among them.
+	queues = 32
+	// grace is the time that a new connection has for its first bytes to be read, however fast others come.
+	grace = 20 * time.Millisecond
+)
+
+// stage is how far a stranger has got.
+type stage uint8
+
+const (
+	silent stage = iota
+	// spoken is a connection whose first message has come whole.
+	spoken
+	stages
+)
+
+// Guard bounds the connections to one port that have yet to prove who they are. It is safe for concurrent use.
+//
+// A full port must not refuse newcomers, or whoever fills it keeps everyone out. So it drops a stranger
+// instead, from the largest crowd: the stage that has more connections, in that the address that has most,
+// and of those the oldest. A flood thus displaces itself, unless it comes from the address of an honest
+// client and is as far along. Even then that client has the time in which half the limit is replaced.
+type Guard struct {
+	limit func() int
+	seed  maphash.Seed
+
+	mu     sync.Mutex
+	queues [stages][queues]list.List
+	counts [stages]int
+}
+
+// NewGuard returns a guard whose limit may vary. It must stay above 0.
+func NewGuard(limit func() int) *Guard { return &Guard{limit: limit, seed: maphash.MakeSeed()} }
+
+// Stranger is a connection that a Guard may drop.
+type Stranger struct {
+	guard *Guard
+	drop  func()
+	queue int
+	since time.Time
+
+	// The guard's lock covers these. place is nil once the guard has let go of it.
+	stage stage
+	place *list.Element
+}
+
+// Admit counts a new connection. drop must end it, and must not block.
+func (g *Guard) Admit(from net.Addr, drop func()) *Stranger {
+	s := &Stranger{guard: g, drop: drop, queue: int(maphash.Bytes(g.seed, source(from)) % queues), since: time.Now()}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s.enter(silent)
+	return s
+}
+
+// source returns the part of an address that one machine cannot vary.
+func source(addr net.Addr) []byte {
+	tcp, ok := addr.(*net.TCPAddr)
+	if !ok {
+		return nil
+	}
+	if ip := tcp.IP.To4(); ip != nil {
+		return ip
+	}
+	return tcp.IP[:8]
+}
+
+// MakeRoom returns once one more connection is within the limit. It comes before each Accept, so under a
+// flood newcomers wait in the kernel's queue, where they take no file.
+func (g *Guard) MakeRoom() {
+	for {
+		victim, wait := g.evict(g.limit())
+		switch {
+		case victim != nil:
+			victim.drop()
+		case wait > 0:
+			time.Sleep(wait)
+		default:
+			return
+		}
+	}
+}
+
+// evict removes the connection that has to go, or says how long that still has. It does neither if there is room.
+func (g *Guard) evict(limit int) (victim *Stranger, wait time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.counts[silent]+g.counts[spoken] <= limit {
+		return nil, 0
+	}
+	crowd := &g.queues[silent]
+	if g.counts[spoken] > g.counts[silent] {
+		crowd = &g.queues[spoken]
+	}
+	longest := &crowd[0]
+	for i := range crowd {
+		if crowd[i].Len() > longest.Len() {
+			longest = &crowd[i]
+		}
+	}
+	victim = longest.Front().Value.(*Stranger)
+	if wait = grace - time.Since(victim.since); wait > 0 {
+		return nil, wait
+	}
+	victim.leave()
+	return victim, 0
+}
+
+func (s *Stranger) enter(at stage) {
+	s.stage, s.place = at, s.guard.queues[at][s.queue].PushBack(s)
+	s.guard.counts[at]++
+}
+
+func (s *Stranger) leave() {
+	if s.place != nil {
+		s.guard.queues[s.stage][s.queue].Remove(s.place)
+		s.guard.counts[s.stage]--
+		s.place = nil
+	}
+}
+
+// Spoke notes that the connection's first message has come whole.
+func (s *Stranger) Spoke() {
+	s.guard.mu.Lock()
+	defer s.guard.mu.Unlock()
+	if s.place != nil && s.stage == silent {
+		s.leave()
+		s.enter(spoken)
+	}
+}
+
+// Release takes a connection out of the count, because it has proved who it is, or has ended.
+func (s *Stranger) Release() {
+	s.guard.mu.Lock()
+	defer s.guard.mu.Unlock()
+	s.leave()
+}

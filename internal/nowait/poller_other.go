@@ -1,0 +1,29 @@
+//go:build !linux
+
+package nowait
+
+import "net"
+
+// Poller leaves all sockets to Go's poller, since it needs epoll to do better.
+type Poller struct{}
+
+// NewPoller returns a Poller.
+func NewPoller() (*Poller, error) { return new(Poller), nil }
+
+// Close has nothing to release.
+func (*Poller) Close() {}
+
+// Poll finds no socket waiting for it.
+func (*Poller) Poll() int { return 0 }
+
+// Listen changes nothing, since all sockets hear of input at once.
+func (*Poller) Listen() {}
+
+// Adopt returns a connection to use instead of conn.
+func (*Poller) Adopt(conn net.Conn) net.Conn { return Wrap(conn) }
+
+// Unhurried changes nothing either.
+func Unhurried(net.Conn) {}
+
+// HungUp reports whether the peer has closed a connection. It misses one that has left something to read.
+func HungUp(conn net.Conn) bool { return peekEnd(conn) }

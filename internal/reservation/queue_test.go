@@ -1,0 +1,187 @@
+package reservation
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/conflict"
+	"tidewater/internal/keys"
+	"tidewater/internal/lock"
+)
+
+const (
+	tick  = 10 * time.Millisecond
+	lease = time.Second
+)
+
+func rowKey(row int) keys.Key { return keys.Append(nil, keys.FirstUserTable, []byte{byte(row)}) }
+
+func forWriting(row int) lock.Lock { return lock.Lock{Mode: lock.Exclusive, Key: rowKey(row)} }
+
+func forReading(from, to int) lock.Lock {
+	return lock.Lock{Span: &conflict.Predicate{Span: keys.Span{Table: keys.FirstUserTable, Start: []byte{byte(from)}, End: []byte{byte(to)}}}}
+}
+
+// bench plays the adjudicator. A client keeps what it is granted for holdFor, and a commit takes no time.
+type bench struct {
+	Queue
+	t            *testing.T
+	now, holdFor time.Duration
+	tickets      uint64
+	commits      []*Request
+	// grantedAt has each reservation's grant, and longest is the longest wait of a commit.
+	grantedAt map[*Request]time.Duration
+	granted   []*Request
+	longest   time.Duration
+}
+
+// write is a commit's Subject.
+type write struct {
+	writes []keys.Write
+	since  time.Duration
+}
+
+func newBench(t *testing.T, holdFor time.Duration) *bench {
+	return &bench{t: t, now: time.Hour, holdFor: holdFor, grantedAt: map[*Request]time.Duration{}}
+}
+
+func (b *bench) request(locks ...lock.Lock) *Request {
+	b.tickets++
+	r := &Request{Client: Client{Ticket: b.tickets}, Age: clock.Timestamp(b.tickets), Locks: locks}
+	b.Enqueue(r)
+	b.serve()
+	return r
+}
+
+func (b *bench) commit(rows ...int) {
+	w := &write{since: b.now}
+	for _, row := range rows {
+		w.writes = append(w.writes, keys.Write{Key: rowKey(row)})
+	}
+	c := &Request{Subject: w}
+	b.commits = append(b.commits, c)
+	b.try(c)
+}
+
+func (b *bench) try(c *Request) {
+	w := c.Subject.(*write)
+	if o, blocked := b.Obstacle(c.Client, w.writes); blocked {
+		var locks []lock.Lock
+		for _, write := range w.writes {
+			locks = append(locks, lock.ForWrite(write))
+		}
+		b.Block(c, locks, o, b.now)
+		return
+	}
+	b.Done(c, false, b.now)
+	b.commits, b.longest = slices.DeleteFunc(b.commits, func(other *Request) bool { return other == c }), max(b.longest, b.now-w.since)
+}
+
+func (b *bench) serve() {
+	for r := b.Next(b.now); r != nil; r = b.Next(b.now) {
+		switch r.State() {
+		case Granted:
+			b.grantedAt[r], b.granted = b.now, append(b.granted, r)
+			b.StartLease(r, b.now, lease)
+		case Passing:
+			b.try(r)
+		case Deadlocked:
+			b.t.Fatal("a client with one request is in a deadlock")
+		}
+	}
+	if err := b.Check(b.commits); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func (b *bench) step() {
+	b.now += tick
+	b.granted = slices.DeleteFunc(b.granted, func(r *Request) bool {
+		if b.now >= b.grantedAt[r]+b.holdFor {
+			b.Release(r.Client, b.now)
+		}
+		return r.State() != Granted
+	})
+	b.Tick(b.now)
+	b.serve()
+}
+
+func TestEverybodyIsServedAndWritersInOrder(t *testing.T) {
+	const rows, holdFor = 8, 100 * time.Millisecond
+	for seed := range uint64(20) {
+		r, b := rand.New(rand.NewPCG(seed, 0)), newBench(t, holdFor)
+		var requests []*Request
+		for range 500 {
+			switch from := r.IntN(rows); r.IntN(12) {
+			case 0:
+				requests = append(requests, b.request(forWriting(from), forWriting(r.IntN(rows))))
+			case 1:
+				requests = append(requests, b.request(forReading(from, from+1+r.IntN(rows)), forWriting(r.IntN(4*rows))))
+			case 2, 3, 4, 5:
+				b.commit(from, r.IntN(rows), r.IntN(rows))
+			}
+			b.step()
+		}
+		for end := b.now + time.Minute; len(b.clients) > 0 && b.now < end; {
+			b.step()
+		}
+		if len(b.grantedAt) != len(requests) || len(b.commits) > 0 || b.longest > 4*holdFor {
+			t.Fatalf("seed %d: %d of %d requests were granted, and a commit waited %v", seed, len(b.grantedAt), len(requests), b.longest)
+		}
+		for i, younger := range requests {
+			for _, older := range requests[:i] {
+				written := older.Locks[len(older.Locks)-1]
+				if b.grantedAt[younger] < b.grantedAt[older] && slices.ContainsFunc(younger.Locks, func(l lock.Lock) bool { return l.Excludes(&written) }) {
+					t.Fatalf("seed %d: request %d passed %d, which writes one of its keys", seed, younger.Age, older.Age)
+				}
+			}
+		}
+	}
+}
+
+// There is always a request in line, and commits come to row 1 at a steady rate.
+func TestShareOfTheTime(t *testing.T) {
+	const holdFor, length = 100 * time.Millisecond, time.Minute
+	for name, c := range map[string]struct {
+		lock        lock.Lock
+		commitEvery time.Duration
+		least, most float64
+	}{
+		"a warm row":            {forWriting(1), 50 * time.Millisecond, 0.99, 1},
+		"a hot row":             {forWriting(1), time.Millisecond, 0.19, 0.22},
+		"a quiet predicate":     {forReading(0, 9), 2 * time.Second, 0.99, 1},
+		"a busy predicate":      {forReading(0, 9), 50 * time.Millisecond, 0.19, 0.25},
+		"beside the busy range": {forReading(2, 9), time.Millisecond, 0.99, 1},
+	} {
+		b := newBench(t, holdFor)
+		var last *Request
+		for start, next := b.now, b.now; b.now < start+length; b.step() {
+			for last == nil || last.State() == Granted {
+				last = b.request(c.lock, forWriting(100))
+			}
+			for ; next <= b.now; next += c.commitEvery {
+				b.commit(1)
+			}
+		}
+		if share := float64(len(b.grantedAt)-1) * float64(holdFor) / float64(length); share < c.least || share > c.most {
+			t.Errorf("%s was reserved for %.3f of the time, and not %v to %v", name, share, c.least, c.most)
+		}
+	}
+}
+
+// Otherwise a client that may only read a table could keep all who lock its rows in line for many seconds.
+func TestRestingReaderHoldsUpNobody(t *testing.T) {
+	b := newBench(t, lease)
+	b.request(forReading(0, 9))
+	for b.Count(Granted) > 0 {
+		b.commit(1)
+		b.step()
+	}
+	report, writer, narrow := b.request(forReading(0, 9)), b.request(forWriting(1)), b.request(forReading(2, 3))
+	if report.State() != Resting || writer.State() != Granted || narrow.State() != Granted {
+		t.Errorf("the report is %v, a writer %v, and a reader of other rows %v", report.State(), writer.State(), narrow.State())
+	}
+}

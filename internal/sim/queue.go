@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"bytes"
+
+	"tidewater/internal/keys"
+	"tidewater/internal/txn"
+)
+
+// The queue is an index on the jobs: each entry's value is the key of a job. When all clients take its
+// first entry, their reruns share a window on it, and the adjudicator fetches the next jobs into its stock.
+
+// jobsPerFill is more than the writes that open a window. Eight fills name every job once.
+const jobsPerFill = 32
+
+// take works on the first job, or fills the queue if it is empty. With an arg of 0 or 1 it also writes
+// a job that is further down, and so may be in stock.
+func (x *execution) take(s step) {
+	var entry, job keys.Key
+	if x.err == nil {
+		x.err = x.tx.Scan(keys.Span{Table: queueTable}, txn.ScanOptions{Expect: 1}, func(key keys.Key, value []byte) (bool, error) {
+			x.see(key, value)
+			entry, job = bytes.Clone(key), bytes.Clone(value)
+			return false, nil
+		})
+	}
+	if x.err != nil {
+		return
+	}
+	if entry == nil {
+		fill := x.bump(rowKey(cardTable, s.row), txn.Plain, 1)
+		for i := uint8(0); i < jobsPerFill && x.err == nil; i++ {
+			x.err = x.tx.Write(keys.Insert, rowKey(queueTable, i), rowKey(jobTable, fill*jobsPerFill+i))
+		}
+		return
+	}
+	x.err = x.tx.Write(keys.Delete, entry, nil)
+	x.bump(job, txn.Plain, 1)
+	if s.arg < 2 {
+		x.bump(rowKey(jobTable, job.Columns()[0]+2+5*s.arg), txn.Plain, 3)
+	}
+}

@@ -1,0 +1,203 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"tidewater/internal/keys"
+	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
+)
+
+const amendSchema = `
+	CREATE TABLE t (id int PRIMARY KEY, note text, x float8, small int2, n int, d numeric, j jsonb, day date, big bigint, last text);
+	CREATE TABLE guarded (id numeric PRIMARY KEY, checked int CHECK (checked >= 0), indexed int UNIQUE, n int);
+	INSERT INTO t VALUES (1, 'a', 1, 1, 1, 1, '1', '2000-01-01', 1, 'z');
+	INSERT INTO guarded VALUES (1, 1, 1, 1);
+	CREATE FUNCTION look_first() RETURNS void LANGUAGE plpgsql AS $$
+	DECLARE seen int;
+	BEGIN
+		SELECT n INTO seen FROM t WHERE id = 1 FOR UPDATE;
+		UPDATE t SET n = n + seen WHERE id = 1;
+	END $$`
+
+// watchedTx notes what an attempt does with the one row that it uses.
+type watchedTx struct {
+	txn.Tx
+	uses               int
+	was, wrote, recipe []byte
+	changed            keys.Parts
+	rows               string
+}
+
+func (w *watchedTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
+	return w.GetParts(key, mode, nil)
+}
+
+func (w *watchedTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
+	value, err := w.Tx.GetParts(key, mode, use)
+	if key.Table() >= keys.FirstUserTable {
+		w.uses, w.was = w.uses+1, value
+	}
+	return value, err
+}
+
+func (w *watchedTx) Write(op keys.Op, key keys.Key, value []byte) error {
+	w.uses, w.wrote = w.uses+1, bytes.Clone(value)
+	return w.Tx.Write(op, key, value)
+}
+
+func (w *watchedTx) Updated(changed keys.Parts)          { w.changed = changed }
+func (w *watchedTx) Amendable(_ keys.Key, recipe []byte) { w.recipe = recipe }
+
+func (db *database) watch(sql string) (*watchedTx, error) {
+	tx := db.begin(txn.Serializable)
+	defer tx.Rollback()
+	w := &watchedTx{Tx: tx}
+	var err error
+	w.rows, err = db.runIn(w, sql)
+	return w, err
+}
+
+// Each statement meets a change of each column. It may be amended only where it did not look.
+func TestUpdateIsNotAmendedOverWhatItSaw(t *testing.T) {
+	amended := 0
+	for _, sql := range []string{
+		"UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n",
+		"UPDATE t SET n = n + 1, last = note, d = d + big WHERE id = 1 RETURNING last, x, (SELECT j)",
+		"UPDATE t SET n = n + 1, big = n WHERE id = 1",
+		"UPDATE t SET n = n + 1, note = NULL WHERE id = 1 AND note = 'a' RETURNING note",
+		"UPDATE t SET n = n + d WHERE id = 1",
+		"UPDATE t SET d = d + x WHERE id = 1",
+		"UPDATE t SET n = n + 1 WHERE id = 1 AND big > 0",
+		"UPDATE t SET n = n + 1 WHERE id = 1 AND EXISTS (SELECT WHERE big > 0)",
+		"UPDATE t SET n = n + 1 FROM (VALUES (1)) v(a) WHERE id = 1 AND a = big",
+		"UPDATE t SET n = n + n WHERE id = 1",
+		"UPDATE t SET n = n + (SELECT big) WHERE id = 1",
+		"UPDATE t SET n = n + (SELECT n FROM t WHERE id = 1) WHERE id = 1",
+		"UPDATE t SET n = big + 1 WHERE id = 1",
+		"UPDATE t SET n = 5 - n WHERE id = 1",
+		"UPDATE t SET n = n * 2 WHERE id = 1",
+		"UPDATE t SET n = n + 0.5 WHERE id = 1",
+		"UPDATE t SET big = (big + 1)::int2 WHERE id = 1",
+		"UPDATE t SET big = big::int2 + 1 WHERE id = 1",
+		"UPDATE t SET n = n + 1, note = note || 'b' WHERE id = 1",
+		"UPDATE t SET (n, big) = (SELECT big, n) WHERE id = 1",
+		"UPDATE t SET d = d + 1 WHERE id = 1",
+		"UPDATE t SET day = day + 1 WHERE id = 1",
+		"UPDATE t SET id = 1, n = n + 1 WHERE id = 1",
+		"UPDATE guarded SET checked = checked + 1 WHERE id = 1",
+		"UPDATE guarded SET indexed = indexed + 1 WHERE id = 1",
+		"UPDATE guarded SET n = n + 1 WHERE id = 1 AND id::text = '1'",
+		"SELECT n FROM t WHERE id = 1; UPDATE t SET n = n + 1 WHERE id = 1",
+		"UPDATE t SET n = n + 1 WHERE id = 1; SELECT n FROM t WHERE id = 1",
+		"SELECT look_first()",
+	} {
+		for _, change := range []string{
+			"t SET note = NULL", "t SET x = 1e20", "t SET small = 7", "t SET n = -70000", "t SET d = 2.5", "t SET d = 2", "t SET j = '2'",
+			"t SET day = '2001-01-01'", "t SET big = -40000", "t SET last = 'y'", "guarded SET checked = 5", "guarded SET indexed = 5", "guarded SET n = 5",
+		} {
+			db := newDatabase(t, amendSchema)
+			first, err := db.watch(sql)
+			if err != nil || first.wrote == nil {
+				t.Fatalf("%s wrote nothing, with %v", sql, err)
+			}
+			if first.recipe == nil || first.uses != 2 {
+				break
+			}
+			db.must("UPDATE " + change)
+			again, err := db.watch(sql)
+			value, _, ok := types.Amend(nil, first.recipe, first.was, first.wrote, again.was)
+			if ok && (err != nil || !bytes.Equal(value, again.wrote) || first.rows != again.rows) {
+				t.Errorf("%s was amended over %s, which gives %x and %q, with %v", sql, change, again.wrote, again.rows, err)
+			}
+			if ok {
+				amended++
+			}
+		}
+	}
+	if amended < 150 {
+		t.Errorf("only %d were amended", amended)
+	}
+}
+
+func TestAmendingANumericGivesWhatRunningAgainWould(t *testing.T) {
+	db, random := newDatabase(t, "CREATE TABLE t (id int PRIMARY KEY, free numeric, money numeric(4, 2), tens numeric(3, -1)); INSERT INTO t VALUES (1)"), rand.New(rand.NewPCG(1, 2))
+	numbers := []string{"0", "0.00", "1", "-1", "0.005", "-0.005", "0.01", "-0.01", "1.50", "-1.50", "5", "-5", "45.25", "-45.25", "98.99", "-98.99", "0.015", "'NaN'", "NULL"}
+	number := func() string { return numbers[random.IntN(len(numbers))] }
+	for _, column := range []string{"free", "money", "tens"} {
+		amended := 0
+		for range 3000 {
+			sql := "UPDATE t SET " + column + " = " + column + []string{" + ", " - "}[random.IntN(2)] + number() + " WHERE id = 1"
+			db.must("UPDATE t SET " + column + " = " + number())
+			first, err := db.watch(sql)
+			if err != nil {
+				continue
+			}
+			db.must("UPDATE t SET " + column + " = " + number())
+			again, err := db.watch(sql)
+			if value, _, ok := types.Amend(nil, first.recipe, first.was, first.wrote, again.was); ok {
+				if amended++; err != nil || !bytes.Equal(value, again.wrote) {
+					t.Fatalf("%s made %x of %x, and then %x of %x with %v, but was amended to %x", sql, first.wrote, first.was, again.wrote, again.was, err, value)
+				}
+			}
+		}
+		if amended < 30 {
+			t.Errorf("%s was amended only %d times", column, amended)
+		}
+	}
+}
+
+func TestAmendingGivesWhatRunningAgainWould(t *testing.T) {
+	db, random := newDatabase(t, amendSchema), rand.New(rand.NewPCG(1, 2))
+	oneOf := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+	shuffle := func() {
+		db.must(fmt.Sprintf("UPDATE t SET note = %s, x = %s, small = %s, n = %s, d = %s, j = %s, big = %s, last = %s",
+			oneOf("NULL", "''", "repeat('n', 200)"), oneOf("NULL", "0.5"), oneOf("NULL", "0", "7", "32767", "-32768"),
+			oneOf("NULL", "-3", "900", "2147483647", "-2147483648"), oneOf("NULL", "1.50"), oneOf("NULL", "'[1]'"),
+			oneOf("NULL", "-1", "0", "70000", "9223372036854775807", "-9223372036854775808"), oneOf("NULL", "'y'")))
+	}
+	const beyondBigint = "big = big - (-9223372036854775807 - 1)"
+	for _, set := range []string{
+		"n = n + 1", "n = 4 + n", "n = n - 2147483647", "n = n + 3000000000", "n = n + id", "small = small - 1", "small = small + 40000",
+		"big = big + 9223372036854775807", beyondBigint, "big = big - 5, n = n + 5, note = 'b'",
+		"last = NULL, x = 2, n = n + 0", "d = 2.5, j = DEFAULT",
+	} {
+		sql, amended := "UPDATE t SET "+set+" WHERE id = 1", 0
+		for range 400 {
+			shuffle()
+			first, err := db.watch(sql)
+			if err != nil {
+				continue
+			}
+			shuffle()
+			again, err := db.watch(sql)
+			if first.recipe == nil || first.uses != 2 {
+				t.Fatalf("%s is not amendable", sql)
+			}
+			value, changed, ok := types.Amend([]byte("kept"), first.recipe, first.was, first.wrote, again.was)
+			if ok && err == nil && changed != again.changed {
+				t.Fatalf("%s: amending changed the parts %b, and running again %b", sql, changed, again.changed)
+			}
+			if ok && (err != nil || string(value) != "kept"+string(again.wrote)) {
+				t.Fatalf("%s on %x gives %x and %v, but was amended to %x", sql, again.was, again.wrote, err, value)
+			} else if ok {
+				amended++
+			}
+		}
+		if (amended == 0) != (set == beyondBigint) {
+			t.Errorf("%s was amended %d times", sql, amended)
+		}
+	}
+}
+
+func TestRowThatLacksAColumnIsNotAmended(t *testing.T) {
+	const sql = "UPDATE t SET n = n + 1 WHERE id = 1"
+	db := newDatabase(t, amendSchema+"; ALTER TABLE t ADD later int DEFAULT 5")
+	w, err := db.watch(sql)
+	if _, _, ok := types.Amend(nil, w.recipe, w.was, w.wrote, w.was); ok || err != nil {
+		t.Errorf("it was amended, or failed with %v", err)
+	}
+}

@@ -1,0 +1,192 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater/internal/cluster"
+	"tidewater/internal/control"
+	"tidewater/internal/keys"
+)
+
+// Verdict is what a report comes to.
+type Verdict struct {
+	Health Health `json:"health"`
+	// Summary and Survives are sentences. Survives says which further failure commits would outlast.
+	Summary  string   `json:"summary"`
+	Survives string   `json:"survives"`
+	Problems []string `json:"problems"`
+	// These say that commits would go on after the loss of any one site, or of any one node.
+	SurvivesSite bool `json:"survives_any_site"`
+	SurvivesNode bool `json:"survives_any_node"`
+	// Awaits is set while the cluster cannot safely go on without some nodes.
+	Awaits *Awaits `json:"awaits,omitempty"`
+}
+
+// Awaits is a control.Wait. What names its nodes, or their sites.
+type Awaits struct {
+	What        string           `json:"what"`
+	Nodes       []cluster.NodeID `json:"nodes"`
+	Restarted   []cluster.NodeID `json:"restarted"`
+	Abandonable bool             `json:"abandonable"`
+	Quorum      bool             `json:"quorum"`
+}
+
+func (a *Awaits) explain() string {
+	if !a.Abandonable {
+		return fmt.Sprintf("The cluster does not commit, and waits for %s, since too few of the nodes that decide on roles are within reach. Bring it back.", a.What)
+	}
+	var restarted []string
+	for _, node := range a.Restarted {
+		restarted = append(restarted, string(node))
+	}
+	return fmt.Sprintf("The cluster does not commit, and waits for %s. That is because %s restarted, and nobody within reach can tell whether a disk is old. "+
+		"Bring it back, or if it is lost for good see `tidewater member abandon --help`.", a.What, cmp.Or(list(restarted, "and"), "some node"))
+}
+
+// Health is the verdict in a word.
+type Health string
+
+const (
+	// Healthy means that nothing is wrong.
+	Healthy Health = "healthy"
+	// Degraded means that the cluster commits, and that something needs an operator or time.
+	Degraded Health = "degraded"
+	// Unavailable means that no node within reach commits. Nodes beyond reach may.
+	Unavailable Health = "unavailable"
+)
+
+func (r *Report) judge(view *cluster.View) Verdict {
+	v := Verdict{Health: Unavailable, Problems: r.problems(), Survives: "This node cannot tell which further failure the cluster would survive."}
+	serves := slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Status.Commits() })
+	wait := control.Awaited(view)
+	switch self := r.Member(r.Node); {
+	case self == nil:
+		v.Summary = fmt.Sprintf("%s has been removed from the cluster. Stop it, and ask another node.", r.Node)
+	case r.Epoch == 0:
+		v.Summary = fmt.Sprintf("%s is in no cluster yet. A new cluster starts once every node of its file is in touch with every other; "+
+			"a new node of an old cluster waits for `tidewater member add`.", r.Node)
+	case self.State == CutOff:
+		v.Summary = fmt.Sprintf("%s is cut off. It reaches no other site, so it commits nothing and serves no fresh read. "+
+			"The other two sites go on if they reach each other.", r.Node)
+	case wait != nil:
+		v.Awaits = &Awaits{wait.Describe(view), wait.Nodes, wait.Restarted, wait.Abandonable, wait.Quorum}
+		v.Summary = v.Awaits.explain()
+	case !serves || !outlasts(view, func(*cluster.Peer) bool { return false }):
+		v.Summary = "The cluster does not commit. That lasts a few seconds in a fail-over. " +
+			"If it lasts longer, the others cannot safely go on without the nodes that are out of reach: " +
+			"bring those back, or see \"A lost site\" in docs/runbook.md."
+	default:
+		v.Health, v.Summary = Degraded, "The cluster is degraded, and commits."
+		v.foresee(view)
+		if len(v.Problems) == 0 && v.SurvivesSite {
+			v.Health, v.Summary = Healthy, "The cluster is healthy."
+		}
+	}
+	return v
+}
+
+// foresee tries the loss of each site and of each node.
+func (v *Verdict) foresee(view *cluster.View) {
+	var sites, nodes []string
+	for _, site := range view.Epoch.Sites() {
+		if !outlasts(view, func(p *cluster.Peer) bool { return p.Site == site }) {
+			sites = append(sites, string(site))
+		}
+	}
+	for _, member := range view.Epoch.Members {
+		if !outlasts(view, func(p *cluster.Peer) bool { return p.Node == member.ID }) {
+			nodes = append(nodes, string(member.ID))
+		}
+	}
+	switch v.SurvivesSite, v.SurvivesNode = len(sites) == 0, len(nodes) == 0; {
+	case v.SurvivesSite:
+		v.Survives = "It would survive the loss of any one site, or of any one node."
+	case v.SurvivesNode:
+		v.Survives = fmt.Sprintf("It would survive the loss of any one more node, but not of site %s.", list(sites, "or"))
+	default:
+		v.Survives = fmt.Sprintf("It would not survive the loss of %s, nor of site %s: commits would stop.", list(nodes, "or"), list(sites, "or"))
+	}
+}
+
+// outlasts reports whether the nodes within reach could go on committing without those that are lost.
+// They must be in two sites, have every bucket and a good clock, and a majority of the council. And each log must
+// keep its adjudicator, or enough voters to be sealed.
+func outlasts(view *cluster.View, lost func(*cluster.Peer) bool) bool {
+	remains := func(p *cluster.Peer) bool { return p.Alive && !lost(p) }
+	sites, readable, stamps := map[cluster.Site]bool{}, keys.Set{}, false
+	for i := range view.Peers {
+		if peer := &view.Peers[i]; remains(peer) {
+			sites[peer.Site], readable, stamps = true, readable.Union(peer.Status.Store.Complete), stamps || !peer.Status.Fenced
+		}
+	}
+	seated := 0
+	for _, member := range view.Epoch.Council {
+		if remains(view.Peer(member.Node)) && control.IsSeated(view, member) {
+			seated++
+		}
+	}
+	for _, log := range view.Epoch.Logs {
+		stays := func(v cluster.Process) bool { return view.Running(v) && remains(view.Peer(v.Node)) }
+		if !stays(log.Adjudicator()) && !view.Epoch.Blocks(&log, stays) {
+			return false
+		}
+	}
+	return len(sites) >= 2 && readable == keys.All && stamps && 2*seated > len(view.Epoch.Council)
+}
+
+func (r *Report) problems() []string {
+	problems := []string{}
+	add := func(format string, args ...any) { problems = append(problems, fmt.Sprintf(format, args...)) }
+	reached := map[cluster.Site]bool{}
+	for _, site := range r.Sites {
+		reached[site.Name] = site.NodesUp > 0
+		switch {
+		case site.NodesUp == 0:
+			add("Site %s is out of reach.", site.Name)
+		case site.Buckets < keys.Buckets && r.Epoch > 0:
+			add("Site %s has %d of the %d buckets, and needs another site for the rest.", site.Name, site.Buckets, keys.Buckets)
+		}
+		if site.Refused > 0 {
+			add("Site %s is overloaded, and refuses %d requests a second.", site.Name, site.Refused)
+		}
+	}
+	for _, link := range r.Links {
+		problems = append(problems, link.problems()...)
+	}
+	for _, n := range r.Nodes {
+		switch {
+		case n.State == Abandoned:
+			add("%s was abandoned. Empty its data folder and start it, or remove it.", n.Name)
+		case n.State == Unreachable && reached[n.Site]:
+			add("%s is out of reach.", n.Name)
+		case n.State == Fenced:
+			add("%s takes no commits: its clock is %+.0f ms from the others (bound %.0f ms). Check its time service.", n.Name, n.ClockOffset, r.ClockBound)
+		case max(n.ClockOffset, -n.ClockOffset) > 2*r.ClockBound:
+			add("%s has a clock that is %+.0f ms from the others. It is fenced only once both other sites agree. Check its time service.", n.Name, n.ClockOffset)
+		case n.State == SlowDisk:
+			add("%s has a slow or full disk.", n.Name)
+		case n.State == Stuck:
+			add("%s is stuck: one of its cores has done nothing for seconds. Its log says which. Restart it if that lasts.", n.Name)
+		case n.State == Sluggish:
+			add("%s answers much more slowly than the other nodes of its site, and is given no role. Check its processor and network.", n.Name)
+		case n.State == Blocked:
+			add("%s cannot commit: its requests do not get through to an adjudicator.", n.Name)
+		case n.State == Stopping, n.State == CatchingUp, n.State == Draining:
+			add("%s is %s.", n.Name, n.State)
+		case n.State == Serving && n.BucketsOnDisk < n.BucketsAssigned:
+			add("%s is copying its rows, and has %d of its %d buckets.", n.Name, n.BucketsOnDisk, n.BucketsAssigned)
+		}
+	}
+	return problems
+}
+
+// list joins words as a sentence does: a, b or c.
+func list(words []string, conjunction string) string {
+	if last := len(words) - 1; last > 0 {
+		return fmt.Sprintf("%s %s %s", strings.Join(words[:last], ", "), conjunction, words[last])
+	}
+	return strings.Join(words, "")
+}

@@ -1,0 +1,190 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
+	"tidewater/internal/recent"
+)
+
+const (
+	// These three hold a repair to about 10 MB a second. At 40, repairs halved a busy cluster's commits.
+	copiesAtOnce   = 16
+	copyChunkBytes = 64 << 10
+	copyPace       = 100 * time.Millisecond
+
+	copyTimeout = 5 * time.Second
+)
+
+// Copier fills the buckets that a store has begun to hold, from stores that have them.
+//
+// The store takes a new bucket's writes from the moment that it holds it. The copy supplies the
+// rest, a chunk at a time, each from any store and as of any timestamp after that moment. The newer
+// version of a row wins. So once the store's own frontier has passed the newest chunk, it is exact.
+type Copier struct {
+	env   actor.Env
+	board *cluster.Board
+	store *Store
+	// active are the buckets being copied, in the order begun.
+	active []*bucketCopy
+}
+
+type bucketCopy struct {
+	// request is the chunk that is wanted next. Its id is 0 unless a reply is awaited.
+	request copyRequest
+	newest  clock.Timestamp
+	tried   []cluster.NodeID
+	// due is when to ask, or to ask another. It is ignored while a chunk is being written.
+	asked, due time.Duration
+	writing    bool
+}
+
+// NewCopier returns a copier for the store.
+func NewCopier(env actor.Env, board *cluster.Board, store *Store) *Copier {
+	return &Copier{env: env, board: board, store: store}
+}
+
+// Flush starts copies and asks for chunks. It must be called after every change of the held buckets.
+func (c *Copier) Flush() {
+	missing := c.store.Held().Without(c.store.complete)
+	for bucket := range c.store.copied {
+		missing.Remove(bucket)
+	}
+	c.active = slices.DeleteFunc(c.active, func(b *bucketCopy) bool { return !missing.Has(b.request.bucket) })
+	for _, b := range c.active {
+		missing.Remove(b.request.bucket)
+	}
+	for bucket := range missing.Each() {
+		if len(c.active) == copiesAtOnce {
+			break
+		}
+		start, _ := bucketBounds(bucket)
+		c.active = append(c.active, &bucketCopy{request: copyRequest{bucket: bucket, from: start, atLeast: c.store.Frontier()}})
+	}
+	for _, b := range c.active {
+		if now := c.env.Now(); !b.writing && now >= b.due {
+			c.ask(b, now)
+		}
+	}
+}
+
+func (c *Copier) ask(b *bucketCopy, now time.Duration) {
+	view, avoided := c.board.View.Load(), append(slices.Clip(b.tried), c.board.Self.Node)
+	peer := holder(c.board, view, b.request.bucket, b.request.atLeast, avoided, "")
+	// Every commit passes through a lone adjudicator's machine, so that is spared if it can be.
+	if logs := view.Epoch.Logs; peer != nil && len(logs) == 1 && peer.Process == logs[0].Adjudicator() {
+		peer = cmp.Or(holder(c.board, view, b.request.bucket, b.request.atLeast, append(avoided, peer.Node), ""), peer)
+	}
+	if peer == nil {
+		b.tried, b.due = nil, now+copyPace
+		return
+	}
+	// A chunk that is asked for again keeps its id, since the first answer may only be late.
+	b.request.id, b.tried = cmp.Or(b.request.id, c.env.Rand().Uint64()|1), append(b.tried, peer.Node)
+	b.asked, b.due = now, now+copyTimeout
+	request := b.request
+	c.env.Send(peer.Node, actor.Frontier, &request)
+}
+
+// Handle reports whether the message was for the copier.
+func (c *Copier) Handle(message any) bool {
+	m, ok := message.(*copyReply)
+	if !ok {
+		return false
+	}
+	i := slices.IndexFunc(c.active, func(b *bucketCopy) bool { return b.request.id == m.id })
+	// Chunks that were asked for later are queued behind this one. Asking again would lengthen the queue.
+	for _, later := range c.active {
+		if later.request.id != 0 && len(m.rows) > 0 && (i < 0 || later.asked >= c.active[i].asked) {
+			later.due = c.env.Now() + copyTimeout
+		}
+	}
+	if i < 0 || m.id == 0 {
+		return true
+	}
+	b := c.active[i]
+	b.request.id, b.due = 0, b.asked+copyPace
+	if m.refusal != Answered {
+		return true
+	}
+	if m.at < horizon(c.store.Frontier()) {
+		// One of its rows may have been deleted since, and the tombstone that would outdo it is gone.
+		b.request.atLeast = c.store.Frontier()
+		return true
+	}
+	b.tried, b.newest, b.writing = nil, max(b.newest, m.at), true
+	running := c.store.running()
+	c.store.background(actor.StoreWrites, func() error { return c.store.writer.writeCopy(m.rows, running) }, func(ok bool) {
+		if !ok {
+			return
+		}
+		b.writing = false
+		if m.more {
+			b.request.from = successor(m.rows[len(m.rows)-1].Key)
+		} else if i := slices.Index(c.active, b); i >= 0 {
+			c.active = slices.Delete(c.active, i, i+1)
+			c.store.copied[b.request.bucket] = b.newest
+		}
+	})
+	return true
+}
+
+// serveCopy sends a chunk from the Engine, after first bringing that up to date if need be.
+func (s *Store) serveCopy(to cluster.NodeID, m *copyRequest) {
+	refuse := func(why Refusal) { s.env.Send(to, actor.Frontier, &copyReply{id: m.id, refusal: why}) }
+	switch {
+	case !s.complete.Has(m.bucket):
+		refuse(NotHere)
+		return
+	case s.Frontier() < m.atLeast:
+		refuse(Behind)
+		return
+	case s.open().start < m.atLeast:
+		s.cut(s.Frontier(), s.Held())
+	}
+	// This empty job waits its turn behind the layers that are being written.
+	s.background(actor.StoreWrites, func() error { return nil }, func(ok bool) {
+		newest := len(s.layers) - 1
+		for s.layers[newest].base == nil {
+			newest--
+		}
+		b := s.layers[newest].base
+		if !ok || !b.complete.Has(m.bucket) || b.at < m.atLeast {
+			refuse(NotHere)
+			return
+		}
+		b.refs.Add(1)
+		s.background(actor.Reads, func() error {
+			reply, err := readChunk(b, m.bucket, m.from)
+			if err == nil {
+				reply.id = m.id
+				s.env.Send(to, actor.Frontier, reply)
+			}
+			return err
+		}, func(ok bool) {
+			b.release()
+			if !ok {
+				refuse(NotHere)
+			}
+		})
+	})
+}
+
+func readChunk(b *base, bucket keys.Bucket, from []byte) (*copyReply, error) {
+	reply := &copyReply{at: b.at}
+	_, end := bucketBounds(bucket)
+	it, err := b.Iterate(from, end)
+	if err != nil {
+		return nil, err
+	}
+	var copies recent.Arena
+	for reply.more = it.First(); reply.more && copies.Size() < copyChunkBytes; reply.more = it.Next() {
+		reply.rows = append(reply.rows, parseRow(copies.Copy(it.Key()), copies.Copy(it.Value())))
+	}
+	return reply, it.Close()
+}

@@ -1,0 +1,94 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/recent"
+	"tidewater/internal/wire"
+)
+
+// In the Engine a row lies under its own key. Its value is its version, with the top bit set if it
+// is deleted, and then its content. Table 0 of bucket 0 is the store's own.
+var checkpointKey = []byte("\x00\x00\x00\x00\x00checkpoint")
+
+const (
+	// These begin the entries of the two expiry queues.
+	tombstonePrefix = "\x00\x00\x00\x00\x00expiry"
+	namePrefix      = "\x00\x00\x00\x00\x00names"
+
+	headerLen  = 8
+	deletedBit = 1 << 63
+)
+
+func appendValue(buf []byte, row recent.Row) []byte {
+	header := uint64(row.Version)
+	if row.Value == nil {
+		header |= deletedBit
+	}
+	return append(binary.BigEndian.AppendUint64(buf, header), row.Value...)
+}
+
+// parseRow returns a Row that points into key and value. An empty value is a key never written, or
+// one that an Iterator could not read, and will report.
+func parseRow(key keys.Key, value []byte) recent.Row {
+	row := recent.Row{Key: key}
+	if len(value) > 0 {
+		header := binary.BigEndian.Uint64(value)
+		row.Version = clock.Timestamp(header &^ deletedBit)
+		if header&deletedBit == 0 {
+			row.Value = value[headerLen:len(value):len(value)]
+		}
+	}
+	return row
+}
+
+// shelfKey returns the key that has these columns in a bucket and a table.
+func shelfKey(bucket keys.Bucket, table keys.Table, columns []byte) []byte {
+	buf := append(make([]byte, 0, keys.HeaderLen+len(columns)), byte(bucket))
+	return append(binary.BigEndian.AppendUint32(buf, uint32(table)), columns...)
+}
+
+// bucketBounds returns the bounds of all rows in a bucket.
+func bucketBounds(bucket keys.Bucket) (start, end []byte) {
+	return shelfKey(bucket, 1, nil), shelfKey(bucket, ^keys.Table(0), nil)
+}
+
+// checkpoint is written with every layer, and says what the Engine holds: for the complete buckets,
+// exactly the commits up to at. So a store that loses its newest batches is merely behind.
+type checkpoint struct {
+	at       clock.Timestamp
+	complete keys.Set
+	// running is how long processes have had the store open, in all, by their monotonic clocks.
+	running time.Duration
+}
+
+func (p *checkpoint) Fields(c *wire.Codec) {
+	wire.Fixed(c, &p.at)
+	p.complete.Fields(c)
+	wire.Int(c, &p.running)
+}
+
+func (p *checkpoint) encode() []byte { return wire.Append([]byte{wire.Version}, p) }
+
+func readCheckpoint(s Snapshot) (checkpoint, error) {
+	value, err := s.Get(checkpointKey)
+	switch {
+	case err != nil:
+		return checkpoint{}, fmt.Errorf("%w: %w", ErrDamaged, err)
+	case len(value) == 0:
+		// An empty store has every commit up to the beginning of time.
+		return checkpoint{complete: keys.All}, nil
+	case value[0] != wire.Version:
+		return checkpoint{}, fmt.Errorf("the store has format %d and this release reads only %d; run the release that wrote it",
+			value[0], wire.Version)
+	}
+	var p checkpoint
+	if err := wire.Decode(value[1:], &p); err != nil {
+		return p, fmt.Errorf("%w: its checkpoint is unreadable", ErrDamaged)
+	}
+	return p, nil
+}

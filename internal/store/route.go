@@ -1,0 +1,59 @@
+package store
+
+import (
+	"slices"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
+)
+
+// holder returns the store to ask for a bucket: the nearest that has it and has not been tried, and
+// in one site the first copy, whose rows are in its cache. Those that are late, lag or are about to stop come
+// last. It returns nil if there is none.
+func holder(board *cluster.Board, view *cluster.View, bucket keys.Bucket, at clock.Timestamp, tried []cluster.NodeID, late cluster.NodeID) *cluster.Peer {
+	var second, fallback *cluster.Peer
+	for i := range view.Peers {
+		peer := &view.Peers[i]
+		switch {
+		case second != nil && peer.Site != second.Site:
+			return second
+		case !peer.Alive || !peer.Status.Store.Complete.Has(bucket) || slices.Contains(tried, peer.Node):
+		case !prompt(board, peer, at) || peer.Node == late:
+			if fallback == nil {
+				fallback = peer
+			}
+		case peer.Second.Has(bucket):
+			second = peer
+		default:
+			return peer
+		}
+	}
+	if second != nil {
+		return second
+	}
+	return fallback
+}
+
+func prompt(board *cluster.Board, peer *cluster.Peer, at clock.Timestamp) bool {
+	frontier := peer.Status.Store.Frontier
+	if peer.Process == board.Self {
+		// After a stall the frontier leaps, and a view from just before would send the waiting reads to another site.
+		frontier = max(frontier, board.Store.Load().Frontier)
+	}
+	return !peer.Quiet && !peer.Status.Closing && at.Sub(frontier) < maxLag
+}
+
+// Near reports whether a read of a bucket is best had within this node's site. Any goroutine may call it.
+func (c *Client) Near(view *cluster.View, bucket keys.Bucket, at clock.Timestamp) bool {
+	peer := holder(c.board, view, bucket, at, nil, c.Late())
+	return peer != nil && peer.Site == view.Self().Site
+}
+
+// scanHolder is holder for a scan, which would rather wait for a late store than cross a wide-area link.
+func (c *Client) scanHolder(view *cluster.View, bucket keys.Bucket, p *piece) *cluster.Peer {
+	if peer := holder(c.board, view, bucket, p.read.At, p.tried, c.Late()); peer == nil || peer.Site == view.Self().Site {
+		return peer
+	}
+	return holder(c.board, view, bucket, p.read.At, p.tried, "")
+}

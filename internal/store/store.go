@@ -1,0 +1,271 @@
+// Package store keeps a node's share of its site's copy of the rows, and reads them at any recent
+// timestamp.
+//
+// Time is cut into layers of about a second. A layer is a snapshot of the Engine at its start, plus
+// the writes since then in memory. When a layer ends, the newest version of each key goes to the
+// Engine under the plain key. So a row that is written a thousand times a second costs one write, a
+// read is one point look-up, and old versions go away in compaction once no layer's snapshot holds
+// them. journal/stores.md compares this with putting the timestamp in the key.
+package store
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
+	"tidewater/internal/recent"
+)
+
+const (
+	layerAge     = time.Second
+	idleLayerAge = 10 * time.Second
+	layerBytes   = 16 << 20
+	// maxUnwritten is how much may wait for a slow disk before the store stops taking commits.
+	maxUnwritten = 256 << 20
+
+	// Every layer is kept for minKept, which is time enough for a gateway's pin to arrive. After that
+	// it is kept while memory is plenty, or while it is pinned and memory is not short.
+	minKept       = 3 * time.Second
+	maxUnpinned   = 30 * time.Second
+	plentyBytes   = 32 << 20
+	maxPinnedSize = 512 << 20
+
+	// flushEvery bounds the log that a restart has to replay.
+	flushEvery = 30 * time.Second
+)
+
+// layer serves reads at timestamps from start to end.
+type layer struct {
+	start, end clock.Timestamp
+	// held is the buckets whose writes it has.
+	held   keys.Set
+	writes *recent.Writes
+	// base is nil until the layer before has been written, which then serves in its place.
+	base *base
+	// dropped is the tables that were dropped in it.
+	dropped        []keys.Table
+	opened, closed time.Duration
+}
+
+// base is a snapshot of the Engine, closed when its layer and its last reader have let go. The
+// zero value has no buckets, and needs no closing.
+type base struct {
+	Snapshot
+	checkpoint
+	refs       atomic.Int32
+	users      *atomic.Int32
+	graveyards graveyards
+	pages      pages
+}
+
+func (s *Store) newBase(snapshot Snapshot, p checkpoint) *base {
+	b := &base{Snapshot: snapshot, checkpoint: p, users: &s.users}
+	b.refs.Store(1)
+	s.users.Add(1)
+	return b
+}
+
+func (b *base) release() {
+	if b.refs.Add(-1) == 0 && b.Snapshot != nil {
+		b.Close()
+		b.users.Add(-1)
+	}
+}
+
+// Store is a node's rows. Any goroutine may Get and Scan. All else belongs to the frontier's core.
+type Store struct {
+	env    actor.Env
+	writer writer
+	// born is when, by this process's monotonic clock, the store would have been begun had it never been closed.
+	born time.Duration
+
+	// mu guards the layers against readers. The core need not hold it to look at them.
+	mu sync.RWMutex
+	// layers are in order. The last is open, and ends at the frontier.
+	layers []*layer
+
+	// complete is the buckets that the next checkpoint will name.
+	complete keys.Set
+	// copied holds, for buckets whose copy has ended, the timestamp from which they are complete.
+	copied map[keys.Bucket]clock.Timestamp
+	// written is the last checkpoint in the Engine, and flushed the last that is surely on disk.
+	written, flushed checkpoint
+	// A flush is wanted as soon as flushThrough has been written.
+	flushThrough clock.Timestamp
+	flushing     bool
+	flushedAt    time.Duration
+
+	// damage is the first error that the Engine has given, and users counts its bases and background jobs.
+	damage    atomic.Pointer[error]
+	users     atomic.Int32
+	condition condition
+}
+
+// Open returns the store in engine. nameAge is how long the rows of keys.NameTable live.
+func Open(env actor.Env, engine Engine, nameAge time.Duration) (*Store, error) {
+	snapshot := engine.Snapshot()
+	p, err := readCheckpoint(snapshot)
+	if err != nil {
+		return nil, errors.Join(err, snapshot.Close())
+	}
+	now := env.Now()
+	s := &Store{
+		env:      env,
+		writer:   newWriter(engine, nameAge),
+		born:     now - p.running,
+		complete: p.complete,
+		copied:   map[keys.Bucket]clock.Timestamp{},
+		written:  p, flushed: p, flushedAt: now,
+	}
+	s.layers = []*layer{{start: p.at, end: p.at, held: p.complete, writes: recent.New(nil), base: s.newBase(snapshot, p), opened: now}}
+	return s, nil
+}
+
+// Close lets go of the Engine's snapshots. All reads and background work must have ended.
+func (s *Store) Close() { s.vacate(0) }
+
+func (s *Store) open() *layer { return s.layers[len(s.layers)-1] }
+
+// Frontier returns the timestamp up to which the store has every write to its buckets.
+func (s *Store) Frontier() clock.Timestamp { return s.open().end }
+
+// Held returns the buckets whose writes the store takes.
+func (s *Store) Held() keys.Set { return s.open().held }
+
+// Status returns what the store can tell its peers.
+func (s *Store) Status() cluster.StoreStatus {
+	return cluster.StoreStatus{
+		Complete: s.written.complete.Intersect(s.complete), Frontier: s.Frontier(),
+		Durable: s.flushed.complete.Intersect(s.complete), Flushed: s.flushed.at,
+	}
+}
+
+// Backlogged reports whether the disk is so far behind that the store should be given no more.
+func (s *Store) Backlogged() bool {
+	size := 0
+	for i := len(s.layers) - 1; s.layers[i].base == nil; i-- {
+		size += s.layers[i-1].writes.Size()
+	}
+	return size > maxUnwritten
+}
+
+// Advance moves the frontier to through. It calls commits, which must pass apply every write up to
+// there, in timestamp order.
+func (s *Store) Advance(through clock.Timestamp, commits func(apply func(clock.Timestamp, []keys.Write))) {
+	l := s.open()
+	s.mu.Lock()
+	commits(func(ts clock.Timestamp, writes []keys.Write) {
+		for _, w := range writes {
+			if l.held.Has(w.Key.Bucket()) {
+				l.writes.Add(w.Key, w.Key.Hash(), ts, w.Value)
+			}
+			if table, ok := w.Key.DroppedTable(); ok {
+				l.dropped = append(l.dropped, table)
+			}
+		}
+	})
+	l.end = through
+	s.mu.Unlock()
+	if l.writes.Size() > layerBytes {
+		s.cut(through, l.held)
+	}
+}
+
+// Hold changes the buckets that the store keeps. New ones are empty until they have been copied.
+func (s *Store) Hold(buckets keys.Set) { s.cut(s.Frontier(), buckets) }
+
+// Restart discards every row, and moves the frontier ahead to at.
+func (s *Store) Restart(at clock.Timestamp) { s.cut(at, keys.Set{}) }
+
+// FlushSoon has everything up to the frontier put on disk, without waiting for the usual time.
+func (s *Store) FlushSoon() {
+	s.flushThrough = s.Frontier()
+	s.cut(s.Frontier(), s.Held())
+}
+
+// cut ends the open layer, has it written, and opens one that holds these buckets from start on.
+func (s *Store) cut(start clock.Timestamp, held keys.Set) {
+	if !s.Sound() {
+		s.vacate(start)
+		return
+	}
+	old, now := s.open(), s.env.Now()
+	old.closed = now
+	for bucket, from := range s.copied {
+		if from <= old.end {
+			s.complete.Add(bucket)
+		}
+		if from <= old.end || !held.Has(bucket) {
+			delete(s.copied, bucket)
+		}
+	}
+	s.complete = s.complete.Intersect(held)
+	next := &layer{start: start, end: start, held: held, writes: recent.New(old.writes), opened: now}
+	s.mu.Lock()
+	s.layers = append(s.layers, next)
+	s.mu.Unlock()
+
+	p := checkpoint{at: start, complete: s.complete, running: s.running()}
+	cleared := held.Without(old.held).Union(old.held.Without(held))
+	var snapshot Snapshot
+	s.background(actor.StoreWrites, func() (err error) {
+		snapshot, err = s.writer.writeLayer(old, cleared, p)
+		return err
+	}, func(ok bool) {
+		if ok {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			next.base, s.written = s.newBase(snapshot, p), p
+		} else if snapshot != nil {
+			snapshot.Close()
+		}
+	})
+}
+
+// background runs work on the Engine, and then tells done whether the store is still undamaged. Any
+// error is damage, and no work begins after that, or a checkpoint could cover a layer that is missing.
+func (s *Store) background(lane actor.Lane, work func() error, done func(ok bool)) {
+	s.users.Add(1)
+	s.env.Background(lane, func() {
+		if s.failed() {
+			return
+		}
+		if err := work(); err != nil {
+			s.fail(err)
+		}
+	}, func() {
+		done(!s.failed())
+		s.users.Add(-1)
+	})
+}
+
+func (s *Store) running() time.Duration { return s.env.Now() - s.born }
+
+// Tend does what time has made due. The view's pins say which snapshots are still being read.
+func (s *Store) Tend(view *cluster.View) {
+	if !s.Sound() {
+		return
+	}
+	l, now := s.open(), s.env.Now()
+	busy := l.writes.Size() > 0 && now > l.opened+layerAge || len(s.copied) > 0 && now > l.opened+copyPace
+	if l.base != nil && (busy || l.end > l.start && now > l.opened+idleLayerAge) {
+		s.cut(l.end, l.held)
+	}
+	s.forget(view, now)
+
+	wanted := s.flushed.at < s.flushThrough && s.flushThrough <= s.written.at ||
+		!s.written.complete.Without(s.flushed.complete).Empty() && s.written.complete == l.held
+	if p := s.written; !s.flushing && p != s.flushed && (wanted || now > s.flushedAt+flushEvery) {
+		s.flushing = true
+		s.background(actor.StoreFlushes, s.writer.engine.Flush, func(ok bool) {
+			if ok {
+				s.flushing, s.flushed, s.flushedAt = false, p, s.env.Now()
+			}
+		})
+	}
+}

@@ -1,0 +1,137 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/actor/actortest"
+)
+
+func putRow(t *testing.T, engine Engine) {
+	batch := engine.NewBatch()
+	batch.Set([]byte("key"), []byte("value"))
+	if err := batch.Commit(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// diskWithStore puts a closed store on the disk. If filled is set it has one row.
+func diskWithStore(t *testing.T, fs vfs.FS, filled bool) vfs.FS {
+	engine := openTestEngine(t, fs, 1<<20)
+	if filled {
+		putRow(t, engine)
+	}
+	if err := errors.Join(engine.Flush(), engine.Close()); err != nil {
+		t.Fatal(err)
+	}
+	return fs
+}
+
+func expectRow(t *testing.T, fs vfs.FS, dir string) {
+	t.Helper()
+	engine, err := OpenPebble(fs, dir, 1<<20, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	snapshot := engine.Snapshot()
+	value, err := snapshot.Get([]byte("key"))
+	if string(value) != "value" {
+		t.Errorf("%s has %q (%v) for its row", dir, value, err)
+	}
+	if err := errors.Join(snapshot.Close(), engine.Close()); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Each write and sync that opening takes is failed in turn, alone. Those of Pebble's own goroutines
+// are spared, since it ends the whole program if one of them cannot write the manifest.
+func TestFailedWriteAtOpeningIsNotDamage(t *testing.T) {
+	writes := []errorfs.OpKind{errorfs.OpCreate, errorfs.OpRename, errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo}
+	refused := 0
+	for doomed := int32(1); ; doomed++ {
+		fs := diskWithStore(t, vfs.NewMem(), true)
+		var seen atomic.Int32
+		failing := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if slices.Contains(writes, op.Kind) && bytes.Contains(debug.Stack(), []byte("OpenPebble")) && seen.Add(1) == doomed {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		engine, err := OpenPebble(failing, "store", 1<<20, slog.New(slog.DiscardHandler))
+		if err == nil {
+			engine.Close()
+		} else if refused++; errors.Is(err, ErrDamaged) {
+			t.Fatalf("when write %d fails: %v", doomed, err)
+		}
+		if seen.Load() < doomed {
+			break
+		}
+		expectRow(t, fs, "store")
+	}
+	if refused == 0 {
+		t.Fatal("no failed write kept the store from opening")
+	}
+}
+
+type crashingEnv struct {
+	actor.Env
+	crash error
+}
+
+func (e *crashingEnv) Crash(err error) { e.crash = err }
+
+func TestFailedFlushEndsTheProcessAndKeepsTheStore(t *testing.T) {
+	fs := diskWithStore(t, vfs.NewMem(), true)
+	var failed atomic.Bool
+	failing := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && isTable(op.Path) && !failed.Swap(true) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	engine, err := OpenPebble(failing, "store", 1<<20, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	env := &crashingEnv{Env: actortest.NewEnv(t)}
+	s, err := Open(env, engine, time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	putRow(t, engine)
+	if err := engine.Flush(); err != nil || !failed.Load() {
+		t.Fatalf("the flush should have failed once, and then succeeded: %v", err)
+	}
+	if givenUp := s.Mend(); givenUp || env.crash == nil || errors.Is(env.crash, ErrDamaged) {
+		t.Errorf("the store was given up: %v; the process ended with %v", givenUp, env.crash)
+	}
+	s.Close()
+	if err := engine.Close(); err != nil {
+		t.Fatal(err)
+	}
+	expectRow(t, fs, "store")
+}
+
+func TestEmptyStoreDoesNotReplaceOneThatWasSetAside(t *testing.T) {
+	fs := vfs.NewMem()
+	for _, filled := range []bool{true, false} {
+		if err := SetAside(diskWithStore(t, fs, filled), "store"); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := fs.Stat("store"); err == nil {
+			t.Fatal("the store is still in its place")
+		}
+	}
+	expectRow(t, fs, "store.damaged")
+}

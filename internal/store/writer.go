@@ -1,0 +1,105 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/keys"
+	"tidewater/internal/recent"
+)
+
+// writer makes all changes to the Engine. It runs in one lane, and so sees no other change.
+type writer struct {
+	engine  Engine
+	nameAge time.Duration
+	// tombstones are due by the cluster's time, and names by the store's running time.
+	tombstones, names expiryQueue
+	value             []byte
+}
+
+func newWriter(engine Engine, nameAge time.Duration) writer {
+	return writer{
+		engine: engine, nameAge: nameAge,
+		tombstones: expiryQueue{prefix: tombstonePrefix}, names: expiryQueue{prefix: namePrefix},
+	}
+}
+
+// renew goes on with an empty Engine.
+func (w *writer) renew() error {
+	w.tombstones.swept, w.names.swept = nil, nil
+	return w.engine.Renew()
+}
+
+// writeLayer writes a layer, empties the cleared buckets, and returns a snapshot of the result.
+func (w *writer) writeLayer(l *layer, cleared keys.Set, p checkpoint) (Snapshot, error) {
+	batch := w.engine.NewBatch()
+	if err := w.expire(batch, l.end, p.running); err != nil {
+		return nil, err
+	}
+	for row := range l.writes.Latest() {
+		w.set(batch, row, p.running)
+	}
+	for _, table := range l.dropped {
+		for bucket := range l.held.Each() {
+			batch.DeleteRange(shelfKey(bucket, table, nil), shelfKey(bucket, table+1, nil))
+		}
+	}
+	for bucket := range cleared.Each() {
+		batch.DeleteRange(bucketBounds(bucket))
+	}
+	batch.Set(checkpointKey, p.encode())
+	if err := batch.Commit(); err != nil {
+		return nil, err
+	}
+	return w.engine.Snapshot(), nil
+}
+
+func (w *writer) set(batch Batch, row recent.Row, running time.Duration) {
+	w.value = appendValue(w.value[:0], row)
+	batch.Set(row.Key, w.value)
+	switch {
+	case row.Value == nil:
+		w.tombstones.add(batch, int64(row.Version.Add(tombstoneAge)), row.Key, w.value[:headerLen])
+	case row.Key.Table() == keys.NameTable:
+		// A monotonic clock may run a little fast.
+		w.names.add(batch, int64(running+w.nameAge+w.nameAge/100), row.Key, w.value[:headerLen])
+	}
+}
+
+// expire removes the tombstones and names whose time is up.
+func (w *writer) expire(batch Batch, frontier clock.Timestamp, running time.Duration) error {
+	snapshot := w.engine.Snapshot()
+	defer snapshot.Close()
+	return errors.Join(w.tombstones.sweep(snapshot, batch, int64(frontier)), w.names.sweep(snapshot, batch, int64(running)))
+}
+
+// writeCopy adds rows from another store, in key order, but for those of which we have a newer one.
+func (w *writer) writeCopy(rows []recent.Row, running time.Duration) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	snapshot := w.engine.Snapshot()
+	defer snapshot.Close()
+	it, err := snapshot.Iterate(rows[0].Key, successor(rows[len(rows)-1].Key))
+	if err != nil {
+		return err
+	}
+	batch, ok := w.engine.NewBatch(), it.First()
+	for _, row := range rows {
+		for ok && bytes.Compare(it.Key(), row.Key) < 0 {
+			ok = it.Next()
+		}
+		if !ok || !bytes.Equal(it.Key(), row.Key) || parseRow(nil, it.Value()).Version < row.Version {
+			w.set(batch, row, running)
+		}
+	}
+	if err := it.Close(); err != nil {
+		return err
+	}
+	return batch.Commit()
+}
+
+// successor returns the least byte string above b.
+func successor(b []byte) []byte { return append(b[:len(b):len(b)], 0) }

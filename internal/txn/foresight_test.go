@@ -1,0 +1,41 @@
+package txn
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/frontier"
+	"tidewater/internal/keys"
+	"tidewater/internal/recent"
+)
+
+func TestForesightLearnsWhatFollowsACachedRow(t *testing.T) {
+	c, at := &cache{written: new(frontier.Written)}, clock.Timestamp(0).Add(time.Hour)
+	cached, other := testKey(1), testKey(2)
+	c.put(recent.Row{Key: cached}, at)
+
+	var f foresight
+	// run plays an attempt that goes on to need a key, and checks what was foreseen for it.
+	run := func(next keys.Key, foreseen ...keys.Key) {
+		t.Helper()
+		f.reset()
+		got := f.extend([]keys.Key{other, cached}, c, at)[2:]
+		if !slices.EqualFunc(got, foreseen, slices.Equal) {
+			t.Fatalf("foresaw %v, want %v", got, foreseen)
+		}
+		f.note(other)
+		f.note(nil)
+		if !slices.EqualFunc(got, []keys.Key{next}, slices.Equal) {
+			f.note(next)
+		}
+	}
+	run(testKey(3))
+	run(testKey(4))
+	run(testKey(4))
+	run(testKey(4), testKey(4))
+	run(testKey(5), testKey(4))
+	run(testKey(5))
+	run(testKey(5), testKey(5))
+}

@@ -1,0 +1,86 @@
+package txn
+
+import "tidewater/internal/keys"
+
+// Use says which parts of its rows' values a read uses. It must not change. A nil Use is all of them.
+type Use struct {
+	Parts keys.Parts
+	// Changed returns the parts in which two values of a row differ. An adjudicator is told that by each
+	// writer, but a store keeps only values. It may be nil if Parts is NoParts.
+	Changed func(was, is []byte) keys.Parts
+}
+
+// Existence is the Use of a read that learns only whether its row is there.
+var Existence = &Use{Parts: keys.NoParts}
+
+func (u *Use) parts() keys.Parts {
+	if u == nil {
+		return keys.Whole
+	}
+	return u.Parts
+}
+
+// usage is what all of an attempt's reads have used of one row.
+type usage struct {
+	// used is valid once the row has been read, and guardedUse once it has been read other than Plain.
+	used, guardedUse keys.Parts
+	changed          func(was, is []byte) keys.Parts
+}
+
+// noteRead records that the attempt has used the snapshot's value of the row.
+func (r *row) noteRead(mode ReadMode, use *Use) {
+	if mode.Locks() {
+		use, r.forUpdate = nil, r.forUpdate || mode == ForUpdate
+	}
+	r.skimmed = mode == Skim && (r.skimmed || !r.read)
+	if !r.read {
+		r.read, r.used = true, keys.NoParts
+	}
+	if r.used = r.used.Union(use.parts()); use != nil && use.Changed != nil {
+		r.changed = use.Changed
+	}
+	if mode == Plain || mode == Skim {
+		return
+	}
+	if !r.guarded {
+		r.guarded, r.guardedUse = true, keys.NoParts
+	}
+	r.guardedUse = r.guardedUse.Union(use.parts())
+}
+
+// checked reports whether a level checks the row.
+func (r *row) checked(isolation Isolation) bool {
+	return r.op != 0 || r.guarded || r.read && isolation == Serializable
+}
+
+// checkedParts returns the parts of the row that must be unchanged at a level.
+func (r *row) checkedParts(isolation Isolation) keys.Parts {
+	switch {
+	case r.op != 0:
+		return keys.Whole
+	case isolation == Serializable:
+		return r.used
+	}
+	return r.guardedUse
+}
+
+// Updated implements Tx.
+func (a *attempt) Updated(changed keys.Parts) {
+	a.rows[a.lastWrite.row].wrote = a.lastWrite.before.Union(changed)
+}
+
+// lastWrite is what Updated needs to know of the Write before it.
+type lastWrite struct {
+	row int
+	// before is what the attempt's earlier writes have changed of the row.
+	before keys.Parts
+}
+
+// noteWrite takes a write to change all of its row, until Updated says otherwise.
+func (a *attempt) noteWrite(i int) {
+	r := &a.rows[i]
+	if a.lastWrite = (lastWrite{i, r.wrote}); r.op == 0 {
+		a.lastWrite.before = keys.NoParts
+	}
+	r.wrote = keys.Whole
+}

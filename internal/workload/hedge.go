@@ -1,0 +1,146 @@
+package workload
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// This file and ready.go are the recipe that docs/applications.md gives for the loss of a client's own node.
+
+const (
+	// hedgeInterval is how often late requests are looked for, which spares every request a timer.
+	hedgeInterval = 10 * time.Millisecond
+	// overtaken is how much younger a request another node must have answered. In a pause of the whole cluster
+	// none has, and second copies would only add to the backlog.
+	overtaken = 50 * time.Millisecond
+	// mostBounces bounds the search for a connection to another node, of which none may be free.
+	mostBounces = 16
+)
+
+// A flight is the request that a client has sent and not had answered.
+type flight struct {
+	// since is when it was sent, or 0 if there is none that may still be hedged.
+	since   atomic.Int64
+	mu      sync.Mutex
+	request request
+}
+
+func (f *flight) begin(r request, now time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.request = r
+	f.since.Store(int64(now))
+}
+
+// end reports whether a second copy was sent meanwhile.
+func (f *flight) end() (hedged bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.since.Store(0)
+	return f.request.hedged
+}
+
+// A hedge is what the two copies of a request share.
+type hedge struct {
+	unsettled int
+	answered  bool
+	// moved says that a copy was told of moving money, and was given balance.
+	moved   bool
+	balance int64
+	doubts  uint16
+}
+
+// book returns what the ledger is to have of a copy that has ended. The copies of a read or an inspection are
+// requests of their own. Those that move money have one entry between them, so it is booked once if they agree on
+// it, and is in doubt only if neither was told of it.
+func (h *hedge) book(q request, answer int64, succeeded bool) (_ request, isNews bool) {
+	if !q.op.movesMoney() {
+		return q, true
+	}
+	h.doubts, q.doubts = h.doubts+q.doubts, 0
+	if succeeded && answer != declined {
+		isNews = !h.moved || answer != h.balance
+		h.moved, h.balance = true, answer
+		return q, isNews
+	}
+	if h.unsettled == 0 && !h.moved {
+		q.doubts = h.doubts
+	}
+	return q, true
+}
+
+// hedges holds the requests that have a second copy, by their numbers.
+type hedges struct {
+	mu    sync.Mutex
+	bySeq map[uint32]*hedge
+}
+
+func (s *hedges) add(seq uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.bySeq == nil {
+		s.bySeq = map[uint32]*hedge{}
+	}
+	s.bySeq[seq] = &hedge{unsettled: 2}
+}
+
+func (s *hedges) answered(seq uint32) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.bySeq[seq].answered
+}
+
+// settle books a copy, and reports whether it ends the client's wait: the first answer does, or the last failure.
+func (s *hedges) settle(t *tally, q request, answer int64, succeeded bool, now time.Duration) (endsWait bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := s.bySeq[q.seq]
+	if h.unsettled--; h.unsettled == 0 {
+		delete(s.bySeq, q.seq)
+	}
+	if booked, isNews := h.book(q, answer, succeeded); isNews {
+		t.book(&booked, answer, succeeded, now)
+	}
+	endsWait = !h.answered && (succeeded || h.unsettled == 0)
+	h.answered = h.answered || succeeded
+	return endsWait
+}
+
+// hedgeLate sends a second copy of each request that is late at its node.
+func (r *run) hedgeLate(clients []*client) {
+	for sleep(r.ctx, hedgeInterval) {
+		for site, nodes := range r.roster.bySite {
+			var newest time.Duration
+			for _, n := range nodes {
+				newest = max(newest, time.Duration(n.newestAnswered.Load()))
+			}
+			sentBy := min(r.clock.now()-r.Hedge, newest-overtaken)
+			for _, c := range clients {
+				if c.site == site && len(nodes) > 1 && c.flight.sentBy(sentBy) {
+					r.hedge(&c.flight, sentBy)
+				}
+			}
+		}
+	}
+}
+
+func (f *flight) sentBy(t time.Duration) bool {
+	since := time.Duration(f.since.Load())
+	return since != 0 && since <= t
+}
+
+func (r *run) hedge(f *flight, sentBy time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.sentBy(sentBy) {
+		return
+	}
+	f.since.Store(0)
+	f.request.hedged = true
+	second := f.request
+	second.doubts, second.bounces = 0, mostBounces
+	r.hedges.add(second.seq)
+	r.unsettled.Add(1)
+	r.enqueue(second)
+}

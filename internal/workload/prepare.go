@@ -1,0 +1,163 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// ownURLs returns those of the sites whose requests this process sends.
+func (o *RunOptions) ownURLs() []string {
+	if site, err := siteIndex(o.Site); err == nil {
+		return o.Targets[site]
+	}
+	return o.Targets.all()
+}
+
+// prepare does all that must be done before the clock starts.
+func (r *run) prepare() (*Record, []*client, error) {
+	if r.onFerrolink() {
+		if err := r.survey(); err != nil {
+			return nil, nil, err
+		}
+	}
+	for i := range r.Loads {
+		l, err := r.newLoadRun(i)
+		if err != nil {
+			return nil, nil, err
+		}
+		r.loads = append(r.loads, l)
+	}
+	var err error
+	if r.roster, err = newRoster(r.ctx, &r.RunOptions, &r.clock); err != nil {
+		return nil, nil, err
+	}
+	for site := range Sites {
+		share := min(1, 2*siteShares[site]) / float64(r.Parts) // with room for a lost site's
+		// When all sites fail, the last to be left and the first to be back get everyone's requests.
+		r.queues[site] = make(chan request, 1000+int(r.topRate()/float64(r.Parts)*backlog.Seconds()))
+		t := &r.tallies[site]
+		t.plan, t.longest = &r.Plan, make([]time.Duration, len(r.roster.nodes))
+		t.figures.Errors = map[string]ErrorCount{}
+		t.ledger = newBookkeeper(&r.Plan, r.data, r.tag, share)
+	}
+	clients := r.clients()
+	for _, c := range clients {
+		r.roster.clients[c.site]++
+	}
+	if err := checkFileLimit(len(clients)); err != nil {
+		return nil, nil, err
+	}
+
+	record := &Record{Plan: r.Plan, Dataset: r.data, Part: r.Part, Site: r.Site, Tag: r.tag}
+	if record.Openings, err = readOpenings(r.ctx, &r.RunOptions, r.data.spans()); err != nil {
+		return nil, nil, err
+	}
+	return record, clients, r.connectAll(clients)
+}
+
+// survey learns what the database holds and can tell.
+func (r *run) survey() (err error) {
+	s := &session{urls: r.ownURLs()}
+	defer s.close()
+	if r.data, err = findDataset(r.ctx, s); err != nil {
+		return err
+	}
+	if (r.Workload == Peak || r.Workload == Uniform) && r.data != datasetFor(r.Workload, r.data.Cards) {
+		return fmt.Errorf("the database has %d gates, which %s does not run on; load it with `tidewater workload init --drop --workload %[2]s`",
+			r.data.Gates, r.Workload)
+	}
+	r.tellsAttempts = s.query(r.ctx, statements[opAttempts].Query, nil, func([][]byte) {}) == nil
+	if r.tank.Before, _, err = readTank(r.ctx, s); r.Workload != HotRow && sqlState(err) == undefinedTable {
+		return nil
+	}
+	return err
+}
+
+// clients returns this process's clients, not yet connected. A process that sends one site's
+// requests also has spare ones for any other site whose URLs it knows, in case its own is lost.
+func (r *run) clients() (clients []*client) {
+	ops := []op{opTap, opTopUp, opTransfer, opInspect, opRead}
+	if r.Workload == HotRow {
+		ops = []op{opDraw}
+	}
+	if r.tellsAttempts {
+		ops = append(ops, opAttempts)
+	}
+	greeting := greetingOf(ops...)
+	own, _ := siteIndex(r.Site)
+	for site, urls := range r.Targets {
+		count := r.connectionsAt(site)
+		if !r.sends(site) {
+			count = r.connectionsAt(own) / 2
+			if r.Stay || len(urls) == 0 {
+				continue
+			}
+		}
+		for i := range count {
+			c := &client{run: r, site: site, number: r.Part*count + i, greeting: greeting, pooled: r.Hedge > 0}
+			c.work = c.serve
+			clients = append(clients, c)
+		}
+		for i := r.Part; r.sends(site) && i < r.StormClients/siteCount; i += r.Parts {
+			c := &client{run: r, site: site, number: i, greeting: stormGreeting}
+			c.work = c.storm
+			clients = append(clients, c)
+			r.unsettled.Add(1)
+		}
+	}
+	for _, l := range r.loads {
+		clients = append(clients, l.clients()...)
+	}
+	return clients
+}
+
+// connectAll opens every client's connection. A node or a site may be down from the start, but if
+// all are, or a server turns connections away, the run could not measure what was asked.
+func (r *run) connectAll(clients []*client) error {
+	var group errgroup.Group
+	group.SetLimit(dialsPerNode * len(r.roster.nodes))
+	var connected atomic.Int64
+	for _, c := range clients {
+		group.Go(func() (err error) {
+			for tries := 0; c.conn == nil && r.roster.serving[c.site].Load() > 0 && r.ctx.Err() == nil; tries++ {
+				c.conn, err = r.roster.connect(c.site, c.number, c.greeting)
+				if err == nil {
+					connected.Add(1)
+				} else if !transient(err) || tries == 100 {
+					return fmt.Errorf("opening %d connections: %w", len(clients), err)
+				} else {
+					c.pause()
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil || connected.Load() > 0 {
+		return err
+	}
+	return errors.New("no node took a connection; check the URLs, and that the nodes are up")
+}
+
+// awaitStart starts the clock, at the agreed time if there is one.
+func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
+	start := time.Now()
+	if !r.StartAt.IsZero() {
+		// Any later, and another process may have written before this one read the openings.
+		lead := r.StartAt.Sub(start)
+		if lead < 2*clockError {
+			return start, fmt.Errorf("this process was ready %v too late for --start-at; choose a later time",
+				(2*clockError - lead).Round(time.Millisecond))
+		}
+		start = start.Add(lead)
+		if !sleep(ctx, lead) {
+			return start, ctx.Err()
+		}
+	}
+	r.clock.start.Store(&start)
+	return start, nil
+}
