@@ -33,7 +33,7 @@ var layers = [][]string{
 	{"adjudicator", "frontier"},
 	{"reservation"},
 	{"commitlog", "store", "conflict", "lock"},
-	{"transport", "nowait", "listen", "quota", "governor", "actor", "recent", "wire", "cluster", "clock", "keys", "config", "certs", "pgerr"},
+	{"transport", "nowait", "listen", "quota", "governor", "actor", "recent", "wire", "cluster", "clock", "keys", "config", "certs", "pgerr", "knownbug"},
 }
 
 // sources returns the module's Go files by their path from its root. Reading them also tells the
