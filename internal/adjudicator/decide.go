@@ -132,7 +132,7 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 		}
 	}
 	for _, s := range r.Spans {
-		t.addSpan(x, s, r.Checked)
+		x.spans = append(x.spans, t.newSpan(s, r.Checked))
 	}
 	if len(r.Accesses) > smallTxn {
 		r.Accesses = nil

@@ -91,7 +91,7 @@ type SpanRead struct {
 	Used   keys.Parts
 	Filter []byte
 	Rows   []recent.Row
-	// Bare says that the rows were too many to send. A rerun fetches them.
+	// Bare says that Rows are not the span's content: they were too many, or the scan broke off. A rerun fetches them.
 	Bare bool
 	// Skips and Unread are as in a conflict.Predicate.
 	Skips  bool

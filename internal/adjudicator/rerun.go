@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"tidewater/internal/clock"
 	"tidewater/internal/keys"
 	"tidewater/internal/lock"
 	"tidewater/internal/recent"
@@ -253,7 +254,7 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 		return store.Page{}
 	}
 	if newer >= hotWrites || s.x.extensions > 0 && len(best.Matched) > fetchRows {
-		s.t.openWindow(best, q, filter)
+		s.t.wantWindow(best, q, filter)
 	}
 	return pageOf(best.rows, best.Span, q)
 }
@@ -276,10 +277,14 @@ func (s *source) holdForWriting(key keys.Key, value []byte) {
 	}
 }
 
+// fetchAt returns a timestamp such that memory has every write above it, and the stores every write up to it.
+func (t *tenure) fetchAt() clock.Timestamp {
+	return max(t.board.Store.Load().Frontier, t.history.Horizon())
+}
+
 // fetch reads what a rerun missed from the stores, and then advances the transaction.
 func (t *tenure) fetch(x *txn, s *source) {
-	// Memory has every write above this timestamp, and the stores every write up to it.
-	at := max(t.board.Store.Load().Frontier, t.history.Horizon())
+	at := t.fetchAt()
 	start := func(read *store.Read, learn func()) {
 		read.At, read.Deadline = at, t.env.Now()+fetchTimeout
 		read.Done = func() {
@@ -317,12 +322,6 @@ func (t *tenure) fetch(x *txn, s *source) {
 	}
 	for _, q := range s.missingScans {
 		read := &store.Read{Scan: &q}
-		start(read, func() {
-			page, span := q.Merge(read.Pages), q.Span
-			if page.More {
-				span, _ = q.Split(page.Edge)
-			}
-			t.addSpan(x, SpanRead{Span: span, Rows: recent.Newest(page.Rows)}, at)
-		})
+		start(read, func() { x.spans = append(x.spans, t.fetchedSpan(read)) })
 	}
 }

@@ -35,6 +35,8 @@ type spanItem struct {
 	rows []recent.Row
 	// bare says that it is only to be checked, and has no rows.
 	bare bool
+	// fetched says that this adjudicator read the rows from the stores, and no gateway brought them.
+	fetched bool
 	// current says that rows also have what this adjudicator remembers, as of the last check.
 	current bool
 	// scanned says that a rerun has read it.
@@ -43,7 +45,7 @@ type spanItem struct {
 	filter []byte
 }
 
-func (t *tenure) addSpan(x *txn, read SpanRead, asOf clock.Timestamp) {
+func (t *tenure) newSpan(read SpanRead, asOf clock.Timestamp) spanItem {
 	s := spanItem{
 		Predicate: conflict.Predicate{Span: read.Span, Used: read.Used, Matched: read.Rows, Skips: read.Skips, Unread: read.Unread},
 		asOf:      asOf, own: t.owners.Share(t.log, read.Span), rows: read.Rows, filter: read.Filter, bare: read.Bare,
@@ -51,7 +53,18 @@ func (t *tenure) addSpan(x *txn, read SpanRead, asOf clock.Timestamp) {
 	if s.filter != nil {
 		s.Match = t.reruns.Compile(s.filter)
 	}
-	x.spans = append(x.spans, s)
+	return s
+}
+
+// fetchedSpan returns as much of a scan's span as a read of the stores has covered.
+func (t *tenure) fetchedSpan(read *store.Read) spanItem {
+	page, span := read.Scan.Merge(read.Pages), read.Scan.Span
+	if page.More {
+		span, _ = read.Scan.Split(page.Edge)
+	}
+	s := t.newSpan(SpanRead{Span: span, Rows: recent.Newest(page.Rows)}, read.At)
+	s.fetched = true
+	return s
 }
 
 // take merges versions into the span's rows.

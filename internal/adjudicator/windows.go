@@ -17,6 +17,9 @@ import (
 //
 // Only a lone adjudicator keeps windows. It has every write the moment that it is stamped, so a rerun
 // that commits at once needs no check of what it saw in one. Any other rerun is made again.
+//
+// Nothing checks a window against the stores, and every client's rerun believes it. So it is made only of rows that
+// this adjudicator has fetched itself, never of those that a request brought.
 
 const (
 	// A window is opened on a span that has had hotWrites since it was read, and closed once it has
@@ -65,6 +68,8 @@ func scopesOf(key keys.Key) [2]scope {
 type windows struct {
 	byScope map[scope][]*window
 	count   int
+	// fetching says that the rows for a new one are being read.
+	fetching bool
 }
 
 // around returns the windows that may have a key.
@@ -140,16 +145,58 @@ func (ws *windows) find(q *store.Scan, filter []byte) (best *window) {
 	return best
 }
 
-// openWindow makes a window of a span that is up to date, from where a scan begins in it.
-func (t *tenure) openWindow(known *spanItem, q *store.Scan, filter []byte) {
-	ws, span := &t.windows, q.Span
-	if len(t.peers) > 1 || ws.count == maxWindows || len(ws.byScope[scopeOf(span)]) == maxPerScope {
-		return
-	}
-	if reachesFurther(span, known.Span, q.Reverse) {
-		span, _ = q.Split(farEdge(known.Span, q.Reverse))
+func (t *tenure) hasRoomForWindow(span keys.Span) bool {
+	return len(t.peers) == 1 && t.windows.count < maxWindows && len(t.windows.byScope[scopeOf(span)]) < maxPerScope
+}
+
+// knownPart returns a copy of a scan's span, up to where a span that covers its beginning ends.
+func knownPart(q *store.Scan, known keys.Span) keys.Span {
+	span := q.Span
+	if reachesFurther(span, known, q.Reverse) {
+		span, _ = q.Split(farEdge(known, q.Reverse))
 	}
 	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
+	return span
+}
+
+// wantWindow has a window opened on a hot span that is up to date, from where a scan begins in it. If a request
+// brought the span, it is read again from the stores. No one waits for that.
+func (t *tenure) wantWindow(hot *spanItem, q *store.Scan, filter []byte) {
+	if hot.fetched {
+		t.openWindow(hot, q, filter)
+		return
+	}
+	if t.windows.fetching || !t.hasRoomForWindow(q.Span) {
+		return
+	}
+	span, filter := knownPart(q, hot.Span), bytes.Clone(filter)
+	again := &store.Scan{Span: span, Buckets: span.Buckets(), Reverse: q.Reverse, Limit: readAhead}
+	read := &store.Read{Scan: again, At: t.fetchAt(), Deadline: t.env.Now() + fetchTimeout}
+	read.Done = func() {
+		t.windows.fetching = false
+		if read.Err != nil || t.tenure != t || t.windows.find(again, filter) != nil {
+			return
+		}
+		if !t.history.CoversAll(span.Buckets(), span.Table, read.At) {
+			return // [R4]
+		}
+		fetched := t.fetchedSpan(read)
+		if _, ok := t.catchUp(&fetched); ok {
+			t.openWindow(&fetched, again, filter)
+		}
+	}
+	t.windows.fetching = true
+	t.stores.Start(read)
+}
+
+func (t *tenure) openWindow(known *spanItem, q *store.Scan, filter []byte) {
+	if !known.fetched || !known.current {
+		panic("adjudicator: a window must be made of the stores' rows and all newer writes")
+	}
+	if !t.hasRoomForWindow(q.Span) {
+		return
+	}
+	ws, span := &t.windows, knownPart(q, known.Span)
 	w := &window{span: span, filter: bytes.Clone(filter), reverse: q.Reverse, used: t.env.Now()}
 	if filter != nil {
 		w.match = t.reruns.Compile(w.filter)

@@ -164,7 +164,7 @@ func (s *session) refresh() error {
 	for i := range s.spans {
 		// A replay would take these for the rows of the new snapshot.
 		if read := &s.spans[i]; read.use != nil || read.skips {
-			read.outdated = true
+			read.kept = min(read.kept, keptKeys)
 		}
 	}
 	return s.Prefetch(stale)

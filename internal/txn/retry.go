@@ -137,7 +137,7 @@ func (s *session) addTouched(set *lock.Set, withSchema bool) {
 
 func (read *spanRead) lock() lock.Lock {
 	l := lock.Lock{Span: &conflict.Predicate{Span: read.span, Used: read.use.parts()}}
-	if read.filter != nil && !read.partial {
+	if read.filter != nil && read.kept != keptNothing {
 		l.Filter = read.filter
 		for _, r := range read.rows {
 			l.Span.Matched = append(l.Span.Matched, recent.Row{Key: bytes.Clone(r.Key)})

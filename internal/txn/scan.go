@@ -21,12 +21,23 @@ type spanRead struct {
 	filter []byte
 	match  Match
 	use    *Use
-	// rows are those read, unless the read is partial: there were too many to keep.
-	rows    []recent.Row
-	partial bool
-	// outdated says that the snapshot has moved since, so that only the keys of rows are still right.
-	outdated bool
+	// kept says what rows are good for.
+	rows []recent.Row
+	kept kept
 }
+
+// kept says how much of a span's content a read has kept. A rerun takes a row that is not among those sent to be absent,
+// so the zero value claims nothing.
+type kept uint8
+
+const (
+	// keptNothing is for a scan that has not ended normally, or had too many rows. Its span is only checked.
+	keptNothing kept = iota
+	// keptKeys says that the snapshot has moved since the scan, so that only the keys of its rows are still right.
+	keptKeys
+	// keptRows says that the rows are all that the snapshot has in the span, or all that match the filter.
+	keptRows
+)
 
 // Scan implements Tx.
 func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
@@ -46,14 +57,25 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 	}
 	a.locked = a.locked || opts.Mode.Locks()
 	read := spanRead{span: span, guarded: opts.Mode == Guard, skips: opts.Mode == Skim, filter: bytes.Clone(opts.Filter), match: opts.Match, use: opts.Use}
-	// A visit that fails has seen the rows so far as well, and its error may be the answer.
+	// A scan that fails has seen the rows so far as well, and its error may be the answer.
 	a.pinned++
 	defer func() {
 		a.pinned--
 		a.readSpan(read, opts.Reverse)
 	}()
+	var found foundRows
+	if err := a.visitPages(whole, opts, &read.span, &found, visit); err != nil {
+		return err
+	}
+	if !found.tooMany {
+		read.rows, read.kept = found.rows, keptRows
+	}
+	return nil
+}
 
-	own := whole.Sort(a.writesIn(span))
+// visitPages does the work of Scan. If a visit ends it, it narrows visited to the part of the span that it went through.
+func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, visited *keys.Span, found *foundRows, visit func(keys.Key, []byte) (bool, error)) error {
+	own := whole.Sort(a.writesIn(whole.Span))
 	for i := 0; opts.Match != nil && i < len(own); i++ {
 		if r := &own[i]; r.Value != nil && !opts.Match(r.Key, r.Value) {
 			r.Value = nil
@@ -82,12 +104,12 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 			more, err := a.visitRow(r, opts.Mode, visit)
 			if !more || err != nil {
 				edge := q.EdgeAfter(r.Key)
-				read.span, _ = whole.Split(edge)
-				a.bring(&read, q.Before(page.Rows, edge))
+				*visited, _ = whole.Split(edge)
+				a.bring(found, q.Before(page.Rows, edge))
 				return err
 			}
 		}
-		a.bring(&read, page.Rows)
+		a.bring(found, page.Rows)
 		if !page.More {
 			return nil
 		}
@@ -160,15 +182,21 @@ func (a *attempt) writesIn(span keys.Span) (found []recent.Row) {
 	return found
 }
 
+// foundRows are the snapshot's rows that a scan has passed so far.
+type foundRows struct {
+	rows    []recent.Row
+	tooMany bool
+}
+
 // bring keeps rows that a scan has read, to send along for a rerun.
-func (a *attempt) bring(read *spanRead, rows []recent.Row) {
+func (a *attempt) bring(found *foundRows, rows []recent.Row) {
 	if a.brought += len(rows); a.brought <= maxBrought && a.valueBytes < maxReadValueBytes {
-		read.rows = append(read.rows, rows...)
+		found.rows = append(found.rows, rows...)
 		for i := range rows {
 			a.valueBytes += len(rows[i].Key) + len(rows[i].Value)
 		}
 	} else if len(rows) > 0 {
-		read.partial = true
+		found.tooMany = true
 	}
 }
 
@@ -188,9 +216,9 @@ func (a *attempt) readTable(table keys.Table, guarded bool) {
 	a.needsGateway = true
 	for i := len(a.spans) - 1; i >= 0; i-- {
 		if s := &a.spans[i]; s.span.Table == table && !s.span.Narrow && len(s.span.Start)+len(s.span.End) == 0 {
-			s.guarded, s.partial, s.skips, s.match, s.use = s.guarded || guarded, true, false, nil, nil
+			*s = spanRead{span: s.span, guarded: s.guarded || guarded}
 			return
 		}
 	}
-	a.spans = append(a.spans, spanRead{span: keys.Span{Table: table}, guarded: guarded, partial: true})
+	a.spans = append(a.spans, spanRead{span: keys.Span{Table: table}, guarded: guarded})
 }

@@ -84,10 +84,10 @@ func (a *attempt) spanRequest(read *spanRead, rerun bool) adjudicator.SpanRead {
 	if read.skips {
 		request.Skips, request.Unread, request.Filter = true, a.unreadIn(read.span), read.filter
 	}
-	request.Bare = read.partial || read.outdated
+	request.Bare = !rerun || read.kept != keptRows
 	switch {
-	case read.partial:
-	case rerun && !read.outdated:
+	case read.kept == keptNothing:
+	case !request.Bare:
 		request.Filter, request.Rows = read.filter, read.rows
 	case read.filter != nil:
 		request.Filter, request.Rows = read.filter, make([]recent.Row, len(read.rows))

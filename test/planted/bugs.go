@@ -234,6 +234,9 @@ var bugs = []bug{
 	{name: "window-goes-stale", edits: []edit{
 		{"adjudicator/decide.go", "t.windows.apply(w)", ""},
 	}},
+	{name: "failed-scan-counts-as-read", edits: []edit{
+		{"txn/scan.go", "var found foundRows", "var found foundRows; read.kept = keptRows"},
+	}},
 	{name: "gathered-spans-go-by-bucket", edits: []edit{
 		{"cluster/owners.go", "case !o.Gathered(span.Table):", "case true:"},
 		{"txn/submissions.go", "len(g.streams) == 1 ||", "len(g.streams) == 1 || call.ID%2 == 0 && ("},

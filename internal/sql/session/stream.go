@@ -167,11 +167,13 @@ func (s *Session) runOps(r *runner, staysOpen bool) error {
 // deliverAll sends the rest of the replies, given how the program ended, and releases the runner.
 func (s *Session) deliverAll(r *runner, err error) {
 	defer r.release(&s.engine.runners)
+	if err != nil {
+		s.noteLoss(r, err) // Even if the client has had an error already.
+	}
 	if s.skipping {
 		return
 	}
 	if err != nil {
-		s.noteLoss(r, err)
 		r.out = r.appendError(r.out, err)
 	}
 	s.deliver(r.out)
