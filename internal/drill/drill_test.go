@@ -74,6 +74,27 @@ func TestRoughRunsByItselfOnALab(t *testing.T) {
 	}
 }
 
+// A slow disk stands in for a slow machine, whose node is still starting when the next trouble is due.
+func TestNextTroubleFindsItsTargetWhileANodeStarts(t *testing.T) {
+	options := labtest.Options(2)
+	options.RTT = []float64{7, 11, 15}
+	l := labtest.Up(t, options)
+	d := &drill{lab: l, start: time.Now()}
+
+	first := d.newTrial(t.Context(), 0)
+	first.watch(nil, "power loss", "east-1")
+	first.inflict(workload.Trouble{Kind: workload.PowerLoss, Target: "east-1"})
+	must(t, l.SlowDisk("east-1", 500*time.Millisecond))
+	first.lift()
+	must(t, first.err)
+	time.Sleep(time.Second) // As in the rough test, between one trouble's end and the next one.
+
+	next := d.newTrial(t.Context(), 0)
+	target := next.node(adjudicator)
+	must(t, next.err)
+	t.Logf("%s adjudicates", target)
+}
+
 func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {

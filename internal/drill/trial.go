@@ -110,24 +110,41 @@ func (t *trial) inflict(trouble workload.Trouble) {
 	}
 }
 
-// status returns the cluster as some node sees it that the trial has left alone.
+// status returns the cluster as some node sees it that the trial has left alone. An earlier trial may have struck
+// that node, so it asks them in turn until one has read its disk and knows an epoch.
 func (t *trial) status() *status.Report {
-	report := new(status.Report)
-	t.do(func() error {
-		struck := t.nodesOf(t.away)
-		client, err := t.lab.Admin(t.lab.Nodes[max(0, slices.Index(struck, false))])
-		if err != nil {
-			return err
+	struck := t.nodesOf(t.away)
+	for began := t.now(); t.err == nil; t.wait(lookEvery) {
+		var failures error
+		for i, n := range t.lab.Nodes {
+			if struck[i] {
+				continue
+			}
+			report, err := t.statusAt(n)
+			if err == nil {
+				return report
+			}
+			failures = errors.Join(failures, err)
 		}
-		ctx, cancel := context.WithTimeout(t.ctx, recoveryLimit)
-		defer cancel()
-		fresh, err := client.Status(ctx)
-		if err == nil {
-			report = fresh
+		if t.now()-began > recoveryLimit {
+			t.err = fmt.Errorf("after %v no node tells the status: %w", recoveryLimit, failures)
 		}
-		return err
-	}, nil)
-	return report
+	}
+	return new(status.Report)
+}
+
+func (t *trial) statusAt(n lab.Node) (*status.Report, error) {
+	client, err := t.lab.Admin(n)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, recoveryLimit)
+	defer cancel()
+	report, err := client.Status(ctx)
+	if err == nil && report.Epoch == 0 {
+		return nil, fmt.Errorf("node %s knows no epoch yet", n.Name)
+	}
+	return report, err
 }
 
 // nodesOf says of each of the lab's nodes whether it belongs to one of some targets.

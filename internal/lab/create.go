@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"net"
 	"os"
 	"time"
 
@@ -62,7 +61,7 @@ func create(dir string, o Options) error {
 	}
 	cluster := o.Cluster
 	cluster.Name, cluster.Nodes = fmt.Sprintf("lab-%08x", rand.Uint32()), nil
-	addresses, err := freeAddresses(3 * len(Sites) * o.NodesPerSite)
+	addresses, err := machinePorts().reserve(dir, 3*len(Sites)*o.NodesPerSite)
 	if err != nil {
 		return err
 	}
@@ -144,26 +143,4 @@ func (l *Lab) skewClocks(skew time.Duration) error {
 		}
 	}
 	return nil
-}
-
-// freeAddresses finds a run of free ports on loopback. They lie below the range from which the kernel
-// numbers outgoing connections, so that none is taken while its node is down.
-func freeAddresses(count int) ([]string, error) {
-	const lowest, highest, tries = 10000, 32767, 100
-	var err error
-	for range tries {
-		var addresses []string
-		for port := lowest + rand.IntN(highest-lowest-count); len(addresses) < count; port++ {
-			var listener net.Listener
-			if listener, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err != nil {
-				break
-			}
-			addresses = append(addresses, listener.Addr().String())
-			listener.Close()
-		}
-		if err == nil {
-			return addresses, nil
-		}
-	}
-	return nil, fmt.Errorf("found no %d free ports in a row between %d and %d: %w", count, lowest, highest, err)
 }
