@@ -79,6 +79,9 @@ func (s *session) SetLockTimeout(limit time.Duration) { s.opts.LockTimeout = lim
 // SetIsolation implements Open.
 func (s *session) SetIsolation(level Isolation) { s.opts.Isolation = level }
 
+// MayBeStale implements Stale.
+func (s *session) MayBeStale() bool { return s.opts.MaxStaleness != 0 }
+
 // Last implements Session.
 func (s *session) Last() Summary { return s.last }
 

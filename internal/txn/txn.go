@@ -154,6 +154,12 @@ type Scout interface {
 	Missed() bool
 }
 
+// Stale is a Tx that can read under Options.MaxStaleness.
+type Stale interface {
+	// MayBeStale reports whether it does, so that nothing which it reads need be fresh.
+	MayBeStale() bool
+}
+
 // Committed has the commit timestamps of named transactions.
 type Committed map[string]clock.Timestamp
 

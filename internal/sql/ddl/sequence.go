@@ -140,16 +140,26 @@ func (c *Change) alterSequence(n *pg.AlterSeqStmt) string {
 	return "ALTER SEQUENCE"
 }
 
-// reconfigure goes on in the same series, unless it is told to restart. Nodes drop the blocks that they have
-// claimed for another range.
+// reconfigure goes on in the same series if it can, since transactions with older snapshots still draw from that.
+// Nodes drop the blocks that they have claimed for another range.
 func (c *Change) reconfigure(s *catalog.Sequence, options sequenceOptions, t types.Type) {
 	old := *s
 	c.configure(s, options, t)
-	switch {
-	case options["restart"] != nil:
+	if options["restart"] != nil {
 		c.restart(s, requireWithin(s, "RESTART", options.number("restart", s.Start, 0)))
-	case s.Min > old.Min || s.Max < old.Max:
-		requireWithin(s, "RESTART", exec.NewSequence(&old).Reached(c.run).Last)
+		return
+	}
+	narrowed, reversed := s.Min > old.Min || s.Max < old.Max, (s.Increment < 0) != (old.Increment < 0)
+	leavesCycle := old.Cycle && s.Range != old.Range
+	if !narrowed && !reversed && !leavesCycle {
+		return
+	}
+	at := exec.NewSequence(&old).Reached(c.run)
+	if narrowed {
+		requireWithin(s, "RESTART", at.Last)
+	}
+	if reversed || at.Wrapped {
+		exec.NewSequence(s).Restart(c.run, at.Position)
 	}
 }
 

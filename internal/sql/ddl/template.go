@@ -26,7 +26,7 @@ func (c *Change) copyDatabase(template, d *catalog.Database) {
 		}
 	}
 	for _, s := range copied.Sequences {
-		exec.NewSequence(s).Create(c.run, exec.NewSequence(originals[s]).Reached(c.run))
+		exec.NewSequence(s).Create(c.run, exec.NewSequence(originals[s]).Reached(c.run).Position)
 	}
 	all.Tables, all.Functions = append(all.Tables, copied.Tables...), append(all.Functions, copied.Functions...)
 	all.Sequences, all.Views, all.Enums = append(all.Sequences, copied.Sequences...), append(all.Views, copied.Views...), append(all.Enums, copied.Enums...)

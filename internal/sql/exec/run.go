@@ -92,7 +92,7 @@ type Env interface {
 	Currval(oid uint32) (Drawn, bool)
 	SetCurrval(Drawn)
 	// Reached is sequence.Allocator.Reached.
-	Reached(source sequence.Source) (sequence.Position, error)
+	Reached(source sequence.Source) (sequence.Progress, error)
 
 	// ProcessID is pg_backend_pid, and Channels are those on which the connection listens.
 	ProcessID() uint32

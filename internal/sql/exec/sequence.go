@@ -44,7 +44,7 @@ func (s *Sequence) Next(r *Run) int64 {
 }
 
 // Reached returns a position beyond which no value has been given.
-func (s *Sequence) Reached(r *Run) sequence.Position { return fail.Must(r.Env.Reached(s.source(r))) }
+func (s *Sequence) Reached(r *Run) sequence.Progress { return fail.Must(r.Env.Reached(s.source(r))) }
 
 // Create gives a new sequence its first position.
 func (s *Sequence) Create(r *Run, from sequence.Position) { s.start(r, keys.Insert, from) }

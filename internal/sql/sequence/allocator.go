@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/clock"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 	"tidewater/internal/wire"
@@ -24,15 +25,22 @@ const (
 
 // Allocator has a node's blocks. Its zero value is ready, and it is safe for concurrent use.
 type Allocator struct {
-	mu       sync.RWMutex
-	supplies map[Series]*supply
+	mu     sync.RWMutex
+	series map[Series]*supplies
 }
 
-// supply is what a node has of one series.
+// supplies is what a node has of one series. After an ALTER SEQUENCE, transactions draw from it by two definitions
+// at once. Each has a supply of its own, so that neither undoes the other's claim.
+type supplies struct {
+	mu      sync.Mutex
+	byRange map[Range]*supply
+}
+
+// supply is what a node has claimed for one Source. The mutex of its supplies guards it.
 type supply struct {
-	mu sync.Mutex
-	// Range is the one for which the blocks were claimed.
-	Range
+	Source
+	// waiters counts the callers that want a value of the pending claim, or of one that has just ended.
+	waiters int
 	// Values are handed out from current, and then from spare.
 	current, spare block
 	// size is what current had at first, and since is when its first value was taken.
@@ -52,74 +60,102 @@ type pendingClaim struct {
 	err error
 }
 
-func (a *Allocator) find(series Series) *supply {
+func (a *Allocator) find(series Series) *supplies {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	return a.supplies[series]
+	return a.series[series]
 }
 
-func (a *Allocator) supplyOf(source Source) *supply {
-	if s := a.find(source.Series); s != nil {
-		return s
+func (a *Allocator) suppliesOf(series Series) *supplies {
+	if all := a.find(series); all != nil {
+		return all
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.supplies == nil || len(a.supplies) >= maxSupplies {
-		a.supplies = map[Series]*supply{}
+	if a.series == nil || len(a.series) >= maxSupplies {
+		a.series = map[Series]*supplies{}
 	}
-	if a.supplies[source.Series] == nil {
-		a.supplies[source.Series] = &supply{Range: source.Range}
+	if a.series[series] == nil {
+		a.series[series] = &supplies{byRange: map[Range]*supply{}}
 	}
-	return a.supplies[source.Series]
+	return a.series[series]
+}
+
+// supplyOf returns the supply of a source. A new one replaces those that nobody waits for, and gives back what
+// they have left, so that an altered sequence goes on with no gap.
+func (all *supplies) supplyOf(source Source) *supply {
+	if s := all.byRange[source.Range]; s != nil {
+		return s
+	}
+	s := &supply{Source: source}
+	for r, old := range all.byRange {
+		if old.waiters > 0 {
+			continue
+		}
+		delete(all.byRange, r)
+		s.handed = max(s.handed, old.handed)
+		if old.top.end.Called && !old.top.wrapped {
+			s.top = old.top
+		}
+	}
+	all.byRange[source.Range] = s
+	return s
 }
 
 // Next returns a value that no node has returned before. It waits for a claim only at the node's first
 // use of a series, or if the values have gone faster than a claim can be made.
 func (a *Allocator) Next(ctx context.Context, db txn.Database, source Source) (int64, error) {
-	s := a.supplyOf(source)
+	all := a.suppliesOf(source.Series)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	s := all.supplyOf(source)
+	s.waiters++
+	defer func() { s.waiters-- }()
 	for {
-		v, pending := s.take(db, source)
+		v, pending := s.take(db, &all.mu)
 		if pending == nil {
 			return v, nil
 		}
-		select {
-		case <-ctx.Done():
-			return 0, context.Cause(ctx)
-		case <-pending.done:
+		all.mu.Unlock()
+		err := pending.wait(ctx)
+		all.mu.Lock()
+		if err != nil {
+			return 0, err
 		}
-		if pending.err != nil {
-			return 0, pending.err
-		}
+	}
+}
+
+func (p *pendingClaim) wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-p.done:
+		return p.err
 	}
 }
 
 // Spare is Next for a value that may not be needed. It waits for nothing, and gives none of a small range.
 func (a *Allocator) Spare(db txn.Database, source Source) (int64, bool) {
 	const ample = 1 << 30
-	s := a.find(source.Series)
-	if first, _ := source.ends(); s == nil || source.stepsAfter(first) < ample {
+	all := a.find(source.Series)
+	if first, _ := source.ends(); all == nil || source.stepsAfter(first) < ample {
 		return 0, false
 	}
-	s.mu.Lock()
-	altered := s.Range != source.Range
-	s.mu.Unlock()
-	if altered {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	s := all.byRange[source.Range]
+	if s == nil {
 		return 0, false
 	}
-	v, pending := s.take(db, source)
+	v, pending := s.take(db, &all.mu)
 	return v, pending == nil
 }
 
-// take returns a value, or else the claim to wait for.
-func (s *supply) take(db txn.Database, source Source) (int64, *pendingClaim) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.Range != source.Range { // The sequence has been altered.
-		s.Range, s.current, s.spare, s.pending = source.Range, block{}, block{}, nil
-	}
+// take returns a value, or else the claim to wait for. The caller holds mu.
+func (s *supply) take(db txn.Database, mu *sync.Mutex) (int64, *pendingClaim) {
 	if s.current.count == 0 {
 		if s.spare.count == 0 {
-			s.startClaim(db, source)
+			s.startClaim(db, mu)
 			return 0, s.pending
 		}
 		s.current, s.spare = s.spare, block{}
@@ -129,12 +165,12 @@ func (s *supply) take(db txn.Database, source Source) (int64, *pendingClaim) {
 	s.current.first += s.Increment
 	s.current.count--
 	s.handed++
-	if next, _ := s.after(s.top.used); next == v {
+	if next, more := s.after(s.top.used); more && next == v {
 		s.top.used = Position{Last: v, Called: true}
 	}
 	// Values that are so few as to be claimed singly are not claimed ahead of need.
 	if s.size > 1 && s.current.count <= s.size/2 && s.spare.count == 0 {
-		s.startClaim(db, source)
+		s.startClaim(db, mu)
 	}
 	return v, nil
 }
@@ -150,12 +186,12 @@ func (s *supply) wanted() int64 {
 	return max(least, int64(min(rate*blockLife.Seconds(), growth*float64(s.handed))))
 }
 
-func (s *supply) startClaim(db txn.Database, source Source) {
+func (s *supply) startClaim(db txn.Database, mu *sync.Mutex) {
 	if s.pending != nil {
 		return
 	}
-	q := &claim{Source: source, want: s.wanted()}
-	if s.current.count == 0 {
+	q := &claim{Source: s.Source, want: s.wanted()}
+	if s.current.count == 0 && !s.top.wrapped {
 		// Whatever comes of this claim, the tail must not be given back twice.
 		q.unused, s.top = s.top, tail{}
 	}
@@ -164,11 +200,8 @@ func (s *supply) startClaim(db txn.Database, source Source) {
 	go func() {
 		defer close(pending.done)
 		taken, err := q.run(db)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.pending != pending {
-			return
-		}
+		mu.Lock()
+		defer mu.Unlock()
 		s.pending, pending.err = nil, err
 		if err == nil {
 			s.receive(taken)
@@ -177,10 +210,10 @@ func (s *supply) startClaim(db txn.Database, source Source) {
 }
 
 func (s *supply) receive(b block) {
-	if next, _ := s.after(s.top.end); !s.top.end.Called || next != b.first {
+	if next, more := s.after(s.top.end); !s.top.end.Called || !more || next != b.first {
 		s.top.used = Position{Last: b.first}
 	}
-	s.spare, s.top.end = b, Position{Last: b.last(s.Range), Called: true}
+	s.spare, s.top.end, s.top.wrapped = b, Position{Last: b.last(s.Range), Called: true}, b.wrapped
 }
 
 func (q *claim) run(db txn.Database) (taken block, err error) {
@@ -201,18 +234,33 @@ func (q *claim) run(db txn.Database) (taken block, err error) {
 	return taken, err
 }
 
-// Reached returns a position that no value handed out so far lies beyond. It is exact if this node made
-// the latest claim, and otherwise the end of another node's block.
-func (a *Allocator) Reached(tx txn.Tx, source Source) (Position, error) {
-	claimed, exists, err := source.claimed(tx, txn.Unchecked)
-	s := a.find(source.Series)
-	if s == nil || err != nil {
-		return claimed, err
+// Reached returns a place beyond which no value has been handed out, given how far the series has been claimed. It is
+// exact if this node made the latest claim, and otherwise the end of another node's block.
+func (a *Allocator) Reached(source Source, claimed Progress) Progress {
+	all := a.find(source.Series)
+	if all == nil {
+		return claimed
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.top.end.Called || exists && source.precedes(s.top.end.Last, claimed.Last) {
-		return claimed, nil
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for r, s := range all.byRange {
+		sameCounter := s.top.wrapped == claimed.Wrapped && (!claimed.Wrapped || r == source.Range)
+		if sameCounter && s.top.end.Called && s.top.end == claimed.Position {
+			claimed.Position = s.top.used
+			break
+		}
 	}
-	return s.top.used, nil
+	return claimed
+}
+
+// ClaimedNow is Source.Claimed on a fresh snapshot. A caller's own may lack values that were given long ago, and
+// to check its read would let every claim abort it. since is as in txn.Options, and the result can serve as the next one.
+func ClaimedNow(ctx context.Context, db txn.Database, source Source, since clock.Timestamp) (claimed Progress, at clock.Timestamp, err error) {
+	session := db.NewSession()
+	defer session.Close()
+	_, err = session.Run(ctx, txn.Options{ReadOnly: true, Since: since, Upkeep: true}, nil, func(tx txn.Tx) (_ []byte, _ bool, err error) {
+		claimed, err = source.Claimed(tx)
+		return nil, false, err
+	})
+	return claimed, session.Last().Start, err
 }

@@ -7,23 +7,31 @@ import (
 )
 
 // block is count values from first on. It never wraps around.
-type block struct{ first, count int64 }
+type block struct {
+	first, count int64
+	// wrapped says that it is of a later lap than the first.
+	wrapped bool
+}
 
 func (b block) last(r Range) int64 { return b.first + (b.count-1)*r.Increment }
 
 func (b *block) Fields(c *wire.Codec) {
 	wire.Int(c, &b.first)
 	wire.Int(c, &b.count)
+	wire.Bool(c, &b.wrapped)
 }
 
 // tail is the values after used, up to end, that a node has claimed and will never hand out.
-type tail struct{ used, end Position }
+type tail struct {
+	used, end Position
+	wrapped   bool
+}
 
 // claim is the transaction that takes a block.
 type claim struct {
 	Source
 	want int64
-	// unused is given back, if nobody has claimed beyond it. It is zero if there is none.
+	// unused is given back, if nobody has claimed beyond it. It is of the first lap, or zero.
 	unused tail
 }
 
@@ -44,21 +52,29 @@ func Rerun(tx txn.Tx, program, buf []byte) (answer []byte, commit bool, err erro
 	if err := wire.Decode(program[1:], &q); err != nil {
 		return nil, false, err
 	}
-	at, exists, err := q.claimed(tx, txn.Plain)
+	c, err := q.firstLap(tx, txn.Plain)
 	if err != nil {
 		return nil, false, err
 	}
-	if exists && at == q.unused.end {
-		at = q.unused.used
+	if c.exists && c.Position == q.unused.end {
+		c.Position = q.unused.used
 	}
-	first, ok := q.after(at)
-	if !ok {
+	first, more := q.after(c.Position)
+	if !more && !q.Cycle {
 		return wire.Append(buf, &block{}), false, nil
 	}
-	taken, op := block{first, max(1, min(q.want, q.largestBlock(first)))}, keys.Insert
-	if exists {
+	if !more {
+		if c, err = q.laterLaps(tx, txn.Plain); err != nil {
+			return nil, false, err
+		}
+		if first, more = q.after(c.Position); !more {
+			first, _ = q.ends()
+		}
+	}
+	taken, op := block{first, max(1, min(q.want, q.largestBlock(first))), c.Wrapped}, keys.Insert
+	if c.exists {
 		op = keys.Update
 	}
-	err = tx.Write(op, q.counterKey(), wire.Append(nil, &Position{Last: taken.last(q.Range), Called: true}))
+	err = tx.Write(op, c.key, wire.Append(nil, &Position{Last: taken.last(q.Range), Called: true}))
 	return wire.Append(buf, &taken), true, err
 }

@@ -5,6 +5,10 @@
 // kept only in memory. So no value is given twice, whatever becomes of a node or its disk, and a
 // client's transaction never touches the counter.
 //
+// A claim commits whatever becomes of the transaction that wanted it, and goes by that transaction's Range, which may be
+// an old one or may never commit. So a series has one direction, and its counter never wraps around: the later laps of
+// a Range with CYCLE are counted in a row that only this Range reads.
+//
 // setval and RESTART must take back every node's blocks. They do not move the counter, but start a new
 // Series with a counter of its own. Which series is current is an ordinary row that every caller reads
 // and is checked for, so the change takes effect at its commit, at all sites at once.
@@ -32,7 +36,13 @@ type Position struct {
 	Called bool
 }
 
-// Series is the values of a sequence from one CREATE, RESTART or setval to the next.
+// Progress is how far a series has come. Wrapped says that this is on a later lap than the first.
+type Progress struct {
+	Position
+	Wrapped bool
+}
+
+// Series is the values of a sequence from one CREATE, RESTART, setval or change of direction to the next.
 type Series struct {
 	// ID is random, because a series is drawn from before it is known to commit.
 	ID   uint64
@@ -100,7 +110,7 @@ func (r Range) stepsAfter(v int64) uint64 {
 	return (uint64(last) - uint64(v)) / uint64(r.Increment)
 }
 
-// after returns the next value, if there is one.
+// after returns the next value of the same lap, if there is one.
 func (r Range) after(p Position) (v int64, ok bool) {
 	switch {
 	case !p.Called:
@@ -108,8 +118,7 @@ func (r Range) after(p Position) (v int64, ok bool) {
 	case r.stepsAfter(p.Last) > 0:
 		return p.Last + r.Increment, true
 	}
-	first, _ := r.ends()
-	return first, r.Cycle
+	return 0, false
 }
 
 // A block takes at most one part in shareOfRest of the values that are left. So a small range is not
@@ -153,16 +162,42 @@ func (h Handle) Start(tx txn.Tx, op keys.Op, s Series) error {
 // Drop removes the row. The counters stay, since an old snapshot may yet draw from them.
 func (h Handle) Drop(tx txn.Tx) error { return tx.Write(keys.Delete, h.key, nil) }
 
-func (s Series) counterKey() keys.Key {
-	return keys.Append(nil, keys.CounterTable, wire.Append(nil, &s))
+// counter is a row that says how far a series has been claimed.
+type counter struct {
+	Progress
+	key    keys.Key
+	exists bool
 }
 
-// claimed returns how far the series has been claimed, and whether it has a counter yet.
-func (s Series) claimed(tx txn.Tx, mode txn.ReadMode) (p Position, exists bool, err error) {
-	row, err := tx.Get(s.counterKey(), mode)
+func readCounter(tx txn.Tx, mode txn.ReadMode, name wire.Value, ifAbsent Progress) (counter, error) {
+	c := counter{Progress: ifAbsent, key: keys.Append(nil, keys.CounterTable, wire.Append(nil, name))}
+	row, err := tx.Get(c.key, mode)
 	if row == nil || err != nil {
-		return s.From, false, err
+		return c, err
 	}
-	err = wire.Decode(row, &p)
-	return p, true, err
+	c.exists = true
+	err = wire.Decode(row, &c.Position)
+	return c, err
+}
+
+func (s Source) firstLap(tx txn.Tx, mode txn.ReadMode) (counter, error) {
+	return readCounter(tx, mode, &s.Series, Progress{Position: s.From})
+}
+
+func (s Source) laterLaps(tx txn.Tx, mode txn.ReadMode) (counter, error) {
+	first, _ := s.ends()
+	return readCounter(tx, mode, &s, Progress{Position: Position{Last: first}, Wrapped: true})
+}
+
+// Claimed returns how far the series had been claimed at a transaction's snapshot.
+func (s Source) Claimed(tx txn.Tx) (Progress, error) {
+	first, err := s.firstLap(tx, txn.Unchecked)
+	if _, more := s.after(first.Position); more || !s.Cycle || err != nil {
+		return first.Progress, err
+	}
+	later, err := s.laterLaps(tx, txn.Unchecked)
+	if !later.exists {
+		return first.Progress, err
+	}
+	return later.Progress, err
 }

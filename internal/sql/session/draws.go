@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/sequence"
+	"tidewater/internal/txn"
 	"tidewater/internal/wire"
 )
 
@@ -270,13 +271,19 @@ func (r *runner) Currval(oid uint32) (exec.Drawn, bool) {
 }
 
 // Reached implements engine.Env.
-func (r *runner) Reached(source sequence.Source) (sequence.Position, error) {
-	if r.session == nil {
-		return sequence.Position{}, r.stray()
+func (r *runner) Reached(source sequence.Source) (at sequence.Progress, err error) {
+	s := r.session
+	if s == nil {
+		return at, r.stray()
 	}
-	at, err := r.session.engine.sequences.Reached(r.tx, source)
+	if tx, ok := r.tx.(txn.Stale); ok && tx.MayBeStale() {
+		at, err = source.Claimed(r.tx)
+	} else {
+		at, r.freshSince, err = sequence.ClaimedNow(s.ctx, s.db, source, r.freshSince)
+	}
 	if err != nil {
 		r.x.Abort(err)
+		return at, err
 	}
-	return at, err
+	return s.engine.sequences.Reached(source, at), nil
 }

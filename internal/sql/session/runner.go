@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tidewater/internal/clock"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/copyio"
@@ -66,6 +67,8 @@ type runner struct {
 	startsOver bool
 	// lacks is set if that was a value of a sequence.
 	lacks sequence.Source
+	// freshSince, if not 0, is a fresh snapshot that was taken while the program ran.
+	freshSince clock.Timestamp
 }
 
 func newRunner(e *engine.Engine) *runner { return &runner{x: e.NewExecutor()} }
@@ -79,7 +82,7 @@ func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 	if r.assumed.role != "" { // A role that is refused must fail its statement, and not the whole transaction.
 		r.assumed = idleOp.identity
 	}
-	r.x.Newer = nil
+	r.x.Newer, r.freshSince = nil, 0
 	if r.session != nil && tx == txn.Tx(r.session.open) {
 		r.x.Newer = r.session.newer
 	}

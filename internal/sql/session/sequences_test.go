@@ -1,0 +1,137 @@
+package session
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater/internal/knownbug"
+	"tidewater/internal/sql/sequence"
+	"tidewater/internal/txn"
+	"tidewater/internal/txn/txntest"
+)
+
+// expectRow checks that a query has one row for which a condition holds.
+func expectRow(t *testing.T, s *Session, out *listener, query, status string) {
+	t.Helper()
+	out.take()
+	s.Query([]byte(query))
+	if got := out.take(); got != "SELECT 1, "+status {
+		t.Errorf("%s gave %s", query, got)
+	}
+}
+
+func TestLastValueIsAheadOfAnOldSnapshot(t *testing.T) {
+	db := txntest.New(txntest.Options{})
+	s, out := start(t, db)
+	other, _ := join(t, db)
+	s.Query([]byte("CREATE SEQUENCE s"))
+	s.Query([]byte("SELECT nextval('s')"))
+	s.Query([]byte("BEGIN; SELECT FROM s"))
+	other.Query([]byte("SELECT nextval('s')"))
+	expectRow(t, s, out, "SELECT FROM s WHERE last_value >= 1025", "T")
+	expectRow(t, s, out, "SELECT FROM pg_sequences WHERE last_value >= 1025", "T")
+	s.Query([]byte("SELECT setval('s', last_value, is_called) FROM s; COMMIT"))
+	expectRow(t, s, out, "SELECT WHERE nextval('s') > 1025", "I")
+}
+
+func TestAlterSequenceThatIsRolledBackRepeatsNothing(t *testing.T) {
+	for _, change := range []string{"INCREMENT BY -1", "MAXVALUE 12 CYCLE", "MAXVALUE 5000 INCREMENT BY 1000 CYCLE"} {
+		db := txntest.New(txntest.Options{})
+		s, out := start(t, db)
+		other, seen := join(t, db)
+		s.Query([]byte("CREATE SEQUENCE s"))
+		s.Query([]byte("SELECT nextval('s') FROM generate_series(1, 10)"))
+		s.Query([]byte("BEGIN; ALTER SEQUENCE s " + change))
+		s.Query([]byte("SELECT nextval('s') FROM generate_series(1, 5)"))
+		s.Query([]byte("ROLLBACK"))
+		expectRow(t, other, seen, "SELECT WHERE nextval('s') > 10", "I")
+		expectRow(t, s, out, "SELECT WHERE nextval('s') > 10", "I")
+	}
+}
+
+// A snapshot from before NO CYCLE may still wrap around, but only for itself.
+func TestOldSnapshotDoesNotWrapASequenceAround(t *testing.T) {
+	db := txntest.New(txntest.Options{})
+	s, out := start(t, db)
+	old, _ := join(t, db)
+	s.Query([]byte("CREATE SEQUENCE s MAXVALUE 5 CYCLE"))
+	s.Query([]byte("SELECT nextval('s') FROM generate_series(1, 4)"))
+	old.Query([]byte("BEGIN; SELECT FROM t"))
+	s.Query([]byte("ALTER SEQUENCE s MAXVALUE 100 NO CYCLE"))
+	old.Query([]byte("SELECT nextval('s') FROM generate_series(1, 2)"))
+	expectRow(t, s, out, "SELECT WHERE nextval('s') = 6", "I")
+}
+
+func TestSequenceGoesOnFromWhereItHasWrappedTo(t *testing.T) {
+	s, out := start(t, txntest.New(txntest.Options{}))
+	s.Query([]byte("CREATE SEQUENCE s MAXVALUE 5 CYCLE"))
+	s.Query([]byte("SELECT nextval('s') FROM generate_series(1, 12)"))
+	expectRow(t, s, out, "SELECT FROM s WHERE last_value = 2", "I")
+	s.Query([]byte("ALTER SEQUENCE s MAXVALUE 100 NO CYCLE"))
+	expectRow(t, s, out, "SELECT WHERE nextval('s') = 3", "I")
+	s.Query([]byte("ALTER SEQUENCE s INCREMENT BY -1"))
+	expectRow(t, s, out, "SELECT WHERE nextval('s') = 2", "I")
+}
+
+// stepped is a database whose one-message transactions each say that they have arrived, and then wait to be let go.
+type stepped struct {
+	txn.Database
+	txn.Session
+	arrived chan chan struct{}
+}
+
+func (s stepped) NewSession() txn.Session {
+	s.Session = s.Database.NewSession()
+	return s
+}
+
+func (s stepped) Run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
+	proceed := make(chan struct{})
+	s.arrived <- proceed
+	<-proceed
+	return s.Session.Run(ctx, opts, program, attempt)
+}
+
+func TestCallersWithTwoDefinitionsOfASequenceBothGetValues(t *testing.T) {
+	db := stepped{Database: txntest.New(txntest.Options{}), arrived: make(chan chan struct{})}
+	var allocator sequence.Allocator
+	values := make(chan int64)
+	var claims []chan struct{}
+	for _, greatest := range []int64{1 << 30, 1 << 31} {
+		source := sequence.Source{Series: sequence.Series{From: sequence.Position{Last: 1}}, Range: sequence.Range{Min: 1, Max: greatest, Increment: 1}}
+		go func() {
+			v, _ := allocator.Next(t.Context(), db, source)
+			values <- v
+		}()
+		claims = append(claims, <-db.arrived)
+	}
+	for i, want := range []int64{1, 1025} {
+		close(claims[i])
+		select {
+		case got := <-values:
+			if got != want {
+				t.Errorf("caller %d got %d, want %d", i, got, want)
+			}
+		case <-db.arrived:
+			t.Fatalf("caller %d has claimed a block, and claims another", i)
+		case <-time.After(time.Minute):
+			t.Fatalf("caller %d gets no value", i)
+		}
+	}
+}
+
+func TestSequenceIsNotExhaustedWhileANodeHasValues(t *testing.T) {
+	db := txntest.New(txntest.Options{})
+	s, out := start(t, db)
+	other, seen := join(t, db)
+	s.Query([]byte("CREATE SEQUENCE s AS smallint"))
+	expectRow(t, s, out, "SELECT nextval('s')", "I")
+	other.Query([]byte("SELECT count(nextval('s')) FROM generate_series(2, 32767)"))
+	var evidence error
+	if got := seen.take(); got != "SELECT 1, I" {
+		evidence = fmt.Errorf("the rest of the range gave %s", got)
+	}
+	knownbug.Always(t, "sequence-is-exhausted-early", evidence)
+}
