@@ -82,6 +82,9 @@ func (s *session) SetIsolation(level Isolation) { s.opts.Isolation = level }
 // MayBeStale implements Stale.
 func (s *session) MayBeStale() bool { return s.opts.MaxStaleness != 0 }
 
+// SetName implements Open.
+func (s *session) SetName(name string) { s.opts.Name = name }
+
 // Last implements Session.
 func (s *session) Last() Summary { return s.last }
 

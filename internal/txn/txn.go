@@ -251,6 +251,8 @@ type Open interface {
 	SetLockTimeout(time.Duration)
 	// SetIsolation changes Options.Isolation, for earlier reads too.
 	SetIsolation(Isolation)
+	// SetName changes Options.Name.
+	SetName(string)
 	// Locking runs a statement that may lock rows. It calls run until that wants only rows that it has been granted,
 	// and takes back what all but the last call did to the Tx. Only the last one's results may be shown. run returns
 	// only errors of the Tx. Between two calls the snapshot may move forward, if all earlier reads still hold there.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"strconv"
 
 	"tidewater/internal/governor"
@@ -37,6 +38,8 @@ type Executor struct {
 	// CompiledOnly ends an attempt with txn.Unprepared rather than decode a catalog or plan a statement,
 	// which cannot be metered.
 	CompiledOnly bool
+	// MayCompile, if set, can refuse a function that compiles as it runs. A schema change's plan does not tell of those.
+	MayCompile func() error
 
 	// Newer is the node's latest schema, if that has changed since the snapshot. It takes effect at Begin.
 	Newer *Schema
@@ -73,16 +76,28 @@ func (x *Executor) use(schema *Schema) {
 		x.schema, x.viewer = schema.In(who.Scope, who.user), who
 	}
 	x.run.Actor, x.run.Catalog, x.run.Newer = schema.Actor(x.viewer.user), schema.Catalog, nil
+	if x.anonymous() {
+		x.run.Role = noPrivileges
+	}
 	if x.Newer != nil {
 		x.admit(x.Newer)
 		x.run.Newer = x.Newer.Catalog
 	}
 }
 
+// noPrivileges stands in for the role of an anonymous Env, since no role at all means a superuser.
+var noPrivileges = new(catalog.Role)
+
+// anonymous reports whether the Env is neither a role nor trusted. That is for work which needs no privileges.
+func (x *Executor) anonymous() bool { return !x.run.Env.Trusted() && x.run.Env.UserOID() == 0 }
+
 // admit returns the role that the connection acts as, and refuses one that a schema has no place for.
 func (x *Executor) admit(schema *Schema) string {
 	env := x.run.Env
 	user, role := env.User(), env.Role()
+	if x.anonymous() {
+		return cmp.Or(role, user)
+	}
 	if database := env.Scope().Database; database != catalog.DefaultDatabaseOID && schema.Catalog.Database(database) == nil {
 		x.refuse("3D000", "the database has been dropped since this connection began")
 	}

@@ -30,6 +30,9 @@ func (h *host) refresh() {
 }
 
 func (h *host) current(caller *plan.Unit) *Schema {
+	if h.x.MayCompile != nil {
+		fail.If(h.x.MayCompile())
+	}
 	h.refresh()
 	scope := h.x.viewer.Scope
 	scope.SearchPath = caller.SearchPath()

@@ -256,6 +256,9 @@ func (p *Plan) compile(q *Query) {
 // ReadsCatalog reports whether the statement may depend on any definition.
 func (p *Plan) ReadsCatalog() bool { return p.definitions == nil }
 
+// CallsOnly reports whether the statement can reach no functions but the built-in ones of pure computation, and these.
+func (p *Plan) CallsOnly(names []string) bool { return p.unit.CallsOnly(names) }
+
 // ChangesSchema reports whether the statements after this one may have to be planned anew.
 func (p *Plan) ChangesSchema() bool { return p.change != nil }
 

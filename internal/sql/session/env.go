@@ -27,7 +27,7 @@ func (r *runner) Notice(severity string, notice *pgerr.Error) {
 func (r *runner) User() string           { return r.op.identity.user }
 func (r *runner) UserOID() uint32        { return r.assumed.userOID }
 func (r *runner) Trusted() bool          { return r.assumed.trusted }
-func (r *runner) Role() string           { return r.assumed.role }
+func (r *runner) Role() string           { return r.op.identity.role }
 func (r *runner) Scope() engine.Scope    { return r.assumed.scope }
 func (r *runner) ISOIntervals() bool     { return r.op.identity.isoIntervals }
 func (r *runner) Zone() *time.Location   { return r.op.identity.zone }
@@ -92,6 +92,10 @@ func (r *runner) Setting(name string) (string, bool) {
 
 // Settings implements engine.Env.
 func (r *runner) Settings() (list []engine.Setting) {
+	if r.session == nil {
+		r.strayed = true
+		return nil
+	}
 	for _, name := range slices.Concat(definitionNames, transactionSettings) {
 		d := definitions[name]
 		s := engine.Setting{Name: cmp.Or(d.name, name), Initial: d.initial, Changeable: d.apply != nil || d.name == ""}
@@ -135,7 +139,7 @@ func (r *runner) Last() txn.Summary {
 
 // Backends implements engine.Env.
 func (r *runner) Backends() []engine.Backend {
-	if r.session.neighbours == nil {
+	if r.strayed = r.strayed || r.session == nil; r.strayed || r.session.neighbours == nil {
 		return nil
 	}
 	return r.session.neighbours.Backends()
@@ -143,7 +147,7 @@ func (r *runner) Backends() []engine.Backend {
 
 // Backend implements engine.Env.
 func (r *runner) Backend(id uint32) (engine.Backend, bool) {
-	if r.session.neighbours == nil {
+	if r.strayed = r.strayed || r.session == nil; r.strayed || r.session.neighbours == nil {
 		return engine.Backend{}, false
 	}
 	return r.session.neighbours.Backend(id)

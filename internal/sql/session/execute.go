@@ -78,6 +78,7 @@ func (s *Session) executeLater(p *portal, limit int, copyData []byte) {
 		}
 	}
 	s.start()
+	s.executed = true
 	o := s.newOp(opExecute, prepared.statement)
 	o.args, o.argsBy, o.copyData = p.args, p.argsBy, copyData
 	if prepared.statement.Lifted {

@@ -72,3 +72,33 @@ func TestAdjudicatorCompilesNothingWhileOthersWait(t *testing.T) {
 		}
 	}
 }
+
+func TestSchemaChangeThatLooksAtTheNodeIsSentBack(t *testing.T) {
+	for _, view := range []string{"pg_stat_activity", "pg_settings"} {
+		w := watch(t)
+		w.Query([]byte("CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM count(*) FROM " + view + "; RETURN NULL; END';" +
+			"CREATE TRIGGER look BEFORE TRUNCATE ON a EXECUTE FUNCTION look()"))
+		w.out.take()
+		w.Query([]byte("TRUNCATE a"))
+		if w.out.expect(t, "TRUNCATE TABLE, I"); !w.sentBack {
+			t.Errorf("a trigger that reads %s was not sent back", view)
+		}
+	}
+}
+
+func TestSchemaChangeThatWouldCompileAsItRunsIsSentBack(t *testing.T) {
+	for query, answer := range map[string]string{
+		"TRUNCATE a": "TRUNCATE TABLE, I",
+		"ALTER TABLE a ALTER n TYPE int USING computed()": "ALTER TABLE, I",
+	} {
+		w := watch(t)
+		w.Query([]byte("CREATE FUNCTION computed() RETURNS int LANGUAGE plpgsql AS $$BEGIN EXECUTE 'SELECT 1'; RETURN 1; END$$;" +
+			"CREATE FUNCTION compute() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM computed(); RETURN NULL; END';" +
+			"CREATE TRIGGER compute AFTER TRUNCATE ON a EXECUTE FUNCTION compute(); INSERT INTO a VALUES (1)"))
+		w.out.take()
+		w.Query([]byte(query))
+		if w.out.expect(t, answer); !w.sentBack {
+			t.Errorf("%s was not sent back", query)
+		}
+	}
+}

@@ -28,11 +28,23 @@ func (e *Engine) admit(st *statement) {
 		return
 	}
 	declared := readTypes(&reader{data: []byte(st.key)})
-	if plan, err := r.x.Plan(engine.NewQuery(st.Statement, declared)); err == nil && plan.ReadOnly && !plan.ReadsCatalog() {
+	if plan, err := r.x.Plan(engine.NewQuery(st.Statement, declared)); err == nil && answersLocally(plan) {
 		st.local, st.fixed = plan, st.shapeOf(plan)
 	}
 }
 
+// localFunctions tell or change nothing but the connection's own state, and so need no catalog to authorize them.
+var localFunctions = []string{
+	"tidewater.last_transaction", "tidewater.status", "pg_catalog.set_config", "pg_catalog.current_setting",
+	"pg_catalog.current_user", "pg_catalog.session_user", "pg_catalog.version", "pg_catalog.getdatabaseencoding",
+}
+
+// answersLocally goes by what a plan calls, which no spelling of a name can hide.
+func answersLocally(plan *engine.Plan) bool {
+	return plan.ReadOnly && !plan.ReadsCatalog() && plan.CallsOnly(localFunctions)
+}
+
+// namesOnlyLocalFunctions spares most queries a compilation.
 func namesOnlyLocalFunctions(text string) (found bool) {
 	lexer := parse.Lexer{Text: text}
 	for t := lexer.Next(); t.Kind != parse.End; t = lexer.Next() {

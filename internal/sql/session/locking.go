@@ -12,7 +12,7 @@ func (s *Session) runOp(r *runner, o *op) error {
 		return r.run(o)
 	}
 	// An error is left for the op itself to raise.
-	if plan, err := s.plan(o, r.x.Schema().Plan); err != nil || !plan.Locks {
+	if plan, err := s.plan(o, o.identity.sees(r.x.Schema()).Plan); err != nil || !plan.Locks {
 		return r.run(o)
 	}
 	return s.runLocking(r, o)

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tidewater/internal/pgerr"
@@ -92,7 +93,17 @@ func accountOf(c *catalog.Catalog, user, database string) Account {
 	case !c.AllowsOn(role, catalog.Connect, d.Object()):
 		account.Refusal = pgerr.New("42501", "permission denied for database %q: role %q lacks the privilege CONNECT", database, user)
 	default:
-		account.Database, account.Settings = d.OID, c.SettingsFor(d.OID, user)
+		account.Database = d.OID
+		account.Settings = slices.DeleteFunc(c.SettingsFor(d.OID, user), func(s catalog.Setting) bool {
+			// Every statement would be refused, even the one that takes the setting back. PostgreSQL ignores it too.
+			return s.Name == "role" && !mayBecome(c, role, s.Value)
+		})
 	}
 	return account
+}
+
+// mayBecome reports whether a role may SET ROLE to a name.
+func mayBecome(c *catalog.Catalog, role *catalog.Role, name string) bool {
+	exists := name == catalog.Founder || c.Role(name) != nil
+	return name == "none" || exists && c.Owns(role, name)
 }

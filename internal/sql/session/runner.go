@@ -71,7 +71,16 @@ type runner struct {
 	freshSince clock.Timestamp
 }
 
-func newRunner(e *engine.Engine) *runner { return &runner{x: e.NewExecutor()} }
+func newRunner(e *engine.Engine) *runner {
+	r := &runner{x: e.NewExecutor()}
+	r.x.MayCompile = func() error {
+		if r.session == nil {
+			return r.stray()
+		}
+		return nil
+	}
+	return r
+}
 
 func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 	r.tx, r.program, r.out, r.op = tx, p, out, &idleOp
@@ -80,7 +89,7 @@ func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 	}
 	r.marks, r.assumed, r.seeded, r.strayed = r.marks[:0], r.identity(), false, false
 	if r.assumed.role != "" { // A role that is refused must fail its statement, and not the whole transaction.
-		r.assumed = idleOp.identity
+		r.assumed = nobody
 	}
 	r.x.Newer, r.freshSince = nil, 0
 	if r.session != nil && tx == txn.Tx(r.session.open) {
@@ -94,7 +103,7 @@ func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 // and needs no role.
 func (r *runner) identity() *identity {
 	if r.op.statement == nil || r.op.statement.local != nil {
-		return idleOp.identity
+		return nobody
 	}
 	return r.op.identity
 }
@@ -110,8 +119,11 @@ func (r *runner) assume() (err error) {
 	return err
 }
 
+// nobody is neither a role nor trusted, and so has no privileges.
+var nobody = &identity{traits: traits{scope: engine.DefaultScope}}
+
 // idleOp gives an empty program an environment.
-var idleOp = op{identity: &identity{traits: traits{trusted: true, scope: engine.DefaultScope}}}
+var idleOp = op{identity: nobody}
 
 // attempt is a txn.Attempt, which appends its answer to buf.
 func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, commit bool, err error) {
@@ -373,6 +385,9 @@ func (r *runner) evaluateArguments(plan *engine.Plan) error {
 	}
 	if len(list.Params) > 0 {
 		return pgerr.New("42P02", "there is no parameter $%d", len(list.Params))
+	}
+	if r.op.statement.local != nil && !answersLocally(list) {
+		return pgerr.New(pgerr.NotSupported, "a query that calls set_config, or only asks about its connection, cannot have arguments that use the database")
 	}
 	fail.Must(r.x.Run(list, nil, (*rowSink)(&r.params)))
 	if len(r.params) != len(plan.Params) {

@@ -154,7 +154,9 @@ func (s *Session) assign(name, value string, local bool) error {
 		if len(value) > maxNameBytes {
 			return pgerr.New(pgerr.LimitExceeded, "the transaction's name has %d bytes, and the limit is %d", len(value), maxNameBytes)
 		}
-		s.nextName = value
+		if s.nextName = value; s.executed && value != "" {
+			s.warn(activeTransaction, "this transaction has already run a statement, so the name is for the next one")
+		}
 		return nil
 	}
 	changed, err := s.settings.with(name, value)

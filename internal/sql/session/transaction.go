@@ -29,7 +29,9 @@ const (
 type state struct {
 	block block
 	// started is set by the first statement that needs the transaction's snapshot.
-	started   bool
+	started bool
+	// executed is set by the first that is run, and not only prepared.
+	executed  bool
 	isolation txn.Isolation
 	readOnly  bool
 	// name is this transaction's, and nextName is tidewater.next_name.
@@ -72,10 +74,11 @@ func (s *Session) resetState(in *settings) {
 	}
 }
 
-// spendName gives tidewater.next_name to this transaction, unless it was set too late for that.
+// spendName gives tidewater.next_name to this transaction, unless it was set too late for that. A snapshot alone does
+// not make it too late, since drivers prepare statements whenever they see fit.
 func (s *Session) spendName() {
 	s.counts = true
-	if !s.started && s.nextName != "" {
+	if !s.executed && s.nextName != "" {
 		s.name, s.nextName = s.nextName, ""
 	}
 }
@@ -110,6 +113,7 @@ func (s *Session) commitOpen(commit bool) {
 		return
 	}
 	s.dropPortals(0)
+	s.open.SetName(s.name)
 	s.startStatement(s.settings)
 	end := s.commitAsRun
 	if t := s.transcript; t != nil && (t.oneMessage || s.settings.replay) {

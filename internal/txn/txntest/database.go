@@ -234,6 +234,8 @@ func (o *open) SetLockTimeout(time.Duration) {}
 
 func (o *open) SetIsolation(level txn.Isolation) { o.opts.Isolation = level }
 
+func (o *open) SetName(name string) { o.opts.Name = name }
+
 // Locking moves the snapshot only for a transaction that has touched nothing.
 func (o *open) Locking(run func() error) error {
 	for {

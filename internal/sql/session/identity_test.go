@@ -1,0 +1,75 @@
+package session
+
+import (
+	"testing"
+
+	"tidewater/internal/sql/engine"
+	"tidewater/internal/txn"
+	"tidewater/internal/txn/txntest"
+)
+
+// logIn connects as a role, through a node of its own.
+func logIn(t *testing.T, db txn.Database, user string, neighbours engine.Backends) (*Session, *viewer) {
+	e, out := NewEngine(), new(viewer)
+	account, err := e.Account(t.Context(), db, user, "tidewater", true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := e.NewSession(Options{Database: db, Output: out, Login: account.Login, Neighbours: neighbours})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.Close)
+	return s, out
+}
+
+// victim is a superuser's connection.
+type victim struct{ cancelled bool }
+
+func (v *victim) Backend(uint32) (engine.Backend, bool) { return v.Backends()[0], true }
+
+func (v *victim) Backends() []engine.Backend {
+	return []engine.Backend{{ID: 7, User: "tidewater", Cancel: func() { v.cancelled = true }}}
+}
+
+func TestQueryThatIsAnsweredLocallyHasNoPrivileges(t *testing.T) {
+	db := txntest.New(txntest.Options{})
+	admin, _ := start(t, db)
+	admin.Query([]byte("CREATE USER gate; CREATE ROLE staff; GRANT staff TO gate"))
+	for _, query := range []string{
+		"EXECUTE p(pg_cancel_backend(7)::text)",
+		"EXECUTE p((SELECT min(usename)::text FROM pg_stat_activity))",
+		"EXECUTE p(pg_try_advisory_lock(1)::text)",
+		"EXECUTE p(current_database()::text)",
+		`SELECT set_config('a.b', U&"\0070g_cancel_backend"(7)::text, false)`,
+	} {
+		other := new(victim)
+		s, out := logIn(t, db, "gate", other)
+		s.Query([]byte("PREPARE p(text) AS SELECT set_config('a.b', $1, false)"))
+		s.Query([]byte(query))
+		if got := out.take(); len(out.rows) > 0 || other.cancelled {
+			t.Errorf("%s gave %s and %q, and cancelled the superuser: %v", query, got, out.rows, other.cancelled)
+		}
+	}
+	s, out := logIn(t, db, "gate", nil)
+	s.Query([]byte("PREPARE p(text) AS SELECT set_config('a.b', $1, false); SET ROLE staff; EXECUTE p(session_user || ' as ' || current_user)"))
+	if out.expect(t, "PREPARE, SET, SELECT 1, I"); len(out.rows) != 1 || out.rows[0] != "gate as staff" {
+		t.Errorf("got %q, want gate as staff", out.rows)
+	}
+}
+
+func TestStoredRoleThatCannotBeTakenLocksNobodyOut(t *testing.T) {
+	db := txntest.New(txntest.Options{})
+	admin, _ := start(t, db)
+	for _, c := range []struct{ change, user, want string }{
+		{"CREATE USER ann; CREATE ROLE staff; GRANT staff TO ann; ALTER ROLE ann SET role = staff", "ann", "staff"},
+		{"REVOKE staff FROM ann", "ann", "ann"},
+		{"ALTER DATABASE tidewater SET role = staff; DROP ROLE staff", "tidewater", "tidewater"},
+	} {
+		admin.Query([]byte(c.change))
+		s, out := logIn(t, db, c.user, nil)
+		if s.Query([]byte("SELECT current_user")); len(out.rows) != 1 || out.rows[0] != c.want {
+			t.Errorf("after %s: got %q and %s, want %s", c.change, out.rows, out.take(), c.want)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# `tidewater.outcome` said false of a transaction that had committed
+
+- **Kind:** wrong answer
+- **State:** mended
+- **Test:** `TestNameGoesToATransactionThatHasRunNothing` in `internal/sql/session`
+
+**How it showed.** A driver sent `BEGIN`, prepared its statements, and then set `tidewater.next_name` and ran them, as pgx's `SendBatch` does on a new connection. The name went silently to the next transaction. `SET ROLE`, or a statement that did not compile, had the same effect.
+
+**Cause.** A name was taken only until the transaction had a snapshot, and preparing a statement takes one. The name was also fixed with the snapshot.
+
+**Fix.** A transaction takes a name until it runs its first statement, and commits under the name that it has at `COMMIT`. A name that is set any later is still for the next transaction, as the contract says, and the client gets the warning 25001.
+
+**Cost.** None.
+
+**Repair.** A client that was told false may have repeated its work. Look in `tidewater.changes` for a named commit that follows an unnamed one of the same content.
