@@ -164,3 +164,21 @@ rides|delete|`, "SELECT table_name, op, new_row FROM tidewater.changes(%d, 9) OR
 	c.expect(fmt.Sprint(last, "|2|71|t"), "SELECT id, (SELECT count(*) FROM rides), nextval('spare'), pg_try_advisory_lock(1) FROM best")
 	c.expect("ERROR 23503", "INSERT INTO rides (rider) VALUES (0)")
 }
+
+// A node that was frozen for longer than it waits for a renewal still has its lease, if nobody has asked for its locks.
+func TestAdvisoryLockOutlastsAPause(t *testing.T) {
+	l := labtest.Up(t, labtest.Options(1))
+	holder, other := connect(t, l, "west"), connect(t, l, "east")
+	holder.must("CREATE TABLE log (n int); SELECT pg_advisory_lock(1)")
+	check(t, l.Pause("west"))
+	time.Sleep(10200 * time.Millisecond)
+	check(t, l.Resume("west"))
+	eventually(t, "the holder commits again", func() bool {
+		_, err := holder.query("INSERT INTO log VALUES (1)")
+		if holder.conn.IsClosed() {
+			t.Fatalf("the holder's connection was closed: %v", err)
+		}
+		return err == nil
+	})
+	other.expect("f", "SELECT pg_try_advisory_lock(1)")
+}

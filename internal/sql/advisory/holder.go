@@ -43,7 +43,7 @@ const (
 type standing uint8
 
 const (
-	// asked is for a claim that may be in the row, as held or as waiting.
+	// asked is for a claim that may be in the row, as held or as waiting. None outlasts its Acquire.
 	asked standing = iota + 1
 	granted
 )
@@ -105,7 +105,7 @@ func (h *Holder) send(ctx context.Context, action action, claims ...Claim) (outc
 }
 
 // Acquire gets a lock, or if it is not to wait, reports whether it did. If it did, every snapshot from
-// at on has all that the lock's earlier holders committed. After an error the caller must call Keep.
+// at on has all that the lock's earlier holders committed. Otherwise the holder leaves the lock's queue.
 func (h *Holder) Acquire(ctx context.Context, c Claim, wait bool) (ok bool, at clock.Timestamp, err error) {
 	if h.released != nil {
 		select {
@@ -118,6 +118,7 @@ func (h *Holder) Acquire(ctx context.Context, c Claim, wait bool) (ok bool, at c
 	if err != nil {
 		return false, 0, err
 	}
+	defer h.startRelease(func(Claim) bool { return true })
 	result, at, err := h.send(ctx, action, c)
 	if err == nil && result == refused && wait {
 		result = done
@@ -160,7 +161,7 @@ func (h *Holder) note(c Claim, result outcome) error {
 	switch {
 	case result == crowded:
 		return pgerr.New(pgerr.LimitExceeded, "%d connections hold this lock or wait for it, which is the limit", maxEntries)
-	case result == refused:
+	case result == refused: // Only a try is refused, and it has left nothing in the row.
 		delete(h.claims, c)
 		m.claims.Return(h.role, 1)
 	case h.lease.ctx.Err() != nil:
@@ -171,8 +172,30 @@ func (h *Holder) note(c Claim, result outcome) error {
 	return nil
 }
 
-// Keep releases all locks but those that are wanted, and leaves any queue.
+// Keep releases all locks but those that are wanted.
 func (h *Holder) Keep(wanted func(Claim) bool) {
+	if h.startRelease(wanted); h.hasReleased() {
+		return
+	}
+	timer := time.NewTimer(releaseWait)
+	defer timer.Stop()
+	select {
+	case <-h.released:
+	case <-timer.C:
+	}
+}
+
+func (h *Holder) hasReleased() bool {
+	select {
+	case <-h.released:
+		return true
+	default:
+		return h.released == nil
+	}
+}
+
+// startRelease begins to give up every claim but those that have been granted and are wanted.
+func (h *Holder) startRelease(wanted func(Claim) bool) {
 	m := h.manager
 	m.mu.Lock()
 	var spare []Claim
@@ -196,12 +219,6 @@ func (h *Holder) Keep(wanted func(Claim) bool) {
 		}
 		h.release(spare)
 	}()
-	timer := time.NewTimer(releaseWait)
-	defer timer.Stop()
-	select {
-	case <-released:
-	case <-timer.C:
-	}
 }
 
 // release tries until it succeeds, or until the lease ends, which frees the locks as well.
@@ -225,7 +242,10 @@ func (h *Holder) Close() bool {
 	if len(h.claims) > 0 || h.state == dispossessed {
 		return false
 	}
-	h.state = closed
+	if h.state != closed {
+		h.state, h.lost = closed, nil
+		h.lease.former = append(h.lease.former, h)
+	}
 	delete(h.lease.holders, h)
 	return true
 }

@@ -3,7 +3,9 @@ package advisory
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/quota"
@@ -45,7 +47,13 @@ func NewManager() *Manager { return &Manager{claims: quota.NewPool(maxClaimsInAl
 type lease struct {
 	id      uint64
 	holders map[*Holder]bool
+	// numbers is the highest that a holder's ID has had, and former has the holders that are closed. Their IDs are used
+	// again, so that the rows of fences are bounded by the holders at one time.
 	numbers uint64
+	former  []*Holder
+	// age is how long the node has been running with the lease, and renewedAt its age when the last renewal
+	// that succeeded was sent.
+	age, renewedAt atomic.Int64
 	// ctx ends when the lease does.
 	ctx context.Context
 	end context.CancelFunc
@@ -62,10 +70,13 @@ func (m *Manager) NewHolder(db txn.Database, role string, lost func()) *Holder {
 		go m.keep(db, t)
 	}
 	t := m.current
-	t.numbers += 2
-	h := &Holder{
-		manager: m, db: db, role: role, lease: t, lost: lost, claims: map[Claim]standing{},
-		commits: Fence{holderID{t.id, t.numbers}, 1}, requests: Fence{holderID{t.id, t.numbers + 1}, 1},
+	h := &Holder{manager: m, db: db, role: role, lease: t, lost: lost, claims: map[Claim]standing{}}
+	if i := slices.IndexFunc(t.former, (*Holder).hasReleased); i >= 0 {
+		h.commits, h.requests, h.doubted = t.former[i].commits, t.former[i].requests, t.former[i].doubted
+		t.former = slices.Delete(t.former, i, i+1)
+	} else {
+		t.numbers += 2
+		h.commits, h.requests = Fence{holderID{t.id, t.numbers - 1}, 1}, Fence{holderID{t.id, t.numbers}, 1}
 	}
 	t.holders[h] = true
 	return h
@@ -73,8 +84,7 @@ func (m *Manager) NewHolder(db txn.Database, role string, lost func()) *Holder {
 
 // keep renews a lease until it ends.
 func (m *Manager) keep(db txn.Database, t *lease) {
-	expiry := time.AfterFunc(giveUpAfter, func() { m.lose(t) })
-	defer expiry.Stop()
+	go m.expire(t)
 	ticker := time.NewTicker(renewEvery)
 	defer ticker.Stop()
 	for idle := 0; ; {
@@ -85,20 +95,43 @@ func (m *Manager) keep(db txn.Database, t *lease) {
 		}
 		q := &request{action: renew, holder: holderID{lease: t.id}, fence: leaseFence(t.id)}
 		if idle = m.countIdle(t, idle); idle == idleRenewals {
-			q.action = retire
-			_, _, _ = q.send(t.ctx, db) // At worst a row is left behind.
-			t.end()
+			m.retire(db, t)
 			return
 		}
-		began := time.Now()
+		began := t.age.Load()
 		switch result, _, err := q.send(t.ctx, db); {
 		case err != nil:
 		case result == revoked:
 			m.lose(t)
 		default:
-			expiry.Reset(giveUpAfter - time.Since(began))
+			t.renewedAt.Store(began)
 		}
 	}
+}
+
+// expire gives up a lease that cannot be renewed, so that its holders hear of that before others take their locks.
+//
+// It counts ticks, and so only the time in which the node runs. A node that has been frozen can no longer warn
+// anybody, and its lease is probably still good. Its next renewal will tell.
+func (m *Manager) expire(t *lease) {
+	step := renewEvery / 10
+	ticker := time.NewTicker(step)
+	defer ticker.Stop()
+	for time.Duration(t.age.Add(int64(step))-t.renewedAt.Load()) <= giveUpAfter {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+	m.lose(t)
+}
+
+// retire ends a lease that has no holders, and can get none.
+func (m *Manager) retire(db txn.Database, t *lease) {
+	q := &request{action: retire, holder: holderID{t.id, t.numbers}, fence: leaseFence(t.id)}
+	_, _, _ = q.send(t.ctx, db) // At worst its rows are left behind.
+	t.end()
 }
 
 // countIdle counts the renewals without a holder. At idleRenewals it sees to it that none comes.

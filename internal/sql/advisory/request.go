@@ -1,6 +1,7 @@
 package advisory
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -97,11 +98,33 @@ func (q *request) apply(tx txn.Tx) (outcome, error) {
 	case renew:
 		return done, save(tx, beatKey(q.holder.lease), wire.Append(nil, &q.now))
 	case retire:
-		return done, save(tx, beatKey(q.holder.lease), nil)
+		return done, q.retire(tx)
 	case release:
 		return done, q.release(tx)
 	}
 	return q.acquire(tx, q.claims[0])
+}
+
+// retire removes a lease's rows. If any fence of a holder up to the request's was closed, the lease's own stands for it.
+func (q *request) retire(tx txn.Tx) error {
+	lease := q.holder.lease
+	var fences []keys.Key
+	for number := range q.holder.number {
+		fences = append(fences, Fence{holder: holderID{lease, number + 1}}.key())
+	}
+	if err := tx.Prefetch(fences); err != nil {
+		return err
+	}
+	for _, key := range fences {
+		found, err := load(tx, key, new(serial))
+		if found && err == nil {
+			err = cmp.Or(leaseFence(lease).close(tx), save(tx, key, nil))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return save(tx, beatKey(lease), nil)
 }
 
 func (q *request) release(tx txn.Tx) error {
