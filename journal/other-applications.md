@@ -24,7 +24,7 @@ The queue looked healthy in the first run, because its rows were new and the adj
 trip. A lone `Parse` tells the client nothing but that the statement compiles, so it is now answered within the site, and the statement
 is described at its first use. The same run then did 5,460. An error is still confirmed on a fresh snapshot, and so is any description.
 
-`SKIP LOCKED` was refused, though every queue's library sends it. No row is ever locked, so it is now `FOR UPDATE`.
+`SKIP LOCKED` was refused, though every queue's library sends it. No row was ever locked then, so we took it for `FOR UPDATE`. It [now skips](skip-locked.md).
 
 ## What is left
 
