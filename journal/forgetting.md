@@ -37,7 +37,8 @@ key or a span in a table that has been written since.
 
 ## Names
 
-Each store adds up its own running time in its checkpoint, and keeps a name for `name_age` and 1% of that. We had
+Each store adds up its own running time in its checkpoint, at [the pace of its own clock or the cluster's, whichever is slower](bugs/fast-clock-forgets-names-early.md),
+and keeps a name for `name_age` and 21% of that. We had
 [turned this down](timestamps.md#when-every-clock-is-wrong-at-boot) because a rebuilt store has no such record. It needs none: a
 copied name starts its life anew. So a name may be kept for longer than a day, and for longer at one site than at another.
 

@@ -62,5 +62,5 @@ The fuzzers of the protocol ran for 6 minutes each (410,000 orders of messages, 
 ## Many outcomes in one statement
 
 Each `false` from `tidewater.outcome` is a commit, so 200 calls from west took 22.4 s. Calls after the first are now told `false` at once and confirmed together, and a wrong guess runs the
-statement again (8ba0dab). The 200 then took 0.63 s, and 120,000 took 1.8 s. Each is one run, the first under `auto` and the second under `spread`. The price is that a function which loops on a wrong
-guess, and never asks again, spins until it is cancelled.
+statement again (8ba0dab). The 200 then took 0.63 s, and 120,000 took 1.8 s. Each is one run, the first under `auto` and the second under `spread`. At first a statement could
+[act on a wrong guess](bugs/outcome-guess-is-acted-on.md).

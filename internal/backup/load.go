@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 
@@ -20,7 +22,7 @@ import (
 // The schema's version says which backup is being restored, and each step checks it. So any step may
 // be repeated, and a schema change in the middle stops the restore instead of mixing with it.
 const (
-	restoring = "restoring "
+	restoring = keys.Restoring
 	restored  = "restored "
 )
 
@@ -102,9 +104,37 @@ func writeRows(tx txn.Tx, version, id string, b *batch) error {
 	if version != restoring+id {
 		return errDisturbed
 	}
+	if err := checkNames(tx, b); err != nil {
+		return err
+	}
 	for _, r := range b.rows {
 		if err := tx.Write(keys.Insert, r.key, r.value); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkNames keeps the backup from changing a fate that this cluster has told a client is final.
+func checkNames(tx txn.Tx, b *batch) error {
+	var names []keys.Key
+	for _, r := range b.rows {
+		if r.key.Table() == keys.NameTable {
+			names = append(names, r.key)
+		}
+	}
+	if err := tx.Prefetch(names); err != nil {
+		return err
+	}
+	for _, r := range b.rows {
+		if r.key.Table() != keys.NameTable {
+			continue
+		}
+		if fate, err := tx.Get(r.key, txn.Guard); err != nil {
+			return err
+		} else if fate != nil && !bytes.Equal(fate, r.value) {
+			return refusal(fmt.Sprintf("this cluster has already given the transaction named %q another outcome than the backup has, and a client "+
+				"may have acted on that; start over with a new cluster, and keep clients away from it until the restore has ended", r.key.Columns()))
 		}
 	}
 	return nil

@@ -60,3 +60,21 @@ func TestRestoreSteps(t *testing.T) {
 	step("a", "rows", http.StatusConflict, 1)
 	step("a", "begin", http.StatusConflict, 1)
 }
+
+// A client may have asked the new cluster for an outcome before the restore began, and been told false.
+func TestRestoreNeverChangesTheFateOfAName(t *testing.T) {
+	const refused, committed = 0, 1
+	s, name := Server{Database: txntest.New(txntest.Options{})}, keys.Append(nil, keys.NameTable, []byte("fare"))
+	step := func(name string, body []byte) int {
+		r, w := httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body)), httptest.NewRecorder()
+		r.SetPathValue("id", "a")
+		r.SetPathValue("step", name)
+		s.Restore(w, r)
+		return w.Code
+	}
+	load := func(fate byte) int { return step("rows", wire.Append(nil, &batch{[]row{{name, []byte{fate}}}})) }
+	step("begin", catalog.Encode(&catalog.Catalog{NextID: keys.FirstUserTable}))
+	if first, again, other := load(refused), load(refused), load(committed); first != http.StatusOK || again != http.StatusOK || other != http.StatusConflict {
+		t.Errorf("a name gave %d, the same again %d, and another fate for it %d", first, again, other)
+	}
+}

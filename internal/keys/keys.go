@@ -74,6 +74,10 @@ type Key []byte
 // SchemaVersion names the catalog. Every schema change writes it.
 var SchemaVersion = Append(nil, SchemaTable, nil)
 
+// Restoring begins the value of SchemaVersion while a backup is being loaded. Only a cluster that has no
+// version yet can come to have such a one.
+const Restoring = "restoring "
+
 // Append starts a key at the end of dst, given the encoding of its first column. The caller
 // appends any further columns.
 func Append(dst []byte, table Table, first []byte) Key {

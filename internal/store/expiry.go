@@ -16,13 +16,32 @@ import (
 // reaches behind the horizon is told that anything may have happened there, and never that nothing did.
 //
 // Names carry no date, so a question about one that has gone cannot be refused. They go by the store's
-// running time, which no clock can hurry. A name that is copied to another store starts its life anew.
+// running time, which no one clock can hurry. A name that is copied to another store starts its life anew.
 const (
 	// tombstoneAge is longer than any transaction, so only a leap of time makes one meet the horizon.
 	tombstoneAge = 10 * time.Minute
 	// maxExpired bounds the rows that a queue removes with one layer.
 	maxExpired = 100_000
 )
+
+// runningTime is time that has passed both by this node's monotonic clock and by the cluster's. The first
+// drifts with the node's wall clock, and the second may leap, so it goes at the pace of the slower.
+type runningTime struct {
+	total time.Duration
+	// monotonic and frontier are the readings up to which total counts.
+	monotonic time.Duration
+	frontier  clock.Timestamp
+}
+
+func (r *runningTime) advance(monotonic time.Duration, frontier clock.Timestamp) time.Duration {
+	r.total += max(min(monotonic-r.monotonic, frontier.Sub(r.frontier)), 0)
+	r.monotonic, r.frontier = monotonic, frontier
+	return r.total
+}
+
+// nameLife returns how much running time a name is kept for. All clocks run fast together while their time
+// service makes up for an error, so it allows for a fifth, and a little more.
+func nameLife(age time.Duration) time.Duration { return age + age/5 + age/100 }
 
 // horizon returns the timestamp at or below which a snapshot may lack tombstones.
 func horizon(snapshot clock.Timestamp) clock.Timestamp { return max(snapshot.Add(-tombstoneAge), 0) }

@@ -62,7 +62,7 @@ func bucketBounds(bucket keys.Bucket) (start, end []byte) {
 type checkpoint struct {
 	at       clock.Timestamp
 	complete keys.Set
-	// running is how long processes have had the store open, in all, by their monotonic clocks.
+	// running is how long processes have had the store open, in all: see runningTime.
 	running time.Duration
 }
 

@@ -213,7 +213,7 @@ func TestNamesAreKeptForADayAlsoInACopy(t *testing.T) {
 		}
 	}
 	expect(true, true)
-	pass(day / 4)
+	pass(day / 2)
 	expect(false, true)
 	pass(day)
 	expect(false, false)

@@ -81,8 +81,7 @@ func (b *base) release() {
 type Store struct {
 	env    actor.Env
 	writer writer
-	// born is when, by this process's monotonic clock, the store would have been begun had it never been closed.
-	born time.Duration
+	age    runningTime
 
 	// mu guards the layers against readers. The core need not hold it to look at them.
 	mu sync.RWMutex
@@ -117,7 +116,7 @@ func Open(env actor.Env, engine Engine, nameAge time.Duration) (*Store, error) {
 	s := &Store{
 		env:      env,
 		writer:   newWriter(engine, nameAge),
-		born:     now - p.running,
+		age:      runningTime{total: p.running, monotonic: now, frontier: p.at},
 		complete: p.complete,
 		copied:   map[keys.Bucket]clock.Timestamp{},
 		written:  p, flushed: p, flushedAt: now,
@@ -244,7 +243,7 @@ func (s *Store) background(lane actor.Lane, work func() error, done func(ok bool
 	})
 }
 
-func (s *Store) running() time.Duration { return s.env.Now() - s.born }
+func (s *Store) running() time.Duration { return s.age.advance(s.env.Now(), s.Frontier()) }
 
 // Tend does what time has made due. The view's pins say which snapshots are still being read.
 func (s *Store) Tend(view *cluster.View) {

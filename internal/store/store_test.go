@@ -301,3 +301,24 @@ func TestRunningTimeOutlastsARestart(t *testing.T) {
 		r.boot(r.fs.CrashClone(vfs.CrashCloneCfg{}))
 	}
 }
+
+func TestFastClockTakesNoNameEarly(t *testing.T) {
+	for what, c := range map[string]struct{ own, cluster time.Duration }{
+		"this node's, by far": {3 * time.Minute, time.Minute},
+		"all, by a fifth":     {72 * time.Second, 72 * time.Second},
+	} {
+		r, name := newRig(t), keys.Append(nil, keys.NameTable, []byte("n"))
+		r.commit(time.Second, &cluster.View{}, keys.Write{Key: name, Value: []byte{1}})
+		for minute := range 80 {
+			r.FlushSoon()
+			r.env.Settle()
+			r.Tend(&cluster.View{})
+			r.env.Settle()
+			if kept := r.expect(name, r.Frontier(), Answered).Value != nil; minute <= 60 && !kept || minute == 79 && kept {
+				t.Fatalf("with %s: after %d minutes the name is kept: %v", what, minute, kept)
+			}
+			r.env.Time += c.own - c.cluster
+			r.commit(c.cluster, &cluster.View{})
+		}
+	}
+}

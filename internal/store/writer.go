@@ -63,8 +63,7 @@ func (w *writer) set(batch Batch, row recent.Row, running time.Duration) {
 	case row.Value == nil:
 		w.tombstones.add(batch, int64(row.Version.Add(tombstoneAge)), row.Key, w.value[:headerLen])
 	case row.Key.Table() == keys.NameTable:
-		// A monotonic clock may run a little fast.
-		w.names.add(batch, int64(running+w.nameAge+w.nameAge/100), row.Key, w.value[:headerLen])
+		w.names.add(batch, int64(running+nameLife(w.nameAge)), row.Key, w.value[:headerLen])
 	}
 }
 

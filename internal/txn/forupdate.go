@@ -34,6 +34,10 @@ type pass struct {
 	skips bool
 	// scouts, if not 0, has it skip rows until it has seen that many, to learn which it would take next.
 	scouts int
+	// beforeSnapshot says that the transaction has not got its snapshot yet, so that nothing of the pass will count.
+	beforeSnapshot bool
+	// unfinished says that it has stopped short, because it could not go on without its locks.
+	unfinished bool
 }
 
 func (p *pass) want(key keys.Key, mode lock.Mode, policy LockPolicy, firm bool) {
@@ -55,11 +59,13 @@ func (p *pass) satisfied() bool { return len(p.waits)+len(p.tries) == 0 }
 type statement struct {
 	run    func() error
 	before attempt
+	// beforeSnapshot is as in its passes.
+	beforeSnapshot bool
 }
 
 // Locking implements Open.
 func (s *session) Locking(run func() error) error {
-	st := &statement{run, s.attempt.clone()}
+	st := &statement{run: run, before: s.attempt.clone()}
 	var p *pass
 	defer func() { s.endStatement(p) }()
 	for {
@@ -73,17 +79,21 @@ func (s *session) Locking(run func() error) error {
 		if err != nil || p.satisfied() {
 			return err
 		}
+		granted := len(s.locks.recent)
 		call, err := s.askFor(st, p)
-		stands := false
+		stands, waited := false, s.waited
 		if err == nil {
 			stands, err = s.take(st, p, call)
+		}
+		if p.unfinished && s.waited-waited <= ordinaryWait && len(s.locks.recent) > granted {
+			s.waited = waited // Such a statement gets its rows one by one, and each is progress.
 		}
 		if err != nil {
 			p = nil // It has locked nothing, and shown nothing of what it read.
 			s.attempt.revert(&st.before)
 			return err
 		}
-		if stands {
+		if stands && !p.unfinished {
 			for _, row := range s.locks.recent {
 				if _, wanted := p.seen[string(row.Key)]; wanted {
 					row.wantedBy = p
@@ -109,10 +119,13 @@ func (s *session) sitOut(st *statement, interlude *Interlude) error {
 }
 
 func (s *session) runPass(st *statement, scouts int) (*pass, error) {
-	p := &pass{seen: map[string]lock.Mode{}, scouts: scouts}
+	p := &pass{seen: map[string]lock.Mode{}, scouts: scouts, beforeSnapshot: st.beforeSnapshot}
 	s.locks.pass = p
 	err := st.run()
 	s.locks.pass = nil
+	if p.unfinished = err == errNeedLocks; p.unfinished {
+		err = nil
+	}
 	return p, err
 }
 
@@ -264,7 +277,7 @@ func (s *session) scout(first func(Tx) error) (*pass, *lockCall) {
 		return nil, nil
 	}
 	s.readAt(s.g.frontier())
-	st := &statement{func() error { return first(&s.attempt) }, s.attempt.clone()}
+	st := &statement{run: func() error { return first(&s.attempt) }, before: s.attempt.clone(), beforeSnapshot: true}
 	p, err := s.runPass(st, 0)
 	if err != nil || p.satisfied() {
 		return nil, nil

@@ -1,7 +1,9 @@
 package txn
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"time"
 
 	"tidewater/internal/keys"
@@ -95,6 +97,9 @@ func (s *session) settle(ctx context.Context, role string, names []string, count
 		fates[i].Key = nameKey(name)
 	}
 	_, err := s.run(ctx, waited, Options{Role: role}, nil, func(Tx) ([]byte, bool, error) {
+		if err := s.refuseDuringRestore(); err != nil {
+			return nil, false, err
+		}
 		if err := s.fill(fates); err != nil {
 			return nil, false, err
 		}
@@ -124,4 +129,38 @@ func (s *session) settle(ctx context.Context, role string, names []string, count
 		return nil, s.g.unavailable("learn the outcome")
 	}
 	return committed, err
+}
+
+var errRestoring = pgerr.New(pgerr.CannotServe,
+	"the outcome is not known while a backup is being restored; ask again when `tidewater restore` has ended, and run that again if it was interrupted")
+
+// refuseDuringRestore keeps a name from being settled while the backup's names are still to come.
+func (s *session) refuseDuringRestore() error {
+	version, err := s.Get(keys.SchemaVersion, Unchecked)
+	switch restoring := bytes.HasPrefix(version, []byte(keys.Restoring)); {
+	case err != nil:
+	case version == nil:
+		// A restore may yet begin. Later none can, and so no schema change need abort the question.
+		_, err = s.Get(keys.SchemaVersion, Guard)
+	case restoring && !s.fresh:
+		err = errNeedFresh
+	case restoring:
+		err = errRestoring
+	}
+	return err
+}
+
+// errNeedLocks ends a run of a statement that has taken rows to be free, at a point where it would do what cannot be undone.
+var errNeedLocks = errors.New("the statement must have its locks before it goes on")
+
+// Outcomes implements Tx. To forbid a name cannot be taken back, so an attempt that is only a guess must not get that far.
+func (s *session) Outcomes(names ...string) (Committed, error) {
+	s.attempt.needsGateway = true
+	switch p := s.locks.pass; {
+	case s.oneMessage && !s.fresh:
+		return nil, errNeedFresh
+	case p == nil && s.oneMessage && s.triesLocks, p != nil && (p.beforeSnapshot || !p.satisfied()):
+		return nil, errNeedLocks
+	}
+	return s.g.outcomes(s.ctx, s.opts.Role, names, s.waited)
 }

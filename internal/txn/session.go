@@ -346,7 +346,7 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 	if s.handedOver = err == errTooFar; s.handedOver {
 		return s.handOver(program, summary)
 	}
-	if err == nil && s.triesLocks && s.mustLockHere(program, answer) {
+	if err == errNeedLocks || err == nil && s.triesLocks && s.mustLockHere(program, answer) {
 		answer, commit, err = s.attemptWithLocks(attempt)
 		summary.Start = s.at
 	}

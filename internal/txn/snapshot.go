@@ -175,9 +175,3 @@ func (s *session) checkAge() error {
 	}
 	return nil
 }
-
-// Outcomes implements Tx.
-func (s *session) Outcomes(names ...string) (Committed, error) {
-	s.attempt.needsGateway = true
-	return s.g.outcomes(s.ctx, s.opts.Role, names, s.waited)
-}

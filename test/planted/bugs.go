@@ -127,7 +127,7 @@ var bugs = []bug{
 		{"store/copy.go", "if m.at < horizon(c.store.Frontier()) {", "if false {"},
 	}},
 	{name: "names-go-by-the-cluster-time", edits: []edit{
-		{"store/writer.go", "int64(running+w.nameAge+w.nameAge/100)", "int64(row.Version.Add(w.nameAge))"},
+		{"store/writer.go", "int64(running+nameLife(w.nameAge))", "int64(row.Version.Add(w.nameAge))"},
 		{"store/writer.go", "int64(running))", "int64(frontier))"},
 	}},
 

@@ -187,6 +187,12 @@ func (x *Executor) Schema() *Schema { return x.schema }
 // TxErr returns the error with which the Tx ended the attempt, if it did. Such an error is no answer.
 func (x *Executor) TxErr() error { return x.run.TxErr }
 
+// Tx returns what the statements run on.
+func (x *Executor) Tx() txn.Tx { return x.run.Tx }
+
+// SetTx puts a wrapper of that in its place, until the next Begin. A statement may be running.
+func (x *Executor) SetTx(wrapper txn.Tx) { x.run.Tx = wrapper }
+
 // Abort ends the attempt with an error that the Tx has given to the caller.
 func (x *Executor) Abort(err error) { x.run.TxErr = err }
 

@@ -147,6 +147,7 @@ func (r *runner) Backends() []engine.Backend {
 
 // Backend implements engine.Env.
 func (r *runner) Backend(id uint32) (engine.Backend, bool) {
+	r.confirmBeforeActing()
 	if r.strayed = r.strayed || r.session == nil; r.strayed || r.session.neighbours == nil {
 		return engine.Backend{}, false
 	}

@@ -3,9 +3,11 @@ package session
 import (
 	"errors"
 	"maps"
+	"time"
 
 	"tidewater/internal/clock"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )
 
@@ -14,6 +16,8 @@ const (
 	maxGuesses = 50_000
 	// maxGuessBytes does the same for long names.
 	maxGuessBytes = 4 << 20
+	// maxGuessSteps is how much a statement may work, or sleep, on guesses that have not been confirmed.
+	maxGuessSteps = int(500 * time.Millisecond / txn.StepWork)
 	// After maxWrongRuns a statement asks for one name at a time.
 	maxWrongRuns = 8
 )
@@ -24,6 +28,9 @@ const (
 // statement is told false at once, its results are held back, and at its end all those names are
 // forbidden in one transaction. If any has committed then none is forbidden, and the statement is run
 // again, knowing better. So no name is forbidden that true answers would not have led it to ask for.
+//
+// Nobody may be able to tell. So a statement that locks gets no guesses, and they are confirmed before it
+// reaches for another connection, or has gone on for long. All else that it can do is taken back.
 type guesses struct {
 	// allowed says that the statement can still be taken back, and from is where its records begin.
 	allowed bool
@@ -32,6 +39,8 @@ type guesses struct {
 	made         bool
 	pending      []string
 	pendingBytes int
+	// steps counts the work since the first of them.
+	steps int
 	// known has the fates that are final, with 0 for a name that is forbidden.
 	known txn.Committed
 }
@@ -47,8 +56,10 @@ func (r *runner) runGuessing(plan *engine.Plan) error {
 		before = r.tx.Savepoint()
 	}
 	g.from = len(r.out)
+	locks, redraw := &r.session.locks, r.session.draws.mark()
+	lockSteps := len(locks.steps)
 	for wrong := 0; ; wrong++ {
-		g.allowed, g.made = wrong < maxWrongRuns, false
+		g.allowed, g.made = wrong < maxWrongRuns && !plan.Locks, false
 		err := r.runPlan(plan)
 		if !g.made {
 			return err
@@ -66,6 +77,8 @@ func (r *runner) runGuessing(plan *engine.Plan) error {
 		if r.x.TxErr() != errWrongGuess {
 			return err
 		}
+		redraw()
+		locks.rewind(lockSteps)
 		if !plan.ReadOnly {
 			r.tx.RollbackTo(before)
 		}
@@ -87,6 +100,9 @@ func (r *runner) Outcome(name string) (clock.Timestamp, error) {
 		return at, nil
 	}
 	if g.allowed && g.known != nil {
+		if _, watched := r.x.Tx().(guessingTx); !watched {
+			r.x.SetTx(guessingTx{r.x.Tx(), r})
+		}
 		g.made, g.pending, g.pendingBytes = true, append(g.pending, name), g.pendingBytes+len(name)
 		return 0, nil
 	}
@@ -99,11 +115,37 @@ func (r *runner) Outcome(name string) (clock.Timestamp, error) {
 
 func (r *runner) confirmGuesses() error {
 	g := &r.guesses
+	if len(g.pending) == 0 {
+		return nil
+	}
 	committed, err := r.tx.Outcomes(g.pending...)
-	g.pending, g.pendingBytes = g.pending[:0], 0
+	g.pending, g.pendingBytes, g.steps = g.pending[:0], 0, 0
 	if err != nil || len(committed) == 0 {
 		return err
 	}
 	maps.Copy(g.known, committed)
 	return errWrongGuess
+}
+
+// confirmBeforeActing comes before what cannot be taken back. It ends the run if that would rest on a wrong guess.
+func (r *runner) confirmBeforeActing() {
+	if err := r.confirmGuesses(); err != nil {
+		r.x.Abort(err)
+		fail.If(err)
+	}
+}
+
+// guessingTx keeps a statement from waiting or looping for ever on a wrong guess.
+type guessingTx struct {
+	txn.Tx
+	r *runner
+}
+
+func (tx guessingTx) Step(n int) error {
+	if g := &tx.r.guesses; len(g.pending) > 0 {
+		if g.steps += n; g.steps > maxGuessSteps {
+			return tx.r.confirmGuesses()
+		}
+	}
+	return tx.Tx.Step(n)
 }
