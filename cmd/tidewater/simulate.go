@@ -26,7 +26,7 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			out := cmd.OutOrStdout()
 			if trace || messages {
-				if result := sim.Run(batch.First, sim.Trace{To: out, Messages: messages}); result.Violation != nil {
+				if result := batch.RunSeed(batch.First, sim.Trace{To: out, Messages: messages}); result.Violation != nil {
 					return result.Violation
 				}
 				return nil
@@ -37,7 +37,11 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 			report := batch.Run(cmd.Context(), out)
 			report.Print(out)
 			if len(report.Failures) > 0 {
-				return fmt.Errorf("a promise was broken; see how with `tidewater simulate --seed %d --trace`", report.Failures[0].Seed)
+				again := fmt.Sprintf("tidewater simulate --seed %d --trace", report.Failures[0].Seed)
+				if batch.Lasting {
+					again += " --lasting"
+				}
+				return fmt.Errorf("a promise was broken; see how with `%s`", again)
 			}
 			return nil
 		},
@@ -47,6 +51,7 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 	flags.IntVar(&batch.Seeds, "seeds", 100, "how many seeds to run")
 	flags.IntVar(&batch.Workers, "workers", runtime.GOMAXPROCS(0), "how many to run at a time")
 	flags.IntVar(&batch.MaxFailures, "max-failures", 10, "stop after this many have failed, or 0 for never")
+	flags.BoolVar(&batch.Lasting, "lasting", false, "leave faults in force, and require commits in spite of them")
 	flags.BoolVar(&trace, "trace", false, "run only the first seed, and print its faults, logs and transactions")
 	flags.BoolVar(&messages, "messages", false, "like --trace, with every message between nodes")
 	return cmd

@@ -38,19 +38,25 @@ type council struct {
 	without []cluster.NodeID
 	vouched bool
 	// deaf is a member whose Raft messages it ignores, since another has recovered its seat without that one.
-	deaf cluster.NodeID
+	// deafened is when it last promised that.
+	deaf     cluster.NodeID
+	deafened time.Duration
 
 	saving bool
 	// proposedIn is the term in which this member last proposed.
 	proposedIn uint64
 	// stirrer is the other member that was last heard to campaign or to propose, and stirred is when.
-	stirrer cluster.NodeID
+	stirrer cluster.Process
 	stirred time.Duration
 	// urged says that a candidate with a shorter log has been refused, and needs us to stand.
 	urged bool
-	// campaigned is about when this member last stood, or 0.
+	// campaigned is about when this member last asked for votes, or 0.
 	campaigned time.Duration
-	resend     actor.Every
+	// campaigns counts the terms in which it has stood.
+	campaigns int
+	// canvass has its requests for votes in the last of those, until one is refused.
+	canvass []raftpb.Message
+	resend  actor.Every
 }
 
 type councilState struct {
@@ -107,7 +113,7 @@ func (s *council) start(state councilState) {
 
 // canDecide reports whether the members within reach are enough: a majority that may vote, or
 // else all, since then those in doubt can recover their seats. They must also if the majority
-// needs a bad disk, which may never save its vote.
+// needs a bad disk, which may never save its vote, or a slow link, over which each round takes seconds.
 func (s *council) canDecide(view *cluster.View) (can, mustRecover bool) {
 	var alive, running, well int
 	for _, member := range s.members {
@@ -116,7 +122,7 @@ func (s *council) canDecide(view *cluster.View) (can, mustRecover bool) {
 		}
 		if IsSeated(view, member) {
 			running++
-			if !view.Peer(member.Node).Status.SlowDisk {
+			if isQuick(view.Peer(member.Node)) {
 				well++
 			}
 		}
@@ -130,7 +136,10 @@ func IsSeated(view *cluster.View, member cluster.Process) bool {
 		return false
 	}
 	peer := view.Peer(member.Node)
-	return view.Running(member) || peer.Alive && peer.Status.Seated && peer.Status.Revision == view.Epoch.Revision
+	if peer.Status.Revision == view.Epoch.Revision {
+		return peer.Alive && peer.Status.Seated
+	}
+	return view.Running(member) // It takes its seat as soon as it hears of the revision.
 }
 
 func isIgnored(view *cluster.View, node cluster.NodeID) bool {
@@ -167,7 +176,7 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 		case order < 0:
 			s.urged = true
 		case order > 0, m.From < s.self:
-			s.stirrer, s.stirred = from.Node, c.env.Now()
+			s.stirrer, s.stirred = from, c.env.Now()
 		}
 	}
 	if m.Term < before.Term {
@@ -180,6 +189,9 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 		}
 		return
 	}
+	if m.Type == raftpb.MsgVoteResp && m.Reject {
+		s.canvass = nil
+	}
 	_ = s.raft.Step(m) // It fails only for a sender outside the group.
 	// Every leader appends an empty entry, even the first member at birth, which shows no wish to act.
 	proposes := m.Type == raftpb.MsgApp && slices.ContainsFunc(m.Entries, func(e raftpb.Entry) bool { return len(e.Data) > 0 })
@@ -187,13 +199,36 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 	case before.RaftState != raft.StateLeader && after.RaftState == raft.StateLeader:
 		skipProbes(s.raft, len(s.members))
 	case m.Type == raftpb.MsgVote && after.Vote == m.From, proposes:
-		s.stirrer, s.stirred = from.Node, c.env.Now()
+		s.stirrer, s.stirred = from, c.env.Now()
 	}
 }
 
-// anotherActs reports whether a member that is still alive has lately campaigned or proposed.
+// anotherActs reports whether a member that is still running has lately campaigned or proposed, and may yet bring about a decision.
 func (s *council) anotherActs(view *cluster.View, now time.Duration) bool {
-	return s.stirrer != "" && now < s.stirred+turnLength && view.Peer(s.stirrer).Alive
+	other := view.Peer(s.stirrer.Node)
+	if !view.Running(s.stirrer) || s.standsAside(view, other) {
+		return false
+	}
+	// After a split vote the other stands again, and that must be heard here in time.
+	return now < s.stirred+max(turnLength, 2*s.backOff(electionTime(other.RTT)))
+}
+
+// standsAside reports whether a member is slow, and the quick ones are a majority. One of them can then win
+// without it. If it stood too, its late votes would depose that one again and again, just before a decision.
+func (s *council) standsAside(view *cluster.View, member *cluster.Peer) bool {
+	return !isQuick(member) && cluster.Majority(s.members, func(p cluster.Process) bool { return IsSeated(view, p) && isQuick(view.Peer(p.Node)) })
+}
+
+// isQuick reports whether a peer's vote can be expected soon.
+func isQuick(peer *cluster.Peer) bool { return !peer.Status.SlowDisk && peer.RTT < farRoundTrip }
+
+// electionTime returns how long an election and a decision take, on quick disks.
+func electionTime(roundTrip time.Duration) time.Duration { return 3*roundTrip + councilResend }
+
+// backOff doubles a timeout for each election that this member has held in vain. Round trips do not show how long
+// disks and seals take, and two members that give each other too little time would depose each other for ever.
+func (s *council) backOff(timeout time.Duration) time.Duration {
+	return max(timeout, min(timeout<<min(max(s.campaigns-1, 0), maxDoublings), maxBackOff))
 }
 
 // leads reports whether this member may propose.
@@ -201,14 +236,30 @@ func (s *council) leads() bool {
 	return s.raft != nil && s.raft.BasicStatus().RaftState == raft.StateLeader
 }
 
-// seekLead starts an election, unless this member leads, has lately started one, or gives way to another.
+// seekLead asks for votes, unless this member leads, has lately asked, or leaves that to others.
+//
+// A candidate whom nobody has refused asks again in the same term. In a new one, the votes that are still on a
+// slow disk or link would be worthless, however often it tried.
 func (c *Control) seekLead(now, roundTrip time.Duration) {
-	s := c.council
-	wait := 3*roundTrip + councilResend // An election and a decision take three round trips.
-	if s.raft != nil && !s.leads() && !s.anotherActs(c.board.View.Load(), now) && (s.campaigned == 0 || now > s.campaigned+wait) {
-		s.urged, s.campaigned = false, now+time.Duration(c.env.Rand().Int64N(int64(councilResend)))
-		_ = s.raft.Campaign()
+	s, view := c.council, c.board.View.Load()
+	if s.raft == nil || s.saving || s.leads() || s.anotherActs(view, now) || s.standsAside(view, view.Self()) {
+		return
 	}
+	wait := electionTime(roundTrip)
+	undecided := s.raft.BasicStatus().RaftState == raft.StateCandidate && len(s.canvass) > 0
+	if !undecided {
+		wait = s.backOff(wait)
+	}
+	if s.campaigned != 0 && now <= s.campaigned+wait {
+		return
+	}
+	s.urged, s.campaigned = false, now+time.Duration(c.env.Rand().Int64N(int64(councilResend)))
+	if undecided {
+		c.sendCouncil(s.canvass)
+		return
+	}
+	s.campaigns, s.canvass = s.campaigns+1, nil
+	_ = s.raft.Campaign()
 }
 
 // mayPropose reports whether this member leads, and has yet to propose in its term.
@@ -252,10 +303,11 @@ func (c *Control) finishReady(s *council, ready raft.Ready) {
 		return
 	}
 	for _, m := range ready.Messages {
-		if to := s.members[m.To-1].Node; to != s.deaf { // Our testimony may have left out what this one acknowledges.
-			c.env.Send(to, actor.Control, &councilMessage{c.epoch.Revision, m})
+		if m.Type == raftpb.MsgVote {
+			s.canvass = append(s.canvass, m)
 		}
 	}
+	c.sendCouncil(ready.Messages)
 	for _, entry := range ready.CommittedEntries {
 		if next := new(cluster.Epoch); len(entry.Data) > 0 && wire.Decode(entry.Data, next) == nil {
 			c.announce(next)
@@ -263,4 +315,12 @@ func (c *Control) finishReady(s *council, ready raft.Ready) {
 		}
 	}
 	s.raft.Advance(ready)
+}
+
+func (c *Control) sendCouncil(messages []raftpb.Message) {
+	for _, m := range messages {
+		if to := c.council.members[m.To-1].Node; to != c.council.deaf { // Our testimony may have left out what this one acknowledges.
+			c.env.Send(to, actor.Control, &councilMessage{c.epoch.Revision, m})
+		}
+	}
 }

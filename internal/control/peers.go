@@ -78,6 +78,7 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 		p.last = *m
 	}
 	if direct {
+		c.listenAgain(from.Node, m)
 		p.direct, p.echo, p.echoAt = now, m.mono, now
 		if rtt := now - m.echo - m.held; m.echoBoot == c.board.Self.Boot && m.held < maxHeld && rtt < maxTrip {
 			p.clock.Add(now, max(rtt, time.Microsecond), m.mono)

@@ -14,7 +14,11 @@ import (
 // Among nine, it can do without one, so that a machine which does not survive a power loss holds nothing up.
 // If its own disk is old, those of the other sites are not. And its own site with one more is no majority, so every
 // majority that it was part of has a witness. The absent one might still be counting votes that the former
-// process cast, and complete a majority later. So whoever testifies stops listening to it, for this revision.
+// process cast, and complete a majority later. So whoever testifies stops listening to it.
+//
+// Each ignores one member at most, and the next to be absent may be another. So a member that finds itself ignored
+// gives up its seat, and with it all that it has counted. Whoever then sees it without a seat listens to it again: it can
+// only come back by a recovery, in a new term, of which the former process has never heard.
 
 // dispensable returns the one absent member of the council, if the rest can recover their seats without it.
 func dispensable(view *cluster.View) (*cluster.Peer, bool) {
@@ -57,10 +61,31 @@ func (c *Control) agreesTo(m *inquiry) bool {
 		return slices.Equal(m.without, c.shunned())
 	case len(m.without) == 0:
 		return true
-	case s.deaf == "":
-		s.deaf = m.without[0]
+	case len(m.without) > 1, s.deaf != "" && s.deaf != m.without[0]:
+		return false
 	}
-	return len(m.without) == 1 && s.deaf == m.without[0]
+	s.deaf, s.deafened = m.without[0], c.env.Now()
+	return true
+}
+
+// listenAgain stops ignoring a member whose ping shows that it has no seat. The echo proves that this was so
+// after our last promise, and so after the end of every process for whose successor we have testified.
+func (c *Control) listenAgain(from cluster.NodeID, m *ping) {
+	s := c.council
+	if s == nil || s.deaf != from || m.status.Revision != c.epoch.Revision || m.status.Seated {
+		return
+	}
+	if m.echoBoot == c.board.Self.Boot && m.echo > s.deafened {
+		s.deaf = ""
+	}
+}
+
+// leaveSeat puts the seat in doubt, as a restart would. It waits for a save in progress, which ends in the seat's Raft node.
+func (s *council) leaveSeat() {
+	if s.raft != nil && !s.saving {
+		s.raft = nil
+		clear(s.testimonies)
+	}
 }
 
 // recoverSeat asks the other members for their states, and takes the seat once all have answered.

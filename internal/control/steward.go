@@ -85,12 +85,16 @@ func (c *Control) mayGovern(view *cluster.View, now time.Duration) bool {
 		return false
 	}
 	c.chooseWitnesses(view, now)
+	// One that others ignore would draw the votes of the rest, and could never win.
+	if isIgnored(view, c.board.Self.Node) {
+		s.leaveSeat()
+		return false
+	}
 	can, mustRecover := s.canDecide(view)
 	if s.raft == nil && mustRecover && can && c.mayFound(view) {
 		c.recoverSeat(now)
 	}
-	// One that others ignore would draw the votes of the rest, and could never win.
-	if !can || s.raft == nil || isIgnored(view, c.board.Self.Node) {
+	if !can || s.raft == nil {
 		return false
 	}
 	if view.Trouble == cluster.CutOff || !view.Self().Alive {
@@ -214,12 +218,16 @@ func (c *Control) anySealed(view *cluster.View) bool {
 	})
 }
 
-// stalled notes how far the frontiers are, and reports whether none has moved for stallLimit.
+// stalled notes how far the frontiers are, and reports whether none has moved for too long.
 func (c *Control) stalled(view *cluster.View, now time.Duration) bool {
 	for _, peer := range view.Peers {
 		if frontier := peer.Status.Store.Frontier; peer.Alive && frontier > c.highest {
 			c.highest, c.moved = frontier, now
 		}
+	}
+	quick := func(voter cluster.Process) bool { return view.Running(voter) && isQuick(view.Peer(voter.Node)) }
+	if slices.ContainsFunc(c.epoch.Logs, func(l cluster.Log) bool { return !c.epoch.Quorum(l.Voters).Commits(quick) }) {
+		return now > c.moved+slowStallLimit
 	}
 	return now > c.moved+stallLimit
 }

@@ -24,6 +24,9 @@ const (
 	holdOff = 1200 * time.Millisecond
 	// Each member of the council gives those before it this long to act, if they are alive, up to maxTurns of them.
 	turnLength, maxTurns = 1500 * time.Millisecond, 4
+	// The timeouts of a member that keeps losing elections double, up to maxBackOff. It gives way to others for twice
+	// that, which is still well within the minute in which a cluster must recover.
+	maxDoublings, maxBackOff = 6, 12 * time.Second
 	// A site's nodes are lost, or heard again, within newsSpread of each other. To act on the first of
 	// them would hand its role to one that is about to follow it. So while commits go on, a revision
 	// waits until there has been no such news for that long, or for maxNews.
@@ -31,8 +34,9 @@ const (
 	maxNews    = 2 * time.Second
 	// Members of the council that have restarted wait this long for the last of them, before they do without it.
 	awaitWitnessFor = 3 * time.Second
-	// If no frontier has moved for this long, for no reason that is known, a new epoch is tried.
-	stallLimit = 8 * time.Second
+	// If no frontier has moved for this long, for no reason that is known, a new epoch is tried. Where commits need
+	// slow disks or links, that would only make void the entries that are about to become durable.
+	stallLimit, slowStallLimit = 8 * time.Second, 32 * time.Second
 	// A seal that takes this long, and four round trips, is given up if the adjudicators can go on.
 	sealLimit  = 3 * time.Second
 	sealResend = 150 * time.Millisecond

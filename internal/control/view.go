@@ -152,8 +152,8 @@ func (c *Control) namesFormerSelf() bool {
 // lag says how far the frontier is behind, or "" if it is close.
 func (c *Control) lag(view *cluster.View) string {
 	store, allowed := view.Self().Status.Store, caughtUp
-	if len(c.epoch.Logs) > 0 {
-		allowed += view.Peer(c.epoch.Logs[0].Adjudicator().Node).RTT
+	for _, leader := range leaders(c.epoch) {
+		allowed = max(allowed, caughtUp+view.Peer(leader.Node).RTT)
 	}
 	switch lag := c.board.Clock.Now().Sub(store.Frontier); {
 	case store.Frontier == 0:

@@ -16,6 +16,9 @@ const fullSite = 3
 // keepsVote reports whether a site that has no node alive should still have its voters.
 func (p *planner) keepsVote(site cluster.Site) bool {
 	voters := p.in(site, p.oldVoters(0))
+	if len(voters) > 0 && p.needsBack(site) {
+		return true
+	}
 	if !cluster.Majority(voters, func(v cluster.Process) bool { return !p.peer(v.Node).gone(p.now) && !p.next.Member(v.Node).Abandoned }) {
 		return false
 	}
@@ -27,6 +30,17 @@ func (p *planner) keepsVote(site cluster.Site) bool {
 		limit = demoteAfter
 	}
 	return p.now < p.lostSince(site)+limit
+}
+
+// needsBack reports whether a site that is away may be the only one that can join another in a decision. That is so
+// while all disks of the third are slow, since they may be full. Without its votes, it could not help when it returned.
+func (p *planner) needsBack(site cluster.Site) bool {
+	mayReturn := func(m cluster.Member) bool { return m.Site == site && !m.Abandoned }
+	writes := func(node cluster.Process) bool { return !p.view.Peer(node.Node).Status.SlowDisk }
+	return slices.ContainsFunc(p.next.Members, mayReturn) && slices.ContainsFunc(p.next.Sites(), func(other cluster.Site) bool {
+		nodes := p.nodes(other, impaired)
+		return len(nodes) > 0 && !slices.ContainsFunc(nodes, writes)
+	})
 }
 
 // unfitVoters counts the voters that ail or are away, and that cannot be replaced, in the sites of three that are within reach.

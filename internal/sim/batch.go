@@ -20,6 +20,16 @@ type Batch struct {
 	Workers int
 	// MaxFailures, if not 0, ends the batch early.
 	MaxFailures int
+	// Lasting chooses the runs in which faults stay.
+	Lasting bool
+}
+
+// RunSeed runs one seed, as the batch would.
+func (b Batch) RunSeed(seed uint64, trace Trace) Result {
+	if b.Lasting {
+		return RunLasting(seed, trace)
+	}
+	return Run(seed, trace)
 }
 
 // Report sums up a batch.
@@ -44,7 +54,7 @@ func (b Batch) Run(ctx context.Context, out io.Writer) *Report {
 	for range b.Workers {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= int64(b.Seeds) && ctx.Err() == nil; n = taken.Add(1) {
-				result := watch(b.First + uint64(n-1))
+				result := b.watch(b.First + uint64(n-1))
 				mu.Lock()
 				report.add(result)
 				if result.Violation != nil {
@@ -66,12 +76,12 @@ func (b Batch) Run(ctx context.Context, out io.Writer) *Report {
 const hangLimit = 2 * time.Minute
 
 // watch runs a seed, and names it if a core loops for ever. Nothing can stop that but the process's end.
-func watch(seed uint64) Result {
+func (b Batch) watch(seed uint64) Result {
 	defer time.AfterFunc(hangLimit, func() {
 		debug.SetTraceback("all")
 		panic(fmt.Sprintf("seed %d has run for %v", seed, hangLimit))
 	}).Stop()
-	return Run(seed, Trace{})
+	return b.RunSeed(seed, Trace{})
 }
 
 func (r *Report) add(result Result) {

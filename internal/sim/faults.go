@@ -17,8 +17,8 @@ type nemesis struct {
 	end    time.Duration
 	// ambush is the chance that a step of a hand-off sets off a fault.
 	ambush float64
-	// undo ends the faults that are in force.
-	undo []func()
+	// undo ends the faults that are in force, and kept those of them that would never end by themselves.
+	undo, kept []func()
 	// damaged are the machines whose disks have lost synced data, and that have not served since.
 	// Invariant: they are in one site.
 	damaged []*machine
@@ -87,6 +87,13 @@ func (w *world) beginFaults() {
 }
 
 func (w *world) endFaults() {
+	for _, undo := range w.nemesis.kept {
+		undo()
+	}
+	w.endPassingFaults()
+}
+
+func (w *world) endPassingFaults() {
 	w.tracef("the faults end")
 	w.nemesis.faults = nil
 	for _, undo := range w.nemesis.undo {

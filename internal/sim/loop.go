@@ -184,6 +184,10 @@ func (j job) run() {
 }
 
 func (p *process) beginJob(lane actor.Lane) {
+	if p.full {
+		p.later(100*ms, func() { p.beginJob(lane) })
+		return
+	}
 	takes := p.between(p.syncTime/4, p.syncTime)
 	if lane != actor.StoreWrites {
 		takes += p.slowSync + max(p.stuckUntil-p.now, 0)

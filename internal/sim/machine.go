@@ -31,6 +31,8 @@ type machine struct {
 	drift            float64
 	// slowSync is added to every sync, and no write ends before stuckUntil.
 	slowSync, stuckUntil time.Duration
+	// full holds up every write for as long as it is set.
+	full bool
 }
 
 func (m *machine) clockError() time.Duration {
@@ -134,7 +136,7 @@ func (m *machine) kill() {
 		c.stop()
 	}
 	for _, jobs := range p.lanes {
-		if len(jobs) > 0 && m.now >= m.stuckUntil {
+		if len(jobs) > 0 && m.now >= m.stuckUntil && !m.full {
 			m.disk.failAfter(m.rand.IntN(6), jobs[0].work)
 		}
 	}

@@ -140,6 +140,17 @@ func drawShape(random *rand.Rand) shape {
 	return s
 }
 
+// drawLastingShape has few clients and coarse timers, since such a run is long.
+func drawLastingShape(random *rand.Rand) shape {
+	s := drawShape(random)
+	if random.IntN(4) == 0 {
+		s.nodes, s.settings.Adjudicators, s.settings.Placement = [...]int{3, 3, 3}, 1, "auto"
+	}
+	s.calm, s.leaps, s.misled = false, false, 0
+	s.clientsPerNode, s.think, s.tick = 1, 500*ms, 40*ms
+	return s
+}
+
 func (s shape) String() string {
 	return fmt.Sprintf("nodes %v, placement %s, adjudicators %d, round trips %v, repair after %v, history %v, %d clients a node on %d cards, faults for %v",
 		s.nodes, s.settings.Placement, s.settings.Adjudicators, s.trips, s.settings.RepairAfter, s.settings.HistoryAge, s.clientsPerNode, s.cards, s.length)

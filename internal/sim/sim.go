@@ -48,12 +48,19 @@ type Trace struct {
 }
 
 // Run runs one seed.
-func Run(seed uint64, trace Trace) Result {
+func Run(seed uint64, trace Trace) Result { return run(seed, trace, drawShape, (*world).randomStory) }
+
+// RunLasting runs one seed with faults that stay, and requires commits in spite of them.
+func RunLasting(seed uint64, trace Trace) Result {
+	return run(seed, trace, drawLastingShape, (*world).lastingStory)
+}
+
+func run(seed uint64, trace Trace, draw func(*rand.Rand) shape, story func(*world)) Result {
 	random := rand.New(rand.NewPCG(seed, 0x7469646577617465))
-	w := newWorld(drawShape(random), random)
+	w := newWorld(draw(random), random)
 	w.trace, w.verbose = trace.To, trace.Messages
 	w.tracef("seed %d: %v", seed, w.shape)
-	w.play(w.randomStory)
+	w.play(func() { story(w) })
 	return Result{Seed: seed, Violation: w.violation, Simulated: w.now, Reached: w.reached, Digest: w.digest.Sum64()}
 }
 

@@ -20,7 +20,7 @@ func world() *cluster.View {
 			view.Epoch.Members = append(view.Epoch.Members, cluster.Member{ID: process.Node, Site: site, Stores: half})
 			view.Peers = append(view.Peers, cluster.Peer{
 				Process: process, Site: site, Alive: true,
-				Status: &cluster.Status{Ready: true, Store: cluster.StoreStatus{Complete: half, Durable: half}},
+				Status: &cluster.Status{Ready: true, Seated: true, Store: cluster.StoreStatus{Complete: half, Durable: half}},
 			})
 		}
 	}

@@ -92,12 +92,12 @@ func (r *Report) judge(view *cluster.View) Verdict {
 func (v *Verdict) foresee(view *cluster.View) {
 	var sites, nodes []string
 	for _, site := range view.Epoch.Sites() {
-		if !outlasts(view, func(p *cluster.Peer) bool { return p.Site == site }) {
+		if !survives(view, func(p *cluster.Peer) bool { return p.Site == site }) {
 			sites = append(sites, string(site))
 		}
 	}
 	for _, member := range view.Epoch.Members {
-		if !outlasts(view, func(p *cluster.Peer) bool { return p.Node == member.ID }) {
+		if !survives(view, func(p *cluster.Peer) bool { return p.Node == member.ID }) {
 			nodes = append(nodes, string(member.ID))
 		}
 	}
@@ -109,6 +109,60 @@ func (v *Verdict) foresee(view *cluster.View) {
 	default:
 		v.Survives = fmt.Sprintf("It would not survive the loss of %s, nor of site %s: commits would stop.", list(nodes, "or"), list(sites, "or"))
 	}
+	if !v.SurvivesSite && slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Status.SlowDisk }) {
+		v.Survives += " That takes each slow disk for a full one."
+	}
+}
+
+// survives is outlasts for a loss that has yet to happen. The lost nodes may be the relays by which the others
+// hear each other, and a disk that is slow may be full, and never save another vote or entry.
+func survives(view *cluster.View, lost func(*cluster.Peer) bool) bool {
+	var left []*cluster.Peer
+	for i := range view.Peers {
+		if peer := &view.Peers[i]; peer.Alive && !lost(peer) {
+			left = append(left, peer)
+		}
+	}
+	group := inTouch(left)
+	apart := func(p *cluster.Peer) bool { return !slices.Contains(group, p) }
+	return outlasts(view, apart) && canWrite(view, func(p *cluster.Peer) bool { return !apart(p) && !p.Status.SlowDisk })
+}
+
+// inTouch returns nodes of which each reaches each other, directly or through one of the given nodes. It drops
+// the worst connected until that holds, so it may find fewer than there are.
+func inTouch(nodes []*cluster.Peer) []*cluster.Peer {
+	hears := func(a, b *cluster.Peer) bool {
+		link, _ := a.Status.Link(b.Node)
+		return a == b || link.Direct
+	}
+	linked := func(a, b *cluster.Peer) bool { return hears(a, b) && hears(b, a) }
+	group := slices.Clone(nodes)
+	for {
+		worst, most := 0, 0
+		for i, a := range group {
+			missed := 0
+			for _, b := range group {
+				if !slices.ContainsFunc(nodes, func(via *cluster.Peer) bool { return linked(a, via) && linked(via, b) }) {
+					missed++
+				}
+			}
+			if missed > most {
+				worst, most = i, missed
+			}
+		}
+		if most == 0 {
+			return group
+		}
+		group = slices.Delete(group, worst, worst+1)
+	}
+}
+
+// canWrite reports whether the nodes that write to their disks are a majority of the council. That spans two
+// sites, so they can then make themselves the voters too.
+func canWrite(view *cluster.View, writes func(*cluster.Peer) bool) bool {
+	return cluster.Majority(view.Epoch.Council, func(member cluster.Process) bool {
+		return writes(view.Peer(member.Node)) && control.IsSeated(view, member)
+	})
 }
 
 // outlasts reports whether the nodes within reach could go on committing without those that are lost.

@@ -116,7 +116,7 @@ var bugs = []bug{
 		{"clock/steady.go", "switch apart := behind.Abs(); {", "switch apart := time.Duration(0); {"},
 	}},
 	{name: "election-waits-for-an-old-round-trip", edits: []edit{
-		{"control/council.go", "now > s.campaigned+wait)", "now > s.campaigned)"},
+		{"control/council.go", "now <= s.campaigned+wait {", "now <= s.campaigned {"},
 		{"control/council.go", "false, now+time.Duration(", "false, now+wait+time.Duration("},
 	}},
 

@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/transport"
+)
+
+func TestSeedsWithLastingFaults(t *testing.T) {
+	report := Batch{First: 1, Seeds: 40, Workers: 2, Lasting: true}.Run(t.Context(), t.Output())
+	for _, failure := range report.Failures {
+		t.Errorf("seed %d: %v", failure.Seed, failure.Violation)
+	}
+}
+
+// commitsInSpite requires a commit at each site while the faults are in force, and then ends them.
+func (s *stage) commitsInSpite(limit time.Duration, sites ...int) {
+	began := s.now
+	idle := s.awaitCommits(sites)
+	s.expect(idle == "", "%s commits", idle)
+	s.expect(s.now < began+limit, "that takes under %v, not %v", limit, s.now-began)
+	s.endFaults()
+}
+
+func (s *stage) delaySyncs(delay time.Duration, machines []*machine) {
+	s.keep("slow disks", machines, each(func(m *machine) { m.slowSync = delay }, func(m *machine) { m.slowSync = 0 })(s.world, machines, 0))
+}
+
+func (s *stage) delayLinks(delay time.Duration, machines []*machine) {
+	s.keep("slow links", machines, s.hinderBoth(hindrance{from: machines, to: s.others(machines), delay: delay}))
+}
+
+func killAll(machines []*machine) {
+	for _, m := range machines {
+		m.kill()
+	}
+}
+
+// Each vote is saved before it is sent, and so arrives long after a round trip.
+func TestSlowDisksElectALeader(t *testing.T) {
+	for _, size := range []func(*shape){coarse, threeNodes} {
+		for _, everywhere := range []bool{false, true} {
+			script(t, func(s *stage) {
+				if s.delaySyncs(1200*ms, s.site(0)); everywhere {
+					s.delaySyncs(1200*ms, s.machines)
+				}
+				s.runFor(10 * time.Second)
+				home := s.adjudicator().site
+				killAll(s.site(home))
+				s.commitsInSpite(30*time.Second, 3-home)
+			}, size, coarse)
+		}
+	}
+}
+
+func TestSlowLinkElectsALeader(t *testing.T) {
+	for _, size := range []func(*shape){coarse, threeNodes} {
+		for _, delay := range []time.Duration{900 * ms, 2 * time.Second} {
+			script(t, func(s *stage) {
+				s.delayLinks(delay, s.site(0))
+				s.runFor(10 * time.Second)
+				killAll(s.site(1))
+				s.commitsInSpite(45*time.Second, 2)
+			}, size, coarse)
+		}
+	}
+}
+
+// East and west are a majority, but a slow one. Central takes its seat again, and decides with west.
+func TestRestartBesideASlowSite(t *testing.T) {
+	script(t, func(s *stage) {
+		s.delayLinks(1500*ms, s.site(0))
+		s.runFor(10 * time.Second)
+		s.central.kill()
+		s.central.start()
+		s.commitsInSpite(15*time.Second, 1, 2)
+	}, coarse)
+}
+
+// While east is down, the others must not arrange to do without it: west could save neither a vote nor an entry.
+func TestSiteKeepsItsVoteBesideAFullOne(t *testing.T) {
+	for _, size := range []func(*shape){coarse, threeNodes} {
+		script(t, func(s *stage) {
+			s.fillDisks(s.site(2))
+			s.runFor(5 * time.Second)
+			killAll(s.site(0))
+			s.runFor(3 * time.Second)
+			s.startAll()
+			s.commitsInSpite(10*time.Second, 0, 1)
+		}, size, coarse, func(s *shape) { s.refuses = true })
+	}
+}
+
+// The others have begun to recover their seats without one machine, when it comes and another goes for good.
+func TestRecoveryCanDoWithoutAnotherNode(t *testing.T) {
+	for _, restarts := range []bool{true, false} {
+		script(t, func(s *stage) {
+			s.commit(s.west, credit(1))
+			late, dying := s.site(1)[2], s.site(2)[2]
+			s.drop(dying, s.machines, "testimony", "inquiry")
+			heal := s.isolate(late)
+			for _, m := range s.machines {
+				if m != late || restarts {
+					m.losePower()
+					m.start()
+				}
+			}
+			s.within(15*time.Second, "the late one is ignored", func() bool { return s.ignores(s.east, late) })
+			dying.kill()
+			s.runFor(2 * time.Second)
+			heal()
+			s.nextEpoch(15 * time.Second)
+			s.network.hindrances = nil
+			s.commitsInSpite(10*time.Second, 0, 1, 2)
+		}, threeNodes, coarse)
+	}
+}
+
+func (s *stage) ignores(m, other *machine) bool {
+	return m.process.board.View.Load().Self().Status.Ignores == other.id
+}
+
+// A ping in which a member has no seat proves nothing unless it was sent after the others stopped listening to it.
+// It may have taken its seat since, and be counting the votes of a process that is gone.
+func TestOldPingDoesNotEndTheIgnoring(t *testing.T) {
+	script(t, func(s *stage) {
+		late, mute := s.site(1)[2], s.site(2)[2]
+		s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool {
+			return slices.Contains([]string{"testimony", "inquiry"}, nameOf(e.Message)) && e.From.Node == mute.id
+		}})
+		killAll(s.machines)
+		s.startAll()
+		s.runFor(4 * time.Second)
+		s.hinder(hindrance{from: only(late), to: s.machines, until: s.now + 8*time.Second})
+		s.runFor(300 * ms)
+		s.isolate(late)
+		s.within(7*time.Second, "it is ignored", func() bool { return s.ignores(s.east, late) })
+		s.expect(!s.runUntil(8*time.Second, func() bool { return !s.ignores(s.east, late) }), "it stays so")
+		s.network.hindrances = nil
+	}, threeNodes, coarse)
+}
+
+func TestForecastCountsLinksAndDisks(t *testing.T) {
+	for name, c := range map[string]struct {
+		strike     func(*stage)
+		site, node bool
+	}{
+		"no fault":          {func(*stage) {}, true, true},
+		"one cut link":      {func(s *stage) { s.cutLinks(only(s.central), only(s.west)) }, true, true},
+		"two sites parted":  {func(s *stage) { s.cutLinks(s.site(1), s.site(2)) }, false, true},
+		"one full disk":     {func(s *stage) { s.fillDisks(only(s.west)) }, true, true},
+		"a full site":       {func(s *stage) { s.fillDisks(s.site(2)) }, false, true},
+		"full beside a cut": {func(s *stage) { s.cutLinks(s.site(2), s.others(s.site(2))); s.fillDisks(only(s.east)) }, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(s *stage) {
+				c.strike(s)
+				s.runFor(4 * time.Second)
+				r := s.central.report()
+				s.expect(r.SurvivesSite == c.site && r.SurvivesNode == c.node, "the forecast is not %q", r.Survives)
+				s.endFaults()
+			}, threeNodes, coarse)
+		})
+	}
+}
+
+// Home's disks are slow enough that one of its members and one elsewhere could both win elections, each before the other's proposal is decided.
+func TestTwoLeadersOfTheCouncilDoNotDuel(t *testing.T) {
+	for phase := range time.Duration(5) {
+		script(t, func(s *stage) {
+			s.runFor(5500*ms + phase*40*ms)
+			s.delaySyncs(115*ms, s.site(1))
+			s.within(2300*ms, "the adjudicator leaves central", func() bool { return s.adjudicator().site != 1 })
+			s.endFaults()
+		}, threeNodes)
+	}
+}
