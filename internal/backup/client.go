@@ -15,6 +15,7 @@ import (
 
 	"tidewater/internal/admin"
 	"tidewater/internal/keys"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/wire"
 )
 
@@ -76,20 +77,32 @@ func take(ctx context.Context, client *admin.Client, path string, rate int, log 
 	return nil
 }
 
-// Check reads a whole backup, and fails if it is damaged or partial.
+// Check reads a whole backup, and fails if it is damaged or partial, or if its schema contradicts itself.
 func Check(ctx context.Context, path string, log io.Writer) error {
-	_, err := check(ctx, path, log)
+	_, flaws, err := check(ctx, path, log)
+	if err == nil && len(flaws) > 0 {
+		err = fmt.Errorf("%s is whole and can be restored, but its schema has the flaws above; drop or replace those parts after a restore", path)
+	}
 	return err
 }
 
-func check(ctx context.Context, path string, log io.Writer) (*header, error) {
+// check only logs the schema's flaws. They must not keep an operator from the rows.
+func check(ctx context.Context, path string, log io.Writer) (*header, []catalog.Flaw, error) {
 	checked := newProgress(log, "checked")
 	h, err := readFile(path, func(b *batch) error { return errors.Join(checked.add(b), ctx.Err()) })
+	var c *catalog.Catalog
+	if err == nil {
+		c, err = catalog.Decode[catalog.Catalog](h.catalog)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%s cannot be restored, and nothing was changed: %w", path, err)
+		return nil, nil, fmt.Errorf("%s cannot be restored, and nothing was changed: %w", path, err)
 	}
 	checked.end(h)
-	return h, nil
+	flaws := c.Flaws()
+	for _, flaw := range flaws {
+		fmt.Fprintf(log, "a flaw in the schema: %s\n", flaw.Text)
+	}
+	return h, flaws, nil
 }
 
 func readFile(path string, visit func(*batch) error) (*header, error) {
@@ -104,7 +117,7 @@ func readFile(path string, visit func(*batch) error) (*header, error) {
 // Restore checks a backup, and then loads it into a cluster that has never had a schema. If it is
 // interrupted, the cluster shows no tables, and it may be run again.
 func Restore(ctx context.Context, client *admin.Client, path string, log io.Writer) error {
-	h, err := check(ctx, path, log)
+	h, _, err := check(ctx, path, log)
 	if err != nil {
 		return err
 	}

@@ -98,22 +98,8 @@ func readCatalog(tx txn.Tx) (*catalog.Catalog, error) {
 // liveTables returns all that holds rows. An index that is being built is copied as it stands.
 func liveTables(c *catalog.Catalog) []keys.Table {
 	tables := slices.Clone(ownTables)
-	add := func(id keys.Table) {
-		if id != 0 {
-			tables = append(tables, id)
-		}
-	}
-	for _, table := range c.Tables {
-		for t := table; t != nil; t = t.Successor {
-			add(t.ID)
-			if t != table {
-				add(t.Progress)
-			}
-			for _, index := range t.Indexes {
-				add(index.ID)
-				add(index.Progress)
-			}
-		}
+	for _, t := range c.Tables {
+		tables = append(tables, t.IDs()...)
 	}
 	return tables
 }

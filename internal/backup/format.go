@@ -27,10 +27,11 @@ import (
 	"tidewater/internal/wire"
 )
 
-// format must rise with any change to these frames, or to how keys, rows or the catalog are stored.
+// format must rise with any change to these frames, or to how keys, rows or the catalog are stored. An earlier
+// release would silently leave out what it does not know. This one reads all formats from oldestFormat on.
 const (
-	format    = 1
-	firstLine = "Tidewater backup, format %d\n"
+	format, oldestFormat = 2, 1
+	firstLine            = "Tidewater backup, format %d\n"
 )
 
 // The kinds of frame. A failure is how a node says why it stops in the middle.
@@ -123,8 +124,8 @@ func read(r io.Reader, visit func(*batch) error) (*header, error) {
 		return nil, err
 	} else if _, err := fmt.Sscanf(string(line), firstLine, &found); err != nil {
 		return nil, errors.New("it is not a Tidewater backup")
-	} else if found != format {
-		return nil, fmt.Errorf("it has format %d and this release reads only %d; use the release that made it", found, format)
+	} else if found < oldestFormat || found > format {
+		return nil, fmt.Errorf("it has format %d and this release reads only %d to %d; use the release that made it", found, oldestFormat, format)
 	}
 	stream, err := zstd.NewReader(buffered)
 	if err != nil {

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/sql/catalog"
 )
 
 func sample(t *testing.T, failed error) (file []byte, rows []row) {
@@ -60,13 +63,41 @@ func TestRefusalsSayWhy(t *testing.T) {
 	failed, _ := sample(t, errors.New("the node is stopping"))
 	for want, file := range map[string][]byte{
 		"not a Tidewater backup": []byte("-- PostgreSQL database dump\n"),
-		"has format 2":           bytes.Replace(whole, []byte("format 1"), []byte("format 2"), 1),
+		"has format 3":           bytes.Replace(whole, []byte("format 2"), []byte("format 3"), 1),
 		"partial":                whole[:len(whole)/2],
 		"damaged":                append(bytes.Clone(whole), "more"...),
 		"the node is stopping":   failed,
 	} {
 		if _, err := readAll(file); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, and want %q", err, want)
+		}
+	}
+}
+
+// A backup of format 1 may have a trigger whose function was temporary. It must still restore, but not pass for sound.
+func TestCheckFindsAFlawInAnOldBackupsSchema(t *testing.T) {
+	c := catalog.Empty()
+	table := &catalog.Table{ID: c.NewID(), OID: c.NewOID(), Name: "cards", Namespace: catalog.Namespace{Database: catalog.DefaultDatabaseOID, Schema: catalog.PublicSchema}}
+	c.Tables = append(c.Tables, table)
+	for _, flawed := range []bool{false, true} {
+		if flawed {
+			table.Triggers = []*catalog.Trigger{{OID: c.NewOID(), Name: "fill", Function: c.NewOID()}}
+		}
+		var out, log bytes.Buffer
+		w, err := newWriter(&out)
+		if err != nil {
+			t.Fatal(err)
+		}
+		path := filepath.Join(t.TempDir(), "backup")
+		err = errors.Join(w.write(headerFrame, &header{catalog: catalog.Encode(c)}), w.finish(nil))
+		if err := errors.Join(err, os.WriteFile(path, bytes.Replace(out.Bytes(), []byte("format 2"), []byte("format 1"), 1), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if err := Check(t.Context(), path, &log); (err != nil) != flawed || strings.Contains(log.String(), "trigger fill") != flawed {
+			t.Errorf("the check gave %v, and said %q", err, &log)
+		}
+		if _, _, err := check(t.Context(), path, &log); err != nil {
+			t.Errorf("it cannot be restored: %v", err)
 		}
 	}
 }

@@ -49,18 +49,25 @@ func FunctionDefinition(database uint32, name string) keys.Definition {
 // TempDefinition is that of all one connection's temporary objects, whose names concern no other.
 func TempDefinition(schema string) keys.Definition { return definitionIn(0, "schema", schema) }
 
-func (in Namespace) definition(ofName keys.Definition) keys.Definition {
-	if in.Temporary() {
-		return TempDefinition(in.Schema)
-	}
-	return ofName
-}
-
 // Digests has a hash of each definition under which a catalog has something.
 type Digests map[keys.Definition][sha256.Size]byte
 
 // Digests covers all of the catalog but its counters, which only schema changes go by.
 func (c *Catalog) Digests() Digests {
+	return c.digests(func(in Namespace, ofName keys.Definition) keys.Definition {
+		if in.Temporary() {
+			return TempDefinition(in.Schema)
+		}
+		return ofName
+	})
+}
+
+// DigestsByName is Digests with temporary objects under their names, like any other.
+func (c *Catalog) DigestsByName() Digests {
+	return c.digests(func(_ Namespace, ofName keys.Definition) keys.Definition { return ofName })
+}
+
+func (c *Catalog) digests(definition func(in Namespace, ofName keys.Definition) keys.Definition) Digests {
 	digests := Digests{}
 	var hashed bytes.Buffer
 	encoder := json.NewEncoder(&hashed)
@@ -98,7 +105,7 @@ func (c *Catalog) Digests() Digests {
 		}
 	}
 	relation := func(in Namespace, name string, content any) {
-		add(in.definition(RelationDefinition(in.Database, name)), schemas[in], content)
+		add(definition(in, RelationDefinition(in.Database, name)), schemas[in], content)
 	}
 	for _, t := range c.Tables {
 		relation(t.Namespace, t.Name, t)
@@ -118,7 +125,9 @@ func (c *Catalog) Digests() Digests {
 	}
 	for _, t := range c.Tables {
 		for _, key := range t.ForeignKeys {
-			relation(byOID[key.Parent].Namespace, byOID[key.Parent].Name, key)
+			if parent := byOID[key.Parent]; parent != nil { // A damaged catalog must stay usable.
+				relation(parent.Namespace, parent.Name, key)
+			}
 		}
 	}
 	for _, s := range c.Sequences {
@@ -131,7 +140,7 @@ func (c *Catalog) Digests() Digests {
 		relation(e.Namespace, e.Name, e)
 	}
 	for _, f := range c.Functions {
-		add(f.definition(FunctionDefinition(f.Database, f.Name)), schemas[f.Namespace], f)
+		add(definition(f.Namespace, FunctionDefinition(f.Database, f.Name)), schemas[f.Namespace], f)
 	}
 	return digests
 }

@@ -20,6 +20,8 @@ type rowWork struct {
 	validate, rewrite bool
 	// using has the expressions by which a rewrite computes some columns.
 	using map[string]string
+	// stale has the OIDs of the indexes that must be filled anew.
+	stale []uint32
 	// then, if not nil, is run once the rows are in place.
 	then func()
 }
@@ -30,17 +32,86 @@ func (c *Change) alterTable(n *pg.AlterTableStmt) string {
 		fail.Unsupported("ALTER %s", objectName(n.Objtype))
 	}
 	o, found := c.ownRelation(n.Relation, kind, n.MissingOk)
-	for i := 0; found && i < len(n.Cmds); i++ {
-		if cmd := n.Cmds[i].GetAlterTableCmd(); o.Kind == "table" {
-			t := c.table(n.Relation)
-			old := catalog.Clone(t)
-			c.reconcile(old, t, c.alter(t, cmd))
-			c.dropDependents(cmd.Name+" of table "+t.Name, cmd.Behavior)
-		} else {
-			c.alterRelation(o, cmd)
+	switch {
+	case found && o.Kind == "table":
+		c.alterInPasses(c.table(n.Relation), n.Cmds)
+	case found:
+		for _, cmd := range n.Cmds {
+			c.alterRelation(o, cmd.GetAlterTableCmd())
 		}
 	}
 	return "ALTER " + objectName(n.Objtype)
+}
+
+// pass says when a command of an ALTER TABLE is carried out. As in PostgreSQL, that is by its kind, and only then by its place.
+type pass uint8
+
+const (
+	dropPass pass = iota
+	retypePass
+	// lateDropPass is for a column that a USING still needs.
+	lateDropPass
+	addColumnPass
+	notNullPass
+	addKeyPass
+	addOtherPass
+	lastPass
+)
+
+func passOf(cmd *pg.AlterTableCmd, using string) pass {
+	switch cmd.Subtype {
+	case pg.AlterTableType_AT_DropColumn:
+		if using != "" && mayMention(using, cmd.Name) {
+			return lateDropPass
+		}
+		return dropPass
+	case pg.AlterTableType_AT_DropConstraint, pg.AlterTableType_AT_DropNotNull, pg.AlterTableType_AT_DropIdentity, pg.AlterTableType_AT_DropExpression:
+		return dropPass
+	case pg.AlterTableType_AT_ColumnDefault:
+		if cmd.Def == nil {
+			return dropPass
+		}
+		return addOtherPass
+	case pg.AlterTableType_AT_AlterColumnType:
+		return retypePass
+	case pg.AlterTableType_AT_AddColumn:
+		return addColumnPass
+	case pg.AlterTableType_AT_SetNotNull:
+		return notNullPass
+	case pg.AlterTableType_AT_AddConstraint:
+		if kind := cmd.Def.GetConstraint().Contype; kind == pg.ConstrType_CONSTR_PRIMARY || kind == pg.ConstrType_CONSTR_UNIQUE {
+			return addKeyPass
+		}
+		return addOtherPass
+	case pg.AlterTableType_AT_AddIdentity:
+		return addOtherPass
+	}
+	return lastPass
+}
+
+func (c *Change) alterInPasses(t *catalog.Table, list []*pg.Node) {
+	var using strings.Builder
+	for _, n := range list {
+		if cmd := n.GetAlterTableCmd(); cmd.Subtype == pg.AlterTableType_AT_AlterColumnType {
+			using.WriteString(" " + text(cmd.Def.GetColumnDef().RawDefault))
+		}
+	}
+	var passes [lastPass + 1][]*pg.AlterTableCmd
+	for _, n := range list {
+		p := passOf(n.GetAlterTableCmd(), using.String())
+		passes[p] = append(passes[p], n.GetAlterTableCmd())
+	}
+	for p, cmds := range passes {
+		if pass(p) == retypePass && cmds != nil {
+			c.retypeColumns(t, cmds)
+			continue
+		}
+		for _, cmd := range cmds {
+			old := catalog.Clone(t)
+			c.reconcile(old, t, c.alter(t, cmd))
+			c.dropDependents(cmd.Name+" of table "+t.Name, cmd.Behavior)
+		}
+	}
 }
 
 func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
@@ -49,8 +120,6 @@ func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 		return c.alterAddColumn(t, cmd)
 	case pg.AlterTableType_AT_DropColumn:
 		return c.dropColumn(t, cmd)
-	case pg.AlterTableType_AT_AlterColumnType:
-		return c.retypeColumn(t, cmd)
 	case pg.AlterTableType_AT_AddConstraint:
 		return c.alterAddConstraint(t, cmd.Def.GetConstraint())
 	case pg.AlterTableType_AT_ValidateConstraint:
@@ -167,8 +236,9 @@ func (c *Change) dropConstraint(t *catalog.Table, cmd *pg.AlterTableCmd) {
 
 // reconcile brings the rows and indexes of a table from its old definition to its new.
 func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
-	schema := c.after()
+	schema := c.forRows()
 	verify(schema, t)
+	c.run.Altered[old.ID] = true
 	added := t.Indexes[min(len(old.Indexes), len(t.Indexes)):]
 	rekeyed := !slices.Equal(old.Key, t.Key)
 	switch {
@@ -190,14 +260,31 @@ func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 				schema.BackfillIndex(t, index).Run(c.run, nil, 0)
 			}
 		}
+		c.refill(t, work.stale)
 	}
 	for _, index := range t.Indexes {
-		if index.Deferral != catalog.NotDeferrable && !index.Sparse && (work.rewrite || slices.Contains(added, index)) {
+		if isNew := slices.Contains(added, index) && !index.Sparse; index.Deferral != catalog.NotDeferrable && (work.rewrite || isNew) {
 			schema.ValidateUnique(c.run, t, index)
 		}
 	}
 	if work.then != nil {
 		work.then()
+	}
+}
+
+// refill gives some indexes new ids, and fills them. One that is still being built is given up.
+func (c *Change) refill(t *catalog.Table, stale []uint32) {
+	for _, index := range slices.Clone(t.Indexes) {
+		if !slices.Contains(stale, index.OID) {
+			continue
+		}
+		c.discard(index.ID, index.Progress)
+		if !index.Exists() {
+			t.Indexes = without(t.Indexes, index)
+			continue
+		}
+		index.ID = c.Catalog.NewIndexID(t)
+		c.forRows().BackfillIndex(t, index).Run(c.run, nil, 0)
 	}
 }
 

@@ -21,6 +21,7 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work r
 		c.skip("42701", "column %q of relation %q already exists", def.Colname, t.Name)
 		return work
 	}
+	c.requireNoEvents(t, "ALTER TABLE")
 	oldChecks, oldIndexes, oldKeys := slices.Clone(t.Checks), len(t.Indexes), len(t.ForeignKeys)
 	c.addConstraints(t, c.addColumn(t, def))
 	validateKeys := func() {
@@ -28,7 +29,7 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work r
 			c.validateForeignKey(t, key)
 		}
 	}
-	u, column := plan.NewUnit(c.after()), &t.Columns[len(t.Columns)-1]
+	u, column := plan.NewUnit(c.forRows()), &t.Columns[len(t.Columns)-1]
 	value, volatile := u.ColumnDefault(t, len(t.Columns)-1)
 	if volatile || column.Generated != "" {
 		return rowWork{rewrite: true, then: validateKeys}
@@ -90,7 +91,7 @@ func (c *Change) dependentsOf(t *catalog.Table, ordinal int) (all []dependent) {
 		all = append(all, dependent{"view " + v.Name, func() { c.dropView(v) }})
 	}
 	for _, g := range t.Triggers {
-		if ofOld, ofNew := u.TriggerColumns(table, g); slices.Contains(slices.Concat(g.Columns, ofOld, ofNew), ordinal) {
+		if slices.Contains(g.Columns, ordinal) || c.conditionNames(t, g, t.Columns[ordinal].Name) {
 			all = append(all, dependent{"trigger " + g.Name, func() { c.dropTrigger(t, g) }})
 		}
 	}
@@ -100,6 +101,17 @@ func (c *Change) dependentsOf(t *catalog.Table, ordinal int) (all []dependent) {
 		}
 	}
 	return all
+}
+
+// conditionNames reports whether a trigger's WHEN names a column, which a whole row does not.
+func (c *Change) conditionNames(t *catalog.Table, g *catalog.Trigger, column string) bool {
+	if g.When == "" {
+		return false
+	}
+	ordinal := c.before.Catalog.TableByOID(t.OID).Column(column)
+	return slices.ContainsFunc(c.before.Uses(plan.Stored{Table: t.OID, OldAndNew: true}, g.When), func(use catalog.Dependency) bool {
+		return use.OID == t.OID && slices.Contains(use.Columns, ordinal)
+	})
 }
 
 // removeColumn also drops the table's own constraints, indexes and sequences that mention the column.
@@ -180,12 +192,31 @@ func (c *Change) dropExpression(t *catalog.Table, cmd *pg.AlterTableCmd) {
 	}
 }
 
+// retypeColumns carries out all of a statement's changes of type in one pass, so that each USING sees the old row.
+func (c *Change) retypeColumns(t *catalog.Table, cmds []*pg.AlterTableCmd) {
+	old, work := catalog.Clone(t), rowWork{using: map[string]string{}}
+	var retyped []int
+	for _, cmd := range cmds {
+		i := plan.ColumnOf(t, cmd.Name)
+		if t.Columns[i].Type != old.Columns[i].Type {
+			fail.Unsupported("altering the type of column %q twice", cmd.Name)
+		}
+		c.retypeColumn(old, t, i, cmd.Def.GetColumnDef(), &work)
+		retyped = append(retyped, i)
+	}
+	work.then = func() {
+		for _, i := range retyped {
+			c.recheckForeignKeys(t, i, work.rewrite)
+		}
+	}
+	c.reconcile(old, t, work)
+}
+
 // retypeColumn rewrites no row if the new type merely has more room than the old.
-func (c *Change) retypeColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work rowWork) {
-	def, i := cmd.Def.GetColumnDef(), plan.ColumnOf(t, cmd.Name)
+func (c *Change) retypeColumn(old, t *catalog.Table, i int, def *pg.ColumnDef, work *rowWork) {
 	plan.CheckCollation(def.CollClause.GetCollname())
 	c.requireNothingDeferred(t, "ALTER TABLE")
-	if dependents := c.dependentsOf(t, i); dependents != nil {
+	if dependents := c.dependentsOf(old, i); dependents != nil {
 		fail.Unsupported("altering the type of a column on which %s depends", dependents[0].name)
 	}
 	column, to := &t.Columns[i], c.typeOf(def.TypeName)
@@ -194,7 +225,11 @@ func (c *Change) retypeColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work row
 	}
 	if !widens(column.Type, to) || !c.onlyCasts(def.RawDefault, column.Name, to) {
 		work.rewrite, column.Missing = true, nil
-		work.using = map[string]string{column.Name: c.bind(t, def.RawDefault)}
+		work.using[column.Name] = c.bind(old, def.RawDefault)
+	}
+	if !column.Type.Is(to) {
+		c.keepDefault(column)
+		c.noteExpressions(old, i, work)
 	}
 	column.Type = to
 	requireStorable(*column)
@@ -204,8 +239,29 @@ func (c *Change) retypeColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work row
 	if s := c.Catalog.IdentitySequence(t, i); s != nil {
 		c.reconfigure(s, nil, to)
 	}
-	work.then = func() { c.recheckForeignKeys(t, i, work.rewrite) }
-	return work
+}
+
+// keepDefault gives a bare literal the type that its column has so far. It would otherwise be read again as the new one.
+func (c *Change) keepDefault(column *catalog.Column) {
+	if column.Default != "" && fail.Must(parse.Expr(column.Default)).GetAConst().GetSval() != nil {
+		typed := column.Default + "::" + c.before.TypeName(column.Type.Base())
+		column.Default = c.bindDefault(column.Type, fail.Must(parse.Expr(typed)))
+	}
+}
+
+// noteExpressions finds the checks and indexes that compute with a column. In a wider type they may give other values.
+func (c *Change) noteExpressions(t *catalog.Table, ordinal int, work *rowWork) {
+	u, table := plan.NewUnit(c.before), exec.NewTable(t)
+	for _, check := range t.Checks {
+		work.validate = work.validate || slices.Contains(u.CheckColumns(table, check.Expr), ordinal)
+	}
+	for _, index := range t.Indexes {
+		computed := &catalog.Index{Where: index.Where}
+		computed.Columns = slices.DeleteFunc(slices.Clone(index.Columns), func(column catalog.IndexColumn) bool { return column.Expr == "" })
+		if slices.Contains(u.IndexColumns(table, computed), ordinal) {
+			work.stale = append(work.stale, index.OID)
+		}
+	}
 }
 
 // onlyCasts reports whether a USING clause is absent, or just casts a column to a type, as frameworks' migrations do.

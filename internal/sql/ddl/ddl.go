@@ -25,21 +25,20 @@ const maxName = 63
 
 // Change is one statement's change to the schema.
 type Change struct {
-	// Catalog is the copy that is edited. The caller stores it afterwards.
+	// Catalog is the copy that is edited: see store.go.
 	Catalog *catalog.Catalog
 	Staging Staging
 	// Build is what has been left to the caller, if anything.
 	Build *Build
 
-	run    *exec.Run
+	run *exec.Run
+	tx  Transaction
+	// before is the transaction's schema, of whose catalog Catalog is a copy.
 	before *plan.Schema
 	// gone has the names of what has been dropped since dropDependents was last called.
 	gone []string
-}
-
-// NewChange starts a change to a schema.
-func NewChange(run *exec.Run, schema *plan.Schema) *Change {
-	return &Change{Catalog: catalog.Clone(schema.Catalog), run: run, before: schema}
+	// discarded has the ids whose rows the stores have been told to drop.
+	discarded map[keys.Table]bool
 }
 
 // Statement carries out a statement, and returns its command tag.
@@ -121,6 +120,9 @@ func Compile(source *parse.Statement) Statement {
 // after returns the schema as edited so far.
 func (c *Change) after() *plan.Schema { return c.before.With(c.Catalog) }
 
+// forRows is after, for work on rows. The functions that it calls see the tables as the statement found them.
+func (c *Change) forRows() *plan.Schema { return c.before.Editing(c.Catalog) }
+
 // typeOf resolves a type for a definition, which makes the definition depend on it.
 func (c *Change) typeOf(name *pg.TypeName) types.Type {
 	t := plan.NewUnit(c.before).TypeOf(name)
@@ -193,8 +195,12 @@ func freeName(taken func(string) bool, suffix string, parts ...string) string {
 
 // discard tells the stores that they may drop the rows of these ids.
 func (c *Change) discard(ids ...keys.Table) {
+	if c.discarded == nil {
+		c.discarded = map[keys.Table]bool{}
+	}
 	for _, id := range ids {
 		if id != 0 {
+			c.discarded[id], c.run.Altered[id] = true, true
 			c.run.Write(keys.Insert, keys.Dropped(id), []byte{})
 		}
 	}
@@ -301,6 +307,7 @@ func (c *Change) requireIntact(code pgerr.Code, action string) {
 			continue
 		}
 		if err := fail.Try(func() { verify(schema, t) }); err != nil {
+			fail.IfTransient(err)
 			e := pgerr.New(code, "cannot %s because other objects depend on it", action)
 			e.Detail = fmt.Sprintf("A default, constraint or index of table %s would fail: %s.", t.Name, pgerr.From(err).Message)
 			fail.Raise(e)

@@ -171,11 +171,22 @@ func (c *Change) brokenText() *dependent {
 	}
 	schema := c.after()
 	for _, s := range texts {
-		if fail.Try(func() { schema.CompileStored(s.Stored, *s.text) }) != nil && !c.wasCircular(s) {
+		if whyBroken(schema, s) != nil && !c.wasCircular(s) {
 			return &s.dependent
 		}
 	}
 	return nil
+}
+
+// whyBroken returns the error by which a text makes no sense in a schema, or nil. It raises any other, such as a
+// lack of memory or a parser's timeout, which says nothing of what the text depends on.
+func whyBroken(schema *plan.Schema, s storedText) error {
+	err := fail.Try(func() { schema.CompileStored(s.Stored, *s.text) })
+	// The classes of a name or a type, a schema, a literal, and a built-in function that is not supported.
+	if err != nil && !slices.Contains([]pgerr.Code{"42", "3F", "22", "0A"}, pgerr.From(err).Code[:2]) {
+		fail.Raise(err)
+	}
+	return err
 }
 
 // wasCircular reports whether a text is that of a view which is defined by itself, or by one that is. Such a
@@ -184,7 +195,7 @@ func (c *Change) wasCircular(s storedText) bool {
 	if !s.Query {
 		return false
 	}
-	err := fail.Try(func() { c.before.CompileStored(s.Stored, *s.text) })
+	err := whyBroken(c.before, s)
 	return err != nil && pgerr.From(err).Code == plan.Circular
 }
 
@@ -232,7 +243,7 @@ func (c *Change) followRenaming(oldNames ...string) {
 	}
 	schema := c.after()
 	for _, s := range texts {
-		if err := fail.Try(func() { schema.CompileStored(s.Stored, *s.text) }); err != nil {
+		if err := whyBroken(schema, s); err != nil {
 			fail.Unsupported("a new name with which %s would fail (%s)", s.name, pgerr.From(err).Message)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
@@ -202,8 +203,22 @@ func (c *Change) alterConstraint(t *catalog.Table, k *pg.Constraint) {
 
 // requireNothingDeferred comes before a change that the deferred checks of a table could not follow.
 func (c *Change) requireNothingDeferred(t *catalog.Table, action string) {
+	c.refuseDeferred(t, action, func(d exec.Deferred) bool { return slices.Contains(d.Tables[:], t.OID) })
+}
+
+// requireNoEvents is requireNothingDeferred for only what the table's own rows have caused.
+func (c *Change) requireNoEvents(t *catalog.Table, action string) {
+	c.refuseDeferred(t, action, func(d exec.Deferred) bool {
+		if d.OfParent {
+			return d.Tables[1] == t.OID
+		}
+		return d.Tables[0] == t.OID
+	})
+}
+
+func (c *Change) refuseDeferred(t *catalog.Table, action string, concerns func(exec.Deferred) bool) {
 	for checks := c.run.Pending().Checks; checks != nil; checks = checks.Tail {
-		if slices.Contains(checks.Head.Tables[:], t.OID) {
+		if concerns(checks.Head) {
 			fail.With("55006", "cannot %s %q because it has pending trigger events", action, t.Name)
 		}
 	}

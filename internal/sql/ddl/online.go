@@ -124,6 +124,9 @@ func (b *Build) Publish(c *Change) {
 		c.dropBuilds(t, index.Name)
 		return
 	}
+	if !t.SuccessorFollows() {
+		fail.Raise(ErrOvertaken)
+	}
 	next := t.Successor
 	t.Successor = nil
 	c.requireFree(t.Namespace, next.KeyName)

@@ -93,12 +93,17 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 	if t == nil || n.Into.SkipData {
 		return "CREATE TABLE AS"
 	}
-	u = plan.NewUnit(c.after())
 	insert := &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: &pg.InsertStmt{Relation: plan.RelationName([]string{t.Schema, t.Name}), SelectStmt: query}}}
-	fill := u.CompileNode(source, insert).Bind(func(*exec.Frame) bool { return true })
-	f := c.run.Push(&u.Layout)
-	fill(f)
-	return "SELECT " + strconv.FormatInt(f.Count, 10)
+	var count int64
+	c.outside(func() {
+		u := plan.NewUnit(c.tx.Schema())
+		fill := u.CompileNode(source, insert).Bind(func(*exec.Frame) bool { return true })
+		f := c.run.Push(&u.Layout)
+		defer plan.HostOf(f).Enter(u)()
+		fill(f)
+		count = f.Count
+	})
+	return "SELECT " + strconv.FormatInt(count, 10)
 }
 
 func appendColumn(t *catalog.Table, column catalog.Column) {

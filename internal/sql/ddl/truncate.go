@@ -38,17 +38,22 @@ func (c *Change) truncate(n *pg.TruncateStmt) string {
 	}
 	for _, t := range tables {
 		c.requireNothingDeferred(t, "TRUNCATE")
-		c.before.FireOnTruncate(c.run, t, true)
 	}
+	c.fireOnTruncate(tables, true)
 	for _, t := range tables {
+		t = c.Catalog.TableByOID(t.OID)
+		c.requireNothingDeferred(t, "TRUNCATE") // A trigger may have written it.
 		c.empty(t, n.RestartSeqs)
 	}
-	for _, t := range tables {
-		if len(t.Triggers) > 0 {
-			c.after().FireOnTruncate(c.run, t, false)
-		}
-	}
+	c.fireOnTruncate(tables, false)
 	return "TRUNCATE TABLE"
+}
+
+func (c *Change) fireOnTruncate(tables []*catalog.Table, before bool) {
+	fires := func(g *catalog.Trigger) bool { return g.Before == before && g.Fires(catalog.OnTruncate, nil) }
+	if slices.ContainsFunc(tables, func(t *catalog.Table) bool { return slices.ContainsFunc(t.Triggers, fires) }) {
+		c.outside(func() { c.tx.Schema().FireOnTruncate(c.run, tables, before) })
+	}
 }
 
 func (c *Change) empty(t *catalog.Table, restartIdentity bool) {

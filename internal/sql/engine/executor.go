@@ -65,7 +65,7 @@ func (e *Engine) NewExecutor() *Executor {
 func (x *Executor) Begin(tx txn.Tx, env Env) (err error) {
 	defer fail.Catch(&err)
 	x.run.Start(tx, env)
-	x.relied = nil
+	x.relied, x.host.altered = nil, false
 	x.use(x.engine.schemaOf(x.run, x.CompiledOnly))
 	return nil
 }
@@ -202,6 +202,7 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	defer fail.Catch(&err)
 	defer x.run.Finish()
 	x.relyOn(p)
+	x.host.altered = false
 	if p.change != nil {
 		x.change(func(c *ddl.Change) {
 			if x.SmallBuildsOnly {
@@ -218,7 +219,7 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 		x.Anticipate(p, params)
 		x.run.FetchAnticipated()
 	}
-	x.run.Sink, x.host.altered = sink, false
+	x.run.Sink = sink
 	if p.Local {
 		defer x.host.Enter(p.unit)()
 	}
@@ -238,6 +239,7 @@ func (x *Executor) Settle() (err error) {
 	defer fail.Catch(&err)
 	defer x.run.Finish()
 	x.schema.Settle(x.run, true)
+	x.host.refresh()
 	return nil
 }
 
@@ -269,14 +271,12 @@ func (x *Executor) CopyIn(p *Plan, next func() ([]types.Value, error)) (Tag, err
 	return x.Run(p, nil, nil)
 }
 
-func (x *Executor) change(edit func(c *ddl.Change)) { x.use(x.edit(x.schema, edit)) }
+func (x *Executor) change(edit func(c *ddl.Change)) { x.edit(x.viewer.SearchPath, edit) }
 
-// edit stores a changed schema, and returns it.
-func (x *Executor) edit(schema *Schema, edit func(c *ddl.Change)) *Schema {
+// edit changes the transaction's schema, as it is seen from a search path.
+func (x *Executor) edit(searchPath string, edit func(c *ddl.Change)) {
 	x.run.RefuseInRebuild("change the schema")
 	x.run.RelyOnCatalog()
 	x.run.Check(catalog.Guard(x.run.Tx))
-	c := ddl.NewChange(x.run, schema.Schema)
-	edit(c)
-	return x.engine.store(x.run, schema, c.Catalog)
+	ddl.Apply(x.run, editor{&x.host, searchPath}, edit)
 }

@@ -4,11 +4,13 @@ import (
 	"slices"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/txn"
 )
 
 // host is an Executor as the functions that are bound late see it. It implements plan.Host.
@@ -16,30 +18,39 @@ type host struct {
 	x *Executor
 	// running has the compiled code that is under way, outermost first.
 	running []*plan.Unit
-	// altered says that a function has changed the schema during the present statement.
+	// altered says that the schema has been changed during the present statement.
 	altered bool
 }
 
 // refresh finds the attempt's schema again, since an exception handler may have undone a change.
 func (h *host) refresh() {
-	if x := h.x; h.altered {
-		user := x.run.User
-		x.use(x.engine.schemaOf(x.run, false))
-		x.run.Actor = x.schema.Actor(user)
+	if !h.altered {
+		return
+	}
+	// The engine may have forgotten the version, and decoding it again would give a second copy.
+	if id := h.x.run.Get(keys.SchemaVersion, txn.Unchecked); string(id) != h.x.schema.id {
+		h.adopt(h.x.engine.schemaOf(h.x.run, false))
 	}
 }
 
-func (h *host) current(caller *plan.Unit) *Schema {
+// adopt moves to a schema in the middle of a statement, which may be acting as a function's owner.
+func (h *host) adopt(schema *Schema) {
+	x, user := h.x, h.x.run.User
+	x.use(schema)
+	x.run.Actor = x.schema.Actor(user)
+}
+
+func (h *host) current(searchPath string) *Schema {
 	if h.x.MayCompile != nil {
 		fail.If(h.x.MayCompile())
 	}
 	h.refresh()
 	scope := h.x.viewer.Scope
-	scope.SearchPath = caller.SearchPath()
+	scope.SearchPath = searchPath
 	return h.x.schema.In(scope, h.x.run.User)
 }
 
-func (h *host) Current(caller *plan.Unit) *plan.Schema { return h.current(caller).Schema }
+func (h *host) Current(caller *plan.Unit) *plan.Schema { return h.current(caller.SearchPath()).Schema }
 
 func (h *host) Enter(u *plan.Unit) (leave func()) {
 	depth := len(h.running)
@@ -51,18 +62,45 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) {
 	if source.Node.GetCreatedbStmt() != nil || source.Node.GetDropdbStmt() != nil {
 		fail.With("25001", "CREATE DATABASE and DROP DATABASE cannot be executed from a function")
 	}
-	x, before := h.x, h.current(caller)
+	x, before := h.x, h.current(caller.SearchPath())
 	mark := x.run.Mark()
-	h.altered = true
-	after := x.edit(before, func(c *ddl.Change) { ddl.Compile(source)(c) })
+	x.edit(caller.SearchPath(), func(c *ddl.Change) { ddl.Compile(source)(c) })
 	x.run.Unwind(mark)
-	h.refresh()
+	h.requireUndisturbed(before, h.current(caller.SearchPath()))
+}
 
-	// Code that has been compiled for the old definitions would go on to write rows that no longer fit.
+// requireUndisturbed refuses a change that the running code cannot follow. Compiled for the old definitions, it would
+// go on to write rows that no longer fit.
+func (h *host) requireUndisturbed(before, after *Schema) {
+	changed := before.digests.Changed(after.digests)
+	// All of a connection's temporary objects have one definition, but code relies only on the names that it looked up.
+	if temp := catalog.TempDefinition(h.x.viewer.Temp); slices.Contains(changed, temp) {
+		changed = before.Catalog.DigestsByName().Changed(after.Catalog.DigestsByName())
+	}
+	changed = slices.DeleteFunc(changed, func(d keys.Definition) bool { return d == catalog.Global })
 	for _, u := range h.running {
-		used := slices.DeleteFunc(u.Definitions(), func(d keys.Definition) bool { return d == catalog.Global })
-		if !before.digests.Agree(after.digests, used) {
-			fail.With("55006", "a function cannot change the definition of something that its callers use; change it in a statement of its own")
+		for _, d := range u.Definitions() {
+			if _, found := slices.BinarySearch(changed, d); found {
+				fail.With("55006", "a function cannot change the definition of something that its callers use; change it in a statement of its own")
+			}
 		}
 	}
+}
+
+// editor implements ddl.Transaction.
+type editor struct {
+	*host
+	searchPath string
+}
+
+func (e editor) Schema() *plan.Schema { return e.current(e.searchPath).Schema }
+
+func (e editor) Store(base *plan.Schema, c *catalog.Catalog) {
+	x := e.x
+	if e.refresh(); x.schema.Catalog != base.Catalog {
+		fail.With(pgerr.Internal, "the statement was refused, since it would undo another change to the schema")
+	}
+	stored := x.engine.store(x.run, x.schema, c)
+	e.adopt(stored)
+	e.altered = true
 }

@@ -148,6 +148,9 @@ type Run struct {
 	Actor
 	// Rebuilding is set while a table's expressions run as its owner, for another who rebuilds it.
 	Rebuilding bool
+	// Altered is not nil while a statement edits a copy of Catalog. It has the ids of the tables whose rows that
+	// statement checks, copies or discards, and so would miss a write to.
+	Altered map[keys.Table]bool
 	// Catalog is the attempt's.
 	Catalog *catalog.Catalog
 	// Newer is set if the catalog has changed since the snapshot. What it has revoked is refused.
@@ -374,6 +377,9 @@ func (r *Run) RelyOnCatalog() { r.Get(keys.SchemaVersion, txn.Guard) }
 
 // Write buffers a write.
 func (r *Run) Write(op keys.Op, key keys.Key, value []byte) {
+	if r.Altered != nil && r.Altered[key.Table()] {
+		fail.With("55006", "a function cannot write to a table while the statement that calls it is altering that table")
+	}
 	r.Spend(writeWork + len(key) + len(value))
 	r.Check(r.Tx.Write(op, key, value))
 }

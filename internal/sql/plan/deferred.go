@@ -15,17 +15,22 @@ import (
 // Settle runs what the transaction has deferred, in order: all of it, or what is now immediate. The
 // statements that deferred it have relied on the definitions.
 func (s *Schema) Settle(run *exec.Run, all bool) {
-	recompiled := map[uint32]exec.Deferred{}
 	f := run.Push(&exec.Layout{})
+	host, caller := HostOf(f), NewUnit(s)
+	var recompiled map[uint32]exec.Deferred
 	for again := true; again; {
 		again = false
 		pending := run.Pending()
 		checks := pending.Checks.Reversed()
 		pending.Checks = nil
 		run.SetPending(pending, 0)
-		for _, d := range checks {
+		host.Current(caller).whileHolding(host, checks, func(d exec.Deferred) {
 			run.Tick()
-			if d.Catalog != run.Catalog {
+			// A trigger may have changed the schema.
+			if now := host.Current(caller); recompiled == nil || now.Catalog != s.Catalog {
+				s, recompiled = now, map[uint32]exec.Deferred{}
+			}
+			if d.Catalog != s.Catalog {
 				now, known := recompiled[d.Constraint]
 				if !known {
 					now = s.deferrable(d)
@@ -41,9 +46,26 @@ func (s *Schema) Settle(run *exec.Run, all bool) {
 				d.Settle(f, d)
 				again = all // A trigger may have deferred more.
 			}
-		}
+		})
 	}
 	run.Pop()
+}
+
+// whileHolding visits checks that are no longer in Pending, and keeps their tables from being altered meanwhile.
+func (s *Schema) whileHolding(host Host, checks []exec.Deferred, visit func(exec.Deferred)) {
+	held, seen := NewUnit(s), map[uint32]bool{}
+	for _, d := range checks {
+		for _, oid := range d.Tables {
+			if !seen[oid] && s.Catalog.TableByOID(oid) != nil {
+				held.tableByOID(oid)
+			}
+			seen[oid] = true
+		}
+	}
+	defer host.Enter(held)()
+	for _, d := range checks {
+		visit(d)
+	}
 }
 
 // deferrable compiles anew the constraint of what was deferred in another schema.

@@ -34,6 +34,8 @@ type definer struct {
 	next  *catalog.Catalog
 	edits []func()
 	uses  []catalog.Dependency
+	// wholes is what it uses only as parts of whole rows.
+	wholes []catalog.Dependency
 	// columns are those of a query.
 	columns []Column
 }
@@ -150,6 +152,28 @@ func (u *Unit) uses(oid uint32, columns ...int) {
 		i, d.uses = len(d.uses), append(d.uses, catalog.Dependency{OID: oid})
 	}
 	d.uses[i].Columns = slots(d.uses[i].Columns).union(columns)
+}
+
+// asWhole compiles a whole row. As in PostgreSQL, that follows its table, and so depends on none of the columns.
+func (u *Unit) asWhole(compile func() []binding) []binding {
+	d := u.defining()
+	if d == nil {
+		return compile()
+	}
+	named := d.uses
+	d.uses = nil
+	row := compile()
+	d.uses, d.wholes = named, append(d.wholes, d.uses...)
+	return row
+}
+
+// takesRowApart notes that a field of some row is selected, which may be any column of the whole rows so far.
+func (u *Unit) takesRowApart() {
+	if d := u.defining(); d != nil {
+		for _, use := range d.wholes {
+			u.uses(use.OID, use.Columns...)
+		}
+	}
 }
 
 // follow notes that the text names an object, and has write put its new name there.

@@ -122,7 +122,7 @@ func isNull(e *expr, want bool) *expr {
 func (u *Unit) nullTest(n *pg.NullTest, s *scope) *expr {
 	want, marker := n.Nulltesttype == pg.NullTestType_IS_NULL, u.recordMarker(n.Arg, s)
 	var fields []*expr
-	if row := u.rowNamed(n.Arg, s); len(row) > 0 {
+	if row := u.asWhole(func() []binding { return u.rowNamed(n.Arg, s) }); len(row) > 0 {
 		fields = valuesOf(row)
 	} else if marker != nil {
 		return compose(n.Nulltesttype.String(), types.Bool, func(f *exec.Frame) types.Value {

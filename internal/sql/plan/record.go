@@ -69,7 +69,7 @@ func (u *Unit) anonymousRow(members []*expr) *expr {
 
 // wholeValue returns a relation's row or a function's record as one value, or nil if there is none of that name.
 func (u *Unit) wholeValue(name string, s *scope) *expr {
-	row := u.wholeRow(name, s)
+	row := u.asWhole(func() []binding { return u.wholeRow(name, s) })
 	if row == nil {
 		return nil
 	}
@@ -119,6 +119,7 @@ func (u *Unit) oneOf(e *expr, branches []*expr) *expr {
 
 // selectField compiles (record).name.
 func (u *Unit) selectField(record *expr, name string) *expr {
+	u.takesRowApart()
 	fields := u.fieldsOf(record)
 	switch {
 	case record.typ != types.Record:
@@ -151,6 +152,7 @@ func (u *Unit) expandRecord(n *pg.A_Indirection, s *scope) (bindings []binding) 
 		return row
 	}
 	record := u.expr(n.Arg, s)
+	u.takesRowApart()
 	fields := u.fieldsOf(record)
 	for i, field := range fields {
 		bindings = append(bindings, binding{name: field.Name, value: fieldAt(record, fields, i)})

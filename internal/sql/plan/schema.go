@@ -72,6 +72,8 @@ type version struct {
 	// parsed maps the text of a stored expression to its tree.
 	parsed sync.Map
 	family atomic.Pointer[family]
+	// stored is set while a statement edits the catalog. It is the version from which that began.
+	stored *Schema
 }
 
 type qualified struct {
@@ -178,7 +180,11 @@ func (r *Routine) compile() {
 	if r.compiled.Load() {
 		return
 	}
-	r.unit = NewUnit(r.schema.forBody(r.Def))
+	in := r.schema
+	if stored := in.stored; stored != nil && r.build == nil {
+		in = stored.version.schema(stored.kin, in.at)
+	}
+	r.unit = NewUnit(in.forBody(r.Def))
 	r.unit.NewSlots(len(r.Def.Args) + len(r.Def.Results))
 	if r.native != nil {
 		var s *Schema
@@ -283,6 +289,14 @@ func ColumnOf(t *catalog.Table, name string) int {
 func (s *Schema) With(c *catalog.Catalog) *Schema {
 	next := NewSchema(c, s.library)
 	return next.version.schema(next.kin, s.at)
+}
+
+// Editing is With for a catalog that a statement has yet to store. The bodies of functions are compiled in s, since
+// a table that is being rewritten has its rows only there.
+func (s *Schema) Editing(c *catalog.Catalog) *Schema {
+	next := s.With(c)
+	next.stored = s
+	return next
 }
 
 // Verify compiles a function's body, and raises what is wrong with it. It returns the unit, and the body.

@@ -230,7 +230,7 @@ func isStar(ref *pg.ColumnRef) bool {
 
 func (u *Unit) columnRef(ref *pg.ColumnRef, s *scope) *expr {
 	if isStar(ref) {
-		u.star(ref, s) // which fails if there is no such row
+		u.asWhole(func() []binding { return u.star(ref, s) }) // which fails if there is no such row
 		return u.wholeValue(qualifier(parse.Names(ref.Fields)), s)
 	}
 	parts := parse.Names(ref.Fields)

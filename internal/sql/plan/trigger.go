@@ -181,22 +181,43 @@ func (u *Unit) afterTriggers(w *write) {
 
 func (g *trigger) deferrable() exec.Deferred {
 	return exec.Deferred{Constraint: g.OID, Deferral: g.Deferral, Tables: [2]uint32{g.table.OID}, Settle: func(f *exec.Frame, d exec.Deferred) {
+		if len(d.Values) != 1+2*(1+len(g.table.Columns)) {
+			fail.With("55006", "cannot change the columns of %q because it has pending trigger events", g.table.Name)
+		}
+		if g.Deferral != catalog.NotDeferrable { // It may run after its statement has ended.
+			g.function.compile()
+			defer HostOf(f).Enter(g.function.unit)()
+		}
 		g.fire(f, d.Values)
 	}}
 }
 
-// FireOnTruncate runs the triggers that come before a TRUNCATE of a table, or those that come after.
-func (s *Schema) FireOnTruncate(run *exec.Run, def *catalog.Table, before bool) {
-	if len(def.Triggers) == 0 {
-		return
+// FireOnTruncate runs the triggers that come before a TRUNCATE of some tables, or those that come after.
+func (s *Schema) FireOnTruncate(run *exec.Run, tables []*catalog.Table, before bool) {
+	f := run.Push(&exec.Layout{})
+	host, held := HostOf(f), NewUnit(s)
+	for _, t := range tables {
+		held.tableByOID(t.OID)
 	}
+	defer host.Enter(held)()
+	for _, t := range tables {
+		for _, def := range s.Catalog.TableByOID(t.OID).Triggers {
+			if def.Before == before && def.Fires(catalog.OnTruncate, nil) {
+				host.Current(held).fireOnTruncate(run, t.OID, def) // The trigger before may have changed the schema.
+			}
+		}
+	}
+	run.Pop()
+}
+
+func (s *Schema) fireOnTruncate(run *exec.Run, table uint32, def *catalog.Trigger) {
 	u := NewUnit(s)
-	w := &write{Writer: &exec.Writer{Table: u.tableByOID(def.OID)}, event: catalog.OnTruncate}
-	var steps []exec.Step
-	u.triggers(w, before, &steps, func(g *trigger, f *exec.Frame) bool {
+	w := &write{Writer: &exec.Writer{Table: u.tableByOID(table)}, event: catalog.OnTruncate}
+	g, wanted := u.trigger(w.Table, def), u.triggerCondition(w.Table, def, w.Old, w.New).eval
+	f := run.Push(&u.Layout)
+	defer HostOf(f).Enter(u)()
+	if wanted(f).Bool() {
 		g.fire(f, g.varying(f, w))
-		return true
-	})
-	exec.All(run.Push(&u.Layout), steps)
+	}
 	run.Pop()
 }

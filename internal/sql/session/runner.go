@@ -315,6 +315,11 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 	} else if err != nil {
 		return err
 	}
+	if r.op.argsBy != nil {
+		if plan, err = r.replan(plan); err != nil {
+			return err
+		}
+	}
 	var tag engine.Tag
 	r.columns, r.copy = plan.Columns, nil
 	if plan.Copy != nil {
@@ -326,6 +331,18 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 		r.out = appendTag(r.out, tag)
 	}
 	return err
+}
+
+// replan follows the arguments of an EXECUTE, which may have changed the schema.
+func (r *runner) replan(old *engine.Plan) (*engine.Plan, error) {
+	plan, err := r.plan()
+	if err != nil || plan == old {
+		return plan, err
+	}
+	if st := r.op.statement; !slices.Equal(plan.Params, old.Params) || st.shapeOf(plan).hash != st.shapeOf(old).hash {
+		return nil, errChangedShape
+	}
+	return plan, nil
 }
 
 // bind sets r.params and r.formats.
@@ -388,6 +405,9 @@ func (r *runner) evaluateArguments(plan *engine.Plan) error {
 	}
 	if r.op.statement.local != nil && !answersLocally(list) {
 		return pgerr.New(pgerr.NotSupported, "a query that calls set_config, or only asks about its connection, cannot have arguments that use the database")
+	}
+	if r.session == nil && list.Local {
+		return r.stray()
 	}
 	fail.Must(r.x.Run(list, nil, (*rowSink)(&r.params)))
 	if len(r.params) != len(plan.Params) {
