@@ -41,16 +41,24 @@ func (h *host) adopt(schema *Schema) {
 }
 
 func (h *host) current(searchPath string) *Schema {
-	if h.x.MayCompile != nil {
-		fail.If(h.x.MayCompile())
-	}
 	h.refresh()
 	scope := h.x.viewer.Scope
 	scope.SearchPath = searchPath
 	return h.x.schema.In(scope, h.x.run.User)
 }
 
-func (h *host) Current(caller *plan.Unit) *plan.Schema { return h.current(caller.SearchPath()).Schema }
+func (h *host) Latest(caller *plan.Unit) *plan.Schema { return h.current(caller.SearchPath()).Schema }
+
+func (h *host) Current(caller *plan.Unit) *plan.Schema {
+	h.requireMayCompile()
+	return h.Latest(caller)
+}
+
+func (h *host) requireMayCompile() {
+	if h.x.MayCompile != nil {
+		fail.If(h.x.MayCompile())
+	}
+}
 
 func (h *host) Enter(u *plan.Unit) (leave func()) {
 	depth := len(h.running)
@@ -62,6 +70,7 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) {
 	if source.Node.GetCreatedbStmt() != nil || source.Node.GetDropdbStmt() != nil {
 		fail.With("25001", "CREATE DATABASE and DROP DATABASE cannot be executed from a function")
 	}
+	h.requireMayCompile()
 	x, before := h.x, h.current(caller.SearchPath())
 	mark := x.run.Mark()
 	x.edit(caller.SearchPath(), func(c *ddl.Change) { ddl.Compile(source)(c) })

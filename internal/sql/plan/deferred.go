@@ -24,10 +24,10 @@ func (s *Schema) Settle(run *exec.Run, all bool) {
 		checks := pending.Checks.Reversed()
 		pending.Checks = nil
 		run.SetPending(pending, 0)
-		host.Current(caller).whileHolding(host, checks, func(d exec.Deferred) {
+		host.Latest(caller).whileHolding(host, checks, func(d exec.Deferred) {
 			run.Tick()
 			// A trigger may have changed the schema.
-			if now := host.Current(caller); recompiled == nil || now.Catalog != s.Catalog {
+			if now := host.Latest(caller); recompiled == nil || now.Catalog != s.Catalog {
 				s, recompiled = now, map[uint32]exec.Deferred{}
 			}
 			if d.Catalog != s.Catalog {

@@ -213,6 +213,8 @@ func (r *Routine) body() func(*exec.Frame) {
 type Host interface {
 	// Current returns the attempt's schema, with the changes that it has made, as a unit's code sees it.
 	Current(caller *Unit) *Schema
+	// Latest is Current for the database's own code, which may also run beside an adjudicator.
+	Latest(caller *Unit) *Schema
 	// Alter carries out a schema change.
 	Alter(caller *Unit, source *parse.Statement)
 	// Enter says that a unit's code is running, until leave is called.

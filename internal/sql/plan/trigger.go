@@ -203,7 +203,7 @@ func (s *Schema) FireOnTruncate(run *exec.Run, tables []*catalog.Table, before b
 	for _, t := range tables {
 		for _, def := range s.Catalog.TableByOID(t.OID).Triggers {
 			if def.Before == before && def.Fires(catalog.OnTruncate, nil) {
-				host.Current(held).fireOnTruncate(run, t.OID, def) // The trigger before may have changed the schema.
+				host.Latest(held).fireOnTruncate(run, t.OID, def) // The trigger before may have changed the schema.
 			}
 		}
 	}
