@@ -13,13 +13,15 @@ import (
 	"tidewater/internal/cluster"
 	"tidewater/internal/config"
 	"tidewater/internal/control"
+	"tidewater/internal/keys"
 	"tidewater/internal/status"
 )
 
 const abandonWarning = `The cluster waits for %s, because %s restarted, and a node cannot tell whether its own disk is old.
 
 By going on you vouch that every disk that is left is the one that its node last wrote.
-  - If that is so, nothing is lost: every acknowledged commit was in two sites.
+  - If that is so, nothing is lost: the nodes within reach have every row and every acknowledged commit.
+    Only tidewater.changes may reach less far back.
   - If one was emptied, or put back from a copy, the commits since then that only it and the abandoned
     nodes had are lost for good, although they were acknowledged. Their names can commit again.
     Consider restoring a backup instead.
@@ -91,6 +93,9 @@ func chooseAbandoned(report *status.Report, targets []string) (nodes []cluster.N
 	switch wait := report.Awaits; {
 	case wait == nil:
 		return nil, errors.New("the cluster waits for no node, so there is nothing to abandon; `tidewater member remove` takes out a dead one")
+	case wait.Stranded > 0:
+		return nil, fmt.Errorf("the cluster cannot go on without %s: no disk within reach has the present rows of %d of the %d buckets; "+
+			"bring some nodes back, or restore a backup into a new cluster", wait.What, wait.Stranded, keys.Buckets)
 	case !wait.Abandonable:
 		return nil, fmt.Errorf("too few nodes are left to go on without %s; bring some back, or restore a backup into a new cluster", wait.What)
 	}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -12,7 +13,6 @@ import (
 	"tidewater/internal/cluster"
 	"tidewater/internal/config"
 	"tidewater/internal/control"
-	"tidewater/internal/keys"
 	"tidewater/internal/status"
 )
 
@@ -28,7 +28,7 @@ type request struct {
 // Add makes a node a member, or takes back its draining, and returns once it serves and has its share
 // of the rows. Like Drain and Remove it writes a line for each step, and may be repeated.
 func (c *Client) Add(ctx context.Context, node config.Node, progress io.Writer) error {
-	return c.change(ctx, request{control.Add, node}, progress, func(_ *status.Report, n *status.Node) (string, bool) {
+	return c.change(ctx, request{control.Add, node}, progress, func(n *status.Node) (string, bool) {
 		switch {
 		case n == nil || n.Leaving:
 			return "waits for the cluster to take it in", false
@@ -47,39 +47,33 @@ func (c *Client) Add(ctx context.Context, node config.Node, progress io.Writer) 
 
 // Drain moves a member's roles and rows to the other nodes of its site, and returns once they have them.
 func (c *Client) Drain(ctx context.Context, name string, progress io.Writer) error {
-	return c.change(ctx, request{control.Drain, config.Node{Name: name}}, progress, func(r *status.Report, n *status.Node) (string, bool) {
+	return c.change(ctx, request{control.Drain, config.Node{Name: name}}, progress, func(n *status.Node) (string, bool) {
 		if n == nil || n.Drained {
-			return "is drained: it has no role, and its site has every row without it", true
+			return "is drained: it has no role, and its site has every row without it, and the history of changes", true
 		}
-		return draining(r, n), false
+		return draining(n), false
 	})
 }
 
 // Remove drains a member, which may be dead, and then has the cluster forget it.
 func (c *Client) Remove(ctx context.Context, name string, progress io.Writer) error {
-	return c.change(ctx, request{control.Remove, config.Node{Name: name}}, progress, func(r *status.Report, n *status.Node) (string, bool) {
+	return c.change(ctx, request{control.Remove, config.Node{Name: name}}, progress, func(n *status.Node) (string, bool) {
 		if n == nil {
 			return "has been removed; stop it, and delete its data folder", true
 		}
-		return draining(r, n), false
+		return draining(n), false
 	})
 }
 
-func draining(r *status.Report, n *status.Node) string {
+func draining(n *status.Node) string {
 	if !n.Leaving {
 		return "waits for the cluster to begin draining it"
 	}
-	held := 0
-	for _, mate := range r.Nodes {
-		if mate.Site == n.Site && mate.Name != n.Name {
-			held += mate.BucketsOnDisk
-		}
-	}
-	return fmt.Sprintf("is draining: the rest of %s has %d of the %d buckets on disk", n.Site, held, keys.Buckets)
+	return "is draining: " + cmp.Or(n.DrainAwaits, "it is about to be removed")
 }
 
 // change repeats a request until step, which is given the node's entry or nil, says that it is done.
-func (c *Client) change(ctx context.Context, req request, progress io.Writer, step func(*status.Report, *status.Node) (text string, done bool)) error {
+func (c *Client) change(ctx context.Context, req request, progress io.Writer, step func(*status.Node) (text string, done bool)) error {
 	body, _ := json.Marshal(req) // A request is plain data.
 	name, said := cluster.NodeID(req.Node.Name), ""
 	for {
@@ -90,7 +84,7 @@ func (c *Client) change(ctx context.Context, req request, progress io.Writer, st
 		if said == "" && req.Change != control.Add && report.Member(name) == nil {
 			return fmt.Errorf("the cluster has no member %s; `tidewater status` lists them", name)
 		}
-		text, done := step(report, report.Member(name))
+		text, done := step(report.Member(name))
 		// The first request is sent in any case, since it may be one that the node refuses.
 		if said == "" || !done {
 			if err := c.Post(ctx, "/members", body); err != nil {

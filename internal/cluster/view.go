@@ -33,6 +33,9 @@ type Status struct {
 	Stuck, Blocked bool
 	Load           Load
 	Store          StoreStatus
+	// History is about all logs that the revision has it hold. Logged is what it has of them, as far back as stores may need.
+	History HistoryState
+	Logged  []Stretch
 	// Accuses is a node of its site whose store answers it much more slowly than the others, or "".
 	Accuses NodeID
 	Pins    Pins
@@ -57,6 +60,15 @@ type StoreStatus struct {
 	// Durable buckets survive a power loss up to Flushed.
 	Durable keys.Set
 	Flushed clock.Timestamp
+}
+
+// DurableThrough returns the buckets that are on disk with every commit up to ts. Durable alone says
+// little: an empty store has every bucket, as of the beginning of time.
+func (s *StoreStatus) DurableThrough(ts clock.Timestamp) keys.Set {
+	if s.Flushed < ts {
+		return keys.Set{}
+	}
+	return s.Durable
 }
 
 // Pins are the seconds since 1970 in which open snapshots lie, in rising order.
@@ -226,6 +238,9 @@ type Board struct {
 	Contended atomic.Pointer[[]keys.Table]
 	// Sealed and Settled are posted by the commit log. Each is the last Revision in which that was so.
 	Sealed, Settled atomic.Uint64
+	// HistoryWhole is posted likewise, and is 0 while history is lacking. Logged is posted for the node's Status.
+	HistoryWhole atomic.Uint64
+	Logged       atomic.Pointer[[]Stretch]
 	// LogStuck says that a write to a commit log is long overdue.
 	LogStuck atomic.Bool
 	// Stuck is posted by the node, and Blocked by the gateway, for its Status.
@@ -244,6 +259,7 @@ type Board struct {
 func NewBoard(self Process, source clock.Source) *Board {
 	b := &Board{Self: self, Clock: clock.NewSteady(source)}
 	b.Store.Store(&StoreStatus{})
+	b.Logged.Store(new([]Stretch))
 	b.Pins.Store(&Pins{})
 	b.Accuses.Store(new(NodeID))
 	b.Contended.Store(new([]keys.Table))
@@ -269,6 +285,8 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Fixed(c, &s.Store.Frontier)
 	s.Store.Durable.Fields(c)
 	wire.Fixed(c, &s.Store.Flushed)
+	wire.Int(c, &s.History)
+	wire.Slice(c, &s.Logged)
 	wire.Slice(c, (*[]Pin)(&s.Pins))
 	wire.Each(c, &s.Contended, wire.Int[keys.Table])
 	wire.Slice(c, &s.Links)

@@ -36,7 +36,7 @@ type Logs struct {
 func Open(env actor.Env, board *cluster.Board, disk Disk, retention Retention) (*Logs, error) {
 	found, err := load(env, disk)
 	l := &Logs{env: env, board: board, disk: disk, retention: retention, epoch: &cluster.Epoch{}, replicas: found}
-	l.restoring.hopeless = map[hole]bool{}
+	l.restoring.exhausted = map[hole][]cluster.Process{}
 	return l, err
 }
 
@@ -102,6 +102,9 @@ func (l *Logs) enter(epoch *cluster.Epoch) {
 		l.postTail(epoch)
 	}
 	l.epoch = epoch
+	if l.board.HistoryWhole.Load() != 0 {
+		l.restoring.due = 0 // The revision may give it more to hold.
+	}
 	l.current = slices.DeleteFunc(l.current, func(r *replica) bool {
 		r.seal = nil
 		ended := r.name.Epoch < epoch.Number
@@ -158,13 +161,13 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 			l.ensure(m.Name.Log).takeSeal(m)
 		}
 	case *askPast:
-		if r := l.replica(m.hole.name); r != nil {
-			r.servePast(from.Node, m)
-		}
+		l.env.Send(from.Node, actor.CommitLog, l.servePast(m))
 	case *pastEntries:
-		l.takePast(m)
+		l.takePast(from, m)
 	case *transport.Trickling:
-		l.restoring.due = max(l.restoring.due, l.env.Now()+restoreTimeout)
+		if l.restoring.unanswered {
+			l.restoring.due = max(l.restoring.due, l.env.Now()+restoreTimeout)
+		}
 	case *Subscribe:
 		l.subscribe(from, m)
 	case *Consumed:
@@ -228,6 +231,7 @@ func (l *Logs) Flush() time.Duration {
 	l.restore(view, now)
 	if l.trim.Due(now, trimEvery) {
 		l.trimHistory()
+		l.postLogged(view)
 	}
 	return wait
 }

@@ -98,8 +98,11 @@ type fetched struct {
 type askPast struct {
 	hole  hole
 	first uint64
+	// after is how far the sender has trimmed its logs. It wants no entry from before that.
+	after clock.Timestamp
 }
 
+// pastEntries answers an askPast. It has no entries if the holder has none of the hole.
 type pastEntries struct {
 	hole hole
 	stretch
@@ -237,6 +240,7 @@ func (h *hole) Fields(c *wire.Codec) {
 func (m *askPast) Fields(c *wire.Codec) {
 	m.hole.Fields(c)
 	wire.Int(c, &m.first)
+	wire.Fixed(c, &m.after)
 }
 
 func (m *pastEntries) Fields(c *wire.Codec) {

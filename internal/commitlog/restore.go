@@ -9,17 +9,17 @@ import (
 	"tidewater/internal/cluster"
 )
 
-// A node that has lost its disk, or has been away, fills the gaps in the logs that it holds, newest log
-// first. Stores do not need that. But the change feed is read from these logs, and would otherwise be
-// lost once each of their holders had been replaced.
+// A node that has lost its disk, has been away, or takes the place of one that leaves, fills the gaps in the logs
+// that it holds, newest log first. The change feed is read from these logs, and would otherwise be lost once
+// each of their holders had been replaced. So the node says when it is done, and operators are made to wait for that.
 
 const (
 	// These hold the fetching to 5 MB a second.
-	restoreBytes = 512 << 10
-	restoreEvery = 100 * time.Millisecond
-	// A holder that has nothing to add does not answer. Each is asked this often before giving up.
-	restoreTries   = 3
+	restoreBytes   = 512 << 10
+	restoreEvery   = 100 * time.Millisecond
 	restoreTimeout = time.Second
+	// maxLogged bounds the stretches that a node's Status lists.
+	maxLogged = 128
 )
 
 // hole is a gap in a log, known by the index at which the node's entries go on. That is 0 for the gap
@@ -32,108 +32,143 @@ type hole struct {
 // restoring is how far that has come.
 type restoring struct {
 	hole hole
-	// tries counts the requests since the last answer. turn says which holder was last asked, and stays
-	// with one that answers.
-	tries, turn int
-	due         time.Duration
+	// turn says which holder is asked, and stays with one that answers. unanswered says that it has yet to.
+	turn       int
+	unanswered bool
+	due        time.Duration
 	// trimmed is how far this process has trimmed the logs itself.
 	trimmed clock.Timestamp
-	// hopeless are the holes of which nobody has more.
-	hopeless map[hole]bool
+	// exhausted has, for each hole, the holders that have said that they have none of it.
+	exhausted map[hole][]cluster.Process
 }
 
-// restore asks for the next piece of history that this node should have and lacks.
+// restore asks for the next piece of history that this node should have and lacks, and posts whether there is any.
 func (l *Logs) restore(view *cluster.View, now time.Duration) {
 	s := &l.restoring
 	if now < s.due || !view.Self().Status.Ready {
 		return
 	}
 	s.due = now + restoreTimeout
-	h, first, holders := l.lacking()
-	if h != s.hole {
+	ask, sources := l.lacking(view)
+	if ask.hole != s.hole {
 		if r := l.replica(s.hole.name); r != nil {
 			r.rest()
 		}
-		s.hole, s.tries, s.turn = h, 0, 0
+		s.hole, s.turn, s.unanswered = ask.hole, 0, false
 	}
-	if holders == nil {
+	// Only once a new voter has the log as far as the checkpoint is it known how much it has skipped.
+	joining := slices.ContainsFunc(l.current, func(r *replica) bool { return r.voter != nil && r.synced() < l.epoch.Checkpoint })
+	if len(sources) == 0 && !joining {
+		l.board.HistoryWhole.Store(uint64(l.epoch.Revision))
 		return
 	}
-	others := slices.DeleteFunc(view.Nearest(holders), func(node cluster.NodeID) bool { return node == l.board.Self.Node })
-	if s.tries >= restoreTries*len(others) {
-		s.hopeless[h], s.due = true, now
+	l.board.HistoryWhole.Store(0)
+	if len(sources) == 0 {
+		s.due = now + restoreEvery
 		return
 	}
-	if s.tries > 0 {
+	if s.unanswered {
 		s.turn++
 	}
-	s.tries++
-	l.env.Send(others[s.turn%len(others)], actor.CommitLog, &askPast{hole: h, first: first})
+	s.unanswered = true
+	l.env.Send(sources[s.turn%len(sources)], actor.CommitLog, &ask)
 }
 
-// lacking returns the newest hole that is worth filling, its first index, and who may have it. There are
-// no holders if there is no such hole.
-func (l *Logs) lacking() (h hole, first uint64, holders []cluster.NodeID) {
-	// It stays well within the retention, or it would fetch what it has just trimmed.
-	if l.size() > l.retention.Bytes*3/4 {
-		return hole{}, 0, nil
-	}
+// lacking returns the request for the newest hole that is worth filling, and those within reach who may have some
+// of it. There are none if there is no such hole.
+func (l *Logs) lacking(view *cluster.View) (askPast, []cluster.NodeID) {
+	full := l.size() > l.retention.Bytes*3/4
 	for _, past := range slices.Backward(append(slices.Clip(l.epoch.Past), l.epoch.Current())) {
+		trimmedEverywhere := false
 		for id, holders := range past.Holders {
-			if !slices.Contains(holders, l.board.Self.Node) || past.Cut == past.Start {
+			if !slices.Contains(holders, l.board.Self.Node) {
 				continue
 			}
-			if h, first, found := l.holeIn(past, Name{past.Number, cluster.LogID(id)}); found {
-				return h, first, holders
+			for _, ask := range l.holesIn(past, Name{past.Number, cluster.LogID(id)}) {
+				exhausted := l.restoring.exhausted[ask.hole]
+				sources := slices.DeleteFunc(view.Nearest(holders), func(node cluster.NodeID) bool {
+					return node == l.board.Self.Node || slices.Contains(exhausted, view.Peer(node).Process)
+				})
+				if len(sources) > 0 {
+					return ask, sources
+				}
+				trimmedEverywhere = trimmedEverywhere || ask.first == firstIndex && len(exhausted) >= len(holders)-1
 			}
 		}
+		if full && trimmedEverywhere {
+			break // Logs are trimmed oldest first, and asking for each earlier one could take minutes.
+		}
 	}
-	return hole{}, 0, nil
+	return askPast{}, nil
 }
 
-// holeIn returns a log's last hole that is recent enough, and of which there is hope.
-func (l *Logs) holeIn(past cluster.Past, name Name) (h hole, first uint64, found bool) {
+// holesIn returns a request for each of a log's holes that is within the retention, the last first.
+func (l *Logs) holesIn(past cluster.Past, name Name) (asks []askPast) {
 	var runs []*run
 	if r := l.replica(name); r != nil {
 		runs = r.runs
 	}
 	for i := len(runs); i >= 0; i-- {
-		h, first = hole{name: name}, firstIndex
+		ask := askPast{hole: hole{name: name}, first: firstIndex, after: l.restoring.trimmed}
 		from, until := past.Start, past.Cut
 		if i > 0 {
-			first, from = runs[i-1].next(), runs[i-1].closed()
+			ask.first, from = runs[i-1].next(), runs[i-1].closed()
 		}
 		if i < len(runs) {
-			h.end, until = runs[i].first, runs[i].after
+			ask.hole.end, until = runs[i].first, runs[i].after
 		}
-		if until == cluster.Never {
-			continue // The end of a log that is still written comes by itself.
-		}
-		if max(from, l.restoring.trimmed) < until && l.age(until) < l.retention.Age*3/4 && !l.restoring.hopeless[h] {
-			return h, first, true
+		// The end of a log that is still written comes by itself.
+		if until != cluster.Never && max(from, ask.after) < until && l.age(until) <= l.retention.Age {
+			asks = append(asks, ask)
 		}
 	}
-	return hole{}, 0, false
+	return asks
 }
 
-// servePast answers an askPast with the first entries of the hole that this node has.
-func (r *replica) servePast(to cluster.NodeID, m *askPast) {
-	for _, run := range r.runs {
-		first, end := max(m.first, run.first), run.next()
+// postLogged tells which stretches of the logs are here, of those that a store within reach may need.
+func (l *Logs) postLogged(view *cluster.View) {
+	var logged []cluster.Stretch
+	from := view.ReplayFrom()
+	for _, r := range l.replicas {
+		for _, run := range r.runs {
+			if isEnd := r.name.Epoch >= l.epoch.Number && run == r.head(); isEnd || run.closed() > from {
+				logged = append(logged, cluster.Stretch{Epoch: r.name.Epoch, Log: r.name.Log, After: run.after, Through: run.closed()})
+			}
+		}
+	}
+	logged = logged[max(len(logged)-maxLogged, 0):]
+	l.board.Logged.Store(&logged)
+}
+
+// servePast returns the first entries of a hole that this node has, or none.
+func (l *Logs) servePast(m *askPast) *pastEntries {
+	var runs []*run
+	if r := l.replica(m.hole.name); r != nil {
+		runs = r.runs
+	}
+	for _, run := range runs {
+		first, end := max(m.first, run.indexAfter(m.after)), run.next()
 		if m.hole.end != 0 {
 			end = min(end, m.hole.end)
 		}
 		if entries := run.read(first, end, restoreBytes); len(entries) > 0 {
-			r.env.Send(to, actor.CommitLog, &pastEntries{m.hole, stretch{first: first, after: run.closedBefore(first), entries: entries}})
-			return
+			return &pastEntries{m.hole, stretch{first: first, after: run.closedBefore(first), entries: entries}}
 		}
 	}
+	return &pastEntries{m.hole, stretch{first: firstIndex}}
 }
 
 // takePast writes a piece of the hole that is being filled.
-func (l *Logs) takePast(m *pastEntries) {
+func (l *Logs) takePast(from cluster.Process, m *pastEntries) {
 	s := &l.restoring
-	if m.hole != s.hole || len(m.entries) == 0 {
+	if m.hole != s.hole {
+		return
+	}
+	if len(m.entries) == 0 {
+		if !slices.Contains(s.exhausted[m.hole], from) {
+			s.exhausted[m.hole] = append(s.exhausted[m.hole], from)
+			s.unanswered, s.due = false, 0
+		}
 		return
 	}
 	r := l.replica(m.hole.name)
@@ -156,7 +191,7 @@ func (l *Logs) takePast(m *pastEntries) {
 		r.runs = slices.Insert(r.runs, i, r.newRun(m.first, m.after))
 		i++
 	}
-	r.runs[i-1].append(m.entries, r.durable, func() { s.tries, s.due = 0, l.env.Now()+restoreEvery })
+	r.runs[i-1].append(m.entries, r.durable, func() { s.unanswered, s.due = false, l.env.Now()+restoreEvery })
 }
 
 // rest closes the files that were being filled, and joins the runs that have met.

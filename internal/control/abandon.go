@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/actor"
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
 )
 
 // A node that has restarted cannot tell whether its disk is old, so the cluster sometimes waits for nodes
@@ -27,6 +28,8 @@ type Wait struct {
 	Abandonable bool
 	// Quorum says that Nodes were enough to commit, so that no other node need have what they acknowledged.
 	Quorum bool
+	// Stranded counts the buckets whose rows the nodes within reach could not bring up to date.
+	Stranded int
 }
 
 // Awaited returns what the cluster waits for, or nil if it commits or can get there by itself.
@@ -49,7 +52,7 @@ func Awaited(view *cluster.View) *Wait {
 			needed = slices.Concat(needed, slices.Concat(log.VoterSets()...))
 		}
 	}
-	w := &Wait{Abandonable: cluster.Majority(epoch.Council, alive)}
+	w := new(Wait)
 	for _, p := range needed {
 		if !alive(p) {
 			w.Nodes = appendNew(w.Nodes, p.Node)
@@ -61,13 +64,19 @@ func Awaited(view *cluster.View) *Wait {
 		return nil
 	}
 	for i := range epoch.Logs {
-		w.Quorum = w.Quorum || slices.ContainsFunc(epoch.Logs[i].VoterSets(), func(voters []cluster.Process) bool {
-			return epoch.Quorum(voters).Commits(func(p cluster.Process) bool { return !alive(p) })
-		})
+		w.Quorum = w.Quorum || !epoch.Blocks(&epoch.Logs[i], alive)
 	}
+	w.Stranded = stranded(view, nil)
+	w.Abandonable = cluster.Majority(epoch.Council, alive) && w.Stranded == 0
 	slices.Sort(w.Nodes)
 	slices.Sort(w.Restarted)
 	return w
+}
+
+// stranded counts the buckets that would be lost for good with the nodes that are out of reach, and with some more. Logs are
+// trimmed once stores in two sites have flushed them, so that can be so of two nodes that are no quorum of any log.
+func stranded(view *cluster.View, also []cluster.NodeID) int {
+	return keys.Buckets - view.Recoverable(func(p *cluster.Peer) bool { return p.Alive && !slices.Contains(also, p.Node) }).Len()
 }
 
 // sealable reports whether the answers of the nodes within reach would be enough to end a log.

@@ -1,10 +1,12 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"tidewater/internal/actor"
+	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
 )
@@ -21,6 +23,9 @@ type wish struct {
 // takeWish keeps a wish for a while, in place of any other about that node. One that was made here
 // is passed on to all, since any of them may be in a council before it is granted.
 func (c *Control) takeWish(from cluster.Process, m *Wish) {
+	if m.Change == Abandon && stranded(c.board.View.Load(), append(c.shunned(), m.Member.ID)) > 0 {
+		return
+	}
 	c.wishes = slices.DeleteFunc(c.wishes, func(w wish) bool { return w.Member.ID == m.Member.ID })
 	c.wishes = append(c.wishes, wish{*m, c.env.Now() + wishLife})
 	for i := 0; from == c.board.Self && i < len(c.epoch.Members); i++ {
@@ -62,6 +67,9 @@ func (p *planner) grantWishes() {
 			p.because("%s was removed", w.Member.ID)
 		}
 	}
+	if _, heir := handOnHistory(p.view, p.next.Members, p.epoch.Past); heir != "" {
+		p.because("%s takes over the history of a node that leaves", heir)
+	}
 }
 
 // granted reports whether an epoch has what a wish asks for. The wish must then be dropped, or a node
@@ -84,32 +92,98 @@ func (w wish) granted(epoch *cluster.Epoch) bool {
 
 // HasStayingMate reports whether another of the members could take over from one that leaves.
 func HasStayingMate(view *cluster.View, members []cluster.Member, member *cluster.Member) bool {
-	return slices.ContainsFunc(members, func(m cluster.Member) bool {
-		return m.Site == member.Site && m.ID != member.ID && !m.Leaving && view.Peer(m.ID).Alive
-	})
+	return len(stayingMates(view, members, member)) > 0
 }
 
-// Drained reports whether a member has no role, and its site has all rows on disk without it.
+// stayingMates returns the other members of its site that are within reach and not leaving, those with a good disk first.
+func stayingMates(view *cluster.View, members []cluster.Member, member *cluster.Member) []cluster.NodeID {
+	var well, slow []cluster.NodeID
+	for _, m := range members {
+		switch peer := view.Peer(m.ID); {
+		case m.Site != member.Site || m.ID == member.ID || m.Leaving || !peer.Alive:
+		case peer.Status.SlowDisk:
+			slow = append(slow, m.ID)
+		default:
+			well = append(well, m.ID)
+		}
+	}
+	return append(well, slow...)
+}
+
+// Drained reports whether a member's disk may be deleted.
 func Drained(view *cluster.View, id cluster.NodeID) bool {
-	epoch := view.Epoch
-	is := func(p cluster.Process) bool { return p.Node == id }
-	if member := epoch.Member(id); member == nil || !member.Leaving || !member.Stores.Empty() || epoch.Names(is) {
-		return false
+	member := view.Epoch.Member(id)
+	return member != nil && member.Leaving && DrainAwaits(view, member) == ""
+}
+
+// DrainAwaits says what keeps a member that is leaving from being drained, or "" if nothing does. It must have
+// no role, and the nodes that stay in its site must have on disk all rows, and all history that it held.
+func DrainAwaits(view *cluster.View, member *cluster.Member) string {
+	epoch, leaver := view.Epoch, view.Peer(member.ID)
+	if epoch.Names(func(p cluster.Process) bool { return p.Node == member.ID }) || !member.Stores.Empty() {
+		return "its roles and its share of the rows have yet to be given to others"
 	}
-	for _, past := range slices.Backward(append(slices.Clip(epoch.Past), epoch.Current())) {
-		// Until stores have flushed them, a log's commits are in two sites only if it keeps its holders.
-		if slices.Contains(slices.Concat(past.Holders...), id) {
-			if view.Flushed() < min(past.Cut, epoch.Checkpoint) {
-				return false
-			}
-			break
-		}
+	// The logs may have been trimmed as far as it had flushed, and an earlier copy could then never catch up.
+	owed := epoch.Checkpoint
+	if !leaver.Status.Store.Durable.Empty() {
+		owed = max(owed, leaver.Status.Store.Flushed)
 	}
+	heirs := stayingMates(view, epoch.Members, member)
 	var held keys.Set
-	for _, peer := range view.Peers {
-		if peer.Node != id && peer.Alive && peer.Site == epoch.SiteOf(id) {
-			held = held.Union(peer.Status.Store.Durable)
+	for _, heir := range heirs {
+		held = held.Union(view.Peer(heir).Status.Store.DurableThrough(owed))
+	}
+	if held != keys.All {
+		return fmt.Sprintf("the rest of %s has %d of the %d buckets on disk", member.Site, held.Len(), keys.Buckets)
+	}
+	if leaver.Alive && !leaver.Status.Store.Durable.Empty() {
+		return "it has yet to let go of its rows"
+	}
+	hasHistory := func(id cluster.NodeID) bool {
+		status := view.Peer(id).Status
+		return slices.Contains(heirs, id) && status.Revision == epoch.Revision && status.History == cluster.HistoryWhole
+	}
+	var lastHeld clock.Timestamp
+	for _, past := range append(slices.Clip(epoch.Past), epoch.Current()) {
+		for _, holders := range past.Holders {
+			if !slices.Contains(holders, member.ID) {
+				continue
+			}
+			if !slices.ContainsFunc(holders, hasHistory) {
+				return fmt.Sprintf("the rest of %s has yet to fetch the history of changes that it holds", member.Site)
+			}
+			lastHeld = past.Cut
 		}
 	}
-	return held == keys.All
+	// Until stores have flushed them, a log's commits are in two sites only if it keeps its holders.
+	if view.Flushed() < min(lastHeld, epoch.Checkpoint) {
+		return "stores in two sites have yet to flush the commits of its logs"
+	}
+	return ""
+}
+
+// handOnHistory gives each ended log that a leaving member holds another holder in that site, unless it has one. It
+// returns a new list and one of the new holders, or else the same list and "".
+func handOnHistory(view *cluster.View, members []cluster.Member, epochs []cluster.Past) (_ []cluster.Past, heir cluster.NodeID) {
+	for i := range members {
+		leaver := &members[i]
+		if !leaver.Leaving {
+			continue
+		}
+		mates := stayingMates(view, members, leaver)
+		isMate := func(id cluster.NodeID) bool { return slices.Contains(mates, id) }
+		for e := 0; e < len(epochs) && len(mates) > 0; e++ {
+			for log, holders := range epochs[e].Holders {
+				if !slices.Contains(holders, leaver.ID) || slices.ContainsFunc(holders, isMate) {
+					continue
+				}
+				if heir == "" {
+					epochs = slices.Clone(epochs)
+				}
+				heir, epochs[e].Holders = mates[0], slices.Clone(epochs[e].Holders)
+				epochs[e].Holders[log] = append(slices.Clip(holders), heir)
+			}
+		}
+	}
+	return epochs, heir
 }

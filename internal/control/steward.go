@@ -274,6 +274,11 @@ func (c *Control) revise(change change, view *cluster.View) *cluster.Epoch {
 	next.Cluster, next.Number, next.Revision, next.Reason = old.Cluster, old.Number, old.Revision+1, change.reason
 	next.Start, next.Checkpoint, next.Resumed, next.Past = old.Start, old.Checkpoint, old.Resumed, old.Past
 	next.Fled = old.Fled
+	next.Past, _ = handOnHistory(view, next.Members, next.Past)
+	if slices.ContainsFunc(next.Members, func(m cluster.Member) bool { return m.Leaving && !isLeaving(old, m.ID) }) {
+		// Its disk may be deleted once the others have flushed through this.
+		next.Checkpoint = max(next.Checkpoint, c.highestFrontier(view))
+	}
 	for id := range next.Logs {
 		was, log := &old.Logs[id], &next.Logs[id]
 		former := was.VoterSets()
@@ -291,6 +296,11 @@ func (c *Control) revise(change change, view *cluster.View) *cluster.Epoch {
 		}
 	}
 	return next
+}
+
+func isLeaving(epoch *cluster.Epoch, id cluster.NodeID) bool {
+	member := epoch.Member(id)
+	return member != nil && member.Leaving
 }
 
 // settled reports whether a log's voters have taken the place of its former ones.
@@ -333,5 +343,6 @@ func (c *Control) succeed(change change, past cluster.Past, view *cluster.View) 
 		(len(next.Past) > maxPast || next.Age(next.Past[0].Cut, past.Cut) > c.settings.HistoryAge); {
 		next.Past = next.Past[1:]
 	}
+	next.Past, _ = handOnHistory(view, next.Members, next.Past)
 	return next
 }

@@ -30,6 +30,11 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: *c.board.Accuses.Load(), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(),
 	}
+	if status.Logged = *c.board.Logged.Load(); inRevision(&c.board.HistoryWhole) {
+		status.History = cluster.HistoryWhole
+	} else if c.board.HistoryWhole.Load() == 0 {
+		status.History = cluster.HistoryLacking
+	}
 	if s := c.council; s != nil {
 		status.Seated, status.Ignores = s.raft != nil, s.deaf
 	}
@@ -132,12 +137,12 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 }
 
 // siteLacks returns the buckets that are given to live nodes of this site, and are on none of their
-// disks. They may have been this node's when it lost them.
+// disks up to the checkpoint. They may have been this node's when it lost them.
 func siteLacks(view *cluster.View) keys.Set {
 	var given, held keys.Set
 	for _, peer := range view.Peers {
 		if member := view.Epoch.Member(peer.Node); member != nil && peer.Alive && peer.Site == view.Self().Site {
-			given, held = given.Union(member.Stores), held.Union(peer.Status.Store.Durable)
+			given, held = given.Union(member.Stores), held.Union(peer.Status.Store.DurableThrough(view.Epoch.Checkpoint))
 		}
 	}
 	return given.Without(held)

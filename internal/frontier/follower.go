@@ -51,7 +51,9 @@ type Follower struct {
 	sources   []*source
 	// flushedFor lies just above the last checkpoint for which the store was flushed.
 	flushedFor clock.Timestamp
-	tending    actor.Every
+	// flushedAt is the frontier at which it was last flushed for another store's sake.
+	flushedAt clock.Timestamp
+	tending   actor.Every
 }
 
 // NewFollower returns a follower that goes on from where the store is.
@@ -142,6 +144,7 @@ func (f *Follower) Flush() time.Duration {
 	}
 	if f.tending.Due(now, tendEvery) && f.latest.Number > 0 {
 		f.repair(view, now)
+		f.flushForPredecessors(view)
 		f.store.Tend(view)
 		f.publish()
 	}

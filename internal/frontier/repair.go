@@ -33,6 +33,20 @@ func (f *Follower) repair(view *cluster.View, now time.Duration) {
 	}
 }
 
+// flushForPredecessors has the store flushed if another of its site keeps buckets only until it is.
+func (f *Follower) flushForPredecessors(view *cluster.View) {
+	self, own := f.latest.Member(f.board.Self.Node), f.store.Status()
+	for i := 0; self != nil && i < len(f.latest.Members); i++ {
+		member := &f.latest.Members[i]
+		theirs := &view.Peer(member.ID).Status.Store
+		awaited := theirs.Durable.Without(member.Stores).Intersect(self.Stores).Intersect(own.Durable)
+		if member.Site == self.Site && !awaited.Empty() && max(own.Flushed, f.flushedAt) < theirs.Flushed && theirs.Flushed <= own.Frontier {
+			f.flushedAt = own.Frontier
+			f.store.FlushSoon()
+		}
+	}
+}
+
 // redundant reports whether two sites have on disk all that this node has, without counting it.
 func redundant(view *cluster.View) bool {
 	own, others := view.Self().Status.Store, cluster.View{Peers: view.Peers[1:]}
@@ -40,7 +54,8 @@ func redundant(view *cluster.View) bool {
 }
 
 // wanted returns the buckets that are given to this node, and those that it has and that their new
-// holder in this site does not yet have on disk.
+// holder in this site does not yet have on disk as far as this node has. The logs may have been trimmed on the
+// strength of this node's flush, and an earlier one could then never be brought up to date.
 func (f *Follower) wanted(view *cluster.View) keys.Set {
 	self := f.latest.Member(f.board.Self.Node)
 	if self == nil {
@@ -52,7 +67,7 @@ func (f *Follower) wanted(view *cluster.View) keys.Set {
 		member := &f.latest.Members[i]
 		if peer := view.Peer(member.ID); member.Site == self.Site && member != self && peer.Alive &&
 			status.Frontier.Sub(peer.Status.Store.Frontier) < handOverLag {
-			kept = kept.Without(member.Stores.Intersect(peer.Status.Store.Durable))
+			kept = kept.Without(member.Stores.Intersect(peer.Status.Store.DurableThrough(status.Flushed)))
 		}
 	}
 	return self.Stores.Union(kept)

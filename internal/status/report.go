@@ -79,12 +79,16 @@ type Node struct {
 	// Leaving says that an operator has asked for it to be drained, and Drained that it has been.
 	Leaving bool `json:"leaving"`
 	Drained bool `json:"drained"`
+	// DrainAwaits says what is still to be done in between.
+	DrainAwaits string `json:"drain_awaits,omitempty"`
 	// Roles are among adjudicator, standby, voter and council.
 	Roles []string `json:"roles"`
 	// Stores are the buckets that it should hold. It has BucketsOnDisk of those BucketsAssigned.
 	Stores          string `json:"stores"`
 	BucketsAssigned int    `json:"buckets_assigned"`
 	BucketsOnDisk   int    `json:"buckets_on_disk"`
+	// LacksHistory says that it has yet to fetch some of the logs that it holds for the change feed.
+	LacksHistory bool `json:"lacks_history"`
 	// ClockOffset is how far its clock is ahead of the median of those within reach.
 	ClockOffset Millis `json:"clock_offset_ms"`
 	FrontierLag Millis `json:"frontier_lag_ms"`
@@ -192,8 +196,12 @@ func describeNode(view *cluster.View, member *cluster.Member, middle time.Durati
 	peer := view.Peer(member.ID)
 	n := Node{
 		Name: member.ID, Site: member.Site, Peer: member.Peer, SQL: member.SQL, HTTP: member.HTTP,
-		Up: up(view, peer), Leaving: member.Leaving, Drained: member.Leaving && control.Drained(view, member.ID),
+		Up: up(view, peer), Leaving: member.Leaving,
 		Roles: roles(view.Epoch, member.ID), Stores: spell(member.Stores), BucketsAssigned: member.Stores.Len(),
+	}
+	if n.Leaving {
+		n.DrainAwaits = control.DrainAwaits(view, member)
+		n.Drained = n.DrainAwaits == ""
 	}
 	switch s := peer.Status; {
 	case member.Abandoned:
@@ -226,7 +234,11 @@ func describeNode(view *cluster.View, member *cluster.Member, middle time.Durati
 		n.State = Serving
 	}
 	f := &peer.Status.Figures
-	n.BucketsOnDisk = member.Stores.Intersect(peer.Status.Store.Durable).Len()
+	onDisk := peer.Status.Store.Durable
+	if !peer.Status.Ready {
+		onDisk = peer.Status.Store.DurableThrough(view.Epoch.Checkpoint) // Its disk may be empty or old.
+	}
+	n.BucketsOnDisk, n.LacksHistory = member.Stores.Intersect(onDisk).Len(), peer.Status.History == cluster.HistoryLacking
 	n.ClockOffset, n.FrontierLag = millis(peer.Offset-middle), millis(f.Lag)
 	n.Traffic = Traffic{f.Commits, f.Refused, millis(f.Median), millis(f.P99), f.Connections}
 	return n

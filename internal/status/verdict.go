@@ -32,9 +32,14 @@ type Awaits struct {
 	Restarted   []cluster.NodeID `json:"restarted"`
 	Abandonable bool             `json:"abandonable"`
 	Quorum      bool             `json:"quorum"`
+	Stranded    int              `json:"stranded_buckets"`
 }
 
 func (a *Awaits) explain() string {
+	if a.Stranded > 0 {
+		return fmt.Sprintf("The cluster does not commit, and waits for %s, since no disk within reach has the present rows of %d of the %d buckets. Bring it back.",
+			a.What, a.Stranded, keys.Buckets)
+	}
 	if !a.Abandonable {
 		return fmt.Sprintf("The cluster does not commit, and waits for %s, since too few of the nodes that decide on roles are within reach. Bring it back.", a.What)
 	}
@@ -72,7 +77,7 @@ func (r *Report) judge(view *cluster.View) Verdict {
 		v.Summary = fmt.Sprintf("%s is cut off. It reaches no other site, so it commits nothing and serves no fresh read. "+
 			"The other two sites go on if they reach each other.", r.Node)
 	case wait != nil:
-		v.Awaits = &Awaits{wait.Describe(view), wait.Nodes, wait.Restarted, wait.Abandonable, wait.Quorum}
+		v.Awaits = &Awaits{wait.Describe(view), wait.Nodes, wait.Restarted, wait.Abandonable, wait.Quorum, wait.Stranded}
 		v.Summary = v.Awaits.explain()
 	case !serves || !outlasts(view, func(*cluster.Peer) bool { return false }):
 		v.Summary = "The cluster does not commit. That lasts a few seconds in a fail-over. " +
@@ -228,10 +233,14 @@ func (r *Report) problems() []string {
 			add("%s answers much more slowly than the other nodes of its site, and is given no role. Check its processor and network.", n.Name)
 		case n.State == Blocked:
 			add("%s cannot commit: its requests do not get through to an adjudicator.", n.Name)
-		case n.State == Stopping, n.State == CatchingUp, n.State == Draining:
+		case n.State == Draining:
+			add("%s is draining: %s.", n.Name, n.DrainAwaits)
+		case n.State == Stopping, n.State == CatchingUp:
 			add("%s is %s.", n.Name, n.State)
 		case n.State == Serving && n.BucketsOnDisk < n.BucketsAssigned:
 			add("%s is copying its rows, and has %d of its %d buckets.", n.Name, n.BucketsOnDisk, n.BucketsAssigned)
+		case n.State == Serving && n.LacksHistory:
+			add("%s is fetching the history of changes from other nodes. Empty no other disk until it has that.", n.Name)
 		}
 	}
 	return problems
