@@ -33,7 +33,7 @@ func (c *Client) Add(ctx context.Context, node config.Node, progress io.Writer) 
 		case n == nil || n.Leaving:
 			return "waits for the cluster to take it in", false
 		case !n.Up:
-			return "is a member, and out of reach; start it if you have not, or take it out with `tidewater member remove`", false
+			return "is a member, and out of reach; start it if you have not, see its log, or take it out with `tidewater member remove`", false
 		case n.BucketsAssigned == 0:
 			return "is a member, and gets its share of the rows once it has been well for a few seconds", false
 		case n.BucketsOnDisk < n.BucketsAssigned:

@@ -76,6 +76,22 @@ type Epoch struct {
 	Past []Past
 }
 
+// Owner says whose a durable file is: the cluster that wrote it, and its generation at the time. It is zero in
+// a file of the format wire.Unowned.
+type Owner struct {
+	Cluster    uint64
+	Generation uint32
+}
+
+// Owner returns that of the files that are written under the revision.
+func (e *Epoch) Owner() Owner { return Owner{e.Cluster, e.Generation} }
+
+// Fields implements wire.Value.
+func (o *Owner) Fields(c *wire.Codec) {
+	wire.Fixed(c, &o.Cluster)
+	wire.Int(c, &o.Generation)
+}
+
 // Member is a node of the cluster.
 type Member struct {
 	ID              NodeID

@@ -13,6 +13,7 @@ import (
 // Status is what a node tells all others about itself, ten times a second. It steers routing,
 // placement and trimming. No answer to a client rests on it.
 type Status struct {
+	// Cluster is the one whose files the node has, or 0.
 	Cluster  uint64
 	Epoch    EpochNumber
 	Revision Revision
@@ -23,7 +24,7 @@ type Status struct {
 	Seated bool
 	// Ignores is a member of that revision's council to whom it no longer listens, or "".
 	Ignores NodeID
-	// Generation is that revision's.
+	// Generation is the earliest of any file on its disk.
 	Generation uint32
 	// Ready says that the node has caught up, and serves clients.
 	Ready                               bool

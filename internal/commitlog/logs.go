@@ -34,10 +34,24 @@ type Logs struct {
 
 // Open reads the logs on disk. This process votes in none of them, until a revision names it.
 func Open(env actor.Env, board *cluster.Board, disk Disk, retention Retention) (*Logs, error) {
-	found, err := load(env, disk)
-	l := &Logs{env: env, board: board, disk: disk, retention: retention, epoch: &cluster.Epoch{}, replicas: found}
-	l.restoring.exhausted = map[hole][]cluster.Process{}
+	l := &Logs{env: env, board: board, disk: disk, retention: retention, epoch: &cluster.Epoch{}}
+	l.disk.logs, l.restoring.exhausted = l, map[hole][]cluster.Process{}
+	var err error
+	l.replicas, err = load(env, l.disk)
 	return l, err
+}
+
+// Owners yields the path and the owner of each segment.
+func (l *Logs) Owners(yield func(string, cluster.Owner) bool) {
+	for _, r := range l.replicas {
+		for _, run := range r.runs {
+			for _, s := range run.segments {
+				if !yield(s.path, s.owner) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Close closes the files. Background work must have ended.

@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/actor"
 	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
 	"tidewater/internal/wire"
 )
 
@@ -34,6 +35,16 @@ type Disk struct {
 	Dir string
 	// SegmentBytes is the size at which a file is ended. Logs are trimmed by whole files.
 	SegmentBytes int64
+	// logs is nil unless the disk belongs to a core.
+	logs *Logs
+}
+
+// owner returns that of a segment that is begun now.
+func (d Disk) owner() cluster.Owner {
+	if d.logs == nil {
+		return cluster.Owner{}
+	}
+	return d.logs.epoch.Owner()
 }
 
 // place is where an entry lies in its segment.
@@ -201,7 +212,7 @@ func (f *run) read(first, end uint64, maxBytes int) []Entry {
 func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 	s, header := f.appending, []byte(nil)
 	if s == nil || s.size >= f.disk.SegmentBytes {
-		s = &segment{segmentHeader: segmentHeader{wire.Version, f.name, f.next(), f.closed(), durable}}
+		s = &segment{segmentHeader: segmentHeader{wire.Version, f.name, f.next(), f.closed(), durable, f.disk.owner()}}
 		s.path = f.disk.FS.PathJoin(f.disk.Dir, fmt.Sprintf("%012d-%03d-%015d.log", f.name.Epoch, f.name.Log, s.first))
 		header = appendRecord(nil, wire.Append(nil, &s.segmentHeader))
 	}

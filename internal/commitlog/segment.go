@@ -3,12 +3,12 @@ package commitlog
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
 	"tidewater/internal/wire"
 )
 
@@ -27,6 +27,7 @@ type segmentHeader struct {
 	after clock.Timestamp
 	// durable is how far the log was known to be durable when the file was begun.
 	durable clock.Timestamp
+	owner   cluster.Owner
 }
 
 func (h *segmentHeader) Fields(c *wire.Codec) {
@@ -35,6 +36,9 @@ func (h *segmentHeader) Fields(c *wire.Codec) {
 	wire.Int(c, &h.first)
 	wire.Fixed(c, &h.after)
 	wire.Fixed(c, &h.durable)
+	if h.version != wire.Unowned {
+		h.owner.Fields(c)
+	}
 }
 
 type segment struct {
@@ -71,10 +75,10 @@ func parseSegment(path string, data []byte) (*segment, []place, error) {
 	if !ok {
 		return s, nil, errNoHeader
 	}
-	if err := wire.Decode(body, &s.segmentHeader); s.version != wire.Version {
-		return s, nil, fmt.Errorf("%s has format %d and this release reads only %d; run the release that wrote it",
-			path, s.version, wire.Version)
-	} else if err != nil || s.first < firstIndex {
+	malformed := wire.Decode(body, &s.segmentHeader) != nil
+	if err := wire.CheckFormat(path, s.version); err != nil {
+		return s, nil, err
+	} else if malformed || s.first < firstIndex {
 		return s, nil, errNoHeader
 	}
 	var places []place

@@ -135,28 +135,10 @@ func (c *Control) shuns(from cluster.Process, message any) bool {
 	} else if p.boot == from.Boot {
 		shown = p.last.status.Generation
 	}
-	if shown < member.Generation && pinged && !c.refused && p.announced.Due(c.env.Now(), 3*pingEvery) {
+	if shown < member.Generation && pinged && c.mayTell(from.Node, m.status) && p.announced.Due(c.env.Now(), 3*pingEvery) {
 		c.env.Send(from.Node, actor.Control, &announcement{c.epoch}) // It adopts this if it is blank, or else tells its operator.
 	}
 	return shown < member.Generation
-}
-
-// mayAdopt reports false of a revision from a history that has been abandoned, and of one that has gone on
-// without this node, until its data is gone.
-func (c *Control) mayAdopt(next *cluster.Epoch) bool {
-	if next.Generation < c.epoch.Generation {
-		return false
-	}
-	self := next.Member(c.board.Self.Node)
-	wiped := c.epoch.Number == 0 && c.blank && c.board.Store.Load().Frontier == 0
-	if wiped || self == nil || self.Generation <= c.epoch.Generation {
-		return true
-	}
-	if c.refused = true; c.complain.Due(c.env.Now(), complainEvery) {
-		c.env.Logger().Error("an operator has abandoned this node, and the cluster has gone on without it; " +
-			"stop it, empty its data folder, and start it again")
-	}
-	return false
 }
 
 // endWithout is end on an operator's word: all voters that are left have answered, and no disk is old.

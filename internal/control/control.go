@@ -47,8 +47,9 @@ type Control struct {
 	home   []cluster.Process
 	beats  beats
 	wishes []wish
-	// blank says that the process began with no epoch and no log. refused says that it is abandoned, and was not blank.
-	blank, refused bool
+	provenance
+	// refused says that the cluster has gone on without the files that this node has.
+	refused bool
 
 	peers map[cluster.NodeID]*peer
 	// wall is the wall clock at looked, which is when the view was last made.
@@ -72,8 +73,7 @@ type Control struct {
 	joined, everJoined bool
 }
 
-// Open reads control's state in dir, and posts the first view. The other cores are told of the
-// epoch when this one first runs.
+// Open reads control's state in dir. Begin must follow.
 func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, dir string, settings config.Cluster) (*Control, error) {
 	now := env.Now()
 	c := &Control{
@@ -85,8 +85,6 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 		return nil, err
 	}
 	if found == nil || found.epoch.Number == 0 {
-		logs, _ := fs.List(fs.PathJoin(dir, commitlog.Folder))
-		c.blank = len(logs) == 0
 		founding := foundingEpoch(settings)
 		if found == nil {
 			found = new(saved)
@@ -95,9 +93,18 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 	}
 	c.epoch, c.began, c.moved = &found.epoch, now, now
 	c.council = c.takeSeat(found.council)
-	c.publish(now)
-	c.tellCores()
 	return c, nil
+}
+
+// Begin takes the owners of the node's other files, by their paths, and posts the first view unless they
+// do not belong together. The other cores are told of the epoch when they first run.
+func (c *Control) Begin(files map[string]cluster.Owner) error {
+	if err := c.trace(files); err != nil {
+		return err
+	}
+	c.publish(c.env.Now())
+	c.tellCores()
+	return nil
 }
 
 // foundingEpoch returns epoch 0. No process is named in its council, so all of it must agree.
@@ -123,6 +130,7 @@ func (c *Control) tellCores() {
 // announce adopts a revision that the council has decided, and tells everyone.
 func (c *Control) announce(next *cluster.Epoch) {
 	if !c.mayAdopt(next) {
+		c.council = nil // It has nothing left to decide.
 		return
 	}
 	former := c.epoch.Members
@@ -143,6 +151,7 @@ func (c *Control) adopt(next *cluster.Epoch) {
 		c.epochWatch, news = epochWatch{began: now, moved: now}, "a new epoch has begun"
 	}
 	c.epoch, c.steward = next, steward{adopted: now}
+	c.note(next.Owner())
 	c.home = c.homeVoters()
 	c.council = c.takeSeat(councilState{})
 	var state councilState
@@ -241,6 +250,7 @@ func (c *Control) Flush() time.Duration {
 			c.sendPings(view, now)
 		}
 		c.govern(view, now)
+		c.complainOfLeftovers(view, now)
 	}
 	c.runCouncil(now)
 	return min(c.look.Wait(now), nextBeat)

@@ -42,7 +42,7 @@ func (s *saved) Fields(c *wire.Codec) {
 	s.council.Fields(c)
 }
 
-// load returns what was saved, or nil. A damaged file is the same as an empty disk.
+// load returns what was saved, or nil. A damaged file is the same as none.
 func (c *Control) load() (*saved, error) {
 	path := c.fs.PathJoin(c.dir, stateFile)
 	f, err := c.fs.Open(path)
@@ -59,8 +59,8 @@ func (c *Control) load() (*saved, error) {
 	s := new(saved)
 	intact := len(data) > 5 && binary.LittleEndian.Uint32(data) == wire.Checksum(data[4:])
 	switch {
-	case intact && data[4] != wire.Version:
-		return nil, fmt.Errorf("%s has format %d and this release reads only %d; run the release that wrote it", path, data[4], wire.Version)
+	case intact && wire.CheckFormat(path, uint32(data[4])) != nil:
+		return nil, wire.CheckFormat(path, uint32(data[4]))
 	case !intact || wire.Decode(data[5:], s) != nil:
 		c.env.Logger().Warn("ignoring a damaged file; the other nodes will say what it held", "file", path)
 		return nil, nil

@@ -84,14 +84,14 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 			p.clock.Add(now, max(rtt, time.Microsecond), m.mono)
 		}
 	}
-	if m.status.Revision < c.epoch.Revision && !c.refused && p.announced.Due(now, 3*pingEvery+2*min(p.rtt, farRoundTrip)) {
+	if m.status.Revision < c.epoch.Revision && c.mayTell(from.Node, m.status) && p.announced.Due(now, 3*pingEvery+2*min(p.rtt, farRoundTrip)) {
 		c.env.Send(from.Node, actor.Control, &announcement{c.epoch})
 	}
 }
 
 // foreign reports whether a node belongs to another cluster of the same name.
 func (c *Control) foreign(node cluster.NodeID, id uint64) bool {
-	foreign := id != 0 && c.epoch.Cluster != 0 && id != c.epoch.Cluster
+	foreign := id != 0 && c.cluster != 0 && id != c.cluster
 	if foreign && c.complain.Due(c.env.Now(), complainEvery) {
 		c.env.Logger().Error("ignoring a node of another cluster; one of the two has the wrong data folder", "peer", node)
 	}

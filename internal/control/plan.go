@@ -94,7 +94,7 @@ func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) chang
 			p.voting = append(p.voting, site)
 		}
 	}
-	if len(p.sites) < 2 || !p.mayFound(view) {
+	if len(p.sites) < 2 || !p.mayFound(view) || p.hasLeftovers(view) {
 		return change{}
 	}
 	if scope == keepLogs {

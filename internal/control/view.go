@@ -23,8 +23,8 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		return c.epoch.Revision > 0 && posted.Load() == uint64(c.epoch.Revision)
 	}
 	status := &cluster.Status{
-		Cluster: c.epoch.Cluster, Epoch: c.epoch.Number, Revision: c.epoch.Revision, Links: c.links(now),
-		Generation: c.epoch.Generation, Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
+		Cluster: c.cluster, Epoch: c.epoch.Number, Revision: c.epoch.Revision, Links: c.links(now),
+		Generation: c.earliest, Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(),
 		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: *c.board.Accuses.Load(), Pins: *c.board.Pins.Load(),
@@ -99,7 +99,7 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 	if !slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Site != self.Site }) {
 		c.inTouchSince, c.joined = now, false
 		if c.refused {
-			return cluster.CutOff, "an operator has abandoned it, and its data folder must be emptied"
+			return cluster.CutOff, "an operator has abandoned or removed it, and its data folder must be emptied"
 		}
 		if !self.Alive {
 			return cluster.CatchingUp, "it has just started, and is cut off until it reaches another site"

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"maps"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -73,6 +74,13 @@ func Assemble(p Parts) (*Cores, error) {
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.engine.Close())
+	}
+	found := maps.Collect(c.logs.Owners)
+	if c.store.Frontier() > 0 {
+		found[p.FS.PathJoin(p.Dir, "store")] = c.store.Owner()
+	}
+	if err := ctl.Begin(found); err != nil {
+		return nil, errors.Join(err, c.close())
 	}
 	follower := frontier.NewFollower(p.Env(actor.Frontier), p.Board, c.store)
 	c.Adjudicator = adjudicator.New(p.Env(actor.Adjudicator), p.Board, p.Reruns)

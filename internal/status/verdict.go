@@ -73,6 +73,11 @@ func (r *Report) judge(view *cluster.View) Verdict {
 	case r.Epoch == 0:
 		v.Summary = fmt.Sprintf("%s is in no cluster yet. A new cluster starts once every node of its file is in touch with every other; "+
 			"a new node of an old cluster waits for `tidewater member add`.", r.Node)
+		for _, peer := range view.Peers {
+			if peer.Alive && peer.Status.Epoch == 0 && peer.Status.Cluster != 0 {
+				v.Problems = append(v.Problems, fmt.Sprintf("%s has files of an earlier cluster. No new one starts until its data folder is empty.", peer.Node))
+			}
+		}
 	case self.State == CutOff:
 		v.Summary = fmt.Sprintf("%s is cut off. It reaches no other site, so it commits nothing and serves no fresh read. "+
 			"The other two sites go on if they reach each other.", r.Node)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
 	"tidewater/internal/recent"
 	"tidewater/internal/wire"
@@ -64,12 +65,16 @@ type checkpoint struct {
 	complete keys.Set
 	// running is how long processes have had the store open, in all: see runningTime.
 	running time.Duration
+	owner   cluster.Owner
 }
 
 func (p *checkpoint) Fields(c *wire.Codec) {
 	wire.Fixed(c, &p.at)
 	p.complete.Fields(c)
 	wire.Int(c, &p.running)
+	if !c.Decoding() || c.More() { // It ends here in the format wire.Unowned.
+		p.owner.Fields(c)
+	}
 }
 
 func (p *checkpoint) encode() []byte { return wire.Append([]byte{wire.Version}, p) }
@@ -82,9 +87,9 @@ func readCheckpoint(s Snapshot) (checkpoint, error) {
 	case len(value) == 0:
 		// An empty store has every commit up to the beginning of time.
 		return checkpoint{complete: keys.All}, nil
-	case value[0] != wire.Version:
-		return checkpoint{}, fmt.Errorf("the store has format %d and this release reads only %d; run the release that wrote it",
-			value[0], wire.Version)
+	}
+	if err := wire.CheckFormat("the store", uint32(value[0])); err != nil {
+		return checkpoint{}, err
 	}
 	var p checkpoint
 	if err := wire.Decode(value[1:], &p); err != nil {

@@ -82,6 +82,8 @@ type Store struct {
 	env    actor.Env
 	writer writer
 	age    runningTime
+	// owner is what the next checkpoint will name.
+	owner cluster.Owner
 
 	// mu guards the layers against readers. The core need not hold it to look at them.
 	mu sync.RWMutex
@@ -117,6 +119,7 @@ func Open(env actor.Env, engine Engine, nameAge time.Duration) (*Store, error) {
 		env:      env,
 		writer:   newWriter(engine, nameAge),
 		age:      runningTime{total: p.running, monotonic: now, frontier: p.at},
+		owner:    p.owner,
 		complete: p.complete,
 		copied:   map[keys.Bucket]clock.Timestamp{},
 		written:  p, flushed: p, flushedAt: now,
@@ -132,6 +135,12 @@ func (s *Store) open() *layer { return s.layers[len(s.layers)-1] }
 
 // Frontier returns the timestamp up to which the store has every write to its buckets.
 func (s *Store) Frontier() clock.Timestamp { return s.open().end }
+
+// Owner returns whose rows the store has.
+func (s *Store) Owner() cluster.Owner { return s.owner }
+
+// SetOwner says whose rows they are from now on.
+func (s *Store) SetOwner(owner cluster.Owner) { s.owner = owner }
 
 // Held returns the buckets whose writes the store takes.
 func (s *Store) Held() keys.Set { return s.open().held }
@@ -209,7 +218,7 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 	s.layers = append(s.layers, next)
 	s.mu.Unlock()
 
-	p := checkpoint{at: start, complete: s.complete, running: s.running()}
+	p := checkpoint{at: start, complete: s.complete, running: s.running(), owner: s.owner}
 	cleared := held.Without(old.held).Union(old.held.Without(held))
 	var snapshot Snapshot
 	s.background(actor.StoreWrites, func() (err error) {

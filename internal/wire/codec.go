@@ -7,11 +7,23 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 )
 
-// Version numbers every format on disk and between nodes. A node refuses any other.
-const Version = 4
+// Version numbers every format on disk and between nodes. A node refuses a peer of any other.
+const Version = 5
+
+// Unowned is the one earlier format that a node still reads from its disk. Its log segments and stores do not say whose they are.
+const Unowned = 4
+
+// CheckFormat returns an error unless this release reads files of a format.
+func CheckFormat(what string, version uint32) error {
+	if version == Version || version == Unowned {
+		return nil
+	}
+	return fmt.Errorf("%s has format %d and this release reads only %d and %d; run the release that wrote it", what, version, Version, Unowned)
+}
 
 // ErrMalformed reports bytes that no Codec wrote.
 var ErrMalformed = errors.New("malformed encoding")

@@ -1,0 +1,109 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewater/internal/cluster"
+)
+
+// Every durable file says whose it is: control's own, each log segment, and the store. Any of them may be lost or
+// put back by itself, so a node goes by all that it finds. It joins only the cluster that wrote them, and only if
+// none is from before it was last abandoned or added.
+
+// provenance sums up the owners of the files that a node has, or has had since it started.
+type provenance struct {
+	// cluster is 0 while the disk is blank.
+	cluster uint64
+	// earliest and latest are generations.
+	earliest, latest uint32
+}
+
+func (p *provenance) note(owner cluster.Owner) {
+	if p.cluster == 0 {
+		*p = provenance{owner.Cluster, owner.Generation, owner.Generation}
+	}
+	p.earliest, p.latest = min(p.earliest, owner.Generation), max(p.latest, owner.Generation)
+}
+
+// trace settles whose the disk is, or says why its files cannot be used together.
+func (c *Control) trace(files map[string]cluster.Owner) error {
+	const advice = "put this node's own files back, or empty its data folder and let it fetch all from the others"
+	c.note(c.epoch.Owner())
+	witness, unowned := c.fs.PathJoin(c.dir, stateFile), ""
+	self := c.epoch.Member(c.board.Self.Node)
+	for _, path := range slices.Sorted(maps.Keys(files)) {
+		owner := files[path]
+		switch {
+		case owner.Cluster == 0:
+			unowned = path // It is taken to be whose the rest are.
+			continue
+		case c.cluster == 0:
+			witness = path
+		case owner.Cluster != c.cluster:
+			return fmt.Errorf("%s and %s are of different clusters; %s", path, witness, advice)
+		case self != nil && owner.Generation < self.Generation:
+			return fmt.Errorf("%s is from before this node was abandoned or added; %s", path, advice)
+		}
+		c.note(owner)
+	}
+	if unowned != "" && c.cluster == 0 {
+		return fmt.Errorf("%s is from an earlier release, and without an intact %s nothing says which cluster wrote it; %s", unowned, witness, advice)
+	}
+	return nil
+}
+
+// mayAdopt reports false of a revision of another cluster, of one from a history that has been abandoned, and of one
+// that has gone on without this node's files.
+func (c *Control) mayAdopt(next *cluster.Epoch) bool {
+	if c.cluster == 0 {
+		return true
+	}
+	if next.Cluster != c.cluster || next.Generation < c.latest {
+		return false
+	}
+	// A node that was removed cannot tell whether it was abandoned first. If it took on the new generation,
+	// its files would pass for that one's.
+	self := next.Member(c.board.Self.Node)
+	if self == nil && next.Generation == c.latest || self != nil && self.Generation <= c.earliest {
+		return true
+	}
+	if c.refused = true; c.complain.Due(c.env.Now(), complainEvery) {
+		c.env.Logger().Error("an operator has abandoned or removed this node, and the cluster has gone on without it; " +
+			"stop it, empty its data folder, and start it again")
+	}
+	return false
+}
+
+// mayTell reports whether this node may pass its revision on to another. Until it reaches another site it may have
+// been abandoned without knowing, and a mate that has just been emptied would be refused again for having listened.
+func (c *Control) mayTell(node cluster.NodeID, theirs *cluster.Status) bool {
+	view := c.board.View.Load()
+	site := view.Self().Site
+	inTouch := slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Site != site })
+	return !c.refused && (inTouch || theirs.Cluster != 0 || c.epoch.SiteOf(node) != site)
+}
+
+// hasLeftovers reports whether a cluster that has yet to be founded has a node with another's files. They may be
+// all that is left of that one. But if a first epoch has been proposed, they may be its own, written just before a crash.
+func (c *Control) hasLeftovers(view *cluster.View) bool {
+	if c.epoch.Number > 0 || c.council != nil && slices.ContainsFunc(c.council.state.entries, func(e raftpb.Entry) bool { return len(e.Data) > 0 }) {
+		return false
+	}
+	return slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Status.Cluster != 0 })
+}
+
+func (c *Control) complainOfLeftovers(view *cluster.View, now time.Duration) {
+	if c.epoch.Number > 0 || c.cluster == 0 {
+		return
+	}
+	mayKnow := func(p cluster.Peer) bool { return !p.Alive || p.Status.Epoch > 0 }
+	if !slices.ContainsFunc(view.Peers, mayKnow) && c.complain.Due(now, complainEvery) {
+		c.env.Logger().Error("this node has files of a cluster that no other node knows, so no new cluster is founded; "+
+			"if nothing in it is needed, stop it, empty its data folder, and start it again", "folder", c.dir)
+	}
+}

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/actor/actortest"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/config"
+	"tidewater/internal/keys"
+	"tidewater/internal/store"
+	"tidewater/internal/txn"
+)
+
+// openFormat4 assembles a node on a copy of a data folder that a release of format 4 wrote, less some files.
+func openFormat4(t *testing.T, without ...string) (*Cores, *cluster.Board, error) {
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS("testdata/format4")); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range without {
+		if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	settings, source := config.Defaults(), clock.System()
+	settings.Nodes = []config.Node{{Name: "east-1", Site: "east"}, {Name: "central-1", Site: "central"}, {Name: "west-1", Site: "west"}}
+	board := cluster.NewBoard(cluster.Process{Node: "west-1", Boot: 1}, source)
+	cores, err := Assemble(Parts{
+		Settings: settings, Board: board, Clock: source, FS: vfs.Default, Dir: dir, NewParker: txn.NewParker,
+		Env: func(actor.Part) actor.Env { return actortest.NewEnv(t) },
+		OpenEngine: func() (store.Engine, error) {
+			return store.OpenPebble(vfs.Default, filepath.Join(dir, "store"), 1<<20, slog.New(slog.DiscardHandler))
+		},
+	})
+	if err == nil {
+		t.Cleanup(func() { cores.close() })
+	}
+	return cores, board, err
+}
+
+func TestDataFolderOfFormat4IsRead(t *testing.T) {
+	cores, board, err := openFormat4(t)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if epoch := board.View.Load().Epoch; epoch.Number != 2 || len(epoch.Members) != 3 || len(epoch.Past) != 1 {
+		t.Errorf("the epoch is %+v", epoch)
+	}
+	if stored := board.Store.Load(); stored.Durable != keys.All || stored.Flushed == 0 {
+		t.Errorf("the store has %d buckets, up to %d", stored.Durable.Len(), stored.Flushed)
+	}
+	segments := 0
+	for range cores.logs.Owners {
+		segments++
+	}
+	if segments != 3 {
+		t.Errorf("%d of 3 segments were read", segments)
+	}
+}
+
+func TestFilesOfFormat4AreRefusedWithoutTheirControlFile(t *testing.T) {
+	for _, without := range [][]string{{"control"}, {"control", "log"}, {"control", "store"}} {
+		if _, _, err := openFormat4(t, without...); err == nil || !strings.Contains(err.Error(), "nothing says which cluster") {
+			t.Errorf("without %v: %v", without, err)
+		}
+	}
+}
