@@ -13,7 +13,7 @@ import (
 // given some of the row's values. As in PostgreSQL it runs once the statement has made all its writes.
 type Reaction func(f *Frame, values []types.Value)
 
-// event is a reaction that waits.
+// event is a reaction that waits. Its react is nil if it has been withdrawn.
 type event struct {
 	react  Reaction
 	values []types.Value
@@ -45,20 +45,70 @@ func Reacting(source Source) Source {
 	return func(next Step) Step {
 		run := source(next)
 		return func(f *Frame) bool {
-			first, before := len(f.events), f.eventBytes
+			first, before, outer := len(f.events), f.eventBytes, f.subjects
+			f.subjects = nil
 			defer func() {
 				clear(f.events[first:])
-				f.events, f.eventBytes = f.events[:first], before
+				f.events, f.eventBytes, f.subjects = f.events[:first], before, outer
 			}()
 			more := run(f)
 			for i := first; i < len(f.events); i++ {
 				f.Tick()
 				e := f.events[i]
-				e.react(f, e.values)
+				if e.react != nil {
+					e.react(f, e.values)
+				}
 				f.events[i].values, f.eventBytes = nil, f.eventBytes-e.bytes+eventOverhead
 			}
 			return more
 		}
+	}
+}
+
+// Subject is what a statement trigger fires for. A statement and all the actions of foreign keys that
+// follow from it count as one, though each action is compiled and run as a statement of its own.
+type Subject struct {
+	Table uint32
+	Event catalog.Events
+}
+
+// firing is how far a statement has got with the triggers of one Subject.
+type firing struct {
+	opened bool
+	// The events between these are of its AFTER triggers.
+	first, end int
+}
+
+func (r *Run) firing(s Subject) *firing {
+	if r.subjects == nil {
+		r.subjects = map[Subject]*firing{}
+	}
+	if r.subjects[s] == nil {
+		r.subjects[s] = new(firing)
+	}
+	return r.subjects[s]
+}
+
+// Open reports whether a subject's BEFORE triggers are to fire, which they are only the first time.
+func (r *Run) Open(s Subject) bool {
+	state := r.firing(s)
+	first := !state.opened
+	state.opened = true
+	return first
+}
+
+// Closing returns a step that runs those which queue a subject's AFTER triggers. It withdraws any that
+// still wait, so that they fire once, after those of the last row.
+func Closing(s Subject, steps []Step) Step {
+	return func(f *Frame) bool {
+		state := f.firing(s)
+		for i := state.first; i < state.end; i++ {
+			f.events[i].react = nil
+		}
+		state.first = len(f.events)
+		All(f, steps)
+		state.end = len(f.events)
+		return true
 	}
 }
 

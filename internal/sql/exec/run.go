@@ -181,6 +181,8 @@ type Run struct {
 	// events wait for the ends of the running statements.
 	events     []event
 	eventBytes int
+	// subjects are those of the innermost of them that is Reacting.
+	subjects map[Subject]*firing
 	// anticipated are keys to prefetch, which lie in anticipatedBytes.
 	anticipated      []keys.Key
 	anticipatedBytes []byte

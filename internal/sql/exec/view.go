@@ -17,7 +17,7 @@ import (
 // SQL promises that to every statement, but a Tx shows its writes at once. Most statements finish
 // reading before they write, and need nothing. The others, such as a SELECT that calls a function that
 // writes, run with a view in the place of their Tx, which keeps what each first write replaced. Only
-// the statement's Accesses and its STABLE functions look at that: constraints and other functions see the present.
+// the statement's Accesses and its functions that are not volatile look at that: constraints and other functions see the present.
 type view struct {
 	txn.Tx
 	tables []keys.Table
@@ -35,7 +35,10 @@ func Viewing(tables []keys.Table, step Step) Step {
 	}
 }
 
-// ShareView lets a STABLE function see what its caller's statement does.
+// HasView reports whether the frame's statement runs with a view.
+func (f *Frame) HasView() bool { return f.view != nil }
+
+// ShareView lets a function that is not volatile see what its caller's statement does.
 func (f *Frame) ShareView(caller *Frame) { f.view = caller.view }
 
 // unbucketed drops a key's first byte, so that a table's rows sort together.

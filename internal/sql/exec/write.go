@@ -182,11 +182,17 @@ func (w *Writer) maintain(f *Frame, hasOld, hasNew bool) {
 	}
 }
 
-// Reread reads the old row again, and reports whether it is still there. A function that the
-// statement called may have changed it, and the indexes must lose the entries that it has now.
-func (w *Writer) Reread(f *Frame) bool {
+// Unchanged reports whether the old row is still in the table as it is in its slots.
+func (w *Writer) Unchanged(f *Frame) bool {
+	f.value = w.Table.Codec.AppendValue(f.value[:0], f.Slots[w.Old:])
 	f.oldKey = w.Table.appendKey(f.oldKey[:0], f.Slots[w.Old:])
-	return w.load(f, f.oldKey)
+	// What is stored may lack columns that were added later, so the row is read and encoded again.
+	seen := len(f.value)
+	if !w.load(f, f.oldKey) {
+		return false
+	}
+	f.value = w.Table.Codec.AppendValue(f.value, f.Slots[w.Old:])
+	return bytes.Equal(f.value[:seen], f.value[seen:])
 }
 
 func (w *Writer) load(f *Frame, key keys.Key) bool {

@@ -148,7 +148,8 @@ func (u *Unit) requestOf(b *block, opts queryOptions) request {
 }
 
 // pin evaluates values into slots, which it returns. The expressions in places that are the same
-// then read those slots, so that a volatile one is evaluated once.
+// then read those slots, so that a volatile one is evaluated once. But one that is itself among the values
+// reads its own slot, since two calls of a volatile function are two values.
 func (u *Unit) pin(r rel, values []*expr, places []**expr) (rel, []int) {
 	values = slices.Clone(values)
 	pinned := make([]int, len(values))
@@ -157,10 +158,14 @@ func (u *Unit) pin(r rel, values []*expr, places []**expr) (rel, []int) {
 			pinned[i] = e.slot
 			continue
 		}
+		if first := slices.Index(values, e); first < i {
+			pinned[i] = pinned[first]
+			continue
+		}
 		pinned[i] = u.NewSlots(1)
 		r.source = exec.Project(r.source, pinned[i], []exec.Expr{e.eval})
 		for _, place := range places {
-			if (*place).same(e) {
+			if *place == e || (*place).same(e) && !(e.volatile && slices.Contains(values, *place)) {
 				*place = slotExpr(column, pinned[i], (*place).typ)
 			}
 		}

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -25,6 +26,14 @@ type call struct {
 
 func (c *call) returnsSet() bool {
 	return c.routine != nil && c.routine.Def.Set || c.builtin != nil && c.builtin.Rows != nil
+}
+
+// op tells the function from any other that takes the same types.
+func (c *call) op() string {
+	if c.routine == nil {
+		return c.name
+	}
+	return fmt.Sprintf("call %q.%q %d", c.routine.Def.Schema, c.name, c.routine.Def.OID)
 }
 
 func (u *Unit) arguments(want []types.Type, args []*expr) []*expr {
@@ -74,7 +83,7 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 		value = rows.rowValue()
 	}
 	slot := u.NewSlots(1)
-	e := compose("set "+name, value.typ, slotExpr(column, slot, value.typ).eval, c.args...)
+	e := compose("set "+c.op(), value.typ, slotExpr(column, slot, value.typ).eval, c.args...)
 	e.refs = e.refs.union(slots{slot})
 	if len(rows.columns) > 1 {
 		e.fields = rows.columns
@@ -218,7 +227,7 @@ func (u *Unit) callValue(c *call) *expr {
 }
 
 func (c *call) invocation(t types.Type, eval exec.Expr) *expr {
-	e := compose(c.name, t, eval, c.args...).mark(volatility(c.routine.Def))
+	e := compose(c.op(), t, eval, c.args...).mark(volatility(c.routine.Def))
 	e.kind = invoked
 	return e
 }

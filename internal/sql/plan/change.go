@@ -11,7 +11,6 @@ import (
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
-	"tidewater/internal/sql/types"
 )
 
 // change compiles an INSERT, UPDATE or DELETE as a query with a row for each row that it changes.
@@ -51,6 +50,8 @@ type change struct {
 	others names
 	// override is an INSERT's OVERRIDING clause.
 	override pg.OverridingKind
+	// subqueryRow has the values of the latest SET (a, b) = (SELECT …), which the parser repeats for each column.
+	subqueryRow []*expr
 }
 
 // mayReadOwnWrites reports whether the statement could meet rows that it has written, if it wrote
@@ -66,6 +67,8 @@ func (c *change) batched(r rel, wait bool, w *exec.Writer, keep slots) rel {
 	if r.one {
 		return r
 	}
+	// A check, a default or a condition may call a function for one row after another has been written.
+	c.callsLate = c.callsLate || len(c.otherCalls) > 0
 	plain := r.source
 	if wait {
 		r.source = exec.Materialize(&c.Layout, r.source, keep)
@@ -73,15 +76,15 @@ func (c *change) batched(r rel, wait bool, w *exec.Writer, keep slots) rel {
 	if w != nil && w.Reads() {
 		r.source = exec.Prefetched(&c.Layout, r.source, keep, w.Keys)
 	}
-	if len(c.volatileCalls) > 0 && len(c.otherCalls) == 0 {
-		r.source = exec.Either(c.callsOut(), plain, r.source)
+	if len(c.volatileCalls) > 0 {
+		r.source = exec.Either(usesTables(c.volatileCalls), plain, r.source)
 	}
 	return r
 }
 
 // noteLateReads follows a clause that is evaluated between writes, given the counts from before it.
-func (c *change) noteLateReads(mentions, stableCalls int) {
-	c.callsLate = c.callsLate || c.stableCalls > stableCalls
+func (c *change) noteLateReads(mentions, otherCalls int) {
+	c.callsLate = c.callsLate || len(c.otherCalls) > otherCalls
 	c.readsLate = c.readsLate || c.mentions[c.target.table] > mentions
 }
 
@@ -141,13 +144,10 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 
 // updating returns the step that replaces the old row with the new, and reports whether it did.
 func (c *change) updating(w *write) exec.Step {
-	reread := c.callsOut()
+	prepare := c.preparing(w)
 	return func(f *exec.Frame) bool {
-		if reread() && !refresh(f, w.Writer, w.set) || !exec.All(f, w.Before) {
+		if !prepare(f) {
 			return false
-		}
-		if len(w.Before) > 0 && reread() {
-			w.requireUnchanged(f)
 		}
 		w.Validate(f)
 		w.Update(f)
@@ -155,26 +155,28 @@ func (c *change) updating(w *write) exec.Step {
 	}
 }
 
-// requireUnchanged refuses to overwrite what a trigger of this very write has done to the row.
-func (w *write) requireUnchanged(f *exec.Frame) {
-	row := f.Slots[w.Old:][:len(w.Table.Columns)]
-	seen := slices.Clone(row)
-	if !w.Reread(f) || slices.CompareFunc(seen, row, types.Compare) != 0 {
-		fail.With("27000", "tuple to be updated or deleted was already modified by an operation triggered by the current command")
-	}
-}
-
-// refresh brings the columns that an update does not set up to date, and reports whether the row is still there.
-func refresh(f *exec.Frame, w *exec.Writer, changed slots) bool {
-	if !w.Reread(f) {
-		return false
-	}
-	for i := range w.Table.Columns {
-		if !changed.has(w.New + i) {
-			f.Slots[w.New+i] = f.Slots[w.Old+i]
+// preparing returns the step that comes before a row is updated or deleted, and reports whether it is to be.
+//
+// The statement has chosen the row, and computed its new values, by what it was when the statement began. To write
+// would undo whatever its functions and triggers have done to the row since, and so it fails, as in PostgreSQL.
+func (c *change) preparing(w *write) exec.Step {
+	callsOut := usesTables(c.volatileCalls)
+	requireUnchanged := func(f *exec.Frame) {
+		// It has a view if another part of the statement calls out.
+		if (callsOut() || f.HasView()) && !w.Unchanged(f) {
+			fail.With("27000", "tuple to be updated or deleted was already modified by an operation triggered by the current command")
 		}
 	}
-	return true
+	return func(f *exec.Frame) bool {
+		requireUnchanged(f)
+		if !exec.All(f, w.Before) {
+			return false
+		}
+		if len(w.Before) > 0 {
+			requireUnchanged(f)
+		}
+		return true
+	}
 }
 
 func (c *change) delete(n *pg.DeleteStmt) *query {
@@ -183,13 +185,10 @@ func (c *change) delete(n *pg.DeleteStmt) *query {
 	returning := c.returning(n.ReturningList, n.Relation, row)
 	r := c.rows(set)
 	w := c.write(catalog.OnDelete, row, row, everyColumn(t, row))
-	reread := c.callsOut()
+	prepare := c.preparing(w)
 	return c.finish("Delete", c.settle(r, set, w.Writer, nil), returning, func(f *exec.Frame) bool {
-		if reread() && !w.Reread(f) || !exec.All(f, w.Before) {
+		if !prepare(f) {
 			return false
-		}
-		if len(w.Before) > 0 && reread() {
-			w.requireUnchanged(f)
 		}
 		w.Delete(f)
 		return exec.All(f, w.After)
@@ -209,8 +208,8 @@ func (c *change) returning(list []*pg.Node, name *pg.RangeVar, row int) []bindin
 	}
 	t := c.target.table
 	c.need("SELECT", t)
-	defer c.noteLateReads(c.mentions[t], c.stableCalls)
-	c.scope.names, c.scope.clause = namesOf(t.Name, name.Alias, columnsOf(t), row).and(c.others), "RETURNING"
+	defer c.noteLateReads(c.mentions[t], len(c.otherCalls))
+	c.scope.names, c.scope.clause = namesOf(t.Name, name.Alias, columnsOf(t), row).in(t.Schema, name.Alias).and(c.others), "RETURNING"
 	targets := c.targets(list, c.scope, queryOptions{})
 	if len(targets) == 0 {
 		fail.With(parse.SyntaxError, "RETURNING must have at least one column")
@@ -259,17 +258,21 @@ func (c *change) targetColumn(target *pg.ResTarget) (i int) {
 // assigned compiles the value for a column, which may be DEFAULT or a part of a row.
 func (c *change) assigned(n *pg.Node, i int) *expr {
 	if multi := n.GetMultiAssignRef(); multi != nil {
-		var q *query
-		row := multi.Source.GetRowExpr().GetArgs()
+		requireWidth := func(values int) {
+			if values != int(multi.Ncolumns) {
+				fail.With(parse.SyntaxError, "number of columns does not match number of values")
+			}
+		}
 		if link := multi.Source.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
-			q = c.subquery(link.Subselect.GetSelectStmt(), c.scope, queryOptions{})
+			if multi.Colno == 1 {
+				q := c.subquery(link.Subselect.GetSelectStmt(), c.scope, queryOptions{})
+				requireWidth(len(q.columns))
+				c.subqueryRow = c.onlyRow(q)
+			}
+			return c.store(c.subqueryRow[multi.Colno-1], i)
 		}
-		switch {
-		case q != nil && len(q.columns) == int(multi.Ncolumns):
-			return c.store(c.field(q, int(multi.Colno-1)), i)
-		case len(row) != int(multi.Ncolumns):
-			fail.With(parse.SyntaxError, "number of columns does not match number of values")
-		}
+		row := multi.Source.GetRowExpr().GetArgs()
+		requireWidth(len(row))
 		n = row[multi.Colno-1]
 	}
 	if n.GetSetToDefault() != nil {

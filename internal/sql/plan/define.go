@@ -219,7 +219,11 @@ func (d *definer) reference(column *expr, from *scope) []*pg.Node {
 	for s := from; s != nil; s = s.parent {
 		for _, r := range s.relations {
 			i := slices.IndexFunc(r.columns, func(b binding) bool { return b.value == column })
-			if visible, _ := from.findRelation(r.name); i < 0 || r.name == "" || &visible.columns[0] != &r.columns[0] {
+			if i < 0 {
+				continue
+			}
+			qualifier := d.nameOf(&r, from)
+			if qualifier == nil {
 				continue
 			}
 			name := r.columns[i].name
@@ -229,10 +233,39 @@ func (d *definer) reference(column *expr, from *scope) []*pg.Node {
 			if s.noSubqueries && len(s.relations) == 1 {
 				return []*pg.Node{pg.MakeStrNode(name)}
 			}
-			return []*pg.Node{pg.MakeStrNode(r.name), pg.MakeStrNode(name)}
+			return append(qualifier, pg.MakeStrNode(name))
 		}
 	}
 	return nil
+}
+
+// nameOf returns the dotted name of a relation, or nil if it has none. It needs its schema if a nearer one hides it.
+func (d *definer) nameOf(r *relation, from *scope) []*pg.Node {
+	if nearest, _ := from.findRelation(r.name); r.name != "" && slices.Equal(nearest.columns, r.columns) {
+		return []*pg.Node{pg.MakeStrNode(r.name)}
+	}
+	for now := range d.next.Objects() {
+		if r.schema == "" || r.oid == 0 || now.OID != r.oid {
+			continue
+		}
+		if now.Name != r.name {
+			fail.Unsupported("renaming %q, which a view names where another relation of that name hides it,", r.name)
+		}
+		return []*pg.Node{pg.MakeStrNode(now.In.Schema), pg.MakeStrNode(now.Name)}
+	}
+	return nil
+}
+
+// followStar keeps up the schema in the name of a whole row.
+func (u *Unit) followStar(ref *pg.ColumnRef, s *scope) {
+	d, last := u.defining(), len(ref.Fields)-1
+	if d == nil || last < 2 {
+		return
+	}
+	r, _ := u.relationNamed(u.starred(ref, s), s)
+	if name := d.nameOf(r, s); name != nil {
+		d.edits = append(d.edits, func() { ref.Fields = append(name, ref.Fields[last]) })
+	}
 }
 
 func (u *Unit) followColumn(ref *pg.ColumnRef, column *expr, s *scope) {

@@ -43,8 +43,10 @@ type expr struct {
 	kind exprKind
 	typ  types.Type
 	eval exec.Expr
-	// op and args identify the computation. The op of a column or a subquery is its name.
+	// op, made and args identify the computation: see same. The op of a column or a subquery is its name.
+	// made is the type that the computation gives, which a cast that changes no value leaves as it is.
 	op    string
+	made  types.Type
 	args  []*expr
 	slot  int
 	value types.Value
@@ -78,7 +80,7 @@ func constantExpr(v types.Value, t types.Type) *expr {
 }
 
 func slotExpr(kind exprKind, slot int, t types.Type) *expr {
-	e := &expr{kind: kind, typ: t, slot: slot, eval: func(f *exec.Frame) types.Value { return f.Slots[slot] }}
+	e := &expr{kind: kind, typ: t, made: t, slot: slot, eval: func(f *exec.Frame) types.Value { return f.Slots[slot] }}
 	if kind == column || kind == aggregated {
 		e.refs = slots{slot}
 	}
@@ -98,7 +100,7 @@ func variableExpr(v Variable) *expr {
 }
 
 func compose(op string, t types.Type, eval exec.Expr, args ...*expr) *expr {
-	e := &expr{op: op, typ: t, eval: eval, args: args, refs: refsOf(args), liftedIn: liftedIn(args)}
+	e := &expr{op: op, typ: t, made: t, eval: eval, args: args, refs: refsOf(args), liftedIn: liftedIn(args)}
 	for _, arg := range args {
 		e.mutable, e.volatile = e.mutable || arg.mutable, e.volatile || arg.volatile
 		e.size, e.debt = e.size+1+arg.size, e.debt+arg.debt
@@ -140,7 +142,11 @@ func allConstant(list []*expr) bool {
 	return !slices.ContainsFunc(list, func(e *expr) bool { return e.kind != constant })
 }
 
-// same reports whether two expressions were written alike.
+// same reports whether two expressions compute the same value in the same way. So an op must say all
+// that its code depends on, beside the type that it makes and its arguments.
+//
+// A cast that changes no value does not count, so that an index of a column serves the column's cast too.
+// It does count on an argument, whose type chooses the code.
 func (e *expr) same(other *expr) bool {
 	if e == other {
 		return true
@@ -159,7 +165,8 @@ func (e *expr) same(other *expr) bool {
 	case e.kind == variable || e.kind == column || e.kind == untyped || e.kind == quoted:
 		return e.slot == other.slot
 	}
-	return e.op == other.op && e.typ == other.typ && slices.EqualFunc(e.args, other.args, (*expr).same)
+	sameArgument := func(a, b *expr) bool { return a.typ.Is(b.typ) && a.same(b) }
+	return e.op == other.op && e.made == other.made && slices.EqualFunc(e.args, other.args, sameArgument)
 }
 
 func (u *Unit) exprs(list []*pg.Node, s *scope) []*expr {

@@ -60,12 +60,18 @@ func Comparable(child, parent types.Type) bool {
 	return converts || ordersAlike(child, parent)
 }
 
+// conversion returns the type in which one of the key's columns is compared, and whether the child's must be cast to it.
+func (k *foreignKey) conversion(i int) (to types.Type, converts bool) {
+	to = k.parent.Columns[k.ParentColumns[i]].Type.Base()
+	return to, !ordersAlike(k.child.Columns[k.Columns[i]].Type, to)
+}
+
 // childValues converts the columns of a child's row. One that is nil in the row stays so.
 func (k *foreignKey) childValues(u *Unit, column func(ordinal int) *expr) []*expr {
 	values := make([]*expr, len(k.Columns))
 	for i, ordinal := range k.Columns {
 		values[i] = column(ordinal)
-		if to := k.parent.Columns[k.ParentColumns[i]].Type.Base(); values[i] != nil && !ordersAlike(values[i].typ, to) {
+		if to, converts := k.conversion(i); converts && values[i] != nil {
 			values[i] = u.coerce(values[i], to, builtin.Implicit, "the foreign key")
 		}
 	}
@@ -275,13 +281,25 @@ func (k *foreignKey) childName() *pg.RangeVar {
 	return &pg.RangeVar{Schemaname: k.child.Schema, Relname: k.child.Name}
 }
 
+// condition finds the children of some values. It must compare them as childValues does, or it would miss some.
 func (k *foreignKey) condition() *pg.Node {
 	var terms []*pg.Node
 	for i, ordinal := range k.Columns {
 		name := pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(k.child.Columns[ordinal].Name)}, -1)
+		if to, converts := k.conversion(i); converts {
+			name = &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: name, TypeName: builtinTypeName(to), Location: -1}}}
+		}
 		terms = append(terms, pg.MakeAExprNode(pg.A_Expr_Kind_AEXPR_OP, []*pg.Node{pg.MakeStrNode("=")}, name, pg.MakeParamRefNode(int32(i+1), -1), -1))
 	}
 	return pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, terms, -1)
+}
+
+func builtinTypeName(t types.Type) *pg.TypeName {
+	name := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode(catalog.CatalogSchema), pg.MakeStrNode(scalarOf(t).Name())}, Location: -1}
+	if t.IsArray() {
+		name.ArrayBounds = []*pg.Node{pg.MakeIntNode(-1)}
+	}
+	return name
 }
 
 func (k *foreignKey) update(action catalog.Action, columns []int) *pg.Node {
@@ -313,10 +331,10 @@ func (a positional) Lookup(name []string) (Variable, bool) {
 }
 
 // Fields implements Variables.
-func (positional) Fields(string) ([]string, []Variable) { return nil, nil }
+func (positional) Fields([]string) ([]string, []Variable) { return nil, nil }
 
 // Marker implements Variables.
-func (positional) Marker(string) (Variable, bool) { return Variable{}, false }
+func (positional) Marker([]string) (Variable, bool) { return Variable{}, false }
 
 // Conflict implements Variables.
 func (positional) Conflict() string { return UseColumn }

@@ -34,6 +34,8 @@ type item struct {
 	optional   bool
 	on         []*expr
 	isSubquery bool
+	// witness is NULL only if an outer join has found no row. An item that no join can leave out may have none.
+	witness *expr
 	// inherited is what a table's columns must equal, because they are joined to others that do.
 	inherited []fact
 	// lock is how a table is locked, if its Mode says that it is.
@@ -62,6 +64,22 @@ func (j *joinSet) slots() slots {
 		all = all.union(it.slots)
 	}
 	return all
+}
+
+// witness returns that of an item which is in every row of the set.
+func (j *joinSet) witness() *expr {
+	return j.items[slices.IndexFunc(j.items, func(it *item) bool { return !it.optional })].witness
+}
+
+// witnessed gives a query a witness, if an outer join may leave it out. Its own columns may all be NULL anyway.
+func (u *Unit) witnessed(it *item) *item {
+	if it.query == nil || u.nullable == 0 {
+		return it
+	}
+	q, slot := *it.query, u.NewSlots(1)
+	q.source = exec.Project(q.source, slot, []exec.Expr{constantExpr(types.NewBool(true), types.Bool).eval})
+	it.query, it.slots, it.witness = &q, it.slots.union(slots{slot}), slotExpr(column, slot, types.Bool)
+	return it
 }
 
 func (j *joinSet) eachTable(visit func(*item)) {
@@ -146,7 +164,9 @@ func (u *Unit) fromEntry(node *pg.Node, s *scope) (*joinSet, names) {
 		fail.Unsupported("%s", feature(node))
 	}
 	u.countQuery()
-	it.name = visible.relations[0].name
+	r := &visible.relations[0]
+	it = u.witnessed(it)
+	it.name, r.slots, r.witness = r.name, it.slots, it.witness
 	return &joinSet{items: []*item{it}}, visible
 }
 
@@ -155,10 +175,13 @@ func (u *Unit) namedEntry(n *pg.RangeVar, s *scope) (*item, names) {
 	if q == nil {
 		var view *Routine
 		if u.at(n.Location, func() { view = u.systemView(n) }); view != nil {
-			return u.systemEntry(view, n)
+			it, visible := u.systemEntry(view, n)
+			in, _ := u.Locate(n)
+			return it, visible.in(in.Schema, n.Alias)
 		} else if sequence := u.findSequence(n); sequence != nil {
 			q = u.sequenceRow(sequence)
 			u.followEntry(sequence.Object(), n)
+			return queryItem(q), namesOf(n.Relname, n.Alias, q.columns, q.first).in(sequence.Schema, n.Alias)
 		}
 	}
 	if q != nil {
@@ -193,12 +216,12 @@ func columnsOf(t *exec.Table) []Column {
 
 func (u *Unit) tableItem(t *exec.Table, alias *pg.Alias) (*item, names) {
 	row := u.NewSlots(t.Width())
-	visible := namesOf(t.Name, alias, columnsOf(t), row).of(t.OID)
+	visible := namesOf(t.Name, alias, columnsOf(t), row).of(t.OID).in(t.Schema, alias)
 	it := &item{name: visible.relations[0].name, table: t, row: row, slots: exec.Span(row, t.Width())}
-	if t.Keyless() && len(t.Columns) > 0 {
-		visible.relations[0].witness = slotExpr(column, it.keySlots()[0], types.Bytea)
-	} else if !t.Keyless() {
-		visible.relations[0].witness = it.column(t.Key[0])
+	if t.Keyless() {
+		it.witness = slotExpr(column, it.keySlots()[0], types.Bytea)
+	} else {
+		it.witness = it.column(t.Key[0])
 	}
 	return it, visible
 }

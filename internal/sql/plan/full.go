@@ -15,6 +15,7 @@ type fullJoin struct {
 func newFullJoin(left, right *joinSet, on []*expr) *joinSet {
 	it := &item{full: &fullJoin{left, right, on}, slots: left.slots().union(right.slots())}
 	it.outer = left.outer().union(right.outer()).union(refsOf(on)).without(it.slots)
+	it.witness = coalesceOf([]*expr{left.witness(), right.witness()})
 	return &joinSet{items: []*item{it}}
 }
 

@@ -121,7 +121,7 @@ func (c *change) expandRecords(list []*pg.Node) []*pg.Node {
 			continue
 		}
 		for _, field := range c.star(ref, c.scope) {
-			all = append(all, pg.MakeColumnRefNode([]*pg.Node{ref.Fields[0], pg.MakeStrNode(field.name)}, ref.Location))
+			all = append(all, pg.MakeColumnRefNode(append(slices.Clone(ref.Fields[:len(ref.Fields)-1]), pg.MakeStrNode(field.name)), ref.Location))
 		}
 	}
 	return all
@@ -181,7 +181,7 @@ func (u *Unit) CopyIn(source *parse.Statement, n *pg.CopyStmt) *Statement {
 	}
 	r := c.batched(c.completed(input.rel, listed, values, row), false, w, everyColumn(t, row))
 	s.Command, s.Columns, s.Changes, s.rel = "COPY", input.columns, true, c.finish("Copy", r, nil, plainInsert(w)).rel
-	s.rel.source = u.reacting(s.rel.source)
+	s.rel.source = u.whole(s.rel.source)
 	return s
 }
 
@@ -222,7 +222,7 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool)
 	t := w.Table
 	c.need("UPDATE", t)
 	c.need("SELECT", t)
-	defer c.noteLateReads(c.mentions[t], c.stableCalls)
+	defer c.noteLateReads(c.mentions[t], len(c.otherCalls))
 	excluded := c.NewSlots(len(t.Columns))
 	c.scope.names, c.scope.clause = c.scope.and(namesOf("excluded", nil, columnsOf(t), excluded)), "UPDATE"
 	assign, changed := c.assign(c.assignments(n.TargetList), w.New)

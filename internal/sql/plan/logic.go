@@ -156,7 +156,7 @@ func (u *Unit) recordMarker(n *pg.Node, s *scope) *expr {
 		return nil
 	}
 	name := lastName(ref.Fields)
-	marker, ok := u.Variables.Marker(name)
+	marker, ok := u.Variables.Marker([]string{name})
 	if r, _ := s.findRelation(name); !ok || r != nil || u.findColumn([]string{name}, ref.Location, s) != nil {
 		return nil
 	}
@@ -170,7 +170,7 @@ func (u *Unit) rowNamed(n *pg.Node, s *scope) []binding {
 	case isStar(ref):
 		return u.star(ref, s)
 	case len(ref.GetFields()) == 1 && u.findColumn(parse.Names(ref.Fields), ref.Location, s) == nil:
-		return u.wholeRow(lastName(ref.Fields), s)
+		return u.wholeRow(parse.Names(ref.Fields), s)
 	}
 	return nil
 }

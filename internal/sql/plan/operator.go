@@ -202,32 +202,58 @@ func (u *Unit) nullIf(n *pg.A_Expr, s *scope) *expr {
 
 func (u *Unit) inList(n *pg.A_Expr, s *scope) *expr {
 	left, items := u.row(n.Lexpr, s), n.Rexpr.GetList().Items
-	rows, values := make([][]*expr, len(items)), []*expr{left[0]}
+	rows := make([][]*expr, len(items))
 	for i, item := range items {
 		rows[i] = u.row(item, s)
 		requireSameLength(left, rows[i])
-		values = append(values, rows[i][0])
 	}
-	var e *expr
-	if common, err := builtin.CommonType("IN", typesOf(values)); err == nil && len(left) == 1 && len(rows) > 1 && !common.IsArray() {
-		values = values[1:]
-		for i, v := range values {
-			values[i] = u.coerce(v, common.Base(), builtin.Implicit, "IN")
-		}
-		e = u.quantified("=", left[0], arrayOf(fail.Must(types.ArrayOf(common.Base())), values), true, n.Location)
-	} else {
-		e = u.repeating(func() *expr {
-			tests := make([]*expr, len(rows))
+	var tests []*expr
+	if len(left) == 1 {
+		tests, rows = u.inArray(left[0], rows, s, n.Location)
+	}
+	if len(rows) > 0 {
+		tests = append(tests, u.repeating(func() *expr {
+			each := make([]*expr, len(rows))
 			for i, row := range rows {
-				tests[i] = u.compareRows("=", left, row, n.Location)
+				each[i] = u.compareRows("=", left, row, n.Location)
 			}
-			return or(tests...)
-		}, left)
+			return or(each...)
+		}, left))
 	}
+	e := or(tests...)
 	if lastName(n.Name) == "<>" {
 		return negate(e)
 	}
 	return e
+}
+
+// inArray compiles the test for those members of an IN list that are cast to one type, if any are, and
+// returns the others. As in PostgreSQL, what reads a column has no say in that type, and is not cast to it.
+func (u *Unit) inArray(left *expr, members [][]*expr, s *scope, location int32) (tests []*expr, rest [][]*expr) {
+	alike := !slices.ContainsFunc(members, func(m []*expr) bool { return !m[0].typ.Is(left.typ) })
+	var values []*expr
+	for _, m := range members {
+		if alike || m[0].refs.within(s.outer) {
+			values = append(values, m[0])
+		} else {
+			rest = append(rest, m)
+		}
+	}
+	common, err := builtin.CommonType("IN", append([]types.Type{left.typ}, typesOf(values)...))
+	if err != nil || len(values) < 2 || common.IsArray() {
+		return nil, members
+	}
+	for i, v := range values {
+		values[i] = u.coerce(v, common.Base(), builtin.Implicit, "IN")
+	}
+	return []*expr{u.quantified("=", left, arrayOf(fail.Must(types.ArrayOf(common.Base())), values), true, location)}, rest
+}
+
+func quantifiedOp(op string, isAny bool) string {
+	if isAny {
+		return op + " any"
+	}
+	return op + " all"
 }
 
 // quantified compiles left op ANY (array), or ALL.
@@ -249,7 +275,7 @@ func (u *Unit) quantified(op string, left, array *expr, isAny bool, location int
 	held, fill := u.hold(left)
 	slot, elems := u.NewSlots(1), array.eval
 	test := u.binary(op, held, slotExpr(variable, slot, fn.Args[1]), location)
-	e := compose(op+map[bool]string{true: " any", false: " all"}[isAny], types.Bool, func(f *exec.Frame) types.Value {
+	e := compose(quantifiedOp(op, isAny), types.Bool, func(f *exec.Frame) types.Value {
 		fill(f)
 		list := elems(f)
 		if list.IsNull() {

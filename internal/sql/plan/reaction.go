@@ -58,8 +58,8 @@ func (c *change) generate(w *write) (steps []exec.Step) {
 	return steps
 }
 
-// reacting adds to a statement's rows what comes before and after all of them.
-func (u *Unit) reacting(source exec.Source) exec.Source {
+// whole adds to a statement's rows what comes before and after all of them. Its view is older than its first trigger.
+func (u *Unit) whole(source exec.Source) exec.Source {
 	opening, closing := u.opening, u.closing
 	if len(opening)+len(closing) > 0 {
 		rows := source
@@ -73,6 +73,7 @@ func (u *Unit) reacting(source exec.Source) exec.Source {
 			}
 		}
 	}
+	source = u.viewing(source)
 	if !u.reacts || u.cascading {
 		return source
 	}

@@ -68,12 +68,12 @@ func (u *Unit) anonymousRow(members []*expr) *expr {
 }
 
 // wholeValue returns a relation's row or a function's record as one value, or nil if there is none of that name.
-func (u *Unit) wholeValue(name string, s *scope) *expr {
+func (u *Unit) wholeValue(name []string, s *scope) *expr {
 	row := u.asWhole(func() []binding { return u.wholeRow(name, s) })
 	if row == nil {
 		return nil
 	}
-	if r, owner := s.findRelation(name); r != nil && r.witness != nil {
+	if r, owner := u.relationNamed(name, s); r != nil && r.witness != nil {
 		return rowValue(row, u.use(r.witness, s, owner))
 	} else if r != nil {
 		return rowValue(row, nil)

@@ -121,10 +121,7 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 	default:
 		u.otherCalls = append(u.otherCalls, r)
 	}
-	stable := r.native == nil && volatility(r.Def) == builtin.Stable
-	if stable {
-		u.stableCalls++
-	}
+	stable := r.native == nil && volatility(r.Def) != builtin.Volatile
 	return func(f *exec.Frame) *exec.Frame {
 		guard.check(f)
 		r.compile()

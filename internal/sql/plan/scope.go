@@ -46,8 +46,12 @@ type binding struct {
 
 // relation is an entry of a FROM clause, as a qualified name sees it.
 type relation struct {
-	name    string
+	name string
+	// schema is set if it goes by the name that it has in the catalog, and not by an alias.
+	schema  string
 	columns []binding
+	// slots are those of the inputs that it stands for.
+	slots slots
 	// hidden are its system columns.
 	hidden []binding
 	// scalar says that it is a function of one column, for which its name stands too.
@@ -57,12 +61,6 @@ type relation struct {
 	// oid is that of the table or the view that it is, or 0. An alias has renamed so many of its columns.
 	oid     uint32
 	renamed int
-}
-
-// isIn reports whether a relation's dotted name has no schema, or one that the relation may be in.
-func (r *relation) isIn(s *Schema, name []string) bool {
-	schema := s.Qualifier(name)
-	return schema == "" || s.hasRelation(s.Namespace(schema), r.name)
 }
 
 // names is what some entries of a FROM clause make visible.
@@ -116,8 +114,16 @@ func (n names) of(oid uint32) names {
 	return n
 }
 
+// in says which schema the one relation is in, unless an alias hides that.
+func (n names) in(schema string, alias *pg.Alias) names {
+	if alias == nil {
+		n.relations[0].schema = schema
+	}
+	return n
+}
+
 func tableNames(t *exec.Table, name string, row int) names {
-	return namesOf(name, nil, columnsOf(t), row).of(t.OID)
+	return namesOf(name, nil, columnsOf(t), row).of(t.OID).in(t.Schema, nil)
 }
 
 // scope is one level of a query.
@@ -125,6 +131,8 @@ type scope struct {
 	parent *scope
 	names
 	ctes map[string]*cte
+	// defining is the one of them that is being compiled.
+	defining *cte
 	// outer has the slots of enclosing levels that this one, or one inside it, reads.
 	outer slots
 
@@ -186,6 +194,30 @@ func (s *scope) findRelation(name string) (*relation, *scope) {
 	return nil, nil
 }
 
+// relationNamed finds what a dotted name means. One with a schema passes over all other relations of that name.
+func (u *Unit) relationNamed(name []string, s *scope) (*relation, *scope) {
+	schema := u.schema.Qualifier(name)
+	for {
+		r, owner := s.findRelation(name[len(name)-1])
+		if r == nil || schema == "" || r.schema == u.schema.Namespace(schema).Schema {
+			return r, owner
+		}
+		s = owner.parent
+	}
+}
+
+// starred returns the name before a star.
+func (u *Unit) starred(ref *pg.ColumnRef, s *scope) []string {
+	name := parse.Names(ref.Fields[:len(ref.Fields)-1])
+	if len(name) > 1 && u.source == nil {
+		// Earlier versions left the schema of a star in the catalog as it was written, whatever became of it.
+		if r, _ := u.relationNamed(name, s); r == nil {
+			return name[len(name)-1:]
+		}
+	}
+	return name
+}
+
 func (u *Unit) pick(bindings []binding, name string, location int32) *expr {
 	var found *expr
 	for _, b := range bindings {
@@ -202,7 +234,7 @@ func (u *Unit) pick(bindings []binding, name string, location int32) *expr {
 func (u *Unit) findColumn(parts []string, location int32, s *scope) *expr {
 	name := parts[len(parts)-1]
 	if len(parts) > 1 {
-		if r, owner := s.findRelation(qualifier(parts)); r != nil && r.isIn(u.schema, parts[:len(parts)-1]) {
+		if r, owner := u.relationNamed(parts[:len(parts)-1], s); r != nil {
 			if e := cmp.Or(u.pick(r.columns, name, location), u.pick(r.hidden, name, location)); e != nil {
 				return u.use(e, s, owner)
 			}
@@ -231,7 +263,8 @@ func isStar(ref *pg.ColumnRef) bool {
 func (u *Unit) columnRef(ref *pg.ColumnRef, s *scope) *expr {
 	if isStar(ref) {
 		u.asWhole(func() []binding { return u.star(ref, s) }) // which fails if there is no such row
-		return u.wholeValue(qualifier(parse.Names(ref.Fields)), s)
+		u.followStar(ref, s)
+		return u.wholeValue(u.starred(ref, s), s)
 	}
 	parts := parse.Names(ref.Fields)
 	e := u.findColumn(parts, ref.Location, s)
@@ -257,12 +290,12 @@ func (u *Unit) columnRef(ref *pg.ColumnRef, s *scope) *expr {
 		if s.clause == defaultClause {
 			fail.Unsupported("a column reference in a DEFAULT expression")
 		}
-		if row := u.wholeValue(parts[0], s); row != nil {
+		if row := u.wholeValue(parts, s); row != nil {
 			return row
 		}
 		u.failAt(ref.Location, "42703", "column %q does not exist", parts[0])
 	}
-	if r, _ := s.findRelation(qualifier(parts)); r == nil || !r.isIn(u.schema, parts[:len(parts)-1]) {
+	if r, _ := u.relationNamed(parts[:len(parts)-1], s); r == nil {
 		u.failAt(ref.Location, "42P01", "missing FROM-clause entry for table %q", qualifier(parts))
 	}
 	u.failAt(ref.Location, "42703", "column %s does not exist", strings.Join(parts, "."))
@@ -270,8 +303,8 @@ func (u *Unit) columnRef(ref *pg.ColumnRef, s *scope) *expr {
 }
 
 // wholeRow returns the columns of a relation or the fields of a record, or nil.
-func (u *Unit) wholeRow(name string, s *scope) []binding {
-	if r, owner := s.findRelation(name); r != nil {
+func (u *Unit) wholeRow(name []string, s *scope) []binding {
+	if r, owner := u.relationNamed(name, s); r != nil {
 		for _, b := range r.columns {
 			u.use(b.value, s, owner)
 		}
@@ -289,10 +322,10 @@ func (u *Unit) wholeRow(name string, s *scope) []binding {
 
 // star expands * or name.*.
 func (u *Unit) star(ref *pg.ColumnRef, s *scope) []binding {
-	if name := qualifier(parse.Names(ref.Fields)); name != "" {
+	if name := u.starred(ref, s); len(name) > 0 {
 		bindings := u.wholeRow(name, s)
 		if bindings == nil {
-			u.failAt(ref.Location, "42P01", "missing FROM-clause entry for table %q", name)
+			u.failAt(ref.Location, "42P01", "missing FROM-clause entry for table %q", name[len(name)-1])
 		}
 		return bindings
 	}

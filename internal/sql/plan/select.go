@@ -300,9 +300,21 @@ func (u *Unit) reference(n *pg.Node, b *block, clause string) *expr {
 	if e == nil {
 		e = u.expr(n, b.scope)
 		e.needValue() // it may be a position
+		e = b.asSelected(e)
 	}
 	e = u.known(e)
 	requireOrdered(e.typ)
+	return e
+}
+
+// asSelected returns the first entry of the select list that is written like a volatile expression, which
+// then means that entry's value. It returns any other expression as it is.
+func (b *block) asSelected(e *expr) *expr {
+	for _, t := range b.targets {
+		if e.volatile && t.value.same(e) {
+			return t.value
+		}
+	}
 	return e
 }
 
@@ -419,17 +431,21 @@ func (u *Unit) resolveLocking(stmt *pg.SelectStmt, b *block) {
 		if b.grouped || len(b.distinctOn) > 0 || stmt.Larg != nil || len(b.scope.sets)+len(b.scope.windows) > 0 {
 			fail.Unsupported("FOR UPDATE with aggregates, GROUP BY, DISTINCT, set operations, windows or set-returning functions")
 		}
-		var named []string
+		var named slots
 		for _, of := range clause.LockedRels {
 			name := of.GetRangeVar().Relname
-			named = append(named, name)
-			if b.scope.relation(name) == nil {
+			switch r := b.scope.relation(name); {
+			case r == nil:
 				fail.With("42P01", "relation %q in FOR UPDATE clause not found in FROM clause", name)
+			case r.oid == 0:
+				fail.Unsupported("FOR UPDATE OF %q, which is no table or view,", name)
+			default:
+				named = named.union(r.slots)
 			}
 		}
 		for _, it := range b.from.items {
 			switch {
-			case named != nil && !slices.Contains(named, it.name):
+			case len(clause.LockedRels) > 0 && !it.slots.meets(named):
 			case it.optional || it.full != nil:
 				fail.Unsupported("FOR UPDATE of the nullable side of an outer join")
 			case it.isSubquery:

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -61,7 +62,7 @@ func (u *Unit) nextvalOfLiteral(args []*pg.Node) *expr {
 
 func (u *Unit) nextval(s *exec.Sequence, authorize func(f *exec.Frame)) *expr {
 	u.volatiles++
-	return compose("nextval "+s.Name, types.Int8, func(f *exec.Frame) types.Value {
+	return compose(fmt.Sprint("nextval ", s.OID), types.Int8, func(f *exec.Frame) types.Value {
 		authorize(f)
 		return types.NewInt(s.Next(f.Run))
 	}).mark(builtin.Volatile)

@@ -21,7 +21,7 @@ func (u *Unit) stored(t *exec.Table, row int, clause string, compile func(s *sco
 	defer func() { u.source, u.Variables = source, variables }()
 	s := &scope{clause: clause, noSubqueries: true}
 	if t != nil {
-		s.names = namesOf(t.Name, nil, columnsOf(t), row)
+		s.names = namesOf(t.Name, nil, columnsOf(t), row).in(t.Schema, nil)
 	}
 	u.AsStored(func() { compile(s) })
 }
@@ -144,7 +144,10 @@ func (u *Unit) writer(t *exec.Table, oldRow, newRow int, changed slots) *exec.Wr
 		}
 	}
 	for _, check := range t.Checks {
-		if e := u.storedCondition(t, newRow, check.Expr, "check constraints"); e.refs.meets(changed) || e.mutable || len(e.refs) == 0 {
+		e := u.storedCondition(t, newRow, check.Expr, "check constraints")
+		// Values that stay need no test if they are sure to have passed it. A user's function may have been replaced.
+		passed := !check.NotValid && !e.mutable && e.effectless() && len(e.refs) > 0
+		if !passed || e.refs.meets(changed) {
 			w.Checks = append(w.Checks, exec.Check{Name: check.Name, Expr: e.eval})
 		}
 	}

@@ -91,26 +91,34 @@ func (q *query) onlyColumn() types.Type {
 
 func (u *Unit) scalar(q *query) *expr {
 	q.onlyColumn()
-	e := u.field(q, 0)
-	e.op = q.columns[0].Name
+	e := u.onlyRow(q)[0]
+	e.op, e.fields = q.columns[0].Name, u.records[q.first]
 	return e
 }
 
-// field returns a column of the query's only row, or NULL if it has none.
-func (u *Unit) field(q *query, i int) *expr {
-	value, seen := u.NewSlots(1), u.NewSlots(1)
+// onlyRow returns the columns of the query's only row, which are NULL if it has none. The first runs the
+// query, and so must be evaluated before the others.
+func (u *Unit) onlyRow(q *query) []*expr {
+	width := len(q.columns)
+	seen := u.NewSlots(1 + width)
+	first := seen + 1
 	run := q.source(func(f *exec.Frame) bool {
 		if f.Slots[seen].Bool() {
 			fail.With("21000", "more than one row returned by a subquery used as an expression")
 		}
-		f.Slots[value], f.Slots[seen] = f.Slots[q.first+i], types.NewBool(true)
+		f.Slots[seen] = types.NewBool(true)
+		copy(f.Slots[first:][:width], f.Slots[q.first:])
 		return true
 	})
-	return u.result(q, q.columns[i].Type, func(f *exec.Frame) types.Value {
-		f.Slots[value], f.Slots[seen] = types.Null, types.Null
+	row := []*expr{u.result(q, q.columns[0].Type, func(f *exec.Frame) types.Value {
+		clear(f.Slots[seen : first+width])
 		run(f)
-		return f.Slots[value]
-	})
+		return f.Slots[first]
+	})}
+	for i := 1; i < width; i++ {
+		row = append(row, q.opaqueExpr(q.columns[i].Type, slotExpr(variable, first+i, q.columns[i].Type).eval))
+	}
+	return row
 }
 
 // inSet compiles left IN (a query that reads no outer row).
@@ -157,7 +165,7 @@ func (u *Unit) quantifiedRows(op string, left []*expr, q *query, isAny bool, loc
 		}
 		return v.IsNull() || v.Bool() != isAny
 	})
-	return compose("subquery", types.Bool, func(f *exec.Frame) types.Value {
+	return compose(quantifiedOp(op, isAny)+" rows", types.Bool, func(f *exec.Frame) types.Value {
 		for _, fill := range fills {
 			fill(f)
 		}

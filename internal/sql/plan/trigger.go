@@ -145,15 +145,16 @@ func (u *Unit) triggers(w *write, before bool, perStatement *[]exec.Step, do fun
 		} else {
 			*perStatement = append(*perStatement, step)
 		}
-		if def.ForEachRow && before {
-			u.volatileCalls = append(u.volatileCalls, g.function) // It runs between the statement's reads.
+		if before {
+			u.volatileCalls = append(u.volatileCalls, g.function) // It runs before the statement's last read.
 		}
 	}
 	return perRow
 }
 
 func (u *Unit) beforeTriggers(w *write) []exec.Step {
-	return u.triggers(w, true, &u.opening, func(g *trigger, f *exec.Frame) bool {
+	var opening []exec.Step
+	perRow := u.triggers(w, true, &opening, func(g *trigger, f *exec.Frame) bool {
 		row := g.fire(f, g.varying(f, w))
 		if !g.ForEachRow || w.event == catalog.OnDelete || row.IsNull() {
 			return !g.ForEachRow || !row.IsNull()
@@ -167,7 +168,14 @@ func (u *Unit) beforeTriggers(w *write) []exec.Step {
 		}
 		return true
 	})
+	if len(opening) > 0 {
+		subject := w.subject()
+		u.opening, u.reacts = append(u.opening, func(f *exec.Frame) bool { return !f.Open(subject) || exec.All(f, opening) }), true
+	}
+	return perRow
 }
+
+func (w *write) subject() exec.Subject { return exec.Subject{Table: w.Table.OID, Event: w.event} }
 
 func (u *Unit) afterTriggers(w *write) {
 	var closing []exec.Step
@@ -175,8 +183,10 @@ func (u *Unit) afterTriggers(w *write) {
 		f.Queue(g.react, g.varying(f, w))
 		return true
 	})...)
-	u.closing = append(closing, u.closing...) // An upsert ends its UPDATE before its INSERT.
-	u.reacts = u.reacts || len(closing) > 0
+	if len(closing) > 0 {
+		// An upsert ends its UPDATE before its INSERT.
+		u.closing, u.reacts = slices.Insert(u.closing, 0, exec.Closing(w.subject(), closing)), true
+	}
 }
 
 func (g *trigger) deferrable() exec.Deferred {

@@ -65,12 +65,10 @@ type statement struct {
 	accessed []keys.Table
 	// readsLate says that it may read a table after it has written there.
 	readsLate bool
-	// volatileCalls and otherCalls are the users' functions that it calls.
+	// volatileCalls and otherCalls are the users' functions that it calls. The others must see the tables as
+	// the statement does, and callsLate says that one of them may be called after a write.
 	volatileCalls, otherCalls []*Routine
-	// stableCalls counts the STABLE ones, which must see the tables as the statement does. callsLate
-	// says that one is called after a write.
-	stableCalls int
-	callsLate   bool
+	callsLate                 bool
 	// changing has the WITH queries that write.
 	changing []*cte
 	subplans []*node
@@ -101,9 +99,9 @@ type Variables interface {
 	// Lookup resolves a dotted name, or one such as $1.
 	Lookup(name []string) (Variable, bool)
 	// Fields returns the fields of a record, if there is one of that name.
-	Fields(name string) (names []string, fields []Variable)
+	Fields(name []string) (names []string, fields []Variable)
 	// Marker returns a variable that is NULL until a RECORD is assigned, and its fields cannot be read.
-	Marker(name string) (Variable, bool)
+	Marker(name []string) (Variable, bool)
 	// Conflict says what a name for both a column and a variable means: UseColumn, UseVariable or an error.
 	Conflict() string
 }
@@ -180,7 +178,7 @@ func (u *Unit) CompileNode(source *parse.Statement, n *pg.Node, hints ...types.T
 		s.Changes = true
 	}
 	s.Columns, s.First, s.rel = q.columns, q.first, u.withChanging(q.rel)
-	s.rel.source = u.reacting(u.viewing(s.rel.source))
+	s.rel.source = u.whole(s.rel.source)
 	s.ReturnsRows = s.Command == "SELECT" || len(q.columns) > 0
 	s.rel.explain = s.rel.explain.with(u.subplans...)
 	return s
@@ -192,7 +190,7 @@ func (u *Unit) utility(step exec.Step) *query {
 }
 
 func (u *Unit) mayNeedView() bool {
-	return u.callsLate || len(u.accessed) > 0 && u.readsLate || len(u.accessed)+u.stableCalls > 0 && len(u.volatileCalls) > 0
+	return u.callsLate || len(u.accessed) > 0 && u.readsLate || len(u.accessed)+len(u.otherCalls) > 0 && len(u.volatileCalls) > 0
 }
 
 // viewing hides from the statement's reads what it and its functions write, if they could see that.
@@ -200,21 +198,26 @@ func (u *Unit) viewing(source exec.Source) exec.Source {
 	if !u.mayNeedView() {
 		return source
 	}
-	accessed := u.accessed
-	if u.stableCalls > 0 {
-		accessed = nil // they may read any table
+	accessed, readsLate, callsLate := u.accessed, u.readsLate, u.callsLate
+	callsOut, othersRead := usesTables(u.volatileCalls), usesTables(u.otherCalls)
+	return func(next exec.Step) exec.Step {
+		run := source(next)
+		ofOwn, ofAll := exec.Viewing(accessed, run), exec.Viewing(nil, run)
+		return func(f *exec.Frame) bool {
+			switch {
+			case othersRead() && (readsLate || callsLate || callsOut()): // They may read any table.
+				return ofAll(f)
+			case len(accessed) > 0 && (readsLate || callsOut()):
+				return ofOwn(f)
+			}
+			return run(f)
+		}
 	}
-	viewed := func(next exec.Step) exec.Step { return exec.Viewing(accessed, source(next)) }
-	if u.readsLate || u.callsLate {
-		return viewed
-	}
-	return exec.Either(u.callsOut(), viewed, source)
 }
 
-// callsOut returns a test, for run time, of whether the statement calls a volatile function that uses
-// tables. Most functions are volatile only because that is the default, and should not cost batching.
-func (u *Unit) callsOut() func() bool {
-	calls := u.volatileCalls
+// usesTables returns a test, for run time, of whether any of some functions uses tables. Most functions are
+// volatile only because that is the default, and should not cost batching.
+func usesTables(calls []*Routine) func() bool {
 	if len(calls) == 0 {
 		return func() bool { return false }
 	}

@@ -42,19 +42,20 @@ func (u *Unit) viewEntry(v *catalog.View, n *pg.RangeVar) (set *joinSet, visible
 		q := u.finish(b, queryOptions{})
 		it := queryItem(q)
 		it.name, it.isSubquery = v.Name, true
-		set, values = &joinSet{items: []*item{it}}, q.outputs()
+		set, values = &joinSet{items: []*item{u.witnessed(it)}}, q.outputs()
 	})
 
 	columns := make([]Column, len(v.Columns))
 	for i, c := range v.Columns {
 		columns[i] = Column{Name: c.Name, Type: c.Type, Origin: Origin{v.OID, i}}
 	}
-	visible = namesOf(v.Name, n.Alias, columns, 0).of(v.OID)
+	visible = namesOf(v.Name, n.Alias, columns, 0).of(v.OID).in(v.Schema, n.Alias)
 	for i, b := range visible.columns {
 		value := *values[i]
 		value.origin = columns[i].Origin
 		*b.value = value
 	}
+	visible.relations[0].slots, visible.relations[0].witness = set.slots(), set.witness()
 	return set, visible
 }
 

@@ -21,9 +21,13 @@ type cte struct {
 	target *exec.Table
 	// recursion is set while the recursive part of its own definition is compiled.
 	recursion *exec.Recursion
+	// definition is set until the compiling of a query of WITH RECURSIVE begins, and query once that has ended.
+	definition *pg.CommonTableExpr
 }
 
+// with compiles the queries of a clause. Each sees those before it, and under RECURSIVE all.
 func (u *Unit) with(clause *pg.WithClause, s *scope) {
+	var all []*cte
 	for _, n := range clause.GetCtes() {
 		def := n.GetCommonTableExpr()
 		if s.ctes == nil {
@@ -35,26 +39,37 @@ func (u *Unit) with(clause *pg.WithClause, s *scope) {
 		if def.SearchClause != nil || def.CycleClause != nil {
 			fail.Unsupported("SEARCH or CYCLE")
 		}
-		c := &cte{name: def.Ctename}
-		switch stmt := def.Ctequery.GetSelectStmt(); {
-		case stmt == nil:
-			if s.parent != nil {
-				fail.Unsupported("a WITH query that writes, below the top level of a statement,")
-			}
-			_, c.query = u.change(def.Ctequery, s)
-			c.target = u.Table(targetOf(def.Ctequery))
-			c.shared = exec.NewShared(&u.Layout, c.query.source, c.query.outputSlots())
-			u.changing = append(u.changing, c)
-		case clause.Recursive && stmt.Op == pg.SetOperation_SETOP_UNION:
-			u.recursive(c, def, s)
-		default:
-			c.query = renamed(u.query(stmt, s, queryOptions{}), def)
+		c := &cte{name: def.Ctename, definition: def}
+		if !clause.Recursive {
+			u.defineCTE(c, s, false)
 		}
-		if c.target != nil {
-			c.query = renamed(c.query, def)
-		}
-		s.ctes[def.Ctename] = c
+		s.ctes[def.Ctename], all = c, append(all, c)
 	}
+	for _, c := range all {
+		if c.definition != nil {
+			u.defineCTE(c, s, true)
+		}
+	}
+}
+
+func (u *Unit) defineCTE(c *cte, s *scope, recursive bool) {
+	def, outer := c.definition, s.defining
+	c.definition, s.defining = nil, c
+	switch stmt := def.Ctequery.GetSelectStmt(); {
+	case stmt == nil:
+		if s.parent != nil {
+			fail.Unsupported("a WITH query that writes, below the top level of a statement,")
+		}
+		_, q := u.change(def.Ctequery, s)
+		c.query, c.target = renamed(q, def), u.Table(targetOf(def.Ctequery))
+		c.shared = exec.NewShared(&u.Layout, c.query.source, c.query.outputSlots())
+		u.changing = append(u.changing, c)
+	case recursive && stmt.Op == pg.SetOperation_SETOP_UNION:
+		u.recursive(c, def, s)
+	default:
+		c.query = renamed(u.query(stmt, s, queryOptions{}), def)
+	}
+	s.defining = outer
 }
 
 func renamed(q *query, def *pg.CommonTableExpr) *query {
@@ -105,6 +120,14 @@ func (u *Unit) cteReference(n *pg.RangeVar, s *scope) *query {
 		return nil
 	}
 	c := owner.ctes[n.Relname]
+	switch {
+	case c.definition != nil:
+		u.defineCTE(c, owner, true)
+	case c == owner.defining:
+		u.failAt(n.Location, "42P19", "recursive query %q does not have the form non-recursive-term UNION [ALL] recursive-term", c.name)
+	case c.query == nil:
+		fail.Unsupported("mutual recursion between WITH queries")
+	}
 	if c.target != nil && len(c.query.columns) == 0 {
 		fail.Unsupported("reading a WITH query that has no RETURNING clause")
 	}
@@ -153,7 +176,7 @@ func (u *Unit) withChanging(r rel) rel {
 		if slices.Contains(u.written[slices.Index(u.written, c.target)+1:], c.target) {
 			fail.Unsupported("writing table %q twice in one statement", c.target.Name)
 		}
-		u.readsLate, u.callsLate = u.readsLate || u.mentions[c.target] > 1, u.stableCalls > 0
+		u.readsLate, u.callsLate = u.readsLate || u.mentions[c.target] > 1, u.callsLate || len(u.otherCalls) > 0
 		r.source = before(c.shared.Fill, r.source)
 	}
 	return r

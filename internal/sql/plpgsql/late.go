@@ -112,8 +112,8 @@ func (l *lateUnit) Lookup(name []string) (plan.Variable, bool) {
 }
 
 // Fields implements plan.Variables.
-func (l *lateUnit) Fields(name string) (names []string, fields []plan.Variable) {
-	if v, _ := l.names.find([]string{name}); v != nil && v.holdsRow() {
+func (l *lateUnit) Fields(name []string) (names []string, fields []plan.Variable) {
+	if v, _ := l.names.find(name); v != nil && v.holdsRow() {
 		for i, field := range l.shapeOf(v) {
 			names, fields = append(names, field.Name), append(fields, l.bring(plan.Variable{Slot: v.slot, Type: field.Type}, i))
 		}
@@ -127,7 +127,7 @@ func (l *lateUnit) Fields(name string) (names []string, fields []plan.Variable) 
 }
 
 // Marker implements plan.Variables.
-func (l *lateUnit) Marker(name string) (plan.Variable, bool) {
+func (l *lateUnit) Marker(name []string) (plan.Variable, bool) {
 	v, ok := l.names.Marker(name)
 	if ok {
 		v = l.bring(v, noField)

@@ -83,8 +83,8 @@ func (v *variable) failWithout(field string) {
 }
 
 // Fields implements plan.Variables.
-func (c *compiler) Fields(name string) (names []string, fields []plan.Variable) {
-	v, _ := c.find([]string{name})
+func (c *compiler) Fields(name []string) (names []string, fields []plan.Variable) {
+	v, _ := c.find(name)
 	if v == nil || !v.record {
 		return nil, nil
 	}
@@ -104,8 +104,8 @@ func (c *compiler) Fields(name string) (names []string, fields []plan.Variable) 
 }
 
 // Marker implements plan.Variables.
-func (c *compiler) Marker(name string) (plan.Variable, bool) {
-	v, _ := c.find([]string{name})
+func (c *compiler) Marker(name []string) (plan.Variable, bool) {
+	v, _ := c.find(name)
 	if v == nil || !v.record || v.fixed && !v.optional {
 		return plan.Variable{}, false
 	}
