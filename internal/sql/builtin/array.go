@@ -12,13 +12,19 @@ func init() {
 	list, item, n, text := anyCompatibleArray, anyCompatible, types.Int4, types.Text
 	texts, _ := types.ArrayOf(text)
 
-	add := func(_ Env, array, elem value) (value, error) { return concatenate(elementsOf(array), []value{elem}) }
-	prepend := func(_ Env, elem, array value) (value, error) { return concatenate([]value{elem}, elementsOf(array)) }
+	add := func(_ Env, array, elem value) (value, error) {
+		return concatenate(elementsOf(array), []value{elem}, array)
+	}
+	prepend := func(_ Env, elem, array value) (value, error) {
+		return concatenate([]value{elem}, elementsOf(array), array)
+	}
 	cat := func(_ Env, a, b value) (value, error) {
-		if a.IsNull() && b.IsNull() {
+		if len(elementsOf(a)) == 0 && !b.IsNull() {
+			return b, nil
+		} else if a.IsNull() {
 			return null, nil
 		}
-		return concatenate(elementsOf(a), elementsOf(b))
+		return concatenate(elementsOf(a), elementsOf(b), a)
 	}
 	operators.add("||", list, add, list, item).lax()
 	operators.add("||", list, prepend, item, list).lax()
@@ -30,12 +36,12 @@ func init() {
 		if array.IsNull() {
 			return null
 		}
-		return types.NewArray(slices.DeleteFunc(slices.Clone(array.Array()), same(elem)))
+		return types.NewArray(slices.DeleteFunc(slices.Clone(array.Array()), same(elem))).NumberedLike(array)
 	}, list, item).lax()
 	functions.add("array_position", n, func(args []typ) any {
 		return func(array, elem value) value {
 			if i := slices.IndexFunc(elementsOf(array), same(elem)); i >= 0 {
-				return newInt(i + lowerBound(args[0]))
+				return newInt(i + LowerBound(args[0], array))
 			}
 			return null
 		}
@@ -61,7 +67,7 @@ func init() {
 				if len(array.Array()) == 0 || dimension.Int() != 1 {
 					return null
 				}
-				return newInt(measure(lowerBound(args[0]), len(array.Array())))
+				return newInt(measure(LowerBound(args[0], array), len(array.Array())))
 			}
 		}, anyArray, n)
 	}
@@ -74,11 +80,12 @@ func init() {
 	functions.add("string_to_table", text, unnested(stringToArray), text, text, text).lax()
 }
 
-func lowerBound(array typ) int {
-	if array.IsVector() {
+// LowerBound returns the first subscript of an array of some type.
+func LowerBound(t types.Type, array types.Value) int {
+	if t.IsVector() {
 		return 0
 	}
-	return 1
+	return array.FirstSubscript()
 }
 
 func arrayFill(_ Env, elem, dimensions value) (value, error) {
@@ -113,8 +120,9 @@ func textArray(texts []string) value {
 	return types.NewArray(elems)
 }
 
-func concatenate(a, b []value) (value, error) {
-	array := types.NewArray(slices.Concat(a, b))
+// concatenate returns an array whose first subscript is that of like.
+func concatenate(a, b []value, like value) (value, error) {
+	array := types.NewArray(slices.Concat(a, b)).NumberedLike(like)
 	return array, checkLen(array.Size())
 }
 

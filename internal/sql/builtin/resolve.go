@@ -69,7 +69,8 @@ func Signatures(name string, n int) [][]types.Type {
 
 // textTakers are the functions that use only the text of any argument that JSON would make a string of.
 var textTakers = strings.Fields(`concat concat_ws format quote_literal quote_nullable array_to_string
-	to_json to_jsonb json_build_object jsonb_build_object json_build_array jsonb_build_array`)
+	to_json to_jsonb row_to_json array_to_json json_agg jsonb_agg json_object_agg jsonb_object_agg
+	json_build_object jsonb_build_object json_build_array jsonb_build_array`)
 
 // TakesText reports whether a call is of one of those, or joins texts.
 func (f *Func) TakesText() bool {

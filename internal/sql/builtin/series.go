@@ -30,11 +30,11 @@ func init() {
 		return emitAll(args[0].Array(), identity, emit)
 	}, anyArray)
 	functions.add("generate_subscripts", types.Int4, func(argTypes []typ) any {
-		first := lowerBound(argTypes[0])
 		return func(env Env, args []value, emit func(value) error) error {
 			if args[1].Int() != 1 {
 				return nil
 			}
+			first := LowerBound(argTypes[0], args[0])
 			return integerSeries(env, []value{newInt(first), newInt(first + len(args[0].Array()) - 1)}, emit)
 		}
 	}, anyArray, types.Int4)

@@ -188,6 +188,46 @@ type Param struct {
 	Default string `json:",omitempty"`
 	// Table is set on an output of the type record, which is a row of that table.
 	Table uint32 `json:",omitempty"`
+	// Number counts from 1 through the parameters as they were declared, inputs and outputs together. An INOUT
+	// parameter is an argument and a result of one Number. It is 0 if an earlier version made the function.
+	Number int `json:",omitempty"`
+}
+
+// Parameter is an argument, an output, or both.
+type Parameter struct {
+	Param
+	// Arg and Result are its places in the function's lists, or -1.
+	Arg, Result int
+}
+
+// Parameters returns the parameters in the order of their declaration. If that was not kept, the inputs come
+// first, as far as the order of the outputs allows.
+func (f *Function) Parameters() (all []Parameter) {
+	outputs, next := f.Results, 0
+	if !f.Outputs {
+		outputs = nil
+	}
+	takeOutputs := func(end int) {
+		for ; next < end; next++ {
+			all = append(all, Parameter{outputs[next], -1, next})
+		}
+	}
+	for i, p := range f.Args {
+		result := slices.IndexFunc(outputs, func(q Param) bool { return q.Number == p.Number && (p.Number > 0 || p.Name != "" && q.Name == p.Name) })
+		if result >= 0 {
+			takeOutputs(result)
+			next++
+		}
+		all = append(all, Parameter{p, i, result})
+	}
+	takeOutputs(len(outputs))
+	slices.SortStableFunc(all, func(a, b Parameter) int { return a.Number - b.Number })
+	return all
+}
+
+// ReturnsRow reports whether a call gives a row, and not one value.
+func (f *Function) ReturnsRow() bool {
+	return len(f.Results) > 1 || !f.Outputs && f.Results[0].Name != ""
 }
 
 // Empty returns the catalog of a new cluster.

@@ -123,9 +123,9 @@ func searchPathOption(n *pg.VariableSetStmt, schema *plan.Schema) *string {
 
 func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
 	var names []string
-	for _, n := range list {
+	for i, n := range list {
 		written := n.GetFunctionParameter()
-		p := catalog.Param{Name: written.Name, Type: types.Record, Table: c.outputTable(written)}
+		p := catalog.Param{Number: i + 1, Name: written.Name, Type: types.Record, Table: c.outputTable(written)}
 		if p.Table == 0 {
 			if p.Type = c.typeOf(written.ArgType).Base(); p.Type == types.Record {
 				fail.Unsupported("a parameter of type record")
@@ -148,7 +148,7 @@ func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
 			def.Args = append(def.Args, p)
 		}
 		if mode == "OUT" || mode == "INOUT" || mode == "TABLE" {
-			def.Results, def.Outputs = append(def.Results, catalog.Param{Name: p.Name, Type: p.Type, Table: p.Table}), true
+			def.Results, def.Outputs = append(def.Results, catalog.Param{Name: p.Name, Type: p.Type, Table: p.Table, Number: p.Number}), true
 			def.ReturnsTable = mode == "TABLE"
 		}
 	}

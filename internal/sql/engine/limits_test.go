@@ -152,3 +152,10 @@ func TestLimits(t *testing.T) {
 		t.Errorf("%d bytes of the node's budget were not given back", held)
 	}
 }
+
+// Each command once counted towards the size of the function that ran it, by the number of its arguments.
+func TestExecuteDoesNotWearOutItsFunction(t *testing.T) {
+	db := newDatabase(t, `CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN
+		EXECUTE repeat('SELECT $1;', 100) INTO n USING 7`+strings.Repeat(", 0", 4000)+`; RETURN n; END $$`)
+	db.expect("SELECT sum(f()) FROM generate_series(1, 22)", "154")
+}

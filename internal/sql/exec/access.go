@@ -99,7 +99,7 @@ func (a *Access) Keys(f *Frame, list []keys.Key) []keys.Key {
 func (a *Access) RowKeys(f *Frame, list []keys.Key) []keys.Key {
 	for _, entry := range a.Keys(f, nil) {
 		if row := f.read(entry, a.entryMode(), nil); row != nil {
-			list = append(list, row)
+			list = append(list, a.Table.own(row))
 		}
 	}
 	return list
@@ -134,7 +134,7 @@ func (a *Access) readPoint(f *Frame, key keys.Key) bool {
 }
 
 func (a *Access) readRow(f *Frame, key keys.Key) bool {
-	value := f.read(key, a.Mode, a.Use)
+	value := f.read(a.Table.own(key), a.Mode, a.Use)
 	if value == nil {
 		return false
 	}
@@ -195,7 +195,7 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 		size = min(opts.Expect, maxBatch)
 	}
 	return f.readSpan(span, opts, func(_ keys.Key, row []byte) bool {
-		if batch = append(batch, row); len(batch) < size {
+		if batch = append(batch, a.Table.own(row)); len(batch) < size {
 			return true
 		}
 		full := batch

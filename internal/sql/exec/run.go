@@ -247,6 +247,8 @@ type Frame struct {
 	State []any
 	// Count is the number of rows that the frame's latest statement returned or changed.
 	Count int64
+	// HasRow says that a function's results are a row, and not the fields of one that is NULL.
+	HasRow bool
 	// Result holds the rows of a set-returning function, end to end.
 	Result      []types.Value
 	resultBytes int
@@ -290,7 +292,7 @@ func (r *Run) Pop() {
 	f := r.frames[r.depth]
 	clear(f.Slots)
 	clear(f.State)
-	f.Count, f.Result, f.resultBytes, f.Stream, f.view = 0, nil, 0, nil, nil
+	f.Count, f.HasRow, f.Result, f.resultBytes, f.Stream, f.view = 0, false, nil, 0, nil, nil
 }
 
 // Mark is a point to which a Run can be unwound.

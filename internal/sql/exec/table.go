@@ -57,6 +57,15 @@ func (t *Table) UseOf(want []bool) *txn.Use {
 	return &txn.Use{Parts: t.Codec.Parts(want), Changed: t.Codec.ChangedValues}
 }
 
+// own returns the key to which an index's entry leads, if it is one of this table's. Privileges are
+// checked by the table, so an entry that is damaged must not lead out of it.
+func (t *Table) own(key keys.Key) keys.Key {
+	if len(key) < keys.HeaderLen || key.Table() != t.ID {
+		fail.With("XX001", "an index of table %q has an entry that leads to none of its rows; drop the index and create it again", t.Name)
+	}
+	return key
+}
+
 // decode is Decode into the slots from first on, and is paid for.
 func (t *Table) decode(f *Frame, first int, want []bool, key keys.Key, value []byte) {
 	f.Handle(len(value))

@@ -53,6 +53,12 @@ type Check struct {
 
 // Validate checks the new row by itself.
 func (w *Writer) Validate(f *Frame) {
+	// A stored array begins at 1, and checks and indexes must see the row as it will be read.
+	for i, v := range f.Slots[w.New:][:len(w.Table.Columns)] {
+		if v.FirstSubscript() != 1 {
+			f.Slots[w.New+i] = types.NewArray(v.Array())
+		}
+	}
 	for _, i := range w.NotNull {
 		if f.Slots[w.New+i].IsNull() {
 			name := w.Table.Columns[i].Name
@@ -211,7 +217,9 @@ func (w *Writer) Conflict(f *Frame, index *IndexWriter, load bool) bool {
 		f.key = w.Table.appendKey(f.key[:0], f.Slots[w.New:])
 		key = f.key
 	} else if entry := index.uniqueKey(f); entry != nil {
-		key = f.Get(entry, txn.Plain)
+		if key = f.Get(entry, txn.Plain); key != nil {
+			key = w.Table.own(key)
+		}
 	}
 	if key != nil && !load {
 		return f.GetParts(key, txn.Plain, txn.Existence) != nil

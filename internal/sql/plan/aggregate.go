@@ -58,7 +58,11 @@ func (u *Unit) aggregateCall(n *pg.FuncCall, s *scope) *expr {
 	for i := 0; a.Distinct && a.Collects && i < len(fn.Args); i++ {
 		a.Order = append(a.Order, exec.SortKey{Column: i})
 	}
-	a.Inputs, a.Scratch = evalsOf(args), exec.Span(u.NewSlots(len(args)), len(args))
+	inputs := slices.Clone(args)
+	if !a.Distinct { // which would compare the texts
+		copy(inputs, u.shownTo(fn, args[:len(fn.Args)]))
+	}
+	a.Inputs, a.Scratch = evalsOf(inputs), exec.Span(u.NewSlots(len(args)), len(args))
 	if n.AggFilter != nil {
 		args = append(args, u.condition(n.AggFilter, s, "FILTER"))
 		a.Filter = args[len(args)-1].eval

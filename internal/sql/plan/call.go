@@ -28,6 +28,17 @@ func (c *call) returnsSet() bool {
 	return c.routine != nil && c.routine.Def.Set || c.builtin != nil && c.builtin.Rows != nil
 }
 
+// returnsRow reports whether the call gives a row, which may be a table's of one column.
+func (c *call) returnsRow() bool {
+	switch {
+	case c.builtin != nil:
+		return len(c.builtin.Fields) > 1
+	case c.routine.native != nil:
+		return len(c.routine.Def.Results) > 1
+	}
+	return c.routine.Def.ReturnsRow()
+}
+
 // op tells the function from any other that takes the same types.
 func (c *call) op() string {
 	if c.routine == nil {
@@ -79,15 +90,13 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	}
 	rows := u.callRows(c)
 	value := rows.output(0)
-	if len(rows.columns) > 1 {
-		value = rows.rowValue()
+	if c.returnsRow() {
+		value = u.rowValue(rows.bindings(), nil)
 	}
 	slot := u.NewSlots(1)
 	e := compose("set "+c.op(), value.typ, slotExpr(column, slot, value.typ).eval, c.args...)
 	e.refs = e.refs.union(slots{slot})
-	if len(rows.columns) > 1 {
-		e.fields = rows.columns
-	}
+	e.fields = value.fields
 	s.sets = append(s.sets, setCall{exec.Project(rows.source, slot, []exec.Expr{value.eval}), slot})
 	return e
 }
@@ -208,17 +217,22 @@ func (u *Unit) callValue(c *call) *expr {
 		return u.apply(c.builtin, c.args...)
 	}
 	def := c.routine.Def
-	if len(def.Results) > 1 {
-		rows := u.callRows(c)
-		run, row := rows.source(func(*exec.Frame) bool { return true }), rows.rowValue().eval
+	invoke, result := u.invoke(c), len(def.Args)
+	if c.returnsRow() {
+		q, present := u.resultsOf(def), u.NewSlots(1)
+		row, native := u.rowValue(q.bindings(), slotExpr(variable, present, types.Bool)).eval, c.routine.native != nil
 		e := c.invocation(types.Record, func(f *exec.Frame) types.Value {
-			run(f)
+			callee := invoke(f)
+			copy(f.Slots[q.first:][:len(q.columns)], callee.Slots[result:])
+			if f.Slots[present] = types.Null; callee.HasRow || native {
+				f.Slots[present] = types.NewBool(true)
+			}
+			f.Pop()
 			return row(f)
 		})
-		e.fields = rows.columns
+		e.fields = q.columns
 		return e
 	}
-	invoke, result := u.invoke(c), len(def.Args)
 	return c.invocation(def.Results[0].Type, func(f *exec.Frame) types.Value {
 		v := invoke(f).Slots[result]
 		f.Pop()
@@ -234,10 +248,7 @@ func (c *call) invocation(t types.Type, eval exec.Expr) *expr {
 
 // apply compiles a call of an operator or a built-in function.
 func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
-	args = u.arguments(fn.Args, args)
-	for i := 0; i < len(args) && fn.TakesText(); i++ {
-		args[i] = u.shown(args[i])
-	}
+	args = u.shownTo(fn, u.arguments(fn.Args, args))
 	if fn.Volatility == builtin.Volatile {
 		u.volatiles++
 	}

@@ -69,8 +69,6 @@ type expr struct {
 	// written is set on a quoted literal, and subquery on what is opaque.
 	written  *pg.String
 	subquery *pg.SelectStmt
-	// fromZero marks an array that has been cast from a vector, and keeps its subscripts.
-	fromZero bool
 	// liftedIn is set on a lifted literal, and on what is computed from such and from constants alone.
 	liftedIn *Unit
 }
@@ -89,7 +87,6 @@ func slotExpr(kind exprKind, slot int, t types.Type) *expr {
 
 func variableExpr(v Variable) *expr {
 	e := slotExpr(variable, v.Slot, v.Type)
-	e.fromZero = v.FromZero
 	if v.Check != nil {
 		e.eval = func(f *exec.Frame) types.Value {
 			v.Check(f)
@@ -308,10 +305,9 @@ func (u *Unit) typeCast(c *pg.TypeCast, s *scope) (e *expr) {
 	}
 	arg := u.expr(c.Arg, s)
 	u.at(max(c.Arg.GetAConst().GetLocation(), c.Location), func() { e = u.coerce(arg, to, builtin.Explicit, "") })
-	if to.IsArray() && (arg.typ.IsVector() || arg.fromZero) {
-		marked := *e
-		marked.fromZero = true
-		return &marked
+	if to.IsArray() && !to.IsVector() && arg.typ.IsVector() {
+		array := e.eval
+		return compose("from zero", to, func(f *exec.Frame) types.Value { return array(f).FromZero() }, e)
 	}
 	return e
 }

@@ -6,9 +6,11 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
 
@@ -16,11 +18,14 @@ import (
 // them, so that one can be selected again.
 
 // rowValue returns some values as one. It is NULL if witness is, unless that is nil.
-func rowValue(row []binding, witness *expr) *expr {
+func (u *Unit) rowValue(row []binding, witness *expr) *expr {
 	requireNarrow(len(row))
 	fields, columns := make([]types.Field, len(row)), make([]Column, len(row))
 	for i, b := range row {
 		fields[i], columns[i] = types.Field{Name: b.name, Type: b.value.typ}, Column{Name: b.name, Type: b.value.typ}
+		if t := scalarOf(b.value.typ); t.IsAlias() && !slices.Contains(u.aliasesInRows, t) {
+			u.aliasesInRows = append(u.aliasesInRows, t)
+		}
 	}
 	if witness == nil {
 		witness = constantExpr(types.NewBool(true), types.Bool)
@@ -43,8 +48,35 @@ func rowValue(row []binding, witness *expr) *expr {
 	return e
 }
 
-// rowValue returns the results of a function that has several.
-func (q *query) rowValue() *expr { return rowValue(namesOf("", nil, q.columns, q.first).columns, nil) }
+func (q *query) bindings() []binding { return namesOf("", nil, q.columns, q.first).columns }
+
+// Spread puts the fields of the statement's one column, which is a row, in that column's place. It returns
+// the slot that still has the whole row.
+func (s *Statement) Spread() (whole int) {
+	if len(s.Columns) != 1 {
+		fail.With(parse.SyntaxError, "the expression for a row has %d columns", len(s.Columns))
+	}
+	RequireRow(s.Columns[0].Type)
+	record := slotExpr(column, s.First, types.Record)
+	fields := s.unit.fieldsOf(record)
+	if fields == nil {
+		fail.Unsupported("assigning or returning a row whose columns are not known at that place")
+	}
+	row := make([]binding, len(fields))
+	for i, field := range fields {
+		row[i] = binding{field.Name, fieldAt(record, fields, i)}
+	}
+	q := s.unit.project(s.rel, row)
+	s.Columns, s.First, s.rel = q.columns, q.first, q.rel
+	return record.slot
+}
+
+// RequireRow fails unless a type is that of rows.
+func RequireRow(t types.Type) {
+	if t != types.Record {
+		fail.With("42804", "a row is needed, but the expression is of type %s", t)
+	}
+}
 
 // rowMembers compiles the members of a row constructor, of which a star stands for several.
 func (u *Unit) rowMembers(n *pg.RowExpr, s *scope) (members []*expr) {
@@ -64,7 +96,7 @@ func (u *Unit) anonymousRow(members []*expr) *expr {
 	for i, e := range members {
 		row[i] = binding{name: fmt.Sprint("f", i+1), value: u.known(e)}
 	}
-	return rowValue(row, nil)
+	return u.rowValue(row, nil)
 }
 
 // wholeValue returns a relation's row or a function's record as one value, or nil if there is none of that name.
@@ -74,14 +106,14 @@ func (u *Unit) wholeValue(name []string, s *scope) *expr {
 		return nil
 	}
 	if r, owner := u.relationNamed(name, s); r != nil && r.witness != nil {
-		return rowValue(row, u.use(r.witness, s, owner))
+		return u.rowValue(row, u.use(r.witness, s, owner))
 	} else if r != nil {
-		return rowValue(row, nil)
+		return u.rowValue(row, nil)
 	}
 	if marker, ok := u.Variables.Marker(name); ok {
-		return rowValue(row, variableExpr(marker))
+		return u.rowValue(row, variableExpr(marker))
 	}
-	return rowValue(row, nil)
+	return u.rowValue(row, nil)
 }
 
 // fieldsOf returns the fields of the row that e is, or nil if they are not known.
@@ -121,14 +153,16 @@ func (u *Unit) oneOf(e *expr, branches []*expr) *expr {
 func (u *Unit) selectField(record *expr, name string) *expr {
 	u.takesRowApart()
 	fields := u.fieldsOf(record)
+	i := slices.IndexFunc(fields, func(c Column) bool { return c.Name == name })
+	_, noType := types.Lookup(name, nil, false)
 	switch {
+	case i < 0 && (builtin.Exists(name) || noType == nil && record.typ != types.Record):
+		fail.Unsupported("calling the function %s as if it were a field", name)
 	case record.typ != types.Record:
 		fail.With("42809", "column notation .%s applied to type %s, which is not a composite type", name, record.typ)
 	case fields == nil || name == "":
 		fail.Unsupported("selecting a field of a row whose columns are not known at that place")
-	}
-	i := slices.IndexFunc(fields, func(c Column) bool { return c.Name == name })
-	if i < 0 {
+	case i < 0:
 		fail.With("42703", "could not identify column %q in record data type", name)
 	}
 	return fieldAt(record, fields, i)

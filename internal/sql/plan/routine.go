@@ -141,18 +141,22 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 	}
 }
 
-func (u *Unit) routineRows(c *call, q *query) {
-	def, invoke := c.routine.Def, u.invoke(c)
-	for _, p := range def.Results {
-		q.columns = append(q.columns, Column{Name: p.Name, Type: p.Type})
-	}
-	width := len(q.columns)
-	q.first = u.NewSlots(width)
+// resultsOf returns the columns of a function's results, in new slots.
+func (u *Unit) resultsOf(def *catalog.Function) *query {
+	q := &query{first: u.NewSlots(len(def.Results))}
 	for i, p := range def.Results {
+		q.columns = append(q.columns, Column{Name: p.Name, Type: p.Type})
 		if p.Table != 0 {
 			u.records[q.first+i] = u.FieldsOfOutput(p)
 		}
 	}
+	return q
+}
+
+func (u *Unit) routineRows(c *call, q *query) {
+	def, invoke := c.routine.Def, u.invoke(c)
+	results, width := u.resultsOf(def), len(def.Results)
+	q.columns, q.first = results.columns, results.first
 	q.source = func(next exec.Step) exec.Step {
 		return func(f *exec.Frame) bool {
 			callee, row := invoke(f), f.Slots[q.first:][:width]

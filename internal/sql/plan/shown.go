@@ -76,7 +76,7 @@ func (u *Unit) eachElement(array *expr, result types.Type, convert func(*expr) *
 // shown returns an expression of the same type, whose values are good only for their text.
 func (u *Unit) shown(e *expr) *expr {
 	switch t := scalarOf(e.typ); {
-	case t.IsAlias():
+	case u.hasNames(e.typ):
 		return u.named(e)
 	case t.Is(types.Interval) && u.naming != asStored: // An index must not depend on who writes.
 		return compose("styled", e.typ, func(f *exec.Frame) types.Value {
@@ -89,8 +89,53 @@ func (u *Unit) shown(e *expr) *expr {
 	return e
 }
 
+// shownTo returns the arguments of a function as it needs them.
+func (u *Unit) shownTo(fn *builtin.Func, args []*expr) []*expr {
+	args = slices.Clone(args)
+	for i := 0; i < len(args) && fn.TakesText(); i++ {
+		args[i] = u.shown(args[i])
+	}
+	return args
+}
+
+// hasNames reports whether a value of some type may hold a regclass or one of its kin.
+func (u *Unit) hasNames(t types.Type) bool {
+	return scalarOf(t).IsAlias() || scalarOf(t) == types.Record && len(u.aliasesInRows) > 0
+}
+
+// namedInRows is named for a row, which says only at run time what its fields are.
+func (u *Unit) namedInRows(e *expr) *expr {
+	slot, names := u.NewSlots(1), map[types.Type]exec.Expr{}
+	for _, t := range u.aliasesInRows {
+		names[t] = u.named(slotExpr(variable, slot, t)).eval
+	}
+	var name func(f *exec.Frame, t types.Type, v types.Value) types.Value
+	name = func(f *exec.Frame, t types.Type, v types.Value) types.Value {
+		f.Tick()
+		switch {
+		case v.IsNull():
+		case names[t] != nil:
+			f.Slots[slot] = v
+			return names[t](f)
+		case t.IsArray() && (names[t.Elem()] != nil || t.Elem() == types.Record):
+			return fail.Must(types.MapArray(v, func(elem types.Value) (types.Value, error) { return name(f, t.Elem(), elem), nil }))
+		case t == types.Record:
+			fields, values := v.Row().Fields, slices.Clone(v.Row().Values)
+			for i, field := range fields {
+				values[i] = name(f, field.Type, values[i])
+			}
+			return fail.Must(types.NewRow(fields, values))
+		}
+		return v
+	}
+	return compose("named", e.typ, func(f *exec.Frame) types.Value { return f.Made(name(f, e.typ, e.eval(f))) }, e).mark(builtin.Stable)
+}
+
 func (u *Unit) named(e *expr) *expr {
-	if e.typ.IsArray() {
+	switch {
+	case scalarOf(e.typ) == types.Record:
+		return u.namedInRows(e)
+	case e.typ.IsArray():
 		return u.eachElement(e, e.typ, u.named)
 	}
 	_, out := AliasFunctions(e.typ)
@@ -106,7 +151,7 @@ func (u *Unit) named(e *expr) *expr {
 
 // ShowNames gives the names to a result's columns of type regclass and its kin.
 func (s *Statement) ShowNames() {
-	isAlias := func(c Column) bool { return scalarOf(c.Type).IsAlias() }
+	isAlias := func(c Column) bool { return s.unit.hasNames(c.Type) }
 	if !slices.ContainsFunc(s.Columns, isAlias) {
 		return
 	}

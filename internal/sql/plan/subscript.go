@@ -45,9 +45,9 @@ func (u *Unit) member(document, step *expr) *expr {
 }
 
 func element(array, index *expr) *expr {
-	first := array.firstSubscript()
 	return compose("element", array.typ.Elem(), func(f *exec.Frame) types.Value {
 		list, i := array.eval(f), index.eval(f)
+		first := int64(builtin.LowerBound(array.typ, list))
 		if list.IsNull() || i.IsNull() || i.Int() < first || i.Int()-first >= int64(len(list.Array())) {
 			return types.Null
 		}
@@ -62,20 +62,13 @@ func (u *Unit) subscriptOf(n *pg.Node, omitted int64, s *scope) *expr {
 	return u.coerce(u.expr(n, s), types.Int4, builtin.Assignment, "an array subscript")
 }
 
-func (e *expr) firstSubscript() int64 {
-	if e.typ.IsVector() || e.fromZero {
-		return 0
-	}
-	return 1
-}
-
 func slice(array, from, to *expr) *expr {
-	first := array.firstSubscript()
 	return compose("slice", fail.Must(types.ArrayOf(array.typ.Elem())), func(f *exec.Frame) types.Value {
 		list, low, high := array.eval(f), from.eval(f), to.eval(f)
 		if list.IsNull() || low.IsNull() || high.IsNull() {
 			return types.Null
 		}
+		first := int64(builtin.LowerBound(array.typ, list))
 		end := max(0, min(high.Int()-first+1, int64(len(list.Array()))))
 		return types.NewArray(list.Array()[min(max(0, low.Int()-first), end):end])
 	}, array, from, to)

@@ -20,15 +20,12 @@ type TriggerRows struct {
 	Old, New int
 }
 
-// TriggerArgv is the one array whose first subscript is 0.
-const TriggerArgv = "tg_argv"
-
 // triggerVariables are the first arguments of a trigger's function. The last one varies, and the rows follow it.
 var triggerVariables = []catalog.Param{
 	{Name: "tg_name", Type: types.Name}, {Name: "tg_when", Type: types.Text}, {Name: "tg_level", Type: types.Text},
 	{Name: "tg_relid", Type: types.OID}, {Name: "tg_relname", Type: types.Name}, {Name: "tg_table_name", Type: types.Name},
 	{Name: "tg_table_schema", Type: types.Name}, {Name: "tg_nargs", Type: types.Int4},
-	{Name: TriggerArgv, Type: fail.Must(types.ArrayOf(types.Text))}, {Name: "tg_op", Type: types.Text},
+	{Name: "tg_argv", Type: fail.Must(types.ArrayOf(types.Text))}, {Name: "tg_op", Type: types.Text},
 }
 
 var eventNames = map[catalog.Events]string{catalog.OnInsert: "INSERT", catalog.OnDelete: "DELETE", catalog.OnUpdate: "UPDATE", catalog.OnTruncate: "TRUNCATE"}
@@ -71,7 +68,7 @@ func (u *Unit) trigger(t *exec.Table, def *catalog.Trigger) *trigger {
 	var args []types.Value
 	for _, arg := range def.Args {
 		args = append(args, types.NewText(arg))
-		argv = types.NewArray(args)
+		argv = types.NewArray(args).FromZero()
 	}
 	name := types.NewText(t.Name)
 	g.fixed = []types.Value{

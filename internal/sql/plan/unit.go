@@ -47,6 +47,8 @@ type Unit struct {
 	used map[int]bool
 	// records has the fields of the slots that hold a function's several results.
 	records map[int][]Column
+	// aliasesInRows has those of regclass and its kin that it has put into rows.
+	aliasesInRows []types.Type
 	// volatiles counts the volatile calls compiled so far.
 	volatiles int
 	// nodes counts all its expressions. restedAt is its size when pacer last rested.
@@ -90,8 +92,6 @@ type Variable struct {
 	Type types.Type
 	// Check, if set, is called before each read.
 	Check func(f *exec.Frame)
-	// FromZero is set on an array whose first subscript is 0.
-	FromZero bool
 }
 
 // Variables resolves the names in a function's statements that are not columns.

@@ -96,7 +96,7 @@ func (u *Unit) windowArguments(n *pg.FuncCall, call *exec.WindowCall, s *scope) 
 			s.clause = "FILTER"
 			filter, s.clause = u.condition(n.AggFilter, s, "FILTER"), ""
 		}
-		return append(u.arguments(call.Aggregate.Args, args), filter), call.Aggregate.Result
+		return append(u.shownTo(call.Aggregate, u.arguments(call.Aggregate.Args, args)), filter), call.Aggregate.Result
 	case !isWindowFunction(call.Name):
 		u.resolve(n, s)
 		u.failAt(n.Location, "42809", "OVER specified, but %s is not a window function nor an aggregate function", call.Name)

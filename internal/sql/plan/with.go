@@ -134,6 +134,11 @@ func (u *Unit) cteReference(n *pg.RangeVar, s *scope) *query {
 	c.references++
 	s.reach(owner, c.query.outer)
 	q := &query{rel: c.query.rel, columns: c.query.columns, first: u.NewSlots(len(c.query.columns)), outer: c.query.outer}
+	for i := range q.columns {
+		if fields := u.records[c.query.first+i]; fields != nil && c.recursion == nil {
+			u.records[q.first+i] = fields
+		}
+	}
 	if c.recursion != nil {
 		q.source, q.explain = c.recursion.Previous(q.first), &node{label: "WorkTable Scan on " + c.name}
 		return q

@@ -55,6 +55,8 @@ type compiler struct {
 	records, foreseen []*variable
 	// late says that the function is bound late: see late.go.
 	late bool
+	// running is set for the command of an EXECUTE. All connections share the unit by then, so it must not change.
+	running bool
 }
 
 // Compile compiles a function's body. It is plan.Library's Compile.

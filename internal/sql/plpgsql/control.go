@@ -166,7 +166,12 @@ func (c *compiler) caseStatement() action {
 	if !c.at("when") && c.late { // Only a RECORD can hold a value of any type.
 		subject := c.declareRow("case subject")
 		prefix, suffix = `"case subject".value IN (`, "\n)"
-		start = append(start, c.query(parseSQL("SELECT ("+c.textUntil("when")+"\n) AS value"), []*variable{subject}, false, false))
+		unit, value := c.unit, c.anyValue(c.textUntil("when"))
+		start = append(start, func(f *exec.Frame) signal {
+			v, t := value(f)
+			storeLate(f, unit, []*variable{subject}, []types.Field{{Name: "value", Type: t}}, []types.Value{v})
+			return proceed
+		})
 	} else if !c.at("when") {
 		value, t := c.value(c.textUntil("when"), types.Type{})
 		subject := c.declare("case subject", t)

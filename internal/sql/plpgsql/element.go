@@ -38,7 +38,7 @@ func withElement(f *exec.Frame, array, index, element types.Value) types.Value {
 	if !array.IsNull() {
 		elems = array.Array()
 	}
-	i, bytes := int(index.Int()), types.Null.Size()
+	i, bytes := int(index.Int())+1-array.FirstSubscript(), types.Null.Size()
 	switch {
 	case index.IsNull():
 		fail.With("22004", "array subscript in assignment must not be null")
@@ -50,5 +50,5 @@ func withElement(f *exec.Frame, array, index, element types.Value) types.Value {
 	elems = append(slices.Clone(elems), make([]types.Value, max(0, i-len(elems)))...)
 	elems[i-1] = element
 	f.Handle(len(elems) * bytes)
-	return f.Made(types.NewArray(elems))
+	return f.Made(types.NewArray(elems).NumberedLike(array))
 }

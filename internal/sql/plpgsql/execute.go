@@ -15,7 +15,7 @@ func (c *compiler) executeStatement() action {
 	command := c.valueUntil(types.Text, "into", "using", ";")
 	var targets []*variable
 	var args []argument
-	rules := intoRules{discards: true}
+	rules := intoRules{discards: true, dynamic: true}
 	for !c.at(";") {
 		switch {
 		case targets == nil && c.accept("into"):
@@ -55,7 +55,7 @@ func (c *compiler) dynamic(command exec.Expr, args []argument) producer {
 		if text.IsNull() {
 			fail.With("22004", "query string argument of EXECUTE is null")
 		}
-		names := &compiler{unit: c.unit, def: c.def, block: &block{variables: map[string]*variable{}}, late: true}
+		names := &compiler{unit: c.unit, def: c.def, block: &block{variables: map[string]*variable{}}, late: true, running: true}
 		for i, arg := range args {
 			v := &variable{slot: first + i}
 			f.Slots[v.slot], v.typ = arg(f)

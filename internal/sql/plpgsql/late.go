@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -147,7 +148,7 @@ type site struct {
 }
 
 func (c *compiler) site(compile func(l *lateUnit)) *site {
-	for b := c.block; b != nil; b = b.parent {
+	for b := c.block; b != nil && !c.running; b = b.parent {
 		c.unit.Grow(nameBytes * len(b.variables))
 	}
 	return &site{names: &compiler{unit: c.unit, def: c.def, block: c.block.frozen(), conflict: c.conflict, late: true}, compile: compile}
@@ -312,22 +313,17 @@ func (v *variable) setLate(f *exec.Frame, unit *plan.Unit, value types.Value, t 
 func (c *compiler) lateInto(produce producer, targets []*variable, rules intoRules) action {
 	unit, found, rowCount := c.unit, c.found, c.rowCount
 	return func(f *exec.Frame) signal {
-		limit := 0
-		if targets != nil {
-			limit = 2
-		}
-		r := produce(f, limit)
+		r := produce(f, rules.limit(targets))
 		switch {
 		case targets == nil && r.returnsRows && !rules.discards:
 			fail.With(parse.SyntaxError, "query has no destination for result data; use PERFORM to discard it")
 		case targets == nil:
 		case !r.returnsRows:
 			fail.With(parse.SyntaxError, "INTO used with a command that cannot return data")
-		case len(r.rows) > 1 && (rules.strict || r.changes && rules.setsFound):
+		case r.count > 1 && (rules.strict || r.changes && !rules.dynamic):
 			fail.With("P0003", "query returned more than one row")
 		case len(r.rows) > 0:
 			storeLate(f, unit, targets, r.fields, r.rows[0])
-			r.count = 1
 		case rules.strict:
 			fail.With("P0002", "query returned no rows")
 		default:
@@ -340,7 +336,18 @@ func (c *compiler) lateInto(produce producer, targets []*variable, rules intoRul
 	}
 }
 
-type intoRules struct{ strict, setsFound, discards bool }
+type intoRules struct{ strict, setsFound, discards, dynamic bool }
+
+// limit returns the rows after which a query stops, or 0. As in PostgreSQL, EXECUTE runs its command to the end.
+func (r intoRules) limit(targets []*variable) int {
+	switch {
+	case targets == nil || r.dynamic:
+		return 0
+	case r.strict:
+		return 2
+	}
+	return 1
+}
 
 // lateLoop runs a loop's body for each row.
 func (c *compiler) lateLoop(l *loop, targets []*variable, produce producer) action {
@@ -369,21 +376,26 @@ func (c *compiler) lateYield(produce producer, context builtin.Context) exec.Ste
 	unit, def := c.unit, c.def
 	return func(f *exec.Frame) bool {
 		r := produce(f, 0)
-		if len(r.fields) != len(def.Results) {
-			fail.With("42804", "structure of query does not match function result type: it has %d columns, not %d", len(r.fields), len(def.Results))
-		}
-		for _, row := range r.rows {
-			f.Tick()
-			for i, p := range def.Results {
-				row[i] = convert(f, unit, row[i], r.fields[i].Type, p.Type, context)
-			}
-			if def.Set {
-				f.Return(row...)
-			} else {
-				copy(f.Slots[len(def.Args):], row)
-			}
-		}
+		yieldLate(f, unit, def, r, context)
 		f.Count = r.count
 		return true
+	}
+}
+
+func yieldLate(f *exec.Frame, unit *plan.Unit, def *catalog.Function, r *result, context builtin.Context) {
+	if len(r.fields) != len(def.Results) {
+		fail.With("42804", "structure of query does not match function result type: it has %d columns, not %d", len(r.fields), len(def.Results))
+	}
+	for _, row := range r.rows {
+		f.Tick()
+		for i, p := range def.Results {
+			row[i] = convert(f, unit, row[i], r.fields[i].Type, p.Type, context)
+		}
+		if def.Set {
+			f.Return(row...)
+		} else {
+			copy(f.Slots[len(def.Args):], row)
+			f.HasRow = true
+		}
 	}
 }

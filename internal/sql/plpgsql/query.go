@@ -1,10 +1,7 @@
 package plpgsql
 
 import (
-	"slices"
-
 	"tidewater/internal/sql/builtin"
-	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -36,7 +33,7 @@ func (c *compiler) sqlStatement() action {
 	if targets == nil {
 		return c.discard(parseSQL(text), false)
 	}
-	return c.query(parseSQL(text), targets, strict, true)
+	return c.query(parseSQL(text), targets, strict)
 }
 
 // counted runs a statement, and sets FOUND and the row count.
@@ -66,9 +63,9 @@ func (c *compiler) discard(source *parse.Statement, perform bool) action {
 }
 
 // query compiles a statement whose first row goes into variables.
-func (c *compiler) query(source *parse.Statement, targets []*variable, strict, setsFound bool) action {
+func (c *compiler) query(source *parse.Statement, targets []*variable, strict bool) action {
 	if c.late {
-		return c.lateInto(c.lateStatement(source), targets, intoRules{strict: strict, setsFound: setsFound})
+		return c.lateInto(c.lateStatement(source), targets, intoRules{strict: strict, setsFound: true})
 	}
 	return deferred(func() func(*exec.Frame) signal {
 		s := c.statement(source)
@@ -92,13 +89,7 @@ func (c *compiler) query(source *parse.Statement, targets []*variable, strict, s
 			row.store(f, f.Count > 0)
 			return true
 		}
-		if setsFound {
-			return c.counted(step)
-		}
-		return func(f *exec.Frame) signal {
-			step(f)
-			return proceed
-		}
+		return c.counted(step)
 	})
 }
 
@@ -113,7 +104,10 @@ func (c *compiler) resultTypes() []types.Type {
 // yield returns the step that makes values the function's result, or one more row of it.
 func (c *compiler) yield(values []exec.Expr) exec.Step {
 	if !c.def.Set {
-		return exec.Assign(len(c.def.Args), values, func(*exec.Frame) bool { return true })
+		return exec.Assign(len(c.def.Args), values, func(f *exec.Frame) bool {
+			f.HasRow = true
+			return true
+		})
 	}
 	first := c.unit.NewSlots(len(values))
 	return exec.Assign(first, values, func(f *exec.Frame) bool {
@@ -134,20 +128,16 @@ func (c *compiler) yieldRows(s *plan.Statement, context builtin.Context) exec.St
 	return c.yield(values)
 }
 
-// yieldOutputs is yield for the output parameters. One that is also an input lives in its argument's slot.
+// yieldOutputs is yield for the output parameters.
 func (c *compiler) yieldOutputs() exec.Step {
-	var values []exec.Expr
-	for i, p := range c.def.Results {
-		if p.Table != 0 {
-			row, _ := c.value(builtin.QuoteIdentifier(p.Name), types.Record)
-			values = append(values, row)
-			continue
+	values := make([]exec.Expr, len(c.def.Results))
+	for _, p := range c.def.Parameters() {
+		switch slot := c.slotOf(p); {
+		case p.Table != 0:
+			values[p.Result], _ = c.value(builtin.QuoteIdentifier(p.Name), types.Record)
+		case p.Result >= 0:
+			values[p.Result] = func(f *exec.Frame) types.Value { return f.Slots[slot] }
 		}
-		slot := slices.IndexFunc(c.def.Args, func(arg catalog.Param) bool { return arg.Name == p.Name && p.Name != "" })
-		if slot < 0 {
-			slot = len(c.def.Args) + i
-		}
-		values = append(values, func(f *exec.Frame) types.Value { return f.Slots[slot] })
 	}
 	return c.yield(values)
 }
@@ -159,21 +149,10 @@ func (c *compiler) yieldWritten() exec.Step {
 		fail.With("42804", "RETURN cannot have a parameter in a function with OUT parameters")
 	case c.def.Outputs:
 		return c.yieldOutputs()
-	case c.def.Results[0].Name == "":
+	case !c.def.ReturnsRow():
 		return c.yield([]exec.Expr{c.valueUntil(c.def.Results[0].Type, ";")})
 	}
-	text := c.textUntil(";")
-	if isNullLiteral(text) {
-		return c.yield(slices.Repeat([]exec.Expr{func(*exec.Frame) types.Value { return types.Null }}, len(c.def.Results)))
-	}
-	source := parseSQL(c.rowQuery(text))
-	if c.late {
-		return c.lateYield(c.lateStatement(source), builtin.PLAssignment)
-	}
-	return deferred(func() func(*exec.Frame) bool {
-		s := c.statement(source, c.resultTypes()...)
-		return s.Bind(c.yieldRows(s, builtin.PLAssignment))
-	})
+	return c.yieldRow(c.textUntil(";"))
 }
 
 func (c *compiler) returnStatement() action {
@@ -222,7 +201,11 @@ func (c *compiler) sqlBody() func(f *exec.Frame) {
 		}
 		s := c.statement(source, c.resultTypes()...)
 		var yield exec.Step
-		if fail.Try(func() { yield = c.yieldRows(s, builtin.Assignment) }) != nil {
+		yielding := c.yieldRows
+		if c.def.ReturnsRow() && len(s.Columns) == 1 && s.Columns[0].Type == types.Record {
+			yielding = c.yieldSpread
+		}
+		if fail.Try(func() { yield = yielding(s, builtin.Assignment) }) != nil {
 			fail.With("42P13", "return type mismatch in function %s: its last statement must return %v", c.def.Name, c.resultTypes())
 		}
 		set := c.def.Set

@@ -106,7 +106,7 @@ func (c *compiler) Fields(name []string) (names []string, fields []plan.Variable
 // Marker implements plan.Variables.
 func (c *compiler) Marker(name []string) (plan.Variable, bool) {
 	v, _ := c.find(name)
-	if v == nil || !v.record || v.fixed && !v.optional {
+	if v == nil || !v.record {
 		return plan.Variable{}, false
 	}
 	return plan.Variable{Slot: v.slot, Type: types.Int8}, true

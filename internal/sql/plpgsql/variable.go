@@ -1,12 +1,14 @@
 package plpgsql
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
 	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -34,7 +36,7 @@ type variable struct {
 	// check is set if it is a field of a RECORD that is assigned to, and fails if the record now lacks it.
 	check func(*exec.Frame)
 
-	// A record that is not fixed is a RECORD: see record.go.
+	// A record that is not fixed is a RECORD: see record.go. The slot of any record is NULL if the record is.
 	record, fixed bool
 	// fields are shapes[shape], which is what the latest assignment in the text gives it.
 	fields []*variable
@@ -42,8 +44,8 @@ type variable struct {
 	shape  int
 	// early says that it was asked for fields that no assignment had yet given it.
 	early bool
-	// optional is set on a trigger's NEW and OLD, whose own slot is NULL if there is no such row.
-	optional bool
+	// ofTrigger is set on NEW and OLD.
+	ofTrigger bool
 	// within is set on a field of a RECORD that holds a row, and cursor on a cursor.
 	within *variable
 	cursor *cursorVariable
@@ -71,7 +73,7 @@ func (c *compiler) declareRow(name string) *variable {
 }
 
 func (c *compiler) declareTriggerRow(name string, slot int) {
-	v := &variable{name: name, slot: slot, record: true, fixed: true, optional: true}
+	v := &variable{name: name, slot: slot, record: true, fixed: true, ofTrigger: true}
 	for i, column := range c.unit.Trigger.Columns {
 		v.fields = append(v.fields, &variable{name: column.Name, slot: slot + 1 + i, typ: column.Type})
 	}
@@ -80,8 +82,19 @@ func (c *compiler) declareTriggerRow(name string, slot int) {
 
 func (c *compiler) declareParameters() {
 	names := c.enter(c.def.Name).variables
-	for i, p := range c.def.Args {
-		v := &variable{name: p.Name, slot: i, typ: p.Type}
+	params := c.def.Parameters()
+	if c.def.Language == "sql" {
+		params = slices.DeleteFunc(params, func(p catalog.Parameter) bool { return p.Arg < 0 })
+	} else if len(params) > 0 && params[0].Number == 0 {
+		// The version that made it numbered the inputs alone, and its body was written for that.
+		slices.SortStableFunc(params, func(a, b catalog.Parameter) int { return cmp.Compare(c.slotOf(a), c.slotOf(b)) })
+	}
+	for i, p := range params {
+		v := &variable{name: p.Name, slot: c.slotOf(p), typ: p.Type}
+		if p.Table != 0 {
+			v.slot, v.record, v.fixed = c.unit.NewSlots(1), true, true
+			c.reshape(v, c.unit.FieldsOfOutput(p.Param))
+		}
 		names[p.Name], names["$"+strconv.Itoa(i+1)] = v, v
 	}
 	if rows := c.unit.Trigger; rows != nil {
@@ -89,15 +102,14 @@ func (c *compiler) declareParameters() {
 		c.declareTriggerRow("old", rows.Old)
 		c.declareTriggerRow("new", rows.New)
 	}
-	for i, p := range c.def.Results {
-		if c.def.Outputs && names[p.Name] == nil && c.def.Language != "sql" {
-			names[p.Name] = &variable{name: p.Name, slot: len(c.def.Args) + i, typ: p.Type}
-		}
-		if v := names[p.Name]; p.Table != 0 {
-			v.slot, v.record, v.fixed = c.unit.NewSlots(1), true, true
-			c.reshape(v, c.unit.FieldsOfOutput(p))
-		}
+}
+
+// slotOf returns where a parameter lives. An output that is also an input lives in its argument's slot.
+func (c *compiler) slotOf(p catalog.Parameter) int {
+	if p.Arg >= 0 {
+		return p.Arg
 	}
+	return len(c.def.Args) + p.Result
 }
 
 // find resolves a name, which may start with a block's label and end with a record's field.
@@ -134,7 +146,7 @@ func (c *compiler) Lookup(name []string) (plan.Variable, bool) {
 	case record != nil && !record.fixed:
 		return plan.Variable{Slot: v.slot, Type: v.typ, Check: record.checkField(v)}, true
 	}
-	return plan.Variable{Slot: v.slot, Type: v.typ, FromZero: v.name == plan.TriggerArgv && c.def.Trigger}, true
+	return plan.Variable{Slot: v.slot, Type: v.typ}, true
 }
 
 // Conflict implements plan.Variables.
@@ -236,7 +248,7 @@ func (c *compiler) target() *variable {
 	switch field := name[len(name)-1]; {
 	case record != nil && record.holdsRow():
 		return &variable{name: field, within: record}
-	case v == nil && record != nil && record.optional: // The function may serve other tables too.
+	case v == nil && record != nil && record.ofTrigger: // The function may serve other tables too.
 		return &variable{name: field, slot: record.slot, typ: types.Text, check: func(*exec.Frame) { record.failWithout(field) }}
 	case v == nil:
 		fail.With(parse.SyntaxError, "%q is not a known variable", strings.Join(name, "."))
@@ -247,7 +259,7 @@ func (c *compiler) target() *variable {
 	if record != nil && !record.fixed {
 		return &variable{name: v.name, slot: v.slot, typ: v.typ, check: record.checkField(v)}
 	}
-	if record != nil && record.optional {
+	if record != nil {
 		return &variable{name: v.name, slot: v.slot, typ: v.typ, check: func(f *exec.Frame) { f.Slots[record.slot] = types.NewInt(0) }}
 	}
 	return v
@@ -279,7 +291,7 @@ func (c *compiler) assignment(v *variable) action {
 		return v.clear()
 	}
 	if v.record {
-		return c.query(parseSQL(c.rowQuery(text)), []*variable{v}, false, false)
+		return c.rowAssignment(v, text)
 	}
 	if unit := c.unit; v.within != nil {
 		value := c.anyValue(text)
@@ -300,25 +312,6 @@ func isNullLiteral(text string) bool {
 	n, err := parse.Expr(text)
 	fail.IfTransient(err)
 	return err == nil && n.GetAConst().GetIsnull()
-}
-
-// rowQuery returns a query for the fields of a record or of a row constructor.
-func (c *compiler) rowQuery(text string) string {
-	targets := parseSQL("SELECT " + text).Node.GetSelectStmt().GetTargetList()
-	if len(targets) == 0 {
-		fail.With(parse.SyntaxError, "missing expression at or near %q", c.peek().Text)
-	}
-	switch n := targets[0].GetResTarget().Val; {
-	case n.GetColumnRef() != nil:
-		return "SELECT " + text + "\n.*"
-	case n.GetFuncCall() != nil:
-		return "SELECT * FROM " + text
-	case n.GetCoalesceExpr() != nil, n.GetCaseExpr() != nil:
-		return "SELECT (" + text + "\n).*"
-	case n.GetRowExpr() != nil:
-		return "SELECT " + text[strings.Index(text, "(")+1:strings.LastIndex(text, ")")]
-	}
-	return "SELECT " + text
 }
 
 // storer moves a statement's current row into variables.

@@ -24,29 +24,16 @@ type parameter struct {
 	mode string
 }
 
-// parameters returns a function's inputs, and then its other outputs.
-func parameters(f *catalog.Function) (all []parameter) {
-	among := func(params []catalog.Param, p catalog.Param) bool {
-		return f.Outputs && p.Name != "" && slices.ContainsFunc(params, func(q catalog.Param) bool { return q.Name == p.Name })
-	}
-	outputs := choose(f.Outputs, f.Results, nil)
-	// An output that comes before an INOUT parameter must stay before it, or the result would change.
-	takeOutputs := func(n int) {
-		for _, p := range outputs[:n] {
-			all = append(all, parameter{p, choose(f.ReturnsTable, tableMode, outMode)})
+func parameters(f *catalog.Function) []parameter {
+	return each(f.Parameters(), func(p catalog.Parameter) parameter {
+		switch {
+		case p.Result < 0:
+			return parameter{p.Param, inMode}
+		case p.Arg >= 0:
+			return parameter{p.Param, inOutMode}
 		}
-		outputs = outputs[min(n+1, len(outputs)):]
-	}
-	for _, p := range f.Args {
-		if among(outputs, p) && !f.ReturnsTable {
-			takeOutputs(slices.IndexFunc(outputs, func(q catalog.Param) bool { return q.Name == p.Name }))
-			all = append(all, parameter{p, inOutMode})
-		} else {
-			all = append(all, parameter{p, inMode})
-		}
-	}
-	takeOutputs(len(outputs))
-	return all
+		return parameter{p.Param, choose(f.ReturnsTable, tableMode, outMode)}
+	})
 }
 
 func (db *inventory) resultType(f *catalog.Function) types.Type {

@@ -25,7 +25,7 @@ func MapArray(array Value, f func(Value) (Value, error)) (Value, error) {
 			return Null, err
 		}
 	}
-	return NewArray(elems), nil
+	return NewArray(elems).NumberedLike(array), nil
 }
 
 func unusualArray() error {
@@ -125,12 +125,13 @@ func cutElement(s string) (text Value, rest string, ok bool) {
 	return Null, "", false
 }
 
-func appendArrayBinary(dst []byte, elemType Type, elems []Value) []byte {
+func appendArrayBinary(dst []byte, elemType Type, array Value) []byte {
+	elems := array.Array()
 	dst = network.AppendUint32(dst, uint32(min(1, len(elems))))
 	dst = network.AppendUint32(dst, uint32(NewBool(slices.ContainsFunc(elems, Value.IsNull)).n))
 	dst = network.AppendUint32(dst, elemType.OID)
 	if len(elems) > 0 {
-		dst = network.AppendUint32(network.AppendUint32(dst, uint32(len(elems))), 1)
+		dst = network.AppendUint32(network.AppendUint32(dst, uint32(len(elems))), uint32(array.FirstSubscript()))
 	}
 	for _, elem := range elems {
 		dst = append(dst, 0xff, 0xff, 0xff, 0xff)

@@ -41,7 +41,7 @@ func AppendBinary(dst []byte, t Type, v Value) []byte {
 		if t.IsAlias() { // from NewNamed
 			return AppendBinary(dst, t, v.Array()[0])
 		}
-		return appendArrayBinary(dst, t.Elem(), v.Array())
+		return appendArrayBinary(dst, t.Elem(), v)
 	case KindRow:
 		return v.Row().appendBinary(dst)
 	}

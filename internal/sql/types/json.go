@@ -248,7 +248,7 @@ func ToDocument(t Type, v Value, zone *time.Location) (d *Document, err error) {
 		if t.IsAlias() { // from NewNamed
 			break
 		}
-		elems := make([]*Document, v.n)
+		elems := make([]*Document, len(v.Array()))
 		var size tally
 		for i, elem := range v.Array() {
 			if elems[i], err = ToDocument(t.Elem(), elem, zone); err != nil {

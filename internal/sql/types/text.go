@@ -67,6 +67,9 @@ func AppendText(dst []byte, t Type, v Value, zone *time.Location) []byte {
 		if t.IsVector() {
 			return appendVector(dst, v.Array())
 		}
+		if v.FirstSubscript() == 0 {
+			dst = append(strconv.AppendInt(append(dst, "[0:"...), int64(len(v.Array())-1), 10), "]="...)
+		}
 		return appendArray(dst, t.Elem(), v.Array(), zone)
 	case KindRow:
 		return v.Row().appendText(dst, zone)

@@ -39,7 +39,7 @@ const (
 type Value struct {
 	_    [0]func() // == would compare addresses: use Compare
 	p    unsafe.Pointer
-	n    int64 // the number itself, or the length of what p points to
+	n    int64 // the number itself, or the length of what p points to, which is negative if that is an array from 0
 	kind Kind
 }
 
@@ -137,7 +137,32 @@ func NewArray(elems []Value) Value {
 }
 
 // Array returns an array's elements, which the caller must not change.
-func (v Value) Array() []Value { return unsafe.Slice((*Value)(v.pointer(KindArray)), v.n) }
+func (v Value) Array() []Value { return unsafe.Slice((*Value)(v.pointer(KindArray)), max(v.n, -v.n)) }
+
+// FromZero returns the array with 0 for its first subscript, as a trigger's arguments have. Only subscripts
+// and its text show that: it is compared and stored as any other.
+func (v Value) FromZero() Value {
+	if v.kind == KindArray {
+		v.n = min(v.n, -v.n)
+	}
+	return v
+}
+
+// FirstSubscript returns 0 for an array that is FromZero, and 1 for any other value.
+func (v Value) FirstSubscript() int {
+	if v.kind == KindArray && v.n < 0 {
+		return 0
+	}
+	return 1
+}
+
+// NumberedLike returns the array with the first subscript of another.
+func (v Value) NumberedLike(other Value) Value {
+	if other.FirstSubscript() == 0 {
+		return v.FromZero()
+	}
+	return v
+}
 
 func (v Value) pointer(kind Kind) unsafe.Pointer {
 	if v.kind != kind {

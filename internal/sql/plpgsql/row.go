@@ -1,0 +1,104 @@
+package plpgsql
+
+import (
+	"slices"
+
+	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/types"
+)
+
+// A record and a function's result have a slot for each field, but an expression gives a row as one value.
+// Whatever its form, it is evaluated once and then taken apart. A row that is NULL is not a row of NULLs.
+
+// rowAssignment compiles the assignment of an expression to a record.
+func (c *compiler) rowAssignment(v *variable, text string) action {
+	unit, targets := c.unit, []*variable{v}
+	if c.late {
+		value, clear := c.anyValue(text), v.clear()
+		return func(f *exec.Frame) signal {
+			row := lateRow(value(f))
+			if row == nil {
+				return clear(f)
+			}
+			storeLate(f, unit, targets, row.Fields, row.Values)
+			return proceed
+		}
+	}
+	source := c.selecting(text)
+	return deferred(func() func(*exec.Frame) signal {
+		s := c.statement(source)
+		whole := s.Spread()
+		fields, run := c.storer(s, targets), s.Bind(func(*exec.Frame) bool { return false })
+		clear := v.clear()
+		return func(f *exec.Frame) signal {
+			if run(f); f.Count == 0 || f.Slots[whole].IsNull() {
+				return clear(f)
+			}
+			fields.store(f, true)
+			return proceed
+		}
+	})
+}
+
+// yieldRow is yield for an expression that gives a row.
+func (c *compiler) yieldRow(text string) exec.Step {
+	unit, def := c.unit, c.def
+	nulls := c.yield(slices.Repeat([]exec.Expr{func(*exec.Frame) types.Value { return types.Null }}, len(def.Results)))
+	yieldNull := func(f *exec.Frame) bool {
+		nulls(f)
+		f.HasRow = false
+		return true
+	}
+	switch {
+	case isNullLiteral(text):
+		return yieldNull
+	case c.late:
+		value := c.anyValue(text)
+		return func(f *exec.Frame) bool {
+			row := lateRow(value(f))
+			if row == nil {
+				return yieldNull(f)
+			}
+			yieldLate(f, unit, def, &result{fields: row.Fields, rows: [][]types.Value{slices.Clone(row.Values)}}, builtin.PLAssignment)
+			return true
+		}
+	}
+	source := c.selecting(text)
+	return deferred(func() func(*exec.Frame) bool {
+		s := c.statement(source)
+		return s.Bind(c.yieldSpread(s, builtin.PLAssignment))
+	})
+}
+
+// yieldSpread is yieldRows for a statement whose one column is a row.
+func (c *compiler) yieldSpread(s *plan.Statement, context builtin.Context) exec.Step {
+	whole := s.Spread()
+	yield := c.yieldRows(s, context)
+	return func(f *exec.Frame) bool {
+		yield(f)
+		f.HasRow = !f.Slots[whole].IsNull()
+		return true
+	}
+}
+
+// lateRow returns the row that a value is, or nil if it is NULL.
+func lateRow(v types.Value, t types.Type) *types.Row {
+	if v.IsNull() {
+		return nil
+	}
+	plan.RequireRow(t)
+	return v.Row()
+}
+
+// selecting returns the query whose one column is an expression.
+func (c *compiler) selecting(text string) *parse.Statement {
+	source := parseSQL("SELECT " + text)
+	if len(source.Node.GetSelectStmt().GetTargetList()) == 0 {
+		fail.With(parse.SyntaxError, "missing expression at or near %q", c.peek().Text)
+	}
+	return source
+}
