@@ -188,6 +188,9 @@ func (c *compiler) returnStatement() action {
 // PL/pgSQL's, its mistakes are all errors at once.
 func (c *compiler) sqlBody() func(f *exec.Frame) {
 	statements, void := fail.Must(parse.Parse(c.def.Body)), c.def.ReturnsVoid()
+	if len(statements) == 0 && !void {
+		fail.With("42P13", "return type mismatch in function %s: it has no statement", c.def.Name)
+	}
 	var steps []exec.Step
 	for i, source := range statements {
 		if void || i < len(statements)-1 {
