@@ -17,7 +17,7 @@ import (
 	"tidewater/internal/status"
 )
 
-const abandonWarning = `The cluster waits for %s, because %s restarted, and a node cannot tell whether its own disk is old.
+const abandonWarning = `The cluster waits for %s, because %s.
 
 By going on you vouch that every disk that is left is the one that its node last wrote.
   - If that is so, nothing is lost: the nodes within reach have every row and every acknowledged commit.
@@ -46,10 +46,11 @@ func (c *Client) Abandon(ctx context.Context, targets []string, sure bool, out i
 	if err != nil {
 		return err
 	}
-	if wait := report.Awaits; wait.Quorum {
+	wait := report.Awaits
+	if wait.Quorum {
 		fmt.Fprintf(out, quorumWarning, wait.What, join(nodes))
 	} else {
-		fmt.Fprintf(out, abandonWarning, wait.What, join(wait.Restarted), join(nodes))
+		fmt.Fprintf(out, abandonWarning, wait.What, wait.Cause(), join(nodes))
 	}
 	if !sure {
 		return errors.New("nothing was changed; add --accept-loss to go on")
@@ -65,6 +66,10 @@ func (c *Client) Abandon(ctx context.Context, targets []string, sure bool, out i
 		}
 		if report, err = c.Status(ctx); err != nil {
 			return err
+		}
+		if report.Awaits != nil && report.Awaits.Quorum && !wait.Quorum {
+			return errors.New("the cluster has taken up an earlier decision, under which those nodes were enough to commit; " +
+				"run the command again to see what could be lost")
 		}
 		marked := !slices.ContainsFunc(nodes, func(id cluster.NodeID) bool { return report.Member(id).State != status.Abandoned })
 		if marked && report.Health != status.Unavailable {

@@ -42,9 +42,25 @@ type Status struct {
 	Pins    Pins
 	// Contended are the families of tables that its adjudicator would have gathered.
 	Contended []keys.Table
+	// Wants is what its cluster file says.
+	Wants Placement
 	// Links has an element for each node that it hears.
 	Links   []Link
 	Figures Figures
+}
+
+// Placement is the settings by which roles and rows are placed, as in config.Cluster.
+type Placement struct {
+	Spread       bool
+	Adjudicators int
+	SecondCopies string
+}
+
+// Fields implements wire.Value.
+func (p *Placement) Fields(c *wire.Codec) {
+	wire.Bool(c, &p.Spread)
+	wire.Int(c, &p.Adjudicators)
+	wire.String(c, &p.SecondCopies)
 }
 
 // Unwell reports whether the node has a fault that makes it a bad choice for a role.
@@ -290,6 +306,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Slice(c, &s.Logged)
 	wire.Slice(c, (*[]Pin)(&s.Pins))
 	wire.Each(c, &s.Contended, wire.Int[keys.Table])
+	s.Wants.Fields(c)
 	wire.Slice(c, &s.Links)
 	s.Figures.Fields(c)
 }

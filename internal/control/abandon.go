@@ -18,12 +18,14 @@ import (
 // epochs, that the rest have gone on without. So it is shunned until it shows its new
 // generation, which only a blank disk takes on.
 
-// Wait is why a cluster commits nothing although two of its sites are in touch.
+// Wait is why a cluster commits nothing, or can change no role, although two of its sites are in touch.
 type Wait struct {
 	// Nodes are out of reach, and needed.
 	Nodes []cluster.NodeID
 	// Restarted are the nodes within reach whose disks are in doubt.
 	Restarted []cluster.NodeID
+	// LogsRun says that each log has its adjudicator and a quorum, and only the council is stuck.
+	LogsRun bool
 	// Abandonable says that the rest could go on without Nodes, on an operator's word.
 	Abandonable bool
 	// Quorum says that Nodes were enough to commit, so that no other node need have what they acknowledged.
@@ -32,13 +34,13 @@ type Wait struct {
 	Stranded int
 }
 
-// Awaited returns what the cluster waits for, or nil if it commits or can get there by itself.
+// Awaited returns what the cluster waits for, or nil if it needs nobody who is out of reach.
 func Awaited(view *cluster.View) *Wait {
 	epoch := view.Epoch
 	stopped := func(l cluster.Log) bool {
 		return !view.Running(l.Adjudicator()) || !epoch.Quorum(l.Voters).Commits(view.Running)
 	}
-	if !slices.ContainsFunc(epoch.Logs, stopped) {
+	if epoch.Number == 0 {
 		return nil
 	}
 	alive := func(p cluster.Process) bool { return view.Peer(p.Node).Alive }
@@ -52,7 +54,7 @@ func Awaited(view *cluster.View) *Wait {
 			needed = slices.Concat(needed, slices.Concat(log.VoterSets()...))
 		}
 	}
-	w := new(Wait)
+	w := &Wait{LogsRun: !slices.ContainsFunc(epoch.Logs, stopped)}
 	for _, p := range needed {
 		if !alive(p) {
 			w.Nodes = appendNew(w.Nodes, p.Node)
@@ -63,14 +65,30 @@ func Awaited(view *cluster.View) *Wait {
 	if len(w.Nodes) == 0 {
 		return nil
 	}
-	for i := range epoch.Logs {
-		w.Quorum = w.Quorum || !epoch.Blocks(&epoch.Logs[i], alive)
-	}
-	w.Stranded = stranded(view, nil)
-	w.Abandonable = cluster.Majority(epoch.Council, alive) && w.Stranded == 0
+	absent := func(p cluster.Process) bool { return !alive(p) }
+	unseen := func(l cluster.Log) bool { return !slices.ContainsFunc(slices.Concat(l.VoterSets()...), alive) }
+	w.Quorum, w.Stranded = couldCommit(epoch, absent), stranded(view, nil)
+	w.Abandonable = !cluster.Majority(epoch.Council, absent) && !slices.ContainsFunc(epoch.Logs, unseen) && w.Stranded == 0
 	slices.Sort(w.Nodes)
 	slices.Sort(w.Restarted)
 	return w
+}
+
+// couldCommit reports whether some voters are enough to make an entry of some log durable.
+func couldCommit(epoch *cluster.Epoch, among func(cluster.Process) bool) bool {
+	return slices.ContainsFunc(epoch.Logs, func(l cluster.Log) bool {
+		return !epoch.Blocks(&l, func(p cluster.Process) bool { return !among(p) })
+	})
+}
+
+// reconsiderAbandoning forgets the requests to abandon nodes if the next revision, which was proposed before them, has made those
+// nodes a quorum. They may have committed under it, and the operator has been told that nothing would be lost.
+func (c *Control) reconsiderAbandoning(next *cluster.Epoch) {
+	shunned := c.shunned()
+	among := func(p cluster.Process) bool { return slices.Contains(shunned, p.Node) }
+	if couldCommit(next, among) && !couldCommit(c.epoch, among) {
+		c.wishes = slices.DeleteFunc(c.wishes, func(w wish) bool { return w.Change == Abandon })
+	}
 }
 
 // stranded counts the buckets that would be lost for good with the nodes that are out of reach, and with some more. Logs are

@@ -150,6 +150,7 @@ func (c *Control) adopt(next *cluster.Epoch) {
 	if next.Number > c.epoch.Number {
 		c.epochWatch, news = epochWatch{began: now, moved: now}, "a new epoch has begun"
 	}
+	c.reconsiderAbandoning(next)
 	c.epoch, c.steward = next, steward{adopted: now}
 	c.note(next.Owner())
 	c.home = c.homeVoters()

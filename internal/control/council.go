@@ -37,6 +37,8 @@ type council struct {
 	// without are the members whose testimony it does without, and vouched says that this is on an operator's word.
 	without []cluster.NodeID
 	vouched bool
+	// standIn is the Raft id of an abandoned member that is taken to agree to everything, or 0.
+	standIn uint64
 	// deaf is a member whose Raft messages it ignores, since another has recovered its seat without that one.
 	// deafened is when it last promised that.
 	deaf     cluster.NodeID
@@ -152,8 +154,8 @@ func isIgnored(view *cluster.View, node cluster.NodeID) bool {
 // off gives up its peers one by one, and must not end the epoch for the sake of the first.
 func (s *council) hearsMajority(view *cluster.View) bool {
 	prompt := 0
-	for _, member := range s.members {
-		if peer := view.Peer(member.Node); peer.Alive && !peer.Quiet {
+	for i, member := range s.members {
+		if peer := view.Peer(member.Node); peer.Alive && !peer.Quiet || uint64(i+1) == s.standIn {
 			prompt++
 		}
 	}
@@ -165,7 +167,7 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 	if s == nil || s.raft == nil || m.From-1 >= uint64(len(s.members)) || s.members[m.From-1].Node != from.Node {
 		return
 	}
-	if from.Node == s.deaf {
+	if from.Node == s.deaf || s.standIn != 0 && slices.Contains(s.without, from.Node) {
 		return
 	}
 	before := s.raft.BasicStatus()
@@ -315,6 +317,7 @@ func (c *Control) finishReady(s *council, ready raft.Ready) {
 		}
 	}
 	s.raft.Advance(ready)
+	s.answerAsStandIn(ready.Messages)
 }
 
 func (c *Control) sendCouncil(messages []raftpb.Message) {

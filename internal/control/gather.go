@@ -11,7 +11,7 @@ import (
 // gatherTables gives the tables that adjudicators report as contended to the one among them at which
 // commits wait least. That is needed only where holds cross between sites.
 func (p *planner) gatherTables() {
-	if p.settings.Placement != "spread" {
+	if !p.wants.Spread {
 		return
 	}
 	var contended []keys.Table

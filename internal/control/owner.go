@@ -73,7 +73,7 @@ func (c *Control) mayAdopt(next *cluster.Epoch) bool {
 		return true
 	}
 	if c.refused = true; c.complain.Due(c.env.Now(), complainEvery) {
-		c.env.Logger().Error("an operator has abandoned or removed this node, and the cluster has gone on without it; " +
+		c.env.Logger().Error("an operator has abandoned this node, or removed it, and the cluster has gone on without it; " +
 			"stop it, empty its data folder, and start it again")
 	}
 	return false

@@ -65,6 +65,7 @@ type planner struct {
 	now   time.Duration
 	scope scope
 	next  *cluster.Epoch
+	wants cluster.Placement
 	// sites are those with a node alive, and voting also those that were lost only lately.
 	sites, voting []cluster.Site
 	// trips caches directTrip.
@@ -80,7 +81,7 @@ type planner struct {
 // plan returns the next placement.
 func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) change {
 	p := &planner{
-		Control: c, view: view, now: now, scope: scope, trips: map[[2]cluster.Site]time.Duration{},
+		Control: c, view: view, now: now, scope: scope, wants: commonPlacement(view), trips: map[[2]cluster.Site]time.Duration{},
 		next: &cluster.Epoch{Generation: c.epoch.Generation, Members: slices.Clone(c.epoch.Members)}, free: scope == endEpoch || now >= c.began+leastLife,
 	}
 	if c.epoch.Number == 0 {
@@ -114,6 +115,22 @@ func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) chang
 		p.placeStores(site)
 	}
 	return change{p.next, p.reason, ends}
+}
+
+// commonPlacement returns the fewest adjudicators and the most copies that any node within reach wants. Their cluster
+// files differ while a setting is being changed, and members of the council that each went by their own would undo each other's plans.
+func commonPlacement(view *cluster.View) cluster.Placement {
+	byCopies := []string{"nowhere", "home", "everywhere"}
+	common := view.Self().Status.Wants
+	for i := range view.Peers {
+		if wants := &view.Peers[i].Status.Wants; view.Peers[i].Alive {
+			common.Spread, common.Adjudicators = common.Spread && wants.Spread, min(common.Adjudicators, wants.Adjudicators)
+			if slices.Index(byCopies, wants.SecondCopies) > slices.Index(byCopies, common.SecondCopies) {
+				common.SecondCopies = wants.SecondCopies
+			}
+		}
+	}
+	return common
 }
 
 // leaders returns an epoch's adjudicators.
@@ -253,8 +270,8 @@ func (p *planner) fit(site cluster.Site, enough grade) []cluster.Process {
 func (p *planner) adjudicators(ending bool) []cluster.Process {
 	fit, count := p.fit("", healthy), keys.Buckets
 	p.next.Fled = slices.ContainsFunc(leaders(p.epoch), func(old cluster.Process) bool { return p.grade(old.Node) == sluggish })
-	if p.settings.Placement != "spread" {
-		fit, count = p.fit(p.home(fit, ending), healthy), max(p.settings.Adjudicators, 1)
+	if !p.wants.Spread {
+		fit, count = p.fit(p.home(fit, ending), healthy), max(p.wants.Adjudicators, 1)
 	}
 	var chosen []cluster.Process
 	for i := range p.epoch.Logs {

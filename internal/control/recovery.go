@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"tidewater/internal/actor"
 	"tidewater/internal/cluster"
 )
@@ -42,14 +44,59 @@ func (c *Control) chooseWitnesses(view *cluster.View, now time.Duration) {
 		return
 	}
 	lapsed := s.vouched && slices.ContainsFunc(s.without, func(node cluster.NodeID) bool { return !vouched || !slices.Contains(without, node) })
-	if lapsed && s.members[s.self-1] != c.board.Self {
-		if s.saving {
-			return
-		}
-		s.raft = nil // A seat that rests on an operator's word is in doubt once more.
+	// A seat that rests on an operator's word is in doubt once more.
+	doubted := lapsed && s.members[s.self-1] != c.board.Self
+	standIn := s.standInFor(without, vouched)
+	switch {
+	case !doubted && standIn == s.standIn:
+	case s.saving:
+		return
+	case doubted:
+		s.raft = nil
+	case s.raft != nil:
+		s.start(s.state) // What it has counted of the absent half must not be added to the stand-in's word.
 	}
-	s.without, s.vouched = without, vouched
+	s.without, s.vouched, s.standIn = without, vouched, standIn
 	clear(s.testimonies)
+}
+
+// An operator may abandon just half of a council, as when one of the two sites that vote is lost. The rest are no
+// majority, but every majority has one of them. So if all of them agree, that is as good. Raft is made to see it
+// so by a stand-in: one abandoned member is taken to agree to everything, and the others are not listened to.
+
+// standInFor returns the Raft id of the stand-in, or 0 unless exactly half of the members are abandoned.
+func (s *council) standInFor(without []cluster.NodeID, vouched bool) (id uint64) {
+	abandoned := 0
+	for i, member := range s.members {
+		if vouched && slices.Contains(without, member.Node) {
+			abandoned, id = abandoned+1, uint64(i+1)
+		}
+	}
+	if 2*abandoned != len(s.members) {
+		return 0
+	}
+	return id
+}
+
+// answerAsStandIn grants those of the messages that are for the stand-in.
+func (s *council) answerAsStandIn(messages []raftpb.Message) {
+	for _, m := range messages {
+		answer := raftpb.Message{From: m.To, To: m.From, Term: m.Term}
+		switch {
+		case m.To != s.standIn:
+			continue
+		case m.Type == raftpb.MsgVote:
+			answer.Type = raftpb.MsgVoteResp
+		case m.Type == raftpb.MsgApp:
+			answer.Type, answer.Index = raftpb.MsgAppResp, m.Index+uint64(len(m.Entries))
+		default:
+			continue
+		}
+		led := s.leads()
+		if _ = s.raft.Step(answer); !led && s.leads() {
+			skipProbes(s.raft, len(s.members))
+		}
+	}
 }
 
 // agreesTo reports whether this member stops listening to those that an inquiry leaves out. Short of an

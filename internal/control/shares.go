@@ -34,8 +34,8 @@ func (p *planner) placeStores(site cluster.Site) {
 // hand it their transactions when they lack a store, and it has nobody to hand them to. A site that is home only
 // during a short fault is spared the copying.
 func (p *planner) wantsSecondCopies(site cluster.Site, has bool) bool {
-	if p.settings.SecondCopies != "home" || p.settings.Placement == "spread" {
-		return p.settings.SecondCopies == "everywhere"
+	if p.wants.SecondCopies != "home" || p.wants.Spread {
+		return p.wants.SecondCopies == "everywhere"
 	}
 	if site == p.next.SiteOf(p.next.Logs[0].Adjudicator().Node) {
 		return has || p.epoch.Number == 0 || p.now > p.began+p.settings.RepairAfter

@@ -29,6 +29,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(),
 		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: *c.board.Accuses.Load(), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(),
+		Wants: cluster.Placement{Spread: c.settings.Placement == "spread", Adjudicators: c.settings.Adjudicators, SecondCopies: c.settings.SecondCopies},
 	}
 	if status.Logged = *c.board.Logged.Load(); inRevision(&c.board.HistoryWhole) {
 		status.History = cluster.HistoryWhole

@@ -1,7 +1,6 @@
 package status
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,20 +34,30 @@ type Awaits struct {
 	Stranded    int              `json:"stranded_buckets"`
 }
 
-func (a *Awaits) explain() string {
-	if a.Stranded > 0 {
-		return fmt.Sprintf("The cluster does not commit, and waits for %s, since no disk within reach has the present rows of %d of the %d buckets. Bring it back.",
-			a.What, a.Stranded, keys.Buckets)
-	}
-	if !a.Abandonable {
-		return fmt.Sprintf("The cluster does not commit, and waits for %s, since too few of the nodes that decide on roles are within reach. Bring it back.", a.What)
+// Cause says why the nodes within reach cannot go on by themselves.
+func (a *Awaits) Cause() string {
+	if len(a.Restarted) == 0 {
+		return "too few of the nodes that vote are within reach"
 	}
 	var restarted []string
 	for _, node := range a.Restarted {
 		restarted = append(restarted, string(node))
 	}
-	return fmt.Sprintf("The cluster does not commit, and waits for %s. That is because %s restarted, and nobody within reach can tell whether a disk is old. "+
-		"Bring it back, or if it is lost for good see `tidewater member abandon --help`.", a.What, cmp.Or(list(restarted, "and"), "some node"))
+	return list(restarted, "and") + " restarted, and nobody within reach can tell whether a disk is old"
+}
+
+func (a *Awaits) explain(commits bool) string {
+	state := "The cluster does not commit, and waits for " + a.What
+	if commits {
+		state = "The cluster commits, but can move no role and take back no node that restarts, and waits for " + a.What
+	}
+	switch {
+	case a.Stranded > 0:
+		return fmt.Sprintf("%s, since no disk within reach has the present rows of %d of the %d buckets. Bring it back.", state, a.Stranded, keys.Buckets)
+	case !a.Abandonable:
+		return state + ", since too few of the nodes that decide on roles are within reach. Bring it back."
+	}
+	return fmt.Sprintf("%s. That is because %s. Bring it back, or if it is lost for good see `tidewater member abandon --help`.", state, a.Cause())
 }
 
 // Health is the verdict in a word.
@@ -83,7 +92,13 @@ func (r *Report) judge(view *cluster.View) Verdict {
 			"The other two sites go on if they reach each other.", r.Node)
 	case wait != nil:
 		v.Awaits = &Awaits{wait.Describe(view), wait.Nodes, wait.Restarted, wait.Abandonable, wait.Quorum, wait.Stranded}
-		v.Summary = v.Awaits.explain()
+		if v.Summary = v.Awaits.explain(serves && wait.LogsRun); serves && wait.LogsRun {
+			v.Health = Degraded
+			v.foresee(view)
+		}
+	case !serves && len(neededDisks(view)) > 0:
+		v.Summary = fmt.Sprintf("The cluster does not commit, and waits for the disk of %s, since too few of the nodes that decide on roles can write. "+
+			"Make room there, or stop a node whose disk has failed.", list(neededDisks(view), "or"))
 	case !serves || !outlasts(view, func(*cluster.Peer) bool { return false }):
 		v.Summary = "The cluster does not commit. That lasts a few seconds in a fail-over. " +
 			"If it lasts longer, the others cannot safely go on without the nodes that are out of reach: " +
@@ -96,6 +111,20 @@ func (r *Report) judge(view *cluster.View) Verdict {
 		}
 	}
 	return v
+}
+
+// neededDisks returns the members of the council whose disks are slow or full, if it has no majority without them.
+func neededDisks(view *cluster.View) (nodes []string) {
+	well := func(member cluster.Process) bool {
+		peer := view.Peer(member.Node)
+		return peer.Alive && !peer.Status.SlowDisk
+	}
+	for _, member := range view.Epoch.Council {
+		if view.Peer(member.Node).Alive && !well(member) && !cluster.Majority(view.Epoch.Council, well) {
+			nodes = append(nodes, string(member.Node))
+		}
+	}
+	return nodes
 }
 
 // foresee tries the loss of each site and of each node.

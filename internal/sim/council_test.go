@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/control"
+	"tidewater/internal/status"
+	"tidewater/internal/transport"
+	"tidewater/internal/wire"
+)
+
+// insist repeats the request to abandon some nodes, as the operator's command does, until they are marked.
+func (s *stage) insist(at *machine, lost ...*machine) {
+	s.within(15*time.Second, "the status offers to abandon them", func() bool {
+		awaits := at.report().Awaits
+		return awaits != nil && awaits.Abandonable && !awaits.Quorum
+	})
+	unmarked := func(m *machine) bool { return !s.record.epoch().Member(m.id).Abandoned }
+	for tries := 0; slices.ContainsFunc(lost, unmarked); tries++ {
+		s.expect(tries < 40, "they are abandoned; the council is %v", s.record.epoch().Council)
+		for _, m := range lost {
+			s.ask(at, control.Abandon, m)
+		}
+		s.runFor(500 * ms)
+	}
+	s.runFor(3 * time.Second)
+}
+
+func destroy(machines ...*machine) {
+	for _, m := range machines {
+		m.kill()
+		m.disk = newDisk()
+	}
+}
+
+// Central crashes, and east proposes to go on without it. West is lost for good before it hears of that, and central
+// comes back. The recovered seats must first decide the old proposal, of whose council west is half.
+func TestAbandonDoesNotEndInADeadCouncil(t *testing.T) {
+	script(t, func(s *stage) {
+		s.commit(s.west, credit(1))
+		central, west := s.site(1), s.site(2)
+		for _, m := range central {
+			m.kill()
+		}
+		proposed := false
+		heal := s.hinder(hindrance{from: s.site(0), to: west, loss: 1, only: func(e *transport.Envelope) bool {
+			proposed = proposed || nameOf(e.Message) == "councilMessage" && len(wire.Append(nil, e)) > 300
+			return proposed
+		}})
+		s.within(5*time.Second, "east proposes", func() bool { return proposed })
+		destroy(west...)
+		heal()
+		for _, m := range central {
+			m.start()
+		}
+		s.runFor(3 * time.Second)
+		s.insist(s.east, west...)
+		s.commit(s.east, credit(1))
+		s.startAll()
+	}, threeNodes, coarse, func(s *shape) { s.refuses = true })
+}
+
+// Central has been away for long, and has no vote. West is lost, and central comes back. East has every commit.
+func TestOneOfTwoVotingSitesCanBeAbandoned(t *testing.T) {
+	for nodes := 1; nodes <= 3; nodes++ {
+		for _, eastRestarts := range []bool{false, true} {
+			script(t, func(s *stage) {
+				for _, m := range s.site(1) {
+					m.kill()
+				}
+				s.runFor(8 * time.Second)
+				s.commit(s.west, credit(1))
+				destroy(s.site(2)...)
+				if eastRestarts {
+					s.restartSite(0)
+				}
+				for _, m := range s.site(1) {
+					m.start()
+				}
+				stuck := s.record.epoch()
+				s.runFor(5 * time.Second)
+				s.expect(s.record.epoch() == stuck, "nothing is decided without an operator")
+				s.insist(s.central, s.site(2)...)
+				s.commit(s.central, credit(1))
+				s.startAll()
+			}, coarse, func(s *shape) { s.nodes, s.refuses = [...]int{nodes, nodes, nodes}, true })
+		}
+	}
+}
+
+// West is away, and a seat in each other site restarts. The log's adjudicator and a quorum of its voters run on.
+func TestStatusNamesWhatAStuckCouncilWaitsFor(t *testing.T) {
+	for _, seat := range []int{0, 2} {
+		script(t, func(s *stage) {
+			restarted, asked := only(s.voters(0)[seat], s.voters(1)[2]), s.voters(0)[1]
+			destroy(s.site(2)...)
+			s.runFor(2 * time.Second)
+			for _, m := range restarted {
+				m.kill()
+				m.start()
+			}
+			s.runFor(5 * time.Second)
+			report := asked.report()
+			s.expect(report.Awaits != nil && report.Awaits.What == "site west", "the status waits for west: %s", report.Summary)
+			if seat == 2 {
+				s.commit(asked, credit(1))
+				s.expect(report.Health == status.Degraded, "it does not deny that the cluster commits: %s", report.Summary)
+			}
+			s.insist(asked, s.site(2)...)
+			for _, m := range restarted {
+				s.commit(m, credit(1))
+			}
+			s.startAll()
+		}, threeNodes, coarse)
+	}
+}
+
+// Central has lost its vote, and then west's disk fills.
+func TestStatusNamesAFullDiskThatTheCouncilNeeds(t *testing.T) {
+	script(t, func(s *stage) {
+		s.central.kill()
+		s.runFor(8 * time.Second)
+		s.west.full = true
+		s.central.start()
+		s.runFor(5 * time.Second)
+		s.expect(strings.Contains(s.east.report().Summary, "waits for the disk of west-1"), "the status names it: %s", s.east.report().Summary)
+		s.west.full = false
+	}, coarse)
+}
+
+// The cluster file is being changed, and only one site's nodes have been restarted with the new one.
+func TestNodesThatDisagreeOnPlacementKeepTheEpoch(t *testing.T) {
+	for _, change := range []func(*shape){func(s *shape) { s.settings.Adjudicators = 2 }, spread, func(s *shape) { s.settings.SecondCopies = "nowhere" }} {
+		script(t, func(s *stage) {
+			change(&s.shape)
+			s.restartSite(0)
+			s.runFor(15 * time.Second)
+			settled := s.record.epoch()
+			s.runFor(15 * time.Second)
+			s.expect(s.record.epoch() == settled, "nothing more is decided, but: %s", s.record.epoch().Reason)
+		}, twoNodes, coarse)
+	}
+}

@@ -1,0 +1,13 @@
+# The cluster needed a lost site, did not say so, and refused to abandon it
+
+- **Kind:** hang
+- **State:** mended
+- **Test:** `TestStatusNamesWhatAStuckCouncilWaitsFor` and `TestStatusNamesAFullDiskThatTheCouncilNeeds` in `internal/sim`
+
+**How it showed.** West was lost, and a node each of east and central restarted together. The council had no majority that could vote. Status awaited nothing, and `member abandon` said that the cluster waits for no node.
+
+**Cause.** `Awaited` looked at the council only if a log had lost its adjudicator or its quorum.
+
+**Fix.** It looks at the council in any case. Status names the site, and says whether commits go on meanwhile. It also names the full disks without which the council has no majority.
+
+**Cost.** None.

@@ -1,0 +1,14 @@
+# After a power loss everywhere, two machines that stay down need an operator
+
+- **Kind:** hang
+- **State:** not a bug
+- **Test:** `TestAbandonTwoNodesAfterAPowerLoss` in `internal/sim`
+
+**How it showed.** Seven of nine nodes come back on good disks, and commit nothing until the other two return or are abandoned.
+
+**Cause.** Some site has neither of the two, and its three seats with theirs are five of nine. Those five may have decided a revision while the other four were cut off, and committed under it. If that site's disks
+were then put back from a copy, which the promises allow, the seven see exactly what they would see had nothing happened. So no rule can go on in the one case and wait in the other, and to go on would lose acknowledged commits.
+
+**Fix.** None is possible. The contract says that the cluster waits when it is in doubt whether a disk is old. Status names the two nodes, and `member abandon` goes on without them.
+
+**Cost.** None.
