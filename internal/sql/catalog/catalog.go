@@ -41,7 +41,22 @@ type Catalog struct {
 	Settings   []Setting        `json:",omitempty"`
 	// System has the grants on the cluster's own objects.
 	System map[string]Grants `json:",omitempty"`
+	// Naming says how the texts name things.
+	Naming Naming `json:",omitempty"`
 }
+
+// Naming is a way in which stored texts name functions. A catalog that has an earlier one is converted before it is used.
+type Naming uint8
+
+// The ways, of which the first was not yet recorded.
+const (
+	// BySchema has the schema and the name of a user's function, which leaves its overloads to chance.
+	BySchema Naming = iota
+	// Bare has only the name, as it was written when a cluster had one schema.
+	Bare
+	// ByOID has its OID too.
+	ByOID
+)
 
 // Table is a table with its constraints and indexes.
 type Table struct {
@@ -158,7 +173,9 @@ type Function struct {
 	Grants   Grants `json:",omitempty"`
 	Language string
 	Body     string
-	Args     []Param `json:",omitempty"`
+	// Bound says that the body was written as RETURN, and is stored as a view's query is.
+	Bound bool    `json:",omitempty"`
+	Args  []Param `json:",omitempty"`
 	// Results has the output parameters, or the columns of a table's row, or one nameless value.
 	Results []Param
 	// Outputs says that Results are parameters, which the body sees as variables.
@@ -232,7 +249,7 @@ func (f *Function) ReturnsRow() bool {
 
 // Empty returns the catalog of a new cluster.
 func Empty() *Catalog {
-	return &Catalog{NextID: keys.FirstUserTable, NextOID: types.FirstUserOID, Databases: firstDatabases(), System: map[string]Grants{StatusFunction: {}}}
+	return &Catalog{NextID: keys.FirstUserTable, NextOID: types.FirstUserOID, Databases: firstDatabases(), System: map[string]Grants{StatusFunction: {}}, Naming: ByOID}
 }
 
 // Encode returns the stored form of a Catalog or a Table.

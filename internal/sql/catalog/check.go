@@ -82,6 +82,13 @@ func (k *checker) checkObjects() {
 	}
 	for _, t := range k.Tables {
 		k.tables[t.OID] = t
+		// A view may depend on a key or an index, and so on its table.
+		if t.KeyOID != 0 {
+			k.objects[t.KeyOID] = t.Object()
+		}
+		for _, index := range t.Indexes {
+			k.objects[index.OID] = t.Object()
+		}
 	}
 }
 
@@ -175,6 +182,9 @@ func (k *checker) checkView(v *View) {
 }
 
 func (k *checker) checkFunction(f *Function) {
+	if f.Bound {
+		k.checkTexts(f.Object(), "its body", f.Body)
+	}
 	for _, p := range slices.Concat(f.Args, f.Results) {
 		k.checkType(f.Object(), p.Type)
 		k.checkTexts(f.Object(), "a parameter", p.Default)

@@ -137,13 +137,19 @@ func (c *Catalog) upgrade() {
 	if c.Databases != nil {
 		return
 	}
-	c.Databases = firstDatabases()
+	c.Databases, c.Naming = firstDatabases(), Bare
 	only := c.Databases[0]
 	for name, place := range map[string]*Grants{
 		"database tidewater": &only.Grants, "schema public": &only.Schemas[0].Grants, "function tidewater.changes": &only.FeedGrants,
 	} {
 		if grants, changed := c.System[name]; changed {
 			*place = grants
+		}
+	}
+	// TEMPORARY permitted nothing then, so nobody chose to give it.
+	for role := range only.Grants {
+		if only.Grants[role] &^= Temporary; only.Grants[role] == 0 {
+			delete(only.Grants, role)
 		}
 	}
 	status := Grants{}
@@ -154,6 +160,8 @@ func (c *Catalog) upgrade() {
 	}
 	for _, f := range c.Functions {
 		f.Namespace = Namespace{DefaultDatabaseOID, PublicSchema}
+		// SET search_path was accepted and not stored, since a caller had no way to lead a body elsewhere.
+		f.SearchPath = new(PublicSchema + ", " + TempSchema)
 	}
 }
 

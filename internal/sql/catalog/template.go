@@ -8,8 +8,8 @@ import (
 )
 
 // CopyOf returns a catalog that has only the lasting objects of one database, moved to another and
-// numbered anew from c. The tables keep their IDs, and originals has each sequence's source.
-func (c *Catalog) CopyOf(from, to uint32) (copied *Catalog, originals map[*Sequence]*Sequence) {
+// numbered anew from c. The tables keep their IDs, originals has each sequence's source, and renumbered each OID's successor.
+func (c *Catalog) CopyOf(from, to uint32) (copied *Catalog, originals map[*Sequence]*Sequence, renumbered map[uint32]uint32) {
 	copied, originals = Clone(c), map[*Sequence]*Sequence{}
 	for i, s := range copied.Sequences {
 		originals[s] = c.Sequences[i]
@@ -20,7 +20,7 @@ func (c *Catalog) CopyOf(from, to uint32) (copied *Catalog, originals map[*Seque
 	copied.Views, copied.Enums = moved(copied.Views, from, to), moved(copied.Enums, from, to)
 	copied.Extensions, copied.Defaults = moved(copied.Extensions, from, to), moved(copied.Defaults, from, to)
 
-	renumbered := map[uint32]uint32{}
+	renumbered = map[uint32]uint32{}
 	for _, e := range copied.Enums {
 		oid := c.NewEnumOID()
 		renumbered[e.OID], renumbered[e.OID+1] = oid, oid+1
@@ -36,7 +36,7 @@ func (c *Catalog) CopyOf(from, to uint32) (copied *Catalog, originals map[*Seque
 			*oid = renumbered[*oid]
 		}
 	})
-	return copied, originals
+	return copied, originals, renumbered
 }
 
 func moved[T interface{ Object() Object }](list []T, from, to uint32) []T {
@@ -47,7 +47,7 @@ func moved[T interface{ Object() Object }](list []T, from, to uint32) []T {
 	return list
 }
 
-// eachOID visits every OID of, and every reference by OID between, the things in databases. Stored text has none.
+// eachOID visits every OID of, and every reference by OID between, the things in databases. It leaves out those in stored text.
 func (c *Catalog) eachOID(visit func(...*uint32)) {
 	for _, t := range c.Tables {
 		t.eachOID(visit)

@@ -23,7 +23,7 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work r
 	}
 	c.requireNoEvents(t, "ALTER TABLE")
 	oldChecks, oldIndexes, oldKeys := slices.Clone(t.Checks), len(t.Indexes), len(t.ForeignKeys)
-	c.addConstraints(t, c.addColumn(t, def))
+	c.followColumns(t.Name, func() { c.addConstraints(t, c.addColumn(t, def)) })
 	validateKeys := func() {
 		for _, key := range t.ForeignKeys[oldKeys:] {
 			c.validateForeignKey(t, key)
@@ -90,6 +90,12 @@ func (c *Change) dependentsOf(t *catalog.Table, ordinal int) (all []dependent) {
 	for _, v := range c.viewsOf(t, ordinal) {
 		all = append(all, dependent{"view " + v.Name, func() { c.dropView(v) }})
 	}
+	for _, s := range c.storedTexts([]string{t.Name}) {
+		namesIt := func(use catalog.Dependency) bool { return use.OID == t.OID && slices.Contains(use.Columns, ordinal) }
+		if s.Body != nil && slices.ContainsFunc(c.after().Uses(s.Stored, *s.text), namesIt) {
+			all = append(all, s.dependent)
+		}
+	}
 	for _, g := range t.Triggers {
 		if slices.Contains(g.Columns, ordinal) || c.conditionNames(t, g, t.Columns[ordinal].Name) {
 			all = append(all, dependent{"trigger " + g.Name, func() { c.dropTrigger(t, g) }})
@@ -135,12 +141,14 @@ func (c *Change) removeColumn(t *catalog.Table, name string, behavior pg.DropBeh
 			c.dropSequence(s)
 		}
 	}
-	t.Columns, c.gone = slices.Delete(t.Columns, gone, gone+1), append(c.gone, name)
-	for _, ordinal := range c.ordinalsOf(t) {
-		if *ordinal > gone {
-			*ordinal--
+	c.followColumns(t.Name, func() {
+		t.Columns, c.gone = slices.Delete(t.Columns, gone, gone+1), append(c.gone, name)
+		for _, ordinal := range c.ordinalsOf(t) {
+			if *ordinal > gone {
+				*ordinal--
+			}
 		}
-	}
+	})
 }
 
 // ordinalsOf returns every place in the catalog that holds the ordinal of one of a table's columns.
@@ -203,6 +211,11 @@ func (c *Change) retypeColumns(t *catalog.Table, cmds []*pg.AlterTableCmd) {
 		}
 		c.retypeColumn(old, t, i, cmd.Def.GetColumnDef(), &work)
 		retyped = append(retyped, i)
+	}
+	for _, i := range retyped {
+		if !t.Columns[i].Type.Is(old.Columns[i].Type) {
+			c.rebindCalls(t, t.Columns[i].Name)
+		}
 	}
 	work.then = func() {
 		for _, i := range retyped {

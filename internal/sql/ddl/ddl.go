@@ -299,15 +299,16 @@ func verify(schema *plan.Schema, t *catalog.Table) {
 	schema.Validator(t)
 }
 
-// requireIntact refuses a change that has broken an expression in a table's definition.
+// requireIntact refuses a change that has broken an expression in a table's definition. What was broken before does not count.
 func (c *Change) requireIntact(code pgerr.Code, action string) {
 	schema := c.after()
 	for _, t := range c.Catalog.Tables {
 		if t.Database != schema.Database.OID {
 			continue
 		}
-		if err := fail.Try(func() { verify(schema, t) }); err != nil {
-			fail.IfTransient(err)
+		err := fail.Try(func() { verify(schema, t) })
+		fail.IfTransient(err)
+		if err != nil && fail.Try(func() { verify(c.before, c.before.Catalog.TableByOID(t.OID)) }) == nil {
 			e := pgerr.New(code, "cannot %s because other objects depend on it", action)
 			e.Detail = fmt.Sprintf("A default, constraint or index of table %s would fail: %s.", t.Name, pgerr.From(err).Message)
 			fail.Raise(e)

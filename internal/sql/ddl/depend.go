@@ -29,6 +29,11 @@ type storedText struct {
 	dependent
 	plan.Stored
 	text *string
+	// of is the table, the view or the function that has it. view is set if it is a view's query.
+	of   catalog.Object
+	view *catalog.View
+	// madeAs is the OID that was given out when it was written, or 0 if that is not known.
+	madeAs uint32
 }
 
 func without[T comparable](list []T, gone T) []T {
@@ -36,26 +41,37 @@ func without[T comparable](list []T, gone T) []T {
 }
 
 // storedTexts returns those of the database that may mention one of some names.
-func (c *Change) storedTexts(names []string) (all []storedText) {
-	add := func(text *string, stored plan.Stored, name string, drop func()) {
-		if *text != "" && slices.ContainsFunc(names, func(name string) bool { return mayMention(*text, name) }) {
-			all = append(all, storedText{dependent{name, drop}, stored, text})
-		}
-	}
-	database := c.before.Database.OID
+func (c *Change) storedTexts(names []string) []storedText {
+	return slices.DeleteFunc(c.textsIn(c.before.Database.OID), func(s storedText) bool {
+		return !slices.ContainsFunc(names, func(name string) bool { return mayMention(*s.text, name) })
+	})
+}
+
+// textsIn returns all those of a database.
+func (c *Change) textsIn(database uint32) (all []storedText) {
 	for _, t := range c.Catalog.Tables {
 		if t.Database == database {
-			c.tableTexts(t, add)
+			all = append(all, c.textsOf(t)...)
 		}
 	}
 	for _, v := range c.Catalog.Views {
 		if v.Database == database {
-			add(&v.Query, plan.Stored{Query: true}, "view "+v.Name, func() { c.dropView(v) })
+			self := dependent{"view " + v.Name, func() { c.dropView(v) }}
+			all = append(all, storedText{dependent: self, Stored: plan.Stored{Query: true}, text: &v.Query, of: v.Object(), view: v})
 		}
 	}
 	for _, f := range c.Catalog.Functions {
-		for i := 0; f.Database == database && i < len(f.Args); i++ {
-			add(&f.Args[i].Default, plan.Stored{Type: f.Args[i].Type}, "function "+f.Name, func() { c.removeFunction(f) })
+		if f.Database != database {
+			continue
+		}
+		self := dependent{"function " + f.Name, func() { c.removeFunction(f) }}
+		for i, p := range f.Args {
+			if p.Default != "" {
+				all = append(all, storedText{dependent: self, Stored: plan.Stored{Type: p.Type}, text: &f.Args[i].Default, of: f.Object()})
+			}
+		}
+		if f.Bound {
+			all = append(all, storedText{dependent: self, Stored: plan.Stored{Query: true, Body: f}, text: &f.Body, of: f.Object()})
 		}
 	}
 	return all
@@ -74,32 +90,38 @@ func mayMention(text, name string) bool {
 	return strings.ContainsAny(name, `'"\`)
 }
 
-func (c *Change) tableTexts(t *catalog.Table, add func(text *string, stored plan.Stored, name string, drop func())) {
+func (c *Change) textsOf(t *catalog.Table) (all []storedText) {
+	add := func(text *string, stored plan.Stored, madeAs uint32, name string, drop func()) {
+		if *text != "" {
+			all = append(all, storedText{dependent: dependent{name, drop}, Stored: stored, text: text, of: t.Object(), madeAs: madeAs})
+		}
+	}
 	row, of := plan.Stored{Table: t.OID}, " of table "+t.Name
 	for i := range t.Columns {
 		column := &t.Columns[i]
-		add(&column.Default, plan.Stored{Type: column.Type}, "default value for column "+column.Name+of, func() {
+		add(&column.Default, plan.Stored{Type: column.Type}, 0, "default value for column "+column.Name+of, func() {
 			c.cancelSuccessor(t)
 			column.Default = ""
 		})
-		add(&column.Generated, plan.Stored{Table: t.OID, Type: column.Type}, "column "+column.Name+of, func() { c.dropColumnsAlone(t, column.Name) })
+		add(&column.Generated, plan.Stored{Table: t.OID, Type: column.Type}, 0, "column "+column.Name+of, func() { c.dropColumnsAlone(t, column.Name) })
 	}
 	for i, check := range t.Checks {
-		add(&t.Checks[i].Expr, row, "constraint "+check.Name+of, func() {
+		add(&t.Checks[i].Expr, row, check.OID, "constraint "+check.Name+of, func() {
 			c.cancelSuccessor(t)
 			t.Checks = slices.Delete(t.Checks, i, i+1)
 		})
 	}
 	for _, index := range t.Indexes {
 		drop := func() { c.dropIndex(t, index) }
-		add(&index.Where, row, "index "+index.Name, drop)
+		add(&index.Where, row, index.OID, "index "+index.Name, drop)
 		for i := range index.Columns {
-			add(&index.Columns[i].Expr, row, "index "+index.Name, drop)
+			add(&index.Columns[i].Expr, row, index.OID, "index "+index.Name, drop)
 		}
 	}
 	for _, g := range t.Triggers {
-		add(&g.When, plan.Stored{Table: t.OID, OldAndNew: true}, "trigger "+g.Name+of, func() { c.dropTrigger(t, g) })
+		add(&g.When, plan.Stored{Table: t.OID, OldAndNew: true}, 0, "trigger "+g.Name+of, func() { c.dropTrigger(t, g) })
 	}
+	return all
 }
 
 // dropDependents follows the dropping of some objects, which what describes.
@@ -158,20 +180,25 @@ func (c *Change) dangling() *dependent {
 			return &dependent{"function " + f.Name, func() { c.removeFunction(f) }}
 		}
 	}
-	if d := c.brokenText(); d != nil {
+	if d := c.brokenText(exists); d != nil {
 		return d
 	}
 	return c.ofLostType(func(t types.Type) bool { return t.HasEnum() && !exists[t.OID&^1] })
 }
 
-func (c *Change) brokenText() *dependent {
+func (c *Change) brokenText(exists map[uint32]bool) *dependent {
 	texts := c.storedTexts(c.gone)
 	if len(texts) == 0 {
 		return nil
 	}
 	schema := c.after()
 	for _, s := range texts {
-		if whyBroken(schema, s) != nil && !c.wasCircular(s) {
+		if whyBroken(schema, s) != nil && !c.wasBroken(s) {
+			return &s.dependent
+		}
+		// A literal that names a relation, as in currval('ids'), is not looked up until it is reached.
+		lost := func(use catalog.Dependency) bool { return !exists[use.OID] }
+		if strings.Contains(*s.text, "'") && slices.ContainsFunc(c.before.Uses(s.Stored, *s.text), lost) {
 			return &s.dependent
 		}
 	}
@@ -182,6 +209,9 @@ func (c *Change) brokenText() *dependent {
 // lack of memory or a parser's timeout, which says nothing of what the text depends on.
 func whyBroken(schema *plan.Schema, s storedText) error {
 	err := fail.Try(func() { schema.CompileStored(s.Stored, *s.text) })
+	if err != nil && slices.Contains([]pgerr.Code{"54001", "54011"}, pgerr.From(err).Code) {
+		return err // It has grown too large by what is compiled in its place, such as a default that calls itself.
+	}
 	// The classes of a name or a type, a schema, a literal, and a built-in function that is not supported.
 	if err != nil && !slices.Contains([]pgerr.Code{"42", "3F", "22", "0A"}, pgerr.From(err).Code[:2]) {
 		fail.Raise(err)
@@ -189,14 +219,12 @@ func whyBroken(schema *plan.Schema, s storedText) error {
 	return err
 }
 
-// wasCircular reports whether a text is that of a view which is defined by itself, or by one that is. Such a
-// view can never be compiled, and must not stand in the way of other changes.
-func (c *Change) wasCircular(s storedText) bool {
-	if !s.Query {
-		return false
-	}
-	err := whyBroken(c.before, s)
-	return err != nil && pgerr.From(err).Code == plan.Circular
+// wasBroken reports whether a text could not be compiled before the change either, as that of a view which is
+// defined by itself cannot. It must not stand in the way of other changes, nor be taken for a dependent of theirs.
+func (c *Change) wasBroken(s storedText) bool {
+	old := (&Change{Catalog: c.before.Catalog}).textsIn(c.before.Database.OID)
+	i := slices.IndexFunc(old, func(o storedText) bool { return o.of.OID == s.of.OID && o.name == s.name && *o.text == *s.text })
+	return i >= 0 && whyBroken(c.before, old[i]) != nil
 }
 
 func (c *Change) ofLostType(lost func(types.Type) bool) *dependent {
@@ -230,21 +258,52 @@ func (c *Change) removeFunction(f *catalog.Function) {
 
 // followRenaming rewrites the stored texts that mention something whose name, or whose schema, has changed.
 func (c *Change) followRenaming(oldNames ...string) {
-	texts := slices.DeleteFunc(c.storedTexts(oldNames), c.wasCircular)
+	c.requalify(c.before, c.storedTexts(oldNames))
+}
+
+// followColumns runs a change that adds columns to a table or a view, or drops some, and has the queries that
+// read it keep their meaning.
+func (c *Change) followColumns(relation string, change func()) {
+	queries := slices.DeleteFunc(c.storedTexts([]string{relation}), func(s storedText) bool { return !s.Query })
+	if len(queries) == 0 {
+		change()
+		return
+	}
+	was := c.before.With(catalog.Clone(c.Catalog))
+	change()
+	c.requalify(was, queries)
+}
+
+// requalify has texts mean what they meant in an earlier schema, unless they made no sense there.
+func (c *Change) requalify(was *plan.Schema, texts []storedText) {
+	texts = slices.DeleteFunc(texts, func(s storedText) bool { return whyBroken(was, s) != nil })
 	if len(texts) == 0 {
 		return
 	}
 	for _, s := range texts {
 		c.run.Tick()
-		*s.text = c.before.Requalify(c.run.Env, s.Stored, *s.text, c.Catalog)
-		if t := c.Catalog.TableByOID(s.Table); t != nil {
-			c.cancelSuccessor(t)
+		if text := was.Requalify(s.Stored, *s.text, c.Catalog); text != *s.text {
+			*s.text = text
+			if t := c.Catalog.TableByOID(s.of.OID); t != nil {
+				c.cancelSuccessor(t)
+			}
 		}
 	}
 	schema := c.after()
 	for _, s := range texts {
 		if err := whyBroken(schema, s); err != nil {
 			fail.Unsupported("a new name with which %s would fail (%s)", s.name, pgerr.From(err).Message)
+		}
+	}
+}
+
+// rebindCalls has the calls in a table's texts choose among their overloads again, as they do in PostgreSQL when
+// a column's type has changed.
+func (c *Change) rebindCalls(t *catalog.Table, column string) {
+	schema := c.after()
+	for _, s := range c.textsOf(t) {
+		if plain := plan.Untagged(*s.text); s.Table != 0 && plain != *s.text && mayMention(plain, column) {
+			*s.text = schema.Requalify(s.Stored, plain, c.Catalog)
 		}
 	}
 }

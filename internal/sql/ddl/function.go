@@ -28,6 +28,9 @@ func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
 	ApplyOptions(def, n.Options, c.before)
 	c.parameters(def, n.Parameters)
 	c.returnType(def, n.ReturnType)
+	if n.SqlBody != nil {
+		c.bindBody(def, n.SqlBody.GetReturnStmt().Returnval)
+	}
 	i := slices.Index(c.Catalog.Functions, c.Catalog.Function(def.Namespace, def.Name, def.ArgTypes()))
 	if i < 0 {
 		def.OID = c.Catalog.NewOID()
@@ -64,6 +67,18 @@ func standardBody(body *pg.Node) string {
 		fail.Unsupported("BEGIN ATOMIC")
 	}
 	return "SELECT " + text(body.GetReturnStmt().Returnval)
+}
+
+// bindBody settles the names in a body that is written as RETURN, as PostgreSQL does. It looks up those of any other at each call.
+func (c *Change) bindBody(def *catalog.Function, value *pg.Node) {
+	if def.Language != "sql" {
+		fail.With(invalidDefinition, "inline SQL function body only valid for language SQL")
+	}
+	query := &pg.SelectStmt{
+		TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(value, 0)}, Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,
+	}
+	def.Body = c.before.Define(c.run.Env, plan.Stored{Query: true, Body: def}, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}})
+	def.Bound = true
 }
 
 // ApplyOptions sets what the options of CREATE FUNCTION or DO say. Hints to a planner are ignored.
@@ -213,6 +228,9 @@ func requireCompatible(old, def *catalog.Function) {
 	for i, p := range old.Args {
 		if p.Name != "" && p.Name != def.Args[i].Name {
 			fail.With(invalidDefinition, "cannot change name of input parameter %q; use DROP FUNCTION first", p.Name)
+		}
+		if p.Default != "" && def.Args[i].Default == "" {
+			fail.With(invalidDefinition, "cannot remove parameter defaults from existing function; use DROP FUNCTION first")
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/plan"
 	"tidewater/internal/txn"
 )
 
@@ -11,7 +12,10 @@ import (
 // copied as they are stored, so none of the template's functions or triggers runs.
 func (c *Change) copyDatabase(template, d *catalog.Database) {
 	all := c.Catalog
-	copied, originals := all.CopyOf(template.OID, d.OID)
+	copied, originals, renumbered := all.CopyOf(template.OID, d.OID)
+	for _, s := range (&Change{Catalog: copied}).textsIn(d.OID) {
+		*s.text = plan.Retagged(*s.text, renumbered)
+	}
 	d.Schemas = copied.Databases[0].Schemas
 	for _, t := range copied.Tables {
 		rows, entries := t.ID, map[*catalog.Index]keys.Table{}

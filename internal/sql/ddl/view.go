@@ -54,7 +54,11 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 	if len(v.Columns) < len(old.Columns) || !slices.EqualFunc(old.Columns, v.Columns[:len(old.Columns)], same) {
 		fail.With(invalidTableDefinition, "cannot drop, rename or change the data type of a view's columns")
 	}
-	old.Query, old.Columns, old.Uses, old.SecurityInvoker, old.SecurityBarrier = v.Query, v.Columns, v.Uses, v.SecurityInvoker, v.SecurityBarrier
+	old.Query, old.Uses, old.SecurityInvoker, old.SecurityBarrier = v.Query, v.Uses, v.SecurityInvoker, v.SecurityBarrier
+	if len(v.Columns) > len(old.Columns) {
+		c.followColumns(v.Name, func() { old.Columns = v.Columns })
+	}
+	old.Columns = v.Columns
 	return "CREATE VIEW"
 }
 

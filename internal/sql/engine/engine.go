@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/governor"
 	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/plan"
@@ -159,6 +160,9 @@ func (e *Engine) decode(stored catalog.Stored) *Schema {
 		return s
 	}
 	c := fail.Must(stored.Decode())
+	if c.Naming != catalog.ByOID {
+		ddl.Recall(e.empty.With(c))
+	}
 	return e.keep(stored.Version, c, c.Digests())
 }
 

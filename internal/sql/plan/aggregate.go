@@ -112,8 +112,17 @@ func extremeOrder(aggregates []*aggregate) []sortKey {
 // grouping checks that what a grouped query computes is constant within each group.
 type grouping struct {
 	keys []*expr
-	// varying has the input's columns, but for those that the keys determine.
-	varying slots
+	// ungrouped has the input's columns that are no keys, and varying those of them that the keys do not determine.
+	ungrouped, varying slots
+	// determined has the other columns of each table whose primary key is among the keys, by that key's OID.
+	// needed has the OIDs of those on which the query has been found to rely.
+	determined []determined
+	needed     []uint32
+}
+
+type determined struct {
+	key     uint32
+	columns slots
 }
 
 func newGrouping(keys []*expr, from *joinSet) *grouping {
@@ -123,10 +132,12 @@ func newGrouping(keys []*expr, from *joinSet) *grouping {
 			grouped = grouped.union(key.refs)
 		}
 	}
-	g := &grouping{keys: keys, varying: from.slots().without(grouped)}
+	g := &grouping{keys: keys, ungrouped: from.slots().without(grouped)}
+	g.varying = g.ungrouped
 	from.eachTable(func(it *item) {
 		if !it.table.Keyless() && !slices.ContainsFunc(it.table.Key, func(i int) bool { return !grouped.has(it.row + i) }) {
 			g.varying = g.varying.without(it.slots)
+			g.determined = append(g.determined, determined{it.table.KeyOID, it.slots.without(grouped)})
 		}
 	})
 	return g
@@ -134,7 +145,13 @@ func newGrouping(keys []*expr, from *joinSet) *grouping {
 
 func (g *grouping) check(e *expr) {
 	switch {
-	case !e.refs.meets(g.varying) || slices.ContainsFunc(g.keys, e.same):
+	case !e.refs.meets(g.ungrouped), slices.ContainsFunc(g.keys, e.same):
+	case !e.refs.meets(g.varying) && (e.kind == column || e.kind == opaque):
+		for _, by := range g.determined {
+			if e.refs.meets(by.columns) {
+				g.needed = append(g.needed, by.key)
+			}
+		}
 	case e.kind == column:
 		fail.With("42803", "column %q must appear in the GROUP BY clause or be used in an aggregate function", e.op)
 	case e.kind == opaque:

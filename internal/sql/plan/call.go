@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -60,7 +61,10 @@ func (u *Unit) arguments(want []types.Type, args []*expr) []*expr {
 
 func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	name := lastName(n.Funcname)
-	u.schema.requireSchema(n.Funcname)
+	u.recallCall(n, s)
+	if schema, _ := u.calledIn(n); catalog.IsSystemSchema(schema) {
+		u.forgetDatabase(&n.Funcname)
+	}
 	switch {
 	case n.Over != nil:
 		return u.windowCall(n, s)
@@ -152,6 +156,7 @@ func (u *Unit) callOf(n *pg.FuncCall, s *scope) (c *call, argNames []string) {
 
 // resolve finds the function that a call means, and casts its arguments.
 func (u *Unit) resolve(n *pg.FuncCall, s *scope) *call {
+	u.recallCall(n, s)
 	c, argNames := u.callOf(n, s)
 	found := u.candidatesOf(n)
 	routine, positions, err := found.choose(c, argNames)
@@ -161,10 +166,7 @@ func (u *Unit) resolve(n *pg.FuncCall, s *scope) *call {
 	if routine == nil {
 		return u.resolveBuiltin(n, c, argNames)
 	}
-	if routine.native == nil {
-		u.QualifyName(&n.Funcname, routine.Def.Schema)
-		u.followName(routine.Def.Object(), &n.Funcname)
-	}
+	u.followCall(n, routine, positions, c.args)
 	if routine.Def.Trigger {
 		u.failAt(n.Location, pgerr.NotSupported, "trigger functions can only be called as triggers")
 	}
@@ -213,6 +215,9 @@ func inBuiltinOrder(c *call, argNames []string) []*expr {
 
 // callValue compiles a call that gives one value.
 func (u *Unit) callValue(c *call) *expr {
+	if c.builtin != nil && !builtin.Exists(c.name) && c.args[0].typ.IsAlias() { // a cast, as in text(oid::regclass)
+		return u.coerce(c.args[0], c.builtin.Result, builtin.Explicit, "")
+	}
 	if c.builtin != nil {
 		return u.apply(c.builtin, c.args...)
 	}

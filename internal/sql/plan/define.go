@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
@@ -26,23 +27,37 @@ type Stored struct {
 	OldAndNew bool
 	// Type is what the value is assigned to, if it is.
 	Type types.Type
+	// Body is the function whose body a query is, if it is.
+	Body *catalog.Function
 }
 
 // definer collects what compiling a text has found.
 type definer struct {
-	// next has the names that are to be written.
-	next  *catalog.Catalog
+	// present is the catalog in which names are looked up, and next has those that are to be written.
+	present, next *catalog.Catalog
+	query         bool
+	// history is set for a text of an earlier release.
+	history *History
+	// A part of the tree may be compiled twice, so an edit must bear being made twice.
 	edits []func()
 	uses  []catalog.Dependency
 	// wholes is what it uses only as parts of whole rows.
 	wholes []catalog.Dependency
 	// columns are those of a query.
 	columns []Column
+
+	// These are follow.go's.
+	pinned  []string
+	names   map[*binding]nextNames
+	targets map[*pg.Node][]*pg.Node
+	members []*pg.ColumnRef
 }
+
+func (d *definer) edit(edit func()) { d.edits = append(d.edits, edit) }
 
 // defining returns nil unless the text that is being compiled is the one that is being defined.
 func (u *Unit) defining() *definer {
-	if u.naming != qualifying {
+	if !u.naming.writes() {
 		return nil
 	}
 	return u.definer
@@ -59,7 +74,12 @@ func (s *Schema) parseStored(kind Stored, text string) *pg.Node {
 func (u *Unit) compileStored(kind Stored, n *pg.Node) {
 	if kind.Query {
 		u.begin(nil)
-		q := u.query(n.GetSubLink().Subselect.GetSelectStmt(), nil, queryOptions{})
+		var opts queryOptions
+		if kind.Body != nil {
+			u.NewSlots(len(kind.Body.Args))
+			u.Variables, opts.hints = parameters{kind.Body}, []types.Type{kind.Body.Results[0].Type}
+		}
+		q := u.query(n.GetSubLink().Subselect.GetSelectStmt(), nil, opts)
 		if len(u.written) > 0 {
 			fail.Unsupported("a statement that writes, in the WITH of a view,")
 		}
@@ -87,43 +107,81 @@ func (s *Schema) CompileStored(kind Stored, text string) {
 	u.AsStored(func() { u.compileStored(kind, s.parseStored(kind, text)) })
 }
 
-func (s *Schema) define(env builtin.Env, kind Stored, n *pg.Node, next *catalog.Catalog) (string, *definer) {
-	d := &definer{next: next}
-	n = s.Qualify(env, n, func(u *Unit, n *pg.Node) {
-		u.definer = d
-		u.compileStored(kind, n)
-	})
+// collect returns a copy of a tree, with whose places d's edits deal.
+func (s *Schema) collect(env builtin.Env, how naming, n *pg.Node, d *definer, compile func(u *Unit, n *pg.Node)) *pg.Node {
+	d.present, d.names, d.targets = s.Catalog, map[*binding]nextNames{}, map[*pg.Node][]*pg.Node{}
+	u, n := NewUnit(s), proto.CloneOf(n)
+	u.naming, u.author, u.definer = how, env, d
+	compile(u, n)
+	return n
+}
+
+// text makes the edits, and returns what has become of the tree.
+func (d *definer) text(n *pg.Node) string {
 	for _, edit := range d.edits {
 		edit()
 	}
 	text := fail.Must(parse.Deparse(n))
-	if kind.Query {
-		text = strings.TrimSuffix(strings.TrimPrefix(text, "("), ")")
+	if d.query {
+		return unbracketed(text)
 	}
-	return text, d
-}
-
-// Define returns an expression as the catalog stores it.
-func (s *Schema) Define(env builtin.Env, kind Stored, n *pg.Node) string {
-	text, _ := s.define(env, kind, n, s.Catalog)
 	return text
 }
 
-// Uses returns what a text of the catalog names.
+func unbracketed(query string) string { return strings.TrimSuffix(strings.TrimPrefix(query, "("), ")") }
+
+func compilerOf(kind Stored) func(u *Unit, n *pg.Node) {
+	return func(u *Unit, n *pg.Node) {
+		u.definer.query = kind.Query
+		u.compileStored(kind, n)
+	}
+}
+
+// define looks names up by the search path. That is done once for a text, when its author writes it.
+func (s *Schema) define(env builtin.Env, kind Stored, n *pg.Node) (string, *definer) {
+	if kind.Query {
+		n = &pg.Node{Node: &pg.Node_SubLink{SubLink: &pg.SubLink{SubLinkType: pg.SubLinkType_EXPR_SUBLINK, Subselect: n}}}
+	}
+	d := &definer{next: s.Catalog}
+	return d.text(s.collect(env, qualifying, n, d, compilerOf(kind))), d
+}
+
+func (s *Schema) redefine(kind Stored, text string, d *definer) string {
+	return d.text(s.collect(inUTC{}, requalifying, s.parseStored(kind, text), d, compilerOf(kind)))
+}
+
+// Define returns an expression or a query as the catalog stores it.
+func (s *Schema) Define(env builtin.Env, kind Stored, n *pg.Node) string {
+	text, _ := s.define(env, kind, n)
+	return text
+}
+
+// DefineExpr is Define for an expression over a row of t, which need not be in the catalog yet, or for a
+// default if t is nil. to is the type that its value is assigned to, if it is.
+func (s *Schema) DefineExpr(env builtin.Env, t *catalog.Table, n *pg.Node, to types.Type) string {
+	d := &definer{next: s.Catalog}
+	return d.text(s.collect(env, qualifying, n, d, func(u *Unit, n *pg.Node) {
+		in := &scope{clause: defaultClause, noSubqueries: true}
+		if t != nil {
+			in.clause, in.names = "a table's definition", namesOf(t.Name, nil, columnsOf(exec.NewTable(t)), u.NewSlots(len(t.Columns)))
+		}
+		if e := u.expr(n, in); e.typ == types.Unknown && to.OID != 0 {
+			u.coerce(e, to, builtin.Assignment, "the column")
+		}
+	}))
+}
+
+// Uses returns what a text of the catalog names. Of one that cannot be compiled it returns a part.
 func (s *Schema) Uses(kind Stored, text string) []catalog.Dependency {
 	d := &definer{next: s.Catalog}
-	plain := s.In(exec.Scope{Database: s.Database.OID, SearchPath: catalog.PublicSchema}, catalog.Founder)
-	plain.Qualify(inUTC{}, s.parseStored(kind, text), func(u *Unit, n *pg.Node) {
-		u.definer = d
-		u.compileStored(kind, n)
-	})
+	fail.IfTransient(fail.Try(func() { s.collect(inUTC{}, requalifying, s.parseStored(kind, text), d, compilerOf(kind)) }))
 	return d.uses
 }
 
 // DefineView returns a view with its query, columns and uses.
 func (s *Schema) DefineView(env builtin.Env, query *pg.Node) *catalog.View {
-	kind, link := Stored{Query: true}, &pg.SubLink{SubLinkType: pg.SubLinkType_EXPR_SUBLINK, Subselect: query}
-	text, d := s.define(env, kind, &pg.Node{Node: &pg.Node_SubLink{SubLink: link}}, s.Catalog)
+	kind := Stored{Query: true}
+	text, d := s.define(env, kind, query)
 	if err := fail.Try(func() { s.CompileStored(kind, text) }); err != nil {
 		fail.Unsupported("a view whose columns cannot all be named (%v)", err)
 	}
@@ -135,10 +193,8 @@ func (s *Schema) DefineView(env builtin.Env, query *pg.Node) *catalog.View {
 }
 
 // Requalify returns a stored text with the names that what it means has in another version of the catalog.
-func (s *Schema) Requalify(env builtin.Env, kind Stored, text string, next *catalog.Catalog) string {
-	plain := s.In(exec.Scope{Database: s.Database.OID, SearchPath: catalog.PublicSchema}, catalog.Founder)
-	text, _ = plain.define(env, kind, s.parseStored(kind, text), next)
-	return text
+func (s *Schema) Requalify(kind Stored, text string, next *catalog.Catalog) string {
+	return s.redefine(kind, text, &definer{next: next})
 }
 
 // uses notes that a text depends on an object, and on some of its columns.
@@ -184,125 +240,34 @@ func (u *Unit) follow(o catalog.Object, write func(schema, name string)) {
 	}
 	u.uses(o.OID)
 	if now, ok := d.next.Find(o); ok {
-		d.edits = append(d.edits, func() { write(now.In.Schema, now.Name) })
+		d.edit(func() { write(now.In.Schema, now.Name) })
 	}
-}
-
-// followEntry is follow for an entry of FROM, which keeps the name by which the query knows it.
-func (u *Unit) followEntry(o catalog.Object, n *pg.RangeVar) {
-	u.follow(o, func(schema, name string) {
-		if n.Alias == nil && name != n.Relname {
-			n.Alias = &pg.Alias{Aliasname: n.Relname}
-		}
-		n.Schemaname, n.Relname = schema, name
-	})
 }
 
 // followName is follow for a dotted name.
 func (u *Unit) followName(o catalog.Object, dotted *[]*pg.Node) {
-	u.follow(o, func(schema, name string) { *dotted = []*pg.Node{pg.MakeStrNode(schema), pg.MakeStrNode(name)} })
+	u.follow(o, func(schema, name string) { *dotted = nameNodes(schema, name) })
 }
 
-// followLabel keeps up a literal that is an enum's label.
+// followLabel keeps up a literal that is an enum's label, or an array of them.
 func (u *Unit) followLabel(literal *pg.String, t types.Type) {
 	d := u.defining()
-	if d == nil || literal == nil || !t.IsEnum() {
+	if d == nil || literal == nil || !t.HasEnum() {
 		return
 	}
-	if i := u.enum(t).Label(literal.Sval); i >= 0 {
-		d.edits = append(d.edits, func() { literal.Sval = d.next.EnumOf(t).Labels[i].Name })
-	}
-}
-
-// reference returns a name for a column that no later change can make ambiguous, or nil if it has none.
-func (d *definer) reference(column *expr, from *scope) []*pg.Node {
-	for s := from; s != nil; s = s.parent {
-		for _, r := range s.relations {
-			i := slices.IndexFunc(r.columns, func(b binding) bool { return b.value == column })
-			if i < 0 {
-				continue
-			}
-			qualifier := d.nameOf(&r, from)
-			if qualifier == nil {
-				continue
-			}
-			name := r.columns[i].name
-			if r.oid != 0 && i >= r.renamed {
-				name = d.next.ColumnsOf(r.oid)[i].Name
-			}
-			if s.noSubqueries && len(s.relations) == 1 {
-				return []*pg.Node{pg.MakeStrNode(name)}
-			}
-			return append(qualifier, pg.MakeStrNode(name))
+	def, written := u.enum(t), literal.Sval
+	relabel := func(v types.Value) (types.Value, error) {
+		if i := def.Label(v.Text()); i >= 0 {
+			return types.NewText(d.next.EnumOf(t).Labels[i].Name), nil
 		}
+		return v, nil
 	}
-	return nil
-}
-
-// nameOf returns the dotted name of a relation, or nil if it has none. It needs its schema if a nearer one hides it.
-func (d *definer) nameOf(r *relation, from *scope) []*pg.Node {
-	if nearest, _ := from.findRelation(r.name); r.name != "" && slices.Equal(nearest.columns, r.columns) {
-		return []*pg.Node{pg.MakeStrNode(r.name)}
-	}
-	for now := range d.next.Objects() {
-		if r.schema == "" || r.oid == 0 || now.OID != r.oid {
-			continue
+	d.edit(func() {
+		if t.IsEnum() {
+			literal.Sval = fail.Must(relabel(types.NewText(written))).Text()
+			return
 		}
-		if now.Name != r.name {
-			fail.Unsupported("renaming %q, which a view names where another relation of that name hides it,", r.name)
-		}
-		return []*pg.Node{pg.MakeStrNode(now.In.Schema), pg.MakeStrNode(now.Name)}
-	}
-	return nil
-}
-
-// followStar keeps up the schema in the name of a whole row.
-func (u *Unit) followStar(ref *pg.ColumnRef, s *scope) {
-	d, last := u.defining(), len(ref.Fields)-1
-	if d == nil || last < 2 {
-		return
-	}
-	r, _ := u.relationNamed(u.starred(ref, s), s)
-	if name := d.nameOf(r, s); name != nil {
-		d.edits = append(d.edits, func() { ref.Fields = append(name, ref.Fields[last]) })
-	}
-}
-
-func (u *Unit) followColumn(ref *pg.ColumnRef, column *expr, s *scope) {
-	if d := u.defining(); d != nil {
-		if fields := d.reference(column, s); fields != nil {
-			d.edits = append(d.edits, func() { ref.Fields = fields })
-		}
-	}
-}
-
-// followTargets spells out the stars of a select list, and has each entry keep its name.
-func (u *Unit) followTargets(stmt *pg.SelectStmt, s *scope) {
-	d := u.defining()
-	if d == nil {
-		return
-	}
-	var list []*pg.Node
-	for _, n := range stmt.TargetList {
-		target := n.GetResTarget()
-		ref := target.Val.GetColumnRef()
-		if !isStar(ref) {
-			name, _ := columnName(target.Val)
-			d.edits = append(d.edits, func() {
-				if now, _ := columnName(target.Val); target.Name == "" && now != name {
-					target.Name = name
-				}
-			})
-			list = append(list, n)
-			continue
-		}
-		for _, b := range u.star(ref, s) {
-			fields := d.reference(b.value, s)
-			if fields == nil {
-				fields = []*pg.Node{pg.MakeStrNode(b.name)}
-			}
-			list = append(list, pg.MakeResTargetNodeWithVal(pg.MakeColumnRefNode(fields, 0), 0))
-		}
-	}
-	d.edits = append(d.edits, func() { stmt.TargetList = list })
+		texts := fail.Must(types.ArrayOf(types.Text))
+		literal.Sval = types.Format(texts, fail.Must(types.MapArray(fail.Must(types.ParseText(texts, written, nil)), relabel)), nil)
+	})
 }

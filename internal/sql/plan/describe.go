@@ -26,7 +26,17 @@ type Style struct {
 // Describe returns a stored expression as PostgreSQL's catalog shows it: with the type of each literal,
 // the casts that operands get, and every operation in brackets. Tools match that form with patterns.
 // t is nil for a default, and to is the type that the value is assigned to, if it is.
-func (s *Schema) Describe(t *catalog.Table, text string, to types.Type, style Style) (shown string) {
+func (s *Schema) Describe(t *catalog.Table, text string, to types.Type, style Style) string {
+	return orAsStored(text, func() string { return s.describe(t, text, to, style) })
+}
+
+// orAsStored shows a text that cannot be compiled as it is, so that it does not make the catalogs fail for all.
+func orAsStored(text string, describe func() string) string {
+	fail.IfTransient(fail.Try(func() { text = describe() }))
+	return Untagged(text)
+}
+
+func (s *Schema) describe(t *catalog.Table, text string, to types.Type, style Style) (shown string) {
 	u := NewUnit(s)
 	var table *exec.Table
 	row := 0
@@ -37,7 +47,10 @@ func (s *Schema) Describe(t *catalog.Table, text string, to types.Type, style St
 	u.stored(table, row, "a definition", func(in *scope) {
 		d := describer{u, in, style}
 		if n := s.parse(text); d.typeOf(n) == types.Unknown && to.OID != 0 {
-			shown = d.as(n, to.Base()).text
+			if !to.Is(types.Interval) {
+				to = to.Base()
+			}
+			shown = d.as(n, to).text
 		} else {
 			shown = d.node(n).text
 		}
@@ -46,7 +59,11 @@ func (s *Schema) Describe(t *catalog.Table, text string, to types.Type, style St
 }
 
 // DescribeWhen is Describe for the condition of a trigger.
-func (s *Schema) DescribeWhen(def *catalog.Table, text string, style Style) (shown string) {
+func (s *Schema) DescribeWhen(def *catalog.Table, text string, style Style) string {
+	return orAsStored(text, func() string { return s.describeWhen(def, text, style) })
+}
+
+func (s *Schema) describeWhen(def *catalog.Table, text string, style Style) (shown string) {
 	u, t := NewUnit(s), exec.NewTable(def)
 	u.stored(nil, 0, "a definition", func(in *scope) {
 		in.names = tableNames(t, "old", u.NewSlots(t.Width())).and(tableNames(t, "new", u.NewSlots(t.Width())))
@@ -175,7 +192,11 @@ func (d describer) literal(v types.Value, t types.Type) phrase {
 	case t.Kind() == types.KindText && t != types.QChar:
 		return d.constant(v.Text(), t)
 	}
-	value := fail.Must(types.ParseText(t.Base(), v.Text(), nil))
+	read := t.Base()
+	if t.Is(types.Interval) {
+		read = t // whose modifier says what a bare number means
+	}
+	value := fail.Must(types.ParseText(read, v.Text(), nil))
 	if d.ISOIntervals {
 		value = types.InISO8601(value)
 	}
@@ -206,7 +227,7 @@ func (d describer) node(node *pg.Node) phrase {
 		}
 		return atom("NULL")
 	case *pg.Node_ColumnRef:
-		if len(d.scope.relations) > 1 {
+		if len(d.scope.relations) > 1 || isStar(n.ColumnRef) {
 			return atom(fail.Must(parse.Deparse(node)))
 		}
 		return atom(builtin.QuoteIdentifier(lastName(n.ColumnRef.Fields)))

@@ -105,6 +105,7 @@ func (n *node) lines(all []string, lead, indent string) []string {
 		for _, c := range note.conditions {
 			if c.syntax != nil && !slices.Contains(written, c.syntax) {
 				text, _ := parse.Deparse(c.syntax)
+				text = Untagged(text)
 				written, texts = append(written, c.syntax), append(texts, "("+text+")")
 			}
 		}

@@ -188,7 +188,7 @@ func (u *Unit) anyExpr(node *pg.Node, s *scope) *expr {
 		u.nodes += e.value.Size() / nodeBytes
 		return e
 	case *pg.Node_ColumnRef:
-		return u.columnRef(n.ColumnRef, s)
+		return u.followParameter(node, u.columnRef(n.ColumnRef, s))
 	case *pg.Node_ParamRef:
 		return u.param(n.ParamRef)
 	case *pg.Node_TypeCast:

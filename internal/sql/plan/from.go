@@ -180,16 +180,18 @@ func (u *Unit) namedEntry(n *pg.RangeVar, s *scope) (*item, names) {
 			return it, visible.in(in.Schema, n.Alias)
 		} else if sequence := u.findSequence(n); sequence != nil {
 			q = u.sequenceRow(sequence)
-			u.followEntry(sequence.Object(), n)
-			return queryItem(q), namesOf(n.Relname, n.Alias, q.columns, q.first).in(sequence.Schema, n.Alias)
+			visible := namesOf(n.Relname, n.Alias, q.columns, q.first).in(sequence.Schema, n.Alias)
+			u.followEntry(sequence.Object(), n, visible)
+			return queryItem(q), visible
 		}
 	}
 	if q != nil {
 		return queryItem(q), namesOf(n.Relname, n.Alias, q.columns, q.first)
 	}
 	t := u.table(n, "SELECT")
-	u.followEntry(t.Object(), n)
-	return u.tableItem(t, n.Alias)
+	it, visible := u.tableItem(t, n.Alias)
+	u.followEntry(t.Object(), n, visible)
+	return it, visible
 }
 
 // TableOID is the last result of a system catalog. It is the column tableoid, which a star leaves out.
@@ -245,6 +247,7 @@ func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
 		q.outer = e.refs
 	}
 	s.clause = ""
+	u.followFunctionEntry(n, written, name)
 	if q.columns[0].Name == "" {
 		q.columns[0].Name = name
 		if n.Alias != nil {
@@ -324,7 +327,7 @@ func (u *Unit) joinExpr(n *pg.JoinExpr, s *scope) (*joinSet, names) {
 		if len(n.Alias.Colnames) > 0 {
 			fail.Unsupported("renaming the columns of a join")
 		}
-		visible.relations = []relation{{name: n.Alias.Aliasname, columns: visible.columns}}
+		visible.relations = []relation{{name: n.Alias.Aliasname, columns: visible.columns, join: true}}
 	}
 	return left, visible
 }
@@ -342,10 +345,14 @@ func (u *Unit) joinSide(n *pg.Node, s *scope, nullable bool) (*joinSet, names) {
 func (u *Unit) using(n *pg.JoinExpr, left, right []binding, s *scope) (columns []binding, on []*expr) {
 	shared := parse.Names(n.UsingClause)
 	for _, b := range left {
-		if n.IsNatural && u.pick(right, b.name, -1) != nil {
+		if !n.IsNatural || u.cameLater(b.value) {
+			continue
+		}
+		if other := u.pick(right, b.name, -1); other != nil && !u.cameLater(other) {
 			shared = append(shared, b.name)
 		}
 	}
+	u.followUsing(n, shared)
 	for _, name := range shared {
 		a, b := u.pick(left, name, -1), u.pick(right, name, -1)
 		if a == nil || b == nil {

@@ -168,9 +168,15 @@ func (u *Unit) rowNamed(n *pg.Node, s *scope) []binding {
 	ref := n.GetColumnRef()
 	switch {
 	case isStar(ref):
-		return u.star(ref, s)
+		row := u.star(ref, s)
+		u.followWholeRow(ref, u.starred(ref, s), s)
+		return row
 	case len(ref.GetFields()) == 1 && u.findColumn(parse.Names(ref.Fields), ref.Location, s) == nil:
-		return u.wholeRow(parse.Names(ref.Fields), s)
+		row := u.wholeRow(parse.Names(ref.Fields), s)
+		if row != nil {
+			u.followWholeRow(ref, parse.Names(ref.Fields), s)
+		}
+		return row
 	}
 	return nil
 }

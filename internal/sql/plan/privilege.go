@@ -26,6 +26,29 @@ type guard struct {
 	// schemas are those through which names have been found. Only a newer catalog can refuse their use.
 	schemas []catalog.Object
 	cleared atomic.Pointer[clearance]
+	// views has what the owners of the statement's views need, which a newer catalog can refuse too.
+	views []viewNeeds
+}
+
+type viewNeeds struct {
+	view  *catalog.View
+	needs []need
+}
+
+// checkNewer goes by whose privileges the view has now. One that has been dropped keeps its owner.
+func (v viewNeeds) checkNewer(f *exec.Frame) {
+	user := v.view.Owner
+	switch now := catalog.Find(f.Newer.Views, func(other *catalog.View) bool { return other.OID == v.view.OID }); {
+	case now != nil && now.SecurityInvoker:
+		user = f.User
+	case now != nil:
+		user = now.Owner
+	}
+	for _, n := range v.needs {
+		if f.RevokedFrom(user, n.privilege, n.object) {
+			fail.With(InsufficientPrivilege, "permission denied for %s", n.object)
+		}
+	}
 }
 
 type need struct {
@@ -63,6 +86,9 @@ func (g *guard) checkNewer(f *exec.Frame) {
 		if f.Revoked(catalog.Usage, schema) {
 			fail.With(InsufficientPrivilege, "permission denied for %s", schema)
 		}
+	}
+	for _, v := range g.views {
+		v.checkNewer(f)
 	}
 	g.cleared.Store(&now)
 }

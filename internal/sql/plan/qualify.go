@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -8,7 +9,6 @@ import (
 
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
-	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
@@ -16,7 +16,8 @@ import (
 
 // The catalog keeps expressions as text, and they must mean the same to every statement, whatever its
 // search_path and whatever is created later: an index whose function could be displaced would be
-// corrupt, and would run a stranger's code. So the names of users' objects are stored with their schemas.
+// corrupt, and would run a stranger's code. So the names of users' objects are stored with their schemas,
+// and calls of their functions with a tag as well: see bind.go.
 
 // naming says how a Unit takes the names that it meets.
 type naming uint8
@@ -28,7 +29,12 @@ const (
 	qualifying
 	// asStored is for text from the catalog, whose author's right to use its schemas has been checked.
 	asStored
+	// requalifying is asStored, and writes into the tree as qualifying does.
+	requalifying
 )
+
+func (n naming) stored() bool { return n == asStored || n == requalifying }
+func (n naming) writes() bool { return n == qualifying || n == requalifying }
 
 // Qualify returns a copy of a tree in which each name that compile looks up has its schema, and
 // each literal of a time has the zone that env gives it.
@@ -37,20 +43,6 @@ func (s *Schema) Qualify(env builtin.Env, n *pg.Node, compile func(u *Unit, n *p
 	u.naming, u.author = qualifying, env
 	compile(u, n)
 	return n
-}
-
-// QualifyExpr is Qualify for an expression over a row of t, or for a default if t is nil. to is the type that
-// its value is assigned to, if it is.
-func (s *Schema) QualifyExpr(env builtin.Env, t *catalog.Table, n *pg.Node, to types.Type) *pg.Node {
-	return s.Qualify(env, n, func(u *Unit, n *pg.Node) {
-		in := &scope{clause: defaultClause, noSubqueries: true}
-		if t != nil {
-			in.clause, in.names = "a table's definition", namesOf(t.Name, nil, columnsOf(exec.NewTable(t)), u.NewSlots(len(t.Columns)))
-		}
-		if e := u.expr(n, in); e.typ == types.Unknown && to.OID != 0 {
-			u.coerce(e, to, builtin.Assignment, "the column")
-		}
-	})
 }
 
 // AsStored runs compile on what Qualify has returned, or on its text.
@@ -62,38 +54,50 @@ func (u *Unit) AsStored(compile func()) {
 
 // Path is Schema.Path for the text that is being compiled.
 func (u *Unit) Path(qualifier string) []catalog.Namespace {
-	switch {
-	case u.naming == byPath, u.naming == qualifying:
+	if !u.naming.stored() {
 		return u.schema.Path(qualifier)
-	case qualifier != "":
-		return []catalog.Namespace{u.schema.Namespace(qualifier)}
 	}
-	// What was stored before there were schemas has the names of public bare.
-	return []catalog.Namespace{u.schema.Namespace(catalog.CatalogSchema), u.schema.Namespace(catalog.PublicSchema)}
+	return []catalog.Namespace{u.schema.Namespace(cmp.Or(qualifier, catalog.CatalogSchema))}
 }
 
 // QualifyName gives a dotted name the schema in which it has been found, if the unit is Qualify's.
 func (u *Unit) QualifyName(name *[]*pg.Node, schema string) {
-	if u.naming == qualifying {
+	if u.naming.writes() {
 		*name = []*pg.Node{pg.MakeStrNode(schema), pg.MakeStrNode(lastName(*name))}
+	}
+}
+
+// forgetDatabase takes the database out of a built-in object's dotted name, since it may be renamed or copied.
+func (u *Unit) forgetDatabase(name *[]*pg.Node) {
+	if len(*name) == 3 {
+		u.QualifyName(name, qualifier(parse.Names(*name)))
 	}
 }
 
 // qualifyRegclass qualifies a literal that names a relation, as in nextval('ids').
 func (u *Unit) qualifyRegclass(n *pg.Node) {
-	for n.GetTypeCast() != nil {
-		n = n.GetTypeCast().Arg
+	// One that has been cast to text is a value like any other, and may name what does not exist yet.
+	mustExist := u.naming == qualifying && u.definer != nil
+	for ; n.GetTypeCast() != nil; n = n.GetTypeCast().Arg {
+		mustExist = mustExist && lastName(n.GetTypeCast().TypeName.Names) == "regclass"
 	}
 	literal := n.GetAConst().GetSval()
-	if u.naming != qualifying || literal == nil {
+	if !u.naming.writes() || literal == nil {
+		return
+	}
+	if _, err := types.ParseText(types.OID, literal.Sval, nil); err == nil || literal.Sval == "-" {
 		return
 	}
 	name := ParseRelationName(literal.Sval)
-	if in, found := u.Locate(name); found {
-		literal.Sval = FullName(in, name.Relname)
-		if o, ok := u.schema.Catalog.Relation(in, name.Relname); ok {
-			u.follow(o, func(schema, name string) { literal.Sval = FullName(catalog.Namespace{Schema: schema}, name) })
-		}
+	in, found := u.Locate(name)
+	if !found && mustExist {
+		fail.With("42P01", "relation %q does not exist", literal.Sval)
+	} else if !found {
+		return
+	}
+	literal.Sval = FullName(in, name.Relname)
+	if o, ok := u.schema.Catalog.Relation(in, name.Relname); ok {
+		u.follow(o, func(schema, name string) { literal.Sval = FullName(catalog.Namespace{Schema: schema}, name) })
 	}
 }
 
@@ -101,7 +105,7 @@ func (u *Unit) qualifyRegclass(n *pg.Node) {
 // stored or about to be. It returns nil otherwise.
 func (u *Unit) settle(e *expr, to types.Type, conversion builtin.Conversion) *expr {
 	switch {
-	case u.naming == asStored:
+	case u.naming.stored():
 		return constantExpr(fail.Must(conversion.Convert(inUTC{}, e.value)), to)
 	case u.naming == qualifying && e.written != nil:
 		v := fail.Must(conversion.Convert(u.author, e.value))

@@ -80,6 +80,7 @@ func RequireRow(t types.Type) {
 
 // rowMembers compiles the members of a row constructor, of which a star stands for several.
 func (u *Unit) rowMembers(n *pg.RowExpr, s *scope) (members []*expr) {
+	u.followMembers(n, s)
 	for _, arg := range n.Args {
 		if ref := arg.GetColumnRef(); isStar(ref) {
 			members = append(members, valuesOf(u.star(ref, s))...)

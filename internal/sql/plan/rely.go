@@ -43,7 +43,7 @@ func (u *Unit) relyOn(d keys.Definition) {
 func (u *Unit) Locate(name *pg.RangeVar) (catalog.Namespace, bool) {
 	u.relyOn(catalog.RelationDefinition(u.schema.at.Database, name.Relname))
 	in, found := u.schema.locateIn(u.Path(u.schema.Qualifier(NameParts(name))), name.Relname)
-	if found && u.naming == qualifying {
+	if found && u.naming.writes() {
 		name.Catalogname, name.Schemaname = "", in.Schema
 	}
 	return in, found
@@ -114,7 +114,8 @@ type candidates struct {
 
 // candidatesOf never looks among temporary objects unless it is told to, since anybody may make those.
 func (u *Unit) candidatesOf(n *pg.FuncCall) (c candidates) {
-	schema, name := u.schema.requireSchema(n.Funcname), lastName(n.Funcname)
+	schema, oid := u.calledIn(n)
+	name := lastName(n.Funcname)
 	for _, in := range u.Path(schema) {
 		switch {
 		case catalog.IsSystemSchema(in.Schema):
@@ -123,10 +124,11 @@ func (u *Unit) candidatesOf(n *pg.FuncCall) (c candidates) {
 			}
 		case schema == "" && in.Schema == u.schema.at.Temp:
 			continue
-		case schema == "" && u.naming == asStored && (builtin.Exists(name) || len(c.routines) > 0):
-			continue
 		}
 		c.routines = append(c.routines, u.schema.routinesIn(in, name)...)
+	}
+	if oid != 0 {
+		c = candidates{routines: slices.DeleteFunc(c.routines, func(r *Routine) bool { return r.Def.OID != oid })}
 	}
 	if !catalog.IsSystemSchema(schema) {
 		u.relyOn(catalog.FunctionDefinition(u.schema.at.Database, name))
@@ -153,7 +155,7 @@ func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
 	// The type of an enum's arrays has its name, after an underscore.
 	if elem, isArray := strings.CutPrefix(last, "_"); isArray {
 		if e := u.enumNamed(append(names[:len(names)-1:len(names)-1], elem)); e != nil {
-			if u.naming == qualifying {
+			if u.naming.writes() {
 				name.Names, name.ArrayBounds = []*pg.Node{pg.MakeStrNode(elem)}, []*pg.Node{pg.MakeIntNode(-1)}
 				return u.enumType(e, name)
 			}
@@ -163,7 +165,7 @@ func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
 	if t, ok := standardDomains[last]; ok && qualifier(names) == catalog.InformationSchema && len(name.ArrayBounds) == 0 {
 		return t
 	}
-	if _, err := types.Lookup(last, nil, false); err != nil && (u.Find(RelationName(names)) != nil || u.systemView(RelationName(names)) != nil) {
+	if _, err := types.Lookup(last, nil, false); err != nil && (u.RowType(RelationName(names)) != nil || u.systemView(RelationName(names)) != nil) {
 		fail.Unsupported("a table's row as a type")
 	}
 	var mods []int32
@@ -173,5 +175,7 @@ func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
 		}
 		mods = append(mods, mod.GetAConst().GetIval().Ival)
 	}
-	return fail.Must(types.Lookup(u.builtinName(name.Names, "42704"), mods, len(name.ArrayBounds) > 0))
+	t := fail.Must(types.Lookup(u.builtinName(name.Names, "42704"), mods, len(name.ArrayBounds) > 0))
+	u.forgetDatabase(&name.Names)
+	return t
 }

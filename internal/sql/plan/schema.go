@@ -206,7 +206,14 @@ func (r *Routine) body() func(*exec.Frame) {
 	if r.build != nil {
 		return r.build(r.unit)
 	}
-	return r.schema.library.Compile(r.unit, r.Def)
+	return r.unit.compileBody(r.Def)
+}
+
+func (u *Unit) compileBody(def *catalog.Function) func(*exec.Frame) {
+	if def.Bound {
+		u.naming = asStored
+	}
+	return u.schema.library.Compile(u, def)
 }
 
 // Host is whoever runs the statement, for the functions that compile as they run.
@@ -308,5 +315,5 @@ func (s *Schema) Verify(def *catalog.Function) (*Unit, func(f *exec.Frame)) {
 		def, u.Trigger = asTrigger(def, nil)
 	}
 	u.NewSlots(len(def.Args) + len(def.Results))
-	return u, s.library.Compile(u, def)
+	return u, u.compileBody(def)
 }

@@ -56,6 +56,8 @@ type relation struct {
 	hidden []binding
 	// scalar says that it is a function of one column, for which its name stands too.
 	scalar bool
+	// join says that it is a join with an alias, and so has the columns of several.
+	join bool
 	// witness, if not nil, is NULL only if an outer join has found no row.
 	witness *expr
 	// oid is that of the table or the view that it is, or 0. An alias has renamed so many of its columns.
@@ -263,7 +265,7 @@ func isStar(ref *pg.ColumnRef) bool {
 func (u *Unit) columnRef(ref *pg.ColumnRef, s *scope) *expr {
 	if isStar(ref) {
 		u.asWhole(func() []binding { return u.star(ref, s) }) // which fails if there is no such row
-		u.followStar(ref, s)
+		u.followWholeRow(ref, u.starred(ref, s), s)
 		return u.wholeValue(u.starred(ref, s), s)
 	}
 	parts := parse.Names(ref.Fields)
@@ -273,6 +275,7 @@ func (u *Unit) columnRef(ref *pg.ColumnRef, s *scope) *expr {
 			if e != nil && u.Variables.Conflict() != UseVariable {
 				fail.With("42702", "column reference %q is ambiguous: it could be a PL/pgSQL variable or a table column", strings.Join(parts, "."))
 			}
+			u.pinName(lastName(ref.Fields))
 			return variableExpr(v)
 		}
 	}
@@ -285,12 +288,14 @@ func (u *Unit) columnRef(ref *pg.ColumnRef, s *scope) *expr {
 	}
 	if len(parts) == 1 {
 		if r, owner := s.findRelation(parts[0]); r != nil && r.scalar {
+			u.followColumn(ref, r.columns[0].value, s)
 			return u.use(r.columns[0].value, s, owner)
 		}
 		if s.clause == defaultClause {
 			fail.Unsupported("a column reference in a DEFAULT expression")
 		}
 		if row := u.wholeValue(parts, s); row != nil {
+			u.followWholeRow(ref, parts, s)
 			return row
 		}
 		u.failAt(ref.Location, "42703", "column %q does not exist", parts[0])

@@ -143,7 +143,7 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 		b.scope.allowSets = true
 		if !opts.existence || !selectsOnlyStar(stmt) {
 			b.targets = u.targets(stmt.TargetList, b.scope, opts)
-			u.followTargets(stmt, b.scope)
+			u.followTargets(stmt)
 		}
 	}
 	b.scope.ordering = true
@@ -202,38 +202,41 @@ func (u *Unit) project(r rel, targets []binding) *query {
 func (u *Unit) targets(list []*pg.Node, s *scope, opts queryOptions) []binding {
 	var targets []binding
 	for _, n := range list {
-		target := n.GetResTarget()
-		if ref := target.Val.GetColumnRef(); isStar(ref) {
-			targets = append(targets, u.star(ref, s)...)
-			requireNarrow(len(targets))
-			continue
-		}
-		if fields := u.expandRecord(target.Val.GetAIndirection(), s); fields != nil {
-			targets = append(targets, fields...)
-			requireNarrow(len(targets))
-			continue
-		}
-		e, name := u.expr(target.Val, s), target.Name
-		switch i := len(targets); {
-		case e.typ != types.Unknown:
-		case i < len(opts.hints) && opts.hints[i].Is(types.Interval): // whose modifier says what a bare number means
-			e = u.coerce(e, opts.hints[i], builtin.Assignment, "the column")
-		case i < len(opts.hints) && opts.hints[i].OID != 0 && opts.hints[i] != types.Unknown:
-			e = u.coerce(e, opts.hints[i].Base(), builtin.Assignment, "the column")
-		case opts.open && e.kind == quoted:
-			e.needValue()
-		case !opts.open || e.kind != constant:
-			e = u.known(e)
-		}
-		if name == "" && e.kind == opaque {
-			name = e.op
-		}
-		if name == "" {
-			name, _ = columnName(target.Val)
-		}
-		targets = append(targets, binding{name, e})
+		columns := u.target(n.GetResTarget(), len(targets), s, opts)
+		u.followTarget(n, columns, s)
+		targets = append(targets, columns...)
+		requireNarrow(len(targets))
 	}
 	return targets
+}
+
+// target compiles the entry of a select list whose columns begin at position i.
+func (u *Unit) target(target *pg.ResTarget, i int, s *scope, opts queryOptions) []binding {
+	if ref := target.Val.GetColumnRef(); isStar(ref) {
+		return u.star(ref, s)
+	}
+	if fields := u.expandRecord(target.Val.GetAIndirection(), s); fields != nil {
+		return fields
+	}
+	e, name := u.expr(target.Val, s), target.Name
+	switch {
+	case e.typ != types.Unknown:
+	case i < len(opts.hints) && opts.hints[i].Is(types.Interval): // whose modifier says what a bare number means
+		e = u.coerce(e, opts.hints[i], builtin.Assignment, "the column")
+	case i < len(opts.hints) && opts.hints[i].OID != 0 && opts.hints[i] != types.Unknown:
+		e = u.coerce(e, opts.hints[i].Base(), builtin.Assignment, "the column")
+	case opts.open && e.kind == quoted:
+		e.needValue()
+	case !opts.open || e.kind != constant:
+		e = u.known(e)
+	}
+	if name == "" && e.kind == opaque {
+		name = e.op
+	}
+	if name == "" {
+		name, _ = columnName(target.Val)
+	}
+	return []binding{{name, e}}
 }
 
 // columnName returns PostgreSQL's name for a column without AS, and whether a cast would keep it.
@@ -301,6 +304,8 @@ func (u *Unit) reference(n *pg.Node, b *block, clause string) *expr {
 		e = u.expr(n, b.scope)
 		e.needValue() // it may be a position
 		e = b.asSelected(e)
+	} else {
+		u.followOutput(n, b, e)
 	}
 	e = u.known(e)
 	requireOrdered(e.typ)
@@ -330,8 +335,13 @@ func (u *Unit) selected(n *pg.Node, b *block, clause string) (found *expr) {
 		return b.targets[position-1].value
 	}
 	ref := n.GetColumnRef()
-	if len(ref.GetFields()) != 1 || clause == "GROUP BY" && u.pick(b.scope.columns, lastName(ref.Fields), ref.Location) != nil {
+	if len(ref.GetFields()) != 1 {
 		return nil
+	}
+	if clause == "GROUP BY" {
+		if input := u.pick(b.scope.columns, lastName(ref.Fields), ref.Location); input != nil && !u.cameLater(input) {
+			return nil
+		}
 	}
 	for _, t := range b.targets {
 		if t.name == lastName(ref.Fields) {
@@ -420,6 +430,9 @@ func (u *Unit) resolveGrouping(stmt *pg.SelectStmt, b *block) {
 		g := newGrouping(b.groupBy, b.from)
 		for _, e := range b.later() {
 			g.check(*e)
+		}
+		for _, key := range g.needed {
+			u.uses(key)
 		}
 	}
 }

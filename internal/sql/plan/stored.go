@@ -125,7 +125,7 @@ func (u *Unit) indexWriter(t *exec.Table, index *catalog.Index, oldRow, newRow i
 		if !w.Types[i].Ordered() {
 			fail.With("42704", "data type %s has no default operator class for access method \"btree\"", w.Types[i])
 		}
-		w.Orders, w.Names = append(w.Orders, c.Order), append(w.Names, c.Expr)
+		w.Orders, w.Names = append(w.Orders, c.Order), append(w.Names, Untagged(c.Expr))
 		if c.Expr == "" {
 			w.Names[i] = t.Columns[c.Ordinal].Name
 		}

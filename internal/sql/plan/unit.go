@@ -114,7 +114,7 @@ const (
 
 // NewUnit returns an empty unit.
 func NewUnit(schema *Schema) *Unit {
-	return &Unit{schema: schema, used: map[int]bool{}, records: map[int][]Column{}}
+	return &Unit{schema: schema, naming: byPath, used: map[int]bool{}, records: map[int][]Column{}}
 }
 
 // Column is a column of a result.

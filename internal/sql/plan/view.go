@@ -31,7 +31,6 @@ func (u *Unit) viewNamed(name *pg.RangeVar, s *scope) (v *catalog.View) {
 // query's own join, so that the query's conditions can use its tables' keys.
 func (u *Unit) viewEntry(v *catalog.View, n *pg.RangeVar) (set *joinSet, visible names) {
 	u.Need(catalog.Select, v.Object())
-	u.followEntry(v.Object(), n)
 	var values []*expr
 	u.withinView(v, func(stmt *pg.SelectStmt) {
 		b := u.block(stmt, nil, queryOptions{})
@@ -50,6 +49,7 @@ func (u *Unit) viewEntry(v *catalog.View, n *pg.RangeVar) (set *joinSet, visible
 		columns[i] = Column{Name: c.Name, Type: c.Type, Origin: Origin{v.OID, i}}
 	}
 	visible = namesOf(v.Name, n.Alias, columns, 0).of(v.OID).in(v.Schema, n.Alias)
+	u.followEntry(v.Object(), n, visible)
 	for i, b := range visible.columns {
 		value := *values[i]
 		value.origin = columns[i].Origin
@@ -90,7 +90,11 @@ func (u *Unit) withinView(v *catalog.View, compile func(stmt *pg.SelectStmt)) {
 	u.AsStored(func() {
 		compile(u.schema.parseStored(Stored{Query: true}, v.Query).GetSubLink().Subselect.GetSelectStmt())
 	})
-	if owner := u.schema.Actor(v.Owner).Role; owner != nil && !v.SecurityInvoker && u.usersGuard.refusal == nil {
+	if v.SecurityInvoker {
+		return
+	}
+	u.usersGuard.views = append(u.usersGuard.views, viewNeeds{v, u.guard.needs})
+	if owner := u.schema.Actor(v.Owner).Role; owner != nil && u.usersGuard.refusal == nil {
 		u.usersGuard.refusal = fail.Try(func() { u.guard.checkRole(owner) })
 	}
 }

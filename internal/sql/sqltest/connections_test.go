@@ -131,12 +131,21 @@ func TestDetailsShowOnlyWhatMayBeRead(t *testing.T) {
 
 func TestRevocationsReachOpenTransactions(t *testing.T) {
 	const direct = "GRANT SELECT ON s.pins TO gate"
+	const view = "CREATE VIEW v AS TABLE s.pins; ALTER VIEW v OWNER TO staff; GRANT SELECT ON v TO gate"
+	const definer = "ALTER FUNCTION reader SECURITY DEFINER; ALTER FUNCTION reader OWNER TO staff"
 	for _, c := range []struct{ grant, use, revoke, want string }{
 		{direct, "SELECT * FROM s.pins", "REVOKE SELECT ON s.pins FROM gate", "ERROR 42501"},
 		{direct, "SELECT * FROM s.pins", "REVOKE USAGE ON SCHEMA s FROM PUBLIC", "ERROR 42501"},
 		{direct, "SELECT * FROM s.pins", "ALTER TABLE s.pins RENAME TO moved; REVOKE ALL ON s.moved FROM gate", "ERROR 42501"},
 		{direct, "SELECT reader()", "REVOKE SELECT ON s.pins FROM gate", "ERROR 42501"},
 		{direct, "SELECT reader()", "REVOKE EXECUTE ON FUNCTION reader FROM PUBLIC", "ERROR 42501"},
+		{view, "TABLE v", "REVOKE SELECT ON s.pins FROM staff", "ERROR 42501"},
+		{view + "; CREATE VIEW w AS TABLE v; GRANT SELECT ON w TO gate", "TABLE w", "REVOKE SELECT ON s.pins FROM staff", "ERROR 42501"},
+		{view, "TABLE v", "ALTER VIEW v OWNER TO gate", "ERROR 42501"},
+		{view, "TABLE v", "ALTER VIEW v SET (security_invoker)", "ERROR 42501"},
+		{view, "TABLE v", "DROP OWNED BY staff; DROP ROLE staff", "ERROR 42501"},
+		{view, "TABLE v", "REVOKE SELECT ON s.pins FROM gate", "| secret |"},
+		{definer, "SELECT reader()", "DROP OWNED BY staff; DROP ROLE staff", "ERROR 42501"},
 		{direct, "SELECT 1", "DROP OWNED BY gate; DROP ROLE gate", "ERROR 28000"},
 		{direct, "SELECT 1", "DROP OWNED BY gate; DROP ROLE gate; CREATE USER gate SUPERUSER", "ERROR 28000"},
 		{"GRANT staff TO gate", "SELECT * FROM s.pins", "REVOKE staff FROM gate", "ERROR 42501"},

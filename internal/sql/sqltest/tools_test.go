@@ -110,6 +110,22 @@ func TestDumpsGoBothWays(t *testing.T) {
 	sameLines(t, "an archive that has replaced it", theirs.dump(theirs.database("zoo_again", ours.dump(moved))), want)
 }
 
+// A dump need not have PostgreSQL's words, but what it loads as must behave as the original does there.
+func TestDumpsKeepWhatDefinitionsMean(t *testing.T) {
+	script, err := os.ReadFile("testdata/meanings.sql")
+	if err != nil {
+		t.Fatal(err)
+	}
+	definitions, uses, _ := strings.Cut(string(script), "-- What follows uses them.")
+	ours, theirs := zoos(t)
+	want := theirs.psql(theirs.database("meanings", definitions), uses)
+	original := ours.database("meanings", definitions)
+	dump := ours.dump(original)
+	sameLines(t, "the original", ours.psql(original, uses), want)
+	sameLines(t, "the copy", ours.psql(ours.database("meanings_copy", dump), uses), want)
+	sameLines(t, "PostgreSQL's copy", theirs.psql(theirs.database("meanings_copy", dump), uses), want)
+}
+
 func TestPsqlDescribesAlike(t *testing.T) {
 	script := strings.Join([]string{
 		`\d`, `\d+ people`, `\d billing.invoices`, `\d "Odd Name"."Line Items"`, `\d people_seen`, `\d+ people_email`, `\d billing.invoices_pkey`,

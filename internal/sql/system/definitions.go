@@ -161,4 +161,10 @@ func (r reader) triggerDefinition(t *catalog.Table, g *catalog.Trigger, pretty b
 }
 
 // viewDefinition is the query as it is stored, which is not laid out as PostgreSQL would.
-func viewDefinition(v *catalog.View) string { return " " + v.Query + ";" }
+func viewDefinition(v *catalog.View) string { return " " + fail.Must(plan.DescribeView(v)) + ";" }
+
+// standardBody returns the body of a function that has been written as RETURN.
+func standardBody(f *catalog.Function) string {
+	value := fail.Must(parse.One(plan.Untagged(f.Body))).Node.GetSelectStmt().TargetList[0].GetResTarget().Val
+	return "RETURN " + fail.Must(parse.Deparse(value))
+}

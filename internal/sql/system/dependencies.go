@@ -53,6 +53,8 @@ func (d dependencies) onType(from address, t types.Type) {
 func (d dependencies) onUses(from address, uses []catalog.Dependency) {
 	for _, use := range uses {
 		switch {
+		case d.constraint[use.OID] != nil: // a primary key by which a query groups
+			d.add(from, address{pgConstraint, use.OID, 0}, normal)
 		case d.relation[use.OID] != nil:
 			d.onColumns(from, use.OID, use.Columns, normal)
 		case d.function[use.OID] != nil:
@@ -118,6 +120,7 @@ func (d dependencies) ofRelation(r *relation) {
 		for _, g := range r.table.Triggers {
 			d.add(address{pgTrigger, g.OID, 0}, self, automatic)
 			d.add(address{pgTrigger, g.OID, 0}, address{pgProc, g.Function, 0}, normal)
+			d.onText(address{pgTrigger, g.OID, 0}, plan.Stored{Table: r.oid, OldAndNew: true}, g.When)
 		}
 	}
 	d.add(address{pgType, r.oid, 0}, self, internal)
@@ -128,7 +131,7 @@ func (d dependencies) ofIndex(self address, r *relation) {
 		d.add(self, address{pgConstraint, r.oid, 0}, internal)
 		return
 	}
-	columns := plan.NewUnit(d.neutral).IndexColumns(exec.NewTable(r.table), r.index)
+	columns := unlessBroken(nil, func() []int { return plan.NewUnit(d.neutral).IndexColumns(exec.NewTable(r.table), r.index) })
 	d.onColumns(self, r.table.OID, slices.Concat(columns, r.index.Include), automatic)
 	d.onText(self, plan.Stored{Table: r.table.OID}, r.index.Where)
 	for _, column := range r.index.Columns {
@@ -153,6 +156,9 @@ func (d dependencies) ofFunction(f *catalog.Function) {
 	for _, p := range parameters(f) {
 		d.onType(self, p.Type)
 		d.onText(self, plan.Stored{Type: p.Type}, p.Default)
+	}
+	if f.Bound {
+		d.onText(self, plan.Stored{Query: true, Body: f}, f.Body)
 	}
 	if f.Extension != 0 {
 		d.add(self, address{pgExtension, f.Extension, 0}, ofExtension)

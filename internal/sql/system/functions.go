@@ -67,6 +67,12 @@ func describingFunctions() []plan.Native {
 			return r.treeText(args[0].Text(), r.relation[args.oid(1)], args[2].Bool())
 		}, types.NodeTree, oid, flag), "false"),
 		lookup("pg_get_functiondef", text, ofFunction(func(r reader, f *catalog.Function) any { return r.functionDefinition(f) }), oid),
+		lookup("pg_get_function_sqlbody", text, ofFunction(func(_ reader, f *catalog.Function) any {
+			if !f.Bound {
+				return nil
+			}
+			return standardBody(f)
+		}), oid),
 		lookup("pg_get_function_arguments", text, ofFunction(func(r reader, f *catalog.Function) any { return r.parameterList(f, true) }), oid),
 		lookup("pg_get_function_identity_arguments", text, ofFunction(func(r reader, f *catalog.Function) any { return r.parameterList(f, false) }), oid),
 		lookup("pg_get_function_result", text, ofFunction(func(r reader, f *catalog.Function) any {
@@ -117,7 +123,7 @@ func describingFunctions() []plan.Native {
 		optionsToTable(),
 	}
 	// These describe kinds of things of which there are none.
-	for _, name := range []string{"pg_get_statisticsobjdef", "pg_get_statisticsobjdef_columns", "pg_get_function_sqlbody", "pg_get_partkeydef", "pg_get_ruledef"} {
+	for _, name := range []string{"pg_get_statisticsobjdef", "pg_get_statisticsobjdef_columns", "pg_get_partkeydef", "pg_get_ruledef"} {
 		all = append(all, optional(lookup(name, text, always(nil), oid, flag), "false"))
 	}
 	for _, kind := range []string{"collation", "conversion", "operator", "opclass", "opfamily", "statistics_obj", "ts_config", "ts_dict", "ts_parser", "ts_template"} {

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
 )
@@ -166,7 +167,8 @@ func (db *inventory) addIndex(t *catalog.Table, index *catalog.Index) {
 		if column.Expr == "" {
 			r.columns = append(r.columns, catalog.Column{Name: t.Columns[column.Ordinal].Name, Type: t.Columns[column.Ordinal].Type})
 		} else {
-			r.columns = append(r.columns, catalog.Column{Name: expressionName(column.Expr), Type: plan.NewUnit(db.neutral).IndexType(exec.NewTable(t), index, i)})
+			typ := unlessBroken(types.Unknown, func() types.Type { return plan.NewUnit(db.neutral).IndexType(exec.NewTable(t), index, i) })
+			r.columns = append(r.columns, catalog.Column{Name: expressionName(column.Expr), Type: typ})
 		}
 	}
 	for _, ordinal := range index.Include {
@@ -181,6 +183,12 @@ func (db *inventory) addIndex(t *catalog.Table, index *catalog.Index) {
 	}
 }
 
+// unlessBroken returns what compiling a stored text tells. One role's text that cannot be compiled must not make the catalogs fail for all.
+func unlessBroken[T any](otherwise T, compile func() T) T {
+	fail.IfTransient(fail.Try(func() { otherwise = compile() }))
+	return otherwise
+}
+
 func (db *inventory) addConstraint(t *catalog.Table, k *constraint) {
 	k.table, k.comment = t, t.Comments[k.oid]
 	db.constraints = append(db.constraints, k)
@@ -193,7 +201,7 @@ func (db *inventory) collectConstraints(t *catalog.Table) {
 	for _, check := range t.Checks {
 		db.addConstraint(t, &constraint{
 			oid: choose(check.OID == 0, firstCheckOID+uint32(len(db.constraints)), check.OID), name: check.Name, kind: checkKind, check: check.Expr,
-			columns: plan.NewUnit(db.neutral).CheckColumns(exec.NewTable(t), check.Expr), notValid: check.NotValid,
+			columns: unlessBroken(nil, func() []int { return plan.NewUnit(db.neutral).CheckColumns(exec.NewTable(t), check.Expr) }), notValid: check.NotValid,
 		})
 	}
 	for _, key := range t.ForeignKeys {

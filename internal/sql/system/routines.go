@@ -65,7 +65,7 @@ func functionRows(db *inventory, emit func(row)) {
 			"prokind": choose(f.Procedure, "p", "f"), "prosecdef": f.SecurityDefiner, "proisstrict": f.Strict, "proretset": f.Set,
 			"provolatile": f.Volatility[:1], "proparallel": "u", "pronargs": len(f.Args), "pronargdefaults": len(defaults), "prorettype": db.resultType(f).OID,
 			"proargtypes": each(f.Args, func(p catalog.Param) uint32 { return p.Type.OID }), "proargdefaults": treeOf(defaults...),
-			"prosrc": f.Body, "proacl": accessList(onFunction, f.Owner, f.Grants),
+			"prosrc": choose(f.Bound, "", f.Body), "proacl": accessList(onFunction, f.Owner, f.Grants),
 		}
 		if f.Outputs {
 			r["proallargtypes"] = each(params, func(p parameter) uint32 { return p.Type.OID })
@@ -73,6 +73,9 @@ func functionRows(db *inventory, emit func(row)) {
 		}
 		if names := each(params, func(p parameter) string { return p.Name }); cmp.Or(names...) != "" {
 			r["proargnames"] = names
+		}
+		if f.Bound {
+			r["prosqlbody"] = treeOf(nodeTree{Expr: f.Body})
 		}
 		if f.SearchPath != nil {
 			r["proconfig"] = []string{"search_path=" + *f.SearchPath}
@@ -125,6 +128,9 @@ func (r reader) functionDefinition(f *catalog.Function) string {
 	if f.SearchPath != nil {
 		schemas, _ := parse.SplitNames(*f.SearchPath, ',')
 		lines = append(lines, " SET search_path TO "+cmp.Or(strings.Join(each(schemas, quoteLiteral), ", "), "''"))
+	}
+	if f.Bound {
+		return strings.Join(append(lines, standardBody(f)), "\n") + "\n"
 	}
 	tag := "$" + kind
 	for strings.Contains(f.Body, tag) {

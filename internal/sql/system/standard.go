@@ -87,7 +87,7 @@ func viewUsageRows(byColumn bool) viewRows {
 		for _, view := range r.visible(r.relations, viewKind) {
 			for _, use := range view.view.Uses {
 				used := r.relation[use.OID]
-				if used == nil || used.kind == sequenceKind {
+				if used == nil || used.kind == sequenceKind || used.kind == indexKind {
 					continue
 				}
 				described := r.named("view", view.Namespace, view.name).with(r.named("table", used.Namespace, used.name))
@@ -166,7 +166,7 @@ func routineRows(r reader, emit func(row)) {
 	for _, f := range r.visibleFunctions() {
 		described := r.ofRoutine(f).with(row{
 			"routine_type": choose(f.Procedure, "PROCEDURE", "FUNCTION"), "routine_body": choose(f.Language == "sql", "SQL", "EXTERNAL"),
-			"routine_definition": choose[any](r.catalog.Owns(r.frame.Role, f.Owner), f.Body, nil), "external_language": strings.ToUpper(f.Language),
+			"routine_definition": choose[any](r.catalog.Owns(r.frame.Role, f.Owner), choose(f.Bound, "", f.Body), nil), "external_language": strings.ToUpper(f.Language),
 			"parameter_style": "GENERAL", "is_deterministic": yesOrNo(f.Volatility == "immutable"), "sql_data_access": "MODIFIES",
 			"schema_level_routine": "YES", "max_dynamic_result_sets": 0, "security_type": choose(f.SecurityDefiner, "DEFINER", "INVOKER"),
 			"as_locator": "NO", "is_udt_dependent": "NO",

@@ -1,0 +1,149 @@
+package plan
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/types"
+)
+
+// A schema and a name identify a relation or a type, but not a function: an overload that is created
+// later may fit a call better, or as well. So a stored call of a user's function has a tag with the
+// function's OID, in the place of a database's name: "#16390".public.f(n::bigint). It can mean no other.
+// A call without a schema means only what is built in.
+//
+// Clients are shown texts without their tags. The casts of the arguments are for them, so that a dump
+// finds the same function.
+
+const tagPrefix = "#"
+
+func taggedName(def *catalog.Function, schema, name string) []*pg.Node {
+	return []*pg.Node{pg.MakeStrNode(tagPrefix + strconv.FormatUint(uint64(def.OID), 10)), pg.MakeStrNode(schema), pg.MakeStrNode(name)}
+}
+
+// taggedOID returns 0 if a name is no tag.
+func taggedOID(name string) uint32 {
+	digits, tagged := strings.CutPrefix(name, tagPrefix)
+	oid, err := strconv.ParseUint(digits, 10, 32)
+	if !tagged || err != nil {
+		return 0
+	}
+	return uint32(oid)
+}
+
+// calledIn returns the schema that a call names, or "", and the OID in its tag, or 0.
+func (u *Unit) calledIn(n *pg.FuncCall) (schema string, oid uint32) {
+	if !u.naming.stored() || len(n.Funcname) != 3 {
+		return u.schema.requireSchema(n.Funcname), 0
+	}
+	return u.schema.requireSchema(n.Funcname[1:]), taggedOID(parse.Names(n.Funcname)[0])
+}
+
+// Untagged returns a stored text as clients see it.
+func Untagged(text string) string {
+	return replaceTags(text, func(uint32) string { return "" })
+}
+
+// Retagged returns a stored text for a copy of its database, whose objects have other OIDs.
+func Retagged(text string, renumbered map[uint32]uint32) string {
+	return replaceTags(text, func(oid uint32) string {
+		return `"` + tagPrefix + strconv.FormatUint(uint64(renumbered[oid]), 10) + `".`
+	})
+}
+
+// replaceTags replaces each tag, with the dot that follows it.
+func replaceTags(text string, replacement func(oid uint32) string) string {
+	if !strings.Contains(text, `"`+tagPrefix) {
+		return text
+	}
+	var out strings.Builder
+	copied := 0
+	for lexer := (parse.Lexer{Text: text}); ; {
+		token := lexer.Next()
+		if token.Kind == parse.End {
+			return out.String() + text[copied:]
+		}
+		if oid := taggedOID(strings.Trim(token.Text, `"`)); token.Kind == parse.QuotedName && oid != 0 && continuesCall(lexer) {
+			out.WriteString(text[copied:token.Pos] + replacement(oid))
+			copied = lexer.Next().Pos + 1
+		}
+	}
+}
+
+// continuesCall reports whether what comes next is .schema.name and a bracket.
+func continuesCall(lexer parse.Lexer) bool {
+	var next [5]parse.Token
+	for i := range next {
+		next[i] = lexer.Next()
+	}
+	return next[0].Is(".") && next[2].Is(".") && next[4].Is("(")
+}
+
+// followCall binds a call to the routine that it has been found to mean. positions has the parameter of each of args.
+func (u *Unit) followCall(n *pg.FuncCall, r *Routine, positions []int, args []*expr) {
+	if r.native != nil {
+		if schema, _, _ := strings.Cut(r.Def.Name, "."); schema != catalog.CatalogSchema {
+			u.QualifyName(&n.Funcname, schema)
+		}
+		return
+	}
+	if u.naming == qualifying {
+		u.QualifyName(&n.Funcname, r.Def.Schema)
+	}
+	u.follow(r.Def.Object(), func(schema, name string) { n.Funcname = taggedName(r.Def, schema, name) })
+	d := u.defining()
+	for i := 0; d != nil && i < len(args); i++ {
+		place, to := &n.Args[i], r.Def.Args[positions[i]].Type
+		if named := n.Args[i].GetNamedArgExpr(); named != nil {
+			place = &named.Arg
+		}
+		if arg := *place; !args[i].typ.Is(to) {
+			d.edit(func() { *place = d.cast(arg, to) })
+		}
+	}
+}
+
+func (d *definer) cast(arg *pg.Node, to types.Type) *pg.Node {
+	name := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode(scalarOf(to).Name())}, Typemod: -1}
+	if e := d.next.EnumOf(to); e != nil {
+		name.Names = []*pg.Node{pg.MakeStrNode(e.Schema), pg.MakeStrNode(e.Name)}
+	}
+	if to.IsVector() {
+		name.Names = []*pg.Node{pg.MakeStrNode(to.Name())}
+	} else if to.IsArray() {
+		name.ArrayBounds = []*pg.Node{pg.MakeIntNode(-1)}
+	}
+	return &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: arg, TypeName: name}}}
+}
+
+// parameters are the Variables of a body that is being defined.
+type parameters struct{ def *catalog.Function }
+
+func (p parameters) Lookup(name []string) (Variable, bool) {
+	if len(name) == 2 && name[0] == p.def.Name {
+		name = name[1:]
+	}
+	for i, arg := range p.def.Args {
+		if slices.Equal(name, []string{arg.Name}) || slices.Equal(name, []string{"$" + strconv.Itoa(i+1)}) {
+			return Variable{Slot: i, Type: arg.Type}, true
+		}
+	}
+	return Variable{}, false
+}
+
+func (parameters) Fields([]string) ([]string, []Variable) { return nil, nil }
+func (parameters) Marker([]string) (Variable, bool)       { return Variable{}, false }
+func (parameters) Conflict() string                       { return UseColumn }
+
+// followParameter writes function.parameter as a number, since the function may be renamed.
+func (u *Unit) followParameter(n *pg.Node, e *expr) *expr {
+	if d := u.defining(); d != nil && e.kind == variable && len(n.GetColumnRef().Fields) > 1 {
+		d.edit(func() { n.Node = pg.MakeParamRefNode(int32(e.slot+1), 0).Node })
+	}
+	return e
+}

@@ -1,0 +1,303 @@
+package plan
+
+import (
+	"slices"
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
+)
+
+// A stored query must go on naming the same columns when others are added, dropped or renamed. Most
+// references are written as relation.column, which nothing can take over. Some cannot be, such as
+// those in USING. Their names are pinned: a column that has one keeps it, and no other gets it, if need
+// be by a list of aliases in FROM.
+
+// pinName notes a name whose meaning depends on which columns have it.
+func (u *Unit) pinName(name string) {
+	if d := u.defining(); d != nil {
+		d.pin(name)
+	}
+}
+
+func (d *definer) pin(name string) {
+	if d.query && !slices.Contains(d.pinned, name) {
+		d.pinned = append(d.pinned, name)
+	}
+}
+
+// formerOrdinal returns where a column of the next catalog is in the present one, or -1. One change
+// either drops columns, or else renames them or adds some at the end.
+func formerOrdinal(present, next []catalog.Column, i int) int {
+	switch {
+	case len(next) < len(present):
+		return slices.IndexFunc(present, func(c catalog.Column) bool { return c.Name == next[i].Name })
+	case i < len(present):
+		return i
+	}
+	return -1
+}
+
+// nextNames are the names by which a text will know the columns of a table or a view.
+type nextNames struct {
+	// byPresent goes by their present ordinals, and aliases is the list that gives the names.
+	byPresent, aliases []string
+}
+
+// nextNamesOf may be used only by edits, when all that is pinned is known.
+func (d *definer) nextNamesOf(r relation) nextNames {
+	if known, ok := d.names[&r.columns[0]]; ok {
+		return known
+	}
+	present, next := d.present.ColumnsOf(r.oid), d.next.ColumnsOf(r.oid)
+	var n nextNames
+	for _, b := range r.columns {
+		n.byPresent = append(n.byPresent, b.name)
+	}
+	taken := func(name string) bool { return slices.Contains(d.pinned, name) || slices.Contains(n.byPresent, name) }
+	listed := 0
+	for i, column := range next {
+		name, former := column.Name, formerOrdinal(present, next, i)
+		switch {
+		case former < 0:
+			for suffix := 1; taken(name); suffix++ {
+				name = "added_" + strconv.Itoa(i+suffix)
+			}
+		case former < r.renamed, taken(name), slices.Contains(d.pinned, n.byPresent[former]):
+			name = n.byPresent[former]
+		default:
+			n.byPresent[former] = name
+		}
+		if n.aliases = append(n.aliases, name); name != column.Name || 0 <= former && former < r.renamed {
+			listed = i + 1
+		}
+	}
+	n.aliases = n.aliases[:listed]
+	d.names[&r.columns[0]] = n
+	return n
+}
+
+// followEntry is follow for an entry of FROM, which keeps the names by which the query knows it and its columns.
+func (u *Unit) followEntry(o catalog.Object, n *pg.RangeVar, visible names) {
+	d, r := u.defining(), visible.relations[0]
+	u.follow(o, func(schema, name string) {
+		var aliases []*pg.Node
+		if r.oid == 0 {
+			aliases = n.Alias.GetColnames()
+		} else if len(r.columns) > 0 {
+			aliases = nameNodes(d.nextNamesOf(r).aliases...)
+		}
+		if n.Alias != nil || name != r.name || len(aliases) > 0 {
+			n.Alias = &pg.Alias{Aliasname: r.name, Colnames: aliases}
+		}
+		n.Schemaname, n.Relname = schema, name
+	})
+}
+
+// followFunctionEntry has a function in FROM keep the name by which the query knows it.
+func (u *Unit) followFunctionEntry(n *pg.RangeFunction, written *pg.Node, name string) {
+	if d := u.defining(); d != nil && n.Alias == nil {
+		d.edit(func() {
+			if now, _ := columnName(written); now != name {
+				n.Alias = &pg.Alias{Aliasname: name}
+			}
+		})
+	}
+}
+
+// followUsing spells out the columns of a NATURAL join.
+func (u *Unit) followUsing(n *pg.JoinExpr, shared []string) {
+	d := u.defining()
+	if d == nil {
+		return
+	}
+	for _, name := range shared {
+		d.pin(name)
+	}
+	d.edit(func() {
+		n.IsNatural, n.UsingClause = false, nameNodes(shared...)
+		if len(shared) == 0 {
+			n.Quals = &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Val: &pg.A_Const_Boolval{Boolval: &pg.Boolean{Boolval: true}}}}}
+		}
+	})
+}
+
+func nameNodes(names ...string) (list []*pg.Node) {
+	for _, name := range names {
+		list = append(list, pg.MakeStrNode(name))
+	}
+	return list
+}
+
+// reference returns what gives an edit the name of a column with its relation's, or nil if it has no such name.
+func (d *definer) reference(column *expr, from *scope) func() []*pg.Node {
+	for s := from; s != nil; s = s.parent {
+		for _, r := range s.relations {
+			i := slices.IndexFunc(r.columns, func(b binding) bool { return b.value == column })
+			if i < 0 {
+				continue
+			}
+			qualifier := d.nameOf(&r, from)
+			if qualifier == nil {
+				continue
+			}
+			name, alone := r.columns[i].name, s.noSubqueries && len(s.relations) == 1
+			if r.join {
+				d.pin(name)
+			}
+			return func() []*pg.Node {
+				if r.oid != 0 {
+					name = d.nextNamesOf(r).byPresent[i]
+				}
+				if alone {
+					return nameNodes(name)
+				}
+				return nameNodes(append(qualifier, name)...)
+			}
+		}
+	}
+	return nil
+}
+
+// nameOf returns the dotted name of a relation, or nil if it has none. It needs its schema if a nearer one hides it.
+func (d *definer) nameOf(r *relation, from *scope) []string {
+	if nearest, _ := from.findRelation(r.name); r.name != "" && slices.Equal(nearest.columns, r.columns) {
+		return []string{r.name}
+	}
+	for now := range d.next.Objects() {
+		if r.schema == "" || r.oid == 0 || now.OID != r.oid {
+			continue
+		}
+		if now.Name != r.name {
+			fail.Unsupported("renaming %q, which a view names where another relation of that name hides it,", r.name)
+		}
+		return []string{now.In.Schema, now.Name}
+	}
+	return nil
+}
+
+func (u *Unit) followColumn(ref *pg.ColumnRef, column *expr, s *scope) {
+	d := u.defining()
+	if d == nil {
+		return
+	}
+	if fields := d.reference(column, s); fields != nil {
+		d.edit(func() { ref.Fields = fields() })
+	} else {
+		d.pin(lastName(ref.Fields))
+	}
+}
+
+// spelt returns a reference to one of the columns for which a star stands.
+func (u *Unit) spelt(b binding, s *scope) *pg.Node {
+	n := pg.MakeColumnRefNode(nameNodes(b.name), 0)
+	u.followColumn(n.GetColumnRef(), b.value, s)
+	return n
+}
+
+// followWholeRow keeps up the name of a row, and keeps a later column from taking it.
+func (u *Unit) followWholeRow(ref *pg.ColumnRef, name []string, s *scope) {
+	d := u.defining()
+	if d == nil {
+		return
+	}
+	switch r, _ := u.relationNamed(name, s); {
+	case !d.query && r.oid != 0 && len(s.relations) == 1:
+		name = []string{d.next.TableByOID(r.oid).Name}
+	case !isStar(ref):
+		d.pin(name[0])
+	case d.nameOf(r, s) != nil:
+		name = d.nameOf(r, s)
+	}
+	// In a row constructor a star would make several members of one.
+	star := isStar(ref) || !d.query && !slices.Contains(d.members, ref)
+	d.edit(func() {
+		if ref.Fields = nameNodes(name...); star {
+			ref.Fields = append(ref.Fields, pg.MakeAStarNode())
+		}
+	})
+}
+
+// followMembers spells out the stars of a row constructor.
+func (u *Unit) followMembers(n *pg.RowExpr, s *scope) {
+	d := u.defining()
+	if d == nil {
+		return
+	}
+	var list []*pg.Node
+	for _, arg := range n.Args {
+		ref := arg.GetColumnRef()
+		if !isStar(ref) {
+			list, d.members = append(list, arg), append(d.members, ref)
+			continue
+		}
+		for _, b := range u.star(ref, s) {
+			list = append(list, u.spelt(b, s))
+		}
+	}
+	d.edit(func() { n.Args = list })
+}
+
+// followTarget notes what an entry of a select list has been found to stand for. Stars are spelt out,
+// and each entry keeps its name.
+func (u *Unit) followTarget(n *pg.Node, columns []binding, s *scope) {
+	d := u.defining()
+	if d == nil {
+		return
+	}
+	target := n.GetResTarget()
+	record := target.Val.GetAIndirection()
+	ofRecord := len(record.GetIndirection()) == 1 && record.Indirection[0].GetAStar() != nil
+	var list []*pg.Node
+	for _, b := range columns {
+		entry := n
+		switch {
+		case isStar(target.Val.GetColumnRef()), ofRecord && u.rowNamed(record.Arg, s) != nil:
+			entry = pg.MakeResTargetNodeWithVal(u.spelt(b, s), 0)
+		case ofRecord:
+			field := &pg.A_Indirection{Arg: record.Arg, Indirection: nameNodes(b.name)}
+			entry = pg.MakeResTargetNodeWithVal(&pg.Node{Node: &pg.Node_AIndirection{AIndirection: field}}, 0)
+		}
+		name := b.name
+		if entry == n {
+			name, _ = columnName(target.Val)
+		}
+		list = append(list, entry)
+		d.edit(func() {
+			target := entry.GetResTarget()
+			if now, _ := columnName(target.Val); target.Name == "" && now != name {
+				target.Name = name
+			}
+		})
+	}
+	d.targets[n] = list
+}
+
+// followTargets replaces a select list by what followTarget has made of it.
+func (u *Unit) followTargets(stmt *pg.SelectStmt) {
+	if d := u.defining(); d != nil {
+		var list []*pg.Node
+		for _, n := range stmt.TargetList {
+			list = append(list, d.targets[n]...)
+		}
+		d.edit(func() { stmt.TargetList = list })
+	}
+}
+
+// followOutput replaces the name of an output in ORDER BY, GROUP BY or DISTINCT ON by the column that it is, or by its position.
+func (u *Unit) followOutput(n *pg.Node, b *block, output *expr) {
+	d := u.defining()
+	if d == nil || n.GetColumnRef() == nil {
+		return
+	}
+	position := 1 + slices.IndexFunc(b.targets, func(t binding) bool { return t.value == output })
+	fields := d.reference(output, b.scope)
+	d.edit(func() {
+		n.Node = pg.MakeAConstIntNode(int64(position), 0).Node
+		if fields != nil {
+			n.Node = pg.MakeColumnRefNode(fields(), 0).Node
+		}
+	})
+}

@@ -1,0 +1,15 @@
+# A function that was written as RETURN read the table that its caller's search path led to
+
+- **Kind:** wrong answer
+- **State:** mended
+- **Test:** `TestScripts/bindings.txt` in `internal/sql/sqltest`
+
+**How it showed.** `RETURN (SELECT percent FROM rate)` gave another schema's rate.
+
+**Cause.** Such a body was stored bare, like one in quotes.
+
+**Fix.** It is stored as a view's query is. It follows renames, keeps what it names from being dropped, and is dumped as `RETURN`.
+
+**Cost.** None.
+
+**Repair.** Earlier releases did not record how a body was written. Run `CREATE OR REPLACE FUNCTION` again for those that were written as `RETURN`.
