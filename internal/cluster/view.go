@@ -32,8 +32,10 @@ type Status struct {
 	// Stuck says that one of its cores has stopped making progress. Blocked says that an adjudicator
 	// has long left its requests unacknowledged. Pings go on through both, and the node cannot commit.
 	Stuck, Blocked bool
-	Load           Load
-	Store          StoreStatus
+	// LogDamaged says that one of its logs goes on after a damaged entry, which it has yet to get from another node.
+	LogDamaged bool
+	Load       Load
+	Store      StoreStatus
 	// History is about all logs that the revision has it hold. Logged is what it has of them, as far back as stores may need.
 	History HistoryState
 	Logged  []Stretch
@@ -260,6 +262,8 @@ type Board struct {
 	Logged       atomic.Pointer[[]Stretch]
 	// LogStuck says that a write to a commit log is long overdue.
 	LogStuck atomic.Bool
+	// LogDamaged is posted by the commit log, for the node's Status.
+	LogDamaged atomic.Bool
 	// Stuck is posted by the node, and Blocked by the gateway, for its Status.
 	Stuck, Blocked atomic.Bool
 	// Draining says that the process is to stop, and wants no role. Closing follows, and turns reads away too.
@@ -293,7 +297,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Int(c, &s.Revision)
 	wire.Int(c, &s.Generation)
 	wire.String(c, &s.Ignores)
-	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked} {
+	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked, &s.LogDamaged} {
 		wire.Bool(c, flag)
 	}
 	s.Load.Fields(c)

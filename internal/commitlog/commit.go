@@ -61,6 +61,9 @@ func (m *Commit) Fields(c *wire.Codec) {
 // lies above it.
 type Entry []byte
 
+// emptyEntry is the size of an entry without commits.
+const emptyEntry = 8
+
 // NewEntry returns an entry to append encoded commits to, with room for about size bytes.
 func NewEntry(size int) Entry { return make(Entry, 8, 8+size) }
 

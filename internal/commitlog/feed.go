@@ -131,7 +131,7 @@ func (l *Logs) feed(s *subscription, unserved []*subscription) (alive, more bool
 		m.Gone = readable > s.After || skipped
 	}
 	m.Missing = m.Through == s.After
-	m.Gone = m.Missing && (m.Gone || cut != cluster.Never)
+	m.Gone = m.Missing && (m.Gone || cut != cluster.Never) && (r == nil || !r.mayMend())
 	s.After, s.sent = m.Through, s.sent+int64(len(m.Commits))
 	l.env.Send(s.subscriber.Node, actor.Frontier, m)
 	return !m.Missing, more && !m.Missing

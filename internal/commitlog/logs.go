@@ -30,6 +30,8 @@ type Logs struct {
 	subscriptions     []*subscription
 	trim              actor.Every
 	restoring         restoring
+	// flushed is the furthest that stores in two sites have been seen to have every bucket on disk.
+	flushed clock.Timestamp
 }
 
 // Open reads the logs on disk. This process votes in none of them, until a revision names it.
@@ -49,6 +51,11 @@ func (l *Logs) Owners(yield func(string, cluster.Owner) bool) {
 				if !yield(s.path, s.owner) {
 					return
 				}
+			}
+		}
+		for _, g := range r.fragments {
+			if g.owner != (cluster.Owner{}) && !yield(g.path, g.owner) {
+				return
 			}
 		}
 	}
@@ -83,7 +90,7 @@ func (l *Logs) ensure(id cluster.LogID) *replica {
 	}
 	r.durable = max(r.durable, l.epoch.Checkpoint)
 	if !r.current {
-		r.dropAfterDamage(l.epoch.Start)
+		r.detachAfterDamage(l.epoch.Start)
 		r.current, l.current = true, append(l.current, r)
 	}
 	return r
@@ -178,6 +185,7 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 		l.env.Send(from.Node, actor.CommitLog, l.servePast(m))
 	case *pastEntries:
 		l.takePast(from, m)
+		l.takeMissing(m)
 	case *transport.Trickling:
 		if l.restoring.unanswered {
 			l.restoring.due = max(l.restoring.due, l.env.Now()+restoreTimeout)
@@ -225,6 +233,7 @@ func (l *Logs) hear(from cluster.Process, m *progress) (*voter, *peer) {
 // Flush implements actor.Core.
 func (l *Logs) Flush() time.Duration {
 	now, view, wait, stuck := l.env.Now(), l.board.View.Load(), idleWait, false
+	l.mend(view, now)
 	for _, r := range l.current {
 		r.write()
 		if r.voter != nil {

@@ -155,6 +155,8 @@ type Sealed struct {
 	Revision cluster.Revision
 	// End is at or above all that the process has voted for. If it is no voter, End is what its disk had.
 	End clock.Timestamp
+	// Beyond, if not 0, is how far its disk has the log after a gap. End rises to there once the gap is filled.
+	Beyond clock.Timestamp
 	// Copies are those that it knows of.
 	Copies []Copy
 }
@@ -287,6 +289,7 @@ func (m *Sealed) Fields(c *wire.Codec) {
 	m.Name.Fields(c)
 	wire.Int(c, &m.Revision)
 	wire.Fixed(c, &m.End)
+	wire.Fixed(c, &m.Beyond)
 	wire.Slice(c, &m.Copies)
 }
 

@@ -32,6 +32,10 @@ type replica struct {
 	durable clock.Timestamp
 	// shipments has one for each site that has been sent a large entry.
 	shipments []shipment
+
+	// files has the names of those that were found at the start, which are never made again.
+	files map[string]bool
+	mending
 }
 
 // head returns the run that takes new entries.
@@ -109,7 +113,7 @@ func (r *replica) add(entry Entry) {
 }
 
 func (r *replica) newRun(first uint64, after clock.Timestamp) *run {
-	return &run{env: r.env, disk: r.disk, name: r.name, first: first, after: after}
+	return &run{env: r.env, disk: r.disk, name: r.name, files: r.files, first: first, after: after}
 }
 
 // write begins to sync the pending entries, unless a write is in progress.
@@ -124,21 +128,6 @@ func (r *replica) write() {
 			r.end()
 		}
 	})
-}
-
-// dropAfterDamage discards the runs that follow a gap which no other node need be able to fill. A cut in
-// one of them would make entries exist that are nowhere. start is the epoch's.
-func (r *replica) dropAfterDamage(start clock.Timestamp) {
-	for r.head().after > r.durable {
-		doomed := r.head()
-		r.env.Logger().Warn("discarding the end of a log, which follows damage", "epoch", r.name.Epoch, "log", r.name.Log, "entries", len(doomed.places))
-		for len(doomed.segments) > 0 {
-			doomed.trimOldest(actor.LogWrites) // The files must be gone before they are made again.
-		}
-		if r.runs = r.runs[:len(r.runs)-1]; len(r.runs) == 0 {
-			r.runs = append(r.runs, r.newRun(firstIndex, start))
-		}
-	}
 }
 
 // end writes what is pending, and lets go of what only a log of the present epoch needs.

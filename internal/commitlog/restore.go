@@ -143,8 +143,9 @@ func (l *Logs) postLogged(view *cluster.View) {
 // servePast returns the first entries of a hole that this node has, or none.
 func (l *Logs) servePast(m *askPast) *pastEntries {
 	var runs []*run
+	var durable clock.Timestamp
 	if r := l.replica(m.hole.name); r != nil {
-		runs = r.runs
+		runs, durable = r.runs, r.durable
 	}
 	for _, run := range runs {
 		first, end := max(m.first, run.indexAfter(m.after)), run.next()
@@ -152,7 +153,8 @@ func (l *Logs) servePast(m *askPast) *pastEntries {
 			end = min(end, m.hole.end)
 		}
 		if entries := run.read(first, end, restoreBytes); len(entries) > 0 {
-			return &pastEntries{m.hole, stretch{first: first, after: run.closedBefore(first), entries: entries}}
+			after := run.closedBefore(first)
+			return &pastEntries{m.hole, stretch{first: first, after: after, skips: after <= durable, entries: entries}}
 		}
 	}
 	return &pastEntries{m.hole, stretch{first: firstIndex}}

@@ -29,6 +29,9 @@ const (
 	keptBuffer = 4 << 20
 )
 
+// ErrDisk reports a segment that cannot be synced or opened. To go on without it would be to deny its commits.
+var ErrDisk = errors.New("a file of the commit log cannot be used; check this disk")
+
 // Disk says where logs are kept.
 type Disk struct {
 	FS  vfs.FS
@@ -58,6 +61,8 @@ type run struct {
 	env  actor.Env
 	disk Disk
 	name Name
+	// files is the replica's.
+	files map[string]bool
 
 	// first is the index of places[0], and after the closed timestamp before it.
 	first  uint64
@@ -78,8 +83,7 @@ type run struct {
 	buffer []byte
 }
 
-// load reads all logs in a directory. Of each file it keeps the entries up to the first damage. To
-// the protocol that is one more disk that is old, which it must cope with anyway.
+// load reads all logs in a directory. It leaves alone what is not a segment.
 func load(env actor.Env, disk Disk) ([]*replica, error) {
 	if err := disk.FS.MkdirAll(disk.Dir, 0o755); err != nil {
 		return nil, err
@@ -91,40 +95,65 @@ func load(env actor.Env, disk Disk) ([]*replica, error) {
 	slices.Sort(names) // By log, and then by first index.
 	var logs []*replica
 	for _, name := range names {
-		path := disk.FS.PathJoin(disk.Dir, name)
-		data, err := readAt(disk.FS, path, 0, -1)
-		if err == nil {
-			// A process that was killed may have written what it had yet to sync.
-			err = syncFile(disk.FS, path)
-		}
-		if err != nil {
-			env.Logger().Warn("skipping a log segment that cannot be read", "file", path, "error", err)
+		named, ok := parseFileName(name)
+		if !ok {
 			continue
 		}
-		s, places, err := parseSegment(path, data)
-		if errors.Is(err, errNoHeader) || err == nil && len(places) == 0 {
-			env.Logger().Warn("removing a log segment that has no whole entry", "file", path)
-			if err = disk.FS.Remove(path); err == nil {
-				continue
-			}
-		}
+		path := disk.FS.PathJoin(disk.Dir, name)
+		// A process that was killed may have written what it had yet to sync.
+		err = syncFile(disk.FS, path)
 		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrDisk, err)
+		}
+		data, err := readSalvaging(disk.FS, path)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrDisk, err)
+		}
+		s, places, err := parseSegment(path, data)
+		if errors.Is(err, errNoHeader) {
+			s.segmentHeader = named
+		} else if err != nil {
 			return nil, err
 		}
-		if len(logs) == 0 || logs[len(logs)-1].name != s.name {
-			logs = append(logs, &replica{env: env, disk: disk, name: s.name})
+		fragments := findFragments(s, places, data)
+		if len(places) == 0 && len(fragments) == 0 {
+			env.Logger().Warn("removing a log segment that has no whole entry", "file", path)
+			if err := disk.FS.Remove(path); err != nil {
+				return nil, err
+			}
+			continue
 		}
-		logs[len(logs)-1].load(s, places)
+		if len(logs) == 0 || logs[len(logs)-1].name != s.name {
+			logs = append(logs, &replica{env: env, disk: disk, name: s.name, files: map[string]bool{}})
+		}
+		r := logs[len(logs)-1]
+		if r.files[name] = true; len(places) > 0 {
+			r.load(s, places)
+		}
+		for _, g := range fragments {
+			env.Logger().Warn("a log segment is damaged, and has whole entries after the damage", "file", path, "entries", len(g.places))
+			r.keep(g)
+		}
+	}
+	for _, r := range logs {
+		if len(r.runs) == 0 {
+			r.runs = append(r.runs, r.newRun(firstIndex, 0))
+		}
 	}
 	return logs, SyncDir(disk.FS, disk.Dir)
 }
 
 // load adds a segment that was found on disk, to the last run if it goes on from that.
 func (r *replica) load(s *segment, places []place) {
-	if len(r.runs) == 0 || s.first > r.head().next() || s.first+uint64(len(places)) <= r.head().next() {
-		r.runs = append(r.runs, r.newRun(s.first, s.after))
+	f := r.newRun(s.first, s.after)
+	switch {
+	case len(r.runs) == 0 || s.first > r.head().next():
+		r.runs = append(r.runs, f)
+	case s.first+uint64(len(places)) <= r.head().next():
+		r.runs = slices.Insert(r.runs, 0, f) // It is a second copy, and must not take the head's place.
+	default:
+		f = r.head()
 	}
-	f := r.head()
 	r.durable = max(r.durable, s.durable)
 	f.places, f.segments = append(f.places[:s.first-f.first], places...), append(f.segments, s)
 	slices.SortStableFunc(r.runs, func(a, b *run) int { return cmp.Compare(a.next(), b.next()) })
@@ -185,27 +214,41 @@ func (f *run) read(first, end uint64, maxBytes int) []Entry {
 		}
 	}
 	places := f.places[first-f.first : end-f.first]
-	n, size := 1, recordHeader+int(places[0].size)
-	for ; n < len(places) && size+int(places[n].size) <= maxBytes; n++ {
-		size += recordHeader + int(places[n].size)
-	}
 	if s == nil {
+		n, _ := fit(places, maxBytes)
 		return slices.Clone(f.cache[first-cached:][:n])
 	}
-	data, err := readAt(f.disk.FS, s.path, int64(places[0].offset), int64(size))
-	var entries []Entry
-	for err == nil && len(entries) < n {
-		body, rest, ok := nextRecord(data)
-		if !ok {
-			err = errors.New("an entry fails its checksum")
-			break
-		}
-		entries, data = append(entries, body), rest
-	}
+	entries, err := readEntries(f.disk.FS, s.path, places, maxBytes)
 	if len(entries) == 0 {
 		f.env.Logger().Warn("a log segment is damaged; its readers will use another site's", "file", s.path, "error", err)
 	}
 	return entries
+}
+
+// fit returns how many of the entries make about maxBytes, one at least, and the size of their records.
+func fit(places []place, maxBytes int) (n, size int) {
+	n, size = 1, recordHeader+int(places[0].size)
+	for ; n < len(places) && size+int(places[n].size) <= maxBytes; n++ {
+		size += recordHeader + int(places[n].size)
+	}
+	return n, size
+}
+
+// readEntries reads about maxBytes of the entries, as far as the first that is damaged.
+func readEntries(fs vfs.FS, path string, places []place, maxBytes int) (entries []Entry, err error) {
+	n, size := fit(places, maxBytes)
+	data, err := readAt(fs, path, int64(places[0].offset), int64(size))
+	if err != nil && n > 1 {
+		return readEntries(fs, path, places[:n/2], maxBytes) // The bad sector may be further on.
+	}
+	for err == nil && len(entries) < n {
+		body, rest, ok := nextRecord(data)
+		if !ok {
+			return entries, errors.New("an entry fails its checksum")
+		}
+		entries, data = append(entries, body), rest
+	}
+	return entries, err
 }
 
 // append writes and syncs entries, and then calls done. One append runs at a time.
@@ -213,7 +256,7 @@ func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 	s, header := f.appending, []byte(nil)
 	if s == nil || s.size >= f.disk.SegmentBytes {
 		s = &segment{segmentHeader: segmentHeader{wire.Version, f.name, f.next(), f.closed(), durable, f.disk.owner()}}
-		s.path = f.disk.FS.PathJoin(f.disk.Dir, fmt.Sprintf("%012d-%03d-%015d.log", f.name.Epoch, f.name.Log, s.first))
+		s.path = f.disk.FS.PathJoin(f.disk.Dir, s.fileName(f.files))
 		header = appendRecord(nil, wire.Append(nil, &s.segmentHeader))
 	}
 	var err error
@@ -291,17 +334,21 @@ func (f *run) oldestEnd() (uint64, clock.Timestamp) {
 }
 
 // trimOldest removes the oldest segment.
-func (f *run) trimOldest(lane actor.Lane) {
+func (f *run) trimOldest() {
 	end, closed := f.oldestEnd()
 	doomed := f.segments[0]
 	f.places, f.segments, f.first, f.after = f.places[end-f.first:], f.segments[1:], end, closed
 	if len(f.segments) == 0 {
 		f.retire()
 	}
-	// If the file comes back after a power loss, it is a run of its own, and is trimmed again.
-	f.env.Background(lane, func() {
-		if err := f.disk.FS.Remove(doomed.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			f.env.Crash(fmt.Errorf("trimming the commit log: %w", err))
+	removeSegment(f.env, f.disk, doomed.path)
+}
+
+// removeSegment does not sync. If the file comes back after a power loss, it is a run of its own, and is trimmed again.
+func removeSegment(env actor.Env, disk Disk, path string) {
+	env.Background(actor.LogTrims, func() {
+		if err := disk.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			env.Crash(fmt.Errorf("trimming the commit log: %w", err))
 		}
 	}, nil)
 }

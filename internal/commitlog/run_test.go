@@ -154,6 +154,11 @@ func FuzzSegment(f *testing.F) {
 		}
 		for _, data := range [][]byte{slices.Concat(head, entry), framed} {
 			s, places, err := parseSegment("a.log", data)
+			for _, g := range findFragments(s, places, data) {
+				if _, _, ok := nextRecord(data[g.places[0].offset:]); !ok {
+					t.Fatalf("a fragment has the place %+v", g.places[0])
+				}
+			}
 			for i := 0; err == nil && i < len(places); i++ {
 				body, _, ok := nextRecord(data[places[i].offset:])
 				if !ok || len(body) != int(places[i].size) || places[i].closed < max(s.after, places[max(i, 1)-1].closed) {

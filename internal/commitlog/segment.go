@@ -3,7 +3,10 @@ package commitlog
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -47,6 +50,24 @@ type segment struct {
 	size int64
 }
 
+const fileNameFormat = "%012d-%03d-%015d"
+
+// fileName returns a name for the segment that is none of those taken. A damaged file may begin at the same index.
+func (h *segmentHeader) fileName(taken map[string]bool) string {
+	name := fmt.Sprintf(fileNameFormat, h.name.Epoch, h.name.Log, h.first)
+	for taken[name+".log"] {
+		name += "_"
+	}
+	return name + ".log"
+}
+
+// parseFileName returns what a segment's name says of its header, and false for any other file.
+func parseFileName(name string) (h segmentHeader, ok bool) {
+	base, ok := strings.CutSuffix(name, ".log")
+	_, err := fmt.Sscanf(base, fileNameFormat, &h.name.Epoch, &h.name.Log, &h.first)
+	return h, ok && err == nil && h.first >= firstIndex && h.fileName(nil) == strings.TrimRight(base, "_")+".log"
+}
+
 func appendRecord(buf, body []byte) []byte {
 	buf = binary.LittleEndian.AppendUint32(buf, uint32(len(body)))
 	buf = binary.LittleEndian.AppendUint32(buf, wire.Checksum(body)^checksumSalt)
@@ -81,15 +102,40 @@ func parseSegment(path string, data []byte) (*segment, []place, error) {
 	} else if malformed || s.first < firstIndex {
 		return s, nil, errNoHeader
 	}
-	var places []place
-	for closed := s.after; ; {
-		offset := len(data) - len(rest)
-		if body, rest, ok = nextRecord(rest); !ok {
-			return s, places, nil
+	return s, parseEntries(data, len(data)-len(rest), s.after), nil
+}
+
+// parseEntries returns the places of the entries from an offset on, up to the first that is damaged.
+func parseEntries(data []byte, offset int, closed clock.Timestamp) (places []place) {
+	for {
+		body, _, ok := nextRecord(data[offset:])
+		if !ok {
+			return places
 		}
 		closed = max(closed, Entry(body).Closed())
 		places = append(places, place{closed: closed, offset: uint32(offset), size: uint32(len(body))})
+		offset += recordHeader + len(body)
 	}
+}
+
+// readSalvaging reads a whole file, with zeros for the pages that the disk cannot give.
+func readSalvaging(fs vfs.FS, path string) ([]byte, error) {
+	const page = 4 << 10
+	data, err := readAt(fs, path, 0, -1)
+	if err == nil || data == nil {
+		return data, err
+	}
+	for offset := 0; offset < len(data); offset += page {
+		part := data[offset:min(offset+page, len(data))]
+		if read, err := readAt(fs, path, int64(offset), int64(len(part))); err == nil {
+			copy(part, read)
+		} else if errors.Is(err, syscall.EIO) {
+			clear(part)
+		} else {
+			return nil, err
+		}
+	}
+	return data, nil
 }
 
 // readAt reads size bytes of a file, or all of it if size is negative.
@@ -111,12 +157,13 @@ func readAt(fs vfs.FS, path string, offset, size int64) ([]byte, error) {
 	return data, err
 }
 
+// syncFile makes sure that the disk has all that a read of the file will show.
 func syncFile(fs vfs.FS, path string) error {
 	f, err := fs.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.SyncData(), f.Close())
+	return errors.Join(f.SyncData(), evict(f), f.Close())
 }
 
 // SyncDir makes the names in a directory durable.

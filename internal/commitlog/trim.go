@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/actor"
 	"tidewater/internal/clock"
 )
 
@@ -18,7 +17,8 @@ func (l *Logs) age(ts clock.Timestamp) time.Duration {
 // sites have their commits on disk.
 func (l *Logs) trimHistory() {
 	total := l.size()
-	var flushed clock.Timestamp
+	flushed := l.board.View.Load().Flushed()
+	l.flushed = max(l.flushed, flushed)
 	for {
 		oldest, through := l.oldestSegment()
 		if oldest == nil {
@@ -28,21 +28,18 @@ func (l *Logs) trimHistory() {
 		if known && total <= l.retention.Bytes && l.age(through) <= l.retention.Age {
 			break
 		}
-		if flushed == 0 {
-			flushed = l.board.View.Load().Flushed()
-		}
 		// Control forgets an epoch only when it has been flushed.
 		if known && through > flushed {
 			break
 		}
 		total -= oldest.segments[0].size
-		oldest.trimOldest(actor.LogTrims)
+		oldest.trimOldest()
 		l.restoring.trimmed = max(l.restoring.trimmed, through)
 	}
 	l.replicas = slices.DeleteFunc(l.replicas, func(r *replica) bool {
 		head := r.head()
 		r.runs = slices.DeleteFunc(r.runs, func(run *run) bool { return run != head && run.empty() })
-		return !r.current && len(r.runs) == 1 && head.empty()
+		return !r.current && len(r.runs) == 1 && head.empty() && len(r.fragments) == 0
 	})
 }
 
@@ -65,6 +62,8 @@ func (l *Logs) canTrim(r *replica, run *run) bool {
 	switch {
 	case len(run.segments) == 0 || r.name.Epoch > l.epoch.Number:
 		return false
+	case len(r.fragments) > 0:
+		return false // They may lie in this file, or need it to find their place.
 	case r.name.Epoch == l.epoch.Number && run == r.head():
 		// After a restart, the last segment must tell how far the node had voted, and that the gap before it is no damage.
 		_, through := run.oldestEnd()

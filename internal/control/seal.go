@@ -44,7 +44,29 @@ func (s *sealing) add(from cluster.Process, m *commitlog.Sealed) {
 // Every quorum that could have made an entry durable must have a member that has stopped, and that
 // remembers its votes. A node that has restarted has stopped, but its disk may be old. That is so in one
 // site at most, and nobody knows in which, so the reports must be enough whichever it is [R8].
+//
+// A node whose log goes on after a gap, and beyond that timestamp, is known to have lost entries. So it never
+// counts as one that remembers, and unless the others are enough it must first get all that they have.
 func end(epoch *cluster.Epoch, log *cluster.Log, reports []report) (highest clock.Timestamp, ok bool) {
+	highest = highestEnd(reports)
+	whole := slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return r.Beyond > highest })
+	if enough(epoch, log, whole) {
+		return highest, true
+	}
+	isWhole := func(voter cluster.Process) bool {
+		return slices.ContainsFunc(whole, func(r report) bool { return r.from.Node == voter.Node })
+	}
+	return highest, !mending(reports) && enough(epoch, log, reports) && epoch.Blocks(log, isWhole)
+}
+
+// mending reports whether some node may get beyond all others, once it has copied what they have.
+func mending(reports []report) bool {
+	highest := highestEnd(reports)
+	return slices.ContainsFunc(reports, func(r report) bool { return r.End < highest && highest < r.Beyond })
+}
+
+// enough reports whether every quorum has a member that remembers, whichever one site's disks are old.
+func enough(epoch *cluster.Epoch, log *cluster.Log, reports []report) bool {
 	for _, old := range epoch.Sites() {
 		remembers := func(voter cluster.Process) bool {
 			return slices.ContainsFunc(reports, func(r report) bool {
@@ -52,10 +74,10 @@ func end(epoch *cluster.Epoch, log *cluster.Log, reports []report) (highest cloc
 			})
 		}
 		if !epoch.Blocks(log, remembers) {
-			return 0, false
+			return false
 		}
 	}
-	return highestEnd(reports), true
+	return true
 }
 
 func highestEnd(reports []report) (highest clock.Timestamp) {
@@ -76,8 +98,12 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 		c.sendSeals()
 	}
 	for id := range epoch.Logs {
+		if mending(s.reports[id]) {
+			// One that has gone can neither get entries nor give them.
+			s.reports[id] = slices.DeleteFunc(s.reports[id], func(r report) bool { return !view.Running(r.from) })
+		}
 		highest, ok := end(epoch, &epoch.Logs[id], s.reports[id])
-		if shunned := c.shunned(); !ok && len(shunned) > 0 {
+		if shunned := c.shunned(); !ok && len(shunned) > 0 && !mending(s.reports[id]) {
 			highest, ok = endWithout(shunned, &epoch.Logs[id], s.reports[id])
 		}
 		if !ok {

@@ -10,7 +10,8 @@ import (
 )
 
 // The voters are letters, of which the first leads: a to d are at central, e to h at east, and the rest at
-// west. A slash begins a former list. A report is a voter, a ' if it has restarted, and its end.
+// west. A slash begins a former list. A report is a voter, a ' if it has restarted, and its end. A + and a digit
+// say how far its log goes on after a gap.
 func TestWhichReportsEndALog(t *testing.T) {
 	const inDoubt = -1
 	epoch := new(cluster.Epoch)
@@ -35,6 +36,10 @@ func TestWhichReportsEndALog(t *testing.T) {
 		{"with two voters, each has every commit", "ce", "e5", 5},
 		{"unless it has restarted", "ce", "e'5", inDoubt},
 		{"a holder that is no voter does not count", "ce", "e'5 w9", inDoubt},
+		{"a damaged log is first given what the others have", "cew", "c'0 e'2+9 w'5", inDoubt},
+		{"unless they are enough without it", "cew", "c7 e'2+9", 7},
+		{"an entry that is damaged in one site, and in no other, was not durable", "cew", "c'7+9 e'7 w'5", 7},
+		{"one that is damaged in two may have been", "cew", "c'7+9 e'7+9 w'5", inDoubt},
 
 		{"two at home need no other site", "abcefgwxy", "b7 c6", 7},
 		{"one at home may have been outvoted", "abcefgwxy", "b7 e7 f7 g7", inDoubt},
@@ -59,7 +64,12 @@ func TestWhichReportsEndALog(t *testing.T) {
 		var reports []report
 		for text := range strings.FieldsSeq(c.reports) {
 			from := cluster.Process{Node: cluster.NodeID(text[:1]), Boot: cluster.Boot(1 + strings.Count(text, "'"))}
-			reports = append(reports, report{from, commitlog.Sealed{End: clock.Timestamp(text[len(text)-1] - '0')}})
+			text, beyond, damaged := strings.Cut(text, "+")
+			sealed := commitlog.Sealed{End: clock.Timestamp(text[len(text)-1] - '0')}
+			if damaged {
+				sealed.Beyond = clock.Timestamp(beyond[0] - '0')
+			}
+			reports = append(reports, report{from, sealed})
 		}
 		got, ok := end(epoch, &cluster.Log{Voters: sets[0], Former: sets[1:]}, reports)
 		if !ok {

@@ -26,7 +26,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Cluster: c.cluster, Epoch: c.epoch.Number, Revision: c.epoch.Revision, Links: c.links(now),
 		Generation: c.earliest, Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
-		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(),
+		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), LogDamaged: c.board.LogDamaged.Load(),
 		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: *c.board.Accuses.Load(), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(),
 		Wants: cluster.Placement{Spread: c.settings.Placement == "spread", Adjudicators: c.settings.Adjudicators, SecondCopies: c.settings.SecondCopies},

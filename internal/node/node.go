@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/cluster"
+	"tidewater/internal/commitlog"
 	"tidewater/internal/config"
 	"tidewater/internal/governor"
 	"tidewater/internal/listen"
@@ -104,7 +105,7 @@ func Run(ctx context.Context, options Options) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		if _, crashed := errors.AsType[crash](err); !crashed && !errors.Is(err, store.ErrDamaged) {
+		if _, crashed := errors.AsType[crash](err); !crashed && !errors.Is(err, store.ErrDamaged) && !errors.Is(err, commitlog.ErrDisk) {
 			return err
 		}
 		n.Logger.Error("the node starts over", "error", err)

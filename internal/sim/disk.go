@@ -175,6 +175,7 @@ type file struct {
 }
 
 func (f *file) Close() error { return nil }
+func (f *file) Fd() uintptr  { return vfs.InvalidFd }
 
 func (f *file) Write(p []byte) (int, error) {
 	if err := f.disk.change(); err != nil {

@@ -20,7 +20,7 @@ var pathsByLog = []struct{ prefix, path string }{
 	{"this node takes no commits", "a node was fenced for its clock"},
 	{"this node's disk is slow", "a node gave up its logs for a slow disk"},
 	{"removing a log segment", "a segment without a whole entry was removed"},
-	{"discarding the end of a log", "the end of a log was discarded after damage"},
+	{"a damaged log lacks nothing", "a damaged log was mended"},
 	{"ignoring a damaged file", "control's file was damaged"},
 }
 

@@ -73,7 +73,7 @@ const (
 )
 
 func (r *Report) judge(view *cluster.View) Verdict {
-	v := Verdict{Health: Unavailable, Problems: r.problems(), Survives: "This node cannot tell which further failure the cluster would survive."}
+	v := Verdict{Health: Unavailable, Problems: r.problems(view), Survives: "This node cannot tell which further failure the cluster would survive."}
 	serves := slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Status.Commits() })
 	wait := control.Awaited(view)
 	switch self := r.Member(r.Node); {
@@ -230,7 +230,7 @@ func outlasts(view *cluster.View, lost func(*cluster.Peer) bool) bool {
 	return len(sites) >= 2 && readable == keys.All && stamps && 2*seated > len(view.Epoch.Council)
 }
 
-func (r *Report) problems() []string {
+func (r *Report) problems(view *cluster.View) []string {
 	problems := []string{}
 	add := func(format string, args ...any) { problems = append(problems, fmt.Sprintf(format, args...)) }
 	reached := map[cluster.Site]bool{}
@@ -249,6 +249,7 @@ func (r *Report) problems() []string {
 	for _, link := range r.Links {
 		problems = append(problems, link.problems()...)
 	}
+	problems = append(problems, damage(view)...)
 	for _, n := range r.Nodes {
 		switch {
 		case n.State == Abandoned:

@@ -186,7 +186,7 @@ var bugs = []bug{
 		{"commitlog/large.go", "r.closedBefore(index+1) <= r.voter.released()", "index > 0"},
 	}},
 	{name: "vouch-beyond-a-tear", edits: []edit{
-		{"commitlog/logs.go", "r.dropAfterDamage(l.epoch.Start)", ""},
+		{"commitlog/logs.go", "r.detachAfterDamage(l.epoch.Start)", ""},
 	}},
 	{name: "absent-site-keeps-its-seats-in-a-small-council", edits: []edit{
 		{"control/voters.go", "p.unfitVoters() >= 2", "p.unfitVoters() < 0"},

@@ -1,0 +1,270 @@
+package commitlog
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+)
+
+// A bad byte in an old entry must not cost the entries after it, which may be the last copy of a commit.
+// So they are kept as a fragment, while the node asks the log's other holders for what is missing. Once a
+// run reaches the fragment, its entries are appended to that like any others. Until then a seal is told of them.
+
+const (
+	mendEvery = 100 * time.Millisecond
+	// Mending has stalled after so many requests in a row that brought nothing. It then asks once a second.
+	mendTries        = 50
+	stalledMendEvery = time.Second
+)
+
+// fragment is whole entries in a row that follow damage. An entry does not carry its index, so theirs
+// is found only by comparing them with a run.
+type fragment struct {
+	path string
+	// owner is zero if the header is damaged too.
+	owner  cluster.Owner
+	places []place
+	// from is the index of the first entry that is missing before them in the file, and gap the bytes
+	// that all the missing ones took, or unknownGap.
+	from uint64
+	gap  int64
+}
+
+const unknownGap = -1
+
+func (g *fragment) closed() clock.Timestamp { return g.places[len(g.places)-1].closed }
+
+// firstIn returns the index of the fragment's first entry, if a run tells it.
+func (g *fragment) firstIn(f *run) (uint64, bool) {
+	if g.gap != unknownGap && f.first <= g.from && g.from <= f.next() {
+		index, gap := g.from, g.gap
+		for ; gap > 0 && index < f.next(); index++ {
+			gap -= recordHeader + int64(f.places[index-f.first].size)
+		}
+		if gap == 0 && f.closedBefore(index) <= g.places[0].closed {
+			return index, true
+		}
+	}
+	// Empty entries may repeat a timestamp, so only the first entry that closes one is known by it.
+	closed := f.closed()
+	i := sort.Search(len(g.places), func(i int) bool { return g.places[i].closed >= closed })
+	if i == len(g.places) || g.places[i].closed != closed || f.after == closed {
+		return 0, false
+	}
+	index := f.indexAfter(closed - 1)
+	if i == 0 && g.places[0].size == emptyEntry || index < firstIndex+uint64(i) {
+		return 0, false
+	}
+	return index - uint64(i), true
+}
+
+// mending is how far a replica has come with its fragments.
+type mending struct {
+	fragments []*fragment
+	// found is the last closed timestamp of any fragment that this process has had.
+	found clock.Timestamp
+	// tries counts the requests since the last that brought something, and turn says whom to ask for what.
+	tries, turn int
+	due         time.Duration
+}
+
+func (m *mending) keep(g *fragment) {
+	m.fragments, m.found = append(m.fragments, g), max(m.found, g.closed())
+}
+
+// mayMend reports whether a gap in the replica may yet be filled.
+func (m *mending) mayMend() bool { return len(m.fragments) > 0 && m.tries < mendTries }
+
+func (m *mending) hasFragmentIn(path string) bool {
+	return slices.ContainsFunc(m.fragments, func(g *fragment) bool { return g.path == path })
+}
+
+// beyond returns the last closed timestamp of the fragments if that is past the last run, and otherwise 0.
+func (r *replica) beyond() (closed clock.Timestamp) {
+	for _, g := range r.fragments {
+		if g.closed() > r.synced() {
+			closed = max(closed, g.closed())
+		}
+	}
+	return closed
+}
+
+// detachAfterDamage makes fragments of the runs that follow a gap which no other node need be able to fill.
+// A cut in one of them would make entries exist that are nowhere. start is the epoch's.
+func (r *replica) detachAfterDamage(start clock.Timestamp) {
+	for r.head().after > max(r.durable, start) {
+		f := r.head()
+		for i, s := range f.segments {
+			end := f.next()
+			if i+1 < len(f.segments) {
+				end = f.segments[i+1].first
+			}
+			if end > s.first {
+				r.keep(&fragment{path: s.path, owner: s.owner, places: f.places[s.first-f.first : end-f.first], from: s.first})
+			}
+		}
+		if r.runs = r.runs[:len(r.runs)-1]; len(r.runs) == 0 {
+			r.runs = append(r.runs, r.newRun(firstIndex, start))
+		}
+	}
+	if head := r.head(); head.next() == firstIndex {
+		head.after = start
+	}
+}
+
+// mend takes the next step for each log that has fragments.
+func (l *Logs) mend(view *cluster.View, now time.Duration) {
+	damaged := false
+	for _, r := range l.replicas {
+		if len(r.fragments) == 0 || r.name.Epoch > l.epoch.Number {
+			continue
+		}
+		if r.name.Epoch == l.epoch.Number && int(r.name.Log) < len(l.epoch.Logs) {
+			l.ensure(r.name.Log)
+		}
+		cut, known := l.epoch.CutOf(r.name.Epoch)
+		for _, g := range slices.Clone(r.fragments) {
+			// Control forgets an epoch only when it has been flushed.
+			if _, missing := r.runBefore(g, cut); !missing || !known || !r.mayMend() && min(g.closed(), cut) <= l.flushed {
+				r.release(g)
+			} else {
+				r.attach(g)
+			}
+		}
+		if len(r.fragments) > 0 && now >= r.due {
+			l.askForGap(r, cut, view, now)
+		}
+		damaged = damaged || len(r.fragments) > 0
+	}
+	l.board.LogDamaged.Store(damaged)
+}
+
+// runBefore reports whether the runs lack some of a fragment's commits up to the cut. If so it returns the place of
+// the run after which the first of those belong, or -1.
+func (r *replica) runBefore(g *fragment, cut clock.Timestamp) (i int, missing bool) {
+	i, have := -1, min(g.places[0].closed, cut)-1
+	for j, f := range r.runs {
+		if f.after <= have {
+			i, have = j, max(have, f.closed())
+		}
+	}
+	return i, have < min(g.closed(), cut)
+}
+
+// release forgets a fragment, and removes its file if that holds nothing else.
+func (r *replica) release(g *fragment) {
+	r.fragments = slices.DeleteFunc(r.fragments, func(other *fragment) bool { return other == g })
+	inRun := slices.ContainsFunc(r.runs, func(f *run) bool {
+		return slices.ContainsFunc(f.segments, func(s *segment) bool { return s.path == g.path })
+	})
+	if !inRun && !r.hasFragmentIn(g.path) {
+		removeSegment(r.env, r.disk, g.path)
+	}
+	if len(r.fragments) == 0 {
+		r.rest()
+		r.env.Logger().Info("a damaged log lacks nothing any more", "epoch", r.name.Epoch, "log", r.name.Log)
+	}
+}
+
+// attach appends a fragment's next entries to a run that has reached it.
+func (r *replica) attach(g *fragment) {
+	for i, f := range r.runs {
+		first, ok := g.firstIn(f)
+		if !ok || f.next() >= first+uint64(len(g.places)) || !r.hasRoomAfter(i) {
+			continue
+		}
+		done := f.next() - first
+		entries, err := readEntries(r.disk.FS, g.path, g.places[done:], fetchBytes)
+		if len(entries) > 0 {
+			r.insert(&stretch{first: f.next(), after: f.closed(), entries: entries})
+			return
+		}
+		r.env.Logger().Warn("a log segment is damaged", "file", g.path, "error", err)
+		// The entry that has just turned out bad is the start of a new gap.
+		if rest := g.places[done+1:]; len(rest) > 0 {
+			g.places, g.from, g.gap = rest, f.next(), recordHeader+int64(g.places[done].size)
+		} else {
+			r.release(g)
+		}
+		return
+	}
+}
+
+// hasRoomAfter reports whether entries can be appended to the ith run now.
+func (r *replica) hasRoomAfter(i int) bool {
+	if f := r.runs[i]; f != r.head() {
+		return f.writingSince == 0 && f.next() < r.runs[i+1].first
+	}
+	return !r.writing()
+}
+
+// askForGap asks the next holder for what is missing before one of the fragments.
+func (l *Logs) askForGap(r *replica, cut clock.Timestamp, view *cluster.View, now time.Duration) {
+	if r.due = now + mendEvery; !r.mayMend() {
+		r.due = now + stalledMendEvery
+	}
+	// Any node may have been asked to take a copy, and the lists of holders are in flux while a log is sealed.
+	others := slices.DeleteFunc(slices.Clone(view.Peers[1:]), func(p cluster.Peer) bool { return !p.Alive })
+	if len(others) == 0 {
+		return
+	}
+	if r.tries++; r.tries > 1 {
+		r.turn++
+	}
+	g := r.fragments[r.turn/len(others)%len(r.fragments)]
+	m := &askPast{hole: hole{name: r.name}, first: firstIndex}
+	i, _ := r.runBefore(g, cut)
+	if i >= 0 {
+		m.first = r.runs[i].next()
+	}
+	if i+1 < len(r.runs) {
+		m.hole.end = r.runs[i+1].first
+	}
+	if r.tries == mendTries {
+		l.env.Logger().Error("a log is damaged, and no node within reach has what is missing; see \"A bad disk\" in docs/runbook.md",
+			"file", g.path, "entry", m.first)
+	}
+	l.env.Send(others[r.turn%len(others)].Node, actor.CommitLog, m)
+}
+
+// takeMissing takes an answer to askForGap.
+func (l *Logs) takeMissing(m *pastEntries) {
+	r := l.replica(m.hole.name)
+	if r == nil || len(r.fragments) == 0 || len(m.entries) == 0 || r.name.Epoch >= l.epoch.Number && !r.current {
+		return
+	}
+	if r.insert(&m.stretch) {
+		r.tries, r.due = 0, 0
+	}
+}
+
+// insert writes those of the entries that belong in a gap or at the end, and reports whether there were any.
+func (r *replica) insert(m *stretch) bool {
+	i := slices.IndexFunc(r.runs, func(f *run) bool { return f.first > m.first })
+	if i < 0 && r.current {
+		before := r.next()
+		return r.take(m) && r.next() > before
+	}
+	entries := m.entries
+	if i >= 0 {
+		entries = entries[:min(uint64(len(entries)), r.runs[i].first-m.first)]
+	} else if i = len(r.runs); r.writing() {
+		return false
+	}
+	switch {
+	case i > 0 && r.runs[i-1].writingSince != 0:
+		return false
+	case i == 0 || r.runs[i-1].next() < m.first:
+		r.runs = slices.Insert(r.runs, i, r.newRun(m.first, m.after))
+		i++
+	}
+	f := r.runs[i-1]
+	if entries = entries[min(f.next()-m.first, uint64(len(entries))):]; len(entries) > 0 {
+		f.append(entries, r.durable, func() {})
+	}
+	return len(entries) > 0
+}

@@ -1,0 +1,81 @@
+package commitlog
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"time"
+
+	"tidewater/internal/clock"
+)
+
+// No entry is as large as maxEntry, or closes a timestamp that is maxStep after the last. These
+// only spare the checksum of most garbage.
+const (
+	maxEntry = 256 << 20
+	maxStep  = 10 * 365 * 24 * time.Hour
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// findFragments returns the whole entries that follow the first damage in a segment, which has these before it.
+func findFragments(s *segment, places []place, data []byte) (fragments []*fragment) {
+	// begin is where the first missing entry lay, if that is known.
+	begin, known, closed := 0, true, s.after
+	if len(places) > 0 {
+		begin, closed = places[len(places)-1].end(), places[len(places)-1].closed
+	} else if header, _, ok := nextRecord(data); ok {
+		begin = recordHeader + len(header)
+	}
+	for bad := begin; ; {
+		next, adjacent := skipDamage(data, bad, closed)
+		if next == len(data) {
+			return fragments
+		}
+		if bad == 0 {
+			begin, known = next, adjacent // The damage began in the header, whose size is not known otherwise.
+		}
+		g := &fragment{path: s.path, owner: s.owner, places: parseEntries(data, next, closed), from: s.first + uint64(len(places)), gap: unknownGap}
+		if known {
+			g.gap = int64(next - begin)
+		}
+		fragments, bad, closed = append(fragments, g), g.places[len(g.places)-1].end(), g.closed()
+	}
+}
+
+func (p place) end() int { return int(p.offset) + recordHeader + int(p.size) }
+
+// skipDamage returns the offset of the first whole entry after a bad record, or the size of the data if there is
+// none. adjacent says that nothing else lies between. closed is the last closed timestamp before the record.
+//
+// A row may look like a record, and a power loss often tears an entry. So nothing is looked for inside
+// a record that begins as an entry should, unless its checksum shows that only its length is wrong.
+func skipDamage(data []byte, bad int, closed clock.Timestamp) (next int, adjacent bool) {
+	beginsEntry := func(at int) bool {
+		if len(data)-at < recordHeader+emptyEntry {
+			return false
+		}
+		size, ts := binary.LittleEndian.Uint32(data[at:]), Entry(data[at+recordHeader:]).Closed()
+		return emptyEntry <= size && size < maxEntry && ts >= closed && (closed == 0 || ts.Sub(closed) < maxStep)
+	}
+	if len(data)-bad < recordHeader {
+		return len(data), false
+	}
+	body := bad + recordHeader
+	stated, wanted := body+int(binary.LittleEndian.Uint32(data[bad:])), binary.LittleEndian.Uint32(data[bad+4:])^checksumSalt
+	// A bad timestamp leaves a good length, which is known by the entry at its end.
+	trusted := bad > 0 && beginsEntry(bad) || stated < len(data) && beginsEntry(stated)
+	sum, summed := uint32(0), body
+	for next = body; next < len(data); next++ {
+		if !beginsEntry(next) {
+			continue
+		}
+		sum, summed = crc32.Update(sum, castagnoli, data[summed:next]), next
+		if adjacent = next == stated || sum == wanted; !adjacent && trusted && next < stated {
+			continue
+		}
+		if _, _, whole := nextRecord(data[next:]); whole {
+			return next, adjacent
+		}
+	}
+	return len(data), false
+}
