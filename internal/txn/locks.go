@@ -37,6 +37,9 @@ type locks struct {
 	rows    map[string]*rowLock
 	recent  []*rowLock
 	refused map[string]adjudicator.RowOutcome
+	// taken has the rows that earlier statements found locked by others. A query that is fetched in parts goes by
+	// that, since it has its rows locked beforehand and then runs outside any pass.
+	taken map[string]bool
 	// reserved has the keys of a retry's reservation, which lasts until reservedUntil.
 	reserved      map[string]lock.Mode
 	reservedUntil time.Duration
@@ -149,9 +152,21 @@ func (s *session) endStatement(last *pass) {
 			delete(s.locks.rows, string(row.Key))
 		}
 	}
+	for key, outcome := range s.locks.refused {
+		if outcome == adjudicator.RowTaken {
+			s.locks.noteTaken(key)
+		}
+	}
 	if s.locks.recent, s.locks.refused = nil, nil; len(unwanted) > 0 {
 		s.g.env.Post(actor.Gateway, &adjudicator.Unlock{Ticket: s.id, Rows: unwanted})
 	}
+}
+
+func (l *locks) noteTaken(key string) {
+	if l.taken == nil || len(l.taken) >= maxLocked {
+		l.taken = map[string]bool{}
+	}
+	l.taken[key] = true
 }
 
 // errScouted ends a pass that has seen enough rows.
@@ -160,8 +175,11 @@ var errScouted = errors.New("the statement has shown enough rows to choose from"
 // lockRow implements backing. It takes a row that has not been asked for to be free, and notes it.
 func (s *session) lockRow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool, error) {
 	p := s.locks.pass
-	if p == nil || policy == Wait && s.oneMessage {
+	switch {
+	case policy == Wait && (p == nil || s.oneMessage):
 		return true, nil
+	case p == nil:
+		return s.oneMessage || !s.locks.taken[string(key)] || s.locks.has(key, mode), nil
 	}
 	if row := s.locks.rows[string(key)]; row != nil {
 		row.wantedBy = p

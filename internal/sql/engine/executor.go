@@ -43,6 +43,8 @@ type Executor struct {
 
 	// Newer is the node's latest schema, if that has changed since the snapshot. It takes effect at Begin.
 	Newer *Schema
+	// Frozen, if set, is the view through which statements read.
+	Frozen *exec.Frozen
 
 	engine *Engine
 	// schema is as viewer sees it, which seldom changes from one attempt to the next.
@@ -224,11 +226,20 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 		defer x.host.Enter(p.unit)()
 	}
 	f := x.frame(p, params)
+	f.LookThrough(x.Frozen)
 	p.body(f)
 	x.host.refresh()
 	tag = p.tag
 	tag.Rows = f.Count
 	return tag, nil
+}
+
+// Authorize checks the privileges that a query needs, without running it.
+func (x *Executor) Authorize(p *Plan) (err error) {
+	defer fail.Catch(&err)
+	defer x.run.Finish()
+	p.authorize(x.run.Push(&p.unit.Layout))
+	return nil
 }
 
 // Settle comes before the commit, and runs the checks and the triggers that have been deferred.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -58,8 +59,10 @@ type Plan struct {
 	change ddl.Statement
 	unit   *plan.Unit
 	body   func(f *exec.Frame)
-	tag    Tag
-	enums  []enumParam
+	// authorize is the part of a query's body that checks privileges.
+	authorize func(f *exec.Frame)
+	tag       Tag
+	enums     []enumParam
 }
 
 // enumParam is a parameter whose value comes with only its label.
@@ -284,19 +287,24 @@ func (p *Plan) output(s *plan.Statement) {
 	s.ShowNames()
 	p.Columns, p.ReturnsRows, p.tag = s.Columns, s.ReturnsRows, Tag{Command: s.Command, Counted: s.Changes || s.Command == "SELECT"}
 	first, end, sends := s.First, s.First+len(s.Columns), s.ReturnsRows
-	run := s.Bind(func(f *exec.Frame) bool {
-		if sends {
-			send(f, f.Slots[first:end])
-		}
-		return true
-	})
-	p.body = func(f *exec.Frame) { run(f) }
+	run := s.Bind(func(f *exec.Frame) bool { return !sends || send(f, f.Slots[first:end]) })
+	p.body, p.authorize = func(f *exec.Frame) { run(f) }, s.Authorize
 }
 
-func send(f *exec.Frame, row []types.Value) {
-	if f.Sink != nil {
-		fail.If(f.Sink.Row(row))
+// ErrEnough is how a Sink ends a SELECT early, as a LIMIT would. The statement succeeds.
+var ErrEnough = errors.New("no more rows are wanted")
+
+// send reports whether more rows are wanted.
+func send(f *exec.Frame, row []types.Value) bool {
+	if f.Sink == nil {
+		return true
 	}
+	err := f.Sink.Row(row)
+	if err == ErrEnough {
+		return false
+	}
+	fail.If(err)
+	return true
 }
 
 func (p *Plan) compileCopy(source *parse.Statement, n *pg.CopyStmt) {

@@ -23,11 +23,16 @@ type view struct {
 	tables []keys.Table
 	// was is ordered by table and columns. Its Value is nil for a key that did not exist.
 	was *btreemap.BTreeMap[string, keys.Write]
+	// frozen says that it is a Frozen's, and is told of every write by its owner.
+	frozen bool
 }
 
 // Viewing returns a step that runs another with a view of these tables and indexes, or of all if nil.
 func Viewing(tables []keys.Table, step Step) Step {
 	return func(f *Frame) bool {
+		if f.view != nil && f.view.frozen {
+			return step(f)
+		}
 		outer, v := f.view, &view{Tx: f.Tx, tables: tables}
 		f.view, f.Tx = v, v
 		defer func() { f.view, f.Tx = outer, v.Tx }()

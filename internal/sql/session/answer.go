@@ -26,8 +26,8 @@ const (
 	// recordSelected is the tag of a SELECT, as the count alone.
 	recordSelected
 	recordError
-	// recordCursor stands for the records that the portal's cursor will make on demand.
-	recordCursor
+	// recordSuspended says that a SELECT has stopped at its op's limit.
+	recordSuspended
 
 	// The next three are whole answers, which commit nothing and are not for the client.
 

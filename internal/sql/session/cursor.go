@@ -15,8 +15,11 @@ import (
 	"tidewater/internal/sql/types"
 )
 
-// A cursor is a portal that DECLARE runs to its end, keeping the rows. So it sees none of its
-// transaction's later writes, and a transaction that uses one can still be one message.
+// A cursor is a portal that SQL can name. One WITH HOLD must outlast its snapshot, so DECLARE runs it to its end and
+// keeps the rows, as text.
+
+// The commands that have ops of their own.
+const declareCommand, fetchCommand, moveCommand = "DECLARE CURSOR", "FETCH", "MOVE"
 
 // keepAll is the limit of a reply whose rows all stay in its portal.
 const keepAll = -1
@@ -65,8 +68,16 @@ func (s *Session) declare(p *portal, node *pg.DeclareCursorStmt) error {
 	if s.portalsFit() {
 		s.describeLater(cursor.prepared)
 	}
-	if !s.skipping {
+	switch {
+	case s.skipping:
+	case cursor.hold == notHeld && st.inParts():
+		if o, ok := s.freezing(cursor); ok {
+			o.command = declareCommand
+			s.postpone(o, reply{kind: replyResult, prepared: cursor.prepared, cursor: cursor}, len(o.args))
+		}
+	default:
 		s.execute(cursor, keepAll)
+		s.complete(declareCommand)
 	}
 	return nil
 }
@@ -75,7 +86,7 @@ func (s *Session) declare(p *portal, node *pg.DeclareCursorStmt) error {
 // their columns or their rows.
 func (s *Session) dropUnfilled() {
 	for name, p := range s.portals {
-		if p.prepared.shape == nil || p.declared && !p.filled {
+		if p.prepared.shape == nil || p.declared && p.parts == nil && p.stage != portalFilled {
 			s.dropPortal(name)
 		}
 	}
@@ -124,8 +135,8 @@ func (s *Session) closeCursor(name string) (tag string, err error) {
 	return "CLOSE CURSOR", err
 }
 
-// fetchCommand is the SQL commands FETCH and MOVE.
-func (s *Session) fetchCommand(p *portal, node *pg.FetchStmt, limit int) error {
+// readCursor is the SQL commands FETCH and MOVE.
+func (s *Session) readCursor(p *portal, node *pg.FetchStmt, limit int) error {
 	cursor, err := s.findCursor(node.Portalname)
 	switch {
 	case err != nil:
@@ -134,23 +145,48 @@ func (s *Session) fetchCommand(p *portal, node *pg.FetchStmt, limit int) error {
 		return pgerr.New(pgerr.NotSupported, "a cursor can only move forward, by a number of rows or ALL")
 	case !node.Ismove && !cursor.prepared.answersLike(p.prepared.target):
 		return errChangedShape
+	case cursor.stage == portalFailed:
+		return errPortalFailed
+	case cursor.parts != nil:
+		s.fetchLater(cursor, int(node.HowMany), commandOf(node), reply{portal: p, cursor: cursor, limit: limit})
+		return nil
 	}
-	s.send(reply{kind: replyCursor, prepared: cursor.prepared, portal: p, cursor: cursor, limit: limit})
+	// Not every text can be turned into the binary format. That must be found now, and not after the commit.
+	if formats, _ := p.args.split(); cursor.stage != portalFilled && slices.Max(append([]byte{0}, formats...)) != 0 {
+		s.force()
+	}
+	switch {
+	case s.skipping:
+	case cursor.stage == portalFilled:
+		s.beforeChanging(cursor)
+		records, err := takeRows(cursor, p)
+		if err != nil {
+			return err
+		}
+		s.answerLocally(p, limit, records)
+	default:
+		s.send(reply{kind: replyCursor, prepared: cursor.prepared, portal: p, cursor: cursor, limit: limit})
+	}
 	return nil
 }
 
-// takeRows moves a cursor on, and returns the records that answer the FETCH or the MOVE.
-func takeRows(r *reply) (records []byte) {
-	node, tag := r.portal.prepared.statement.Node.GetFetchStmt(), engine.Tag{Command: "FETCH", Counted: true}
+func commandOf(node *pg.FetchStmt) string {
 	if node.Ismove {
-		tag.Command = "MOVE"
+		return moveCommand
 	}
-	formats, _ := r.portal.args.split()
-	for tag.Rows < node.HowMany && len(r.cursor.rest) > 0 {
-		kind, body, rest := nextRecord(r.cursor.rest)
-		record := r.cursor.rest[:len(r.cursor.rest)-len(rest)]
-		r.cursor.rest = rest
-		r.cursor.shown.note(kind, body)
+	return fetchCommand
+}
+
+// takeRows moves a cursor that has been filled, and returns the records that answer the FETCH or the MOVE.
+func takeRows(cursor, fetch *portal) (records []byte, err error) {
+	node := fetch.prepared.statement.Node.GetFetchStmt()
+	tag := engine.Tag{Command: commandOf(node), Counted: true}
+	formats, _ := fetch.args.split()
+	for tag.Rows < node.HowMany && len(cursor.rest) > 0 {
+		kind, body, rest := nextRecord(cursor.rest)
+		record := cursor.rest[:len(cursor.rest)-len(rest)]
+		cursor.rest = rest
+		cursor.shown.note(kind, body)
 		switch {
 		case kind == recordNotice:
 			records = append(records, record...)
@@ -159,13 +195,12 @@ func takeRows(r *reply) (records []byte) {
 			if node.Ismove {
 				continue
 			}
-			var err error
-			if records, err = appendInFormats(records, body, r.prepared.shape.columns, formats); err != nil {
-				return appendReport(nil, recordError, "", pgerr.From(err))
+			if records, err = appendInFormats(records, body, cursor.prepared.shape.columns, formats); err != nil {
+				return nil, err
 			}
 		}
 	}
-	return appendTag(records, tag)
+	return appendTag(records, tag), nil
 }
 
 // appendInFormats appends a row that was made as text, in the formats that the client now asks for.

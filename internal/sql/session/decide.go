@@ -140,7 +140,7 @@ func (s *Session) read() bool {
 		v := readsOnly
 		if err = r.begin(tx, &s.program, r.own[:0]); err == nil {
 			if v, _ = s.judgeBy(r.x.Schema()); v == readsOnly || v == doesNotCompile {
-				v, err = readsOnly, s.runOps(r, false)
+				v, err = readsOnly, s.runOps(r)
 			}
 		}
 		if err == nil && v == readsOnly {
@@ -290,9 +290,9 @@ func (s *Session) failInteractively() bool {
 	err := r.begin(s.open, &s.program, r.own[:0])
 	if err != nil {
 		s.lost = err
-	} else if err = s.runOps(r, false); err == nil {
+	} else if err = s.runOps(r); err == nil {
 		r.release(&s.engine.runners)
-		s.rollbackOpen()
+		s.discardOpen()
 		s.unwatchReplies()
 		return false
 	}

@@ -29,12 +29,13 @@ func (s *Session) execute(p *portal, limit int) {
 	case s.skipping:
 	case st.empty():
 		s.signal(EmptyQuery)
-	case p.started:
+	case p.stage != portalBound:
 		s.resume(p, limit)
 	case st.query == nil:
 		s.command(p, limit)
 	case st.local != nil:
-		p.started = true
+		s.beforeChanging(p)
+		p.stage = portalStarted
 		s.runLocal(p, limit)
 	case st.standsAlone() && (s.block != noBlock || s.several || s.started):
 		s.Fail(pgerr.New(activeTransaction, "CREATE DATABASE and DROP DATABASE cannot run inside a transaction block"))
@@ -47,40 +48,59 @@ func (s *Session) execute(p *portal, limit int) {
 	}
 }
 
+var errPortalFailed = pgerr.New("55000", "the portal cannot be run, because its statement has failed")
+
 // resume runs a portal that has been run before. If that is a mistake it must be found now, and not
 // when the reply is sent, which may be after the commit.
 func (s *Session) resume(p *portal, limit int) {
-	if p.more != nil || p.prepared.shape == nil && p.prepared.statement.Node.GetSelectStmt() == nil {
-		s.force()
-		if s.skipping {
+	if p.prepared.shape == nil && p.prepared.statement.Node.GetSelectStmt() == nil {
+		if s.force(); s.skipping {
 			return
 		}
 	}
-	if sh := p.prepared.shape; sh != nil && !sh.returnsRows {
+	switch sh := p.prepared.results(); {
+	case p.stage == portalFailed:
+		s.Fail(errPortalFailed)
+	case sh != nil && !sh.returnsRows:
 		s.Fail(pgerr.New("55000", "the portal has been run, and cannot be run again"))
-		return
+	case p.parts != nil && p.stage != portalDone:
+		s.fetchLater(p, limit, "", reply{portal: p})
+	default:
+		s.send(reply{kind: replyFetch, prepared: p.prepared, portal: p, limit: limit})
 	}
-	if p.more != nil {
-		s.startStatement(s.settings)
-		s.open.SetContext(s.ctx)
-	}
-	s.send(reply{kind: replyFetch, prepared: p.prepared, portal: p, limit: limit})
 }
 
-// executeLater adds a statement to the program. A transaction that is already interactive has
-// nothing to gain by waiting.
+// executeLater adds a statement to the program.
 func (s *Session) executeLater(p *portal, limit int, copyData []byte) {
+	undo := len(s.undo)
+	s.freezeOthers(p)
+	o, ok := s.startPortal(p)
+	if !ok {
+		return
+	}
+	if o.copyData = copyData; limit > 0 && o.statement.inParts() {
+		p.parts = new(parts)
+		o.join(p.parts)
+		o.limit, limit = limit, 0
+	}
+	s.postponeOrRun(o, reply{kind: replyResult, prepared: p.prepared, portal: p, limit: limit, undo: undo})
+}
+
+// startPortal returns a portal's first op, or reports false if the request has failed.
+func (s *Session) startPortal(p *portal) (o op, ok bool) {
 	prepared := p.prepared
-	if prepared.shape != nil && !prepared.pinned {
+	if prepared.shape != nil && !prepared.pinned && !s.skipping {
 		if err := s.pin(prepared); err != nil {
 			s.Fail(err)
-			return
 		}
+	}
+	if s.skipping {
+		return o, false
 	}
 	s.start()
 	s.executed = true
-	o := s.newOp(opExecute, prepared.statement)
-	o.args, o.argsBy, o.copyData = p.args, p.argsBy, copyData
+	o = s.newOp(opExecute, prepared.statement)
+	o.args, o.argsBy = p.args, p.argsBy
 	if prepared.statement.Lifted {
 		o.lifted = p
 	}
@@ -89,12 +109,16 @@ func (s *Session) executeLater(p *portal, limit int, copyData []byte) {
 	} else {
 		o.index = prepared.describedBy
 	}
-	p.started = true
-	if limit > 0 {
-		o.partial = p
-	}
-	s.postpone(o, reply{kind: replyResult, prepared: prepared, portal: p, limit: limit}, len(p.args))
-	if s.open != nil && s.block != noBlock {
+	s.beforeChanging(p)
+	p.stage = portalStarted
+	return o, true
+}
+
+// postponeOrRun adds an op to the program, whose failure takes the session back to r.undo.
+// A transaction that is already interactive has nothing to gain by waiting.
+func (s *Session) postponeOrRun(o op, r reply) {
+	s.postpone(o, r, len(o.args))
+	if s.replies[len(s.replies)-1].undo = r.undo; s.open != nil && s.block != noBlock {
 		s.force()
 	}
 }
@@ -104,7 +128,9 @@ func (s *Session) command(p *portal, limit int) {
 	var tag string
 	var err error
 	st := p.prepared.statement
-	p.started = st.Node.GetExecuteStmt() == nil
+	if s.beforeChanging(p); st.Node.GetExecuteStmt() == nil {
+		p.stage = portalStarted
+	}
 	switch node := st.Node.Node.(type) {
 	case *pg.Node_TransactionStmt:
 		tag, err = s.transactionCommand(node.TransactionStmt)
@@ -119,9 +145,9 @@ func (s *Session) command(p *portal, limit int) {
 	case *pg.Node_DeallocateStmt:
 		tag, err = s.deallocate(node.DeallocateStmt)
 	case *pg.Node_DeclareCursorStmt:
-		tag, err = "DECLARE CURSOR", s.declare(p, node.DeclareCursorStmt)
+		err = s.declare(p, node.DeclareCursorStmt)
 	case *pg.Node_FetchStmt:
-		err = s.fetchCommand(p, node.FetchStmt, limit)
+		err = s.readCursor(p, node.FetchStmt, limit)
 	case *pg.Node_ClosePortalStmt:
 		tag, err = s.closeCursor(node.ClosePortalStmt.Portalname)
 	case *pg.Node_ListenStmt:

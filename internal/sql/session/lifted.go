@@ -138,9 +138,12 @@ func (s *Session) unlift(o *op, planner func(*engine.Query) (*engine.Plan, error
 		return nil, err
 	}
 	p.statement = st
-	for i := range 2 {
-		o := &s.program.ops[p.describedBy-1+i]
-		o.statement, o.args, o.lifted = st, nil, nil
+	// Those that freeze other portals may lie between the two.
+	for i, found := p.describedBy-1, 0; found < 2 && i < len(s.program.ops); i++ {
+		if o := &s.program.ops[i]; o.answers() {
+			o.statement, o.args, o.lifted = st, nil, nil
+			found++
+		}
 	}
 	return planner(st.query)
 }

@@ -1,40 +1,37 @@
 package session
 
-import (
-	"tidewater/internal/pgerr"
-	"tidewater/internal/sql/advisory"
-	"tidewater/internal/txn"
-)
+import "tidewater/internal/txn"
 
 // runOp runs an op whose transaction has its snapshot.
 func (s *Session) runOp(r *runner, o *op) error {
-	if s.open == nil || o.kind != opExecute || o.readOnly {
+	if s.open == nil || o.kind != opExecute || o.readOnly || r.inParts(o) {
 		return r.run(o)
 	}
 	// An error is left for the op itself to raise.
 	if plan, err := s.plan(o, o.identity.sees(r.x.Schema()).Plan); err != nil || !plan.Locks {
 		return r.run(o)
 	}
-	return s.runLocking(r, o)
+	r.op = o
+	return s.runLocking(r, func() error { return r.run(o) })
 }
 
 // runLocking runs a statement that may wait for rows. It may be run several times, so its results are held back until
 // it has ended, and each run draws the same random numbers and values of sequences.
-func (s *Session) runLocking(r *runner, o *op) (answer error) {
-	r.op = o
+func (s *Session) runLocking(r *runner, run func() error) (answer error) {
 	r.seed()
 	spill, start, random := r.spill, len(r.out), r.random
-	redraw, lockSteps := s.draws.mark(), len(s.locks.steps)
+	redraw, thaw, lockSteps := s.draws.mark(), r.queries.mark(), len(s.locks.steps)
 	r.spill, r.startsOver = nil, true
 	defer func() { r.spill, r.startsOver = spill, false }()
 
-	s.open.SetLockTimeout(o.settings.lockTimeout)
+	s.open.SetLockTimeout(r.op.settings.lockTimeout)
 	err := s.open.Locking(func() error {
 		r.out, r.random = r.out[:start], random
 		redraw()
+		thaw()
 		s.locks.rewind(lockSteps)
 		if answer = r.x.Begin(r.tx, r); answer == nil {
-			answer = r.run(o)
+			answer = run()
 		}
 		if answer != nil && r.fromTx(answer) {
 			return r.x.TxErr()
@@ -45,9 +42,9 @@ func (s *Session) runLocking(r *runner, o *op) (answer error) {
 		return answer
 	}
 	r.out = r.out[:start]
+	thaw()
 	s.locks.rewind(lockSteps)
-	r.x.Abort(err)
-	if code := pgerr.From(err).Code; code == pgerr.LockNotAvailable || code == advisory.Deadlock {
+	if r.x.Abort(err); isLockRefusal(err) {
 		r.x.Abort(nil) // A savepoint can still save the transaction.
 	}
 	return err
@@ -57,7 +54,7 @@ func (s *Session) runLocking(r *runner, o *op) (answer error) {
 func (s *Session) firstLocks() func(txn.Tx) error {
 	var first op
 	for _, first = range s.program.ops {
-		if first.kind == opExecute {
+		if first.kind == opExecute || first.kind == opFetch {
 			break
 		}
 	}
@@ -68,7 +65,10 @@ func (s *Session) firstLocks() func(txn.Tx) error {
 	if plan, err := s.plan(&first, first.identity.sees(s.engine.sql.Latest()).Plan); err != nil || !plan.Locks || plan.Local {
 		return nil
 	}
-	first.index, first.expect = 0, 0
+	if first.parts != nil && !first.parts.closed { // As lockAhead will.
+		first.limit = 0
+	}
+	first.index, first.expect, first.parts = 0, 0, nil
 	alone := &program{ops: []op{first}, now: s.program.now}
 	return func(tx txn.Tx) error {
 		r := s.takeRunner()

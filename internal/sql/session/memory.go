@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"tidewater/internal/governor"
-	"tidewater/internal/pgerr"
 )
 
 // A connection has its own limits, and so that many connections cannot add up, it shares two budgets with the rest.
@@ -17,8 +16,6 @@ const (
 	// maxSavepointBytes bounds one transaction's savepoints, each of which may keep a set of settings.
 	maxSavepointBytes = 64 << 20
 	savepointCharge   = 128
-	// suspendedCharge is for the stack, the page and the buffer of a statement that is fetched in parts.
-	suspendedCharge = 1 << 20
 )
 
 // Buffer returns an account for a connection's input.
@@ -32,20 +29,17 @@ func (s *Session) User() string { return s.defaults.identity.user }
 
 // checkKept follows any growth of the portals, savepoints or settings.
 func (s *Session) checkKept() error {
-	portalBytes, suspended := 0, 0
+	portalBytes := 0
 	for name, p := range s.portals {
 		portalBytes += len(name) + len(p.args) + len(p.rest) + p.prepared.statement.unshared()
-		if p.more != nil {
-			suspended++
-		}
 	}
 	if len(s.portals) > maxPortals || portalBytes > maxPortalBytes {
-		return pgerr.New(pgerr.LimitExceeded, "a transaction may have %d portals, of %d MiB in all; close some", maxPortals, maxPortalBytes>>20)
+		return errTooManyPortals
 	}
 	if p := s.unnamed; p != nil {
 		portalBytes += len(p.args) + len(p.rest)
 	}
-	return s.kept.Set(s.User(), portalBytes+suspended*suspendedCharge+s.savepoints.size()+s.settings.size)
+	return s.kept.Set(s.User(), portalBytes+s.savepoints.size()+s.settings.size)
 }
 
 // unshared returns the memory of a statement, unless that is small and most likely in the cache.

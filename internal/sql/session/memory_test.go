@@ -61,6 +61,9 @@ func TestWhatAConnectionKeepsIsCountedByItsNode(t *testing.T) {
 		"cursors": func(s *Session, i int) {
 			s.Query(fmt.Appendf(nil, "DECLARE c%d CURSOR FOR SELECT repeat('x', 50000)", i))
 		},
+		"held cursors": func(s *Session, i int) {
+			s.Query(fmt.Appendf(nil, "DECLARE c%d CURSOR WITH HOLD FOR SELECT repeat('x', 50000)", i))
+		},
 		"savepoints": func(s *Session, i int) { s.Query(fmt.Appendf(nil, "SET a.b = %s; SAVEPOINT s", text)) },
 		"settings":   func(s *Session, i int) { s.Query(fmt.Appendf(nil, "SET a.b%d = %s", i, text)) },
 		"suspended": func(s *Session, i int) {
@@ -97,7 +100,7 @@ func TestCursorsInOneMessageAreLimitedTogether(t *testing.T) {
 	s, out := start(t, txntest.New(txntest.Options{}))
 	query := "BEGIN;"
 	for i := range 20 {
-		query += fmt.Sprintf("DECLARE c%d CURSOR FOR SELECT repeat('x', 1000000) FROM generate_series(1, 50);", i)
+		query += fmt.Sprintf("DECLARE c%d CURSOR WITH HOLD FOR SELECT repeat('x', 1000000) FROM generate_series(1, 50);", i)
 	}
 	s.Query([]byte(query))
 	out.expect(t, "BEGIN, DECLARE CURSOR, DECLARE CURSOR, 54000, E")

@@ -16,6 +16,7 @@ func (s *Session) Query(text []byte) {
 	}
 	s.simple = true
 	s.setPrepared("", nil)
+	s.dropPortal("")
 	list, err := s.split(text)
 	if err != nil {
 		s.Fail(err)
@@ -93,6 +94,9 @@ func (s *Session) Bind(portalName, statementName []byte, params []Param, results
 	if sh := prepared.shape; sh != nil && len(params) != len(sh.params) {
 		s.Fail(pgerr.New(protocolViolation, "bind message supplies %d parameters, but prepared statement %q requires %d", len(params), statementName, len(sh.params)))
 		return
+	}
+	if prepared.target == nil && prepared.statement.Node.GetFetchStmt() != nil { // Its cursor may exist by now.
+		prepared = s.newPrepared(prepared.statement)
 	}
 	p := s.newPortal(portalName, prepared)
 	if p == nil {

@@ -39,8 +39,10 @@ type prepared struct {
 	offset int32
 }
 
-// undo is a change to the prepared statements that was made behind a statement that may yet fail.
+// undo takes back a change that was made behind a statement that may yet fail.
 type undo struct {
+	// back is set for a change to the portals. The rest is for one to the prepared statements.
+	back     func()
 	name     string
 	previous *prepared
 }
@@ -156,7 +158,7 @@ func (s *Session) setPrepared(name string, p *prepared) {
 		return
 	}
 	if len(s.replies) > 0 {
-		s.undo = append(s.undo, undo{name, previous})
+		s.undo = append(s.undo, undo{name: name, previous: previous})
 		if previous != nil {
 			s.held += previous.statement.unshared() // The next reply checks that.
 		}

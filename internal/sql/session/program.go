@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -47,6 +48,9 @@ const (
 	opExecute
 	opSavepoint
 	opRollbackTo
+	// opFreeze starts a query that is to be run in parts, and opFetch runs one of them. These stay with the gateway.
+	opFreeze
+	opFetch
 )
 
 // An encoded op begins with its kind and these flags.
@@ -66,6 +70,7 @@ const (
 	programHasSeed = 1 << 1
 	programAlters  = 1 << 2
 	programReplays = 1 << 3
+	programLimits  = 1 << 4
 	// These are no sets of flags, but begin the parts of a preamble.
 	programDraws  = sequence.ProgramMark - 1
 	programSender = sequence.ProgramMark - 2
@@ -95,13 +100,34 @@ type op struct {
 	copyData []byte
 	// shown is set on the statements of a transaction that has a transcript.
 	shown *shown
+	// limit, if not 0, is the number of rows after which a SELECT stops.
+	limit int
 
 	// The rest stays with the gateway.
 	settings *settings
-	// partial is the op's portal, if the client has asked for only some of its rows.
-	partial *portal
+	// parts is set if other ops may go on with the same query, and part counts this one among them, from 1.
+	parts *parts
+	part  int
+	// command is the tag of an op that SQL has asked of a cursor.
+	command string
 	// lifted is the op's portal, if statement is a template.
 	lifted *portal
+}
+
+func (o *op) join(p *parts) {
+	p.ops++
+	o.parts, o.part = p, p.ops
+}
+
+// answers reports whether the op makes records, for which a reply waits.
+func (o *op) answers() bool { return o.statement != nil && (o.kind != opFreeze || o.command != "") }
+
+// travels reports whether the op may be given to an adjudicator.
+func (o *op) travels() bool {
+	if o.kind == opFreeze || o.kind == opFetch {
+		return false
+	}
+	return o.statement == nil || o.statement.travels()
 }
 
 // arguments are what a client binds to a statement: the formats of the results, a byte each, and the
@@ -124,6 +150,11 @@ func (a arguments) split() (Formats, reader) {
 	r := reader{data: a}
 	formats := r.bytes()
 	return formats, r
+}
+
+func (a arguments) withFormats(formats Formats) arguments {
+	_, params := a.split()
+	return append(appendString(nil, []byte(formats)), params.data...)
 }
 
 func (p *program) drawSeed() {
@@ -149,17 +180,22 @@ func (p *program) encode(dst []byte) []byte {
 			break
 		}
 	}
+	if slices.ContainsFunc(p.ops, func(o op) bool { return o.limit > 0 }) {
+		dst[flags] |= programLimits
+	}
 	var previous *statement
 	for i := range p.ops {
 		o := &p.ops[i]
-		if o.identity != id || id.tidies || len(dst)+len(o.args)+len(o.copyData) > maxProgram ||
-			o.statement != nil && !o.statement.travels() {
+		if o.identity != id || id.tidies || len(dst)+len(o.args)+len(o.copyData) > maxProgram || !o.travels() {
 			return nil
 		}
 		if o.statement != nil && o.statement.alters() {
 			dst[flags] |= programAlters
 		}
 		dst, previous = o.encode(dst, previous), o.statement
+		if dst[flags]&programLimits != 0 {
+			dst = binary.AppendUvarint(dst, uint64(o.limit))
+		}
 		if p.replays && o.statement != nil {
 			dst = o.shown.encode(dst, p.now)
 		}
@@ -251,7 +287,11 @@ func (d *programDecoder) decode(encoded []byte) (*program, bool) {
 		if !d.decodeOp(&r, p.ops) {
 			return nil, false
 		}
-		if o := &p.ops[len(p.ops)-1]; p.replays && o.statement != nil {
+		o := &p.ops[len(p.ops)-1]
+		if flags&programLimits != 0 {
+			o.limit = int(r.uvarint())
+		}
+		if p.replays && o.statement != nil {
 			d.shown = append(d.shown, shown{})
 			o.shown = &d.shown[len(d.shown)-1]
 			o.shown.decode(&r, p.now)

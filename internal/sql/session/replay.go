@@ -17,9 +17,6 @@ import (
 // its gateway, with a place in line for the client's own retry.
 var errDiffers = errors.New("a result that the client has seen comes out differently")
 
-// errSeenEnough stops a query where its client stopped reading.
-var errSeenEnough = errors.New("the client has seen no more rows")
-
 // commitOrReplay ends an open transaction that has a transcript.
 func (s *Session) commitOrReplay() error {
 	s.open.SetContext(s.ctx)
@@ -97,6 +94,7 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 	for i := 0; i < len(p.ops) && err == nil; i++ {
 		err = r.replayOp(&p.ops[i])
 	}
+	r.endQueries()
 	r.spill = nil
 	if err == nil && tx.Pending() != nil {
 		err = r.settle()
@@ -134,9 +132,8 @@ func (r *runner) replayOp(o *op) error {
 	case err != nil:
 		r.out = r.appendError(r.out, err)
 	}
-	_ = c.take(r.out) // It has ended, so there is nothing to stop.
+	_ = c.take(r.out) // It cannot fail.
 	r.out = r.out[:0]
-	// Only a query that the client left suspended may fail unnoticed, in rows that it never asked for.
 	if digestOf(c.hash) != o.shown.digest || err != nil && o.shown.ending == endUnread {
 		c.failure = err
 		return errDiffers
@@ -154,9 +151,6 @@ func (c *comparison) take(records []byte) error {
 			hashRecord(c.hash, kind, body)
 			c.records++
 		}
-	}
-	if c.want.ending == endUnreached && c.records == c.want.extent {
-		return errSeenEnough
 	}
 	return nil
 }

@@ -41,7 +41,8 @@ type reply struct {
 	limit    int
 	prepared *prepared
 	portal   *portal
-	cursor   *portal
+	// cursor is what a DECLARE makes, or a FETCH reads.
+	cursor *portal
 	// guess is the shape that an empty recordShape stands for.
 	guess   *shape
 	records []byte
@@ -100,7 +101,7 @@ func (s *Session) newOp(kind opKind, st *statement) op {
 func (s *Session) postpone(o op, r reply, size int) {
 	r.state, r.undo = s.state, len(s.undo)
 	s.program.ops, s.replies = append(s.program.ops, o), append(s.replies, r)
-	if o.kind == opExecute {
+	if o.kind != opDescribe {
 		s.executes++
 	}
 	s.hold(replyCharge + size)
@@ -123,6 +124,7 @@ func (s *Session) forgetPending() {
 	s.program.ops, s.replies, s.undo = emptied(s.program.ops), emptied(s.replies), emptied(s.undo)
 	s.executes, s.sent, s.held, s.spilled = 0, 0, 0, false
 	s.buffered.Close()
+	s.endDroppedQueries()
 }
 
 // emptied returns a slice for reuse, unless it has grown too large to keep in an idle session.
@@ -171,8 +173,6 @@ func (s *Session) setAside(r *reply, kind recordKind, record []byte) {
 		s.sendRecord(r, kind, body)
 	case s.spilled && len(p.rest) > maxAnswer: // an answer that is whole has been limited already
 		s.failAt(r, errAnswerTooLarge)
-	case kind == recordCursor:
-		s.fetch(r)
 	default:
 		grows := len(p.rest)+len(record) > cap(p.rest)
 		p.rest = append(p.rest, record...)
@@ -191,7 +191,7 @@ func (s *Session) setAside(r *reply, kind recordKind, record []byte) {
 
 // firstFetch follows the last of a portal's records.
 func (s *Session) firstFetch(r *reply) {
-	r.portal.filled = true
+	r.portal.stage = portalFilled
 	if r.limit != keepAll {
 		s.fetch(r)
 	}
@@ -215,7 +215,7 @@ func (s *Session) sendNow(r *reply) {
 		}
 	case replyLocal, replyCursor:
 		if r.kind == replyCursor {
-			r.records = takeRows(r)
+			r.records, _ = takeRows(r.cursor, r.portal) // Text needs no conversion.
 		}
 		if r.limit != 0 {
 			r.portal.rest = bytes.Clone(r.records)
@@ -234,10 +234,12 @@ func (s *Session) sendNow(r *reply) {
 }
 
 func (s *Session) sendRecord(to *reply, kind recordKind, body []byte) {
-	if kind.ends() && to.portal != nil {
-		to.portal.done = true
+	if kind.ends() && kind != recordSuspended && to.portal != nil && to.portal.stage == portalStarted {
+		to.portal.stage = portalDone
 	}
 	switch kind {
+	case recordSuspended:
+		s.out.Signal(PortalSuspended)
 	case recordShape:
 		to.prepared.shape = to.guess
 		if len(body) > 0 {
@@ -276,14 +278,24 @@ func (s *Session) sendSelected(rows int) {
 // failAt takes back all that the session did after a reply was put in line, and sends err in its place.
 func (s *Session) failAt(r *reply, err error) {
 	s.rewind(r)
+	for _, p := range [...]*portal{r.portal, r.cursor} {
+		if p != nil && r.kind == replyResult {
+			p.stage = portalFailed
+		}
+	}
 	s.spendName()
 	s.abort(err)
 }
 
 func (s *Session) rewind(r *reply) {
 	for _, u := range slices.Backward(s.undo[r.undo:]) {
-		s.replacePrepared(u.name, u.previous)
+		if u.back != nil {
+			u.back()
+		} else {
+			s.replacePrepared(u.name, u.previous)
+		}
 	}
+	s.undo = s.undo[:r.undo]
 	s.state = r.state
 }
 

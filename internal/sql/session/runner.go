@@ -41,6 +41,12 @@ type runner struct {
 	marks   []txn.Savepoint
 	// assumed is the identity whose role and scope x has.
 	assumed *identity
+	// interactive says that tx is the session's open transaction, which outlasts the program.
+	interactive bool
+	// queries, if set, is also tx.
+	queries *queries
+	// suspend is set on the runner of a query. It reports whether more rows are wanted.
+	suspend func() bool
 
 	// out holds whole records only.
 	out []byte
@@ -55,6 +61,7 @@ type runner struct {
 	formats Formats
 	copy    *copyio.Format
 	params  []types.Value
+	rows    int
 	guesses guesses
 	// comparison is used by replays.
 	comparison comparison
@@ -92,11 +99,14 @@ func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 		r.assumed = nobody
 	}
 	r.x.Newer, r.freshSince = nil, 0
-	if r.session != nil && tx == txn.Tx(r.session.open) {
+	if r.interactive = r.session != nil && tx == txn.Tx(r.session.open); r.interactive {
 		r.x.Newer = r.session.newer
+		if r.queries = r.session.queries; r.queries != nil {
+			r.tx = r.queries
+		}
 	}
 	r.x.SmallBuildsOnly = p.mayBuildOnline
-	return r.x.Begin(tx, r)
+	return r.x.Begin(r.tx, r)
 }
 
 // identity returns that of the running op. A savepoint, or a query that is answered locally, touches nothing
@@ -136,6 +146,7 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	for i := 0; i < len(p.ops) && err == nil; i++ {
 		err = r.run(&p.ops[i])
 	}
+	r.endQueries()
 	ran := err == nil
 	if ran && p.commit && tx.Pending() != nil {
 		err = r.settle()
@@ -255,6 +266,9 @@ func (r *runner) run(o *op) (err error) {
 		return r.x.Begin(r.tx, r)
 	}
 	r.x.Spend(opWork + argumentWork*(len(o.args)+len(o.copyData)))
+	if r.inParts(o) {
+		return r.runInParts(o)
+	}
 	fail.If(r.assume())
 	plan, err := r.plan()
 	if err != nil {
@@ -264,14 +278,18 @@ func (r *runner) run(o *op) (err error) {
 		r.describe(o.statement.shapeOf(plan))
 		return nil
 	}
-	expect := o.expect
-	if o.index > 0 {
-		expect = r.program.ops[o.index-1].seen.hash
-	}
-	if expect != 0 && expect != o.statement.shapeOf(plan).hash {
+	if expect := r.expected(o); expect != 0 && expect != o.statement.shapeOf(plan).hash {
 		return errChangedShape
 	}
 	return r.execute(plan)
+}
+
+// expected returns the hash of the shape that the client has been told, or 0.
+func (r *runner) expected(o *op) uint32 {
+	if o.index > 0 {
+		return r.program.ops[o.index-1].seen.hash
+	}
+	return o.expect
 }
 
 func (r *runner) describe(sh *shape) {
@@ -297,7 +315,7 @@ func (r *runner) execute(plan *engine.Plan) error {
 	case r.session != nil && !r.program.replays: // A replay is a part of its COMMIT.
 		r.session.startStatement(r.op.settings)
 	}
-	if plan.Local {
+	if plan.Local && r.suspend == nil { // A query that has shown rows cannot take a guess back.
 		return r.runGuessing(plan)
 	}
 	return r.runPlan(plan)
@@ -321,14 +339,14 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 		}
 	}
 	var tag engine.Tag
-	r.columns, r.copy = plan.Columns, nil
+	r.columns, r.copy, r.rows = plan.Columns, nil, 0
 	if plan.Copy != nil {
 		tag, err = r.runCopy(plan)
 	} else {
 		tag, err = r.x.Run(plan, r.params, r)
 	}
 	if err == nil {
-		r.out = appendTag(r.out, tag)
+		r.endResult(tag)
 	}
 	return err
 }
@@ -343,6 +361,20 @@ func (r *runner) replan(old *engine.Plan) (*engine.Plan, error) {
 		return nil, errChangedShape
 	}
 	return plan, nil
+}
+
+// endResult appends the record that ends the op's. The tag of a SELECT counts the rows of this op alone.
+func (r *runner) endResult(tag engine.Tag) {
+	switch {
+	case r.op.command != "":
+		tag = engine.Tag{Command: r.op.command, Rows: int64(r.rows), Counted: true}
+	case r.op.limit > 0 && r.rows == r.op.limit:
+		r.out = appendRecord(r.out, recordSuspended, "")
+		return
+	case r.suspend != nil:
+		tag.Rows = int64(r.rows)
+	}
+	r.out = appendTag(r.out, tag)
 }
 
 // bind sets r.params and r.formats.
@@ -432,6 +464,18 @@ func (r *runner) evaluateArguments(plan *engine.Plan) error {
 
 // Row implements engine.Sink.
 func (r *runner) Row(values []types.Value) error {
+	if r.op.command != moveCommand {
+		if err := r.appendRow(values); err != nil {
+			return err
+		}
+	}
+	if r.rows++; r.rows != r.op.limit || r.suspend != nil && r.suspend() {
+		return nil
+	}
+	return engine.ErrEnough
+}
+
+func (r *runner) appendRow(values []types.Value) error {
 	if r.op.identity.isoIntervals {
 		values = r.restyled(values)
 	}

@@ -121,6 +121,9 @@ type Session struct {
 	open     txn.Open
 	openedAt time.Time
 	marks    []txn.Savepoint
+	queries  *queries
+	// savepointsMade counts all of the transaction's, also those that are gone.
+	savepointsMade int
 	// openedIn is the schema of its snapshot, and newer is the node's latest if that is another.
 	openedIn, newer *engine.Schema
 	// lost is why the transaction cannot go on, even from a savepoint.

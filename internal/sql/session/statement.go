@@ -74,6 +74,25 @@ func newStatement(parsed *parse.Statement, declared []types.Type, offset int32) 
 
 func (st *statement) empty() bool { return st.Node == nil }
 
+// inParts reports whether the statement's rows can be made as they are asked for. One whose WITH writes must run to its end.
+func (st *statement) inParts() bool {
+	query := st.Node.GetSelectStmt()
+	if query == nil || st.local != nil {
+		return false
+	}
+	for part := query; part != nil; part = part.Larg {
+		if part.IntoClause != nil {
+			return false
+		}
+	}
+	for _, with := range query.GetWithClause().GetCtes() {
+		if with.GetCommonTableExpr().GetCtequery().GetSelectStmt() == nil {
+			return false
+		}
+	}
+	return true
+}
+
 // standsAlone reports whether the statement must be a transaction by itself, as in PostgreSQL.
 func (st *statement) standsAlone() bool {
 	return st.Node.GetCreatedbStmt() != nil || st.Node.GetDropdbStmt() != nil

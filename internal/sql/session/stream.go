@@ -26,9 +26,10 @@ func (r *runner) release(pool *sync.Pool) {
 	if r.out != nil && cap(r.out) <= 4*spillAt {
 		r.own = r.out
 	}
+	r.endQueries()
 	r.x.Govern(nil)
 	r.x.Finish()
-	r.startsOver = false
+	r.startsOver, r.interactive, r.queries, r.suspend, r.x.Frozen = false, false, nil, nil, nil
 	r.session, r.tx, r.program, r.op, r.out, r.spill = nil, nil, nil, nil, nil, nil
 	clear(r.params)
 	pool.Put(r)
@@ -59,7 +60,7 @@ func (s *Session) force() {
 		s.lost = err
 	} else {
 		r.marks = append(r.marks, s.marks...)
-		err = s.runOps(r, true)
+		err = s.runOps(r)
 		s.marks = append(s.marks[:0], r.marks...)
 	}
 	s.deliverAll(r, err)
@@ -135,10 +136,12 @@ func (s *Session) spill(records []byte) error {
 	return nil
 }
 
-// runOps runs the program. If the transaction stays open, a query that is fetched in parts is only started.
-func (s *Session) runOps(r *runner, staysOpen bool) error {
+// runOps runs the program in a snapshot.
+func (s *Session) runOps(r *runner) error {
+	defer r.endQueries()
 	if err := r.prefetch(); err != nil {
 		s.dropTranscript()
+		s.lost = err // Not even the program's savepoints have been made.
 		return err
 	}
 	if s.transcript != nil {
@@ -146,19 +149,15 @@ func (s *Session) runOps(r *runner, staysOpen bool) error {
 	}
 	for i := 0; i < len(s.program.ops) && !s.skipping; i++ {
 		o := &s.program.ops[i]
-		if staysOpen && o.partial != nil && o.argsBy == nil && o.statement.Node.GetSelectStmt() != nil {
-			if plan, err := o.identity.sees(r.x.Schema()).Plan(o.statement.query); err == nil && plan.ReadOnly {
-				s.suspend(*o)
-				s.transcribe(*o)
-				records := appendRecord(r.out, recordCursor, "")
-				r.out = records[:0]
-				s.deliver(records)
-				continue
-			}
-		}
 		err := s.runOp(r, o)
 		if s.transcribe(*o); err != nil {
 			return err
+		}
+		// An op's reply may yet fail, for want of room for its rows. Then no later op must have run.
+		if r.interactive && r.spill != nil && o.answers() {
+			records := r.out
+			r.out = records[:0]
+			_ = r.spill(records) // The loop sees that.
 		}
 	}
 	return nil
@@ -219,7 +218,7 @@ func (s *Session) describeOnly() {
 	r := s.takeRunner()
 	r.spill = s.spillFunc
 	if err = r.begin(tx, &s.program, r.own[:0]); err == nil {
-		err = s.runOps(r, false)
+		err = s.runOps(r)
 	}
 	s.deliverAll(r, err)
 }
@@ -245,7 +244,7 @@ func (s *Session) describeTentatively() bool {
 	defer tx.Rollback()
 	r := s.takeRunner()
 	if err = r.begin(tx, &s.program, r.own[:0]); err == nil {
-		err = s.runOps(r, false)
+		err = s.runOps(r)
 	}
 	// A node that could not read the catalog has used up the client's patience.
 	if err != nil && pgerr.From(err).Code != pgerr.CannotServe {

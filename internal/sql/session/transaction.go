@@ -43,8 +43,9 @@ type state struct {
 }
 
 type savepoint struct {
-	name               string
-	index              int
+	name string
+	// index is its depth, from 0, and number its place among all that the transaction has made, from 1.
+	index, number      int
 	outer              *savepoint
 	readOnly           bool
 	settings, ifCommit *settings
@@ -99,6 +100,8 @@ func (s *Session) finish(commit bool) {
 		s.commitOpen(commit)
 	case s.executes > 0, commit && s.name != "":
 		s.decide(commit)
+	case len(s.replies) > 0 && s.hasSavepoints(): // If a statement does not compile, the transaction stays open.
+		s.commitOpen(commit)
 	default:
 		s.describeOnly()
 	}
@@ -113,6 +116,7 @@ func (s *Session) commitOpen(commit bool) {
 		return
 	}
 	s.dropPortals(0)
+	s.endQueries()
 	s.open.SetName(s.name)
 	s.startStatement(s.settings)
 	end := s.commitAsRun
@@ -161,12 +165,25 @@ func (s *Session) settleOpen() error {
 }
 
 func (s *Session) rollbackOpen() {
-	s.dropTranscript()
 	if s.open != nil {
 		s.dropPortals(0)
-		s.open.Rollback()
-		s.open, s.last, s.summed = nil, s.txn.Last(), true
+		s.discardOpen()
+		s.last, s.summed = s.txn.Last(), true
 	}
+	s.dropTranscript()
+}
+
+// discardOpen ends the open attempt, and leaves the session's transaction as it is.
+func (s *Session) discardOpen() {
+	s.dropTranscript()
+	s.endQueries()
+	s.open.Rollback()
+	s.open, s.locks.stirred = nil, true
+}
+
+func (s *Session) endQueries() {
+	s.queries.endAll()
+	s.queries = nil
 }
 
 func (s *Session) endTransaction(committed bool) {
@@ -185,7 +202,7 @@ func (s *Session) endTransaction(committed bool) {
 	s.forgetPending()
 	s.dropPortals(0)
 	s.holdCursors(committed)
-	s.program.now, s.marks, s.lost, s.expired = 0, nil, nil, false
+	s.program.now, s.marks, s.savepointsMade, s.lost, s.expired = 0, nil, 0, nil, false
 	if committed {
 		s.resetState(s.ifCommit)
 	} else {
@@ -200,6 +217,9 @@ func (s *Session) cleanUpAfterError() {
 		return
 	}
 	s.dropUnfilled()
+	if s.savepoints != nil && s.open == nil && len(s.replies) > 0 && s.lost == nil {
+		s.lost = pgerr.New("3B001", "the transaction failed before its savepoints were made; roll it back")
+	}
 	// Until there is a snapshot the program holds only savepoints, which must stay.
 	if len(s.replies) > 0 || s.open != nil || s.lost != nil {
 		s.forgetPending()
@@ -290,8 +310,9 @@ func (s *Session) savepoint(name string) error {
 	if s.savepoints != nil && s.savepoints.settings != s.settings {
 		bytes += s.settings.size
 	}
+	s.savepointsMade++
 	s.savepoints = &savepoint{
-		name: name, index: index, outer: s.savepoints, readOnly: s.readOnly, settings: s.settings, ifCommit: s.ifCommit,
+		name: name, index: index, number: s.savepointsMade, outer: s.savepoints, readOnly: s.readOnly, settings: s.settings, ifCommit: s.ifCommit,
 		channelChanges: s.channelChanges, bytes: bytes,
 	}
 	if s.open != nil && len(s.program.ops) == 0 {
@@ -332,7 +353,7 @@ func (s *Session) rollbackTo(name string) error {
 	if s.lost != nil {
 		return s.lost
 	}
-	s.dropPortals(sp.index + 1)
+	s.dropPortals(sp.number)
 	s.block, s.savepoints = inBlock, sp
 	s.readOnly, s.settings, s.ifCommit = sp.readOnly, sp.settings, sp.ifCommit
 	s.channelChanges, s.locks.stirred = sp.channelChanges, true

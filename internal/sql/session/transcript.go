@@ -36,8 +36,6 @@ const (
 	endShown ending = iota
 	// endUnread is for a statement that ran to its end, and has rows left in its portal.
 	endUnread
-	// endUnreached is for a query that was suspended, and never resumed to its end.
-	endUnreached
 )
 
 // allRecords is the extent of a result that was read to its end.
@@ -123,7 +121,7 @@ func (s *Session) watchReplies() {
 	t, replies := s.transcript, s.replies[s.sent:]
 	for i := range s.program.ops {
 		o := &s.program.ops[i]
-		if o.statement == nil {
+		if !o.answers() {
 			continue
 		}
 		for replies[0].kind < replyShape {
@@ -131,7 +129,7 @@ func (s *Session) watchReplies() {
 		}
 		t.latest = max(t.latest+1, int64(s.db.Now()))
 		o.shown = &shown{began: t.latest, ending: endUnread, hash: sha256.New()}
-		if replies[0].shown = o.shown; o.partial != nil || replies[0].limit == keepAll {
+		if replies[0].shown = o.shown; replies[0].limit != 0 {
 			replies[0].portal.shown = o.shown
 		}
 		replies = replies[1:]
@@ -154,6 +152,8 @@ func (s *Session) transcribe(o op) {
 	switch {
 	case o.kind == opDescribe:
 		o.expect = o.seen.wholeHash
+	case o.kind == opFreeze && o.index > 0:
+		o.expect, o.index = s.program.ops[o.index-1].seen.hash, 0
 	case o.kind == opExecute && o.index > 0:
 		o.expect, o.index = s.program.ops[o.index-1].seen.hash, 0
 		// To expect the shape here makes a description just before it needless.
@@ -161,7 +161,7 @@ func (s *Session) transcribe(o op) {
 			t.ops = t.ops[:last]
 		}
 	}
-	o.args, o.partial, o.lifted = bytes.Clone(o.args), nil, nil
+	o.args, o.lifted = bytes.Clone(o.args), nil
 	t.ops = append(t.ops, o)
 	if t.charge(&o); t.size > maxHeld || t.memory.Set(s.User(), t.size) != nil {
 		s.dropTranscript()

@@ -1,0 +1,194 @@
+package session
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+
+	"tidewater/internal/txn/txntest"
+)
+
+// Package pgwire compares random uses of portals with PostgreSQL. These are the cases that have gone wrong.
+
+// client is a session with a table c of five rows.
+type client struct {
+	*Session
+	*viewer
+	t  *testing.T
+	db *txntest.Database
+}
+
+func newClient(t *testing.T, setup string) *client {
+	db := txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()})
+	s, out := logIn(t, db, "tidewater", nil)
+	c := &client{s, out, t, db}
+	c.must("CREATE TABLE c (id int PRIMARY KEY, n int); INSERT INTO c SELECT g, 0 FROM generate_series(1, 5) g; CREATE TABLE log (n int);" + setup)
+	return c
+}
+
+// another returns a second client of the same database.
+func (c *client) another() *client {
+	s, out := logIn(c.t, c.db, "tidewater", nil)
+	return &client{s, out, c.t, c.db}
+}
+
+// ask returns the rows of a query, or else the code of its error.
+func (c *client) ask(query string) string {
+	c.rows, c.words = nil, nil
+	c.Query([]byte(query))
+	defer func() { c.rows, c.words = nil, nil }()
+	for _, word := range c.words {
+		if len(word) == 5 && word[0] <= '9' || word == "XX000" {
+			return word
+		}
+	}
+	return strings.Join(c.rows, " ")
+}
+
+func (c *client) gives(query, want string) {
+	c.t.Helper()
+	if got := c.ask(query); got != want {
+		c.t.Errorf("%s gave %q, want %q", query, got, want)
+	}
+}
+
+func (c *client) must(statements string) {
+	c.t.Helper()
+	c.gives(statements, "")
+}
+
+func (c *client) bind(portal, query string) {
+	c.Parse(nil, []byte(query), nil)
+	c.Bind([]byte(portal), nil, nil, nil)
+}
+
+// more fetches from the portal p, and returns the rows of the whole request.
+func (c *client) more(rows int) string {
+	c.Execute([]byte("p"), rows)
+	c.Sync()
+	defer func() { c.rows = nil }()
+	return strings.Join(c.rows, " ")
+}
+
+func TestSuspendedQueryUndoesNoWrite(t *testing.T) {
+	c := newClient(t, `CREATE FUNCTION check_it(n int) RETURNS int LANGUAGE plpgsql AS $$BEGIN
+		RAISE NOTICE '%', repeat('x', 40000); RAISE NOTICE 'next'; RETURN 1 / (2 - n); EXCEPTION WHEN division_by_zero THEN RETURN 0; END$$`)
+	c.must("BEGIN")
+	c.bind("p", "SELECT g FROM generate_series(1, 5) g WHERE g = 1 OR check_it(g) IS NOT NULL")
+	c.more(1)
+	c.must("INSERT INTO log VALUES (1)")
+	c.more(0)
+	c.gives("COMMIT; TABLE log", "1")
+}
+
+func TestPortalSeesItsTablesAsTheyWereWhenItWasBound(t *testing.T) {
+	for _, first := range []int{0, 1} {
+		c := newClient(t, "BEGIN")
+		c.bind("p", "SELECT (SELECT n FROM c WHERE id = g) FROM generate_series(1, 5) g")
+		got := ""
+		if c.Sync(); first > 0 {
+			got = c.more(first) + " "
+		}
+		c.must("UPDATE c SET n = 1; DELETE FROM c WHERE id = 5")
+		if got += c.more(0); got != "0 0 0 0 0" {
+			t.Errorf("with %d rows fetched before the writes, it gave %s", first, got)
+		}
+	}
+}
+
+func TestFunctionsRunOnlyForTheRowsThatAreFetched(t *testing.T) {
+	const claim = "CREATE FUNCTION claim(job int) RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM FROM c WHERE id = job %s; UPDATE c SET n = n + 1 WHERE id = job; RETURN job; END'"
+	for _, locks := range []string{"", "FOR UPDATE"} {
+		for _, begin := range []string{"", "BEGIN"} {
+			c := newClient(t, strings.Replace(claim, "%s", locks, 1))
+			c.must(begin)
+			c.bind("p", "SELECT claim(id) FROM c")
+			c.more(2)
+			c.gives("COMMIT; SELECT sum(n) FROM c", "2")
+			c.gives("BEGIN; DECLARE k CURSOR FOR SELECT claim(id) FROM c; MOVE 1 k; COMMIT; SELECT sum(n) FROM c", "3")
+		}
+	}
+}
+
+func TestQueryThatWritesStopsAtASchemaChange(t *testing.T) {
+	c := newClient(t, "CREATE FUNCTION note(int) RETURNS int LANGUAGE sql AS 'INSERT INTO log VALUES ($1) RETURNING n'")
+	c.gives("BEGIN; DECLARE k CURSOR FOR SELECT note(id) FROM c; DECLARE l CURSOR FOR SELECT id FROM c; FETCH k", "1")
+	c.gives("CREATE INDEX ON log (n); TRUNCATE c; FETCH 2 l", "1 2")
+	c.gives("FETCH k", "55006")
+}
+
+func TestClosedPortalKeepsItsReadsAndNoMemory(t *testing.T) {
+	c, before := newClient(t, ""), runtime.NumGoroutine()
+	c.must("BEGIN")
+	for range 200 {
+		c.bind("", "SELECT n, repeat('x', 20000) FROM c")
+		c.Execute(nil, 1)
+	}
+	c.ClosePortal(nil)
+	c.Sync()
+	if left := runtime.NumGoroutine() - before; left > 100 || c.engine.Used() > 0 {
+		t.Errorf("%d goroutines and %d bytes are left", left, c.engine.Used())
+	}
+	c.must("INSERT INTO log VALUES (1)")
+	c.another().must("UPDATE c SET n = 1 WHERE id = 1")
+	c.gives("COMMIT", "40001")
+}
+
+func TestFailedFetchLeavesSavepointsInPlace(t *testing.T) {
+	c := newClient(t, "")
+	c.pipe("BEGIN", "SAVEPOINT a", "INSERT INTO log VALUES (1)", "RELEASE a")
+	c.bind("p", "SELECT 1 / (g - 3) FROM generate_series(1, 5) g")
+	c.Execute([]byte("p"), 1)
+	c.pipe("SAVEPOINT s")
+	c.more(0)
+	c.gives("ROLLBACK TO s; COMMIT; TABLE log", "1")
+}
+
+func TestNoErrorFollowsACommit(t *testing.T) {
+	for _, hold := range []string{"", "WITH HOLD"} {
+		for _, last := range []func(c *client){
+			func(c *client) {
+				c.Parse(nil, []byte("FETCH k"), nil)
+				c.Bind(nil, nil, nil, Formats{1})
+				c.Execute(nil, 0)
+			},
+			func(c *client) { c.pipe("FETCH ALL k"); c.Execute([]byte("k"), 0) },
+		} {
+			c := newClient(t, "")
+			c.pipe("BEGIN", "INSERT INTO log VALUES (1)", "DECLARE k CURSOR "+hold+" FOR SELECT c FROM c")
+			last(c)
+			c.pipe("COMMIT")
+			c.Sync()
+			if answer := c.take(); strings.HasSuffix(answer, "COMMIT, I") != (c.ask("ROLLBACK; TABLE log") == "1") {
+				t.Errorf("the answer %s does not tell whether it committed", answer)
+			}
+		}
+	}
+}
+
+func TestCursorOutlivesWhatDidNotHappenToIt(t *testing.T) {
+	c := newClient(t, "DECLARE held CURSOR WITH HOLD FOR SELECT id FROM c")
+	c.gives("INSERT INTO c VALUES (1, 0); FETCH held; CLOSE held", "23505")
+	c.gives("FETCH held", "1")
+	c.gives("BEGIN; SAVEPOINT a; DECLARE k CURSOR FOR SELECT 1; RELEASE a; SAVEPOINT b; ROLLBACK TO b; FETCH k; COMMIT", "1")
+}
+
+func TestFetchThatIsPreparedBeforeItsCursor(t *testing.T) {
+	c := newClient(t, "")
+	c.Parse([]byte("next"), []byte("FETCH ALL k"), nil)
+	c.must("BEGIN; DECLARE k CURSOR FOR SELECT 7")
+	c.Bind([]byte("p"), []byte("next"), nil, nil)
+	if got := c.more(0); got != "7" {
+		t.Errorf("got %q and %s", got, c.take())
+	}
+}
+
+func TestSavepointOutlivesAParseThatFailsBeforeCommit(t *testing.T) {
+	c := newClient(t, "")
+	c.pipe("BEGIN", "SAVEPOINT s")
+	c.Parse([]byte("bad"), []byte("SELECT FROM missing"), nil)
+	c.pipe("COMMIT")
+	c.Sync()
+	c.expect(t, "BEGIN, SAVEPOINT, 42P01, E")
+	c.gives("ROLLBACK TO s; INSERT INTO log VALUES (1); COMMIT; TABLE log", "1")
+}

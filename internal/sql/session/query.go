@@ -1,0 +1,320 @@
+package session
+
+import (
+	"iter"
+	"slices"
+
+	"tidewater/internal/governor"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/advisory"
+	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/txn"
+)
+
+// A SELECT that is fetched in parts makes only the rows that are asked for, as in PostgreSQL, since its functions may
+// write. Each fetch is an op, which runs in its turn like any statement, in whatever attempt runs the program. Between
+// two of them the query is a coroutine, and three rules keep it and its transaction from disturbing each other:
+//
+//   - It stops only just after a row of its result. No function is under way there, so it holds no savepoint.
+//   - It has a frozen view, which hears of every write. So it reads its tables as they were when it began.
+//   - It is ended before its attempt is, so that all its scans are among the attempt's reads.
+//
+// Running it to its end and keeping the rows would be simpler. But that bounds the size of a result, and calls
+// functions for rows that nobody asks for.
+
+const (
+	// suspendedCharge is for the stack, the page and the buffer of a query.
+	suspendedCharge = 1 << 20
+	// maxFrozenBytes bounds the old rows that one transaction keeps for its queries.
+	maxFrozenBytes = 512 << 20
+)
+
+// parts ties together the ops of one portal's query.
+type parts struct {
+	// ops counts them.
+	ops int
+	// closed says that there will be no more.
+	closed bool
+}
+
+// query is a SELECT between two of its ops.
+type query struct {
+	runner *runner
+	// op is the one that opened it, with what differs in the present fetch.
+	op     op
+	frozen *exec.Frozen
+	// resume and stop are nil until the first fetch.
+	resume func() (struct{}, bool)
+	stop   func()
+	err    error
+}
+
+// queries is the Tx of an attempt that has had any.
+type queries struct {
+	txn.Tx
+	session *Session
+	open    map[*parts]*query
+	memory  governor.Account
+}
+
+// Write implements txn.Tx.
+func (qs *queries) Write(op keys.Op, key keys.Key, value []byte) error {
+	for _, q := range qs.open {
+		if err := q.frozen.Keep(qs.Tx, op, key); err != nil {
+			return err
+		}
+	}
+	if err := qs.account(); err != nil {
+		return err
+	}
+	return qs.Tx.Write(op, key, value)
+}
+
+func (qs *queries) account() error {
+	frozen := 0
+	for _, q := range qs.open {
+		frozen += q.frozen.Bytes()
+	}
+	if frozen > maxFrozenBytes {
+		return pgerr.New(pgerr.LimitExceeded, "a transaction may keep %d MiB of old rows for its open portals and cursors; close some", maxFrozenBytes>>20)
+	}
+	return qs.memory.Set(qs.session.User(), frozen+len(qs.open)*suspendedCharge)
+}
+
+// mark is exec.Frozen.Mark for all of them. Like end and endAll, it may be called on nil.
+func (qs *queries) mark() (back func()) {
+	var marks []func()
+	if qs != nil {
+		for _, q := range qs.open {
+			marks = append(marks, q.frozen.Mark())
+		}
+	}
+	return func() {
+		for _, back := range marks {
+			back()
+		}
+	}
+}
+
+func (qs *queries) end(id *parts) {
+	if qs == nil || qs.open[id] == nil {
+		return
+	}
+	q := qs.open[id]
+	delete(qs.open, id)
+	if q.stop != nil {
+		q.stop()
+	}
+	q.runner.release(&qs.session.engine.runners)
+	_ = qs.account() // It has shrunk.
+}
+
+func (qs *queries) endAll() {
+	if qs != nil {
+		for id := range qs.open {
+			qs.end(id)
+		}
+		qs.memory.Close()
+	}
+}
+
+// endQueries ends those of a program's attempt, unless that is the open transaction.
+func (r *runner) endQueries() {
+	if !r.interactive {
+		r.queries.endAll()
+	}
+}
+
+// goesOn reports whether an op's query may be wanted after it.
+func (r *runner) goesOn(o *op) bool {
+	return o.parts != nil && (o.part < o.parts.ops || r.interactive && !o.parts.closed)
+}
+
+// inParts reports whether an op needs a query. One that is only ever asked for its first rows simply stops there.
+func (r *runner) inParts(o *op) bool {
+	return o.kind == opFreeze || o.kind == opFetch || r.goesOn(o)
+}
+
+// runInParts runs an op that needs a query.
+func (r *runner) runInParts(o *op) error {
+	if o.kind != opFetch {
+		if err := r.freeze(o); err != nil {
+			return err
+		}
+	}
+	if o.kind == opFreeze {
+		return r.endFreeze(o)
+	}
+	if err := r.assume(); err != nil {
+		return err
+	}
+	if r.rows = 0; r.queries == nil || r.queries.open[o.parts] == nil { // It has given its last row.
+		r.endResult(engine.Tag{Command: "SELECT", Counted: true})
+		return nil
+	}
+	suspended, err := r.fetch(r.queries.open[o.parts], o)
+	if !suspended || !r.goesOn(o) {
+		r.queries.end(o.parts)
+	}
+	return err
+}
+
+// endFreeze gives a DECLARE its answer. A portal that is only bound keeps any error until it is run.
+func (r *runner) endFreeze(o *op) (err error) {
+	if o.command != "" {
+		if err = r.authorize(); err == nil {
+			r.out = appendTag(r.out, engine.Tag{Command: o.command})
+		}
+	}
+	if err != nil || !r.goesOn(o) {
+		r.queries.end(o.parts)
+	}
+	return err
+}
+
+// authorize finds what would keep the running op's statement from starting.
+func (r *runner) authorize() error {
+	if err := r.assume(); err != nil {
+		return err
+	}
+	plan, err := r.plan()
+	if err == nil {
+		err = r.bind(plan)
+	}
+	if err == nil {
+		err = r.x.Authorize(plan)
+	}
+	return err
+}
+
+// freeze makes a query, which has the tables and their definitions as they are now.
+func (r *runner) freeze(o *op) error {
+	s := r.session
+	if r.queries == nil {
+		r.queries = &queries{Tx: r.tx, session: s, open: map[*parts]*query{}, memory: s.engine.kept.Account()}
+		if r.tx = r.queries; r.interactive {
+			s.queries = r.queries
+		}
+		if err := r.x.Begin(r.tx, r); err != nil {
+			return err
+		}
+	}
+	if len(r.queries.open) > maxPortals { // The unnamed portal is not counted.
+		return errTooManyPortals
+	}
+	q := &query{runner: s.takeRunner(), op: *o, frozen: exec.NewFrozen()}
+	q.op.kind, q.op.expect, q.op.index, q.op.parts = opExecute, r.expected(o), 0, nil
+	q.op.args = slices.Clone(o.args)
+	r.queries.open[o.parts] = q
+
+	own := q.runner
+	if q.err = own.begin(r.tx, &program{ops: []op{q.op}}, nil); q.err == nil {
+		own.x.Newer, own.x.Frozen = r.x.Newer, q.frozen
+		q.err = own.assume()
+	}
+	if q.err != nil && own.fromTx(q.err) {
+		r.x.Abort(own.x.TxErr())
+		return q.err
+	}
+	if err := r.queries.account(); err != nil {
+		r.queries.end(o.parts)
+		return err
+	}
+	return nil
+}
+
+var errSchemaChanged = pgerr.New("55006", "a query whose functions may write cannot go on, because the schema has changed since it began")
+
+// fetch runs a query until it has made the op's rows, and reports whether it may have more.
+func (r *runner) fetch(q *query, o *op) (suspended bool, err error) {
+	own := q.runner
+	if q.err != nil {
+		return false, q.err
+	}
+	plan, err := own.x.Plan(q.op.statement.query)
+	switch {
+	case err != nil:
+		r.x.Abort(own.x.TxErr())
+		return false, err
+	case plan.ReadOnly:
+	case !own.x.Schema().SameVersion(r.x.Schema()):
+		return false, errSchemaChanged
+	case o.readOnly && !q.op.readOnly && q.resume != nil:
+		return false, errReadOnly("a query that began before SET TRANSACTION READ ONLY")
+	}
+	formats, _ := o.args.split()
+	if q.resume == nil {
+		q.op.args, q.op.readOnly = q.op.args.withFormats(formats), o.readOnly
+	}
+	q.op.limit, q.op.command, q.op.shown, q.op.settings = o.limit, o.command, o.shown, o.settings
+
+	// To all that the program's ops share, the query's runner is the same as this one.
+	own.program, own.out, own.spill, own.startsOver = r.program, r.out, r.spill, r.startsOver
+	own.random, own.seeded, own.freshSince = r.random, r.seeded, r.freshSince
+	own.formats, own.rows = formats, 0
+	if !r.program.replays {
+		r.session.startStatement(o.settings)
+	}
+	if q.resume == nil && r.interactive && plan.Locks && !o.readOnly {
+		q.err = r.lockAhead(q)
+	}
+	if q.err == nil {
+		suspended = q.run()
+	}
+	r.out, r.random, r.seeded, r.strayed = own.out, own.random, own.seeded, r.strayed || own.strayed
+	own.out, own.spill = nil, nil
+
+	if q.err != nil {
+		r.x.Abort(own.x.TxErr())
+		return false, q.err
+	}
+	if suspended {
+		r.rows = own.rows
+		r.endResult(engine.Tag{})
+	}
+	if !plan.ReadOnly {
+		err = r.x.Begin(r.tx, r) // Its functions may have changed the schema.
+	}
+	return suspended, err
+}
+
+// run reports whether the query was suspended, rather than ended.
+func (q *query) run() (suspended bool) {
+	if q.resume == nil {
+		q.resume, q.stop = iter.Pull(func(yield func(struct{}) bool) {
+			q.runner.suspend = func() bool { return yield(struct{}{}) }
+			q.err = q.runner.run(&q.op)
+		})
+	}
+	_, suspended = q.resume()
+	return suspended
+}
+
+// lockAhead gets all the locks that a query will want. To wait for rows a statement must be able to start over, and one
+// that has shown rows cannot. So the query is first run to its end unseen, and all but its locks is taken back.
+func (r *runner) lockAhead(q *query) error {
+	s, own, whole := r.session, q.runner, q.op
+	whole.limit, whole.command = 0, moveCommand
+	own.op, own.queries = &whole, r.queries
+	defer func() { own.queries = nil }()
+	own.seed()
+	before, start, random := own.tx.Savepoint(), len(own.out), own.random
+	redraw, lockSteps := s.draws.mark(), len(s.locks.steps)
+	err := s.runLocking(own, func() error { return own.run(&whole) })
+	own.tx.RollbackTo(before)
+	own.out, own.random = own.out[:start], random
+	redraw()
+	s.locks.rewind(lockSteps)
+	// Any other error will come again, if the client asks for its row.
+	if err != nil && (own.fromTx(err) || isLockRefusal(err)) {
+		return err
+	}
+	return own.x.Begin(own.tx, own)
+}
+
+func isLockRefusal(err error) bool {
+	code := pgerr.From(err).Code
+	return code == pgerr.LockNotAvailable || code == advisory.Deadlock
+}
