@@ -188,7 +188,7 @@ func (s *subscription) add(c *Commit, writes []keys.Write) []keys.Write {
 // shows returns what the answer is to have of a commit's writes.
 func (m *AskHistory) shows(writes []keys.Write) (shown []keys.Write) {
 	for _, w := range writes {
-		if table := w.Key.Table(); m.Only == 0 && table >= keys.FirstUserTable {
+		if table := w.Key.Table(); m.Only == 0 && table.InChangeFeed() {
 			return writes
 		} else if table == m.Only {
 			shown = append(shown, w)

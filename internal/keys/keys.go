@@ -30,16 +30,24 @@ const (
 	familyBits = 24
 	// LastFamily is the highest id that can begin one.
 	LastFamily Table = 1<<familyBits - 1
+	// When those have run out, each table and each index takes one of these ids, and is a family by itself.
+	FirstLoneTable Table = 1 << 31
+	LastLoneTable  Table = 1<<32 - 3
 )
 
 // Family returns the id that a table has in common with its indexes.
-func (t Table) Family() Table { return t & LastFamily }
+func (t Table) Family() Table {
+	if t >= FirstLoneTable {
+		return t
+	}
+	return t & LastFamily
+}
 
 // Place returns how many ids of the family come before this one.
-func (t Table) Place() int { return int(t >> familyBits) }
+func (t Table) Place() int { return int((t - t.Family()) >> familyBits) }
 
 // Sibling returns the next id of the family, and false if there is none.
-func (t Table) Sibling() (Table, bool) { return t + 1<<familyBits, t.Place() < 127 }
+func (t Table) Sibling() (Table, bool) { return t + 1<<familyBits, t < FirstLoneTable-1<<familyBits }
 
 // Tables below FirstUserTable belong to the database itself.
 const (
@@ -61,6 +69,8 @@ const (
 	// LockTable holds advisory locks, and FenceTable the holders that have lost theirs, which is seldom written.
 	LockTable  Table = 8
 	FenceTable Table = 9
+	// EmptiedTable has no rows: see Emptied.
+	EmptiedTable Table = 15
 
 	FirstUserTable Table = 16
 )
@@ -98,6 +108,22 @@ func (k Key) DroppedTable() (Table, bool) {
 	}
 	return Table(binary.BigEndian.Uint32(k.Columns())), true
 }
+
+// Emptied is the key to delete in the transaction that removes all of a table's rows at once. The change feed finds it in the log.
+func Emptied(table Table) Key {
+	return Append(nil, EmptiedTable, binary.BigEndian.AppendUint32(nil, uint32(table)))
+}
+
+// EmptiedTable returns the table that a key made by Emptied names, and false for any other key.
+func (k Key) EmptiedTable() (Table, bool) {
+	if k.Table() != EmptiedTable || len(k.Columns()) != 4 {
+		return 0, false
+	}
+	return Table(binary.BigEndian.Uint32(k.Columns())), true
+}
+
+// InChangeFeed reports whether the change feed needs a table's writes.
+func (t Table) InChangeFeed() bool { return t >= FirstUserTable || t == EmptiedTable }
 
 // BucketOf returns the bucket of all keys whose first column has this encoding.
 func BucketOf(first []byte) Bucket { return Bucket(xxhash.Sum64(first)) }

@@ -195,6 +195,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	p.workers.Go(func() { p.watchCores(running) })
 	p.workers.Go(func() { p.connectAll(running) })
 	p.workers.Go(func() { n.keepDiary(running, p) })
+	go p.tidy(running, sql) // It is a client of the cores, so they cannot wait for it.
 	go p.clients.Serve(clients)
 	n.current.Store(p)
 	defer n.current.Store(nil)
@@ -242,6 +243,28 @@ func awaitClosing(ctx context.Context, closeAll func()) {
 func newReruns(sql *session.Engine, logger *slog.Logger) (_ adjudicator.Reruns, stop func()) {
 	run, stop := txn.Watched(logger, func() adjudicator.Runner { return txn.NewRunner(sql.NewRerun()) })
 	return adjudicator.Reruns{Run: run, Amend: types.Amend, Compile: filter.Compile}, stop
+}
+
+// tidy has the temporary tables and the builds of lost nodes removed.
+func (p *process) tidy(ctx context.Context, sql *session.Engine) {
+	const every = 10 * time.Second
+	for {
+		select {
+		case <-time.After(every):
+		case <-ctx.Done():
+			return
+		}
+		view := p.board.View.Load()
+		var members, alive []string
+		for _, m := range view.Epoch.Members {
+			if members = append(members, string(m.ID)); view.Peer(m.ID).Alive {
+				alive = append(alive, string(m.ID))
+			}
+		}
+		if view.Epoch.Member(p.board.Self.Node) != nil {
+			sql.Tidy(ctx, p.Gateway, members, alive)
+		}
+	}
 }
 
 // connectAll keeps every connection to every member open.

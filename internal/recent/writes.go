@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 
 	"tidewater/internal/clock"
@@ -59,10 +60,41 @@ type Writes struct {
 
 type slot struct{ tag, at uint32 }
 
-// shelves has each bucket's newest record of one table, and its highest version.
-type shelves [keys.Buckets]struct {
+// shelves has each bucket's head of one table. Its parts are made as they are needed, since a commit may write
+// one row in each of a million tables and indexes.
+type shelves [keys.Buckets / shelvesAtOnce]*[shelvesAtOnce]head
+
+const shelvesAtOnce = 16
+
+// head is a shelf's newest record, and its highest version.
+type head struct {
 	at     uint32
 	newest clock.Timestamp
+}
+
+func (s *shelves) head(bucket keys.Bucket) head {
+	if part := s[bucket/shelvesAtOnce]; part != nil {
+		return part[bucket%shelvesAtOnce]
+	}
+	return head{}
+}
+
+func (s *shelves) claim(bucket keys.Bucket) *head {
+	part := &s[bucket/shelvesAtOnce]
+	if *part == nil {
+		*part = new([shelvesAtOnce]head)
+	}
+	return &(*part)[bucket%shelvesAtOnce]
+}
+
+// scatter keeps a client, who can compute the hashes of its keys, from choosing a million that crowd one run of slots.
+// No result depends on it.
+var scatter = rand.Uint64() | 1
+
+// home returns the slot at which the search for a tag begins, but for the mask.
+func home(tag uint32) uint32 {
+	mixed := uint64(tag) * scatter
+	return uint32((mixed ^ mixed>>32) * scatter >> 32)
 }
 
 // The layout of a record. The key and the value follow.
@@ -100,7 +132,7 @@ func (w *Writes) Size() int { return len(w.arena) - 1 }
 
 // slot returns the slot that has a tag, or the empty one where it belongs.
 func (w *Writes) slot(tag uint32) *slot {
-	for i, mask := tag, uint32(len(w.slots)-1); ; i++ {
+	for i, mask := home(tag), uint32(len(w.slots)-1); ; i++ {
 		if s := &w.slots[i&mask]; s.at == 0 || s.tag == tag {
 			return s
 		}
@@ -112,10 +144,10 @@ func (w *Writes) slot(tag uint32) *slot {
 func (w *Writes) Warm(hashes []uint64) {
 	mask, sum := uint32(len(w.slots)-1), uint32(0)
 	for _, hash := range hashes {
-		sum += w.slots[uint32(hash>>32)&mask].at
+		sum += w.slots[home(uint32(hash>>32))&mask].at
 	}
 	for _, hash := range hashes {
-		s := w.slots[uint32(hash>>32)&mask]
+		s := w.slots[home(uint32(hash>>32))&mask]
 		if s.tag != uint32(hash>>32) {
 			s.at = 0
 		}
@@ -149,7 +181,7 @@ func (w *Writes) AddChange(key keys.Key, hash uint64, version clock.Timestamp, v
 	if 2*w.used >= len(w.slots) {
 		w.grow()
 	}
-	shelf, s := &table[key.Bucket()], w.slot(uint32(hash>>32))
+	shelf, s := table.claim(key.Bucket()), w.slot(uint32(hash>>32))
 	shelf.newest = max(shelf.newest, version)
 	if s.at == 0 {
 		w.used++
@@ -231,7 +263,7 @@ func (w *Writes) InSpan(span keys.Span, buckets keys.Set, after, upTo clock.Time
 			return
 		}
 		for bucket := range buckets.Each() {
-			for at := table[bucket].at; w.shelfNewest(at) > after; at = le.Uint32(w.arena[at+atNextOnShelf:]) {
+			for at := table.head(bucket).at; w.shelfNewest(at) > after; at = le.Uint32(w.arena[at+atNextOnShelf:]) {
 				if row := w.row(at); after < row.Version && row.Version <= upTo && span.Contains(row.Key) && !yield(row) {
 					return
 				}
@@ -244,8 +276,8 @@ func (w *Writes) InSpan(span keys.Span, buckets keys.Set, after, upTo clock.Time
 func (w *Writes) Shelves() iter.Seq2[Shelf, clock.Timestamp] {
 	return func(yield func(Shelf, clock.Timestamp) bool) {
 		for id, table := range w.tables {
-			for bucket, shelf := range table {
-				if shelf.at != 0 && !yield(ShelfOf(keys.Bucket(bucket), id), shelf.newest) {
+			for bucket := range keys.All.Each() {
+				if shelf := table.head(bucket); shelf.at != 0 && !yield(ShelfOf(bucket, id), shelf.newest) {
 					return
 				}
 			}
@@ -256,15 +288,16 @@ func (w *Writes) Shelves() iter.Seq2[Shelf, clock.Timestamp] {
 // Latest yields the newest version of every key, in the order of whole keys.
 func (w *Writes) Latest() iter.Seq[Row] {
 	// Sorting shelf by shelf keeps each sort small enough for the processor's cache.
-	var heads []uint32
-	ids := slices.Sorted(maps.Keys(w.tables))
-	for bucket := range keys.Buckets {
-		for _, id := range ids {
-			if at := w.tables[id][bucket].at; at != 0 {
-				heads = append(heads, at)
+	var byBucket [keys.Buckets][]uint32
+	for _, id := range slices.Sorted(maps.Keys(w.tables)) {
+		table := w.tables[id]
+		for bucket := range byBucket {
+			if at := table.head(keys.Bucket(bucket)).at; at != 0 {
+				byBucket[bucket] = append(byBucket[bucket], at)
 			}
 		}
 	}
+	heads := slices.Concat(byBucket[:]...)
 	return func(yield func(Row) bool) {
 		var rows []Row
 		for _, at := range heads {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -75,5 +76,37 @@ func TestArenaCopiesStayApart(t *testing.T) {
 		if c == nil || !bytes.Equal(c, bytes.Repeat([]byte{byte(n)}, n)) || cap(c) != n {
 			t.Fatalf("copy %d is %x, with room for %d", n, c, cap(c))
 		}
+	}
+}
+
+func TestRowsOfManyTablesTakeLittleMemory(t *testing.T) {
+	const tables = 20_000
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	w := New(nil)
+	for table := range keys.Table(tables) {
+		key := keys.Append(nil, table, nil)
+		w.Add(key, key.Hash(), 1, nil)
+	}
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > tables<<10 {
+		t.Errorf("each table took %d bytes", (after.TotalAlloc-before.TotalAlloc)/tables)
+	}
+}
+
+func TestChosenHashesCrowdNoSlots(t *testing.T) {
+	const count = 1 << 12
+	w := New(nil)
+	for i := range uint64(count) {
+		w.Add(keys.Append(nil, keys.FirstUserTable, nil), i<<48, 1, nil)
+	}
+	run, longest := 0, 0
+	for _, s := range w.slots {
+		if run++; s.at == 0 {
+			run = 0
+		}
+		longest = max(longest, run)
+	}
+	if longest > count/4 {
+		t.Errorf("%d slots in a row are full, and each key must pass them", longest)
 	}
 }

@@ -20,6 +20,8 @@ const (
 	// These begin the entries of the two expiry queues.
 	tombstonePrefix = "\x00\x00\x00\x00\x00expiry"
 	namePrefix      = "\x00\x00\x00\x00\x00names"
+	// discardPrefix begins those of the discardQueue.
+	discardPrefix = "\x00\x00\x00\x00\x00discard"
 
 	headerLen  = 8
 	deletedBit = 1 << 63

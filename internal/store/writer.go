@@ -16,6 +16,7 @@ type writer struct {
 	nameAge time.Duration
 	// tombstones are due by the cluster's time, and names by the store's running time.
 	tombstones, names expiryQueue
+	discards          discardQueue
 	value             []byte
 }
 
@@ -42,15 +43,16 @@ func (w *writer) writeLayer(l *layer, cleared keys.Set, p checkpoint) (Snapshot,
 		w.set(batch, row, p.running)
 	}
 	for _, table := range l.dropped {
-		for bucket := range l.held.Each() {
-			batch.DeleteRange(shelfKey(bucket, table, nil), shelfKey(bucket, table+1, nil))
-		}
+		w.discards.add(batch, table)
 	}
 	for bucket := range cleared.Each() {
 		batch.DeleteRange(bucketBounds(bucket))
 	}
 	batch.Set(checkpointKey, p.encode())
 	if err := batch.Commit(); err != nil {
+		return nil, err
+	}
+	if err := w.discards.drain(w.engine); err != nil {
 		return nil, err
 	}
 	return w.engine.Snapshot(), nil

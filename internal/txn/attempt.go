@@ -43,6 +43,7 @@ type backing interface {
 	// foresee returns the keys to prefetch: those wanted, and any that are likely to be wanted next.
 	foresee(wanted []keys.Key) []keys.Key
 	Changes(after clock.Timestamp, limit int) ([]Commit, error)
+	Version(key keys.Key) (clock.Timestamp, error)
 	Outcomes(names ...string) (Committed, error)
 }
 

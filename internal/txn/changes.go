@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/commitlog"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/recent"
 	"tidewater/internal/transport"
 )
 
@@ -59,6 +60,15 @@ func (s *session) Changes(after clock.Timestamp, limit int) ([]Commit, error) {
 	s.attempt.needsGateway = true
 	s.attempt.pinned++
 	return s.changes(after, limit, 0)
+}
+
+// Version implements Tx.
+func (s *session) Version(key keys.Key) (clock.Timestamp, error) {
+	rows := []recent.Row{{Key: key}}
+	if err := s.fill(rows); err != nil || rows[0].Value == nil {
+		return 0, err
+	}
+	return rows[0].Version, nil
 }
 
 // Written implements Database.
@@ -113,7 +123,7 @@ func (s *session) changes(after clock.Timestamp, limit int, only keys.Table) ([]
 func shown(c *commitlog.Commit, only keys.Table) Commit {
 	commit := Commit{Start: c.Start, Timestamp: c.Timestamp, Writes: c.Writes[:0]}
 	for _, w := range c.Writes {
-		if table := w.Key.Table(); table >= keys.FirstUserTable || table == only {
+		if table := w.Key.Table(); table.InChangeFeed() || table == only {
 			commit.Writes = append(commit.Writes, w)
 		} else if table == keys.NameTable {
 			commit.Name = string(w.Key.Columns())

@@ -217,4 +217,5 @@ func (b *accepted) spend(steps int) error {
 }
 
 func (b *accepted) Changes(clock.Timestamp, int) ([]Commit, error) { return nil, errNotHere }
+func (b *accepted) Version(keys.Key) (clock.Timestamp, error)      { return 0, errNotHere }
 func (b *accepted) Outcomes(...string) (Committed, error)          { return nil, errNotHere }

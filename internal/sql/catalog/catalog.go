@@ -24,11 +24,19 @@ func RetiredKey(id keys.Table) keys.Key {
 	return keys.Append(nil, keys.CatalogTable, binary.BigEndian.AppendUint32(nil, uint32(id)))
 }
 
+// FormerKey is the row that holds a table's definition from before its renaming number n, counted from 0. The
+// row's version tells the change feed until when those names held.
+func FormerKey(id keys.Table, n int) keys.Key {
+	return binary.BigEndian.AppendUint32(RetiredKey(id), uint32(n))
+}
+
 // Catalog is every definition in the database. One that has been published never changes: a schema
 // change edits a Clone. Expressions are kept as SQL text.
 type Catalog struct {
-	NextID     keys.Table
-	NextOID    uint32
+	NextID  keys.Table
+	NextOID uint32
+	// Taken counts the ids or OIDs that each role's connections have taken, by its OID.
+	Taken      map[uint32]int64 `json:",omitempty"`
 	Databases  []*Database
 	Tables     []*Table         `json:",omitempty"`
 	Functions  []*Function      `json:",omitempty"`
@@ -83,6 +91,8 @@ type Table struct {
 	Comment     string   `json:",omitempty"`
 	// Comments has those on its indexes, constraints and triggers, by their OIDs.
 	Comments map[uint32]string `json:",omitempty"`
+	// Renamings counts the changes of its own or its columns' names under this ID: see FormerKey.
+	Renamings int `json:",omitempty"`
 	// LastIndex is the id last given to an index under this ID, or 0.
 	LastIndex keys.Table `json:",omitempty"`
 
@@ -93,6 +103,8 @@ type Table struct {
 	// either only copied rows into it. See Index.Progress.
 	Predecessor keys.Table `json:",omitempty"`
 	Progress    keys.Table `json:",omitempty"`
+	// Builder tells which process fills a Successor.
+	Builder string `json:",omitempty"`
 }
 
 // OnCommit is what becomes of a temporary table when a transaction of its connection commits.
@@ -151,10 +163,27 @@ type Index struct {
 	// Progress is set while the index is being filled, when it is written but not read. It is the id
 	// of a table in which the build may mark the rows that it has done: see exec.Build.
 	Progress keys.Table `json:",omitempty"`
+	// Builder then tells which process fills it.
+	Builder string `json:",omitempty"`
 }
 
 // Exists reports whether the index has been published. Until then it has no name, and no effect.
 func (x *Index) Exists() bool { return x.Progress == 0 }
+
+// Builders returns those of all the indexes and successors that are being filled.
+func (c *Catalog) Builders() (names []string) {
+	for _, t := range c.Tables {
+		if t.Successor != nil {
+			names = append(names, t.Successor.Builder)
+		}
+		for _, index := range t.Indexes {
+			if !index.Exists() {
+				names = append(names, index.Builder)
+			}
+		}
+	}
+	return names
+}
 
 // IndexColumn is a column of the table, or an expression if Expr is set.
 type IndexColumn struct {
@@ -275,8 +304,11 @@ func Decode[T Catalog | Table](data []byte) (*T, error) {
 
 // NewID returns an id that begins a family.
 func (c *Catalog) NewID() keys.Table {
-	if c.NextID > keys.LastFamily {
-		fail.With(pgerr.LimitExceeded, "a database may create or empty %d tables in its life", keys.LastFamily)
+	if c.idsLeft() == 0 {
+		fail.With(pgerr.LimitExceeded, "the cluster has used up its ids for tables and indexes; load a pg_dump of it into a new one")
+	}
+	if c.NextID == keys.LastFamily+1 {
+		c.NextID = keys.FirstLoneTable
 	}
 	c.NextID++
 	return c.NextID - 1
@@ -293,6 +325,9 @@ func (c *Catalog) NewIndexID(t *Table) keys.Table {
 
 // NewOID returns a number by which clients can know an object.
 func (c *Catalog) NewOID() uint32 {
+	if c.NextOID >= lastOID {
+		fail.With(pgerr.LimitExceeded, "the cluster has used up its OIDs; load a pg_dump of it into a new one")
+	}
 	c.NextOID++
 	return c.NextOID - 1
 }

@@ -256,7 +256,7 @@ func (t *Table) SuccessorFollows() bool {
 		for _, index := range version.Indexes {
 			index.ID = 0
 		}
-		version.Key, version.KeyName, version.KeyOID = nil, "", 0
+		version.Key, version.KeyName, version.KeyOID, version.Renamings, version.Builder = nil, "", 0, 0, ""
 		version.ID, version.LastIndex, version.Successor, version.Predecessor, version.Progress = 0, 0, nil, 0, 0
 	}
 	return bytes.Equal(Encode(now), Encode(next))

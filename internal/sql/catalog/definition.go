@@ -88,7 +88,7 @@ func (c *Catalog) digests(definition func(in Namespace, ofName keys.Definition) 
 	rest := *c
 	rest.NextID, rest.NextOID, rest.Databases, rest.Tables, rest.Functions = 0, 0, nil, nil, nil
 	rest.Settings, rest.Sequences, rest.Views, rest.Enums = nil, nil, nil, nil
-	rest.Extensions, rest.Defaults, rest.Roles = nil, nil, nil
+	rest.Extensions, rest.Defaults, rest.Roles, rest.Taken = nil, nil, nil, nil
 	for _, role := range c.Roles {
 		withoutPassword := *role
 		withoutPassword.Verifier = ""

@@ -53,6 +53,10 @@ func (e *Enum) Label(name string) int {
 
 // NewEnumOID returns the OID for an enum, and takes the next for its arrays.
 func (c *Catalog) NewEnumOID() uint32 {
-	c.NextOID += c.NextOID%2 + 2
-	return c.NextOID - 2
+	if c.NextOID%2 != 0 {
+		c.NewOID()
+	}
+	oid := c.NewOID()
+	c.NewOID()
+	return oid
 }

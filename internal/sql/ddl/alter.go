@@ -245,9 +245,10 @@ func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 	case rekeyed && c.stages(old):
 		c.startSuccessor(old, t)
 	case !rekeyed && len(added) == 1 && c.stages(old):
-		added[0].Progress = c.Catalog.NewIndexID(t)
+		added[0].Progress, added[0].Builder = c.Catalog.NewIndexID(t), c.Builder
 		c.Build = &Build{table: t.OID, progress: added[0].Progress, Contested: added[0].Unique}
 	case rekeyed || work.rewrite:
+		c.announceEmptying(old)
 		c.renew(t)
 		schema.BackfillTable(old, t, work.using).Run(c.run, nil, 0)
 		c.retire(old)

@@ -28,8 +28,9 @@ type Change struct {
 	// Catalog is the copy that is edited: see store.go.
 	Catalog *catalog.Catalog
 	Staging Staging
-	// Build is what has been left to the caller, if anything.
-	Build *Build
+	// Build is what has been left to the caller, if anything, and Builder is the caller's name for it.
+	Build   *Build
+	Builder string
 
 	run *exec.Run
 	tx  Transaction
@@ -219,10 +220,37 @@ func (c *Change) retire(t *catalog.Table) {
 	c.discardTable(t)
 }
 
+// announceEmptying tells the change feed that all of a table's rows go.
+func (c *Change) announceEmptying(t *catalog.Table) {
+	if !t.Temporary() {
+		c.run.Write(keys.Delete, keys.Emptied(t.ID), nil)
+	}
+}
+
+// keepFormerNames lets the change feed show old commits under the names that they used.
+func (c *Change) keepFormerNames() {
+	before := map[keys.Table]*catalog.Table{}
+	for _, t := range c.before.Catalog.Tables {
+		before[t.ID] = t
+	}
+	sameName := func(a, b catalog.Column) bool { return a.Name == b.Name }
+	for _, t := range c.Catalog.Tables {
+		old := before[t.ID]
+		if old == nil || t.Temporary() {
+			continue
+		}
+		kept := t.Columns[:min(len(old.Columns), len(t.Columns))]
+		if t.Name != old.Name || t.Schema != old.Schema || !slices.EqualFunc(old.Columns, kept, sameName) {
+			c.run.Write(keys.Insert, catalog.FormerKey(t.ID, t.Renamings), catalog.Encode(old))
+			t.Renamings++
+		}
+	}
+}
+
 // renew gives a table and its indexes new ids, under which there are no rows. Builds end.
 func (c *Change) renew(t *catalog.Table) {
 	t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return !x.Exists() })
-	t.ID, t.LastIndex, t.Predecessor, t.Progress = c.Catalog.NewID(), 0, 0, 0
+	t.ID, t.LastIndex, t.Predecessor, t.Progress, t.Renamings = c.Catalog.NewID(), 0, 0, 0, 0
 	for _, index := range t.Indexes {
 		index.ID = c.Catalog.NewIndexID(t)
 	}

@@ -66,7 +66,7 @@ func (c *Change) stages(t *catalog.Table) bool {
 func (c *Change) startSuccessor(old, t *catalog.Table) {
 	next := catalog.Clone(t)
 	c.renew(next)
-	next.Predecessor, next.Progress = old.ID, c.Catalog.NewID()
+	next.Predecessor, next.Progress, next.Builder = old.ID, c.Catalog.NewID(), c.Builder
 	old.LastIndex = t.LastIndex
 	*t = *old
 	t.Successor = next
@@ -120,7 +120,7 @@ func (b *Build) Publish(c *Change) {
 	if index != nil {
 		c.requireFree(t.Namespace, index.Name)
 		c.cancelSuccessor(t) // It would lack the index.
-		index.Progress = 0
+		index.Progress, index.Builder = 0, ""
 		c.dropBuilds(t, index.Name)
 		return
 	}
@@ -128,7 +128,7 @@ func (b *Build) Publish(c *Change) {
 		fail.Raise(ErrOvertaken)
 	}
 	next := t.Successor
-	t.Successor = nil
+	t.Successor, next.Builder = nil, ""
 	c.requireFree(t.Namespace, next.KeyName)
 	c.retire(t)
 	*t = *next
@@ -158,5 +158,19 @@ func (b *Build) Abandon(c *Change) {
 		c.dropIndex(t, index)
 	} else if t != nil {
 		c.cancelSuccessor(t)
+	}
+}
+
+// AbandonBuilds removes the unfinished builds of some builders, in all databases.
+func (c *Change) AbandonBuilds(builders []string) {
+	for _, t := range c.Catalog.Tables {
+		if t.Successor != nil && slices.Contains(builders, t.Successor.Builder) {
+			c.cancelSuccessor(t)
+		}
+		for _, index := range slices.Clone(t.Indexes) {
+			if !index.Exists() && slices.Contains(builders, index.Builder) {
+				c.dropIndex(t, index)
+			}
+		}
 	}
 }

@@ -46,7 +46,10 @@ func (c *Change) store() {
 			c.cancelSuccessor(t)
 		}
 	}
+	c.keepFormerNames()
 	c.requireSound()
+	c.requireRoom()
+	c.payForNumbers()
 	c.tx.Store(c.before, c.Catalog)
 	c.run.Altered = nil
 }

@@ -58,6 +58,7 @@ func (c *Change) fireOnTruncate(tables []*catalog.Table, before bool) {
 
 func (c *Change) empty(t *catalog.Table, restartIdentity bool) {
 	c.cancelSuccessor(t)
+	c.announceEmptying(t)
 	c.retire(t)
 	c.renew(t)
 	for _, s := range c.sequencesOf(t) {

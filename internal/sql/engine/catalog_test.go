@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidewater/internal/governor"
+	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
@@ -109,5 +110,91 @@ func (db *database) tamper(edit func(c *catalog.Catalog)) {
 	})
 	if err != nil {
 		db.t.Fatal(err)
+	}
+}
+
+// as is a connection of a role.
+type as struct {
+	testEnv
+	user string
+}
+
+func (e as) User() string { return e.user }
+
+func (db *database) runAs(user, sql string) error {
+	tx, x := db.begin(txn.Serializable), db.engine.NewExecutor()
+	defer tx.Rollback()
+	return fail.Try(func() {
+		fail.If(x.Begin(tx, as{user: user}))
+		fail.Must(x.Run(fail.Must(x.Plan(db.query(sql))), nil, nil))
+		fail.If(tx.Commit())
+	})
+}
+
+func TestCatalogIsBounded(t *testing.T) {
+	db := newDatabase(t, "CREATE USER ann; CREATE USER bob; GRANT CREATE ON SCHEMA public TO ann, bob; CREATE TABLE t (n int PRIMARY KEY)")
+	// The text is set here, since parsing megabytes would take most of the test's time.
+	grow := func(owner string, mib int) error {
+		tx, x := db.begin(txn.Serializable), db.engine.NewExecutor()
+		defer tx.Rollback()
+		return fail.Try(func() {
+			fail.If(x.Begin(tx, as{user: owner}))
+			x.change(func(c *ddl.Change) {
+				c.Catalog.Enums = append(c.Catalog.Enums, &catalog.Enum{Namespace: public, OID: c.Catalog.NewEnumOID(), Owner: owner, Comment: strings.Repeat("1", mib<<20)})
+			})
+			fail.If(tx.Commit())
+		})
+	}
+	for i, step := range []struct {
+		owner string
+		mib   int
+		want  pgerr.Code
+	}{{"ann", 3, ""}, {"ann", 1, pgerr.LimitExceeded}, {"bob", 1, ""}, {catalog.Founder, 8, ""}, {"bob", 1, pgerr.LimitExceeded}, {catalog.Founder, 4, pgerr.LimitExceeded}} {
+		if err := grow(step.owner, step.mib); codeOf(err) != step.want {
+			t.Fatalf("step %d gave %v", i, err)
+		}
+	}
+	db.tamper(func(c *catalog.Catalog) { c.Enums[0].Comment, c.NextID = strings.Repeat("x", 8<<20), 99_999 })
+	db.must("TRUNCATE t; DROP TABLE t")
+}
+
+func TestTransactionEmptiesABoundedNumberOfTables(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE t (k int PRIMARY KEY)")
+	tx, x := db.begin(txn.Serializable), db.engine.NewExecutor()
+	if err := x.Begin(tx, testEnv{}); err != nil {
+		t.Fatal(err)
+	}
+	x.change(func(c *ddl.Change) { c.Catalog.NextID += 9_999 })
+	for _, want := range []pgerr.Code{"", pgerr.LimitExceeded} {
+		if _, err := db.runIn(tx, "TRUNCATE t"); codeOf(err) != want {
+			t.Fatalf("got %v, and want %q", err, want)
+		}
+	}
+}
+
+func TestTablesOutlastTheFamilies(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE t (k int PRIMARY KEY, v int UNIQUE)")
+	db.tamper(func(c *catalog.Catalog) { c.NextID = keys.LastFamily - 1 })
+	for range 4 {
+		db.must("TRUNCATE t; INSERT INTO t VALUES (1, 2)")
+		db.expect("SELECT k FROM t WHERE v = 2", "1")
+	}
+	db.expect("SELECT count(*) FROM tidewater.changes(0, 100) WHERE op = 'insert'", "4")
+}
+
+func TestOneRoleCannotUseUpTheIDs(t *testing.T) {
+	db := newDatabase(t, "CREATE USER ann; CREATE USER bob; CREATE TABLE t (k int); GRANT TRUNCATE ON t TO ann, bob")
+	db.tamper(func(c *catalog.Catalog) { c.NextID = keys.LastLoneTable - 15 })
+	for _, share := range []struct {
+		user string
+		want int
+	}{{"ann", 8}, {"bob", 4}, {catalog.Founder, 4}} {
+		n, err := 0, db.runAs(share.user, "TRUNCATE t")
+		for ; err == nil && n < 20; n++ {
+			err = db.runAs(share.user, "TRUNCATE t")
+		}
+		if n != share.want || codeOf(err) != pgerr.LimitExceeded {
+			t.Errorf("%s emptied the table %d times, and then got %v", share.user, n, err)
+		}
 	}
 }

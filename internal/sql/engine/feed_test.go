@@ -69,3 +69,37 @@ func TestFeedShowsARowThatIsTooLargeForJsonb(t *testing.T) {
 	db.expect(`SELECT jsonb_typeof(new_row -> 'a'), jsonb_typeof(new_row -> 'd'), length(new_row ->> 'd'), new_row -> 'n'
 		FROM tidewater.changes(0, 1)`, "array|string|2000001|7")
 }
+
+const wholeFeed = "SELECT table_name, op, key, new_row FROM tidewater.changes(0, 100)"
+
+func TestFeedKeepsTheNamesThatACommitUsed(t *testing.T) {
+	db := newDatabase(t, "CREATE SCHEMA s; CREATE TABLE t (id int PRIMARY KEY, a int, b int)")
+	var want []string
+	for _, step := range []struct{ sql, row string }{
+		{"INSERT INTO t VALUES (1, 5, 500)", `t|insert|{"id": 1}|{"a": 5, "b": 500, "id": 1}`},
+		{"ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a", ""},
+		{"UPDATE t SET a = 6", `t|update|{"id": 1}|{"a": 6, "c": 5, "id": 1}`},
+		{"ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME id TO k; DELETE FROM u", `u|delete|{"k": 1}|`},
+		{"ALTER TABLE u SET SCHEMA s", ""},
+		{"INSERT INTO s.u VALUES (2)", `s.u|insert|{"k": 2}|{"a": null, "c": null, "k": 2}`},
+		{"ALTER SCHEMA s RENAME TO z", ""},
+		{"DROP TABLE z.u", ""},
+	} {
+		if step.row == "" {
+			db.expect(step.sql+"; "+wholeFeed, strings.Join(want, "\n"))
+		} else {
+			db.must(step.sql)
+			want = append(want, step.row)
+		}
+		db.expect(wholeFeed, strings.Join(want, "\n"))
+	}
+}
+
+func TestFeedShowsThatAllRowsHaveGone(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE t (id int PRIMARY KEY, n int)")
+	db.must("INSERT INTO t VALUES (1, 1); TRUNCATE t; INSERT INTO t VALUES (2, 2)")
+	db.must("ALTER TABLE t ALTER id TYPE int USING id + 1")
+	db.must("TRUNCATE t")
+	db.expect("SELECT string_agg(op || key::text, ' ') FROM tidewater.changes(0, 100) WHERE table_name = 't'",
+		`insert{"id": 1} delete{} insert{"id": 2} delete{} insert{"id": 3} delete{}`)
+}

@@ -26,6 +26,7 @@ func (testEnv) Random() uint64                                    { return rand.
 func (testEnv) User() string                                      { return "tidewater" }
 func (testEnv) UserOID() uint32                                   { return 0 }
 func (testEnv) Scope() Scope                                      { return DefaultScope }
+func (testEnv) Expect(*parse.Statement)                           {}
 func (testEnv) ISOIntervals() bool                                { return false }
 func (testEnv) Backends() []Backend                               { return nil }
 func (testEnv) Backend(uint32) (Backend, bool)                    { return Backend{}, false }

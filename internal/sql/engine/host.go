@@ -71,6 +71,8 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) {
 		fail.With("25001", "CREATE DATABASE and DROP DATABASE cannot be executed from a function")
 	}
 	h.requireMayCompile()
+	h.x.run.Env.Expect(source)
+	h.adopt(h.x.schema)
 	x, before := h.x, h.current(caller.SearchPath())
 	mark := x.run.Mark()
 	x.edit(caller.SearchPath(), func(c *ddl.Change) { ddl.Compile(source)(c) })

@@ -36,21 +36,27 @@ func (t Transact) change(edit func(c *ddl.Change)) error {
 }
 
 // RunOnline runs an Online plan's statement as a series of short transactions, so that traffic goes
-// on. If one fails, what has been built is removed.
-func (q *Query) RunOnline(transact Transact) (tag Tag, err error) {
+// on. If one fails, what has been built is removed. builder names the build for AbandonBuilds.
+func (q *Query) RunOnline(builder string, transact Transact) (tag Tag, err error) {
 	for range maxBuilds {
 		// If the same index was made meanwhile, the statement now says so.
-		if tag, err = q.build(transact); err == nil || pgerr.From(err).Code != ddl.ErrOvertaken.Code {
+		if tag, err = q.build(builder, transact); err == nil || pgerr.From(err).Code != ddl.ErrOvertaken.Code {
 			break
 		}
 	}
 	return tag, err
 }
 
-func (q *Query) build(transact Transact) (tag Tag, err error) {
+// AbandonBuilds removes the unfinished builds of some builders.
+func (x *Executor) AbandonBuilds(builders []string) error {
+	defer x.run.Finish()
+	return fail.Try(func() { x.change(func(c *ddl.Change) { c.AbandonBuilds(builders) }) })
+}
+
+func (q *Query) build(builder string, transact Transact) (tag Tag, err error) {
 	var build *ddl.Build
 	err = transact.change(func(c *ddl.Change) {
-		c.Staging = ddl.Always
+		c.Staging, c.Builder = ddl.Always, builder
 		tag.Command = ddl.Compile(q.Statement)(c)
 		build = c.Build
 	})
@@ -67,7 +73,7 @@ func (q *Query) build(transact Transact) (tag Tag, err error) {
 		})
 	}
 	if err != nil {
-		// If this fails too, the build stays, unseen, until its name is used or dropped.
+		// If this fails too, the build stays, unseen, until AbandonBuilds is called.
 		_ = transact.change(build.Abandon)
 	}
 	return tag, err

@@ -17,7 +17,7 @@ func init() { largestBatch = firstContestedBatch }
 // online runs a statement by RunOnline. meanwhile is called inside each attempt, between its work
 // and its commit, and is told how many attempts have failed in a row.
 func (db *database) online(sql string, meanwhile func(failed int)) (conflicts int, err error) {
-	_, err = db.query(sql).RunOnline(func(step func(*Executor) error) error {
+	_, err = db.query(sql).RunOnline("", func(step func(*Executor) error) error {
 		for failed := 0; ; failed++ {
 			tx, err := db.attemptStep(step)
 			if err != nil {
@@ -260,9 +260,10 @@ func TestChangesOutliveTheSchema(t *testing.T) {
 		`insert|{"a": 2}|{"a": 2, "b": null, "c": 4}`,
 		`delete|{"a": 1.5}|`,
 	}, "\n")
-	for _, change := range []string{"SELECT", "TRUNCATE t", "DROP TABLE t"} {
+	db.expect(feed, want)
+	for _, change := range []string{"TRUNCATE t", "DROP TABLE t"} {
 		db.must(change)
-		db.expect(feed, want)
+		db.expect(feed, want+"\ndelete|{}|")
 	}
 	// The backfill's own commit is passed over, and does not count.
 	db.expect("SELECT count(DISTINCT commit_ts) FROM tidewater.changes(0, 4)", "4")

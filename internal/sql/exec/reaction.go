@@ -120,6 +120,8 @@ type Pending struct {
 	Modes  *List[Mode]
 	// Locks are those that are released when the transaction ends.
 	Locks *List[advisory.Claim]
+	// NewTables counts those that it has created, emptied or rewritten.
+	NewTables int64
 	// bytes estimates the memory of all that has ever been added.
 	bytes int
 }

@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -61,6 +62,8 @@ type Env interface {
 	UserOID() uint32
 	// Scope says what names mean.
 	Scope() Scope
+	// Expect comes before a schema change that a function makes. It may give Scope a schema for temporary objects.
+	Expect(change *parse.Statement)
 	// Role is the role that the user has asked to act as, or "". The executor checks that it may.
 	Role() string
 	// ISOIntervals says that IntervalStyle is iso_8601.

@@ -18,7 +18,9 @@ var youngBuild, longestFailOver = 10 * time.Second, 3500 * time.Millisecond
 func (s *Session) buildOnline() {
 	var notices []byte
 	ctx, opts, began, failed := s.ctx, txn.Options{}, time.Now(), false
-	tag, err := s.program.ops[0].statement.query.RunOnline(func(step func(*engine.Executor) error) error {
+	builder, end := s.engine.janitor.beginBuild()
+	defer end()
+	tag, err := s.program.ops[0].statement.query.RunOnline(builder, func(step func(*engine.Executor) error) error {
 		opts.MaxLag = 0
 		if failed || time.Since(began) < youngBuild {
 			opts.MaxLag = longestFailOver

@@ -42,3 +42,46 @@ func TestBuildDoesNotWaitOutAStallWhileYoungOrFailed(t *testing.T) {
 		}
 	}
 }
+
+// lostBuilder runs the step that announces a build, and no other.
+type lostBuilder struct {
+	txn.Session
+	steps int
+	// meanwhile is called while the build is running.
+	meanwhile func()
+}
+
+func (s *lostBuilder) Run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
+	if program == nil {
+		if s.steps++; s.steps > 1 {
+			s.meanwhile()
+			return nil, &pgerr.Error{Code: pgerr.CannotServe}
+		}
+	}
+	return s.Session.Run(ctx, opts, program, attempt)
+}
+
+func TestBuildThatNobodyRunsIsRemoved(t *testing.T) {
+	for _, tidier := range []string{"east-1", "west-1"} {
+		db := txntest.New(txntest.Options{})
+		s, out := start(t, db)
+		s.engine.NameNode("east-1")
+		engines := map[string]*Engine{"east-1": s.engine, "west-1": NewEngine()}
+		engines["west-1"].NameNode("west-1")
+		both := []string{"east-1", "west-1"}
+		tidy := func(alive []string, want int) {
+			t.Helper()
+			for range TidyCalls {
+				engines[tidier].Tidy(t.Context(), db, both, alive)
+			}
+			if builders := s.engine.peekCatalog(t.Context(), db).Builders(); len(builders) != want {
+				t.Errorf("%s has left the builds of %v", tidier, builders)
+			}
+		}
+		s.Query([]byte("INSERT INTO t SELECT gen_random_uuid() FROM generate_series(1, 500)"))
+		s.txn = &lostBuilder{Session: s.txn, meanwhile: func() { tidy(both, 1) }}
+		s.Query([]byte("CREATE INDEX ON t (id DESC)"))
+		out.expect(t, "INSERT 0 500, I, 57P03, I")
+		tidy([]string{tidier}, 0)
+	}
+}

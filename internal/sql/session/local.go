@@ -100,6 +100,7 @@ func (noDatabase) SetPending(any)                                     {}
 func (noDatabase) Savepoint() txn.Savepoint                           { return 0 }
 func (noDatabase) RollbackTo(txn.Savepoint)                           {}
 func (noDatabase) Changes(clock.Timestamp, int) ([]txn.Commit, error) { return nil, errNoDatabase }
+func (noDatabase) Version(keys.Key) (clock.Timestamp, error)          { return 0, errNoDatabase }
 func (noDatabase) Outcomes(...string) (txn.Committed, error)          { return nil, errNoDatabase }
 
 func (noDatabase) GetParts(keys.Key, txn.ReadMode, *txn.Use) ([]byte, error) { return nil, nil }

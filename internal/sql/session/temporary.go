@@ -1,16 +1,10 @@
 package session
 
 import (
-	"context"
-	"fmt"
-	"log/slog"
-	"math/rand/v2"
+	"cmp"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
-	"github.com/cespare/xxhash/v2"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/sql/catalog"
@@ -18,7 +12,6 @@ import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
-	"tidewater/internal/txn"
 )
 
 // temporary is what a session knows of its temporary tables. A rollback does not take it back: a name
@@ -35,13 +28,8 @@ type temporary struct {
 // identityFor returns the identity with which a statement is to run.
 func (s *Session) identityFor(st *statement) *identity {
 	t := &s.temporary
-	if st != nil && st.temporary != notTemporary {
-		if t.schema == "" {
-			t.schema, t.base = s.engine.janitor.newSchema(), nil
-		}
-		if st.temporary == actsOnCommit && !t.tidies {
-			t.tidies, t.base = true, nil
-		}
+	if st != nil {
+		s.allowFor(st.temporary)
 	}
 	if t.schema == "" {
 		return s.settings.identity
@@ -55,6 +43,44 @@ func (s *Session) identityFor(st *statement) *identity {
 	return t.derived
 }
 
+func (s *Session) allowFor(use tempUse) {
+	t := &s.temporary
+	if use != notTemporary && t.schema == "" {
+		t.schema, t.base = s.engine.janitor.newName(), nil
+	}
+	if use == actsOnCommit && !t.tidies {
+		t.tidies, t.base = true, nil
+	}
+}
+
+// Expect implements engine.Env. The words of a call do not tell that its function makes a temporary table, so
+// the ops that have already been given their identities get new ones.
+func (r *runner) Expect(change *parse.Statement) {
+	use := tempUseOf(change)
+	if use == notTemporary || r.session == nil {
+		return
+	}
+	r.session.allowFor(use)
+	t, renewed := r.session.temporary, map[*identity]*identity{}
+	renew := func(id *identity) *identity {
+		if id.scope.Temp != "" && (id.tidies || !t.tidies) {
+			return id
+		}
+		if renewed[id] == nil {
+			traits := id.traits
+			traits.scope.Temp, traits.tidies = cmp.Or(id.scope.Temp, t.schema), t.tidies
+			renewed[id], _ = newIdentity(traits) // Its zone has been loaded before.
+		}
+		return renewed[id]
+	}
+	r.assumed, r.op.identity = renew(r.assumed), renew(r.op.identity)
+	for _, ops := range [][]op{r.program.ops, r.session.program.ops} {
+		for i := range ops {
+			ops[i].identity = renew(ops[i].identity)
+		}
+	}
+}
+
 // tempUse says what a statement may do about temporary objects.
 type tempUse uint8
 
@@ -64,10 +90,10 @@ const (
 	actsOnCommit
 )
 
-// tempUseOf goes by the words alone, which is also all that can be known of a block of PL/pgSQL.
+// tempUseOf goes by the words alone.
 func tempUseOf(parsed *parse.Statement) tempUse {
 	switch parsed.Node.GetNode().(type) {
-	case *pg.Node_CreateStmt, *pg.Node_CreateTableAsStmt, *pg.Node_CreateSeqStmt, *pg.Node_ViewStmt, *pg.Node_CreateFunctionStmt, *pg.Node_DoStmt:
+	case *pg.Node_CreateStmt, *pg.Node_CreateTableAsStmt, *pg.Node_CreateSeqStmt, *pg.Node_ViewStmt, *pg.Node_CreateFunctionStmt, *pg.Node_CreateEnumStmt, *pg.Node_DoStmt:
 	default:
 		return notTemporary
 	}
@@ -134,113 +160,4 @@ func (r *runner) runOwn(sql string) (err error) {
 	defer func(answer []byte) { r.out = answer }(r.out)
 	_, err = r.x.Run(fail.Must(r.x.Plan(engine.NewQuery(fail.Must(parse.One(sql)), nil))), nil, nil)
 	return err
-}
-
-// janitor names the schemas of temporary objects, and drops those whose sessions have ended.
-//
-// A name tells its node, and which of that node's processes made it. So what a crash leaves behind is
-// found by the node's next process, with no lease that a pause could outlast.
-type janitor struct {
-	// node begins the name of each schema of this node's, and process that of each of this process's.
-	node, process string
-
-	mu      sync.Mutex
-	made    int
-	waiting []catalog.Namespace
-	// searched is set once a catalog has been searched for the schemas of earlier processes.
-	searched bool
-}
-
-// NameNode says which node the engine serves. It must come before the first session.
-func (e *Engine) NameNode(name string) {
-	j := &e.janitor
-	j.node = fmt.Sprintf("%s_%010d", catalog.TempSchema, uint32(xxhash.Sum64String(name)))
-	j.process = fmt.Sprintf("%s%010d", j.node, rand.Uint32())
-}
-
-func (j *janitor) newSchema() string {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.made++
-	return fmt.Sprint(j.process, j.made)
-}
-
-// sweep drops what the node's earlier processes have left.
-func (j *janitor) sweep(e *Engine, db txn.Database, c *catalog.Catalog) {
-	j.mu.Lock()
-	searched := j.searched
-	j.searched = true
-	j.mu.Unlock()
-	for i := 0; i < len(c.Databases) && !searched; i++ {
-		for _, s := range c.Databases[i].Schemas {
-			if strings.HasPrefix(s.Name, j.node) && !strings.HasPrefix(s.Name, j.process) {
-				j.drop(e, db, catalog.Namespace{Database: c.Databases[i].OID, Schema: s.Name})
-			}
-		}
-	}
-}
-
-// drop has one goroutine drop the schemas in turn, since schema changes go one at a time anyway.
-func (j *janitor) drop(e *Engine, db txn.Database, schema catalog.Namespace) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if j.waiting = append(j.waiting, schema); len(j.waiting) > 1 {
-		return
-	}
-	go func() {
-		for next, more := schema, true; more; next, more = j.finish() {
-			e.dropSchema(db, next)
-		}
-	}()
-}
-
-func (j *janitor) finish() (next catalog.Namespace, more bool) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if j.waiting = j.waiting[1:]; len(j.waiting) == 0 {
-		return next, false
-	}
-	return j.waiting[0], true
-}
-
-// lacksSchema spares a round trip for each session that asked for a schema and did not get one, so that
-// those cannot make the janitor fall behind.
-func (e *Engine) lacksSchema(db txn.Database, schema catalog.Namespace) (lacks bool) {
-	_ = db.Peek(context.Background(), func(tx txn.Tx) error {
-		s, err := e.sql.SchemaOf(tx)
-		if err == nil {
-			d := s.Catalog.Database(schema.Database)
-			lacks = d == nil || d.Schema(schema.Schema) == nil
-		}
-		return err
-	})
-	return lacks
-}
-
-// dropSchema outwaits a fail-over or an overload. After a longer outage the schema stays until the node restarts.
-func (e *Engine) dropSchema(db txn.Database, schema catalog.Namespace) {
-	const tries, pause = 30, 2 * time.Second
-	if e.lacksSchema(db, schema) {
-		return
-	}
-	p := &program{ops: []op{{identity: founderIn(engine.Scope{Database: schema.Database}), statement: new(statement)}}}
-	attempt := func(tx txn.Tx) (_ []byte, commit bool, _ error) {
-		r := e.runners.Get().(*runner)
-		defer r.release(&e.runners)
-		err := r.begin(tx, p, nil)
-		if err == nil {
-			err = r.runOwn("DROP SCHEMA IF EXISTS " + schema.Schema + " CASCADE")
-		}
-		return nil, err == nil, r.x.TxErr()
-	}
-	s := db.NewSession()
-	defer s.Close()
-	var err error
-	for range tries {
-		if _, err = s.Run(context.Background(), txn.Options{}, nil, attempt); err == nil {
-			return
-		}
-		time.Sleep(pause)
-	}
-	slog.Warn("a connection's temporary tables could not be dropped; DROP SCHEMA ... CASCADE does that", "schema", schema.Schema, "error", err)
 }

@@ -219,6 +219,40 @@ func (c *client) awaits(sql, line string) {
 	c.gives(sql, line)
 }
 
+func TestFunctionMakesAConnectionsFirstTemporaryTable(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must(`CREATE TABLE notes (a int); CREATE FUNCTION scratch(ending text) RETURNS bigint LANGUAGE plpgsql AS $$
+		BEGIN EXECUTE 'CREATE TEMP TABLE notes (a serial) ' || ending; INSERT INTO notes DEFAULT VALUES; RETURN (SELECT count(*) FROM notes); END $$`)
+	for _, call := range []string{"SELECT scratch('ON COMMIT DROP')", "BEGIN; SELECT scratch('ON COMMIT DROP'); COMMIT"} {
+		c := s.connect("tidewater", "tidewater")
+		c.gives(call, "| 1 |")
+		c.gives(call, "| 1 |")
+		c.gives("SELECT count(*) FROM notes", "| 0 |")
+	}
+	c := s.connect("tidewater", "tidewater")
+	c.gives("SELECT scratch(''); INSERT INTO notes VALUES (7); SELECT sum(a) FROM notes", "| 8 |")
+	c.gives("SELECT count(*) FROM public.notes", "| 0 |")
+}
+
+func TestTemporaryTablesGoOnlyWithTheirNodesMembership(t *testing.T) {
+	db, engines := txntest.New(txntest.Options{}), map[string]*session.Engine{}
+	connect := func(node string) *client {
+		return server{t, serveWith(t, engines[node], db)}.connect("tidewater", "tidewater")
+	}
+	for _, node := range []string{"removed", "away", "here"} {
+		engines[node] = session.NewEngine()
+		engines[node].NameNode(node)
+		connect(node).must("CREATE TEMP TABLE temp_" + node + " (n int)")
+	}
+	for range session.TidyCalls {
+		engines["here"].Tidy(t.Context(), db, []string{"away", "here"}, []string{"here"})
+	}
+	// The janitor drops in order, so once this is gone it has done all that it was going to.
+	other := connect("here")
+	other.must("CREATE TEMP TABLE temp_last (n int)", "DISCARD TEMP")
+	other.awaits("SELECT string_agg(relname, ' ' ORDER BY relname) FROM pg_class WHERE relname LIKE 'temp%'", "| temp_away temp_here |")
+}
+
 func TestANodeDropsTheTemporaryTablesOfItsLastProcess(t *testing.T) {
 	db := txntest.New(txntest.Options{})
 	process := func(node string) *client {

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"math"
 	"slices"
+	"sort"
 
 	"tidewater/internal/clock"
 	"tidewater/internal/keys"
@@ -83,13 +84,46 @@ func (d *feed) table(id keys.Table) *feedTable {
 	return t
 }
 
+// named returns a table under the names that it had when a commit was made. Commits come in order.
+func (d *feed) named(t *feedTable, at clock.Timestamp) *feedTable {
+	if t.Renamings == 0 {
+		return t
+	}
+	if t.former == nil || at >= t.formerUntil {
+		n := sort.Search(t.Renamings, func(n int) bool { return d.renamedAt(t, n) > at })
+		t.former, t.formerUntil = t, math.MaxInt64
+		if n < t.Renamings {
+			def := fail.Must(catalog.Decode[catalog.Table](d.Get(catalog.FormerKey(t.ID, n), txn.Plain)))
+			t.former, t.formerUntil = newFeedTable(def), d.renamedAt(t, n)
+		}
+	}
+	return t.former
+}
+
+// renamedAt returns 0 for a renaming from before the cluster was restored.
+func (d *feed) renamedAt(t *feedTable, n int) clock.Timestamp {
+	key := catalog.FormerKey(t.ID, n)
+	at, err := d.Tx.Version(key)
+	if d.Check(err); at == 0 && d.Get(key, txn.Plain) != nil {
+		return math.MaxInt64 // It is the reader's own, and has yet to commit.
+	}
+	return at
+}
+
 // tooNew reports whether a write needs a later schema than this transaction's snapshot has.
 func (d *feed) tooNew(w keys.Write) bool {
-	if w.Key.Table().Family() >= d.catalog.NextID {
+	if tableOf(w).Family() >= d.catalog.NextID {
 		return true
 	}
-	t := d.table(w.Key.Table())
+	t := d.table(tableOf(w))
 	return t != nil && w.Value != nil && t.Codec.Lacks(w.Value) < 0
+}
+
+func tableOf(w keys.Write) keys.Table {
+	if emptied, ok := w.Key.EmptiedTable(); ok {
+		return emptied
+	}
+	return w.Key.Table()
 }
 
 // show yields the rows that a commit wrote, and reports whether the reader wants more.
@@ -105,10 +139,11 @@ func (d *feed) show(commit txn.Commit) bool {
 	var row []types.Value
 	for _, w := range commit.Writes {
 		d.Tick()
-		t := d.table(w.Key.Table())
+		t := d.table(tableOf(w))
 		if t == nil || t.Database != d.database || t.Temporary() || written[t.Predecessor] || written[t.Progress] {
 			continue
 		}
+		t = d.named(t, commit.Timestamp)
 		key, newRow := t.objects(w)
 		row = append(row[:0], timestamp(commit.Timestamp), types.NewInt(int64(commit.Start)), name, types.NewText(t.shownName), types.NewText(w.Op.String()), key, newRow)
 		if !d.yield(row) {
@@ -127,6 +162,9 @@ type feedTable struct {
 	*exec.Table
 	// shownName has the schema unless that is public, whatever the reader's search path.
 	shownName string
+	// former is the table as it was named for the latest commit that was shown, and for all before formerUntil.
+	former      *feedTable
+	formerUntil clock.Timestamp
 	// key and keyValues are made for the first write. rows has a builder for each number of columns that
 	// the table's rows were written with.
 	key       *types.ObjectBuilder
@@ -153,6 +191,9 @@ func (t *feedTable) builder(ordinals []int) *types.ObjectBuilder {
 // objects returns a write's key and new row, as they are at every site and whatever happens to the
 // table later: in UTC, and without columns that have been added since.
 func (t *feedTable) objects(w keys.Write) (key, row types.Value) {
+	if w.Key.Table() == keys.EmptiedTable {
+		return types.ObjectOf(nil, nil, nil, nil), types.Null // Every row's key contains the empty one.
+	}
 	if t.key == nil {
 		t.key, t.keyValues, t.rows = t.builder(t.Key), make([]types.Value, len(t.Columns)), map[int]*types.ObjectBuilder{}
 	}

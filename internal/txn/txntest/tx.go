@@ -275,7 +275,20 @@ func (t *tx) Step(int) error {
 }
 
 func (t *tx) Changes(after clock.Timestamp, limit int) ([]txn.Commit, error) {
-	return t.db.commitsOf(after, limit, func(table keys.Table) bool { return table >= keys.FirstUserTable }), nil
+	return t.db.commitsOf(after, limit, keys.Table.InChangeFeed), nil
+}
+
+func (t *tx) Version(key keys.Key) (at clock.Timestamp, _ error) {
+	t.db.mu.RLock()
+	defer t.db.mu.RUnlock()
+	if _, r, ok := t.db.rows.Get(order(key)); ok && r.valueAt(t.start) != nil {
+		for _, v := range r.versions {
+			if v.at <= t.start {
+				at = v.at
+			}
+		}
+	}
+	return at, nil
 }
 
 func (t *tx) Outcomes(names ...string) (txn.Committed, error) {
