@@ -29,7 +29,7 @@ The first two were not built for the adjudicator, so there are no figures for th
 
 Twelve bytes for each recent write, and six in a fare's request of 302. Deciding a fare took 1.9 to 2.1 µs before and 2.0 to 2.3 after, on a busy machine
 (`BenchmarkAdjudicatorsMachine`, four runs each, at 7415db6 and 9ac9b4c). Against the stores a column that was changed and changed back
-passes. That is serializable, since the read holds at the commit's timestamp too, but it is less than the history does.
+passed at first, which was [a bug](bugs/undone-change-passes.md).
 
 ## What we guessed wrong
 

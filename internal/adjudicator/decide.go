@@ -321,7 +321,7 @@ func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 
 func (t *tenure) refuse(x *txn, ruling Ruling) {
 	if ruling == Conflict && x.checked < t.epoch.Start {
-		ruling = TooOld // The last epoch's log does not say which columns a write changed, and the stores can tell.
+		ruling = TooOld // The last epoch's log may not say which columns a write changed, and the stores can tell.
 	}
 	verdict := Verdict{ID: x.request, Ruling: ruling, Floor: max(t.last, x.floor)}
 	if ruling == TooOld {

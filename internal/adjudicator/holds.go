@@ -46,6 +46,7 @@ func (t *tenure) askOwners(x *txn) {
 	x.round++
 	share := &t.share
 	share.rank, share.round, share.rerunnable = x.rank, x.round, x.rerunnable
+	share.keepsStart = x.start != 0
 	// A schema change needs no more than its grip on the version here to keep the next one back.
 	share.pooled = x.rerunnable && (!x.grip || x.altersSchema())
 	for id, peer := range t.peers {
@@ -167,12 +168,12 @@ func (t *tenure) tryGrant(c *hold) {
 	for i := range c.spans {
 		span := &c.spans[i]
 		m.tooOld = m.tooOld || !t.history.CoversAll(span.own, span.Span.Table, span.asOf)
-		// A row may have matched a filter only for a while. That matters unless a rerun takes the newest.
+		// A row may have matched a filter only for a while. That matters unless the commit takes a new start.
 		versions := slices.Collect(t.history.NewerIn(span.Span, span.own, span.asOf))
-		if c.rerunnable {
-			versions = recent.Newest(versions)
-		} else {
+		if !c.rerunnable {
 			versions = slices.DeleteFunc(versions, func(row recent.Row) bool { return !span.Used.Meets(row.Changed) })
+		} else if !c.keepsStart {
+			versions = recent.Newest(versions)
 		}
 		m.newer = append(m.newer, versions...)
 	}

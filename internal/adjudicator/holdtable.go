@@ -22,6 +22,8 @@ type hold struct {
 	spans []spanItem
 	// rerunnable says that the transaction can be run again by its coordinator.
 	rerunnable bool
+	// keepsStart says that it commits with the start that it came with, unless it is run again.
+	keepsStart bool
 	// pooled holds of one coordinator do not exclude each other, since that coordinator orders them, and
 	// checks each against the others' writes. So a hot key that another adjudicator owns takes any
 	// number of commits in a round trip, rather than one. A coordinator's own holds are never pooled.

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
+	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
 	"tidewater/internal/lock"
 	"tidewater/internal/recent"
@@ -93,9 +94,8 @@ type SpanRead struct {
 	Rows   []recent.Row
 	// Bare says that Rows are not the span's content: they were too many, or the scan broke off. A rerun fetches them.
 	Bare bool
-	// Skips and Unread are as in a conflict.Predicate.
-	Skips  bool
-	Unread []recent.Row
+	// Skipping is as in a conflict.Predicate.
+	Skipping *conflict.Skipping
 }
 
 // Submit writes a request to the stream to its coordinator.
@@ -206,15 +206,7 @@ func (r *Request) Fields(c *wire.Codec) {
 	}
 	wire.Len(c, &r.Spans)
 	for i := range r.Spans {
-		r.Spans[i].Span.Fields(c)
-		wire.Int(c, &r.Spans[i].Used)
-		if c.Decoding() {
-			r.Spans[i].Rows, r.Spans[i].Unread = nil, nil // An earlier request may still be using them.
-		}
-		wire.Bytes(c, &r.Spans[i].Filter)
-		wire.Flags(c, &r.Spans[i].Bare, &r.Spans[i].Skips)
-		wire.Slice(c, &r.Spans[i].Unread)
-		wire.Slice(c, &r.Spans[i].Rows)
+		r.Spans[i].fields(c)
 	}
 	wire.Len(c, &r.Relies)
 	for i := range r.Relies {
@@ -225,6 +217,25 @@ func (r *Request) Fields(c *wire.Codec) {
 	}
 	wire.Slice(c, &r.Tried)
 	wire.Bytes(c, &r.Program)
+}
+
+func (s *SpanRead) fields(c *wire.Codec) {
+	s.Span.Fields(c)
+	wire.Int(c, &s.Used)
+	if c.Decoding() {
+		s.Rows, s.Skipping = nil, nil // An earlier request may still be using them.
+	}
+	wire.Bytes(c, &s.Filter)
+	wire.Slice(c, &s.Rows)
+	skips := s.Skipping != nil
+	if wire.Flags(c, &s.Bare, &skips); !skips {
+		return
+	}
+	if c.Decoding() {
+		s.Skipping = new(conflict.Skipping)
+	}
+	wire.Slice(c, &s.Skipping.Rows)
+	wire.Bool(c, &s.Skipping.Only)
 }
 
 // Fields implements wire.Value.
@@ -238,7 +249,7 @@ func (h *holdRequest) Fields(c *wire.Codec) {
 	wire.Int(c, &h.hold.id)
 	wire.Int(c, &h.hold.round)
 	wire.Fixed(c, &h.hold.age)
-	wire.Bool(c, &h.hold.rerunnable)
+	wire.Flags(c, &h.hold.rerunnable, &h.hold.keepsStart)
 	wire.Bool(c, &h.hold.pooled)
 	wire.Len(c, &h.hold.items)
 	for i := range h.hold.items {
@@ -271,10 +282,7 @@ func (g *grant) Fields(c *wire.Codec) {
 func (r *release) Fields(c *wire.Codec) {
 	wire.Int(c, &r.id)
 	wire.Fixed(c, &r.timestamp)
-	wire.Each(c, &r.writes, func(c *wire.Codec, w *keys.Write) {
-		w.Fields(c)
-		wire.Int(c, &w.Changed)
-	})
+	wire.Slice(c, &r.writes)
 }
 
 func (w *wound) Fields(c *wire.Codec) {

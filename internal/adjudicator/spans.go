@@ -47,7 +47,7 @@ type spanItem struct {
 
 func (t *tenure) newSpan(read SpanRead, asOf clock.Timestamp) spanItem {
 	s := spanItem{
-		Predicate: conflict.Predicate{Span: read.Span, Used: read.Used, Matched: read.Rows, Skips: read.Skips, Unread: read.Unread},
+		Predicate: conflict.Predicate{Span: read.Span, Used: read.Used, Matched: read.Rows, Skipping: read.Skipping},
 		asOf:      asOf, own: t.owners.Share(t.log, read.Span), rows: read.Rows, filter: read.Filter, bare: read.Bare,
 	}
 	if s.filter != nil {

@@ -149,13 +149,11 @@ func (r *replica) fill(group []*subscription, through clock.Timestamp) {
 	for _, s := range group {
 		s.out = wire.Encoder(make([]byte, 0, min(s.last+s.last/4, feedStep)))
 	}
-	var tables []keys.Table
+	var tables []TableWrites
 	var writes []keys.Write
 	through = r.each(group[0].After, through, func(c *Commit) bool {
 		for i := range c.Writes {
-			if table := c.Writes[i].Key.Table(); !slices.Contains(tables, table) {
-				tables = append(tables, table)
-			}
+			tables = noteWrite(tables, &c.Writes[i])
 		}
 		for _, s := range group {
 			writes = s.add(c, writes[:0])
@@ -166,6 +164,18 @@ func (r *replica) fill(group []*subscription, through clock.Timestamp) {
 		s.next = &Feed{ID: s.ID, After: s.After, Through: through, Commits: s.out.Buffer(), Tables: tables}
 		s.last, s.out = len(s.next.Commits), wire.Codec{}
 	}
+}
+
+func noteWrite(tables []TableWrites, w *keys.Write) []TableWrites {
+	table := w.Key.Table()
+	i := slices.IndexFunc(tables, func(t TableWrites) bool { return t.Table == table })
+	if i < 0 {
+		i, tables = len(tables), append(tables, TableWrites{table, keys.NoParts})
+	}
+	if w.Op != keys.Insert {
+		tables[i].Changed = tables[i].Changed.Union(w.Changed)
+	}
+	return tables
 }
 
 // add encodes the subscriber's share of a commit, if it has one. It appends those writes to writes.

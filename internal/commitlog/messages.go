@@ -128,7 +128,20 @@ type Feed struct {
 	After, Through clock.Timestamp
 	Commits        []byte
 	// Tables are all that the commits wrote, in any bucket.
-	Tables []keys.Table
+	Tables []TableWrites
+}
+
+// TableWrites says that a table was written, and what that changed in the rows which it had. An insertion
+// changes NoParts of those, and a deletion the Whole.
+type TableWrites struct {
+	Table   keys.Table
+	Changed keys.Parts
+}
+
+// Fields implements wire.Value.
+func (m *TableWrites) Fields(c *wire.Codec) {
+	wire.Int(c, &m.Table)
+	wire.Int(c, &m.Changed)
 }
 
 // Consumed keeps a subscription alive, and lets it go on: Bytes of its Commits have been used up.
@@ -267,7 +280,7 @@ func (m *Feed) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.After)
 	wire.Fixed(c, &m.Through)
 	wire.Bytes(c, &m.Commits)
-	wire.Each(c, &m.Tables, wire.Int[keys.Table])
+	wire.Slice(c, &m.Tables)
 }
 
 // Fields implements wire.Value.

@@ -44,10 +44,22 @@ type Predicate struct {
 	// Match is nil if the scan wanted every row. If it is not, Matched has the rows that it found, in order.
 	Match   Match
 	Matched []recent.Row
-	// Skips says that the scan was for SKIP LOCKED. The rows that it locked are checked as keys, so only a row
-	// that has come to match can change its answer, unless it is among the Unread, which are in order.
-	Skips  bool
-	Unread []recent.Row
+	// Skipping is nil unless the scan was for SKIP LOCKED.
+	Skipping *Skipping
+}
+
+// Skipping narrows the check of a scan for SKIP LOCKED. The rows that it locked are checked as keys, and it would not
+// miss any other. So only a row that matches after a write can change its answer, and only one that it watches.
+type Skipping struct {
+	// It watches all but the Rows, which are in order, or Only those.
+	Rows []recent.Row
+	Only bool
+}
+
+// Watches reports whether a write of a key can matter.
+func (s *Skipping) Watches(key keys.Key) bool {
+	_, listed := recent.Find(s.Rows, key)
+	return listed == s.Only
 }
 
 // ChangedBy reports whether a write of a key in the span changes what was read. A deletion has no value.
@@ -55,9 +67,8 @@ func (p *Predicate) ChangedBy(key keys.Key, value []byte, changed keys.Parts) bo
 	if !p.Used.Meets(changed) {
 		return false
 	}
-	if p.Skips {
-		_, unread := recent.Find(p.Unread, key)
-		return !unread && value != nil && (p.Match == nil || p.Match(key, value))
+	if p.Skipping != nil {
+		return p.Skipping.Watches(key) && value != nil && (p.Match == nil || p.Match(key, value))
 	}
 	if p.Match == nil {
 		return true

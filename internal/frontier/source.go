@@ -91,9 +91,9 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 	if from == s.holder || m.Through > s.closed {
 		s.heard = f.env.Now()
 	}
-	for _, table := range m.Tables {
-		f.written.Note(table, m.Through)
-		if table == keys.DroppedTable {
+	for _, t := range m.Tables {
+		f.written.Note(t.Table, t.Changed, m.Through)
+		if t.Table == keys.DroppedTable {
 			f.written.noteDrops(commits)
 		}
 	}

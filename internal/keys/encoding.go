@@ -26,7 +26,20 @@ func (s *Set) Fields(c *wire.Codec) {
 
 // Fields implements wire.Value.
 func (w *Write) Fields(c *wire.Codec) {
-	wire.Int(c, &w.Op)
+	// An update of only some parts has an op of its own, which they follow. Older logs have none of these.
+	const updateOfParts = Delete + 1
+	op := w.Op
+	if op == Update && w.Changed != Whole {
+		op = updateOfParts
+	}
+	if wire.Int(c, &op); c.Decoding() {
+		w.Op, w.Changed = op, Whole
+	}
+	if op == updateOfParts {
+		if wire.Int(c, &w.Changed); c.Decoding() {
+			w.Op = Update
+		}
+	}
 	w.Key.Fields(c)
 	wire.Bytes(c, &w.Value)
 	c.Require(Insert <= w.Op && w.Op <= Delete && (w.Op == Delete) == (w.Value == nil))

@@ -13,12 +13,12 @@ const (
 	// NoParts meets only Whole.
 	NoParts Parts = 1
 
-	// The parts from distinctParts on share their bits with earlier ones, which can only add conflicts.
-	distinctParts = 63
+	// DistinctParts is how many parts have bits of their own. Later ones share their bits with earlier ones, which can only add conflicts.
+	DistinctParts = 63
 )
 
 // Part returns the set of one part, given its number from 0.
-func Part(n int) Parts { return NoParts | 2<<(n%distinctParts) }
+func Part(n int) Parts { return NoParts | 2<<(n%DistinctParts) }
 
 // Union returns the parts that are in either set.
 func (p Parts) Union(q Parts) Parts {

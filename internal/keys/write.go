@@ -19,6 +19,6 @@ type Write struct {
 	Key Key
 	// Value is nil for a Delete, and may be empty but is not nil otherwise.
 	Value []byte
-	// Changed is for the conflict check. It is not encoded, so a Write that is read back changed the Whole.
+	// Changed is for the conflict check. It is the Whole unless the write is an Update.
 	Changed Parts
 }

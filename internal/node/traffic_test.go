@@ -238,7 +238,7 @@ func applyEntry(t testing.TB, entry commitlog.Entry, rows *store.Store, written 
 		for _, c := range commits {
 			apply(c.Timestamp, c.Writes)
 			for _, w := range c.Writes {
-				written.Note(w.Key.Table(), c.Timestamp)
+				written.Note(w.Key.Table(), w.Changed, c.Timestamp)
 			}
 		}
 	})

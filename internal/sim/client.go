@@ -184,7 +184,9 @@ func (c *client) send(r request) *operation {
 			encoded = wire.Append(nil, &op.program)
 		}
 		answer, err := c.session.Run(ctx, r.Options, encoded, func(tx txn.Tx) ([]byte, bool, error) { return op.run(tx, nil, func() {}) })
-		op.answer, op.shown = answer, err == nil
+		if op.answer, op.shown = answer, err == nil; op.brokeOff {
+			c.reach(brokenScan)
+		}
 		return c.end(op, err)
 	}
 	r.FirstLocks = op.firstLocks()

@@ -11,25 +11,29 @@ import (
 // Each reader uses the number of card 1, or only its existence, and then writes a card of its own.
 func TestOnlyThePartsThatWereUsedConflict(t *testing.T) {
 	const conflict = pgerr.SerializationFailure
-	signs, credits := []step{{sign, 1, 0}}, []step{credit(1)}
+	signs, credits, debits := []step{{sign, 1, 0}}, []step{credit(1)}, []step{{add, 1, 1}}
 	for name, c := range map[string]struct {
 		reads     []step
 		meanwhile [][]step
 		want      pgerr.Code
 	}{
-		"another part":            {[]step{{glance, 1, 0}}, [][]step{signs}, ""},
-		"the same part":           {[]step{{glance, 1, 0}}, [][]step{credits}, conflict},
-		"under a later write":     {[]step{{glance, 1, 0}}, [][]step{credits, signs, signs}, conflict},
-		"under a second write":    {[]step{{glance, 1, 0}}, [][]step{{credit(1), {sign, 1, 0}}}, conflict},
-		"under a second read":     {[]step{{glance, 1, 0}, {probe, 1, 0}}, [][]step{credits}, conflict},
-		"existence":               {[]step{{probe, 1, 0}}, [][]step{credits}, ""},
-		"absence":                 {[]step{{probe, 5, 0}}, [][]step{{credit(5)}}, conflict},
-		"a scan":                  {[]step{{count, 0, 0}}, [][]step{signs}, ""},
-		"a scan of the same part": {[]step{{count, 0, 0}}, [][]step{credits, signs}, conflict},
-		"a filter":                {[]step{{count, 1, 2}}, [][]step{signs}, ""},
-		"into a filter":           {[]step{{count, 1, 1}}, [][]step{credits, signs}, conflict},
-		"a locked row":            {[]step{{lock, 1, 0}, {glance, 1, 0}}, [][]step{signs}, conflict},
-		"two writers":             {[]step{{glance, 1, 0}, {sign, 1, 0}}, [][]step{signs}, conflict},
+		"another part":                 {[]step{{glance, 1, 0}}, [][]step{signs}, ""},
+		"the same part":                {[]step{{glance, 1, 0}}, [][]step{credits}, conflict},
+		"under a later write":          {[]step{{glance, 1, 0}}, [][]step{credits, signs, signs}, conflict},
+		"under a second write":         {[]step{{glance, 1, 0}}, [][]step{{credit(1), {sign, 1, 0}}}, conflict},
+		"under a second read":          {[]step{{glance, 1, 0}, {probe, 1, 0}}, [][]step{credits}, conflict},
+		"existence":                    {[]step{{probe, 1, 0}}, [][]step{credits}, ""},
+		"absence":                      {[]step{{probe, 5, 0}}, [][]step{{credit(5)}}, conflict},
+		"a scan":                       {[]step{{count, 0, 0}}, [][]step{signs}, ""},
+		"a scan of the same part":      {[]step{{count, 0, 0}}, [][]step{credits, signs}, conflict},
+		"a filter":                     {[]step{{count, 1, 2}}, [][]step{signs}, ""},
+		"into a filter":                {[]step{{count, 1, 1}}, [][]step{credits, signs}, conflict},
+		"changed and back":             {[]step{{glance, 1, 0}}, [][]step{credits, debits}, conflict},
+		"a scan, and back":             {[]step{{count, 0, 0}}, [][]step{credits, debits}, conflict},
+		"through a filter":             {[]step{{count, 1, 1}}, [][]step{credits, debits}, conflict},
+		"the same part of another row": {[]step{{glance, 1, 0}}, [][]step{{credit(3)}, {credit(3)}, signs, signs}, ""},
+		"a locked row":                 {[]step{{lock, 1, 0}, {glance, 1, 0}}, [][]step{signs}, conflict},
+		"two writers":                  {[]step{{glance, 1, 0}, {sign, 1, 0}}, [][]step{signs}, conflict},
 	} {
 		story := func(failOver bool) func(*stage) {
 			return func(s *stage) {
@@ -109,4 +113,33 @@ func TestReplayMustGiveTheSameAnswer(t *testing.T) {
 			s.gets(onlyRead, map[txn.Isolation]pgerr.Code{txn.Serializable: pgerr.SerializationFailure}[isolation])
 		})
 	}
+}
+
+// A transaction that could be replayed, and is not, keeps its start. So its owners must report each version too.
+func TestRowThatPassesThroughAReplayablePredicateIsNoticed(t *testing.T) {
+	script(t, func(s *stage) {
+		for i, owner := range s.machines {
+			card := s.card(owner, 0)
+			s.commit(s.west, credit(card))
+			steps := []step{{kind: sift, arg: 1}, {kind: claim, row: uint8(i)}}
+			op := s.submit(s.east, request{steps: steps, interactive: true, pause: time.Second, Options: txn.Options{Replays: true}})
+			s.runFor(1300 * ms)
+			s.commit(s.west, credit(card))
+			last := s.commit(s.west, credit(card))
+			s.expect(s.gets(op, "").Start >= last.Commit, "%v is replayed after %v", op, last)
+			s.runFor(2 * time.Second)
+		}
+	}, spread)
+}
+
+// A commit that has been open for longer than any row's versions are kept outlives writes to other parts of what it read.
+func TestLongTransactionOutlivesManyWritesToOtherParts(t *testing.T) {
+	script(t, func(s *stage) {
+		s.commit(s.west, credit(1))
+		op := s.submit(s.east, request{steps: []step{{glance, 1, 0}, {probe, 1, 0}, credit(2)}, interactive: true, linger: time.Minute})
+		for !op.over {
+			s.commit(s.central, step{sign, 1, 0})
+		}
+		s.gets(op, "")
+	}, func(s *shape) { s.tick = 20 * ms })
 }

@@ -31,6 +31,8 @@ type program struct {
 	steps []step
 	// shownAnswer is set on its way to an adjudicator, if its client has seen that answer.
 	shownAnswer []byte
+	// brokeOff says that a scan of some attempt failed after its first row.
+	brokeOff bool
 }
 
 type step struct {

@@ -13,10 +13,30 @@ import (
 // jobsPerFill is more than the writes that open a window. Eight fills name every job once.
 const jobsPerFill = 32
 
+// A take with the arg looksAhead first reads the jobs of the first aheadJobs entries, in small pages. Where its site lacks
+// one of them, that scan breaks off.
+const looksAhead, aheadJobs = 5, 6
+
+const brokenScan = "a scan broke off half-way"
+
+func (x *execution) lookAhead() {
+	seen := 0
+	x.err = x.tx.Scan(keys.Span{Table: queueTable}, txn.ScanOptions{Expect: 1, Leads: true}, func(key keys.Key, job []byte) (bool, error) {
+		x.see(key, job)
+		x.read(job, txn.Plain)
+		seen++
+		return seen < aheadJobs, x.err
+	})
+	x.brokeOff = x.brokeOff || x.err != nil && seen > 0
+}
+
 // take works on the first job, or fills the queue if it is empty. With an arg of 0 or 1 it also writes
 // a job that is further down, and so may be in stock.
 func (x *execution) take(s step) {
 	var entry, job keys.Key
+	if x.err == nil && s.arg == looksAhead {
+		x.lookAhead()
+	}
 	if x.err == nil {
 		x.err = x.tx.Scan(keys.Span{Table: queueTable}, txn.ScanOptions{Expect: 1}, func(key keys.Key, value []byte) (bool, error) {
 			x.see(key, value)

@@ -72,7 +72,8 @@ type attempt struct {
 	footprint
 	// locked says that something was read for update, and triesLocks that it has used NOWAIT or SKIP LOCKED.
 	locked, triesLocks bool
-	skims              skims
+	// sorted counts the rows that its Skims list as sorted.
+	sorted int
 	// pinned counts the reads that rest on this very snapshot: scans that have not ended, and of the change feed.
 	pinned int
 	// needsGateway says that it has done what only a gateway can.
@@ -96,9 +97,10 @@ type row struct {
 	// Only noteRead sets them.
 	read, guarded bool
 	usage
-	// forUpdate says that it was read so, and tried that it was locked without waiting. skimmed says that
-	// it has been read in no other mode than Skim.
-	forUpdate, tried, skimmed bool
+	// forUpdate says that it was read so, and tried that it was locked without waiting.
+	forUpdate, tried bool
+	// skimmedBy is set if nothing has read it but that one run of SKIP LOCKED.
+	skimmedBy *Skims
 	// peeked says that the value is there for Unchecked reads alone.
 	peeked bool
 	// shelved says that it is in byShelf.
@@ -193,7 +195,7 @@ func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) { return a.Ge
 func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error) {
 	a.locked = a.locked || mode.Locks()
 	if a.untracked(key) {
-		a.readTable(key.Table(), mode != Plain && mode != Skim)
+		a.readTable(key.Table(), mode != Plain)
 		a.few[0] = recent.Row{Key: bytes.Clone(key)}
 		err := a.fill(a.few[:1])
 		return a.few[0].Value, err
@@ -225,9 +227,6 @@ func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error
 	}
 	if mode != Unchecked {
 		r.noteRead(mode, use)
-	}
-	if mode == Skim {
-		a.noteSkimmed(i)
 	}
 	return r.Value, nil
 }

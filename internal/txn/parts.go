@@ -32,14 +32,14 @@ func (r *row) noteRead(mode ReadMode, use *Use) {
 	if mode.Locks() {
 		use, r.forUpdate = nil, r.forUpdate || mode == ForUpdate
 	}
-	r.skimmed = mode == Skim && (r.skimmed || !r.read)
+	r.skimmedBy = nil
 	if !r.read {
 		r.read, r.used = true, keys.NoParts
 	}
 	if r.used = r.used.Union(use.parts()); use != nil && use.Changed != nil {
 		r.changed = use.Changed
 	}
-	if mode == Plain || mode == Skim {
+	if mode == Plain {
 		return
 	}
 	if !r.guarded {

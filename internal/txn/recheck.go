@@ -4,25 +4,33 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"tidewater/internal/clock"
-	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
 	"tidewater/internal/recent"
 	"tidewater/internal/store"
 )
 
-// The stores can check an attempt for the time before an adjudicator's history [R4]. They keep no record
-// of what each commit changed, so a read of some parts is checked by comparing values. One that was changed
-// and changed back passes. That is as serializable, since the read holds at the commit's timestamp too.
+// The stores can check an attempt for the time before an adjudicator's history [R4], and say whether its snapshot may
+// move. They keep values, and not what each commit changed. So a row that has been written is first compared with what
+// it was. If the read still holds, something may yet have been changed and changed back. That is ruled out if no commit
+// has changed those parts of any row of the table, and otherwise by going through the row's versions. A read of which
+// neither can be shown counts as changed.
 
-const recheckBatch = 4096
+const (
+	recheckBatch = 4096
+	// One check goes through at most maxVersions, for at most maxVersionTime. Each is a read of its own.
+	maxVersions, maxVersionTime = 512, 2 * time.Second
+)
 
 // purpose is why the stores are asked.
 type purpose uint8
 
 const (
 	forCommit purpose = iota
+	// A transaction that will be given a new start needs its reads to hold only then, as if it had been run again.
+	forNewStart
 	// A snapshot may not move past any commit that touched what was read, and an attempt that is refused that has lost little.
 	forMove
 )
@@ -31,9 +39,34 @@ const (
 // again. It may have been anything in between.
 func (p purpose) suspects(was, is []byte) bool { return p == forMove && bytes.Equal(was, is) }
 
+// recheck is one check of an attempt against the stores, for the commits above since and up to the session's snapshot.
+type recheck struct {
+	*session
+	since clock.Timestamp
+	why   purpose
+	// These are what is left of maxVersions and maxVersionTime.
+	versionsLeft int
+	timeLeft     time.Duration
+}
+
 // changedSince reports whether the stores, as of s.at, show a write above since to anything of the
 // attempt that a level checks. The snapshot at since must still be pinned.
 func (s *session) changedSince(since clock.Timestamp, isolation Isolation, why purpose) (bool, error) {
+	c := &recheck{s, since, why, maxVersions, maxVersionTime}
+	changed, err := c.rowsChanged(isolation)
+	for i := 0; i < len(s.spans) && !changed && err == nil; i++ {
+		if read := &s.spans[i]; read.guarded || isolation == Serializable {
+			changed, err = c.spanChanged(read)
+		}
+	}
+	if err == errVersionLost {
+		return true, nil
+	}
+	return changed || err != nil, err
+}
+
+func (c *recheck) rowsChanged(isolation Isolation) (bool, error) {
+	s, since := c.session, c.since
 	definitions := make([]row, len(s.relies))
 	var checked []*row
 	for i, d := range s.relies {
@@ -59,19 +92,48 @@ func (s *session) changedSince(since clock.Timestamp, isolation Isolation, why p
 			if now[i].Version <= since {
 				continue
 			}
-			if why.suspects(r.Value, now[i].Value) || differs(r.checkedParts(isolation), r.changed, r.Value, now[i].Value) {
-				return true, nil
-			}
-		}
-	}
-	for i := range s.spans {
-		if read := &s.spans[i]; read.guarded || isolation == Serializable {
-			if changed, err := s.spanChangedSince(since, read, why); changed || err != nil {
+			used := r.checkedParts(isolation)
+			matters := func(was, is []byte) bool { return differs(used, r.changed, was, is) || c.why.suspects(was, is) }
+			if changed, err := c.rowChanged(r.Value, now[i], used, matters); changed || err != nil {
 				return true, err
 			}
 		}
 	}
 	return false, nil
+}
+
+// rowChanged reports whether any of the writes that took a row from was to its newest version matters. If those
+// two do not differ in a way that does, such a write must have deleted the row or changed one of the watched parts.
+func (c *recheck) rowChanged(was []byte, newest recent.Row, watched keys.Parts, matters func(was, is []byte) bool) (bool, error) {
+	if matters(was, newest.Value) {
+		return true, nil
+	}
+	if c.why == forNewStart || c.g.written.LastChange(newest.Key.Table(), watched) <= c.since {
+		return false, nil
+	}
+	for version := newest; version.Version > c.since; c.versionsLeft-- {
+		if c.versionsLeft == 0 || c.timeLeft < 0 {
+			return true, nil
+		}
+		before, asked := []recent.Row{{Key: newest.Key}}, c.g.env.Now()
+		if err := c.fillAsOf(version.Version-1, before); err != nil || matters(before[0].Value, version.Value) {
+			return true, err
+		}
+		version, c.timeLeft = before[0], c.timeLeft-(c.g.env.Now()-asked)
+	}
+	return false, nil
+}
+
+var errVersionLost = errors.New("no store has the rows' earlier versions any more")
+
+func (c *recheck) fillAsOf(at clock.Timestamp, rows []recent.Row) error {
+	now := c.at
+	c.at = at
+	err := c.fill(rows)
+	if c.at = now; errors.Is(err, errSnapshotLost) {
+		return errVersionLost
+	}
+	return err
 }
 
 // differs reports whether two versions of a row differ in any of some parts. A row that is absent in
@@ -83,15 +145,15 @@ func differs(parts keys.Parts, changed func(was, is []byte) keys.Parts, was, is 
 	return parts != keys.NoParts && parts.Meets(changed(was, is))
 }
 
-// spanChangedSince reports whether the stores, as of s.at, show a write above since that matters to a scan.
-func (s *session) spanChangedSince(since clock.Timestamp, read *spanRead, why purpose) (bool, error) {
-	q := store.Scan{Span: read.span, Buckets: read.span.Buckets(), Limit: lastPage, Since: since}
-	for more := s.g.written.Last(read.span.Table) > since; more; {
-		page, err := s.scan(&q, nil)
+// spanChanged reports whether any write in a scan's span matters to it.
+func (c *recheck) spanChanged(read *spanRead) (bool, error) {
+	q := store.Scan{Span: read.span, Buckets: read.span.Buckets(), Limit: lastPage, Since: c.since}
+	for more := c.g.written.Last(read.span.Table) > c.since; more; {
+		page, err := c.scan(&q, nil)
 		if err != nil {
 			return true, err
 		}
-		if changed, err := s.rowsMatterTo(read, since, page.Rows, why); changed || err != nil {
+		if changed, err := c.rowsMatterTo(read, page.Rows); changed || err != nil {
 			return true, err
 		}
 		more = page.More
@@ -100,11 +162,11 @@ func (s *session) spanChangedSince(since clock.Timestamp, read *spanRead, why pu
 	return false, nil
 }
 
-// rowsMatterTo compares rows that have been written in a scan's span with what they were at since.
-func (s *session) rowsMatterTo(read *spanRead, since clock.Timestamp, newer []recent.Row, why purpose) (bool, error) {
-	if read.skips && len(newer) > 0 {
-		p := conflict.Predicate{Span: read.span, Match: read.match, Skips: true, Unread: s.unreadIn(read.span)}
-		return p.Check(slices.Values(newer)) != conflict.Commit, nil
+// rowsMatterTo compares rows that have been written in a scan's span with what they were.
+func (c *recheck) rowsMatterTo(read *spanRead, newer []recent.Row) (bool, error) {
+	if skipping := read.skipping(); skipping != nil {
+		// It would not miss a row that has left, whatever that was meanwhile.
+		newer = slices.DeleteFunc(newer, func(r recent.Row) bool { return !skipping.Watches(r.Key) || !read.wants(r.Key, r.Value) })
 	}
 	if len(newer) == 0 || read.use == nil && read.match == nil {
 		return len(newer) > 0, nil
@@ -113,25 +175,33 @@ func (s *session) rowsMatterTo(read *spanRead, since clock.Timestamp, newer []re
 	for i := range older {
 		older[i].Key = newer[i].Key
 	}
-	now := s.at
-	s.at = since
-	err := s.fill(older)
-	if s.at = now; errors.Is(err, errSnapshotLost) {
-		return true, nil
-	} else if err != nil {
+	if err := c.fillAsOf(c.since, older); err != nil {
 		return true, err
 	}
-	wanted := func(r recent.Row) bool { return read.match == nil || r.Value != nil && read.match(r.Key, r.Value) }
-	for i, is := range newer {
-		if was := older[i]; why.suspects(was.Value, is.Value) {
-			return true, nil
-		} else if wanted(was) || wanted(is) {
-			if read.use == nil || differs(read.use.Parts, read.use.Changed, was.Value, is.Value) {
-				return true, nil
-			}
+	for i, row := range newer {
+		watched := read.use.parts()
+		if !read.wants(row.Key, row.Value) {
+			watched = read.filtered // It can have mattered only while it matched.
+		}
+		matters := func(was, is []byte) bool { return read.changedBy(row.Key, was, is) || c.why.suspects(was, is) }
+		if changed, err := c.rowChanged(older[i].Value, row, watched, matters); changed || err != nil {
+			return true, err
 		}
 	}
 	return false, nil
+}
+
+// wants reports whether a scan would visit a row.
+func (read *spanRead) wants(key keys.Key, value []byte) bool {
+	return value != nil && (read.match == nil || read.match(key, value))
+}
+
+// changedBy reports whether a scan's answer may change as a row goes from one value to another.
+func (read *spanRead) changedBy(key keys.Key, was, is []byte) bool {
+	if !read.wants(key, was) && !read.wants(key, is) {
+		return read.match == nil // Without a filter, a row that is absent at both ends has come and gone.
+	}
+	return read.use == nil || differs(read.use.Parts, read.use.Changed, was, is)
 }
 
 // writtenSince reports whether the stores, as of s.at, show a write above since to any of some keys.
@@ -163,7 +233,7 @@ func (s *session) refresh() error {
 	}
 	for i := range s.spans {
 		// A replay would take these for the rows of the new snapshot.
-		if read := &s.spans[i]; read.use != nil || read.skips {
+		if read := &s.spans[i]; read.use != nil || read.skims != nil {
 			read.kept = min(read.kept, keptKeys)
 		}
 	}

@@ -126,7 +126,7 @@ func (s *session) addTouched(set *lock.Set, withSchema bool) {
 		}
 	}
 	for i := range s.spans {
-		if read := &s.spans[i]; !read.skips && (read.guarded || isolation == Serializable) {
+		if read := &s.spans[i]; read.skims == nil && (read.guarded || isolation == Serializable) {
 			set.Add(read.lock())
 		}
 	}

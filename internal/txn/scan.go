@@ -16,11 +16,13 @@ const firstPage, lastPage = 128, 8192
 type spanRead struct {
 	span    keys.Span
 	guarded bool
-	// skips says that it was for SKIP LOCKED.
-	skips  bool
-	filter []byte
-	match  Match
-	use    *Use
+	// skims is set if it was for SKIP LOCKED. ofSorted says that it is no scan, but stands for the rows that were sorted.
+	skims    *Skims
+	ofSorted bool
+	filter   []byte
+	match    Match
+	filtered keys.Parts
+	use      *Use
 	// kept says what rows are good for.
 	rows []recent.Row
 	kept kept
@@ -39,6 +41,13 @@ const (
 	keptRows
 )
 
+func newSpanRead(span keys.Span, opts ScanOptions) spanRead {
+	return spanRead{
+		span: span, guarded: opts.Mode == Guard, skims: opts.Skims,
+		filter: bytes.Clone(opts.Filter), match: opts.Match, filtered: opts.Filtered, use: opts.Use,
+	}
+}
+
 // Scan implements Tx.
 func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
 	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
@@ -52,11 +61,11 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 	if opts.Expect > 0 {
 		whole.Limit = min(opts.Expect+1, lastPage)
 	}
-	if opts.Mode == Skim && opts.Expect > 0 {
+	if opts.Skims != nil && opts.Expect > 0 {
 		whole.Limit = min(whole.Limit+a.expectSkips(), lastPage)
 	}
 	a.locked = a.locked || opts.Mode.Locks()
-	read := spanRead{span: span, guarded: opts.Mode == Guard, skips: opts.Mode == Skim, filter: bytes.Clone(opts.Filter), match: opts.Match, use: opts.Use}
+	read := newSpanRead(span, opts)
 	// A scan that fails has seen the rows so far as well, and its error may be the answer.
 	a.pinned++
 	defer func() {

@@ -4,23 +4,27 @@ import (
 	"bytes"
 	"slices"
 
+	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
 	"tidewater/internal/lock"
 	"tidewater/internal/recent"
 )
 
-// The workers of a queue all scan the same rows, and each changes those that it has locked. So a row that would have
-// done for SKIP LOCKED, and that it did not lock, counts as unread. The scan still conflicts with a row that comes to
-// match, as any predicate does.
+// The workers of a queue all scan the same rows, and each changes those that it has locked. Rows that were skipped count
+// as unread, as the contract says. A sort also reads the rows that later workers take, but they could change its answer
+// only by moving ahead of one that it took. And the scan conflicts with a row that comes to match, as any predicate does.
 
-// maxUnread bounds the rows that are listed as unread although they were not skipped, but only sorted too late.
-const maxUnread = 4096
+// maxSorted bounds the sorted rows that an attempt lists.
+const maxSorted = 4096
 
-// skims is an attempt's record of its reads for SKIP LOCKED.
-type skims struct {
-	unread []keys.Key
-	// entries has the place among the attempt's rows of the unique index's entry that led to a row.
-	entries map[string]int
+// Skims is what one run of SKIP LOCKED has passed over in one table. That excuses its own reads, and no others of
+// its transaction. The zero value is ready for a run.
+type Skims struct {
+	skipped, sorted []keys.Key
+	// unlisted says that it has sorted more rows than it lists.
+	unlisted bool
+	// entries has for a row the entry of a unique index that led to it.
+	entries map[string]keys.Key
 }
 
 // TryLock implements Tx.
@@ -31,9 +35,6 @@ func (a *attempt) TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (bool,
 	}
 	free, err := a.lockRow(key, mode.lockMode(), policy)
 	if err != nil || !free {
-		if len(a.skims.unread) >= maxUnread && policy == SkipLocked {
-			a.skims.unread = append(a.skims.unread, a.arena.Copy(key))
-		}
 		return false, err
 	}
 	if _, err := a.Get(key, Guard); err != nil {
@@ -45,35 +46,100 @@ func (a *attempt) TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (bool,
 	return true, nil
 }
 
-// Unread implements Tx.
-func (a *attempt) Unread(key keys.Key) {
-	if len(a.skims.unread) < maxUnread {
-		a.skims.unread = append(a.skims.unread, a.arena.Copy(key))
+// Skim implements Tx.
+func (a *attempt) Skim(by *Skims, key keys.Key, use *Use) ([]byte, error) {
+	i := a.find(key, key.Hash())
+	readByOthers := i >= 0 && a.rows[i].read && a.rows[i].skimmedBy != by
+	value, err := a.GetParts(key, Plain, use)
+	if i = a.find(key, key.Hash()); err != nil || readByOthers || i < 0 {
+		return value, err
 	}
-	if i := a.find(key, key.Hash()); i >= 0 && a.rows[i].skimmed {
-		a.rows[i].read = false
-	}
-	// The place may be from a pass that has been reverted.
-	if i, ok := a.skims.entries[string(key)]; ok && i < len(a.rows) && a.rows[i].skimmed && bytes.Equal(a.rows[i].Value, key) {
-		a.rows[i].read = false
-	}
-}
-
-// noteSkimmed follows a Get of a row in the mode Skim.
-func (a *attempt) noteSkimmed(i int) {
-	if r := &a.rows[i]; r.Key.Table().Place() > 0 && r.Value != nil {
-		if a.skims.entries == nil {
-			a.skims.entries = map[string]int{}
+	a.rows[i].skimmedBy = by
+	if isEntry := key.Table().Place() > 0; isEntry && value != nil {
+		if by.entries == nil {
+			by.entries = map[string]keys.Key{}
 		}
-		a.skims.entries[string(r.Value)] = i
+		by.entries[string(value)] = a.rows[i].Key
+	}
+	return value, nil
+}
+
+// unread takes back a Skim, unless something else has read the row too.
+func (a *attempt) unread(by *Skims, key keys.Key) {
+	if i := a.find(key, key.Hash()); i >= 0 && a.rows[i].skimmedBy == by {
+		a.rows[i].read, a.rows[i].skimmedBy = false, nil
 	}
 }
 
-// unreadIn returns the keys in a span that count as unread, in order.
-func (a *attempt) unreadIn(span keys.Span) (rows []recent.Row) {
-	for _, key := range a.skims.unread {
-		if span.Contains(key) {
-			rows = append(rows, recent.Row{Key: key})
+// Skipped implements Tx.
+func (a *attempt) Skipped(by *Skims, key keys.Key) {
+	by.skipped = append(by.skipped, a.arena.Copy(key))
+	a.unread(by, key)
+	if entry, ok := by.entries[string(key)]; ok {
+		a.unread(by, entry)
+	}
+}
+
+// Sorted implements Tx.
+func (a *attempt) Sorted(rows []keys.Key, opts ScanOptions) {
+	if len(rows) == 0 {
+		return
+	}
+	by := opts.Skims
+	for _, key := range rows {
+		if a.unread(by, key); a.sorted < maxSorted {
+			a.sorted, by.sorted = a.sorted+1, append(by.sorted, a.arena.Copy(key))
+		} else {
+			by.unlisted = true
+		}
+	}
+	if opts.Match != nil {
+		// A row could leave, move, and come back.
+		opts.Use = &Use{Parts: opts.Use.Parts.Union(opts.Filtered), Changed: opts.Use.Changed}
+	}
+	read := newSpanRead(hullOf(rows), opts)
+	read.ofSorted = true
+	a.readSpan(read, false)
+}
+
+// hullOf returns the least span that has some keys of one table.
+func hullOf(rows []keys.Key) keys.Span {
+	byColumns := func(a, b keys.Key) int { return bytes.Compare(a.Columns(), b.Columns()) }
+	first, last := slices.MinFunc(rows, byColumns), slices.MaxFunc(rows, byColumns)
+	span := keys.Span{Table: first.Table(), Start: bytes.Clone(first.Columns()), End: keys.PrefixEnd(last.Columns())}
+	if !slices.ContainsFunc(rows, func(key keys.Key) bool { return key.Bucket() != first.Bucket() }) {
+		span.Narrow, span.Bucket = true, first.Bucket()
+	}
+	return span
+}
+
+// skipping says which rows of its span a read is checked for, or is nil if that was not for SKIP LOCKED. A scan
+// leaves the rows that were sorted to the read that Sorted has added.
+func (read *spanRead) skipping() *conflict.Skipping {
+	by := read.skims
+	switch {
+	case by == nil:
+		return nil
+	case !read.ofSorted:
+		return &conflict.Skipping{Rows: rowsIn(read.span, by.skipped, by.sorted)}
+	case by.unlisted:
+		return &conflict.Skipping{Rows: rowsIn(read.span, by.skipped)}
+	}
+	skipped := rowsIn(read.span, by.skipped)
+	rest := slices.DeleteFunc(rowsIn(read.span, by.sorted), func(r recent.Row) bool {
+		_, wasSkipped := recent.Find(skipped, r.Key)
+		return wasSkipped
+	})
+	return &conflict.Skipping{Rows: rest, Only: true}
+}
+
+// rowsIn returns those of some keys that are in a span, in order.
+func rowsIn(span keys.Span, lists ...[]keys.Key) (rows []recent.Row) {
+	for _, list := range lists {
+		for _, key := range list {
+			if span.Contains(key) {
+				rows = append(rows, recent.Row{Key: key})
+			}
 		}
 	}
 	return recent.Newest(rows)

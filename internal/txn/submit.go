@@ -68,7 +68,7 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	}
 	for _, read := range s.spans {
 		if read.guarded || isolation == Serializable {
-			call.Spans = append(call.Spans, s.spanRequest(&read, program != nil))
+			call.Spans = append(call.Spans, read.request(program != nil))
 		}
 	}
 	return &call.Request
@@ -78,11 +78,11 @@ func (a *attempt) smallEnoughToAmend() bool {
 	return len(a.rows) <= maxAmended && len(a.spans) <= smallAttempt && a.writeBytes <= maxAmended<<10
 }
 
-// spanRequest returns what an adjudicator needs to check a read, and if rerun to make it again.
-func (a *attempt) spanRequest(read *spanRead, rerun bool) adjudicator.SpanRead {
+// request returns what an adjudicator needs to check a read, and if rerun to make it again.
+func (read *spanRead) request(rerun bool) adjudicator.SpanRead {
 	request := adjudicator.SpanRead{Span: read.span, Used: read.use.parts()}
-	if read.skips {
-		request.Skips, request.Unread, request.Filter = true, a.unreadIn(read.span), read.filter
+	if read.skims != nil {
+		request.Skipping, request.Filter = read.skipping(), read.filter
 	}
 	request.Bare = !rerun || read.kept != keptRows
 	switch {
@@ -162,7 +162,11 @@ func (s *session) checkAgain(r *adjudicator.Request) (err error) {
 	// The old snapshot stays pinned meanwhile, since what a scan read is not all kept.
 	s.at = s.g.frontier()
 	if !r.Aborted {
-		r.Aborted, err = s.changedSince(r.Checked, s.checkedAt, forCommit)
+		why := forCommit
+		if r.Start == 0 {
+			why = forNewStart
+		}
+		r.Aborted, err = s.changedSince(r.Checked, s.checkedAt, why)
 	}
 	s.pin.Store(int64(s.at))
 	r.Checked = s.at

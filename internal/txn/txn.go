@@ -50,8 +50,6 @@ const (
 	Unchecked
 	// ForShare is ForUpdate, but its lock does not exclude others of its kind.
 	ForShare
-	// Skim is Plain, for the rows among which SKIP LOCKED chooses: see Unread.
-	Skim
 )
 
 // Locks reports whether a read in this mode locks its row.
@@ -117,9 +115,13 @@ type Tx interface {
 
 	// TryLock reads a row that exists ForUpdate or ForShare, unless another transaction has it locked.
 	TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (locked bool, err error)
-	// Unread says that a row which was read in the mode Skim would do for SKIP LOCKED. Unless it is then locked or read
-	// in another way, a write of it is no conflict.
-	Unread(key keys.Key)
+	// Skim is GetParts in the mode Plain, for a row or an index entry among which SKIP LOCKED chooses.
+	Skim(by *Skims, key keys.Key, use *Use) ([]byte, error)
+	// Skipped says that SKIP LOCKED has skipped a row. A write of it is no conflict for what that run has read.
+	Skipped(by *Skims, key keys.Key)
+	// Sorted says that SKIP LOCKED is about to choose among rows by an order that rests on opts.Use. A write of one that
+	// it does not come to is a conflict only if it changes those parts, and leaves a row that passes opts.Match.
+	Sorted(rows []keys.Key, opts ScanOptions)
 
 	// Rely makes the attempt conflict with a change of any of the definitions since its snapshot, at
 	// both levels, if it has to be adjudicated.
@@ -182,6 +184,10 @@ type ScanOptions struct {
 	Filter []byte
 	// Use is as for GetParts. It must include all that Match looks at.
 	Use *Use
+	// Filtered are the parts that Match looks at, or more.
+	Filtered keys.Parts
+	// Skims is set if SKIP LOCKED chooses among the rows. The Mode is then Plain.
+	Skims *Skims
 }
 
 // Match reports whether a scan wants a row.

@@ -53,6 +53,7 @@ func TestContract(t *testing.T) {
 			run("SnapshotIsolationAndUniqueness", testSnapshotIsolationAndUniqueness)
 			run("TriggersAndNotificationsInReruns", testTriggersAndNotificationsInReruns)
 			run("AdvisoryLocksExclude", testAdvisoryLocksExclude)
+			run("ReaderSeesTheLastHolderOfALock", testReaderSeesTheLastHolderOfALock)
 			run("AdvisoryDeadlock", testAdvisoryDeadlock)
 			run("OneOrder", testOneOrder)
 			run("Names", testNames)

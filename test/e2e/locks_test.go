@@ -130,6 +130,9 @@ func testSnapshotStaysBehindWhatWasUndone(t *testing.T, l *lab.Lab) {
 		{"SELECT n FROM dials WHERE id = 1", "UPDATE dials SET note = 'a'", "UPDATE dials SET note = 'b'", "locked"},
 		{"SELECT n FROM dials WHERE id = 1", "UPDATE dials SET n = 7", "UPDATE dials SET n = 0", "ERROR 40001"},
 		{"SELECT id FROM dials WHERE n = 7", "UPDATE dials SET n = 7", "UPDATE dials SET n = 0", "ERROR 40001"},
+		{"SELECT n FROM dials WHERE id = 1", "UPDATE dials SET n = 7", "UPDATE dials SET n = 0, note = 'c'", "ERROR 40001"},
+		{"SELECT id FROM dials WHERE n = 7", "UPDATE dials SET n = 7", "UPDATE dials SET n = 0, note = 'd'", "ERROR 40001"},
+		{"SELECT n FROM dials WHERE id = 1", "UPDATE dials SET n = 7 WHERE id = 2", "UPDATE dials SET note = 'e'", "locked"},
 		{"SELECT id FROM dials WHERE n = 7", "INSERT INTO dials VALUES (3, 7)", "DELETE FROM dials WHERE id = 3", "ERROR 40001"},
 	} {
 		mover := connect(t, l, "east")

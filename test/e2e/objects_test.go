@@ -80,6 +80,30 @@ func testAdvisoryLocksExclude(t *testing.T, l *lab.Lab) {
 	admin.expect(fmt.Sprintf("%d\n%d", 2*clients*each, clients*each), "SELECT n FROM guarded ORDER BY id")
 }
 
+func testReaderSeesTheLastHolderOfALock(t *testing.T, l *lab.Lab) {
+	writer, reader := connect(t, l, "west"), connect(t, l, "east")
+	writer.must("CREATE TABLE relay (n int); INSERT INTO relay VALUES (0)")
+	for i, lock := range []string{"SELECT pg_advisory_xact_lock_shared(72)", "LOCK relay IN SHARE MODE"} {
+		reader.must("BEGIN READ ONLY; SELECT 1")
+		writer.must("BEGIN; SELECT pg_advisory_xact_lock(72); LOCK relay; UPDATE relay SET n = n + 1; COMMIT")
+		reader.must("%s", lock)
+		reader.expect(fmt.Sprint(i+1), "SELECT n FROM relay")
+		reader.must("COMMIT")
+	}
+	// In one message the reader must have its snapshot before the writer commits, so it first takes a lock that shows.
+	writer.must("BEGIN; SELECT pg_advisory_xact_lock(72); UPDATE relay SET n = 9")
+	together(t, 2, func(t *testing.T, i int) {
+		if i == 0 {
+			c := connect(t, l, "east")
+			c.must("SET default_transaction_read_only = on")
+			c.expect("9", "SELECT pg_advisory_xact_lock(73); SELECT pg_advisory_xact_lock_shared(72); SELECT n FROM relay")
+			return
+		}
+		eventually(t, "the reader has begun", func() bool { return reader.must("SELECT pg_try_advisory_xact_lock_shared(73)") == "f" })
+		writer.must("COMMIT")
+	})
+}
+
 func testAdvisoryDeadlock(t *testing.T, l *lab.Lab) {
 	var clients []client
 	for i, site := range lab.Sites {

@@ -238,6 +238,12 @@ var bugs = []bug{
 	{name: "failed-scan-counts-as-read", edits: []edit{
 		{"txn/scan.go", "var found foundRows", "var found foundRows; read.kept = keptRows"},
 	}},
+	{name: "window-believes-a-request", edits: []edit{
+		{"adjudicator/windows.go", "if hot.fetched {", "if hot.fetched = true; hot.fetched {"},
+	}},
+	{name: "change-is-undone-unnoticed", edits: []edit{
+		{"txn/recheck.go", "if c.why == forNewStart ||", "if c.why != forNewStart ||"},
+	}},
 	{name: "gathered-spans-go-by-bucket", edits: []edit{
 		{"cluster/owners.go", "case !o.Gathered(span.Table):", "case true:"},
 		{"txn/submissions.go", "len(g.streams) == 1 ||", "len(g.streams) == 1 || call.ID%2 == 0 && ("},

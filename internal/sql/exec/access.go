@@ -39,6 +39,8 @@ type Access struct {
 
 	Reverse bool
 	Mode    txn.ReadMode
+	// Skips is set if SKIP LOCKED chooses among the rows.
+	Skips *Lock
 	// Expect, if set, gives the number of rows that will be wanted.
 	Expect func(f *Frame) int
 
@@ -98,7 +100,7 @@ func (a *Access) Keys(f *Frame, list []keys.Key) []keys.Key {
 // RowKeys appends the key of the row to which a Point access of an index is about to lead.
 func (a *Access) RowKeys(f *Frame, list []keys.Key) []keys.Key {
 	for _, entry := range a.Keys(f, nil) {
-		if row := f.read(entry, a.entryMode(), nil); row != nil {
+		if row := a.get(f, entry, txn.Plain, nil); row != nil {
 			list = append(list, a.Table.own(row))
 		}
 	}
@@ -116,17 +118,19 @@ func (a *Access) evaluate(f *Frame) []types.Value {
 	return values
 }
 
-// entryMode is the mode in which an index's entries are read. It is their rows that are locked.
-func (a *Access) entryMode() txn.ReadMode {
-	if a.Mode == txn.Skim {
-		return txn.Skim
+// get reads a row or an index entry.
+func (a *Access) get(f *Frame, key keys.Key, mode txn.ReadMode, use *txn.Use) []byte {
+	if a.Skips == nil {
+		return f.read(key, mode, use)
 	}
-	return txn.Plain
+	value, err := f.Tx.Skim(a.Skips.skims(f), key, use)
+	f.Check(err)
+	return f.viewed(key, value)
 }
 
 func (a *Access) readPoint(f *Frame, key keys.Key) bool {
 	if a.Index != nil {
-		if key = f.read(key, a.entryMode(), nil); key == nil {
+		if key = a.get(f, key, txn.Plain, nil); key == nil {
 			return false
 		}
 	}
@@ -134,7 +138,7 @@ func (a *Access) readPoint(f *Frame, key keys.Key) bool {
 }
 
 func (a *Access) readRow(f *Frame, key keys.Key) bool {
-	value := f.read(a.Table.own(key), a.Mode, a.Use)
+	value := a.get(f, a.Table.own(key), a.Mode, a.Use)
 	if value == nil {
 		return false
 	}
@@ -159,7 +163,7 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 	if !ok {
 		return true
 	}
-	if a.repeated && a.Mode == txn.Plain {
+	if a.repeated && a.Mode == txn.Plain && a.Skips == nil {
 		if more, ok := a.readAhead(f, span, next); ok {
 			return more
 		}
@@ -174,6 +178,9 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 	if a.Expect != nil {
 		opts.Expect = a.Expect(f)
 	}
+	if a.Skips != nil {
+		opts.Skims = a.Skips.skims(f)
+	}
 	if a.Sieve != nil {
 		a.Sieve.apply(f, &opts)
 	}
@@ -184,9 +191,9 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 			return next(f)
 		})
 	}
-	if a.Mode == txn.Skim {
+	if a.Skips != nil {
 		// A batch would read on past the last row that is locked, and so conflict with what joins the queue there.
-		opts.Mode, opts.Leads = txn.Skim, true
+		opts.Leads = true
 		return f.readSpan(span, opts, func(_ keys.Key, row []byte) bool { return !a.readRow(f, row) || next(f) })
 	}
 	var batch []keys.Key

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/keys"
 	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
 )
 
 // An access with lists reads one key, or one range, for each combination of their entries. The
@@ -117,7 +118,7 @@ func (a *Access) readPoints(f *Frame, list []keys.Key, next Step) bool {
 		f.Prefetch(list)
 		for i, entry := range list {
 			f.Tick()
-			list[i] = f.read(entry, a.entryMode(), nil)
+			list[i] = a.get(f, entry, txn.Plain, nil)
 		}
 		list = slices.DeleteFunc(list, func(key keys.Key) bool { return key == nil })
 	}

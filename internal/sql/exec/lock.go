@@ -13,6 +13,8 @@ type Lock struct {
 	Row    int
 	Mode   txn.ReadMode
 	Policy txn.LockPolicy
+	// Skims is the state in which SKIP LOCKED keeps the txn.Skims of its present run.
+	Skims int
 }
 
 // Keys appends the row's key, unless an outer join found no row.
@@ -27,12 +29,53 @@ func (l Lock) Keys(f *Frame, list []keys.Key) []keys.Key {
 	return list
 }
 
-// Consider is for each row among which SKIP LOCKED will choose.
-func (l Lock) Consider(f *Frame) bool {
-	for _, key := range l.Keys(f, nil) {
-		f.Tx.Unread(key)
+func (l Lock) skims(f *Frame) *txn.Skims {
+	if f.State[l.Skims] == nil {
+		return new(txn.Skims) // What is read ahead of the first run is excused by none.
 	}
-	return true
+	return f.State[l.Skims].(*txn.Skims)
+}
+
+// Skimming makes each run of the rows among which SKIP LOCKED chooses one of its own, for the conflict check.
+func (l Lock) Skimming(input Source) Source {
+	return func(next Step) Step {
+		read := input(next)
+		return func(f *Frame) bool {
+			f.State[l.Skims] = new(txn.Skims)
+			return read(f)
+		}
+	}
+}
+
+// Skip says that the row has been skipped.
+func (l Lock) Skip(f *Frame) {
+	for _, key := range l.Keys(f, nil) {
+		f.Tx.Skipped(l.skims(f), key)
+	}
+}
+
+// Sorted passes on the rows among which SKIP LOCKED will choose after a sort. order is what of the table decides how
+// they sort. sieve, if not nil, has conditions that its rows must meet.
+func (l Lock) Sorted(layout *Layout, input Source, order *txn.Use, sieve *Sieve) Source {
+	state := layout.NewState()
+	return func(next Step) Step {
+		read := input(func(f *Frame) bool {
+			rows := f.State[state].(*[]keys.Key)
+			*rows = l.Keys(f, *rows)
+			return next(f)
+		})
+		return func(f *Frame) bool {
+			var rows []keys.Key
+			f.State[state] = &rows
+			more := read(f)
+			opts := txn.ScanOptions{Use: order, Skims: l.skims(f)}
+			if f.State[state] = nil; sieve != nil && len(rows) > 0 {
+				sieve.apply(f, &opts)
+			}
+			f.Tx.Sorted(rows, opts)
+			return more
+		}
+	}
 }
 
 // Take locks the row, and reports false if it is to be skipped.

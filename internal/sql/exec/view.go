@@ -76,7 +76,11 @@ func (v *view) kept(key keys.Key) (value []byte, ok bool) {
 
 // read is GetParts through the frame's view, if it has one.
 func (f *Frame) read(key keys.Key, mode txn.ReadMode, use *txn.Use) []byte {
-	value := f.GetParts(key, mode, use)
+	return f.viewed(key, f.GetParts(key, mode, use))
+}
+
+// viewed returns what the frame's view shows of a row that has a value now.
+func (f *Frame) viewed(key keys.Key, value []byte) []byte {
 	if old, ok := f.view.kept(key); ok {
 		return old
 	}

@@ -15,7 +15,8 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	r, got := u.join(b.from, want)
 	for _, it := range b.locked {
 		if it.skipsLocked() {
-			r.source = exec.Filter(r.source, it.lock.Consider)
+			it.lock.Skims = u.NewState()
+			r.source = it.lock.Skimming(r.source)
 		}
 	}
 	if b.grouped {
@@ -46,7 +47,7 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	if len(b.orderBy) > 0 && !got.ordered && !r.one {
 		limit := b.limit
 		if skips {
-			limit = nil
+			r, limit = u.noteSorted(r, b), nil
 		}
 		if distinctOn {
 			limit, carry = nil, carry.union(slices.Sorted(slices.Values(distinct)))
@@ -74,9 +75,53 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 
 func (it *item) skipsLocked() bool { return it.lock.Policy == txn.SkipLocked }
 
+// noteSorted tells the conflict check of the rows that SKIP LOCKED sorts, most of which it will not come to.
+func (u *Unit) noteSorted(r rel, b *block) rel {
+	for _, it := range b.locked {
+		if !it.skipsLocked() || it.access == nil {
+			continue
+		}
+		var sieve *exec.Sieve
+		if it.access.Index == nil && len(b.from.items) == 1 { // In a join its operands change from row to row.
+			sieve = it.access.Sieve
+		}
+		r.source = it.lock.Sorted(&u.Layout, r.source, it.useOf(b.orderingSlots(it)), sieve)
+	}
+	return r
+}
+
+// orderingSlots returns the slots by which a table's row can move in the block's order: those of the sort keys, and
+// those that decide which other rows it is joined to. A condition on the row alone can only take it out.
+func (b *block) orderingSlots(it *item) slots {
+	if len(b.scope.sets) > 0 || !slices.Contains(b.from.items, it) {
+		return it.slots
+	}
+	ordering := refsOf(keyValues(b.orderBy))
+	for _, other := range b.from.items {
+		ordering = ordering.union(other.outer).union(refsOf(other.on))
+	}
+	others := b.from.slots().without(it.slots)
+	for _, condition := range b.from.where {
+		if condition.refs.meets(others) {
+			ordering = ordering.union(condition.refs)
+		}
+	}
+	return ordering
+}
+
 func (b *block) lockRows(r rel) rel {
 	for _, it := range b.locked {
-		r = r.then("LockRows", exec.Filter(r.source, it.lock.Take))
+		r = r.then("LockRows", exec.Filter(r.source, func(f *exec.Frame) bool {
+			if it.lock.Take(f) {
+				return true
+			}
+			for _, joined := range b.locked {
+				if joined.skipsLocked() {
+					joined.lock.Skip(f)
+				}
+			}
+			return false
+		}))
 	}
 	return r
 }

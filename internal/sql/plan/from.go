@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
 )
 
 // joinSet is a FROM clause with its joins flattened, so that they can be made in any order.
@@ -40,11 +41,22 @@ type item struct {
 	inherited []fact
 	// lock is how a table is locked, if its Mode says that it is.
 	lock exec.Lock
+	// access is how a table is read, once that has been compiled.
+	access *exec.Access
 }
 
 func queryItem(q *query) *item { return &item{query: q, slots: q.outputSlots(), outer: q.outer} }
 
 func (it *item) column(i int) *expr { return slotExpr(column, it.row+i, it.table.Columns[i].Type) }
+
+// useOf returns what the conflict check is to watch of a table's row, for some of its slots.
+func (it *item) useOf(needed slots) *txn.Use {
+	want := make([]bool, len(it.slots))
+	for i, slot := range it.slots {
+		want[i] = needed.has(slot)
+	}
+	return it.table.UseOf(want)
+}
 
 // keySlots returns the slots that make up a table row's key.
 func (it *item) keySlots() slots {

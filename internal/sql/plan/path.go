@@ -6,7 +6,6 @@ import (
 
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
-	"tidewater/internal/txn"
 )
 
 // The planner's guesses of how many rows a read finds. They need only rank the choices.
@@ -296,8 +295,8 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 		a.Want = append(a.Want, u.used[slot])
 	}
 	a.Use = it.table.UseOf(a.Want)
-	if it.skipsLocked() {
-		a.Mode = txn.Skim
+	if it.access = a; it.skipsLocked() {
+		a.Skips = &it.lock
 	}
 	if !p.point() {
 		a.Sieve = u.sieveOf(p, residual)

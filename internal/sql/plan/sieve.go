@@ -12,6 +12,8 @@ import (
 type sieve struct {
 	path     *path
 	operands []*expr
+	// tested are the slots that its terms look at, or more.
+	tested slots
 }
 
 // sieveOf returns nil if a filter can say nothing of the conditions.
@@ -21,7 +23,11 @@ func (u *Unit) sieveOf(p *path, conditions []*expr) *exec.Sieve {
 	if term == nil {
 		return nil
 	}
-	return &exec.Sieve{Term: term, Operands: evalsOf(s.operands), Scratch: u.NewSlots(len(s.operands))}
+	compiled := &exec.Sieve{Term: term, Operands: evalsOf(s.operands), Scratch: u.NewSlots(len(s.operands))}
+	if p.index == nil {
+		compiled.Parts = p.item.useOf(s.tested).Parts
+	}
+	return compiled
 }
 
 // term returns a test that passes every row for which e has the wanted value, or nil.
@@ -93,6 +99,7 @@ func (s *sieve) list(conditions []*expr, op filter.Op, wanted bool) *filter.Term
 
 func (s *sieve) test(op filter.Op, subject, operand *expr) *filter.Term {
 	place, ok := s.path.place(subject)
+	s.tested = s.tested.union(subject.refs)
 	switch {
 	case !ok:
 		return nil

@@ -112,4 +112,6 @@ func (noDatabase) Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool,
 func (d noDatabase) Step(int) error { return context.Cause(d.ctx) }
 
 func (noDatabase) TryLock(keys.Key, txn.ReadMode, txn.LockPolicy) (bool, error) { return true, nil }
-func (noDatabase) Unread(keys.Key)                                              {}
+func (noDatabase) Skim(*txn.Skims, keys.Key, *txn.Use) ([]byte, error)          { return nil, errNoDatabase }
+func (noDatabase) Skipped(*txn.Skims, keys.Key)                                 {}
+func (noDatabase) Sorted([]keys.Key, txn.ScanOptions)                           {}

@@ -4,7 +4,8 @@ import "tidewater/internal/txn"
 
 // runOp runs an op whose transaction has its snapshot.
 func (s *Session) runOp(r *runner, o *op) error {
-	if s.open == nil || o.kind != opExecute || o.readOnly || r.inParts(o) {
+	open := r.openTx()
+	if open == nil || o.kind != opExecute || r.inParts(o) {
 		return r.run(o)
 	}
 	// An error is left for the op itself to raise.
@@ -12,20 +13,31 @@ func (s *Session) runOp(r *runner, o *op) error {
 		return r.run(o)
 	}
 	r.op = o
-	return s.runLocking(r, func() error { return r.run(o) })
+	return s.runLocking(open, r, func() error { return r.run(o) })
+}
+
+// openTx returns the runner's transaction, if that can wait for locks. One that is READ ONLY and came in one message can,
+// although it is not the session's open one.
+func (r *runner) openTx() txn.Open {
+	tx := r.tx
+	if qs, wrapped := tx.(*queries); wrapped {
+		tx = qs.Tx
+	}
+	open, _ := tx.(txn.Open)
+	return open
 }
 
 // runLocking runs a statement that may wait for rows. It may be run several times, so its results are held back until
 // it has ended, and each run draws the same random numbers and values of sequences.
-func (s *Session) runLocking(r *runner, run func() error) (answer error) {
+func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer error) {
 	r.seed()
 	spill, start, random := r.spill, len(r.out), r.random
 	redraw, thaw, lockSteps := s.draws.mark(), r.queries.mark(), len(s.locks.steps)
 	r.spill, r.startsOver = nil, true
 	defer func() { r.spill, r.startsOver = spill, false }()
 
-	s.open.SetLockTimeout(r.op.settings.lockTimeout)
-	err := s.open.Locking(func() error {
+	open.SetLockTimeout(r.op.settings.lockTimeout)
+	err := open.Locking(func() error {
 		r.out, r.random = r.out[:start], random
 		redraw()
 		thaw()

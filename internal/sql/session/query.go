@@ -257,7 +257,7 @@ func (r *runner) fetch(q *query, o *op) (suspended bool, err error) {
 	if !r.program.replays {
 		r.session.startStatement(o.settings)
 	}
-	if q.resume == nil && r.interactive && plan.Locks && !o.readOnly {
+	if q.resume == nil && r.interactive && plan.Locks {
 		q.err = r.lockAhead(q)
 	}
 	if q.err == nil {
@@ -302,7 +302,7 @@ func (r *runner) lockAhead(q *query) error {
 	own.seed()
 	before, start, random := own.tx.Savepoint(), len(own.out), own.random
 	redraw, lockSteps := s.draws.mark(), len(s.locks.steps)
-	err := s.runLocking(own, func() error { return own.run(&whole) })
+	err := s.runLocking(s.open, own, func() error { return own.run(&whole) })
 	own.tx.RollbackTo(before)
 	own.out, own.random = own.out[:start], random
 	redraw()

@@ -73,7 +73,7 @@ func within[V any](tree *btreemap.BTreeMap[string, V], span keys.Span, yield fun
 }
 
 func (t *tx) checks(mode txn.ReadMode) bool {
-	return mode != txn.Unchecked && (mode != txn.Plain && mode != txn.Skim || t.opts.Isolation == txn.Serializable)
+	return mode != txn.Unchecked && (mode != txn.Plain || t.opts.Isolation == txn.Serializable)
 }
 
 func (t *tx) noteRead(key keys.Key, mode txn.ReadMode, use *txn.Use) {
@@ -136,7 +136,12 @@ func (t *tx) TryLock(key keys.Key, mode txn.ReadMode, _ txn.LockPolicy) (bool, e
 	return true, nil
 }
 
-func (t *tx) Unread(keys.Key) {}
+func (t *tx) Skim(_ *txn.Skims, key keys.Key, use *txn.Use) ([]byte, error) {
+	return t.GetParts(key, txn.Plain, use)
+}
+
+func (t *tx) Skipped(*txn.Skims, keys.Key)       {}
+func (t *tx) Sorted([]keys.Key, txn.ScanOptions) {}
 
 func (t *tx) Rely(definitions []keys.Definition) {
 	for _, d := range definitions {
