@@ -13,6 +13,7 @@ import (
 func TestScanThatBreaksOffIsMadeAgainInFull(t *testing.T) {
 	script(t, func(s *stage) {
 		s.commit(s.central, step{kind: take, arg: 2})
+		s.commit(s.east, credit(1)) // It has the catalog in its cache from now on.
 		mate := s.site(0)[1]
 		mate.kill()
 		s.runFor(2 * time.Second)
