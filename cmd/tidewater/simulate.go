@@ -40,6 +40,8 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 				again := fmt.Sprintf("tidewater simulate --seed %d --trace", report.Failures[0].Seed)
 				if batch.Lasting {
 					again += " --lasting"
+				} else if batch.Operator {
+					again += " --operator"
 				}
 				return fmt.Errorf("a promise was broken; see how with `%s`", again)
 			}
@@ -52,6 +54,7 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 	flags.IntVar(&batch.Workers, "workers", runtime.GOMAXPROCS(0), "how many to run at a time")
 	flags.IntVar(&batch.MaxFailures, "max-failures", 10, "stop after this many have failed, or 0 for never")
 	flags.BoolVar(&batch.Lasting, "lasting", false, "leave faults in force, and require commits in spite of them")
+	flags.BoolVar(&batch.Operator, "operator", false, "abandon and remove nodes, and destroy each disk that the cluster says it can spare")
 	flags.BoolVar(&trace, "trace", false, "run only the first seed, and print its faults, logs and transactions")
 	flags.BoolVar(&messages, "messages", false, "like --trace, with every message between nodes")
 	return cmd

@@ -20,14 +20,17 @@ type Batch struct {
 	Workers int
 	// MaxFailures, if not 0, ends the batch early.
 	MaxFailures int
-	// Lasting chooses the runs in which faults stay.
-	Lasting bool
+	// Lasting chooses the runs in which faults stay, and Operator those in which disks are given up.
+	Lasting, Operator bool
 }
 
 // RunSeed runs one seed, as the batch would.
 func (b Batch) RunSeed(seed uint64, trace Trace) Result {
 	if b.Lasting {
 		return RunLasting(seed, trace)
+	}
+	if b.Operator {
+		return run(seed, trace, drawLastingShape, (*world).operatorStory)
 	}
 	return Run(seed, trace)
 }

@@ -25,6 +25,8 @@ type machine struct {
 	disk        *disk
 	// process is nil while the node is down.
 	process *process
+	// away keeps it from being started.
+	away bool
 
 	// The wall clock was off by offset at offsetAt, and gains drift seconds a second.
 	offset, offsetAt time.Duration
@@ -79,7 +81,7 @@ func (p *process) Mono() time.Duration {
 
 // start starts a process, unless one is running.
 func (m *machine) start() {
-	if m.process != nil {
+	if m.process != nil || m.away {
 		return
 	}
 	m.tracef("%s starts", m.id)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/actor"
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/control"
@@ -13,9 +12,11 @@ import (
 	"tidewater/internal/status"
 )
 
-// ask posts an operator's request about a member to a node.
-func (s *stage) ask(at *machine, change control.Change, subject *machine) {
-	at.process.loops[actor.Control].Post(actor.Control, &control.Wish{Change: change, Member: cluster.Member{ID: subject.id, Site: siteNames[subject.site]}})
+func TestSeedsWithAnOperator(t *testing.T) {
+	report := Batch{First: 1, Seeds: 20, Workers: 2, Operator: true}.Run(t.Context(), t.Output())
+	for _, failure := range report.Failures {
+		t.Errorf("seed %d: %v", failure.Seed, failure.Violation)
+	}
 }
 
 // remove does what the operator's command does, and then discards the node and its disk.

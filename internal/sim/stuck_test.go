@@ -8,8 +8,6 @@ import (
 	"tidewater/internal/status"
 )
 
-func (m *machine) report() *status.Report { return status.New("sim", m.process.board.View.Load()) }
-
 func TestStuckAdjudicatorLosesItsRole(t *testing.T) {
 	script(t, func(s *stage) {
 		heal := s.drop(s.east, only(s.central), "Packet")
