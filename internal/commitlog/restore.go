@@ -45,7 +45,12 @@ type restoring struct {
 // restore asks for the next piece of history that this node should have and lacks, and posts whether there is any.
 func (l *Logs) restore(view *cluster.View, now time.Duration) {
 	s := &l.restoring
-	if now < s.due || !view.Self().Status.Ready {
+	if !view.Self().Status.Ready {
+		l.board.HistoryWhole.Store(0) // It may have last looked when the other holders were already out of reach.
+		s.due = 0
+		return
+	}
+	if now < s.due {
 		return
 	}
 	s.due = now + restoreTimeout
@@ -152,12 +157,27 @@ func (l *Logs) servePast(m *askPast) *pastEntries {
 		if m.hole.end != 0 {
 			end = min(end, m.hole.end)
 		}
-		if entries := run.read(first, end, restoreBytes); len(entries) > 0 {
+		var entries []Entry
+		for room := restoreBytes; room > 0; {
+			more := run.read(first+uint64(len(entries)), end, room) // One read ends with its segment.
+			if len(more) == 0 {
+				break
+			}
+			entries, room = append(entries, more...), room-sizeOf(more)
+		}
+		if len(entries) > 0 {
 			after := run.closedBefore(first)
 			return &pastEntries{m.hole, stretch{first: first, after: after, skips: after <= durable, entries: entries}}
 		}
 	}
 	return &pastEntries{m.hole, stretch{first: firstIndex}}
+}
+
+func sizeOf(entries []Entry) (bytes int) {
+	for _, entry := range entries {
+		bytes += recordHeader + len(entry)
+	}
+	return bytes
 }
 
 // takePast writes a piece of the hole that is being filled.
@@ -193,7 +213,8 @@ func (l *Logs) takePast(from cluster.Process, m *pastEntries) {
 		r.runs = slices.Insert(r.runs, i, r.newRun(m.first, m.after))
 		i++
 	}
-	r.runs[i-1].append(m.entries, r.durable, func() { s.unanswered, s.due = false, l.env.Now()+restoreEvery })
+	due := l.env.Now() + restoreEvery*time.Duration(min(sizeOf(m.entries), restoreBytes))/restoreBytes
+	r.runs[i-1].append(m.entries, r.durable, func() { s.unanswered, s.due = false, due })
 }
 
 // rest closes the files that were being filled, and joins the runs that have met.
