@@ -76,20 +76,22 @@ type Epoch struct {
 	Past []Past
 }
 
-// Owner says whose a durable file is: the cluster that wrote it, and its generation at the time. It is zero in
+// Owner says whose a durable file is: the node that wrote it, its cluster, and that one's generation at the time. It is zero in
 // a file of the format wire.Unowned.
 type Owner struct {
 	Cluster    uint64
 	Generation uint32
+	Node       NodeID
 }
 
-// Owner returns that of the files that are written under the revision.
-func (e *Epoch) Owner() Owner { return Owner{e.Cluster, e.Generation} }
+// Owner returns that of the files that a node writes under the revision.
+func (e *Epoch) Owner(node NodeID) Owner { return Owner{e.Cluster, e.Generation, node} }
 
 // Fields implements wire.Value.
 func (o *Owner) Fields(c *wire.Codec) {
 	wire.Fixed(c, &o.Cluster)
 	wire.Int(c, &o.Generation)
+	wire.String(c, &o.Node)
 }
 
 // Member is a node of the cluster.

@@ -47,7 +47,7 @@ func (d Disk) owner() cluster.Owner {
 	if d.logs == nil {
 		return cluster.Owner{}
 	}
-	return d.logs.epoch.Owner()
+	return d.logs.epoch.Owner(d.logs.board.Self.Node)
 }
 
 // place is where an entry lies in its segment.

@@ -152,7 +152,7 @@ func (c *Control) adopt(next *cluster.Epoch) {
 	}
 	c.reconsiderAbandoning(next)
 	c.epoch, c.steward = next, steward{adopted: now}
-	c.note(next.Owner())
+	c.note(next.Owner(c.board.Self.Node))
 	c.home = c.homeVoters()
 	c.council = c.takeSeat(councilState{})
 	var state councilState

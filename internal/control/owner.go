@@ -33,7 +33,7 @@ func (p *provenance) note(owner cluster.Owner) {
 // trace settles whose the disk is, or says why its files cannot be used together.
 func (c *Control) trace(files map[string]cluster.Owner) error {
 	const advice = "put this node's own files back, or empty its data folder and let it fetch all from the others"
-	c.note(c.epoch.Owner())
+	c.note(c.epoch.Owner(c.board.Self.Node))
 	witness, unowned := c.fs.PathJoin(c.dir, stateFile), ""
 	self := c.epoch.Member(c.board.Self.Node)
 	for _, path := range slices.Sorted(maps.Keys(files)) {
@@ -42,6 +42,8 @@ func (c *Control) trace(files map[string]cluster.Owner) error {
 		case owner.Cluster == 0:
 			unowned = path // It is taken to be whose the rest are.
 			continue
+		case owner.Node != c.board.Self.Node:
+			return fmt.Errorf("%s belongs to node %s; %s", path, owner.Node, advice)
 		case c.cluster == 0:
 			witness = path
 		case owner.Cluster != c.cluster:

@@ -81,6 +81,18 @@ func TestFilesOfAnotherClusterAreRefused(t *testing.T) {
 	}, coarse)
 }
 
+// Only that node's own entry says whether they have been abandoned.
+func TestFilesOfAnotherNodeAreRefused(t *testing.T) {
+	script(t, func(s *stage) {
+		s.abandonWest()
+		abandoned := s.west.disk
+		s.wipe(s.west)
+		s.within(20*time.Second, "all serve", s.allServe)
+		s.runFor(2 * time.Second)
+		s.expectRefused(s.central, s.central.disk.with(abandoned, storeFolder), "west's abandoned store")
+	}, coarse)
+}
+
 func TestClusterIsNotFoundedOnAnothersLog(t *testing.T) {
 	shape := plainShape()
 	shape.tick = 20 * ms
