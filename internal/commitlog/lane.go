@@ -44,6 +44,31 @@ func (v *voter) openLane(l cluster.Lane, former []*lane) *lane {
 	return opened
 }
 
+// bridge has the adjudicator's node open a lane of its own, if each lane to another site has lost one of its ends. A
+// revision mostly replaces those voters first, but the same losses may have cost the council its majority.
+func (v *voter) bridge(view *cluster.View) {
+	open := func(l cluster.Lane) bool { return view.Running(l.From) && view.Running(l.To) }
+	if len(v.crossings) == 0 || slices.ContainsFunc(v.crossings, open) {
+		return
+	}
+	for _, site := range view.Epoch.Quorum(v.others()) {
+		if i := slices.IndexFunc(site, view.Running); i >= 0 {
+			l := cluster.Lane{From: view.Self().Process, To: site[i]}
+			v.crossings, v.lanes = append(v.crossings, l), append(v.lanes, v.openLane(l, nil))
+		}
+	}
+}
+
+// others returns the voters of the other sites.
+func (v *voter) others() (voters []cluster.Process) {
+	for _, p := range v.peers {
+		if !v.isMate(p) {
+			voters = append(voters, p.Process)
+		}
+	}
+	return voters
+}
+
 // rewind takes a lane back to where its receiver is.
 func (v *voter) rewind(from *peer, m *gap, checkpoint clock.Timestamp) {
 	for _, l := range v.lanes {
@@ -146,6 +171,7 @@ func (v *voter) send(l *lane, entries []Entry, limit uint64, now time.Duration) 
 
 // receive takes what a lane has brought.
 func (v *voter) receive(from *peer, m *push, now time.Duration) {
+	from.sends = true // It may have opened a bridge.
 	if !v.takeSafely(&m.stretch) {
 		v.env.Send(from.Node, actor.CommitLog, &gap{progress: v.progress(now), pass: m.pass, wanted: v.next()})
 	}

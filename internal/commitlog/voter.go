@@ -24,6 +24,8 @@ type voter struct {
 	// lanes are those that begin here, and primaries all of the log's that are not spare.
 	lanes     []*lane
 	primaries []cluster.Lane
+	// crossings are all of the log's lanes between sites. Only the adjudicator's voter has them.
+	crossings []cluster.Lane
 
 	// voted is how far this process stands for the log: what it has synced, until it is sealed.
 	voted clock.Timestamp
@@ -81,6 +83,9 @@ func (r *replica) vote(self cluster.Process, epoch *cluster.Epoch, now time.Dura
 	for _, l := range epoch.Quorum(log.Voters).Lanes() {
 		if !l.Spare {
 			v.primaries = append(v.primaries, l)
+		}
+		if self == log.Adjudicator() && epoch.SiteOf(l.From.Node) != epoch.SiteOf(l.To.Node) {
+			v.crossings = append(v.crossings, l)
 		}
 		for _, end := range [...]cluster.Process{l.From, l.To} {
 			if end != self && epoch.SiteOf(l.From.Node) != epoch.SiteOf(l.To.Node) {
@@ -159,6 +164,9 @@ func (v *voter) flush(view *cluster.View, now time.Duration) time.Duration {
 		v.aloneSince = 0
 	} else if v.aloneSince == 0 {
 		v.aloneSince = now
+	}
+	if v.home.Sub(v.away) > spareLag {
+		v.bridge(view)
 	}
 	wait := idleWait
 	for _, l := range v.lanes {

@@ -91,7 +91,8 @@ func TestOneOfTwoVotingSitesCanBeAbandoned(t *testing.T) {
 	}
 }
 
-// West is away, and a seat in each other site restarts. The log's adjudicator and a quorum of its voters run on.
+// West is away, and a seat in each other site restarts. The log's adjudicator and a quorum of its voters run on,
+// although in one case each lane between the two sites has lost an end.
 func TestStatusNamesWhatAStuckCouncilWaitsFor(t *testing.T) {
 	for _, seat := range []int{0, 2} {
 		script(t, func(s *stage) {
@@ -105,10 +106,8 @@ func TestStatusNamesWhatAStuckCouncilWaitsFor(t *testing.T) {
 			s.runFor(5 * time.Second)
 			report := asked.report()
 			s.expect(report.Awaits != nil && report.Awaits.What == "site west", "the status waits for west: %s", report.Summary)
-			if seat == 2 {
-				s.commit(asked, credit(1))
-				s.expect(report.Health == status.Degraded, "it does not deny that the cluster commits: %s", report.Summary)
-			}
+			s.commit(asked, credit(1))
+			s.expect(report.Health == status.Degraded, "it does not deny that the cluster commits: %s", report.Summary)
 			s.insist(asked, s.site(2)...)
 			for _, m := range restarted {
 				s.commit(m, credit(1))
