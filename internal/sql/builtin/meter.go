@@ -2,7 +2,6 @@ package builtin
 
 import (
 	"io"
-	"regexp"
 	"regexp/syntax"
 	"strings"
 	"unicode/utf8"
@@ -36,7 +35,10 @@ func meterOf(f *Func) func(args []value, spend func(int)) value {
 	}
 	rehearse := func(flagsAt int, more string) func([]value, func(int)) value {
 		return func(args []value, spend func(int)) value {
-			meterRegexp(args, argOr(args, flagsAt, null).Text()+more, spend)
+			flags := argOr(args, flagsAt, null).Text() + more
+			if meterRegexp(args, flags, spend); f.Name != "regexp_like" {
+				meterGroups(args, flags, spend)
+			}
 			return null
 		}
 	}
@@ -102,6 +104,13 @@ func meterRegexp(args []value, flags string, spend func(int)) value {
 	}
 }
 
+// meterGroups pays for dividing the matches, whose search meterRegexp has paid for.
+func meterGroups(args []value, flags string, spend func(int)) {
+	if c, err := compilePaying(args[1].Text(), strings.ReplaceAll(flags, "g", ""), spend); err == nil && c.divided != nil {
+		_, _ = c.findAll(args[0].Text(), strings.Contains(flags, "g"), spend) // The call meets the same error.
+	}
+}
+
 type payingReader struct {
 	rest  string
 	step  int
@@ -128,14 +137,4 @@ func instructions(re *syntax.Regexp) int {
 		size += instructions(sub)
 	}
 	return size * max(re.Min, re.Max, 1)
-}
-
-// beyondStart compiles a regular expression for the rest of a text, where ^ does not match. It changes re.
-func beyondStart(re *syntax.Regexp) (*regexp.Regexp, error) {
-	for open := []*syntax.Regexp{re}; len(open) > 0; open = append(open[1:], open[0].Sub...) {
-		if open[0].Op == syntax.OpBeginText {
-			open[0].Op = syntax.OpNoMatch
-		}
-	}
-	return regexp.Compile(re.String())
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -30,14 +31,9 @@ func init() {
 		re, err := compile(args[1].Text(), argOr(args, 2, null).Text())
 		return types.NewBool(err == nil && re.MatchString(args[0].Text())), err
 	}, 2, text, text, text)
-	functions.addOptional("regexp_match", texts, withRegexp(func(re *regexp.Regexp, s string) value {
-		if groups := firstMatch(re, s); groups != nil {
-			return types.NewArray(groups)
-		}
-		return null
-	}), 2, text, text, text)
+	functions.addOptional("regexp_match", texts, withGroups(func(groups []value) value { return types.NewArray(groups) }), 2, text, text, text)
 	functions.addOptional("regexp_matches", texts, regexpMatches, 2, text, text, text)
-	functions.add("substring", text, withRegexp(func(re *regexp.Regexp, s string) value { return argOr(firstMatch(re, s), 0, null) }), text, text)
+	functions.add("substring", text, withGroups(func(groups []value) value { return groups[0] }), text, text)
 	functions.addAbsent("substring", text, text, text)
 	functions.addOptional("regexp_split_to_array", texts, regexpSplit, 2, text, text, text)
 	functions.addOptional("regexp_split_to_table", text, unnested(regexpSplit), 2, text, text, text)
@@ -51,12 +47,13 @@ const (
 	// maxRegexpSize bounds the product of a pattern's instructions and groups. A search may have a thread at
 	// each instruction, and each thread has the bounds of all groups.
 	maxRegexpSize = 1 << 20
-	// Only patterns up to maxKeptSize, in instructions and in bytes, are kept for the next call.
+	// Only patterns up to maxKeptSize, in instructions and in bytes, are kept for the next call. Their classes
+	// may take 16 times as much.
 	maxKeptSize = 16 << 10
 )
 
 var errComplexRegexp = pgerr.New(pgerr.LimitExceeded, "the regular expression is too complex: the limits are %d KiB, "+
-	"and %d instructions, counted once for each group", maxPatternBytes>>10, maxRegexpSize)
+	"about 200 classes of letters, and %d instructions, counted once for each group", maxPatternBytes>>10, maxRegexpSize)
 
 type compiled struct {
 	pattern, flags string
@@ -65,6 +62,8 @@ type compiled struct {
 	size        int
 	// unsure says that Go may match another part of a text than PostgreSQL does.
 	unsure bool
+	// divided is set if Go may find other groups in a match: see regexpgroups.go.
+	divided *syntax.Regexp
 }
 
 // recentRegexps spares a scan from compiling its pattern for every row.
@@ -74,10 +73,11 @@ var recentRegexps [64]atomic.Pointer[compiled]
 // differently: back references, word boundaries, and all (?…) but (?:…) and a leading (?i).
 var unusualSyntax = regexp.MustCompile(`(?s)^\(\?i\)|\(\?:|(\\[0-9bBceEmMpPQuUyYzZ]|\(\?|\[\[:[<>]:|\[\[[.=])|\\.`)
 
-var lazyQuantifier = regexp.MustCompile(`(?:^|[^\\(])[*+?}]\?`)
+// unpaid is for a call, whose Meter has paid for it.
+func unpaid(int) {}
 
 func compile(pattern, flags string) (*regexp.Regexp, error) {
-	c, err := compilePaying(pattern, flags, func(int) {})
+	c, err := compilePaying(pattern, flags, unpaid)
 	if err != nil {
 		return nil, err
 	}
@@ -110,8 +110,12 @@ func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 			return nil, pgerr.New(pgerr.NotSupported, "%s in a regular expression is not supported", match[1])
 		}
 	}
+	whole, further, err := spellOut(pattern, prefix == "(?is)" || strings.HasPrefix(pattern, "(?i)"), spend)
+	if err != nil {
+		return nil, err
+	}
 	// Alone first, since after the prefix a leading * would have something to repeat.
-	if _, err := syntax.Parse(pattern, syntax.Perl); err != nil {
+	if _, err := syntax.Parse(whole, syntax.Perl); err != nil {
 		reason := err.Error()
 		if parseErr, ok := errors.AsType[*syntax.Error](err); ok {
 			reason = parseErr.Code.String()
@@ -119,43 +123,46 @@ func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 		return nil, pgerr.New("2201B", "invalid regular expression: %s", reason)
 	}
 	c := &compiled{pattern: pattern, flags: flags}
-	tree, err := syntax.Parse(prefix+pattern, syntax.Perl)
+	tree, err := syntax.Parse(prefix+whole, syntax.Perl)
 	if err == nil {
 		c.size = instructions(tree)
 		if c.size*(1+tree.MaxCap()) > maxRegexpSize {
 			return nil, errComplexRegexp
 		}
 		spend(compileStep * c.size)
-		c.further, err = beyondStart(tree)
+		c.further, err = regexp.Compile(prefix + further)
 	}
 	if err == nil {
-		c.re, err = regexp.Compile(prefix + pattern)
+		c.re, err = regexp.Compile(prefix + whole)
 	}
 	if err != nil {
 		return nil, pgerr.New("2201B", "invalid regular expression: %v", err)
 	}
-	if !lazyQuantifier.MatchString(pattern) {
+	if hasPart(tree, func(re *syntax.Regexp) bool { return repeats(re) && re.Flags&syntax.NonGreedy != 0 }) {
+		c.unsure = !lazyAlike(tree)
+	} else {
 		c.re.Longest()
 		c.further.Longest()
-	} else {
-		c.unsure = !lazyAlike(tree)
+		if !groupsAlike(tree) {
+			c.divided = tree
+		}
 	}
-	if max(c.size, len(pattern)) <= maxKeptSize {
+	if max(c.size, len(pattern), len(whole)/16) <= maxKeptSize {
 		slot.Store(c)
 	}
 	return c, nil
 }
 
 // compileToLocate is compile for a function that shows what has matched, and not only whether.
-func compileToLocate(pattern, flags string) (*regexp.Regexp, error) {
-	c, err := compilePaying(pattern, flags, func(int) {})
+func compileToLocate(pattern, flags string) (*compiled, error) {
+	c, err := compilePaying(pattern, flags, unpaid)
 	if err != nil {
 		return nil, err
 	}
 	if c.unsure {
 		return nil, pgerr.New(pgerr.NotSupported, "this mix of non-greedy quantifiers with others in a regular expression is not supported")
 	}
-	return c.re, nil
+	return c, nil
 }
 
 // lazyAlike reports whether a pattern with non-greedy quantifiers matches the same in Go as in PostgreSQL.
@@ -170,32 +177,30 @@ func lazyAlike(tree *syntax.Regexp) bool {
 			return false
 		case syntax.OpStar, syntax.OpPlus, syntax.OpQuest, syntax.OpRepeat:
 			lazy, fixed := re.Flags&syntax.NonGreedy != 0, re.Op == syntax.OpRepeat && re.Min == re.Max
-			single := len(re.Sub[0].Sub) == 0 && (re.Sub[0].Op != syntax.OpLiteral || len(re.Sub[0].Rune) == 1)
-			return single && (lazy != fixed || anchored && !lazy)
+			return isOneCharacter(re.Sub[0]) && (lazy != fixed || anchored && !lazy)
 		}
 		return !slices.ContainsFunc(re.Sub, func(sub *syntax.Regexp) bool { return !alike(sub) })
 	}
 	return alike(tree)
 }
 
-// withRegexp lifts a function of a string, a pattern and optional flags.
-func withRegexp(f func(re *regexp.Regexp, s string) value) naryCode {
+// withGroups makes a function of a string, a pattern and optional flags from one of the first match's groups.
+func withGroups(f func(groups []value) value) naryCode {
 	return func(_ Env, args []value) (value, error) {
-		re, err := compileToLocate(args[1].Text(), argOr(args, 2, null).Text())
+		c, err := compileToLocate(args[1].Text(), argOr(args, 2, null).Text())
 		if err != nil {
 			return null, err
 		}
-		return f(re, args[0].Text()), nil
+		if bounds := c.find(args[0].Text(), 0, unpaid); bounds != nil {
+			return f(groupsOf(args[0].Text(), bounds)), nil
+		}
+		return null, nil
 	}
 }
 
-// firstMatch returns the groups, or the whole match if the pattern has none.
-func firstMatch(re *regexp.Regexp, s string) []value {
-	return groupsOf(re, s, re.FindStringSubmatchIndex(s))
-}
-
-func groupsOf(re *regexp.Regexp, s string, bounds []int) (groups []value) {
-	for i := min(2, 2*re.NumSubexp()); i < len(bounds); i += 2 {
+// groupsOf returns the groups, or the whole match if the pattern has none.
+func groupsOf(s string, bounds []int) (groups []value) {
+	for i := min(2, len(bounds)-2); i < len(bounds); i += 2 {
 		groups = append(groups, null)
 		if bounds[i] >= 0 {
 			groups[len(groups)-1] = types.NewText(s[bounds[i]:bounds[i+1]])
@@ -209,56 +214,82 @@ func maxMatches(groups int) int { return types.MaxSize / 2 / (48 + 16*groups) }
 
 var errManyMatches = pgerr.New(pgerr.LimitExceeded, "the matches of a regular expression would take more than the limit of %d MiB", types.MaxSize/2>>20)
 
-// findAll returns the bounds of the first match and its groups, or of all if limit is -1.
-func findAll(re *regexp.Regexp, s string, limit int) ([][]int, error) {
-	most := maxMatches(re.NumSubexp())
-	if limit < 0 {
-		limit = most + 1
+// find returns the bounds of the first match that begins at from or later, and of its groups, or nil.
+func (c *compiled) find(s string, from int, spend func(int)) []int {
+	re := c.re
+	if from > 0 {
+		re = c.further
 	}
-	matches := re.FindAllStringSubmatchIndex(s, limit)
-	if len(matches) > most {
-		return nil, errManyMatches
+	bounds := re.FindStringSubmatchIndex(s[from:])
+	for i := range bounds {
+		if c.divided != nil && i >= 2 {
+			bounds[i] = -1
+		} else if bounds[i] >= 0 {
+			bounds[i] += from
+		}
+	}
+	if bounds != nil && c.divided != nil {
+		(&division{s, bounds, spend}).divide(c.divided, bounds[0], bounds[1])
+	}
+	return bounds
+}
+
+// findAll is find for the first match, or for all. Unlike Go's own, it keeps an empty match that follows another.
+func (c *compiled) findAll(s string, global bool, spend func(int)) (matches [][]int, err error) {
+	for from := 0; from <= len(s) && (global || matches == nil); {
+		bounds := c.find(s, from, spend)
+		if bounds == nil {
+			break
+		}
+		if matches = append(matches, bounds); len(matches) > maxMatches(c.re.NumSubexp()) {
+			return nil, errManyMatches
+		}
+		if from = bounds[1]; from == bounds[0] {
+			_, size := utf8.DecodeRuneInString(s[from:])
+			from += max(size, 1)
+		}
 	}
 	return matches, nil
 }
 
 func regexpSplit(_ Env, args []value) (value, error) {
-	re, err := compile(args[1].Text(), argOr(args, 2, null).Text())
+	c, err := compileToLocate(args[1].Text(), argOr(args, 2, null).Text())
 	if err != nil {
 		return null, err
 	}
-	if args[0].Text() == "" {
-		return textArray([]string{""}), nil
+	s := args[0].Text()
+	matches, err := c.findAll(s, true, unpaid)
+	if err != nil {
+		return null, err
 	}
-	most := maxMatches(re.NumSubexp())
-	parts := re.Split(args[0].Text(), most+1)
-	if len(parts) >= most {
-		return null, errManyMatches
+	var parts []string
+	done := 0
+	for _, match := range matches {
+		// An empty match splits nothing off at either end, nor right after another match.
+		if match[0] < len(s) && match[1] > done {
+			parts, done = append(parts, s[done:match[0]]), match[1]
+		}
 	}
-	return textArray(parts), nil
+	return textArray(append(parts, s[done:])), nil
 }
 
-// compileGlobal is compile for a function that takes the flag g. limit is how many matches it wants, or -1.
-func compileGlobal(pattern, flags string) (re *regexp.Regexp, limit int, err error) {
-	limit = 1
-	if strings.Contains(flags, "g") {
-		limit = -1
-	}
-	re, err = compileToLocate(pattern, strings.ReplaceAll(flags, "g", ""))
-	return re, limit, err
+// compileGlobal is compileToLocate for a function that takes the flag g.
+func compileGlobal(pattern, flags string) (c *compiled, global bool, err error) {
+	c, err = compileToLocate(pattern, strings.ReplaceAll(flags, "g", ""))
+	return c, strings.Contains(flags, "g"), err
 }
 
 func regexpMatches(_ Env, args []value, emit func(value) error) error {
-	re, limit, err := compileGlobal(args[1].Text(), argOr(args, 2, null).Text())
+	c, global, err := compileGlobal(args[1].Text(), argOr(args, 2, null).Text())
 	if err != nil {
 		return err
 	}
 	s := args[0].Text()
-	matches, err := findAll(re, s, limit)
+	matches, err := c.findAll(s, global, unpaid)
 	if err != nil {
 		return err
 	}
-	return emitAll(matches, func(bounds []int) value { return types.NewArray(groupsOf(re, s, bounds)) }, emit)
+	return emitAll(matches, func(bounds []int) value { return types.NewArray(groupsOf(s, bounds)) }, emit)
 }
 
 var replacementSyntax = strings.NewReplacer(`$`, `$$`, `\\`, `\`, `\&`, `${0}`, `\1`, `${1}`, `\2`, `${2}`, `\3`, `${3}`,
@@ -266,13 +297,13 @@ var replacementSyntax = strings.NewReplacer(`$`, `$$`, `\\`, `\`, `\&`, `${0}`, 
 
 func regexpReplace(_ Env, args []value) (value, error) {
 	s := args[0].Text()
-	re, limit, err := compileGlobal(args[1].Text(), argOr(args, 3, null).Text())
+	c, global, err := compileGlobal(args[1].Text(), argOr(args, 3, null).Text())
 	if err != nil {
 		return null, err
 	}
 	template := replacementSyntax.Replace(args[2].Text())
 	references := strings.Count(template, "${")
-	matches, err := findAll(re, s, limit)
+	matches, err := c.findAll(s, global, unpaid)
 	if err != nil {
 		return null, err
 	}
@@ -282,31 +313,7 @@ func regexpReplace(_ Env, args []value) (value, error) {
 		if err := checkLen(len(out) + len(template) + references*(match[1]-match[0])); err != nil {
 			return null, err
 		}
-		out, done = re.ExpandString(append(out, s[done:match[0]]...), template, s, match), match[1]
+		out, done = c.re.ExpandString(append(out, s[done:match[0]]...), template, s, match), match[1]
 	}
 	return types.NewText(string(out) + s[done:]), nil
 }
-
-// similarToRegexp rewrites the pattern of SIMILAR TO.
-func similarToRegexp(_ Env, args []value) (value, error) {
-	escape := argOr(args, 1, types.NewText(`\`)).Text()
-	var out strings.Builder
-	escaped, inBrackets := false, false
-	for _, r := range args[0].Text() {
-		c := string(r)
-		switch rewritten, special := similarSyntax[r]; {
-		case escaped:
-			c, escaped = `\`+c, false
-		case c == escape:
-			c, escaped = "", true
-		case special && (!inBrackets || r == '\\'):
-			c = rewritten
-		default:
-			inBrackets = r == '[' || inBrackets && r != ']'
-		}
-		out.WriteString(c)
-	}
-	return types.NewText("^(?:" + out.String() + ")$"), checkEscape(escape)
-}
-
-var similarSyntax = map[rune]string{'%': ".*", '_': ".", '(': "(?:", '\\': `\\`, '.': `\.`, '^': `\^`, '$': `\$`}
