@@ -125,7 +125,7 @@ func castAsFunction(name string, args []typ) *Func {
 		return nil
 	}
 	conversion, ok := Cast(args[0], to, Explicit)
-	if !ok {
+	if !ok || args[0] == types.Record { // name(row) would be taken for row.name
 		return nil
 	}
 	f := &Func{Name: name, Args: []typ{to}, Result: to, Strict: true}

@@ -291,6 +291,9 @@ func (u *Unit) typeCast(c *pg.TypeCast, s *scope) (e *expr) {
 	var to types.Type
 	u.at(c.TypeName.Location, func() { to = u.TypeOf(c.TypeName) })
 	if list := c.Arg.GetAArrayExpr(); list != nil && to.IsArray() {
+		if slices.ContainsFunc(list.Elements, func(n *pg.Node) bool { return n.GetAArrayExpr() != nil }) {
+			fail.Unsupported("a multidimensional array")
+		}
 		elems := u.exprs(list.Elements, s)
 		for i, elem := range elems {
 			if elem.typ.IsArray() {

@@ -130,6 +130,9 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 	if err := checkText(s); err != nil {
 		return Null, err
 	}
+	if t == Void {
+		return NewText(""), nil
+	}
 	switch kind {
 	case KindBool:
 		return parseBool(s)

@@ -1,0 +1,15 @@
+# `regexp_replace('abc', 'b*', '-', 'g')` left out a match
+
+- **Kind:** wrong answer
+- **State:** mended
+- **Test:** `TestScripts/regexps.txt` in `internal/sql/sqltest`
+
+**How it showed.** It gave `-a-c-` for `-a--c-`.
+
+**Cause.** Go drops an empty match that follows another match.
+
+**Fix.** `findAll` searches match by match, by PostgreSQL's rule.
+
+**Cost.** None.
+
+**Repair.** As for [the classes](regexp-classes-know-only-ascii.md), where a pattern with `g` can match the empty text.
