@@ -58,8 +58,10 @@ func newNode() *cobra.Command {
 	return cmd
 }
 
+// newLogger also makes it the default, which the SQL engine uses.
 func newLogger(level slog.Level) *slog.Logger {
-	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+	slog.SetDefault(node.NewLogger(os.Stderr, level))
+	return slog.Default()
 }
 
 func newLabNode() *cobra.Command {

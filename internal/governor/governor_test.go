@@ -12,15 +12,18 @@ import (
 	"tidewater/internal/pgerr"
 )
 
-func (s *slots) awaitWaiters(n int) {
+func (s *Pool) awaitWaiters(n int) {
 	for waiting := -1; waiting != n; runtime.Gosched() {
 		s.mu.Lock()
-		waiting = len(s.waiting)
+		waiting = 0
+		for _, r := range s.turns {
+			waiting += len(r.waiting)
+		}
 		s.mu.Unlock()
 	}
 }
 
-// fill takes every slot until the test ends.
+// fill takes every slot until the test ends. They are all of one role, to which no lease that runs out gives another.
 func fill(t *testing.T) []Task {
 	holders := make([]Task, Slots)
 	for i := range holders {
@@ -47,8 +50,8 @@ func TestLongTasksLeaveProcessorsFree(t *testing.T) {
 			}
 		})
 	}
-	if tasks.Wait(); most.Load() > 0 || sliced.free != Slots {
-		t.Errorf("%d tasks ran in %d slots, and %d are free", most.Load(), Slots, sliced.free)
+	if tasks.Wait(); most.Load() > 0 || len(sliced.leased) > 0 {
+		t.Errorf("%d tasks ran in %d slots, and %d are free", most.Load(), Slots, Slots-len(sliced.leased))
 	}
 }
 
@@ -65,8 +68,48 @@ func TestSmallAndCancelledTasksNeverWait(t *testing.T) {
 		sliced.awaitWaiters(1)
 		cancel()
 	}()
-	if _ = task.Spend(longAfter); task.in != nil {
+	if _ = task.Spend(longAfter); task.slot != nil {
 		t.Error("a cancelled task has a slot")
+	}
+}
+
+func TestTaskThatOverrunsKeepsOnlyItsOwnRoleWaiting(t *testing.T) {
+	holders := fill(t)
+	var own, other Task
+	other.SetRole("other")
+	if err := other.Spend(longAfter); err != nil {
+		t.Errorf("another role got %v", err)
+	}
+	other.End()
+
+	defer func(was time.Duration) { maxSlotWait = was }(maxSlotWait)
+	maxSlotWait = 100 * time.Millisecond
+	if err := own.Spend(longAfter); err == nil || pgerr.From(err).Code != pgerr.Overloaded {
+		t.Errorf("their own role got %v", err)
+	}
+	holders[0].End()
+	if err := own.Spend(longAfter); err != nil {
+		t.Errorf("once one had ended, their own role got %v", err)
+	}
+	own.End()
+}
+
+func TestRolesTakeTurnsAtAPool(t *testing.T) {
+	pool := NewPool("test", 1, 1, 0)
+	held, _ := pool.Take(Caller{Role: "a"}, 0)
+	var order []string
+	var callers sync.WaitGroup
+	for i, role := range []string{"a", "a", "a", "b", "b"} {
+		callers.Go(func() {
+			slot, _ := pool.Take(Caller{Role: role}, 0)
+			order = append(order, role)
+			slot.Give()
+		})
+		pool.awaitWaiters(i + 1)
+	}
+	held.Give()
+	if callers.Wait(); !slices.Equal(order, []string{"a", "b", "a", "b", "a"}) || len(pool.roles) > 0 {
+		t.Errorf("they ran in the order %v, and %d roles are remembered", order, len(pool.roles))
 	}
 }
 

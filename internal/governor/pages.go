@@ -17,11 +17,12 @@ var (
 	pagesRead     atomic.Uint64
 )
 
-// ServePage makes a page for a long scan, perhaps of another node. It goes ahead of the statements, which
-// get the slot between one page and the next.
+// ServePage makes a page for a long scan, perhaps of another node. Pages take turns with the statements of each
+// role. One that gets no slot in time is made all the same.
 func ServePage(serve func()) {
-	sliced.take(nil, 0)
-	defer sliced.give()
+	if slot, err := sliced.Take(Caller{}, 0); err == nil {
+		defer slot.Give()
+	}
 	serve()
 }
 

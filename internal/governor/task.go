@@ -23,6 +23,8 @@ const (
 	veteran = 100 * time.Millisecond
 	// unbroken is work that is too long to keep a slot for, if it cannot be interrupted.
 	unbroken = 20 * time.Millisecond
+	// slotLease is by the clock. It ends the turn of a task whose estimate of its work was far too low.
+	slotLease = 500 * time.Millisecond
 	// checkHeapEvery is how much work is done between looks at the heap. No work fills a byte a nanosecond for long.
 	checkHeapEvery = 8 * time.Millisecond
 )
@@ -30,20 +32,22 @@ const (
 // Slots is how many tasks run at a time. A quarter of the processors, and at least one, is kept free.
 var Slots = max(runtime.GOMAXPROCS(0)-max(runtime.GOMAXPROCS(0)/4, 1), 1)
 
-var sliced, uninterrupted = &slots{free: Slots}, &slots{free: max(Slots/2, 1)}
+var (
+	sliced        = NewPool("run", Slots, Slots, slotLease)
+	uninterrupted = NewPool("make a long call", max(Slots/2, 1), max(Slots/2, 1), slotLease)
+)
 
 // Task is the work of one request. It belongs to one goroutine at a time. A nil Task is not governed.
 type Task struct {
 	// done is all its work so far. At dueAt it must next get a slot, and at heapDueAt look at the heap.
 	done, dueAt, heapDueAt time.Duration
-	// in is where it has a slot, or nil.
-	in *slots
-	// cancelled ends any wait for one.
-	cancelled <-chan struct{}
+	// slot is nil if it has none.
+	slot   *Slot
+	caller Caller
 }
 
 // Spend comes before some work. It waits for a slot if that is due, unless the request is cancelled. Its error
-// says that the node is out of memory.
+// says that the node is out of memory, or that no slot came in time.
 func (t *Task) Spend(work time.Duration) error {
 	if t == nil {
 		return nil
@@ -55,7 +59,10 @@ func (t *Task) Spend(work time.Duration) error {
 	if work > unbroken {
 		wanted = uninterrupted
 	}
-	t.takeTurn(wanted, min(t.done-work, veteran))
+	// The caller finds out for itself that it is cancelled, and why.
+	if err := t.takeTurn(wanted, min(t.done-work, veteran)); err != nil && err != errCancelled {
+		return err
+	}
 	if t.dueAt = t.done + slice; wanted == uninterrupted {
 		t.dueAt = t.done
 	}
@@ -66,36 +73,46 @@ func (t *Task) Spend(work time.Duration) error {
 	return CheckHeap()
 }
 
-func (t *Task) takeTurn(wanted *slots, rank time.Duration) {
-	if t.in == wanted && !wanted.wantedBy(rank) {
+func (t *Task) takeTurn(wanted *Pool, rank time.Duration) (err error) {
+	if t.slot != nil && t.slot.pool == wanted && t.slot.renew(rank) {
 		runtime.Gosched() // Small requests may be using the other processors, and waiting for this one.
-		return
+		return nil
 	}
 	t.Pause()
-	if wanted.take(t.cancelled, rank) {
-		t.in = wanted
-	}
+	t.slot, err = wanted.Take(t.caller, rank)
+	return err
 }
+
+// Caller returns whom the task is for.
+func (t *Task) Caller() Caller {
+	if t == nil {
+		return Caller{}
+	}
+	return t.caller
+}
+
+// SetRole says whose share the task's slots count against.
+func (t *Task) SetRole(role string) { t.caller.Role = role }
 
 // Pause must come before the task waits for anything that may take long, such as a client or another node.
 func (t *Task) Pause() {
-	if t != nil && t.in != nil {
-		t.in.give()
-		t.in, t.dueAt = nil, t.done+resumeFree
+	if t != nil && t.slot != nil {
+		t.slot.Give()
+		t.slot, t.dueAt = nil, t.done+resumeFree
 	}
 }
 
 // End readies the Task for another request.
 func (t *Task) End() {
 	t.Pause()
-	*t = Task{cancelled: t.cancelled}
+	*t = Task{caller: t.caller}
 }
 
 type taskKey struct{}
 
 // Attach returns a context in which Pause finds the task. Its end cancels the task's waits.
 func (t *Task) Attach(ctx context.Context) context.Context {
-	t.cancelled = ctx.Done()
+	t.caller.Cancelled = ctx.Done()
 	return context.WithValue(ctx, taskKey{}, t)
 }
 

@@ -27,6 +27,9 @@ func workOf(f *Func) func(args []value) int {
 		return func(args []value) int { return args[0].Size() * int(max(0, argOr(elementsOf(args[1]), 0, null).Int())) }
 	case "array_length", "array_lower", "array_upper", "cardinality", "jsonb_array_length", "jsonb_typeof", "->", "#>":
 		return nil
+	case "array_position", "array_remove":
+		// A comparison may go through all of the value that is looked for, however small the element.
+		return func(args []value) int { return totalSize(args) + len(elementsOf(args[0]))*args[1].Size()/4 }
 	case "repeat":
 		return func(args []value) int { return len(args[0].Text()) * int(args[1].Int()) }
 	case "lpad", "rpad":

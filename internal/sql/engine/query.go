@@ -226,7 +226,7 @@ func (p *Plan) compile(q *Query) {
 	case n.GetExplainStmt() != nil:
 		analyzed = p.compileExplain(source, n.GetExplainStmt())
 	case n.GetDoStmt() != nil:
-		def := &catalog.Function{Language: "plpgsql", Volatility: "volatile", Results: []catalog.Param{{Type: types.Void}}}
+		def := &catalog.Function{Language: "plpgsql", Volatility: "volatile", Owner: source.Author, Results: []catalog.Param{{Type: types.Void}}}
 		ddl.ApplyOptions(def, n.GetDoStmt().Args, p.schema.Schema)
 		p.unit, p.body = p.schema.Verify(def)
 		p.tag.Command = "DO"

@@ -6,6 +6,7 @@
 package fail
 
 import (
+	"fmt"
 	"log/slog"
 	"runtime/debug"
 
@@ -56,7 +57,7 @@ func Catch(err *error) {
 	case raised:
 		*err = r.err
 	default:
-		slog.Error("a statement met a bug in the SQL engine", "panic", r, "stack", string(debug.Stack()))
+		slog.Error("a statement met a bug in the SQL engine", "panic", fmt.Sprintf("%.1000v", r), "stack", string(debug.Stack()))
 		*err = pgerr.New(pgerr.Internal, "internal error: %v; the node's log has the details", r)
 	}
 }

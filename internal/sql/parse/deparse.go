@@ -50,7 +50,7 @@ func isOperation(n *pg.Node) bool {
 // deparse returns the library's text, or "" if it has none.
 func deparse(expr *pg.Node) (string, error) {
 	// The deparser insists on a tree with its own version, which only the parser knows.
-	tree, _, err := parseTree("SELECT 1")
+	tree, _, err := Parser{}.parseTree("SELECT 1")
 	if err != nil {
 		return "", err
 	}

@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/governor"
 	"tidewater/internal/pgerr"
 )
 
@@ -23,16 +24,33 @@ type Statement struct {
 	Source string
 	// Memory is about how many bytes it takes, as its share of the whole query's.
 	Memory int
+	// Author is the role for which it was parsed. Any text inside it is parsed in that one's turn too.
+	Author string
 	// Lifted is set on a template, whose parameters stand for literals.
 	Lifted bool
 }
 
+// Parser parses for one caller. Roles take turns at the children, so that one's texts keep only its own waiting.
+type Parser struct{ caller governor.Caller }
+
+// For returns the Parser for text that a caller has written.
+func For(caller governor.Caller) Parser { return Parser{caller} }
+
+// Parse is Parser.Parse, for text that the node has made.
+func Parse(text string) ([]*Statement, error) { return Parser{}.Parse(text) }
+
+// One is Parser.One, for text that the node has made.
+func One(text string) (*Statement, error) { return Parser{}.One(text) }
+
+// Expr is Parser.Expr, for text that Deparse wrote.
+func Expr(text string) (*pg.Node, error) { return Parser{}.Expr(text) }
+
 // Parse returns the statements of a query, of which there may be none.
-func Parse(text string) ([]*Statement, error) {
+func (p Parser) Parse(text string) ([]*Statement, error) {
 	if !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
 		return nil, pgerr.New("22021", `invalid byte sequence for encoding "UTF8"`)
 	}
-	tree, memory, err := parseTree(text)
+	tree, memory, err := p.parseTree(text)
 	if err != nil {
 		return nil, err
 	}
@@ -42,14 +60,14 @@ func Parse(text string) ([]*Statement, error) {
 		if raw.StmtLen > 0 {
 			own = own[:raw.StmtLen]
 		}
-		statements[i] = &Statement{Node: raw.Stmt, Text: strings.TrimSpace(own), Source: text, Memory: memory / len(statements)}
+		statements[i] = &Statement{Node: raw.Stmt, Text: strings.TrimSpace(own), Source: text, Author: p.caller.Role, Memory: memory / len(statements)}
 	}
 	return statements, nil
 }
 
 // One parses text that must be exactly one statement.
-func One(text string) (*Statement, error) {
-	statements, err := Parse(text)
+func (p Parser) One(text string) (*Statement, error) {
+	statements, err := p.Parse(text)
 	if err != nil {
 		return nil, err
 	}
@@ -59,9 +77,9 @@ func One(text string) (*Statement, error) {
 	return statements[0], nil
 }
 
-// Expr parses an expression that Deparse wrote.
-func Expr(text string) (*pg.Node, error) {
-	s, err := One("SELECT " + text)
+// Expr parses an expression.
+func (p Parser) Expr(text string) (*pg.Node, error) {
+	s, err := p.One("SELECT " + text)
 	if err != nil {
 		return nil, err
 	}

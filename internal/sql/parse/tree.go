@@ -34,11 +34,11 @@ func treeMemory(encodedBytes, textBytes int) int {
 }
 
 // parseTree returns the tree of a text, and about how much memory that takes.
-func parseTree(text string) (tree *pg.ParseResult, memory int, err error) {
+func (p Parser) parseTree(text string) (tree *pg.ParseResult, memory int, err error) {
 	if len(text) > MaxBytes {
 		return nil, 0, pgerr.New(pgerr.LimitExceeded, "the query has %d bytes, and the limit is %d; use COPY or parameters", len(text), MaxBytes)
 	}
-	encoded, err := child.Parse(text, treeLimit(len(text)))
+	encoded, err := child.Parse(p.caller, text, treeLimit(len(text)))
 	if err != nil {
 		return nil, 0, clientError(err)
 	}
@@ -53,6 +53,9 @@ var errTooComplex = pgerr.New(pgerr.LimitExceeded,
 	"the query is nested too deeply, or is too complex to parse: the limits are about %d levels, and 2 million tokens; use COPY, or split it", MaxDepth/2)
 
 func clientError(err error) error {
+	if _, gotNoTurn := errors.AsType[*pgerr.Error](err); gotNoTurn {
+		return err
+	}
 	if errors.Is(err, child.ErrUnavailable) {
 		return pgerr.New(pgerr.Overloaded, "this node cannot parse the query: %v; retry after a pause", err)
 	}

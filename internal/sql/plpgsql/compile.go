@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/governor"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -127,8 +128,11 @@ func deferred[T any](compile func() func(*exec.Frame) T) (run func(*exec.Frame) 
 	return run
 }
 
-func parseSQL(text string) *parse.Statement {
-	statement, err := parse.One(text)
+// parser makes the function's text wait with its owner's.
+func (c *compiler) parser() parse.Parser { return parse.For(governor.Caller{Role: c.def.Owner}) }
+
+func (c *compiler) parseSQL(text string) *parse.Statement {
+	statement, err := c.parser().One(text)
 	if err != nil {
 		e := *pgerr.From(err)
 		e.Position, e.Detail = 0, "In the function's text: "+text
@@ -142,7 +146,7 @@ func (c *compiler) value(text string, to types.Type) (exec.Expr, types.Type) {
 	if strings.TrimSpace(text) == "" {
 		fail.With(parse.SyntaxError, "missing expression at or near %q", c.peek().Text)
 	}
-	statement := parseSQL("SELECT " + text)
+	statement := c.parseSQL("SELECT " + text)
 	if c.late {
 		value := c.lateValue(statement, to)
 		return func(f *exec.Frame) types.Value {
@@ -159,7 +163,7 @@ func (c *compiler) value(text string, to types.Type) (exec.Expr, types.Type) {
 // anyValue compiles an expression of whatever type.
 func (c *compiler) anyValue(text string) argument {
 	if c.late {
-		return c.lateValue(parseSQL("SELECT "+text), types.Type{})
+		return c.lateValue(c.parseSQL("SELECT "+text), types.Type{})
 	}
 	value, t := c.value(text, types.Type{})
 	return func(f *exec.Frame) (types.Value, types.Type) { return value(f), t }

@@ -71,7 +71,7 @@ func (c *compiler) anyStatement() action {
 		a = c.closeStatement()
 	case c.at("create", "alter", "drop", "truncate", "grant", "revoke", "comment", "reassign"):
 		c.requireLate()
-		a = c.discard(parseSQL(c.textUntil(";")), false)
+		a = c.discard(c.parseSQL(c.textUntil(";")), false)
 	case c.at("commit", "rollback"):
 		fail.Unsupported("ending a transaction inside a function")
 	default:
@@ -325,7 +325,7 @@ func (c *compiler) queryLoop(l *loop) action {
 	if c.late || c.at("execute") {
 		return c.lateLoop(l, targets, c.queryUntil("loop"))
 	}
-	source, found := parseSQL(c.textUntil("loop")), c.found
+	source, found := c.parseSQL(c.textUntil("loop")), c.found
 	ending, turned := c.unit.NewSlots(1), c.unit.NewSlots(1)
 	return deferred(func() func(*exec.Frame) signal {
 		s := c.statement(source)

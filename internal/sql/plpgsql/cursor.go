@@ -42,7 +42,7 @@ func (c *compiler) declareCursor(name string) action {
 		if !c.accept("is") {
 			c.expect("for")
 		}
-		cv.query = c.lateStatement(parseSQL(c.textUntil(";")))
+		cv.query = c.lateStatement(c.parseSQL(c.textUntil(";")))
 		c.leave()
 	}
 	c.expect(";")
@@ -146,7 +146,7 @@ func (c *compiler) queryUntil(end string) producer {
 	if c.accept("execute") {
 		return c.executeUntil(end)
 	}
-	return c.lateStatement(parseSQL(c.textUntil(end)))
+	return c.lateStatement(c.parseSQL(c.textUntil(end)))
 }
 
 func (v *variable) open(f *exec.Frame) *cursor {

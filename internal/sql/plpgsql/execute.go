@@ -63,7 +63,7 @@ func (c *compiler) dynamic(command exec.Expr, args []argument) producer {
 		}
 		f.Spend(compileWork + parseWorkPerByte*len(text.Text()))
 		r := new(result)
-		for _, source := range fail.Must(parse.Parse(text.Text())) {
+		for _, source := range fail.Must(parse.For(f.Task.Caller()).Parse(text.Text())) {
 			r = names.lateStatement(source)(f, limit)
 		}
 		return r

@@ -13,7 +13,7 @@ import (
 // sqlStatement compiles PERFORM, or SQL with or without INTO.
 func (c *compiler) sqlStatement() action {
 	if c.accept("perform") {
-		return c.discard(parseSQL("SELECT "+c.textUntil(";")), true)
+		return c.discard(c.parseSQL("SELECT "+c.textUntil(";")), true)
 	}
 	var text string
 	var targets []*variable
@@ -31,9 +31,9 @@ func (c *compiler) sqlStatement() action {
 		}
 	}
 	if targets == nil {
-		return c.discard(parseSQL(text), false)
+		return c.discard(c.parseSQL(text), false)
 	}
-	return c.query(parseSQL(text), targets, strict)
+	return c.query(c.parseSQL(text), targets, strict)
 }
 
 // counted runs a statement, and sets FOUND and the row count.
@@ -164,7 +164,7 @@ func (c *compiler) returnStatement() action {
 		if c.late || c.at("execute") {
 			return c.counted(c.lateYield(c.queryUntil(";"), builtin.Implicit))
 		}
-		source := parseSQL(c.textUntil(";"))
+		source := c.parseSQL(c.textUntil(";"))
 		return deferred(func() func(*exec.Frame) signal {
 			s := c.statement(source, c.resultTypes()...)
 			return c.counted(s.Bind(c.yieldRows(s, builtin.Implicit)))
@@ -187,7 +187,7 @@ func (c *compiler) returnStatement() action {
 // sqlBody compiles a function in plain SQL, whose last statement gives its result. Unlike
 // PL/pgSQL's, its mistakes are all errors at once.
 func (c *compiler) sqlBody() func(f *exec.Frame) {
-	statements, void := fail.Must(parse.Parse(c.def.Body)), c.def.ReturnsVoid()
+	statements, void := fail.Must(c.parser().Parse(c.def.Body)), c.def.ReturnsVoid()
 	if len(statements) == 0 && !void {
 		fail.With("42P13", "return type mismatch in function %s: it has no statement", c.def.Name)
 	}

@@ -54,7 +54,7 @@ func (c *compiler) yieldRow(text string) exec.Step {
 		return true
 	}
 	switch {
-	case isNullLiteral(text):
+	case c.isNullLiteral(text):
 		return yieldNull
 	case c.late:
 		value := c.anyValue(text)
@@ -96,7 +96,7 @@ func lateRow(v types.Value, t types.Type) *types.Row {
 
 // selecting returns the query whose one column is an expression.
 func (c *compiler) selecting(text string) *parse.Statement {
-	source := parseSQL("SELECT " + text)
+	source := c.parseSQL("SELECT " + text)
 	if len(source.Node.GetSelectStmt().GetTargetList()) == 0 {
 		fail.With(parse.SyntaxError, "missing expression at or near %q", c.peek().Text)
 	}

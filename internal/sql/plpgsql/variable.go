@@ -228,7 +228,7 @@ func (c *compiler) declareType(v *variable, text string) {
 		if slices.Contains(strings.Fields(strings.ToLower(text)), "collate") {
 			fail.Unsupported("COLLATE in a declaration")
 		}
-		cast := fail.Must(parse.Expr("CAST(NULL AS " + text + "\n)")).GetTypeCast()
+		cast := fail.Must(c.parser().Expr("CAST(NULL AS " + text + "\n)")).GetTypeCast()
 		if cast == nil {
 			fail.With(parse.SyntaxError, "invalid type name %q", strings.TrimSpace(text))
 		}
@@ -287,7 +287,7 @@ func (v *variable) set(f *exec.Frame, value types.Value) {
 func (c *compiler) assignment(v *variable) action {
 	text := c.textUntil(";")
 	c.next()
-	if v.record && isNullLiteral(text) {
+	if v.record && c.isNullLiteral(text) {
 		return v.clear()
 	}
 	if v.record {
@@ -308,8 +308,8 @@ func (c *compiler) assignment(v *variable) action {
 	}
 }
 
-func isNullLiteral(text string) bool {
-	n, err := parse.Expr(text)
+func (c *compiler) isNullLiteral(text string) bool {
+	n, err := c.parser().Expr(text)
 	fail.IfTransient(err)
 	return err == nil && n.GetAConst().GetIsnull()
 }

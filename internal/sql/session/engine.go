@@ -15,7 +15,10 @@
 package session
 
 import (
+	"context"
+
 	"sync"
+	"tidewater/internal/pgerr"
 
 	"tidewater/internal/governor"
 	"tidewater/internal/sql/advisory"
@@ -94,7 +97,11 @@ func (s *Session) parse(key []byte) ([]*statement, error) {
 		}
 		defer parsing.Close()
 	}
-	return e.statements.get(key, e.admit)
+	list, err := e.statements.get(parse.For(s.task.Caller()), key, e.admit)
+	if err != nil && pgerr.From(err).Code == pgerr.QueryCanceled {
+		err = context.Cause(s.ctx)
+	}
+	return list, err
 }
 
 // treeFactor is about how much larger than its text a query is while it is being parsed.

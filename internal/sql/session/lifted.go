@@ -168,7 +168,7 @@ func (r *runner) plan() (*engine.Plan, error) {
 		return plan, nil
 	}
 	plan, err := r.session.plan(o, r.x.Plan)
-	if o.statement.Lifted && o.kind == opDescribe && r.bind(plan) != nil {
+	if err == nil && o.statement.Lifted && o.kind == opDescribe && r.bind(plan) != nil {
 		return r.session.unlift(o, r.x.Plan)
 	}
 	return plan, err

@@ -352,7 +352,7 @@ func (d *programDecoder) unprepared() error {
 	return &txn.Unprepared{Prepare: func() {
 		_ = fail.Try(func() { // An error will be met again.
 			for _, key := range keys {
-				if st := fail.Must(single(statements.get(key, nil))); st.query != nil {
+				if st := fail.Must(single(statements.get(parse.Parser{}, key, nil))); st.query != nil {
 					_, _ = id.sees(sql.Latest()).Plan(st.query)
 				}
 			}

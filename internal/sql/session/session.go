@@ -185,6 +185,7 @@ func (e *Engine) NewSession(opts Options) (*Session, error) {
 		s.status = nil
 	}
 	s.attemptFunc, s.spillFunc = s.attempt, s.spill
+	s.task.SetRole(s.User())
 	s.resetState(defaults)
 	s.renewContext()
 	return s, nil

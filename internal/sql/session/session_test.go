@@ -186,3 +186,18 @@ func TestLookAtTheCatalogLeavesAStatementItsPatience(t *testing.T) {
 		t.Error("the look was not cut short")
 	}
 }
+
+// Its template parses, though it does not.
+func TestSyntaxErrorInALiteralsPlaceIsNoBug(t *testing.T) {
+	s, out := start(t, txntest.New(txntest.Options{}))
+	s.Query([]byte("SELECT extract(1 FROM now())"))
+	out.expect(t, "42601, I")
+}
+
+func TestSearchForALargeValueIsPaidForEachElement(t *testing.T) {
+	s, out := start(t, txntest.New(txntest.Options{}))
+	for _, function := range []string{"array_position", "array_remove"} {
+		s.Query([]byte("SELECT " + function + "(array_fill('b'::bpchar, ARRAY[n * 40000]), repeat(' ', n * 1000000)::bpchar) FROM (VALUES (1)) v (n)"))
+		out.expect(t, "54000, I")
+	}
+}

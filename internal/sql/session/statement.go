@@ -232,7 +232,7 @@ type statementCache struct {
 }
 
 // get returns the statements of the query that key names. admit, if set, sees those that are new.
-func (c *statementCache) get(key []byte, admit func(*statement)) ([]*statement, error) {
+func (c *statementCache) get(parser parse.Parser, key []byte, admit func(*statement)) ([]*statement, error) {
 	if list, ok := c.lookup(key); ok {
 		return list, nil
 	}
@@ -242,7 +242,7 @@ func (c *statementCache) get(key []byte, admit func(*statement)) ([]*statement, 
 	if len(declared) > 0 {
 		source, lifted = strings.CutPrefix(source, templateMark)
 	}
-	parsed, err := parse.Parse(source)
+	parsed, err := parser.Parse(source)
 	if err != nil {
 		return nil, err
 	}

@@ -115,8 +115,10 @@ func relationName(r reader, oid uint32) string {
 	return ""
 }
 
+func (r reader) parser() parse.Parser { return parse.For(r.frame.Task.Caller()) }
+
 func findType(r reader, text string) uint32 {
-	cast := fail.Must(parse.Expr("CAST(NULL AS " + text + "\n)")).GetTypeCast()
+	cast := fail.Must(r.parser().Expr("CAST(NULL AS " + text + "\n)")).GetTypeCast()
 	if cast == nil {
 		fail.With(parse.SyntaxError, "invalid type name %q", text)
 	}
@@ -136,7 +138,7 @@ func findType(r reader, text string) uint32 {
 
 // findFunction takes a name, with or without the types of the arguments.
 func findFunction(r reader, text string) uint32 {
-	object := fail.Must(parse.One("DROP ROUTINE " + text)).Node.GetDropStmt().GetObjects()[0].GetObjectWithArgs()
+	object := fail.Must(r.parser().One("DROP ROUTINE " + text)).Node.GetDropStmt().GetObjects()[0].GetObjectWithArgs()
 	parts := parse.Names(object.Objname)
 	name := parts[len(parts)-1]
 	if oid := ioFunctionOID(name); oid != 0 {

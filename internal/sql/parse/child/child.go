@@ -16,6 +16,8 @@ import (
 	"time"
 
 	_ "github.com/pganalyze/pg_query_go/v6/parser" // the C code that serve.c calls
+
+	"tidewater/internal/governor"
 )
 
 const (
@@ -50,16 +52,18 @@ type Error struct {
 func (e *Error) Error() string { return e.Message }
 
 // Parse returns the encoded ParseResult of a text, if that has at most maxOutput bytes.
-func Parse(text string, maxOutput int) ([]byte, error) { return call(C.PARSE, text, maxOutput) }
+func Parse(caller governor.Caller, text string, maxOutput int) ([]byte, error) {
+	return call(caller, C.PARSE, text, maxOutput)
+}
 
 // Deparse returns the text of an encoded ParseResult, if that has at most maxOutput bytes.
 func Deparse(tree []byte, maxOutput int) ([]byte, error) {
-	return call(C.DEPARSE, string(tree), maxOutput)
+	return call(governor.Caller{}, C.DEPARSE, string(tree), maxOutput)
 }
 
 var short, long = newPool(min(max(runtime.GOMAXPROCS(0)/2, 2), 8)), newPool(2)
 
-func call(operation C.uint32_t, input string, maxOutput int) ([]byte, error) {
+func call(caller governor.Caller, operation C.uint32_t, input string, maxOutput int) ([]byte, error) {
 	request := C.struct_request{
 		operation: operation, size: C.uint64_t(len(input)),
 		memory:  C.uint64_t(min(leastMemory+memoryPerByte*len(input), maxMemory)),
@@ -69,13 +73,15 @@ func call(operation C.uint32_t, input string, maxOutput int) ([]byte, error) {
 	if len(input) > shortInput {
 		from = long
 	}
-	from.running <- struct{}{}
-	defer func() { <-from.running }()
+	slot, err := from.running.Take(caller, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer slot.Give()
 
 	p, used := from.takeIdle()
 	for {
 		if !used {
-			var err error
 			if p, err = startPatiently(); err != nil {
 				return nil, err
 			}
@@ -111,12 +117,15 @@ func startPatiently() (*process, error) {
 
 // pool keeps the children that are idle, and bounds those at work. They are started as they are needed.
 type pool struct {
-	running chan struct{}
+	running *governor.Pool
 	mu      sync.Mutex
 	idle    []*process
 }
 
-func newPool(size int) *pool { return &pool{running: make(chan struct{}, size)} }
+// newPool returns a pool with one child more than any role may use, since an input can keep one for seconds.
+func newPool(share int) *pool {
+	return &pool{running: governor.NewPool("be parsed", share+1, share, 0)}
+}
 
 func (p *pool) takeIdle() (*process, bool) {
 	p.mu.Lock()

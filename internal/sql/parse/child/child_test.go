@@ -4,11 +4,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"tidewater/internal/governor"
 )
 
 func TestAChildThatIsKilledCostsNoStatement(t *testing.T) {
 	for range 3 {
-		if _, err := Parse("SELECT 1", 1<<10); err != nil {
+		if _, err := Parse(governor.Caller{}, "SELECT 1", 1<<10); err != nil {
 			t.Fatal(err)
 		}
 		for _, p := range short.idle {
@@ -24,17 +26,32 @@ func TestCrashesDisturbNoOtherInput(t *testing.T) {
 	var clients sync.WaitGroup
 	for range 8 {
 		clients.Go(func() {
-			if _, err := Parse(deep, 1<<30); err != ErrTooComplex {
+			if _, err := Parse(governor.Caller{}, deep, 1<<30); err != ErrTooComplex {
 				t.Errorf("a deep tree: %v", err)
 			}
 		})
 		clients.Go(func() {
 			for _, name := range []string{"short", strings.Repeat("long", shortInput)} {
-				if tree, err := Parse("SELECT '"+name+"'", 1<<20); err != nil || !strings.Contains(string(tree), name) {
+				if tree, err := Parse(governor.Caller{}, "SELECT '"+name+"'", 1<<20); err != nil || !strings.Contains(string(tree), name) {
 					t.Errorf("a harmless text: %v", err)
 				}
 			}
 		})
 	}
 	clients.Wait()
+}
+
+func TestOneRoleCannotKeepEveryChild(t *testing.T) {
+	cancelled := make(chan struct{})
+	close(cancelled)
+	for {
+		slot, err := short.running.Take(governor.Caller{Role: "hostile", Cancelled: cancelled}, 0)
+		if err != nil {
+			break
+		}
+		defer slot.Give()
+	}
+	if _, err := Parse(governor.Caller{Role: "gate", Cancelled: cancelled}, "SELECT 1", 1<<10); err != nil {
+		t.Errorf("another role had to wait: %v", err)
+	}
 }
