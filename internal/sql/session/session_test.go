@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"fmt"
+	"log"
 	"strings"
 	"testing"
 	"time"
@@ -189,9 +190,14 @@ func TestLookAtTheCatalogLeavesAStatementItsPatience(t *testing.T) {
 
 // Its template parses, though it does not.
 func TestSyntaxErrorInALiteralsPlaceIsNoBug(t *testing.T) {
+	var logged strings.Builder
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(&logged)
 	s, out := start(t, txntest.New(txntest.Options{}))
 	s.Query([]byte("SELECT extract(1 FROM now())"))
-	out.expect(t, "42601, I")
+	if out.expect(t, "42601, I"); strings.Contains(logged.String(), "met a bug") {
+		t.Errorf("it logged %.200s", &logged)
+	}
 }
 
 func TestSearchForALargeValueIsPaidForEachElement(t *testing.T) {
