@@ -140,7 +140,7 @@ func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 	case pg.AlterTableType_AT_DropConstraint:
 		c.dropConstraint(t, cmd)
 	case pg.AlterTableType_AT_ChangeOwner:
-		t.Owner = c.newOwner(cmd.Newowner)
+		c.giveAway(t.Object(), cmd.Newowner)
 		for _, s := range c.sequencesOf(t) {
 			s.Owner = t.Owner
 		}

@@ -81,7 +81,7 @@ func (c *Change) dropColumnsAlone(t *catalog.Table, names ...string) {
 			c.removeColumn(t, name, pg.DropBehavior_DROP_CASCADE)
 		}
 	}
-	c.reconcile(old, t, rowWork{rewrite: true})
+	c.rewriteIncidentally(old, t)
 }
 
 // dependentsOf returns what keeps a column from being dropped or retyped.

@@ -127,9 +127,7 @@ func (c *Change) forRows() *plan.Schema { return c.before.Editing(c.Catalog) }
 // typeOf resolves a type for a definition, which makes the definition depend on it.
 func (c *Change) typeOf(name *pg.TypeName) types.Type {
 	t := plan.NewUnit(c.before).TypeOf(name)
-	if e := c.Catalog.EnumOf(t); e != nil && !c.Catalog.AllowsOn(c.run.Role, catalog.Usage, e.Object()) {
-		fail.With(plan.InsufficientPrivilege, "permission denied for type %s", e.Name)
-	}
+	c.requireUsage(t)
 	return t
 }
 

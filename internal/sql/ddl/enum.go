@@ -122,7 +122,7 @@ func (c *Change) renameLabel(e *catalog.Enum, i int, name string) {
 		if slices.ContainsFunc(t.Columns, func(column catalog.Column) bool { return c.Catalog.EnumOf(column.Type) == e }) {
 			c.requireNothingDeferred(t, "ALTER TABLE")
 			c.cancelSuccessor(t)
-			c.reconcile(catalog.Clone(t), t, rowWork{rewrite: true})
+			c.rewriteIncidentally(catalog.Clone(t), t)
 		}
 	}
 }

@@ -40,6 +40,9 @@ func (c *Change) createExtension(n *pg.CreateExtensionStmt) string {
 		}
 	}
 	e := &catalog.Extension{Namespace: c.namespaceForName(name), OID: c.Catalog.NewOID(), Name: n.Extname, Owner: c.run.User, Comment: known.Comment}
+	if e.Temporary() {
+		fail.Unsupported("an extension in a temporary schema")
+	}
 	c.Catalog.Extensions = append(c.Catalog.Extensions, e)
 	// None is created OR REPLACE, which would let whoever made one beforehand keep it.
 	for _, function := range known.Functions {

@@ -17,6 +17,9 @@ import (
 
 const invalidDefinition pgerr.Code = "42P13"
 
+// maxArguments is as in PostgreSQL, whose tools count on it.
+const maxArguments = 100
+
 func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
 	parts := parse.Names(n.Funcname)
 	def := &catalog.Function{
@@ -27,6 +30,9 @@ func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
 	}
 	ApplyOptions(def, n.Options, c.before)
 	c.parameters(def, n.Parameters)
+	if len(def.Args) > maxArguments {
+		fail.With("54023", "functions cannot have more than %d arguments", maxArguments)
+	}
 	c.returnType(def, n.ReturnType)
 	if n.SqlBody != nil {
 		c.bindBody(def, n.SqlBody.GetReturnStmt().Returnval)
@@ -77,7 +83,7 @@ func (c *Change) bindBody(def *catalog.Function, value *pg.Node) {
 	query := &pg.SelectStmt{
 		TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(value, 0)}, Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,
 	}
-	def.Body = c.before.Define(c.run.Env, plan.Stored{Query: true, Body: def}, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}})
+	def.Body = c.usable(c.before.Define(c.run.Env, plan.Stored{Query: true, Body: def}, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}))
 	def.Bound = true
 }
 

@@ -42,7 +42,7 @@ func (c *Change) grant(n *pg.GrantStmt) string {
 	grantees := c.grantees(n)
 	for _, target := range n.Objects {
 		for _, o := range c.objectsOf(n, target) {
-			if !c.Catalog.Owns(c.run.Role, c.Catalog.OwnerOf(o)) {
+			if !c.actsFor(c.Catalog.OwnerOf(o)) {
 				fail.With(plan.InsufficientPrivilege, "permission denied for %s: only its owner may grant or revoke", o)
 			}
 			for _, grantee := range grantees {

@@ -193,7 +193,7 @@ func (c *Change) bind(t *catalog.Table, expr *pg.Node) string {
 	if expr == nil {
 		return ""
 	}
-	return c.before.DefineExpr(c.run.Env, t, expr, types.Type{})
+	return c.usable(c.before.DefineExpr(c.run.Env, t, expr, types.Type{}))
 }
 
 // bindDefault is bind for the default of a column or a parameter.
@@ -201,5 +201,5 @@ func (c *Change) bindDefault(to types.Type, expr *pg.Node) string {
 	if expr == nil {
 		return ""
 	}
-	return c.before.DefineExpr(c.run.Env, nil, expr, to)
+	return c.usable(c.before.DefineExpr(c.run.Env, nil, expr, to))
 }

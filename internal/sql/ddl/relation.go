@@ -51,7 +51,7 @@ func (c *Change) alterRelation(o catalog.Object, cmd *pg.AlterTableCmd) {
 			fail.Unsupported("changing the owner of sequence %q apart from that of its table", s.Name)
 		}
 		if o.Kind != "index" { // which is its table's
-			*o.Owner = owner
+			c.giveAway(o, cmd.Newowner)
 		}
 	case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions:
 		if v := c.Catalog.View(*o.In, o.Name); v != nil {
@@ -74,6 +74,7 @@ func (c *Change) renameRelation(n *pg.RenameStmt) string {
 	if !found {
 		return "ALTER " + objectName(n.RenameType)
 	}
+	c.requireCreate(*o.In)
 	c.claim(*o.In, n.Newname, false)
 	switch o.Kind {
 	case "table":

@@ -10,22 +10,9 @@ import (
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/password"
-	"tidewater/internal/sql/plan"
 )
 
 const undefinedObject pgerr.Code = "42704"
-
-func (c *Change) requireSuperuser(action string) {
-	if c.run.Role != nil {
-		fail.With(plan.InsufficientPrivilege, "must be superuser to %s", action)
-	}
-}
-
-func (c *Change) requireOwner(kind, name, owner string) {
-	if !c.Catalog.Owns(c.run.Role, owner) {
-		fail.With(plan.InsufficientPrivilege, "must be owner of %s %s", kind, name)
-	}
-}
 
 func (c *Change) roleName(spec *pg.RoleSpec) string {
 	switch spec.Roletype {
@@ -239,15 +226,6 @@ func (c *Change) reassignOwned(n *pg.ReassignOwnedStmt) string {
 	return "REASSIGN OWNED"
 }
 
-// newOwner refuses a role that the user could not act as: a SECURITY DEFINER function or an index would run as it.
-func (c *Change) newOwner(spec *pg.RoleSpec) string {
-	name := c.existingUser(spec)
-	if !c.Catalog.Owns(c.run.Role, name) {
-		fail.With(plan.InsufficientPrivilege, "must be member of role %q", name)
-	}
-	return name
-}
-
 // ownFunction returns a function that is about to be changed.
 func (c *Change) ownFunction(kind pg.ObjectType, object *pg.ObjectWithArgs) *catalog.Function {
 	if object == nil {
@@ -271,11 +249,11 @@ func (c *Change) alterOwner(n *pg.AlterOwnerStmt) string {
 			s.Owner = c.newOwner(n.Newowner)
 		}
 	case pg.ObjectType_OBJECT_TYPE:
-		c.ownEnum(n.Object.GetList().Items).Owner = c.newOwner(n.Newowner)
+		c.giveAway(c.ownEnum(n.Object.GetList().Items).Object(), n.Newowner)
 	case pg.ObjectType_OBJECT_DATABASE:
 		c.ownDatabase(name).Owner = c.newOwner(n.Newowner)
 	default:
-		c.ownFunction(n.ObjectType, n.Object.GetObjectWithArgs()).Owner = c.newOwner(n.Newowner)
+		c.giveAway(c.ownFunction(n.ObjectType, n.Object.GetObjectWithArgs()).Object(), n.Newowner)
 	}
 	return "ALTER " + objectName(n.ObjectType)
 }

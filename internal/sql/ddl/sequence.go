@@ -219,8 +219,12 @@ func (c *Change) columnSequence(t *catalog.Table, ordinal int, options sequenceO
 	if given := options["sequence_name"]; given != nil {
 		parts := parse.Names(given.Arg.GetList().Items)
 		name = parts[len(parts)-1]
+		if len(parts) > 1 && c.namespaceForName(parts) != t.Namespace {
+			fail.With(wrongState, "sequence must be in same schema as table it is linked to")
+		}
 		c.claim(t.Namespace, name, false)
 	}
+	c.requireCreate(t.Namespace)
 	if options["as"] != nil {
 		fail.With(parse.SyntaxError, "conflicting or redundant options")
 	}

@@ -88,6 +88,7 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 		if i < len(n.Into.ColNames) {
 			columns[i].Name = parse.Names(n.Into.ColNames)[i]
 		}
+		c.requireUsage(columns[i].Type)
 		appendColumn(t, catalog.Column{Name: columns[i].Name, Type: columns[i].Type})
 	}
 	if t == nil || n.Into.SkipData {
@@ -193,6 +194,7 @@ func (c *Change) addConstraint(t *catalog.Table, k *pg.Constraint) {
 			fail.With("42P16", "multiple primary keys for table %q are not allowed", t.Name)
 		}
 		name := cmp.Or(k.Conname, freeName(c.taken(t.Namespace), "pkey", t.Name))
+		c.requireCreate(t.Namespace)
 		c.claim(t.Namespace, name, false)
 		t.Key, t.KeyName, t.KeyOID = keyColumns(t, k), name, c.Catalog.NewOID()
 		for _, i := range t.Key {
@@ -254,6 +256,7 @@ func (c *Change) addIndex(t *catalog.Table, index *catalog.Index, suffix string,
 		fail.With("54011", "cannot use more than %d columns in an index", maxIndexColumns)
 	}
 	index.Name = cmp.Or(index.Name, freeName(c.taken(t.Namespace), suffix, append([]string{t.Name}, columns...)...))
+	c.requireCreate(t.Namespace)
 	c.claim(t.Namespace, index.Name, false)
 	index.ID, index.OID = c.Catalog.NewIndexID(t), c.Catalog.NewOID()
 	t.Indexes = append(t.Indexes, index)

@@ -20,6 +20,7 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 	}
 	v := c.before.DefineView(c.run.Env, n.Query)
 	v.Namespace, v.Name, v.Owner = c.namespaceFor(n.View), n.View.Relname, c.run.User
+	c.usable(v.Query, v.Uses)
 	applyViewOptions(v, n.Options, true)
 	if len(n.Aliases) > len(v.Columns) {
 		fail.With(parse.SyntaxError, "CREATE VIEW specifies more column names than columns")
@@ -29,6 +30,7 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 	}
 	distinct := &catalog.Table{Name: v.Name}
 	for _, column := range v.Columns {
+		c.requireUsage(column.Type)
 		appendColumn(distinct, column)
 	}
 	for o := range c.Catalog.Objects() {

@@ -2,6 +2,7 @@ package parse
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -86,11 +87,23 @@ func essence(n *pg.Node) *pg.Node {
 				m.Clear(field)
 			}
 		}
+		if n, ok := m.Interface().(*pg.Node); ok {
+			foldBoolean(n)
+		}
 		if t, ok := m.Interface().(*pg.TypeName); ok && len(t.Names) > 1 && Names(t.Names)[0] == "pg_catalog" {
 			t.Names = t.Names[1:]
 		}
 	})
 	return n
+}
+
+// foldBoolean makes true of 't'::boolean, as the deparser does.
+func foldBoolean(n *pg.Node) {
+	cast := n.GetTypeCast()
+	text := cast.GetArg().GetAConst().GetSval().GetSval()
+	if (text == "t" || text == "f") && slices.Equal(Names(cast.TypeName.Names), []string{"bool"}) && len(cast.TypeName.ArrayBounds) == 0 {
+		n.Node = &pg.Node_AConst{AConst: &pg.A_Const{Val: &pg.A_Const_Boolval{Boolval: &pg.Boolean{Boolval: text == "t"}}}}
+	}
 }
 
 // walk visits a tree's messages, children first.

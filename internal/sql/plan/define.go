@@ -150,17 +150,17 @@ func (s *Schema) redefine(kind Stored, text string, d *definer) string {
 	return d.text(s.collect(inUTC{}, requalifying, s.parseStored(kind, text), d, compilerOf(kind)))
 }
 
-// Define returns an expression or a query as the catalog stores it.
-func (s *Schema) Define(env builtin.Env, kind Stored, n *pg.Node) string {
-	text, _ := s.define(env, kind, n)
-	return text
+// Define returns an expression or a query as the catalog stores it, and what it names.
+func (s *Schema) Define(env builtin.Env, kind Stored, n *pg.Node) (string, []catalog.Dependency) {
+	text, d := s.define(env, kind, n)
+	return text, d.uses
 }
 
 // DefineExpr is Define for an expression over a row of t, which need not be in the catalog yet, or for a
 // default if t is nil. to is the type that its value is assigned to, if it is.
-func (s *Schema) DefineExpr(env builtin.Env, t *catalog.Table, n *pg.Node, to types.Type) string {
+func (s *Schema) DefineExpr(env builtin.Env, t *catalog.Table, n *pg.Node, to types.Type) (string, []catalog.Dependency) {
 	d := &definer{next: s.Catalog}
-	return d.text(s.collect(env, qualifying, n, d, func(u *Unit, n *pg.Node) {
+	text := d.text(s.collect(env, qualifying, n, d, func(u *Unit, n *pg.Node) {
 		in := &scope{clause: defaultClause, noSubqueries: true}
 		if t != nil {
 			in.clause, in.names = "a table's definition", namesOf(t.Name, nil, columnsOf(exec.NewTable(t)), u.NewSlots(len(t.Columns)))
@@ -169,6 +169,7 @@ func (s *Schema) DefineExpr(env builtin.Env, t *catalog.Table, n *pg.Node, to ty
 			u.coerce(e, to, builtin.Assignment, "the column")
 		}
 	}))
+	return text, d.uses
 }
 
 // Uses returns what a text of the catalog names. Of one that cannot be compiled it returns a part.

@@ -151,7 +151,7 @@ func TestRevocationsReachOpenTransactions(t *testing.T) {
 		{"GRANT staff TO gate", "SELECT * FROM s.pins", "REVOKE staff FROM gate", "ERROR 42501"},
 		{"GRANT staff TO gate", "SET ROLE staff; SELECT * FROM s.pins", "REVOKE staff FROM gate", "ERROR 42501"},
 		{"ALTER ROLE gate SUPERUSER", "SELECT * FROM s.pins", "ALTER ROLE gate NOSUPERUSER", "ERROR 42501"},
-		{"ALTER TABLE s.pins OWNER TO gate", "CREATE INDEX ON s.pins (pin)", "ALTER TABLE s.pins OWNER TO staff", "ERROR 42501"},
+		{"ALTER TABLE s.pins OWNER TO gate; GRANT CREATE ON SCHEMA s TO gate", "CREATE INDEX ON s.pins (pin)", "ALTER TABLE s.pins OWNER TO staff", "ERROR 42501"},
 		{"GRANT EXECUTE ON FUNCTION tidewater.changes TO gate", "SELECT * FROM tidewater.changes(0, 9)", "DROP OWNED BY gate", "ERROR 42501"},
 		{direct, "SELECT * FROM s.pins", "REVOKE SELECT ON s.pins FROM staff; CREATE ROLE other", "| secret |"},
 	} {

@@ -1,0 +1,91 @@
+package ddl
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/types"
+)
+
+// actsFor reports whether the user has a role's privileges, and has not lost them since the snapshot. The change could
+// not commit then, but a view or a function that it had made for that role could be used in the meantime.
+func (c *Change) actsFor(role string) bool {
+	if newer := c.run.Newer; newer != nil && !newer.Owns(newer.Role(c.run.User), role) {
+		return false
+	}
+	return c.Catalog.Owns(c.run.Role, role)
+}
+
+func (c *Change) requireSuperuser(action string) {
+	if !c.actsFor(catalog.Founder) { // who has no members
+		fail.With(plan.InsufficientPrivilege, "must be superuser to %s", action)
+	}
+}
+
+func (c *Change) requireOwner(kind, name, owner string) {
+	if !c.actsFor(owner) {
+		fail.With(plan.InsufficientPrivilege, "must be owner of %s %s", kind, name)
+	}
+}
+
+// newOwner refuses a role that the user could not act as: a SECURITY DEFINER function or an index would run as it.
+func (c *Change) newOwner(spec *pg.RoleSpec) string {
+	name := c.existingUser(spec)
+	if !c.actsFor(name) {
+		fail.With(plan.InsufficientPrivilege, "must be member of role %q", name)
+	}
+	return name
+}
+
+// giveAway changes the owner of an object in a schema. Only a superuser may leave a role with one that it could not have made.
+func (c *Change) giveAway(o catalog.Object, spec *pg.RoleSpec) {
+	name := c.newOwner(spec)
+	if c.run.Role != nil && name != *o.Owner && !o.In.Temporary() && !c.Catalog.AllowsInSchema(c.Catalog.Role(name), catalog.Create, *o.In) {
+		fail.With(plan.InsufficientPrivilege, "permission denied for schema %s", o.In.Schema)
+	}
+	*o.Owner = name
+}
+
+// requireUsage keeps a role from standing in the way of a type's owner, who could no longer drop it.
+func (c *Change) requireUsage(t types.Type) {
+	if e := c.Catalog.EnumOf(t); e != nil && !c.Catalog.AllowsOn(c.run.Role, catalog.Usage, e.Object()) {
+		fail.With(plan.InsufficientPrivilege, "permission denied for type %s", e.Name)
+	}
+}
+
+// usable is requireUsage for the types among what a text uses. It returns the text.
+func (c *Change) usable(text string, uses []catalog.Dependency) string {
+	for _, use := range uses {
+		for _, e := range c.Catalog.Enums {
+			if e.OID == use.OID {
+				c.requireUsage(e.Type())
+			}
+		}
+	}
+	return text
+}
+
+// strangersPath is the search path of a table's functions while it is rewritten for somebody who does not own it.
+const strangersPath = `"$user", public, pg_temp`
+
+// rewriteIncidentally rewrites a table because of a change to something else, whose owner may be a stranger to it. The
+// table's functions run as its own owner, so they must not go by the stranger's search path, nor an error show a row.
+func (c *Change) rewriteIncidentally(old, t *catalog.Table) {
+	if c.actsFor(t.Owner) {
+		c.reconcile(old, t, rowWork{rewrite: true})
+		return
+	}
+	before, scope := c.before, c.before.Scope()
+	defer func() { c.before = before }()
+	scope.SearchPath = strangersPath
+	c.before = before.In(scope, t.Owner)
+	err := fail.Try(func() { c.reconcile(old, t, rowWork{rewrite: true}) })
+	if err != nil && c.run.TxErr == nil && pgerr.From(err).Detail != "" {
+		terse := *pgerr.From(err)
+		terse.Detail, err = "", &terse
+	}
+	fail.If(err)
+}

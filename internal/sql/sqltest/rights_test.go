@@ -1,0 +1,107 @@
+package sqltest
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+func TestLateSecurityFixes(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE USER low; CREATE ROLE other; GRANT other TO low; GRANT CREATE ON SCHEMA public TO low",
+		"GRANT CREATE, TEMPORARY ON DATABASE tidewater TO low", "CREATE TYPE guarded AS ENUM ('a'); REVOKE USAGE ON TYPE guarded FROM PUBLIC")
+	low := s.connect("low", "tidewater")
+	low.must("CREATE TABLE mine (a int PRIMARY KEY); INSERT INTO mine VALUES (1)")
+
+	t.Run("CVE-2026-6470: nothing comes to depend on a type without USAGE", func(*testing.T) {
+		for _, sql := range []string{
+			"CREATE TABLE uses (v text CHECK (v::guarded IS NOT NULL))", "ALTER TABLE mine ADD v text DEFAULT '{a}'::guarded[]::text",
+			"CREATE VIEW uses AS SELECT 'a'::guarded::text", "CREATE INDEX ON mine (a) WHERE 'a'::guarded IS NOT NULL",
+			"CREATE TABLE uses AS SELECT 'a'::guarded AS v",
+		} {
+			low.gives(sql, "ERROR 42501")
+		}
+		low.gives("SELECT 'a'::guarded", "| a |")
+	})
+	t.Run("CVE-2026-116316, CVE-2026-116336: an index's function changes no schema", func(*testing.T) {
+		for _, change := range []string{"CREATE TYPE pg_temp.shadow AS ENUM ('a')", "ALTER TABLE mine DROP CONSTRAINT mine_pkey"} {
+			low.must("CREATE OR REPLACE FUNCTION acts() RETURNS int LANGUAGE plpgsql AS $$ BEGIN "+change+"; RETURN 1; END $$",
+				"CREATE OR REPLACE FUNCTION hides(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT acts()'")
+			admin.gives("CREATE INDEX ON mine (hides(a))", "ERROR 42501")
+		}
+	})
+	t.Run("CVE-2026-120146, CVE-2026-116311: OWNED is no way around a check", func(*testing.T) {
+		low.gives("REASSIGN OWNED BY low TO other", "ERROR 42501")
+		low.gives("DROP OWNED BY other", "ERROR 42501")
+	})
+	t.Run("CVE-2026-16237: no write reaches the rows that a view hides", func(*testing.T) {
+		admin.must("CREATE TABLE hidden (k int PRIMARY KEY, s text); INSERT INTO hidden VALUES (2, 'secret')",
+			"CREATE VIEW shown AS SELECT * FROM hidden WHERE k = 1; GRANT ALL ON shown TO low")
+		low.gives("INSERT INTO shown VALUES (2, 'x') ON CONFLICT (k) DO UPDATE SET s = 'x'", "ERROR 0A000")
+	})
+	t.Run("CVE-2006-0553: SET ROLE needs membership", func(*testing.T) {
+		s.connect("low", "tidewater").gives("SET ROLE tidewater", "ERROR 42501")
+	})
+	t.Run("CVE-2026-18447: no function returns any", func(*testing.T) {
+		low.gives(`CREATE FUNCTION confuses() RETURNS "any" LANGUAGE sql AS 'SELECT 1'`, "ERROR 42704")
+	})
+	t.Run("CVE-2026-6467: no extension is temporary", func(*testing.T) {
+		low.must("CREATE TEMP TABLE t (n int)")
+		low.gives("CREATE EXTENSION pgcrypto SCHEMA pg_temp", "ERROR 0A000")
+	})
+	t.Run("CVE-2026-6460, CVE-2026-116306, CVE-2026-120151: a row's type does not change under a block", func(*testing.T) {
+		low.gives(`DO $$ DECLARE r mine; BEGIN SELECT * INTO r FROM mine; ALTER TABLE mine ALTER a TYPE text USING 'x';
+			r.a := r.a + 1; SELECT * INTO r FROM mine; END $$`, "ERROR 55006")
+	})
+}
+
+// Renaming a label rewrites the tables that have its type, and a cascade those that lose a column, whoever owns them.
+func TestRewritingAnothersTableGivesNoRights(t *testing.T) {
+	for _, rewrite := range []string{"ALTER TYPE own.mood RENAME VALUE 'sad' TO 'blue'", "DROP TYPE own.mood CASCADE"} {
+		t.Run(rewrite, func(t *testing.T) {
+			s := newServer(t)
+			admin := s.connect("tidewater", "tidewater")
+			admin.must("CREATE USER low; CREATE SCHEMA own AUTHORIZATION low; GRANT TEMPORARY ON DATABASE tidewater TO low")
+			low := s.connect("low", "tidewater")
+			low.must("CREATE TYPE own.mood AS ENUM ('sad')")
+			admin.must(`CREATE TABLE loot (pin text); GRANT SELECT ON loot TO low; CREATE TABLE banned (pin text);
+				CREATE FUNCTION valid(p text) RETURNS bool LANGUAGE sql AS 'SELECT length(p) = 4 AND NOT EXISTS (SELECT FROM banned WHERE pin = p)';
+				CREATE TABLE pins (m own.mood, pin text CHECK (valid(pin))); INSERT INTO pins VALUES ('sad', '1234')`)
+			low.must("CREATE FUNCTION own.length(p text) RETURNS int LANGUAGE sql AS 'INSERT INTO public.loot VALUES (p) RETURNING 4'",
+				"CREATE TEMP VIEW banned AS SELECT own.length('seen')::text AS pin", "SET search_path = own, pg_catalog, public")
+			low.gives("BEGIN; "+rewrite+"; SELECT count(*) FROM loot; ROLLBACK", "| 0 |")
+
+			admin.must("INSERT INTO banned VALUES ('1234')")
+			_, err := low.conn.Exec(t.Context(), rewrite).ReadAll()
+			if e, ok := errors.AsType[*pgconn.PgError](err); !ok || e.Code != "23514" || strings.Contains(e.Detail, "1234") {
+				t.Errorf("a rewrite that fails gave %#v, want 23514 without the row", err)
+			}
+		})
+	}
+}
+
+// Such a change could never commit, but what it makes could be used until then.
+func TestOpenTransactionMakesNothingForARoleThatItHasLost(t *testing.T) {
+	for grant, revoke := range map[string]string{"GRANT staff TO gate": "REVOKE staff FROM gate", "ALTER ROLE gate SUPERUSER": "ALTER ROLE gate NOSUPERUSER"} {
+		for _, attack := range []string{
+			"CREATE VIEW v AS TABLE pins; ALTER VIEW v OWNER TO staff; GRANT SELECT ON v TO gate; TABLE v",
+			"CREATE OR REPLACE FUNCTION theirs() RETURNS text SECURITY DEFINER RETURN (TABLE pins); SELECT theirs()",
+			"CREATE OR REPLACE VIEW shown AS TABLE pins; TABLE shown",
+		} {
+			t.Run(revoke, func(t *testing.T) {
+				s := newServer(t)
+				admin := s.connect("tidewater", "tidewater")
+				admin.must(`CREATE USER gate; CREATE ROLE staff; GRANT CREATE ON SCHEMA public TO PUBLIC; SET ROLE staff;
+					CREATE TABLE pins (pin text); INSERT INTO pins VALUES ('secret'); CREATE FUNCTION theirs() RETURNS text RETURN '';
+					CREATE VIEW shown AS SELECT '' AS pin; GRANT SELECT ON shown TO gate; RESET ROLE`, grant)
+				gate := s.connect("gate", "tidewater")
+				gate.must("BEGIN", "TABLE pins")
+				admin.must(revoke)
+				gate.gives(attack, "ERROR 42501")
+			})
+		}
+	}
+}
