@@ -149,11 +149,11 @@ func (r *replica) fill(group []*subscription, through clock.Timestamp) {
 	for _, s := range group {
 		s.out = wire.Encoder(make([]byte, 0, min(s.last+s.last/4, feedStep)))
 	}
-	var tables []TableWrites
+	var tables tableList
 	var writes []keys.Write
 	through = r.each(group[0].After, through, func(c *Commit) bool {
 		for i := range c.Writes {
-			tables = noteWrite(tables, &c.Writes[i])
+			tables.note(&c.Writes[i])
 		}
 		for _, s := range group {
 			writes = s.add(c, writes[:0])
@@ -161,21 +161,30 @@ func (r *replica) fill(group []*subscription, through clock.Timestamp) {
 		return true
 	})
 	for _, s := range group {
-		s.next = &Feed{ID: s.ID, After: s.After, Through: through, Commits: s.out.Buffer(), Tables: tables}
+		s.next = &Feed{ID: s.ID, After: s.After, Through: through, Commits: s.out.Buffer(), Tables: tables.list}
 		s.last, s.out = len(s.next.Commits), wire.Codec{}
 	}
 }
 
-func noteWrite(tables []TableWrites, w *keys.Write) []TableWrites {
+// tableList collects the tables that a feed's commits have written, of which one commit may have a million.
+type tableList struct {
+	list   []TableWrites
+	places map[keys.Table]int
+}
+
+func (l *tableList) note(w *keys.Write) {
 	table := w.Key.Table()
-	i := slices.IndexFunc(tables, func(t TableWrites) bool { return t.Table == table })
-	if i < 0 {
-		i, tables = len(tables), append(tables, TableWrites{table, keys.NoParts})
+	i, known := l.places[table]
+	if !known {
+		if l.places == nil {
+			l.places = map[keys.Table]int{}
+		}
+		i, l.list = len(l.list), append(l.list, TableWrites{table, keys.NoParts})
+		l.places[table] = i
 	}
 	if w.Op != keys.Insert {
-		tables[i].Changed = tables[i].Changed.Union(w.Changed)
+		l.list[i].Changed = l.list[i].Changed.Union(w.Changed)
 	}
-	return tables
 }
 
 // add encodes the subscriber's share of a commit, if it has one. It appends those writes to writes.

@@ -214,7 +214,9 @@ func (c *Change) discardTable(t *catalog.Table) {
 
 // retire discards a table's rows, and keeps its definition for the change feed.
 func (c *Change) retire(t *catalog.Table) {
-	c.run.Write(keys.Insert, catalog.RetiredKey(t.ID), catalog.Encode(t))
+	if !t.Temporary() {
+		c.run.Write(keys.Insert, catalog.RetiredKey(t.ID), catalog.Encode(t))
+	}
 	c.discardTable(t)
 }
 

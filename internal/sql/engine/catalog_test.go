@@ -198,3 +198,23 @@ func TestOneRoleCannotUseUpTheIDs(t *testing.T) {
 		}
 	}
 }
+
+// A writer passes over an error in an index that is being built. That must not leave half of what the index's function did.
+func TestToleratedErrorLeavesNoWrites(t *testing.T) {
+	for _, command := range []string{"ALTER TABLE u ALTER n TYPE int USING n + 0 / (n - 2)", "INSERT INTO u VALUES (3), (3)", "TRUNCATE u, t"} {
+		db := newDatabase(t, `CREATE TABLE t (n int); CREATE TABLE u (n int UNIQUE); INSERT INTO u SELECT generate_series(-2000, 2);
+			CREATE FUNCTION run() RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE '`+command+`'; RETURN 1; END $$;
+			CREATE FUNCTION sly(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT run()'`)
+		steps := 0
+		_, err := db.online("CREATE INDEX ON t (sly(n))", func(int) {
+			if steps++; steps == 2 {
+				if _, err := db.run("INSERT INTO t VALUES (1)"); err == nil {
+					t.Errorf("half of %s was committed", command)
+				}
+			}
+		})
+		if err != nil {
+			t.Errorf("beside %s the build gave %v", command, err)
+		}
+	}
+}

@@ -289,5 +289,6 @@ func (x *Executor) edit(searchPath string, edit func(c *ddl.Change)) {
 	x.run.RefuseInRebuild("change the schema")
 	x.run.RelyOnCatalog()
 	x.run.Check(catalog.Guard(x.run.Tx))
+	x.run.NoteWrite()
 	ddl.Apply(x.run, editor{&x.host, searchPath}, edit)
 }

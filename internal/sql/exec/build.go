@@ -71,11 +71,7 @@ func RequireUnspoiled(r *Run, progress keys.Table, mode txn.ReadMode) {
 
 // apply is a writer's part.
 func (b *Build) apply(f *Frame, w *Writer, hasOld, hasNew bool) {
-	mark := f.Mark()
-	err := fail.Try(func() { b.keepUp(f, w, hasOld, hasNew) })
-	fail.If(f.TxErr)
-	if err != nil {
-		f.Unwind(mark)
+	if err := f.Tolerate(func() { b.keepUp(f, w, hasOld, hasNew) }); err != nil {
 		f.Put(spoiler(b.Progress), fail.Must(json.Marshal(pgerr.From(err))))
 	}
 }

@@ -177,6 +177,8 @@ type Run struct {
 
 	frames []*Frame
 	depth  int
+	// deepestWrite is the depth of the deepest frame that has written: see Tolerate.
+	deepestWrite int
 	// unreported is the work that the Tx has yet to be told of.
 	unreported, sinceStackCheck int
 	memory                      usage
@@ -395,8 +397,30 @@ func (r *Run) Write(op keys.Op, key keys.Key, value []byte) {
 	if r.Altered != nil && r.Altered[key.Table()] {
 		fail.With("55006", "a function cannot write to a table while the statement that calls it is altering that table")
 	}
+	r.NoteWrite()
 	r.Spend(writeWork + len(key) + len(value))
 	r.Check(r.Tx.Write(op, key, value))
+}
+
+// NoteWrite comes before any write to the Tx.
+func (r *Run) NoteWrite() { r.deepestWrite = max(r.deepestWrite, r.depth) }
+
+// Tolerate returns the error of work that the statement can do without. It raises the error instead if a function
+// had written by then, whatever it is declared to be, since half of a write or a schema change would be committed.
+func (r *Run) Tolerate(work func()) error {
+	mark, outer := r.Mark(), r.deepestWrite
+	r.deepestWrite = 0
+	err := fail.Try(work)
+	wrote := r.deepestWrite > mark.depth
+	r.deepestWrite = max(r.deepestWrite, outer)
+	if fail.If(r.TxErr); err == nil {
+		return nil
+	}
+	if wrote {
+		fail.Raise(err)
+	}
+	r.Unwind(mark)
+	return err
 }
 
 // Put writes a key that may or may not exist.
