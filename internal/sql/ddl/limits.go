@@ -9,11 +9,11 @@ import (
 	"tidewater/internal/sql/fail"
 )
 
-// The catalog is one row, which every change sends to every node. A part of it is kept for superusers, so that
-// they can always create the role or the table with which to clean up.
+// The catalog is one row, which every change sends to every node. At twice maxCatalog, a run of changes left the farthest
+// site seconds behind. A part of it is kept for superusers, so that they can always make what they need to clean up.
 const (
-	maxCatalog       = 16 << 20
-	maxSharedCatalog = 12 << 20
+	maxCatalog       = 8 << 20
+	maxSharedCatalog = 7 << 20
 	maxOwned         = 4 << 20
 )
 
@@ -36,7 +36,7 @@ func (c *Change) requireRoom() {
 		limit = maxSharedCatalog
 	}
 	if size > limit {
-		fail.With(pgerr.LimitExceeded, "the definitions of all databases may take %d MiB, of which the last %d are for superusers; drop some",
+		fail.With(pgerr.LimitExceeded, "the definitions of all databases may take %d MiB, of which the last %d is for superusers; drop some",
 			maxCatalog>>20, (maxCatalog-maxSharedCatalog)>>20)
 	}
 	if c.run.Role == nil {

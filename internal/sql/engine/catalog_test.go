@@ -149,7 +149,7 @@ func TestCatalogIsBounded(t *testing.T) {
 		owner string
 		mib   int
 		want  pgerr.Code
-	}{{"ann", 3, ""}, {"ann", 1, pgerr.LimitExceeded}, {"bob", 1, ""}, {catalog.Founder, 8, ""}, {"bob", 1, pgerr.LimitExceeded}, {catalog.Founder, 4, pgerr.LimitExceeded}} {
+	}{{"ann", 3, ""}, {"ann", 1, pgerr.LimitExceeded}, {"bob", 1, ""}, {catalog.Founder, 3, ""}, {"bob", 0, pgerr.LimitExceeded}, {catalog.Founder, 1, pgerr.LimitExceeded}} {
 		if err := grow(step.owner, step.mib); codeOf(err) != step.want {
 			t.Fatalf("step %d gave %v", i, err)
 		}
