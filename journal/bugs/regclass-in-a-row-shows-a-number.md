@@ -4,7 +4,8 @@
 - **State:** mended
 - **Test:** `TestScripts/rowvalues.txt` in `internal/sql/sqltest`
 
-**How it showed.** So did `row_to_json`, `json_agg` and their kin.
+**How it showed.** So did `row_to_json`, `json_agg` and their kin. So did `RAISE`, and an interval in a row ignored
+`IntervalStyle`.
 
 **Cause.** A name needs the catalog, so the planner puts it in wherever a text is about to be taken. It did not look inside rows,
 nor at aggregates.

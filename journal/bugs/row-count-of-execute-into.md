@@ -5,7 +5,7 @@
 - **Test:** `TestScripts/rowvalues.txt` in `internal/sql/sqltest`
 
 **How it showed.** In a function with `EXECUTE`, a plain `SELECT … INTO` also computed a second row, and an assignment to a record
-changed `ROW_COUNT`.
+changed `ROW_COUNT`. It was 0 after `CREATE TABLE AS`, and NULL before the first statement.
 
 **Cause.** Every `INTO` stopped after two rows, and reported one.
 

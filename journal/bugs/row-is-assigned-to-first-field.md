@@ -10,7 +10,7 @@ each field, and `new := old` in an `INSERT` gave a row of NULLs.
 **Cause.** The text of the expression was rewritten into a query by its form, and any other form was taken for the first field.
 
 **Fix.** The expression is evaluated once, as a row, and then taken apart: `plpgsql/row.go`. What is no row is 42804, and a row
-whose columns cannot be told is 0A000.
+whose columns cannot be told is 0A000. That is, unless it turns out to have the target's types.
 
 **Cost.** A scalar can no longer stand for a row of one column, which PostgreSQL refuses too.
 

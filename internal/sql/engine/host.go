@@ -66,7 +66,7 @@ func (h *host) Enter(u *plan.Unit) (leave func()) {
 	return func() { h.running = slices.Delete(h.running, depth, len(h.running)) }
 }
 
-func (h *host) Alter(caller *plan.Unit, source *parse.Statement) {
+func (h *host) Alter(caller *plan.Unit, source *parse.Statement) (tag string) {
 	if source.Node.GetCreatedbStmt() != nil || source.Node.GetDropdbStmt() != nil {
 		fail.With("25001", "CREATE DATABASE and DROP DATABASE cannot be executed from a function")
 	}
@@ -75,9 +75,10 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) {
 	h.adopt(h.x.schema)
 	x, before := h.x, h.current(caller.SearchPath())
 	mark := x.run.Mark()
-	x.edit(caller.SearchPath(), func(c *ddl.Change) { ddl.Compile(source)(c) })
+	x.edit(caller.SearchPath(), func(c *ddl.Change) { tag = ddl.Compile(source)(c) })
 	x.run.Unwind(mark)
 	h.requireUndisturbed(before, h.current(caller.SearchPath()))
+	return tag
 }
 
 // requireUndisturbed refuses a change that the running code cannot follow. Compiled for the old definitions, it would

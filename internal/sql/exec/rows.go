@@ -249,6 +249,11 @@ func Materialize(layout *Layout, input Source, slots []int) Source {
 // going to need. slots must hold all that is read of a row later. A batch's last row is the input's
 // current one, so the input finds its slots as it left them.
 func Prefetched(layout *Layout, input Source, slots []int, keysOf func(*Frame, []keys.Key) []keys.Key) Source {
+	return PrefetchedUnless(func() bool { return false }, layout, input, slots, keysOf)
+}
+
+// PrefetchedUnless is Prefetched, but passes each row on at once if singly holds when the rows are wanted.
+func PrefetchedUnless(singly func() bool, layout *Layout, input Source, slots []int, keysOf func(*Frame, []keys.Key) []keys.Key) Source {
 	type batch struct {
 		buffer
 		keys []keys.Key
@@ -264,6 +269,9 @@ func Prefetched(layout *Layout, input Source, slots []int, keysOf func(*Frame, [
 			return more
 		}
 		fill := input(func(f *Frame) bool {
+			if singly() {
+				return next(f)
+			}
 			b := f.State[state].(*batch)
 			b.add(f)
 			b.keys = keysOf(f, b.keys)

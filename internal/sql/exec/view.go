@@ -30,7 +30,7 @@ type view struct {
 // Viewing returns a step that runs another with a view of these tables and indexes, or of all if nil.
 func Viewing(tables []keys.Table, step Step) Step {
 	return func(f *Frame) bool {
-		if f.view != nil && f.view.frozen {
+		if f.view != nil && (f.view.frozen || f.view.tables == nil) { // It is a caller's, whose older view counts.
 			return step(f)
 		}
 		outer, v := f.view, &view{Tx: f.Tx, tables: tables}

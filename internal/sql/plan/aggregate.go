@@ -59,8 +59,13 @@ func (u *Unit) aggregateCall(n *pg.FuncCall, s *scope) *expr {
 		a.Order = append(a.Order, exec.SortKey{Column: i})
 	}
 	inputs := slices.Clone(args)
-	if !a.Distinct { // which would compare the texts
-		copy(inputs, u.shownTo(fn, args[:len(fn.Args)]))
+	for i := 0; i < len(fn.Args) && fn.TakesText(); i++ {
+		switch {
+		case !a.Distinct:
+			inputs[i] = u.shown(args[i])
+		case u.hasNames(args[i].typ): // What is named still compares as it did, but a styled interval does not.
+			inputs[i] = u.named(args[i])
+		}
 	}
 	a.Inputs, a.Scratch = evalsOf(inputs), exec.Span(u.NewSlots(len(args)), len(args))
 	if n.AggFilter != nil {

@@ -210,7 +210,7 @@ func (u *Unit) pin(r rel, values []*expr, places []**expr) (rel, []int) {
 		pinned[i] = u.NewSlots(1)
 		r.source = exec.Project(r.source, pinned[i], []exec.Expr{e.eval})
 		for _, place := range places {
-			if *place == e || (*place).same(e) && !(e.volatile && slices.Contains(values, *place)) {
+			if *place == e || (*place).same(e) && !slices.Contains(values, *place) {
 				*place = slotExpr(column, pinned[i], (*place).typ)
 			}
 		}

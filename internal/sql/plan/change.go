@@ -76,8 +76,8 @@ func (c *change) batched(r rel, wait bool, w *exec.Writer, keep slots) rel {
 	if w != nil && w.Reads() {
 		r.source = exec.Prefetched(&c.Layout, r.source, keep, w.Keys)
 	}
-	if len(c.volatileCalls) > 0 {
-		r.source = exec.Either(usesTables(c.volatileCalls), plain, r.source)
+	if len(c.volatileCalls)+len(c.otherCalls) > 0 {
+		r.source = exec.Either(c.callsOut(), plain, r.source)
 	}
 	return r
 }
@@ -160,7 +160,7 @@ func (c *change) updating(w *write) exec.Step {
 // The statement has chosen the row, and computed its new values, by what it was when the statement began. To write
 // would undo whatever its functions and triggers have done to the row since, and so it fails, as in PostgreSQL.
 func (c *change) preparing(w *write) exec.Step {
-	callsOut := usesTables(c.volatileCalls)
+	callsOut := c.callsOut()
 	requireUnchanged := func(f *exec.Frame) {
 		// It has a view if another part of the statement calls out.
 		if (callsOut() || f.HasView()) && !w.Unchanged(f) {

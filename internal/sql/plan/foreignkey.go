@@ -108,6 +108,12 @@ func (w *write) keeps(f *exec.Frame, ordinals []int) bool {
 	return w.event == catalog.OnUpdate && !slices.ContainsFunc(ordinals, differs)
 }
 
+// keepsExactly is keeps for a parent, whose change from 1.0 to 1.00 cascades too.
+func (w *write) keepsExactly(f *exec.Frame, ordinals []int) bool {
+	differs := func(i int) bool { return !types.Identical(f.Slots[w.Old+i], f.Slots[w.New+i]) }
+	return w.event == catalog.OnUpdate && !slices.ContainsFunc(ordinals, differs)
+}
+
 // watchParents makes a child's writer look for the parents.
 func (c *change) watchParents(w *write) {
 	for _, def := range w.Table.ForeignKeys {
@@ -159,7 +165,7 @@ func (c *change) watchChildren(w *write) {
 		}
 		react, n := c.foreignKey(child, def).action(c.Unit, w.event), len(def.ParentColumns)
 		w.After = append(w.After, func(f *exec.Frame) bool {
-			if w.keeps(f, def.ParentColumns) {
+			if w.keepsExactly(f, def.ParentColumns) {
 				return true
 			}
 			values := make([]types.Value, 2*n)

@@ -192,6 +192,7 @@ func (u *Unit) estimate(s *joinStep, want request) {
 func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 	var filled slots
 	var stale []*exec.Hash
+	computed := false
 	for i, s := range steps {
 		inner, access := u.read(s)
 		if i == 0 && s.path != nil && !s.hashed {
@@ -212,9 +213,14 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 			inner.explain = inner.explain.note("Hash Cond", s.keyed)
 			inner = inner.filter(s.joining)
 		} else if i > 0 && !r.one && s.path != nil && s.path.one() {
-			r.source = exec.Prefetched(&u.Layout, r.source, filled, access.Keys)
+			// A volatile function of an earlier input must see what has been done with the rows before its own.
+			singly := func() bool { return false }
+			if computed {
+				singly = u.callsOut()
+			}
+			r.source = exec.PrefetchedUnless(singly, &u.Layout, r.source, filled, access.Keys)
 			if access.Index != nil {
-				r.source = exec.Prefetched(&u.Layout, r.source, filled, access.RowKeys)
+				r.source = exec.PrefetchedUnless(singly, &u.Layout, r.source, filled, access.RowKeys)
 			}
 		} else if s.path != nil && s.path.followsOuterRow() && (i == 0 || !r.one) {
 			access.ReadAhead(&u.Layout)
@@ -228,6 +234,7 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 			inner = rel{exec.Nest(r.source, inner.source), r.rows * inner.rows, r.one && inner.one, &node{label: label, children: []*node{r.explain, inner.explain}}}
 		}
 		r, filled = inner.filter(s.after), filled.union(u.usedOf(s.item.slots))
+		computed = computed || s.item.table == nil
 	}
 	if len(stale) > 0 {
 		r.source = before(func(f *exec.Frame) {

@@ -51,8 +51,8 @@ func (u *Unit) rowValue(row []binding, witness *expr) *expr {
 func (q *query) bindings() []binding { return namesOf("", nil, q.columns, q.first).columns }
 
 // Spread puts the fields of the statement's one column, which is a row, in that column's place. It returns
-// the slot that still has the whole row.
-func (s *Statement) Spread() (whole int) {
+// the slot that still has the whole row. If the fields are not known, they must turn out to be of the expected types.
+func (s *Statement) Spread(expected []types.Type) (whole int) {
 	if len(s.Columns) != 1 {
 		fail.With(parse.SyntaxError, "the expression for a row has %d columns", len(s.Columns))
 	}
@@ -60,7 +60,7 @@ func (s *Statement) Spread() (whole int) {
 	record := slotExpr(column, s.First, types.Record)
 	fields := s.unit.fieldsOf(record)
 	if fields == nil {
-		fail.Unsupported("assigning or returning a row whose columns are not known at that place")
+		fields = s.expect(expected)
 	}
 	row := make([]binding, len(fields))
 	for i, field := range fields {
@@ -69,6 +69,28 @@ func (s *Statement) Spread() (whole int) {
 	q := s.unit.project(s.rel, row)
 	s.Columns, s.First, s.rel = q.columns, q.first, q.rel
 	return record.slot
+}
+
+// expect makes the statement check that the fields of its one column are of some types, and returns them.
+func (s *Statement) expect(expected []types.Type) (fields []Column) {
+	refuse := func() {
+		fail.Unsupported("assigning or returning a row whose columns are not known at that place, unless they have the target's types,")
+	}
+	if expected == nil {
+		refuse()
+	}
+	slot := s.First
+	s.rel.source = exec.Filter(s.rel.source, func(f *exec.Frame) bool {
+		fits := func(field types.Field, t types.Type) bool { return field.Type.Is(t) }
+		if row := f.Slots[slot]; !row.IsNull() && !slices.EqualFunc(row.Row().Fields, expected, fits) {
+			refuse()
+		}
+		return true
+	})
+	for _, t := range expected {
+		fields = append(fields, Column{Type: t.Base()})
+	}
+	return fields
 }
 
 // RequireRow fails unless a type is that of rows.

@@ -222,8 +222,8 @@ type Host interface {
 	Current(caller *Unit) *Schema
 	// Latest is Current for the database's own code, which may also run beside an adjudicator.
 	Latest(caller *Unit) *Schema
-	// Alter carries out a schema change.
-	Alter(caller *Unit, source *parse.Statement)
+	// Alter carries out a schema change, and returns its command tag.
+	Alter(caller *Unit, source *parse.Statement) (tag string)
 	// Enter says that a unit's code is running, until leave is called.
 	Enter(u *Unit) (leave func())
 }

@@ -75,19 +75,23 @@ func (u *Unit) eachElement(array *expr, result types.Type, convert func(*expr) *
 
 // shown returns an expression of the same type, whose values are good only for their text.
 func (u *Unit) shown(e *expr) *expr {
-	switch t := scalarOf(e.typ); {
-	case u.hasNames(e.typ):
-		return u.named(e)
-	case t.Is(types.Interval) && u.naming != asStored: // An index must not depend on who writes.
-		return compose("styled", e.typ, func(f *exec.Frame) types.Value {
-			if f.Env.ISOIntervals() {
-				return types.InISO8601(e.eval(f))
-			}
-			return e.eval(f)
-		}, e)
+	if u.hasNames(e.typ) {
+		e = u.named(e)
 	}
-	return e
+	if !e.typ.MayHoldInterval() || u.naming == asStored { // An index must not depend on who writes.
+		return e
+	}
+	value := e.eval
+	return compose("styled", e.typ, func(f *exec.Frame) types.Value {
+		if f.Env.ISOIntervals() {
+			return types.InISO8601(value(f))
+		}
+		return value(f)
+	}, e)
 }
+
+// ShowsByCast reports whether the text of a type's values may need the catalog or the session, and so a compiled cast.
+func ShowsByCast(t types.Type) bool { return scalarOf(t).IsAlias() || t.MayHoldInterval() }
 
 // shownTo returns the arguments of a function as it needs them.
 func (u *Unit) shownTo(fn *builtin.Func, args []*expr) []*expr {

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -190,7 +191,7 @@ func (u *Unit) utility(step exec.Step) *query {
 }
 
 func (u *Unit) mayNeedView() bool {
-	return u.callsLate || len(u.accessed) > 0 && u.readsLate || len(u.accessed)+len(u.otherCalls) > 0 && len(u.volatileCalls) > 0
+	return len(u.otherCalls) > 0 || len(u.accessed) > 0 && (u.readsLate || len(u.volatileCalls) > 0)
 }
 
 // viewing hides from the statement's reads what it and its functions write, if they could see that.
@@ -199,7 +200,7 @@ func (u *Unit) viewing(source exec.Source) exec.Source {
 		return source
 	}
 	accessed, readsLate, callsLate := u.accessed, u.readsLate, u.callsLate
-	callsOut, othersRead := usesTables(u.volatileCalls), usesTables(u.otherCalls)
+	callsOut, othersRead := u.callsOut(), usesTables(u.otherCalls)
 	return func(next exec.Step) exec.Step {
 		run := source(next)
 		ofOwn, ofAll := exec.Viewing(accessed, run), exec.Viewing(nil, run)
@@ -215,8 +216,20 @@ func (u *Unit) viewing(source exec.Source) exec.Source {
 	}
 }
 
-// usesTables returns a test, for run time, of whether any of some functions uses tables. Most functions are
-// volatile only because that is the default, and should not cost batching.
+// callsOut returns a test, for run time, of whether the statement calls a volatile function that uses tables,
+// if only through one that is not. Most functions are volatile because that is the default, and should not cost batching.
+func (u *Unit) callsOut() func() bool {
+	volatile, others := u.volatileCalls, u.otherCalls
+	if len(volatile)+len(others) == 0 {
+		return func() bool { return false }
+	}
+	return sync.OnceValue(func() bool {
+		indirect := slices.DeleteFunc(reachable(others), func(r *Routine) bool { return r.native != nil || volatility(r.Def) != builtin.Volatile })
+		return withCalls(Effects{}, slices.Concat(volatile, indirect)).UsesTables
+	})
+}
+
+// usesTables returns a test, for run time, of whether any of some functions uses tables.
 func usesTables(calls []*Routine) func() bool {
 	if len(calls) == 0 {
 		return func() bool { return false }

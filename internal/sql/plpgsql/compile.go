@@ -106,9 +106,9 @@ func (c *compiler) function() func(f *exec.Frame) {
 	} else if def.Outputs && !def.Set {
 		finish = c.yieldOutputs()
 	}
-	found := c.found
+	found, rowCount := c.found, c.rowCount
 	return func(f *exec.Frame) {
-		f.Slots[found] = types.NewBool(false)
+		f.Slots[found], f.Slots[rowCount] = types.NewBool(false), types.NewInt(0)
 		if body(f) != returned && mustReturn {
 			fail.With("2F005", "control reached end of function without RETURN")
 		}

@@ -3,6 +3,7 @@ package plpgsql
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
@@ -191,11 +192,12 @@ const compileWork = 20_000
 
 // lateValue compiles an expression. If to is the zero Type, it gives its own type too.
 func (c *compiler) lateValue(source *parse.Statement, to types.Type) func(f *exec.Frame) (types.Value, types.Type) {
-	s := c.site(func(l *lateUnit) { l.value, l.typ = l.Value(source, to) })
-	return func(f *exec.Frame) (v types.Value, t types.Type) {
-		s.enter(f, func(l *lateUnit, inner *exec.Frame) { v, t = l.value(inner), l.typ })
-		return v, t
-	}
+	return c.site(func(l *lateUnit) { l.value, l.typ = l.Value(source, to) }).evaluate
+}
+
+func (s *site) evaluate(f *exec.Frame) (v types.Value, t types.Type) {
+	s.enter(f, func(l *lateUnit, inner *exec.Frame) { v, t = l.value(inner), l.typ })
+	return v, t
 }
 
 // lateStatement compiles a statement of any kind.
@@ -206,8 +208,9 @@ func (c *compiler) lateStatement(source *parse.Statement) producer {
 			if !volatile {
 				fail.With(pgerr.NotSupported, "%s is not allowed in a non-volatile function", strings.ToUpper(strings.Fields(source.Text)[0]))
 			}
-			plan.HostOf(f).Alter(unit, source)
-			return new(result)
+			// Only the tag of CREATE TABLE AS has a count.
+			count, _ := strconv.ParseInt(strings.TrimPrefix(plan.HostOf(f).Alter(unit, source), "SELECT "), 10, 64)
+			return &result{count: count}
 		}
 	}
 	s := c.site(func(l *lateUnit) { l.collect(l.names.statementIn(l.Unit, source)) })

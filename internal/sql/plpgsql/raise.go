@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
 )
 
@@ -131,10 +132,15 @@ func reraise(caught int) action {
 // shownValue is anyValue for a value of which only the text is wanted.
 func (c *compiler) shownValue(text string) argument {
 	if c.late {
-		return c.anyValue(text)
+		source := parseSQL("SELECT " + text)
+		return c.site(func(l *lateUnit) {
+			if l.value, l.typ = l.Value(source, types.Type{}); plan.ShowsByCast(l.typ) {
+				l.value, l.typ = l.Value(source, types.Text)
+			}
+		}).evaluate
 	}
 	value, t := c.value(text, types.Type{})
-	if t.IsAlias() {
+	if plan.ShowsByCast(t) {
 		value, t = c.value(text, types.Text)
 	}
 	return func(f *exec.Frame) (types.Value, types.Type) { return value(f), t }

@@ -31,8 +31,8 @@ func (c *compiler) rowAssignment(v *variable, text string) action {
 	source := c.selecting(text)
 	return deferred(func() func(*exec.Frame) signal {
 		s := c.statement(source)
-		whole := s.Spread()
-		fields, run := c.storer(s, targets), s.Bind(func(*exec.Frame) bool { return false })
+		whole := s.Spread(v.fixedTypes())
+		fields, run := c.storer(s, targets), s.Bind(requireOneRow)
 		clear := v.clear()
 		return func(f *exec.Frame) signal {
 			if run(f); f.Count == 0 || f.Slots[whole].IsNull() {
@@ -42,6 +42,21 @@ func (c *compiler) rowAssignment(v *variable, text string) action {
 			return proceed
 		}
 	})
+}
+
+// fixedTypes returns the types of a record's fields, or nil if it takes any.
+func (v *variable) fixedTypes() (all []types.Type) {
+	for i := 0; v.fixed && i < len(v.fields); i++ {
+		all = append(all, v.fields[i].typ)
+	}
+	return all
+}
+
+func requireOneRow(f *exec.Frame) bool {
+	if f.Count > 1 {
+		fail.With("21000", "query returned more than one row")
+	}
+	return true
 }
 
 // yieldRow is yield for an expression that gives a row.
@@ -70,13 +85,14 @@ func (c *compiler) yieldRow(text string) exec.Step {
 	source := c.selecting(text)
 	return deferred(func() func(*exec.Frame) bool {
 		s := c.statement(source)
-		return s.Bind(c.yieldSpread(s, builtin.PLAssignment))
+		yield := c.yieldSpread(s, builtin.PLAssignment)
+		return s.Bind(func(f *exec.Frame) bool { return requireOneRow(f) && yield(f) })
 	})
 }
 
 // yieldSpread is yieldRows for a statement whose one column is a row.
 func (c *compiler) yieldSpread(s *plan.Statement, context builtin.Context) exec.Step {
-	whole := s.Spread()
+	whole := s.Spread(c.resultTypes())
 	yield := c.yieldRows(s, context)
 	return func(f *exec.Frame) bool {
 		yield(f)

@@ -516,7 +516,7 @@ func (r *runner) restyled(values []types.Value) []types.Value {
 	values = slices.Clone(values)
 	for i, column := range r.columns {
 		isBinary := r.formats.Binary(i) || r.copy != nil && r.copy.Binary
-		if !isBinary && (column.Type.Is(types.Interval) || column.Type.Elem().Is(types.Interval)) {
+		if !isBinary && column.Type.MayHoldInterval() {
 			values[i] = types.InISO8601(values[i])
 		}
 	}

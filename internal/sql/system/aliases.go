@@ -29,7 +29,7 @@ type alias struct {
 func aliasFunctions() (all []plan.Native) {
 	for _, a := range []alias{
 		{types.Regclass, func(r reader, name string) uint32 { return r.relationNamed(name).oid }, "42P01", relationName},
-		{types.Regtype, findType, undefinedObject, func(r reader, oid uint32) string { return r.typeName(types.Type{OID: oid}) }},
+		{types.Regtype, findType, undefinedObject, func(r reader, oid uint32) string { return r.knownTypeName(types.Type{OID: oid}) }},
 		{types.Regproc, findFunction, undefinedFunction, functionName},
 		{types.Regprocedure, findFunction, undefinedFunction, functionSignature},
 		{types.Regoper, findOperator, undefinedFunction, nameless}, {types.Regoperator, findOperator, undefinedFunction, nameless},
@@ -68,6 +68,14 @@ func (a alias) show(r reader, args arguments) any {
 		return "-"
 	}
 	return cmp.Or(a.name(r, args.oid(0)), strconv.FormatInt(args[0].Int(), 10))
+}
+
+// knownTypeName is "" for an OID that is no type's.
+func (r reader) knownTypeName(t types.Type) string {
+	if _, known := r.typeText(t); !known {
+		return ""
+	}
+	return r.typeName(t)
 }
 
 func formatType(r reader, args arguments) any {

@@ -24,15 +24,15 @@ func (c *RowCodec) Parts(want []bool) keys.Parts {
 func (c *RowCodec) Changed(was, is []Value) keys.Parts {
 	parts := keys.NoParts
 	for i := range c.fields {
-		if ordinal := c.fields[i].ordinal; !identical(was[ordinal], is[ordinal]) {
+		if ordinal := c.fields[i].ordinal; !Identical(was[ordinal], is[ordinal]) {
 			parts = parts.Union(keys.Part(i))
 		}
 	}
 	return parts
 }
 
-// identical is stricter than equality: 1.0 and 1.00 are equal, but a client can tell them apart.
-func identical(a, b Value) bool {
+// Identical is stricter than equality: 1.0 and 1.00 are equal, but a client can tell them apart.
+func Identical(a, b Value) bool {
 	switch {
 	case a.kind != b.kind || a.n != b.n:
 		return false

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unsafe"
 )
 
 // Aliases are regclass and its kin, whose values are OIDs that are shown as names.
@@ -31,11 +32,26 @@ func WithTypmod(oid uint32, typmod int64) Type {
 	return t
 }
 
-// InISO8601 replaces an interval, or those of an array, by its text under IntervalStyle iso_8601.
+// MayHoldInterval reports whether InISO8601 can change a value of the type.
+func (t Type) MayHoldInterval() bool {
+	if t.IsArray() {
+		t = t.Elem()
+	}
+	return t.Is(Interval) || t == Record
+}
+
+// InISO8601 replaces an interval, or those of an array or a row, by its text under IntervalStyle iso_8601.
 func InISO8601(v Value) Value {
 	switch v.kind {
 	case KindArray:
 		v, _ = MapArray(v, func(elem Value) (Value, error) { return InISO8601(elem), nil })
+	case KindRow:
+		row := *v.Row()
+		row.Values = slices.Clone(row.Values)
+		for i, field := range row.Values {
+			row.Values[i] = InISO8601(field)
+		}
+		v.p = unsafe.Pointer(&row)
 	case KindInterval:
 		v = NewText(v.Interval().iso8601())
 	}
