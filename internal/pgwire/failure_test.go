@@ -77,6 +77,10 @@ func TestLostSnapshot(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 
+	// One that has sent rows cannot, and has met no conflict.
+	db.scan.Store(lost)
+	c.expect("ERROR 72000", "SELECT repeat('x', 100000); SELECT id FROM t")
+
 	// An interactive transaction is over, and no savepoint brings it back.
 	c.must("BEGIN; INSERT INTO t VALUES (2); SAVEPOINT a")
 	db.scan.Store(lost)

@@ -64,8 +64,10 @@ type attempt struct {
 	// undo has what each write replaced, from the first savepoint on.
 	undo     []undo
 	undoable bool
-	pending  any
-	arena    recent.Arena
+	// savepoints counts those that have been made.
+	savepoints int
+	pending    any
+	arena      recent.Arena
 
 	// writes counts the rows that have an op, and writeBytes all bytes ever written.
 	writes, writeBytes int
@@ -204,7 +206,9 @@ func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error
 	r := &a.rows[i]
 	r.uses++
 	if mode.Locks() {
-		a.waitFor(r, mode)
+		if err := a.waitFor(r, mode); err != nil {
+			return nil, err
+		}
 	}
 	if r.op != 0 {
 		return r.written, nil
@@ -232,10 +236,11 @@ func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error
 }
 
 // waitFor notes that the statement is to wait for a row's turn, unless the row is the attempt's own.
-func (a *attempt) waitFor(r *row, mode ReadMode) {
+func (a *attempt) waitFor(r *row, mode ReadMode) (err error) {
 	if r.op != keys.Insert {
-		_, _ = a.lockRow(r.Key, mode.lockMode(), Wait) // Only a row that is not waited for can be refused.
+		_, err = a.lockRow(r.Key, mode.lockMode(), Wait)
 	}
+	return err
 }
 
 // Rely implements Tx.
@@ -351,6 +356,7 @@ func (a *attempt) shelve(i int) {
 // Savepoint implements Tx.
 func (a *attempt) Savepoint() Savepoint {
 	a.undoable = true
+	a.savepoints++
 	return Savepoint(len(a.undo))
 }
 
@@ -362,7 +368,12 @@ func (a *attempt) RollbackTo(point Savepoint) {
 			continue
 		}
 		a.set(int(u.row), u.op, u.written)
-		a.rows[u.row].wrote = u.wrote
+		r := &a.rows[u.row]
+		r.wrote = u.wrote
+		// Notifications are delivered in the order of their rows, so one that is sent again must get a new one.
+		if r.op == 0 && r.Key.Table() == keys.NotificationTable {
+			r.Key = r.Key[:keys.HeaderLen]
+		}
 	}
 	a.undo = a.undo[:point]
 }

@@ -145,3 +145,27 @@ func TestOneWriteTooManyNamesTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestNotificationThatWasRolledBackLosesItsPlace(t *testing.T) {
+	var a attempt
+	a.reset(&accepted{source: rows{}, attempt: &a, allowed: math.MaxInt})
+	send := func(n byte) {
+		if err := a.Write(keys.Delete, keys.Append(nil, keys.NotificationTable, []byte{n}), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	point := a.Savepoint()
+	send(2)
+	a.RollbackTo(point)
+	send(1)
+	send(2)
+	var order []byte
+	for _, r := range a.rows {
+		if r.op != 0 {
+			order = append(order, r.Key.Columns()...)
+		}
+	}
+	if !bytes.Equal(order, []byte{1, 2}) {
+		t.Errorf("the order is %v", order)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/keys"
 	"tidewater/internal/lock"
+	"tidewater/internal/pgerr"
 )
 
 // A statement that locks rows cannot wait for each in turn: that would be a round trip for each, and the wait
@@ -38,6 +39,9 @@ type pass struct {
 	beforeSnapshot bool
 	// unfinished says that it has stopped short, because it could not go on without its locks.
 	unfinished bool
+	// handles says that it has made a savepoint, as an exception handler does, and timeouts counts those that it has been given.
+	handles  bool
+	timeouts int
 }
 
 func (p *pass) want(key keys.Key, mode lock.Mode, policy LockPolicy, firm bool) {
@@ -54,6 +58,11 @@ func (p *pass) want(key keys.Key, mode lock.Mode, policy LockPolicy, firm bool) 
 }
 
 func (p *pass) satisfied() bool { return len(p.waits)+len(p.tries) == 0 }
+
+// mayCatch reports whether the error of a pass's lock request is a timeout that the statement might survive.
+func (p *pass) mayCatch(err error) bool {
+	return p.handles && len(p.tries) == 0 && len(p.waits) <= maxSpare && pgerr.From(err).Code == pgerr.LockNotAvailable
+}
 
 // statement is one that locks rows, and the attempt as it was before.
 type statement struct {
@@ -88,6 +97,9 @@ func (s *session) Locking(run func() error) error {
 		if p.unfinished && s.waited-waited <= ordinaryWait && len(s.locks.recent) > granted {
 			s.waited = waited // Such a statement gets its rows one by one, and each is progress.
 		}
+		if err != nil && p.mayCatch(err) {
+			stands, err = false, s.findTaken(st, p, err)
+		}
 		if err != nil {
 			p = nil // It has locked nothing, and shown nothing of what it read.
 			s.attempt.revert(&st.before)
@@ -103,6 +115,19 @@ func (s *session) Locking(run func() error) error {
 		}
 		s.attempt.revert(&st.before)
 	}
+}
+
+// findTaken follows a wait for rows that has timed out, and learns which of them others hold. The next pass meets the
+// timeout at the first of those, where a handler can catch it. Any wait after that has its own time.
+func (s *session) findTaken(st *statement, p *pass, timeout error) error {
+	s.waited, s.locks.waited = 0, 0
+	r := adjudicator.LockRequest{
+		Kind: adjudicator.TryRows, ForUpdate: true, Lease: interactiveLease,
+		Locks: p.waits, Firm: slices.Repeat([]bool{true}, len(p.waits)), Want: len(p.waits),
+	}
+	_, err := s.take(st, p, s.requestLocks(r, patience))
+	s.waited, s.locks.timeouts = 0, append(s.locks.timeouts, &LockTimeout{pgerr.From(timeout)})
+	return err
 }
 
 // sitOut waits for an interlude, with the attempt as it was before the statement.
@@ -121,7 +146,9 @@ func (s *session) sitOut(st *statement, interlude *Interlude) error {
 func (s *session) runPass(st *statement, scouts int) (*pass, error) {
 	p := &pass{seen: map[string]lock.Mode{}, scouts: scouts, beforeSnapshot: st.beforeSnapshot}
 	s.locks.pass = p
+	savepoints := s.savepoints
 	err := st.run()
+	p.handles = s.savepoints > savepoints
 	s.locks.pass = nil
 	if p.unfinished = err == errNeedLocks; p.unfinished {
 		err = nil

@@ -37,6 +37,8 @@ type locks struct {
 	rows    map[string]*rowLock
 	recent  []*rowLock
 	refused map[string]adjudicator.RowOutcome
+	// timeouts are those of the present statement's waits. Each pass is given them again, in order.
+	timeouts []*LockTimeout
 	// taken has the rows that earlier statements found locked by others. A query that is fetched in parts goes by
 	// that, since it has its rows locked beforehand and then runs outside any pass.
 	taken map[string]bool
@@ -157,7 +159,7 @@ func (s *session) endStatement(last *pass) {
 			s.locks.noteTaken(key)
 		}
 	}
-	if s.locks.recent, s.locks.refused = nil, nil; len(unwanted) > 0 {
+	if s.locks.recent, s.locks.refused, s.locks.timeouts = nil, nil, nil; len(unwanted) > 0 {
 		s.g.env.Post(actor.Gateway, &adjudicator.Unlock{Ticket: s.id, Rows: unwanted})
 	}
 }
@@ -190,6 +192,9 @@ func (s *session) lockRow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool
 		return true, nil
 	case refusal == adjudicator.RowTaken && policy != Wait:
 		return false, nil
+	case refusal == adjudicator.RowTaken && p.timeouts < len(s.locks.timeouts):
+		p.timeouts++
+		return false, s.locks.timeouts[p.timeouts-1]
 	}
 	// A row that was passed over for having changed, and is still wanted, is not to be passed over again.
 	p.want(key, mode, policy, refusal == adjudicator.RowChanged || policy == NoWait)

@@ -143,7 +143,10 @@ func (a *attempt) visitRow(found recent.Row, mode ReadMode, visit func(keys.Key,
 		a.readTable(found.Key.Table(), true)
 	} else if mode.Locks() {
 		r := &a.rows[a.touch(found.Key)]
-		if a.waitFor(r, mode); found.Version == ownVersion {
+		if err := a.waitFor(r, mode); err != nil {
+			return false, err
+		}
+		if found.Version == ownVersion {
 			return visit(found.Key, found.Value)
 		}
 		if !r.fetched {

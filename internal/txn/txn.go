@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/keys"
 	"tidewater/internal/lock"
+	"tidewater/internal/pgerr"
 )
 
 // The limits on one transaction. Passing one is error 54000. A commit is one log entry, and one of
@@ -249,6 +250,12 @@ type Interlude struct {
 }
 
 func (*Interlude) Error() string { return "the statement must wait, and be run again" }
+
+// LockTimeout is the one error of a Tx that does not end the attempt. A read that locks gives it if the wait for
+// its row has run out, and a statement may catch it.
+type LockTimeout struct{ Cause *pgerr.Error }
+
+func (t *LockTimeout) Error() string { return t.Cause.Error() }
 
 // Open is a transaction that shows its results before it commits.
 type Open interface {

@@ -30,7 +30,7 @@ func NewFrozen() *Frozen {
 // Keep saves what a write is about to replace.
 func (z *Frozen) Keep(tx txn.Tx, op keys.Op, key keys.Key) (err error) {
 	name := unbucketed(key)
-	if z.view.was.Has(name) {
+	if key.Table() < keys.FirstUserTable || z.view.was.Has(name) {
 		return nil
 	}
 	old := keys.Write{Key: bytes.Clone(key)}

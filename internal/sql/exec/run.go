@@ -365,7 +365,9 @@ func (r *Run) Keeping(bytes int, work func()) {
 
 // Check raises an error of the Tx, and remembers that it is one.
 func (r *Run) Check(err error) {
-	if err != nil {
+	if timeout, ok := err.(*txn.LockTimeout); ok {
+		fail.Raise(timeout.Cause)
+	} else if err != nil {
 		r.TxErr = err
 		fail.Raise(err)
 	}

@@ -25,6 +25,8 @@ type advisoryLocks struct {
 	steps  []lockStep
 	// refusals counts the tries of the present request that found a lock taken, and heeded those that the present run has used.
 	refusals, heeded map[advisory.Claim]int
+	// failures are those of the present statement, or one-message transaction.
+	failures []failedWait
 	// stirred says that some of the holder's locks may no longer be wanted.
 	stirred bool
 	// keepsWritersOut says that the transaction has locked a table against writes.
@@ -36,8 +38,8 @@ type lockStep struct {
 	by    int
 }
 
-// maxLockSteps bounds the memory of one transaction's steps.
-const maxLockSteps = 1 << 18
+// These bound the memory of one transaction's steps, and of one statement's failures.
+const maxLockSteps, maxFailedWaits = 1 << 18, 1 << 12
 
 func (l *advisoryLocks) count(c advisory.Claim, by int) {
 	if l.counts[c] += by; l.counts[c] == 0 {
@@ -57,13 +59,19 @@ func (l *advisoryLocks) rewind(steps int) {
 		l.count(step.claim, -step.by)
 	}
 	l.steps = l.steps[:steps]
+	for i := range l.failures {
+		l.failures[i].heeded = false
+	}
 	clear(l.heeded)
 }
+
+// mayChangeLocks is false in a replay too. Its client's own attempt took and released none, or it would have no transcript.
+func (r *runner) mayChangeLocks() bool { return r.session != nil && !r.program.replays }
 
 // Lock implements engine.Env.
 func (r *runner) Lock(c advisory.Claim, lifetime exec.Lifetime, wait bool) (bool, error) {
 	s := r.session
-	if s == nil {
+	if !r.mayChangeLocks() {
 		return false, r.stray()
 	}
 	l := &s.locks
@@ -79,8 +87,12 @@ func (r *runner) Lock(c advisory.Claim, lifetime exec.Lifetime, wait bool) (bool
 			l.heeded[c]++
 			return false, nil
 		}
-		timeout := r.op.settings.lockTimeout
-		acquire := func() (clock.Timestamp, error) { return s.acquire(c, wait, timeout) }
+		if wait {
+			if err := l.heedFailure(c); err != nil {
+				return false, err
+			}
+		}
+		acquire := s.acquiring(c, wait, r.op.settings.lockTimeout)
 		if r.startsOver {
 			err := &txn.Interlude{Wait: acquire}
 			r.x.Abort(err)
@@ -94,6 +106,37 @@ func (r *runner) Lock(c advisory.Claim, lifetime exec.Lifetime, wait bool) (bool
 		l.step(c, 1)
 	}
 	return true, nil
+}
+
+// failedWait is one that has timed out, or met a deadlock. heeded says that the present run has raised its error.
+type failedWait struct {
+	claim  advisory.Claim
+	err    error
+	heeded bool
+}
+
+// acquiring returns the wait for a lock. If that fails, the error is kept for the statement's next run, which raises it
+// where the lock is asked for. So an exception handler can catch it.
+func (s *Session) acquiring(c advisory.Claim, wait bool, timeout time.Duration) func() (clock.Timestamp, error) {
+	return func() (clock.Timestamp, error) {
+		at, err := s.acquire(c, wait, timeout)
+		if err != nil && wait && isLockRefusal(err) && len(s.locks.failures) < maxFailedWaits {
+			s.locks.failures = append(s.locks.failures, failedWait{claim: c, err: err})
+			return 0, nil
+		}
+		return at, err
+	}
+}
+
+// heedFailure returns the error of a wait for the lock, if there is one that the present run has yet to raise.
+func (l *advisoryLocks) heedFailure(c advisory.Claim) error {
+	for i := range l.failures {
+		if f := &l.failures[i]; f.claim == c && !f.heeded {
+			f.heeded = true
+			return f.err
+		}
+	}
+	return nil
 }
 
 // keepWritersOut stands in for a lock that would make writers wait: they go ahead, and the transaction
@@ -150,6 +193,10 @@ func (r *runner) Unlock(c advisory.Claim) bool {
 	if l.counts[c] == 0 {
 		return false
 	}
+	if !r.mayChangeLocks() {
+		r.strayed = true
+		return false
+	}
 	r.session.dropTranscript()
 	l.step(c, -1)
 	return true
@@ -157,7 +204,7 @@ func (r *runner) Unlock(c advisory.Claim) bool {
 
 // UnlockAll implements engine.Env.
 func (r *runner) UnlockAll() {
-	if r.session == nil {
+	if r.session == nil || !r.mayChangeLocks() && len(r.session.locks.counts) > 0 {
 		r.strayed = true
 		return
 	}
@@ -174,6 +221,7 @@ func (s *Session) unlockAll() {
 // releaseLocks releases those that neither the session nor its open transaction wants.
 func (s *Session) releaseLocks() {
 	l := &s.locks
+	l.failures = nil
 	clear(l.refusals)
 	clear(l.heeded)
 	if !l.stirred {

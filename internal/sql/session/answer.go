@@ -48,6 +48,11 @@ const (
 
 func (k recordKind) ends() bool { return k >= recordTag }
 
+// repeats reports whether the record is a whole answer, after which the program is run again.
+func (k recordKind) repeats() bool {
+	return k == recordNeedsGateway || k == recordRecoverable || k == recordNeedsValues
+}
+
 func appendRecord(dst []byte, kind recordKind, body string) []byte {
 	return appendString(append(dst, byte(kind)), body)
 }

@@ -27,10 +27,15 @@ func (s *Session) startCopy(p *portal) {
 		s.Fail(err)
 		return
 	}
-	if s.simple && s.open == nil && (s.block != noBlock || s.executes > 0) {
+	switch whole := s.simple && s.open == nil; {
+	case whole && s.executes == 0 && len(s.rest) > 0 && !s.hasSavepoints():
+		s.describeOnly() // Nothing has been shown, so the transaction can still be one message.
+	case whole && (s.block != noBlock || s.executes > 0):
 		s.transcript = &transcript{oneMessage: true, memory: s.engine.kept.Account()}
+		fallthrough
+	default:
+		s.force()
 	}
-	s.force()
 	if s.skipping {
 		return
 	}

@@ -114,7 +114,7 @@ func (s *Session) readFar() bool {
 	answer, err := s.txn.Run(s.ctx, opts, s.program.encode(nil), s.attemptFunc)
 	s.attempts, s.answer = 0, nil
 	switch kind, _, _ := nextRecord(answer); {
-	case err == txn.ErrReadHere || kind == recordNeedsValues || kind == recordNeedsGateway || kind == recordRecoverable:
+	case err == txn.ErrReadHere || kind.repeats():
 		return false
 	case err != nil:
 		s.refuse(err)
@@ -147,10 +147,10 @@ func (s *Session) read() bool {
 			err = tx.Commit()
 		}
 		tx.Rollback()
-		again := err != nil && !s.spilled && rereads < maxRereads && pgerr.From(err).Code == pgerr.SerializationFailure && r.fromTx(err)
+		again := !s.spilled && rereads < maxRereads && isConflict(err) && r.fromTx(err)
 		if v == readsOnly && !again {
 			s.last, s.summed = s.txn.Last(), true
-			s.deliverAll(r, err)
+			s.deliverAll(r, asLostSnapshot(r, err))
 			return true
 		}
 		r.release(&s.engine.runners)
@@ -158,6 +158,21 @@ func (s *Session) read() bool {
 			return false
 		}
 	}
+}
+
+var errSnapshotGone = &pgerr.Error{
+	Code:    "72000",
+	Message: "the stores no longer keep the query's snapshot, since they have restarted while it ran",
+	Hint:    "Drop the rows that you have had, and run the query again.",
+}
+
+// asLostSnapshot is for the error of a one-message read that cannot start again. It has met no conflict, and its
+// client is promised no 40001.
+func asLostSnapshot(r *runner, err error) error {
+	if isConflict(err) && r.fromTx(err) {
+		return errSnapshotGone
+	}
+	return err
 }
 
 // run has the program decided by the adjudicators.
@@ -180,7 +195,11 @@ func (s *Session) run() {
 				continue
 			}
 		}
-		s.attempts, s.last, s.summed = 0, s.txn.Last(), true
+		// Until an attempt has counted, tidewater.last_transaction() must describe the transaction before this one.
+		kind, body, _ := nextRecord(answer)
+		if s.attempts = 0; err != errUnseeded && (err != nil || !kind.repeats()) {
+			s.last, s.summed = s.txn.Last(), true
+		}
 		s.committing = s.committing || err != txn.ErrRefused
 		if s.unseeded = false; err == errUnseeded {
 			encoded, s.encoded, s.answer = s.program.encode(nil), nil, nil
@@ -199,7 +218,7 @@ func (s *Session) run() {
 			s.refuse(err)
 			return
 		}
-		switch kind, body, _ := nextRecord(answer); {
+		switch {
 		case kind == recordNeedsValues:
 			// Whatever keeps it from drawing, the gateway's next attempt will meet too.
 			if shortages++; shortages > maxShortages || s.drawMore(body) != nil {
@@ -279,7 +298,7 @@ func (s *Session) refuse(err error) {
 }
 
 // failInteractively repeats a transaction that failed after a savepoint. Its COMMIT is skipped, so it
-// stays open, and the client may go back to the savepoint. It reports false if nothing fails this time.
+// stays open, and the client may go back to the savepoint. It reports false if no statement fails this time.
 func (s *Session) failInteractively() bool {
 	if err := s.openTransaction(); err != nil {
 		s.refuse(err)
@@ -290,7 +309,7 @@ func (s *Session) failInteractively() bool {
 	err := r.begin(s.open, &s.program, r.own[:0])
 	if err != nil {
 		s.lost = err
-	} else if err = s.runOps(r); err == nil {
+	} else if err = s.runOps(r); err == nil || isConflict(err) && r.fromTx(err) {
 		r.release(&s.engine.runners)
 		s.discardOpen()
 		s.unwatchReplies()

@@ -102,6 +102,7 @@ func (r *valueRun) Fields(c *wire.Codec) {
 	wire.Int(c, &r.first)
 	wire.Int(c, &r.step)
 	wire.Int(c, &r.count)
+	wire.Int(c, &r.used)
 }
 
 // appendLatest tells the gateway what currval is to give, since a rerun may use fewer values than it has.

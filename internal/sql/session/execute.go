@@ -31,6 +31,7 @@ func (s *Session) execute(p *portal, limit int) {
 		s.signal(EmptyQuery)
 	case p.stage != portalBound:
 		s.resume(p, limit)
+	case st.needsNoSnapshot() && !s.stillLoggedIn():
 	case st.query == nil:
 		s.command(p, limit)
 	case st.local != nil:

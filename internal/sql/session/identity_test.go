@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/notify"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )
@@ -71,5 +72,34 @@ func TestStoredRoleThatCannotBeTakenLocksNobodyOut(t *testing.T) {
 		if s.Query([]byte("SELECT current_user")); len(out.rows) != 1 || out.rows[0] != c.want {
 			t.Errorf("after %s: got %q and %s, want %s", c.change, out.rows, out.take(), c.want)
 		}
+	}
+}
+
+// hearer counts notifications.
+type hearer struct {
+	*viewer
+	heard int
+}
+
+func (h *hearer) Notification(*notify.Notification) { h.heard++ }
+
+func TestDroppedRoleGetsNothing(t *testing.T) {
+	db := txntest.New(txntest.Options{})
+	admin, _ := start(t, db)
+	admin.Query([]byte("CREATE USER gate"))
+	s, out := logIn(t, db, "gate", nil)
+	h := &hearer{viewer: out}
+	s.out = h
+	s.Query([]byte("LISTEN payments; DECLARE k CURSOR WITH HOLD FOR SELECT 1"))
+	out.expect(t, "LISTEN, DECLARE CURSOR, I")
+	admin.Query([]byte("DROP ROLE gate"))
+	for _, query := range []string{"LISTEN more", "FETCH k", "SHOW role", "SET a.b = 1", "SELECT set_config('a.b', '1', false)"} {
+		s.Query([]byte(query))
+		out.expect(t, "28000, I")
+	}
+	admin.Query([]byte("NOTIFY payments"))
+	s.Query([]byte("SELECT 1"))
+	if err := s.Attend(); h.heard > 0 || err == nil {
+		t.Errorf("it heard %d notifications, and its connection ended with %v", h.heard, err)
 	}
 }

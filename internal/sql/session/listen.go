@@ -83,10 +83,24 @@ func (s *Session) stopListening() {
 
 // deliverNotifications sends those that have come, if the connection is between transactions.
 func (s *Session) deliverNotifications() {
-	if l := s.listening.listener; l != nil && s.Idle() {
-		for n := l.Take(); n != nil; n = l.Take() {
-			s.out.Notification(n)
-		}
+	l := s.listening.listener
+	if l == nil || !s.Idle() {
+		return
+	}
+	// They are taken first, so that the catalog that is checked is no older than any of them.
+	var due []*notify.Notification
+	for n := l.Take(); n != nil; n = l.Take() {
+		due = append(due, n)
+	}
+	if len(due) == 0 {
+		return
+	}
+	if err := s.checkLogin(); err != nil {
+		s.terminate(err)
+		return
+	}
+	for _, n := range due {
+		s.out.Notification(n)
 	}
 }
 

@@ -34,7 +34,7 @@ func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer
 	spill, start, random := r.spill, len(r.out), r.random
 	redraw, thaw, lockSteps := s.draws.mark(), r.queries.mark(), len(s.locks.steps)
 	r.spill, r.startsOver = nil, true
-	defer func() { r.spill, r.startsOver = spill, false }()
+	defer func() { r.spill, r.startsOver, s.locks.failures = spill, false, nil }()
 
 	open.SetLockTimeout(r.op.settings.lockTimeout)
 	err := open.Locking(func() error {

@@ -65,6 +65,42 @@ func (e *Engine) Account(ctx context.Context, db txn.Database, user, database st
 	return account, err
 }
 
+// checkLogin refuses a connection whose role has been dropped, for what takes no snapshot. It goes by this site's
+// newest catalog. A node that cannot read that must still show its status, and goes by the last that it saw.
+func (s *Session) checkLogin() error {
+	id := s.defaults.identity
+	if id.trusted || id.user == catalog.Founder {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), freshLoginWait)
+	defer cancel()
+	s.task.Pause()
+	schema := s.engine.sql.Latest()
+	_ = s.db.Peek(ctx, func(tx txn.Tx) error {
+		latest, err := s.engine.sql.SchemaOf(tx)
+		if err == nil {
+			schema = latest
+		}
+		return err
+	})
+	// A catalog from before the role was made proves nothing.
+	if schema.RoleOID(id.user) != id.userOID && schema.Catalog.NextOID > id.userOID {
+		return pgerr.New("28000", "role %q does not exist; it has been dropped since this connection began", id.user)
+	}
+	return nil
+}
+
+// stillLoggedIn is checkLogin, once in a request. It fails the request if not.
+func (s *Session) stillLoggedIn() bool {
+	if !s.loginChecked {
+		s.loginChecked = true
+		if err := s.checkLogin(); err != nil {
+			s.Fail(err)
+		}
+	}
+	return !s.skipping
+}
+
 func readFresh(ctx context.Context, db txn.Database, read func(txn.Tx) error) error {
 	ctx, cancel := context.WithTimeout(ctx, freshLoginWait)
 	defer cancel()

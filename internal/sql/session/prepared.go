@@ -28,8 +28,6 @@ type prepared struct {
 	describedBy int
 	// pinned says that statement declares the parameter types of shape.
 	pinned bool
-	// tentative says that shape is from a snapshot that need not have been fresh, and has not been shown.
-	tentative bool
 	// target is what an EXECUTE statement runs, or the query of a FETCH's cursor.
 	target *prepared
 	size   int
@@ -131,15 +129,6 @@ func (s *Session) findPrepared(name []byte) *prepared {
 	p := s.prepared[string(name)]
 	if p == nil {
 		s.Fail(errNoStatement(string(name)))
-	} else if p.tentative && s.block != failedBlock && !s.expired {
-		retained := p.retained
-		p = s.newPrepared(p.statement)
-		p.retained = retained
-		s.describeLater(p)
-		s.setPrepared(string(name), p)
-		if s.skipping {
-			return nil
-		}
 	}
 	return p
 }

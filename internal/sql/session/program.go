@@ -35,6 +35,8 @@ type program struct {
 	hasSeed bool
 	// replays says that the ops are a transcript's, and must give what they have shown.
 	replays bool
+	// settled is the transcript's.
+	settled digest128
 	// draws is used only beside an adjudicator. A session keeps its own, which outlast a program.
 	draws  draws
 	sender sender
@@ -172,7 +174,9 @@ func (p *program) encode(dst []byte) []byte {
 	dst = append(dst, byteOf(p.commit)*programCommits|byteOf(p.replays)*programReplays)
 	flags := len(dst) - 1
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(p.now))
-	dst = appendString(dst, id.encoded)
+	if dst = appendString(dst, id.encoded); p.replays {
+		dst = append(dst, p.settled[:]...)
+	}
 	for i := range p.ops {
 		if st := p.ops[i].statement; st != nil && st.random.Load() {
 			dst[flags] |= programHasSeed
@@ -275,6 +279,9 @@ func (d *programDecoder) decode(encoded []byte) (*program, bool) {
 	p.commit, p.hasSeed, p.replays = flags&programCommits != 0, flags&programHasSeed != 0, flags&programReplays != 0
 	p.now = int64(r.uint32()) | int64(r.uint32())<<32
 	id := d.identity(r.bytes())
+	if p.replays {
+		copy(p.settled[:], r.take(uint64(len(p.settled))))
+	}
 	if p.hasSeed {
 		copy(p.seed[:], r.take(uint64(len(p.seed))))
 	}

@@ -214,6 +214,9 @@ func (r *runner) freeze(o *op) error {
 		own.x.Newer, own.x.Frozen = r.x.Newer, q.frozen
 		q.err = own.assume()
 	}
+	if q.err == nil {
+		_, q.err = own.plan() // So the snapshot cannot move past a change of what it uses.
+	}
 	if q.err != nil && own.fromTx(q.err) {
 		r.x.Abort(own.x.TxErr())
 		return q.err

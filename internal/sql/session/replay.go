@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"hash"
+	"slices"
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
@@ -25,7 +26,7 @@ func (s *Session) commitOrReplay() error {
 	}
 	s.showHeldCursors()
 	p := &s.program
-	p.ops, p.commit, p.replays = s.transcript.ops, true, true
+	p.ops, p.settled, p.commit, p.replays = s.transcript.ops, s.transcript.settled, true, true
 	defer func() { p.ops, p.replays = nil, false }()
 	for i := range p.ops {
 		if sh := p.ops[i].shown; sh != nil {
@@ -33,6 +34,7 @@ func (s *Session) commitOrReplay() error {
 		}
 	}
 	var failure error
+	redraw := s.draws.mark()
 	s.encodePreamble()
 	err := s.open.CommitOrReplay(p.encode(nil), func(tx txn.Tx) ([]byte, bool, error) {
 		r := s.takeRunner()
@@ -45,6 +47,9 @@ func (s *Session) commitOrReplay() error {
 		return nil, err == nil, err
 	})
 	s.open, s.last, s.summed = nil, s.txn.Last(), true
+	if err != nil {
+		redraw() // currval stays as the client has seen it.
+	}
 	// A client that sent one message is owed the error that its statements now meet, and not a conflict.
 	if isConflict(err) && failure != nil && s.transcript.oneMessage {
 		return failure
@@ -87,6 +92,7 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 	r.spill = c.spill
 	defer func() { r.own, r.out, r.spill, c.want = reuse(r.out), nil, nil, nil }()
 	err := r.begin(tx, p, r.own[:0])
+	drawnBefore := slices.Clone(r.draws().runs)
 	r.draws().rewind()
 	if err == nil {
 		err = r.prefetch()
@@ -98,6 +104,10 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 	r.spill = nil
 	if err == nil && tx.Pending() != nil {
 		err = r.settle()
+	}
+	// The gateway does not hear what a replay beside an adjudicator has drawn, and currval must stay true.
+	if err == nil && (digestOfAll(r.out) != p.settled || r.session == nil && !slices.Equal(drawnBefore, p.draws.runs)) {
+		err = errDiffers
 	}
 	if err == nil {
 		err = r.passFence()

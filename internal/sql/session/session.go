@@ -135,6 +135,8 @@ type Session struct {
 	busy bool
 	// committing says that the request has tried to commit. See TakeCommitting.
 	committing bool
+	// loginChecked says that the request has called checkLogin.
+	loginChecked bool
 	// skipping is set from an error to the end of the request.
 	skipping bool
 	// simple is set in a simple query, and rest holds its statements that have yet to start.
@@ -294,7 +296,7 @@ func (s *Session) ready() {
 		s.reported = s.settings
 	}
 	s.busy, s.skipping, s.simple, s.several, s.rest = false, false, false, false, nil
-	s.scratch = reuse(s.scratch)
+	s.scratch, s.loginChecked = reuse(s.scratch), false
 	if t := s.transcript; t != nil && t.oneMessage { // The message has ended, and its transaction has not.
 		if t.oneMessage = false; !s.settings.replay {
 			s.dropTranscript()

@@ -74,6 +74,11 @@ func newStatement(parsed *parse.Statement, declared []types.Type, offset int32) 
 
 func (st *statement) empty() bool { return st.Node == nil }
 
+// needsNoSnapshot reports whether the statement does something for its user that no executor will see.
+func (st *statement) needsNoSnapshot() bool {
+	return st.local != nil || st.query == nil && st.Node.GetTransactionStmt() == nil && st.Node.GetExecuteStmt() == nil
+}
+
 // inParts reports whether the statement's rows can be made as they are asked for. One whose WITH writes must run to its end.
 func (st *statement) inParts() bool {
 	query := st.Node.GetSelectStmt()

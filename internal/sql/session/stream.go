@@ -53,6 +53,8 @@ func (s *Session) force() {
 		s.giveUp(err)
 		return
 	}
+	// Only with a transcript does each op vary the seed. Without one, every request would draw the same numbers.
+	s.program.hasSeed = s.program.hasSeed && s.transcript != nil
 	r := s.takeRunner()
 	r.spill = s.spillFunc
 	err := r.begin(s.open, &s.program, r.own[:0])
@@ -199,7 +201,7 @@ func (s *Session) noteLoss(r *runner, err error) {
 // describeOnly answers a program that runs no statement. Its snapshot is not one of the client's
 // transactions, so it keeps out of the connection's own txn.Session and its place in line.
 func (s *Session) describeOnly() {
-	if len(s.replies) == 0 || s.describeTentatively() {
+	if len(s.replies) == 0 {
 		return
 	}
 	var opts txn.Options
@@ -220,38 +222,5 @@ func (s *Session) describeOnly() {
 	if err = r.begin(tx, &s.program, r.own[:0]); err == nil {
 		err = s.runOps(r)
 	}
-	s.deliverAll(r, err)
-}
-
-// tentativeAge bounds the age of the snapshot that a statement is tentatively described in.
-const tentativeAge = time.Second
-
-// describeTentatively answers a lone Parse, which is how libpq prepares a statement, without crossing a
-// wide-area link. All that the client learns is that the statement compiles, and it is described again
-// when it is first used. An error must be fresh, so then this reports false, having sent nothing.
-func (s *Session) describeTentatively() bool {
-	if len(s.replies) != 2 || s.replies[0].kind != replyShape || s.replies[1].signal != ParseComplete || len(s.program.ops) != 1 {
-		return false
-	}
-	aside := s.db.NewSession()
-	defer aside.Close()
-	s.startStatement(s.settings)
-	tx, err := aside.Begin(s.ctx, txn.Options{ReadOnly: true, MaxStaleness: max(tentativeAge, s.settings.maxStaleness)})
-	if err != nil {
-		s.giveUp(err)
-		return true
-	}
-	defer tx.Rollback()
-	r := s.takeRunner()
-	if err = r.begin(tx, &s.program, r.own[:0]); err == nil {
-		err = s.runOps(r)
-	}
-	// A node that could not read the catalog has used up the client's patience.
-	if err != nil && pgerr.From(err).Code != pgerr.CannotServe {
-		r.release(&s.engine.runners)
-		return false
-	}
-	s.replies[0].prepared.tentative = err == nil
-	s.deliverAll(r, err)
-	return true
+	s.deliverAll(r, asLostSnapshot(r, err))
 }

@@ -119,13 +119,14 @@ func (s *Session) commitOpen(commit bool) {
 	s.endQueries()
 	s.open.SetName(s.name)
 	s.startStatement(s.settings)
-	end := s.commitAsRun
-	if t := s.transcript; t != nil && (t.oneMessage || s.settings.replay) {
-		end = s.commitOrReplay
-	}
 	err := s.settleOpen()
 	if err == nil {
-		err = end()
+		// A deferred trigger may just have ended the transcript.
+		if t := s.transcript; t != nil && (t.oneMessage || s.settings.replay) {
+			err = s.commitOrReplay()
+		} else {
+			err = s.commitAsRun()
+		}
 		s.noteOutcome(err)
 	}
 	if err != nil {
@@ -154,11 +155,14 @@ func (s *Session) settleOpen() error {
 	r := s.takeRunner()
 	defer r.release(&s.engine.runners)
 	err := r.begin(s.open, &program{ops: []op{s.newOp(opExecute, nil)}, now: s.program.now}, r.own[:0])
-	if err == nil {
-		err = r.settle()
+	if err == nil && exec.PendingOf(s.open).Checks != nil {
+		err = s.runLocking(s.open, r, r.settle)
 	}
 	if err == nil {
 		err = r.passFence()
+	}
+	if s.transcript != nil {
+		s.transcript.settled = digestOfAll(r.out)
 	}
 	s.conclude(r.out)
 	return err

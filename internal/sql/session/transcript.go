@@ -20,6 +20,8 @@ type transcript struct {
 	// oneMessage is set for a simple query with a COPY FROM in it. The protocol has the client told the
 	// results so far before it is asked for the data, so its transaction is opened like an interactive one.
 	oneMessage bool
+	// settled is of the notices that its deferred triggers have sent.
+	settled digest128
 	// latest is when the last op began.
 	latest int64
 	// charged has the statements that size counts, and memory is what the node has granted for that.
@@ -66,6 +68,15 @@ func hashRecord(h hash.Hash, kind recordKind, body []byte) {
 func digestOf(h hash.Hash) digest128 {
 	var sum [sha256.Size]byte
 	return digest128(h.Sum(sum[:0]))
+}
+
+// digestOfAll returns zero if there are no records.
+func digestOfAll(records []byte) digest128 {
+	if len(records) == 0 {
+		return digest128{}
+	}
+	sum := sha256.Sum256(records)
+	return digest128(sum[:])
 }
 
 // note takes a record that the client is being given. It does nothing without a transcript.

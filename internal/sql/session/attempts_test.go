@@ -1,0 +1,124 @@
+package session
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tidewater/internal/knownbug"
+)
+
+// deferring makes an update of c run some PL/pgSQL at its commit.
+func deferring(code string) string {
+	return "CREATE FUNCTION late() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN " + code + "; RETURN NULL; END$$;" +
+		"CREATE CONSTRAINT TRIGGER late AFTER UPDATE ON c INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION late()"
+}
+
+// spending makes spend() take one from the first row of c, and run some PL/pgSQL if that leaves any.
+func spending(code string) string {
+	return `CREATE FUNCTION spend() RETURNS void LANGUAGE plpgsql AS $$DECLARE rest int; BEGIN
+		UPDATE c SET n = n - 1 WHERE id = 1 RETURNING n INTO rest; IF rest > 0 THEN ` + code + "; END IF; END$$"
+}
+
+const topUp = "UPDATE c SET n = 10 WHERE id = 1"
+
+func TestRandomValuesDoNotRepeatAfterATranscriptIsDropped(t *testing.T) {
+	for what, first := range map[string]func(c *client){
+		"COPY": func(c *client) { c.Query([]byte("BEGIN; COPY log FROM STDIN")); c.CopyDone() },
+		"lock": func(c *client) { c.ask("SET tidewater.replay = on; BEGIN; SELECT pg_advisory_xact_lock(1)") },
+	} {
+		c := newClient(t, "")
+		first(c)
+		if drawn := c.ask("SELECT gen_random_uuid()"); drawn == c.ask("SELECT gen_random_uuid()") {
+			t.Errorf("after a %s, two statements drew the same value", what)
+		}
+	}
+}
+
+func TestReplayMustRepeatTheNoticesOfDeferredTriggers(t *testing.T) {
+	for shown, want := range map[string]string{"NEW.n": "40001", "NEW.id": ""} {
+		c := newClient(t, deferring("RAISE NOTICE '%', "+shown))
+		c.must("SET tidewater.replay = on; BEGIN; UPDATE c SET n = n - 1 WHERE id = 1")
+		c.another().must(topUp)
+		c.gives("COMMIT", want)
+	}
+}
+
+func TestDeferredTriggerMayTakeALock(t *testing.T) {
+	c := newClient(t, deferring("PERFORM pg_advisory_xact_lock(1)"))
+	c.must("SET tidewater.replay = on; BEGIN; " + topUp)
+	c.gives("COMMIT; SELECT sum(n) FROM c", "10")
+}
+
+func TestReplayTakesNoLockOfItsOwn(t *testing.T) {
+	for _, code := range []string{"PERFORM pg_advisory_lock(1)", "PERFORM pg_advisory_xact_lock(1); RAISE 'no'"} {
+		c := newClient(t, spending(code))
+		other := c.another()
+		c.must("SET tidewater.replay = on; BEGIN; SELECT spend()")
+		other.must(topUp)
+		c.gives("COMMIT", "40001")
+		other.gives("SELECT pg_try_advisory_lock(1)", "t")
+	}
+}
+
+func TestCurrvalIsOfTheReplayThatCommitted(t *testing.T) {
+	c := newClient(t, "CREATE TABLE notes (id serial);"+spending("INSERT INTO notes DEFAULT VALUES")+";"+topUp)
+	c.must("SET tidewater.replay = on; BEGIN; SELECT spend(); INSERT INTO notes DEFAULT VALUES")
+	c.another().must("UPDATE c SET n = 0")
+	c.gives("COMMIT; SELECT currval('notes_id_seq') = max(id) FROM notes", "t")
+}
+
+func TestLastTransactionIsNeverADiscardedAttempt(t *testing.T) {
+	c := newClient(t, "")
+	c.gives("INSERT INTO log SELECT (commit_ts IS NOT NULL)::int FROM tidewater.last_transaction() RETURNING n", "1")
+}
+
+func TestFailedTransactionReleasesItsLocks(t *testing.T) {
+	c := newClient(t, "")
+	c.must("BEGIN; SELECT pg_advisory_xact_lock(1)")
+	c.gives("SELECT 1 / 0", "22012")
+	c.another().gives("SELECT pg_try_advisory_lock(1)", "t")
+}
+
+func TestHandlerCatchesTheTimeoutOfAnAdvisoryLock(t *testing.T) {
+	c := newClient(t, `CREATE FUNCTION try(key int) RETURNS bool LANGUAGE plpgsql AS $$BEGIN
+		PERFORM pg_advisory_xact_lock(key); RETURN true; EXCEPTION WHEN lock_not_available THEN RETURN false; END$$; SET lock_timeout = 1`)
+	holder := c.another()
+	holder.must("SELECT pg_advisory_lock(1)")
+	c.gives("SELECT try(1)", "f")
+	c.gives("BEGIN; SELECT try(1)", "f")
+	c.gives("SELECT pg_advisory_xact_lock(1)", "55P03")
+}
+
+// copyBeside sends a query with a COPY in it, whose data comes only after another client has written.
+func (c *client) copyBeside(query string) string {
+	c.Query([]byte(query))
+	c.Session.CopyData([]byte("1\n"))
+	c.another().must(topUp)
+	c.CopyDone()
+	return c.take()
+}
+
+func TestQueryThatBeginsWithCopyGetsNoConflict(t *testing.T) {
+	c := newClient(t, "")
+	if got := c.copyBeside("BEGIN; COPY log FROM STDIN; UPDATE c SET n = n + 1 WHERE id = 1 RETURNING n; COMMIT"); got != "BEGIN, COPY 1, UPDATE 1, COMMIT, I" {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestQueryThatShowsARowBeforeItsCopyGetsNoConflict(t *testing.T) {
+	var evidence error
+	if got := newClient(t, "").copyBeside("UPDATE c SET n = n + 1 WHERE id = 1 RETURNING n; COPY log FROM STDIN"); strings.Contains(got, "40001") {
+		evidence = fmt.Errorf("one query got %s", got)
+	}
+	knownbug.Always(t, "copy-query-gets-40001", evidence)
+}
+
+func TestLoneParseTakesAFreshSnapshot(t *testing.T) {
+	c := newClient(t, "")
+	before := c.db.RoundTrips()
+	c.Parse([]byte("p"), []byte("TABLE log"), nil)
+	if c.Sync(); c.db.RoundTrips() == before {
+		t.Error("the statement was compiled in a snapshot that need not be fresh")
+	}
+}

@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"testing"
+
+	"tidewater/internal/lab"
+)
+
+// The timeout is raised at the row that is taken, and not at one that the statement asked for along with it.
+func testHandlerCatchesALockTimeout(t *testing.T, l *lab.Lab) {
+	holder, c := connect(t, l, "east"), connect(t, l, "west")
+	c.must(`CREATE TABLE lockers (id int PRIMARY KEY); INSERT INTO lockers VALUES (1), (2), (3);
+		CREATE FUNCTION try_locker(wanted int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM FROM lockers WHERE id = wanted FOR UPDATE; RETURN true;
+		EXCEPTION WHEN lock_not_available THEN RETURN false; END $$`)
+	holder.must("BEGIN; SELECT FROM lockers WHERE id = 2 FOR UPDATE")
+	c.must("SET lock_timeout = 1")
+	// A reservation makes others wait only while its client is at work.
+	eventually(t, "the handler has run", func() bool {
+		holder.must("ROLLBACK")
+		holder.must("BEGIN; SELECT FROM lockers WHERE id = 2 FOR UPDATE")
+		defer c.must("ROLLBACK")
+		return c.answer("BEGIN; SELECT try_locker(1), try_locker(2), try_locker(3)") == "t|f|t"
+	})
+	holder.must("ROLLBACK")
+}
+
+func testCursorSkipsLockedRows(t *testing.T, l *lab.Lab) {
+	holder, c := connect(t, l, "east"), connect(t, l, "west")
+	c.must(`CREATE TABLE chores (id int PRIMARY KEY, done bool); INSERT INTO chores SELECT g, false FROM generate_series(1, 4) g;
+		CREATE FUNCTION do_chore() RETURNS int LANGUAGE sql AS
+			'UPDATE chores SET done = true WHERE id = (SELECT id FROM chores WHERE NOT done ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id'`)
+	holder.must("BEGIN; SELECT FROM chores WHERE id = 2 FOR UPDATE")
+	c.must("BEGIN; DECLARE k CURSOR FOR SELECT do_chore() FROM generate_series(1, 3)")
+	c.expect("1", "FETCH k")
+	c.expect("3", "FETCH k")
+	c.must("COMMIT")
+	holder.must("ROLLBACK")
+	c.expect("1\n3", "SELECT id FROM chores WHERE done ORDER BY id")
+}
+
+// What a deferred trigger reads under its lock must include what the lock's last holder committed.
+func testLockOfADeferredTriggerMovesTheSnapshot(t *testing.T, l *lab.Lab) {
+	first, second := connect(t, l, "east"), connect(t, l, "west")
+	first.must(`CREATE TABLE seats (id int PRIMARY KEY);
+		CREATE FUNCTION one_seat() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM pg_advisory_xact_lock(72);
+			IF (SELECT count(*) FROM seats) > 1 THEN RAISE 'full'; END IF; RETURN NULL; END $$;
+		CREATE CONSTRAINT TRIGGER one_seat AFTER INSERT ON seats INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION one_seat()`)
+	first.must("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO seats VALUES (1)")
+	second.must("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO seats VALUES (2)")
+	first.must("COMMIT")
+	if got := second.answer("COMMIT"); got != "ERROR P0001" {
+		t.Errorf("the second commit gave %q", got)
+	}
+}
