@@ -399,6 +399,14 @@ func (c *Catalog) ColumnsOf(oid uint32) []Column {
 	return nil
 }
 
+// ResultsOf returns those of a function that returns the rows of a table or a view.
+func (c *Catalog) ResultsOf(oid uint32) (results []Param) {
+	for _, column := range c.ColumnsOf(oid) {
+		results = append(results, Param{Name: column.Name, Type: column.Type})
+	}
+	return results
+}
+
 // Function returns the function of that name and those arguments, or nil.
 func (c *Catalog) Function(in Namespace, name string, args []types.Type) *Function {
 	return Find(c.Functions, func(f *Function) bool { return f.Name == name && f.Namespace == in && slices.Equal(f.ArgTypes(), args) })

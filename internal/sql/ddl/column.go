@@ -23,7 +23,7 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work r
 	}
 	c.requireNoEvents(t, "ALTER TABLE")
 	oldChecks, oldIndexes, oldKeys := slices.Clone(t.Checks), len(t.Indexes), len(t.ForeignKeys)
-	c.followColumns(t.Name, func() { c.addConstraints(t, c.addColumn(t, def)) })
+	c.followColumns(t.Object(), func() { c.addConstraints(t, c.addColumn(t, def)) })
 	validateKeys := func() {
 		for _, key := range t.ForeignKeys[oldKeys:] {
 			c.validateForeignKey(t, key)
@@ -141,7 +141,7 @@ func (c *Change) removeColumn(t *catalog.Table, name string, behavior pg.DropBeh
 			c.dropSequence(s)
 		}
 	}
-	c.followColumns(t.Name, func() {
+	c.followColumns(t.Object(), func() {
 		t.Columns, c.gone = slices.Delete(t.Columns, gone, gone+1), append(c.gone, name)
 		for _, ordinal := range c.ordinalsOf(t) {
 			if *ordinal > gone {
@@ -244,7 +244,7 @@ func (c *Change) retypeColumn(old, t *catalog.Table, i int, def *pg.ColumnDef, w
 		c.keepDefault(column)
 		c.noteExpressions(old, i, work)
 	}
-	column.Type = to
+	c.followColumns(t.Object(), func() { column.Type = to })
 	requireStorable(*column)
 	if slices.Contains(t.Key, i) {
 		requireOrdered(column.Type)

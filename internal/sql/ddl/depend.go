@@ -229,7 +229,11 @@ func (c *Change) wasBroken(s storedText) bool {
 
 func (c *Change) ofLostType(lost func(types.Type) bool) *dependent {
 	for _, f := range c.Catalog.Functions {
-		if slices.ContainsFunc(slices.Concat(f.Args, f.Results), func(p catalog.Param) bool { return lost(p.Type) }) {
+		params := f.Args
+		if len(c.Catalog.ColumnsOf(f.RowType)) < 2 { // Otherwise it will follow the table that loses the column.
+			params = slices.Concat(f.Args, f.Results)
+		}
+		if slices.ContainsFunc(params, func(p catalog.Param) bool { return lost(p.Type) }) {
 			return &dependent{"function " + f.Name, func() { c.removeFunction(f) }}
 		}
 	}
@@ -261,22 +265,47 @@ func (c *Change) followRenaming(oldNames ...string) {
 	c.requalify(c.before, c.storedTexts(oldNames))
 }
 
-// followColumns runs a change that adds columns to a table or a view, or drops some, and has the queries that
-// read it keep their meaning.
-func (c *Change) followColumns(relation string, change func()) {
-	queries := slices.DeleteFunc(c.storedTexts([]string{relation}), func(s storedText) bool { return !s.Query })
-	if len(queries) == 0 {
-		change()
-		return
+// followColumns runs a change to the columns of a table or a view. The functions that return its rows follow it, and the
+// queries that read it or them keep their meaning, as do the other texts that mention one of some names.
+func (c *Change) followColumns(relation catalog.Object, change func(), names ...string) {
+	functions := slices.DeleteFunc(slices.Clone(c.Catalog.Functions), func(f *catalog.Function) bool { return f.RowType != relation.OID })
+	sources := []string{relation.Name}
+	for _, f := range functions {
+		sources = append(sources, f.Name)
 	}
-	was := c.before.With(catalog.Clone(c.Catalog))
+	texts := slices.DeleteFunc(c.storedTexts(slices.Concat(sources, names)), func(s storedText) bool { return !s.Query && names == nil })
+	var was *plan.Schema
+	if len(texts) > 0 {
+		was = c.before.With(catalog.Clone(c.Catalog))
+	}
 	change()
-	c.requalify(was, queries)
+	for _, f := range functions {
+		if results := c.Catalog.ResultsOf(relation.OID); results != nil { // No function may have none.
+			f.Results = results
+		}
+	}
+	c.requalify(was, texts)
+	if len(functions) > 0 {
+		c.requireSameResults(texts)
+	}
+}
+
+// requireSameResults refuses a change after which a view would not have the types that it is said to have.
+func (c *Change) requireSameResults(texts []storedText) {
+	schema := c.after()
+	for _, s := range texts {
+		if s.view == nil || whyBroken(schema, s) != nil {
+			continue
+		}
+		if !slices.EqualFunc(schema.ResultTypes(s.Stored, *s.text), s.view.Columns, func(t types.Type, column catalog.Column) bool { return t == column.Type }) {
+			fail.Unsupported("a change of columns by which those of %s would get other types", s.name)
+		}
+	}
 }
 
 // requalify has texts mean what they meant in an earlier schema, unless they made no sense there.
 func (c *Change) requalify(was *plan.Schema, texts []storedText) {
-	texts = slices.DeleteFunc(texts, func(s storedText) bool { return whyBroken(was, s) != nil })
+	texts = slices.DeleteFunc(slices.Clone(texts), func(s storedText) bool { return whyBroken(was, s) != nil })
 	if len(texts) == 0 {
 		return
 	}

@@ -212,18 +212,21 @@ func (c *Change) returnType(def *catalog.Function, written *pg.TypeName) {
 		def.Trigger, def.Results = true, []catalog.Param{{Type: types.Record}}
 	case parts[len(parts)-1] == "record":
 		fail.Unsupported("a function that returns record")
-	case !written.PctType && parts[0] != "pg_catalog" && plan.NewUnit(c.before).RowType(plan.RelationName(parts)) != nil:
+	case !written.PctType && !isBuiltinType(parts) && plan.NewUnit(c.before).RowType(plan.RelationName(parts)) != nil:
 		relation, _ := c.relation(plan.RelationName(parts), anyKind, false)
-		def.RowType = relation.OID
-		for _, column := range plan.NewUnit(c.before).RowType(plan.RelationName(parts)) {
-			def.Results = append(def.Results, catalog.Param{Name: column.Name, Type: column.Type})
-		}
+		def.RowType, def.Results = relation.OID, c.Catalog.ResultsOf(relation.OID)
 	default:
 		def.Results = []catalog.Param{{Type: c.typeOf(written).Base()}}
 	}
 	if len(def.Results) == 0 {
 		fail.Unsupported("a function that returns no columns")
 	}
+}
+
+// isBuiltinType reports whether a name is one that no table may take over, since pg_catalog is searched first.
+func isBuiltinType(parts []string) bool {
+	_, err := types.Lookup(parts[0], nil, false)
+	return parts[0] == catalog.CatalogSchema || len(parts) == 1 && err == nil
 }
 
 func requireCompatible(old, def *catalog.Function) {

@@ -112,8 +112,7 @@ func (c *Change) renameColumn(n *pg.RenameStmt) string {
 	if columns.Column(n.Newname) >= 0 {
 		fail.With("42701", "column %q of relation %q already exists", n.Newname, o.Name)
 	}
-	columns.Columns[i].Name = n.Newname
-	c.followRenaming(n.Subname, o.Name) // A query that names the relation may mean something else by the new name.
+	c.followColumns(o, func() { columns.Columns[i].Name = n.Newname }, n.Subname)
 	return tag
 }
 

@@ -58,7 +58,7 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 	}
 	old.Query, old.Uses, old.SecurityInvoker, old.SecurityBarrier = v.Query, v.Uses, v.SecurityInvoker, v.SecurityBarrier
 	if len(v.Columns) > len(old.Columns) {
-		c.followColumns(v.Name, func() { old.Columns = v.Columns })
+		c.followColumns(o, func() { old.Columns = v.Columns })
 	}
 	old.Columns = v.Columns
 	return "CREATE VIEW"

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
@@ -96,6 +97,9 @@ func (u *Unit) followCall(n *pg.FuncCall, r *Routine, positions []int, args []*e
 		u.QualifyName(&n.Funcname, r.Def.Schema)
 	}
 	u.follow(r.Def.Object(), func(schema, name string) { n.Funcname = taggedName(r.Def, schema, name) })
+	if oid := u.rowTypeOf(r); oid != 0 {
+		u.uses(oid, exec.Span(0, len(r.Def.Results))...)
+	}
 	d := u.defining()
 	for i := 0; d != nil && i < len(args); i++ {
 		place, to := &n.Args[i], r.Def.Args[positions[i]].Type

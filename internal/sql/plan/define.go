@@ -179,6 +179,16 @@ func (s *Schema) Uses(kind Stored, text string) []catalog.Dependency {
 	return d.uses
 }
 
+// ResultTypes returns those of the columns of a stored query.
+func (s *Schema) ResultTypes(kind Stored, text string) (all []types.Type) {
+	d := &definer{next: s.Catalog}
+	s.collect(inUTC{}, requalifying, s.parseStored(kind, text), d, compilerOf(kind))
+	for _, column := range d.columns {
+		all = append(all, column.Type)
+	}
+	return all
+}
+
 // DefineView returns a view with its query, columns and uses.
 func (s *Schema) DefineView(env builtin.Env, query *pg.Node) *catalog.View {
 	kind := Stored{Query: true}

@@ -185,11 +185,11 @@ func (d describer) literal(v types.Value, t types.Type) phrase {
 	switch {
 	case v.IsNull():
 		return atom("NULL::", d.u.schema.TypeName(t))
-	case t == types.Regclass:
+	case t == types.Regclass && !isNumbered(v.Text()):
 		name := ParseRelationName(v.Text())
 		in, _ := d.u.Locate(name)
 		return d.constant(d.u.schema.RelationText(in, name.Relname), t)
-	case t.Kind() == types.KindText && t != types.QChar:
+	case t.Kind() == types.KindText && t != types.QChar, scalarOf(t).IsAlias():
 		return d.constant(v.Text(), t)
 	}
 	read := t.Base()

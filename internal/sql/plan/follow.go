@@ -74,6 +74,9 @@ func (d *definer) nextNamesOf(r relation) nextNames {
 			listed = i + 1
 		}
 	}
+	if r.renamed > len(present) { // The last is that of WITH ORDINALITY.
+		n.aliases, listed = append(n.aliases, n.byPresent[len(present)]), len(next)+1
+	}
 	n.aliases = n.aliases[:listed]
 	d.names[&r.columns[0]] = n
 	return n
@@ -96,15 +99,29 @@ func (u *Unit) followEntry(o catalog.Object, n *pg.RangeVar, visible names) {
 	})
 }
 
-// followFunctionEntry has a function in FROM keep the name by which the query knows it.
-func (u *Unit) followFunctionEntry(n *pg.RangeFunction, written *pg.Node, name string) {
-	if d := u.defining(); d != nil && n.Alias == nil {
-		d.edit(func() {
-			if now, _ := columnName(written); now != name {
-				n.Alias = &pg.Alias{Aliasname: name}
-			}
-		})
+// rowTypeOf returns the OID of the table or the view whose columns are a function's results, or 0.
+func (u *Unit) rowTypeOf(r *Routine) uint32 {
+	if u.defining() == nil || r == nil || r.Def.RowType == 0 || !slices.Equal(r.Def.Results, u.schema.Catalog.ResultsOf(r.Def.RowType)) {
+		return 0
 	}
+	return r.Def.RowType
+}
+
+// followFunctionEntry has a function in FROM keep the names by which the query knows it and its columns.
+func (u *Unit) followFunctionEntry(n *pg.RangeFunction, r relation) {
+	d := u.defining()
+	if d == nil {
+		return
+	}
+	d.edit(func() {
+		aliases := n.Alias.GetColnames()
+		if r.oid != 0 {
+			aliases = nameNodes(d.nextNamesOf(r).aliases...)
+		}
+		if now, _ := columnName(n.Functions[0].GetList().Items[0]); n.Alias != nil || now != r.name || len(aliases) > 0 {
+			n.Alias = &pg.Alias{Aliasname: r.name, Colnames: aliases}
+		}
+	})
 }
 
 // followUsing spells out the columns of a NATURAL join.

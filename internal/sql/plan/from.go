@@ -247,19 +247,20 @@ func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
 	written := n.Functions[0].GetList().Items[0]
 	name, _ := columnName(written)
 	var q *query
+	var rowType uint32
 	s.clause = "functions in FROM"
 	switch fn := written.GetFuncCall(); {
 	case name == "unnest" && len(fn.GetArgs()) > 1 && u.meansBuiltin(fn, s):
 		q = u.unnestAll(fn, s)
 	case fn != nil && fn.Over == nil && !(builtin.IsAggregate(name) && u.meansBuiltin(fn, s)) && !isAggregateSyntax(fn):
-		q = u.callRows(u.resolve(fn, s))
+		c := u.resolve(fn, s)
+		q, rowType = u.callRows(c), u.rowTypeOf(c.routine)
 	default:
 		e := u.known(u.expr(written, s))
 		q = u.project(oneRow(), []binding{{value: e}})
 		q.outer = e.refs
 	}
 	s.clause = ""
-	u.followFunctionEntry(n, written, name)
 	if q.columns[0].Name == "" {
 		q.columns[0].Name = name
 		if n.Alias != nil {
@@ -271,6 +272,7 @@ func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
 	}
 	visible := namesOf(name, n.Alias, q.columns, q.first)
 	visible.relations[0].scalar = len(q.columns) == 1
+	u.followFunctionEntry(n, visible.of(rowType).relations[0])
 	return queryItem(q), visible
 }
 

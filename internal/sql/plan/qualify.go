@@ -74,33 +74,6 @@ func (u *Unit) forgetDatabase(name *[]*pg.Node) {
 	}
 }
 
-// qualifyRegclass qualifies a literal that names a relation, as in nextval('ids').
-func (u *Unit) qualifyRegclass(n *pg.Node) {
-	// One that has been cast to text is a value like any other, and may name what does not exist yet.
-	mustExist := u.naming == qualifying && u.definer != nil
-	for ; n.GetTypeCast() != nil; n = n.GetTypeCast().Arg {
-		mustExist = mustExist && lastName(n.GetTypeCast().TypeName.Names) == "regclass"
-	}
-	literal := n.GetAConst().GetSval()
-	if !u.naming.writes() || literal == nil {
-		return
-	}
-	if _, err := types.ParseText(types.OID, literal.Sval, nil); err == nil || literal.Sval == "-" {
-		return
-	}
-	name := ParseRelationName(literal.Sval)
-	in, found := u.Locate(name)
-	if !found && mustExist {
-		fail.With("42P01", "relation %q does not exist", literal.Sval)
-	} else if !found {
-		return
-	}
-	literal.Sval = FullName(in, name.Relname)
-	if o, ok := u.schema.Catalog.Relation(in, name.Relname); ok {
-		u.follow(o, func(schema, name string) { literal.Sval = FullName(catalog.Namespace{Schema: schema}, name) })
-	}
-}
-
 // settle reads a literal whose meaning depends on the session, as a time's does on its zone, if it is
 // stored or about to be. It returns nil otherwise.
 func (u *Unit) settle(e *expr, to types.Type, conversion builtin.Conversion) *expr {

@@ -28,6 +28,9 @@ func (u *Unit) textCast(e *expr, to types.Type, context builtin.Context) *expr {
 	switch {
 	case fromText && scalarOf(to).IsAlias():
 		e.needValue()
+		if e.typ == types.Unknown {
+			u.followAlias(e.written, to)
+		}
 		in, _ := AliasFunctions(scalarOf(to))
 		if !to.IsArray() {
 			return u.systemCall(in, u.coerce(e, types.Text, builtin.Implicit, ""))

@@ -91,6 +91,11 @@ func TestClientsSeeNoTags(t *testing.T) {
 	c.gives("SELECT conname FROM pg_depend JOIN pg_constraint k ON k.oid = refobjid WHERE objid = 'v'::regclass", "| t_pkey |")
 }
 
+func TestTableDoesNotDisplaceABuiltinType(t *testing.T) {
+	c := newServer(t).connect("tidewater", "tidewater")
+	c.gives("CREATE TABLE text (a int, b int); CREATE FUNCTION f() RETURNS text RETURN 'a'::text; SELECT f()", "| a |")
+}
+
 func TestOneRolesBrokenDefinitionDisturbsNoOther(t *testing.T) {
 	const made = "CREATE FUNCTION pg_temp.f(n int, m int DEFAULT 0) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1';" +
 		"CREATE TEMP TABLE accounts (k int CHECK (pg_temp.f(k) > 0), g int DEFAULT pg_temp.f(1)); CREATE INDEX ON accounts (pg_temp.f(k))"

@@ -19,6 +19,7 @@ CREATE VIEW natural_join AS SELECT name, trip, tag(trip) FROM rider NATURAL JOIN
 CREATE VIEW aliased AS SELECT c FROM rider r (a, b, c) ORDER BY c;
 CREATE FUNCTION busiest(least_trips int DEFAULT length(tag(1)) - 3) RETURNS text RETURN (SELECT max(name) FROM trips WHERE count >= least_trips);
 CREATE FUNCTION riders() RETURNS bigint RETURN (SELECT count(*) FROM rider);
+CREATE TABLE naming (r regclass DEFAULT 'trip', f regproc DEFAULT 'riders');
 ALTER VIEW trips RENAME count TO taken;
 ALTER TABLE trip ADD name text;
 ALTER TABLE rider DROP old;
@@ -34,5 +35,6 @@ TABLE joined;
 TABLE trips;
 TABLE natural_join;
 TABLE aliased;
+INSERT INTO naming DEFAULT VALUES RETURNING *;
 SET search_path = '';
 SELECT public.busiest(), public.riders();
