@@ -294,7 +294,7 @@ func (c *Change) validate(t *catalog.Table) {
 	defer c.before.ActAs(c.run, t.Owner)()
 	f := c.run.Push(layout)
 	f.Scan(keys.Span{Table: t.ID}, txn.ScanOptions{Mode: txn.Guard}, func(key keys.Key, value []byte) bool {
-		w.Table.Decode(f.Slots[w.New:], nil, key, value)
+		f.Handle(w.Table.Decode(f.Slots[w.New:], nil, key, value))
 		w.Validate(f)
 		return true
 	})

@@ -100,7 +100,7 @@ const maxViewpoints = 32
 // fitted is a plan, and a schema for which it is known to be good.
 type fitted struct {
 	schema *Schema
-	// A plan that is far larger than its statement is only in large, and lasts until the next collection.
+	// A plan that is far larger than its statement, or whose functions are not paid for, is only in large, and lasts until the next collection.
 	// So whoever keeps a statement can tell from that how much memory it keeps.
 	usual *Plan
 	large weak.Pointer[Plan]
@@ -153,7 +153,7 @@ func (s *Schema) ready(q *Query) *Plan {
 
 func (q *Query) keep(s *Schema, p *Plan) {
 	f := &fitted{schema: s, usual: p}
-	if p.unit.Memory() > leastPlan+planFactor*q.Statement.Memory {
+	if p.unit.Memory() > leastPlan+planFactor*q.Statement.Memory || !p.unit.PayForCalls() {
 		f.usual, f.large = nil, weak.Make(p)
 	}
 	if last := q.plans[0].Load(); last != nil && last.schema.Viewpoint != s.Viewpoint {

@@ -44,12 +44,14 @@ func (t *Table) appendKey(dst []byte, row []types.Value) keys.Key {
 	return t.Codec.AppendKey(dst, t.ID, row)
 }
 
-// Decode sets the wanted slots of the row that starts at row[0]. A nil want is all of them.
-func (t *Table) Decode(row []types.Value, want []bool, key keys.Key, value []byte) {
-	fail.If(t.Codec.Decode(row, want, key, value))
+// Decode sets the wanted slots of the row that starts at row[0]. A nil want is all of them. It returns how many bytes
+// they have beyond those that are stored.
+func (t *Table) Decode(row []types.Value, want []bool, key keys.Key, value []byte) int {
+	padding := fail.Must(t.Codec.Decode(row, want, key, value))
 	if n := len(t.Columns); t.Keyless() && (want == nil || want[n]) {
 		row[n] = types.NewBytes(string(key))
 	}
+	return padding
 }
 
 // UseOf returns what a read uses that decodes the wanted slots.
@@ -69,7 +71,7 @@ func (t *Table) own(key keys.Key) keys.Key {
 // decode is Decode into the slots from first on, and is paid for.
 func (t *Table) decode(f *Frame, first int, want []bool, key keys.Key, value []byte) {
 	f.Handle(len(value))
-	t.Decode(f.Slots[first:], want, key, value)
+	f.Handle(t.Decode(f.Slots[first:], want, key, value))
 }
 
 // newHiddenKey returns a key that is unique without a read: the time, and 64 random bits. The time

@@ -103,7 +103,7 @@ func compile(src []byte) (c condition, rest []byte) {
 		return compileList(src[1:], op == Any)
 	}
 	column, src, err := types.DecodePlace(src[1:])
-	if err != nil {
+	if err != nil || types.Padding(src) > types.MaxFilterPadding {
 		return nil, nil
 	}
 	operand, rest, err := types.DecodeValue(src)

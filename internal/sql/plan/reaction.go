@@ -106,8 +106,7 @@ type internalKey struct {
 // internalRoutine returns a routine that build compiles when it is first needed, and makes the unit's
 // effects and definitions include that routine's.
 func (u *Unit) internalRoutine(key internalKey, def *catalog.Function, build func(u *Unit) func(*exec.Frame)) *Routine {
-	found, _ := u.schema.internal.LoadOrStore(key, &Routine{Def: def, schema: u.schema, build: build})
-	r := found.(*Routine)
+	r := u.schema.internal.intern(key, &Routine{Def: def, schema: u.schema, build: build})
 	if !slices.Contains(u.calls, r) {
 		u.calls = append(u.calls, r)
 	}

@@ -69,9 +69,10 @@ type version struct {
 	tables    map[qualified]*exec.Table
 	functions map[qualified][]*catalog.Function
 	roles     map[string]*catalog.Role
-	// parsed maps the text of a stored expression to its tree.
-	parsed sync.Map
-	family atomic.Pointer[family]
+	// parsed maps the text of a stored expression to its tree, while parsedText is within maxParsedText.
+	parsed     sync.Map
+	parsedText atomic.Int64
+	family     atomic.Pointer[family]
 	// stored is set while a statement edits the catalog. It is the version from which that began.
 	stored *Schema
 }
@@ -90,13 +91,11 @@ type Schema struct {
 	// Viewpoint is the same for the schemas, of any version, that look for names in the same places.
 	Viewpoint string
 
-	at     viewpoint
-	kin    *family
-	listed []string
-	// routines maps a *catalog.Function to its *Routine.
-	routines sync.Map
-	// internal maps an internalKey to its *Routine.
-	internal sync.Map
+	at       viewpoint
+	kin      *family
+	listed   []string
+	routines routineCache[*catalog.Function]
+	internal routineCache[internalKey]
 }
 
 // NewSchema prepares a catalog, which must not change afterwards. It is seen from DefaultScope.
@@ -121,8 +120,7 @@ func NewSchema(c *catalog.Catalog, library *Library) *Schema {
 }
 
 func (s *Schema) routine(def *catalog.Function, native *Native) *Routine {
-	r, _ := s.routines.LoadOrStore(def, &Routine{Def: def, schema: s, native: native})
-	return r.(*Routine)
+	return s.routines.intern(def, &Routine{Def: def, schema: s, native: native})
 }
 
 // routinesIn returns the users' or the library's functions of a name.
@@ -138,12 +136,19 @@ func (s *Schema) routinesIn(in catalog.Namespace, name string) (all []*Routine) 
 	return all
 }
 
+// maxParsedText is for one version of the catalog. A tree can take 300 times the memory of its text.
+const maxParsedText = 128 << 10
+
 func (s *Schema) parse(text string) *pg.Node {
-	node, ok := s.parsed.Load(text)
-	if !ok {
-		node, _ = s.parsed.LoadOrStore(text, fail.Must(parse.Expr(text)))
+	if node, ok := s.parsed.Load(text); ok {
+		return node.(*pg.Node)
 	}
-	return node.(*pg.Node)
+	node := fail.Must(parse.Expr(text))
+	if s.parsedText.Load()+int64(len(text)) <= maxParsedText {
+		s.parsedText.Add(int64(len(text)))
+		s.parsed.Store(text, node)
+	}
+	return node
 }
 
 // builtinName returns the name of a type or an operator, which only pg_catalog has.
@@ -167,6 +172,8 @@ type Routine struct {
 	compiled  atomic.Bool
 	unit      *Unit
 	run       func(f *exec.Frame)
+	// paid says that routineMemory counts it. compiling guards that too.
+	paid bool
 }
 
 // compile is put off until a plan needs the function. A caller needs only its signature, so

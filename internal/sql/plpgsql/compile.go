@@ -56,7 +56,7 @@ type compiler struct {
 	records, foreseen []*variable
 	// late says that the function is bound late: see late.go.
 	late bool
-	// running is set for the command of an EXECUTE. All connections share the unit by then, so it must not change.
+	// running is set for the command of an EXECUTE, and at a site. All connections share the unit by then, so it must not change.
 	running bool
 }
 
@@ -137,6 +137,9 @@ func (c *compiler) parseSQL(text string) *parse.Statement {
 		e := *pgerr.From(err)
 		e.Position, e.Detail = 0, "In the function's text: "+text
 		fail.Raise(&e)
+	}
+	if c.late && !c.running { // It keeps the tree, and compiles nothing.
+		c.unit.Grow(statement.Memory)
 	}
 	return statement
 }

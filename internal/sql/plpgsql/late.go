@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"weak"
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
@@ -145,14 +146,22 @@ type site struct {
 	// names is the compiler as it stood there.
 	names   *compiler
 	compile func(l *lateUnit)
-	last    atomic.Pointer[lateUnit]
+	// last is kept only until the next collection, since nothing pays for it or for the functions that it calls.
+	last atomic.Pointer[weak.Pointer[lateUnit]]
 }
 
 func (c *compiler) site(compile func(l *lateUnit)) *site {
 	for b := c.block; b != nil && !c.running; b = b.parent {
 		c.unit.Grow(nameBytes * len(b.variables))
 	}
-	return &site{names: &compiler{unit: c.unit, def: c.def, block: c.block.frozen(), conflict: c.conflict, late: true}, compile: compile}
+	return &site{names: &compiler{unit: c.unit, def: c.def, block: c.block.frozen(), conflict: c.conflict, late: true, running: true}, compile: compile}
+}
+
+func (s *site) lastUnit() *lateUnit {
+	if last := s.last.Load(); last != nil {
+		return last.Value()
+	}
+	return nil
 }
 
 // frozen returns the names as they are now, before the rest of a block's declarations.
@@ -166,14 +175,14 @@ func (b *block) frozen() *block {
 // enter calls run in a frame of the site's unit, which is good for the present schema.
 func (s *site) enter(f *exec.Frame, run func(l *lateUnit, inner *exec.Frame)) {
 	host := plan.HostOf(f)
-	schema, l := host.Current(s.names.unit), s.last.Load()
+	schema, l := host.Current(s.names.unit), s.lastUnit()
 	if !l.fits(f, schema) {
 		l = &lateUnit{Unit: plan.NewUnit(schema), schema: schema, names: s.names, outer: f}
 		l.Variables = l
 		s.compile(l)
 		l.outer = nil
 		f.Spend(compileWork)
-		s.last.Store(l)
+		s.last.Store(new(weak.Make(l)))
 	}
 	defer host.Enter(l.Unit)()
 	inner := f.Push(&l.Layout)

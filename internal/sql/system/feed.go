@@ -145,6 +145,7 @@ func (d *feed) show(commit txn.Commit) bool {
 		}
 		t = d.named(t, commit.Timestamp)
 		key, newRow := t.objects(w)
+		d.Spend(newRow.Size())
 		row = append(row[:0], timestamp(commit.Timestamp), types.NewInt(int64(commit.Start)), name, types.NewText(t.shownName), types.NewText(w.Op.String()), key, newRow)
 		if !d.yield(row) {
 			return false

@@ -99,7 +99,7 @@ func TestRowsRoundTripWithAnyTypeInTheKey(t *testing.T) {
 			for wanted := range row {
 				got, want := make([]types.Value, len(row)), make([]bool, len(row))
 				want[wanted] = true
-				if err := codec.Decode(got, want, key, value); err != nil {
+				if _, err := codec.Decode(got, want, key, value); err != nil {
 					t.Fatal(err)
 				}
 				for i, column := range columns {
@@ -118,10 +118,10 @@ func TestOldRowsShowTheDefaultOfAnAddedColumn(t *testing.T) {
 	row := []types.Value{types.NewInt(1), types.NewText("a"), types.Null}
 	key, oldValue, newValue := before.AppendKey(nil, 16, row), before.AppendValue(nil, row), after.AppendValue(nil, row)
 
-	if err := after.Decode(row, nil, key, oldValue); err != nil || row[2].Int() != 5 || after.Lacks(oldValue) != 1 {
+	if _, err := after.Decode(row, nil, key, oldValue); err != nil || row[2].Int() != 5 || after.Lacks(oldValue) != 1 {
 		t.Errorf("an old row has %d, lacks %d columns, and gave %v; want 5 and 1", row[2].Int(), after.Lacks(oldValue), err)
 	}
-	if err := after.Decode(row, nil, key, newValue); err != nil || !row[2].IsNull() {
+	if _, err := after.Decode(row, nil, key, newValue); err != nil || !row[2].IsNull() {
 		t.Errorf("a new row's NULL became %d, %v", row[2].Int(), err)
 	}
 }
@@ -142,7 +142,7 @@ func TestANarrowRowIsSmallAndCostsNoAllocation(t *testing.T) {
 	numbers := []bool{true, true, false, true, true, true}
 	allocations := testing.AllocsPerRun(100, func() {
 		key, value = codec.AppendKey(key[:0], 16, row), codec.AppendValue(value[:0], row)
-		if err := codec.Decode(row, numbers, key, value); err != nil {
+		if _, err := codec.Decode(row, numbers, key, value); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -158,7 +158,7 @@ func BenchmarkRowRoundTrip(b *testing.B) {
 	var value []byte
 	for b.Loop() {
 		key, value = codec.AppendKey(key[:0], 16, row), codec.AppendValue(value[:0], row)
-		if err := codec.Decode(row, numbers, key, value); err != nil {
+		if _, err := codec.Decode(row, numbers, key, value); err != nil {
 			b.Fatal(err)
 		}
 	}

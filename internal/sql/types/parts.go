@@ -46,7 +46,7 @@ func Identical(a, b Value) bool {
 // ChangedValues is Changed for rows as they are stored.
 func (c *RowCodec) ChangedValues(was, is []byte) keys.Parts {
 	before, after := make([]Value, c.width()), make([]Value, c.width())
-	if c.Lacks(is) < 0 || c.decodeFields(before, nil, was) != nil || c.decodeFields(after, nil, is) != nil {
+	if c.Lacks(is) < 0 || c.decodeFields(before, nil, was, new(rowPadding)) != nil || c.decodeFields(after, nil, is, new(rowPadding)) != nil {
 		return keys.Whole
 	}
 	return c.Changed(before, after)

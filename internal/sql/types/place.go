@@ -78,12 +78,36 @@ func (p *Place) Work(key keys.Key, value []byte) int {
 	case p.part == inRowKey:
 		return len(p.kinds) * (perColumn + len(value))
 	case last == KindJSON || last == KindArray:
-		return len(p.kinds)*perColumn + 8*len(value)
+		return len(p.kinds)*perColumn + 8*len(value) + p.padding(value)
 	case last == KindNumeric || last == KindText || last == KindPadded || last == KindBytes:
-		return len(p.kinds)*perColumn + len(value)/16
+		return len(p.kinds)*perColumn + len(value)/16 + p.padding(value)
 	}
 	return len(p.kinds) * perColumn
 }
+
+// padding returns the spaces that Read makes of a column among the fields, each of which a comparison goes through.
+func (p *Place) padding(value []byte) int {
+	last := len(p.kinds) - 1
+	if !Kind(p.kinds[last]).mayBePadded() {
+		return 0
+	}
+	count, nulls, src := splitRow(value)
+	if last >= count {
+		return p.missing.Size()
+	}
+	for i := 0; i < last && src != nil; i++ {
+		if nulls[i/8]&(1<<(i%8)) == 0 {
+			_, src = readField(src, Kind(p.kinds[i]), false)
+		}
+	}
+	if src == nil || nulls[last/8]&(1<<(last%8)) != 0 {
+		return 0
+	}
+	return fieldPadding(src, Kind(p.kinds[last]))
+}
+
+// MaxFilterPadding bounds the padding of each value in a filter, which is decoded where nothing is metered.
+const MaxFilterPadding = 1 << 10
 
 // Read returns a value that equals the column's, unless the row does not fit the place.
 func (p *Place) Read(key keys.Key, value []byte) (v Value, ok bool) {
@@ -150,6 +174,9 @@ func DecodePlace(src []byte) (p Place, rest []byte, err error) {
 		if Kind(kind) == KindNull || Kind(kind) > KindArray {
 			return p, nil, corrupt("place")
 		}
+	}
+	if Padding(src[n:][count:]) > MaxFilterPadding {
+		return p, nil, corrupt("place")
 	}
 	p.missing, rest, err = DecodeValue(src[n:][count:])
 	return p, rest, err

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/sql/fail"
 )
 
 // Column is what a RowCodec must know of a column.
@@ -74,29 +75,34 @@ func (c *RowCodec) AppendValue(dst []byte, row []Value) []byte {
 	for range (len(c.fields) + 7) / 8 {
 		dst = append(dst, 0)
 	}
+	var padding rowPadding
 	for i := range c.fields {
 		if v := row[c.fields[i].ordinal]; v.IsNull() {
 			dst[nulls+i/8] |= 1 << (i % 8)
 		} else {
 			requireRoom(dst)
+			start := len(dst)
 			dst = appendField(dst, v)
+			fail.If(padding.add(dst[start:], v.kind))
 		}
 	}
 	return dst
 }
 
 // Decode sets row[i] for each column i that is wanted, and leaves the rest alone. A nil want is all
-// columns. The values share no memory with key or value.
-func (c *RowCodec) Decode(row []Value, want []bool, key keys.Key, value []byte) error {
+// columns. The values share no memory with key or value. It returns the padding that they have beyond those.
+func (c *RowCodec) Decode(row []Value, want []bool, key keys.Key, value []byte) (int, error) {
 	if c.keyReads > 0 {
 		if err := c.DecodeKey(row, want, key); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return c.decodeFields(row, want, value)
+	var padding rowPadding
+	err := c.decodeFields(row, want, value, &padding)
+	return int(padding), err
 }
 
-func (c *RowCodec) decodeFields(row []Value, want []bool, value []byte) error {
+func (c *RowCodec) decodeFields(row []Value, want []bool, value []byte, padding *rowPadding) error {
 	count, nulls, src := splitRow(value)
 	if src == nil {
 		return corrupt("row")
@@ -110,6 +116,11 @@ func (c *RowCodec) decodeFields(row []Value, want []bool, value []byte) error {
 			v = f.Missing
 		case nulls[i/8]&(1<<(i%8)) != 0:
 		default:
+			if wanted && f.kind.mayBePadded() {
+				if err := padding.add(src, f.kind); err != nil {
+					return err
+				}
+			}
 			if v, src = readField(src, f.kind, wanted); src == nil {
 				return corrupt("row")
 			}
@@ -125,9 +136,13 @@ func (c *RowCodec) decodeFields(row []Value, want []bool, value []byte) error {
 // in memory at once. It leaves out those that only the key holds, and those added since it was written.
 func (c *RowCodec) EachField(value []byte, visit func(ordinal int, v Value)) error {
 	count, nulls, src := splitRow(value)
+	var padding rowPadding
 	for i := 0; src != nil && i < min(count, len(c.fields)); i++ {
 		var v Value
 		if nulls[i/8]&(1<<(i%8)) == 0 {
+			if err := padding.add(src, c.fields[i].kind); err != nil {
+				return err
+			}
 			v, src = readField(src, c.fields[i].kind, true)
 		}
 		visit(c.fields[i].ordinal, v)
@@ -192,7 +207,7 @@ func AppendValue(dst []byte, v Value) []byte {
 
 // DecodeValue reads what AppendValue wrote from the front of src, and copies it.
 func DecodeValue(src []byte) (v Value, rest []byte, err error) {
-	if len(src) == 0 || Kind(src[0]) > KindArray {
+	if len(src) == 0 || Kind(src[0]) > KindArray || Padding(src) > MaxSize {
 		return Null, nil, corrupt("value")
 	}
 	if Kind(src[0]) == KindNull {

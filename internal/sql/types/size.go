@@ -21,9 +21,11 @@ var ErrTooLarge = pgerr.New(pgerr.LimitExceeded, "a value, a row or a call's arg
 // requireRoom comes before each value is appended to an encoding. A row may name one large value many times.
 func requireRoom(dst []byte) {
 	if len(dst) > 2*MaxLen {
-		fail.With(pgerr.LimitExceeded, "a row or a key would take more than the limit of %d MiB", 2*MaxLen>>20)
+		fail.Raise(errRowTooLarge)
 	}
 }
+
+var errRowTooLarge = pgerr.New(pgerr.LimitExceeded, "a row or a key would take more than the limit of %d MiB", 2*MaxLen>>20)
 
 // roomForText comes before a value of many parts is written out, which can take several times its size.
 func roomForText(dst []byte, v Value) []byte {

@@ -1,0 +1,49 @@
+package engine
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"tidewater/internal/pgerr"
+)
+
+func TestCompiledFunctionsAreNotKeptWithoutBound(t *testing.T) {
+	db := newDatabase(t, "CREATE FUNCTION f(a int) RETURNS int LANGUAGE sql AS 'SELECT coalesce(a"+strings.Repeat(", a", 20_000)+")'")
+	db.must("SELECT 1")
+	before := liveHeap()
+	const paths = 20
+	for i := range paths {
+		scope := DefaultScope
+		scope.SearchPath = fmt.Sprint("p", i)
+		if _, err := db.engine.Latest().In(scope, "tidewater").Plan(db.query("SELECT public.f(1)")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// Each compilation takes about 5 MiB.
+	if kept := int(liveHeap()) - int(before); kept > paths<<20 {
+		t.Errorf("%d MiB are kept for plans that are gone", kept>>20)
+	}
+	runtime.KeepAlive(db)
+}
+
+func TestTreesOfALateFunctionCountTowardsItsSize(t *testing.T) {
+	statement := "PERFORM ARRAY[a" + strings.Repeat(",a", 20_000) + "];"
+	db := newDatabase(t, "SELECT")
+	p, err := db.engine.Latest().Plan(db.query("DO $$BEGIN RETURN; EXECUTE 1; " + statement + "END$$"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if counted := p.unit.Memory(); counted < 2<<20 {
+		t.Errorf("a tree of 3 MiB is counted as %d bytes", counted)
+	}
+}
+
+func TestRowsAreBoundedAsTheyAreDecoded(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE t (k int"+numbered(", c%d bpchar", 20)+")")
+	_, err := db.run("INSERT INTO t SELECT 1" + strings.Repeat(", x", 20) + " FROM (SELECT ''::char(10000000) OFFSET 0) s (x)")
+	if codeOf(err) != pgerr.LimitExceeded {
+		t.Errorf("a row of 200 MB of spaces gave %v", err)
+	}
+}
