@@ -1,5 +1,7 @@
 # A store that is damaged while it serves
 
+Since then a damaged store is [kept until its replacement is on disk](bugs/bad-blocks-erase-every-copy.md), and files are scrubbed.
+
 ## The problem
 
 A 30-minute check failed at 3fefd4c. A node came back from `corrupt-file` and served, met the bad block some seconds later,

@@ -36,6 +36,8 @@ type Status struct {
 	LogDamaged bool
 	Load       Load
 	Store      StoreStatus
+	// Secured is the furthest that it knows stores in two sites to have had every bucket on disk.
+	Secured clock.Timestamp
 	// History is about all logs that the revision has it hold. Logged is what it has of them, as far back as stores may need.
 	History HistoryState
 	Logged  []Stretch
@@ -79,7 +81,16 @@ type StoreStatus struct {
 	// Durable buckets survive a power loss up to Flushed.
 	Durable keys.Set
 	Flushed clock.Timestamp
+	// Damaged says that it has met a bad block, and is building its replacement. It then has no Complete or Durable
+	// buckets, but can still read most rows of those in Salvage.
+	Damaged bool
+	Salvage keys.Set
+	// Stranded says that it keeps rows which it cannot bring up to date, until a holder of the log comes back.
+	Stranded bool
 }
+
+// Kept returns the buckets of which the store's disk may have the last copy.
+func (s *StoreStatus) Kept() keys.Set { return s.Durable.Union(s.Salvage) }
 
 // DurableThrough returns the buckets that are on disk with every commit up to ts. Durable alone says
 // little: an empty store has every bucket, as of the beginning of time.
@@ -241,6 +252,17 @@ func (v *View) Flushed() clock.Timestamp {
 	return flushed
 }
 
+// Secured returns the furthest that Flushed is known to have been. The stores that had it may be out of reach by now.
+func (v *View) Secured() clock.Timestamp {
+	secured := v.Flushed()
+	for i := range v.Peers {
+		if v.Peers[i].Alive {
+			secured = max(secured, v.Peers[i].Status.Secured)
+		}
+	}
+	return secured
+}
+
 // Board is where a node's cores post what the others may read at any time.
 type Board struct {
 	Self  Process
@@ -262,8 +284,9 @@ type Board struct {
 	Logged       atomic.Pointer[[]Stretch]
 	// LogStuck says that a write to a commit log is long overdue.
 	LogStuck atomic.Bool
-	// LogDamaged is posted by the commit log, for the node's Status.
+	// LogDamaged and Secured are posted by the commit log, for the node's Status.
 	LogDamaged atomic.Bool
+	Secured    atomic.Int64
 	// Stuck is posted by the node, and Blocked by the gateway, for its Status.
 	Stuck, Blocked atomic.Bool
 	// Draining says that the process is to stop, and wants no role. Closing follows, and turns reads away too.
@@ -306,6 +329,11 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Fixed(c, &s.Store.Frontier)
 	s.Store.Durable.Fields(c)
 	wire.Fixed(c, &s.Store.Flushed)
+	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded)
+	if s.Store.Damaged {
+		s.Store.Salvage.Fields(c)
+	}
+	wire.Fixed(c, &s.Secured)
 	wire.Int(c, &s.History)
 	wire.Slice(c, &s.Logged)
 	wire.Slice(c, (*[]Pin)(&s.Pins))

@@ -18,7 +18,8 @@ func (l *Logs) age(ts clock.Timestamp) time.Duration {
 func (l *Logs) trimHistory() {
 	total := l.size()
 	flushed := l.board.View.Load().Flushed()
-	l.flushed = max(l.flushed, flushed)
+	l.flushed = max(l.flushed, l.board.View.Load().Secured())
+	l.board.Secured.Store(int64(l.flushed))
 	for {
 		oldest, through := l.oldestSegment()
 		if oldest == nil {

@@ -125,7 +125,7 @@ func DrainAwaits(view *cluster.View, member *cluster.Member) string {
 	}
 	// The logs may have been trimmed as far as it had flushed, and an earlier copy could then never catch up.
 	owed := epoch.Checkpoint
-	if !leaver.Status.Store.Durable.Empty() {
+	if !leaver.Status.Store.Kept().Empty() {
 		owed = max(owed, leaver.Status.Store.Flushed)
 	}
 	heirs := stayingMates(view, epoch.Members, member)
@@ -136,7 +136,7 @@ func DrainAwaits(view *cluster.View, member *cluster.Member) string {
 	if held != keys.All {
 		return fmt.Sprintf("the rest of %s has %d of the %d buckets on disk", member.Site, held.Len(), keys.Buckets)
 	}
-	if leaver.Alive && !leaver.Status.Store.Durable.Empty() {
+	if leaver.Alive && !leaver.Status.Store.Kept().Empty() {
 		return "it has yet to let go of its rows"
 	}
 	hasHistory := func(id cluster.NodeID) bool {

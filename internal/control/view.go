@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
 )
@@ -27,7 +28,8 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Generation: c.earliest, Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), LogDamaged: c.board.LogDamaged.Load(),
-		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: *c.board.Accuses.Load(), Pins: *c.board.Pins.Load(),
+		Secured: clock.Timestamp(c.board.Secured.Load()),
+		Load:    *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: *c.board.Accuses.Load(), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(),
 		Wants: cluster.Placement{Spread: c.settings.Placement == "spread", Adjudicators: c.settings.Adjudicators, SecondCopies: c.settings.SecondCopies},
 	}
@@ -119,7 +121,7 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 	votes := len(c.epoch.Logs) > 0 && slices.ContainsFunc(c.epoch.Logs[0].Voters, func(v cluster.Process) bool {
 		return c.epoch.SiteOf(v.Node) == self.Site && view.Running(v)
 	})
-	switch lag, missing := c.lag(view), member.Stores.Without(store.Durable).Len(); {
+	switch lag, missing := c.lag(view), member.Stores.Without(store.Kept()).Len(); {
 	case !votes:
 		return cluster.CatchingUp, "it waits for an epoch in which its site votes"
 	case !c.everJoined && now < c.doubted+vouchAfter && now < c.inTouchSince+probation:
@@ -144,6 +146,8 @@ func siteLacks(view *cluster.View) keys.Set {
 	for _, peer := range view.Peers {
 		if member := view.Epoch.Member(peer.Node); member != nil && peer.Alive && peer.Site == view.Self().Site {
 			given, held = given.Union(member.Stores), held.Union(peer.Status.Store.DurableThrough(view.Epoch.Checkpoint))
+			// A row that is bad everywhere keeps a damaged store from being replaced, and must not stop all else.
+			held = held.Union(peer.Status.Store.Salvage)
 		}
 	}
 	return given.Without(held)

@@ -202,5 +202,6 @@ func (f *Follower) advance() {
 
 func (f *Follower) publish() {
 	status := f.store.Status()
+	status.Stranded = slices.ContainsFunc(f.sources, func(s *source) bool { return s.stranded })
 	f.board.Store.Store(&status)
 }

@@ -19,13 +19,16 @@ const (
 
 // repair makes the store hold what the epoch gives it, and rebuilds it if the logs cannot.
 func (f *Follower) repair(view *cluster.View, now time.Duration) {
+	if !f.store.Steady() {
+		return
+	}
 	stranded := f.sources == nil || slices.ContainsFunc(f.sources, func(s *source) bool {
 		return s.lackingSince != 0 && now > s.lackingSince+rebuildAfter
 	})
 	if stranded {
 		f.rebuild(view)
 	}
-	if wanted := f.wanted(view); wanted != f.store.Held() && f.store.Sound() {
+	if wanted := f.wanted(view); wanted != f.store.Held() {
 		f.store.Hold(wanted)
 		// What has arrived above the frontier was filtered for the old buckets.
 		f.dropSources()
@@ -39,7 +42,7 @@ func (f *Follower) flushForPredecessors(view *cluster.View) {
 	for i := 0; self != nil && i < len(f.latest.Members); i++ {
 		member := &f.latest.Members[i]
 		theirs := &view.Peer(member.ID).Status.Store
-		awaited := theirs.Durable.Without(member.Stores).Intersect(self.Stores).Intersect(own.Durable)
+		awaited := theirs.Kept().Without(member.Stores).Intersect(self.Stores).Intersect(own.Durable)
 		if member.Site == self.Site && !awaited.Empty() && max(own.Flushed, f.flushedAt) < theirs.Flushed && theirs.Flushed <= own.Frontier {
 			f.flushedAt = own.Frontier
 			f.store.FlushSoon()
@@ -50,7 +53,14 @@ func (f *Follower) flushForPredecessors(view *cluster.View) {
 // redundant reports whether two sites have on disk all that this node has, without counting it.
 func redundant(view *cluster.View) bool {
 	own, others := view.Self().Status.Store, cluster.View{Peers: view.Peers[1:]}
-	return own.Durable.Empty() || others.Flushed() >= own.Flushed
+	return own.Kept().Empty() || others.Flushed() >= own.Flushed
+}
+
+// superseded reports whether two sites have flushed further than this node. If not, the logs may have been
+// trimmed because it had the rows, and it is one of their two copies. Of two that are level, neither may go.
+func superseded(view *cluster.View) bool {
+	own := &view.Self().Status.Store
+	return own.Kept().Empty() || own.Flushed == 0 || own.Flushed < view.Secured()
 }
 
 // wanted returns the buckets that are given to this node, and those that it has and that their new
@@ -62,7 +72,7 @@ func (f *Follower) wanted(view *cluster.View) keys.Set {
 		return f.store.Held()
 	}
 	status := f.store.Status()
-	kept := status.Complete
+	kept := status.Complete.Union(status.Salvage)
 	for i := range f.latest.Members {
 		member := &f.latest.Members[i]
 		if peer := view.Peer(member.ID); member.Site == self.Site && member != self && peer.Alive &&

@@ -22,7 +22,8 @@ const (
 	returnAfter = 5 * time.Second
 	retryPause  = 100 * time.Millisecond
 	keepAlive   = time.Second
-	// A holder that is away is waited for, and for longer if a rebuild would leave rows in one site.
+	// A holder that is away is waited for, and for longer if a rebuild would leave rows in one site. A store
+	// that has not been superseded waits for ever.
 	awaitHolder, awaitLastHolder = 3 * time.Second, 20 * time.Second
 )
 
@@ -49,7 +50,9 @@ type source struct {
 	tried, missing []cluster.NodeID
 	// lackingSince is since when every holder within reach has said so, or 0.
 	lackingSince time.Duration
-	timeouts     int
+	// stranded says that the store waits for a holder that is long away, since it may not discard its rows.
+	stranded bool
+	timeouts int
 
 	// advanced is when closed last rose, and pace the usual time between that. raced is when it last got a rival.
 	advanced, pace, raced time.Duration
@@ -106,7 +109,7 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 		s.consumed += int64(len(m.Commits))
 	}
 	if m.Through > s.closed {
-		s.closed, s.missing, s.lackingSince = m.Through, nil, 0
+		s.closed, s.missing, s.lackingSince, s.stranded = m.Through, nil, 0, false
 		f.notePace(s, f.env.Now())
 	}
 	if current {
@@ -199,7 +202,8 @@ func (f *Follower) subscribe(s *source, view *cluster.View, now time.Duration) {
 			away := now - max(peer.Since, view.Self().Since)
 			return !peer.Alive && (away < awaitHolder || away < awaitLastHolder && !redundant(view))
 		})
-		if len(s.missing) < len(alive) || awaited {
+		s.stranded = len(s.missing) >= len(alive) && !awaited && s.hasAbsentHolder(view) && !superseded(view)
+		if len(s.missing) < len(alive) || awaited || s.stranded {
 			s.lackingSince = 0
 		} else if s.lackingSince == 0 {
 			s.lackingSince = now
@@ -211,6 +215,14 @@ func (f *Follower) subscribe(s *source, view *cluster.View, now time.Duration) {
 	}
 	f.dropRival(s)
 	s.adopt(f.open(s, alive[i]), alive[i], now)
+}
+
+// hasAbsentHolder reports whether a holder that is out of reach may yet come back with its disk.
+func (s *source) hasAbsentHolder(view *cluster.View) bool {
+	return slices.ContainsFunc(s.holders, func(node cluster.NodeID) bool {
+		member := view.Epoch.Member(node)
+		return member != nil && !member.Abandoned && !view.Peer(node).Alive
+	})
 }
 
 // open asks a holder for what follows the source's closed timestamp, and returns the subscription's id.

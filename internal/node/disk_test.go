@@ -6,9 +6,11 @@ import (
 	"log/slog"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -17,13 +19,50 @@ import (
 	"tidewater/internal/store"
 )
 
-func TestNodeKeepsItsStoreWhileSyncsFail(t *testing.T) {
+// loneNode returns the options of a node whose peers never come.
+func loneNode(t *testing.T) Options {
 	options := Options{Cluster: config.Defaults(), Name: "east", DataDir: t.TempDir(), Machine: RealMachine(), Logger: slog.New(slog.DiscardHandler)}
 	options.Cluster.CacheMiB = 1
 	for _, site := range []string{"east", "central", "west"} {
 		const anyPort = "127.0.0.1:0"
 		options.Cluster.Nodes = append(options.Cluster.Nodes, config.Node{Name: site, Site: site, Peer: anyPort, SQL: anyPort, HTTP: anyPort})
 	}
+	return options
+}
+
+func TestDataFolderOutlastsAPowerLoss(t *testing.T) {
+	options := loneNode(t)
+	root := options.DataDir
+	options.DataDir = filepath.Join(root, "tidewater", "east") + "/"
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var synced sync.Map
+	options.Machine.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync && ctx.Err() == nil {
+			synced.Store(op.Path, true)
+		} else if op.Kind == errorfs.OpOpen && filepath.Base(op.Path) == "control" {
+			stop()
+		}
+		return nil
+	}))
+	if err := Run(ctx, options); err != nil {
+		t.Fatal(err)
+	}
+	for _, dir := range []string{root, filepath.Join(root, "tidewater")} {
+		if _, ok := synced.Load(dir); !ok {
+			t.Errorf("%s was not synced before the node began", dir)
+		}
+	}
+}
+
+func TestClosingThatHangsIsGivenUp(t *testing.T) {
+	if awaitClosing(t.Context(), time.Millisecond, func() { <-t.Context().Done() }) {
+		t.Error("the files are said to be closed")
+	}
+}
+
+func TestNodeKeepsItsStoreWhileSyncsFail(t *testing.T) {
+	options := loneNode(t)
 	dir := filepath.Join(options.DataDir, "store")
 	open := func() store.Engine {
 		engine, err := store.OpenPebble(vfs.Default, dir, 1<<20, options.Logger)

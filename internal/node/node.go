@@ -7,8 +7,11 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,6 +37,8 @@ import (
 const (
 	// closeLimit is how long a node that is ending waits for its files to close.
 	closeLimit = 1500 * time.Millisecond
+	// startOverLimit is the same for a node that is to start over. It exits if that is not enough.
+	startOverLimit = 10 * time.Second
 	// restartPause keeps a disk that fails every time from making the node spin.
 	restartPause = 500 * time.Millisecond
 )
@@ -83,7 +88,7 @@ func Run(ctx context.Context, options Options) error {
 	if n.tls, err = options.secure(self); err != nil {
 		return err
 	}
-	if err := n.fs.MkdirAll(n.DataDir, 0o700); err != nil {
+	if err := makeFolder(n.fs, filepath.Clean(n.DataDir)); err != nil {
 		return fmt.Errorf("node %s cannot make its data folder: %w", self.Name, err)
 	}
 	lock, err := n.fs.Lock(n.fs.PathJoin(n.DataDir, "lock"))
@@ -116,6 +121,22 @@ func Run(ctx context.Context, options Options) error {
 		}
 		time.Sleep(restartPause)
 	}
+}
+
+// makeFolder makes a folder whose name outlasts a power loss, as must those of all that it lies in. An earlier
+// start may have made some of them, and been killed before it synced.
+func makeFolder(fs vfs.FS, dir string) error {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for parent := fs.PathDir(dir); parent != dir; dir, parent = parent, fs.PathDir(parent) {
+		// What the node may not read, or what cannot be synced, is not of its making.
+		err := commitlog.SyncDir(fs, parent)
+		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (n *node) listen(what, address string) (net.Listener, error) {
@@ -204,8 +225,11 @@ func (n *node) runProcess(ctx context.Context) error {
 	<-alive.Done()
 	if ctx.Err() != nil {
 		p.drain()
+	} else {
+		n.Logger.Error("the node drops its clients", "error", context.Cause(alive))
+		n.current.Store(nil) // Its view is about to freeze.
 	}
-	awaitClosing(ctx, func() {
+	closed := awaitClosing(ctx, startOverLimit, func() {
 		p.Gateway.Stop()
 		p.clients.Close()
 		poller.Close()
@@ -214,17 +238,21 @@ func (n *node) runProcess(ctx context.Context) error {
 		p.mesh.Close()
 		p.stop()
 		stopReruns()
-		if ctx.Err() != nil && p.store.Sound() {
+		if ctx.Err() != nil && p.store.Steady() {
 			p.engine.Flush() // Only so that the next start has less to replay.
 		}
 		p.close()
 	})
+	if !closed {
+		// The cause is not wrapped, since another process cannot begin while this one has the files.
+		return fmt.Errorf("node %s cannot start over, since its files have not closed in %v; check its disk: %v", n.Name, startOverLimit, context.Cause(alive))
+	}
 	return context.Cause(alive)
 }
 
-// awaitClosing runs closeAll, and waits for it, but for only closeLimit once ctx has ended. A bad disk
-// must not keep the node from ending, and the node has nothing that a kill would lose.
-func awaitClosing(ctx context.Context, closeAll func()) {
+// awaitClosing runs closeAll, and reports whether that ended within the limit, or within closeLimit once ctx has
+// ended. A bad disk must not keep the node from ending, and the node has nothing that a kill would lose.
+func awaitClosing(ctx context.Context, limit time.Duration, closeAll func()) bool {
 	closed := make(chan struct{})
 	go func() {
 		defer close(closed)
@@ -232,11 +260,16 @@ func awaitClosing(ctx context.Context, closeAll func()) {
 	}()
 	select {
 	case <-closed:
+		return true
+	case <-time.After(limit):
+		return false
 	case <-ctx.Done():
-		select {
-		case <-closed:
-		case <-time.After(closeLimit):
-		}
+	}
+	select {
+	case <-closed:
+		return true
+	case <-time.After(closeLimit):
+		return false
 	}
 }
 

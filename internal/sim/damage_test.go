@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"tidewater/internal/keys"
 )
 
 // logFiles returns a machine's segments, oldest first.
@@ -78,4 +81,130 @@ func TestClusterWaitsForAnEntryThatIsBadInEveryCopy(t *testing.T) {
 		flip(s.central)
 		s.central.start()
 	}, coarse, func(s *shape) { s.segmentBytes = 1 << 20 })
+}
+
+// creditAll writes every card, and waits until the stores have flushed that and the logs are without it.
+func (s *stage) creditAll() {
+	for card := range uint8(s.cards) {
+		s.commit(s.central, credit(card))
+	}
+	s.runFor(45 * time.Second)
+}
+
+func shortHistory(s *shape) { s.settings.HistoryAge, s.segmentBytes, s.tick = 100*ms, 256, 20*ms }
+
+func (s *stage) audit(m *machine) *operation {
+	return s.submit(m, request{steps: []step{{kind: audit}}, interactive: true})
+}
+
+// rotAllBut leaves each card readable on one machine alone.
+func (s *stage) rotAllBut(keeper func(card uint8) int) {
+	for card := range uint8(s.cards) {
+		for _, m := range s.others(only(s.machines[keeper(card)%len(s.machines)])) {
+			m.disk.engine.rot(rowKey(cardTable, card))
+		}
+	}
+}
+
+// Every store is damaged, some in different rows of one bucket, and none may give up anything.
+func TestBadBlocksInEverySiteLoseNoRow(t *testing.T) {
+	script(t, func(s *stage) {
+		s.creditAll()
+		s.rotAllBut(func(card uint8) int { return int(card) })
+		s.audit(s.east)
+		s.within(20*time.Second, "all stores are sound", func() bool { return !slices.ContainsFunc(s.machines, (*machine).hasBadBlocks) })
+	}, shortHistory)
+}
+
+func TestDamagedStoresAnswerAScanBetweenThem(t *testing.T) {
+	script(t, func(s *stage) {
+		s.creditAll()
+		s.rotAllBut(func(card uint8) int { return int(rowKey(cardTable, card).Bucket()) })
+		for _, m := range s.machines {
+			defer s.drop(m, s.machines, "copyReply")()
+			m.disk.engine.scrubbed = true
+		}
+		s.runFor(time.Second)
+		s.gets(s.audit(s.east), "")
+	}, shortHistory)
+}
+
+// West's repair meets a bad block in both other sites, which lose power before they have mended themselves.
+func TestRepairThatMeetsBadBlocksLosesNoRow(t *testing.T) {
+	script(t, func(s *stage) {
+		s.creditAll()
+		s.east.disk.engine.rot(rowKey(cardTable, 1))
+		s.central.disk.engine.rot(rowKey(cardTable, 2))
+		s.wipe(s.west)
+		damaged := func(m *machine) bool { return m.process.board.Store.Load().Damaged }
+		s.within(10*time.Second, "the copy meets damage", func() bool { return damaged(s.east) || damaged(s.central) })
+		s.runFor(500 * ms)
+		s.restartSite(0)
+		s.restartSite(1)
+	}, shortHistory)
+}
+
+// One row is bad everywhere, so no store can be replaced. All other rows are served, also after a restart.
+func TestRowThatIsBadEverywhereCostsNoOther(t *testing.T) {
+	script(t, func(s *stage) {
+		s.creditAll()
+		for _, m := range s.machines {
+			m.disk.engine.rot(rowKey(cardTable, 1))
+			m.disk.engine.scrubbed = true
+		}
+		s.runFor(5 * time.Second)
+		s.commit(s.west, credit(2))
+		for site := range siteNames {
+			s.restartSite(site)
+		}
+		s.within(10*time.Second, "all serve", s.allServe)
+		s.commit(s.east, credit(2))
+		s.expect(s.east.process.board.Store.Load().Damaged, "east says that it is damaged")
+		s.west.disk.engine.bad = nil
+	}, shortHistory)
+}
+
+// The nodes that hold no log come back first, and find the rows up to date in one site only. That is then destroyed.
+func TestStoresKeepTheirRowsWhileTheLogsAreAway(t *testing.T) {
+	script(t, func(s *stage) {
+		s.creditAll()
+		var voters []*machine
+		for _, node := range s.record.epoch().Logs[0].Nodes() {
+			voters = append(voters, s.machine(node))
+		}
+		for _, m := range s.machines {
+			s.drop(m, s.machines, "copyReply")
+			if m.site != s.central.site || slices.Contains(voters, m) {
+				m.losePower()
+			}
+		}
+		for _, m := range s.others(voters) {
+			m.start()
+		}
+		s.runFor(40 * time.Second)
+		for _, m := range s.others(voters) {
+			store := m.process.board.Store.Load()
+			s.expect(!store.Durable.Empty() && store.Stranded, "%s keeps its rows, and says that it waits", m)
+		}
+		s.network.hindrances = nil
+		s.wipe(s.site(s.central.site)...)
+		s.startAll()
+	}, twoNodes, shortHistory)
+}
+
+// East and central have gone on without west, and then east is lost. West must not wait for east's copy of the log.
+func TestStoreThatIsSupersededIsRebuiltWithoutAllHolders(t *testing.T) {
+	script(t, func(s *stage) {
+		s.west.kill()
+		s.nextRevision(10 * time.Second)
+		s.creditAll()
+		s.east.kill()
+		s.runFor(2 * time.Second)
+		s.west.start()
+		s.within(30*time.Second, "west has caught up", func() bool {
+			store := s.west.process.board.Store.Load()
+			return store.Complete == keys.All && store.Frontier == s.central.process.board.Store.Load().Frontier
+		})
+		s.east.start()
+	}, shortHistory)
 }

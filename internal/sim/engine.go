@@ -15,6 +15,11 @@ type engine struct {
 	versions []table
 	// corrupt makes every read fail, until the engine is renewed.
 	corrupt, renewed bool
+	// bad are the keys that cannot be read. scrubbed says that the engine has found that out by itself.
+	bad      map[string]bool
+	scrubbed bool
+	// replacement is nil unless one has been begun.
+	replacement *engine
 }
 
 // table is rows in the order of their keys. It is never changed once its batch is committed.
@@ -25,12 +30,34 @@ type pair struct{ key, value []byte }
 func (e *engine) newest() table            { return e.versions[len(e.versions)-1] }
 func (e *engine) NewBatch() store.Batch    { return &batch{e, slices.Clone(e.newest())} }
 func (e *engine) Snapshot() store.Snapshot { return snapshot{e.newest(), e} }
-func (e *engine) Damage() error            { return nil }
 func (e *engine) Close() error             { return nil }
 
-func (e *engine) Renew() error {
-	*e = engine{versions: []table{nil}, renewed: true}
+func (e *engine) Damage() error {
+	if e.scrubbed {
+		return errCorrupt
+	}
 	return nil
+}
+
+// renew goes on with other rows, which are on disk.
+func (e *engine) renew(rows table) { *e = engine{versions: []table{rows}, renewed: true} }
+
+func (e *engine) BeginReplacement() (store.Engine, error) {
+	e.replacement = &engine{versions: []table{nil}}
+	return e.replacement, nil
+}
+
+func (e *engine) Replace() error {
+	e.renew(e.replacement.newest())
+	return nil
+}
+
+// rot makes a key unreadable.
+func (e *engine) rot(key []byte) {
+	if e.bad == nil {
+		e.bad = map[string]bool{}
+	}
+	e.bad[string(key)] = true
 }
 
 func (e *engine) Flush() error {
@@ -40,7 +67,7 @@ func (e *engine) Flush() error {
 
 // crash loses some of the batches since the last flush. There is no write-ahead log to save them.
 func (e *engine) crash(random *rand.Rand) {
-	e.versions = []table{oneOf(random, e.versions[0], oneOf(random, e.versions...))}
+	e.versions, e.replacement = []table{oneOf(random, e.versions[0], oneOf(random, e.versions...))}, nil
 }
 
 func (t table) search(key []byte) (int, bool) {
@@ -66,7 +93,7 @@ var errCorrupt = errors.New("a block fails its checksum")
 func (s snapshot) Close() error { return nil }
 
 func (s snapshot) Get(key []byte) ([]byte, error) {
-	if s.engine.corrupt {
+	if s.engine.corrupt || s.engine.bad[string(key)] {
 		return nil, errCorrupt
 	}
 	if i, found := s.rows.search(key); found {
@@ -79,7 +106,7 @@ func (s snapshot) Iterate(start, end []byte) (store.Iterator, error) {
 	if s.engine.corrupt {
 		return nil, errCorrupt
 	}
-	it := &iterator{all: s.rows}
+	it := &iterator{all: s.rows, bad: s.engine.bad}
 	it.SetBounds(start, end)
 	return it, nil
 }
@@ -87,6 +114,8 @@ func (s snapshot) Iterate(start, end []byte) (store.Iterator, error) {
 type iterator struct {
 	all, rows table
 	at        int
+	bad       map[string]bool
+	err       error
 }
 
 func (it *iterator) SetBounds(start, end []byte) {
@@ -94,15 +123,24 @@ func (it *iterator) SetBounds(start, end []byte) {
 	it.rows = it.all[i:j]
 }
 
-func (it *iterator) seek(at int) bool { it.at = at; return 0 <= at && at < len(it.rows) }
-func (it *iterator) First() bool      { return it.seek(0) }
-func (it *iterator) Last() bool       { return it.seek(len(it.rows) - 1) }
-func (it *iterator) Next() bool       { return it.seek(it.at + 1) }
-func (it *iterator) Prev() bool       { return it.seek(it.at - 1) }
-func (it *iterator) Key() []byte      { return it.rows[it.at].key }
-func (it *iterator) Value() []byte    { return it.rows[it.at].value }
-func (it *iterator) Error() error     { return nil }
-func (it *iterator) Close() error     { return nil }
+func (it *iterator) seek(at int) bool {
+	if it.at = at; at < 0 || at >= len(it.rows) {
+		return false
+	}
+	if it.bad[string(it.Key())] {
+		it.err = errCorrupt
+	}
+	return it.err == nil
+}
+
+func (it *iterator) First() bool   { return it.seek(0) }
+func (it *iterator) Last() bool    { return it.seek(len(it.rows) - 1) }
+func (it *iterator) Next() bool    { return it.seek(it.at + 1) }
+func (it *iterator) Prev() bool    { return it.seek(it.at - 1) }
+func (it *iterator) Key() []byte   { return it.rows[it.at].key }
+func (it *iterator) Value() []byte { return it.rows[it.at].value }
+func (it *iterator) Error() error  { return it.err }
+func (it *iterator) Close() error  { return it.err }
 
 // batch changes its own copy, which is right because a store has one writer.
 type batch struct {

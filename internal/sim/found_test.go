@@ -290,13 +290,13 @@ func TestLateFeedsCatchASiteUp(t *testing.T) {
 
 func TestLateChunksFillAStore(t *testing.T) {
 	script(t, func(s *stage) {
+		s.creditAll()
 		defer s.late("copyReply")()
-		s.west.disk.engine.corrupt = true
-		s.commit(s.west, credit(1))
+		s.wipe(s.west)
 		empty := func() bool { return s.west.process.board.Store.Load().Complete.Empty() }
-		s.expect(empty(), "west has given up its store")
+		s.within(5*time.Second, "west has given up its store", empty)
 		s.within(20*time.Second, "it has some rows", func() bool { return !empty() })
-	}, func(s *shape) { s.tick = 20 * ms })
+	}, shortHistory)
 }
 
 // Timestamps are ahead of the clocks, so a node that restarts takes up the time from its own frontier.

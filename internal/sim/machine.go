@@ -98,7 +98,7 @@ func (m *machine) start() {
 	m.disk.onSync = func(data []byte) { m.record.noteSynced(m.site, data) }
 	m.disk.failSync = false // At the start that would be for an operator to see to.
 	if m.disk.engine.corrupt {
-		_ = m.disk.engine.Renew() // A node sets aside a store that it cannot open.
+		m.disk.engine.renew(nil) // A node sets aside a store that it cannot open.
 	}
 	var err error
 	p.cores, err = node.Assemble(node.Parts{

@@ -17,6 +17,7 @@ var pathsByLog = []struct{ prefix, path string }{
 	{"ending the epoch", "an epoch was sealed"},
 	{"rebuilding the store", "a store was rebuilt because the logs were trimmed"},
 	{"the store is damaged", "a damaged store was rebuilt in place"},
+	{"the damaged store has been replaced", "a damaged store was replaced"},
 	{"this node takes no commits", "a node was fenced for its clock"},
 	{"this node's disk is slow", "a node gave up its logs for a slow disk"},
 	{"removing a log segment", "a segment without a whole entry was removed"},

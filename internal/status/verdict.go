@@ -212,7 +212,7 @@ func outlasts(view *cluster.View, lost func(*cluster.Peer) bool) bool {
 	sites, readable, stamps := map[cluster.Site]bool{}, keys.Set{}, false
 	for i := range view.Peers {
 		if peer := &view.Peers[i]; remains(peer) {
-			sites[peer.Site], readable, stamps = true, readable.Union(peer.Status.Store.Complete), stamps || !peer.Status.Fenced
+			sites[peer.Site], readable, stamps = true, readable.Union(peer.Status.Store.Complete).Union(peer.Status.Store.Salvage), stamps || !peer.Status.Fenced
 		}
 	}
 	seated := 0

@@ -218,6 +218,27 @@ func (c *Client) retry(p piece, node cluster.NodeID, refusal Refusal) {
 	c.route(c.board.View.Load(), p)
 }
 
+// retryScan asks a damaged store for half the buckets at a time, if no sound one is left. Each of the
+// others may be damaged in another bucket.
+func (c *Client) retryScan(p piece, node cluster.NodeID, refusal Refusal) {
+	view := c.board.View.Load()
+	if refusal != NotHere || p.buckets.Len() == 1 || !view.Peer(node).Status.Store.Damaged {
+		c.retry(p, node, refusal)
+		return
+	}
+	half := p
+	half.buckets = keys.Set{}
+	for bucket := range p.buckets.Each() {
+		if 2*half.buckets.Len() < p.buckets.Len() {
+			half.buckets.Add(bucket)
+		}
+	}
+	p.buckets = p.buckets.Without(half.buckets)
+	p.read.pending++
+	c.route(view, half)
+	c.route(view, p)
+}
+
 func (c *Client) takeResult(p piece, from cluster.NodeID, result result) {
 	switch read := p.read; result.refusal {
 	case Answered:
@@ -249,7 +270,7 @@ func (c *Client) Handle(from cluster.Process, message any) bool {
 		}
 	case *scanReply:
 		if r := c.take(m.id, 1); r != nil && m.refusal != Answered {
-			c.retry(r.pieces[0], r.to, m.refusal)
+			c.retryScan(r.pieces[0], r.to, m.refusal)
 		} else if r != nil {
 			read := r.pieces[0].read
 			read.Pages = append(read.Pages, m.page)

@@ -32,6 +32,8 @@ type Copier struct {
 	store *Store
 	// active are the buckets being copied, in the order begun.
 	active []*bucketCopy
+	// filling is the store's count of fillings when they were begun.
+	filling int
 }
 
 type bucketCopy struct {
@@ -51,6 +53,9 @@ func NewCopier(env actor.Env, board *cluster.Board, store *Store) *Copier {
 
 // Flush starts copies and asks for chunks. It must be called after every change of the held buckets.
 func (c *Copier) Flush() {
+	if c.filling != c.store.fillings {
+		c.filling, c.active = c.store.fillings, nil
+	}
 	missing := c.store.Held().Without(c.store.complete)
 	for bucket := range c.store.copied {
 		missing.Remove(bucket)
@@ -73,13 +78,22 @@ func (c *Copier) Flush() {
 	}
 }
 
-func (c *Copier) ask(b *bucketCopy, now time.Duration) {
+// source returns the store to ask for the next chunk, or nil.
+func (c *Copier) source(b *bucketCopy) *cluster.Peer {
 	view, avoided := c.board.View.Load(), append(slices.Clip(b.tried), c.board.Self.Node)
+	if c.store.readable().Has(b.request.bucket) && !slices.Contains(b.tried, c.board.Self.Node) {
+		return view.Self()
+	}
 	peer := holder(c.board, view, b.request.bucket, b.request.atLeast, avoided, "")
 	// Every commit passes through a lone adjudicator's machine, so that is spared if it can be.
 	if logs := view.Epoch.Logs; peer != nil && len(logs) == 1 && peer.Process == logs[0].Adjudicator() {
 		peer = cmp.Or(holder(c.board, view, b.request.bucket, b.request.atLeast, append(avoided, peer.Node), ""), peer)
 	}
+	return peer
+}
+
+func (c *Copier) ask(b *bucketCopy, now time.Duration) {
+	peer := c.source(b)
 	if peer == nil {
 		b.tried, b.due = nil, now+copyPace
 		return
@@ -110,6 +124,9 @@ func (c *Copier) Handle(message any) bool {
 	b := c.active[i]
 	b.request.id, b.due = 0, b.asked+copyPace
 	if m.refusal != Answered {
+		if slices.Equal(b.tried, []cluster.NodeID{c.board.Self.Node}) {
+			b.due = 0 // That has cost the others nothing.
+		}
 		return true
 	}
 	if m.at < horizon(c.store.Frontier()) {
@@ -118,12 +135,14 @@ func (c *Copier) Handle(message any) bool {
 		return true
 	}
 	b.tried, b.newest, b.writing = nil, max(b.newest, m.at), true
-	running := c.store.running()
-	c.store.background(actor.StoreWrites, func() error { return c.store.writer.writeCopy(m.rows, running) }, func(ok bool) {
-		if !ok {
+	running, written := c.store.running(), false
+	c.store.background(actor.StoreWrites, func() (err error) {
+		written, err = c.store.filling().writeCopy(m.rows, running)
+		return err
+	}, func() {
+		if b.writing = false; !written || c.filling != c.store.fillings {
 			return
 		}
-		b.writing = false
 		if m.more {
 			b.request.from = successor(m.rows[len(m.rows)-1].Key)
 		} else if i := slices.Index(c.active, b); i >= 0 {
@@ -138,7 +157,7 @@ func (c *Copier) Handle(message any) bool {
 func (s *Store) serveCopy(to cluster.NodeID, m *copyRequest) {
 	refuse := func(why Refusal) { s.env.Send(to, actor.Frontier, &copyReply{id: m.id, refusal: why}) }
 	switch {
-	case !s.complete.Has(m.bucket):
+	case !s.readable().Has(m.bucket):
 		refuse(NotHere)
 		return
 	case s.Frontier() < m.atLeast:
@@ -148,43 +167,47 @@ func (s *Store) serveCopy(to cluster.NodeID, m *copyRequest) {
 		s.cut(s.Frontier(), s.Held())
 	}
 	// This empty job waits its turn behind the layers that are being written.
-	s.background(actor.StoreWrites, func() error { return nil }, func(ok bool) {
+	s.background(actor.StoreWrites, func() error { return nil }, func() {
 		newest := len(s.layers) - 1
 		for s.layers[newest].base == nil {
 			newest--
 		}
 		b := s.layers[newest].base
-		if !ok || !b.complete.Has(m.bucket) || b.at < m.atLeast {
+		if !b.complete.Has(m.bucket) || b.at < m.atLeast {
 			refuse(NotHere)
 			return
 		}
 		b.refs.Add(1)
 		s.background(actor.Reads, func() error {
 			reply, err := readChunk(b, m.bucket, m.from)
-			if err == nil {
-				reply.id = m.id
-				s.env.Send(to, actor.Frontier, reply)
+			if s.fail(err); err != nil && len(reply.rows) == 0 {
+				reply.refusal = NotHere
 			}
-			return err
-		}, func(ok bool) {
-			b.release()
-			if !ok {
-				refuse(NotHere)
-			}
-		})
+			reply.id = m.id
+			s.env.Send(to, actor.Frontier, reply)
+			return nil
+		}, b.release)
 	})
 }
 
+// readChunk returns the rows before any damage that it meets. Those may be bad in every other store.
 func readChunk(b *base, bucket keys.Bucket, from []byte) (*copyReply, error) {
 	reply := &copyReply{at: b.at}
 	_, end := bucketBounds(bucket)
 	it, err := b.Iterate(from, end)
 	if err != nil {
-		return nil, err
+		return reply, err
 	}
 	var copies recent.Arena
 	for reply.more = it.First(); reply.more && copies.Size() < copyChunkBytes; reply.more = it.Next() {
-		reply.rows = append(reply.rows, parseRow(copies.Copy(it.Key()), copies.Copy(it.Value())))
+		row := parseRow(copies.Copy(it.Key()), copies.Copy(it.Value()))
+		if it.Error() != nil {
+			break
+		}
+		reply.rows = append(reply.rows, row)
 	}
-	return reply, it.Close()
+	if err = it.Close(); err != nil {
+		reply.more = len(reply.rows) > 0
+	}
+	return reply, err
 }

@@ -5,12 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"maps"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewater/internal/actor/actortest"
+	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
 )
@@ -61,40 +68,92 @@ func (r *rig) flush() {
 	r.env.Settle()
 }
 
-// expectEmptied follows a store from the damage until it is empty, while commits go on.
-func (r *rig) expectEmptied() {
+// repair plays the rest of a cluster for a damaged store, until done. Commits go on, and a sound store has all rows.
+func (r *rig) repair(done func() bool) {
+	r.t.Helper()
+	self := cluster.Process{Node: "self"}
+	board := cluster.NewBoard(self, nil)
+	copier, server := NewCopier(r.env, board, r.Store), NewServer(r.env, r.Store)
+	for round := 0; !done(); round++ {
+		if round == 1000 {
+			r.t.Fatalf("the repair does not end: %+v", r.Status())
+		}
+		at := r.commitAny()
+		board.View.Store(&cluster.View{Epoch: &cluster.Epoch{}, Peers: []cluster.Peer{
+			{Process: self, Alive: true, Status: &cluster.Status{Store: r.Status()}},
+			{Process: cluster.Process{Node: "other"}, Alive: true, Status: &cluster.Status{Store: cluster.StoreStatus{Complete: keys.All, Frontier: at}}},
+		}})
+		r.Mend()
+		copier.Flush()
+		for messages := r.env.Take(); len(messages) > 0; messages = r.env.Take() {
+			for _, m := range messages {
+				if request, ok := m.(*copyRequest); !ok {
+					copier.Handle(m)
+				} else if asked := copier.active[slices.IndexFunc(copier.active, func(b *bucketCopy) bool { return b.request.id == request.id })].tried; asked[len(asked)-1] == self.Node {
+					server.Handle(self, m)
+				} else {
+					copier.Handle(r.chunk(request))
+				}
+			}
+			r.env.Settle()
+			copier.Flush()
+		}
+		r.env.Settle()
+		if status := r.Status(); r.failed() && !status.Complete.Union(status.Durable).Empty() {
+			r.t.Fatalf("a damaged store reports %+v", status)
+		}
+		r.expectNoWrongAnswer(at)
+	}
+}
+
+// chunk answers a request from the record.
+func (r *rig) chunk(m *copyRequest) *copyReply {
+	reply := &copyReply{id: m.id, at: r.Frontier()}
+	for _, key := range slices.Sorted(maps.Keys(r.states[reply.at])) {
+		if row := r.states[reply.at][key]; row.Key.Bucket() == m.bucket && key >= string(m.from) {
+			reply.rows = append(reply.rows, row)
+		}
+	}
+	return reply
+}
+
+func (r *rig) expectNoWrongAnswer(at clock.Timestamp) {
+	r.t.Helper()
+	key := testKey(r.random.IntN(40))
+	if row, refusal := r.Get(key, at); refusal == Answered && !bytes.Equal(row.Value, r.states[at][string(key)].Value) {
+		r.t.Fatalf("%x reads wrongly", key)
+	}
+}
+
+func (r *rig) expectAllRows() {
+	r.t.Helper()
+	at := r.Frontier()
+	for n := range 40 {
+		if row := r.expect(testKey(n), at, Answered); !bytes.Equal(row.Value, r.states[at][string(testKey(n))].Value) {
+			r.t.Fatalf("row %d reads wrongly", n)
+		}
+	}
+}
+
+// expectReplaced follows a store from the damage until it is sound.
+func (r *rig) expectReplaced() {
 	r.t.Helper()
 	before := r.Frontier()
 	r.commitAny()
-	r.FlushSoon() // This layer is still on its way when the store is given up.
-	if !r.Mend() {
-		r.t.Fatal("the store was not given up")
+	r.FlushSoon() // This layer is still on its way when the damage is found.
+	if !r.Mend() || r.Status().Salvage != keys.All {
+		r.t.Fatalf("the store has not found its damage, or has given up rows: %+v", r.Status())
 	}
-	for range 3 {
-		at := r.commitAny()
-		if status := r.Status(); !status.Complete.Union(status.Durable).Empty() || status.Frontier != at {
-			r.t.Fatalf("a store that was given up reports %+v at %d", status, at)
-		}
-		for n := range 40 {
-			r.expect(testKey(n), at, NotHere)
-			if _, refusal := r.Get(testKey(n), before); refusal == Answered {
-				r.t.Fatal("a store that was given up still has an old snapshot")
-			}
-		}
-		r.env.Settle()
-		r.Mend()
+	r.repair(func() bool { return !r.Status().Damaged })
+	if _, err := r.fs.Stat("store.damaged"); err != nil {
+		r.t.Fatalf("the damaged store has not been set aside: %v", err)
 	}
-	if _, err := r.fs.Stat("store.damaged"); err != nil || !r.Sound() {
-		r.t.Fatalf("the store has not been set aside and renewed: %v", err)
-	}
-	r.Hold(keys.All)
-	r.env.Settle()
-	r.expect(testKey(1), r.commitAny(), NotHere)
-	r.env.Settle()
+	r.expectAllRows()
 	r.boot(r.fs.CrashClone(vfs.CrashCloneCfg{}))
-	if !r.Status().Complete.Empty() || r.Frontier() <= before {
+	if r.Status().Durable != keys.All || r.Frontier() <= before {
 		r.t.Fatalf("after a power loss the new store reports %+v", r.Status())
 	}
+	r.expectAllRows()
 }
 
 // Wherever a file is damaged under a running store, each read is right or refused.
@@ -132,7 +191,7 @@ func TestDamageIsNeverServed(t *testing.T) {
 		}
 		if r.failed() {
 			met++
-			r.expectEmptied()
+			r.expectReplaced()
 		}
 	}
 	if met < places/2 {
@@ -159,7 +218,7 @@ func TestDamageThatOnlyACompactionMeets(t *testing.T) {
 			t.Fatal("no compaction has met the damage")
 		}
 	}
-	r.expectEmptied()
+	r.expectReplaced()
 }
 
 // Pebble's own check of this block would take a minute, so the test asks whose check it was.
@@ -174,8 +233,77 @@ func TestDamageToALargeBlockIsFoundAtOnce(t *testing.T) {
 	}
 	r.harm(func(data []byte) []byte { return bytes.ReplaceAll(data, []byte("wide"), []byte("WIDE")) })
 	r.expect(testKey(1), r.Frontier(), NotHere)
-	if err := *r.damage.Load(); !strings.Contains(err.Error(), "fail their checksum") || r.writer.engine.Damage() == nil {
+	if err := *r.writer.damage.Load(); !strings.Contains(err.Error(), "fail their checksum") || r.writer.engine.Damage() == nil {
 		t.Errorf("the read failed with %v, and the engine reports %v", err, r.writer.engine.Damage())
 	}
-	r.expectEmptied()
+	r.expectReplaced()
+}
+
+// The power fails before each change of a name that the repair makes. Some store always has all buckets.
+func TestPowerLossDuringARepairCostsNoBucket(t *testing.T) {
+	r := filledRig(t)
+	r.harm(func(data []byte) []byte {
+		data[len(data)/2] ^= 1
+		return data
+	})
+	disk := r.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: r.random})
+	var mu sync.Mutex
+	var crashes []*vfs.MemFS
+	r.bootOn(disk, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename || op.Kind == errorfs.OpRemoveAll || op.Kind == errorfs.OpOpenDir {
+			mu.Lock()
+			defer mu.Unlock()
+			crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	})))
+	r.Scan(&Scan{Span: keys.Span{Table: testTable}, Buckets: keys.All, Limit: 100}, r.Frontier())
+	r.expectReplaced()
+	mu.Lock()
+	defer mu.Unlock()
+	for i, crash := range crashes {
+		if r.boot(crash); r.Status().Durable != keys.All || r.Frontier() == 0 {
+			t.Fatalf("after power loss %d the store reports %+v", i, r.Status())
+		}
+	}
+}
+
+// A bad block beside the checkpoint, or in a filter, must not keep the store from being opened.
+func TestStoreOpensWithoutItsFirstBlock(t *testing.T) {
+	r := filledRig(t)
+	r.harm(func(data []byte) []byte {
+		data[20] ^= 1
+		return data
+	})
+	engine, err := OpenPebble(r.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: r.random}), "store", 1<<20, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer engine.Close()
+	s, err := Open(actortest.NewEnv(t), engine, time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	if s.Frontier() != r.Frontier() || engine.Damage() == nil {
+		t.Errorf("the store is at %d, and its damage is %v", s.Frontier(), engine.Damage())
+	}
+}
+
+// The rows are in Pebble's cache, so no read would meet the damage.
+func TestScrubberFindsWhatNobodyReads(t *testing.T) {
+	r := filledRig(t)
+	r.expectAllRows()
+	engine := r.writer.engine.(*pebbleEngine)
+	for _, name := range liveTables(engine.db) {
+		if err := checkTable(checkingFS{r.fs}, "store/"+name); err != nil {
+			t.Fatalf("a sound table: %v", err)
+		}
+	}
+	r.harm(func(data []byte) []byte {
+		data[len(data)/2] ^= 1
+		return data
+	})
+	<-startScrubber(engine.db, checkingFS{r.fs}, "store", time.Millisecond, engine.backgroundError).ended
+	r.expectReplaced()
 }

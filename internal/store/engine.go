@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"slices"
@@ -27,8 +26,11 @@ type Engine interface {
 	// Damage returns the first damage that it has met, also in work of its own, or nil. It is
 	// errWriteFailed if a failed write may be all that is wrong.
 	Damage() error
-	// Renew sets its content aside, and leaves it empty. Nothing of it may be in use.
-	Renew() error
+	// BeginReplacement returns a second Engine, which is empty. A crash loses it, and Close closes it too.
+	BeginReplacement() (Engine, error)
+	// Replace puts the replacement's content on disk, and in the place of its own, which it sets aside.
+	// Nothing of either may be in use.
+	Replace() error
 	Close() error
 }
 
@@ -63,18 +65,25 @@ type Iterator interface {
 }
 
 // refusals are errors of the machine, which say nothing against a store.
-var refusals = []error{os.ErrPermission, syscall.EROFS, syscall.ENOMEM}
+var refusals = []error{os.ErrPermission, syscall.EROFS, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE}
+
+func isRefusal(err error) bool {
+	return slices.ContainsFunc(refusals, func(kind error) bool { return errors.Is(err, kind) })
+}
 
 // OpenPebble opens the Engine in dir. Half of cacheBytes are for blocks, and the rest for rows and the
 // census.
 func OpenPebble(fs vfs.FS, dir string, cacheBytes int64, logger *slog.Logger) (Engine, error) {
+	if err := installReplacement(fs, dir); err != nil {
+		return nil, fmt.Errorf("%w: %w", errWriteFailed, err)
+	}
 	e := &pebbleEngine{fs: fs, dir: dir, cacheBytes: cacheBytes, logger: logger}
 	switch err := e.open(); {
 	case err == nil:
 		return e, nil
 	case e.failedWrite.Load() != nil:
 		return nil, fmt.Errorf("%w: %w", errWriteFailed, err)
-	case slices.ContainsFunc(refusals, func(kind error) bool { return errors.Is(err, kind) }):
+	case isRefusal(err):
 		return nil, fmt.Errorf("the store cannot be opened: %w", err)
 	default:
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -88,6 +97,8 @@ func (e *pebbleEngine) open() (err error) {
 			err = fmt.Errorf("%v", failure)
 		}
 	}()
+	e.stuck = make(chan struct{})
+	e.failures.Store(0)
 	opts := &pebble.Options{
 		FS:                 checkingFS{watchingFS{e.fs, &e.failedWrite}},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -99,8 +110,9 @@ func (e *pebbleEngine) open() (err error) {
 		MemTableStopWritesThreshold: 4,
 		// Keys are hashed, so each flush overlaps all of the next level. Merging several at once
 		// rewrites that level less often.
-		L0CompactionThreshold:      10,
-		L0StopWritesThreshold:      100,
+		L0CompactionThreshold: 10,
+		// A damaged Engine may be unable to compact, and must take writes until it has been replaced.
+		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              512 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		// Clients may take all but 1,024 of the process's files.
@@ -125,18 +137,20 @@ func (e *pebbleEngine) open() (err error) {
 	keys := unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&memory[0])), words)
 	slots := unsafe.Slice((*uint64)(unsafe.Pointer(&memory[8*words])), words)
 	e.db, e.free, e.settled = db, free, newSettled(db)
+	e.scrubber = startScrubber(db, checkingFS{e.fs}, e.dir, scrubPause, e.backgroundError)
 	e.census, e.rows = takeCensus(db.NewSnapshot(), keys), newRowCache(memory[2*8*words:], slots)
 	return nil
 }
 
-// backgroundError takes a file that is unreadable, short or missing for damage. Pebble would try the
-// compaction for ever, and stop all writes in the end.
+// backgroundError lets no failure pass, since Pebble would try the flush or the compaction for ever. Unless
+// the machine is to blame, it is damage.
 func (e *pebbleEngine) backgroundError(err error) {
-	lost := []error{syscall.EIO, io.EOF, io.ErrUnexpectedEOF, os.ErrNotExist}
-	if pebble.IsCorruptionError(err) || slices.ContainsFunc(lost, func(kind error) bool { return errors.Is(err, kind) }) {
-		e.damage.CompareAndSwap(nil, &err)
-	} else {
-		e.logger.Warn("a store's background work failed", "error", err)
+	if isRefusal(err) {
+		e.failedWrite.CompareAndSwap(nil, &err)
+	}
+	e.damage.CompareAndSwap(nil, &err)
+	if e.failedWrite.Load() != nil && e.failures.Add(1) == maxFailures {
+		close(e.stuck)
 	}
 }
 
@@ -151,33 +165,34 @@ func (e *pebbleEngine) Damage() error {
 	return *err
 }
 
-func (e *pebbleEngine) Renew() error {
+func (e *pebbleEngine) BeginReplacement() (Engine, error) {
+	const cacheBytes = 1 << 20 // Only the copy reads it.
+	next := &pebbleEngine{fs: e.fs, dir: e.dir + unfinishedSuffix, cacheBytes: cacheBytes, logger: e.logger}
+	if err := next.open(); err != nil {
+		return nil, fmt.Errorf("beginning the replacement of a damaged store: %w", err)
+	}
+	e.replacement = next
+	return next, nil
+}
+
+func (e *pebbleEngine) Replace() error {
+	next := e.replacement
+	e.replacement = nil
+	if err := errors.Join(next.Flush(), next.Damage(), next.Close()); err != nil {
+		return err
+	}
 	if err := e.Close(); err != nil {
 		e.logger.Warn("the damaged store did not close cleanly", "error", err)
 	}
 	e.damage.Store(nil)
 	e.failedWrite.Store(nil)
-	if err := SetAside(e.fs, e.dir); err != nil {
+	if err := rename(e.fs, next.dir, e.dir+finishedSuffix); err != nil {
 		return err
 	}
-	return e.open() // Pebble syncs the folder that it makes its own in.
-}
-
-// SetAside keeps the last damaged store, in case an operator finds that it was the only copy. One that
-// has no rows on disk does not take an earlier one's place.
-func SetAside(fs vfs.FS, dir string) error {
-	names, err := fs.List(dir)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	empty := err == nil && !slices.ContainsFunc(names, isTable)
-	if _, err := fs.Stat(dir + ".damaged"); err == nil && empty {
-		return fs.RemoveAll(dir)
-	}
-	if err := fs.RemoveAll(dir + ".damaged"); err != nil {
+	if err := installReplacement(e.fs, e.dir); err != nil {
 		return err
 	}
-	return fs.Rename(dir, dir+".damaged")
+	return e.open()
 }
 
 // allocate returns zeroed memory outside the heap if it can. The collector would count it as live, and
@@ -190,7 +205,11 @@ func allocate(size int) (memory []byte, free func() error) {
 	return memory, func() error { return syscall.Munmap(memory) }
 }
 
-const memTableBytes = 64 << 20
+const (
+	memTableBytes = 64 << 20
+	// maxFailures is how often Pebble may try a write again before a Flush stops waiting for it.
+	maxFailures = 10
+)
 
 type pebbleEngine struct {
 	fs         vfs.FS
@@ -199,11 +218,17 @@ type pebbleEngine struct {
 	logger     *slog.Logger
 	// damage and failedWrite are the first of each.
 	damage, failedWrite atomic.Pointer[error]
+	// failures counts the errors since a failed write, and stuck is closed at maxFailures.
+	failures atomic.Int32
+	stuck    chan struct{}
+	// replacement is nil unless one has been begun.
+	replacement *pebbleEngine
 
 	// db is nil while it is closed.
-	db     *pebble.DB
-	census *census
-	rows   *rowCache
+	db       *pebble.DB
+	census   *census
+	scrubber *scrubber
+	rows     *rowCache
 	// free releases their memory.
 	free func() error
 
@@ -227,10 +252,15 @@ func (e *pebbleEngine) Flush() error {
 	e.mu.Lock()
 	flushed, err := e.settle()
 	e.mu.Unlock()
-	if err == nil {
-		<-flushed
+	if err != nil {
+		return err
 	}
-	return err
+	select {
+	case <-flushed:
+		return nil
+	case <-e.stuck:
+		return e.Damage()
+	}
 }
 
 // settle begins a new memtable, and the flush of the old one. The caller holds mu.
@@ -249,7 +279,12 @@ func (e *pebbleEngine) Close() error {
 	e.db = nil
 	e.settled.release()
 	e.census.close()
-	return errors.Join(db.Close(), e.free())
+	e.scrubber.close()
+	err := errors.Join(db.Close(), e.free())
+	if e.replacement != nil {
+		err = errors.Join(err, e.replacement.Close())
+	}
+	return err
 }
 
 // pebbleBatch drops errors that only an indexed batch can return.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -15,6 +16,9 @@ import (
 // In the Engine a row lies under its own key. Its value is its version, with the top bit set if it
 // is deleted, and then its content. Table 0 of bucket 0 is the store's own.
 var checkpointKey = []byte("\x00\x00\x00\x00\x00checkpoint")
+
+// spareCheckpointKey has the same value, at the other end of the files. Without a checkpoint no row is of any use.
+var spareCheckpointKey = []byte("\xff\xff\xff\xff\xffcheckpoint")
 
 const (
 	// These begin the entries of the two expiry queues.
@@ -83,6 +87,11 @@ func (p *checkpoint) encode() []byte { return wire.Append([]byte{wire.Version}, 
 
 func readCheckpoint(s Snapshot) (checkpoint, error) {
 	value, err := s.Get(checkpointKey)
+	if err != nil {
+		if spare := readSpareCheckpoint(s); spare != nil {
+			value, err = spare, nil
+		}
+	}
 	switch {
 	case err != nil:
 		return checkpoint{}, fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -98,4 +107,19 @@ func readCheckpoint(s Snapshot) (checkpoint, error) {
 		return p, fmt.Errorf("%w: its checkpoint is unreadable", ErrDamaged)
 	}
 	return p, nil
+}
+
+// readSpareCheckpoint returns nil if it cannot. It iterates, since a Get needs the files' filters too.
+func readSpareCheckpoint(s Snapshot) (value []byte) {
+	it, err := s.Iterate(spareCheckpointKey, successor(spareCheckpointKey))
+	if err != nil {
+		return nil
+	}
+	if it.First() {
+		value = bytes.Clone(it.Value())
+	}
+	if it.Close() != nil {
+		return nil
+	}
+	return value
 }

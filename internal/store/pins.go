@@ -9,7 +9,12 @@ import (
 	"tidewater/internal/cluster"
 )
 
-const unpinned = math.MaxInt
+const (
+	unpinned = math.MaxInt
+	// lostPinAge is how long the pins of a node that is out of reach hold. Only their gateway ever ends them,
+	// and until then no store frees the room of a deleted row. No transaction may be older than this.
+	lostPinAge = time.Hour
+)
 
 // forget drops the layers that nobody should need, or that there is no room for.
 func (s *Store) forget(view *cluster.View, now time.Duration) {
@@ -22,7 +27,7 @@ func (s *Store) forget(view *cluster.View, now time.Duration) {
 		case now < l.closed+minKept && size < maxPinnedSize:
 		case now < l.closed+maxUnpinned && size < plentyBytes:
 		default:
-			if rank := l.rank(view); rank != unpinned {
+			if rank := l.rank(view, now); rank != unpinned {
 				pinned = append(pinned, candidate{i, rank})
 			}
 			continue
@@ -50,9 +55,12 @@ func (s *Store) forget(view *cluster.View, now time.Duration) {
 }
 
 // rank returns the lowest rank of any node's pin in the layer.
-func (l *layer) rank(view *cluster.View) int {
+func (l *layer) rank(view *cluster.View, now time.Duration) int {
 	rank := unpinned
 	for _, peer := range view.Peers {
+		if lost := !peer.Alive && peer.Since != 0; lost && now > peer.Since+lostPinAge {
+			continue
+		}
 		pins := peer.Status.Pins
 		i, _ := slices.BinarySearchFunc(pins, cluster.PinOf(l.start), func(p cluster.Pin, second int64) int { return cmp.Compare(p.Second, second) })
 		for ; i < len(pins) && pins[i].Second <= cluster.PinOf(l.end); i++ {

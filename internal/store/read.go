@@ -30,9 +30,6 @@ const (
 // find returns the layers that a read must look in, oldest first. The first has a base, which the
 // caller may use while it holds s.mu.
 func (s *Store) find(at clock.Timestamp, buckets keys.Set) ([]*layer, Refusal) {
-	if s.failed() {
-		return nil, NotHere
-	}
 	if at > s.open().end {
 		return nil, Behind
 	}

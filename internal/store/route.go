@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewater/internal/clock"
@@ -10,15 +11,18 @@ import (
 
 // holder returns the store to ask for a bucket: the nearest that has it and has not been tried, and
 // in one site the first copy, whose rows are in its cache. Those that are late, lag or are about to stop come
-// last. It returns nil if there is none.
+// last but for those that are damaged. It returns nil if there is none.
 func holder(board *cluster.Board, view *cluster.View, bucket keys.Bucket, at clock.Timestamp, tried []cluster.NodeID, late cluster.NodeID) *cluster.Peer {
-	var second, fallback *cluster.Peer
+	var second, fallback, damaged *cluster.Peer
 	for i := range view.Peers {
 		peer := &view.Peers[i]
 		switch {
 		case second != nil && peer.Site != second.Site:
 			return second
-		case !peer.Alive || !peer.Status.Store.Complete.Has(bucket) || slices.Contains(tried, peer.Node):
+		case !peer.Alive || slices.Contains(tried, peer.Node):
+		case peer.Status.Store.Salvage.Has(bucket):
+			damaged = cmp.Or(damaged, peer)
+		case !peer.Status.Store.Complete.Has(bucket):
 		case !prompt(board, peer, at) || peer.Node == late:
 			if fallback == nil {
 				fallback = peer
@@ -29,10 +33,7 @@ func holder(board *cluster.Board, view *cluster.View, bucket keys.Bucket, at clo
 			return peer
 		}
 	}
-	if second != nil {
-		return second
-	}
-	return fallback
+	return cmp.Or(second, fallback, damaged)
 }
 
 func prompt(board *cluster.Board, peer *cluster.Peer, at clock.Timestamp) bool {

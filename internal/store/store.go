@@ -80,7 +80,7 @@ func (b *base) release() {
 // Store is a node's rows. Any goroutine may Get and Scan. All else belongs to the frontier's core.
 type Store struct {
 	env    actor.Env
-	writer writer
+	writer *writer
 	age    runningTime
 	// owner is what the next checkpoint will name.
 	owner cluster.Owner
@@ -90,8 +90,11 @@ type Store struct {
 	// layers are in order. The last is open, and ends at the frontier.
 	layers []*layer
 
-	// complete is the buckets that the next checkpoint will name.
-	complete keys.Set
+	// complete is the buckets that the next checkpoint will name. While the store is damaged that is the
+	// replacement's, and salvage those of the damaged Engine.
+	complete, salvage keys.Set
+	// fillings counts the replacements that have been begun.
+	fillings int
 	// copied holds, for buckets whose copy has ended, the timestamp from which they are complete.
 	copied map[keys.Bucket]clock.Timestamp
 	// written is the last checkpoint in the Engine, and flushed the last that is surely on disk.
@@ -101,9 +104,11 @@ type Store struct {
 	flushing     bool
 	flushedAt    time.Duration
 
-	// damage is the first error that the Engine has given, and users counts its bases and background jobs.
-	damage    atomic.Pointer[error]
+	// replacement is nil unless the store is damaged. It belongs to the lane that writes.
+	replacement *writer
+	// users counts the Engine's bases and background jobs. broken says that one of those has failed.
 	users     atomic.Int32
+	broken    atomic.Bool
 	condition condition
 }
 
@@ -129,7 +134,7 @@ func Open(env actor.Env, engine Engine, nameAge time.Duration) (*Store, error) {
 }
 
 // Close lets go of the Engine's snapshots. All reads and background work must have ended.
-func (s *Store) Close() { s.vacate(0) }
+func (s *Store) Close() { s.vacate() }
 
 func (s *Store) open() *layer { return s.layers[len(s.layers)-1] }
 
@@ -147,6 +152,9 @@ func (s *Store) Held() keys.Set { return s.open().held }
 
 // Status returns what the store can tell its peers.
 func (s *Store) Status() cluster.StoreStatus {
+	if s.condition != sound {
+		return cluster.StoreStatus{Damaged: true, Salvage: s.written.complete.Intersect(s.salvage), Frontier: s.Frontier(), Flushed: s.flushed.at}
+	}
 	return cluster.StoreStatus{
 		Complete: s.written.complete.Intersect(s.complete), Frontier: s.Frontier(),
 		Durable: s.flushed.complete.Intersect(s.complete), Flushed: s.flushed.at,
@@ -155,6 +163,9 @@ func (s *Store) Status() cluster.StoreStatus {
 
 // Backlogged reports whether the disk is so far behind that the store should be given no more.
 func (s *Store) Backlogged() bool {
+	if !s.Steady() {
+		return s.open().writes.Size() > maxGathered
+	}
 	size := 0
 	for i := len(s.layers) - 1; s.layers[i].base == nil; i-- {
 		size += s.layers[i-1].writes.Size()
@@ -179,7 +190,7 @@ func (s *Store) Advance(through clock.Timestamp, commits func(apply func(clock.T
 	})
 	l.end = through
 	s.mu.Unlock()
-	if l.writes.Size() > layerBytes {
+	if l.writes.Size() > layerBytes && s.Steady() {
 		s.cut(through, l.held)
 	}
 }
@@ -192,15 +203,15 @@ func (s *Store) Restart(at clock.Timestamp) { s.cut(at, keys.Set{}) }
 
 // FlushSoon has everything up to the frontier put on disk, without waiting for the usual time.
 func (s *Store) FlushSoon() {
-	s.flushThrough = s.Frontier()
-	s.cut(s.Frontier(), s.Held())
+	if s.flushThrough = s.Frontier(); s.Steady() {
+		s.cut(s.Frontier(), s.Held())
+	}
 }
 
 // cut ends the open layer, has it written, and opens one that holds these buckets from start on.
 func (s *Store) cut(start clock.Timestamp, held keys.Set) {
-	if !s.Sound() {
-		s.vacate(start)
-		return
+	if !s.Steady() {
+		panic("a layer is cut while the store changes its Engine")
 	}
 	old, now := s.open(), s.env.Now()
 	old.closed = now
@@ -212,42 +223,47 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 			delete(s.copied, bucket)
 		}
 	}
-	s.complete = s.complete.Intersect(held)
+	s.complete, s.salvage = s.complete.Intersect(held), s.salvage.Intersect(held)
 	next := &layer{start: start, end: start, held: held, writes: recent.New(old.writes), opened: now}
 	s.mu.Lock()
 	s.layers = append(s.layers, next)
 	s.mu.Unlock()
 
-	p := checkpoint{at: start, complete: s.complete, running: s.running(), owner: s.owner}
+	p := checkpoint{at: start, complete: s.readable(), running: s.running(), owner: s.owner}
+	replaced := p
+	replaced.complete = s.complete
 	cleared := held.Without(old.held).Union(old.held.Without(held))
 	var snapshot Snapshot
 	s.background(actor.StoreWrites, func() (err error) {
-		snapshot, err = s.writer.writeLayer(old, cleared, p)
-		return err
-	}, func(ok bool) {
-		if ok {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			next.base, s.written = s.newBase(snapshot, p), p
-		} else if snapshot != nil {
-			snapshot.Close()
+		if err = s.writeReplacement(old, cleared, replaced); err == nil {
+			snapshot, err = s.writer.writeLayer(old, cleared, p)
 		}
+		return err
+	}, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		next.base, s.written = s.newBase(snapshot, p), p
 	})
 }
 
-// background runs work on the Engine, and then tells done whether the store is still undamaged. Any
-// error is damage, and no work begins after that, or a checkpoint could cover a layer that is missing.
-func (s *Store) background(lane actor.Lane, work func() error, done func(ok bool)) {
+// background runs work on the Engine, and then done. An error ends the process, and no work begins after
+// it, or a checkpoint could cover a layer that is missing. Damage is no such error.
+func (s *Store) background(lane actor.Lane, work func() error, done func()) {
 	s.users.Add(1)
+	var ran bool
+	var err error
 	s.env.Background(lane, func() {
-		if s.failed() {
-			return
-		}
-		if err := work(); err != nil {
-			s.fail(err)
+		if ran = !s.broken.Load(); ran {
+			if err = work(); err != nil {
+				s.broken.Store(true)
+			}
 		}
 	}, func() {
-		done(!s.failed())
+		if err != nil {
+			s.env.Crash(err)
+		} else if ran {
+			done()
+		}
 		s.users.Add(-1)
 	})
 }
@@ -256,24 +272,24 @@ func (s *Store) running() time.Duration { return s.age.advance(s.env.Now(), s.Fr
 
 // Tend does what time has made due. The view's pins say which snapshots are still being read.
 func (s *Store) Tend(view *cluster.View) {
-	if !s.Sound() {
+	if !s.Steady() {
 		return
 	}
 	l, now := s.open(), s.env.Now()
 	busy := l.writes.Size() > 0 && now > l.opened+layerAge || len(s.copied) > 0 && now > l.opened+copyPace
-	if l.base != nil && (busy || l.end > l.start && now > l.opened+idleLayerAge) {
+	// FlushSoon could not cut a layer if it came during an exchange of Engines.
+	awaited := l.start < s.flushThrough
+	if l.base != nil && (busy || awaited || l.end > l.start && now > l.opened+idleLayerAge) {
 		s.cut(l.end, l.held)
 	}
 	s.forget(view, now)
 
 	wanted := s.flushed.at < s.flushThrough && s.flushThrough <= s.written.at ||
 		!s.written.complete.Without(s.flushed.complete).Empty() && s.written.complete == l.held
-	if p := s.written; !s.flushing && p != s.flushed && (wanted || now > s.flushedAt+flushEvery) {
+	// A damaged Engine may be unable to merge the files that flushes make, and nobody counts on it.
+	due := now > s.flushedAt+flushEvery && s.condition == sound
+	if p := s.written; !s.flushing && p != s.flushed && (wanted || due) {
 		s.flushing = true
-		s.background(actor.StoreFlushes, s.writer.engine.Flush, func(ok bool) {
-			if ok {
-				s.flushing, s.flushed, s.flushedAt = false, p, s.env.Now()
-			}
-		})
+		s.background(actor.StoreFlushes, s.writer.engine.Flush, func() { s.flushing, s.flushed, s.flushedAt = false, p, s.env.Now() })
 	}
 }

@@ -39,8 +39,11 @@ func newRig(t *testing.T) *rig {
 	return r
 }
 
-func (r *rig) boot(fs *vfs.MemFS) {
-	engine, err := OpenPebble(fs, "store", 1<<20, slog.New(slog.DiscardHandler))
+func (r *rig) boot(fs *vfs.MemFS) { r.bootOn(fs, fs) }
+
+// bootOn opens the store through a wrapper of the disk.
+func (r *rig) bootOn(fs *vfs.MemFS, wrapper vfs.FS) {
+	engine, err := OpenPebble(wrapper, "store", 1<<20, slog.New(slog.DiscardHandler))
 	if err != nil {
 		r.t.Fatal(err)
 	}

@@ -135,3 +135,56 @@ func TestEmptyStoreDoesNotReplaceOneThatWasSetAside(t *testing.T) {
 	}
 	expectRow(t, fs, "store.damaged")
 }
+
+// Only a store whose rows have all gone into its replacement may be removed.
+func TestSecondDamageKeepsTheFirstStore(t *testing.T) {
+	fs := vfs.NewMem()
+	for range 2 {
+		if err := SetAside(diskWithStore(t, fs, true), "store"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	engine := openTestEngine(t, diskWithStore(t, fs, true), 1<<20)
+	for range 3 {
+		next, err := engine.BeginReplacement()
+		if err != nil {
+			t.Fatal(err)
+		}
+		putRow(t, next)
+		if err := engine.Replace(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := engine.Close(); err != nil {
+		t.Fatal(err)
+	}
+	want := []string{"store", "store.damaged", "store.damaged.2", "store.damaged.3"}
+	if names, _ := fs.List(""); !slices.Equal(slices.Sorted(slices.Values(names)), want) {
+		t.Errorf("the disk has %q", names)
+	}
+	for _, dir := range want {
+		expectRow(t, fs, dir)
+	}
+}
+
+// Whatever the error, and however often Pebble tries again, a flush that keeps failing ends, and is not damage.
+func TestFlushThatKeepsFailingIsReported(t *testing.T) {
+	for _, failure := range []error{syscall.EIO, syscall.EROFS, syscall.ESTALE} {
+		var failing atomic.Bool
+		engine, err := OpenPebble(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && failing.Load() {
+				return failure
+			}
+			return nil
+		})), "store", 1<<20, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		putRow(t, engine)
+		failing.Store(true)
+		if err := engine.Flush(); !errors.Is(err, errWriteFailed) || !errors.Is(engine.Damage(), errWriteFailed) {
+			t.Errorf("with %v, the flush gave %v and the engine reports %v", failure, err, engine.Damage())
+		}
+		engine.Close()
+	}
+}

@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/clock"
@@ -18,26 +20,43 @@ type writer struct {
 	tombstones, names expiryQueue
 	discards          discardQueue
 	value             []byte
+	// damage is the first error that a read of the Engine has given. Any goroutine may note one.
+	damage atomic.Pointer[error]
 }
 
-func newWriter(engine Engine, nameAge time.Duration) writer {
-	return writer{
-		engine: engine, nameAge: nameAge,
-		tombstones: expiryQueue{prefix: tombstonePrefix}, names: expiryQueue{prefix: namePrefix},
+func newWriter(engine Engine, nameAge time.Duration) *writer {
+	w := &writer{engine: engine, nameAge: nameAge}
+	w.reset()
+	return w
+}
+
+// reset forgets all that it knew of the Engine's content.
+func (w *writer) reset() {
+	w.tombstones, w.names = expiryQueue{prefix: tombstonePrefix}, expiryQueue{prefix: namePrefix}
+	w.discards = discardQueue{}
+	w.damage.Store(nil)
+}
+
+func (w *writer) noteDamage(err error) {
+	if err != nil {
+		w.damage.CompareAndSwap(nil, &err)
 	}
 }
 
-// renew goes on with an empty Engine.
-func (w *writer) renew() error {
-	w.tombstones.swept, w.names.swept = nil, nil
-	return w.engine.Renew()
+// doubt returns whatever speaks against a replacement. The process then ends, and the next begins another.
+func (w *writer) doubt() error {
+	if w.noteDamage(w.engine.Damage()); w.damage.Load() != nil {
+		return fmt.Errorf("the replacement of a damaged store has failed too; check this disk: %w", *w.damage.Load())
+	}
+	return nil
 }
 
 // writeLayer writes a layer, empties the cleared buckets, and returns a snapshot of the result.
 func (w *writer) writeLayer(l *layer, cleared keys.Set, p checkpoint) (Snapshot, error) {
 	batch := w.engine.NewBatch()
-	if err := w.expire(batch, l.end, p.running); err != nil {
-		return nil, err
+	// Only the tidying reads, and a damaged Engine can do without that.
+	if w.damage.Load() == nil {
+		w.noteDamage(w.expire(batch, l.end, p.running))
 	}
 	for row := range l.writes.Latest() {
 		w.set(batch, row, p.running)
@@ -49,12 +68,11 @@ func (w *writer) writeLayer(l *layer, cleared keys.Set, p checkpoint) (Snapshot,
 		batch.DeleteRange(bucketBounds(bucket))
 	}
 	batch.Set(checkpointKey, p.encode())
+	batch.Set(spareCheckpointKey, p.encode())
 	if err := batch.Commit(); err != nil {
 		return nil, err
 	}
-	if err := w.discards.drain(w.engine); err != nil {
-		return nil, err
-	}
+	w.noteDamage(w.discards.drain(w.engine))
 	return w.engine.Snapshot(), nil
 }
 
@@ -77,15 +95,17 @@ func (w *writer) expire(batch Batch, frontier clock.Timestamp, running time.Dura
 }
 
 // writeCopy adds rows from another store, in key order, but for those of which we have a newer one.
-func (w *writer) writeCopy(rows []recent.Row, running time.Duration) error {
+// It reports false if damage has kept it from that.
+func (w *writer) writeCopy(rows []recent.Row, running time.Duration) (written bool, _ error) {
 	if len(rows) == 0 {
-		return nil
+		return true, nil
 	}
 	snapshot := w.engine.Snapshot()
 	defer snapshot.Close()
 	it, err := snapshot.Iterate(rows[0].Key, successor(rows[len(rows)-1].Key))
 	if err != nil {
-		return err
+		w.noteDamage(err)
+		return false, nil
 	}
 	batch, ok := w.engine.NewBatch(), it.First()
 	for _, row := range rows {
@@ -97,9 +117,10 @@ func (w *writer) writeCopy(rows []recent.Row, running time.Duration) error {
 		}
 	}
 	if err := it.Close(); err != nil {
-		return err
+		w.noteDamage(err)
+		return false, nil
 	}
-	return batch.Commit()
+	return true, batch.Commit()
 }
 
 // successor returns the least byte string above b.
