@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater/internal/actor"
@@ -23,18 +24,38 @@ func (w *world) operatorStory() {
 		w.fail("progress", "the cluster was not founded")
 	}
 	w.runFor(w.between(time.Second, 4*time.Second))
-	if w.chance(0.65) {
-		w.loseAndAbandon()
-	} else {
-		w.replaceDisks()
+	for range 1 + w.rand.IntN(4) {
+		oneOf(w.rand, w.loseAndAbandon, w.loseAndAbandon, w.replaceNode, w.emptySite)()
+		if w.violation != nil {
+			return
+		}
 	}
-	w.endFaults()
+	// An abandonment may cost history, and says so.
+	if w.settings.HistoryAge >= time.Hour && w.record.epoch().Generation == 0 {
+		w.expectAllHistory()
+	}
 }
 
-// beginHarmlessFaults has faults strike that lose nothing that was synced.
-func (w *world) beginHarmlessFaults() {
+// members returns those of the machines that have not been removed.
+func (w *world) members(machines []*machine) []*machine {
+	return slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return w.record.epoch().Member(m.id) == nil })
+}
+
+// awaitHealthy returns a machine whose status says healthy.
+func (w *world) awaitHealthy() (witness *machine) {
+	if !w.poll(w.members(w.machines), func(m *machine, r *status.Report) bool { witness = m; return r.Health == status.Healthy }) {
+		w.fail("operator", "the cluster does not become healthy")
+	}
+	return witness
+}
+
+// beginHarmlessFaults has faults strike that lose nothing that was synced. They end by themselves, or when end is called.
+func (w *world) beginHarmlessFaults() (end func()) {
 	w.beginFaults()
 	w.nemesis.faults = slices.Clone(allFaults[:5])
+	end = sync.OnceFunc(w.endPassingFaults)
+	w.after(w.length, end)
+	return end
 }
 
 // ask posts an operator's request about a member to a node.
@@ -57,12 +78,14 @@ func (w *world) poll(machines []*machine, done func(*machine, *status.Report) bo
 // loseAndAbandon has some machines stay away, at any moment among other faults. The rest must go on, or say for whom
 // they wait. If the status says that nothing would be lost, those are abandoned, and their disks must then be refused.
 func (w *world) loseAndAbandon() {
+	w.awaitHealthy() // No disk is still being filled, which the operator is about to vouch for.
 	site, other, _ := w.drawSites()
-	lost := w.site(site)
-	if len(w.site(other)) >= 3 && w.chance(0.4) {
-		lost = append(w.partOf(site), oneOf(w.rand, w.site(other)...))
+	lost, beside := w.members(w.site(site)), w.members(w.site(other))
+	oneSite := len(beside) < 3 || w.chance(0.6)
+	if !oneSite {
+		lost = append(oneOf(w.rand, lost, lost[:1]), oneOf(w.rand, beside...))
 	}
-	left := w.others(lost)
+	left, generation := w.members(w.others(lost)), w.record.epoch().Generation
 	w.beginHarmlessFaults()
 	w.runFor(w.between(0, w.length))
 	w.tracef("FAULT %v stay away", lost)
@@ -70,10 +93,8 @@ func (w *world) loseAndAbandon() {
 		m.losePower()
 		m.away = true
 	}
-	w.strikeWith(allFaults[1], oneOf(w.rand, left, w.site(other), w.drawTarget(), nil))
-	w.runFor(max(w.nemesis.end-w.now, 0))
-	w.endPassingFaults()
-	w.runFor(4 * time.Second)
+	w.strikeWith(allFaults[1], oneOf(w.rand, left, beside, w.drawTarget(), nil))
+	w.runFor(max(w.nemesis.end-w.now, 0) + 4*time.Second)
 
 	var awaits *status.Awaits
 	serve := func() bool { return !slices.ContainsFunc(left, func(m *machine) bool { return !m.serving() }) }
@@ -83,20 +104,18 @@ func (w *world) loseAndAbandon() {
 	}) {
 		w.fail("operator", "without %v the rest neither serve nor say for whom they wait", lost)
 	}
-	switch {
-	case awaits == nil:
-	case awaits.Abandonable && !awaits.Quorum:
-		w.abandonAll(lost, serve)
-	case len(lost) == len(w.site(site)) && lost[len(lost)-1].site == site:
+	goesOn := awaits == nil || awaits.Abandonable && !awaits.Quorum && w.abandonAll(lost, serve)
+	if !goesOn && oneSite {
 		w.fail("operator", "only one site is lost, and the cluster cannot be made to go on: %+v", awaits)
 	}
-	w.bringBack(lost)
+	w.bringBack(lost, generation)
 }
 
-func (w *world) abandonAll(lost []*machine, restServe func() bool) {
+// abandonAll does what the command does, and reports false if that has to give up.
+func (w *world) abandonAll(lost []*machine, restServe func() bool) bool {
 	w.reach("an operator abandoned nodes")
 	refused := false
-	if !w.poll(w.others(lost), func(at *machine, r *status.Report) bool {
+	if !w.poll(w.members(w.others(lost)), func(at *machine, r *status.Report) bool {
 		unmarked := slices.DeleteFunc(slices.Clone(lost), func(m *machine) bool { return r.Member(m.id).State == status.Abandoned })
 		// An earlier proposal may have been decided first, and have given the absent nodes more say.
 		if refused = len(unmarked) > 0 && r.Awaits != nil && (r.Awaits.Quorum || !r.Awaits.Abandonable); refused {
@@ -113,16 +132,17 @@ func (w *world) abandonAll(lost []*machine, restServe func() bool) {
 		w.reach("an abandonment was called off")
 		w.runFor(35 * time.Second) // The requests lapse.
 	}
+	return !refused
 }
 
-// bringBack starts machines on their old disks, and empties those that were abandoned once they have been refused.
-func (w *world) bringBack(machines []*machine) {
+// bringBack starts machines on their old disks, and empties those that were abandoned after a generation.
+func (w *world) bringBack(machines []*machine, generation uint32) {
 	for _, m := range machines {
 		m.away = false
 		m.start()
 	}
 	w.runFor(3 * time.Second)
-	machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return w.record.epoch().Member(m.id).Generation == 0 })
+	machines = slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return w.record.epoch().Member(m.id).Generation <= generation })
 	for _, m := range machines {
 		if m.serving() {
 			w.fail("operator", "%s was abandoned, and serves from its old disk", m)
@@ -130,52 +150,55 @@ func (w *world) bringBack(machines []*machine) {
 		m.kill()
 		m.disk = newDisk()
 	}
+	w.startAll()
+	w.runFor(time.Second)
 }
 
-// replaceDisks removes nodes among faults, and empties sites whenever the cluster is healthy. All history must outlast that.
-func (w *world) replaceDisks() {
-	for range 4 {
-		w.beginHarmlessFaults()
-		site, done := w.rand.IntN(len(siteNames)), false
-		members := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.away })
-		doomed := slices.DeleteFunc(slices.Clone(members), func(m *machine) bool { return m.site != site })
-		w.after(w.length, func() {
-			if !done {
-				w.endPassingFaults()
-			}
-		})
-		if len(doomed) > 1 && w.chance(0.7) {
-			w.removeAndDestroy(oneOf(w.rand, doomed...), members)
-		} else {
-			w.runFor(w.between(0, w.length))
-			w.emptyOnceHealthy(doomed, members)
-		}
-		done = true
-		w.endPassingFaults()
+// replaceNode removes a node among faults, having added another if need be, and destroys its disk.
+func (w *world) replaceNode() {
+	site := w.rand.IntN(len(siteNames))
+	leaver := oneOf(w.rand, w.members(w.site(site))...)
+	if alone := len(w.members(w.site(site))) == 1; alone && len(w.machines) == maxMachines {
+		return
+	} else if len(w.machines) < maxMachines && (alone || w.chance(0.5)) {
+		heir := w.addMachine(site)
+		w.settings.Nodes = append(slices.Clip(w.settings.Nodes), heir.entry())
+		heir.start()
+		w.change(control.Add, heir, func(n *status.Node) bool { return n != nil && n.Up })
 	}
-	if w.settings.HistoryAge >= time.Hour {
-		w.expectAllHistory()
-	}
-}
-
-func (w *world) removeAndDestroy(leaver *machine, members []*machine) {
+	defer w.beginHarmlessFaults()()
 	w.reach("an operator removed a node and destroyed its disk")
-	if !w.poll(slices.DeleteFunc(members, func(m *machine) bool { return m == leaver }), func(at *machine, r *status.Report) bool {
-		w.ask(at, control.Remove, leaver)
-		return r.Member(leaver.id) == nil
-	}) {
-		w.fail("operator", "%s is not removed", leaver)
+	if w.chance(0.3) {
+		leaver.kill()
+		leaver.away = true
 	}
+	w.change(control.Remove, leaver, func(n *status.Node) bool { return n == nil })
 	leaver.kill()
 	leaver.disk, leaver.away = newDisk(), true
 }
 
-func (w *world) emptyOnceHealthy(site, members []*machine) {
-	w.reach("an operator emptied a site of a healthy cluster")
-	if !w.poll(members, func(_ *machine, r *status.Report) bool { return r.Health == status.Healthy }) {
-		w.fail("operator", "the cluster does not become healthy")
+// change repeats a request until the status shows it done.
+func (w *world) change(change control.Change, subject *machine, done func(*status.Node) bool) {
+	last := new(status.Report)
+	if !w.poll(w.members(w.others([]*machine{subject})), func(at *machine, r *status.Report) bool {
+		w.ask(at, change, subject)
+		if last = r; r.Awaits != nil && subject.away {
+			subject.away = false // Other faults have made the cluster wait for it.
+			subject.start()
+		}
+		return r.Revision == w.record.epoch().Revision && done(r.Member(subject.id))
+	}) {
+		w.fail("operator", "change %d to %s does not end: %s %q", change, subject, last.Summary, last.Problems)
 	}
-	for _, m := range site {
+}
+
+// emptySite empties all disks of a site among faults, as soon as the cluster is healthy.
+func (w *world) emptySite() {
+	defer w.beginHarmlessFaults()()
+	w.runFor(w.between(0, w.length))
+	w.awaitHealthy()
+	w.reach("an operator emptied a site of a healthy cluster")
+	for _, m := range w.site(w.rand.IntN(len(siteNames))) {
 		m.kill()
 		m.disk = newDisk()
 		m.start()
@@ -185,10 +208,8 @@ func (w *world) emptyOnceHealthy(site, members []*machine) {
 
 // expectAllHistory reads the change feed from its beginning.
 func (w *world) expectAllHistory() {
-	var reader *machine
-	members := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.away })
-	if !w.poll(members, func(m *machine, r *status.Report) bool { reader = m; return r.Health == status.Healthy }) {
-		w.fail("operator", "the cluster does not become healthy")
+	reader := w.awaitHealthy()
+	if w.violation != nil {
 		return
 	}
 	var last *operation
