@@ -28,7 +28,7 @@ By going on you vouch that every disk that is left is the one that its node last
 %s will be refused until their data folders have been emptied. Keep them stopped until this command has ended.
 `
 
-const quorumWarning = `The cluster waits for %s, which were enough to commit by themselves.
+const quorumWarning = `The cluster waits for %s, which were enough to commit by themselves, or with a node whose log is damaged.
 
 The last commits that they acknowledged may be on no other node. By going on you give those up for good, and
 their names can commit again. If one of these disks can be had, start its node instead.

@@ -28,7 +28,7 @@ type Wait struct {
 	LogsRun bool
 	// Abandonable says that the rest could go on without Nodes, on an operator's word.
 	Abandonable bool
-	// Quorum says that Nodes were enough to commit, so that no other node need have what they acknowledged.
+	// Quorum says that Nodes were enough to commit, with those whose logs are damaged. No other need have what they acknowledged.
 	Quorum bool
 	// Stranded counts the buckets whose rows the nodes within reach could not bring up to date.
 	Stranded int
@@ -66,8 +66,9 @@ func Awaited(view *cluster.View) *Wait {
 		return nil
 	}
 	absent := func(p cluster.Process) bool { return !alive(p) }
+	unreliable := func(p cluster.Process) bool { return absent(p) || view.Peer(p.Node).Status.LogDamaged }
 	unseen := func(l cluster.Log) bool { return !slices.ContainsFunc(slices.Concat(l.VoterSets()...), alive) }
-	w.Quorum, w.Stranded = couldCommit(epoch, absent), stranded(view, nil)
+	w.Quorum, w.Stranded = couldCommit(epoch, unreliable), stranded(view, nil)
 	w.Abandonable = !cluster.Majority(epoch.Council, absent) && !slices.ContainsFunc(epoch.Logs, unseen) && w.Stranded == 0
 	slices.Sort(w.Nodes)
 	slices.Sort(w.Restarted)
@@ -102,7 +103,11 @@ func sealable(view *cluster.View, log *cluster.Log) bool {
 	var reports []report
 	for _, peer := range view.Peers {
 		if peer.Alive {
-			reports = append(reports, report{from: peer.Process})
+			r := report{from: peer.Process}
+			if peer.Status.LogDamaged && !slices.Contains(log.Voters, peer.Process) {
+				r.Beyond = cluster.Never
+			}
+			reports = append(reports, r)
 		}
 	}
 	_, ok := end(view.Epoch, log, reports)

@@ -48,6 +48,8 @@ type Control struct {
 	beats  beats
 	wishes []wish
 	provenance
+	// upgraded is as in saved.
+	upgraded bool
 	// refused says that the cluster has gone on without the files that this node has.
 	refused bool
 
@@ -92,7 +94,7 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 		found.epoch = *founding
 	}
 	c.epoch, c.began, c.moved = &found.epoch, now, now
-	c.council = c.takeSeat(found.council)
+	c.council, c.upgraded = c.takeSeat(found.council), found.upgraded
 	return c, nil
 }
 

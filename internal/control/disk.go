@@ -34,12 +34,19 @@ type saved struct {
 	node    cluster.NodeID
 	epoch   cluster.Epoch
 	council councilState
+	// upgraded says that the folder has been in the format wire.Unowned, and may still have such files.
+	upgraded bool
 }
 
 func (s *saved) Fields(c *wire.Codec) {
 	wire.String(c, &s.node)
 	s.epoch.Fields(c)
 	s.council.Fields(c)
+	if c.Decoding() && !c.More() {
+		s.upgraded = true // It ends here in that format.
+	} else {
+		wire.Bool(c, &s.upgraded)
+	}
 }
 
 // load returns what was saved, or nil. A damaged file is the same as none.
@@ -72,7 +79,7 @@ func (c *Control) load() (*saved, error) {
 
 // save writes the epoch and the council's state, and then calls done if that is not nil.
 func (c *Control) save(state councilState, done func()) {
-	data := wire.Append([]byte{0, 0, 0, 0, wire.Version}, &saved{c.board.Self.Node, *c.epoch, state})
+	data := wire.Append([]byte{0, 0, 0, 0, wire.Version}, &saved{c.board.Self.Node, *c.epoch, state, c.upgraded})
 	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
 	path := c.fs.PathJoin(c.dir, stateFile)
 	var err error

@@ -145,9 +145,12 @@ func DrainAwaits(view *cluster.View, member *cluster.Member) string {
 	}
 	var lastHeld clock.Timestamp
 	for _, past := range append(slices.Clip(epoch.Past), epoch.Current()) {
-		for _, holders := range past.Holders {
+		for log, holders := range past.Holders {
 			if !slices.Contains(holders, member.ID) {
 				continue
+			}
+			if past.Cut == cluster.Never {
+				holders = epoch.Logs[log].Nodes() // A former voter has only the beginning.
 			}
 			if !slices.ContainsFunc(holders, hasHistory) {
 				return fmt.Sprintf("the rest of %s has yet to fetch the history of changes that it holds", member.Site)

@@ -53,8 +53,14 @@ func (c *Control) trace(files map[string]cluster.Owner) error {
 		}
 		c.note(owner)
 	}
-	if unowned != "" && c.cluster == 0 {
+	switch {
+	case unowned == "":
+	case c.cluster == 0:
 		return fmt.Errorf("%s is from an earlier release, and without an intact %s nothing says which cluster wrote it; %s", unowned, witness, advice)
+	case c.epoch.Number > 0 && !c.upgraded:
+		return fmt.Errorf("%s is from an earlier release, and %s was begun by a later one; %s", unowned, witness, advice)
+	default:
+		c.upgraded = true
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -17,10 +18,11 @@ import (
 	"tidewater/internal/keys"
 	"tidewater/internal/store"
 	"tidewater/internal/txn"
+	"tidewater/internal/wire"
 )
 
-// openFormat4 assembles a node on a copy of a data folder that a release of format 4 wrote, less some files.
-func openFormat4(t *testing.T, without ...string) (*Cores, *cluster.Board, error) {
+// format4 returns a copy of a data folder that a release of format 4 wrote, less some files.
+func format4(t *testing.T, without ...string) string {
 	dir := t.TempDir()
 	if err := os.CopyFS(dir, os.DirFS("testdata/format4")); err != nil {
 		t.Fatal(err)
@@ -30,6 +32,10 @@ func openFormat4(t *testing.T, without ...string) (*Cores, *cluster.Board, error
 			t.Fatal(err)
 		}
 	}
+	return dir
+}
+
+func assemble(t *testing.T, dir string) (*Cores, *cluster.Board, error) {
 	settings, source := config.Defaults(), clock.System()
 	settings.Nodes = []config.Node{{Name: "east-1", Site: "east"}, {Name: "central-1", Site: "central"}, {Name: "west-1", Site: "west"}}
 	board := cluster.NewBoard(cluster.Process{Node: "west-1", Boot: 1}, source)
@@ -47,7 +53,7 @@ func openFormat4(t *testing.T, without ...string) (*Cores, *cluster.Board, error
 }
 
 func TestDataFolderOfFormat4IsRead(t *testing.T) {
-	cores, board, err := openFormat4(t)
+	cores, board, err := assemble(t, format4(t))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -68,8 +74,29 @@ func TestDataFolderOfFormat4IsRead(t *testing.T) {
 
 func TestFilesOfFormat4AreRefusedWithoutTheirControlFile(t *testing.T) {
 	for _, without := range [][]string{{"control"}, {"control", "log"}, {"control", "store"}} {
-		if _, _, err := openFormat4(t, without...); err == nil || !strings.Contains(err.Error(), "nothing says which cluster") {
+		if _, _, err := assemble(t, format4(t, without...)); err == nil || !strings.Contains(err.Error(), "nothing says which cluster") {
 			t.Errorf("without %v: %v", without, err)
+		}
+	}
+}
+
+// The last byte of control's file says whether the folder has ever been of format 4.
+func TestFilesOfFormat4AreRefusedInAFolderThatWasBegunLater(t *testing.T) {
+	for upgraded := range byte(2) {
+		dir := format4(t)
+		path := filepath.Join(dir, "control")
+		state, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		state = append(state, upgraded)
+		state[4] = wire.Version
+		binary.LittleEndian.PutUint32(state, wire.Checksum(state[4:]))
+		if err := os.WriteFile(path, state, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, _, err := assemble(t, dir); (err == nil) != (upgraded == 1) {
+			t.Errorf("with upgraded = %d: %v", upgraded, err)
 		}
 	}
 }

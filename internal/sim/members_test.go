@@ -218,3 +218,17 @@ func TestLastHoldersOfRowsAreNotAbandoned(t *testing.T) {
 		s.settings.HistoryAge, s.settings.SecondCopies, s.segmentBytes = 100*ms, "nowhere", 256
 	})
 }
+
+// Only central can replace the entry that is damaged at east, and an acknowledged commit follows that.
+func TestAbandoningBesideADamagedLogWarnsOfLoss(t *testing.T) {
+	script(t, func(s *stage) {
+		s.commitWithoutWest(300 * ms)
+		s.east.logFiles()[0].data[len(s.west.logFiles()[0].data)+40] ^= 0xff
+		s.east.start()
+		s.west.start()
+		s.runFor(5 * time.Second)
+		awaits := s.west.report().Awaits
+		s.expect(awaits != nil && awaits.Quorum, "the status says that commits may be lost with central: %+v", awaits)
+		s.central.start()
+	}, coarse)
+}

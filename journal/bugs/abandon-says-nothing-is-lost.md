@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestLastHoldersOfRowsAreNotAbandoned` in `internal/sim`
+- **Test:** `TestLastHoldersOfRowsAreNotAbandoned` and `TestAbandoningBesideADamagedLogWarnsOfLoss` in `internal/sim`
 
 **How it showed.** Central was away for longer than the logs reach. After a power loss, the two nodes that stored the same buckets at east and west stayed down.
 The command abandoned them, nobody could read those buckets, and their good disks were refused for good.
@@ -11,6 +11,7 @@ The command abandoned them, nobody could read those buckets, and their good disk
 
 **Fix.** Each node's status lists the stretches of the logs that it has. A node may be abandoned only if, for every bucket, some store within reach has it on disk as of a time from which
 the logs within reach have no gap (`View.Recoverable`). The command refuses otherwise, control drops the request, and status says how many buckets are at stake.
+It said the same beside a damaged log that only the absent nodes could mend, and now warns that commits may be lost.
 
 **Cost.** Protocol: a ping is about 20 bytes longer for each log that its sender holds.
 
