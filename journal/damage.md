@@ -64,4 +64,4 @@ process starts over and keeps the store. And a store without rows no longer take
 ## Fetching history back
 
 An emptied node fetches its past logs at up to 5 MB a second. It began with the nearest holder for every piece, and so lost a second each time if that one had been emptied too. With 138 MiB of log and the
-sites emptied in turn, about 30 s apart, the newest changes were then lost. It now stays with a holder that answers (76b5725), and the same test, run once each way, lost none. At 15 s apart they are still lost.
+sites emptied in turn, about 30 s apart, the newest changes were then lost. It now stays with a holder that answers (76b5725), and the same test, run once each way, lost none. At 15 s apart they were still lost, and status said healthy, until [it was made to wait for history](bugs/removal-loses-history.md).
