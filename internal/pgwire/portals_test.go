@@ -67,9 +67,9 @@ var (
 type portalUser struct {
 	*rand.Rand
 	// status is that of the last Ready. The rest are names that are likely to exist.
-	status                       string
-	portals, cursors, savepoints []string
-	made                         int
+	status                             string
+	portals, cursors, held, savepoints []string
+	made                               int
 }
 
 func (u *portalUser) pick(list ...string) string { return list[u.IntN(len(list))] }
@@ -91,7 +91,13 @@ func run(statement string) []string {
 }
 
 func (u *portalUser) step() []string {
-	switch n := u.IntN(20); {
+	switch n := u.IntN(23); {
+	case n == 20 && len(u.portals) > 0:
+		return []string{"Describe P " + u.recent(u.portals)}
+	case n >= 20 && (len(u.held) == 0 || u.IntN(3) == 0):
+		return run("DECLARE " + u.name(&u.held, "h") + " NO SCROLL CURSOR WITH HOLD FOR " + u.pick(portalQueries[:4]...))
+	case n >= 20:
+		return run(u.pick("FETCH 1 ", "FETCH 2 ", "MOVE 1 ", "CLOSE ") + u.recent(u.held))
 	case n < 4 || len(u.portals) == 0:
 		name, text := u.name(&u.portals, "p"), u.pick(portalQueries...)
 		if u.IntN(4) == 0 {
@@ -144,10 +150,13 @@ func (u *portalUser) request() (lines []string) {
 // PostgreSQL makes all the rows of a FETCH before it sends any. So its notices come first, and its error comes alone.
 var rowsBeforeError = regexp.MustCompile(`(BindComplete\n)?(\(.*\)\n)*ERROR`)
 
-// usePortals returns all that a seed's client sends and gets.
-func usePortals(c *client, seed int) (log []string) {
+// usePortals returns all that a seed's client sends and gets. If there is a rival, it makes each transaction conflict.
+func usePortals(c, rival *client, seed int) (log []string) {
 	u := &portalUser{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), status: "I"}
 	say := func(lines ...string) {
+		if rival != nil {
+			rival.must("UPDATE t SET n = n")
+		}
 		replies := c.exchange(lines...)
 		u.status = replies[len(replies)-1:]
 		notices := strings.Count(replies, "NOTICE")
@@ -155,8 +164,7 @@ func usePortals(c *client, seed int) (log []string) {
 		replies += fmt.Sprint("\nnotices: ", notices)
 		log = append(log, strings.Join(lines, "\n")+"\n----\n"+replies)
 	}
-	say("DELETE FROM t; DELETE FROM log; INSERT INTO t SELECT g, 1, g FROM generate_series(1, 6) g; SELECT 1")
-	log = nil
+	c.must("CLOSE ALL; DELETE FROM t; DELETE FROM log; INSERT INTO t SELECT g, 1, g FROM generate_series(1, 6) g")
 	for range 12 {
 		say(u.request()...)
 	}
@@ -171,21 +179,37 @@ func TestPortalsAsInPostgreSQL(t *testing.T) {
 	theirs := connect(t, os.Getenv("POSTGRES_URL"))
 	// A sort would call the functions of all rows before it gave the first.
 	theirs.must("SET enable_sort = off; SET search_path = "+name, portalSchema)
-	ours := map[string]*client{}
+	type way struct {
+		name          string
+		client, rival *client
+	}
+	var ways []way
 	for _, rerun := range []bool{false, true} {
-		c := connect(t, start(t, rerun, nil).url)
-		c.must(portalSchema)
-		ours[fmt.Sprint("rerun=", rerun)] = c
+		for _, replay := range []bool{false, true} {
+			url := start(t, rerun, nil).url
+			w := way{name: fmt.Sprintf("rerun=%t, replay=%t", rerun, replay), client: connect(t, url)}
+			if w.client.must(portalSchema); replay {
+				w.client.must("SET tidewater.replay = on")
+				w.rival = connect(t, url)
+			}
+			ways = append(ways, w)
+		}
+	}
+	use := func(w way, seed int) []string {
+		for _, c := range []*client{w.client, w.rival} {
+			if c != nil {
+				_ = c.conn.SetDeadline(time.Now().Add(patience))
+			}
+		}
+		return usePortals(w.client, w.rival, seed)
 	}
 	for seed := range *portalSeeds {
-		_ = theirs.conn.SetDeadline(time.Now().Add(patience))
-		want := usePortals(theirs, seed)
-		for way, c := range ours {
-			_ = c.conn.SetDeadline(time.Now().Add(patience))
-			for i, got := range usePortals(c, seed) {
+		want := use(way{client: theirs}, seed)
+		for _, w := range ways {
+			for i, got := range use(w, seed) {
 				if got != want[i] {
 					_, replies, _ := strings.Cut(want[i], "----")
-					t.Fatalf("seed %d, %s:\n%s\n\n%s\n---- want%s", seed, way, strings.Join(want[:i], "\n\n"), got, replies)
+					t.Fatalf("seed %d, %s:\n%s\n\n%s\n---- want%s", seed, w.name, strings.Join(want[:i], "\n\n"), got, replies)
 				}
 			}
 		}

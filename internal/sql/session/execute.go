@@ -54,7 +54,8 @@ var errPortalFailed = pgerr.New("55000", "the portal cannot be run, because its 
 // resume runs a portal that has been run before. If that is a mistake it must be found now, and not
 // when the reply is sent, which may be after the commit.
 func (s *Session) resume(p *portal, limit int) {
-	if p.prepared.shape == nil && p.prepared.statement.Node.GetSelectStmt() == nil {
+	// A FETCH takes a filled cursor's rows at once, and would pass a reply that waits for them.
+	if p.prepared.shape == nil && p.prepared.statement.Node.GetSelectStmt() == nil || p.declared && p.parts == nil {
 		if s.force(); s.skipping {
 			return
 		}

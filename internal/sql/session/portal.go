@@ -114,18 +114,12 @@ func (s *Session) beforeChanging(p *portal) {
 	if len(s.replies) == 0 || s.savepointsMade == 0 && p.hold == notHeld { // It would not outlive the error.
 		return
 	}
-	was, ops := *p, 0
-	if p.parts != nil {
-		ops = p.parts.ops
-	}
+	was := *p
 	s.undo = append(s.undo, undo{back: func() {
 		if was.stage == portalBound {
 			p.stage, p.prepared, p.argsBy, p.parts = was.stage, was.prepared, was.argsBy, was.parts
 		} else if was.stage == portalFilled {
 			p.rest = was.rest
-		}
-		if p.parts != nil {
-			p.parts.ops = ops
 		}
 	}})
 }

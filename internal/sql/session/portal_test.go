@@ -192,3 +192,13 @@ func TestSavepointOutlivesAParseThatFailsBeforeCommit(t *testing.T) {
 	c.expect(t, "BEGIN, SAVEPOINT, 42P01, E")
 	c.gives("ROLLBACK TO s; INSERT INTO log VALUES (1); COMMIT; TABLE log", "1")
 }
+
+func TestHeldCursorGivesItsRowsInOrderToBothWaysOfFetching(t *testing.T) {
+	c := newClient(t, "DECLARE p CURSOR WITH HOLD FOR SELECT id FROM c")
+	c.pipe("INSERT INTO log VALUES (1)")
+	c.Execute([]byte("p"), 1)
+	c.pipe("FETCH p")
+	if got := c.more(1); got != "1 2 3" {
+		t.Errorf("got %s", got)
+	}
+}

@@ -33,10 +33,12 @@ const (
 
 // parts ties together the ops of one portal's query.
 type parts struct {
-	// ops counts them.
+	// ops counts them, with any that an error has skipped.
 	ops int
 	// closed says that there will be no more.
 	closed bool
+	// exhausted says that some attempt has come to the query's last row.
+	exhausted bool
 }
 
 // query is a SELECT between two of its ops.
@@ -150,11 +152,17 @@ func (r *runner) runInParts(o *op) error {
 	if err := r.assume(); err != nil {
 		return err
 	}
-	if r.rows = 0; r.queries == nil || r.queries.open[o.parts] == nil { // It has given its last row.
+	if r.rows = 0; r.queries == nil || r.queries.open[o.parts] == nil {
+		if !o.parts.exhausted {
+			return pgerr.New(pgerr.Internal, "the portal's query was ended before its last row")
+		}
 		r.endResult(engine.Tag{Command: "SELECT", Counted: true})
 		return nil
 	}
 	suspended, err := r.fetch(r.queries.open[o.parts], o)
+	if !suspended && err == nil {
+		o.parts.exhausted = true
+	}
 	if !suspended || !r.goesOn(o) {
 		r.queries.end(o.parts)
 	}
@@ -260,8 +268,8 @@ func (r *runner) fetch(q *query, o *op) (suspended bool, err error) {
 	if !r.program.replays {
 		r.session.startStatement(o.settings)
 	}
-	if q.resume == nil && r.interactive && plan.Locks {
-		q.err = r.lockAhead(q)
+	if open := r.openTx(); q.resume == nil && open != nil && plan.Locks {
+		q.err = r.lockAhead(open, q)
 	}
 	if q.err == nil {
 		suspended = q.run()
@@ -297,7 +305,7 @@ func (q *query) run() (suspended bool) {
 
 // lockAhead gets all the locks that a query will want. To wait for rows a statement must be able to start over, and one
 // that has shown rows cannot. So the query is first run to its end unseen, and all but its locks is taken back.
-func (r *runner) lockAhead(q *query) error {
+func (r *runner) lockAhead(open txn.Open, q *query) error {
 	s, own, whole := r.session, q.runner, q.op
 	whole.limit, whole.command = 0, moveCommand
 	own.op, own.queries = &whole, r.queries
@@ -305,7 +313,7 @@ func (r *runner) lockAhead(q *query) error {
 	own.seed()
 	before, start, random := own.tx.Savepoint(), len(own.out), own.random
 	redraw, lockSteps := s.draws.mark(), len(s.locks.steps)
-	err := s.runLocking(s.open, own, func() error { return own.run(&whole) })
+	err := s.runLocking(open, own, func() error { return own.run(&whole) })
 	own.tx.RollbackTo(before)
 	own.out, own.random = own.out[:start], random
 	redraw()

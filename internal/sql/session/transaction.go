@@ -287,6 +287,9 @@ func (s *Session) end(commit, chain bool) error {
 		s.block = noBlock
 		return s.lost
 	}
+	if !commit && s.block != noBlock {
+		s.spendName() // A name that was set for this transaction must not make the next one pass for it.
+	}
 	isolation, readOnly := s.isolation, s.readOnly
 	if !s.skipping {
 		s.finish(commit)

@@ -60,3 +60,11 @@ func TestNameGoesToATransactionThatHasRunNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestNameIsSpentByARollbackBeforeAnyStatement(t *testing.T) {
+	c := newClient(t, "")
+	c.must("BEGIN; SET tidewater.next_name = 'a'")
+	c.must("ROLLBACK")
+	c.must("INSERT INTO log VALUES (1)")
+	c.gives("SELECT committed FROM tidewater.outcome('a')", "f")
+}
