@@ -215,18 +215,19 @@ func (j *judge) checkSerial() {
 			checked = r.guarded
 		}
 		for _, read := range checked {
-			was, now := j.get(read.key, c.Start), j.get(read.key, c.Timestamp-1)
-			switch {
-			case now.at <= c.Start:
-			case read.use != nil && bytes.Equal(visible(read.use, was.value), visible(read.use, now.value)):
+			was := j.get(read.key, c.Start)
+			for _, now := range j.versionsBetween(read.key, c.Start, c.Timestamp) {
+				if read.use == nil || !bytes.Equal(visible(read.use, was.value), visible(read.use, now.value)) {
+					j.fail("serial", "%v committed at %s, although %x was written at %s", op, stamp(c.Timestamp), read.key, stamp(now.at))
+				}
 				j.reach("a commit outlived a write to other parts of a row that it read")
-			default:
-				j.fail("serial", "%v committed at %s, although %x was written at %s", op, stamp(c.Timestamp), read.key, stamp(now.at))
 			}
 		}
 		for _, p := range r.passed {
-			if now := j.get(p.key, c.Timestamp-1); (p.guarded || op.Isolation == txn.Serializable) && now.value != nil && p.match(p.key, now.value) {
-				j.fail("serial", "%v committed at %s, although %x came to match its filter at %s", op, stamp(c.Timestamp), p.key, stamp(now.at))
+			for _, now := range j.versionsBetween(p.key, c.Start, c.Timestamp) {
+				if (p.guarded || op.Isolation == txn.Serializable) && now.value != nil && p.match(p.key, now.value) {
+					j.fail("serial", "%v committed at %s, although %x came to match its filter at %s", op, stamp(c.Timestamp), p.key, stamp(now.at))
+				}
 			}
 		}
 	}

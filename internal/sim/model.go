@@ -57,6 +57,13 @@ func (m *model) get(key keys.Key, at clock.Timestamp) version {
 	return version{}
 }
 
+// versionsBetween returns a key's versions that lie strictly between two timestamps.
+func (m *model) versionsBetween(key keys.Key, after, before clock.Timestamp) []version {
+	versions := m.versions[string(key)]
+	versions = versions[sort.Search(len(versions), func(i int) bool { return versions[i].at > after }):]
+	return versions[:sort.Search(len(versions), func(i int) bool { return versions[i].at >= before })]
+}
+
 // upTo returns the commits at or below a timestamp.
 func (m *model) upTo(at clock.Timestamp) []accepted {
 	return m.order[:sort.Search(len(m.order), func(i int) bool { return m.order[i].Timestamp > at })]
