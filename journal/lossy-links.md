@@ -120,8 +120,6 @@ The two lab runs that stand out shared their cores with builds and fuzzers. The 
   a relay stands in. The same steps by hand cut them off in five trials of five before, and in none after. This was seen on the lab's model of TCP, not on the kernel's.
 - **A pause became the round trip.** An acknowledgement that waited out a minute's pause of its process left an idle stream to wait 35 s for its next lost segment.
 - **Datagrams that were blocked for 24 days stayed so**, and were counted as forged, since the probes' numbers had run out of the receiver's reach.
-- Not mended: a link that was full, and then comes back some 70 ms longer and with jitter, can hold a stream at its least rate for 40 s. The new path looks like a queue
-  just under the limit, and the base round trip is not renewed while a link seems narrow. Letting such rounds not end the count of futile cuts helped copies, but not commits.
 
 ## What is left
 
@@ -129,5 +127,4 @@ The two lab runs that stand out shared their cores with builds and fuzzers. The 
 - Above 3% of loss a copy slows to 128 KiB a second, since it cannot tell noise from a policer, and must give way.
 - A link that is merely narrow is not gone around. A site whose links all lose over 30% nearly stops.
 - A stream that has been idle opens at 16 MB a second. Its first burst on a link of a few Mbit/s loses pings for some hundreds of milliseconds.
-- Roles do not move off a site whose links are too narrow for the log.
 - The tests of the rate keep their limits with their own seed, and did with nine of nine at `7bd4779`. At the commits before, a third of the seeds went over one.

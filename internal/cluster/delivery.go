@@ -23,7 +23,12 @@ type Delivery struct {
 	Full bool
 	// Queue is how long they have been queueing on the way.
 	Queue time.Duration
+	// Hauling says that the stream for commits has a backlog, such as a large entry, and that this is getting through.
+	Hauling bool
 }
+
+// Congested reports whether the link carries less than it is given. One that loses much may deliver too little to tell why.
+func (d *Delivery) Congested() bool { return d.Narrow || d.Full || 10*d.Lost > d.Packets }
 
 // Carrier is how packets travel between sites.
 type Carrier uint8
@@ -46,7 +51,7 @@ func (d *Delivery) Fields(c *wire.Codec) {
 	wire.Int(c, &d.Rate)
 	wire.Int(c, &d.CommitRate)
 	wire.Int(c, &d.Queue)
-	wire.Flags(c, &d.Lossy, &d.Narrow, &d.Full)
+	wire.Flags(c, &d.Lossy, &d.Narrow, &d.Full, &d.Hauling)
 	wire.Int(c, &d.Carrier)
 	c.Require(d.Carrier <= Blocked)
 }

@@ -32,6 +32,8 @@ type Status struct {
 	// Stuck says that one of its cores has stopped making progress. Blocked says that an adjudicator
 	// has long left its requests unacknowledged. Pings go on through both, and the node cannot commit.
 	Stuck, Blocked bool
+	// Shipping says that a large entry is on its way from it to another site. That fills any link for a while.
+	Shipping bool
 	// LogDamaged says that one of its logs goes on after a damaged entry, which it has yet to get from another node.
 	LogDamaged bool
 	Load       Load
@@ -157,6 +159,8 @@ type Peer struct {
 	Quiet bool
 	// Sluggish says that its neighbours have long found it much slower than each other.
 	Sluggish bool
+	// Choked says that both links of its site are too narrow or too slow, and the third is not.
+	Choked bool
 	// Second is that of its Member.
 	Second keys.Set
 	// Via is the node that relays to the peer when the direct link is cut or lossy, or "".
@@ -284,9 +288,9 @@ type Board struct {
 	Logged       atomic.Pointer[[]Stretch]
 	// LogStuck says that a write to a commit log is long overdue.
 	LogStuck atomic.Bool
-	// LogDamaged and Secured are posted by the commit log, for the node's Status.
-	LogDamaged atomic.Bool
-	Secured    atomic.Int64
+	// LogDamaged, Shipping and Secured are posted by the commit log, for the node's Status.
+	LogDamaged, Shipping atomic.Bool
+	Secured              atomic.Int64
 	// Stuck is posted by the node, and Blocked by the gateway, for its Status.
 	Stuck, Blocked atomic.Bool
 	// Draining says that the process is to stop, and wants no role. Closing follows, and turns reads away too.
@@ -320,7 +324,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Int(c, &s.Revision)
 	wire.Int(c, &s.Generation)
 	wire.String(c, &s.Ignores)
-	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked, &s.LogDamaged} {
+	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked, &s.LogDamaged, &s.Shipping} {
 		wire.Bool(c, flag)
 	}
 	s.Load.Fields(c)

@@ -236,6 +236,32 @@ func TestLargeEntryThatIsLostIsSentAgain(t *testing.T) {
 	v.expectAllEven(t)
 }
 
+// The transport hauls a large entry for a while, and then loses it with its connection.
+func TestLargeEntryIsSentAgainOnceNoLinkHaulsIt(t *testing.T) {
+	const size = 30 << 20
+	v, copies := newVoters(t, 1<<30, "c1", "c2", "c3", "e1"), 0
+	haul := func(hauling bool) {
+		status := v.nodes[1].board.View.Load().Self().Status
+		status.Links = []cluster.Link{{Node: "e1", Direct: true, Delivery: cluster.Delivery{Hauling: hauling}}}
+	}
+	v.trip = func(from, to cluster.NodeID, bytes int) time.Duration {
+		if from[0] != to[0] && bytes >= size {
+			if copies++; copies == 1 {
+				return 0
+			}
+		}
+		return step
+	}
+	haul(true)
+	v.add(size)
+	if v.run(5*time.Second, 10); copies != 1 {
+		t.Fatalf("it was sent across %d times while it was on its way", copies)
+	}
+	haul(false)
+	v.run(2*time.Second, 0)
+	v.expectAllEven(t)
+}
+
 // The leader has restarted, and its disk makes the cut lie above a large entry for which the others at home never voted.
 func TestLargeEntryAboveAllVotesIsCopiedForTheCut(t *testing.T) {
 	v := newVoters(t, 1<<30, "c1", "c2", "c3", "e1", "e2", "e3")

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/cluster"
+	"tidewater/internal/transport"
 )
 
 // One entry can take a narrow link many seconds, and all commits wait behind it. Meanwhile the receivers hear nothing,
@@ -16,16 +17,60 @@ const (
 	largeEntry = 2 << 20
 	// It counts as lost once it has had the time to arrive at narrowestRate, in bytes a second. That time doubles maxDoublings times.
 	narrowestRate, maxDoublings = 1 << 20, 3
+	// Mostly the transport shows that sooner, when no link on its way has hauled anything for haulGap. Before and
+	// after the haul it is encoded, handed to a relay and checked, at handlingRate.
+	haulGap, handlingRate = 500 * time.Millisecond, 50 << 20
 )
 
 // shipment is the large entries that were last sent to a site.
 type shipment struct {
 	site cluster.Site
 	to   cluster.Process
+	// hop is the node that they were handed to: the receiver, or a relay.
+	hop cluster.NodeID
 	// through is the index of the newest, and due is when that should have arrived.
 	through uint64
 	due     time.Duration
+	// moved is when they may last have been on their way.
+	moved   time.Duration
 	repeats int
+}
+
+// watchShipments notes which may still be on their way. It reports whether one is, for the first time and within its time.
+func (r *replica) watchShipments(view *cluster.View, now time.Duration) (shipping bool) {
+	for i := range r.shipments {
+		s := &r.shipments[i]
+		arrived := r.hasArrived(s)
+		if arrived || !s.looksLost(view) {
+			s.moved = now
+		}
+		shipping = shipping || !arrived && s.repeats == 0 && now < s.due
+	}
+	return shipping
+}
+
+func (r *replica) hasArrived(s *shipment) bool {
+	if r.voter == nil {
+		return false
+	}
+	p := r.voter.peer(s.to)
+	return p != nil && p.heard.taken > s.through
+}
+
+// looksLost reports whether every link between sites on a shipment's way is known to be hauling nothing.
+func (s *shipment) looksLost(view *cluster.View) bool {
+	idle := func(from, to *cluster.Peer) bool {
+		link, known := from.Status.Link(to.Node)
+		return from.Site == to.Site || known && !link.Hauling
+	}
+	hop := view.Peer(s.hop)
+	return !hop.Alive || idle(view.Self(), hop) && idle(hop, view.Peer(s.to.Node))
+}
+
+// overdue reports whether a shipment counts as lost. size is that of an entry in it.
+func (s *shipment) overdue(size int, view *cluster.View, now time.Duration) bool {
+	gap := haulGap + 2*view.Peer(s.to.Node).RTT + time.Duration(size)*time.Second/handlingRate
+	return now >= min(s.due, s.moved+gap<<s.repeats)
 }
 
 // sizeOf returns the size of the entry at an index, from the head's first on and before next.
@@ -57,15 +102,17 @@ func (r *replica) mayShip(index uint64, to cluster.Process, primary bool, view *
 	if i < 0 {
 		i, r.shipments = len(r.shipments), append(r.shipments, shipment{site: site})
 	}
-	switch s := &r.shipments[i]; {
+	s := &r.shipments[i]
+	switch {
 	case index > s.through || !works(s.to, view):
-		*s = shipment{site: site, to: to, through: index, due: now + transit(size)}
-	case now < s.due:
+		s.repeats = 0
+	case !s.overdue(size, view, now):
 		return false
 	default:
 		s.repeats = min(s.repeats+1, maxDoublings)
-		s.to, s.through, s.due = to, index, now+transit(size)<<s.repeats
 	}
+	s.to, s.hop = to, transport.NextHop(view, to.Node, transport.Normal)
+	s.through, s.moved, s.due = index, now, now+transit(size)<<s.repeats
 	return true
 }
 

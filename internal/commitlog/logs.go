@@ -232,10 +232,12 @@ func (l *Logs) hear(from cluster.Process, m *progress) (*voter, *peer) {
 
 // Flush implements actor.Core.
 func (l *Logs) Flush() time.Duration {
-	now, view, wait, stuck := l.env.Now(), l.board.View.Load(), idleWait, false
+	now, view, wait := l.env.Now(), l.board.View.Load(), idleWait
+	var stuck, shipping bool
 	l.mend(view, now)
 	for _, r := range l.current {
 		r.write()
+		shipping = r.watchShipments(view, now) || shipping
 		if r.voter != nil {
 			wait = min(wait, r.voter.flush(view, now))
 			if r.voter.settled() && l.epoch.Logs[r.name.Log].Adjudicator() == l.board.Self {
@@ -248,6 +250,7 @@ func (l *Logs) Flush() time.Duration {
 		stuck = stuck || r.stuck(now)
 	}
 	l.board.LogStuck.Store(stuck)
+	l.board.Shipping.Store(shipping)
 	if l.feedAll(now) {
 		wait = 0
 	}

@@ -53,6 +53,8 @@ type progress struct {
 	// next is the index after the last entry on its disk, and synced that entry's closed timestamp.
 	next   uint64
 	synced clock.Timestamp
+	// taken is the index after the last entry that it has, on its disk or not.
+	taken uint64
 	// These are as in voter.
 	voted, home, away clock.Timestamp
 	// stalled says that it has got no entry for stallAfter.
@@ -210,6 +212,7 @@ func (m *progress) Fields(c *wire.Codec) {
 	m.name.Fields(c)
 	wire.Int(c, &m.revision)
 	wire.Int(c, &m.next)
+	wire.Int(c, &m.taken)
 	for _, ts := range [...]*clock.Timestamp{&m.synced, &m.voted, &m.home, &m.away} {
 		wire.Fixed(c, ts)
 	}

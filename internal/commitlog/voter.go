@@ -117,7 +117,7 @@ func (v *voter) hear(from cluster.Process, m *progress) *peer {
 		return nil
 	}
 	p.heard.next, p.heard.synced, p.heard.voted = max(p.heard.next, m.next), max(p.heard.synced, m.synced), max(p.heard.voted, m.voted)
-	p.heard.stalled = m.stalled
+	p.heard.taken, p.heard.stalled = max(p.heard.taken, m.taken), m.stalled
 	if durable := min(m.home, m.away); !v.isMate(p) && durable > min(v.home, v.away) {
 		v.firsthand = durable
 	}
@@ -149,7 +149,7 @@ func (v *voter) settled() bool { return v.durable > v.entered }
 
 func (v *voter) progress(now time.Duration) progress {
 	return progress{
-		name: v.name, revision: v.revision, next: v.head().next(), synced: v.synced(),
+		name: v.name, revision: v.revision, next: v.head().next(), taken: v.next(), synced: v.synced(),
 		voted: v.voted, home: v.home, away: v.away, stalled: now > v.grew+stallAfter,
 	}
 }

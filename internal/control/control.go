@@ -43,6 +43,7 @@ type Control struct {
 	council *council
 	steward
 	epochWatch
+	chokeWatch
 	// home has the voters of a lone adjudicator's site.
 	home   []cluster.Process
 	beats  beats
@@ -82,6 +83,7 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 		env: env, board: board, clocks: clocks, fs: fs, dir: dir, settings: settings,
 		peers: map[cluster.NodeID]*peer{}, looked: now, ran: now, inTouchSince: now, awaitingClocksSince: now, suspectSince: now,
 	}
+	c.faltered, c.avoided = map[siteLink]time.Duration{}, map[cluster.Site]time.Duration{}
 	found, err := c.load()
 	if err != nil {
 		return nil, err

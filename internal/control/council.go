@@ -206,13 +206,15 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 }
 
 // anotherActs reports whether a member that is still running has lately campaigned or proposed, and may yet bring about a decision.
-func (s *council) anotherActs(view *cluster.View, now time.Duration) bool {
+func (c *Control) anotherActs(view *cluster.View, now time.Duration) bool {
+	s := c.council
 	other := view.Peer(s.stirrer.Node)
 	if !view.Running(s.stirrer) || s.standsAside(view, other) {
 		return false
 	}
-	// After a split vote the other stands again, and that must be heard here in time.
-	return now < s.stirred+max(turnLength, 2*s.backOff(electionTime(other.RTT)))
+	// A neighbour is as far from a majority as this member is. After a split vote it stands again, and that must be heard here in time.
+	_, roundTrip := c.turn(view)
+	return now < s.stirred+max(turnLength, 2*s.backOff(electionTime(max(roundTrip, other.RTT))))
 }
 
 // standsAside reports whether a member is slow, and the quick ones are a majority. One of them can then win
@@ -222,7 +224,9 @@ func (s *council) standsAside(view *cluster.View, member *cluster.Peer) bool {
 }
 
 // isQuick reports whether a peer's vote can be expected soon.
-func isQuick(peer *cluster.Peer) bool { return !peer.Status.SlowDisk && peer.RTT < farRoundTrip }
+func isQuick(peer *cluster.Peer) bool {
+	return !peer.Status.SlowDisk && !peer.Choked && peer.RTT < farRoundTrip
+}
 
 // electionTime returns how long an election and a decision take, on quick disks.
 func electionTime(roundTrip time.Duration) time.Duration { return 3*roundTrip + councilResend }
@@ -244,7 +248,7 @@ func (s *council) leads() bool {
 // slow disk or link would be worthless, however often it tried.
 func (c *Control) seekLead(now, roundTrip time.Duration) {
 	s, view := c.council, c.board.View.Load()
-	if s.raft == nil || s.saving || s.leads() || s.anotherActs(view, now) || s.standsAside(view, view.Self()) {
+	if s.raft == nil || s.saving || s.leads() || c.anotherActs(view, now) || s.standsAside(view, view.Self()) {
 		return
 	}
 	wait := electionTime(roundTrip)

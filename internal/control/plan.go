@@ -187,6 +187,8 @@ func (p *planner) ailment(process cluster.Process) string {
 		what = "is stuck"
 	case peer.Status.Fenced:
 		what = "has a wrong clock"
+	case peer.Site == p.siteToLeave(p.view):
+		what = "is behind links that are too narrow or too slow"
 	case peer.Sluggish:
 		what = "is slower than its neighbours"
 	}
@@ -268,7 +270,7 @@ func (p *planner) fit(site cluster.Site, enough grade) []cluster.Process {
 
 // adjudicators chooses the processes that lead logs.
 func (p *planner) adjudicators(ending bool) []cluster.Process {
-	fit, count := p.fit("", healthy), keys.Buckets
+	fit, count := p.unchoked(p.fit("", healthy)), keys.Buckets
 	p.next.Fled = slices.ContainsFunc(leaders(p.epoch), func(old cluster.Process) bool { return p.grade(old.Node) == sluggish })
 	if !p.wants.Spread {
 		fit, count = p.fit(p.home(fit, ending), healthy), max(p.wants.Adjudicators, 1)

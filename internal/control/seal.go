@@ -19,6 +19,8 @@ type sealing struct {
 	resend  actor.Every
 	// copying says for which logs a copy has been asked since the last resend.
 	copying []bool
+	// leaves is the choked site for whose sake the epoch ends, or "".
+	leaves cluster.Site
 }
 
 type report struct {
@@ -102,7 +104,7 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 			// One that has gone can neither get entries nor give them.
 			s.reports[id] = slices.DeleteFunc(s.reports[id], func(r report) bool { return !view.Running(r.from) })
 		}
-		highest, ok := end(epoch, &epoch.Logs[id], s.reports[id])
+		highest, ok := c.endOf(cluster.LogID(id))
 		if shunned := c.shunned(); !ok && len(shunned) > 0 && !mending(s.reports[id]) {
 			highest, ok = endWithout(shunned, &epoch.Logs[id], s.reports[id])
 		}
@@ -128,6 +130,19 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 		}
 	}
 	return past, sealed
+}
+
+// endOf is end for the reports so far. It does without those of a choked site if it can, since a cut above the
+// entries that are stuck there would have to wait for them.
+func (c *Control) endOf(id cluster.LogID) (highest clock.Timestamp, ok bool) {
+	s, log := c.sealing, &c.epoch.Logs[id]
+	if s.leaves != "" {
+		others := slices.DeleteFunc(slices.Clone(s.reports[id]), func(r report) bool { return c.epoch.SiteOf(r.from.Node) == s.leaves })
+		if highest, ok = end(c.epoch, log, others); ok {
+			return highest, true
+		}
+	}
+	return end(c.epoch, log, s.reports[id])
 }
 
 func (c *Control) sendSeals() {

@@ -61,6 +61,10 @@ func (c *Control) govern(view *cluster.View, now time.Duration) {
 		c.phase, c.moved = watching, now
 		return
 	}
+	if self := view.Self(); self.Choked && c.council.standsAside(view, self) {
+		c.phase, c.moved, c.sealing = watching, now, nil // It hears too little to judge anybody.
+		return
+	}
 	c.standForElection(view, now)
 	change := c.wanted(view, now)
 	if next := c.nextPhase(change, view, now); next != c.phase {
@@ -150,7 +154,7 @@ func (c *Control) nextPhase(change change, view *cluster.View, now time.Duration
 		return waiting
 	case s.leads() || s.urged:
 		return acting
-	case waited < turn || s.anotherActs(view, now):
+	case waited < turn || c.anotherActs(view, now):
 		return waiting
 	}
 	return acting
@@ -169,6 +173,7 @@ func (c *Control) act(change change, view *cluster.View, now time.Duration) {
 		c.env.Logger().Info("ending the epoch", "epoch", c.epoch.Number, "reason", change.reason)
 		c.sealing = newSealing(c.epoch, now)
 	}
+	c.sealing.leaves = c.siteToLeave(view)
 	if past, sealed := c.seal(view, now); sealed && c.council.mayPropose() {
 		c.env.Logger().Info("the logs are sealed", "epoch", c.epoch.Number, "after", (now - c.sealing.began).Round(time.Millisecond))
 		c.council.propose(c.succeed(change, past, view))
@@ -191,7 +196,7 @@ func (c *Control) standForElection(view *cluster.View, now time.Duration) {
 	if len(before) == 0 || slices.ContainsFunc(before, heard) {
 		return
 	}
-	if s.campaigned == 0 && !s.anotherActs(view, now) && s.hearsMajority(view) {
+	if s.campaigned == 0 && !c.anotherActs(view, now) && s.hearsMajority(view) {
 		_, roundTrip := c.turn(view)
 		c.seekLead(now, roundTrip)
 	}
@@ -253,7 +258,7 @@ func (c *Control) turn(view *cluster.View) (wait, roundTrip time.Duration) {
 			continue
 		}
 		trips = append(trips, peer.RTT)
-		prompt := c.peer(member.Node).heardWithin(siteSilence, c.looked) && peer.RTT < farRoundTrip
+		prompt := c.peer(member.Node).heardWithin(siteSilence, c.looked) && peer.RTT < farRoundTrip && !peer.Choked
 		if uint64(i+1) < s.self && prompt && (slowDisk || !peer.Status.SlowDisk) {
 			wait += turnLength
 		}

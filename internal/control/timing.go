@@ -19,6 +19,13 @@ const (
 	// A node is sluggish once its neighbours have found it late for this long, and until they have not for as long.
 	sluggishAfter = time.Second
 
+	// A link counts as faltering for falterMemory after it was last seen to, and a site as choked once both of its links have for chokedAfter.
+	falterMemory, chokedAfter = deadAfter, 2 * pingEvery
+	// It holds commits up if no frontier is within chokedLag, while no node's work waits busyDelay for a processor.
+	// It is then avoided for chokeMemory.
+	chokedLag, busyDelay = 5 * pingEvery, 20 * time.Millisecond
+	chokeMemory          = 6 * settleTime
+
 	// A node that has just started, woken or been cut off sees only part of the cluster, and would
 	// take the rest for dead. It leaves the epoch alone for this long.
 	holdOff = 1200 * time.Millisecond

@@ -27,7 +27,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Cluster: c.cluster, Epoch: c.epoch.Number, Revision: c.epoch.Revision, Links: c.links(now),
 		Generation: c.earliest, Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
-		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), LogDamaged: c.board.LogDamaged.Load(),
+		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), LogDamaged: c.board.LogDamaged.Load(), Shipping: c.board.Shipping.Load(),
 		Secured: clock.Timestamp(c.board.Secured.Load()),
 		Load:    *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: *c.board.Accuses.Load(), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(),
@@ -47,6 +47,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Alive: c.board.Clock.Now() != 0, Since: c.inTouchSince,
 	}
 	c.findSluggish(view, now)
+	c.findChoked(view, now)
 	view.Trouble, view.Detail = c.diagnose(view, now)
 	view.HasServed = c.everJoined
 	status.Ready = c.joined && c.lag(view) == ""

@@ -68,6 +68,16 @@ func TestSlowLinkElectsALeader(t *testing.T) {
 	}
 }
 
+// Only one site is quick, and two of its members are next in line. Each must give the other the time that the slow link takes.
+func TestNeighboursDoNotDuelOverASlowLink(t *testing.T) {
+	script(t, func(s *stage) {
+		s.delayLinks(1500*ms, s.site(1))
+		s.runFor(11 * time.Second)
+		s.cutLinks(s.site(0), s.others(s.site(0)))
+		s.commitsInSpite(45*time.Second, 2)
+	}, threeNodes, coarse)
+}
+
 // East and west are a majority, but a slow one. Central takes its seat again, and decides with west.
 func TestRestartBesideASlowSite(t *testing.T) {
 	script(t, func(s *stage) {

@@ -19,6 +19,9 @@ var policies = [Probe]datagram.Policy{Urgent: datagram.Vital, Normal: datagram.P
 
 const nonceSize = 32
 
+// A stream is hauling while over haulSegments are outstanding, and it has got on within haulPause.
+const haulSegments, haulPause = 32, time.Second
+
 // offer follows the dialer's hello. Inside a site it is empty, and frames follow on the connection. Between
 // sites, the frames are a datagram stream.
 type offer struct {
@@ -72,6 +75,9 @@ type farStream struct {
 	datagrams, connection tally
 	// lostAt is when the connection last lost a packet while it carried the stream, or zero if that was long ago.
 	lostAt time.Time
+	// acknowledged is how far the stream had got when it last got further, at advancedAt.
+	acknowledged uint64
+	advancedAt   time.Time
 }
 
 // openStream makes a stream of a connection that the link has dialed.
@@ -115,6 +121,10 @@ func (f *farStream) sample() sample {
 		datagrams: datagrams.since(f.datagrams), connection: connection.since(f.connection),
 	}
 	f.datagrams, f.connection = datagrams, connection
+	if totals.Acknowledged > f.acknowledged {
+		f.acknowledged, f.advancedAt = totals.Acknowledged, time.Now()
+	}
+	s.hauling = totals.Outstanding > haulSegments && time.Since(f.advancedAt) < haulPause
 	f.chooseCongestionControl(s.carrier != cluster.Datagrams && s.connection.lost > 0)
 	return s
 }

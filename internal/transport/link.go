@@ -25,6 +25,8 @@ const (
 	// A connection that has not got through for this long is replaced. TCP would go on trying, but
 	// at ever longer intervals, and so would find out late that a cut has healed.
 	giveUpAfter = 5 * time.Second
+	// A new stream is asked every answerPoll whether it has been heard. Its time for that doubles up to maxUnanswered times.
+	answerPoll, maxUnanswered = 100 * time.Millisecond, 3
 )
 
 // link is the queue for one connection to a peer, and the goroutine that writes it. Whatever
@@ -39,6 +41,8 @@ type link struct {
 	class Class
 	// far is the last stream that was opened, if the peer is at another site.
 	far atomic.Pointer[farStream]
+	// unanswered counts the last streams that were never heard, while pings needed no relay.
+	unanswered atomic.Int32
 
 	mu     sync.Mutex
 	queued []byte
@@ -129,6 +133,7 @@ func (l *link) serve() error {
 		return err
 	}
 	l.far.Store(far)
+	l.mesh.workers.Go(func() { l.awaitAnswer(ctx, hangUp, func() bool { return far.Totals().Answered }) })
 	l.mesh.workers.Go(func() {
 		l.mesh.complain(string(l.peer), far.Run())
 		hangUp()
@@ -203,6 +208,36 @@ func (l *link) handshake(conn net.Conn, hangUp func()) (net.Conn, error) {
 		return nil, err
 	}
 	return conn, ours.check(theirs)
+}
+
+// awaitAnswer hangs up if a new stream is not heard. Its offer ends the handshake, and TCP can hold that back as long
+// as any other part. Until it arrives the peer has no keys, and drops the stream's datagrams however well the link is.
+//
+// Pings have a connection of their own, and prove nothing about this one. But if they get through directly, the link
+// may only have a long queue. So each try then gets twice as long as the last.
+func (l *link) awaitAnswer(ctx context.Context, hangUp func(), answered func() bool) {
+	ticker := time.NewTicker(answerPoll)
+	defer ticker.Stop()
+	for began := time.Now(); !answered(); {
+		peer, limit := l.mesh.opts.Board.View.Load().Peer(l.peer), handshakeTimeout
+		if peer.Via != "" {
+			l.unanswered.Store(0)
+		}
+		if peer.Alive {
+			limit = min((dialTimeout+l.rtt())<<l.unanswered.Load(), handshakeTimeout)
+		}
+		if time.Since(began) >= limit {
+			l.unanswered.Store(min(l.unanswered.Load()+1, maxUnanswered))
+			hangUp()
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+	l.unanswered.Store(0)
 }
 
 // watch hangs up once the peer has not heard us directly for giveUpAfter.

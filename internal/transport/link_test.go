@@ -131,3 +131,37 @@ func TestStalledHandshakeIsGivenUpSoonBesideARelay(t *testing.T) {
 		})
 	}
 }
+
+// The handshake has come through a link that lost nearly all, but for its last message. The link has healed since,
+// and pings pass, while TCP waits for seconds to send that message again.
+func TestStreamThatIsNeverHeardIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		board := cluster.NewBoard(cluster.Process{Node: "a"}, clock.System())
+		board.View.Store(&cluster.View{
+			Epoch: &cluster.Epoch{Members: []cluster.Member{{ID: "a", Site: "east"}, {ID: "b", Site: "west"}}},
+			Peers: []cluster.Peer{{
+				Process: cluster.Process{Node: "b"}, Alive: true, RTT: 100 * time.Millisecond,
+				Status: &cluster.Status{Links: []cluster.Link{{Node: "a", Direct: true}}},
+			}},
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		m := &Mesh{ctx: ctx, opts: Options{Board: board, Dial: func(context.Context, string, string) (net.Conn, error) {
+			ours, theirs := net.Pipe()
+			go func() {
+				(&frameReader{from: theirs}).read(maxHello, new(hello))
+				theirs.Write(appendFrame(nil, &hello{version: wire.Version, from: "b", to: "a"}))
+				io.Copy(io.Discard, theirs)
+			}()
+			return ours, nil
+		}}}
+		l := &link{mesh: m, peer: "b", class: Normal, wake: make(chan struct{}, 1)}
+		for _, want := range []time.Duration{1200 * time.Millisecond, 2400 * time.Millisecond} {
+			began := time.Now()
+			if err := l.serve(); time.Since(began) != want {
+				t.Errorf("it ended after %v with %v, want that after %v", time.Since(began), err, want)
+			}
+			m.workers.Wait()
+		}
+	})
+}

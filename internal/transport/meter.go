@@ -42,6 +42,8 @@ type sample struct {
 	// delayed says that one of them, or the whole site, meets a long queue, and full that one has for some time.
 	connecting, delayed, full, narrow bool
 	queue                             time.Duration
+	// hauling says that the stream for commits is working through a backlog.
+	hauling bool
 	// datagrams has the bytes of both carriers.
 	datagrams, connection tally
 }
@@ -49,6 +51,7 @@ type sample struct {
 func (s *sample) add(t sample) {
 	s.carrier, s.narrow, s.queue = max(s.carrier, t.carrier), s.narrow || t.narrow, max(s.queue, t.queue)
 	s.connecting, s.delayed, s.full = s.connecting || t.connecting, s.delayed || t.delayed, s.full || t.full
+	s.hauling = s.hauling || t.hauling
 	s.datagrams.add(t.datagrams)
 	s.connection.add(t.connection)
 }
@@ -83,7 +86,7 @@ func (m *meter) note(s sample) cluster.Delivery {
 	}
 	return cluster.Delivery{
 		Carrier: s.carrier, Packets: all.packets, Lost: min(all.lost, all.packets), Rate: second.bytes, CommitRate: second.commitBytes,
-		Lossy: m.lossy, Narrow: s.narrow, Full: s.full, Queue: s.queue,
+		Lossy: m.lossy, Narrow: s.narrow, Full: s.full, Hauling: s.hauling, Queue: s.queue,
 	}
 }
 
@@ -135,7 +138,7 @@ func (m *Mesh) sampleLinks() map[cluster.NodeID]*sample {
 		} else {
 			s.datagrams.commitBytes = s.datagrams.bytes
 		}
-		s.delayed = s.delayed || pressure.Full
+		s.delayed, s.hauling = s.delayed || pressure.Full, s.hauling && l.class == Normal
 		samples[l.peer].add(s)
 	}
 	return samples

@@ -21,6 +21,8 @@ const (
 	maxDatagram = 1360
 	// maxSegment leaves room in that for the seal, and for a parity packet's fields.
 	maxSegment = 1300
+	// A segment of up to smallSegment fits the 576 bytes that every path carries.
+	smallSegment = 480
 	// window is how many segments may be unacknowledged. It is 140 MB a second at 150 ms.
 	window = 1 << 14
 	// maxReported is how many segments beyond a gap an acknowledgement tells of.

@@ -36,7 +36,7 @@ var (
 	}
 	// Yielding is for copies, and takes what the others leave. Whenever it overshoots, commits wait, so it creeps.
 	Yielding = Policy{
-		yields: true, opening: 1 << 20, maxGrowth: 0.25, narrowGrowth: 1.0 / 16, narrowFor: 20 * time.Second,
+		yields: true, opening: 1 << 20, maxGrowth: 1.0 / 8, narrowGrowth: 1.0 / 16, narrowFor: 20 * time.Second,
 		maxQueue: 10 * time.Millisecond, silence: 500 * time.Millisecond,
 	}
 )

@@ -15,20 +15,16 @@ const (
 	leastNoisyRate = 128 << 10
 	// overflow is how much more loss than usual shows that a narrow link is full again.
 	overflow = 0.03
-	// shortQueue is more than jitter explains.
-	shortQueue = 20 * time.Millisecond
 	// backOff is the share of what was delivered that is sent after a bad round, so that the queue drains.
 	backOff = 0.8
+	// easeOff is that share after a round in which a narrow link was nearly full.
+	easeOff = 15.0 / 16
 	// The rate then rises by leastGrowth, and by twice as much with each good round.
 	leastGrowth = 1.0 / 32
+	// A link that delivers widened times what it did when it was full, and with no queue, has become wider.
+	widened = 2
 	// A queue that so many cuts in a row have left as it was is no queue, but a longer path.
 	futile = 3
-	// A round trip that has not been matched for baseMemory, or at most twice that, is of another path too.
-	baseMemory = 10 * time.Second
-	// maxTrust is the longest for which light loss is taken for congestion, without proof.
-	maxTrust = time.Minute
-	// lossMemory is the time in which a loss fades from the estimate.
-	lossMemory = 3 * time.Second
 )
 
 // controller finds the rate at which a stream may send.
@@ -48,14 +44,20 @@ type controller struct {
 	baseRTT, nextBase, renewAt time.Duration
 	// queue is how long the packets of the last round queued.
 	queue time.Duration
+	// jump is the longest of the rounds since there was last no queue. step says that it may be a longer path instead.
+	jump time.Duration
+	step bool
 	// delivered is the rate at which they arrived.
 	delivered float64
 	// drained is the rate to go on at once a queue has drained: less than the link delivered while it was the limit.
 	drained float64
+	// limitedAt is what it delivered when the link was last full.
+	limitedAt float64
 	// noise has the fading counts of the losses that are not our doing.
 	noise round
-	// full counts the last rounds in which the link was full, and unmoved those in which the queue stayed as it was.
+	// full counts the last rounds in which the link was full, and unmoved those in which the queue stayed near unmovedAt.
 	full, unmoved int
+	unmovedAt     time.Duration
 }
 
 func newController(policy Policy) controller {
@@ -70,6 +72,18 @@ func (c *controller) loss() float64 {
 
 func (c *controller) narrow(now time.Duration) bool { return now < c.narrowUntil }
 
+// scarce reports whether to do without parity. That may be what filled the link, so each time that its return has
+// filled it again, it stays away for longer.
+func (c *controller) scarce(now time.Duration) bool { return now < max(c.narrowUntil, c.doubtAt) }
+
+func (c *controller) nearlyFull(now time.Duration) bool {
+	return c.narrow(now) && c.queue > c.maxQueue/2
+}
+
+func (c *controller) latelyFull(now time.Duration) bool {
+	return c.trust != 0 && c.scarce(now-2*c.narrowFor)
+}
+
 func (c *controller) observe(p progress, now time.Duration) {
 	c.baseRTT, c.nextBase = min(c.baseRTT, p.rtt), min(c.nextBase, p.rtt)
 	// On a narrow link the queue may never be empty, and would become part of the base.
@@ -83,7 +97,7 @@ func (c *controller) observe(p progress, now time.Duration) {
 	c.restart(now)
 	c.delivered = r.delivered
 	before := c.queue
-	c.measureQueue(r)
+	c.measureQueue(r, now)
 	if c.full++; !c.looksFull(r) {
 		c.full = 0
 	}
@@ -118,22 +132,39 @@ func (c *controller) undecided(r round, now time.Duration) bool {
 	return r.lost > 0 && !c.overflowed(r, now) && r.datagrams < 2/overflow
 }
 
-func (c *controller) measureQueue(r round) {
-	last := c.queue
-	c.queue = max(r.rtt-c.baseRTT, 0)
-	// A queue grows or drains, and if it stays full it overflows too.
-	steady := (c.queue-last).Abs() < roundLength/10 && r.loss() <= 2*c.noise.loss()
-	if c.unmoved++; c.queue <= c.maxQueue || !steady {
-		c.unmoved = 0
+// measureQueue tells a queue from a longer path. A queue grows or drains, and if it stays full it overflows too. So a
+// round trip that jumps and then stands still is a path's. So is one that several cuts have not moved.
+func (c *controller) measureQueue(r round, now time.Duration) {
+	if c.queue = max(r.rtt-c.baseRTT, 0); c.queue <= shortQueue {
+		c.jump = 0
 	}
-	if c.unmoved > futile {
-		c.baseRTT, c.nextBase, c.queue, c.unmoved, c.narrowUntil = r.rtt, r.rtt, 0, 0, 0
+	c.jump = max(c.jump, r.jump)
+	wasStep, overflows := c.step, r.lostMore(c.noise.loss()+overflow)
+	c.step = !overflows && c.mayBeStep(now)
+	steady := (c.queue-c.unmovedAt).Abs() < max(c.maxQueue/4, roundLength/10) && r.loss() <= 2*c.noise.loss()
+	slows := c.queue > c.maxQueue || c.nearlyFull(now) && !c.yields
+	if c.unmoved++; !slows || !steady {
+		c.unmoved, c.unmovedAt = 0, c.queue
+	}
+	if wasStep && c.step && steady || c.unmoved > futile {
+		c.baseRTT, c.nextBase, c.queue, c.unmoved, c.jump, c.step = r.rtt, r.rtt, 0, 0, 0, false
+		c.narrowUntil, c.doubtAt, c.trust = 0, 0, 0
 		c.rate = max(c.rate, c.opening)
 	}
 }
 
+// mayBeStep reports whether the queue has come too suddenly to be one. While a queue builds, packets keep arriving, so it
+// adds no more to an acknowledgement than the time since the last. On a narrow link a queue is still likelier, unless the jump is huge.
+func (c *controller) mayBeStep(now time.Duration) bool {
+	least := ackWithin
+	if c.latelyFull(now) || c.pressure.Slowed {
+		least = longQueue
+	}
+	return c.queue > shortQueue && c.jump > max(least, c.queue/3) && !c.yields
+}
+
 func (c *controller) looksFull(r round) bool {
-	if c.queue > c.maxQueue || r.lostMore(MaxNoise) {
+	if c.queue > c.maxQueue && !c.step || r.lostMore(MaxNoise) {
 		return true
 	}
 	// A short buffer overflows before its queue is long. Taking that for noise would add parity, and more loss.
@@ -145,11 +176,11 @@ func (c *controller) surelyFull(r round, now time.Duration) bool {
 	if c.full != 1 {
 		return c.full > 1
 	}
-	if c.yields || c.narrow(now) {
+	if c.yields || c.latelyFull(now) {
 		return true
 	}
 	// No stall explains so long a queue, or one that overflows. Meanwhile pings are being lost in it.
-	return c.queue > 4*c.maxQueue || c.queue > c.maxQueue && r.lostMore(c.noise.loss()+overflow)
+	return c.queue > longQueue || c.queue > c.maxQueue && r.lostMore(c.noise.loss()+overflow)
 }
 
 // overflowed reports whether light loss is to be taken for congestion.
@@ -166,7 +197,7 @@ func (c *controller) heed(pressure Pressure, now time.Duration) {
 	if c.pressure = pressure; !pressure.Full || c.narrow(now) {
 		return
 	}
-	if now > c.began+time.Second {
+	if now > c.began+roundMemory {
 		c.delivered = 0
 	}
 	c.rate, c.growth = min(c.rate, max(c.delivered, 2*leastRate, c.least)), leastGrowth
@@ -175,12 +206,12 @@ func (c *controller) heed(pressure Pressure, now time.Duration) {
 
 func (c *controller) noteFull(r round, now time.Duration) {
 	switch {
-	case now > c.narrowUntil+2*c.narrowFor || c.trust == 0:
+	case !c.latelyFull(now):
 		c.trust = c.narrowFor
 	case now > c.doubtAt:
 		c.trust = min(4*c.trust, maxTrust) // To doubt it was wrong, and overflowed the link.
 	}
-	c.narrowUntil, c.doubtAt = now+c.narrowFor, now+c.trust
+	c.narrowUntil, c.doubtAt, c.limitedAt = now+c.narrowFor, now+c.trust, max(c.delivered, c.drained)
 	if r.lostMore(MaxNoise) {
 		c.noise = round{} // What we took for noise may have been the link filling up.
 	}
@@ -205,6 +236,9 @@ func (c *controller) speedUp(r round, now time.Duration) {
 	maxGrowth := c.maxGrowth
 	if c.narrow(now) {
 		maxGrowth = c.narrowGrowth
+		if !c.yields && r.delivered > widened*max(c.limitedAt, leastNoisyRate/2) && c.queue < shortQueue/2 {
+			maxGrowth = c.maxGrowth / 2
+		}
 	}
 	if c.narrow(now) || c.queue > shortQueue {
 		r.lost = min(r.lost, c.noise.loss()*r.datagrams) // More may be our own doing.
@@ -214,8 +248,11 @@ func (c *controller) speedUp(r round, now time.Duration) {
 		fade = 0 // The link has changed, and commits wait until parity has caught up.
 	}
 	c.noise.datagrams, c.noise.lost = c.noise.datagrams*fade+r.datagrams, c.noise.lost*fade+r.lost
-	if c.narrow(now) && c.queue > c.maxQueue/2 {
-		return // The link is nearly full as it is.
+	if c.nearlyFull(now) {
+		if !c.yields {
+			c.rate = max(c.rate*easeOff, leastRate, c.least) // A queue will show that, and a path will not.
+		}
+		return
 	}
 	c.rate, c.drained = max(c.rate, c.drained), 0
 	// A rate that is not used says nothing about the link, so it stays near to what is.

@@ -7,13 +7,8 @@ import (
 )
 
 const (
-	// A packet that arrives ackEvery after the last acknowledgement is answered at once. So a busy stream
-	// needs no timer, and ackWithin is only for its last packets.
-	ackEvery, ackWithin = 20 * time.Millisecond, 30 * time.Millisecond
 	// maxGroups bounds the parity that waits for more of its group.
 	maxGroups = 64
-
-	never = time.Duration(1<<63 - 1)
 )
 
 // receiver puts a stream's segments in order, and makes those that are missing from parity.

@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// A round is what was sent in roundLength, once leastAcks have told of it. Fewer could all be of one stall.
-const roundLength, leastAcks = 60 * time.Millisecond, 3
-
 // progress is what an acknowledgement tells. All but rtt only rise.
 type progress struct {
 	// sent is when the newest packet to arrive was sent, and rtt how long it and the answer took.
@@ -21,6 +18,8 @@ type progress struct {
 type round struct {
 	// length is the time since the round before, and rtt the least round trip.
 	length, rtt time.Duration
+	// jump is the most by which the round trip has risen from one acknowledgement to the next, since the round before.
+	jump time.Duration
 	// delivered is in bytes a second.
 	delivered       float64
 	datagrams, lost float64
@@ -36,15 +35,19 @@ func (r *round) lostMore(share float64) bool {
 
 // rounds sums up acknowledgements. It skips those of packets that were sent before the last round was judged.
 type rounds struct {
-	// The round under way is of what was sent from began on. first is its first acknowledgement.
-	began    time.Duration
-	first    progress
-	acks     int
-	leastRTT time.Duration
+	// The round under way is of what was sent from began on. first is its first acknowledgement, and last the newest of any.
+	began          time.Duration
+	first, last    progress
+	acks           int
+	leastRTT, jump time.Duration
 }
 
 // extend takes an acknowledgement, and returns the round so far if that is long enough to judge.
 func (s *rounds) extend(p progress, now time.Duration) (r round, complete bool) {
+	before := s.last
+	if s.last = p; before.sent != 0 {
+		s.jump = max(s.jump, p.rtt-before.rtt)
+	}
 	if p.sent < s.began {
 		return r, false
 	}
@@ -57,10 +60,10 @@ func (s *rounds) extend(p progress, now time.Duration) (r round, complete bool) 
 	}
 	arriving := max(p.sent+p.rtt-s.first.sent-s.first.rtt, roundLength/2)
 	r = round{
-		length: now - s.began, rtt: s.leastRTT, delivered: float64(p.bytes-s.first.bytes) / arriving.Seconds(),
+		length: now - s.began, rtt: s.leastRTT, jump: s.jump, delivered: float64(p.bytes-s.first.bytes) / arriving.Seconds(),
 		datagrams: float64(p.datagrams - s.first.datagrams), lost: float64(p.lost - s.first.lost),
 	}
 	return r, true
 }
 
-func (s *rounds) restart(now time.Duration) { s.began, s.acks = now, 0 }
+func (s *rounds) restart(now time.Duration) { s.began, s.acks, s.jump = now, 0, 0 }

@@ -6,19 +6,14 @@ import (
 	"tidewater/internal/cluster"
 )
 
-const (
-	// Probes come at doubling intervals between these.
-	firstProbe, lastProbe = 25 * time.Millisecond, time.Second
-	// Until the connection alone has worked for settleAfter, the stream may be starting, or its link healing.
-	settleAfter = 3 * time.Second
-)
-
 // route chooses between datagrams and the connection. A stream takes datagrams once a large one has been
 // acknowledged by another, and until they go unanswered.
 type route struct {
 	carrier cluster.Carrier
 	// since is when the stream last changed between datagrams and the connection.
 	since time.Duration
+	// smallPass says that a datagram has been answered since then, if only a small one.
+	smallPass bool
 	// nextProbe is when to probe if nothing is heard first, and pause is how long after that again.
 	nextProbe, pause time.Duration
 	// The connection has brought acknowledgements from firstAnswer to lastAnswer, with no long gap.
@@ -35,6 +30,8 @@ func (r *route) heard(a *ack, now time.Duration) {
 	case r.carrier == cluster.Datagrams:
 	case a.padded >= r.since.Truncate(time.Microsecond):
 		r.change(cluster.Datagrams, now)
+	case !r.smallPass:
+		r.smallPass, r.nextProbe = true, now
 	case now > r.since+lastProbe:
 		r.carrier = cluster.TooLarge
 	}

@@ -9,19 +9,8 @@ import (
 )
 
 const (
-	// A group ends with the first write after groupAge, or else by a timer at groupLimit. One group for
-	// each write would repair sooner, but would double the packets of a stream of small messages.
-	groupAge, groupLimit = 3 * time.Millisecond, 6 * time.Millisecond
-	// A segment is lost once one that was sent lateAfter later has arrived. That leaves time for its parity, and
-	// for reordering.
-	lateAfter = 30 * time.Millisecond
 	// A segment that is sent again is followed by up to maxCopies more.
 	maxCopies = 3
-	// On a full link silence is to be expected, and a second copy of all by the connection would add to it.
-	fullSilence = 5 * time.Second
-	// One acknowledgement adds at most maxRise to the round trip. It may have waited out a pause of this process,
-	// and an idle stream has no others to put that right.
-	maxRise = time.Second
 	// maxBurst fits the smallest buffer that Linux gives a socket.
 	maxBurst = 128 << 10
 )
@@ -78,7 +67,9 @@ type sender struct {
 	// rtt rises quickly and falls slowly. awaited is since when the stream has been waiting to get on, and padded
 	// is when the last large probe to arrive was sent.
 	rtt, awaited, padded time.Duration
-	progress             progress
+	// overtaken is when the first datagram was sent that has been answered since awaited, or 0.
+	overtaken time.Duration
+	progress  progress
 	// Of the numbered datagrams that the receiver knows of, at most lost have been missing at once.
 	numbered, lost int
 	// bytes counts what has been sent by either carrier.
@@ -161,15 +152,27 @@ func (s *sender) probing() bool        { return !s.byDatagram() || s.next > s.ba
 func (s *sender) queueing() bool { return s.progress.rtt-s.control.maxQueue > s.control.baseRTT }
 
 // standing reports whether that queue has lasted for a whole round, and so is no stall of either machine.
-func (s *sender) standing() bool { return s.queueing() && s.control.queue > s.control.maxQueue }
+// One that has come all at once may yet prove to be a longer path.
+func (s *sender) standing() bool {
+	return s.queueing() && s.control.queue > s.control.maxQueue && !s.control.step
+}
 
 func (s *sender) crowded() bool { return s.standing() || s.control.pressure.Full }
 
 func (s *sender) givesUpAt() time.Duration {
-	if s.crowded() {
+	switch {
+	case s.crowded():
 		return s.awaited + 2*s.rtt + fullSilence
+	case s.onlySmallPass():
+		return s.awaited
 	}
 	return s.awaited + 2*s.rtt + s.control.silence
+}
+
+// onlySmallPass reports whether small datagrams have kept arriving for so long that a large segment, its second copy
+// and large probes have all been lost among them. That is no silence, and more waiting would tell nothing new.
+func (s *sender) onlySmallPass() bool {
+	return s.overtaken != 0 && s.progress.sent > s.overtaken+s.rtt+sizeProof && s.sizeInDoubt() && !s.linkFull(s.allowed)
 }
 
 func (s *sender) burst() float64 { return min(max(s.control.rate/125, 2*maxDatagram), maxBurst) }
@@ -216,6 +219,7 @@ func (s *sender) awaitsNothing() bool { return s.byDatagram() && s.next == s.bas
 // await starts the wait for the next acknowledgement. If it is late, a probe finds out whether the last segments were lost.
 func (s *sender) await(now time.Duration) {
 	s.awaited, s.route.nextProbe, s.route.pause = now, now+s.rtt+ackWithin+firstProbe, firstProbe
+	s.overtaken = 0
 }
 
 func (s *sender) resend(now time.Duration) {
@@ -252,18 +256,29 @@ func (s *sender) endGroup(now time.Duration) {
 
 // linkFull reports whether parity and copies would only push out data.
 func (s *sender) linkFull(now time.Duration) bool {
-	return s.queueing() || s.crowded() || s.control.narrow(now)
+	return s.queueing() || s.crowded() || s.control.scarce(now)
 }
 
 // padding makes a probe as large as any other packet.
 var padding [maxSegment + 8]byte
+
+// sizeInDoubt reports whether the stream may be held up by the size of its datagrams. Only then is a large probe worth
+// its bytes. On a narrow link, those of the streams of pings alone were more than it could carry.
+func (s *sender) sizeInDoubt() bool {
+	if s.byDatagram() {
+		return len(s.segments) > 0 && len(s.segments[0].data) > smallSegment
+	}
+	return s.route.smallPass
+}
 
 func (s *sender) probe(now time.Duration) {
 	s.route.probed(now)
 	if s.crowded() {
 		s.route.nextProbe = now + lastProbe // Dozens of streams may share the link, and probes alone could fill it.
 	}
-	s.send(true, packet{kind: probePacket, sent: now, body: padding[:]})
+	if s.sizeInDoubt() {
+		s.send(true, packet{kind: probePacket, sent: now, body: padding[:]})
+	}
 	s.send(true, packet{kind: probePacket, sent: now})
 	if !s.byDatagram() && !s.out.connectionFull() {
 		s.send(false, packet{kind: probePacket, sent: now})
@@ -278,7 +293,8 @@ func (s *sender) send(asDatagram bool, p packet) {
 		size = s.out.sendOnConnection(&s.packet)
 	}
 	s.bytes += size
-	if s.byDatagram() || s.control.yields {
+	// At the least rate, probes could use up all of it, and leave nothing for the segment that they ask about.
+	if p.kind != probePacket && (s.byDatagram() || s.control.yields) {
 		s.allowance -= float64(size)
 	}
 }
@@ -309,9 +325,11 @@ func (s *sender) acknowledge(a *ack, asDatagram bool, now time.Duration) (ok boo
 	} else {
 		s.route.answered(now)
 	}
-	// Acknowledgements alone do not show that datagrams work, since it may be that only small ones pass.
-	if s.byDatagram() && (a.next > s.base || a.padded > s.padded) {
+	// An acknowledgement alone shows only that small datagrams pass.
+	if s.byDatagram() && (a.next > s.base || a.padded > s.padded || asDatagram && !s.sizeInDoubt()) {
 		s.await(now)
+	} else if asDatagram && s.overtaken == 0 && a.echo >= s.awaited {
+		s.overtaken = a.echo
 	}
 	s.padded = max(s.padded, a.padded)
 	s.forget(max(a.next, s.base))

@@ -207,6 +207,22 @@ func TestConnectionStandsInForDatagrams(t *testing.T) {
 	}
 }
 
+// A compressed stream may have no large segment until a backlog comes, such as that of another stream's turn to its
+// connection. So a commit can meet three such turns in a row, and each must be short.
+func TestLightStreamSoonLearnsThatOnlySmallDatagramsPass(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	light := w.add(Prompt, 200, 10*ms)
+	w.run(3 * time.Second)
+	w.largest = 600
+	w.run(time.Second)
+	light.size = 4 * maxSegment
+	w.run(10 * ms)
+	light.size = 200
+	w.run(2 * time.Second)
+	atMost(t, "the longest wait", light.late(1), 350*ms)
+}
+
 // Control takes a link to be cut once a ping is 250 ms late, and a change of route costs commits far more than loss does.
 func TestPingsKeepTimeUnderHeavyLoss(t *testing.T) {
 	t.Parallel()
@@ -221,4 +237,88 @@ func TestPingsKeepTimeUnderHeavyLoss(t *testing.T) {
 		w.run(60 * time.Second)
 		atMost(t, "the longest wait from 2 s on", ping.late(1), 200*ms)
 	}
+}
+
+// A machine that turns slow, or a route that changes, makes the round trip jump. That is no queue, however long it is.
+func TestLongerPathCostsNoRate(t *testing.T) {
+	for _, step := range []time.Duration{20 * ms, 60 * ms, 200 * ms, 450 * ms, 2 * time.Second} {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			log, ping := w.add(Prompt, logEntry, logEvery), w.add(Vital, 300, 100*ms)
+			w.run(3 * time.Second)
+			w.delay += step
+			for end := w.now + 4*step + 3*time.Second; w.now < end; w.run(10 * ms) {
+				for _, s := range []*sender{log.sender, ping.sender} {
+					if s.byDatagram() && (s.control.narrow(w.now) || s.standing()) {
+						t.Fatalf("the link is taken to be full, %v before the end", end-w.now)
+					}
+				}
+			}
+			w.run(3 * time.Second)
+			atMost(t, "the longest wait on the longer path", log.late(1), 10*ms)
+			w.delay -= step
+			w.run(step + 100*ms)
+			w.run(3 * time.Second)
+			atMost(t, "the longest wait once it is short again", log.late(1), 10*ms)
+		})
+	}
+}
+
+// The new path looks like a queue that is just about too long, and cuts have taken the stream down to its least rate.
+func TestPathThatGrewWhileTheLinkWasNarrow(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.rate, w.buffer = 300e3, 200*ms
+	log := w.add(Prompt, 3000, 5*ms)
+	w.run(3 * time.Second)
+	w.rate, w.delay, w.reorder = 0, w.delay+36*ms, 0.5
+	w.run(8 * time.Second)
+	w.run(time.Second)
+	atMost(t, "the wait", log.late(1), 30*ms)
+}
+
+// Each pair of nodes has a stream of pings, and these must not be what keeps a link full.
+func TestPingsAddLittleToAFullLink(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	var pings []*simFlow
+	for range 9 {
+		pings = append(pings, w.add(Vital, 120, 100*ms))
+	}
+	w.add(Prompt, 2000, logEvery)
+	w.run(3 * time.Second)
+	sent := func() (bytes float64) {
+		for _, f := range pings {
+			bytes += float64(f.sender.bytes)
+		}
+		return bytes
+	}
+	w.rate, w.buffer = 2e6/8, 200*ms
+	before := sent()
+	w.run(2 * time.Second)
+	atMost(t, "the pings' share of the link", (sent()-before)/2/w.rate, 0.25)
+}
+
+// The link has room for the stream, but not for its parity too.
+func TestParityThatFillsALinkStaysAway(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.rate, w.buffer = 160e3, 200*ms
+	log := w.add(Prompt, 1000, 8*ms)
+	w.run(40 * time.Second)
+	w.run(50 * time.Second)
+	atMost(t, "p95", log.late(0.95), 30*ms)
+}
+
+func TestRateReturnsSoonAfterTheLinkWidens(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.rate, w.buffer = 100e3, 200*ms
+	log := w.add(Prompt, 1000, 8*ms)
+	w.run(5 * time.Second)
+	w.rate, log.size, log.every = 0, logEntry, logEvery
+	w.run(4 * time.Second)
+	w.run(time.Second)
+	atMost(t, "the wait", log.late(1), 10*ms)
 }

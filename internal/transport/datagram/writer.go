@@ -146,6 +146,9 @@ type Totals struct {
 	Queue time.Duration
 	// Of so many Datagrams, Lost did not arrive. Bytes are those of both carriers.
 	Datagrams, Lost, Bytes int
+	// Acknowledged counts the segments that have arrived in order, and Outstanding those that are written and have not.
+	Acknowledged uint64
+	Outstanding  int
 }
 
 // Totals returns the stream's, and its carrier of the moment.
@@ -157,8 +160,9 @@ func (w *Writer) Totals() Totals {
 	if s.byDatagram() && now < s.progress.sent+s.progress.rtt+fullSilence {
 		t.Delayed, t.Full = s.queueing(), s.standing()
 	}
+	t.Acknowledged, t.Outstanding = s.base, len(s.segments)
 	t.Answered = s.progress.sent != 0 && !w.closed
-	if now < s.control.began+time.Second {
+	if now < s.control.began+roundMemory {
 		t.Queue = s.control.queue
 	}
 	return t

@@ -13,9 +13,6 @@ type Pressure struct {
 }
 
 const (
-	// Commits take seconds to recover from being slowed. So a stream that may have done that to them keeps to
-	// half of the rate that did it for restrainedFor, and does not try the limit again every few seconds.
-	restrainedFor = 3 * time.Minute
 	// Nobody knows how much room a link has until it is full. So beside commits of more than heavy bytes a
 	// second, a stream starts at a share of their rate, and adds only creep a second to the link's whole load.
 	// Their queue then grows slowly enough for the news to come in time.

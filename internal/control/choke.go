@@ -1,0 +1,163 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/cluster"
+)
+
+// Every commit enters and leaves an adjudicator's site. If that site's links carry less than the commits need, all sites
+// wait, although pings get through and the other two have a good link between them. Such a site is choked. Its members
+// of the council stand aside, it is given no adjudicator, and it loses those that it has once commits fall behind.
+//
+// Each node judges that for itself. What it remembers only keeps adjudicators from going to a site, and never takes
+// them from one. So two stewards that remember differently do not move them back and forth.
+
+// chokeWatch is what this node has seen of the links between sites.
+type chokeWatch struct {
+	// faltered says when each link was last seen to lose or hold up packets.
+	faltered map[siteLink]time.Duration
+	// choking is the site that has looked choked since chokingSince, or "".
+	choking      cluster.Site
+	chokingSince time.Duration
+	// avoided says until when each site is avoided, for having held commits up.
+	avoided map[cluster.Site]time.Duration
+}
+
+// siteLink is the link between two sites, in both directions.
+type siteLink [2]cluster.Site
+
+func linkOf(a, b cluster.Site) siteLink { return siteLink{min(a, b), max(a, b)} }
+
+// findChoked marks the nodes of a site whose two links falter, while the third link is heard to work.
+func (c *Control) findChoked(view *cluster.View, now time.Duration) {
+	heard := pairsByLink(view)
+	for link, pairs := range heard {
+		if pairs.falter() {
+			c.faltered[link] = now
+		}
+	}
+	falters := func(a, b cluster.Site) bool {
+		at, ever := c.faltered[linkOf(a, b)]
+		return ever && now < at+falterMemory
+	}
+	var choking cluster.Site
+	sites := c.epoch.Sites()
+	for i, site := range sites {
+		a, b := sites[(i+1)%len(sites)], sites[(i+2)%len(sites)]
+		if _, thirdWorks := heard[linkOf(a, b)]; thirdWorks && falters(site, a) && falters(site, b) && !falters(a, b) {
+			choking = site
+		}
+	}
+	if choking != c.choking {
+		c.choking, c.chokingSince = choking, now
+	}
+	if choking == "" || now < c.chokingSince+chokedAfter {
+		return
+	}
+	for i := range view.Peers {
+		view.Peers[i].Choked = view.Peers[i].Site == choking
+	}
+	// Without its adjudicators the site needs less of its links, and may look well although they are as narrow as ever.
+	if c.commitsLag(view) && hasNarrowLink(view, choking) {
+		c.avoided[choking] = now + chokeMemory
+	}
+}
+
+// linkPairs are the pairs of nodes that hear each other across a link.
+type linkPairs struct{ faltering, well []nodePair }
+
+type nodePair [2]cluster.NodeID
+
+// falter reports whether some do, and no one machine explains that: one that is in all of those, and in not every other.
+// To wait for most would add a second, since pairs that send only pings are slow to notice.
+func (l linkPairs) falter() bool {
+	explains := func(node cluster.NodeID) bool {
+		without := func(pair nodePair) bool { return pair[0] != node && pair[1] != node }
+		return !slices.ContainsFunc(l.faltering, without) && slices.ContainsFunc(l.well, without)
+	}
+	return len(l.faltering) > 0 && !slices.ContainsFunc(l.faltering[0][:], explains)
+}
+
+// pairsByLink counts a pair as faltering if it is congested, takes seconds, or misses pings. A link that is far too narrow delivers
+// so little that its senders take seconds to learn of it.
+func pairsByLink(view *cluster.View) map[siteLink]linkPairs {
+	byLink := map[siteLink]linkPairs{}
+	for _, peer := range view.Peers {
+		for _, l := range peer.Status.Links {
+			link := linkOf(peer.Site, view.Epoch.SiteOf(l.Node))
+			if !peer.Alive || link[0] == link[1] || !l.Direct && missedAtItsSite(view, l.Node) {
+				continue
+			}
+			pairs, pair := byLink[link], nodePair{peer.Node, l.Node}
+			if l.Congested() || l.RTT >= farRoundTrip || !l.Direct {
+				pairs.faltering = append(pairs.faltering, pair)
+			} else {
+				pairs.well = append(pairs.well, pair)
+			}
+			byLink[link] = pairs
+		}
+	}
+	return byLink
+}
+
+// missedAtItsSite reports whether a node's pings do not reach a neighbour either, which no link between sites can explain.
+func missedAtItsSite(view *cluster.View, node cluster.NodeID) bool {
+	site := view.Epoch.SiteOf(node)
+	return slices.ContainsFunc(view.Peers, func(peer cluster.Peer) bool {
+		if !peer.Alive || peer.Site != site {
+			return false
+		}
+		link, known := peer.Status.Link(node)
+		return known && !link.Direct
+	})
+}
+
+func hasNarrowLink(view *cluster.View, site cluster.Site) bool {
+	return slices.ContainsFunc(view.Peers, func(peer cluster.Peer) bool {
+		return peer.Alive && slices.ContainsFunc(peer.Status.Links, func(l cluster.Link) bool {
+			return l.Congested() && (peer.Site == site || view.Epoch.SiteOf(l.Node) == site)
+		})
+	})
+}
+
+// commitsLag reports whether every frontier is far behind, and no disk, processor or large entry explains that.
+func (c *Control) commitsLag(view *cluster.View) bool {
+	now := c.board.Clock.Now()
+	keepsUp := func(p cluster.Peer) bool { return p.Alive && now.Sub(p.Status.Store.Frontier) < chokedLag }
+	busy := func(p cluster.Peer) bool { return p.Alive && (p.Status.Load.Delay > busyDelay || p.Status.Shipping) }
+	syncs := func(voter cluster.Process) bool { return !view.Peer(voter.Node).Status.SlowDisk }
+	waitsForDisk := func(l cluster.Log) bool { return !c.epoch.Quorum(l.Voters).Commits(syncs) }
+	return !slices.ContainsFunc(view.Peers, keepsUp) && !slices.ContainsFunc(view.Peers, busy) && !slices.ContainsFunc(c.epoch.Logs, waitsForDisk)
+}
+
+// siteToLeave returns a site whose links hold commits up, or "". Pings to it come and go, so once the logs are
+// being sealed for its sake, it is left whatever is heard from it.
+func (c *Control) siteToLeave(view *cluster.View) cluster.Site {
+	if c.sealing != nil && c.sealing.leaves != "" {
+		return c.sealing.leaves
+	}
+	if i := slices.IndexFunc(view.Peers, func(p cluster.Peer) bool { return p.Choked }); i >= 0 && c.commitsLag(view) {
+		return view.Peers[i].Site
+	}
+	return ""
+}
+
+// unchoked leaves out the nodes that would hold commits up as adjudicators. If that is all of them, every link may be
+// narrow, and moving on would only cost pauses.
+func (p *planner) unchoked(nodes []cluster.Process) []cluster.Process {
+	leaving := p.siteToLeave(p.view)
+	adjudicates := func(site cluster.Site) bool { return len(p.in(site, leaders(p.epoch))) > 0 }
+	free := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Process) bool {
+		peer := p.view.Peer(node.Node)
+		return peer.Site == leaving || !adjudicates(peer.Site) && (peer.Choked || p.now < p.avoided[peer.Site])
+	})
+	if len(free) > 0 {
+		return free
+	}
+	if staying := p.in(leaving, nodes); len(staying) > 0 {
+		return staying
+	}
+	return nodes
+}
