@@ -48,9 +48,14 @@ func (f tableFile) ReadAt(block []byte, offset int64) (int, error) {
 	return n, err
 }
 
-// intact reports whether a block ends with the CRC-32C of the rest, masked as LevelDB's format has it.
+// intact reports whether a block ends with the checksum of the rest.
 func intact(block []byte) bool {
-	const mask = 0xa282ead8
 	end := len(block) - 4
-	return bits.RotateLeft32(wire.Checksum(block[:end]), 17)+mask == le.Uint32(block[end:])
+	return maskedChecksum(block[:end]) == le.Uint32(block[end:])
+}
+
+// maskedChecksum returns a CRC-32C, masked as LevelDB's formats have it.
+func maskedChecksum(data []byte) uint32 {
+	const mask = 0xa282ead8
+	return bits.RotateLeft32(wire.Checksum(data), 17) + mask
 }

@@ -7,12 +7,14 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	chunks "github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -306,4 +308,83 @@ func TestScrubberFindsWhatNobodyReads(t *testing.T) {
 	})
 	<-startScrubber(engine.db, checkingFS{r.fs}, "store", time.Millisecond, engine.backgroundError).ended
 	r.expectReplaced()
+}
+
+// rewrite changes those of the store's files that begin with the prefix.
+func rewrite(t *testing.T, fs vfs.FS, prefix string, change func([]byte)) {
+	names, err := fs.List("store")
+	for _, name := range names {
+		if strings.HasPrefix(name, prefix) {
+			f, openErr := fs.OpenReadWrite("store/"+name, vfs.WriteCategoryUnspecified)
+			if openErr != nil {
+				t.Fatal(openErr)
+			}
+			data, readErr := io.ReadAll(f)
+			change(data)
+			_, writeErr := f.WriteAt(data, 0)
+			err = errors.Join(err, readErr, writeErr, f.Close())
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Pebble takes a bad record of its manifest for a torn end, and deletes the tables that the later ones name.
+func TestBadByteInPebblesOwnFilesCostsNoRow(t *testing.T) {
+	for _, prefix := range []string{"MANIFEST", "SPARE", "OPTIONS"} {
+		for place := range 20 {
+			fs := diskWithStore(t, vfs.NewMem(), true)
+			rewrite(t, fs, prefix, func(data []byte) { data[(len(data)-1)*place/19] ^= 0xff })
+			expectRow(t, fs, "store")
+		}
+	}
+}
+
+// A store from before there were spares has only the one manifest.
+func TestStoreWhoseManifestIsLostKeepsItsTables(t *testing.T) {
+	remove := func(fs vfs.FS, prefix string) {
+		names, _ := fs.List("store")
+		for _, name := range names {
+			if strings.HasPrefix(name, prefix) && fs.Remove("store/"+name) != nil {
+				t.Fatal(name)
+			}
+		}
+	}
+	for name, harm := range map[string]func(vfs.FS){
+		"a bad byte": func(fs vfs.FS) { rewrite(t, fs, "MANIFEST", func(data []byte) { data[60] ^= 0xff }) },
+		"no marker":  func(fs vfs.FS) { remove(fs, "marker.manifest") },
+	} {
+		fs := vfs.NewMem()
+		engine := openTestEngine(t, fs, 1<<20)
+		for range 3 {
+			if putRow(t, engine); engine.Flush() != nil {
+				t.Fatal("the flush failed")
+			}
+		}
+		engine.Close()
+		remove(fs, "SPARE")
+		harm(fs)
+		engine, err := OpenPebble(fs, "store", 1<<20, slog.New(slog.DiscardHandler))
+		if err == nil {
+			engine.Close()
+		}
+		if names, _ := fs.List("store"); !errors.Is(err, ErrDamaged) || !slices.ContainsFunc(names, isTable) {
+			t.Errorf("with %s, opening gave %v and left %q", name, err, names)
+		}
+	}
+}
+
+// The manifest's format is read here as well as by Pebble, and the two must agree, also across its blocks.
+func TestLongManifestIsWhole(t *testing.T) {
+	var data bytes.Buffer
+	w, random := chunks.NewWriter(&data), rand.New(rand.NewPCG(1, 2))
+	for data.Len() < 100*chunkBlock {
+		if _, err := w.WriteRecord(make([]byte, 1+random.IntN(60)+random.IntN(2000)/1999*50_000)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := w.Close(); err != nil || wholeChunks(data.Bytes()) != data.Len() {
+		t.Errorf("%d bytes of %d are whole (%v)", wholeChunks(data.Bytes()), data.Len(), err)
+	}
 }

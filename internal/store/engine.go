@@ -97,10 +97,13 @@ func (e *pebbleEngine) open() (err error) {
 			err = fmt.Errorf("%v", failure)
 		}
 	}()
+	if err := inspect(e.fs, e.dir); err != nil {
+		return err
+	}
 	e.stuck = make(chan struct{})
 	e.failures.Store(0)
 	opts := &pebble.Options{
-		FS:                 checkingFS{watchingFS{e.fs, &e.failedWrite}},
+		FS:                 checkingFS{sparingFS{watchingFS{e.fs, &e.failedWrite}}},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		// The commit log is the write-ahead log.
 		DisableWAL: true,
