@@ -237,7 +237,7 @@ type statementCache struct {
 }
 
 // get returns the statements of the query that key names. admit, if set, sees those that are new.
-func (c *statementCache) get(parser parse.Parser, key []byte, admit func(*statement)) ([]*statement, error) {
+func (c *statementCache) get(by parse.Parser, key []byte, admit func(*statement)) ([]*statement, error) {
 	if list, ok := c.lookup(key); ok {
 		return list, nil
 	}
@@ -247,7 +247,7 @@ func (c *statementCache) get(parser parse.Parser, key []byte, admit func(*statem
 	if len(declared) > 0 {
 		source, lifted = strings.CutPrefix(source, templateMark)
 	}
-	parsed, err := parser.Parse(source)
+	parsed, err := by.Parse(source)
 	if err != nil {
 		return nil, err
 	}
