@@ -10,10 +10,10 @@ itself. So did `live.trip.*`, and an alias or a subquery called `trip` took the 
 **Cause.** A name was looked up by its table alone. Its schema only had to have some relation of that name.
 
 **Fix.** A relation knows its schema unless an alias hides it, and `relationNamed`, through which every dotted name goes, passes
-over those of other schemas. A view keeps the schema in such a name, and follows it when it changes.
+over those of other schemas. Two such tables may also stand in one `FROM`. A view gives them aliases of their own, so that they
+can be moved and renamed.
 
-**Cost.** Renaming a table that a view names where another of its name hides it is 0A000. `schema.alias.column` is 42P01, as in
-PostgreSQL.
+**Cost.** `schema.alias.column` is 42P01, as in PostgreSQL.
 
 **Repair.** A view that was made with such a name stored the wrong column: `pg_get_viewdef` shows `trip.id = trip.id`. Create it
 again. `tidewater.changes` shows what such a statement did, as far back as it reaches, and a backup has the older rows.

@@ -11,7 +11,8 @@
 **Fix.** Classes are spelled out as the locale `C.UTF-8` defines them: `builtin/regexpsyntax.go`.
 `TestClassesOfRegularExpressions` compares them with a live PostgreSQL.
 
-**Cost.** A pattern may have about 200 classes of letters, and each takes about a millisecond to compile.
+**Cost.** A pattern may have about 200 classes of letters, and each takes about a millisecond to compile. Ranges whose case is
+ignored, which could take minutes to compile, are now bounded too.
 
 **Repair.** An index, a check or a generated column whose expression has such a class was computed by the old rule. If its rows
 hold more than ASCII, drop it before the upgrade and create it again afterwards.

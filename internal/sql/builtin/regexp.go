@@ -53,7 +53,7 @@ const (
 )
 
 var errComplexRegexp = pgerr.New(pgerr.LimitExceeded, "the regular expression is too complex: the limits are %d KiB, "+
-	"about 200 classes of letters, and %d instructions, counted once for each group", maxPatternBytes>>10, maxRegexpSize)
+	"about 200 classes of letters, about 30 wide ranges whose case is ignored, and %d instructions, counted once for each group", maxPatternBytes>>10, maxRegexpSize)
 
 type compiled struct {
 	pattern, flags string

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"unicode"
+	"unicode/utf8"
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/types"
@@ -25,14 +26,23 @@ const (
 	nothing = `[^\x00-\x{10FFFF}]`
 	// maxSpelledBytes bounds a pattern in Go's syntax, where a class takes up to 6 KiB.
 	maxSpelledBytes = 1 << 20
+	// Go finds the other case of a range's characters one by one, each with foldStep of work. maxFolded bounds them.
+	foldStep, maxFolded = 64, 4 << 20
 )
 
 // spellOut returns a pattern in Go's syntax. further is the same for the rest of a text, where ^ does not match.
 func spellOut(pattern string, fold bool, spend func(int)) (whole, further string, err error) {
 	var all, rest strings.Builder
-	done := 0
+	done, folded := 0, 0
 	for _, at := range patternToken.FindAllStringIndex(pattern, -1) {
 		token := pattern[at[0]:at[1]]
+		if token[0] == '[' && fold {
+			width := widthOf(token)
+			if folded += width; folded > maxFolded {
+				return "", "", errComplexRegexp
+			}
+			spend(foldStep * width)
+		}
 		if token[0] == '[' {
 			token = spellBrackets(token, fold)
 		} else if escapedClasses[token] != "" {
@@ -52,6 +62,20 @@ func spellOut(pattern string, fold bool, spend func(int)) (whole, further string
 		done = at[1]
 	}
 	return all.String() + pattern[done:], rest.String() + pattern[done:], nil
+}
+
+// widthOf returns at least how many characters of a bracket expression's ranges may have a case. It goes by
+// whatever follows each hyphen, and takes a hexadecimal escape for the last character of all.
+func widthOf(token string) (width int) {
+	const lastCased = 0x1ffff
+	for _, rest := range strings.Split(token, "-")[1:] {
+		last, _ := utf8.DecodeRuneInString(strings.TrimPrefix(rest, `\`))
+		if strings.HasPrefix(rest, `\x`) {
+			last = lastCased
+		}
+		width += int(min(last, lastCased))
+	}
+	return width
 }
 
 // spellEscape has a hexadecimal escape take all its digits, where Go would take two.

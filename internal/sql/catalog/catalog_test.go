@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 )
 
@@ -44,5 +45,14 @@ func TestACloneSharesNothing(t *testing.T) {
 	clone.Tables[0].Grants["bob"], clone.System[StatusFunction]["bob"] = 0, 0
 	if !bytes.Equal(Encode(c), before) {
 		t.Errorf("changing the clone made the original %s", Encode(c))
+	}
+}
+
+func TestParametersOfAFunctionFromBeforeTheyHadNumbers(t *testing.T) {
+	// It was declared (OUT x, INOUT b, a, OUT y).
+	f := &Function{Args: []Param{{Name: "b"}, {Name: "a"}}, Results: []Param{{Name: "x"}, {Name: "b"}, {Name: "y"}}, Outputs: true}
+	want := []Parameter{{f.Results[0], -1, 0}, {f.Args[0], 0, 1}, {f.Args[1], 1, -1}, {f.Results[2], -1, 2}}
+	if got := f.Parameters(); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }

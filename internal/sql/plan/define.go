@@ -51,6 +51,7 @@ type definer struct {
 	names   map[*binding]nextNames
 	targets map[*pg.Node][]*pg.Node
 	members []*pg.ColumnRef
+	apart   []uint32
 }
 
 func (d *definer) edit(edit func()) { d.edits = append(d.edits, edit) }

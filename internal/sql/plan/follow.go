@@ -1,13 +1,13 @@
 package plan
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/sql/catalog"
-	"tidewater/internal/sql/fail"
 )
 
 // A stored query must go on naming the same columns when others are added, dropped or renamed. Most
@@ -92,8 +92,8 @@ func (u *Unit) followEntry(o catalog.Object, n *pg.RangeVar, visible names) {
 		} else if len(r.columns) > 0 {
 			aliases = nameNodes(d.nextNamesOf(r).aliases...)
 		}
-		if n.Alias != nil || name != r.name || len(aliases) > 0 {
-			n.Alias = &pg.Alias{Aliasname: r.name, Colnames: aliases}
+		if n.Alias != nil || name != d.nameOf(&r) || len(aliases) > 0 {
+			n.Alias = &pg.Alias{Aliasname: d.nameOf(&r), Colnames: aliases}
 		}
 		n.Schemaname, n.Relname = schema, name
 	})
@@ -153,11 +153,7 @@ func (d *definer) reference(column *expr, from *scope) func() []*pg.Node {
 	for s := from; s != nil; s = s.parent {
 		for _, r := range s.relations {
 			i := slices.IndexFunc(r.columns, func(b binding) bool { return b.value == column })
-			if i < 0 {
-				continue
-			}
-			qualifier := d.nameOf(&r, from)
-			if qualifier == nil {
+			if i < 0 || !d.canName(&r, from) {
 				continue
 			}
 			name, alone := r.columns[i].name, s.noSubqueries && len(s.relations) == 1
@@ -171,28 +167,54 @@ func (d *definer) reference(column *expr, from *scope) func() []*pg.Node {
 				if alone {
 					return nameNodes(name)
 				}
-				return nameNodes(append(qualifier, name)...)
+				return nameNodes(d.nameOf(&r), name)
 			}
 		}
 	}
 	return nil
 }
 
-// nameOf returns the dotted name of a relation, or nil if it has none. It needs its schema if a nearer one hides it.
-func (d *definer) nameOf(r *relation, from *scope) []string {
-	if nearest, _ := from.findRelation(r.name); r.name != "" && slices.Equal(nearest.columns, r.columns) {
-		return []string{r.name}
+// canName reports whether the stored text can name a relation from some scope. A table or a view that needs its
+// schema there gets an alias, which stays good whatever is later moved or renamed.
+func (d *definer) canName(r *relation, from *scope) bool {
+	if nearest, owner := from.findRelation(r.name); r.name != "" && slices.Equal(nearest.columns, r.columns) && !owner.isShared(r.name) {
+		return true
 	}
-	for now := range d.next.Objects() {
-		if r.schema == "" || r.oid == 0 || now.OID != r.oid {
-			continue
-		}
-		if now.Name != r.name {
-			fail.Unsupported("renaming %q, which a view names where another relation of that name hides it,", r.name)
-		}
-		return []string{now.In.Schema, now.Name}
+	return d.setApart(r)
+}
+
+func (d *definer) setApart(r *relation) bool {
+	if r.schema == "" || r.oid == 0 {
+		return false
 	}
-	return nil
+	if !slices.Contains(d.apart, r.oid) {
+		d.apart = append(d.apart, r.oid)
+	}
+	return true
+}
+
+// nameOf is for edits. It returns the name by which the stored text knows a relation.
+func (d *definer) nameOf(r *relation) string {
+	if r.schema != "" && slices.Contains(d.apart, r.oid) {
+		return fmt.Sprintf("%.12s_%d", r.name, r.oid) // which is short enough for a name, in any script
+	}
+	return r.name
+}
+
+// followShared sets apart the relations that have one name.
+func (u *Unit) followShared(visible names) {
+	for i := 0; u.defining() != nil && i < len(visible.relations); i++ {
+		if r := &visible.relations[i]; visible.isShared(r.name) {
+			u.defining().setApart(r)
+		}
+	}
+}
+
+// followLocked keeps up a name after FOR UPDATE OF.
+func (u *Unit) followLocked(n *pg.RangeVar, r *relation) {
+	if d := u.defining(); d != nil {
+		d.edit(func() { n.Relname = d.nameOf(r) })
+	}
 }
 
 func (u *Unit) followColumn(ref *pg.ColumnRef, column *expr, s *scope) {
@@ -220,17 +242,20 @@ func (u *Unit) followWholeRow(ref *pg.ColumnRef, name []string, s *scope) {
 	if d == nil {
 		return
 	}
-	switch r, _ := u.relationNamed(name, s); {
+	r, _ := u.relationNamed(name, s)
+	byName := d.query && d.canName(r, s)
+	switch {
 	case !d.query && r.oid != 0 && len(s.relations) == 1:
 		name = []string{d.next.TableByOID(r.oid).Name}
 	case !isStar(ref):
 		d.pin(name[0])
-	case d.nameOf(r, s) != nil:
-		name = d.nameOf(r, s)
 	}
 	// In a row constructor a star would make several members of one.
 	star := isStar(ref) || !d.query && !slices.Contains(d.members, ref)
 	d.edit(func() {
+		if byName {
+			name = []string{d.nameOf(r)}
+		}
 		if ref.Fields = nameNodes(name...); star {
 			ref.Fields = append(ref.Fields, pg.MakeAStarNode())
 		}

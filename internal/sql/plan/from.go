@@ -142,6 +142,7 @@ func (u *Unit) from(list []*pg.Node, s *scope) *joinSet {
 		set, visible := u.fromEntry(n, s)
 		all.add(set)
 		s.names = s.and(visible)
+		u.followShared(s.names)
 	}
 	return all
 }
@@ -320,6 +321,7 @@ func (u *Unit) joinExpr(n *pg.JoinExpr, s *scope) (*joinSet, names) {
 		right, rightNames = u.joinSide(n.Rarg, s, n.Jointype == pg.JoinType_JOIN_LEFT || n.Jointype == pg.JoinType_JOIN_FULL)
 	})
 	visible := leftNames.and(rightNames)
+	u.followShared(visible)
 	var on []*expr
 	s.within(visible, func() { on = u.clause(n.Quals, s, "JOIN conditions") })
 	if n.IsNatural || len(n.UsingClause) > 0 {

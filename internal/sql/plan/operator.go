@@ -54,6 +54,9 @@ func (u *Unit) operatorExpr(n *pg.A_Expr, s *scope) *expr {
 		arg := u.expr(n.Rexpr, s)
 		return u.apply(u.resolveOperator(op, types.Type{}, arg.typ, n.Location), arg)
 	}
+	if link := n.Rexpr.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK && len(n.Lexpr.GetRowExpr().GetArgs()) > 1 {
+		return u.compareWithQuery(op, u.row(n.Lexpr, s), u.subquery(link.Subselect.GetSelectStmt(), s, queryOptions{}), n.Location)
+	}
 	left, right := u.operands(n.Lexpr, n.Rexpr, s)
 	if len(left) == 1 {
 		return u.compareRows(op, left, right, n.Location)

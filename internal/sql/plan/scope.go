@@ -74,7 +74,11 @@ type names struct {
 
 func (n names) and(other names) names {
 	for _, r := range other.relations {
-		if n.relation(r.name) != nil {
+		// Relations of two schemas may have one name, as long as no alias hides where they are.
+		clashes := func(q relation) bool {
+			return q.name == r.name && (q.schema == "" || r.schema == "" || q.schema == r.schema)
+		}
+		if slices.ContainsFunc(n.relations, clashes) {
 			fail.With("42712", "table name %q specified more than once", r.name)
 		}
 	}
@@ -88,6 +92,12 @@ func (n names) relation(name string) *relation {
 		}
 	}
 	return nil
+}
+
+// isShared reports whether several relations have a name.
+func (n names) isShared(name string) bool {
+	first := slices.IndexFunc(n.relations, func(r relation) bool { return r.name == name })
+	return first >= 0 && (names{relations: n.relations[first+1:]}).relation(name) != nil
 }
 
 // namesOf names the columns that lie in the slots from first on.
@@ -198,14 +208,18 @@ func (s *scope) findRelation(name string) (*relation, *scope) {
 
 // relationNamed finds what a dotted name means. One with a schema passes over all other relations of that name.
 func (u *Unit) relationNamed(name []string, s *scope) (*relation, *scope) {
-	schema := u.schema.Qualifier(name)
-	for {
-		r, owner := s.findRelation(name[len(name)-1])
-		if r == nil || schema == "" || r.schema == u.schema.Namespace(schema).Schema {
-			return r, owner
+	schema, last := u.schema.Qualifier(name), name[len(name)-1]
+	for ; s != nil; s = s.parent {
+		if schema == "" && s.isShared(last) {
+			fail.With("42P09", "table reference %q is ambiguous", last)
 		}
-		s = owner.parent
+		for i := range s.relations {
+			if r := &s.relations[i]; r.name == last && (schema == "" || r.schema == u.schema.Namespace(schema).Schema) {
+				return r, s
+			}
+		}
 	}
+	return nil, nil
 }
 
 // starred returns the name before a star.

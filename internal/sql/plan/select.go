@@ -450,10 +450,13 @@ func (u *Unit) resolveLocking(stmt *pg.SelectStmt, b *block) {
 			switch r := b.scope.relation(name); {
 			case r == nil:
 				fail.With("42P01", "relation %q in FOR UPDATE clause not found in FROM clause", name)
+			case b.scope.isShared(name):
+				fail.With("42P09", "table reference %q is ambiguous", name)
 			case r.oid == 0:
 				fail.Unsupported("FOR UPDATE OF %q, which is no table or view,", name)
 			default:
 				named = named.union(r.slots)
+				u.followLocked(of.GetRangeVar(), r)
 			}
 		}
 		for _, it := range b.from.items {

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -119,6 +120,20 @@ func (u *Unit) onlyRow(q *query) []*expr {
 		row = append(row, q.opaqueExpr(q.columns[i].Type, slotExpr(variable, first+i, q.columns[i].Type).eval))
 	}
 	return row
+}
+
+// compareWithQuery compiles a comparison of a row with a query's only row.
+func (u *Unit) compareWithQuery(op string, left []*expr, q *query, location int32) *expr {
+	requireSameLength(left, q.outputs())
+	right := u.onlyRow(q)
+	args := append(slices.Clone(left), right[0])
+	first, run := u.hold(right[0])
+	right[0] = first
+	test := u.repeating(func() *expr { return u.compareRows(op, left, right, location) }, left)
+	return compose("row "+op, test.typ, func(f *exec.Frame) types.Value {
+		run(f)
+		return test.eval(f)
+	}, args...)
 }
 
 // inSet compiles left IN (a query that reads no outer row).
