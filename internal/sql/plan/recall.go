@@ -50,7 +50,7 @@ func (u *Unit) recallCall(n *pg.FuncCall, s *scope) {
 	c, argNames := u.callOf(n, &trial)
 	r, positions := d.history.choose(all, c, argNames)
 	switch {
-	case bare && (r == nil || prefersBuiltin(c, r, positions)):
+	case bare && (r == nil || prefersBuiltin(c, r, positions)), d.history.displaced(c, r):
 		n.Funcname = []*pg.Node{pg.MakeStrNode(catalog.CatalogSchema), pg.MakeStrNode(name)}
 	case r != nil:
 		n.Funcname = taggedName(r.Def, schema, name)
@@ -69,6 +69,15 @@ func (h *History) choose(all []*Routine, c *call, argNames []string) (*Routine, 
 		}
 	}
 	return nil, nil
+}
+
+// displaced reports whether a rename has written a later function into a view, in the place of a built-in one.
+func (h *History) displaced(c *call, r *Routine) bool {
+	if h.View == nil || r == nil || h.Existed(r.Def) {
+		return false
+	}
+	_, err := builtin.Function(c.name, typesOf(c.args))
+	return err == nil
 }
 
 // laterBuiltins names the built-in functions that releases with one schema did not have.
