@@ -27,16 +27,16 @@ func testHandlerCatchesALockTimeout(t *testing.T, l *lab.Lab) {
 
 func testCursorSkipsLockedRows(t *testing.T, l *lab.Lab) {
 	holder, c := connect(t, l, "east"), connect(t, l, "west")
-	c.must(`CREATE TABLE chores (id int PRIMARY KEY, done bool); INSERT INTO chores SELECT g, false FROM generate_series(1, 4) g;
-		CREATE FUNCTION do_chore() RETURNS int LANGUAGE sql AS
-			'UPDATE chores SET done = true WHERE id = (SELECT id FROM chores WHERE NOT done ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id'`)
-	holder.must("BEGIN; SELECT FROM chores WHERE id = 2 FOR UPDATE")
-	c.must("BEGIN; DECLARE k CURSOR FOR SELECT do_chore() FROM generate_series(1, 3)")
+	c.must(`CREATE TABLE errands (id int PRIMARY KEY, done bool); INSERT INTO errands SELECT g, false FROM generate_series(1, 4) g;
+		CREATE FUNCTION do_errand() RETURNS int LANGUAGE sql AS
+			'UPDATE errands SET done = true WHERE id = (SELECT id FROM errands WHERE NOT done ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id'`)
+	holder.must("BEGIN; SELECT FROM errands WHERE id = 2 FOR UPDATE")
+	c.must("BEGIN; DECLARE k CURSOR FOR SELECT do_errand() FROM generate_series(1, 3)")
 	c.expect("1", "FETCH k")
 	c.expect("3", "FETCH k")
 	c.must("COMMIT")
 	holder.must("ROLLBACK")
-	c.expect("1\n3", "SELECT id FROM chores WHERE done ORDER BY id")
+	c.expect("1\n3", "SELECT id FROM errands WHERE done ORDER BY id")
 }
 
 // What a deferred trigger reads under its lock must include what the lock's last holder committed.
