@@ -2,13 +2,14 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestScripts/bindings.txt` in `internal/sql/sqltest`
+- **Test:** `TestScripts/bindings.txt` and `TestStoredQueriesShowIntervalsInTheSessionsStyle` in `internal/sql/sqltest`
 
 **How it showed.** `RETURN (SELECT percent FROM rate)` gave another schema's rate.
 
 **Cause.** Such a body was stored bare, like one in quotes.
 
 **Fix.** It is stored as a view's query is. It follows renames, keeps what it names from being dropped, and is dumped as `RETURN`.
+Both go by the session's `IntervalStyle`, which a view used to ignore.
 
 **Cost.** None.
 

@@ -12,7 +12,7 @@ with an alias, a shadowed outer column, `ROW(t.*)`, `(t).*` and the name of a wh
 **Fix.** `NATURAL` is stored as `USING`, an output's name as its column or position, and all stars are spelt out. Names that cannot be qualified are pinned: when
 columns are added, dropped or renamed, the query gets a list of aliases by which they keep their meaning (plan/follow.go).
 
-**Cost.** A change of a table's columns compiles the views that read it.
+**Cost.** A change of a table's columns compiles the views that read it. It gets 0A000 if a view would need an alias in a row that it uses as one value.
 
 **Repair.** A `NATURAL` join or a `GROUP BY` of an earlier release is put right by the columns that its view had recorded. A list of aliases that a `DROP COLUMN`
 has already shifted is not: create that view again.

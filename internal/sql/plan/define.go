@@ -51,7 +51,9 @@ type definer struct {
 	names   map[*binding]nextNames
 	targets map[*pg.Node][]*pg.Node
 	members []*pg.ColumnRef
-	apart   []uint32
+	// wholeRows has the OIDs of the relations whose rows are used as values, which would show their aliases.
+	wholeRows []uint32
+	apart     []uint32
 }
 
 func (d *definer) edit(edit func()) { d.edits = append(d.edits, edit) }

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
 )
 
 // A stored query must go on naming the same columns when others are added, dropped or renamed. Most
@@ -48,9 +49,16 @@ type nextNames struct {
 
 // nextNamesOf may be used only by edits, when all that is pinned is known.
 func (d *definer) nextNamesOf(r relation) nextNames {
-	if known, ok := d.names[&r.columns[0]]; ok {
-		return known
+	if len(r.columns) == 0 {
+		return d.chooseNames(r)
 	}
+	if _, known := d.names[&r.columns[0]]; !known {
+		d.names[&r.columns[0]] = d.chooseNames(r)
+	}
+	return d.names[&r.columns[0]]
+}
+
+func (d *definer) chooseNames(r relation) nextNames {
 	present, next := d.present.ColumnsOf(r.oid), d.next.ColumnsOf(r.oid)
 	var n nextNames
 	for _, b := range r.columns {
@@ -70,15 +78,18 @@ func (d *definer) nextNamesOf(r relation) nextNames {
 		default:
 			n.byPresent[former] = name
 		}
-		if n.aliases = append(n.aliases, name); name != column.Name || 0 <= former && former < r.renamed {
+		written := 0 <= former && former < r.renamed
+		if n.aliases = append(n.aliases, name); name != column.Name || written {
 			listed = i + 1
+		}
+		if name != column.Name && !written && slices.Contains(d.wholeRows, r.oid) {
+			fail.Unsupported("a column %q that a view or a function would have to know by another name, while it uses the whole row,", column.Name)
 		}
 	}
 	if r.renamed > len(present) { // The last is that of WITH ORDINALITY.
 		n.aliases, listed = append(n.aliases, n.byPresent[len(present)]), len(next)+1
 	}
 	n.aliases = n.aliases[:listed]
-	d.names[&r.columns[0]] = n
 	return n
 }
 
@@ -86,10 +97,8 @@ func (d *definer) nextNamesOf(r relation) nextNames {
 func (u *Unit) followEntry(o catalog.Object, n *pg.RangeVar, visible names) {
 	d, r := u.defining(), visible.relations[0]
 	u.follow(o, func(schema, name string) {
-		var aliases []*pg.Node
-		if r.oid == 0 {
-			aliases = n.Alias.GetColnames()
-		} else if len(r.columns) > 0 {
+		aliases := n.Alias.GetColnames()
+		if r.oid != 0 {
 			aliases = nameNodes(d.nextNamesOf(r).aliases...)
 		}
 		if n.Alias != nil || name != d.nameOf(&r) || len(aliases) > 0 {

@@ -128,6 +128,9 @@ func (u *Unit) wholeValue(name []string, s *scope) *expr {
 	if row == nil {
 		return nil
 	}
+	if r, _ := u.relationNamed(name, s); r != nil && u.defining() != nil {
+		u.definer.wholeRows = append(u.definer.wholeRows, r.oid)
+	}
 	if r, owner := u.relationNamed(name, s); r != nil && r.witness != nil {
 		return u.rowValue(row, u.use(r.witness, s, owner))
 	} else if r != nil {

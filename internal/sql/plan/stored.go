@@ -16,9 +16,9 @@ const defaultClause = "DEFAULT expressions"
 // stored runs compile in the scope of an expression from the catalog, which sees one row of t in
 // the slots from row on, or none if t is nil, and nothing of the statement.
 func (u *Unit) stored(t *exec.Table, row int, clause string, compile func(s *scope)) {
-	source, variables := u.source, u.Variables
-	u.source, u.Variables = nil, nil
-	defer func() { u.source, u.Variables = source, variables }()
+	source, variables, within := u.source, u.Variables, u.inStoredExpr
+	u.source, u.Variables, u.inStoredExpr = nil, nil, true
+	defer func() { u.source, u.Variables, u.inStoredExpr = source, variables, within }()
 	s := &scope{clause: clause, noSubqueries: true}
 	if t != nil {
 		s.names = namesOf(t.Name, nil, columnsOf(t), row).in(t.Schema, nil)

@@ -37,6 +37,8 @@ type Unit struct {
 	schema  *Schema
 	naming  naming
 	definer *definer
+	// inStoredExpr is set within a default, a check, an index or the like, but not within a view or a body.
+	inStoredExpr bool
 	// cascading is set for a foreign key's action, whose reactions join those of the statement that caused it.
 	cascading bool
 	// author is the session whose text is being qualified.

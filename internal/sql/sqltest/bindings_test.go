@@ -96,6 +96,22 @@ func TestTableDoesNotDisplaceABuiltinType(t *testing.T) {
 	c.gives("CREATE TABLE text (a int, b int); CREATE FUNCTION f() RETURNS text RETURN 'a'::text; SELECT f()", "| a |")
 }
 
+func TestStoredQueriesShowIntervalsInTheSessionsStyle(t *testing.T) {
+	c := newServer(t).connect("tidewater", "tidewater")
+	c.must(`CREATE TABLE t (i interval); CREATE INDEX ON t ((i::text)); INSERT INTO t VALUES ('1 day')`,
+		"CREATE FUNCTION f(i interval) RETURNS text RETURN i::text; CREATE VIEW v AS SELECT i::text, f(i) FROM t WHERE i::text = 'P1D'", "SET intervalstyle = iso_8601")
+	c.gives("TABLE v", "| P1D | P1D |")
+}
+
+func TestAliasesKeepAViewsMeaningOrTheChangeIsRefused(t *testing.T) {
+	c := newServer(t).connect("tidewater", "tidewater")
+	c.must(`CREATE TABLE l (a int); CREATE TABLE r (a int); CREATE TABLE empty (); INSERT INTO l VALUES (1); INSERT INTO empty DEFAULT VALUES;
+		CREATE VIEW crossed AS SELECT a FROM (l CROSS JOIN empty) j; CREATE VIEW whole AS SELECT to_jsonb(l) FROM l JOIN r USING (a)`)
+	c.gives("ALTER TABLE empty ADD a int; TABLE crossed", "| 1 |")
+	c.must("ALTER TABLE r RENAME a TO b")
+	c.gives("ALTER TABLE l RENAME a TO b", "ERROR 0A000") // The JSON would have the alias.
+}
+
 func TestOneRolesBrokenDefinitionDisturbsNoOther(t *testing.T) {
 	const made = "CREATE FUNCTION pg_temp.f(n int, m int DEFAULT 0) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1';" +
 		"CREATE TEMP TABLE accounts (k int CHECK (pg_temp.f(k) > 0), g int DEFAULT pg_temp.f(1)); CREATE INDEX ON accounts (pg_temp.f(k))"
