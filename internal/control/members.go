@@ -143,18 +143,12 @@ func DrainAwaits(view *cluster.View, member *cluster.Member) string {
 		status := view.Peer(id).Status
 		return slices.Contains(heirs, id) && status.Revision == epoch.Revision && status.History == cluster.HistoryWhole
 	}
+	if !handedOn(epoch, member.ID, hasHistory) {
+		return fmt.Sprintf("the rest of %s has yet to fetch the history of changes that it holds", member.Site)
+	}
 	var lastHeld clock.Timestamp
 	for _, past := range append(slices.Clip(epoch.Past), epoch.Current()) {
-		for log, holders := range past.Holders {
-			if !slices.Contains(holders, member.ID) {
-				continue
-			}
-			if past.Cut == cluster.Never {
-				holders = epoch.Logs[log].Nodes() // A former voter has only the beginning.
-			}
-			if !slices.ContainsFunc(holders, hasHistory) {
-				return fmt.Sprintf("the rest of %s has yet to fetch the history of changes that it holds", member.Site)
-			}
+		if slices.Contains(slices.Concat(past.Holders...), member.ID) {
 			lastHeld = past.Cut
 		}
 	}
@@ -163,6 +157,31 @@ func DrainAwaits(view *cluster.View, member *cluster.Member) string {
 		return "stores in two sites have yet to flush the commits of its logs"
 	}
 	return ""
+}
+
+// SiteLacksHistory reports whether a node is fetching logs, of which no other holder in its site may have all.
+func SiteLacksHistory(view *cluster.View, id cluster.NodeID) bool {
+	lacks := func(peer *cluster.Peer) bool { return peer.Status.History == cluster.HistoryLacking }
+	node := view.Peer(id)
+	return lacks(node) && !handedOn(view.Epoch, id, func(other cluster.NodeID) bool {
+		peer := view.Peer(other)
+		return peer.Alive && peer.Site == node.Site && !lacks(peer)
+	})
+}
+
+// handedOn reports whether each log that a node holds has a holder of which has is true.
+func handedOn(epoch *cluster.Epoch, id cluster.NodeID, has func(cluster.NodeID) bool) bool {
+	for _, past := range epoch.Past {
+		for _, holders := range past.Holders {
+			if slices.Contains(holders, id) && !slices.ContainsFunc(holders, has) {
+				return false
+			}
+		}
+	}
+	// Of a log that is still written, a former voter has only the beginning.
+	return !slices.ContainsFunc(epoch.Logs, func(l cluster.Log) bool {
+		return slices.Contains(l.Holders, id) && !slices.ContainsFunc(l.Nodes(), has)
+	})
 }
 
 // handOnHistory gives each ended log that a leaving member holds another holder in that site, unless it has one. It

@@ -87,7 +87,7 @@ type Node struct {
 	Stores          string `json:"stores"`
 	BucketsAssigned int    `json:"buckets_assigned"`
 	BucketsOnDisk   int    `json:"buckets_on_disk"`
-	// LacksHistory says that it has yet to fetch some of the logs that it holds for the change feed.
+	// LacksHistory says that it has yet to fetch some of the logs that it holds for the change feed, and that its site may have no other copy.
 	LacksHistory bool `json:"lacks_history"`
 	// ClockOffset is how far its clock is ahead of the median of those within reach.
 	ClockOffset Millis `json:"clock_offset_ms"`
@@ -238,7 +238,7 @@ func describeNode(view *cluster.View, member *cluster.Member, middle time.Durati
 	if !peer.Status.Ready {
 		onDisk = peer.Status.Store.DurableThrough(view.Epoch.Checkpoint) // Its disk may be empty or old.
 	}
-	n.BucketsOnDisk, n.LacksHistory = member.Stores.Intersect(onDisk).Len(), peer.Status.History == cluster.HistoryLacking
+	n.BucketsOnDisk, n.LacksHistory = member.Stores.Intersect(onDisk).Len(), control.SiteLacksHistory(view, member.ID)
 	n.ClockOffset, n.FrontierLag = millis(peer.Offset-middle), millis(f.Lag)
 	n.Traffic = Traffic{f.Commits, f.Refused, millis(f.Median), millis(f.P99), f.Connections}
 	return n

@@ -10,7 +10,7 @@
 away for a moment, and fetched no more than three quarters of the retention, oldest first, which left the newest part of a long gap missing.
 
 **Fix.** A revision gives each log of a leaving node another holder in its site. A holder asks until every other within reach has answered that it has no more, up to the whole retention, asks again
-whoever comes back, and says in its status whether it is done. A drain waits for that, and so does "healthy".
+whoever comes back, and says in its status whether it is done. A drain waits for that, and so does "healthy" unless another holder in the site has all.
 
 **Cost.** A drain, and the return to healthy after a node was away, last until the history has been fetched at up to 5 MB a second: 3.5 minutes or more for a full 1 GiB. Protocol: a holder answers when it has nothing.
 
