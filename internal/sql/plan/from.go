@@ -375,7 +375,9 @@ func (u *Unit) using(n *pg.JoinExpr, left, right []binding, s *scope) (columns [
 			fail.With("42703", "column %q specified in USING clause does not exist in both tables", name)
 		}
 		merged := u.unify("JOIN/USING", []*expr{u.use(a, s, s), u.use(b, s, s)})
-		if n.Jointype == pg.JoinType_JOIN_RIGHT {
+		// An inner join shows the side that needs no cast, as PostgreSQL does.
+		rightFits := n.Jointype == pg.JoinType_JOIN_INNER && a.typ != merged[0].typ && b.typ == merged[1].typ
+		if n.Jointype == pg.JoinType_JOIN_RIGHT || rightFits {
 			slices.Reverse(merged)
 		} else if n.Jointype == pg.JoinType_JOIN_FULL {
 			merged[0] = coalesceOf(slices.Clone(merged))

@@ -243,6 +243,9 @@ func (u *Unit) target(target *pg.ResTarget, i int, s *scope, opts queryOptions) 
 func columnName(node *pg.Node) (name string, firm bool) {
 	switch n := node.GetNode().(type) {
 	case *pg.Node_ColumnRef:
+		if fields := n.ColumnRef.Fields; isStar(n.ColumnRef) && len(fields) > 1 {
+			return lastName(fields[:len(fields)-1]), true
+		}
 		return lastName(n.ColumnRef.Fields), true
 	case *pg.Node_FuncCall:
 		return lastName(n.FuncCall.Funcname), true

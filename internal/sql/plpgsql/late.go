@@ -284,7 +284,15 @@ func storeLate(f *exec.Frame, unit *plan.Unit, targets []*variable, fields []typ
 		f.Slots[v.slot] = fail.Must(types.NewRow(fields, row))
 		return
 	case v.record:
-		targets, f.Slots[v.slot] = v.fields, types.NewInt(0)
+		values := make([]types.Value, len(v.fields)) // All are converted before any is set.
+		for i := range min(len(values), len(row)) {
+			values[i] = convert(f, unit, row[i], fields[i].Type, v.fields[i].typ, builtin.PLAssignment)
+		}
+		for i, field := range v.fields {
+			field.set(f, values[i])
+		}
+		f.Slots[v.slot] = types.NewInt(0)
+		return
 	}
 	for i, v := range targets {
 		value, t := types.Null, v.typ

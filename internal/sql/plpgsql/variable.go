@@ -321,6 +321,8 @@ type storer struct {
 	// record and shape are set if the targets are the fields of a RECORD.
 	record *variable
 	shape  types.Value
+	// scratch is the first of the slots in which a record's new fields wait until all have been converted.
+	scratch int
 }
 
 func (c *compiler) storer(s *plan.Statement, targets []*variable) *storer {
@@ -330,6 +332,7 @@ func (c *compiler) storer(s *plan.Statement, targets []*variable) *storer {
 			c.reshape(v, s.Columns)
 		}
 		st.targets, st.record, st.shape = v.fields, v, types.NewInt(int64(v.shape))
+		st.scratch = c.unit.NewSlots(len(v.fields))
 	}
 	for i, v := range st.targets {
 		value := func(*exec.Frame) types.Value { return types.Null }
@@ -343,14 +346,23 @@ func (c *compiler) storer(s *plan.Statement, targets []*variable) *storer {
 
 // store sets the variables, to NULL if there is no row.
 func (st *storer) store(f *exec.Frame, row bool) {
-	for i, v := range st.targets {
+	value := func(i int) types.Value {
 		if row {
-			v.set(f, st.values[i](f))
-		} else {
-			v.set(f, types.Null)
+			return st.values[i](f)
 		}
+		return types.Null
 	}
-	if st.record != nil {
-		f.Slots[st.record.slot] = st.shape
+	if st.record == nil {
+		for i, v := range st.targets {
+			v.set(f, value(i))
+		}
+		return
 	}
+	for i := range st.targets {
+		f.Slots[st.scratch+i] = value(i)
+	}
+	for i, v := range st.targets {
+		v.set(f, f.Slots[st.scratch+i])
+	}
+	f.Slots[st.record.slot] = st.shape
 }
