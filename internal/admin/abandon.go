@@ -71,6 +71,9 @@ func (c *Client) Abandon(ctx context.Context, targets []string, sure bool, out i
 			return errors.New("the cluster has taken up an earlier decision, under which those nodes were enough to commit; " +
 				"run the command again to see what could be lost")
 		}
+		if slices.ContainsFunc(nodes, func(id cluster.NodeID) bool { return report.Member(id) == nil }) {
+			return fmt.Errorf("%s does not know all of %s as members; give the URL of another node", report.Node, join(nodes))
+		}
 		marked := !slices.ContainsFunc(nodes, func(id cluster.NodeID) bool { return report.Member(id).State != status.Abandoned })
 		if marked && report.Health != status.Unavailable {
 			fmt.Fprintf(out, "\nThe cluster commits without %s.\n", join(nodes))

@@ -76,10 +76,15 @@ func draining(n *status.Node) string {
 func (c *Client) change(ctx context.Context, req request, progress io.Writer, step func(*status.Node) (text string, done bool)) error {
 	body, _ := json.Marshal(req) // A request is plain data.
 	name, said := cluster.NodeID(req.Node.Name), ""
+	var report *status.Report
 	for {
-		report, err := c.Status(ctx)
+		latest, err := c.Status(ctx)
 		if err != nil {
 			return err
+		}
+		// A node that has lost its disk, or another behind the same address, may never have heard of the member.
+		if report == nil || latest.Revision >= report.Revision {
+			report = latest
 		}
 		if said == "" && req.Change != control.Add && report.Member(name) == nil {
 			return fmt.Errorf("the cluster has no member %s; `tidewater status` lists them", name)
