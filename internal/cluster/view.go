@@ -132,7 +132,7 @@ type Link struct {
 	RTT time.Duration
 	// Delivery is about the other direction: what the node sends.
 	Delivery
-	// Detour says that it sends through a third site, since the link is Lossy.
+	// Detour says that it sends through a third site, since the link is Lossy, or far slower than that way.
 	Detour bool
 }
 

@@ -26,6 +26,8 @@ const (
 	maxHeld = time.Second
 	// A ping that took longer sat out a cut. It would make the peer's clock seem seconds off.
 	maxTrip = 8 * time.Second
+	// Messages go through the third site if that saves detourGain. Less is not worth its bandwidth, or the reordering at each change.
+	detourGain = 100 * time.Millisecond
 	// farRoundTrip is more than any healthy link takes.
 	farRoundTrip = time.Second
 )
@@ -47,6 +49,8 @@ type peer struct {
 	clock        clock.Remote
 	// rtt is the last round trip measured over the direct link.
 	rtt time.Duration
+	// latest are the last two. They show that a link has become slow seconds before rtt, which is the least of many, does.
+	latest [2]time.Duration
 
 	alive bool
 	since time.Duration
@@ -82,6 +86,7 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 		p.direct, p.echo, p.echoAt = now, m.mono, now
 		if rtt := now - m.echo - m.held; m.echoBoot == c.board.Self.Boot && m.held < maxHeld && rtt < maxTrip {
 			p.clock.Add(now, max(rtt, time.Microsecond), m.mono)
+			p.latest = [2]time.Duration{rtt, p.latest[0]}
 		}
 	}
 	if m.status.Revision < c.epoch.Revision && c.mayTell(from.Node, m.status) && p.announced.Due(now, 3*pingEvery+2*min(p.rtt, farRoundTrip)) {
@@ -167,8 +172,8 @@ func (c *Control) links(now time.Duration) []cluster.Link {
 			if estimate, ok := p.clock.Estimate(now); ok {
 				p.rtt, link.RTT = estimate.RTT, estimate.RTT
 			}
-			if link.Lossy {
-				via, _ := c.relay(id, now)
+			if link.Direct || link.Lossy {
+				via, _ := c.detour(id, now)
 				link.Detour = via != ""
 			}
 			links = append(links, link)
@@ -195,8 +200,10 @@ func (c *Control) describe(now time.Duration) []cluster.Peer {
 			Process: cluster.Process{Node: member.ID, Boot: p.boot}, Site: member.Site, Second: member.Second,
 			Quiet: !p.heardWithin(quietAfter, now), RTT: p.rtt, Status: p.last.status,
 		}
-		if _, direct := p.hears(self, now); !direct || c.delivery(member.ID).Lossy {
-			described.Via, described.RTT = c.relay(member.ID, now)
+		if _, direct := p.hears(self, now); direct {
+			described.Via, described.RTT = c.detour(member.ID, now)
+		} else {
+			described.Via, described.RTT = c.relay(member.ID, c.delivery(member.ID).Lossy, now)
 		}
 		if offset, _, ok := c.wallOffset(p, now); ok {
 			described.Offset = offset
@@ -226,14 +233,30 @@ func (c *Control) describe(now time.Duration) []cluster.Peer {
 	return peers
 }
 
+// detour is relay for a peer that the direct link reaches. It returns a relay only if that link is lossy, or far slower.
+func (c *Control) detour(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
+	p, lossy := c.peer(to), c.delivery(to).Lossy
+	direct := p.rtt
+	if latest := min(p.latest[0], p.latest[1]); latest > direct+4*detourGain {
+		direct = latest // No queue that pings meet is so long.
+	}
+	if lossy || direct > detourGain {
+		if via, rtt := c.relay(to, true, now); lossy || rtt < direct-detourGain {
+			return via, rtt
+		}
+	}
+	return "", p.rtt
+}
+
 // relay returns the best node through which to reach one that does not hear us well, and the round
-// trip by that way. If there is none, it returns the direct link's.
-func (c *Control) relay(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
+// trip by that way. If there is none, it returns the direct link's. aroundLink says that the trouble
+// is the link between the two sites.
+func (c *Control) relay(to cluster.NodeID, aroundLink bool, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
 	target := c.peer(to)
 	for i := range c.epoch.Members {
 		id := c.epoch.Members[i].ID
 		p := c.peers[id]
-		if p == nil || id == to || c.delivery(to).Lossy && !c.avoidsLoss(id, to) {
+		if p == nil || id == to || aroundLink && !c.avoidsLink(id, to) {
 			continue
 		}
 		_, first := p.hears(c.board.Self.Node, now)
@@ -252,8 +275,8 @@ func (c *Control) relay(to cluster.NodeID, now time.Duration) (via cluster.NodeI
 	return via, rtt
 }
 
-// avoidsLoss reports whether a relay leads around a lossy link. One at either end's site would use that same link.
-func (c *Control) avoidsLoss(via, to cluster.NodeID) bool {
+// avoidsLink reports whether a relay leads around a bad link. One at either end's site would use that same link.
+func (c *Control) avoidsLink(via, to cluster.NodeID) bool {
 	site := c.epoch.SiteOf(via)
 	if site == c.epoch.SiteOf(c.board.Self.Node) || site == c.epoch.SiteOf(to) {
 		return false

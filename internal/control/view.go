@@ -29,7 +29,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), LogDamaged: c.board.LogDamaged.Load(), Shipping: c.board.Shipping.Load(),
 		Secured: clock.Timestamp(c.board.Secured.Load()),
-		Load:    *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: *c.board.Accuses.Load(), Pins: *c.board.Pins.Load(),
+		Load:    *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: c.accuses(now), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(),
 		Wants: cluster.Placement{Spread: c.settings.Placement == "spread", Adjudicators: c.settings.Adjudicators, SecondCopies: c.settings.SecondCopies},
 	}
@@ -70,7 +70,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	return view
 }
 
-// findSluggish marks the nodes that two of their neighbours have accused for sluggishAfter. No threshold
+// findSluggish marks the nodes that two of their neighbours, or their only one, have accused for sluggishAfter. No threshold
 // could tell a slow machine from a busy cluster, but its neighbours have the same load.
 func (c *Control) findSluggish(view *cluster.View, now time.Duration) {
 	for i := range view.Peers {
@@ -81,7 +81,7 @@ func (c *Control) findSluggish(view *cluster.View, now time.Duration) {
 			}
 		}
 		p := c.peer(suspect.Node)
-		if accusers >= 2 {
+		if accusers >= 2 || accusers == 1 && c.partner(suspect.Node) != "" {
 			p.accusedSince, p.clearSince = cmp.Or(p.accusedSince, now), 0
 			p.sluggish = p.sluggish || now >= p.accusedSince+sluggishAfter
 		} else {

@@ -92,3 +92,31 @@ func TestSpreadAdjudicatorsLeaveASlowSite(t *testing.T) {
 		s.endFaults()
 	}, spread, coarse)
 }
+
+// Under spread every commit needs every link, and a request may cross one several times.
+func TestSlowLinkIsGoneAround(t *testing.T) {
+	script(t, func(s *stage) {
+		defer s.hinderBoth(hindrance{from: s.site(0), to: s.site(1), delay: 600 * ms})()
+		via := func() cluster.NodeID { return s.east.process.board.View.Load().Peer(s.central.id).Via }
+		s.runFor(4 * time.Second)
+		s.expect(via() == s.west.id, "east reaches central through west")
+		op := s.commit(s.east, credit(s.card(s.central, 0)))
+		s.expect(op.ended-op.began < time.Second, "%v does not wait for the link", op)
+	}, spread, coarse)
+}
+
+// No third node can say which of the two is slow.
+func TestSlowNodeOfTwoLosesItsRoles(t *testing.T) {
+	script(t, func(s *stage) {
+		adjudicates := func(m *machine) bool {
+			return slices.ContainsFunc(s.record.epoch().Logs, func(l cluster.Log) bool { return l.Adjudicator().Node == m.id })
+		}
+		slow, partner := s.site(1)[1], s.site(1)[0]
+		s.within(10*time.Second, "both adjudicate", func() bool { return adjudicates(slow) && adjudicates(partner) })
+		s.runFor(6 * time.Second)
+		s.delayLinks(200*ms, only(slow))
+		s.within(3*time.Second, "it gives up its ranges", func() bool { return !adjudicates(slow) })
+		s.expect(adjudicates(partner), "its partner does not")
+		s.endFaults()
+	}, twoNodes, spread, coarse)
+}

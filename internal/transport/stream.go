@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/actor"
@@ -67,6 +68,9 @@ type Stream struct {
 	progressed time.Duration
 
 	expected uint64
+	// early has packets from beyond that, by their numbers, and earlyBytes is their size.
+	early      map[uint64]piece
+	earlyBytes int
 	// begun is the data of the packets so far that had More.
 	begun []byte
 	// ackDue is when an acknowledgement must leave by itself, or 0 if none is owed.
@@ -77,6 +81,9 @@ type piece struct {
 	data []byte
 	more bool
 }
+
+// maxEarlyBytes is about a second of a busy gateway's requests.
+const maxEarlyBytes = 4 << 20
 
 // maxPiece keeps a packet within a frame, however much was written between two flushes. Tests lower it.
 var maxPiece = maxFrame / 4
@@ -97,7 +104,7 @@ func (s *Stream) Stalled(now time.Duration) time.Duration {
 	return now - s.progressed
 }
 
-// Receive returns the packet's data if it is next in order and completes what was flushed, and otherwise nil.
+// Receive returns the data that the packet completes, which is whole flushes in order, or nil.
 func (s *Stream) Receive(p *Packet) []byte {
 	if n := p.Ack - s.acked; p.Ack > s.acked && n <= uint64(len(s.unacked)) {
 		clear(s.unacked[:n])
@@ -112,17 +119,41 @@ func (s *Stream) Receive(p *Packet) []byte {
 		s.ackDue = s.env.Now() + ackDelay
 	}
 	if p.Seq != s.expected {
+		s.keepEarly(p)
 		return nil
 	}
-	s.expected++
-	if s.begun == nil && !p.More {
-		return p.Data
+	data := s.take(piece{slices.Clip(p.Data), p.More})
+	for next, kept := s.early[s.expected]; kept; next, kept = s.early[s.expected] {
+		delete(s.early, s.expected)
+		s.earlyBytes -= len(next.data)
+		data = append(data, s.take(next)...)
 	}
-	data := append(s.begun, p.Data...)
-	if s.begun = nil; p.More {
+	return data
+}
+
+// take accepts the next piece, and returns what that completes.
+func (s *Stream) take(p piece) []byte {
+	s.expected++
+	if s.begun == nil && !p.more {
+		return p.data
+	}
+	data := append(s.begun, p.data...)
+	if s.begun = nil; p.more {
 		s.begun, data = data, nil
 	}
 	return data
+}
+
+// keepEarly keeps a packet that has overtaken others. All do for a while when a quicker route is found, and
+// to wait for their second copies would cost two round trips of the slower one.
+func (s *Stream) keepEarly(p *Packet) {
+	if _, kept := s.early[p.Seq]; kept || p.Seq < s.expected || s.earlyBytes+len(p.Data) > maxEarlyBytes {
+		return
+	}
+	if s.early == nil {
+		s.early = map[uint64]piece{}
+	}
+	s.early[p.Seq], s.earlyBytes = piece{slices.Clone(p.Data), p.More}, s.earlyBytes+len(p.Data)
 }
 
 // Flush sends what is written, and whatever else is due.

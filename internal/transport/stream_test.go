@@ -54,6 +54,22 @@ func TestStreamDeliversOnceAndInOrder(t *testing.T) {
 	}
 }
 
+func TestStreamNeedsNoSecondCopyOfWhatCameEarly(t *testing.T) {
+	env := actortest.NewEnv(t)
+	sender, receiver := NewStream(env, 1, actor.Gateway, ends[1], actor.Gateway), NewStream(env, 1, actor.Gateway, ends[0], actor.Gateway)
+	for _, text := range []string{"a", "b", "c"} {
+		sender.Out = wire.Encoder([]byte(text))
+		sender.Flush(bothRun, env.Time)
+	}
+	var read []byte
+	for _, p := range slices.Backward(env.Take()) {
+		read = append(read, receiver.Receive(p.(*Packet))...)
+	}
+	if string(read) != "abc" {
+		t.Errorf("read %q", read)
+	}
+}
+
 func TestStreamCutsWhatIsTooLargeForAFrame(t *testing.T) {
 	defer func(was int) { maxPiece = was }(maxPiece)
 	maxPiece = 4
