@@ -230,11 +230,16 @@ func (c *Control) stalled(view *cluster.View, now time.Duration) bool {
 			c.highest, c.moved = frontier, now
 		}
 	}
-	quick := func(voter cluster.Process) bool { return view.Running(voter) && isQuick(view.Peer(voter.Node)) }
-	if slices.ContainsFunc(c.epoch.Logs, func(l cluster.Log) bool { return !c.epoch.Quorum(l.Voters).Commits(quick) }) {
+	if c.commitsAreSlow(view) {
 		return now > c.moved+slowStallLimit
 	}
 	return now > c.moved+stallLimit
+}
+
+// commitsAreSlow reports whether the quick voters of some log are not enough to make an entry durable.
+func (c *Control) commitsAreSlow(view *cluster.View) bool {
+	quick := func(voter cluster.Process) bool { return view.Running(voter) && isQuick(view.Peer(voter.Node)) }
+	return slices.ContainsFunc(c.epoch.Logs, func(l cluster.Log) bool { return !c.epoch.Quorum(l.Voters).Commits(quick) })
 }
 
 // mayFound reports false in epoch 0 until every node of the cluster file is in touch. A node with an

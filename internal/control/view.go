@@ -129,7 +129,7 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 		return cluster.CatchingUp, "it has just started, and is comparing its time with the other sites'"
 	case !c.everJoined && c.namesFormerSelf():
 		return cluster.CatchingUp, "it waits for an epoch that does not count on what it had before it restarted"
-	case lag != "":
+	case lag != "" && !c.keepsUpWithSlowCommits(view):
 		return cluster.CatchingUp, lag
 	case !c.everJoined && (missing > 0 || store.Flushed < c.epoch.Checkpoint):
 		return cluster.CatchingUp, fmt.Sprintf("it has %d of its %d buckets on disk", member.Stores.Len()-missing, member.Stores.Len())
@@ -173,4 +173,12 @@ func (c *Control) lag(view *cluster.View) string {
 		return fmt.Sprintf("its newest snapshot is %v old", lag.Round(time.Millisecond))
 	}
 	return ""
+}
+
+// keepsUpWithSlowCommits reports whether the frontier is behind only because commits take seconds. No node could
+// come closer to the present then, and those that have restarted would never serve.
+func (c *Control) keepsUpWithSlowCommits(view *cluster.View) bool {
+	frontier := view.Self().Status.Store.Frontier
+	recent := frontier > c.epoch.Start && c.board.Clock.Now().Sub(frontier) < stallLimit
+	return recent && c.commitsAreSlow(view) && c.highestFrontier(view).Sub(frontier) < caughtUp
 }

@@ -165,6 +165,9 @@ func (w *world) failNodeWhileSiteIsAway() []int {
 // The machines come back at any time, and some do not stay. All but one are there in the end, if there are nine seats.
 func (w *world) loseNodeInPowerLoss() []int {
 	nineSeats := slices.Min(w.nodes[:]) >= 3
+	if w.chance(0.2) {
+		w.slowDisks(w.machines)
+	}
 	for _, m := range w.machines {
 		m.losePower()
 	}

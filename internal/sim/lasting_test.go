@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -186,4 +187,29 @@ func TestTwoLeadersOfTheCouncilDoNotDuel(t *testing.T) {
 			s.endFaults()
 		}, threeNodes)
 	}
+}
+
+// Every frontier stays seconds behind the clock. A node that has restarted has caught up once it is as far as the others.
+func TestNodesServeAgainWhileEveryDiskIsSlow(t *testing.T) {
+	script(t, func(s *stage) {
+		s.delaySyncs(800*ms, s.machines)
+		s.runFor(5 * time.Second)
+		killAll(s.machines)
+		s.startAll()
+		s.commitsInSpite(45*time.Second, 0, 1, 2)
+	}, coarse)
+}
+
+// East has lost its votes, and west's disk fills before it is back. The council then needs that disk.
+func TestStatusNamesTheDiskThatIsAwaited(t *testing.T) {
+	script(t, func(s *stage) {
+		s.east.kill()
+		s.within(10*time.Second, "east loses its vote", func() bool { return len(s.record.epoch().Council) == 2 })
+		s.fillDisks(only(s.west))
+		s.east.start()
+		s.runFor(5 * time.Second)
+		summary := s.central.report().Summary
+		s.expect(strings.Contains(summary, "waits for the disk of west-1"), "the summary is not %q", summary)
+		s.endFaults()
+	}, coarse)
 }
