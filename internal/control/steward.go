@@ -263,8 +263,8 @@ func (c *Control) turn(view *cluster.View) (wait, roundTrip time.Duration) {
 			continue
 		}
 		trips = append(trips, peer.RTT)
-		prompt := c.peer(member.Node).heardWithin(siteSilence, c.looked) && peer.RTT < farRoundTrip && !peer.Choked
-		if uint64(i+1) < s.self && prompt && (slowDisk || !peer.Status.SlowDisk) {
+		prompt := c.peer(member.Node).heardWithin(siteSilence, c.looked) && peer.RTT < farRoundTrip
+		if uint64(i+1) < s.self && prompt && !c.staysOut(view, peer) && (slowDisk || !peer.Status.SlowDisk) {
 			wait += turnLength
 		}
 	}
@@ -276,6 +276,15 @@ func (c *Control) turn(view *cluster.View) (wait, roundTrip time.Duration) {
 		wait += turnLength
 	}
 	return min(wait, maxTurns*turnLength), roundTrip
+}
+
+// staysOut reports whether a member will not act, although it is within reach: it is choked, or has come
+// back while this one was in touch, and holds off.
+func (c *Control) staysOut(view *cluster.View, member *cluster.Peer) bool {
+	if member.Choked && c.council.standsAside(view, member) {
+		return true
+	}
+	return member.Since > c.inTouchSince+holdOff && c.looked < member.Since+holdOff
 }
 
 // revise completes a planned revision that keeps the logs.

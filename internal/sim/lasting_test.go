@@ -213,3 +213,15 @@ func TestStatusNamesTheDiskThatIsAwaited(t *testing.T) {
 		s.endFaults()
 	}, coarse)
 }
+
+// East comes before west in the council. But it has only just come back, and leaves the epoch alone for a while.
+func TestNobodyWaitsForAMemberThatHoldsOff(t *testing.T) {
+	script(t, func(s *stage) {
+		heal := s.isolate(s.site(0)...)
+		s.runFor(3 * time.Second)
+		heal()
+		s.runFor(100 * ms)
+		defer s.isolate(s.site(1)...)()
+		s.nextEpoch(1500 * ms)
+	}, threeNodes)
+}
