@@ -8,15 +8,6 @@ import (
 	"tidewater/internal/keys"
 )
 
-// logFiles returns a machine's segments, oldest first.
-func (m *machine) logFiles() (files []*inode) {
-	names, _ := m.disk.List("data/log")
-	for _, name := range names {
-		files = append(files, m.disk.names["data/log/"+name])
-	}
-	return files
-}
-
 // commitWithoutWest has east and central alone acknowledge a commit, and then cuts the power everywhere.
 func (s *stage) commitWithoutWest(away time.Duration) {
 	s.commit(s.east, credit(1))

@@ -40,6 +40,8 @@ type inode struct {
 	synced int
 	// spared holds the records that outlasted a power loss by luck. They count once the file is synced.
 	spared []byte
+	// rotten says that bytes of it may have been inverted.
+	rotten bool
 }
 
 func newDisk() *disk {
@@ -50,7 +52,7 @@ func newDisk() *disk {
 func (d *disk) copy() *disk {
 	c := newDisk()
 	for name, n := range d.names {
-		c.names[name] = &inode{slices.Clone(n.data), n.synced, slices.Clone(n.spared)}
+		c.names[name] = &inode{slices.Clone(n.data), n.synced, slices.Clone(n.spared), n.rotten}
 	}
 	c.durable, c.engine.versions[0] = maps.Clone(c.names), d.engine.versions[0]
 	return c

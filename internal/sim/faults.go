@@ -8,7 +8,6 @@ import (
 	"tidewater/internal/cluster"
 	"tidewater/internal/control"
 	"tidewater/internal/keys"
-	"tidewater/internal/wire"
 )
 
 // nemesis is the state of the fault phase.
@@ -23,6 +22,8 @@ type nemesis struct {
 	// damaged are the machines whose disks have lost synced data, and that have not served since.
 	// Invariant: they are in one site.
 	damaged []*machine
+	// destroyed says that some disk has lost synced data in this run, and rotten that some log has bad entries.
+	destroyed, rotten bool
 	backups [maxMachines]*disk
 }
 
@@ -59,6 +60,7 @@ var allFaults = []fault{
 	{"change of members", changeMembers},
 	{"leap of time", leapOfTime},
 	{"bad blocks", badBlocks},
+	{"bad entries", badEntries},
 }
 
 func emptyDisk() fault {
@@ -297,9 +299,10 @@ func (w *world) sleepThroughLeap() {
 func damage(do func(*machine)) func(*world, []*machine, time.Duration) func() {
 	return func(w *world, target []*machine, lasts time.Duration) func() {
 		n := &w.nemesis
-		if slices.ContainsFunc(w.machines, (*machine).hasBadBlocks) {
+		if n.rotten || slices.ContainsFunc(w.machines, (*machine).hasBadBlocks) {
 			return nil
 		}
+		n.destroyed = true
 		n.damaged = slices.DeleteFunc(n.damaged, (*machine).whole)
 		site := target[0].site
 		if len(n.damaged) > 0 {
@@ -310,34 +313,6 @@ func damage(do func(*machine)) func(*world, []*machine, time.Duration) func() {
 		return each(do, (*machine).start)(w, target, lasts)
 	}
 }
-
-// badBlocks makes some rows unreadable in several sites at once, and in each site others. Two sites have every
-// commit, so each row stays readable somewhere, and none may be lost. No disk is destroyed meanwhile.
-func badBlocks(w *world, target []*machine, lasts time.Duration) func() {
-	if w.nemesis.damaged = slices.DeleteFunc(w.nemesis.damaged, (*machine).whole); len(w.nemesis.damaged) > 0 {
-		return nil
-	}
-	if w.chance(0.5) {
-		target = w.machines
-	}
-	for _, m := range target {
-		m.rot(oneOf(w.rand, 0.1, 1))
-		m.after(w.between(0, lasts), func() { m.disk.engine.scrubbed = m.hasBadBlocks() })
-	}
-	return nil
-}
-
-// rot spoils a share of the rows that only this machine's site may lose. It spares the store's own.
-func (m *machine) rot(share float64) {
-	for _, row := range m.disk.engine.newest() {
-		key := keys.Key(row.key)
-		if key.Table() != 0 && key.Table() != ^keys.Table(0) && int(wire.Checksum(key))%len(siteNames) == m.site && m.chance(share) {
-			m.disk.engine.rot(key)
-		}
-	}
-}
-
-func (m *machine) hasBadBlocks() bool { return len(m.disk.engine.bad) > 0 }
 
 // whole reports whether the machine serves, and has no rows to rebuild that it lost while it did.
 func (m *machine) whole() bool {

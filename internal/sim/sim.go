@@ -80,6 +80,9 @@ func (w *world) randomStory() {
 	if w.leaps {
 		w.sleepThroughLeap()
 	}
+	if cheap := w.tick >= 20*ms && w.think >= 150*ms; cheap && w.allServe() && w.chance(0.08) {
+		w.keepNodesAway()
+	}
 	w.beginFaults()
 	w.runFor(w.length)
 	w.endFaults()

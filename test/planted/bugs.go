@@ -185,6 +185,15 @@ var bugs = []bug{
 	{name: "large-entry-waits-for-a-lane-that-will-not-take-it", edits: []edit{
 		{"commitlog/large.go", "r.closedBefore(index+1) <= r.voter.released()", "index > 0"},
 	}},
+	{name: "cut-below-a-fragment", edits: []edit{
+		{"commitlog/seal.go", "Beyond: r.beyond(), ", ""},
+	}},
+	{name: "discard-while-the-logs-are-away", edits: []edit{
+		{"frontier/source.go", "&& !superseded(view)", "&& false"},
+	}},
+	{name: "give-up-a-damaged-store", edits: []edit{
+		{"store/damage.go", "= damaged, s.complete, keys.Set{}", "= damaged, keys.Set{}, keys.Set{}"},
+	}},
 	{name: "vouch-beyond-a-tear", edits: []edit{
 		{"commitlog/logs.go", "r.detachAfterDamage(l.epoch.Start)", ""},
 	}},
