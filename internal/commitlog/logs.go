@@ -30,6 +30,8 @@ type Logs struct {
 	subscriptions     []*subscription
 	trim              actor.Every
 	restoring         restoring
+	// blank says that the process has found no log on its disk.
+	blank bool
 	// flushed is the furthest that stores in two sites have been seen to have every bucket on disk.
 	flushed clock.Timestamp
 }
@@ -40,6 +42,7 @@ func Open(env actor.Env, board *cluster.Board, disk Disk, retention Retention) (
 	l.disk.logs, l.restoring.exhausted = l, map[hole][]cluster.Process{}
 	var err error
 	l.replicas, err = load(env, l.disk)
+	l.blank = len(l.replicas) == 0
 	return l, err
 }
 
@@ -245,7 +248,7 @@ func (l *Logs) Flush() time.Duration {
 			}
 		}
 		if r.seal != nil {
-			r.report(l.board.Self)
+			r.report(l.board.Self, l.blank)
 		}
 		stuck = stuck || r.stuck(now)
 	}

@@ -19,6 +19,8 @@ const (
 	// Mending has stalled after so many requests in a row that brought nothing. It then asks once a second.
 	mendTries        = 50
 	stalledMendEvery = time.Second
+	// answerTries is a round trip on earth, in requests.
+	answerTries = 4
 )
 
 // fragment is whole entries in a row that follow damage. An entry does not carry its index, so theirs
@@ -70,6 +72,8 @@ type mending struct {
 	// tries counts the requests since the last that brought something, and turn says whom to ask for what.
 	tries, turn int
 	due         time.Duration
+	// askedAll says that each node within reach has been asked twice since, and has had time to answer.
+	askedAll bool
 }
 
 func (m *mending) keep(g *fragment) {
@@ -215,6 +219,7 @@ func (l *Logs) askForGap(r *replica, cut clock.Timestamp, view *cluster.View, no
 	if r.tries++; r.tries > 1 {
 		r.turn++
 	}
+	r.askedAll = r.tries > 2*len(others)+answerTries
 	g := r.fragments[r.turn/len(others)%len(r.fragments)]
 	m := &askPast{hole: hole{name: r.name}, first: firstIndex}
 	i, _ := r.runBefore(g, cut)
@@ -238,7 +243,7 @@ func (l *Logs) takeMissing(m *pastEntries) {
 		return
 	}
 	if r.insert(&m.stretch) {
-		r.tries, r.due = 0, 0
+		r.tries, r.due, r.askedAll = 0, 0, false
 	}
 }
 

@@ -172,6 +172,8 @@ type Sealed struct {
 	End clock.Timestamp
 	// Beyond, if not 0, is how far its disk has the log after a gap. End rises to there once the gap is filled.
 	Beyond clock.Timestamp
+	// Mending says that it has yet to ask all nodes for that. Blank says that it started without any log.
+	Mending, Blank bool
 	// Copies are those that it knows of.
 	Copies []Copy
 }
@@ -306,6 +308,7 @@ func (m *Sealed) Fields(c *wire.Codec) {
 	wire.Int(c, &m.Revision)
 	wire.Fixed(c, &m.End)
 	wire.Fixed(c, &m.Beyond)
+	wire.Flags(c, &m.Mending, &m.Blank)
 	wire.Slice(c, &m.Copies)
 }
 

@@ -49,6 +49,7 @@ func (s *sealing) add(from cluster.Process, m *commitlog.Sealed) {
 //
 // A node whose log goes on after a gap, and beyond that timestamp, is known to have lost entries. So it never
 // counts as one that remembers, and unless the others are enough it must first get all that they have.
+// Its site is then the one with an old disk, and a blank disk elsewhere is a second, which must not count either.
 func end(epoch *cluster.Epoch, log *cluster.Log, reports []report) (highest clock.Timestamp, ok bool) {
 	highest = highestEnd(reports)
 	whole := slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return r.Beyond > highest })
@@ -56,15 +57,15 @@ func end(epoch *cluster.Epoch, log *cluster.Log, reports []report) (highest cloc
 		return highest, true
 	}
 	isWhole := func(voter cluster.Process) bool {
-		return slices.ContainsFunc(whole, func(r report) bool { return r.from.Node == voter.Node })
+		return slices.ContainsFunc(whole, func(r report) bool { return r.from == voter || r.from.Node == voter.Node && !r.Blank })
 	}
 	return highest, !mending(reports) && enough(epoch, log, reports) && epoch.Blocks(log, isWhole)
 }
 
-// mending reports whether some node may get beyond all others, once it has copied what they have.
+// mending reports whether some node may get beyond all others, once it has what it is fetching.
 func mending(reports []report) bool {
 	highest := highestEnd(reports)
-	return slices.ContainsFunc(reports, func(r report) bool { return r.End < highest && highest < r.Beyond })
+	return slices.ContainsFunc(reports, func(r report) bool { return highest < r.Beyond && (r.End < highest || r.Mending) })
 }
 
 // enough reports whether every quorum has a member that remembers, whichever one site's disks are old.

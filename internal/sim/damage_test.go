@@ -199,3 +199,18 @@ func TestStoreThatIsSupersededIsRebuiltWithoutAllHolders(t *testing.T) {
 		s.east.start()
 	}, shortHistory)
 }
+
+// Central's disk is lost, and says nothing against east's entries after the damage. West has the missing one, and is late.
+func TestEmptyDiskDoesNotDisproveEntriesAfterDamage(t *testing.T) {
+	script(t, func(s *stage) {
+		s.commitWithoutWest(10 * time.Second)
+		files := s.east.logFiles()
+		files[0].data[len(s.west.logFiles()[0].data)-4] ^= 0xff
+		s.central.disk = newDisk()
+		s.east.disk.engine.renew(nil) // Or its frontier would show what is missing.
+		s.east.start()
+		s.central.start()
+		s.runFor(20 * time.Second)
+		s.west.start()
+	}, coarse)
+}

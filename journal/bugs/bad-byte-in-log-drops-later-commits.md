@@ -14,7 +14,7 @@ said that it was healthy. A bad byte in a file's header deleted the whole file, 
 and then appends them (`commitlog/mend.go`). Its answer to a seal says how far they go. It does not count as a voter that remembers, and
 unless the others are enough without it the seal waits until it has copied what they have (`control/seal.go`). An entry that is
 bad in every copy, with whole ones after it, makes the cluster wait, and status says why (`TestClusterWaitsForAnEntryThatIsBadInEveryCopy`).
-Nothing is looked for inside a torn entry, since a row may look like a record.
+An empty disk is no witness against them (`TestEmptyDiskDoesNotDisproveEntriesAfterDamage`). Nothing is looked for inside a torn entry, since a row may look like a record.
 
 **Cost.** `Sealed` and `Status` each have a new field. The files are as before. The cluster waits where it used to go on with less.
 
