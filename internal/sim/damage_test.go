@@ -214,3 +214,16 @@ func TestEmptyDiskDoesNotDisproveEntriesAfterDamage(t *testing.T) {
 		s.west.start()
 	}, coarse)
 }
+
+// The store asks itself again while it waits. Its own refusal must not make it drop the answers that come late.
+func TestLateChunksReplaceADamagedStore(t *testing.T) {
+	script(t, func(s *stage) {
+		defer s.late("copyReply")()
+		s.west.disk.engine.corrupt = true
+		s.commit(s.west, credit(1))
+		damaged := func() bool { return s.west.process.board.Store.Load().Damaged }
+		s.expect(damaged(), "west has found the damage")
+		// The buckets are copied in 16 rounds, and each has the 20 s in which an empty store gets its first.
+		s.within(16*20*time.Second, "its store is replaced", func() bool { return !damaged() })
+	}, coarse)
+}

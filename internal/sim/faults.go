@@ -24,7 +24,7 @@ type nemesis struct {
 	damaged []*machine
 	// destroyed says that some disk has lost synced data in this run, and rotten that some log has bad entries.
 	destroyed, rotten bool
-	backups [maxMachines]*disk
+	backups           [maxMachines]*disk
 }
 
 // fault strikes some machines, for about so long, and returns what ends it.

@@ -40,7 +40,6 @@ func (m *machine) rot(share float64) {
 
 func (m *machine) hasBadBlocks() bool { return len(m.disk.engine.bad) > 0 }
 
-
 // badEntries cuts the power, and inverts a byte in some entries of the logs, in each site in others. It spares the
 // last of each file, whose damage may pass for a torn end. No disk is destroyed in the rest of the run.
 func badEntries(w *world, target []*machine, lasts time.Duration) func() {

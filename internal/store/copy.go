@@ -37,8 +37,10 @@ type Copier struct {
 }
 
 type bucketCopy struct {
-	// request is the chunk that is wanted next. Its id is 0 unless a reply is awaited.
+	// request is the chunk that is wanted next. Its id is 0 until it has been asked for. A refusal leaves
+	// the id, since another store's answer may only be late. awaited says that the last one asked has yet to reply.
 	request copyRequest
+	awaited bool
 	newest  clock.Timestamp
 	tried   []cluster.NodeID
 	// due is when to ask, or to ask another. It is ignored while a chunk is being written.
@@ -100,7 +102,7 @@ func (c *Copier) ask(b *bucketCopy, now time.Duration) {
 	}
 	// A chunk that is asked for again keeps its id, since the first answer may only be late.
 	b.request.id, b.tried = cmp.Or(b.request.id, c.env.Rand().Uint64()|1), append(b.tried, peer.Node)
-	b.asked, b.due = now, now+copyTimeout
+	b.asked, b.due, b.awaited = now, now+copyTimeout, true
 	request := b.request
 	c.env.Send(peer.Node, actor.Frontier, &request)
 }
@@ -114,7 +116,7 @@ func (c *Copier) Handle(message any) bool {
 	i := slices.IndexFunc(c.active, func(b *bucketCopy) bool { return b.request.id == m.id })
 	// Chunks that were asked for later are queued behind this one. Asking again would lengthen the queue.
 	for _, later := range c.active {
-		if later.request.id != 0 && len(m.rows) > 0 && (i < 0 || later.asked >= c.active[i].asked) {
+		if later.awaited && len(m.rows) > 0 && (i < 0 || later.asked >= c.active[i].asked) {
 			later.due = c.env.Now() + copyTimeout
 		}
 	}
@@ -122,13 +124,14 @@ func (c *Copier) Handle(message any) bool {
 		return true
 	}
 	b := c.active[i]
-	b.request.id, b.due = 0, b.asked+copyPace
+	b.awaited, b.due = false, b.asked+copyPace
 	if m.refusal != Answered {
 		if slices.Equal(b.tried, []cluster.NodeID{c.board.Self.Node}) {
 			b.due = 0 // That has cost the others nothing.
 		}
 		return true
 	}
+	b.request.id = 0
 	if m.at < horizon(c.store.Frontier()) {
 		// One of its rows may have been deleted since, and the tombstone that would outdo it is gone.
 		b.request.atLeast = c.store.Frontier()
