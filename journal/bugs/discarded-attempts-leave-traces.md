@@ -8,6 +8,6 @@
 
 **Cause.** Each is state outside the transaction's writes, which nothing took back or compared.
 
-**Fix.** A replay must repeat the notices of its deferred triggers, and may not take or release a lock. Beside an adjudicator it must draw as many values as the attempt before it, or else its gateway replays it. The last transaction is noted only once an attempt has counted. A notification gets a new place when it is sent again, and a transaction that cannot be revived releases its locks at once.
+**Fix.** A replay must repeat the notices of its deferred triggers, and may not take or release a lock. Beside an adjudicator it must draw as many values as the attempt before it, or else its gateway replays it. The last transaction is noted only once an attempt has counted. A notification gets a new place when it is sent again, and an error at once releases the locks that no savepoint could bring back.
 
 **Cost.** A replay that would send other notices, or take a lock, now gets 40001. Programs carry a digest of those notices and the count of values drawn, which is a change of the protocol between nodes.

@@ -77,7 +77,12 @@ func TestFailedTransactionReleasesItsLocks(t *testing.T) {
 	c := newClient(t, "")
 	c.must("BEGIN; SELECT pg_advisory_xact_lock(1)")
 	c.gives("SELECT 1 / 0", "22012")
-	c.another().gives("SELECT pg_try_advisory_lock(1)", "t")
+	other := c.another()
+	other.gives("SELECT pg_try_advisory_lock(1)", "t")
+
+	c.must("ROLLBACK; BEGIN; SELECT pg_advisory_xact_lock(2); SAVEPOINT s")
+	c.gives("SELECT pg_advisory_xact_lock(3); SELECT 1 / 0", "22012")
+	other.gives("SELECT pg_try_advisory_lock(2), pg_try_advisory_lock(3)", "f|t")
 }
 
 func TestHandlerCatchesTheTimeoutOfAnAdvisoryLock(t *testing.T) {

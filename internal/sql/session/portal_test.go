@@ -1,10 +1,12 @@
 package session
 
 import (
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
 
+	"tidewater/internal/knownbug"
 	"tidewater/internal/txn/txntest"
 )
 
@@ -201,4 +203,26 @@ func TestHeldCursorGivesItsRowsInOrderToBothWaysOfFetching(t *testing.T) {
 	if got := c.more(1); got != "1 2 3" {
 		t.Errorf("got %s", got)
 	}
+}
+
+func TestLoopInAFunctionSeesItsTablesAsTheyWere(t *testing.T) {
+	for _, query := range []string{"SELECT id FROM c WHERE n IN (0, 1)", "EXECUTE 'SELECT id FROM c WHERE n IN (0, 1)'"} {
+		c := newClient(t, "CREATE INDEX ON c (n); INSERT INTO c SELECT g, 0 FROM generate_series(6, 1000) g")
+		c.must(`DO $$DECLARE job int; BEGIN FOR job IN ` + query + ` LOOP
+			UPDATE c SET n = n + 1 WHERE id = job;
+			BEGIN PERFORM 1 / 0; EXCEPTION WHEN division_by_zero THEN END;
+		END LOOP; END$$`)
+		c.gives("SELECT min(n), max(n) FROM c", "1|1")
+	}
+}
+
+func TestCursorInAFunctionWritesOnlyForTheRowsThatAreFetched(t *testing.T) {
+	c := newClient(t, "CREATE FUNCTION note(int) RETURNS int LANGUAGE sql AS 'INSERT INTO log VALUES ($1) RETURNING n'")
+	c.gives("DO $$DECLARE job int; BEGIN SELECT note(id) INTO job FROM c; END$$; DELETE FROM log RETURNING n", "1")
+	c.must("DO $$DECLARE job int; k CURSOR FOR SELECT note(id) FROM c; BEGIN OPEN k; FETCH k INTO job; END$$")
+	var evidence error
+	if got := c.ask("TABLE log"); got != "1" {
+		evidence = fmt.Errorf("one row was fetched, and the function wrote %s", got)
+	}
+	knownbug.Always(t, "function-cursor-writes-every-row", evidence)
 }

@@ -228,8 +228,13 @@ func (s *Session) cleanUpAfterError() {
 	if len(s.replies) > 0 || s.open != nil || s.lost != nil {
 		s.forgetPending()
 	}
-	if s.savepoints == nil || s.lost != nil {
+	switch {
+	case s.savepoints == nil || s.lost != nil:
 		s.rollbackOpen()
+	case s.open != nil && s.locks.holder != nil:
+		// Any way on leads at least this far back, so the locks that were taken since need not wait for it.
+		s.open.RollbackTo(s.marks[s.savepoints.index])
+		s.locks.stirred = true
 	}
 }
 
