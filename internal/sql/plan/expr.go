@@ -69,6 +69,8 @@ type expr struct {
 	// written is set on a quoted literal, and subquery on what is opaque.
 	written  *pg.String
 	subquery *pg.SelectStmt
+	// sharing is set on what is volatile, in a query with GROUP BY.
+	sharing *sharing
 	// liftedIn is set on a lifted literal, and on what is computed from such and from constants alone.
 	liftedIn *Unit
 }
@@ -178,6 +180,9 @@ func (u *Unit) expr(node *pg.Node, s *scope) *expr {
 	u.descend()
 	e := u.anyExpr(node, s)
 	u.nesting--
+	if e.volatile && s != nil && s.hasKeys {
+		return shareable(e)
+	}
 	return e
 }
 

@@ -151,6 +151,8 @@ type scope struct {
 	// clause names the clause being compiled, if it may have no aggregates.
 	clause     string
 	aggregates []*aggregate
+	// hasKeys says that the query has GROUP BY.
+	hasKeys bool
 	// ordering is set in ORDER BY and DISTINCT ON, where even a volatile aggregate is that of the select list.
 	ordering bool
 	// sets collects the set-returning calls, where allowSets says that there may be any.

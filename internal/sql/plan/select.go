@@ -130,7 +130,7 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 		fail.Unsupported("FETCH WITH TIES")
 	}
 	u.countQuery(len(stmt.TargetList), len(stmt.GroupClause), len(stmt.SortClause), len(stmt.DistinctClause))
-	b := &block{volatiles: u.volatiles, scope: &scope{parent: parent, namedWindows: stmt.WindowClause}}
+	b := &block{volatiles: u.volatiles, scope: &scope{parent: parent, namedWindows: stmt.WindowClause, hasKeys: len(stmt.GroupClause) > 0}}
 	u.with(stmt.WithClause, b.scope)
 	switch {
 	case stmt.Larg != nil:
@@ -434,6 +434,7 @@ func (u *Unit) resolveGrouping(stmt *pg.SelectStmt, b *block) {
 		for _, e := range b.later() {
 			g.check(*e)
 		}
+		u.shareKeys(b)
 		for _, key := range g.needed {
 			u.uses(key)
 		}
