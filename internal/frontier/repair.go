@@ -96,6 +96,9 @@ func (f *Follower) rebuild(view *cluster.View) {
 	for _, peer := range view.Peers[1:] {
 		if store := peer.Status.Store; peer.Alive && store.Frontier > f.store.Frontier() && at.Sub(store.Frontier) < handOverLag {
 			replaceable = replaceable.Union(store.Complete)
+			if f.store.Frontier() == 0 {
+				replaceable = replaceable.Union(store.Salvage) // An empty store has nothing to lose.
+			}
 		}
 	}
 	// A peer's frontier may be in an epoch that this node has yet to hear of.

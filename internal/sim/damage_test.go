@@ -227,3 +227,21 @@ func TestLateChunksReplaceADamagedStore(t *testing.T) {
 		s.within(16*20*time.Second, "its store is replaced", func() bool { return !damaged() })
 	}, coarse)
 }
+
+// Neither of the other stores can be replaced. An empty one must still get a copy of all that they can read.
+func TestEmptyStoreIsFilledFromDamagedOnes(t *testing.T) {
+	script(t, func(s *stage) {
+		s.creditAll()
+		for _, m := range only(s.east, s.central) {
+			m.disk.engine.rot(rowKey(cardTable, 1))
+			m.disk.engine.scrubbed = true
+		}
+		s.west.kill()
+		s.runFor(time.Second)
+		s.wipe(s.west)
+		s.within(20*time.Second, "west has all other buckets", func() bool {
+			return s.west.process.board.Store.Load().Complete.Len() == keys.Buckets-1
+		})
+		s.east.disk.engine.bad = nil
+	}, shortHistory)
+}
