@@ -19,5 +19,5 @@ in the background (`TestScrubberFindsWhatNobodyReads`). The simulator now spoils
 snapshots at the exchange. A restart begins the repair again. Scrubbing takes 2% of one core at most. Pebble stops writes at 1,000
 levels of unmerged files, not 100. `Status` has new fields, and the store one more key, which needs no upgrade.
 
-**Repair.** Stores that were emptied by this bug are in `store.damaged`. If no commit has been made since, stop all nodes, put each back
-as `store`, and start them: they now mend each other. Otherwise restore a backup.
+**Repair.** Stores that were emptied by this bug are in `store.damaged`, and no log is trimmed while some bucket is nowhere. Stop all nodes,
+move each `store` away, put `store.damaged` in its place, and start them on this release. They then mend each other, as they did in a lab.
