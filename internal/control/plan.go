@@ -275,6 +275,9 @@ func (p *planner) adjudicators(ending bool) []cluster.Process {
 	if !p.wants.Spread {
 		fit, count = p.fit(p.home(fit, ending), healthy), max(p.wants.Adjudicators, 1)
 	}
+	if p.needsSlowDisks() {
+		count = 1 // A node syncs its logs in turn, and a commit waits for all of them.
+	}
 	var chosen []cluster.Process
 	for i := range p.epoch.Logs {
 		if old := p.epoch.Logs[i].Adjudicator(); !slices.Contains(fit, old) {
@@ -302,6 +305,17 @@ func (p *planner) adjudicators(ending bool) []cluster.Process {
 		p.because("fewer adjudicators are wanted")
 	}
 	return chosen
+}
+
+// needsSlowDisks reports whether fewer than two sites have a node with a good disk.
+func (p *planner) needsSlowDisks() bool {
+	return len(slices.DeleteFunc(slices.Clone(p.sites), p.hasOnlySlowDisks)) < 2
+}
+
+// hasOnlySlowDisks reports whether a site is within reach, and all its disks there are slow or full.
+func (p *planner) hasOnlySlowDisks(site cluster.Site) bool {
+	nodes := p.nodes(site, impaired)
+	return len(nodes) > 0 && !slices.ContainsFunc(nodes, func(node cluster.Process) bool { return !p.view.Peer(node.Node).Status.SlowDisk })
 }
 
 // home chooses the site for the adjudicators, among those of the fit nodes: the one at which the

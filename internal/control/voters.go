@@ -36,11 +36,7 @@ func (p *planner) keepsVote(site cluster.Site) bool {
 // while all disks of the third are slow, since they may be full. Without its votes, it could not help when it returned.
 func (p *planner) needsBack(site cluster.Site) bool {
 	mayReturn := func(m cluster.Member) bool { return m.Site == site && !m.Abandoned }
-	writes := func(node cluster.Process) bool { return !p.view.Peer(node.Node).Status.SlowDisk }
-	return slices.ContainsFunc(p.next.Members, mayReturn) && slices.ContainsFunc(p.next.Sites(), func(other cluster.Site) bool {
-		nodes := p.nodes(other, impaired)
-		return len(nodes) > 0 && !slices.ContainsFunc(nodes, writes)
-	})
+	return slices.ContainsFunc(p.next.Members, mayReturn) && slices.ContainsFunc(p.next.Sites(), p.hasOnlySlowDisks)
 }
 
 // unfitVoters counts the voters that ail or are away, and that cannot be replaced, in the sites of three that are within reach.

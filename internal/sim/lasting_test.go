@@ -225,3 +225,13 @@ func TestNobodyWaitsForAMemberThatHoldsOff(t *testing.T) {
 		s.nextEpoch(1500 * ms)
 	}, threeNodes)
 }
+
+// A node syncs its logs in turn, so with nine of them a commit would take longer than any client waits.
+func TestSlowDisksGetOneLog(t *testing.T) {
+	script(t, func(s *stage) {
+		s.delaySyncs(time.Second, s.machines)
+		s.runFor(20 * time.Second)
+		s.expect(len(s.record.epoch().Logs) == 1, "there is one log, not %d", len(s.record.epoch().Logs))
+		s.commitsInSpite(10*time.Second, 0, 1, 2)
+	}, twoNodes, spread, coarse)
+}

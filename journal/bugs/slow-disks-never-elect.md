@@ -15,6 +15,7 @@ was tried every 8 s, before slow disks had made its first entries durable.
 a rival for twice as long as that one waits. A slow member stands aside while the quick ones are a majority, and a restarted one recovers its seat if they are not.
 Where commits need slow disks or links, a stall ends the epoch after 32 s. A node counts as caught up by its farthest adjudicator,
 and while commits take seconds, once it is as far as the others. Before, none that restarted then ever served (`TestNodesServeAgainWhileEveryDiskIsSlow`).
+While fewer than two sites have a good disk there is one adjudicator, since a node syncs its logs in turn (`TestSlowDisksGetOneLog`).
 `tidewater simulate --lasting` leaves such faults in force. It failed on a tenth of its seeds before.
 
 **Cost.** After many lost elections in one revision, a member may wait up to 24 s for a rival that no longer acts.
