@@ -1,6 +1,8 @@
 package adjudicator
 
 import (
+	"slices"
+
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
 	"tidewater/internal/lock"
@@ -17,6 +19,11 @@ import (
 func (t *tenure) decidedElsewhere(l lock.Lock) bool {
 	table := l.Table()
 	return table != keys.SchemaTable && table != keys.CatalogTable && !t.owners.Gathered(table)
+}
+
+// leavesToHome reports whether a rerun has come to write a gathered table, whose reservations only home knows.
+func (t *tenure) leavesToHome(writes []keys.Write) bool {
+	return !t.isHome() && slices.ContainsFunc(writes, func(w keys.Write) bool { return t.owners.Gathered(w.Key.Table()) })
 }
 
 func (t *tenure) sendCopies(r *lockRequest) {
@@ -68,8 +75,8 @@ func (t *tenure) takeCopy(home *transport.Stream, m *copyRequest) {
 	r := &lockRequest{from: home, snapshot: m.snapshot, number: m.number}
 	r.Client, r.Locks, r.Subject, t.copied[m.number] = m.client, m.locks, r, r
 	if t.adopt(r.Locks); m.waits {
-		t.queue.Copy(&r.Request)
+		t.queue.Copy(&r.Request, t.env.Now())
 	} else {
-		t.queue.Seize(&r.Request)
+		t.queue.Seize(&r.Request, t.env.Now())
 	}
 }

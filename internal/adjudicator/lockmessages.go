@@ -24,6 +24,10 @@ type LockRequest struct {
 	ForUpdate bool
 	// Lease is how long the client needs from the reply to its commit. The adjudicator adds the round trips.
 	Lease time.Duration
+	// Slow says that the client takes longer than the contract allows for. Impatient has the request refused at once if
+	// its turn is far off. Turn is how long the client expects to take, which may be much less than the Lease.
+	Slow, Impatient bool
+	Turn            time.Duration
 	// Snapshot is the gateway's. The reply says whether a newer one is needed.
 	Snapshot clock.Timestamp
 
@@ -39,7 +43,7 @@ type LockKind uint8
 const (
 	// WaitInLine is granted all its locks together, when their turn comes.
 	WaitInLine LockKind = iota
-	// TryRows is granted at once what nobody else has.
+	// TryRows is granted what nobody else has.
 	TryRows
 	// Reassert states what the client has been granted before, and gets no reply.
 	Reassert
@@ -65,6 +69,8 @@ const (
 	Deadlock
 	// NoRoom means that the adjudicator keeps too many locks already.
 	NoRoom
+	// LineTooLong refuses one that is Impatient.
+	LineTooLong
 )
 
 // RowOutcome is what a TryRows found of one row.
@@ -111,8 +117,9 @@ func (r *LockRequest) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Kind)
 	wire.Fixed(c, &r.Age)
 	wire.Slice(c, &r.Locks)
-	wire.Bool(c, &r.ForUpdate)
+	wire.Flags(c, &r.ForUpdate, &r.Slow, &r.Impatient)
 	wire.Int(c, &r.Lease)
+	wire.Int(c, &r.Turn)
 	wire.Fixed(c, &r.Snapshot)
 	wire.Int(c, &r.Want)
 	wire.Each(c, &r.Firm, wire.Bool)

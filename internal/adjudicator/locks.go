@@ -19,6 +19,8 @@ import (
 const (
 	// MaxLease is the longest that a client may need. Those who wait meanwhile can still be answered in time.
 	MaxLease = 6 * time.Second
+	// longestLine is the longest wait to which an impatient request is admitted. Its statement has a third more.
+	longestLine = 5 * time.Second
 	// The locks of a gateway's clients are dropped when it has been away for abandonAfter.
 	abandonAfter = 2 * time.Second
 )
@@ -31,6 +33,7 @@ type locking struct {
 	lastCopy uint64
 	// lastSeen is when each gateway was last known to run.
 	lastSeen map[*transport.Stream]time.Duration
+	trail    frontierTrail
 }
 
 func newLocking() locking {
@@ -46,6 +49,8 @@ type lockRequest struct {
 	lease    time.Duration
 	snapshot clock.Timestamp
 	reply    LockReply
+	// lookedAt is the timestamp up to which stillWritten has looked, or 0.
+	lookedAt clock.Timestamp
 	// number is its key in copied, or 0. awaiting counts the copies that are not yet in force.
 	number   uint64
 	awaiting int
@@ -57,17 +62,23 @@ func (t *tenure) admitLock(gateway *transport.Stream, m *LockRequest) {
 	r := &lockRequest{from: gateway, kind: m.Kind, lease: min(m.Lease, MaxLease), snapshot: m.Snapshot, reply: LockReply{ID: m.ID, Ticket: m.Ticket}}
 	r.Client, r.Age = reservation.Client{Gateway: gateway.Peer().Boot, Ticket: m.Ticket}, m.Age
 	r.Locks, r.OutlastsLease, r.Subject = m.Locks, m.ForUpdate, r
+	r.Slow, r.Impatient, r.Turn = m.Slow, m.Impatient, m.Turn+t.farthest()
 	if m.Kind == TryRows {
 		t.pickRows(r, m)
 	}
 	t.adopt(r.Locks)
-	switch {
+	switch now := t.env.Now(); {
 	case !t.queue.HasRoom(r.Client, len(r.Locks)):
 		r.answer(NoRoom)
-	case m.Kind == WaitInLine:
-		t.queue.Enqueue(&r.Request)
+	case m.Kind == Reassert:
+		t.queue.Seize(&r.Request, now)
+	case m.Kind == TryRows:
+		r.YieldsToCommits = t.queue.Overdrawn(&r.Request, now)
+		t.queue.Try(&r.Request, now)
+	case r.Impatient && t.queue.ExpectedWait(&r.Request, now) > longestLine:
+		r.answer(LineTooLong)
 	default:
-		t.queue.Seize(&r.Request)
+		t.queue.Enqueue(&r.Request, now)
 	}
 }
 
@@ -83,11 +94,10 @@ func (t *tenure) adopt(locks []lock.Lock) {
 
 // pickRows narrows a TryRows to the rows that it gets.
 func (t *tenure) pickRows(r *lockRequest, m *LockRequest) {
-	now := t.env.Now()
 	r.Locks = nil
 	for i := 0; i < len(m.Locks) && len(r.Locks) < m.Want; i++ {
 		l, outcome := &m.Locks[i], RowGranted
-		if t.queue.Taken(r.Client, l) || t.queue.Awaited(r.Client, l) || t.queue.Overdrawn(l, now) {
+		if t.queue.Taken(r.Client, l) || t.queue.Awaited(r.Client, l) {
 			outcome = RowTaken
 		} else if at := t.changedAt(l, r.snapshot); at != 0 && !m.Firm[i] {
 			outcome, r.reply.Floor = RowChanged, max(r.reply.Floor, at)
@@ -96,6 +106,22 @@ func (t *tenure) pickRows(r *lockRequest, m *LockRequest) {
 		}
 		r.reply.Rows = append(r.reply.Rows, outcome)
 	}
+}
+
+// pickAgain takes from a TryRows the rows that a retry has locked while it waited.
+func (t *tenure) pickAgain(r *lockRequest) {
+	var taken []keys.Key
+	picked := r.Locks
+	for i, outcome := range r.reply.Rows {
+		if outcome != RowGranted {
+			continue
+		}
+		if t.queue.TakenMeanwhile(r.Client, &picked[0]) {
+			r.reply.Rows[i], taken = RowTaken, append(taken, picked[0].Key)
+		}
+		picked = picked[1:]
+	}
+	t.queue.Narrow(&r.Request, taken)
 }
 
 // changedAt returns a timestamp at or above every write that a snapshot lacks of what a lock is on, or 0 if
@@ -182,8 +208,14 @@ func (t *tenure) grantLock(r *lockRequest) {
 	if r.Waited() {
 		r.reply.Floor = max(r.reply.Floor, t.last) // The snapshot is to be from after the wait.
 		t.blame(r.Locks[0].Table())
+		if r.kind == TryRows {
+			t.pickAgain(r)
+		}
 	}
-	if r.lease > 0 && len(t.peers) > 1 && slices.ContainsFunc(r.Locks, t.decidedElsewhere) {
+	if !t.canUseLease(r.from.Peer()) {
+		r.lease = 0
+	}
+	if stopsCommits := r.lease > 0 && !r.YieldsToCommits; stopsCommits && len(t.peers) > 1 && slices.ContainsFunc(r.Locks, t.decidedElsewhere) {
 		t.sendCopies(r)
 	} else {
 		t.startLease(r)
@@ -247,12 +279,20 @@ func (t *tenure) leaveQueue(x *txn, ruling Ruling) {
 	}
 }
 
+// stillWritten reports whether the writers for whom a request is resting have been at work since the last call.
+func (t *tenure) stillWritten(resting *reservation.Request, owing []*lock.Lock) bool {
+	r := resting.Subject.(*lockRequest)
+	since := max(r.lookedAt, r.snapshot, t.epoch.Start)
+	r.lookedAt = t.last
+	return slices.ContainsFunc(owing, func(l *lock.Lock) bool { return t.changedAt(l, since) != 0 })
+}
+
 func (t *tenure) sweepLocks(now time.Duration) {
-	t.queue.Tick(now)
+	t.queue.Tick(now, t.stillWritten)
+	t.trail.extend(now, t.board.Store.Load().Frontier)
 	view := t.board.View.Load()
 	for _, gateway := range t.gateways {
-		// A gateway that is silent will not use its leases, and each would stop a row's writers for a second.
-		if t.isHome() && (!view.Running(gateway.Peer()) || view.Peer(gateway.Peer().Node).Quiet) {
+		if t.isHome() && !t.canUseLease(gateway.Peer()) {
 			for _, client := range t.queue.Clients(gateway.Peer().Boot) {
 				t.queue.Lapse(client, now)
 			}

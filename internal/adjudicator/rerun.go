@@ -111,7 +111,7 @@ func (t *tenure) rerun(x *txn) bool {
 
 	s.unsure = t.expand(x) || s.unsure
 	complete := !s.unsure && !s.Missed()
-	if s.lost || result.Ending == Stopped || complete && !ok {
+	if s.lost || result.Ending == Stopped || complete && (!ok || t.leavesToHome(writes)) {
 		x.stopReruns()
 		return true
 	}

@@ -11,11 +11,31 @@ import (
 
 // A reservation is charged for the time that commits have waited for it. The charge is a debt on the keys that
 // they came to write, which time pays off, and the next request for those keys rests until it is paid. So a row that
-// is merely warm is reserved back to back, and only a hot row, or a predicate over a busy table, rests.
+// is merely warm is reserved back to back, and only a hot row, or a predicate over a busy table, rests. A rest is for
+// the writers' sake, so once they have gone the debt is forgiven.
+
+// debtor is a kind of reservation. Each rests only for the debts of its own kind.
+type debtor uint8
+
+const (
+	readers debtor = iota
+	writers
+	slowClients
+)
+
+func (r *Request) debtorFor(l *lock.Lock) debtor {
+	switch {
+	case r.Slow:
+		return slowClients
+	case l.Mode == lock.Shared:
+		return readers
+	}
+	return writers
+}
 
 // tolerated is how many commits may be waiting for one lock, on average, before it rests. Whoever locks a row for
-// writing has the right to change it. Anyone may read, so a reader must not cost even a lone writer much.
-var tolerated = [...]float64{lock.Shared: 0.2, lock.Exclusive: 4}
+// writing has the right to change it. Anyone may read, or dawdle, and that must not cost even a lone writer much.
+var tolerated = [...]float64{readers: 0.2, writers: 4, slowClients: 0.2}
 
 const (
 	// A charge is at most maxCharge times as long as its reservation, so reservations always get a fifth of the time.
@@ -23,8 +43,10 @@ const (
 	// A debt below allowance makes nobody rest, since one unlucky commit says little about a key.
 	allowance = 500 * time.Millisecond
 	maxDebt   = 30 * time.Second
-	// A request that may not wait cannot rest either. It is refused instead, but only once the debt is more than any
-	// one reservation can leave, since its client will take that to mean that somebody has the row.
+	// The writers have gone when nothing that a request rests for has been written for idleAfter.
+	idleAfter = 500 * time.Millisecond
+	// A request that may not wait cannot rest either. It yields to commits instead, but only once the debt is more than any
+	// one reservation can leave, since that may cost its client a conflict.
 	overdraft = 8 * time.Second
 	// The charge for a span is put on maxSamples of the keys that were wanted in it. A later request that covers
 	// as much then finds one, and one for a few rows mostly does not.
@@ -58,10 +80,9 @@ type debt struct {
 	entries []lock.Entry[*debt]
 }
 
-// account keeps apart the debts of those who read a key and of those who write it.
 type account struct {
-	key  string
-	mode lock.Mode
+	key string
+	of  debtor
 }
 
 type debts struct {
@@ -93,17 +114,21 @@ func (b *billing) length(now time.Duration) time.Duration {
 func (ds *debts) charge(commit *Request, now time.Duration) {
 	commit.closeDelay(now)
 	for _, d := range commit.delays {
+		if d.lock.Table() == keys.SchemaTable {
+			continue // A series of schema changes would have clients rest through the try that they are promised.
+		}
 		r := d.reservation
+		of := r.debtorFor(d.lock)
 		if r.bills == nil {
 			r.bills = map[*lock.Lock]*bill{}
 		}
 		if r.bills[d.lock] == nil {
-			r.bills[d.lock] = &bill{from: max(r.since, ds.paidAt(d.lock))}
+			r.bills[d.lock] = &bill{from: max(r.since, ds.paidAt(d.lock, of))}
 		}
 		b := r.bills[d.lock]
-		b.amount = min(b.amount+time.Duration(float64(d.length)/tolerated[d.lock.Mode]), maxCharge*r.length(now))
+		b.amount = min(b.amount+time.Duration(float64(d.length)/tolerated[of]), maxCharge*r.length(now))
 		if len(b.debts) < maxSamples {
-			if owed := ds.on(d.Key, d.lock.Mode); !slices.Contains(b.debts, owed) {
+			if owed := ds.on(d.Key, of); !slices.Contains(b.debts, owed) {
 				b.debts = append(b.debts, owed)
 			}
 		}
@@ -114,8 +139,8 @@ func (ds *debts) charge(commit *Request, now time.Duration) {
 	commit.delays = nil
 }
 
-func (ds *debts) on(key keys.Key, mode lock.Mode) *debt {
-	at := account{string(key), mode}
+func (ds *debts) on(key keys.Key, of debtor) *debt {
+	at := account{string(key), of}
 	if ds.byAccount[at] == nil {
 		if ds.byAccount == nil {
 			ds.byAccount = map[account]*debt{}
@@ -127,28 +152,60 @@ func (ds *debts) on(key keys.Key, mode lock.Mode) *debt {
 	return ds.byAccount[at]
 }
 
-// paidAt returns when the last debt under a lock is paid.
-func (ds *debts) paidAt(l *lock.Lock) (at time.Duration) {
+// under calls visit for each debt of one kind that is under a lock.
+func (ds *debts) under(l *lock.Lock, of debtor, visit func(*debt)) {
 	ds.index.Find(l, lock.Last, func(e *lock.Entry[*debt]) bool {
-		if e.Owner.mode == l.Mode {
-			at = max(at, e.Owner.paidAt)
+		if e.Owner.of == of {
+			visit(e.Owner)
 		}
 		return false
 	})
+}
+
+// paidAt returns when the last of those is paid.
+func (ds *debts) paidAt(l *lock.Lock, of debtor) (at time.Duration) {
+	ds.under(l, of, func(d *debt) { at = max(at, d.paidAt) })
 	return at
 }
 
-// Overdrawn reports whether reservations that did not rest have had more than their share of a row.
-func (q *Queue) Overdrawn(l *lock.Lock, now time.Duration) bool {
-	return q.debts.paidAt(l) > now+overdraft
+// Overdrawn reports whether reservations that did not rest have had more than their share of one of a request's rows.
+func (q *Queue) Overdrawn(r *Request, now time.Duration) bool {
+	return q.debts.clearAt(r)+allowance > now+overdraft
 }
 
-// clearAt returns when the locks may be reserved.
-func (ds *debts) clearAt(locks []lock.Lock) (at time.Duration) {
-	for i := range locks {
-		at = max(at, ds.paidAt(&locks[i])-allowance)
+// clearAt returns when a request's locks may be reserved.
+func (ds *debts) clearAt(r *Request) (at time.Duration) {
+	for i := range r.Locks {
+		l := &r.Locks[i]
+		at = max(at, ds.paidAt(l, r.debtorFor(l))-allowance)
 	}
 	return at
+}
+
+// hasWriters reports whether what a request rests for is still being written, or would be but for another reservation.
+func (q *Queue) hasWriters(r *Request, now time.Duration, stillWritten func(*Request, []*lock.Lock) bool) bool {
+	owing := q.debts.owing(r, now)
+	return stillWritten(r, owing) || slices.ContainsFunc(owing, func(l *lock.Lock) bool {
+		return q.commits.Find(l, lock.Last, func(*lock.Entry[*Request]) bool { return true }) != nil
+	})
+}
+
+// owing returns those of a request's locks that are in debt.
+func (ds *debts) owing(r *Request, now time.Duration) (locks []*lock.Lock) {
+	for i := range r.Locks {
+		if l := &r.Locks[i]; ds.paidAt(l, r.debtorFor(l)) > now {
+			locks = append(locks, l)
+		}
+	}
+	return locks
+}
+
+// forgive cancels the debts that a request would rest for.
+func (ds *debts) forgive(r *Request) {
+	for i := range r.Locks {
+		l := &r.Locks[i]
+		ds.under(l, r.debtorFor(l), func(d *debt) { d.paidAt = 0 })
+	}
 }
 
 func (ds *debts) forgetPaid(now time.Duration) {

@@ -10,7 +10,7 @@
 //     each turn takes a round trip to a client, so commits pay no attention to it.
 //  2. At the head of the line it is Draining: it waits for the reservations and the commits that were there
 //     before it. So every commit that waits runs between two reservations, and one that needs many keys is
-//     not starved by reservations that overlap in time.
+//     not starved by reservations that overlap in time. Last of all it waits for the commits that have met two.
 //
 // A commit waits only for a reservation that is Granted, and that its writes would spoil. What it reads can
 // spoil none. Between the two steps, a request may have to rest while its keys' debts are paid: see debts.go.
@@ -67,13 +67,24 @@ type Request struct {
 	Locks []lock.Lock
 	// OutlastsLease says that its rows were read for update, and count as Taken until they are released.
 	OutlastsLease bool
+	// Slow says that it needs a longer lease than the contract promises. Slow requests stand in a line of their own, and have
+	// their own debts, so that others wait for one of them at most.
+	Slow bool
+	// Impatient says that its client would rather be refused than wait for long. Turn is how long it expects to keep its keys.
+	Impatient bool
+	Turn      time.Duration
+	// YieldsToCommits says that it keeps only other lock requests waiting.
+	YieldsToCommits bool
 	// Subject is for the caller to know it by.
 	Subject any
 
 	state  State
 	origin origin
-	// arrival numbers it among those who came to its present step.
-	arrival uint64
+	// arrival numbers it among those who came to its present step, which it did at arrivedAt.
+	arrival   uint64
+	arrivedAt time.Duration
+	// drained is the newest arrival of the moment when nothing earlier was left in its way, or 0 until then.
+	drained uint64
 	// entries are its locks in the index that goes with its state.
 	entries []lock.Entry[*Request]
 	// Invariant: r is among r.parkedOn.waiters, whose other members may have gone elsewhere.
@@ -82,8 +93,8 @@ type Request struct {
 	// woken says that it is in Queue.woken, and timed that it is in Queue.timed.
 	woken, timed bool
 	waited       bool
-	// due is when its rest or its lease ends. It is 0 before either has begun.
-	due time.Duration
+	// due is when its lease ends, or its rest is next looked at. restEnd is 0 until it has come to the head of the line.
+	due, restEnd time.Duration
 	billing
 }
 
@@ -93,6 +104,7 @@ type origin uint8
 const (
 	fromLine origin = iota
 	copied
+	tried
 	seized
 )
 
@@ -125,6 +137,8 @@ type client struct {
 	requests []*Request
 	// waiting is the last of its requests or commits that was parked.
 	waiting *Request
+	// since is when it was first granted one.
+	since time.Duration
 }
 
 // Count returns how many requests are in a state other than Idle.
@@ -134,15 +148,19 @@ func (q *Queue) Count(state State) int { return q.counts[state] }
 func (q *Queue) Locks() int { return q.line.Len() + q.reserved.Len() + q.lapsed.Len() }
 
 // Enqueue puts a lock request in line. Next returns it once it is Granted or Deadlocked.
-func (q *Queue) Enqueue(r *Request) { q.join(r, fromLine, Queued) }
+func (q *Queue) Enqueue(r *Request, now time.Duration) { q.join(r, now, fromLine, Queued) }
 
 // Copy takes in a reservation that another adjudicator has granted. It waits only for earlier commits.
-func (q *Queue) Copy(r *Request) { q.join(r, copied, Draining) }
+func (q *Queue) Copy(r *Request, now time.Duration) { q.join(r, now, copied, Draining) }
+
+// Try takes in a request for rows that are not Taken. It passes the line. But a retry's reservation is only a guess at what
+// its client will write, which can be neither called a lock nor spoiled, so it waits for the end of those.
+func (q *Queue) Try(r *Request, now time.Duration) { q.join(r, now, tried, Draining) }
 
 // Seize grants a reservation that is not to wait, whatever is in its way. Next returns it.
-func (q *Queue) Seize(r *Request) { q.join(r, seized, Draining) }
+func (q *Queue) Seize(r *Request, now time.Duration) { q.join(r, now, seized, Draining) }
 
-func (q *Queue) join(r *Request, origin origin, state State) {
+func (q *Queue) join(r *Request, now time.Duration, origin origin, state State) {
 	if q.clients == nil {
 		q.clients = map[Client]*client{}
 	}
@@ -151,7 +169,7 @@ func (q *Queue) join(r *Request, origin origin, state State) {
 	}
 	c := q.clients[r.Client]
 	c.requests, r.origin = append(c.requests, r), origin
-	q.arrive(r)
+	q.arrive(r, now)
 	q.move(r, state)
 	q.wake(r)
 }
@@ -176,17 +194,25 @@ func (q *Queue) Lapse(by Client, now time.Duration) {
 	}
 }
 
-// Taken reports whether a lock on a row could not be had at once, because another client has it for
-// writing or has read it for update. A reservation of what a retry has merely read does not count.
+// Taken reports whether another client has locked a row, or is about to. A retry's reservation locks nothing.
 func (q *Queue) Taken(by Client, l *lock.Lock) bool {
-	counts := func(e *lock.Entry[*Request]) bool {
-		return e.Owner.Client != by && (e.Lock.Mode == lock.Exclusive || e.Owner.OutlastsLease)
+	return q.lockedFor(by, l, func(*Request) bool { return true })
+}
+
+// TakenMeanwhile reports whether another client has locked a row while a request that tried for it was waiting.
+func (q *Queue) TakenMeanwhile(by Client, l *lock.Lock) bool {
+	return q.lockedFor(by, l, func(other *Request) bool { return other.state != Draining })
+}
+
+func (q *Queue) lockedFor(by Client, l *lock.Lock, counts func(*Request) bool) bool {
+	locks := func(e *lock.Entry[*Request]) bool {
+		return e.Owner.Client != by && e.Owner.OutlastsLease && counts(e.Owner)
 	}
-	return q.reserved.Find(l, lock.Last, counts) != nil || q.lapsed.Find(l, lock.Last, counts) != nil
+	return q.reserved.Find(l, lock.Last, locks) != nil || q.lapsed.Find(l, lock.Last, locks) != nil
 }
 
 // Awaited reports whether a commit is waiting to write a row, and not for this client's reservation of it. A request that
-// is Seized passes all who wait, so a few of those in turn could otherwise keep the commit out for ever.
+// is only tried passes all who wait, so a few of those in turn could otherwise keep the commit out for ever.
 func (q *Queue) Awaited(by Client, l *lock.Lock) bool {
 	return q.commits.Find(l, lock.Last, func(e *lock.Entry[*Request]) bool { return !q.keepsFrom(by, e.Lock) }) != nil
 }
@@ -220,15 +246,21 @@ func (q *Queue) Cancel(by Client, now time.Duration, picks func(*Request) bool) 
 
 // Unlock gives up some of the rows that a client has read for update.
 func (q *Queue) Unlock(by Client, rows []keys.Key) {
-	c, gone := q.clients[by], map[string]bool{}
-	if c == nil {
-		return
+	if c := q.clients[by]; c != nil {
+		q.giveUp(c.requests, rows)
 	}
+}
+
+// Narrow takes some rows out of one reservation.
+func (q *Queue) Narrow(r *Request, rows []keys.Key) { q.giveUp([]*Request{r}, rows) }
+
+func (q *Queue) giveUp(requests []*Request, rows []keys.Key) {
+	gone := map[string]bool{}
 	for _, key := range rows {
 		gone[string(key)] = true
 	}
 	isGone := func(l lock.Lock) bool { return gone[string(l.Key)] }
-	for _, r := range c.requests {
+	for _, r := range requests {
 		if has := r.state == Granted || r.state == Lapsed; has && r.OutlastsLease && slices.ContainsFunc(r.Locks, isGone) {
 			r.Locks = slices.DeleteFunc(slices.Clone(r.Locks), isGone)
 			q.move(r, r.state)
@@ -247,17 +279,25 @@ func (q *Queue) Clients(gateway cluster.Boot) (found []Client) {
 	return found
 }
 
-// Tick ends the rests and the leases that are due.
-func (q *Queue) Tick(now time.Duration) {
+// Tick ends the rests and the leases that are due. stillWritten reports whether any of the locks that a request is
+// resting for have been written since it was last asked about that request.
+func (q *Queue) Tick(now time.Duration, stillWritten func(*Request, []*lock.Lock) bool) {
 	q.timed = slices.DeleteFunc(q.timed, func(r *Request) bool {
 		switch {
 		case r.due == 0 || r.state != Resting && r.state != Granted:
 		case now < r.due:
 			return false
-		case r.state == Resting:
-			q.wake(r)
-		default:
+		case r.state == Granted:
 			q.endLease(r, now)
+		case now >= r.restEnd:
+			q.wake(r)
+		case q.hasWriters(r, now, stillWritten):
+			r.due = min(r.restEnd, now+idleAfter)
+			return false
+		default:
+			q.debts.forgive(r)
+			r.restEnd = now
+			q.wake(r)
 		}
 		r.timed = false
 		return true
@@ -289,9 +329,9 @@ func (q *Queue) end(r *Request, now time.Duration) {
 	q.move(r, Idle)
 }
 
-func (q *Queue) arrive(r *Request) {
+func (q *Queue) arrive(r *Request, now time.Duration) {
 	q.arrivals++
-	r.arrival = q.arrivals
+	r.arrival, r.arrivedAt = q.arrivals, now
 }
 
 func (r *Request) byAge() lock.Rank     { return lock.Rank{Age: r.Age, Tie: r.arrival} }

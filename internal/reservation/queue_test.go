@@ -36,6 +36,9 @@ type bench struct {
 	grantedAt map[*Request]time.Duration
 	granted   []*Request
 	longest   time.Duration
+	// written is when a commit last ended, and asked when that was last looked at for each request.
+	written time.Duration
+	asked   map[*Request]time.Duration
 }
 
 // write is a commit's Subject.
@@ -45,13 +48,17 @@ type write struct {
 }
 
 func newBench(t *testing.T, holdFor time.Duration) *bench {
-	return &bench{t: t, now: time.Hour, holdFor: holdFor, grantedAt: map[*Request]time.Duration{}}
+	return &bench{t: t, now: time.Hour, holdFor: holdFor, grantedAt: map[*Request]time.Duration{}, asked: map[*Request]time.Duration{}}
 }
 
 func (b *bench) request(locks ...lock.Lock) *Request {
 	b.tickets++
-	r := &Request{Client: Client{Ticket: b.tickets}, Age: clock.Timestamp(b.tickets), Locks: locks}
-	b.Enqueue(r)
+	return b.requestOf(Client{Ticket: b.tickets}, locks...)
+}
+
+func (b *bench) requestOf(by Client, locks ...lock.Lock) *Request {
+	r := &Request{Client: by, Age: clock.Timestamp(by.Ticket), Locks: locks}
+	b.Enqueue(r, b.now)
 	b.serve()
 	return r
 }
@@ -77,6 +84,7 @@ func (b *bench) try(c *Request) {
 		return
 	}
 	b.Done(c, false, b.now)
+	b.written = b.now
 	b.commits, b.longest = slices.DeleteFunc(b.commits, func(other *Request) bool { return other == c }), max(b.longest, b.now-w.since)
 }
 
@@ -89,7 +97,9 @@ func (b *bench) serve() {
 		case Passing:
 			b.try(r)
 		case Deadlocked:
-			b.t.Fatal("a client with one request is in a deadlock")
+			if len(b.clients[r.Client].requests) == 1 {
+				b.t.Fatal("a client with one request is in a deadlock")
+			}
 		}
 	}
 	if err := b.Check(b.commits); err != nil {
@@ -105,7 +115,11 @@ func (b *bench) step() {
 		}
 		return r.State() != Granted
 	})
-	b.Tick(b.now)
+	b.Tick(b.now, func(r *Request, _ []*lock.Lock) bool {
+		since := b.asked[r]
+		b.asked[r] = b.now
+		return b.written > since
+	})
 	b.serve()
 }
 
@@ -183,5 +197,86 @@ func TestRestingReaderHoldsUpNobody(t *testing.T) {
 	report, writer, narrow := b.request(forReading(0, 9)), b.request(forWriting(1)), b.request(forReading(2, 3))
 	if report.State() != Resting || writer.State() != Granted || narrow.State() != Granted {
 		t.Errorf("the report is %v, a writer %v, and a reader of other rows %v", report.State(), writer.State(), narrow.State())
+	}
+}
+
+func TestRestEndsWhenTheWritersHaveGone(t *testing.T) {
+	b := newBench(t, lease)
+	b.request(forReading(0, 9))
+	for b.Count(Granted) > 0 {
+		b.commit(1)
+		b.step()
+	}
+	report, since := b.request(forReading(0, 9)), b.now
+	for ; b.now < since+2*time.Second; b.step() {
+		b.commit(1)
+	}
+	if report.State() != Resting {
+		t.Fatalf("beside its writers the report is %v", report.State())
+	}
+	for since = b.now; report.State() == Resting; {
+		b.step()
+	}
+	if rested := b.now - since; rested > 2*idleAfter+tick {
+		t.Errorf("it rested for %v after the last write", rested)
+	}
+}
+
+// In a chain each request writes a row that the next one reads, so all are Draining, and are granted one after another.
+// Two chains never change hands at the same moment.
+func TestCommitDoesNotWaitForChainsOfReservations(t *testing.T) {
+	const length, holdFor = 24, 900 * time.Millisecond
+	for _, after := range []time.Duration{0, 5 * time.Second} {
+		b := newBench(t, holdFor)
+		var rows []int
+		for _, first := range []int{0, 100} {
+			for row := first; row < first+length; row++ {
+				b.request(forReading(row, row+1), forWriting(row+1))
+				rows = append(rows, row+1)
+			}
+			for range 3 {
+				b.step()
+			}
+		}
+		if b.Count(Draining) != 2*(length-1) {
+			t.Fatalf("%d are draining", b.Count(Draining))
+		}
+		for end := b.now + after; b.now < end; {
+			b.step()
+		}
+		for b.commit(rows...); len(b.clients) > 0; {
+			b.step()
+		}
+		if b.longest > 2*holdFor {
+			t.Errorf("a commit that came after %v waited for %v", after, b.longest)
+		}
+	}
+}
+
+// A client takes the next of a commit's rows each time that its last lease is about to end.
+func TestCommitIsNotKeptOutRowByRow(t *testing.T) {
+	b := newBench(t, time.Hour)
+	last := b.request(forWriting(0))
+	b.commit(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+	for row := 1; len(b.commits) > 0; b.step() {
+		if last.State() == Granted && b.now > b.grantedAt[last]+lease*9/10 && row < 10 {
+			last, row = b.requestOf(last.Client, forWriting(row)), row+1
+		}
+	}
+	if last.State() != Deadlocked || b.longest > passFor+lease {
+		t.Errorf("the commit waited for %v, and the client's last request is %v", b.longest, last.State())
+	}
+}
+
+// The holder of row 2 comes to wait behind an older request for rows 1 to 3, which only later finds row 2 in its way.
+func TestRequestThatHoldsNothingIsNoVictim(t *testing.T) {
+	b := newBench(t, time.Hour)
+	b.tickets = 10
+	first, holder := b.request(forWriting(1)), b.request(forWriting(2))
+	older := b.requestOf(Client{Ticket: 1}, forWriting(1), forWriting(2), forWriting(3))
+	more := b.requestOf(holder.Client, forWriting(3))
+	b.Release(first.Client, b.now)
+	if b.serve(); more.State() != Granted || older.State() != Queued {
+		t.Errorf("the holder's second request is %v, and the older one %v", more.State(), older.State())
 	}
 }

@@ -18,7 +18,7 @@ func TestThoseWhoFillTheQueueAreRefusedFirst(t *testing.T) {
 			rows++
 			r.Locks[i].Key = keys.Append(nil, keys.FirstUserTable, binary.BigEndian.AppendUint64(nil, rows))
 		}
-		q.Seize(r)
+		q.Seize(r, 0)
 	}
 	for range 20 {
 		tickets++

@@ -10,8 +10,14 @@ import (
 // A request that cannot go on is parked on one request that is in its way, and looks again when that one
 // moves. In a line that is the one just ahead, so a turn wakes one waiter however many there are.
 
-// maxCycle bounds the search for a deadlock. A longer one ends with the first lease in it.
-const maxCycle = 16
+const (
+	// maxCycle bounds the search for a deadlock. A longer one ends with the first lease in it.
+	maxCycle = 16
+	// A client that needs more rows passes those who wait for it, until they have done so for passFor. That is more than a usual lease.
+	passFor = 2 * time.Second
+	// maxLines bounds the keys whose lines ExpectedWait goes through.
+	maxLines = 16
+)
 
 // Next returns a request of which there is news, or nil if there is none. It is Granted, Passing or
 // Deadlocked, or has become Lapsed or Idle.
@@ -40,7 +46,7 @@ func (q *Queue) advance(r *Request, now time.Duration) bool {
 		if q.rests(r, now) {
 			return false
 		}
-		q.arrive(r)
+		q.arrive(r, now)
 		q.move(r, Draining)
 		fallthrough
 	case Draining:
@@ -49,6 +55,9 @@ func (q *Queue) advance(r *Request, now time.Duration) bool {
 		}
 		q.become(r, Granted)
 		r.since, r.due = now, 0
+		if c := q.clients[r.Client]; c.since == 0 {
+			c.since = now
+		}
 	case Blocked:
 		q.become(r, Passing)
 		r.until = now
@@ -60,31 +69,56 @@ func (q *Queue) advance(r *Request, now time.Duration) bool {
 
 // aheadInLine returns an older request that wants to write any of r's keys, or a reservation of what r wants
 // to write. For reservations of what it only reads it waits when Draining: a scan might never find them all gone.
+// Nor might a slow request find those of the quick, who pass it in line.
 func (q *Queue) aheadInLine(r *Request) *Request {
-	for i := range r.Locks {
-		if e := q.line.Find(&r.Locks[i], r.byAge(), q.stops(r)); e != nil {
-			return e.Owner
-		}
+	stops := q.stops(r)
+	inSameLine := func(e *lock.Entry[*Request]) bool { return e.Owner.Slow == r.Slow && stops(e) }
+	if older := firstFound(&q.line, r.Locks, r.byAge(), inSameLine); older != nil {
+		return older
+	}
+	holdsUp := stops
+	if r.Slow {
+		holdsUp = inSameLine
 	}
 	for i := range r.entries {
-		if e := q.reserved.Find(r.entries[i].Lock, lock.Last, q.stops(r)); e != nil {
+		if e := q.reserved.Find(r.entries[i].Lock, lock.Last, holdsUp); e != nil {
 			return e.Owner
 		}
 	}
 	return nil
 }
 
+// ExpectedWait estimates how long a request would be in line, and rest. The impatient all count, since they come in
+// no order of age.
+func (q *Queue) ExpectedWait(r *Request, now time.Duration) time.Duration {
+	var longest time.Duration
+	for i, lines := 0, 0; i < len(r.Locks) && lines < maxLines; i++ {
+		var length time.Duration
+		q.line.Find(&r.Locks[i], lock.Last, func(e *lock.Entry[*Request]) bool {
+			// One that has many keys in a span counts once for each, so spans go only by their debts.
+			if other := e.Owner; !other.Slow && (other.Impatient || other.Age < r.Age) {
+				length += other.Turn
+			}
+			return r.Locks[i].Key == nil
+		})
+		if longest = max(longest, length); length > 0 {
+			lines++
+		}
+	}
+	return longest + max(q.debts.clearAt(r)-now, 0)
+}
+
 // rests has a request wait for the debts on its keys, if there are any. It does so once, since others
 // may run up new debts on what it only reads.
 func (q *Queue) rests(r *Request, now time.Duration) bool {
-	if r.due == 0 {
-		r.due = max(q.debts.clearAt(r.Locks), now)
+	if r.restEnd == 0 {
+		r.restEnd = max(q.debts.clearAt(r), now)
 	}
-	if now >= r.due {
+	if now >= r.restEnd {
 		return false
 	}
 	q.become(r, Resting)
-	q.setDue(r, r.due)
+	q.setDue(r, min(r.restEnd, now+idleAfter))
 	r.waited = true
 	return true
 }
@@ -95,13 +129,40 @@ func (q *Queue) earlier(r *Request) *Request {
 	isAhead := func(e *lock.Entry[*Request]) bool {
 		return (e.Owner.state == Granted || e.Owner.arrival < r.arrival) && stops(e)
 	}
-	for i := 0; i < len(r.Locks) && r.origin == fromLine; i++ {
-		if e := q.reserved.Find(&r.Locks[i], lock.Last, isAhead); e != nil {
-			return e.Owner
+	switch r.origin {
+	case fromLine:
+		if reservation := firstFound(&q.reserved, r.Locks, lock.Last, isAhead); reservation != nil {
+			return reservation
 		}
+		if commit := firstFound(&q.commits, r.Locks, r.byArrival(), stops); commit != nil {
+			return commit
+		}
+		return q.overdue(r, stops)
+	case copied:
+		return firstFound(&q.commits, r.Locks, r.byArrival(), stops)
+	case tried:
+		return firstFound(&q.reserved, r.Locks, lock.Last, func(e *lock.Entry[*Request]) bool {
+			return !e.Owner.OutlastsLease && e.Lock.Mode == lock.Exclusive && isAhead(e)
+		})
 	}
-	for i := 0; i < len(r.Locks) && r.origin != seized; i++ {
-		if e := q.commits.Find(&r.Locks[i], r.byArrival(), stops); e != nil {
+	return nil
+}
+
+// overdue returns a commit that came after r, but has already met two reservations. Requests that overlap are granted
+// one after another, and a commit of several rows would wait for that whole chain. Those that come once r has
+// drained do not count, so no stream of commits can keep it out.
+func (q *Queue) overdue(r *Request, stops func(*lock.Entry[*Request]) bool) *Request {
+	if r.drained == 0 {
+		r.drained = q.arrivals
+	}
+	return firstFound(&q.commits, r.Locks, lock.Rank{Tie: r.drained + 1}, func(e *lock.Entry[*Request]) bool {
+		return len(e.Owner.delays) > 1 && stops(e)
+	})
+}
+
+func firstFound(index *lock.Index[*Request], locks []lock.Lock, limit lock.Rank, accept func(*lock.Entry[*Request]) bool) *Request {
+	for i := range locks {
+		if e := index.Find(&locks[i], limit, accept); e != nil {
 			return e.Owner
 		}
 	}
@@ -109,14 +170,17 @@ func (q *Queue) earlier(r *Request) *Request {
 }
 
 // stops returns the test of whether r must wait for the owner of an entry that excludes it. A client that has a
-// reservation and needs more passes those who are waiting for that very reservation.
+// reservation and needs more passes those who are waiting for that very reservation. It does so only for a while,
+// or by taking a waiter's rows one after another it could keep that out for as many leases as there are rows.
 func (q *Queue) stops(r *Request) func(*lock.Entry[*Request]) bool {
-	hasOthers := len(q.clients[r.Client].requests) > 1
+	c := q.clients[r.Client]
 	return func(e *lock.Entry[*Request]) bool {
 		switch other := e.Owner; {
 		case other.Client == r.Client:
 			return false
-		case other.state == Granted || !hasOthers:
+		case other.state == Granted || len(c.requests) == 1:
+			return true
+		case r.origin == fromLine && r.arrivedAt > max(other.arrivedAt, c.since)+passFor:
 			return true
 		default:
 			return !q.keepsFrom(r.Client, e.Lock) && !q.waitsFor(other, r.Client)
@@ -131,30 +195,42 @@ func (q *Queue) keepsFrom(by Client, l *lock.Lock) bool {
 
 // waitsFor reports whether a request, or its client if it is Granted, is parked behind a request of another client.
 func (q *Queue) waitsFor(r *Request, other Client) bool {
+	end, _ := q.follow(r, other)
+	return end != nil
+}
+
+// follow returns the request of a client at which a chain of waits ends, or nil if it does not come to that client.
+// It also returns the last request on the way that waits although its own client has a reservation.
+func (q *Queue) follow(r *Request, to Client) (end, holder *Request) {
 	for hops := 0; r != nil && hops < maxCycle; hops++ {
 		switch {
-		case r.Client == other:
-			return true
+		case r.Client == to:
+			return r, holder
 		case r.state != Granted:
 			r = r.parkedOn
 		case q.clients[r.Client].waiting != nil:
-			r = q.clients[r.Client].waiting.parkedOn
+			holder = q.clients[r.Client].waiting
+			r = holder.parkedOn
 		default:
-			return false
+			return nil, nil
 		}
 	}
-	return false
+	return nil, nil
 }
 
-// park makes r wait for another request, unless that would close a cycle. Then r is Deadlocked, and park reports true.
+// park makes r wait for another request. If that would close a cycle through a reservation of r's client, then r is
+// Deadlocked, and park reports true. A client that is waited for only because it is older is never the victim.
 func (q *Queue) park(r, on *Request) (deadlocked bool) {
 	r.waited = true
 	if c := q.clients[r.Client]; c != nil && r.origin == fromLine {
-		if q.waitsFor(on, r.Client) {
+		end, holder := q.follow(on, r.Client)
+		if end != nil && (end.state == Granted || holder == nil) {
 			q.move(r, Deadlocked)
 			return true
 		}
-		c.waiting = r
+		if c.waiting = r; end != nil {
+			q.wake(holder) // It will pass r, now that r waits for it, or find the cycle itself.
+		}
 	}
 	r.parkedOn, on.waiters = on, append(on.waiters, r)
 	return false
@@ -172,7 +248,9 @@ func (q *Queue) Obstacle(by Client, writes []keys.Write) (Obstacle, bool) {
 	if q.counts[Granted] == 0 {
 		return Obstacle{}, false
 	}
-	inForce := func(e *lock.Entry[*Request]) bool { return e.Owner.state == Granted && e.Owner.Client != by }
+	inForce := func(e *lock.Entry[*Request]) bool {
+		return e.Owner.state == Granted && e.Owner.Client != by && !e.Owner.YieldsToCommits
+	}
 	for _, w := range writes {
 		l := lock.ForWrite(w)
 		if e := q.reserved.Find(&l, lock.Last, inForce); e != nil {
@@ -186,7 +264,7 @@ func (q *Queue) Obstacle(by Client, writes []keys.Write) (Obstacle, bool) {
 // place. Next returns it when it is Passing, or Deadlocked.
 func (q *Queue) Block(commit *Request, locks []lock.Lock, o Obstacle, now time.Duration) {
 	if commit.state == Idle {
-		q.arrive(commit)
+		q.arrive(commit, now)
 	}
 	commit.Locks = locks
 	q.move(commit, Blocked)

@@ -70,11 +70,13 @@ type statement struct {
 	before attempt
 	// beforeSnapshot is as in its passes.
 	beforeSnapshot bool
+	// first says that the transaction is interactive, and has touched no row before.
+	first bool
 }
 
 // Locking implements Open.
 func (s *session) Locking(run func() error) error {
-	st := &statement{run: run, before: s.attempt.clone()}
+	st := &statement{run: run, before: s.attempt.clone(), first: !s.oneMessage && s.idle()}
 	var p *pass
 	defer func() { s.endStatement(p) }()
 	for {
@@ -159,7 +161,7 @@ func (s *session) runPass(st *statement, scouts int) (*pass, error) {
 // askFor sends the lock request for what a pass wants. Rows that are to be tried come first, since the others may
 // depend on which it gets.
 func (s *session) askFor(st *statement, p *pass) (*lockCall, error) {
-	r := adjudicator.LockRequest{ForUpdate: true, Lease: interactiveLease}
+	r := adjudicator.LockRequest{ForUpdate: true, Lease: interactiveLease, Turn: interactiveLease}
 	limit := maxLockWait
 	switch {
 	case p.skips:
@@ -180,6 +182,12 @@ func (s *session) askFor(st *statement, p *pass) (*lockCall, error) {
 		var set lock.Set
 		for _, l := range p.waits {
 			set.Add(l)
+		}
+		// The contract gives a first statement a second from its answer, so the rows that it has need a new lease too.
+		for i := 0; st.first && !p.unfinished && i < len(s.locks.recent); i++ {
+			if row := s.locks.recent[i]; row.wantedBy == p {
+				set.Add(row.Lock)
+			}
 		}
 		r.Locks = set.Locks
 	}
@@ -204,6 +212,10 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 	switch call.reply.Outcome {
 	case adjudicator.Granted:
 	case adjudicator.Deadlock:
+		if st.first && !p.unfinished {
+			s.releaseLocks() // It will ask for all its rows together, and then holds none while it waits.
+			return false, nil
+		}
 		s.recordAll(p.waits)
 		return true, s.abortByLock(st, p)
 	case adjudicator.NoRoom:
@@ -237,7 +249,7 @@ func (s *session) recordAll(granted []lock.Lock) {
 func (s *session) recordGrant(p *pass, call *lockCall) (rows []keys.Key) {
 	if call.Kind == adjudicator.WaitInLine {
 		s.recordAll(p.waits)
-		s.locks.count += len(call.Locks)
+		s.locks.count += min(len(call.Locks), len(p.waits))
 		for _, l := range p.waits {
 			rows = append(rows, l.Key)
 		}
@@ -297,25 +309,26 @@ func (s *session) moveSnapshot(st *statement, rows []keys.Key) (moved, outdated 
 	return true, outdated, nil
 }
 
-// scout runs a transaction's first statement on the site's newest snapshot, and asks for the rows that it locks.
-// That is only a guess, so nothing that goes wrong here counts. It returns nil if there is nothing to wait for.
-func (s *session) scout(first func(Tx) error) (*pass, *lockCall) {
-	if s.g.trouble(true) != "" {
+// scout runs a transaction's first statement, if that locks rows, on the site's newest snapshot. That is only a
+// guess, so nothing that goes wrong here counts. It returns nil if there is nothing to wait for.
+func (s *session) scout(first func(Tx) error) (*statement, *pass) {
+	if first == nil || s.g.trouble(true) != "" {
 		return nil, nil
 	}
 	s.readAt(s.g.frontier())
 	st := &statement{run: func() error { return first(&s.attempt) }, before: s.attempt.clone(), beforeSnapshot: true}
-	p, err := s.runPass(st, 0)
-	if err != nil || p.satisfied() {
-		return nil, nil
+	if p, err := s.runPass(st, 0); err == nil && !p.satisfied() {
+		return st, p
 	}
-	call, _ := s.askFor(st, p)
-	return p, call
+	return nil, nil
 }
 
-// startLocking begins an interactive transaction whose first statement locks rows, at a snapshot from after the wait.
-func (s *session) startLocking(first func(Tx) error) error {
-	p, call := s.scout(first)
+// startLocking begins an interactive transaction at a snapshot from after the wait for the rows that scout has found, if any.
+func (s *session) startLocking(st *statement, p *pass) error {
+	var call *lockCall
+	if p != nil {
+		call, _ = s.askFor(st, p)
+	}
 	if call == nil {
 		return s.start(s.place.floor, true, false)
 	}

@@ -63,6 +63,9 @@ func (s *session) requestLocks(r adjudicator.LockRequest, limit time.Duration) *
 	s.locks.lastID++
 	s.locks.asked = true
 	r.ID, r.Ticket, r.Age, r.Snapshot = s.locks.lastID, s.id, s.place.age, s.at
+	if s.oneMessage {
+		r.Age = r.Age.Add(-oneMessageHeadStart)
+	}
 	if !r.ForUpdate {
 		r.Snapshot = s.g.frontier()
 	}
@@ -103,12 +106,19 @@ func (s *session) releaseLocks() {
 
 // cover notes the keys of a retry's reservation, for which a FOR UPDATE need not ask again.
 func (l *locks) cover(call *lockCall, now time.Duration) {
-	l.reserved, l.reservedUntil = make(map[string]lock.Mode, len(call.Locks)), now+call.Lease
-	for _, held := range call.Locks {
-		if held.Key != nil && (held.Mode == lock.Exclusive || held.Parts == keys.Whole) {
-			l.reserved[string(held.Key)] = max(held.Mode, l.reserved[string(held.Key)])
+	l.reserved, l.reservedUntil = wholeRows(call.Locks), now+call.Lease
+}
+
+// wholeRows returns the rows that some locks cover. A lock on some columns, or for one value, does not count: it
+// leaves the row to readers, who would then be in the way.
+func wholeRows(locks []lock.Lock) map[string]lock.Mode {
+	rows := make(map[string]lock.Mode, len(locks))
+	for _, l := range locks {
+		if l.Key != nil && l.Parts == keys.Whole && !l.Foreseen {
+			rows[string(l.Key)] = max(l.Mode, rows[string(l.Key)])
 		}
 	}
+	return rows
 }
 
 func (l *locks) covers(wanted []lock.Lock, now time.Duration) bool {

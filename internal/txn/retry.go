@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"tidewater/internal/actor"
@@ -20,10 +21,16 @@ import (
 const (
 	// interactiveLease has room for the one second that the contract allows an attempt.
 	interactiveLease = 1100 * time.Millisecond
-	// An attempt that took longer than hopelessAfter would outlast its lease, and have stopped others in vain.
-	hopelessAfter = interactiveLease + 200*time.Millisecond
+	// A client whose last try took longer gets the lease that it needs, up to longestLease. A commit that meets
+	// two of those is still answered within 10 s.
+	longestLease = 4 * time.Second
 	// The lease of a one-message transaction is oneMessageLease, and twice what its last attempt took.
 	oneMessageLease = 400 * time.Millisecond
+	// A one-message transaction counts as older by oneMessageHeadStart. Its client expects an answer in a round trip
+	// or two, and interactive ones may have been in line for seconds. They wait at most that much longer.
+	oneMessageHeadStart = 5 * time.Second
+	// Its request may be refused for the length of the line only within doorTime, since 53000 is to come at the door.
+	doorTime = 2 * time.Second
 
 	// retryWait is how long one statement waits for a retry's turn. After that it goes ahead without.
 	retryWait = patience - 500*time.Millisecond
@@ -48,10 +55,14 @@ type place struct {
 	failed time.Duration
 	// floor is the least snapshot that shows what it last conflicted with.
 	floor clock.Timestamp
-	// touched is what to reserve for the next try, if anything, and lease for how long.
+	// opening is the fingerprint of the last try's first statement, and took how long that try ran.
+	opening uint64
+	took    time.Duration
+	// touched is what to reserve for the next try, if anything, and lease for how long. slow is as in a LockRequest.
 	touched []lock.Lock
 	lease   time.Duration
-	// missedTurn says that the present try ran out of time in line.
+	slow    bool
+	// missedTurn says that the present try has gone ahead without that.
 	missedTurn bool
 	// kept, if not 0, is the lock request that keeps its turn until the next try has made its own.
 	kept uint64
@@ -76,28 +87,52 @@ func (s *session) takePlace(mayBeRetry bool) {
 func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 	p := &s.place
 	p.tries, p.failed, p.floor = p.tries+1, s.g.env.Now(), max(p.floor, verdict.Floor)
-	took := s.took - s.locks.waitedInAll
+	p.opening, p.took = s.opts.Fingerprint, s.took-s.locks.waitedInAll
 	s.releaseLocks()
 
 	var set lock.Set
 	for i := 0; !complete && i < len(p.touched); i++ {
 		set.Add(p.touched[i])
 	}
-	p.touched, p.lease = nil, interactiveLease
-	if s.oneMessage {
-		p.lease = oneMessageLease + 2*took
-	} else if took > hopelessAfter {
+	if p.touched = nil; !p.chooseLease(s.oneMessage) {
 		return
 	}
-	withSchema := p.tries+1 >= lastTry
-	if verdict.Ruling == adjudicator.SchemaChanged && !s.writesSchema() {
-		// All on a table meet its change at once, and have no quarrel with each other.
-		if withSchema = p.tries+1 >= triesAgainstSchema; !withSchema {
-			return
-		}
+	metChange := verdict.Ruling == adjudicator.SchemaChanged && !s.writesSchema()
+	withSchema := p.tries+1 >= lastTry || metChange && p.tries+1 >= triesAgainstSchema
+	if !metChange || s.needsRowsAfterChange() {
+		s.addTouched(&set)
 	}
-	s.addTouched(&set, withSchema)
+	if withSchema {
+		s.addDefinitions(&set)
+	}
 	p.touched = set.Locks
+}
+
+// needsRowsAfterChange reports whether to reserve the rows of an attempt that a schema change has aborted. All on a
+// table meet its change at once, and need have no quarrel with each other.
+func (s *session) needsRowsAfterChange() bool {
+	switch next := s.place.tries + 1; {
+	case !s.oneMessage:
+		return true // If there is a line, it has no try to spare.
+	case next == triesAgainstSchema:
+		return s.submitting.Program == nil // A rerun settles any conflict over rows.
+	default:
+		return next > triesAgainstSchema // The lease of its definitions has run out while its commit waited for rows.
+	}
+}
+
+// chooseLease sets the lease for the next try, and reports whether that may do. One that is too short would stop others in vain.
+func (p *place) chooseLease(oneMessage bool) bool {
+	switch p.slow = !oneMessage && p.took > interactiveLease; {
+	case oneMessage:
+		p.lease = oneMessageLease + 2*p.took
+	case p.slow:
+		// The margin grows with the tries, since attempts do not all take equally long.
+		p.lease = min(p.took+p.took*time.Duration(p.tries)/4, longestLease)
+	default:
+		p.lease = interactiveLease
+	}
+	return p.took <= p.lease
 }
 
 func (a *attempt) writesSchema() bool {
@@ -110,18 +145,22 @@ func (a *attempt) writesSchema() bool {
 }
 
 // addTouched adds locks, with their own memory, for all that the attempt is checked for. It leaves out its
-// name, or the client could not ask what became of it, and the rows that it would not wait for.
-func (s *session) addTouched(set *lock.Set, withSchema bool) {
+// name, or the client could not ask what became of it, and the definitions that it only read.
+func (s *session) addTouched(set *lock.Set) {
 	isolation := s.opts.Isolation
+	// Rows that it would not wait for are probably not wanted again, unless it keeps losing.
+	withTried := !s.oneMessage && s.place.tries+1 >= runsToTheEndFrom
 	for i := range s.rows {
 		r := &s.rows[i]
 		switch table := r.Key.Table(); {
-		case !r.checked(isolation) || r.tried || table == keys.NameTable:
+		case !r.checked(isolation) || r.tried && !withTried || table == keys.NameTable:
+		case r.forUpdate:
+			set.Add(lock.Lock{Mode: lock.Exclusive, Key: bytes.Clone(r.Key)})
 		case r.op != 0 && len(r.written) <= maxForeseen && len(s.rows) <= maxBrought:
 			set.Add(lock.ForWrite(keys.Write{Key: bytes.Clone(r.Key), Value: bytes.Clone(r.written), Changed: r.wrote}))
-		case r.op != 0 || r.forUpdate:
+		case r.op != 0:
 			set.Add(lock.Lock{Mode: lock.Exclusive, Key: bytes.Clone(r.Key)})
-		case table != keys.SchemaTable || withSchema:
+		case table != keys.SchemaTable:
 			set.Add(lock.Lock{Key: bytes.Clone(r.Key), Parts: r.checkedParts(isolation)})
 		}
 	}
@@ -130,8 +169,17 @@ func (s *session) addTouched(set *lock.Set, withSchema bool) {
 			set.Add(read.lock())
 		}
 	}
-	for i := 0; withSchema && i < len(s.relies); i++ {
-		set.Add(lock.Lock{Key: s.relies[i].Key()})
+}
+
+// addDefinitions adds locks for what the attempt was planned for.
+func (s *session) addDefinitions(set *lock.Set) {
+	for i := range s.rows {
+		if r := &s.rows[i]; r.op == 0 && r.Key.Table() == keys.SchemaTable && r.checked(s.opts.Isolation) {
+			set.Add(lock.Lock{Key: bytes.Clone(r.Key), Parts: r.checkedParts(s.opts.Isolation)})
+		}
+	}
+	for _, d := range s.relies {
+		set.Add(lock.Lock{Key: d.Key()})
 	}
 }
 
@@ -155,12 +203,63 @@ func (s *session) askForTurn(lease time.Duration) *lockCall {
 	if s.oneMessage {
 		wait -= 2 * verdictSlack // It has yet to commit, in the same statement.
 	}
-	call := s.requestLocks(adjudicator.LockRequest{Locks: s.place.touched, Lease: lease}, wait)
+	call := s.requestLocks(adjudicator.LockRequest{
+		Locks: s.place.touched, Lease: lease, Turn: s.place.took,
+		Slow: s.place.slow, Impatient: s.oneMessage && s.waited < doorTime,
+	}, wait)
 	if s.place.kept != 0 {
 		s.g.env.Post(actor.Gateway, &adjudicator.Unlock{ID: s.place.kept, Ticket: s.id})
 		s.place.kept = 0
 	}
 	return call
+}
+
+// startInteractive begins an interactive transaction. A retry asks for the rows of its first statement together with
+// those of its last try, so that it holds none while it waits.
+func (s *session) startInteractive() error {
+	p := &s.place
+	if p.age == 0 {
+		p.age = s.g.Now()
+	}
+	st, first := s.scout(s.opts.FirstLocks)
+	if !p.isResumed(s.opts.Fingerprint, first) {
+		p.missedTurn = len(p.touched) > 0
+		return s.startLocking(st, first)
+	}
+	if first != nil {
+		p.add(first.waits)
+	}
+	return s.startInTurn(true, false)
+}
+
+// isResumed reports whether to reserve what the last try touched. A client need not try again, and a pool gives its
+// connection to others. So a transaction that begins otherwise is taken for the retry only after a second loss.
+func (p *place) isResumed(opening uint64, first *pass) bool {
+	switch {
+	case len(p.touched) == 0:
+		return false
+	case p.tries > 1:
+		return true
+	case opening != p.opening:
+		return false
+	case first == nil || len(first.waits) == 0:
+		return true
+	}
+	return slices.ContainsFunc(p.touched, func(l lock.Lock) bool {
+		_, wanted := first.seen[string(l.Key)]
+		return wanted
+	})
+}
+
+// add has some rows reserved as well.
+func (p *place) add(rows []lock.Lock) {
+	set, has := lock.Set{Locks: slices.Clip(p.touched)}, wholeRows(p.touched)
+	for _, l := range rows {
+		if mode, ok := has[string(l.Key)]; !ok || mode < l.Mode {
+			set.Add(l)
+		}
+	}
+	p.touched = set.Locks
 }
 
 // startInTurn begins an attempt. If that is a retry, it first waits for its turn.

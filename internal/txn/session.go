@@ -181,16 +181,6 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 	return s, nil
 }
 
-func (s *session) startInteractive() error {
-	if s.place.age == 0 {
-		s.place.age = s.g.Now()
-	}
-	if s.opts.FirstLocks != nil && len(s.place.touched) == 0 {
-		return s.startLocking(s.opts.FirstLocks)
-	}
-	return s.startInTurn(true, false)
-}
-
 // Rollback implements Open.
 func (s *session) Rollback() {
 	switch {

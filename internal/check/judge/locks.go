@@ -65,23 +65,13 @@ func (j *judge) checkTry(t *history.Txn, lockers []*history.Txn) {
 }
 
 func mayBeLocked(row int, t *history.Txn, lockers []*history.Txn) bool {
-	for i, other := range lockers {
+	for _, other := range lockers {
 		if other == t || other.Begin > t.End || other.End+unlockTakes < t.Begin {
 			continue
 		}
-		// SKIP LOCKED may have any row for a moment, and a retry has the rows of the try before it.
-		if other.Lock.Wanted == row || other.Lock.Policy == history.SkipLocked || followsConflict(other, lockers[:i]) {
+		// SKIP LOCKED may have any row for a moment.
+		if other.Lock.Wanted == row || other.Lock.Policy == history.SkipLocked {
 			return true
-		}
-	}
-	return false
-}
-
-// followsConflict reports whether a node's last interactive locker before t got 40001. A node has one such client.
-func followsConflict(t *history.Txn, earlier []*history.Txn) bool {
-	for i := len(earlier) - 1; i >= 0; i-- {
-		if before := earlier[i]; before.Node == t.Node && before.Form == history.Interactive {
-			return before.Code == "40001"
 		}
 	}
 	return false

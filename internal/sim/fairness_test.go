@@ -1,0 +1,289 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/pgerr"
+	"tidewater/internal/txn"
+)
+
+// The wait queue refuses, aborts and delays nobody for the sake of clients who have gone, and starves nobody who is slow.
+
+// afterLosing has a client at west lose on card 1 and not try again. Once goOn is called, it does what comes next.
+func (s *stage) afterLosing(next func(*client)) (goOn func()) {
+	var lost *operation
+	going := false
+	s.west.process.spawn(func(c *client) {
+		for lost = c.send(request{steps: []step{credit(1)}, interactive: true, pause: 200 * ms}); !going; {
+			c.sleep(ms)
+		}
+		next(c)
+	})
+	s.runFor(300 * ms)
+	s.commit(s.central, credit(1))
+	s.within(time.Second, "it loses", func() bool { return lost != nil && lost.code() == pgerr.SerializationFailure })
+	return func() { going = true }
+}
+
+// The connection's next transaction begins like the one that lost, but is about another card.
+func TestNoWaitGetsTheRowOfAnEarlierTry(t *testing.T) {
+	underBothPlacements(t, func(s *stage) {
+		s.afterLosing(func(c *client) { c.send(request{steps: []step{credit(2)}, interactive: true, pause: 300 * ms}) })()
+		s.runFor(300 * ms)
+		s.expect(s.isFree(s.central, 1), "nobody has locked the card")
+	})
+}
+
+// Here it is the retry, and locks the card while NOWAIT is waiting to see whether it will.
+func TestNoWaitIsRefusedTheRowThatARetryLocks(t *testing.T) {
+	underBothPlacements(t, func(s *stage) {
+		s.afterLosing(func(c *client) {
+			c.send(request{steps: []step{{kind: get, row: 2}, {kind: lock, row: 1}}, interactive: true, pause: 400 * ms, linger: 3 * time.Second})
+		})()
+		s.runFor(700 * ms)
+		s.expect(!s.isFree(s.central, 1), "the card is locked")
+	})
+}
+
+func TestAnotherStatementIsNotTakenForTheRetry(t *testing.T) {
+	script(t, func(s *stage) {
+		other := request{Options: txn.Options{Fingerprint: 1}, steps: []step{credit(2)}, interactive: true, pause: 400 * ms}
+		s.afterLosing(func(c *client) { c.send(other) })()
+		s.runFor(300 * ms)
+		began := s.now
+		s.commit(s.central, credit(1))
+		s.expect(s.now-began < 200*ms, "a writer of the card waits for nobody, but took %v", s.now-began)
+	})
+}
+
+// Locks that did not rest have kept a hot card's writers waiting, again and again.
+func TestNoWaitGetsAFreeRowWhateverItsDebt(t *testing.T) {
+	script(t, func(s *stage) {
+		s.commit(s.west, credit(1))
+		_, stop := s.loops(8, func(int) request { return request{steps: []step{credit(1)}} })
+		refusals := -1
+		s.central.process.spawn(func(c *client) {
+			count := 0
+			for range 8 {
+				if !c.tryLock(1, func() { c.sleep(time.Second) }) {
+					count++
+				}
+				c.sleep(50 * ms)
+			}
+			refusals = count
+		})
+		s.within(time.Minute, "the client is done", func() bool { return refusals >= 0 })
+		stop()
+		s.expect(refusals == 0, "it gets the card each time, but was refused %d times", refusals)
+	})
+}
+
+func TestForUpdateDoesNotRestForWritersWhoHaveGone(t *testing.T) {
+	script(t, func(s *stage) {
+		holder := s.submit(s.central, inTurn(1, 450*ms))
+		s.runFor(100 * ms)
+		var last *operation
+		for range 40 {
+			last = s.submit(s.central, request{steps: []step{credit(1)}})
+		}
+		s.gets(holder, "")
+		s.gets(last, "")
+		s.runFor(200 * ms)
+		for _, limit := range []time.Duration{time.Second, 300 * ms} {
+			op := s.gets(s.submit(s.east, inTurn(1, 0)), "")
+			s.expect(op.ended-op.began < limit, "it takes under %v, and not %v", limit, op.ended-op.began)
+		}
+	})
+}
+
+// The next transaction locks card 2, whose holder wants card 1.
+func TestFirstForUpdateIsNoVictimOfAnEarlierTry(t *testing.T) {
+	for wait := time.Duration(0); wait < 250*ms; wait += 80 * ms {
+		script(t, func(s *stage) {
+			var next *operation
+			goOn := s.afterLosing(func(c *client) { next = c.send(inTurn(2, 0)) })
+			holder := s.submit(s.central, request{steps: []step{{kind: lock, row: 2}, {kind: lock, row: 1}, credit(2)}, interactive: true, pause: 200 * ms})
+			s.runFor(wait)
+			goOn()
+			s.within(5*time.Second, "the next transaction ends", func() bool { return next != nil })
+			s.gets(next, "")
+			s.gets(holder, "")
+		})
+	}
+}
+
+// Each client takes 2 s over a card that others write all the time, and goes on to its next transaction when it has won.
+func TestSlowTransactionsWinAndLeaveOthersMostOfTheTime(t *testing.T) {
+	for name, steps := range map[string][]step{"plain": {credit(1)}, "for update": takeTurn(1), "report": {{kind: survey}, credit(9)}} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(s *stage) {
+				commits, stop := s.loops(1, func(int) request { return request{steps: []step{credit(1)}} })
+				s.runFor(5 * time.Second)
+				alone, began, wins := *commits, s.now, [3]int{}
+				for n, m := range s.machines {
+					m.process.spawn(func(c *client) {
+						r := request{steps: steps, interactive: true, linger: 2 * time.Second}
+						for r.tries = 1; wins[n] < 2; r.tries++ {
+							if c.send(r).err == nil {
+								wins[n], r.tries = wins[n]+1, 0
+							} else if r.tries == 5 {
+								c.fail("script", "a fifth try was lost")
+							}
+						}
+					})
+				}
+				for wins != [3]int{2, 2, 2} {
+					op := s.gets(s.submit(s.east, inTurn(1, 0)), "")
+					// Those that lock first also take ordinary turns.
+					s.expect(name == "for update" || op.ended-op.began < 4500*ms, "a quick client waits for one long lease, and not for %v", op.ended-op.began)
+					s.runFor(2 * time.Second)
+				}
+				beside := int(time.Duration(*commits-alone) * 5 * time.Second / (s.now - began))
+				stop()
+				s.expect(2*beside > alone, "writers keep most of their rate, but had %d of %d", beside, alone)
+			})
+		})
+	}
+}
+
+// Only their gateways can run them, so they take turns at about ten a second.
+func TestLineThatIsTooLongRefusesAtOnce(t *testing.T) {
+	script(t, func(s *stage) {
+		var ops []*operation
+		for range 150 {
+			ops = append(ops, s.submit(s.west, request{steps: []step{{kind: get, row: 1}, credit(1)}, local: true}))
+		}
+		commits := 0
+		for _, op := range ops {
+			s.within(time.Minute, "it is answered", func() bool { return op.over })
+			if op.err == nil {
+				commits++
+			} else {
+				s.expect(op.code() == pgerr.Overloaded && op.ended-op.began < time.Second, "%v is refused at once, if at all", op)
+			}
+		}
+		s.expect(commits >= 25, "those that there is time for commit, but %d did", commits)
+	})
+}
+
+// Two dozen clients are in line for a card. A one-message transaction that only its gateway can run must reserve it too.
+func TestOneMessageRetryGoesBeforeALineOfClients(t *testing.T) {
+	script(t, func(s *stage) {
+		_, stop := s.loops(8, func(int) request { return inTurn(1, 20*ms) })
+		s.runFor(4 * time.Second)
+		// Admission control would refuse a newcomer to so long a line, if it were of the same class.
+		began, other := s.now, txn.Options{Fingerprint: 1}
+		op := s.gets(s.submit(s.west, request{Options: other, steps: []step{credit(1)}, local: true}), "")
+		s.expect(op.Attempts > 1 && s.now-began < time.Second, "it is tried again, and waits for one reservation, but took %v", s.now-began)
+		stop()
+	})
+}
+
+// West is still heard, but so late that none of its clients could commit within a lease.
+func TestClientsOfASlowSiteKeepNoWriterWaiting(t *testing.T) {
+	script(t, func(s *stage) {
+		s.hinderBoth(hindrance{from: s.site(2), to: s.others(s.site(2)), delay: 800 * ms})
+		s.runFor(5 * time.Second)
+		stopped, turns := false, 0
+		for range 4 {
+			s.west.process.spawn(func(c *client) {
+				for ; !stopped; turns++ {
+					c.send(inTurn(1, 0))
+				}
+			})
+		}
+		for turns < 12 {
+			began := s.now
+			s.commit(s.central, credit(1))
+			s.expect(s.now-began < 200*ms, "a writer waits for none of them, but took %v", s.now-began)
+		}
+		stopped = true
+		s.runFor(10 * time.Second)
+	})
+}
+
+// The cards have one adjudicator, which keeps their reservations to itself. A transaction finds a claim taken, and so goes to
+// that claim's owner with no word of a card. There the claim has just been freed, and its rerun goes on to the card.
+func TestRerunElsewhereSpoilsNoReservation(t *testing.T) {
+	script(t, func(s *stage) {
+		_, stop := s.loops(2, func(int) request { return inTurn(1, 0) })
+		s.runFor(5 * time.Second)
+		stop()
+		for row := range uint8(6) {
+			s.commit(s.central, step{kind: claim, row: row})
+			holder := s.submit(s.east, inTurn(1, 450*ms))
+			s.runFor(200 * ms)
+			s.submit(s.central, request{steps: []step{{kind: free, row: row}}})
+			s.runFor(50 * ms)
+			late := s.submit(s.west, request{steps: []step{{kind: claim, row: row}, credit(1)}})
+			s.gets(holder, "")
+			s.gets(late, "")
+		}
+	}, spread)
+}
+
+// migrateAlways has a client change the cards' definition again and again, with a pause between.
+func (s *stage) migrateAlways(pause time.Duration) (changes *int, stop func()) {
+	changes = new(int)
+	stopped := false
+	s.central.process.spawn(func(c *client) {
+		for ; !stopped; *changes++ {
+			c.send(request{steps: []step{{kind: migrate, arg: 1}}, local: true})
+			c.sleep(pause)
+		}
+	})
+	return changes, func() { stopped = true }
+}
+
+// A one-message transaction that only reads a card is sent back by each change of its table, until it reserves its
+// definitions. Slow clients are in line for the card.
+func TestOneMessageRetryAgainstSchemaChangesWaitsForNoRow(t *testing.T) {
+	script(t, func(s *stage) {
+		done := false
+		for range 4 {
+			s.east.process.spawn(func(c *client) {
+				for !done {
+					c.send(inTurn(1, 400*ms))
+				}
+			})
+		}
+		changes, stop := s.migrateAlways(0)
+		for range 20 {
+			s.commit(s.west, credit(1))
+			began := s.now
+			s.commit(s.west, step{kind: get, row: 1}, credit(2))
+			s.expect(s.now-began < 700*ms, "it takes a few round trips, but took %v", s.now-began)
+		}
+		done = true
+		stop()
+		s.expect(*changes > 20, "the migration goes on too, but made %d changes", *changes)
+		s.runFor(5 * time.Second)
+	})
+}
+
+// The clients make a line of most of a minute, and schema changes abort their first tries.
+func TestFifthTryWinsThroughSchemaChanges(t *testing.T) {
+	for _, changes := range []int{1, 2, 1000} {
+		script(t, func(s *stage) {
+			const clients = 56
+			done := 0
+			for i := range clients {
+				s.machines[i%3].process.spawn(func(c *client) {
+					r := request{steps: []step{credit(1)}, interactive: true, pause: 400 * ms}
+					for r.tries = 1; c.send(r).err != nil; r.tries++ {
+						if r.tries == 5 {
+							c.fail("script", "a fifth try was lost to %d changes", changes)
+						}
+					}
+					done++
+				})
+			}
+			s.runFor(300 * ms)
+			made, stop := s.migrateAlways(800 * ms)
+			s.within(2*time.Minute, "the changes are made", func() bool { return *made >= changes || done == clients })
+			stop()
+			s.within(2*time.Minute, "all have won", func() bool { return done == clients })
+		})
+	}
+}
