@@ -61,6 +61,7 @@ type Adjudicator struct {
 	// tenure is nil unless this process adjudicates in the epoch.
 	tenure *tenure
 	standby
+	lockHandOff lockHandOff
 
 	Counters Counters
 	Hot      HotKeys
@@ -126,6 +127,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 	a.number, a.tenure = epoch.Number, nil
 	a.Counters.Waiting.Store(0)
 	a.Counters.Queued.Store(0)
+	a.board.Reserving.Store(false)
 	id := slices.IndexFunc(epoch.Logs, func(l cluster.Log) bool { return l.Adjudicator() == a.board.Self })
 	if id >= 0 {
 		a.board.Clock.Observe(epoch.Start)
@@ -143,6 +145,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 			}
 		}
 		a.tenure = t
+		t.reservePassedOn()
 	}
 }
 
@@ -151,8 +154,10 @@ func (a *Adjudicator) Handle(from cluster.Process, message any) {
 	switch m := message.(type) {
 	case *cluster.Epoch:
 		if m.Number > a.number {
-			a.learn(m)
+			a.hearOf(m)
 		}
+	case *passedOn:
+		a.takePassedOn(m)
 	case *commitlog.Tail:
 		a.takeTail(m)
 	case *Ahead:
@@ -276,6 +281,9 @@ func (t *tenure) stamp(floor clock.Timestamp) (before, ts clock.Timestamp) {
 
 // Flush implements actor.Core.
 func (a *Adjudicator) Flush() time.Duration {
+	if a.lockHandOff.awaitUntil != 0 && a.awaitPassedOn() {
+		return entryEvery
+	}
 	t := a.tenure
 	if t == nil {
 		return time.Second

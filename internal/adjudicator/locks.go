@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
 	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
 	"tidewater/internal/lock"
@@ -31,6 +32,10 @@ type locking struct {
 	// copied has the reservations that are at several adjudicators, by the number that home gave them.
 	copied   map[uint64]*lockRequest
 	lastCopy uint64
+	// leased are the reservations that home has granted, until their end is durable.
+	leased []*lockRequest
+	// reservingUntil is when the status is to stop saying that it has been asked for reservations.
+	reservingUntil time.Duration
 	// lastSeen is when each gateway was last known to run.
 	lastSeen map[*transport.Stream]time.Duration
 	trail    frontierTrail
@@ -43,12 +48,14 @@ func newLocking() locking {
 // lockRequest is one that is in the queue.
 type lockRequest struct {
 	reservation.Request
-	// from is its gateway, or for a copy the home adjudicator.
+	// from is its gateway, or for a copy the home adjudicator. It is nil if the last epoch passed it on.
 	from     *transport.Stream
 	kind     LockKind
 	lease    time.Duration
 	snapshot clock.Timestamp
 	reply    LockReply
+	// endedAt is the last timestamp before its lease ended, or cluster.Never until then.
+	endedAt clock.Timestamp
 	// lookedAt is the timestamp up to which stillWritten has looked, or 0.
 	lookedAt clock.Timestamp
 	// number is its key in copied, or 0. awaiting counts the copies that are not yet in force.
@@ -67,6 +74,7 @@ func (t *tenure) admitLock(gateway *transport.Stream, m *LockRequest) {
 		t.pickRows(r, m)
 	}
 	t.adopt(r.Locks)
+	t.reservingUntil = t.env.Now() + reservingFor
 	switch now := t.env.Now(); {
 	case !t.queue.HasRoom(r.Client, len(r.Locks)):
 		r.answer(NoRoom)
@@ -191,6 +199,7 @@ func (t *tenure) serveLock(r *lockRequest) {
 	case reservation.Deadlocked:
 		r.answer(Deadlock)
 	default:
+		r.endedAt = min(r.endedAt, t.last)
 		t.endCopies(r)
 	}
 }
@@ -198,6 +207,10 @@ func (t *tenure) serveLock(r *lockRequest) {
 // grantLock follows a reservation's coming into force here. No commit that this adjudicator stamps from now on
 // can spoil it, so a snapshot that has the earlier ones will still be good at the client's commit.
 func (t *tenure) grantLock(r *lockRequest) {
+	if r.from == nil {
+		t.queue.StartLease(&r.Request, t.env.Now(), r.lease)
+		return
+	}
 	for i := range r.Locks {
 		r.reply.Floor = max(r.reply.Floor, t.changedAt(&r.Locks[i], r.snapshot))
 	}
@@ -228,6 +241,7 @@ func (t *tenure) startLease(r *lockRequest) {
 		// The snapshot must become durable and reach the client's site, and the commit must come back and get its holds.
 		lease += 2*t.farthest() + 2*t.roundTrip()
 		t.Counters.Reservations.Add(1)
+		r.endedAt, t.leased = cluster.Never, append(t.leased, r)
 	}
 	r.answer(Granted)
 	t.queue.StartLease(&r.Request, t.env.Now(), lease)
@@ -289,7 +303,10 @@ func (t *tenure) stillWritten(resting *reservation.Request, owing []*lock.Lock) 
 
 func (t *tenure) sweepLocks(now time.Duration) {
 	t.queue.Tick(now, t.stillWritten)
-	t.trail.extend(now, t.board.Store.Load().Frontier)
+	t.board.Reserving.Store(now < t.reservingUntil)
+	frontier := t.board.Store.Load().Frontier
+	t.forgetLeased(frontier)
+	t.trail.extend(now, frontier)
 	view := t.board.View.Load()
 	for _, gateway := range t.gateways {
 		if t.isHome() && !t.canUseLease(gateway.Peer()) {

@@ -57,6 +57,8 @@ type Epoch struct {
 	Resumed clock.Timestamp
 	// Fled says that the epoch began so as to leave a sluggish machine.
 	Fled bool
+	// FailOver says that it began because an adjudicator of the last epoch was lost, stuck or sluggish.
+	FailOver bool
 	// Reason says why this revision was needed.
 	Reason  string
 	Members []Member
@@ -218,7 +220,7 @@ func (e *Epoch) Fields(c *wire.Codec) {
 	wire.Fixed(c, &e.Start)
 	wire.Fixed(c, &e.Checkpoint)
 	wire.Int(c, &e.Resumed)
-	wire.Bool(c, &e.Fled)
+	wire.Flags(c, &e.Fled, &e.FailOver)
 	wire.String(c, &e.Reason)
 	wire.Slice(c, &e.Members)
 	wire.Slice(c, &e.Logs)

@@ -272,6 +272,9 @@ func (p *planner) fit(site cluster.Site, enough grade) []cluster.Process {
 func (p *planner) adjudicators(ending bool) []cluster.Process {
 	fit, count := p.unchoked(p.fit("", healthy)), keys.Buckets
 	p.next.Fled = slices.ContainsFunc(leaders(p.epoch), func(old cluster.Process) bool { return p.grade(old.Node) == sluggish })
+	p.next.FailOver = p.next.Fled || slices.ContainsFunc(leaders(p.epoch), func(old cluster.Process) bool {
+		return p.grade(old.Node) == absent || p.view.Peer(old.Node).Status.Stuck
+	})
 	if !p.wants.Spread {
 		fit, count = p.fit(p.home(fit, ending), healthy), max(p.wants.Adjudicators, 1)
 	}

@@ -292,7 +292,7 @@ func (c *Control) revise(change change, view *cluster.View) *cluster.Epoch {
 	old, next := c.epoch, change.next
 	next.Cluster, next.Number, next.Revision, next.Reason = old.Cluster, old.Number, old.Revision+1, change.reason
 	next.Start, next.Checkpoint, next.Resumed, next.Past = old.Start, old.Checkpoint, old.Resumed, old.Past
-	next.Fled = old.Fled
+	next.Fled, next.FailOver = old.Fled, old.FailOver
 	next.Past, _ = handOnHistory(view, next.Members, next.Past)
 	if slices.ContainsFunc(next.Members, func(m cluster.Member) bool { return m.Leaving && !isLeaving(old, m.ID) }) {
 		// Its disk may be deleted once the others have flushed through this.

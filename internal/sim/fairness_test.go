@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/actor"
+	"tidewater/internal/cluster"
+	"tidewater/internal/control"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 )
@@ -221,6 +224,30 @@ func TestRerunElsewhereSpoilsNoReservation(t *testing.T) {
 			s.gets(late, "")
 		}
 	}, spread)
+}
+
+// The holder is at the farthest site, and the writers beside the adjudicator. The epoch ends at every point of its transaction.
+func TestReservationOutlastsAHandOffWithNoFault(t *testing.T) {
+	for after := time.Duration(0); after < 900*ms; after += 100 * ms {
+		script(t, func(s *stage) {
+			home, stopped := s.adjudicator(), false
+			for _, m := range s.site(1) {
+				m.process.spawn(func(c *client) {
+					for !stopped {
+						c.send(request{steps: []step{credit(1)}})
+					}
+				})
+			}
+			s.runFor(time.Second)
+			holder := s.submit(s.west, inTurn(1, 400*ms))
+			s.runFor(after)
+			home.process.loops[actor.Control].Post(actor.Control, &control.Wish{Change: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
+			s.nextEpoch(5 * time.Second)
+			s.gets(holder, "")
+			stopped = true
+			s.runFor(time.Second)
+		}, func(s *shape) { s.nodes = [...]int{1, 3, 1} })
+	}
 }
 
 // migrateAlways has a client change the cards' definition again and again, with a pause between.

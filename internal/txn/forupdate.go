@@ -122,13 +122,14 @@ func (s *session) Locking(run func() error) error {
 // findTaken follows a wait for rows that has timed out, and learns which of them others hold. The next pass meets the
 // timeout at the first of those, where a handler can catch it. Any wait after that has its own time.
 func (s *session) findTaken(st *statement, p *pass, timeout error) error {
-	s.waited, s.locks.waited = 0, 0
+	s.startWatch()
 	r := adjudicator.LockRequest{
 		Kind: adjudicator.TryRows, ForUpdate: true, Lease: interactiveLease,
 		Locks: p.waits, Firm: slices.Repeat([]bool{true}, len(p.waits)), Want: len(p.waits),
 	}
 	_, err := s.take(st, p, s.requestLocks(r, patience))
-	s.waited, s.locks.timeouts = 0, append(s.locks.timeouts, &LockTimeout{pgerr.From(timeout)})
+	s.startWatch()
+	s.locks.timeouts = append(s.locks.timeouts, &LockTimeout{pgerr.From(timeout)})
 	return err
 }
 

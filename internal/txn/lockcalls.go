@@ -45,8 +45,9 @@ type grant struct {
 
 type lockCall struct {
 	adjudicator.LockRequest
-	deadline time.Duration
-	state    lockCallState
+	// The wait in line may outlast its statement's deadline, but only on a node that is well.
+	deadline, statementDeadline time.Duration
+	state                       lockCallState
 	// parker is nil until the session waits.
 	parker Parker
 
@@ -154,7 +155,8 @@ func (g *Gateway) sweepLocks(view *cluster.View, now time.Duration) {
 	}
 	hopeless := g.stopped || view.Trouble == cluster.CutOff && now > view.TroubleSince+doubtAfter
 	g.lockCalls = slices.DeleteFunc(g.lockCalls, func(call *lockCall) bool {
-		if g.sendLock(call, now); call.state != lockEnded && (hopeless || now > call.deadline) {
+		expired := now > call.deadline || now > call.statementDeadline && g.trouble(false) != ""
+		if g.sendLock(call, now); call.state != lockEnded && (hopeless || expired) {
 			if call.reply = (adjudicator.LockReply{}); hopeless || g.trouble(false) != "" {
 				call.err = g.unavailable("lock the rows")
 			}

@@ -69,7 +69,7 @@ func (s *session) requestLocks(r adjudicator.LockRequest, limit time.Duration) *
 	if !r.ForUpdate {
 		r.Snapshot = s.g.frontier()
 	}
-	call := &lockCall{LockRequest: r, deadline: s.g.env.Now() + s.timeInLine(limit)}
+	call := &lockCall{LockRequest: r, deadline: s.g.env.Now() + s.timeInLine(limit), statementDeadline: s.deadline()}
 	s.g.env.Post(actor.Gateway, call)
 	return call
 }
@@ -90,7 +90,7 @@ func (s *session) awaitLocks(call *lockCall) error {
 	}
 	s.locks.waitedInAll += s.waited - before
 	// The wait in line is longer than a statement's patience, of which some must be left.
-	if over := s.waited - (patience - afterLockWait); over > 0 {
+	if over := s.used() - (patience - afterLockWait); over > 0 {
 		s.waited, s.locks.waited = s.waited-over, s.locks.waited+over
 	}
 	return call.err

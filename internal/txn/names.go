@@ -96,7 +96,9 @@ func (s *session) settle(ctx context.Context, role string, names []string, count
 	for i, name := range names {
 		fates[i].Key = nameKey(name)
 	}
-	_, err := s.run(ctx, waited, Options{Role: role}, nil, func(Tx) ([]byte, bool, error) {
+	s.startWatch()
+	s.arrived, s.waited = s.arrived-waited, waited
+	_, err := s.run(ctx, Options{Role: role}, nil, func(Tx) ([]byte, bool, error) {
 		if err := s.refuseDuringRestore(); err != nil {
 			return nil, false, err
 		}

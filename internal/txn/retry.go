@@ -199,7 +199,7 @@ func (s *session) askForTurn(lease time.Duration) *lockCall {
 	if len(s.place.touched) == 0 || s.locks.asked || s.g.trouble(true) != "" {
 		return nil
 	}
-	wait := retryWait
+	wait := retryWait - s.worked()
 	if s.oneMessage {
 		wait -= 2 * verdictSlack // It has yet to commit, in the same statement.
 	}

@@ -14,13 +14,6 @@ import (
 	"tidewater/internal/recent"
 )
 
-const (
-	// patience is how long a statement may wait in all without progress. The contract says 10 s.
-	patience = 9 * time.Second
-	// A read that took less than this was progress.
-	ordinaryWait = time.Second
-)
-
 // session implements Session and Open. It runs on its client's goroutine, and blocks in calls to the
 // gateway's core.
 type session struct {
@@ -34,8 +27,8 @@ type session struct {
 	payer    string
 
 	ctx context.Context
-	// waited is how much of the statement's patience is used up.
-	waited time.Duration
+	// arrived is when the statement began, and waited how long it has made no progress since.
+	arrived, waited time.Duration
 
 	attempt
 	admitted
@@ -69,7 +62,8 @@ type session struct {
 
 // SetContext implements Open.
 func (s *session) SetContext(ctx context.Context) {
-	s.ctx, s.waited, s.locks.waited = ctx, 0, 0
+	s.ctx = ctx
+	s.startWatch()
 	s.statements++
 }
 
@@ -96,8 +90,6 @@ func (s *session) Close() {
 	s.attempt.reset(s)
 	s.g.forget(s)
 }
-
-func (s *session) deadline() time.Duration { return s.g.env.Now() + patience - s.waited }
 
 // call hands a call to the core, and waits until it is done or the statement is cancelled.
 func (s *session) call(c any) error {
@@ -165,7 +157,9 @@ func (s *session) await(floor clock.Timestamp, ask, toCommit bool) error {
 func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 	s.Rollback()
 	s.takePlace(!opts.ReadOnly)
-	s.SetContext(ctx)
+	if s.ctx = ctx; !opts.Continues {
+		s.startWatch()
+	}
 	s.opts, s.oneMessage, s.fresh = opts, false, false
 	if at, ok := s.g.recent(opts.MaxStaleness); ok {
 		s.readAt(at)
@@ -260,13 +254,16 @@ var errNeedFresh = errors.New("the transaction needs a fresh snapshot")
 
 // Run implements Session.
 func (s *session) Run(ctx context.Context, opts Options, program []byte, attempt Attempt) ([]byte, error) {
-	return s.run(ctx, 0, opts, program, attempt)
+	if !opts.Continues {
+		s.startWatch()
+	}
+	return s.run(ctx, opts, program, attempt)
 }
 
-func (s *session) run(ctx context.Context, waited time.Duration, opts Options, program []byte, attempt Attempt) ([]byte, error) {
+func (s *session) run(ctx context.Context, opts Options, program []byte, attempt Attempt) ([]byte, error) {
 	s.Rollback()
 	s.takePlace(false)
-	s.ctx, s.waited, s.locks.waited = ctx, waited, 0
+	s.ctx = ctx
 	s.opts, s.oneMessage, s.fresh, s.handedOver = opts, true, opts.Since != 0, false
 	s.place.floor = opts.Since
 	if opts.OnlyIfFar {

@@ -238,6 +238,8 @@ type Options struct {
 	// Preamble, if not nil, is read after each attempt of Run, and put before the program. It lets an
 	// attempt leave something for its reruns.
 	Preamble *[]byte
+	// Continues says that the session's last transaction was run for the same statement, whose one deadline they share.
+	Continues bool
 	// Upkeep is for what the node does to keep a promise, which admission control lets in whatever the load.
 	Upkeep bool
 }
@@ -316,6 +318,8 @@ type Session interface {
 	Run(ctx context.Context, opts Options, program []byte, attempt Attempt) (answer []byte, err error)
 	// Last describes the last transaction that finished. It is zero if there was none.
 	Last() Summary
+	// Waited returns how long the present statement has made no progress.
+	Waited() time.Duration
 	// Close rolls back what is open.
 	Close()
 }

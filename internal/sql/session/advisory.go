@@ -149,6 +149,23 @@ func (s *Session) keepWritersOut() {
 
 var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due to lock timeout")
 
+// lockWait returns how long to wait for a lock, in a statement that has been held up for a while already. A lock_timeout
+// that is within the contract's 10 s is cut short if the two together would not be.
+func lockWait(timeout, heldUp time.Duration) time.Duration {
+	const (
+		// The rest of the 10 s is for leaving the lock's queue, and for the run that raises the error.
+		budget = 8 * time.Second
+		// A lock that is free takes a round trip, which is no wait for another.
+		roundTrip = 250 * time.Millisecond
+		// No statement is held up for longer than this in health.
+		usual = time.Second
+	)
+	if timeout <= budget && heldUp > usual {
+		timeout = min(timeout, budget-heldUp)
+	}
+	return max(timeout, roundTrip)
+}
+
 // acquire asks for a lock, and notes a refusal. It returns what a snapshot must have once the lock is held, or 0.
 func (s *Session) acquire(c advisory.Claim, wait bool, timeout time.Duration) (clock.Timestamp, error) {
 	l, ctx := &s.locks, s.ctx
@@ -157,10 +174,8 @@ func (s *Session) acquire(c advisory.Claim, wait bool, timeout time.Duration) (c
 		l.counts, l.refusals, l.heeded = map[advisory.Claim]int{}, map[advisory.Claim]int{}, map[advisory.Claim]int{}
 	}
 	if wait && timeout > 0 {
-		// A lock that is free takes a round trip, which is no wait for another.
-		const roundTrip = 250 * time.Millisecond
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, max(timeout, roundTrip), errLockTimeout)
+		ctx, cancel = context.WithTimeoutCause(ctx, lockWait(timeout, s.txn.Waited()), errLockTimeout)
 		defer cancel()
 	}
 	if s.open != nil {

@@ -75,3 +75,14 @@ func TestRerunHeedsTheFence(t *testing.T) {
 	next.Query([]byte("TABLE t"))
 	seen.expect(t, "SELECT 1, I, SELECT 0, I")
 }
+
+func TestLockTimeoutAndAStallShareOneDeadline(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct{ timeout, heldUp, want time.Duration }{
+		{5 * s, 0, 5 * s}, {8 * s, s / 2, 8 * s}, {5 * s, 2 * s, 5 * s}, {5 * s, 6 * s, 2 * s}, {5 * s, 9 * s, s / 4}, {20 * s, 6 * s, 20 * s},
+	} {
+		if got := lockWait(c.timeout, c.heldUp); got != c.want {
+			t.Errorf("after %v, a lock_timeout of %v waits for %v, and not %v", c.heldUp, c.timeout, got, c.want)
+		}
+	}
+}

@@ -30,6 +30,7 @@ const (
 func (s *Session) decide(commit bool) {
 	s.start()
 	s.startStatement(s.settings)
+	s.continues = false
 	s.program.commit = commit
 	s.program.drawSeed()
 	v := mayWrite
@@ -192,6 +193,7 @@ func (s *Session) run() {
 			var floor clock.Timestamp
 			if floor, err = interlude.Wait(); err == nil {
 				since, s.attempts, s.unseeded, encoded = max(since, floor), 0, false, nil
+				s.continues = false // Each lock is progress, and a statement may take thousands.
 				continue
 			}
 		}

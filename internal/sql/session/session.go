@@ -149,6 +149,8 @@ type Session struct {
 	// attempts counts the calls of attemptFunc in the present Run.
 	attempts    int
 	attemptFunc txn.Attempt
+	// continues says that a transaction has been begun for the present statement, whose deadline the next one shares.
+	continues bool
 	// unseeded says that the program has been encoded without its seed.
 	unseeded bool
 	// spilled says that the client has been sent part of what the present query has made.

@@ -45,6 +45,7 @@ func (s *Session) force() {
 		return
 	}
 	s.startStatement(s.replies[0].state.settings)
+	s.continues = false
 	ready := s.openTransaction
 	if s.open != nil {
 		ready = s.continueTransaction
@@ -119,6 +120,7 @@ func (s *Session) options(cannotWrite bool) txn.Options {
 		opts.Isolation = txn.Serializable
 	}
 	opts.Replays = s.transcript != nil
+	opts.Continues, s.continues = s.continues, true
 	opts.Fingerprint = s.program.fingerprint()
 	if cannotWrite && s.name == "" {
 		opts.ReadOnly, opts.MaxStaleness = true, s.settings.maxStaleness

@@ -176,7 +176,10 @@ type session struct {
 }
 
 func (s *session) Last() txn.Summary { return s.last }
-func (s *session) Close()            {}
+
+// Waited implements txn.Session.
+func (s *session) Waited() time.Duration { return 0 }
+func (s *session) Close()                {}
 
 func (s *session) Begin(ctx context.Context, opts txn.Options) (txn.Open, error) {
 	if opts.MaxStaleness == 0 {

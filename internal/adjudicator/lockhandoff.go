@@ -1,0 +1,151 @@
+package adjudicator
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
+	"tidewater/internal/lock"
+	"tidewater/internal/reservation"
+	"tidewater/internal/transport"
+	"tidewater/internal/wire"
+)
+
+// An epoch can end with no fault, and a client that has its rows is then still promised that it will not conflict. Its
+// gateway reasserts the reservation, but a writer from a nearer site would get in first. So the last home adjudicator
+// tells the new adjudicators what it had granted, and they decide nothing before they have heard, if it is well.
+
+func init() { transport.Register[passedOn](48, transport.Normal) }
+
+const (
+	// maxPassedOn bounds the locks in the message.
+	maxPassedOn = 4 * lock.MaxExact
+	// The last home hears of the epoch up to a round trip after the others, and its message takes half of one.
+	passOnTimeout = maxUsualRTT + maxUsualRTT/2
+	// A reservation that was passed on lasts until its gateway's word can have come, through home to the others.
+	passedOnLease = 2 * maxUsualRTT
+	// An adjudicator tells the others that it is in use for reservations until reservingFor after the last request.
+	reservingFor = time.Minute
+)
+
+// passedOn has the reservations that were in force at the cut below an epoch, or were granted with no later write.
+type passedOn struct {
+	epoch        cluster.EpochNumber
+	reservations []passedReservation
+}
+
+type passedReservation struct {
+	client reservation.Client
+	locks  []lock.Lock
+}
+
+// lockHandOff is what an adjudicator keeps of reservations from one tenure to the next.
+type lockHandOff struct {
+	// newest is the last epoch of which it has heard, and lastHome the home adjudicator of the one before, if known.
+	newest   *cluster.Epoch
+	lastHome cluster.Process
+	// awaitUntil is 0 unless newest is held back for the message, which is kept in passed until a tenure takes it.
+	awaitUntil time.Duration
+	passed     *passedOn
+}
+
+// hearOf takes the news of an epoch, and goes on to it once the reservations have been passed on.
+func (a *Adjudicator) hearOf(epoch *cluster.Epoch) {
+	h := &a.lockHandOff
+	if before := h.newest; before == nil || before.Number < epoch.Number {
+		h.lastHome, h.awaitUntil = cluster.Process{}, a.env.Now()+passOnTimeout
+		if before != nil && before.Number+1 == epoch.Number && len(before.Logs) > 0 {
+			h.lastHome = before.Logs[before.Home].Adjudicator()
+		}
+		if h.lastHome == a.board.Self {
+			a.passLeasesOn(epoch)
+		}
+	}
+	h.newest, a.tenure = epoch, nil
+	a.awaitPassedOn()
+}
+
+// awaitPassedOn goes on to the newest epoch, unless it is worth waiting. It reports whether it still waits.
+func (a *Adjudicator) awaitPassedOn() bool {
+	if h := &a.lockHandOff; !a.expectsPassedOn() {
+		h.awaitUntil = 0
+		a.learn(h.newest)
+	}
+	return a.lockHandOff.awaitUntil != 0
+}
+
+func (a *Adjudicator) expectsPassedOn() bool {
+	h, view := &a.lockHandOff, a.board.View.Load()
+	if a.env.Now() >= h.awaitUntil || h.passed != nil && h.passed.epoch == h.newest.Number {
+		return false
+	}
+	if !slices.ContainsFunc(h.newest.Logs, func(l cluster.Log) bool { return l.Adjudicator() == a.board.Self }) {
+		return false
+	}
+	// A fault may lose reservations, and a fail-over must not wait for the machine that it leaves.
+	last := view.Peer(h.lastHome.Node)
+	if h.newest.FailOver || last.Quiet || !view.Running(h.lastHome) {
+		return false
+	}
+	// The wait lengthens the pause in which a lone adjudicator moves to another site, so there it needs a reason.
+	return last.Status.Reserving || last.Site == view.Self().Site || len(h.newest.Logs) > 1
+}
+
+// passLeasesOn tells the adjudicators of the next epoch what has been granted in this one.
+func (a *Adjudicator) passLeasesOn(next *cluster.Epoch) {
+	m, locks := &passedOn{epoch: next.Number}, 0
+	for i := 0; a.tenure != nil && i < len(a.tenure.leased) && locks < maxPassedOn; i++ {
+		// One that ended above the cut may have done so by a commit that is void. One that followed such a commit is asked for again.
+		if r := a.tenure.leased[i]; r.endedAt > next.Start && r.reply.Floor <= next.Start && !r.YieldsToCommits {
+			m.reservations, locks = append(m.reservations, passedReservation{r.Client, r.Locks}), locks+len(r.Locks)
+		}
+	}
+	for _, log := range next.Logs {
+		if to := log.Adjudicator(); to == a.board.Self {
+			a.lockHandOff.passed = m
+		} else {
+			a.env.Send(to.Node, actor.Adjudicator, m)
+		}
+	}
+}
+
+func (a *Adjudicator) takePassedOn(m *passedOn) {
+	if a.lockHandOff.passed = m; a.lockHandOff.awaitUntil != 0 {
+		a.awaitPassedOn()
+	} else if a.tenure != nil {
+		a.tenure.reservePassedOn()
+	}
+}
+
+// reservePassedOn puts in force what the last home had granted, if that has come.
+func (t *tenure) reservePassedOn() {
+	m := t.lockHandOff.passed
+	if m == nil || m.epoch != t.epoch.Number {
+		return
+	}
+	t.lockHandOff.passed = nil
+	for _, passed := range m.reservations {
+		r := &lockRequest{kind: Reassert, lease: passedOnLease}
+		r.Client, r.Locks, r.Subject = passed.client, slices.Clone(passed.locks), r
+		t.adopt(r.Locks)
+		t.queue.Seize(&r.Request, t.env.Now())
+	}
+	t.advanceAll()
+}
+
+// forgetLeased drops the reservations that ended below any cut that may yet be made.
+func (t *tenure) forgetLeased(durable clock.Timestamp) {
+	t.leased = slices.DeleteFunc(t.leased, func(r *lockRequest) bool { return r.endedAt <= durable })
+}
+
+// Fields implements wire.Value.
+func (m *passedOn) Fields(c *wire.Codec) {
+	wire.Int(c, &m.epoch)
+	wire.Each(c, &m.reservations, func(c *wire.Codec, r *passedReservation) {
+		wire.Fixed(c, &r.client.Gateway)
+		wire.Int(c, &r.client.Ticket)
+		wire.Slice(c, &r.locks)
+	})
+}

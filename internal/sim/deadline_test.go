@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"tidewater/internal/pgerr"
+	"tidewater/internal/txn"
+)
+
+// timed runs a statement that stays out of the record, and returns how long it took.
+func (s *stage) timed(m *machine, statement func(c *client) error) (took time.Duration, err error) {
+	began := s.now
+	m.process.spawn(func(c *client) {
+		c.busy = new(operation)
+		err = statement(c)
+		took = s.now - began
+	})
+	s.within(time.Minute, "the statement is answered", func() bool { return took != 0 })
+	return took, err
+}
+
+// readFor is a transaction that takes so long over reading a card, and writes nothing.
+func (c *client) readFor(d time.Duration, opts txn.Options) error {
+	_, err := c.session.Run(context.Background(), opts, nil, func(tx txn.Tx) ([]byte, bool, error) {
+		c.sleep(d)
+		d = 0
+		_, err := tx.Get(rowKey(cardTable, 0), txn.Plain)
+		return nil, false, err
+	})
+	return err
+}
+
+// Neither the time before a stall, nor a second transaction for the same statement, puts off its deadline.
+func TestStatementHasOneDeadline(t *testing.T) {
+	for name, statement := range map[string]func(c *client) error{
+		"work comes first": func(c *client) error { return c.readFor(3*time.Second, txn.Options{}) },
+		"work between two transactions": func(c *client) error {
+			_ = c.readFor(3*time.Second, txn.Options{})
+			return c.readFor(0, txn.Options{Continues: true})
+		},
+		"two transactions": func(c *client) error {
+			_ = c.readFor(0, txn.Options{})
+			return c.readFor(0, txn.Options{Continues: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(s *stage) {
+				defer s.drop(s.west, s.machines, "AskFloor")()
+				took, err := s.timed(s.west, statement)
+				s.expect(err != nil && pgerr.From(err).Code == pgerr.CannotServe, "it is refused, and does not get %v", err)
+				s.expect(took < 10*time.Second, "that takes under 10 s, and not %v", took)
+			})
+		})
+	}
+}
+
+func TestLongStatementIsChargedOnlyForItsWaits(t *testing.T) {
+	script(t, func(s *stage) {
+		heal := s.drop(s.west, s.machines, "AskFloor")
+		s.after(28*time.Second, heal)
+		_, err := s.timed(s.west, func(c *client) error { return c.readFor(20*time.Second, txn.Options{}) })
+		s.expect(err == nil, "it outlasts a stall of 8 s, and does not get %v", err)
+	})
+}
+
+// Its waits and its work together pass the deadline, though neither does alone. By then nothing is wrong with the cluster.
+func TestStatementAtWorkIsNotCutOff(t *testing.T) {
+	for name, readsLast := range map[string]bool{"a read is due": true, "the commit is due": false} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(s *stage) {
+				s.after(6*time.Second, s.drop(s.west, s.machines, "AskFloor"))
+				_, err := s.timed(s.west, func(c *client) error {
+					opts := txn.Options{Isolation: txn.RepeatableRead, Name: "late"}
+					_, err := c.session.Run(context.Background(), opts, nil, func(tx txn.Tx) (_ []byte, commit bool, err error) {
+						if c.sleep(3500 * time.Millisecond); readsLast {
+							_, err = tx.Get(rowKey(cardTable, 0), txn.Plain)
+						}
+						return nil, true, err
+					})
+					return err
+				})
+				s.expect(err == nil, "it commits, and does not get %v", err)
+			})
+		})
+	}
+}

@@ -1,0 +1,41 @@
+package txn
+
+import "time"
+
+// A statement has one deadline, which all of its transactions, reads and commits share. The time runs from when it
+// began, whatever it is spent on, so no sum of short waits can pass the deadline. Only a long statement is treated
+// otherwise. It is making progress, and is charged for its waits alone.
+
+const (
+	// patience is the time from a statement's beginning to its deadline. The contract says 10 s.
+	patience = 9 * time.Second
+	// A read that took less than ordinaryWait was progress.
+	ordinaryWait = time.Second
+	// A statement that has made progress for longStatement is a long one.
+	longStatement = patience / 2
+	// leastStep is ample for a read or a commit in health. Two of them fit between the deadline and the contract's limit.
+	leastStep = 400 * time.Millisecond
+)
+
+// startWatch begins a statement's time.
+func (s *session) startWatch() { s.arrived, s.waited, s.locks.waited = s.g.env.Now(), 0, 0 }
+
+// Waited implements Session.
+func (s *session) Waited() time.Duration { return s.waited }
+
+// worked returns the time that the statement is charged for beside its waits.
+func (s *session) worked() time.Duration {
+	if work := s.g.env.Now() - s.arrived - s.waited - s.locks.waited; work < longStatement {
+		return max(work, 0)
+	}
+	return 0
+}
+
+// used returns how much of its patience the statement has used up.
+func (s *session) used() time.Duration { return s.waited + s.worked() }
+
+// deadline returns when the statement's next read or commit is given up. Only waits can leave that less than leastStep: one
+// whose time runs out while it works would otherwise be refused by a cluster that is well, or left in doubt of its commit.
+func (s *session) deadline() time.Duration {
+	return s.g.env.Now() + max(patience-s.used(), min(leastStep, patience-s.waited))
+}
