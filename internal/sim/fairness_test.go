@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/actor"
 	"tidewater/internal/cluster"
 	"tidewater/internal/control"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 )
@@ -148,6 +149,24 @@ func TestSlowTransactionsWinAndLeaveOthersMostOfTheTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestVerySlowTransactionWins(t *testing.T) {
+	script(t, func(s *stage) {
+		_, stop := s.loops(1, func(int) request { return request{steps: []step{credit(1)}} })
+		var last *operation
+		s.west.process.spawn(func(c *client) {
+			r := request{steps: takeTurn(1), interactive: true, linger: 6 * time.Second}
+			for r.tries = 1; last == nil; r.tries++ {
+				if op := c.send(r); op.err == nil || r.tries == 5 {
+					last = op
+				}
+			}
+		})
+		s.within(2*time.Minute, "it has won or tried five times", func() bool { return last != nil })
+		stop()
+		knownbug.Always(t, "very-slow-transaction-never-commits", last.err)
+	})
 }
 
 // Only their gateways can run them, so they take turns at about ten a second.

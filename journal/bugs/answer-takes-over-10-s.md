@@ -1,0 +1,13 @@
+# Over very slow links, a request took more than 10 s
+
+- **Kind:** promise
+- **State:** not a bug
+- **Test:** `TestLongStatementIsChargedOnlyForItsWaits` in `internal/sim`
+
+**How it showed.** With 900 ms added to every link, a query of eight transactions took 15 s, and an index build 13 s.
+
+**Cause.** Each transaction or step has [its own deadline](statement-has-several-deadlines.md). The contract bounds the answer of a node that *cannot make progress*, and these make it all the while.
+
+**Fix.** [The page for applications](../../docs/applications.md#what-to-do-about-each-error) said that no statement waits for over 10 s, and now says what the contract does.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# Clients of a slow site kept a row from all other sites
+
+- **Kind:** promise
+- **State:** mended
+- **Test:** `TestClientsOfASlowSiteKeepNoWriterWaiting` in `internal/sim`
+
+**How it showed.** With west 0.8 s late, each write of the row at central took 1.6 s.
+
+**Cause.** West was still heard, so its clients got leases, in which none of them could commit.
+
+**Fix.** A client gets no lease while the frontier that its node was last heard to have is 0.5 s older than home's.
+
+**Cost.** A node that stalls for that long can lose its clients' reservations.
