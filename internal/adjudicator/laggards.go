@@ -8,8 +8,8 @@ import (
 )
 
 // A lease is of use only to a client whose snapshot reaches it, and whose commit comes back, in about a round trip. The
-// clients of a node that is silent, behind a slow link or short of disk would each keep a row's writers waiting for
-// the whole second, one after another. So they take their turns in the queue, and get no lease.
+// clients of a node that is behind a slow link or short of disk would each keep a row's writers waiting for
+// the whole second, one after another. So their reservations keep out only others who lock.
 //
 // Whatever the cause, it shows in how old the frontier is that the node was last heard to have, for that news has made the
 // same trip. It is compared with this node's own, so that a pause of all commits counts against nobody.
@@ -37,12 +37,7 @@ func (f *frontierTrail) extend(now time.Duration, frontier clock.Timestamp) {
 	}
 }
 
-// canUseLease reports whether a gateway's clients could commit within one.
-func (t *tenure) canUseLease(gateway cluster.Process) bool {
-	view := t.board.View.Load()
-	peer := view.Peer(gateway.Node)
-	if !view.Running(gateway) || peer.Quiet {
-		return false
-	}
-	return !peer.Status.Fenced && peer.Status.Store.Frontier >= t.trail.passed
+// lags reports whether a gateway's clients could not commit within a lease.
+func (t *tenure) lags(gateway cluster.Process) bool {
+	return t.board.View.Load().Peer(gateway.Node).Status.Store.Frontier < t.trail.passed
 }

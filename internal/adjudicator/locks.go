@@ -225,8 +225,8 @@ func (t *tenure) grantLock(r *lockRequest) {
 			t.pickAgain(r)
 		}
 	}
-	if !t.canUseLease(r.from.Peer()) {
-		r.lease = 0
+	if t.lags(r.from.Peer()) {
+		r.YieldsToCommits = true
 	}
 	if stopsCommits := r.lease > 0 && !r.YieldsToCommits; stopsCommits && len(t.peers) > 1 && slices.ContainsFunc(r.Locks, t.decidedElsewhere) {
 		t.sendCopies(r)
@@ -309,7 +309,8 @@ func (t *tenure) sweepLocks(now time.Duration) {
 	t.trail.extend(now, frontier)
 	view := t.board.View.Load()
 	for _, gateway := range t.gateways {
-		if t.isHome() && !t.canUseLease(gateway.Peer()) {
+		// A gateway that is silent will not use its leases, and each would stop a row's writers for a second.
+		if t.isHome() && (!view.Running(gateway.Peer()) || view.Peer(gateway.Peer().Node).Quiet) {
 			for _, client := range t.queue.Clients(gateway.Peer().Boot) {
 				t.queue.Lapse(client, now)
 			}

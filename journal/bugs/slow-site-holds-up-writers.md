@@ -8,6 +8,6 @@
 
 **Cause.** West was still heard, so its clients got leases, in which none of them could commit.
 
-**Fix.** A client gets no lease while the frontier that its node was last heard to have is 0.5 s older than home's.
+**Fix.** A reservation keeps out other locks, but no commit, if at its grant the frontier that its node was last heard to have is 0.5 s older than home's.
 
-**Cost.** A node that stalls for that long can lose its clients' reservations.
+**Cost.** While a node lags so, plain writers can cost its clients a 40001.
