@@ -119,6 +119,47 @@ func (s *session) Locking(run func() error) error {
 	}
 }
 
+// LockingOneByOne implements Open.
+func (s *session) LockingOneByOne(run func()) {
+	s.locks.oneByOne = true
+	defer func() { s.locks.oneByOne = false }()
+	run()
+}
+
+// lockNow asks for one row. If that has changed since the snapshot, the commit will be refused.
+func (s *session) lockNow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool, error) {
+	if has := s.locks.has(key, mode); has || policy != Wait && s.locks.taken[string(key)] {
+		return has, nil
+	}
+	p := &pass{seen: map[string]lock.Mode{}}
+	p.want(key, mode, policy, true)
+	p.skips = false // There is no other row to offer.
+	call, err := s.askFor(nil, p)
+	if err == nil && call.Kind != adjudicator.Reassert {
+		err = s.awaitLocks(call)
+	}
+	switch {
+	case err != nil:
+	case call.Kind == adjudicator.Reassert, call.reply.Outcome == adjudicator.Deadlock:
+		s.recordAll(p.waits)
+	case call.reply.Outcome == adjudicator.Granted:
+		s.recordGrant(p, call)
+	default:
+		err = s.refusalOf(call)
+	}
+	for _, row := range s.locks.recent {
+		row.wantedBy = p
+	}
+	s.endStatement(p)
+	if err != nil && pgerr.From(err).Code == pgerr.LockNotAvailable {
+		return false, &LockTimeout{pgerr.From(err)}
+	}
+	if err == nil {
+		s.waited, s.locks.waited = 0, 0 // Each row is progress.
+	}
+	return s.locks.has(key, mode), err
+}
+
 // findTaken follows a wait for rows that has timed out, and learns which of them others hold. The next pass meets the
 // timeout at the first of those, where a handler can catch it. Any wait after that has its own time.
 func (s *session) findTaken(st *statement, p *pass, timeout error) error {
@@ -219,13 +260,8 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 		}
 		s.recordAll(p.waits)
 		return true, s.abortByLock(st, p)
-	case adjudicator.NoRoom:
-		return false, errNoRoom
 	default:
-		if call.Kind == adjudicator.TryRows {
-			return false, s.g.unavailable("lock the rows")
-		}
-		return false, errLockTimeout(s.waited + s.locks.waited)
+		return false, s.refusalOf(call)
 	}
 	rows := s.recordGrant(p, call)
 	if call.reply.Floor <= s.at {
@@ -238,6 +274,17 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 		return false, s.abortByLock(st, p)
 	}
 	return false, nil
+}
+
+// refusalOf returns the error of a lock request that was not granted.
+func (s *session) refusalOf(call *lockCall) error {
+	switch {
+	case call.reply.Outcome == adjudicator.NoRoom:
+		return errNoRoom
+	case call.Kind == adjudicator.TryRows:
+		return s.g.unavailable("lock the rows")
+	}
+	return errLockTimeout(s.waited + s.locks.waited)
 }
 
 func (s *session) recordAll(granted []lock.Lock) {

@@ -47,6 +47,8 @@ type locks struct {
 	reservedUntil time.Duration
 	// pass is nil except while a statement that locks is running.
 	pass *pass
+	// oneByOne is set during LockingOneByOne.
+	oneByOne bool
 	// skipped is how many rows the connection's last SKIP LOCKED had to pass over.
 	skipped int
 }
@@ -188,10 +190,10 @@ var errScouted = errors.New("the statement has shown enough rows to choose from"
 func (s *session) lockRow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool, error) {
 	p := s.locks.pass
 	switch {
-	case policy == Wait && (p == nil || s.oneMessage):
+	case p == nil && s.locks.oneByOne && !s.oneMessage:
+		return s.lockNow(key, mode, policy)
+	case p == nil, policy == Wait && s.oneMessage:
 		return true, nil
-	case p == nil:
-		return s.oneMessage || !s.locks.taken[string(key)] || s.locks.has(key, mode), nil
 	}
 	if row := s.locks.rows[string(key)]; row != nil {
 		row.wantedBy = p

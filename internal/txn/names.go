@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewater/internal/clock"
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/recent"
@@ -165,4 +166,12 @@ func (s *session) Outcomes(names ...string) (Committed, error) {
 		return nil, errNeedLocks
 	}
 	return s.g.outcomes(s.ctx, s.opts.Role, names, s.waited)
+}
+
+// PeekOutcome implements Open.
+func (s *session) PeekOutcome(name string) (clock.Timestamp, error) {
+	aside := s.g.newSession()
+	defer aside.Close()
+	committed, err := aside.settle(s.ctx, s.opts.Role, []string{name}, 0, s.waited)
+	return committed[name], err
 }

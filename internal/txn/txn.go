@@ -276,6 +276,11 @@ type Open interface {
 	// only errors of the Tx. Between two calls the snapshot may move forward, if all earlier reads still hold there.
 	// Its errors include 40001, and 55P03, after which the transaction can go on.
 	Locking(run func() error) error
+	// LockingOneByOne runs a statement that cannot start over. Each row that it lacks is asked for on the spot, which takes
+	// a round trip and never moves the snapshot.
+	LockingOneByOne(run func())
+	// PeekOutcome is Outcomes for a run that is only a guess. It forbids nothing, so its 0 is not final.
+	PeekOutcome(name string) (clock.Timestamp, error)
 	// Commit ends the transaction. If it neither wrote nor read for update, that costs nothing.
 	Commit() error
 	// CommitOrReplay is Commit, but after a conflict it makes other attempts as Session.Run does, and keeps

@@ -57,6 +57,7 @@ func TestContract(t *testing.T) {
 			run("AdvisoryDeadlock", testAdvisoryDeadlock)
 			run("HandlerCatchesALockTimeout", testHandlerCatchesALockTimeout)
 			run("CursorSkipsLockedRows", testCursorSkipsLockedRows)
+			run("CursorLocksRowsThatItDidNotForesee", testCursorLocksRowsThatItDidNotForesee)
 			run("LockOfADeferredTriggerMovesTheSnapshot", testLockOfADeferredTriggerMovesTheSnapshot)
 			run("OneOrder", testOneOrder)
 			run("Names", testNames)

@@ -54,3 +54,19 @@ func testLockOfADeferredTriggerMovesTheSnapshot(t *testing.T, l *lab.Lab) {
 		t.Errorf("the second commit gave %q", got)
 	}
 }
+
+// A write between two fetches leads the query to rows that it did not want when it began.
+func testCursorLocksRowsThatItDidNotForesee(t *testing.T, l *lab.Lab) {
+	holder, c := connect(t, l, "east"), connect(t, l, "west")
+	c.must(`CREATE TABLE parcels (id int PRIMARY KEY, done bool); INSERT INTO parcels SELECT g, false FROM generate_series(1, 6) g;
+		CREATE FUNCTION next_parcel() RETURNS int LANGUAGE sql AS
+			'UPDATE parcels SET done = true WHERE id = (SELECT id FROM parcels WHERE NOT done ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id'`)
+	holder.must("BEGIN; SELECT FROM parcels WHERE id = 3 FOR UPDATE")
+	c.must("BEGIN; DECLARE k CURSOR FOR SELECT next_parcel() FROM generate_series(1, 2)")
+	c.expect("1", "FETCH k")
+	c.must("UPDATE parcels SET done = true WHERE id = 2")
+	c.expect("4", "FETCH k")
+	holder.expect("5", "SELECT id FROM parcels WHERE id > 3 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")
+	c.must("COMMIT")
+	holder.must("ROLLBACK")
+}

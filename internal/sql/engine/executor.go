@@ -234,6 +234,20 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	return tag, nil
 }
 
+// Follow comes before a query goes on after other statements, which have left its transaction with a schema. A query that
+// only reads keeps its tables as they were. But writes and volatile functions need the present ones.
+func (x *Executor) Follow(p *Plan, present *Schema) (err error) {
+	defer fail.Catch(&err)
+	switch {
+	case x.schema.SameVersion(present), p.ReadOnly && !p.unit.CallsVolatile():
+	case x.host.disturbs(x.schema, present, p.unit):
+		fail.With("55006", "a query with volatile functions cannot go on, because the definition of something that it uses has changed since it began")
+	default:
+		x.host.adopt(present)
+	}
+	return nil
+}
+
 // Authorize checks the privileges that a query needs, without running it.
 func (x *Executor) Authorize(p *Plan) (err error) {
 	defer fail.Catch(&err)

@@ -84,19 +84,27 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) (tag string) {
 // requireUndisturbed refuses a change that the running code cannot follow. Compiled for the old definitions, it would
 // go on to write rows that no longer fit.
 func (h *host) requireUndisturbed(before, after *Schema) {
+	if h.disturbs(before, after, h.running...) {
+		fail.With("55006", "a function cannot change the definition of something that its callers use; change it in a statement of its own")
+	}
+}
+
+// disturbs reports whether two schemas differ in a definition that some code relies on.
+func (h *host) disturbs(before, after *Schema, code ...*plan.Unit) bool {
 	changed := before.digests.Changed(after.digests)
 	// All of a connection's temporary objects have one definition, but code relies only on the names that it looked up.
-	if temp := catalog.TempDefinition(h.x.viewer.Temp); slices.Contains(changed, temp) {
+	if temp := catalog.TempDefinition(h.x.run.Env.Scope().Temp); slices.Contains(changed, temp) {
 		changed = before.Catalog.DigestsByName().Changed(after.Catalog.DigestsByName())
 	}
 	changed = slices.DeleteFunc(changed, func(d keys.Definition) bool { return d == catalog.Global })
-	for _, u := range h.running {
+	for _, u := range code {
 		for _, d := range u.Definitions() {
 			if _, found := slices.BinarySearch(changed, d); found {
-				fail.With("55006", "a function cannot change the definition of something that its callers use; change it in a statement of its own")
+				return true
 			}
 		}
 	}
+	return false
 }
 
 // editor implements ddl.Transaction.

@@ -231,6 +231,9 @@ func (u *Unit) callsOut() func() bool {
 	})
 }
 
+// CallsVolatile is callsOut for a client's statement, which is its unit's only one.
+func (u *Unit) CallsVolatile() bool { return u.callsOut()() }
+
 // usesTables returns a test, for run time, of whether any of some functions uses tables.
 func usesTables(calls []*Routine) func() bool {
 	if len(calls) == 0 {

@@ -151,5 +151,9 @@ func (r *runner) Backend(id uint32) (engine.Backend, bool) {
 	if r.strayed = r.strayed || r.session == nil; r.strayed || r.session.neighbours == nil {
 		return engine.Backend{}, false
 	}
-	return r.session.neighbours.Backend(id)
+	b, found := r.session.neighbours.Backend(id)
+	if r.dryRun != nil {
+		b.Cancel, b.Terminate = func() {}, func() {}
+	}
+	return b, found
 }

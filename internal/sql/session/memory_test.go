@@ -106,6 +106,21 @@ func TestCursorsInOneMessageAreLimitedTogether(t *testing.T) {
 	out.expect(t, "BEGIN, DECLARE CURSOR, DECLARE CURSOR, 54000, E")
 }
 
+// These make their rows at the FETCH, and a message that writes must hold them back.
+func TestPlainCursorsInOneMessageAreLimitedTogether(t *testing.T) {
+	s, out := start(t, txntest.New(txntest.Options{}))
+	query := "BEGIN; INSERT INTO t DEFAULT VALUES;"
+	for i := range 20 {
+		query += fmt.Sprintf("DECLARE c%d CURSOR FOR SELECT repeat('x', 1000000) FROM generate_series(1, 50); FETCH ALL c%[1]d;", i)
+	}
+	s.Query([]byte(query + "COMMIT"))
+	out.expect(t, "BEGIN, INSERT 0 1, DECLARE CURSOR, FETCH 50, DECLARE CURSOR, 54000, E")
+	if s.Query([]byte("ROLLBACK; SELECT FROM t")); s.engine.Used() > 0 {
+		t.Errorf("%d bytes are still counted", s.engine.Used())
+	}
+	out.expect(t, "ROLLBACK, SELECT 0, I")
+}
+
 // Two statements that execute each other would overflow Go's stack, which ends the process.
 func TestPreparedStatementsCannotExecuteEachOther(t *testing.T) {
 	s, out := start(t, txntest.New(txntest.Options{}))

@@ -90,6 +90,9 @@ func (r *runner) runGuessing(plan *engine.Plan) error {
 
 // Outcome implements engine.Env.
 func (r *runner) Outcome(name string) (clock.Timestamp, error) {
+	if r.unasked() {
+		return r.dryRun.open.PeekOutcome(name)
+	}
 	g := &r.guesses
 	if len(g.pending) == maxGuesses || g.pendingBytes > maxGuessBytes {
 		if err := r.confirmGuesses(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewater/internal/knownbug"
+	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn/txntest"
 )
 
@@ -225,4 +226,50 @@ func TestCursorInAFunctionWritesOnlyForTheRowsThatAreFetched(t *testing.T) {
 		evidence = fmt.Errorf("one row was fetched, and the function wrote %s", got)
 	}
 	knownbug.Always(t, "function-cursor-writes-every-row", evidence)
+}
+
+func TestCursorGoesOnAfterASchemaChangeThatLeavesItAlone(t *testing.T) {
+	c := newClient(t, `CREATE FUNCTION note(int) RETURNS int LANGUAGE sql AS 'INSERT INTO log VALUES ($1) RETURNING n';
+		CREATE FUNCTION rows_of(name text) RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN
+			EXECUTE 'SELECT count(*) FROM ' || name INTO n; RETURN n; END$$`)
+	c.gives("BEGIN; DECLARE k CURSOR FOR SELECT note(id) FROM c; DECLARE l CURSOR FOR SELECT rows_of(t) FROM unnest('{log,extra,scratch}'::text[]) t", "")
+	c.gives("FETCH k; FETCH l", "1 1")
+	c.gives("CREATE TABLE extra AS TABLE c; FETCH k; FETCH l", "2 5")
+	c.gives("CREATE TEMP TABLE scratch AS TABLE log; FETCH k; FETCH l", "3 2")
+	c.gives("SAVEPOINT s; DROP TABLE extra; FETCH k; ROLLBACK TO s; FETCH k", "4 5")
+	c.gives("COMMIT; SELECT sum(n), (SELECT count(*) FROM extra) FROM log", "11|5")
+}
+
+// Such a function sees the present, and so must not go on reading a table that has been replaced.
+func TestVolatileFunctionOfACursorReadsNoOldTable(t *testing.T) {
+	c := newClient(t, "INSERT INTO log VALUES (1); CREATE FUNCTION logged() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM log'")
+	c.gives("BEGIN; DECLARE k CURSOR FOR SELECT logged() FROM c; FETCH k", "1")
+	c.gives("TRUNCATE log; FETCH k", "55006")
+}
+
+func TestCursorThatMayLockActsOnlyForTheRowsThatAreFetched(t *testing.T) {
+	c := newClient(t, "")
+	c.must("SET tidewater.next_name = '2'; INSERT INTO log VALUES (1)")
+	c.gives("BEGIN; DECLARE k CURSOR FOR SELECT committed FROM c, tidewater.outcome(id::text) WHERE pg_try_advisory_xact_lock(id); FETCH k", "f")
+	c.gives("FETCH 2 k; COMMIT", "t f")
+	for name, want := range map[string]string{"1": "23505", "3": "23505", "4": "", "5": ""} {
+		c.gives("SET tidewater.next_name = '"+name+"'; INSERT INTO log VALUES (1)", want)
+	}
+
+	ended := new(victims)
+	c.neighbours = ended
+	c.must("BEGIN; DECLARE k CURSOR FOR SELECT pg_terminate_backend(id) FROM (SELECT id FROM c FOR UPDATE) locked")
+	c.must("MOVE 2 k")
+	if got := fmt.Sprint(*ended); got != "[1 2]" {
+		t.Errorf("a cursor that passed two rows ended the connections %s", got)
+	}
+}
+
+// victims lists the connections that have been ended.
+type victims []uint32
+
+func (*victims) Backends() []engine.Backend { return nil }
+
+func (v *victims) Backend(id uint32) (engine.Backend, bool) {
+	return engine.Backend{ID: id, Terminate: func() { *v = append(*v, id) }}, true
 }

@@ -236,8 +236,6 @@ func (r *runner) freeze(o *op) error {
 	return nil
 }
 
-var errSchemaChanged = pgerr.New("55006", "a query whose functions may write cannot go on, because the schema has changed since it began")
-
 // fetch runs a query until it has made the op's rows, and reports whether it may have more.
 func (r *runner) fetch(q *query, o *op) (suspended bool, err error) {
 	own := q.runner
@@ -245,14 +243,14 @@ func (r *runner) fetch(q *query, o *op) (suspended bool, err error) {
 		return false, q.err
 	}
 	plan, err := own.x.Plan(q.op.statement.query)
+	if err == nil {
+		err = q.follow(plan, r.x.Schema())
+	}
 	switch {
 	case err != nil:
 		r.x.Abort(own.x.TxErr())
 		return false, err
-	case plan.ReadOnly:
-	case !own.x.Schema().SameVersion(r.x.Schema()):
-		return false, errSchemaChanged
-	case o.readOnly && !q.op.readOnly && q.resume != nil:
+	case !plan.ReadOnly && o.readOnly && !q.op.readOnly && q.resume != nil:
 		return false, errReadOnly("a query that began before SET TRANSACTION READ ONLY")
 	}
 	formats, _ := o.args.split()
@@ -268,11 +266,11 @@ func (r *runner) fetch(q *query, o *op) (suspended bool, err error) {
 	if !r.program.replays {
 		r.session.startStatement(o.settings)
 	}
-	if open := r.openTx(); q.resume == nil && open != nil && plan.Locks {
-		q.err = r.lockAhead(open, q)
-	}
-	if q.err == nil {
+	if open := r.openTx(); open == nil || !plan.Locks {
 		suspended = q.run()
+	} else if q.err = r.lockAhead(open, q); q.err == nil {
+		open.SetLockTimeout(o.settings.lockTimeout)
+		open.LockingOneByOne(func() { suspended = q.run() })
 	}
 	r.out, r.random, r.seeded, r.strayed = own.out, own.random, own.seeded, r.strayed || own.strayed
 	own.out, own.spill = nil, nil
@@ -291,6 +289,16 @@ func (r *runner) fetch(q *query, o *op) (suspended bool, err error) {
 	return suspended, err
 }
 
+// follow tells the query of what has become of the schema since its last fetch.
+func (q *query) follow(plan *engine.Plan, present *engine.Schema) error {
+	own := q.runner
+	if own.session.temporary.schema != "" && q.op.identity.scope.Temp == "" {
+		own.op, own.program = &q.op, new(program)
+		own.renewIdentities()
+	}
+	return own.x.Follow(plan, present)
+}
+
 // run reports whether the query was suspended, rather than ended.
 func (q *query) run() (suspended bool) {
 	if q.resume == nil {
@@ -303,13 +311,17 @@ func (q *query) run() (suspended bool) {
 	return suspended
 }
 
-// lockAhead gets all the locks that a query will want. To wait for rows a statement must be able to start over, and one
-// that has shown rows cannot. So the query is first run to its end unseen, and all but its locks is taken back.
+// lockAhead gets the locks that a query will want, unless it has begun. To ask for many rows at once, or to move the
+// snapshot, a statement must be able to start over, and one that has shown rows cannot. So the query is first run to its
+// end unseen, and all but its locks is taken back.
 func (r *runner) lockAhead(open txn.Open, q *query) error {
+	if q.resume != nil {
+		return nil
+	}
 	s, own, whole := r.session, q.runner, q.op
 	whole.limit, whole.command = 0, moveCommand
-	own.op, own.queries = &whole, r.queries
-	defer func() { own.queries = nil }()
+	own.op, own.queries, own.dryRun = &whole, r.queries, &dryRun{open, q.op.limit}
+	defer func() { own.queries, own.dryRun = nil, nil }()
 	own.seed()
 	before, start, random := own.tx.Savepoint(), len(own.out), own.random
 	redraw, lockSteps := s.draws.mark(), len(s.locks.steps)
@@ -323,6 +335,18 @@ func (r *runner) lockAhead(open txn.Open, q *query) error {
 		return err
 	}
 	return own.x.Begin(own.tx, own)
+}
+
+// dryRun is a run of lockAhead, which must leave out what no rollback undoes.
+type dryRun struct {
+	open txn.Open
+	// asked is how many rows the client has asked for, or 0 for all.
+	asked int
+}
+
+// unasked reports whether the runner is making a row that may never be fetched.
+func (r *runner) unasked() bool {
+	return r.dryRun != nil && r.dryRun.asked > 0 && r.rows >= r.dryRun.asked
 }
 
 func isLockRefusal(err error) bool {

@@ -47,6 +47,8 @@ type runner struct {
 	queries *queries
 	// suspend is set on the runner of a query. It reports whether more rows are wanted.
 	suspend func() bool
+	// dryRun is set while that runs only to learn its locks.
+	dryRun *dryRun
 
 	// out holds whole records only.
 	out []byte

@@ -61,6 +61,11 @@ func (r *runner) Expect(change *parse.Statement) {
 		return
 	}
 	r.session.allowFor(use)
+	r.renewIdentities()
+}
+
+// renewIdentities gives the ops the session's temporary schema, if they lack it.
+func (r *runner) renewIdentities() {
 	t, renewed := r.session.temporary, map[*identity]*identity{}
 	renew := func(id *identity) *identity {
 		if id.scope.Temp != "" && (id.tidies || !t.tidies) {

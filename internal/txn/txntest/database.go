@@ -239,6 +239,14 @@ func (o *open) SetIsolation(level txn.Isolation) { o.opts.Isolation = level }
 
 func (o *open) SetName(name string) { o.opts.Name = name }
 
+func (o *open) LockingOneByOne(run func()) { run() }
+
+func (o *open) PeekOutcome(name string) (clock.Timestamp, error) {
+	o.db.mu.RLock()
+	defer o.db.mu.RUnlock()
+	return o.db.names[name], nil
+}
+
 // Locking moves the snapshot only for a transaction that has touched nothing.
 func (o *open) Locking(run func() error) error {
 	for {
