@@ -36,7 +36,7 @@ func (c *Change) alterTable(n *pg.AlterTableStmt) string {
 	case found && o.Kind == "table":
 		c.alterInPasses(c.table(n.Relation), n.Cmds)
 	case found:
-		for _, cmd := range n.Cmds {
+		for cmd := range paced(c, n.Cmds) {
 			c.alterRelation(o, cmd.GetAlterTableCmd())
 		}
 	}
@@ -91,13 +91,14 @@ func passOf(cmd *pg.AlterTableCmd, using string) pass {
 
 func (c *Change) alterInPasses(t *catalog.Table, list []*pg.Node) {
 	var using strings.Builder
-	for _, n := range list {
+	for n := range paced(c, list) {
 		if cmd := n.GetAlterTableCmd(); cmd.Subtype == pg.AlterTableType_AT_AlterColumnType {
 			using.WriteString(" " + text(cmd.Def.GetColumnDef().RawDefault))
 		}
 	}
 	var passes [lastPass + 1][]*pg.AlterTableCmd
-	for _, n := range list {
+	for n := range paced(c, list) {
+		c.run.Spend(using.Len())
 		p := passOf(n.GetAlterTableCmd(), using.String())
 		passes[p] = append(passes[p], n.GetAlterTableCmd())
 	}
@@ -106,7 +107,7 @@ func (c *Change) alterInPasses(t *catalog.Table, list []*pg.Node) {
 			c.retypeColumns(t, cmds)
 			continue
 		}
-		for _, cmd := range cmds {
+		for cmd := range paced(c, cmds) {
 			old := catalog.Clone(t)
 			c.reconcile(old, t, c.alter(t, cmd))
 			c.dropDependents(cmd.Name+" of table "+t.Name, cmd.Behavior)
@@ -237,6 +238,7 @@ func (c *Change) dropConstraint(t *catalog.Table, cmd *pg.AlterTableCmd) {
 // reconcile brings the rows and indexes of a table from its old definition to its new.
 func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 	schema := c.forRows()
+	c.payForTable(t)
 	verify(schema, t)
 	c.run.Altered[old.ID] = true
 	added := t.Indexes[min(len(old.Indexes), len(t.Indexes)):]

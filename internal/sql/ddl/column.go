@@ -86,11 +86,12 @@ func (c *Change) dropColumnsAlone(t *catalog.Table, names ...string) {
 
 // dependentsOf returns what keeps a column from being dropped or retyped.
 func (c *Change) dependentsOf(t *catalog.Table, ordinal int) (all []dependent) {
+	c.payForTable(t)
 	u, table := plan.NewUnit(c.before), exec.NewTable(t)
 	for _, v := range c.viewsOf(t, ordinal) {
 		all = append(all, dependent{"view " + v.Name, func() { c.dropView(v) }})
 	}
-	for _, s := range c.storedTexts([]string{t.Name}) {
+	for s := range paced(c, c.storedTexts([]string{t.Name})) {
 		namesIt := func(use catalog.Dependency) bool { return use.OID == t.OID && slices.Contains(use.Columns, ordinal) }
 		if s.Body != nil && slices.ContainsFunc(c.after().Uses(s.Stored, *s.text), namesIt) {
 			all = append(all, s.dependent)
@@ -204,7 +205,7 @@ func (c *Change) dropExpression(t *catalog.Table, cmd *pg.AlterTableCmd) {
 func (c *Change) retypeColumns(t *catalog.Table, cmds []*pg.AlterTableCmd) {
 	old, work := catalog.Clone(t), rowWork{using: map[string]string{}}
 	var retyped []int
-	for _, cmd := range cmds {
+	for cmd := range paced(c, cmds) {
 		i := plan.ColumnOf(t, cmd.Name)
 		if t.Columns[i].Type != old.Columns[i].Type {
 			fail.Unsupported("altering the type of column %q twice", cmd.Name)
@@ -212,13 +213,13 @@ func (c *Change) retypeColumns(t *catalog.Table, cmds []*pg.AlterTableCmd) {
 		c.retypeColumn(old, t, i, cmd.Def.GetColumnDef(), &work)
 		retyped = append(retyped, i)
 	}
-	for _, i := range retyped {
+	for i := range paced(c, retyped) {
 		if !t.Columns[i].Type.Is(old.Columns[i].Type) {
 			c.rebindCalls(t, t.Columns[i].Name)
 		}
 	}
 	work.then = func() {
-		for _, i := range retyped {
+		for i := range paced(c, retyped) {
 			c.recheckForeignKeys(t, i, work.rewrite)
 		}
 	}
@@ -264,6 +265,7 @@ func (c *Change) keepDefault(column *catalog.Column) {
 
 // noteExpressions finds the checks and indexes that compute with a column. In a wider type they may give other values.
 func (c *Change) noteExpressions(t *catalog.Table, ordinal int, work *rowWork) {
+	c.payForTable(t)
 	u, table := plan.NewUnit(c.before), exec.NewTable(t)
 	for _, check := range t.Checks {
 		work.validate = work.validate || slices.Contains(u.CheckColumns(table, check.Expr), ordinal)

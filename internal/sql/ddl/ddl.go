@@ -36,6 +36,8 @@ type Change struct {
 	tx  Transaction
 	// before is the transaction's schema, of whose catalog Catalog is a copy.
 	before *plan.Schema
+	// entries is the size of before's catalog: see work.go.
+	entries int
 	// gone has the names of what has been dropped since dropDependents was last called.
 	gone []string
 	// discarded has the ids whose rows the stores have been told to drop.
@@ -183,9 +185,10 @@ func (c *Change) taken(in catalog.Namespace) func(string) bool {
 }
 
 // freeName makes up a name as PostgreSQL does.
-func freeName(taken func(string) bool, suffix string, parts ...string) string {
+func (c *Change) freeName(taken func(string) bool, suffix string, parts ...string) string {
 	stem := strings.Join(parts, "_")
 	for n, end := 1, "_"+suffix; ; n, end = n+1, "_"+suffix+strconv.Itoa(n) {
+		c.payForSearch()
 		if name := strings.ToValidUTF8(stem[:min(len(stem), maxName-len(end))], "") + end; !taken(name) {
 			return name
 		}
@@ -262,7 +265,7 @@ func objectName(kind pg.ObjectType) string {
 
 func (c *Change) drop(n *pg.DropStmt) string {
 	kind := objectName(n.RemoveType)
-	for _, object := range n.Objects {
+	for object := range paced(c, n.Objects) {
 		var err *pgerr.Error
 		switch kind {
 		case "TABLE", "INDEX", "VIEW", "SEQUENCE":
@@ -334,6 +337,7 @@ func (c *Change) requireIntact(code pgerr.Code, action string) {
 		if t.Database != schema.Database.OID {
 			continue
 		}
+		c.payForTable(t)
 		err := fail.Try(func() { verify(schema, t) })
 		fail.IfTransient(err)
 		if err != nil && fail.Try(func() { verify(c.before, c.before.Catalog.TableByOID(t.OID)) }) == nil {

@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -19,11 +20,11 @@ func (c *Change) alterDefaultPrivileges(n *pg.AlterDefaultPrivilegesStmt) string
 			continue
 		}
 		owners = nil
-		for _, role := range items {
+		for role := range paced(c, items) {
 			owners = append(owners, c.newOwner(role.GetRoleSpec()))
 		}
 	}
-	for _, schema := range schemas {
+	for schema := range paced(c, schemas) {
 		switch {
 		case schema == "":
 		case n.Action.Objtype == pg.ObjectType_OBJECT_SCHEMA:
@@ -31,7 +32,7 @@ func (c *Change) alterDefaultPrivileges(n *pg.AlterDefaultPrivilegesStmt) string
 		default:
 			c.schema(schema)
 		}
-		for _, owner := range owners {
+		for owner := range paced(c, owners) {
 			c.changeDefaults(c.before.Namespace(schema), owner, n.Action)
 		}
 	}
@@ -49,6 +50,7 @@ func (c *Change) changeDefaults(in catalog.Namespace, owner string, action *pg.G
 		d = &catalog.DefaultGrants{Namespace: in, OID: c.Catalog.NewOID(), Owner: owner, Kind: kind, Grants: maps.Clone(usual)}
 		c.Catalog.Defaults = append(c.Catalog.Defaults, d)
 	}
+	c.run.Spend(builtin.TickWork * len(action.Privileges))
 	privileges := fitting(catalog.Object{Kind: kind}, action, privilegesOf(action))
 	for _, grantee := range c.grantees(action) {
 		changeGrants(d.Object(), grantee, privileges, action.IsGrant)

@@ -43,7 +43,10 @@ func without[T comparable](list []T, gone T) []T {
 // storedTexts returns those of the database that may mention one of some names.
 func (c *Change) storedTexts(names []string) []storedText {
 	return slices.DeleteFunc(c.textsIn(c.before.Database.OID), func(s storedText) bool {
-		return !slices.ContainsFunc(names, func(name string) bool { return mayMention(*s.text, name) })
+		return !slices.ContainsFunc(names, func(name string) bool {
+			c.run.Spend(len(*s.text))
+			return mayMention(*s.text, name)
+		})
 	})
 }
 
@@ -127,7 +130,7 @@ func (c *Change) textsOf(t *catalog.Table) (all []storedText) {
 // dropDependents follows the dropping of some objects, which what describes.
 func (c *Change) dropDependents(what string, behavior pg.DropBehavior) {
 	for d := c.dangling(); d != nil; d = c.dangling() {
-		c.run.Tick()
+		c.payForSearch()
 		c.cascade(what, behavior, *d)
 	}
 	c.gone = nil
@@ -193,7 +196,7 @@ func (c *Change) brokenText(exists map[uint32]bool) *dependent {
 	}
 	schema := c.after()
 	for _, s := range texts {
-		if whyBroken(schema, s) != nil && !c.wasBroken(s) {
+		if c.whyBroken(schema, s) != nil && !c.wasBroken(s) {
 			return &s.dependent
 		}
 		// A literal that names a relation, as in currval('ids'), is not looked up until it is reached.
@@ -207,7 +210,9 @@ func (c *Change) brokenText(exists map[uint32]bool) *dependent {
 
 // whyBroken returns the error by which a text makes no sense in a schema, or nil. It raises any other, such as a
 // lack of memory or a parser's timeout, which says nothing of what the text depends on.
-func whyBroken(schema *plan.Schema, s storedText) error {
+func (c *Change) whyBroken(schema *plan.Schema, s storedText) error {
+	c.payForSearch()
+	c.payForCompiling(len(*s.text))
 	err := fail.Try(func() { schema.CompileStored(s.Stored, *s.text) })
 	if err != nil && slices.Contains([]pgerr.Code{"54001", "54011"}, pgerr.From(err).Code) {
 		return err // It has grown too large by what is compiled in its place, such as a default that calls itself.
@@ -224,7 +229,7 @@ func whyBroken(schema *plan.Schema, s storedText) error {
 func (c *Change) wasBroken(s storedText) bool {
 	old := (&Change{Catalog: c.before.Catalog}).textsIn(c.before.Database.OID)
 	i := slices.IndexFunc(old, func(o storedText) bool { return o.of.OID == s.of.OID && o.name == s.name && *o.text == *s.text })
-	return i >= 0 && whyBroken(c.before, old[i]) != nil
+	return i >= 0 && c.whyBroken(c.before, old[i]) != nil
 }
 
 func (c *Change) ofLostType(lost func(types.Type) bool) *dependent {
@@ -294,7 +299,7 @@ func (c *Change) followColumns(relation catalog.Object, change func(), names ...
 func (c *Change) requireSameResults(texts []storedText) {
 	schema := c.after()
 	for _, s := range texts {
-		if s.view == nil || whyBroken(schema, s) != nil {
+		if s.view == nil || c.whyBroken(schema, s) != nil {
 			continue
 		}
 		if !slices.EqualFunc(schema.ResultTypes(s.Stored, *s.text), s.view.Columns, func(t types.Type, column catalog.Column) bool { return t == column.Type }) {
@@ -305,12 +310,12 @@ func (c *Change) requireSameResults(texts []storedText) {
 
 // requalify has texts mean what they meant in an earlier schema, unless they made no sense there.
 func (c *Change) requalify(was *plan.Schema, texts []storedText) {
-	texts = slices.DeleteFunc(slices.Clone(texts), func(s storedText) bool { return whyBroken(was, s) != nil })
+	texts = slices.DeleteFunc(slices.Clone(texts), func(s storedText) bool { return c.whyBroken(was, s) != nil })
 	if len(texts) == 0 {
 		return
 	}
 	for _, s := range texts {
-		c.run.Tick()
+		c.payForCompiling(len(*s.text))
 		if text := was.Requalify(s.Stored, *s.text, c.Catalog); text != *s.text {
 			*s.text = text
 			if t := c.Catalog.TableByOID(s.of.OID); t != nil {
@@ -320,7 +325,7 @@ func (c *Change) requalify(was *plan.Schema, texts []storedText) {
 	}
 	schema := c.after()
 	for _, s := range texts {
-		if err := whyBroken(schema, s); err != nil {
+		if err := c.whyBroken(schema, s); err != nil {
 			fail.Unsupported("a new name with which %s would fail (%s)", s.name, pgerr.From(err).Message)
 		}
 	}
@@ -330,7 +335,7 @@ func (c *Change) requalify(was *plan.Schema, texts []storedText) {
 // a column's type has changed.
 func (c *Change) rebindCalls(t *catalog.Table, column string) {
 	schema := c.after()
-	for _, s := range c.textsOf(t) {
+	for s := range paced(c, c.textsOf(t)) {
 		if plain := plan.Untagged(*s.text); s.Table != 0 && plain != *s.text && mayMention(plain, column) {
 			*s.text = schema.Requalify(s.Stored, plain, c.Catalog)
 		}

@@ -23,7 +23,7 @@ func (c *Change) createEnum(n *pg.CreateEnumStmt) string {
 	e := &catalog.Enum{Namespace: c.namespaceForName(parts), Name: parts[len(parts)-1], Owner: c.run.User}
 	c.claimType(e.Namespace, e.Name)
 	e.OID = c.Catalog.NewEnumOID()
-	for _, name := range parse.Names(n.Vals) {
+	for name := range paced(c, parse.Names(n.Vals)) {
 		if e.Label(name) >= 0 {
 			fail.With(pgerr.UniqueViolation, "enum label %q is given twice", name)
 		}
@@ -118,7 +118,7 @@ func (c *Change) renameLabel(e *catalog.Enum, i int, name string) {
 	old := e.Labels[i].Name
 	e.Labels[i].Name = name
 	c.followRenaming(old)
-	for _, t := range c.Catalog.Tables {
+	for t := range paced(c, c.Catalog.Tables) {
 		if slices.ContainsFunc(t.Columns, func(column catalog.Column) bool { return c.Catalog.EnumOf(column.Type) == e }) {
 			c.requireNothingDeferred(t, "ALTER TABLE")
 			c.cancelSuccessor(t)

@@ -73,7 +73,7 @@ func (c *Change) constraintName(t *catalog.Table, given, suffix string, columns 
 	if given != "" && hasConstraint(t, given) {
 		fail.With("42710", "constraint %q for relation %q already exists", given, t.Name)
 	}
-	return cmp.Or(given, freeName(func(name string) bool { return hasConstraint(t, name) }, suffix, append([]string{t.Name}, columns...)...))
+	return cmp.Or(given, c.freeName(func(name string) bool { return hasConstraint(t, name) }, suffix, append([]string{t.Name}, columns...)...))
 }
 
 func isSubset(part, whole []int) bool {
@@ -218,6 +218,7 @@ func (c *Change) requireNoEvents(t *catalog.Table, action string) {
 
 func (c *Change) refuseDeferred(t *catalog.Table, action string, concerns func(exec.Deferred) bool) {
 	for checks := c.run.Pending().Checks; checks != nil; checks = checks.Tail {
+		c.run.Tick()
 		if concerns(checks.Head) {
 			fail.With("55006", "cannot %s %q because it has pending trigger events", action, t.Name)
 		}

@@ -145,6 +145,7 @@ func searchPathOption(n *pg.VariableSetStmt, schema *plan.Schema) *string {
 func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
 	var names []string
 	for i, n := range list {
+		c.run.Spend(searchWorkPerEntry * (c.entries + i)) // Its type is sought, and its name among those before.
 		written := n.GetFunctionParameter()
 		p := catalog.Param{Number: i + 1, Name: written.Name, Type: types.Record, Table: c.outputTable(written)}
 		if p.Table == 0 {
@@ -253,7 +254,7 @@ func (c *Change) function(kind pg.ObjectType, object *pg.ObjectWithArgs) (*catal
 	}
 	var args []types.Type
 	var shown []string
-	for _, arg := range object.Objargs {
+	for arg := range paced(c, object.Objargs) {
 		t := c.typeOf(arg.GetTypeName()).Base()
 		args, shown = append(args, t), append(shown, t.String())
 	}
@@ -261,7 +262,7 @@ func (c *Change) function(kind pg.ObjectType, object *pg.ObjectWithArgs) (*catal
 		return kind == pg.ObjectType_OBJECT_ROUTINE || f.Procedure == (kind == pg.ObjectType_OBJECT_PROCEDURE)
 	}
 	var found *catalog.Function
-	for _, in := range c.before.Path(schema) {
+	for in := range paced(c, c.before.Path(schema)) {
 		for _, f := range c.Catalog.Functions {
 			switch {
 			case f.Name != name || f.Namespace != in:

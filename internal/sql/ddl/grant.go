@@ -40,12 +40,13 @@ var grantable = map[pg.ObjectType]catalog.Privileges{
 func (c *Change) grant(n *pg.GrantStmt) string {
 	privileges := privilegesOf(n)
 	grantees := c.grantees(n)
-	for _, target := range n.Objects {
-		for _, o := range c.objectsOf(n, target) {
+	for target := range paced(c, n.Objects) {
+		for o := range paced(c, c.objectsOf(n, target)) {
 			if !c.actsFor(c.Catalog.OwnerOf(o)) {
 				fail.With(plan.InsufficientPrivilege, "permission denied for %s: only its owner may grant or revoke", o)
 			}
 			for _, grantee := range grantees {
+				c.run.Tick()
 				changeGrants(o, grantee, fitting(o, n, privileges), n.IsGrant)
 			}
 		}
@@ -62,6 +63,7 @@ func (c *Change) grantees(n *pg.GrantStmt) []string {
 	}
 	names := make([]string, len(n.Grantees))
 	for i, grantee := range n.Grantees {
+		c.payForSearch()
 		if names[i] = c.roleName(grantee.GetRoleSpec()); names[i] != catalog.Public {
 			c.existingUser(grantee.GetRoleSpec())
 		}

@@ -131,18 +131,19 @@ func (c *Change) dropSchema(name string, behavior pg.DropBehavior) *pgerr.Error 
 
 // dropAll drops the objects in schemas that match, whoever owns them.
 func (c *Change) dropAll(match func(catalog.Object) bool) {
-	dropMatching(c.Catalog.Tables, match, c.dropTable)
-	dropMatching(c.Catalog.Functions, match, c.removeFunction)
-	dropMatching(c.Catalog.Sequences, match, c.dropSequence)
-	dropMatching(c.Catalog.Views, match, c.dropView)
-	dropMatching(c.Catalog.Enums, match, c.dropEnum)
-	dropMatching(c.Catalog.Extensions, match, c.dropExtension)
-	dropMatching(c.Catalog.Defaults, match, c.dropDefaults)
+	dropMatching(c, c.Catalog.Tables, match, c.dropTable)
+	dropMatching(c, c.Catalog.Functions, match, c.removeFunction)
+	dropMatching(c, c.Catalog.Sequences, match, c.dropSequence)
+	dropMatching(c, c.Catalog.Views, match, c.dropView)
+	dropMatching(c, c.Catalog.Enums, match, c.dropEnum)
+	dropMatching(c, c.Catalog.Extensions, match, c.dropExtension)
+	dropMatching(c, c.Catalog.Defaults, match, c.dropDefaults)
 }
 
-func dropMatching[T interface{ Object() catalog.Object }](list []T, match func(catalog.Object) bool, drop func(T)) {
+func dropMatching[T interface{ Object() catalog.Object }](c *Change, list []T, match func(catalog.Object) bool, drop func(T)) {
 	for _, v := range slices.Clone(list) {
 		if match(v.Object()) {
+			c.payForSearch()
 			drop(v)
 		}
 	}

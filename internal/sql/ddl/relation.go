@@ -160,7 +160,7 @@ func (c *Change) moveRelation(o catalog.Object, to catalog.Namespace) {
 		}
 	}
 	var names []string
-	for _, o := range moved {
+	for o := range paced(c, moved) {
 		c.claim(to, o.Name, false)
 		*o.In, names = to, append(names, o.Name)
 	}

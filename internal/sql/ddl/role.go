@@ -54,7 +54,7 @@ func (c *Change) createRole(n *pg.CreateRoleStmt) string {
 	}
 	role := &catalog.Role{OID: c.Catalog.NewOID(), Name: n.Role, Login: n.StmtType == pg.RoleStmtType_ROLESTMT_USER}
 	c.Catalog.Roles = append(c.Catalog.Roles, role)
-	for _, option := range n.Options {
+	for option := range paced(c, n.Options) {
 		c.applyRoleOption(role, option.GetDefElem())
 	}
 	return "CREATE ROLE"
@@ -62,7 +62,7 @@ func (c *Change) createRole(n *pg.CreateRoleStmt) string {
 
 func (c *Change) alterRole(n *pg.AlterRoleStmt) string {
 	role := c.role(c.roleName(n.Role))
-	for _, option := range n.Options {
+	for option := range paced(c, n.Options) {
 		def := option.GetDefElem()
 		if def.Defname != "password" || role.Name != c.run.User {
 			c.requireSuperuser("alter a role, but for one's own password")
@@ -87,11 +87,11 @@ func (c *Change) applyRoleOption(role *catalog.Role, option *pg.DefElem) {
 	case name == "canlogin":
 		role.Login = on
 	case name == "addroleto":
-		for _, group := range option.Arg.GetList().GetItems() {
+		for group := range paced(c, option.Arg.GetList().GetItems()) {
 			c.addMember(c.role(c.roleName(group.GetRoleSpec())), role)
 		}
 	case name == "rolemembers":
-		for _, member := range option.Arg.GetList().GetItems() {
+		for member := range paced(c, option.Arg.GetList().GetItems()) {
 			c.addMember(role, c.role(c.roleName(member.GetRoleSpec())))
 		}
 	// The options that only restate how all roles are.
@@ -124,6 +124,7 @@ func (c *Change) verifier(arg *pg.Node) string {
 	case given == "":
 		return ""
 	}
+	c.run.Spend(hashPasswordWork)
 	return password.New(given).Encode()
 }
 
@@ -145,9 +146,9 @@ func (c *Change) grantRole(n *pg.GrantRoleStmt) string {
 	if len(n.Opt) > 0 || n.Grantor != nil {
 		fail.Unsupported("WITH ADMIN OPTION or GRANTED BY")
 	}
-	for _, granted := range n.GrantedRoles {
+	for granted := range paced(c, n.GrantedRoles) {
 		group := c.role(granted.GetAccessPriv().PrivName)
-		for _, grantee := range n.GranteeRoles {
+		for grantee := range paced(c, n.GranteeRoles) {
 			if member := c.role(c.roleName(grantee.GetRoleSpec())); n.IsGrant {
 				c.addMember(group, member)
 			} else {
@@ -163,7 +164,7 @@ func (c *Change) grantRole(n *pg.GrantRoleStmt) string {
 
 func (c *Change) dropRole(n *pg.DropRoleStmt) string {
 	c.requireSuperuser("drop a role")
-	for _, spec := range n.Roles {
+	for spec := range paced(c, n.Roles) {
 		name := c.roleName(spec.GetRoleSpec())
 		if name == c.run.User || name == c.run.Env.User() {
 			fail.With("55006", "current user cannot be dropped")
@@ -198,7 +199,7 @@ func (c *Change) local() []catalog.Object {
 // dropOwned drops what roles own in this database, and revokes what they have been granted.
 func (c *Change) dropOwned(n *pg.DropOwnedStmt) string {
 	c.requireSuperuser("drop what a role owns")
-	for _, spec := range n.Roles {
+	for spec := range paced(c, n.Roles) {
 		name := c.role(c.roleName(spec.GetRoleSpec())).Name
 		c.dropAll(func(o catalog.Object) bool { return *o.Owner == name && o.In.Database == c.before.Database.OID })
 		for _, o := range c.local() {
@@ -215,7 +216,7 @@ func (c *Change) dropOwned(n *pg.DropOwnedStmt) string {
 func (c *Change) reassignOwned(n *pg.ReassignOwnedStmt) string {
 	c.requireSuperuser("reassign what a role owns")
 	heir := c.newOwner(n.Newrole)
-	for _, spec := range n.Roles {
+	for spec := range paced(c, n.Roles) {
 		name := c.role(c.roleName(spec.GetRoleSpec())).Name
 		for _, o := range c.local() {
 			if *o.Owner == name {

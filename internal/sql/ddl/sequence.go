@@ -215,7 +215,7 @@ func serialType(name *pg.TypeName) (t types.Type, ok bool) {
 // columnSequence makes a sequence that belongs to a column.
 func (c *Change) columnSequence(t *catalog.Table, ordinal int, options sequenceOptions) *catalog.Sequence {
 	column := &t.Columns[ordinal]
-	name := freeName(c.taken(t.Namespace), "seq", t.Name, column.Name)
+	name := c.freeName(c.taken(t.Namespace), "seq", t.Name, column.Name)
 	if given := options["sequence_name"]; given != nil {
 		parts := parse.Names(given.Arg.GetList().Items)
 		name = parts[len(parts)-1]

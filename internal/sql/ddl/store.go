@@ -37,6 +37,7 @@ func Apply(run *exec.Run, tx Transaction, edit func(c *Change)) {
 
 func (c *Change) begin() {
 	c.before = c.tx.Schema()
+	c.entries = entriesOf(c.before.Catalog)
 	c.Catalog, c.discarded, c.run.Altered = catalog.Clone(c.before.Catalog), nil, map[keys.Table]bool{}
 }
 

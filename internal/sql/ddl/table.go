@@ -45,7 +45,7 @@ func (c *Change) createTable(n *pg.CreateStmt) string {
 	}
 	setOnCommit(t, n.Oncommit)
 	var constraints []*pg.Constraint
-	for _, element := range n.TableElts {
+	for element := range paced(c, n.TableElts) {
 		switch {
 		case element.GetColumnDef() != nil:
 			constraints = append(constraints, c.addColumn(t, element.GetColumnDef())...)
@@ -62,6 +62,7 @@ func (c *Change) createTable(n *pg.CreateStmt) string {
 	for _, key := range t.ForeignKeys {
 		key.NotValid = false
 	}
+	c.payForTable(t)
 	verify(c.after(), t)
 	return "CREATE TABLE"
 }
@@ -132,7 +133,7 @@ func (c *Change) addColumn(t *catalog.Table, def *pg.ColumnDef) (constraints []*
 		c.makeSerial(t, i)
 		sources++
 	}
-	for _, n := range def.Constraints {
+	for n := range paced(c, def.Constraints) {
 		switch k := n.GetConstraint(); k.Contype {
 		case pg.ConstrType_CONSTR_NULL:
 			nullable = true
@@ -166,7 +167,7 @@ func (c *Change) addColumn(t *catalog.Table, def *pg.ColumnDef) (constraints []*
 // addConstraints adds the foreign keys last, since one may lead to a key of the table itself.
 func (c *Change) addConstraints(t *catalog.Table, constraints []*pg.Constraint) {
 	for _, foreign := range []bool{false, true} {
-		for _, k := range constraints {
+		for k := range paced(c, constraints) {
 			if (k.Contype == pg.ConstrType_CONSTR_FOREIGN) == foreign {
 				c.addConstraint(t, k)
 			}
@@ -193,7 +194,7 @@ func (c *Change) addConstraint(t *catalog.Table, k *pg.Constraint) {
 		if len(t.Key) > 0 {
 			fail.With("42P16", "multiple primary keys for table %q are not allowed", t.Name)
 		}
-		name := cmp.Or(k.Conname, freeName(c.taken(t.Namespace), "pkey", t.Name))
+		name := cmp.Or(k.Conname, c.freeName(c.taken(t.Namespace), "pkey", t.Name))
 		c.requireCreate(t.Namespace)
 		c.claim(t.Namespace, name, false)
 		t.Key, t.KeyName, t.KeyOID = keyColumns(t, k), name, c.Catalog.NewOID()
@@ -206,7 +207,7 @@ func (c *Change) addConstraint(t *catalog.Table, k *pg.Constraint) {
 		for _, i := range keyColumns(t, k) {
 			index.Columns = append(index.Columns, catalog.IndexColumn{Ordinal: i})
 		}
-		for _, name := range parse.Names(k.Including) {
+		for name := range paced(c, parse.Names(k.Including)) {
 			index.Include = append(index.Include, plan.ColumnOf(t, name))
 		}
 		c.addIndex(t, index, "key", parse.Names(slices.Concat(k.Keys, k.Including)))
@@ -255,7 +256,7 @@ func (c *Change) addIndex(t *catalog.Table, index *catalog.Index, suffix string,
 	if len(index.Columns) > maxIndexColumns {
 		fail.With("54011", "cannot use more than %d columns in an index", maxIndexColumns)
 	}
-	index.Name = cmp.Or(index.Name, freeName(c.taken(t.Namespace), suffix, append([]string{t.Name}, columns...)...))
+	index.Name = cmp.Or(index.Name, c.freeName(c.taken(t.Namespace), suffix, append([]string{t.Name}, columns...)...))
 	c.requireCreate(t.Namespace)
 	c.claim(t.Namespace, index.Name, false)
 	index.ID, index.OID = c.Catalog.NewIndexID(t), c.Catalog.NewOID()
@@ -273,7 +274,7 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 	index := &catalog.Index{Name: n.Idxname, Unique: n.Unique, NullsEqual: n.NullsNotDistinct, Hash: n.AccessMethod == "hash"}
 	index.Where = c.bind(t, n.WhereClause)
 	var names []string
-	for _, param := range n.IndexParams {
+	for param := range paced(c, n.IndexParams) {
 		elem := param.GetIndexElem()
 		plan.CheckCollation(elem.Collation)
 		if class := parse.Names(elem.Opclass); len(class) > 0 && !strings.HasSuffix(class[len(class)-1], "_ops") {
@@ -292,7 +293,7 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 		}
 		index.Columns, names = append(index.Columns, column), append(names, name)
 	}
-	for _, included := range n.IndexIncludingParams {
+	for included := range paced(c, n.IndexIncludingParams) {
 		name := included.GetIndexElem().Name
 		index.Include, names = append(index.Include, plan.ColumnOf(t, name)), append(names, name)
 	}

@@ -39,7 +39,7 @@ func (c *Change) createTrigger(n *pg.CreateTrigStmt) string {
 		fail.Unsupported("TRUNCATE FOR EACH ROW")
 	}
 	c.cancelSuccessor(t)
-	for _, name := range parse.Names(n.Columns) {
+	for name := range paced(c, parse.Names(n.Columns)) {
 		g.Columns = append(g.Columns, plan.ColumnOf(t, name))
 	}
 	if n.WhenClause != nil {

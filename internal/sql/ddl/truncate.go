@@ -22,10 +22,11 @@ func (c *Change) truncate(n *pg.TruncateStmt) string {
 			tables = append(tables, t)
 		}
 	}
-	for _, name := range n.Relations {
+	for name := range paced(c, n.Relations) {
 		add(c.editable(name.GetRangeVar()))
 	}
 	for i := 0; i < len(tables); i++ {
+		c.payForSearch()
 		for child := range c.Catalog.References(tables[i]) {
 			if !slices.Contains(tables, child) && n.Behavior != pg.DropBehavior_DROP_CASCADE {
 				err := pgerr.New(pgerr.NotSupported, "cannot truncate a table referenced in a foreign key constraint")
@@ -36,11 +37,11 @@ func (c *Change) truncate(n *pg.TruncateStmt) string {
 			add(child)
 		}
 	}
-	for _, t := range tables {
+	for t := range paced(c, tables) {
 		c.requireNothingDeferred(t, "TRUNCATE")
 	}
 	c.fireOnTruncate(tables, true)
-	for _, t := range tables {
+	for t := range paced(c, tables) {
 		t = c.Catalog.TableByOID(t.OID)
 		c.requireNothingDeferred(t, "TRUNCATE") // A trigger may have written it.
 		c.empty(t, n.RestartSeqs)

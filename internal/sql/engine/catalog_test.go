@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"math"
 	"runtime"
 	"runtime/debug"
@@ -216,5 +217,34 @@ func TestToleratedErrorLeavesNoWrites(t *testing.T) {
 		if err != nil {
 			t.Errorf("beside %s the build gave %v", command, err)
 		}
+	}
+}
+
+// None of these changes the catalog by much, so only its loops can count enough work to be stopped.
+func TestLongListsInSchemaChangesCanBeStopped(t *testing.T) {
+	db := newDatabase(t, `CREATE ROLE r; CREATE ROLE staff; CREATE TABLE t (n int); CREATE VIEW v AS SELECT 1;
+		CREATE FUNCTION g() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'`)
+	list := func(item string, n int) string { return nested("", item, ", "+item, n-1) }
+	for _, sql := range []string{
+		"ALTER DEFAULT PRIVILEGES FOR ROLE " + list("r", 30) + " IN SCHEMA " + list("public", 30) + " GRANT ALL ON TABLES TO " + list("r", 30),
+		"GRANT ALL ON " + list("t", 150) + " TO " + list("r", 150),
+		"GRANT ALL ON ALL TABLES IN SCHEMA " + list("public", 150) + " TO " + list("r", 150),
+		"GRANT " + list("staff", 150) + " TO " + list("r", 150),
+		"ALTER ROLE r" + strings.Repeat(" PASSWORD 'x'", 3),
+		"ALTER TABLE t " + list("ALTER n SET DEFAULT 1", 1000),
+		"ALTER VIEW v " + list("OWNER TO r", 10_000),
+		"DROP TABLE IF EXISTS " + list("absent", 10_000),
+		"DROP OWNED BY " + list("r", 10_000),
+		"TRUNCATE " + list("t", 10_000),
+		"CREATE TABLE u (n int" + strings.Repeat(" CHECK (true)", 200) + ")",
+		"CREATE INDEX ON t (n) INCLUDE (" + list("n", 10_000) + ")",
+		"CREATE TRIGGER g AFTER UPDATE OF " + list("n", 10_000) + " ON t EXECUTE FUNCTION g()",
+		"CREATE TYPE e AS ENUM (" + numbered("'%d', ", 1000) + "'last')",
+	} {
+		tx := db.begin(txn.Serializable)
+		if _, err := db.runIn(&impatient{Tx: tx}, sql); !errors.Is(err, errImpatient) {
+			t.Errorf("%.60s: got %v", sql, err)
+		}
+		tx.Rollback()
 	}
 }
