@@ -104,6 +104,7 @@ func (c *Change) alterInPasses(t *catalog.Table, list []*pg.Node) {
 	}
 	for p, cmds := range passes {
 		if pass(p) == retypePass && cmds != nil {
+			c.releaseColumns(t, passes[lateDropPass])
 			c.retypeColumns(t, cmds)
 			continue
 		}
@@ -112,6 +113,19 @@ func (c *Change) alterInPasses(t *catalog.Table, list []*pg.Node) {
 			c.reconcile(old, t, c.alter(t, cmd))
 			c.dropDependents(cmd.Name+" of table "+t.Name, cmd.Behavior)
 		}
+	}
+}
+
+// releaseColumns leaves only the values of the columns that are to be dropped late. Their constraints must not judge the new rows.
+func (c *Change) releaseColumns(t *catalog.Table, drops []*pg.AlterTableCmd) {
+	for cmd := range paced(c, drops) {
+		if t.Column(cmd.Name) < 0 {
+			continue
+		}
+		old := catalog.Clone(t)
+		c.releaseColumn(t, cmd.Name, cmd.Behavior)
+		c.reconcile(old, t, rowWork{rewrite: len(t.Columns) < len(old.Columns)})
+		c.dropDependents(cmd.Name+" of table "+t.Name, cmd.Behavior)
 	}
 }
 

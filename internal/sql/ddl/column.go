@@ -72,16 +72,18 @@ func (c *Change) dropColumn(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 	return rowWork{rewrite: true}
 }
 
-// dropColumnsAlone drops columns as part of a cascade.
+// dropColumnsAlone drops columns as part of a cascade. The rows must wait for its end, until which the table's
+// other expressions may name what is gone.
 func (c *Change) dropColumnsAlone(t *catalog.Table, names ...string) {
 	c.cancelSuccessor(t)
-	old := catalog.Clone(t)
+	if !slices.ContainsFunc(c.narrowed, func(old *catalog.Table) bool { return old.OID == t.OID }) {
+		c.narrowed = append(c.narrowed, catalog.Clone(t))
+	}
 	for _, name := range names {
 		if t.Column(name) >= 0 {
 			c.removeColumn(t, name, pg.DropBehavior_DROP_CASCADE)
 		}
 	}
-	c.rewriteIncidentally(old, t)
 }
 
 // dependentsOf returns what keeps a column from being dropped or retyped.
@@ -98,7 +100,7 @@ func (c *Change) dependentsOf(t *catalog.Table, ordinal int) (all []dependent) {
 		}
 	}
 	for _, g := range t.Triggers {
-		if slices.Contains(g.Columns, ordinal) || c.conditionNames(t, g, t.Columns[ordinal].Name) {
+		if slices.Contains(g.Columns, ordinal) || c.namesColumn(plan.Stored{Table: t.OID, OldAndNew: true}, g.When, t.Columns[ordinal].Name) {
 			all = append(all, dependent{"trigger " + g.Name, func() { c.dropTrigger(t, g) }})
 		}
 	}
@@ -110,40 +112,51 @@ func (c *Change) dependentsOf(t *catalog.Table, ordinal int) (all []dependent) {
 	return all
 }
 
-// conditionNames reports whether a trigger's WHEN names a column, which a whole row does not.
-func (c *Change) conditionNames(t *catalog.Table, g *catalog.Trigger, column string) bool {
-	if g.When == "" {
+// namesColumn reports whether an expression over a table's rows names a column, which a whole row does not.
+func (c *Change) namesColumn(kind plan.Stored, text, column string) bool {
+	if text == "" {
 		return false
 	}
-	ordinal := c.before.Catalog.TableByOID(t.OID).Column(column)
-	return slices.ContainsFunc(c.before.Uses(plan.Stored{Table: t.OID, OldAndNew: true}, g.When), func(use catalog.Dependency) bool {
-		return use.OID == t.OID && slices.Contains(use.Columns, ordinal)
+	ordinal := c.before.Catalog.TableByOID(kind.Table).Column(column)
+	return slices.ContainsFunc(c.before.Uses(kind, text), func(use catalog.Dependency) bool {
+		return use.OID == kind.Table && slices.Contains(use.Columns, ordinal)
 	})
 }
 
-// removeColumn also drops the table's own constraints, indexes and sequences that mention the column.
+// releaseColumn drops what depends on a column, and the table's own constraints and indexes that mention it.
 // Another table's foreign key is left for dropDependents.
-func (c *Change) removeColumn(t *catalog.Table, name string, behavior pg.DropBehavior) {
+func (c *Change) releaseColumn(t *catalog.Table, name string, behavior pg.DropBehavior) {
 	c.requireNothingDeferred(t, "ALTER TABLE")
 	for _, d := range c.dependentsOf(t, plan.ColumnOf(t, name)) {
 		c.cascade("column "+name+" of table "+t.Name, behavior, d)
 	}
-	gone, u, table := t.Column(name), plan.NewUnit(c.before), exec.NewTable(t)
-	t.Checks = slices.DeleteFunc(t.Checks, func(k catalog.Check) bool { return slices.Contains(u.CheckColumns(table, k.Expr), gone) })
-	t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool {
-		return slices.Contains(u.IndexColumns(table, x), gone) || slices.Contains(x.Include, gone)
-	})
+	gone := t.Column(name)
+	inText := func(text string) bool { return c.namesColumn(plan.Stored{Table: t.OID}, text, name) }
+	inIndex := func(x catalog.IndexColumn) bool { return x.Expr == "" && x.Ordinal == gone || inText(x.Expr) }
+	t.Checks = slices.DeleteFunc(t.Checks, func(k catalog.Check) bool { return inText(k.Expr) })
+	for _, index := range slices.Clone(t.Indexes) {
+		if slices.ContainsFunc(index.Columns, inIndex) || inText(index.Where) || slices.Contains(index.Include, gone) {
+			c.dropIndex(t, index)
+		}
+	}
 	t.ForeignKeys = slices.DeleteFunc(t.ForeignKeys, func(k *catalog.ForeignKey) bool { return slices.Contains(k.Columns, gone) })
 	if slices.Contains(t.Key, gone) {
 		t.Key, t.KeyName, t.KeyOID = nil, "", 0
 	}
+	c.gone = append(c.gone, name)
+}
+
+// removeColumn also drops the column's sequences.
+func (c *Change) removeColumn(t *catalog.Table, name string, behavior pg.DropBehavior) {
+	c.releaseColumn(t, name, behavior)
+	gone := t.Column(name)
 	for _, s := range c.sequencesOf(t) {
 		if s.OwnedBy.Ordinal == gone {
 			c.dropSequence(s)
 		}
 	}
 	c.followColumns(t.Object(), func() {
-		t.Columns, c.gone = slices.Delete(t.Columns, gone, gone+1), append(c.gone, name)
+		t.Columns = slices.Delete(t.Columns, gone, gone+1)
 		for _, ordinal := range c.ordinalsOf(t) {
 			if *ordinal > gone {
 				*ordinal--

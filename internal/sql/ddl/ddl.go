@@ -40,6 +40,8 @@ type Change struct {
 	entries int
 	// gone has the names of what has been dropped since dropDependents was last called.
 	gone []string
+	// narrowed has the former definitions of the tables that have lost columns in a cascade, and are yet to be rewritten.
+	narrowed []*catalog.Table
 	// discarded has the ids whose rows the stores have been told to drop.
 	discarded map[keys.Table]bool
 }
@@ -201,7 +203,7 @@ func (c *Change) discard(ids ...keys.Table) {
 		c.discarded = map[keys.Table]bool{}
 	}
 	for _, id := range ids {
-		if id != 0 {
+		if id != 0 && !c.discarded[id] {
 			c.discarded[id], c.run.Altered[id] = true, true
 			c.run.Write(keys.Insert, keys.Dropped(id), []byte{})
 		}

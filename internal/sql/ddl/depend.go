@@ -133,7 +133,10 @@ func (c *Change) dropDependents(what string, behavior pg.DropBehavior) {
 		c.payForSearch()
 		c.cascade(what, behavior, *d)
 	}
-	c.gone = nil
+	for old := range paced(c, c.narrowed) {
+		c.rewriteIncidentally(old, c.Catalog.TableByOID(old.OID))
+	}
+	c.gone, c.narrowed = nil, nil
 }
 
 func (c *Change) cascade(what string, behavior pg.DropBehavior, d dependent) {

@@ -149,6 +149,8 @@ func requireWritable(t *catalog.Table, key *catalog.ForeignKey) {
 func (c *Change) validateForeignKey(t *catalog.Table, key *catalog.ForeignKey) {
 	key.NotValid = false
 	c.after().ValidateForeignKey(c.run, t, key)
+	// A function that is called later would check its writes against the tables as the statement found them.
+	c.run.Altered[t.ID], c.run.Altered[c.Catalog.TableByOID(key.Parent).ID] = true, true
 }
 
 // recheckForeignKeys follows a change of a column's type, and of its values if they were rewritten.

@@ -248,3 +248,20 @@ func TestLongListsInSchemaChangesCanBeStopped(t *testing.T) {
 		tx.Rollback()
 	}
 }
+
+// The functions that an ALTER TABLE calls see the tables as it found them, so their writes would pass a key that it has just checked.
+func TestFunctionCannotBreakAForeignKeyThatItsCallerHasChecked(t *testing.T) {
+	db := newDatabase(t, `CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE loose (id int); CREATE TABLE child (id int REFERENCES parent);
+		INSERT INTO parent VALUES (1); INSERT INTO loose VALUES (1);
+		CREATE FUNCTION run(sql text) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql; RETURN true; END $$`)
+	for _, sql := range []string{
+		"ALTER TABLE loose ADD FOREIGN KEY (id) REFERENCES parent, ADD CHECK (run('DELETE FROM parent'))",
+		"ALTER TABLE parent ALTER id TYPE int USING id + 1, ADD CHECK (run('INSERT INTO child VALUES (1)'))",
+	} {
+		tx := db.begin(txn.Serializable)
+		if _, err := db.runIn(tx, sql); codeOf(err) != "55006" {
+			t.Errorf("%s: got %v", sql, err)
+		}
+		tx.Rollback()
+	}
+}
