@@ -12,7 +12,7 @@ import (
 // A reservation is charged for the time that commits have waited for it. The charge is a debt on the keys that
 // they came to write, which time pays off, and the next request for those keys rests until it is paid. So a row that
 // is merely warm is reserved back to back, and only a hot row, or a predicate over a busy table, rests. A rest is for
-// the writers' sake, so once they have gone the debt is forgiven.
+// the writers' sake, so it ends once they have gone.
 
 // debtor is a kind of reservation. Each rests only for the debts of its own kind.
 type debtor uint8
@@ -200,11 +200,13 @@ func (ds *debts) owing(r *Request, now time.Duration) (locks []*lock.Lock) {
 	return locks
 }
 
-// forgive cancels the debts that a request would rest for.
+// forgive cancels the debts on the rows that a request wants to write. The others may stand for whole spans, and that
+// one reader has seen no writes says nothing of those.
 func (ds *debts) forgive(r *Request) {
 	for i := range r.Locks {
-		l := &r.Locks[i]
-		ds.under(l, r.debtorFor(l), func(d *debt) { d.paidAt = 0 })
+		if l := &r.Locks[i]; l.Key != nil && r.debtorFor(l) == writers {
+			ds.under(l, writers, func(d *debt) { d.paidAt = 0 })
+		}
 	}
 }
 

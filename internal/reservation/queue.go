@@ -196,7 +196,8 @@ func (q *Queue) Lapse(by Client, now time.Duration) {
 
 // Taken reports whether another client has locked a row, or is about to. A retry's reservation locks nothing.
 func (q *Queue) Taken(by Client, l *lock.Lock) bool {
-	return q.lockedFor(by, l, func(*Request) bool { return true })
+	// One who is waiting for this client's own reservation of the row comes second.
+	return q.lockedFor(by, l, func(other *Request) bool { return other.state != Draining || !q.keepsFrom(by, l) })
 }
 
 // TakenMeanwhile reports whether another client has locked a row while a request that tried for it was waiting.

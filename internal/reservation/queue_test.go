@@ -280,3 +280,29 @@ func TestRequestThatHoldsNothingIsNoVictim(t *testing.T) {
 		t.Errorf("the holder's second request is %v, and the older one %v", more.State(), older.State())
 	}
 }
+
+// A request for other rows of the range, or with a filter that nothing meets, finds no writers of its own.
+func TestIdleReaderForgivesNoDebtOfOthers(t *testing.T) {
+	b := newBench(t, lease)
+	b.request(forReading(0, 9))
+	for b.Count(Granted) > 0 {
+		b.commit(1)
+		b.step()
+	}
+	for idle := b.request(forReading(1, 2)); idle.State() == Resting; {
+		b.step()
+	}
+	if report := b.request(forReading(0, 9)); report.State() != Resting {
+		t.Errorf("the next report is %v", report.State())
+	}
+}
+
+func TestRetryIsNotRefusedARowForWhichOthersAwaitIt(t *testing.T) {
+	b, row := newBench(t, lease), forWriting(1)
+	retry := b.request(row)
+	other := &Request{Client: Client{Ticket: 100}, Locks: []lock.Lock{row}, OutlastsLease: true}
+	b.Try(other, b.now)
+	if b.serve(); other.State() != Draining || b.Taken(retry.Client, &row) || !b.Taken(Client{Ticket: 101}, &row) {
+		t.Errorf("one that tries the row is %v, and for the retry it is taken: %v", other.State(), b.Taken(retry.Client, &row))
+	}
+}

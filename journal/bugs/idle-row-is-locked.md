@@ -8,6 +8,6 @@
 
 **Cause.** A debt had to be paid whether or not its writers were still there.
 
-**Fix.** A resting request looks every half second. If nothing that it rests for has been written, and no commit is waiting to, the debt is forgiven.
+**Fix.** A resting request looks every half second. If nothing that it rests for has been written, and no commit is waiting to, the rest ends, and the debt on a row that it locks is forgiven.
 
 **Cost.** Writers that come less often than twice a second lose the protection of debts. Each still waits for only one reservation.
