@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
 	"tidewater/internal/keys"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/transport"
 	"tidewater/internal/txn"
@@ -425,4 +427,25 @@ func TestAdjudicatorRestartsBesideAFullDisk(t *testing.T) {
 		s.nextEpoch(5 * time.Second)
 		s.commit(s.west, credit(1))
 	})
+}
+
+// Timestamps cannot go back, and nothing holds them back until the clocks have caught up.
+func TestTimestampsReturnToTheTimeAfterAStartWithWrongClocks(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		for _, m := range s.machines {
+			m.kill()
+			m.setClock(time.Hour, 0)
+		}
+		s.startAll()
+		s.within(10*time.Second, "all serve", s.allServe)
+		for _, m := range s.machines {
+			m.setClock(0, 0)
+		}
+		s.runFor(time.Minute)
+		if ahead := s.commit(s.west, credit(1)).Commit.Sub(dawn) - s.now; ahead > time.Second {
+			evidence = fmt.Errorf("a minute after the clocks were set right, timestamps are %v ahead", ahead)
+		}
+	})
+	knownbug.Always(t, "timestamps-stay-ahead", evidence)
 }

@@ -42,9 +42,6 @@ func (m *machine) clockError() time.Duration {
 }
 
 func (m *machine) setClock(offset time.Duration, drift float64) {
-	if m.clockIsWrong() {
-		m.clockWasWrong = m.now
-	}
 	m.offset, m.offsetAt, m.drift = offset, m.now, drift
 }
 

@@ -46,8 +46,6 @@ type operation struct {
 	follows int
 	// asked is when its last statement was sent.
 	began, asked, ended time.Duration
-	// clocksRightFor is how long all clocks had been within bounds when it began.
-	clocksRightFor time.Duration
 	// synced has a bit for each site that has synced a value of its.
 	synced uint8
 
@@ -96,7 +94,7 @@ func stamp(ts clock.Timestamp) string {
 func (c *client) begin(r request) *operation {
 	op := &operation{
 		request: r, program: program{id: uint32(len(c.record.operations)), cards: uint8(c.cards), steps: r.steps},
-		node: c.id, follows: len(c.record.ended), began: c.now, asked: c.now, clocksRightFor: c.clocksRightFor(),
+		node: c.id, follows: len(c.record.ended), began: c.now, asked: c.now,
 	}
 	c.record.operations, c.busy = append(c.record.operations, op), op
 	return op

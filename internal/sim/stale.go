@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"sort"
 	"time"
 
@@ -12,12 +11,6 @@ import (
 // A read under max_staleness is judged by true time, which no node knows. Readers with a fixed bound would
 // seldom ask just when a node misjudges its snapshot's age. So each node has a reader that knows what the
 // node lacks, and asks for a bound that its snapshot misses, often by a hair.
-
-const (
-	// clockBound is how wrong a healthy clock may be, and staleSlack what the promise allows for that.
-	clockBound = 40 * ms
-	staleSlack = 2 * clockBound
-)
 
 // ack is the moment at which a client was told of a commit that was newer than all acknowledged before.
 type ack struct {
@@ -40,20 +33,10 @@ func (w *world) age(snapshot clock.Timestamp) time.Duration {
 	return 0
 }
 
-func (m *machine) clockIsWrong() bool { return m.drift != 0 || m.clockError().Abs() > clockBound }
-
-// clocksRightFor returns for how long every clock has been within bounds.
-func (w *world) clocksRightFor() time.Duration {
-	if slices.ContainsFunc(w.machines, (*machine).clockIsWrong) {
-		return 0
-	}
-	return w.now - w.clockWasWrong
-}
-
 // readStale tempts its node to serve a snapshot that is too old. It does not wait for a fresh one.
 func (c *client) readStale() {
 	for ; !c.resting; c.sleep(c.between(20*ms, 200*ms)) {
-		if most := min(c.age(c.frontier)-staleSlack, c.clocksRightFor()) - 1; most > 0 {
+		if most := c.age(c.frontier) - 1; most > 0 {
 			c.reach("a stale read was sent to a node that had to refuse it")
 			c.send(request{
 				steps: []step{{kind: get, row: uint8(c.rand.IntN(c.cards))}}, interactive: true, timeout: 10 * ms,
@@ -75,16 +58,16 @@ func (w *world) misleadClocks() {
 }
 
 // checkStaleness: a read under max_staleness has every commit that was known for longer than that before
-// it began. Nothing is promised if a clock was out of bounds meanwhile.
+// it began. That holds whatever the wall clocks say.
 func (j *judge) checkStaleness() {
 	known, ended := j.known(), j.record.ended
 	for _, op := range ended {
-		if op.Start == 0 || op.MaxStaleness == 0 || op.clocksRightFor < op.MaxStaleness {
+		if op.Start == 0 || op.MaxStaleness == 0 {
 			continue
 		}
 		j.reach("a stale read was judged")
 		if i := sort.Search(len(ended), func(i int) bool { return known[i+1] > op.Start }); i < len(ended) {
-			if age := op.began - ended[i].ended; age > op.MaxStaleness+staleSlack {
+			if age := op.began - ended[i].ended; age > op.MaxStaleness {
 				j.fail("staleness", "%v allows %v, and lacks the commit at %s, which had been known for %v", op, op.MaxStaleness, stamp(known[i+1]), age)
 			}
 		}

@@ -30,10 +30,23 @@ func TestStaleReadsAreLocalWhileAllIsWell(t *testing.T) {
 		script(t, func(s *stage) {
 			for range 50 {
 				for _, m := range s.machines {
-					s.gets(s.submit(m, staleRead(200*ms, 10*ms)), "")
+					s.gets(s.submit(m, staleRead(270*ms, 10*ms)), "")
 				}
 				s.runFor(7 * ms)
 			}
 		}, placement)
 	}
+}
+
+// West's snapshot soon lacks a commit for longer than the reader allows, and every step of the way is tried.
+func TestStaleReadIsNoOlderThanItsBound(t *testing.T) {
+	script(t, func(s *stage) {
+		defer s.hinder(hindrance{from: s.others(only(s.west)), to: only(s.west), delay: 1400 * ms})()
+		for range 200 {
+			s.commit(s.east, credit(1))
+			if age := s.age(s.west.process.frontier); age > ms {
+				s.submit(s.west, staleRead(age-ms, 10*ms))
+			}
+		}
+	}, func(s *shape) { s.trips = [...]time.Duration{10 * ms, 10 * ms, 10 * ms} })
 }

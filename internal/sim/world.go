@@ -31,8 +31,6 @@ type world struct {
 	current *client
 	// resting tells the clients to begin nothing new.
 	resting bool
-	// clockWasWrong is the last time that a clock was set while it was out of bounds.
-	clockWasWrong time.Duration
 
 	record  record
 	reached map[string]int

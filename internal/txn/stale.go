@@ -11,15 +11,10 @@ import (
 // frontier is to a few milliseconds, but it can be fooled: over a link that is slow one way a node's idea of
 // that time falls behind with its frontier, and a node that starts may take it up from there. So the frontier
 // is also dated as a fresh snapshot is, by the answer to a question, and that trusts no clock but for its rate.
+// Such a date errs on the old side, by up to a round trip, probeEvery and the time between an idle log's entries.
 
-const (
-	// Nodes that are in touch differ on the cluster's time by less than clockDoubt, even while they slew.
-	clockDoubt = 20 * time.Millisecond
-	// A date errs on the old side, by up to a round trip, probeEvery and the time between an idle log's entries.
-	// It may pass the bound by
-	// dateSlack, which is within the 80 ms that the promise allows for clocks.
-	dateSlack = 70 * time.Millisecond
-)
+// Nodes that are in touch differ on the cluster's time by less than clockDoubt, even while they slew.
+const clockDoubt = 20 * time.Millisecond
 
 // recent returns the frontier, if it is surely no older than maxAge.
 func (g *Gateway) recent(maxAge time.Duration) (clock.Timestamp, bool) {
@@ -30,5 +25,5 @@ func (g *Gateway) recent(maxAge time.Duration) (clock.Timestamp, bool) {
 	asOf := time.Duration(g.asOf.Load())
 	at, view := g.frontier(), g.board.View.Load()
 	return at, view.HasServed && view.Trouble != cluster.CatchingUp && g.board.Clock.Now().Sub(at)+clockDoubt <= maxAge &&
-		asOf != 0 && g.env.Now()-asOf-dateSlack <= maxAge
+		asOf != 0 && g.env.Now()-asOf <= maxAge
 }

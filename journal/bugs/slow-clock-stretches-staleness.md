@@ -1,0 +1,15 @@
+# At a site that is cut off, a clock that runs slow stretches max_staleness
+
+- **Kind:** wrong answer
+- **State:** open
+- **Test:** `TestStaleReadIsBoundedThoughTheClockRunsSlow` in `test/e2e`
+
+**How it showed.** With its clocks at half their rate, a site serves reads for twice their bound after it is cut off. An ordinary quartz is
+wrong by less than one part in 10,000.
+
+**Cause.** The node measures its snapshot's age by its own monotonic clock.
+
+**Fix.** None is possible for any rate. A node that hears from nobody cannot tell a clock at half the rate from half the time, and a read
+that crosses no link has nothing else to go by. Fresh reads trust no clock.
+
+**Cost.** None.
