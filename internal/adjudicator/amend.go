@@ -41,9 +41,24 @@ func (x *txn) update(item *item, row recent.Row) {
 	}
 }
 
+// maxGrowth bounds what amendments add to a commit, since its request was let through as a small one.
+const maxGrowth = 1 << 20
+
+// growth returns by how much the rows that are to be amended have grown since they were read.
+func (x *txn) growth() (bytes int) {
+	for _, a := range x.amendments {
+		bytes += len(x.items[a.item].value) - len(a.was)
+	}
+	return bytes
+}
+
 // amend commits an amendable transaction, with its writes brought up to date. If it cannot, it
 // reports false and the attempt is aborted.
 func (t *tenure) amend(x *txn) bool {
+	if x.growth() > maxGrowth {
+		x.attempt = aborted
+		return false
+	}
 	t.amended = t.amended[:0]
 	for _, a := range x.amendments {
 		if item, write := &x.items[a.item], &x.writes[a.write]; item.version > item.asOf {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/actor"
+	"tidewater/internal/keys"
 )
 
 // Every other transaction waits while one is run again. So each rerun has an allowance, and the costly
@@ -21,6 +22,8 @@ const (
 	cheapWork = 128 * time.Microsecond
 	// MaxWork is the most that a rerun may take. What needs more goes back to its gateway.
 	MaxWork = 2 * time.Millisecond
+	// maxFilterWork is the most that one check's filters may take. To need more is a conflict.
+	maxFilterWork = 2 * MaxWork
 	// turnWork is the budget of a turn, for work beyond cheapWork.
 	turnWork = time.Millisecond
 
@@ -104,6 +107,28 @@ func (t *tenure) suspends(x *txn, allowed Allowance, result *Result) bool {
 	}
 	return true
 }
+
+// filterMeter counts the work of a transaction's filters, which a check tries on the writes of others.
+type filterMeter struct {
+	// allowed is 0 outside a check.
+	spent, allowed time.Duration
+}
+
+func (m *filterMeter) exhausted() bool { return m.allowed != 0 && m.spent > m.allowed }
+
+// needsMore reports whether the check was cut short, and might finish with a full allowance.
+func (m *filterMeter) needsMore() bool { return m.exhausted() && m.allowed < maxFilterWork }
+
+// limited returns a Match for which every row matches, and so ends the check, once the meter is exhausted.
+func (m *filterMeter) limited(match Match) Match {
+	if match == nil {
+		return nil
+	}
+	return func(key keys.Key, value []byte) bool { return m.exhausted() || match(key, value) }
+}
+
+// checkingClient is the one client of the queue to which all costly checks count, since a request without a program names none.
+const checkingClient = 0
 
 // postpone queues a transaction. It waits as it would for a store, but holds nothing meanwhile.
 func (t *tenure) postpone(x *txn, client uint16) {

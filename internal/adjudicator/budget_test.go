@@ -5,7 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/actor"
+	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
+	"tidewater/internal/store"
+	"tidewater/internal/transport"
+	"tidewater/internal/wire"
 )
 
 // costing makes the bench's reruns take the work that cost gives for a request's number, and returns the
@@ -73,5 +78,59 @@ func TestARerunThatNeverFitsGoesBackToItsGateway(t *testing.T) {
 		if b.Counters.Commits.Load() != 0 || b.Counters.Conflicts.Load() != 1 || *total > maxStops*maxTime {
 			t.Errorf("%+v: %d commits and %d verdicts, after %v", never, b.Counters.Commits.Load(), b.Counters.Conflicts.Load(), *total)
 		}
+	}
+}
+
+// sendRequest sends the bench's nth request.
+func (b *bench) sendRequest(n uint64, r Request) {
+	r.ID, r.Ticket, r.Patience = n, n, time.Minute
+	stream := transport.Stream{Out: wire.Encoder(nil)}
+	Submit(&stream, &r)
+	b.Handle(b.gateway, &transport.Packet{Epoch: 1, From: actor.Gateway, To: b.board.Self.Boot, Seq: n, Data: stream.Out.Buffer()})
+}
+
+// filtering makes the bench's filters take some work to say that a row does not match, and returns the work done so far.
+func (b *bench) filtering(each time.Duration) (total *time.Duration) {
+	total = new(time.Duration)
+	b.reruns.Compile = func(_ []byte, spent *time.Duration) Match {
+		return func(keys.Key, []byte) bool {
+			*spent, *total = *spent+each, *total+each
+			return false
+		}
+	}
+	return total
+}
+
+func TestCostlyFiltersDelayOthersByOneTurnAtMost(t *testing.T) {
+	const crowd, writes = 50, 100
+	for each, want := range map[time.Duration]uint64{MaxWork / writes: crowd, 2 * maxFilterWork / writes: 0} {
+		b := newBench(t)
+		total, before := b.filtering(each), b.tenure.last
+		for n := range writes {
+			b.submit(ownRow(n))
+		}
+		for n := range uint64(crowd) {
+			b.sendRequest(writes+n, Request{Checked: before, Spans: []SpanRead{{Span: keys.Span{Table: keys.FirstUserTable}, Filter: []byte{1}}}})
+		}
+		if most := turnWork + maxFilterWork + crowd*(cheapWork+each); *total > most {
+			t.Errorf("the checks took %v at once, and not %v", *total, most)
+		}
+		b.runFor(time.Second)
+		if commits, conflicts := b.Counters.Commits.Load()-writes, b.Counters.Conflicts.Load(); commits != want || commits+conflicts != crowd {
+			t.Errorf("with matches of %v, %d committed and %d conflicted", each, commits, conflicts)
+		}
+	}
+}
+
+func TestWindowThatCostsMuchToKeepIsClosed(t *testing.T) {
+	const each = 8 * time.Microsecond
+	b := newBench(t)
+	total, q := b.filtering(each), &store.Scan{Span: keys.Span{Table: keys.FirstUserTable}}
+	b.tenure.openWindow(&spanItem{Predicate: conflict.Predicate{Span: q.Span}, fetched: true, current: true}, q, []byte{1})
+	for n := range 10_000 {
+		b.tenure.windows.apply(keys.Write{Key: numbered(n), Value: []byte{1}})
+	}
+	if ws := &b.tenure.windows; *total > MaxWork+each || ws.find(q, []byte{1}) != nil || ws.count != 0 {
+		t.Errorf("its filter took %v of one commit, and %d windows are open", *total, ws.count)
 	}
 }

@@ -68,7 +68,8 @@ type txn struct {
 	// parks counts the times that it has waited for a hold, and wounds that it has had to let go.
 	parks, wounds int
 
-	cost rerunState
+	cost    rerunState
+	filters filterMeter
 
 	// paced says that it has had to wait for its rerun of a schema change.
 	paced bool
@@ -132,7 +133,7 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 		}
 	}
 	for _, s := range r.Spans {
-		x.spans = append(x.spans, t.newSpan(s, r.Checked))
+		t.addSpan(x, s)
 	}
 	if len(r.Accesses) > smallTxn {
 		r.Accesses = nil
@@ -196,7 +197,10 @@ func (t *tenure) advance(x *txn) {
 	}
 	for x.fetching == 0 {
 		t.expand(x)
-		t.check(x)
+		if !t.check(x) {
+			t.postpone(x, checkingClient)
+			return
+		}
 		if x.attempt != intact {
 			t.noteConflict(x)
 		}
@@ -242,7 +246,8 @@ func (x *txn) hopeless() Ruling {
 
 // check brings the transaction up to date with the recent writes: all those to this adjudicator's
 // keys, and those to any key that it has decided itself, which the owner's grant may not have had.
-func (t *tenure) check(x *txn) {
+// It reports false if the check is too costly to finish in this turn.
+func (t *tenure) check(x *txn) bool {
 	for i := range x.items {
 		item := &x.items[i]
 		if item.unchecked {
@@ -255,6 +260,24 @@ func (t *tenure) check(x *txn) {
 			item.checked = t.last
 		}
 	}
+	for i := range x.tried {
+		if t.queue.Taken(x.client, &x.tried[i]) {
+			x.attempt = aborted
+		}
+	}
+	return len(x.spans) == 0 || t.checkSpans(x)
+}
+
+// checkSpans is check for the spans. It charges for their filters as for a rerun.
+func (t *tenure) checkSpans(x *txn) bool {
+	x.filters = filterMeter{allowed: cheapWork}
+	if t.allowance(x).Full() {
+		x.filters.allowed = maxFilterWork
+	}
+	defer func() {
+		t.budget.spent += max(x.filters.spent-cheapWork, 0)
+		x.filters.allowed = 0
+	}()
 	var many []conflict.SpanRead
 	for i := range x.spans {
 		span := &x.spans[i]
@@ -264,19 +287,23 @@ func (t *tenure) check(x *txn) {
 			// Once the first attempt is lost, a span matters only if a rerun reads it, which brings it up to date.
 			x.tooOld = x.tooOld || !t.history.CoversAll(span.Span.Buckets(), span.Span.Table, span.asOf)
 		case len(x.spans) <= conflict.FewSpans:
-			x.noteSpan(t.history.CheckSpan(&span.Predicate, span.asOf))
+			verdict := t.history.CheckSpan(&span.Predicate, span.asOf)
+			if x.filters.needsMore() {
+				return false
+			}
+			x.noteSpan(verdict)
 		default:
 			many = append(many, conflict.SpanRead{Predicate: &span.Predicate, AsOf: span.asOf})
 		}
 	}
 	if many != nil {
-		x.noteSpan(t.history.CheckSpans(many))
-	}
-	for i := range x.tried {
-		if t.queue.Taken(x.client, &x.tried[i]) {
-			x.attempt = aborted
+		verdict := t.history.CheckSpans(many)
+		if x.filters.needsMore() {
+			return false
 		}
+		x.noteSpan(verdict)
 	}
+	return true
 }
 
 // noteSpan takes the verdict on one of its spans. No amendment can make up for a change in one.

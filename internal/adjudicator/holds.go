@@ -8,7 +8,6 @@ import (
 	"tidewater/internal/cluster"
 	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
-	"tidewater/internal/recent"
 	"tidewater/internal/wire"
 )
 
@@ -168,17 +167,11 @@ func (t *tenure) tryGrant(c *hold) {
 	for i := range c.spans {
 		span := &c.spans[i]
 		m.tooOld = m.tooOld || !t.history.CoversAll(span.own, span.Span.Table, span.asOf)
-		// A row may have matched a filter only for a while. That matters unless the commit takes a new start.
-		versions := slices.Collect(t.history.NewerIn(span.Span, span.own, span.asOf))
-		if !c.rerunnable {
-			versions = slices.DeleteFunc(versions, func(row recent.Row) bool { return !span.Used.Meets(row.Changed) })
-		} else if !c.keepsStart {
-			versions = recent.Newest(versions)
-		}
-		m.newer = append(m.newer, versions...)
 	}
-	m.changed = len(m.newer) > 0
-	if !c.rerunnable && len(c.spans) == 0 || len(m.newer) > maxNewerRows {
+	versions, complete := t.newerInSpans(c)
+	m.newer = append(m.newer, versions...)
+	m.changed = len(m.newer) > 0 || !complete
+	if !complete || !c.rerunnable && len(c.spans) == 0 || len(m.newer) > maxNewerRows {
 		m.newer = nil
 	}
 	write(t.peers[c.coordinator], grantRecord, &m)
@@ -191,22 +184,8 @@ func (t *tenure) takeGrant(x *txn, m *grant) {
 		x.attempt = aborted
 		x.stopReruns()
 	}
-	for _, row := range m.newer {
-		if item := x.item(row.Key); item != nil && !item.unchecked {
-			x.update(item, row)
-		}
-	}
-	for i := range x.spans {
-		span := &x.spans[i]
-		newer := slices.DeleteFunc(slices.Clone(m.newer), func(row recent.Row) bool {
-			return row.Version <= span.asOf || !span.Span.Contains(row.Key)
-		})
-		x.noteSpan(span.Check(slices.Values(newer)))
-		// A rerun needs those that do not match too: they may supersede one that it finds here.
-		if x.program != nil && !span.bare {
-			span.take(newer)
-		}
-	}
+	x.updateItems(m.newer)
+	x.updateSpans(m.newer)
 	if x.awaiting--; x.awaiting == 0 {
 		t.schedule(&x.hold)
 	}

@@ -19,8 +19,8 @@ import (
 type Reruns struct {
 	Run   Runner
 	Amend Amend
-	// Compile makes sense of a span's filter, or returns nil.
-	Compile func(filter []byte) Match
+	// Compile makes sense of a span's filter, or returns nil. Each match adds its work to spent.
+	Compile func(filter []byte, spent *time.Duration) Match
 }
 
 // Source is what a rerun reads. It never waits: for a row that it does not know, it makes a note
@@ -220,7 +220,7 @@ func (s *source) Get(key keys.Key) []byte {
 // the most of q's beginning.
 func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 	if w := s.t.windows.find(q, filter); w != nil {
-		w.used, s.window = s.t.env.Now(), w
+		w.used, w.upkeep, s.window = s.t.env.Now(), 0, w
 		return pageOf(w.rows, w.span, q)
 	}
 	var best *spanItem

@@ -46,14 +46,19 @@ type spanItem struct {
 }
 
 func (t *tenure) newSpan(read SpanRead, asOf clock.Timestamp) spanItem {
-	s := spanItem{
+	return spanItem{
 		Predicate: conflict.Predicate{Span: read.Span, Used: read.Used, Matched: read.Rows, Skipping: read.Skipping},
 		asOf:      asOf, own: t.owners.Share(t.log, read.Span), rows: read.Rows, filter: read.Filter, bare: read.Bare,
 	}
+}
+
+// addSpan adds a span that a request has brought.
+func (t *tenure) addSpan(x *txn, read SpanRead) {
+	s := t.newSpan(read, x.checked)
 	if s.filter != nil {
-		s.Match = t.reruns.Compile(s.filter)
+		s.Match = x.filters.limited(t.reruns.Compile(s.filter, &x.filters.spent))
 	}
-	return s
+	x.spans = append(x.spans, s)
 }
 
 // fetchedSpan returns as much of a scan's span as a read of the stores has covered.

@@ -43,6 +43,8 @@ type window struct {
 	rows  []recent.Row
 	bytes int
 	used  time.Duration
+	// upkeep is the work of its filter since it was last used.
+	upkeep time.Duration
 }
 
 // scope is all buckets of a table, or one of them. Windows are filed by it, so that a write is tried
@@ -81,17 +83,23 @@ func (ws *windows) around(key keys.Key) [2][]*window {
 	return [2][]*window{ws.byScope[scopes[0]], ws.byScope[scopes[1]]}
 }
 
-// apply brings the windows up to date with a write that has been stamped.
+// apply brings the windows up to date with a write that has been stamped. It closes those that cost more to keep than they
+// can save a rerun, or a large commit would try each of its rows on each of their filters.
 func (ws *windows) apply(w keys.Write) {
-	for _, list := range ws.around(w.Key) {
+	for i, list := range ws.around(w.Key) {
 		for _, window := range list {
 			if window.span.Contains(w.Key) {
 				window.set(w.Key, w.Value)
 				window.trim()
 			}
 		}
+		if slices.ContainsFunc(list, (*window).costly) {
+			ws.close(scopesOf(w.Key)[i], (*window).costly)
+		}
 	}
 }
+
+func (w *window) costly() bool { return w.upkeep > MaxWork }
 
 func (w *window) set(key keys.Key, value []byte) {
 	at, found := recent.Search(w.rows, key.Columns())
@@ -199,7 +207,7 @@ func (t *tenure) openWindow(known *spanItem, q *store.Scan, filter []byte) {
 	ws, span := &t.windows, knownPart(q, known.Span)
 	w := &window{span: span, filter: bytes.Clone(filter), reverse: q.Reverse, used: t.env.Now()}
 	if filter != nil {
-		w.match = t.reruns.Compile(w.filter)
+		w.match = t.reruns.Compile(w.filter, &w.upkeep)
 	}
 	for _, row := range known.rows {
 		if span.Contains(row.Key) {
@@ -207,17 +215,23 @@ func (t *tenure) openWindow(known *spanItem, q *store.Scan, filter []byte) {
 		}
 	}
 	w.trim()
+	t.budget.spent, w.upkeep = t.budget.spent+w.upkeep, 0
 	ws.byScope[scopeOf(span)] = append(ws.byScope[scopeOf(span)], w)
 	ws.count++
 	t.Counters.Windows.Add(1)
 }
 
 func (ws *windows) closeIdle(now time.Duration) {
-	for scope, list := range ws.byScope {
-		open := slices.DeleteFunc(list, func(w *window) bool { return now > w.used+windowIdle })
-		ws.byScope[scope], ws.count = open, ws.count-len(list)+len(open)
-		if len(open) == 0 {
-			delete(ws.byScope, scope)
-		}
+	for scope := range ws.byScope {
+		ws.close(scope, func(w *window) bool { return now > w.used+windowIdle })
+	}
+}
+
+func (ws *windows) close(in scope, picks func(*window) bool) {
+	list := ws.byScope[in]
+	open := slices.DeleteFunc(list, picks)
+	ws.byScope[in], ws.count = open, ws.count-len(list)+len(open)
+	if len(open) == 0 {
+		delete(ws.byScope, in)
 	}
 }

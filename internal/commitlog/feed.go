@@ -21,6 +21,10 @@ const (
 	subscriptionLife = 10 * time.Second
 	// historyBytes bounds the log that is read for one AskHistory.
 	historyBytes = 2 << 20
+	// writeWork stands for what it takes to decode a write, whatever its length.
+	writeWork = 64
+	// historyWork ends an answer after one large commit.
+	historyWork = 4 * historyBytes
 )
 
 type subscription struct {
@@ -57,31 +61,32 @@ func (l *Logs) renew(m *Consumed) {
 }
 
 // each visits the commits in (after, through] in order, as far as one read of the log goes or until
-// visit returns false. It returns how far it got, which is after if the entries are not here. A commit
-// lasts only for its visit.
-func (r *replica) each(after, through clock.Timestamp, visit func(*Commit) bool) clock.Timestamp {
+// visit returns false. It returns how far it got, which is after if the entries are not here, and its work as
+// History counts it. A commit lasts only for its visit.
+func (r *replica) each(after, through clock.Timestamp, visit func(*Commit) bool) (reached clock.Timestamp, work int) {
 	run := r.runAfter(after)
 	if run == nil {
-		return after
+		return after, 0
 	}
 	first, reached := run.indexAfter(after), after
 	var c Commit
 	for i, entry := range run.read(first, run.indexAfter(through-1)+1, feedStep) {
+		work += len(entry.Commits())
 		for in := wire.Decoder(entry.Commits()); in.More(); {
 			c = Commit{Writes: c.Writes}
 			if c.Fields(&in); in.Err() != nil {
-				return reached
+				return reached, work
 			}
-			if after < c.Timestamp && c.Timestamp <= through {
+			if work += writeWork * len(c.Writes); after < c.Timestamp && c.Timestamp <= through {
 				reached = c.Timestamp
 				if !visit(&c) {
-					return reached
+					return reached, work
 				}
 			}
 		}
 		reached = min(run.closedBefore(first+uint64(i)+1), through)
 	}
-	return reached
+	return reached, work
 }
 
 // readable returns the timestamp up to which the log may be fed, given its epoch's cut.
@@ -151,7 +156,7 @@ func (r *replica) fill(group []*subscription, through clock.Timestamp) {
 	}
 	var tables tableList
 	var writes []keys.Write
-	through = r.each(group[0].After, through, func(c *Commit) bool {
+	through, _ = r.each(group[0].After, through, func(c *Commit) bool {
 		for i := range c.Writes {
 			tables.note(&c.Writes[i])
 		}
@@ -227,8 +232,8 @@ func (l *Logs) history(m *AskHistory) *History {
 	}
 	var out wire.Codec
 	count, through := 0, min(m.Through, r.synced())
-	for step := 0; step < historyBytes/feedStep && reply.Through < through && count < m.Limit; step++ {
-		reply.Through = r.each(reply.Through, through, func(c *Commit) bool {
+	for step := 0; step < historyBytes/feedStep && reply.Work < historyWork && reply.Through < through && count < m.Limit; step++ {
+		reached, work := r.each(reply.Through, through, func(c *Commit) bool {
 			if writes := m.shows(c.Writes); len(writes) > 0 {
 				shown := Commit{Timestamp: c.Timestamp, Start: c.Start, Writes: writes}
 				shown.Fields(&out)
@@ -236,6 +241,7 @@ func (l *Logs) history(m *AskHistory) *History {
 			}
 			return count < m.Limit
 		})
+		reply.Through, reply.Work = reached, reply.Work+work
 	}
 	reply.Commits, reply.Missing = out.Buffer(), reply.Through == m.After
 	reply.Trimmed = reply.Missing && m.Name.Epoch < l.epoch.Number

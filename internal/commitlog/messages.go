@@ -202,6 +202,8 @@ type History struct {
 	Missing, Trimmed bool
 	Through          clock.Timestamp
 	Commits          []byte
+	// Work is the size of the commits that the holder has read for it, where each write counts as writeWork more.
+	Work int
 }
 
 // Fields implements wire.Value.
@@ -335,4 +337,5 @@ func (m *History) Fields(c *wire.Codec) {
 	wire.Bool(c, &m.Trimmed)
 	wire.Fixed(c, &m.Through)
 	wire.Bytes(c, &m.Commits)
+	wire.Int(c, &m.Work)
 }

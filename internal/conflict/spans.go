@@ -3,6 +3,7 @@ package conflict
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 
@@ -34,23 +35,33 @@ func (h *History) CheckSpans(reads []SpanRead) Verdict {
 			return TooOld
 		}
 	}
+	for range h.NewerInAny(reads, keys.All) {
+		return Conflict
+	}
+	return Commit
+}
+
+// NewerInAny yields the versions in some buckets that change what any of the scans read, each once. If there are too many
+// to try, it yields the rest untried. It changes the order of the scans.
+func (h *History) NewerInAny(reads []SpanRead, among keys.Set) iter.Seq[recent.Row] {
 	reads = slices.DeleteFunc(reads, func(r SpanRead) bool { return h.Untouched(r.Span.Table, r.AsOf) })
 	slices.SortFunc(reads, func(a, b SpanRead) int {
 		return cmp.Or(cmp.Compare(a.Span.Table, b.Span.Table), bytes.Compare(a.Span.Start, b.Span.Start))
 	})
-	var index spanIndex
-	for len(reads) > 0 {
-		table := reads[0].Span.Table
-		count := sort.Search(len(reads), func(i int) bool { return reads[i].Span.Table > table })
-		buckets, oldest := index.build(reads[:count])
-		for row := range h.NewerIn(keys.Span{Table: table}, buckets, oldest) {
-			if index.changedBy(row) {
-				return Conflict
+	return func(yield func(recent.Row) bool) {
+		var index spanIndex
+		for rest := reads; len(rest) > 0; {
+			table := rest[0].Span.Table
+			count := sort.Search(len(rest), func(i int) bool { return rest[i].Span.Table > table })
+			buckets, oldest := index.build(rest[:count])
+			for row := range h.NewerIn(keys.Span{Table: table}, buckets.Intersect(among), oldest) {
+				if index.changedBy(row) && !yield(row) {
+					return
+				}
 			}
+			rest = rest[count:]
 		}
-		reads = reads[count:]
 	}
-	return Commit
 }
 
 // spanIndex finds the spans of one table that hold a key.

@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"io/fs"
 	"math"
 	"os"
 	"path"
@@ -65,25 +66,37 @@ func CheckHeap() error {
 }
 
 // machineMemory returns the least of the machine's memory and its control groups' limits, where Linux tells.
-func machineMemory() int64 {
-	least := int64(math.MaxInt64)
-	if kib, ok := numberAfter("/proc/meminfo", "MemTotal:"); ok {
-		least = kib << 10
-	}
-	groups, _ := os.ReadFile("/proc/self/cgroup")
-	_, group, _ := strings.Cut(string(groups), "0::")
-	for group = path.Clean("/" + strings.TrimSpace(group)); ; group = path.Dir(group) {
-		if limit, ok := numberAfter(path.Join("/sys/fs/cgroup", group, "memory.max"), ""); ok {
-			least = min(least, limit)
-		}
-		if group == "/" {
-			return least
-		}
-	}
+func machineMemory() int64 { return memoryIn(os.DirFS("/")) }
+
+// groupLimits says, for each version of control groups, how a process's group is listed and where its limit is.
+var groupLimits = []struct{ label, root, file string }{
+	{"\n0::", "sys/fs/cgroup", "memory.max"},
+	{":memory:", "sys/fs/cgroup/memory", "memory.limit_in_bytes"},
 }
 
-func numberAfter(file, label string) (int64, bool) {
-	text, _ := os.ReadFile(file)
+func memoryIn(files fs.FS) int64 {
+	least := int64(math.MaxInt64)
+	if kib, ok := numberAfter(files, "proc/meminfo", "MemTotal:"); ok {
+		least = kib << 10
+	}
+	groups, _ := fs.ReadFile(files, "proc/self/cgroup")
+	for _, version := range groupLimits {
+		_, rest, _ := strings.Cut("\n"+string(groups), version.label)
+		group, _, _ := strings.Cut(rest, "\n")
+		for group = path.Clean("/" + group); ; group = path.Dir(group) {
+			if limit, ok := numberAfter(files, path.Join(version.root, group, version.file), ""); ok {
+				least = min(least, limit)
+			}
+			if group == "/" {
+				break
+			}
+		}
+	}
+	return least
+}
+
+func numberAfter(files fs.FS, name, label string) (int64, bool) {
+	text, _ := fs.ReadFile(files, name)
 	_, rest, _ := strings.Cut(string(text), label)
 	words := strings.Fields(rest)
 	if len(words) == 0 {

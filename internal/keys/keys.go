@@ -11,6 +11,7 @@ package keys
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/maphash"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -137,8 +138,14 @@ func (k Key) Table() Table { return Table(binary.BigEndian.Uint32(k[1:])) }
 // Columns returns the encoded columns, by which the keys of a table are ordered.
 func (k Key) Columns() []byte { return k[HeaderLen:] }
 
-// Hash returns a hash of the whole key, which is the same in every process.
-func (k Key) Hash() uint64 { return xxhash.Sum64(k) }
+var hashSeed = maphash.MakeSeed()
+
+// Hash returns a hash of the whole key. Its seed is this process's secret, or a client could choose a million keys with
+// one hash. So no result may depend on it.
+func (k Key) Hash() uint64 { return maphash.Bytes(hashSeed, k) }
+
+// StableHash is the same in every run. It is for caches, in which a collision costs no more than a miss.
+func (k Key) StableHash() uint64 { return xxhash.Sum64(k) }
 
 // Span is the keys of one table whose columns lie in [Start, End).
 type Span struct {

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"maps"
 	"math/bits"
-	"math/rand/v2"
 	"slices"
 
 	"tidewater/internal/clock"
@@ -87,16 +86,6 @@ func (s *shelves) claim(bucket keys.Bucket) *head {
 	return &(*part)[bucket%shelvesAtOnce]
 }
 
-// scatter keeps a client, who can compute the hashes of its keys, from choosing a million that crowd one run of slots.
-// No result depends on it.
-var scatter = rand.Uint64() | 1
-
-// home returns the slot at which the search for a tag begins, but for the mask.
-func home(tag uint32) uint32 {
-	mixed := uint64(tag) * scatter
-	return uint32((mixed ^ mixed>>32) * scatter >> 32)
-}
-
 // The layout of a record. The key and the value follow.
 const (
 	atVersion     = 0
@@ -132,7 +121,7 @@ func (w *Writes) Size() int { return len(w.arena) - 1 }
 
 // slot returns the slot that has a tag, or the empty one where it belongs.
 func (w *Writes) slot(tag uint32) *slot {
-	for i, mask := home(tag), uint32(len(w.slots)-1); ; i++ {
+	for i, mask := tag, uint32(len(w.slots)-1); ; i++ {
 		if s := &w.slots[i&mask]; s.at == 0 || s.tag == tag {
 			return s
 		}
@@ -144,10 +133,10 @@ func (w *Writes) slot(tag uint32) *slot {
 func (w *Writes) Warm(hashes []uint64) {
 	mask, sum := uint32(len(w.slots)-1), uint32(0)
 	for _, hash := range hashes {
-		sum += w.slots[home(uint32(hash>>32))&mask].at
+		sum += w.slots[uint32(hash>>32)&mask].at
 	}
 	for _, hash := range hashes {
-		s := w.slots[home(uint32(hash>>32))&mask]
+		s := w.slots[uint32(hash>>32)&mask]
 		if s.tag != uint32(hash>>32) {
 			s.at = 0
 		}

@@ -22,7 +22,7 @@ func byKeyAndVersion(a, b Row) int {
 // poor hash makes many of them share a chain.
 func TestWritesAgreeWithAList(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	hash := func(key keys.Key) uint64 { return key.Hash() & (0x3f << 32) }
+	hash := func(key keys.Key) uint64 { return key.StableHash() & (0x3f << 32) }
 	draw := func() keys.Key {
 		return append(keys.Append(nil, keys.Table(20+random.IntN(2)), []byte{byte(random.IntN(10))}), byte(random.IntN(10)))
 	}
@@ -90,23 +90,5 @@ func TestRowsOfManyTablesTakeLittleMemory(t *testing.T) {
 	}
 	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > tables<<10 {
 		t.Errorf("each table took %d bytes", (after.TotalAlloc-before.TotalAlloc)/tables)
-	}
-}
-
-func TestChosenHashesCrowdNoSlots(t *testing.T) {
-	const count = 1 << 12
-	w := New(nil)
-	for i := range uint64(count) {
-		w.Add(keys.Append(nil, keys.FirstUserTable, nil), i<<48, 1, nil)
-	}
-	run, longest := 0, 0
-	for _, s := range w.slots {
-		if run++; s.at == 0 {
-			run = 0
-		}
-		longest = max(longest, run)
-	}
-	if longest > count/4 {
-		t.Errorf("%d slots in a row are full, and each key must pass them", longest)
 	}
 }

@@ -102,7 +102,7 @@ func (m *machine) start() {
 		Settings: settings, Board: p.board, Clock: p, FS: m.disk, Dir: "data", SegmentBytes: m.segmentBytes,
 		Env:        func(part actor.Part) actor.Env { return &p.loops[part] },
 		OpenEngine: func() (store.Engine, error) { return &m.disk.engine, nil },
-		Reruns:     adjudicator.Reruns{Run: txn.NewRunner(rerun), Amend: amend, Compile: compile},
+		Reruns:     adjudicator.Reruns{Run: txn.NewRunner(rerun), Amend: amend, Compile: compileCounted},
 		NewParker:  func() txn.Parker { return &parker{client: m.current} },
 		Measure:    p.measure,
 	})

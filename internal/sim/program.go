@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"tidewater/internal/keys"
 	"tidewater/internal/txn"
@@ -274,6 +275,18 @@ func compile(filter []byte) txn.Match {
 	}
 	return func(_ keys.Key, value []byte) bool {
 		return len(value) != valueLen || (value[valueLen-1]+filter[0])%3 == 0
+	}
+}
+
+// compileCounted makes filters so costly that checks are often postponed, and windows closed.
+func compileCounted(filter []byte, spent *time.Duration) txn.Match {
+	match := compile(filter)
+	if match == nil {
+		return nil
+	}
+	return func(key keys.Key, value []byte) bool {
+		*spent += 8 * time.Microsecond
+		return match(key, value)
 	}
 }
 

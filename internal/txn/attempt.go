@@ -294,9 +294,9 @@ func (a *attempt) fetchedKeys() (fetched []keys.Key) {
 
 // Write implements Tx.
 func (a *attempt) Write(op keys.Op, key keys.Key, value []byte) error {
-	if a.writeBytes += len(key) + len(value); a.writes >= MaxWrites || a.writeBytes > MaxWriteBytes {
-		return pgerr.New(pgerr.LimitExceeded, "a transaction may write %d rows and index entries, or %d MiB; split it into several",
-			MaxWrites, MaxWriteBytes>>20)
+	if a.writeBytes += len(key) + len(value); !a.mayWrite(key) || a.writeBytes > MaxWriteBytes {
+		return pgerr.New(pgerr.LimitExceeded, "a transaction may write %d MiB, and %d rows and index entries, or %d rows and index entries "+
+			"if no more than %d of them are rows; split it into several", MaxWriteBytes>>20, maxUsualWrites, MaxWrites, maxIndexedRows)
 	}
 	i := a.touch(key)
 	r := &a.rows[i]
@@ -322,16 +322,33 @@ func (a *attempt) Write(op keys.Op, key keys.Key, value []byte) error {
 	return a.account()
 }
 
+// mayWrite reports whether there is room for one more key.
+func (a *attempt) mayWrite(key keys.Key) bool {
+	if a.writes < maxUsualWrites {
+		return true
+	}
+	return a.writes < MaxWrites && a.writtenRows+countsAsRow(key) <= maxIndexedRows
+}
+
+// countsAsRow returns 1 for a user's row or a notification, and 0 for an index entry or the database's own key.
+func countsAsRow(key keys.Key) int {
+	table := key.Table()
+	if table == keys.NotificationTable || table >= keys.FirstUserTable && table <= keys.LastFamily {
+		return 1
+	}
+	return 0
+}
+
 func (a *attempt) set(i int, op keys.Op, value []byte) {
 	r := &a.rows[i]
 	r.uses++
 	if r.op != 0 {
-		a.writes--
+		a.writes, a.writtenRows = a.writes-1, a.writtenRows-countsAsRow(r.Key)
 		a.writtenKeyBytes -= len(r.Key)
 	}
 	r.op, r.written = op, value
 	if op != 0 {
-		a.writes++
+		a.writes, a.writtenRows = a.writes+1, a.writtenRows+countsAsRow(r.Key)
 		a.writtenKeyBytes += len(r.Key)
 		a.shelve(i)
 	}

@@ -133,7 +133,8 @@ func checkScan(t *testing.T, a *attempt, model rows, r *rand.Rand) {
 
 func TestOneWriteTooManyNamesTheLimit(t *testing.T) {
 	a := beginUniform(newTestGateway(t), "", nil)
-	key := append(testKey(0), 0, 0, 0, 0)
+	index, _ := keys.FirstUserTable.Sibling()
+	key := append(testKey(0).In(index), 0, 0, 0, 0)
 	for n := range uint32(MaxWrites + 1) {
 		binary.BigEndian.PutUint32(key[len(key)-4:], n)
 		err := a.Write(keys.Insert, key, []byte{1})

@@ -49,10 +49,14 @@ var errTooMuch = errors.New("the rows are too large to be fetched together")
 type footprint struct {
 	// keyBytes counts the keys of all its rows, and writtenKeyBytes of those that have an op.
 	keyBytes, writtenKeyBytes int
+	// writtenRows is as countsAsRow says.
+	writtenRows int
 	// valueBytes counts the values that it has read and keeps.
 	valueBytes int
 	// spanCount is weighted as maxSpans says.
 	spanCount, spanBytes int
+	// amendBytes counts the recipes and the old values that its request brings for amendments.
+	amendBytes int
 	// reserved is how much of the node's memory it has been granted.
 	reserved int
 	// prefetchedTooMuch says that it reads rows so wide that they must be fetched one by one.
@@ -120,7 +124,7 @@ func (s *session) release(bytes int) { s.g.memory.Return(s.payer, bytes) }
 
 // requestBytes returns about how large the attempt's request is.
 func (a *attempt) requestBytes() int {
-	return a.writeBytes + a.keyBytes - a.writtenKeyBytes + a.spanBytes
+	return a.writeBytes + a.keyBytes - a.writtenKeyBytes + a.spanBytes + a.amendBytes
 }
 
 // makeWay waits until the attempt's request may be sent. If it returns a weight, that must be given

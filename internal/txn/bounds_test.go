@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/recent"
 	"tidewater/internal/store"
@@ -222,4 +224,63 @@ func TestARoleWithManyPinsDisplacesOnlyItsOwn(t *testing.T) {
 			t.Errorf("there are %d pins, and %v should be among them", len(pins), want)
 		}
 	}
+}
+
+func TestAmendmentsAreCountedInTheirRequest(t *testing.T) {
+	for name, c := range map[string]struct{ rows, old, recipe int }{
+		"long recipes":     {rows: 4000, old: 8, recipe: 1600},
+		"large old values": {rows: 100, old: 1 << 20, recipe: 2},
+	} {
+		s := beginUniform(newTestGateway(t), "app", make([]byte, c.old))
+		s.oneMessage = true
+		for n := range c.rows {
+			key := numberedKey(n, 0)
+			if _, err := s.Get(key, Plain); err != nil {
+				t.Fatal(err)
+			}
+			if err := s.Write(keys.Update, key, []byte("cleared")); err != nil {
+				t.Fatal(err)
+			}
+			s.Amendable(key, make([]byte, c.recipe))
+		}
+		if size := len(wire.Append(nil, s.request(Serializable, nil))); size > 3*s.requestBytes() || size > 16<<20 {
+			t.Errorf("%s: a request of %d bytes counts as %d", name, size, s.requestBytes())
+		}
+	}
+}
+
+// fill writes rows, each with some index entries, until it is refused or has written enough. It returns how many it wrote.
+func fill(s *session, rows, indexes int) (int, error) {
+	for n := range rows {
+		table := keys.FirstUserTable
+		for range 1 + indexes {
+			if err := s.Write(keys.Insert, numberedKey(n, 0).In(table), nil); err != nil {
+				return n, err
+			}
+			table, _ = table.Sibling()
+		}
+	}
+	return rows, nil
+}
+
+func TestOnlyIndexesTakeACommitBeyondTheUsualLimit(t *testing.T) {
+	for _, c := range []struct{ indexes, want int }{{0, maxUsualWrites}, {2, maxIndexedRows}, {14, MaxWrites / 15}} {
+		s := beginUniform(newTestGateway(t), "loader", nil)
+		wrote, err := fill(s, MaxWrites, c.indexes)
+		if wrote != c.want || err == nil || pgerr.From(err).Code != pgerr.LimitExceeded {
+			t.Errorf("with %d indexes it wrote %d rows, and got %v", c.indexes, wrote, err)
+		}
+	}
+}
+
+func TestNoCommitIsMuchLargerThanItsRows(t *testing.T) {
+	s := beginUniform(newTestGateway(t), "loader", nil)
+	if _, err := fill(s, 100_000, 4); err != nil {
+		t.Fatal(err)
+	}
+	var evidence error
+	if count := len(s.request(Serializable, nil).Accesses); count > maxUsualWrites {
+		evidence = fmt.Errorf("%d keys are decided and logged in one piece", count)
+	}
+	knownbug.Always(t, "indexed-commit-delays-others", evidence)
 }

@@ -32,7 +32,7 @@ const (
 )
 
 func (c *cache) slot(key keys.Key) *atomic.Pointer[cachedRow] {
-	return &c.slots[key.Hash()%uint64(len(c.slots))]
+	return &c.slots[key.StableHash()%uint64(len(c.slots))]
 }
 
 func (c *cache) find(key keys.Key, at clock.Timestamp) *cachedRow {

@@ -29,14 +29,17 @@ const (
 
 // historyCall asks each log of an epoch the same question.
 type historyCall struct {
-	parker    Parker
+	parker Parker
+	// role is who pays for it. It is queued until that role's quota lets it ask.
+	role      string
+	queued    bool
 	deadline  time.Duration
 	questions []question
 	// open counts the questions without an answer.
 	open    int
 	trimmed bool
-	// trickled says that some of its time went on a large message.
-	trickled bool
+	// delayed says that some of its time went on a large message, or on waiting for its role's turn.
+	delayed bool
 }
 
 type question struct {
@@ -145,7 +148,7 @@ func (c *Commit) Size() int {
 func (s *session) askLogs(after clock.Timestamp, limit int, only keys.Table) ([]question, error) {
 	// Control posts a view before it tells the frontier of an epoch, so this one covers s.at.
 	epoch, known := s.g.board.View.Load().Epoch.After(after)
-	call := &historyCall{parker: s.parker, deadline: s.deadline(), trimmed: !known}
+	call := &historyCall{parker: s.parker, role: s.opts.Role, deadline: s.deadline(), trimmed: !known}
 	for log, holders := range epoch.Holders {
 		call.questions = append(call.questions, question{holders: holders, AskHistory: commitlog.AskHistory{
 			Name: commitlog.Name{Epoch: epoch.Number, Log: cluster.LogID(log)}, After: after, Through: min(s.at, epoch.Cut), Limit: limit, Only: only,
@@ -163,17 +166,21 @@ func (s *session) askLogs(after clock.Timestamp, limit int, only keys.Table) ([]
 			Code: pgerr.SnapshotTooOld, Message: "the changes after that timestamp have been trimmed",
 			Hint: "Read the tables anew, and go on from that snapshot. history_age and history_mib in the cluster file set how much is kept.",
 		}
+	case call.queued:
+		return nil, pgerr.New(pgerr.Overloaded, "role %q has its share of this node's reads of the change feed, which is %d at a time, and %d MiB "+
+			"of large commits a second; try again after a pause, or at another node", s.opts.Role, maxReadsOfRole, readPace.PerSecond>>20)
 	case call.open > 0:
 		return nil, s.g.unavailable("read the changes")
 	}
-	if call.trickled {
-		s.waited = waited // However long a large answer took, it was progress.
+	if call.delayed {
+		s.waited = waited // However long it took, it was progress.
 	}
 	return call.questions, nil
 }
 
 func (g *Gateway) startHistory(call *historyCall) {
-	call.open = len(call.questions)
+	g.reviewHistories(g.board.View.Load(), g.env.Now()) // Those that are queued go first.
+	call.open, call.queued = len(call.questions), !g.changeReads.begin(call.role, g.env.Now())
 	g.histories = append(g.histories, call)
 	g.reviewHistories(g.board.View.Load(), g.env.Now())
 }
@@ -186,6 +193,9 @@ func (g *Gateway) receiveHistory(m *commitlog.History) {
 			case !m.Missing && (q.ID == m.ID || slices.Contains(q.overdue, m.ID)):
 				q.answer = m
 				call.open--
+				if q.Only == 0 { // A node reads notifications once for all its clients.
+					g.changeReads.charge(call.role, m.Work, g.env.Now())
+				}
 			case q.ID != m.ID:
 			case m.Trimmed:
 				q.gone++
@@ -205,7 +215,7 @@ func (g *Gateway) awaitTrickle(m *transport.Trickling) {
 	for _, call := range g.histories {
 		for i := range call.questions {
 			if q := &call.questions[i]; q.answer == nil && slices.ContainsFunc(q.tried, carried) {
-				q.due, call.deadline, call.trickled = max(q.due, until), max(call.deadline, until), true
+				q.due, call.deadline, call.delayed = max(q.due, until), max(call.deadline, until), true
 			}
 		}
 	}
@@ -214,12 +224,19 @@ func (g *Gateway) awaitTrickle(m *transport.Trickling) {
 // reviewHistories puts each question that is due to its next holder, and ends calls that are over.
 func (g *Gateway) reviewHistories(view *cluster.View, now time.Duration) {
 	g.histories = slices.DeleteFunc(g.histories, func(call *historyCall) bool {
-		for i := range call.questions {
+		// One that began with no time left would blame the holder for its role's queue.
+		if call.queued && now+historyTimeout <= call.deadline && g.changeReads.begin(call.role, now) {
+			call.queued, call.delayed = false, true
+		}
+		for i := 0; i < len(call.questions) && !call.queued; i++ {
 			if q := &call.questions[i]; q.answer == nil && now >= q.due {
 				call.trimmed = g.askHolder(q, view, now) || call.trimmed
 			}
 		}
 		over := call.open == 0 || call.trimmed || now > call.deadline
+		if over && !call.queued {
+			g.changeReads.end(call.role, now)
+		}
 		if over {
 			call.parker.Unpark()
 		}

@@ -43,3 +43,58 @@ func TestALargeCommitIsAwaitedWhileItArrives(t *testing.T) {
 		t.Errorf("the holder was asked %d times, and %d calls still wait", asked, len(g.histories))
 	}
 }
+
+// readChanges starts a role's call, as askedHolder does.
+func readChanges(g *Gateway, role string) *historyCall {
+	call := &historyCall{
+		parker: NewParker(), role: role, deadline: g.env.Now() + patience, questions: []question{{holders: []cluster.NodeID{"west-1"}}},
+	}
+	g.Handle(cluster.Process{}, call)
+	return call
+}
+
+func TestReadersOfALargeCommitTakeTurns(t *testing.T) {
+	const crowd, work = 60, 50 << 20
+	g, env, _ := askedHolder(t)
+	answer := func(work int) (answered int) {
+		for _, m := range env.Take() {
+			g.Handle(cluster.Process{}, &commitlog.History{ID: m.(*commitlog.AskHistory).ID, Work: work})
+			answered++
+		}
+		return answered
+	}
+	answer(0)
+	for range crowd {
+		readChanges(g, "hostile")
+	}
+	answered := answer(work)
+	if answered != maxReadsOfRole {
+		t.Fatalf("the holder was asked %d times at once", answered)
+	}
+	other := readChanges(g, "other")
+	if answered += answer(work) - 1; other.open != 0 {
+		t.Error("another role had to wait")
+	}
+	for end := env.Time + patience + time.Second; env.Time < end; env.Time += sweepEvery {
+		g.reviewHistories(g.board.View.Load(), env.Time)
+		answered += answer(work)
+	}
+	if most := maxReadsOfRole + (readPace.Burst+10*readPace.PerSecond)/work; answered <= maxReadsOfRole || answered > most || len(g.histories) > 0 {
+		t.Errorf("%d were answered in 10 s, and %d still wait", answered, len(g.histories))
+	}
+}
+
+func TestReadersOfSmallCommitsAreNotPaced(t *testing.T) {
+	g, env, _ := askedHolder(t)
+	for range 500 {
+		readChanges(g, "reader")
+	}
+	for asked := env.Take(); len(asked) > 0; asked = env.Take() {
+		for _, m := range asked {
+			g.Handle(cluster.Process{}, &commitlog.History{ID: m.(*commitlog.AskHistory).ID, Work: ordinaryRead})
+		}
+	}
+	if len(g.histories) > 0 {
+		t.Errorf("%d calls still wait", len(g.histories))
+	}
+}

@@ -18,7 +18,7 @@ type sequel struct {
 }
 
 func (s *sequel) observe(key keys.Key) {
-	if hash := key.Hash(); s.seen.Swap(hash) != hash {
+	if hash := key.StableHash(); s.seen.Swap(hash) != hash {
 		s.key.Store(nil)
 	} else if len(key) <= maxCachedRow {
 		s.key.Store(new(keys.Key(bytes.Clone(key))))

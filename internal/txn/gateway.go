@@ -104,6 +104,7 @@ type Gateway struct {
 	reservations
 	awaits
 	histories        []*historyCall
+	changeReads      readQuotas
 	sleepers         []*sleepCall
 	sweep, pin, tick actor.Every
 	// tickedAt is the frontier at admission control's last tick.
@@ -119,7 +120,7 @@ func NewGateway(env actor.Env, board *cluster.Board, local *store.Store, written
 	}
 	g.cache.written, g.clients = written, map[uint64]*lockClient{}
 	g.memory, g.bulk, g.names.roles = quota.NewPool(nodeMemory), quota.NewPool(bulkInFlight), map[string]nameQuota{}
-	g.notifications.roles = map[string]quota.Bucket{}
+	g.notifications.roles, g.changeReads = map[string]quota.Bucket{}, readQuotas{}
 	return g
 }
 

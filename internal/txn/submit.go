@@ -40,6 +40,7 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	amends := program != nil || s.oneMessage && isolation == Serializable && s.smallEnoughToAmend()
 	// The owner of its hottest key decides. The best guess at that is the one written last.
 	newest := clock.Timestamp(-2)
+	s.amendBytes = 0
 	for i := range s.rows {
 		r := &s.rows[i]
 		if !r.checked(isolation) {
@@ -54,6 +55,7 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		}
 		if amends && s.amendable(r) {
 			access.Seen, access.Old, access.Recipe = true, r.Value, r.recipe
+			s.amendBytes += len(r.Value) + len(r.recipe)
 		}
 		call.Accesses = append(call.Accesses, access)
 		heat := r.Version
@@ -75,7 +77,7 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 }
 
 func (a *attempt) smallEnoughToAmend() bool {
-	return len(a.rows) <= maxAmended && len(a.spans) <= smallAttempt && a.writeBytes <= maxAmended<<10
+	return len(a.rows) <= maxAmended && len(a.spans) <= smallAttempt && a.writeBytes+a.valueBytes <= maxAmended<<11
 }
 
 // request returns what an adjudicator needs to check a read, and if rerun to make it again.

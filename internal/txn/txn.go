@@ -18,7 +18,11 @@ import (
 const (
 	MaxWrites     = 1_500_000
 	MaxWriteBytes = 96 << 20
-	MaxAge        = 5 * time.Minute
+	// All commits wait behind a large one, for a time that goes by its keys. So it may have more than maxUsualWrites only
+	// for the indexes of up to maxIndexedRows, which is as many as an update of 100,000 primary keys writes.
+	maxUsualWrites, maxIndexedRows = 400_000, 200_000
+
+	MaxAge = 5 * time.Minute
 	// AgeGrace is added to MaxAge, so that a client that times itself can use all of that.
 	AgeGrace = 30 * time.Second
 )

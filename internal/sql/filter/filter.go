@@ -9,6 +9,7 @@ package filter
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"tidewater/internal/keys"
 	"tidewater/internal/sql/builtin"
@@ -77,7 +78,10 @@ func (t *Term) Append(dst []byte, values []types.Value) []byte {
 
 // Compile returns the test of a filter, or nil if that is malformed or too long. The test keeps the
 // filter, and is safe for concurrent use.
-func Compile(filter []byte) txn.Match {
+func Compile(filter []byte) txn.Match { return CompileCounted(filter, nil) }
+
+// CompileCounted is Compile for a test that adds its work to spent, unless that is nil.
+func CompileCounted(filter []byte, spent *time.Duration) txn.Match {
 	if len(filter) > MaxBytes {
 		return nil
 	}
@@ -86,7 +90,10 @@ func Compile(filter []byte) txn.Match {
 		return nil
 	}
 	return func(key keys.Key, value []byte) bool {
-		matches, _ := c(key, value, maxWork)
+		matches, left := c(key, value, maxWork)
+		if spent != nil {
+			*spent += time.Duration(maxWork - max(left, 0))
+		}
 		return matches
 	}
 }

@@ -1,0 +1,14 @@
+# A node did not see its memory limit under version 1 of control groups
+
+- **Kind:** security
+- **State:** mended
+- **Test:** `TestMemoryIsTheLeastOfAllLimits` in `internal/governor`
+
+**How it showed.** It was read in the code. In such a container the limit on the heap went by the machine's memory, so large statements
+could have the node killed, where they should get 53000.
+
+**Cause.** Only the files of version 2 were read.
+
+**Fix.** Both versions are read.
+
+**Cost.** None.
