@@ -24,6 +24,8 @@ const (
 	MaxWork = 2 * time.Millisecond
 	// maxFilterWork is the most that one check's filters may take. To need more is a conflict.
 	maxFilterWork = 2 * MaxWork
+	// maxLockWork is for the filters of all reservations and holds in one turn. Beyond it they keep out every write to their spans.
+	maxLockWork = 8 * MaxWork
 	// turnWork is the budget of a turn, for work beyond cheapWork.
 	turnWork = time.Millisecond
 
@@ -46,6 +48,8 @@ func (a Allowance) Full() bool { return a.Work >= MaxWork }
 // budget is the account of reruns' work.
 type budget struct {
 	spent time.Duration
+	// onLocks is the work of the filters of locks in this turn.
+	onLocks time.Duration
 	// queue has the transactions that wait for a full allowance, by their place. Each client's places
 	// follow one another from the front, so one with many waiting does not keep another's one behind them all.
 	queue     []*txn
@@ -114,17 +118,26 @@ type filterMeter struct {
 	spent, allowed time.Duration
 }
 
-func (m *filterMeter) exhausted() bool { return m.allowed != 0 && m.spent > m.allowed }
-
 // needsMore reports whether the check was cut short, and might finish with a full allowance.
-func (m *filterMeter) needsMore() bool { return m.exhausted() && m.allowed < maxFilterWork }
+func (m *filterMeter) needsMore() bool { return m.spent > m.allowed && m.allowed < maxFilterWork }
 
-// limited returns a Match for which every row matches, and so ends the check, once the meter is exhausted.
-func (m *filterMeter) limited(match Match) Match {
+// compile returns a filter's Match, which charges a transaction's meter during a check, and otherwise the turn's
+// account for locks. Once that is exhausted every row matches, which can only add a conflict or a wait.
+func (t *tenure) compile(filter []byte, meter *filterMeter) Match {
+	var work time.Duration
+	match := t.reruns.Compile(filter, &work)
 	if match == nil {
 		return nil
 	}
-	return func(key keys.Key, value []byte) bool { return m.exhausted() || match(key, value) }
+	return func(key keys.Key, value []byte) bool {
+		spent, allowed := &t.budget.onLocks, maxLockWork
+		if meter != nil && meter.allowed != 0 {
+			spent, allowed = &meter.spent, meter.allowed
+		}
+		matches := *spent > allowed || match(key, value)
+		*spent, work = *spent+work, 0
+		return matches
+	}
 }
 
 // checkingClient is the one client of the queue to which all costly checks count, since a request without a program names none.
@@ -162,7 +175,7 @@ func (t *tenure) runPostponed() {
 		t.resume(x)
 		t.advanceAll()
 	}
-	b.spent = 0
+	b.spent, b.onLocks = 0, 0
 	if len(b.queue) == 0 {
 		clear(b.lastPlace)
 	}

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/actor"
 	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
+	"tidewater/internal/lock"
 	"tidewater/internal/store"
 	"tidewater/internal/transport"
 	"tidewater/internal/wire"
@@ -132,5 +133,22 @@ func TestWindowThatCostsMuchToKeepIsClosed(t *testing.T) {
 	}
 	if ws := &b.tenure.windows; *total > MaxWork+each || ws.find(q, []byte{1}) != nil || ws.count != 0 {
 		t.Errorf("its filter took %v of one commit, and %d windows are open", *total, ws.count)
+	}
+}
+
+func TestFiltersOfReservationsShareABoundInEachTurn(t *testing.T) {
+	const each = 8 * time.Microsecond
+	b := newBench(t)
+	total := b.filtering(each)
+	locks := []lock.Lock{{Span: &conflict.Predicate{Span: keys.Span{Table: keys.FirstUserTable}}, Filter: []byte{1}}}
+	b.tenure.adopt(locks)
+	write := lock.ForWrite(keys.Write{Key: numbered(0), Value: []byte{1}})
+	for tries := 0; !locks[0].Excludes(&write) && tries < 100_000; tries++ {
+	}
+	if *total > maxLockWork+each {
+		t.Errorf("they took %v of one turn", *total)
+	}
+	if b.Flush(); locks[0].Excludes(&write) {
+		t.Error("in the next turn, a reservation keeps out a row that it does not match")
 	}
 }

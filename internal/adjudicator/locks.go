@@ -95,7 +95,7 @@ func (t *tenure) adopt(locks []lock.Lock) {
 	for i := range locks {
 		l := &locks[i]
 		if l.Key = bytes.Clone(l.Key); l.Filter != nil {
-			l.Span.Match = t.reruns.Compile(l.Filter, new(time.Duration))
+			l.Span.Match = t.compile(l.Filter, nil)
 		}
 	}
 }

@@ -56,7 +56,7 @@ func (t *tenure) newSpan(read SpanRead, asOf clock.Timestamp) spanItem {
 func (t *tenure) addSpan(x *txn, read SpanRead) {
 	s := t.newSpan(read, x.checked)
 	if s.filter != nil {
-		s.Match = x.filters.limited(t.reruns.Compile(s.filter, &x.filters.spent))
+		s.Match = t.compile(s.filter, &x.filters)
 	}
 	x.spans = append(x.spans, s)
 }

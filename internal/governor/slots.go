@@ -130,6 +130,16 @@ func (p *Pool) grant() {
 	}
 }
 
+// Waiting returns how many of a role's requests wait.
+func (p *Pool) Waiting(role string) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if r := p.roles[role]; r != nil {
+		return len(r.waiting)
+	}
+	return 0
+}
+
 func (p *Pool) isUnderShare(r *poolRole) bool { return r.holding < p.share }
 
 // withdraw gives up a request with an error, unless it has just been granted.

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -283,4 +284,21 @@ func TestNoCommitIsMuchLargerThanItsRows(t *testing.T) {
 		evidence = fmt.Errorf("%d keys are decided and logged in one piece", count)
 	}
 	knownbug.Always(t, "indexed-commit-delays-others", evidence)
+}
+
+func TestRoleCannotFillTheDisks(t *testing.T) {
+	const tebibyte, size = 1 << 40, 64 << 20
+	g := newTestGateway(t)
+	s := beginUniform(g, "hostile", nil)
+	if err := s.Write(keys.Insert, numberedKey(0, 0), make([]byte, size)); err != nil {
+		t.Fatal(err)
+	}
+	evidence := errors.New("a role may commit a tebibyte, and nothing counts it")
+	for range tebibyte / size {
+		weight, err := s.makeWay()
+		if g.bulk.Return("hostile", weight); err != nil {
+			evidence = nil
+		}
+	}
+	knownbug.Always(t, "tables-have-no-quota", evidence)
 }

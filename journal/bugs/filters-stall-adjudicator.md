@@ -2,7 +2,7 @@
 
 - **Kind:** security
 - **State:** mended
-- **Test:** `TestCostlyFiltersDelayOthersByOneTurnAtMost` in `internal/adjudicator`; also `TestWindowThatCostsMuchToKeepIsClosed`, `TestOwnerGathersEachVersionOnceHoweverManySpansHaveIt` and `TestCoordinatorTriesBoundedVersions`
+- **Test:** `TestCostlyFiltersDelayOthersByOneTurnAtMost` in `internal/adjudicator`; also `TestFiltersOfReservationsShareABoundInEachTurn`, `TestWindowThatCostsMuchToKeepIsClosed`, `TestOwnerGathersEachVersionOnceHoweverManySpansHaveIt` and `TestCoordinatorTriesBoundedVersions`
 
 **How it showed.** It was read in the code. One request's filters could take 130 ms at each check, and a large commit 0.25 ms for each row
 that it wrote through windows. Under `spread`, both ends of a grant took time by scans times newer writes.
@@ -11,5 +11,7 @@ that it wrote through windows. Under `spread`, both ends of a grant took time by
 
 **Fix.** Filters count their work. A check shares the budget of costly reruns, and is a conflict beyond 4 ms. A window is closed once its
 filter has cost 2 ms since it was last used. A grant walks each table once.
+The filters of all reservations and holds share 16 ms of a turn, and then match every row.
 
-**Cost.** A transaction whose filters need over 4 ms conflicts, where it might have committed.
+**Cost.** In such a turn, writes wait for reservations that they would have passed.
+A transaction whose filters need over 4 ms conflicts, where it might have committed.

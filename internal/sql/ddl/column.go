@@ -36,7 +36,11 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work r
 	}
 	v := value(c.run.Push(&u.Layout))
 	c.run.Pop()
-	column.Missing = types.AppendValue(nil, v)
+	missing := types.AppendValue(nil, v)
+	if types.Padding(missing) > types.MaxMissingPadding {
+		return rowWork{rewrite: true, then: validateKeys}
+	}
+	column.Missing = missing
 	for _, index := range t.Indexes[oldIndexes:] {
 		index.Sparse = v.IsNull() && !index.NullsEqual
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/types"
 )
 
 func TestCompiledFunctionsAreNotKeptWithoutBound(t *testing.T) {
@@ -45,5 +46,17 @@ func TestRowsAreBoundedAsTheyAreDecoded(t *testing.T) {
 	_, err := db.run("INSERT INTO t SELECT 1" + strings.Repeat(", x", 20) + " FROM (SELECT ''::char(10000000) OFFSET 0) s (x)")
 	if codeOf(err) != pgerr.LimitExceeded {
 		t.Errorf("a row of 200 MB of spaces gave %v", err)
+	}
+}
+
+func TestPaddedDefaultsTakeNoMemoryInTheCatalog(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE t (k int); INSERT INTO t VALUES (1)")
+	db.must("ALTER TABLE t ADD last int" + numbered(", ADD c%d char(10000000) DEFAULT 'x'", 5))
+	db.must("UPDATE t SET k = 2 WHERE octet_length(c1) = 10000000")
+	db.must("SELECT 1 / count(*) FROM t WHERE k = 2")
+	for _, column := range db.engine.Latest().Catalog.Tables[0].Columns {
+		if padding := types.Padding(column.Missing); padding > types.MaxMissingPadding {
+			t.Errorf("every node decodes %d bytes for the column %s", padding, column.Name)
+		}
 	}
 }

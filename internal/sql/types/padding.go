@@ -8,6 +8,9 @@ import "encoding/binary"
 // maxRowPadding bounds that of one row.
 const maxRowPadding = 2 * MaxLen
 
+// MaxMissingPadding bounds that of a Column's Missing, which every node decodes with each version of the catalog.
+const MaxMissingPadding = 1 << 10
+
 func (k Kind) mayBePadded() bool { return k == KindPadded || k == KindArray }
 
 // fieldPadding returns the spaces that the field at the front of src leaves out. A corrupt field has none.

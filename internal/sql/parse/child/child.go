@@ -73,7 +73,8 @@ func call(caller governor.Caller, operation C.uint32_t, input string, maxOutput 
 	if len(input) > shortInput {
 		from = long
 	}
-	slot, err := from.running.Take(caller, 0)
+	// Short inputs go first, since the stored expressions of all roles share the node's own turn.
+	slot, err := from.running.Take(caller, time.Duration(len(input)))
 	if err != nil {
 		return nil, err
 	}

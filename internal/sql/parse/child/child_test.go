@@ -1,9 +1,11 @@
 package child
 
 import (
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"tidewater/internal/governor"
 )
@@ -53,5 +55,48 @@ func TestOneRoleCannotKeepEveryChild(t *testing.T) {
 	}
 	if _, err := Parse(governor.Caller{Role: "gate", Cancelled: cancelled}, "SELECT 1", 1<<10); err != nil {
 		t.Errorf("another role had to wait: %v", err)
+	}
+}
+
+// Stored expressions of all roles are parsed in the node's own turn.
+func TestShortTextPassesLongOnesOfTheSameTurn(t *testing.T) {
+	cancelled := make(chan struct{})
+	close(cancelled)
+	var taken []*governor.Slot
+	for {
+		slot, err := short.running.Take(governor.Caller{Cancelled: cancelled}, 0)
+		if err != nil {
+			break
+		}
+		taken = append(taken, slot)
+	}
+	var callers sync.WaitGroup
+	await := func(count int) {
+		for short.running.Waiting("") < count {
+			runtime.Gosched()
+		}
+	}
+	callers.Go(func() {
+		if _, err := Parse(governor.Caller{}, "SELECT 1"+strings.Repeat(", 1", 1000), 1<<20); err != nil {
+			t.Error(err)
+		}
+	})
+	await(1)
+	callers.Go(func() {
+		slot, err := short.running.Take(governor.Caller{}, time.Duration(len("SELECT 1")))
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		defer slot.Give()
+		if short.running.Waiting("") == 0 {
+			t.Error("it waited for the long one")
+		}
+	})
+	await(2)
+	taken[0].Give()
+	callers.Wait()
+	for _, slot := range taken[1:] {
+		slot.Give()
 	}
 }
