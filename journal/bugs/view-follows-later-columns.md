@@ -15,4 +15,4 @@ columns are added, dropped or renamed, the query gets a list of aliases by which
 **Cost.** A change of a table's columns compiles the views that read it. It gets 0A000 if a view would need an alias in a row that it uses as one value.
 
 **Repair.** A `NATURAL` join or a `GROUP BY` of an earlier release is put right by the columns that its view had recorded. A list of aliases that a `DROP COLUMN`
-has already shifted is not: create that view again.
+has already shifted is not: create that view again, and any that already fails with an ambiguous name.

@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -157,7 +158,12 @@ func (u *Unit) CopyIn(source *parse.Statement, n *pg.CopyStmt) *Statement {
 	listed := c.insertColumns(CopyColumns(t.Table, n.Attlist))
 	input := &query{first: u.NewSlots(len(listed))}
 	for _, i := range listed {
-		input.columns = append(input.columns, columnsOf(t)[i])
+		column := columnsOf(t)[i]
+		// A regclass and its kin come as names, which only a cast can look up.
+		if scalarOf(column.Type).IsAlias() && !copiesBinary(n) {
+			column.Type = types.Text
+		}
+		input.columns = append(input.columns, column)
 	}
 	input.rel = rel{explain: &node{}, source: func(next exec.Step) exec.Step {
 		return func(f *exec.Frame) bool {
@@ -177,12 +183,21 @@ func (u *Unit) CopyIn(source *parse.Statement, n *pg.CopyStmt) *Statement {
 	w := c.write(catalog.OnInsert, c.target.row, row, everyColumn(t, row)).Writer
 	values := input.outputs()
 	for i, e := range values {
+		if to := t.Columns[listed[i]].Type; scalarOf(to).IsAlias() {
+			e = u.coerce(e, to, builtin.Explicit, "")
+		}
 		values[i] = u.ranked(e)
 	}
 	r := c.batched(c.completed(input.rel, listed, values, row), false, w, everyColumn(t, row))
 	s.Command, s.Columns, s.Changes, s.rel = "COPY", input.columns, true, c.finish("Copy", r, nil, plainInsert(w)).rel
 	s.rel.source = u.whole(s.rel.source)
 	return s
+}
+
+func copiesBinary(n *pg.CopyStmt) bool {
+	return slices.ContainsFunc(n.Options, func(option *pg.Node) bool {
+		return option.GetDefElem().Defname == "format" && option.GetDefElem().Arg.GetString_().GetSval() == "binary"
+	})
 }
 
 // CopyColumns returns the columns that a COPY carries: those listed, or else all that are not generated.

@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"bytes"
 	"os"
 	"testing"
 
@@ -128,5 +129,22 @@ func TestOneRolesBrokenDefinitionDisturbsNoOther(t *testing.T) {
 			admin.must("TABLE pg_class", "TABLE pg_depend", "SELECT pg_get_constraintdef(oid) FROM pg_constraint", "TABLE pg_indexes", "ALTER FUNCTION g STABLE",
 				"CREATE TABLE f (k int)", "ALTER TABLE f RENAME k TO n", "DROP TABLE f")
 		})
+	}
+}
+
+// A dump has such values as names.
+func TestCopyReadsTheNamesThatItWrites(t *testing.T) {
+	c := newServer(t).connect("tidewater", "tidewater")
+	c.must("CREATE TABLE audit (r regclass, ts regtype[]); INSERT INTO audit VALUES ('audit', '{int4}'), (NULL, NULL), (7, '{}')")
+	for _, format := range []string{"text", "csv", "binary"} {
+		var data bytes.Buffer
+		if _, err := c.conn.CopyTo(t.Context(), &data, "COPY audit TO STDOUT (FORMAT "+format+")"); err != nil {
+			t.Fatal(err)
+		}
+		c.must("TRUNCATE audit")
+		if _, err := c.conn.CopyFrom(t.Context(), &data, "COPY audit FROM STDIN (FORMAT "+format+")"); err != nil {
+			t.Fatalf("%s: %v", format, err)
+		}
+		c.gives("SELECT string_agg(concat(r, ts), ' ' ORDER BY r) FROM audit", "| 7{} audit{integer}  |")
 	}
 }

@@ -1,0 +1,13 @@
+# The rows of a table with a regclass column did not load from its dump
+
+- **Kind:** promise
+- **State:** mended
+- **Test:** `TestCopyReadsTheNamesThatItWrites` in `internal/sql/sqltest`
+
+**How it showed.** `COPY TO` wrote the table's name, and `COPY FROM` refused that with 22P02. The same held for `regtype` and the other aliases of `oid`.
+
+**Cause.** `COPY FROM` read such a value only as a number.
+
+**Fix.** It reads the text, and casts it.
+
+**Cost.** None.
