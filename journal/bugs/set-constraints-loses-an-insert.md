@@ -1,17 +1,16 @@
-# An INSERT was confirmed, and its row was in no table
+# A confirmed INSERT was lost, or an UPDATE undid a trigger's writes, when its function ran SET CONSTRAINTS
 
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestScripts` (nested.txt) in `internal/sql/sqltest`
 
-**How it showed.** The statement called a function that ran `SET CONSTRAINTS ALL IMMEDIATE`. That set off a deferred trigger, which emptied the statement's table.
-The row then went under the table's former id. A trigger that had added an index would have left the row out of it.
+**How it showed.** The statement called a function that ran `SET CONSTRAINTS ALL IMMEDIATE`, which set off a deferred trigger. If that emptied the statement's table,
+the row went under the table's former id. If it updated or deleted rows, an `UPDATE` wrote them back from their older values.
 
-**Cause.** A nested schema change is refused if running code relies on what it changes. A statement counted as running only if its own functions could change
-the schema, and those of a deferred trigger are not among them.
+**Cause.** A statement guards against what its functions can do, and such a function was taken to use no table and to change no schema.
 
-**Fix.** Every statement counts, so the trigger gets 55006.
+**Fix.** It is taken to do anything, as one with `EXECUTE` is. The statement gets 55006 or 27000, as in PostgreSQL.
 
-**Cost.** None.
+**Cost.** Such a function must be `VOLATILE`, as in PostgreSQL.
 
-**Repair.** Write such rows again, and create again any index that such a trigger made.
+**Repair.** `tidewater.changes` shows what such a statement did, as far back as it reaches. Create again any index that such a trigger made.

@@ -222,8 +222,9 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 		x.run.FetchAnticipated()
 	}
 	x.run.Sink = sink
-	// Whatever its effects are said to be: by SET CONSTRAINTS it may set off any trigger.
-	defer x.host.Enter(p.unit)()
+	if p.Local {
+		defer x.host.Enter(p.unit)()
+	}
 	f := x.frame(p, params)
 	f.LookThrough(x.Frozen)
 	p.body(f)

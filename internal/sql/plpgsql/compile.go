@@ -60,13 +60,16 @@ type compiler struct {
 	running bool
 }
 
+// anyEffects are those of code that is not known until it runs.
+var anyEffects = plan.Effects{Writes: true, Locks: true, Local: true, UsesTables: true, ReadsCatalog: true}
+
 // Compile compiles a function's body. It is plan.Library's Compile.
 func Compile(u *plan.Unit, def *catalog.Function) func(f *exec.Frame) {
 	blank, first := *u, &compiler{unit: u, def: def}
 	var run func(f *exec.Frame)
 	if err := fail.Try(func() { run = first.function() }); errors.Is(err, errBindLate) {
 		*u = blank
-		u.Effects = plan.Effects{Writes: true, Locks: true, Local: true, UsesTables: true, ReadsCatalog: true}
+		u.Effects = anyEffects
 		return (&compiler{unit: u, def: def, late: true}).function()
 	} else if err != nil {
 		fail.Raise(err)
@@ -184,8 +187,13 @@ func (c *compiler) statement(source *parse.Statement, hints ...types.Type) *plan
 }
 
 func (c *compiler) statementIn(u *plan.Unit, source *parse.Statement, hints ...types.Type) *plan.Statement {
+	// It sets off whatever triggers are pending, which may write any table or change the schema.
+	settles := source.Node.GetConstraintsSetStmt() != nil && !source.Node.GetConstraintsSetStmt().Deferred
+	if settles {
+		u.Effects = anyEffects
+	}
 	s := u.Compile(source, hints...)
-	if s.Changes && c.def.Volatility != "volatile" {
+	if (s.Changes || settles) && c.def.Volatility != "volatile" {
 		fail.With(pgerr.NotSupported, "%s is not allowed in a non-volatile function", strings.Fields(s.Command)[0])
 	}
 	return s
