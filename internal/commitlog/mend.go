@@ -52,9 +52,9 @@ func (g *fragment) firstIn(f *run) (uint64, bool) {
 		}
 	}
 	// Empty entries may repeat a timestamp, so only the first entry that closes one is known by it.
-	closed := f.closed()
+	closed := min(f.closed(), g.closed())
 	i := sort.Search(len(g.places), func(i int) bool { return g.places[i].closed >= closed })
-	if i == len(g.places) || g.places[i].closed != closed || f.after == closed {
+	if g.places[i].closed != closed || f.after >= closed {
 		return 0, false
 	}
 	index := f.indexAfter(closed - 1)
@@ -132,6 +132,7 @@ func (l *Logs) mend(view *cluster.View, now time.Duration) {
 		}
 		cut, known := l.epoch.CutOf(r.name.Epoch)
 		for _, g := range slices.Clone(r.fragments) {
+			r.placeOthersBy(g)
 			// Control forgets an epoch only when it has been flushed.
 			if _, missing := r.runBefore(g, cut); !missing || !known || !r.mayMend() && min(g.closed(), cut) <= l.flushed {
 				r.release(g)
@@ -171,6 +172,21 @@ func (r *replica) release(g *fragment) {
 	if len(r.fragments) == 0 {
 		r.rest()
 		r.env.Logger().Info("a damaged log lacks nothing any more", "epoch", r.name.Epoch, "log", r.name.Log)
+	}
+}
+
+// placeOthersBy has the later fragments of a file that has lost its beginning count from one whose index is known.
+func (r *replica) placeOthersBy(g *fragment) {
+	for i := 0; g.gap == unknownGap && i < len(r.runs); i++ {
+		first, ok := g.firstIn(r.runs[i])
+		if !ok {
+			continue
+		}
+		for _, other := range r.fragments {
+			if gap := int64(other.places[0].offset) - int64(g.places[0].offset); other.path == g.path && other.gap == unknownGap && gap >= 0 {
+				other.from, other.gap = first, gap
+			}
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -150,8 +151,10 @@ func (l *Logs) servePast(m *askPast) *pastEntries {
 	var runs []*run
 	var durable clock.Timestamp
 	if r := l.replica(m.hole.name); r != nil {
-		runs, durable = r.runs, r.durable
+		runs, durable = slices.Clone(r.runs), r.durable
 	}
+	// A second copy of some entries may end before the run that has earlier ones too.
+	slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(a.first, b.first) })
 	for _, run := range runs {
 		first, end := max(m.first, run.indexAfter(m.after)), run.next()
 		if m.hole.end != 0 {

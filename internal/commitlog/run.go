@@ -29,7 +29,7 @@ const (
 	keptBuffer = 4 << 20
 )
 
-// ErrDisk reports a segment that cannot be synced or opened. To go on without it would be to deny its commits.
+// ErrDisk reports a segment that cannot be synced, opened or read to its end. To go on without it would be to deny its commits.
 var ErrDisk = errors.New("a file of the commit log cannot be used; check this disk")
 
 // Disk says where logs are kept.

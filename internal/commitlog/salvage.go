@@ -15,6 +15,9 @@ const (
 	maxStep  = 10 * 365 * 24 * time.Hour
 )
 
+// tornStep is how soon after the last entry a torn one is expected. Garbage must not pass for one, and hide all that follows.
+const tornStep = time.Hour
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // findFragments returns the whole entries that follow the first damage in a segment, which has these before it.
@@ -50,12 +53,12 @@ func (p place) end() int { return int(p.offset) + recordHeader + int(p.size) }
 // A row may look like a record, and a power loss often tears an entry. So nothing is looked for inside
 // a record that begins as an entry should, unless its checksum shows that only its length is wrong.
 func skipDamage(data []byte, bad int, closed clock.Timestamp) (next int, adjacent bool) {
-	beginsEntry := func(at int) bool {
+	beginsEntry := func(at int, step time.Duration) bool {
 		if len(data)-at < recordHeader+emptyEntry {
 			return false
 		}
 		size, ts := binary.LittleEndian.Uint32(data[at:]), Entry(data[at+recordHeader:]).Closed()
-		return emptyEntry <= size && size < maxEntry && ts >= closed && (closed == 0 || ts.Sub(closed) < maxStep)
+		return emptyEntry <= size && size < maxEntry && ts >= closed && (closed == 0 || ts.Sub(closed) < step)
 	}
 	if len(data)-bad < recordHeader {
 		return len(data), false
@@ -63,18 +66,17 @@ func skipDamage(data []byte, bad int, closed clock.Timestamp) (next int, adjacen
 	body := bad + recordHeader
 	stated, wanted := body+int(binary.LittleEndian.Uint32(data[bad:])), binary.LittleEndian.Uint32(data[bad+4:])^checksumSalt
 	// A bad timestamp leaves a good length, which is known by the entry at its end.
-	trusted := bad > 0 && beginsEntry(bad) || stated < len(data) && beginsEntry(stated)
-	sum, summed := uint32(0), body
-	for next = body; next < len(data); next++ {
-		if !beginsEntry(next) {
-			continue
-		}
-		sum, summed = crc32.Update(sum, castagnoli, data[summed:next]), next
-		if adjacent = next == stated || sum == wanted; !adjacent && trusted && next < stated {
+	trusted := bad > 0 && beginsEntry(bad, tornStep) || stated < len(data) && beginsEntry(stated, maxStep)
+	sum := uint32(0)
+	for next = body + 1; next < len(data); next++ {
+		// The checksum is tried at every byte, since the record that follows may be damaged too.
+		sum = crc32.Update(sum, castagnoli, data[next-1:next])
+		trusted = trusted && sum != wanted
+		if trusted && next < stated || !beginsEntry(next, maxStep) {
 			continue
 		}
 		if _, _, whole := nextRecord(data[next:]); whole {
-			return next, adjacent
+			return next, next == stated || sum == wanted
 		}
 	}
 	return len(data), false

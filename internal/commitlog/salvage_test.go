@@ -2,9 +2,12 @@ package commitlog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -137,5 +140,108 @@ func TestFilesThatAreNoSegmentsAreLeftAlone(t *testing.T) {
 		if _, err := fs.Stat(path); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+// A length that is too great makes its record look torn, and the next record cannot show where it ends.
+func TestBadLengthBeforeABadRecordHidesNoEntry(t *testing.T) {
+	fs := vfs.NewMem()
+	env, f := writeLog(t, fs, 2)
+	for f.disk.SegmentBytes = 1 << 20; f.next() < 10; env.Settle() {
+		f.append([]Entry{testEntry(f.next())}, 0, func() {})
+	}
+	data, err := readAt(fs, f.segments[0].path, 0, -1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	data[f.places[2].offset+2] ^= 1
+	for at := int(f.places[3].offset); at < f.places[3].end(); at++ {
+		bad := bytes.Clone(data)
+		bad[at] ^= 0xff
+		s, places, _ := parseSegment("a.log", bad)
+		if found := findFragments(s, places, bad); len(found) != 1 || !slices.Equal(found[0].places, f.places[4:]) {
+			t.Fatalf("with byte %d bad too, the entries after it were not found", at)
+		}
+	}
+}
+
+// A disk may fail all reads for a while.
+func TestSegmentThatCannotBeReadIsNotRemoved(t *testing.T) {
+	fs := vfs.NewMem()
+	env, f := writeLog(t, fs, 8)
+	failing := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	if _, err := load(env, Disk{FS: failing, Dir: "log"}); !errors.Is(err, ErrDisk) {
+		t.Errorf("the log was loaded with %v", err)
+	}
+	if logs, err := load(env, f.disk); err != nil || len(logs) != 1 || logs[0].next() != f.next() {
+		t.Errorf("once the disk is well, %d logs are found, with %v", len(logs), err)
+	}
+}
+
+// Mending writes entries again that a later file has too. After a restart that file is a run of its own.
+func TestSecondCopyOfLaterEntriesHidesNoEarlierOnes(t *testing.T) {
+	env, f := writeLog(t, vfs.NewMem(), 12)
+	last := f.segments[len(f.segments)-1]
+	mended := &run{env: env, disk: f.disk, name: f.name, first: last.first - 1, after: f.closedBefore(last.first - 1)}
+	mended.append(append(f.read(mended.first, last.first, 0), f.read(last.first, f.next(), fetchBytes)...), 0, func() {})
+	env.Settle()
+	logs, err := load(env, f.disk)
+	if err != nil {
+		t.Fatal(err)
+	}
+	answer := (&Logs{replicas: logs}).servePast(&askPast{hole: hole{name: f.name}, first: 2})
+	if answer.first != 2 || len(answer.entries) == 0 {
+		t.Errorf("a node that lacks entry 2 gets %d entries from %d on", len(answer.entries), answer.first)
+	}
+}
+
+// One in a thousand random sectors has a length that an entry could have, and a timestamp of the next ten years.
+func TestGarbageDoesNotPassForATornEntry(t *testing.T) {
+	fs := vfs.NewMem()
+	_, f := writeLog(t, fs, 4)
+	data, err := readAt(fs, f.segments[0].path, 0, -1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	garbage := data[f.places[1].offset:]
+	binary.LittleEndian.PutUint64(garbage, 0x1234_5678_0abc_def0)
+	Entry(garbage[recordHeader:]).Close(f.places[0].closed.Add(1000 * time.Hour))
+	if s, places, _ := parseSegment("a.log", data); len(findFragments(s, places, data)) != 1 {
+		t.Error("the entries after it were not found")
+	}
+}
+
+// Only the first fragment overlaps the run. The second must get its place from that.
+func TestFragmentsOfAFileWithoutAHeaderPlaceEachOther(t *testing.T) {
+	fs := vfs.NewMem()
+	env, f := writeLog(t, fs, 2)
+	for f.disk.SegmentBytes = 1 << 20; f.next() < 10; env.Settle() {
+		f.append([]Entry{testEntry(f.next())}, 0, func() {})
+	}
+	entries := f.read(firstIndex, 7, fetchBytes)
+	rewrite(t, fs, f.segments[0].path, func(data []byte) []byte {
+		clear(data[:f.places[1].offset])
+		clear(data[f.places[5].offset:f.places[5].end()])
+		return data
+	})
+	logs, err := load(env, f.disk)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := logs[0]
+	r.insert(&stretch{first: firstIndex, after: f.after, entries: entries})
+	env.Settle()
+	for _, g := range r.fragments {
+		r.placeOthersBy(g)
+		r.attach(g)
+		env.Settle()
+	}
+	if r.next() != f.next() {
+		t.Errorf("the log ends before entry %d, and not %d", r.next(), f.next())
 	}
 }

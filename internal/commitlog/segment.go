@@ -118,7 +118,8 @@ func parseEntries(data []byte, offset int, closed clock.Timestamp) (places []pla
 	}
 }
 
-// readSalvaging reads a whole file, with zeros for the pages that the disk cannot give.
+// readSalvaging reads a whole file, with zeros for the pages that the disk cannot give. It fails if the last is
+// one of them, since what is missing would then pass for a torn end, and a disk may fail all reads for a while.
 func readSalvaging(fs vfs.FS, path string) ([]byte, error) {
 	const page = 4 << 10
 	data, err := readAt(fs, path, 0, -1)
@@ -129,7 +130,7 @@ func readSalvaging(fs vfs.FS, path string) ([]byte, error) {
 		part := data[offset:min(offset+page, len(data))]
 		if read, err := readAt(fs, path, int64(offset), int64(len(part))); err == nil {
 			copy(part, read)
-		} else if errors.Is(err, syscall.EIO) {
+		} else if errors.Is(err, syscall.EIO) && offset+page < len(data) {
 			clear(part)
 		} else {
 			return nil, err
