@@ -1,13 +1,17 @@
-# A PL/pgSQL cursor calls its query's functions for rows that are never fetched
+# A PL/pgSQL cursor called its query's functions for rows that were never fetched
 
 - **Kind:** wrong answer
-- **State:** open
-- **Test:** `TestCursorInAFunctionWritesOnlyForTheRowsThatAreFetched` in `internal/sql/session`
+- **State:** mended
+- **Test:** `TestCursorInAFunctionWritesOnlyForTheRowsThatAreFetched` and `TestCursorInAFunctionEndsWithIt` in `internal/sql/session`; `functioncursors.txt` of `TestScripts` in `internal/sql/sqltest`
 
-**How it showed.** A function opens a cursor for `SELECT claim(id) FROM jobs`, where `claim` writes, and fetches one row. PostgreSQL claims one job, and Tidewater all of them. A cursor whose query only reads, or that is read to its end, is not affected, but for an error in a row that is never fetched.
+**How it showed.** A function opened a cursor for `SELECT claim(id) FROM jobs`, where `claim` writes, and fetched one row. PostgreSQL claims one job, and Tidewater claimed all of them.
+`OPEN` also raised the error of a row that was never fetched, and a cursor stayed open after a handler had rolled back the block that opened it.
 
-**Cause.** `OPEN` runs the query to its end and keeps the rows. That is why it sees none of the function's later writes, and can scroll.
+**Cause.** `OPEN` ran the query to its end and kept the rows.
 
-**Fix.** Not yet tried. A client's portals and cursors are coroutines with a frozen view, and these could be too. But a function's statements share one stack of frames, its memory marks and its queue of triggers, so a suspended query needs an `exec.Run` and a host of its own, which must be ended wherever the function returns or an exception unwinds it.
+**Fix.** The query is a coroutine (`exec.OpenQuery`) with a frozen view, and makes a row when `FETCH`, `MOVE` or a `FOR` over the cursor comes to it. It is closed by
+`CLOSE`, by a handler of the block that opened it, or when its function ends. A query that is not volatile and does not lock is still run at once, but its error waits for its row.
 
-**Cost.** None.
+**Cost.** While such a cursor is open, each first update or delete of a key keeps its old value, within the statement's memory. To change the definition of something that its query uses gets 55006.
+
+**Repair.** Nothing marks the rows. Reconcile the work of functions that left such a cursor before its last row against `tidewater.changes`.

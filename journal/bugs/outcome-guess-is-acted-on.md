@@ -11,6 +11,6 @@ a lock taken and `currval` set.
 writes were taken back.
 
 **Fix.** No effect of a guess outlives it. A statement that may lock gets no guesses. Guesses are confirmed before a statement looks for a connection to signal, and after
-half a second's worth of work or sleep. Sequence values and releases of locks are taken back with the writes.
+half a second's worth of work or sleep, also where the query that guessed has ended and its function goes on. Sequence values and releases of locks are taken back with the writes.
 
 **Cost.** A statement that may lock, which includes any function with `EXECUTE`, takes a round trip for each name that has not committed.

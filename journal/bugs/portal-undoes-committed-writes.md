@@ -16,7 +16,7 @@
 
 **Cause.** A suspended query was a coroutine on the live transaction. It stopped wherever its buffer filled, even inside an exception block, and went on whenever a reply was sent, out of order with the statements around it.
 
-**Fix.** Each fetch is an op of the transaction's program, and runs in its turn. The query stops only after a row, reads through a view that is frozen when it is bound, and is ended before its attempt is (`query.go`). A reply that has no op cannot fail. Changes to portals are taken back with the statement before them. Cursors work the same way, unless they are `WITH HOLD`. PL/pgSQL's loops and cursors never leave their statement, and so lose no write and see no later one; but see [function-cursor-writes-every-row](function-cursor-writes-every-row.md).
+**Fix.** Each fetch is an op of the transaction's program, and runs in its turn. The query stops only after a row, reads through a view that is frozen when it is bound, and is ended before its attempt is (`query.go`). A reply that has no op cannot fail. Changes to portals are taken back with the statement before them. Cursors work the same way, unless they are `WITH HOLD`. PL/pgSQL's loops and cursors never leave their statement, and so lose no write and see no later one; see also [function-cursor-writes-every-row](function-cursor-writes-every-row.md).
 
 **Cost.** While a portal is open, each first update or delete of a key reads its old value, and those are limited to 512 MiB. A query that may lock is run twice. One that calls `tidewater.outcome` takes a round trip for each name. A one-message transaction with a cursor, or with a second fetch, is not run again beside the adjudicator. Programs carry row limits, which is a change of the protocol between nodes.
 

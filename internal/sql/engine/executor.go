@@ -192,7 +192,7 @@ func (x *Executor) TxErr() error { return x.run.TxErr }
 // Tx returns what the statements run on.
 func (x *Executor) Tx() txn.Tx { return x.run.Tx }
 
-// SetTx puts a wrapper of that in its place, until the next Begin. A statement may be running.
+// SetTx puts a wrapper of that in its place, until the next Begin.
 func (x *Executor) SetTx(wrapper txn.Tx) { x.run.Tx = wrapper }
 
 // Abort ends the attempt with an error that the Tx has given to the caller.

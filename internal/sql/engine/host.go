@@ -61,9 +61,14 @@ func (h *host) requireMayCompile() {
 }
 
 func (h *host) Enter(u *plan.Unit) (leave func()) {
-	depth := len(h.running)
 	h.running = append(h.running, u)
-	return func() { h.running = slices.Delete(h.running, depth, len(h.running)) }
+	return func() {
+		i := len(h.running) - 1
+		for h.running[i] != u { // Cursors are closed in any order.
+			i--
+		}
+		h.running = slices.Delete(h.running, i, i+1)
+	}
 }
 
 func (h *host) Alter(caller *plan.Unit, source *parse.Statement) (tag string) {

@@ -188,6 +188,9 @@ type Run struct {
 	eventBytes int
 	// subjects are those of the innermost of them that is Reacting.
 	subjects map[Subject]*firing
+	// queries are those of the running functions' open cursors, oldest first.
+	queries       []*OpenQuery
+	queriesOpened int
 	// anticipated are keys to prefetch, which lie in anticipatedBytes.
 	anticipated      []keys.Key
 	anticipatedBytes []byte
@@ -401,6 +404,7 @@ func (r *Run) Write(op keys.Op, key keys.Key, value []byte) {
 	}
 	r.NoteWrite()
 	r.Spend(writeWork + len(key) + len(value))
+	r.keepForQueries(op, key)
 	r.Check(r.Tx.Write(op, key, value))
 }
 

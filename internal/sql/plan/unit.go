@@ -234,6 +234,13 @@ func (u *Unit) callsOut() func() bool {
 // CallsVolatile is callsOut for a client's statement, which is its unit's only one.
 func (u *Unit) CallsVolatile() bool { return u.callsOut()() }
 
+// ActsForEachRow reports whether the unit's only statement is a query for which it matters when, and whether, a row is made.
+// Like AllEffects, it must not be used while a function is being compiled.
+func (u *Unit) ActsForEachRow() bool {
+	effects := u.AllEffects()
+	return len(u.written) == 0 && (u.volatiles > 0 || effects.Writes || effects.Local)
+}
+
 // usesTables returns a test, for run time, of whether any of some functions uses tables.
 func usesTables(calls []*Routine) func() bool {
 	if len(calls) == 0 {

@@ -70,7 +70,7 @@ func Compile(u *plan.Unit, def *catalog.Function) func(f *exec.Frame) {
 	if err := fail.Try(func() { run = first.function() }); errors.Is(err, errBindLate) {
 		*u = blank
 		u.Effects = anyEffects
-		return (&compiler{unit: u, def: def, late: true}).function()
+		return closingCursors((&compiler{unit: u, def: def, late: true}).function())
 	} else if err != nil {
 		fail.Raise(err)
 	}

@@ -281,7 +281,7 @@ func (c *compiler) forLoop(l *loop) action {
 		name := c.name()
 		c.expect("in")
 		query := c.boundQuery(c.cursorName())
-		return c.lateLoop(l, []*variable{c.declareRow(name)}, query)
+		return c.lateLoop(l, []*variable{c.declareRow(name)}, func(f *exec.Frame, _ int) *result { return query(f, onDemand) })
 	}
 	ahead := c.scanner
 	ahead.textUntil("..", "loop")

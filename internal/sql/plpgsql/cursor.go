@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -12,18 +13,76 @@ import (
 
 // cursorVariable is what makes a variable a cursor. It can be used only in its own function.
 type cursorVariable struct {
-	// state is the place of its *cursor, which is nil unless it is open.
+	// state is the place of its *cursor, which is nil or closed unless it is open.
 	state int
 	// query and params are set if it was declared with a query.
 	query  producer
 	params []*variable
 }
 
-// cursor has all its rows from the start, so it sees none of the function's later writes, and can scroll.
+// cursor keeps the rows that its query has made, so it can scroll.
 type cursor struct {
 	*result
 	// at is the present row, counted from 1. It may be just before the first, or just after the last.
 	at int
+}
+
+// open starts the site's statement for a cursor. If nobody can tell when its rows are made, they are all made at once,
+// and only an error waits for its turn.
+func (s *site) open(f *exec.Frame) *result {
+	r, lazy := new(result), false
+	f.OpenQuery(func(q *exec.OpenQuery) {
+		s.enter(f, func(l *lateUnit, inner *exec.Frame) {
+			l.statement.Authorize(inner)
+			*r = l.empty
+			if r.query, lazy = q, l.ActsForEachRow(); lazy {
+				q.Freeze(inner)
+			}
+			if q.Suspend() {
+				l.rows(inner, r, 0)
+			}
+		})
+	})
+	if !lazy && r.returnsRows {
+		r.err = f.Tolerate(func() { r.reach(math.MaxInt) })
+	}
+	return r
+}
+
+var errCursorFailed = pgerr.New("55000", "the cursor cannot be run, because its query has failed")
+
+// reach reports whether there are so many rows, and makes any that are missing.
+func (r *result) reach(rows int) bool {
+	if r.err == errCursorFailed { // It may have rows whose writes have been rolled back.
+		fail.Raise(r.err)
+	}
+	if r.query != nil && len(r.rows) < rows {
+		waiting := r.err
+		r.wanted, r.err = rows, errCursorFailed
+		fail.If(waiting)
+		r.query.Resume()
+		r.err = nil
+	}
+	return len(r.rows) >= rows
+}
+
+// opened returns the variable's cursor, or nil if it is not open.
+func (cv *cursorVariable) opened(f *exec.Frame) *cursor {
+	if open, _ := f.State[cv.state].(*cursor); open != nil && !open.query.Closed() {
+		return open
+	}
+	return nil
+}
+
+// closingCursors lets none outlive a function, however that ends.
+func closingCursors(function func(f *exec.Frame)) func(f *exec.Frame) {
+	return func(f *exec.Frame) {
+		before := f.QueriesOpened()
+		defer f.CloseQueries(before)
+		function(f)
+		f.CloseQueries(before)
+		fail.If(f.TxErr)
+	}
 }
 
 // declareCursor compiles what follows a cursor's name in a declaration.
@@ -48,6 +107,9 @@ func (c *compiler) declareCursor(name string) action {
 	c.expect(";")
 	c.declare(name, types.Text).cursor = cv
 	return func(f *exec.Frame) signal {
+		if open := cv.opened(f); open != nil {
+			open.query.Close()
+		}
 		f.State[cv.state] = nil
 		return proceed
 	}
@@ -107,7 +169,7 @@ func (c *compiler) boundQuery(v *variable) producer {
 		fail.With(parse.SyntaxError, "cursor %q lacks its query, or some of its arguments", v.name)
 	}
 	return func(f *exec.Frame, limit int) *result {
-		if f.State[v.cursor.state] != nil {
+		if v.cursor.opened(f) != nil {
 			fail.With("42P03", "cursor %q already in use", v.name)
 		}
 		for i, param := range params {
@@ -128,14 +190,13 @@ func (c *compiler) openStatement() action {
 		query = c.queryUntil(";")
 	}
 	return func(f *exec.Frame) signal {
-		if f.State[v.cursor.state] != nil {
+		if v.cursor.opened(f) != nil {
 			fail.With("42P03", "cursor %q already in use", v.name)
 		}
-		r := query(f, 0)
+		r := query(f, onDemand)
 		if !r.returnsRows {
 			fail.With("42P11", "cannot open a statement that returns no rows as a cursor")
 		}
-		f.Retain(r.bytes)
 		f.State[v.cursor.state], f.Slots[v.slot] = &cursor{result: r}, types.NewText(v.name)
 		return proceed
 	}
@@ -150,7 +211,7 @@ func (c *compiler) queryUntil(end string) producer {
 }
 
 func (v *variable) open(f *exec.Frame) *cursor {
-	open, _ := f.State[v.cursor.state].(*cursor)
+	open := v.cursor.opened(f)
 	if open == nil {
 		fail.With("34000", "cursor %q does not exist", v.name)
 	}
@@ -160,7 +221,7 @@ func (v *variable) open(f *exec.Frame) *cursor {
 func (c *compiler) closeStatement() action {
 	v := c.cursorName()
 	return func(f *exec.Frame) signal {
-		f.Retain(-v.open(f).bytes)
+		v.open(f).query.Close()
 		f.State[v.cursor.state] = nil
 		return proceed
 	}
@@ -218,13 +279,16 @@ func (m motion) move(f *exec.Frame, open *cursor) int {
 	if count.IsNull() {
 		fail.With("22004", "relative or absolute cursor position is null")
 	}
-	from, distance, end := open.at, int(m.sign*count.Int()), len(open.rows)+1
+	from, distance := open.at, int(m.sign*count.Int())
 	switch {
 	case m.absolute && distance < 0:
-		from = end
+		open.reach(math.MaxInt)
+		from = len(open.rows) + 1
 	case m.absolute:
 		from = 0
 	}
+	open.reach(from + distance)
+	end := len(open.rows) + 1
 	open.at = max(0, min(from+distance, end))
 	fetched := 0
 	if 0 < open.at && open.at < end {

@@ -62,8 +62,11 @@ func (c *compiler) dynamic(command exec.Expr, args []argument) producer {
 			names.block.variables["$"+strconv.Itoa(i+1)] = v
 		}
 		f.Spend(compileWork + parseWorkPerByte*len(text.Text()))
-		r := new(result)
-		for _, source := range fail.Must(parse.For(f.Task.Caller()).Parse(text.Text())) {
+		r, sources := new(result), fail.Must(parse.For(f.Task.Caller()).Parse(text.Text()))
+		if limit == onDemand && len(sources) > 1 {
+			fail.With("42P11", "cannot open multi-query plan as cursor")
+		}
+		for _, source := range sources {
 			r = names.lateStatement(source)(f, limit)
 		}
 		return r

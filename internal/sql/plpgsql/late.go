@@ -34,7 +34,7 @@ func (c *compiler) requireLate() {
 	}
 }
 
-// result is all the rows of a statement.
+// result is the rows of a statement. It has them all, unless it has a query.
 type result struct {
 	fields      []types.Field
 	rows        [][]types.Value
@@ -42,10 +42,18 @@ type result struct {
 	count       int64
 	returnsRows bool
 	changes     bool
+
+	// query goes on until there are as many rows as are wanted. err is what keeps it from making more.
+	query  *exec.OpenQuery
+	wanted int
+	err    error
 }
 
 // producer runs a statement. It may stop after limit rows, unless that is 0.
 type producer func(f *exec.Frame, limit int) *result
+
+// onDemand is the limit of a cursor, whose result has a query.
+const onDemand = -1
 
 // lateUnit is a statement or an expression, compiled for one schema and for the rows that its RECORDs had.
 type lateUnit struct {
@@ -59,7 +67,10 @@ type lateUnit struct {
 
 	value exec.Expr
 	typ   types.Type
-	rows  func(f *exec.Frame, limit int) *result
+	// statement is run by rows, which adds to a result that begins as empty.
+	statement *plan.Statement
+	empty     result
+	rows      func(f *exec.Frame, r *result, limit int)
 }
 
 // imported is a variable, or a field of a RECORD unless that is noField.
@@ -223,20 +234,27 @@ func (c *compiler) lateStatement(source *parse.Statement) producer {
 		}
 	}
 	s := c.site(func(l *lateUnit) { l.collect(l.names.statementIn(l.Unit, source)) })
-	return func(f *exec.Frame, limit int) (r *result) {
-		s.enter(f, func(l *lateUnit, inner *exec.Frame) { r = l.rows(inner, limit) })
+	return func(f *exec.Frame, limit int) *result {
+		if limit == onDemand {
+			return s.open(f)
+		}
+		r := new(result)
+		s.enter(f, func(l *lateUnit, inner *exec.Frame) {
+			*r = l.empty
+			l.rows(inner, r, limit)
+		})
 		return r
 	}
 }
 
 func (l *lateUnit) collect(s *plan.Statement) {
 	type collector struct {
-		result
+		*result
 		limit int
 	}
-	empty := result{returnsRows: s.ReturnsRows, changes: s.Changes}
+	l.statement, l.empty = s, result{returnsRows: s.ReturnsRows, changes: s.Changes}
 	for _, column := range s.Columns {
-		empty.fields = append(empty.fields, types.Field{Name: column.Name, Type: column.Type})
+		l.empty.fields = append(l.empty.fields, types.Field{Name: column.Name, Type: column.Type})
 	}
 	var state int
 	step := s.Bind(func(f *exec.Frame) bool {
@@ -244,18 +262,20 @@ func (l *lateUnit) collect(s *plan.Statement) {
 		if s.ReturnsRows && (r.limit == 0 || len(r.rows) < r.limit) {
 			row := append([]types.Value{}, f.Slots[s.First:][:len(s.Columns)]...)
 			size := types.NewArray(row).Size()
+			if r.rows = append(r.rows, row); r.query != nil {
+				r.query.Retain(size)
+				return len(r.rows) < r.wanted || r.query.Suspend()
+			}
 			f.Retain(size)
-			r.rows, r.bytes = append(r.rows, row), r.bytes+size
+			r.bytes += size
 		}
 		return s.Changes || len(r.rows) != r.limit || r.limit == 0
 	})
 	state = l.NewState() // It comes after the statement's own, which each run clears.
-	l.rows = func(f *exec.Frame, limit int) *result {
-		r := &collector{empty, limit}
-		f.State[state] = r
+	l.rows = func(f *exec.Frame, r *result, limit int) {
+		f.State[state] = &collector{r, limit}
 		step(f)
 		r.count = f.Count
-		return &r.result
 	}
 }
 
@@ -379,12 +399,15 @@ func (c *compiler) lateLoop(l *loop, targets []*variable, produce producer) acti
 		}
 		f.Retain(r.bytes)
 		defer f.Retain(-r.bytes)
-		if len(r.rows) == 0 {
+		if !r.reach(1) {
 			storeLate(f, unit, targets, r.fields, nil)
 		}
-		for i, over := 0, false; !over && i < len(r.rows); i++ {
+		for i, over := 0, false; !over && r.reach(i+1); i++ {
 			storeLate(f, unit, targets, r.fields, r.rows[i])
 			s, over = l.turn(f)
+		}
+		if r.query != nil {
+			r.query.Close()
 		}
 		f.Slots[found] = types.NewBool(len(r.rows) > 0)
 		return s

@@ -226,7 +226,7 @@ func (c *compiler) handlers(body action) action {
 		handlers = append(handlers, h)
 	}
 	return func(f *exec.Frame) (s signal) {
-		savepoint, mark := f.Tx.Savepoint(), f.Mark()
+		savepoint, mark, cursors := f.Tx.Savepoint(), f.Mark(), f.QueriesOpened()
 		err := fail.Try(func() { s = body(f) })
 		if err == nil {
 			return s
@@ -236,6 +236,8 @@ func (c *compiler) handlers(body action) action {
 		if i < 0 || f.TxErr != nil {
 			fail.Raise(err)
 		}
+		f.CloseQueries(cursors)
+		fail.If(f.TxErr)
 		f.Tx.RollbackTo(savepoint)
 		f.Unwind(mark)
 		f.Spend(raiseWork)

@@ -103,9 +103,6 @@ func (r *runner) Outcome(name string) (clock.Timestamp, error) {
 		return at, nil
 	}
 	if g.allowed && g.known != nil {
-		if _, watched := r.x.Tx().(guessingTx); !watched {
-			r.x.SetTx(guessingTx{r.x.Tx(), r})
-		}
 		g.made, g.pending, g.pendingBytes = true, append(g.pending, name), g.pendingBytes+len(name)
 		return 0, nil
 	}
@@ -142,6 +139,13 @@ func (r *runner) confirmBeforeActing() {
 type guessingTx struct {
 	txn.Tx
 	r *runner
+}
+
+// watchGuesses comes before the statement starts, since a wrapper that is added under a view would end with that.
+func (r *runner) watchGuesses() {
+	if _, watched := r.x.Tx().(guessingTx); r.guesses.allowed && !watched {
+		r.x.SetTx(guessingTx{r.x.Tx(), r})
+	}
 }
 
 func (tx guessingTx) Step(n int) error {

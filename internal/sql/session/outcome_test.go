@@ -40,6 +40,10 @@ func TestStatementNeverActsOnAGuessedOutcome(t *testing.T) {
 			t.Errorf("%s gave %s", act, got)
 		}
 	}
+	// The guesses are made under a view, which ends before the loop begins.
+	s.Query([]byte("CREATE FUNCTION touch() RETURNS bool LANGUAGE sql AS 'INSERT INTO t DEFAULT VALUES RETURNING true';" +
+		"DO $$BEGIN PERFORM touch(), (SELECT count(*) FROM t)" + failed + "; WHILE FOUND LOOP END LOOP; END$$"))
+	out.expect(t, "CREATE FUNCTION, DO, I")
 	if other.sought {
 		t.Error("another connection would have been ended")
 	}

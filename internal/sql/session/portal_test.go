@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/knownbug"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn/txntest"
 )
@@ -221,11 +220,20 @@ func TestCursorInAFunctionWritesOnlyForTheRowsThatAreFetched(t *testing.T) {
 	c := newClient(t, "CREATE FUNCTION note(int) RETURNS int LANGUAGE sql AS 'INSERT INTO log VALUES ($1) RETURNING n'")
 	c.gives("DO $$DECLARE job int; BEGIN SELECT note(id) INTO job FROM c; END$$; DELETE FROM log RETURNING n", "1")
 	c.must("DO $$DECLARE job int; k CURSOR FOR SELECT note(id) FROM c; BEGIN OPEN k; FETCH k INTO job; END$$")
-	var evidence error
-	if got := c.ask("TABLE log"); got != "1" {
-		evidence = fmt.Errorf("one row was fetched, and the function wrote %s", got)
+	c.gives("TABLE log", "1")
+}
+
+func TestCursorInAFunctionEndsWithIt(t *testing.T) {
+	c, before := newClient(t, ""), runtime.NumGoroutine()
+	const opens = "DO $$DECLARE k CURSOR FOR SELECT random() FROM c ORDER BY n; BEGIN OPEN k; MOVE k; "
+	for range 100 {
+		c.must(opens + "END$$")
+		c.gives(opens+"PERFORM 1 / 0; END$$", "22012")
 	}
-	knownbug.Always(t, "function-cursor-writes-every-row", evidence)
+	c.gives("SET statement_timeout = 10;"+opens+"LOOP END LOOP; END$$", "57014")
+	if left := runtime.NumGoroutine() - before; left > 50 || c.engine.Used() > 0 {
+		t.Errorf("%d goroutines and %d bytes are left", left, c.engine.Used())
+	}
 }
 
 func TestCursorGoesOnAfterASchemaChangeThatLeavesItAlone(t *testing.T) {

@@ -330,6 +330,7 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 		}
 		fail.If(r.x.Begin(readOnlyTx{r.tx}, r))
 	}
+	r.watchGuesses()
 	if err := r.bind(plan); err != nil && r.session == nil && r.op.statement.Lifted {
 		return r.stray()
 	} else if err != nil {
