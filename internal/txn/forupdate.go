@@ -134,7 +134,7 @@ func (s *session) lockNow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool
 	p := &pass{seen: map[string]lock.Mode{}}
 	p.want(key, mode, policy, true)
 	p.skips = false // There is no other row to offer.
-	call, err := s.askFor(nil, p)
+	call, err := s.askFor(new(statement), p)
 	if err == nil && call.Kind != adjudicator.Reassert {
 		err = s.awaitLocks(call)
 	}
@@ -155,7 +155,7 @@ func (s *session) lockNow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool
 		return false, &LockTimeout{pgerr.From(err)}
 	}
 	if err == nil {
-		s.waited, s.locks.waited = 0, 0 // Each row is progress.
+		s.startWatch() // Each row is progress.
 	}
 	return s.locks.has(key, mode), err
 }

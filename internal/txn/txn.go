@@ -154,6 +154,7 @@ type Tx interface {
 	Version(key keys.Key) (clock.Timestamp, error)
 	// Outcomes asks after named transactions, apart from this one. If it returns none, then none has
 	// committed, and now none ever will. Otherwise it has settled nothing about those that it leaves out.
+	// Even with no names, it ends a run that is only a guess, which is then made again.
 	Outcomes(names ...string) (Committed, error)
 }
 

@@ -56,6 +56,7 @@ func TestContract(t *testing.T) {
 			run("ReaderSeesTheLastHolderOfALock", testReaderSeesTheLastHolderOfALock)
 			run("AdvisoryDeadlock", testAdvisoryDeadlock)
 			run("HandlerCatchesALockTimeout", testHandlerCatchesALockTimeout)
+			run("RowThatIsSkippedEndsNoConnection", testRowThatIsSkippedEndsNoConnection)
 			run("CursorSkipsLockedRows", testCursorSkipsLockedRows)
 			run("CursorLocksRowsThatItDidNotForesee", testCursorLocksRowsThatItDidNotForesee)
 			run("LockOfADeferredTriggerMovesTheSnapshot", testLockOfADeferredTriggerMovesTheSnapshot)

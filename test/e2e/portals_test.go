@@ -69,4 +69,26 @@ func testCursorLocksRowsThatItDidNotForesee(t *testing.T, l *lab.Lab) {
 	holder.expect("5", "SELECT id FROM parcels WHERE id > 3 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")
 	c.must("COMMIT")
 	holder.must("ROLLBACK")
+
+	c.must("CREATE FUNCTION last_parcel() RETURNS int LANGUAGE sql AS 'SELECT id FROM parcels WHERE id = (SELECT max(id) FROM parcels) FOR UPDATE'")
+	c.must("BEGIN; DECLARE k CURSOR FOR SELECT last_parcel() FROM generate_series(1, 2)")
+	c.expect("6", "FETCH k")
+	c.must("DELETE FROM parcels WHERE id = 6")
+	c.expect("5", "FETCH k")
+	holder.expect("ERROR 55P03", "SELECT FROM parcels WHERE id = 5 FOR UPDATE NOWAIT")
+	c.must("COMMIT")
+}
+
+// The first run of SKIP LOCKED takes every row to be free.
+func testRowThatIsSkippedEndsNoConnection(t *testing.T, l *lab.Lab) {
+	worker, reaper := connect(t, l, "east"), connect(t, l, "east")
+	worker.must("CREATE TABLE crew (pid int PRIMARY KEY); INSERT INTO crew VALUES (pg_backend_pid())")
+	worker.must("BEGIN; SELECT FROM crew FOR UPDATE")
+	const reap = "SELECT pg_terminate_backend(pid) FROM crew FOR UPDATE SKIP LOCKED"
+	reaper.must(reap)
+	reaper.must("BEGIN; SELECT FROM crew")
+	reaper.must(reap)
+	reaper.must("COMMIT")
+	worker.must("COMMIT")
+	eventually(t, "the free row is taken", func() bool { return reaper.answer(reap) != "" })
 }

@@ -154,6 +154,8 @@ func (r *runner) Backend(id uint32) (engine.Backend, bool) {
 	b, found := r.session.neighbours.Backend(id)
 	if r.dryRun != nil {
 		b.Cancel, b.Terminate = func() {}, func() {}
+	} else if found {
+		r.endIfOnlyAGuess()
 	}
 	return b, found
 }

@@ -135,6 +135,18 @@ func (r *runner) confirmBeforeActing() {
 	}
 }
 
+// endIfOnlyAGuess ends a run on a stale snapshot, or one that has taken rows to be free, before it does what cannot be
+// taken back. A question about no names does just that.
+func (r *runner) endIfOnlyAGuess() {
+	if st := r.op.statement; st != nil && st.local != nil {
+		return
+	}
+	if _, err := r.tx.Outcomes(); err != nil {
+		r.x.Abort(err)
+		fail.Raise(err)
+	}
+}
+
 // guessingTx keeps a statement from waiting or looping for ever on a wrong guess.
 type guessingTx struct {
 	txn.Tx
