@@ -58,24 +58,24 @@ func testLockOfADeferredTriggerMovesTheSnapshot(t *testing.T, l *lab.Lab) {
 // A write between two fetches leads the query to rows that it did not want when it began.
 func testCursorLocksRowsThatItDidNotForesee(t *testing.T, l *lab.Lab) {
 	holder, c := connect(t, l, "east"), connect(t, l, "west")
-	c.must(`CREATE TABLE parcels (id int PRIMARY KEY, done bool); INSERT INTO parcels SELECT g, false FROM generate_series(1, 6) g;
-		CREATE FUNCTION next_parcel() RETURNS int LANGUAGE sql AS
-			'UPDATE parcels SET done = true WHERE id = (SELECT id FROM parcels WHERE NOT done ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id'`)
-	holder.must("BEGIN; SELECT FROM parcels WHERE id = 3 FOR UPDATE")
-	c.must("BEGIN; DECLARE k CURSOR FOR SELECT next_parcel() FROM generate_series(1, 2)")
+	c.must(`CREATE TABLE hampers (id int PRIMARY KEY, done bool); INSERT INTO hampers SELECT g, false FROM generate_series(1, 6) g;
+		CREATE FUNCTION next_hamper() RETURNS int LANGUAGE sql AS
+			'UPDATE hampers SET done = true WHERE id = (SELECT id FROM hampers WHERE NOT done ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id'`)
+	holder.must("BEGIN; SELECT FROM hampers WHERE id = 3 FOR UPDATE")
+	c.must("BEGIN; DECLARE k CURSOR FOR SELECT next_hamper() FROM generate_series(1, 2)")
 	c.expect("1", "FETCH k")
-	c.must("UPDATE parcels SET done = true WHERE id = 2")
+	c.must("UPDATE hampers SET done = true WHERE id = 2")
 	c.expect("4", "FETCH k")
-	holder.expect("5", "SELECT id FROM parcels WHERE id > 3 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")
+	holder.expect("5", "SELECT id FROM hampers WHERE id > 3 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")
 	c.must("COMMIT")
 	holder.must("ROLLBACK")
 
-	c.must("CREATE FUNCTION last_parcel() RETURNS int LANGUAGE sql AS 'SELECT id FROM parcels WHERE id = (SELECT max(id) FROM parcels) FOR UPDATE'")
-	c.must("BEGIN; DECLARE k CURSOR FOR SELECT last_parcel() FROM generate_series(1, 2)")
+	c.must("CREATE FUNCTION last_hamper() RETURNS int LANGUAGE sql AS 'SELECT id FROM hampers WHERE id = (SELECT max(id) FROM hampers) FOR UPDATE'")
+	c.must("BEGIN; DECLARE k CURSOR FOR SELECT last_hamper() FROM generate_series(1, 2)")
 	c.expect("6", "FETCH k")
-	c.must("DELETE FROM parcels WHERE id = 6")
+	c.must("DELETE FROM hampers WHERE id = 6")
 	c.expect("5", "FETCH k")
-	holder.expect("ERROR 55P03", "SELECT FROM parcels WHERE id = 5 FOR UPDATE NOWAIT")
+	holder.expect("ERROR 55P03", "SELECT FROM hampers WHERE id = 5 FOR UPDATE NOWAIT")
 	c.must("COMMIT")
 }
 
