@@ -144,7 +144,9 @@ func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 		c.re.Longest()
 		c.further.Longest()
 		if !groupsAlike(tree) {
-			c.divided = tree
+			if c.divided, err = parseNested(prefix + whole); err != nil {
+				return nil, errComplexRegexp
+			}
 		}
 	}
 	if max(c.size, len(pattern), len(whole)/16) <= maxKeptSize {

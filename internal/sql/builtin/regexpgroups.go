@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"regexp"
 	"regexp/syntax"
 	"slices"
 	"unicode/utf8"
@@ -16,6 +17,38 @@ func groupsAlike(tree *syntax.Regexp) bool {
 	return !hasGroup(tree) || !hasPart(tree, func(re *syntax.Regexp) bool {
 		return re.Op == syntax.OpAlternate || repeats(re) && !isOneCharacter(re.Sub[0])
 	})
+}
+
+// plainOpening matches the opening of a group that captures nothing, and the tokens in which that text is none.
+var plainOpening = regexp.MustCompile(`\(\?:|` + patternToken.String())
+
+// parseNested parses a pattern so that (?:…) stays one part of its sequence, as in PostgreSQL. Go would merge
+// the two. So it is parsed as a group with a name, which no other can have, and that is then undone.
+func parseNested(pattern string) (*syntax.Regexp, error) {
+	tree, err := syntax.Parse(plainOpening.ReplaceAllStringFunc(pattern, func(token string) string {
+		if token == "(?:" {
+			return "(?P<plain>"
+		}
+		return token
+	}), syntax.Perl)
+	if err != nil {
+		return nil, err
+	}
+	groups := 0
+	var undo func(re *syntax.Regexp)
+	undo = func(re *syntax.Regexp) {
+		if re.Op == syntax.OpCapture && re.Name != "" {
+			re.Op = syntax.OpConcat
+		} else if re.Op == syntax.OpCapture {
+			groups++
+			re.Cap = groups
+		}
+		for _, sub := range re.Sub {
+			undo(sub)
+		}
+	}
+	undo(tree)
+	return tree, nil
 }
 
 func hasPart(re *syntax.Regexp, is func(*syntax.Regexp) bool) bool {

@@ -160,6 +160,9 @@ type Index struct {
 	// Sparse says that rows in which its one column is NULL have no entry. An index that is added with
 	// its column is made so, and then starts empty.
 	Sparse bool `json:",omitempty"`
+	// Stale says that an earlier release may have computed other entries for the same rows. It is neither read nor
+	// written, and if it is Unique, a write that needs it is refused.
+	Stale bool `json:",omitempty"`
 	// Progress is set while the index is being filled, when it is written but not read. It is the id
 	// of a table in which the build may mark the rows that it has done: see exec.Build.
 	Progress keys.Table `json:",omitempty"`

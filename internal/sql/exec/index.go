@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
@@ -56,6 +57,7 @@ func (x *IndexWriter) uniqueKey(f *Frame) keys.Key {
 	if !x.Index.Unique {
 		return nil
 	}
+	x.refuseIfStale()
 	if values := x.New.Values(f); x.exclusive(values) {
 		return appendKey(nil, x.Index.ID, x.Orders, values)
 	}
@@ -90,6 +92,10 @@ func (x *IndexWriter) prepare(f *Frame, hasOld, hasNew bool) []types.Value {
 }
 
 func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
+	if x.Index.Stale && !x.Index.Unique {
+		return
+	}
+	x.refuseIfStale()
 	values := x.prepare(f, hasOld, hasNew)
 	if bytes.Equal(f.oldEntry, f.entry) {
 		return
@@ -105,6 +111,14 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
 		x.Refuse(f, values)
 	}
 	f.Write(keys.Insert, f.entry, f.key)
+}
+
+// refuseIfStale stops a write whose uniqueness would rest on entries that may be wrong.
+func (x *IndexWriter) refuseIfStale() {
+	if x.Index.Stale {
+		fail.With("55000", "unique index %q was computed by the regular expressions of an earlier release, which gave other answers; "+
+			"create it again under another name, and drop this one", x.Index.Name)
+	}
 }
 
 // Refuse raises the error for values that are not unique.

@@ -23,6 +23,9 @@ type view struct {
 	tables []keys.Table
 	// was is ordered by table and columns. Its Value is nil for a key that did not exist.
 	was *btreemap.BTreeMap[string, keys.Write]
+	// written has the keys of was as they were added, and savepoints how many there were at each.
+	written    []string
+	savepoints map[txn.Savepoint]int
 	// frozen says that it is a Frozen's, and is told of every write by its owner.
 	frozen bool
 }
@@ -61,9 +64,37 @@ func (v *view) Write(op keys.Op, key keys.Key, value []byte) (err error) {
 		if v.was == nil {
 			v.was = btreemap.New[string, keys.Write](8, strings.Compare)
 		}
-		v.was.ReplaceOrInsert(unbucketed(key), old)
+		name := unbucketed(key)
+		v.was.ReplaceOrInsert(name, old)
+		v.written = append(v.written, name)
 	}
 	return v.Tx.Write(op, key, value)
+}
+
+// Savepoint implements txn.Tx.
+func (v *view) Savepoint() txn.Savepoint {
+	point := v.Tx.Savepoint()
+	if v.savepoints == nil {
+		v.savepoints = map[txn.Savepoint]int{}
+	}
+	v.savepoints[point] = len(v.written)
+	return point
+}
+
+// RollbackTo implements txn.Tx.
+func (v *view) RollbackTo(point txn.Savepoint) {
+	count := v.savepoints[point]
+	for _, name := range v.written[count:] {
+		v.was.Delete(name)
+	}
+	v.written = v.written[:count]
+	v.Tx.RollbackTo(point)
+}
+
+// wrote reports whether the statement, or something that it has called, has written a key, and that still stands.
+func (v *view) wrote(key keys.Key) bool {
+	_, kept := v.kept(key)
+	return kept && !v.frozen
 }
 
 func (v *view) kept(key keys.Key) (value []byte, ok bool) {

@@ -144,29 +144,37 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 
 // updating returns the step that replaces the old row with the new, and reports whether it did.
 func (c *change) updating(w *write) exec.Step {
-	prepare := c.preparing(w)
+	prepare, requireUnchanged := c.preparing(w), c.requiringUnchanged(w)
 	return func(f *exec.Frame) bool {
 		if !prepare(f) {
 			return false
 		}
 		w.Validate(f)
+		if len(w.Checks) > 0 { // A check may call a function too.
+			requireUnchanged(f)
+		}
 		w.Update(f)
 		return exec.All(f, w.After)
 	}
 }
 
-// preparing returns the step that comes before a row is updated or deleted, and reports whether it is to be.
+// requiringUnchanged returns the test that must follow all that is called before a row is updated or deleted.
 //
 // The statement has chosen the row, and computed its new values, by what it was when the statement began. To write
 // would undo whatever its functions and triggers have done to the row since, and so it fails, as in PostgreSQL.
-func (c *change) preparing(w *write) exec.Step {
+func (c *change) requiringUnchanged(w *write) func(*exec.Frame) {
 	callsOut := c.callsOut()
-	requireUnchanged := func(f *exec.Frame) {
+	return func(f *exec.Frame) {
 		// It has a view if another part of the statement calls out.
 		if (callsOut() || f.HasView()) && !w.Unchanged(f) {
 			fail.With("27000", "tuple to be updated or deleted was already modified by an operation triggered by the current command")
 		}
 	}
+}
+
+// preparing returns the step that comes before a row is updated or deleted, and reports whether it is to be.
+func (c *change) preparing(w *write) exec.Step {
+	requireUnchanged := c.requiringUnchanged(w)
 	return func(f *exec.Frame) bool {
 		requireUnchanged(f)
 		if !exec.All(f, w.Before) {

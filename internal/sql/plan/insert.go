@@ -81,7 +81,7 @@ func (c *change) newRows(stmt *pg.SelectStmt, listed []int, row int) rel {
 		for _, i := range columns {
 			hints = append(hints, c.target.table.Columns[i].Type)
 		}
-		q := c.query(stmt, c.scope, queryOptions{hints: hints})
+		q := c.query(stmt, c.scope, queryOptions{hints: hints, inserted: true})
 		return c.completed(q.rel, given(len(q.columns)), q.outputs(), row)
 	}
 	c.scope.clause = "VALUES"

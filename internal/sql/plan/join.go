@@ -53,7 +53,7 @@ func (u *Unit) join(set *joinSet, want request) (rel, outcome) {
 	}
 	var best []*joinStep
 	least := math.Inf(1)
-	for _, first := range set.items {
+	for _, first := range set.firstInputs() {
 		if steps, cost := u.orderFrom(first, set, want); steps != nil && (best == nil || cost < least) {
 			best, least = steps, cost
 			if len(set.items) > exhaustiveJoin {
@@ -65,6 +65,17 @@ func (u *Unit) join(set *joinSet, want request) (rel, outcome) {
 		fail.With("42P10", "invalid lateral reference: the entries of FROM depend on each other")
 	}
 	return u.buildJoin(best, want)
+}
+
+// firstInputs returns those that are tried as the first. Any other input may be read to its end before the join gives
+// a row. So a query whose volatile functions could see what is done with its earlier rows goes first, if it can.
+func (set *joinSet) firstInputs() []*item {
+	for _, it := range set.items {
+		if it.query != nil && it.query.callsVolatile && !it.optional && it.ready(set.slots()) {
+			return []*item{it}
+		}
+	}
+	return set.items
 }
 
 func (it *item) ready(pending slots) bool {

@@ -38,11 +38,16 @@ func paying(eval exec.Expr, work int) exec.Expr {
 // multiply the work at each level. So large operands are evaluated first, and build finds stand-ins in their
 // places. Small ones stay, since a key or an index may serve them.
 func (u *Unit) repeating(build func() *expr, operands ...[]*expr) *expr {
+	return u.holding(func(e *expr) bool { return e.size > maxRepeated }, build, operands...)
+}
+
+// holding evaluates the chosen operands once, before the construct that build compiles from their stand-ins.
+func (u *Unit) holding(chosen func(*expr) bool, build func() *expr, operands ...[]*expr) *expr {
 	var held []*expr
 	var fills []exec.Expr
 	for _, list := range operands {
 		for i, e := range list {
-			if e.size > maxRepeated {
+			if chosen(e) {
 				var fill exec.Expr
 				list[i], fill = u.hold(e)
 				held, fills = append(held, e), append(fills, fill)

@@ -124,7 +124,8 @@ func (u *Unit) compareRows(op string, left, right []*expr, location int32) *expr
 	}
 	u.nodes += 6 // as many as a field takes at most
 	u.checkSize()
-	first := func(op string) *expr { return u.binary(op, left[0], right[0], location) }
+	pair := []*expr{left[0], right[0]}
+	first := func(op string) *expr { return u.binary(op, pair[0], pair[1], location) }
 	rest := u.compareRows(op, left[1:], right[1:], location)
 	switch op {
 	case "=":
@@ -132,8 +133,10 @@ func (u *Unit) compareRows(op string, left, right []*expr, location int32) *expr
 	case "<>":
 		return or(first(op), rest)
 	case "<", "<=", ">", ">=":
-		// The first term is implied by the second, and gives a key's scan its bound.
-		return and(first(op[:1]+"="), or(first(op[:1]), and(first("="), rest)))
+		return u.holding(func(e *expr) bool { return e.volatile }, func() *expr {
+			// The first term is implied by the second, and gives a key's scan its bound.
+			return and(first(op[:1]+"="), or(first(op[:1]), and(first("="), rest)))
+		}, pair)
 	}
 	fail.Unsupported("operator %s between rows", op)
 	return nil

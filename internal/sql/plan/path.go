@@ -67,7 +67,7 @@ func (u *Unit) bestPath(it *item, conditions []*expr, want request) *path {
 	}
 	best.fit(facts, want)
 	for _, index := range it.table.Indexes {
-		if !index.Exists() {
+		if !index.Exists() || index.Stale {
 			continue
 		}
 		values, where := u.indexExprs(it.table, index, it.row)

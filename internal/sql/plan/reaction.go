@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 
+	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/types"
@@ -34,12 +35,14 @@ func (c *change) write(event catalog.Events, oldRow, newRow int, set slots) *wri
 	w.Writer = c.writer(t, oldRow, newRow, w.changed)
 	w.Before = before
 
+	early, late := c.afterTriggers(w)
+	w.After = early
 	if !t.TriggersOff {
 		c.watchChildren(w)
 		c.watchParents(w)
 	}
 	c.watchUniqueness(w)
-	c.afterTriggers(w)
+	w.After = append(w.After, late...)
 	c.reacts = c.reacts || len(w.After) > 0
 	return w
 }
@@ -74,10 +77,13 @@ func (u *Unit) whole(source exec.Source) exec.Source {
 		}
 	}
 	source = u.viewing(source)
-	if !u.reacts || u.cascading {
+	if u.reacts && !u.cascading {
+		source = exec.Reacting(source)
+	}
+	if !u.hasStableTrigger {
 		return source
 	}
-	return exec.Reacting(source)
+	return func(next exec.Step) exec.Step { return exec.Viewing(nil, source(next)) }
 }
 
 // watchUniqueness checks the deferrable UNIQUE constraints. Their indexes take duplicates, so whoever
@@ -120,6 +126,9 @@ func (r *Routine) call(f *exec.Frame, args ...[]types.Value) types.Value {
 	callee, n := f.Push(&r.unit.Layout), 0
 	for _, part := range args {
 		n += copy(callee.Slots[n:], part)
+	}
+	if volatility(r.Def) != builtin.Volatile {
+		callee.ShareView(f)
 	}
 	r.run(callee)
 	result := callee.Slots[len(r.Def.Args)]

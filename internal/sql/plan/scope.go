@@ -151,6 +151,8 @@ type scope struct {
 	// clause names the clause being compiled, if it may have no aggregates.
 	clause     string
 	aggregates []*aggregate
+	// isInserted says that the query gives the rows of an INSERT, and so is run once.
+	isInserted bool
 	// hasKeys says that the query has GROUP BY.
 	hasKeys bool
 	// ordering is set in ORDER BY and DISTINCT ON, where even a volatile aggregate is that of the select list.

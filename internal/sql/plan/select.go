@@ -44,6 +44,8 @@ type query struct {
 	// outer has the slots of enclosing queries that it reads.
 	outer    slots
 	volatile bool
+	// callsVolatile says that it calls a user's volatile function.
+	callsVolatile bool
 	// syntax is set on a subquery.
 	syntax *pg.SelectStmt
 }
@@ -66,6 +68,8 @@ type queryOptions struct {
 	open bool
 	// existence says that the caller only looks whether there is a row.
 	existence bool
+	// inserted says that it gives the rows of an INSERT.
+	inserted bool
 }
 
 type sortKey struct {
@@ -87,8 +91,8 @@ type block struct {
 	grouped    bool
 	// distinct is DISTINCT without ON, for which distinctOn is the whole select list.
 	distinct bool
-	// volatiles is the unit's count from before the block.
-	volatiles int
+	// volatiles and volatileCalls are the unit's counts from before the block.
+	volatiles, volatileCalls int
 }
 
 // later returns the places of the expressions that are evaluated after grouping.
@@ -130,7 +134,8 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 		fail.Unsupported("FETCH WITH TIES")
 	}
 	u.countQuery(len(stmt.TargetList), len(stmt.GroupClause), len(stmt.SortClause), len(stmt.DistinctClause))
-	b := &block{volatiles: u.volatiles, scope: &scope{parent: parent, namedWindows: stmt.WindowClause, hasKeys: len(stmt.GroupClause) > 0}}
+	b := &block{volatiles: u.volatiles, volatileCalls: len(u.volatileCalls), scope: &scope{parent: parent, namedWindows: stmt.WindowClause, hasKeys: len(stmt.GroupClause) > 0}}
+	b.scope.isInserted = opts.inserted
 	u.with(stmt.WithClause, b.scope)
 	switch {
 	case stmt.Larg != nil:
@@ -164,6 +169,7 @@ func (u *Unit) finish(b *block, opts queryOptions) *query {
 	}
 	q.source = b.scope.forgetting(q.source)
 	q.outer, q.volatile = b.scope.outer, u.volatiles > b.volatiles
+	q.callsVolatile = len(u.volatileCalls) > b.volatileCalls
 	return q
 }
 

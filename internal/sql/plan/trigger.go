@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 
+	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -128,11 +129,11 @@ func (u *Unit) TriggerColumns(t *exec.Table, def *catalog.Trigger) (ofOld, ofNew
 	return ofOld, ofNew
 }
 
-// triggers compiles those of a write's triggers that come before it, or after. For each it calls do if the
+// triggers compiles those of a write's triggers that are chosen. For each it calls do if the
 // condition holds. It returns the steps for each row, and adds those for the statement to perStatement.
-func (u *Unit) triggers(w *write, before bool, perStatement *[]exec.Step, do func(g *trigger, f *exec.Frame) bool) (perRow []exec.Step) {
+func (u *Unit) triggers(w *write, chosen func(*catalog.Trigger) bool, perStatement *[]exec.Step, do func(g *trigger, f *exec.Frame) bool) (perRow []exec.Step) {
 	for _, def := range w.Table.Triggers {
-		if def.Before != before || !def.Fires(w.event, w.sets) {
+		if !chosen(def) || !def.Fires(w.event, w.sets) {
 			continue
 		}
 		g, wanted := u.trigger(w.Table, def), u.triggerCondition(w.Table, def, w.Old, w.New).eval
@@ -142,16 +143,17 @@ func (u *Unit) triggers(w *write, before bool, perStatement *[]exec.Step, do fun
 		} else {
 			*perStatement = append(*perStatement, step)
 		}
-		if before {
+		if def.Before {
 			u.volatileCalls = append(u.volatileCalls, g.function) // It runs before the statement's last read.
 		}
+		u.hasStableTrigger = u.hasStableTrigger || volatility(g.function.Def) != builtin.Volatile
 	}
 	return perRow
 }
 
 func (u *Unit) beforeTriggers(w *write) []exec.Step {
 	var opening []exec.Step
-	perRow := u.triggers(w, true, &opening, func(g *trigger, f *exec.Frame) bool {
+	perRow := u.triggers(w, func(def *catalog.Trigger) bool { return def.Before }, &opening, func(g *trigger, f *exec.Frame) bool {
 		row := g.fire(f, g.varying(f, w))
 		if !g.ForEachRow || w.event == catalog.OnDelete || row.IsNull() {
 			return !g.ForEachRow || !row.IsNull()
@@ -174,16 +176,23 @@ func (u *Unit) beforeTriggers(w *write) []exec.Step {
 
 func (w *write) subject() exec.Subject { return exec.Subject{Table: w.Table.OID, Event: w.event} }
 
-func (u *Unit) afterTriggers(w *write) {
+// foreignKeyTriggers begins the names of the triggers that are PostgreSQL's foreign keys. They fire in the order of names among the rest.
+const foreignKeyTriggers = "RI_ConstraintTrigger"
+
+// afterTriggers returns the steps that queue a row's triggers: those that come before its foreign keys, and the others.
+func (u *Unit) afterTriggers(w *write) (early, late []exec.Step) {
 	var closing []exec.Step
-	w.After = append(w.After, u.triggers(w, false, &closing, func(g *trigger, f *exec.Frame) bool {
+	queue := func(g *trigger, f *exec.Frame) bool {
 		f.Queue(g.react, g.varying(f, w))
 		return true
-	})...)
+	}
+	early = u.triggers(w, func(def *catalog.Trigger) bool { return !def.Before && def.Name < foreignKeyTriggers }, &closing, queue)
+	late = u.triggers(w, func(def *catalog.Trigger) bool { return !def.Before && def.Name >= foreignKeyTriggers }, &closing, queue)
 	if len(closing) > 0 {
 		// An upsert ends its UPDATE before its INSERT.
 		u.closing, u.reacts = slices.Insert(u.closing, 0, exec.Closing(w.subject(), closing)), true
 	}
+	return early, late
 }
 
 func (g *trigger) deferrable() exec.Deferred {

@@ -85,6 +85,8 @@ type statement struct {
 	// opening and closing run its statement triggers, and reacts says that it may queue reactions.
 	opening, closing []exec.Step
 	reacts           bool
+	// hasStableTrigger says that one of its triggers is not volatile, and so must see none of its writes, even afterwards.
+	hasStableTrigger bool
 	// These are kept within the limits of limits.go.
 	nesting, queries int
 }

@@ -134,6 +134,7 @@ func (u *Unit) cteReference(n *pg.RangeVar, s *scope) *query {
 	c.references++
 	s.reach(owner, c.query.outer)
 	q := &query{rel: c.query.rel, columns: c.query.columns, first: u.NewSlots(len(c.query.columns)), outer: c.query.outer}
+	q.callsVolatile = c.query.callsVolatile
 	for i := range q.columns {
 		if fields := u.records[c.query.first+i]; fields != nil && c.recursion == nil {
 			u.records[q.first+i] = fields
@@ -148,7 +149,7 @@ func (u *Unit) cteReference(n *pg.RangeVar, s *scope) *query {
 		q.explain = q.explain.with(c.query.explain)
 	}
 	// A use in a subquery is compiled before the later uses are known, so only one that is not can stream.
-	direct := s == owner
+	direct := s == owner || s.isInserted && s.parent == owner
 	q.source = func(next exec.Step) exec.Step {
 		if direct && c.references == 1 && c.shared == nil {
 			return u.conform(c.query, q)(next)

@@ -51,8 +51,8 @@ func AppendBinary(dst []byte, t Type, v Value) []byte {
 	if t.isInet() {
 		return appendInetBinary(dst, t, v.Inet())
 	}
-	if t == QChar && v.n == 0 {
-		return append(dst, 0)
+	if t == QChar {
+		return append(dst, byteOf(v.Text()))
 	}
 	return append(dst, v.Text()...)
 }
@@ -128,8 +128,11 @@ func parseBinary(t Type, b []byte) (Value, error) {
 	case KindArray:
 		return parseArrayBinary(t, b)
 	}
-	if t == QChar && string(b) == "\x00" {
-		b = nil
+	if t == QChar {
+		if len(b) != 1 {
+			return Null, badBinary(t)
+		}
+		return FirstByte(string(b)), nil
 	}
 	return parseText(t, string(b), nil)
 }

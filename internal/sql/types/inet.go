@@ -83,6 +83,10 @@ func parseInetBinary(t Type, b []byte) (Value, error) {
 	if len(b) < 4 {
 		return Null, shortBinary()
 	}
+	// The first bytes of an IPv6 address must not pass for an IPv4 one.
+	if size := map[byte]int{family4: 4, family6: 16}[b[0]]; int(b[3]) != size || len(b) != 4+size {
+		return Null, badBinary(t)
+	}
 	addr, _ := netip.AddrFromSlice(b[4:])
 	p := netip.PrefixFrom(addr, int(b[1]))
 	if !p.IsValid() || t == Cidr && p != p.Masked() {

@@ -154,11 +154,13 @@ func parseNumericBinary(b []byte) (Value, error) {
 	count, weight := int32(network.Uint16(b)), int32(int16(network.Uint16(b[2:])))
 	sign, scale := network.Uint16(b[4:]), int32(network.Uint16(b[6:]))
 	switch {
+	case scale > maxScale || len(b) != 8+2*int(count):
+		return Null, badBinary(Numeric)
 	case sign == signNaN:
 		return MakeNumeric(&apd.Decimal{Form: apd.NaN})
 	case sign == signInfinity || sign == signMinusInfinity:
 		return MakeNumeric(&apd.Decimal{Form: apd.Infinite, Negative: sign == signMinusInfinity})
-	case sign != signPlus && sign != signMinus || scale > maxScale || len(b) != 8+2*int(count):
+	case sign != signPlus && sign != signMinus:
 		return Null, badBinary(Numeric)
 	}
 	d := &apd.Decimal{Negative: sign == signMinus, Exponent: 4 * (weight + 1 - count)}

@@ -188,15 +188,20 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 // FirstByte returns a text's first byte as a "char".
 func FirstByte(s string) Value { return NewText(firstByte(s[:min(1, len(s))])) }
 
+// byteOf returns the byte that the text of a "char" stands for.
+func byteOf(s string) byte {
+	if s == "" {
+		return 0
+	}
+	if code, err := strconv.ParseUint(s[1:], 8, 9); err == nil && len(s) == 4 && s[0] == '\\' {
+		return byte(code)
+	}
+	return s[0]
+}
+
 // firstByte reads a "char". One beyond ASCII is held, as it is shown, as an escape in octal.
 func firstByte(s string) string {
-	if s == "" {
-		return s
-	}
-	c := uint64(s[0])
-	if code, err := strconv.ParseUint(s[1:], 8, 9); err == nil && len(s) == 4 && c == '\\' {
-		c = code & 0xff
-	}
+	c := uint64(byteOf(s))
 	switch {
 	case c == 0:
 		return ""

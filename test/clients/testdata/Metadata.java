@@ -9,6 +9,7 @@ public class Metadata {
                 CREATE INDEX jdbc_recent ON jdbc_trips (card, at DESC, abs(leg));
                 CREATE TABLE jdbc_keyless (n int)""");
             DatabaseMetaData m = c.getMetaData();
+            System.out.println("analyze is a keyword: " + m.getSQLKeywords().contains("analyze"));
             show(m.getTables(null, "public", "jdbc%", new String[] {"TABLE"}), "TABLE_NAME", "TABLE_TYPE");
             for (String table : new String[] {"jdbc_trips", "jdbc_keyless"}) {
                 show(m.getColumns(null, "public", table, "%"), "COLUMN_NAME", "TYPE_NAME", "COLUMN_SIZE", "DECIMAL_DIGITS", "IS_NULLABLE");

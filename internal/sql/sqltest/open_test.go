@@ -1,0 +1,34 @@
+package sqltest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tidewater/internal/knownbug"
+)
+
+// lacks returns an error unless a line is in the answer.
+func (c *client) lacks(sql, line string) error {
+	if got := c.run(sql); !slices.Contains(got, line) {
+		return fmt.Errorf("%s gave %q, want %s", sql, got, line)
+	}
+	return nil
+}
+
+func TestStoredArrayKeepsItsFirstSubscript(t *testing.T) {
+	c := tidewater(t)
+	c.must(`CREATE TABLE t (args text[]);
+		CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.args := tg_argv; RETURN new; END';
+		CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f('a', 'b'); INSERT INTO t DEFAULT VALUES`)
+	knownbug.Always(t, "stored-array-begins-at-one", c.lacks("SELECT args[1] FROM t", "| b |"))
+}
+
+func TestStableTriggerOfACascadeDoesNotSeeItsStatement(t *testing.T) {
+	c := tidewater(t)
+	c.must(`CREATE TABLE parent (n int PRIMARY KEY); CREATE TABLE t (n int REFERENCES parent ON DELETE CASCADE);
+		INSERT INTO parent VALUES (1); INSERT INTO t VALUES (1);
+		CREATE FUNCTION f() RETURNS trigger STABLE LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE 'raised %', (SELECT count(*) FROM t); RETURN NULL; END$$;
+		CREATE TRIGGER g AFTER DELETE ON t FOR EACH ROW EXECUTE FUNCTION f()`)
+	knownbug.Always(t, "stable-trigger-sees-a-cascade", c.lacks("DELETE FROM parent", "NOTICE raised 1"))
+}

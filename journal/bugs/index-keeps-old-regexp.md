@@ -1,0 +1,19 @@
+# After an upgrade, an index on a regular expression missed rows and let duplicates in
+
+- **Kind:** wrong answer
+- **State:** mended
+- **Test:** `TestIndexesOfEarlierRegexpsAreNotTrusted` in `internal/sql/sqltest`
+
+**How it showed.** Its entries were those of the earlier release, to which `\w` did not match `é`.
+
+**Cause.** Only the runbook said that such an index must be created again.
+
+**Fix.** When the catalog of an earlier release is read, an index is marked stale if its texts, or those of the functions that it
+calls, have a pattern whose answers may have changed: `ddl/stale.go`. No query reads it, and `pg_index.indisvalid` is false. A
+pattern that comes from a column is not seen.
+
+**Cost.** One more field in the catalog. Until it is replaced, queries do without the index, and if it is unique, the writes that
+need it get 55000. The search goes by text, so it may mark an index that is sound.
+
+**Repair.** For each index of `SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid`, create it again under another
+name, and drop the old one.
