@@ -41,6 +41,11 @@ func TestLocks(t *testing.T) {
 			s.txn(0, 100).locks(waits, 1, 0)
 			s.txn(2000, 2100).locks(noWait, 0, 0).told("55P03", "locked")
 		}},
+		{name: "the row of an earlier try", broken: history.Locked, says: "nobody had locked", tell: func(s *sketch) {
+			s.txn(0, 3000).locks(waits, 1, 0).told("40001", "too slow")
+			s.txn(5000, 5900).locks(waits, 2, 0).with(func(t *history.Txn) { t.Lock.Wanted = 2 })
+			s.txn(5100, 5200).locks(noWait, 0, 0).told("55P03", "locked")
+		}},
 		{name: "skipping a free row", broken: history.Locked, says: "passed over row 1", tell: func(s *sketch) {
 			s.txn(0, 100).locks(skips, 2, 0)
 		}},
