@@ -274,8 +274,9 @@ type Board struct {
 	Self  Process
 	Clock *clock.Steady
 
-	// View is posted by control.
-	View atomic.Pointer[View]
+	// View is posted by control, and so is Cluster, which is as in Status.
+	View    atomic.Pointer[View]
+	Cluster atomic.Uint64
 	// Store is posted by the frontier.
 	Store atomic.Pointer[StoreStatus]
 	// Pins and Accuses are posted by the gateway.

@@ -66,6 +66,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 			c.env.Logger().Warn("this node does not serve clients", "trouble", view.Trouble, "detail", view.Detail)
 		}
 	}
+	c.board.Cluster.Store(c.cluster)
 	c.board.View.Store(view)
 	return view
 }

@@ -77,7 +77,7 @@ func (w *world) hinderBoth(h hindrance) (heal func()) {
 }
 
 func (p *process) send(to cluster.NodeID, part actor.Part, message wire.Value) {
-	p.network.scratch = wire.Append(p.network.scratch[:0], &transport.Envelope{From: p.board.Self, To: to, Part: part, Message: message})
+	p.network.scratch = wire.Append(p.network.scratch[:0], transport.Wrap(p.board, to, part, message))
 	data := slices.Clone(p.network.scratch)
 	p.network.scratch = binary.LittleEndian.AppendUint64(p.network.scratch, uint64(p.now))
 	p.digest.Write(p.network.scratch)
@@ -141,6 +141,7 @@ func (m *machine) receive(from *machine, e *transport.Envelope) {
 		if m.refuses && from.process != nil && transport.ClassOf(e.Message) == transport.Probe {
 			from.process.loops[actor.Control].Post(actor.Control, &transport.Refused{Node: m.id})
 		}
+	case e.IsForeignTo(p.board):
 	case e.To != m.id:
 		m.reach("a message was relayed")
 		p.later(0, func() { m.carry(m, m.world.machine(e.To), e) })

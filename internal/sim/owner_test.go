@@ -7,12 +7,16 @@ import (
 	"time"
 
 	"tidewater/internal/control"
+	"tidewater/internal/transport"
 )
 
 // foreignDisk returns west's disk of another cluster with the same nodes.
-func foreignDisk(t *testing.T) *disk {
+func foreignDisk(t *testing.T, changes ...func(*shape)) *disk {
 	shape := plainShape()
 	shape.tick = 20 * ms
+	for _, change := range changes {
+		change(&shape)
+	}
 	w := newWorld(shape, rand.New(rand.NewPCG(3, 4)))
 	w.startAll()
 	w.runFor(35 * time.Second)
@@ -79,6 +83,30 @@ func TestFilesOfAnotherClusterAreRefused(t *testing.T) {
 		s.expectRefused(s.west, own.with(foreign, storeFolder), "another cluster's store among its own files")
 		s.expectRefused(s.west, own.with(foreign, logFolder), "another cluster's log among its own files")
 	}, coarse)
+}
+
+// A node asks west for its log, and west has been started on another cluster's folder when that arrives.
+func TestNodeOfAnotherClusterAnswersNothing(t *testing.T) {
+	foreign := foreignDisk(t, func(s *shape) { s.segmentBytes = 256 }) // Only a file's header says what is durable.
+	script(t, func(s *stage) {
+		mate, asked := s.site(2)[1], false
+		mate.kill()
+		s.commit(s.central, credit(1))
+		mate.start()
+		heal := s.hinder(hindrance{from: only(mate), to: only(s.west), delay: 50 * ms, only: func(e *transport.Envelope) bool {
+			asked = asked || nameOf(e.Message) == "Subscribe"
+			return nameOf(e.Message) == "Subscribe"
+		}})
+		s.within(5*time.Second, "it asks", func() bool { return asked })
+		heal()
+		s.west.kill()
+		s.west.disk = foreign
+		s.west.start()
+		s.violation = nil // It has another first revision, as it should.
+		s.runFor(time.Second)
+		s.expect(mate.stored().Frontier < dawn.Add(s.now+time.Second), "it has taken none of that cluster's log")
+		s.wipe(s.west)
+	}, twoNodes, coarse)
 }
 
 // Only that node's own entry says whether they have been abandoned.

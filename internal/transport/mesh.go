@@ -102,7 +102,7 @@ func (m *Mesh) Send(to cluster.NodeID, part actor.Part, message wire.Value) {
 	if class == Probe {
 		m.link(to, Normal) // Any node may be given a role at a moment when commits cannot wait for a handshake.
 	}
-	m.link(hop, class).push(&Envelope{From: m.opts.Board.Self, To: to, Part: part, Message: message})
+	m.link(hop, class).push(Wrap(m.opts.Board, to, part, message))
 }
 
 func (m *Mesh) link(peer cluster.NodeID, class Class) *link {
@@ -202,6 +202,9 @@ func (m *Mesh) dispatch(frames io.Reader, peer cluster.NodeID) error {
 		var e Envelope
 		if err := in.read(maxFrame, &e); err != nil {
 			return err
+		}
+		if e.IsForeignTo(m.opts.Board) {
+			continue
 		}
 		if here := e.To == m.opts.Board.Self.Node; here && buffer.Buffered()+len(in.unpacked) == 0 && ClassOf(e.Message) == Normal {
 			m.opts.Serve(e.From, e.Part, e.Message)

@@ -54,15 +54,30 @@ func ClassOf(message wire.Value) Class { return byType[reflect.TypeOf(message)].
 
 // Envelope is a message with its addresses. It names both ends, since a third node may relay it.
 type Envelope struct {
-	From    cluster.Process
+	From cluster.Process
+	// Cluster is the one whose files the sender has, or 0.
+	Cluster uint64
 	To      cluster.NodeID
 	Part    actor.Part
 	Message wire.Value
 }
 
+// Wrap returns the envelope in which a process sends a message.
+func Wrap(board *cluster.Board, to cluster.NodeID, part actor.Part, message wire.Value) *Envelope {
+	return &Envelope{From: board.Self, Cluster: board.Cluster.Load(), To: to, Part: part, Message: message}
+}
+
+// IsForeignTo reports whether a process must not get the message. A node that is started on another cluster's files is asked
+// for rows and entries until its last process has been given up, and would answer from those. Pings pass, so that both can say why.
+func (e *Envelope) IsForeignTo(board *cluster.Board) bool {
+	own := board.Cluster.Load()
+	return own != 0 && e.Cluster != 0 && own != e.Cluster && ClassOf(e.Message) != Probe
+}
+
 // Fields implements wire.Value.
 func (e *Envelope) Fields(c *wire.Codec) {
 	e.From.Fields(c)
+	wire.Fixed(c, &e.Cluster)
 	wire.String(c, &e.To)
 	wire.Int(c, &e.Part)
 	var kind Kind
