@@ -162,12 +162,19 @@ func (s *council) hearsMajority(view *cluster.View) bool {
 	return 2*prompt > len(s.members)
 }
 
+// ignores reports whether no Raft message may pass between this member and another, in either direction.
+// Our testimony may have left out what the absent member acknowledges. And the stand-in would be told to
+// commit entries that it is only taken to have, and would decide whatever it has in their place.
+func (s *council) ignores(node cluster.NodeID) bool {
+	return node == s.deaf || s.standIn != 0 && slices.Contains(s.without, node)
+}
+
 func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 	s := c.council
 	if s == nil || s.raft == nil || m.From-1 >= uint64(len(s.members)) || s.members[m.From-1].Node != from.Node {
 		return
 	}
-	if from.Node == s.deaf || s.standIn != 0 && slices.Contains(s.without, from.Node) {
+	if s.ignores(from.Node) {
 		return
 	}
 	before := s.raft.BasicStatus()
@@ -326,7 +333,7 @@ func (c *Control) finishReady(s *council, ready raft.Ready) {
 
 func (c *Control) sendCouncil(messages []raftpb.Message) {
 	for _, m := range messages {
-		if to := c.council.members[m.To-1].Node; to != c.council.deaf { // Our testimony may have left out what this one acknowledges.
+		if to := c.council.members[m.To-1].Node; !c.council.ignores(to) {
 			c.env.Send(to, actor.Control, &councilMessage{c.epoch.Revision, m})
 		}
 	}

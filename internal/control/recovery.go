@@ -62,7 +62,7 @@ func (c *Control) chooseWitnesses(view *cluster.View, now time.Duration) {
 
 // An operator may abandon just half of a council, as when one of the two sites that vote is lost. The rest are no
 // majority, but every majority has one of them. So if all of them agree, that is as good. Raft is made to see it
-// so by a stand-in: one abandoned member is taken to agree to everything, and the others are not listened to.
+// so by a stand-in: one abandoned member is taken to agree to everything. None of them is listened to, or told anything.
 
 // standInFor returns the Raft id of the stand-in, or 0 unless exactly half of the members are abandoned.
 func (s *council) standInFor(without []cluster.NodeID, vouched bool) (id uint64) {

@@ -143,3 +143,41 @@ func TestNodesThatDisagreeOnPlacementKeepTheEpoch(t *testing.T) {
 		}, twoNodes, coarse)
 	}
 }
+
+// East is cut off just as it proposes, and is abandoned. It hears only the heartbeats of west, which takes its stand-in
+// to have acknowledged another entry in the same place. If it were told to commit that, it would decide its own proposal.
+func TestStandInIsNotToldWhatItHasAgreedTo(t *testing.T) {
+	script(t, func(s *stage) {
+		killAll(s.site(1))
+		s.runFor(8 * time.Second)
+		s.commit(s.west, credit(1))
+		east, west, proposed := s.site(0), s.site(2), false
+		proposes := func(e *transport.Envelope) bool {
+			return nameOf(e.Message) == "councilMessage" && len(wire.Append(nil, e)) > 300
+		}
+		s.hinder(hindrance{from: east, to: s.others(east), loss: 1, only: func(e *transport.Envelope) bool {
+			proposed = proposed || proposes(e)
+			return proposed
+		}})
+		s.startAll()
+		s.within(10*time.Second, "east proposes", func() bool { return proposed })
+		s.hinder(hindrance{from: s.others(east), to: east, loss: 1, only: func(e *transport.Envelope) bool {
+			const heartbeat = "message:{Type:8 "
+			return !strings.Contains(show(e.Message), heartbeat)
+		}})
+		// Heartbeats go out while west's own proposal is lost.
+		lost := 0
+		s.hinder(hindrance{from: west, to: west, loss: 1, only: func(e *transport.Envelope) bool {
+			if proposes(e) {
+				lost++
+			}
+			return proposes(e) && lost < 5
+		}})
+		s.runFor(3 * time.Second)
+		s.insist(s.central, east...)
+		s.commit(s.central, credit(1))
+		destroy(east...)
+		s.network.hindrances = nil
+		s.startAll()
+	}, twoNodes, coarse, func(s *shape) { s.refuses = true })
+}
