@@ -141,18 +141,21 @@ func TestNodeThatLostItsRowsWaitsForItsSite(t *testing.T) {
 
 // An election is lost while round trips take seconds. The next must not wait for that once they do not.
 func TestElectionIsTriedAgainWhenLinksRecover(t *testing.T) {
-	script(t, func(s *stage) {
-		s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool { return nameOf(e.Message) == "councilMessage" }})
-		for range 30 {
-			s.hinder(hindrance{from: s.machines, to: s.machines, delay: 100 * ms})
-			s.runFor(300 * ms)
-		}
-		s.central.kill()
-		s.runFor(12 * time.Second)
-		s.network.hindrances = nil
-		s.nextEpoch(10 * time.Second)
-		s.central.start()
-	})
+	// A wrong wait shows only if most of it is left when the links recover.
+	for _, slowFor := range []time.Duration{12 * time.Second, 18 * time.Second, 24 * time.Second} {
+		script(t, func(s *stage) {
+			s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool { return nameOf(e.Message) == "councilMessage" }})
+			for range 30 {
+				s.hinder(hindrance{from: s.machines, to: s.machines, delay: 100 * ms})
+				s.runFor(300 * ms)
+			}
+			s.central.kill()
+			s.runFor(slowFor)
+			s.network.hindrances = nil
+			s.nextEpoch(10 * time.Second)
+			s.central.start()
+		})
+	}
 }
 
 // Many reruns whose keys depend on one hot card, among older transactions that cannot be run again.
