@@ -31,7 +31,7 @@ type tail struct {
 type claim struct {
 	Source
 	want int64
-	// unused is given back, if nobody has claimed beyond it. It is of the first lap, or zero.
+	// unused is given back, if nobody has claimed beyond it and it begins within the Range. It is of the first lap, or zero.
 	unused tail
 }
 
@@ -56,7 +56,7 @@ func Rerun(tx txn.Tx, program, buf []byte) (answer []byte, commit bool, err erro
 	if err != nil {
 		return nil, false, err
 	}
-	if c.exists && c.Position == q.unused.end {
+	if c.exists && c.Position == q.unused.end && q.Contains(q.unused.used.Last) {
 		c.Position = q.unused.used
 	}
 	first, more := q.after(c.Position)

@@ -135,3 +135,14 @@ func TestSequenceIsNotExhaustedWhileANodeHasValues(t *testing.T) {
 	}
 	knownbug.Always(t, "sequence-is-exhausted-early", evidence)
 }
+
+// Another node's block makes the sequence seem further on than it is, so a bound is accepted that lies within that block.
+func TestValuesThatAreGivenBackStayWithinANewBound(t *testing.T) {
+	db := txntest.New(txntest.Options{})
+	s, out := start(t, db)
+	other, _ := join(t, db)
+	s.Query([]byte("CREATE SEQUENCE s"))
+	s.Query([]byte("SELECT nextval('s')"))
+	other.Query([]byte("ALTER SEQUENCE s MINVALUE 500 START 500"))
+	expectRow(t, s, out, "SELECT WHERE nextval('s') >= 500", "I")
+}
