@@ -51,6 +51,17 @@ type Statement func(c *Change) string
 
 // Compile returns the work of a statement, or nil if it is none of this package's.
 func Compile(source *parse.Statement) Statement {
+	work := workOf(source)
+	if work == nil {
+		return nil
+	}
+	return func(c *Change) string {
+		c.payForText(source.Text)
+		return work(c)
+	}
+}
+
+func workOf(source *parse.Statement) Statement {
 	switch n := source.Node.Node.(type) {
 	case *pg.Node_CreateStmt:
 		return func(c *Change) string { return c.createTable(n.CreateStmt) }

@@ -16,6 +16,9 @@ const (
 	// compileWorkPerByte is for a stored text or definition.
 	compileWorkPerByte = 16
 	hashPasswordWork   = 1 << 20
+	// A statement's own expressions are compiled and written back in steps that count nothing. So a long one pays enough
+	// beforehand to need a slot.
+	textWorkPerByte, maxTextWork = 128, 2 << 20
 )
 
 // entriesOf counts what a search of a catalog may have to pass.
@@ -37,6 +40,8 @@ func (c *Change) payForSearch() {
 }
 
 func (c *Change) payForCompiling(bytes int) { c.run.Spend(builtin.TickWork + compileWorkPerByte*bytes) }
+
+func (c *Change) payForText(text string) { c.run.Spend(min(textWorkPerByte*len(text), maxTextWork)) }
 
 func (c *Change) payForTable(t *catalog.Table) { c.payForCompiling(len(catalog.Encode(t))) }
 

@@ -239,6 +239,7 @@ func TestLongListsInSchemaChangesCanBeStopped(t *testing.T) {
 		"CREATE TABLE u (n int" + strings.Repeat(" CHECK (true)", 200) + ")",
 		"CREATE INDEX ON t (n) INCLUDE (" + list("n", 10_000) + ")",
 		"CREATE TRIGGER g AFTER UPDATE OF " + list("n", 10_000) + " ON t EXECUTE FUNCTION g()",
+		"CREATE TABLE u (n int CHECK (n IN (" + list("1", 8000) + ")), m int CHECK (no_such_function()))",
 		"CREATE TYPE e AS ENUM (" + numbered("'%d', ", 1000) + "'last')",
 	} {
 		tx := db.begin(txn.Serializable)

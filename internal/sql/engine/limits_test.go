@@ -109,6 +109,7 @@ func TestLimits(t *testing.T) {
 		{"CREATE FUNCTION own(x int DEFAULT 1) RETURNS int LANGUAGE sql AS 'SELECT x'", ""},
 		{"CREATE OR REPLACE FUNCTION own(x int DEFAULT own()) RETURNS int LANGUAGE sql AS 'SELECT x'", ""},
 		{"SELECT own()", "54001"},
+		{"SELECT FROM " + numbered("(SELECT 1 WHERE false) t%d, ", 63) + "(SELECT 1 n) t WHERE " + nested("", "n > 0", " AND n > 0", 9000), "54001"},
 		{"SELECT " + strings.Repeat("(", 60) + "(random() > 0)" + strings.Repeat(" BETWEEN false AND true)", 60), ""},
 		{"SELECT " + nested("(", "random() > 0", ", 1) < (true, 2)", 60), ""},
 		{"SELECT " + nested("(", "random() > 0", ", 1) IN ((true, 1), (false, 2))", 60), ""},

@@ -51,6 +51,7 @@ func (u *Unit) join(set *joinSet, want request) (rel, outcome) {
 	if len(set.items) > 1 {
 		set.spreadValues()
 	}
+	u.requireOrderable(set)
 	var best []*joinStep
 	least := math.Inf(1)
 	for _, first := range set.firstInputs() {
@@ -91,6 +92,7 @@ func (u *Unit) orderFrom(first *item, set *joinSet, want request) (steps []*join
 		price := func(s *joinStep) float64 { return s.once + rows*(s.each+s.fanout) }
 		for _, it := range left {
 			if (steps != nil || it == first && !it.optional) && it.ready(pending) {
+				u.paceOrdering(len(where) + len(it.on))
 				unknown := pending.without(it.slots)
 				// A volatile condition is tested for each row of the whole join.
 				usable := slices.DeleteFunc(slices.Clone(where), func(c *expr) bool { return c.refs.meets(unknown) || c.volatile && len(left) > 1 })

@@ -14,6 +14,9 @@ const (
 	maxWidth  = 1664
 	// maxJoin bounds the entries of one FROM clause, and so the work of ordering them.
 	maxJoin = 64
+	// maxWeighings bounds the work of ordering them too, since each pair of entries is weighed against every condition.
+	// weighingsPerRest take a few milliseconds.
+	maxWeighings, weighingsPerRest = 32 << 20, 32 << 10
 	// maxNodes bounds the expressions and slots of a statement or a function, maxDepth the height of one
 	// expression, and maxQueries a statement's queries and tables.
 	maxDepth   = 16 << 10
@@ -60,6 +63,25 @@ func (u *Unit) checkSize() {
 		u.restedAt = size
 		u.pacer.Rest()
 		fail.If(governor.CheckHeap())
+	}
+}
+
+// requireOrderable comes before a join is ordered.
+func (u *Unit) requireOrderable(set *joinSet) {
+	conditions := len(set.where)
+	for _, it := range set.items {
+		conditions += len(it.on)
+	}
+	if u.weighings += len(set.items) * len(set.items) * conditions; u.weighings > maxWeighings {
+		fail.With("54001", "the statement is too complex: its joins have too many conditions")
+	}
+}
+
+// paceOrdering has the ordering of a large join give way to others.
+func (u *Unit) paceOrdering(conditions int) {
+	if u.weighedSinceRest += conditions; u.weighedSinceRest >= weighingsPerRest {
+		u.weighedSinceRest = 0
+		u.pacer.Rest()
 	}
 }
 
