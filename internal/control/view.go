@@ -147,9 +147,11 @@ func siteLacks(view *cluster.View) keys.Set {
 	var given, held keys.Set
 	for _, peer := range view.Peers {
 		if member := view.Epoch.Member(peer.Node); member != nil && peer.Alive && peer.Site == view.Self().Site {
-			given, held = given.Union(member.Stores), held.Union(peer.Status.Store.DurableThrough(view.Epoch.Checkpoint))
+			given = given.Union(member.Stores)
 			// A row that is bad everywhere keeps a damaged store from being replaced, and must not stop all else.
-			held = held.Union(peer.Status.Store.Salvage)
+			if store := &peer.Status.Store; store.Flushed >= view.Epoch.Checkpoint {
+				held = held.Union(store.Kept())
+			}
 		}
 	}
 	return given.Without(held)

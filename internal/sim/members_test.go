@@ -68,6 +68,30 @@ func TestBlankStoreDoesNotMakeItsSiteWhole(t *testing.T) {
 	}, twoNodes, func(s *shape) { s.settings.RepairAfter = time.Second })
 }
 
+// The same, but east-2 is on an old disk with a bad block. What it can salvage is as far behind.
+func TestOldDamagedStoreDoesNotMakeItsSiteWhole(t *testing.T) {
+	script(t, func(s *stage) {
+		mate := s.site(0)[1]
+		s.creditAll()
+		s.east.kill()
+		s.east.disk = newDisk()
+		s.within(time.Minute, "east-2 has all rows on disk", func() bool { return mate.stored().Durable == keys.All })
+		old := mate.disk.copy()
+		s.commit(s.central, credit(1))
+		for _, m := range s.machines {
+			defer s.drop(m, only(mate), "Feed", replication, "pastEntries", "copyReply")()
+		}
+		mate.kill()
+		mate.disk = old
+		mate.start()
+		old.engine.rot(rowKey(cardTable, 1))
+		old.engine.scrubbed = true
+		s.runFor(500 * ms)
+		s.east.start()
+		s.expect(!s.runUntil(4*time.Second, s.east.serving), "it does not serve")
+	}, twoNodes, shortHistory, func(s *shape) { s.settings.RepairAfter = time.Second })
+}
+
 // The logs may be trimmed as far as a store has flushed. Its successor has the same buckets on disk, from
 // earlier, and cannot flush. If the store let go, nothing could bring those up to date after a crash.
 func TestStoreKeepsRowsThatItsSuccessorHasNotFlushed(t *testing.T) {
