@@ -190,9 +190,7 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 		l.takePast(from, m)
 		l.takeMissing(m)
 	case *transport.Trickling:
-		if l.restoring.unanswered {
-			l.restoring.due = max(l.restoring.due, l.env.Now()+restoreTimeout)
-		}
+		l.restoring.postpone(l.env.Now())
 	case *Subscribe:
 		l.subscribe(from, m)
 	case *Consumed:

@@ -102,6 +102,8 @@ type askPast struct {
 	first uint64
 	// after is how far the sender has trimmed its logs. It wants no entry from before that.
 	after clock.Timestamp
+	// small asks for a small piece.
+	small bool
 }
 
 // pastEntries answers an askPast. It has no entries if the holder has none of the hole.
@@ -263,6 +265,7 @@ func (m *askPast) Fields(c *wire.Codec) {
 	m.hole.Fields(c)
 	wire.Int(c, &m.first)
 	wire.Fixed(c, &m.after)
+	wire.Bool(c, &m.small)
 }
 
 func (m *pastEntries) Fields(c *wire.Codec) {

@@ -19,6 +19,8 @@ const (
 	restoreBytes   = 512 << 10
 	restoreEvery   = 100 * time.Millisecond
 	restoreTimeout = time.Second
+	// Most logs are short, and would each cost a round trip. So maxFills are fetched at a time, all but the newest in small pieces.
+	maxFills, smallPiece = 16, restoreBytes / 16
 	// maxLogged bounds the stretches that a node's Status lists.
 	maxLogged = 128
 )
@@ -30,13 +32,25 @@ type hole struct {
 	end  uint64
 }
 
-// restoring is how far that has come.
-type restoring struct {
+// fill is a hole that is being filled.
+type fill struct {
 	hole hole
 	// turn says which holder is asked, and stays with one that answers. unanswered says that it has yet to.
 	turn       int
 	unanswered bool
 	due        time.Duration
+	// piece, if not nil, waits to be written.
+	piece *pastEntries
+}
+
+// restoring is how far that has come.
+type restoring struct {
+	// fills are of different logs, the newest first.
+	fills []*fill
+	// due is when to look at them again. Nothing is asked for before paced.
+	due, paced time.Duration
+	// into is the run that a piece was last written to. There is one such write at a time, since commits share the disk.
+	into *run
 	// trimmed is how far this process has trimmed the logs itself.
 	trimmed clock.Timestamp
 	// exhausted has, for each hole, the holders that have said that they have none of it.
@@ -55,34 +69,77 @@ func (l *Logs) restore(view *cluster.View, now time.Duration) {
 		return
 	}
 	s.due = now + restoreTimeout
-	ask, sources := l.lacking(view)
-	if ask.hole != s.hole {
-		if r := l.replica(s.hole.name); r != nil {
-			r.rest()
-		}
-		s.hole, s.turn, s.unanswered = ask.hole, 0, false
-	}
+	wants := l.lacking(view)
+	l.keepFills(wants)
+	l.writePiece()
 	// Only once a new voter has the log as far as the checkpoint is it known how much it has skipped.
 	joining := slices.ContainsFunc(l.current, func(r *replica) bool { return r.voter != nil && r.synced() < l.epoch.Checkpoint })
-	if len(sources) == 0 && !joining {
+	if len(wants) == 0 && !joining {
 		l.board.HistoryWhole.Store(uint64(l.epoch.Revision))
 		return
 	}
 	l.board.HistoryWhole.Store(0)
-	if len(sources) == 0 {
+	if len(wants) == 0 {
 		s.due = now + restoreEvery
-		return
 	}
-	if s.unanswered {
-		s.turn++
+	for i, f := range s.fills {
+		if f.piece != nil || s.writing() && s.into.name == f.hole.name {
+			continue // The end of a write is a reason to look again.
+		}
+		if now >= max(f.due, s.paced) {
+			if f.unanswered {
+				f.turn++
+			}
+			f.unanswered, f.due = true, now+restoreTimeout
+			w := &wants[i]
+			w.ask.small = i > 0
+			l.env.Send(w.sources[f.turn%len(w.sources)], actor.CommitLog, &w.ask)
+		}
+		s.due = min(s.due, max(f.due, s.paced))
 	}
-	s.unanswered = true
-	l.env.Send(sources[s.turn%len(sources)], actor.CommitLog, &ask)
 }
 
-// lacking returns the request for the newest hole that is worth filling, and those within reach who may have some
-// of it. There are none if there is no such hole.
-func (l *Logs) lacking(view *cluster.View) (askPast, []cluster.NodeID) {
+func (s *restoring) writing() bool { return s.into != nil && s.into.writingSince != 0 }
+
+func (s *restoring) fillOf(h hole) *fill {
+	if i := slices.IndexFunc(s.fills, func(f *fill) bool { return f.hole == h }); i >= 0 {
+		return s.fills[i]
+	}
+	return nil
+}
+
+// postpone gives the holders more time, since a large message is still arriving.
+func (s *restoring) postpone(now time.Duration) {
+	for _, f := range s.fills {
+		if f.unanswered {
+			f.due = max(f.due, now+restoreTimeout)
+		}
+	}
+}
+
+// keepFills makes the fills those of the wants, in their order.
+func (l *Logs) keepFills(wants []want) {
+	s := &l.restoring
+	fills := make([]*fill, len(wants))
+	for i, w := range wants {
+		fills[i] = cmp.Or(s.fillOf(w.ask.hole), &fill{hole: w.ask.hole})
+	}
+	for _, old := range s.fills {
+		if r := l.replica(old.hole.name); r != nil && !slices.Contains(fills, old) {
+			r.rest()
+		}
+	}
+	s.fills = fills
+}
+
+// want is the request for a hole, and those within reach who may have some of it.
+type want struct {
+	ask     askPast
+	sources []cluster.NodeID
+}
+
+// lacking returns the newest hole that is worth filling, of each of the newest logs that have one.
+func (l *Logs) lacking(view *cluster.View) (wants []want) {
 	full := l.size() > l.retention.Bytes*3/4
 	for _, past := range slices.Backward(append(slices.Clip(l.epoch.Past), l.epoch.Current())) {
 		trimmedEverywhere := false
@@ -96,7 +153,10 @@ func (l *Logs) lacking(view *cluster.View) (askPast, []cluster.NodeID) {
 					return node == l.board.Self.Node || slices.Contains(exhausted, view.Peer(node).Process)
 				})
 				if len(sources) > 0 {
-					return ask, sources
+					if wants = append(wants, want{ask, sources}); len(wants) == maxFills {
+						return wants
+					}
+					break
 				}
 				trimmedEverywhere = trimmedEverywhere || ask.first == firstIndex && len(exhausted) >= len(holders)-1
 			}
@@ -105,7 +165,7 @@ func (l *Logs) lacking(view *cluster.View) (askPast, []cluster.NodeID) {
 			break // Logs are trimmed oldest first, and asking for each earlier one could take minutes.
 		}
 	}
-	return askPast{}, nil
+	return wants
 }
 
 // holesIn returns a request for each of a log's holes that is within the retention, the last first.
@@ -153,6 +213,10 @@ func (l *Logs) servePast(m *askPast) *pastEntries {
 	if r := l.replica(m.hole.name); r != nil {
 		runs, durable = slices.Clone(r.runs), r.durable
 	}
+	size := restoreBytes
+	if m.small {
+		size = smallPiece
+	}
 	// A second copy of some entries may end before the run that has earlier ones too.
 	slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(a.first, b.first) })
 	for _, run := range runs {
@@ -161,7 +225,7 @@ func (l *Logs) servePast(m *askPast) *pastEntries {
 			end = min(end, m.hole.end)
 		}
 		var entries []Entry
-		for room := restoreBytes; room > 0; {
+		for room := size; room > 0; {
 			more := run.read(first+uint64(len(entries)), end, room) // One read ends with its segment.
 			if len(more) == 0 {
 				break
@@ -183,19 +247,34 @@ func sizeOf(entries []Entry) (bytes int) {
 	return bytes
 }
 
-// takePast writes a piece of the hole that is being filled.
+// takePast takes the answer for a hole that is being filled.
 func (l *Logs) takePast(from cluster.Process, m *pastEntries) {
 	s := &l.restoring
-	if m.hole != s.hole {
-		return
+	switch f := s.fillOf(m.hole); {
+	case f == nil || f.piece != nil:
+	case len(m.entries) > 0:
+		f.piece = m
+		s.paced = max(s.paced, l.env.Now()) + restoreEvery*time.Duration(min(sizeOf(m.entries), restoreBytes))/restoreBytes
+		l.writePiece()
+	case !slices.Contains(s.exhausted[m.hole], from):
+		s.exhausted[m.hole] = append(s.exhausted[m.hole], from)
+		f.unanswered, f.due, s.due = false, 0, 0
 	}
-	if len(m.entries) == 0 {
-		if !slices.Contains(s.exhausted[m.hole], from) {
-			s.exhausted[m.hole] = append(s.exhausted[m.hole], from)
-			s.unanswered, s.due = false, 0
+}
+
+// writePiece starts to write one of the pieces that wait, unless one is being written.
+func (l *Logs) writePiece() {
+	for _, f := range l.restoring.fills {
+		if m := f.piece; m != nil && !l.restoring.writing() {
+			f.piece = nil
+			l.writePast(f, m)
 		}
-		return
 	}
+}
+
+// writePast drops a piece that no longer fits its hole.
+func (l *Logs) writePast(f *fill, m *pastEntries) {
+	s := &l.restoring
 	r := l.replica(m.hole.name)
 	if r == nil {
 		r = l.add(m.hole.name, m.first, m.after)
@@ -216,8 +295,8 @@ func (l *Logs) takePast(from cluster.Process, m *pastEntries) {
 		r.runs = slices.Insert(r.runs, i, r.newRun(m.first, m.after))
 		i++
 	}
-	due := l.env.Now() + restoreEvery*time.Duration(min(sizeOf(m.entries), restoreBytes))/restoreBytes
-	r.runs[i-1].append(m.entries, r.durable, func() { s.unanswered, s.due = false, due })
+	s.into = r.runs[i-1]
+	s.into.append(m.entries, r.durable, func() { f.unanswered, f.due, s.due = false, 0, 0 })
 }
 
 // rest closes the files that were being filled, and joins the runs that have met.

@@ -189,6 +189,27 @@ func TestClusterIsHealthyOnlyOnceItsHistoryIsBack(t *testing.T) {
 	}, coarse, func(s *shape) { s.segmentBytes = 2 << 10 })
 }
 
+// Each epoch has a log for every node, and each of those takes a round trip or more to fetch.
+func TestHistoryOfManyShortLogsIsSoonBack(t *testing.T) {
+	script(t, func(s *stage) {
+		first := s.commit(s.east, credit(1))
+		for s.record.epoch().Number < 40 {
+			m := s.site(0)[1]
+			m.kill()
+			s.nextEpoch(10 * time.Second)
+			m.start()
+			s.nextEpoch(time.Minute)
+			s.commit(s.west, credit(1))
+		}
+		s.wipe(s.site(1)...)
+		s.within(20*time.Second, "all serve", s.allServe)
+		began := s.now
+		s.awaitHealth(s.central)
+		s.expect(s.now-began < 5*time.Second, "the history is soon back, but it took %v", s.now-began)
+		s.expectHistoryFrom(s.central, first)
+	}, coarse, twoNodes, spread)
+}
+
 // The other holders of a log are away while an emptied node looks for it.
 func TestHistoryIsFetchedFromAHolderThatComesBack(t *testing.T) {
 	script(t, func(s *stage) {
