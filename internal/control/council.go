@@ -240,8 +240,13 @@ func electionTime(roundTrip time.Duration) time.Duration { return 3*roundTrip + 
 
 // backOff doubles a timeout for each election that this member has held in vain. Round trips do not show how long
 // disks and seals take, and two members that give each other too little time would depose each other for ever.
+//
+// The earlier its place in the council, the less of that it waits. Members that have split a vote would otherwise
+// all stand again at one moment, and split it again.
 func (s *council) backOff(timeout time.Duration) time.Duration {
-	return max(timeout, min(timeout<<min(max(s.campaigns-1, 0), maxDoublings), maxBackOff))
+	longest := max(timeout, min(timeout<<min(max(s.campaigns-1, 0), maxDoublings), maxBackOff))
+	members := time.Duration(len(s.members))
+	return longest - (longest-timeout)*(members-time.Duration(s.self))/(3*members)
 }
 
 // leads reports whether this member may propose.
