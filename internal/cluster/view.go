@@ -32,6 +32,8 @@ type Status struct {
 	// Stuck says that one of its cores has stopped making progress. Blocked says that an adjudicator
 	// has long left its requests unacknowledged. Pings go on through both, and the node cannot commit.
 	Stuck, Blocked bool
+	// Starved says that the node has lately gone without a processor for long enough to miss a ping.
+	Starved bool
 	// Shipping says that a large entry is on its way from it to another site. That fills any link for a while.
 	Shipping bool
 	// Reserving says that its adjudicator has lately been asked for reservations.
@@ -329,7 +331,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Int(c, &s.Revision)
 	wire.Int(c, &s.Generation)
 	wire.String(c, &s.Ignores)
-	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked, &s.LogDamaged, &s.Shipping, &s.Reserving} {
+	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked, &s.LogDamaged, &s.Shipping, &s.Reserving, &s.Starved} {
 		wire.Bool(c, flag)
 	}
 	s.Load.Fields(c)

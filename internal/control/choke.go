@@ -23,6 +23,8 @@ type chokeWatch struct {
 	chokingSince time.Duration
 	// avoided says until when each site is avoided, for having held commits up.
 	avoided map[cluster.Site]time.Duration
+	// starvedUntil is until when a pause of this node's own may be what makes its links seem to falter.
+	starvedUntil time.Duration
 }
 
 // siteLink is the link between two sites, in both directions.
@@ -126,7 +128,9 @@ func hasNarrowLink(view *cluster.View, site cluster.Site) bool {
 func (c *Control) commitsLag(view *cluster.View) bool {
 	now := c.board.Clock.Now()
 	keepsUp := func(p cluster.Peer) bool { return p.Alive && now.Sub(p.Status.Store.Frontier) < chokedLag }
-	busy := func(p cluster.Peer) bool { return p.Alive && (p.Status.Load.Delay > busyDelay || p.Status.Shipping) }
+	busy := func(p cluster.Peer) bool {
+		return p.Alive && (p.Status.Load.Delay > busyDelay || p.Status.Starved || p.Status.Shipping)
+	}
 	syncs := func(voter cluster.Process) bool { return !view.Peer(voter.Node).Status.SlowDisk }
 	waitsForDisk := func(l cluster.Log) bool { return !c.epoch.Quorum(l.Voters).Commits(syncs) }
 	return !slices.ContainsFunc(view.Peers, keepsUp) && !slices.ContainsFunc(view.Peers, busy) && !slices.ContainsFunc(c.epoch.Logs, waitsForDisk)

@@ -232,6 +232,9 @@ func (c *Control) Handle(from cluster.Process, message any) {
 // noticePause keeps a time in which this core did not run from counting against anyone else.
 func (c *Control) noticePause() {
 	now := c.env.Now()
+	if now > c.ran+starvedAfter {
+		c.starvedUntil = now + starveMemory
+	}
 	if gap := now - c.ran; gap > ownPause {
 		c.excuse(gap)
 		c.suspectSince, c.moved = now, now

@@ -25,6 +25,8 @@ const (
 	// It is then avoided for chokeMemory.
 	chokedLag, busyDelay = 5 * pingEvery, 20 * time.Millisecond
 	chokeMemory          = 6 * settleTime
+	// A node that has not run for starvedAfter says so for longer than the pings that it missed are remembered.
+	starvedAfter, starveMemory = pingEvery + lookEvery, 2 * falterMemory
 
 	// A node that has just started, woken or been cut off sees only part of the cluster, and would
 	// take the rest for dead. It leaves the epoch alone for this long.

@@ -28,7 +28,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Generation: c.earliest, Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), LogDamaged: c.board.LogDamaged.Load(), Shipping: c.board.Shipping.Load(),
-		Secured: clock.Timestamp(c.board.Secured.Load()), Reserving: c.board.Reserving.Load(),
+		Secured: clock.Timestamp(c.board.Secured.Load()), Reserving: c.board.Reserving.Load(), Starved: now < c.starvedUntil,
 		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: c.accuses(now), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(),
 		Wants: cluster.Placement{Spread: c.settings.Placement == "spread", Adjudicators: c.settings.Adjudicators, SecondCopies: c.settings.SecondCopies},

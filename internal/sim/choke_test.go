@@ -120,3 +120,19 @@ func TestSlowNodeOfTwoLosesItsRoles(t *testing.T) {
 		s.endFaults()
 	}, twoNodes, spread, coarse)
 }
+
+// On a busy machine an adjudicator stops now and then, never for long enough to be given up. Both other sites miss
+// a ping and commits fall behind, as they would on narrow links.
+func TestStarvedNodeIsNotChoked(t *testing.T) {
+	script(t, func(s *stage) {
+		s.runFor(6 * time.Second)
+		for i := range time.Duration(20) {
+			s.central.pause()
+			s.runFor(380 * ms)
+			s.central.resume()
+			s.runFor(40*ms + i%4*10*ms)
+		}
+		s.runFor(time.Second)
+		s.expect(s.record.epoch().Number == 1, "the epoch goes on, but: %s", s.record.epoch().Reason)
+	}, spread)
+}
