@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/parse"
 )
 
 // Earlier releases gave other answers for some regular expressions, so their indexes of those cannot be trusted. A
@@ -13,11 +14,15 @@ import (
 
 var (
 	// Whether a pattern matches has changed only for these classes and escapes.
-	matchesPattern = regexp.MustCompile(`(?i)~|regexp_like|similar`)
+	matchesPattern = regexp.MustCompile(`(?i)(^|[^~])~([^~]|$)|regexp_like|\bsimilar\b`)
 	changedClass   = regexp.MustCompile(`\\[wWsSx]|\[:`)
 	// What it matches has changed also if it can be empty, or has alternatives or repeated groups.
-	locatesPattern = regexp.MustCompile(`(?is)regexp_(replace|match|split)|substring"?\s*\((\([^()]*\)|[^,])*?(,|from)\s*e?'`)
+	locatesPattern = regexp.MustCompile(`(?i)regexp_(replace|match|split)`)
 	changedChoice  = regexp.MustCompile(`[*?{|]|\)\+`)
+
+	substring = regexp.MustCompile(`(?i)\bsubstring"?\s*\(`)
+	// An argument that begins with one of these is a position.
+	position = regexp.MustCompile(`(?i)^(\d|"?(position|strpos|length|char_length)"?$)`)
 )
 
 // markStaleIndexes marks those indexes of an earlier release whose entries may not be what this one computes.
@@ -34,10 +39,45 @@ func markStaleIndexes(c *catalog.Catalog) {
 }
 
 func hasChangedPattern(text string) bool {
-	if locatesPattern.MatchString(text) {
-		return changedClass.MatchString(text) || changedChoice.MatchString(text)
+	literals := literalsOf(text)
+	takesPattern := func(call []int) bool { return mayTakePattern(text[call[1]:]) }
+	if locatesPattern.MatchString(text) || slices.ContainsFunc(substring.FindAllStringIndex(text, -1), takesPattern) {
+		return changedClass.MatchString(literals) || changedChoice.MatchString(literals)
 	}
-	return matchesPattern.MatchString(text) && changedClass.MatchString(text)
+	return matchesPattern.MatchString(text) && changedClass.MatchString(literals)
+}
+
+// literalsOf leaves out the operators, which would pass for parts of a pattern.
+func literalsOf(text string) string {
+	var literals strings.Builder
+	lexer := parse.Lexer{Text: text}
+	for t := lexer.Next(); t.Kind != parse.End; t = lexer.Next() {
+		if t.Kind == parse.String {
+			literals.WriteString(t.Text)
+		}
+	}
+	return literals.String()
+}
+
+// mayTakePattern reports whether a call of substring has two arguments, of which the second is not plainly a
+// position. The text begins after its opening parenthesis.
+func mayTakePattern(text string) bool {
+	lexer, separators, isPosition := parse.Lexer{Text: text}, 0, false
+	for t, depth := lexer.Next(), 0; t.Kind != parse.End && depth >= 0; t = lexer.Next() {
+		switch {
+		case t.Is("("), t.Is("["):
+			depth++
+		case t.Is(")"), t.Is("]"):
+			depth--
+		case depth > 0:
+		case t.Is("for"):
+			return false
+		case t.Is("from"), t.Is(","):
+			ahead := lexer
+			separators, isPosition = separators+1, position.MatchString(ahead.Next().Text)
+		}
+	}
+	return separators == 1 && !isPosition
 }
 
 // withBodies adds to a text those of all the functions that it may call.
@@ -50,7 +90,7 @@ func withBodies(c *catalog.Catalog, database uint32, text string) string {
 			if f.Database != database || !mayMention(strings.ToLower(text), strings.ToLower(f.Name)) {
 				return false
 			}
-			text += " " + f.Body
+			text += " " + f.Body + "\n" // It may end in a comment.
 			for _, arg := range f.Args {
 				text += " " + arg.Default
 			}

@@ -64,6 +64,23 @@ func TestIndexesOfEarlierRegexpsAreNotTrusted(t *testing.T) {
 	c.gives("INSERT INTO u VALUES ('zoé')", "ERROR 23505")
 }
 
+func TestOnlyIndexesWithPatternsAreSetAside(t *testing.T) {
+	c := withOldRegexps(t, `CREATE TABLE t (s text, branch text);
+		CREATE FUNCTION total(s text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$DECLARE n int := 0; BEGIN
+			FOR i IN 1..length(coalesce(s, '')) LOOP n := n + 2 * ascii(substring(s FROM i FOR 1)); END LOOP;
+			RETURN n + length(substring(s FROM n)) + length(coalesce(s, '')); END$$;
+		CREATE FUNCTION tag(s text) RETURNS bytea IMMUTABLE LANGUAGE sql AS $$SELECT CASE WHEN s ~~ 'a%' THEN '\x00'::bytea END$$;
+		CREATE FUNCTION part(s text, pattern text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT substring(s FROM pattern)';
+		CREATE UNIQUE INDEX ON t ((substring(s FROM 1 FOR 6) || '|' || coalesce(branch, '')));
+		CREATE UNIQUE INDEX ON t ((substring(s FROM position('*' IN s) + 1) || coalesce(branch, '')));
+		CREATE UNIQUE INDEX ON t (total(s)); CREATE UNIQUE INDEX ON t (tag(s));
+		CREATE INDEX nested ON t (substring(coalesce(lower(s), branch) FROM '[a-z_]+'));
+		CREATE INDEX passed ON t (part(s, '[a-z_]+'));
+		CREATE INDEX negated ON t (s) WHERE s !~* '[a-z_]'`)
+	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE NOT indisvalid", "| nested passed negated |")
+	c.must("INSERT INTO t VALUES ('zoé')")
+}
+
 func TestGeneratedColumnOfAnEarlierRegexpIsComputedAgain(t *testing.T) {
 	c := withOldRegexps(t, "CREATE TABLE t (s text, stem text GENERATED ALWAYS AS (substring(s FROM '[a-z_]+')) STORED); INSERT INTO t VALUES ('zoé')")
 	knownbug.Always(t, "generated-column-keeps-old-regexp", c.lacks("SELECT stem FROM t", "| zoé |"))
