@@ -322,9 +322,12 @@ func (a *attempt) Write(op keys.Op, key keys.Key, value []byte) error {
 	return a.account()
 }
 
-// mayWrite reports whether there is room for one more key.
+// mayWrite reports whether a key has been written before, or there is room for one more.
 func (a *attempt) mayWrite(key keys.Key) bool {
 	if a.writes < maxUsualWrites {
+		return true
+	}
+	if i := a.find(key, key.Hash()); i >= 0 && a.rows[i].op != 0 {
 		return true
 	}
 	return a.writes < MaxWrites && a.writtenRows+countsAsRow(key) <= maxIndexedRows

@@ -274,6 +274,19 @@ func TestOnlyIndexesTakeACommitBeyondTheUsualLimit(t *testing.T) {
 	}
 }
 
+// An update of 100,000 primary keys takes all the room for rows, and its transaction may still change those.
+func TestKeysThatAreWrittenAgainNeedNoRoom(t *testing.T) {
+	s := beginUniform(newTestGateway(t), "loader", nil)
+	if _, err := fill(s, maxIndexedRows, 2); err != nil {
+		t.Fatal(err)
+	}
+	for _, op := range []keys.Op{keys.Update, keys.Delete} {
+		if err := s.Write(op, numberedKey(0, 0).In(keys.FirstUserTable), nil); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestNoCommitIsMuchLargerThanItsRows(t *testing.T) {
 	s := beginUniform(newTestGateway(t), "loader", nil)
 	if _, err := fill(s, 100_000, 4); err != nil {
