@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/knownbug"
+	"tidewater/internal/transport"
 )
 
 // commitWithoutWest has east and central alone acknowledge a commit, and then cuts the power everywhere.
@@ -244,4 +247,34 @@ func TestEmptyStoreIsFilledFromDamagedOnes(t *testing.T) {
 		})
 		s.east.disk.engine.bad = nil
 	}, shortHistory)
+}
+
+// East is named as a voter and has yet to vote, and has trimmed all its logs. West dies, and central alone writes on.
+// One of those entries goes bad in a power loss. None of them was durable, and only one site's disk is bad.
+func TestTrimmedDiskIsNotTakenForAnEmptyOne(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		s.commit(s.west, credit(1))
+		s.east.kill()
+		epoch := s.nextEpoch(5 * time.Second)
+		s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool { return nameOf(e.Message) == "councilMessage" }})
+		s.east.start()
+		s.within(time.Minute, "east has trimmed its logs", func() bool { return len(s.east.logFiles()) == 0 })
+		s.west.kill()
+		s.runFor(2 * time.Second)
+		killAll(s.machines)
+		s.network.hindrances = nil
+		// The epoch has two logs, each in one file, and central adjudicates the first.
+		files := s.central.logFiles()
+		tail := files[len(files)-2].data
+		tail[len(tail)-100] ^= 0xff
+		s.startAll()
+		if !s.runUntil(30*time.Second, func() bool { return s.record.epoch().Number > epoch.Number }) {
+			evidence = errors.New(s.west.report().Summary)
+			s.central.kill()
+			tail[len(tail)-100] ^= 0xff
+			s.central.start()
+		}
+	}, spread, shortHistory, coarse, func(s *shape) { s.segmentBytes = 1 << 20 })
+	knownbug.Always(t, "trimmed-disk-is-taken-for-an-empty-one", evidence)
 }
