@@ -67,6 +67,6 @@ the meter was left wrong, as at 7415db6, which did not charge for writing out `1
   last, and sessions that have lately been sent back count as a client of their own.
 - That one stop in each turn was harmless. A commit passes several turns, and waited 35 ms more. A client that is both sent
   back and stopped now has no reruns for a moment.
-- That the built-in functions' estimates were right within ten times. `BenchmarkWorkEstimates` tries the functions and
+- That the built-in functions' estimates were right within ten times. `TestWorkEstimates` tries the functions and
   casts on awkward values, and found 18 beyond sixteen times: `to_char` was 1,582 times too low. Four are left, of which `timezone`
   is the worst at about 100. It does not try operators, aggregates or sets.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/internal/check/history"
+	"tidewater/internal/knownbug"
 )
 
 // timed holds the promises that a busy machine can break by being slow, or by making a node seem lost.
@@ -18,7 +19,7 @@ var timed = []history.Promise{
 }
 
 // TestAnswersStayRightThroughFaults runs the real binary through three faults, and requires right
-// answers, recovery and progress. It says nothing of the timed promises: `tidewater check` judges those.
+// answers, recovery and progress. It only reports on the timed promises: `tidewater check` judges those.
 func TestAnswersStayRightThroughFaults(t *testing.T) {
 	err := Run(t.Context(), Options{
 		Executable: build(t), Placement: "auto", NodesPerSite: 1,
@@ -28,10 +29,11 @@ func TestAnswersStayRightThroughFaults(t *testing.T) {
 	if !onlyTimed(err) {
 		t.Fatal(err)
 	}
+	knownbug.Sometimes(t, "pauses-exceed-their-limits", err)
 }
 
 // TestClusterKeepsItsPromises judges every promise, with the adjudicators spread, but for the limits
-// on the pause, because speed is not judged in tests.
+// on the pause, which it only reports, because speed is not judged in tests.
 func TestClusterKeepsItsPromises(t *testing.T) {
 	err := Run(t.Context(), Options{
 		Executable: build(t), Placement: "spread", NodesPerSite: 2,
@@ -41,6 +43,7 @@ func TestClusterKeepsItsPromises(t *testing.T) {
 	if !onlyBroke(err, history.Pause) {
 		t.Fatal(err)
 	}
+	knownbug.Sometimes(t, "pauses-exceed-their-limits", err)
 }
 
 // TestLimitsHoldAgainstAHostileClient requires right answers, and that no node ends or runs out of files or
@@ -53,6 +56,7 @@ func TestLimitsHoldAgainstAHostileClient(t *testing.T) {
 	if !onlyTimed(err) {
 		t.Fatal(err)
 	}
+	knownbug.Sometimes(t, "hostile-client-delays-others", err)
 }
 
 func build(t *testing.T) string {

@@ -86,3 +86,18 @@ func TestStatementAtWorkIsNotCutOff(t *testing.T) {
 		})
 	}
 }
+
+func TestReadAtASiteThatIsFarBehindIsRefusedInTime(t *testing.T) {
+	script(t, func(s *stage) {
+		s.west.kill()
+		s.commit(s.east, credit(1))
+		s.runFor(8 * time.Second)
+		heal := s.dropAll(s.machines, only(s.west), "Feed", replication, "pastEntries")
+		s.west.start()
+		s.runFor(2 * time.Second)
+		read := s.audit(s.west)
+		s.within(10*time.Second, "the read is answered", func() bool { return read.over })
+		s.expect(read.code() == "57P03", "%v is refused", read)
+		heal()
+	}, coarse)
+}

@@ -5,7 +5,7 @@
 - **Test:** `TestRoleCannotFillTheDisks` in `internal/txn`
 
 **How it showed.** Nothing refuses a role's rows, however many it has stored. A node whose disk is full gives up its roles and waits for
-room, so once two sites are full all commits stop. No data is lost.
+room, so once two sites are full all commits stop. No data is lost. Notifications beside a write count as its rows do, and so are not paced either.
 
 **Cause.** No node knows how much a role's tables take.
 

@@ -1,9 +1,11 @@
 package judge
 
 import (
+	"errors"
 	"testing"
 
 	"tidewater/internal/check/history"
+	"tidewater/internal/knownbug"
 )
 
 // locks makes it an interactive transaction that asks for row 1, is answered at once, and commits at the end.
@@ -80,4 +82,15 @@ func TestMovedSnapshots(t *testing.T) {
 			s.txn(20, 30).saw(x)
 		}},
 	})
+}
+
+func TestLocksAreJudgedSoonAfterAFault(t *testing.T) {
+	var s sketch
+	s.fault(100, 200)
+	s.txn(20_000, 20_900).locks(history.Waits, 1, 0).told("40001", "conflict")
+	var evidence error
+	if Judge(s.build()).Broken[history.Turns] == nil {
+		evidence = errors.New("a lock that was lost 20 s after a fault had ended is excused")
+	}
+	knownbug.Always(t, "check-excuses-locks-after-a-fault", evidence)
 }

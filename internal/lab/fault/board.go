@@ -167,9 +167,19 @@ func (b *Board) Heal() error {
 // never jumps, yet means the same in every process.
 type instant int64
 
-var processStart = time.Now()
+// origin is what the host's wall clock and its monotonic clock said as a process started.
+type origin struct {
+	wall instant
+	mono time.Time
+}
 
-func now() instant { return instant(processStart.UnixNano()).add(time.Since(processStart)) }
+func originAt(t time.Time) origin { return origin{instant(t.UnixNano()), t} }
+
+func (o origin) now() instant { return o.wall.add(time.Since(o.mono)) }
+
+var processStart = originAt(time.Now())
+
+func now() instant { return processStart.now() }
 
 func (t instant) add(d time.Duration) instant { return t + instant(d) }
 func (t instant) sub(u instant) time.Duration { return time.Duration(t - u) }

@@ -1,8 +1,11 @@
 package fault
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"tidewater/internal/knownbug"
 )
 
 func TestClockSettingsReachAnotherMapping(t *testing.T) {
@@ -46,4 +49,14 @@ func TestWanderMovesWithinItsBound(t *testing.T) {
 	if least < e.Offset-e.Wander || most > e.Offset+e.Wander || most-least < e.Wander {
 		t.Fatalf("in an hour %+v went from %v to %v", e, least, most)
 	}
+}
+
+func TestProcessesAgreeAfterAStepOfTheHostsClock(t *testing.T) {
+	restarted := originAt(time.Now())
+	restarted.wall = restarted.wall.add(time.Hour)
+	var evidence error
+	if apart := restarted.now().sub(now()); apart > time.Minute {
+		evidence = fmt.Errorf("a node that started after the step is %v ahead of the others", apart.Round(time.Minute))
+	}
+	knownbug.Always(t, "host-clock-step-splits-a-lab", evidence)
 }

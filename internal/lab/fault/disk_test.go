@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/knownbug"
 )
 
 func newDisk(t *testing.T) (b *Board, d *Disk, data string) {
@@ -135,4 +137,20 @@ func TestFullAndSlowDisk(t *testing.T) {
 	check(t, b.Heal())
 	_, err = f.Write([]byte("x"))
 	check(t, errors.Join(err, <-synced))
+}
+
+func TestPowerLossUndoesARenameWhoseFolderWasNotSynced(t *testing.T) {
+	_, d, data := newDisk(t)
+	evidence := errors.New("each of twenty renames outlived a power loss, although its folder was never synced")
+	for seed := range uint64(20) {
+		from, to := filepath.Join(data, "a"), filepath.Join(data, "b")
+		f, err := d.Create(from, vfs.WriteCategoryUnspecified)
+		check(t, err)
+		check(t, errors.Join(f.Sync(), f.Close(), d.Rename(from, to)))
+		check(t, LoseUnsynced(data, d.ledgerDir, rand.New(rand.NewPCG(seed, 0))))
+		if d.Remove(to) != nil {
+			evidence = nil
+		}
+	}
+	knownbug.Always(t, "faults-that-no-test-makes", evidence)
 }

@@ -1,12 +1,14 @@
 package builtin
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewater/internal/knownbug"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
@@ -52,9 +54,9 @@ func combinations(of []typ, chosen []value, visit func([]value)) {
 	}
 }
 
-// BenchmarkWorkEstimates logs the functions and casts that take far longer than they are charged. Run it
+// TestWorkEstimates logs the functions and casts that take far longer than they are charged. Run it with -v
 // after adding one. Such a call is stopped by the watchdog, which costs the adjudicator more than the meter.
-func BenchmarkWorkEstimates(b *testing.B) {
+func TestWorkEstimates(t *testing.T) {
 	const tolerated, least = 16, 256
 	worst := map[string]int{}
 	measure := func(name string, work int, call func()) {
@@ -69,32 +71,30 @@ func BenchmarkWorkEstimates(b *testing.B) {
 		}
 		worst[name] = max(worst[name], int(took)/(work+least))
 	}
-	for b.Loop() {
-		for name, overloads := range functions {
-			for _, o := range overloads {
-				if f, err := Function(name, o.Args); err == nil && f.Call != nil && f.Meter == nil {
-					combinations(f.Args, nil, func(args []value) {
-						work := 0
-						if f.Work != nil {
-							work = f.Work(args)
-						}
-						measure(name, work, func() { _, _ = f.Call(stillEnv{}, args) })
-					})
-				}
+	for name, overloads := range functions {
+		for _, o := range overloads {
+			if f, err := Function(name, o.Args); err == nil && f.Call != nil && f.Meter == nil {
+				combinations(f.Args, nil, func(args []value) {
+					work := 0
+					if f.Work != nil {
+						work = f.Work(args)
+					}
+					measure(name, work, func() { _, _ = f.Call(stillEnv{}, args) })
+				})
 			}
 		}
-		numerics, _ := types.ArrayOf(types.Numeric)
-		all := []typ{types.Text, types.Bytea, types.Numeric, types.Float8, types.JSON, types.JSONB, types.Timestamptz, types.Interval, numerics}
-		for _, from := range all {
-			for _, to := range all {
-				if c, ok := Cast(from, to, Explicit); ok && c.Convert != nil {
-					for _, v := range awkward(from) {
-						work := 0
-						if estimate := CastWork(from, to); estimate != nil {
-							work = estimate(v)
-						}
-						measure(from.String()+"::"+to.String(), work, func() { _, _ = c.Convert(stillEnv{}, v) })
+	}
+	numerics, _ := types.ArrayOf(types.Numeric)
+	all := []typ{types.Text, types.Bytea, types.Numeric, types.Float8, types.JSON, types.JSONB, types.Timestamptz, types.Interval, numerics}
+	for _, from := range all {
+		for _, to := range all {
+			if c, ok := Cast(from, to, Explicit); ok && c.Convert != nil {
+				for _, v := range awkward(from) {
+					work := 0
+					if estimate := CastWork(from, to); estimate != nil {
+						work = estimate(v)
 					}
+					measure(from.String()+"::"+to.String(), work, func() { _, _ = c.Convert(stillEnv{}, v) })
 				}
 			}
 		}
@@ -105,5 +105,9 @@ func BenchmarkWorkEstimates(b *testing.B) {
 			report = append(report, name, worst[name])
 		}
 	}
-	b.Log(append([]any{"times their estimate:"}, report...)...)
+	var evidence error
+	if len(report) > 0 {
+		evidence = fmt.Errorf("these took so many times their estimate: %v", report)
+	}
+	knownbug.Sometimes(t, "work-is-underestimated", evidence)
 }

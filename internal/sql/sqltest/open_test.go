@@ -32,3 +32,45 @@ func TestStableTriggerOfACascadeDoesNotSeeItsStatement(t *testing.T) {
 		CREATE TRIGGER g AFTER DELETE ON t FOR EACH ROW EXECUTE FUNCTION f()`)
 	knownbug.Always(t, "stable-trigger-sees-a-cascade", c.lacks("DELETE FROM parent", "NOTICE raised 1"))
 }
+
+func withTwoRows(t *testing.T) *client {
+	c := tidewater(t)
+	c.must("CREATE TABLE t (n int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0), (2, 0)")
+	return c
+}
+
+func TestCursorFollowsTheTimeZoneAndTheRole(t *testing.T) {
+	c := withTwoRows(t)
+	c.must("CREATE ROLE clerk")
+	c.must(`BEGIN; SET LOCAL timezone = 'UTC';
+		DECLARE c CURSOR FOR SELECT (timestamptz '2020-01-01 00:00+00' + v * interval '1 h')::text, current_user FROM t`)
+	c.must("SET LOCAL timezone = 'Asia/Tokyo'; SET LOCAL ROLE clerk")
+	knownbug.Always(t, "cursor-keeps-its-settings", c.lacks("FETCH 1 FROM c", "| 2020-01-01 09:00:00+09 | clerk |"))
+}
+
+func TestCursorThatOnlyReadsGoesOnInAReadOnlyTransaction(t *testing.T) {
+	c := withTwoRows(t)
+	c.must(`CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN EXECUTE 'SELECT 7' INTO n; RETURN n; END$$`)
+	c.must("BEGIN; DECLARE c CURSOR FOR SELECT f() FROM t; FETCH 1 FROM c")
+	c.must("SET TRANSACTION READ ONLY")
+	knownbug.Always(t, "read-only-refuses-an-open-cursor", c.lacks("FETCH 1 FROM c", "| 7 |"))
+}
+
+func TestForUpdateSkipsARowThatItsFunctionHasChanged(t *testing.T) {
+	c := withTwoRows(t)
+	c.must("CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'UPDATE t SET v = v + 1 WHERE n = 2; SELECT 1'")
+	c.must("BEGIN")
+	knownbug.Always(t, "for-update-returns-a-row-that-it-changed", c.lacks("SELECT n, v, f() FROM t FOR UPDATE", "SELECT 1"))
+}
+
+func TestAggregateTakesTheValueOfAVolatileKey(t *testing.T) {
+	c := withTwoRows(t)
+	c.must("CREATE SEQUENCE s")
+	knownbug.Always(t, "aggregate-computes-a-volatile-key-again",
+		c.lacks("SELECT nextval('s'), max(nextval('s')) FROM t GROUP BY nextval('s')", "| 1 | 1 |"))
+}
+
+func TestAggregateInAnExpressionOfAFunction(t *testing.T) {
+	knownbug.Always(t, "mutants-differ-from-postgres",
+		tidewater(t).lacks("DO $$DECLARE n int; BEGIN n := count(*); RAISE NOTICE 'raised %', n; END$$", "NOTICE raised 1"))
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/cluster"
+	"tidewater/internal/knownbug"
 )
 
 // A commit log at 50,000 commits a second is an entry of logEntry bytes every logEvery.
@@ -321,4 +322,18 @@ func TestRateReturnsSoonAfterTheLinkWidens(t *testing.T) {
 	w.run(4 * time.Second)
 	w.run(time.Second)
 	atMost(t, "the wait", log.late(1), 10*ms)
+}
+
+func TestStreamKeepsUpWhenOverAThirdIsLost(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	log := w.add(Prompt, logEntry, logEvery)
+	w.run(3 * time.Second)
+	w.loss = 0.4
+	w.run(15 * time.Second)
+	var evidence error
+	if log.read < log.written/2 {
+		evidence = fmt.Errorf("%d of %d bytes have arrived", log.read, log.written)
+	}
+	knownbug.Sometimes(t, "very-lossy-site-nearly-stops", evidence)
 }

@@ -1,0 +1,167 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/control"
+	"tidewater/internal/knownbug"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/txn"
+)
+
+// The scripts of this file show bugs that are still open. Each has its page in journal/bugs.
+
+func creditsOf(class uint64) func(int) request {
+	return func(n int) request {
+		return request{Options: txn.Options{Fingerprint: class}, steps: []step{credit(uint8(n % 32))}}
+	}
+}
+
+// West's voter is a node that has just been added, and dies before it has any log. Central's log then runs on
+// alone, and gets a bad byte in that part, of which nothing was acknowledged.
+func TestDamagedTailBesideANewVoterDoesNotStopTheSeal(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		old, added := s.site(2)[0], s.site(2)[1]
+		if s.voters(2)[0] == added {
+			old, added = added, old
+		}
+		s.remove(s.east, added)
+		feed := s.dropAll(s.machines, only(added), replication, "pastEntries", "Feed")
+		s.ask(s.east, control.Add, added)
+		s.within(5*time.Second, "it is added", func() bool { return s.record.epoch().Member(added.id) != nil })
+		added.start()
+		s.runFor(time.Second)
+		old.kill()
+		s.runUntil(20*time.Second, func() bool { return len(s.voters(2)) == 1 && s.voters(2)[0] == added })
+		added.losePower()
+		s.runFor(100 * ms)
+
+		files := s.central.logFiles()
+		last := files[len(files)-1]
+		heal, at := s.isolate(s.central), len(last.data)+40
+		s.runFor(400 * ms)
+		s.central.losePower()
+		heal()
+		feed()
+		if at >= len(last.data) {
+			s.startAll()
+			return
+		}
+		last.data[at] ^= 0xff
+		epoch := s.record.epoch().Number
+		s.startAll()
+		if !s.runUntil(20*time.Second, func() bool { return s.record.epoch().Number > epoch }) {
+			evidence = errors.New("all nodes have run for 20 s, and the epoch has not ended")
+			s.central.kill()
+			last.data[at] ^= 0xff
+			s.central.start()
+		}
+	}, func(s *shape) { s.nodes = [...]int{1, 1, 2} })
+	knownbug.Sometimes(t, "damaged-tail-beside-a-new-voter", evidence)
+}
+
+// East has every commit, and its operator knows that the other two sites are gone.
+func TestMostOfACouncilCanBeAbandoned(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		s.commit(s.east, credit(1))
+		s.runFor(time.Second)
+		killAll(s.others(s.site(0)))
+		s.runFor(15 * time.Second)
+		if report := s.east.report(); report.Awaits == nil || !report.Awaits.Abandonable {
+			evidence = fmt.Errorf("the status offers no way on: %s", report.Summary)
+		}
+		s.startAll()
+	}, coarse)
+	knownbug.Always(t, "most-of-a-council-cannot-be-abandoned", evidence)
+}
+
+// A backup is one long read. The other nodes restart beside it, one at a time.
+func TestLongReadOutlivesARollingRestart(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		backup := s.submit(s.east, request{
+			Options: txn.Options{Isolation: txn.RepeatableRead}, steps: []step{{kind: audit}}, interactive: true, pause: 50 * time.Second,
+		})
+		s.runFor(time.Second)
+		for card := range uint8(s.cards) {
+			s.commit(s.central, credit(card))
+		}
+		s.runFor(31 * time.Second) // The stores have flushed.
+		for _, m := range s.others(only(s.east)) {
+			m.kill()
+			m.start()
+			s.within(20*time.Second, "it serves", m.serving)
+		}
+		s.within(2*time.Minute, "the read ends", func() bool { return backup.over })
+		evidence = backup.err
+	}, twoNodes, coarse)
+	knownbug.Sometimes(t, "backup-gives-up-after-restarts", evidence)
+}
+
+// East's transactions read rows that its gateway has not seen, some of which the silent node stores. What the
+// adjudicator runs in their place comes on top of all else that its one thread does.
+func TestSilentNodeAddsNoWorkAtTheAdjudicator(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		silent, reruns := s.site(0)[1], &s.adjudicator().process.cores.Adjudicator.Counters.Reruns
+		fares := s.openLoop(s.east, 10*ms, func(n int) request {
+			return request{steps: []step{{kind: get, row: uint8(n % s.cards)}, {kind: blind, row: uint8(n % s.cards)}}}
+		})
+		s.runFor(500 * ms)
+		silent.pause()
+		s.runFor(1500 * ms)
+		fares.ended = true
+		if run := int(reruns.Load()); run > len(fares.sent)/10 {
+			evidence = fmt.Errorf("the adjudicator has run %d of east's %d transactions itself", run, len(fares.sent))
+		}
+		silent.resume()
+	}, threeNodes, func(s *shape) { s.cards = 200 })
+	knownbug.Sometimes(t, "silent-node-overloads-the-adjudicator", evidence)
+}
+
+// The new adjudicator can do a seventh of what it is offered.
+func TestASurgeAfterAFailOverIsRefused(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		fares := s.openLoop(s.east, 5*ms, creditsOf(1))
+		s.runFor(2 * time.Second)
+		s.central.kill()
+		s.nextEpoch(5 * time.Second)
+		s.runFor(time.Second)
+		s.adjudicator().process.loops[actor.Adjudicator].costPerByte = 8 * time.Microsecond
+		surge := s.openLoop(s.east, ms/2, creditsOf(2))
+		s.runFor(4 * time.Second)
+		surge.ended, fares.ended = true, true
+		if surge.count(pgerr.Overloaded) == 0 && fares.longest > 300*ms {
+			evidence = fmt.Errorf("nothing was refused, and a fare took %v", fares.longest)
+		}
+		s.central.start()
+	})
+	knownbug.Sometimes(t, "overload-reaches-bystanders", evidence)
+}
+
+// This is TestASurgeIsRefusedForABusyAdjudicator with other luck.
+func TestNoFareWaitsLongAsASurgeBegins(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		for range 4 {
+			s.rand.Uint64()
+		}
+		s.central.process.loops[actor.Adjudicator].costPerByte = 2 * time.Microsecond
+		fares := s.openLoop(s.east, 5*ms, creditsOf(1))
+		s.runFor(4 * time.Second)
+		surge := s.openLoop(s.east, ms/8, creditsOf(2))
+		s.runFor(4 * time.Second)
+		surge.ended, fares.ended = true, true
+		if fares.longest >= 300*ms {
+			evidence = fmt.Errorf("a fare took %v", fares.longest)
+		}
+	})
+	knownbug.Sometimes(t, "overload-reaches-bystanders", evidence)
+}

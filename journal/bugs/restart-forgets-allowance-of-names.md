@@ -1,0 +1,13 @@
+# A node that restarts forgets how many names a role has left behind
+
+- **Kind:** promise
+- **State:** not a bug
+- **Test:** `TestBucket` in `internal/quota`
+
+**How it showed.** It was read in the code, and [is documented](../../docs/neighbours.md#names).
+
+**Cause.** The allowance is kept in memory, so each restart gives a role up to 32 MiB more, beside its 0.7 GiB a day.
+
+**Fix.** None is needed. It is still a bound, since a client is not able to order a restart, and names are dropped after a day.
+
+**Cost.** None.
