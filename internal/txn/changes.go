@@ -38,7 +38,7 @@ type historyCall struct {
 	// open counts the questions without an answer.
 	open    int
 	trimmed bool
-	// delayed says that some of its time went on a large message, or on waiting for its role's turn.
+	// delayed says that some of its time went on a large message, or on waiting for its role to pay for one.
 	delayed bool
 }
 
@@ -224,9 +224,11 @@ func (g *Gateway) awaitTrickle(m *transport.Trickling) {
 // reviewHistories puts each question that is due to its next holder, and ends calls that are over.
 func (g *Gateway) reviewHistories(view *cluster.View, now time.Duration) {
 	g.histories = slices.DeleteFunc(g.histories, func(call *historyCall) bool {
+		// A wait behind reads that are only stalled is no progress.
+		call.delayed = call.delayed || call.queued && g.changeReads.paced(call.role, now)
 		// One that began with no time left would blame the holder for its role's queue.
 		if call.queued && now+historyTimeout <= call.deadline && g.changeReads.begin(call.role, now) {
-			call.queued, call.delayed = false, true
+			call.queued = false
 		}
 		for i := 0; i < len(call.questions) && !call.queued; i++ {
 			if q := &call.questions[i]; q.answer == nil && now >= q.due {

@@ -98,3 +98,21 @@ func TestReadersOfSmallCommitsAreNotPaced(t *testing.T) {
 		t.Errorf("%d calls still wait", len(g.histories))
 	}
 }
+
+// A statement gets back the time that its role paid for large commits, and not the time in which nothing moved.
+func TestWaitBehindStalledReadersIsNoProgress(t *testing.T) {
+	for work, progress := range map[int]bool{ordinaryRead: false, readPace.Burst + readPace.PerSecond: true} {
+		g, env, _ := askedHolder(t)
+		env.Take()
+		for range maxReadsOfRole {
+			readChanges(g, "reader")
+		}
+		last := readChanges(g, "reader")
+		env.Time += 3 * time.Second
+		g.Handle(cluster.Process{}, &commitlog.History{ID: env.Take()[0].(*commitlog.AskHistory).ID, Work: work})
+		env.Time += 2 * time.Second
+		if g.reviewHistories(g.board.View.Load(), env.Time); last.queued || last.delayed != progress {
+			t.Errorf("it is queued: %v, and its wait is progress: %v; want false and %v", last.queued, last.delayed, progress)
+		}
+	}
+}

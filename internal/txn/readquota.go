@@ -32,12 +32,18 @@ type readQuota struct {
 // begin reports whether a role may ask now. If so, it must call end.
 func (r readQuotas) begin(role string, now time.Duration) bool {
 	q := r[role]
-	if q.asking == maxReadsOfRole || q.pace.Wait(readPace, 0, now) > 0 {
+	if q.asking == maxReadsOfRole || r.paced(role, now) {
 		return false
 	}
 	q.asking++
 	r[role] = q
 	return true
+}
+
+// paced reports whether a role must wait, for having read large commits.
+func (r readQuotas) paced(role string, now time.Duration) bool {
+	q := r[role]
+	return q.pace.Wait(readPace, 0, now) > 0
 }
 
 func (r readQuotas) charge(role string, work int, now time.Duration) {
