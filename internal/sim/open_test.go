@@ -165,3 +165,20 @@ func TestNoFareWaitsLongAsASurgeBegins(t *testing.T) {
 	})
 	knownbug.Sometimes(t, "overload-reaches-bystanders", evidence)
 }
+
+// With half as many nodes, a commit takes 2 s on the same disks.
+func TestSpreadCommitsOnSlowDisksWithoutASite(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		s.delaySyncs(900*ms, s.machines)
+		s.runFor(5 * time.Second)
+		killAll(s.site(1))
+		s.runFor(20 * time.Second)
+		began := s.now
+		if s.awaitCommits([]int{0, 2}); s.now-began > 10*time.Second {
+			evidence = fmt.Errorf("20 s after the loss, a site committed nothing for %v more", s.now-began)
+		}
+		s.endFaults()
+	}, spread, coarse, func(s *shape) { s.nodes = [...]int{3, 4, 3} })
+	knownbug.Sometimes(t, "spread-stalls-on-slow-disks", evidence)
+}
