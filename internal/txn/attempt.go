@@ -39,6 +39,8 @@ type backing interface {
 	lockRow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool, error)
 	// expectSkips returns how many rows SKIP LOCKED will probably pass over.
 	expectSkips() int
+	// loadsInBulk is Options.Bulk.
+	loadsInBulk() bool
 	Prefetches() bool
 	// foresee returns the keys to prefetch: those wanted, and any that are likely to be wanted next.
 	foresee(wanted []keys.Key) []keys.Key
@@ -330,7 +332,7 @@ func (a *attempt) mayWrite(key keys.Key) bool {
 	if i := a.find(key, key.Hash()); i >= 0 && a.rows[i].op != 0 {
 		return true
 	}
-	return a.writes < MaxWrites && a.writtenRows+countsAsRow(key) <= maxIndexedRows
+	return a.writes < MaxWrites && (a.loadsInBulk() || a.writtenRows+countsAsRow(key) <= maxIndexedRows)
 }
 
 // countsAsRow returns 1 for a user's row or a notification, and 0 for an index entry or the database's own key.

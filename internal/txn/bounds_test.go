@@ -274,6 +274,14 @@ func TestOnlyIndexesTakeACommitBeyondTheUsualLimit(t *testing.T) {
 	}
 }
 
+func TestBulkLoadMayPassTheUsualLimit(t *testing.T) {
+	s := beginUniform(newTestGateway(t), "tidewater", nil)
+	s.opts.Bulk = true
+	if wrote, err := fill(s, maxUsualWrites+1, 0); err != nil {
+		t.Errorf("it wrote %d rows, and got %v", wrote, err)
+	}
+}
+
 // An update of 100,000 primary keys takes all the room for rows, and its transaction may still change those.
 func TestKeysThatAreWrittenAgainNeedNoRoom(t *testing.T) {
 	s := beginUniform(newTestGateway(t), "loader", nil)

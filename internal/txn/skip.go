@@ -180,3 +180,5 @@ func (s *session) expectSkips() int {
 	}
 	return s.locks.pass.scouts + len(s.locks.refused)
 }
+
+func (s *session) loadsInBulk() bool { return s.opts.Bulk }

@@ -7,7 +7,7 @@
 **How it showed.** A table with fourteen indexes makes 1.5 million keys of 100,000 rows. A commit of so many keys stopped all others for 4.7
 s, with three nodes on three cores.
 
-Commits of 100,000 plain rows without a pause give the others a p99 of about 1 s there, so `tidewater check --hostile=large-commits` fails.
+The superuser `tidewater` may commit as many plain rows. Commits of 100,000 plain rows without a pause give the others a p99 of about 1 s there, so `tidewater check --hostile=large-commits` fails.
 
 **Cause.** A commit is one entry of the log, and is checked, replicated and applied in one piece, in its place in the one order.
 

@@ -14,5 +14,8 @@ commit whole for each reader, on the thread that replicates, and nothing limited
 delay](indexed-commit-delays-others.md). At each node a role has two reads of the logs under way, and rests after a large answer for as long
 as that has cost its holder.
 
-**Cost.** A statement that writes more gets 54000, also an `ALTER TABLE` that rewrites so large a table. Readers of large commits wait, and
+At first that limit was for all, and `pgbench -i -s 10` no longer loaded (`TestClients`). So the superuser `tidewater`, who loads dumps and
+rewrites tables, keeps the old one (`TestBulkLoadMayPassTheUsualLimit`), and can still cause this pause.
+
+**Cost.** Another role's statement that writes more gets 54000, also an `ALTER TABLE` that rewrites so large a table. Readers of large commits wait, and
 get 53000 after 8 s. The answer of a log's holder has one more field.

@@ -119,6 +119,7 @@ func (s *Session) options(cannotWrite bool) txn.Options {
 	if s.locks.keepsWritersOut {
 		opts.Isolation = txn.Serializable
 	}
+	opts.Bulk = opts.Role == catalog.Founder
 	opts.Replays = s.transcript != nil
 	opts.Continues, s.continues = s.continues, true
 	opts.Fingerprint = s.program.fingerprint()
