@@ -1,0 +1,180 @@
+# Bugs
+
+Each file says how a bug showed, what caused it, how it was mended, what that cost, and which test shows it.
+`go test ./test/lint -run Index -rewrite` makes this page.
+
+## Open
+
+| kind | bug |
+| --- | --- |
+| wrong answer | [LOCK TABLE stops no writer](lock-table-stops-no-writer.md) |
+| wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
+| wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
+| promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
+| promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
+| promise | [A large commit pauses the others for as long as it takes to cross the links](large-commit-pauses-narrow-links.md) |
+| promise | [Reservations of many overlapping scans slow every write to their table](overlapping-spans-slow-writes.md) |
+| promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
+| promise | [A large statement got 54000 for memory that others had taken](refused-for-anothers-heap.md) |
+| promise | [A role that may insert can fill every disk](tables-have-no-quota.md) |
+| promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
+| promise | [An interactive transaction of over 4 s never commits on a row that others keep writing](very-slow-transaction-never-commits.md) |
+
+## Mended
+
+| kind | bug |
+| --- | --- |
+| lost data | [`member abandon` said that nothing is lost, and a third of the rows was then gone](abandon-says-nothing-is-lost.md) |
+| lost data | [ADD PRIMARY KEY undid schema changes that had committed while it ran](add-primary-key-undoes-other-changes.md) |
+| lost data | [A backup that passed its check restored to a broken schema](backup-keeps-dangling-temp-references.md) |
+| lost data | [One bad byte at each site, in different rows, made all three empty their stores](bad-blocks-erase-every-copy.md) |
+| lost data | [An acknowledged commit vanished after a power loss, because two sites each had a bad byte in an older entry](bad-byte-in-log-drops-later-commits.md) |
+| lost data | [One bad byte in a store's manifest made the node delete its tables at the next start](bad-byte-in-manifest-erases-store.md) |
+| lost data | [Acknowledged commits vanished when damage in the middle of a log still passed for its torn end](damage-passes-for-a-torn-end.md) |
+| lost data | [A power loss soon after the first start could take the whole data folder](data-folder-is-not-synced.md) |
+| lost data | [A confirmed insert went to a table's old id after a TRUNCATE in the same statement](deferred-trigger-loses-its-insert.md) |
+| lost data | [ADD COLUMN under a pending trigger stored a row that could not be read](deferred-trigger-stores-corrupt-row.md) |
+| lost data | [`member drain` said that the site has every row, and it had almost none](drained-though-mate-is-empty.md) |
+| lost data | [A DROP … CASCADE on a node that was short of memory dropped unrelated views and checks](full-heap-drops-unrelated-objects.md) |
+| lost data | [Transactions counted too few rows, committed duplicates into a unique key, and confirmed rows vanished from its index](hand-over-empties-index-scan.md) |
+| lost data | [A writer committed half of what an unfinished index's function had done](index-build-commits-half-a-function.md) |
+| lost data | [A node that started on a failing disk denied commits that it had, or vouched for some that it had not](log-is-misread-at-start.md) |
+| lost data | [Committed rows vanished, and strangers' rows appeared in new tables, after a schema change inside another](nested-ddl-erases-table.md) |
+| lost data | [A query that was fetched in parts lost writes, saw later ones, and leaked](portal-undoes-committed-writes.md) |
+| lost data | [Orderly removals, or sites emptied in turn, destroyed the history of `tidewater.changes` while status said healthy](removal-loses-history.md) |
+| lost data | [A confirmed INSERT was lost, or an UPDATE undid a trigger's writes, when its function ran SET CONSTRAINTS](set-constraints-loses-an-insert.md) |
+| lost data | [Two sites deleted intact rows while their logs were away, and the loss of the third then lost them](stores-discard-rows-while-logs-are-away.md) |
+| lost data | [An UPDATE undid what its own trigger had done to a later row](update-overwrites-its-triggers-write.md) |
+| wrong answer | [ALTER TABLE left a valid foreign key over orphans](alter-table-function-orphans-rows.md) |
+| wrong answer | [A parent's change from 1.0 to 1.00 did not cascade](cascade-skips-an-equal-key.md) |
+| wrong answer | [A DELETE took every row, because `live.trip.id` meant the column of `archive.trip`](column-of-another-schemas-table.md) |
+| wrong answer | [A cursor that may lock forbade names and ended connections for rows that were never fetched](cursor-acts-for-rows-not-fetched.md) |
+| wrong answer | [After a schema change a cursor's function read a table that was gone, or the cursor failed for no reason](cursor-meets-a-schema-change.md) |
+| wrong answer | [A deferred trigger that took a lock closed the connection, or read an old snapshot](deferred-lock-closes-connection.md) |
+| wrong answer | [A name could no longer commit, although no run that counted had asked for its outcome](discarded-attempt-forbids-name.md) |
+| wrong answer | [An attempt that did not count left traces](discarded-attempts-leave-traces.md) |
+| wrong answer | [`SELECT DISTINCT gen_random_uuid(), gen_random_uuid()` gave one value twice](distinct-gives-two-random-columns-one-value.md) |
+| wrong answer | [DROP COLUMN silently dropped a check or an index of the whole row, and valid drops were refused](drop-column-takes-a-whole-row-check.md) |
+| wrong answer | [A dump loaded with other defaults or swapped columns, or not at all](dump-changes-definitions.md) |
+| wrong answer | [A function with `EXECUTE … USING` stopped working after enough calls](execute-using-wears-out-function.md) |
+| wrong answer | [Two different expressions gave one value, and an index of one function answered for another](expressions-taken-for-one-another.md) |
+| wrong answer | [`ROLLBACK TO` gave XX000 after a pipeline of `BEGIN`, `SAVEPOINT`, a failing Parse and `COMMIT`](failed-parse-loses-savepoint.md) |
+| wrong answer | [After a clock had run fast, `tidewater.outcome` said false of a commit, and its name committed again](fast-clock-forgets-names-early.md) |
+| wrong answer | [The change feed showed old commits under today's names, and nothing of a TRUNCATE](feed-rewrites-old-commits.md) |
+| wrong answer | [A `FETCH` that was prepared before its cursor existed always got 0A000](fetch-prepared-before-its-cursor.md) |
+| wrong answer | [`FOR UPDATE OF` a view locked nothing](for-update-of-view-locks-nothing.md) |
+| wrong answer | [A parent could be deleted although it had a child](foreign-key-leaves-an-orphan.md) |
+| wrong answer | [A disk that was abandoned, or was another cluster's, was served as this cluster's](foreign-store-is-served.md) |
+| wrong answer | [A PL/pgSQL cursor called its query's functions for rows that were never fetched](function-cursor-writes-every-row.md) |
+| wrong answer | [A function that returns a table's rows rounded a column whose type had changed, or failed after ADD COLUMN](function-keeps-a-tables-old-columns.md) |
+| wrong answer | [A row variable kept half of an assignment that had failed](half-assigned-row.md) |
+| wrong answer | [`n IN (0.1, 0.2, r)` was false for 0.1](in-list-with-a-real-column-misses-a-number.md) |
+| wrong answer | [A sequence's last_value was behind, so setval repeated values](last-value-is-behind.md) |
+| wrong answer | [`EXCEPTION WHEN lock_not_available` did not catch a `lock_timeout`](lock-timeout-cannot-be-caught.md) |
+| wrong answer | [A statement could be prepared on a table that had been dropped](lone-parse-sees-old-catalog.md) |
+| wrong answer | [A loop over `TG_ARGV` skipped its first element](loop-over-trigger-arguments-skips-the-first.md) |
+| wrong answer | [A read under max_staleness could be 70 ms older than it allowed](max-staleness-is-loose.md) |
+| wrong answer | [`count(c)` counted the rows that a left join had not found](missing-row-of-outer-join-is-not-null.md) |
+| wrong answer | [NOWAIT and SKIP LOCKED called a row locked that nobody had locked](nowait-finds-free-row-locked.md) |
+| wrong answer | [A function that found no row gave `(,)`, and not NULL](null-row-of-a-function.md) |
+| wrong answer | [`$2` in PL/pgSQL was the wrong parameter](numbered-parameters-skip-out.md) |
+| wrong answer | [`tidewater.outcome` said false of a transaction that had committed](outcome-false-after-prepare.md) |
+| wrong answer | [During a restore, `tidewater.outcome` said false of transactions that the backup had as committed](outcome-false-during-restore.md) |
+| wrong answer | [A statement acted on a false from `tidewater.outcome` that was only a guess](outcome-guess-is-acted-on.md) |
+| wrong answer | [`gen_random_uuid()` gave the same value again and again](random-values-repeat-in-transaction.md) |
+| wrong answer | [A `READ ONLY` transaction waited for a lock, and then saw nothing of what its last holder wrote](read-only-lock-keeps-old-snapshot.md) |
+| wrong answer | [A query of `WITH RECURSIVE` read a table, where it named a later query](recursive-with-reads-a-table-of-the-same-name.md) |
+| wrong answer | [`ROW('t'::regclass, 1)` showed a number](regclass-in-a-row-shows-a-number.md) |
+| wrong answer | [`\w` and `[[:alpha:]]` did not match `é`, so a clean-up deleted letters](regexp-classes-know-only-ascii.md) |
+| wrong answer | [`(m|ms)(.*)` gave its first group `m` of `ms`](regexp-groups-take-the-first-alternative.md) |
+| wrong answer | [`regexp_replace('abc', 'b*', '-', 'g')` left out a match](regexp-skips-empty-matches.md) |
+| wrong answer | [A function that was written as RETURN read the table that its caller's search path led to](return-body-follows-the-callers-path.md) |
+| wrong answer | [A sequence repeated its values after an ALTER SEQUENCE was rolled back](rolled-back-alter-repeats-sequence.md) |
+| wrong answer | [`ROW_COUNT` was 1 after an `EXECUTE … INTO` that had changed three rows](row-count-of-execute-into.md) |
+| wrong answer | [`new := (SELECT t FROM …)` stored the whole row's text in the first column](row-is-assigned-to-first-field.md) |
+| wrong answer | [`'a.b' SIMILAR TO '[[:alpha:]_]+'` was true](similar-to-loses-its-place-after-a-class.md) |
+| wrong answer | [`SKIP LOCKED` passed over a job that had been made urgent, and let write skew commit](skip-locked-reads-too-little.md) |
+| wrong answer | [A cascade fired the child's statement triggers once for each parent](statement-trigger-fires-for-each-parent.md) |
+| wrong answer | [`SET (a, b) = (SELECT …)` took `a` and `b` from different rows](subquery-runs-once-for-each-column.md) |
+| wrong answer | [A transaction committed, or moved its snapshot, past a column that was changed and changed back](undone-change-passes.md) |
+| wrong answer | [An UPDATE stored a row that broke a `NOT VALID` check](update-passes-a-check-that-is-not-valid.md) |
+| wrong answer | [An UPDATE changed the row that its `BEFORE` statement trigger had inserted](update-sees-rows-of-its-statement-trigger.md) |
+| wrong answer | [ALTER TABLE stored wrong values, or left a constraint or an index wrong](using-sees-columns-already-converted.md) |
+| wrong answer | [A view lost its rows, showed another column or failed, after a column had been added or dropped](view-follows-later-columns.md) |
+| wrong answer | [A function that numbers rows gave several rows one number](volatile-function-misses-earlier-rows.md) |
+| wrong answer | [An expression of a volatile `GROUP BY` key did not match its group](volatile-key-is-computed-again.md) |
+| security | [A small request could make a commit of any size](amendments-outgrow-request.md) |
+| security | [Each cancelled request for an advisory lock left a row behind for good](cancelled-locks-leave-rows.md) |
+| security | [A client could choose any number of keys with one hash](chosen-keys-share-a-hash.md) |
+| security | [Compiled functions filled a node's heap for good](compiled-functions-wedge-node.md) |
+| security | [A node did not see its memory limit under version 1 of control groups](control-group-limit-ignored.md) |
+| security | [A role made things in a schema without CREATE, and made them depend on a type without USAGE](definitions-skip-privileges.md) |
+| security | [One DO block took gigabytes, though it never ran](do-block-exhausts-memory.md) |
+| security | [A dropped role was still sent notifications](dropped-role-still-listens.md) |
+| security | [Any role could run calls as a superuser, in the arguments of `EXECUTE`](execute-argument-runs-as-superuser.md) |
+| security | [Costly filters and many scans kept an adjudicator from all other commits](filters-stall-adjudicator.md) |
+| security | [A damaged index entry could show another table's row](index-entry-leads-to-another-table.md) |
+| security | [A role's large functions made each schema change stop all commits for seconds](large-catalog-stalls-cluster.md) |
+| security | [One INSERT, or the readers of its changes, stopped every commit for seconds](large-commit-stalls-cluster.md) |
+| security | [An open transaction read a revoked table through a view or a function that it made for the role that it had lost](lost-role-still-makes-definitions.md) |
+| security | [A few short queries stopped every long statement at a node](one-call-holds-every-slot.md) |
+| security | [One role's temporary table made the system catalogs fail for everybody](own-table-breaks-catalogs-for-all.md) |
+| security | [A few added columns took gigabytes at every node, and again at each start](padded-defaults-exhaust-memory.md) |
+| security | [A row of a few kilobytes took gigabytes to read, or stopped every commit](padded-row-exhausts-memory.md) |
+| security | [One role kept all others from having a query parsed](parser-queue-stalls-node.md) |
+| security | [An open transaction went on reading through a view whose owner had lost the table](revoke-from-view-owner-ignored.md) |
+| security | [The owner of an enum could run its own code as the owner of any table that had the type](rewrite-goes-by-a-strangers-path.md) |
+| security | [A role that could create a function became a superuser through others' views, checks, defaults and indexes](stored-expression-hijack.md) |
+| security | [One role's long stored texts kept other roles' defaults and checks from being parsed](stored-texts-keep-the-parser.md) |
+| security | [A client's syntax errors filled the disk of a node's log](syntax-error-floods-log.md) |
+| security | [A cluster could create or empty only 16.7 million tables in its life, and one role could use them all up](table-ids-run-out-for-good.md) |
+| security | [A trigger of `TRUNCATE` could crash or stall an adjudicator](trigger-of-schema-change-runs-beside-adjudicator.md) |
+| security | [One short statement ended every node, and again at each restart](truncates-end-every-node.md) |
+| security | [A role with no privileges stopped every commit with a few dozen short schema changes](unmetered-grant-stops-cluster.md) |
+| security | [After an upgrade, a role that could call one function could run its own code as that function's owner](upgrade-opens-definer-functions.md) |
+| hang | [`member abandon` left a council that could never decide again, although two sites had every commit](abandon-ends-in-dead-council.md) |
+| hang | [nextval hung after an ALTER SEQUENCE](alter-sequence-hangs-nextval.md) |
+| hang | [A node whose disk kept failing its flushes hung, and reported a dead cluster as healthy](failed-flush-freezes-node.md) |
+| hang | [A link that had been very lossy stayed dead for some nodes after it had healed](healed-link-stays-dead.md) |
+| hang | [A large commit that was lost on its way stopped all commits for a second a MiB](large-commit-lost-stops-all-commits.md) |
+| hang | [The cluster waited for ever for a damaged entry, although another site had a good copy](mending-a-log-stalls.md) |
+| hang | [Two good sites stalled behind the third's narrow links](narrow-home-stalls-other-sites.md) |
+| hang | [Under spread, one slow link or one slow node of two paused every site](one-slow-link-pauses-spread.md) |
+| hang | [After a power loss, eight good nodes waited for ever for the ninth](power-loss-recovery-waits-for-one-node.md) |
+| hang | [A restart beside a site with full disks stopped all commits](restart-beside-full-site-stops-commits.md) |
+| hang | [While nodes disagreed on `adjudicators`, two epochs began every 8 s](settings-that-differ-move-the-adjudicators.md) |
+| hang | [With slow disks or a slow site, a fail-over never ended](slow-disks-never-elect.md) |
+| hang | [A stored `role` setting that could no longer be taken refused every statement](stored-role-locks-out.md) |
+| hang | [A stream stayed at its least rate for 40 s after its link had recovered](stream-stays-at-its-least-rate.md) |
+| hang | [The cluster needed a lost site, did not say so, and refused to abandon it](stuck-council-is-not-reported.md) |
+| hang | [An advisory lock was held by nobody, and never freed](timed-out-lock-is-orphaned.md) |
+| promise | [`SKIP LOCKED` behind a cursor gave a row that another transaction had locked](cursor-takes-a-locked-row.md) |
+| promise | [A cut that moved to another site paused commits for over 3 s](cut-that-moves-pauses-too-long.md) |
+| promise | [The rows of a table with a regclass column did not load from its dump](dump-of-a-regclass-does-not-load.md) |
+| promise | [A function or a DO block could not create a temporary table](function-cannot-create-a-temporary-table.md) |
+| promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |
+| promise | [A long one-message read got 40001](long-read-gets-40001.md) |
+| promise | [The index builds and temporary tables of a lost node stayed behind for good](lost-node-leaves-builds-and-temporary-tables.md) |
+| promise | [A node that was lost with a transaction open kept every store from freeing room](lost-node-pins-disk.md) |
+| promise | [A transaction that locked its one row first got 40001](old-place-aborts-for-update.md) |
+| promise | [A node that woke from a pause closed the connections that held advisory locks](paused-node-drops-lock-holders.md) |
+| promise | [53000 came after 8 s in line, and not at the door](refusal-53000-comes-late.md) |
+| promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
+| promise | [Clients of a slow site kept a row from all other sites](slow-site-holds-up-writers.md) |
+| promise | [A transaction of 2 s never committed on a busy row](slow-transaction-never-commits.md) |
+| promise | [A statement that met a stall was answered after more than 10 s](statement-has-several-deadlines.md) |
+| promise | [Status said that the cluster would survive a loss, and it did not](status-would-survive-is-false.md) |
+| promise | [A write of several rows waited for one lock holder after another, and got 53000](write-waits-behind-chain-of-locks.md) |
+| promise | [With no fault, a writer got ahead of a FOR UPDATE, which then got 40001](writer-passes-a-reservation.md) |
+| test | [The drill failed now and then, with "it is reading its disk"](drill-asks-a-starting-node.md) |
+| test | [Two labs that started together chose the same ports](labs-share-ports.md) |
+
+## Not a bug
+
+| kind | bug |
+| --- | --- |
+| lost data | [One audit found an account that lacked a fare](audit-failed-once.md) |
+| wrong answer | [The change feed shows nothing of DROP TABLE, or of a primary key that is built in batches](feed-shows-no-schema-changes.md) |
+| hang | [After a power loss everywhere, two machines that stay down need an operator](two-nodes-stay-down-after-a-power-loss.md) |
+| promise | [Over very slow links, a request took more than 10 s](answer-takes-over-10-s.md) |
+| test | [Three simulator seeds in a million were not whole 30 s after their faults](slow-recoveries-in-the-simulator.md) |
