@@ -4,6 +4,11 @@ Each entry is one design decision: the problem, the options with their figures, 
 Figures are of the commits that an entry names, and are not kept up to date; [the benchmarks](../bench/README.md) are.
 [The tour](../docs/architecture.md) describes the system as it is, and [the glossary](../docs/glossary.md) has its words.
 
+[The bugs](bugs/README.md) have a file each, mended or not, and [one page](what-the-fixes-cost.md) adds up what their fixes cost.
+
+Commit ff22a13 holds work that is not in the tree: adjudicators on several threads and machines, restore to a point in time, statistics, collations, rolling upgrades and packages.
+It was never reviewed. Its fixes were taken out of it one by one, and the features were left there.
+
 Start with the first three.
 
 | entry | the question |

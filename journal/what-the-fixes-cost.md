@@ -1,0 +1,36 @@
+# What the fixes since 0f3ed47 cost
+
+Each [bug's file](bugs/README.md) has its own cost in full. These are the ones that a user or an operator will meet.
+
+## Formats and protocol
+
+- **Format 5**, on disk and between nodes. Format 4 is read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/runbook.md).
+- **Backups have format 2.** Format 1 still restores.
+- Stored definitions name functions by their ids. An old catalog is converted as it is read.
+- Regular expressions match as PostgreSQL's do. Indexes that were built with the old ones are no longer read, and a unique one refuses writes until it is created again.
+- The change feed shows a `TRUNCATE` as one `delete` with the key `{}`.
+
+## New limits
+
+| what | bound |
+| --- | --- |
+| a commit | 400,000 keys, or 1.5 million if at most 200,000 are rows |
+| the catalog | 8 MiB, of which a role may own half |
+| tables that one transaction creates or empties | 10,000 |
+| the trailing spaces of a row | 128 MiB |
+| a wait for a slot, the parser or the change feed | 8 s, and then 53000 |
+| each kind of message in a node's log | 128 KiB, and then 128 bytes a second |
+
+## Availability
+
+- The cluster waits, and says for what, if a log's entry is bad in every copy, or bad beside an empty disk. A store that is behind keeps its rows until it is safe to copy them anew.
+- A drain, and the return to healthy, wait until the history of the change feed has been fetched, at up to 5 MB a second.
+- A damaged store is rebuilt beside itself, which needs room for a second copy.
+- A transaction that outlasts 8 s or a fail-over gets 40001 if its reads cannot be proved unchanged, where equal values used to do.
+- `tidewater.outcome` gets 57P03 during a restore.
+
+## Round trips
+
+- A lone Parse costs one, and so does reading a sequence's `last_value`.
+- `max_staleness` must be 270 ms on the default links, and not 200, for a read never to cross a link.
+- A locking query that is fetched in parts runs twice.
