@@ -2,6 +2,16 @@
 
 Each [bug's file](bugs/README.md) has its own cost in full. These are the ones that a user or an operator will meet.
 
+## Speed
+
+None shows on Ferrolink. These are `bench/run --workload peak --rate 50000 --cards 1000000 --duration 40s`, in turn, on a 32-core machine that ran
+nothing else. Every run was on target, and passed its audit.
+
+| commit | p99 above the floor, at the worst site | CPU a commit |
+| --- | --- | --- |
+| 0f3ed47 | 28, 22 and 23 ms | 223, 201 and 204 µs |
+| 48ac22a | 24, 23 and 22 ms | 213, 212 and 199 µs |
+
 ## Formats and protocol
 
 - **Format 5**, on disk and between nodes. Format 4 is read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/runbook.md).
@@ -14,7 +24,7 @@ Each [bug's file](bugs/README.md) has its own cost in full. These are the ones t
 
 | what | bound |
 | --- | --- |
-| a commit | 400,000 keys, or 1.5 million if at most 200,000 are rows |
+| a commit | 400,000 keys, or 1.5 million if at most 200,000 are rows or the superuser makes it |
 | the catalog | 8 MiB, of which a role may own half |
 | tables that one transaction creates or empties | 10,000 |
 | the trailing spaces of a row | 128 MiB |
@@ -27,6 +37,8 @@ Each [bug's file](bugs/README.md) has its own cost in full. These are the ones t
 - A drain, and the return to healthy, wait until the history of the change feed has been fetched, at up to 5 MB a second.
 - A damaged store is rebuilt beside itself, which needs room for a second copy.
 - A transaction that outlasts 8 s or a fail-over gets 40001 if its reads cannot be proved unchanged, where equal values used to do.
+- A writer can wait 4.5 s behind a slow client's retry, so that such a client wins at all.
+- Elections back off, for up to 24 s, while they keep failing.
 - `tidewater.outcome` gets 57P03 during a restore.
 
 ## Round trips

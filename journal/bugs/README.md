@@ -7,18 +7,41 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 
 | kind | bug |
 | --- | --- |
+| wrong answer | [An aggregate's argument computes a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
+| wrong answer | [A cursor keeps the time zone and the role with which it was declared](cursor-keeps-its-settings.md) |
+| wrong answer | [`FOR UPDATE` returns a row that a function of the same query has changed](for-update-returns-a-row-that-it-changed.md) |
+| wrong answer | [After an upgrade, a generated column keeps what the old regular expressions gave](generated-column-keeps-old-regexp.md) |
 | wrong answer | [LOCK TABLE stops no writer](lock-table-stops-no-writer.md) |
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
+| wrong answer | [A `STABLE` trigger that a cascade fires sees what the statement has written](stable-trigger-sees-a-cascade.md) |
+| wrong answer | [`TG_ARGV` begins at 1 once it is stored in a table](stored-array-begins-at-one.md) |
+| security | [A node that sends false votes can crash another](lying-peer-ends-a-node.md) |
+| hang | [The cluster waits for good if one log is damaged just as a new node of another site dies](damaged-tail-beside-a-new-voter.md) |
+| hang | [If over half of the voting nodes are lost for good, only a backup brings the cluster back](most-of-a-council-cannot-be-abandoned.md) |
+| hang | [Near capacity, one silent node makes every site refuse requests until it is back](silent-node-overloads-the-adjudicator.md) |
+| hang | [Under `spread`, with very slow disks everywhere and a site lost, a site can refuse all commits](spread-stalls-on-slow-disks.md) |
+| hang | [With all nodes up and one bad byte in one site, the cluster waited for an operator](trimmed-disk-is-taken-for-an-empty-one.md) |
+| hang | [A site whose links all lose over 30% of their packets nearly stops](very-lossy-site-nearly-stops.md) |
+| promise | [A backup gives up if nodes restart while it runs](backup-gives-up-after-restarts.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
+| promise | [A hostile client can make others wait for seconds](hostile-client-delays-others.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
 | promise | [A large commit pauses the others for as long as it takes to cross the links](large-commit-pauses-narrow-links.md) |
+| promise | [A few odd statements are refused that PostgreSQL runs, or run that it refuses](mutants-differ-from-postgres.md) |
 | promise | [Reservations of many overlapping scans slow every write to their table](overlapping-spans-slow-writes.md) |
+| promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
+| promise | [Some faults pause commits for longer than the 2 or 3 s that are promised](pauses-exceed-their-limits.md) |
+| promise | [After `SET TRANSACTION READ ONLY`, a cursor whose function uses `EXECUTE` gets 25006](read-only-refuses-an-open-cursor.md) |
 | promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
 | promise | [A large statement got 54000 for memory that others had taken](refused-for-anothers-heap.md) |
 | promise | [A role that may insert can fill every disk](tables-have-no-quota.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
 | promise | [An interactive transaction of over 4 s never commits on a row that others keep writing](very-slow-transaction-never-commits.md) |
+| promise | [Some built-in functions take far longer than they are charged](work-is-underestimated.md) |
+| test | [`tidewater check` does not judge row locks for 30 s after any fault](check-excuses-locks-after-a-fault.md) |
+| test | [The lab's power loss and the simulator leave some cases out](faults-that-no-test-makes.md) |
+| test | [After a step of the host's clock, a lab's node that restarts is fenced](host-clock-step-splits-a-lab.md) |
 
 ## Mended
 
@@ -30,6 +53,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [One bad byte at each site, in different rows, made all three empty their stores](bad-blocks-erase-every-copy.md) |
 | lost data | [An acknowledged commit vanished after a power loss, because two sites each had a bad byte in an older entry](bad-byte-in-log-drops-later-commits.md) |
 | lost data | [One bad byte in a store's manifest made the node delete its tables at the next start](bad-byte-in-manifest-erases-store.md) |
+| lost data | [An UPDATE undid what its check's function had written, and left the indexes wrong](check-function-corrupts-index.md) |
 | lost data | [Acknowledged commits vanished when damage in the middle of a log still passed for its torn end](damage-passes-for-a-torn-end.md) |
 | lost data | [A power loss soon after the first start could take the whole data folder](data-folder-is-not-synced.md) |
 | lost data | [A confirmed insert went to a table's old id after a TRUNCATE in the same statement](deferred-trigger-loses-its-insert.md) |
@@ -43,6 +67,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [A query that was fetched in parts lost writes, saw later ones, and leaked](portal-undoes-committed-writes.md) |
 | lost data | [Orderly removals, or sites emptied in turn, destroyed the history of `tidewater.changes` while status said healthy](removal-loses-history.md) |
 | lost data | [A confirmed INSERT was lost, or an UPDATE undid a trigger's writes, when its function ran SET CONSTRAINTS](set-constraints-loses-an-insert.md) |
+| lost data | [While half of a council was being abandoned, that half decided a revision of its own, or crashed](stand-in-decides-another-revision.md) |
 | lost data | [Two sites deleted intact rows while their logs were away, and the loss of the third then lost them](stores-discard-rows-while-logs-are-away.md) |
 | lost data | [An UPDATE undid what its own trigger had done to a later row](update-overwrites-its-triggers-write.md) |
 | wrong answer | [ALTER TABLE left a valid foreign key over orphans](alter-table-function-orphans-rows.md) |
@@ -51,6 +76,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A cursor that may lock forbade names and ended connections for rows that were never fetched](cursor-acts-for-rows-not-fetched.md) |
 | wrong answer | [After a schema change a cursor's function read a table that was gone, or the cursor failed for no reason](cursor-meets-a-schema-change.md) |
 | wrong answer | [A deferred trigger that took a lock closed the connection, or read an old snapshot](deferred-lock-closes-connection.md) |
+| wrong answer | [`pg_terminate_backend` ended the connection of a row that `SKIP LOCKED` skipped](discarded-attempt-ends-connection.md) |
 | wrong answer | [A name could no longer commit, although no run that counted had asked for its outcome](discarded-attempt-forbids-name.md) |
 | wrong answer | [An attempt that did not count left traces](discarded-attempts-leave-traces.md) |
 | wrong answer | [`SELECT DISTINCT gen_random_uuid(), gen_random_uuid()` gave one value twice](distinct-gives-two-random-columns-one-value.md) |
@@ -64,15 +90,19 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A `FETCH` that was prepared before its cursor existed always got 0A000](fetch-prepared-before-its-cursor.md) |
 | wrong answer | [`FOR UPDATE OF` a view locked nothing](for-update-of-view-locks-nothing.md) |
 | wrong answer | [A parent could be deleted although it had a child](foreign-key-leaves-an-orphan.md) |
+| wrong answer | [A node that was restarted on another cluster's folder fed that cluster's log to a healthy one](foreign-node-answers-at-first.md) |
 | wrong answer | [A disk that was abandoned, or was another cluster's, was served as this cluster's](foreign-store-is-served.md) |
 | wrong answer | [A PL/pgSQL cursor called its query's functions for rows that were never fetched](function-cursor-writes-every-row.md) |
 | wrong answer | [A function that returns a table's rows rounded a column whose type had changed, or failed after ADD COLUMN](function-keeps-a-tables-old-columns.md) |
 | wrong answer | [A row variable kept half of an assignment that had failed](half-assigned-row.md) |
+| wrong answer | [A row that its statement's function had rewritten with the same values was updated without 27000](identical-rewrite-passes.md) |
 | wrong answer | [`n IN (0.1, 0.2, r)` was false for 0.1](in-list-with-a-real-column-misses-a-number.md) |
+| wrong answer | [After an upgrade, an index on a regular expression missed rows and let duplicates in](index-keeps-old-regexp.md) |
 | wrong answer | [A sequence's last_value was behind, so setval repeated values](last-value-is-behind.md) |
 | wrong answer | [`EXCEPTION WHEN lock_not_available` did not catch a `lock_timeout`](lock-timeout-cannot-be-caught.md) |
 | wrong answer | [A statement could be prepared on a table that had been dropped](lone-parse-sees-old-catalog.md) |
 | wrong answer | [A loop over `TG_ARGV` skipped its first element](loop-over-trigger-arguments-skips-the-first.md) |
+| wrong answer | [A binary IPv6 network that was cut short was stored as an IPv4 one](malformed-binary-is-stored.md) |
 | wrong answer | [A read under max_staleness could be 70 ms older than it allowed](max-staleness-is-loose.md) |
 | wrong answer | [`count(c)` counted the rows that a left join had not found](missing-row-of-outer-join-is-not-null.md) |
 | wrong answer | [NOWAIT and SKIP LOCKED called a row locked that nobody had locked](nowait-finds-free-row-locked.md) |
@@ -87,15 +117,20 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`ROW('t'::regclass, 1)` showed a number](regclass-in-a-row-shows-a-number.md) |
 | wrong answer | [`\w` and `[[:alpha:]]` did not match `é`, so a clean-up deleted letters](regexp-classes-know-only-ascii.md) |
 | wrong answer | [`(m|ms)(.*)` gave its first group `m` of `ms`](regexp-groups-take-the-first-alternative.md) |
+| wrong answer | [`(?:a?(ab)?)(b*)` gave `b` of `ab` to its last group](regexp-plain-group-is-merged.md) |
 | wrong answer | [`regexp_replace('abc', 'b*', '-', 'g')` left out a match](regexp-skips-empty-matches.md) |
 | wrong answer | [A function that was written as RETURN read the table that its caller's search path led to](return-body-follows-the-callers-path.md) |
 | wrong answer | [A sequence repeated its values after an ALTER SEQUENCE was rolled back](rolled-back-alter-repeats-sequence.md) |
+| wrong answer | [`(nextval('s'), 1) < (1, 2)` drew up to three numbers](row-comparison-repeats-a-call.md) |
 | wrong answer | [`ROW_COUNT` was 1 after an `EXECUTE … INTO` that had changed three rows](row-count-of-execute-into.md) |
 | wrong answer | [`new := (SELECT t FROM …)` stored the whole row's text in the first column](row-is-assigned-to-first-field.md) |
+| wrong answer | [A sequence gave values below its new MINVALUE](sequence-goes-below-new-minimum.md) |
 | wrong answer | [`'a.b' SIMILAR TO '[[:alpha:]_]+'` was true](similar-to-loses-its-place-after-a-class.md) |
 | wrong answer | [`SKIP LOCKED` passed over a job that had been made urgent, and let write skew commit](skip-locked-reads-too-little.md) |
+| wrong answer | [A `STABLE` trigger function saw the rows that its statement had written](stable-trigger-sees-its-statement.md) |
 | wrong answer | [A cascade fired the child's statement triggers once for each parent](statement-trigger-fires-for-each-parent.md) |
 | wrong answer | [`SET (a, b) = (SELECT …)` took `a` and `b` from different rows](subquery-runs-once-for-each-column.md) |
+| wrong answer | [A trigger named `Archive` found the children already deleted](trigger-fires-after-the-cascade.md) |
 | wrong answer | [A transaction committed, or moved its snapshot, past a column that was changed and changed back](undone-change-passes.md) |
 | wrong answer | [An UPDATE stored a row that broke a `NOT VALID` check](update-passes-a-check-that-is-not-valid.md) |
 | wrong answer | [An UPDATE changed the row that its `BEFORE` statement trigger had inserted](update-sees-rows-of-its-statement-trigger.md) |
@@ -103,6 +138,8 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A view lost its rows, showed another column or failed, after a column had been added or dropped](view-follows-later-columns.md) |
 | wrong answer | [A function that numbers rows gave several rows one number](volatile-function-misses-earlier-rows.md) |
 | wrong answer | [An expression of a volatile `GROUP BY` key did not match its group](volatile-key-is-computed-again.md) |
+| wrong answer | [A function that numbers rows gave one number to all, from a `WITH` query or a join](volatile-subquery-runs-ahead.md) |
+| wrong answer | [After an upgrade, a table with no regular expression refused every write, and an index with one was still trusted](wrong-indexes-are-set-aside.md) |
 | security | [A small request could make a commit of any size](amendments-outgrow-request.md) |
 | security | [Each cancelled request for an advisory lock left a row behind for good](cancelled-locks-leave-rows.md) |
 | security | [A client could choose any number of keys with one hash](chosen-keys-share-a-hash.md) |
@@ -144,18 +181,25 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [A restart beside a site with full disks stopped all commits](restart-beside-full-site-stops-commits.md) |
 | hang | [While nodes disagreed on `adjudicators`, two epochs began every 8 s](settings-that-differ-move-the-adjudicators.md) |
 | hang | [With slow disks or a slow site, a fail-over never ended](slow-disks-never-elect.md) |
+| hang | [After elections had failed for a while, a sound network took another half minute to elect anybody](split-votes-repeat.md) |
 | hang | [A stored `role` setting that could no longer be taken refused every statement](stored-role-locks-out.md) |
 | hang | [A stream stayed at its least rate for 40 s after its link had recovered](stream-stays-at-its-least-rate.md) |
 | hang | [The cluster needed a lost site, did not say so, and refused to abandon it](stuck-council-is-not-reported.md) |
 | hang | [An advisory lock was held by nobody, and never freed](timed-out-lock-is-orphaned.md) |
+| promise | [On a busy machine, and with no fault, an epoch ended for "links that are too narrow or too slow"](busy-machine-is-taken-for-narrow-links.md) |
 | promise | [`SKIP LOCKED` behind a cursor gave a row that another transaction had locked](cursor-takes-a-locked-row.md) |
 | promise | [A cut that moved to another site paused commits for over 3 s](cut-that-moves-pauses-too-long.md) |
 | promise | [The rows of a table with a regclass column did not load from its dump](dump-of-a-regclass-does-not-load.md) |
+| promise | [During a fault, `tidewater.changes` took 12 s to answer](feed-waits-past-its-deadline.md) |
+| promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
 | promise | [A function or a DO block could not create a temporary table](function-cannot-create-a-temporary-table.md) |
+| promise | [An emptied site took over a minute to be healthy again](history-comes-back-slowly.md) |
 | promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |
+| promise | [JDBC's `getSQLKeywords` failed](jdbc-keywords-fail.md) |
 | promise | [A long one-message read got 40001](long-read-gets-40001.md) |
 | promise | [The index builds and temporary tables of a lost node stayed behind for good](lost-node-leaves-builds-and-temporary-tables.md) |
 | promise | [A node that was lost with a transaction open kept every store from freeing room](lost-node-pins-disk.md) |
+| promise | [A restarted node served although the only store of its site was old, if that store was damaged too](old-damaged-store-makes-site-whole.md) |
 | promise | [A transaction that locked its one row first got 40001](old-place-aborts-for-update.md) |
 | promise | [A node that woke from a pause closed the connections that held advisory locks](paused-node-drops-lock-holders.md) |
 | promise | [53000 came after 8 s in line, and not at the door](refusal-53000-comes-late.md) |
@@ -175,6 +219,9 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | --- | --- |
 | lost data | [One audit found an account that lacked a fare](audit-failed-once.md) |
 | wrong answer | [The change feed shows nothing of DROP TABLE, or of a primary key that is built in batches](feed-shows-no-schema-changes.md) |
+| hang | [A large read took 24 s at a site that had missed 1 GB of writes](large-read-after-catching-up.md) |
 | hang | [After a power loss everywhere, two machines that stay down need an operator](two-nodes-stay-down-after-a-power-loss.md) |
+| hang | [The watchdog calls an iterator's `yield` from another goroutine](watchdog-yields-for-a-rerun.md) |
 | promise | [Over very slow links, a request took more than 10 s](answer-takes-over-10-s.md) |
+| promise | [A node that restarts forgets how many names a role has left behind](restart-forgets-allowance-of-names.md) |
 | test | [Three simulator seeds in a million were not whole 30 s after their faults](slow-recoveries-in-the-simulator.md) |
