@@ -132,6 +132,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`SET (a, b) = (SELECT …)` took `a` and `b` from different rows](subquery-runs-once-for-each-column.md) |
 | wrong answer | [A trigger named `Archive` found the children already deleted](trigger-fires-after-the-cascade.md) |
 | wrong answer | [A transaction committed, or moved its snapshot, past a column that was changed and changed back](undone-change-passes.md) |
+| wrong answer | [A PL/pgSQL cursor for `DELETE … RETURNING` deleted its rows, although it was never fetched](unfetched-cursor-changes-rows.md) |
 | wrong answer | [An UPDATE stored a row that broke a `NOT VALID` check](update-passes-a-check-that-is-not-valid.md) |
 | wrong answer | [An UPDATE changed the row that its `BEFORE` statement trigger had inserted](update-sees-rows-of-its-statement-trigger.md) |
 | wrong answer | [ALTER TABLE stored wrong values, or left a constraint or an index wrong](using-sees-columns-already-converted.md) |

@@ -245,6 +245,9 @@ func (u *Unit) ActsForEachRow() bool {
 	return len(u.written) == 0 && (u.volatiles > 0 || effects.Writes || effects.Local)
 }
 
+// ChangesRows reports whether the unit itself has an INSERT, UPDATE or DELETE.
+func (u *Unit) ChangesRows() bool { return len(u.written) > 0 }
+
 // usesTables returns a test, for run time, of whether any of some functions uses tables.
 func usesTables(calls []*Routine) func() bool {
 	if len(calls) == 0 {

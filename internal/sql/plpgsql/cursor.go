@@ -28,13 +28,14 @@ type cursor struct {
 }
 
 // open starts the site's statement for a cursor. If nobody can tell when its rows are made, they are all made at once,
-// and only an error waits for its turn.
+// and only an error waits for its turn. One that changes rows runs whole at the first fetch, as in PostgreSQL.
 func (s *site) open(f *exec.Frame) *result {
 	r, lazy := new(result), false
 	f.OpenQuery(func(q *exec.OpenQuery) {
 		s.enter(f, func(l *lateUnit, inner *exec.Frame) {
 			l.statement.Authorize(inner)
 			*r = l.empty
+			r.whole = l.ChangesRows()
 			if r.query, lazy = q, l.ActsForEachRow(); lazy {
 				q.Freeze(inner)
 			}
@@ -43,7 +44,7 @@ func (s *site) open(f *exec.Frame) *result {
 			}
 		})
 	})
-	if !lazy && r.returnsRows {
+	if !lazy && !r.whole && r.returnsRows {
 		r.err = f.Tolerate(func() { r.reach(math.MaxInt) })
 	}
 	return r
@@ -60,6 +61,9 @@ func (r *result) reach(rows int) bool {
 		waiting := r.err
 		r.wanted, r.err = rows, errCursorFailed
 		fail.If(waiting)
+		if r.whole {
+			r.wanted = math.MaxInt
+		}
 		r.query.Resume()
 		r.err = nil
 	}

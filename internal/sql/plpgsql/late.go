@@ -47,6 +47,8 @@ type result struct {
 	query  *exec.OpenQuery
 	wanted int
 	err    error
+	// whole says that the query cannot stop between two rows.
+	whole bool
 }
 
 // producer runs a statement. It may stop after limit rows, unless that is 0.

@@ -223,6 +223,17 @@ func TestCursorInAFunctionWritesOnlyForTheRowsThatAreFetched(t *testing.T) {
 	c.gives("TABLE log", "1")
 }
 
+func TestCursorOfAChangeRunsAtItsFirstFetch(t *testing.T) {
+	c := newClient(t, "INSERT INTO log VALUES (1), (2)")
+	for _, query := range []string{"DELETE FROM log RETURNING n", "WITH gone AS (DELETE FROM log RETURNING n) TABLE gone"} {
+		opens := "DO $$DECLARE k refcursor; i int; BEGIN OPEN k FOR " + query + "; "
+		c.must(opens + "CLOSE k; END$$")
+		c.gives("SELECT count(*) FROM log", "2")
+		c.must(opens + "INSERT INTO log VALUES (3); FETCH k INTO i; ASSERT NOT EXISTS (TABLE log); MOVE 2 FROM k; ASSERT FOUND; END$$")
+		c.must("INSERT INTO log VALUES (1), (2)")
+	}
+}
+
 func TestCursorInAFunctionEndsWithIt(t *testing.T) {
 	c, before := newClient(t, ""), runtime.NumGoroutine()
 	const opens = "DO $$DECLARE k CURSOR FOR SELECT random() FROM c ORDER BY n; BEGIN OPEN k; MOVE k; "
