@@ -1,16 +1,20 @@
 package sim
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/actor"
+	"tidewater/internal/commitlog"
 	"tidewater/internal/control"
 	"tidewater/internal/knownbug"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
+	"tidewater/internal/wire"
 )
 
 // The scripts of this file show bugs that are still open. Each has its page in journal/bugs.
@@ -63,6 +67,57 @@ func TestDamagedTailBesideANewVoterDoesNotStopTheSeal(t *testing.T) {
 		}
 	}, func(s *shape) { s.nodes = [...]int{1, 1, 2} })
 	knownbug.Sometimes(t, "damaged-tail-beside-a-new-voter", evidence)
+}
+
+// Central and east lose power in the middle of a write, of which a later part reaches the disk and an earlier does not.
+// Nothing in it was acknowledged.
+func TestWritesThatAreTornOutOfOrderDoNotStopTheSeal(t *testing.T) {
+	const checksumSalt = 0x7469_6465 // It is the commit log's.
+	var evidence error
+	script(t, func(s *stage) {
+		s.commit(s.east, credit(1))
+		s.runFor(time.Second)
+		later := s.central.process.board.Clock.Now().Add(time.Second)
+		for _, m := range s.machines {
+			m.losePower()
+		}
+		entry := commitlog.NewEntry(0)
+		entry.Close(later)
+		tail := binary.LittleEndian.AppendUint32(make([]byte, 4<<10), uint32(len(entry)))
+		tail = append(binary.LittleEndian.AppendUint32(tail, wire.Checksum(entry)^checksumSalt), entry...)
+		files := []*inode{s.east.logFiles()[0], s.central.logFiles()[0]}
+		for _, f := range files {
+			f.data, f.synced = slices.Concat(f.data, tail), len(f.data)+len(tail)
+		}
+		s.startAll()
+		if !s.runUntil(20*time.Second, s.allServe) {
+			evidence = errors.New("all nodes have run for 20 s, and the epoch has not ended")
+			killAll(s.machines)
+			for _, f := range files {
+				f.data, f.synced = f.data[:len(f.data)-len(tail)], len(f.data)-len(tail)
+			}
+			s.startAll()
+		}
+	}, coarse, func(s *shape) { s.segmentBytes = 1 << 20 })
+	knownbug.Always(t, "write-torn-out-of-order-stops-the-seal", evidence)
+}
+
+// West's disks fill just as east dies, too late for the council to know. East is back three seconds later.
+func TestDisksThatFillAsASiteDiesDoNotStopCommits(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		s.fillDisks(s.site(2))
+		s.runFor(300 * ms)
+		killAll(s.site(0))
+		s.runFor(3 * time.Second)
+		s.startAll()
+		s.runFor(20 * time.Second)
+		write := s.submit(s.central, request{steps: []step{credit(1)}})
+		s.within(time.Minute, "the write ends", func() bool { return write.over })
+		evidence = write.err
+		s.endFaults()
+	}, coarse, func(s *shape) { s.refuses = true })
+	knownbug.Sometimes(t, "disks-fill-as-another-site-dies", evidence)
 }
 
 // East has every commit, and its operator knows that the other two sites are gone.

@@ -18,11 +18,13 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`TG_ARGV` begins at 1 once it is stored in a table](stored-array-begins-at-one.md) |
 | security | [A node that sends false votes can crash another](lying-peer-ends-a-node.md) |
 | hang | [The cluster waits for good if one log is damaged just as a new node of another site dies](damaged-tail-beside-a-new-voter.md) |
+| hang | [Commits stop if one site's disks fill just as another site dies, although that one comes back](disks-fill-as-another-site-dies.md) |
 | hang | [If over half of the voting nodes are lost for good, only a backup brings the cluster back](most-of-a-council-cannot-be-abandoned.md) |
 | hang | [Near capacity, one silent node makes every site refuse requests until it is back](silent-node-overloads-the-adjudicator.md) |
 | hang | [Under `spread`, with very slow disks everywhere and a site lost, a site can refuse all commits](spread-stalls-on-slow-disks.md) |
 | hang | [With all nodes up and one bad byte in one site, the cluster waited for an operator](trimmed-disk-is-taken-for-an-empty-one.md) |
 | hang | [A site whose links all lose over 30% of their packets nearly stops](very-lossy-site-nearly-stops.md) |
+| hang | [The cluster waits for good if a power loss leaves a hole in the last write of two sites](write-torn-out-of-order-stops-the-seal.md) |
 | promise | [A backup gives up if nodes restart while it runs](backup-gives-up-after-restarts.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A hostile client can make others wait for seconds](hostile-client-delays-others.md) |
