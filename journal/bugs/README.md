@@ -12,6 +12,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`FOR UPDATE` returns a row that a function of the same query has changed](for-update-returns-a-row-that-it-changed.md) |
 | wrong answer | [After an upgrade, a generated column keeps what the old regular expressions gave](generated-column-keeps-old-regexp.md) |
 | wrong answer | [LOCK TABLE stops no writer](lock-table-stops-no-writer.md) |
+| wrong answer | [A `FOR UPDATE` cursor shows a row that its own transaction has changed since it was opened](locking-cursor-shows-changed-row.md) |
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | wrong answer | [A `STABLE` trigger that a cascade fires sees what the statement has written](stable-trigger-sees-a-cascade.md) |
