@@ -28,6 +28,7 @@ nothing else. Every run was on target, and passed its audit.
 | the catalog | 8 MiB, of which a role may own half |
 | tables that one transaction creates or empties | 10,000 |
 | the trailing spaces of a row | 128 MiB |
+| rows, when a disk is nearly full | a share of what is left for each role, and none of the last 2 GiB; then 53000 |
 | a wait for a slot, the parser or the change feed | 8 s, and then 53000 |
 | each kind of message in a node's log | 128 KiB, and then 128 bytes a second |
 

@@ -59,7 +59,7 @@ func (s Server) Restore(w http.ResponseWriter, r *http.Request) {
 	}
 	session := s.Database.NewSession()
 	defer session.Close()
-	refused, err := session.Run(r.Context(), txn.Options{}, nil, func(tx txn.Tx) ([]byte, bool, error) {
+	refused, err := session.Run(r.Context(), txn.Options{Bulk: true}, nil, func(tx txn.Tx) ([]byte, bool, error) {
 		version, err := tx.Get(keys.SchemaVersion, txn.Guard)
 		if err == nil {
 			err = step(tx, string(version))

@@ -42,6 +42,7 @@ type Status struct {
 	LogDamaged bool
 	Load       Load
 	Store      StoreStatus
+	Space      Space
 	// Secured is the furthest that it knows stores in two sites to have had every bucket on disk.
 	Secured clock.Timestamp
 	// History is about all logs that the revision has it hold. Logged is what it has of them, as far back as stores may need.
@@ -306,6 +307,8 @@ type Board struct {
 	Load atomic.Pointer[Load]
 	// Figures is posted by the node, once a second.
 	Figures atomic.Pointer[Figures]
+	// Space is posted by the node, for its Status.
+	Space atomic.Pointer[Space]
 	// Deliveries is posted by the transport, for the peers at other sites.
 	Deliveries atomic.Pointer[map[NodeID]Delivery]
 }
@@ -321,6 +324,7 @@ func NewBoard(self Process, source clock.Source) *Board {
 	b.Figures.Store(&Figures{})
 	b.Deliveries.Store(new(map[NodeID]Delivery))
 	b.Load.Store(&Load{})
+	b.Space.Store(&Space{})
 	return b
 }
 
@@ -340,7 +344,11 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Fixed(c, &s.Store.Frontier)
 	s.Store.Durable.Fields(c)
 	wire.Fixed(c, &s.Store.Flushed)
-	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded)
+	short := s.Space.Level != SpaceAmple
+	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short)
+	if short {
+		s.Space.Fields(c)
+	}
 	if s.Store.Damaged {
 		s.Store.Salvage.Fields(c)
 	}

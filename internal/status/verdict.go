@@ -250,6 +250,9 @@ func (r *Report) problems(view *cluster.View) []string {
 		problems = append(problems, link.problems()...)
 	}
 	problems = append(problems, damage(view)...)
+	if shortage := view.Shortage(); shortage.Level != cluster.SpaceAmple {
+		add("The disk of %s is nearly full, with %d MiB left for rows, so roles that add more are refused. Drop tables, or add disk space.", shortage.Node, shortage.Spare>>20)
+	}
 	for _, n := range r.Nodes {
 		switch {
 		case n.State == Abandoned:

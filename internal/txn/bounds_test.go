@@ -3,7 +3,6 @@ package txn
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -32,6 +31,8 @@ func (u uniform) fill(rows []recent.Row) error {
 	}
 	return nil
 }
+
+func (u uniform) fillWithin(rows []recent.Row, _ int) error { return u.fill(rows) }
 
 func (uniform) scan(*store.Scan, []byte) (store.Page, error) { return store.Page{}, nil }
 
@@ -305,21 +306,4 @@ func TestNoCommitIsMuchLargerThanItsRows(t *testing.T) {
 		evidence = fmt.Errorf("%d keys are decided and logged in one piece", count)
 	}
 	knownbug.Always(t, "indexed-commit-delays-others", evidence)
-}
-
-func TestRoleCannotFillTheDisks(t *testing.T) {
-	const tebibyte, size = 1 << 40, 64 << 20
-	g := newTestGateway(t)
-	s := beginUniform(g, "hostile", nil)
-	if err := s.Write(keys.Insert, numberedKey(0, 0), make([]byte, size)); err != nil {
-		t.Fatal(err)
-	}
-	evidence := errors.New("a role may commit a tebibyte, and nothing counts it")
-	for range tebibyte / size {
-		weight, err := s.makeWay()
-		if g.bulk.Return("hostile", weight); err != nil {
-			evidence = nil
-		}
-	}
-	knownbug.Always(t, "tables-have-no-quota", evidence)
 }

@@ -87,6 +87,9 @@ type Gateway struct {
 	memory, bulk  *quota.Pool
 	names         nameQuotas
 	notifications notificationQuotas
+	diskShares    diskShares
+	// shortage is nil while the disks have room.
+	shortage atomic.Pointer[diskShortage]
 
 	mu          sync.Mutex
 	sessions    map[uint64]*session
@@ -303,6 +306,7 @@ func (g *Gateway) Flush() time.Duration {
 			g.board.Accuses.Store(&slow)
 		}
 		g.siteLacksRows.Store(lacksRows(view))
+		g.watchDisks(view)
 	}
 	if g.tick.Due(now, admission.TickEvery) {
 		g.tickAdmission(view, now)

@@ -62,6 +62,11 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 	run := func(program []byte) (answer []byte, commit bool, err error) {
 		var name string
 		c := wire.Decoder(program[min(clientBytes, len(program)):])
+		var mayStore int64
+		limited := len(program) > 0 && program[0]&storesLittle != 0
+		if limited {
+			wire.Int(&c, &mayStore)
+		}
 		if wire.String(&c, &name); c.Err() != nil {
 			return nil, false, errNotHere
 		}
@@ -70,6 +75,9 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		}
 		answer, commit, err = rerun(&a, c.Buffer(), buf[:0])
 		if err == nil && len(answer)+a.writeBytes > maxRerunBytes {
+			err = errNotHere
+		}
+		if err == nil && commit && limited && a.storedBytes() > mayStore {
 			err = errNotHere
 		}
 		if err == nil && commit && a.writes > 0 && isRead(program) {
@@ -115,13 +123,20 @@ func endingOf(err error) (_ adjudicator.Ending, prepare func()) {
 	return adjudicator.NeedsGateway, nil
 }
 
-// appendProgram appends what a Runner needs: the client, the transaction's name, and then SQL's own program.
+// appendProgram appends what a Runner needs: the client, any limit on what it stores, the transaction's name, and then SQL's own program.
 func (s *session) appendProgram(buf, program []byte) []byte {
 	header := s.client()
 	if s.opts.OnlyIfFar {
 		header |= onlyReads
 	}
+	mayStore, limited := s.rerunLimit()
+	if limited {
+		header |= storesLittle
+	}
 	c := wire.Encoder(binary.LittleEndian.AppendUint16(buf, header))
+	if limited {
+		wire.Int(&c, &mayStore)
+	}
 	wire.String(&c, &s.opts.Name)
 	if buf = c.Buffer(); s.opts.Preamble != nil {
 		buf = append(buf, *s.opts.Preamble...)
@@ -134,15 +149,15 @@ func (s *session) appendProgram(buf, program []byte) []byte {
 // whose requests have lately been sent back count as a client of their own.
 func (s *session) client() uint16 {
 	const lately = 10 * time.Second
-	client := uint16(xxhash.Sum64String(s.opts.Role)) &^ (sentBackLately | onlyReads)
+	client := uint16(xxhash.Sum64String(s.opts.Role)) &^ (sentBackLately | onlyReads | storesLittle)
 	if s.sentBack != 0 && s.began < s.sentBack+lately {
 		client |= sentBackLately
 	}
 	return client
 }
 
-// A client takes clientBytes, of which sentBackLately is one bit. The bit onlyReads is no part of it.
-const clientBytes, sentBackLately, onlyReads = 2, 1, 2
+// A client takes clientBytes, of which sentBackLately is one bit. The bits onlyReads and storesLittle are no part of it.
+const clientBytes, sentBackLately, onlyReads, storesLittle = 2, 1, 2, 4
 
 func isRead(program []byte) bool { return len(program) > 0 && program[0]&onlyReads != 0 }
 
@@ -150,7 +165,7 @@ func clientOf(program []byte) uint16 {
 	if len(program) < clientBytes {
 		return 0
 	}
-	return binary.LittleEndian.Uint16(program) &^ onlyReads
+	return binary.LittleEndian.Uint16(program) &^ (onlyReads | storesLittle)
 }
 
 // rerunnable reports whether the attempt was small enough to be run again beside an adjudicator.

@@ -407,7 +407,9 @@ func (s *session) commitName(answer []byte, summary *Summary) ([]byte, error) {
 
 // runOrHandOver makes the attempt, unless it turns out that the adjudicator had better: errTooFar.
 func (s *session) runOrHandOver(program []byte, attempt Attempt) ([]byte, bool, error) {
-	s.mayHandOver = program != nil && len(program) < maxRerunBytes/4 && !s.locks.asked
+	// Writes that the gateway never sees cannot be counted against a share of the disks.
+	counted := s.g.shortage.Load() != nil && !s.opts.OnlyIfFar
+	s.mayHandOver = program != nil && len(program) < maxRerunBytes/4 && !s.locks.asked && !counted
 	defer func() { s.mayHandOver = false }()
 	return attempt(&s.attempt)
 }

@@ -113,6 +113,19 @@ func (s *session) submit() (*commitlog.Commit, error) {
 		}
 		call.Spans, call.Tried, call.commit = nil, nil, nil
 	}()
+	paid, err := s.payForDisk(call.Program != nil)
+	if err != nil {
+		return nil, err
+	}
+	commit, err := s.send(call)
+	if paid > 0 && err != nil && pgerr.From(err).Code != pgerr.CompletionUnknown {
+		s.g.diskShares.giveBack(s.opts.Role, paid)
+	}
+	return commit, err
+}
+
+// send is submit, for a request that the disks have room for.
+func (s *session) send(call *submitCall) (*commitlog.Commit, error) {
 	weight, err := s.makeWay()
 	if err != nil {
 		return nil, err

@@ -217,7 +217,7 @@ type Options struct {
 	Name string
 	// Role is who logged in. What it takes of the node's memory and of the stores counts against its share.
 	Role string
-	// Bulk lets it have MaxWrites, whatever they are. It is for the operator, who loads dumps and rewrites tables.
+	// Bulk lets it have MaxWrites, whatever they are, and more than a role's share of the disks. It is for the operator, who loads dumps and rewrites tables.
 	Bulk bool
 	// ReadOnly says that the transaction cannot write, and so is no retry of one that conflicted.
 	ReadOnly bool

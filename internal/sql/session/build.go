@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
 )
@@ -17,7 +18,8 @@ var youngBuild, longestFailOver = 10 * time.Second, 3500 * time.Millisecond
 // buildOnline makes an index, or the like, while traffic goes on.
 func (s *Session) buildOnline() {
 	var notices []byte
-	ctx, opts, began, failed := s.ctx, txn.Options{}, time.Now(), false
+	role := s.settings.identity.user
+	ctx, opts, began, failed := s.ctx, txn.Options{Role: role, Bulk: role == catalog.Founder}, time.Now(), false
 	builder, end := s.engine.janitor.beginBuild()
 	defer end()
 	tag, err := s.program.ops[0].statement.query.RunOnline(builder, func(step func(*engine.Executor) error) error {
@@ -27,7 +29,7 @@ func (s *Session) buildOnline() {
 		}
 		answer, err := s.runStep(ctx, opts, step)
 		if s.last, s.summed = s.txn.Last(), true; s.last.Commit != 0 {
-			opts = txn.Options{Isolation: txn.RepeatableRead, Since: s.last.Commit}
+			opts.Isolation, opts.Since = txn.RepeatableRead, s.last.Commit
 		}
 		for len(answer) > 0 {
 			kind, body, rest := nextRecord(answer)

@@ -1,0 +1,188 @@
+package txn
+
+import (
+	"sync"
+
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/recent"
+)
+
+// Nothing is counted while the disks have room. Once they are short of it (cluster.View.Shortage), a role may write at each node
+// only that node's part of what is still spare. So one that writes at all nodes gets half, the next role half of the rest, and
+// nobody the reserve. A role that has had its share may still commit what takes no more room than it frees.
+const (
+	// rowOverhead is about what a store takes for a key beside the key and its value.
+	rowOverhead = 32
+	// A rerun is not seen by the gateway, so it may write only rerunGrowth times what the first attempt did.
+	rerunGrowth = 2
+	// oldRowsAtOnce is how many replaced rows are fetched together, to learn what they free.
+	oldRowsAtOnce = 1024
+)
+
+// diskShares is safe for concurrent use.
+type diskShares struct {
+	mu sync.Mutex
+	// written has the bytes of each role since the shortage began.
+	written map[string]int64
+}
+
+// take counts bytes against a role, unless they would take it beyond its share.
+func (d *diskShares) take(role string, bytes, share int64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.written[role]+bytes > share {
+		return false
+	}
+	if d.written == nil {
+		d.written = map[string]int64{}
+	}
+	d.written[role] += bytes
+	return true
+}
+
+func (d *diskShares) giveBack(role string, bytes int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.written[role] > bytes {
+		d.written[role] -= bytes
+	} else {
+		delete(d.written, role)
+	}
+}
+
+func (d *diskShares) reset() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.written = nil
+}
+
+// watchDisks takes up the view's shortage, for sessions to see.
+func (g *Gateway) watchDisks(view *cluster.View) {
+	shortage := view.Shortage()
+	if shortage.Level == cluster.SpaceAmple {
+		if g.shortage.Swap(nil) != nil {
+			g.diskShares.reset()
+			g.env.Logger().Info("the disks have room again, and rows are no longer limited")
+		}
+		return
+	}
+	if g.shortage.Swap(&diskShortage{shortage, shortage.Spare / int64(len(view.Peers))}) == nil {
+		g.env.Logger().Warn("a disk is nearly full, so new rows are limited", "disk", shortage.Node, "spare_mib", shortage.Spare>>20)
+	}
+}
+
+// diskShortage is a cluster.Shortage, and what one role may write at this node while it lasts.
+type diskShortage struct {
+	cluster.Shortage
+	share int64
+}
+
+// storedBytes returns the room that the attempt's new rows and versions take in a store, whatever they replace, and its name
+// with them. The database's own keys have bounds of their own.
+func (a *attempt) storedBytes() int64 {
+	var rows, name int64
+	for i := range a.rows {
+		switch r := &a.rows[i]; {
+		case r.op == 0 || r.op == keys.Delete:
+		case r.Key.Table() >= keys.FirstUserTable:
+			rows += storedSize(r.Key, r.written)
+		case r.Key.Table() == keys.NameTable:
+			name += storedSize(r.Key, r.written)
+		}
+	}
+	if rows == 0 {
+		return 0
+	}
+	return rows + name
+}
+
+func storedSize(key keys.Key, value []byte) int64 { return int64(len(key) + len(value) + rowOverhead) }
+
+func freedSize(old recent.Row) int64 {
+	if old.Value == nil {
+		return 0
+	}
+	return storedSize(old.Key, old.Value)
+}
+
+// takeDisk reports whether the role's share has room for so many bytes, which then count against it.
+func (s *session) takeDisk(shortage *diskShortage, bytes int64) bool {
+	if s.opts.Bulk {
+		return bytes <= shortage.Spare
+	}
+	return s.g.diskShares.take(s.opts.Role, bytes, shortage.share)
+}
+
+// rerunLimit returns how many bytes a rerun of the attempt may store, and false if that is not limited.
+func (s *session) rerunLimit() (bytes int64, limited bool) {
+	shortage := s.g.shortage.Load()
+	if shortage == nil {
+		return 0, false
+	}
+	if bytes = rerunGrowth * s.storedBytes(); !s.takeDisk(shortage, bytes) {
+		return 0, true
+	}
+	s.g.diskShares.giveBack(s.opts.Role, bytes) // It is only asking.
+	return bytes, true
+}
+
+// payForDisk accounts for the rows of a transaction that is about to be submitted. It returns what it has
+// counted against the role, which is to be given back if the attempt is aborted.
+func (s *session) payForDisk(mayBeRerun bool) (paid int64, err error) {
+	shortage := s.g.shortage.Load()
+	if shortage == nil {
+		return 0, nil
+	}
+	stored := s.storedBytes()
+	if stored == 0 {
+		return 0, nil
+	}
+	if mayBeRerun && s.takeDisk(shortage, rerunGrowth*stored) {
+		return rerunGrowth * stored, nil
+	}
+	if s.takeDisk(shortage, stored) {
+		return stored, nil
+	}
+	if shortage.Level == cluster.SpaceLow {
+		if frees, err := s.frees(stored); frees || err != nil {
+			return 0, err
+		}
+	}
+	if shortage.Spare == 0 {
+		return 0, pgerr.New(pgerr.Overloaded, "the disk of node %s is full but for its reserve, so no more rows are taken; "+
+			"delete rows, drop tables or add disk space", shortage.Node)
+	}
+	return 0, pgerr.New(pgerr.Overloaded, "the disk of node %s is nearly full, and this transaction would take role %q beyond its share of the %d MiB "+
+		"that are left; delete rows, drop tables or add disk space", shortage.Node, s.opts.Role, shortage.Spare>>20)
+}
+
+// frees reports whether the rows that the attempt replaces or deletes come to at least so many bytes.
+func (a *attempt) frees(bytes int64) (bool, error) {
+	var unknown []recent.Row
+	for i := range a.rows {
+		switch r := &a.rows[i]; {
+		case r.op == 0 || r.op == keys.Insert || r.Key.Table() < keys.FirstUserTable:
+		case r.fetched:
+			bytes -= freedSize(r.Row)
+		default:
+			unknown = append(unknown, recent.Row{Key: r.Key})
+		}
+	}
+	for bytes > 0 && len(unknown) > 0 {
+		batch := unknown[:min(len(unknown), oldRowsAtOnce)]
+		switch err := a.fillWithin(batch, int(bytes)); {
+		case err == errTooMuch:
+			return true, nil
+		case err != nil:
+			return false, err
+		}
+		for _, old := range batch {
+			bytes -= freedSize(old)
+		}
+		clear(batch)
+		unknown = unknown[len(batch):]
+	}
+	return bytes <= 0, nil
+}

@@ -1,0 +1,119 @@
+package txn
+
+import (
+	"testing"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+)
+
+// showDisk has the gateway see a cluster of three nodes, whose rows have brought the first one's disk to that.
+func showDisk(g *Gateway, space cluster.Space) {
+	view := new(cluster.View)
+	for _, disk := range []cluster.Space{space, {}, {}} {
+		view.Peers = append(view.Peers, cluster.Peer{Alive: true, Status: &cluster.Status{Space: disk}})
+	}
+	g.watchDisks(view)
+}
+
+// storeRow has a role replace a row of one size by one of another, and returns the error's code.
+func storeRow(g *Gateway, role string, op keys.Op, before, after int) pgerr.Code {
+	s := beginUniform(g, role, make([]byte, before))
+	defer s.attempt.reset(s)
+	s.opts.Bulk = role == "tidewater"
+	err := s.Write(op, numberedKey(0, 0), make([]byte, after))
+	if err == nil {
+		_, err = s.payForDisk(false)
+	}
+	if err != nil {
+		return pgerr.From(err).Code
+	}
+	return ""
+}
+
+func TestRoleCannotFillTheDisks(t *testing.T) {
+	const total, history, size = 8 << 30, 1 << 30, 1 << 20
+	gateways := []*Gateway{newTestGateway(t), newTestGateway(t), newTestGateway(t)}
+	stored := int64(0)
+	fillUp := func(role string) (added int64) {
+		for before := int64(-1); before != added && stored < total; {
+			before = added
+			for _, g := range gateways {
+				showDisk(g, cluster.MeasureSpace(total, total-stored, stored, history))
+				switch code := storeRow(g, role, keys.Insert, 0, size); code {
+				case "":
+					stored, added = stored+size, added+size
+				case pgerr.Overloaded:
+				default:
+					t.Fatalf("%s got %s", role, code)
+				}
+			}
+		}
+		return added
+	}
+	if added := fillUp("hostile"); added < total/2 || added > total*3/4 {
+		t.Fatalf("one role has stored %d MiB", added>>20)
+	}
+	if added := fillUp("modest"); added < 256<<20 {
+		t.Errorf("another could then store only %d MiB", added>>20)
+	}
+	if fillUp("tidewater"); total-stored < 2<<30 || total-stored > 2<<30+2*size {
+		t.Errorf("the operator has left %d MiB", (total-stored)>>20)
+	}
+	stored /= 2
+	if added := fillUp("hostile"); added < total/4 {
+		t.Errorf("after a table was dropped, the first role could store only %d MiB", added>>20)
+	}
+}
+
+func TestFullDisksStillTakeWhatAddsNothing(t *testing.T) {
+	const refused = pgerr.Overloaded
+	for _, c := range []struct {
+		level         cluster.SpaceLevel
+		op            keys.Op
+		before, after int
+		want          pgerr.Code
+	}{
+		{cluster.SpaceLow, keys.Insert, 0, 0, refused},
+		{cluster.SpaceLow, keys.Update, 100, 101, refused},
+		{cluster.SpaceLow, keys.Update, 100, 100, ""},
+		{cluster.SpaceCritical, keys.Update, 100, 100, refused},
+		{cluster.SpaceCritical, keys.Delete, 100, 0, ""},
+	} {
+		g := newTestGateway(t)
+		showDisk(g, cluster.Space{Level: c.level, Rows: true})
+		if code := storeRow(g, "app", c.op, c.before, c.after); code != c.want {
+			t.Errorf("%+v: got %q", c, code)
+		}
+	}
+}
+
+// A statement can tell that it is beside the adjudicator, and could write its rows only there.
+func TestRerunCannotPassARolesShareOfTheDisks(t *testing.T) {
+	run := NewRunner(func(tx Tx, _, _ []byte) ([]byte, bool, error) {
+		return nil, true, tx.Write(keys.Insert, numberedKey(0, 0), make([]byte, 1000))
+	})
+	for _, c := range []struct {
+		space cluster.Space
+		first int
+		runs  bool
+	}{
+		{cluster.Space{}, 1, true},
+		{cluster.Space{Level: cluster.SpaceLow, Rows: true, Spare: 1 << 20}, 1000, true},
+		{cluster.Space{Level: cluster.SpaceLow, Rows: true, Spare: 1 << 20}, 1, false},
+		{cluster.Space{Level: cluster.SpaceLow, Rows: true}, 1000, false},
+	} {
+		g := newTestGateway(t)
+		showDisk(g, c.space)
+		s := beginUniform(g, "app", nil)
+		if err := s.Write(keys.Insert, numberedKey(0, 0), make([]byte, c.first)); err != nil {
+			t.Fatal(err)
+		}
+		result := run(new(countingSource), s.appendProgram(nil, []byte("sql")), adjudicator.Allowance{Work: adjudicator.MaxWork})
+		if ran := len(result.Writes) > 0; ran != c.runs {
+			t.Errorf("%+v: the rerun wrote %d rows", c, len(result.Writes))
+		}
+	}
+}
