@@ -33,8 +33,9 @@ const (
 // and of those the oldest. A flood thus displaces itself, unless it comes from the address of an honest
 // client and is as far along. Even then that client has the time in which half the limit is replaced.
 type Guard struct {
-	limit func() int
-	seed  maphash.Seed
+	limit      func() int
+	seed       maphash.Seed
+	handshakes *turnstile
 
 	mu     sync.Mutex
 	queues [stages][queues]list.List
@@ -42,7 +43,9 @@ type Guard struct {
 }
 
 // NewGuard returns a guard whose limit may vary. It must stay above 0.
-func NewGuard(limit func() int) *Guard { return &Guard{limit: limit, seed: maphash.MakeSeed()} }
+func NewGuard(limit func() int) *Guard {
+	return &Guard{limit: limit, seed: maphash.MakeSeed(), handshakes: newTurnstile()}
+}
 
 // Stranger is a connection that a Guard may drop.
 type Stranger struct {
@@ -50,6 +53,8 @@ type Stranger struct {
 	drop  func()
 	queue int
 	since time.Time
+	// gone is closed when the guard lets go of it.
+	gone chan struct{}
 
 	// The guard's lock covers these. place is nil once the guard has let go of it.
 	stage stage
@@ -58,7 +63,7 @@ type Stranger struct {
 
 // Admit counts a new connection. drop must end it, and must not block.
 func (g *Guard) Admit(from net.Addr, drop func()) *Stranger {
-	s := &Stranger{guard: g, drop: drop, queue: int(maphash.Bytes(g.seed, source(from)) % queues), since: time.Now()}
+	s := &Stranger{guard: g, drop: drop, queue: int(maphash.Bytes(g.seed, source(from)) % queues), since: time.Now(), gone: make(chan struct{})}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s.enter(silent)
@@ -115,6 +120,7 @@ func (g *Guard) evict(limit int) (victim *Stranger, wait time.Duration) {
 		return nil, wait
 	}
 	victim.leave()
+	close(victim.gone)
 	return victim, 0
 }
 
@@ -124,11 +130,9 @@ func (s *Stranger) enter(at stage) {
 }
 
 func (s *Stranger) leave() {
-	if s.place != nil {
-		s.guard.queues[s.stage][s.queue].Remove(s.place)
-		s.guard.counts[s.stage]--
-		s.place = nil
-	}
+	s.guard.queues[s.stage][s.queue].Remove(s.place)
+	s.guard.counts[s.stage]--
+	s.place = nil
 }
 
 // Spoke notes that the connection's first message has come whole.
@@ -145,5 +149,8 @@ func (s *Stranger) Spoke() {
 func (s *Stranger) Release() {
 	s.guard.mu.Lock()
 	defer s.guard.mu.Unlock()
-	s.leave()
+	if s.place != nil {
+		s.leave()
+		close(s.gone)
+	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/certs"
 	"tidewater/internal/config"
+	"tidewater/internal/listen"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 )
@@ -66,7 +67,7 @@ func (o Options) secure(self config.Node) (tlsConfigs, error) {
 	if err != nil {
 		return tlsConfigs{}, err
 	}
-	return tlsConfigs{peers: keyring.ForPeers(), clients: keyring.ForClients(), keyring: keyring}, nil
+	return tlsConfigs{peers: listen.Paced(keyring.ForPeers()), clients: listen.Paced(keyring.ForClients()), keyring: keyring}, nil
 }
 
 // guard asks for a password, if the node has one, on all pages but the health checks.

@@ -140,7 +140,7 @@ func (c *conn) negotiate(encrypt bool) error {
 	}
 	stream := tls.Server(c.socket, c.server.opts.TLS)
 	c.stream = stream
-	return stream.Handshake()
+	return c.stranger.Handshake(stream)
 }
 
 // decodeStartup returns the parameters. A client that wants a newer protocol, or extensions, is told that
