@@ -125,6 +125,6 @@ The two lab runs that stand out shared their cores with builds and fuzzers. The 
 
 - Parity does not repair a burst that takes most of a group. That costs a round trip, as on TCP.
 - Above 3% of loss a copy slows to 128 KiB a second, since it cannot tell noise from a policer, and must give way.
-- A link that is merely narrow is not gone around. A site whose links all lose over 30% nearly stops.
+- A link that is merely narrow is not gone around. A site whose links all lose over 30% is slow for some seconds, until [a trial](bugs/very-lossy-site-nearly-stops.md) has shown that to be noise.
 - A stream that has been idle opens at 16 MB a second. Its first burst on a link of a few Mbit/s loses pings for some hundreds of milliseconds.
 - The tests of the rate keep their limits with their own seed, and did with nine of nine at `7bd4779`. At the commits before, a third of the seeds went over one.

@@ -47,3 +47,7 @@ nothing else. Every run was on target, and passed its audit.
 - A lone Parse costs one, and so does reading a sequence's `last_value`.
 - `max_staleness` must be 270 ms on the default links, and not 200, for a read never to cross a link.
 - A locking query that is fetched in parts runs twice.
+
+## Links
+
+- A link that loses over 30% of its packets carries up to three times the bytes. Behind a policer, streams [waste somewhat more](bugs/very-lossy-site-nearly-stops.md).

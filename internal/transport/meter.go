@@ -17,6 +17,8 @@ const (
 	// These are the shares of loss above which a detour is quicker. TCP waits a round trip for each loss.
 	// Datagrams wait only once loss must be taken for a full link.
 	connectionTolerance, datagramTolerance = 0.03, datagram.MaxNoise
+	// Where telltaleLosses are to be expected, there is none only once in some thousand times.
+	telltaleLosses = 8
 )
 
 // tally counts what has been sent.
@@ -33,6 +35,13 @@ func (t tally) since(u tally) tally {
 // exceeds reports whether more than that share was lost. One packet alone proves nothing.
 func (t tally) exceeds(share float64) bool {
 	return t.lost > 1 && float64(t.lost) > share*float64(t.packets)
+}
+
+func (t tally) under(share float64) bool { return float64(t.lost) < share*float64(t.packets) }
+
+// healed reports whether next to none were lost, of so many that a link which loses that share would have lost several.
+func (t tally) healed(share float64) bool {
+	return share*float64(t.packets) >= telltaleLosses && t.under(share/10)
 }
 
 // sample is what has been sent to a peer in a short time.
@@ -73,17 +82,20 @@ func (m *meter) note(s sample) cluster.Delivery {
 	}
 	copy(m.samples[1:], m.samples[:])
 	m.samples[0] = sent
-	all, second := m.sum(0, samplesKept), m.sum(0, samplesPerSecond)
 	// A full link loses packets too, until its streams have slowed down. A detour would only fill another.
 	if m.calm++; s.delayed || s.full {
 		m.calm = 0
 	}
-	if m.calm > 2*spell && m.sum(0, spell).exceeds(tolerance) && m.sum(spell, 2*spell).exceeds(tolerance) {
-		m.lossy = true
-	} else if float64(all.lost) < tolerance*3/4*float64(all.packets) && !s.connecting {
+	switch lasting := m.calm > 2*spell && m.sum(0, spell).exceeds(tolerance) && m.sum(spell, 2*spell).exceeds(tolerance); {
+	case lasting && !m.lossy, m.lossy && m.sum(0, 2*spell).healed(tolerance) && !s.connecting:
+		// The link has changed. What it did before would outweigh what it does now, and undo this.
+		m.lossy = lasting
+		clear(m.samples[2*spell:])
+	case !lasting && m.sum(0, samplesKept).under(tolerance*3/4) && !s.connecting:
 		// Every change of route reorders messages, so the way back is taken only when it is clearly good.
 		m.lossy = false
 	}
+	all, second := m.sum(0, samplesKept), m.sum(0, samplesPerSecond)
 	return cluster.Delivery{
 		Carrier: s.carrier, Packets: all.packets, Lost: min(all.lost, all.packets), Rate: second.bytes, CommitRate: second.commitBytes,
 		Lossy: m.lossy, Narrow: s.narrow, Full: s.full, Hauling: s.hauling, Queue: s.queue,

@@ -6,6 +6,28 @@ import (
 	"tidewater/internal/cluster"
 )
 
+// Heavy loss stops most of a link's traffic, so the packets from before it far outnumber those that tell of it.
+func TestMeterKeepsToADetourThroughALuckyMoment(t *testing.T) {
+	var m meter
+	note := func(samples, packets, lost int) (lossy bool) {
+		for range samples {
+			lossy = m.note(sample{datagrams: tally{packets: packets, lost: lost}}).Lossy
+		}
+		return lossy
+	}
+	note(samplesKept, 100, 0)
+	if !note(2*spell, 4, 2) {
+		t.Fatal("a link that loses half is not lossy")
+	}
+	if !note(spell, 4, 1) {
+		t.Error("the detour has ended while the link still loses a quarter")
+	}
+	note(samplesKept, 10, 9)
+	if note(2*spell, 10, 0) {
+		t.Error("a link that has healed is still no relay for another, which may fail at any moment")
+	}
+}
+
 func TestMeterTakesADetourOnlyForLastingLoss(t *testing.T) {
 	datagrams := func(lost int) sample { return sample{datagrams: tally{packets: 100, lost: lost}} }
 	var m meter

@@ -1,14 +1,19 @@
-# A site whose links all lose over 30% of their packets nearly stops
+# A site whose links all lost over 30% of their packets nearly stopped
 
 - **Kind:** hang
-- **State:** open
+- **State:** mended
 - **Test:** `TestStreamKeepsUpWhenOverAThirdIsLost` in `internal/transport/datagram`
 
-**How it showed.** A log of 50,000 commits a second is 0.1 s late at a loss of 20%. At 35% under a third of it gets through, and it falls ever further behind.
+**How it showed.** A log of 50,000 commits a second was 0.1 s late at a loss of 20%. At 35% under a third of it got through, and it fell
+ever further behind. In a lab, a site at 40 or 50% committed next to nothing, and answered 57P03.
 
-**Cause.** Parity and the rate are made for losses of up to 30%. Beyond that [a link is gone around](../lossy-links.md), and such a site has no better way.
+**Cause.** A stream took any loss above 30% for a full link, and slowed down for as long as it lasted. [A link is gone
+around](../lossy-links.md) then, but such a site has no better way.
 
-**Fix.** The adjudicators now [leave a site that is choked](narrow-home-stalls-other-sites.md), for the sake of the other two. For the site's own clients nothing was tried.
-A stream could keep its rate and add parity where there is no detour, and the round trip shows no queue.
+**Fix.** A stream that has slowed down holds a *trial*. If it goes on losing steadily for 2 s with no queue, that loss is noise: it adds
+parity for it, and speeds up again. A full link overflows in fits, or loses more as the stream speeds up, which overturns the verdict. The
+first seconds of such a fault are still slow at that site. From 75% on it is as good as cut off, and the others [leave
+it](narrow-home-stalls-other-sites.md).
 
-**Cost.** None.
+**Cost.** Such links carry up to three times the bytes. Behind a policer a starved stream can reach a wrong verdict, at most every 20 s: in
+the model, nine streams on 5 Mbit/s offer about 35% in vain, where it was about 25%.

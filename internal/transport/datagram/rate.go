@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// MaxNoise is the greatest share of lost datagrams that is ever put down to noise. Above it a stream takes its
-// link to be full, and slows down until it nearly stops. So its messages had better go another way.
+// MaxNoise is the greatest share of lost datagrams that is put down to noise without a trial. Above it a stream takes
+// its link to be full, and for some seconds nearly stops. So its messages had better go another way.
 const MaxNoise = 0.3
 
 const (
@@ -55,19 +55,22 @@ type controller struct {
 	limitedAt float64
 	// noise has the fading counts of the losses that are not our doing.
 	noise round
+	// maxNoise is MaxNoise, or more while the heavy noise lasts that a trial has found.
+	maxNoise float64
+	trial    trial
 	// full counts the last rounds in which the link was full, and unmoved those in which the queue stayed near unmovedAt.
 	full, unmoved int
 	unmovedAt     time.Duration
 }
 
 func newController(policy Policy) controller {
-	return controller{Policy: policy, rate: policy.opening, growth: policy.maxGrowth, baseRTT: never, nextBase: never}
+	return controller{Policy: policy, rate: policy.opening, growth: policy.maxGrowth, maxNoise: MaxNoise, baseRTT: never, nextBase: never}
 }
 
 // loss returns the share of datagrams that parity should allow for. Losses from a full queue are not in it,
 // since more parity would only add to them. It errs upwards while few have been seen.
 func (c *controller) loss() float64 {
-	return min((c.noise.lost+math.Sqrt(c.noise.lost))/max(c.noise.datagrams, 1), MaxNoise)
+	return min((c.noise.lost+math.Sqrt(c.noise.lost))/max(c.noise.datagrams, 1), c.maxNoise)
 }
 
 func (c *controller) narrow(now time.Duration) bool { return now < c.narrowUntil }
@@ -90,6 +93,7 @@ func (c *controller) observe(p progress, now time.Duration) {
 	if now >= c.renewAt && !c.narrow(now) {
 		c.baseRTT, c.nextBase, c.renewAt = c.nextBase, never, now+baseMemory
 	}
+	c.tryLoss(p, now)
 	r, complete := c.extend(p, now)
 	if !complete || c.undecided(r, now) {
 		return
@@ -164,7 +168,7 @@ func (c *controller) mayBeStep(now time.Duration) bool {
 }
 
 func (c *controller) looksFull(r round) bool {
-	if c.queue > c.maxQueue && !c.step || r.lostMore(MaxNoise) {
+	if c.queue > c.maxQueue && !c.step || r.lostMore(c.maxNoise) {
 		return true
 	}
 	// A short buffer overflows before its queue is long. Taking that for noise would add parity, and more loss.
@@ -176,7 +180,7 @@ func (c *controller) surelyFull(r round, now time.Duration) bool {
 	if c.full != 1 {
 		return c.full > 1
 	}
-	if c.yields || c.latelyFull(now) {
+	if c.yields || c.latelyFull(now) || c.noisy() && r.lostMore(c.maxNoise) {
 		return true
 	}
 	// No stall explains so long a queue, or one that overflows. Meanwhile pings are being lost in it.
@@ -204,6 +208,14 @@ func (c *controller) heed(pressure Pressure, now time.Duration) {
 	c.noteFull(round{}, now)
 }
 
+// reopen is for a stream that has nothing on its way. Only rounds raise its rate, so one that was cut and then gone
+// around would meet the whole load, when the link has long healed, at the rate at which it was left.
+func (c *controller) reopen(now time.Duration) {
+	if now > c.began+c.narrowFor && !c.scarce(now) && !c.yields {
+		c.rate = max(c.rate, c.opening)
+	}
+}
+
 func (c *controller) noteFull(r round, now time.Duration) {
 	switch {
 	case !c.latelyFull(now):
@@ -212,8 +224,9 @@ func (c *controller) noteFull(r round, now time.Duration) {
 		c.trust = min(4*c.trust, maxTrust) // To doubt it was wrong, and overflowed the link.
 	}
 	c.narrowUntil, c.doubtAt, c.limitedAt = now+c.narrowFor, now+c.trust, max(c.delivered, c.drained)
-	if r.lostMore(MaxNoise) {
+	if r.lostMore(c.maxNoise) {
 		c.noise = round{} // What we took for noise may have been the link filling up.
+		c.overturn(now)
 	}
 }
 
@@ -248,6 +261,9 @@ func (c *controller) speedUp(r round, now time.Duration) {
 		fade = 0 // The link has changed, and commits wait until parity has caught up.
 	}
 	c.noise.datagrams, c.noise.lost = c.noise.datagrams*fade+r.datagrams, c.noise.lost*fade+r.lost
+	if c.noise.loss() < MaxNoise/2 {
+		c.maxNoise = MaxNoise
+	}
 	if c.nearlyFull(now) {
 		if !c.yields {
 			c.rate = max(c.rate*easeOff, leastRate, c.least) // A queue will show that, and a path will not.

@@ -14,6 +14,11 @@ type progress struct {
 	datagrams, lost int
 }
 
+// since returns what has been sent and lost since an earlier acknowledgement.
+func (p progress) since(earlier progress) round {
+	return round{length: p.sent - earlier.sent, datagrams: float64(p.datagrams - earlier.datagrams), lost: float64(p.lost - earlier.lost)}
+}
+
 // round is how the packets fared that were sent at one rate.
 type round struct {
 	// length is the time since the round before, and rtt the least round trip.

@@ -200,6 +200,7 @@ func (s *sender) sendNext(now time.Duration) {
 	}
 	if s.awaitsNothing() {
 		s.await(now)
+		s.control.reopen(now)
 	}
 	seg := &s.segments[s.next-s.base]
 	s.sendSegment(s.next, seg, now)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/internal/cluster"
-	"tidewater/internal/knownbug"
 )
 
 // A commit log at 50,000 commits a second is an entry of logEntry bytes every logEvery.
@@ -331,9 +330,33 @@ func TestStreamKeepsUpWhenOverAThirdIsLost(t *testing.T) {
 	w.run(3 * time.Second)
 	w.loss = 0.4
 	w.run(15 * time.Second)
-	var evidence error
 	if log.read < log.written/2 {
-		evidence = fmt.Errorf("%d of %d bytes have arrived", log.read, log.written)
+		t.Errorf("%d of %d bytes have arrived", log.read, log.written)
 	}
-	knownbug.Sometimes(t, "very-lossy-site-nearly-stops", evidence)
+	w.run(10 * time.Second)
+	atMost(t, "p99 once the loss is known to be noise", log.late(0.99), 200*ms)
+
+	w.loss = 0
+	w.run(20 * time.Second)
+	if log.sender.control.noisy() {
+		t.Error("heavy loss is still taken for noise, long after the link has healed")
+	}
+}
+
+// Heavy loss cuts the rate, and commits then take a detour until the link has healed.
+func TestStreamThatWasGoneAroundOpensWideAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	log := w.add(Prompt, logEntry, logEvery)
+	w.run(2 * time.Second)
+	log.size, w.loss = 200, 0.5
+	w.run(1500 * ms)
+	log.size, w.loss = 0, 0
+	if w.run(time.Second); log.sender.control.rate > logRate/10 || log.read < log.written {
+		t.Fatalf("the stream is not idle at a low rate: %.0f bytes a second", log.sender.control.rate)
+	}
+	w.run(10 * time.Second)
+	log.size = logEntry
+	w.run(3 * time.Second)
+	atMost(t, "the longest wait", log.late(1), 10*ms)
 }

@@ -16,6 +16,10 @@ const (
 	lossMemory = 3 * time.Second
 	// What the last round has measured is out of date after roundMemory.
 	roundMemory = time.Second
+	// A trial of heavy loss leaves every stream on the link several rounds in which to slow down.
+	trialLength = 2 * time.Second
+	// A wrong verdict overflows a link for about a second, so what speaks against one is remembered for far longer.
+	afterCleanSpell, afterWrongVerdict = 3 * trialLength, 10 * trialLength
 )
 
 // Acknowledgements.
