@@ -35,7 +35,7 @@ nothing else. Every run was on target, and passed its audit.
 ## Availability
 
 - The cluster waits, and says for what, if a log's entry is bad in every copy, or bad beside an empty disk. A store that is behind keeps its rows until it is safe to copy them anew.
-- A drain, and the return to healthy, wait until the history of the change feed has been fetched, at up to 5 MB a second.
+- A drain, and the return to healthy, wait until the history of the change feed has been fetched, at up to 50 MB a second.
 - A damaged store is rebuilt beside itself, which needs room for a second copy.
 - A transaction that outlasts 8 s or a fail-over gets 40001 if its reads cannot be proved unchanged, where equal values used to do.
 - A writer can wait 4.5 s behind a slow client's retry, so that such a client wins at all.

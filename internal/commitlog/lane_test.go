@@ -63,6 +63,8 @@ func (n *node) Send(to cluster.NodeID, _ actor.Part, message wire.Value) {
 		entries = m.entries
 	case *fetched:
 		entries = m.entries
+	case *pastEntries:
+		entries = m.entries
 	}
 	v, bytes := n.all, 0
 	for _, entry := range entries {

@@ -102,8 +102,8 @@ type askPast struct {
 	first uint64
 	// after is how far the sender has trimmed its logs. It wants no entry from before that.
 	after clock.Timestamp
-	// small asks for a small piece.
-	small bool
+	// small asks for a small piece. split asks for one from the middle of the hole, if that is long.
+	small, split bool
 }
 
 // pastEntries answers an askPast. It has no entries if the holder has none of the hole.
@@ -265,7 +265,7 @@ func (m *askPast) Fields(c *wire.Codec) {
 	m.hole.Fields(c)
 	wire.Int(c, &m.first)
 	wire.Fixed(c, &m.after)
-	wire.Bool(c, &m.small)
+	wire.Flags(c, &m.small, &m.split)
 }
 
 func (m *pastEntries) Fields(c *wire.Codec) {

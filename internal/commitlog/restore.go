@@ -13,14 +13,19 @@ import (
 // A node that has lost its disk, has been away, or takes the place of one that leaves, fills the gaps in the logs
 // that it holds, newest log first. The change feed is read from these logs, and would otherwise be lost once
 // each of their holders had been replaced. So the node says when it is done, and operators are made to wait for that.
+//
+// One hole has one piece on its way at a time. While the links have room, a long hole is split by taking a piece
+// from its middle, and the parts are then fetched side by side, from different holders.
 
 const (
-	// These hold the fetching to 5 MB a second.
+	// These hold the fetching to 50 MB a second, since commits share the disk. Between sites, the transport has it give way to them.
 	restoreBytes   = 512 << 10
-	restoreEvery   = 100 * time.Millisecond
+	restoreEvery   = 10 * time.Millisecond
 	restoreTimeout = time.Second
-	// Most logs are short, and would each cost a round trip. So maxFills are fetched at a time, all but the newest in small pieces.
+	// Most logs are short, and would each cost a round trip. So maxFills holes are fetched at a time, if only in small pieces.
 	maxFills, smallPiece = 16, restoreBytes / 16
+	// A piece that takes longer than slowPiece shows that more at a time would only queue.
+	slowPiece = 2 * time.Second
 	// maxLogged bounds the stretches that a node's Status lists.
 	maxLogged = 128
 )
@@ -35,22 +40,24 @@ type hole struct {
 // fill is a hole that is being filled.
 type fill struct {
 	hole hole
-	// turn says which holder is asked, and stays with one that answers. unanswered says that it has yet to.
-	turn       int
-	unanswered bool
-	due        time.Duration
+	// awaited are the holders that have been asked for the next piece, the first of them at asked. answerer gave the last.
+	awaited    []cluster.NodeID
+	answerer   cluster.NodeID
+	asked, due time.Duration
 	// piece, if not nil, waits to be written.
 	piece *pastEntries
 }
 
 // restoring is how far that has come.
 type restoring struct {
-	// fills are of different logs, the newest first.
+	// fills are in order, the newest first. The first gets whole pieces, and so do the next extra.
 	fills []*fill
+	extra int
 	// due is when to look at them again. Nothing is asked for before paced.
 	due, paced time.Duration
-	// into is the run that a piece was last written to. There is one such write at a time, since commits share the disk.
-	into *run
+	// into is the run that a piece was last written to, for the fill written. There is one such write at a time, since commits share the disk.
+	into    *run
+	written *fill
 	// trimmed is how far this process has trimmed the logs itself.
 	trimmed clock.Timestamp
 	// exhausted has, for each hole, the holders that have said that they have none of it.
@@ -83,20 +90,66 @@ func (l *Logs) restore(view *cluster.View, now time.Duration) {
 		s.due = now + restoreEvery
 	}
 	for i, f := range s.fills {
-		if f.piece != nil || s.writing() && s.into.name == f.hole.name {
+		if f.piece != nil || s.writing() && s.written == f {
 			continue // The end of a write is a reason to look again.
 		}
 		if now >= max(f.due, s.paced) {
-			if f.unanswered {
-				f.turn++
-			}
-			f.unanswered, f.due = true, now+restoreTimeout
 			w := &wants[i]
-			w.ask.small = i > 0
-			l.env.Send(w.sources[f.turn%len(w.sources)], actor.CommitLog, &w.ask)
+			w.ask.small, w.ask.split = i > s.extra, len(s.fills) <= s.extra
+			l.env.Send(s.ask(f, w, view, now), actor.CommitLog, &w.ask)
 		}
 		s.due = min(s.due, max(f.due, s.paced))
 	}
+}
+
+// ask notes that a piece is being asked for, and returns of whom.
+func (s *restoring) ask(f *fill, w *want, view *cluster.View, now time.Duration) cluster.NodeID {
+	if len(f.awaited) == 0 {
+		f.asked = now
+	}
+	sources := slices.DeleteFunc(slices.Clone(w.sources), func(node cluster.NodeID) bool { return slices.Contains(f.awaited, node) })
+	if len(sources) == 0 {
+		sources, f.awaited = w.sources, nil
+	}
+	// The nearest come first. Another site is asked only for what this one does not have.
+	if near := view.Self().Site; view.Peer(sources[0]).Site == near {
+		sources = slices.DeleteFunc(sources, func(node cluster.NodeID) bool { return view.Peer(node).Site != near })
+	}
+	source := sources[0]
+	if slices.Contains(sources, f.answerer) {
+		source = f.answerer
+	}
+	for _, other := range sources {
+		if !w.ask.small && s.owedBy(other) < s.owedBy(source) {
+			source = other
+		}
+	}
+	f.awaited, f.due = append(f.awaited, source), now+restoreTimeout
+	// An idle core is woken seldom, and may make up for that.
+	s.paced = max(s.paced, now-idleWait) + restoreEvery*time.Duration(w.ask.size())/restoreBytes
+	return source
+}
+
+// owedBy returns how many pieces a holder has yet to give.
+func (s *restoring) owedBy(node cluster.NodeID) (pieces int) {
+	for _, f := range s.fills {
+		if slices.Contains(f.awaited, node) {
+			pieces++
+		}
+	}
+	return pieces
+}
+
+// hasRoom reports whether a site's links to this one carry all that they are given.
+func hasRoom(view *cluster.View, from cluster.Site) bool {
+	for _, peer := range view.Peers {
+		for _, link := range peer.Status.Links {
+			if peer.Alive && peer.Site == from && view.Peer(link.Node).Site == view.Self().Site && link.Congested() {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (s *restoring) writing() bool { return s.into != nil && s.into.writingSince != 0 }
@@ -111,7 +164,7 @@ func (s *restoring) fillOf(h hole) *fill {
 // postpone gives the holders more time, since a large message is still arriving.
 func (s *restoring) postpone(now time.Duration) {
 	for _, f := range s.fills {
-		if f.unanswered {
+		if len(f.awaited) > 0 {
 			f.due = max(f.due, now+restoreTimeout)
 		}
 	}
@@ -125,11 +178,17 @@ func (l *Logs) keepFills(wants []want) {
 		fills[i] = cmp.Or(s.fillOf(w.ask.hole), &fill{hole: w.ask.hole})
 	}
 	for _, old := range s.fills {
-		if r := l.replica(old.hole.name); r != nil && !slices.Contains(fills, old) {
+		switch r := l.replica(old.hole.name); {
+		case r == nil || slices.Contains(fills, old):
+		case slices.ContainsFunc(fills, func(f *fill) bool { return f.hole.name == r.name }):
+			r.join()
+		default:
 			r.rest()
 		}
 	}
-	s.fills = fills
+	if s.fills = fills; len(fills) == 0 {
+		s.extra = 0
+	}
 }
 
 // want is the request for a hole, and those within reach who may have some of it.
@@ -138,7 +197,7 @@ type want struct {
 	sources []cluster.NodeID
 }
 
-// lacking returns the newest hole that is worth filling, of each of the newest logs that have one.
+// lacking returns the newest holes that are worth filling.
 func (l *Logs) lacking(view *cluster.View) (wants []want) {
 	full := l.size() > l.retention.Bytes*3/4
 	for _, past := range slices.Backward(append(slices.Clip(l.epoch.Past), l.epoch.Current())) {
@@ -156,7 +215,7 @@ func (l *Logs) lacking(view *cluster.View) (wants []want) {
 					if wants = append(wants, want{ask, sources}); len(wants) == maxFills {
 						return wants
 					}
-					break
+					continue
 				}
 				trimmedEverywhere = trimmedEverywhere || ask.first == firstIndex && len(exhausted) >= len(holders)-1
 			}
@@ -213,10 +272,6 @@ func (l *Logs) servePast(m *askPast) *pastEntries {
 	if r := l.replica(m.hole.name); r != nil {
 		runs, durable = slices.Clone(r.runs), r.durable
 	}
-	size := restoreBytes
-	if m.small {
-		size = smallPiece
-	}
 	// A second copy of some entries may end before the run that has earlier ones too.
 	slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(a.first, b.first) })
 	for _, run := range runs {
@@ -224,8 +279,13 @@ func (l *Logs) servePast(m *askPast) *pastEntries {
 		if m.hole.end != 0 {
 			end = min(end, m.hole.end)
 		}
+		if m.split && first < end && run.exceeds(first, end, l.disk.SegmentBytes/8) {
+			if middle := first + (end-first)/2; len(run.read(middle, end, 1)) > 0 {
+				first = middle
+			}
+		}
 		var entries []Entry
-		for room := size; room > 0; {
+		for room := m.size(); room > 0; {
 			more := run.read(first+uint64(len(entries)), end, room) // One read ends with its segment.
 			if len(more) == 0 {
 				break
@@ -238,6 +298,13 @@ func (l *Logs) servePast(m *askPast) *pastEntries {
 		}
 	}
 	return &pastEntries{m.hole, stretch{first: firstIndex}}
+}
+
+func (m *askPast) size() int {
+	if m.small {
+		return smallPiece
+	}
+	return restoreBytes
 }
 
 func sizeOf(entries []Entry) (bytes int) {
@@ -253,12 +320,16 @@ func (l *Logs) takePast(from cluster.Process, m *pastEntries) {
 	switch f := s.fillOf(m.hole); {
 	case f == nil || f.piece != nil:
 	case len(m.entries) > 0:
-		f.piece = m
-		s.paced = max(s.paced, l.env.Now()) + restoreEvery*time.Duration(min(sizeOf(m.entries), restoreBytes))/restoreBytes
+		if view := l.board.View.Load(); l.env.Now() < f.asked+slowPiece && hasRoom(view, view.Peer(from.Node).Site) {
+			s.extra = min(s.extra+1, maxFills-1)
+		} else {
+			s.extra /= 2
+		}
+		f.piece, f.answerer, f.awaited = m, from.Node, nil
 		l.writePiece()
 	case !slices.Contains(s.exhausted[m.hole], from):
 		s.exhausted[m.hole] = append(s.exhausted[m.hole], from)
-		f.unanswered, f.due, s.due = false, 0, 0
+		f.awaited, f.due, s.due = nil, 0, 0
 	}
 }
 
@@ -288,26 +359,36 @@ func (l *Logs) writePast(f *fill, m *pastEntries) {
 		return
 	}
 	if i == 0 || r.runs[i-1].next() < m.first {
-		r.rest() // It may join runs, and so move the place.
+		r.join() // It may move the place.
 		if i = slices.IndexFunc(r.runs, func(run *run) bool { return run.first > m.first }); i < 0 {
 			i = len(r.runs)
 		}
 		r.runs = slices.Insert(r.runs, i, r.newRun(m.first, m.after))
 		i++
 	}
-	s.into = r.runs[i-1]
-	s.into.append(m.entries, r.durable, func() { f.unanswered, f.due, s.due = false, 0, 0 })
+	into := r.runs[i-1]
+	s.into, s.written = into, f
+	into.append(m.entries, r.durable, func() {
+		f.due, s.due = 0, 0
+		into.cache, into.cacheSize = nil, 0 // Nobody waits for old entries.
+	})
 }
 
 // rest closes the files that were being filled, and joins the runs that have met.
 func (r *replica) rest() {
-	for i := len(r.runs) - 1; i >= 0; i-- {
-		run := r.runs[i]
-		if run.writingSince != 0 || run == r.head() && r.current {
-			continue
+	r.join()
+	for _, run := range r.runs {
+		if run.writingSince == 0 && (run != r.head() || !r.current) {
+			run.retire()
 		}
-		run.retire()
-		if run != r.head() && run.next() == r.runs[i+1].first {
+	}
+}
+
+// join joins the runs that have met.
+func (r *replica) join() {
+	for i := len(r.runs) - 2; i >= 0; i-- {
+		if run := r.runs[i]; run.writingSince == 0 && run.next() == r.runs[i+1].first {
+			run.retire()
 			r.runs[i+1].prepend(run)
 			r.runs = slices.Delete(r.runs, i, i+1)
 		}

@@ -30,7 +30,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A hostile client can make others wait for seconds](hostile-client-delays-others.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
 | promise | [A large commit pauses the others for as long as it takes to cross the links](large-commit-pauses-narrow-links.md) |
-| promise | [After a site is emptied, status can take minutes to say healthy](long-history-delays-healthy.md) |
 | promise | [A few odd statements are refused that PostgreSQL runs, or run that it refuses](mutants-differ-from-postgres.md) |
 | promise | [Reservations of many overlapping scans slow every write to their table](overlapping-spans-slow-writes.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
@@ -202,6 +201,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [An emptied site took over a minute to be healthy again](history-comes-back-slowly.md) |
 | promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |
 | promise | [JDBC's `getSQLKeywords` failed](jdbc-keywords-fail.md) |
+| promise | [After a site was emptied, status took minutes to say healthy](long-history-delays-healthy.md) |
 | promise | [A long one-message read got 40001](long-read-gets-40001.md) |
 | promise | [The index builds and temporary tables of a lost node stayed behind for good](lost-node-leaves-builds-and-temporary-tables.md) |
 | promise | [A node that was lost with a transaction open kept every store from freeing room](lost-node-pins-disk.md) |

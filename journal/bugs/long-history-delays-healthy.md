@@ -1,17 +1,17 @@
-# After a site is emptied, status can take minutes to say healthy
+# After a site was emptied, status took minutes to say healthy
 
 - **Kind:** promise
-- **State:** open
-- **Test:** `TestHistoryIsFetchedWithinAMinute` in `internal/commitlog`
+- **State:** mended
+- **Test:** `TestHistoryIsFetchedWithinAMinute`, `TestSilentHolderDoesNotHoldUpHistory` and `TestHistoryCrossesACongestedLinkAPieceAtATime` in `internal/commitlog`
 
 **How it showed.** An outside checker emptied each site in turn, after six minutes at 3,000 requests a second. After the third, the cluster
 was not healthy within its limit of a minute ([R18](../../bench/checks.md)). No commit was lost.
 
-**Cause.** It came with [the fix that has healthy wait for history](removal-loses-history.md), without which emptying the sites in turn
-loses the change feed. The history is fetched at no more than 5 MB a second, and in pieces of 512 KiB that each take a round trip. That this
-is what held R18 up is inferred; the test shows only the pace.
+**Cause.** It came with [the fix that has healthy wait for history](removal-loses-history.md). A log was fetched in pieces of 512 KiB that
+each took a round trip, from one holder, and at no more than 5 MB a second.
 
-**Fix.** [Fetching several logs at a time](history-comes-back-slowly.md) mended the case of many short logs. What is left to try is several
-pieces of one log at a time, at a pace that follows the link's room.
+**Fix.** A long hole is split by taking a piece from its middle, and up to sixteen parts are fetched side by side, from all holders. Their
+number grows with each piece that comes soon over links that have room, and halves otherwise, so a narrow link still carries one at a time.
+The pace is 50 MB a second.
 
-**Cost.** None.
+**Cost.** Up to 8 MiB is on its way to a node. A fetched log lies in some dozens of files more. The request has one more flag.
