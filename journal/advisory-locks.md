@@ -32,7 +32,7 @@ The first idea was to wait inside the function. That leaves the transaction with
 ends, the session gets the lock, and the statement runs again on a newer snapshot, as it does for `FOR UPDATE`. A run only notes what it wants, and what is no longer
 wanted is released when the request ends.
 
-`LOCK TABLE` is the same lock under another name. To make writers wait for it, every commit would have to look for it.
+`LOCK TABLE` is the same lock under another name. Writers look for it in [a row of its own](bugs/lock-table-stops-no-writer.md), and take it only if it is held.
 
 ## Seen
 

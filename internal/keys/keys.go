@@ -52,7 +52,7 @@ func (t Table) Sibling() (Table, bool) { return t + 1<<familyBits, t < FirstLone
 
 // Tables below FirstUserTable belong to the database itself.
 const (
-	// SchemaTable holds SchemaVersion, and the key of each Definition. Every adjudicator owns all of it,
+	// SchemaTable holds SchemaVersion, the key of each Definition, and the barriers of LOCK TABLE. Every adjudicator owns all of it,
 	// so that checking it costs no hop [R9].
 	SchemaTable Table = 1
 	// CatalogTable holds the definitions of tables, functions and roles.

@@ -187,9 +187,10 @@ func (a *attempt) touch(key keys.Key) int {
 	return len(a.rows) - 1
 }
 
-// untracked reports whether a read of the key is to be left out of rows.
+// untracked reports whether a read of the key is to be left out of rows. To count all of the schema as read instead
+// would make the attempt conflict with every change of it, and with its own table locks.
 func (a *attempt) untracked(key keys.Key) bool {
-	return a.readsAreFull() && a.find(key, key.Hash()) < 0
+	return a.readsAreFull() && key.Table() != keys.SchemaTable && a.find(key, key.Hash()) < 0
 }
 
 // Get implements Tx.

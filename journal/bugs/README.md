@@ -11,7 +11,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A cursor keeps the time zone and the role with which it was declared](cursor-keeps-its-settings.md) |
 | wrong answer | [`FOR UPDATE` returns a row that a function of the same query has changed](for-update-returns-a-row-that-it-changed.md) |
 | wrong answer | [After an upgrade, a generated column keeps what the old regular expressions gave](generated-column-keeps-old-regexp.md) |
-| wrong answer | [LOCK TABLE stops no writer](lock-table-stops-no-writer.md) |
 | wrong answer | [A `FOR UPDATE` cursor shows a row that its own transaction has changed since it was opened](locking-cursor-shows-changed-row.md) |
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
@@ -100,6 +99,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`n IN (0.1, 0.2, r)` was false for 0.1](in-list-with-a-real-column-misses-a-number.md) |
 | wrong answer | [After an upgrade, an index on a regular expression missed rows and let duplicates in](index-keeps-old-regexp.md) |
 | wrong answer | [A sequence's last_value was behind, so setval repeated values](last-value-is-behind.md) |
+| wrong answer | [LOCK TABLE stopped no writer](lock-table-stops-no-writer.md) |
 | wrong answer | [`EXCEPTION WHEN lock_not_available` did not catch a `lock_timeout`](lock-timeout-cannot-be-caught.md) |
 | wrong answer | [A statement could be prepared on a table that had been dropped](lone-parse-sees-old-catalog.md) |
 | wrong answer | [A loop over `TG_ARGV` skipped its first element](loop-over-trigger-arguments-skips-the-first.md) |

@@ -1,16 +1,22 @@
-# LOCK TABLE stops no writer
+# LOCK TABLE stopped no writer
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** mended
 - **Test:** `TestLockTableKeepsWritersOut` in `internal/sql/session`
 
-**How it showed.** A rollup that takes `LOCK TABLE` as a barrier, to wait for the writers that are under way, misses their rows with no
+**How it showed.** A rollup that takes `LOCK TABLE` as a barrier, to wait for the writers that are under way, missed their rows with no
 error.
 
-**Cause.** The lock excludes only other `LOCK` statements. Its transaction becomes serializable, so it is aborted if it also writes and its
-reads have changed, but nothing happens to one that only reads.
+**Cause.** The lock excluded only other `LOCK` statements, and that of a view not even those of its tables.
 
-**Fix.** None has been tried yet. Every writer would have to read its table's lock as a guard, and wait or abort when that is held. A
-barrier by `serial` ids would still miss rows, since nodes hand those out from blocks.
+**Fix.** A table has a *barrier*, a row that counts how often its lock has begun or ceased to exclude writers. It changes in the same commit
+as the lock. Every statement that writes reads it before it computes a row, and is checked for it. If it is closed, the writer takes `ROW
+EXCLUSIVE` in the ordinary queue, which brings order, deadlock detection and revocation with it. The row is in the table of the schema,
+which every gateway caches and every adjudicator owns. To read the lock's own row instead would have cost holds, and each waiter would have
+aborted all writers. An open transaction makes the checked read only at its commit, or it would conflict with its own `LOCK`.
+`LockedTableStandsStill` of `TestContract` in `test/e2e` tries it across sites.
 
-**Cost.** None.
+**Cost.** One more key in a request for each table that it writes. A writer that meets a lock takes two more commits, and gets 55P03 after 8
+s without a `lock_timeout`; one that is interactive and under way gets 40001. So a role that may update a table can now hold up its writers,
+as in PostgreSQL, and a holder whose node is lost does so for 12 s. A row of some bytes stays for each table that has ever been locked.
+During a rolling upgrade, nodes of the older release heed no barrier.

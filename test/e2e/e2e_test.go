@@ -54,6 +54,7 @@ func TestContract(t *testing.T) {
 			run("TriggersAndNotificationsInReruns", testTriggersAndNotificationsInReruns)
 			run("AdvisoryLocksExclude", testAdvisoryLocksExclude)
 			run("ReaderSeesTheLastHolderOfALock", testReaderSeesTheLastHolderOfALock)
+			run("LockedTableStandsStill", testLockedTableStandsStill)
 			run("AdvisoryDeadlock", testAdvisoryDeadlock)
 			run("HandlerCatchesALockTimeout", testHandlerCatchesALockTimeout)
 			run("RowThatIsSkippedEndsNoConnection", testRowThatIsSkippedEndsNoConnection)

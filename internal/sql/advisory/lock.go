@@ -197,6 +197,11 @@ func save(tx txn.Tx, key keys.Key, value []byte) error {
 }
 
 func (q *queue) save(tx txn.Tx, name Name) error {
+	if name.Space == Relation {
+		if err := q.setBarrier(tx, name); err != nil {
+			return err
+		}
+	}
 	if len(q.held) == 0 {
 		return save(tx, name.key(), nil)
 	}

@@ -39,6 +39,7 @@ func (c *Change) truncate(n *pg.TruncateStmt) string {
 	}
 	for t := range paced(c, tables) {
 		c.requireNothingDeferred(t, "TRUNCATE")
+		c.run.AdmitWriter(t)
 	}
 	c.fireOnTruncate(tables, true)
 	for t := range paced(c, tables) {

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/clock"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/parse"
@@ -39,6 +40,7 @@ func (testEnv) Settings() []exec.Setting                          { return nil }
 func (testEnv) Notice(string, *pgerr.Error)                       {}
 func (testEnv) Outcome(string) (clock.Timestamp, error)           { return 0, nil }
 func (testEnv) Last() txn.Summary                                 { return txn.Summary{} }
+func (testEnv) AdmitWriter(advisory.Name) error                   { return nil }
 
 var public = catalog.Namespace{Database: catalog.DefaultDatabaseOID, Schema: catalog.PublicSchema}
 

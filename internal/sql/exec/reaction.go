@@ -120,6 +120,8 @@ type Pending struct {
 	Modes  *List[Mode]
 	// Locks are those that are released when the transaction ends.
 	Locks *List[advisory.Claim]
+	// Barriers are those that an open transaction's writes have passed.
+	Barriers *List[Passage]
 	// NewTables counts those that it has created, emptied or rewritten.
 	NewTables int64
 	// bytes estimates the memory of all that has ever been added.

@@ -106,6 +106,8 @@ type Env interface {
 	Lock(c advisory.Claim, lifetime Lifetime, wait bool) (bool, error)
 	Unlock(advisory.Claim) bool
 	UnlockAll()
+	// AdmitWriter is for Run.AdmitWriter.
+	AdmitWriter(table advisory.Name) error
 }
 
 // Cursor describes an open cursor.

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"tidewater/internal/sql/advisory"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/notify"
 )
@@ -25,6 +26,30 @@ func (r *Run) Lock(c advisory.Claim, lifetime Lifetime, wait bool) bool {
 		r.SetPending(p, 0)
 	}
 	return ok
+}
+
+// Passage is the barrier that a transaction found at its first write to a table.
+type Passage struct {
+	Table   advisory.Name
+	Barrier advisory.Barrier
+}
+
+// AdmitWriter comes before a statement computes anything that it will write to a table. It heeds LOCK TABLE.
+func (r *Run) AdmitWriter(t *catalog.Table) {
+	if !t.Temporary() {
+		fail.If(r.Env.AdmitWriter(advisory.Name{Database: r.Env.Scope().Database, Space: advisory.Relation, ID: int64(t.OID)}))
+	}
+}
+
+// Writing returns the rows of a statement that writes to a table.
+func Writing(t *Table, rows Source) Source {
+	return func(next Step) Step {
+		run := rows(next)
+		return func(f *Frame) bool {
+			f.AdmitWriter(t.Table)
+			return run(f)
+		}
+	}
 }
 
 // Notify sends a notification, if the transaction commits.

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/pgerr"
@@ -10,8 +12,15 @@ import (
 	"tidewater/internal/sql/fail"
 )
 
-// lockTables compiles LOCK. Its locks exclude only those of other LOCK statements, and ACCESS SHARE, which
-// is what any query would take, excludes nothing.
+// lockTarget is a relation that LOCK names, or that one of its views reads.
+type lockTarget struct {
+	catalog.Object
+	// owner is that of the view, if it is the owner's privileges that count.
+	owner exec.Actor
+}
+
+// lockTables compiles LOCK. Its locks exclude writers and other LOCK statements. ACCESS SHARE, which is what any query
+// would take, excludes nothing.
 func (u *Unit) lockTables(n *pg.LockStmt) exec.Step {
 	mode, anyOf := advisory.Mode(n.Mode), []catalog.Privileges{catalog.Update, catalog.Delete, catalog.Truncate}
 	switch mode {
@@ -20,7 +29,7 @@ func (u *Unit) lockTables(n *pg.LockStmt) exec.Step {
 	case advisory.RowExclusive:
 		anyOf = append(anyOf, catalog.Insert)
 	}
-	var tables []catalog.Object
+	var tables []lockTarget
 	for _, node := range n.Relations {
 		name := node.GetRangeVar()
 		in, found := u.Locate(name)
@@ -31,20 +40,57 @@ func (u *Unit) lockTables(n *pg.LockStmt) exec.Step {
 		if !found || u.findSequence(name) != nil {
 			u.Table(name) // which says what is wrong
 		}
-		tables = append(tables, o)
+		tables = u.appendLockTargets(tables, lockTarget{Object: o})
 	}
 	if mode != advisory.AccessShare {
 		u.Writes, u.Locks, u.Local = true, true, true
 	}
 	return func(f *exec.Frame) bool {
 		for _, t := range tables {
-			f.RequireAny(t, anyOf...)
+			t.authorize(f, anyOf)
 			claim := advisory.Claim{Name: advisory.Name{Space: advisory.Relation, ID: int64(t.OID)}, Mode: mode}
 			if mode != advisory.AccessShare && !f.Lock(claim, exec.ForTransaction, !n.Nowait) {
 				fail.With(pgerr.LockNotAvailable, "could not obtain lock on relation %q", t.Name)
 			}
 		}
 		return true
+	}
+}
+
+// appendLockTargets appends a relation, and all that it reads if it is a view.
+func (u *Unit) appendLockTargets(list []lockTarget, t lockTarget) []lockTarget {
+	if slices.ContainsFunc(list, func(had lockTarget) bool { return had.OID == t.OID && had.owner.User == t.owner.User }) {
+		return list
+	}
+	u.relyOnRelation(*t.In, t.Name)
+	list = append(list, t)
+	v := u.schema.Catalog.View(*t.In, t.Name)
+	if v == nil {
+		return list
+	}
+	var owner exec.Actor
+	if !v.SecurityInvoker {
+		owner = u.schema.Actor(v.Owner)
+	}
+	for _, used := range v.Uses {
+		if table := u.schema.Catalog.TableByOID(used.OID); table != nil {
+			list = u.appendLockTargets(list, lockTarget{table.Object(), owner})
+		} else if view := catalog.Find(u.schema.Catalog.Views, func(v *catalog.View) bool { return v.OID == used.OID }); view != nil {
+			list = u.appendLockTargets(list, lockTarget{view.Object(), owner})
+		}
+	}
+	return list
+}
+
+func (t lockTarget) authorize(f *exec.Frame, anyOf []catalog.Privileges) {
+	if t.owner.User == "" {
+		f.RequireAny(t.Object, anyOf...)
+		return
+	}
+	if !slices.ContainsFunc(anyOf, func(p catalog.Privileges) bool {
+		return f.Catalog.AllowsOn(t.owner.Role, p, t.Object) && !f.RevokedFrom(t.owner.User, p, t.Object)
+	}) {
+		fail.With(InsufficientPrivilege, "permission denied for %s", t.Object)
 	}
 }
 

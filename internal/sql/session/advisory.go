@@ -31,6 +31,7 @@ type advisoryLocks struct {
 	stirred bool
 	// keepsWritersOut says that the transaction has locked a table against writes.
 	keepsWritersOut bool
+	tables          map[advisory.Name]tableLock
 }
 
 type lockStep struct {
@@ -79,10 +80,22 @@ func (r *runner) Lock(c advisory.Claim, lifetime exec.Lifetime, wait bool) (bool
 		return false, pgerr.New(pgerr.LimitExceeded, "a transaction may take or release advisory locks %d times", maxLockSteps)
 	}
 	s.dropTranscript() // A replay could not give the same answers.
-	if c.Space == advisory.Relation && c.Mode >= advisory.Share {
-		s.keepWritersOut()
+	if c.ExcludesWriters() {
+		if ok, err := r.beforeBarring(c.Name, wait); !ok {
+			return false, err
+		}
 	}
-	for l.holder == nil || !l.holder.Holds(c) {
+	ok, err := r.obtain(c, wait, r.op.settings.lockTimeout)
+	if ok && lifetime == exec.ForSession {
+		l.step(c, 1)
+	}
+	return ok, err
+}
+
+// obtain gets a lock, which the caller must then note as wanted. If it is not to wait, it reports whether it did.
+func (r *runner) obtain(c advisory.Claim, wait bool, timeout time.Duration) (bool, error) {
+	s, l := r.session, &r.session.locks
+	for !l.holds(c) {
 		if !wait && l.heeded[c] < l.refusals[c] {
 			l.heeded[c]++
 			return false, nil
@@ -92,7 +105,7 @@ func (r *runner) Lock(c advisory.Claim, lifetime exec.Lifetime, wait bool) (bool
 				return false, err
 			}
 		}
-		acquire := s.acquiring(c, wait, r.op.settings.lockTimeout)
+		acquire := s.acquiring(c, wait, timeout)
 		if r.startsOver {
 			err := &txn.Interlude{Wait: acquire}
 			r.x.Abort(err)
@@ -102,9 +115,7 @@ func (r *runner) Lock(c advisory.Claim, lifetime exec.Lifetime, wait bool) (bool
 			return false, err
 		}
 	}
-	if l.stirred = true; lifetime == exec.ForSession {
-		l.step(c, 1)
-	}
+	l.stirred = true
 	return true, nil
 }
 
@@ -139,8 +150,7 @@ func (l *advisoryLocks) heedFailure(c advisory.Claim) error {
 	return nil
 }
 
-// keepWritersOut stands in for a lock that would make writers wait: they go ahead, and the transaction
-// conflicts with those that change what it reads, whatever its level.
+// keepWritersOut has all the transaction's reads checked, whatever its level. Its snapshot may be older than its lock.
 func (s *Session) keepWritersOut() {
 	if s.locks.keepsWritersOut = true; s.open != nil {
 		s.open.SetIsolation(txn.Serializable)
@@ -247,6 +257,9 @@ func (s *Session) releaseLocks() {
 		for held := exec.PendingOf(s.open).Locks; held != nil; held = held.Tail {
 			wanted[held.Head] = true
 		}
+		for table, as := range l.tables {
+			wanted[table.Writing()] = wanted[table.Writing()] || as == writing
+		}
 	}
 	s.task.Pause()
 	l.holder.Keep(func(c advisory.Claim) bool { return l.counts[c] > 0 || wanted[c] })
@@ -256,7 +269,7 @@ func (s *Session) releaseLocks() {
 // endLocks ends a transaction of a connection that has a holder.
 func (s *Session) endLocks() {
 	l := &s.locks
-	l.stirred, l.steps, l.keepsWritersOut = true, nil, false
+	l.stirred, l.steps, l.keepsWritersOut, l.tables = true, nil, false, nil
 	if s.releaseLocks(); l.holder.Close() {
 		*l = advisoryLocks{}
 	}

@@ -2,13 +2,11 @@ package session
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewater/internal/clock"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )
@@ -87,20 +85,4 @@ func TestLockTimeoutAndAStallShareOneDeadline(t *testing.T) {
 			t.Errorf("after %v, a lock_timeout of %v waits for %v, and not %v", c.heldUp, c.timeout, got, c.want)
 		}
 	}
-}
-
-// In PostgreSQL the lock would wait for the writer, so the rollup would count its row.
-func TestLockTableKeepsWritersOut(t *testing.T) {
-	db := txntest.New(txntest.Options{})
-	writer, out := start(t, db)
-	rollup, seen := join(t, db)
-	writer.Query([]byte("BEGIN; INSERT INTO t DEFAULT VALUES"))
-	rollup.Query([]byte("BEGIN; LOCK TABLE t IN SHARE MODE NOWAIT; SELECT FROM t"))
-	out.take()
-	writer.Query([]byte("COMMIT"))
-	var evidence error
-	if seen.take() == "BEGIN, LOCK TABLE, SELECT 0, T" && out.take() == "COMMIT, I" {
-		evidence = errors.New("a row was committed while another transaction had the table locked, and had found it empty")
-	}
-	knownbug.Always(t, "lock-table-stops-no-writer", evidence)
 }

@@ -192,7 +192,8 @@ func (s *Session) run() {
 		if interlude, ok := err.(*txn.Interlude); ok {
 			var floor clock.Timestamp
 			if floor, err = interlude.Wait(); err == nil {
-				since, s.attempts, s.unseeded, encoded = max(since, floor), 0, false, nil
+				// It keeps its program, since writers that have waited for a table together may all want one row.
+				since, s.attempts = max(since, floor), 0
 				s.continues = false // Each lock is progress, and a statement may take thousands.
 				continue
 			}

@@ -33,9 +33,11 @@ func (r *runner) ISOIntervals() bool     { return r.op.identity.isoIntervals }
 func (r *runner) Zone() *time.Location   { return r.op.identity.zone }
 func (r *runner) TransactionTime() int64 { return r.program.now }
 
-// ClockTime implements engine.Env. An attempt beside an adjudicator is over in microseconds.
+// ClockTime implements engine.Env. An attempt beside an adjudicator is over in microseconds. But one that may have
+// been held up by a table's lock must not write a time from before that, which the lock's holder has taken for past.
 func (r *runner) ClockTime() int64 {
 	if r.session == nil {
+		r.strayed = r.strayed || r.metBarrier && r.program.sender.known
 		return r.program.now
 	}
 	return int64(r.session.db.Now())

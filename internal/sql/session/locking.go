@@ -81,7 +81,7 @@ func (s *Session) firstLocks() func(txn.Tx) error {
 		first.limit = 0
 	}
 	first.index, first.expect, first.parts = 0, 0, nil
-	alone := &program{ops: []op{first}, now: s.program.now}
+	alone := &program{ops: []op{first}, now: s.program.now, scouts: true}
 	return func(tx txn.Tx) error {
 		r := s.takeRunner()
 		defer r.release(&s.engine.runners)

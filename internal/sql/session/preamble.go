@@ -29,7 +29,7 @@ func (s *Session) encodePreamble() {
 	for i := range s.draws.runs[:min(len(s.draws.runs), maxEncodedRuns)] {
 		s.preamble = wire.Append(append(s.preamble, programDraws), &s.draws.runs[i])
 	}
-	if h := s.locks.holder; h != nil || s.showsProcess {
+	if h := s.locks.holder; h != nil || s.showsProcess || s.attempts > 1 { // For the last, see ClockTime.
 		from := sender{process: s.process}
 		if h != nil {
 			from.fence = h.Fence()

@@ -35,6 +35,8 @@ type program struct {
 	hasSeed bool
 	// replays says that the ops are a transcript's, and must give what they have shown.
 	replays bool
+	// scouts says that it is run only to learn which rows it locks, before its transaction has begun.
+	scouts bool
 	// settled is the transcript's.
 	settled digest128
 	// draws is used only beside an adjudicator. A session keeps its own, which outlast a program.

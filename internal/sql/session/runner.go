@@ -57,6 +57,10 @@ type runner struct {
 	// own is the buffer that the runner brings along for streaming.
 	own []byte
 
+	// key is for the keys of barriers, and metBarrier says that the attempt has read one that has ever been closed.
+	key        []byte
+	metBarrier bool
+
 	// The op that is running.
 	op      *op
 	columns []engine.Column
@@ -100,7 +104,7 @@ func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 	if r.assumed.role != "" { // A role that is refused must fail its statement, and not the whole transaction.
 		r.assumed = nobody
 	}
-	r.x.Newer, r.freshSince = nil, 0
+	r.x.Newer, r.freshSince, r.metBarrier = nil, 0, false
 	if r.interactive = r.session != nil && tx == txn.Tx(r.session.open); r.interactive {
 		r.x.Newer = r.session.newer
 		if r.queries = r.session.queries; r.queries != nil {

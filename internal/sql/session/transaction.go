@@ -122,7 +122,7 @@ func (s *Session) commitOpen(commit bool) {
 	err := s.settleOpen()
 	if err == nil {
 		// A deferred trigger may just have ended the transcript.
-		if t := s.transcript; t != nil && (t.oneMessage || s.settings.replay) {
+		if s.replaysAtCommit() {
 			err = s.commitOrReplay()
 		} else {
 			err = s.commitAsRun()
@@ -133,6 +133,10 @@ func (s *Session) commitOpen(commit bool) {
 		s.block = noBlock
 		s.abort(err)
 	}
+}
+
+func (s *Session) replaysAtCommit() bool {
+	return s.transcript != nil && (s.transcript.oneMessage || s.settings.replay)
 }
 
 func (s *Session) commitAsRun() error {
@@ -157,6 +161,9 @@ func (s *Session) settleOpen() error {
 	err := r.begin(s.open, &program{ops: []op{s.newOp(opExecute, nil)}, now: s.program.now}, r.own[:0])
 	if err == nil && exec.PendingOf(s.open).Checks != nil {
 		err = s.runLocking(s.open, r, r.settle)
+	}
+	if err == nil {
+		err = r.guardBarriers()
 	}
 	if err == nil {
 		err = r.passFence()
