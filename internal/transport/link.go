@@ -25,7 +25,7 @@ const (
 	// A connection that has not got through for this long is replaced. TCP would go on trying, but
 	// at ever longer intervals, and so would find out late that a cut has healed.
 	giveUpAfter = 5 * time.Second
-	// A new stream is asked every answerPoll whether it has been heard. Its time for that doubles up to maxUnanswered times.
+	// A new connection is asked every answerPoll whether it has been heard. Its time for that doubles up to maxUnanswered times.
 	answerPoll, maxUnanswered = 100 * time.Millisecond, 3
 )
 
@@ -41,7 +41,7 @@ type link struct {
 	class Class
 	// far is the last stream that was opened, if the peer is at another site.
 	far atomic.Pointer[farStream]
-	// unanswered counts the last streams that were never heard, while pings needed no relay.
+	// unanswered counts the last connections that were never heard, while pings needed no relay.
 	unanswered atomic.Int32
 
 	mu     sync.Mutex
@@ -126,6 +126,7 @@ func (l *link) serve() error {
 	}
 	l.mesh.workers.Go(func() { l.watch(ctx, hangUp) })
 	if member.Site == epoch.SiteOf(l.mesh.opts.Board.Self.Node) {
+		l.unanswered.Store(0)
 		return l.serveNear(ctx, hangUp, conn)
 	}
 	far, err := l.openStream(conn, raw)
@@ -133,7 +134,11 @@ func (l *link) serve() error {
 		return err
 	}
 	l.far.Store(far)
-	l.mesh.workers.Go(func() { l.awaitAnswer(ctx, hangUp, func() bool { return far.Totals().Answered }) })
+	l.mesh.workers.Go(func() {
+		if l.await(ctx, hangUp, 1, func() bool { return far.Totals().Answered }) {
+			l.unanswered.Store(0)
+		}
+	})
 	l.mesh.workers.Go(func() {
 		l.mesh.complain(string(l.peer), far.Run())
 		hangUp()
@@ -184,17 +189,10 @@ func (l *link) rtt() time.Duration {
 	return time.Second
 }
 
-// handshakeLimit is short for a peer that is reached through a relay. Its link may have been losing nearly all,
-// and TCP then backs off for seconds beyond the healing, in which the two nodes would depend on the relay alone.
-func (l *link) handshakeLimit() time.Duration {
-	if peer := l.mesh.opts.Board.View.Load().Peer(l.peer); peer.Alive && peer.Via != "" {
-		return min(dialTimeout+2*l.rtt(), handshakeTimeout)
-	}
-	return handshakeTimeout
-}
-
 func (l *link) handshake(conn net.Conn, hangUp func()) (net.Conn, error) {
-	defer time.AfterFunc(l.handshakeLimit(), hangUp).Stop()
+	shaking, done := context.WithCancel(context.Background())
+	defer done()
+	l.mesh.workers.Go(func() { l.await(shaking, hangUp, 2, func() bool { return shaking.Err() != nil }) })
 	if config := l.mesh.opts.TLS; config != nil {
 		config = config.Clone()
 		config.ServerName = string(l.peer)
@@ -210,34 +208,37 @@ func (l *link) handshake(conn net.Conn, hangUp func()) (net.Conn, error) {
 	return conn, ours.check(theirs)
 }
 
-// awaitAnswer hangs up if a new stream is not heard. Its offer ends the handshake, and TCP can hold that back as long
-// as any other part. Until it arrives the peer has no keys, and drops the stream's datagrams however well the link is.
+// await hangs up if a step of a new connection, which takes so many round trips, is not done in time. The link may have
+// been losing nearly all, and TCP then backs off for seconds beyond the healing. That goes for the offer too, which
+// ends the handshake: until it arrives the peer has no keys, and drops the stream's datagrams however well the link is.
 //
 // Pings have a connection of their own, and prove nothing about this one. But if they get through directly, the link
 // may only have a long queue. So each try then gets twice as long as the last.
-func (l *link) awaitAnswer(ctx context.Context, hangUp func(), answered func() bool) {
+func (l *link) await(ctx context.Context, hangUp func(), trips time.Duration, done func() bool) (inTime bool) {
 	ticker := time.NewTicker(answerPoll)
 	defer ticker.Stop()
-	for began := time.Now(); !answered(); {
+	for began := time.Now(); !done(); {
 		peer, limit := l.mesh.opts.Board.View.Load().Peer(l.peer), handshakeTimeout
 		if peer.Via != "" {
 			l.unanswered.Store(0)
 		}
 		if peer.Alive {
-			limit = min((dialTimeout+l.rtt())<<l.unanswered.Load(), handshakeTimeout)
+			limit = min((dialTimeout+trips*l.rtt())<<l.unanswered.Load(), handshakeTimeout)
 		}
 		if time.Since(began) >= limit {
-			l.unanswered.Store(min(l.unanswered.Load()+1, maxUnanswered))
+			if peer.Alive {
+				l.unanswered.Store(min(l.unanswered.Load()+1, maxUnanswered))
+			}
 			hangUp()
-			return
+			return false
 		}
 		select {
 		case <-ctx.Done():
-			return
+			return false
 		case <-ticker.C:
 		}
 	}
-	l.unanswered.Store(0)
+	return true
 }
 
 // watch hangs up once the peer has not heard us directly for giveUpAfter.

@@ -115,18 +115,30 @@ func TestLinkToAStrangerEnds(t *testing.T) {
 	}
 }
 
-// If the relay fails, the two nodes have only the link that they are waiting for.
-func TestStalledHandshakeIsGivenUpSoonBesideARelay(t *testing.T) {
-	for via, want := range map[cluster.NodeID]time.Duration{"": handshakeTimeout, "c": 1800 * time.Millisecond} {
+// If the relay fails, the two nodes have only the link that they are waiting for. And once pings pass directly, which
+// on a very lossy link they do now and then, there is no relay.
+func TestStalledHandshakeIsGivenUpSoon(t *testing.T) {
+	const soon = 1800 * time.Millisecond
+	for _, c := range []struct {
+		alive bool
+		via   cluster.NodeID
+		want  [2]time.Duration
+	}{
+		{false, "", [2]time.Duration{handshakeTimeout, handshakeTimeout}},
+		{true, "c", [2]time.Duration{soon, soon}},
+		{true, "", [2]time.Duration{soon, 2 * soon}},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			board := cluster.NewBoard(cluster.Process{Node: "a"}, clock.System())
-			peer := cluster.Peer{Process: cluster.Process{Node: "b"}, Alive: true, Via: via, RTT: 200 * time.Millisecond}
+			peer := cluster.Peer{Process: cluster.Process{Node: "b"}, Alive: c.alive, Via: c.via, RTT: 200 * time.Millisecond}
 			board.View.Store(&cluster.View{Peers: []cluster.Peer{peer}})
 			l := &link{mesh: &Mesh{opts: Options{Board: board}}, peer: "b"}
-			stalled, _ := net.Pipe()
-			began := time.Now()
-			if _, err := l.handshake(stalled, func() { stalled.Close() }); err == nil || time.Since(began) != want {
-				t.Errorf("with relay %q, it ended after %v with %v, want a failure after %v", via, time.Since(began), err, want)
+			for _, want := range c.want {
+				stalled, _ := net.Pipe()
+				began := time.Now()
+				if _, err := l.handshake(stalled, func() { stalled.Close() }); err == nil || time.Since(began) != want {
+					t.Errorf("with relay %q, it ended after %v with %v, want a failure after %v", c.via, time.Since(began), err, want)
+				}
 			}
 		})
 	}

@@ -21,6 +21,8 @@ const (
 	narrowResend = 5 * time.Second
 	// slowestRate, in bytes a second, gives a large packet the time to arrive.
 	slowestRate = 20 << 20
+	// One of over largePacket is also waited for while its links haul something, for as long as it would take at narrowestRate.
+	largePacket, narrowestRate = 2 << 20, 1 << 20
 )
 
 // Packet is a piece of a Stream.
@@ -64,6 +66,8 @@ type Stream struct {
 	// waiting is since when the oldest of them has been waiting, and backoff how often in vain.
 	waiting time.Duration
 	backoff int
+	// hauled is when a large one may last have been crossing a link.
+	hauled time.Duration
 	// progressed is when the peer last acknowledged something, or had nothing to acknowledge.
 	progressed time.Duration
 
@@ -179,13 +183,15 @@ func (s *Stream) Flush(view *cluster.View, now time.Duration) {
 }
 
 func (s *Stream) resend(view *cluster.View, now time.Duration) {
-	peer := view.Peer(s.peer.Node)
-	patience := min(minResend<<s.backoff, maxResend) + 2*peer.RTT +
-		time.Duration(len(s.unacked[0].data))*time.Second/slowestRate
-	if waitsForRoom(view, peer) {
+	peer, size := view.Peer(s.peer.Node), time.Duration(len(s.unacked[0].data))
+	patience := min(minResend<<s.backoff, maxResend) + 2*peer.RTT + size*time.Second/slowestRate
+	if size > largePacket && now < s.waiting+size*time.Second/narrowestRate && onWay(view, peer, hauls) {
+		s.hauled = now
+	}
+	if onWay(view, peer, lacksRoom) {
 		patience += narrowResend
 	}
-	if now < s.waiting+patience || !peer.Alive || peer.Boot != s.peer.Boot {
+	if now < max(s.waiting, s.hauled)+patience || !peer.Alive || peer.Boot != s.peer.Boot {
 		return
 	}
 	s.waiting, s.backoff = now, min(s.backoff+1, 4)
@@ -194,14 +200,25 @@ func (s *Stream) resend(view *cluster.View, now time.Duration) {
 	}
 }
 
-// waitsForRoom reports whether what this node sends straight to the peer has to wait for room.
-func waitsForRoom(view *cluster.View, peer *cluster.Peer) bool {
-	if peer.Via != "" || !peer.Alive || view.Self().Status == nil {
-		return false
+// onWay reports whether something holds for a link on the way to the peer.
+func onWay(view *cluster.View, peer *cluster.Peer, holds func(cluster.Link) bool) bool {
+	leaving := func(from *cluster.Peer, to cluster.NodeID) bool {
+		if from.Status == nil {
+			return false
+		}
+		link, _ := from.Status.Link(to)
+		return holds(link)
 	}
-	link, _ := view.Self().Status.Link(peer.Node)
-	return link.Narrow
+	if peer.Via == "" {
+		return leaving(view.Self(), peer.Node)
+	}
+	return leaving(view.Self(), peer.Via) || leaving(view.Peer(peer.Via), peer.Node)
 }
+
+func hauls(link cluster.Link) bool { return link.Hauling }
+
+// lacksRoom needs more than a rate that was cut. Heavy loss cuts it too, and also breaks the connection, with all that it held.
+func lacksRoom(link cluster.Link) bool { return link.Narrow && (link.Hauling || link.Full) }
 
 func (s *Stream) send(seq uint64, p piece) {
 	s.ackDue = 0

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -87,16 +88,62 @@ func TestStreamCutsWhatIsTooLargeForAFrame(t *testing.T) {
 }
 
 func TestStreamIsPatientOnANarrowLink(t *testing.T) {
-	env, one := actortest.NewEnv(t), 1
-	status := &cluster.Status{Links: []cluster.Link{{Node: "b", Delivery: cluster.Delivery{Narrow: true}}}}
+	for name, c := range map[string]struct {
+		via         cluster.NodeID
+		first, next cluster.Delivery
+		want        []int
+	}{
+		"behind a backlog":               {first: cluster.Delivery{Narrow: true, Hauling: true}, want: []int{1, 0, 1}},
+		"in a queue on the way":          {first: cluster.Delivery{Narrow: true, Full: true}, want: []int{1, 0, 1}},
+		"before a relay":                 {via: "c", first: cluster.Delivery{Narrow: true, Hauling: true}, want: []int{1, 0, 1}},
+		"after a relay":                  {via: "c", next: cluster.Delivery{Narrow: true, Hauling: true}, want: []int{1, 0, 1}},
+		"not where nothing waits":        {first: cluster.Delivery{Narrow: true}, want: []int{1, 1, 1}},
+		"not where the link is but busy": {first: cluster.Delivery{Hauling: true}, want: []int{1, 1, 1}},
+	} {
+		env, one := actortest.NewEnv(t), 1
+		view := &cluster.View{Peers: []cluster.Peer{
+			{Process: ends[0], Status: &cluster.Status{Links: []cluster.Link{{Node: cmp.Or(c.via, "b"), Delivery: c.first}}}},
+			{Process: ends[1], Alive: true, Via: c.via},
+			{Process: cluster.Process{Node: "c"}, Alive: true, Status: &cluster.Status{Links: []cluster.Link{{Node: "b", Delivery: c.next}}}},
+		}}
+		s := NewStream(env, 1, actor.Gateway, ends[1], actor.Adjudicator)
+		wire.Int(&s.Out, &one)
+		for after, want := range c.want {
+			s.Flush(view, env.Time+time.Duration(after)*4*time.Second)
+			if sent := env.Take(); len(sent) != want {
+				t.Errorf("%s: after %d s it sent %d packets, want %d", name, 4*after, len(sent), want)
+			}
+		}
+	}
+}
+
+// A second copy would take the link for as long again, and all of the gateway's later requests would wait behind it.
+func TestLargePacketIsNotRepeatedWhileItCrosses(t *testing.T) {
+	env := actortest.NewEnv(t)
+	status := &cluster.Status{Links: []cluster.Link{{Node: "b", Delivery: cluster.Delivery{Hauling: true}}}}
 	view := &cluster.View{Peers: []cluster.Peer{{Process: ends[0], Status: status}, bothRun.Peers[1]}}
 	s := NewStream(env, 1, actor.Gateway, ends[1], actor.Adjudicator)
-	wire.Int(&s.Out, &one)
-	for after, want := range []int{1, 0, 1} {
-		s.Flush(view, env.Time+time.Duration(after)*4*time.Second)
-		if sent := env.Take(); len(sent) != want {
-			t.Errorf("after %d s it sent %d packets, want %d", 4*after, len(sent), want)
+	sentIn := func(d time.Duration) int {
+		for end := env.Time + d; env.Time < end; env.Time += 10 * time.Millisecond {
+			s.Flush(view, env.Time)
 		}
+		return len(env.Take())
+	}
+	one := 1
+	wire.Int(&s.Out, &one)
+	s.Flush(view, env.Time)
+	s.Out = wire.Encoder(make([]byte, 20<<20))
+	s.Flush(view, env.Time)
+	s.Receive(&Packet{Ack: 1})
+	if sent := sentIn(10 * time.Second); sent != 2 {
+		t.Errorf("it has sent %d packets, want 2", sent)
+	}
+	status.Links[0].Hauling = false
+	if sent := sentIn(200 * time.Millisecond); sent != 0 {
+		t.Error("it was sent again before the receiver could say that it had come")
+	}
+	if sent := sentIn(2 * time.Second); sent != 1 {
+		t.Errorf("once nothing is on its way it has sent %d packets, want 1", sent)
 	}
 }
 

@@ -178,6 +178,8 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [Commits waited a second when they came back to a link that had been very lossy](healed-link-is-slow-to-return.md) |
 | hang | [A link that had been very lossy stayed dead for some nodes after it had healed](healed-link-stays-dead.md) |
 | hang | [A large commit that was lost on its way stopped all commits for a second a MiB](large-commit-lost-stops-all-commits.md) |
+| hang | [A large commit crossed a narrow link several times](large-request-is-sent-again-and-again.md) |
+| hang | [Around a very lossy link, the requests of one pair of nodes stood still for 5 to 9 s](lossy-link-holds-requests-for-seconds.md) |
 | hang | [The cluster waited for ever for a damaged entry, although another site had a good copy](mending-a-log-stalls.md) |
 | hang | [Two good sites stalled behind the third's narrow links](narrow-home-stalls-other-sites.md) |
 | hang | [Under spread, one slow link or one slow node of two paused every site](one-slow-link-pauses-spread.md) |
