@@ -46,6 +46,7 @@ nothing else. Every run was on target, and passed its audit.
 
 - A writer that meets a `LOCK TABLE` takes two more, to get the lock and to release it, and gets 55P03 after 8 s. One that is interactive and under way gets 40001.
   Every commit carries one more key, of 13 bytes, for each table that it writes.
+- `nextval` costs one in a range of up to 1,024 values without `CYCLE`, and so does `set_config` of the role.
 - A lone Parse costs one, and so does reading a sequence's `last_value`.
 - `max_staleness` must be 270 ms on the default links, and not 200, for a read never to cross a link.
 - A locking query that is fetched in parts runs twice.

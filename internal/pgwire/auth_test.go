@@ -154,7 +154,7 @@ func TestSetRoleGivesNoMoreThanMembership(t *testing.T) {
 	ada := connect(t, n.url+"&user=ada")
 	ada.expect("ERROR 42501", "SET ROLE tidewater")
 	ada.expect("ada", "SELECT current_user")
-	ada.must("SELECT set_config('role', 'tidewater', false)")
+	ada.expect("ERROR 42501", "SELECT set_config('role', 'tidewater', false)")
 	ada.expect("ERROR 42501", "SELECT * FROM t")
 	ada.must("SET ROLE clerk", "INSERT INTO t VALUES (1)")
 	ada.expect("clerk", "SELECT current_user")

@@ -8,7 +8,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | kind | bug |
 | --- | --- |
 | wrong answer | [An aggregate's argument computes a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
-| wrong answer | [A cursor keeps the time zone and the role with which it was declared](cursor-keeps-its-settings.md) |
 | wrong answer | [`FOR UPDATE` returns a row that a function of the same query has changed](for-update-returns-a-row-that-it-changed.md) |
 | wrong answer | [After an upgrade, a generated column keeps what the old regular expressions gave](generated-column-keeps-old-regexp.md) |
 | wrong answer | [A `FOR UPDATE` cursor shows a row that its own transaction has changed since it was opened](locking-cursor-shows-changed-row.md) |
@@ -33,7 +32,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [Reservations of many overlapping scans slow every write to their table](overlapping-spans-slow-writes.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Some faults pause commits for longer than the 2 or 3 s that are promised](pauses-exceed-their-limits.md) |
-| promise | [After `SET TRANSACTION READ ONLY`, a cursor whose function uses `EXECUTE` gets 25006](read-only-refuses-an-open-cursor.md) |
 | promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
 | promise | [A large statement got 54000 for memory that others had taken](refused-for-anothers-heap.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
@@ -74,6 +72,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A parent's change from 1.0 to 1.00 did not cascade](cascade-skips-an-equal-key.md) |
 | wrong answer | [A DELETE took every row, because `live.trip.id` meant the column of `archive.trip`](column-of-another-schemas-table.md) |
 | wrong answer | [A cursor that may lock forbade names and ended connections for rows that were never fetched](cursor-acts-for-rows-not-fetched.md) |
+| wrong answer | [A cursor kept the time zone and the role with which it was declared](cursor-keeps-its-settings.md) |
 | wrong answer | [After a schema change a cursor's function read a table that was gone, or the cursor failed for no reason](cursor-meets-a-schema-change.md) |
 | wrong answer | [A deferred trigger that took a lock closed the connection, or read an old snapshot](deferred-lock-closes-connection.md) |
 | wrong answer | [`pg_terminate_backend` ended the connection of a row that `SKIP LOCKED` skipped](discarded-attempt-ends-connection.md) |
@@ -99,6 +98,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`n IN (0.1, 0.2, r)` was false for 0.1](in-list-with-a-real-column-misses-a-number.md) |
 | wrong answer | [After an upgrade, an index on a regular expression missed rows and let duplicates in](index-keeps-old-regexp.md) |
 | wrong answer | [A sequence's last_value was behind, so setval repeated values](last-value-is-behind.md) |
+| wrong answer | [A `STABLE` function with a cursor saw what its earlier calls had written](late-stable-function-sees-its-statement.md) |
 | wrong answer | [LOCK TABLE stopped no writer](lock-table-stops-no-writer.md) |
 | wrong answer | [`EXCEPTION WHEN lock_not_available` did not catch a `lock_timeout`](lock-timeout-cannot-be-caught.md) |
 | wrong answer | [A statement could be prepared on a table that had been dropped](lone-parse-sees-old-catalog.md) |
@@ -126,6 +126,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`ROW_COUNT` was 1 after an `EXECUTE … INTO` that had changed three rows](row-count-of-execute-into.md) |
 | wrong answer | [`new := (SELECT t FROM …)` stored the whole row's text in the first column](row-is-assigned-to-first-field.md) |
 | wrong answer | [A sequence gave values below its new MINVALUE](sequence-goes-below-new-minimum.md) |
+| wrong answer | [`set_config` accepted a role that `SET ROLE` refuses](set-config-takes-any-role.md) |
 | wrong answer | [`'a.b' SIMILAR TO '[[:alpha:]_]+'` was true](similar-to-loses-its-place-after-a-class.md) |
 | wrong answer | [`SKIP LOCKED` passed over a job that had been made urgent, and let write skew commit](skip-locked-reads-too-little.md) |
 | wrong answer | [A `STABLE` trigger function saw the rows that its statement had written](stable-trigger-sees-its-statement.md) |
@@ -210,6 +211,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A restarted node served although the only store of its site was old, if that store was damaged too](old-damaged-store-makes-site-whole.md) |
 | promise | [A transaction that locked its one row first got 40001](old-place-aborts-for-update.md) |
 | promise | [A node that woke from a pause closed the connections that held advisory locks](paused-node-drops-lock-holders.md) |
+| promise | [After `SET TRANSACTION READ ONLY`, a cursor whose function uses `EXECUTE` got 25006](read-only-refuses-an-open-cursor.md) |
 | promise | [53000 came after 8 s in line, and not at the door](refusal-53000-comes-late.md) |
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
 | promise | [Clients of a slow site kept a row from all other sites](slow-site-holds-up-writers.md) |

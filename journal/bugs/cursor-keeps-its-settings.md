@@ -1,14 +1,15 @@
-# A cursor keeps the time zone and the role with which it was declared
+# A cursor kept the time zone and the role with which it was declared
 
 - **Kind:** wrong answer
-- **State:** open
-- **Test:** `TestCursorFollowsTheTimeZoneAndTheRole` in `internal/sql/sqltest`
+- **State:** mended
+- **Test:** `TestCursorFollowsTheTimeZoneAndTheRole` and `TestFunctionOfACursorHasThePresentRolesPrivileges` in `internal/sql/sqltest`
 
-**How it showed.** After `SET timezone` or `SET ROLE`, a `FETCH` still casts times to text in the old zone, and `current_user` is the old role. PostgreSQL 15 uses the new ones.
-So a connection that hands an open cursor to code under a lesser role must not count on that role inside the cursor's query.
+**How it showed.** After `SET timezone` or `SET ROLE`, a `FETCH` still cast times to text in the old zone, and its functions ran as the old
+role. PostgreSQL 15 uses the new ones.
 
-**Cause.** A cursor's query has a runner of its own, which takes both when it begins.
+**Cause.** A cursor's query has a runner of its own, which took both when it began.
 
-**Fix.** None was tried. Each fetch could pass them on, but the query's privileges must stay those that were checked at `DECLARE`. Until then, change settings before `DECLARE`.
+**Fix.** Each fetch passes on the zone, the style of intervals and the role. The query's own privileges, parameters and literals still go by
+those that it began with, as in PostgreSQL.
 
 **Cost.** None.

@@ -45,6 +45,9 @@ type Executor struct {
 	Newer *Schema
 	// Frozen, if set, is the view through which statements read.
 	Frozen *exec.Frozen
+	// Origin is set together with Frozen. Statements then run as acting, if that is set, and not as their Env's role.
+	Origin *exec.Origin
+	acting exec.Actor
 
 	engine *Engine
 	// schema is as viewer sees it, which seldom changes from one attempt to the next.
@@ -68,8 +71,24 @@ func (x *Executor) Begin(tx txn.Tx, env Env) (err error) {
 	defer fail.Catch(&err)
 	x.run.Start(tx, env)
 	x.relied, x.host.altered = nil, false
-	x.use(x.engine.schemaOf(x.run, x.CompiledOnly))
+	if x.use(x.engine.schemaOf(x.run, x.CompiledOnly)); x.Origin == nil {
+		x.acting = exec.Actor{}
+	} else if x.acting.User != "" {
+		x.ActAs(x.acting)
+	}
 	return nil
+}
+
+// Actor returns whose privileges the statements have.
+func (x *Executor) Actor() exec.Actor { return x.run.Actor }
+
+// ActAs has a query go on as the actor of a later statement.
+func (x *Executor) ActAs(present exec.Actor) {
+	x.acting, x.run.Actor = present, x.schema.Actor(present.User)
+	// The query's schema may be older than the role, and would then take it for a superuser.
+	if x.run.Role == nil {
+		x.run.Role = present.Role
+	}
 }
 
 // use moves to a schema, and to the privileges that the user has in it.
@@ -227,6 +246,7 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	}
 	f := x.frame(p, params)
 	f.LookThrough(x.Frozen)
+	f.Origin = x.Origin
 	p.body(f)
 	x.host.refresh()
 	tag = p.tag

@@ -273,10 +273,26 @@ type Frame struct {
 	// Stream, if a set-returning function sets it, takes the place of Result. It makes each row when the
 	// caller wants it, while the frame is still in use.
 	Stream iter.Seq[[]types.Value]
+	// Origin is set on the frame of a portal's query, whose connection may have changed its settings since.
+	Origin *Origin
 	// view is set while the frame's statement runs under Viewing.
 	view *view
 	// stack is the sum of the heights up to this frame.
 	stack int
+}
+
+// Origin is what a query began with. Its own privileges and literals go by that, and all else by the present.
+type Origin struct {
+	Actor
+	Literals builtin.Env
+}
+
+// Literals returns the environment in which the statement's literals are read.
+func (f *Frame) Literals() builtin.Env {
+	if f.Origin != nil {
+		return f.Origin.Literals
+	}
+	return f.Builtin
 }
 
 // Push returns a frame whose slots are all NULL.
@@ -310,7 +326,7 @@ func (r *Run) Pop() {
 	f := r.frames[r.depth]
 	clear(f.Slots)
 	clear(f.State)
-	f.Count, f.HasRow, f.Result, f.resultBytes, f.Stream, f.view = 0, false, nil, 0, nil, nil
+	f.Count, f.HasRow, f.Result, f.resultBytes, f.Stream, f.view, f.Origin = 0, false, nil, 0, nil, nil, nil
 }
 
 // Mark is a point to which a Run can be unwound.

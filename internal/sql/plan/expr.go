@@ -366,6 +366,7 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 		}
 	}
 	arg, convert, work := e.eval, conversion.Convert, builtin.CastWork(e.typ, to)
+	isLiteral := e.kind == constant && e.typ == types.Unknown
 	cast := compose("cast", to, func(f *exec.Frame) types.Value {
 		v := arg(f)
 		if v.IsNull() {
@@ -373,6 +374,9 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 		}
 		if work != nil {
 			f.Spend(work(v))
+		}
+		if isLiteral {
+			return f.Made(fail.Must(convert(f.Literals(), v)))
 		}
 		return f.Made(fail.Must(convert(f.Builtin, v)))
 	}, e)

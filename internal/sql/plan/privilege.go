@@ -58,6 +58,10 @@ type need struct {
 
 func (g *guard) check(f *exec.Frame) {
 	fail.If(g.refusal)
+	if f.Origin != nil {
+		defer func(present exec.Actor) { f.Actor = present }(f.Actor)
+		f.Actor = f.Origin.Actor
+	}
 	if f.Role != nil && len(g.needs) > 0 {
 		g.checkRole(f.Role)
 	}

@@ -230,7 +230,10 @@ func (u *Unit) callsOut() func() bool {
 		return func() bool { return false }
 	}
 	return sync.OnceValue(func() bool {
-		indirect := slices.DeleteFunc(reachable(others), func(r *Routine) bool { return r.native != nil || volatility(r.Def) != builtin.Volatile })
+		// One that is bound late may write by calls that nobody can foresee, whatever it is declared to be.
+		indirect := slices.DeleteFunc(reachable(others), func(r *Routine) bool {
+			return r.native != nil || volatility(r.Def) != builtin.Volatile && !r.unit.Writes
+		})
 		return withCalls(Effects{}, slices.Concat(volatile, indirect)).UsesTables
 	})
 }

@@ -169,15 +169,24 @@ func (s *supply) take(db txn.Database, mu *sync.Mutex) (int64, *pendingClaim) {
 		s.top.used = Position{Last: v, Called: true}
 	}
 	// Values that are so few as to be claimed singly are not claimed ahead of need.
-	if s.size > 1 && s.current.count <= s.size/2 && s.spare.count == 0 {
+	if s.size > 1 && !s.isScarce() && s.current.count <= s.size/2 && s.spare.count == 0 {
 		s.startClaim(db, mu)
 	}
 	return v, nil
 }
 
+// isScarce reports whether the range is so small that it is likely to be used up. No value of it may be left with a node.
+func (s *supply) isScarce() bool {
+	first, _ := s.ends()
+	return s.stepsAfter(first) < firstBlock && !s.Cycle
+}
+
 // wanted returns the size of the next block.
 func (s *supply) wanted() int64 {
 	first, _ := s.ends()
+	if s.isScarce() {
+		return int64(max(s.waiters, 1))
+	}
 	least := int64(min(s.stepsAfter(first)/firstBlock+1, firstBlock))
 	if s.handed == 0 {
 		return least

@@ -29,9 +29,14 @@ func (r *runner) UserOID() uint32        { return r.assumed.userOID }
 func (r *runner) Trusted() bool          { return r.assumed.trusted }
 func (r *runner) Role() string           { return r.op.identity.role }
 func (r *runner) Scope() engine.Scope    { return r.assumed.scope }
-func (r *runner) ISOIntervals() bool     { return r.op.identity.isoIntervals }
-func (r *runner) Zone() *time.Location   { return r.op.identity.zone }
+func (r *runner) ISOIntervals() bool     { return cmp.Or(r.present, r.op.identity).isoIntervals }
+func (r *runner) Zone() *time.Location   { return cmp.Or(r.present, r.op.identity).zone }
 func (r *runner) TransactionTime() int64 { return r.program.now }
+
+// asBound is the environment of a statement's parameters and literals, which no later SET concerns.
+type asBound struct{ *runner }
+
+func (b asBound) Zone() *time.Location { return b.op.identity.zone }
 
 // ClockTime implements engine.Env. An attempt beside an adjudicator is over in microseconds. But one that may have
 // been held up by a table's lock must not write a time from before that, which the lock's holder has taken for past.

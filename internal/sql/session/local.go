@@ -75,6 +75,9 @@ func (s *Session) runLocal(p *portal, limit int) {
 	if err == nil {
 		err = r.run(&local.ops[0])
 	}
+	if err == nil && s.settings.identity.role != local.ops[0].identity.role {
+		err = s.checkRole()
+	}
 	if err != nil {
 		s.fail(err)
 	} else {

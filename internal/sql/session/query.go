@@ -223,6 +223,7 @@ func (r *runner) freeze(o *op) error {
 		q.err = own.assume()
 	}
 	if q.err == nil {
+		own.x.Origin = &exec.Origin{Actor: own.x.Actor(), Literals: asBound{own}}
 		_, q.err = own.plan() // So the snapshot cannot move past a change of what it uses.
 	}
 	if q.err != nil && own.fromTx(q.err) {
@@ -246,17 +247,16 @@ func (r *runner) fetch(q *query, o *op) (suspended bool, err error) {
 	if err == nil {
 		err = q.follow(plan, r.x.Schema())
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		r.x.Abort(own.x.TxErr())
 		return false, err
-	case !plan.ReadOnly && o.readOnly && !q.op.readOnly && q.resume != nil:
-		return false, errReadOnly("a query that began before SET TRANSACTION READ ONLY")
 	}
 	formats, _ := o.args.split()
 	if q.resume == nil {
-		q.op.args, q.op.readOnly = q.op.args.withFormats(formats), o.readOnly
+		q.op.args = q.op.args.withFormats(formats)
 	}
+	q.op.readOnly, own.present = o.readOnly, o.identity
+	own.x.ActAs(r.x.Actor())
 	q.op.limit, q.op.command, q.op.shown, q.op.settings = o.limit, o.command, o.shown, o.settings
 
 	// To all that the program's ops share, the query's runner is the same as this one.

@@ -28,31 +28,42 @@ func refuseInReadOnly(st *statement) error {
 	return errReadOnly(strings.ToUpper(lexer.Next().Text))
 }
 
-// readOnlyTx refuses whatever would make a transaction need an adjudicator.
-type readOnlyTx struct{ txn.Tx }
+// readOnlyTx refuses whatever would make a transaction need an adjudicator, while its runner's op is READ ONLY.
+type readOnlyTx struct {
+	txn.Tx
+	runner *runner
+}
+
+func (t readOnlyTx) refuses() bool { return t.runner.op.readOnly }
 
 func (t readOnlyTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 	return t.GetParts(key, mode, nil)
 }
 
 func (t readOnlyTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
-	if mode.Locks() {
+	if mode.Locks() && t.refuses() {
 		return nil, errReadOnly("SELECT FOR UPDATE")
 	}
 	return t.Tx.GetParts(key, mode, use)
 }
 
 func (t readOnlyTx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
-	if opts.Mode.Locks() {
+	if opts.Mode.Locks() && t.refuses() {
 		return errReadOnly("SELECT FOR UPDATE")
 	}
 	return t.Tx.Scan(span, opts, visit)
 }
 
-func (readOnlyTx) TryLock(keys.Key, txn.ReadMode, txn.LockPolicy) (bool, error) {
-	return false, errReadOnly("SELECT FOR UPDATE")
+func (t readOnlyTx) TryLock(key keys.Key, mode txn.ReadMode, policy txn.LockPolicy) (bool, error) {
+	if t.refuses() {
+		return false, errReadOnly("SELECT FOR UPDATE")
+	}
+	return t.Tx.TryLock(key, mode, policy)
 }
 
-func (readOnlyTx) Write(op keys.Op, _ keys.Key, _ []byte) error {
-	return errReadOnly(strings.ToUpper(op.String()))
+func (t readOnlyTx) Write(op keys.Op, key keys.Key, value []byte) error {
+	if t.refuses() {
+		return errReadOnly(strings.ToUpper(op.String()))
+	}
+	return t.Tx.Write(op, key, value)
 }

@@ -47,6 +47,8 @@ type runner struct {
 	queries *queries
 	// suspend is set on the runner of a query. It reports whether more rows are wanted.
 	suspend func() bool
+	// present is set on it too, and is the identity of the latest fetch. That of op is the one that the query began with.
+	present *identity
 	// dryRun is set while that runs only to learn its locks.
 	dryRun *dryRun
 
@@ -332,7 +334,9 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 		if err := refuseInReadOnly(r.op.statement); err != nil {
 			return err
 		}
-		fail.If(r.x.Begin(readOnlyTx{r.tx}, r))
+		fail.If(r.x.Begin(readOnlyTx{r.tx, r}, r))
+	} else if r.suspend != nil && !plan.ReadOnly {
+		r.x.SetTx(readOnlyTx{r.tx, r}) // The transaction may become READ ONLY between two fetches.
 	}
 	r.watchGuesses()
 	if err := r.bind(plan); err != nil && r.session == nil && r.op.statement.Lifted {
@@ -414,7 +418,7 @@ func (r *runner) bind(plan *engine.Plan) (err error) {
 	if len(r.params) != len(plan.Params) {
 		return pgerr.New(protocolViolation, "bind message supplies %d parameters, but the prepared statement requires %d", len(r.params), len(plan.Params))
 	}
-	r.params, err = plan.CastLiterals(r, r.params)
+	r.params, err = plan.CastLiterals(asBound{r}, r.params)
 	return err
 }
 
@@ -422,7 +426,7 @@ func (r *runner) parseParam(t types.Type, data []byte, isBinary bool) (types.Val
 	if isBinary {
 		return types.ParseBinary(t, data)
 	}
-	return types.ParseText(t, string(data), r.Zone())
+	return types.ParseText(t, string(data), asBound{r}.Zone())
 }
 
 // rowSink keeps the only row of a query.
@@ -462,10 +466,10 @@ func (r *runner) evaluateArguments(plan *engine.Plan) error {
 			return pgerr.New("42804", "parameter $%d of type %s cannot be coerced to the expected type %s", i+1, from, to)
 		}
 		if cast.Convert != nil && !r.params[i].IsNull() {
-			r.params[i] = fail.Must(cast.Convert(r, r.params[i]))
+			r.params[i] = fail.Must(cast.Convert(asBound{r}, r.params[i]))
 		}
 	}
-	r.params, err = plan.CastLiterals(r, r.params)
+	r.params, err = plan.CastLiterals(asBound{r}, r.params)
 	return err
 }
 
@@ -483,7 +487,7 @@ func (r *runner) Row(values []types.Value) error {
 }
 
 func (r *runner) appendRow(values []types.Value) error {
-	if r.op.identity.isoIntervals {
+	if r.ISOIntervals() {
 		values = r.restyled(values)
 	}
 	size := 0

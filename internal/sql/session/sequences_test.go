@@ -122,6 +122,15 @@ func TestCallersWithTwoDefinitionsOfASequenceBothGetValues(t *testing.T) {
 	}
 }
 
+func TestSmallSequenceGivesAllItsValues(t *testing.T) {
+	db := txntest.New(txntest.Options{})
+	s, out := start(t, db)
+	other, seen := join(t, db)
+	s.Query([]byte("CREATE SEQUENCE s MAXVALUE 1000"))
+	expectRow(t, s, out, "SELECT count(nextval('s')) FROM generate_series(1, 3)", "I")
+	expectRow(t, other, seen, "SELECT count(nextval('s')) FROM generate_series(4, 1000)", "I")
+}
+
 func TestSequenceIsNotExhaustedWhileANodeHasValues(t *testing.T) {
 	db := txntest.New(txntest.Options{})
 	s, out := start(t, db)

@@ -39,23 +39,6 @@ func withTwoRows(t *testing.T) *client {
 	return c
 }
 
-func TestCursorFollowsTheTimeZoneAndTheRole(t *testing.T) {
-	c := withTwoRows(t)
-	c.must("CREATE ROLE clerk")
-	c.must(`BEGIN; SET LOCAL timezone = 'UTC';
-		DECLARE c CURSOR FOR SELECT (timestamptz '2020-01-01 00:00+00' + v * interval '1 h')::text, current_user FROM t`)
-	c.must("SET LOCAL timezone = 'Asia/Tokyo'; SET LOCAL ROLE clerk")
-	knownbug.Always(t, "cursor-keeps-its-settings", c.lacks("FETCH 1 FROM c", "| 2020-01-01 09:00:00+09 | clerk |"))
-}
-
-func TestCursorThatOnlyReadsGoesOnInAReadOnlyTransaction(t *testing.T) {
-	c := withTwoRows(t)
-	c.must(`CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN EXECUTE 'SELECT 7' INTO n; RETURN n; END$$`)
-	c.must("BEGIN; DECLARE c CURSOR FOR SELECT f() FROM t; FETCH 1 FROM c")
-	c.must("SET TRANSACTION READ ONLY")
-	knownbug.Always(t, "read-only-refuses-an-open-cursor", c.lacks("FETCH 1 FROM c", "| 7 |"))
-}
-
 func TestForUpdateSkipsARowThatItsFunctionHasChanged(t *testing.T) {
 	c := withTwoRows(t)
 	c.must("CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'UPDATE t SET v = v + 1 WHERE n = 2; SELECT 1'")

@@ -1,0 +1,57 @@
+package sqltest
+
+import "testing"
+
+// shows ends the test unless a line is in the answer.
+func (c *client) shows(t *testing.T, sql, line string) {
+	t.Helper()
+	if err := c.lacks(sql, line); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestCursorFollowsTheTimeZoneAndTheRole(t *testing.T) {
+	c := withTwoRows(t)
+	c.must("CREATE ROLE clerk")
+	c.must(`BEGIN; SET LOCAL timezone = 'UTC';
+		DECLARE c CURSOR FOR SELECT (timestamptz '2020-01-01 00:00' + v * interval '1 h')::text, current_user FROM t`)
+	c.must("SET LOCAL timezone = 'Asia/Tokyo'; SET LOCAL ROLE clerk")
+	c.shows(t, "FETCH 1 FROM c", "| 2020-01-01 09:00:00+09 | clerk |")
+	c.must("SET LOCAL timezone = 'UTC'; RESET ROLE")
+	c.shows(t, "FETCH 1 FROM c", "| 2020-01-01 00:00:00+00 | tidewater |")
+}
+
+// The role is newer than the cursor's catalog, which takes whom it does not know for a superuser.
+func TestFunctionOfACursorHasThePresentRolesPrivileges(t *testing.T) {
+	c := withTwoRows(t)
+	c.must("CREATE FUNCTION peek() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM t'")
+	c.must("BEGIN; DECLARE c CURSOR FOR SELECT peek() FROM t")
+	c.shows(t, "FETCH 1 FROM c", "| 2 |")
+	c.must("CREATE ROLE clerk; SET LOCAL ROLE clerk")
+	c.shows(t, "FETCH 1 FROM c", "ERROR 42501")
+}
+
+func TestCursorThatOnlyReadsGoesOnInAReadOnlyTransaction(t *testing.T) {
+	c := withTwoRows(t)
+	c.must(`CREATE FUNCTION f(i int) RETURNS int LANGUAGE plpgsql AS $$
+		DECLARE n int; BEGIN EXECUTE 'SELECT 7' INTO n; IF i = 3 THEN DELETE FROM t; END IF; RETURN n; END$$`)
+	c.must("BEGIN; DECLARE c CURSOR FOR SELECT f(i) FROM generate_series(1, 3) i; FETCH 1 FROM c")
+	c.must("SET TRANSACTION READ ONLY")
+	c.shows(t, "FETCH 1 FROM c", "| 7 |")
+	c.shows(t, "FETCH 1 FROM c", "ERROR 25006")
+}
+
+func TestStableFunctionThatIsBoundLateSeesNoWriteOfItsStatement(t *testing.T) {
+	c := withTwoRows(t)
+	c.must(`CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE t SET v = v + 1; SELECT 1';
+		CREATE FUNCTION f() RETURNS int STABLE LANGUAGE plpgsql AS $$
+		DECLARE k CURSOR FOR SELECT max(v), bump() FROM t; most int; one int;
+		BEGIN OPEN k; FETCH k INTO most, one; CLOSE k; RETURN most; END$$`)
+	c.shows(t, "SELECT f(), f()", "| 0 | 0 |")
+}
+
+func TestSetConfigRefusesAForbiddenRole(t *testing.T) {
+	c := tidewater(t)
+	c.shows(t, "SELECT set_config('role', 'nobody', false), current_user", "ERROR 22023")
+	c.shows(t, "SELECT current_user", "| tidewater |")
+}
