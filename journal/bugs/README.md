@@ -36,7 +36,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A large statement got 54000 for memory that others had taken](refused-for-anothers-heap.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
 | promise | [An interactive transaction of over 4 s never commits on a row that others keep writing](very-slow-transaction-never-commits.md) |
-| promise | [Some built-in functions take far longer than they are charged](work-is-underestimated.md) |
 | test | [`tidewater check` does not judge row locks for 30 s after any fault](check-excuses-locks-after-a-fault.md) |
 | test | [The lab's power loss and the simulator leave some cases out](faults-that-no-test-makes.md) |
 | test | [After a step of the host's clock, a lab's node that restarts is fenced](host-clock-step-splits-a-lab.md) |
@@ -219,6 +218,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A statement that met a stall was answered after more than 10 s](statement-has-several-deadlines.md) |
 | promise | [Status said that the cluster would survive a loss, and it did not](status-would-survive-is-false.md) |
 | promise | [A role that may insert could fill every disk](tables-have-no-quota.md) |
+| promise | [Some built-in functions took far longer than they were charged](work-is-underestimated.md) |
 | promise | [A write of several rows waited for one lock holder after another, and got 53000](write-waits-behind-chain-of-locks.md) |
 | promise | [With no fault, a writer got ahead of a FOR UPDATE, which then got 40001](writer-passes-a-reservation.md) |
 | test | [The drill failed now and then, with "it is reading its disk"](drill-asks-a-starting-node.md) |

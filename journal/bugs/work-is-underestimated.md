@@ -1,14 +1,18 @@
-# Some built-in functions take far longer than they are charged
+# Some built-in functions took far longer than they were charged
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestWorkEstimates` in `internal/sql/builtin`
 
-**How it showed.** On awkward values `timezone` takes 100 to 200 times its estimate, and `date_trunc`, `mod`, `round` and `trunc` 20 to 50 times.
-A client that calls them gets more than its share of a node. At the adjudicator the watchdog stops it.
+**How it showed.** On awkward values `timezone` took 100 to 200 times its estimate. When the test came to try operators, aggregates and sets
+too, `round` with a large scale and `generate_series` of long numerics took 2,000 times theirs. `&&` of two arrays was charged their size
+and took its square, which for large ones is hours that cannot be cancelled.
 
-**Cause.** Each estimate is written by hand. Those of operators, aggregates and sets have never been measured.
+**Cause.** Each estimate is written by hand, and most went by a value's size. But long numerics take more than linear time, a `jsonb` is
+encoded to be compared, and an aggregate's state can be far larger than its next row.
 
-**Fix.** [The worst were mended](one-call-holds-every-slot.md), and such a call no longer keeps its slot. Left to do: these estimates, and to have the test try the rest.
+**Fix.** Estimates go by a weight that counts those. Arrays are charged for each pair of elements, and an aggregate for its costliest row so
+far. The test tries every overload, with several types for the polymorphic ones.
 
-**Cost.** None.
+**Cost.** Statements on large `jsonb` values count as long ones sooner. `&&` of two arrays of over about 25,000 elements each gets 54000, as
+`@>` did.

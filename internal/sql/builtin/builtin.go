@@ -57,6 +57,9 @@ type Func struct {
 	Binary Binary
 	// Work estimates a Call's cost in about nanoseconds. It is nil if that is small whatever the arguments.
 	Work func(args []types.Value) int
+	// Revisits says that each row of a set takes its Work again, and each row of an aggregate that of the costliest so far,
+	// which is still in its state.
+	Revisits bool
 	// Meter, if set, must come before Call or Rows. It finds out the cost that Work cannot foresee, and
 	// passes it to spend little by little, so that spend can end it by a panic. If it has learnt Call's
 	// result on the way it returns that, and otherwise NULL.

@@ -321,6 +321,7 @@ func (o *overload) instantiate(call, name string, signature, args []typ) (*Func,
 		f.setCode(o.bind(f.Args))
 	}
 	f.Work, f.Meter = workOf(&f), meterOf(&f)
+	f.Revisits = revisits(&f)
 	return &f, nil
 }
 

@@ -29,31 +29,49 @@ func workOf(f *Func) func(args []value) int {
 		return nil
 	case "array_position", "array_remove":
 		// A comparison may go through all of the value that is looked for, however small the element.
-		return func(args []value) int { return totalSize(args) + len(elementsOf(args[0]))*args[1].Size()/4 }
+		return func(args []value) int { return totalWeight(args) + len(elementsOf(args[0]))*weight(args[1])/4 }
 	case "repeat":
 		return func(args []value) int { return len(args[0].Text()) * int(args[1].Int()) }
 	case "lpad", "rpad":
-		return func(args []value) int { return totalSize(args) + int(max(args[1].Int(), 0)) }
+		return func(args []value) int { return totalWeight(args) + int(max(args[1].Int(), 0)) }
 	case "btrim", "ltrim", "rtrim":
 		return func(args []value) int { return len(args[0].Text()) * (1 + len(argOr(args, 1, null).Text())) }
-	case "@>", "<@", "?|", "?&", "array_to_string", "concat_ws":
+	case "@>", "<@", "&&":
+		if f.Args[0].IsArray() {
+			return func(args []value) int {
+				return totalWeight(args) + (len(elementsOf(args[0]))*weight(args[1])+len(elementsOf(args[1]))*weight(args[0]))/4
+			}
+		}
 		return pairwise(64)
+	case "?|", "?&", "array_to_string", "concat_ws":
+		return pairwise(64)
+	case "round", "trunc":
+		// They multiply or divide by ten to the power of the scale.
+		return func(args []value) int {
+			scale := int(argOr(args, 1, newInt(0)).Int())
+			return totalWeight(args) + 8*min(max(scale, -scale), mostDigits)
+		}
+	case "variance", "var_pop", "var_samp", "stddev", "stddev_pop", "stddev_samp":
+		return func(args []value) int { return 2 * totalWeight(args) }
 	case "regexp_replace":
-		return func(args []value) int { return totalSize(args) + len(args[0].Text())*len(args[2].Text())/16 }
+		return func(args []value) int { return totalWeight(args) + len(args[0].Text())*len(args[2].Text())/16 }
 	case "to_jsonb", "jsonb_build_array", "jsonb_build_object", "string_to_array", "string_to_table", "split_part", "reverse", "initcap", "translate",
 		"decode", "like_escape", "similar_to_escape", "extract", "date_part":
-		return func(args []value) int { return 16 * totalSize(args) }
+		return func(args []value) int { return 15*totalSize(args) + totalWeight(args) }
 	case "to_char", "timezone", "date_trunc":
 		// They try patterns on each character of a format or of a zone's name. Size would count small ones too high.
 		return func(args []value) int {
-			work := 4 * totalSize(args)
+			work := 4 * totalWeight(args)
 			for _, arg := range args {
 				work += 256 * len(arg.Text())
+			}
+			if f.Name == "timezone" || len(args) == 3 {
+				work += zoneWork
 			}
 			return work
 		}
 	case "replace":
-		return func(args []value) int { return totalSize(args) + args[0].Size()*len(args[2].Text()) }
+		return func(args []value) int { return totalWeight(args) + args[0].Size()*len(args[2].Text()) }
 	case "^", "power", "pow", "exp":
 		return func(args []value) int {
 			digits := math.Abs(floatOf(args[len(args)-1].Numeric())) * (1 + math.Abs(float64(magnitude(args[0].Numeric()))))
@@ -67,7 +85,7 @@ func workOf(f *Func) func(args []value) int {
 	if f.Args[0] == types.Numeric || f.Args[0] == types.JSONB && f.Name == "-" {
 		return pairwise(256)
 	}
-	return totalSize
+	return totalWeight
 }
 
 func totalSize(args []value) (size int) {
@@ -77,10 +95,45 @@ func totalSize(args []value) (size int) {
 	return size
 }
 
+// zoneWork is that of looking for a zone among the files.
+const zoneWork = 16 << 10
+
+// weight is the work of going once through a value, as to compare it or write it out. Mostly that is its size. But a long numeric's
+// digits take more than linear time, and a jsonb may be full of those.
+func weight(v value) (work int) {
+	switch v.Kind() {
+	case types.KindNumeric:
+		size := v.Size()
+		return size * min(1+size/128, 64)
+	case types.KindJSON:
+		return 16 * v.Size()
+	case types.KindArray:
+		return null.Size() + totalWeight(v.Array())
+	case types.KindRow:
+		return null.Size() + totalWeight(v.Row().Values)
+	}
+	return v.Size()
+}
+
+func totalWeight(args []value) (work int) {
+	for _, arg := range args {
+		work += weight(arg)
+	}
+	return work
+}
+
+// revisits returns Func.Revisits.
+func revisits(f *Func) bool {
+	if f.Work == nil || f.Args[0].Kind() == types.KindText {
+		return false
+	}
+	return f.Rows != nil && f.Args[0] == types.Numeric || f.Aggregate != nil && f.Name != "count" && !strings.HasSuffix(f.Name, "_agg")
+}
+
 // pairwise is for functions that may look at each part of the first argument for each of the second.
 func pairwise(bytesPerPair int) func([]value) int {
 	return func(args []value) int {
-		return totalSize(args) + args[0].Size()*argOr(args, 1, null).Size()/bytesPerPair
+		return totalWeight(args) + args[0].Size()*argOr(args, 1, null).Size()/bytesPerPair
 	}
 }
 

@@ -48,6 +48,8 @@ type accumulator struct {
 	waiting *waiting
 	// largest is the size of the largest input, which an aggregate such as max may keep.
 	largest int
+	// costliest is for Run.accumulate.
+	costliest int
 }
 
 type waiting struct {
@@ -176,14 +178,14 @@ func (a *Aggregate) add(f *Frame, s *groups, state *accumulator) {
 				state.largest = size
 			}
 		}
-		fail.If(state.Add(f.Builtin, args))
+		f.accumulate(a.Func, state.Accumulator, &state.costliest, args)
 	}
 }
 
 func (a *Aggregate) result(f *Frame, state *accumulator) types.Value {
 	if w := state.waiting; w != nil {
 		for _, i := range w.rows.sorted(f, a.Order) {
-			fail.If(state.Add(f.Builtin, w.rows.row(int(i))[:len(a.Func.Args)]))
+			f.accumulate(a.Func, state.Accumulator, &state.costliest, w.rows.row(int(i))[:len(a.Func.Args)])
 		}
 		w.rows.reset(f)
 		f.charge(-w.seen.bytes)

@@ -98,3 +98,18 @@ func (r *Run) Prepay(fn *builtin.Func, args []types.Value) (work int) {
 	r.Spend(work)
 	return work
 }
+
+// accumulate adds a row to an aggregate's state. costliest is the greatest Work of its rows so far.
+func (r *Run) accumulate(fn *builtin.Func, state builtin.Accumulator, costliest *int, args []types.Value) {
+	if fn.Work != nil {
+		work := fn.Work(args)
+		if fn.Revisits {
+			*costliest = max(*costliest, work)
+			work = *costliest
+		}
+		if work > smallValue {
+			r.Spend(min(work, maxWork/2))
+		}
+	}
+	fail.If(state.Add(r.Builtin, args))
+}

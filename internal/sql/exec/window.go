@@ -58,6 +58,8 @@ type running struct {
 	builtin.Accumulator
 	start, end int
 	result     types.Value
+	// costliest is for Run.accumulate.
+	costliest int
 }
 
 // Apply gives the rows of input in the window's order, each with the calls' results.
@@ -203,7 +205,7 @@ func (c *WindowCall) aggregate(f *Frame, p *partition, state *running, start, en
 			f.Handle(args[i].Size())
 		}
 		if row[c.Inputs[len(args)]].Bool() && !(c.Aggregate.Strict && hasNull(args)) {
-			fail.If(state.Add(f.Builtin, args))
+			f.accumulate(c.Aggregate, state.Accumulator, &state.costliest, args)
 		}
 	}
 	state.result = f.Made(fail.Must(state.Result()))

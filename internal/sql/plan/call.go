@@ -353,14 +353,17 @@ func (u *Unit) callRows(c *call) *query {
 			if !ok {
 				return true
 			}
+			perRow := builtin.TickWork
 			if c.builtin.Work != nil {
-				f.Prepay(c.builtin, args)
+				if work := f.Prepay(c.builtin, args); c.builtin.Revisits {
+					perRow = max(perRow, work)
+				}
 			}
 			if c.builtin.Meter != nil {
 				c.builtin.Meter(args, f.Spender)
 			}
 			err := c.builtin.Rows(f.Builtin, args, func(v types.Value) error {
-				f.Tick()
+				f.Spend(perRow)
 				f.Slots[q.first] = v
 				if width > 1 {
 					copy(f.Slots[q.first:], v.Array())
