@@ -194,6 +194,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [An advisory lock was held by nobody, and never freed](timed-out-lock-is-orphaned.md) |
 | hang | [A site whose links all lost over 30% of their packets nearly stopped](very-lossy-site-nearly-stops.md) |
 | promise | [On a busy machine, and with no fault, an epoch ended for "links that are too narrow or too slow"](busy-machine-is-taken-for-narrow-links.md) |
+| promise | [A statement with a huge expression could not be cancelled for 7 to 10 s](compiling-cannot-be-cancelled.md) |
 | promise | [`SKIP LOCKED` behind a cursor gave a row that another transaction had locked](cursor-takes-a-locked-row.md) |
 | promise | [A cut that moved to another site paused commits for over 3 s](cut-that-moves-pauses-too-long.md) |
 | promise | [The rows of a table with a regclass column did not load from its dump](dump-of-a-regclass-does-not-load.md) |

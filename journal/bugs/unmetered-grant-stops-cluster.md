@@ -14,4 +14,3 @@ A view or a query with 60 natural joins of a wide table took over a minute to co
 The ordering of joins is paced like the rest of compiling, and bounded.
 
 **Cost.** A large schema change now takes its turn among long statements. A join of 64 tables may have 8,000 conditions (54001).
-Compiling one very large expression still cannot be cancelled, and takes some seconds.

@@ -61,7 +61,7 @@ func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
 
 // verifyBody lets a dump define a function before the tables that it uses.
 func (c *Change) verifyBody(def *catalog.Function) {
-	if err := fail.Try(func() { c.after().Verify(def) }); err != nil {
+	if err := fail.Try(func() { c.after().Verify(def, c.run.Interrupt) }); err != nil {
 		if check, _ := c.run.Env.Setting("check_function_bodies"); check != "off" || pgerr.From(err).Code[:2] != "42" {
 			fail.Raise(err)
 		}

@@ -149,8 +149,8 @@ func (x *Executor) Plan(q *Query) (p *Plan, err error) {
 	defer fail.Catch(&err)
 	if x.CompiledOnly {
 		p, err = x.compiled(q)
-	} else {
-		p, err = x.schema.Plan(q)
+	} else if p = x.schema.ready(q); p == nil {
+		p, err = x.schema.plan(q, x.run.Interrupt)
 	}
 	if err != nil {
 		x.run.RelyOnCatalog()

@@ -123,7 +123,9 @@ func NewQuery(statement *parse.Statement, params []types.Type) *Query {
 }
 
 // Plan returns a query's plan, for a guess. An answer may rest only on Executor.Plan.
-func (s *Schema) Plan(q *Query) (*Plan, error) {
+func (s *Schema) Plan(q *Query) (*Plan, error) { return s.plan(q, nil) }
+
+func (s *Schema) plan(q *Query, interrupt plan.Interrupt) (*Plan, error) {
 	if p := s.ready(q); p != nil {
 		return p, nil
 	}
@@ -133,7 +135,7 @@ func (s *Schema) Plan(q *Query) (*Plan, error) {
 		return p, nil
 	}
 	p := &Plan{Serial: serials.Add(1), schema: s, unit: plan.NewUnit(s.Schema)}
-	if err := fail.Try(func() { p.compile(q) }); err != nil {
+	if err := fail.Try(func() { p.unit.Interruptibly(interrupt, func() { p.compile(q, interrupt) }) }); err != nil {
 		return nil, err
 	}
 	q.keep(s, p)
@@ -212,7 +214,7 @@ func (f *fitted) suited(schema *Schema) *Plan {
 	return nil
 }
 
-func (p *Plan) compile(q *Query) {
+func (p *Plan) compile(q *Query, interrupt plan.Interrupt) {
 	for _, t := range q.params {
 		if t == (types.Type{}) {
 			t = types.Unknown
@@ -228,7 +230,7 @@ func (p *Plan) compile(q *Query) {
 	case n.GetDoStmt() != nil:
 		def := &catalog.Function{Language: "plpgsql", Volatility: "volatile", Owner: source.Author, Results: []catalog.Param{{Type: types.Void}}}
 		ddl.ApplyOptions(def, n.GetDoStmt().Args, p.schema.Schema)
-		p.unit, p.body = p.schema.Verify(def)
+		p.unit, p.body = p.schema.Verify(def, interrupt)
 		p.tag.Command = "DO"
 	case n.GetVacuumStmt() != nil:
 		p.compileVacuum(n.GetVacuumStmt())
@@ -247,6 +249,7 @@ func (p *Plan) compile(q *Query) {
 		}
 		p.Params = append(p.Params, param.Type)
 	}
+	p.unit.CompileCalls(interrupt)
 	effects := p.unit.AllEffects()
 	p.ReadOnly, p.Local, p.Online = p.change == nil && !(effects.Writes && analyzed), effects.Local, ddl.CanBeOnline(source.Node)
 	// The query of CREATE TABLE AS is compiled only as it runs.

@@ -55,6 +55,9 @@ func (r *Run) report() {
 	}
 }
 
+// Interrupt raises the Tx's error if the statement has been cancelled. It is for work that is paced in another way.
+func (r *Run) Interrupt() { r.Check(r.Tx.Step(0)) }
+
 // Handle comes with decoding, comparing or keeping this many bytes. A row's own Tick pays for a small one.
 func (r *Run) Handle(bytes int) {
 	if bytes > smallValue {

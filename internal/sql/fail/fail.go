@@ -33,10 +33,13 @@ func If(err error) {
 	}
 }
 
-// IfTransient raises err if it tells of the node's state rather than of the statement. Such an error must
+// IfTransient raises err if it tells of the node's or the client's state rather than of the statement. Such an error must
 // not be kept in compiled code.
 func IfTransient(err error) {
-	if err != nil && pgerr.From(err).Code == pgerr.Overloaded {
+	if err == nil {
+		return
+	}
+	if code := pgerr.From(err).Code; code == pgerr.Overloaded || code == pgerr.QueryCanceled {
 		Raise(err)
 	}
 }

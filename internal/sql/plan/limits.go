@@ -6,7 +6,7 @@ import (
 	"tidewater/internal/sql/types"
 )
 
-// Compiling a statement cannot be cancelled. These limits keep it short, and the stack shallow, whatever
+// These limits keep the compiling of a statement short, and the stack shallow, whatever
 // the statement: nested recursive queries would otherwise double the work at each level.
 const (
 	// maxParams is the most that the protocol can bind, and maxWidth is PostgreSQL's limit on a list.
@@ -61,10 +61,39 @@ func (u *Unit) checkSize() {
 	requireSimple(size)
 	if size >= u.restedAt+restEvery {
 		u.restedAt = size
-		u.pacer.Rest()
+		u.rest()
 		fail.If(governor.CheckHeap())
 	}
 }
+
+// Interrupt raises an error if whoever waits for a compilation has been cancelled, and does so again whenever it is
+// called after that. It may be nil.
+type Interrupt func()
+
+// Interruptibly runs compile, which fills the unit, and has it call interrupt every few milliseconds.
+func (u *Unit) Interruptibly(interrupt Interrupt, compile func()) {
+	if interrupt == nil {
+		compile()
+		return
+	}
+	called := false
+	u.interrupt = func() { called = true; interrupt() }
+	defer func() { u.interrupt = nil }() // The unit outlasts its first caller.
+	// Some errors are kept in the code, to be raised when it runs. This one must not be among them.
+	if compile(); called {
+		interrupt()
+	}
+}
+
+func (u *Unit) rest() {
+	if u.interrupt != nil {
+		u.interrupt()
+	}
+	u.pacer.Rest()
+}
+
+// CompileCalls compiles the functions that the unit can reach, which is otherwise done when they are first needed.
+func (u *Unit) CompileCalls(interrupt Interrupt) { reachableUnless(interrupt, u.calls) }
 
 // requireOrderable comes before a join is ordered.
 func (u *Unit) requireOrderable(set *joinSet) {
@@ -81,7 +110,7 @@ func (u *Unit) requireOrderable(set *joinSet) {
 func (u *Unit) paceOrdering(conditions int) {
 	if u.weighedSinceRest += conditions; u.weighedSinceRest >= weighingsPerRest {
 		u.weighedSinceRest = 0
-		u.pacer.Rest()
+		u.rest()
 	}
 }
 

@@ -178,7 +178,9 @@ type Routine struct {
 
 // compile is put off until a plan needs the function. A caller needs only its signature, so
 // recursion needs no care.
-func (r *Routine) compile() {
+func (r *Routine) compile() { r.compileUnless(nil) }
+
+func (r *Routine) compileUnless(interrupt Interrupt) {
 	if r.compiled.Load() {
 		return
 	}
@@ -200,13 +202,18 @@ func (r *Routine) compile() {
 			s = r.schema
 		}
 		r.run = func(f *exec.Frame) { r.native.Run(s, f) }
-	} else if err := fail.Try(func() { r.run = r.body() }); err != nil {
+	} else if err := r.tryBody(interrupt); err != nil {
 		fail.IfTransient(err)
 		r.run = func(*exec.Frame) { fail.Raise(err) }
 	} else if r.Def.SecurityDefiner {
 		r.run = r.asOwner(r.run)
 	}
 	r.compiled.Store(true)
+}
+
+func (r *Routine) tryBody(interrupt Interrupt) (err error) {
+	r.unit.Interruptibly(interrupt, func() { err = fail.Try(func() { r.run = r.body() }) })
+	return err
 }
 
 func (r *Routine) body() func(*exec.Frame) {
@@ -273,10 +280,12 @@ func withCalls(all Effects, calls []*Routine) Effects {
 
 // reachable compiles and returns all the functions to which calls lead. It must not be used while a
 // function is being compiled, since it may reach that function.
-func reachable(calls []*Routine) []*Routine {
+func reachable(calls []*Routine) []*Routine { return reachableUnless(nil, calls) }
+
+func reachableUnless(interrupt Interrupt, calls []*Routine) []*Routine {
 	reached := slices.Clone(calls)
 	for i := 0; i < len(reached); i++ {
-		reached[i].compile()
+		reached[i].compileUnless(interrupt)
 		for _, r := range reached[i].unit.calls {
 			if !slices.Contains(reached, r) {
 				reached = append(reached, r)
@@ -316,11 +325,12 @@ func (s *Schema) Editing(c *catalog.Catalog) *Schema {
 }
 
 // Verify compiles a function's body, and raises what is wrong with it. It returns the unit, and the body.
-func (s *Schema) Verify(def *catalog.Function) (*Unit, func(f *exec.Frame)) {
-	u := NewUnit(s.forBody(def))
+func (s *Schema) Verify(def *catalog.Function, interrupt Interrupt) (u *Unit, body func(f *exec.Frame)) {
+	u = NewUnit(s.forBody(def))
 	if def.Trigger {
 		def, u.Trigger = asTrigger(def, nil)
 	}
 	u.NewSlots(len(def.Args) + len(def.Results))
-	return u, u.compileBody(def)
+	u.Interruptibly(interrupt, func() { body = u.compileBody(def) })
+	return u, body
 }

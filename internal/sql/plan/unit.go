@@ -57,6 +57,7 @@ type Unit struct {
 	// nodes counts all its expressions. restedAt is its size when pacer last rested.
 	nodes, restedAt int
 	pacer           governor.Pacer
+	interrupt       Interrupt
 	// weighings and weighedSinceRest count the work of ordering its joins.
 	weighings, weighedSinceRest int
 	statement

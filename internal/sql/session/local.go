@@ -12,6 +12,9 @@ import (
 	"tidewater/internal/txn"
 )
 
+// maxLocalText keeps admit short, since it compiles for all who send the text, and cannot be cancelled.
+const maxLocalText = 256 << 10
+
 // admit recognises a query that asks only about the connection or the node, such as one of
 // tidewater.last_transaction() or set_config(). That is one which names such a function, and compiles without a catalog.
 func (e *Engine) admit(st *statement) {
@@ -20,6 +23,9 @@ func (e *Engine) admit(st *statement) {
 	}
 	if st.Lifted {
 		st.mayBeLocal = true
+		return
+	}
+	if len(st.Text) > maxLocalText {
 		return
 	}
 	r := e.bareRunners.Get().(*runner)

@@ -1,0 +1,16 @@
+# A statement with a huge expression could not be cancelled for 7 to 10 s
+
+- **Kind:** promise
+- **State:** mended
+- **Test:** `TestCompilingCanBeCancelled` in `internal/sql/engine`
+
+**How it showed.** Neither a cancel request nor `statement_timeout` stopped a statement while it was compiled. All compiling shares about
+one processor, so with many such statements each took that many times as long, also after its client had gone.
+
+**Cause.** Plans and functions are shared, so the compiler knew of no client.
+
+**Fix.** Whoever compiles a statement, a block or a function lends it a check, which is called every few milliseconds. Nothing of a
+compilation that was cut short is kept.
+
+**Cost.** None. A client still waits for another that is compiling the same text, and the texts of views, checks and defaults are compiled
+to the end.
