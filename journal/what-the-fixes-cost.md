@@ -41,12 +41,15 @@ nothing else. Every run was on target, and passed its audit.
 - A writer can wait 4.5 s behind a slow client's retry, so that such a client wins at all.
 - Elections back off, for up to 24 s, while they keep failing.
 - `tidewater.outcome` gets 57P03 during a restore.
+- After an upgrade, a lookup by a generated column of a regular expression [scans its table](bugs/generated-column-keeps-old-regexp.md), or gets 55000, until the column is repaired.
+- A key or an index [refuses an array that begins at 0](bugs/stored-array-begins-at-one.md), which it used to renumber.
 
 ## Round trips
 
 - A writer that meets a `LOCK TABLE` takes two more, to get the lock and to release it, and gets 55P03 after 8 s. One that is interactive and under way gets 40001.
   Every commit carries one more key, of 13 bytes, for each table that it writes.
 - `nextval` costs one in a range of up to 1,024 values without `CYCLE`, and so does `set_config` of the role.
+- A transaction of several messages that calls `statement_timestamp()` is run again at its gateway.
 - A lone Parse costs one, and so does reading a sequence's `last_value`.
 - `max_staleness` must be 270 ms on the default links, and not 200, for a read never to cross a link.
 - A locking query that is fetched in parts runs twice.

@@ -7,14 +7,9 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 
 | kind | bug |
 | --- | --- |
-| wrong answer | [An aggregate's argument computes a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
-| wrong answer | [`FOR UPDATE` returns a row that a function of the same query has changed](for-update-returns-a-row-that-it-changed.md) |
-| wrong answer | [After an upgrade, a generated column keeps what the old regular expressions gave](generated-column-keeps-old-regexp.md) |
 | wrong answer | [A `FOR UPDATE` cursor shows a row that its own transaction has changed since it was opened](locking-cursor-shows-changed-row.md) |
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
-| wrong answer | [A `STABLE` trigger that a cascade fires sees what the statement has written](stable-trigger-sees-a-cascade.md) |
-| wrong answer | [`TG_ARGV` begins at 1 once it is stored in a table](stored-array-begins-at-one.md) |
 | security | [A node that sends false votes can crash another](lying-peer-ends-a-node.md) |
 | hang | [The cluster waits for good if one log is damaged just as a new node of another site dies](damaged-tail-beside-a-new-voter.md) |
 | hang | [Commits stop if one site's disks fill just as another site dies, although that one comes back](disks-fill-as-another-site-dies.md) |
@@ -28,7 +23,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A hostile client can make others wait for seconds](hostile-client-delays-others.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
 | promise | [A large commit pauses the others for as long as it takes to cross the links](large-commit-pauses-narrow-links.md) |
-| promise | [A few odd statements are refused that PostgreSQL runs, or run that it refuses](mutants-differ-from-postgres.md) |
 | promise | [Reservations of many overlapping scans slow every write to their table](overlapping-spans-slow-writes.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Some faults pause commits for longer than the 2 or 3 s that are promised](pauses-exceed-their-limits.md) |
@@ -67,6 +61,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [While half of a council was being abandoned, that half decided a revision of its own, or crashed](stand-in-decides-another-revision.md) |
 | lost data | [Two sites deleted intact rows while their logs were away, and the loss of the third then lost them](stores-discard-rows-while-logs-are-away.md) |
 | lost data | [An UPDATE undid what its own trigger had done to a later row](update-overwrites-its-triggers-write.md) |
+| wrong answer | [An aggregate's argument computed a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
 | wrong answer | [ALTER TABLE left a valid foreign key over orphans](alter-table-function-orphans-rows.md) |
 | wrong answer | [A parent's change from 1.0 to 1.00 did not cascade](cascade-skips-an-equal-key.md) |
 | wrong answer | [A DELETE took every row, because `live.trip.id` meant the column of `archive.trip`](column-of-another-schemas-table.md) |
@@ -80,6 +75,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`SELECT DISTINCT gen_random_uuid(), gen_random_uuid()` gave one value twice](distinct-gives-two-random-columns-one-value.md) |
 | wrong answer | [DROP COLUMN silently dropped a check or an index of the whole row, and valid drops were refused](drop-column-takes-a-whole-row-check.md) |
 | wrong answer | [A dump loaded with other defaults or swapped columns, or not at all](dump-changes-definitions.md) |
+| wrong answer | [`pg_dump` left out the indexes that an upgrade had set aside](dump-omits-stale-indexes.md) |
 | wrong answer | [A function with `EXECUTE … USING` stopped working after enough calls](execute-using-wears-out-function.md) |
 | wrong answer | [Two different expressions gave one value, and an index of one function answered for another](expressions-taken-for-one-another.md) |
 | wrong answer | [`ROLLBACK TO` gave XX000 after a pipeline of `BEGIN`, `SAVEPOINT`, a failing Parse and `COMMIT`](failed-parse-loses-savepoint.md) |
@@ -87,11 +83,14 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [The change feed showed old commits under today's names, and nothing of a TRUNCATE](feed-rewrites-old-commits.md) |
 | wrong answer | [A `FETCH` that was prepared before its cursor existed always got 0A000](fetch-prepared-before-its-cursor.md) |
 | wrong answer | [`FOR UPDATE OF` a view locked nothing](for-update-of-view-locks-nothing.md) |
+| wrong answer | [`FOR UPDATE` returned a row that a function of the same query had changed](for-update-returns-a-row-that-it-changed.md) |
 | wrong answer | [A parent could be deleted although it had a child](foreign-key-leaves-an-orphan.md) |
 | wrong answer | [A node that was restarted on another cluster's folder fed that cluster's log to a healthy one](foreign-node-answers-at-first.md) |
 | wrong answer | [A disk that was abandoned, or was another cluster's, was served as this cluster's](foreign-store-is-served.md) |
 | wrong answer | [A PL/pgSQL cursor called its query's functions for rows that were never fetched](function-cursor-writes-every-row.md) |
 | wrong answer | [A function that returns a table's rows rounded a column whose type had changed, or failed after ADD COLUMN](function-keeps-a-tables-old-columns.md) |
+| wrong answer | [`DROP … CASCADE` kept a function that returns the rows of the dropped table](function-outlives-its-table.md) |
+| wrong answer | [After an upgrade, a generated column kept what the old regular expressions gave](generated-column-keeps-old-regexp.md) |
 | wrong answer | [A row variable kept half of an assignment that had failed](half-assigned-row.md) |
 | wrong answer | [A row that its statement's function had rewritten with the same values was updated without 27000](identical-rewrite-passes.md) |
 | wrong answer | [`n IN (0.1, 0.2, r)` was false for 0.1](in-list-with-a-real-column-misses-a-number.md) |
@@ -128,8 +127,11 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`set_config` accepted a role that `SET ROLE` refuses](set-config-takes-any-role.md) |
 | wrong answer | [`'a.b' SIMILAR TO '[[:alpha:]_]+'` was true](similar-to-loses-its-place-after-a-class.md) |
 | wrong answer | [`SKIP LOCKED` passed over a job that had been made urgent, and let write skew commit](skip-locked-reads-too-little.md) |
+| wrong answer | [A `STABLE` trigger that a cascade fired saw what the statement had written](stable-trigger-sees-a-cascade.md) |
 | wrong answer | [A `STABLE` trigger function saw the rows that its statement had written](stable-trigger-sees-its-statement.md) |
+| wrong answer | [`statement_timestamp()` was the time of the transaction](statement-timestamp-stands-still.md) |
 | wrong answer | [A cascade fired the child's statement triggers once for each parent](statement-trigger-fires-for-each-parent.md) |
+| wrong answer | [`TG_ARGV` began at 1 once it was stored in a table](stored-array-begins-at-one.md) |
 | wrong answer | [`SET (a, b) = (SELECT …)` took `a` and `b` from different rows](subquery-runs-once-for-each-column.md) |
 | wrong answer | [A trigger named `Archive` found the children already deleted](trigger-fires-after-the-cascade.md) |
 | wrong answer | [A transaction committed, or moved its snapshot, past a column that was changed and changed back](undone-change-passes.md) |
@@ -140,6 +142,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A view lost its rows, showed another column or failed, after a column had been added or dropped](view-follows-later-columns.md) |
 | wrong answer | [A function that numbers rows gave several rows one number](volatile-function-misses-earlier-rows.md) |
 | wrong answer | [An expression of a volatile `GROUP BY` key did not match its group](volatile-key-is-computed-again.md) |
+| wrong answer | [A volatile function in a select list was skipped under `OFFSET`, and called inside `EXISTS`](volatile-select-list-under-offset-and-exists.md) |
 | wrong answer | [A function that numbers rows gave one number to all, from a `WITH` query or a join](volatile-subquery-runs-ahead.md) |
 | wrong answer | [After an upgrade, a table with no regular expression refused every write, and an index with one was still trusted](wrong-indexes-are-set-aside.md) |
 | security | [A small request could make a commit of any size](amendments-outgrow-request.md) |
@@ -208,6 +211,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A long one-message read got 40001](long-read-gets-40001.md) |
 | promise | [The index builds and temporary tables of a lost node stayed behind for good](lost-node-leaves-builds-and-temporary-tables.md) |
 | promise | [A node that was lost with a transaction open kept every store from freeing room](lost-node-pins-disk.md) |
+| promise | [A few odd statements were refused that PostgreSQL runs, or run that it refuses](mutants-differ-from-postgres.md) |
 | promise | [A restarted node served although the only store of its site was old, if that store was damaged too](old-damaged-store-makes-site-whole.md) |
 | promise | [A transaction that locked its one row first got 40001](old-place-aborts-for-update.md) |
 | promise | [A node that woke from a pause closed the connections that held advisory locks](paused-node-drops-lock-holders.md) |

@@ -1,13 +1,14 @@
-# An aggregate's argument computes a volatile `GROUP BY` key again
+# An aggregate's argument computed a volatile `GROUP BY` key again
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** mended
 - **Test:** `TestAggregateTakesTheValueOfAVolatileKey` in `internal/sql/sqltest`
 
-**How it showed.** `SELECT nextval('s'), max(nextval('s')) FROM t GROUP BY nextval('s')` gives 1 and 2 for its first group. PostgreSQL 15 calls the function once for each row, and gives 1 and 1.
+**How it showed.** `SELECT nextval('s'), max(nextval('s')) FROM t GROUP BY nextval('s')` gave 1 and 2 for its first group. PostgreSQL 15
+gives 1 and 1.
 
-**Cause.** [A volatile key is shared](volatile-key-is-computed-again.md) with what is computed after the grouping, and not with the aggregates' arguments.
+**Cause.** [A volatile key was shared](volatile-key-is-computed-again.md) only with what is computed after the grouping.
 
-**Fix.** None was tried. `shareKeys` could cover those too, if each row's key is always computed just before them. Until then, compute the key in a subquery.
+**Fix.** `shareKeys` covers an aggregate's arguments, order and filter too.
 
 **Cost.** None.

@@ -1,19 +1,20 @@
-# After an upgrade, a generated column keeps what the old regular expressions gave
+# After an upgrade, a generated column kept what the old regular expressions gave
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** mended
 - **Test:** `TestGeneratedColumnOfAnEarlierRegexpIsComputedAgain` in `internal/sql/sqltest`
 
-**How it showed.** `substring(s FROM '\w+')` of `zoé` stays `zo`, while a new row gets `zoé`.
+**How it showed.** `substring(s FROM '\w+')` of `zoé` stayed `zo`, while a new row got `zoé`.
 
 **Cause.** The value is stored, and an upgrade rewrites no rows.
 
-**Fix.** Indexes [are set aside](index-keeps-old-regexp.md), but a column cannot be. To compute it at each read would make it
-disagree with its keys, indexes and children. What is left to try: rewrite such tables at the upgrade, which needs an answer for
-the constraints that the new values break.
+**Fix.** Such a column is marked stale, [as indexes are](index-keeps-old-regexp.md): `plan/stale.go`. No statement finds rows by what is
+stored, and a read computes the value, as the table's owner. Constraints and a writer's indexes know only the stored value, so there a row
+that differs gets 55000. Any `UPDATE` stores the right value. To rewrite the tables at the upgrade lost: the new values can break
+constraints, and would set off cascades that nobody asked for. A pattern that comes from a column is not seen.
 
-**Cost.** None.
+**Cost.** Two more fields in the catalog. Until the repair, a lookup by the column scans its table.
 
-**Repair.** `SELECT table_name, column_name, generation_expression FROM information_schema.columns WHERE generation_expression ~*
-'regexp|substring|similar|~'` lists the columns, except those whose pattern is in a function. Run `UPDATE t SET c = DEFAULT` for
-each.
+**Repair.** `SELECT table_name, column_name, generation_expression FROM information_schema.columns WHERE is_generated = 'ALWAYS'` lists the
+generated columns. For each that uses a regular expression, also in a function, run `UPDATE t SET c = DEFAULT`, and then `ALTER TABLE t
+ALTER c TYPE` with the type that it has.

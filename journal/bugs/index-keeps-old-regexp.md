@@ -9,11 +9,11 @@
 **Cause.** Only the runbook said that such an index must be created again.
 
 **Fix.** When the catalog of an earlier release is read, an index is marked stale if its texts, or those of the functions that it
-calls, have a pattern whose answers may have changed: `ddl/stale.go`. No query reads it, and `pg_index.indisvalid` is false. A
+calls, have a pattern whose answers may have changed: `ddl/stale.go`. No query reads it, and `pg_index.indcheckxmin` is true. A
 pattern that comes from a column is not seen.
 
 **Cost.** One more field in the catalog. Until it is replaced, queries do without the index, and if it is unique, the writes that
 need it get 55000. The search goes by text, so it may mark an index that is sound.
 
-**Repair.** For each index of `SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid`, create it again under another
+**Repair.** For each index of `SELECT indexrelid::regclass FROM pg_index WHERE indcheckxmin`, create it again under another
 name, and drop the old one.

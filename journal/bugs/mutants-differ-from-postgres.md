@@ -1,14 +1,18 @@
-# A few odd statements are refused that PostgreSQL runs, or run that it refuses
+# A few odd statements were refused that PostgreSQL runs, or run that it refuses
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestAggregateInAnExpressionOfAFunction` in `internal/sql/sqltest`
 
-**How it showed.** In the comparison of mutated statements with PostgreSQL 15. In PL/pgSQL `n := count(*)` gets 42803, and an `INTO` inside an expression is ignored. A view cannot have a table's row as a column.
-The table after a constraint trigger's `FROM` is not looked up.
+**How it showed.** In PL/pgSQL `n := count(*)` got 42803, a text could not be assigned to a row variable, `label.row` was unknown, and an
+`INTO` inside an expression was ignored. The table after a constraint trigger's `FROM` was not looked up. `ALTER TABLE` refused a new
+column's constraint that names a later column, `public.t.c` in `USING`, and a `USING` that names a generated column which the statement
+drops.
 
-**Cause.** Each has its own, which stands above its lines in `mutants.known`. Most of that file is of sequences' values and of [documented differences](../../docs/sql.md).
+**Cause.** Each had its own.
 
-**Fix.** Each line of that file now has a reason, and a new one fails the comparison until it is given one. These are left.
+**Fix.** All are mended, and `oddforms.txt` has them. What is left in `mutants.known` is of sequences' values, of [documented
+differences](../../docs/sql.md), and of rows, which are documented not to be columns. Each line has a reason, and a new one fails the
+comparison until it is given one.
 
 **Cost.** None.

@@ -1,15 +1,14 @@
-# A `STABLE` trigger that a cascade fires sees what the statement has written
+# A `STABLE` trigger that a cascade fired saw what the statement had written
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** mended
 - **Test:** `TestStableTriggerOfACascadeDoesNotSeeItsStatement` in `internal/sql/sqltest`
 
-**How it showed.** The child's `AFTER DELETE` trigger counts no rows, where PostgreSQL's still counts the deleted one.
+**How it showed.** The child's `AFTER DELETE` trigger counted no rows, where PostgreSQL's still counts the deleted one.
 
-**Cause.** The trigger runs among the reactions of the parent's statement, which has a view only if it has [such a trigger of its
+**Cause.** The trigger runs among the reactions of the parent's statement, which had a view only if it had [such a trigger of its
 own](stable-trigger-sees-its-statement.md).
 
-**Fix.** A view for the cascade's own statement ends before its triggers run. What is left to try: let a statement find such
-triggers in all the tables that its cascades can reach.
+**Fix.** A statement has a view also if any cascade that it can set off has such a trigger.
 
-**Cost.** None.
+**Cost.** Such a statement keeps the old values of what it writes.

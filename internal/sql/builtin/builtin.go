@@ -13,6 +13,8 @@ type Env interface {
 	// TransactionTime is now(), and ClockTime is clock_timestamp(), in nanoseconds since 1970.
 	TransactionTime() int64
 	ClockTime() int64
+	// StatementTime is statement_timestamp(), which is when the client's message came.
+	StatementTime() int64
 	// Zone is the TimeZone setting. nil is UTC.
 	Zone() *time.Location
 	// Random returns 64 random bits.

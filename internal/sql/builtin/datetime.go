@@ -19,7 +19,8 @@ func zoneFor(t typ, env Env) *time.Location {
 func init() {
 	date, local, instant, interval := types.Date, types.Timestamp, types.Timestamptz, types.Interval
 
-	functions.add("now transaction_timestamp statement_timestamp", instant, now).stable()
+	functions.add("now transaction_timestamp", instant, now).stable()
+	functions.add("statement_timestamp", instant, func(env Env, _ []value) (value, error) { return types.FromUnixNano(env.StatementTime()), nil }).stable()
 	functions.add("clock_timestamp", instant, func(env Env, _ []value) (value, error) { return types.FromUnixNano(env.ClockTime()), nil }).volatile()
 
 	operators.add("+", date, addDays(1), date, types.Int4)

@@ -39,6 +39,7 @@ type oracle struct {
 }
 
 func (o *oracle) TransactionTime() int64 { return time.Now().UnixNano() }
+func (o *oracle) StatementTime() int64   { return time.Now().UnixNano() }
 func (o *oracle) ClockTime() int64       { return time.Now().UnixNano() }
 func (o *oracle) Zone() *time.Location   { return o.zone }
 func (o *oracle) Random() uint64         { return o.random.Uint64() }

@@ -16,6 +16,7 @@ import (
 type stillEnv struct{}
 
 func (stillEnv) TransactionTime() int64 { return 0 }
+func (stillEnv) StatementTime() int64   { return 0 }
 func (stillEnv) ClockTime() int64       { return 0 }
 func (stillEnv) Zone() *time.Location   { return nil }
 func (stillEnv) Random() uint64         { return 4 }

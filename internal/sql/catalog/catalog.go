@@ -51,6 +51,8 @@ type Catalog struct {
 	System map[string]Grants `json:",omitempty"`
 	// Naming says how the texts name things.
 	Naming Naming `json:",omitempty"`
+	// ColumnsJudged says that the generated columns of earlier releases have been found, and are Stale if need be.
+	ColumnsJudged bool `json:",omitempty"`
 }
 
 // Naming is a way in which stored texts name functions. A catalog that has an earlier one is converted before it is used.
@@ -126,6 +128,8 @@ type Column struct {
 	// A column has at most one of a Default, an Identity and an expression by which it is Generated.
 	Identity  Identity `json:",omitempty"`
 	Generated string   `json:",omitempty"`
+	// Stale says that an earlier release may have generated other values for the same rows: see plan/stale.go.
+	Stale bool `json:",omitempty"`
 	// Missing is the value, by types.AppendValue, in rows that are older than the column.
 	Missing []byte `json:",omitempty"`
 	Comment string `json:",omitempty"`
@@ -281,7 +285,7 @@ func (f *Function) ReturnsRow() bool {
 
 // Empty returns the catalog of a new cluster.
 func Empty() *Catalog {
-	return &Catalog{NextID: keys.FirstUserTable, NextOID: types.FirstUserOID, Databases: firstDatabases(), System: map[string]Grants{StatusFunction: {}}, Naming: ByOID}
+	return &Catalog{NextID: keys.FirstUserTable, NextOID: types.FirstUserOID, Databases: firstDatabases(), System: map[string]Grants{StatusFunction: {}}, Naming: ByOID, ColumnsJudged: true}
 }
 
 // Encode returns the stored form of a Catalog or a Table.

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
@@ -102,7 +103,13 @@ func (c *Change) alterInPasses(t *catalog.Table, list []*pg.Node) {
 		p := passOf(n.GetAlterTableCmd(), using.String())
 		passes[p] = append(passes[p], n.GetAlterTableCmd())
 	}
-	for p, cmds := range passes {
+	passes[lateDropPass] = c.detachGenerated(t, passes[dropPass], passes[lateDropPass], using.String())
+	for p := range passes {
+		cmds := passes[p]
+		if pass(p) == addColumnPass {
+			passes[addOtherPass] = append(c.addColumns(t, cmds, len(passes[addKeyPass]) > 0), passes[addOtherPass]...)
+			continue
+		}
 		if pass(p) == retypePass && cmds != nil {
 			c.releaseColumns(t, passes[lateDropPass])
 			c.retypeColumns(t, cmds)
@@ -114,6 +121,61 @@ func (c *Change) alterInPasses(t *catalog.Table, list []*pg.Node) {
 			c.dropDependents(cmd.Name+" of table "+t.Name, cmd.Behavior)
 		}
 	}
+}
+
+// detachGenerated makes plain columns of the generated ones that are to go, but that a USING may need, so that
+// they can outlast their sources. It returns the late drops, with those that a cascade adds.
+func (c *Change) detachGenerated(t *catalog.Table, early, late []*pg.AlterTableCmd, using string) []*pg.AlterTableCmd {
+	drops := slices.DeleteFunc(slices.Concat(early, late), func(cmd *pg.AlterTableCmd) bool { return cmd.Subtype != pg.AlterTableType_AT_DropColumn })
+	for i := range t.Columns {
+		column := &t.Columns[i]
+		if column.Generated == "" || len(drops) == 0 {
+			continue
+		}
+		if c.run.Spend(len(using)); !mayMention(using, column.Name) {
+			continue
+		}
+		c.payForTable(t)
+		sources := plan.NewUnit(c.before).GeneratedFrom(exec.NewTable(t), i)
+		names := func(cmd *pg.AlterTableCmd) bool { return cmd.Name == column.Name }
+		cascades := func(cmd *pg.AlterTableCmd) bool {
+			return cmd.Behavior == pg.DropBehavior_DROP_CASCADE && slices.Contains(sources, t.Column(cmd.Name))
+		}
+		if !slices.ContainsFunc(drops, names) {
+			if !slices.ContainsFunc(drops, cascades) {
+				continue
+			}
+			late = append(late, &pg.AlterTableCmd{Subtype: pg.AlterTableType_AT_DropColumn, Name: column.Name, Behavior: pg.DropBehavior_DROP_CASCADE})
+		}
+		c.dropExpression(t, &pg.AlterTableCmd{Name: column.Name})
+	}
+	return late
+}
+
+// addColumns returns the commands that add those of the columns' constraints which may need a later column, or a key
+// that the statement has yet to add. The others come with their columns, which can spare them a scan.
+func (c *Change) addColumns(t *catalog.Table, cmds []*pg.AlterTableCmd, addsKeys bool) (postponed []*pg.AlterTableCmd) {
+	for i, cmd := range cmds {
+		later := cmds[i+1:]
+		postpone := func(k *pg.Constraint) (waits bool) {
+			switch k.Contype {
+			case pg.ConstrType_CONSTR_FOREIGN:
+				waits = k.Pktable.Relname == t.Name && (len(later) > 0 || addsKeys)
+			case pg.ConstrType_CONSTR_CHECK:
+				check := text(k.RawExpr)
+				c.run.Spend(len(check) * len(later))
+				waits = slices.ContainsFunc(later, func(cmd *pg.AlterTableCmd) bool { return mayMention(check, cmd.Def.GetColumnDef().Colname) })
+			}
+			if waits {
+				postponed = append(postponed, &pg.AlterTableCmd{Subtype: pg.AlterTableType_AT_AddConstraint, Def: &pg.Node{Node: &pg.Node_Constraint{Constraint: k}}})
+			}
+			return waits
+		}
+		c.payForSearch()
+		old := catalog.Clone(t)
+		c.reconcile(old, t, c.alterAddColumn(t, cmd, postpone))
+	}
+	return postponed
 }
 
 // releaseColumns leaves only the values of the columns that are to be dropped late. Their constraints must not judge the new rows.
@@ -131,8 +193,6 @@ func (c *Change) releaseColumns(t *catalog.Table, drops []*pg.AlterTableCmd) {
 
 func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 	switch cmd.Subtype {
-	case pg.AlterTableType_AT_AddColumn:
-		return c.alterAddColumn(t, cmd)
 	case pg.AlterTableType_AT_DropColumn:
 		return c.dropColumn(t, cmd)
 	case pg.AlterTableType_AT_AddConstraint:
@@ -300,7 +360,7 @@ func (c *Change) refill(t *catalog.Table, stale []uint32) {
 			t.Indexes = without(t.Indexes, index)
 			continue
 		}
-		index.ID = c.Catalog.NewIndexID(t)
+		index.ID, index.Stale = c.Catalog.NewIndexID(t), false
 		c.forRows().BackfillIndex(t, index).Run(c.run, nil, 0)
 	}
 }

@@ -15,7 +15,8 @@ import (
 
 // alterAddColumn touches no row if the default is the same for all: rows that lack the column get it
 // when they are read. Nor does it read any, unless it must, for that would conflict with traffic.
-func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work rowWork) {
+// It leaves out the constraints that postpone takes.
+func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd, postpone func(*pg.Constraint) bool) (work rowWork) {
 	def := cmd.Def.GetColumnDef()
 	if cmd.MissingOk && t.Column(def.Colname) >= 0 {
 		c.skip("42701", "column %q of relation %q already exists", def.Colname, t.Name)
@@ -23,7 +24,7 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd) (work r
 	}
 	c.requireNoEvents(t, "ALTER TABLE")
 	oldChecks, oldIndexes, oldKeys := slices.Clone(t.Checks), len(t.Indexes), len(t.ForeignKeys)
-	c.followColumns(t.Object(), func() { c.addConstraints(t, c.addColumn(t, def)) })
+	c.followColumns(t.Object(), func() { c.addConstraints(t, slices.DeleteFunc(c.addColumn(t, def), postpone)) })
 	validateKeys := func() {
 		for _, key := range t.ForeignKeys[oldKeys:] {
 			c.validateForeignKey(t, key)
@@ -210,7 +211,11 @@ func (c *Change) dropExpression(t *catalog.Table, cmd *pg.AlterTableCmd) {
 	const problem = "column %q of relation %q is not a stored generated column"
 	switch column := &t.Columns[plan.ColumnOf(t, cmd.Name)]; {
 	case column.Generated != "":
-		column.Generated = ""
+		// What is stored becomes the value. Readers have seen no other, unless it was computed for them.
+		if column.Stale && !c.before.IsConstrained(t, t.Column(cmd.Name)) {
+			c.forRows().ValidateGenerated(c.run, t, t.Column(cmd.Name))
+		}
+		column.Generated, column.Stale = "", false
 	case cmd.MissingOk:
 		c.skip("00000", problem, cmd.Name, t.Name)
 	default:
@@ -253,6 +258,10 @@ func (c *Change) retypeColumn(old, t *catalog.Table, i int, def *pg.ColumnDef, w
 	column, to := &t.Columns[i], c.typeOf(def.TypeName)
 	if def.RawDefault != nil && column.Generated != "" {
 		fail.With("42611", "cannot specify USING when altering type of generated column")
+	}
+	if column.Stale {
+		c.forRows().ValidateGenerated(c.run, old, i)
+		column.Stale = false
 	}
 	if !widens(column.Type, to) || !c.onlyCasts(def.RawDefault, column.Name, to) {
 		work.rewrite, column.Missing = true, nil

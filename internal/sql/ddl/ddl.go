@@ -268,7 +268,7 @@ func (c *Change) renew(t *catalog.Table) {
 	t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return !x.Exists() })
 	t.ID, t.LastIndex, t.Predecessor, t.Progress, t.Renamings = c.Catalog.NewID(), 0, 0, 0, 0
 	for _, index := range t.Indexes {
-		index.ID = c.Catalog.NewIndexID(t)
+		index.ID, index.Stale = c.Catalog.NewIndexID(t), false
 	}
 }
 

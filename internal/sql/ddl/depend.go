@@ -182,7 +182,9 @@ func (c *Change) dangling() *dependent {
 		}
 	}
 	for _, f := range c.Catalog.Functions {
-		if slices.ContainsFunc(f.Results, func(p catalog.Param) bool { return p.Table != 0 && !exists[p.Table] }) {
+		// Earlier releases let a function outlive the table whose rows it returns. Such a one stays.
+		lostRows := f.RowType != 0 && !exists[f.RowType] && c.before.Catalog.ColumnsOf(f.RowType) != nil
+		if lostRows || slices.ContainsFunc(f.Results, func(p catalog.Param) bool { return p.Table != 0 && !exists[p.Table] }) {
 			return &dependent{"function " + f.Name, func() { c.removeFunction(f) }}
 		}
 	}

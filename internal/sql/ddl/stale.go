@@ -9,8 +9,8 @@ import (
 	"tidewater/internal/sql/parse"
 )
 
-// Earlier releases gave other answers for some regular expressions, so their indexes of those cannot be trusted. A
-// pattern may stand in a function's body or be passed to one, so all the texts that an index reaches are searched together.
+// Earlier releases gave other answers for some regular expressions, so their indexes and generated columns of those cannot be
+// trusted. A pattern may stand in a function's body or be passed to one, so all the texts that one reaches are searched together.
 
 var (
 	// Whether a pattern matches has changed only for these classes and escapes.
@@ -24,6 +24,21 @@ var (
 	// An argument that begins with one of these is a position.
 	position = regexp.MustCompile(`(?i)^(\d|"?(position|strpos|length|char_length)"?$)`)
 )
+
+// MarkStaleColumns marks those generated columns of an earlier release whose values may not be what this one computes.
+// Like Recall, it is for a catalog that has just been read.
+func MarkStaleColumns(c *catalog.Catalog) {
+	for _, t := range c.Tables {
+		for i := range t.Columns {
+			column := &t.Columns[i]
+			column.Stale = column.Generated != "" && hasChangedPattern(withBodies(c, t.Database, column.Generated))
+			if t.Successor != nil {
+				t.Successor.Columns[i].Stale = column.Stale
+			}
+		}
+	}
+	c.ColumnsJudged = true
+}
 
 // markStaleIndexes marks those indexes of an earlier release whose entries may not be what this one computes.
 func markStaleIndexes(c *catalog.Catalog) {

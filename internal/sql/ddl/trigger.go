@@ -38,6 +38,9 @@ func (c *Change) createTrigger(n *pg.CreateTrigStmt) string {
 	case g.ForEachRow && g.Events&catalog.OnTruncate != 0:
 		fail.Unsupported("TRUNCATE FOR EACH ROW")
 	}
+	if n.Constrrel != nil {
+		c.before.Table(n.Constrrel) // It need only exist.
+	}
 	c.cancelSuccessor(t)
 	for name := range paced(c, parse.Names(n.Columns)) {
 		g.Columns = append(g.Columns, plan.ColumnOf(t, name))

@@ -160,6 +160,9 @@ func (e *Engine) decode(stored catalog.Stored) *Schema {
 		return s
 	}
 	c := fail.Must(stored.Decode())
+	if !c.ColumnsJudged {
+		ddl.MarkStaleColumns(c)
+	}
 	if c.Naming != catalog.ByOID {
 		ddl.Recall(e.empty.With(c))
 	}

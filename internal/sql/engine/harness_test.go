@@ -20,6 +20,7 @@ import (
 type testEnv struct{ exec.Env }
 
 func (testEnv) TransactionTime() int64                            { return time.Now().UnixNano() }
+func (testEnv) StatementTime() int64                              { return time.Now().UnixNano() }
 func (testEnv) ClockTime() int64                                  { return time.Now().UnixNano() }
 func (testEnv) RowTime() int64                                    { return time.Now().UnixNano() }
 func (testEnv) Zone() *time.Location                              { return nil }

@@ -229,6 +229,7 @@ func (a *Access) span(f *Frame, prefix keys.Key) (span keys.Span, from, to types
 		if from = first.Value(f); from.IsNull() {
 			return span, from, to, false
 		}
+		from, first.Inclusive = storable(from, first.Inclusive, !order.Descending)
 		span.Start = order.AppendKey(columns, from)
 		if !first.Inclusive {
 			span.Start = keys.PrefixEnd(span.Start)
@@ -238,12 +239,21 @@ func (a *Access) span(f *Frame, prefix keys.Key) (span keys.Span, from, to types
 		if to = last.Value(f); to.IsNull() {
 			return span, from, to, false
 		}
+		to, last.Inclusive = storable(to, last.Inclusive, order.Descending)
 		span.End = order.AppendKey(columns, to)
 		if last.Inclusive {
 			span.End = keys.PrefixEnd(span.End)
 		}
 	}
 	return span, from, to, bytes.Compare(span.Start, span.End) < 0
+}
+
+// storable returns a bound that a key can hold, and that admits the same keys. An array from 0 is just below its like from 1.
+func storable(bound types.Value, inclusive, isLow bool) (types.Value, bool) {
+	if bound.FirstSubscript() == 1 {
+		return bound, inclusive
+	}
+	return types.NewArray(bound.Array()), isLow
 }
 
 // bucketsBetween returns the buckets of the first column's values from one bound to the other, if those

@@ -107,6 +107,9 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
 		return
 	}
 	checkKeySize(f.entry, x.Index.Name)
+	for _, v := range values {
+		checkKeyValue(v, x.Index.Name)
+	}
 	if x.exclusive(values) && f.Get(f.entry, probe(cmp.Or(x.Index.Progress, x.Table.Progress))) != nil {
 		x.Refuse(f, values)
 	}

@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"slices"
+
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/fail"
@@ -92,4 +94,9 @@ func (l Lock) Take(f *Frame) bool {
 		return locked
 	}
 	return true
+}
+
+// Rewritten reports whether the row has been written since its statement began.
+func (l Lock) Rewritten(f *Frame) bool {
+	return f.view != nil && slices.ContainsFunc(l.Keys(f, nil), f.view.wrote)
 }

@@ -119,13 +119,15 @@ func OrNulls(layout *Layout, input Source, slots []int) Source {
 // Limit is a LIMIT and an OFFSET, either of which may be nil.
 type Limit struct {
 	Count, Offset Expr
+	// MaySkip says that rows which are Rewritten are left out between a sort and the limit.
+	MaySkip bool
 	// slot holds the rows still to skip, then those still to pass, then whether next wanted more.
 	slot int
 }
 
 // NewLimit returns a limit.
 func NewLimit(layout *Layout, count, offset Expr) *Limit {
-	return &Limit{count, offset, layout.NewSlots(3)}
+	return &Limit{Count: count, Offset: offset, slot: layout.NewSlots(3)}
 }
 
 // Wanted returns how many more rows the limit will take from its running input, or 0 for very many.

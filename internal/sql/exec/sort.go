@@ -68,7 +68,7 @@ func Sort(layout *Layout, input Source, slots []int, by []SortKey, limit *Limit)
 		fill := input(func(f *Frame) bool {
 			b := f.State[state].(*buffer)
 			b.add(f)
-			if limit != nil {
+			if limit != nil && !(limit.MaySkip && f.HasView()) {
 				if n := limit.Wanted(f); n > 0 && b.rows > 2*n+256 {
 					b.keepFirst(f, by, n)
 				}

@@ -104,6 +104,13 @@ func checkKeySize(key keys.Key, index string) {
 	}
 }
 
+// checkKeyValue refuses what keys cannot keep in order: see types.AppendKey.
+func checkKeyValue(v types.Value, index string) {
+	if v.FirstSubscript() != 1 {
+		fail.With(pgerr.NotSupported, "index %q cannot hold an array that begins at 0; the slice [:] of it begins at 1", index)
+	}
+}
+
 func hasNull(values []types.Value) bool {
 	for i := range values {
 		if values[i].IsNull() {

@@ -53,12 +53,6 @@ type Check struct {
 
 // Validate checks the new row by itself.
 func (w *Writer) Validate(f *Frame) {
-	// A stored array begins at 1, and checks and indexes must see the row as it will be read.
-	for i, v := range f.Slots[w.New:][:len(w.Table.Columns)] {
-		if v.FirstSubscript() != 1 {
-			f.Slots[w.New+i] = types.NewArray(v.Array())
-		}
-	}
 	for _, i := range w.NotNull {
 		if f.Slots[w.New+i].IsNull() {
 			name := w.Table.Columns[i].Name
@@ -140,6 +134,9 @@ func (w *Writer) insertRow(f *Frame) {
 	t, row := w.Table, f.Slots[w.New:]
 	f.key = t.appendKey(f.key[:0], row)
 	checkKeySize(f.key, t.KeyName)
+	for _, i := range t.Key {
+		checkKeyValue(row[i], t.KeyName)
+	}
 	if !t.Keyless() && f.GetParts(f.key, probe(t.Progress), txn.Existence) != nil {
 		var names, values []string
 		for _, i := range t.Key {

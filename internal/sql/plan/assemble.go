@@ -9,7 +9,7 @@ import (
 )
 
 // assemble stacks the operators of a block, up to but without its select list. That is evaluated
-// last, so that a function with effects is called only for the rows that are returned.
+// last, so that a function with effects is called only for the rows that are returned, or that OFFSET skips.
 func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	want := u.requestOf(b, opts)
 	r, got := u.join(b.from, want)
@@ -39,10 +39,8 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	// A row that is skipped does not count towards the limit. Otherwise only rows that are returned are locked.
 	skips := slices.ContainsFunc(b.locked, (*item).skipsLocked)
 	var carry slots
-	if !got.locked {
-		for _, it := range b.locked {
-			carry = carry.union(it.keySlots())
-		}
+	for _, it := range b.locked {
+		carry = carry.union(it.keySlots())
 	}
 	if len(b.orderBy) > 0 && !got.ordered && !r.one {
 		limit := b.limit
@@ -60,14 +58,21 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	if setsLast {
 		r = u.expandSets(r, b)
 	}
-	if skips {
+	// A function may write the very row for which it is called, which must be locked by then.
+	calls := len(b.locked) > 0 && len(u.volatileCalls) > b.volatileCalls
+	locksFirst := skips || calls && !got.locked
+	if locksFirst {
 		r = b.lockRows(r)
 	}
+	if calls || b.limit != nil && b.limit.Offset != nil {
+		r, _ = u.pin(r, slices.DeleteFunc(valuesOf(b.targets), func(e *expr) bool { return !e.volatile }), b.later())
+	}
+	r = u.withoutRewritten(r, b)
 	if b.limit != nil {
 		r = r.then("Limit", b.limit.Apply(r.source))
 		r.rows = min(r.rows, 100)
 	}
-	if !skips && !got.locked {
+	if !locksFirst && !got.locked {
 		r = b.lockRows(r)
 	}
 	return r
@@ -122,6 +127,23 @@ func (b *block) lockRows(r rel) rel {
 			}
 			return false
 		}))
+	}
+	return r
+}
+
+// withoutRewritten leaves out the rows to be locked that the statement's functions have written since it began,
+// as PostgreSQL does. The query has only their old values, which a lock would pass off as the latest.
+func (u *Unit) withoutRewritten(r rel, b *block) rel {
+	for _, it := range b.locked {
+		if u.writtenInWith == nil {
+			u.writtenInWith = map[*exec.Table]bool{}
+		}
+		// The statement's own writes in WITH come first here, and as a rule last in PostgreSQL.
+		writtenInWith := u.writtenInWith
+		r.source = exec.Filter(r.source, func(f *exec.Frame) bool { return !it.lock.Rewritten(f) || writtenInWith[it.table] })
+		if b.limit != nil {
+			b.limit.MaySkip = true
+		}
 	}
 	return r
 }

@@ -93,6 +93,7 @@ func (c *change) find(name *pg.RangeVar, privilege string, with *pg.WithClause, 
 	c.with(with, c.scope)
 	var visible names
 	c.target, visible = c.tableItem(c.table(name, privilege), name.Alias)
+	c.target.isTarget = true
 	set := &joinSet{items: []*item{c.target}}
 	set.add(c.from(from, c.scope))
 	c.others = c.scope.names
@@ -134,6 +135,7 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	list := c.assignments(n.TargetList)
 	assign, changed := c.assign(list, newRow)
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
+	c.target.stale = c.usedOf(c.target.stale) // The writer takes the rest as they are stored.
 	w := c.write(catalog.OnUpdate, c.target.row, newRow, changed)
 	w.Recipe = c.recipe(set, list, returning, w.Writer)
 	r := c.rows(set)
@@ -191,6 +193,7 @@ func (c *change) delete(n *pg.DeleteStmt) *query {
 	set := c.find(n.Relation, "DELETE", n.WithClause, n.UsingClause, n.WhereClause)
 	t, row := c.target.table, c.target.row
 	returning := c.returning(n.ReturningList, n.Relation, row)
+	c.target.stale = c.usedOf(c.target.stale)
 	r := c.rows(set)
 	w := c.write(catalog.OnDelete, row, row, everyColumn(t, row))
 	prepare := c.preparing(w)

@@ -166,7 +166,7 @@ func (s *Schema) DefineExpr(env builtin.Env, t *catalog.Table, n *pg.Node, to ty
 	text := d.text(s.collect(env, qualifying, n, d, func(u *Unit, n *pg.Node) {
 		in := &scope{clause: defaultClause, noSubqueries: true}
 		if t != nil {
-			in.clause, in.names = "a table's definition", namesOf(t.Name, nil, columnsOf(exec.NewTable(t)), u.NewSlots(len(t.Columns)))
+			in.clause, in.names = "a table's definition", namesOf(t.Name, nil, columnsOf(exec.NewTable(t)), u.NewSlots(len(t.Columns))).in(t.Schema, nil)
 		}
 		if e := u.expr(n, in); e.typ == types.Unknown && to.OID != 0 {
 			u.coerce(e, to, builtin.Assignment, "the column")

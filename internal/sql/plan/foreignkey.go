@@ -205,6 +205,7 @@ func (k *foreignKey) action(u *Unit, event catalog.Events) exec.Reaction {
 		}
 		return k.update(action, columns)
 	})
+	u.cascades = append(u.cascades, change)
 	return func(f *exec.Frame, values []types.Value) {
 		change.call(f, values)
 		if action == catalog.SetDefault { // The default may be the very key that has gone.

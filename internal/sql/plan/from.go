@@ -41,6 +41,10 @@ type item struct {
 	inherited []fact
 	// lock is how a table is locked, if its Mode says that it is.
 	lock exec.Lock
+	// stale has the slots of a table's columns whose stored values may not be used as they are.
+	stale slots
+	// isTarget says that the statement writes the table's rows.
+	isTarget bool
 	// access is how a table is read, once that has been compiled.
 	access *exec.Access
 }
@@ -232,7 +236,7 @@ func columnsOf(t *exec.Table) []Column {
 func (u *Unit) tableItem(t *exec.Table, alias *pg.Alias) (*item, names) {
 	row := u.NewSlots(t.Width())
 	visible := namesOf(t.Name, alias, columnsOf(t), row).of(t.OID).in(t.Schema, alias)
-	it := &item{name: visible.relations[0].name, table: t, row: row, slots: exec.Span(row, t.Width())}
+	it := &item{name: visible.relations[0].name, table: t, row: row, slots: exec.Span(row, t.Width()), stale: u.staleSlots(t, row)}
 	if t.Keyless() {
 		it.witness = slotExpr(column, it.keySlots()[0], types.Bytea)
 	} else {

@@ -242,6 +242,10 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool)
 	c.scope.names, c.scope.clause = c.scope.and(namesOf("excluded", nil, columnsOf(t), excluded)), "UPDATE"
 	assign, changed := c.assign(c.assignments(n.TargetList), w.New)
 	wanted := allTrue(c.clause(n.WhereClause, c.scope, "WHERE"))
+	if refresh := c.refreshing(t, w.Old, c.usedOf(c.staleSlots(t, w.Old)), true); refresh != nil {
+		condition := wanted
+		wanted = func(f *exec.Frame) bool { return refresh(f) && condition(f) }
+	}
 	update := c.updating(c.write(catalog.OnUpdate, w.Old, w.New, changed))
 	var touched exec.Touched
 	if !single {

@@ -61,6 +61,9 @@ func (u *Unit) bestPath(it *item, conditions []*expr, want request) *path {
 		}
 	}
 	facts = append(facts, it.inherited...)
+	if len(it.stale) > 0 { // Keys and indexes have the stored values.
+		facts, want.order, want.group = slices.DeleteFunc(facts, func(f fact) bool { return f.subject.refs.meets(it.stale) }), nil, nil
+	}
 	best := &path{item: it}
 	for _, i := range it.table.Key {
 		best.columns = append(best.columns, sortKey{value: it.column(i)})
@@ -71,7 +74,7 @@ func (u *Unit) bestPath(it *item, conditions []*expr, want request) *path {
 			continue
 		}
 		values, where := u.indexExprs(it.table, index, it.row)
-		if slices.ContainsFunc(where, func(w *expr) bool { return !slices.ContainsFunc(conditions, w.impliedBy) }) {
+		if refsOf(where).meets(it.stale) || slices.ContainsFunc(where, func(w *expr) bool { return !slices.ContainsFunc(conditions, w.impliedBy) }) {
 			continue
 		}
 		p := &path{item: it, index: index}
@@ -291,6 +294,10 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	if p.high != nil {
 		a.High = exec.Bound{Value: p.high.value.eval, Inclusive: p.high.op == "<="}
 	}
+	rows := a.Rows
+	if refresh := u.refreshing(it.table, it.row, u.usedOf(it.stale), it.isTarget); refresh != nil {
+		rows = exec.Filter(rows, refresh)
+	}
 	for _, slot := range it.slots {
 		a.Want = append(a.Want, u.used[slot])
 	}
@@ -301,5 +308,5 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	if !p.point() {
 		a.Sieve = u.sieveOf(p, residual)
 	}
-	return a, rel{source: a.Rows, rows: p.rows, one: p.one(), explain: p.describe(residual)}.filter(residual)
+	return a, rel{source: rows, rows: p.rows, one: p.one(), explain: p.describe(residual)}.filter(residual)
 }

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"sync"
 
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
@@ -53,7 +54,7 @@ func (c *change) generate(w *write) (steps []exec.Step) {
 		if column.Generated == "" {
 			continue
 		}
-		if e := c.generatedValue(w.Table, w.New, i); w.changes(i) || e.refs.meets(w.changed) {
+		if e := c.generatedValue(w.Table, w.New, i); w.changes(i) || e.refs.meets(w.changed) || column.Stale && !c.cascading {
 			steps = append(steps, exec.Assign(w.New+i, []exec.Expr{e.eval}, proceed))
 			w.set, w.changed = w.set.union(slots{w.New + i}), w.changed.union(slots{w.New + i})
 		}
@@ -80,10 +81,20 @@ func (u *Unit) whole(source exec.Source) exec.Source {
 	if u.reacts && !u.cascading {
 		source = exec.Reacting(source)
 	}
-	if !u.hasStableTrigger {
-		return source
+	viewed := func(next exec.Step) exec.Step { return exec.Viewing(nil, source(next)) }
+	switch cascades := u.cascades; {
+	case u.hasStableTrigger:
+		return viewed
+	case len(cascades) > 0 && !u.cascading: // Their AFTER triggers run among its own reactions.
+		return exec.Either(sync.OnceValue(func() bool { return fireStableTriggers(cascades) }), viewed, source)
 	}
-	return func(next exec.Step) exec.Step { return exec.Viewing(nil, source(next)) }
+	return source
+}
+
+// fireStableTriggers reports whether some cascades, or those that they set off, have a trigger that is not volatile.
+// Like reachable, it is for run time.
+func fireStableTriggers(cascades []*Routine) bool {
+	return slices.ContainsFunc(reachable(cascades), func(r *Routine) bool { return r.unit.cascading && r.unit.hasStableTrigger })
 }
 
 // watchUniqueness checks the deferrable UNIQUE constraints. Their indexes take duplicates, so whoever

@@ -71,6 +71,20 @@ func (s *Statement) Spread(expected []types.Type) (whole int) {
 	return record.slot
 }
 
+// Split is Spread for a statement whose one column is the text of a row with so many fields, each of which is a text.
+func (s *Statement) Split(count int) (whole int) {
+	whole, first := s.First, s.unit.NewSlots(count)
+	s.Columns, s.First = slices.Repeat([]Column{{Type: types.Text}}, count), first
+	s.rel.source = exec.Filter(s.rel.source, func(f *exec.Frame) bool {
+		if text := f.Slots[whole]; !text.IsNull() {
+			f.Handle(text.Size())
+			copy(f.Slots[first:], fail.Must(types.SplitRow(text.Text(), count)))
+		}
+		return true
+	})
+	return whole
+}
+
 // expect makes the statement check that the fields of its one column are of some types, and returns them.
 func (s *Statement) expect(expected []types.Type) (fields []Column) {
 	refuse := func() {

@@ -319,6 +319,11 @@ func (u *Unit) columnRef(ref *pg.ColumnRef, s *scope) *expr {
 		u.failAt(ref.Location, "42703", "column %q does not exist", parts[0])
 	}
 	if r, _ := u.relationNamed(parts[:len(parts)-1], s); r == nil {
+		if u.Variables != nil {
+			if _, isRecord := u.Variables.Marker(parts); isRecord { // under its block's label
+				return u.wholeValue(parts, s)
+			}
+		}
 		u.failAt(ref.Location, "42P01", "missing FROM-clause entry for table %q", qualifier(parts))
 	}
 	u.failAt(ref.Location, "42703", "column %s does not exist", strings.Join(parts, "."))

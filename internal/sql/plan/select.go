@@ -157,7 +157,21 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 	u.resolveGrouping(stmt, b)
 	u.resolveLocking(stmt, b)
 	b.limit = u.limit(stmt, b.scope)
+	if opts.existence && b.onlyFindsRows(stmt) {
+		b.targets, b.groupBy, b.orderBy, b.distinctOn, b.grouped, b.distinct = nil, nil, nil, nil, false, false
+	}
 	return b
+}
+
+// onlyFindsRows reports whether the block has a row whenever its FROM and WHERE give one. As in PostgreSQL, EXISTS
+// then evaluates no more than those.
+func (b *block) onlyFindsRows(stmt *pg.SelectStmt) bool {
+	if stmt.Larg != nil || stmt.LimitOffset != nil || stmt.HavingClause != nil {
+		return false
+	}
+	// GROUP BY () has a group even of no rows.
+	oneGroup := b.grouped && len(b.groupBy) == 0
+	return !oneGroup && len(b.scope.aggregates)+len(b.scope.sets)+len(b.scope.windows)+len(b.locked) == 0
 }
 
 // finish plans a block.

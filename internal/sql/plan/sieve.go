@@ -101,7 +101,7 @@ func (s *sieve) test(op filter.Op, subject, operand *expr) *filter.Term {
 	place, ok := s.path.place(subject)
 	s.tested = s.tested.union(subject.refs)
 	switch {
-	case !ok:
+	case !ok, subject.refs.meets(s.path.item.stale):
 		return nil
 	case operand == nil:
 		return &filter.Term{Op: op, Column: place, Operand: -1}

@@ -204,7 +204,11 @@ func (s *Schema) BackfillTable(fromDef, toDef *catalog.Table, using map[string]s
 	}
 	w := u.writer(to, newRow, newRow, everyColumn(to, newRow))
 	build := exec.Build{Progress: to.Progress, Successor: w}
-	return &Backfill{exec.Backfill{Build: build, From: from, Row: row, Prepare: exec.Assign(newRow, evalsOf(values), proceed)}, u}
+	prepare := exec.Assign(newRow, evalsOf(values), proceed)
+	if refresh := u.refreshing(from, row, u.usedOf(u.staleSlots(from, row)), true); refresh != nil {
+		prepare = exec.Filter(exec.OneRow, refresh)(prepare)
+	}
+	return &Backfill{exec.Backfill{Build: build, From: from, Row: row, Prepare: prepare}, u}
 }
 
 // Run does the batch that follows last, or the first if that is nil. It fills in up to limit rows, or

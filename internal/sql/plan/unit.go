@@ -79,7 +79,9 @@ type statement struct {
 	callsLate                 bool
 	// changing has the WITH queries that write.
 	changing []*cte
-	subplans []*node
+	// writtenInWith has their tables once all of the statement has been compiled, if it locks rows.
+	writtenInWith map[*exec.Table]bool
+	subplans      []*node
 	// guard is usersGuard, except within a view that has its owner's privileges.
 	guard, usersGuard *guard
 	// views are those whose queries are being compiled, and nullable counts the enclosing nullable sides of outer joins.
@@ -90,6 +92,8 @@ type statement struct {
 	reacts           bool
 	// hasStableTrigger says that one of its triggers is not volatile, and so must see none of its writes, even afterwards.
 	hasStableTrigger bool
+	// cascades are the actions of foreign keys that it may set off.
+	cascades []*Routine
 	// These are kept within the limits of limits.go.
 	nesting, queries int
 }
@@ -295,12 +299,12 @@ func (s *Statement) Bind(next exec.Step) exec.Step {
 // assignment there does. If to is the zero Type the value keeps its own, which is returned.
 func (u *Unit) Value(source *parse.Statement, to types.Type) (exec.Expr, types.Type) {
 	first := u.begin(source).firstState
-	var e *expr
-	if stmt := source.Node.GetSelectStmt(); stmt == nil {
+	stmt := source.Node.GetSelectStmt()
+	if stmt == nil {
 		fail.With(parse.SyntaxError, "expected an expression")
-	} else if isBareExpression(stmt) {
-		e = u.expr(stmt.TargetList[0].GetResTarget().Val, &scope{clause: "this expression"})
-	} else {
+	}
+	e := u.bareExpression(stmt)
+	if e == nil {
 		e = u.scalar(u.subquery(stmt, nil, queryOptions{hints: []types.Type{to}}))
 	}
 	if to == (types.Type{}) {
@@ -328,6 +332,22 @@ func (u *Unit) Value(source *parse.Statement, to types.Type) (exec.Expr, types.T
 		f.Unwind(mark)
 		return v
 	}, e.typ
+}
+
+// bareExpression compiles a SELECT that needs no query around its one value. It returns nil for any other, such as
+// one with an aggregate, a window or a set.
+func (u *Unit) bareExpression(s *pg.SelectStmt) (e *expr) {
+	if !isBareExpression(s) {
+		return nil
+	}
+	source := u.source
+	err := fail.Try(func() { e = u.expr(s.TargetList[0].GetResTarget().Val, &scope{clause: "this expression"}) })
+	if err != nil && slices.Contains([]pgerr.Code{"42803", windowingError, pgerr.NotSupported}, pgerr.From(err).Code) {
+		u.begin(source)
+		return nil
+	}
+	fail.If(err)
+	return e
 }
 
 func isBareExpression(s *pg.SelectStmt) bool {

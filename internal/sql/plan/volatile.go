@@ -40,7 +40,13 @@ func shareable(e *expr) *expr {
 }
 
 // shareKeys has each volatile key that stands inside a later expression take its group's value.
+// In an aggregate's argument it takes its row's, which is computed just before.
 func (u *Unit) shareKeys(b *block) {
+	for _, a := range b.scope.aggregates {
+		for _, arg := range a.result.args {
+			u.takeKeys(arg, b.groupBy)
+		}
+	}
 	for _, place := range b.later() {
 		if read := u.takeKeys(*place, b.groupBy); len(read) > 0 {
 			reader := **place

@@ -183,6 +183,9 @@ func (u *Unit) withChanging(r rel) rel {
 			fail.Unsupported("writing table %q twice in one statement", c.target.Name)
 		}
 		u.readsLate, u.callsLate = u.readsLate || u.mentions[c.target] > 1, u.callsLate || len(u.otherCalls) > 0
+		if u.writtenInWith != nil {
+			u.writtenInWith[c.target] = true
+		}
 		r.source = before(c.shared.Fill, r.source)
 	}
 	return r

@@ -152,7 +152,7 @@ func (c *compiler) value(text string, to types.Type) (exec.Expr, types.Type) {
 	if strings.TrimSpace(text) == "" {
 		fail.With(parse.SyntaxError, "missing expression at or near %q", c.peek().Text)
 	}
-	statement := c.parseSQL("SELECT " + text)
+	statement := c.parseSelect(text)
 	if c.late {
 		value := c.lateValue(statement, to)
 		return func(f *exec.Frame) types.Value {
@@ -166,10 +166,19 @@ func (c *compiler) value(text string, to types.Type) (exec.Expr, types.Type) {
 	}), to
 }
 
+// parseSelect parses an expression, as the query that gives its value.
+func (c *compiler) parseSelect(text string) *parse.Statement {
+	source := c.parseSQL("SELECT " + text)
+	if source.Node.GetSelectStmt().GetIntoClause() != nil {
+		fail.With(parse.SyntaxError, `syntax error at or near "INTO", in the expression %s`, text)
+	}
+	return source
+}
+
 // anyValue compiles an expression of whatever type.
 func (c *compiler) anyValue(text string) argument {
 	if c.late {
-		return c.lateValue(c.parseSQL("SELECT "+text), types.Type{})
+		return c.lateValue(c.parseSelect(text), types.Type{})
 	}
 	value, t := c.value(text, types.Type{})
 	return func(f *exec.Frame) (types.Value, types.Type) { return value(f), t }

@@ -132,7 +132,7 @@ func reraise(caught int) action {
 // shownValue is anyValue for a value of which only the text is wanted.
 func (c *compiler) shownValue(text string) argument {
 	if c.late {
-		source := c.parseSQL("SELECT " + text)
+		source := c.parseSelect(text)
 		return c.site(func(l *lateUnit) {
 			if l.value, l.typ = l.Value(source, types.Type{}); plan.ShowsByCast(l.typ) {
 				l.value, l.typ = l.Value(source, types.Text)

@@ -20,7 +20,13 @@ func (c *compiler) rowAssignment(v *variable, text string) action {
 	if c.late {
 		value, clear := c.anyValue(text), v.clear()
 		return func(f *exec.Frame) signal {
-			row := lateRow(value(f))
+			given, t := value(f)
+			if v.reads(t) && !given.IsNull() {
+				texts := slices.Repeat([]types.Field{{Type: types.Text}}, len(v.fields))
+				storeLate(f, unit, targets, texts, fail.Must(types.SplitRow(given.Text(), len(texts))))
+				return proceed
+			}
+			row := lateRow(given, t)
 			if row == nil {
 				return clear(f)
 			}
@@ -31,7 +37,12 @@ func (c *compiler) rowAssignment(v *variable, text string) action {
 	source := c.selecting(text)
 	return deferred(func() func(*exec.Frame) signal {
 		s := c.statement(source)
-		whole := s.Spread(v.fixedTypes())
+		var whole int
+		if len(s.Columns) == 1 && v.reads(s.Columns[0].Type) {
+			whole = s.Split(len(v.fields))
+		} else {
+			whole = s.Spread(v.fixedTypes())
+		}
 		fields, run := c.storer(s, targets), s.Bind(requireOneRow)
 		clear := v.clear()
 		return func(f *exec.Frame) signal {
@@ -43,6 +54,9 @@ func (c *compiler) rowAssignment(v *variable, text string) action {
 		}
 	})
 }
+
+// reads reports whether the record takes a value of a type for the text of its row.
+func (v *variable) reads(t types.Type) bool { return v.fixed && t.Category() == 'S' }
 
 // fixedTypes returns the types of a record's fields, or nil if it takes any.
 func (v *variable) fixedTypes() (all []types.Type) {
@@ -112,7 +126,7 @@ func lateRow(v types.Value, t types.Type) *types.Row {
 
 // selecting returns the query whose one column is an expression.
 func (c *compiler) selecting(text string) *parse.Statement {
-	source := c.parseSQL("SELECT " + text)
+	source := c.parseSelect(text)
 	if len(source.Node.GetSelectStmt().GetTargetList()) == 0 {
 		fail.With(parse.SyntaxError, "missing expression at or near %q", c.peek().Text)
 	}

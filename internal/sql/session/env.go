@@ -48,6 +48,12 @@ func (r *runner) ClockTime() int64 {
 	return int64(r.session.db.Now())
 }
 
+// StatementTime implements engine.Env.
+func (r *runner) StatementTime() int64 {
+	r.strayed = r.strayed || r.session == nil && r.program.hasLaterOps
+	return max(r.op.received, r.program.now)
+}
+
 // RowTime implements engine.Env. An open transaction uses the clock, and its replays the same readings.
 func (r *runner) RowTime() int64 {
 	if r.op.shown != nil {

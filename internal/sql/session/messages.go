@@ -15,6 +15,7 @@ func (s *Session) Query(text []byte) {
 		return
 	}
 	s.simple = true
+	s.noteArrival()
 	s.setPrepared("", nil)
 	s.dropPortal("")
 	list, err := s.split(text)
@@ -138,8 +139,15 @@ func (s *Session) DescribePortal(name []byte) {
 func (s *Session) Execute(name []byte, limit int) {
 	if s.enter() {
 		if p := s.findPortal(name); p != nil && s.allows(p.prepared.statement) {
+			s.noteArrival()
 			s.execute(p, max(limit, 0))
 		}
+	}
+}
+
+func (s *Session) noteArrival() {
+	if s.received = 0; s.program.now != 0 {
+		s.received = int64(s.db.Now())
 	}
 }
 

@@ -25,6 +25,8 @@ type program struct {
 	commit bool
 	// alters is set on a decoded program that has a schema change.
 	alters bool
+	// hasLaterOps is set on a decoded program of which some op was received after now. Only its gateway knows when.
+	hasLaterOps bool
 	// mayBuildOnline says that its one statement is to be made in steps, if its table is large. It
 	// stays with the gateway, since a rerun that finds many rows is sent back anyway.
 	mayBuildOnline bool
@@ -70,11 +72,12 @@ const (
 
 // An encoded program begins with these.
 const (
-	programCommits = 1 << 0
-	programHasSeed = 1 << 1
-	programAlters  = 1 << 2
-	programReplays = 1 << 3
-	programLimits  = 1 << 4
+	programCommits     = 1 << 0
+	programHasSeed     = 1 << 1
+	programAlters      = 1 << 2
+	programReplays     = 1 << 3
+	programLimits      = 1 << 4
+	programHasLaterOps = 1 << 5
 	// These are no sets of flags, but begin the parts of a preamble.
 	programDraws  = sequence.ProgramMark - 1
 	programSender = sequence.ProgramMark - 2
@@ -109,6 +112,8 @@ type op struct {
 
 	// The rest stays with the gateway.
 	settings *settings
+	// received is when the op's message came.
+	received int64
 	// parts is set if other ops may go on with the same query, and part counts this one among them, from 1.
 	parts *parts
 	part  int
@@ -198,6 +203,9 @@ func (p *program) encode(dst []byte) []byte {
 		if o.statement != nil && o.statement.alters() {
 			dst[flags] |= programAlters
 		}
+		if o.kind == opExecute && o.received > p.now {
+			dst[flags] |= programHasLaterOps
+		}
 		dst, previous = o.encode(dst, previous), o.statement
 		if dst[flags]&programLimits != 0 {
 			dst = binary.AppendUvarint(dst, uint64(o.limit))
@@ -279,6 +287,7 @@ func (d *programDecoder) decode(encoded []byte) (*program, bool) {
 	r := reader{data: p.decodePreamble(encoded)}
 	flags := r.byte()
 	p.commit, p.hasSeed, p.replays = flags&programCommits != 0, flags&programHasSeed != 0, flags&programReplays != 0
+	p.hasLaterOps = flags&programHasLaterOps != 0
 	p.now = int64(r.uint32()) | int64(r.uint32())<<32
 	id := d.identity(r.bytes())
 	if p.replays {

@@ -178,6 +178,7 @@ func TestReplayCommitsOnlyWhatTheClientSaw(t *testing.T) {
 		{"SAVEPOINT a; SET TRANSACTION READ ONLY; " + bump + "; ROLLBACK TO a; " + bump, bump, "COMMIT"},
 		{"SELECT now(), random(), gen_random_uuid(); SELECT random()", "", "COMMIT"},
 		{"SELECT clock_timestamp()", "", "40001"},
+		{"SELECT statement_timestamp()", "", "COMMIT"},
 		{"SET TimeZone = 'Asia/Tokyo'; SELECT now(); SET TimeZone = 'UTC'; SELECT now()", "", "COMMIT"},
 		{"SET LOCAL app.x = 1; SELECT current_setting('app.x'), n FROM c WHERE id = 1; SET LOCAL app.x = 2", "", "COMMIT"},
 		{"PREPARE p AS SELECT n FROM c WHERE id = $1; EXECUTE p(2); DEALLOCATE p", bump, "COMMIT"},

@@ -76,6 +76,8 @@ type Session struct {
 	out        Output
 	neighbours engine.Backends
 	began      time.Time
+	// received is when the latest Query or Execute came, or 0 if that began its transaction.
+	received int64
 	// status is nil if the user may not see it.
 	status func() []byte
 

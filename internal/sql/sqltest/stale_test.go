@@ -2,10 +2,10 @@ package sqltest
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"tidewater/internal/keys"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/txn"
@@ -32,7 +32,7 @@ func withOldRegexps(t *testing.T, statements string) *client {
 		if err != nil {
 			return nil, false, err
 		}
-		old.Naming = catalog.BySchema
+		old.Naming, old.ColumnsJudged = catalog.BySchema, false
 		return nil, true, catalog.Write(tx, keys.Update, "earlier", old, nil)
 	})
 	if err != nil {
@@ -50,7 +50,7 @@ func TestIndexesOfEarlierRegexpsAreNotTrusted(t *testing.T) {
 		CREATE UNIQUE INDEX stems ON u (substring(s FROM '[a-z_]+'));
 		CREATE UNIQUE INDEX ON sound (regexp_replace(s, '\D', '', 'g')); CREATE UNIQUE INDEX ON sound (substring(s, 1, 2)) WHERE s ~ '^[0-9]*$'`)
 	check := func() {
-		c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE NOT indisvalid", "| partial called stems |")
+		c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE indcheckxmin", "| partial called stems |")
 		c.gives(`SELECT k FROM t WHERE s = 'zoé' AND s ~ '^\w+$'`, "| 1 |")
 		c.gives("SELECT k FROM t WHERE stem(s) = 'zoé'", "| 1 |")
 		c.gives("INSERT INTO u VALUES ('zoé')", "ERROR 55000")
@@ -77,12 +77,55 @@ func TestOnlyIndexesWithPatternsAreSetAside(t *testing.T) {
 		CREATE INDEX nested ON t (substring(coalesce(lower(s), branch) FROM '[a-z_]+'));
 		CREATE INDEX passed ON t (part(s, '[a-z_]+'));
 		CREATE INDEX negated ON t (s) WHERE s !~* '[a-z_]'`)
-	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE NOT indisvalid", "| nested passed negated |")
+	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE indcheckxmin", "| nested passed negated |")
 	c.must("INSERT INTO t VALUES ('zoé')")
 }
 
 func TestGeneratedColumnOfAnEarlierRegexpIsComputedAgain(t *testing.T) {
-	c := withOldRegexps(t, "CREATE TABLE t (s text, stem text GENERATED ALWAYS AS (substring(s FROM '[a-z_]+')) STORED); INSERT INTO t VALUES ('zoé')")
-	knownbug.Always(t, "generated-column-keeps-old-regexp", c.lacks("SELECT stem FROM t", "| zoé |"))
+	c := withOldRegexps(t, `CREATE FUNCTION stem(s text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT substring(s FROM '[a-z_]+')$$;
+		CREATE TABLE t (k int PRIMARY KEY, s text, n int, stem text GENERATED ALWAYS AS (stem(s)) STORED);
+		CREATE INDEX ON t (stem); CREATE INDEX ON t (k) WHERE stem = 'zoé'; INSERT INTO t VALUES (1, 'zoé'), (2, 'zoa'), (3, 'zoé');
+		CREATE ROLE clerk; GRANT SELECT ON t TO clerk; REVOKE ALL ON FUNCTION stem FROM public`)
+	check := func() {
+		c.gives("SET ROLE clerk; SELECT stem FROM t WHERE k = 1; RESET ROLE", "| zoé |")
+		c.gives("SELECT count(*) FROM t WHERE stem = 'zoé'", "| 2 |")
+		c.gives("SELECT count(*) FROM t WHERE stem = 'zo'", "| 0 |")
+		c.gives("SELECT count(*) FROM t a JOIN t b USING (stem)", "| 5 |")
+		c.gives("SELECT min(stem) FROM t", "| zoa |")
+		c.gives("SELECT t FROM t WHERE k = 1", "| (1,zoé,,zoé) |")
+	}
+	check()
+	for _, needsStoredValue := range []string{
+		"DELETE FROM t WHERE stem = 'zoé'", "DELETE FROM t RETURNING stem", "ALTER TABLE t ALTER stem DROP EXPRESSION", "ALTER TABLE t ALTER stem TYPE text",
+		"INSERT INTO t VALUES (1, 'a') ON CONFLICT (k) DO UPDATE SET n = length(t.stem)", "ALTER TABLE t ALTER n TYPE text USING stem",
+	} {
+		c.gives(needsStoredValue, "ERROR 55000")
+	}
+	c.must("ALTER TABLE t ALTER n TYPE text")
+	check()
+	c.gives("UPDATE t SET n = NULL WHERE k = 1 RETURNING stem", "| zoé |")
 	c.gives("UPDATE t SET stem = DEFAULT RETURNING stem", "| zoé |")
+	c.must("ALTER TABLE t ALTER stem TYPE text")
+	check()
+	if plan := strings.Join(c.run("EXPLAIN SELECT k FROM t WHERE stem = 'a'"), "\n"); !strings.Contains(plan, "t_stem_idx") {
+		t.Errorf("the column's index is still not used:\n%s", plan)
+	}
+}
+
+func TestKeyThatAnEarlierRegexpGeneratedIsRightOrRefused(t *testing.T) {
+	c := withOldRegexps(t, `CREATE TABLE t (s text, stem text GENERATED ALWAYS AS (substring(s FROM '[a-z_]+')) STORED PRIMARY KEY);
+		CREATE TABLE child (stem text REFERENCES t ON UPDATE CASCADE); INSERT INTO t VALUES ('zoé'), ('ann'); INSERT INTO child VALUES ('zo')`)
+	c.gives("SELECT s FROM t WHERE stem = 'zoé'", "ERROR 55000")
+	c.gives("SELECT stem FROM t", "ERROR 55000")
+	c.gives("SELECT count(s) FROM t", "| 2 |")
+	c.must("UPDATE t SET stem = DEFAULT")
+	c.gives("SELECT s FROM child JOIN t USING (stem) WHERE stem = 'zoé'", "| zoé |")
+}
+
+func TestStaleIndexIsDumpedAndCanBeFilledAgain(t *testing.T) {
+	c := withOldRegexps(t, "CREATE TABLE u (s text, n int); INSERT INTO u VALUES ('zoé'); CREATE UNIQUE INDEX stems ON u (substring(s FROM '[a-z_]+'))")
+	// This is how pg_dump chooses indexes.
+	c.gives("SELECT indexrelid::regclass FROM pg_index WHERE indrelid = 'u'::regclass AND indisvalid AND indisready", "| stems |")
+	c.must("ALTER TABLE u DROP n", "INSERT INTO u VALUES ('zo')")
+	c.gives("INSERT INTO u VALUES ('zoé')", "ERROR 23505")
 }

@@ -143,8 +143,10 @@ func indexRows(db *inventory, emit func(row)) {
 		emit(row{
 			"indexrelid": r.oid, "indrelid": r.table.OID, "indnatts": len(r.columns), "indnkeyatts": len(x.Columns), "indisunique": x.Unique || x.Constraint,
 			"indnullsnotdistinct": x.NullsEqual,
-			"indisprimary":        r.primary, "indimmediate": x.Deferral == catalog.NotDeferrable, "indisvalid": !x.Stale, "indisready": true, "indislive": true,
-			"indkey": append(key, numbers(x.Include)...), "indcollation": collations, "indclass": classes, "indoption": options,
+			"indisprimary":        r.primary, "indimmediate": x.Deferral == catalog.NotDeferrable, "indisvalid": true, "indisready": true, "indislive": true,
+			// A stale index is part of the schema, and pg_dump would leave out one that is not valid.
+			"indcheckxmin": x.Stale,
+			"indkey":       append(key, numbers(x.Include)...), "indcollation": collations, "indclass": classes, "indoption": options,
 			"indexprs": treeOf(each(x.Columns, func(c catalog.IndexColumn) nodeTree { return nodeTree{Expr: c.Expr} })...),
 			"indpred":  treeOf(nodeTree{Expr: x.Where}),
 		})

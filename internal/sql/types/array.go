@@ -2,7 +2,10 @@ package types
 
 import (
 	"bytes"
+	"cmp"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -29,7 +32,7 @@ func MapArray(array Value, f func(Value) (Value, error)) (Value, error) {
 }
 
 func unusualArray() error {
-	return pgerr.New(pgerr.NotSupported, "multidimensional arrays and arrays with explicit bounds are not supported")
+	return pgerr.New(pgerr.NotSupported, "multidimensional arrays and arrays that begin neither at 0 nor at 1 are not supported")
 }
 
 func appendArray(dst []byte, elemType Type, elems []Value, zone *time.Location) []byte {
@@ -65,8 +68,45 @@ func appendVector(dst []byte, elems []Value) []byte {
 	return append(dst, bytes.ReplaceAll(list[1:len(list)-1], []byte(","), []byte(" "))...)
 }
 
+// arrayBounds matches what may come before the elements of an array of one dimension.
+var arrayBounds = regexp.MustCompile(`^\s*\[(?:([-+]?\d{1,9}):)?([-+]?\d{1,9})\]\s*=`)
+
+func malformedArray(s string) error {
+	return pgerr.New(codeBadText, `malformed array literal: "%s"`, s)
+}
+
 func parseArray(elemType Type, s string, zone *time.Location) (Value, error) {
-	malformed := func() (Value, error) { return Null, pgerr.New(codeBadText, `malformed array literal: "%s"`, s) }
+	bounds := arrayBounds.FindStringSubmatch(s)
+	if bounds == nil {
+		return parseElements(elemType, s, zone)
+	}
+	first, _ := strconv.Atoi(cmp.Or(bounds[1], "1"))
+	last, _ := strconv.Atoi(bounds[2])
+	if last < first {
+		return Null, pgerr.New("2202E", "upper bound cannot be less than lower bound")
+	}
+	array, err := parseElements(elemType, s[len(bounds[0]):], zone)
+	switch {
+	case err != nil:
+		return Null, err
+	case len(array.Array()) != last-first+1:
+		return Null, malformedArray(s)
+	}
+	return beginningAt(first, array)
+}
+
+func beginningAt(first int, array Value) (Value, error) {
+	switch {
+	case first == 0:
+		return array.FromZero(), nil
+	case first == 1, len(array.Array()) == 0:
+		return array, nil
+	}
+	return Null, unusualArray()
+}
+
+func parseElements(elemType Type, s string, zone *time.Location) (Value, error) {
+	malformed := func() (Value, error) { return Null, malformedArray(s) }
 	rest, opened := strings.CutPrefix(strings.Trim(s, spaces), "{")
 	rest = strings.TrimLeft(rest, spaces)
 	switch {
@@ -157,10 +197,10 @@ func parseArrayBinary(t Type, b []byte) (Value, error) {
 		return NewArray(nil), nil
 	case len(b) < 20:
 		return Null, shortBinary()
-	case dimensions != 1 || network.Uint32(b[16:]) != 1 && network.Uint32(b[12:]) != 0:
+	case dimensions != 1:
 		return Null, unusualArray()
 	}
-	count, b := network.Uint32(b[12:]), b[20:]
+	count, first, b := network.Uint32(b[12:]), int32(network.Uint32(b[16:])), b[20:]
 	var elems []Value
 	var total tally
 	for range count {
@@ -187,5 +227,5 @@ func parseArrayBinary(t Type, b []byte) (Value, error) {
 	if len(b) > 0 {
 		return Null, badBinary(t)
 	}
-	return NewArray(elems), nil
+	return beginningAt(int(first), NewArray(elems))
 }

@@ -29,7 +29,7 @@ func Compare(a, b Value) int {
 	case KindJSON:
 		return bytes.Compare(a.JSON().appendKey(nil), b.JSON().appendKey(nil))
 	case KindArray:
-		return slices.CompareFunc(a.Array(), b.Array(), Compare)
+		return cmp.Or(slices.CompareFunc(a.Array(), b.Array(), Compare), a.FirstSubscript()-b.FirstSubscript())
 	case KindRow:
 		return slices.CompareFunc(a.Row().Values, b.Row().Values, Compare)
 	}

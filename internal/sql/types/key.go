@@ -16,6 +16,9 @@ import (
 //     (1.0 and 1.00, 1 day and 24 hours) encode equally;
 //   - no encoding is a prefix of another, so columns can be concatenated, and inverted to descend;
 //   - no value begins with KeyNullFirst or KeyNullLast.
+//
+// No encoding lies just below an array's, where the same elements from 0 belong. So such an array's
+// is only distinct, which serves a hash, and it must be kept out of stored keys.
 const (
 	KeyNullFirst = 0x00
 	KeyNullLast  = 0xff
@@ -28,8 +31,9 @@ const (
 	// A numeric begins with its class plus numericZero.
 	numericZero = 3
 
-	keyPresent = 0x01
-	keyEnd     = 0x00
+	keyPresent     = 0x01
+	keyEnd         = 0x00
+	keyEndFromZero = 0xfe
 )
 
 // Order is the direction of one column of an index. The zero Order is PostgreSQL's default, and a
@@ -80,6 +84,9 @@ func nestedKey(v Value) []byte {
 		} else {
 			key = appendScalarKey(key, elem)
 		}
+	}
+	if v.FirstSubscript() == 0 {
+		return append(key, keyEndFromZero)
 	}
 	return append(key, keyEnd)
 }

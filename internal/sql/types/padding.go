@@ -1,6 +1,9 @@
 package types
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // A char's trailing spaces are stored as a count, so a field of ten bytes can decode to megabytes. Whatever bounds or
 // pays for an encoded value must add its padding to its length, and do so before it decodes it.
@@ -27,6 +30,7 @@ func fieldPadding(src []byte, kind Kind) (spaces int) {
 		count, _ := binary.Uvarint(body)
 		return int(min(count, 2*MaxLen))
 	}
+	body = bytes.TrimPrefix(body, []byte{fromZero})
 	for len(body) > 0 && Kind(body[0]) < KindArray {
 		kind, body = Kind(body[0]), body[1:]
 		if kind != KindNull {

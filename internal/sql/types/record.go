@@ -2,6 +2,7 @@ package types
 
 import (
 	"bytes"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -69,6 +70,46 @@ func (r *Row) appendText(dst []byte, zone *time.Location) []byte {
 		dst = append(dst, '"')
 	}
 	return append(dst, ')')
+}
+
+// SplitRow reads the text of a row that has so many fields, and returns the text of each.
+func SplitRow(text string, count int) (fields []Value, err error) {
+	rest, ok := strings.CutPrefix(strings.TrimLeft(text, spaces), "(")
+	for i := 0; ok && i < count; i++ {
+		if i > 0 {
+			if rest, ok = strings.CutPrefix(rest, ","); !ok {
+				break
+			}
+		}
+		var field Value
+		field, rest = cutField(rest)
+		fields = append(fields, field)
+	}
+	if !ok || strings.TrimRight(rest, spaces) != ")" {
+		return nil, pgerr.New(codeBadText, `malformed record literal: "%s"`, text)
+	}
+	return fields, nil
+}
+
+// cutField reads up to a comma or a parenthesis that is outside quotes. A field without a character is NULL.
+func cutField(s string) (field Value, rest string) {
+	var b []byte
+	for i, quoted := 0, false; i < len(s); i++ {
+		switch c := s[i]; {
+		case c == '\\' && i+1 < len(s), quoted && strings.HasPrefix(s[i:], `""`):
+			i++
+			b = append(b, s[i])
+		case c == '"':
+			quoted = !quoted
+		case quoted || c != ',' && c != ')':
+			b = append(b, c)
+		case i == 0:
+			return Null, s
+		default:
+			return NewText(string(b)), s[i:]
+		}
+	}
+	return Null, ""
 }
 
 func (r *Row) appendBinary(dst []byte) []byte {

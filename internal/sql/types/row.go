@@ -1,6 +1,7 @@
 package types
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -219,6 +220,9 @@ func DecodeValue(src []byte) (v Value, rest []byte, err error) {
 	return v, rest, nil
 }
 
+// fromZero comes before the elements of an array that begins at 0. No element begins with it.
+const fromZero = byte(KindArray)
+
 func appendField(dst []byte, v Value) []byte {
 	var body []byte
 	switch v.kind {
@@ -244,6 +248,9 @@ func appendField(dst []byte, v Value) []byte {
 	case KindJSON:
 		body = v.JSON().AppendText(nil)
 	case KindArray:
+		if v.FirstSubscript() == 0 {
+			body = append(body, fromZero)
+		}
 		for _, elem := range v.Array() {
 			body = AppendValue(body, elem)
 		}
@@ -318,6 +325,7 @@ func decodeBody(body []byte, kind Kind) Value {
 		return NewJSON(doc)
 	case KindArray:
 		var elems []Value
+		body, beginsAtZero := bytes.CutPrefix(body, []byte{fromZero})
 		for len(body) > 0 {
 			if Kind(body[0]) == KindArray {
 				return Null
@@ -327,6 +335,9 @@ func decodeBody(body []byte, kind Kind) Value {
 				return Null
 			}
 			elems, body = append(elems, elem), rest
+		}
+		if beginsAtZero {
+			return NewArray(elems).FromZero()
 		}
 		return NewArray(elems)
 	}

@@ -139,8 +139,7 @@ func NewArray(elems []Value) Value {
 // Array returns an array's elements, which the caller must not change.
 func (v Value) Array() []Value { return unsafe.Slice((*Value)(v.pointer(KindArray)), max(v.n, -v.n)) }
 
-// FromZero returns the array with 0 for its first subscript, as a trigger's arguments have. Only subscripts
-// and its text show that: it is compared and stored as any other.
+// FromZero returns the array with 0 for its first subscript, as a trigger's arguments have. An empty one has none.
 func (v Value) FromZero() Value {
 	if v.kind == KindArray {
 		v.n = min(v.n, -v.n)
