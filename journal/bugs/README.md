@@ -200,6 +200,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A statement with a huge expression could not be cancelled for 7 to 10 s](compiling-cannot-be-cancelled.md) |
 | promise | [`SKIP LOCKED` behind a cursor gave a row that another transaction had locked](cursor-takes-a-locked-row.md) |
 | promise | [A cut that moved to another site paused commits for over 3 s](cut-that-moves-pauses-too-long.md) |
+| promise | [`DROP OWNED` and `REASSIGN OWNED` were refused to a role's members](drop-owned-needs-a-superuser.md) |
 | promise | [The rows of a table with a regclass column did not load from its dump](dump-of-a-regclass-does-not-load.md) |
 | promise | [During a fault, `tidewater.changes` took 12 s to answer](feed-waits-past-its-deadline.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
@@ -217,6 +218,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A node that woke from a pause closed the connections that held advisory locks](paused-node-drops-lock-holders.md) |
 | promise | [After `SET TRANSACTION READ ONLY`, a cursor whose function uses `EXECUTE` got 25006](read-only-refuses-an-open-cursor.md) |
 | promise | [53000 came after 8 s in line, and not at the door](refusal-53000-comes-late.md) |
+| promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
 | promise | [Clients of a slow site kept a row from all other sites](slow-site-holds-up-writers.md) |
 | promise | [A transaction of 2 s never committed on a busy row](slow-transaction-never-commits.md) |

@@ -40,6 +40,15 @@ func (c *Change) newOwner(spec *pg.RoleSpec) string {
 	return name
 }
 
+// ownRole returns the name of a role whose objects are about to be dropped or given away.
+func (c *Change) ownRole(spec *pg.RoleSpec) string {
+	name := c.role(c.roleName(spec)).Name
+	if !c.actsFor(name) {
+		fail.With(plan.InsufficientPrivilege, "must be member of role %q", name)
+	}
+	return name
+}
+
 // giveAway changes the owner of an object in a schema. Only a superuser may leave a role with one that it could not have made.
 func (c *Change) giveAway(o catalog.Object, spec *pg.RoleSpec) {
 	name := c.newOwner(spec)

@@ -196,14 +196,17 @@ func (c *Change) local() []catalog.Object {
 	return slices.DeleteFunc(c.allObjects(), func(o catalog.Object) bool { return o.In != nil && o.In.Database != c.before.Database.OID })
 }
 
-// dropOwned drops what roles own in this database, and revokes what they have been granted.
+// dropOwned drops what roles own in this database, and revokes what they have been granted. Like reassignOwned, it
+// does nothing that the user could not do object by object.
 func (c *Change) dropOwned(n *pg.DropOwnedStmt) string {
-	c.requireSuperuser("drop what a role owns")
 	for spec := range paced(c, n.Roles) {
-		name := c.role(c.roleName(spec.GetRoleSpec())).Name
+		name := c.ownRole(spec.GetRoleSpec())
 		c.dropAll(func(o catalog.Object) bool { return *o.Owner == name && o.In.Database == c.before.Database.OID })
 		for _, o := range c.local() {
-			delete(*o.Grants, name)
+			if _, granted := (*o.Grants)[name]; granted {
+				c.requireOwner(o.Kind, o.Name, *o.Owner)
+				delete(*o.Grants, name)
+			}
 			if o.Kind == "schema" && *o.Owner == name {
 				c.dropSchema(o.Name, n.Behavior)
 			}
@@ -214,14 +217,21 @@ func (c *Change) dropOwned(n *pg.DropOwnedStmt) string {
 }
 
 func (c *Change) reassignOwned(n *pg.ReassignOwnedStmt) string {
-	c.requireSuperuser("reassign what a role owns")
 	heir := c.newOwner(n.Newrole)
 	for spec := range paced(c, n.Roles) {
-		name := c.role(c.roleName(spec.GetRoleSpec())).Name
+		name := c.ownRole(spec.GetRoleSpec())
+		var inSchemas []catalog.Object // These come last, since the heir may be about to own their schemas.
 		for _, o := range c.local() {
-			if *o.Owner == name {
+			switch {
+			case *o.Owner != name:
+			case o.In != nil && o.Kind != "schema" && o.Kind != catalog.DefaultsKind:
+				inSchemas = append(inSchemas, o)
+			default:
 				*o.Owner = heir
 			}
+		}
+		for _, o := range inSchemas {
+			c.giveAway(o, n.Newrole)
 		}
 	}
 	return "REASSIGN OWNED"

@@ -218,12 +218,14 @@ func (c *change) returning(list []*pg.Node, name *pg.RangeVar, row int) []bindin
 		return nil
 	}
 	t := c.target.table
-	c.need("SELECT", t)
 	defer c.noteLateReads(c.mentions[t], len(c.otherCalls))
 	c.scope.names, c.scope.clause = namesOf(t.Name, name.Alias, columnsOf(t), row).in(t.Schema, name.Alias).and(c.others), "RETURNING"
 	targets := c.targets(list, c.scope, queryOptions{})
 	if len(targets) == 0 {
 		fail.With(parse.SyntaxError, "RETURNING must have at least one column")
+	}
+	if refsOf(valuesOf(targets)).meets(everyColumn(t, row)) {
+		c.need("SELECT", t)
 	}
 	return targets
 }

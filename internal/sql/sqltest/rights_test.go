@@ -35,6 +35,7 @@ func TestLateSecurityFixes(t *testing.T) {
 	})
 	t.Run("CVE-2026-120146, CVE-2026-116311: OWNED is no way around a check", func(*testing.T) {
 		low.gives("REASSIGN OWNED BY low TO other", "ERROR 42501")
+		admin.must("GRANT USAGE ON SCHEMA public TO other")
 		low.gives("DROP OWNED BY other", "ERROR 42501")
 	})
 	t.Run("CVE-2026-16237: no write reaches the rows that a view hides", func(*testing.T) {
@@ -103,5 +104,34 @@ func TestOpenTransactionMakesNothingForARoleThatItHasLost(t *testing.T) {
 				gate.gives(attack, "ERROR 42501")
 			})
 		}
+	}
+}
+
+func TestMemberDropsAndReassignsWhatARoleOwns(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must(`CREATE ROLE leaver; CREATE ROLE heir; CREATE ROLE stranger; CREATE USER member IN ROLE leaver, heir;
+		CREATE SCHEMA s AUTHORIZATION leaver; CREATE TABLE s.t (n int); ALTER TABLE s.t OWNER TO leaver`)
+	member := s.connect("member", "tidewater")
+	for _, sql := range []string{
+		"DROP OWNED BY stranger", "REASSIGN OWNED BY stranger TO heir", "REASSIGN OWNED BY leaver TO stranger",
+	} {
+		member.gives(sql, "ERROR 42501")
+	}
+	member.must("REASSIGN OWNED BY leaver TO heir", "GRANT SELECT ON s.t TO leaver", "DROP OWNED BY leaver")
+	admin.gives("SELECT tableowner, has_table_privilege('leaver', 's.t', 'SELECT') FROM pg_tables WHERE tablename = 't'", "| heir | f |")
+	member.must("DROP OWNED BY heir")
+	admin.gives("SELECT count(*) FROM pg_namespace WHERE nspname = 's'", "| 0 |")
+}
+
+func TestReturningNeedsSelectOnlyToReadTheRow(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must("CREATE USER clerk; CREATE TABLE t (n int); GRANT INSERT, UPDATE, DELETE ON t TO clerk")
+	clerk := s.connect("clerk", "tidewater")
+	for _, write := range []string{"INSERT INTO t VALUES (1)", "UPDATE t SET n = 2", "DELETE FROM t"} {
+		for _, list := range []string{"n", "*", "t", "t IS NULL", "(SELECT n)", "EXISTS (SELECT WHERE n = 1)", "(SELECT x FROM generate_series(1, n) x)", "(SELECT max(n) FROM t)"} {
+			clerk.gives(write+" RETURNING "+list, "ERROR 42501")
+		}
+		clerk.gives(write+" RETURNING 7", "| 7 |")
 	}
 }

@@ -1,0 +1,14 @@
+# `DROP OWNED` and `REASSIGN OWNED` were refused to a role's members
+
+- **Kind:** promise
+- **State:** mended
+- **Test:** `TestMemberDropsAndReassignsWhatARoleOwns` in `internal/sql/sqltest`
+
+**How it showed.** They got 42501, though the documents say that both work as in PostgreSQL.
+
+**Cause.** Both asked for a superuser.
+
+**Fix.** A member may run them, if it could do all that they do object by object. Where it could not revoke a grant it gets 42501, and
+PostgreSQL only warns.
+
+**Cost.** None.
