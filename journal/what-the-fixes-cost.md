@@ -39,6 +39,8 @@ nothing else. Every run was on target, and passed its audit.
 - A damaged store is rebuilt beside itself, which needs room for a second copy.
 - A transaction that outlasts 8 s or a fail-over gets 40001 if its reads cannot be proved unchanged, where equal values used to do.
 - A writer can wait 4.5 s behind a slow client's retry, so that such a client wins at all.
+- A site whose processes have ended keeps its votes for 0.3 to 0.4 s more, or for up to 2 s while another disk is late. A restart of a whole second site in that time waits for it.
+- With several adjudicators, a node syncs its logs side by side, which can mean more and smaller writes.
 - Elections back off, for up to 24 s, while they keep failing.
 - `tidewater.outcome` gets 57P03 during a restore.
 - After an upgrade, a lookup by a generated column of a regular expression [scans its table](bugs/generated-column-keeps-old-regexp.md), or gets 55000, until the column is repaired.

@@ -45,7 +45,6 @@ type Lane uint8
 // Work in one lane runs in order, except in Reads, Scans and Compiles, where it runs side by side.
 const (
 	Reads Lane = iota
-	LogWrites
 	LogTrims
 	StoreWrites
 	StoreFlushes
@@ -54,8 +53,16 @@ const (
 	Compiles
 	// Scans is for the pages of long scans, which give way to all other work.
 	Scans
-	Lanes
+	firstLogLane
+	Lanes = firstLogLane + logLanes
 )
+
+// logLanes is well above the number of logs in which a node votes.
+const logLanes = 32
+
+// LogWrites returns the lane for the writes of a commit log. Logs are synced side by side, since
+// a commit waits for all of them: in turn, nine logs would make a slow disk nine times slower.
+func LogWrites(log cluster.LogID) Lane { return firstLogLane + Lane(log%logLanes) }
 
 // Env is a core's world. Now, Send and Post are safe for concurrent use.
 type Env interface {

@@ -29,6 +29,8 @@ type Status struct {
 	// Ready says that the node has caught up, and serves clients.
 	Ready                               bool
 	Fenced, SlowDisk, Draining, Closing bool
+	// DiskInDoubt says that its last write was late, and that it cannot yet tell whether the disk is slow.
+	DiskInDoubt bool
 	// Stuck says that one of its cores has stopped making progress. Blocked says that an adjudicator
 	// has long left its requests unacknowledged. Pings go on through both, and the node cannot commit.
 	Stuck, Blocked bool
@@ -345,7 +347,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	s.Store.Durable.Fields(c)
 	wire.Fixed(c, &s.Store.Flushed)
 	short := s.Space.Level != SpaceAmple
-	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short)
+	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short, &s.DiskInDoubt)
 	if short {
 		s.Space.Fields(c)
 	}

@@ -123,6 +123,11 @@ type probe struct {
 	wasted time.Duration
 }
 
+// inDoubt reports whether the last probe was slow, or is overdue, although the disk still counts as well.
+func (p *probe) inDoubt(now time.Duration) bool {
+	return !p.slow && (p.against > 0 || p.since != 0 && now > p.since+slowSync)
+}
+
 func (c *Control) probeDisk(now time.Duration) {
 	p := &c.probe
 	if p.since != 0 && now-p.since+p.wasted > stuckAfter || c.board.LogStuck.Load() {

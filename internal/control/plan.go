@@ -279,7 +279,7 @@ func (p *planner) adjudicators(ending bool) []cluster.Process {
 		fit, count = p.fit(p.home(fit, ending), healthy), max(p.wants.Adjudicators, 1)
 	}
 	if p.needsSlowDisks() {
-		count = 1 // A node syncs its logs in turn, and a commit waits for all of them.
+		count = 1 // Each log costs its voters syncs, and a commit waits for all of them.
 	}
 	var chosen []cluster.Process
 	for i := range p.epoch.Logs {

@@ -65,6 +65,10 @@ const (
 	// its voters are known to have ended: new processes could not. Where a single restart is enough to
 	// need the third site, it is given up sooner.
 	demoteAfter, demoteSoonAfter = 30 * time.Second, 6 * time.Second
+	// A disk that filled before a site ended is in doubt, and a ping has left to say so, diskNews after that site was given up.
+	// The doubt is settled within diskVerdict, unless the disk is late only now and then.
+	diskNews    = pingEvery - goneAfter + probeEvery + slowSync + 2*lookEvery + pingEvery
+	diskVerdict = 2 * stuckAfter
 
 	// A site that is no longer home keeps its second copies this long, since the adjudicators mostly come back.
 	keepCopiesFor = 10 * time.Minute

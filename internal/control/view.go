@@ -30,7 +30,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), LogDamaged: c.board.LogDamaged.Load(), Shipping: c.board.Shipping.Load(),
 		Secured: clock.Timestamp(c.board.Secured.Load()), Reserving: c.board.Reserving.Load(), Starved: now < c.starvedUntil,
 		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: c.accuses(now), Pins: *c.board.Pins.Load(),
-		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(), Space: *c.board.Space.Load(),
+		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(), Space: *c.board.Space.Load(), DiskInDoubt: c.probe.inDoubt(now),
 		Wants: cluster.Placement{Spread: c.settings.Placement == "spread", Adjudicators: c.settings.Adjudicators, SecondCopies: c.settings.SecondCopies},
 	}
 	if status.Logged = *c.board.Logged.Load(); inRevision(&c.board.HistoryWhole) {

@@ -16,27 +16,42 @@ const fullSite = 3
 // keepsVote reports whether a site that has no node alive should still have its voters.
 func (p *planner) keepsVote(site cluster.Site) bool {
 	voters := p.in(site, p.oldVoters(0))
-	if len(voters) > 0 && p.needsBack(site) {
-		return true
-	}
-	if !cluster.Majority(voters, func(v cluster.Process) bool { return !p.peer(v.Node).gone(p.now) && !p.next.Member(v.Node).Abandoned }) {
+	if len(voters) == 0 {
 		return false
 	}
-	if p.unfitVoters() >= 2 {
-		return false // The council is about to shrink. With seats for this site, one restart would then need it back.
-	}
-	limit := demoteSoonAfter
-	if len(p.epoch.Council) == fullSite*len(p.epoch.Sites()) {
-		limit = demoteAfter
-	}
-	return p.now < p.lostSince(site)+limit
+	due := p.lostSince(site) + p.grace(voters)
+	return p.now < due || p.needsBack(site, due)
 }
 
-// needsBack reports whether a site that is away may be the only one that can join another in a decision. That is so
+// grace returns for how long the voters of a site that is away keep their places, while all is well with the rest.
+func (p *planner) grace(voters []cluster.Process) time.Duration {
+	mayRun := func(v cluster.Process) bool { return !p.peer(v.Node).gone(p.now) && !p.next.Member(v.Node).Abandoned }
+	switch {
+	case !cluster.Majority(voters, mayRun):
+		return 0
+	case p.unfitVoters() >= 2:
+		return 0 // The council is about to shrink. With seats for this site, one restart would then need it back.
+	case len(p.epoch.Council) == fullSite*len(p.epoch.Sites()):
+		return demoteAfter
+	}
+	return demoteSoonAfter
+}
+
+// needsBack reports whether a site that is due to lose its votes may be the only one that can join another in a decision. That is so
 // while all disks of the third are slow, since they may be full. Without its votes, it could not help when it returned.
-func (p *planner) needsBack(site cluster.Site) bool {
+//
+// A full disk is not noticed at once, and a proposal cannot be taken back. So it also waits for news of the
+// other disks from after the loss, and for the verdict on any that is in doubt.
+func (p *planner) needsBack(site cluster.Site, due time.Duration) bool {
 	mayReturn := func(m cluster.Member) bool { return m.Site == site && !m.Abandoned }
-	return slices.ContainsFunc(p.next.Members, mayReturn) && slices.ContainsFunc(p.next.Sites(), p.hasOnlySlowDisks)
+	unproven := func(peer cluster.Peer) bool {
+		newsIsOld := p.now < p.lostSince(site)+diskNews+min(peer.RTT, farRoundTrip)/2
+		return peer.Alive && (newsIsOld || peer.Status.DiskInDoubt && p.now < due+diskVerdict)
+	}
+	if !slices.ContainsFunc(p.next.Members, mayReturn) {
+		return false
+	}
+	return slices.ContainsFunc(p.next.Sites(), p.hasOnlySlowDisks) || slices.ContainsFunc(p.view.Peers, unproven)
 }
 
 // unfitVoters counts the voters that ail or are away, and that cannot be replaced, in the sites of three that are within reach.

@@ -226,7 +226,7 @@ func TestNobodyWaitsForAMemberThatHoldsOff(t *testing.T) {
 	}, threeNodes)
 }
 
-// A node syncs its logs in turn, so with nine of them a commit would take longer than any client waits.
+// A commit waits for a sync of every log, and a slow disk may be unable to do them side by side.
 func TestSlowDisksGetOneLog(t *testing.T) {
 	script(t, func(s *stage) {
 		s.delaySyncs(time.Second, s.machines)
@@ -234,4 +234,31 @@ func TestSlowDisksGetOneLog(t *testing.T) {
 		s.expect(len(s.record.epoch().Logs) == 1, "there is one log, not %d", len(s.record.epoch().Logs))
 		s.commitsInSpite(10*time.Second, 0, 1, 2)
 	}, twoNodes, spread, coarse)
+}
+
+// West's disks fill just as east dies, before any node has found them slow. East is back three seconds later.
+func TestDisksThatFillAsASiteDiesDoNotStopCommits(t *testing.T) {
+	for _, nodes := range [][3]int{{1, 1, 1}, {1, 1, 2}, {3, 3, 3}} {
+		for _, lead := range []time.Duration{0, 150 * ms, 300 * ms, 700 * ms} {
+			script(t, func(s *stage) {
+				s.fillDisks(s.voters(2))
+				s.runFor(lead)
+				killAll(s.site(0))
+				s.runFor(3 * time.Second)
+				s.startAll()
+				s.commitsInSpite(10*time.Second, 0, 1)
+			}, coarse, func(s *shape) { s.nodes, s.refuses = nodes, true })
+		}
+	}
+}
+
+// Each node votes in nine logs, and the seal needs the last write of each.
+func TestSpreadCommitsOnSlowDisksWithoutASite(t *testing.T) {
+	script(t, func(s *stage) {
+		s.delaySyncs(900*ms, s.machines)
+		s.runFor(5 * time.Second)
+		killAll(s.site(1))
+		s.runFor(20 * time.Second)
+		s.commitsInSpite(10*time.Second, 0, 2)
+	}, spread, coarse, func(s *shape) { s.nodes = [...]int{3, 4, 3} })
 }

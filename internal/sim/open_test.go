@@ -102,24 +102,6 @@ func TestWritesThatAreTornOutOfOrderDoNotStopTheSeal(t *testing.T) {
 	knownbug.Always(t, "write-torn-out-of-order-stops-the-seal", evidence)
 }
 
-// West's disks fill just as east dies, too late for the council to know. East is back three seconds later.
-func TestDisksThatFillAsASiteDiesDoNotStopCommits(t *testing.T) {
-	var evidence error
-	script(t, func(s *stage) {
-		s.fillDisks(s.site(2))
-		s.runFor(300 * ms)
-		killAll(s.site(0))
-		s.runFor(3 * time.Second)
-		s.startAll()
-		s.runFor(20 * time.Second)
-		write := s.submit(s.central, request{steps: []step{credit(1)}})
-		s.within(time.Minute, "the write ends", func() bool { return write.over })
-		evidence = write.err
-		s.endFaults()
-	}, coarse, func(s *shape) { s.refuses = true })
-	knownbug.Sometimes(t, "disks-fill-as-another-site-dies", evidence)
-}
-
 // East has every commit, and its operator knows that the other two sites are gone.
 func TestMostOfACouncilCanBeAbandoned(t *testing.T) {
 	var evidence error
@@ -219,21 +201,4 @@ func TestNoFareWaitsLongAsASurgeBegins(t *testing.T) {
 		}
 	})
 	knownbug.Sometimes(t, "overload-reaches-bystanders", evidence)
-}
-
-// With half as many nodes, a commit takes 2 s on the same disks.
-func TestSpreadCommitsOnSlowDisksWithoutASite(t *testing.T) {
-	var evidence error
-	script(t, func(s *stage) {
-		s.delaySyncs(900*ms, s.machines)
-		s.runFor(5 * time.Second)
-		killAll(s.site(1))
-		s.runFor(20 * time.Second)
-		began := s.now
-		if s.awaitCommits([]int{0, 2}); s.now-began > 10*time.Second {
-			evidence = fmt.Errorf("20 s after the loss, a site committed nothing for %v more", s.now-began)
-		}
-		s.endFaults()
-	}, spread, coarse, func(s *shape) { s.nodes = [...]int{3, 4, 3} })
-	knownbug.Sometimes(t, "spread-stalls-on-slow-disks", evidence)
 }

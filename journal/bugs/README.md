@@ -12,10 +12,8 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | security | [A node that sends false votes can crash another](lying-peer-ends-a-node.md) |
 | hang | [The cluster waits for good if one log is damaged just as a new node of another site dies](damaged-tail-beside-a-new-voter.md) |
-| hang | [Commits stop if one site's disks fill just as another site dies, although that one comes back](disks-fill-as-another-site-dies.md) |
 | hang | [If over half of the voting nodes are lost for good, only a backup brings the cluster back](most-of-a-council-cannot-be-abandoned.md) |
 | hang | [Near capacity, one silent node makes every site refuse requests until it is back](silent-node-overloads-the-adjudicator.md) |
-| hang | [Under `spread`, with very slow disks everywhere and a site lost, a site can refuse all commits](spread-stalls-on-slow-disks.md) |
 | hang | [With all nodes up and one bad byte in one site, the cluster waited for an operator](trimmed-disk-is-taken-for-an-empty-one.md) |
 | hang | [The cluster waits for good if a power loss leaves a hole in the last write of two sites](write-torn-out-of-order-stops-the-seal.md) |
 | promise | [A backup gives up if nodes restart while it runs](backup-gives-up-after-restarts.md) |
@@ -177,6 +175,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [After an upgrade, a role that could call one function could run its own code as that function's owner](upgrade-opens-definer-functions.md) |
 | hang | [`member abandon` left a council that could never decide again, although two sites had every commit](abandon-ends-in-dead-council.md) |
 | hang | [nextval hung after an ALTER SEQUENCE](alter-sequence-hangs-nextval.md) |
+| hang | [Commits stopped if one site's disks filled just as another site died, although that one came back](disks-fill-as-another-site-dies.md) |
 | hang | [A node whose disk kept failing its flushes hung, and reported a dead cluster as healthy](failed-flush-freezes-node.md) |
 | hang | [Commits waited a second when they came back to a link that had been very lossy](healed-link-is-slow-to-return.md) |
 | hang | [A link that had been very lossy stayed dead for some nodes after it had healed](healed-link-stays-dead.md) |
@@ -191,6 +190,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [While nodes disagreed on `adjudicators`, two epochs began every 8 s](settings-that-differ-move-the-adjudicators.md) |
 | hang | [With slow disks or a slow site, a fail-over never ended](slow-disks-never-elect.md) |
 | hang | [After elections had failed for a while, a sound network took another half minute to elect anybody](split-votes-repeat.md) |
+| hang | [Under `spread`, with very slow disks everywhere and a site lost, a site refused all commits](spread-stalls-on-slow-disks.md) |
 | hang | [A stored `role` setting that could no longer be taken refused every statement](stored-role-locks-out.md) |
 | hang | [A stream stayed at its least rate for 40 s after its link had recovered](stream-stays-at-its-least-rate.md) |
 | hang | [The cluster needed a lost site, did not say so, and refused to abandon it](stuck-council-is-not-reported.md) |

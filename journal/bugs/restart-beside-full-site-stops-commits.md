@@ -11,5 +11,5 @@
 **Fix.** A site that is away keeps its votes while all disks of another are slow or full.
 
 **Cost.** With one site away and another's disks only slow, a restart of the whole third site needs the first, as it does in the first 30 s anyway.
-If the disks fill only after a site has lost its votes, or in the second before, which it takes to notice them, it cannot get them back until there is room: the full site is half of the council,
+If the disks fill only after a site has lost its votes, it cannot get them back until there is room: the full site is half of the council,
 and a vote that is not on its disk would be unsafe. Status names those disks (`TestStatusNamesTheDiskThatIsAwaited`).

@@ -1,14 +1,15 @@
-# Under `spread`, with very slow disks everywhere and a site lost, a site can refuse all commits
+# Under `spread`, with very slow disks everywhere and a site lost, a site refused all commits
 
 - **Kind:** hang
-- **State:** open
+- **State:** mended
 - **Test:** `TestSpreadCommitsOnSlowDisksWithoutASite` in `internal/sim`
 
-**How it showed.** In the simulator, with syncs of 0.5 to 0.9 s at every node, and central lost. The logs moved, but the frontier stayed about 7 s old, so west refused every commit.
-With one or two nodes a site, a commit takes 2 s on the same disks.
+**How it showed.** In the simulator, with syncs of 0.5 to 0.9 s at every node, and central lost. The seal took 15 s, and the first commit
+came 27 s after that.
 
-**Cause.** Probably that a node syncs its logs one after another, and under `spread` it votes in many. The frontier waits for the last.
+**Cause.** A node synced its logs one after another, and under `spread` it votes in nine. So each write waited for eight others, and the
+frontier and the seal wait for the last log.
 
-**Fix.** None was tried. A node could sync all its logs at once. Until then, use `auto` where disks may be that slow.
+**Fix.** Each log has its own lane for writes (`actor.LogWrites`).
 
-**Cost.** None.
+**Cost.** With several adjudicators a node may do more and smaller syncs. Nothing changes with one.
