@@ -174,7 +174,7 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 	if s == nil || s.raft == nil || m.From-1 >= uint64(len(s.members)) || s.members[m.From-1].Node != from.Node {
 		return
 	}
-	if s.ignores(from.Node) {
+	if s.ignores(from.Node) || !c.plausible(&m) {
 		return
 	}
 	before := s.raft.BasicStatus()
@@ -210,6 +210,38 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 	case m.Type == raftpb.MsgVote && after.Vote == m.From, proposes:
 		s.stirrer, s.stirred = from, c.env.Now()
 	}
+}
+
+// plausible reports false of a message that no member could have sent. Raft would take it as proof that this node's
+// own log is corrupt, and panic.
+func (c *Control) plausible(m *raftpb.Message) bool {
+	s := c.council
+	if m.From == s.self || m.Term > maxTerm {
+		return false
+	}
+	if m.Term < s.raft.BasicStatus().Term {
+		return true // Raft never sees it.
+	}
+	// A member is told of its own entries only once they are on its disk.
+	last := birthIndex + uint64(len(s.state.entries))
+	switch m.Type {
+	case raftpb.MsgHeartbeat:
+		return m.Commit <= last
+	case raftpb.MsgAppResp:
+		return m.Index <= last
+	case raftpb.MsgApp:
+		return entriesFollow(m)
+	}
+	return true
+}
+
+// proposal returns the revision in an entry, or nil if it has none that could follow the present one.
+func (c *Control) proposal(entry raftpb.Entry) *cluster.Epoch {
+	var proposed announcement
+	if len(entry.Data) == 0 || wire.Decode(entry.Data, &proposed) != nil || proposed.epoch.Revision != c.epoch.Revision+1 {
+		return nil
+	}
+	return proposed.epoch
 }
 
 // anotherActs reports whether a member that is still running has lately campaigned or proposed, and may yet bring about a decision.
@@ -327,7 +359,7 @@ func (c *Control) finishReady(s *council, ready raft.Ready) {
 	}
 	c.sendCouncil(ready.Messages)
 	for _, entry := range ready.CommittedEntries {
-		if next := new(cluster.Epoch); len(entry.Data) > 0 && wire.Decode(entry.Data, next) == nil {
+		if next := c.proposal(entry); next != nil {
 			c.announce(next)
 			return
 		}

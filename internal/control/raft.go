@@ -19,6 +19,9 @@ const (
 	appointedTerm = 2
 )
 
+// maxTerm is beyond a billion recoveries of a seat, and leaves room for as many more.
+const maxTerm = 1 << 62
+
 // birthState returns the state with which member self of a new group starts. Members count from 1.
 //
 // The others are born with the empty entry that member 1 appends on taking office. One that was out of reach
@@ -77,6 +80,18 @@ func pretend(node *raft.RawNode, members int, kind raftpb.MessageType, index uin
 			_ = node.Step(raftpb.Message{Type: kind, From: id, To: self.ID, Term: self.Term, Index: index})
 		}
 	}
+}
+
+// entriesFollow reports whether a leader's entries go on from the place that it names, in terms that rise to its own at most.
+func entriesFollow(m *raftpb.Message) bool {
+	index, term := m.Index, m.LogTerm
+	for _, entry := range m.Entries {
+		if entry.Index != index+1 || entry.Term < term {
+			return false
+		}
+		index, term = entry.Index, entry.Term
+	}
+	return m.LogTerm >= birthTerm && term <= m.Term
 }
 
 // raftFields codes what a council uses of a Raft message, without copying its entries.

@@ -1,14 +1,15 @@
-# A node that sends false votes can crash another
+# A node that sent false votes could crash another
 
 - **Kind:** security
-- **State:** open
-- **Test:** `TestMemberThatLiesEndsNoOther` in `internal/control`
+- **State:** mended
+- **Test:** `TestMemberThatLiesEndsNoOther` and `TestNoMessageOfTheCouncilEndsAMember` in `internal/control`
 
-**How it showed.** A heartbeat that commits an entry which its receiver does not have makes Raft panic. It takes a member of the council with a bug, or somebody who can pass for one. No client can.
+**How it showed.** A heartbeat that committed an entry which its receiver did not have made Raft panic. So did a message in the receiver's
+own name. It takes a member of the council with a bug, or somebody who can pass for one. No client can.
 
-**Cause.** Cores trust a peer's message once it is well formed.
+**Cause.** Raft takes such a message as proof that its own log is corrupt.
 
-**Fix.** None was tried. `stepCouncil` could drop a message that contradicts its own log, which would stop this panic. A member that lies could still decide a false
-revision, since Raft does not bear lies. Keep the nodes' keys secret.
+**Fix.** The council drops a message that no member could have sent (`plausible`), and adopts a proposal only if it is well formed and has
+the next number. A member that lies can still have a false revision decided, since Raft does not bear lies. Keep the nodes' keys secret.
 
 **Cost.** None.
