@@ -1,13 +1,15 @@
-# After a step of the host's clock, a lab's node that restarts is fenced
+# After a step of the host's clock, a lab's node that restarted was fenced
 
 - **Kind:** test
-- **State:** open
+- **State:** mended
 - **Test:** `TestProcessesAgreeAfterAStepOfTheHostsClock` in `internal/lab/fault`
 
-**How it showed.** It was read in the code. A test on a lab can then fail for no fault of the system. Real clusters are not touched.
+**How it showed.** It was read in the code. A test on a lab could then fail for no fault of the system. Real clusters were not touched.
 
-**Cause.** Each process of a lab reads the host's wall clock once, as it starts, and follows the monotonic clock from there. So only those that start after a step see it.
+**Cause.** Each process of a lab read the host's wall clock once, as it started, and followed the monotonic clock from there. So only those
+that started after a step saw it.
 
-**Fix.** None was tried. The board could keep one origin for all processes, which must be renewed when the host itself has restarted.
+**Fix.** The board says which time of day belongs to the host's monotonic clock. It is set anew only by a process that finds no other with
+the board open (`shareTime`).
 
-**Cost.** None.
+**Cost.** One more file in a lab's folder.

@@ -31,6 +31,8 @@ type Board struct {
 	// Writers hold mu against this process and a lock on file against the others. Readers hold nothing.
 	mu   sync.Mutex
 	file *os.File
+	// users has a shared lock from each process that has the board open.
+	users *os.File
 }
 
 // layout is the content of the file. All zeros mean no fault.
@@ -38,6 +40,7 @@ type layout struct {
 	links  [MaxNodes][MaxNodes]link // by sender, then receiver
 	disks  [MaxNodes]diskSetting
 	clocks [MaxNodes]clockSlots
+	booted atomic.Int64 // see shareTime
 }
 
 // link is one direction of the path between two nodes.
@@ -80,11 +83,20 @@ func OpenBoard(path string) (*Board, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("map %s: %w", path, err), file.Close())
 	}
-	return &Board{layout: (*layout)(unsafe.Pointer(&mapped[0])), mapped: mapped, file: file}, nil
+	b := &Board{layout: (*layout)(unsafe.Pointer(&mapped[0])), mapped: mapped, file: file}
+	if b.users, err = os.OpenFile(path+".users", os.O_RDWR|os.O_CREATE, 0o600); err == nil {
+		err = b.shareTime()
+	}
+	if err != nil {
+		return nil, errors.Join(err, b.Close())
+	}
+	return b, nil
 }
 
 // Close unmaps the board. No Network, Clock or Disk made from it may be in use.
-func (b *Board) Close() error { return errors.Join(unix.Munmap(b.mapped), b.file.Close()) }
+func (b *Board) Close() error {
+	return errors.Join(unix.Munmap(b.mapped), b.file.Close(), b.users.Close())
+}
 
 func (b *Board) change(f func()) error {
 	b.mu.Lock()
@@ -162,24 +174,3 @@ func (b *Board) Heal() error {
 		}
 	})
 }
-
-// instant is true time, in nanoseconds since 1970. It follows the host's monotonic clock, so that it
-// never jumps, yet means the same in every process.
-type instant int64
-
-// origin is what the host's wall clock and its monotonic clock said as a process started.
-type origin struct {
-	wall instant
-	mono time.Time
-}
-
-func originAt(t time.Time) origin { return origin{instant(t.UnixNano()), t} }
-
-func (o origin) now() instant { return o.wall.add(time.Since(o.mono)) }
-
-var processStart = originAt(time.Now())
-
-func now() instant { return processStart.now() }
-
-func (t instant) add(d time.Duration) instant { return t + instant(d) }
-func (t instant) sub(u instant) time.Duration { return time.Duration(t - u) }

@@ -1,11 +1,9 @@
 package fault
 
 import (
-	"fmt"
+	"path/filepath"
 	"testing"
 	"time"
-
-	"tidewater/internal/knownbug"
 )
 
 func TestClockSettingsReachAnotherMapping(t *testing.T) {
@@ -52,11 +50,22 @@ func TestWanderMovesWithinItsBound(t *testing.T) {
 }
 
 func TestProcessesAgreeAfterAStepOfTheHostsClock(t *testing.T) {
-	restarted := originAt(time.Now())
-	restarted.wall = restarted.wall.add(time.Hour)
-	var evidence error
-	if apart := restarted.now().sub(now()); apart > time.Minute {
-		evidence = fmt.Errorf("a node that started after the step is %v ahead of the others", apart.Round(time.Minute))
+	path, first := filepath.Join(t.TempDir(), "faults"), booted.Load()
+	defer booted.Store(first)
+	// start opens the board as a process would that had found the host's clock so far ahead.
+	start := func(step, want time.Duration) *Board {
+		booted.Store(first + int64(step))
+		b, err := OpenBoard(path)
+		check(t, err)
+		if ahead := time.Duration(int64(b.Clock(0).Wall())-started.UnixNano()) - time.Since(started); (ahead - want).Abs() > time.Minute {
+			t.Fatalf("its node is %v ahead, not %v", ahead.Round(time.Minute), want)
+		}
+		return b
 	}
-	knownbug.Always(t, "host-clock-step-splits-a-lab", evidence)
+	running, restarted := start(0, 0), start(time.Hour, 0)
+	check(t, running.Close())
+	check(t, start(time.Hour, 0).Close())
+	check(t, restarted.Close())
+	// A lab that was down goes by the host's clock again.
+	check(t, start(time.Hour, time.Hour).Close())
 }
