@@ -35,6 +35,11 @@ their names can commit again. If one of these disks can be had, start its node i
 %s will be refused until their data folders have been emptied. Keep them stopped until this command has ended.
 `
 
+// replaceASite is the way on for less than half of a council. The nodes that it replaces have surely ended, and the rest
+// are then too few to decide anything by themselves.
+const replaceASite = `if two sites are lost for good, start the nodes of one on empty data folders, and then abandon the other; ` +
+	`read "Two lost sites" in docs/runbook.md first`
+
 // Abandon has a cluster that waits go on without some sites or nodes, and returns once it commits. It first
 // says what could be lost, and stops there unless sure.
 func (c *Client) Abandon(ctx context.Context, targets []string, sure bool, out io.Writer) error {
@@ -98,14 +103,17 @@ func (c *Client) askToAbandon(ctx context.Context, report *status.Report, nodes 
 // chooseAbandoned returns the nodes that the targets name. They must be just those that are out of reach: one
 // that stayed away unmarked could come back with a history that the rest have left.
 func chooseAbandoned(report *status.Report, targets []string) (nodes []cluster.NodeID, err error) {
+	self := report.Member(report.Node)
 	switch wait := report.Awaits; {
+	case self != nil && self.State == status.CutOff:
+		return nil, fmt.Errorf("%s reaches no other site, and one site cannot commit; %s", report.Node, replaceASite)
 	case wait == nil:
 		return nil, errors.New("the cluster waits for no node, so there is nothing to abandon; `tidewater member remove` takes out a dead one")
 	case wait.Stranded > 0:
 		return nil, fmt.Errorf("the cluster cannot go on without %s: no disk within reach has the present rows of %d of the %d buckets; "+
 			"bring some nodes back, or restore a backup into a new cluster", wait.What, wait.Stranded, keys.Buckets)
 	case !wait.Abandonable:
-		return nil, fmt.Errorf("too few nodes are left to go on without %s; bring some back, or restore a backup into a new cluster", wait.What)
+		return nil, fmt.Errorf("too few nodes are left to go on without %s; bring some back, or %s", wait.What, replaceASite)
 	}
 	names := func(n *status.Node, target string) bool { return target == string(n.Name) || target == string(n.Site) }
 	for _, target := range targets {

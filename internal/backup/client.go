@@ -23,6 +23,9 @@ const (
 	// DefaultRate, in rows a second, copies 700 million rows in the hour that a snapshot is kept.
 	DefaultRate = 200_000
 
+	// A backup that loses its snapshot within snapshotLife is begun up to maxTries times. That outlasts a rolling restart.
+	snapshotLife, maxTries = time.Hour, 10
+
 	// batchesAtOnce hides the wide-area round trip that each batch of a restore takes.
 	batchesAtOnce = 16
 	// A step of a restore is repeated for retryFor, which outlasts a fail-over or a node's restart.
@@ -30,9 +33,17 @@ const (
 )
 
 // Take writes a backup to a new file, at up to rate rows a second. The file gets its name only once it
-// is whole, checked and on disk.
+// is whole, checked and on disk. Stores keep a snapshot only while they run, so after restarts it may have to begin again.
 func Take(ctx context.Context, client *admin.Client, path string, rate int, log io.Writer) error {
-	return take(ctx, client, path, rate, log, silenceLimit)
+	for tries := 1; ; tries++ {
+		began := time.Now()
+		err := take(ctx, client, path, rate, log, silenceLimit)
+		// One that was merely too slow would be so again.
+		if !errors.Is(err, errSnapshotLost) || tries == maxTries || time.Since(began) >= snapshotLife {
+			return err
+		}
+		fmt.Fprintln(log, "the stores have lost the snapshot, so the backup begins again at a newer one")
+	}
 }
 
 func take(ctx context.Context, client *admin.Client, path string, rate int, log io.Writer, silence time.Duration) error {

@@ -26,6 +26,9 @@ const (
 	stallLimit = time.Minute
 )
 
+// errSnapshotLost is known to the client by its text.
+var errSnapshotLost = errors.New("the stores no longer keep its snapshot, since they restarted or an hour has passed; try again, with a higher --rate if need be")
+
 // Server is a node's end of backups and restores.
 type Server struct {
 	Database txn.Database
@@ -65,7 +68,7 @@ func (s Server) Backup(w http.ResponseWriter, r *http.Request) {
 		err = d.copy(liveTables(c))
 	}
 	if err != nil && pgerr.From(err).Code == pgerr.SerializationFailure {
-		err = errors.New("the stores no longer keep its snapshot, since they restarted or an hour has passed; try again, with a higher --rate if need be")
+		err = errSnapshotLost
 	}
 	_ = out.finish(err) // If that fails, the client sees a backup without an end.
 }

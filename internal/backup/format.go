@@ -68,6 +68,9 @@ type trailer struct{ sum []byte }
 
 type failure struct{ message string }
 
+func (f *failure) Error() string        { return f.message }
+func (f *failure) Is(target error) bool { return f.message == target.Error() }
+
 func (h *header) Fields(c *wire.Codec) {
 	wire.Fixed(c, &h.id)
 	wire.String(c, &h.cluster)
@@ -145,7 +148,7 @@ func read(r io.Reader, visit func(*batch) error) (*header, error) {
 		b, t, f := new(batch), new(trailer), new(failure)
 		switch {
 		case kind == failureFrame && wire.Decode(body, f) == nil:
-			return nil, fmt.Errorf("the node could not finish it: %s", f.message)
+			return nil, fmt.Errorf("the node could not finish it: %w", f)
 		case frames == 0 && kind == headerFrame && wire.Decode(body, h) == nil:
 		case frames > 0 && kind == batchFrame && wire.Decode(body, b) == nil && len(b.rows) > 0:
 			if err := visit(b); err != nil {

@@ -181,3 +181,52 @@ func TestStandInIsNotToldWhatItHasAgreedTo(t *testing.T) {
 		s.startAll()
 	}, twoNodes, coarse, func(s *shape) { s.refuses = true })
 }
+
+// One site has every commit, and its operator knows that the other two are gone. Asking alone changes nothing, since they
+// may only be cut off. Once one of them runs on empty disks, its old processes are known to have ended.
+func TestMostOfACouncilCanBeAbandoned(t *testing.T) {
+	for left, sizes := range [][]func(*shape){{coarse, threeNodes}, {coarse, spread}, {coarse, twoNodes}} {
+		script(t, func(s *stage) {
+			at, emptied, abandoned := s.site(left)[0], s.site((left+1)%3), s.site((left+2)%3)
+			s.commit(abandoned[0], credit(1))
+			s.runFor(time.Second)
+			destroy(s.others(s.site(left))...)
+			s.runFor(3 * time.Second)
+			summary, stuck := at.report().Summary, s.record.epoch()
+			s.expect(strings.Contains(summary, "Two lost sites"), "the status offers a way on: %s", summary)
+			for _, m := range s.others(s.site(left)) {
+				s.ask(at, control.Abandon, m)
+			}
+			s.runFor(31 * time.Second) // The requests lapse.
+			s.expect(s.record.epoch() == stuck, "one site decides nothing")
+			for _, m := range emptied {
+				m.start()
+			}
+			s.runFor(3 * time.Second)
+			s.insist(at, abandoned...)
+			s.commit(emptied[0], credit(1))
+			s.startAll()
+		}, sizes...)
+	}
+}
+
+// Central and west go on by themselves, while east's operator takes them for lost, and has emptied one of their machines.
+func TestMajorityThatRunsCannotBeAbandoned(t *testing.T) {
+	script(t, func(s *stage) {
+		emptied := s.site(1)[2]
+		near := append(s.site(0), emptied)
+		heal := s.isolate(near...)
+		destroy(emptied)
+		emptied.start()
+		s.runFor(5 * time.Second)
+		report, known := s.east.report(), s.east.process.board.View.Load().Epoch
+		s.expect(report.Awaits != nil && !report.Awaits.Abandonable, "the status does not offer it: %s", report.Summary)
+		for _, m := range s.others(near) {
+			s.ask(s.east, control.Abandon, m)
+		}
+		s.runFor(10 * time.Second)
+		s.expect(s.east.process.board.View.Load().Epoch == known, "east decides nothing")
+		s.commit(s.west, credit(1))
+		heal()
+	}, threeNodes, coarse)
+}

@@ -9,7 +9,9 @@ import (
 	"tidewater/internal/cluster"
 	"tidewater/internal/control"
 	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/status"
+	"tidewater/internal/txn"
 )
 
 func TestSeedsWithAnOperator(t *testing.T) {
@@ -276,4 +278,28 @@ func TestAbandoningBesideADamagedLogWarnsOfLoss(t *testing.T) {
 		s.expect(awaits != nil && awaits.Quorum, "the status says that commits may be lost with central: %+v", awaits)
 		s.central.start()
 	}, coarse)
+}
+
+// A backup is one long read. The other nodes restart beside it, one at a time. It either ends well or is told to begin again, and then does.
+func TestLongReadIsRepeatedAfterARollingRestart(t *testing.T) {
+	script(t, func(s *stage) {
+		read := request{Options: txn.Options{Isolation: txn.RepeatableRead}, steps: []step{{kind: audit}}, interactive: true, pause: 50 * time.Second}
+		backup := s.submit(s.east, read)
+		s.runFor(time.Second)
+		for card := range uint8(s.cards) {
+			s.commit(s.central, credit(card))
+		}
+		s.runFor(31 * time.Second) // The stores have flushed.
+		for _, m := range s.others(only(s.east)) {
+			m.kill()
+			m.start()
+			s.within(20*time.Second, "it serves", m.serving)
+		}
+		s.within(2*time.Minute, "the read ends", func() bool { return backup.over })
+		if backup.code() == pgerr.SerializationFailure {
+			backup = s.submit(s.east, read)
+			s.within(3*time.Minute, "the next read ends", func() bool { return backup.over })
+		}
+		s.gets(backup, "")
+	}, twoNodes, coarse)
 }

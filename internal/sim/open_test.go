@@ -102,45 +102,6 @@ func TestWritesThatAreTornOutOfOrderDoNotStopTheSeal(t *testing.T) {
 	knownbug.Always(t, "write-torn-out-of-order-stops-the-seal", evidence)
 }
 
-// East has every commit, and its operator knows that the other two sites are gone.
-func TestMostOfACouncilCanBeAbandoned(t *testing.T) {
-	var evidence error
-	script(t, func(s *stage) {
-		s.commit(s.east, credit(1))
-		s.runFor(time.Second)
-		killAll(s.others(s.site(0)))
-		s.runFor(15 * time.Second)
-		if report := s.east.report(); report.Awaits == nil || !report.Awaits.Abandonable {
-			evidence = fmt.Errorf("the status offers no way on: %s", report.Summary)
-		}
-		s.startAll()
-	}, coarse)
-	knownbug.Always(t, "most-of-a-council-cannot-be-abandoned", evidence)
-}
-
-// A backup is one long read. The other nodes restart beside it, one at a time.
-func TestLongReadOutlivesARollingRestart(t *testing.T) {
-	var evidence error
-	script(t, func(s *stage) {
-		backup := s.submit(s.east, request{
-			Options: txn.Options{Isolation: txn.RepeatableRead}, steps: []step{{kind: audit}}, interactive: true, pause: 50 * time.Second,
-		})
-		s.runFor(time.Second)
-		for card := range uint8(s.cards) {
-			s.commit(s.central, credit(card))
-		}
-		s.runFor(31 * time.Second) // The stores have flushed.
-		for _, m := range s.others(only(s.east)) {
-			m.kill()
-			m.start()
-			s.within(20*time.Second, "it serves", m.serving)
-		}
-		s.within(2*time.Minute, "the read ends", func() bool { return backup.over })
-		evidence = backup.err
-	}, twoNodes, coarse)
-	knownbug.Sometimes(t, "backup-gives-up-after-restarts", evidence)
-}
-
 // East's transactions read rows that its gateway has not seen, some of which the silent node stores. What the
 // adjudicator runs in their place comes on top of all else that its one thread does.
 func TestSilentNodeAddsNoWorkAtTheAdjudicator(t *testing.T) {

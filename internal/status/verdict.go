@@ -46,6 +46,8 @@ func (a *Awaits) Cause() string {
 	return list(restarted, "and") + " restarted, and nobody within reach can tell whether a disk is old"
 }
 
+const twoLostSites = `If two sites are lost for good, see "Two lost sites" in docs/runbook.md.`
+
 func (a *Awaits) explain(commits bool) string {
 	state := "The cluster does not commit, and waits for " + a.What
 	if commits {
@@ -55,7 +57,7 @@ func (a *Awaits) explain(commits bool) string {
 	case a.Stranded > 0:
 		return fmt.Sprintf("%s, since no disk within reach has the present rows of %d of the %d buckets. Bring it back.", state, a.Stranded, keys.Buckets)
 	case !a.Abandonable:
-		return state + ", since too few of the nodes that decide on roles are within reach. Bring it back."
+		return state + ", since too few of the nodes that decide on roles are within reach. Bring it back. " + twoLostSites
 	}
 	return fmt.Sprintf("%s. That is because %s. Bring it back, or if it is lost for good see `tidewater member abandon --help`.", state, a.Cause())
 }
@@ -89,7 +91,7 @@ func (r *Report) judge(view *cluster.View) Verdict {
 		}
 	case self.State == CutOff:
 		v.Summary = fmt.Sprintf("%s is cut off. It reaches no other site, so it commits nothing and serves no fresh read. "+
-			"The other two sites go on if they reach each other.", r.Node)
+			"The other two sites go on if they reach each other. "+twoLostSites, r.Node)
 	case wait != nil:
 		v.Awaits = &Awaits{wait.Describe(view), wait.Nodes, wait.Restarted, wait.Abandonable, wait.Quorum, wait.Stranded}
 		if v.Summary = v.Awaits.explain(serves && wait.LogsRun); serves && wait.LogsRun {

@@ -10,13 +10,10 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A `FOR UPDATE` cursor shows a row that its own transaction has changed since it was opened](locking-cursor-shows-changed-row.md) |
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
-| security | [A node that sends false votes can crash another](lying-peer-ends-a-node.md) |
 | hang | [The cluster waits for good if one log is damaged just as a new node of another site dies](damaged-tail-beside-a-new-voter.md) |
-| hang | [If over half of the voting nodes are lost for good, only a backup brings the cluster back](most-of-a-council-cannot-be-abandoned.md) |
 | hang | [Near capacity, one silent node makes every site refuse requests until it is back](silent-node-overloads-the-adjudicator.md) |
 | hang | [With all nodes up and one bad byte in one site, the cluster waited for an operator](trimmed-disk-is-taken-for-an-empty-one.md) |
 | hang | [The cluster waits for good if a power loss leaves a hole in the last write of two sites](write-torn-out-of-order-stops-the-seal.md) |
-| promise | [A backup gives up if nodes restart while it runs](backup-gives-up-after-restarts.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A hostile client can make others wait for seconds](hostile-client-delays-others.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
@@ -30,7 +27,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [An interactive transaction of over 4 s never commits on a row that others keep writing](very-slow-transaction-never-commits.md) |
 | test | [`tidewater check` does not judge row locks for 30 s after any fault](check-excuses-locks-after-a-fault.md) |
 | test | [The lab's power loss and the simulator leave some cases out](faults-that-no-test-makes.md) |
-| test | [After a step of the host's clock, a lab's node that restarts is fenced](host-clock-step-splits-a-lab.md) |
 
 ## Mended
 
@@ -158,6 +154,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A role's large functions made each schema change stop all commits for seconds](large-catalog-stalls-cluster.md) |
 | security | [One INSERT, or the readers of its changes, stopped every commit for seconds](large-commit-stalls-cluster.md) |
 | security | [An open transaction read a revoked table through a view or a function that it made for the role that it had lost](lost-role-still-makes-definitions.md) |
+| security | [A node that sent false votes could crash another](lying-peer-ends-a-node.md) |
 | security | [A few short queries stopped every long statement at a node](one-call-holds-every-slot.md) |
 | security | [One role's temporary table made the system catalogs fail for everybody](own-table-breaks-catalogs-for-all.md) |
 | security | [A few added columns took gigabytes at every node, and again at each start](padded-defaults-exhaust-memory.md) |
@@ -183,6 +180,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [A large commit crossed a narrow link several times](large-request-is-sent-again-and-again.md) |
 | hang | [Around a very lossy link, the requests of one pair of nodes stood still for 5 to 9 s](lossy-link-holds-requests-for-seconds.md) |
 | hang | [The cluster waited for ever for a damaged entry, although another site had a good copy](mending-a-log-stalls.md) |
+| hang | [With two sites lost for good, only a backup was offered, although the third had every commit](most-of-a-council-cannot-be-abandoned.md) |
 | hang | [Two good sites stalled behind the third's narrow links](narrow-home-stalls-other-sites.md) |
 | hang | [Under spread, one slow link or one slow node of two paused every site](one-slow-link-pauses-spread.md) |
 | hang | [After a power loss, eight good nodes waited for ever for the ninth](power-loss-recovery-waits-for-one-node.md) |
@@ -195,6 +193,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [A stream stayed at its least rate for 40 s after its link had recovered](stream-stays-at-its-least-rate.md) |
 | hang | [The cluster needed a lost site, did not say so, and refused to abandon it](stuck-council-is-not-reported.md) |
 | hang | [An advisory lock was held by nobody, and never freed](timed-out-lock-is-orphaned.md) |
+| promise | [A backup gave up if other nodes restarted while it ran](backup-gives-up-after-restarts.md) |
 | hang | [A site whose links all lost over 30% of their packets nearly stopped](very-lossy-site-nearly-stops.md) |
 | promise | [On a busy machine, and with no fault, an epoch ended for "links that are too narrow or too slow"](busy-machine-is-taken-for-narrow-links.md) |
 | promise | [A statement with a huge expression could not be cancelled for 7 to 10 s](compiling-cannot-be-cancelled.md) |
@@ -229,6 +228,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A write of several rows waited for one lock holder after another, and got 53000](write-waits-behind-chain-of-locks.md) |
 | promise | [With no fault, a writer got ahead of a FOR UPDATE, which then got 40001](writer-passes-a-reservation.md) |
 | test | [The drill failed now and then, with "it is reading its disk"](drill-asks-a-starting-node.md) |
+| test | [After a step of the host's clock, a lab's node that restarted was fenced](host-clock-step-splits-a-lab.md) |
 | test | [Two labs that started together chose the same ports](labs-share-ports.md) |
 
 ## Not a bug

@@ -12,4 +12,4 @@ old proposal. The command then said to restore a backup. It said the same, with 
 **Fix.** Half of a council may be abandoned. Every majority has a member of the other half, so the decision is made by all of those together (`standInFor`). If an old proposal turns out to make the
 absent nodes a quorum of a log, the request is dropped, and the command stops so that the operator sees the other warning.
 
-**Cost.** None. More than half of a council still cannot be abandoned, since those may have gone on by themselves.
+**Cost.** None. More than half of a council still cannot be abandoned, since those may have gone on by themselves, until [some of them have been replaced](most-of-a-council-cannot-be-abandoned.md).

@@ -1,14 +1,15 @@
-# A backup gives up if nodes restart while it runs
+# A backup gave up if other nodes restarted while it ran
 
 - **Kind:** promise
-- **State:** open
-- **Test:** `TestLongReadOutlivesARollingRestart` in `internal/sim`
+- **State:** mended
+- **Test:** `TestBackupBeginsAgainWhenItsSnapshotIsLost` in `internal/backup`, and `TestLongReadIsRepeatedAfterARollingRestart` in `internal/sim`
 
-**How it showed.** One of three backups under mixed faults ended with "the stores no longer keep its snapshot". It fails openly, and can be taken again.
-The test gets the same error for a long read, by restarting the other nodes one at a time.
+**How it showed.** One of three backups under mixed faults ended with "the stores no longer keep its snapshot".
 
-**Cause.** A store keeps old versions for an open snapshot only while it runs. Once each store of some bucket has restarted, none has that snapshot.
+**Cause.** A store keeps old versions for an open snapshot only while it runs. Once each store of some bucket has restarted, none has that
+snapshot, and the read gets 40001.
 
-**Fix.** None was tried. A store could keep on disk the versions that open snapshots need, or a backup could go on at a later snapshot and add the changes in between.
+**Fix.** The command does what any client must on 40001: it begins again at a newer snapshot, up to ten times. It does not if the try had
+lasted the hour that a snapshot is kept. A backup still ends if the node that makes it stops.
 
-**Cost.** None.
+**Cost.** Such a backup takes longer, and is of a later moment.

@@ -1,14 +1,18 @@
-# If over half of the voting nodes are lost for good, only a backup brings the cluster back
+# With two sites lost for good, only a backup was offered, although the third had every commit
 
 - **Kind:** hang
-- **State:** open
-- **Test:** `TestMostOfACouncilCanBeAbandoned` in `internal/sim`
+- **State:** mended
+- **Test:** `TestMostOfACouncilCanBeAbandoned` and `TestMajorityThatRunsCannotBeAbandoned` in `internal/sim`
 
-**How it showed.** With two sites gone, `member abandon` has no way on, although the third may have every commit. A restore loses all since the backup.
+**How it showed.** Status said only that the site was cut off, `member abandon` that the cluster waited for no node, and the runbook to
+restore a backup. That loses all since the backup.
 
-**Cause.** [Half of a council can be abandoned](abandon-ends-in-dead-council.md), because every majority has a member of the other half. More than half may have
-gone on by themselves, and the rest cannot tell.
+**Cause.** More than half of a council may have gone on by themselves, and the rest cannot tell. So they can never be abandoned on a word
+alone. But one site cannot commit anyway, and needs a second beside it.
 
-**Fix.** None was tried. What is left is a command that founds a new cluster from one site's disks, on the operator's word that the others are gone.
+**Fix.** The operator first starts the nodes of one lost site on empty disks. That proves that their old processes have ended, and those
+that are still absent are then a minority, which can be abandoned as ever. The council and the seal could do that already, and no rule of
+theirs has changed. Status and the command now say so, and [the runbook](../../docs/runbook.md#two-lost-sites) has the steps.
 
-**Cost.** None.
+**Cost.** Commits that had not reached the third site are lost, which the command warns of. The new machines need the old names and
+addresses. An old disk of the emptied site is not refused, and must not be put back.

@@ -1,0 +1,84 @@
+package backup
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"tidewater/internal/admin"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/txn"
+	"tidewater/internal/txn/txntest"
+)
+
+// forgetful is a database whose first few transactions fail half way through the buckets.
+type forgetful struct {
+	txn.Database
+	code         pgerr.Code
+	losses, seen atomic.Int32
+}
+
+type forgetfulSession struct {
+	txn.Session
+	db *forgetful
+}
+
+type forgotten struct {
+	txn.Open
+	code pgerr.Code
+}
+
+func (db *forgetful) NewSession() txn.Session { return forgetfulSession{db.Database.NewSession(), db} }
+
+func (s forgetfulSession) Begin(ctx context.Context, opts txn.Options) (txn.Open, error) {
+	tx, err := s.Session.Begin(ctx, opts)
+	if s.db.seen.Add(1) <= s.db.losses.Load() {
+		tx = forgotten{tx, s.db.code}
+	}
+	return tx, err
+}
+
+func (tx forgotten) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
+	if span.Bucket == keys.Buckets/2 {
+		return &pgerr.Error{Code: tx.code, Message: "the scan has failed"}
+	}
+	return tx.Open.Scan(span, opts, visit)
+}
+
+func TestBackupBeginsAgainWhenItsSnapshotIsLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		code                 pgerr.Code
+		losses, tries, files int
+	}{
+		"a few times":     {pgerr.SerializationFailure, 3, 4, 1},
+		"every time":      {pgerr.SerializationFailure, 100, 10, 0},
+		"another failure": {pgerr.Overloaded, 1, 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			db := &forgetful{Database: txntest.New(txntest.Options{}), code: c.code}
+			db.losses.Store(int32(c.losses))
+			mux := http.NewServeMux()
+			mux.HandleFunc("/backup", Server{Database: db}.Backup)
+			node := httptest.NewServer(mux)
+			defer node.Close()
+			client, err := admin.NewClient(admin.Target{URL: node.URL})
+			if err != nil {
+				t.Fatal(err)
+			}
+			path := filepath.Join(t.TempDir(), "backup")
+			if err = Take(t.Context(), client, path, DefaultRate, io.Discard); err == nil {
+				err = Check(t.Context(), path, io.Discard)
+			}
+			left, _ := os.ReadDir(filepath.Dir(path))
+			if tries := int(db.seen.Load()); tries != c.tries || len(left) != c.files || (err == nil) != (c.files == 1) {
+				t.Errorf("after %d tries it ended with %v, and left %v", tries, err, left)
+			}
+		})
+	}
+}
