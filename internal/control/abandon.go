@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/actor"
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
+	"tidewater/internal/commitlog"
 	"tidewater/internal/keys"
 )
 
@@ -173,4 +174,20 @@ func endWithout(abandoned []cluster.NodeID, log *cluster.Log, reports []report) 
 		}
 	}
 	return highestEnd(reports), len(reports) > 0
+}
+
+// wipedReports returns what a log's abandoned voters would say, since they can only come back blank. They stay former
+// voters until the new ones have taken over. It returns none until all others have answered: one that an operator
+// has failed to stop could still complete a quorum with those.
+func wipedReports(epoch *cluster.Epoch, log *cluster.Log, reports []report) (wiped []report) {
+	for _, voter := range slices.Concat(log.VoterSets()...) {
+		switch member := epoch.Member(voter.Node); {
+		case slices.ContainsFunc(reports, func(r report) bool { return r.from.Node == voter.Node }):
+		case member == nil || !member.Abandoned:
+			return nil
+		default:
+			wiped = append(wiped, report{cluster.Process{Node: voter.Node}, commitlog.Sealed{Blank: true}})
+		}
+	}
+	return wiped
 }

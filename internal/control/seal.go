@@ -51,6 +51,7 @@ func (s *sealing) add(from cluster.Process, m *commitlog.Sealed) {
 // counts as one that remembers, and unless the others are enough it must first get all that they have.
 // Its site is then the one with an old disk, and a blank disk elsewhere is a second, which must not count either.
 func end(epoch *cluster.Epoch, log *cluster.Log, reports []report) (highest clock.Timestamp, ok bool) {
+	reports = slices.Concat(reports, wipedReports(epoch, log, reports))
 	highest = highestEnd(reports)
 	whole := slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return r.Beyond > highest })
 	if enough(epoch, log, whole) {

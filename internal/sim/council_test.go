@@ -230,3 +230,60 @@ func TestMajorityThatRunsCannotBeAbandoned(t *testing.T) {
 		heal()
 	}, threeNodes, coarse)
 }
+
+// Two nodes of east and two of west are down, and central proposes a council of three. All lose power before that is
+// decided, and east's seat in it never returns. The eight must decide the proposal first, and cannot rule out that
+// it has a successor, of which only that node and an old disk knew. So they wait, say for whom, and go on when told to.
+func TestOldProposalOfASmallCouncilEndsInNoDeadEnd(t *testing.T) {
+	script(t, func(s *stage) {
+		s.commit(s.west, credit(1))
+		proposed := false
+		heal := s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool {
+			proposed = proposed || nameOf(e.Message) == "councilMessage" && len(wire.Append(nil, e)) > 300
+			return proposed
+		}})
+		killAll(slices.Concat(s.site(0)[1:], s.site(2)[1:]))
+		s.within(5*time.Second, "central proposes", func() bool { return proposed })
+		for _, m := range s.machines {
+			m.losePower()
+		}
+		heal()
+		s.east.away = true
+		s.startAll()
+		s.within(15*time.Second, "the proposal is decided", func() bool { return len(s.record.epoch().Council) == 3 })
+		s.runFor(10 * time.Second)
+		report := s.west.report()
+		s.expect(report.Awaits != nil && report.Awaits.What == "east-1", "the status waits for east-1: %s", report.Summary)
+		s.insist(s.west, s.east)
+		s.commit(s.west, credit(1))
+		s.east.away = false
+		s.wipe(s.east)
+	}, threeNodes, coarse, func(s *shape) { s.refuses = true })
+}
+
+// West is abandoned, and the log goes on under new voters. Its adjudicator restarts before they have taken over, so the
+// seal must still stop the former ones, of which west was one.
+func TestSealDoesNotWaitForAnAbandonedVoter(t *testing.T) {
+	for _, size := range []func(*shape){coarse, threeNodes} {
+		script(t, func(s *stage) {
+			killAll(s.site(0))
+			s.runFor(8 * time.Second)
+			s.commit(s.west, credit(1))
+			destroy(s.site(2)...)
+			for _, m := range s.site(0) {
+				m.start()
+			}
+			s.runFor(5 * time.Second)
+			heal := s.dropAll(s.machines, s.site(0), replication)
+			for _, m := range s.site(2) {
+				s.ask(s.central, control.Abandon, m)
+			}
+			s.within(10*time.Second, "west is abandoned", func() bool { return s.record.epoch().Member(s.west.id).Abandoned })
+			s.runFor(200 * ms)
+			s.expect(len(s.record.epoch().Logs[0].Former) > 0, "its voters are still former ones")
+			s.restartSite(1)
+			heal()
+			s.commitsInSpite(15*time.Second, 0, 1)
+		}, size, coarse, func(s *shape) { s.refuses = true })
+	}
+}

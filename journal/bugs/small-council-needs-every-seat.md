@@ -1,0 +1,19 @@
+# After a storm of restarts, eight good nodes wait for the ninth
+
+- **Kind:** hang
+- **State:** not a bug
+- **Test:** `TestOldProposalOfASmallCouncilEndsInNoDeadEnd` in `internal/sim`
+
+**How it showed.** In the simulator, in one of ten storms in which nodes restart several times a second, and one then stays away. Two nodes
+of a site were down at once, so the council shrank to seven seats, or to three. That may have been only a proposal, which the recovered
+seats must decide first. Then most of the new council restarted.
+
+**Cause.** In such a council, or among such voters, the absent node and one other site are enough to decide or to commit. If that site's
+disks are old, nobody within reach knows of it, and the eight see just what they would see otherwise. An old proposal cannot be dropped
+either: its proposer's site, the absent node and one old site are a majority of nine.
+
+**Fix.** None is safe, and the contract has the cluster wait when it is in doubt whether a disk is old. Status names the node, and `member
+abandon` goes on without it and loses nothing. Keeping nine seats would spare most of these waits, but then two dead nodes and a lost site
+would stop commits, which they now do not.
+
+**Cost.** None.
