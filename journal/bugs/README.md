@@ -7,7 +7,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 
 | kind | bug |
 | --- | --- |
-| wrong answer | [A `FOR UPDATE` cursor shows a row that its own transaction has changed since it was opened](locking-cursor-shows-changed-row.md) |
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | hang | [The cluster waits for good if one log is damaged just as a new node of another site dies](damaged-tail-beside-a-new-voter.md) |
@@ -93,6 +92,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A `STABLE` function with a cursor saw what its earlier calls had written](late-stable-function-sees-its-statement.md) |
 | wrong answer | [LOCK TABLE stopped no writer](lock-table-stops-no-writer.md) |
 | wrong answer | [`EXCEPTION WHEN lock_not_available` did not catch a `lock_timeout`](lock-timeout-cannot-be-caught.md) |
+| wrong answer | [A `FOR UPDATE` cursor showed a row that its own transaction had changed since it was opened](locking-cursor-shows-changed-row.md) |
 | wrong answer | [A statement could be prepared on a table that had been dropped](lone-parse-sees-old-catalog.md) |
 | wrong answer | [A loop over `TG_ARGV` skipped its first element](loop-over-trigger-arguments-skips-the-first.md) |
 | wrong answer | [A binary IPv6 network that was cut short was stored as an IPv4 one](malformed-binary-is-stored.md) |
@@ -144,6 +144,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A client could choose any number of keys with one hash](chosen-keys-share-a-hash.md) |
 | security | [Compiled functions filled a node's heap for good](compiled-functions-wedge-node.md) |
 | security | [A node did not see its memory limit under version 1 of control groups](control-group-limit-ignored.md) |
+| security | [A `COPY` of 1,200 bytes took 4 GB of a node](copy-multiplies-its-input.md) |
 | security | [A role made things in a schema without CREATE, and made them depend on a type without USAGE](definitions-skip-privileges.md) |
 | security | [One DO block took gigabytes, though it never ran](do-block-exhausts-memory.md) |
 | security | [A dropped role was still sent notifications](dropped-role-still-listens.md) |
@@ -160,6 +161,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A few added columns took gigabytes at every node, and again at each start](padded-defaults-exhaust-memory.md) |
 | security | [A row of a few kilobytes took gigabytes to read, or stopped every commit](padded-row-exhausts-memory.md) |
 | security | [One role kept all others from having a query parsed](parser-queue-stalls-node.md) |
+| security | [The functions of an open cursor kept privileges that had been revoked](revocation-misses-a-cursor.md) |
 | security | [An open transaction went on reading through a view whose owner had lost the table](revoke-from-view-owner-ignored.md) |
 | security | [The owner of an enum could run its own code as the owner of any table that had the type](rewrite-goes-by-a-strangers-path.md) |
 | security | [A role that could create a function became a superuser through others' views, checks, defaults and indexes](stored-expression-hijack.md) |
@@ -208,6 +210,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [An emptied site took over a minute to be healthy again](history-comes-back-slowly.md) |
 | promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |
 | promise | [JDBC's `getSQLKeywords` failed](jdbc-keywords-fail.md) |
+| promise | [At a site that was cut off, `pg_advisory_lock` heeded a cancel only after 3.5 s](lock-request-ignores-a-cancel.md) |
 | promise | [After a site was emptied, status took minutes to say healthy](long-history-delays-healthy.md) |
 | promise | [A long one-message read got 40001](long-read-gets-40001.md) |
 | promise | [The index builds and temporary tables of a lost node stayed behind for good](lost-node-leaves-builds-and-temporary-tables.md) |

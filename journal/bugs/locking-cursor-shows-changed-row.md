@@ -1,14 +1,15 @@
-# A `FOR UPDATE` cursor shows a row that its own transaction has changed since it was opened
+# A `FOR UPDATE` cursor showed a row that its own transaction had changed since it was opened
 
 - **Kind:** wrong answer
-- **State:** open
-- **Test:** `TestLockingCursorPassesRowsThatItsTransactionHasChanged` in `internal/sql/sqltest`
+- **State:** mended
+- **Test:** `TestLockingCursorPassesRowsThatItsTransactionHasChanged` in `internal/sql/sqltest`; `TestLockingPortalPassesRowsThatItsTransactionHasChanged` in `internal/sql/session`
 
-**How it showed.** A function opened such a cursor, deleted one of its later rows, and then fetched that row. PostgreSQL passes over a row
-that the transaction has updated or deleted meanwhile. Other transactions' changes are not concerned.
+**How it showed.** A function opened such a cursor, deleted one of its later rows, and then fetched that row. So did a portal. PostgreSQL
+passes over a row that the transaction has updated or deleted meanwhile.
 
-**Cause.** Every cursor shows its tables as they were at `OPEN`, whether or not it locks.
+**Cause.** Every cursor showed its tables as they were at `OPEN`, whether or not it locked.
 
-**Fix.** Not yet tried. A locking scan would have to pass over the keys that its frozen view has kept, unless their writes were rolled back, and do so below any `LIMIT`.
+**Fix.** The view of a query that may lock also lists the keys that have been written. How many of them stand is kept in the transaction,
+which takes that back to a savepoint. The query leaves those rows out [below its `LIMIT`](for-update-returns-a-row-that-it-changed.md).
 
-**Cost.** None.
+**Cost.** About 270 bytes more for each key that is written while such a cursor is open.

@@ -8,6 +8,6 @@
 
 **Cause.** [Only queries](function-cursor-writes-every-row.md) were put off.
 
-**Fix.** A statement that changes rows waits for the first fetch, and then runs whole.
+**Fix.** A statement that changes rows waits for the first fetch, and then runs whole. So it does at `MOVE 0`.
 
 **Cost.** While the cursor is open and has not been fetched, to change the definition of its table is refused.

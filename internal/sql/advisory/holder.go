@@ -85,7 +85,7 @@ func (h *Holder) send(ctx context.Context, action action, claims ...Claim) (outc
 	m.mu.Lock()
 	q := &request{action: action, holder: h.commits.holder, claims: claims, fence: h.requests, closes: slices.Clone(h.doubted)}
 	m.mu.Unlock()
-	result, at, err := q.send(ctx, h.db)
+	result, at, err := q.sendUnlessCancelled(ctx, h.db)
 	switch {
 	case err == txn.ErrRefused:
 	case err != nil:

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/clock"
 	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 	"tidewater/internal/wire"
 )
@@ -70,6 +71,31 @@ func (q *request) send(ctx context.Context, db txn.Database) (outcome, clock.Tim
 		return 0, 0, err
 	}
 	return outcome(answer[0]), max(session.Last().Start, session.Last().Commit), nil
+}
+
+// sendUnlessCancelled does not wait for the fate of a request whose statement has been cancelled, which at a site that
+// is cut off takes seconds. The caller must then doubt it. A lock_timeout is for waits behind others, and lets it finish.
+func (q *request) sendUnlessCancelled(ctx context.Context, db txn.Database) (outcome, clock.Timestamp, error) {
+	var (
+		result outcome
+		at     clock.Timestamp
+		sent   = make(chan error, 1)
+	)
+	go func() {
+		var err error
+		result, at, err = q.send(ctx, db)
+		sent <- err
+	}()
+	select {
+	case err := <-sent:
+		return result, at, err
+	case <-ctx.Done():
+	}
+	if cause := context.Cause(ctx); pgerr.From(cause).Code != pgerr.LockNotAvailable {
+		return 0, 0, cause
+	}
+	err := <-sent
+	return result, at, err
 }
 
 // ProgramMark is the first byte of a request's program, and of no other.

@@ -2,6 +2,7 @@ package copyio
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -18,10 +19,15 @@ const badFormat pgerr.Code = "22P04"
 // Reader decodes the whole input of a COPY FROM.
 type Reader struct {
 	*Format
+	// Grown, if set, is told the size of the row so far after each of its values.
+	Grown func(size int)
+
 	data []byte
 	zone *time.Location
 	line int
 	row  []types.Value
+	// size is that of the row's values so far.
+	size int
 }
 
 // NewReader returns a reader of data, which it does not change.
@@ -40,8 +46,19 @@ func (r *Reader) Next() ([]types.Value, error) {
 	return r.row, err
 }
 
+// grow counts a value of the row. Padding can make it far larger than its input.
+func (r *Reader) grow(v types.Value) error {
+	if r.size += v.Size(); r.size > types.MaxSize {
+		return types.ErrTooLarge
+	}
+	if r.Grown != nil {
+		r.Grown(r.size)
+	}
+	return nil
+}
+
 func (r *Reader) next() error {
-	if r.Binary {
+	if r.size = 0; r.Binary {
 		return r.nextBinary()
 	}
 	if r.line == 0 && r.header {
@@ -58,7 +75,7 @@ func (r *Reader) next() error {
 			return pgerr.New("22021", `invalid byte sequence for encoding "UTF8"`)
 		}
 		r.row[i], err = types.ParseText(r.columns[i].Type, string(r.field), r.zone)
-		return err
+		return cmp.Or(err, r.grow(r.row[i]))
 	})
 }
 
@@ -219,7 +236,8 @@ func (r *Reader) nextBinary() error {
 		if field, err = r.take(size); err != nil {
 			return err
 		}
-		if r.row[i], err = types.ParseBinary(column.Type, field); err != nil {
+		r.row[i], err = types.ParseBinary(column.Type, field)
+		if err = cmp.Or(err, r.grow(r.row[i])); err != nil {
 			return err
 		}
 	}

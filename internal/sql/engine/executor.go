@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/governor"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
@@ -74,16 +75,23 @@ func (x *Executor) Begin(tx txn.Tx, env Env) (err error) {
 	if x.use(x.engine.schemaOf(x.run, x.CompiledOnly)); x.Origin == nil {
 		x.acting = exec.Actor{}
 	} else if x.acting.User != "" {
-		x.ActAs(x.acting)
+		x.actAs(x.acting)
 	}
 	return nil
 }
 
-// Actor returns whose privileges the statements have.
-func (x *Executor) Actor() exec.Actor { return x.run.Actor }
+// NoteOrigin sets Origin to the present privileges.
+func (x *Executor) NoteOrigin(literals builtin.Env) {
+	x.Origin = &exec.Origin{Actor: x.run.Actor, Newer: x.run.Newer, Literals: literals}
+}
 
-// ActAs has a query go on as the actor of a later statement.
-func (x *Executor) ActAs(present exec.Actor) {
+// GoOnAs gives a query's functions the role of a later statement, and all that has been revoked by then.
+func (x *Executor) GoOnAs(later *Executor) {
+	x.Newer, x.run.Newer = later.Newer, later.run.Newer
+	x.actAs(later.run.Actor)
+}
+
+func (x *Executor) actAs(present exec.Actor) {
 	x.acting, x.run.Actor = present, x.schema.Actor(present.User)
 	// The query's schema may be older than the role, and would then take it for a superuser.
 	if x.run.Role == nil {

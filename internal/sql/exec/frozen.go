@@ -27,10 +27,19 @@ func NewFrozen() *Frozen {
 	return &Frozen{view: view{frozen: true, was: btreemap.New[string, keys.Write](8, strings.Compare)}}
 }
 
+// MayLock comes before any write, if the view's query may lock rows.
+func (z *Frozen) MayLock() { z.view.rewrites = &rewrites{id: new(byte), place: map[string]int{}} }
+
 // Keep saves what a write is about to replace.
 func (z *Frozen) Keep(tx txn.Tx, op keys.Op, key keys.Key) (err error) {
+	if key.Table() < keys.FirstUserTable {
+		return nil
+	}
 	name := unbucketed(key)
-	if key.Table() < keys.FirstUserTable || z.view.was.Has(name) {
+	if w := z.view.rewrites; w != nil && w.add(tx, name) {
+		z.bytes += 2*frozenCharge + len(name)
+	}
+	if z.view.was.Has(name) {
 		return nil
 	}
 	old := keys.Write{Key: bytes.Clone(key)}

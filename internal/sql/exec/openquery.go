@@ -52,9 +52,11 @@ func (f *Frame) OpenQuery(run func(q *OpenQuery)) *OpenQuery {
 func (q *OpenQuery) Suspend() bool { return q.yield(struct{}{}) }
 
 // Freeze makes the query's frame see its tables as they are now, unless it has the older view of a caller.
-func (q *OpenQuery) Freeze(f *Frame) {
+func (q *OpenQuery) Freeze(f *Frame, mayLock bool) {
 	if !f.HasView() {
-		q.frozen = NewFrozen()
+		if q.frozen = NewFrozen(); mayLock {
+			q.frozen.MayLock()
+		}
 		f.LookThrough(q.frozen)
 	}
 }

@@ -124,6 +124,8 @@ type Pending struct {
 	Barriers *List[Passage]
 	// NewTables counts those that it has created, emptied or rewritten.
 	NewTables int64
+	// rewrites has the latest first.
+	rewrites *List[standingRewrites]
 	// bytes estimates the memory of all that has ever been added.
 	bytes int
 }

@@ -284,6 +284,7 @@ type Frame struct {
 // Origin is what a query began with. Its own privileges and literals go by that, and all else by the present.
 type Origin struct {
 	Actor
+	Newer    *catalog.Catalog
 	Literals builtin.Env
 }
 

@@ -28,6 +28,8 @@ type view struct {
 	savepoints map[txn.Savepoint]int
 	// frozen says that it is a Frozen's, and is told of every write by its owner.
 	frozen bool
+	// rewrites is set on a frozen one whose query may lock rows.
+	rewrites *rewrites
 }
 
 // Viewing returns a step that runs another with a view of these tables and indexes, or of all if nil.

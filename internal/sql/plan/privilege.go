@@ -59,8 +59,9 @@ type need struct {
 func (g *guard) check(f *exec.Frame) {
 	fail.If(g.refusal)
 	if f.Origin != nil {
-		defer func(present exec.Actor) { f.Actor = present }(f.Actor)
-		f.Actor = f.Origin.Actor
+		actor, newer := f.Actor, f.Newer
+		defer func() { f.Actor, f.Newer = actor, newer }()
+		f.Actor, f.Newer = f.Origin.Actor, f.Origin.Newer
 	}
 	if f.Role != nil && len(g.needs) > 0 {
 		g.checkRole(f.Role)

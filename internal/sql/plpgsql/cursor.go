@@ -37,7 +37,7 @@ func (s *site) open(f *exec.Frame) *result {
 			*r = l.empty
 			r.whole = l.ChangesRows()
 			if r.query, lazy = q, l.ActsForEachRow(); lazy {
-				q.Freeze(inner)
+				q.Freeze(inner, l.Locks)
 			}
 			if q.Suspend() {
 				l.rows(inner, r, 0)
@@ -290,6 +290,9 @@ func (m motion) move(f *exec.Frame, open *cursor) int {
 		from = len(open.rows) + 1
 	case m.absolute:
 		from = 0
+	}
+	if open.whole { // Even a move by no rows runs it.
+		open.reach(1)
 	}
 	open.reach(from + distance)
 	end := len(open.rows) + 1

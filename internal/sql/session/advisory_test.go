@@ -76,6 +76,52 @@ func TestRerunHeedsTheFence(t *testing.T) {
 	seen.expect(t, "SELECT 1, I, SELECT 0, I")
 }
 
+// stalling is a node whose next request for a lock hangs, as at a site that is cut off, and then takes effect.
+type stalling struct {
+	txn.Database
+	txn.Session
+	stalls chan chan struct{}
+}
+
+func (db stalling) NewSession() txn.Session {
+	db.Session = db.Database.NewSession()
+	return db
+}
+
+func (db stalling) Run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
+	stalls := db.stalls
+	if opts.Preamble != nil { // It is the client's own.
+		stalls = nil
+	}
+	select {
+	case stall := <-stalls:
+		stall <- struct{}{}
+		<-stall
+		defer close(stall)
+	default:
+	}
+	return db.Session.Run(context.WithoutCancel(ctx), opts, program, attempt)
+}
+
+func TestCancelEndsARequestForALock(t *testing.T) {
+	db := stalling{Database: txntest.New(txntest.Options{}), stalls: make(chan chan struct{}, 1)}
+	s, out := start(t, db)
+	stall := make(chan struct{})
+	db.stalls <- stall
+	go func() {
+		<-stall
+		s.Cancel()
+	}()
+	s.Query([]byte("SELECT pg_advisory_lock(1)"))
+	out.expect(t, "57014, I")
+	s.Query([]byte("SELECT pg_advisory_lock(2)")) // which follows the release
+	stall <- struct{}{}
+	<-stall
+	other, seen := join(t, db.Database)
+	other.Query([]byte("SELECT WHERE pg_try_advisory_lock(1)"))
+	seen.expect(t, "SELECT 1, I")
+}
+
 func TestLockTimeoutAndAStallShareOneDeadline(t *testing.T) {
 	const s = time.Second
 	for _, c := range []struct{ timeout, heldUp, want time.Duration }{

@@ -80,7 +80,13 @@ func (r *runner) runCopy(plan *engine.Plan) (engine.Tag, error) {
 		return engine.Tag{}, err
 	}
 	if plan.Copy.In {
-		return r.x.CopyIn(plan, format.NewReader(r.op.copyData, r.Zone()).Next)
+		reader := format.NewReader(r.op.copyData, r.Zone())
+		reader.Grown = func(size int) {
+			if size > largeRow {
+				r.x.Passing(size)
+			}
+		}
+		return r.x.CopyIn(plan, reader.Next)
 	}
 	response := binary.AppendUvarint([]byte{byteOf(format.Binary)}, uint64(len(plan.Columns)))
 	r.out = appendRecord(r.out, recordCopyOut, string(response))

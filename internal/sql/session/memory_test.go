@@ -54,6 +54,28 @@ func TestOneValueCannotBeMultiplied(t *testing.T) {
 	}
 }
 
+func TestCopyCannotMultiplyItsInputByPadding(t *testing.T) {
+	const columns = 150
+	s, out := start(t, txntest.New(txntest.Options{}))
+	var list strings.Builder
+	for i := range columns {
+		fmt.Fprintf(&list, ", c%d char(10485760)", i)
+	}
+	s.Query([]byte("CREATE TABLE wide (" + list.String()[1:] + ")"))
+	out.expect(t, "CREATE TABLE, I")
+	for format, data := range map[string]string{
+		"text":   strings.Repeat("\t", columns-1) + "\n",
+		"binary": "PGCOPY\n\xff\r\n\x00" + strings.Repeat("\x00", 9) + string([]byte{columns}) + strings.Repeat("\x00", 4*columns),
+	} {
+		s.Query([]byte("COPY wide FROM STDIN (FORMAT " + format + ")"))
+		s.CopyData([]byte(data))
+		allocated := allocatedBy(s.CopyDone)
+		if got := out.take(); got != "54000, I" || allocated > 1<<30 {
+			t.Errorf("as %s: %s, after allocating %d MiB", format, got, allocated>>20)
+		}
+	}
+}
+
 func TestWhatAConnectionKeepsIsCountedByItsNode(t *testing.T) {
 	text := "'" + strings.Repeat("x", 10_000) + "'"
 	for name, step := range map[string]func(s *Session, i int){

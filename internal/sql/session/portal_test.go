@@ -98,6 +98,17 @@ func TestPortalSeesItsTablesAsTheyWereWhenItWasBound(t *testing.T) {
 	}
 }
 
+func TestLockingPortalPassesRowsThatItsTransactionHasChanged(t *testing.T) {
+	c := newClient(t, "")
+	c.must("BEGIN")
+	c.bind("p", "SELECT id FROM c ORDER BY id FOR UPDATE")
+	first := c.more(1)
+	c.must("UPDATE c SET n = 1 WHERE id = 2; SAVEPOINT a; DELETE FROM c; ROLLBACK TO a; DELETE FROM c WHERE id = 4")
+	if rest := c.more(0); first != "1" || rest != "3 5" {
+		t.Errorf("got %q and then %q, want 1 and then 3 5", first, rest)
+	}
+}
+
 func TestFunctionsRunOnlyForTheRowsThatAreFetched(t *testing.T) {
 	const claim = "CREATE FUNCTION claim(job int) RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM FROM c WHERE id = job %s; UPDATE c SET n = n + 1 WHERE id = job; RETURN job; END'"
 	for _, locks := range []string{"", "FOR UPDATE"} {
@@ -232,6 +243,21 @@ func TestCursorOfAChangeRunsAtItsFirstFetch(t *testing.T) {
 		c.must(opens + "INSERT INTO log VALUES (3); FETCH k INTO i; ASSERT NOT EXISTS (TABLE log); MOVE 2 FROM k; ASSERT FOUND; END$$")
 		c.must("INSERT INTO log VALUES (1), (2)")
 	}
+}
+
+func TestCursorOfAChangeRunsAtAMoveByNoRows(t *testing.T) {
+	c := newClient(t, "")
+	c.gives("DO $$DECLARE k CURSOR FOR DELETE FROM c RETURNING id; BEGIN OPEN k; MOVE 0 IN k; END$$; SELECT count(*) FROM c", "0")
+}
+
+func TestRevocationReachesTheFunctionsOfAnOpenCursor(t *testing.T) {
+	c := newClient(t, `CREATE ROLE clerk; GRANT SELECT ON c TO clerk;
+		CREATE FUNCTION peek(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT id FROM c WHERE id = $1); END'`)
+	c.must("SET ROLE clerk; BEGIN; DECLARE own CURSOR FOR SELECT id FROM c ORDER BY id")
+	c.gives("DECLARE k CURSOR FOR SELECT peek(g) FROM generate_series(1, 5) g; FETCH 1 FROM k", "1")
+	c.another().must("REVOKE SELECT ON c FROM clerk")
+	c.gives("FETCH 1 FROM own", "1") // Its privileges were checked when it was declared.
+	c.gives("FETCH 1 FROM k", "42501")
 }
 
 func TestCursorInAFunctionEndsWithIt(t *testing.T) {

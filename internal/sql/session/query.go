@@ -223,8 +223,12 @@ func (r *runner) freeze(o *op) error {
 		q.err = own.assume()
 	}
 	if q.err == nil {
-		own.x.Origin = &exec.Origin{Actor: own.x.Actor(), Literals: asBound{own}}
-		_, q.err = own.plan() // So the snapshot cannot move past a change of what it uses.
+		own.x.NoteOrigin(asBound{own})
+		var plan *engine.Plan
+		// So the snapshot cannot move past a change of what it uses.
+		if plan, q.err = own.plan(); q.err == nil && plan.Locks {
+			q.frozen.MayLock()
+		}
 	}
 	if q.err != nil && own.fromTx(q.err) {
 		r.x.Abort(own.x.TxErr())
@@ -256,7 +260,7 @@ func (r *runner) fetch(q *query, o *op) (suspended bool, err error) {
 		q.op.args = q.op.args.withFormats(formats)
 	}
 	q.op.readOnly, own.present = o.readOnly, o.identity
-	own.x.ActAs(r.x.Actor())
+	own.x.GoOnAs(r.x)
 	q.op.limit, q.op.command, q.op.shown, q.op.settings = o.limit, o.command, o.shown, o.settings
 
 	// To all that the program's ops share, the query's runner is the same as this one.

@@ -3,7 +3,6 @@ package sqltest
 import (
 	"testing"
 
-	"tidewater/internal/knownbug"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/txn/txntest"
 )
@@ -16,5 +15,14 @@ func TestLockingCursorPassesRowsThatItsTransactionHasChanged(t *testing.T) {
 		CREATE FUNCTION next_job() RETURNS int LANGUAGE plpgsql AS $$
 		DECLARE k CURSOR FOR SELECT id FROM jobs ORDER BY id FOR UPDATE; job int;
 		BEGIN OPEN k; DELETE FROM jobs WHERE id = 1; FETCH k INTO job; RETURN job; END$$`)
-	knownbug.Always(t, "locking-cursor-shows-changed-row", c.lacks("SELECT next_job()", "| 2 |"))
+	c.shows(t, "SELECT next_job()", "| 2 |")
+	c.must(`INSERT INTO jobs SELECT generate_series(3, 7);
+		CREATE FUNCTION next_jobs() RETURNS SETOF int LANGUAGE plpgsql AS $$
+		DECLARE k CURSOR FOR SELECT id FROM jobs ORDER BY -id DESC LIMIT 3 FOR UPDATE;
+		BEGIN FOR job IN k LOOP
+			RETURN NEXT job.id;
+			BEGIN DELETE FROM jobs; RAISE 'undone'; EXCEPTION WHEN OTHERS THEN END;
+			UPDATE jobs SET id = id WHERE id = job.id + 1;
+		END LOOP; END$$`)
+	c.shows(t, "SELECT array_agg(id) FROM next_jobs() id", "| {2,4,6} |")
 }
