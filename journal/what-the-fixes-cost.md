@@ -12,9 +12,11 @@ nothing else. Every run was on target, and passed its audit.
 | 0f3ed47 | 28, 22 and 23 ms | 223, 201 and 204 µs |
 | 48ac22a | 24, 23 and 22 ms | 213, 212 and 199 µs |
 
+Since those runs, each write of a commit log also rewrites the first page of its file, [under the same sync](bugs/damaged-end-passes-for-a-torn-one.md).
+
 ## Formats and protocol
 
-- **Format 5**, on disk and between nodes. Format 4 is read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/runbook.md).
+- **Format 6**, on disk and between nodes. Formats 4 and 5 are read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/runbook.md).
 - **Backups have format 2.** Format 1 still restores.
 - Stored definitions name functions by their ids. An old catalog is converted as it is read.
 - Regular expressions match as PostgreSQL's do. Indexes that were built with the old ones are no longer read, and a unique one refuses writes until it is created again.
@@ -34,7 +36,7 @@ nothing else. Every run was on target, and passed its audit.
 
 ## Availability
 
-- The cluster waits, and says for what, if a log's entry is bad in every copy, or bad beside an empty disk. A store that is behind keeps its rows until it is safe to copy them anew.
+- The cluster waits, and says for what, if a log's entry is bad in every copy, or bad beside an empty or old disk. That includes its last entries. A store that is behind keeps its rows until it is safe to copy them anew.
 - A drain, and the return to healthy, wait until the history of the change feed has been fetched, at up to 50 MB a second.
 - A damaged store is rebuilt beside itself, which needs room for a second copy.
 - A transaction that outlasts 8 s or a fail-over gets 40001 if its reads cannot be proved unchanged, where equal values used to do.

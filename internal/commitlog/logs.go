@@ -30,8 +30,9 @@ type Logs struct {
 	subscriptions     []*subscription
 	trim              actor.Every
 	restoring         restoring
-	// blank says that the process has found no log on its disk.
-	blank bool
+	// boots and used are what their files say.
+	boots boots
+	used  bool
 	// flushed is the furthest that stores in two sites have been seen to have every bucket on disk.
 	flushed clock.Timestamp
 }
@@ -41,8 +42,9 @@ func Open(env actor.Env, board *cluster.Board, disk Disk, retention Retention) (
 	l := &Logs{env: env, board: board, disk: disk, retention: retention, epoch: &cluster.Epoch{}}
 	l.disk.logs, l.restoring.exhausted = l, map[hole][]cluster.Process{}
 	var err error
-	l.replicas, err = load(env, l.disk)
-	l.blank = len(l.replicas) == 0
+	if l.replicas, err = load(env, l.disk); err == nil {
+		err = l.loadBoots()
+	}
 	return l, err
 }
 
@@ -246,7 +248,7 @@ func (l *Logs) Flush() time.Duration {
 			}
 		}
 		if r.seal != nil {
-			r.report(l.board.Self, l.blank)
+			r.report(l.board.Self, l.lost(r), l.blank(r.name.Log))
 		}
 		stuck = stuck || r.stuck(now)
 	}

@@ -64,9 +64,17 @@ func (g *fragment) firstIn(f *run) (uint64, bool) {
 	return index - uint64(i), true
 }
 
+// lostEnd is a file that has no whole entry after some damage, and may have had entries up to a closed timestamp.
+// Nothing can be attached, so they come back like any others. It matters only to a seal of the votes that were given for them.
+type lostEnd struct {
+	path    string
+	through clock.Timestamp
+}
+
 // mending is how far a replica has come with its fragments.
 type mending struct {
 	fragments []*fragment
+	lostEnds  []lostEnd
 	// found is the last closed timestamp of any fragment that this process has had.
 	found clock.Timestamp
 	// tries counts the requests since the last that brought something, and turn says whom to ask for what.
@@ -97,6 +105,19 @@ func (r *replica) beyond() (closed clock.Timestamp) {
 	return closed
 }
 
+// lost returns how far an earlier process may have voted for entries that are damaged here now, or 0.
+func (l *Logs) lost(r *replica) (through clock.Timestamp) {
+	if len(r.lostEnds) == 0 || r.name.Epoch != l.epoch.Number || int(r.name.Log) >= len(l.epoch.Logs) || len(l.predecessors(r.name.Log)) == 0 {
+		return 0
+	}
+	for _, e := range r.lostEnds {
+		if e.through > r.synced() {
+			through = max(through, e.through)
+		}
+	}
+	return through
+}
+
 // detachAfterDamage makes fragments of the runs that follow a gap which no other node need be able to fill.
 // A cut in one of them would make entries exist that are nowhere. start is the epoch's.
 func (r *replica) detachAfterDamage(start clock.Timestamp) {
@@ -124,6 +145,12 @@ func (r *replica) detachAfterDamage(start clock.Timestamp) {
 func (l *Logs) mend(view *cluster.View, now time.Duration) {
 	damaged := false
 	for _, r := range l.replicas {
+		for r.name.Epoch < l.epoch.Number && len(r.lostEnds) > 0 {
+			path := r.lostEnds[0].path
+			r.lostEnds = r.lostEnds[1:]
+			r.removeIfUnused(path)
+		}
+		damaged = damaged || l.lost(r) != 0
 		if len(r.fragments) == 0 || r.name.Epoch > l.epoch.Number {
 			continue
 		}
@@ -163,15 +190,19 @@ func (r *replica) runBefore(g *fragment, cut clock.Timestamp) (i int, missing bo
 // release forgets a fragment, and removes its file if that holds nothing else.
 func (r *replica) release(g *fragment) {
 	r.fragments = slices.DeleteFunc(r.fragments, func(other *fragment) bool { return other == g })
-	inRun := slices.ContainsFunc(r.runs, func(f *run) bool {
-		return slices.ContainsFunc(f.segments, func(s *segment) bool { return s.path == g.path })
-	})
-	if !inRun && !r.hasFragmentIn(g.path) {
-		removeSegment(r.env, r.disk, g.path)
-	}
+	r.removeIfUnused(g.path)
 	if len(r.fragments) == 0 {
 		r.rest()
 		r.env.Logger().Info("a damaged log lacks nothing any more", "epoch", r.name.Epoch, "log", r.name.Log)
+	}
+}
+
+func (r *replica) removeIfUnused(path string) {
+	inRun := slices.ContainsFunc(r.runs, func(f *run) bool {
+		return slices.ContainsFunc(f.segments, func(s *segment) bool { return s.path == path })
+	})
+	if !inRun && !r.hasFragmentIn(path) && !slices.ContainsFunc(r.lostEnds, func(e lostEnd) bool { return e.path == path }) {
+		removeSegment(r.env, r.disk, path)
 	}
 }
 

@@ -174,8 +174,12 @@ type Sealed struct {
 	End clock.Timestamp
 	// Beyond, if not 0, is how far its disk has the log after a gap. End rises to there once the gap is filled.
 	Beyond clock.Timestamp
-	// Mending says that it has yet to ask all nodes for that. Blank says that it started without any log.
-	Mending, Blank bool
+	// Mending says that it has yet to ask all nodes for that.
+	Mending bool
+	// Lost, if not 0, is how far the node may have voted for entries that were at the damaged end of a file.
+	Lost clock.Timestamp
+	// Blank says that its disk is not the one on which an earlier process of the node has voted.
+	Blank bool
 	// Copies are those that it knows of.
 	Copies []Copy
 }
@@ -313,6 +317,7 @@ func (m *Sealed) Fields(c *wire.Codec) {
 	wire.Int(c, &m.Revision)
 	wire.Fixed(c, &m.End)
 	wire.Fixed(c, &m.Beyond)
+	wire.Fixed(c, &m.Lost)
 	wire.Flags(c, &m.Mending, &m.Blank)
 	wire.Slice(c, &m.Copies)
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -95,11 +96,17 @@ func load(env actor.Env, disk Disk) ([]*replica, error) {
 	slices.Sort(names) // By log, and then by first index.
 	var logs []*replica
 	for _, name := range names {
-		named, ok := parseFileName(name)
+		path := disk.FS.PathJoin(disk.Dir, name)
+		base, draft := strings.CutSuffix(name, draftSuffix)
+		named, ok := parseFileName(base)
 		if !ok {
 			continue
+		} else if draft {
+			if err := disk.FS.Remove(path); err != nil {
+				return nil, err
+			}
+			continue
 		}
-		path := disk.FS.PathJoin(disk.Dir, name)
 		// A process that was killed may have written what it had yet to sync.
 		err = syncFile(disk.FS, path)
 		if err != nil {
@@ -115,13 +122,20 @@ func load(env actor.Env, disk Disk) ([]*replica, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		fragments := findFragments(s, places, data)
-		if len(places) == 0 && len(fragments) == 0 {
+		fragments, whole := findFragments(s, places, data), s.wholeThrough(places, data)
+		if len(fragments) > 0 {
+			whole = s.wholeThrough(fragments[len(fragments)-1].places, data)
+		}
+		lost := s.lostEnd(whole)
+		if len(places) == 0 && len(fragments) == 0 && lost == 0 {
 			env.Logger().Warn("removing a log segment that has no whole entry", "file", path)
 			if err := disk.FS.Remove(path); err != nil {
 				return nil, err
 			}
 			continue
+		}
+		if err := extendMark(disk.FS, s, whole); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrDisk, err)
 		}
 		if len(logs) == 0 || logs[len(logs)-1].name != s.name {
 			logs = append(logs, &replica{env: env, disk: disk, name: s.name, files: map[string]bool{}})
@@ -133,6 +147,10 @@ func load(env actor.Env, disk Disk) ([]*replica, error) {
 		for _, g := range fragments {
 			env.Logger().Warn("a log segment is damaged, and has whole entries after the damage", "file", path, "entries", len(g.places))
 			r.keep(g)
+		}
+		if lost != 0 {
+			env.Logger().Warn("a log segment is damaged at its end, which may have been synced", "file", path)
+			r.lostEnds = append(r.lostEnds, lostEnd{path, lost})
 		}
 	}
 	for _, r := range logs {
@@ -257,12 +275,13 @@ func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 	if s == nil || s.size >= f.disk.SegmentBytes {
 		s = &segment{segmentHeader: segmentHeader{wire.Version, f.name, f.next(), f.closed(), durable, f.disk.owner()}}
 		s.path = f.disk.FS.PathJoin(f.disk.Dir, s.fileName(f.files))
-		header = appendRecord(nil, wire.Append(nil, &s.segmentHeader))
+		header = appendRecord(make([]byte, markSize), wire.Append(nil, &s.segmentHeader))
 	}
+	before := point{s.size + int64(len(header)), f.closed()}
 	var err error
 	f.writingSince = f.env.Now()
 	f.appending = s // If it is retired meanwhile, the next append must begin a new file.
-	f.env.Background(actor.LogWrites(f.name.Log), func() { err = f.write(s.path, header, entries) }, func() {
+	f.env.Background(actor.LogWrites(f.name.Log), func() { err = f.write(s.path, header, before, entries) }, func() {
 		if err != nil {
 			// After a failed sync nobody can say what the file holds. A restart reads it to find out.
 			f.env.Crash(fmt.Errorf("writing the commit log: %w", err))
@@ -285,17 +304,18 @@ func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 	})
 }
 
-// write runs in the lane. A header begins a new file.
-func (f *run) write(path string, header []byte, entries []Entry) (err error) {
+// write runs in the lane. A header, which has room for the mark, begins a new file. The entries go after before.
+func (f *run) write(path string, header []byte, before point, entries []Entry) (err error) {
 	if header != nil {
 		f.closeFile()
-		if f.file, err = f.disk.FS.Create(path, vfs.WriteCategoryUnspecified); err != nil {
+		if f.file, err = f.disk.FS.Create(path+draftSuffix, vfs.WriteCategoryUnspecified); err != nil {
 			return err
 		}
 	}
-	buf := append(f.buffer[:0], header...)
+	buf, last := append(f.buffer[:0], header...), before
 	for _, entry := range entries {
 		buf = appendRecord(buf, entry)
+		last = point{last.offset + recordHeader + int64(len(entry)), max(last.closed, entry.Closed())}
 	}
 	if cap(buf) <= keptBuffer {
 		f.buffer = buf
@@ -303,10 +323,13 @@ func (f *run) write(path string, header []byte, entries []Entry) (err error) {
 	if _, err := f.file.Write(buf); err != nil {
 		return err
 	}
+	if _, err := f.file.WriteAt(markRecord(before, last), 0); err != nil {
+		return err
+	}
 	if err := f.file.SyncData(); err != nil || header == nil {
 		return err
 	}
-	return SyncDir(f.disk.FS, f.disk.Dir)
+	return f.disk.publish(path)
 }
 
 func (f *run) closeFile() {

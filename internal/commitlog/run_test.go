@@ -22,7 +22,7 @@ func testEntry(index uint64) Entry {
 
 // writeLog writes so many entries, two at a time, and four to a segment.
 func writeLog(t testing.TB, fs vfs.FS, entries uint64) (*actortest.Env, *run) {
-	env, disk := actortest.NewEnv(t), Disk{FS: fs, Dir: "log", SegmentBytes: 150}
+	env, disk := actortest.NewEnv(t), Disk{FS: fs, Dir: "log", SegmentBytes: markSize + 150}
 	if _, err := load(env, disk); err != nil || SyncDir(fs, "") != nil {
 		t.Fatal(err)
 	}
@@ -93,6 +93,10 @@ func TestDamageEndsARun(t *testing.T) {
 			fs := vfs.NewMem()
 			writeLog(t, fs, 12)
 			rewrite(t, fs, middle.path, change)
+			want := want
+			if at < markSize && name == "inverted" {
+				want = whole.next() // No entry depends on the mark.
+			}
 			if first, next := reload(t, fs); first != firstIndex || next != want {
 				t.Fatalf("%s at byte %d: found entries %d to %d, want up to %d", name, at, first, next-1, want-1)
 			}

@@ -21,20 +21,17 @@ const tornStep = time.Hour
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // findFragments returns the whole entries that follow the first damage in a segment, which has these before it.
+// A hole in a write that was never synced is no damage.
 func findFragments(s *segment, places []place, data []byte) (fragments []*fragment) {
 	// begin is where the first missing entry lay, if that is known.
-	begin, known, closed := 0, true, s.after
-	if len(places) > 0 {
-		begin, closed = places[len(places)-1].end(), places[len(places)-1].closed
-	} else if header, _, ok := nextRecord(data); ok {
-		begin = recordHeader + len(header)
-	}
+	whole := s.wholeThrough(places, data)
+	begin, known, closed := int(whole.offset), true, whole.closed
 	for bad := begin; ; {
-		next, adjacent := skipDamage(data, bad, closed)
-		if next == len(data) {
+		next, adjacent := s.skipDamage(data, bad, closed)
+		if next == len(data) || int64(next) > s.mayBeSynced().offset {
 			return fragments
 		}
-		if bad == 0 {
+		if bad == s.headerAt {
 			begin, known = next, adjacent // The damage began in the header, whose size is not known otherwise.
 		}
 		g := &fragment{path: s.path, owner: s.owner, places: parseEntries(data, next, closed), from: s.first + uint64(len(places)), gap: unknownGap}
@@ -45,14 +42,25 @@ func findFragments(s *segment, places []place, data []byte) (fragments []*fragme
 	}
 }
 
+// wholeThrough returns the end of the last of some entries, or else of the header if that is whole.
+func (s *segment) wholeThrough(places []place, data []byte) point {
+	if len(places) > 0 {
+		return point{int64(places[len(places)-1].end()), places[len(places)-1].closed}
+	}
+	if header, _, ok := nextRecord(data[s.headerAt:]); ok {
+		return point{int64(s.headerAt + recordHeader + len(header)), s.after}
+	}
+	return point{int64(s.headerAt), s.after}
+}
+
 func (p place) end() int { return int(p.offset) + recordHeader + int(p.size) }
 
 // skipDamage returns the offset of the first whole entry after a bad record, or the size of the data if there is
 // none. adjacent says that nothing else lies between. closed is the last closed timestamp before the record.
 //
 // A row may look like a record, and a power loss often tears an entry. So nothing is looked for inside
-// a record that begins as an entry should, unless its checksum shows that only its length is wrong.
-func skipDamage(data []byte, bad int, closed clock.Timestamp) (next int, adjacent bool) {
+// a record that begins as an entry should, unless its checksum or the mark shows that its length is wrong.
+func (s *segment) skipDamage(data []byte, bad int, closed clock.Timestamp) (next int, adjacent bool) {
 	beginsEntry := func(at int, step time.Duration) bool {
 		if len(data)-at < recordHeader+emptyEntry {
 			return false
@@ -66,7 +74,10 @@ func skipDamage(data []byte, bad int, closed clock.Timestamp) (next int, adjacen
 	body := bad + recordHeader
 	stated, wanted := body+int(binary.LittleEndian.Uint32(data[bad:])), binary.LittleEndian.Uint32(data[bad+4:])^checksumSalt
 	// A bad timestamp leaves a good length, which is known by the entry at its end.
-	trusted := bad > 0 && beginsEntry(bad, tornStep) || stated < len(data) && beginsEntry(stated, maxStep)
+	trusted := bad > s.headerAt && beginsEntry(bad, tornStep) || stated < len(data) && beginsEntry(stated, maxStep)
+	if synced := int(s.mayBeSynced().offset); s.mark != nil && bad < synced && synced < stated {
+		trusted = trusted && hasPrefixWithChecksum(data[body:], wanted) // Only that can still tell where it ends.
+	}
 	sum := uint32(0)
 	for next = body + 1; next < len(data); next++ {
 		// The checksum is tried at every byte, since the record that follows may be damaged too.
@@ -80,4 +91,13 @@ func skipDamage(data []byte, bad int, closed clock.Timestamp) (next int, adjacen
 		}
 	}
 	return len(data), false
+}
+
+func hasPrefixWithChecksum(data []byte, wanted uint32) bool {
+	for i, sum := 0, uint32(0); i < len(data); i++ {
+		if sum = crc32.Update(sum, castagnoli, data[i:i+1]); sum == wanted {
+			return true
+		}
+	}
+	return false
 }

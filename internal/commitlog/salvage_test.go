@@ -24,7 +24,7 @@ func TestEntriesAfterABadByteAreKept(t *testing.T) {
 			fs := vfs.NewMem()
 			env, _ := writeLog(t, fs, entries)
 			rewrite(t, fs, s.path, func(data []byte) []byte { data[at] ^= 0xff; return data })
-			logs, err := load(env, Disk{FS: fs, Dir: "log", SegmentBytes: 150})
+			logs, err := load(env, Disk{FS: fs, Dir: "log", SegmentBytes: markSize + 150})
 			if err != nil {
 				t.Fatal(err)
 			}

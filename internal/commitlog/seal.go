@@ -47,19 +47,19 @@ func (r *replica) copyOn() {
 }
 
 // report tells the steward whatever is new about the log's end, and about who has it.
-func (r *replica) report(self cluster.Process, blank bool) {
+func (r *replica) report(self cluster.Process, lost clock.Timestamp, blank bool) {
 	if r.beyond() != 0 && r.writing() {
 		return // It would say that the mending has stopped short.
 	}
 	end := max(r.seal.end, min(r.synced(), r.found))
 	m := &Sealed{Name: r.name, Revision: r.seal.revision, End: end, Beyond: r.beyond(), Copies: []Copy{{self, r.synced()}}}
-	m.Mending, m.Blank = len(r.fragments) > 0 && !r.askedAll, blank
+	m.Lost, m.Mending, m.Blank = lost, len(r.fragments) > 0 && !r.askedAll, blank
 	for i := 0; r.voter != nil && i < len(r.voter.peers); i++ {
 		if p := r.voter.peers[i]; p.heard.synced != 0 {
 			m.Copies = append(m.Copies, Copy{p.Process, p.heard.synced})
 		}
 	}
-	if last := r.seal.reported; last == nil || last.Beyond != m.Beyond || last.Mending != m.Mending || !slices.Equal(last.Copies, m.Copies) {
+	if last := r.seal.reported; last == nil || last.Beyond != m.Beyond || last.Lost != m.Lost || last.Mending != m.Mending || !slices.Equal(last.Copies, m.Copies) {
 		r.seal.reported = m
 		r.env.Send(r.seal.steward, actor.Control, m)
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 // A segment is a file of records. A record is the length of its body, a checksum, and the body. The
-// first body is a segmentHeader, and each other is an Entry.
+// first body is a mark, the second a segmentHeader, and each other is an Entry. Earlier formats have no mark.
 const recordHeader = 8
 
 // checksumSalt keeps a run of zeros from passing for an empty record.
@@ -48,6 +48,20 @@ type segment struct {
 	segmentHeader
 	path string
 	size int64
+	// mark is the one that was found at the start, or nil. headerAt is where the header lies, as far as is known.
+	mark     *mark
+	headerAt int
+}
+
+// draftSuffix ends the name of a file until its first write is synced. So one that has its own name and no whole record is damaged.
+const draftSuffix = ".new"
+
+// publish gives a draft its own name.
+func (d Disk) publish(path string) error {
+	if err := d.FS.Rename(path+draftSuffix, path); err != nil {
+		return err
+	}
+	return SyncDir(d.FS, d.Dir)
 }
 
 const fileNameFormat = "%012d-%03d-%015d"
@@ -91,8 +105,16 @@ var errNoHeader = errors.New("the segment has no valid header")
 
 // parseSegment returns the header, and the place of each entry up to the first that is damaged.
 func parseSegment(path string, data []byte) (*segment, []place, error) {
-	s := &segment{path: path, size: int64(len(data))}
-	body, rest, ok := nextRecord(data)
+	s := &segment{path: path, size: int64(len(data)), mark: parseMark(data)}
+	if s.mark != nil {
+		if err := wire.CheckFormat(path, s.mark.version); err != nil {
+			return s, nil, err
+		}
+	}
+	if s.mark != nil || hasOnlyABadMark(data) {
+		s.headerAt = markSize
+	}
+	body, rest, ok := nextRecord(data[s.headerAt:])
 	if !ok {
 		return s, nil, errNoHeader
 	}
@@ -103,6 +125,16 @@ func parseSegment(path string, data []byte) (*segment, []place, error) {
 		return s, nil, errNoHeader
 	}
 	return s, parseEntries(data, len(data)-len(rest), s.after), nil
+}
+
+// hasOnlyABadMark reports whether the first record is damaged, and a header follows where a mark would end.
+func hasOnlyABadMark(data []byte) bool {
+	if _, _, ok := nextRecord(data); ok || len(data) < markSize {
+		return false
+	}
+	var h segmentHeader
+	body, _, ok := nextRecord(data[markSize:])
+	return ok && wire.Decode(body, &h) == nil && h.version >= markedSince
 }
 
 // parseEntries returns the places of the entries from an offset on, up to the first that is damaged.

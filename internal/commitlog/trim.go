@@ -17,6 +17,7 @@ func (l *Logs) age(ts clock.Timestamp) time.Duration {
 // sites have their commits on disk.
 func (l *Logs) trimHistory() {
 	total := l.size()
+	l.setUsed(total > 0)
 	flushed := l.board.View.Load().Flushed()
 	l.flushed = max(l.flushed, l.board.View.Load().Secured())
 	l.board.Secured.Store(int64(l.flushed))
@@ -34,13 +35,14 @@ func (l *Logs) trimHistory() {
 			break
 		}
 		total -= oldest.segments[0].size
+		l.setUsed(total > 0)
 		oldest.trimOldest()
 		l.restoring.trimmed = max(l.restoring.trimmed, through)
 	}
 	l.replicas = slices.DeleteFunc(l.replicas, func(r *replica) bool {
 		head := r.head()
 		r.runs = slices.DeleteFunc(r.runs, func(run *run) bool { return run != head && run.empty() })
-		return !r.current && len(r.runs) == 1 && head.empty() && len(r.fragments) == 0
+		return !r.current && len(r.runs) == 1 && head.empty() && len(r.fragments)+len(r.lostEnds) == 0
 	})
 }
 
@@ -65,6 +67,8 @@ func (l *Logs) canTrim(r *replica, run *run) bool {
 		return false
 	case len(r.fragments) > 0:
 		return false // They may lie in this file, or need it to find their place.
+	case l.lost(r) != 0:
+		return false // The file may be all that tells the next process of it.
 	case r.name.Epoch == l.epoch.Number && run == r.head():
 		// After a restart, the last segment must tell how far the node had voted, and that the gap before it is no damage.
 		_, through := run.oldestEnd()

@@ -47,13 +47,13 @@ func (s *sealing) add(from cluster.Process, m *commitlog.Sealed) {
 // remembers its votes. A node that has restarted has stopped, but its disk may be old. That is so in one
 // site at most, and nobody knows in which, so the reports must be enough whichever it is [R8].
 //
-// A node whose log goes on after a gap, and beyond that timestamp, is known to have lost entries. So it never
-// counts as one that remembers, and unless the others are enough it must first get all that they have.
+// A node whose log goes on after a gap, and beyond that timestamp, is known to have lost entries. So is one whose
+// log is damaged at its end. It never counts as one that remembers, and unless the others are enough it must first get all that they have.
 // Its site is then the one with an old disk, and a blank disk elsewhere is a second, which must not count either.
 func end(epoch *cluster.Epoch, log *cluster.Log, reports []report) (highest clock.Timestamp, ok bool) {
 	reports = slices.Concat(reports, wipedReports(epoch, log, reports))
 	highest = highestEnd(reports)
-	whole := slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return r.Beyond > highest })
+	whole := slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return max(r.Beyond, r.Lost) > highest })
 	if enough(epoch, log, whole) {
 		return highest, true
 	}

@@ -82,6 +82,9 @@ func Assemble(p Parts) (*Cores, error) {
 	if err := ctl.Begin(found); err != nil {
 		return nil, errors.Join(err, c.close())
 	}
+	if err := c.logs.Begin(); err != nil {
+		return nil, errors.Join(err, c.close())
+	}
 	follower := frontier.NewFollower(p.Env(actor.Frontier), p.Board, c.store)
 	c.Adjudicator = adjudicator.New(p.Env(actor.Adjudicator), p.Board, p.Reruns)
 	c.Gateway = txn.NewGateway(p.Env(actor.Gateway), p.Board, c.store, follower.Written(), p.NewParker)

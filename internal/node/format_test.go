@@ -72,6 +72,29 @@ func TestDataFolderOfFormat4IsRead(t *testing.T) {
 	}
 }
 
+func TestDataFolderOfFormat5IsRead(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS("testdata/format5")); err != nil {
+		t.Fatal(err)
+	}
+	cores, board, err := assemble(t, dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if stored := board.Store.Load(); stored.Durable != keys.All || stored.Flushed == 0 {
+		t.Errorf("the store has %d buckets, up to %d", stored.Durable.Len(), stored.Flushed)
+	}
+	segments := 0
+	for _, owner := range cores.logs.Owners {
+		if owner.Cluster == board.View.Load().Epoch.Cluster && owner.Node == "west-1" {
+			segments++
+		}
+	}
+	if segments != 2 {
+		t.Errorf("%d of 2 segments were read", segments)
+	}
+}
+
 func TestFilesOfFormat4AreRefusedWithoutTheirControlFile(t *testing.T) {
 	for _, without := range [][]string{{"control"}, {"control", "log"}, {"control", "store"}} {
 		if _, _, err := assemble(t, format4(t, without...)); err == nil || !strings.Contains(err.Error(), "nothing says which cluster") {

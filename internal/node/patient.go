@@ -87,3 +87,9 @@ func (f patientFile) Write(p []byte) (written int, err error) {
 	})
 	return written, err
 }
+
+// WriteAt needs room even to overwrite, on a file system that copies on write.
+func (f patientFile) WriteAt(p []byte, offset int64) (written int, err error) {
+	err = f.fs.retry(func() error { written, err = f.File.WriteAt(p, offset); return err })
+	return written, err
+}

@@ -1,15 +1,16 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/keys"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/transport"
 )
+
+// markSize is that of the record before a segment's header.
+const markSize = 41
 
 // commitWithoutWest has east and central alone acknowledge a commit, and then cuts the power everywhere.
 func (s *stage) commitWithoutWest(away time.Duration) {
@@ -30,8 +31,10 @@ func TestBadBytesInOldEntriesLoseNoLaterCommit(t *testing.T) {
 	}{
 		"in different entries": {0, func(_ *stage, east, central []byte) { east[200] ^= 0xff; central[400] ^= 0xff }},
 		"in the same entry":    {0, func(_ *stage, east, central []byte) { east[200] ^= 0xff; central[200] ^= 0xff }},
-		"in the headers":       {0, func(_ *stage, east, central []byte) { east[10] ^= 0xff; central[1] ^= 0xff }},
-		"over many entries":    {0, func(_ *stage, east, central []byte) { clear(east[100:300]); clear(central[250:500]) }},
+		"in the marks":         {0, func(_ *stage, east, central []byte) { east[10] ^= 0xff; central[1] ^= 0xff }},
+		"in the headers":       {0, func(_ *stage, east, central []byte) { east[markSize+10] ^= 0xff; central[markSize+1] ^= 0xff }},
+		"in marks and headers": {0, func(_ *stage, east, central []byte) { clear(east[:markSize+10]); clear(central[:markSize+10]) }},
+		"over many entries":    {0, func(_ *stage, east, central []byte) { clear(east[markSize+100 : 300]); clear(central[250:500]) }},
 		"that only a former voter has": {10 * time.Second, func(_ *stage, east, central []byte) {
 			east[200] ^= 0xff
 			central[200] ^= 0xff
@@ -53,7 +56,7 @@ func TestBadByteInTheLastFileButOneLosesNoLaterCommit(t *testing.T) {
 	script(t, func(s *stage) {
 		s.commitWithoutWest(0)
 		files := s.central.logFiles()
-		files[len(files)-2].data[100] ^= 0xff
+		files[len(files)-2].data[markSize+100] ^= 0xff
 		s.east.disk = newDisk()
 		s.startAll()
 	}, func(s *shape) { s.segmentBytes = 256 })
@@ -252,7 +255,6 @@ func TestEmptyStoreIsFilledFromDamagedOnes(t *testing.T) {
 // East is named as a voter and has yet to vote, and has trimmed all its logs. West dies, and central alone writes on.
 // One of those entries goes bad in a power loss. None of them was durable, and only one site's disk is bad.
 func TestTrimmedDiskIsNotTakenForAnEmptyOne(t *testing.T) {
-	var evidence error
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		s.east.kill()
@@ -269,12 +271,6 @@ func TestTrimmedDiskIsNotTakenForAnEmptyOne(t *testing.T) {
 		tail := files[len(files)-2].data
 		tail[len(tail)-100] ^= 0xff
 		s.startAll()
-		if !s.runUntil(30*time.Second, func() bool { return s.record.epoch().Number > epoch.Number }) {
-			evidence = errors.New(s.west.report().Summary)
-			s.central.kill()
-			tail[len(tail)-100] ^= 0xff
-			s.central.start()
-		}
+		s.within(30*time.Second, "the epoch ends", func() bool { return s.record.epoch().Number > epoch.Number })
 	}, spread, shortHistory, coarse, func(s *shape) { s.segmentBytes = 1 << 20 })
-	knownbug.Always(t, "trimmed-disk-is-taken-for-an-empty-one", evidence)
 }

@@ -38,6 +38,8 @@ type inode struct {
 	data []byte
 	// synced is the length of the data that is durable.
 	synced int
+	// overwritten is how the data began at the last sync, if that part has been written since.
+	overwritten []byte
 	// spared holds the records that outlasted a power loss by luck. They count once the file is synced.
 	spared []byte
 	// rotten says that bytes of it may have been inverted.
@@ -52,7 +54,7 @@ func newDisk() *disk {
 func (d *disk) copy() *disk {
 	c := newDisk()
 	for name, n := range d.names {
-		c.names[name] = &inode{slices.Clone(n.data), n.synced, slices.Clone(n.spared), n.rotten}
+		c.names[name] = &inode{slices.Clone(n.data), n.synced, n.overwritten, slices.Clone(n.spared), n.rotten}
 	}
 	c.durable, c.engine.versions[0] = maps.Clone(c.names), d.engine.versions[0]
 	return c
@@ -73,8 +75,8 @@ func (d *disk) change() error {
 	return nil
 }
 
-// losePower keeps or undoes each change of a name that was not synced, and cuts each file anywhere
-// beyond what was.
+// losePower keeps or undoes each change of a name that was not synced, and each overwrite. It cuts
+// each file anywhere beyond what was synced.
 func (d *disk) losePower(random *rand.Rand) {
 	either := maps.Clone(d.names)
 	maps.Copy(either, d.durable)
@@ -84,11 +86,28 @@ func (d *disk) losePower(random *rand.Rand) {
 			delete(d.names, name)
 			continue
 		}
-		n.data = n.data[:n.synced+oneOf(random, 0, random.IntN(len(n.data)-n.synced+1))]
+		if n.overwritten != nil && random.IntN(2) == 0 {
+			copy(n.data, n.overwritten)
+		}
+		n.data, n.overwritten = n.data[:n.synced+oneOf(random, 0, random.IntN(len(n.data)-n.synced+1))], nil
 		n.spared = append(n.spared, wholeRecords(n.data[n.synced:])...)
 		d.names[name], n.synced = n, len(n.data)
 	}
 	d.durable = maps.Clone(d.names)
+}
+
+// scramble lets what was not synced outlast a power loss at its full length, but with zeros or garbage in some part.
+func (n *inode) scramble(random *rand.Rand) {
+	if n.synced == len(n.data) {
+		return
+	}
+	from := n.synced + random.IntN(len(n.data)-n.synced)
+	n.spared = append(n.spared, wholeRecords(n.data[n.synced:from])...)
+	hole, garbage := n.data[from:from+1+random.IntN(len(n.data)-from)], random.IntN(2)
+	for i := range hole {
+		hole[i] = byte(garbage * random.IntN(256))
+	}
+	n.synced, n.rotten = len(n.data), true
 }
 
 // wholeRecords drops a torn record from the end of a log's data: it can show a value that no restart
@@ -111,8 +130,10 @@ func (d *disk) damage(random *rand.Rand, tear bool) string {
 	if len(names) == 0 {
 		return "nothing"
 	}
-	// The newest segment, which comes last but for the probe, is the one that matters most.
-	name := oneOf(random, oneOf(random, names...), names[max(len(names)-2, 0)])
+	name := oneOf(random, names...)
+	if segments := d.segments(); len(segments) > 0 && random.IntN(2) == 0 {
+		name = segments[len(segments)-1] // It is the one that matters most.
+	}
 	if n := d.names[name]; len(n.data) > 0 && tear {
 		n.data = n.data[:random.IntN(len(n.data))]
 		n.synced = min(n.synced, len(n.data))
@@ -120,6 +141,11 @@ func (d *disk) damage(random *rand.Rand, tear bool) string {
 		n.data[random.IntN(len(n.data))] ^= 0xff
 	}
 	return name
+}
+
+// segments returns the paths of the logs' files, oldest first.
+func (d *disk) segments() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(d.names)), func(name string) bool { return path.Ext(name) != ".log" })
 }
 
 func (d *disk) PathJoin(elements ...string) string { return strings.Join(elements, "/") }
@@ -138,6 +164,10 @@ func (d *disk) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 		return nil, fs.ErrNotExist
 	}
 	return &file{disk: d, inode: d.names[name]}, nil
+}
+
+func (d *disk) OpenReadWrite(name string, _ vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	return d.Open(name)
 }
 
 func (d *disk) OpenDir(name string) (vfs.File, error) { return &folder{disk: d, name: name}, nil }
@@ -187,6 +217,20 @@ func (f *file) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// WriteAt only overwrites the start of a file.
+func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	if offset != 0 || len(p) > len(f.data) {
+		panic("the simulator has no such write")
+	}
+	if err := f.disk.change(); err != nil {
+		return 0, err
+	}
+	if f.overwritten == nil {
+		f.overwritten = slices.Clone(f.data[:len(p)])
+	}
+	return copy(f.data, p), nil
+}
+
 func (f *file) SyncData() error {
 	if err := f.disk.change(); err != nil || f.disk.failSync {
 		f.disk.failSync = false
@@ -194,7 +238,7 @@ func (f *file) SyncData() error {
 	}
 	f.disk.onSync(f.spared)
 	f.disk.onSync(f.data[f.synced:])
-	f.synced, f.spared, f.disk.ahead = len(f.data), nil, 0
+	f.synced, f.overwritten, f.spared, f.disk.ahead = len(f.data), nil, nil, 0
 	return nil
 }
 

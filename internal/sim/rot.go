@@ -40,8 +40,8 @@ func (m *machine) rot(share float64) {
 
 func (m *machine) hasBadBlocks() bool { return len(m.disk.engine.bad) > 0 }
 
-// badEntries cuts the power, and inverts a byte in some entries of the logs, in each site in others. It spares the
-// last of each file, whose damage may pass for a torn end. No disk is destroyed in the rest of the run.
+// badEntries cuts the power, which leaves holes in the writes that were under way. It also inverts a byte in some entries
+// of the logs, in each site in others. No disk is destroyed in the rest of the run.
 func badEntries(w *world, target []*machine, lasts time.Duration) func() {
 	if w.nemesis.damaged = slices.DeleteFunc(w.nemesis.damaged, (*machine).whole); len(w.nemesis.damaged) > 0 || w.nemesis.destroyed {
 		return nil
@@ -50,6 +50,10 @@ func badEntries(w *world, target []*machine, lasts time.Duration) func() {
 		target = w.machines
 	}
 	return each(func(m *machine) {
+		m.kill()
+		for _, file := range m.logFiles() {
+			file.scramble(m.rand)
+		}
 		m.losePower()
 		share := oneOf(w.rand, 0.01, 0.1)
 		for _, file := range m.logFiles() {
@@ -60,9 +64,8 @@ func badEntries(w *world, target []*machine, lasts time.Duration) func() {
 
 // logFiles returns a machine's segments, oldest first.
 func (m *machine) logFiles() (files []*inode) {
-	names, _ := m.disk.List("data/log")
-	for _, name := range names {
-		files = append(files, m.disk.names["data/log/"+name])
+	for _, name := range m.disk.segments() {
+		files = append(files, m.disk.names[name])
 	}
 	return files
 }
@@ -73,9 +76,10 @@ func (m *machine) rotEntries(file *inode, share float64) {
 	}
 	file.rotten = true
 	data := wholeRecords(file.data)
-	for at := 0; at < len(data); {
+	for at, record := 0, 0; at < len(data); record++ {
 		end := at + 8 + int(binary.LittleEndian.Uint32(data[at:]))
-		if at > 0 && end < len(data) && int(wire.Checksum(data[at:end]))%len(siteNames) == m.site && m.chance(share) {
+		// The first two records are the file's mark and its header.
+		if record >= 2 && int(wire.Checksum(data[at:end]))%len(siteNames) == m.site && m.chance(share) {
 			data[at+m.rand.IntN(end-at)] ^= 0xff
 		}
 		at = end

@@ -17,7 +17,7 @@ func damage(view *cluster.View) (problems []string) {
 			continue
 		}
 		if peer.Status.LogDamaged {
-			problems = append(problems, fmt.Sprintf("%s has a damaged commit log. It keeps the entries after the damage, "+
+			problems = append(problems, fmt.Sprintf("%s has a damaged commit log. It keeps the entries that are whole, "+
 				"and waits for a node that has the missing ones. Check its disk.", member.ID))
 		}
 		if store := &peer.Status.Store; store.Damaged {

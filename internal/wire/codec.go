@@ -12,17 +12,17 @@ import (
 )
 
 // Version numbers every format on disk and between nodes. A node refuses a peer of any other.
-const Version = 5
+const Version = 6
 
-// Unowned is the one earlier format that a node still reads from its disk. Its log segments and stores do not say whose they are.
+// Unowned is the earliest format that a node still reads from its disk. Its log segments and stores do not say whose they are.
 const Unowned = 4
 
 // CheckFormat returns an error unless this release reads files of a format.
 func CheckFormat(what string, version uint32) error {
-	if version == Version || version == Unowned {
+	if Unowned <= version && version <= Version {
 		return nil
 	}
-	return fmt.Errorf("%s has format %d and this release reads only %d and %d; run the release that wrote it", what, version, Version, Unowned)
+	return fmt.Errorf("%s has format %d and this release reads only %d and back to %d; run the release that wrote it", what, version, Version, Unowned)
 }
 
 // ErrMalformed reports bytes that no Codec wrote.

@@ -12,7 +12,7 @@ and so did one piece of garbage in a thousand. Pages that could not be read were
 
 **Fix.** The record's checksum is tried at every byte, and a torn entry must be within an hour of the one before. A file whose last page cannot be read is an error of the disk.
 
-**Cost.** A node does not start while the last page of a segment is unreadable. A record whose length and checksum are both wrong, with a good timestamp, still looks
-torn. That is no worse than an old disk, which one site may have.
+**Cost.** A node does not start while the last page of a segment is unreadable. A record whose length and checksum were both wrong still looked
+torn, [until files said how far they were written](damaged-end-passes-for-a-torn-one.md).
 
 **Repair.** As for [a bad byte](bad-byte-in-log-drops-later-commits.md).
