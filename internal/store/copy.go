@@ -194,6 +194,7 @@ func (s *Store) serveCopy(to cluster.NodeID, m *copyRequest) {
 }
 
 // readChunk returns the rows before any damage that it meets. Those may be bad in every other store.
+// It leaves out dropped tables, since the store that gets them would not know to delete them.
 func readChunk(b *base, bucket keys.Bucket, from []byte) (*copyReply, error) {
 	reply := &copyReply{at: b.at}
 	_, end := bucketBounds(bucket)
@@ -202,12 +203,20 @@ func readChunk(b *base, bucket keys.Bucket, from []byte) (*copyReply, error) {
 		return reply, err
 	}
 	var copies recent.Arena
-	for reply.more = it.First(); reply.more && copies.Size() < copyChunkBytes; reply.more = it.Next() {
+	var live keys.Table
+	for reply.more = it.First(); reply.more && copies.Size() < copyChunkBytes; {
+		if key := keys.Key(it.Key()); len(key) >= keys.HeaderLen && key.Table() != live {
+			if live = key.Table(); isQueued(b, live) {
+				it.SetBounds(shelfKey(bucket, live+1, nil), end)
+				reply.more = it.First()
+				continue
+			}
+		}
 		row := parseRow(copies.Copy(it.Key()), copies.Copy(it.Value()))
 		if it.Error() != nil {
 			break
 		}
-		reply.rows = append(reply.rows, row)
+		reply.rows, reply.more = append(reply.rows, row), it.Next()
 	}
 	if err = it.Close(); err != nil {
 		reply.more = len(reply.rows) > 0

@@ -22,8 +22,27 @@ const (
 
 // discardQueue lists the dropped tables that may still have rows. An entry's key is discardPrefix and the table's id.
 type discardQueue struct {
-	// Invariant: no entry is below from. So a pass need not step over those that have been removed.
+	// Invariant: no entry is below from, unless copying. So a pass need not step over those that have been removed.
 	from keys.Table
+	// copying says that chunks may yet come that were read before a table was dropped. Its entry stays for a last pass.
+	copying bool
+}
+
+func (q *discardQueue) setCopying(copying bool) {
+	if q.copying && !copying {
+		q.from = 0
+	}
+	q.copying = copying
+}
+
+// isQueued reports whether a table's rows are to be deleted. It says no if the queue cannot be read.
+func isQueued(s Snapshot, table keys.Table) bool {
+	it, err := s.Iterate(discardKey(table), discardKey(table+1))
+	if err != nil {
+		return false
+	}
+	queued := it.First()
+	return it.Close() == nil && queued
 }
 
 const noTable = ^keys.Table(0)
@@ -54,8 +73,8 @@ func (q *discardQueue) drain(engine Engine) error {
 		if len(group) == 0 {
 			q.from = noTable
 		} else if d.empty(group) {
-			for _, table := range group {
-				d.changes().Delete(discardKey(table))
+			for i := 0; i < len(group) && !q.copying; i++ {
+				d.changes().Delete(discardKey(group[i]))
 			}
 			q.from = group[len(group)-1] + 1
 		}

@@ -7,7 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
+	"tidewater/internal/recent"
 )
 
 // meteredEngine notes the most ranges that one batch has deleted.
@@ -91,4 +93,48 @@ func TestDroppedTablesGoInBoundedSteps(t *testing.T) {
 	if live != len(rows)/full || all != live || queued != 0 {
 		t.Errorf("%d rows are left, %d of them live, and %d tables are queued", all, live, queued)
 	}
+}
+
+// A table is dropped, and a copy brings rows of it that the new store would never be told to delete.
+func TestCopyLeavesNoRowOfADroppedTable(t *testing.T) {
+	const dropped = testTable + 1
+	row := keys.Write{Key: shelfKey(7, dropped, []byte{1}), Value: []byte{}}
+	expectNone := func(r *rig) {
+		r.flush()
+		snapshot := r.writer.engine.Snapshot()
+		defer snapshot.Close()
+		if value, err := snapshot.Get(row.Key); value != nil || err != nil || isQueued(snapshot, dropped) {
+			r.t.Errorf("the row is %x with %v, and its table is queued: %v", value, err, isQueued(snapshot, dropped))
+		}
+	}
+	drop := func(r *rig) {
+		r.commit(time.Second, &cluster.View{}, keys.Write{Key: keys.Dropped(dropped), Value: []byte{}})
+		r.flush()
+	}
+	t.Run("from a damaged store that has yet to delete them", func(t *testing.T) {
+		r := filledRig(t)
+		r.commit(time.Second, &cluster.View{}, row)
+		r.writer.discards.from = noTable
+		r.flush()
+		batch := r.writer.engine.NewBatch()
+		if batch.Set(discardKey(dropped), []byte{}); batch.Commit() != nil {
+			t.Fatal("the table cannot be queued")
+		}
+		r.fail(ErrDamaged)
+		r.expectReplaced()
+		expectNone(r)
+	})
+	t.Run("in a chunk that was on its way", func(t *testing.T) {
+		r := newRig(t)
+		r.Hold(keys.Set{})
+		r.Hold(keys.All)
+		drop(r)
+		if _, err := r.writer.writeCopy([]recent.Row{{Key: row.Key, Version: 1, Value: row.Value}}, 0); err != nil {
+			t.Fatal(err)
+		}
+		for bucket := range keys.All.Each() {
+			r.copied[bucket] = 1
+		}
+		expectNone(r)
+	})
 }

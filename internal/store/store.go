@@ -235,6 +235,7 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 	cleared := held.Without(old.held).Union(old.held.Without(held))
 	var snapshot Snapshot
 	s.background(actor.StoreWrites, func() (err error) {
+		s.filling().discards.setCopying(replaced.complete != held)
 		if err = s.writeReplacement(old, cleared, replaced); err == nil {
 			snapshot, err = s.writer.writeLayer(old, cleared, p)
 		}

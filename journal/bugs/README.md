@@ -9,10 +9,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | --- | --- |
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
-| hang | [The cluster waits for good if one log is damaged just as a new node of another site dies](damaged-tail-beside-a-new-voter.md) |
 | hang | [Near capacity, one silent node makes every site refuse requests until it is back](silent-node-overloads-the-adjudicator.md) |
-| hang | [With all nodes up and one bad byte in one site, the cluster waited for an operator](trimmed-disk-is-taken-for-an-empty-one.md) |
-| hang | [The cluster waits for good if a power loss leaves a hole in the last write of two sites](write-torn-out-of-order-stops-the-seal.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A hostile client can make others wait for seconds](hostile-client-delays-others.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
@@ -39,6 +36,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [One bad byte in a store's manifest made the node delete its tables at the next start](bad-byte-in-manifest-erases-store.md) |
 | lost data | [An UPDATE undid what its check's function had written, and left the indexes wrong](check-function-corrupts-index.md) |
 | lost data | [Acknowledged commits vanished when damage in the middle of a log still passed for its torn end](damage-passes-for-a-torn-end.md) |
+| lost data | [An acknowledged commit vanished when the end of its log was damaged in two sites](damaged-end-passes-for-a-torn-one.md) |
 | lost data | [A power loss soon after the first start could take the whole data folder](data-folder-is-not-synced.md) |
 | lost data | [A confirmed insert went to a table's old id after a TRUNCATE in the same statement](deferred-trigger-loses-its-insert.md) |
 | lost data | [ADD COLUMN under a pending trigger stored a row that could not be read](deferred-trigger-stores-corrupt-row.md) |
@@ -174,6 +172,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [After an upgrade, a role that could call one function could run its own code as that function's owner](upgrade-opens-definer-functions.md) |
 | hang | [`member abandon` left a council that could never decide again, although two sites had every commit](abandon-ends-in-dead-council.md) |
 | hang | [nextval hung after an ALTER SEQUENCE](alter-sequence-hangs-nextval.md) |
+| hang | [The cluster waited for good if one log was damaged just as a new node of another site died](damaged-tail-beside-a-new-voter.md) |
 | hang | [Commits stopped if one site's disks filled just as another site died, although that one came back](disks-fill-as-another-site-dies.md) |
 | hang | [A node whose disk kept failing its flushes hung, and reported a dead cluster as healthy](failed-flush-freezes-node.md) |
 | hang | [Commits waited a second when they came back to a link that had been very lossy](healed-link-is-slow-to-return.md) |
@@ -196,10 +195,13 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [A stream stayed at its least rate for 40 s after its link had recovered](stream-stays-at-its-least-rate.md) |
 | hang | [The cluster needed a lost site, did not say so, and refused to abandon it](stuck-council-is-not-reported.md) |
 | hang | [An advisory lock was held by nobody, and never freed](timed-out-lock-is-orphaned.md) |
+| hang | [With all nodes up and one bad byte in one site, the cluster waited for an operator](trimmed-disk-is-taken-for-an-empty-one.md) |
 | hang | [A site whose links all lost over 30% of their packets nearly stopped](very-lossy-site-nearly-stops.md) |
+| hang | [The cluster waited for good if a power loss left a hole in the last write of two sites](write-torn-out-of-order-stops-the-seal.md) |
 | promise | [A backup gave up if other nodes restarted while it ran](backup-gives-up-after-restarts.md) |
 | promise | [On a busy machine, and with no fault, an epoch ended for "links that are too narrow or too slow"](busy-machine-is-taken-for-narrow-links.md) |
 | promise | [A statement with a huge expression could not be cancelled for 7 to 10 s](compiling-cannot-be-cancelled.md) |
+| promise | [The rows of a dropped table could stay on disk for good after a repair](copy-keeps-dropped-tables.md) |
 | promise | [`SKIP LOCKED` behind a cursor gave a row that another transaction had locked](cursor-takes-a-locked-row.md) |
 | promise | [A cut that moved to another site paused commits for over 3 s](cut-that-moves-pauses-too-long.md) |
 | promise | [`DROP OWNED` and `REASSIGN OWNED` were refused to a role's members](drop-owned-needs-a-superuser.md) |
