@@ -73,7 +73,7 @@ func (s *segment) mayBeSynced() point {
 // A file of an earlier format cannot tell, and is taken to be torn.
 func (s *segment) lostEnd(whole point) clock.Timestamp {
 	unmarked := s.version != 0 && s.version < markedSince
-	if synced := s.mayBeSynced(); !unmarked && whole.offset < synced.offset {
+	if synced := s.mayBeSynced(); !unmarked && whole.offset < synced.offset || s.size == 0 {
 		return synced.closed
 	}
 	return 0

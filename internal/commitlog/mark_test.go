@@ -3,6 +3,7 @@ package commitlog
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -128,5 +129,48 @@ func TestDiskSpeaksOnlyForItsOwnProcesses(t *testing.T) {
 			t.Errorf("process %d is wrong about some disk", boot)
 		}
 		writeLog(t, emptied, 2) // To have fetched some history since makes no difference.
+	}
+}
+
+// A sealed node gets its damaged last entry back. The one that gave it may be gone before the cut is made.
+func TestSealIsToldOfALostEndUntilItIsBack(t *testing.T) {
+	fs := vfs.NewMem()
+	env, f := writeLog(t, fs, 4)
+	rewrite(t, fs, f.segments[0].path, func(data []byte) []byte { data[len(data)-1] ^= 0xff; return data })
+	self, log := cluster.Process{Node: "a", Boot: 2}, cluster.Log{Voters: []cluster.Process{{Node: "a", Boot: 1}}}
+	board, epoch := cluster.NewBoard(self, nil), &cluster.Epoch{Number: f.name.Epoch, Revision: 1, Start: f.after, Logs: []cluster.Log{log, log}}
+	board.View.Store(&cluster.View{Epoch: epoch, Peers: []cluster.Peer{{Process: self, Status: new(cluster.Status)}}})
+	l, err := Open(env, board, f.disk, Retention{time.Hour, 1 << 30})
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := func() *Sealed {
+		l.Flush()
+		env.Settle()
+		l.Flush()
+		sent := env.Take()
+		return sent[len(sent)-1].(*Sealed)
+	}
+	l.Handle(self, epoch)
+	l.Handle(self, &Seal{Name: f.name, Revision: epoch.Revision})
+	if m := report(); m.End != testEntry(3).Closed() || m.Lost != f.closed() || !board.LogDamaged.Load() {
+		t.Errorf("without the entry it says %+v", m)
+	}
+	l.replica(f.name).add(testEntry(4))
+	if m := report(); m.End != f.closed() || m.Lost != 0 || board.LogDamaged.Load() {
+		t.Errorf("with the entry it says %+v", m)
+	}
+}
+
+// A file has its name only once its first write is synced.
+func TestFileThatIsCutInItsFirstWriteIsDamaged(t *testing.T) {
+	_, whole := writeLog(t, vfs.NewMem(), 2)
+	for size := range whole.segments[0].size {
+		fs := vfs.NewMem()
+		writeLog(t, fs, 2)
+		rewrite(t, fs, whole.segments[0].path, func(data []byte) []byte { return data[:size] })
+		if got := claimed(t, fs); got < whole.closed() {
+			t.Fatalf("with %d bytes left, the log seems to end at %d", size, got)
+		}
 	}
 }

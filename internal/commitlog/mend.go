@@ -75,7 +75,7 @@ type lostEnd struct {
 type mending struct {
 	fragments []*fragment
 	lostEnds  []lostEnd
-	// found is the last closed timestamp of any fragment that this process has had.
+	// found is the last closed timestamp of any fragment or lost end that this process has had.
 	found clock.Timestamp
 	// tries counts the requests since the last that brought something, and turn says whom to ask for what.
 	tries, turn int

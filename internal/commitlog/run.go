@@ -150,7 +150,7 @@ func load(env actor.Env, disk Disk) ([]*replica, error) {
 		}
 		if lost != 0 {
 			env.Logger().Warn("a log segment is damaged at its end, which may have been synced", "file", path)
-			r.lostEnds = append(r.lostEnds, lostEnd{path, lost})
+			r.lostEnds, r.found = append(r.lostEnds, lostEnd{path, lost}), max(r.found, lost)
 		}
 	}
 	for _, r := range logs {
@@ -322,6 +322,9 @@ func (f *run) write(path string, header []byte, before point, entries []Entry) (
 	}
 	if _, err := f.file.Write(buf); err != nil {
 		return err
+	}
+	if header != nil {
+		before = last // The file gets its name only once this is synced.
 	}
 	if _, err := f.file.WriteAt(markRecord(before, last), 0); err != nil {
 		return err
