@@ -24,7 +24,9 @@ type nemesis struct {
 	damaged []*machine
 	// destroyed says that some disk has lost synced data in this run, and rotten that some log has bad entries.
 	destroyed, rotten bool
-	backups           [maxMachines]*disk
+	// largeCommits counts those that have been sent.
+	largeCommits int
+	backups      [maxMachines]*disk
 }
 
 // fault strikes some machines, for about so long, and returns what ends it.
@@ -61,6 +63,7 @@ var allFaults = []fault{
 	{"leap of time", leapOfTime},
 	{"bad blocks", badBlocks},
 	{"bad entries", badEntries},
+	{"large commit", largeCommit},
 }
 
 func emptyDisk() fault {
@@ -197,6 +200,21 @@ func drain(m *machine) {
 			m.after(m.spread(ms, time.Second), m.start)
 		})
 	}
+}
+
+// largeCommit is no fault, but is mostly met by one on its way. A run has few, since they are costly.
+func largeCommit(w *world, target []*machine, _ time.Duration) func() {
+	const most = 2
+	if p := target[0].process; p != nil && w.nemesis.largeCommits < most {
+		w.nemesis.largeCommits++
+		p.spawn(func(c *client) {
+			if c.send(request{steps: []step{{kind: ballast}, {kind: sign}}}).err == nil {
+				c.reach("a large commit was acknowledged")
+			}
+		})
+		w.after(w.spread(ms, 300*ms), func() { w.strike(w.drawTarget()) })
+	}
+	return nil
 }
 
 func busyCore(w *world, target []*machine, lasts time.Duration) func() {

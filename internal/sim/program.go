@@ -18,9 +18,12 @@ const (
 	claimTable
 	queueTable
 	jobTable
+	ballastTable
 
 	entriesPerCard = 6
 	full           = 7
+	// ballastBytes makes an entry of the log large, so that it is shipped by its own rules.
+	ballastBytes = 2<<20 + 1
 )
 
 // program is a transaction. Its answer is every row that it reads, and what it writes follows from
@@ -85,11 +88,13 @@ const (
 	blind
 	// nothing leaves a transaction only its snapshot to wait for.
 	nothing
+	// ballast inserts a large row.
+	ballast
 )
 
 func (s step) String() string {
 	names := [...]string{"get", "lock", "add", "total", "post", "follow", "claim", "free", "history", "survey", "sift", "regret", "migrate", "tally", take: "take", audit: "audit",
-		glance: "glance", count: "count", probe: "probe", sign: "sign", blind: "blind", nothing: "nothing"}
+		glance: "glance", count: "count", probe: "probe", sign: "sign", blind: "blind", nothing: "nothing", ballast: "ballast"}
 	return fmt.Sprintf("%s(%d,%d)", names[s.kind], s.row, s.arg)
 }
 
@@ -253,6 +258,8 @@ func (x *execution) do(s step) {
 		x.bump(card, txn.Plain, 0)
 	case blind:
 		x.write(binary.BigEndian.AppendUint32(rowKey(entryTable, s.row), x.id), false, 1)
+	case ballast:
+		x.err = x.tx.Write(keys.Insert, binary.BigEndian.AppendUint32(rowKey(ballastTable, s.row), x.id), make([]byte, ballastBytes))
 	case take:
 		x.take(s)
 	case audit:

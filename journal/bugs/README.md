@@ -22,7 +22,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
 | promise | [An interactive transaction of over 4 s never commits on a row that others keep writing](very-slow-transaction-never-commits.md) |
 | test | [`tidewater check` does not judge row locks for 30 s after any fault](check-excuses-locks-after-a-fault.md) |
-| test | [The lab's power loss and the simulator leave some cases out](faults-that-no-test-makes.md) |
 
 ## Mended
 
@@ -234,6 +233,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A write of several rows waited for one lock holder after another, and got 53000](write-waits-behind-chain-of-locks.md) |
 | promise | [With no fault, a writer got ahead of a FOR UPDATE, which then got 40001](writer-passes-a-reservation.md) |
 | test | [The drill failed now and then, with "it is reading its disk"](drill-asks-a-starting-node.md) |
+| test | [The lab's power loss and the simulator left some cases out](faults-that-no-test-makes.md) |
 | test | [After a step of the host's clock, a lab's node that restarted was fenced](host-clock-step-splits-a-lab.md) |
 | test | [Two labs that started together chose the same ports](labs-share-ports.md) |
 

@@ -15,12 +15,12 @@ import (
 // Disk is a node's file system. It is the real one, but can be slow or full, and keeps the ledgers
 // from which LoseUnsynced undoes what was not synced.
 //
-// It models the content of files only: a creation, rename or removal survives without a sync of its
-// folder, and all that is on disk when the node starts counts as synced.
+// Content is durable once its file is synced, and a name once its folder is. All that is on disk when the node starts counts as synced.
 type Disk struct {
 	vfs.FS
 	setting   *diskSetting
 	ledgerDir string
+	names     names
 
 	mu sync.Mutex
 	// ledgers has one for each file that is open for writing, or was closed with writes not synced.
@@ -30,10 +30,11 @@ type Disk struct {
 // Disk returns a node's file system. It empties ledgerDir, which must not be under the node's data:
 // that may have been replaced since the node last ran.
 func (b *Board) Disk(node int, ledgerDir string) (*Disk, error) {
-	if err := errors.Join(os.RemoveAll(ledgerDir), os.MkdirAll(ledgerDir, 0o700)); err != nil {
+	namesDir := filepath.Join(ledgerDir, namesFolder)
+	if err := errors.Join(os.RemoveAll(ledgerDir), os.MkdirAll(namesDir, 0o700)); err != nil {
 		return nil, err
 	}
-	return &Disk{FS: vfs.Default, setting: &b.disks[node], ledgerDir: ledgerDir, ledgers: map[inode]*ledger{}}, nil
+	return &Disk{FS: vfs.Default, setting: &b.disks[node], ledgerDir: ledgerDir, names: names{dir: namesDir, settleAfter: settleAfter}, ledgers: map[inode]*ledger{}}, nil
 }
 
 func (d *Disk) needSpace(op, name string) error {
@@ -43,35 +44,29 @@ func (d *Disk) needSpace(op, name string) error {
 	return nil
 }
 
-// needSpaceIfNew lets a node open what it has on a full disk.
-func (d *Disk) needSpaceIfNew(op, name string) error {
-	if _, err := os.Stat(name); err == nil {
-		return nil
-	}
-	return d.needSpace(op, name)
-}
-
 func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := d.needSpace("create", name); err != nil {
 		return nil, err
 	}
 	d.forget(name)
-	f, err := d.FS.Create(name, category)
+	var f vfs.File
+	err := d.names.replace(name, "", func() (err error) { f, err = d.FS.Create(name, category); return err })
 	return d.writable(name, f, err)
 }
 
 func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
-	if err := d.needSpaceIfNew("create", name); err != nil {
-		return nil, err
+	if _, err := os.Stat(name); errors.Is(err, fs.ErrNotExist) {
+		return d.Create(name, category)
 	}
 	f, err := d.FS.OpenReadWrite(name, category, opts...)
 	return d.writable(name, f, err)
 }
 
 func (d *Disk) ReuseForWrite(oldname, newname string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	d.forget(newname)
-	f, err := d.FS.ReuseForWrite(oldname, newname, category)
-	return d.writable(newname, f, err)
+	if err := d.Rename(oldname, newname); err != nil {
+		return nil, err
+	}
+	return d.OpenReadWrite(newname, category)
 }
 
 func (d *Disk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
@@ -87,29 +82,37 @@ func (d *Disk) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &file{File: f, disk: d, name: name}, nil
+	return &file{File: f, disk: d, name: name, folder: true}, nil
 }
 
 func (d *Disk) MkdirAll(dir string, perm os.FileMode) error {
-	if err := d.needSpaceIfNew("mkdir", dir); err != nil {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return d.FS.MkdirAll(dir, perm)
+	}
+	if err := errors.Join(d.needSpace("mkdir", dir), d.MkdirAll(filepath.Dir(dir), perm)); err != nil {
 		return err
 	}
-	return d.FS.MkdirAll(dir, perm)
+	return d.names.apply(dir, "", func(*change) error { return d.FS.MkdirAll(dir, perm) })
 }
 
 func (d *Disk) Rename(oldname, newname string) error {
 	d.forget(newname)
-	return d.FS.Rename(oldname, newname)
+	return d.names.replace(newname, filepath.Clean(oldname), func() error { return d.FS.Rename(oldname, newname) })
 }
 
 func (d *Disk) Remove(name string) error {
-	d.forget(name)
-	return d.FS.Remove(name)
+	if info, err := os.Lstat(name); err != nil || info.IsDir() {
+		return d.FS.Remove(name) // It may have to refuse.
+	}
+	return d.RemoveAll(name)
 }
 
 func (d *Disk) RemoveAll(name string) error {
 	d.forget(name)
-	return d.FS.RemoveAll(name)
+	if _, err := os.Lstat(name); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return d.names.remove(name)
 }
 
 func (d *Disk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
@@ -183,6 +186,7 @@ type file struct {
 	vfs.File
 	disk   *Disk
 	name   string
+	folder bool
 	ledger *ledger // nil unless the file is open for writing
 	offset int64   // of the next Read or Write
 }
@@ -239,7 +243,9 @@ func (f *file) sync(do func() error) error {
 			time.Sleep(min(left, recheck))
 		}
 	}
-	if f.ledger != nil {
+	if f.folder {
+		return f.disk.names.sync(f.name, slowly)
+	} else if f.ledger != nil {
 		return f.ledger.sync(f.File, slowly)
 	}
 	// A sync through any descriptor counts for the whole file.

@@ -7,13 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"tidewater/internal/knownbug"
 )
 
 func newDisk(t *testing.T) (b *Board, d *Disk, data string) {
@@ -68,6 +67,7 @@ func TestPowerLossLeavesTheLastSyncAndATornWrite(t *testing.T) {
 			}
 		}
 
+		syncFolder(t, d, data)
 		check(t, LoseUnsynced(data, d.ledgerDir, random))
 		got, err := os.ReadFile(path)
 		check(t, errors.Join(err, f.Close(), d.Remove(path)))
@@ -108,6 +108,7 @@ func TestSyncThroughAnotherDescriptorCounts(t *testing.T) {
 	check(t, err)
 	_, err = f.Write([]byte("saved"))
 	check(t, errors.Join(err, f.Close()))
+	syncFolder(t, d, data)
 	f, err = d.Open(path)
 	check(t, err)
 	check(t, errors.Join(f.Sync(), f.Close(), LoseUnsynced(data, d.ledgerDir, rand.New(rand.NewPCG(0, 0)))))
@@ -139,18 +140,48 @@ func TestFullAndSlowDisk(t *testing.T) {
 	check(t, errors.Join(err, <-synced))
 }
 
+func syncFolder(t *testing.T, d *Disk, dir string) {
+	f, err := d.OpenDir(dir)
+	check(t, err)
+	check(t, errors.Join(f.Sync(), f.Close()))
+}
+
+// A power loss leaves the folder as it was after one of the steps since its last sync, and each of those is seen.
 func TestPowerLossUndoesARenameWhoseFolderWasNotSynced(t *testing.T) {
-	_, d, data := newDisk(t)
-	evidence := errors.New("each of twenty renames outlived a power loss, although its folder was never synced")
-	for seed := range uint64(20) {
-		from, to := filepath.Join(data, "a"), filepath.Join(data, "b")
-		f, err := d.Create(from, vfs.WriteCategoryUnspecified)
+	want := []string{"a=old c=gone", "a=old b=new c=gone", "a=new c=gone", "a=new", "a=new d="}
+	b, seen := newBoard(t), map[string]bool{}
+	for seed := range uint64(60) {
+		d, err := b.Disk(0, t.TempDir())
 		check(t, err)
-		check(t, errors.Join(f.Sync(), f.Close(), d.Rename(from, to)))
+		d.names.settleAfter = time.Hour
+		data := t.TempDir()
+		in := func(name string) string { return filepath.Join(data, name) }
+		write := func(name, content string) {
+			f, err := d.Create(in(name), vfs.WriteCategoryUnspecified)
+			check(t, err)
+			_, err = f.Write([]byte(content))
+			check(t, errors.Join(err, f.Sync(), f.Close()))
+		}
+		write("a", "old")
+		write("c", "gone")
+		syncFolder(t, d, data)
+		write("b", "new")
+		check(t, errors.Join(d.Rename(in("b"), in("a")), d.Remove(in("c")), d.MkdirAll(in("d/e"), 0o700)))
+		syncFolder(t, d, in("d")) // That does not make d itself durable.
 		check(t, LoseUnsynced(data, d.ledgerDir, rand.New(rand.NewPCG(seed, 0))))
-		if d.Remove(to) != nil {
-			evidence = nil
+
+		var found []string
+		entries, err := os.ReadDir(data)
+		check(t, err)
+		for _, entry := range entries {
+			content, _ := os.ReadFile(in(entry.Name()))
+			found = append(found, entry.Name()+"="+string(content))
+		}
+		if seen[strings.Join(found, " ")] = true; !slices.Contains(want, strings.Join(found, " ")) {
+			t.Fatalf("seed %d leaves %v", seed, found)
 		}
 	}
-	knownbug.Always(t, "faults-that-no-test-makes", evidence)
+	if len(seen) != len(want) {
+		t.Errorf("only these were seen: %v", seen)
+	}
 }

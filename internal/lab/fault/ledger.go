@@ -151,8 +151,12 @@ func (l *ledger) sync(f vfs.File, do func() error) error {
 }
 
 // LoseUnsynced does to the files under dataDir what a loss of power would. Their node must be dead.
-// Each file goes back to its last sync, but half of them keep a torn piece of the first write after it.
+// Some names go back to their folder's last sync. Each file goes back to its last sync,
+// but half of them keep a torn piece of the first write after it.
 func LoseUnsynced(dataDir, ledgerDir string, random *rand.Rand) error {
+	if err := undoNames(ledgerDir, random); err != nil {
+		return err
+	}
 	return filepath.Walk(dataDir, func(path string, info fs.FileInfo, err error) error {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
