@@ -54,6 +54,7 @@ Since those runs, each write of a commit log also rewrites the first page of its
   Every commit carries one more key, of 13 bytes, for each table that it writes.
 - `nextval` costs one in a range of up to 1,024 values without `CYCLE`, and so does `set_config` of the role.
 - A transaction of several messages that calls `statement_timestamp()` is run again at its gateway.
+- So is one whose function [can leave a loop](bugs/loop-calls-functions-for-unreached-rows.md) over a query that calls a volatile function.
 - A lone Parse costs one, and so does reading a sequence's `last_value`.
 - `max_staleness` must be 270 ms on the default links, and not 200, for a read never to cross a link.
 - A locking query that is fetched in parts runs twice.

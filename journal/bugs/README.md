@@ -91,6 +91,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`EXCEPTION WHEN lock_not_available` did not catch a `lock_timeout`](lock-timeout-cannot-be-caught.md) |
 | wrong answer | [A `FOR UPDATE` cursor showed a row that its own transaction had changed since it was opened](locking-cursor-shows-changed-row.md) |
 | wrong answer | [A statement could be prepared on a table that had been dropped](lone-parse-sees-old-catalog.md) |
+| wrong answer | [A `FOR` loop that ended early had called its query's functions for all rows](loop-calls-functions-for-unreached-rows.md) |
 | wrong answer | [A loop over `TG_ARGV` skipped its first element](loop-over-trigger-arguments-skips-the-first.md) |
 | wrong answer | [A binary IPv6 network that was cut short was stored as an IPv4 one](malformed-binary-is-stored.md) |
 | wrong answer | [A read under max_staleness could be 70 ms older than it allowed](max-staleness-is-loose.md) |

@@ -230,6 +230,9 @@ func (u *Unit) pin(r rel, values []*expr, places []**expr) (rel, []int) {
 			continue
 		}
 		pinned[i] = u.NewSlots(1)
+		if fields := u.fieldsOf(e); fields != nil {
+			u.records[pinned[i]] = fields
+		}
 		r.source = exec.Project(r.source, pinned[i], []exec.Expr{e.eval})
 		for _, place := range places {
 			if *place == e || (*place).same(e) && !slices.Contains(values, *place) {

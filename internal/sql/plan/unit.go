@@ -246,6 +246,11 @@ func (u *Unit) callsOut() func() bool {
 // CallsVolatile is callsOut for a client's statement, which is its unit's only one.
 func (u *Unit) CallsVolatile() bool { return u.callsOut()() }
 
+// MayCallForEachRow reports whether the latest statement is a query that calls a user's volatile function for a value.
+func (u *Unit) MayCallForEachRow() bool {
+	return len(u.written) == 0 && slices.ContainsFunc(u.volatileCalls, func(r *Routine) bool { return !r.Def.Set })
+}
+
 // ActsForEachRow reports whether the unit's only statement is a query for which it matters when, and whether, a row is made.
 // Like AllEffects, it must not be used while a function is being compiled.
 func (u *Unit) ActsForEachRow() bool {

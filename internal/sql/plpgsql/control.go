@@ -52,6 +52,9 @@ func (c *compiler) anyStatement() action {
 	case c.at("exit", "continue"):
 		a = c.jump()
 	case c.accept("return"):
+		if !c.at("next", "query") {
+			c.leavesBlocks(nil)
+		}
 		a = c.returnStatement()
 	case c.accept("raise"):
 		a = c.raise()
@@ -209,15 +212,23 @@ func (c *compiler) jump() action {
 	if b == nil || b.parent == nil || verb.Is("continue") && b.again == 0 {
 		fail.With(parse.SyntaxError, "%s has no enclosing loop or block to go to", verb.Text)
 	}
-	to := b.exit
+	to, within := b.exit, b.parent
 	if verb.Is("continue") {
-		to = b.again
+		to, within = b.again, b
 	}
+	c.leavesBlocks(within)
 	a := func(*exec.Frame) signal { return to }
 	if c.accept("when") {
 		return choose([]branch{{c.valueUntil(types.Bool, ";"), a}}, nil)
 	}
 	return a
+}
+
+// leavesBlocks notes that a statement leaves all the blocks around it that are within one.
+func (c *compiler) leavesBlocks(within *block) {
+	for b := c.block; b != within; b = b.parent {
+		b.cutShort = true
+	}
 }
 
 // loop is the body of a loop.
@@ -228,6 +239,8 @@ type loop struct {
 	// turn will read, and that depend on nothing else that changes.
 	counts bool
 	ahead  []*plan.Lookup
+	// calls says that its query calls a volatile function, which must not run far ahead of a loop that is cut short.
+	calls bool
 }
 
 // turn runs the body once. If the loop is over, it says with what signal.
@@ -267,6 +280,9 @@ func (c *compiler) loopStatement(label string) (a action) {
 	}
 	c.expect("loop")
 	body := c.schedule()
+	if l.calls && l.cutShort {
+		c.requireLate() // Only then can a query stop between its rows.
+	}
 	if l.counts {
 		l.ahead = body.hoist()
 	}
@@ -281,7 +297,7 @@ func (c *compiler) forLoop(l *loop) action {
 		name := c.name()
 		c.expect("in")
 		query := c.boundQuery(c.cursorName())
-		return c.lateLoop(l, []*variable{c.declareRow(name)}, func(f *exec.Frame, _ int) *result { return query(f, onDemand) })
+		return c.lateLoop(l, []*variable{c.declareRow(name)}, func(f *exec.Frame, _ int) *result { return query(f, onDemand) }, oneByOne)
 	}
 	ahead := c.scanner
 	ahead.textUntil("..", "loop")
@@ -323,7 +339,7 @@ func (c *compiler) queryLoop(l *loop) action {
 	targets := c.targets()
 	c.expect("in")
 	if c.late || c.at("execute") {
-		return c.lateLoop(l, targets, c.queryUntil("loop"))
+		return c.lateLoop(l, targets, c.queryUntil("loop"), c.batches())
 	}
 	source, found := c.parseSQL(c.textUntil("loop")), c.found
 	ending, turned := c.unit.NewSlots(1), c.unit.NewSlots(1)
@@ -332,6 +348,7 @@ func (c *compiler) queryLoop(l *loop) action {
 		if !s.ReturnsRows {
 			fail.With("42P11", "cannot loop over a statement that returns no rows")
 		}
+		l.calls = c.unit.MayCallForEachRow()
 		// The body must not change what the query finds.
 		s.Buffer()
 		row := c.storer(s, targets)

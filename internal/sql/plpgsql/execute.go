@@ -63,7 +63,7 @@ func (c *compiler) dynamic(command exec.Expr, args []argument) producer {
 		}
 		f.Spend(compileWork + parseWorkPerByte*len(text.Text()))
 		r, sources := new(result), fail.Must(parse.For(f.Task.Caller()).Parse(text.Text()))
-		if limit == onDemand && len(sources) > 1 {
+		if (limit == onDemand || limit == inTurns) && len(sources) > 1 {
 			fail.With("42P11", "cannot open multi-query plan as cursor")
 		}
 		for _, source := range sources {

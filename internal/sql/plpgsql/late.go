@@ -57,6 +57,9 @@ type producer func(f *exec.Frame, limit int) *result
 // onDemand is the limit of a cursor, whose result has a query.
 const onDemand = -1
 
+// inTurns is onDemand for a FOR loop. Only a query whose functions use tables waits for the loop.
+const inTurns = -2
+
 // lateUnit is a statement or an expression, compiled for one schema and for the rows that its RECORDs had.
 type lateUnit struct {
 	*plan.Unit
@@ -237,8 +240,11 @@ func (c *compiler) lateStatement(source *parse.Statement) producer {
 	}
 	s := c.site(func(l *lateUnit) { l.collect(l.names.statementIn(l.Unit, source)) })
 	return func(f *exec.Frame, limit int) *result {
-		if limit == onDemand {
-			return s.open(f)
+		switch limit {
+		case onDemand:
+			return s.open(f, (*plan.Unit).ActsForEachRow)
+		case inTurns:
+			return s.open(f, func(u *plan.Unit) bool { return u.MayCallForEachRow() && u.CallsVolatile() })
 		}
 		r := new(result)
 		s.enter(f, func(l *lateUnit, inner *exec.Frame) {
@@ -391,20 +397,43 @@ func (r intoRules) limit(targets []*variable) int {
 	return 1
 }
 
+// batches says how many rows a loop fetches at first, and how many at a time after that.
+type batches struct{ first, next int }
+
+var oneByOne = batches{1, 1}
+
+// batches returns PostgreSQL's, which fetches nothing ahead where a body could commit.
+func (c *compiler) batches() batches {
+	if isDo := c.def.Name == ""; isDo || c.def.Procedure {
+		return oneByOne
+	}
+	return batches{10, 50}
+}
+
 // lateLoop runs a loop's body for each row.
-func (c *compiler) lateLoop(l *loop, targets []*variable, produce producer) action {
+func (c *compiler) lateLoop(l *loop, targets []*variable, produce producer, fetch batches) action {
 	unit, found := c.unit, c.found
 	return func(f *exec.Frame) (s signal) {
-		r := produce(f, 0)
+		limit := 0
+		if l.cutShort {
+			limit = inTurns
+		}
+		r := produce(f, limit)
 		if !r.returnsRows {
 			fail.With("42P11", "cannot loop over a statement that returns no rows")
 		}
 		f.Retain(r.bytes)
 		defer f.Retain(-r.bytes)
-		if !r.reach(1) {
+		if r.reach(fetch.first); len(r.rows) == 0 {
 			storeLate(f, unit, targets, r.fields, nil)
 		}
-		for i, over := 0, false; !over && r.reach(i+1); i++ {
+		has := func(i int) bool {
+			if i == len(r.rows) {
+				r.reach(i + fetch.next)
+			}
+			return r.reach(i + 1)
+		}
+		for i, over := 0, false; !over && has(i); i++ {
 			storeLate(f, unit, targets, r.fields, r.rows[i])
 			s, over = l.turn(f)
 		}

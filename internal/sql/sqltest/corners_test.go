@@ -37,3 +37,10 @@ func TestAggregateTakesTheValueOfAVolatileKey(t *testing.T) {
 func TestAggregateInAnExpressionOfAFunction(t *testing.T) {
 	tidewater(t).gives("DO $$DECLARE n int; BEGIN n := count(*); RAISE NOTICE 'raised %', n; END$$", "NOTICE raised 1")
 }
+
+func TestLoopOfADoBlockCallsNoFunctionForRowsThatItDoesNotReach(t *testing.T) {
+	c := tidewater(t)
+	c.must("CREATE TABLE charged (n int); CREATE FUNCTION charge(k int) RETURNS int LANGUAGE sql AS 'INSERT INTO charged VALUES (k) RETURNING n'")
+	c.must("DO $$DECLARE k int; BEGIN FOR k IN SELECT charge(n) FROM generate_series(1, 100) n LOOP EXIT WHEN k = 3; END LOOP; END$$")
+	c.gives("SELECT count(*) FROM charged", "| 3 |")
+}
