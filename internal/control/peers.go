@@ -28,6 +28,8 @@ const (
 	maxTrip = 8 * time.Second
 	// Messages go through the third site if that saves detourGain. Less is not worth its bandwidth, or the reordering at each change.
 	detourGain = 100 * time.Millisecond
+	// A link that has lost a run of pings is gone around until it has lost none for steadyAfter.
+	steadyAfter = time.Second
 	// farRoundTrip is more than any healthy link takes.
 	farRoundTrip = time.Second
 )
@@ -47,6 +49,10 @@ type peer struct {
 	// echo is the mono of the last direct ping, and echoAt when that arrived.
 	echo, echoAt time.Duration
 	clock        clock.Remote
+	// echoed is when the last of our direct pings left that it has said it heard.
+	echoed time.Duration
+	// missedUs is when it last said, by a relay, that it hears us by no other way.
+	missedUs time.Duration
 	// rtt is the last round trip measured over the direct link.
 	rtt time.Duration
 	// latest are the last two. They show that a link has become slow seconds before rtt, which is the least of many, does.
@@ -81,9 +87,15 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 	if m.mono >= p.last.mono {
 		p.last = *m
 	}
+	if us, known := m.status.Link(c.board.Self.Node); known && !us.Direct && !direct {
+		p.missedUs = now
+	}
 	if direct {
 		c.listenAgain(from.Node, m)
 		p.direct, p.echo, p.echoAt = now, m.mono, now
+		if m.echoBoot == c.board.Self.Boot {
+			p.echoed = max(p.echoed, m.echo)
+		}
 		if rtt := now - m.echo - m.held; m.echoBoot == c.board.Self.Boot && m.held < maxHeld && rtt < maxTrip {
 			p.clock.Add(now, max(rtt, time.Microsecond), m.mono)
 			p.latest = [2]time.Duration{rtt, p.latest[0]}
@@ -128,6 +140,9 @@ func (c *Control) excuse(gap time.Duration) {
 		if p.direct != 0 {
 			p.direct = min(p.direct+gap, now)
 		}
+		if p.echoed != 0 {
+			p.echoed = min(p.echoed+gap, now)
+		}
 	}
 }
 
@@ -160,6 +175,13 @@ func (c *Control) unheard(id cluster.NodeID, now time.Duration) bool {
 func (p *peer) hears(id cluster.NodeID, now time.Duration) (cluster.Link, bool) {
 	link, ok := p.last.status.Link(id)
 	return link, ok && link.Direct && p.heardWithin(quietAfter, now)
+}
+
+// missesUs reports whether our direct pings are being lost, or lately were. On a link that loses nearly all, what the peer
+// says is no guide: one stray ping says for quietAfter that it hears us, and may itself have been nearly as long in coming.
+func (p *peer) missesUs(now time.Duration) bool {
+	overdue := p.echoed != 0 && now > p.echoed+max(p.rtt, p.latest[0])+quietAfter
+	return overdue || p.missedUs != 0 && now < p.missedUs+steadyAfter
 }
 
 // links returns how this node hears the others.
@@ -235,8 +257,8 @@ func (c *Control) describe(now time.Duration) []cluster.Peer {
 
 // detour is relay for a peer that the direct link reaches. It returns a relay only if that link is lossy, or far slower.
 func (c *Control) detour(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
-	p, lossy := c.peer(to), c.delivery(to).Lossy
-	direct := p.rtt
+	p, far := c.peer(to), c.epoch.SiteOf(to) != c.epoch.SiteOf(c.board.Self.Node)
+	direct, lossy := p.rtt, c.delivery(to).Lossy || far && p.missesUs(now)
 	if latest := min(p.latest[0], p.latest[1]); latest > direct+4*detourGain {
 		direct = latest // No queue that pings meet is so long.
 	}

@@ -163,7 +163,12 @@ func (f *Follower) tend(s *source, view *cluster.View, now time.Duration) {
 		case !holder.Alive || now > s.heard+silence<<s.timeouts+2*holder.RTT || holder.Quiet && now > s.heard+silence/4:
 			s.tried, s.timeouts = append(s.tried, s.holder), min(s.timeouts+1, maxTimeouts)
 			f.unsubscribe(s)
-		case now > s.subscribed+returnAfter && f.outdone(s, view), holder.Status.SlowDisk && hasWellHolder(s, view):
+		case now > s.subscribed+returnAfter && f.outdone(s, view):
+			// Nearer holders that were silent get their chance even if the stand-in has been so too. It would otherwise
+			// be asked again and again, each time before its timeout.
+			s.tried = slices.DeleteFunc(s.tried, func(node cluster.NodeID) bool { return !slices.Contains(s.missing, node) })
+			f.unsubscribe(s)
+		case holder.Status.SlowDisk && hasWellHolder(s, view):
 			f.unsubscribe(s)
 		case s.consumed > s.reported+commitlog.FeedWindow/8 || now > s.told+keepAlive:
 			s.reported, s.told = s.consumed, now

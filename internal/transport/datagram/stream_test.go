@@ -360,3 +360,19 @@ func TestStreamThatWasGoneAroundOpensWideAgain(t *testing.T) {
 	w.run(3 * time.Second)
 	atMost(t, "the longest wait", log.late(1), 10*ms)
 }
+
+// On a busy machine a stall cuts the rate of commits now and then. Each time used to halve a copy's for minutes.
+func TestCopyIsNotHeldBackForLightCommits(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.rate, w.buffer = 2e6, 200*ms
+	f := w.add(Yielding, 64<<10, 10*ms)
+	w.run(5 * time.Second)
+	for _, slowed := range []bool{true, false, true, false} {
+		f.sender.control.pressure = Pressure{Slowed: slowed, Rate: 10_000}
+		w.run(2 * time.Second)
+	}
+	read := f.read
+	w.run(5 * time.Second)
+	atMost(t, "the share of the link that is left unused", 1-float64(f.read-read)/5/w.rate, 0.4)
+}

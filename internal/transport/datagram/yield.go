@@ -17,6 +17,8 @@ const (
 	// second, a stream starts at a share of their rate, and adds only creep a second to the link's whole load.
 	// Their queue then grows slowly enough for the news to come in time.
 	heavy, startShare, creep = 1 << 20, 1.0 / 8, 0.03
+	// Commits of less than lightShare of a stream's peak are light.
+	lightShare = 1.0 / 16
 	// peakFade is what is left of a peak after a round. News of commits takes a few rounds to come.
 	peakFade = 0.97
 )
@@ -44,12 +46,19 @@ func (y *restraint) limit(rate float64, r round, now time.Duration) float64 {
 	} else {
 		y.allowed = min(rate, y.peak)
 	}
-	// A stream that sent next to nothing was not to blame.
-	if y.pressure.Slowed && !y.slowed && y.peak > 2*leastNoisyRate {
+	if y.pressure.Slowed && !y.slowed && y.mayHaveHarmed(commits) {
 		y.ceiling, y.lifted = y.peak/2, now+restrainedFor
 	}
 	if y.slowed = y.pressure.Slowed; now < y.lifted {
 		return min(rate, y.ceiling)
 	}
 	return rate
+}
+
+// mayHaveHarmed reports whether the stream may be why commits of that rate have slowed down. Not if it sent next to nothing.
+// And commits that are light beside it have no backlog to recover from. They get their share of a fair queue, and a
+// common one the stream would have met itself. Mostly it is a stall of their machine that has slowed those.
+func (y *restraint) mayHaveHarmed(commits float64) bool {
+	light := 0 < commits && commits < lightShare*y.peak
+	return y.peak > 2*leastNoisyRate && !light
 }
