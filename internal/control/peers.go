@@ -225,7 +225,7 @@ func (c *Control) describe(now time.Duration) []cluster.Peer {
 		if _, direct := p.hears(self, now); direct {
 			described.Via, described.RTT = c.detour(member.ID, now)
 		} else {
-			described.Via, described.RTT = c.relay(member.ID, c.delivery(member.ID).Lossy, now)
+			described.Via, described.RTT = c.bypass(member.ID, now)
 		}
 		if offset, _, ok := c.wallOffset(p, now); ok {
 			described.Offset = offset
@@ -255,10 +255,25 @@ func (c *Control) describe(now time.Duration) []cluster.Peer {
 	return peers
 }
 
+// bypass is relay for a peer that the direct link does not reach. It prefers the third site. A neighbour of either end
+// is nearer, but may be behind the same bad link, and only have had a stray ping.
+func (c *Control) bypass(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
+	if c.isFar(to) {
+		if via, rtt := c.relay(to, true, now); via != "" || c.delivery(to).Lossy {
+			return via, rtt
+		}
+	}
+	return c.relay(to, false, now)
+}
+
+func (c *Control) isFar(node cluster.NodeID) bool {
+	return c.epoch.SiteOf(node) != c.epoch.SiteOf(c.board.Self.Node)
+}
+
 // detour is relay for a peer that the direct link reaches. It returns a relay only if that link is lossy, or far slower.
 func (c *Control) detour(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
-	p, far := c.peer(to), c.epoch.SiteOf(to) != c.epoch.SiteOf(c.board.Self.Node)
-	direct, lossy := p.rtt, c.delivery(to).Lossy || far && p.missesUs(now)
+	p := c.peer(to)
+	direct, lossy := p.rtt, c.delivery(to).Lossy || c.isFar(to) && p.missesUs(now)
 	if latest := min(p.latest[0], p.latest[1]); latest > direct+4*detourGain {
 		direct = latest // No queue that pings meet is so long.
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/cluster"
 	"tidewater/internal/transport"
 )
 
@@ -24,6 +25,23 @@ func TestStrayPingsDoNotEndADetour(t *testing.T) {
 			s.runFor(time.Second)
 		}
 	}, spread, coarse)
+}
+
+// A neighbour that has had a stray ping looks like a better relay than the third site, and is behind the same link.
+func TestVeryLossyLinkCostsNoNode(t *testing.T) {
+	script(t, func(s *stage) {
+		givenUp := func() bool {
+			return slices.ContainsFunc(s.machines, func(m *machine) bool {
+				return slices.ContainsFunc(m.process.board.View.Load().Peers, func(p cluster.Peer) bool { return !p.Alive })
+			})
+		}
+		for range 3 {
+			heal := s.hinderBoth(hindrance{from: s.site(0), to: s.site(1), loss: 0.9})
+			s.expect(!s.runUntil(3*time.Second, givenUp), "no node gives another up")
+			heal()
+			s.runFor(2 * time.Second)
+		}
+	}, threeNodes, coarse)
 }
 
 // Central's last pings still say that it hears east. By the time that they are old, a relayed ping is too late.
