@@ -62,3 +62,4 @@ Since those runs, each write of a commit log also rewrites the first page of its
 ## Links
 
 - A link that loses over 30% of its packets carries up to three times the bytes. Behind a policer, streams [waste somewhat more](bugs/very-lossy-site-nearly-stops.md).
+- A route returns to a healed link a second later. Two nodes of different sites that are cut from each other go through the third site, and not through a neighbour.
