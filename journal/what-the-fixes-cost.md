@@ -13,6 +13,7 @@ nothing else. Every run was on target, and passed its audit.
 | 48ac22a | 24, 23 and 22 ms | 213, 212 and 199 µs |
 
 Since those runs, each write of a commit log also rewrites the first page of its file, [under the same sync](bugs/damaged-end-passes-for-a-torn-one.md).
+- A role other than the superuser rests after a commit of over 32,000 keys or 32 MiB: as long as it took, or up to 3 s beside other roles.
 
 ## Formats and protocol
 
@@ -30,6 +31,9 @@ Since those runs, each write of a commit log also rewrites the first page of its
 | the catalog | 8 MiB, of which a role may own half |
 | tables that one transaction creates or empties | 10,000 |
 | the trailing spaces of a row | 128 MiB |
+| those of a commit | 1 GiB |
+| what numbers such as `1e99999` add to one array or `jsonb` | 2 MiB |
+| TLS handshakes at a port | 400 a second for each processor |
 | rows, when a disk is nearly full | a share of what is left for each role, and none of the last 2 GiB; then 53000 |
 | a wait for a slot, the parser or the change feed | 8 s, and then 53000 |
 | each kind of message in a node's log | 128 KiB, and then 128 bytes a second |

@@ -107,7 +107,7 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 		gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
 		start: r.Start, patience: r.Patience, reserved: r.Reserved, tried: r.Tried,
 		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: r.Checked,
-		writes: x.writes[:0], amendments: x.amendments[:0],
+		writes: slices.Grow(x.writes[:0], len(r.Accesses)), amendments: x.amendments[:0],
 	}
 	if r.Aborted {
 		x.attempt = aborted

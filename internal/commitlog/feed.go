@@ -161,7 +161,7 @@ func (r *replica) fill(group []*subscription, through clock.Timestamp) {
 			tables.note(&c.Writes[i])
 		}
 		for _, s := range group {
-			writes = s.add(c, writes[:0])
+			writes = s.add(c, slices.Grow(writes[:0], len(c.Writes)))
 		}
 		return true
 	})

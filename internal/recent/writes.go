@@ -192,6 +192,9 @@ func (w *Writes) AddChange(key keys.Key, hash uint64, version clock.Timestamp, v
 		le.PutUint64(header[atChanged:], uint64(changed))
 		le.PutUint32(header[atNextUnlike:], unlike)
 	}
+	if size := atKey + len(key) + len(value); cap(w.arena)-len(w.arena) < size && len(w.arena) < maxUsualSize/2 {
+		w.arena = slices.Grow(w.arena, len(w.arena)+size) // append would copy a large commit's rows five times over.
+	}
 	shelf.at = uint32(len(w.arena))
 	*s = slot{uint32(hash >> 32), shelf.at}
 	w.arena = append(append(append(w.arena, header[:]...), key...), value...)

@@ -179,6 +179,7 @@ func (r *replay) Write(op keys.Op, key keys.Key, value []byte) error {
 func (r *replay) Rely([]keys.Definition) {}
 
 func (r *replay) Updated(keys.Parts)             {}
+func (r *replay) Padded(int) error               { return nil }
 func (r *replay) Amendable(keys.Key, []byte)     {}
 func (r *replay) Savepoint() txn.Savepoint       { return txn.Savepoint(len(r.log)) }
 func (r *replay) RollbackTo(point txn.Savepoint) { r.log = r.log[:point] }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 
 	"tidewater/internal/clock"
@@ -172,6 +173,9 @@ func (a *attempt) touch(key keys.Key) int {
 	if i := a.find(key, hash); i >= 0 {
 		return i
 	}
+	if len(a.rows) == cap(a.rows) && len(a.rows) >= rowsPerCopy {
+		a.rows = enlarged(a.rows)
+	}
 	a.rows = append(a.rows, row{Row: recent.Row{Key: a.arena.Copy(key)}, hash: hash})
 	a.keyBytes += len(key)
 	indexed := len(a.rows) - 1
@@ -185,6 +189,20 @@ func (a *attempt) touch(key keys.Key) int {
 		r.sameHash, a.byHash[r.hash] = a.byHash[r.hash], int32(indexed+1)
 	}
 	return len(a.rows) - 1
+}
+
+// rowsPerCopy take well under a millisecond to copy.
+const rowsPerCopy = 4096
+
+// enlarged makes room for half as many rows again. append would move them all in one piece, which nothing can interrupt,
+// and if the collector wants to stop the process meanwhile, every client of the node waits.
+func enlarged(rows []row) []row {
+	larger := make([]row, 0, len(rows)+len(rows)/2)
+	for part := range slices.Chunk(rows, rowsPerCopy) {
+		larger = append(larger, part...)
+		runtime.Gosched()
+	}
+	return larger
 }
 
 // untracked reports whether a read of the key is to be left out of rows. To count all of the schema as read instead
@@ -323,6 +341,14 @@ func (a *attempt) Write(op keys.Op, key keys.Key, value []byte) error {
 	a.noteWrite(i)
 	a.set(i, op, value)
 	return a.account()
+}
+
+// Padded implements Tx.
+func (a *attempt) Padded(bytes int) error {
+	if a.padding += bytes; a.padding > MaxPadding && !a.loadsInBulk() {
+		return pgerr.New(pgerr.LimitExceeded, "a transaction may write %d MiB of the spaces that pad values of type char; split it into several", MaxPadding>>20)
+	}
+	return nil
 }
 
 // mayWrite reports whether a key has been written before, or there is room for one more.

@@ -2,6 +2,8 @@ package txn
 
 import (
 	"errors"
+	"maps"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -38,6 +40,10 @@ const (
 	keyWeight, bulkWeight = 1024, 2 << 20
 	// maxWeight is within a role's share, so that any request can go once it is alone.
 	maxWeight = bulkInFlight * 3 / 4
+	// All commits wait noticeably behind a request of over heavyWeight, and the stores are still busy with it when it has
+	// been decided. So its role then sends no other for as long as it took, or the delays would add up. If other roles
+	// use the node it rests neighbourRest times as long, though never so long that its next request is refused for that.
+	heavyWeight, neighbourRest, maxRest = 32 << 20, 8, patience / 3
 )
 
 // maxPrefetchBytes bounds the values that are fetched before they are needed.
@@ -51,6 +57,8 @@ type footprint struct {
 	keyBytes, writtenKeyBytes int
 	// writtenRows is as countsAsRow says.
 	writtenRows int
+	// padding is the sum of what Padded was told.
+	padding int
 	// valueBytes counts the values that it has read and keeps.
 	valueBytes int
 	// spanCount is weighted as maxSpans says.
@@ -139,7 +147,7 @@ func (s *session) makeWay() (weight int, err error) {
 	if weight = min(s.requestBytes()+keyWeight*(len(s.rows)+s.spanCount), maxWeight); weight <= bulkWeight {
 		return 0, nil
 	}
-	for s.g.bulk.Take(s.opts.Role, weight) != quota.Granted {
+	for s.mustRest(weight) || s.g.bulk.Take(s.opts.Role, weight) != quota.Granted {
 		if s.waited > patience/2 {
 			return 0, pgerr.New(pgerr.Overloaded, "node %s already has its limit of large commits under way; try again after a pause", s.g.board.Self.Node)
 		}
@@ -148,6 +156,47 @@ func (s *session) makeWay() (weight int, err error) {
 		}
 	}
 	return weight, nil
+}
+
+// rests has, for some roles, the time before which they may send no heavy request. It is safe for concurrent use.
+type rests struct {
+	mu    sync.Mutex
+	until map[string]time.Duration
+}
+
+func (s *session) mustRest(weight int) bool {
+	r := &s.g.rests
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return weight > heavyWeight && s.g.env.Now() < r.until[s.opts.Role]
+}
+
+// giveWay gives back what makeWay returned, for a request that was sent at some time.
+func (s *session) giveWay(weight int, sent time.Duration) {
+	defer s.g.bulk.Return(s.opts.Role, weight)
+	if weight <= heavyWeight || s.opts.Bulk {
+		return
+	}
+	r, now := &s.g.rests, s.g.env.Now()
+	rest := now - sent
+	if s.g.servesOthersThan(s.opts.Role) {
+		rest *= neighbourRest
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.until, func(_ string, until time.Duration) bool { return until <= now })
+	r.until[s.opts.Role] = now + min(rest, maxRest)
+}
+
+func (g *Gateway) servesOthersThan(role string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, s := range g.sessions {
+		if other := *s.pinnedBy.Load(); other != role && other != "" {
+			return true
+		}
+	}
+	return false
 }
 
 // writesTables reports whether the attempt writes any row or index entry of a user's.

@@ -307,3 +307,49 @@ func TestNoCommitIsMuchLargerThanItsRows(t *testing.T) {
 	}
 	knownbug.Always(t, "indexed-commit-delays-others", evidence)
 }
+
+func TestPaddingOfACommitIsBounded(t *testing.T) {
+	s := beginUniform(newTestGateway(t), "loader", nil)
+	for range 100_000 {
+		if err := s.Padded(10_000); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := s.Padded(100 << 20); err == nil || pgerr.From(err).Code != pgerr.LimitExceeded {
+		t.Errorf("over a gibibyte of spaces gave %v", err)
+	}
+}
+
+func TestRoleRestsAfterAHeavyCommit(t *testing.T) {
+	g := newTestGateway(t)
+	env := g.env.(*actortest.Env)
+	const took = 400 * time.Millisecond
+	commit := func(role string, rows int) (waited time.Duration) {
+		s := beginUniform(g, role, nil)
+		defer s.attempt.reset(s)
+		s.ctx, s.parker = t.Context(), napper{env, func() {}}
+		if _, err := fill(s, rows, 0); err != nil {
+			t.Fatal(err)
+		}
+		began := env.Time
+		weight, err := s.makeWay()
+		if err != nil {
+			t.Fatal(err)
+		}
+		waited, sent := env.Time-began, env.Time
+		if rows > 10_000 {
+			env.Time += took
+		}
+		s.giveWay(weight, sent)
+		return waited
+	}
+	first, modest, second, other := commit("loader", 40_000), commit("loader", 10_000), commit("loader", 40_000), commit("other", 40_000)
+	if first != 0 || modest != 0 || second < took || second > 2*took || other != 0 {
+		t.Errorf("they waited %v, %v, %v and %v", first, modest, second, other)
+	}
+	beginUniform(g, "gate", nil).noteRole()
+	commit("loader", 40_000)
+	if waited := commit("loader", 40_000); waited < 5*took {
+		t.Errorf("beside another role it waited %v", waited)
+	}
+}

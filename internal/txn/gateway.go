@@ -85,6 +85,7 @@ type Gateway struct {
 	farFromAdjudicators, siteLacksRows atomic.Bool
 	// These are what roles share: see bounds.go and namequota.go.
 	memory, bulk  *quota.Pool
+	rests         rests
 	names         nameQuotas
 	notifications notificationQuotas
 	diskShares    diskShares
@@ -124,6 +125,7 @@ func NewGateway(env actor.Env, board *cluster.Board, local *store.Store, written
 	g.cache.written, g.clients = written, map[uint64]*lockClient{}
 	g.memory, g.bulk, g.names.roles = quota.NewPool(nodeMemory), quota.NewPool(bulkInFlight), map[string]nameQuota{}
 	g.notifications.roles, g.changeReads = map[string]quota.Bucket{}, readQuotas{}
+	g.rests.until = map[string]time.Duration{}
 	return g
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"tidewater/internal/adjudicator"
@@ -35,7 +36,7 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	call := s.submitting
 	s.checkedAt, s.took = isolation, s.g.env.Now()-s.began
 	*call = submitCall{atHome: s.triesLocks, Request: adjudicator.Request{
-		Ticket: s.id, Age: s.place.age, Checked: s.at, Accesses: call.Accesses[:0], Relies: s.relies, Tried: s.triedRows(), Program: program,
+		Ticket: s.id, Age: s.place.age, Checked: s.at, Accesses: slices.Grow(call.Accesses[:0], len(s.rows)), Relies: s.relies, Tried: s.triedRows(), Program: program,
 	}}
 	amends := program != nil || s.oneMessage && isolation == Serializable && s.smallEnoughToAmend()
 	// The owner of its hottest key decides. The best guess at that is the one written last.
@@ -130,7 +131,7 @@ func (s *session) send(call *submitCall) (*commitlog.Commit, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer s.g.bulk.Return(s.opts.Role, weight)
+	defer s.giveWay(weight, s.g.env.Now())
 	for floor := clock.Timestamp(0); ; floor = call.verdict.Floor {
 		if err := s.await(floor, false, true); err != nil {
 			return nil, err

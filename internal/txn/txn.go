@@ -18,6 +18,8 @@ import (
 const (
 	MaxWrites     = 1_500_000
 	MaxWriteBytes = 96 << 20
+	// MaxPadding has room for 100,000 rows of char(10000).
+	MaxPadding = 1 << 30
 	// All commits wait behind a large one, for a time that goes by its keys. So it may have more than maxUsualWrites only
 	// for the indexes of up to maxIndexedRows, which is as many as an update of 100,000 primary keys writes.
 	maxUsualWrites, maxIndexedRows = 400_000, 200_000
@@ -111,6 +113,8 @@ type Tx interface {
 	// Write buffers a write. The caller has made sure, by a read or by the key's construction, that
 	// the row is absent for an Insert and present otherwise. Only an index entry may be Updated unseen.
 	Write(op keys.Op, key keys.Key, value []byte) error
+	// Padded comes before a Write whose value stands for so many bytes more, which every reader of the change feed must go through.
+	Padded(bytes int) error
 	// Updated says of the Write just before it, an Update, that it changed only some parts of the value.
 	Updated(changed keys.Parts)
 	// Amendable says of the key's last Get and Write that the value which was read went into the one

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 )
 
 // Version numbers every format on disk and between nodes. A node refuses a peer of any other.
@@ -203,6 +204,8 @@ func Len[T any](c *Codec, v *[]T) {
 	*v = (*v)[:n]
 }
 
+const longSlice = 1024
+
 // Slice codes a slice of values.
 func Slice[T any, P interface {
 	*T
@@ -210,6 +213,10 @@ func Slice[T any, P interface {
 }](c *Codec, v *[]T) {
 	Len(c, v)
 	for i := range *v {
+		// All commits wait while a large one is encoded, and append would copy it five times over.
+		if !c.decoding && len(*v) > longSlice && cap(c.buf)-len(c.buf) < longSlice {
+			c.buf = slices.Grow(c.buf, len(c.buf)+longSlice)
+		}
 		P(&(*v)[i]).Fields(c)
 	}
 }

@@ -11,7 +11,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | hang | [Near capacity, one silent node makes every site refuse requests until it is back](silent-node-overloads-the-adjudicator.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
-| promise | [A hostile client can make others wait for seconds](hostile-client-delays-others.md) |
+| promise | [A hostile client's large commits take the others' p99 past 300 ms](hostile-client-delays-others.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
 | promise | [A large commit pauses the others for as long as it takes to cross the links](large-commit-pauses-narrow-links.md) |
 | promise | [Reservations of many overlapping scans slow every write to their table](overlapping-spans-slow-writes.md) |
@@ -139,6 +139,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [After an upgrade, a table with no regular expression refused every write, and an index with one was still trusted](wrong-indexes-are-set-aside.md) |
 | security | [A small request could make a commit of any size](amendments-outgrow-request.md) |
 | security | [Each cancelled request for an advisory lock left a row behind for good](cancelled-locks-leave-rows.md) |
+| security | [A DO block of 130 bytes kept a processor for ever, outside any slot](caught-refusal-loops-for-ever.md) |
 | security | [A client could choose any number of keys with one hash](chosen-keys-share-a-hash.md) |
 | security | [Compiled functions filled a node's heap for good](compiled-functions-wedge-node.md) |
 | security | [A node did not see its memory limit under version 1 of control groups](control-group-limit-ignored.md) |
@@ -156,12 +157,14 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A node that sent false votes could crash another](lying-peer-ends-a-node.md) |
 | security | [A few short queries stopped every long statement at a node](one-call-holds-every-slot.md) |
 | security | [One role's temporary table made the system catalogs fail for everybody](own-table-breaks-catalogs-for-all.md) |
+| security | [A commit of a few kilobytes kept every reader of the changes busy for minutes](padded-commit-stalls-feed.md) |
 | security | [A few added columns took gigabytes at every node, and again at each start](padded-defaults-exhaust-memory.md) |
 | security | [A row of a few kilobytes took gigabytes to read, or stopped every commit](padded-row-exhausts-memory.md) |
 | security | [One role kept all others from having a query parsed](parser-queue-stalls-node.md) |
 | security | [The functions of an open cursor kept privileges that had been revoked](revocation-misses-a-cursor.md) |
 | security | [An open transaction went on reading through a view whose owner had lost the table](revoke-from-view-owner-ignored.md) |
 | security | [The owner of an enum could run its own code as the owner of any table that had the type](rewrite-goes-by-a-strangers-path.md) |
+| security | [A query of 24 KB took seconds of a processor, outside any slot](short-literals-take-seconds.md) |
 | security | [A role that could create a function became a superuser through others' views, checks, defaults and indexes](stored-expression-hijack.md) |
 | security | [One role's long stored texts kept other roles' defaults and checks from being parsed](stored-texts-keep-the-parser.md) |
 | security | [A client's syntax errors filled the disk of a node's log](syntax-error-floods-log.md) |
@@ -216,6 +219,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |
 | promise | [JDBC's `getSQLKeywords` failed](jdbc-keywords-fail.md) |
 | promise | [At a site that was cut off, `pg_advisory_lock` heeded a cancel only after 3.5 s](lock-request-ignores-a-cancel.md) |
+| promise | [A statement that took one advisory lock after another outlasted its statement_timeout](locks-restart-statement-timeout.md) |
 | promise | [After a site was emptied, status took minutes to say healthy](long-history-delays-healthy.md) |
 | promise | [A long one-message read got 40001](long-read-gets-40001.md) |
 | promise | [The index builds and temporary tables of a lost node stayed behind for good](lost-node-leaves-builds-and-temporary-tables.md) |

@@ -187,6 +187,9 @@ func (x *Executor) compiled(q *Query) (*Plan, error) {
 // Spend counts work that the caller does for a statement, in about nanoseconds. It may raise the Tx's error.
 func (x *Executor) Spend(work int) { x.run.Spend(work) }
 
+// Parsed follows the reading of a parameter. It may raise the Tx's error.
+func (x *Executor) Parsed(v types.Value) { x.run.Parsed(v) }
+
 // Passing claims memory for the row that a Sink is making. It may raise an error.
 func (x *Executor) Passing(bytes int) { x.run.Passing(bytes) }
 

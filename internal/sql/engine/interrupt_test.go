@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 )
 
@@ -38,4 +39,28 @@ func TestCompilingCanBeCancelled(t *testing.T) {
 		}
 		tx.Rollback()
 	}
+}
+
+// A refusal for too much work must not stand in for the question whether the statement may go on.
+func TestLoopThatCatchesRefusalsCanBeCancelled(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE t (n int)")
+	tx := db.begin(txn.Serializable)
+	defer tx.Rollback()
+	_, err := db.runIn(&impatient{Tx: tx}, `DO $$ DECLARE a text := repeat('a', 100000); BEGIN FOR i IN 1..5000 LOOP
+		BEGIN PERFORM replace(a, 'b', a); EXCEPTION WHEN program_limit_exceeded THEN END; END LOOP; END $$`)
+	if !errors.Is(err, errImpatient) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// Each of these numbers takes a millisecond to write out, and a constant is made outside any slot.
+func TestShortLiteralCannotTakeSecondsToRead(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE t (n int)")
+	numbers := nested("", "1e99999", ",1e99999", 100)
+	for _, sql := range []string{"'[" + numbers + "]'::jsonb", "'{" + numbers + "}'::numeric[]", "'{" + numbers + "}'::text[]::numeric[]"} {
+		if _, err := db.run("SELECT " + sql + " IS NULL"); codeOf(err) != pgerr.LimitExceeded {
+			t.Errorf("%s gave %v", sql[len(sql)-20:], err)
+		}
+	}
+	db.must("SELECT jsonb_agg(1e99999 + g)::text::jsonb IS NULL FROM generate_series(1, 55) g")
 }

@@ -269,7 +269,7 @@ func (p *Plan) CallsOnly(names []string) bool { return p.unit.CallsOnly(names) }
 func (p *Plan) ChangesSchema() bool { return p.change != nil }
 
 // CastLiterals completes the values of Params, and appends the others that a template's plan needs.
-func (p *Plan) CastLiterals(env builtin.Env, params []types.Value) (_ []types.Value, err error) {
+func (p *Plan) CastLiterals(x *Executor, env builtin.Env, params []types.Value) (_ []types.Value, err error) {
 	for _, e := range p.enums {
 		if params[e.index], err = e.rank(params[e.index]); err != nil {
 			return params, err
@@ -280,6 +280,7 @@ func (p *Plan) CastLiterals(env builtin.Env, params []types.Value) (_ []types.Va
 		if err != nil {
 			return params, err
 		}
+		x.Parsed(v)
 		params = append(params, v)
 	}
 	return params, nil

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 const (
 	// maxWork bounds one call.
 	maxWork = 1 << 33
+	// refusedWork stands for what it has taken to find that a call is beyond that.
+	refusedWork = 1 << 20
 	// reportEvery is how much work is done between calls of Tx.Step, and checkStackEvery between looks at the stack.
 	reportEvery, checkStackEvery = 64 * builtin.TickWork, 1 << 20
 
@@ -40,12 +43,18 @@ func (r *Run) report() {
 	// An estimate from arguments that the call will refuse may be negative.
 	work := max(r.unreported, 0)
 	r.unreported = 0
+	var refusal error
 	if work > maxWork {
-		fail.With(pgerr.LimitExceeded, "one call of a function could take %d steps, and the limit is %d; use smaller values", work, maxWork)
+		refusal = pgerr.New(pgerr.LimitExceeded, "one call of a function could take %d steps, and the limit is %d; use smaller values", work, maxWork)
+		work = refusedWork
 	}
-	r.Passing(0)
-	fail.If(r.Task.Spend(time.Duration(work)))
+	if r.memory.passing > 0 {
+		refusal = cmp.Or(refusal, fail.Try(func() { r.Passing(0) }))
+	}
+	// A handler can catch a refusal and try again for ever. So none may come before the slot, or before the Tx has had its say.
+	refusal = cmp.Or(refusal, r.Task.Spend(time.Duration(work)))
 	r.Check(r.Tx.Step(work / int(txn.StepWork)))
+	fail.If(refusal)
 	if work > largeCall {
 		r.Passing(min(bytesPerWork*work, StatementMemory))
 	}
@@ -100,6 +109,21 @@ func (r *Run) Prepay(fn *builtin.Func, args []types.Value) (work int) {
 	}
 	r.Spend(work)
 	return work
+}
+
+// Parsed follows the reading of a value from a client's text, which may be far shorter.
+func (r *Run) Parsed(v types.Value) {
+	const workPerByte = 16
+	if size := v.Size(); size > smallValue && v.Kind() != types.KindText && v.Kind() != types.KindBytes {
+		r.Spend(workPerByte * size)
+	}
+}
+
+// PayForCast comes before a cast whose estimate was not looked up when it was compiled.
+func (r *Run) PayForCast(from, to types.Type, v types.Value) {
+	if work := builtin.CastWork(from, to); work != nil {
+		r.Spend(work(v))
+	}
 }
 
 // accumulate adds a row to an aggregate's state. costliest is the greatest Work of its rows so far.

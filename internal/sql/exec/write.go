@@ -144,7 +144,7 @@ func (w *Writer) insertRow(f *Frame) {
 		}
 		f.duplicate(t, t.KeyName, names, values)
 	}
-	f.value = t.Codec.AppendValue(f.value[:0], row)
+	f.encodeNew(t, row)
 	f.Write(keys.Insert, f.key, f.value)
 }
 
@@ -159,7 +159,7 @@ func (w *Writer) Update(f *Frame) {
 			return
 		}
 	}
-	f.value = t.Codec.AppendValue(f.value[:0], f.Slots[w.New:])
+	f.encodeNew(t, f.Slots[w.New:])
 	f.Write(keys.Update, f.key, f.value)
 	f.Tx.Updated(t.Codec.Changed(f.Slots[w.Old:], f.Slots[w.New:]))
 	if w.Recipe != nil {
@@ -269,4 +269,12 @@ func (t Touched) count(f *Frame, table *Table, row, more int) int {
 	}
 	f.key = table.appendKey(f.key[:0], f.Slots[row:])
 	return f.State[t.state].(*counts).add(f, f.key, more)
+}
+
+// encodeNew leaves in f.value a row that is about to be written.
+func (f *Frame) encodeNew(t *Table, row []types.Value) {
+	var spaces int
+	if f.value, spaces = t.Codec.AppendPadded(f.value[:0], row); spaces > 0 {
+		f.Check(f.Tx.Padded(spaces))
+	}
 }

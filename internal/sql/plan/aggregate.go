@@ -148,7 +148,8 @@ func newGrouping(keys []*expr, from *joinSet) *grouping {
 	return g
 }
 
-func (g *grouping) check(e *expr) {
+func (g *grouping) check(u *Unit, e *expr) {
+	u.paceComparing(len(g.keys))
 	switch {
 	case !e.refs.meets(g.ungrouped), slices.ContainsFunc(g.keys, e.same):
 	case !e.refs.meets(g.varying) && (e.kind == column || e.kind == opaque):
@@ -163,7 +164,7 @@ func (g *grouping) check(e *expr) {
 		fail.With("42803", "subquery uses ungrouped column from outer query")
 	default:
 		for _, arg := range e.args {
-			g.check(arg)
+			g.check(u, arg)
 		}
 	}
 }

@@ -190,6 +190,9 @@ func (u *Unit) anyExpr(node *pg.Node, s *scope) *expr {
 	switch n := node.Node.(type) {
 	case *pg.Node_AConst:
 		e := literal(n.AConst)
+		if e.typ == types.Numeric {
+			u.Grow(e.value.Size()) // which may be far more than its text
+		}
 		u.nodes += e.value.Size() / nodeBytes
 		return e
 	case *pg.Node_ColumnRef:

@@ -174,6 +174,9 @@ func (u *Unit) CopyIn(source *parse.Statement, n *pg.CopyStmt) *Statement {
 					return true
 				}
 				fail.If(err)
+				for _, v := range values {
+					f.Parsed(v)
+				}
 				copy(f.Slots[input.first:][:len(listed)], values)
 				next(f)
 			}

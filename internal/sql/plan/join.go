@@ -92,7 +92,7 @@ func (u *Unit) orderFrom(first *item, set *joinSet, want request) (steps []*join
 		price := func(s *joinStep) float64 { return s.once + rows*(s.each+s.fanout) }
 		for _, it := range left {
 			if (steps != nil || it == first && !it.optional) && it.ready(pending) {
-				u.paceOrdering(len(where) + len(it.on))
+				u.paceComparing(len(where) + len(it.on))
 				unknown := pending.without(it.slots)
 				// A volatile condition is tested for each row of the whole join.
 				usable := slices.DeleteFunc(slices.Clone(where), func(c *expr) bool { return c.refs.meets(unknown) || c.volatile && len(left) > 1 })

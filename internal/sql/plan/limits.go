@@ -106,8 +106,8 @@ func (u *Unit) requireOrderable(set *joinSet) {
 	}
 }
 
-// paceOrdering has the ordering of a large join give way to others.
-func (u *Unit) paceOrdering(conditions int) {
+// paceComparing has work that makes no nodes give way to others: the ordering of a large join, or a search among many keys.
+func (u *Unit) paceComparing(conditions int) {
 	if u.weighedSinceRest += conditions; u.weighedSinceRest >= weighingsPerRest {
 		u.weighedSinceRest = 0
 		u.rest()

@@ -452,7 +452,7 @@ func (u *Unit) resolveGrouping(stmt *pg.SelectStmt, b *block) {
 	if b.grouped = len(stmt.GroupClause)+len(b.having)+len(b.scope.aggregates) > 0; b.grouped {
 		g := newGrouping(b.groupBy, b.from)
 		for _, e := range b.later() {
-			g.check(*e)
+			g.check(u, *e)
 		}
 		u.shareKeys(b)
 		for _, key := range g.needed {

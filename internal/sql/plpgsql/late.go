@@ -299,6 +299,7 @@ func convert(f *exec.Frame, unit *plan.Unit, v types.Value, from, to types.Type,
 	case conversion.Convert == nil:
 		return v
 	}
+	f.PayForCast(from, to, v)
 	return f.Made(fail.Must(conversion.Convert(f.Builtin, v)))
 }
 

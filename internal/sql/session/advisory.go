@@ -107,6 +107,7 @@ func (r *runner) obtain(c advisory.Claim, wait bool, timeout time.Duration) (boo
 		}
 		acquire := s.acquiring(c, wait, timeout)
 		if r.startsOver {
+			r.resumeLater()
 			err := &txn.Interlude{Wait: acquire}
 			r.x.Abort(err)
 			return false, err
@@ -117,6 +118,14 @@ func (r *runner) obtain(c advisory.Claim, wait bool, timeout time.Duration) (boo
 	}
 	l.stirred = true
 	return true, nil
+}
+
+// resumeLater marks the ops that will be run again after an interlude: the present one, and all before it.
+func (r *runner) resumeLater() {
+	r.op.resumes = true
+	for i := 0; i < len(r.program.ops) && &r.program.ops[i] != r.op; i++ {
+		r.program.ops[i].resumes = true
+	}
 }
 
 // failedWait is one that has timed out, or met a deadlock. heeded says that the present run has raised its error.

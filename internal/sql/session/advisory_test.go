@@ -132,3 +132,17 @@ func TestLockTimeoutAndAStallShareOneDeadline(t *testing.T) {
 		}
 	}
 }
+
+// The statement starts over for each lock that it takes, and its time must not.
+func TestTimeoutEndsAStatementThatKeepsTakingLocks(t *testing.T) {
+	for _, begin := range []string{"SELECT", "BEGIN"} {
+		s, out := start(t, txntest.New(txntest.Options{}))
+		s.Query([]byte(begin))
+		s.Query([]byte("SET statement_timeout = '300ms'"))
+		out.take()
+		s.Query([]byte("DO $$ BEGIN FOR i IN 1..30 LOOP PERFORM pg_advisory_lock(i), pg_sleep(0.003); END LOOP; END $$"))
+		if got := out.take(); !strings.Contains(got, "57014") {
+			t.Errorf("after %s it gave %s", begin, got)
+		}
+	}
+}

@@ -102,6 +102,7 @@ func (noDatabase) Prefetch([]keys.Key) error                          { return n
 func (noDatabase) Prefetches() bool                                   { return false }
 func (noDatabase) Write(keys.Op, keys.Key, []byte) error              { return errNoDatabase }
 func (noDatabase) Rely([]keys.Definition)                             {}
+func (noDatabase) Padded(int) error                                   { return nil }
 func (noDatabase) Amendable(keys.Key, []byte)                         {}
 func (noDatabase) Updated(keys.Parts)                                 {}
 func (noDatabase) Pending() any                                       { return nil }

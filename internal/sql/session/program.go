@@ -96,6 +96,8 @@ type op struct {
 	index int
 	// seen is of the shape that the present attempt found.
 	seen hashes
+	// resumes says that it is run again only because a lock had to be waited for, so that its statement_timeout goes on.
+	resumes bool
 
 	statement *statement
 	args      arguments

@@ -320,7 +320,7 @@ func (r *runner) execute(plan *engine.Plan) error {
 	switch {
 	case r.session == nil && plan.Local:
 		return r.stray()
-	case r.session != nil && !r.program.replays: // A replay is a part of its COMMIT.
+	case r.session != nil && !r.program.replays && !r.op.resumes: // A replay is a part of its COMMIT.
 		r.session.startStatement(r.op.settings)
 	}
 	if plan.Local && r.suspend == nil { // A query that has shown rows cannot take a guess back.
@@ -408,6 +408,7 @@ func (r *runner) bind(plan *engine.Plan) (err error) {
 			data := in.take(header>>1 - 1)
 			if n := len(r.params); n < len(plan.Params) {
 				v = fail.Must(r.parseParam(plan.Params[n], data, header&1 != 0))
+				r.x.Parsed(v)
 			}
 		}
 		r.params = append(r.params, v)
@@ -418,7 +419,7 @@ func (r *runner) bind(plan *engine.Plan) (err error) {
 	if len(r.params) != len(plan.Params) {
 		return pgerr.New(protocolViolation, "bind message supplies %d parameters, but the prepared statement requires %d", len(r.params), len(plan.Params))
 	}
-	r.params, err = plan.CastLiterals(asBound{r}, r.params)
+	r.params, err = plan.CastLiterals(r.x, asBound{r}, r.params)
 	return err
 }
 
@@ -469,7 +470,7 @@ func (r *runner) evaluateArguments(plan *engine.Plan) error {
 			r.params[i] = fail.Must(cast.Convert(asBound{r}, r.params[i]))
 		}
 	}
-	r.params, err = plan.CastLiterals(asBound{r}, r.params)
+	r.params, err = plan.CastLiterals(r.x, asBound{r}, r.params)
 	return err
 }
 

@@ -16,6 +16,7 @@ import (
 func MapArray(array Value, f func(Value) (Value, error)) (Value, error) {
 	elems := slices.Clone(array.Array())
 	var size tally
+	var expanded expansion
 	for i, elem := range elems {
 		if elem.IsNull() {
 			continue
@@ -24,7 +25,7 @@ func MapArray(array Value, f func(Value) (Value, error)) (Value, error) {
 		if elems[i], err = f(elem); err != nil {
 			return Null, err
 		}
-		if err = size.add(elems[i].Size()); err != nil {
+		if err = cmp.Or(size.add(elems[i].Size()), expanded.add(elem.Size(), elems[i])); err != nil {
 			return Null, err
 		}
 	}

@@ -161,7 +161,7 @@ func parseDocument(s string) (*Document, error) {
 	if err := checkEscapes(s); err != nil {
 		return nil, err
 	}
-	d, err := fromTree(tree, new(tally))
+	d, err := fromTree(tree, new(tally), new(expansion))
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +204,7 @@ func checkEscapes(s string) error {
 	return nil
 }
 
-func fromTree(tree any, numbers *tally) (d *Document, err error) {
+func fromTree(tree any, numbers *tally, expanded *expansion) (d *Document, err error) {
 	switch tree := tree.(type) {
 	case string:
 		return scalarDocument(NewText(tree)), nil
@@ -212,11 +212,11 @@ func fromTree(tree any, numbers *tally) (d *Document, err error) {
 		return scalarDocument(NewBool(tree)), nil
 	case json.Number:
 		number, err := parseNumeric(string(tree))
-		return scalarDocument(number), cmp.Or(err, numbers.add(number.Size()))
+		return scalarDocument(number), cmp.Or(err, numbers.add(number.Size()), expanded.add(len(tree), number))
 	case []any:
 		elems := make([]*Document, len(tree))
 		for i, elem := range tree {
-			if elems[i], err = fromTree(elem, numbers); err != nil {
+			if elems[i], err = fromTree(elem, numbers, expanded); err != nil {
 				return nil, err
 			}
 		}
@@ -224,7 +224,7 @@ func fromTree(tree any, numbers *tally) (d *Document, err error) {
 	case map[string]any:
 		fields := make(map[string]*Document, len(tree))
 		for key, elem := range tree {
-			if fields[key], err = fromTree(elem, numbers); err != nil {
+			if fields[key], err = fromTree(elem, numbers, expanded); err != nil {
 				return nil, err
 			}
 		}

@@ -71,6 +71,12 @@ func (c *RowCodec) AppendKey(dst []byte, table keys.Table, row []Value) keys.Key
 
 // AppendValue appends the row's value, which is never empty.
 func (c *RowCodec) AppendValue(dst []byte, row []Value) []byte {
+	dst, _ = c.AppendPadded(dst, row)
+	return dst
+}
+
+// AppendPadded is AppendValue, and also returns the trailing spaces that it has counted instead of storing.
+func (c *RowCodec) AppendPadded(dst []byte, row []Value) (_ []byte, spaces int) {
 	dst = binary.AppendUvarint(dst, uint64(len(c.fields)))
 	nulls := len(dst)
 	for range (len(c.fields) + 7) / 8 {
@@ -87,7 +93,7 @@ func (c *RowCodec) AppendValue(dst []byte, row []Value) []byte {
 			fail.If(padding.add(dst[start:], v.kind))
 		}
 	}
-	return dst
+	return dst, int(padding)
 }
 
 // Decode sets row[i] for each column i that is wanted, and leaves the rest alone. A nil want is all

@@ -106,3 +106,20 @@ func (t *tally) add(bytes int) error {
 	}
 	return nil
 }
+
+// expansion adds up the numbers of an array or a jsonb that are far longer than their text, such as 1e99999. Each takes up to
+// a millisecond to write out, and nothing can stop the reading of a value halfway.
+type expansion int
+
+// maxExpansion has room for fifty of the longest. No numeric with a stated precision grows by leastExpansion.
+const leastExpansion, maxExpansion = 2 << 10, 2 << 20
+
+func (e *expansion) add(from int, to Value) error {
+	if to.kind != KindNumeric || to.Size()-from < leastExpansion {
+		return nil
+	}
+	if *e += expansion(to.Size() - from); *e > maxExpansion {
+		return pgerr.New(pgerr.LimitExceeded, "the numbers with exponents of many thousands in one array or jsonb would take more than %d MiB", maxExpansion>>20)
+	}
+	return nil
+}

@@ -227,6 +227,8 @@ func (t *tx) Updated(changed keys.Parts) {
 
 func (t *tx) Amendable(keys.Key, []byte) {}
 
+func (t *tx) Padded(int) error { return nil }
+
 // netWrites returns one write for each key that changed, in the order first made.
 func (t *tx) netWrites() []keys.Write {
 	var writes []keys.Write

@@ -1,0 +1,13 @@
+# A statement that took one advisory lock after another outlasted its statement_timeout
+
+- **Kind:** promise
+- **State:** mended
+- **Test:** `TestTimeoutEndsAStatementThatKeepsTakingLocks` in `internal/sql/session`
+
+**How it showed.** A loop of `pg_advisory_lock` with a timeout of 1 s was still running after 15 s.
+
+**Cause.** A statement starts over after each lock that it has had to ask for, and each start set its timer anew.
+
+**Fix.** The timer goes on for a statement that is only resumed.
+
+**Cost.** None.
