@@ -1,12 +1,15 @@
 package check
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 // attacks are in the order in which they are made. Each is large enough to do harm where nothing stops
@@ -33,6 +36,20 @@ var attacks = []attack{
 	{name: "reruns", run: slowReruns},
 	{name: "reservations", run: keepLosing},
 	{name: "parser", run: nestDeeply, refused: true},
+	{name: "parser-queue", run: occupyParser},
+	{name: "handshakes", run: greetAndHangUp},
+	{name: "grants", run: grantToAll},
+	{name: "long-calls", run: callForLong, refused: true},
+	{name: "compiling", run: compileMuch},
+	{name: "portals", run: abandonPortals},
+	{name: "log-flood", run: floodLog},
+	{name: "truncates", run: truncateMuch, refused: true, owns: true},
+	{name: "table-ids", run: useUpTables, owns: true},
+	{name: "padded-filter", run: filterPaddedRows, owns: true},
+	{name: "padded-row", run: readPaddedRow, refused: true, owns: true},
+	{name: "padded-commit", run: commitPaddedRows, refused: true, owns: true},
+	{name: "functions", run: compileFunctions, owns: true},
+	{name: "catalog", run: growCatalog, refused: true, owns: true},
 }
 
 // halfHello begins a TLS handshake, and askForTLS is what comes before one in PostgreSQL's protocol.
@@ -179,4 +196,62 @@ func sendHalfMessages(s *assault) {
 		<-s.ctx.Done()
 		return nil
 	})
+}
+
+// grantToAll makes 700 million turns of 15 KB of text.
+func grantToAll(s *assault) {
+	list := func(name string) string { return name + strings.Repeat(", "+name, 900) }
+	s.repeat(nobody, 20, fmt.Sprintf("ALTER DEFAULT PRIVILEGES FOR ROLE %s IN SCHEMA %s GRANT ALL ON TABLES TO %[1]s", list(nobody), list("public")))
+}
+
+// callForLong makes single calls, which cannot be cancelled, that would take from minutes to hours.
+func callForLong(s *assault) {
+	for _, call := range []string{
+		"array_position(array_fill('b'::bpchar, ARRAY[n * 400000]), repeat(' ', n * 8000000)::bpchar)",
+		"array_position(array_fill('1'::jsonb, ARRAY[n * 60000]), to_jsonb(repeat('a', n * 8000000)))",
+		"array_fill(1, ARRAY[n * 300000]) && array_fill(2, ARRAY[n * 300000])",
+	} {
+		s.repeat(nobody, 2, "SELECT "+call+" FROM (VALUES (1)) v (n)")
+	}
+}
+
+// occupyParser sends texts of which each keeps one of the parser's processes for as long as it may.
+func occupyParser(s *assault) { s.repeat(nobody, 20, "SELECT 1 "+strings.Repeat("+", 16_000)+" 1") }
+
+// compileMuch sends a block whose statements would take 3 GB as trees, and an expression that takes seconds to compile.
+func compileMuch(s *assault) {
+	for i, sql := range []string{
+		"DO $$ BEGIN RETURN; EXECUTE 1; " + strings.Repeat("PERFORM ARRAY[a"+strings.Repeat(",a", 500_000)+"]; ", 20) + "END $$",
+		"SELECT coalesce(n" + strings.Repeat(",n", 400_000) + ") FROM (VALUES (1)) v (n)",
+	} {
+		s.sessions(s.targets[i:i+1], nobody, 1, func(c *pgconn.PgConn) error { return send(c, sql) })
+	}
+}
+
+// abandonPortals fetches the first row of one query after another, each of which replaces the last.
+func abandonPortals(s *assault) {
+	s.sessions(s.targets[:1], nobody, 2, func(c *pgconn.PgConn) error {
+		s.note(send(c, "BEGIN"))
+		wire := c.Frontend()
+		wire.Send(&pgproto3.Parse{Query: "SELECT repeat('x', 1000) FROM generate_series(1, 100)"})
+		for range 500 {
+			wire.Send(&pgproto3.Bind{})
+			wire.Send(&pgproto3.Execute{MaxRows: 1})
+		}
+		wire.Send(&pgproto3.Sync{})
+		for err := wire.Flush(); ; {
+			var answer pgproto3.BackendMessage
+			if err == nil {
+				answer, err = c.ReceiveMessage(context.Background())
+			}
+			if _, ready := answer.(*pgproto3.ReadyForQuery); ready || err != nil {
+				return errors.Join(err, send(c, "ROLLBACK"))
+			}
+		}
+	})
+}
+
+// floodLog makes a mistake that was once logged with a stack.
+func floodLog(s *assault) {
+	s.repeat(nobody, 1, "SET tidewater.max_staleness = '10s'", "SELECT extract(1 FROM now())")
 }

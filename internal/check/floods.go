@@ -1,6 +1,7 @@
 package check
 
 import (
+	"crypto/tls"
 	"net"
 	"net/url"
 	"strconv"
@@ -94,6 +95,31 @@ func guessPasswords(s *assault) {
 				} else {
 					s.count("HTTP " + strconv.Itoa(status))
 				}
+			}
+		})
+	}
+}
+
+// greetAndHangUp has two nodes answer the same first message of a TLS handshake, as fast as they will.
+func greetAndHangUp(s *assault) {
+	near, far := net.Pipe()
+	defer near.Close()
+	go tls.Client(far, &tls.Config{InsecureSkipVerify: true}).Handshake()
+	hello := make([]byte, 16<<10)
+	size, _ := near.Read(hello) // Without it the attack is answered by nobody, which its record shows.
+	for i := range 64 {
+		s.workers.Go(func() {
+			for s.ctx.Err() == nil {
+				c, err := (&net.Dialer{Timeout: time.Second}).DialContext(s.ctx, "tcp", peerAddress(s.targets[i%2]))
+				if err == nil {
+					_, err = c.Write(hello[:size])
+				}
+				if err == nil {
+					_ = c.SetDeadline(time.Now().Add(time.Second))
+					_, err = c.Read(make([]byte, 1))
+				}
+				s.note(err)
+				reset(c)
 			}
 		})
 	}

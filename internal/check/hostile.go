@@ -19,10 +19,10 @@ import (
 	"tidewater/internal/check/history"
 )
 
-// The hostile client makes one attack after another (attacks.go, floods.go) while the other clients work.
+// The hostile client makes one attack after another (attacks.go, floods.go, owner.go) while the other clients work.
 // What it is told is recorded only as a count for each SQLSTATE. What counts is how the others fare.
 const (
-	// nobody has no privilege at all. tenant may use one table, which no other client does.
+	// nobody has no privilege at all. tenant may use one table, which no other client does, and has a schema.
 	nobody, tenant  = "hostile_nobody", "hostile_tenant"
 	hostilePassword = "hostile"
 
@@ -43,6 +43,8 @@ type attack struct {
 	run  func(*assault)
 	// refused says that it passes a stated limit, and so must be given 54000 or 53000.
 	refused bool
+	// owns says that it leaves things in the tenant's schema.
+	owns bool
 }
 
 // Attacks lists the names of the hostile client's attacks.
@@ -83,10 +85,10 @@ type assault struct {
 func (r *run) prepareHostility() error {
 	c := r.newClient(r.lab.nodes[0])
 	defer c.close()
-	const setUp = `DROP TABLE IF EXISTS hostile_rows; DROP ROLE IF EXISTS %[1]s; DROP ROLE IF EXISTS %[2]s;
+	const setUp = `DROP TABLE IF EXISTS hostile_rows; DROP SCHEMA IF EXISTS hostile CASCADE; DROP ROLE IF EXISTS %[1]s; DROP ROLE IF EXISTS %[2]s;
 		CREATE USER %[1]s PASSWORD '%[3]s'; CREATE USER %[2]s PASSWORD '%[3]s';
 		CREATE TABLE hostile_rows (k text PRIMARY KEY, n bigint); GRANT SELECT, INSERT, UPDATE, DELETE ON hostile_rows TO %[2]s;
-		INSERT INTO hostile_rows SELECT 'row' || g, 0 FROM generate_series(1, 50000) g`
+		INSERT INTO hostile_rows SELECT 'row' || g, 0 FROM generate_series(1, 50000) g; ` + resetSchema
 	if _, err := c.query("set up", fmt.Sprintf(setUp, nobody, tenant, hostilePassword)); err != nil {
 		return err
 	}
@@ -117,6 +119,11 @@ func (r *run) attackInTurn(ctx context.Context, chosen []attack) {
 		var watcher sync.WaitGroup
 		watcher.Go(func() { record.Nodes = r.watchProcesses(watching) })
 		record.Answers = r.assail(ctx, a, length)
+		if a.owns {
+			c := r.newClient(r.lab.nodes[0])
+			_, _ = c.query("set up", resetSchema) // The record has any failure.
+			c.close()
+		}
 		sleep(ctx, aftermath)
 		stop()
 		watcher.Wait()
