@@ -19,4 +19,4 @@ aborted all writers. An open transaction makes the checked read only at its comm
 **Cost.** One more key in a request for each table that it writes. A writer that meets a lock takes two more commits, and gets 55P03 after 8
 s without a `lock_timeout`; one that is interactive and under way gets 40001. So a role that may update a table can now hold up its writers,
 as in PostgreSQL, and a holder whose node is lost does so for 12 s. A row of some bytes stays for each table that has ever been locked.
-During a rolling upgrade, nodes of the older release heed no barrier.
+The preamble of a program may have the time of its last attempt, which needs format 6.

@@ -88,7 +88,6 @@ func (r *runner) readBarrier(table advisory.Name, mode txn.ReadMode) (advisory.B
 	if err != nil {
 		r.x.Abort(err)
 	}
-	r.metBarrier = r.metBarrier || b != 0
 	return b, err
 }
 

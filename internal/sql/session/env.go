@@ -38,12 +38,10 @@ type asBound struct{ *runner }
 
 func (b asBound) Zone() *time.Location { return b.op.identity.zone }
 
-// ClockTime implements engine.Env. An attempt beside an adjudicator is over in microseconds. But one that may have
-// been held up by a table's lock must not write a time from before that, which the lock's holder has taken for past.
+// ClockTime implements engine.Env. An attempt beside an adjudicator is over in microseconds.
 func (r *runner) ClockTime() int64 {
 	if r.session == nil {
-		r.strayed = r.strayed || r.metBarrier && r.program.sender.known
-		return r.program.now
+		return max(r.program.now, r.program.sender.clock)
 	}
 	return int64(r.session.db.Now())
 }

@@ -13,11 +13,15 @@ type sender struct {
 	known   bool
 	process uint32
 	fence   advisory.Fence
+	// clock is the time of the gateway's last attempt. One that has been held up by a table's lock must not write a
+	// time from before that, which the lock's holder has taken for past.
+	clock int64
 }
 
 func (s *sender) Fields(c *wire.Codec) {
 	wire.Int(c, &s.process)
 	s.fence.Fields(c)
+	wire.Int(c, &s.clock)
 }
 
 // maxEncodedRuns is more than a transaction has that is small enough for a rerun.
@@ -29,8 +33,8 @@ func (s *Session) encodePreamble() {
 	for i := range s.draws.runs[:min(len(s.draws.runs), maxEncodedRuns)] {
 		s.preamble = wire.Append(append(s.preamble, programDraws), &s.draws.runs[i])
 	}
-	if h := s.locks.holder; h != nil || s.showsProcess || s.attempts > 1 { // For the last, see ClockTime.
-		from := sender{process: s.process}
+	if h := s.locks.holder; h != nil || s.showsProcess || s.attempts > 1 {
+		from := sender{process: s.process, clock: int64(s.db.Now())}
 		if h != nil {
 			from.fence = h.Fence()
 		}

@@ -59,9 +59,8 @@ type runner struct {
 	// own is the buffer that the runner brings along for streaming.
 	own []byte
 
-	// key is for the keys of barriers, and metBarrier says that the attempt has read one that has ever been closed.
-	key        []byte
-	metBarrier bool
+	// key is for the keys of barriers.
+	key []byte
 
 	// The op that is running.
 	op      *op
@@ -106,7 +105,7 @@ func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 	if r.assumed.role != "" { // A role that is refused must fail its statement, and not the whole transaction.
 		r.assumed = nobody
 	}
-	r.x.Newer, r.freshSince, r.metBarrier = nil, 0, false
+	r.x.Newer, r.freshSince = nil, 0
 	if r.interactive = r.session != nil && tx == txn.Tx(r.session.open); r.interactive {
 		r.x.Newer = r.session.newer
 		if r.queries = r.session.queries; r.queries != nil {
