@@ -43,6 +43,9 @@ func (t *frozenTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 	if bytes.Equal(key, keys.SchemaVersion) {
 		return t.version, nil
 	}
+	if key.Table() == keys.SchemaTable { // It is the barrier of a table that has never been locked.
+		return nil, nil
+	}
 	return t.Tx.Get(key, mode)
 }
 

@@ -44,6 +44,8 @@ type Plan struct {
 	ReadOnly bool
 	// Locks says that one of them may have FOR UPDATE or FOR SHARE.
 	Locks bool
+	// Targets are the OIDs of some of the tables that it may write to.
+	Targets []uint32
 	// Local plans can run only on the client's own node.
 	Local bool
 	Copy  *Copy
@@ -255,7 +257,7 @@ func (p *Plan) compile(q *Query, interrupt plan.Interrupt) {
 	// The query of CREATE TABLE AS is compiled only as it runs.
 	p.Locks = effects.Locks && analyzed || source.Node.GetCreateTableAsStmt() != nil
 	if p.change == nil && !effects.ReadsCatalog {
-		p.definitions = p.unit.Definitions()
+		p.definitions, p.Targets = p.unit.Definitions(), p.unit.Targets()
 	}
 }
 

@@ -209,6 +209,7 @@ func (c *change) delete(n *pg.DeleteStmt) *query {
 // finish makes the writes, by a step that reports whether it wrote, and evaluates RETURNING.
 func (c *change) finish(label string, r rel, returning []binding, write exec.Step) *query {
 	q := c.project(r.then(label+" on "+c.target.table.Name, exec.Writing(c.target.table, exec.Filter(r.source, write))), returning)
+	c.targetTables = append(c.targetTables, c.target.table.Table)
 	q.outer, q.volatile, c.written = c.scope.outer, true, append(c.written, c.target.table)
 	return q
 }

@@ -23,6 +23,8 @@ type Unit struct {
 	Effects
 	// Params are a client's $1, $2 and so on. Those of Unknown type are inferred from their use.
 	Params []Variable
+	// targetTables has each table that a statement of the unit writes to.
+	targetTables []*catalog.Table
 	// Conversions give the values of the last of a template's Params.
 	Conversions []Conversion
 	// NeedsValues says that a template's plan may differ from that of a statement that it stands for.

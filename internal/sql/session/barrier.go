@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/advisory"
+	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/txn"
 )
@@ -69,6 +70,24 @@ func (r *runner) AdmitWriter(table advisory.Name) error {
 		r.tx.SetPending(&pending)
 	}
 	return err
+}
+
+// maxBroughtBarriers keeps a function of many branches from making every request large.
+const maxBroughtBarriers = 8
+
+// bringBarriers has an attempt read the barriers that its rerun may need. A fare that is declined here may be paid
+// there, and its adjudicator would have to fetch them while it held the fare's rows.
+func (r *runner) bringBarriers(plan *engine.Plan) error {
+	if s := r.session; s == nil || s.open != nil || !r.startsOver || len(plan.Targets) > maxBroughtBarriers {
+		return nil
+	}
+	for _, oid := range plan.Targets {
+		table := advisory.Name{Database: r.Scope().Database, Space: advisory.Relation, ID: int64(oid)}
+		if _, err := r.readBarrier(table, txn.Guard); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // passedBarrier returns the barrier that an open transaction found at its first write to a table, if it took no lock.

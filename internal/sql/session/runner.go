@@ -348,6 +348,9 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 			return err
 		}
 	}
+	if err := r.bringBarriers(plan); err != nil {
+		return err
+	}
 	var tag engine.Tag
 	r.columns, r.copy, r.rows = plan.Columns, nil, 0
 	if plan.Copy != nil {
