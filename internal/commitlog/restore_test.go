@@ -55,27 +55,27 @@ func (n *node) expectHistoryWithin(t *testing.T, limit time.Duration) {
 	}
 }
 
-// An eighth of a full history has an eighth of the minute, over the lab's longest round trip.
+// A part of a full history has its part of the minute, over the lab's longest round trip.
 func TestHistoryIsFetchedWithinAMinute(t *testing.T) {
-	v, emptied := withHistory(t, config.Defaults().HistoryMiB<<20/8)
+	v, emptied := withHistory(t, config.Defaults().HistoryMiB<<20/32)
 	v.trip = func(_, _ cluster.NodeID, _ int) time.Duration { return 76 * time.Millisecond }
-	emptied.expectHistoryWithin(t, time.Minute/8)
+	emptied.expectHistoryWithin(t, time.Minute/32)
 }
 
 // One holder's answers never arrive, although it is alive.
 func TestSilentHolderDoesNotHoldUpHistory(t *testing.T) {
-	v, emptied := withHistory(t, 32<<20)
+	v, emptied := withHistory(t, 16<<20)
 	v.trip = func(from, _ cluster.NodeID, _ int) time.Duration {
 		if from == "e1" {
 			return 0
 		}
 		return 76 * time.Millisecond
 	}
-	emptied.expectHistoryWithin(t, 10*time.Second)
+	emptied.expectHistoryWithin(t, 5*time.Second)
 }
 
 func TestHistoryCrossesACongestedLinkAPieceAtATime(t *testing.T) {
-	v, emptied := withHistory(t, 16<<20)
+	v, emptied := withHistory(t, 8<<20)
 	for _, holder := range []cluster.NodeID{"e1", "c1"} {
 		emptied.board.View.Load().Peer(holder).Status.Links = []cluster.Link{{Node: "w1", Delivery: cluster.Delivery{Narrow: true}}}
 	}

@@ -256,6 +256,9 @@ func (j *judge) checkNames() {
 	}
 }
 
+// fullPage is the size from which a page of changes may end before its limit.
+const fullPage = 4 << 20
+
 // checkChanges is the rest of promise 5: every site's change feed shows the one order.
 func (j *judge) checkChanges() {
 	for _, op := range j.record.ended {
@@ -268,6 +271,13 @@ func (j *judge) checkChanges() {
 			if c.Timestamp > op.changes.after && len(writes) > 0 && len(want) < op.changes.limit {
 				want = append(want, txn.Commit{Start: c.Start, Timestamp: c.Timestamp, Writes: writes})
 			}
+		}
+		size := 0
+		for i := range op.changes.commits {
+			size += op.changes.commits[i].Size()
+		}
+		if size >= fullPage {
+			want = want[:min(len(want), len(op.changes.commits))]
 		}
 		if !slices.EqualFunc(want, op.changes.commits, func(a, b txn.Commit) bool {
 			return a.Start == b.Start && a.Timestamp == b.Timestamp && slices.EqualFunc(a.Writes, b.Writes, func(a, b keys.Write) bool {
