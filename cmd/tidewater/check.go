@@ -25,6 +25,9 @@ keeps the history and the lab's logs.
 
 Faults: ` + strings.Join(check.FaultKinds(), ", ") + `.
 
+With --aimed, more clients send the kinds of request behind past bugs, and the faults are the aimed ones:
+those from late-node on, which "all" leaves out.
+
 With --hostile there are no faults. A client with no privilege on the others' tables attacks a secure
 lab instead, and the others' p99 must stay under 300 ms during each attack.
 
@@ -32,6 +35,8 @@ Attacks: ` + strings.Join(check.Attacks(), ", ") + ".",
 		Example: `  tidewater check
   tidewater check --duration 30m --placement spread --clients 64
   tidewater check --faults kill-node,kill-site --trials 10
+  tidewater check --aimed --trials 1
+  tidewater check --aimed --faults all,aimed --duration 30m
   tidewater check --hostile
   tidewater check --hostile=names,parser --duration 1m
   tidewater check --dir /tmp/lab --faults none
@@ -43,6 +48,9 @@ Attacks: ` + strings.Join(check.Attacks(), ", ") + ".",
 			}
 			if !cmd.Flags().Changed("seed") {
 				options.Seed = uint64(rand.Int32())
+			}
+			if options.Aimed && !cmd.Flags().Changed("faults") {
+				options.Faults = []string{"aimed"}
 			}
 			if len(options.Hostile) > 0 && !cmd.Flags().Changed("faults") {
 				options.Faults = []string{"none"}
@@ -59,7 +67,8 @@ Attacks: ` + strings.Join(check.Attacks(), ", ") + ".",
 	flags := cmd.Flags()
 	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "how long new faults keep coming")
 	flags.IntVar(&options.Trials, "trials", 0, "instead of a duration, make each kind of fault this many times")
-	flags.StringSliceVar(&options.Faults, "faults", []string{"all"}, "kinds of fault, or all, or none")
+	flags.StringSliceVar(&options.Faults, "faults", []string{"all"}, "kinds of fault, or all, aimed or none")
+	flags.BoolVar(&options.Aimed, "aimed", false, "add clients that use queues, portals, named pipelines and nested schema changes; the faults are then aimed, unless given")
 	flags.StringArrayVar(&options.Outside, "outside", nil, "with --faults none, expect a fault that you make: `KIND,TARGET,TIME,DURATION`, as in lost,east-1,1800000000,40s; the kinds are lost, clock and slow")
 	flags.StringSliceVar(&options.Hostile, "hostile", nil, "instead of faults, have a hostile client make these attacks, or all")
 	flags.Lookup("hostile").NoOptDefVal = "all"

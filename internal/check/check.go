@@ -10,6 +10,7 @@
 // reads the change feed (feed.go). Others take turns at a few rows (locks.go).
 // An open-loop load runs beside them (load.go). In place of faults there may be a hostile client (hostile.go).
 // A few use sequences, foreign keys, advisory locks and notifications (objects.go).
+// On request, more clients and faults aim at the kinds of bug that those had missed (aimed.go, aimedfaults.go).
 // Package history is the record, and package judge the verdict.
 package check
 
@@ -61,6 +62,8 @@ type Options struct {
 	Outside []string
 	// Hostile lists the attacks of a hostile client. There must then be no faults.
 	Hostile []string
+	// Aimed adds the clients of aimed.go.
+	Aimed bool
 	// NoFeed leaves tidewater.changes unread. Beside a heavy load, no one client could keep up with it.
 	NoFeed bool
 
@@ -86,6 +89,8 @@ type run struct {
 	names  atomic.Int64
 	doubts chan string
 	drawn  drawn
+	// rounds numbers those of the aimed clients.
+	rounds atomic.Int64
 }
 
 // Run makes a check and writes its report to out. It returns an error if a promise was broken, and
@@ -211,6 +216,14 @@ func (r *run) record(ctx context.Context, kinds []faultKind, attacks []attack) (
 		}
 	}
 	start(r.lab.nodes[0], r.changeSchema)
+	if r.options.Aimed {
+		for _, site := range r.lab.sites {
+			for _, role := range r.aimedRoles() {
+				start(oneOf(r.rng, r.lab.within(site)...), role)
+			}
+		}
+		start(r.lab.nodes[0], r.nestSchemaChanges)
+	}
 
 	began := r.rec.now()
 	var trouble error
@@ -248,10 +261,14 @@ func (r *run) record(ctx context.Context, kinds []faultKind, attacks []attack) (
 func (r *run) createTables() (origin int64, err error) {
 	c := r.newClient(r.lab.nodes[0])
 	defer c.close()
-	for _, sql := range []string{schemaSQL, objectsSQL, "SELECT count(*) FROM check_lists"} {
+	scripts := []string{schemaSQL, objectsSQL}
+	if r.options.Aimed {
+		scripts = append(scripts, aimedSQL)
+	}
+	for _, sql := range append(scripts, "SELECT count(*) FROM check_lists") {
 		// Beside a heavy load the door may refuse, which is no reason not to check.
 		_, err := c.query("set up", sql)
-		for deadline := time.Now().Add(time.Minute); refused(err) && time.Now().Before(deadline); {
+		for deadline := time.Now().Add(time.Minute); hasCode(err, "53000") && time.Now().Before(deadline); {
 			_, err = c.query("set up", sql)
 		}
 		if err != nil {
@@ -295,7 +312,7 @@ func (r *run) injectFaults(ctx context.Context, n *nemesis, kinds []faultKind) e
 	return nil
 }
 
-func refused(err error) bool {
+func hasCode(err error, code string) bool {
 	answer, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && answer.Code == "53000"
+	return ok && answer.Code == code
 }

@@ -26,8 +26,7 @@ func (r *run) changeSchema(ctx context.Context, c *client) {
 		}
 		// expect runs sql at another site than the statement before. want is its one value, or its SQLSTATE.
 		expect := func(sql, want string) bool {
-			elsewhere := slices.DeleteFunc(slices.Clone(r.lab.nodes), func(n *node) bool { return n.Site == c.node.Site })
-			c.moveTo(oneOf(c.rng, elsewhere...))
+			c.moveTo(r.elsewhere(c))
 			return ctx.Err() == nil && c.expect(sql, want)
 		}
 		switch round % 6 {

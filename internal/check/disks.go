@@ -133,16 +133,21 @@ func tear(rng *rand.Rand, files []dataFile) (string, error) {
 func corrupt(rng *rand.Rand, files []dataFile) (string, error) {
 	file := files[rng.IntN(oneOf(rng, min(3, len(files)), len(files)))]
 	offset := rng.Int64N(file.Size())
-	block := make([]byte, min(1+rng.Int64N(64), file.Size()-offset))
-	f, err := os.OpenFile(file.path, os.O_RDWR, 0)
+	length := min(1+rng.Int64N(64), file.Size()-offset)
+	return fmt.Sprintf("invert %d bytes at %d of %s", length, offset, file.path), invert(file.path, offset, length)
+}
+
+func invert(path string, offset, length int64) error {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
-		return "", err
+		return err
 	}
+	block := make([]byte, length)
 	if _, err = f.ReadAt(block, offset); err == nil {
 		for i := range block {
 			block[i] = ^block[i]
 		}
 		_, err = f.WriteAt(block, offset)
 	}
-	return fmt.Sprintf("invert %d bytes at %d of %s", len(block), offset, file.path), errors.Join(err, f.Close())
+	return errors.Join(err, f.Close())
 }

@@ -62,10 +62,10 @@ var faultKinds = []faultKind{
 	{"site-away", loseSite(stayAway)},
 }
 
-// FaultKinds returns the names that Options.Faults accepts, beside "all" and "none".
+// FaultKinds returns the names that Options.Faults accepts, beside "all", "aimed" and "none".
 func FaultKinds() []string {
 	var names []string
-	for _, kind := range faultKinds {
+	for _, kind := range slices.Concat(faultKinds, aimedFaults) {
 		names = append(names, kind.name)
 	}
 	return names
@@ -76,11 +76,13 @@ func chooseFaults(names []string) ([]faultKind, error) {
 	for _, name := range names {
 		switch i := slices.Index(FaultKinds(), name); {
 		case i >= 0:
-			kinds = append(kinds, faultKinds[i])
+			kinds = append(kinds, slices.Concat(faultKinds, aimedFaults)[i])
 		case name == "all":
 			kinds = append(kinds, faultKinds...)
+		case name == "aimed":
+			kinds = append(kinds, aimedFaults...)
 		case name != "none":
-			return nil, fmt.Errorf("there is no fault %q; choose all, none, or from %s", name, strings.Join(FaultKinds(), ", "))
+			return nil, fmt.Errorf("there is no fault %q; choose all, aimed, none, or from %s", name, strings.Join(FaultKinds(), ", "))
 		}
 	}
 	return kinds, nil
