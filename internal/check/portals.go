@@ -54,7 +54,7 @@ func (c *conn) say(sql string) bool {
 	return c.interact(sql, func(ctx context.Context) error { return c.pg.Exec(ctx, sql).Close() })
 }
 
-// copyInParts writes between the fetches of a query, also to rows that it has yet to reach. The query must see none of
+// copyInParts writes between the fetches of a query, rows that it has yet to look for. The query must see none of
 // that, and the commit must keep all of it.
 func (r *run) copyInParts(c, partner *client, round int64) {
 	fill := "INSERT INTO checked_sources SELECT %d, g, CASE WHEN g %% %d = 0 THEN '5' ELSE 'none' END FROM generate_series(1, %d) g"
@@ -62,7 +62,8 @@ func (r *run) copyInParts(c, partner *client, round int64) {
 		return
 	}
 	var fetched []int64
-	sql := fmt.Sprintf("SELECT k FROM checked_sources WHERE round = %d AND checked_is_number(amount) ORDER BY k", round)
+	sql := fmt.Sprintf(`SELECT coalesce((SELECT c.k FROM checked_copies c WHERE c.round = s.round AND c.k = s.k - %d), s.k)
+		FROM checked_sources s WHERE round = %d AND checked_is_number(amount) ORDER BY s.k`, numberEvery, round)
 	for more := true; more; sql = "" {
 		part, suspended, ok := c.fetch(sql, 1+c.rng.IntN(4))
 		if !ok {

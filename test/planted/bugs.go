@@ -185,13 +185,13 @@ var bugs = []bug{
 	{name: "large-entry-waits-for-a-lane-that-will-not-take-it", edits: []edit{
 		{"commitlog/large.go", "r.closedBefore(index+1) <= r.voter.released()", "index > 0"},
 	}},
-	{name: "cut-below-a-fragment", edits: []edit{
+	{name: "cut-below-a-fragment", lab: "--faults corrupt-logs", edits: []edit{
 		{"commitlog/seal.go", "Beyond: r.beyond(), ", ""},
 	}},
 	{name: "discard-while-the-logs-are-away", edits: []edit{
 		{"frontier/source.go", "&& !superseded(view)", "&& false"},
 	}},
-	{name: "give-up-a-damaged-store", edits: []edit{
+	{name: "give-up-a-damaged-store", lab: "--faults corrupt-stores", edits: []edit{
 		{"store/damage.go", "= damaged, s.complete, keys.Set{}", "= damaged, keys.Set{}, keys.Set{}"},
 	}},
 	{name: "vouch-beyond-a-tear", edits: []edit{
@@ -267,4 +267,36 @@ var bugs = []bug{
 	{name: "stock-has-the-wrong-rows", edits: []edit{
 		{"adjudicator/stock.go", "stocked{bytes.Clone(row.Value),", "stocked{bytes.Clone(rows[0].Value),"},
 	}},
+
+	// These take out fixes of bugs that the check had missed until it had its aimed clients and faults.
+	{"scan-that-broke-off-misleads-others", []edit{
+		{"txn/scan.go", "var found foundRows", "var found foundRows; read.kept = keptRows"},
+		{"adjudicator/windows.go", "if hot.fetched {", "if hot.fetched = true; hot.fetched {"},
+	}, "--aimed --nodes-per-site 3 --faults late-node,kill-node"},
+	{"sorted-rows-go-unchecked", []edit{
+		{"txn/skip.go", "read.ofSorted = true", "if read.ofSorted = true; len(rows) > 0 { return }"},
+	}, "--aimed --faults none"},
+	{"query-stops-inside-a-function", []edit{
+		{"sql/session/env.go", "if r.drain() == nil {", "if r.suspend != nil && len(r.out) > 4096 { r.suspend() }; if r.drain() == nil {"},
+	}, "--aimed --faults none"},
+	{"query-sees-later-writes", []edit{
+		{"sql/session/query.go", "q.frozen.Keep(qs.Tx, op, key); err != nil {", "error(nil); q == nil {"},
+	}, "--aimed --faults none"},
+	{"closed-query-goes-unchecked", []edit{
+		{"sql/session/query.go", "if q.stop != nil {", "if q.stop != nil { return } else if false {"},
+	}, "--aimed --faults none"},
+	{"name-misses-a-prepared-transaction", []edit{
+		{"sql/session/transaction.go", "if !s.executed && s.nextName", "if !s.started && s.nextName"},
+	}, "--aimed --faults none"},
+	{"outer-schema-change-overwrites-the-inner", []edit{
+		{"sql/ddl/store.go", "	work()\n	c.begin()", "	stale := catalog.Clone(c.Catalog); work(); c.begin(); c.Catalog = stale"},
+		{"sql/ddl/store.go", "	c.requireSound()\n", ""},
+	}, "--aimed --faults none"},
+	{"candidate-never-waits-for-slow-votes", []edit{
+		{"control/council.go", "raft.StateCandidate && len(s.canvass) > 0", "raft.StateCandidate && false"},
+		{"control/council.go", "wait = s.backOff(wait)", ""},
+	}, "--aimed --faults slow-disks-stay"},
+	{"site-loses-its-votes-beside-a-full-one", []edit{
+		{"control/voters.go", "if len(voters) > 0 && p.needsBack(site) {", "if false {"},
+	}, "--aimed --faults full-disks-stay"},
 }

@@ -23,6 +23,7 @@ var (
 	seeds   = flag.String("seeds", "1000", "how many seeds to simulate at most")
 	workers = flag.String("workers", "4", "how many to simulate at a time")
 	lab     = flag.Bool("lab", false, "also run `tidewater check`, which takes about a minute a bug")
+	labOnly = flag.Bool("lab-only", false, "run only `tidewater check`")
 
 	failedTest    = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 	failedSeed    = regexp.MustCompile(`(?m)^seed \d+: ([a-z ]+):`)
@@ -40,7 +41,7 @@ func main() {
 	}
 	missed := false
 	for _, b := range bugs {
-		if flag.NArg() == 0 || slices.Contains(flag.Args(), b.name) {
+		if flag.NArg() == 0 && (b.lab != "" || !*labOnly) || slices.Contains(flag.Args(), b.name) {
 			caught, err := try(b)
 			if err != nil {
 				log.Fatalf("%s: %v", b.name, err)
@@ -80,9 +81,11 @@ func try(b bug) (caught bool, err error) {
 		fmt.Printf("  %-10s %q %s\n", what, slices.Compact(names), seedCount.Find(out))
 		caught = caught || len(names) > 0
 	}
-	run("scripts", failedTest, "go", "test", "-vet=off", "-overlay", overlay, "-skip", "Seed|Fuzz", "./internal/sim", "./internal/commitlog", "./internal/control", "./internal/store")
-	run("simulator", failedSeed, binary, "simulate", "--seeds", *seeds, "--workers", *workers, "--max-failures", "20")
-	if *lab && b.lab != "" {
+	if !*labOnly {
+		run("scripts", failedTest, "go", "test", "-vet=off", "-overlay", overlay, "-skip", "Seed|Fuzz", "./internal/sim", "./internal/commitlog", "./internal/control", "./internal/store")
+		run("simulator", failedSeed, binary, "simulate", "--seeds", *seeds, "--workers", *workers, "--max-failures", "20")
+	}
+	if (*lab || *labOnly) && b.lab != "" {
 		run("lab", brokenPromise, append([]string{binary}, strings.Fields("check --seed 1 --nodes-per-site 1 --duration 45s --hold 4s "+b.lab)...)...)
 	}
 	return caught, nil
