@@ -63,13 +63,19 @@ func nodeStaysDown(e *episode) {
 	e.keep()
 }
 
+// slowDisksStay loses each of the other sites in turn, so that one of them has the adjudicator.
 func slowDisksStay(e *episode) {
-	slow, lost, spared := e.sites()
+	slow, a, b := e.sites()
 	e.excuse("all")
 	e.impair("disk", slow, "--delay=600ms")
 	e.keep()
-	e.kill(lost)
-	e.await(spared)
+	e.kill(a)
+	e.await(b)
+	e.start(a)
+	e.await(a)
+	e.keep()
+	e.kill(b)
+	e.await(a)
 }
 
 func fullDisksStay(e *episode) {

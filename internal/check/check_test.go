@@ -46,6 +46,17 @@ func TestClusterKeepsItsPromises(t *testing.T) {
 	knownbug.Sometimes(t, "pauses-exceed-their-limits", err)
 }
 
+// TestAimedClientsGetRightAnswers leaves the timed promises, and the other aimed faults, to `tidewater check --aimed`.
+func TestAimedClientsGetRightAnswers(t *testing.T) {
+	err := Run(t.Context(), Options{
+		Executable: build(t), Placement: "auto", NodesPerSite: 2,
+		Seed: 1, Faults: []string{"late-node"}, Trials: 1, Hold: 9 * time.Second, Clients: 4, Hot: 0.1, Aimed: true,
+	}, t.Output())
+	if !onlyTimed(err) {
+		t.Fatal(err)
+	}
+}
+
 // TestLimitsHoldAgainstAHostileClient requires right answers, and that no node ends or runs out of files or
 // memory. `tidewater check --hostile` judges the others' waits too.
 func TestLimitsHoldAgainstAHostileClient(t *testing.T) {
