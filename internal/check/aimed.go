@@ -71,4 +71,3 @@ func (c *conn) interact(what string, request func(context.Context) error) (ok bo
 	})
 	return ok
 }
-
