@@ -185,7 +185,7 @@ var bugs = []bug{
 	{name: "large-entry-waits-for-a-lane-that-will-not-take-it", edits: []edit{
 		{"commitlog/large.go", "r.closedBefore(index+1) <= r.voter.released()", "index > 0"},
 	}},
-	{name: "cut-below-a-fragment", lab: "--faults corrupt-logs", edits: []edit{
+	{name: "cut-below-a-fragment", edits: []edit{
 		{"commitlog/seal.go", "Beyond: r.beyond(), ", ""},
 	}},
 	{name: "discard-while-the-logs-are-away", edits: []edit{
@@ -292,11 +292,14 @@ var bugs = []bug{
 		{"sql/ddl/store.go", "	work()\n	c.begin()", "	stale := catalog.Clone(c.Catalog); work(); c.begin(); c.Catalog = stale"},
 		{"sql/ddl/store.go", "	c.requireSound()\n", ""},
 	}, "--aimed --faults none"},
+	{"bad-byte-ends-the-log", []edit{
+		{"commitlog/run.go", "fragments := findFragments(s, places, data)", "var fragments []*fragment"},
+	}, "--faults corrupt-logs"},
 	{"candidate-never-waits-for-slow-votes", []edit{
 		{"control/council.go", "raft.StateCandidate && len(s.canvass) > 0", "raft.StateCandidate && false"},
 		{"control/council.go", "wait = s.backOff(wait)", ""},
-	}, "--aimed --faults slow-disks-stay"},
+	}, "--faults slow-disks-stay"},
 	{"site-loses-its-votes-beside-a-full-one", []edit{
-		{"control/voters.go", "if len(voters) > 0 && p.needsBack(site) {", "if false {"},
-	}, "--aimed --faults full-disks-stay"},
+		{"control/voters.go", "return p.now < due || p.needsBack(site, due)", "return p.now < due"},
+	}, "--faults full-disks-stay"},
 }
