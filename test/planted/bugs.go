@@ -293,7 +293,7 @@ var bugs = []bug{
 		{"sql/ddl/store.go", "	c.requireSound()\n", ""},
 	}, "--aimed --faults none"},
 	{"bad-byte-ends-the-log", []edit{
-		{"commitlog/run.go", "fragments := findFragments(s, places, data)", "var fragments []*fragment"},
+		{"commitlog/run.go", "findFragments(s, places, data),", "[]*fragment(nil),"},
 	}, "--faults corrupt-logs"},
 	{"candidate-never-waits-for-slow-votes", []edit{
 		{"control/council.go", "raft.StateCandidate && len(s.canvass) > 0", "raft.StateCandidate && false"},
