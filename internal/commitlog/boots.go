@@ -74,18 +74,50 @@ func (l *Logs) setUsed(used bool) {
 // Begin notes on disk that this process keeps its logs here. It must be called before the core is run.
 func (l *Logs) Begin() error {
 	l.boots = append(l.boots[max(len(l.boots)+1-maxBoots, 0):], l.board.Self.Boot)
-	path := l.disk.FS.PathJoin(l.disk.Dir, bootsFile)
-	f, err := l.disk.FS.Create(path+draftSuffix, vfs.WriteCategoryUnspecified)
+	return l.boots.save(l.disk)
+}
+
+func (b boots) save(disk Disk) error {
+	path := disk.FS.PathJoin(disk.Dir, bootsFile)
+	f, err := disk.FS.Create(path+draftSuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if _, err = f.Write(appendRecord(nil, wire.Append(nil, &l.boots))); err == nil {
+	if _, err = f.Write(appendRecord(nil, wire.Append(nil, &b))); err == nil {
 		err = f.SyncData()
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
 		return err
 	}
-	return l.disk.publish(path)
+	return disk.publish(path)
+}
+
+// forgetPredecessors drops what only a seal of an earlier process's votes could need, once this one votes in their place.
+// With anyBoot, every copy of this disk would go on speaking for all later processes. And a lost end that has
+// no bound would count against their votes too.
+func (l *Logs) forgetPredecessors() {
+	votes := slices.ContainsFunc(l.current, func(r *replica) bool { return r.voter != nil })
+	if !votes {
+		return // Its revision may then be an old one.
+	}
+	for id := range l.epoch.Logs {
+		if len(l.predecessors(cluster.LogID(id))) > 0 {
+			return
+		}
+	}
+	for _, r := range l.current {
+		r.dropLostEnds()
+	}
+	if !slices.Contains(l.boots, anyBoot) {
+		return
+	}
+	l.boots = boots{l.board.Self.Boot}
+	list, disk := l.boots, l.disk
+	l.env.Background(actor.LogWrites(0), func() {
+		if err := list.save(disk); err != nil {
+			l.env.Crash(fmt.Errorf("writing the commit log: %w", err))
+		}
+	}, nil)
 }
 
 // predecessors returns the earlier processes of this node whose votes in a log of the present epoch may count.

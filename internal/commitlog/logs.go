@@ -147,6 +147,7 @@ func (l *Logs) enter(epoch *cluster.Epoch) {
 			l.ensure(cluster.LogID(id)).vote(l.board.Self, epoch, l.env.Now())
 		}
 	}
+	l.forgetPredecessors()
 	l.early.Replay(l)
 }
 

@@ -118,6 +118,15 @@ func (l *Logs) lost(r *replica) (through clock.Timestamp) {
 	return through
 }
 
+// dropLostEnds also removes their files, if those hold nothing else.
+func (r *replica) dropLostEnds() {
+	for len(r.lostEnds) > 0 {
+		path := r.lostEnds[0].path
+		r.lostEnds = r.lostEnds[1:]
+		r.removeIfUnused(path)
+	}
+}
+
 // detachAfterDamage makes fragments of the runs that follow a gap which no other node need be able to fill.
 // A cut in one of them would make entries exist that are nowhere. start is the epoch's.
 func (r *replica) detachAfterDamage(start clock.Timestamp) {
@@ -145,10 +154,8 @@ func (r *replica) detachAfterDamage(start clock.Timestamp) {
 func (l *Logs) mend(view *cluster.View, now time.Duration) {
 	damaged := false
 	for _, r := range l.replicas {
-		for r.name.Epoch < l.epoch.Number && len(r.lostEnds) > 0 {
-			path := r.lostEnds[0].path
-			r.lostEnds = r.lostEnds[1:]
-			r.removeIfUnused(path)
+		if r.name.Epoch < l.epoch.Number {
+			r.dropLostEnds()
 		}
 		damaged = damaged || l.lost(r) != 0
 		if len(r.fragments) == 0 || r.name.Epoch > l.epoch.Number {

@@ -50,6 +50,7 @@ func (s *sealing) add(from cluster.Process, m *commitlog.Sealed) {
 // A node whose log goes on after a gap, and beyond that timestamp, is known to have lost entries. So is one whose
 // log is damaged at its end. It never counts as one that remembers, and unless the others are enough it must first get all that they have.
 // Its site is then the one with an old disk, and a blank disk elsewhere is a second, which must not count either.
+// Nor must one that its entries show to be old.
 func end(epoch *cluster.Epoch, log *cluster.Log, reports []report) (highest clock.Timestamp, ok bool) {
 	reports = slices.Concat(reports, wipedReports(epoch, log, reports))
 	highest = highestEnd(reports)
@@ -57,10 +58,29 @@ func end(epoch *cluster.Epoch, log *cluster.Log, reports []report) (highest cloc
 	if enough(epoch, log, whole) {
 		return highest, true
 	}
+	outdated := provenOld(epoch, log, reports, whole)
 	isWhole := func(voter cluster.Process) bool {
-		return slices.ContainsFunc(whole, func(r report) bool { return r.from == voter || r.from.Node == voter.Node && !r.Blank })
+		return slices.ContainsFunc(whole, func(r report) bool {
+			return r.from == voter || r.from.Node == voter.Node && !r.Blank && epoch.SiteOf(voter.Node) != outdated
+		})
 	}
 	return highest, !mending(reports) && enough(epoch, log, reports) && epoch.Blocks(log, isWhole)
+}
+
+// provenOld returns the log's home if none of the voters there knows of an entry that another site has had, and otherwise "".
+// An entry leaves home only once it is synced there.
+func provenOld(epoch *cluster.Epoch, log *cluster.Log, reports, whole []report) cluster.Site {
+	home, highest := epoch.SiteOf(log.Adjudicator().Node), highestEnd(reports)
+	for _, voter := range slices.Concat(log.VoterSets()...) {
+		if epoch.SiteOf(voter.Node) == home && !slices.ContainsFunc(whole, func(r report) bool { return r.from.Node == voter.Node }) {
+			return ""
+		}
+	}
+	had := func(through clock.Timestamp) bool { return highest < through && through != cluster.Never }
+	if slices.ContainsFunc(reports, func(r report) bool { return epoch.SiteOf(r.from.Node) != home && (had(r.Beyond) || had(r.Lost)) }) {
+		return home
+	}
+	return ""
 }
 
 // mending reports whether some node may get beyond all others, once it has what it is fetching.

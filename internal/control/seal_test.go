@@ -40,6 +40,7 @@ func TestWhichReportsEndALog(t *testing.T) {
 		{"unless they are enough without it", "cew", "c7 e'2+9", 7},
 		{"an entry that is damaged in one site, and in no other, was not durable", "cew", "c'7+9 e'7 w'5", 7},
 		{"one that is damaged in two may have been", "cew", "c'7+9 e'7+9 w'5", inDoubt},
+		{"and so may one that has left home, where the disk must then be old", "cew", "c'7 e'7+9 w'5", inDoubt},
 
 		{"two at home need no other site", "abcefgwxy", "b7 c6", 7},
 		{"one at home may have been outvoted", "abcefgwxy", "b7 e7 f7 g7", inDoubt},
@@ -49,6 +50,7 @@ func TestWhichReportsEndALog(t *testing.T) {
 		{"west is away, and the leader restarts", "abcefgwxy", "a'0 b7 c7 e5 f5 g5", 7},
 		{"west is away, and all of home restarts", "abcefgwxy", "a'7 b'7 c'7 e7 f7 g7", inDoubt},
 		{"after a power loss, two of each site are enough", "abcefgwxy", "a'0 b'0 e'7 f'6 w'5 x'5", 7},
+		{"a damaged entry that home has forgotten was on no quorum", "abcefgwxy", "a'7 b'7 c'7 e'7+9 f'7 g'7 w'5 x'5", 7},
 		{"some may still count by the former voters", "abdefgwxy/abcefgwxy", "b7 d7", inDoubt},
 		{"until those are stopped too", "abdefgwxy/abcefgwxy", "b7 c8 d7", 8},
 		{"home may have voted under one list, and east under the other", "abdefhwxy/abcefgwxy", "b7 d7 e7 g7 w7 x7", inDoubt},

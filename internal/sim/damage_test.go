@@ -34,7 +34,10 @@ func TestBadBytesInOldEntriesLoseNoLaterCommit(t *testing.T) {
 		"in the marks":         {0, func(_ *stage, east, central []byte) { east[10] ^= 0xff; central[1] ^= 0xff }},
 		"in the headers":       {0, func(_ *stage, east, central []byte) { east[markSize+10] ^= 0xff; central[markSize+1] ^= 0xff }},
 		"in marks and headers": {0, func(_ *stage, east, central []byte) { clear(east[:markSize+10]); clear(central[:markSize+10]) }},
-		"over many entries":    {0, func(_ *stage, east, central []byte) { clear(east[markSize+100 : 300]); clear(central[250:500]) }},
+		"over many entries": {0, func(_ *stage, east, central []byte) {
+			clear(east[markSize:][100:300])
+			clear(central[markSize:][250:500])
+		}},
 		"that only a former voter has": {10 * time.Second, func(_ *stage, east, central []byte) {
 			east[200] ^= 0xff
 			central[200] ^= 0xff

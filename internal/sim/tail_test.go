@@ -184,3 +184,83 @@ func TestFolderThatHasLostItsSegmentsIsBlank(t *testing.T) {
 		s.east.start()
 	}, coarse, oneFile)
 }
+
+// expectWait fails if the epoch ends, although all nodes are started.
+func (s *stage) expectWait() {
+	epoch := s.record.epoch().Number
+	s.startAll()
+	s.runFor(10 * time.Second)
+	s.expect(s.record.epoch().Number == epoch, "the epoch does not end")
+}
+
+// restartAsVoter restarts a machine, calls whileDown meanwhile, and waits until no earlier process of it is a voter.
+func (s *stage) restartAsVoter(m *machine, whileDown func()) {
+	m.kill()
+	whileDown()
+	m.start()
+	s.within(20*time.Second, "it votes again", func() bool {
+		log := s.record.epoch().Logs[0]
+		return slices.Contains(log.Voters, m.process.board.Self) && len(log.Former) == 0
+	})
+	s.runFor(2 * time.Second)
+}
+
+// East's folder has no list of its processes, as after an upgrade. A copy that is made later must still be known to be old.
+func TestOldCopyOfAnUpgradedDiskIsBlank(t *testing.T) {
+	script(t, func(s *stage) {
+		var old *disk
+		s.restartAsVoter(s.east, func() { s.expect(s.east.disk.Remove("data/log/boots") == nil, "it had a list") })
+		s.restartAsVoter(s.east, func() { old = s.east.disk.copy() })
+		s.commitWithoutWest(300 * ms)
+		files := s.central.logFiles()
+		data := files[len(files)-1].data
+		good, at := slices.Clone(data), lastCommitIn(data)
+		clear(data[at:])
+		s.east.disk = old
+		s.expectWait()
+		s.central.kill()
+		copy(data, good)
+		s.central.start()
+	}, coarse, oneFile)
+}
+
+// Central's disk is put back from a snapshot that was taken while it adjudicated. East's damaged entries can only have come from there.
+func TestEntryThatHomeLacksShowsThatItsDiskIsOld(t *testing.T) {
+	for name, spoil := range map[string]func(commit []byte){
+		"at the end":       func(commit []byte) { clear(commit) },
+		"before good ones": func(commit []byte) { commit[20] ^= 0xff },
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(s *stage) {
+				old := s.central.disk.copy()
+				s.commitWithoutWest(300 * ms)
+				own, data := s.central.disk, s.east.logFiles()[0].data
+				spoil(data[recordAround(data, lastCommitIn(data)-1):])
+				s.central.disk = old
+				s.expectWait()
+				s.central.kill()
+				s.central.disk = own
+				s.central.start()
+			}, coarse, oneFile)
+		})
+	}
+}
+
+// Two sites each have a file that was zeroed, one after the other, and have long fetched its entries again. Then the power fails.
+func TestFilesThatWereMendedDoNotStopALaterSeal(t *testing.T) {
+	script(t, func(s *stage) {
+		epoch := s.record.epoch().Number
+		for _, m := range only(s.east, s.west) {
+			s.restartAsVoter(m, func() { clear(m.logFiles()[0].data) })
+			s.awaitHealth(s.central)
+		}
+		s.expect(s.record.epoch().Number == epoch, "the epoch has gone on")
+		s.commit(s.east, credit(1))
+		for _, m := range s.machines {
+			m.losePower()
+		}
+		s.central.disk = newDisk()
+		s.startAll()
+		s.within(20*time.Second, "all serve", s.allServe)
+	}, coarse, oneFile)
+}

@@ -45,9 +45,11 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [A writer committed half of what an unfinished index's function had done](index-build-commits-half-a-function.md) |
 | lost data | [A node that started on a failing disk denied commits that it had, or vouched for some that it had not](log-is-misread-at-start.md) |
 | lost data | [Committed rows vanished, and strangers' rows appeared in new tables, after a schema change inside another](nested-ddl-erases-table.md) |
+| lost data | [In an upgraded cluster, an old disk beside a damaged log lost an acknowledged commit](old-copy-of-upgraded-disk-is-trusted.md) |
 | lost data | [A query that was fetched in parts lost writes, saw later ones, and leaked](portal-undoes-committed-writes.md) |
 | lost data | [Orderly removals, or sites emptied in turn, destroyed the history of `tidewater.changes` while status said healthy](removal-loses-history.md) |
 | lost data | [A confirmed INSERT was lost, or an UPDATE undid a trigger's writes, when its function ran SET CONSTRAINTS](set-constraints-loses-an-insert.md) |
+| lost data | [A snapshot of the adjudicator's disk, put back beside a damaged log, lost an acknowledged commit](snapshot-at-home-disproves-damaged-entries.md) |
 | lost data | [While half of a council was being abandoned, that half decided a revision of its own, or crashed](stand-in-decides-another-revision.md) |
 | lost data | [Two sites deleted intact rows while their logs were away, and the loss of the third then lost them](stores-discard-rows-while-logs-are-away.md) |
 | lost data | [An UPDATE undid what its own trigger had done to a later row](update-overwrites-its-triggers-write.md) |
@@ -184,6 +186,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [A large commit that was lost on its way stopped all commits for a second a MiB](large-commit-lost-stops-all-commits.md) |
 | hang | [A large commit crossed a narrow link several times](large-request-is-sent-again-and-again.md) |
 | hang | [Around a very lossy link, the requests of one pair of nodes stood still for 5 to 9 s](lossy-link-holds-requests-for-seconds.md) |
+| hang | [Log files that had been mended long before kept the cluster from coming back](mended-file-stops-a-later-seal.md) |
 | hang | [The cluster waited for ever for a damaged entry, although another site had a good copy](mending-a-log-stalls.md) |
 | hang | [With two sites lost for good, only a backup was offered, although the third had every commit](most-of-a-council-cannot-be-abandoned.md) |
 | hang | [Two good sites stalled behind the third's narrow links](narrow-home-stalls-other-sites.md) |
