@@ -44,6 +44,8 @@ type inode struct {
 	spared []byte
 	// rotten says that bytes of it may have been inverted.
 	rotten bool
+	// hole is where a power loss has left zeros or garbage, or 0.
+	hole int
 }
 
 func newDisk() *disk {
@@ -54,7 +56,7 @@ func newDisk() *disk {
 func (d *disk) copy() *disk {
 	c := newDisk()
 	for name, n := range d.names {
-		c.names[name] = &inode{slices.Clone(n.data), n.synced, n.overwritten, slices.Clone(n.spared), n.rotten}
+		c.names[name] = &inode{slices.Clone(n.data), n.synced, n.overwritten, slices.Clone(n.spared), n.rotten, n.hole}
 	}
 	c.durable, c.engine.versions[0] = maps.Clone(c.names), d.engine.versions[0]
 	return c
@@ -98,16 +100,13 @@ func (d *disk) losePower(random *rand.Rand) {
 
 // scramble lets what was not synced outlast a power loss at its full length, but with zeros or garbage in some part.
 func (n *inode) scramble(random *rand.Rand) {
-	if n.synced == len(n.data) {
-		return
-	}
 	from := n.synced + random.IntN(len(n.data)-n.synced)
 	n.spared = append(n.spared, wholeRecords(n.data[n.synced:from])...)
 	hole, garbage := n.data[from:from+1+random.IntN(len(n.data)-from)], random.IntN(2)
 	for i := range hole {
 		hole[i] = byte(garbage * random.IntN(256))
 	}
-	n.synced, n.rotten = len(n.data), true
+	n.synced, n.hole = len(n.data), from
 }
 
 // wholeRecords drops a torn record from the end of a log's data: it can show a value that no restart

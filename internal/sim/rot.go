@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -40,7 +41,7 @@ func (m *machine) rot(share float64) {
 
 func (m *machine) hasBadBlocks() bool { return len(m.disk.engine.bad) > 0 }
 
-// badEntries cuts the power, which leaves holes in the writes that were under way. It also inverts a byte in some entries
+// badEntries cuts the power, which cuts the writes that were under way or leaves holes in them. It also inverts a byte in some entries
 // of the logs, in each site in others. No disk is destroyed in the rest of the run.
 func badEntries(w *world, target []*machine, lasts time.Duration) func() {
 	if w.nemesis.damaged = slices.DeleteFunc(w.nemesis.damaged, (*machine).whole); len(w.nemesis.damaged) > 0 || w.nemesis.destroyed {
@@ -52,7 +53,9 @@ func badEntries(w *world, target []*machine, lasts time.Duration) func() {
 	return each(func(m *machine) {
 		m.kill()
 		for _, file := range m.logFiles() {
-			file.scramble(m.rand)
+			if file.synced < len(file.data) && m.chance(0.5) {
+				file.scramble(m.rand)
+			}
 		}
 		m.losePower()
 		share := oneOf(w.rand, 0.01, 0.1)
@@ -75,7 +78,7 @@ func (m *machine) rotEntries(file *inode, share float64) {
 		return // Its lengths may be wrong.
 	}
 	file.rotten = true
-	data := wholeRecords(file.data)
+	data := wholeRecords(file.data[:cmp.Or(file.hole, len(file.data))])
 	for at, record := 0, 0; at < len(data); record++ {
 		end := at + 8 + int(binary.LittleEndian.Uint32(data[at:]))
 		// The first two records are the file's mark and its header.
