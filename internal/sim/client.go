@@ -246,7 +246,7 @@ func (c *client) askOutcome(name string) *operation {
 func (c *client) followChanges() *operation {
 	op := c.ask(func(op *operation, tx txn.Tx) (err error) {
 		op.changes = &changes{after: c.followed, limit: oneOf(c.rand, 1, 5, 1000)}
-		op.changes.commits, err = tx.Changes(op.changes.after, op.changes.limit)
+		op.changes.commits, err = readChanges(tx, op.changes.after, op.changes.limit)
 		return err
 	})
 	if op.code() == pgerr.SnapshotTooOld {
@@ -255,6 +255,21 @@ func (c *client) followChanges() *operation {
 		c.followed = op.changes.commits[len(op.changes.commits)-1].Timestamp
 	}
 	return op
+}
+
+// readChanges reads on, as SQL does, after a call that was large enough to stop early. Any other must have given all.
+func readChanges(tx txn.Tx, after clock.Timestamp, limit int) (all []txn.Commit, _ error) {
+	const stopsEarly = 4 << 20
+	for {
+		commits, err := tx.Changes(after, limit-len(all))
+		size := 0
+		for i := range commits {
+			size, after = size+commits[i].Size(), commits[i].Timestamp
+		}
+		if all = append(all, commits...); err != nil || size < stopsEarly || len(all) == limit {
+			return all, err
+		}
+	}
 }
 
 // ask puts a question in a transaction that only reads.

@@ -452,3 +452,22 @@ func TestTimestampsReturnToTheTimeAfterAStartWithWrongClocks(t *testing.T) {
 	})
 	knownbug.Always(t, "timestamps-stay-ahead", evidence)
 }
+
+// The simulator's own reader took a call that had stopped at its size for the end of the feed.
+func TestFeedIsFollowedPastLargeCommits(t *testing.T) {
+	script(t, func(s *stage) {
+		for range 2 {
+			s.commit(s.east, step{kind: ballast}, step{kind: sign})
+		}
+		s.restartSite(1)
+		s.nextEpoch(10 * time.Second)
+		s.within(10*time.Second, "all serve", s.allServe)
+		s.commit(s.east, credit(1))
+		for range 10 {
+			var followed *operation
+			s.east.process.spawn(func(c *client) { followed = c.followChanges() })
+			s.within(11*time.Second, "the feed answers", func() bool { return followed != nil })
+			s.expect(followed.err == nil, "%v succeeds", followed)
+		}
+	}, coarse)
+}

@@ -247,6 +247,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | test | [The lab's power loss and the simulator left some cases out](faults-that-no-test-makes.md) |
 | test | [After a step of the host's clock, a lab's node that restarted was fenced](host-clock-step-splits-a-lab.md) |
 | test | [Two labs that started together chose the same ports](labs-share-ports.md) |
+| test | [About one simulator seed in 200 said that the change feed had left out commits](simulated-reader-stops-at-large-commits.md) |
 
 ## Not a bug
 
