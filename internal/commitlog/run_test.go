@@ -106,15 +106,22 @@ func TestDamageEndsARun(t *testing.T) {
 
 // A killed process leaves entries in the page cache. Whoever reports them must have synced them.
 func TestRestartSyncsWhatItFinds(t *testing.T) {
-	fs := vfs.NewCrashableMem()
-	env, f := writeLog(t, fs, 2)
-	if _, err := f.file.Write(appendRecord(nil, testEntry(f.next()))); err != nil {
-		t.Fatal(err)
-	}
-	env.Settle()
-	_, reported := reload(t, fs)
-	if _, next := reload(t, fs.CrashClone(vfs.CrashCloneCfg{})); reported != firstIndex+3 || next != reported {
-		t.Errorf("a restart found entries before %d, and a power loss left those before %d", reported, next)
+	for _, marked := range []bool{false, true} {
+		fs := vfs.NewCrashableMem()
+		env, f := writeLog(t, fs, 2)
+		entry := testEntry(f.next())
+		_, err := f.file.Write(appendRecord(nil, entry))
+		if before := (point{f.segments[0].size, f.closed()}); err == nil && marked {
+			_, err = f.file.WriteAt(markRecord(before, point{before.offset + recordHeader + int64(len(entry)), entry.Closed()}), 0)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		env.Settle()
+		_, reported := reload(t, fs)
+		if _, next := reload(t, fs.CrashClone(vfs.CrashCloneCfg{})); reported != firstIndex+3 || next != reported {
+			t.Errorf("a restart found entries before %d, and a power loss left those before %d", reported, next)
+		}
 	}
 }
 
