@@ -388,3 +388,26 @@ func TestLongManifestIsWhole(t *testing.T) {
 		t.Errorf("%d bytes of %d are whole (%v)", wholeChunks(data.Bytes()), data.Len(), err)
 	}
 }
+
+// Each start moves the marker that names the manifest. The old one's removal may be all of that to outlast a power loss.
+func TestPowerLossAsAStoreOpensLeavesAMarker(t *testing.T) {
+	mem, moves := vfs.NewCrashableMem(), 0
+	fs := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if old := mem.PathBase(op.Path); op.Kind == errorfs.OpRemove && strings.HasPrefix(old, markerPrefix) {
+			moves++
+			names, _ := mem.CrashClone(vfs.CrashCloneCfg{}).List(mem.PathDir(op.Path))
+			if !slices.ContainsFunc(names, func(name string) bool { return name != old && strings.HasPrefix(name, markerPrefix) }) {
+				t.Errorf("%s is removed, and the disk has only %v", old, names)
+			}
+		}
+		return nil
+	}))
+	for range 2 {
+		if err := openTestEngine(t, fs, 1<<20).Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if moves == 0 {
+		t.Error("no marker was moved")
+	}
+}

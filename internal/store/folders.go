@@ -25,7 +25,11 @@ func rename(fs vfs.FS, from, to string) error {
 	if err := fs.Rename(from, to); err != nil {
 		return err
 	}
-	parent, err := fs.OpenDir(fs.PathDir(to))
+	return syncFolderOf(fs, to)
+}
+
+func syncFolderOf(fs vfs.FS, path string) error {
+	parent, err := fs.OpenDir(fs.PathDir(path))
 	if err != nil {
 		return err
 	}

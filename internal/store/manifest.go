@@ -17,6 +17,8 @@ import (
 const (
 	manifestPrefix = "MANIFEST-"
 	sparePrefix    = "SPARE-"
+	// markerPrefix begins the name of an empty file that says which manifest is in use.
+	markerPrefix = "marker.manifest."
 )
 
 // sparingFS keeps a spare of each manifest.
@@ -44,6 +46,12 @@ func (fs sparingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 }
 
 func (fs sparingFS) Remove(name string) error {
+	// Pebble removes the old marker before the new one is durable, and a power loss could then leave neither.
+	if strings.HasPrefix(fs.PathBase(name), markerPrefix) {
+		if err := syncFolderOf(fs.FS, name); err != nil {
+			return err
+		}
+	}
 	if spare, ok := fs.spareOf(name); ok {
 		if err := fs.FS.Remove(spare); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
@@ -142,7 +150,7 @@ func inspect(fs vfs.FS, dir string) error {
 	} else if err != nil {
 		return err
 	}
-	marked := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "marker.manifest.") })
+	marked := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, markerPrefix) })
 	if !marked && slices.ContainsFunc(names, isTable) {
 		return fmt.Errorf("%s has tables, and nothing says which manifest lists them", dir)
 	}
