@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestCompilingCanBeCancelled` in `internal/sql/engine`
+- **Test:** `TestCompilingCanBeCancelled` in `internal/sql/engine`; also `TestCancelledRequestIsNotCompiledToItsEnd` in `internal/sql/session`
 
 **How it showed.** Neither a cancel request nor `statement_timeout` stopped a statement while it was compiled. All compiling shares about
 one processor, so with many such statements each took that many times as long, also after its client had gone.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
@@ -126,6 +128,18 @@ func NewQuery(statement *parse.Statement, params []types.Type) *Query {
 
 // Plan returns a query's plan, for a guess. An answer may rest only on Executor.Plan.
 func (s *Schema) Plan(q *Query) (*Plan, error) { return s.plan(q, nil) }
+
+// PlanUntil is Plan, but gives up when ctx ends.
+func (s *Schema) PlanUntil(ctx context.Context, q *Query) (*Plan, error) {
+	if p := s.ready(q); p != nil {
+		return p, nil
+	}
+	return s.plan(q, func() {
+		if ctx.Err() != nil {
+			fail.With(pgerr.QueryCanceled, "canceling statement while it was being compiled")
+		}
+	})
+}
 
 func (s *Schema) plan(q *Query, interrupt plan.Interrupt) (*Plan, error) {
 	if p := s.ready(q); p != nil {

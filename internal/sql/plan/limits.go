@@ -85,10 +85,15 @@ func (u *Unit) Interruptibly(interrupt Interrupt, compile func()) {
 	}
 }
 
-func (u *Unit) rest() {
+// CheckInterrupt is for a step of compiling that waits for something else, and so needs no rest.
+func (u *Unit) CheckInterrupt() {
 	if u.interrupt != nil {
 		u.interrupt()
 	}
+}
+
+func (u *Unit) rest() {
+	u.CheckInterrupt()
 	u.pacer.Rest()
 }
 

@@ -132,7 +132,10 @@ func deferred[T any](compile func() func(*exec.Frame) T) (run func(*exec.Frame) 
 }
 
 // parser makes the function's text wait with its owner's.
-func (c *compiler) parser() parse.Parser { return parse.For(governor.Caller{Role: c.def.Owner}) }
+func (c *compiler) parser() parse.Parser {
+	c.unit.CheckInterrupt()
+	return parse.For(governor.Caller{Role: c.def.Owner})
+}
 
 func (c *compiler) parseSQL(text string) *parse.Statement {
 	statement, err := c.parser().One(text)

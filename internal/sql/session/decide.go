@@ -82,7 +82,7 @@ func (s *Session) judgeBy(schema *engine.Schema) (v verdict, failed *statement) 
 			if part.statement == nil {
 				continue
 			}
-			switch plan, err := s.plan(part, o.identity.sees(schema).Plan); {
+			switch plan, err := s.plan(part, s.guessIn(o.identity.sees(schema))); {
 			case err != nil:
 				return doesNotCompile, part.statement
 			case plan.Online && len(s.program.ops) == 1:

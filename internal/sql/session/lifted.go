@@ -130,6 +130,11 @@ func (s *Session) plan(o *op, planner func(*engine.Query) (*engine.Plan, error))
 	return plan, err
 }
 
+// guessIn returns a planner for a guess, which gives up if the request is cancelled.
+func (s *Session) guessIn(schema *engine.Schema) func(*engine.Query) (*engine.Plan, error) {
+	return func(q *engine.Query) (*engine.Plan, error) { return schema.PlanUntil(s.ctx, q) }
+}
+
 // unlift puts a statement as it was written in the place of its template, in both of its ops.
 func (s *Session) unlift(o *op, planner func(*engine.Query) (*engine.Plan, error)) (*engine.Plan, error) {
 	p := o.lifted.prepared

@@ -9,7 +9,7 @@ func (s *Session) runOp(r *runner, o *op) error {
 		return r.run(o)
 	}
 	// An error is left for the op itself to raise.
-	if plan, err := s.plan(o, o.identity.sees(r.x.Schema()).Plan); err != nil || !plan.Locks {
+	if plan, err := s.plan(o, s.guessIn(o.identity.sees(r.x.Schema()))); err != nil || !plan.Locks {
 		return r.run(o)
 	}
 	r.op = o
@@ -74,7 +74,7 @@ func (s *Session) firstLocks() func(txn.Tx) error {
 		return nil
 	}
 	// The node's latest catalog is only a hint. If it misleads, the statement takes a round trip more.
-	if plan, err := s.plan(&first, first.identity.sees(s.engine.sql.Latest()).Plan); err != nil || !plan.Locks || plan.Local {
+	if plan, err := s.plan(&first, s.guessIn(first.identity.sees(s.engine.sql.Latest()))); err != nil || !plan.Locks || plan.Local {
 		return nil
 	}
 	if first.parts != nil && !first.parts.closed { // As lockAhead will.
