@@ -34,7 +34,7 @@ func storeRow(g *Gateway, role string, op keys.Op, before, after int) pgerr.Code
 }
 
 func TestRoleCannotFillTheDisks(t *testing.T) {
-	const total, history, size = 8 << 30, 1 << 30, 1 << 20
+	const total, history, size = 64 << 20, 1 << 30, 16 << 10 // A quarter is the reserve.
 	gateways := []*Gateway{newTestGateway(t), newTestGateway(t), newTestGateway(t)}
 	stored := int64(0)
 	fillUp := func(role string) (added int64) {
@@ -56,10 +56,10 @@ func TestRoleCannotFillTheDisks(t *testing.T) {
 	if added := fillUp("hostile"); added < total/2 || added > total*3/4 {
 		t.Fatalf("one role has stored %d MiB", added>>20)
 	}
-	if added := fillUp("modest"); added < 256<<20 {
+	if added := fillUp("modest"); added < total/32 {
 		t.Errorf("another could then store only %d MiB", added>>20)
 	}
-	if fillUp("tidewater"); total-stored < 2<<30 || total-stored > 2<<30+2*size {
+	if fillUp("tidewater"); total-stored < total/4 || total-stored > total/4+2*size {
 		t.Errorf("the operator has left %d MiB", (total-stored)>>20)
 	}
 	stored /= 2
