@@ -44,7 +44,10 @@ Since those runs, each write of a commit log also rewrites the first page of its
 - A drain, and the return to healthy, wait until the history of the change feed has been fetched, at up to 50 MB a second.
 - A damaged store is rebuilt beside itself, which needs room for a second copy.
 - A transaction that outlasts 8 s or a fail-over gets 40001 if its reads cannot be proved unchanged, where equal values used to do.
-- A writer can wait 4.5 s behind a slow client's retry, so that such a client wins at all.
+- A writer can wait 4.5 s behind a slow client's retry, so that such a client wins at all. Behind a very slow one's it [is refused](bugs/very-slow-transaction-never-commits.md), for up to 40 s in every 200.
+- Under `spread`, a busy cluster [has one adjudicator](bugs/spread-backlog-grows-in-a-fault.md) during a fault, and a bad link costs it two hand-offs.
+- When the whole cluster stops, `/readyz` fails after 3 s, and not after one.
+- Beside thousands of overlapping reserved scans, a commit [may spoil one](bugs/overlapping-spans-slow-writes.md), which costs its client a try.
 - A site whose processes have ended keeps its votes for 0.3 to 0.4 s more, or for up to 2 s while another disk is late. A restart of a whole second site in that time waits for it.
 - With several adjudicators, a node syncs its logs side by side, which can mean more and smaller writes.
 - Elections back off, for up to 24 s, while they keep failing.

@@ -127,7 +127,6 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 	a.number, a.tenure = epoch.Number, nil
 	a.Counters.Waiting.Store(0)
 	a.Counters.Queued.Store(0)
-	a.board.Reserving.Store(false)
 	id := slices.IndexFunc(epoch.Logs, func(l cluster.Log) bool { return l.Adjudicator() == a.board.Self })
 	if id >= 0 {
 		a.board.Clock.Observe(epoch.Start)
@@ -158,6 +157,8 @@ func (a *Adjudicator) Handle(from cluster.Process, message any) {
 		}
 	case *passedOn:
 		a.takePassedOn(m)
+	case *reserving:
+		a.lockHandOff.reservingUntil = a.env.Now() + reservingFor
 	case *commitlog.Tail:
 		a.takeTail(m)
 	case *Ahead:
@@ -189,7 +190,10 @@ func (t *tenure) receive(from cluster.Process, p *transport.Packet) {
 		return
 	}
 	gateway := t.gateway(from)
-	t.readRecords(gateway.Receive(p), func(kind record, c *wire.Codec) { t.fromGateway(gateway, kind, c) })
+	if data := gateway.Receive(p); len(data) > 0 {
+		t.readRecords(data, func(kind record, c *wire.Codec) { t.fromGateway(gateway, kind, c) })
+		t.noteReasserted(from.Boot)
+	}
 }
 
 // gateway returns the stream to a gateway, which may be new.

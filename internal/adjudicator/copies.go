@@ -29,7 +29,7 @@ func (t *tenure) leavesToHome(writes []keys.Write) bool {
 func (t *tenure) sendCopies(r *lockRequest) {
 	t.lastCopy++
 	r.number, r.awaiting, t.copied[t.lastCopy] = t.lastCopy, len(t.peers)-1, r
-	t.broadcast(copyRecord, &copyRequest{r.number, r.Client, r.kind == WaitInLine, r.snapshot, r.Locks})
+	t.broadcast(copyRecord, &copyRequest{r.number, r.Client, r.kind == WaitInLine, r.Lease, r.snapshot, r.Locks})
 }
 
 func (t *tenure) endCopies(r *lockRequest) {
@@ -73,7 +73,7 @@ func (t *tenure) receiveAboutCopy(peer cluster.LogID, kind record, c *wire.Codec
 
 func (t *tenure) takeCopy(home *transport.Stream, m *copyRequest) {
 	r := &lockRequest{from: home, snapshot: m.snapshot, number: m.number}
-	r.Client, r.Locks, r.Subject, t.copied[m.number] = m.client, m.locks, r, r
+	r.Client, r.Locks, r.Lease, r.Subject, t.copied[m.number] = m.client, m.locks, m.lease, r, r
 	if t.adopt(r.Locks); m.waits {
 		t.queue.Copy(&r.Request, t.env.Now())
 	} else {

@@ -165,7 +165,7 @@ func (t *tenure) sweepWaiting(now time.Duration) {
 	t.waiting = slices.DeleteFunc(t.waiting, func(x *txn) bool {
 		switch {
 		case x.state == ended:
-		case now > x.deadline:
+		case now > x.deadline, x.delayed != nil && x.delayed.WaitsInVain(now):
 			t.refuse(x, Busy)
 		case x.resumeAt != 0 && now >= x.resumeAt:
 			x.resumeAt, due = 0, append(due, x)

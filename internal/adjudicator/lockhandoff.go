@@ -17,7 +17,10 @@ import (
 // gateway reasserts the reservation, but a writer from a nearer site would get in first. So the last home adjudicator
 // tells the new adjudicators what it had granted, and they decide nothing before they have heard, if it is well.
 
-func init() { transport.Register[passedOn](48, transport.Normal) }
+func init() {
+	transport.Register[passedOn](48, transport.Normal)
+	transport.Register[reserving](49, transport.Normal)
+}
 
 const (
 	// maxPassedOn bounds the locks in the message.
@@ -26,8 +29,8 @@ const (
 	passOnTimeout = maxUsualRTT + maxUsualRTT/2
 	// A reservation that was passed on lasts until its gateway's word can have come, through home to the others.
 	passedOnLease = 2 * maxUsualRTT
-	// An adjudicator tells the others that it is in use for reservations until reservingFor after the last request.
-	reservingFor = time.Minute
+	// Home says every reservingEvery that it has reservations, and the others remember that for reservingFor.
+	reservingEvery, reservingFor = time.Second, 3 * time.Second
 )
 
 // passedOn has the reservations that were in force at the cut below an epoch, or were granted with no later write.
@@ -35,6 +38,10 @@ type passedOn struct {
 	epoch        cluster.EpochNumber
 	reservations []passedReservation
 }
+
+// reserving tells any node that may succeed home that there will be something to pass on. It leaves with the first
+// grant, since a node's status would come too late for an epoch that ends just then.
+type reserving struct{}
 
 type passedReservation struct {
 	client reservation.Client
@@ -49,6 +56,8 @@ type lockHandOff struct {
 	// awaitUntil is 0 unless newest is held back for the message, which is kept in passed until a tenure takes it.
 	awaitUntil time.Duration
 	passed     *passedOn
+	// reservingUntil is until when the last word that home has reservations holds.
+	reservingUntil time.Duration
 }
 
 // hearOf takes the news of an epoch, and goes on to it once the reservations have been passed on.
@@ -90,7 +99,21 @@ func (a *Adjudicator) expectsPassedOn() bool {
 		return false
 	}
 	// The wait lengthens the pause in which a lone adjudicator moves to another site, so there it needs a reason.
-	return last.Status.Reserving || last.Site == view.Self().Site || len(h.newest.Logs) > 1
+	return a.env.Now() < h.reservingUntil || last.Site == view.Self().Site || len(h.newest.Logs) > 1
+}
+
+// announceLeases tells the other sites that there are reservations, unless it has just done so.
+func (t *tenure) announceLeases(now time.Duration) {
+	if len(t.leased) == 0 || now < t.announceLeasesAt {
+		return
+	}
+	t.announceLeasesAt = now + reservingEvery
+	view := t.board.View.Load()
+	for _, peer := range view.Peers {
+		if peer.Alive && peer.Site != view.Self().Site {
+			t.env.Send(peer.Node, actor.Adjudicator, &reserving{})
+		}
+	}
 }
 
 // passLeasesOn tells the adjudicators of the next epoch what has been granted in this one.
@@ -127,10 +150,26 @@ func (t *tenure) reservePassedOn() {
 	}
 	t.lockHandOff.passed = nil
 	for _, passed := range m.reservations {
-		r := &lockRequest{kind: Reassert, lease: passedOnLease}
-		r.Client, r.Locks, r.Subject = passed.client, slices.Clone(passed.locks), r
+		if t.reasserted[passed.client.Gateway] {
+			continue
+		}
+		r := &lockRequest{kind: Reassert}
+		r.Client, r.Locks, r.Lease, r.Subject = passed.client, slices.Clone(passed.locks), passedOnLease, r
 		t.adopt(r.Locks)
 		t.queue.Seize(&r.Request, t.env.Now())
+	}
+	t.advanceAll()
+}
+
+// noteReasserted follows a gateway's first words to home, which begin with all that its clients still have. The rest of what
+// was passed on for them has been given up, and would keep writers waiting for nobody just after a pause.
+func (t *tenure) noteReasserted(gateway cluster.Boot) {
+	if !t.isHome() || t.reasserted[gateway] {
+		return
+	}
+	t.reasserted[gateway] = true
+	for _, client := range t.queue.Clients(gateway) {
+		t.queue.Cancel(client, t.env.Now(), func(r *reservation.Request) bool { return r.Subject.(*lockRequest).from == nil })
 	}
 	t.advanceAll()
 }
@@ -139,6 +178,9 @@ func (t *tenure) reservePassedOn() {
 func (t *tenure) forgetLeased(durable clock.Timestamp) {
 	t.leased = slices.DeleteFunc(t.leased, func(r *lockRequest) bool { return r.endedAt <= durable })
 }
+
+// Fields implements wire.Value.
+func (*reserving) Fields(*wire.Codec) {}
 
 // Fields implements wire.Value.
 func (m *passedOn) Fields(c *wire.Codec) {

@@ -100,6 +100,7 @@ type copyRequest struct {
 	number   uint64
 	client   reservation.Client
 	waits    bool
+	lease    time.Duration
 	snapshot clock.Timestamp
 	locks    []lock.Lock
 }
@@ -147,6 +148,7 @@ func (r *copyRequest) Fields(c *wire.Codec) {
 	wire.Fixed(c, &r.client.Gateway)
 	wire.Int(c, &r.client.Ticket)
 	wire.Bool(c, &r.waits)
+	wire.Int(c, &r.lease)
 	wire.Fixed(c, &r.snapshot)
 	wire.Slice(c, &r.locks)
 }

@@ -20,6 +20,8 @@ import (
 const (
 	// MaxLease is the longest that a client may need. Those who wait meanwhile can still be answered in time.
 	MaxLease = 6 * time.Second
+	// MaxSlowLease is the longest for a Slow one, whose rows' writers are refused instead. A line that has one in it is still under a minute long.
+	MaxSlowLease = 40 * time.Second
 	// longestLine is the longest wait to which an impatient request is admitted. Its statement has a third more.
 	longestLine = 5 * time.Second
 	// The locks of a gateway's clients are dropped when it has been away for abandonAfter.
@@ -34,15 +36,17 @@ type locking struct {
 	lastCopy uint64
 	// leased are the reservations that home has granted, until their end is durable.
 	leased []*lockRequest
-	// reservingUntil is when the status is to stop saying that it has been asked for reservations.
-	reservingUntil time.Duration
+	// announceLeasesAt is when the other sites are next to be told that there are any.
+	announceLeasesAt time.Duration
+	// reasserted has the gateways that have said which reservations their clients have.
+	reasserted map[cluster.Boot]bool
 	// lastSeen is when each gateway was last known to run.
 	lastSeen map[*transport.Stream]time.Duration
 	trail    frontierTrail
 }
 
 func newLocking() locking {
-	return locking{copied: map[uint64]*lockRequest{}, lastSeen: map[*transport.Stream]time.Duration{}}
+	return locking{copied: map[uint64]*lockRequest{}, reasserted: map[cluster.Boot]bool{}, lastSeen: map[*transport.Stream]time.Duration{}}
 }
 
 // lockRequest is one that is in the queue.
@@ -51,7 +55,6 @@ type lockRequest struct {
 	// from is its gateway, or for a copy the home adjudicator. It is nil if the last epoch passed it on.
 	from     *transport.Stream
 	kind     LockKind
-	lease    time.Duration
 	snapshot clock.Timestamp
 	reply    LockReply
 	// endedAt is the last timestamp before its lease ended, or cluster.Never until then.
@@ -66,15 +69,17 @@ type lockRequest struct {
 func (t *tenure) isHome() bool { return t.log == t.epoch.Home }
 
 func (t *tenure) admitLock(gateway *transport.Stream, m *LockRequest) {
-	r := &lockRequest{from: gateway, kind: m.Kind, lease: min(m.Lease, MaxLease), snapshot: m.Snapshot, reply: LockReply{ID: m.ID, Ticket: m.Ticket}}
+	r := &lockRequest{from: gateway, kind: m.Kind, snapshot: m.Snapshot, reply: LockReply{ID: m.ID, Ticket: m.Ticket}}
 	r.Client, r.Age = reservation.Client{Gateway: gateway.Peer().Boot, Ticket: m.Ticket}, m.Age
 	r.Locks, r.OutlastsLease, r.Subject = m.Locks, m.ForUpdate, r
 	r.Slow, r.Impatient, r.Turn = m.Slow, m.Impatient, m.Turn+t.farthest()
+	if r.Lease = min(m.Lease, MaxLease); m.Slow {
+		r.Lease = min(m.Lease, MaxSlowLease)
+	}
 	if m.Kind == TryRows {
 		t.pickRows(r, m)
 	}
 	t.adopt(r.Locks)
-	t.reservingUntil = t.env.Now() + reservingFor
 	switch now := t.env.Now(); {
 	case !t.queue.HasRoom(r.Client, len(r.Locks)):
 		r.answer(NoRoom)
@@ -208,7 +213,7 @@ func (t *tenure) serveLock(r *lockRequest) {
 // can spoil it, so a snapshot that has the earlier ones will still be good at the client's commit.
 func (t *tenure) grantLock(r *lockRequest) {
 	if r.from == nil {
-		t.queue.StartLease(&r.Request, t.env.Now(), r.lease)
+		t.queue.StartLease(&r.Request, t.env.Now(), r.Lease)
 		return
 	}
 	for i := range r.Locks {
@@ -228,7 +233,7 @@ func (t *tenure) grantLock(r *lockRequest) {
 	if t.lags(r.from.Peer()) {
 		r.YieldsToCommits = true
 	}
-	if stopsCommits := r.lease > 0 && !r.YieldsToCommits; stopsCommits && len(t.peers) > 1 && slices.ContainsFunc(r.Locks, t.decidedElsewhere) {
+	if stopsCommits := r.Lease > 0 && !r.YieldsToCommits; stopsCommits && len(t.peers) > 1 && slices.ContainsFunc(r.Locks, t.decidedElsewhere) {
 		t.sendCopies(r)
 	} else {
 		t.startLease(r)
@@ -236,12 +241,13 @@ func (t *tenure) grantLock(r *lockRequest) {
 }
 
 func (t *tenure) startLease(r *lockRequest) {
-	lease := r.lease
+	lease := r.Lease
 	if lease > 0 {
 		// The snapshot must become durable and reach the client's site, and the commit must come back and get its holds.
 		lease += 2*t.farthest() + 2*t.roundTrip()
 		t.Counters.Reservations.Add(1)
 		r.endedAt, t.leased = cluster.Never, append(t.leased, r)
+		t.announceLeases(t.env.Now())
 	}
 	r.answer(Granted)
 	t.queue.StartLease(&r.Request, t.env.Now(), lease)
@@ -303,9 +309,9 @@ func (t *tenure) stillWritten(resting *reservation.Request, owing []*lock.Lock) 
 
 func (t *tenure) sweepLocks(now time.Duration) {
 	t.queue.Tick(now, t.stillWritten)
-	t.board.Reserving.Store(now < t.reservingUntil)
 	frontier := t.board.Store.Load().Frontier
 	t.forgetLeased(frontier)
+	t.announceLeases(now)
 	t.trail.extend(now, frontier)
 	view := t.board.View.Load()
 	for _, gateway := range t.gateways {

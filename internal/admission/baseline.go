@@ -18,13 +18,16 @@ type baseline struct {
 	// usual is its rate, and usualBlocked its requests at the adjudicators.
 	usual, usualBlocked average
 	steadyFor           time.Duration
+	// heldBack is how many requests its clients may still have waiting for a connection since a stall, and beforeStall its rate until then.
+	heldBack    float64
+	beforeStall average
 }
 
 func (b *baseline) steady() bool { return b.steadyFor >= steadyAfter }
 
 // followBaselines moves the baselines unless there is trouble. But if there has been nothing else since the traffic began,
 // there is no earlier rate to keep.
-func (g *Gate) followBaselines(steadyRate float64, interval time.Duration) {
+func (g *Gate) followBaselines(steadyRate float64, stalled bool, interval time.Duration) {
 	if steadyRate >= leastOffered {
 		g.established = baselineSpan
 	}
@@ -33,7 +36,21 @@ func (g *Gate) followBaselines(steadyRate float64, interval time.Duration) {
 		g.established -= interval
 	}
 	for _, c := range g.classes {
+		c.followBacklog(stalled, interval)
 		c.followBaseline(g.established > 0 && (trouble || c.queue != queueFree), interval)
+	}
+}
+
+// followBacklog counts generously what a stall holds back, and takes from that whatever comes above the usual rate.
+func (c *class) followBacklog(stalled bool, interval time.Duration) {
+	if stalled {
+		c.beforeStall = max(c.beforeStall, c.usual)
+		rate := surgeGrowth * float64(c.beforeStall)
+		c.heldBack = min(c.heldBack+rate*interval.Seconds(), rate*mostRecovery.Seconds())
+		return
+	}
+	if c.heldBack -= max(float64(c.arrivals-c.beforeStall), 0) * interval.Seconds(); c.heldBack <= 0 {
+		c.heldBack, c.beforeStall = 0, 0
 	}
 }
 

@@ -135,6 +135,9 @@ func (c *controller) noteStall(s sample, newEpoch bool) {
 	}
 }
 
+// endRecovery stops putting the pressure down to a stall.
+func (c *controller) endRecovery() { c.state, c.recovery, c.backlog = Normal, 0, 0 }
+
 // bear waits out a recovery or a burst, and begins Shedding if the pressure outlasts them.
 func (c *controller) bear(pressure float64, queueing bool, interval time.Duration) {
 	switch {

@@ -32,8 +32,7 @@ type Gate struct {
 	// floor is what the links make a commit wait. The others are those of a sample.
 	floor, commits, excess atomic.Int64
 	refusals
-	// congested is set by Tick.
-	congested atomic.Bool
+	handOvers handOvers
 
 	// The rest belongs to Tick.
 	controller       controller
@@ -183,7 +182,6 @@ type Node struct {
 func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load {
 	peers := survey(view)
 	g.floor.Store(int64(peers.floor))
-	g.congested.Store(peers.adjudicatorDelay >= targetDelay)
 	n.Stalled = n.Stalled && peers.delay < targetDelay // An adjudicator that is behind commits in fits and starts too.
 	s := sample{
 		Node: n, interval: min(max(now-g.ticked, time.Millisecond), time.Second), delayElsewhere: peers.delay, queueing: len(g.queues) > 0,
@@ -191,6 +189,7 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 		refused: float64(g.refused.Swap(0)), repeated: float64(g.repeated.Swap(0)),
 	}
 	g.ticked = now
+	g.handOvers.tick(peers.adjudicatorDelay, s.interval)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -205,7 +204,7 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 		s.onSteady = onSteady
 	}
 	g.noteSurges()
-	g.followBaselines(steady, s.interval)
+	g.followBaselines(steady, s.Stalled && s.waiting > 0, s.interval)
 	tiers := rank(g.classes, peers.culprit)
 	s.bystanders = len(tiers) > 1 && total(tiers[1:]).requests >= leastOffered
 	own, published := g.controller.tick(s)
@@ -225,9 +224,6 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 	g.pushBack(g.classes, float64(g.controller.usual), s.bystanders && g.controller.lastPressure >= slightPressure)
 	return load
 }
-
-// Congested reports whether work stands in a queue at an adjudicator, which should then be given none that can be done elsewhere.
-func (g *Gate) Congested() bool { return g.congested.Load() }
 
 // State returns that of the last tick. It is for the goroutine that ticks.
 func (g *Gate) State() State { return g.controller.state }

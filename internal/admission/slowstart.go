@@ -50,7 +50,8 @@ type waiter struct {
 	since time.Duration
 }
 
-// noteSurges begins the slow start of the classes that have surged, if others have not.
+// noteSurges begins the slow start of the classes that have surged, if others have not. That ends a recovery, unless the
+// class may only be sending what the stall has held back.
 func (g *Gate) noteSurges() {
 	var others average
 	for _, c := range g.classes {
@@ -58,13 +59,20 @@ func (g *Gate) noteSurges() {
 			others += c.arrivals
 		}
 	}
-	if others < leastOffered || g.controller.state != Normal {
+	if others < leastOffered || g.controller.state == Shedding {
 		return
 	}
 	for _, c := range g.classes {
-		if !c.ramped && float64(c.arrivals) > max(surgeGrowth*float64(c.usual), c.leastRate()) {
-			c.rate, c.ramped, c.steadyFor = c.leastRate(), true, 0
+		if c.ramped || float64(c.arrivals) <= max(surgeGrowth*float64(c.usual), c.leastRate()) {
+			continue
 		}
+		if g.controller.state == Recovering {
+			if c.heldBack > 0 {
+				continue
+			}
+			g.controller.endRecovery()
+		}
+		c.rate, c.ramped, c.steadyFor = c.leastRate(), true, 0
 	}
 }
 

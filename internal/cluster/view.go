@@ -38,8 +38,6 @@ type Status struct {
 	Starved bool
 	// Shipping says that a large entry is on its way from it to another site. That fills any link for a while.
 	Shipping bool
-	// Reserving says that its adjudicator has lately been asked for reservations.
-	Reserving bool
 	// LogDamaged says that one of its logs goes on after a damaged entry, which it has yet to get from another node.
 	LogDamaged bool
 	Load       Load
@@ -301,8 +299,6 @@ type Board struct {
 	Secured              atomic.Int64
 	// Stuck is posted by the node, and Blocked by the gateway, for its Status.
 	Stuck, Blocked atomic.Bool
-	// Reserving is posted by the adjudicator, for the same.
-	Reserving atomic.Bool
 	// Draining says that the process is to stop, and wants no role. Closing follows, and turns reads away too.
 	Draining, Closing atomic.Bool
 	// Load is posted by the gateway, for the node's Status.
@@ -337,7 +333,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Int(c, &s.Revision)
 	wire.Int(c, &s.Generation)
 	wire.String(c, &s.Ignores)
-	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked, &s.LogDamaged, &s.Shipping, &s.Reserving, &s.Starved} {
+	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked, &s.LogDamaged, &s.Shipping, &s.Starved} {
 		wire.Bool(c, flag)
 	}
 	s.Load.Fields(c)

@@ -44,6 +44,8 @@ type Control struct {
 	steward
 	epochWatch
 	chokeWatch
+	// busyUntil is until when the cluster counts as busy.
+	busyUntil time.Duration
 	// home has the voters of a lone adjudicator's site.
 	home   []cluster.Process
 	beats  beats

@@ -277,6 +277,8 @@ func (p *planner) adjudicators(ending bool) []cluster.Process {
 	})
 	if !p.wants.Spread {
 		fit, count = p.fit(p.home(fit, ending), healthy), max(p.wants.Adjudicators, 1)
+	} else if p.retreats() {
+		fit, count = p.fit(p.home(p.refuges(fit), ending), healthy), 1
 	}
 	if p.needsSlowDisks() {
 		count = 1 // Each log costs its voters syncs, and a commit waits for all of them.
@@ -328,7 +330,7 @@ func (p *planner) home(fit []cluster.Process, ending bool) cluster.Site {
 	var current, best, bestSettled cluster.Site
 	for _, node := range fit {
 		site := p.next.SiteOf(node.Node)
-		if len(p.epoch.Logs) > 0 && site == p.epoch.SiteOf(p.epoch.Logs[0].Adjudicator().Node) {
+		if len(p.epoch.Logs) > 0 && len(p.in(site, leaders(p.epoch))) == len(p.epoch.Logs) {
 			current = site
 		}
 		if best == "" || p.cost(site) < p.cost(best)-moveGain {

@@ -60,6 +60,9 @@ const (
 	// A hand-off that can wait does so until the epoch is this old, or one client would sit out both pauses.
 	leastLife = 1500 * time.Millisecond
 
+	// A cluster is busy for busyMemory after it has made busyCommits a second. A quieter one needs few connections, however long commits take.
+	busyCommits, busyMemory = 200, 30 * time.Second
+
 	// A site that is away loses its votes in the end, so that the other two can get over the restart of a
 	// whole site without it. Until then it keeps them, so that it can stand in for either at once, unless
 	// its voters are known to have ended: new processes could not. Where a single restart is enough to

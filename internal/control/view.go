@@ -28,7 +28,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Generation: c.earliest, Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), LogDamaged: c.board.LogDamaged.Load(), Shipping: c.board.Shipping.Load(),
-		Secured: clock.Timestamp(c.board.Secured.Load()), Reserving: c.board.Reserving.Load(), Starved: now < c.starvedUntil,
+		Secured: clock.Timestamp(c.board.Secured.Load()), Starved: now < c.starvedUntil,
 		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: c.accuses(now), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(), Space: *c.board.Space.Load(), DiskInDoubt: c.probe.inDoubt(now),
 		Wants: cluster.Placement{Spread: c.settings.Placement == "spread", Adjudicators: c.settings.Adjudicators, SecondCopies: c.settings.SecondCopies},
@@ -48,6 +48,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	}
 	c.findSluggish(view, now)
 	c.findChoked(view, now)
+	c.noteCommits(view, now)
 	view.Trouble, view.Detail = c.diagnose(view, now)
 	view.HasServed = c.everJoined
 	status.Ready = c.joined && c.lag(view) == ""
@@ -74,6 +75,10 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 // findSluggish marks the nodes that two of their neighbours, or their only one, have accused for sluggishAfter. No threshold
 // could tell a slow machine from a busy cluster, but its neighbours have the same load.
 func (c *Control) findSluggish(view *cluster.View, now time.Duration) {
+	patience := sluggishAfter
+	if c.settings.Placement == "spread" && now < c.busyUntil {
+		patience /= 2 // Most commits wait for its holds, and a false alarm costs only a retreat.
+	}
 	for i := range view.Peers {
 		suspect, accusers := &view.Peers[i], 0
 		for j := range view.Peers {
@@ -84,7 +89,7 @@ func (c *Control) findSluggish(view *cluster.View, now time.Duration) {
 		p := c.peer(suspect.Node)
 		if accusers >= 2 || accusers == 1 && c.partner(suspect.Node) != "" {
 			p.accusedSince, p.clearSince = cmp.Or(p.accusedSince, now), 0
-			p.sluggish = p.sluggish || now >= p.accusedSince+sluggishAfter
+			p.sluggish = p.sluggish || now >= p.accusedSince+patience
 		} else {
 			p.accusedSince, p.clearSince = 0, cmp.Or(p.clearSince, now)
 			p.sluggish = p.sluggish && now < p.clearSince+sluggishAfter

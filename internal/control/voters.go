@@ -139,7 +139,7 @@ func (p *planner) placeLogs(adjudicators []cluster.Process) {
 // where it can. leads says that the first of them is the adjudicator, who stays.
 func (p *planner) chooseVoters(site cluster.Site, old []cluster.Process, leads bool, load map[cluster.NodeID]int) []cluster.Process {
 	fit := p.fit(site, sluggish+1)
-	if len(fit) == 0 {
+	if len(fit) == 0 || len(fit) == 1 && !leads && len(old) == fullSite && p.mayBeGoing(site) {
 		return old
 	}
 	slices.SortStableFunc(fit, func(a, b cluster.Process) int { return cmp.Compare(load[a.Node], load[b.Node]) })
@@ -169,6 +169,13 @@ func (p *planner) chooseVoters(site cluster.Site, old []cluster.Process, leads b
 		return ranked[:1]
 	}
 	return ranked[:fullSite]
+}
+
+// mayBeGoing reports whether a site has only just lost a node, while the other two can commit without it. Its nodes are given up one
+// after another. If the last were made its only voter, the site would lose its vote soon, and could not stand in for another on its return.
+func (p *planner) mayBeGoing(site cluster.Site) bool {
+	justLost := func(peer cluster.Peer) bool { return peer.Site == site && !peer.Alive && p.now < peer.Since+newsSpread }
+	return len(p.sites) > 2 && slices.ContainsFunc(p.view.Peers, justLost)
 }
 
 // explain gives the reason for a change in a list of processes, if there is any.

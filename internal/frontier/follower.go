@@ -57,11 +57,12 @@ type Follower struct {
 }
 
 // NewFollower returns a follower that goes on from where the store is.
-func NewFollower(env actor.Env, board *cluster.Board, s *store.Store) *Follower {
+func NewFollower(env actor.Env, board *cluster.Board, s *store.Store, compile store.Compile) *Follower {
 	f := &Follower{
 		env: env, board: board, store: s, written: new(Written), latest: &cluster.Epoch{},
 		server: store.NewServer(env, s), copier: store.NewCopier(env, board, s),
 	}
+	f.server.Compile = compile
 	f.written.noteAll(s.Frontier())
 	f.publish()
 	return f

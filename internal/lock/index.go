@@ -114,23 +114,31 @@ func (ix *Index[T]) Remove(entries []Entry[T]) {
 // Find returns an entry that excludes l, ranks below limit and is accepted, or nil. Of those on one key
 // it tries the highest rank first, so that each in a line finds the one just ahead of it.
 func (ix *Index[T]) Find(l *Lock, limit Rank, accept func(*Entry[T]) bool) *Entry[T] {
+	visits := math.MaxInt
+	return ix.FindWithin(&visits, l, limit, accept)
+}
+
+// FindWithin is Find for those who can afford to miss a shared lock. It takes one from visits for each of those that it
+// looks at, and looks at no more once none is left. Any number of them may lie around one key, and exclude nothing.
+func (ix *Index[T]) FindWithin(visits *int, l *Lock, limit Rank, accept func(*Entry[T]) bool) *Entry[T] {
 	if ix.size == 0 {
 		return nil
 	}
-	within := boundsOf(l)
-	found := ix.roots[shelf{l.Table(), Exclusive}].find(l, &within, limit, accept)
+	within, unbounded := boundsOf(l), math.MaxInt
+	found := ix.roots[shelf{l.Table(), Exclusive}].find(&unbounded, l, &within, limit, accept)
 	if found == nil && l.Mode == Exclusive {
-		found = ix.roots[shelf{l.Table(), Shared}].find(l, &within, limit, accept)
+		found = ix.roots[shelf{l.Table(), Shared}].find(visits, l, &within, limit, accept)
 	}
 	return found
 }
 
-func (e *Entry[T]) find(l *Lock, within *bounds, limit Rank, accept func(*Entry[T]) bool) *Entry[T] {
-	for ; e != nil && e.least.Compare(limit) < 0 && e.furthest.reaches(within.first); e = e.left {
+func (e *Entry[T]) find(visits *int, l *Lock, within *bounds, limit Rank, accept func(*Entry[T]) bool) *Entry[T] {
+	for ; e != nil && *visits > 0 && e.least.Compare(limit) < 0 && e.furthest.reaches(within.first); e = e.left {
 		if !within.reaches(e.first) {
 			continue
 		}
-		if found := e.right.find(l, within, limit, accept); found != nil {
+		*visits--
+		if found := e.right.find(visits, l, within, limit, accept); found != nil {
 			return found
 		}
 		if e.rank.Compare(limit) < 0 && e.Lock.Excludes(l) && accept(e) {

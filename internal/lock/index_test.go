@@ -2,7 +2,6 @@ package lock
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
-	"tidewater/internal/knownbug"
 )
 
 const rows = 40
@@ -114,19 +112,4 @@ func TestEscalationCoversEveryLockAndSparesSmallTables(t *testing.T) {
 	if excluded(Lock{Key: rowKey(1, 9)}) || excluded(Lock{Key: rowKey(2, 1)}) {
 		t.Error("more is locked than need be")
 	}
-}
-
-func TestWriteDoesNotVisitEverySpanAroundIt(t *testing.T) {
-	const spans = 1000
-	var ix Index[int]
-	for owner := range spans {
-		ix.Insert([]Lock{{Span: &conflict.Predicate{Span: keys.Span{Table: keys.FirstUserTable}}}}, Rank{}, owner)
-	}
-	write, visited := ForWrite(keys.Write{Key: keys.Append(nil, keys.FirstUserTable, []byte{1})}), 0
-	ix.Find(&write, Last, func(*Entry[int]) bool { visited++; return false })
-	var evidence error
-	if visited == spans {
-		evidence = fmt.Errorf("one write visited all %d spans", visited)
-	}
-	knownbug.Always(t, "overlapping-spans-slow-writes", evidence)
 }

@@ -85,7 +85,7 @@ func Assemble(p Parts) (*Cores, error) {
 	if err := c.logs.Begin(); err != nil {
 		return nil, errors.Join(err, c.close())
 	}
-	follower := frontier.NewFollower(p.Env(actor.Frontier), p.Board, c.store)
+	follower := frontier.NewFollower(p.Env(actor.Frontier), p.Board, c.store, p.Reruns.Compile)
 	c.Adjudicator = adjudicator.New(p.Env(actor.Adjudicator), p.Board, p.Reruns)
 	c.Gateway = txn.NewGateway(p.Env(actor.Gateway), p.Board, c.store, follower.Written(), p.NewParker)
 	c.Gateway.Measure = c.withAdjudicator(p.Measure)

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"tidewater/internal/actor"
 	"tidewater/internal/admin"
 	"tidewater/internal/backup"
+	"tidewater/internal/cluster"
 	"tidewater/internal/console"
 	"tidewater/internal/sql/catalog"
 )
@@ -113,8 +116,19 @@ func (n *node) unready() string {
 		return "slow: the other nodes of its site get late answers from it"
 	case view.Epoch.Member(p.board.Self.Node).Leaving:
 		return "draining: an operator is taking it out of the cluster"
-	case !view.Self().Status.Ready || p.Gateway.Lags():
+	case !view.Self().Status.Ready && !p.sharesPause(view) || p.Gateway.Lags():
 		return "catching up: its newest snapshot is old"
 	}
 	return ""
+}
+
+// sharesPause reports whether the node is behind only as all are, in a fail-over. No other would serve its clients
+// better. And their pools would leave its connections idle just when they have a backlog to work off.
+func (p *process) sharesPause(view *cluster.View) bool {
+	const longestPause, leastLead = 3 * time.Second, 500 * time.Millisecond
+	frontier := p.board.Store.Load().Frontier
+	leads := func(peer cluster.Peer) bool {
+		return peer.Alive && peer.Status.Store.Frontier.Sub(frontier) > leastLead
+	}
+	return p.frontierLag() < longestPause && !slices.ContainsFunc(view.Peers, leads)
 }

@@ -40,3 +40,28 @@ func TestNodeIsNotReadyWhileItCannotCommit(t *testing.T) {
 		t.Errorf("with a snapshot that is 7 s old it is %q", why)
 	}
 }
+
+func TestNodeStaysReadyInAPauseOfTheWholeCluster(t *testing.T) {
+	self := cluster.Process{Node: "west", Boot: 1}
+	board := cluster.NewBoard(self, clock.System())
+	board.Clock.Set(clock.System().Wall())
+	other := new(cluster.Status)
+	board.View.Store(&cluster.View{
+		Epoch: &cluster.Epoch{Members: []cluster.Member{{ID: self.Node}}},
+		Peers: []cluster.Peer{{Process: self, Status: new(cluster.Status)}, {Alive: true, Status: other}},
+	})
+	gateway := txn.NewGateway(actortest.NewEnv(t), board, nil, nil, txn.NewParker)
+	var n node
+	n.current.Store(&process{alive: t.Context(), machinery: &machinery{board: board}, Cores: &Cores{Gateway: gateway}})
+	for _, c := range []struct {
+		lag, othersLag time.Duration
+		ready          bool
+	}{{1100 * time.Millisecond, 1100 * time.Millisecond, true}, {1100 * time.Millisecond, 0, false}, {4 * time.Second, 4 * time.Second, false}} {
+		now := board.Clock.Now()
+		board.Store.Store(&cluster.StoreStatus{Frontier: now.Add(-c.lag)})
+		other.Store.Frontier = now.Add(-c.othersLag)
+		if why := n.unready(); (why == "") != c.ready {
+			t.Errorf("when it lags by %v and another by %v it is %q", c.lag, c.othersLag, why)
+		}
+	}
+}

@@ -42,7 +42,8 @@ const (
 	maxCharge = 5
 	// A debt below allowance makes nobody rest, since one unlucky commit says little about a key.
 	allowance = 500 * time.Millisecond
-	maxDebt   = 30 * time.Second
+	// A debt is at most maxDebt, or what one lease can leave if that is more.
+	maxDebt = 30 * time.Second
 	// The writers have gone when nothing that a request rests for has been written for idleAfter.
 	idleAfter = 500 * time.Millisecond
 	// A request that may not wait cannot rest either. It yields to commits instead, but only once the debt is more than any
@@ -133,7 +134,7 @@ func (ds *debts) charge(commit *Request, now time.Duration) {
 			}
 		}
 		for _, owed := range b.debts {
-			owed.paidAt = max(owed.paidAt, min(b.from+b.amount, now+maxDebt))
+			owed.paidAt = max(owed.paidAt, min(b.from+b.amount, now+max(maxDebt, maxCharge*r.Lease)))
 		}
 	}
 	commit.delays = nil

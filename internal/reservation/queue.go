@@ -8,9 +8,9 @@
 //
 //  1. It is Queued behind older transactions that want to write its keys. That line can be seconds long, since
 //     each turn takes a round trip to a client, so commits pay no attention to it.
-//  2. At the head of the line it is Draining: it waits for the reservations and the commits that were there
-//     before it. So every commit that waits runs between two reservations, and one that needs many keys is
-//     not starved by reservations that overlap in time. Last of all it waits for the commits that have met two.
+//  2. At the head of the line it is Draining: it waits for the reservations that were there before it, and then for
+//     all commits that are waiting. So a commit waits for the reservations that are in force when it comes, however
+//     many keys it needs, and for no more unless it comes just as one is about to be granted.
 //
 // A commit waits only for a reservation that is Granted, and that its writes would spoil. What it reads can
 // spoil none. Between the two steps, a request may have to rest while its keys' debts are paid: see debts.go.
@@ -73,6 +73,8 @@ type Request struct {
 	// Impatient says that its client would rather be refused than wait for long. Turn is how long it expects to keep its keys.
 	Impatient bool
 	Turn      time.Duration
+	// Lease is how long it may keep them.
+	Lease time.Duration
 	// YieldsToCommits says that it keeps only other lock requests waiting.
 	YieldsToCommits bool
 	// Subject is for the caller to know it by.
@@ -83,7 +85,7 @@ type Request struct {
 	// arrival numbers it among those who came to its present step, which it did at arrivedAt.
 	arrival   uint64
 	arrivedAt time.Duration
-	// drained is the newest arrival of the moment when nothing earlier was left in its way, or 0 until then.
+	// drained is the newest arrival of the moment when no reservation was left in its way, or 0 until then.
 	drained uint64
 	// entries are its locks in the index that goes with its state.
 	entries []lock.Entry[*Request]
@@ -194,7 +196,7 @@ func (q *Queue) Lapse(by Client, now time.Duration) {
 	}
 }
 
-// Taken reports whether another client has locked a row, or is about to. A retry's reservation locks nothing.
+// Taken reports whether another client has locked a row, or is about to. A retry's reservation locks nothing, unless it is too long to wait for.
 func (q *Queue) Taken(by Client, l *lock.Lock) bool {
 	// One who is waiting for this client's own reservation of the row comes second.
 	return q.lockedFor(by, l, func(other *Request) bool { return other.state != Draining || !q.keepsFrom(by, l) })
@@ -205,9 +207,11 @@ func (q *Queue) TakenMeanwhile(by Client, l *lock.Lock) bool {
 	return q.lockedFor(by, l, func(other *Request) bool { return other.state != Draining })
 }
 
+func (r *Request) locksRows() bool { return r.OutlastsLease || r.isLong() }
+
 func (q *Queue) lockedFor(by Client, l *lock.Lock, counts func(*Request) bool) bool {
 	locks := func(e *lock.Entry[*Request]) bool {
-		return e.Owner.Client != by && e.Owner.OutlastsLease && counts(e.Owner)
+		return e.Owner.Client != by && e.Owner.locksRows() && counts(e.Owner)
 	}
 	return q.reserved.Find(l, lock.Last, locks) != nil || q.lapsed.Find(l, lock.Last, locks) != nil
 }

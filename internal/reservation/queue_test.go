@@ -253,6 +253,23 @@ func TestCommitDoesNotWaitForChainsOfReservations(t *testing.T) {
 	}
 }
 
+// Two requests are at the head of their lines, each behind a reservation of a row that it only reads. The commit comes after all four.
+func TestCommitWaitsOnlyForReservationsInForce(t *testing.T) {
+	const holdFor = 900 * time.Millisecond
+	b := newBench(t, holdFor)
+	for _, row := range []int{0, 10} {
+		b.request(forWriting(row))
+		b.request(forReading(row, row+1), forWriting(row+1))
+		b.step()
+	}
+	for b.commit(10, 1); len(b.clients) > 0; {
+		b.step()
+	}
+	if b.longest > holdFor {
+		t.Errorf("the commit waited for %v", b.longest)
+	}
+}
+
 // A client takes the next of a commit's rows each time that its last lease is about to end.
 func TestCommitIsNotKeptOutRowByRow(t *testing.T) {
 	b := newBench(t, time.Hour)
@@ -304,5 +321,32 @@ func TestRetryIsNotRefusedARowForWhichOthersAwaitIt(t *testing.T) {
 	b.Try(other, b.now)
 	if b.serve(); other.State() != Draining || b.Taken(retry.Client, &row) || !b.Taken(Client{Ticket: 101}, &row) {
 		t.Errorf("one that tries the row is %v, and for the retry it is taken: %v", other.State(), b.Taken(retry.Client, &row))
+	}
+}
+
+// Ten clients have each reserved a thousand scans of the table, whose filters no write meets.
+func TestWriteDoesNotVisitEverySpanAroundIt(t *testing.T) {
+	const spans, rows = 1000, 200
+	b, visits := newBench(t, lease), 0
+	for range 10 {
+		var locks []lock.Lock
+		for range spans {
+			l := forReading(0, 255)
+			l.Span.Match = func(keys.Key, []byte) bool { visits++; return false }
+			locks = append(locks, l)
+		}
+		b.request(locks...)
+	}
+	var writes []keys.Write
+	for row := range rows {
+		writes = append(writes, keys.Write{Key: rowKey(row), Value: []byte{1}})
+	}
+	if _, blocked := b.Obstacle(Client{}, writes); blocked || visits > rows*spans/10 {
+		t.Errorf("a commit of %d rows has visited %d spans, and is blocked: %v", rows, visits, blocked)
+	}
+	b.Seize(&Request{Client: Client{Ticket: 99}, Locks: []lock.Lock{forWriting(rows - 1)}}, b.now)
+	b.serve()
+	if _, blocked := b.Obstacle(Client{}, writes); !blocked {
+		t.Error("it passes a row that is reserved for writing")
 	}
 }

@@ -17,6 +17,9 @@ const (
 	passFor = 2 * time.Second
 	// maxLines bounds the keys whose lines ExpectedWait goes through.
 	maxLines = 16
+	// A commit looks at so many reserved reads, which takes some tens of nanoseconds each. If there are more around its
+	// rows it may spoil one, which costs that client a try, where to look on would cost all clients the adjudicator's time.
+	visitsPerCommit, visitsPerWrite = 4096, 32
 )
 
 // Next returns a request of which there is news, or nil if there is none. It is Granted, Passing or
@@ -105,7 +108,7 @@ func (q *Queue) ExpectedWait(r *Request, now time.Duration) time.Duration {
 			lines++
 		}
 	}
-	return longest + max(q.debts.clearAt(r)-now, 0)
+	return longest + q.longLeaseLeft(r, now) + max(q.debts.clearAt(r)-now, 0)
 }
 
 // rests has a request wait for the debts on its keys, if there are any. It does so once, since others
@@ -134,30 +137,24 @@ func (q *Queue) earlier(r *Request) *Request {
 		if reservation := firstFound(&q.reserved, r.Locks, lock.Last, isAhead); reservation != nil {
 			return reservation
 		}
-		if commit := firstFound(&q.commits, r.Locks, r.byArrival(), stops); commit != nil {
-			return commit
-		}
-		return q.overdue(r, stops)
+		return q.waitingCommit(r, stops)
 	case copied:
 		return firstFound(&q.commits, r.Locks, r.byArrival(), stops)
 	case tried:
 		return firstFound(&q.reserved, r.Locks, lock.Last, func(e *lock.Entry[*Request]) bool {
-			return !e.Owner.OutlastsLease && e.Lock.Mode == lock.Exclusive && isAhead(e)
+			return !e.Owner.locksRows() && e.Lock.Mode == lock.Exclusive && isAhead(e)
 		})
 	}
 	return nil
 }
 
-// overdue returns a commit that came after r, but has already met two reservations. Requests that overlap are granted
-// one after another, and a commit of several rows would wait for that whole chain. Those that come once r has
-// drained do not count, so no stream of commits can keep it out.
-func (q *Queue) overdue(r *Request, stops func(*lock.Entry[*Request]) bool) *Request {
+// waitingCommit returns a commit that is waiting for another reservation, and would then have to wait for r's as well. Those
+// that come once no reservation is left in r's way do not count, so no stream of commits can keep it out.
+func (q *Queue) waitingCommit(r *Request, stops func(*lock.Entry[*Request]) bool) *Request {
 	if r.drained == 0 {
 		r.drained = q.arrivals
 	}
-	return firstFound(&q.commits, r.Locks, lock.Rank{Tie: r.drained + 1}, func(e *lock.Entry[*Request]) bool {
-		return len(e.Owner.delays) > 1 && stops(e)
-	})
+	return firstFound(&q.commits, r.Locks, lock.Rank{Tie: r.drained + 1}, stops)
 }
 
 func firstFound(index *lock.Index[*Request], locks []lock.Lock, limit lock.Rank, accept func(*lock.Entry[*Request]) bool) *Request {
@@ -251,9 +248,11 @@ func (q *Queue) Obstacle(by Client, writes []keys.Write) (Obstacle, bool) {
 	inForce := func(e *lock.Entry[*Request]) bool {
 		return e.Owner.state == Granted && e.Owner.Client != by && !e.Owner.YieldsToCommits
 	}
+	visits := visitsPerCommit
 	for _, w := range writes {
 		l := lock.ForWrite(w)
-		if e := q.reserved.Find(&l, lock.Last, inForce); e != nil {
+		visits += visitsPerWrite
+		if e := q.reserved.FindWithin(&visits, &l, lock.Last, inForce); e != nil {
 			return Obstacle{e.Owner, e.Lock, w.Key}, true
 		}
 	}

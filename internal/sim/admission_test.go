@@ -97,3 +97,46 @@ func TestTrafficThatBeginsBesideAQueueIsNotRefused(t *testing.T) {
 		s.expect(fares.count("") == len(fares.sent), "every fare commits, but %d of %d did", fares.count(""), len(fares.sent))
 	})
 }
+
+// The new adjudicator can do a seventh of what it is offered.
+func TestASurgeAfterAFailOverIsRefused(t *testing.T) {
+	script(t, func(s *stage) {
+		fares := s.openLoop(s.east, 5*ms, creditsOf(1))
+		s.runFor(2 * time.Second)
+		s.central.kill()
+		s.nextEpoch(5 * time.Second)
+		s.runFor(time.Second)
+		s.adjudicator().process.loops[actor.Adjudicator].costPerByte = 8 * time.Microsecond
+		surge := s.openLoop(s.east, ms/2, creditsOf(2))
+		s.runFor(4 * time.Second)
+		surge.ended, fares.ended = true, true
+		s.expect(surge.count(pgerr.Overloaded) > 0, "the excess is refused, but nothing was, and a fare took %v", fares.longest)
+		s.expect(fares.count("") == len(fares.sent), "every fare commits, but %d of %d did", fares.count(""), len(fares.sent))
+		s.central.start()
+	})
+}
+
+// The adjudicator is nearly at its capacity, and has no room for all of east's transactions that need the silent node's rows.
+func TestSilentNodeDoesNotOverloadTheAdjudicator(t *testing.T) {
+	script(t, func(s *stage) {
+		core, silent := &s.adjudicator().process.loops[actor.Adjudicator], s.site(0)[1]
+		core.costPerByte, core.costPerRerun = 3*time.Microsecond, 800*time.Microsecond
+		uncached := s.openLoop(s.central, 20*ms, func(int) request { return request{steps: []step{credit(199)}} })
+		east := s.openLoop(s.east, ms, func(n int) request {
+			return request{steps: []step{{kind: get, row: uint8(n % 100)}, {kind: blind, row: uint8(n % 50)}}}
+		})
+		west := s.openLoop(s.west, ms, func(n int) request { return request{steps: []step{{kind: blind, row: uint8(50 + n%50)}}} })
+		s.runFor(2 * time.Second)
+		silent.pause()
+		s.runFor(1500 * ms)
+		s.expect(max(east.longest, west.longest) < time.Second, "the loss is only a short pause, but one took %v", max(east.longest, west.longest))
+		east.longest, west.longest = 0, 0
+		s.runFor(2500 * ms)
+		uncached.ended, east.ended, west.ended = true, true, true
+		for _, site := range []*openLoop{east, west} {
+			s.expect(site.count(pgerr.Overloaded) == 0 && site.longest < 200*ms, "after that no site is refused or waits long, but %d were, and one took %v",
+				site.count(pgerr.Overloaded), site.longest)
+		}
+		silent.resume()
+	}, threeNodes, func(s *shape) { s.cards = 200 })
+}

@@ -7,8 +7,8 @@ import (
 	"tidewater/internal/actor"
 	"tidewater/internal/cluster"
 	"tidewater/internal/control"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/transport"
 	"tidewater/internal/txn"
 )
 
@@ -151,22 +151,82 @@ func TestSlowTransactionsWinAndLeaveOthersMostOfTheTime(t *testing.T) {
 	}
 }
 
-func TestVerySlowTransactionWins(t *testing.T) {
-	script(t, func(s *stage) {
-		_, stop := s.loops(1, func(int) request { return request{steps: []step{credit(1)}} })
-		var last *operation
-		s.west.process.spawn(func(c *client) {
-			r := request{steps: takeTurn(1), interactive: true, linger: 6 * time.Second}
-			for r.tries = 1; last == nil; r.tries++ {
-				if op := c.send(r); op.err == nil || r.tries == 5 {
-					last = op
-				}
+// tryUntilSettled has a client at west repeat a transaction for as long as it gets 40001, and returns its last try.
+func (s *stage) tryUntilSettled(r request) (last *operation) {
+	s.west.process.spawn(func(c *client) {
+		for r.tries = 1; last == nil; r.tries++ {
+			if op := c.send(r); op.code() != pgerr.SerializationFailure || r.tries == 5 {
+				last = op
 			}
-		})
-		s.within(2*time.Minute, "it has won or tried five times", func() bool { return last != nil })
-		stop()
-		knownbug.Always(t, "very-slow-transaction-never-commits", last.err)
+		}
 	})
+	s.within(6*time.Minute, "it has ended or tried five times", func() bool { return last != nil })
+	return last
+}
+
+// writeAlways has a client at central write card 1 five times a second. It expects each write to commit, or to be refused at the door.
+func (s *stage) writeAlways() (commits, refusals *int, stop func()) {
+	commits, refusals = new(int), new(int)
+	stopped := false
+	s.central.process.spawn(func(c *client) {
+		for ; !stopped; c.sleep(130 * ms) {
+			began := c.now
+			switch op := c.send(request{steps: []step{credit(1)}}); {
+			case op.err == nil:
+				*commits++
+			case op.code() == pgerr.Overloaded && c.now-began < 2*time.Second:
+				*refusals++
+			default:
+				c.fail("script", "%v is neither committed nor refused at the door", op)
+			}
+		}
+	})
+	return commits, refusals, func() { stopped = true }
+}
+
+func TestVerySlowTransactionWins(t *testing.T) {
+	for _, linger := range []time.Duration{6 * time.Second, 30 * time.Second} {
+		underBothPlacements(t, func(s *stage) {
+			_, _, stop := s.writeAlways()
+			s.gets(s.tryUntilSettled(request{steps: takeTurn(1), interactive: true, linger: linger}), "")
+			stop()
+		})
+	}
+}
+
+func TestVerySlowClientsLeaveWritersMostOfTheTime(t *testing.T) {
+	script(t, func(s *stage) {
+		commits, refusals, stop := s.writeAlways()
+		wins, done := 0, false
+		for _, m := range s.machines {
+			m.process.spawn(func(c *client) {
+				r := request{steps: []step{credit(1)}, interactive: true, linger: 10 * time.Second}
+				for r.tries = 1; !done; r.tries++ {
+					if c.send(r).err == nil {
+						wins, r.tries = wins+1, 0
+					}
+				}
+			})
+		}
+		s.runFor(4 * time.Minute)
+		done = true
+		stop()
+		s.expect(wins >= 3 && *refusals > 0, "the slow win, but did so %d times, and %d writes were refused", wins, *refusals)
+		s.expect(*commits > 4*60*5*2/3, "the writer keeps most of its rate, but made %d commits", *commits)
+		s.runFor(30 * time.Second)
+	}, coarse)
+}
+
+// One is too slow for any lease. The other only reads the cards, and so has no right to have their writers refused.
+func TestTransactionThatCannotWinIsToldSo(t *testing.T) {
+	for linger, steps := range map[time.Duration][]step{41 * time.Second: {credit(1)}, 6 * time.Second: {{kind: get, row: 1}, {kind: claim}}} {
+		script(t, func(s *stage) {
+			_, refusals, stop := s.writeAlways()
+			s.gets(s.tryUntilSettled(request{steps: steps, interactive: true, linger: linger}), pgerr.LimitExceeded)
+			stop()
+			s.expect(*refusals == 0, "no write is refused in vain, but %d were", *refusals)
+		}, coarse)
+	}
 }
 
 // Only their gateways can run them, so they take turns at about ten a second.
@@ -265,6 +325,54 @@ func TestReservationOutlastsAHandOffWithNoFault(t *testing.T) {
 			s.gets(holder, "")
 			stopped = true
 			s.runFor(time.Second)
+		}, func(s *shape) { s.nodes = [...]int{1, 3, 1} })
+	}
+}
+
+// Nobody has locked anything before, and the adjudicator goes back to central just as the first client does.
+// East's pings take a little longer than its other messages, so central has no recent news of it.
+func TestFirstReservationOutlastsAMoveToAnotherSite(t *testing.T) {
+	for after := 300 * ms; after < 700*ms; after += 50 * ms {
+		script(t, func(s *stage) {
+			s.central.kill()
+			s.nextEpoch(5 * time.Second)
+			s.central.start()
+			s.within(20*time.Second, "central is made the standby", func() bool { return s.record.epoch().Standby.Node == s.central.id })
+			made, stopped := s.now, false
+			for range 4 {
+				s.central.process.spawn(func(c *client) {
+					for !stopped {
+						c.send(request{steps: []step{credit(1)}})
+					}
+				})
+			}
+			heal := s.hinder(hindrance{from: only(s.east), to: only(s.central), delay: 150 * ms, only: func(e *transport.Envelope) bool {
+				return transport.ClassOf(e.Message) == transport.Probe && s.now > made+250*ms
+			}})
+			s.runFor(after)
+			s.gets(s.submit(s.west, inTurn(1, 400*ms)), "")
+			heal()
+			s.within(5*time.Second, "the adjudicator moves", func() bool { return s.adjudicator() == s.central })
+			stopped = true
+			s.runFor(time.Second)
+		})
+	}
+}
+
+// A client locks a card and rolls back at every point of a hand-off. What is passed on for it must not outlast its gateway's word.
+func TestReservationThatEndsInAHandOffKeepsNoWriterWaiting(t *testing.T) {
+	for after := time.Duration(0); after < 500*ms; after += 50 * ms {
+		script(t, func(s *stage) {
+			home := s.adjudicator()
+			over := false
+			s.east.process.spawn(func(c *client) { over = c.tryLock(1, func() { c.sleep(300 * ms) }) })
+			s.runFor(after)
+			home.process.loops[actor.Control].Post(actor.Control, &control.Wish{Change: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
+			s.nextEpoch(5 * time.Second)
+			s.within(5*time.Second, "the holder ends", func() bool { return over })
+			began := s.now
+			s.commit(s.east, credit(1))
+			s.expect(s.now-began < 300*ms, "a writer waits for nobody, but took %v", s.now-began)
 		}, func(s *shape) { s.nodes = [...]int{1, 3, 1} })
 	}
 }

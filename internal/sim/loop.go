@@ -23,8 +23,8 @@ type loop struct {
 	busyUntil time.Duration
 	// waitingSince is when the inbox got its first mail. leastDelay is the shortest time from then to a run, since it was last reset.
 	waitingSince, leastDelay time.Duration
-	// costPerByte is for how long each byte of a stream keeps the core busy.
-	costPerByte time.Duration
+	// costPerByte is for how long each byte of a stream keeps the core busy, and costPerRerun each transaction that it runs.
+	costPerByte, costPerRerun time.Duration
 	// due is when the core wants to run, and alarm when the next timer in the queue goes off, or 0.
 	due, alarm      time.Duration
 	onWake, onAlarm func()
@@ -70,6 +70,7 @@ func (l *loop) run() {
 	if delay := l.busyUntil - l.waitingSince; len(batch) > 0 && (l.leastDelay == 0 || delay < l.leastDelay) {
 		l.leastDelay = delay
 	}
+	reruns := l.cores.Adjudicator.Counters.Reruns.Load()
 	for _, m := range batch {
 		if done, ok := m.message.(finished); ok {
 			done()
@@ -78,6 +79,7 @@ func (l *loop) run() {
 		}
 	}
 	l.spare, l.due = batch, l.now+max(l.core.Flush(), l.tick)
+	l.busyUntil += time.Duration(l.cores.Adjudicator.Counters.Reruns.Load()-reruns) * l.costPerRerun
 	l.setAlarm()
 	if checked, ok := l.core.(interface{ CheckInvariants() error }); ok {
 		if err := checked.CheckInvariants(); err != nil {

@@ -19,48 +19,6 @@ func creditsOf(class uint64) func(int) request {
 	}
 }
 
-// East's transactions read rows that its gateway has not seen, some of which the silent node stores. What the
-// adjudicator runs in their place comes on top of all else that its one thread does.
-func TestSilentNodeAddsNoWorkAtTheAdjudicator(t *testing.T) {
-	var evidence error
-	script(t, func(s *stage) {
-		silent, reruns := s.site(0)[1], &s.adjudicator().process.cores.Adjudicator.Counters.Reruns
-		fares := s.openLoop(s.east, 10*ms, func(n int) request {
-			return request{steps: []step{{kind: get, row: uint8(n % s.cards)}, {kind: blind, row: uint8(n % s.cards)}}}
-		})
-		s.runFor(500 * ms)
-		silent.pause()
-		s.runFor(1500 * ms)
-		fares.ended = true
-		if run := int(reruns.Load()); run > len(fares.sent)/10 {
-			evidence = fmt.Errorf("the adjudicator has run %d of east's %d transactions itself", run, len(fares.sent))
-		}
-		silent.resume()
-	}, threeNodes, func(s *shape) { s.cards = 200 })
-	knownbug.Sometimes(t, "silent-node-overloads-the-adjudicator", evidence)
-}
-
-// The new adjudicator can do a seventh of what it is offered.
-func TestASurgeAfterAFailOverIsRefused(t *testing.T) {
-	var evidence error
-	script(t, func(s *stage) {
-		fares := s.openLoop(s.east, 5*ms, creditsOf(1))
-		s.runFor(2 * time.Second)
-		s.central.kill()
-		s.nextEpoch(5 * time.Second)
-		s.runFor(time.Second)
-		s.adjudicator().process.loops[actor.Adjudicator].costPerByte = 8 * time.Microsecond
-		surge := s.openLoop(s.east, ms/2, creditsOf(2))
-		s.runFor(4 * time.Second)
-		surge.ended, fares.ended = true, true
-		if surge.count(pgerr.Overloaded) == 0 && fares.longest > 300*ms {
-			evidence = fmt.Errorf("nothing was refused, and a fare took %v", fares.longest)
-		}
-		s.central.start()
-	})
-	knownbug.Sometimes(t, "overload-reaches-bystanders", evidence)
-}
-
 // This is TestASurgeIsRefusedForABusyAdjudicator with other luck.
 func TestNoFareWaitsLongAsASurgeBegins(t *testing.T) {
 	var evidence error
@@ -79,4 +37,25 @@ func TestNoFareWaitsLongAsASurgeBegins(t *testing.T) {
 		}
 	})
 	knownbug.Sometimes(t, "overload-reaches-bystanders", evidence)
+}
+
+// The line is short enough when they join it. Then a slow client's retry has the card for 3 s.
+func TestLineThatSlowsDownRefusesNobodyLate(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		slow := request{steps: []step{credit(1)}, interactive: true, linger: 3 * time.Second}
+		s.central.process.spawn(func(c *client) { c.transact(slow) })
+		s.runFor(2 * time.Second)
+		var ops []*operation
+		for range 150 {
+			ops = append(ops, s.submit(s.west, request{steps: []step{{kind: get, row: 1}, credit(1)}, local: true}))
+		}
+		for _, op := range ops {
+			s.within(time.Minute, "it is answered", func() bool { return op.over })
+			if op.code() == pgerr.Overloaded && op.ended-op.began > 2*time.Second {
+				evidence = fmt.Errorf("53000 came after %v", op.ended-op.began)
+			}
+		}
+	})
+	knownbug.Always(t, "line-slows-and-refuses-late", evidence)
 }

@@ -54,3 +54,15 @@ func TestRowsThatARequestBringsMisleadNoOtherClient(t *testing.T) {
 		over = true
 	})
 }
+
+// Every message of one of west's stores is 300 ms late, and each scan needs it.
+func TestScansDoWithoutAVerySlowStore(t *testing.T) {
+	script(t, func(s *stage) {
+		heal := s.hinder(hindrance{from: s.site(2)[1:2], to: s.machines, delay: 300 * ms})
+		s.runFor(2 * time.Second)
+		began := s.now
+		s.gets(s.submit(s.west, request{steps: []step{{kind: audit}}, interactive: true}), "")
+		s.expect(s.now-began < time.Second, "its scans borrow those rows, but they took %v", s.now-began)
+		heal()
+	}, threeNodes)
+}

@@ -37,6 +37,9 @@ type Read struct {
 	// Rows name the keys, and get their versions and values.
 	Rows []recent.Row
 	Scan *Scan
+	// Filter lets a store at another site leave out of its page the rows that do not match. Pages cross between
+	// sites no faster than copies do, so a table's worth of them would take seconds.
+	Filter []byte
 	// Pages get a page from each store that took part in Scan.
 	Pages []Page
 
@@ -179,6 +182,9 @@ func (c *Client) routeScan(view *cluster.View, p piece) {
 		}
 		m := &scanRequest{id: c.track(&request{to: node, pieces: []piece{p}}), reply: c.part, at: p.read.At, scan: *p.read.Scan}
 		m.scan.Buckets = p.buckets
+		if view.Peer(node).Site != view.Self().Site {
+			m.filter = p.read.Filter
+		}
 		c.env.Send(node, actor.Frontier, m)
 	}
 }

@@ -30,6 +30,8 @@ const (
 	// slowFactor times as long as those of every other. One answer counts for longestAnswer at most.
 	slowAnswer, slowFactor = 4 * time.Millisecond, 4
 	longestAnswer          = 60 * time.Millisecond
+	// At an average of verySlowAnswer, most of its last answers have taken longer than that.
+	verySlowAnswer = longestAnswer * 2 / 3
 )
 
 // prober is the part of a Client that finds the late store. Any goroutine may read late.

@@ -49,6 +49,8 @@ type scanRequest struct {
 	reply actor.Part
 	at    clock.Timestamp
 	scan  Scan
+	// filter is that of a Read, or nil.
+	filter []byte
 }
 
 type scanReply struct {
@@ -101,6 +103,7 @@ func (m *scanRequest) Fields(c *wire.Codec) {
 	c.Require(m.reply < actor.Parts)
 	wire.Fixed(c, &m.at)
 	m.scan.Fields(c)
+	wire.Bytes(c, &m.filter)
 }
 
 func (m *scanReply) Fields(c *wire.Codec) {

@@ -51,9 +51,12 @@ func (c *Client) Near(view *cluster.View, bucket keys.Bucket, at clock.Timestamp
 	return peer != nil && peer.Site == view.Self().Site
 }
 
-// scanHolder is holder for a scan, which would rather wait for a late store than cross a wide-area link.
+// scanHolder is holder for a scan, which would rather wait for a late store than cross a wide-area link. But
+// it does not wait page after page for one that is slower than such a link, unless the pages are large.
 func (c *Client) scanHolder(view *cluster.View, bucket keys.Bucket, p *piece) *cluster.Peer {
 	if peer := holder(c.board, view, bucket, p.read.At, p.tried, c.Late()); peer == nil || peer.Site == view.Self().Site {
+		return peer
+	} else if c.average[c.Late()] > verySlowAnswer && (!p.read.Scan.Long() || p.read.Filter != nil) {
 		return peer
 	}
 	return holder(c.board, view, bucket, p.read.At, p.tried, "")

@@ -7,6 +7,8 @@ import (
 	"tidewater/internal/actor"
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
+	"tidewater/internal/conflict"
+	"tidewater/internal/recent"
 )
 
 const (
@@ -14,12 +16,19 @@ const (
 	maxParked = 500 * time.Millisecond
 	// maxParkedReads bounds them.
 	maxParkedReads = 10_000
+	// The rest of a page is sent as it is once its filter has had maxFilterWork.
+	maxFilterWork = 20 * time.Millisecond
 )
+
+// Compile makes sense of a scan's filter, or returns nil. Each match adds its work to spent.
+type Compile func(filter []byte, spent *time.Duration) conflict.Match
 
 // Server answers other cores' reads of a Store.
 type Server struct {
 	env   actor.Env
 	store *Store
+	// Compile may be nil, and filters are then ignored.
+	Compile Compile
 	// parked are reads ahead of the frontier. Stores of one site differ by a fraction of a
 	// millisecond, so that is common, and brief.
 	parked []parkedRead
@@ -59,6 +68,7 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 		}
 		s.serveAt(m.at, lane, func() {
 			page, refusal := s.store.Scan(&m.scan, m.at)
+			page.Rows = s.matching(page.Rows, m.filter)
 			s.env.Send(from.Node, m.reply, &scanReply{id: m.id, refusal: refusal, page: page})
 		})
 	case *copyRequest:
@@ -67,6 +77,18 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 		return false
 	}
 	return true
+}
+
+// matching leaves out rows that do not match a filter.
+func (s *Server) matching(rows []recent.Row, filter []byte) []recent.Row {
+	if filter == nil || s.Compile == nil {
+		return rows
+	}
+	var spent time.Duration
+	match := s.Compile(filter, &spent)
+	return slices.DeleteFunc(rows, func(r recent.Row) bool {
+		return match != nil && spent < maxFilterWork && r.Value != nil && !match(r.Key, r.Value)
+	})
 }
 
 func (s *Server) serveAt(at clock.Timestamp, lane actor.Lane, serve func()) {

@@ -31,6 +31,8 @@ type backing interface {
 	peek(rows []recent.Row) error
 	// scan may leave out rows that do not match the filter.
 	scan(q *store.Scan, filter []byte) (store.Page, error)
+	// borrows reports whether each page of a scan takes a round trip to another site.
+	borrows() bool
 	// proceed reports whether an attempt that has taken so many steps may go on.
 	proceed(steps int) error
 	// reserve asks for more memory for the attempt, and release gives all of it back.

@@ -20,7 +20,7 @@ const farReadLag, farReadWork = 700 * time.Millisecond, 50 * time.Millisecond
 
 // LacksRows implements Database.
 func (g *Gateway) LacksRows() bool {
-	return g.mayHandOver() && (g.stores.Late() != "" || g.siteLacksRows.Load())
+	return (g.stores.Late() != "" || g.siteLacksRows.Load()) && g.mayHandOver()
 }
 
 // lacksRows reports whether some bucket is on no node of this site that answers.

@@ -202,7 +202,7 @@ func (g *Gateway) gaveUp() error {
 	if g.trouble(true) != "" {
 		return g.unavailable("commit")
 	}
-	return pgerr.New(pgerr.Overloaded, "too many transactions are waiting for the same rows for this one to get its turn in time; try again after a pause, or have it scan less")
+	return pgerr.New(pgerr.Overloaded, "too many transactions are waiting for the same rows, or a very slow one has them, for this one to get its turn in time; try again after a pause, or have it scan less")
 }
 
 type stop struct{}

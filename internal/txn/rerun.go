@@ -200,6 +200,8 @@ func (b *accepted) lockRow(key keys.Key, mode lock.Mode, policy LockPolicy) (boo
 
 func (b *accepted) expectSkips() int { return 0 }
 
+func (b *accepted) borrows() bool { return false }
+
 func (b *accepted) loadsInBulk() bool { return false }
 
 func (b *accepted) foresee(wanted []keys.Key) []keys.Key { return wanted }

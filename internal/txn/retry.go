@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
 	"tidewater/internal/lock"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/recent"
 )
 
@@ -24,6 +26,9 @@ const (
 	// A client whose last try took longer gets the lease that it needs, up to longestLease. A commit that meets
 	// two of those is still answered within 10 s.
 	longestLease = 4 * time.Second
+	// One that is slower still has writers refused, so it must first have lost lossesBeforeLongLease times. If it
+	// loses maxSlowLosses times though it has had its turn, it is told that more tries would be no use.
+	lossesBeforeLongLease, maxSlowLosses = 2, 5
 	// The lease of a one-message transaction is oneMessageLease, and twice what its last attempt took.
 	oneMessageLease = 400 * time.Millisecond
 	// A one-message transaction counts as older by oneMessageHeadStart. Its client expects an answer in a round trip
@@ -53,6 +58,8 @@ type place struct {
 	// tries counts its failures, the last of which was at failed.
 	tries  int
 	failed time.Duration
+	// slowLosses counts the last of them that took over longestLease, and did not miss their turn.
+	slowLosses int
 	// floor is the least snapshot that shows what it last conflicted with.
 	floor clock.Timestamp
 	// opening is the fingerprint of the last try's first statement, and took how long that try ran.
@@ -89,6 +96,11 @@ func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 	p.tries, p.failed, p.floor = p.tries+1, s.g.env.Now(), max(p.floor, verdict.Floor)
 	p.opening, p.took = s.opts.Fingerprint, s.took-s.locks.waitedInAll
 	s.releaseLocks()
+	if p.took <= longestLease {
+		p.slowLosses = 0
+	} else if !p.missedTurn {
+		p.slowLosses++
+	}
 
 	var set lock.Set
 	for i := 0; !complete && i < len(p.touched); i++ {
@@ -105,7 +117,21 @@ func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 	if withSchema {
 		s.addDefinitions(&set)
 	}
-	p.touched = set.Locks
+	if p.touched = set.Locks; p.slow && p.lease > longestLease {
+		p.touched = inWrittenTables(p.touched)
+	}
+}
+
+// inWrittenTables returns the locks in the user's tables of which some row is to be written or locked. A role that may only
+// read a table must not have its writers refused, nor any role those of the database's own tables.
+func inWrittenTables(locks []lock.Lock) []lock.Lock {
+	written := map[keys.Table]bool{}
+	for i := range locks {
+		if table := locks[i].Table(); locks[i].Mode == lock.Exclusive && table >= keys.FirstUserTable {
+			written[table.Family()] = true
+		}
+	}
+	return slices.DeleteFunc(locks, func(l lock.Lock) bool { return !written[l.Table().Family()] })
 }
 
 // needsRowsAfterChange reports whether to reserve the rows of an attempt that a schema change has aborted. All on a
@@ -126,6 +152,8 @@ func (p *place) chooseLease(oneMessage bool) bool {
 	switch p.slow = !oneMessage && p.took > interactiveLease; {
 	case oneMessage:
 		p.lease = oneMessageLease + 2*p.took
+	case p.slowLosses >= lossesBeforeLongLease:
+		p.lease = min(p.took+p.took*time.Duration(p.slowLosses-1)/8, adjudicator.MaxSlowLease)
 	case p.slow:
 		// The margin grows with the tries, since attempts do not all take equally long.
 		p.lease = min(p.took+p.took*time.Duration(p.tries)/4, longestLease)
@@ -133,6 +161,21 @@ func (p *place) chooseLease(oneMessage bool) bool {
 		p.lease = interactiveLease
 	}
 	return p.took <= p.lease
+}
+
+var errTooSlow = &pgerr.Error{
+	Code: pgerr.LimitExceeded,
+	Message: fmt.Sprintf("the transaction has conflicted %d times, and is too slow to be sure of its turn: rows are reserved for up to %v, "+
+		"and for up to %v in tables that it only reads", maxSlowLosses, adjudicator.MaxSlowLease, longestLease),
+	Hint: "Split it, or begin it with LOCK TABLE. If it may miss writes of what it only reads, use REPEATABLE READ.",
+}
+
+// unlessHopeless returns the error of a commit, but does not invite a client to try for ever.
+func (p *place) unlessHopeless(err error) error {
+	if err == errConflict && p.slowLosses >= maxSlowLosses {
+		return errTooSlow
+	}
+	return err
 }
 
 func (a *attempt) writesSchema() bool {

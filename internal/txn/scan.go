@@ -122,7 +122,9 @@ func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, visited *keys.S
 		if !page.More {
 			return nil
 		}
-		_, q.Span = q.Split(page.Edge)
+		if _, q.Span = q.Split(page.Edge); len(page.Rows) == 0 && a.borrows() {
+			q.Limit = lastPage // The rows that it wants are far apart.
+		}
 	}
 }
 

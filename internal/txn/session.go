@@ -205,7 +205,7 @@ func (s *session) Commit() error {
 		return errConflict
 	}
 	summary := Summary{Start: s.at, Attempts: s.place.tries + 1}
-	err := s.commitOpen(&summary)
+	err := s.place.unlessHopeless(s.commitOpen(&summary))
 	s.finish(summary, err == errConflict || s.idle())
 	return err
 }
@@ -410,6 +410,9 @@ func (s *session) runOrHandOver(program []byte, attempt Attempt) ([]byte, bool, 
 	// Writes that the gateway never sees cannot be counted against a share of the disks.
 	counted := s.g.shortage.Load() != nil && !s.opts.OnlyIfFar
 	s.mayHandOver = program != nil && len(program) < maxRerunBytes/4 && !s.locks.asked && !counted
+	if !s.opts.OnlyIfFar { // Otherwise LacksRows has asked already.
+		s.mayHandOver = s.mayHandOver && s.g.mayHandOver()
+	}
 	defer func() { s.mayHandOver = false }()
 	return attempt(&s.attempt)
 }

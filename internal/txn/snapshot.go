@@ -71,7 +71,7 @@ var errTooFar = errors.New("the rows are at another site")
 // cost a round trip more. But at that site the adjudicator would have to borrow as well. And where adjudicators
 // are in several sites, each step would cost them a round trip for holds.
 func (s *session) handsOver(rows int) bool {
-	return s.mayHandOver && rows <= smallAttempt && s.g.mayHandOver() && s.rerunnable([]byte{}, nil)
+	return s.mayHandOver && rows <= smallAttempt && s.rerunnable([]byte{}, nil)
 }
 
 // decidingSite returns the site that has all the adjudicators, or "".
@@ -95,7 +95,7 @@ func (s *session) foresee(wanted []keys.Key) []keys.Key {
 
 func (s *session) peek(rows []recent.Row) error { return s.fill(rows) }
 
-func (s *session) scan(q *store.Scan, _ []byte) (store.Page, error) {
+func (s *session) scan(q *store.Scan, filter []byte) (store.Page, error) {
 	if s.opts.OnlyIfFar {
 		return store.Page{}, ErrReadHere
 	}
@@ -108,7 +108,7 @@ func (s *session) scan(q *store.Scan, _ []byte) (store.Page, error) {
 		}
 	}
 	call, asked := s.readCall(), *q
-	call.Rows, call.Scan = call.Rows[:0], &asked
+	call.Rows, call.Scan, call.Filter = call.Rows[:0], &asked, filter
 	if err := s.readPage(call); err != nil {
 		return store.Page{}, err
 	}
@@ -116,6 +116,8 @@ func (s *session) scan(q *store.Scan, _ []byte) (store.Page, error) {
 	call.Pages = nil
 	return page, nil
 }
+
+func (s *session) borrows() bool { return s.g.siteLacksRows.Load() }
 
 func (s *session) readPage(call *readCall) error {
 	if !call.Scan.Long() {

@@ -9,19 +9,16 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | --- | --- |
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
-| hang | [Near capacity, one silent node makes every site refuse requests until it is back](silent-node-overloads-the-adjudicator.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A hostile client's large commits take the others' p99 past 300 ms](hostile-client-delays-others.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
 | promise | [A large commit pauses the others for as long as it takes to cross the links](large-commit-pauses-narrow-links.md) |
-| promise | [Reservations of many overlapping scans slow every write to their table](overlapping-spans-slow-writes.md) |
+| promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
-| promise | [Some faults pause commits for longer than the 2 or 3 s that are promised](pauses-exceed-their-limits.md) |
+| promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
 | promise | [A large statement got 54000 for memory that others had taken](refused-for-anothers-heap.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
-| promise | [An interactive transaction of over 4 s never commits on a row that others keep writing](very-slow-transaction-never-commits.md) |
-| test | [`tidewater check` does not judge row locks for 30 s after any fault](check-excuses-locks-after-a-fault.md) |
 
 ## Mended
 
@@ -197,6 +194,8 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [A restart beside a site with full disks stopped all commits](restart-beside-full-site-stops-commits.md) |
 | hang | [After a restart just behind `member abandon`, the cluster waited for the abandoned site again, and the command could not help](seal-waits-for-an-abandoned-voter.md) |
 | hang | [While nodes disagreed on `adjudicators`, two epochs began every 8 s](settings-that-differ-move-the-adjudicators.md) |
+| hang | [Near capacity, one silent node made every site wait, or refuse requests, until it was back](silent-node-overloads-the-adjudicator.md) |
+| hang | [When a cut moved from one site to another after 23 s, commits stopped until it healed](site-lost-node-by-node-loses-its-vote.md) |
 | hang | [With slow disks or a slow site, a fail-over never ended](slow-disks-never-elect.md) |
 | hang | [After elections had failed for a while, a sound network took another half minute to elect anybody](split-votes-repeat.md) |
 | hang | [Under `spread`, with very slow disks everywhere and a site lost, a site refused all commits](spread-stalls-on-slow-disks.md) |
@@ -209,6 +208,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [A site whose links all lost over 30% of their packets nearly stopped](very-lossy-site-nearly-stops.md) |
 | hang | [The cluster waited for good if a power loss left a hole in the last write of two sites](write-torn-out-of-order-stops-the-seal.md) |
 | promise | [A backup gave up if other nodes restarted while it ran](backup-gives-up-after-restarts.md) |
+| promise | [While a store was lost or slow, a scan for a few rows took its site seconds](borrowed-scan-takes-seconds.md) |
 | promise | [On a busy machine, and with no fault, an epoch ended for "links that are too narrow or too slow"](busy-machine-is-taken-for-narrow-links.md) |
 | promise | [A statement with a huge expression could not be cancelled for 7 to 10 s](compiling-cannot-be-cancelled.md) |
 | promise | [The rows of a dropped table could stay on disk for good after a repair](copy-keeps-dropped-tables.md) |
@@ -217,6 +217,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [`DROP OWNED` and `REASSIGN OWNED` were refused to a role's members](drop-owned-needs-a-superuser.md) |
 | promise | [The rows of a table with a regclass column did not load from its dump](dump-of-a-regclass-does-not-load.md) |
 | promise | [During a fault, `tidewater.changes` took 12 s to answer](feed-waits-past-its-deadline.md) |
+| promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
 | promise | [A function or a DO block could not create a temporary table](function-cannot-create-a-temporary-table.md) |
 | promise | [An emptied site took over a minute to be healthy again](history-comes-back-slowly.md) |
@@ -231,6 +232,8 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A few odd statements were refused that PostgreSQL runs, or run that it refuses](mutants-differ-from-postgres.md) |
 | promise | [A restarted node served although the only store of its site was old, if that store was damaged too](old-damaged-store-makes-site-whole.md) |
 | promise | [A transaction that locked its one row first got 40001](old-place-aborts-for-update.md) |
+| promise | [Reservations of many overlapping scans slowed every write to their table](overlapping-spans-slow-writes.md) |
+| promise | [After a fail-over of just over a second, pools left good connections idle](pause-makes-every-node-unready.md) |
 | promise | [A node that woke from a pause closed the connections that held advisory locks](paused-node-drops-lock-holders.md) |
 | promise | [After `SET TRANSACTION READ ONLY`, a cursor whose function uses `EXECUTE` got 25006](read-only-refuses-an-open-cursor.md) |
 | promise | [53000 came after 8 s in line, and not at the door](refusal-53000-comes-late.md) |
@@ -238,12 +241,16 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
 | promise | [Clients of a slow site kept a row from all other sites](slow-site-holds-up-writers.md) |
 | promise | [A transaction of 2 s never committed on a busy row](slow-transaction-never-commits.md) |
+| promise | [Under spread, a busy application's waits grew for as long as a fault lasted](spread-backlog-grows-in-a-fault.md) |
 | promise | [A statement that met a stall was answered after more than 10 s](statement-has-several-deadlines.md) |
 | promise | [Status said that the cluster would survive a loss, and it did not](status-would-survive-is-false.md) |
 | promise | [A role that may insert could fill every disk](tables-have-no-quota.md) |
+| promise | [An interactive transaction of over 4 s never committed on a row that others kept writing](very-slow-transaction-never-commits.md) |
 | promise | [Some built-in functions took far longer than they were charged](work-is-underestimated.md) |
 | promise | [A write of several rows waited for one lock holder after another, and got 53000](write-waits-behind-chain-of-locks.md) |
 | promise | [With no fault, a writer got ahead of a FOR UPDATE, which then got 40001](writer-passes-a-reservation.md) |
+| promise | [Writers of hot rows waited half a second more than others after a hand-off](writer-waits-for-a-reservation-that-has-ended.md) |
+| test | [`tidewater check` did not judge row locks for 30 s after any fault](check-excuses-locks-after-a-fault.md) |
 | test | [The drill failed now and then, with "it is reading its disk"](drill-asks-a-starting-node.md) |
 | test | [The lab's power loss and the simulator left some cases out](faults-that-no-test-makes.md) |
 | test | [After a step of the host's clock, a lab's node that restarted was fenced](host-clock-step-splits-a-lab.md) |

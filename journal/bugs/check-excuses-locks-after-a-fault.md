@@ -1,13 +1,15 @@
-# `tidewater check` does not judge row locks for 30 s after any fault
+# `tidewater check` did not judge row locks for 30 s after any fault
 
 - **Kind:** test
-- **State:** open
+- **State:** mended
 - **Test:** `TestLocksAreJudgedSoonAfterAFault` in `internal/check/judge`
 
-**How it showed.** Its faults follow each other more closely than that, so in a run with faults its rules for turns, `NOWAIT` and `SKIP LOCKED` hardly ever apply. Lost updates are always judged.
+**How it showed.** Its faults follow each other more closely than that, so in a run with faults its rules for turns, `NOWAIT` and `SKIP
+LOCKED` hardly ever applied.
 
-**Cause.** A new epoch may lose a lock, and the adjudicator goes back to its best site some time after a fault. The judge does not know when epochs began.
+**Cause.** The adjudicator goes back to its best site some time after a fault, and that used to lose locks.
 
-**Fix.** Its other excuse, for [a free row that is called locked](nowait-finds-free-row-locked.md), is gone. Left to do: to record the epochs, and excuse only a transaction that spans two.
+**Fix.** A hand-off now [passes them on](writer-passes-a-reservation.md). So the judge excuses only a transaction that was open during a
+fault, as the contract does, and allows 3 s for a lost node's locks to go. Five saved histories with some 170 faults pass.
 
 **Cost.** None.

@@ -1,16 +1,16 @@
-# Reservations of many overlapping scans slow every write to their table
+# Reservations of many overlapping scans slowed every write to their table
 
 - **Kind:** promise
-- **State:** open
-- **Test:** `TestWriteDoesNotVisitEverySpanAroundIt` in `internal/lock`
+- **State:** mended
+- **Test:** `TestWriteDoesNotVisitEverySpanAroundIt` in `internal/reservation`
 
-**How it showed.** It was read in the code. A transaction that has conflicted may reserve a thousand scans of one table. While it has them,
-a large commit to that table takes its adjudicator time by its rows times those scans.
+**How it showed.** It was read in the code. Beside ten clients that had each reserved a thousand scans, a commit of 200 rows looked at two
+million spans.
 
 **Cause.** A search of the index of locks visits each span around a key until one excludes it. Spans that use other columns, or are the
 writer's own, exclude nothing.
 
-**Fix.** [Their filters are bounded](filters-stall-adjudicator.md), which leaves some tens of nanoseconds for each visit. What is left to
-try is to merge a transaction's overlapping spans, and to have a large commit look for reservations by the span around its rows.
+**Fix.** A commit looks at 4,096 reserved reads, and 32 more for each row. Rows that are reserved for writing are always found. To merge one
+client's spans would not have bounded those of many.
 
-**Cost.** None.
+**Cost.** Beyond that, a commit may spoil a retry's reservation of what it only reads, which costs that client a try.

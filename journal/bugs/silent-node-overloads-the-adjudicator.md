@@ -1,15 +1,18 @@
-# Near capacity, one silent node makes every site refuse requests until it is back
+# Near capacity, one silent node made every site wait, or refuse requests, until it was back
 
 - **Kind:** hang
-- **State:** open
-- **Test:** `TestSilentNodeAddsNoWorkAtTheAdjudicator` in `internal/sim`
+- **State:** mended
+- **Test:** `TestSilentNodeDoesNotOverloadTheAdjudicator` in `internal/sim`
 
-**How it showed.** At 150,000 transactions a second on twelve servers, a silent node at east gave waits of 7.6 s and refusals at all sites. At 20,000 it does no harm.
+**How it showed.** At 150,000 transactions a second on twelve servers, a silent node at east gave waits of 7.6 s and refusals at all sites.
+In the simulator, once reruns take time, it tripled the waits at west.
 
-**Cause.** Probably that its site [hands over](../late-stores.md) each transaction that needs the silent store, and the adjudicator's one thread has no room for them.
-The test shows that extra work, for about four in ten of east's transactions, and not the overload: reruns take no time in the simulator.
+**Cause.** Its site [hands over](../late-stores.md) each transaction that needs the silent store, and the adjudicator's one thread had no
+room for them. Gateways stopped only once they heard of a queue of 25 ms, and all began again as soon as it was gone, so the queue kept
+coming back.
 
-**Fix.** None was tried, since it takes those servers to judge one. A gateway could hand over only so many a second, and borrow the rest of its rows from another site.
-Second copies everywhere should avoid it, at twice the disk.
+**Fix.** A gateway hands over a share, and borrows for the rest. It cuts the share as soon as the adjudicator's queue is 5 ms, and lets it
+grow again over 10 s. **This has not been run on those servers.**
 
-**Cost.** None.
+**Cost.** The first second can still have waits of half a second.
+Near capacity, the site that lacks a store pays a second round trip for more of its transactions.

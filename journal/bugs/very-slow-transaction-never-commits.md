@@ -1,14 +1,19 @@
-# An interactive transaction of over 4 s never commits on a row that others keep writing
+# An interactive transaction of over 4 s never committed on a row that others kept writing
 
 - **Kind:** promise
-- **State:** open
-- **Test:** `TestVerySlowTransactionWins` in `internal/sim`
+- **State:** mended
+- **Test:** `TestVerySlowTransactionWins` in `internal/sim`; also `TestVerySlowClientsLeaveWritersMostOfTheTime` and `TestTransactionThatCannotWinIsToldSo`
 
-**How it showed.** It gets 40001 at every try. Nothing is lost or wrong, and the contract promises a win only to attempts of under a second.
+**How it showed.** It got 40001 at every try.
 
-**Cause.** To let it win, the row's writers must wait for all of its attempt. They are promised an answer within 10 s, and a commit of several rows may meet two reservations.
+**Cause.** To let it win, the row's writers must stay out for all of its attempt. They are promised an answer within 10 s, so it was given
+no reservation.
 
-**Fix.** Leases [now grow](slow-transaction-never-commits.md) to 4 s. Up to about 7 s could be had if no commit ever met two long ones. Beyond that, one of the two promises must go.
-Split the transaction, or write the busy row in one of its own.
+**Fix.** After two such losses its retry gets a lease of up to 40 s, on the tables that it writes or locks. A commit that meets one with
+over 5 s to run is refused after a second, with 53000, or 40001 if it is interactive. Such leases have a fifth of a row's time between them.
+One that still loses five times gets 54000, which names the limits and `LOCK TABLE`: it takes over 40 s, or it only reads the busy table. A
+longer lease would break the promise of five tries to others, and one for readers would let a role that may only read have all writers
+refused.
 
-**Cost.** None.
+**Cost.** A client that may write a row, also through a function, can have its other writers refused for 40 s in every 200. `NOWAIT` and
+`SKIP LOCKED` take such a row for locked. Copies of reservations have a new field.

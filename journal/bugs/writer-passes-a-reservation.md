@@ -10,6 +10,6 @@
 are known only at home, but a rerun at another adjudicator could come to write that table.
 
 **Fix.** The last home passes its reservations on, and unless the epoch is a fail-over the new adjudicators wait for that. Such a rerun goes back to its gateway.
-A lone adjudicator that moves between sites is waited for only if its status says that it was asked for a reservation in the last minute, so one granted in the moment before the move, after a minute with none, can still be lost.
+A lone adjudicator that moves between sites is waited for only if [it has said that it has reservations](first-reservation-is-lost-in-a-move.md).
 
-**Cost.** A planned hand-off can pause for up to 0.3 s longer. There is a new message, a flag in a node's status, and one in the epoch's record, which old records read as unset.
+**Cost.** A planned hand-off can pause for up to 0.3 s longer. There is a new message, and a flag in the epoch's record, which old records read as unset.

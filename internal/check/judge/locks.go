@@ -13,6 +13,8 @@ const (
 	lineLimit = 10 * time.Second
 	// unlockTakes is ample for the end of a transaction to reach the adjudicator.
 	unlockTakes = time.Second
+	// giveUpTakes is how long after its loss a node's locks are dropped.
+	giveUpTakes = 3 * time.Second
 )
 
 // checkLocks judges the transactions that begin by locking a row of their own table.
@@ -34,8 +36,7 @@ func (j *judge) checkLocks() {
 		added[count] = t
 	}
 	for _, t := range lockers {
-		// A fault may lose a lock, and so may the hand-back that follows one.
-		if j.during(t.Begin-handBackWindow, t.End, anyFault) {
+		if j.metFault(t) {
 			continue
 		}
 		if l := t.Lock; t.Code == "40001" && (l.Answered == history.Never || t.Submitted-l.Answered < commitWithin) {
@@ -47,26 +48,29 @@ func (j *judge) checkLocks() {
 	}
 }
 
+// metFault reports whether a transaction was open during a fault, which may lose a lock. The hand-back that follows one may not.
+func (j *judge) metFault(t *history.Txn) bool { return j.during(t.Begin, t.End, anyFault) }
+
 // checkTry judges a NOWAIT or a SKIP LOCKED: it got no row that was locked, and passed none that was free.
 func (j *judge) checkTry(t *history.Txn, lockers []*history.Txn) {
 	l, over := t.Lock, min(t.Lock.Answered, t.End)
 	for _, other := range lockers {
-		if other.Form == history.Interactive && l.Got != 0 && other.Lock.Got == l.Got && other.Lock.Answered < t.Begin && over < other.Submitted {
+		if other.Form == history.Interactive && l.Got != 0 && other.Lock.Got == l.Got && other.Lock.Answered < t.Begin && over < other.Submitted && !j.metFault(other) {
 			j.broke(history.Locked, "%v got row %d, which %v had locked all the while", t, l.Got, other)
 		}
 	}
 	for row := 1; row <= history.TurnRows; row++ {
 		refused := t.Code == "55P03" && row == l.Wanted
 		skipped := l.Policy == history.SkipLocked && l.Answered != history.Never && (l.Got == 0 || row < l.Got)
-		if (refused || skipped) && !mayBeLocked(row, t, lockers) {
+		if (refused || skipped) && !j.mayBeLocked(row, t, lockers) {
 			j.broke(history.Locked, "%v passed over row %d, which nobody had locked", t, row)
 		}
 	}
 }
 
-func mayBeLocked(row int, t *history.Txn, lockers []*history.Txn) bool {
+func (j *judge) mayBeLocked(row int, t *history.Txn, lockers []*history.Txn) bool {
 	for _, other := range lockers {
-		if other == t || other.Begin > t.End || other.End+unlockTakes < t.Begin {
+		if other == t || other.Begin > t.End || j.unlockedBy(other) < t.Begin {
 			continue
 		}
 		// SKIP LOCKED may have any row for a moment.
@@ -75,6 +79,14 @@ func mayBeLocked(row int, t *history.Txn, lockers []*history.Txn) bool {
 		}
 	}
 	return false
+}
+
+// unlockedBy returns when a transaction's locks must be gone. Those of a node that is lost stay until it has been given up.
+func (j *judge) unlockedBy(t *history.Txn) history.Time {
+	if j.excused(t) {
+		return t.End + giveUpTakes + unlockTakes
+	}
+	return t.End + unlockTakes
 }
 
 // checkLockTimeout judges a 55P03.
