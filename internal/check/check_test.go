@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -57,14 +58,21 @@ func TestAimedClientsGetRightAnswers(t *testing.T) {
 	}
 }
 
-// TestLimitsHoldAgainstAHostileClient requires right answers, and that no node ends or runs out of files or
-// memory. `tidewater check --hostile` judges the others' waits too.
+// TestLimitsHoldAgainstAHostileClient makes every attack. It requires right answers, that the stated limits hold, that no node
+// ends or runs out of files or memory, and that the others are neither refused nor kept waiting for 10 s. It only reports on
+// their p99 and their turns, which are speed: `tidewater check --hostile` judges those.
 func TestLimitsHoldAgainstAHostileClient(t *testing.T) {
 	err := Run(t.Context(), Options{
 		Executable: build(t), Placement: "auto", NodesPerSite: 1, Seed: 1, Faults: []string{"none"}, Hold: time.Second,
-		Hostile: []string{"idle-http", "idle-peer", "idle-sql", "wide-row", "parser"}, Clients: 6, Hot: 0.1,
+		Hostile: []string{"all"}, Clients: 6, Hot: 0.1,
 	}, t.Output())
-	if !onlyTimed(err) {
+	excused := []history.Promise{history.NoHarm, history.Pause, history.PlaceInLine, history.Conflicts}
+	// A node keeps one processor free of long statements, which does no good unless each of the three has two
+	// to itself, and so has the check.
+	if runtime.NumCPU() < 8 {
+		excused = timed
+	}
+	if !onlyBroke(err, excused...) {
 		t.Fatal(err)
 	}
 	knownbug.Sometimes(t, "hostile-client-delays-others", err)
