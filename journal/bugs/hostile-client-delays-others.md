@@ -6,7 +6,8 @@
 
 **How it showed.** `tidewater check --hostile` with two nodes a site (seed 1191798254) fails. At first `spans`, `locks` and `large-commits`
 gave other clients waits of 7.7 s, 57P03 and 40003. On ten cores it now passes 34 of its 35 attacks. Under `large-commits` the others' p99
-is 0.37 s and their longest wait 0.42 s, with no error.
+is 0.37 s and their longest wait 0.42 s, with no error. With one node a site, one run also gave 0.45 s under `handshakes`, and just over 0.3
+s under `memory` and `padded-row`; that was not looked into.
 
 **Cause.** One commit of 100,000 rows takes its place in the one order [in one piece](indexed-commit-delays-others.md). It adds 70 ms at the
 adjudicator, 85 on the link at a stream's opening rate, 10 to 50 where the log is fed to the nodes, and 30 in the stores. Every client meets

@@ -11,6 +11,7 @@ other statement accounts for that. It has no effect, and may be tried again.
 design](../statement-memory.md) says why.
 
 **Fix.** None was tried. Without that rule one statement could take any amount. What is left to try is to count operands where they are
-made.
+made. To spare a statement whose largest value times its height is small would not do, since a short value can keep a large parent alive.
+Weak pointers to a sample of the values that it makes and decodes could confirm the suspicion instead.
 
 **Cost.** None.
