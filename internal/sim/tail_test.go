@@ -166,23 +166,23 @@ func TestWritesThatAreTornOutOfOrderDoNotStopTheSeal(t *testing.T) {
 	}, coarse, func(s *shape) { s.segmentBytes = 1 << 20 })
 }
 
-// Central's segments are removed, and the rest of its folder stays. That says no more against east's last entries than an empty disk.
+// One site's segments are removed, and the rest of its folder stays. That says no more against the other's last entries than an empty disk.
 func TestFolderThatHasLostItsSegmentsIsBlank(t *testing.T) {
-	script(t, func(s *stage) {
-		s.commitWithoutWest(300 * ms)
-		epoch, data := s.record.epoch().Number, s.east.logFiles()[0].data
-		at := len(s.west.logFiles()[0].data) + 40
-		data[at] ^= 0xff
-		for _, path := range s.central.disk.segments() {
-			s.expect(s.central.disk.Remove(path) == nil, "a file is lost")
-		}
-		s.startAll()
-		s.runFor(10 * time.Second)
-		s.expect(s.record.epoch().Number == epoch, "the epoch does not end")
-		s.east.kill()
-		data[at] ^= 0xff
-		s.east.start()
-	}, coarse, oneFile)
+	for site := range 2 {
+		script(t, func(s *stage) {
+			damaged, emptied := s.site(site)[0], s.site(1 - site)[0]
+			s.commitWithoutWest(300 * ms)
+			data, at := damaged.logFiles()[0].data, len(s.west.logFiles()[0].data)+40
+			data[at] ^= 0xff
+			for _, path := range emptied.disk.segments() {
+				s.expect(emptied.disk.Remove(path) == nil, "a file is lost")
+			}
+			s.expectWait()
+			damaged.kill()
+			data[at] ^= 0xff
+			damaged.start()
+		}, coarse, oneFile)
+	}
 }
 
 // expectWait fails if the epoch ends, although all nodes are started.
