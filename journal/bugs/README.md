@@ -64,6 +64,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [An attempt that did not count left traces](discarded-attempts-leave-traces.md) |
 | wrong answer | [`SELECT DISTINCT gen_random_uuid(), gen_random_uuid()` gave one value twice](distinct-gives-two-random-columns-one-value.md) |
 | wrong answer | [DROP COLUMN silently dropped a check or an index of the whole row, and valid drops were refused](drop-column-takes-a-whole-row-check.md) |
+| wrong answer | [DROP CONSTRAINT of a check dropped a unique index or the primary key in its place](drop-constraint-drops-an-index.md) |
 | wrong answer | [A dump loaded with other defaults or swapped columns, or not at all](dump-changes-definitions.md) |
 | wrong answer | [`pg_dump` left out the indexes that an upgrade had set aside](dump-omits-stale-indexes.md) |
 | wrong answer | [A function with `EXECUTE … USING` stopped working after enough calls](execute-using-wears-out-function.md) |
@@ -84,6 +85,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A row variable kept half of an assignment that had failed](half-assigned-row.md) |
 | wrong answer | [A row that its statement's function had rewritten with the same values was updated without 27000](identical-rewrite-passes.md) |
 | wrong answer | [`n IN (0.1, 0.2, r)` was false for 0.1](in-list-with-a-real-column-misses-a-number.md) |
+| wrong answer | [An index could depend on its writer's time zone, or on an enum's last label](index-depends-on-the-zone.md) |
 | wrong answer | [After an upgrade, an index on a regular expression missed rows and let duplicates in](index-keeps-old-regexp.md) |
 | wrong answer | [A sequence's last_value was behind, so setval repeated values](last-value-is-behind.md) |
 | wrong answer | [A `STABLE` function with a cursor saw what its earlier calls had written](late-stable-function-sees-its-statement.md) |
@@ -110,6 +112,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`(m|ms)(.*)` gave its first group `m` of `ms`](regexp-groups-take-the-first-alternative.md) |
 | wrong answer | [`(?:a?(ab)?)(b*)` gave `b` of `ab` to its last group](regexp-plain-group-is-merged.md) |
 | wrong answer | [`regexp_replace('abc', 'b*', '-', 'g')` left out a match](regexp-skips-empty-matches.md) |
+| wrong answer | [After RENAME VALUE an index missed its rows, and a unique one took duplicates](renamed-label-stays-in-an-index.md) |
 | wrong answer | [A function that was written as RETURN read the table that its caller's search path led to](return-body-follows-the-callers-path.md) |
 | wrong answer | [A sequence repeated its values after an ALTER SEQUENCE was rolled back](rolled-back-alter-repeats-sequence.md) |
 | wrong answer | [`(nextval('s'), 1) < (1, 2)` drew up to three numbers](row-comparison-repeats-a-call.md) |
@@ -125,7 +128,9 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A cascade fired the child's statement triggers once for each parent](statement-trigger-fires-for-each-parent.md) |
 | wrong answer | [`TG_ARGV` began at 1 once it was stored in a table](stored-array-begins-at-one.md) |
 | wrong answer | [`SET (a, b) = (SELECT …)` took `a` and `b` from different rows](subquery-runs-once-for-each-column.md) |
+| wrong answer | [The copy of a template trusted an index that had been set aside](template-trusts-a-stale-index.md) |
 | wrong answer | [A trigger named `Archive` found the children already deleted](trigger-fires-after-the-cascade.md) |
+| wrong answer | [A BEFORE UPDATE OF trigger of a generated column did not fire](trigger-of-a-generated-column-does-not-fire.md) |
 | wrong answer | [A transaction committed, or moved its snapshot, past a column that was changed and changed back](undone-change-passes.md) |
 | wrong answer | [A PL/pgSQL cursor for `DELETE … RETURNING` deleted its rows, although it was never fetched](unfetched-cursor-changes-rows.md) |
 | wrong answer | [An UPDATE stored a row that broke a `NOT VALID` check](update-passes-a-check-that-is-not-valid.md) |

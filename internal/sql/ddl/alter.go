@@ -285,6 +285,7 @@ func (c *Change) adoptIndex(t *catalog.Table, k *pg.Constraint) {
 		c.claim(t.Namespace, k.Conname, false)
 		index.Name = k.Conname
 	}
+	requireNoConstraint(t, index.Name)
 	c.cancelSuccessor(t)
 	index.Constraint = true
 }
@@ -302,7 +303,7 @@ func (c *Change) dropConstraint(t *catalog.Table, cmd *pg.AlterTableCmd) {
 		c.dropForeignKey(t, t.ForeignKey(cmd.Name))
 	case t.Trigger(cmd.Name) != nil && t.Trigger(cmd.Name).Constraint:
 		c.dropTrigger(t, t.Trigger(cmd.Name))
-	case slices.Contains(t.Indexes, index):
+	case slices.Contains(t.Indexes, index) && index.Constraint:
 		c.dropIndex(t, index)
 	default:
 		t.Checks = slices.DeleteFunc(t.Checks, func(k catalog.Check) bool { return k.Name == cmd.Name })

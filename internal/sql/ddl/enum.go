@@ -118,13 +118,34 @@ func (c *Change) renameLabel(e *catalog.Enum, i int, name string) {
 	old := e.Labels[i].Name
 	e.Labels[i].Name = name
 	c.followRenaming(old)
+	// The functions of an index are compiled in the stored catalog, and must give the new label.
+	c.outside(func() {})
 	for t := range paced(c, c.Catalog.Tables) {
-		if slices.ContainsFunc(t.Columns, func(column catalog.Column) bool { return c.Catalog.EnumOf(column.Type) == e }) {
-			c.requireNothingDeferred(t, "ALTER TABLE")
-			c.cancelSuccessor(t)
-			c.rewriteIncidentally(catalog.Clone(t), t)
+		if t.Database != e.Database || !c.holdsLabels(t, e) {
+			continue
+		}
+		c.requireNothingDeferred(t, "ALTER TABLE")
+		c.cancelSuccessor(t)
+		c.rewriteIncidentally(catalog.Clone(t), t)
+	}
+}
+
+// holdsLabels reports whether a table has a column of an enum, or an index that computes with one.
+func (c *Change) holdsLabels(t *catalog.Table, e *catalog.Enum) bool {
+	ofEnum := func(typ types.Type) bool { return typ.HasEnum() && typ.OID&^1 == e.OID }
+	if slices.ContainsFunc(t.Columns, func(column catalog.Column) bool { return ofEnum(column.Type) }) {
+		return true
+	}
+	givesLabel := func(use catalog.Dependency) bool {
+		f := catalog.Find(c.Catalog.Functions, func(f *catalog.Function) bool { return f.OID == use.OID })
+		return use.OID == e.OID || f != nil && slices.ContainsFunc(f.Results, func(p catalog.Param) bool { return ofEnum(p.Type) })
+	}
+	for s := range paced(c, c.textsOf(t)) {
+		if t.IndexByOID(s.madeAs) != nil && c.whyBroken(c.before, s) == nil && slices.ContainsFunc(c.before.Uses(s.Stored, *s.text), givesLabel) {
+			return true
 		}
 	}
+	return false
 }
 
 // moveEnum gives an enum another schema or name.

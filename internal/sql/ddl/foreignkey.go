@@ -70,10 +70,16 @@ func (c *Change) addForeignKey(t *catalog.Table, k *pg.Constraint) {
 
 // constraintName returns the given name, or makes one up if there is none.
 func (c *Change) constraintName(t *catalog.Table, given, suffix string, columns ...string) string {
-	if given != "" && hasConstraint(t, given) {
-		fail.With("42710", "constraint %q for relation %q already exists", given, t.Name)
+	if given != "" {
+		requireNoConstraint(t, given)
 	}
 	return cmp.Or(given, c.freeName(func(name string) bool { return hasConstraint(t, name) }, suffix, append([]string{t.Name}, columns...)...))
+}
+
+func requireNoConstraint(t *catalog.Table, name string) {
+	if hasConstraint(t, name) {
+		fail.With(duplicateObject, "constraint %q for relation %q already exists", name, t.Name)
+	}
 }
 
 func isSubset(part, whole []int) bool {

@@ -119,6 +119,9 @@ func (b *Build) Publish(c *Change) {
 	c.discard(b.progress)
 	if index != nil {
 		c.requireFree(t.Namespace, index.Name)
+		if index.Constraint {
+			requireNoConstraint(t, index.Name)
+		}
 		c.cancelSuccessor(t) // It would lack the index.
 		index.Progress, index.Builder = 0, ""
 		c.dropBuilds(t, index.Name)

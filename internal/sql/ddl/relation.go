@@ -87,6 +87,9 @@ func (c *Change) renameRelation(n *pg.RenameStmt) string {
 		c.Catalog.SequenceByOID(o.OID).Name = n.Newname
 	case "index":
 		t, index := c.Catalog.Index(*o.In, o.Name)
+		if index == nil || index.Constraint {
+			requireNoConstraint(t, n.Newname)
+		}
 		c.cancelSuccessor(t)
 		if index == nil {
 			t.KeyName = n.Newname

@@ -194,9 +194,7 @@ func (c *Change) addConstraint(t *catalog.Table, k *pg.Constraint) {
 		if len(t.Key) > 0 {
 			fail.With("42P16", "multiple primary keys for table %q are not allowed", t.Name)
 		}
-		name := cmp.Or(k.Conname, c.freeName(c.taken(t.Namespace), "pkey", t.Name))
-		c.requireCreate(t.Namespace)
-		c.claim(t.Namespace, name, false)
+		name := c.indexName(t, k.Conname, true, "pkey")
 		t.Key, t.KeyName, t.KeyOID = keyColumns(t, k), name, c.Catalog.NewOID()
 		for _, i := range t.Key {
 			t.Columns[i].NotNull = true
@@ -251,14 +249,25 @@ func sortChecks(t *catalog.Table) {
 	slices.SortFunc(t.Checks, func(a, b catalog.Check) int { return strings.Compare(a.Name, b.Name) })
 }
 
+// indexName claims the given name, or makes one up. That of a constraint must be free among the table's constraints too.
+func (c *Change) indexName(t *catalog.Table, given string, isConstraint bool, suffix string, columns ...string) string {
+	taken := func(name string) bool {
+		return c.Catalog.HasRelation(t.Namespace, name) || isConstraint && hasConstraint(t, name)
+	}
+	name := cmp.Or(given, c.freeName(taken, suffix, append([]string{t.Name}, columns...)...))
+	c.requireCreate(t.Namespace)
+	if c.claim(t.Namespace, name, false); isConstraint {
+		requireNoConstraint(t, name)
+	}
+	return name
+}
+
 // addIndex names an index after its columns, unless it has a name.
 func (c *Change) addIndex(t *catalog.Table, index *catalog.Index, suffix string, columns []string) {
 	if len(index.Columns) > maxIndexColumns {
 		fail.With("54011", "cannot use more than %d columns in an index", maxIndexColumns)
 	}
-	index.Name = cmp.Or(index.Name, c.freeName(c.taken(t.Namespace), suffix, append([]string{t.Name}, columns...)...))
-	c.requireCreate(t.Namespace)
-	c.claim(t.Namespace, index.Name, false)
+	index.Name = c.indexName(t, index.Name, index.Constraint, suffix, columns...)
 	index.ID, index.OID = c.Catalog.NewIndexID(t), c.Catalog.NewOID()
 	t.Indexes = append(t.Indexes, index)
 }

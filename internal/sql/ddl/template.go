@@ -18,15 +18,16 @@ func (c *Change) copyDatabase(template, d *catalog.Database) {
 	}
 	d.Schemas = copied.Databases[0].Schemas
 	for _, t := range copied.Tables {
-		rows, entries := t.ID, map[*catalog.Index]keys.Table{}
+		rows, sources := t.ID, map[*catalog.Index]catalog.Index{}
 		for _, index := range t.Indexes {
-			entries[index] = index.ID
+			sources[index] = *index
 		}
 		t.Successor = nil
 		c.renew(t)
 		c.copyKeys(rows, t.ID, func(row []byte) []byte { return row })
 		for _, index := range t.Indexes {
-			c.copyKeys(entries[index], index.ID, func(key []byte) []byte { return keys.Key(key).In(t.ID) })
+			index.Stale = sources[index].Stale // Its entries are no better than those that they copy.
+			c.copyKeys(sources[index].ID, index.ID, func(key []byte) []byte { return keys.Key(key).In(t.ID) })
 		}
 	}
 	for _, s := range copied.Sequences {

@@ -161,15 +161,20 @@ func (u *Unit) enumCall(name string, args []*expr) *expr {
 	case len(all) == 0:
 		fail.With("55000", "enum %s contains no values", u.typeName(t))
 	case name == "enum_first":
-		return constantExpr(all[0], t)
+		return untilAltered(name, all[0], t)
 	}
-	return constantExpr(all[len(all)-1], t)
+	return untilAltered(name, all[len(all)-1], t)
+}
+
+// untilAltered returns a value that ADD VALUE may change. It is no constant, so that no index can rest on it.
+func untilAltered(op string, v types.Value, t types.Type) *expr {
+	return compose(op, t, func(*exec.Frame) types.Value { return v }).mark(builtin.Stable)
 }
 
 func (u *Unit) enumRange(t types.Type, all []types.Value, bounds []*expr) *expr {
 	array := fail.Must(types.ArrayOf(t))
 	if len(bounds) == 1 {
-		return constantExpr(types.NewArray(all), array)
+		return untilAltered("enum_range", types.NewArray(all), array)
 	}
 	bounds = u.arguments([]types.Type{t, t}, bounds)
 	return compose("enum_range", array, func(f *exec.Frame) types.Value {
@@ -182,5 +187,5 @@ func (u *Unit) enumRange(t types.Type, all []types.Value, bounds []*expr) *expr 
 			}
 		}
 		return types.NewArray(within)
-	}, bounds...)
+	}, bounds...).mark(builtin.Stable)
 }

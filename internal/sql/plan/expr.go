@@ -393,6 +393,12 @@ func (e *expr) mark(v builtin.Volatility) *expr {
 	return e
 }
 
+// hiding records that a new expression evaluates others which are not among its args, such as a comparison that goes by the zone.
+func (e *expr) hiding(parts ...*expr) *expr {
+	e.mutable = e.mutable || slices.ContainsFunc(parts, func(part *expr) bool { return part.mutable })
+	return e
+}
+
 // known gives text as the type of what has none yet.
 func (u *Unit) known(e *expr) *expr {
 	if e.kind == untyped {

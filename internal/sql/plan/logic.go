@@ -238,7 +238,7 @@ func (u *Unit) caseExpr(n *pg.CaseExpr, s *scope) *expr {
 			}
 		}
 		return thens[0](f)
-	}, slices.Concat(written, results)...), results)
+	}, slices.Concat(written, results)...).hiding(tests...), results)
 }
 
 // forbidSets follows a construct that skips some of its parts, given the count of sets before it.

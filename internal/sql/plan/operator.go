@@ -182,13 +182,14 @@ func (u *Unit) notDistinct(n *pg.A_Expr, s *scope) *expr {
 	for i := range left {
 		a, fillA := u.hold(left[i])
 		b, fillB := u.hold(right[i])
-		equal := u.binary("=", a, b, n.Location).eval
+		comparison := u.binary("=", a, b, n.Location)
+		equal := comparison.eval
 		fields[i] = compose("not distinct", types.Bool, func(f *exec.Frame) types.Value {
 			if x, y := fillA(f), fillB(f); x.IsNull() || y.IsNull() {
 				return types.NewBool(x.IsNull() == y.IsNull())
 			}
 			return equal(f)
-		}, left[i], right[i])
+		}, left[i], right[i]).hiding(comparison)
 	}
 	return and(fields...)
 }

@@ -26,6 +26,7 @@ func (w *write) changes(ordinal int) bool { return w.changed.has(w.New + ordinal
 func (c *change) write(event catalog.Events, oldRow, newRow int, set slots) *write {
 	t := c.target.table
 	w := &write{Writer: &exec.Writer{Table: t, Old: oldRow, New: newRow}, event: event, set: set, changed: set}
+	c.setGenerated(w)
 	before := c.beforeTriggers(w)
 	if len(before) > 0 {
 		w.changed = everyColumn(t, newRow)
@@ -46,6 +47,20 @@ func (c *change) write(event catalog.Events, oldRow, newRow int, set slots) *wri
 	w.After = append(w.After, late...)
 	c.reacts = c.reacts || len(w.After) > 0
 	return w
+}
+
+// setGenerated counts generated columns as set, for the triggers of UPDATE OF. As in PostgreSQL, those are the ones whose sources
+// are set, or all if the table has a trigger that could set any.
+func (c *change) setGenerated(w *write) {
+	if w.event != catalog.OnUpdate {
+		return
+	}
+	all := slices.ContainsFunc(w.Table.Triggers, func(g *catalog.Trigger) bool { return g.Before && g.ForEachRow && g.Events&catalog.OnUpdate != 0 })
+	for i, column := range w.Table.Columns {
+		if column.Generated != "" && (all || c.generatedValue(w.Table, w.New, i).refs.meets(w.changed)) {
+			w.set = w.set.union(slots{w.New + i})
+		}
+	}
 }
 
 // generate returns the steps that compute the generated columns which a write can affect.

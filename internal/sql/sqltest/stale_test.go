@@ -15,6 +15,10 @@ import (
 // withOldRegexps returns a database as an earlier release would have left it, had the statements said \w for
 // [a-z_]. To that release the two were the same, of small letters.
 func withOldRegexps(t *testing.T, statements string) *client {
+	return serverWithOldRegexps(t, statements).connect("tidewater", "tidewater")
+}
+
+func serverWithOldRegexps(t *testing.T, statements string) server {
 	engine := session.NewEngine()
 	db := txntest.New(txntest.Options{Rerun: engine.NewRerun()})
 	s := server{t, serveWith(t, engine, db)}
@@ -38,7 +42,7 @@ func withOldRegexps(t *testing.T, statements string) *client {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return s.connect("tidewater", "tidewater")
+	return s
 }
 
 func TestIndexesOfEarlierRegexpsAreNotTrusted(t *testing.T) {
@@ -128,4 +132,13 @@ func TestStaleIndexIsDumpedAndCanBeFilledAgain(t *testing.T) {
 	c.gives("SELECT indexrelid::regclass FROM pg_index WHERE indrelid = 'u'::regclass AND indisvalid AND indisready", "| stems |")
 	c.must("ALTER TABLE u DROP n", "INSERT INTO u VALUES ('zo')")
 	c.gives("INSERT INTO u VALUES ('zoé')", "ERROR 23505")
+}
+
+func TestCopyOfATemplateDoesNotTrustItsStaleIndexes(t *testing.T) {
+	s := serverWithOldRegexps(t, `CREATE TABLE t (s text); INSERT INTO t VALUES ('zoé');
+		CREATE UNIQUE INDEX ON t (substring(s FROM '[a-z_]+'))`)
+	s.connect("tidewater", "tidewater").must("CREATE DATABASE copy TEMPLATE tidewater")
+	c := s.connect("tidewater", "copy")
+	c.gives(`SELECT s FROM t WHERE substring(s FROM '\w+') = 'zoé'`, "| zoé |")
+	c.gives("INSERT INTO t VALUES ('zoé')", "ERROR 55000")
 }
