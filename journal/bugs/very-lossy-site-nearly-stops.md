@@ -15,5 +15,4 @@ parity for it, and speeds up again. A full link overflows in fits, or loses more
 first seconds of such a fault are still slow at that site. From 75% on it is as good as cut off, and the others [leave
 it](narrow-home-stalls-other-sites.md).
 
-**Cost.** Such links carry up to three times the bytes. Behind a policer a starved stream can reach a wrong verdict, at most every 20 s: in
-the model, nine streams on 5 Mbit/s offer about 35% in vain, where it was about 25%.
+**Cost.** Such links carry up to three times the bytes. Behind a policer a starved stream can reach a [wrong verdict](policer-is-taken-for-noise.md), at most every 20 s.

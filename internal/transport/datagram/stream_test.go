@@ -2,6 +2,8 @@ package datagram
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -96,6 +98,23 @@ func TestNarrowLinkIsNotFlooded(t *testing.T) {
 			w.run(time.Second)
 			atMost(t, "the wait once the link is wide again", flows[0].late(1), 10*ms)
 		})
+	}
+}
+
+// The smallest stream behind a policer can lose half of its packets for seconds, however far it slows down.
+func TestPolicerIsNotTakenForNoise(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.random = rand.New(rand.NewPCG(*seed+9, 2))
+	flows := []*simFlow{w.add(Prompt, logEntry, logEvery), w.add(Prompt, logEntry/2, logEvery), w.add(Prompt, logEntry/2, logEvery)}
+	w.add(Vital, 300, 100*ms)
+	w.run(2 * time.Second)
+	w.rate, w.buffer = 5e6/8, 10*ms
+	for range 200 {
+		w.run(100 * ms)
+		if slices.ContainsFunc(flows, func(f *simFlow) bool { return f.sender.control.noisy() }) {
+			t.Fatalf("a stream takes its loss for noise at %v", w.now)
+		}
 	}
 }
 
