@@ -255,11 +255,11 @@ func (c *Control) describe(now time.Duration) []cluster.Peer {
 	return peers
 }
 
-// bypass is relay for a peer that the direct link does not reach. It prefers the third site. A neighbour of either end
-// is nearer, but may be behind the same bad link, and only have had a stray ping.
+// bypass is relay for a peer that the direct link does not reach. It prefers the third site, unless that is slow. A neighbour
+// of either end is nearer, but may be behind the same bad link, and only have had a stray ping.
 func (c *Control) bypass(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
 	if c.isFar(to) {
-		if via, rtt := c.relay(to, true, now); via != "" || c.delivery(to).Lossy {
+		if via, rtt := c.relay(to, true, now); via != "" && rtt < farRoundTrip || c.delivery(to).Lossy {
 			return via, rtt
 		}
 	}
@@ -273,7 +273,13 @@ func (c *Control) isFar(node cluster.NodeID) bool {
 // detour is relay for a peer that the direct link reaches. It returns a relay only if that link is lossy, or far slower.
 func (c *Control) detour(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
 	p := c.peer(to)
-	direct, lossy := p.rtt, c.delivery(to).Lossy || c.isFar(to) && p.missesUs(now)
+	direct, lossy := p.rtt, c.delivery(to).Lossy
+	if !lossy && c.isFar(to) && p.missesUs(now) {
+		// It may be only its answers that are lost, so a slow way round is not worth it.
+		if via, rtt := c.relay(to, true, now); via != "" && rtt < farRoundTrip {
+			return via, rtt
+		}
+	}
 	if latest := min(p.latest[0], p.latest[1]); latest > direct+4*detourGain {
 		direct = latest // No queue that pings meet is so long.
 	}

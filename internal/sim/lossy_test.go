@@ -75,3 +75,22 @@ func TestNodeReturnsToItsOwnSiteFromASilentStandIn(t *testing.T) {
 		s.within(6*time.Second, "it catches up", func() bool { return node.process.board.Store.Load().Frontier > behind })
 	}, fourNodes, coarse)
 }
+
+// One node of east cannot reach central, and west is seconds away.
+func TestSlowThirdSiteIsNoRelayBesideANeighbour(t *testing.T) {
+	script(t, func(s *stage) {
+		defer s.hinderBoth(hindrance{from: s.site(2), to: s.others(s.site(2)), delay: 1500 * ms})()
+		s.runFor(20 * time.Second)
+		throughWest := func(from, to *machine) bool {
+			view := from.process.board.View.Load()
+			return view.Epoch.SiteOf(view.Peer(to.id).Via) == siteNames[2]
+		}
+		either := func() bool { return throughWest(s.east, s.central) || throughWest(s.central, s.east) }
+		there := s.hinder(hindrance{from: only(s.east), to: s.site(1), loss: 1})
+		s.expect(!s.runUntil(4*time.Second, either), "nothing goes through west while one way is cut")
+		back := s.hinder(hindrance{from: s.site(1), to: only(s.east), loss: 1})
+		s.expect(!s.runUntil(4*time.Second, either), "nor while both are")
+		there()
+		back()
+	}, threeNodes, coarse)
+}
