@@ -12,6 +12,8 @@ import (
 // Nothing is counted while the disks have room. Once they are short of it (cluster.View.Shortage), a role may write at each node
 // only that node's part of what is still spare. So one that writes at all nodes gets half, the next role half of the rest, and
 // nobody the reserve. A role that has had its share may still commit what takes no more room than it frees.
+//
+// But that is freed only once no snapshot holds the old versions. So such writes have a share too, which is renewed after MaxAge.
 const (
 	// rowOverhead is about what a store takes for a key beside the key and its value.
 	rowOverhead = 32
@@ -19,12 +21,14 @@ const (
 	rerunGrowth = 2
 	// oldRowsAtOnce is how many replaced rows are fetched together, to learn what they free.
 	oldRowsAtOnce = 1024
+	// leastReplaced is a role's share of replaced rows when next to nothing is spare. It comes out of the reserve.
+	leastReplaced = 32 << 20
 )
 
 // diskShares is safe for concurrent use.
 type diskShares struct {
 	mu sync.Mutex
-	// written has the bytes of each role since the shortage began.
+	// written has the bytes of each role since the last reset.
 	written map[string]int64
 }
 
@@ -64,9 +68,13 @@ func (g *Gateway) watchDisks(view *cluster.View) {
 	if shortage.Level == cluster.SpaceAmple {
 		if g.shortage.Swap(nil) != nil {
 			g.diskShares.reset()
+			g.replacedShares.reset()
 			g.env.Logger().Info("the disks have room again, and rows are no longer limited")
 		}
 		return
+	}
+	if g.renewReplaced.Due(g.env.Now(), MaxAge) {
+		g.replacedShares.reset()
 	}
 	if g.shortage.Swap(&diskShortage{shortage, shortage.Spare / int64(len(view.Peers))}) == nil {
 		g.env.Logger().Warn("a disk is nearly full, so new rows are limited", "disk", shortage.Node, "spare_mib", shortage.Spare>>20)
@@ -146,8 +154,11 @@ func (s *session) payForDisk(mayBeRerun bool) (paid int64, err error) {
 		return stored, nil
 	}
 	if shortage.Level == cluster.SpaceLow {
-		if frees, err := s.frees(stored); frees || err != nil {
+		switch frees, err := s.frees(stored); {
+		case err != nil:
 			return 0, err
+		case frees:
+			return 0, s.payForReplacing(shortage, stored)
 		}
 	}
 	if shortage.Spare == 0 {
@@ -156,6 +167,16 @@ func (s *session) payForDisk(mayBeRerun bool) (paid int64, err error) {
 	}
 	return 0, pgerr.New(pgerr.Overloaded, "the disk of node %s is nearly full, and this transaction would take role %q beyond its share of the %d MiB "+
 		"that are left; delete rows, drop tables or add disk space", shortage.Node, s.opts.Role, shortage.Spare>>20)
+}
+
+// payForReplacing accounts for rows that take the place of as many bytes.
+func (s *session) payForReplacing(shortage *diskShortage, bytes int64) error {
+	share := max(shortage.share, leastReplaced)
+	if s.opts.Bulk || s.g.replacedShares.take(s.opts.Role, bytes, share) {
+		return nil
+	}
+	return pgerr.New(pgerr.Overloaded, "the disk of node %s is nearly full, and this transaction would take role %q beyond the %d MiB that it may "+
+		"update here in %v; retry later, delete rows, drop tables or add disk space", shortage.Node, s.opts.Role, share>>20, MaxAge)
 }
 
 // frees reports whether the rows that the attempt replaces or deletes come to at least so many bytes.

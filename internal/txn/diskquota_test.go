@@ -3,6 +3,7 @@ package txn
 import (
 	"testing"
 
+	"tidewater/internal/actor/actortest"
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
@@ -87,6 +88,26 @@ func TestFullDisksStillTakeWhatAddsNothing(t *testing.T) {
 		if code := storeRow(g, "app", c.op, c.before, c.after); code != c.want {
 			t.Errorf("%+v: got %q", c, code)
 		}
+	}
+}
+
+// Snapshots can hold every old version, so updates that add nothing may still take room, for as long as a snapshot lives.
+func TestUpdatesOfOneRoleCannotTakeTheReserve(t *testing.T) {
+	const total, history, size = 8 << 30, 1 << 30, 1 << 20
+	g, stored := newTestGateway(t), int64(total-2<<30)
+	update := func(role string) pgerr.Code {
+		showDisk(g, cluster.MeasureSpace(total, total-stored, stored, history))
+		return storeRow(g, role, keys.Update, size, size)
+	}
+	for update("hostile") == "" {
+		stored += size
+	}
+	if code := update("modest"); code != "" {
+		t.Errorf("one role's updates have left %d MiB, and another's get %s", (total-stored)>>20, code)
+	}
+	g.env.(*actortest.Env).Time += MaxAge
+	if code := update("hostile"); code != "" {
+		t.Errorf("once the old versions are gone, the first role gets %s", code)
 	}
 }
 

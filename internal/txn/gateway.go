@@ -88,7 +88,9 @@ type Gateway struct {
 	rests         rests
 	names         nameQuotas
 	notifications notificationQuotas
-	diskShares    diskShares
+	// diskShares counts what roles add during a shortage, and replacedShares what they replace beyond that.
+	diskShares, replacedShares diskShares
+	renewReplaced              actor.Every
 	// shortage is nil while the disks have room.
 	shortage atomic.Pointer[diskShortage]
 
