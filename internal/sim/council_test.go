@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewater/internal/control"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/status"
 	"tidewater/internal/transport"
 	"tidewater/internal/wire"
@@ -231,27 +233,46 @@ func TestMajorityThatRunsCannotBeAbandoned(t *testing.T) {
 	}, threeNodes, coarse)
 }
 
-// Two nodes of east and two of west are down, and central proposes a council of three. All lose power before that is
-// decided, and east's seat in it never returns. The eight must decide the proposal first, and cannot rule out that
-// it has a successor, of which only that node and an old disk knew. So they wait, say for whom, and go on when told to.
+// strandSmallCouncil has two nodes of east and two of west go down, and central propose a council of three. All lose
+// power before that is decided, and east's seat in it stays away.
+func (s *stage) strandSmallCouncil() {
+	s.commit(s.west, credit(1))
+	proposed := false
+	heal := s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool {
+		proposed = proposed || nameOf(e.Message) == "councilMessage" && len(wire.Append(nil, e)) > 300
+		return proposed
+	}})
+	killAll(slices.Concat(s.site(0)[1:], s.site(2)[1:]))
+	s.within(5*time.Second, "central proposes", func() bool { return proposed })
+	for _, m := range s.machines {
+		m.losePower()
+	}
+	heal()
+	s.east.away = true
+	s.startAll()
+	s.within(15*time.Second, "the proposal is decided", func() bool { return len(s.record.epoch().Council) == 3 })
+	s.runFor(10 * time.Second)
+}
+
+// Two whole sites are up, and two nodes of the third.
+func TestEightNodesNeedNoOperatorAfterTheCouncilHasShrunk(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		s.strandSmallCouncil()
+		if !s.runUntil(time.Minute, s.west.serving) {
+			evidence = fmt.Errorf("a minute later: %s", s.west.report().Summary)
+		}
+		s.east.away = false
+		s.east.start()
+	}, threeNodes, coarse, func(s *shape) { s.refuses = true })
+	knownbug.Always(t, "small-council-needs-every-seat", evidence)
+}
+
+// The eight must decide the proposal first, and cannot rule out that it has a successor, of which only the
+// ninth node and an old disk knew. So they wait, say for whom, and go on when told to.
 func TestOldProposalOfASmallCouncilEndsInNoDeadEnd(t *testing.T) {
 	script(t, func(s *stage) {
-		s.commit(s.west, credit(1))
-		proposed := false
-		heal := s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool {
-			proposed = proposed || nameOf(e.Message) == "councilMessage" && len(wire.Append(nil, e)) > 300
-			return proposed
-		}})
-		killAll(slices.Concat(s.site(0)[1:], s.site(2)[1:]))
-		s.within(5*time.Second, "central proposes", func() bool { return proposed })
-		for _, m := range s.machines {
-			m.losePower()
-		}
-		heal()
-		s.east.away = true
-		s.startAll()
-		s.within(15*time.Second, "the proposal is decided", func() bool { return len(s.record.epoch().Council) == 3 })
-		s.runFor(10 * time.Second)
+		s.strandSmallCouncil()
 		report := s.west.report()
 		s.expect(report.Awaits != nil && report.Awaits.What == "east-1", "the status waits for east-1: %s", report.Summary)
 		s.insist(s.west, s.east)
