@@ -50,6 +50,8 @@ Since those runs, each write of a commit log also rewrites the first page of its
 - Beside thousands of overlapping reserved scans, a commit [may spoil one](bugs/overlapping-spans-slow-writes.md), which costs its client a try.
 - A site whose processes have ended keeps its votes for 0.3 to 0.4 s more, or for up to 2 s while another disk is late. A restart of a whole second site in that time waits for it.
 - With several adjudicators, a node syncs its logs side by side, which can mean more and smaller writes.
+- After an abandonment, a site that had restarted [refuses earlier copies of its disks](bugs/old-disk-of-an-emptied-site.md).
+- While a disk is nearly full, a role's [updates are limited](bugs/updates-take-the-reserve.md) too.
 - Elections back off, for up to 24 s, while they keep failing.
 - `tidewater.outcome` gets 57P03 during a restore.
 - After an upgrade, a lookup by a generated column of a regular expression [scans its table](bugs/generated-column-keeps-old-regexp.md), or gets 55000, until the column is repaired.
@@ -68,5 +70,5 @@ Since those runs, each write of a commit log also rewrites the first page of its
 
 ## Links
 
-- A link that loses over 30% of its packets carries up to three times the bytes. Behind a policer, streams [waste somewhat more](bugs/very-lossy-site-nearly-stops.md).
-- A route returns to a healed link a second later. Two nodes of different sites that are cut from each other go through the third site, and not through a neighbour.
+- A link that loses over 30% of its packets carries up to three times the bytes. If it also has jitter, it [takes longer](bugs/policer-is-taken-for-noise.md) to get up to speed.
+- A route returns to a healed link a second later. Two nodes of different sites that are cut from each other go through the third site, and not through a neighbour, unless that site is slow.

@@ -110,6 +110,16 @@ type Member struct {
 	Abandoned bool
 	// Generation is the one in which it was last added or abandoned. A disk from an earlier one is refused for good.
 	Generation uint32
+	// Vouch is zero unless the cluster has gone on from the node's disk on an operator's word.
+	Vouch Vouch
+}
+
+// Vouch names the disk with which a member entered a generation. Any other from before may have
+// commits that the cluster has gone on without.
+type Vouch struct {
+	Generation uint32
+	// Boot is that of the process that ran on the disk.
+	Boot Boot
 }
 
 // Log is an adjudicator and its commit log.
@@ -241,8 +251,13 @@ func (m *Member) Fields(c *wire.Codec) {
 	wire.String(c, &m.HTTP)
 	m.Stores.Fields(c)
 	m.Second.Fields(c)
-	wire.Flags(c, &m.Leaving, &m.Abandoned)
+	vouched := m.Vouch != Vouch{}
+	wire.Flags(c, &m.Leaving, &m.Abandoned, &vouched)
 	wire.Int(c, &m.Generation)
+	if vouched {
+		wire.Int(c, &m.Vouch.Generation)
+		wire.Fixed(c, &m.Vouch.Boot)
+	}
 }
 
 // Fields implements wire.Value.

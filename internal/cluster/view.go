@@ -24,7 +24,7 @@ type Status struct {
 	Seated bool
 	// Ignores is a member of that revision's council to whom it no longer listens, or "".
 	Ignores NodeID
-	// Generation is the earliest of any file on its disk.
+	// Generation is the earliest of any file on its disk, or the one in which that disk was vouched for.
 	Generation uint32
 	// Ready says that the node has caught up, and serves clients.
 	Ready                               bool

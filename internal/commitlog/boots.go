@@ -71,6 +71,11 @@ func (l *Logs) setUsed(used bool) {
 	}, nil)
 }
 
+// Boots returns those of the processes that are known to have kept their logs here.
+func (l *Logs) Boots() []cluster.Boot {
+	return slices.DeleteFunc(slices.Clone(l.boots), func(boot cluster.Boot) bool { return boot == anyBoot })
+}
+
 // Begin notes on disk that this process keeps its logs here. It must be called before the core is run.
 func (l *Logs) Begin() error {
 	l.boots = append(l.boots[max(len(l.boots)+1-maxBoots, 0):], l.board.Self.Boot)

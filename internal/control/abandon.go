@@ -140,7 +140,8 @@ func (c *Control) shunned() (nodes []cluster.NodeID) {
 	return nodes
 }
 
-// shuns reports whether a message is from a node that has been abandoned, and has not been wiped since.
+// shuns reports whether a message is from a disk that the cluster has gone on without: that of a node that has been
+// abandoned, or another than the one that was vouched for.
 func (c *Control) shuns(from cluster.Process, message any) bool {
 	member := c.epoch.Member(from.Node)
 	if member == nil || from == c.board.Self {
@@ -159,10 +160,14 @@ func (c *Control) shuns(from cluster.Process, message any) bool {
 	} else if p.boot == from.Boot {
 		shown = p.last.status.Generation
 	}
-	if shown < member.Generation && pinged && c.mayTell(from.Node, m.status) && p.announced.Due(c.env.Now(), 3*pingEvery) {
+	due := member.Generation
+	if from.Boot != member.Vouch.Boot {
+		due = max(due, member.Vouch.Generation)
+	}
+	if shown < due && pinged && c.mayTell(from.Node, m.status) && p.announced.Due(c.env.Now(), 3*pingEvery) {
 		c.env.Send(from.Node, actor.Control, &announcement{c.epoch}) // It adopts this if it is blank, or else tells its operator.
 	}
-	return shown < member.Generation
+	return shown < due
 }
 
 // endWithout is end on an operator's word: all voters that are left have answered, and no disk is old.

@@ -51,6 +51,8 @@ type Control struct {
 	beats  beats
 	wishes []wish
 	provenance
+	// boots are those of the processes that have run on this disk, this one included.
+	boots []cluster.Boot
 	// upgraded is as in saved.
 	upgraded bool
 	// refused says that the cluster has gone on without the files that this node has.
@@ -102,9 +104,10 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 	return c, nil
 }
 
-// Begin takes the owners of the node's other files, by their paths, and posts the first view unless they
-// do not belong together. The other cores are told of the epoch when they first run.
-func (c *Control) Begin(files map[string]cluster.Owner) error {
+// Begin takes the owners of the node's other files, by their paths, and the boots of its earlier processes on this disk. It posts
+// the first view unless the files do not belong together. The other cores are told of the epoch when they first run.
+func (c *Control) Begin(files map[string]cluster.Owner, earlier []cluster.Boot) error {
+	c.boots = append(slices.Clip(earlier), c.board.Self.Boot)
 	if err := c.trace(files); err != nil {
 		return err
 	}

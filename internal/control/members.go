@@ -67,8 +67,23 @@ func (p *planner) grantWishes() {
 			p.because("%s was removed", w.Member.ID)
 		}
 	}
+	if p.next.Generation > p.epoch.Generation {
+		p.vouchForDisks()
+	}
 	if _, heir := handOnHistory(p.view, p.next.Members, p.epoch.Past); heir != "" {
 		p.because("%s takes over the history of a node that leaves", heir)
+	}
+}
+
+// vouchForDisks names the disks that an abandonment takes on trust: those of each site in which no process with a role is left.
+// They may have been emptied, and the ones that they replace may have gone on with the abandoned nodes.
+func (p *planner) vouchForDisks() {
+	for i := range p.next.Members {
+		m := &p.next.Members[i]
+		remembers := func(named cluster.Process) bool { return p.epoch.SiteOf(named.Node) == m.Site && p.view.Running(named) }
+		if !m.Abandoned && !p.epoch.Names(remembers) {
+			m.Vouch = cluster.Vouch{Generation: p.next.Generation, Boot: p.view.Peer(m.ID).Boot}
+		}
 	}
 }
 

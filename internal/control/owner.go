@@ -13,7 +13,7 @@ import (
 
 // Every durable file says whose it is: control's own, each log segment, and the store. Any of them may be lost or
 // put back by itself, so a node goes by all that it finds. It joins only the cluster that wrote them, and only if
-// none is from before it was last abandoned or added.
+// none is from before it was last abandoned or added. If an operator has since vouched for its disk, it must have that one.
 
 // provenance sums up the owners of the files that a node has, or has had since it started.
 type provenance struct {
@@ -77,14 +77,28 @@ func (c *Control) mayAdopt(next *cluster.Epoch) bool {
 	// A node that was removed cannot tell whether it was abandoned first. If it took on the new generation,
 	// its files would pass for that one's.
 	self := next.Member(c.board.Self.Node)
-	if self == nil && next.Generation == c.latest || self != nil && self.Generation <= c.earliest {
+	if self == nil && next.Generation == c.latest || self != nil && self.Generation <= c.earliest && c.isVouchedFor(self) {
 		return true
 	}
 	if c.refused = true; c.complain.Due(c.env.Now(), complainEvery) {
-		c.env.Logger().Error("an operator has abandoned this node, or removed it, and the cluster has gone on without it; " +
+		c.env.Logger().Error("an operator has abandoned this node, removed it, or vouched for another disk of its, and the cluster has gone on without this one; " +
 			"stop it, empty its data folder, and start it again")
 	}
 	return false
+}
+
+// isVouchedFor reports false of a disk from before the member's Vouch, unless it is the one that this names.
+func (c *Control) isVouchedFor(self *cluster.Member) bool {
+	return self.Vouch.Generation <= c.latest || slices.Contains(c.boots, self.Vouch.Boot)
+}
+
+// generation returns what this node shows the others, who shun it if that is too low. It has adopted its revision, so
+// its files count as being from the generation in which they were vouched for.
+func (c *Control) generation() uint32 {
+	if self := c.epoch.Member(c.board.Self.Node); self != nil {
+		return max(c.earliest, self.Vouch.Generation)
+	}
+	return c.earliest
 }
 
 // mayTell reports whether this node may pass its revision on to another. Until it reaches another site it may have

@@ -25,7 +25,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	}
 	status := &cluster.Status{
 		Cluster: c.cluster, Epoch: c.epoch.Number, Revision: c.epoch.Revision, Links: c.links(now),
-		Generation: c.earliest, Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
+		Generation: c.generation(), Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), LogDamaged: c.board.LogDamaged.Load(), Shipping: c.board.Shipping.Load(),
 		Secured: clock.Timestamp(c.board.Secured.Load()), Starved: now < c.starvedUntil,
@@ -109,7 +109,7 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 	if !slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Site != self.Site }) {
 		c.inTouchSince, c.joined = now, false
 		if c.refused {
-			return cluster.CutOff, "an operator has abandoned or removed it, and its data folder must be emptied"
+			return cluster.CutOff, "an operator has abandoned or removed it or this disk, and its data folder must be emptied"
 		}
 		if !self.Alive {
 			return cluster.CatchingUp, "it has just started, and is cut off until it reaches another site"

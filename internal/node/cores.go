@@ -79,7 +79,7 @@ func Assemble(p Parts) (*Cores, error) {
 	if c.store.Frontier() > 0 {
 		found[p.FS.PathJoin(p.Dir, "store")] = c.store.Owner()
 	}
-	if err := ctl.Begin(found); err != nil {
+	if err := ctl.Begin(found, c.logs.Boots()); err != nil {
 		return nil, errors.Join(err, c.close())
 	}
 	if err := c.logs.Begin(); err != nil {

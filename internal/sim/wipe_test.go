@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -72,5 +73,66 @@ func TestDiskFromBeforeTheAbandonmentIsRefused(t *testing.T) {
 		s.runFor(10 * time.Second)
 		s.expect(!s.west.serving(), "it is refused")
 		s.wipe(s.west)
+	}, threeNodes, coarse)
+}
+
+// Central and west commit without east, and are both lost. East goes on as the runbook says, with central on empty disks.
+// Then one of central's old disks turns up, with a commit that no longer exists.
+func TestOldDiskOfAnEmptiedSiteIsRefused(t *testing.T) {
+	for _, size := range []func(*shape){coarse, threeNodes} {
+		script(t, func(s *stage) {
+			central, west := s.site(1), s.site(2)
+			s.commit(s.west, credit(1))
+			s.runFor(time.Second)
+			heal, kept := s.isolate(s.site(0)...), s.record
+			s.commit(s.central, credit(1))
+			s.runFor(3 * time.Second)
+			s.central.kill()
+			old := s.central.disk
+			destroy(slices.Concat(central, west)...)
+			s.record = kept // The operator gives up the rest.
+			clear(s.record.frontiers)
+			heal()
+			s.wipe(central...)
+			s.runFor(3 * time.Second)
+			s.insist(s.east, west...)
+			s.wipe(west...)
+			s.within(20*time.Second, "all serve", s.allServe)
+
+			s.central.kill()
+			emptied := s.central.disk
+			s.central.disk = old
+			s.central.start()
+			heard := func() bool {
+				return s.east.process.board.View.Load().Peer(s.central.id).Process == s.central.process.board.Self
+			}
+			s.expect(!s.runUntil(10*time.Second, func() bool { return s.central.serving() || heard() }), "the old disk is refused")
+			s.commit(s.east, credit(1))
+			s.central.kill()
+			s.central.disk = emptied
+			s.central.start()
+		}, size, coarse)
+	}
+}
+
+// Central's nodes lose power before they have saved the revision that abandons west. Their disks are still the ones that were vouched for.
+func TestVouchedDiskOutlivesItsProcess(t *testing.T) {
+	script(t, func(s *stage) {
+		west := s.site(2)
+		destroy(west...)
+		s.restartSite(1)
+		s.runFor(5 * time.Second)
+		var before []*disk
+		for _, m := range s.site(1) {
+			before = append(before, m.disk.copy())
+		}
+		s.insist(s.east, west...)
+		s.wipe(west...)
+		s.within(20*time.Second, "all serve", s.allServe)
+		for i, m := range s.site(1) {
+			m.kill()
+			m.disk = before[i]
+			m.start()
+		}
 	}, threeNodes, coarse)
 }

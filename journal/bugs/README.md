@@ -9,6 +9,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | --- | --- |
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
+| hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A hostile client's large commits take the others' p99 past 300 ms](hostile-client-delays-others.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
@@ -101,6 +102,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [NOWAIT and SKIP LOCKED called a row locked that nobody had locked](nowait-finds-free-row-locked.md) |
 | wrong answer | [A function that found no row gave `(,)`, and not NULL](null-row-of-a-function.md) |
 | wrong answer | [`$2` in PL/pgSQL was the wrong parameter](numbered-parameters-skip-out.md) |
+| wrong answer | [After two sites were lost, an old disk showed commits that no longer existed](old-disk-of-an-emptied-site.md) |
 | wrong answer | [`tidewater.outcome` said false of a transaction that had committed](outcome-false-after-prepare.md) |
 | wrong answer | [During a restore, `tidewater.outcome` said false of transactions that the backup had as committed](outcome-false-during-restore.md) |
 | wrong answer | [A statement acted on a false from `tidewater.outcome` that was only a guess](outcome-guess-is-acted-on.md) |
@@ -240,16 +242,19 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [Reservations of many overlapping scans slowed every write to their table](overlapping-spans-slow-writes.md) |
 | promise | [After a fail-over of just over a second, pools left good connections idle](pause-makes-every-node-unready.md) |
 | promise | [A node that woke from a pause closed the connections that held advisory locks](paused-node-drops-lock-holders.md) |
+| promise | [A stream behind a policer took its losses for noise, and flooded the link](policer-is-taken-for-noise.md) |
 | promise | [After `SET TRANSACTION READ ONLY`, a cursor whose function uses `EXECUTE` got 25006](read-only-refuses-an-open-cursor.md) |
 | promise | [53000 came after 8 s in line, and not at the door](refusal-53000-comes-late.md) |
 | promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
 | promise | [Clients of a slow site kept a row from all other sites](slow-site-holds-up-writers.md) |
+| promise | [A node that was cut from one site went round through a site that was seconds away](slow-third-site-as-relay.md) |
 | promise | [A transaction of 2 s never committed on a busy row](slow-transaction-never-commits.md) |
 | promise | [Under spread, a busy application's waits grew for as long as a fault lasted](spread-backlog-grows-in-a-fault.md) |
 | promise | [A statement that met a stall was answered after more than 10 s](statement-has-several-deadlines.md) |
 | promise | [Status said that the cluster would survive a loss, and it did not](status-would-survive-is-false.md) |
 | promise | [A role that may insert could fill every disk](tables-have-no-quota.md) |
+| promise | [On a nearly full disk, one role's updates had everybody's refused](updates-take-the-reserve.md) |
 | promise | [An interactive transaction of over 4 s never committed on a row that others kept writing](very-slow-transaction-never-commits.md) |
 | promise | [Some built-in functions took far longer than they were charged](work-is-underestimated.md) |
 | promise | [A write of several rows waited for one lock holder after another, and got 53000](write-waits-behind-chain-of-locks.md) |
@@ -269,7 +274,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [One audit found an account that lacked a fare](audit-failed-once.md) |
 | wrong answer | [The change feed shows nothing of DROP TABLE, or of a primary key that is built in batches](feed-shows-no-schema-changes.md) |
 | hang | [A large read took 24 s at a site that had missed 1 GB of writes](large-read-after-catching-up.md) |
-| hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | hang | [After a power loss everywhere, two machines that stay down need an operator](two-nodes-stay-down-after-a-power-loss.md) |
 | hang | [The watchdog calls an iterator's `yield` from another goroutine](watchdog-yields-for-a-rerun.md) |
 | promise | [Over very slow links, a request took more than 10 s](answer-takes-over-10-s.md) |

@@ -15,4 +15,4 @@ that are still absent are then a minority, which can be abandoned as ever. The c
 theirs has changed. Status and the command now say so, and [the runbook](../../docs/runbook.md#two-lost-sites) has the steps.
 
 **Cost.** Commits that had not reached the third site are lost, which the command warns of. The new machines need the old names and
-addresses. An old disk of the emptied site is not refused, and must not be put back.
+addresses. An old disk of the emptied site [is refused](old-disk-of-an-emptied-site.md).

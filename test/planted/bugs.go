@@ -170,8 +170,8 @@ var bugs = []bug{
 		{"adjudicator/takeover.go", "frontier := a.board.Store.Load().Frontier", "var frontier clock.Timestamp"},
 	}},
 	{name: "abandoned-node-is-let-in", edits: []edit{
-		{"control/owner.go", "self != nil && self.Generation <= c.earliest {", "self != nil {"},
-		{"control/view.go", "Generation: c.earliest,", "Generation: c.latest,"},
+		{"control/owner.go", "self != nil && self.Generation <= c.earliest &&", "self != nil &&"},
+		{"control/view.go", "Generation: c.generation(),", "Generation: c.latest,"},
 	}},
 	{name: "lane-goes-back-for-every-complaint", edits: []edit{
 		{"commitlog/lane.go", "l.to == from && l.pass == m.pass", "l.to == from"},

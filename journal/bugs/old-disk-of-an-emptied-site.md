@@ -1,0 +1,20 @@
+# After two sites were lost, an old disk showed commits that no longer existed
+
+- **Kind:** wrong answer
+- **State:** mended
+- **Test:** `TestOldDiskOfAnEmptiedSiteIsRefused` in `internal/sim`; also `TestVouchedDiskOutlivesItsProcess`
+
+**How it showed.** Central and west committed without east, and were lost. East went on as the runbook says, with central on empty disks and
+west abandoned. Central's old disk was then put back. Its node served, and fresh reads there showed rows that east did not have.
+
+**Cause.** Only an abandoned node's earlier disks were refused. The emptied site's had gone on with them, and passed for merely old.
+
+**Fix.** The revision that abandons nodes also names the process on each disk that it takes on trust: those of every site in which no
+process with a role is left. A disk from an earlier generation joins only if that process has run on it, which the list of boots beside the
+logs says. The others shun any other, as they do an abandoned one.
+
+**Cost.** Such a site's nodes refuse even a harmless copy from before that process started, and must be emptied. A member has two more
+fields once it has been vouched for. The disk is judged whole, so a store that is copied by itself out of an old one is not noticed.
+
+**Repair.** If an old disk has been put back after that recovery, stop its node and empty its data folder. If it has adjudicated since,
+check the rows that were written meanwhile.
