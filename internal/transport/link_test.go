@@ -122,11 +122,11 @@ func TestStalledHandshakeIsGivenUpSoon(t *testing.T) {
 	for _, c := range []struct {
 		alive bool
 		via   cluster.NodeID
-		want  [2]time.Duration
+		want  []time.Duration
 	}{
-		{false, "", [2]time.Duration{handshakeTimeout, handshakeTimeout}},
-		{true, "c", [2]time.Duration{soon, soon}},
-		{true, "", [2]time.Duration{soon, 2 * soon}},
+		{false, "", []time.Duration{handshakeTimeout, handshakeTimeout}},
+		{true, "c", []time.Duration{soon, soon}},
+		{true, "", []time.Duration{soon, 2 * soon, 4 * soon, handshakeTimeout, handshakeTimeout}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			board := cluster.NewBoard(cluster.Process{Node: "a"}, clock.System())
