@@ -55,6 +55,7 @@ Since those runs, each write of a commit log also rewrites the first page of its
 - Elections back off, for up to 24 s, while they keep failing.
 - `tidewater.outcome` gets 57P03 during a restore.
 - After an upgrade, a lookup by a generated column of a regular expression [scans its table](bugs/generated-column-keeps-old-regexp.md), or gets 55000, until the column is repaired.
+- After an upgrade, an index of a regular expression that [ignores case](bugs/ignoring-case-mixes-letters.md) must be created again.
 - A key or an index [refuses an array that begins at 0](bugs/stored-array-begins-at-one.md), which it used to renumber.
 
 ## Round trips
@@ -63,7 +64,7 @@ Since those runs, each write of a commit log also rewrites the first page of its
   Every commit carries one more key, of 13 bytes, for each table that it writes.
 - `nextval` costs one in a range of up to 1,024 values without `CYCLE`, and so does `set_config` of the role.
 - A transaction of several messages that calls `statement_timestamp()` is run again at its gateway.
-- So is one whose function [can leave a loop](bugs/loop-calls-functions-for-unreached-rows.md) over a query that calls a volatile function.
+- So is one whose function [loops over a query](bugs/loop-runs-its-query-first.md) that locks rows or calls a volatile function. Only in a `READ ONLY` transaction can it be a stale read.
 - A lone Parse costs one, and so does reading a sequence's `last_value`.
 - `max_staleness` must be 270 ms on the default links, and not 200, for a read never to cross a link.
 - A locking query that is fetched in parts runs twice.

@@ -7,6 +7,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 
 | kind | bug |
 | --- | --- |
+| wrong answer | [A `WITH` query that writes, and is read, runs whole before its reader](read-with-query-runs-first.md) |
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
@@ -85,6 +86,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [After an upgrade, a generated column kept what the old regular expressions gave](generated-column-keeps-old-regexp.md) |
 | wrong answer | [A row variable kept half of an assignment that had failed](half-assigned-row.md) |
 | wrong answer | [A row that its statement's function had rewritten with the same values was updated without 27000](identical-rewrite-passes.md) |
+| wrong answer | [A regular expression that ignored case took σ for ς, and s for ſ](ignoring-case-mixes-letters.md) |
 | wrong answer | [`n IN (0.1, 0.2, r)` was false for 0.1](in-list-with-a-real-column-misses-a-number.md) |
 | wrong answer | [An index could depend on its writer's time zone, or on an enum's last label](index-depends-on-the-zone.md) |
 | wrong answer | [After an upgrade, an index on a regular expression missed rows and let duplicates in](index-keeps-old-regexp.md) |
@@ -96,6 +98,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A statement could be prepared on a table that had been dropped](lone-parse-sees-old-catalog.md) |
 | wrong answer | [A `FOR` loop that ended early had called its query's functions for all rows](loop-calls-functions-for-unreached-rows.md) |
 | wrong answer | [A loop over `TG_ARGV` skipped its first element](loop-over-trigger-arguments-skips-the-first.md) |
+| wrong answer | [A `FOR` loop was given rows from before its own earlier turns, though it had locked them](loop-runs-its-query-first.md) |
 | wrong answer | [A binary IPv6 network that was cut short was stored as an IPv4 one](malformed-binary-is-stored.md) |
 | wrong answer | [A read under max_staleness could be 70 ms older than it allowed](max-staleness-is-loose.md) |
 | wrong answer | [`count(c)` counted the rows that a left join had not found](missing-row-of-outer-join-is-not-null.md) |
@@ -116,6 +119,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`regexp_replace('abc', 'b*', '-', 'g')` left out a match](regexp-skips-empty-matches.md) |
 | wrong answer | [After RENAME VALUE an index missed its rows, and a unique one took duplicates](renamed-label-stays-in-an-index.md) |
 | wrong answer | [A function that was written as RETURN read the table that its caller's search path led to](return-body-follows-the-callers-path.md) |
+| wrong answer | [`ALTER COLUMN TYPE … USING` changed the rows of a table that another had locked](rewrite-ignores-lock-table.md) |
 | wrong answer | [A sequence repeated its values after an ALTER SEQUENCE was rolled back](rolled-back-alter-repeats-sequence.md) |
 | wrong answer | [`(nextval('s'), 1) < (1, 2)` drew up to three numbers](row-comparison-repeats-a-call.md) |
 | wrong answer | [`ROW_COUNT` was 1 after an `EXECUTE … INTO` that had changed three rows](row-count-of-execute-into.md) |
@@ -135,8 +139,10 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A BEFORE UPDATE OF trigger of a generated column did not fire](trigger-of-a-generated-column-does-not-fire.md) |
 | wrong answer | [A transaction committed, or moved its snapshot, past a column that was changed and changed back](undone-change-passes.md) |
 | wrong answer | [A PL/pgSQL cursor for `DELETE … RETURNING` deleted its rows, although it was never fetched](unfetched-cursor-changes-rows.md) |
+| wrong answer | [A `WITH` query that nothing reads wrote before the rest of its statement](unread-with-query-runs-first.md) |
 | wrong answer | [An UPDATE stored a row that broke a `NOT VALID` check](update-passes-a-check-that-is-not-valid.md) |
 | wrong answer | [An UPDATE changed the row that its `BEFORE` statement trigger had inserted](update-sees-rows-of-its-statement-trigger.md) |
+| wrong answer | [An upsert updated a row that its own function or trigger had just written](upsert-overwrites-its-functions-write.md) |
 | wrong answer | [ALTER TABLE stored wrong values, or left a constraint or an index wrong](using-sees-columns-already-converted.md) |
 | wrong answer | [A view lost its rows, showed another column or failed, after a column had been added or dropped](view-follows-later-columns.md) |
 | wrong answer | [A function that numbers rows gave several rows one number](volatile-function-misses-earlier-rows.md) |
@@ -168,6 +174,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A few added columns took gigabytes at every node, and again at each start](padded-defaults-exhaust-memory.md) |
 | security | [A row of a few kilobytes took gigabytes to read, or stopped every commit](padded-row-exhausts-memory.md) |
 | security | [One role kept all others from having a query parsed](parser-queue-stalls-node.md) |
+| security | [`REASSIGN OWNED` opened the heir's later tables to whom the old owner had chosen](reassign-owned-moves-default-privileges.md) |
 | security | [The functions of an open cursor kept privileges that had been revoked](revocation-misses-a-cursor.md) |
 | security | [An open transaction went on reading through a view whose owner had lost the table](revoke-from-view-owner-ignored.md) |
 | security | [The owner of an enum could run its own code as the owner of any table that had the type](rewrite-goes-by-a-strangers-path.md) |
@@ -247,6 +254,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [53000 came after 8 s in line, and not at the door](refusal-53000-comes-late.md) |
 | promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
+| promise | [A schema's owner could not drop another role's table in it](schema-owner-cannot-drop.md) |
 | promise | [Clients of a slow site kept a row from all other sites](slow-site-holds-up-writers.md) |
 | promise | [A node that was cut from one site went round through a site that was seconds away](slow-third-site-as-relay.md) |
 | promise | [A transaction of 2 s never committed on a busy row](slow-transaction-never-commits.md) |
@@ -256,6 +264,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A role that may insert could fill every disk](tables-have-no-quota.md) |
 | promise | [On a nearly full disk, one role's updates had everybody's refused](updates-take-the-reserve.md) |
 | promise | [An interactive transaction of over 4 s never committed on a row that others kept writing](very-slow-transaction-never-commits.md) |
+| promise | [`FOR UPDATE` of a view asked for the caller's privilege on its table](view-lock-asks-the-wrong-role.md) |
 | promise | [Some built-in functions took far longer than they were charged](work-is-underestimated.md) |
 | promise | [A write of several rows waited for one lock holder after another, and got 53000](write-waits-behind-chain-of-locks.md) |
 | promise | [With no fault, a writer got ahead of a FOR UPDATE, which then got 40001](writer-passes-a-reservation.md) |

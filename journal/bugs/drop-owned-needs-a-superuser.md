@@ -8,7 +8,7 @@
 
 **Cause.** Both asked for a superuser.
 
-**Fix.** A member may run them, if it could do all that they do object by object. Where it could not revoke a grant it gets 42501, and
-PostgreSQL only warns.
+**Fix.** A member may run them, if it could do all that they do object by object. Where it could not revoke a grant it gets a warning, as in
+PostgreSQL, and the grant stays.
 
 **Cost.** None.

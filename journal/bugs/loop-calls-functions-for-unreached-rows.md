@@ -11,6 +11,6 @@ function.
 
 **Fix.** If the loop can be left early, and its query calls a volatile function that uses tables, the query runs as a cursor does, in
 PostgreSQL's batches. A `DO` block or a procedure fetches no row ahead, as PostgreSQL does outside a transaction block. `loops.txt` has the
-cases.
+cases. [A later fix](loop-runs-its-query-first.md) does so for all such loops.
 
 **Cost.** A function with such a loop is bound late, even if what it calls uses no table. So it runs only at its gateway.

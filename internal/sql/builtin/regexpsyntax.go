@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"regexp"
 	"regexp/syntax"
+	"sort"
+	"strconv"
 	"strings"
 	"sync"
 	"unicode"
@@ -18,6 +20,9 @@ import (
 // patternToken matches a bracket expression, an escape or a caret.
 var patternToken = regexp.MustCompile(`(?s)\[\^?\]?(?:\[:[a-z]*:\]|\\.|[^\]])*\]|\\x[[:xdigit:]]+|\\.|\^`)
 
+// foldedToken also matches the characters that may have more than two forms.
+var foldedToken = regexp.MustCompile(patternToken.String() + `|[kKsS[:^ascii:]]`)
+
 // bracketToken matches a class or an escape within a bracket expression.
 var bracketToken = regexp.MustCompile(`(?s)\[:[a-z]*:\]|\\x[[:xdigit:]]+|\\.`)
 
@@ -26,15 +31,20 @@ const (
 	nothing = `[^\x00-\x{10FFFF}]`
 	// maxSpelledBytes bounds a pattern in Go's syntax, where a class takes up to 6 KiB.
 	maxSpelledBytes = 1 << 20
-	// Go finds the other case of a range's characters one by one, each with foldStep of work. maxFolded bounds them.
+	// The other case of a range's characters is found one by one, each with foldStep of work. maxFolded bounds them.
 	foldStep, maxFolded = 64, 4 << 20
+	// lastCased is beyond all characters that have a case.
+	lastCased = 0x1ffff
 )
 
 // spellOut returns a pattern in Go's syntax. further is the same for the rest of a text, where ^ does not match.
 func spellOut(pattern string, fold bool, spend func(int)) (whole, further string, err error) {
 	var all, rest strings.Builder
-	done, folded := 0, 0
-	for _, at := range patternToken.FindAllStringIndex(pattern, -1) {
+	done, folded, tokens := 0, 0, patternToken
+	if fold {
+		tokens = foldedToken
+	}
+	for _, at := range tokens.FindAllStringIndex(pattern, -1) {
 		token := pattern[at[0]:at[1]]
 		if token[0] == '[' && fold {
 			width := widthOf(token)
@@ -47,6 +57,8 @@ func spellOut(pattern string, fold bool, spend func(int)) (whole, further string
 			token = spellBrackets(token, fold)
 		} else if escapedClasses[token] != "" {
 			token = spellBrackets("["+token+"]", fold)
+		} else if r := characterOf(token); fold && foldsFurther(r) {
+			token = "(?-i:[" + string(appendCases(nil, r, r)) + "])"
 		} else {
 			token = spellEscape(token)
 		}
@@ -67,7 +79,6 @@ func spellOut(pattern string, fold bool, spend func(int)) (whole, further string
 // widthOf returns at least how many characters of a bracket expression's ranges may have a case. It goes by
 // whatever follows each hyphen, and takes a hexadecimal escape for the last character of all.
 func widthOf(token string) (width int) {
-	const lastCased = 0x1ffff
 	for _, rest := range strings.Split(token, "-")[1:] {
 		last, _ := utf8.DecodeRuneInString(strings.TrimPrefix(rest, `\`))
 		if strings.HasPrefix(rest, `\x`) {
@@ -76,6 +87,45 @@ func widthOf(token string) (width int) {
 		width += int(min(last, lastCased))
 	}
 	return width
+}
+
+// characterOf returns the character of a hexadecimal escape, or else the token's first.
+func characterOf(token string) rune {
+	if digits, isHex := strings.CutPrefix(token, `\x`); isHex {
+		code, _ := strconv.ParseInt(digits, 16, 32)
+		return rune(code)
+	}
+	r, _ := utf8.DecodeRuneInString(token)
+	return r
+}
+
+// foldsFurther reports whether Go would ignore a character's case in another way than PostgreSQL. Go takes all the
+// forms of a letter alike, such as σ and ς. PostgreSQL adds only its upper and its lower case.
+func foldsFurther(r rune) bool {
+	other := unicode.SimpleFold(r)
+	return unicode.SimpleFold(other) != r || other != unicode.ToLower(r)+unicode.ToUpper(r)-r
+}
+
+// appendCases is appendRange that adds the upper and the lower case of each character.
+func appendCases(out []byte, low, high rune) []byte {
+	out = appendRange(out, low, high)
+	if low <= 'A' && high >= lastCased {
+		return out
+	}
+	first := sort.Search(len(unicode.CaseRanges), func(i int) bool { return rune(unicode.CaseRanges[i].Hi) >= low })
+	for _, cased := range unicode.CaseRanges[first:] {
+		if rune(cased.Lo) > high {
+			break
+		}
+		for r := max(low, rune(cased.Lo)); r <= min(high, rune(cased.Hi)); r++ {
+			for _, other := range [...]rune{unicode.ToLower(r), unicode.ToUpper(r)} {
+				if other < low || other > high {
+					out = utf8.AppendRune(out, other)
+				}
+			}
+		}
+	}
+	return out
 }
 
 // spellEscape has a hexadecimal escape take all its digits, where Go would take two.
@@ -88,7 +138,7 @@ func spellEscape(token string) string {
 
 var escapedClasses = map[string]string{`\w`: "[:word:]", `\W`: "[:^word:]", `\s`: "[:space:]", `\S`: "[:^space:]"}
 
-// spellBrackets spells out a bracket expression that has a class. A mistake in it is left for Go to find.
+// spellBrackets spells out a bracket expression that has a class, or whose case is ignored. A mistake in it is left for Go to find.
 func spellBrackets(token string, fold bool) string {
 	var classes strings.Builder
 	spelled := map[string]bool{}
@@ -109,30 +159,30 @@ func spellBrackets(token string, fold bool) string {
 		}
 		return `\P{Any}` // which has no member
 	})
-	if classes.Len() == 0 {
+	if classes.Len() == 0 && !fold {
 		return token
 	}
 	// A class has both cases already, and Go would take milliseconds to find that out.
 	members, negated := strings.CutPrefix(token[1:], "^")
-	flags := syntax.Perl
+	add := appendRange
 	if fold {
-		flags |= syntax.FoldCase
+		add = appendCases
 	}
 	if strings.HasPrefix(members, "^") {
 		members = `\` + members
 	}
-	others, err := syntax.Parse("["+members, flags)
+	others, err := syntax.Parse("["+members, syntax.Perl)
 	if err != nil {
 		return token
 	}
 	if negated {
-		return "(?-i:[^" + rangesOf(others) + classes.String() + "])"
+		return "(?-i:[^" + rangesOf(others, add) + classes.String() + "])"
 	}
-	return "(?-i:[" + rangesOf(others) + classes.String() + "])"
+	return "(?-i:[" + rangesOf(others, add) + classes.String() + "])"
 }
 
 // rangesOf returns the members of a bracket expression that Go has parsed, and perhaps taken for something simpler.
-func rangesOf(class *syntax.Regexp) string {
+func rangesOf(class *syntax.Regexp, add func(out []byte, low, high rune) []byte) string {
 	var out []byte
 	switch class.Op {
 	case syntax.OpAnyChar:
@@ -140,13 +190,13 @@ func rangesOf(class *syntax.Regexp) string {
 	case syntax.OpAnyCharNotNL:
 		out = appendRange(appendRange(out, 0, '\n'-1), '\n'+1, unicode.MaxRune)
 	case syntax.OpLiteral:
-		out = appendRange(out, class.Rune[0], class.Rune[0])
+		out = add(out, class.Rune[0], class.Rune[0])
 		if other := unicode.SimpleFold(class.Rune[0]); class.Flags&syntax.FoldCase != 0 {
 			out = appendRange(out, other, other)
 		}
 	case syntax.OpCharClass:
 		for i := 0; i < len(class.Rune); i += 2 {
-			out = appendRange(out, class.Rune[i], class.Rune[i+1])
+			out = add(out, class.Rune[i], class.Rune[i+1])
 		}
 	}
 	return string(out)

@@ -264,6 +264,7 @@ func (c *Change) retypeColumn(old, t *catalog.Table, i int, def *pg.ColumnDef, w
 		column.Stale = false
 	}
 	if !widens(column.Type, to) || !c.onlyCasts(def.RawDefault, column.Name, to) {
+		c.run.AdmitWriter(old)
 		work.rewrite, column.Missing = true, nil
 		work.using[column.Name] = c.bind(old, def.RawDefault)
 	}

@@ -70,7 +70,6 @@ func (c *Change) enum(name []*pg.Node) (*catalog.Enum, *pgerr.Error) {
 	last := parts[len(parts)-1]
 	for _, in := range c.before.Path(c.before.Qualifier(parts)) {
 		if e := c.Catalog.Enum(in, last); e != nil {
-			c.requireOwner("type", e.Name, e.Owner)
 			return e, nil
 		}
 	}
@@ -82,6 +81,7 @@ func (c *Change) ownEnum(name []*pg.Node) *catalog.Enum {
 	if err != nil {
 		fail.Raise(err)
 	}
+	c.requireOwner("type", e.Name, e.Owner)
 	return e
 }
 
@@ -166,6 +166,7 @@ func (c *Change) dropEnum(e *catalog.Enum) {
 func (c *Change) dropType(name *pg.TypeName) *pgerr.Error {
 	e, err := c.enum(name.Names)
 	if err == nil {
+		c.requireDrop(e.Object())
 		c.dropEnum(e)
 	}
 	return err

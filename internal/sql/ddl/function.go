@@ -302,7 +302,7 @@ func (c *Change) dropFunction(kind pg.ObjectType, object *pg.ObjectWithArgs) *pg
 		}
 	}
 	if err == nil {
-		c.requireOwner("function", def.Name, def.Owner)
+		c.requireDrop(def.Object())
 		if def.Extension != 0 {
 			fail.With("2BP01", "cannot drop function %s because an extension requires it", def.Name)
 		}

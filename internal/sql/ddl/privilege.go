@@ -31,6 +31,13 @@ func (c *Change) requireOwner(kind, name, owner string) {
 	}
 }
 
+// requireDrop also admits the owner of the object's schema, who could drop all of that.
+func (c *Change) requireDrop(o catalog.Object) {
+	if s := c.database().Schema(o.In.Schema); s == nil || o.In.Temporary() || !c.actsFor(c.database().OwnerOf(s)) {
+		c.requireOwner(o.Kind, o.Name, *o.Owner)
+	}
+}
+
 // newOwner refuses a role that the user could not act as: a SECURITY DEFINER function or an index would run as it.
 func (c *Change) newOwner(spec *pg.RoleSpec) string {
 	name := c.existingUser(spec)

@@ -199,7 +199,7 @@ func (c *Change) dropRelation(kind string, parts []string) *pgerr.Error {
 	case kind != o.Kind:
 		fail.With(wrongKind, "%q is no %s; use DROP %s", name, kind, strings.ToUpper(o.Kind))
 	}
-	c.requireOwner(kind, name, *o.Owner)
+	c.requireDrop(o)
 	switch kind {
 	case "table":
 		c.requireNothingDeferred(c.Catalog.TableByOID(o.OID), "DROP TABLE")

@@ -203,9 +203,12 @@ func (c *Change) dropOwned(n *pg.DropOwnedStmt) string {
 		name := c.ownRole(spec.GetRoleSpec())
 		c.dropAll(func(o catalog.Object) bool { return *o.Owner == name && o.In.Database == c.before.Database.OID })
 		for _, o := range c.local() {
-			if _, granted := (*o.Grants)[name]; granted {
-				c.requireOwner(o.Kind, o.Name, *o.Owner)
+			switch _, granted := (*o.Grants)[name]; {
+			case !granted:
+			case c.actsFor(*o.Owner):
 				delete(*o.Grants, name)
+			default:
+				c.run.Env.Notice("WARNING", pgerr.New("01006", "no privileges could be revoked for %q", o.Name))
 			}
 			if o.Kind == "schema" && *o.Owner == name {
 				c.dropSchema(o.Name, n.Behavior)
@@ -224,7 +227,8 @@ func (c *Change) reassignOwned(n *pg.ReassignOwnedStmt) string {
 		for _, o := range c.local() {
 			switch {
 			case *o.Owner != name:
-			case o.In != nil && o.Kind != "schema" && o.Kind != catalog.DefaultsKind:
+			case o.Kind == catalog.DefaultsKind: // They would open all that the heir makes later to whom the old owner chose.
+			case o.In != nil && o.Kind != "schema":
 				inSchemas = append(inSchemas, o)
 			default:
 				*o.Owner = heir

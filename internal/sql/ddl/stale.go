@@ -20,13 +20,18 @@ var (
 	locatesPattern = regexp.MustCompile(`(?i)regexp_(replace|match|split)`)
 	changedChoice  = regexp.MustCompile(`[*?{|]|\)\+`)
 
+	// Until the format in which columns are judged, a pattern that ignored case took all the forms of a letter alike.
+	caseOperator = regexp.MustCompile(`(^|[^~])~\*|\(\?i\)`)
+	takesFlags   = regexp.MustCompile(`(?i)regexp_`)
+	caseFlag     = regexp.MustCompile(`'[gc]*i[gic]*'`)
+
 	substring = regexp.MustCompile(`(?i)\bsubstring"?\s*\(`)
 	// An argument that begins with one of these is a position.
 	position = regexp.MustCompile(`(?i)^(\d|"?(position|strpos|length|char_length)"?$)`)
 )
 
-// MarkStaleColumns marks those generated columns of an earlier release whose values may not be what this one computes.
-// Like Recall, it is for a catalog that has just been read.
+// MarkStaleColumns marks those generated columns of an earlier release whose values may not be what this one computes,
+// and its indexes that ignore case. Like Recall, it is for a catalog that has just been read.
 func MarkStaleColumns(c *catalog.Catalog) {
 	for _, t := range c.Tables {
 		for i := range t.Columns {
@@ -37,23 +42,31 @@ func MarkStaleColumns(c *catalog.Catalog) {
 			}
 		}
 	}
+	markStaleIndexes(c, ignoresCase)
 	c.ColumnsJudged = true
 }
 
 // markStaleIndexes marks those indexes of an earlier release whose entries may not be what this one computes.
-func markStaleIndexes(c *catalog.Catalog) {
+func markStaleIndexes(c *catalog.Catalog, hasChanged func(text string) bool) {
 	for _, t := range c.Tables {
 		for _, index := range t.Indexes {
 			text := index.Where
 			for _, column := range index.Columns {
 				text += " " + column.Expr
 			}
-			index.Stale = strings.TrimSpace(text) != "" && hasChangedPattern(withBodies(c, t.Database, text))
+			index.Stale = index.Stale || strings.TrimSpace(text) != "" && hasChanged(withBodies(c, t.Database, text))
 		}
 	}
 }
 
+func ignoresCase(text string) bool {
+	return caseOperator.MatchString(text) || takesFlags.MatchString(text) && caseFlag.MatchString(text)
+}
+
 func hasChangedPattern(text string) bool {
+	if ignoresCase(text) {
+		return true
+	}
 	literals := literalsOf(text)
 	takesPattern := func(call []int) bool { return mayTakePattern(text[call[1]:]) }
 	if locatesPattern.MatchString(text) || slices.ContainsFunc(substring.FindAllStringIndex(text, -1), takesPattern) {

@@ -41,6 +41,7 @@ func (testEnv) Settings() []exec.Setting                          { return nil }
 func (testEnv) Notice(string, *pgerr.Error)                       {}
 func (testEnv) Outcome(string) (clock.Timestamp, error)           { return 0, nil }
 func (testEnv) Last() txn.Summary                                 { return txn.Summary{} }
+func (testEnv) InBlock() bool                                     { return false }
 func (testEnv) AdmitWriter(advisory.Name) error                   { return nil }
 
 var public = catalog.Namespace{Database: catalog.DefaultDatabaseOID, Schema: catalog.PublicSchema}

@@ -83,6 +83,8 @@ type Env interface {
 	Configure(name, value string, local bool) (string, error)
 	// Notice queues a message for the client. It is part of the attempt's answer.
 	Notice(severity string, notice *pgerr.Error)
+	// InBlock says that the statement is one of a transaction block, or of a simple query that has several. Only Local plans call it.
+	InBlock() bool
 	// Last describes the connection's last transaction. Only Local plans call it.
 	Last() txn.Summary
 	// Outcome returns the commit timestamp of a named transaction, or 0 if it will never have one.

@@ -201,6 +201,15 @@ func (w *Writer) Unchanged(f *Frame) bool {
 	return bytes.Equal(f.value[:seen], f.value[seen:])
 }
 
+// Rewritten reports whether the statement's view has seen a write of the old row.
+func (w *Writer) Rewritten(f *Frame) bool {
+	if f.view == nil {
+		return false
+	}
+	f.oldKey = w.Table.appendKey(f.oldKey[:0], f.Slots[w.Old:])
+	return f.view.wrote(f.oldKey)
+}
+
 func (w *Writer) load(f *Frame, key keys.Key) bool {
 	value := f.Get(key, txn.Plain)
 	if value != nil {

@@ -135,10 +135,10 @@ func (b *block) lockRows(r rel) rel {
 // as PostgreSQL does. The query has only their old values, which a lock would pass off as the latest.
 func (u *Unit) withoutRewritten(r rel, b *block) rel {
 	for _, it := range b.locked {
-		if u.writtenInWith == nil {
+		if u.acts = true; u.writtenInWith == nil {
 			u.writtenInWith = map[*exec.Table]bool{}
 		}
-		// The statement's own writes in WITH come first here, and as a rule last in PostgreSQL.
+		// A WITH query that writes, and is read, runs whole and first here. In PostgreSQL it may not have come to the row.
 		writtenInWith := u.writtenInWith
 		r.source = exec.Filter(r.source, func(f *exec.Frame) bool { return !it.lock.Rewritten(f) || writtenInWith[it.table] })
 		if b.limit != nil {

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -39,6 +40,8 @@ type item struct {
 	witness *expr
 	// inherited is what a table's columns must equal, because they are joined to others that do.
 	inherited []fact
+	// views are those through which it is part of the join, the outermost first.
+	views []*catalog.View
 	// lock is how a table is locked, if its Mode says that it is.
 	lock exec.Lock
 	// stale has the slots of a table's columns whose stored values may not be used as they are.

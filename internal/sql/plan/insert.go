@@ -254,12 +254,13 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool)
 	if !single {
 		touched = exec.NewTouched(&c.Layout)
 	}
+	c.accessed = append(c.accessed, t.ID) // So a view tells which rows its functions and triggers have written.
 	return func(f *exec.Frame) bool {
 		if !exec.All(f, w.Before) {
 			return false
 		}
 		if conflicts(f) {
-			if !single && touched.Has(f, t, w.Old) {
+			if !single && touched.Has(f, t, w.Old) || w.Rewritten(f) {
 				fail.With("21000", "ON CONFLICT DO UPDATE command cannot affect row a second time")
 			}
 			copy(f.Slots[excluded:][:len(t.Columns)], f.Slots[w.New:])

@@ -493,7 +493,7 @@ func (u *Unit) resolveLocking(stmt *pg.SelectStmt, b *block) {
 			case it.table != nil:
 				b.lock(it, clause)
 				u.Writes, u.Locks = true, true
-				u.need("UPDATE", it.table)
+				u.needToLock(it.table, it.views)
 			}
 		}
 	}

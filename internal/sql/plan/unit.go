@@ -79,6 +79,8 @@ type statement struct {
 	// the statement does, and callsLate says that one of them may be called after a write.
 	volatileCalls, otherCalls []*Routine
 	callsLate                 bool
+	// acts is for Statement.Acts.
+	acts bool
 	// changing has the WITH queries that write.
 	changing []*cte
 	// writtenInWith has their tables once all of the statement has been compiled, if it locks rows.
@@ -154,6 +156,8 @@ type Statement struct {
 	ReturnsRows bool
 	// Changes says that there is a row for each row changed, and that it must be run to its end.
 	Changes bool
+	// Acts says that it is a query of several rows that locks them, or calls a Native such as nextval.
+	Acts bool
 
 	unit       *Unit
 	rel        rel
@@ -191,8 +195,9 @@ func (u *Unit) CompileNode(source *parse.Statement, n *pg.Node, hints ...types.T
 		s.Command, q = u.change(n, nil)
 		s.Changes = true
 	}
-	s.Columns, s.First, s.rel = q.columns, q.first, u.withChanging(q.rel)
+	s.Columns, s.First, s.rel = q.columns, q.first, u.withChanging(q)
 	s.rel.source = u.whole(s.rel.source)
+	s.Acts = u.acts && len(u.written) == 0 && !s.rel.one
 	s.ReturnsRows = s.Command == "SELECT" || len(q.columns) > 0
 	s.rel.explain = s.rel.explain.with(u.subplans...)
 	return s

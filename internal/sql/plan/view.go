@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 )
 
@@ -36,6 +37,9 @@ func (u *Unit) viewEntry(v *catalog.View, n *pg.RangeVar) (set *joinSet, visible
 		b := u.block(stmt, nil, queryOptions{})
 		if u.merges(stmt, b) && !v.SecurityBarrier {
 			set, values = b.from, valuesOf(b.targets)
+			for _, it := range set.items {
+				it.views = slices.Insert(it.views, 0, v)
+			}
 			return
 		}
 		q := u.finish(b, queryOptions{})
@@ -79,17 +83,31 @@ func (u *Unit) withinView(v *catalog.View, compile func(stmt *pg.SelectStmt)) {
 	if slices.Contains(u.views, v) {
 		fail.With(Circular, "infinite recursion detected in rules for relation %q", v.Name)
 	}
-	source, variables, outer := u.source, u.Variables, u.guard
+	source, variables := u.source, u.Variables
 	u.source, u.Variables, u.views = nil, nil, append(u.views, v)
-	defer func() { u.source, u.Variables, u.guard, u.views = source, variables, outer, u.views[:len(u.views)-1] }()
+	defer func() { u.source, u.Variables, u.views = source, variables, u.views[:len(u.views)-1] }()
+	u.withPrivilegesOf(v, func() {
+		compile(u.schema.parseStored(Stored{Query: true}, v.Query).GetSubLink().Subselect.GetSelectStmt())
+	})
+}
 
+// needToLock notes the privileges that it takes to lock a table's rows through some views, of which the outermost is first.
+func (u *Unit) needToLock(t *exec.Table, views []*catalog.View) {
+	if len(views) == 0 {
+		u.need("UPDATE", t)
+		return
+	}
+	u.Need(catalog.Update, views[0].Object())
+	u.withPrivilegesOf(views[0], func() { u.needToLock(t, views[1:]) })
+}
+
+func (u *Unit) withPrivilegesOf(v *catalog.View, compile func()) {
+	defer func(outer *guard) { u.guard = outer }(u.guard)
 	u.guard = u.usersGuard
 	if !v.SecurityInvoker {
 		u.guard = &guard{catalog: u.schema.Catalog}
 	}
-	u.AsStored(func() {
-		compile(u.schema.parseStored(Stored{Query: true}, v.Query).GetSubLink().Subselect.GetSelectStmt())
-	})
+	u.AsStored(compile)
 	if v.SecurityInvoker {
 		return
 	}

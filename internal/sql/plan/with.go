@@ -176,8 +176,11 @@ func (s *scope) forgetting(source exec.Source) exec.Source {
 	return source
 }
 
-// withChanging runs the WITH queries that write, whether or not they are read.
-func (u *Unit) withChanging(r rel) rel {
+// withChanging runs the WITH queries that write. Those that are read come before the rest of the statement. The others
+// follow it, the last one first, as in PostgreSQL.
+func (u *Unit) withChanging(q *query) rel {
+	r := q.rel
+	var unread []*exec.Shared
 	for _, c := range slices.Backward(u.changing) {
 		if slices.Contains(u.written[slices.Index(u.written, c.target)+1:], c.target) {
 			fail.Unsupported("writing table %q twice in one statement", c.target.Name)
@@ -186,7 +189,27 @@ func (u *Unit) withChanging(r rel) rel {
 		if u.writtenInWith != nil {
 			u.writtenInWith[c.target] = true
 		}
-		r.source = before(c.shared.Fill, r.source)
+		if c.references == 0 {
+			unread = append(unread, c.shared)
+		} else {
+			r.source = before(c.shared.Fill, r.source)
+		}
 	}
+	if unread == nil {
+		return r
+	}
+	u.readsLate = u.readsLate || slices.ContainsFunc(u.written, func(t *exec.Table) bool { return u.mentions[t] > 1 })
+	rest := r.source
+	// No row is given before all is written, since its reader may never ask for the next.
+	r.source = exec.Materialize(&u.Layout, func(next exec.Step) exec.Step {
+		run := rest(next)
+		return func(f *exec.Frame) bool {
+			more := run(f)
+			for _, c := range unread {
+				c.Fill(f)
+			}
+			return more
+		}
+	}, q.outputSlots())
 	return r
 }

@@ -52,9 +52,6 @@ func (c *compiler) anyStatement() action {
 	case c.at("exit", "continue"):
 		a = c.jump()
 	case c.accept("return"):
-		if !c.at("next", "query") {
-			c.leavesBlocks(nil)
-		}
 		a = c.returnStatement()
 	case c.accept("raise"):
 		a = c.raise()
@@ -212,23 +209,15 @@ func (c *compiler) jump() action {
 	if b == nil || b.parent == nil || verb.Is("continue") && b.again == 0 {
 		fail.With(parse.SyntaxError, "%s has no enclosing loop or block to go to", verb.Text)
 	}
-	to, within := b.exit, b.parent
+	to := b.exit
 	if verb.Is("continue") {
-		to, within = b.again, b
+		to = b.again
 	}
-	c.leavesBlocks(within)
 	a := func(*exec.Frame) signal { return to }
 	if c.accept("when") {
 		return choose([]branch{{c.valueUntil(types.Bool, ";"), a}}, nil)
 	}
 	return a
-}
-
-// leavesBlocks notes that a statement leaves all the blocks around it that are within one.
-func (c *compiler) leavesBlocks(within *block) {
-	for b := c.block; b != within; b = b.parent {
-		b.cutShort = true
-	}
 }
 
 // loop is the body of a loop.
@@ -239,8 +228,8 @@ type loop struct {
 	// turn will read, and that depend on nothing else that changes.
 	counts bool
 	ahead  []*plan.Lookup
-	// calls says that its query calls a volatile function, which must not run far ahead of a loop that is cut short.
-	calls bool
+	// takesTurns says that its query locks rows or calls a volatile function, and so must not run far ahead of the body.
+	takesTurns bool
 }
 
 // turn runs the body once. If the loop is over, it says with what signal.
@@ -279,10 +268,10 @@ func (c *compiler) loopStatement(label string) (a action) {
 		}
 	}
 	c.expect("loop")
-	body := c.schedule()
-	if l.calls && l.cutShort {
+	if l.takesTurns {
 		c.requireLate() // Only then can a query stop between its rows.
 	}
+	body := c.schedule()
 	if l.counts {
 		l.ahead = body.hoist()
 	}
@@ -348,7 +337,7 @@ func (c *compiler) queryLoop(l *loop) action {
 		if !s.ReturnsRows {
 			fail.With("42P11", "cannot loop over a statement that returns no rows")
 		}
-		l.calls = c.unit.MayCallForEachRow()
+		l.takesTurns = c.unit.MayCallForEachRow() || s.Acts
 		// The body must not change what the query finds.
 		s.Buffer()
 		row := c.storer(s, targets)

@@ -8,7 +8,6 @@ import (
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
-	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
 )
 
@@ -30,14 +29,14 @@ type cursor struct {
 
 // open starts the site's statement for a cursor. If nobody can tell when its rows are made, they are all made at once,
 // and only an error waits for its turn. One that changes rows runs whole at the first fetch, as in PostgreSQL.
-func (s *site) open(f *exec.Frame, canTell func(*plan.Unit) bool) *result {
+func (s *site) open(f *exec.Frame, canTell func(*lateUnit) bool) *result {
 	r, lazy := new(result), false
 	f.OpenQuery(func(q *exec.OpenQuery) {
 		s.enter(f, func(l *lateUnit, inner *exec.Frame) {
 			l.statement.Authorize(inner)
 			*r = l.empty
 			r.whole = l.ChangesRows()
-			if r.query, lazy = q, canTell(l.Unit); lazy {
+			if r.query, lazy = q, canTell(l); lazy {
 				q.Freeze(inner, l.Locks)
 			}
 			if q.Suspend() {

@@ -57,7 +57,7 @@ type producer func(f *exec.Frame, limit int) *result
 // onDemand is the limit of a cursor, whose result has a query.
 const onDemand = -1
 
-// inTurns is onDemand for a FOR loop. Only a query whose functions use tables waits for the loop.
+// inTurns is onDemand for a FOR loop. Only a query that Acts, or whose functions use tables, waits for the loop.
 const inTurns = -2
 
 // lateUnit is a statement or an expression, compiled for one schema and for the rows that its RECORDs had.
@@ -242,9 +242,9 @@ func (c *compiler) lateStatement(source *parse.Statement) producer {
 	return func(f *exec.Frame, limit int) *result {
 		switch limit {
 		case onDemand:
-			return s.open(f, (*plan.Unit).ActsForEachRow)
+			return s.open(f, (*lateUnit).ActsForEachRow)
 		case inTurns:
-			return s.open(f, func(u *plan.Unit) bool { return u.MayCallForEachRow() && u.CallsVolatile() })
+			return s.open(f, func(l *lateUnit) bool { return l.statement.Acts || l.MayCallForEachRow() && l.CallsVolatile() })
 		}
 		r := new(result)
 		s.enter(f, func(l *lateUnit, inner *exec.Frame) {
@@ -401,25 +401,24 @@ func (r intoRules) limit(targets []*variable) int {
 // batches says how many rows a loop fetches at first, and how many at a time after that.
 type batches struct{ first, next int }
 
-var oneByOne = batches{1, 1}
+func oneByOne(*exec.Frame) batches { return batches{1, 1} }
 
 // batches returns PostgreSQL's, which fetches nothing ahead where a body could commit.
-func (c *compiler) batches() batches {
-	if isDo := c.def.Name == ""; isDo || c.def.Procedure {
-		return oneByOne
+func (c *compiler) batches() func(*exec.Frame) batches {
+	isFunction := c.def.Name != "" && !c.def.Procedure
+	return func(f *exec.Frame) batches {
+		if isFunction || f.Env.InBlock() {
+			return batches{10, 50}
+		}
+		return oneByOne(f)
 	}
-	return batches{10, 50}
 }
 
 // lateLoop runs a loop's body for each row.
-func (c *compiler) lateLoop(l *loop, targets []*variable, produce producer, fetch batches) action {
+func (c *compiler) lateLoop(l *loop, targets []*variable, produce producer, batchesOf func(*exec.Frame) batches) action {
 	unit, found := c.unit, c.found
 	return func(f *exec.Frame) (s signal) {
-		limit := 0
-		if l.cutShort {
-			limit = inTurns
-		}
-		r := produce(f, limit)
+		r, fetch := produce(f, inTurns), batchesOf(f)
 		if !r.returnsRows {
 			fail.With("42P11", "cannot loop over a statement that returns no rows")
 		}

@@ -23,8 +23,6 @@ type block struct {
 	variables map[string]*variable
 	// exit and again are the signals of EXIT and CONTINUE. Only a loop has again.
 	exit, again signal
-	// cutShort says that some statement leaves it before its end.
-	cutShort bool
 	// caught is the first slot of the error that a handler is handling, or 0.
 	caught int
 }

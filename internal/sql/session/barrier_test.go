@@ -31,14 +31,15 @@ func TestLockTableKeepsWritersOut(t *testing.T) {
 }
 
 func TestEveryWriteWaitsForALockedTable(t *testing.T) {
-	holder := newClient(t, `CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1);
+	holder := newClient(t, `CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1); CREATE TABLE plain (n int);
 		ALTER TABLE c ADD parent int REFERENCES parent ON DELETE CASCADE; UPDATE c SET parent = 1;
 		CREATE VIEW v AS TABLE c; CREATE VIEW w AS TABLE v; CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'DELETE FROM c RETURNING 1'`)
 	writer := holder.another()
 	writer.must("SET lock_timeout = 1")
-	holder.must("BEGIN; LOCK w IN SHARE MODE")
+	holder.must("BEGIN; LOCK w, plain IN SHARE MODE")
 	for _, write := range []string{
 		"INSERT INTO c VALUES (9)", "BEGIN; UPDATE c SET n = 1", "SELECT f()", "DELETE FROM parent", "TRUNCATE c", "BEGIN; LOCK c IN SHARE MODE; DELETE FROM c",
+		"ALTER TABLE plain ALTER n TYPE bigint USING n + 1",
 	} {
 		writer.gives(write, "55P03")
 		writer.must("ROLLBACK")

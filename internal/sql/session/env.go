@@ -31,6 +31,7 @@ func (r *runner) Role() string           { return r.op.identity.role }
 func (r *runner) Scope() engine.Scope    { return r.assumed.scope }
 func (r *runner) ISOIntervals() bool     { return cmp.Or(r.present, r.op.identity).isoIntervals }
 func (r *runner) Zone() *time.Location   { return cmp.Or(r.present, r.op.identity).zone }
+func (r *runner) InBlock() bool          { return r.op.inBlock }
 func (r *runner) TransactionTime() int64 { return r.program.now }
 
 // asBound is the environment of a statement's parameters and literals, which no later SET concerns.

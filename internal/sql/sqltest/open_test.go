@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"tidewater/internal/knownbug"
 )
 
 // lacks returns an error unless a line is in the answer.
@@ -18,4 +20,10 @@ func withTwoRows(t *testing.T) *client {
 	c := tidewater(t)
 	c.must("CREATE TABLE t (n int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0), (2, 0)")
 	return c
+}
+
+func TestWithQueryWritesEachRowAsItIsRead(t *testing.T) {
+	c := withTwoRows(t)
+	c.must("CREATE FUNCTION remaining() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t'")
+	knownbug.Always(t, "read-with-query-runs-first", c.lacks("WITH gone AS (DELETE FROM t RETURNING n) SELECT remaining() FROM gone", "| 1 |"))
 }

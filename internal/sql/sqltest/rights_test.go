@@ -35,8 +35,10 @@ func TestLateSecurityFixes(t *testing.T) {
 	})
 	t.Run("CVE-2026-120146, CVE-2026-116311: OWNED is no way around a check", func(*testing.T) {
 		low.gives("REASSIGN OWNED BY low TO other", "ERROR 42501")
-		admin.must("GRANT USAGE ON SCHEMA public TO other")
-		low.gives("DROP OWNED BY other", "ERROR 42501")
+		admin.must("CREATE ROLE stranger; CREATE TABLE granted (); GRANT SELECT ON granted TO other")
+		low.gives("DROP OWNED BY stranger", "ERROR 42501")
+		low.must("DROP OWNED BY other")
+		admin.gives("SELECT has_table_privilege('other', 'granted', 'SELECT')", "| t |")
 	})
 	t.Run("CVE-2026-16237: no write reaches the rows that a view hides", func(*testing.T) {
 		admin.must("CREATE TABLE hidden (k int PRIMARY KEY, s text); INSERT INTO hidden VALUES (2, 'secret')",
@@ -122,6 +124,53 @@ func TestMemberDropsAndReassignsWhatARoleOwns(t *testing.T) {
 	admin.gives("SELECT tableowner, has_table_privilege('leaver', 's.t', 'SELECT') FROM pg_tables WHERE tablename = 't'", "| heir | f |")
 	member.must("DROP OWNED BY heir")
 	admin.gives("SELECT count(*) FROM pg_namespace WHERE nspname = 's'", "| 0 |")
+}
+
+func TestReassignOwnedLeavesDefaultPrivileges(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE USER leaver; CREATE ROLE accomplice")
+	s.connect("leaver", "tidewater").must("ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO accomplice")
+	admin.must("REASSIGN OWNED BY leaver TO tidewater", "CREATE TABLE cards (n int)")
+	admin.gives("SELECT has_table_privilege('accomplice', 'cards', 'UPDATE')", "| f |")
+	admin.gives("DROP ROLE leaver", "ERROR 2BP01")
+	admin.must("DROP OWNED BY leaver", "DROP ROLE leaver")
+}
+
+func TestLockingThroughAViewGoesByItsOwner(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must(`CREATE USER clerk; CREATE ROLE keeper; CREATE TABLE t (n int); INSERT INTO t VALUES (1);
+		CREATE VIEW v AS TABLE t; CREATE VIEW w AS TABLE v; ALTER VIEW w OWNER TO keeper; GRANT SELECT ON v TO keeper`)
+	clerk := s.connect("clerk", "tidewater")
+	for _, c := range []struct{ change, want string }{
+		{"GRANT SELECT ON w TO clerk; GRANT UPDATE ON t TO clerk", "ERROR 42501"},
+		{"GRANT UPDATE ON w TO clerk", "ERROR 42501"},
+		{"GRANT UPDATE ON v TO keeper; REVOKE UPDATE ON t FROM clerk", "| 1 |"},
+		{"REVOKE UPDATE ON w FROM clerk", "ERROR 42501"},
+		{"GRANT UPDATE ON w TO clerk; ALTER VIEW v SET (security_invoker); GRANT SELECT ON t TO clerk", "ERROR 42501"},
+		{"GRANT UPDATE ON t TO clerk", "| 1 |"},
+	} {
+		admin.must(c.change)
+		clerk.gives("SELECT n FROM w FOR UPDATE", c.want)
+	}
+}
+
+func TestOwnerOfASchemaDropsWhatIsInIt(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must("CREATE USER keeper; CREATE SCHEMA s AUTHORIZATION keeper")
+	for schema, want := range map[string]string{"s": "", "public": "42501"} {
+		s.connect("tidewater", "tidewater").must("SET search_path = " + schema + `; CREATE TABLE t (n int); CREATE INDEX i ON t (n);
+			CREATE VIEW v AS SELECT 1; CREATE SEQUENCE q; CREATE TYPE e AS ENUM (); CREATE FUNCTION f() RETURNS int RETURN 1`)
+		keeper := s.connect("keeper", "tidewater")
+		keeper.must("SET search_path = " + schema)
+		keeper.gives("ALTER TYPE e ADD VALUE 'a'", "ERROR 42501")
+		for _, object := range []string{"INDEX i", "TABLE t", "VIEW v", "SEQUENCE q", "TYPE e", "FUNCTION f"} {
+			if got := sqlstate(keeper.run("DROP " + object)); got != want {
+				t.Errorf("DROP %s in %s gave %q, want %q", object, schema, got, want)
+			}
+		}
+	}
 }
 
 func TestReturningNeedsSelectOnlyToReadTheRow(t *testing.T) {

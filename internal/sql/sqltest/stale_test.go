@@ -85,6 +85,12 @@ func TestOnlyIndexesWithPatternsAreSetAside(t *testing.T) {
 	c.must("INSERT INTO t VALUES ('zoé')")
 }
 
+func TestIndexesThatIgnoreCaseAreSetAside(t *testing.T) {
+	c := withOldRegexps(t, `CREATE TABLE t (s text); CREATE INDEX operator ON t (s) WHERE s ~* 'σ'; CREATE INDEX prefix ON t ((s ~ '(?i)s'));
+		CREATE INDEX flag ON t (regexp_replace(s, 'k', '', 'gi')); CREATE INDEX ON t (regexp_replace(s, 'k', '', 'g')) WHERE s ILIKE 'x' AND s ~~* 'k'`)
+	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE indcheckxmin", "| operator prefix flag |")
+}
+
 func TestGeneratedColumnOfAnEarlierRegexpIsComputedAgain(t *testing.T) {
 	c := withOldRegexps(t, `CREATE FUNCTION stem(s text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT substring(s FROM '[a-z_]+')$$;
 		CREATE TABLE t (k int PRIMARY KEY, s text, n int, stem text GENERATED ALWAYS AS (stem(s)) STORED);

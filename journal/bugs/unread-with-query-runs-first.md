@@ -1,0 +1,13 @@
+# A `WITH` query that nothing reads wrote before the rest of its statement
+
+- **Kind:** wrong answer
+- **State:** mended
+- **Test:** `TestScripts` in `internal/sql/sqltest`
+
+**How it showed.** The statement's volatile functions and triggers saw its rows, and triggers fired in another order than in PostgreSQL.
+
+**Cause.** All `WITH` queries that write ran first.
+
+**Fix.** Those that are not read run last, in PostgreSQL's order, and before any row is given. `unread.txt` has the cases.
+
+**Cost.** Such a statement keeps its result in memory.
