@@ -10,6 +10,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A `WITH` query that writes, and is read, runs whole before its reader](read-with-query-runs-first.md) |
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
+| hang | [A request for an advisory lock was answered only after 14 s](advisory-lock-answers-late-in-a-stall.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A hostile client's large commits take the others' p99 past 300 ms](hostile-client-delays-others.md) |
