@@ -94,7 +94,6 @@ func (j *judge) checkErrors() {
 		case op.err == txn.ErrReadHere && op.OnlyIfFar:
 		case code == pgerr.SerializationFailure && op.interactive && op.outcome == nil:
 		case code == pgerr.LockNotAvailable && op.mayWaitInLine():
-		case code == pgerr.LimitExceeded && op.interactive && op.tries >= 5 && op.linger > 4*time.Second:
 		case code == pgerr.QueryCanceled && op.timeout > 0:
 		case code == pgerr.UniqueViolation && op.Name != "":
 		case code == pgerr.SnapshotTooOld && op.changes != nil:

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/actor"
 	"tidewater/internal/cluster"
 	"tidewater/internal/control"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/transport"
 	"tidewater/internal/txn"
@@ -218,11 +219,13 @@ func TestVerySlowClientsLeaveWritersMostOfTheTime(t *testing.T) {
 }
 
 // One is too slow for any lease. The other only reads the cards, and so has no right to have their writers refused.
-func TestTransactionThatCannotWinIsToldSo(t *testing.T) {
+func TestTransactionThatGetsNoLeaseWins(t *testing.T) {
 	for linger, steps := range map[time.Duration][]step{41 * time.Second: {credit(1)}, 6 * time.Second: {{kind: get, row: 1}, {kind: claim}}} {
 		script(t, func(s *stage) {
 			_, refusals, stop := s.writeAlways()
-			s.gets(s.tryUntilSettled(request{steps: steps, interactive: true, linger: linger}), pgerr.LimitExceeded)
+			last := s.tryUntilSettled(request{steps: steps, interactive: true, linger: linger})
+			s.expect(last.err == nil || last.code() == pgerr.SerializationFailure, "%v gets what a client retries", last)
+			knownbug.Always(t, "transaction-without-a-lease-never-commits", last.err)
 			stop()
 			s.expect(*refusals == 0, "no write is refused in vain, but %d were", *refusals)
 		}, coarse)

@@ -27,7 +27,7 @@ func (s *session) CommitOrReplay(program []byte, replay Attempt) error {
 		err = s.commitReplayable(program, &summary)
 	}
 	if err == errConflict {
-		err = s.place.unlessHopeless(s.conflictUnlessNameTaken())
+		err = s.conflictUnlessNameTaken()
 	}
 	s.finish(summary, err == errConflict)
 	return err

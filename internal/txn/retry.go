@@ -2,7 +2,6 @@ package txn
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"tidewater/internal/conflict"
 	"tidewater/internal/keys"
 	"tidewater/internal/lock"
-	"tidewater/internal/pgerr"
 	"tidewater/internal/recent"
 )
 
@@ -26,9 +24,8 @@ const (
 	// A client whose last try took longer gets the lease that it needs, up to longestLease. A commit that meets
 	// two of those is still answered within 10 s.
 	longestLease = 4 * time.Second
-	// One that is slower still has writers refused, so it must first have lost lossesBeforeLongLease times. If it
-	// loses maxSlowLosses times though it has had its turn, it is told that more tries would be no use.
-	lossesBeforeLongLease, maxSlowLosses = 2, 5
+	// One that is slower still has writers refused, so it must first have lost lossesBeforeLongLease times.
+	lossesBeforeLongLease = 2
 	// The lease of a one-message transaction is oneMessageLease, and twice what its last attempt took.
 	oneMessageLease = 400 * time.Millisecond
 	// A one-message transaction counts as older by oneMessageHeadStart. Its client expects an answer in a round trip
@@ -161,21 +158,6 @@ func (p *place) chooseLease(oneMessage bool) bool {
 		p.lease = interactiveLease
 	}
 	return p.took <= p.lease
-}
-
-var errTooSlow = &pgerr.Error{
-	Code: pgerr.LimitExceeded,
-	Message: fmt.Sprintf("the transaction has conflicted %d times, and is too slow to be sure of its turn: rows are reserved for up to %v, "+
-		"and for up to %v in tables that it only reads", maxSlowLosses, adjudicator.MaxSlowLease, longestLease),
-	Hint: "Split it, or begin it with LOCK TABLE. If it may miss writes of what it only reads, use REPEATABLE READ.",
-}
-
-// unlessHopeless returns the error of a commit, but does not invite a client to try for ever.
-func (p *place) unlessHopeless(err error) error {
-	if err == errConflict && p.slowLosses >= maxSlowLosses {
-		return errTooSlow
-	}
-	return err
 }
 
 func (a *attempt) writesSchema() bool {

@@ -205,7 +205,7 @@ func (s *session) Commit() error {
 		return errConflict
 	}
 	summary := Summary{Start: s.at, Attempts: s.place.tries + 1}
-	err := s.place.unlessHopeless(s.commitOpen(&summary))
+	err := s.commitOpen(&summary)
 	s.finish(summary, err == errConflict || s.idle())
 	return err
 }

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestVerySlowTransactionWins` in `internal/sim`; also `TestVerySlowClientsLeaveWritersMostOfTheTime` and `TestTransactionThatCannotWinIsToldSo`
+- **Test:** `TestVerySlowTransactionWins` in `internal/sim`; also `TestVerySlowClientsLeaveWritersMostOfTheTime`
 
 **How it showed.** It got 40001 at every try.
 
@@ -11,9 +11,8 @@ no reservation.
 
 **Fix.** After two such losses its retry gets a lease of up to 40 s, on the tables that it writes or locks. A commit that meets one with
 over 5 s to run is refused after a second, with 53000, or 40001 if it is interactive. Such leases have a fifth of a row's time between them.
-One that still loses five times gets 54000, which names the limits and `LOCK TABLE`: it takes over 40 s, or it only reads the busy table. A
-longer lease would break the promise of five tries to others, and one for readers would let a role that may only read have all writers
-refused.
+One that takes
+longer, or only reads the busy table, [still cannot win](transaction-without-a-lease-never-commits.md).
 
 **Cost.** A client that may write a row, also through a function, can have its other writers refused for 40 s in every 200. `NOWAIT` and
 `SKIP LOCKED` take such a row for locked. Copies of reservations have a new field.
