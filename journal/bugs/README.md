@@ -59,6 +59,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [ALTER TABLE left a valid foreign key over orphans](alter-table-function-orphans-rows.md) |
 | wrong answer | [A parent's change from 1.0 to 1.00 did not cascade](cascade-skips-an-equal-key.md) |
 | wrong answer | [A DELETE took every row, because `live.trip.id` meant the column of `archive.trip`](column-of-another-schemas-table.md) |
+| wrong answer | [currval gave a value of another sequence, whose creation had been rolled back](currval-of-a-sequence-that-was-undone.md) |
 | wrong answer | [A cursor that may lock forbade names and ended connections for rows that were never fetched](cursor-acts-for-rows-not-fetched.md) |
 | wrong answer | [A cursor kept the time zone and the role with which it was declared](cursor-keeps-its-settings.md) |
 | wrong answer | [After a schema change a cursor's function read a table that was gone, or the cursor failed for no reason](cursor-meets-a-schema-change.md) |
@@ -104,6 +105,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A binary IPv6 network that was cut short was stored as an IPv4 one](malformed-binary-is-stored.md) |
 | wrong answer | [A read under max_staleness could be 70 ms older than it allowed](max-staleness-is-loose.md) |
 | wrong answer | [`count(c)` counted the rows that a left join had not found](missing-row-of-outer-join-is-not-null.md) |
+| wrong answer | [A foreign key that was added after DISABLE TRIGGER ALL let orphans in](new-foreign-key-is-ignored.md) |
 | wrong answer | [NOWAIT and SKIP LOCKED called a row locked that nobody had locked](nowait-finds-free-row-locked.md) |
 | wrong answer | [A function that found no row gave `(,)`, and not NULL](null-row-of-a-function.md) |
 | wrong answer | [`$2` in PL/pgSQL was the wrong parameter](numbered-parameters-skip-out.md) |
@@ -224,6 +226,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [A site whose links all lost over 30% of their packets nearly stopped](very-lossy-site-nearly-stops.md) |
 | hang | [The cluster waited for good if a power loss left a hole in the last write of two sites](write-torn-out-of-order-stops-the-seal.md) |
 | promise | [A backup gave up if other nodes restarted while it ran](backup-gives-up-after-restarts.md) |
+| promise | [A binary array of an enum from another server got 42804](binary-enum-array-of-another-server.md) |
 | promise | [While a store was lost or slow, a scan for a few rows took its site seconds](borrowed-scan-takes-seconds.md) |
 | promise | [On a busy machine, and with no fault, an epoch ended for "links that are too narrow or too slow"](busy-machine-is-taken-for-narrow-links.md) |
 | promise | [A statement with a huge expression could not be cancelled for 7 to 10 s](compiling-cannot-be-cancelled.md) |

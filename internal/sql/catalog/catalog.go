@@ -87,7 +87,7 @@ type Table struct {
 	ForeignKeys []*ForeignKey `json:",omitempty"`
 	// Triggers are in the order of their names.
 	Triggers []*Trigger `json:",omitempty"`
-	// TriggersOff is set by DISABLE TRIGGER ALL. The table's writers then ignore all foreign keys.
+	// TriggersOff is set by DISABLE TRIGGER ALL. The table's writers then ignore the foreign keys that there were.
 	TriggersOff bool     `json:",omitempty"`
 	OnCommit    OnCommit `json:",omitempty"`
 	Comment     string   `json:",omitempty"`

@@ -43,6 +43,8 @@ type ForeignKey struct {
 	Deferral   Deferral `json:",omitempty"`
 	// NotValid says that the rows which are older than the constraint have not been checked.
 	NotValid bool `json:",omitempty"`
+	// OnInChild and OnInParent say that the key is younger than that table's TriggersOff, and so is not ignored there.
+	OnInChild, OnInParent bool `json:",omitempty"`
 }
 
 // References yields the foreign keys whose parent is t, each with its own table.

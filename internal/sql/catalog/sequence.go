@@ -20,7 +20,18 @@ type Sequence struct {
 	OwnedBy  ColumnRef `json:",omitzero"`
 	Identity bool      `json:",omitempty"`
 	Comment  string    `json:",omitempty"`
+	// Birth is drawn at random when it is created, since its OID is given out again if that is rolled back.
+	Birth uint32 `json:",omitempty"`
 }
+
+// SequenceID names a sequence in a connection's memory, which outlasts a rollback.
+type SequenceID uint64
+
+// ID returns the sequence's.
+func (s *Sequence) ID() SequenceID { return SequenceID(s.Birth)<<32 | SequenceID(s.OID) }
+
+// OID returns that of the sequence.
+func (id SequenceID) OID() uint32 { return uint32(id) }
 
 // ColumnRef names a column of the table with an OID.
 type ColumnRef struct {

@@ -55,6 +55,7 @@ func (c *Change) addForeignKey(t *catalog.Table, k *pg.Constraint) {
 		Columns: foreignKeyColumns(t, k.FkAttrs), Parent: parent.OID, DeleteSets: foreignKeyColumns(t, k.FkDelSetCols),
 		OnDelete: catalog.Action(k.FkDelAction), OnUpdate: catalog.Action(k.FkUpdAction), MatchFull: k.FkMatchtype == "f",
 		Deferral: deferralOf(k.Deferrable, k.Initdeferred), NotValid: k.SkipValidation,
+		OnInChild: t.TriggersOff, OnInParent: parent.TriggersOff,
 	}
 	key.ParentIndex, key.ParentColumns = referencedKey(parent, foreignKeyColumns(parent, k.PkAttrs))
 	if len(key.Columns) != len(key.ParentColumns) {

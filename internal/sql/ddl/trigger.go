@@ -134,8 +134,11 @@ func (c *Change) switchTriggers(t *catalog.Table, cmd *pg.AlterTableCmd) {
 		return
 	}
 	linked := len(t.ForeignKeys) > 0
-	for range c.Catalog.References(t) {
-		linked = true
+	for _, key := range t.ForeignKeys {
+		key.OnInChild = false
+	}
+	for _, key := range c.Catalog.References(t) {
+		key.OnInParent, linked = false, true
 	}
 	if linked {
 		c.requireSuperuser("enable or disable the checks of foreign keys")

@@ -91,10 +91,10 @@ type Env interface {
 	// Only Local plans call it, and its errors are the Tx's.
 	Outcome(name string) (clock.Timestamp, error)
 
-	// Nextval draws from the sequence with an OID. Every attempt at a transaction gets the same values.
-	Nextval(oid uint32, source sequence.Source) (int64, error)
-	// Currval returns what the connection drew last from a sequence, or from any if oid is 0.
-	Currval(oid uint32) (Drawn, bool)
+	// Nextval draws from a sequence. Every attempt at a transaction gets the same values.
+	Nextval(id catalog.SequenceID, source sequence.Source) (int64, error)
+	// Currval returns what the connection drew last from a sequence, or from any if id is 0.
+	Currval(id catalog.SequenceID) (Drawn, bool)
 	SetCurrval(Drawn)
 	// Reached is sequence.Allocator.Reached.
 	Reached(source sequence.Source) (sequence.Progress, error)

@@ -9,9 +9,9 @@ import (
 	"tidewater/internal/sql/sequence"
 )
 
-// Drawn is a value of the sequence with an OID.
+// Drawn is a value of a sequence.
 type Drawn struct {
-	Sequence uint32
+	Sequence catalog.SequenceID
 	Value    int64
 }
 
@@ -33,7 +33,7 @@ func (s *Sequence) source(r *Run) sequence.Source {
 // Next is nextval.
 func (s *Sequence) Next(r *Run) int64 {
 	r.Tick()
-	v, err := r.Env.Nextval(s.OID, s.source(r))
+	v, err := r.Env.Nextval(s.ID(), s.source(r))
 	switch exhausted := errors.Is(err, sequence.ErrExhausted); {
 	case exhausted && s.Increment < 0:
 		fail.With("2200H", "nextval: reached minimum value of sequence %q (%d)", s.Name, s.Min)

@@ -117,7 +117,7 @@ func (w *write) keepsExactly(f *exec.Frame, ordinals []int) bool {
 // watchParents makes a child's writer look for the parents.
 func (c *change) watchParents(w *write) {
 	for _, def := range w.Table.ForeignKeys {
-		if w.event == catalog.OnDelete || !slices.ContainsFunc(def.Columns, w.changes) {
+		if off := w.Table.TriggersOff && !def.OnInChild; off || w.event == catalog.OnDelete || !slices.ContainsFunc(def.Columns, w.changes) {
 			continue
 		}
 		k := c.foreignKey(w.Table.Table, def)
@@ -160,7 +160,7 @@ func (c *change) watchChildren(w *write) {
 		return
 	}
 	for child, def := range c.schema.Catalog.References(w.Table.Table) {
-		if !slices.ContainsFunc(def.ParentColumns, w.changes) {
+		if off := w.Table.TriggersOff && !def.OnInParent; off || !slices.ContainsFunc(def.ParentColumns, w.changes) {
 			continue
 		}
 		react, n := c.foreignKey(child, def).action(c.Unit, w.event), len(def.ParentColumns)

@@ -39,10 +39,8 @@ func (c *change) write(event catalog.Events, oldRow, newRow int, set slots) *wri
 
 	early, late := c.afterTriggers(w)
 	w.After = early
-	if !t.TriggersOff {
-		c.watchChildren(w)
-		c.watchParents(w)
-	}
+	c.watchChildren(w)
+	c.watchParents(w)
 	c.watchUniqueness(w)
 	w.After = append(w.After, late...)
 	c.reacts = c.reacts || len(w.After) > 0

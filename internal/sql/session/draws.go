@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/txn"
@@ -117,7 +118,7 @@ func (d *draws) appendLatest(answer []byte) []byte {
 func (d *draws) readLatest(body []byte) {
 	d.latest = d.latest[:0]
 	for r := (reader{data: body}); len(r.data) > 0; {
-		d.latest = append(d.latest, exec.Drawn{Sequence: uint32(r.uvarint()), Value: int64(r.uvarint())})
+		d.latest = append(d.latest, exec.Drawn{Sequence: catalog.SequenceID(r.uvarint()), Value: int64(r.uvarint())})
 	}
 }
 
@@ -128,7 +129,7 @@ func (s *Session) keepDraws() {
 		return
 	}
 	if s.currvals == nil || len(s.currvals) > maxCurrvals {
-		s.currvals = map[uint32]int64{}
+		s.currvals = map[catalog.SequenceID]int64{}
 	}
 	for _, drawn := range d.latest {
 		s.currvals[drawn.Sequence], s.lastDrawn = drawn.Value, drawn.Sequence
@@ -222,7 +223,7 @@ func (r *runner) draws() *draws {
 }
 
 // Nextval implements engine.Env.
-func (r *runner) Nextval(oid uint32, source sequence.Source) (v int64, err error) {
+func (r *runner) Nextval(id catalog.SequenceID, source sequence.Source) (v int64, err error) {
 	if r.op.readOnly {
 		return 0, errReadOnly("nextval()")
 	}
@@ -243,7 +244,7 @@ func (r *runner) Nextval(oid uint32, source sequence.Source) (v int64, err error
 		}
 		d.add(source, v)
 	}
-	d.note(exec.Drawn{Sequence: oid, Value: v})
+	d.note(exec.Drawn{Sequence: id, Value: v})
 	return v, nil
 }
 
@@ -254,9 +255,9 @@ func (r *runner) SetCurrval(drawn exec.Drawn) {
 }
 
 // Currval implements engine.Env.
-func (r *runner) Currval(oid uint32) (exec.Drawn, bool) {
+func (r *runner) Currval(id catalog.SequenceID) (exec.Drawn, bool) {
 	for _, drawn := range slices.Backward(r.draws().latest) {
-		if drawn.Sequence == oid || oid == 0 {
+		if drawn.Sequence == id || id == 0 {
 			return drawn, true
 		}
 	}
@@ -264,11 +265,11 @@ func (r *runner) Currval(oid uint32) (exec.Drawn, bool) {
 		r.strayed = true
 		return exec.Drawn{}, false
 	}
-	if oid == 0 {
-		oid = r.session.lastDrawn
+	if id == 0 {
+		id = r.session.lastDrawn
 	}
-	v, ok := r.session.currvals[oid]
-	return exec.Drawn{Sequence: oid, Value: v}, ok
+	v, ok := r.session.currvals[id]
+	return exec.Drawn{Sequence: id, Value: v}, ok
 }
 
 // Reached implements engine.Env.

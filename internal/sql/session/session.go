@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/governor"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/notify"
 	"tidewater/internal/sql/types"
@@ -98,9 +99,9 @@ type Session struct {
 
 	temporary temporary
 	draws     draws
-	// currvals has what earlier transactions drew last from each sequence, and lastDrawn is the latest one's OID.
-	currvals  map[uint32]int64
-	lastDrawn uint32
+	// currvals has what earlier transactions drew last from each sequence, and lastDrawn is the latest one.
+	currvals  map[catalog.SequenceID]int64
+	lastDrawn catalog.SequenceID
 
 	prepared      map[string]*prepared
 	preparedBytes int

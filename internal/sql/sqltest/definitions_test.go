@@ -58,3 +58,32 @@ func TestIndexCannotDependOnTheZoneOrOnAnEnumsBounds(t *testing.T) {
 		c.gives("CREATE INDEX ON t (day) WHERE "+condition, "ERROR 42P17")
 	}
 }
+
+func TestNewForeignKeyHoldsThoughOlderOnesAreDisabled(t *testing.T) {
+	c := tidewater(t)
+	c.must(`CREATE TABLE parent (n int PRIMARY KEY); CREATE TABLE child (old int REFERENCES parent, new int); INSERT INTO parent VALUES (1);
+		ALTER TABLE parent DISABLE TRIGGER ALL; ALTER TABLE child DISABLE TRIGGER ALL; ALTER TABLE child ADD FOREIGN KEY (new) REFERENCES parent`)
+	c.must("INSERT INTO child VALUES (2, 1)")
+	c.gives("INSERT INTO child VALUES (1, 2)", "ERROR 23503")
+	c.gives("DELETE FROM parent", "ERROR 23503")
+	c.must("ALTER TABLE child DISABLE TRIGGER ALL", "INSERT INTO child VALUES (1, 2)")
+	c.gives("DELETE FROM parent", "ERROR 23503")
+	c.must("ALTER TABLE parent DISABLE TRIGGER ALL", "DELETE FROM parent")
+}
+
+func TestBinaryArrayOfAnEnumMayHaveAnotherServersOID(t *testing.T) {
+	c := tidewater(t)
+	c.must("CREATE TYPE side AS ENUM ('a')")
+	array := []byte{0, 0, 0, 1, 0, 0, 0, 0, 0, 9, 9, 9, 0, 0, 0, 1, 0, 0, 0, 1, 0, 0, 0, 1, 'a'}
+	if result := c.conn.ExecParams(t.Context(), "SELECT $1::side[]", [][]byte{array}, nil, []int16{1}, nil).Read(); result.Err != nil {
+		t.Fatal(result.Err)
+	} else if got := string(result.Rows[0][0]); got != "{a}" {
+		t.Errorf("got %s, want {a}", got)
+	}
+}
+
+func TestCurrvalForgetsASequenceThatWasRolledBack(t *testing.T) {
+	c := tidewater(t)
+	c.must("BEGIN; CREATE SEQUENCE undone START 100; SELECT nextval('undone'); ROLLBACK", "CREATE SEQUENCE kept")
+	c.gives("SELECT currval('kept')", "ERROR 55000")
+}

@@ -44,7 +44,7 @@ func nextval(s *exec.Sequence, f *exec.Frame) types.Value {
 
 func currval(s *exec.Sequence, f *exec.Frame) types.Value {
 	s.Require(f.Run, catalog.Usage, catalog.Select)
-	drawn, ok := f.Env.Currval(s.OID)
+	drawn, ok := f.Env.Currval(s.ID())
 	if !ok {
 		fail.With(notYetDefined, "currval of sequence %q is not yet defined in this session", s.Name)
 	}
@@ -53,7 +53,7 @@ func currval(s *exec.Sequence, f *exec.Frame) types.Value {
 
 func lastDrawn(s *plan.Schema, f *exec.Frame) {
 	drawn, ok := f.Env.Currval(0)
-	def := s.Catalog.SequenceByOID(drawn.Sequence)
+	def := s.Catalog.SequenceByOID(drawn.Sequence.OID())
 	if !ok || def == nil {
 		fail.With(notYetDefined, "lastval is not yet defined in this session")
 	}
@@ -68,7 +68,7 @@ func setval(s *exec.Sequence, f *exec.Frame) types.Value {
 	}
 	s.Restart(f.Run, to)
 	if to.Called {
-		f.Env.SetCurrval(exec.Drawn{Sequence: s.OID, Value: to.Last})
+		f.Env.SetCurrval(exec.Drawn{Sequence: s.ID(), Value: to.Last})
 	}
 	return f.Slots[1]
 }
