@@ -21,7 +21,7 @@ type Sequence struct {
 	Identity bool      `json:",omitempty"`
 	Comment  string    `json:",omitempty"`
 	// Birth is drawn at random when it is created, since its OID is given out again if that is rolled back.
-	Birth uint32 `json:",omitempty"`
+	Birth int32 `json:",omitempty"`
 }
 
 // SequenceID names a sequence in a connection's memory, which outlasts a rollback.

@@ -112,7 +112,7 @@ func requireWithin(s *catalog.Sequence, option string, v int64) int64 {
 }
 
 func (c *Change) newSequence(in catalog.Namespace, name string, options sequenceOptions, t types.Type) *catalog.Sequence {
-	s := &catalog.Sequence{Namespace: in, OID: c.Catalog.NewOID(), Name: name, Owner: c.run.User, Birth: uint32(c.run.Env.Random())}
+	s := &catalog.Sequence{Namespace: in, OID: c.Catalog.NewOID(), Name: name, Owner: c.run.User, Birth: int32(c.run.Env.Random())}
 	c.configure(s, options, t)
 	c.Catalog.Sequences = append(c.Catalog.Sequences, s)
 	c.Catalog.GrantDefaults(s.Object())

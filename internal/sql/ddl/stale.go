@@ -25,6 +25,10 @@ var (
 	takesFlags   = regexp.MustCompile(`(?i)regexp_`)
 	caseFlag     = regexp.MustCompile(`'[gc]*i[gic]*'`)
 
+	// A pattern follows one of these, and is the second argument of one of those.
+	patternOperator = regexp.MustCompile(`(?i)[^~]~\*?\s|\bsimilar to\b`)
+	patternFunction = regexp.MustCompile(`(?i)\bregexp_\w+"?\s*\(`)
+
 	substring = regexp.MustCompile(`(?i)\bsubstring"?\s*\(`)
 	// An argument that begins with one of these is a position.
 	position = regexp.MustCompile(`(?i)^(\d|"?(position|strpos|length|char_length)"?$)`)
@@ -36,7 +40,7 @@ func MarkStaleColumns(c *catalog.Catalog) {
 	for _, t := range c.Tables {
 		for i := range t.Columns {
 			column := &t.Columns[i]
-			column.Stale = column.Generated != "" && hasChangedPattern(withBodies(c, t.Database, column.Generated))
+			column.Stale = mayHaveChanged(c, t, column.Generated, hasChangedPattern)
 			if t.Successor != nil {
 				t.Successor.Columns[i].Stale = column.Stale
 			}
@@ -52,15 +56,52 @@ func markStaleIndexes(c *catalog.Catalog, hasChanged func(text string) bool) {
 		for _, index := range t.Indexes {
 			text := index.Where
 			for _, column := range index.Columns {
-				text += " " + column.Expr
+				if column.Expr != "" {
+					text += ", " + column.Expr
+				}
 			}
-			index.Stale = index.Stale || strings.TrimSpace(text) != "" && hasChanged(withBodies(c, t.Database, text))
+			index.Stale = index.Stale || mayHaveChanged(c, t, text, hasChanged)
 		}
 	}
 }
 
 func ignoresCase(text string) bool {
 	return caseOperator.MatchString(text) || takesFlags.MatchString(text) && caseFlag.MatchString(text)
+}
+
+// mayHaveChanged reports whether some expressions over a table's row may have had other values.
+func mayHaveChanged(c *catalog.Catalog, t *catalog.Table, text string, hasChanged func(text string) bool) bool {
+	return text != "" && (takesPatternFromRow(t, text) || hasChanged(withBodies(c, t.Database, text)))
+}
+
+// takesPatternFromRow reports whether a pattern is made of a column of text, and so may be anything.
+func takesPatternFromRow(t *catalog.Table, text string) bool {
+	follows := func(start *regexp.Regexp, test func(rest string) bool) bool {
+		return slices.ContainsFunc(start.FindAllStringIndex(text, -1), func(at []int) bool { return test(text[at[1]:]) })
+	}
+	return follows(patternOperator, func(rest string) bool { return textColumnDepth(t, rest, 0) >= 0 }) ||
+		follows(patternFunction, func(rest string) bool { return textColumnDepth(t, rest, 1) >= 0 }) ||
+		// Within a call there, it mostly goes into a position.
+		follows(substring, func(rest string) bool { return mayTakePattern(rest) && textColumnDepth(t, rest, 1) == 0 })
+}
+
+// textColumnDepth looks at the operand that follows so many others. It returns how many brackets surround its first
+// column of text, or -1 if it has none.
+func textColumnDepth(t *catalog.Table, text string, skip int) int {
+	lexer := parse.Lexer{Text: text}
+	for token, depth := lexer.Next(), 0; token.Kind != parse.End && depth >= 0 && skip >= 0; token = lexer.Next() {
+		switch i := t.Column(strings.Trim(token.Text, `"`)); {
+		case token.Is("("), token.Is("["):
+			depth++
+		case token.Is(")"), token.Is("]"):
+			depth--
+		case depth == 0 && slices.ContainsFunc([]string{",", "from", "and", "or", "then"}, token.Is):
+			skip--
+		case skip == 0 && i >= 0 && t.Columns[i].Type.Category() == 'S':
+			return depth
+		}
+	}
+	return -1
 }
 
 func hasChangedPattern(text string) bool {

@@ -148,3 +148,16 @@ func TestCopyOfATemplateDoesNotTrustItsStaleIndexes(t *testing.T) {
 	c.gives(`SELECT s FROM t WHERE substring(s FROM '\w+') = 'zoé'`, "| zoé |")
 	c.gives("INSERT INTO t VALUES ('zoé')", "ERROR 55000")
 }
+
+func TestPatternThatComesFromAColumnIsNotTrusted(t *testing.T) {
+	c := withOldRegexps(t, `CREATE TABLE t (s text, pattern text, n int, fits bool GENERATED ALWAYS AS (s ~ pattern) STORED);
+		CREATE INDEX operand ON t (n) WHERE s !~* ('^' || pattern); CREATE INDEX argument ON t (regexp_replace(lower(s), pattern, ''));
+		CREATE INDEX part ON t (substring(s FROM pattern)); CREATE INDEX alike ON t (n) WHERE s SIMILAR TO pattern;
+		CREATE UNIQUE INDEX ON t (n) WHERE s ~ '^a' AND pattern <> ''; CREATE UNIQUE INDEX ON t (regexp_replace(s, 'a', pattern));
+		CREATE UNIQUE INDEX ON t (substring(s FROM n), substring(s FROM greatest(length(s), 1)), (~n), s) WHERE s ~~ pattern`)
+	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE indcheckxmin", "| operand argument part alike |")
+	c.must("CREATE INDEX ON t (fits)")
+	if plan := strings.Join(c.run("EXPLAIN SELECT n FROM t WHERE fits = true"), "\n"); strings.Contains(plan, "t_fits_idx") {
+		t.Errorf("rows are found by a stale column:\n%s", plan)
+	}
+}
