@@ -56,6 +56,8 @@ Since those runs, each write of a commit log also rewrites the first page of its
 - `tidewater.outcome` gets 57P03 during a restore.
 - After an upgrade, a lookup by a generated column of a regular expression [scans its table](bugs/generated-column-keeps-old-regexp.md), or gets 55000, until the column is repaired.
 - After an upgrade, an index of a regular expression that [ignores case](bugs/ignoring-case-mixes-letters.md) must be created again.
+- An index or a generated column that [depends on the zone or on an enum's bounds](bugs/index-depends-on-the-zone.md) gets its table's writes 42P17 until it is dropped.
+- A key [cannot have the name of another constraint](bugs/drop-constraint-drops-an-index.md) of its table, and `RENAME VALUE` also rewrites [tables whose indexes hold labels](bugs/renamed-label-stays-in-an-index.md).
 - A key or an index [refuses an array that begins at 0](bugs/stored-array-begins-at-one.md), which it used to renumber.
 
 ## Round trips

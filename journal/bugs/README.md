@@ -230,6 +230,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [While a store was lost or slow, a scan for a few rows took its site seconds](borrowed-scan-takes-seconds.md) |
 | promise | [On a busy machine, and with no fault, an epoch ended for "links that are too narrow or too slow"](busy-machine-is-taken-for-narrow-links.md) |
 | promise | [A statement with a huge expression could not be cancelled for 7 to 10 s](compiling-cannot-be-cancelled.md) |
+| promise | [The dump of a table whose columns are all generated did not load](copy-into-generated-columns-alone.md) |
 | promise | [The rows of a dropped table could stay on disk for good after a repair](copy-keeps-dropped-tables.md) |
 | promise | [`SKIP LOCKED` behind a cursor gave a row that another transaction had locked](cursor-takes-a-locked-row.md) |
 | promise | [A cut that moved to another site paused commits for over 3 s](cut-that-moves-pauses-too-long.md) |

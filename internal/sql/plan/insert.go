@@ -204,7 +204,8 @@ func copiesBinary(n *pg.CopyStmt) bool {
 }
 
 // CopyColumns returns the columns that a COPY carries: those listed, or else all that are not generated.
-func CopyColumns(t *catalog.Table, listed []*pg.Node) (ordinals []int) {
+func CopyColumns(t *catalog.Table, listed []*pg.Node) []int {
+	ordinals := []int{} // To an insertion, nil would mean all.
 	for _, name := range parse.Names(listed) {
 		i := ColumnOf(t, name)
 		if t.Columns[i].Generated != "" {

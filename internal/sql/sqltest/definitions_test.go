@@ -1,6 +1,9 @@
 package sqltest
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestIndexOfAnEnumExpressionFollowsARenamedLabel(t *testing.T) {
 	c := tidewater(t)
@@ -86,4 +89,13 @@ func TestCurrvalForgetsASequenceThatWasRolledBack(t *testing.T) {
 	c := tidewater(t)
 	c.must("BEGIN; CREATE SEQUENCE undone START 100; SELECT nextval('undone'); ROLLBACK", "CREATE SEQUENCE kept")
 	c.gives("SELECT currval('kept')", "ERROR 55000")
+}
+
+func TestCopyLoadsATableWhoseColumnsAreAllGenerated(t *testing.T) {
+	c := tidewater(t)
+	c.must("CREATE TABLE t (one int GENERATED ALWAYS AS (1) STORED)")
+	if _, err := c.conn.CopyFrom(t.Context(), strings.NewReader("\n\n"), "COPY t FROM STDIN"); err != nil {
+		t.Fatal(err)
+	}
+	c.gives("SELECT sum(one) FROM t", "| 2 |")
 }

@@ -1,0 +1,13 @@
+# The dump of a table whose columns are all generated did not load
+
+- **Kind:** promise
+- **State:** mended
+- **Test:** `TestCopyLoadsATableWhoseColumnsAreAllGenerated` in `internal/sql/sqltest`
+
+**How it showed.** Its `COPY` got 428C9.
+
+**Cause.** `COPY` carries none of those columns, and an empty list was taken for all.
+
+**Fix.** It is taken as it is.
+
+**Cost.** None.
