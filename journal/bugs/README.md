@@ -7,7 +7,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 
 | kind | bug |
 | --- | --- |
-| wrong answer | [A `WITH` query that writes, and is read, runs whole before its reader](read-with-query-runs-first.md) |
+| wrong answer | [A `WITH` query that writes, and has several readers, runs whole before them](read-with-query-runs-first.md) |
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | hang | [A request for an advisory lock was answered only after 14 s](advisory-lock-answers-late-in-a-stall.md) |

@@ -4,10 +4,12 @@
 - **State:** mended
 - **Test:** `TestScripts` in `internal/sql/sqltest`
 
-**How it showed.** The statement's volatile functions and triggers saw its rows, and triggers fired in another order than in PostgreSQL.
+**How it showed.** The statement's volatile functions and triggers saw its rows, and triggers fired in another order than in PostgreSQL. One
+that the statement read had written all its rows before the first was read.
 
 **Cause.** All `WITH` queries that write ran first.
 
-**Fix.** Those that are not read run last, in PostgreSQL's order, and before any row is given. `unread.txt` has the cases.
+**Fix.** Those that are not read run last, in PostgreSQL's order, and before any row is given. One that only the statement's own `FROM`
+reads writes each row as that asks for it, if the statement calls a volatile function that uses tables. `unread.txt` has the cases.
 
 **Cost.** Such a statement keeps its result in memory.

@@ -289,16 +289,20 @@ func PrefetchedUnless(singly func() bool, layout *Layout, input Source, slots []
 
 // Shared is a result that is computed when it is first needed, and then read any number of times.
 type Shared struct {
-	state int
-	fill  Step
-	slots []int
+	// reader holds the Step of a Pipe, while that computes the result and wants more of it.
+	state, reader int
+	fill          Step
+	slots         []int
 }
 
 // NewShared shares the slots of input's rows.
 func NewShared(layout *Layout, input Source, slots []int) *Shared {
-	s := &Shared{state: layout.NewState(), slots: slots}
+	s := &Shared{state: layout.NewState(), reader: layout.NewState(), slots: slots}
 	s.fill = input(func(f *Frame) bool {
 		f.State[s.state].(*buffer).add(f)
+		if reader, ok := f.State[s.reader].(Step); ok && !reader(f) {
+			f.State[s.reader] = nil
+		}
 		return true
 	})
 	return s
@@ -334,6 +338,30 @@ func (s *Shared) Rows(first int) Source {
 				}
 			}
 			return true
+		}
+	}
+}
+
+// Pipe is Rows for the only reader. If the result is yet to be computed, that gets each row as soon as it is made.
+// All of it is computed, however early the reader stops.
+func (s *Shared) Pipe(first int) Source {
+	return func(next Step) Step {
+		again := s.Rows(first)(next)
+		reader := Step(func(f *Frame) bool {
+			for i, slot := range s.slots {
+				f.Slots[first+i] = f.Slots[slot]
+			}
+			return next(f)
+		})
+		return func(f *Frame) bool {
+			if f.State[s.state] != nil {
+				return again(f)
+			}
+			f.State[s.reader] = reader
+			s.Fill(f)
+			more := f.State[s.reader] != nil
+			f.State[s.reader] = nil
+			return more
 		}
 	}
 }

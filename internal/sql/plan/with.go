@@ -17,6 +17,9 @@ type cte struct {
 	// references counts its uses. The only use of a plain query streams its rows; otherwise they are shared.
 	references int
 	shared     *exec.Shared
+	// direct says that its last reference is in the FROM of the statement that has it. piped says that it writes
+	// each row only when that reference asks for it.
+	direct, piped bool
 	// target is the table that it writes, if it does.
 	target *exec.Table
 	// recursion is set while the recursive part of its own definition is compiled.
@@ -150,7 +153,11 @@ func (u *Unit) cteReference(n *pg.RangeVar, s *scope) *query {
 	}
 	// A use in a subquery is compiled before the later uses are known, so only one that is not can stream.
 	direct := s == owner || s.isInserted && s.parent == owner
+	c.direct = direct
 	q.source = func(next exec.Step) exec.Step {
+		if c.piped {
+			return c.shared.Pipe(q.first)(next)
+		}
 		if direct && c.references == 1 && c.shared == nil {
 			return u.conform(c.query, q)(next)
 		}
@@ -176,11 +183,11 @@ func (s *scope) forgetting(source exec.Source) exec.Source {
 	return source
 }
 
-// withChanging runs the WITH queries that write. Those that are read come before the rest of the statement. The others
-// follow it, the last one first, as in PostgreSQL.
+// withChanging runs the WITH queries that write. As in PostgreSQL, those that are not read follow the rest of the
+// statement, the last one first. One that is read comes before it, unless a function could tell and it has only one reader.
 func (u *Unit) withChanging(q *query) rel {
 	r := q.rel
-	var unread []*exec.Shared
+	var last []*exec.Shared
 	for _, c := range slices.Backward(u.changing) {
 		if slices.Contains(u.written[slices.Index(u.written, c.target)+1:], c.target) {
 			fail.Unsupported("writing table %q twice in one statement", c.target.Name)
@@ -189,13 +196,22 @@ func (u *Unit) withChanging(q *query) rel {
 		if u.writtenInWith != nil {
 			u.writtenInWith[c.target] = true
 		}
-		if c.references == 0 {
-			unread = append(unread, c.shared)
-		} else {
+		switch {
+		case c.references == 0:
+			last = append(last, c.shared)
+		case c.references == 1 && c.direct && len(u.volatileCalls) > 0:
+			c.piped, last = true, append(last, c.shared)
+			callsOut := u.callsOut()
+			r.source = before(func(f *exec.Frame) {
+				if !callsOut() {
+					c.shared.Fill(f)
+				}
+			}, r.source)
+		default:
 			r.source = before(c.shared.Fill, r.source)
 		}
 	}
-	if unread == nil {
+	if last == nil {
 		return r
 	}
 	u.readsLate = u.readsLate || slices.ContainsFunc(u.written, func(t *exec.Table) bool { return u.mentions[t] > 1 })
@@ -205,7 +221,7 @@ func (u *Unit) withChanging(q *query) rel {
 		run := rest(next)
 		return func(f *exec.Frame) bool {
 			more := run(f)
-			for _, c := range unread {
+			for _, c := range last {
 				c.Fill(f)
 			}
 			return more

@@ -25,5 +25,5 @@ func withTwoRows(t *testing.T) *client {
 func TestWithQueryWritesEachRowAsItIsRead(t *testing.T) {
 	c := withTwoRows(t)
 	c.must("CREATE FUNCTION remaining() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t'")
-	knownbug.Always(t, "read-with-query-runs-first", c.lacks("WITH gone AS (DELETE FROM t RETURNING n) SELECT remaining() FROM gone", "| 1 |"))
+	knownbug.Always(t, "read-with-query-runs-first", c.lacks("WITH gone AS (DELETE FROM t RETURNING n) SELECT remaining() FROM gone UNION ALL SELECT 0 FROM gone", "| 1 |"))
 }
