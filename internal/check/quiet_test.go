@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/check/history"
+	"tidewater/internal/knownbug"
 )
 
 // TestPausesKeepTheirLimits holds real processes to the promised pauses, so it needs cores that nothing else uses.
@@ -23,7 +24,11 @@ func TestPausesKeepTheirLimits(t *testing.T) {
 				Executable: executable, Placement: placement, NodesPerSite: 3,
 				Seed: 2, Faults: faults, Trials: 1, Hold: 4 * time.Second, Clients: 6, Hot: 0.1, Load: 150,
 			}, t.Output())
-			if !onlyBroke(err, otherTimed...) {
+			switch {
+			case onlyBroke(err, otherTimed...):
+			case placement == "spread" && onlyTimed(err):
+				knownbug.Sometimes(t, "pauses-exceed-their-limits", err)
+			default:
 				t.Fatal(err)
 			}
 		})

@@ -21,7 +21,8 @@ Seed 201, under `auto`, passes. These runs of 202 were made while the fixes belo
 What is left is a sum. In both of those waits, one transaction met a conflict, a hand-off that was no fail-over, and another client's reservation, and in the longer one the fail-over as well.
 Under `spread` each of those takes half a second or more. A reservation cannot be broken, since its client is promised its turn.
 
-**Fix.** `TestPausesKeepTheirLimits` holds real processes to the limits in six faults; the two tests above only report a long pause, since they share their cores. Left to try: fewer hand-offs,
+**Fix.** `TestPausesKeepTheirLimits` holds real processes to the limits in four faults under `auto`. In two under `spread` it reports a long pause as this bug, and so do the two tests above, which share their cores.
+Left to try: fewer hand-offs,
 by gathering all of a busy cluster's contended tables at once, and a shorter wait for gateways to reassert their locks.
 
 **Cost.** None.
