@@ -166,6 +166,8 @@ type request struct {
 	// linger is added before the commit.
 	pause, linger time.Duration
 	timeout       time.Duration
+	// age, if not 0, is how long its request has already waited for something else.
+	age time.Duration
 	// tries counts the times that it has been sent, from 1.
 	tries int
 }
@@ -175,6 +177,9 @@ func (c *client) send(r request) *operation {
 	op := c.begin(r)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	if arrived := c.now - r.age; r.age > 0 {
+		ctx = txn.WithAge(ctx, func() time.Duration { return c.now - arrived })
+	}
 	if r.timeout > 0 {
 		c.later(r.timeout, func() { cancel(); c.resume() })
 	}

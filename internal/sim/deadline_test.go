@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/pgerr"
+	"tidewater/internal/transport"
 	"tidewater/internal/txn"
 )
 
@@ -100,4 +101,27 @@ func TestReadAtASiteThatIsFarBehindIsRefusedInTime(t *testing.T) {
 		s.expect(read.code() == "57P03", "%v is refused", read)
 		heal()
 	}, coarse)
+}
+
+// The request has spent some time in a lock's queue. Its transaction has only just begun when the cluster stalls.
+func TestRequestHasOneDeadlineInAStall(t *testing.T) {
+	for name, c := range map[string]struct {
+		age, stall time.Duration
+		want       pgerr.Code
+	}{
+		"a stall":        {4 * time.Second, 7 * time.Second, pgerr.CompletionUnknown},
+		"a short pause":  {9 * time.Second, 500 * ms, ""},
+		"a long request": {time.Minute, 5 * time.Second, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(s *stage) {
+				s.after(c.stall, s.hinder(hindrance{from: s.machines, to: only(s.west), loss: 1, only: func(e *transport.Envelope) bool {
+					return transport.ClassOf(e.Message) != transport.Probe
+				}}))
+				op := s.gets(s.submit(s.west, request{steps: []step{credit(1)}, age: c.age}), c.want)
+				s.expect(c.want == "" || c.age+op.ended-op.began < 10*time.Second, "it is answered within 10 s, and not after %v", c.age+op.ended-op.began)
+				s.runFor(c.stall)
+			})
+		})
+	}
 }

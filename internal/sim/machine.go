@@ -84,6 +84,9 @@ func (m *machine) start() {
 	m.tracef("%s starts", m.id)
 	p := &process{machine: m, origin: m.between(time.Hour, 2*time.Hour), rate: (m.rand.Float64() - 0.5) / 5000}
 	p.board = cluster.NewBoard(cluster.Process{Node: m.id, Boot: cluster.Boot(m.rand.Uint64() | 1)}, p)
+	if m.busy {
+		p.board.Figures.Store(&cluster.Figures{Commits: 1000})
+	}
 	p.logger = slog.New(logTap{p})
 	for part := range p.loops {
 		p.loops[part].init(p)

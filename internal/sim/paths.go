@@ -38,6 +38,7 @@ var pathsByReason = []struct{ part, path string }{
 	{"loses its vote", "a lost site was demoted"},
 	{"take over the rows", "a site repaired the loss of a node"},
 	{"commits are faster", "the adjudicators moved to a better site"},
+	{"one adjudicator is faster", "a busy cluster retreated to one adjudicator"},
 	{"is contended", "a contended table was gathered"},
 	{"was added", "a node was added"},
 	{"was removed", "a node was removed"},

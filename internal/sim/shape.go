@@ -45,6 +45,8 @@ type shape struct {
 	leaps bool
 	// calm says that there are no faults, but more clients, and that they may expect more.
 	calm bool
+	// busy has the nodes report the commits of a busy application, which a run could not afford to make.
+	busy bool
 }
 
 // plainShape is the default cluster with a node in each site, and no clients.

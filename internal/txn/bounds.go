@@ -135,6 +135,10 @@ func (a *attempt) requestBytes() int {
 	return a.writeBytes + a.keyBytes - a.writtenKeyBytes + a.spanBytes + a.amendBytes
 }
 
+func (a *attempt) weight() int {
+	return min(a.requestBytes()+keyWeight*(len(a.rows)+a.spanCount), maxWeight)
+}
+
 // makeWay waits until the attempt's request may be sent. If it returns a weight, that must be given
 // back to g.bulk once the request is decided.
 func (s *session) makeWay() (weight int, err error) {
@@ -144,7 +148,7 @@ func (s *session) makeWay() (weight int, err error) {
 	if err := s.payForNotifications(); err != nil {
 		return 0, err
 	}
-	if weight = min(s.requestBytes()+keyWeight*(len(s.rows)+s.spanCount), maxWeight); weight <= bulkWeight {
+	if weight = s.weight(); weight <= bulkWeight {
 		return 0, nil
 	}
 	for s.mustRest(weight) || s.g.bulk.Take(s.opts.Role, weight) != quota.Granted {

@@ -44,11 +44,11 @@ type awaits struct {
 }
 
 type awaitCall struct {
-	parker           Parker
-	deadline, maxLag time.Duration
-	floor            clock.Timestamp
-	ask, toCommit    bool
-	err              error
+	parker                Parker
+	deadline, due, maxLag time.Duration
+	floor                 clock.Timestamp
+	ask, toCommit         bool
+	err                   error
 }
 
 type round struct {
@@ -160,7 +160,8 @@ func (g *Gateway) expireAwaits(view *cluster.View, now time.Duration) {
 // refuseAwait ends a call that has waited enough, or that the node's trouble makes hopeless.
 func (g *Gateway) refuseAwait(call *awaitCall, view *cluster.View, now time.Duration) bool {
 	switch trouble := g.trouble(call.toCommit); {
-	case now > call.deadline || g.stopped || g.lagsBeyond(call.maxLag):
+	case now > call.deadline, g.overdue(call.due, now):
+	case g.stopped, g.lagsBeyond(call.maxLag):
 	case trouble == "":
 		return false
 	case trouble == view.Trouble && now < view.TroubleSince+grace[trouble]:

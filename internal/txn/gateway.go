@@ -116,6 +116,7 @@ type Gateway struct {
 	// tickedAt is the frontier at admission control's last tick.
 	tickedAt clock.Timestamp
 	stopped  bool
+	stall    stallWatch
 }
 
 // NewGateway returns the gateway of a node whose frontier keeps local and written.
@@ -300,6 +301,7 @@ func (g *Gateway) enter(epoch *cluster.Epoch) {
 func (g *Gateway) Flush() time.Duration {
 	now, view := g.env.Now(), g.board.View.Load()
 	if g.sweep.Due(now, sweepEvery) {
+		g.watchForStall(now)
 		g.expireSubmissions(view, now)
 		g.expireAwaits(view, now)
 		g.sweepLocks(view, now)

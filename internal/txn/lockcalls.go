@@ -155,7 +155,7 @@ func (g *Gateway) sweepLocks(view *cluster.View, now time.Duration) {
 	}
 	hopeless := g.stopped || view.Trouble == cluster.CutOff && now > view.TroubleSince+doubtAfter
 	g.lockCalls = slices.DeleteFunc(g.lockCalls, func(call *lockCall) bool {
-		expired := now > call.deadline || now > call.statementDeadline && g.trouble(false) != ""
+		expired := now > call.deadline || g.overdue(call.statementDeadline, now)
 		if g.sendLock(call, now); call.state != lockEnded && (hopeless || expired) {
 			if call.reply = (adjudicator.LockReply{}); hopeless || g.trouble(false) != "" {
 				call.err = g.unavailable("lock the rows")

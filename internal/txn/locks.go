@@ -71,7 +71,7 @@ func (s *session) requestLocks(r adjudicator.LockRequest, limit time.Duration) *
 	if !r.ForUpdate {
 		r.Snapshot = s.g.frontier()
 	}
-	call := &lockCall{LockRequest: r, deadline: s.g.env.Now() + s.timeInLine(limit), statementDeadline: s.deadline()}
+	call := &lockCall{LockRequest: r, deadline: s.g.env.Now() + s.timeInLine(limit), statementDeadline: s.due()}
 	s.g.env.Post(actor.Gateway, call)
 	return call
 }

@@ -146,7 +146,7 @@ func (s *session) await(floor clock.Timestamp, ask, toCommit bool) error {
 	if !ask && floor <= s.g.frontier() && s.g.trouble(toCommit) == "" && !s.g.lagsBeyond(s.opts.MaxLag) {
 		return nil
 	}
-	call := &awaitCall{parker: s.parker, deadline: s.deadline(), maxLag: s.opts.MaxLag, floor: floor, ask: ask, toCommit: toCommit}
+	call := &awaitCall{parker: s.parker, deadline: s.deadline(), due: s.due(), maxLag: s.opts.MaxLag, floor: floor, ask: ask, toCommit: toCommit}
 	if err := s.call(call); err != nil {
 		return err
 	}

@@ -136,6 +136,9 @@ func (s *session) readCall() *readCall {
 
 func (s *session) read(call *readCall) error {
 	call.At, call.Deadline, call.leads = s.at, s.deadline(), s.oneMessage && !s.fresh
+	if s.g.stall.stalled.Load() {
+		call.Deadline = min(call.Deadline, max(s.due(), s.g.env.Now()+leastStep))
+	}
 	if s.opts.MaxLag != 0 {
 		call.Deadline = min(call.Deadline, s.g.env.Now()+s.opts.MaxLag)
 	}

@@ -53,11 +53,11 @@ type submitCall struct {
 	// after is that of Step.
 	after time.Duration
 	// The coordinator is the owner of bucket, unless the request needs the wait queue, which is atHome.
-	atHome                      bool
-	bucket                      keys.Bucket
-	coordinator                 coordinator
-	size                        int
-	submitted, deadline, maxLag time.Duration
+	atHome                           bool
+	bucket                           keys.Bucket
+	coordinator                      coordinator
+	size                             int
+	submitted, deadline, due, maxLag time.Duration
 	// sent is false if it is waiting for the frontier to reach the newest epoch.
 	sent bool
 
@@ -224,7 +224,8 @@ func (g *Gateway) wakeVoided(now time.Duration) time.Duration {
 func (g *Gateway) expireSubmissions(view *cluster.View, now time.Duration) {
 	hopeless := g.stopped || view.Trouble == cluster.CutOff && now > view.TroubleSince+doubtAfter
 	g.settleEach(func(call *submitCall) bool {
-		return (hopeless || now > call.deadline || g.lagsBeyond(call.maxLag)) && g.giveUp(call)
+		late := now > call.deadline || g.overdue(call.due, now)
+		return (hopeless || late || g.lagsBeyond(call.maxLag)) && g.giveUp(call)
 	})
 	settled := slices.IndexFunc(g.pending, func(call *submitCall) bool { return call != nil })
 	if settled < 0 {

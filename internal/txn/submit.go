@@ -146,6 +146,9 @@ func (s *session) send(call *submitCall) (*commitlog.Commit, error) {
 		}
 		call.parker, call.Reserved, call.size, call.maxLag = s.parker, s.locks.asked, s.requestBytes(), s.opts.MaxLag
 		call.deadline = s.deadline() + time.Duration(call.size)*time.Second/slowestRate
+		if call.due = s.due(); s.weight() > bulkWeight {
+			call.due = call.deadline // It may hold up the frontier itself, which is no stall.
+		}
 		if s.reading != nil {
 			call.after = s.reading.started
 		}

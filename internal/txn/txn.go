@@ -345,6 +345,8 @@ type Database interface {
 	NewSession() Session
 	// Now is the cluster's time, which does not follow this machine's clock when that is wrong.
 	Now() clock.Timestamp
+	// Stalled returns error 57P03 if the node can make no progress just now, and otherwise nil.
+	Stalled() error
 	// LacksRows reports whether reads are worth trying with OnlyIfFar just now.
 	LacksRows() bool
 	// Peek reads this site's newest snapshot without crossing a wide-area link, for what need not

@@ -244,6 +244,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |
 | promise | [JDBC's `getSQLKeywords` failed](jdbc-keywords-fail.md) |
 | promise | [At a site that was cut off, `pg_advisory_lock` heeded a cancel only after 3.5 s](lock-request-ignores-a-cancel.md) |
+| promise | [A request that had waited for an advisory lock was answered only after 14 s when the cluster stalled](lock-wait-and-stall-add-up.md) |
 | promise | [A statement that took one advisory lock after another outlasted its statement_timeout](locks-restart-statement-timeout.md) |
 | promise | [After a site was emptied, status took minutes to say healthy](long-history-delays-healthy.md) |
 | promise | [A long one-message read got 40001](long-read-gets-40001.md) |
@@ -266,6 +267,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A transaction of 2 s never committed on a busy row](slow-transaction-never-commits.md) |
 | promise | [Under spread, a busy application's waits grew for as long as a fault lasted](spread-backlog-grows-in-a-fault.md) |
 | promise | [A statement that met a stall was answered after more than 10 s](statement-has-several-deadlines.md) |
+| promise | [Short statements got 57014 if a later one in their message took an advisory or table lock](statements-share-a-timeout-before-a-lock.md) |
 | promise | [Status said that the cluster would survive a loss, and it did not](status-would-survive-is-false.md) |
 | promise | [A role that may insert could fill every disk](tables-have-no-quota.md) |
 | promise | [On a nearly full disk, one role's updates had everybody's refused](updates-take-the-reserve.md) |

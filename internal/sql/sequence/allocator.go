@@ -117,7 +117,7 @@ func (a *Allocator) Next(ctx context.Context, db txn.Database, source Source) (i
 			return v, nil
 		}
 		all.mu.Unlock()
-		err := pending.wait(ctx)
+		err := pending.wait(ctx, db)
 		all.mu.Lock()
 		if err != nil {
 			return 0, err
@@ -125,7 +125,9 @@ func (a *Allocator) Next(ctx context.Context, db txn.Database, source Source) (i
 	}
 }
 
-func (p *pendingClaim) wait(ctx context.Context) error {
+func (p *pendingClaim) wait(ctx context.Context, db txn.Database) error {
+	ctx, stop := txn.UntilOverdue(ctx, db)
+	defer stop()
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)

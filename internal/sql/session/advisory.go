@@ -120,12 +120,12 @@ func (r *runner) obtain(c advisory.Claim, wait bool, timeout time.Duration) (boo
 	return true, nil
 }
 
-// resumeLater marks the ops that will be run again after an interlude: the present one, and all before it.
+// resumeLater comes before an interlude. The ops before the present one will be run again too, and none of that is its time.
 func (r *runner) resumeLater() {
-	r.op.resumes = true
-	for i := 0; i < len(r.program.ops) && &r.program.ops[i] != r.op; i++ {
-		r.program.ops[i].resumes = true
+	for i := range r.program.ops {
+		r.program.ops[i].resumes = false
 	}
+	r.op.resumes, r.session.interrupted = true, true
 }
 
 // failedWait is one that has timed out, or met a deadlock. heeded says that the present run has raised its error.
@@ -187,7 +187,9 @@ func lockWait(timeout, heldUp time.Duration) time.Duration {
 
 // acquire asks for a lock, and notes a refusal. It returns what a snapshot must have once the lock is held, or 0.
 func (s *Session) acquire(c advisory.Claim, wait bool, timeout time.Duration) (clock.Timestamp, error) {
-	l, ctx := &s.locks, s.ctx
+	l := &s.locks
+	ctx, stop := txn.UntilOverdue(s.ctx, s.db)
+	defer stop()
 	if l.holder == nil {
 		l.holder = s.engine.locks.NewHolder(s.db, s.User(), func() { s.terminate(advisory.ErrLost) })
 		l.counts, l.refusals, l.heeded = map[advisory.Claim]int{}, map[advisory.Claim]int{}, map[advisory.Claim]int{}

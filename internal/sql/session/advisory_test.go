@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )
@@ -144,5 +145,35 @@ func TestTimeoutEndsAStatementThatKeepsTakingLocks(t *testing.T) {
 		if got := out.take(); !strings.Contains(got, "57014") {
 			t.Errorf("after %s it gave %s", begin, got)
 		}
+	}
+}
+
+// stalled is a node whose frontier stands still.
+type stalled struct{ txn.Database }
+
+func (stalled) Stalled() error { return pgerr.New(pgerr.CannotServe, "stalled") }
+
+// The lease would end the wait 10 s after the stall began, however long the request had waited by then.
+func TestWaitForALockEndsInTimeOnAStalledNode(t *testing.T) {
+	db := txntest.New(txntest.Options{})
+	holder, _ := start(t, db)
+	holder.Query([]byte("SELECT pg_advisory_lock(1)"))
+	s, out := join(t, stalled{db})
+	s.Query([]byte("SET statement_timeout = '20s'"))
+	out.take()
+	s.enter()
+	s.arrived.Add(-int64(5 * time.Second))
+	s.Query([]byte("SELECT pg_advisory_lock(1)"))
+	out.expect(t, "57P03, I")
+}
+
+// Those before the one that takes a lock are run again, each in its own time.
+func TestLockDoesNotMakeStatementsShareATimeout(t *testing.T) {
+	s, out := start(t, txntest.New(txntest.Options{}))
+	s.Query([]byte("SET statement_timeout = '1s'"))
+	out.take()
+	s.Query([]byte(strings.Repeat("SELECT pg_sleep(0.1);", 11) + "SELECT pg_advisory_xact_lock(1)"))
+	if got := out.take(); strings.Contains(got, "57014") {
+		t.Errorf("it gave %s", got)
 	}
 }

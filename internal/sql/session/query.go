@@ -267,8 +267,8 @@ func (r *runner) fetch(q *query, o *op) (suspended bool, err error) {
 	own.program, own.out, own.spill, own.startsOver = r.program, r.out, r.spill, r.startsOver
 	own.random, own.seeded, own.freshSince = r.random, r.seeded, r.freshSince
 	own.formats, own.rows = formats, 0
-	if !r.program.replays && !o.resumes {
-		r.session.startStatement(o.settings)
+	if !r.program.replays {
+		r.session.startOp(o)
 	}
 	if open := r.openTx(); open == nil || !plan.Locks {
 		suspended = q.run()

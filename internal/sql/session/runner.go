@@ -319,8 +319,8 @@ func (r *runner) execute(plan *engine.Plan) error {
 	switch {
 	case r.session == nil && plan.Local:
 		return r.stray()
-	case r.session != nil && !r.program.replays && !r.op.resumes: // A replay is a part of its COMMIT.
-		r.session.startStatement(r.op.settings)
+	case r.session != nil && !r.program.replays: // A replay is a part of its COMMIT.
+		r.session.startOp(r.op)
 	}
 	if plan.Local && r.suspend == nil { // A query that has shown rows cannot take a guess back.
 		return r.runGuessing(plan)

@@ -154,6 +154,13 @@ type Session struct {
 	attemptFunc txn.Attempt
 	// continues says that a transaction has been begun for the present statement, whose deadline the next one shares.
 	continues bool
+	// arrived is when the present request did, as a time since processStart.
+	arrived atomic.Int64
+	// timeoutAt is when the timer goes off. interrupted says that it runs for an op that is in an interlude, and
+	// timeoutLeft is what that had left when the next run began.
+	timeoutAt   time.Time
+	interrupted bool
+	timeoutLeft time.Duration
 	// unseeded says that the program has been encoded without its seed.
 	unseeded bool
 	// spilled says that the client has been sent part of what the present query has made.
@@ -276,13 +283,21 @@ func (s *Session) renewContext() {
 		return
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	s.ctx, s.timer = s.task.Attach(s.ctx), nil
+	s.ctx, s.timer = txn.WithAge(s.task.Attach(s.ctx), s.requestAge), nil
+}
+
+var processStart = time.Now()
+
+// requestAge may be called on any goroutine.
+func (s *Session) requestAge() time.Duration {
+	return time.Since(processStart) - time.Duration(s.arrived.Load())
 }
 
 // enter begins the handling of a message, and reports whether it is to be carried out.
 func (s *Session) enter() bool {
 	if !s.busy {
 		s.busy = true
+		s.arrived.Store(int64(time.Since(processStart)))
 		if s.ctx.Err() != nil {
 			s.renewContext()
 		}
@@ -335,18 +350,37 @@ func reuse(buf []byte) []byte {
 var errTimeout = pgerr.New(pgerr.QueryCanceled, "canceling statement due to statement timeout")
 
 // startStatement starts statement_timeout afresh, unless the statement is being tried again.
-func (s *Session) startStatement(in *settings) {
+func (s *Session) startStatement(in *settings) { s.startTimer(in.statementTimeout) }
+
+// startOp is startStatement, but one that resumes gets only what it had left when its interlude ended.
+func (s *Session) startOp(o *op) {
+	if s.interrupted {
+		s.interrupted, s.timeoutLeft = false, max(time.Until(s.timeoutAt), 1)
+	}
+	if o.resumes {
+		s.startTimer(min(o.settings.statementTimeout, s.timeoutLeft))
+	} else {
+		s.startTimer(o.settings.statementTimeout)
+	}
+}
+
+func (s *Session) startTimer(limit time.Duration) {
+	if s.attempts > 1 {
+		return
+	}
+	if limit > 0 {
+		s.timeoutAt = time.Now().Add(limit)
+	}
 	switch {
-	case s.attempts > 1:
-	case in.statementTimeout == 0:
+	case limit == 0:
 		if s.timing {
 			s.timing = !s.timer.Stop()
 		}
 	case s.timer == nil:
 		cancel := s.cancel
-		s.timer, s.timing = time.AfterFunc(in.statementTimeout, func() { cancel(errTimeout) }), true
+		s.timer, s.timing = time.AfterFunc(limit, func() { cancel(errTimeout) }), true
 	default:
-		s.timer.Reset(in.statementTimeout)
+		s.timer.Reset(limit)
 		s.timing = true
 	}
 }

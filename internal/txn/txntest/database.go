@@ -84,6 +84,9 @@ func (db *Database) Now() clock.Timestamp { return clock.Timestamp(time.Now().Un
 // LacksRows implements txn.Database.
 func (db *Database) LacksRows() bool { return false }
 
+// Stalled implements txn.Database.
+func (db *Database) Stalled() error { return nil }
+
 // Peek implements txn.Database.
 func (db *Database) Peek(ctx context.Context, read func(txn.Tx) error) error {
 	return read(db.begin(ctx, txn.Options{}))
