@@ -70,7 +70,7 @@ Since those runs, each write of a commit log also rewrites the first page of its
 - A lone Parse costs one, and so does reading a sequence's `last_value`.
 - `max_staleness` must be 270 ms on the default links, and not 200, for a read never to cross a link.
 - A locking query that is fetched in parts runs twice.
-- A request that is 9 to 10 s old [does not outlast a pause](bugs/lock-wait-and-stall-add-up.md) of over 2 s.
+- A request that is 9 to 10 s old [does not outlast a pause](bugs/advisory-lock-answers-late-in-a-stall.md) of over 2 s.
 
 ## Links
 

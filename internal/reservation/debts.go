@@ -128,6 +128,9 @@ func (ds *debts) charge(commit *Request, now time.Duration) {
 		}
 		b := r.bills[d.lock]
 		b.amount = min(b.amount+time.Duration(float64(d.length)/tolerated[of]), maxCharge*r.length(now))
+		if r.isLong() && r.until == 0 {
+			b.amount = maxCharge * r.Lease // A commit that is refused has waited little, and lost more.
+		}
 		if len(b.debts) < maxSamples {
 			if owed := ds.on(d.Key, of); !slices.Contains(b.debts, owed) {
 				b.debts = append(b.debts, owed)
@@ -185,6 +188,9 @@ func (ds *debts) clearAt(r *Request) (at time.Duration) {
 
 // hasWriters reports whether what a request rests for is still being written, or would be but for another reservation.
 func (q *Queue) hasWriters(r *Request, now time.Duration, stillWritten func(*Request, []*lock.Lock) bool) bool {
+	if r.isLong() {
+		return true // However rare they are, it would have them refused. If they have gone, it wins without its turn.
+	}
 	owing := q.debts.owing(r, now)
 	return stillWritten(r, owing) || slices.ContainsFunc(owing, func(l *lock.Lock) bool {
 		return q.commits.Find(l, lock.Last, func(*lock.Entry[*Request]) bool { return true }) != nil

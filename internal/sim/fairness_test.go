@@ -444,3 +444,46 @@ func TestFifthTryWinsThroughSchemaChanges(t *testing.T) {
 		})
 	}
 }
+
+// A report that has gone through all the cards, and changes one, must not have every fare refused.
+func TestVerySlowClientHasNoWriterRefusedForWhatItOnlyReads(t *testing.T) {
+	for _, read := range []step{{kind: get, row: 1}, {kind: survey}} {
+		script(t, func(s *stage) {
+			_, refusals, stop := s.writeAlways()
+			s.tryUntilSettled(request{steps: []step{read, credit(2)}, interactive: true, linger: 10 * time.Second})
+			stop()
+			s.expect(*refusals == 0, "no write of a card that it only reads is refused, but %d were", *refusals)
+		}, coarse)
+	}
+}
+
+// A rest ends early when its row seems idle, as one does that is written every few seconds.
+func TestVerySlowClientsLeaveARareWriterMostOfTheTime(t *testing.T) {
+	script(t, func(s *stage) {
+		done := false
+		for range 2 {
+			for _, m := range s.machines {
+				m.process.spawn(func(c *client) {
+					r := request{steps: []step{credit(1)}, interactive: true, linger: 20 * time.Second}
+					for r.tries = 1; !done; r.tries++ {
+						if c.send(r).code() != pgerr.SerializationFailure {
+							r.tries = 0
+						}
+					}
+				})
+			}
+		}
+		const writes = 60
+		refused := 0
+		for range writes {
+			s.runFor(6 * time.Second)
+			op := s.submit(s.central, request{steps: []step{credit(1)}})
+			if s.within(10*time.Second, "it is answered", func() bool { return op.over }); op.err != nil {
+				refused++
+			}
+		}
+		done = true
+		s.expect(refused < writes/4, "most writes commit, but %d of %d were refused", refused, writes)
+		s.runFor(40 * time.Second)
+	}, coarse)
+}

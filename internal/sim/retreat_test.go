@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -68,5 +69,25 @@ func TestSiteThatIsLostNodeByNodeKeepsItsVotes(t *testing.T) {
 			healMost()
 			healLast()
 		}, spread, threeNodes, coarse)
+	}
+}
+
+// No random run commits enough to count as busy.
+func TestSeedsOfABusySpreadCluster(t *testing.T) {
+	draw := func(random *rand.Rand) shape {
+		s := drawShape(random)
+		s.busy, s.settings.Placement, s.tick, s.lag = true, "spread", 40*ms, 8*ms
+		return s
+	}
+	retreats := 0
+	for seed := uint64(1); seed <= 20; seed++ {
+		result := run(seed, Trace{}, draw, (*world).randomStory)
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+		retreats += result.Reached["a busy cluster retreated to one adjudicator"]
+	}
+	if retreats == 0 {
+		t.Error("no run has retreated")
 	}
 }

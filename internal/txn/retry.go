@@ -115,20 +115,14 @@ func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 		s.addDefinitions(&set)
 	}
 	if p.touched = set.Locks; p.slow && p.lease > longestLease {
-		p.touched = inWrittenTables(p.touched)
+		p.touched = onWrittenRows(p.touched)
 	}
 }
 
-// inWrittenTables returns the locks in the user's tables of which some row is to be written or locked. A role that may only
-// read a table must not have its writers refused, nor any role those of the database's own tables.
-func inWrittenTables(locks []lock.Lock) []lock.Lock {
-	written := map[keys.Table]bool{}
-	for i := range locks {
-		if table := locks[i].Table(); locks[i].Mode == lock.Exclusive && table >= keys.FirstUserTable {
-			written[table.Family()] = true
-		}
-	}
-	return slices.DeleteFunc(locks, func(l lock.Lock) bool { return !written[l.Table().Family()] })
+// onWrittenRows returns the locks on rows of the user's tables that are to be written or locked. Whoever may write a row can keep
+// its other writers out in any case. But one scan must not have all of a table's refused, nor any role those of the database's own tables.
+func onWrittenRows(locks []lock.Lock) []lock.Lock {
+	return slices.DeleteFunc(locks, func(l lock.Lock) bool { return l.Mode != lock.Exclusive || l.Table() < keys.FirstUserTable })
 }
 
 // needsRowsAfterChange reports whether to reserve the rows of an attempt that a schema change has aborted. All on a

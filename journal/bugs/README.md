@@ -10,7 +10,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A `WITH` query that writes, and has several readers, runs whole before them](read-with-query-runs-first.md) |
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
-| hang | [A request for an advisory lock was answered only after 14 s](advisory-lock-answers-late-in-a-stall.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A hostile client's large commits take the others' p99 past 300 ms](hostile-client-delays-others.md) |
@@ -225,6 +224,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [With all nodes up and one bad byte in one site, the cluster waited for an operator](trimmed-disk-is-taken-for-an-empty-one.md) |
 | hang | [A site whose links all lost over 30% of their packets nearly stopped](very-lossy-site-nearly-stops.md) |
 | hang | [The cluster waited for good if a power loss left a hole in the last write of two sites](write-torn-out-of-order-stops-the-seal.md) |
+| promise | [A request that had waited for an advisory lock was answered only after 14 s when the cluster stalled](advisory-lock-answers-late-in-a-stall.md) |
 | promise | [A backup gave up if other nodes restarted while it ran](backup-gives-up-after-restarts.md) |
 | promise | [A binary array of an enum from another server got 42804](binary-enum-array-of-another-server.md) |
 | promise | [While a store was lost or slow, a scan for a few rows took its site seconds](borrowed-scan-takes-seconds.md) |
@@ -243,10 +243,11 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [An emptied site took over a minute to be healthy again](history-comes-back-slowly.md) |
 | promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |
 | promise | [JDBC's `getSQLKeywords` failed](jdbc-keywords-fail.md) |
+| promise | [The overlap of two arrays of 40,000 numbers was refused with 54000](large-arrays-cannot-be-compared.md) |
 | promise | [At a site that was cut off, `pg_advisory_lock` heeded a cancel only after 3.5 s](lock-request-ignores-a-cancel.md) |
-| promise | [A request that had waited for an advisory lock was answered only after 14 s when the cluster stalled](lock-wait-and-stall-add-up.md) |
 | promise | [A statement that took one advisory lock after another outlasted its statement_timeout](locks-restart-statement-timeout.md) |
 | promise | [After a site was emptied, status took minutes to say healthy](long-history-delays-healthy.md) |
+| promise | [Very slow retries had the writers of a whole table refused, and those of one row three times in four](long-lease-refuses-writers.md) |
 | promise | [A long one-message read got 40001](long-read-gets-40001.md) |
 | promise | [The index builds and temporary tables of a lost node stayed behind for good](lost-node-leaves-builds-and-temporary-tables.md) |
 | promise | [A node that was lost with a transaction open kept every store from freeing room](lost-node-pins-disk.md) |
@@ -280,6 +281,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | test | [`tidewater check` did not judge row locks for 30 s after any fault](check-excuses-locks-after-a-fault.md) |
 | test | [The drill failed now and then, with "it is reading its disk"](drill-asks-a-starting-node.md) |
 | test | [The lab's power loss and the simulator left some cases out](faults-that-no-test-makes.md) |
+| test | [The check excused a stall of a hot row if an honest retry was stalled with it](harm-hides-behind-a-stalled-rival.md) |
 | test | [After a step of the host's clock, a lab's node that restarted was fenced](host-clock-step-splits-a-lab.md) |
 | test | [Two labs that started together chose the same ports](labs-share-ports.md) |
 | test | [About one simulator seed in 200 said that the change feed had left out commits](simulated-reader-stops-at-large-commits.md) |

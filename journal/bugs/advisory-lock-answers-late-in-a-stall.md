@@ -1,17 +1,17 @@
-# A request for an advisory lock was answered only after 14 s
+# A request that had waited for an advisory lock was answered only after 14 s when the cluster stalled
 
-- **Kind:** hang
-- **State:** open
-- **Test:** `TestAdvisoryLockAnswersInTimeThoughTheClusterStalls` in `test/e2e`
+- **Kind:** promise
+- **State:** mended
+- **Test:** `TestAdvisoryLockAnswersInTimeThoughTheClusterStalls` in `test/e2e`; also `TestRequestHasOneDeadlineInAStall` in `internal/sim`, and `TestWaitForALockEndsInTimeOnAStalledNode` in `internal/sql/session`
 
-**How it showed.** Twice in runs of the outside check. A client with a `lock_timeout` of 5 s waited for a lock. One site then restarted and
-another was lost, so the cluster had to wait. The client got 40003 after 14 s, where the contract allows 10.
+**How it showed.** Under a lock_timeout of 5 s, `SELECT pg_advisory_lock(k)` waited in line, two sites were lost, and its 40003 came after
+14.0 s.
 
-**Cause.** The two waits add up. After its 5 s the statement is run again, to raise its error, and that run has a whole 9 s of its own to
-learn that the cluster makes no progress. `lockWait` in `internal/sql/session` allows for a hold-up before the wait, but not for one after
-it.
+**Cause.** Each transaction and wait inside a request had a deadline of its own: the queue 5 s, and the run after it 9 s. So had a claim of
+a sequence, LISTEN, the steps of a schema change, and each statement of a message.
 
-**Fix.** None was tried. The run after a timeout could get only what is left of the 10 s, or raise 55P03 without asking the adjudicator if
-it has read nothing.
+**Fix.** The context of a request tells its age. Once it is 9 s old and the frontier has stood still for 2 s, whatever it waits for is given
+up. A node that makes progress gives up nothing, and a request that has outlived 10 s so has only the deadlines of its later parts. So a
+stall that begins in the last 2 s of the ten is answered 2 s later.
 
-**Cost.** None.
+**Cost.** A request that is 9 to 10 s old does not outlast a pause of over 2 s.

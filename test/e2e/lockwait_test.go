@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
 	"tidewater/internal/lab/labtest"
 )
 
@@ -27,5 +26,5 @@ func TestAdvisoryLockAnswersInTimeThoughTheClusterStalls(t *testing.T) {
 	}()
 	time.Sleep(time.Second) // It has joined the lock's queue.
 	check(t, errors.Join(l.Kill("west"), l.Kill("east"), l.Start("west")))
-	knownbug.Sometimes(t, "advisory-lock-answers-late-in-a-stall", <-answered)
+	check(t, <-answered)
 }

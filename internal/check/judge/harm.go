@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -31,57 +30,12 @@ func summarize(waits []time.Duration) Waits {
 
 // Bystanders returns the waits, during an attack, of the other clients' requests that have no honest rival:
 // probes, reads in one message, and whatever failed outside a transaction.
-func Bystanders(h *history.History, a *history.Attack) Waits {
-	return waitsDuring(h, a, isBystander, nil)
-}
+func Bystanders(h *history.History, a *history.Attack) Waits { return waitsDuring(h, a, isBystander) }
 
 // Contenders is Bystanders for the other one-message transactions, which meet on hot rows. Interactive ones
-// are not timed, since they wait for each other's turns for seconds with no attack at all. For the same reason a wait does not
-// count while an honest client has one of its rows reserved: with no attack, that takes about one in a hundred past HarmLimit.
+// are not timed, since they wait for each other's turns for seconds with no attack at all.
 func Contenders(h *history.History, a *history.Attack) Waits {
-	reserved := reservations{}
-	for i := range h.Txns {
-		if t := &h.Txns[i]; t.End >= a.Begin && t.Begin <= a.End && reserves(t) {
-			for _, row := range rowsOf(t) {
-				reserved[row] = append(reserved[row], t)
-			}
-		}
-	}
-	return waitsDuring(h, a, func(t *history.Txn) bool { return isOneMessage(t) && !isBystander(t) }, reserved)
-}
-
-// reservations has, for each row, the interactive transactions that may have had it reserved.
-type reservations map[history.Key][]*history.Txn
-
-func reserves(t *history.Txn) bool {
-	locks := slices.ContainsFunc(t.Reads, func(r history.Read) bool { return r.Locked })
-	return t.Form == history.Interactive && (t.Retries || t.Replayed || locks)
-}
-
-func rowsOf(t *history.Txn) (rows []history.Key) {
-	for _, r := range t.Reads {
-		rows = append(rows, r.Key.Row())
-	}
-	for _, w := range t.Writes {
-		rows = append(rows, w.Key.Row())
-	}
-	return rows
-}
-
-// within returns for how much of a transaction's time some row of its was reserved.
-func (r reservations) within(t *history.Txn) (total time.Duration) {
-	var rivals []*history.Txn
-	for _, row := range rowsOf(t) {
-		rivals = append(rivals, r[row]...)
-	}
-	slices.SortFunc(rivals, func(a, b *history.Txn) int { return cmp.Compare(a.Begin, b.Begin) })
-	counted := t.Begin
-	for _, rival := range rivals {
-		if begin, end := max(rival.Begin, counted), min(rival.End, t.End); begin < end {
-			total, counted = total+end-begin, end
-		}
-	}
-	return total
+	return waitsDuring(h, a, func(t *history.Txn) bool { return isOneMessage(t) && !isBystander(t) })
 }
 
 func isOneMessage(t *history.Txn) bool {
@@ -94,7 +48,7 @@ func isBystander(t *history.Txn) bool {
 
 // waitsDuring counts a request that was refused, or lost its node, as waiting until the attack's end and
 // at least for HarmLimit. A node that turns everyone away has not protected them.
-func waitsDuring(h *history.History, a *history.Attack, counts func(*history.Txn) bool, reserved reservations) Waits {
+func waitsDuring(h *history.History, a *history.Attack, counts func(*history.Txn) bool) Waits {
 	var waits []time.Duration
 	for i := range h.Txns {
 		switch t := &h.Txns[i]; {
@@ -102,7 +56,7 @@ func waitsDuring(h *history.History, a *history.Attack, counts func(*history.Txn
 		case wasTurnedAway(t):
 			waits = append(waits, max(a.End-t.Begin, t.Slowest, HarmLimit))
 		default:
-			waits = append(waits, max(t.Slowest-reserved.within(t), 0))
+			waits = append(waits, t.Slowest)
 		}
 	}
 	return summarize(waits)

@@ -24,13 +24,6 @@ func TestHarm(t *testing.T) {
 		return func(h *history.History) { h.Attacks = append(h.Attacks, a) }
 	}
 	calm, refused := hundred(0, 0, ""), map[string]int{"54000": 1}
-	behindRetry := func(row history.Key, until int) func(*sketch) {
-		return func(s *sketch) {
-			calm(s)
-			s.txn(1900, until).commits(row).as(history.Interactive).with(func(t *history.Txn) { t.Retries = true })
-			s.txn(2000, 2400).commits(x)
-		}
-	}
 	judgeStories(t, []story{
 		{name: "one slow request", tell: hundred(1, 900, ""), spoil: under(history.Attack{})},
 		{name: "two", tell: hundred(2, 300, ""), spoil: under(history.Attack{}), broken: history.NoHarm, says: "p99 was 0.300s"},
@@ -38,9 +31,6 @@ func TestHarm(t *testing.T) {
 			calm(s)
 			s.txn(2000, 2400).commits(x)
 		}},
-		{name: "a writer behind an honest retry", spoil: under(history.Attack{}), tell: behindRetry(x, 2200)},
-		{name: "which explains too little", spoil: under(history.Attack{}), tell: behindRetry(x, 2050), broken: history.NoHarm, says: "on hot rows"},
-		{name: "or is of another row", spoil: under(history.Attack{}), tell: behindRetry(y, 2200), broken: history.NoHarm, says: "on hot rows"},
 		{name: "quick refusals", tell: hundred(2, 1, "53000"), spoil: under(history.Attack{}), broken: history.NoHarm, says: "p99"},
 		{name: "silence", tell: func(s *sketch) { s.txn(0, 10) }, spoil: under(history.Attack{}), broken: history.NoHarm, says: "no other client"},
 		{name: "memory", tell: calm, spoil: under(history.Attack{Nodes: history.Processes{PeakMemory: 5 << 30}}), broken: history.Limits, says: "5120 MiB"},

@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,9 +39,7 @@ func workOf(f *Func) func(args []value) int {
 		return func(args []value) int { return len(args[0].Text()) * (1 + len(argOr(args, 1, null).Text())) }
 	case "@>", "<@", "&&":
 		if f.Args[0].IsArray() {
-			return func(args []value) int {
-				return totalWeight(args) + (len(elementsOf(args[0]))*weight(args[1])+len(elementsOf(args[1]))*weight(args[0]))/4
-			}
+			return sharingWork
 		}
 		return pairwise(64)
 	case "?|", "?&", "array_to_string", "concat_ws":
@@ -120,6 +119,19 @@ func totalWeight(args []value) (work int) {
 		work += weight(arg)
 	}
 	return work
+}
+
+// sharingWork is that of countShared. It makes no more comparisons than a sort of all the elements, and compares no pair twice.
+func sharingWork(args []value) int {
+	a, b := elementsOf(args[0]), elementsOf(args[1])
+	count, heaviest := len(a)+len(b), 0
+	for _, elems := range [...][]value{a, b} {
+		for _, elem := range elems {
+			heaviest = max(heaviest, weight(elem))
+		}
+	}
+	bySorting, byPairs := count*bits.Len(uint(count))*heaviest, len(a)*weight(args[1])+len(b)*weight(args[0])
+	return totalWeight(args) + min(bySorting, byPairs)/4
 }
 
 // revisits returns Func.Revisits.

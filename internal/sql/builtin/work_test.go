@@ -101,7 +101,7 @@ func TestWorkEstimates(t *testing.T) {
 	const least, tries = 256, 30
 	tolerated, worst := 64*slowdown(), map[string]int{}
 	measure := func(name string, work int, call func() (more int)) {
-		if work > 1<<20 || worst[name] > tolerated {
+		if work > 1<<22 || worst[name] > tolerated {
 			return
 		}
 		ratio := math.MaxInt

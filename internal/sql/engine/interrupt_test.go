@@ -64,3 +64,28 @@ func TestShortLiteralCannotTakeSecondsToRead(t *testing.T) {
 	}
 	db.must("SELECT jsonb_agg(1e99999 + g)::text::jsonb IS NULL FROM generate_series(1, 55) g")
 }
+
+// One is sorted and the other's elements are looked up, which takes milliseconds.
+func TestLargeArraysCanBeCompared(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE t (n int)")
+	db.must("SELECT a && a, a @> a, a <@ a FROM (SELECT array_agg(g) a FROM generate_series(1, 50000) g) x")
+}
+
+type paddingCounter struct {
+	txn.Tx
+	spaces int
+}
+
+func (c *paddingCounter) Padded(bytes int) error { c.spaces += bytes; return nil }
+
+func TestWritesReportTheirPadding(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE t (n int PRIMARY KEY, c char(10000))")
+	tx := db.begin(txn.Serializable)
+	defer tx.Rollback()
+	for _, sql := range []string{"INSERT INTO t VALUES (1, 'a')", "UPDATE t SET c = 'b'"} {
+		counter := &paddingCounter{Tx: tx}
+		if _, err := db.runIn(counter, sql); err != nil || counter.spaces != 9999 {
+			t.Errorf("%s reported %d spaces, and gave %v", sql, counter.spaces, err)
+		}
+	}
+}
