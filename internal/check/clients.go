@@ -28,7 +28,6 @@ func (r *run) work(ctx context.Context, c *client) {
 			if t == nil {
 				break
 			}
-			t.Retries = try > 1
 			if inLine = inLine && t.End-t.Begin < time.Second; inLine && p.form == history.Interactive {
 				t.Attempt = try
 			}

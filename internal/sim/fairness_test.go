@@ -487,3 +487,26 @@ func TestVerySlowClientsLeaveARareWriterMostOfTheTime(t *testing.T) {
 		s.runFor(40 * time.Second)
 	}, coarse)
 }
+
+// A connection has lost twice, and goes on to something else, as one of a pool does.
+func TestOnlyARetryGetsALongLease(t *testing.T) {
+	slow := func(fingerprint uint64, card uint8) request {
+		return request{Options: txn.Options{Fingerprint: fingerprint}, steps: []step{credit(card)}, interactive: true, linger: 10 * time.Second}
+	}
+	for _, series := range [][]request{{slow(1, 1), slow(1, 1), slow(2, 3)}, {slow(1, 2), slow(1, 1), slow(1, 3)}} {
+		script(t, func(s *stage) {
+			_, refusals, stop := s.writeAlways()
+			s.after(2*time.Second, func() { s.submit(s.east, request{steps: []step{credit(2)}}) })
+			over := false
+			s.west.process.spawn(func(c *client) {
+				for _, r := range series {
+					c.send(r)
+				}
+				over = true
+			})
+			s.within(time.Minute, "all three have ended", func() bool { return over })
+			stop()
+			s.expect(*refusals == 0, "no write is refused for a transaction that is over, but %d were", *refusals)
+		}, coarse)
+	}
+}

@@ -55,8 +55,10 @@ type place struct {
 	// tries counts its failures, the last of which was at failed.
 	tries  int
 	failed time.Duration
-	// slowLosses counts the last of them that took over longestLease, and did not miss their turn.
+	// slowLosses counts the last of them that took over longestLease, wrote some of the same rows, and did not miss their turn.
+	// slowRows has the hashes of some rows that the last of those wrote or locked.
 	slowLosses int
+	slowRows   []uint64
 	// floor is the least snapshot that shows what it last conflicted with.
 	floor clock.Timestamp
 	// opening is the fingerprint of the last try's first statement, and took how long that try ran.
@@ -93,11 +95,7 @@ func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 	p.tries, p.failed, p.floor = p.tries+1, s.g.env.Now(), max(p.floor, verdict.Floor)
 	p.opening, p.took = s.opts.Fingerprint, s.took-s.locks.waitedInAll
 	s.releaseLocks()
-	if p.took <= longestLease {
-		p.slowLosses = 0
-	} else if !p.missedTurn {
-		p.slowLosses++
-	}
+	s.countSlowLoss()
 
 	var set lock.Set
 	for i := 0; !complete && i < len(p.touched); i++ {
@@ -116,6 +114,31 @@ func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 	}
 	if p.touched = set.Locks; p.slow && p.lease > longestLease {
 		p.touched = onWrittenRows(p.touched)
+	}
+}
+
+// countSlowLoss counts anew for other rows, since a connection may run one slow transaction after another.
+func (s *session) countSlowLoss() {
+	const maxSlowRows = 64
+	p := &s.place
+	if p.took <= longestLease {
+		p.slowLosses, p.slowRows = 0, nil
+		return
+	}
+	var rows []uint64
+	again := false
+	for i := range s.rows {
+		if r := &s.rows[i]; (r.op != 0 || r.forUpdate) && r.Key.Table() >= keys.FirstUserTable {
+			again = again || slices.Contains(p.slowRows, r.hash)
+			if len(rows) < maxSlowRows {
+				rows = append(rows, r.hash)
+			}
+		}
+	}
+	if p.slowRows = rows; !again {
+		p.slowLosses = 1
+	} else if !p.missedTurn {
+		p.slowLosses++
 	}
 }
 
@@ -252,12 +275,13 @@ func (s *session) startInteractive() error {
 }
 
 // isResumed reports whether to reserve what the last try touched. A client need not try again, and a pool gives its
-// connection to others. So a transaction that begins otherwise is taken for the retry only after a second loss.
+// connection to others. So a transaction that begins otherwise is taken for the retry only after a second loss,
+// and never for a lease that has writers refused.
 func (p *place) isResumed(opening uint64, first *pass) bool {
 	switch {
 	case len(p.touched) == 0:
 		return false
-	case p.tries > 1:
+	case p.tries > 1 && p.lease <= longestLease:
 		return true
 	case opening != p.opening:
 		return false

@@ -8,6 +8,6 @@
 
 **Cause.** All the time that such a rival was open counted as its reservation, also that in which it waited itself.
 
-**Fix.** A rival excuses only its own length, less what its slowest request took beyond a round trip.
+**Fix.** All of a wait counts again. A client's record cannot tell when a reservation was in force.
 
-**Cost.** None.
+**Cost.** `check --hostile` can blame an attack for waits behind honest clients' reservations.

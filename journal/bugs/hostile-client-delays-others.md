@@ -16,7 +16,8 @@ that once, which is over one in a hundred of their requests in an attack of five
 **Fix.** A role now rests after such a commit, so that the delays do not add up and take about a tenth of the time
 (`TestRoleRestsAfterAHeavyCommit` in `internal/txn`), and a commit's lists are no longer copied again and again as they grow. That took the
 p99 from 0.5 to 0.9 s down to 0.37. No pace can do more, since one commit is enough: it would have to be sent ahead, or in fragments. The
-check also failed on hot rows under attacks that did nothing. Those waits were behind honest clients' reservations, and no longer count. The
+check also failed on hot rows under attacks that did nothing. Those waits were behind honest clients' reservations. They still count, since
+[harm could hide there](harm-hides-behind-a-stalled-rival.md). The
 test makes all the attacks, and excuses only the p99 and the turns.
 
 **Cost.** A role other than `tidewater` that commits over 32,000 keys or 32 MiB at a time loads at half the speed, and beside other roles

@@ -56,14 +56,6 @@ const FirstOfPair, SecondOfPair Key = 1 << 40, 2 << 40
 // Paired reports whether k shares its row with another list.
 func (k Key) Paired() bool { return k >= FirstOfPair }
 
-// Row returns one key for all the lists of k's row.
-func (k Key) Row() Key {
-	if k.Paired() {
-		return FirstOfPair + k%FirstOfPair
-	}
-	return k
-}
-
 // Seat reports whether k is a seat.
 func (k Key) Seat() bool { return k < 0 }
 
@@ -159,8 +151,6 @@ type Txn struct {
 	// Attempt counts from 1 the consecutive tries of one connection on one fixed set of rows, each
 	// shorter than a second. It is 0 for a transaction that has no claim to a place in line.
 	Attempt int `json:",omitempty"`
-	// Retries says that it follows a 40001, whatever its rows and its length.
-	Retries bool `json:",omitempty"`
 
 	Reads  []Read  `json:",omitempty"`
 	Writes []Write `json:",omitempty"`

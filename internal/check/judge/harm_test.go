@@ -31,6 +31,11 @@ func TestHarm(t *testing.T) {
 			calm(s)
 			s.txn(2000, 2400).commits(x)
 		}},
+		{name: "a writer that is stalled with an honest rival", spoil: under(history.Attack{}), broken: history.NoHarm, says: "on hot rows", tell: func(s *sketch) {
+			calm(s)
+			s.txn(1900, 3000).commits(x).as(history.Interactive).with(func(t *history.Txn) { t.Replayed = true })
+			s.txn(2000, 3000).commits(x)
+		}},
 		{name: "quick refusals", tell: hundred(2, 1, "53000"), spoil: under(history.Attack{}), broken: history.NoHarm, says: "p99"},
 		{name: "silence", tell: func(s *sketch) { s.txn(0, 10) }, spoil: under(history.Attack{}), broken: history.NoHarm, says: "no other client"},
 		{name: "memory", tell: calm, spoil: under(history.Attack{Nodes: history.Processes{PeakMemory: 5 << 30}}), broken: history.Limits, says: "5120 MiB"},
