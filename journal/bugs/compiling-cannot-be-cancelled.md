@@ -9,8 +9,8 @@ one processor, so with many such statements each took that many times as long, a
 
 **Cause.** Plans and functions are shared, so the compiler knew of no client.
 
-**Fix.** Whoever compiles a statement, a block or a function lends it a check, which is called every few milliseconds. Nothing of a
-compilation that was cut short is kept.
+**Fix.** Whoever compiles a statement, a block, a function, a view, a check or a default lends it a check, which is called every few
+milliseconds. Nothing of a compilation that was cut short is kept.
 
-**Cost.** None. A client still waits for another that is compiling the same text, and the texts of views, checks and defaults are compiled
-to the end.
+**Cost.** None. A client still waits for another that is compiling the same text. A few passes over one stored text run to their end, such
+as that which shows it in the system catalogs.

@@ -314,7 +314,7 @@ func (c *Change) dropConstraint(t *catalog.Table, cmd *pg.AlterTableCmd) {
 func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 	schema := c.forRows()
 	c.payForTable(t)
-	verify(schema, t)
+	c.verify(schema, t)
 	c.run.Altered[old.ID] = true
 	added := t.Indexes[min(len(old.Indexes), len(t.Indexes)):]
 	rekeyed := !slices.Equal(old.Key, t.Key)
@@ -367,7 +367,7 @@ func (c *Change) refill(t *catalog.Table, stale []uint32) {
 }
 
 func (c *Change) validate(t *catalog.Table) {
-	layout, w := c.before.Validator(t.Validated())
+	layout, w := c.before.Validator(t.Validated(), c.run.Interrupt)
 	defer c.before.ActAs(c.run, t.Owner)()
 	f := c.run.Push(layout)
 	f.Scan(keys.Span{Table: t.ID}, txn.ScanOptions{Mode: txn.Guard}, func(key keys.Key, value []byte) bool {

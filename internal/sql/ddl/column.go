@@ -58,7 +58,7 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd, postpon
 func (c *Change) passesAlone(t *catalog.Table, v types.Value) bool {
 	mark := c.run.Mark()
 	err := fail.Try(func() {
-		layout, w := c.before.Validator(t)
+		layout, w := c.before.Validator(t, c.run.Interrupt)
 		f := c.run.Push(layout)
 		f.Slots[w.New] = v
 		w.Validate(f)
@@ -100,7 +100,7 @@ func (c *Change) dependentsOf(t *catalog.Table, ordinal int) (all []dependent) {
 	}
 	for s := range paced(c, c.storedTexts([]string{t.Name})) {
 		namesIt := func(use catalog.Dependency) bool { return use.OID == t.OID && slices.Contains(use.Columns, ordinal) }
-		if s.Body != nil && slices.ContainsFunc(c.after().Uses(s.Stored, *s.text), namesIt) {
+		if s.Body != nil && slices.ContainsFunc(c.after().Uses(s.Stored, *s.text, c.run.Interrupt), namesIt) {
 			all = append(all, s.dependent)
 		}
 	}
@@ -123,7 +123,7 @@ func (c *Change) namesColumn(kind plan.Stored, text, column string) bool {
 		return false
 	}
 	ordinal := c.before.Catalog.TableByOID(kind.Table).Column(column)
-	return slices.ContainsFunc(c.before.Uses(kind, text), func(use catalog.Dependency) bool {
+	return slices.ContainsFunc(c.before.Uses(kind, text, c.run.Interrupt), func(use catalog.Dependency) bool {
 		return use.OID == kind.Table && slices.Contains(use.Columns, ordinal)
 	})
 }

@@ -332,15 +332,17 @@ func text(expr *pg.Node) string {
 }
 
 // verify compiles every expression of a table's definition, and raises what is wrong with one.
-func verify(schema *plan.Schema, t *catalog.Table) {
+func (c *Change) verify(schema *plan.Schema, t *catalog.Table) {
 	u := plan.NewUnit(schema)
-	for i, column := range t.Columns {
-		u.Default(column.Default, column.Type, column.Name)
-		if column.Generated != "" {
-			u.GeneratedFrom(exec.NewTable(t), i)
+	u.Interruptibly(c.run.Interrupt, func() {
+		for i, column := range t.Columns {
+			u.Default(column.Default, column.Type, column.Name)
+			if column.Generated != "" {
+				u.GeneratedFrom(exec.NewTable(t), i)
+			}
 		}
-	}
-	schema.Validator(t)
+	})
+	schema.Validator(t, c.run.Interrupt)
 }
 
 // requireIntact refuses a change that has broken an expression in a table's definition. What was broken before does not count.
@@ -351,9 +353,9 @@ func (c *Change) requireIntact(code pgerr.Code, action string) {
 			continue
 		}
 		c.payForTable(t)
-		err := fail.Try(func() { verify(schema, t) })
+		err := fail.Try(func() { c.verify(schema, t) })
 		fail.IfTransient(err)
-		if err != nil && fail.Try(func() { verify(c.before, c.before.Catalog.TableByOID(t.OID)) }) == nil {
+		if err != nil && fail.Try(func() { c.verify(c.before, c.before.Catalog.TableByOID(t.OID)) }) == nil {
 			e := pgerr.New(code, "cannot %s because other objects depend on it", action)
 			e.Detail = fmt.Sprintf("A default, constraint or index of table %s would fail: %s.", t.Name, pgerr.From(err).Message)
 			fail.Raise(e)

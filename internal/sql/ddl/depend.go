@@ -206,7 +206,7 @@ func (c *Change) brokenText(exists map[uint32]bool) *dependent {
 		}
 		// A literal that names a relation, as in currval('ids'), is not looked up until it is reached.
 		lost := func(use catalog.Dependency) bool { return !exists[use.OID] }
-		if strings.Contains(*s.text, "'") && slices.ContainsFunc(c.before.Uses(s.Stored, *s.text), lost) {
+		if strings.Contains(*s.text, "'") && slices.ContainsFunc(c.before.Uses(s.Stored, *s.text, c.run.Interrupt), lost) {
 			return &s.dependent
 		}
 	}
@@ -218,7 +218,7 @@ func (c *Change) brokenText(exists map[uint32]bool) *dependent {
 func (c *Change) whyBroken(schema *plan.Schema, s storedText) error {
 	c.payForSearch()
 	c.payForCompiling(len(*s.text))
-	err := fail.Try(func() { schema.CompileStored(s.Stored, *s.text) })
+	err := fail.Try(func() { schema.CompileStored(s.Stored, *s.text, c.run.Interrupt) })
 	if err != nil && slices.Contains([]pgerr.Code{"54001", "54011"}, pgerr.From(err).Code) {
 		return err // It has grown too large by what is compiled in its place, such as a default that calls itself.
 	}
@@ -307,7 +307,7 @@ func (c *Change) requireSameResults(texts []storedText) {
 		if s.view == nil || c.whyBroken(schema, s) != nil {
 			continue
 		}
-		if !slices.EqualFunc(schema.ResultTypes(s.Stored, *s.text), s.view.Columns, func(t types.Type, column catalog.Column) bool { return t == column.Type }) {
+		if !slices.EqualFunc(schema.ResultTypes(s.Stored, *s.text, c.run.Interrupt), s.view.Columns, func(t types.Type, column catalog.Column) bool { return t == column.Type }) {
 			fail.Unsupported("a change of columns by which those of %s would get other types", s.name)
 		}
 	}
@@ -321,7 +321,7 @@ func (c *Change) requalify(was *plan.Schema, texts []storedText) {
 	}
 	for _, s := range texts {
 		c.payForCompiling(len(*s.text))
-		if text := was.Requalify(s.Stored, *s.text, c.Catalog); text != *s.text {
+		if text := was.Requalify(s.Stored, *s.text, c.Catalog, c.run.Interrupt); text != *s.text {
 			*s.text = text
 			if t := c.Catalog.TableByOID(s.of.OID); t != nil {
 				c.cancelSuccessor(t)
@@ -342,7 +342,7 @@ func (c *Change) rebindCalls(t *catalog.Table, column string) {
 	schema := c.after()
 	for s := range paced(c, c.textsOf(t)) {
 		if plain := plan.Untagged(*s.text); s.Table != 0 && plain != *s.text && mayMention(plain, column) {
-			*s.text = schema.Requalify(s.Stored, plain, c.Catalog)
+			*s.text = schema.Requalify(s.Stored, plain, c.Catalog, c.run.Interrupt)
 		}
 	}
 }

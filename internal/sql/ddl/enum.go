@@ -141,7 +141,7 @@ func (c *Change) holdsLabels(t *catalog.Table, e *catalog.Enum) bool {
 		return use.OID == e.OID || f != nil && slices.ContainsFunc(f.Results, func(p catalog.Param) bool { return ofEnum(p.Type) })
 	}
 	for s := range paced(c, c.textsOf(t)) {
-		if t.IndexByOID(s.madeAs) != nil && c.whyBroken(c.before, s) == nil && slices.ContainsFunc(c.before.Uses(s.Stored, *s.text), givesLabel) {
+		if t.IndexByOID(s.madeAs) != nil && c.whyBroken(c.before, s) == nil && slices.ContainsFunc(c.before.Uses(s.Stored, *s.text, c.run.Interrupt), givesLabel) {
 			return true
 		}
 	}

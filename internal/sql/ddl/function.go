@@ -83,7 +83,7 @@ func (c *Change) bindBody(def *catalog.Function, value *pg.Node) {
 	query := &pg.SelectStmt{
 		TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(value, 0)}, Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,
 	}
-	def.Body = c.usable(c.before.Define(c.run.Env, plan.Stored{Query: true, Body: def}, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}))
+	def.Body = c.usable(c.before.Define(c.run.Env, plan.Stored{Query: true, Body: def}, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}, c.run.Interrupt))
 	def.Bound = true
 }
 

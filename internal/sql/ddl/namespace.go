@@ -194,7 +194,7 @@ func (c *Change) bind(t *catalog.Table, expr *pg.Node) string {
 	if expr == nil {
 		return ""
 	}
-	return c.usable(c.before.DefineExpr(c.run.Env, t, expr, types.Type{}))
+	return c.usable(c.before.DefineExpr(c.run.Env, t, expr, types.Type{}, c.run.Interrupt))
 }
 
 // bindDefault is bind for the default of a column or a parameter.
@@ -202,5 +202,5 @@ func (c *Change) bindDefault(to types.Type, expr *pg.Node) string {
 	if expr == nil {
 		return ""
 	}
-	return c.usable(c.before.DefineExpr(c.run.Env, nil, expr, to))
+	return c.usable(c.before.DefineExpr(c.run.Env, nil, expr, to, c.run.Interrupt))
 }

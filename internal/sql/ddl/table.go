@@ -63,7 +63,7 @@ func (c *Change) createTable(n *pg.CreateStmt) string {
 		key.NotValid = false
 	}
 	c.payForTable(t)
-	verify(c.after(), t)
+	c.verify(c.after(), t)
 	return "CREATE TABLE"
 }
 
@@ -74,7 +74,7 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 	var u *plan.Unit
 	// The new table must not hide one of its name that the query reads from a later schema.
 	var columns []plan.Column
-	query := c.before.Qualify(c.run.Env, n.Query, func(qualifier *plan.Unit, query *pg.Node) {
+	query := c.before.Qualify(c.run.Env, n.Query, c.run.Interrupt, func(qualifier *plan.Unit, query *pg.Node) {
 		u, columns = qualifier, qualifier.CompileNode(source, query).Columns
 	})
 	if len(u.Params) > 0 {

@@ -46,7 +46,7 @@ func (c *Change) createTrigger(n *pg.CreateTrigStmt) string {
 		g.Columns = append(g.Columns, plan.ColumnOf(t, name))
 	}
 	if n.WhenClause != nil {
-		g.When = c.usable(c.before.Define(c.run.Env, plan.Stored{Table: t.OID, OldAndNew: true}, n.WhenClause))
+		g.When = c.usable(c.before.Define(c.run.Env, plan.Stored{Table: t.OID, OldAndNew: true}, n.WhenClause, c.run.Interrupt))
 		c.checkCondition(t, g)
 	}
 	g.Function = c.triggerFunction(n.Funcname).OID

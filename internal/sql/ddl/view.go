@@ -18,7 +18,7 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 	if n.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION {
 		fail.Unsupported("WITH CHECK OPTION")
 	}
-	v := c.before.DefineView(c.run.Env, n.Query)
+	v := c.before.DefineView(c.run.Env, n.Query, c.run.Interrupt)
 	v.Namespace, v.Name, v.Owner = c.namespaceFor(n.View), n.View.Relname, c.run.User
 	c.usable(v.Query, v.Uses)
 	applyViewOptions(v, n.Options, true)

@@ -20,6 +20,7 @@ func (cancelledWhileCompiling) Step(n int) error {
 
 func TestCompilingCanBeCancelled(t *testing.T) {
 	long := "SELECT coalesce(" + nested("", "n", ", n", 20_000) + ") FROM t"
+	wide := "coalesce(" + nested("", "1", ",1", 9000) + ")"
 	db := newDatabase(t, "CREATE TABLE t (n int); CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN ("+long+"); END'")
 	for _, sql := range []string{
 		long,
@@ -27,6 +28,11 @@ func TestCompilingCanBeCancelled(t *testing.T) {
 		"DO 'BEGIN PERFORM (" + long + "); END'",
 		"DO $$ BEGIN EXECUTE '" + long + "'; END $$",
 		"CREATE FUNCTION g() RETURNS int LANGUAGE sql AS '" + long + "'",
+		"CREATE VIEW v AS SELECT " + wide,
+		"CREATE TABLE u AS SELECT " + wide,
+		"CREATE TABLE u (n int CHECK (n > " + wide + "))",
+		"ALTER TABLE t ADD CHECK (n > " + wide + ")",
+		"ALTER TABLE t ALTER n SET DEFAULT " + wide,
 	} {
 		tx := db.begin(txn.Serializable)
 		if _, err := db.runIn(cancelledWhileCompiling{tx}, sql); !errors.Is(err, errImpatient) {

@@ -38,6 +38,8 @@ type definer struct {
 	query         bool
 	// history is set for a text of an earlier release.
 	history *History
+	// interrupt is that of the statement for which the text is compiled.
+	interrupt Interrupt
 	// A part of the tree may be compiled twice, so an edit must bear being made twice.
 	edits []func()
 	uses  []catalog.Dependency
@@ -105,9 +107,9 @@ func (u *Unit) compileStored(kind Stored, n *pg.Node) {
 }
 
 // CompileStored raises what is wrong with a text of the catalog.
-func (s *Schema) CompileStored(kind Stored, text string) {
+func (s *Schema) CompileStored(kind Stored, text string, interrupt Interrupt) {
 	u := NewUnit(s)
-	u.AsStored(func() { u.compileStored(kind, s.parseStored(kind, text)) })
+	u.Interruptibly(interrupt, func() { u.AsStored(func() { u.compileStored(kind, s.parseStored(kind, text)) }) })
 }
 
 // collect returns a copy of a tree, with whose places d's edits deal.
@@ -115,7 +117,7 @@ func (s *Schema) collect(env builtin.Env, how naming, n *pg.Node, d *definer, co
 	d.present, d.names, d.targets = s.Catalog, map[*binding]nextNames{}, map[*pg.Node][]*pg.Node{}
 	u, n := NewUnit(s), proto.CloneOf(n)
 	u.naming, u.author, u.definer = how, env, d
-	compile(u, n)
+	u.Interruptibly(d.interrupt, func() { compile(u, n) })
 	return n
 }
 
@@ -141,11 +143,11 @@ func compilerOf(kind Stored) func(u *Unit, n *pg.Node) {
 }
 
 // define looks names up by the search path. That is done once for a text, when its author writes it.
-func (s *Schema) define(env builtin.Env, kind Stored, n *pg.Node) (string, *definer) {
+func (s *Schema) define(env builtin.Env, kind Stored, n *pg.Node, interrupt Interrupt) (string, *definer) {
 	if kind.Query {
 		n = &pg.Node{Node: &pg.Node_SubLink{SubLink: &pg.SubLink{SubLinkType: pg.SubLinkType_EXPR_SUBLINK, Subselect: n}}}
 	}
-	d := &definer{next: s.Catalog}
+	d := &definer{next: s.Catalog, interrupt: interrupt}
 	return d.text(s.collect(env, qualifying, n, d, compilerOf(kind))), d
 }
 
@@ -154,15 +156,15 @@ func (s *Schema) redefine(kind Stored, text string, d *definer) string {
 }
 
 // Define returns an expression or a query as the catalog stores it, and what it names.
-func (s *Schema) Define(env builtin.Env, kind Stored, n *pg.Node) (string, []catalog.Dependency) {
-	text, d := s.define(env, kind, n)
+func (s *Schema) Define(env builtin.Env, kind Stored, n *pg.Node, interrupt Interrupt) (string, []catalog.Dependency) {
+	text, d := s.define(env, kind, n, interrupt)
 	return text, d.uses
 }
 
 // DefineExpr is Define for an expression over a row of t, which need not be in the catalog yet, or for a
 // default if t is nil. to is the type that its value is assigned to, if it is.
-func (s *Schema) DefineExpr(env builtin.Env, t *catalog.Table, n *pg.Node, to types.Type) (string, []catalog.Dependency) {
-	d := &definer{next: s.Catalog}
+func (s *Schema) DefineExpr(env builtin.Env, t *catalog.Table, n *pg.Node, to types.Type, interrupt Interrupt) (string, []catalog.Dependency) {
+	d := &definer{next: s.Catalog, interrupt: interrupt}
 	text := d.text(s.collect(env, qualifying, n, d, func(u *Unit, n *pg.Node) {
 		in := &scope{clause: defaultClause, noSubqueries: true}
 		if t != nil {
@@ -176,15 +178,15 @@ func (s *Schema) DefineExpr(env builtin.Env, t *catalog.Table, n *pg.Node, to ty
 }
 
 // Uses returns what a text of the catalog names. Of one that cannot be compiled it returns a part.
-func (s *Schema) Uses(kind Stored, text string) []catalog.Dependency {
-	d := &definer{next: s.Catalog}
+func (s *Schema) Uses(kind Stored, text string, interrupt Interrupt) []catalog.Dependency {
+	d := &definer{next: s.Catalog, interrupt: interrupt}
 	fail.IfTransient(fail.Try(func() { s.collect(inUTC{}, requalifying, s.parseStored(kind, text), d, compilerOf(kind)) }))
 	return d.uses
 }
 
 // ResultTypes returns those of the columns of a stored query.
-func (s *Schema) ResultTypes(kind Stored, text string) (all []types.Type) {
-	d := &definer{next: s.Catalog}
+func (s *Schema) ResultTypes(kind Stored, text string, interrupt Interrupt) (all []types.Type) {
+	d := &definer{next: s.Catalog, interrupt: interrupt}
 	s.collect(inUTC{}, requalifying, s.parseStored(kind, text), d, compilerOf(kind))
 	for _, column := range d.columns {
 		all = append(all, column.Type)
@@ -193,10 +195,11 @@ func (s *Schema) ResultTypes(kind Stored, text string) (all []types.Type) {
 }
 
 // DefineView returns a view with its query, columns and uses.
-func (s *Schema) DefineView(env builtin.Env, query *pg.Node) *catalog.View {
+func (s *Schema) DefineView(env builtin.Env, query *pg.Node, interrupt Interrupt) *catalog.View {
 	kind := Stored{Query: true}
-	text, d := s.define(env, kind, query)
-	if err := fail.Try(func() { s.CompileStored(kind, text) }); err != nil {
+	text, d := s.define(env, kind, query, interrupt)
+	if err := fail.Try(func() { s.CompileStored(kind, text, interrupt) }); err != nil {
+		fail.IfTransient(err)
 		fail.Unsupported("a view whose columns cannot all be named (%v)", err)
 	}
 	v := &catalog.View{Query: text, Uses: d.uses}
@@ -207,8 +210,8 @@ func (s *Schema) DefineView(env builtin.Env, query *pg.Node) *catalog.View {
 }
 
 // Requalify returns a stored text with the names that what it means has in another version of the catalog.
-func (s *Schema) Requalify(kind Stored, text string, next *catalog.Catalog) string {
-	return s.redefine(kind, text, &definer{next: next})
+func (s *Schema) Requalify(kind Stored, text string, next *catalog.Catalog, interrupt Interrupt) string {
+	return s.redefine(kind, text, &definer{next: next, interrupt: interrupt})
 }
 
 // uses notes that a text depends on an object, and on some of its columns.

@@ -38,10 +38,10 @@ func (n naming) writes() bool { return n == qualifying || n == requalifying }
 
 // Qualify returns a copy of a tree in which each name that compile looks up has its schema, and
 // each literal of a time has the zone that env gives it.
-func (s *Schema) Qualify(env builtin.Env, n *pg.Node, compile func(u *Unit, n *pg.Node)) *pg.Node {
+func (s *Schema) Qualify(env builtin.Env, n *pg.Node, interrupt Interrupt, compile func(u *Unit, n *pg.Node)) *pg.Node {
 	u, n := NewUnit(s), proto.CloneOf(n)
 	u.naming, u.author = qualifying, env
-	compile(u, n)
+	u.Interruptibly(interrupt, func() { compile(u, n) })
 	return n
 }
 

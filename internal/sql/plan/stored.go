@@ -226,10 +226,11 @@ func (b *Backfill) Run(run *exec.Run, last *exec.Batch, limit int) *exec.Batch {
 }
 
 // Validator compiles a check of all a table's rows against its NOT NULL and CHECK constraints.
-func (s *Schema) Validator(def *catalog.Table) (*exec.Layout, *exec.Writer) {
+func (s *Schema) Validator(def *catalog.Table, interrupt Interrupt) (layout *exec.Layout, w *exec.Writer) {
 	u, t := NewUnit(s), exec.NewTable(def)
 	row := u.NewSlots(t.Width())
-	return &u.Layout, u.writer(t, row, row, everyColumn(t, row))
+	u.Interruptibly(interrupt, func() { w = u.writer(t, row, row, everyColumn(t, row)) })
+	return &u.Layout, w
 }
 
 func proceed(*exec.Frame) bool { return true }

@@ -67,7 +67,7 @@ func (d dependencies) onUses(from address, uses []catalog.Dependency) {
 
 func (d dependencies) onText(from address, kind plan.Stored, text string) {
 	if text != "" {
-		d.onUses(from, slices.DeleteFunc(d.neutral.Uses(kind, text), func(use catalog.Dependency) bool { return use.OID == kind.Table }))
+		d.onUses(from, slices.DeleteFunc(d.neutral.Uses(kind, text, nil), func(use catalog.Dependency) bool { return use.OID == kind.Table }))
 	}
 }
 
