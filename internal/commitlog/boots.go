@@ -71,9 +71,10 @@ func (l *Logs) setUsed(used bool) {
 	}, nil)
 }
 
-// Boots returns those of the processes that are known to have kept their logs here.
-func (l *Logs) Boots() []cluster.Boot {
-	return slices.DeleteFunc(slices.Clone(l.boots), func(boot cluster.Boot) bool { return boot == anyBoot })
+// Boots returns those of the processes that are known to have kept their logs here, and whether any other may have.
+func (l *Logs) Boots() (known []cluster.Boot, others bool) {
+	known = slices.DeleteFunc(slices.Clone(l.boots), func(boot cluster.Boot) bool { return boot == anyBoot })
+	return known, len(known) < len(l.boots)
 }
 
 // Begin notes on disk that this process keeps its logs here. It must be called before the core is run.

@@ -53,8 +53,9 @@ type Control struct {
 	provenance
 	// boots are those of the processes that have run on this disk, this one included.
 	boots []cluster.Boot
-	// upgraded is as in saved.
+	// upgraded and writers are as in saved.
 	upgraded bool
+	writers  []cluster.Boot
 	// refused says that the cluster has gone on without the files that this node has.
 	refused bool
 
@@ -100,16 +101,18 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 		found.epoch = *founding
 	}
 	c.epoch, c.began, c.moved = &found.epoch, now, now
-	c.council, c.upgraded = c.takeSeat(found.council), found.upgraded
+	c.council, c.upgraded, c.writers = c.takeSeat(found.council), found.upgraded, found.writers
 	return c, nil
 }
 
-// Begin takes the owners of the node's other files, by their paths, and the boots of its earlier processes on this disk. It posts
-// the first view unless the files do not belong together. The other cores are told of the epoch when they first run.
-func (c *Control) Begin(files map[string]cluster.Owner, earlier []cluster.Boot) error {
-	c.boots = append(slices.Clip(earlier), c.board.Self.Boot)
+// Begin posts the first view, unless the node's files do not belong together. The other cores are told of the epoch when they first run.
+func (c *Control) Begin(files Files) error {
+	c.boots = append(slices.Clip(files.LogBoots), c.board.Self.Boot)
 	if err := c.trace(files); err != nil {
 		return err
+	}
+	if c.writers = []cluster.Boot{c.board.Self.Boot}; files.Store != "" {
+		c.writers = append(c.writers, files.StoreBoot)
 	}
 	c.publish(c.env.Now())
 	c.tellCores()

@@ -36,6 +36,8 @@ type saved struct {
 	council councilState
 	// upgraded says that the folder has been in the format wire.Unowned, and may still have such files.
 	upgraded bool
+	// writers are the process that saved this, and the one that had last written the store which it found.
+	writers []cluster.Boot
 }
 
 func (s *saved) Fields(c *wire.Codec) {
@@ -46,6 +48,9 @@ func (s *saved) Fields(c *wire.Codec) {
 		s.upgraded = true // It ends here in that format.
 	} else {
 		wire.Bool(c, &s.upgraded)
+	}
+	if !c.Decoding() || c.More() { // And here in format 5.
+		wire.Each(c, &s.writers, wire.Fixed[cluster.Boot])
 	}
 }
 
@@ -79,7 +84,7 @@ func (c *Control) load() (*saved, error) {
 
 // save writes the epoch and the council's state, and then calls done if that is not nil.
 func (c *Control) save(state councilState, done func()) {
-	data := wire.Append([]byte{0, 0, 0, 0, wire.Version}, &saved{c.board.Self.Node, *c.epoch, state, c.upgraded})
+	data := wire.Append([]byte{0, 0, 0, 0, wire.Version}, &saved{c.board.Self.Node, *c.epoch, state, c.upgraded, c.writers})
 	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
 	path := c.fs.PathJoin(c.dir, stateFile)
 	var err error

@@ -15,6 +15,26 @@ import (
 // put back by itself, so a node goes by all that it finds. It joins only the cluster that wrote them, and only if
 // none is from before it was last abandoned or added. If an operator has since vouched for its disk, it must have that one.
 
+// Files is what a node has found on its disk, beside control's own.
+type Files struct {
+	// Owners has the log's segments and the store, by their paths.
+	Owners map[string]cluster.Owner
+	// Store is the path of the store, or "" if it is empty. StoreBoot is the process that last wrote it.
+	Store     string
+	StoreBoot cluster.Boot
+	// LogBoots are the processes that have kept their logs here. OtherLogBoots says that there may have been more.
+	LogBoots      []cluster.Boot
+	OtherLogBoots bool
+}
+
+// mayBeOf reports whether one of some processes may have written a file, or kept it.
+func (f *Files) mayBeOf(path string, boots []cluster.Boot) bool {
+	if path == f.Store {
+		return slices.Contains(boots, f.StoreBoot)
+	}
+	return f.OtherLogBoots || slices.ContainsFunc(boots, func(boot cluster.Boot) bool { return slices.Contains(f.LogBoots, boot) })
+}
+
 // provenance sums up the owners of the files that a node has, or has had since it started.
 type provenance struct {
 	// cluster is 0 while the disk is blank.
@@ -31,13 +51,13 @@ func (p *provenance) note(owner cluster.Owner) {
 }
 
 // trace settles whose the disk is, or says why its files cannot be used together.
-func (c *Control) trace(files map[string]cluster.Owner) error {
+func (c *Control) trace(files Files) error {
 	const advice = "put this node's own files back, or empty its data folder and let it fetch all from the others"
 	c.note(c.epoch.Owner(c.board.Self.Node))
 	witness, unowned := c.fs.PathJoin(c.dir, stateFile), ""
 	self := c.epoch.Member(c.board.Self.Node)
-	for _, path := range slices.Sorted(maps.Keys(files)) {
-		owner := files[path]
+	for _, path := range slices.Sorted(maps.Keys(files.Owners)) {
+		owner := files.Owners[path]
 		switch {
 		case owner.Cluster == 0:
 			unowned = path // It is taken to be whose the rest are.
@@ -50,6 +70,9 @@ func (c *Control) trace(files map[string]cluster.Owner) error {
 			return fmt.Errorf("%s and %s are of different clusters; %s", path, witness, advice)
 		case self != nil && owner.Generation < self.Generation:
 			return fmt.Errorf("%s is from before this node was abandoned or added; %s", path, advice)
+		case self != nil && owner.Generation < self.Vouch.Generation && !files.mayBeOf(path, c.writers):
+			// The disk's own files are as early, until they have been written again. A later process writes the later generation.
+			return fmt.Errorf("%s is not from the disk that an operator has vouched for; %s", path, advice)
 		}
 		c.note(owner)
 	}

@@ -76,7 +76,7 @@ func (f *Follower) Handle(from cluster.Process, message any) {
 	switch m := message.(type) {
 	case *cluster.Epoch:
 		f.latest, f.tending = m, actor.Every{}
-		f.store.SetOwner(m.Owner(f.board.Self.Node))
+		f.store.SetOwner(m.Owner(f.board.Self.Node), f.board.Self.Boot)
 		f.follow()
 		// Holders that refused an epoch that had no cut may serve it now.
 		for _, s := range f.sources {

@@ -75,11 +75,13 @@ func Assemble(p Parts) (*Cores, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.engine.Close())
 	}
-	found := maps.Collect(c.logs.Owners)
+	found := control.Files{Owners: maps.Collect(c.logs.Owners)}
+	found.LogBoots, found.OtherLogBoots = c.logs.Boots()
 	if c.store.Frontier() > 0 {
-		found[p.FS.PathJoin(p.Dir, "store")] = c.store.Owner()
+		found.Store = p.FS.PathJoin(p.Dir, "store")
+		found.Owners[found.Store], found.StoreBoot = c.store.Owner()
 	}
-	if err := ctl.Begin(found, c.logs.Boots()); err != nil {
+	if err := ctl.Begin(found); err != nil {
 		return nil, errors.Join(err, c.close())
 	}
 	if err := c.logs.Begin(); err != nil {

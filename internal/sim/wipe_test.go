@@ -76,29 +76,33 @@ func TestDiskFromBeforeTheAbandonmentIsRefused(t *testing.T) {
 	}, threeNodes, coarse)
 }
 
-// Central and west commit without east, and are both lost. East goes on as the runbook says, with central on empty disks.
-// Then one of central's old disks turns up, with a commit that no longer exists.
+// loseTwoSites has central and west commit without east, and both be lost. East goes on as the runbook says, with central
+// on empty disks. It returns the old disk of central's first node, which has a commit that no longer exists.
+func (s *stage) loseTwoSites(apart time.Duration) (old *disk) {
+	central, west := s.site(1), s.site(2)
+	s.commit(s.west, credit(1))
+	s.runFor(time.Second)
+	heal, kept := s.isolate(s.site(0)...), s.record
+	s.commit(s.central, credit(1))
+	s.runFor(apart)
+	s.central.kill()
+	old = s.central.disk
+	destroy(slices.Concat(central, west)...)
+	s.record = kept // The operator gives up the rest.
+	clear(s.record.frontiers)
+	heal()
+	s.wipe(central...)
+	s.runFor(3 * time.Second)
+	s.insist(s.east, west...)
+	s.wipe(west...)
+	s.within(20*time.Second, "all serve", s.allServe)
+	return old
+}
+
 func TestOldDiskOfAnEmptiedSiteIsRefused(t *testing.T) {
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		script(t, func(s *stage) {
-			central, west := s.site(1), s.site(2)
-			s.commit(s.west, credit(1))
-			s.runFor(time.Second)
-			heal, kept := s.isolate(s.site(0)...), s.record
-			s.commit(s.central, credit(1))
-			s.runFor(3 * time.Second)
-			s.central.kill()
-			old := s.central.disk
-			destroy(slices.Concat(central, west)...)
-			s.record = kept // The operator gives up the rest.
-			clear(s.record.frontiers)
-			heal()
-			s.wipe(central...)
-			s.runFor(3 * time.Second)
-			s.insist(s.east, west...)
-			s.wipe(west...)
-			s.within(20*time.Second, "all serve", s.allServe)
-
+			old := s.loseTwoSites(3 * time.Second)
 			s.central.kill()
 			emptied := s.central.disk
 			s.central.disk = old
@@ -112,6 +116,35 @@ func TestOldDiskOfAnEmptiedSiteIsRefused(t *testing.T) {
 			s.central.disk = emptied
 			s.central.start()
 		}, size, coarse)
+	}
+}
+
+func TestEachFileFromAnEmptiedSitesOldDiskIsRefused(t *testing.T) {
+	for _, part := range []part{storeFolder, logFolder} {
+		script(t, func(s *stage) {
+			old := s.loseTwoSites(35 * time.Second) // The store has flushed.
+			s.expectRefused(s.central, s.central.disk.with(old, part), "its old "+string(part))
+		}, coarse)
+	}
+}
+
+// Central's stores and logs are from before the abandonment for a while after it, however often their nodes restart.
+func TestVouchedDiskKeepsItsEarlierFiles(t *testing.T) {
+	for _, flushesFirst := range []bool{false, true} {
+		script(t, func(s *stage) {
+			s.runFor(30 * time.Second)
+			destroy(s.west)
+			if s.restartSite(1); flushesFirst {
+				s.runFor(30 * time.Second)
+			}
+			s.runFor(5 * time.Second)
+			s.insist(s.east, s.west)
+			s.wipe(s.west)
+			for range 3 {
+				s.within(20*time.Second, "all serve", s.allServe)
+				s.restartSite(1)
+			}
+		}, coarse)
 	}
 }
 

@@ -72,6 +72,8 @@ type checkpoint struct {
 	// running is how long processes have had the store open, in all: see runningTime.
 	running time.Duration
 	owner   cluster.Owner
+	// boot is that of the owner's process, or 0 before format 6.
+	boot cluster.Boot
 }
 
 func (p *checkpoint) Fields(c *wire.Codec) {
@@ -80,6 +82,9 @@ func (p *checkpoint) Fields(c *wire.Codec) {
 	wire.Int(c, &p.running)
 	if !c.Decoding() || c.More() { // It ends here in the format wire.Unowned.
 		p.owner.Fields(c)
+	}
+	if !c.Decoding() || c.More() { // And here in format 5.
+		wire.Fixed(c, &p.boot)
 	}
 }
 

@@ -82,8 +82,9 @@ type Store struct {
 	env    actor.Env
 	writer *writer
 	age    runningTime
-	// owner is what the next checkpoint will name.
+	// owner and boot are what the next checkpoint will name.
 	owner cluster.Owner
+	boot  cluster.Boot
 
 	// mu guards the layers against readers. The core need not hold it to look at them.
 	mu sync.RWMutex
@@ -125,6 +126,7 @@ func Open(env actor.Env, engine Engine, nameAge time.Duration) (*Store, error) {
 		writer:   newWriter(engine, nameAge),
 		age:      runningTime{total: p.running, monotonic: now, frontier: p.at},
 		owner:    p.owner,
+		boot:     p.boot,
 		complete: p.complete,
 		copied:   map[keys.Bucket]clock.Timestamp{},
 		written:  p, flushed: p, flushedAt: now,
@@ -141,11 +143,11 @@ func (s *Store) open() *layer { return s.layers[len(s.layers)-1] }
 // Frontier returns the timestamp up to which the store has every write to its buckets.
 func (s *Store) Frontier() clock.Timestamp { return s.open().end }
 
-// Owner returns whose rows the store has.
-func (s *Store) Owner() cluster.Owner { return s.owner }
+// Owner returns whose rows the store has, and which of that node's processes said so.
+func (s *Store) Owner() (cluster.Owner, cluster.Boot) { return s.owner, s.boot }
 
 // SetOwner says whose rows they are from now on.
-func (s *Store) SetOwner(owner cluster.Owner) { s.owner = owner }
+func (s *Store) SetOwner(owner cluster.Owner, boot cluster.Boot) { s.owner, s.boot = owner, boot }
 
 // Held returns the buckets whose writes the store takes.
 func (s *Store) Held() keys.Set { return s.open().held }
@@ -229,7 +231,7 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 	s.layers = append(s.layers, next)
 	s.mu.Unlock()
 
-	p := checkpoint{at: start, complete: s.readable(), running: s.running(), owner: s.owner}
+	p := checkpoint{at: start, complete: s.readable(), running: s.running(), owner: s.owner, boot: s.boot}
 	replaced := p
 	replaced.complete = s.complete
 	cleared := held.Without(old.held).Union(old.held.Without(held))
