@@ -263,7 +263,28 @@ func (c *Control) bypass(to cluster.NodeID, now time.Duration) (via cluster.Node
 			return via, rtt
 		}
 	}
-	return c.relay(to, false, now)
+	if via, rtt = c.relay(to, false, now); via == "" && c.isFar(to) {
+		return c.unmeasuredRelay(to, now)
+	}
+	return via, rtt
+}
+
+// unmeasuredRelay is the last resort. A link that is down one way has no round trip, but still carries messages the other way.
+func (c *Control) unmeasuredRelay(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
+	target := c.peer(to)
+	if target.rtt == 0 || !target.alive && now < target.since+deadAfter {
+		return "", target.rtt // Its links may only be new.
+	}
+	for i := range c.epoch.Members {
+		id := c.epoch.Members[i].ID
+		if p := c.peers[id]; p != nil && c.avoidsLink(id, to) {
+			_, first := p.hears(c.board.Self.Node, now)
+			if _, second := target.hears(id, now); first && second {
+				return id, p.rtt + target.rtt
+			}
+		}
+	}
+	return "", target.rtt
 }
 
 func (c *Control) isFar(node cluster.NodeID) bool {
