@@ -2,6 +2,7 @@ package listen
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater/internal/knownbug"
 	"tidewater/internal/quota"
 )
 
@@ -48,4 +50,39 @@ func TestFloodOfHandshakesIsPacedAndDelaysNoOtherAddress(t *testing.T) {
 		}
 		strangers.Wait()
 	})
+}
+
+// The flood comes at five times the pace. Each connection is an honest one's equal until it has had its turn.
+func TestClientsGetInDuringAFloodFromManyAddresses(t *testing.T) {
+	defer func(pace quota.Rate) { handshakePace = pace }(handshakePace)
+	handshakePace = quota.Rate{Burst: 10, PerSecond: 100}
+	const clients, floodPerClient = 100, 20
+	var admitted atomic.Int32
+	synctest.Test(t, func(*testing.T) {
+		guard := NewGuard(func() int { return limit })
+		var strangers sync.WaitGroup
+		greet := func(from net.IP, honest bool) {
+			guard.MakeRoom()
+			s := guard.Admit(&net.TCPAddr{IP: from}, func() {})
+			s.Spoke()
+			strangers.Go(func() {
+				defer s.Release()
+				if s.awaitHandshake() == nil && honest {
+					admitted.Add(1)
+				}
+			})
+			time.Sleep(2 * time.Millisecond)
+		}
+		for n := range clients * floodPerClient {
+			if greet(net.IPv4(10, 0, 1, byte(n%200)), false); n%floodPerClient == 0 {
+				greet(net.IPv4(10, 0, 0, byte(n/floodPerClient)), true)
+			}
+		}
+		strangers.Wait()
+	})
+	var evidence error
+	if n := admitted.Load(); n < clients*9/10 {
+		evidence = fmt.Errorf("%d of %d clients got in", n, clients)
+	}
+	knownbug.Always(t, "handshake-flood-keeps-clients-out", evidence)
 }

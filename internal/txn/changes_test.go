@@ -1,12 +1,14 @@
 package txn
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"tidewater/internal/actor/actortest"
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/transport"
 )
 
@@ -42,6 +44,24 @@ func TestALargeCommitIsAwaitedWhileItArrives(t *testing.T) {
 	if asked := len(env.Take()); asked != 1 || len(g.histories) != 1 {
 		t.Errorf("the holder was asked %d times, and %d calls still wait", asked, len(g.histories))
 	}
+}
+
+// The holder never gets the question. It answers others, one in each second.
+func TestLostQuestionIsNotAwaitedBehindOtherMessages(t *testing.T) {
+	g, env, _ := askedHolder(t)
+	lost, began := env.Take()[0].(*commitlog.AskHistory), env.Time
+	for env.Time < began+time.Minute && len(g.histories) > 0 && len(env.Take()) == 0 {
+		for range 10 {
+			env.Time += 100 * time.Millisecond
+			g.Handle(cluster.Process{}, &transport.Trickling{Node: "west-1"})
+		}
+		g.Handle(cluster.Process{}, &commitlog.History{ID: lost.ID + 2})
+	}
+	var evidence error
+	if waited := env.Time - began; waited > 10*time.Second {
+		evidence = fmt.Errorf("for %v the call neither ended nor asked again", waited)
+	}
+	knownbug.Always(t, "changes-wait-for-other-messages", evidence)
 }
 
 // readChanges starts a role's call, as askedHolder does.

@@ -1,12 +1,14 @@
 package txn
 
 import (
+	"fmt"
 	"testing"
 
 	"tidewater/internal/actor/actortest"
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/pgerr"
 )
 
@@ -109,6 +111,25 @@ func TestUpdatesOfOneRoleCannotTakeTheReserve(t *testing.T) {
 	if code := update("hostile"); code != "" {
 		t.Errorf("once the old versions are gone, the first role gets %s", code)
 	}
+}
+
+func TestUpdatesOfOneRoleLeaveASmallDiskItsReserve(t *testing.T) {
+	const total, history, size = 400 << 20, 1 << 30, 1 << 20
+	stored := int64(total * 3 / 4)
+	update := func(g *Gateway, role string) pgerr.Code {
+		showDisk(g, cluster.MeasureSpace(total, total-stored, stored, history))
+		return storeRow(g, role, keys.Update, size, size)
+	}
+	for range 3 {
+		for g := newTestGateway(t); update(g, "hostile") == ""; {
+			stored += size
+		}
+	}
+	var evidence error
+	if code := update(newTestGateway(t), "modest"); code != "" {
+		evidence = fmt.Errorf("one role's updates have left %d MiB, and another's get %s", (total-stored)>>20, code)
+	}
+	knownbug.Always(t, "small-disk-loses-its-reserve", evidence)
 }
 
 // A statement can tell that it is beside the adjudicator, and could write its rows only there.

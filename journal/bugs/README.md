@@ -11,7 +11,9 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
+| promise | [`tidewater.changes` can take over 10 s while other large messages arrive slowly](changes-wait-for-other-messages.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
+| promise | [A flood of TLS handshakes keeps most new clients out](handshake-flood-keeps-clients-out.md) |
 | promise | [A hostile client's large commits take the others' p99 past 300 ms](hostile-client-delays-others.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
 | promise | [A large commit pauses the others for as long as it takes to cross the links](large-commit-pauses-narrow-links.md) |
@@ -20,6 +22,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
 | promise | [A large statement got 54000 for memory that others had taken](refused-for-anothers-heap.md) |
+| promise | [On a small disk that is nearly full, one role's updates can have everybody's refused](small-disk-loses-its-reserve.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
 | promise | [A transaction of over 40 s never commits on a busy row, nor one of over 4 s that only reads it](transaction-without-a-lease-never-commits.md) |
 
@@ -209,6 +212,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [Under spread, one slow link or one slow node of two paused every site](one-slow-link-pauses-spread.md) |
 | hang | [After a power loss, eight good nodes waited for ever for the ninth](power-loss-recovery-waits-for-one-node.md) |
 | hang | [A restart beside a site with full disks stopped all commits](restart-beside-full-site-stops-commits.md) |
+| hang | [Commits stopped while each of the three links was down one way](ring-of-cuts-stops-commits.md) |
 | hang | [After a restart just behind `member abandon`, the cluster waited for the abandoned site again, and the command could not help](seal-waits-for-an-abandoned-voter.md) |
 | hang | [While nodes disagreed on `adjudicators`, two epochs began every 8 s](settings-that-differ-move-the-adjudicators.md) |
 | hang | [Near capacity, one silent node made every site wait, or refuse requests, until it was back](silent-node-overloads-the-adjudicator.md) |
