@@ -40,7 +40,7 @@ quartz; otherwise a node could find its drift alone, which no real one can.
 - A node that is killed takes its bytes in flight with it. A real network would deliver some of them.
 - A cut holds bytes and delivers them on healing, as TCP does, but at once and not after a back-off. Under
   a one-way cut, open connections keep working in the other direction, though their acknowledgements would be lost.
-- A loss of power undoes the content of files, not creations, renames or removals whose folder was not
-  synced. What a plain kill left in the page cache counts as synced from then on.
+- A loss of power undoes [a creation, rename or removal](bugs/faults-that-no-test-makes.md) whose folder was not
+  synced only for five seconds. What a plain kill left in the page cache counts as synced from then on.
 - Under loss, a connection's window does not shrink. [The model is compared with the kernel](lossy-links.md#the-lab-against-the-kernel).
 - Inside a site there is no delay beyond loopback's.

@@ -92,4 +92,4 @@ another data folder for each node but the first. That leaves its restarts, its l
 When all nodes restart and one site stays away, the others wait (see the runbook). We meant to add a command
 by which an operator vouches for their disks. Starting empty nodes under the lost names says exactly that,
 through the path that recovery takes anyway, so there is no second one to get wrong. It does need the lost
-addresses.
+addresses. [A command came later](doubt.md#what-is-left).
