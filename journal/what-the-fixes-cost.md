@@ -72,6 +72,8 @@ Since those runs, each write of a commit log also rewrites the first page of its
 - `max_staleness` must be 270 ms on the default links, and not 200, for a read never to cross a link.
 - A locking query that is fetched in parts runs twice.
 - A request that is 9 to 10 s old [does not outlast a pause](bugs/advisory-lock-answers-late-in-a-stall.md) of over 2 s.
+- An `UPDATE` whose `SET` locks rows of its own table fetches no keys in batches.
+- An upgrade sets aside every index that reaches a function whose regular expression is not a plain literal, also a sound one.
 
 ## Links
 

@@ -100,6 +100,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [LOCK TABLE stopped no writer](lock-table-stops-no-writer.md) |
 | wrong answer | [`EXCEPTION WHEN lock_not_available` did not catch a `lock_timeout`](lock-timeout-cannot-be-caught.md) |
 | wrong answer | [A `FOR UPDATE` cursor showed a row that its own transaction had changed since it was opened](locking-cursor-shows-changed-row.md) |
+| wrong answer | [A locking subquery in `UPDATE … SET` returned rows that the statement had already updated](locking-subquery-sees-updated-rows.md) |
 | wrong answer | [A statement could be prepared on a table that had been dropped](lone-parse-sees-old-catalog.md) |
 | wrong answer | [A `FOR` loop that ended early had called its query's functions for all rows](loop-calls-functions-for-unreached-rows.md) |
 | wrong answer | [A loop over `TG_ARGV` skipped its first element](loop-over-trigger-arguments-skips-the-first.md) |
@@ -115,6 +116,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`tidewater.outcome` said false of a transaction that had committed](outcome-false-after-prepare.md) |
 | wrong answer | [During a restore, `tidewater.outcome` said false of transactions that the backup had as committed](outcome-false-during-restore.md) |
 | wrong answer | [A statement acted on a false from `tidewater.outcome` that was only a guess](outcome-guess-is-acted-on.md) |
+| wrong answer | [After an upgrade, an index that passed a column to a function as a pattern was still trusted](pattern-through-a-function.md) |
 | wrong answer | [`gen_random_uuid()` gave the same value again and again](random-values-repeat-in-transaction.md) |
 | wrong answer | [A `READ ONLY` transaction waited for a lock, and then saw nothing of what its last holder wrote](read-only-lock-keeps-old-snapshot.md) |
 | wrong answer | [A query of `WITH RECURSIVE` read a table, where it named a later query](recursive-with-reads-a-table-of-the-same-name.md) |
@@ -295,7 +297,9 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | kind | bug |
 | --- | --- |
 | lost data | [One audit found an account that lacked a fare](audit-failed-once.md) |
+| wrong answer | [`DROP TABLE` and `ALTER TABLE` do not wait for `LOCK TABLE`](drop-does-not-wait-for-lock-table.md) |
 | wrong answer | [The change feed shows nothing of DROP TABLE, or of a primary key that is built in batches](feed-shows-no-schema-changes.md) |
+| wrong answer | [A trigger's `OLD` has what an earlier release stored in a generated column](trigger-sees-stored-value.md) |
 | hang | [A large read took 24 s at a site that had missed 1 GB of writes](large-read-after-catching-up.md) |
 | hang | [After a power loss everywhere, two machines that stay down need an operator](two-nodes-stay-down-after-a-power-loss.md) |
 | hang | [The watchdog calls an iterator's `yield` from another goroutine](watchdog-yields-for-a-rerun.md) |

@@ -11,7 +11,7 @@
 **Fix.** Such a column is marked stale, [as indexes are](index-keeps-old-regexp.md): `plan/stale.go`. No statement finds rows by what is
 stored, and a read computes the value, as the table's owner. Constraints and a writer's indexes know only the stored value, so there a row
 that differs gets 55000. Any `UPDATE` stores the right value. To rewrite the tables at the upgrade lost: the new values can break
-constraints, and would set off cascades that nobody asked for. A pattern that comes from a column counts, unless it goes through a user's function.
+constraints, and would set off cascades that nobody asked for. A pattern that comes from a column counts, also through a user's function.
 
 **Cost.** Two more fields in the catalog. Until the repair, a lookup by the column scans its table.
 

@@ -10,7 +10,8 @@
 
 **Fix.** When the catalog of an earlier release is read, an index is marked stale if its texts, or those of the functions that it
 calls, have a pattern whose answers may have changed: `ddl/stale.go`. No query reads it, and `pg_index.indcheckxmin` is true. So is
-one whose pattern is made of a column (`TestPatternThatComesFromAColumnIsNotTrusted`), unless that reaches it through a user's function.
+one whose pattern is made of a column (`TestPatternThatComesFromAColumnIsNotTrusted`), or is
+[computed in a function](pattern-through-a-function.md).
 
 **Cost.** One more field in the catalog. Until it is replaced, queries do without the index, and if it is unique, the writes that
 need it get 55000. The search goes by text, so it may mark an index that is sound.

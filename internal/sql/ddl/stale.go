@@ -71,10 +71,14 @@ func ignoresCase(text string) bool {
 
 // mayHaveChanged reports whether some expressions over a table's row may have had other values.
 func mayHaveChanged(c *catalog.Catalog, t *catalog.Table, text string, hasChanged func(text string) bool) bool {
-	return text != "" && (takesPatternFromRow(t, text) || hasChanged(withBodies(c, t.Database, text)))
+	if text == "" {
+		return false
+	}
+	all, reached := withBodies(c, t.Database, text)
+	return takesPatternFromRow(t, text) || hasChanged(all) || slices.ContainsFunc(reached, computesPattern)
 }
 
-// takesPatternFromRow reports whether a pattern is made of a column of text, and so may be anything.
+// takesPatternFromRow reports whether a pattern is made of a column, and so may be anything.
 func takesPatternFromRow(t *catalog.Table, text string) bool {
 	follows := func(start *regexp.Regexp, test func(rest string) bool) bool {
 		return slices.ContainsFunc(start.FindAllStringIndex(text, -1), func(at []int) bool { return test(text[at[1]:]) })
@@ -86,7 +90,7 @@ func takesPatternFromRow(t *catalog.Table, text string) bool {
 }
 
 // textColumnDepth looks at the operand that follows so many others. It returns how many brackets surround its first
-// column of text, or -1 if it has none.
+// column that is no number, or -1 if it has none.
 func textColumnDepth(t *catalog.Table, text string, skip int) int {
 	lexer := parse.Lexer{Text: text}
 	for token, depth := lexer.Next(), 0; token.Kind != parse.End && depth >= 0 && skip >= 0; token = lexer.Next() {
@@ -97,7 +101,7 @@ func textColumnDepth(t *catalog.Table, text string, skip int) int {
 			depth--
 		case depth == 0 && slices.ContainsFunc([]string{",", "from", "and", "or", "then"}, token.Is):
 			skip--
-		case skip == 0 && i >= 0 && t.Columns[i].Type.Category() == 'S':
+		case skip == 0 && i >= 0 && t.Columns[i].Type.Category() != 'N':
 			return depth
 		}
 	}
@@ -149,8 +153,8 @@ func mayTakePattern(text string) bool {
 	return separators == 1 && !isPosition
 }
 
-// withBodies adds to a text those of all the functions that it may call.
-func withBodies(c *catalog.Catalog, database uint32, text string) string {
+// withBodies adds to a text those of all the functions that it may call, and returns those too.
+func withBodies(c *catalog.Catalog, database uint32, text string) (all string, reached []*catalog.Function) {
 	left := slices.Clone(c.Functions)
 	for count := len(left) + 1; len(left) < count; {
 		count = len(left)
@@ -159,6 +163,7 @@ func withBodies(c *catalog.Catalog, database uint32, text string) string {
 			if f.Database != database || !mayMention(strings.ToLower(text), strings.ToLower(f.Name)) {
 				return false
 			}
+			reached = append(reached, f)
 			text += " " + f.Body + "\n" // It may end in a comment.
 			for _, arg := range f.Args {
 				text += " " + arg.Default
@@ -166,5 +171,5 @@ func withBodies(c *catalog.Catalog, database uint32, text string) string {
 			return true
 		})
 	}
-	return text
+	return text, reached
 }

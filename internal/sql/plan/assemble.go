@@ -131,10 +131,11 @@ func (b *block) lockRows(r rel) rel {
 	return r
 }
 
-// withoutRewritten leaves out the rows to be locked that the statement's functions have written since it began,
+// withoutRewritten leaves out the rows to be locked that the statement or its functions have written since it began,
 // as PostgreSQL does. The query has only their old values, which a lock would pass off as the latest.
 func (u *Unit) withoutRewritten(r rel, b *block) rel {
 	for _, it := range b.locked {
+		u.lockedTables = append(u.lockedTables, it.table)
 		if u.acts = true; u.writtenInWith == nil {
 			u.writtenInWith = map[*exec.Table]bool{}
 		}

@@ -132,7 +132,9 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	set := c.find(n.Relation, "UPDATE", n.WithClause, n.FromClause, n.WhereClause)
 	t := c.target.table
 	newRow := c.NewSlots(t.Width())
+	lockedBefore := len(c.lockedTables)
 	list := c.assignments(n.TargetList)
+	locksOwnRows := slices.Contains(c.lockedTables[lockedBefore:], t)
 	assign, changed := c.assign(list, newRow)
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
 	c.target.stale = c.usedOf(c.target.stale) // The writer takes the rest as they are stored.
@@ -140,7 +142,11 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	w.Recipe = c.recipe(set, list, returning, w.Writer)
 	r := c.rows(set)
 	r.source = exec.Filter(r.source, assign)
-	r = c.settle(r, set, w.Writer, exec.Span(newRow, t.Width()))
+	if locksOwnRows { // Its subquery skips the rows that have been updated so far. So it goes row by row, with a view.
+		c.readsLate, c.callsLate = true, c.callsLate || len(c.otherCalls) > 0
+	} else {
+		r = c.settle(r, set, w.Writer, exec.Span(newRow, t.Width()))
+	}
 	return c.finish("Update", r, returning, c.updating(w))
 }
 

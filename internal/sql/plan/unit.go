@@ -79,6 +79,8 @@ type statement struct {
 	// the statement does, and callsLate says that one of them may be called after a write.
 	volatileCalls, otherCalls []*Routine
 	callsLate                 bool
+	// lockedTables has the table of each of its locking clauses so far.
+	lockedTables []*exec.Table
 	// acts is for Statement.Acts.
 	acts bool
 	// changing has the WITH queries that write.

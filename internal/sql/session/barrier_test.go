@@ -125,3 +125,20 @@ func TestQueryWithCopyOutlivesALock(t *testing.T) {
 	c.CopyDone()
 	c.expect(t, "UPDATE 5, COPY 0, I")
 }
+
+// In PostgreSQL the change would wait. Here the holder comes first if it only reads, and otherwise does not commit.
+func TestHolderOfALockSeesNoOthersSchemaChange(t *testing.T) {
+	const replace = "CREATE TABLE p (n int); INSERT INTO p VALUES (7)"
+	for _, change := range []string{
+		"DROP TABLE p", "DROP TABLE p;" + replace, "ALTER TABLE p RENAME TO q;" + replace, "ALTER TABLE p DROP n; ALTER TABLE p ADD n int DEFAULT 7",
+	} {
+		for _, c := range []struct{ then, commit string }{{"SELECT FROM pg_advisory_xact_lock(1)", ""}, {"INSERT INTO log VALUES (1)", "40001"}} {
+			holder := newClient(t, "CREATE TABLE p (n int); INSERT INTO p VALUES (1)")
+			holder.must("BEGIN; LOCK p")
+			holder.another().must(change)
+			holder.must(c.then)
+			holder.gives("TABLE p", "1")
+			holder.gives("COMMIT", c.commit)
+		}
+	}
+}

@@ -161,3 +161,35 @@ func TestPatternThatComesFromAColumnIsNotTrusted(t *testing.T) {
 		t.Errorf("rows are found by a stale column:\n%s", plan)
 	}
 }
+
+func TestPatternThatGoesThroughAFunctionIsNotTrusted(t *testing.T) {
+	c := withOldRegexps(t, `CREATE TABLE t (s text, pattern text, doc jsonb, n int);
+		CREATE FUNCTION fits(text, text) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1~$2';
+		CREATE FUNCTION begins(s text, p text) RETURNS bool IMMUTABLE RETURN s !~ ('^'::text || p);
+		CREATE FUNCTION alike(s text, p text) RETURNS bool IMMUTABLE RETURN s SIMILAR TO p;
+		CREATE FUNCTION part(s text, p text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'DECLARE q text := p; BEGIN RETURN substring(s FROM q); END';
+		CREATE FUNCTION cut(s text, p text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT regexp_replace(coalesce(s, ''), p, '')$$;
+		CREATE FUNCTION outmost(s text, p text) RETURNS text IMMUTABLE RETURN cut(s, p);
+		CREATE FUNCTION plain(s text, p text, n int) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT regexp_replace(s, 'a~b'::text, p) -- not s ~ p
+			|| substring(s FROM n) || substring(s, $3 + 1) || substring(s, strpos(s, p)) || (~n) WHERE s ~ ('^a') AND s ~~ p AND s !~~* p$$;
+		CREATE INDEX operand ON t (n) WHERE fits(s, pattern); CREATE INDEX joined ON t (begins(s, pattern)); CREATE INDEX likeness ON t (alike(s, pattern));
+		CREATE INDEX variable ON t (part(s, pattern)); CREATE INDEX argument ON t (outmost(s, pattern)); CREATE INDEX field ON t ((s ~ (doc ->> 'p')));
+		CREATE UNIQUE INDEX ON t (plain(s, pattern, n));
+		CREATE TABLE u (s text, pattern text, stem text GENERATED ALWAYS AS (part(s, pattern)) STORED); CREATE INDEX ON u (stem)`)
+	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE indcheckxmin", "| operand joined likeness variable argument field |")
+	if plan := strings.Join(c.run("EXPLAIN SELECT s FROM u WHERE stem = 'a'"), "\n"); strings.Contains(plan, "u_stem_idx") {
+		t.Errorf("rows are found by a stale column:\n%s", plan)
+	}
+}
+
+// Were OLD computed again, a trigger would take a row out of a group that it had never put it in.
+func TestTriggerGetsAsOldWhatItGotAsNew(t *testing.T) {
+	c := withOldRegexps(t, `CREATE TABLE t (k int PRIMARY KEY, s text, stem text GENERATED ALWAYS AS (substring(s FROM '[a-z_]+')) STORED);
+		CREATE TABLE tally (stem text, n int);
+		CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO tally VALUES (OLD.stem, -1), (NEW.stem, 1); RETURN NULL; END';
+		CREATE TRIGGER comes_or_goes AFTER INSERT OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION tally();
+		CREATE TRIGGER moves AFTER UPDATE ON t FOR EACH ROW WHEN (OLD.stem <> NEW.stem) EXECUTE FUNCTION tally();
+		INSERT INTO t VALUES (1, 'zoé'), (2, 'zoé'), (3, 'zoé')`)
+	c.must("DELETE FROM t WHERE k = 1", "UPDATE t SET s = 'ann' WHERE k = 2", "UPDATE t SET stem = DEFAULT")
+	c.gives("SELECT string_agg(stem || n, ' ' ORDER BY stem) FROM (SELECT stem, sum(n) AS n FROM tally GROUP BY 1) sums", "| ann1 zo0 zoé1 |")
+}

@@ -1,0 +1,16 @@
+# A trigger's `OLD` has what an earlier release stored in a generated column
+
+- **Kind:** wrong answer
+- **State:** not a bug
+- **Test:** `TestTriggerGetsAsOldWhatItGotAsNew` in `internal/sql/sqltest`
+
+**How it showed.** Between an upgrade and the repair of [a stale column](generated-column-keeps-old-regexp.md), a query shows the value of
+this release, and `OLD` the stored one.
+
+**Cause.** `OLD` is the row as it is stored, which is what the trigger last got as `NEW`. So it is in PostgreSQL after a generating function
+has been replaced.
+
+**Fix.** None. Were `OLD` computed again, a trigger that keeps totals or copies would take a row out of a group that it had never put it in,
+and would not see the repair as a change. To refuse such writes would refuse the repair too.
+
+**Cost.** None.
