@@ -22,6 +22,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
 | promise | [A large statement got 54000 for memory that others had taken](refused-for-anothers-heap.md) |
+| promise | [A quick transaction that began with `SKIP LOCKED` got 40001, with no fault in force](skip-locked-got-a-conflict.md) |
 | promise | [On a small disk that is nearly full, one role's updates can have everybody's refused](small-disk-loses-its-reserve.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
 | promise | [A transaction of over 40 s never commits on a busy row, nor one of over 4 s that only reads it](transaction-without-a-lease-never-commits.md) |
