@@ -67,6 +67,18 @@ func (c *Catalog) DigestsByName() Digests {
 	return c.digests(func(_ Namespace, ofName keys.Definition) keys.Definition { return ofName })
 }
 
+// DigestsForReaders is DigestsByName without grants and foreign keys, which do not concern a query that has been admitted.
+func (c *Catalog) DigestsForReaders() Digests {
+	c = Clone(c)
+	for o := range c.Objects() {
+		*o.Grants = nil
+	}
+	for _, t := range c.Tables {
+		t.ForeignKeys = nil
+	}
+	return c.DigestsByName()
+}
+
 func (c *Catalog) digests(definition func(in Namespace, ofName keys.Definition) keys.Definition) Digests {
 	digests := Digests{}
 	var hashed bytes.Buffer

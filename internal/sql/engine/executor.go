@@ -271,7 +271,7 @@ func (x *Executor) Follow(p *Plan, present *Schema) (err error) {
 	defer fail.Catch(&err)
 	switch {
 	case x.schema.SameVersion(present), p.ReadOnly && !p.unit.CallsVolatile():
-	case x.host.disturbs(x.schema, present, p.unit):
+	case reliesOn(x.host.changed(x.schema, present), p.unit):
 		fail.With("55006", "a query with volatile functions cannot go on, because the definition of something that it uses has changed since it began")
 	default:
 		x.host.adopt(present)

@@ -89,22 +89,32 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) (tag string) {
 // requireUndisturbed refuses a change that the running code cannot follow. Compiled for the old definitions, it would
 // go on to write rows that no longer fit.
 func (h *host) requireUndisturbed(before, after *Schema) {
-	if h.disturbs(before, after, h.running...) {
+	changed := h.changed(before, after)
+	disturbed := slices.DeleteFunc(slices.Clone(h.running), func(u *plan.Unit) bool { return !reliesOn(changed, u) })
+	if len(disturbed) == 0 {
+		return
+	}
+	mayWrite := func(u *plan.Unit) bool { return !u.Late || !u.OnlyReads() }
+	if slices.ContainsFunc(disturbed, mayWrite) || reliesOn(before.Catalog.DigestsForReaders().Changed(after.Catalog.DigestsForReaders()), disturbed...) {
 		fail.With("55006", "a function cannot change the definition of something that its callers use; change it in a statement of its own")
 	}
 }
 
-// disturbs reports whether two schemas differ in a definition that some code relies on.
-func (h *host) disturbs(before, after *Schema, code ...*plan.Unit) bool {
+// changed returns the definitions in which two schemas differ.
+func (h *host) changed(before, after *Schema) []keys.Definition {
 	changed := before.digests.Changed(after.digests)
 	// All of a connection's temporary objects have one definition, but code relies only on the names that it looked up.
 	if temp := catalog.TempDefinition(h.x.run.Env.Scope().Temp); slices.Contains(changed, temp) {
 		changed = before.Catalog.DigestsByName().Changed(after.Catalog.DigestsByName())
 	}
-	changed = slices.DeleteFunc(changed, func(d keys.Definition) bool { return d == catalog.Global })
+	return changed
+}
+
+// reliesOn reports whether some code relies on any of the changed definitions but Global.
+func reliesOn(changed []keys.Definition, code ...*plan.Unit) bool {
 	for _, u := range code {
 		for _, d := range u.Definitions() {
-			if _, found := slices.BinarySearch(changed, d); found {
+			if _, found := slices.BinarySearch(changed, d); found && d != catalog.Global {
 				return true
 			}
 		}

@@ -35,6 +35,8 @@ type Unit struct {
 	Trigger *TriggerRows
 	// Lookups collects the keys that the statements will read. The caller may take them out.
 	Lookups []*Lookup
+	// Late is set on one statement of a function that is bound late.
+	Late bool
 
 	schema  *Schema
 	naming  naming
@@ -269,6 +271,12 @@ func (u *Unit) ActsForEachRow() bool {
 
 // ChangesRows reports whether the unit itself has an INSERT, UPDATE or DELETE.
 func (u *Unit) ChangesRows() bool { return len(u.written) > 0 }
+
+// OnlyReads reports whether neither the unit nor a function that is bound with it has an INSERT, UPDATE or DELETE.
+// Like AllEffects, it must not be used while a function is being compiled.
+func (u *Unit) OnlyReads() bool {
+	return u.targetTables == nil && !slices.ContainsFunc(reachable(u.calls), func(r *Routine) bool { return r.unit.targetTables != nil })
+}
 
 // usesTables returns a test, for run time, of whether any of some functions uses tables.
 func usesTables(calls []*Routine) func() bool {

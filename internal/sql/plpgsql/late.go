@@ -238,7 +238,10 @@ func (c *compiler) lateStatement(source *parse.Statement) producer {
 			return &result{count: count}
 		}
 	}
-	s := c.site(func(l *lateUnit) { l.collect(l.names.statementIn(l.Unit, source)) })
+	s := c.site(func(l *lateUnit) {
+		l.Late = true
+		l.collect(l.names.statementIn(l.Unit, source))
+	})
 	return func(f *exec.Frame, limit int) *result {
 		switch limit {
 		case onDemand:
