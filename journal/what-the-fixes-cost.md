@@ -11,8 +11,13 @@ nothing else. Every run was on target, and passed its audit.
 | --- | --- | --- |
 | 0f3ed47 | 28, 22 and 23 ms | 223, 201 and 204 µs |
 | 48ac22a | 24, 23 and 22 ms | 213, 212 and 199 µs |
+| 0f3ed47, on another day | 24, 23 and 22 ms | 206, 206 and 201 µs |
+| c3006bf, beside it | 23, 23 and 22 ms | 198, 218 and 210 µs |
 
-Since those runs, each write of a commit log also rewrites the first page of its file, [under the same sync](bugs/damaged-end-passes-for-a-torn-one.md).
+Elsewhere:
+
+- Each write of a commit log also rewrites the first page of its file, [under the same sync](bugs/damaged-end-passes-for-a-torn-one.md). c3006bf has that.
+- A job queue whose function loops over `SKIP LOCKED` rows served 40 to 45% as many calls as at f0eaf6c, in one short run on busy cores, since [it runs only at its gateway](bugs/loop-runs-its-query-first.md).
 - A role other than the superuser rests after a commit of over 32,000 keys or 32 MiB: as long as it took, or up to 3 s beside other roles.
 
 ## Formats and protocol
