@@ -25,6 +25,13 @@ type stage struct {
 type curtain struct{}
 
 func script(t *testing.T, story func(*stage), changes ...func(*shape)) {
+	if violation, trace := perform(t, story, changes...); violation != nil {
+		t.Errorf("%v\n%s", violation, trace)
+	}
+}
+
+// perform returns the first promise that a story breaks, if any, and the trace of its run.
+func perform(t *testing.T, story func(*stage), changes ...func(*shape)) (*Violation, string) {
 	shape := plainShape()
 	shape.cards, shape.tick = 32, 5*ms
 	for _, change := range changes {
@@ -45,9 +52,7 @@ func script(t *testing.T, story func(*stage), changes ...func(*shape)) {
 		w.runFor(2 * time.Second)
 		story(s)
 	})
-	if w.violation != nil {
-		t.Errorf("%v\n%s", w.violation, &trace)
-	}
+	return w.violation, trace.String()
 }
 
 func spread(s *shape)   { s.settings.Placement = "spread" }

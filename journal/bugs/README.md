@@ -7,10 +7,14 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 
 | kind | bug |
 | --- | --- |
+| lost data | [An acknowledged commit is lost if both its disks are made to look as if they never had it](two-spoiled-disks-lose-a-commit.md) |
+| wrong answer | [After two sites were lost, an old store or log is taken if the node's control file is lost or early](old-store-without-control-is-taken.md) |
 | wrong answer | [A `WITH` query that writes, and has several readers, runs whole before them](read-with-query-runs-first.md) |
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
+| security | [The functions of a loop's query keep a role that its body has revoked](loop-keeps-a-revoked-role.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
+| hang | [A write that is torn out of order, as another site is lost, makes the cluster wait](torn-write-beside-a-lost-site-waits.md) |
 | promise | [`tidewater.changes` can take over 10 s while other large messages arrive slowly](changes-wait-for-other-messages.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A flood of TLS handshakes keeps most new clients out](handshake-flood-keeps-clients-out.md) |
@@ -18,6 +22,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
 | promise | [A large commit pauses the others for as long as it takes to cross the links](large-commit-pauses-narrow-links.md) |
 | promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
+| promise | [A loop's body cannot truncate, alter or comment on a table that its query's functions use](loop-cannot-alter-what-its-functions-use.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
@@ -175,6 +180,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A damaged index entry could show another table's row](index-entry-leads-to-another-table.md) |
 | security | [A role's large functions made each schema change stop all commits for seconds](large-catalog-stalls-cluster.md) |
 | security | [One INSERT, or the readers of its changes, stopped every commit for seconds](large-commit-stalls-cluster.md) |
+| security | [The functions of a loop's query kept a privilege that its body had revoked](loop-keeps-revoked-privileges.md) |
 | security | [An open transaction read a revoked table through a view or a function that it made for the role that it had lost](lost-role-still-makes-definitions.md) |
 | security | [A node that sent false votes could crash another](lying-peer-ends-a-node.md) |
 | security | [A few short queries stopped every long statement at a node](one-call-holds-every-slot.md) |

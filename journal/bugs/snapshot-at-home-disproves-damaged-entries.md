@@ -13,5 +13,5 @@ and was put back from a snapshot that was taken while it ran. The cluster went o
 is old, and counts for no more than an empty one (`provenOld` in control/seal.go).
 
 **Cost.** The cluster then waits, as beside an empty disk. With the damage at home and the snapshot elsewhere, which takes bad disks in two
-sites, the disks are byte for byte what they would be if home had sent those entries to nobody. No rule can tell that, and the runbook says
+sites, the disks are byte for byte what they would be if home had sent those entries to nobody. [No rule can tell that](two-spoiled-disks-lose-a-commit.md), and the runbook says
 to put back no snapshot beside a damaged log.

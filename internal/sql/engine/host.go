@@ -82,20 +82,26 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) (tag string) {
 	mark := x.run.Mark()
 	x.edit(caller.SearchPath(), func(c *ddl.Change) { tag = ddl.Compile(source)(c) })
 	x.run.Unwind(mark)
-	h.requireUndisturbed(before, h.current(caller.SearchPath()))
+	h.requireUndisturbed(before, h.current(caller.SearchPath()), mayRevoke(source))
 	return tag
+}
+
+func mayRevoke(source *parse.Statement) bool {
+	grant := source.Node.GetGrantStmt()
+	return grant != nil && !grant.IsGrant || source.Node.GetDropOwnedStmt() != nil
 }
 
 // requireUndisturbed refuses a change that the running code cannot follow. Compiled for the old definitions, it would
 // go on to write rows that no longer fit.
-func (h *host) requireUndisturbed(before, after *Schema) {
+func (h *host) requireUndisturbed(before, after *Schema, revokes bool) {
 	changed := h.changed(before, after)
 	disturbed := slices.DeleteFunc(slices.Clone(h.running), func(u *plan.Unit) bool { return !reliesOn(changed, u) })
 	if len(disturbed) == 0 {
 		return
 	}
-	mayWrite := func(u *plan.Unit) bool { return !u.Late || !u.OnlyReads() }
-	if slices.ContainsFunc(disturbed, mayWrite) || reliesOn(before.Catalog.DigestsForReaders().Changed(after.Catalog.DigestsForReaders()), disturbed...) {
+	// A query is admitted once, but its functions at each call, and by the grants that they were compiled with.
+	needsAll := func(u *plan.Unit) bool { return !u.Late || !u.OnlyReads() || revokes && u.CallsFunctions() }
+	if slices.ContainsFunc(disturbed, needsAll) || reliesOn(before.Catalog.DigestsForReaders().Changed(after.Catalog.DigestsForReaders()), disturbed...) {
 		fail.With("55006", "a function cannot change the definition of something that its callers use; change it in a statement of its own")
 	}
 }

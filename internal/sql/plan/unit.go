@@ -278,6 +278,11 @@ func (u *Unit) OnlyReads() bool {
 	return u.targetTables == nil && !slices.ContainsFunc(reachable(u.calls), func(r *Routine) bool { return r.unit.targetTables != nil })
 }
 
+// CallsFunctions reports whether the unit calls a function that a user has written.
+func (u *Unit) CallsFunctions() bool {
+	return slices.ContainsFunc(u.calls, func(r *Routine) bool { return r.native == nil })
+}
+
 // usesTables returns a test, for run time, of whether any of some functions uses tables.
 func usesTables(calls []*Routine) func() bool {
 	if len(calls) == 0 {

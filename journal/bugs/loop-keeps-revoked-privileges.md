@@ -1,0 +1,16 @@
+# The functions of a loop's query kept a privilege that its body had revoked
+
+- **Kind:** security
+- **State:** mended
+- **Test:** `TestScripts` in `internal/sql/sqltest`
+
+**How it showed.** A `FOR` loop called a `SECURITY DEFINER` function for each row, and its body revoked `SELECT` on a table from the
+function's owner. The next call still read the table. PostgreSQL gives 42501.
+
+**Cause.** Grants were [left out of the comparison](loop-cannot-grant.md) for a query that only reads, since it has been admitted. But its
+functions are admitted at each call, by the grants that they were compiled with.
+
+**Fix.** If the query calls a function that a user has written, `REVOKE` and `DROP OWNED` count as changes that it cannot follow.
+`turns.txt` has the cases.
+
+**Cost.** Such a `REVOKE` [gets 55006](loop-cannot-alter-what-its-functions-use.md), also of a privilege that the functions do not need.
