@@ -73,6 +73,7 @@ Elsewhere:
 - `nextval` costs one in a range of up to 1,024 values without `CYCLE`, and so does `set_config` of the role.
 - A transaction of several messages that calls `statement_timestamp()` is run again at its gateway.
 - So is one whose function [loops over a query](bugs/loop-runs-its-query-first.md) that locks rows or calls a volatile function. Only in a `READ ONLY` transaction can it be a stale read.
+- The body of such a loop [cannot revoke a privilege](bugs/loop-keeps-revoked-privileges.md) on what its query uses, if that calls a function that a user has written (55006).
 - A lone Parse costs one, and so does reading a sequence's `last_value`.
 - `max_staleness` must be 270 ms on the default links, and not 200, for a read never to cross a link.
 - A locking query that is fetched in parts runs twice.
