@@ -56,7 +56,7 @@ Elsewhere:
 - Beside thousands of overlapping reserved scans, a commit [may spoil one](bugs/overlapping-spans-slow-writes.md), which costs its client a try.
 - A site whose processes have ended keeps its votes for 0.3 to 0.4 s more, or for up to 2 s while another disk is late. A restart of a whole second site in that time waits for it.
 - With several adjudicators, a node syncs its logs side by side, which can mean more and smaller writes.
-- After an abandonment, a site that had restarted [refuses earlier copies of its disks](bugs/old-disk-of-an-emptied-site.md).
+- After an abandonment, a site that had restarted [refuses earlier copies of its disks](bugs/old-disk-of-an-emptied-site.md). A node of it that had [stayed down](bugs/old-disk-of-a-node-that-stayed-down.md) must be emptied.
 - While a disk is nearly full, a role's [updates are limited](bugs/updates-take-the-reserve.md) too.
 - Elections back off, for up to 24 s, while they keep failing.
 - `tidewater.outcome` gets 57P03 during a restore.

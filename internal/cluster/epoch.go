@@ -118,7 +118,7 @@ type Member struct {
 // commits that the cluster has gone on without.
 type Vouch struct {
 	Generation uint32
-	// Boot is that of the process that ran on the disk.
+	// Boot is that of the process that ran on the disk, or 0 if the node was away.
 	Boot Boot
 }
 

@@ -82,9 +82,20 @@ func (p *planner) vouchForDisks() {
 		m := &p.next.Members[i]
 		remembers := func(named cluster.Process) bool { return p.epoch.SiteOf(named.Node) == m.Site && p.view.Running(named) }
 		if !m.Abandoned && !p.epoch.Names(remembers) {
-			m.Vouch = cluster.Vouch{Generation: p.next.Generation, Boot: p.view.Peer(m.ID).Boot}
+			m.Vouch = cluster.Vouch{Generation: p.next.Generation, Boot: p.presentBoot(m)}
 		}
 	}
+}
+
+// presentBoot returns the boot of a member's last process, or 0 if that was gone before another of its site came. The
+// site may have been emptied in between, and the operator has not shown this disk since.
+func (p *planner) presentBoot(m *cluster.Member) cluster.Boot {
+	peer := p.view.Peer(m.ID)
+	cameLater := func(mate cluster.Peer) bool { return mate.Site == m.Site && mate.Alive && mate.Since > peer.Since }
+	if !peer.Alive && slices.ContainsFunc(p.view.Peers, cameLater) {
+		return 0
+	}
+	return peer.Boot
 }
 
 // granted reports whether an epoch has what a wish asks for. The wish must then be dropped, or a node

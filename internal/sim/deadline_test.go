@@ -125,3 +125,22 @@ func TestRequestHasOneDeadlineInAStall(t *testing.T) {
 		})
 	}
 }
+
+// 55P03 says that a statement has had its ten seconds in line. One that is given up sooner is told of the stall.
+func TestStallInALockQueueIsNotBlamedOnRivals(t *testing.T) {
+	script(t, func(s *stage) {
+		release := s.keepLocked(s.east, 1)
+		r := inTurn(1, 0)
+		r.age = 6300 * ms
+		op := s.submit(s.west, r)
+		s.runFor(500 * ms)
+		heal := s.hinder(hindrance{from: s.machines, to: only(s.west), loss: 1, only: func(e *transport.Envelope) bool {
+			return transport.ClassOf(e.Message) != transport.Probe
+		}})
+		s.gets(op, pgerr.CannotServe)
+		heal()
+		release()
+		s.runFor(3 * time.Second)
+		s.expect(s.isFree(s.east, 1), "no lock is left")
+	})
+}

@@ -169,3 +169,34 @@ func TestVouchedDiskOutlivesItsProcess(t *testing.T) {
 		}
 	}, threeNodes, coarse)
 }
+
+// One of west's nodes has no role, so nobody waits for it to be started on an empty disk. East still remembers its last process.
+func TestOldDiskOfANodeThatStayedDownIsRefused(t *testing.T) {
+	script(t, func(s *stage) {
+		central, west := s.site(1), s.site(2)
+		late := s.spare(2)
+		s.commit(s.west, credit(1))
+		s.runFor(time.Second)
+		heal, kept := s.isolate(s.site(0)...), s.record
+		s.commit(s.central, credit(1))
+		s.runFor(3 * time.Second)
+		late.kill()
+		old := late.disk
+		destroy(slices.Concat(central, west)...)
+		s.record = kept // The operator gives up the rest.
+		clear(s.record.frontiers)
+		heal()
+		s.wipe(slices.DeleteFunc(slices.Clone(west), func(m *machine) bool { return m == late })...)
+		s.runFor(3 * time.Second)
+		s.insist(s.east, central...)
+		s.wipe(central...)
+		s.runFor(5 * time.Second)
+
+		late.disk = old
+		late.start()
+		heard := func() bool { return s.east.process.board.View.Load().Peer(late.id).Process == late.process.board.Self }
+		s.expect(!s.runUntil(10*time.Second, func() bool { return late.serving() || heard() }), "the old disk is refused")
+		s.wipe(late)
+		s.within(20*time.Second, "all serve", s.allServe)
+	}, coarse, func(s *shape) { s.nodes = [...]int{1, 1, 4} })
+}

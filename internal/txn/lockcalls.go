@@ -157,7 +157,8 @@ func (g *Gateway) sweepLocks(view *cluster.View, now time.Duration) {
 	g.lockCalls = slices.DeleteFunc(g.lockCalls, func(call *lockCall) bool {
 		expired := now > call.deadline || g.overdue(call.statementDeadline, now)
 		if g.sendLock(call, now); call.state != lockEnded && (hopeless || expired) {
-			if call.reply = (adjudicator.LockReply{}); hopeless || g.trouble(false) != "" {
+			stalled := now <= call.deadline || g.trouble(false) != "" // Only one that has had all its time in line may blame its rivals.
+			if call.reply = (adjudicator.LockReply{}); hopeless || stalled {
 				call.err = g.unavailable("lock the rows")
 			}
 			g.unlock(&adjudicator.Unlock{ID: call.ID, Ticket: call.Ticket})
