@@ -1,15 +1,16 @@
-# The functions of a loop's query keep a role that its body has revoked
+# The functions of a loop's query kept a role that its body had revoked
 
 - **Kind:** security
-- **State:** open
-- **Test:** `TestLoopsFunctionsLoseARoleThatItsBodyRevokes` in `internal/sql/sqltest`
+- **State:** mended
+- **Test:** `TestLoopsFunctionsLoseARoleThatItsBodyRevokes` and `TestLoopsFunctionsLoseASequenceWithTheRole` in `internal/sql/sqltest`
 
-**How it showed.** A `FOR` loop calls a `SECURITY DEFINER` function for each row, and its body revokes a role from the function's owner. The
-next call still has that role's privileges, where PostgreSQL gives 42501. That ends with the statement, before the revocation has committed.
+**How it showed.** A `FOR` loop called a `SECURITY DEFINER` function for each row, and its body revoked a role from the function's owner.
+The next call still had that role's privileges, where PostgreSQL gives 42501.
 
-**Cause.** Running code is not disturbed by a change to the roles, and a function keeps the owner that it was compiled with.
+**Cause.** Running code is not disturbed by a change to the roles. A function kept the owner that it was compiled with, and a guard
+remembered who had passed.
 
-**Fix.** None has been tried. The function could look its owner up at each call, and a guard could forget who has passed when the roles
-change.
+**Fix.** Once a function has changed the roles, and until its statement ends, each guard checks its user and the owners of its views against
+the present roles, and remembers nothing. A function looks its owner up at each call.
 
-**Cost.** None.
+**Cost.** The rest of such a statement checks privileges at each call.

@@ -71,7 +71,7 @@ func (e *Engine) NewExecutor() *Executor {
 func (x *Executor) Begin(tx txn.Tx, env Env) (err error) {
 	defer fail.Catch(&err)
 	x.run.Start(tx, env)
-	x.relied, x.host.altered = nil, false
+	x.relied, x.host.altered, x.run.Roles = nil, false, nil
 	if x.use(x.engine.schemaOf(x.run, x.CompiledOnly)); x.Origin == nil {
 		x.acting = exec.Actor{}
 	} else if x.acting.User != "" {
@@ -234,7 +234,7 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	defer fail.Catch(&err)
 	defer x.run.Finish()
 	x.relyOn(p)
-	x.host.altered = false
+	x.host.altered, x.run.Roles = false, nil
 	if p.change != nil {
 		x.change(func(c *ddl.Change) {
 			if x.SmallBuildsOnly {

@@ -82,8 +82,17 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) (tag string) {
 	mark := x.run.Mark()
 	x.edit(caller.SearchPath(), func(c *ddl.Change) { tag = ddl.Compile(source)(c) })
 	x.run.Unwind(mark)
-	h.requireUndisturbed(before, h.current(caller.SearchPath()), mayRevoke(source))
+	after := h.current(caller.SearchPath())
+	if before.digests[catalog.Global] != after.digests[catalog.Global] {
+		x.run.Roles = h.catalog
+	}
+	h.requireUndisturbed(before, after, mayRevoke(source))
 	return tag
+}
+
+func (h *host) catalog() *catalog.Catalog {
+	h.refresh()
+	return h.x.schema.Catalog
 }
 
 func mayRevoke(source *parse.Statement) bool {

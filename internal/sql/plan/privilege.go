@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"maps"
 	"sync/atomic"
 
@@ -63,11 +64,34 @@ func (g *guard) check(f *exec.Frame) {
 		defer func() { f.Actor, f.Newer = actor, newer }()
 		f.Actor, f.Newer = f.Origin.Actor, f.Origin.Newer
 	}
-	if f.Role != nil && len(g.needs) > 0 {
+	switch {
+	case f.Roles != nil:
+		g.checkAfresh(f)
+	case f.Role != nil && len(g.needs) > 0:
 		g.checkRole(f.Role)
 	}
 	if f.Newer != nil {
 		g.checkNewer(f)
+	}
+}
+
+// checkAfresh is for code that has outlived the roles that it was compiled with. It goes by no earlier answer, and
+// leaves none, since the change may be undone.
+func (g *guard) checkAfresh(f *exec.Frame) {
+	now := f.Roles()
+	require := func(role *catalog.Role, needs []need) {
+		for _, n := range needs {
+			if !now.AllowsOn(role, n.privilege, n.object) {
+				fail.With(InsufficientPrivilege, "permission denied for %s", n.object)
+			}
+		}
+	}
+	// A user that has been dropped keeps what it had, since no role at all means a superuser.
+	require(cmp.Or(now.Role(f.User), f.Role), g.needs)
+	for _, v := range g.views {
+		if !v.view.SecurityInvoker {
+			require(now.Role(v.view.Owner), v.needs)
+		}
 	}
 }
 
@@ -148,7 +172,11 @@ func (r *Routine) asOwner(run func(*exec.Frame)) func(*exec.Frame) {
 	return func(f *exec.Frame) {
 		caller := f.Actor
 		defer func() { f.Actor = caller }()
-		f.Actor = owner
+		if f.Actor = owner; f.Roles != nil {
+			if role := f.Roles().Role(owner.User); role != nil && !role.Superuser {
+				f.Role = role
+			}
+		}
 		run(f)
 	}
 }

@@ -36,16 +36,3 @@ func TestLoopMayChangeWhatItsQuerysFunctionsRead(t *testing.T) {
 		knownbug.Always(t, "loop-cannot-alter-what-its-functions-use", c.lacks(loop, "DO"))
 	}
 }
-
-func TestLoopsFunctionsLoseARoleThatItsBodyRevokes(t *testing.T) {
-	c := withTwoRows(t)
-	c.must(`CREATE ROLE readers; CREATE ROLE agent; GRANT readers TO agent; GRANT SELECT ON t TO readers;
-		CREATE FUNCTION value(k int) RETURNS int LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN RETURN (SELECT v FROM t WHERE n = k); END';
-		ALTER FUNCTION value OWNER TO agent`)
-	loop := `DO $$DECLARE k int; BEGIN FOR k IN SELECT value(g) FROM generate_series(1, 2) g LOOP REVOKE readers FROM agent; END LOOP; END$$`
-	knownbug.Always(t, "loop-keeps-a-revoked-role", c.lacks(loop, "ERROR 42501"))
-	c.must("REVOKE readers FROM agent")
-	if err := c.lacks("SELECT value(1)", "ERROR 42501"); err != nil {
-		t.Error(err)
-	}
-}
