@@ -57,6 +57,7 @@ Elsewhere:
 - A site whose processes have ended keeps its votes for 0.3 to 0.4 s more, or for up to 2 s while another disk is late. A restart of a whole second site in that time waits for it.
 - With several adjudicators, a node syncs its logs side by side, which can mean more and smaller writes.
 - After an abandonment, a site that had restarted [refuses earlier copies of its disks](bugs/old-disk-of-an-emptied-site.md). A node of it that had [stayed down](bugs/old-disk-of-a-node-that-stayed-down.md) must be emptied.
+- Such a disk that loses its `log`, and then its `control` before its store is written again, [must be emptied](bugs/old-store-without-control-is-taken.md).
 - While a disk is nearly full, a role's [updates are limited](bugs/updates-take-the-reserve.md) too.
 - Elections back off, for up to 24 s, while they keep failing.
 - `tidewater.outcome` gets 57P03 during a restore.
@@ -74,6 +75,7 @@ Elsewhere:
 - A transaction of several messages that calls `statement_timestamp()` is run again at its gateway.
 - So is one whose function [loops over a query](bugs/loop-runs-its-query-first.md) that locks rows or calls a volatile function. Only in a `READ ONLY` transaction can it be a stale read.
 - The body of such a loop [cannot revoke a privilege](bugs/loop-keeps-revoked-privileges.md) on what its query uses, if that calls a function that a user has written (55006).
+- After a function has changed the roles, the rest of its statement [checks privileges at each call](bugs/loop-keeps-a-revoked-role.md).
 - A lone Parse costs one, and so does reading a sequence's `last_value`.
 - `max_staleness` must be 270 ms on the default links, and not 200, for a read never to cross a link.
 - A locking query that is fetched in parts runs twice.

@@ -56,6 +56,9 @@ type Control struct {
 	// upgraded and writers are as in saved.
 	upgraded bool
 	writers  []cluster.Boot
+	// found is what the node started with, and foundWriters what control's file then named.
+	found        Files
+	foundWriters []cluster.Boot
 	// refused says that the cluster has gone on without the files that this node has.
 	refused bool
 
@@ -111,6 +114,7 @@ func (c *Control) Begin(files Files) error {
 	if err := c.trace(files); err != nil {
 		return err
 	}
+	c.found, c.foundWriters = files, c.writers
 	if c.writers = []cluster.Boot{c.board.Self.Boot}; files.Store != "" {
 		c.writers = append(c.writers, files.StoreBoot)
 	}

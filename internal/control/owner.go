@@ -32,7 +32,31 @@ func (f *Files) mayBeOf(path string, boots []cluster.Boot) bool {
 	if path == f.Store {
 		return slices.Contains(boots, f.StoreBoot)
 	}
+	return f.logsMayBeOf(boots...)
+}
+
+func (f *Files) logsMayBeOf(boots ...cluster.Boot) bool {
 	return f.OtherLogBoots || slices.ContainsFunc(boots, func(boot cluster.Boot) bool { return slices.Contains(f.LogBoots, boot) })
+}
+
+// storeGoesWithLogs reports whether the store may have been written on the disk that has the logs. writers are as in saved,
+// and speak for a store that is older than the list of boots.
+func (f *Files) storeGoesWithLogs(writers []cluster.Boot) bool {
+	return f.StoreBoot == 0 || f.logsMayBeOf(f.StoreBoot) || slices.Contains(writers, f.StoreBoot) && f.logsMayBeOf(writers...)
+}
+
+// mayAllBeVouchedFor reports false if the logs, or else the store, are from before a vouch and of another disk than it names.
+func (f *Files) mayAllBeVouchedFor(vouch cluster.Vouch, writers []cluster.Boot) bool {
+	hasLogs, laterLogs := false, false
+	for path, owner := range f.Owners {
+		if path != f.Store {
+			hasLogs, laterLogs = true, laterLogs || owner.Generation >= vouch.Generation
+		}
+	}
+	if hasLogs && !laterLogs && !f.logsMayBeOf(vouch.Boot) {
+		return false
+	}
+	return f.Store == "" || f.Owners[f.Store].Generation >= vouch.Generation || f.storeGoesWithLogs(writers)
 }
 
 // provenance sums up the owners of the files that a node has, or has had since it started.
@@ -112,6 +136,12 @@ func (c *Control) mayAdopt(next *cluster.Epoch) bool {
 
 // isVouchedFor reports false of a disk from before the member's Vouch, unless it is the one that this names.
 func (c *Control) isVouchedFor(self *cluster.Member) bool {
+	// Control's file may have been lost or early, so that trace knew nothing of this vouch. One later file does not speak for the rest.
+	known := c.epoch.Member(self.ID)
+	judged := known != nil && known.Vouch.Generation >= self.Vouch.Generation || self.Vouch.Boot == c.board.Self.Boot
+	if !judged && !c.found.mayAllBeVouchedFor(self.Vouch, c.foundWriters) {
+		return false
+	}
 	return self.Vouch.Generation <= c.latest || slices.Contains(c.boots, self.Vouch.Boot)
 }
 

@@ -118,33 +118,6 @@ func TestCommitOutlivesTheRemovalOfItsFileInTwoSites(t *testing.T) {
 	}, coarse, func(s *shape) { s.segmentBytes = 256 }))
 }
 
-// Central's old store and log have a commit that the cluster has gone on without.
-func TestOldStoreOrLogIsRefusedWithoutALaterControlFile(t *testing.T) {
-	for _, p := range []part{storeFolder, logFolder} {
-		for _, fate := range []string{"lost", "early"} {
-			t.Run(fate+" "+string(p), func(t *testing.T) {
-				var evidence error
-				script(t, func(s *stage) {
-					early := s.central.disk.copy()
-					old := s.loseTwoSites(35 * time.Second) // The store has flushed.
-					s.central.kill()
-					s.runFor(time.Second)
-					s.central.disk = s.central.disk.with(old, p).with(early, controlFile)
-					if fate == "lost" {
-						s.expect(s.central.disk.Remove(string(controlFile)) == nil, "the control file is lost")
-					}
-					s.central.start()
-					if s.runUntil(10*time.Second, s.central.serving) {
-						evidence = fmt.Errorf("%s serves with the %s of its old disk", s.central, p)
-					}
-					s.wipe(s.central)
-				}, coarse)
-				knownbug.Always(t, "old-store-without-control-is-taken", evidence)
-			})
-		}
-	}
-}
-
 // The mark and the length of central's last write reach the disk, and its entries do not. Nobody has voted for them.
 func TestTornWriteWithItsMarkBesideALostSiteNeedsNoOperator(t *testing.T) {
 	var evidence error

@@ -128,6 +128,59 @@ func TestEachFileFromAnEmptiedSitesOldDiskIsRefused(t *testing.T) {
 	}
 }
 
+// Central's old store and log have a commit that the cluster has gone on without.
+func TestOldStoreOrLogIsRefusedWithoutALaterControlFile(t *testing.T) {
+	for _, p := range []part{storeFolder, logFolder} {
+		for _, fate := range []string{"lost", "early"} {
+			t.Run(fate+" "+string(p), func(t *testing.T) {
+				script(t, func(s *stage) {
+					early := s.central.disk.copy()
+					old := s.loseTwoSites(35 * time.Second) // The store has flushed.
+					s.central.kill()
+					s.runFor(time.Second)
+					s.central.disk = s.central.disk.with(old, p).with(early, controlFile)
+					if fate == "lost" {
+						s.expect(s.central.disk.Remove(string(controlFile)) == nil, "the control file is lost")
+					}
+					for start := range 3 { // A process that is refused must not make the files pass for its own.
+						s.central.start()
+						s.expect(!s.runUntil(35*time.Second, s.central.serving), "start %d with the old %s is refused", start, p)
+						s.central.kill()
+					}
+					s.wipe(s.central)
+				}, coarse)
+			})
+		}
+	}
+}
+
+// Central's own store and log are as early as an old disk's, and its control file no longer names them.
+func TestVouchedDiskNeedsNoLaterControlFile(t *testing.T) {
+	for _, fate := range []string{"lost", "early"} {
+		for _, after := range []time.Duration{0, 35 * time.Second} {
+			script(t, func(s *stage) {
+				s.runFor(35 * time.Second)
+				early := s.central.disk.copy()
+				destroy(s.west)
+				s.restartSite(1)
+				s.runFor(5 * time.Second)
+				s.insist(s.east, s.west)
+				s.wipe(s.west)
+				s.within(20*time.Second, "all serve", s.allServe)
+				s.runFor(after)
+				for range 2 {
+					s.central.kill()
+					if s.central.disk = s.central.disk.with(early, controlFile); fate == "lost" {
+						s.expect(s.central.disk.Remove(string(controlFile)) == nil, "the control file is lost")
+					}
+					s.central.start()
+					s.within(20*time.Second, "all serve", s.allServe)
+				}
+			}, coarse)
+		}
+	}
+}
+
 // Central's stores and logs are from before the abandonment for a while after it, however often their nodes restart.
 func TestVouchedDiskKeepsItsEarlierFiles(t *testing.T) {
 	for _, flushesFirst := range []bool{false, true} {

@@ -8,11 +8,9 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | kind | bug |
 | --- | --- |
 | lost data | [An acknowledged commit is lost if both its disks are made to look as if they never had it](two-spoiled-disks-lose-a-commit.md) |
-| wrong answer | [After two sites were lost, an old store or log is taken if the node's control file is lost or early](old-store-without-control-is-taken.md) |
 | wrong answer | [A `WITH` query that writes, and has several readers, runs whole before them](read-with-query-runs-first.md) |
 | wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
-| security | [The functions of a loop's query keep a role that its body has revoked](loop-keeps-a-revoked-role.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | hang | [A write that is torn out of order, as another site is lost, makes the cluster wait](torn-write-beside-a-lost-site-waits.md) |
 | promise | [`tidewater.changes` can take over 10 s while other large messages arrive slowly](changes-wait-for-other-messages.md) |
@@ -120,6 +118,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`$2` in PL/pgSQL was the wrong parameter](numbered-parameters-skip-out.md) |
 | wrong answer | [After two sites were lost, the old disk of a node that had stayed down was let back in](old-disk-of-a-node-that-stayed-down.md) |
 | wrong answer | [After two sites were lost, an old disk showed commits that no longer existed](old-disk-of-an-emptied-site.md) |
+| wrong answer | [After two sites were lost, an old store or log was taken if the node's control file was lost or early](old-store-without-control-is-taken.md) |
 | wrong answer | [`tidewater.outcome` said false of a transaction that had committed](outcome-false-after-prepare.md) |
 | wrong answer | [During a restore, `tidewater.outcome` said false of transactions that the backup had as committed](outcome-false-during-restore.md) |
 | wrong answer | [A statement acted on a false from `tidewater.outcome` that was only a guess](outcome-guess-is-acted-on.md) |
@@ -181,6 +180,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A damaged index entry could show another table's row](index-entry-leads-to-another-table.md) |
 | security | [A role's large functions made each schema change stop all commits for seconds](large-catalog-stalls-cluster.md) |
 | security | [One INSERT, or the readers of its changes, stopped every commit for seconds](large-commit-stalls-cluster.md) |
+| security | [The functions of a loop's query kept a role that its body had revoked](loop-keeps-a-revoked-role.md) |
 | security | [The functions of a loop's query kept a privilege that its body had revoked](loop-keeps-revoked-privileges.md) |
 | security | [An open transaction read a revoked table through a view or a function that it made for the role that it had lost](lost-role-still-makes-definitions.md) |
 | security | [A node that sent false votes could crash another](lying-peer-ends-a-node.md) |

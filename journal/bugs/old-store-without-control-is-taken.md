@@ -1,21 +1,22 @@
-# After two sites were lost, an old store or log is taken if the node's control file is lost or early
+# After two sites were lost, an old store or log was taken if the node's control file was lost or early
 
 - **Kind:** wrong answer
-- **State:** open
-- **Test:** `TestOldStoreOrLogIsRefusedWithoutALaterControlFile` in `internal/sim`
+- **State:** mended
+- **Test:** `TestOldStoreOrLogIsRefusedWithoutALaterControlFile` and `TestVouchedDiskNeedsNoLaterControlFile` in `internal/sim`
 
 **How it showed.** In the simulator. Two sites were lost, and the third went on as the runbook says. The `store` or `log` of the emptied
-site's old disk is then put among its node's files, and `control` is lost or from before the abandonment. The node serves. With the store,
-it reads a commit that the cluster has gone on without.
+site's old disk was then put among its node's files, and `control` was lost or from before the abandonment. The node served. With the store,
+it read a commit that the cluster had gone on without.
 
-**Cause.** Files are [compared with the disk that was vouched for](old-disk-of-an-emptied-site.md) only as the node starts, by what
-`control` says. When it learns of the abandonment from the others, one file of a later generation, or the list of boots, speaks for the
+**Cause.** Files were [compared with the disk that was vouched for](old-disk-of-an-emptied-site.md) only as the node started, by what
+`control` said. When it learned of the abandonment from the others, one file of a later generation, or the list of boots, spoke for the
 whole disk.
 
-**Fix.** The check at the start covers a `control` from after the abandonment. Left to try: judge each file again when a revision with a
-vouch is adopted. That must not refuse the vouched disk's own early files, which only `control` names today.
+**Fix.** A node that learns of a vouch judges what it started with again. Its logs must have a segment of that generation, or list the
+process that the vouch names. A store from before must have been written by a process that the logs list, or that `control` names beside
+one. A store from before format 6, and logs without their list, name no process and are still taken.
 
-**Cost.** None.
+**Cost.** A vouched disk that has lost its `log`, and then its `control` before its store was written again, is refused and must be emptied.
 
-**Repair.** Copy no part of such an old disk. If one has been copied, stop its node and empty its data folder, and check the rows that were
-written meanwhile.
+**Repair.** If a part of such an old disk has been copied, stop its node and empty its data folder, and check the rows that were written
+meanwhile.
