@@ -41,8 +41,8 @@ func TestLoopsFunctionsLoseARoleThatItsBodyRevokes(t *testing.T) {
 
 func TestLoopsFunctionsLoseASequenceWithTheRole(t *testing.T) {
 	c := withAgent(t)
-	c.must(`CREATE SEQUENCE s; GRANT USAGE ON SEQUENCE s TO readers; GRANT readers TO agent;
-		CREATE FUNCTION ticket(k int) RETURNS int LANGUAGE plpgsql SECURITY DEFINER AS $$BEGIN RETURN nextval('s'); END$$;
+	c.must(`CREATE SEQUENCE s; GRANT USAGE ON SEQUENCE s TO readers; GRANT readers TO agent; GRANT SELECT ON t TO agent;
+		CREATE FUNCTION ticket(k int) RETURNS int LANGUAGE plpgsql SECURITY DEFINER AS $$BEGIN RETURN nextval('s') + (SELECT v FROM t WHERE n = k); END$$;
 		ALTER FUNCTION ticket OWNER TO agent`)
 	if err := c.lacks(loopOver("ticket", "REVOKE readers FROM agent"), "ERROR 42501"); err != nil {
 		t.Error(err)
