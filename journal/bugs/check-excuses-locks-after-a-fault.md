@@ -11,5 +11,6 @@ LOCKED` hardly ever applied.
 
 **Fix.** A hand-off now [passes them on](writer-passes-a-reservation.md). So the judge excuses only a transaction that was open during a
 fault, as the contract does, and allows 3 s for a lost node's locks to go. Five saved histories with some 170 faults pass.
+At first it also excused a lock that was ignored before its holder met a fault. Now only an earlier fault counts.
 
 **Cost.** None.

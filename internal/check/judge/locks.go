@@ -55,7 +55,9 @@ func (j *judge) metFault(t *history.Txn) bool { return j.during(t.Begin, t.End, 
 func (j *judge) checkTry(t *history.Txn, lockers []*history.Txn) {
 	l, over := t.Lock, min(t.Lock.Answered, t.End)
 	for _, other := range lockers {
-		if other.Form == history.Interactive && l.Got != 0 && other.Lock.Got == l.Got && other.Lock.Answered < t.Begin && over < other.Submitted && !j.metFault(other) {
+		held := other.Form == history.Interactive && other.Lock.Answered < t.Begin && over < other.Submitted
+		// A fault that came only after the try does not explain it.
+		if held && l.Got != 0 && other.Lock.Got == l.Got && !j.during(other.Begin, t.End, anyFault) {
 			j.broke(history.Locked, "%v got row %d, which %v had locked all the while", t, l.Got, other)
 		}
 	}

@@ -97,5 +97,10 @@ func TestLocksAreJudgedSoonAfterAFault(t *testing.T) {
 			s.fault(100, 200)
 			s.txn(2000, 2100).locks(history.SkipLocked, 1, 0)
 		}},
+		{name: "a lock that was ignored before the fault", broken: history.Locked, says: "all the while", tell: func(s *sketch) {
+			s.txn(0, 3000).locks(history.Waits, 1, 0).told("40001", "too slow")
+			s.txn(500, 600).locks(history.SkipLocked, 1, 0)
+			s.fault(2000, 2100)
+		}},
 	})
 }
