@@ -176,6 +176,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A dropped role was still sent notifications](dropped-role-still-listens.md) |
 | security | [Any role could run calls as a superuser, in the arguments of `EXECUTE`](execute-argument-runs-as-superuser.md) |
 | security | [Costly filters and many scans kept an adjudicator from all other commits](filters-stall-adjudicator.md) |
+| security | [A role could still read and write a table that had been taken from it](former-owner-keeps-its-grants.md) |
 | security | [Strangers could take a node's processors with TLS handshakes](handshakes-take-the-processors.md) |
 | security | [A damaged index entry could show another table's row](index-entry-leads-to-another-table.md) |
 | security | [A role's large functions made each schema change stop all commits for seconds](large-catalog-stalls-cluster.md) |

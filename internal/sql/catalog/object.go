@@ -16,6 +16,14 @@ type Object struct {
 // String names the object as an error does.
 func (o Object) String() string { return o.Kind + " " + o.Name }
 
+// GiveTo changes the object's owner. What the former one was granted was part of owning it, and goes too.
+func (o Object) GiveTo(owner string) {
+	if owner != *o.Owner {
+		delete(*o.Grants, *o.Owner)
+		*o.Owner = owner
+	}
+}
+
 // Object returns the table as one.
 func (t *Table) Object() Object {
 	return Object{"table", t.Name, t.OID, &t.Namespace, &t.Owner, &t.Grants}

@@ -217,7 +217,7 @@ func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 	case pg.AlterTableType_AT_ChangeOwner:
 		c.giveAway(t.Object(), cmd.Newowner)
 		for _, s := range c.sequencesOf(t) {
-			s.Owner = t.Owner
+			s.Object().GiveTo(t.Owner)
 		}
 	case pg.AlterTableType_AT_ColumnDefault:
 		column := &t.Columns[plan.ColumnOf(t, cmd.Name)]

@@ -62,7 +62,7 @@ func (c *Change) giveAway(o catalog.Object, spec *pg.RoleSpec) {
 	if c.run.Role != nil && name != *o.Owner && !o.In.Temporary() && !c.Catalog.AllowsInSchema(c.Catalog.Role(name), catalog.Create, *o.In) {
 		fail.With(plan.InsufficientPrivilege, "permission denied for schema %s", o.In.Schema)
 	}
-	*o.Owner = name
+	o.GiveTo(name)
 }
 
 // requireUsage keeps a role from standing in the way of a type's owner, who could no longer drop it.

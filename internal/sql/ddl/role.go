@@ -231,7 +231,7 @@ func (c *Change) reassignOwned(n *pg.ReassignOwnedStmt) string {
 			case o.In != nil && o.Kind != "schema":
 				inSchemas = append(inSchemas, o)
 			default:
-				*o.Owner = heir
+				o.GiveTo(heir)
 			}
 		}
 		for _, o := range inSchemas {
@@ -259,14 +259,14 @@ func (c *Change) alterOwner(n *pg.AlterOwnerStmt) string {
 	case pg.ObjectType_OBJECT_SCHEMA:
 		if s := c.ownSchema(name); n.Newowner.Rolename == catalog.DatabaseOwner {
 			c.ownDatabase(c.database().Name)
-			s.Owner = catalog.DatabaseOwner
+			c.database().SchemaObject(s).GiveTo(catalog.DatabaseOwner)
 		} else {
-			s.Owner = c.newOwner(n.Newowner)
+			c.database().SchemaObject(s).GiveTo(c.newOwner(n.Newowner))
 		}
 	case pg.ObjectType_OBJECT_TYPE:
 		c.giveAway(c.ownEnum(n.Object.GetList().Items).Object(), n.Newowner)
 	case pg.ObjectType_OBJECT_DATABASE:
-		c.ownDatabase(name).Owner = c.newOwner(n.Newowner)
+		c.ownDatabase(name).Object().GiveTo(c.newOwner(n.Newowner))
 	default:
 		c.giveAway(c.ownFunction(n.ObjectType, n.Object.GetObjectWithArgs()).Object(), n.Newowner)
 	}

@@ -230,6 +230,7 @@ func (c *Change) columnSequence(t *catalog.Table, ordinal int, options sequenceO
 	}
 	s := c.newSequence(t.Namespace, name, options, column.Type)
 	s.Owner, s.OwnedBy = t.Owner, catalog.ColumnRef{Table: t.OID, Ordinal: ordinal}
+	c.Catalog.GrantDefaults(s.Object()) // They are those of the table's owner, whoever adds the column.
 	return s
 }
 

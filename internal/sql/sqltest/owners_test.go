@@ -1,0 +1,37 @@
+package sqltest
+
+import "testing"
+
+// What is granted to an object's owner is part of owning it, and no catalog shows it apart.
+func TestFormerOwnerKeepsNoGrant(t *testing.T) {
+	objects := []struct{ kind, name, create, holds string }{
+		{"SCHEMA", "s", "CREATE SCHEMA s", "has_schema_privilege('leaver', 's', 'CREATE')"},
+		{"DATABASE", "d", "CREATE DATABASE d", "has_database_privilege('leaver', 'd', 'CREATE')"},
+		{"TABLE", "t", "CREATE TABLE t (id serial)", "has_table_privilege('leaver', 't', 'UPDATE') OR has_sequence_privilege('leaver', 't_id_seq', 'UPDATE')"},
+		{"TABLE", "v", "CREATE VIEW v AS SELECT 1", "has_table_privilege('leaver', 'v', 'SELECT')"},
+		{"SEQUENCE", "q", "CREATE SEQUENCE q", "has_sequence_privilege('leaver', 'q', 'UPDATE')"},
+		{"FUNCTION", "f", "CREATE FUNCTION f() RETURNS int RETURN 1; REVOKE ALL ON FUNCTION f FROM PUBLIC", "has_function_privilege('leaver', 'f()', 'EXECUTE')"},
+	}
+	for _, reassigns := range []bool{false, true} {
+		admin := server{t, serve(t)}.connect("tidewater", "tidewater")
+		admin.must("CREATE ROLE leaver; CREATE ROLE heir")
+		for _, o := range objects {
+			object := o.kind + " " + o.name
+			admin.must(o.create, "ALTER "+object+" OWNER TO leaver", "GRANT ALL ON "+object+" TO leaver", "GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO leaver")
+			if reassigns {
+				admin.must("REASSIGN OWNED BY leaver TO heir")
+			} else {
+				admin.must("ALTER " + object + " OWNER TO heir")
+			}
+			admin.gives("SELECT "+o.holds, "| f |")
+		}
+	}
+}
+
+func TestColumnsSequenceHasTheDefaultPrivilegesOfTheTablesOwner(t *testing.T) {
+	admin := newServer(t).connect("tidewater", "tidewater")
+	admin.must("CREATE ROLE keeper; CREATE ROLE friend; CREATE ROLE stranger; CREATE TABLE t (); ALTER TABLE t OWNER TO keeper",
+		"ALTER DEFAULT PRIVILEGES GRANT ALL ON SEQUENCES TO stranger", "ALTER DEFAULT PRIVILEGES FOR ROLE keeper GRANT ALL ON SEQUENCES TO friend",
+		"ALTER TABLE t ADD id serial")
+	admin.gives("SELECT has_sequence_privilege('stranger', 't_id_seq', 'UPDATE'), has_sequence_privilege('friend', 't_id_seq', 'UPDATE')", "| f | t |")
+}
