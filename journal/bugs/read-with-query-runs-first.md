@@ -1,17 +1,20 @@
-# A `WITH` query that writes, and has several readers, runs whole before them
+# A `WITH` query that writes, and has several readers, ran whole before them
 
 - **Kind:** wrong answer
-- **State:** open
-- **Test:** `TestWithQueryWritesEachRowAsItIsRead` in `internal/sql/sqltest`
+- **State:** mended
+- **Test:** `TestWithQueryWritesEachRowAsItIsRead` and `TestScripts/ondemand.txt` in `internal/sql/sqltest`
 
-**How it showed.** In `WITH gone AS (DELETE FROM t RETURNING n) SELECT remaining() FROM gone UNION ALL …` a volatile function finds all rows
-gone at its first call. In PostgreSQL one is gone. The same holds if the reader is a subquery or another `WITH` query. PostgreSQL's manual
-calls the order unpredictable, and without volatile functions, triggers or row locks nothing can tell.
+**How it showed.** In `WITH gone AS (DELETE FROM t RETURNING n) SELECT remaining() FROM gone UNION ALL …` a volatile function found all rows
+gone at its first call. In PostgreSQL one is gone. The same held if the reader was a subquery or another `WITH` query, and for a query that
+only calls a volatile function. The triggers of two writes fired in another order.
 
-**Cause.** Rows are pushed to a reader, so a query cannot stop and go on for another.
+**Cause.** Rows are pushed to a reader, so a query could not stop and go on for another. All `BEFORE` triggers for statements fired first,
+and all `AFTER` ones last.
 
-**Fix.** [Pushing each row as it is written](unread-with-query-runs-first.md) mended the case of one reader in the statement's `FROM`. It
-did not mend a chain of `WITH` queries, whose readers count as subqueries, and cannot serve two readers. What is left to try is a coroutine,
-as for a cursor, that may go on at any depth of its statement.
+**Fix.** If a statement has a volatile function, a trigger, a cascade, a lock or a sequence, each of its `WITH` queries that writes or calls
+such a function is a coroutine. It makes a row when the first reader comes to it, and ends with the statement, however that ends
+(`TestSuspendedWithQueryEndsWithItsStatement`). Each write fires its own triggers for statements. A block that reads such a query, and locks
+rows of its table, passes over those that it has written. Any other block does not, since PostgreSQL's join may come to the row first.
 
-**Cost.** None.
+**Cost.** A goroutine and 64 KiB of the statement's memory for each such query. A statement with one that writes keeps its result in memory.
+If it also has an `AFTER` trigger, it fetches no keys in batches.

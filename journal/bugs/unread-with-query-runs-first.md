@@ -9,7 +9,7 @@ that the statement read had written all its rows before the first was read.
 
 **Cause.** All `WITH` queries that write ran first.
 
-**Fix.** Those that are not read run last, in PostgreSQL's order, and before any row is given. One that only the statement's own `FROM`
-reads writes each row as that asks for it, if the statement calls a volatile function that uses tables. `unread.txt` has the cases.
+**Fix.** Those that are not read run last, in PostgreSQL's order, and before any row is given. One that is read [writes each row on
+demand](read-with-query-runs-first.md). `unread.txt` has the cases.
 
 **Cost.** Such a statement keeps its result in memory.

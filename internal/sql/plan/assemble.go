@@ -139,8 +139,11 @@ func (u *Unit) withoutRewritten(r rel, b *block) rel {
 		if u.acts = true; u.writtenInWith == nil {
 			u.writtenInWith = map[*exec.Table]bool{}
 		}
-		// A WITH query that writes, and is read, runs whole and first here. In PostgreSQL it may not have come to the row.
+		// PostgreSQL may choose another order, and come here before a WITH query has written the row, unless the block reads that.
 		writtenInWith := u.writtenInWith
+		if slices.ContainsFunc(u.actingReads[b.actingReads:], func(c *cte) bool { return c.target == it.table }) {
+			writtenInWith = nil
+		}
 		r.source = exec.Filter(r.source, func(f *exec.Frame) bool { return !it.lock.Rewritten(f) || writtenInWith[it.table] })
 		if b.limit != nil {
 			b.limit.MaySkip = true

@@ -61,8 +61,8 @@ func (c *change) mayReadOwnWrites() bool {
 }
 
 // batched finds all rows before it writes any if wait is set, and fetches in batches the keys that w
-// will read, unless w is nil. keep has the slots of a row. Neither is done if a volatile function uses
-// tables: it must see the rows written before it was called, and the statement then has a view.
+// will read, unless w is nil. keep has the slots of a row. Neither is done if that would show, as to a volatile function
+// that uses tables: it must see the rows written before it was called. The statement then has a view.
 func (c *change) batched(r rel, wait bool, w *exec.Writer, keep slots) rel {
 	if r.one {
 		return r
@@ -76,16 +76,40 @@ func (c *change) batched(r rel, wait bool, w *exec.Writer, keep slots) rel {
 	if w != nil && w.Reads() {
 		r.source = exec.Prefetched(&c.Layout, r.source, keep, w.Keys)
 	}
-	if len(c.volatileCalls)+len(c.otherCalls) > 0 {
-		r.source = exec.Either(c.callsOut(), plain, r.source)
-	}
+	r.source = exec.Either(c.singly(), plain, r.source)
 	return r
 }
 
-// noteLateReads follows a clause that is evaluated between writes, given the counts from before it.
-func (c *change) noteLateReads(mentions, otherCalls int) {
-	c.callsLate = c.callsLate || len(c.otherCalls) > otherCalls
-	c.readsLate = c.readsLate || c.mentions[c.target.table] > mentions
+// singly returns a test, for run time, of whether each row must go all its way before the next is made.
+func (u *Unit) singly() func() bool {
+	if u.rowByRow == nil {
+		u.rowByRow = new(bool)
+	}
+	rowByRow, callsOut := u.rowByRow, u.callsOut()
+	return func() bool { return *rowByRow || callsOut() }
+}
+
+// settleBatches follows all of a statement. currval tells whether rows have been made ahead, and so does the order of
+// the AFTER triggers of two writes, if one reads the other.
+func (u *Unit) settleBatches() {
+	isRead := func(c *cte) bool { return c.references > 0 }
+	shows := u.seesDraws || u.hasAfterTrigger && len(u.written) > 1 && slices.ContainsFunc(u.changing, isRead)
+	if shows && u.rowByRow != nil && len(u.written) > 0 {
+		*u.rowByRow, u.readsLate = true, true
+		u.readBetweenWrites()
+	}
+}
+
+// lateClause comes before a clause that is evaluated between writes, and returns what must follow it.
+func (c *change) lateClause() (end func()) {
+	mentions, otherCalls, withReads := c.mentions[c.target.table], len(c.otherCalls), c.withReads
+	return func() {
+		if c.withReads > withReads { // A WITH query was compiled earlier, but may first be run here.
+			mentions, otherCalls = 1, 0
+		}
+		c.callsLate = c.callsLate || len(c.otherCalls) > otherCalls
+		c.readsLate = c.readsLate || c.mentions[c.target.table] > mentions
+	}
 }
 
 // find resolves the rows that an UPDATE or a DELETE works on.
@@ -214,7 +238,8 @@ func (c *change) delete(n *pg.DeleteStmt) *query {
 
 // finish makes the writes, by a step that reports whether it wrote, and evaluates RETURNING.
 func (c *change) finish(label string, r rel, returning []binding, write exec.Step) *query {
-	q := c.project(r.then(label+" on "+c.target.table.Name, exec.Writing(c.target.table, exec.Filter(r.source, write))), returning)
+	rows := c.firingForStatement(exec.Writing(c.target.table, exec.Filter(r.source, write)))
+	q := c.project(r.then(label+" on "+c.target.table.Name, rows), returning)
 	c.targetTables = append(c.targetTables, c.target.table.Table)
 	q.outer, q.volatile, c.written = c.scope.outer, true, append(c.written, c.target.table)
 	return q
@@ -225,7 +250,7 @@ func (c *change) returning(list []*pg.Node, name *pg.RangeVar, row int) []bindin
 		return nil
 	}
 	t := c.target.table
-	defer c.noteLateReads(c.mentions[t], len(c.otherCalls))
+	defer c.lateClause()()
 	c.scope.names, c.scope.clause = namesOf(t.Name, name.Alias, columnsOf(t), row).in(t.Schema, name.Alias).and(c.others), "RETURNING"
 	targets := c.targets(list, c.scope, queryOptions{})
 	if len(targets) == 0 {

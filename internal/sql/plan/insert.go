@@ -241,7 +241,7 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool)
 	t := w.Table
 	c.need("UPDATE", t)
 	c.need("SELECT", t)
-	defer c.noteLateReads(c.mentions[t], len(c.otherCalls))
+	defer c.lateClause()()
 	excluded := c.NewSlots(len(t.Columns))
 	c.scope.names, c.scope.clause = c.scope.and(namesOf("excluded", nil, columnsOf(t), excluded)), "UPDATE"
 	assign, changed := c.assign(c.assignments(n.TargetList), w.New)

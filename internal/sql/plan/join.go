@@ -229,7 +229,7 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 			// A volatile function of an earlier input must see what has been done with the rows before its own.
 			singly := func() bool { return false }
 			if computed {
-				singly = u.callsOut()
+				singly = u.singly()
 			}
 			r.source = exec.PrefetchedUnless(singly, &u.Layout, r.source, filled, access.Keys)
 			if access.Index != nil {

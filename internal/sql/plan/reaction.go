@@ -75,21 +75,25 @@ func (c *change) generate(w *write) (steps []exec.Step) {
 	return steps
 }
 
-// whole adds to a statement's rows what comes before and after all of them. Its view is older than its first trigger.
-func (u *Unit) whole(source exec.Source) exec.Source {
+// firingForStatement adds to the rows of one INSERT, UPDATE or DELETE the triggers that come before and after them all.
+func (u *Unit) firingForStatement(rows exec.Source) exec.Source {
 	opening, closing := u.opening, u.closing
-	if len(opening)+len(closing) > 0 {
-		rows := source
-		source = func(next exec.Step) exec.Step {
-			run := rows(next)
-			return func(f *exec.Frame) bool {
-				exec.All(f, opening)
-				more := run(f)
-				exec.All(f, closing)
-				return more
-			}
+	if u.opening, u.closing = nil, nil; len(opening)+len(closing) == 0 {
+		return rows
+	}
+	return func(next exec.Step) exec.Step {
+		run := rows(next)
+		return func(f *exec.Frame) bool {
+			exec.All(f, opening)
+			more := run(f)
+			exec.All(f, closing)
+			return more
 		}
 	}
+}
+
+// whole adds to a statement's rows what comes before and after all of them. Its view is older than its first trigger.
+func (u *Unit) whole(source exec.Source) exec.Source {
 	source = u.viewing(source)
 	if u.reacts && !u.cascading {
 		source = exec.Reacting(source)

@@ -117,6 +117,7 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 	switch {
 	case r.native != nil:
 		u.acts = u.acts || volatility(r.Def) == builtin.Volatile && !r.Def.Set
+		u.seesDraws = u.seesDraws || r.native.SeesDraws
 	case volatility(r.Def) == builtin.Volatile:
 		u.volatileCalls = append(u.volatileCalls, r)
 	default:

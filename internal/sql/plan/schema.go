@@ -56,6 +56,8 @@ type Native struct {
 	catalog.Function
 	// Local says that it must run on the client's own node.
 	Local, Writes, Locks bool
+	// SeesDraws says that it tells which values have been drawn from sequences so far.
+	SeesDraws bool
 	// ReadsCatalog says that Run needs the schema, which it is otherwise not given.
 	ReadsCatalog bool
 	Run          func(s *Schema, f *exec.Frame)
@@ -198,6 +200,7 @@ func (r *Routine) compileUnless(interrupt Interrupt) {
 	if r.native != nil {
 		var s *Schema
 		r.unit.Effects = Effects{Writes: r.native.Writes, Locks: r.native.Locks, Local: r.native.Local, ReadsCatalog: r.native.ReadsCatalog}
+		r.unit.UsesTables = r.native.SeesDraws
 		if r.native.ReadsCatalog {
 			s = r.schema
 		}
@@ -256,7 +259,7 @@ type Effects struct {
 	Locks bool
 	// Local is set by functions that must run on the client's own node.
 	Local bool
-	// UsesTables is set by any statement that names one.
+	// UsesTables is set by any statement that names one, and by currval, which also sees how far its caller has come.
 	UsesTables bool
 	// ReadsCatalog is set by the views and functions that may depend on any definition.
 	ReadsCatalog bool

@@ -91,8 +91,8 @@ type block struct {
 	grouped    bool
 	// distinct is DISTINCT without ON, for which distinctOn is the whole select list.
 	distinct bool
-	// volatiles and volatileCalls are the unit's counts from before the block.
-	volatiles, volatileCalls int
+	// volatiles, volatileCalls and actingReads are the unit's counts from before the block.
+	volatiles, volatileCalls, actingReads int
 }
 
 // later returns the places of the expressions that are evaluated after grouping.
@@ -135,7 +135,7 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 	}
 	u.countQuery(len(stmt.TargetList), len(stmt.GroupClause), len(stmt.SortClause), len(stmt.DistinctClause))
 	b := &block{volatiles: u.volatiles, volatileCalls: len(u.volatileCalls), scope: &scope{parent: parent, namedWindows: stmt.WindowClause, hasKeys: len(stmt.GroupClause) > 0}}
-	b.scope.isInserted = opts.inserted
+	b.scope.isInserted, b.actingReads = opts.inserted, len(u.actingReads)
 	u.with(stmt.WithClause, b.scope)
 	switch {
 	case stmt.Larg != nil:

@@ -146,6 +146,7 @@ func (u *Unit) triggers(w *write, chosen func(*catalog.Trigger) bool, perStateme
 		if def.Before {
 			u.volatileCalls = append(u.volatileCalls, g.function) // It runs before the statement's last read.
 		}
+		u.hasAfterTrigger = u.hasAfterTrigger || !def.Before
 		u.hasStableTrigger = u.hasStableTrigger || volatility(g.function.Def) != builtin.Volatile
 	}
 	return perRow

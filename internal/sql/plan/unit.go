@@ -85,8 +85,13 @@ type statement struct {
 	lockedTables []*exec.Table
 	// acts is for Statement.Acts.
 	acts bool
-	// changing has the WITH queries that write.
-	changing []*cte
+	// changing has the WITH queries that write, and acting those that act. actingReads has one of those for each use.
+	changing, acting, actingReads []*cte
+	// withReads counts the uses of all its WITH queries.
+	withReads int
+	// seesDraws says that it calls currval or lastval. rowByRow is for singly, and is set once all of it has been compiled.
+	seesDraws bool
+	rowByRow  *bool
 	// writtenInWith has their tables once all of the statement has been compiled, if it locks rows.
 	writtenInWith map[*exec.Table]bool
 	subplans      []*node
@@ -95,9 +100,10 @@ type statement struct {
 	// views are those whose queries are being compiled, and nullable counts the enclosing nullable sides of outer joins.
 	views    []*catalog.View
 	nullable int
-	// opening and closing run its statement triggers, and reacts says that it may queue reactions.
+	// opening and closing run the statement triggers of the write that is being compiled.
 	opening, closing []exec.Step
-	reacts           bool
+	// reacts says that it may queue reactions.
+	reacts, hasAfterTrigger bool
 	// hasStableTrigger says that one of its triggers is not volatile, and so must see none of its writes, even afterwards.
 	hasStableTrigger bool
 	// cascades are the actions of foreign keys that it may set off.
@@ -200,7 +206,8 @@ func (u *Unit) CompileNode(source *parse.Statement, n *pg.Node, hints ...types.T
 		s.Changes = true
 	}
 	s.Columns, s.First, s.rel = q.columns, q.first, u.withChanging(q)
-	s.rel.source = u.whole(s.rel.source)
+	u.settleBatches()
+	s.rel.source = u.whole(u.onDemand(s.rel.source))
 	s.Acts = u.acts && len(u.written) == 0 && !s.rel.one
 	s.ReturnsRows = s.Command == "SELECT" || len(q.columns) > 0
 	s.rel.explain = s.rel.explain.with(u.subplans...)
@@ -340,9 +347,9 @@ func (u *Unit) Value(source *parse.Statement, to types.Type) (exec.Expr, types.T
 		e = u.coerce(e, to, builtin.PLAssignment, "a variable")
 	}
 	eval, end, guard := e.eval, u.States, u.guard
-	if u.mayNeedView() {
+	if u.mayNeedView() || u.acting != nil {
 		result := u.NewSlots(1)
-		run := u.viewing(exec.OneRow)(exec.Assign(result, []exec.Expr{eval}, proceed))
+		run := u.viewing(u.onDemand(exec.OneRow))(exec.Assign(result, []exec.Expr{eval}, proceed))
 		eval = func(f *exec.Frame) types.Value {
 			run(f)
 			return f.Slots[result]

@@ -17,9 +17,10 @@ type cte struct {
 	// references counts its uses. The only use of a plain query streams its rows; otherwise they are shared.
 	references int
 	shared     *exec.Shared
-	// direct says that its last reference is in the FROM of the statement that has it. piped says that it writes
-	// each row only when that reference asks for it.
-	direct, piped bool
+	// acts says that it writes or calls a user's volatile function, if only through another.
+	acts bool
+	// onDemand says that each row is made only when a reader comes to it. It is set once all of the statement is known.
+	onDemand bool
 	// target is the table that it writes, if it does.
 	target *exec.Table
 	// recursion is set while the recursive part of its own definition is compiled.
@@ -58,6 +59,7 @@ func (u *Unit) with(clause *pg.WithClause, s *scope) {
 func (u *Unit) defineCTE(c *cte, s *scope, recursive bool) {
 	def, outer := c.definition, s.defining
 	c.definition, s.defining = nil, c
+	callsBefore := u.actingCalls()
 	switch stmt := def.Ctequery.GetSelectStmt(); {
 	case stmt == nil:
 		if s.parent != nil {
@@ -73,7 +75,13 @@ func (u *Unit) defineCTE(c *cte, s *scope, recursive bool) {
 		c.query = renamed(u.query(stmt, s, queryOptions{}), def)
 	}
 	s.defining = outer
+	if c.target != nil || u.actingCalls() > callsBefore {
+		c.acts, u.acting = true, append(u.acting, c)
+	}
 }
+
+// actingCalls grows with each call of a user's volatile function, and each use of a WITH query that acts.
+func (u *Unit) actingCalls() int { return len(u.volatileCalls) + len(u.actingReads) }
 
 func renamed(q *query, def *pg.CommonTableExpr) *query {
 	if len(def.Aliascolnames) > len(q.columns) {
@@ -135,6 +143,10 @@ func (u *Unit) cteReference(n *pg.RangeVar, s *scope) *query {
 		fail.Unsupported("reading a WITH query that has no RETURNING clause")
 	}
 	c.references++
+	u.withReads++
+	if c.acts {
+		u.actingReads = append(u.actingReads, c)
+	}
 	s.reach(owner, c.query.outer)
 	q := &query{rel: c.query.rel, columns: c.query.columns, first: u.NewSlots(len(c.query.columns)), outer: c.query.outer}
 	q.callsVolatile = c.query.callsVolatile
@@ -153,18 +165,14 @@ func (u *Unit) cteReference(n *pg.RangeVar, s *scope) *query {
 	}
 	// A use in a subquery is compiled before the later uses are known, so only one that is not can stream.
 	direct := s == owner || s.isInserted && s.parent == owner
-	c.direct = direct
 	q.source = func(next exec.Step) exec.Step {
-		if c.piped {
-			return c.shared.Pipe(q.first)(next)
-		}
 		if direct && c.references == 1 && c.shared == nil {
 			return u.conform(c.query, q)(next)
 		}
 		if c.shared == nil {
 			c.shared = exec.NewShared(&u.Layout, c.query.source, c.query.outputSlots())
 		}
-		return c.shared.Rows(q.first)(next)
+		return exec.Either(func() bool { return c.onDemand }, c.shared.RowsOnDemand(q.first), c.shared.Rows(q.first))(next)
 	}
 	return q
 }
@@ -183,8 +191,48 @@ func (s *scope) forgetting(source exec.Source) exec.Source {
 	return source
 }
 
-// withChanging runs the WITH queries that write. As in PostgreSQL, those that are not read follow the rest of the
-// statement, the last one first. One that is read comes before it, unless a function could tell and it has only one reader.
+// orderShows reports whether anything in the statement could tell in which order its parts run.
+func (u *Unit) orderShows() bool {
+	return len(u.volatileCalls)+len(u.cascades) > 0 || u.hasAfterTrigger || u.acts
+}
+
+// onDemand has the WITH queries that act make each row when it is first read, as in PostgreSQL, if the order shows.
+func (u *Unit) onDemand(source exec.Source) exec.Source {
+	acting := u.acting
+	if acting == nil || !u.orderShows() {
+		return source
+	}
+	for _, c := range acting {
+		c.onDemand = true
+	}
+	u.readBetweenWrites()
+	return func(next exec.Step) exec.Step {
+		run := source(next)
+		forget := func(f *exec.Frame) {
+			for _, c := range acting {
+				if c.shared != nil {
+					c.shared.Forget(f)
+				}
+			}
+		}
+		return func(f *exec.Frame) bool {
+			defer forget(f)
+			more := run(f)
+			forget(f)
+			fail.If(f.TxErr)
+			return more
+		}
+	}
+}
+
+// readBetweenWrites notes that any of the statement's reads and calls may come after any of its writes.
+func (u *Unit) readBetweenWrites() {
+	u.readsLate = u.readsLate || slices.ContainsFunc(u.written, func(t *exec.Table) bool { return u.mentions[t] > 1 })
+	u.callsLate = u.callsLate || len(u.written) > 0 && len(u.otherCalls) > 0
+}
+
+// withChanging runs the WITH queries that write. As in PostgreSQL, what has not been read of them follows the rest of the
+// statement, the last one first. But if the order does not show, one that is read comes first, which needs no coroutine.
 func (u *Unit) withChanging(q *query) rel {
 	r := q.rel
 	var last []*exec.Shared
@@ -196,25 +244,16 @@ func (u *Unit) withChanging(q *query) rel {
 		if u.writtenInWith != nil {
 			u.writtenInWith[c.target] = true
 		}
-		switch {
-		case c.references == 0:
+		if c.references == 0 || u.orderShows() {
 			last = append(last, c.shared)
-		case c.references == 1 && c.direct && len(u.volatileCalls) > 0:
-			c.piped, last = true, append(last, c.shared)
-			callsOut := u.callsOut()
-			r.source = before(func(f *exec.Frame) {
-				if !callsOut() {
-					c.shared.Fill(f)
-				}
-			}, r.source)
-		default:
+		} else {
 			r.source = before(c.shared.Fill, r.source)
 		}
 	}
 	if last == nil {
 		return r
 	}
-	u.readsLate = u.readsLate || slices.ContainsFunc(u.written, func(t *exec.Table) bool { return u.mentions[t] > 1 })
+	u.readBetweenWrites()
 	rest := r.source
 	// No row is given before all is written, since its reader may never ask for the next.
 	r.source = exec.Materialize(&u.Layout, func(next exec.Step) exec.Step {

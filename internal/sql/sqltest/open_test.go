@@ -25,7 +25,9 @@ func withTwoRows(t *testing.T) *client {
 func TestWithQueryWritesEachRowAsItIsRead(t *testing.T) {
 	c := withTwoRows(t)
 	c.must("CREATE FUNCTION remaining() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t'")
-	knownbug.Always(t, "read-with-query-runs-first", c.lacks("WITH gone AS (DELETE FROM t RETURNING n) SELECT remaining() FROM gone UNION ALL SELECT 0 FROM gone", "| 1 |"))
+	if err := c.lacks("WITH gone AS (DELETE FROM t RETURNING n) SELECT remaining() FROM gone UNION ALL SELECT 0 FROM gone", "| 1 |"); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestLoopMayChangeWhatItsQuerysFunctionsRead(t *testing.T) {

@@ -20,7 +20,9 @@ func sequenceFunctions() []plan.Native {
 	lastval.Volatility, lastval.ReadsCatalog, lastval.Run = "volatile", true, lastDrawn
 	serial := scalar("pg_get_serial_sequence", types.Text, nil, types.Text, types.Text)
 	serial.ReadsCatalog, serial.Local, serial.Run = true, true, serialSequence
-	return []plan.Native{ofSequence("nextval", nextval), ofSequence("currval", currval), set, last, lastval, serial}
+	current := ofSequence("currval", currval)
+	current.SeesDraws, lastval.SeesDraws = true, true
+	return []plan.Native{ofSequence("nextval", nextval), current, set, last, lastval, serial}
 }
 
 // ofSequence defines a function whose first argument is a sequence.
