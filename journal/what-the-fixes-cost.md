@@ -23,6 +23,7 @@ Elsewhere:
 
 ## Formats and protocol
 
+- Since format 7, revisions [list their abandonments](bugs/one-segment-of-the-lost-history.md), and generations [are numbered by the time](bugs/generations-of-two-histories-collide.md).
 - **Format 6**, on disk and between nodes. Formats 4 and 5 are read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/runbook.md).
 - **Backups have format 2.** Format 1 still restores.
 - The store's checkpoint and `control` name the processes that wrote them, to [tell a part of an old disk](bugs/old-disk-of-an-emptied-site.md).
@@ -57,7 +58,7 @@ Elsewhere:
 - Beside thousands of overlapping reserved scans, a commit [may spoil one](bugs/overlapping-spans-slow-writes.md), which costs its client a try.
 - A site whose processes have ended keeps its votes for 0.3 to 0.4 s more, or for up to 2 s while another disk is late. A restart of a whole second site in that time waits for it.
 - With several adjudicators, a node syncs its logs side by side, which can mean more and smaller writes.
-- After an abandonment, a site that had restarted [refuses earlier copies of its disks](bugs/old-disk-of-an-emptied-site.md). A node of it that had [stayed down](bugs/old-disk-of-a-node-that-stayed-down.md) must be emptied.
+- After an abandonment, every node [refuses earlier copies of its disk](bugs/emptied-node-joins-the-lost-history.md). A node of a site that had [restarted](bugs/old-disk-of-an-emptied-site.md), which had itself [stayed down](bugs/old-disk-of-a-node-that-stayed-down.md) must be emptied.
 - Such a disk that loses its `log`, and then its `control` before its store is written again, [must be emptied](bugs/old-store-without-control-is-taken.md).
 - While a disk is nearly full, a role's [updates are limited](bugs/updates-take-the-reserve.md) too.
 - Elections back off, for up to 24 s, while they keep failing.

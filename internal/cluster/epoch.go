@@ -45,8 +45,10 @@ type Epoch struct {
 	Cluster  uint64
 	Number   EpochNumber
 	Revision Revision
-	// Generation rises whenever a member is abandoned. Revisions of a lower one may be a history that the cluster has left.
+	// Generation rises, to about the time of day, whenever a member is abandoned. Revisions of a lower one may be a history that the cluster has left.
 	Generation uint32
+	// Forks has one for each generation that has begun since format 7, oldest first.
+	Forks []Fork
 	// Start is the previous epoch's cut. Every commit of this epoch lies above it [R7].
 	Start clock.Timestamp
 	// Checkpoint is Start, or how far the logs were durable when their voters last changed. Stores flush
@@ -76,6 +78,24 @@ type Epoch struct {
 	Council []Process
 	// Past is the earlier epochs whose logs may still be needed, oldest first, without gaps.
 	Past []Past
+}
+
+// Fork is where a generation began. The nodes that it abandoned may have gone on from there with epochs of their own.
+type Fork struct {
+	Generation uint32
+	// Shared is the last epoch that both histories have. Later ones have the same numbers, and other commits.
+	Shared EpochNumber
+}
+
+// Fields implements wire.Value.
+func (f *Fork) Fields(c *wire.Codec) {
+	wire.Int(c, &f.Generation)
+	wire.Int(c, &f.Shared)
+}
+
+// HasLeft reports whether an epoch that was known in some generation is of an abandoned history.
+func (e *Epoch) HasLeft(number EpochNumber, generation uint32) bool {
+	return slices.ContainsFunc(e.Forks, func(f Fork) bool { return generation < f.Generation && number > f.Shared })
 }
 
 // Owner says whose a durable file is: the node that wrote it, its cluster, and that one's generation at the time. It is zero in
@@ -230,7 +250,11 @@ func (e *Epoch) Fields(c *wire.Codec) {
 	wire.Fixed(c, &e.Start)
 	wire.Fixed(c, &e.Checkpoint)
 	wire.Int(c, &e.Resumed)
-	wire.Flags(c, &e.Fled, &e.FailOver)
+	forked := len(e.Forks) > 0
+	wire.Flags(c, &e.Fled, &e.FailOver, &forked)
+	if forked {
+		wire.Slice(c, &e.Forks)
+	}
 	wire.String(c, &e.Reason)
 	wire.Slice(c, &e.Members)
 	wire.Slice(c, &e.Logs)

@@ -51,19 +51,38 @@ func Open(env actor.Env, board *cluster.Board, disk Disk, retention Retention) (
 // Owners yields the path and the owner of each segment.
 func (l *Logs) Owners(yield func(string, cluster.Owner) bool) {
 	for _, r := range l.replicas {
-		for _, run := range r.runs {
-			for _, s := range run.segments {
-				if !yield(s.path, s.owner) {
-					return
-				}
-			}
-		}
-		for _, g := range r.fragments {
-			if g.owner != (cluster.Owner{}) && !yield(g.path, g.owner) {
+		for path, owner := range r.owners {
+			if !yield(path, owner) {
 				return
 			}
 		}
 	}
+}
+
+func (r *replica) owners(yield func(string, cluster.Owner) bool) {
+	for _, run := range r.runs {
+		for _, s := range run.segments {
+			if !yield(s.path, s.owner) {
+				return
+			}
+		}
+	}
+	for _, g := range r.fragments {
+		if g.owner != (cluster.Owner{}) && !yield(g.path, g.owner) {
+			return
+		}
+	}
+}
+
+// LastEpochs returns the last epoch of which there is a segment, for each generation that wrote any.
+func (l *Logs) LastEpochs() map[uint32]cluster.EpochNumber {
+	last := map[uint32]cluster.EpochNumber{}
+	for _, r := range l.replicas {
+		for _, owner := range r.owners {
+			last[owner.Generation] = r.name.Epoch
+		}
+	}
+	return last
 }
 
 // Close closes the files. Background work must have ended.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -53,7 +54,7 @@ func (p *planner) grantWishes() {
 			p.because("%s was added", w.Member.ID)
 		case member == nil:
 		case w.Change == Abandon && !member.Abandoned:
-			p.next.Generation = p.epoch.Generation + 1
+			p.beginGeneration()
 			member.Abandoned, member.Generation = true, p.next.Generation
 			p.because("an operator has abandoned %s", member.ID)
 		case w.Change == Add && member.Leaving:
@@ -68,6 +69,7 @@ func (p *planner) grantWishes() {
 		}
 	}
 	if p.next.Generation > p.epoch.Generation {
+		p.next.Forks = append(slices.Clip(p.epoch.Forks), cluster.Fork{Generation: p.next.Generation, Shared: p.epoch.Number})
 		p.vouchForDisks()
 	}
 	if _, heir := handOnHistory(p.view, p.next.Members, p.epoch.Past); heir != "" {
@@ -75,13 +77,22 @@ func (p *planner) grantWishes() {
 	}
 }
 
-// vouchForDisks names the disks that an abandonment takes on trust: those of each site in which no process with a role is left.
-// They may have been emptied, and the ones that they replace may have gone on with the abandoned nodes.
+// beginGeneration numbers a generation by the time of day. The nodes that are abandoned may have begun generations
+// of which the rest have never heard, and their disks must not pass for being of this one.
+func (p *planner) beginGeneration() {
+	const latest = math.MaxUint32 - 1<<16 // A wrong clock must leave numbers for later ones.
+	seconds := min(max(int64(p.wall)/int64(time.Second), 0), latest)
+	p.next.Generation = max(p.epoch.Generation+1, uint32(seconds))
+}
+
+// vouchForDisks names the disks with which the cluster goes on. Any other of those nodes may have gone on with the
+// abandoned ones: one that has been replaced, or an empty one that later hears only from them.
 func (p *planner) vouchForDisks() {
 	for i := range p.next.Members {
 		m := &p.next.Members[i]
 		remembers := func(named cluster.Process) bool { return p.epoch.SiteOf(named.Node) == m.Site && p.view.Running(named) }
-		if !m.Abandoned && !p.epoch.Names(remembers) {
+		// A node that is away has shown no disk. Its own needs no vouch, if its site has kept running.
+		if !m.Abandoned && (p.view.Peer(m.ID).Alive || !p.epoch.Names(remembers)) {
 			m.Vouch = cluster.Vouch{Generation: p.next.Generation, Boot: p.presentBoot(m)}
 		}
 	}

@@ -19,6 +19,8 @@ import (
 type Files struct {
 	// Owners has the log's segments and the store, by their paths.
 	Owners map[string]cluster.Owner
+	// LastEpochs has the last epoch of which there is a segment, for each generation that wrote any.
+	LastEpochs map[uint32]cluster.EpochNumber
 	// Store is the path of the store, or "" if it is empty. StoreBoot is the process that last wrote it.
 	Store     string
 	StoreBoot cluster.Boot
@@ -57,6 +59,16 @@ func (f *Files) mayAllBeVouchedFor(vouch cluster.Vouch, writers []cluster.Boot) 
 		return false
 	}
 	return f.Store == "" || f.Owners[f.Store].Generation >= vouch.Generation || f.storeGoesWithLogs(writers)
+}
+
+// hasLeftSegments reports whether some segment is of a history that a revision has left. The other files may all be right.
+func (f *Files) hasLeftSegments(e *cluster.Epoch) bool {
+	for generation, number := range f.LastEpochs {
+		if e.HasLeft(number, generation) {
+			return true
+		}
+	}
+	return false
 }
 
 // provenance sums up the owners of the files that a node has, or has had since it started.
@@ -101,6 +113,8 @@ func (c *Control) trace(files Files) error {
 		c.note(owner)
 	}
 	switch {
+	case files.hasLeftSegments(c.epoch):
+		return fmt.Errorf("the log in %s has a file with commits that the cluster has gone on without; %s", c.dir, advice)
 	case unowned == "":
 	case c.cluster == 0:
 		return fmt.Errorf("%s is from an earlier release, and without an intact %s nothing says which cluster wrote it; %s", unowned, witness, advice)
@@ -124,7 +138,7 @@ func (c *Control) mayAdopt(next *cluster.Epoch) bool {
 	// A node that was removed cannot tell whether it was abandoned first. If it took on the new generation,
 	// its files would pass for that one's.
 	self := next.Member(c.board.Self.Node)
-	if self == nil && next.Generation == c.latest || self != nil && self.Generation <= c.earliest && c.isVouchedFor(self) {
+	if self == nil && next.Generation == c.latest || self != nil && self.Generation <= c.earliest && c.isVouchedFor(self) && !c.found.hasLeftSegments(next) {
 		return true
 	}
 	if c.refused = true; c.complain.Due(c.env.Now(), complainEvery) {

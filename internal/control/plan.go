@@ -82,7 +82,8 @@ type planner struct {
 func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) change {
 	p := &planner{
 		Control: c, view: view, now: now, scope: scope, wants: commonPlacement(view), trips: map[[2]cluster.Site]time.Duration{},
-		next: &cluster.Epoch{Generation: c.epoch.Generation, Members: slices.Clone(c.epoch.Members)}, free: scope == endEpoch || now >= c.began+leastLife,
+		next: &cluster.Epoch{Generation: c.epoch.Generation, Forks: c.epoch.Forks, Members: slices.Clone(c.epoch.Members)},
+		free: scope == endEpoch || now >= c.began+leastLife,
 	}
 	if c.epoch.Number == 0 {
 		p.because("the cluster was founded")

@@ -27,6 +27,8 @@ type machine struct {
 	process *process
 	// away keeps it from being started.
 	away bool
+	// offRecord says that it has a disk of a history which an operator has given up.
+	offRecord bool
 
 	// The wall clock was off by offset at offsetAt, and gains drift seconds a second.
 	offset, offsetAt time.Duration

@@ -140,6 +140,9 @@ func (r *record) noteSynced(site int, data []byte) {
 
 // witness records what the cores of a process tell each other.
 func (p *process) witness(part actor.Part, event any) {
+	if p.offRecord {
+		return
+	}
 	r := &p.record
 	if c := p.current; c != nil {
 		c.reading = nameOf(event) == "readCall" || nameOf(event) == "historyCall"

@@ -67,11 +67,19 @@ func Wrap(board *cluster.Board, to cluster.NodeID, part actor.Part, message wire
 	return &Envelope{From: board.Self, Cluster: board.Cluster.Load(), To: to, Part: part, Message: message}
 }
 
-// IsForeignTo reports whether a process must not get the message. A node that is started on another cluster's files is asked
-// for rows and entries until its last process has been given up, and would answer from those. Pings pass, so that both can say why.
+// IsForeignTo reports whether a process must not get the message. A node that is started on another cluster's files, or on those of
+// an abandoned history, is asked for rows and entries until its last process has been given up, and would answer from those.
+// Pings pass, so that both can say why.
 func (e *Envelope) IsForeignTo(board *cluster.Board) bool {
-	own := board.Cluster.Load()
-	return own != 0 && e.Cluster != 0 && own != e.Cluster && ClassOf(e.Message) != Probe
+	if own := board.Cluster.Load(); own != 0 && e.Cluster != 0 && own != e.Cluster {
+		return ClassOf(e.Message) != Probe
+	}
+	view := board.View.Load()
+	if view == nil || view.Epoch.Generation == 0 || e.To != board.Self.Node || e.Part == actor.Control {
+		return false
+	}
+	// Control judges each process by its pings, and the view names only those that have passed.
+	return view.Peer(e.From.Node).Process != e.From
 }
 
 // Fields implements wire.Value.

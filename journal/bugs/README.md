@@ -47,6 +47,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [ADD COLUMN under a pending trigger stored a row that could not be read](deferred-trigger-stores-corrupt-row.md) |
 | lost data | [`member drain` said that the site has every row, and it had almost none](drained-though-mate-is-empty.md) |
 | lost data | [A DROP … CASCADE on a node that was short of memory dropped unrelated views and checks](full-heap-drops-unrelated-objects.md) |
+| lost data | [An old disk took over the cluster, if both its history and the new one had had an abandonment](generations-of-two-histories-collide.md) |
 | lost data | [Transactions counted too few rows, committed duplicates into a unique key, and confirmed rows vanished from its index](hand-over-empties-index-scan.md) |
 | lost data | [A writer committed half of what an unfinished index's function had done](index-build-commits-half-a-function.md) |
 | lost data | [A node that started on a failing disk denied commits that it had, or vouched for some that it had not](log-is-misread-at-start.md) |
@@ -78,6 +79,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [DROP CONSTRAINT of a check dropped a unique index or the primary key in its place](drop-constraint-drops-an-index.md) |
 | wrong answer | [A dump loaded with other defaults or swapped columns, or not at all](dump-changes-definitions.md) |
 | wrong answer | [`pg_dump` left out the indexes that an upgrade had set aside](dump-omits-stale-indexes.md) |
+| wrong answer | [A node of the surviving site was emptied, copied an abandoned disk, and was let in](emptied-node-joins-the-lost-history.md) |
 | wrong answer | [A function with `EXECUTE … USING` stopped working after enough calls](execute-using-wears-out-function.md) |
 | wrong answer | [Two different expressions gave one value, and an index of one function answered for another](expressions-taken-for-one-another.md) |
 | wrong answer | [`ROLLBACK TO` gave XX000 after a pipeline of `BEGIN`, `SAVEPOINT`, a failing Parse and `COMMIT`](failed-parse-loses-savepoint.md) |
@@ -119,6 +121,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [After two sites were lost, the old disk of a node that had stayed down was let back in](old-disk-of-a-node-that-stayed-down.md) |
 | wrong answer | [After two sites were lost, an old disk showed commits that no longer existed](old-disk-of-an-emptied-site.md) |
 | wrong answer | [After two sites were lost, an old store or log was taken if the node's control file was lost or early](old-store-without-control-is-taken.md) |
+| wrong answer | [One file of an abandoned history's log was taken, among a node's own](one-segment-of-the-lost-history.md) |
 | wrong answer | [`tidewater.outcome` said false of a transaction that had committed](outcome-false-after-prepare.md) |
 | wrong answer | [During a restore, `tidewater.outcome` said false of transactions that the backup had as committed](outcome-false-during-restore.md) |
 | wrong answer | [A statement acted on a false from `tidewater.outcome` that was only a guess](outcome-guess-is-acted-on.md) |
@@ -127,6 +130,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A `READ ONLY` transaction waited for a lock, and then saw nothing of what its last holder wrote](read-only-lock-keeps-old-snapshot.md) |
 | wrong answer | [A `WITH` query that writes, and has several readers, ran whole before them](read-with-query-runs-first.md) |
 | wrong answer | [A query of `WITH RECURSIVE` read a table, where it named a later query](recursive-with-reads-a-table-of-the-same-name.md) |
+| wrong answer | [A disk that was refused still fed abandoned commits to another node's store](refused-disk-answers-for-a-moment.md) |
 | wrong answer | [`ROW('t'::regclass, 1)` showed a number](regclass-in-a-row-shows-a-number.md) |
 | wrong answer | [`\w` and `[[:alpha:]]` did not match `é`, so a clean-up deleted letters](regexp-classes-know-only-ascii.md) |
 | wrong answer | [`(m|ms)(.*)` gave its first group `m` of `ms`](regexp-groups-take-the-first-alternative.md) |

@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"tidewater/internal/commitlog"
+	"tidewater/internal/transport"
+	"tidewater/internal/wire"
+)
+
+// After two sites have been lost there are two histories: the one that they went on with, and the one that the third
+// began on an operator's word. In these scripts a disk of the first comes back.
+
+// fork has central and west go on without east, and both be lost. East goes on as the runbook says. It returns the lost disks.
+func (s *stage) fork(apart func()) (central, west *disk) {
+	s.commit(s.west, credit(1))
+	s.runFor(time.Second)
+	heal, kept := s.isolate(s.east), s.record
+	apart()
+	s.central.kill()
+	s.west.kill()
+	central, west = s.central.disk, s.west.disk
+	destroy(s.central, s.west)
+	s.record = kept // The operator gives up the rest.
+	clear(s.record.frontiers)
+	heal()
+	s.wipe(s.central)
+	s.runFor(3 * time.Second)
+	s.insist(s.east, s.west)
+	s.wipe(s.west)
+	s.within(20*time.Second, "all serve", s.allServe)
+	return central, west
+}
+
+// handOff has the adjudicator's machine give up that role.
+func (s *stage) handOff() {
+	from := s.machine(s.record.epoch().Logs[0].Adjudicator().Node).process.board
+	from.Draining.Store(true)
+	s.nextEpoch(10 * time.Second)
+	from.Draining.Store(false)
+	s.runFor(3 * time.Second)
+}
+
+// outnumber has the first history commit, and get more revisions than the second will have.
+func (s *stage) outnumber() {
+	for s.record.epoch().Revision < 10 {
+		s.commit(s.central, credit(2))
+		s.handOff()
+	}
+}
+
+// startOffRecord starts a machine on a disk of the first history, whose revisions the record is not to take up.
+func (s *stage) startOffRecord(m *machine, d *disk) {
+	m.kill()
+	m.disk, m.offRecord = d, true
+	m.start()
+}
+
+// hasRevision reports whether a machine's revision is one of the record's.
+func (s *stage) hasRevision(m *machine) bool {
+	own := wire.Append(nil, m.process.board.View.Load().Epoch)
+	for _, e := range s.record.revisions {
+		if bytes.Equal(own, wire.Append(nil, e)) {
+			return true
+		}
+	}
+	return false
+}
+
+// The first history had abandoned east, so each of the two has had one abandonment.
+func TestDiskIsRefusedThoughItsHistoryHadAnAbandonment(t *testing.T) {
+	script(t, func(s *stage) {
+		old, _ := s.fork(func() {
+			s.restartSite(1)
+			s.runFor(5 * time.Second)
+			s.insist(s.west, s.east)
+			s.outnumber()
+		})
+		s.startOffRecord(s.central, old)
+		s.runFor(10 * time.Second)
+		s.expect(s.hasRevision(s.west), "west keeps to its history")
+		s.expect(!s.central.serving() && !s.east.process.board.View.Load().Peer(s.central.id).Alive, "the old disk is refused")
+		s.central.offRecord = false
+		s.wipe(s.central)
+	}, coarse)
+}
+
+// East is emptied while it can hear only west, which has been started on its old disk.
+func TestEmptiedNodeThatTookUpTheLostHistoryIsRefused(t *testing.T) {
+	script(t, func(s *stage) {
+		_, old := s.fork(s.outnumber)
+		s.runFor(35 * time.Second)
+		heal := s.isolate(s.central)
+		s.west.kill()
+		own := s.west.disk
+		s.startOffRecord(s.east, newDisk())
+		s.startOffRecord(s.west, old)
+		s.within(20*time.Second, "east has rows", func() bool { return s.east.stored().Frontier > 0 })
+		s.expect(!s.hasRevision(s.east), "they are of the lost history")
+		s.west.kill()
+		s.west.disk, s.west.offRecord = own, false
+		s.west.start()
+		heal()
+		s.runFor(10 * time.Second)
+		s.expect(!s.central.process.board.View.Load().Peer(s.east.id).Alive, "east is refused")
+		s.east.offRecord = false
+		s.wipe(s.east)
+	}, coarse)
+}
+
+// West is emptied and asks central for the log that began with the abandonment. Central has been started on its old disk when that arrives.
+func TestRefusedDiskAnswersNothing(t *testing.T) {
+	script(t, func(s *stage) {
+		s.handOff() // East adjudicates, so the first history's cut lies below the second's.
+		number := s.record.epoch().Number + 1
+		old, _ := s.fork(func() {
+			s.east.kill()
+			s.nextEpoch(5 * time.Second)
+			s.runFor(10 * time.Second)
+			s.commit(s.central, credit(2))
+			s.handOff()
+			s.east.start()
+		})
+		asked := false
+		heal := s.hinder(hindrance{from: only(s.west), to: only(s.central), delay: 50 * ms, only: func(e *transport.Envelope) bool {
+			m, ok := e.Message.(*commitlog.Subscribe)
+			asked = asked || ok && m.Name.Epoch == number
+			return asked
+		}})
+		s.wipe(s.west)
+		s.within(5*time.Second, "it asks", func() bool { return asked })
+		heal()
+		s.central.kill()
+		own := s.central.disk
+		s.startOffRecord(s.central, old)
+		s.runFor(time.Second)
+		s.central.kill()
+		s.central.disk, s.central.offRecord = own, false
+		s.central.start()
+	}, coarse)
+}
+
+// The log of the first history's third epoch is left among central's own files. The second history will give that number to other commits.
+func TestOneSegmentOfTheLostHistoryIsRefused(t *testing.T) {
+	for _, fate := range []string{"kept", "lost"} {
+		script(t, func(s *stage) {
+			old, _ := s.fork(s.outnumber)
+			segment := logFolder + "000000000003-"
+			s.central.kill()
+			mixed := s.central.disk.with(old, segment)
+			if fate == "lost" {
+				mixed = mixed.with(newDisk(), controlFile)
+			}
+			s.expectRefused(s.central, mixed, string(segment))
+		}, coarse)
+	}
+}
