@@ -13,4 +13,4 @@ change to the definition of its tables counted as one that it cannot follow.
 **Fix.** If neither the query nor its functions change rows, grants and foreign keys are left out of the comparison. `turns.txt` has the
 cases.
 
-**Cost.** None. Any other change to what the query or its functions use [still gets 55006](loop-cannot-alter-what-its-functions-use.md).
+**Cost.** None. [Other changes](loop-cannot-alter-what-its-functions-use.md) were allowed later.

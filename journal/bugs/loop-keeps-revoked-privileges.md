@@ -10,7 +10,6 @@ function's owner. The next call still read the table. PostgreSQL gives 42501.
 **Cause.** Grants were [left out of the comparison](loop-cannot-grant.md) for a query that only reads, since it has been admitted. But its
 functions are admitted at each call, by the grants that they were compiled with.
 
-**Fix.** If the query calls a function that a user has written, `REVOKE` and `DROP OWNED` count as changes that it cannot follow.
-`turns.txt` has the cases.
+**Fix.** After such a change they [go by the present grants](loop-cannot-alter-what-its-functions-use.md). `turns.txt` has the cases.
 
-**Cost.** Such a `REVOKE` [gets 55006](loop-cannot-alter-what-its-functions-use.md), also of a privilege that the functions do not need.
+**Cost.** A `REVOKE` by one of those functions themselves, on what the query uses, gets 55006.

@@ -14,4 +14,4 @@ first.
 only in a transaction block, as in PostgreSQL. `turns.txt` has the cases.
 
 **Cost.** A function with such a loop is bound late. So it runs only at its gateway, and counts as one that may write. Its body gets 55006
-if it changes the definition of something that the query or its functions use, [with two exceptions](loop-cannot-grant.md).
+if it changes the definition of something that the query itself names, [with exceptions](loop-cannot-alter-what-its-functions-use.md).

@@ -67,16 +67,33 @@ func (c *Catalog) DigestsByName() Digests {
 	return c.digests(func(_ Namespace, ofName keys.Definition) keys.Definition { return ofName })
 }
 
-// DigestsForReaders is DigestsByName without grants and foreign keys, which do not concern a query that has been admitted.
-func (c *Catalog) DigestsForReaders() Digests {
+// ForReaders returns a copy without what does not concern a query that has been admitted: grants, foreign keys, triggers and
+// comments. It has no volatile functions either, since such a query looks them up again when it calls them.
+func (c *Catalog) ForReaders() *Catalog {
 	c = Clone(c)
 	for o := range c.Objects() {
 		*o.Grants = nil
 	}
 	for _, t := range c.Tables {
-		t.ForeignKeys = nil
+		t.ForeignKeys, t.Triggers, t.TriggersOff, t.Comment, t.Comments = nil, nil, false, "", nil
+		for i := range t.Columns {
+			t.Columns[i].Comment = ""
+		}
 	}
-	return c.DigestsByName()
+	c.Functions = slices.DeleteFunc(c.Functions, func(f *Function) bool { return f.Volatility == "volatile" })
+	for _, f := range c.Functions {
+		f.Comment = ""
+	}
+	for _, v := range c.Views {
+		v.Comment = ""
+	}
+	for _, s := range c.Sequences {
+		s.Comment = ""
+	}
+	for _, e := range c.Enums {
+		e.Comment = ""
+	}
+	return c
 }
 
 func (c *Catalog) digests(definition func(in Namespace, ofName keys.Definition) keys.Definition) Digests {

@@ -71,7 +71,7 @@ func (e *Engine) NewExecutor() *Executor {
 func (x *Executor) Begin(tx txn.Tx, env Env) (err error) {
 	defer fail.Catch(&err)
 	x.run.Start(tx, env)
-	x.relied, x.host.altered, x.run.Roles = nil, false, nil
+	x.relied, x.host.altered, x.run.Roles, x.run.Outdated = nil, false, nil, false
 	if x.use(x.engine.schemaOf(x.run, x.CompiledOnly)); x.Origin == nil {
 		x.acting = exec.Actor{}
 	} else if x.acting.User != "" {
@@ -234,7 +234,7 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	defer fail.Catch(&err)
 	defer x.run.Finish()
 	x.relyOn(p)
-	x.host.altered, x.run.Roles = false, nil
+	x.host.altered, x.run.Roles, x.run.Outdated = false, nil, false
 	if p.change != nil {
 		x.change(func(c *ddl.Change) {
 			if x.SmallBuildsOnly {
@@ -271,7 +271,7 @@ func (x *Executor) Follow(p *Plan, present *Schema) (err error) {
 	defer fail.Catch(&err)
 	switch {
 	case x.schema.SameVersion(present), p.ReadOnly && !p.unit.CallsVolatile():
-	case reliesOn(x.host.changed(x.schema, present), p.unit):
+	case meet(x.host.changed(x.schema, present), p.unit.Definitions()):
 		fail.With("55006", "a query with volatile functions cannot go on, because the definition of something that it uses has changed since it began")
 	default:
 		x.host.adopt(present)

@@ -16,8 +16,10 @@ import (
 // host is an Executor as the functions that are bound late see it. It implements plan.Host.
 type host struct {
 	x *Executor
-	// running has the compiled code that is under way, outermost first.
+	// running has the compiled code that is under way.
 	running []*plan.Unit
+	// suspended has the queries that write nothing and are between two rows, where none of their functions is under way.
+	suspended []*plan.Unit
 	// altered says that the schema has been changed during the present statement.
 	altered bool
 }
@@ -62,13 +64,20 @@ func (h *host) requireMayCompile() {
 
 func (h *host) Enter(u *plan.Unit) (leave func()) {
 	h.running = append(h.running, u)
-	return func() {
-		i := len(h.running) - 1
-		for h.running[i] != u { // Cursors are closed in any order.
-			i--
-		}
-		h.running = slices.Delete(h.running, i, i+1)
+	return func() { h.running = withoutLast(h.running, u) }
+}
+
+func (h *host) Suspend(u *plan.Unit) (resume func()) {
+	h.running, h.suspended = withoutLast(h.running, u), append(h.suspended, u)
+	return func() { h.running, h.suspended = append(h.running, u), withoutLast(h.suspended, u) }
+}
+
+func withoutLast(list []*plan.Unit, u *plan.Unit) []*plan.Unit {
+	i := len(list) - 1
+	for list[i] != u { // Cursors are closed in any order.
+		i--
 	}
+	return slices.Delete(list, i, i+1)
 }
 
 func (h *host) Alter(caller *plan.Unit, source *parse.Statement) (tag string) {
@@ -100,19 +109,36 @@ func mayRevoke(source *parse.Statement) bool {
 	return grant != nil && !grant.IsGrant || source.Node.GetDropOwnedStmt() != nil
 }
 
+var errDisturbs = pgerr.New("55006", "a function cannot change the definition of something that its callers use; change it in a statement of its own")
+
 // requireUndisturbed refuses a change that the running code cannot follow. Compiled for the old definitions, it would
 // go on to write rows that no longer fit.
 func (h *host) requireUndisturbed(before, after *Schema, revokes bool) {
 	changed := h.changed(before, after)
-	disturbed := slices.DeleteFunc(slices.Clone(h.running), func(u *plan.Unit) bool { return !reliesOn(changed, u) })
-	if len(disturbed) == 0 {
+	concerned := func(code []*plan.Unit) []*plan.Unit {
+		return slices.DeleteFunc(slices.Clone(code), func(u *plan.Unit) bool { return !meet(changed, u.Definitions()) })
+	}
+	running, suspended := concerned(h.running), concerned(h.suspended)
+	if len(running)+len(suspended) == 0 {
 		return
 	}
-	// A query is admitted once, but its functions at each call, and by the grants that they were compiled with.
-	needsAll := func(u *plan.Unit) bool { return !u.Late || !u.OnlyReads() || revokes && u.CallsFunctions() }
-	if slices.ContainsFunc(disturbed, needsAll) || reliesOn(before.Catalog.DigestsForReaders().Changed(after.Catalog.DigestsForReaders()), disturbed...) {
-		fail.With("55006", "a function cannot change the definition of something that its callers use; change it in a statement of its own")
+	was, now := before.Catalog.ForReaders(), after.Catalog.ForReaders()
+	forReaders := was.DigestsByName().Changed(now.DigestsByName())
+	for _, u := range running {
+		// A query is admitted once, but its functions at each call, and one that is under way by the grants that it was compiled with.
+		if !u.Late || !u.OnlyReads() || revokes && u.CallsFunctions() || meet(forReaders, u.Definitions()) {
+			fail.Raise(errDisturbs)
+		}
 	}
+	// A suspended query's volatile functions are compiled again. The others go on to see its tables as they were.
+	was.Tables, now.Tables = nil, nil
+	besideTables := was.DigestsByName().Changed(now.DigestsByName())
+	for _, u := range suspended {
+		if own, ofReaders := u.KeptDefinitions(); meet(forReaders, own) || meet(besideTables, ofReaders) {
+			fail.Raise(errDisturbs)
+		}
+	}
+	h.x.run.Roles, h.x.run.Outdated = h.catalog, true
 }
 
 // changed returns the definitions in which two schemas differ.
@@ -125,16 +151,12 @@ func (h *host) changed(before, after *Schema) []keys.Definition {
 	return changed
 }
 
-// reliesOn reports whether some code relies on any of the changed definitions but Global.
-func reliesOn(changed []keys.Definition, code ...*plan.Unit) bool {
-	for _, u := range code {
-		for _, d := range u.Definitions() {
-			if _, found := slices.BinarySearch(changed, d); found && d != catalog.Global {
-				return true
-			}
-		}
-	}
-	return false
+// meet reports whether any of some definitions but Global is among those that have changed.
+func meet(changed, definitions []keys.Definition) bool {
+	return slices.ContainsFunc(definitions, func(d keys.Definition) bool {
+		_, found := slices.BinarySearch(changed, d)
+		return found && d != catalog.Global
+	})
 }
 
 // editor implements ddl.Transaction.

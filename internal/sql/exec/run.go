@@ -160,8 +160,10 @@ type Run struct {
 	Altered map[keys.Table]bool
 	// Catalog is the attempt's.
 	Catalog *catalog.Catalog
-	// Roles is set once a function has changed the roles, until the statement ends. It returns the present catalog.
+	// Roles is set once a function has changed the roles, or Outdated is, until the statement ends. It returns the present catalog.
 	Roles func() *catalog.Catalog
+	// Outdated says that a function has changed something that a query under way has been compiled with.
+	Outdated bool
 	// Newer is set if the catalog has changed since the snapshot. What it has revoked is refused.
 	Newer *catalog.Catalog
 	// Scout is Tx, if that may say of a row that it lacks that there is none.

@@ -75,12 +75,21 @@ func (g *guard) check(f *exec.Frame) {
 	}
 }
 
-// checkAfresh is for code that has outlived the roles that it was compiled with. It goes by no earlier answer, and
+// findWork is for each object that Catalog.Find goes through.
+const findWork = 32
+
+// checkAfresh is for code that has outlived the roles or the grants that it was compiled with. It goes by no earlier answer, and
 // leaves none, since the change may be undone.
 func (g *guard) checkAfresh(f *exec.Frame) {
 	now := f.Roles()
 	require := func(role *catalog.Role, needs []need) {
 		for _, n := range needs {
+			if f.Outdated && now != g.catalog {
+				f.Spend(findWork * (len(now.Tables) + len(now.Functions)))
+				if present, found := now.Find(n.object); found {
+					n.object = present
+				}
+			}
 			if !now.AllowsOn(role, n.privilege, n.object) {
 				fail.With(InsufficientPrivilege, "permission denied for %s", n.object)
 			}

@@ -33,6 +33,26 @@ func (u *Unit) Definitions() []keys.Definition {
 	return slices.Clip(slices.Compact(all))
 }
 
+// KeptDefinitions returns those of Definitions that a query goes on with when they are Outdated: its own, and those of
+// the functions that it can reach without calling a volatile one.
+func (u *Unit) KeptDefinitions() (own, ofReaders []keys.Definition) {
+	var reached []*Routine
+	follow := func(caller *Unit) {
+		for _, r := range caller.calls {
+			if !r.isRenewable() && !slices.Contains(reached, r) {
+				reached = append(reached, r)
+			}
+		}
+	}
+	follow(u)
+	for i := 0; i < len(reached); i++ {
+		reached[i].compile()
+		ofReaders = append(ofReaders, reached[i].unit.definitions...)
+		follow(reached[i].unit)
+	}
+	return u.definitions, ofReaders
+}
+
 func (u *Unit) relyOn(d keys.Definition) {
 	if !slices.Contains(u.definitions, d) {
 		u.definitions = append(u.definitions, d)

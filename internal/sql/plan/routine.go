@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
 
@@ -124,8 +125,14 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 		u.otherCalls = append(u.otherCalls, r)
 	}
 	stable := r.native == nil && volatility(r.Def) != builtin.Volatile
+	renewable := r.isRenewable()
 	return func(f *exec.Frame) *exec.Frame {
 		guard.check(f)
+		r := r
+		if f.Outdated && renewable {
+			r = r.renewed(f, HostOf(f).Current(u))
+			defer HostOf(f).Enter(r.unit)()
+		}
 		r.compile()
 		f.Tick()
 		callee, skip := f.Push(&r.unit.Layout), false
@@ -141,6 +148,28 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 		}
 		return callee
 	}
+}
+
+// isRenewable reports whether it is a user's function that sees the present tables, and so needs their present definitions.
+func (r *Routine) isRenewable() bool {
+	return r.native == nil && r.build == nil && volatility(r.Def) == builtin.Volatile
+}
+
+// renewed returns the same function, compiled for the present schema.
+func (r *Routine) renewed(f *exec.Frame, present *Schema) *Routine {
+	if present.Catalog != r.schema.Catalog {
+		f.Spend(len(present.Catalog.Functions))
+		def := catalog.Find(present.Catalog.Functions, func(def *catalog.Function) bool { return def.OID == r.Def.OID })
+		if def == nil {
+			fail.With("42883", "function %s has been dropped since the query that calls it began", r.Def.Name)
+		}
+		if !slices.EqualFunc(def.Results, r.Def.Results, func(a, b catalog.Param) bool { return a.Type == b.Type }) {
+			fail.With("55006", "the result of function %s has changed since the query that calls it began", def.Name)
+		}
+		r = present.routine(def, nil)
+	}
+	r.compileUnless(f.Interrupt)
+	return r
 }
 
 // resultsOf returns the columns of a function's results, in new slots.

@@ -243,6 +243,8 @@ type Host interface {
 	Alter(caller *Unit, source *parse.Statement) (tag string)
 	// Enter says that a unit's code is running, until leave is called.
 	Enter(u *Unit) (leave func())
+	// Suspend says that a query that has entered, and writes nothing itself, is between two rows until resume is called.
+	Suspend(u *Unit) (resume func())
 }
 
 // HostOf returns the host of a frame's statement.

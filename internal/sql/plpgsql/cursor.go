@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
 )
 
@@ -39,7 +40,14 @@ func (s *site) open(f *exec.Frame, canTell func(*lateUnit) bool) *result {
 			if r.query, lazy = q, canTell(l); lazy {
 				q.Freeze(inner, l.Locks)
 			}
-			if q.Suspend() {
+			r.suspend = q.Suspend
+			if !r.whole {
+				r.suspend = func() bool {
+					defer plan.HostOf(f).Suspend(l.Unit)()
+					return q.Suspend()
+				}
+			}
+			if r.suspend() {
 				l.rows(inner, r, 0)
 			}
 		})

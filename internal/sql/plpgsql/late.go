@@ -47,6 +47,8 @@ type result struct {
 	query  *exec.OpenQuery
 	wanted int
 	err    error
+	// suspend is for the query, between two rows. It reports whether more are wanted.
+	suspend func() bool
 	// whole says that the query cannot stop between two rows.
 	whole bool
 }
@@ -275,7 +277,7 @@ func (l *lateUnit) collect(s *plan.Statement) {
 			size := types.NewArray(row).Size()
 			if r.rows = append(r.rows, row); r.query != nil {
 				r.query.Retain(size)
-				return len(r.rows) < r.wanted || r.query.Suspend()
+				return len(r.rows) < r.wanted || r.suspend()
 			}
 			f.Retain(size)
 			r.bytes += size

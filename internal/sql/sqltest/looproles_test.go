@@ -22,9 +22,9 @@ func TestLoopsFunctionsLoseARoleThatItsBodyRevokes(t *testing.T) {
 		{"GRANT readers TO staff; GRANT staff TO agent", "REVOKE readers FROM staff", "ERROR 42501"},
 		{"GRANT readers TO staff; GRANT staff TO agent", "DROP ROLE IF EXISTS staff", "ERROR 42501"},
 		{"ALTER ROLE agent SUPERUSER", "ALTER ROLE agent NOSUPERUSER", "ERROR 42501"},
-		{"GRANT readers TO agent", "DROP OWNED BY readers", "ERROR 55006"},
-		{"ALTER TABLE t OWNER TO agent", "ALTER TABLE t OWNER TO staff", "ERROR 55006"},
-		{"GRANT readers TO agent", "ALTER FUNCTION value OWNER TO staff; ALTER VIEW seen OWNER TO staff", "ERROR 55006"},
+		{"GRANT readers TO agent", "DROP OWNED BY readers", "ERROR 42501"},
+		{"ALTER TABLE t OWNER TO agent", "ALTER TABLE t OWNER TO staff", "ERROR 42501"},
+		{"GRANT readers TO agent", "ALTER FUNCTION value OWNER TO staff; ALTER VIEW seen OWNER TO staff", "ERROR 42501"},
 		{"GRANT readers TO agent", "GRANT staff TO agent", "DO"},
 		{"GRANT readers TO agent", "BEGIN REVOKE readers FROM agent; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END", "DO"},
 	} {
@@ -35,6 +35,24 @@ func TestLoopsFunctionsLoseARoleThatItsBodyRevokes(t *testing.T) {
 				t.Error(err)
 			}
 			c.must("SELECT " + function + "(1)")
+		}
+	}
+}
+
+// These keep the code that they were compiled to.
+func TestLoopsStableFunctionsLoseWhatItsBodyRevokes(t *testing.T) {
+	for _, test := range []struct{ given, body, want string }{
+		{"GRANT SELECT ON t TO agent", "REVOKE SELECT ON t FROM agent", "ERROR 42501"},
+		{"ALTER TABLE t OWNER TO agent", "ALTER TABLE t OWNER TO staff", "ERROR 42501"},
+		{"GRANT SELECT ON t TO agent", "ALTER FUNCTION value OWNER TO staff; ALTER VIEW seen OWNER TO staff", "ERROR 55006"},
+		{"GRANT SELECT, INSERT ON t TO agent", "REVOKE INSERT ON t FROM agent", "DO"},
+	} {
+		for _, function := range []string{"value", "viewed"} {
+			c := withAgent(t)
+			c.must(test.given, "ALTER FUNCTION "+function+" STABLE; CREATE SEQUENCE s")
+			if err := c.lacks(loopOver("0 * nextval('s') + "+function, test.body), test.want); err != nil {
+				t.Error(err)
+			}
 		}
 	}
 }

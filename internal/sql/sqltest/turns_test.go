@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-
-	"tidewater/internal/knownbug"
 )
 
 // lacks returns an error unless a line is in the answer.
@@ -35,6 +33,8 @@ func TestLoopMayChangeWhatItsQuerysFunctionsRead(t *testing.T) {
 		c := withTwoRows(t)
 		c.must("GRANT INSERT ON t TO PUBLIC; CREATE FUNCTION value(k int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT v FROM t WHERE n = k); END'")
 		loop := "DO $$DECLARE k int; BEGIN FOR k IN SELECT value(g) FROM generate_series(1, 2) g LOOP " + change + "; END LOOP; END$$"
-		knownbug.Always(t, "loop-cannot-alter-what-its-functions-use", c.lacks(loop, "DO"))
+		if err := c.lacks(loop, "DO"); err != nil {
+			t.Error(err)
+		}
 	}
 }
