@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -90,7 +91,7 @@ func take(ctx context.Context, client *admin.Client, path string, rate int, log 
 
 // Check reads a whole backup, and fails if it is damaged or partial, or if its schema contradicts itself.
 func Check(ctx context.Context, path string, log io.Writer) error {
-	_, flaws, err := check(ctx, path, log)
+	_, flaws, err := check(ctx, path, log, func(*batch) {})
 	if err == nil && len(flaws) > 0 {
 		err = fmt.Errorf("%s is whole and can be restored, but its schema has the flaws above; drop or replace those parts after a restore", path)
 	}
@@ -98,9 +99,12 @@ func Check(ctx context.Context, path string, log io.Writer) error {
 }
 
 // check only logs the schema's flaws. They must not keep an operator from the rows.
-func check(ctx context.Context, path string, log io.Writer) (*header, []catalog.Flaw, error) {
+func check(ctx context.Context, path string, log io.Writer, visit func(*batch)) (*header, []catalog.Flaw, error) {
 	checked := newProgress(log, "checked")
-	h, err := readFile(path, func(b *batch) error { return errors.Join(checked.add(b), ctx.Err()) })
+	h, err := readFile(path, func(b *batch) error {
+		visit(b)
+		return errors.Join(checked.add(b), ctx.Err())
+	})
 	var c *catalog.Catalog
 	if err == nil {
 		c, err = catalog.Decode[catalog.Catalog](h.catalog)
@@ -125,10 +129,14 @@ func readFile(path string, visit func(*batch) error) (*header, error) {
 	return read(file, visit)
 }
 
+var errFileChanged = errors.New("the file has changed since it was checked")
+
 // Restore checks a backup, and then loads it into a cluster that has never had a schema. If it is
 // interrupted, the cluster shows no tables, and it may be run again.
 func Restore(ctx context.Context, client *admin.Client, path string, log io.Writer) error {
-	h, _, err := check(ctx, path, log)
+	// What has been loaded stays. So the second reading cannot wait for the file's end to tell that it differs from the first.
+	var sums [][sha256.Size]byte
+	h, _, err := check(ctx, path, log, func(b *batch) { sums = append(sums, sha256.Sum256(wire.Append(nil, b))) })
 	if err != nil {
 		return err
 	}
@@ -142,14 +150,19 @@ func Restore(ctx context.Context, client *admin.Client, path string, log io.Writ
 	loaded := newProgress(log, "loaded")
 	senders, sending := errgroup.WithContext(ctx)
 	senders.SetLimit(batchesAtOnce)
-	again, err := readFile(path, func(b *batch) error {
-		senders.Go(func() error { return insist(sending, client, address+"rows", wire.Append(nil, b)) })
+	_, err = readFile(path, func(b *batch) error {
+		body := wire.Append(nil, b)
+		if len(sums) == 0 || sums[0] != sha256.Sum256(body) {
+			return errFileChanged
+		}
+		sums = sums[1:]
+		senders.Go(func() error { return insist(sending, client, address+"rows", body) })
 		return errors.Join(loaded.add(b), sending.Err())
 	})
 	if failed := senders.Wait(); failed != nil {
 		err = failed
-	} else if err == nil && again.id != h.id {
-		err = errors.New("the file was replaced while it was being read")
+	} else if err == nil && len(sums) > 0 {
+		err = errFileChanged
 	} else if err == nil {
 		err = insist(ctx, client, address+"finish", h.catalog)
 	}

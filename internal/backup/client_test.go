@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -80,5 +83,36 @@ func TestBackupBeginsAgainWhenItsSnapshotIsLost(t *testing.T) {
 				t.Errorf("after %d tries it ended with %v, and left %v", tries, err, left)
 			}
 		})
+	}
+}
+
+// The file is read once to be checked, and again to be loaded. Whatever is loaded stays, also if the restore is run again.
+func TestRestoreLoadsOnlyWhatItHasChecked(t *testing.T) {
+	checked, _ := sample(t, nil)
+	var other bytes.Buffer
+	w, err := newWriter(&other)
+	if err != nil {
+		t.Fatal(err)
+	}
+	stranger := row{keys.Append(nil, keys.FirstUserTable, []byte("stranger")), []byte("v")}
+	path := filepath.Join(t.TempDir(), "backup")
+	err = errors.Join(w.write(headerFrame, &header{id: 8, catalog: []byte("{}")}), w.write(batchFrame, &batch{[]row{stranger}}), w.finish(nil))
+	if err := errors.Join(err, os.WriteFile(path, checked, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	node := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/begin") {
+			t.Errorf("%s was sent from a file that had not been checked", r.URL.Path)
+		} else if err := os.WriteFile(path, other.Bytes(), 0o600); err != nil {
+			t.Error(err)
+		}
+	}))
+	defer node.Close()
+	client, err := admin.NewClient(admin.Target{URL: node.URL})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := Restore(t.Context(), client, path, io.Discard); err == nil {
+		t.Error("the restore has succeeded")
 	}
 }

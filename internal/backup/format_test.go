@@ -96,7 +96,7 @@ func TestCheckFindsAFlawInAnOldBackupsSchema(t *testing.T) {
 		if err := Check(t.Context(), path, &log); (err != nil) != flawed || strings.Contains(log.String(), "trigger fill") != flawed {
 			t.Errorf("the check gave %v, and said %q", err, &log)
 		}
-		if _, _, err := check(t.Context(), path, &log); err != nil {
+		if _, _, err := check(t.Context(), path, &log, func(*batch) {}); err != nil {
 			t.Errorf("it cannot be restored: %v", err)
 		}
 	}

@@ -27,6 +27,9 @@ func (c *Control) takeWish(from cluster.Process, m *Wish) {
 	if m.Change == Abandon && stranded(c.board.View.Load(), append(c.shunned(), m.Member.ID)) > 0 {
 		return
 	}
+	if member := c.epoch.Member(m.Member.ID); m.Change == Abandon && from == c.board.Self && member != nil {
+		m.Member.Generation = member.Generation
+	}
 	c.wishes = slices.DeleteFunc(c.wishes, func(w wish) bool { return w.Member.ID == m.Member.ID })
 	c.wishes = append(c.wishes, wish{*m, c.env.Now() + wishLife})
 	for i := 0; from == c.board.Self && i < len(c.epoch.Members); i++ {
@@ -122,7 +125,7 @@ func (w wish) granted(epoch *cluster.Epoch) bool {
 	case Drain:
 		return member.Leaving
 	case Abandon:
-		return member.Abandoned
+		return member.Abandoned || member.Generation > w.Member.Generation // It may have been wiped since, and be back.
 	}
 	return false
 }

@@ -71,7 +71,7 @@ type testimony struct {
 // Wish is an operator's request to change the membership. Any node takes one, posted to its control.
 type Wish struct {
 	Change Change
-	// Member needs only its ID, unless it is to be added.
+	// Member needs only its ID, unless it is to be added. Control fills in the Generation of one that is to be abandoned.
 	Member cluster.Member
 }
 

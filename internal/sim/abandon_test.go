@@ -109,3 +109,23 @@ func TestAbandonBesideOldDisks(t *testing.T) {
 		s.startAll()
 	}, threeNodes, func(s *shape) { s.tick = 20 * ms })
 }
+
+// A node that has been asked to abandon west sleeps until west has been abandoned, emptied, and taken in again.
+func TestRequestToAbandonIsGrantedOnce(t *testing.T) {
+	script(t, func(s *stage) {
+		west, sleeper := s.site(2), s.spare(0)
+		destroy(west...)
+		s.restartSite(1)
+		s.runFor(5 * time.Second)
+		for _, m := range west {
+			s.ask(sleeper, control.Abandon, m)
+		}
+		s.runFor(20 * ms)
+		wake := s.isolate(sleeper)
+		s.insist(s.site(1)[0], west...)
+		s.wipe(west...)
+		s.within(10*time.Second, "west is back", func() bool { return !s.record.epoch().Member(s.west.id).Abandoned })
+		wake()
+		s.within(5*time.Second, "the sleeper listens to west", func() bool { return sleeper.process.board.View.Load().Peer(s.west.id).Alive })
+	}, coarse, func(s *shape) { s.nodes = [...]int{4, 1, 1} })
+}

@@ -136,6 +136,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`(?:a?(ab)?)(b*)` gave `b` of `ab` to its last group](regexp-plain-group-is-merged.md) |
 | wrong answer | [`regexp_replace('abc', 'b*', '-', 'g')` left out a match](regexp-skips-empty-matches.md) |
 | wrong answer | [After RENAME VALUE an index missed its rows, and a unique one took duplicates](renamed-label-stays-in-an-index.md) |
+| wrong answer | [A restore loaded another backup's rows, if the file was replaced while it ran](restore-loads-an-unchecked-file.md) |
 | wrong answer | [A function that was written as RETURN read the table that its caller's search path led to](return-body-follows-the-callers-path.md) |
 | wrong answer | [`ALTER COLUMN TYPE … USING` changed the rows of a table that another had locked](rewrite-ignores-lock-table.md) |
 | wrong answer | [A sequence repeated its values after an ALTER SEQUENCE was rolled back](rolled-back-alter-repeats-sequence.md) |
@@ -210,6 +211,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A role with no privileges stopped every commit with a few dozen short schema changes](unmetered-grant-stops-cluster.md) |
 | security | [After an upgrade, a role that could call one function could run its own code as that function's owner](upgrade-opens-definer-functions.md) |
 | hang | [`member abandon` left a council that could never decide again, although two sites had every commit](abandon-ends-in-dead-council.md) |
+| hang | [A site that had been abandoned and emptied was shunned again by a node that had slept through that](abandonment-is-granted-twice.md) |
 | hang | [nextval hung after an ALTER SEQUENCE](alter-sequence-hangs-nextval.md) |
 | hang | [On a busy machine, copies and large reads of the change feed crawled for minutes](busy-machine-slows-copies-for-minutes.md) |
 | hang | [The cluster waited for good if one log was damaged just as a new node of another site died](damaged-tail-beside-a-new-voter.md) |
