@@ -58,7 +58,7 @@ The `UPDATE` above, on 2,000 rows in pens of three, from 30 `pgbench` clients at
 ## What it costs, and what is left
 
 - A function that mentions twenty tables relies on all of them, whichever branch it takes.
-- Names share 65,536 definitions, so one change in some thousands aborts writers that it need not.
+- Names shared 65,536 definitions, so one change in some thousands [aborted writers that it need not](bugs/skip-locked-got-a-conflict.md). Now each has its own.
 - The catalog is still one row, which each change rewrites: 500 tables in one transaction took 4.6 s, and one more table
   after them 35 to 47 ms, with sites 10 ms apart.
 - Only the decider tests a filter. Where a table is spread over adjudicators, the others hold the whole span until it has decided.

@@ -24,9 +24,10 @@ Elsewhere:
 ## Formats and protocol
 
 - Since format 7, revisions [list their abandonments](bugs/one-segment-of-the-lost-history.md), and generations [are numbered by the time](bugs/generations-of-two-histories-collide.md).
-- **Format 6**, on disk and between nodes. Formats 4 and 5 are read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/runbook.md).
+- **Format 7**, on disk and between nodes. Formats 4 to 6 are read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/runbook.md).
 - **Backups have format 2.** Format 1 still restores.
 - The store's checkpoint and `control` name the processes that wrote them, to [tell a part of an old disk](bugs/old-disk-of-an-emptied-site.md).
+- A request names each definition that it relies on [by 64 bits](bugs/skip-locked-got-a-conflict.md), where it had 16.
 - Stored definitions name functions by their ids. An old catalog is converted as it is read.
 - Regular expressions match as PostgreSQL's do. Indexes that were built with the old ones are no longer read, and a unique one refuses writes until it is created again.
 - The change feed shows a `TRUNCATE` as one `delete` with the key `{}`.

@@ -53,13 +53,9 @@ func TestAimedClientsGetRightAnswers(t *testing.T) {
 		Executable: build(t), Placement: "auto", NodesPerSite: 2,
 		Seed: 1, Faults: []string{"late-node"}, Trials: 1, Hold: 9 * time.Second, Clients: 4, Hot: 0.1, Aimed: true,
 	}, t.Output())
-	if !onlyBroke(err, append(slices.Clone(timed), history.Turns)...) {
+	if !onlyTimed(err) {
 		t.Fatal(err)
 	}
-	if onlyTimed(err) {
-		err = nil
-	}
-	knownbug.Sometimes(t, "skip-locked-got-a-conflict", err)
 }
 
 // TestLimitsHoldAgainstAHostileClient makes every attack. It requires right answers, that the stated limits hold, that no node

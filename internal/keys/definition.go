@@ -1,22 +1,25 @@
 package keys
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // Definition stands for one thing in the schema, such as a table with its indexes, or a function.
 //
-// A transaction names the definitions that it relies on, and a schema change writes the keys of those
-// that it changes, so the two conflict only if they have one in common [R9]. Two names may share a
-// definition. That can only add a conflict, and bounds the keys however many names come and go.
-type Definition uint16
+// A transaction names the definitions that it relies on, and a schema change deletes the keys of those
+// that it changes, so the two conflict only if they have one in common [R9]. No such key ever has a row,
+// so they take no room however many names come and go.
+type Definition uint64
 
-// DefinitionOf returns the definition of a name.
-func DefinitionOf(name string) Definition { return Definition(xxhash.Sum64String(name)) }
+// DefinitionOf returns the definition of a name. Two names that shared one would share their conflicts, so
+// the hash is one with which nobody can make a name to match another's.
+func DefinitionOf(name string) Definition {
+	sum := sha256.Sum256([]byte(name))
+	return Definition(binary.BigEndian.Uint64(sum[:]))
+}
 
-// Key returns the key that a change of the definition writes.
+// Key returns the key that a change of the definition deletes.
 func (d Definition) Key() Key {
-	return Append(nil, SchemaTable, binary.BigEndian.AppendUint16(make([]byte, 0, 2), uint16(d)))
+	return Append(nil, SchemaTable, binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(d)))
 }

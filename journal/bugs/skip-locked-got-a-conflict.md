@@ -1,16 +1,19 @@
 # A quick transaction that began with `SKIP LOCKED` got 40001, with no fault in force
 
 - **Kind:** promise
-- **State:** open
-- **Test:** `TestAimedClientsGetRightAnswers` in `internal/check`
+- **State:** mended
+- **Test:** `TestNamesDoNotShareTheirConflicts` in `internal/sql/engine`; also `TestDefinitionsTakeNoRoom`
 
-**How it showed.** Once, in [C12](../../bench/checks.md), 3 s after every node served again. A serializable transaction skipped two rows,
-got the third with its newest value, wrote it at once, and was refused. Nobody else wrote that row. Others committed to a row that it had
-skipped, and changed the schema of other tables.
+**How it showed.** Once, in [C12](../../bench/checks.md). A serializable transaction locked a row of `check_turns`, wrote it at once, and
+was refused. Nobody else wrote that row. Another client had just created a table of its own.
 
-**Cause.** Not known.
+**Cause.** A definition was a 16-bit hash of its name, and the name of that table's primary key, `checked_myivln5j_55_pkey`, had the same
+one as `check_turns`. So its creation counted as a change of the locked table. Neither `SKIP LOCKED` nor the restart just before had any
+part. The same accident could give a function 55006 for changing a table that its callers did not use, and a role could pick a name that
+aborted the writers of a table that it had no right to.
 
-**Fix.** None was tried, for want of a case. It did not show in 2,500 such transactions beside schema changes and holders that overstayed,
-nor with each of those steps made in turn. Those ran without a restart just before, which is left to try.
+**Fix.** A definition is 64 bits of a SHA-256. The 16 bits had bounded the rows that schema changes leave, so a change now deletes the keys
+of its definitions, which conflicts as well and leaves nothing.
 
-**Cost.** None.
+**Cost.** Format 7 between nodes; nothing on disk is converted. A request is some 7 bytes longer for each definition. An older cluster keeps
+up to 65,536 empty rows that nothing reads.

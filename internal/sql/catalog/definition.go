@@ -13,7 +13,7 @@ import (
 
 // A definition is all that the catalog says under one name, or that it says nothing. A statement
 // relies on those that it looked up, and a schema change writes those that it changed, so the two
-// conflict only if they meet. Names whose hashes collide merely share their conflicts.
+// conflict only if they meet.
 //
 // A name's definition spans all the schemas of its database, since a search path may lead to any, and
 // has the schemas' own owners and grants. So a new schema or database disturbs nobody.

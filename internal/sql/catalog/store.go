@@ -56,7 +56,7 @@ func Write(tx txn.Tx, op keys.Op, version string, c *Catalog, changed []keys.Def
 		{Op: op, Key: key, Value: append([]byte(version+"\x00"), Encode(c)...)},
 	}
 	for _, d := range changed {
-		writes = append(writes, keys.Write{Op: keys.Update, Key: d.Key(), Value: []byte{}})
+		writes = append(writes, keys.Write{Op: keys.Delete, Key: d.Key()})
 	}
 	for _, w := range writes {
 		if err := tx.Write(w.Op, w.Key, w.Value); err != nil {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"strconv"
 	"testing"
 
 	"tidewater/internal/keys"
@@ -73,6 +74,38 @@ func TestSchemaChangesAbortOnlyWhatReliesOnThem(t *testing.T) {
 		if err := tx.Commit(); (codeOf(err) == pgerr.SerializationFailure) != c.aborts || err != nil && !c.aborts {
 			t.Errorf("%s, and meanwhile %s: the commit gave %v", c.statement, c.change, err)
 		}
+	}
+}
+
+// The first table and the second one's key once had the same definition.
+func TestNamesDoNotShareTheirConflicts(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE check_turns (k int PRIMARY KEY, n bigint); INSERT INTO check_turns VALUES (1, 0)")
+	tx := db.begin(txn.Serializable)
+	if _, err := db.runIn(tx, "SELECT n FROM check_turns FOR UPDATE SKIP LOCKED; UPDATE check_turns SET n = 1"); err != nil {
+		t.Fatal(err)
+	}
+	db.must("CREATE TABLE checked_myivln5j_55 (k int PRIMARY KEY)")
+	if err := tx.Commit(); err != nil {
+		t.Errorf("another table's creation made the commit fail: %v", err)
+	}
+
+	names := map[keys.Definition]string{}
+	for i := range 300_000 {
+		name := "t" + strconv.Itoa(i)
+		d := catalog.RelationDefinition(catalog.DefaultDatabaseOID, name)
+		if other, shared := names[d]; shared {
+			t.Fatalf("%s and %s share a definition", other, name)
+		}
+		names[d] = name
+	}
+}
+
+// Names come and go without bound, so none may leave a row behind.
+func TestDefinitionsTakeNoRoom(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE t (id int); DROP TABLE t")
+	key := catalog.RelationDefinition(catalog.DefaultDatabaseOID, "t").Key()
+	if value, err := db.begin(txn.Serializable).Get(key, txn.Plain); value != nil || err != nil {
+		t.Errorf("the definition of a dropped table has the value %q, with error %v", value, err)
 	}
 }
 
