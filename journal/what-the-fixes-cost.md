@@ -82,7 +82,8 @@ Elsewhere:
 - A lone Parse costs one, and so does reading a sequence's `last_value`.
 - `max_staleness` must be 270 ms on the default links, and not 200, for a read never to cross a link.
 - A locking query that is fetched in parts runs twice.
-- A request that is 9 to 10 s old [does not outlast a pause](bugs/advisory-lock-answers-late-in-a-stall.md) of over 2 s.
+- A request that is 9 to 10 s old [does not outlast a pause](bugs/advisory-lock-answers-late-in-a-stall.md) of over 2 s, and is given up if it [has met one of 4.5 s](bugs/answer-comes-late-after-a-stall.md).
+- A rerun that comes to `SKIP LOCKED` or `NOWAIT` [goes back to its gateway](bugs/rerun-takes-a-locked-row.md), unless it is at the home adjudicator and the epoch is 0.3 s old.
 - An `UPDATE` whose `SET` locks rows of its own table fetches no keys in batches.
 - An upgrade sets aside every index that reaches a function whose regular expression is not a plain literal, also a sound one.
 

@@ -134,7 +134,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 			Adjudicator: a, epoch: epoch, log: cluster.LogID(id), owners: epoch.Owners(),
 			last: epoch.Start, history: conflict.NewHistory(epoch.Start, a.env.Now()),
 			inherited: inheritance{cluster.Never, map[requestID]struct{}{}},
-			undecided: map[uint64]*txn{}, held: map[rank]*hold{}, locking: newLocking(), windows: windows{byScope: map[scope][]*window{}},
+			undecided: map[uint64]*txn{}, held: map[rank]*hold{}, locking: newLocking(a.env.Now()), windows: windows{byScope: map[scope][]*window{}},
 			contention: contention{queued: map[keys.Table]int{}, seen: map[keys.Table]time.Duration{}},
 			entry:      wire.Encoder(commitlog.NewEntry(0)), peers: make([]*transport.Stream, len(epoch.Logs)),
 		}

@@ -23,6 +23,8 @@ func init() {
 }
 
 const (
+	// ReassertGrace is how long the gateways are given, in a new epoch, to say which rows their clients have locked.
+	ReassertGrace = maxUsualRTT + maxUsualRTT/2
 	// maxPassedOn bounds the locks in the message.
 	maxPassedOn = 4 * lock.MaxExact
 	// The last home hears of the epoch up to a round trip after the others, and its message takes half of one.

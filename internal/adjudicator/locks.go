@@ -40,13 +40,18 @@ type locking struct {
 	announceLeasesAt time.Duration
 	// reasserted has the gateways that have said which reservations their clients have.
 	reasserted map[cluster.Boot]bool
+	// reassertedBy is when all have had the time to. One whose clients have none says nothing.
+	reassertedBy time.Duration
 	// lastSeen is when each gateway was last known to run.
 	lastSeen map[*transport.Stream]time.Duration
 	trail    frontierTrail
 }
 
-func newLocking() locking {
-	return locking{copied: map[uint64]*lockRequest{}, reasserted: map[cluster.Boot]bool{}, lastSeen: map[*transport.Stream]time.Duration{}}
+func newLocking(now time.Duration) locking {
+	return locking{
+		copied: map[uint64]*lockRequest{}, reasserted: map[cluster.Boot]bool{}, reassertedBy: now + ReassertGrace,
+		lastSeen: map[*transport.Stream]time.Duration{},
+	}
 }
 
 // lockRequest is one that is in the queue.
@@ -67,6 +72,9 @@ type lockRequest struct {
 }
 
 func (t *tenure) isHome() bool { return t.log == t.epoch.Home }
+
+// knowsLocks reports whether the queue has every row that is locked.
+func (t *tenure) knowsLocks() bool { return t.isHome() && t.env.Now() >= t.reassertedBy }
 
 func (t *tenure) admitLock(gateway *transport.Stream, m *LockRequest) {
 	r := &lockRequest{from: gateway, kind: m.Kind, snapshot: m.Snapshot, reply: LockReply{ID: m.ID, Ticket: m.Ticket}}

@@ -154,8 +154,10 @@ func (s *source) Peek(key keys.Key) []byte {
 	return s.Get(key)
 }
 
-// Taken implements Source.
+// Taken implements Source. A gateway sends a request to where and when the locks are known only if its own attempt
+// has tried one, and a rerun may take another course.
 func (s *source) Taken(key keys.Key, mode lock.Mode) bool {
+	s.lost = s.lost || !s.t.knowsLocks()
 	return s.t.queue.Taken(s.x.client, &lock.Lock{Mode: mode, Key: key})
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/actor"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/transport"
 	"tidewater/internal/txn"
@@ -142,5 +143,22 @@ func TestStallInALockQueueIsNotBlamedOnRivals(t *testing.T) {
 		release()
 		s.runFor(3 * time.Second)
 		s.expect(s.isFree(s.east, 1), "no lock is left")
+	})
+}
+
+// The request has spent 1.5 s in a lock's queue, and then 5 s in a stall. The frontier moves again, but commits are slow.
+func TestRequestThatLostItsTimeToAStallIsAnsweredInTime(t *testing.T) {
+	script(t, func(s *stage) {
+		notProbes := func(e *transport.Envelope) bool { return transport.ClassOf(e.Message) != transport.Probe }
+		s.after(5*time.Second, s.hinder(hindrance{from: s.others(only(s.west)), to: only(s.west), until: s.now + 5*time.Second, only: notProbes}))
+		s.after(10*time.Second, s.hinder(hindrance{from: only(s.west), to: s.machines, loss: 1, only: func(e *transport.Envelope) bool {
+			packet, ok := e.Message.(*transport.Packet)
+			return ok && packet.From == actor.Gateway
+		}}))
+		const age = 1500 * ms
+		op := s.submit(s.west, request{steps: []step{credit(1)}, age: age})
+		s.within(time.Minute, "it is answered", func() bool { return op.over })
+		s.expect(age+op.ended-op.began < 10*time.Second, "that takes under 10 s, and not %v", age+op.ended-op.began)
+		s.runFor(3 * time.Second)
 	})
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 )
 
@@ -36,6 +37,23 @@ func (x *execution) statement(s step) {
 		*x = before
 		x.err = err
 	}
+}
+
+var errTaken = pgerr.New(pgerr.LockNotAvailable, "the card is locked")
+
+// grab fails if the card is locked, so that the model, which knows of no locks, can replay all that commit.
+func (x *execution) grab(s step) {
+	card, free := rowKey(cardTable, s.row), true
+	if _, due := x.read(rowKey(claimTable, s.arg), txn.Plain); !due {
+		return
+	}
+	if tx, ok := x.tx.(txn.Tx); ok {
+		free, x.err = tx.TryLock(card, txn.ForUpdate, txn.NoWait)
+	}
+	if x.err == nil && !free {
+		x.err = errTaken
+	}
+	x.bump(card, txn.Plain, 1)
 }
 
 // firstLocks is the program's txn.Options.FirstLocks.

@@ -90,11 +90,13 @@ const (
 	nothing
 	// ballast inserts a large row.
 	ballast
+	// grab credits a card that it locks with NOWAIT, but only if the claim arg is there. Only scripts have it.
+	grab
 )
 
 func (s step) String() string {
 	names := [...]string{"get", "lock", "add", "total", "post", "follow", "claim", "free", "history", "survey", "sift", "regret", "migrate", "tally", take: "take", audit: "audit",
-		glance: "glance", count: "count", probe: "probe", sign: "sign", blind: "blind", nothing: "nothing", ballast: "ballast"}
+		glance: "glance", count: "count", probe: "probe", sign: "sign", blind: "blind", nothing: "nothing", ballast: "ballast", grab: "grab"}
 	return fmt.Sprintf("%s(%d,%d)", names[s.kind], s.row, s.arg)
 }
 
@@ -262,6 +264,8 @@ func (x *execution) do(s step) {
 		x.err = x.tx.Write(keys.Insert, binary.BigEndian.AppendUint32(rowKey(ballastTable, s.row), x.id), make([]byte, ballastBytes))
 	case take:
 		x.take(s)
+	case grab:
+		x.grab(s)
 	case audit:
 		for table := cardTable; table <= jobTable; table++ {
 			x.scan(keys.Span{Table: table}, 0)

@@ -236,7 +236,7 @@ func (s *session) askFor(st *statement, p *pass) (*lockCall, error) {
 	if s.locks.count+len(r.Locks) > maxLocked+maxSpare {
 		return nil, errTooManyLocks
 	}
-	if s.timeInLine(limit) <= 0 {
+	if s.timeInLine(r.Kind, limit) <= 0 {
 		return nil, errLockTimeout(s.waited + s.locks.waited)
 	}
 	return s.requestLocks(r, limit), nil

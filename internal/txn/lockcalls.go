@@ -27,11 +27,8 @@ type reservations struct {
 	heldBack []*submitCall
 }
 
-const (
-	reassertGrace = 300 * time.Millisecond
-	// A lease is renewed in a new epoch unless it has been over for handOffTakes, since its client could not commit.
-	handOffTakes = time.Second
-)
+// A lease is renewed in a new epoch unless it has been over for handOffTakes, since its client could not commit.
+const handOffTakes = time.Second
 
 type lockClient struct {
 	waiting *lockCall
@@ -203,7 +200,7 @@ func (c *lockClient) forgetRows(m *adjudicator.Unlock) {
 // reassertLocks tells a new epoch's adjudicator what the old one had granted.
 func (g *Gateway) reassertLocks() {
 	now := g.env.Now()
-	g.sendLocksFrom = now + reassertGrace
+	g.sendLocksFrom = now + adjudicator.ReassertGrace
 	for _, ticket := range slices.Sorted(maps.Keys(g.clients)) {
 		client := g.clients[ticket]
 		// A grant whose snapshot has not come may have followed a commit that is now void, and that must go first again.

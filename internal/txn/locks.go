@@ -71,13 +71,14 @@ func (s *session) requestLocks(r adjudicator.LockRequest, limit time.Duration) *
 	if !r.ForUpdate {
 		r.Snapshot = s.g.frontier()
 	}
-	call := &lockCall{LockRequest: r, deadline: s.g.env.Now() + s.timeInLine(limit), statementDeadline: s.due()}
+	call := &lockCall{LockRequest: r, deadline: s.g.env.Now() + s.timeInLine(r.Kind, limit), statementDeadline: s.due()}
 	s.g.env.Post(actor.Gateway, call)
 	return call
 }
 
-func (s *session) timeInLine(limit time.Duration) time.Duration {
-	if s.opts.LockTimeout > 0 {
+// timeInLine returns how long a lock request may take. One that only tries waits for no lock, so lock_timeout is not for it.
+func (s *session) timeInLine(kind adjudicator.LockKind, limit time.Duration) time.Duration {
+	if s.opts.LockTimeout > 0 && kind != adjudicator.TryRows {
 		limit = min(limit, s.opts.LockTimeout+lockTrip)
 	}
 	return limit - s.waited - s.locks.waited

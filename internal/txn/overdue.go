@@ -11,14 +11,17 @@ import (
 // One request may be many transactions and waits, each with a deadline of its own: a lock's queue, a claim of a
 // sequence's values, the steps of a schema change, several statements. They may add up to any time on a node that
 // is well. But a node that has stalled owes its answer within answerLimit of the request's arrival. So whatever the request
-// then waits for is given up once it is older than patience. One that has outlived answerLimit in health is a
-// long one, and only the deadlines of its later parts count.
+// then waits for is given up once it is older than patience. That holds also if the stall has just ended, and has
+// taken most of that time. One that has outlived answerLimit in health is a long one, and only the deadlines of its
+// later parts count.
 
 const (
 	// answerLimit is the contract's.
 	answerLimit = 10 * time.Second
 	// A frontier that has stood still for stalledAfter waits for more than a fail-over. Its age cannot tell, since slow links add to that.
 	stalledAfter = 2 * time.Second
+	// A request that has lost longStall to one stall has not been making progress, even if it does when it falls due.
+	longStall = patience / 2
 )
 
 // stallWatch tells whether the node makes progress.
@@ -26,6 +29,8 @@ type stallWatch struct {
 	// seen is the frontier at the last sweep, and movedAt when it was last seen to have moved.
 	seen    clock.Timestamp
 	movedAt time.Duration
+	// longAt is when it had last stood still for longStall, or 0.
+	longAt time.Duration
 	// stalled may be read by any goroutine.
 	stalled atomic.Bool
 }
@@ -34,6 +39,9 @@ func (g *Gateway) watchForStall(now time.Duration) {
 	w := &g.stall
 	if frontier := g.frontier(); frontier != w.seen {
 		w.seen, w.movedAt = frontier, now
+	}
+	if w.movedAt != 0 && now > w.movedAt+longStall {
+		w.longAt = now
 	}
 	w.stalled.Store(now > w.movedAt+stalledAfter || g.trouble(false) != "")
 }
@@ -64,7 +72,10 @@ func (s *session) due() time.Duration {
 	return s.deadline()
 }
 
-func (g *Gateway) overdue(due, now time.Duration) bool { return now > due && g.stall.stalled.Load() }
+func (g *Gateway) overdue(due, now time.Duration) bool {
+	arrived := due - patience
+	return now > due && (g.stall.stalled.Load() || g.stall.longAt > max(arrived+longStall, 0))
+}
 
 // Stalled implements Database.
 func (g *Gateway) Stalled() error {
