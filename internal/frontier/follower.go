@@ -80,7 +80,7 @@ func (f *Follower) Handle(from cluster.Process, message any) {
 		f.follow()
 		// Holders that refused an epoch that had no cut may serve it now.
 		for _, s := range f.sources {
-			if len(s.tried) > 0 || f.env.Now() > s.heard+silence/8 {
+			if now := f.env.Now(); !s.trickles(now) && (len(s.tried) > 0 || now > s.heard+silence/8) {
 				f.unsubscribe(s)
 			}
 			s.tried, s.missing, s.timeouts = nil, nil, 0
@@ -93,9 +93,7 @@ func (f *Follower) Handle(from cluster.Process, message any) {
 		}
 	case *transport.Trickling:
 		for _, s := range f.sources {
-			if m.Carries(f.board.View.Load().Peer(s.holder)) {
-				s.heard = f.env.Now()
-			}
+			s.noteTrickle(m, f.board.View.Load(), f.env.Now())
 		}
 	default:
 		_ = f.server.Handle(from, message) || f.copier.Handle(message)

@@ -61,16 +61,25 @@ func (f *Follower) challenge(s *source, view *cluster.View, now time.Duration) t
 		return due - now
 	}
 	s.raced = now
-	mates := slices.DeleteFunc(s.ranked(view), func(node cluster.NodeID) bool {
-		return node == s.holder || view.Peer(node).Site != view.Self().Site
-	})
+	mates := s.mates(view)
 	if len(mates) == 0 || due > s.advanced+silence {
 		return tendEvery
 	}
-	f.dropRival(s)
-	holder := mates[s.rival.count%len(mates)]
-	s.rival = rival{f.open(s, holder), holder, s.rival.count + 1}
+	f.startRival(s, mates[s.rival.count%len(mates)])
+	s.rival.count++
 	return leastSilence
+}
+
+func (f *Follower) startRival(s *source, holder cluster.NodeID) {
+	f.dropRival(s)
+	s.rival.id, s.rival.holder = f.open(s, holder), holder
+}
+
+// mates returns the holders in this site but the present one, best first.
+func (s *source) mates(view *cluster.View) []cluster.NodeID {
+	return slices.DeleteFunc(s.ranked(view), func(node cluster.NodeID) bool {
+		return node == s.holder || view.Peer(node).Site != view.Self().Site
+	})
 }
 
 // ranked returns the holders that are alive, best first. That is the nearest, and in this site one that

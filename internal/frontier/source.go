@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
 	"tidewater/internal/keys"
+	"tidewater/internal/transport"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 	// The time doubles up to maxTimeouts times, since its feed may be queued behind much else.
 	silence     = time.Second
 	maxTimeouts = 3
-	// maxSubscriptions bounds those that are remembered.
+	// maxSubscriptions bounds those that are remembered, of those from which a feed may yet come.
 	maxSubscriptions = 16
 	// returnAfter is how long a stand-in is used before the nearest holder gets another chance.
 	returnAfter = 5 * time.Second
@@ -58,6 +59,9 @@ type source struct {
 	advanced, pace, raced time.Duration
 	rival                 rival
 
+	// trickled is when part of a large message last came from the holder, if that is at another site.
+	trickled time.Duration
+
 	subscribed, heard, told time.Duration
 	consumed, reported      int64
 }
@@ -76,6 +80,7 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 	}
 	current := m.ID == s.id
 	if m.Missing {
+		s.ids = slices.DeleteFunc(s.ids, func(id uint64) bool { return id == m.ID })
 		if current {
 			s.tried, s.id = append(s.tried, s.holder), 0
 			if m.Gone {
@@ -160,14 +165,11 @@ func (f *Follower) tend(s *source, view *cluster.View, now time.Duration) {
 			s.heard = now // Its window may be full, and we are not waiting for it.
 		}
 		switch {
-		case !holder.Alive || now > s.heard+silence<<s.timeouts+2*holder.RTT || holder.Quiet && now > s.heard+silence/4:
+		case s.holderFails(holder, now):
 			s.tried, s.timeouts = append(s.tried, s.holder), min(s.timeouts+1, maxTimeouts)
 			f.unsubscribe(s)
 		case now > s.subscribed+returnAfter && f.outdone(s, view):
-			// Nearer holders that were silent get their chance even if the stand-in has been so too. It would otherwise
-			// be asked again and again, each time before its timeout.
-			s.tried = slices.DeleteFunc(s.tried, func(node cluster.NodeID) bool { return !slices.Contains(s.missing, node) })
-			f.unsubscribe(s)
+			f.tryNearerHolder(s, view, now)
 		case holder.Status.SlowDisk && hasWellHolder(s, view):
 			f.unsubscribe(s)
 		case s.consumed > s.reported+commitlog.FeedWindow/8 || now > s.told+keepAlive:
@@ -179,6 +181,49 @@ func (f *Follower) tend(s *source, view *cluster.View, now time.Duration) {
 	if s.id == 0 && (len(s.pending) == 0 || s.closed == f.store.Frontier()) {
 		f.subscribe(s, view, now)
 	}
+}
+
+func (s *source) noteTrickle(m *transport.Trickling, view *cluster.View, now time.Duration) {
+	holder := view.Peer(s.holder)
+	if !m.Carries(holder) {
+		return
+	}
+	if s.heard = now; holder.Site != view.Self().Site {
+		s.trickled = now
+	}
+}
+
+// trickles reports whether a large message is on its way from the holder. It may be the feed, and on a narrow link each
+// new subscription would add a copy of that, and slow the first.
+func (s *source) trickles(now time.Duration) bool { return s.trickled != 0 && now < s.trickled+silence }
+
+// holderFails reports whether the holder should be left for another.
+func (s *source) holderFails(holder *cluster.Peer, now time.Duration) bool {
+	switch {
+	case s.trickles(now):
+		return false // Its pings may be lost on the same full link.
+	case !holder.Alive:
+		return true
+	case holder.Quiet:
+		return now > s.heard+silence/4
+	}
+	return now > s.heard+silence<<s.timeouts+2*holder.RTT
+}
+
+// tryNearerHolder gives the holders that a stand-in has replaced another chance.
+func (f *Follower) tryNearerHolder(s *source, view *cluster.View, now time.Duration) {
+	behind := f.board.Clock.Now().Sub(s.closed) > handOverLag
+	if behind && now < s.heard+silence {
+		// A whole window may be on its way, and would be sent again if this site still lacks the entries.
+		if mates := s.mates(view); len(mates) > 0 {
+			f.startRival(s, mates[f.env.Rand().IntN(len(mates))])
+		}
+		return
+	}
+	// Those that were silent get their chance even if the stand-in has been so too. It would otherwise
+	// be asked again and again, each time before its timeout.
+	s.tried = slices.DeleteFunc(s.tried, func(node cluster.NodeID) bool { return !slices.Contains(s.missing, node) })
+	f.unsubscribe(s)
 }
 
 // outdone reports whether a holder much nearer than the present one is alive.
@@ -239,6 +284,6 @@ func (f *Follower) open(s *source, holder cluster.NodeID) uint64 {
 }
 
 func (s *source) adopt(id uint64, holder cluster.NodeID, now time.Duration) {
-	s.id, s.holder = id, holder
+	s.id, s.holder, s.trickled = id, holder, 0
 	s.subscribed, s.heard, s.told, s.consumed, s.reported = now, now, now, 0, 0
 }

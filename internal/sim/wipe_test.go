@@ -4,6 +4,11 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidewater/internal/actor"
+	"tidewater/internal/cluster"
+	"tidewater/internal/commitlog"
+	"tidewater/internal/transport"
 )
 
 func (s *stage) restartSite(site int) {
@@ -252,4 +257,47 @@ func TestOldDiskOfANodeThatStayedDownIsRefused(t *testing.T) {
 		s.wipe(late)
 		s.within(20*time.Second, "all serve", s.allServe)
 	}, coarse, func(s *shape) { s.nodes = [...]int{1, 1, 4} })
+}
+
+// West is wiped, and the feed that it needs takes a narrow link a minute, as one large commit can. Meanwhile the pings
+// on that link are lost for a while.
+func TestWipedSiteWaitsForAFeedThatIsOnItsWay(t *testing.T) {
+	script(t, func(s *stage) {
+		s.commit(s.east, credit(1))
+		s.restartSite(1)
+		s.nextEpoch(10 * time.Second)
+		s.within(10*time.Second, "all serve", s.allServe)
+
+		west, elsewhere, asked := s.site(2), s.others(s.site(2)), 0
+		senders := map[*machine][]cluster.NodeID{}
+		narrow := s.hinder(hindrance{from: elsewhere, to: west, delay: time.Minute, only: func(e *transport.Envelope) bool {
+			feed, ok := e.Message.(*commitlog.Feed)
+			if to := s.machine(e.To); ok && feed.After == 0 && !slices.Contains(senders[to], e.From.Node) {
+				senders[to] = append(senders[to], e.From.Node)
+			}
+			if ok && feed.After == 0 && !feed.Missing {
+				asked++
+			}
+			return ok && feed.After == 0 && !feed.Missing
+		}})
+		trickle := func(length time.Duration) {
+			for end := s.now + length; s.now < end; s.runFor(200 * ms) {
+				for _, m := range west {
+					for _, sender := range senders[m] {
+						m.process.loops[actor.Frontier].Post(actor.Frontier, &transport.Trickling{Node: sender})
+					}
+				}
+			}
+		}
+		s.wipe(west...)
+		trickle(10 * time.Second)
+		first := asked
+		heal := s.dropAll(elsewhere, west, "ping", "relayedPing")
+		trickle(2 * time.Second)
+		heal()
+		trickle(40 * time.Second)
+		s.expect(first > 0 && asked == first, "no feed is sent again, but %d were", asked-first)
+		narrow()
+		s.within(20*time.Second, "all serve", s.allServe)
+	}, threeNodes, coarse)
 }
