@@ -22,6 +22,8 @@ const (
 	restoreBytes   = 512 << 10
 	restoreEvery   = 10 * time.Millisecond
 	restoreTimeout = time.Second
+	// A large piece that gives way to commits can stand still for seconds on a narrow link.
+	trickleTimeout = 10 * restoreTimeout
 	// Most logs are short, and would each cost a round trip. So maxFills holes are fetched at a time, if only in small pieces.
 	maxFills, smallPiece = 16, restoreBytes / 16
 	// A piece that takes longer than slowPiece shows that more at a time would only queue.
@@ -165,7 +167,7 @@ func (s *restoring) fillOf(h hole) *fill {
 func (s *restoring) postpone(now time.Duration) {
 	for _, f := range s.fills {
 		if len(f.awaited) > 0 {
-			f.due = max(f.due, now+restoreTimeout)
+			f.due = max(f.due, now+trickleTimeout)
 		}
 	}
 }

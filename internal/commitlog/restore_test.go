@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/config"
+	"tidewater/internal/transport"
 )
 
 const pastEntryBytes = 32 << 10
@@ -90,4 +91,25 @@ func TestHistoryCrossesACongestedLinkAPieceAtATime(t *testing.T) {
 		return 40 * time.Millisecond
 	}
 	emptied.expectHistoryWithin(t, 10*time.Second)
+}
+
+// A piece with a large commit gives way to the commits of the present, and arrives in fits and starts.
+func TestPieceThatStandsStillIsNotAskedForAgain(t *testing.T) {
+	v, emptied := withHistory(t, pastEntryBytes)
+	sent := 0
+	v.trip = func(_, _ cluster.NodeID, bytes int) time.Duration {
+		if bytes == 0 {
+			return step
+		}
+		sent++
+		return 20 * time.Second
+	}
+	v.run(100*time.Millisecond, 0)
+	for range 4 {
+		emptied.Handle(emptied.board.Self, &transport.Trickling{Node: "e1"})
+		v.run(5*time.Second, 0)
+	}
+	if emptied.expectHistoryWithin(t, 2*time.Second); sent != 1 {
+		t.Errorf("it was sent %d times", sent)
+	}
 }
