@@ -50,8 +50,10 @@ func Awaited(view *cluster.View) *Wait {
 	if _, recoverable := dispensable(view); !recoverable && !cluster.Majority(epoch.Council, seated) {
 		needed = epoch.Council
 	}
+	// One adjudicator that is lost ends the epoch, and so all of its logs.
+	ends := slices.ContainsFunc(leaders(epoch), func(p cluster.Process) bool { return !view.Running(p) })
 	for i := range epoch.Logs {
-		if log := &epoch.Logs[i]; !view.Running(log.Adjudicator()) && !sealable(view, log) {
+		if log := &epoch.Logs[i]; ends && !sealable(view, log, anyPeer) {
 			needed = slices.Concat(needed, slices.Concat(log.VoterSets()...))
 		}
 	}
@@ -99,11 +101,13 @@ func stranded(view *cluster.View, also []cluster.NodeID) int {
 	return keys.Buckets - view.Recoverable(func(p *cluster.Peer) bool { return p.Alive && !slices.Contains(also, p.Node) }).Len()
 }
 
-// sealable reports whether the answers of the nodes within reach would be enough to end a log.
-func sealable(view *cluster.View, log *cluster.Log) bool {
+func anyPeer(*cluster.Peer) bool { return true }
+
+// sealable reports whether the answers of some of the nodes within reach would be enough to end a log.
+func sealable(view *cluster.View, log *cluster.Log, answers func(*cluster.Peer) bool) bool {
 	var reports []report
-	for _, peer := range view.Peers {
-		if peer.Alive {
+	for i := range view.Peers {
+		if peer := &view.Peers[i]; peer.Alive && answers(peer) {
 			r := report{from: peer.Process}
 			if peer.Status.LogDamaged && !slices.Contains(log.Voters, peer.Process) {
 				r.Beyond = cluster.Never

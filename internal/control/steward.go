@@ -182,9 +182,27 @@ func (c *Control) act(change change, view *cluster.View, now time.Duration) {
 
 // sealOverdue reports whether sealing has taken far too long, although every adjudicator could go on.
 func (c *Control) sealOverdue(view *cluster.View, now time.Duration) bool {
-	_, roundTrip := c.turn(view)
 	lost := func(l cluster.Log) bool { return !view.Running(l.Adjudicator()) }
-	return c.epoch.Number > 0 && now > c.sealing.began+sealLimit+4*roundTrip && !slices.ContainsFunc(c.epoch.Logs, lost)
+	if c.epoch.Number == 0 || now <= c.sealing.began+sealLimit || slices.ContainsFunc(c.epoch.Logs, lost) {
+		return false
+	}
+	return now > c.sealing.began+sealLimit+4*c.sealRoundTrip(view)
+}
+
+// sealRoundTrip returns the round trip to those whose answers a seal needs. That may be a slow site which the council can do without.
+func (c *Control) sealRoundTrip(view *cluster.View) time.Duration {
+	_, roundTrip := c.turn(view)
+	isNear := func(peer *cluster.Peer) bool { return peer.RTT < farRoundTrip }
+	needsFar := func(l cluster.Log) bool { return !sealable(view, &l, isNear) && sealable(view, &l, anyPeer) }
+	if !slices.ContainsFunc(c.epoch.Logs, needsFar) {
+		return roundTrip
+	}
+	for _, peer := range view.Peers {
+		if peer.Alive {
+			roundTrip = max(roundTrip, peer.RTT)
+		}
+	}
+	return roundTrip
 }
 
 // standForElection has the council's next member elected as soon as those before it are overdue. That

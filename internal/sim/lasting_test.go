@@ -262,3 +262,15 @@ func TestSpreadCommitsOnSlowDisksWithoutASite(t *testing.T) {
 		s.commitsInSpite(10*time.Second, 0, 2)
 	}, spread, coarse, func(s *shape) { s.nodes = [...]int{3, 4, 3} })
 }
+
+// Home is seconds away, and so are its voters, whose word the seal needs since another site has restarted. The council does without them.
+func TestSealWaitsForTheSlowSiteThatItNeeds(t *testing.T) {
+	script(t, func(s *stage) {
+		s.delayLinks(2*time.Second, s.site(1))
+		s.restartSite(0)
+		s.runFor(5 * time.Second)
+		s.restartSite(2)
+		s.within(45*time.Second, "the adjudicator leaves", func() bool { return s.adjudicator().site != 1 })
+		s.commitsInSpite(15*time.Second, 0, 2)
+	}, threeNodes, coarse)
+}

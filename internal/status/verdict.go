@@ -223,11 +223,11 @@ func outlasts(view *cluster.View, lost func(*cluster.Peer) bool) bool {
 			seated++
 		}
 	}
-	for _, log := range view.Epoch.Logs {
-		stays := func(v cluster.Process) bool { return view.Running(v) && remains(view.Peer(v.Node)) }
-		if !stays(log.Adjudicator()) && !view.Epoch.Blocks(&log, stays) {
-			return false
-		}
+	stays := func(v cluster.Process) bool { return view.Running(v) && remains(view.Peer(v.Node)) }
+	losesAdjudicator := func(l cluster.Log) bool { return !stays(l.Adjudicator()) }
+	cannotBeSealed := func(l cluster.Log) bool { return !view.Epoch.Blocks(&l, stays) }
+	if slices.ContainsFunc(view.Epoch.Logs, losesAdjudicator) && slices.ContainsFunc(view.Epoch.Logs, cannotBeSealed) {
+		return false
 	}
 	return len(sites) >= 2 && readable == keys.All && stamps && 2*seated > len(view.Epoch.Council)
 }

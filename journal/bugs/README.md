@@ -230,6 +230,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [After a power loss, eight good nodes waited for ever for the ninth](power-loss-recovery-waits-for-one-node.md) |
 | hang | [A restart beside a site with full disks stopped all commits](restart-beside-full-site-stops-commits.md) |
 | hang | [Commits stopped while each of the three links was down one way](ring-of-cuts-stops-commits.md) |
+| hang | [With home seconds away and other nodes restarted, nothing committed for as long as the links stayed slow](seal-is-given-up-before-a-slow-site-answers.md) |
 | hang | [After a restart just behind `member abandon`, the cluster waited for the abandoned site again, and the command could not help](seal-waits-for-an-abandoned-voter.md) |
 | hang | [While nodes disagreed on `adjudicators`, two epochs began every 8 s](settings-that-differ-move-the-adjudicators.md) |
 | hang | [Near capacity, one silent node made every site wait, or refuse requests, until it was back](silent-node-overloads-the-adjudicator.md) |
@@ -244,6 +245,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [An advisory lock was held by nobody, and never freed](timed-out-lock-is-orphaned.md) |
 | hang | [With all nodes up and one bad byte in one site, the cluster waited for an operator](trimmed-disk-is-taken-for-an-empty-one.md) |
 | hang | [A site whose links all lost over 30% of their packets nearly stopped](very-lossy-site-nearly-stops.md) |
+| hang | [Behind a narrow link, a wiped site never got past a large commit](wiped-site-never-passes-a-large-commit.md) |
 | hang | [The cluster waited for good if a power loss left a hole in the last write of two sites](write-torn-out-of-order-stops-the-seal.md) |
 | promise | [A request that had waited for an advisory lock was answered only after 14 s when the cluster stalled](advisory-lock-answers-late-in-a-stall.md) |
 | promise | [A request that had lost most of its time to a stall was answered after more than 10 s](answer-comes-late-after-a-stall.md) |
@@ -302,6 +304,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [On a nearly full disk, one role's updates had everybody's refused](updates-take-the-reserve.md) |
 | promise | [An interactive transaction of over 4 s never committed on a row that others kept writing](very-slow-transaction-never-commits.md) |
 | promise | [`FOR UPDATE` of a view asked for the caller's privilege on its table](view-lock-asks-the-wrong-role.md) |
+| promise | [With several adjudicators, the cluster could wait for a site and not say so](wait-for-another-log-is-not-reported.md) |
 | promise | [Some built-in functions took far longer than they were charged](work-is-underestimated.md) |
 | promise | [A write of several rows waited for one lock holder after another, and got 53000](write-waits-behind-chain-of-locks.md) |
 | promise | [With no fault, a writer got ahead of a FOR UPDATE, which then got 40001](writer-passes-a-reservation.md) |
