@@ -70,6 +70,8 @@ const (
 	// LockTable holds advisory locks, and FenceTable the holders that have lost theirs, which is seldom written.
 	LockTable  Table = 8
 	FenceTable Table = 9
+	// RecallTable has the values that nodes have returned to a sequence that has reached its end.
+	RecallTable Table = 10
 	// EmptiedTable has no rows: see Emptied.
 	EmptiedTable Table = 15
 

@@ -8,7 +8,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | kind | bug |
 | --- | --- |
 | lost data | [An acknowledged commit is lost if both its disks are made to look as if they never had it](two-spoiled-disks-lose-a-commit.md) |
-| wrong answer | [A sequence is exhausted at one node while another still has values](sequence-is-exhausted-early.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | hang | [A write that is torn out of order, as another site is lost, makes the cluster wait](torn-write-beside-a-lost-site-waits.md) |
@@ -143,6 +142,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`ROW_COUNT` was 1 after an `EXECUTE … INTO` that had changed three rows](row-count-of-execute-into.md) |
 | wrong answer | [`new := (SELECT t FROM …)` stored the whole row's text in the first column](row-is-assigned-to-first-field.md) |
 | wrong answer | [A sequence gave values below its new MINVALUE](sequence-goes-below-new-minimum.md) |
+| wrong answer | [A sequence was exhausted at one node while another still had values](sequence-is-exhausted-early.md) |
 | wrong answer | [`set_config` accepted a role that `SET ROLE` refuses](set-config-takes-any-role.md) |
 | wrong answer | [`'a.b' SIMILAR TO '[[:alpha:]_]+'` was true](similar-to-loses-its-place-after-a-class.md) |
 | wrong answer | [`SKIP LOCKED` passed over a job that had been made urgent, and let write skew commit](skip-locked-reads-too-little.md) |

@@ -1,19 +1,20 @@
-# A sequence is exhausted at one node while another still has values
+# A sequence was exhausted at one node while another still had values
 
 - **Kind:** wrong answer
-- **State:** open
-- **Test:** `TestSequenceIsNotExhaustedWhileANodeHasValues` in `internal/sql/session`
+- **State:** mended
+- **Test:** `TestSequenceIsNotExhaustedWhileANodeHasValues` and `TestNodesGiveEachValueOfASequenceOnce` in `internal/sql/session`
 
-**How it showed.** Near the end of its range `nextval` gives 2200H, though some values have never been given.
+**How it showed.** Near the end of its range `nextval` gave 2200H, though some values had never been given. Another node then still gave
+them.
 
-**Cause.** Those values are in other nodes' blocks, which are only in their memory. PostgreSQL does the same with a `CACHE` above 1. No
-value repeats.
+**Cause.** Those values were in other nodes' blocks, which are only in their memory. No value repeated.
 
-**Fix.** Mended for a range of up to 1,024 values, of which a node now claims only as many as are being waited for
-(`TestSmallSequenceGivesAllItsValues`). For a larger one no fix keeps the other promises. Once a node has given a value beyond another's
-block, to call that block back would make `nextval` fall on one connection, which PostgreSQL's never does. So no node could keep a value
-unless all the others asked it first, and each value would cost a round trip between sites, as it now does in a small range. That is 70 ms
-on the default links: a transaction that draws a value would take two round trips for one, and to fill a `smallserial` would take 38
-minutes, where a transaction has five. A lost node's block is lost in any design, as up to 32 values are in a crash of PostgreSQL.
+**Fix.** A series of up to 1,024 values has no blocks (`TestSmallSequenceGivesAllItsValues`). For a larger one, the first caller that finds
+it all claimed writes a recall. Each node that sees this forgets its blocks and commits them to the recall's row, from which callers take
+one value at a time: `sequence/recall.go`. A fault can only lose values, as a crash does in PostgreSQL. To keep every connection's values
+rising as well, no node could keep a value while another gives a higher one, so every `nextval` of every sequence would cross a link. The
+documents promise that it does not, and promise no order.
 
-**Cost.** In a range of up to 1,024 values without `CYCLE`, each `nextval` is a commit.
+**Cost.** The values that come back are lower than some that their connection has had, where it would have got an error. Each takes two
+round trips between sites. The first 2200H of a larger range comes after 3 s. A new system table, which backups leave out, so a restore
+loses what had been returned. In a series of up to 1,024 values without `CYCLE`, each `nextval` is a commit.

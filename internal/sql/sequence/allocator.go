@@ -2,6 +2,7 @@ package sequence
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -105,6 +106,14 @@ func (all *supplies) supplyOf(source Source) *supply {
 // Next returns a value that no node has returned before. It waits for a claim only at the node's first
 // use of a series, or if the values have gone faster than a claim can be made.
 func (a *Allocator) Next(ctx context.Context, db txn.Database, source Source) (int64, error) {
+	v, err := a.nextOfBlock(ctx, db, source)
+	if errors.Is(err, ErrExhausted) && !source.isScarce() {
+		return source.takeRecalled(ctx, db)
+	}
+	return v, err
+}
+
+func (a *Allocator) nextOfBlock(ctx context.Context, db txn.Database, source Source) (int64, error) {
 	all := a.suppliesOf(source.Series)
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -177,11 +186,8 @@ func (s *supply) take(db txn.Database, mu *sync.Mutex) (int64, *pendingClaim) {
 	return v, nil
 }
 
-// isScarce reports whether the range is so small that it is likely to be used up. No value of it may be left with a node.
-func (s *supply) isScarce() bool {
-	first, _ := s.ends()
-	return s.stepsAfter(first) < firstBlock && !s.Cycle
-}
+// isScarce reports whether the series is so short that it is likely to be used up. No value of it may be left with a node.
+func (s Source) isScarce() bool { return s.stepsAfter(s.From.Last) < firstBlock && !s.Cycle }
 
 // wanted returns the size of the next block.
 func (s *supply) wanted() int64 {
@@ -232,17 +238,22 @@ func (q *claim) run(db txn.Database) (taken block, err error) {
 	defer session.Close()
 	program := wire.Append([]byte{ProgramMark}, q)
 	answer, err := session.Run(context.Background(), txn.Options{}, program, func(tx txn.Tx) ([]byte, bool, error) { return Rerun(tx, program, nil) })
-	if err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown {
-		// At worst a block is lost. The client's own transaction has not been submitted.
-		return taken, pgerr.New(pgerr.CannotServe, "%s", pgerr.From(err).Detail)
-	}
-	if err == nil {
+	if err = forClient(err); err == nil {
 		err = wire.Decode(answer, &taken)
 	}
 	if err == nil && taken.count == 0 {
 		err = ErrExhausted
 	}
 	return taken, err
+}
+
+// forClient returns the error of a transaction that takes values, as their caller is to hear it.
+func forClient(err error) error {
+	if err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown {
+		// At worst a block is lost. The client's own transaction has not been submitted.
+		return pgerr.New(pgerr.CannotServe, "%s", pgerr.From(err).Detail)
+	}
+	return err
 }
 
 // Reached returns a place beyond which no value has been handed out, given how far the series has been claimed. It is

@@ -3,7 +3,7 @@
 // A counter row says how far a sequence has been claimed. A node claims a block of values by moving
 // that row on, in a transaction of its own, and hands out none before that has committed. Blocks are
 // kept only in memory. So no value is given twice, whatever becomes of a node or its disk, and a
-// client's transaction never touches the counter.
+// client's transaction never touches the counter. At the end of a range the blocks are recalled: see recall.go.
 //
 // A claim commits whatever becomes of the transaction that wanted it, and goes by that transaction's Range, which may be
 // an old one or may never commit. So a series has one direction, and its counter never wraps around: the later laps of

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -213,6 +214,11 @@ func (s *Session) drawSpares() {
 			}
 		}
 	}
+}
+
+// AnswerRecalls returns the node's values of any sequence that is exhausted elsewhere, until ctx ends.
+func (e *Engine) AnswerRecalls(ctx context.Context, db txn.Database) {
+	e.sequences.AnswerRecalls(ctx, db)
 }
 
 func (r *runner) draws() *draws {

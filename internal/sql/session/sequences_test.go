@@ -2,11 +2,12 @@ package session
 
 import (
 	"context"
-	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
@@ -135,14 +136,63 @@ func TestSequenceIsNotExhaustedWhileANodeHasValues(t *testing.T) {
 	db := txntest.New(txntest.Options{})
 	s, out := start(t, db)
 	other, seen := join(t, db)
+	go s.engine.AnswerRecalls(t.Context(), db)
 	s.Query([]byte("CREATE SEQUENCE s AS smallint"))
 	expectRow(t, s, out, "SELECT nextval('s')", "I")
 	other.Query([]byte("SELECT count(nextval('s')) FROM generate_series(2, 32767)"))
-	var evidence error
 	if got := seen.take(); got != "SELECT 1, I" {
-		evidence = fmt.Errorf("the rest of the range gave %s", got)
+		t.Errorf("the rest of the range gave %s", got)
 	}
-	knownbug.Always(t, "sequence-is-exhausted-early", evidence)
+	s.Query([]byte("SELECT nextval('s')"))
+	out.expect(t, "2200H, I")
+}
+
+// The nodes stop drawing at different times, and so leave blocks behind while others go on to the end.
+func TestNodesGiveEachValueOfASequenceOnce(t *testing.T) {
+	const nodes, values = 4, 20_000
+	for _, r := range []sequence.Range{{Min: 1, Max: values, Increment: 1}, {Min: -3 * values, Max: -1, Increment: -3}} {
+		db, source := txntest.New(txntest.Options{}), sequence.Source{Range: r}
+		if source.From.Last = r.Min; r.Increment < 0 {
+			source.From.Last = r.Max
+		}
+		var drawn [nodes][]int64
+		var all sync.WaitGroup
+		var asked atomic.Int64
+		for i, wanted := range [nodes]int{1, 700, values, values} {
+			var allocator sequence.Allocator
+			go allocator.AnswerRecalls(t.Context(), db)
+			all.Go(func() {
+				for len(drawn[i]) < wanted && asked.Add(1) <= values {
+					v, err := allocator.Next(t.Context(), db, source)
+					if err != nil {
+						t.Error(err)
+						return
+					}
+					drawn[i] = append(drawn[i], v)
+				}
+			})
+		}
+		all.Wait()
+		got := slices.Sorted(slices.Values(slices.Concat(drawn[:]...)))
+		if count, distinct := len(got), len(slices.Compact(got)); count != values || distinct != values {
+			t.Errorf("%+v gave %d values, of which %d differ", r, count, distinct)
+		}
+	}
+}
+
+// The unused end of a node's block can go back to the counter, or to a recall, but not to both.
+func TestRecalledValuesAreNotGivenAgainAfterAlterSequence(t *testing.T) {
+	db := txntest.New(txntest.Options{})
+	s, out := start(t, db)
+	other, seen := join(t, db)
+	go s.engine.AnswerRecalls(t.Context(), db)
+	s.Query([]byte("CREATE SEQUENCE s MAXVALUE 5000; CREATE TABLE given (n int PRIMARY KEY)"))
+	s.Query([]byte("INSERT INTO given SELECT nextval('s')"))
+	other.Query([]byte("INSERT INTO given SELECT nextval('s') FROM generate_series(2, 4999)"))
+	seen.expect(t, "INSERT 0 4998, I")
+	s.Query([]byte("ALTER SEQUENCE s MAXVALUE 5002"))
+	expectRow(t, s, out, "SELECT WHERE nextval('s') = 5001", "I")
+	expectRow(t, other, seen, "SELECT WHERE nextval('s') = 5002", "I")
 }
 
 // Another node's block makes the sequence seem further on than it is, so a bound is accepted that lies within that block.
