@@ -29,17 +29,18 @@ const (
 // Guard bounds the connections to one port that have yet to prove who they are. It is safe for concurrent use.
 //
 // A full port must not refuse newcomers, or whoever fills it keeps everyone out. So it drops a stranger
-// instead, from the largest crowd: the stage that has more connections, in that the address that has most,
-// and of those the oldest. A flood thus displaces itself, unless it comes from the address of an honest
+// instead: from the stage that has more connections, in that from the crowd whose address has most often come
+// in vain, and of those the oldest. A flood thus displaces itself, unless it comes from the address of an honest
 // client and is as far along. Even then that client has the time in which half the limit is replaced.
 type Guard struct {
 	limit      func() int
 	seed       maphash.Seed
 	handshakes *turnstile
 
-	mu     sync.Mutex
-	queues [stages][queues]list.List
-	counts [stages]int
+	mu       sync.Mutex
+	queues   [stages][queues]list.List
+	counts   [stages]int
+	attempts attempts
 }
 
 // NewGuard returns a guard whose limit may vary. It must stay above 0.
@@ -51,8 +52,9 @@ func NewGuard(limit func() int) *Guard {
 type Stranger struct {
 	guard *Guard
 	drop  func()
-	queue int
-	since time.Time
+	// source is the hash of its address.
+	source uint16
+	since  time.Time
 	// gone is closed when the guard lets go of it.
 	gone chan struct{}
 
@@ -63,9 +65,10 @@ type Stranger struct {
 
 // Admit counts a new connection. drop must end it, and must not block.
 func (g *Guard) Admit(from net.Addr, drop func()) *Stranger {
-	s := &Stranger{guard: g, drop: drop, queue: int(maphash.Bytes(g.seed, source(from)) % queues), since: time.Now(), gone: make(chan struct{})}
+	s := &Stranger{guard: g, drop: drop, source: uint16(maphash.Bytes(g.seed, source(from))), since: time.Now(), gone: make(chan struct{})}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.attempts.add(s.source, s.since)
 	s.enter(silent)
 	return s
 }
@@ -109,13 +112,7 @@ func (g *Guard) evict(limit int) (victim *Stranger, wait time.Duration) {
 	if g.counts[spoken] > g.counts[silent] {
 		crowd = &g.queues[spoken]
 	}
-	longest := &crowd[0]
-	for i := range crowd {
-		if crowd[i].Len() > longest.Len() {
-			longest = &crowd[i]
-		}
-	}
-	victim = longest.Front().Value.(*Stranger)
+	victim = g.leastWelcome(crowd)
 	if wait = grace - time.Since(victim.since); wait > 0 {
 		return nil, wait
 	}
@@ -124,13 +121,35 @@ func (g *Guard) evict(limit int) (victim *Stranger, wait time.Duration) {
 	return victim, 0
 }
 
+// leastWelcome returns the oldest connection of the longest queue, or that of another if its address has come in vain
+// more often. That one must have had its grace, or a single address could keep the port waiting for one after another.
+func (g *Guard) leastWelcome(crowd *[queues]list.List) *Stranger {
+	longest := &crowd[0]
+	for i := range crowd {
+		if crowd[i].Len() > longest.Len() {
+			longest = &crowd[i]
+		}
+	}
+	worst, now := longest.Front().Value.(*Stranger), time.Now()
+	for i := range crowd {
+		if crowd[i].Len() == 0 {
+			continue
+		}
+		oldest := crowd[i].Front().Value.(*Stranger)
+		if g.attempts.level(oldest.source) > g.attempts.level(worst.source) && now.Sub(oldest.since) >= grace {
+			worst = oldest
+		}
+	}
+	return worst
+}
+
 func (s *Stranger) enter(at stage) {
-	s.stage, s.place = at, s.guard.queues[at][s.queue].PushBack(s)
+	s.stage, s.place = at, s.guard.queues[at][s.source%queues].PushBack(s)
 	s.guard.counts[at]++
 }
 
 func (s *Stranger) leave() {
-	s.guard.queues[s.stage][s.queue].Remove(s.place)
+	s.guard.queues[s.stage][s.source%queues].Remove(s.place)
 	s.guard.counts[s.stage]--
 	s.place = nil
 }
@@ -145,7 +164,7 @@ func (s *Stranger) Spoke() {
 	}
 }
 
-// Release takes a connection out of the count, because it has proved who it is, or has ended.
+// Release takes a connection out of the count, because it has ended.
 func (s *Stranger) Release() {
 	s.guard.mu.Lock()
 	defer s.guard.mu.Unlock()
@@ -153,4 +172,18 @@ func (s *Stranger) Release() {
 		s.leave()
 		close(s.gone)
 	}
+}
+
+// Trust is Release for a connection that has proved who it is, and so does not count against its address.
+func (s *Stranger) Trust() {
+	s.Release()
+	s.guard.mu.Lock()
+	defer s.guard.mu.Unlock()
+	s.guard.attempts.forgive(s.source)
+}
+
+func (s *Stranger) level() int {
+	s.guard.mu.Lock()
+	defer s.guard.mu.Unlock()
+	return s.guard.attempts.level(s.source)
 }

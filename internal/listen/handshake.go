@@ -1,10 +1,12 @@
 package listen
 
 import (
+	"container/list"
 	"context"
 	"crypto/tls"
 	"net"
 	"runtime"
+	"sync"
 	"time"
 
 	"tidewater/internal/quota"
@@ -14,33 +16,56 @@ import (
 // answers so many, which take about a tenth of the processors.
 var handshakePace = quota.Rate{Burst: 400 * runtime.GOMAXPROCS(0), PerSecond: 400 * runtime.GOMAXPROCS(0)}
 
-// turnstile lets handshakes through at handshakePace. Sources take turns, since only one from each of their queues stands in line.
+// turnstile lets handshakes through at handshakePace, the lowest level of attempts first. So however many addresses
+// flood the port, they take no turn from those that come more seldom, or that log in.
 type turnstile struct {
-	heads [queues]chan struct{}
-	line  chan struct{}
-	// pace belongs to whoever is first in line, and counts from began.
+	mu sync.Mutex
+	// waiting has a channel for each handshake, which is closed when it becomes the first.
+	// Invariant: none waits while first is nil.
+	waiting [levels]list.List
+	first   *list.Element
+
+	// pace belongs to whoever is first, and counts from began.
 	pace  quota.Bucket
 	began time.Time
 }
 
-func newTurnstile() *turnstile {
-	t := &turnstile{line: make(chan struct{}, 1), began: time.Now()}
-	for i := range t.heads {
-		t.heads[i] = make(chan struct{}, 1)
+func newTurnstile() *turnstile { return &turnstile{began: time.Now()} }
+
+func (t *turnstile) join(level int) *list.Element {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	place := t.waiting[level].PushBack(make(chan struct{}))
+	t.callNext()
+	return place
+}
+
+func (t *turnstile) leave(level int, place *list.Element) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.waiting[level].Remove(place); t.first == place {
+		t.first = nil
+		t.callNext()
 	}
-	return t
+}
+
+func (t *turnstile) callNext() {
+	for level := 0; level < levels && t.first == nil; level++ {
+		if t.first = t.waiting[level].Front(); t.first != nil {
+			close(t.first.Value.(chan struct{}))
+		}
+	}
 }
 
 // awaitHandshake returns when the connection's handshake may be answered. One that is dropped meanwhile uses up nothing.
 func (s *Stranger) awaitHandshake() error {
-	t := s.guard.handshakes
-	for _, place := range [...]chan struct{}{t.heads[s.queue], t.line} {
-		select {
-		case place <- struct{}{}:
-			defer func() { <-place }()
-		case <-s.gone:
-			return net.ErrClosed
-		}
+	t, level := s.guard.handshakes, s.level()
+	place := t.join(level)
+	defer t.leave(level, place)
+	select {
+	case <-place.Value.(chan struct{}):
+	case <-s.gone:
+		return net.ErrClosed
 	}
 	time.Sleep(t.pace.Wait(handshakePace, 1, time.Since(t.began)))
 	t.pace.Take(handshakePace, 1, time.Since(t.began))

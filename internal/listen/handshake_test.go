@@ -52,8 +52,8 @@ func TestFloodOfHandshakesIsPacedAndDelaysNoOtherAddress(t *testing.T) {
 	})
 }
 
-// The flood comes at five times the pace. Each connection is an honest one's equal until it has had its turn.
-func TestClientsGetInDuringAFloodFromManyAddresses(t *testing.T) {
+// floodedClients returns how many of a hundred clients get in during a flood at five times the pace.
+func floodedClients(t *testing.T, flood, client func(n int) net.IP) int32 {
 	defer func(pace quota.Rate) { handshakePace = pace }(handshakePace)
 	handshakePace = quota.Rate{Burst: 10, PerSecond: 100}
 	const clients, floodPerClient = 100, 20
@@ -68,21 +68,65 @@ func TestClientsGetInDuringAFloodFromManyAddresses(t *testing.T) {
 			strangers.Go(func() {
 				defer s.Release()
 				if s.awaitHandshake() == nil && honest {
+					s.Trust()
 					admitted.Add(1)
 				}
 			})
 			time.Sleep(2 * time.Millisecond)
 		}
 		for n := range clients * floodPerClient {
-			if greet(net.IPv4(10, 0, 1, byte(n%200)), false); n%floodPerClient == 0 {
-				greet(net.IPv4(10, 0, 0, byte(n/floodPerClient)), true)
+			if greet(flood(n), false); n%floodPerClient == 0 {
+				greet(client(n/floodPerClient), true)
 			}
 		}
 		strangers.Wait()
 	})
-	var evidence error
-	if n := admitted.Load(); n < clients*9/10 {
-		evidence = fmt.Errorf("%d of %d clients got in", n, clients)
+	return admitted.Load()
+}
+
+// At first each of the flood's addresses is a client's equal, since none has been seen before. That costs about six
+// clients, and how many depends on the guard's hash. So it is made ten times.
+func TestClientsGetInDuringAFloodFromManyAddresses(t *testing.T) {
+	flood := func(n int) net.IP { return net.IPv4(10, 0, 1, byte(n%200)) }
+	var admitted int32
+	for range 10 {
+		admitted += floodedClients(t, flood, func(n int) net.IP { return net.IPv4(10, 0, 0, byte(n)) })
 	}
-	knownbug.Always(t, "handshake-flood-keeps-clients-out", evidence)
+	if admitted < 900 {
+		t.Errorf("%d of 1000 clients got in", admitted)
+	}
+}
+
+func TestAnAddressIsForgivenOnlyItsLogins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard, from := NewGuard(func() int { return limit }), &net.TCPAddr{IP: net.IPv4(10, 0, 0, 1)}
+		come := func(times int, end func(*Stranger)) (level int) {
+			for range times {
+				s := guard.Admit(from, nil)
+				level = s.level()
+				end(s)
+			}
+			return level
+		}
+		if level := come(1000, (*Stranger).Trust); level != 1 {
+			t.Errorf("logins have led to level %d", level)
+		}
+		come(100_000, (*Stranger).Release)
+		if level := come(10, (*Stranger).Trust); level != levels-1 {
+			t.Errorf("after a flood and a few logins the level is %d", level)
+		}
+		time.Sleep(levels * halfLife)
+		if level := come(1, (*Stranger).Trust); level != 1 {
+			t.Errorf("long after the flood the level is %d", level)
+		}
+	})
+}
+
+func TestClientsGetInDuringAFloodFromTheirOwnAddress(t *testing.T) {
+	same := func(int) net.IP { return net.IPv4(10, 0, 0, 1) }
+	var evidence error
+	if n := floodedClients(t, same, same); n < 90 {
+		evidence = fmt.Errorf("%d of 100 clients got in", n)
+	}
+	knownbug.Always(t, "handshake-flood-from-own-address", evidence)
 }

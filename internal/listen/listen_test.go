@@ -58,7 +58,7 @@ func (p *port) shares(a, b string) bool {
 	first, second := p.guard.Admit(&net.TCPAddr{IP: net.ParseIP(a)}, nil), p.guard.Admit(&net.TCPAddr{IP: net.ParseIP(b)}, nil)
 	first.Release()
 	second.Release()
-	return first.queue == second.queue
+	return first.source%queues == second.source%queues
 }
 
 func TestNewcomerHasTimeToBeRead(t *testing.T) {

@@ -96,7 +96,7 @@ func Trust(outer net.Conn) (distrust func()) {
 	if c == nil {
 		return func() {}
 	}
-	c.current().Release()
+	c.current().Trust()
 	return func() {
 		c.suspect()
 		c.current().Spoke()

@@ -171,7 +171,7 @@ func (s *Server) countSession(c *conn, role string) error {
 		return pgerr.New(pgerr.Overloaded, "role %q has its share of this node's limit of %d connections, and the rest are kept for other roles; "+
 			"close some, or connect to another node", role, s.opts.MaxConnections)
 	}
-	c.stranger.Release()
+	c.stranger.Trust()
 	c.role = role
 	return nil
 }

@@ -1,18 +1,16 @@
-# A flood of TLS handshakes keeps most new clients out
+# A flood of TLS handshakes from many addresses kept most new clients out
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestClientsGetInDuringAFloodFromManyAddresses` in `internal/listen`
 
-**How it showed.** During a flood from 200 addresses a third of the honest clients got in. Of those at the flood's own address, one in a
-hundred did. Connections that were open went on.
+**How it showed.** During a flood from 200 addresses a third of the honest clients got in. Connections that were open went on.
 
 **Cause.** Handshakes [are paced](handshakes-take-the-processors.md), and those that wait count as strangers, of whom a full port drops the
-oldest. Addresses take turns, but share 32 queues. Before its handshake nothing else tells a client from the flood.
+oldest. Addresses took turns, but shared 32 queues, and the port remembered nothing of them.
 
-**Fix.** None yet. Without the pace a flood takes the processors, and so harms the open connections too. To accept nobody while others wait
-would move the line into the kernel, where even one address fills it. Left to try: a queue of their own for addresses from which a client
-has lately logged in. That does nothing for a new address, or the flood's own. Meanwhile, let only the applications' networks reach the
-ports.
+**Fix.** Each port counts, for each address, the connections that have lately not logged in, and halves that every 10 s. The address with
+the lower count has its handshake first, and is dropped last. So once each of the flood's addresses has come, 99 in 100 clients get in. That
+does nothing for [the flood's own address](handshake-flood-from-own-address.md).
 
-**Cost.** None.
+**Cost.** 128 KiB a port. An address that often fails to log in waits behind all others while handshakes are beyond their pace.

@@ -12,5 +12,5 @@ sent again and again.
 **Fix.** Each port answers 400 a second for each processor. The others wait, addresses take turns, and one that is dropped meanwhile costs
 nothing.
 
-**Cost.** Thousands of clients that connect at once wait for seconds. A flood from an honest client's own address, or from dozens,
-[keeps most new clients out](handshake-flood-keeps-clients-out.md).
+**Cost.** Thousands of clients that connect at once wait for seconds. A flood from an honest client's own address
+[keeps most of its new connections out](handshake-flood-from-own-address.md).
