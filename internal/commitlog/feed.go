@@ -21,6 +21,8 @@ const (
 	subscriptionLife = 10 * time.Second
 	// historyBytes bounds the log that is read for one AskHistory.
 	historyBytes = 2 << 20
+	// An answer of up to smallHistory comes unannounced, since a second copy of it would do no harm.
+	smallHistory = 16 << 10
 	// writeWork stands for what it takes to decode a write, whatever its length.
 	writeWork = 64
 	// historyWork ends an answer after one large commit.
@@ -219,6 +221,14 @@ func (m *AskHistory) shows(writes []keys.Write) (shown []keys.Write) {
 		}
 	}
 	return shown
+}
+
+func (l *Logs) answerHistory(to cluster.Process, m *AskHistory) {
+	reply := l.history(m)
+	if len(reply.Commits) > smallHistory {
+		l.env.Send(to.Node, actor.Gateway, &HistoryComing{m.ID})
+	}
+	l.env.Send(to.Node, actor.Gateway, reply)
 }
 
 // history answers a question of the change feed.

@@ -218,7 +218,7 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 	case *Consumed:
 		l.renew(m)
 	case *AskHistory:
-		l.env.Send(from.Node, actor.Gateway, l.history(m))
+		l.answerHistory(from, m)
 	}
 }
 

@@ -25,6 +25,7 @@ func init() {
 	transport.Register[History](31, transport.Bulk)
 	transport.Register[askPast](32, transport.Bulk)
 	transport.Register[pastEntries](33, transport.Bulk)
+	transport.Register[HistoryComing](34, transport.Urgent)
 }
 
 // Name identifies a log.
@@ -212,6 +213,9 @@ type History struct {
 	Work int
 }
 
+// HistoryComing announces a large History, which it overtakes. That may take a narrow link any time.
+type HistoryComing struct{ ID uint64 }
+
 // Fields implements wire.Value.
 func (n *Name) Fields(c *wire.Codec) {
 	wire.Int(c, &n.Epoch)
@@ -347,3 +351,6 @@ func (m *History) Fields(c *wire.Codec) {
 	wire.Bytes(c, &m.Commits)
 	wire.Int(c, &m.Work)
 }
+
+// Fields implements wire.Value.
+func (m *HistoryComing) Fields(c *wire.Codec) { wire.Fixed(c, &m.ID) }

@@ -53,7 +53,20 @@ type question struct {
 	overdue []uint64
 	due     time.Duration
 	answer  *commitlog.History
+	coming  announcement
 }
+
+// announcement says that a holder has sent a large answer. The zero value is none.
+//
+// The transport does not tell which message is trickling in. But it keeps their order, so the holder is asked for
+// nothing now and then, as a probe. If that answer comes first, the large one was lost.
+type announcement struct {
+	holder    cluster.NodeID
+	probeID   uint64
+	nextProbe time.Duration
+}
+
+func (q *question) wasAskedAs(id uint64) bool { return q.ID == id || slices.Contains(q.overdue, id) }
 
 // Changes implements Tx.
 func (s *session) Changes(after clock.Timestamp, limit int) ([]Commit, error) {
@@ -190,7 +203,9 @@ func (g *Gateway) receiveHistory(m *commitlog.History) {
 		for i := range call.questions {
 			switch q := &call.questions[i]; {
 			case q.answer != nil:
-			case !m.Missing && (q.ID == m.ID || slices.Contains(q.overdue, m.ID)):
+			case q.coming.holder != "" && q.coming.probeID == m.ID:
+				q.coming, q.due = announcement{}, 0
+			case !m.Missing && q.wasAskedAs(m.ID):
 				q.answer = m
 				call.open--
 				if q.Only == 0 { // A node reads notifications once for all its clients.
@@ -208,14 +223,30 @@ func (g *Gateway) receiveHistory(m *commitlog.History) {
 	g.reviewHistories(g.board.View.Load(), g.env.Now())
 }
 
-// awaitTrickle keeps waiting for the holders from which a large message is arriving.
-func (g *Gateway) awaitTrickle(m *transport.Trickling) {
-	view, until := g.board.View.Load(), g.env.Now()+historyTimeout
-	carried := func(node cluster.NodeID) bool { return m.Carries(view.Peer(node)) }
+func (g *Gateway) expectHistory(from cluster.Process, m *commitlog.HistoryComing) {
 	for _, call := range g.histories {
 		for i := range call.questions {
-			if q := &call.questions[i]; q.answer == nil && slices.ContainsFunc(q.tried, carried) {
-				q.due, call.deadline, call.delayed = max(q.due, until), max(call.deadline, until), true
+			if q := &call.questions[i]; q.wasAskedAs(m.ID) {
+				q.coming = announcement{from.Node, g.env.Rand().Uint64() | 1, g.env.Now() + historyTimeout}
+			}
+		}
+	}
+}
+
+// awaitTrickle keeps waiting for the announced answers that may be what is arriving, or be queued behind it.
+func (g *Gateway) awaitTrickle(m *transport.Trickling) {
+	view, now := g.board.View.Load(), g.env.Now()
+	until := now + historyTimeout
+	for _, call := range g.histories {
+		for i := range call.questions {
+			q := &call.questions[i]
+			if q.answer != nil || q.coming.holder == "" || !m.Carries(view.Peer(q.coming.holder)) {
+				continue
+			}
+			q.due, call.deadline, call.delayed = max(q.due, until), max(call.deadline, until), true
+			if now >= q.coming.nextProbe {
+				q.coming.nextProbe = until
+				g.env.Send(q.coming.holder, actor.CommitLog, &commitlog.AskHistory{Name: q.Name, ID: q.coming.probeID})
 			}
 		}
 	}

@@ -1,14 +1,12 @@
 package txn
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"tidewater/internal/actor/actortest"
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/transport"
 )
 
@@ -20,6 +18,7 @@ func askedHolder(t *testing.T) (*Gateway, *actortest.Env, *historyCall) {
 	}})
 	g := NewGateway(env, board, nil, nil, NewParker)
 	call := &historyCall{parker: NewParker(), deadline: env.Time + patience, questions: []question{{holders: []cluster.NodeID{"west-1"}}}}
+	call.questions[0].Limit = 1
 	g.Handle(cluster.Process{}, call)
 	return g, env, call
 }
@@ -35,14 +34,45 @@ func TestALargeCommitMayComeLate(t *testing.T) {
 	}
 }
 
+// announcedAnswer is askedHolder, after the holder has said that a large answer is on its way.
+func announcedAnswer(t *testing.T) (*Gateway, *actortest.Env, *historyCall) {
+	g, env, call := askedHolder(t)
+	g.Handle(cluster.Process{Node: "west-1"}, &commitlog.HistoryComing{ID: env.Take()[0].(*commitlog.AskHistory).ID})
+	return g, env, call
+}
+
 func TestALargeCommitIsAwaitedWhileItArrives(t *testing.T) {
-	g, env, _ := askedHolder(t)
+	g, env, _ := announcedAnswer(t)
 	for end := env.Time + 3*patience; env.Time < end; env.Time += 100 * time.Millisecond {
 		g.Handle(cluster.Process{}, &transport.Trickling{Node: "west-1"})
 		g.reviewHistories(g.board.View.Load(), env.Time)
 	}
-	if asked := len(env.Take()); asked != 1 || len(g.histories) != 1 {
-		t.Errorf("the holder was asked %d times, and %d calls still wait", asked, len(g.histories))
+	for _, m := range env.Take() {
+		if m.(*commitlog.AskHistory).Limit > 0 {
+			t.Error("the holder was asked for it again")
+		}
+	}
+	if len(g.histories) != 1 {
+		t.Error("the call has ended")
+	}
+}
+
+func TestLostAnswerIsNotAwaitedBehindOtherMessages(t *testing.T) {
+	g, env, _ := announcedAnswer(t)
+	asked := 0
+	for end := env.Time + 10*time.Second; env.Time < end; env.Time += 100 * time.Millisecond {
+		g.Handle(cluster.Process{}, &transport.Trickling{Node: "west-1"})
+		g.reviewHistories(g.board.View.Load(), env.Time)
+		for _, m := range env.Take() {
+			if ask := m.(*commitlog.AskHistory); ask.Limit == 0 {
+				g.Handle(cluster.Process{}, &commitlog.History{ID: ask.ID, Missing: true})
+			} else {
+				asked++
+			}
+		}
+	}
+	if asked == 0 || len(g.histories) > 0 {
+		t.Errorf("after 10 s the holder has been asked %d times more, and %d calls still wait", asked, len(g.histories))
 	}
 }
 
@@ -57,11 +87,9 @@ func TestLostQuestionIsNotAwaitedBehindOtherMessages(t *testing.T) {
 		}
 		g.Handle(cluster.Process{}, &commitlog.History{ID: lost.ID + 2})
 	}
-	var evidence error
 	if waited := env.Time - began; waited > 10*time.Second {
-		evidence = fmt.Errorf("for %v the call neither ended nor asked again", waited)
+		t.Errorf("for %v the call neither ended nor asked again", waited)
 	}
-	knownbug.Always(t, "changes-wait-for-other-messages", evidence)
 }
 
 // readChanges starts a role's call, as askedHolder does.

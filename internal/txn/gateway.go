@@ -275,6 +275,8 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.receiveFloor(m)
 	case *commitlog.History:
 		g.receiveHistory(m)
+	case *commitlog.HistoryComing:
+		g.expectHistory(from, m)
 	case *transport.Trickling:
 		g.awaitTrickle(m)
 		g.stores.Handle(from, m)
