@@ -47,6 +47,7 @@ Elsewhere:
 | rows, when a disk is nearly full | a share of what is left for each role, and none of the last 2 GiB; then 53000 |
 | a wait for a slot, the parser or the change feed | 8 s, and then 53000 |
 | each kind of message in a node's log | 128 KiB, and then 128 bytes a second |
+- A disk of under 8 GiB that is down to its reserve [keeps less of its logs](bugs/small-disk-loses-its-reserve.md), and gives a role fewer updates.
 
 ## Availability
 

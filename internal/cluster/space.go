@@ -27,15 +27,19 @@ type Space struct {
 	Level SpaceLevel
 	// Spare is how many bytes are free beyond the reserve, or 0.
 	Spare int64
+	// Reserve is how many are kept for what may still be written once nothing is spare.
+	Reserve int64
 	// Rows says that the node's own store takes most of the disk.
 	Rows bool
 }
 
+// storeSlack is the part of a full reserve that is for what is on its way to the disk, or being compacted, when rows are first refused.
+const storeSlack = 1 << 30
+
 // MeasureSpace judges a disk that has a store of some size, and logs that may grow to history bytes.
 func MeasureSpace(total, free, stored, history int64) Space {
-	// The reserve is for the logs, and for what is on its way to the disk or being compacted when rows are first refused.
-	reserve := min(history+1<<30, total/4)
-	space := Space{Spare: max(free-reserve, 0), Rows: stored > total/2}
+	reserve := min(history+storeSlack, total/4)
+	space := Space{Spare: max(free-reserve, 0), Reserve: reserve, Rows: stored > total/2}
 	switch {
 	case free >= reserve+reserve/2+stored/15:
 		return Space{}
@@ -49,10 +53,25 @@ func MeasureSpace(total, free, stored, history int64) Space {
 	return space
 }
 
+// Everybody's updates are refused once half of the reserve is gone. A small disk has less than a full one, so what may
+// take it is measured in parts of it.
+
+// RoomForLogs returns how many bytes of logs the disk can keep, of the history bytes that are asked for.
+func (s *Space) RoomForLogs(history int64) int64 {
+	if s.Level == SpaceAmple || s.Spare > 0 {
+		return history
+	}
+	return min(history, max(s.Reserve-storeSlack, s.Reserve/8))
+}
+
+// RoomForUpdates returns how much of the reserve one role's old versions may take.
+func (s *Space) RoomForUpdates() int64 { return s.Reserve / 8 }
+
 // Fields implements wire.Value.
 func (s *Space) Fields(c *wire.Codec) {
 	wire.Int(c, &s.Level)
 	wire.Int(c, &s.Spare)
+	wire.Int(c, &s.Reserve)
 	wire.Bool(c, &s.Rows)
 }
 

@@ -16,10 +16,10 @@ func TestDiskIsShortOnlyWhenNearlyFull(t *testing.T) {
 	}{
 		{1000 * gib, 4 * gib, gib, Space{}}, // Others have taken most of it, and it still has room.
 		{1000 * gib, 70 * gib, 900 * gib, Space{}},
-		{1000 * gib, 50 * gib, 900 * gib, Space{SpaceLow, 48 * gib, true}},
-		{1000 * gib, 3 * gib / 2, gib, Space{SpaceLow, 0, false}},
-		{1000 * gib, gib / 2, 900 * gib, Space{SpaceCritical, 0, true}},
-		{1000 * gib, 0, gib, Space{SpaceGone, 0, false}},
+		{1000 * gib, 50 * gib, 900 * gib, Space{SpaceLow, 48 * gib, 2 * gib, true}},
+		{1000 * gib, 3 * gib / 2, gib, Space{SpaceLow, 0, 2 * gib, false}},
+		{1000 * gib, gib / 2, 900 * gib, Space{SpaceCritical, 0, 2 * gib, true}},
+		{1000 * gib, 0, gib, Space{SpaceGone, 0, 2 * gib, false}},
 		{gib, gib / 2, gib / 2, Space{}},
 	} {
 		if got := MeasureSpace(c.total, c.free, c.stored, gib); got != c.want {
@@ -29,7 +29,7 @@ func TestDiskIsShortOnlyWhenNearlyFull(t *testing.T) {
 }
 
 func TestWhoseDiskLimitsTheCluster(t *testing.T) {
-	low, lower, gone := Space{SpaceLow, 2, false}, Space{SpaceLow, 1, false}, Space{SpaceGone, 0, false}
+	low, lower, gone := Space{SpaceLow, 2, 2 * gib, false}, Space{SpaceLow, 1, 2 * gib, false}, Space{SpaceGone, 0, 2 * gib, false}
 	for name, c := range map[string]struct {
 		// Each of three sites has two nodes.
 		disks [6]Space
@@ -37,13 +37,13 @@ func TestWhoseDiskLimitsTheCluster(t *testing.T) {
 		want  NodeID
 	}{
 		"none":                         {},
-		"one that rows have filled":    {disks: [6]Space{3: {SpaceLow, 5, true}}, want: "3"},
+		"one that rows have filled":    {disks: [6]Space{3: {SpaceLow, 5, 2 * gib, true}}, want: "3"},
 		"one site, filled by others":   {disks: [6]Space{low, lower}},
 		"two sites":                    {disks: [6]Space{0: low, 3: lower}, want: "0"},
 		"full nodes in two sites":      {disks: [6]Space{0: gone, 2: gone}},
 		"one site beside a full site":  {disks: [6]Space{gone, gone, low}, want: "2"},
 		"one site beside a lost site":  {disks: [6]Space{2: low}, away: "0", want: "2"},
-		"the lost site's disk was bad": {disks: [6]Space{{SpaceLow, 5, true}}, away: "0"},
+		"the lost site's disk was bad": {disks: [6]Space{{SpaceLow, 5, 2 * gib, true}}, away: "0"},
 	} {
 		view := new(View)
 		for i, disk := range c.disks {

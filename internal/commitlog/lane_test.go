@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/actor/actortest"
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
+	"tidewater/internal/keys"
 	"tidewater/internal/knownbug"
 	"tidewater/internal/wire"
 )
@@ -299,5 +300,25 @@ func TestLargeEntryAboveAllVotesIsCopiedForTheCut(t *testing.T) {
 	east.Handle(cluster.Process{}, &Seal{Name: Name{Epoch: 1}, Revision: 1, Steward: "c2", CopyFrom: "c2"})
 	if v.run(time.Second, 0); east.log().synced() != v.nodes[0].log().synced() {
 		t.Error("east has no copy")
+	}
+}
+
+func TestLogsLeaveASmallDiskItsReserve(t *testing.T) {
+	const total, history, written = 64 << 20, 1 << 40, 24 << 20
+	v := newVoters(t, 32<<20, "c1", "e1")
+	v.trip = func(_, _ cluster.NodeID, _ int) time.Duration { return step }
+	small, roomy := v.nodes[0], v.nodes[1]
+	for _, peer := range small.board.View.Load().Peers {
+		peer.Status.Store = cluster.StoreStatus{Durable: keys.All, Flushed: cluster.Never}
+	}
+	space := cluster.MeasureSpace(total, total/4, total*3/4, history)
+	small.board.Space.Store(&space)
+	v.run(written/(64<<10)*step, 64<<10)
+	v.run(2*trimEvery, 0)
+	if size := small.size(); size > space.Reserve/4 {
+		t.Errorf("the logs take %d KiB of a reserve of %d", size>>10, space.Reserve>>10)
+	}
+	if size := roomy.size(); size < written {
+		t.Errorf("a disk with room has kept only %d KiB", size>>10)
 	}
 }

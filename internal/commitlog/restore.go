@@ -201,7 +201,7 @@ type want struct {
 
 // lacking returns the newest holes that are worth filling.
 func (l *Logs) lacking(view *cluster.View) (wants []want) {
-	full := l.size() > l.retention.Bytes*3/4
+	full := l.size() > l.maxBytes()*3/4
 	for _, past := range slices.Backward(append(slices.Clip(l.epoch.Past), l.epoch.Current())) {
 		trimmedEverywhere := false
 		for id, holders := range past.Holders {

@@ -51,6 +51,14 @@ func (d Disk) owner() cluster.Owner {
 	return d.logs.epoch.Owner(d.logs.board.Self.Node)
 }
 
+// segmentLimit is SegmentBytes, or less if the logs could not otherwise be trimmed to what the disk has room for.
+func (d Disk) segmentLimit() int64 {
+	if d.logs == nil || d.logs.maxBytes() == d.logs.retention.Bytes {
+		return d.SegmentBytes
+	}
+	return min(d.SegmentBytes, d.logs.maxBytes()/4)
+}
+
 // place is where an entry lies in its segment.
 type place struct {
 	closed       clock.Timestamp
@@ -272,7 +280,7 @@ func readEntries(fs vfs.FS, path string, places []place, maxBytes int) (entries 
 // append writes and syncs entries, and then calls done. One append runs at a time.
 func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 	s, header := f.appending, []byte(nil)
-	if s == nil || s.size >= f.disk.SegmentBytes {
+	if s == nil || s.size >= f.disk.segmentLimit() {
 		s = &segment{segmentHeader: segmentHeader{wire.Version, f.name, f.next(), f.closed(), durable, f.disk.owner()}}
 		s.path = f.disk.FS.PathJoin(f.disk.Dir, s.fileName(f.files))
 		header = appendRecord(make([]byte, markSize), wire.Append(nil, &s.segmentHeader))

@@ -13,6 +13,9 @@ func (l *Logs) age(ts clock.Timestamp) time.Duration {
 	return l.board.View.Load().Epoch.Age(ts, frontier)
 }
 
+// maxBytes returns how large the logs may be. That is less than the retention on a small disk that is down to its reserve.
+func (l *Logs) maxBytes() int64 { return l.board.Space.Load().RoomForLogs(l.retention.Bytes) }
+
 // trimHistory removes the oldest segments, while they are beyond the retention and stores in two
 // sites have their commits on disk.
 func (l *Logs) trimHistory() {
@@ -27,7 +30,7 @@ func (l *Logs) trimHistory() {
 			break
 		}
 		_, known := l.epoch.CutOf(oldest.name.Epoch)
-		if known && total <= l.retention.Bytes && l.age(through) <= l.retention.Age {
+		if known && total <= l.maxBytes() && l.age(through) <= l.retention.Age {
 			break
 		}
 		// Control forgets an epoch only when it has been flushed.

@@ -21,7 +21,7 @@ const (
 	rerunGrowth = 2
 	// oldRowsAtOnce is how many replaced rows are fetched together, to learn what they free.
 	oldRowsAtOnce = 1024
-	// leastReplaced is a role's share of replaced rows when next to nothing is spare. It comes out of the reserve.
+	// leastReplaced is a role's share of replaced rows when next to nothing is spare, if the reserve has room for that.
 	leastReplaced = 32 << 20
 )
 
@@ -76,15 +76,18 @@ func (g *Gateway) watchDisks(view *cluster.View) {
 	if g.renewReplaced.Due(g.env.Now(), MaxAge) {
 		g.replacedShares.reset()
 	}
-	if g.shortage.Swap(&diskShortage{shortage, shortage.Spare / int64(len(view.Peers))}) == nil {
+	nodes := int64(len(view.Peers))
+	share := shortage.Spare / nodes
+	replacedShare := max(share, min(leastReplaced, shortage.RoomForUpdates()/nodes))
+	if g.shortage.Swap(&diskShortage{shortage, share, replacedShare}) == nil {
 		g.env.Logger().Warn("a disk is nearly full, so new rows are limited", "disk", shortage.Node, "spare_mib", shortage.Spare>>20)
 	}
 }
 
-// diskShortage is a cluster.Shortage, and what one role may write at this node while it lasts.
+// diskShortage is a cluster.Shortage, and what one role may write and replace at this node while it lasts.
 type diskShortage struct {
 	cluster.Shortage
-	share int64
+	share, replacedShare int64
 }
 
 // storedBytes returns the room that the attempt's new rows and versions take in a store, whatever they replace, and its name
@@ -171,12 +174,12 @@ func (s *session) payForDisk(mayBeRerun bool) (paid int64, err error) {
 
 // payForReplacing accounts for rows that take the place of as many bytes.
 func (s *session) payForReplacing(shortage *diskShortage, bytes int64) error {
-	share := max(shortage.share, leastReplaced)
+	share := shortage.replacedShare
 	if s.opts.Bulk || s.g.replacedShares.take(s.opts.Role, bytes, share) {
 		return nil
 	}
-	return pgerr.New(pgerr.Overloaded, "the disk of node %s is nearly full, and this transaction would take role %q beyond the %d MiB that it may "+
-		"update here in %v; retry later, delete rows, drop tables or add disk space", shortage.Node, s.opts.Role, share>>20, MaxAge)
+	return pgerr.New(pgerr.Overloaded, "the disk of node %s is nearly full, and this transaction would take role %q beyond the %d KiB that it may "+
+		"update here in %v; retry later, delete rows, drop tables or add disk space", shortage.Node, s.opts.Role, share>>10, MaxAge)
 }
 
 // frees reports whether the rows that the attempt replaces or deletes come to at least so many bytes.

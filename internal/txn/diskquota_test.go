@@ -1,14 +1,12 @@
 package txn
 
 import (
-	"fmt"
 	"testing"
 
 	"tidewater/internal/actor/actortest"
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/pgerr"
 )
 
@@ -86,7 +84,7 @@ func TestFullDisksStillTakeWhatAddsNothing(t *testing.T) {
 		{cluster.SpaceCritical, keys.Delete, 100, 0, ""},
 	} {
 		g := newTestGateway(t)
-		showDisk(g, cluster.Space{Level: c.level, Rows: true})
+		showDisk(g, cluster.Space{Level: c.level, Reserve: 2 << 30, Rows: true})
 		if code := storeRow(g, "app", c.op, c.before, c.after); code != c.want {
 			t.Errorf("%+v: got %q", c, code)
 		}
@@ -125,11 +123,9 @@ func TestUpdatesOfOneRoleLeaveASmallDiskItsReserve(t *testing.T) {
 			stored += size
 		}
 	}
-	var evidence error
 	if code := update(newTestGateway(t), "modest"); code != "" {
-		evidence = fmt.Errorf("one role's updates have left %d MiB, and another's get %s", (total-stored)>>20, code)
+		t.Errorf("one role's updates have left %d MiB, and another's get %s", (total-stored)>>20, code)
 	}
-	knownbug.Always(t, "small-disk-loses-its-reserve", evidence)
 }
 
 // A statement can tell that it is beside the adjudicator, and could write its rows only there.

@@ -1,16 +1,18 @@
-# On a small disk that is nearly full, one role's updates can have everybody's refused
+# On a small disk that was nearly full, one role's updates had everybody's refused
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestUpdatesOfOneRoleLeaveASmallDiskItsReserve` in `internal/txn`
 
 **How it showed.** On disks of 400 MiB a burst of one role's updates took over half of the reserve. Other roles then got 53000 for all but
 deletions, until compaction had freed the old versions. Nothing was lost.
 
-**Cause.** The reserve is at most a quarter of the disk. But a role may [always update](updates-take-the-reserve.md) 32 MiB at each node,
-and the logs may grow to `history_mib`, however small the disk is. Under about 4 GiB the reserve has no room for those.
+**Cause.** The reserve is at most a quarter of the disk. But a role could [always update](updates-take-the-reserve.md) 32 MiB at each node,
+and the logs could grow to `history_mib`, however small the disk was. Under about 4 GiB the reserve had no room for those.
 
-**Fix.** None yet. Left to try: make that least share, and the logs' limit, parts of the reserve. A smaller share alone would refuse a
-modest role's updates sooner, and leave the logs as they are. Meanwhile, give each node 4 GiB beyond its rows.
+**Fix.** Nodes tell each other the size of their reserve. The least share of a role is at most an eighth of it, over all nodes. A disk that
+is down to its reserve trims its logs to an eighth of it, or to all but 1 GiB of it if that is more (`TestLogsLeaveASmallDiskItsReserve` in
+`internal/commitlog`). As ever, nothing is trimmed before stores in two sites have it on disk.
 
-**Cost.** None.
+**Cost.** On a disk of under 8 GiB that is down to its reserve, the change feed reaches back less far than `history_mib`, and a role's
+updates are refused sooner. A node's status has one more number, in format 7.

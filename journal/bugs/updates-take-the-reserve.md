@@ -13,4 +13,4 @@ long as a snapshot holds them.
 **Fix.** Such writes have a share of their own, which is renewed as often as a transaction may grow old.
 
 **Cost.** During a shortage a role that has had its share may update only as much again at each node in 5 minutes, or 32 MiB if that is
-more. A disk that is too small for the logs and the store's own slack, which is under about 4 GiB, [can still be run down](small-disk-loses-its-reserve.md) in a burst.
+more. On a small disk [it is less](small-disk-loses-its-reserve.md).
