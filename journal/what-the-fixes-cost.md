@@ -61,6 +61,7 @@ Elsewhere:
 - Beside thousands of overlapping reserved scans, a commit [may spoil one](bugs/overlapping-spans-slow-writes.md), which costs its client a try.
 - A site whose processes have ended keeps its votes for 0.3 to 0.4 s more, or for up to 2 s while another disk is late. A restart of a whole second site in that time waits for it.
 - With several adjudicators, a node syncs its logs side by side, which can mean more and smaller writes.
+- If most of the council starts on empty or old disks, which takes two sites, [the cluster waits](bugs/two-emptied-sites-go-on.md) for their own disks or for an operator.
 - After an abandonment, every node [refuses earlier copies of its disk](bugs/emptied-node-joins-the-lost-history.md). A node of a site that had [restarted](bugs/old-disk-of-an-emptied-site.md), which had itself [stayed down](bugs/old-disk-of-a-node-that-stayed-down.md) must be emptied.
 - Such a disk that loses its `log`, and then its `control` before its store is written again, [must be emptied](bugs/old-store-without-control-is-taken.md).
 - While a disk is nearly full, a role's [updates are limited](bugs/updates-take-the-reserve.md) too.

@@ -22,6 +22,8 @@ type Status struct {
 	Sealed, Settled bool
 	// Seated says that it is in that revision's council, and may vote.
 	Seated bool
+	// Forgot says that its seat there was given to a process that had another disk, or a later state of this one.
+	Forgot bool
 	// Ignores is a member of that revision's council to whom it no longer listens, or "".
 	Ignores NodeID
 	// Generation is the earliest of any file on its disk, or the one in which that disk was vouched for.
@@ -343,7 +345,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	s.Store.Durable.Fields(c)
 	wire.Fixed(c, &s.Store.Flushed)
 	short := s.Space.Level != SpaceAmple
-	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short, &s.DiskInDoubt)
+	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short, &s.DiskInDoubt, &s.Forgot)
 	if short {
 		s.Space.Fields(c)
 	}

@@ -217,11 +217,11 @@ func (c *Control) Handle(from cluster.Process, message any) {
 		}
 	case *inquiry:
 		if current(m.revision) && c.council != nil && c.agreesTo(m) {
-			c.env.Send(from.Node, actor.Control, &testimony{m.revision, from.Boot, m.without, c.council.state})
+			c.env.Send(from.Node, actor.Control, &testimony{m.revision, from.Boot, m.without, c.council.state, c.forgotSeat()})
 		}
 	case *testimony:
 		if current(m.revision) && m.to == c.board.Self.Boot && c.council != nil && slices.Equal(m.without, c.council.without) {
-			c.council.testimonies[from.Node] = m.state
+			c.council.testimonies[from.Node] = m
 			c.look = actor.Every{}
 		}
 	case *commitlog.Sealed:

@@ -33,7 +33,7 @@ type council struct {
 	// raft is nil while the seat is in doubt. testimonies are then what the others have said.
 	raft        *raft.RawNode
 	storage     *raft.MemoryStorage
-	testimonies map[cluster.NodeID]councilState
+	testimonies map[cluster.NodeID]*testimony
 	// without are the members whose testimony it does without, and vouched says that this is on an operator's word.
 	without []cluster.NodeID
 	vouched bool
@@ -93,7 +93,7 @@ func (c *Control) takeSeat(found councilState) *council {
 	if place < 0 {
 		return nil
 	}
-	s := &council{members: members, self: uint64(place + 1), state: found, testimonies: map[cluster.NodeID]councilState{}}
+	s := &council{members: members, self: uint64(place + 1), state: found, testimonies: map[cluster.NodeID]*testimony{}}
 	if members[place] == c.board.Self {
 		s.start(birthState(s.self))
 		if place == 0 {

@@ -66,6 +66,8 @@ type testimony struct {
 	to       cluster.Boot
 	without  []cluster.NodeID
 	state    councilState
+	// forgot is as in cluster.Status.
+	forgot bool
 }
 
 // Wish is an operator's request to change the membership. Any node takes one, posted to its control.
@@ -130,6 +132,7 @@ func (m *testimony) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.to)
 	wire.Each(c, &m.without, wire.String[cluster.NodeID])
 	m.state.Fields(c)
+	wire.Bool(c, &m.forgot)
 }
 
 // Fields implements wire.Value.

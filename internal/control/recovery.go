@@ -154,19 +154,43 @@ func (c *Control) recoverSeat(now time.Duration) {
 		}
 		return
 	}
+	if !s.vouched && cluster.Majority(s.members, c.saidItForgot) {
+		// They may have decided later revisions, and committed under those, without any of the rest. Their disks may yet come back.
+		clear(s.testimonies)
+		if c.complain.Due(now, complainEvery) {
+			c.env.Logger().Error("most of the council has empty or old disks, and may have gone on without the rest; " +
+				`put the right disks back, or see "Two lost sites" in docs/runbook.md`)
+		}
+		return
+	}
 	// Whatever this node promised or accepted, some other member knows of it. It takes the best log,
 	// and counts as having voted in a term above all that it has heard of. The term is drawn at
 	// random, so that a message of its former self, still on its way, cannot be in the same one.
 	best, term := s.state, s.state.term
 	for _, member := range s.members {
 		if other, ok := s.testimonies[member.Node]; ok {
-			term = max(term, other.term)
-			if compareLogs(other, best) > 0 {
-				best = other
+			term = max(term, other.state.term)
+			if compareLogs(other.state, best) > 0 {
+				best = other.state
 			}
 		}
 	}
 	s.start(councilState{term: term + 3 + uint64(c.env.Rand().Uint32()), vote: s.self, entries: best.entries})
 	s.saving = true
 	c.save(s.state, func() { s.saving = false })
+}
+
+// forgotSeat reports whether the council names a process of this node that is known not to have run on this disk.
+func (c *Control) forgotSeat() bool {
+	return c.epoch.Number > 0 && !c.found.OtherLogBoots && slices.ContainsFunc(c.epoch.Council, func(member cluster.Process) bool {
+		return member.Node == c.board.Self.Node && !slices.Contains(c.boots, member.Boot)
+	})
+}
+
+func (c *Control) saidItForgot(member cluster.Process) bool {
+	if member.Node == c.board.Self.Node {
+		return c.forgotSeat()
+	}
+	said := c.council.testimonies[member.Node]
+	return said != nil && said.forgot
 }

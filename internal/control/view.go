@@ -39,7 +39,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		status.History = cluster.HistoryLacking
 	}
 	if s := c.council; s != nil {
-		status.Seated, status.Ignores = s.raft != nil, s.deaf
+		status.Seated, status.Ignores, status.Forgot = s.raft != nil, s.deaf, c.forgotSeat()
 	}
 	view := &cluster.View{Epoch: c.epoch, Peers: c.describe(now)}
 	view.Peers[0] = cluster.Peer{

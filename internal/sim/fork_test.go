@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -155,5 +156,52 @@ func TestOneSegmentOfTheLostHistoryIsRefused(t *testing.T) {
 			}
 			s.expectRefused(s.central, mixed, string(segment))
 		}, coarse)
+	}
+}
+
+// East is down while the others commit. Then all start, and those two find their data folders empty, as if a volume were not mounted.
+func TestTwoEmptiedSitesWaitForTheirDisks(t *testing.T) {
+	for _, size := range []func(*shape){coarse, threeNodes} {
+		script(t, func(s *stage) {
+			for _, m := range s.site(0) {
+				m.kill()
+			}
+			s.runFor(3 * time.Second)
+			s.commit(s.central, credit(1))
+			emptied, own := s.others(s.site(0)), map[*machine]*disk{}
+			for _, m := range emptied {
+				m.kill()
+				own[m], m.disk = m.disk, newDisk()
+			}
+			for range 2 { // They have saved a revision by the second start.
+				s.startAll()
+				s.expect(!s.runUntil(8*time.Second, s.east.serving), "the cluster does not go on without the commit")
+				s.expect(strings.Contains(s.east.report().Summary, "empty or old disks"), "the status says why: %s", s.east.report().Summary)
+				for _, m := range emptied {
+					m.kill()
+				}
+			}
+			for _, m := range emptied {
+				m.disk = own[m]
+			}
+			s.startAll()
+		}, size, coarse)
+	}
+}
+
+// Their disks are gone for good, so the operator stops one of them again, and abandons it.
+func TestOneOfTwoEmptiedSitesCanBeAbandoned(t *testing.T) {
+	for _, size := range []func(*shape){coarse, threeNodes} {
+		script(t, func(s *stage) {
+			s.commit(s.west, credit(1))
+			s.runFor(time.Second)
+			s.wipe(s.others(s.site(0))...)
+			s.runFor(5 * time.Second)
+			destroy(s.site(2)...)
+			clear(s.record.frontiers)
+			s.runFor(time.Second)
+			s.insist(s.east, s.site(2)...)
+			s.startAll()
+		}, size, coarse)
 	}
 }

@@ -55,6 +55,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [A snapshot of the adjudicator's disk, put back beside a damaged log, lost an acknowledged commit](snapshot-at-home-disproves-damaged-entries.md) |
 | lost data | [While half of a council was being abandoned, that half decided a revision of its own, or crashed](stand-in-decides-another-revision.md) |
 | lost data | [Two sites deleted intact rows while their logs were away, and the loss of the third then lost them](stores-discard-rows-while-logs-are-away.md) |
+| lost data | [Two sites started on empty data folders, and the cluster silently went back to what the third had](two-emptied-sites-go-on.md) |
 | lost data | [An UPDATE undid what its own trigger had done to a later row](update-overwrites-its-triggers-write.md) |
 | wrong answer | [An aggregate's argument computed a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
 | wrong answer | [ALTER TABLE left a valid foreign key over orphans](alter-table-function-orphans-rows.md) |
