@@ -113,6 +113,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A foreign key that was added after DISABLE TRIGGER ALL let orphans in](new-foreign-key-is-ignored.md) |
 | wrong answer | [NOWAIT and SKIP LOCKED called a row locked that nobody had locked](nowait-finds-free-row-locked.md) |
 | wrong answer | [A function that found no row gave `(,)`, and not NULL](null-row-of-a-function.md) |
+| wrong answer | [`nullif` of a date gave a timestamp, and `AT TIME ZONE 'MET'` was an hour off in summer](nullif-widens-a-date.md) |
 | wrong answer | [`$2` in PL/pgSQL was the wrong parameter](numbered-parameters-skip-out.md) |
 | wrong answer | [After two sites were lost, the old disk of a node that had stayed down was let back in](old-disk-of-a-node-that-stayed-down.md) |
 | wrong answer | [After two sites were lost, an old disk showed commits that no longer existed](old-disk-of-an-emptied-site.md) |
@@ -135,6 +136,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [After RENAME VALUE an index missed its rows, and a unique one took duplicates](renamed-label-stays-in-an-index.md) |
 | wrong answer | [A restore loaded another backup's rows, if the file was replaced while it ran](restore-loads-an-unchecked-file.md) |
 | wrong answer | [A function that was written as RETURN read the table that its caller's search path led to](return-body-follows-the-callers-path.md) |
+| wrong answer | [After ALTER COLUMN TYPE a check let in rows that it had refused, and an index held other values](retyping-changes-what-a-check-means.md) |
 | wrong answer | [`ALTER COLUMN TYPE … USING` changed the rows of a table that another had locked](rewrite-ignores-lock-table.md) |
 | wrong answer | [A sequence repeated its values after an ALTER SEQUENCE was rolled back](rolled-back-alter-repeats-sequence.md) |
 | wrong answer | [`(nextval('s'), 1) < (1, 2)` drew up to three numbers](row-comparison-repeats-a-call.md) |

@@ -225,6 +225,7 @@ func (c *Change) dropExpression(t *catalog.Table, cmd *pg.AlterTableCmd) {
 
 // retypeColumns carries out all of a statement's changes of type in one pass, so that each USING sees the old row.
 func (c *Change) retypeColumns(t *catalog.Table, cmds []*pg.AlterTableCmd) {
+	c.keepCasts(t, cmds)
 	old, work := catalog.Clone(t), rowWork{using: map[string]string{}}
 	var retyped []int
 	for cmd := range paced(c, cmds) {
@@ -279,6 +280,23 @@ func (c *Change) retypeColumn(old, t *catalog.Table, i int, def *pg.ColumnDef, w
 	}
 	if s := c.Catalog.IdentitySequence(t, i); s != nil {
 		c.reconfigure(s, nil, to)
+	}
+}
+
+// keepCasts has the checks and indexes that name a column go on computing in the types that they have so far.
+func (c *Change) keepCasts(t *catalog.Table, cmds []*pg.AlterTableCmd) {
+	var retyped []string
+	for cmd := range paced(c, cmds) {
+		if !t.Columns[plan.ColumnOf(t, cmd.Name)].Type.Is(c.typeOf(cmd.Def.GetColumnDef().TypeName)) {
+			retyped = append(retyped, cmd.Name)
+		}
+	}
+	for s := range paced(c, c.textsOf(t)) {
+		c.run.Spend(len(*s.text) * len(retyped))
+		mentioned := slices.ContainsFunc(retyped, func(name string) bool { return mayMention(*s.text, name) })
+		if mentioned && s.Table != 0 && !s.OldAndNew && c.whyBroken(c.before, s) == nil {
+			*s.text = c.before.WithCasts(s.Stored, *s.text, c.run.Interrupt)
+		}
 	}
 }
 

@@ -47,6 +47,8 @@ type definer struct {
 	wholes []catalog.Dependency
 	// columns are those of a query.
 	columns []Column
+	// casts is set by WithCasts.
+	casts *implicitCasts
 
 	// These are follow.go's.
 	pinned  []string

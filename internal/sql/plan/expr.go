@@ -178,7 +178,7 @@ func (u *Unit) exprs(list []*pg.Node, s *scope) []*expr {
 
 func (u *Unit) expr(node *pg.Node, s *scope) *expr {
 	u.descend()
-	e := u.anyExpr(node, s)
+	e := u.collectedCasts().at(node, u.anyExpr(node, s))
 	u.nesting--
 	if e.volatile && s != nil && s.hasKeys {
 		return shareable(e)
@@ -337,6 +337,9 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 	}
 	if e.typ == to || to == types.Unknown {
 		return e
+	}
+	if context == builtin.Implicit && !e.typ.Is(to) {
+		u.collectedCasts().note(e, to)
 	}
 	if cast := u.textCast(e, to, context); cast != nil {
 		return cast

@@ -169,7 +169,9 @@ func (u *Unit) hold(e *expr) (standIn *expr, fill func(f *exec.Frame) types.Valu
 		return e, e.eval
 	}
 	slot, eval := u.NewSlots(1), e.eval
-	return slotExpr(variable, slot, e.typ), func(f *exec.Frame) types.Value {
+	standIn = slotExpr(variable, slot, e.typ)
+	u.collectedCasts().standsFor(standIn, e)
+	return standIn, func(f *exec.Frame) types.Value {
 		f.Slots[slot] = eval(f)
 		return f.Slots[slot]
 	}
@@ -196,15 +198,19 @@ func (u *Unit) notDistinct(n *pg.A_Expr, s *scope) *expr {
 
 func (u *Unit) nullIf(n *pg.A_Expr, s *scope) *expr {
 	left, right := u.expr(n.Lexpr, s), u.expr(n.Rexpr, s)
-	left = u.arguments(u.resolveOperator("=", left.typ, right.typ, n.Location).Args, []*expr{left})[0]
+	// PostgreSQL compares dates and timestamps as they are, and so gives the same type back. But an index may already hold the wider one.
+	if !isCalendar(left.typ) || u.inStoredExpr {
+		left = u.arguments(u.resolveOperator("=", left.typ, right.typ, n.Location).Args, []*expr{left})[0]
+	}
 	a, fill := u.hold(left)
-	equal := u.binary("=", a, right, n.Location).eval
+	comparison := u.binary("=", a, right, n.Location)
+	equal := comparison.eval
 	return compose("nullif", left.typ, func(f *exec.Frame) types.Value {
 		if v := fill(f); !equal(f).Bool() {
 			return v
 		}
 		return types.Null
-	}, left, right)
+	}, left, right).hiding(comparison)
 }
 
 func (u *Unit) inList(n *pg.A_Expr, s *scope) *expr {

@@ -119,7 +119,7 @@ func FromLocal(local int64, zone *time.Location) int64 {
 
 // abbreviations are the commonest of PostgreSQL's, in minutes ahead of UTC.
 var abbreviations = map[string]int{
-	"z": 0, "zulu": 0, "utc": 0, "uct": 0, "gmt": 0, "wet": 0, "bst": 60, "cet": 60, "cest": 120, "eet": 120, "eest": 180,
+	"z": 0, "zulu": 0, "utc": 0, "uct": 0, "gmt": 0, "wet": 0, "bst": 60, "cet": 60, "cest": 120, "met": 60, "eet": 120, "eest": 180,
 	"hkt": 480, "jst": 540, "kst": 540, "aest": 600, "aedt": 660, "nzst": 720, "nzdt": 780,
 	"edt": -240, "est": -300, "cdt": -300, "cst": -360, "mdt": -360, "mst": -420, "pdt": -420, "pst": -480, "hst": -600,
 }
