@@ -77,6 +77,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`pg_dump` left out the indexes that an upgrade had set aside](dump-omits-stale-indexes.md) |
 | wrong answer | [A node of the surviving site was emptied, copied an abandoned disk, and was let in](emptied-node-joins-the-lost-history.md) |
 | wrong answer | [A function with `EXECUTE … USING` stopped working after enough calls](execute-using-wears-out-function.md) |
+| wrong answer | [A `READ ONLY` transaction committed what the arguments of an `EXECUTE` wrote](execute-writes-in-read-only.md) |
 | wrong answer | [Two different expressions gave one value, and an index of one function answered for another](expressions-taken-for-one-another.md) |
 | wrong answer | [`ROLLBACK TO` gave XX000 after a pipeline of `BEGIN`, `SAVEPOINT`, a failing Parse and `COMMIT`](failed-parse-loses-savepoint.md) |
 | wrong answer | [After a clock had run fast, `tidewater.outcome` said false of a commit, and its name committed again](fast-clock-forgets-names-early.md) |
@@ -118,6 +119,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [After two sites were lost, the old disk of a node that had stayed down was let back in](old-disk-of-a-node-that-stayed-down.md) |
 | wrong answer | [After two sites were lost, an old disk showed commits that no longer existed](old-disk-of-an-emptied-site.md) |
 | wrong answer | [After two sites were lost, an old store or log was taken if the node's control file was lost or early](old-store-without-control-is-taken.md) |
+| wrong answer | [A temporary table outlived its `ON COMMIT`, if its transaction had become `READ ONLY`](on-commit-skipped-in-read-only.md) |
 | wrong answer | [One file of an abandoned history's log was taken, among a node's own](one-segment-of-the-lost-history.md) |
 | wrong answer | [`tidewater.outcome` said false of a transaction that had committed](outcome-false-after-prepare.md) |
 | wrong answer | [During a restore, `tidewater.outcome` said false of transactions that the backup had as committed](outcome-false-during-restore.md) |
@@ -177,6 +179,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [Compiled functions filled a node's heap for good](compiled-functions-wedge-node.md) |
 | security | [A node did not see its memory limit under version 1 of control groups](control-group-limit-ignored.md) |
 | security | [A `COPY` of 1,200 bytes took 4 GB of a node](copy-multiplies-its-input.md) |
+| security | [A deferred trigger ran with the role, the time zone or the search path of another moment](deferred-trigger-has-other-settings.md) |
 | security | [A role made things in a schema without CREATE, and made them depend on a type without USAGE](definitions-skip-privileges.md) |
 | security | [One DO block took gigabytes, though it never ran](do-block-exhausts-memory.md) |
 | security | [A dropped role was still sent notifications](dropped-role-still-listens.md) |

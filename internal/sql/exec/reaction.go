@@ -163,6 +163,8 @@ type Deferred struct {
 	Settle   func(f *Frame, d Deferred)
 	Catalog  *catalog.Catalog
 	Deferral catalog.Deferral
+	// Viewpoint is set for a trigger, and says where Settle looks up its function's names.
+	Viewpoint string
 }
 
 // Mode is what SET CONSTRAINTS has said of a constraint, or of all if its OID is 0.

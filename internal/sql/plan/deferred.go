@@ -30,13 +30,18 @@ func (s *Schema) Settle(run *exec.Run, all bool) {
 			if now := host.Latest(caller); recompiled == nil || now.Catalog != s.Catalog {
 				s, recompiled = now, map[uint32]exec.Deferred{}
 			}
-			if d.Catalog != s.Catalog {
+			// SET CONSTRAINTS may come from a SECURITY DEFINER function, which must not go by its caller's search path.
+			otherPath := !all && d.Viewpoint != "" && d.Viewpoint != s.Viewpoint
+			if otherPath {
+				run.RelyOnCatalog()
+			}
+			if d.Catalog != s.Catalog || otherPath {
 				now, known := recompiled[d.Constraint]
 				if !known {
 					now = s.deferrable(d)
 					recompiled[d.Constraint] = now
 				}
-				d.Settle, d.Deferral = now.Settle, now.Deferral
+				d.Settle, d.Deferral, d.Viewpoint = now.Settle, now.Deferral, now.Viewpoint
 			}
 			switch {
 			case d.Settle == nil: // The constraint has been dropped.

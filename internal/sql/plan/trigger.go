@@ -47,13 +47,15 @@ type trigger struct {
 	// fixed has the arguments that are the same in every call.
 	fixed []types.Value
 	react exec.Reaction
+	// viewpoint is that of the schema in which function is compiled.
+	viewpoint string
 }
 
 func (u *Unit) trigger(t *exec.Table, def *catalog.Trigger) *trigger {
 	fn := catalog.Find(u.schema.Catalog.Functions, func(f *catalog.Function) bool { return f.OID == def.Function })
 	u.relyOn(catalog.FunctionDefinition(fn.Database, fn.Name))
 	fn, rows := asTrigger(fn, columnsOf(t))
-	g := &trigger{Trigger: def, table: t}
+	g := &trigger{Trigger: def, table: t, viewpoint: u.schema.Viewpoint}
 	g.function = u.internalRoutine(internalKey{oid: def.OID}, fn, func(u *Unit) func(*exec.Frame) {
 		u.Trigger = rows
 		return u.schema.library.Compile(u, fn)
@@ -197,7 +199,7 @@ func (u *Unit) afterTriggers(w *write) (early, late []exec.Step) {
 }
 
 func (g *trigger) deferrable() exec.Deferred {
-	return exec.Deferred{Constraint: g.OID, Deferral: g.Deferral, Tables: [2]uint32{g.table.OID}, Settle: func(f *exec.Frame, d exec.Deferred) {
+	settle := func(f *exec.Frame, d exec.Deferred) {
 		if len(d.Values) != 1+2*(1+len(g.table.Columns)) {
 			fail.With("55006", "cannot change the columns of %q because it has pending trigger events", g.table.Name)
 		}
@@ -206,7 +208,8 @@ func (g *trigger) deferrable() exec.Deferred {
 			defer HostOf(f).Enter(g.function.unit)()
 		}
 		g.fire(f, d.Values)
-	}}
+	}
+	return exec.Deferred{Constraint: g.OID, Deferral: g.Deferral, Tables: [2]uint32{g.table.OID}, Settle: settle, Viewpoint: g.viewpoint}
 }
 
 // FireOnTruncate runs the triggers that come before a TRUNCATE of some tables, or those that come after.

@@ -27,6 +27,8 @@ type program struct {
 	alters bool
 	// hasLaterOps is set on a decoded program of which some op was received after now. Only its gateway knows when.
 	hasLaterOps bool
+	// endsOtherwise says that the identity has changed since the last op. Only its gateway knows to what.
+	endsOtherwise bool
 	// mayBuildOnline says that its one statement is to be made in steps, if its table is large. It
 	// stays with the gateway, since a rerun that finds many rows is sent back anyway.
 	mayBuildOnline bool
@@ -72,12 +74,13 @@ const (
 
 // An encoded program begins with these.
 const (
-	programCommits     = 1 << 0
-	programHasSeed     = 1 << 1
-	programAlters      = 1 << 2
-	programReplays     = 1 << 3
-	programLimits      = 1 << 4
-	programHasLaterOps = 1 << 5
+	programCommits       = 1 << 0
+	programHasSeed       = 1 << 1
+	programAlters        = 1 << 2
+	programReplays       = 1 << 3
+	programLimits        = 1 << 4
+	programHasLaterOps   = 1 << 5
+	programEndsOtherwise = 1 << 6
 	// These are no sets of flags, but begin the parts of a preamble.
 	programDraws  = sequence.ProgramMark - 1
 	programSender = sequence.ProgramMark - 2
@@ -169,6 +172,11 @@ func (a arguments) withFormats(formats Formats) arguments {
 	return append(appendString(nil, []byte(formats)), params.data...)
 }
 
+// endAs notes the identity with which the transaction ends.
+func (p *program) endAs(id *identity) {
+	p.endsOtherwise = len(p.ops) > 0 && p.ops[len(p.ops)-1].identity != id
+}
+
 func (p *program) drawSeed() {
 	binary.LittleEndian.PutUint64(p.seed[:], rand.Uint64())
 	binary.LittleEndian.PutUint64(p.seed[8:], rand.Uint64())
@@ -181,7 +189,7 @@ func (p *program) encode(dst []byte) []byte {
 		return nil
 	}
 	id := p.ops[0].identity
-	dst = append(dst, byteOf(p.commit)*programCommits|byteOf(p.replays)*programReplays)
+	dst = append(dst, byteOf(p.commit)*programCommits|byteOf(p.replays)*programReplays|byteOf(p.endsOtherwise)*programEndsOtherwise)
 	flags := len(dst) - 1
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(p.now))
 	if dst = appendString(dst, id.encoded); p.replays {
@@ -290,7 +298,7 @@ func (d *programDecoder) decode(encoded []byte) (*program, bool) {
 	r := reader{data: p.decodePreamble(encoded)}
 	flags := r.byte()
 	p.commit, p.hasSeed, p.replays = flags&programCommits != 0, flags&programHasSeed != 0, flags&programReplays != 0
-	p.hasLaterOps = flags&programHasLaterOps != 0
+	p.hasLaterOps, p.endsOtherwise = flags&programHasLaterOps != 0, flags&programEndsOtherwise != 0
 	p.now = int64(r.uint32()) | int64(r.uint32())<<32
 	id := d.identity(r.bytes())
 	if p.replays {

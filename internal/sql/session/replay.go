@@ -27,6 +27,7 @@ func (s *Session) commitOrReplay() error {
 	s.showHeldCursors()
 	p := &s.program
 	p.ops, p.settled, p.commit, p.replays = s.transcript.ops, s.transcript.settled, true, true
+	p.endAs(s.identityFor(nil))
 	defer func() { p.ops, p.replays = nil, false }()
 	for i := range p.ops {
 		if sh := p.ops[i].shown; sh != nil {
@@ -112,7 +113,7 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 	if err == nil {
 		err = r.passFence()
 	}
-	if err == nil && r.op.identity.tidies && !r.op.readOnly {
+	if err == nil && r.op.identity.tidies {
 		err = r.tidy()
 	}
 	switch {

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/copyio"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/sequence"
@@ -161,7 +162,7 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	if err == nil && p.commit {
 		err = r.passFence()
 	}
-	if err == nil && p.commit && r.op.identity.tidies && !r.op.readOnly {
+	if err == nil && p.commit && r.op.identity.tidies {
 		err = r.tidy()
 	}
 	answer, r.out = r.out, nil
@@ -187,8 +188,15 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	return answer, commit, nil
 }
 
-// settle runs what the transaction has deferred, as its last statement's user.
+// settle runs what the transaction has deferred, with the settings of its commit, which may not be its last statement's.
 func (r *runner) settle() error {
+	if s := r.session; s != nil && r.op.settings != s.settings {
+		last := *r.op
+		last.identity, last.settings = s.identityFor(nil), s.settings
+		r.op = &last
+	} else if s == nil && r.program.endsOtherwise && exec.PendingOf(r.tx).Checks != nil {
+		return r.stray()
+	}
 	if r.assumed != r.op.identity {
 		r.assumed = r.op.identity
 		if err := r.x.Begin(r.tx, r); err != nil {
@@ -454,6 +462,9 @@ func (r *runner) evaluateArguments(plan *engine.Plan) error {
 	}
 	if r.session == nil && list.Local {
 		return r.stray()
+	}
+	if r.op.readOnly && !list.ReadOnly {
+		r.x.SetTx(readOnlyTx{r.tx, r})
 	}
 	fail.Must(r.x.Run(list, nil, (*rowSink)(&r.params)))
 	if len(r.params) != len(plan.Params) {

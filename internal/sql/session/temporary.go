@@ -143,7 +143,7 @@ func (r *runner) tidy() (err error) {
 
 // tidyOpen is tidy for an interactive transaction.
 func (s *Session) tidyOpen() error {
-	if !s.temporary.tidies || s.readOnly {
+	if !s.temporary.tidies {
 		return nil
 	}
 	r := s.takeRunner()

@@ -1,0 +1,13 @@
+# A `READ ONLY` transaction committed what the arguments of an `EXECUTE` wrote
+
+- **Kind:** wrong answer
+- **State:** mended
+- **Test:** `TestScripts` (endings.txt) in `internal/sql/sqltest`
+
+**How it showed.** `BEGIN READ ONLY; EXECUTE echo (writes()); COMMIT` inserted a row.
+
+**Cause.** Writes were refused only if the prepared statement itself might write. Its arguments are a query of their own.
+
+**Fix.** That query is refused its writes too.
+
+**Cost.** None.
