@@ -1,15 +1,20 @@
 package ddl
 
 import (
+	"cmp"
+	"slices"
+
 	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
 
 // copyDatabase fills a new database from a template, in this one transaction. Rows and index entries are
-// copied as they are stored, so none of the template's functions or triggers runs.
+// copied as they are stored, but for OIDs, so none of the template's functions or triggers runs.
 func (c *Change) copyDatabase(template, d *catalog.Database) {
 	all := c.Catalog
 	copied, originals, renumbered := all.CopyOf(template.OID, d.OID)
@@ -18,14 +23,18 @@ func (c *Change) copyDatabase(template, d *catalog.Database) {
 	}
 	d.Schemas = copied.Databases[0].Schemas
 	for _, t := range copied.Tables {
-		rows, sources := t.ID, map[*catalog.Index]catalog.Index{}
+		original, sources := t.ID, map[*catalog.Index]catalog.Index{}
 		for _, index := range t.Indexes {
 			sources[index] = *index
 		}
 		t.Successor = nil
 		c.renew(t)
-		c.copyKeys(rows, t.ID, func(row []byte) []byte { return row })
+		c.copyRows(original, t, renumbered)
 		for _, index := range t.Indexes {
+			if holdsOIDs(t, index) {
+				c.refillCopy(t, index)
+				continue
+			}
 			index.Stale = sources[index].Stale // Its entries are no better than those that they copy.
 			c.copyKeys(sources[index].ID, index.ID, func(key []byte) []byte { return keys.Key(key).In(t.ID) })
 		}
@@ -36,6 +45,63 @@ func (c *Change) copyDatabase(template, d *catalog.Database) {
 	all.Tables, all.Functions = append(all.Tables, copied.Tables...), append(all.Functions, copied.Functions...)
 	all.Sequences, all.Views, all.Enums = append(all.Sequences, copied.Sequences...), append(all.Views, copied.Views...), append(all.Enums, copied.Enums...)
 	all.Extensions, all.Defaults = append(all.Extensions, copied.Extensions...), append(all.Defaults, copied.Defaults...)
+}
+
+// namesObjects reports whether a column is a regclass or one of its kin, or an array of them.
+func namesObjects(column catalog.Column) bool {
+	return column.Type.IsAlias() || column.Type.Elem().IsAlias()
+}
+
+// copyRows has the columns that name the template's objects name those of the copy, which have other OIDs.
+func (c *Change) copyRows(from keys.Table, def *catalog.Table, renumbered map[uint32]uint32) {
+	if !slices.ContainsFunc(def.Columns, namesObjects) {
+		c.copyKeys(from, def.ID, func(row []byte) []byte { return row })
+		return
+	}
+	renumber := func(v types.Value) (types.Value, error) {
+		return types.NewInt(cmp.Or(int64(renumbered[uint32(v.Int())]), v.Int())), nil
+	}
+	t := exec.NewTable(def)
+	row := make([]types.Value, t.Width())
+	c.run.Scan(keys.Span{Table: from}, txn.ScanOptions{Mode: txn.Guard}, func(key keys.Key, value []byte) bool {
+		c.run.Spend(len(value) + t.Decode(row, nil, key, value))
+		for i, column := range t.Columns {
+			switch {
+			case row[i].IsNull() || !namesObjects(column):
+			case column.Type.IsArray():
+				row[i] = fail.Must(types.MapArray(row[i], renumber))
+			default:
+				row[i] = fail.Must(renumber(row[i]))
+			}
+		}
+		if key = key.In(t.ID); !t.Keyless() {
+			key = t.Codec.AppendKey(nil, t.ID, row)
+		}
+		c.run.Write(keys.Insert, key, t.Codec.AppendValue(nil, row))
+		return true
+	})
+}
+
+// holdsOIDs reports whether an index's entries may depend on a column that names objects. Each has its row's key.
+func holdsOIDs(t *catalog.Table, index *catalog.Index) bool {
+	for i, column := range t.Columns {
+		inText := func(text string) bool {
+			return text != "" && (mayMention(text, column.Name) || mayMention(text, t.Name))
+		}
+		inIndex := func(x catalog.IndexColumn) bool { return x.Expr == "" && x.Ordinal == i || inText(x.Expr) }
+		if namesObjects(column) && (slices.Contains(t.Key, i) || inText(index.Where) || slices.ContainsFunc(index.Columns, inIndex)) {
+			return true
+		}
+	}
+	return false
+}
+
+// refillCopy cannot compute an expression, since the copy's functions are in no catalog yet.
+func (c *Change) refillCopy(t *catalog.Table, index *catalog.Index) {
+	if index.Where != "" || slices.ContainsFunc(index.Columns, func(x catalog.IndexColumn) bool { return x.Expr != "" }) {
+		fail.Unsupported("a template with a regclass or its kin under an index that has an expression or a WHERE (%s)", index.Name)
+	}
+	c.before.BackfillIndex(t, index).Run(c.run, nil, 0)
 }
 
 func (c *Change) copyKeys(from, to keys.Table, convert func(value []byte) []byte) {

@@ -132,7 +132,7 @@ func (s *Schema) TypeText(t types.Type) (string, bool) {
 		return t.String(), known
 	}
 	def := s.Catalog.EnumOf(t)
-	if def == nil {
+	if def == nil || def.Database != s.at.Database {
 		return "", false
 	}
 	text := FullName(def.Namespace, def.Name)

@@ -15,7 +15,7 @@ import (
 // enum returns the enum that t is, or is an array of.
 func (u *Unit) enum(t types.Type) *catalog.Enum {
 	def := u.schema.Catalog.EnumOf(t)
-	if def == nil {
+	if def == nil || def.Database != u.schema.at.Database { // A client may declare a parameter with any OID.
 		fail.With("42704", "type with OID %d does not exist", t.OID)
 	}
 	u.relyOnRelation(def.Namespace, def.Name)

@@ -34,6 +34,9 @@ func ofSequence(name string, value func(s *exec.Sequence, f *exec.Frame) types.V
 		if def == nil || def.Database != s.Database.OID {
 			fail.With("42809", "the relation with OID %d is not a sequence", f.Slots[0].Int())
 		}
+		if def.Temporary() && def.Schema != f.Env.Scope().Temp {
+			fail.Unsupported("using a temporary sequence of another connection")
+		}
 		f.Slots[1+len(more)] = value(exec.NewSequence(def), f)
 	}
 	return n

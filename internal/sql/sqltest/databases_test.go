@@ -1,0 +1,55 @@
+package sqltest
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+)
+
+func (c *client) oidOf(object string) uint32 {
+	c.t.Helper()
+	oid, err := strconv.ParseUint(strings.Trim(c.run("SELECT " + object + "::oid")[1], "| "), 10, 32)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return uint32(oid)
+}
+
+func TestOIDReachesNoObjectOfAnotherDatabaseOrConnection(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must("CREATE USER stranger", "CREATE DATABASE private", "REVOKE CONNECT ON DATABASE private FROM PUBLIC")
+	owner, stranger := s.connect("tidewater", "private"), s.connect("stranger", "tidewater")
+	owner.must("CREATE TYPE plans AS ENUM ('merger'); CREATE TEMP SEQUENCE own")
+
+	enum := owner.oidOf("'plans'::regtype")
+	stranger.gives("SELECT format_type("+strconv.Itoa(int(enum))+", NULL)", "| ??? |")
+	if result := stranger.conn.ExecParams(t.Context(), "SELECT enum_range($1)", [][]byte{nil}, []uint32{enum}, nil, nil).Read(); result.Err == nil {
+		t.Errorf("a stranger has read the labels %s", result.Rows)
+	}
+
+	draw := "SELECT nextval(" + strconv.Itoa(int(owner.oidOf("'own'::regclass"))) + ")"
+	s.connect("tidewater", "private").gives(draw, "ERROR 0A000")
+	owner.gives(draw, "| 1 |")
+}
+
+func TestRowsOfACopyNameItsOwnObjects(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE DATABASE template")
+	template := s.connect("tidewater", "template")
+	template.must(`CREATE TYPE e AS ENUM (); CREATE FUNCTION f() RETURNS int RETURN 1; CREATE TABLE log (t regclass, n int);
+		CREATE TABLE audited (t regclass PRIMARY KEY, f regproc UNIQUE, types regtype[], n int); CREATE INDEX ON audited (n); CREATE INDEX ON log ((n + 1));
+		INSERT INTO audited VALUES ('log', 'f', '{e,int4,NULL}', 1), ('pg_class', NULL, NULL, 2); INSERT INTO log VALUES ('log', 1);
+		ALTER TABLE log ADD later regclass DEFAULT 'audited'`)
+	admin.must("CREATE DATABASE copy TEMPLATE template")
+
+	c := s.connect("tidewater", "copy")
+	for _, where := range []string{"t = 'log'::regclass", "f = 'f'::regproc", "n = 1"} {
+		c.gives("SELECT t, f, types FROM audited WHERE "+where, "| log | f | {e,integer,NULL} |")
+	}
+	c.gives("SELECT t FROM audited WHERE n = 2", "| pg_class |")
+	c.gives("DELETE FROM log WHERE n + 1 = 2 RETURNING *", "| log | 1 | audited |")
+
+	template.must("CREATE INDEX ON log (n) WHERE t IS NOT NULL")
+	admin.gives("CREATE DATABASE other TEMPLATE template", "ERROR 0A000")
+}
