@@ -167,6 +167,9 @@ func (t *tenure) sweepWaiting(now time.Duration) {
 		case x.state == ended:
 		case now > x.deadline, x.delayed != nil && x.delayed.WaitsInVain(now):
 			t.refuse(x, Busy)
+		case x.delayed != nil && x.onlyGatewayRetries() && t.queue.WaitsBehindARival(x.delayed, now):
+			// It is bound to conflict. If the line for its retry is too long, it must learn that while it is still at the door.
+			t.refuse(x, Conflict)
 		case x.resumeAt != 0 && now >= x.resumeAt:
 			x.resumeAt, due = 0, append(due, x)
 		}
@@ -177,6 +180,11 @@ func (t *tenure) sweepWaiting(now time.Duration) {
 		t.schedule(&x.hold)
 	}
 	t.Counters.Waiting.Store(int64(len(t.waiting)))
+}
+
+// onlyGatewayRetries reports whether a conflict would be hidden from its client, but not made up for here.
+func (x *txn) onlyGatewayRetries() bool {
+	return x.start == 0 && x.program == nil && len(x.amendments) == 0
 }
 
 // owns reports whether the key is checked here. Every adjudicator checks the schema.

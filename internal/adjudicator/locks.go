@@ -20,8 +20,8 @@ import (
 const (
 	// MaxLease is the longest that a client may need. Those who wait meanwhile can still be answered in time.
 	MaxLease = 6 * time.Second
-	// MaxSlowLease is the longest for a Slow one, whose rows' writers are refused instead. A line that has one in it is still under a minute long.
-	MaxSlowLease = 40 * time.Second
+	// MaxSlowLease is the longest for a Slow one, whose rows' writers are refused instead. It has room for any transaction.
+	MaxSlowLease = 330 * time.Second
 	// longestLine is the longest wait to which an impatient request is admitted. Its statement has a third more.
 	longestLine = 5 * time.Second
 	// The locks of a gateway's clients are dropped when it has been away for abandonAfter.

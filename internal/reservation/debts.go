@@ -21,10 +21,14 @@ const (
 	readers debtor = iota
 	writers
 	slowClients
+	// The debt of a long lease can take half an hour to pay, which a client of two seconds must not wait for.
+	longLeases
 )
 
 func (r *Request) debtorFor(l *lock.Lock) debtor {
 	switch {
+	case r.isLong():
+		return longLeases
 	case r.Slow:
 		return slowClients
 	case l.Mode == lock.Shared:
@@ -35,7 +39,7 @@ func (r *Request) debtorFor(l *lock.Lock) debtor {
 
 // tolerated is how many commits may be waiting for one lock, on average, before it rests. Whoever locks a row for
 // writing has the right to change it. Anyone may read, or dawdle, and that must not cost even a lone writer much.
-var tolerated = [...]float64{readers: 0.2, writers: 4, slowClients: 0.2}
+var tolerated = [...]float64{readers: 0.2, writers: 4, slowClients: 0.2, longLeases: 0.2}
 
 const (
 	// A charge is at most maxCharge times as long as its reservation, so reservations always get a fifth of the time.
@@ -44,6 +48,8 @@ const (
 	allowance = 500 * time.Millisecond
 	// A debt is at most maxDebt, or what one lease can leave if that is more.
 	maxDebt = 30 * time.Second
+	// A line of impatient requests does not rest as it goes. What it leaves must not outlast the wait of a FOR UPDATE.
+	maxImpatientDebt = 5 * time.Second
 	// The writers have gone when nothing that a request rests for has been written for idleAfter.
 	idleAfter = 500 * time.Millisecond
 	// A request that may not wait cannot rest either. It yields to commits instead, but only once the debt is more than any
@@ -136,8 +142,12 @@ func (ds *debts) charge(commit *Request, now time.Duration) {
 				b.debts = append(b.debts, owed)
 			}
 		}
+		limit := max(maxDebt, maxCharge*r.Lease)
+		if r.Impatient && of == writers {
+			limit = maxImpatientDebt
+		}
 		for _, owed := range b.debts {
-			owed.paidAt = max(owed.paidAt, min(b.from+b.amount, now+max(maxDebt, maxCharge*r.Lease)))
+			owed.paidAt = max(owed.paidAt, min(b.from+b.amount, now+limit))
 		}
 	}
 	commit.delays = nil

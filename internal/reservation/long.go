@@ -22,7 +22,15 @@ func (r *Request) WaitsInVain(now time.Duration) bool {
 	return now >= r.arrivedAt+briefWait && r.parkedOn.leaseLeft(now) > longestWait
 }
 
-// leaseLeft returns for how much longer a request that is Draining or Granted may keep its keys.
+// WaitsBehindARival reports whether a commit has waited for briefWait, behind another that writes one of the same rows.
+func (q *Queue) WaitsBehindARival(r *Request, now time.Duration) bool {
+	if r.state != Blocked || now < r.arrivedAt+briefWait {
+		return false
+	}
+	return firstFound(&q.commits, r.Locks, r.byArrival(), func(*lock.Entry[*Request]) bool { return true }) != nil
+}
+
+// leaseLeft returns for how much longer a request that is Granted, or soon will be, may keep its keys.
 func (r *Request) leaseLeft(now time.Duration) time.Duration {
 	if r.state != Granted {
 		return r.Lease
@@ -32,12 +40,3 @@ func (r *Request) leaseLeft(now time.Duration) time.Duration {
 
 // isLong reports whether a request's lease is too long to be waited for.
 func (r *Request) isLong() bool { return r.Slow && r.Lease > longestWait }
-
-// longLeaseLeft returns how long such a lease may keep another client's request waiting, or 0.
-func (q *Queue) longLeaseLeft(r *Request, now time.Duration) time.Duration {
-	long := firstFound(&q.reserved, r.Locks, lock.Last, func(e *lock.Entry[*Request]) bool { return e.Owner.isLong() })
-	if long == nil {
-		return 0
-	}
-	return max(long.leaseLeft(now), 0)
-}

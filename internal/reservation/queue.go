@@ -70,7 +70,8 @@ type Request struct {
 	// Slow says that it needs a longer lease than the contract promises. Slow requests stand in a line of their own, and have
 	// their own debts, so that others wait for one of them at most.
 	Slow bool
-	// Impatient says that its client would rather be refused than wait for long. Turn is how long it expects to keep its keys.
+	// Impatient says that its client would rather be refused than wait for long. Once it is let in it is too late for that,
+	// so it waits for no rest and no slow request that ExpectedWait left out. Turn is how long it expects to keep its keys.
 	Impatient bool
 	Turn      time.Duration
 	// Lease is how long it may keep them.
@@ -85,6 +86,8 @@ type Request struct {
 	// arrival numbers it among those who came to its present step, which it did at arrivedAt.
 	arrival   uint64
 	arrivedAt time.Duration
+	// rested is, for a Slow one, the newest arrival of the moment when its rest was over, or 0 until then.
+	rested uint64
 	// drained is the newest arrival of the moment when no reservation was left in its way, or 0 until then.
 	drained uint64
 	// entries are its locks in the index that goes with its state.
@@ -95,7 +98,7 @@ type Request struct {
 	// woken says that it is in Queue.woken, and timed that it is in Queue.timed.
 	woken, timed bool
 	waited       bool
-	// due is when its lease ends, or its rest is next looked at. restEnd is 0 until it has come to the head of the line.
+	// due is when its lease ends, or its rest is next looked at. restEnd is 0 until it has come to the head of the line, unless it is Impatient.
 	due, restEnd time.Duration
 	billing
 }
@@ -150,7 +153,12 @@ func (q *Queue) Count(state State) int { return q.counts[state] }
 func (q *Queue) Locks() int { return q.line.Len() + q.reserved.Len() + q.lapsed.Len() }
 
 // Enqueue puts a lock request in line. Next returns it once it is Granted or Deadlocked.
-func (q *Queue) Enqueue(r *Request, now time.Duration) { q.join(r, now, fromLine, Queued) }
+func (q *Queue) Enqueue(r *Request, now time.Duration) {
+	if r.Impatient {
+		r.restEnd = max(q.debts.clearAt(r), now)
+	}
+	q.join(r, now, fromLine, Queued)
+}
 
 // Copy takes in a reservation that another adjudicator has granted. It waits only for earlier commits.
 func (q *Queue) Copy(r *Request, now time.Duration) { q.join(r, now, copied, Draining) }

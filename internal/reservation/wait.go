@@ -1,6 +1,7 @@
 package reservation
 
 import (
+	"cmp"
 	"time"
 
 	"tidewater/internal/keys"
@@ -48,6 +49,10 @@ func (q *Queue) advance(r *Request, now time.Duration) bool {
 		}
 		if q.rests(r, now) {
 			return false
+		}
+		if admitted := q.admittedBefore(r); admitted != nil {
+			q.become(r, Queued)
+			return q.park(r, admitted)
 		}
 		q.arrive(r, now)
 		q.move(r, Draining)
@@ -108,7 +113,33 @@ func (q *Queue) ExpectedWait(r *Request, now time.Duration) time.Duration {
 			lines++
 		}
 	}
-	return longest + q.longLeaseLeft(r, now) + max(q.debts.clearAt(r)-now, 0)
+	return longest + q.slowLeaseLeft(r, now) + max(q.debts.clearAt(r)-now, 0)
+}
+
+// admittedBefore returns an impatient request that was let in while a slow one was not yet due.
+func (q *Queue) admittedBefore(r *Request) *Request {
+	if !r.Slow {
+		return nil
+	}
+	if r.rested == 0 {
+		r.rested = q.arrivals
+	}
+	stops := q.stops(r)
+	return firstFound(&q.line, r.Locks, lock.Last, func(e *lock.Entry[*Request]) bool {
+		return e.Owner.Impatient && e.Owner.arrival <= r.rested && stops(e)
+	})
+}
+
+// slowLeaseLeft returns how long a slow request that is due, or has its turn, may keep another waiting, or 0.
+func (q *Queue) slowLeaseLeft(r *Request, now time.Duration) time.Duration {
+	slow := cmp.Or(
+		firstFound(&q.reserved, r.Locks, lock.Last, func(e *lock.Entry[*Request]) bool { return e.Owner.Slow }),
+		firstFound(&q.line, r.Locks, lock.Last, func(e *lock.Entry[*Request]) bool { return e.Owner.rested != 0 }),
+	)
+	if slow == nil {
+		return 0
+	}
+	return max(slow.leaseLeft(now), 0)
 }
 
 // rests has a request wait for the debts on its keys, if there are any. It does so once, since others

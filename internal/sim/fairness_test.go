@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -161,7 +162,7 @@ func (s *stage) tryUntilSettled(r request) (last *operation) {
 			}
 		}
 	})
-	s.within(6*time.Minute, "it has ended or tried five times", func() bool { return last != nil })
+	s.within(5*(r.linger+time.Minute), "it has ended or tried five times", func() bool { return last != nil })
 	return last
 }
 
@@ -218,18 +219,26 @@ func TestVerySlowClientsLeaveWritersMostOfTheTime(t *testing.T) {
 	}, coarse)
 }
 
-// One is too slow for any lease. The other only reads the cards, and so has no right to have their writers refused.
+// It only reads the card, and so has no right to have its writers refused.
 func TestTransactionThatGetsNoLeaseWins(t *testing.T) {
-	for linger, steps := range map[time.Duration][]step{41 * time.Second: {credit(1)}, 6 * time.Second: {{kind: get, row: 1}, {kind: claim}}} {
-		script(t, func(s *stage) {
-			_, refusals, stop := s.writeAlways()
-			last := s.tryUntilSettled(request{steps: steps, interactive: true, linger: linger})
-			s.expect(last.err == nil || last.code() == pgerr.SerializationFailure, "%v gets what a client retries", last)
-			knownbug.Always(t, "transaction-without-a-lease-never-commits", last.err)
-			stop()
-			s.expect(*refusals == 0, "no write is refused in vain, but %d were", *refusals)
-		}, coarse)
-	}
+	script(t, func(s *stage) {
+		_, refusals, stop := s.writeAlways()
+		last := s.tryUntilSettled(request{steps: []step{{kind: get, row: 1}, {kind: claim}}, interactive: true, linger: 6 * time.Second})
+		s.expect(last.err == nil || last.code() == pgerr.SerializationFailure, "%v gets what a client retries", last)
+		knownbug.Always(t, "transaction-without-a-lease-never-commits", last.err)
+		stop()
+		s.expect(*refusals == 0, "no write is refused in vain, but %d were", *refusals)
+	}, coarse)
+}
+
+// It takes over a minute. What the card then owes must not keep out a client that is only a little slow.
+func TestTransactionOfMinutesWins(t *testing.T) {
+	script(t, func(s *stage) {
+		_, _, stop := s.writeAlways()
+		s.gets(s.tryUntilSettled(request{steps: []step{credit(1)}, interactive: true, linger: 70 * time.Second}), "")
+		s.gets(s.tryUntilSettled(request{steps: []step{credit(1)}, interactive: true, linger: 2 * time.Second}), "")
+		stop()
+	}, coarse)
 }
 
 // Only their gateways can run them, so they take turns at about ten a second.
@@ -250,6 +259,78 @@ func TestLineThatIsTooLongRefusesAtOnce(t *testing.T) {
 		}
 		s.expect(commits >= 25, "those that there is time for commit, but %d did", commits)
 	})
+}
+
+// burst sends far more transactions that take turns on card 1 than there is time for. It returns an error if any is refused late.
+func (s *stage) burst() (late error) {
+	var ops []*operation
+	for range 150 {
+		ops = append(ops, s.submit(s.west, request{steps: []step{{kind: get, row: 1}, credit(1)}, local: true}))
+	}
+	commits := 0
+	for _, op := range ops {
+		if s.within(time.Minute, "it is answered", func() bool { return op.over }); op.err == nil {
+			commits++
+		} else if op.ended-op.began > 2*time.Second {
+			late = fmt.Errorf("%s came after %v", op.code(), op.ended-op.began)
+		}
+	}
+	s.expect(commits >= 25, "those that there is time for commit, but %d did", commits)
+	return late
+}
+
+// The slow client's retry comes when the line has formed, or has the card already.
+func TestLineBesideASlowRetryRefusesNobodyLate(t *testing.T) {
+	for _, after := range []time.Duration{2 * time.Second, 3200 * ms} {
+		script(t, func(s *stage) {
+			slow, won := request{steps: []step{credit(1)}, interactive: true, linger: 3 * time.Second}, false
+			s.central.process.spawn(func(c *client) {
+				for slow.tries = 1; !won; slow.tries++ {
+					won = c.send(slow).err == nil
+				}
+			})
+			s.runFor(time.Second)
+			s.commit(s.east, credit(1))
+			s.runFor(after - time.Second)
+			late := s.burst()
+			s.expect(late == nil, "each commits or is refused at the door, but %v", late)
+			s.within(5*time.Second, "the slow client wins", func() bool { return won })
+			s.expect(slow.tries <= 3, "that takes it two tries")
+		})
+	}
+}
+
+// So many writers wait for each turn that the card would have to rest. It does so afterwards, but not for longer than a FOR UPDATE waits.
+func TestLineBesideWritersRefusesNobodyLate(t *testing.T) {
+	script(t, func(s *stage) {
+		_, stop := s.loops(8, func(int) request { return request{Options: txn.Options{Fingerprint: 1}, steps: []step{credit(1)}} })
+		late := s.burst()
+		s.expect(late == nil, "each commits or is refused at the door, but %v", late)
+		locks := inTurn(1, 0)
+		locks.Fingerprint = 2
+		s.gets(s.submit(s.east, locks), "")
+		stop()
+	})
+}
+
+// Three clients lost the card 7 s ago, and come back when the line has formed. They are older than all who are in it.
+func TestLineThatSlowsDownRefusesNobodyLate(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		for _, m := range s.machines {
+			m.process.spawn(func(c *client) {
+				r := request{Options: txn.Options{Fingerprint: 1}, steps: []step{credit(1)}, interactive: true, linger: 900 * ms}
+				c.send(r)
+				c.sleep(7 * time.Second)
+				c.send(r)
+			})
+		}
+		s.runFor(300 * ms)
+		s.commit(s.east, credit(1))
+		s.runFor(5 * time.Second)
+		evidence = s.burst()
+	})
+	knownbug.Always(t, "line-slows-and-refuses-late", evidence)
 }
 
 // Two dozen clients are in line for a card. A one-message transaction that only its gateway can run must reserve it too.

@@ -11,7 +11,6 @@ import (
 
 	"tidewater/internal/actor"
 	"tidewater/internal/knownbug"
-	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 )
 
@@ -41,27 +40,6 @@ func TestNoFareWaitsLongAsASurgeBegins(t *testing.T) {
 		}
 	})
 	knownbug.Sometimes(t, "overload-reaches-bystanders", evidence)
-}
-
-// The line is short enough when they join it. Then a slow client's retry has the card for 3 s.
-func TestLineThatSlowsDownRefusesNobodyLate(t *testing.T) {
-	var evidence error
-	script(t, func(s *stage) {
-		slow := request{steps: []step{credit(1)}, interactive: true, linger: 3 * time.Second}
-		s.central.process.spawn(func(c *client) { c.transact(slow) })
-		s.runFor(2 * time.Second)
-		var ops []*operation
-		for range 150 {
-			ops = append(ops, s.submit(s.west, request{steps: []step{{kind: get, row: 1}, credit(1)}, local: true}))
-		}
-		for _, op := range ops {
-			s.within(time.Minute, "it is answered", func() bool { return op.over })
-			if op.code() == pgerr.Overloaded && op.ended-op.began > 2*time.Second {
-				evidence = fmt.Errorf("53000 came after %v", op.ended-op.began)
-			}
-		}
-	})
-	knownbug.Always(t, "line-slows-and-refuses-late", evidence)
 }
 
 // breach returns how a story fails one check, or nil. Any other failure is the test's.

@@ -22,7 +22,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
 | promise | [A large statement got 54000 for memory that others had taken](refused-for-anothers-heap.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
-| promise | [A transaction of over 40 s never commits on a busy row, nor one of over 4 s that only reads it](transaction-without-a-lease-never-commits.md) |
+| promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
 
 ## Mended
 
@@ -253,6 +253,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [A site whose links all lost over 30% of their packets nearly stopped](very-lossy-site-nearly-stops.md) |
 | hang | [Behind a narrow link, a wiped site never got past a large commit](wiped-site-never-passes-a-large-commit.md) |
 | hang | [The cluster waited for good if a power loss left a hole in the last write of two sites](write-torn-out-of-order-stops-the-seal.md) |
+| promise | [One-message transactions that had been let into a line got 53000 after 6 to 8 s, beside a slow retry or many writers](admitted-line-is-held-up.md) |
 | promise | [A request that had waited for an advisory lock was answered only after 14 s when the cluster stalled](advisory-lock-answers-late-in-a-stall.md) |
 | promise | [A request that had lost most of its time to a stall was answered after more than 10 s](answer-comes-late-after-a-stall.md) |
 | promise | [A backup gave up if other nodes restarted while it ran](backup-gives-up-after-restarts.md) |

@@ -4,9 +4,10 @@
 - **State:** not a bug
 - **Test:** `TestLongStatementIsChargedOnlyForItsWaits` in `internal/sim`
 
-**How it showed.** With 900 ms added to every link, a query of eight transactions took 15 s, and an index build 13 s.
+**How it showed.** With 900 ms added to every link, a query of eight transactions took 15 s, and an index build 13 s. The build now takes 6 s.
 
 **Cause.** Each transaction or step has [its own deadline](statement-has-several-deadlines.md). The contract bounds the answer of a node that *cannot make progress*, and these make it all the while.
+Eight commits, one after another, are eight round trips of 1.9 s. So that query could be answered in 10 s only by an error, after half of it had committed.
 
 **Fix.** [The page for applications](../../docs/applications.md#what-to-do-about-each-error) said that no statement waits for over 10 s, and now says what the contract does.
 

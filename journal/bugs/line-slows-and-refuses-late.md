@@ -4,13 +4,15 @@
 - **State:** open
 - **Test:** `TestLineThatSlowsDownRefusesNobodyLate` in `internal/sim`
 
-**How it showed.** In the simulator, when 150 that only their gateway can run want one row, and a slow client's retry then has it for 3 s.
-Nothing of a refused one is committed.
+**How it showed.** In the simulator, when 150 that only their gateway can run want one row, and three interactive clients that lost it 7 s
+ago then come back for 0.9 s each. Nothing of a refused one is committed.
 
-**Cause.** They are [let into the line by an estimate](refusal-53000-comes-late.md) of their wait. A slow retry stands in a line of its own,
-and is not in that.
+**Cause.** They are [let into the line by an estimate](refusal-53000-comes-late.md) of their wait, with 1.5 s to spare. A retry keeps its
+age, and so passes them. Turns that take longer than the attempts before them can use up that time too.
 
-**Fix.** None yet. Once such a request has waited 2 s, it must either commit or be refused late. To refuse all that are still in line after
-2 s would refuse over half of those that now commit. Left to try: to keep slow retries back until those who were let in have been served.
+**Fix.** Slow retries and rests [no longer hold up such a line](admitted-line-is-held-up.md). The same rule does not work for quick retries,
+which share it. If one waited for those who were let in before it, while a younger one is already ahead of them, the three would wait for
+each other. To count it as younger breaks the promise that the oldest goes first. To refuse all that are still in line after 2 s would
+refuse over half of those that now commit, and every one behind a slow retry.
 
 **Cost.** None.
