@@ -154,7 +154,7 @@ func (c *Control) recoverSeat(now time.Duration) {
 		}
 		return
 	}
-	if !s.vouched && cluster.Majority(s.members, c.saidItForgot) {
+	if !s.vouched && cluster.Majority(s.members, c.cannotTestify) {
 		// They may have decided later revisions, and committed under those, without any of the rest. Their disks may yet come back.
 		clear(s.testimonies)
 		if c.complain.Due(now, complainEvery) {
@@ -187,10 +187,11 @@ func (c *Control) forgotSeat() bool {
 	})
 }
 
-func (c *Control) saidItForgot(member cluster.Process) bool {
+// cannotTestify reports whether a member has forgotten its votes, or is the one that is done without.
+func (c *Control) cannotTestify(member cluster.Process) bool {
 	if member.Node == c.board.Self.Node {
 		return c.forgotSeat()
 	}
 	said := c.council.testimonies[member.Node]
-	return said != nil && said.forgot
+	return said == nil || said.forgot
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -204,4 +205,33 @@ func TestOneOfTwoEmptiedSitesCanBeAbandoned(t *testing.T) {
 			s.startAll()
 		}, size, coarse)
 	}
+}
+
+// Five of nine commit by themselves. Four of those then start on empty disks, and the fifth stays down.
+func TestEmptiedNodesWaitForTheOneThatKnows(t *testing.T) {
+	script(t, func(s *stage) {
+		adjudicator := s.machine(s.record.epoch().Logs[0].Adjudicator().Node)
+		mates := slices.DeleteFunc(s.site(1), func(m *machine) bool { return m == adjudicator })
+		for _, m := range append(s.site(0), mates[0]) {
+			m.kill()
+		}
+		s.runFor(3 * time.Second)
+		s.commit(s.west, credit(1))
+		adjudicator.kill()
+		adjudicator.away = true
+		own := map[*machine]*disk{}
+		for _, m := range append(s.site(2), mates[1]) {
+			m.kill()
+			own[m], m.disk = m.disk, newDisk()
+		}
+		s.startAll()
+		s.expect(!s.runUntil(10*time.Second, s.east.serving), "the cluster does not go on without the commit")
+		s.expect(strings.Contains(s.east.report().Summary, "empty or old disks"), "the status says why: %s", s.east.report().Summary)
+		for _, m := range append(s.site(2), mates[1]) {
+			m.kill()
+			m.disk = own[m]
+		}
+		adjudicator.away = false
+		s.startAll()
+	}, threeNodes, coarse)
 }

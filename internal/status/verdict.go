@@ -78,9 +78,9 @@ func (r *Report) judge(view *cluster.View) Verdict {
 	v := Verdict{Health: Unavailable, Problems: r.problems(view), Survives: "This node cannot tell which further failure the cluster would survive."}
 	serves := slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Status.Commits() })
 	wait := control.Awaited(view)
-	forgot := func(member cluster.Process) bool {
+	cannotTestify := func(member cluster.Process) bool {
 		peer := view.Peer(member.Node)
-		return peer.Alive && peer.Status.Revision == view.Epoch.Revision && peer.Status.Forgot && !peer.Status.Seated
+		return !peer.Alive || peer.Status.Revision == view.Epoch.Revision && peer.Status.Forgot && !peer.Status.Seated
 	}
 	switch self := r.Member(r.Node); {
 	case self == nil:
@@ -102,8 +102,8 @@ func (r *Report) judge(view *cluster.View) Verdict {
 			v.Health = Degraded
 			v.foresee(view)
 		}
-	case cluster.Majority(view.Epoch.Council, forgot):
-		v.Summary = "The cluster waits, since most of the nodes that decide on roles have empty or old disks. " +
+	case cluster.Majority(view.Epoch.Council, cannotTestify):
+		v.Summary = "The cluster waits, since most of the nodes that decide on roles have empty or old disks, or are away. " +
 			"They may have committed without the rest. Put their own disks back. " + twoLostSites
 	case !serves && len(neededDisks(view)) > 0:
 		v.Summary = fmt.Sprintf("The cluster does not commit, and waits for the disk of %s, since too few of the nodes that decide on roles can write. "+

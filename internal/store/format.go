@@ -98,6 +98,8 @@ func readCheckpoint(s Snapshot) (checkpoint, error) {
 		}
 	}
 	switch {
+	case isRefusal(err):
+		return checkpoint{}, fmt.Errorf("the store cannot be read: %w", err)
 	case err != nil:
 		return checkpoint{}, fmt.Errorf("%w: %w", ErrDamaged, err)
 	case len(value) == 0:

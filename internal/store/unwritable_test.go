@@ -188,3 +188,28 @@ func TestFlushThatKeepsFailingIsReported(t *testing.T) {
 		engine.Close()
 	}
 }
+
+// Pebble opens a table only when it is first read, which is for the checkpoint.
+func TestTableThatMayNotBeReadIsNotDamage(t *testing.T) {
+	mem := vfs.NewMem()
+	engine := openTestEngine(t, mem, 1<<20)
+	batch := engine.NewBatch()
+	batch.Set(checkpointKey, (&checkpoint{at: 1}).encode())
+	if err := errors.Join(batch.Commit(), engine.Flush(), engine.Close()); err != nil {
+		t.Fatal(err)
+	}
+	fs := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && isTable(op.Path) {
+			return syscall.EACCES
+		}
+		return nil
+	}))
+	engine, err := OpenPebble(fs, "store", 1<<20, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer engine.Close()
+	if _, err := Open(actortest.NewEnv(t), engine, time.Hour); err == nil || errors.Is(err, ErrDamaged) {
+		t.Errorf("the store would be set aside, or used: %v", err)
+	}
+}

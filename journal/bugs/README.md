@@ -311,6 +311,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [Short statements got 57014 if a later one in their message took an advisory or table lock](statements-share-a-timeout-before-a-lock.md) |
 | promise | [Status said that the cluster would survive a loss, and it did not](status-would-survive-is-false.md) |
 | promise | [A role that may insert could fill every disk](tables-have-no-quota.md) |
+| promise | [A sound store was set aside because the node was not permitted to read one of its files](unreadable-table-sets-the-store-aside.md) |
 | promise | [On a nearly full disk, one role's updates had everybody's refused](updates-take-the-reserve.md) |
 | promise | [An interactive transaction of over 4 s never committed on a row that others kept writing](very-slow-transaction-never-commits.md) |
 | promise | [`FOR UPDATE` of a view asked for the caller's privilege on its table](view-lock-asks-the-wrong-role.md) |
