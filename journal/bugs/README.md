@@ -101,6 +101,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [After an upgrade, an index on a regular expression missed rows and let duplicates in](index-keeps-old-regexp.md) |
 | wrong answer | [A sequence's last_value was behind, so setval repeated values](last-value-is-behind.md) |
 | wrong answer | [A `STABLE` function with a cursor saw what its earlier calls had written](late-stable-function-sees-its-statement.md) |
+| wrong answer | [An `UPDATE` that locked a free row for each of several workers found the same row for all](lateral-lock-takes-one-row-for-all.md) |
 | wrong answer | [LOCK TABLE stopped no writer](lock-table-stops-no-writer.md) |
 | wrong answer | [`EXCEPTION WHEN lock_not_available` did not catch a `lock_timeout`](lock-timeout-cannot-be-caught.md) |
 | wrong answer | [A `FOR UPDATE` cursor showed a row that its own transaction had changed since it was opened](locking-cursor-shows-changed-row.md) |
@@ -125,6 +126,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`tidewater.outcome` said false of a transaction that had committed](outcome-false-after-prepare.md) |
 | wrong answer | [During a restore, `tidewater.outcome` said false of transactions that the backup had as committed](outcome-false-during-restore.md) |
 | wrong answer | [A statement acted on a false from `tidewater.outcome` that was only a guess](outcome-guess-is-acted-on.md) |
+| wrong answer | [After an upgrade, an index whose function matched a pattern in an `EXECUTE` was still trusted](pattern-hides-in-a-command.md) |
 | wrong answer | [After an upgrade, an index that passed a column to a function as a pattern was still trusted](pattern-through-a-function.md) |
 | wrong answer | [`gen_random_uuid()` gave the same value again and again](random-values-repeat-in-transaction.md) |
 | wrong answer | [A `READ ONLY` transaction waited for a lock, and then saw nothing of what its last holder wrote](read-only-lock-keeps-old-snapshot.md) |
@@ -180,6 +182,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [Compiled functions filled a node's heap for good](compiled-functions-wedge-node.md) |
 | security | [A node did not see its memory limit under version 1 of control groups](control-group-limit-ignored.md) |
 | security | [A `COPY` of 1,200 bytes took 4 GB of a node](copy-multiplies-its-input.md) |
+| security | [The functions of a cursor kept a role that its own transaction had revoked](cursor-keeps-a-revoked-role.md) |
 | security | [A deferred trigger ran with the role, the time zone or the search path of another moment](deferred-trigger-has-other-settings.md) |
 | security | [A role made things in a schema without CREATE, and made them depend on a type without USAGE](definitions-skip-privileges.md) |
 | security | [One DO block took gigabytes, though it never ran](do-block-exhausts-memory.md) |

@@ -13,7 +13,7 @@ import (
 type tokens []parse.Token
 
 // computesPattern reports whether a function uses a pattern that is not a plain literal. That may have come from a
-// column, and so may be anything.
+// column, and so may be anything. So may the command of an EXECUTE.
 func computesPattern(f *catalog.Function) bool {
 	var body tokens
 	lexer := parse.Lexer{Text: f.Body}
@@ -24,6 +24,8 @@ func computesPattern(f *catalog.Function) bool {
 		name, rest := strings.ToLower(strings.Trim(t.Text, `"`)), body[i+1:]
 		var pattern tokens
 		switch {
+		case t.Is("execute"):
+			return true
 		case t.Is("~") && !rest.begins("~") && (i == 0 || !body[i-1].Is("~")): // Two of them are LIKE.
 			pattern = rest.without("*")
 		case t.Is("similar"):
@@ -33,7 +35,8 @@ func computesPattern(f *catalog.Function) bool {
 		case name == "substring" && rest.begins("(") && mayTakePattern(f.Body[rest[0].Pos+1:]):
 			pattern = rest[1:].nextArgument()
 		}
-		if pattern = pattern.without("("); len(pattern) > 0 && !pattern.beginsWithLiteral() && !pattern.beginsWithNumber(f, body) {
+		first := pattern.without("(")
+		if len(first) > 0 && (pattern.joins() || first[0].Kind != parse.String && !first.beginsWithNumber(f, body)) {
 			return true
 		}
 	}
@@ -65,13 +68,21 @@ func (ts tokens) nextArgument() tokens {
 	return nil
 }
 
-// beginsWithLiteral reports whether a string comes first, to which nothing is joined.
-func (ts tokens) beginsWithLiteral() bool {
-	rest := ts[1:].without(")")
-	for len(rest) > 1 && rest.begins("::") {
-		rest = rest[2:].without(")")
+// joins reports whether the operand that comes first has a || in it.
+func (ts tokens) joins() bool {
+	for depth := 0; len(ts) > 0 && depth >= 0; ts = ts[1:] {
+		switch {
+		case ts.begins("|"):
+			return true
+		case ts.begins("(", "["):
+			depth++
+		case ts.begins(")", "]"):
+			depth--
+		case depth == 0 && ts.begins(",", ";", "and", "or", "when", "then", "else", "end", "loop", "from"):
+			return false
+		}
 	}
-	return ts[0].Kind == parse.String && !rest.begins("|")
+	return false
 }
 
 // beginsWithNumber reports whether a number comes first, or an argument or a variable of a function that is one.

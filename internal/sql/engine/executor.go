@@ -71,13 +71,21 @@ func (e *Engine) NewExecutor() *Executor {
 func (x *Executor) Begin(tx txn.Tx, env Env) (err error) {
 	defer fail.Catch(&err)
 	x.run.Start(tx, env)
-	x.relied, x.host.altered, x.run.Roles, x.run.Outdated = nil, false, nil, false
+	x.relied = nil
+	x.forgetChanges()
 	if x.use(x.engine.schemaOf(x.run, x.CompiledOnly)); x.Origin == nil {
 		x.acting = exec.Actor{}
 	} else if x.acting.User != "" {
 		x.actAs(x.acting)
 	}
 	return nil
+}
+
+// forgetChanges comes before a statement. But a portal's query is compiled before its first fetch, and keeps what Follow has found.
+func (x *Executor) forgetChanges() {
+	if x.host.altered, x.run.Outdated = false, false; x.Origin == nil {
+		x.run.Roles = nil
+	}
 }
 
 // NoteOrigin sets Origin to the present privileges.
@@ -234,7 +242,7 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	defer fail.Catch(&err)
 	defer x.run.Finish()
 	x.relyOn(p)
-	x.host.altered, x.run.Roles, x.run.Outdated = false, nil, false
+	x.forgetChanges()
 	if p.change != nil {
 		x.change(func(c *ddl.Change) {
 			if x.SmallBuildsOnly {
@@ -269,12 +277,26 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 // only reads keeps its tables as they were. But writes and volatile functions need the present ones.
 func (x *Executor) Follow(p *Plan, present *Schema) (err error) {
 	defer fail.Catch(&err)
+	if x.run.Roles != nil {
+		x.run.Roles = x.host.catalog
+	}
+	if x.schema.SameVersion(present) || p.ReadOnly && !p.unit.CallsFunctions() {
+		return nil
+	}
+	concerned := meet(x.host.changed(x.schema, present), p.unit.Definitions())
+	// Its functions are admitted at each call.
+	reconsider := concerned || x.schema.digests[catalog.Global] != present.digests[catalog.Global] || x.run.Roles != nil
 	switch {
-	case x.schema.SameVersion(present), p.ReadOnly && !p.unit.CallsVolatile():
-	case meet(x.host.changed(x.schema, present), p.unit.Definitions()):
+	case p.ReadOnly && !p.unit.CallsVolatile():
+		if reconsider {
+			x.run.Roles = func() *catalog.Catalog { return present.Catalog }
+		}
+	case concerned:
 		fail.With("55006", "a query with volatile functions cannot go on, because the definition of something that it uses has changed since it began")
 	default:
-		x.host.adopt(present)
+		if x.host.adopt(present); reconsider {
+			x.run.Roles = x.host.catalog
+		}
 	}
 	return nil
 }

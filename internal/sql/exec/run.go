@@ -160,7 +160,7 @@ type Run struct {
 	Altered map[keys.Table]bool
 	// Catalog is the attempt's.
 	Catalog *catalog.Catalog
-	// Roles is set once a function has changed the roles, or Outdated is, until the statement ends. It returns the present catalog.
+	// Roles is set once the roles or the grants may have changed under the running code, until its statement ends. It returns the present catalog.
 	Roles func() *catalog.Catalog
 	// Outdated says that a function has changed something that a query under way has been compiled with.
 	Outdated bool
@@ -224,6 +224,17 @@ func (r *Run) RefuseInRebuild(act string) {
 	if r.Rebuilding {
 		fail.With("42501", "cannot %s while an index is built, or a table is checked or rewritten", act)
 	}
+}
+
+// Present returns an object with the owner and the grants that it has in Roles, unless it has been dropped.
+func (r *Run) Present(old catalog.Object) catalog.Object {
+	const workPerObject = 32
+	now := r.Roles()
+	r.Spend(workPerObject * (len(now.Tables) + len(now.Functions)))
+	if o, found := now.Find(old); found {
+		return o
+	}
+	return old
 }
 
 // Revoked reports whether the actor has lost a privilege since the snapshot. A transaction keeps its

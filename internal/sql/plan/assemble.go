@@ -139,9 +139,11 @@ func (u *Unit) withoutRewritten(r rel, b *block) rel {
 		if u.acts = true; u.writtenInWith == nil {
 			u.writtenInWith = map[*exec.Table]bool{}
 		}
-		// PostgreSQL may choose another order, and come here before a WITH query has written the row, unless the block reads that.
+		// PostgreSQL may choose another order, and come here before a WITH query has written the row, unless the block
+		// reads that, or is a part of it.
 		writtenInWith := u.writtenInWith
-		if slices.ContainsFunc(u.actingReads[b.actingReads:], func(c *cte) bool { return c.target == it.table }) {
+		u.locksOwnRows = u.locksOwnRows || it.table == u.writing && len(b.scope.outer) > 0
+		if it.table == u.writing || slices.ContainsFunc(u.actingReads[b.actingReads:], func(c *cte) bool { return c.target == it.table }) {
 			writtenInWith = nil
 		}
 		r.source = exec.Filter(r.source, func(f *exec.Frame) bool { return !it.lock.Rewritten(f) || writtenInWith[it.table] })

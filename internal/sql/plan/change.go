@@ -89,11 +89,11 @@ func (u *Unit) singly() func() bool {
 	return func() bool { return *rowByRow || callsOut() }
 }
 
-// settleBatches follows all of a statement. currval tells whether rows have been made ahead, and so does the order of
-// the AFTER triggers of two writes, if one reads the other.
+// settleBatches follows all of a statement. currval tells whether rows have been made ahead. So does a subquery that
+// locks, which skips the rows written so far, and the order of the AFTER triggers of two writes, if one reads the other.
 func (u *Unit) settleBatches() {
 	isRead := func(c *cte) bool { return c.references > 0 }
-	shows := u.seesDraws || u.hasAfterTrigger && len(u.written) > 1 && slices.ContainsFunc(u.changing, isRead)
+	shows := u.seesDraws || u.locksOwnRows || u.hasAfterTrigger && len(u.written) > 1 && slices.ContainsFunc(u.changing, isRead)
 	if shows && u.rowByRow != nil && len(u.written) > 0 {
 		*u.rowByRow, u.readsLate = true, true
 		u.readBetweenWrites()
@@ -117,7 +117,7 @@ func (c *change) find(name *pg.RangeVar, privilege string, with *pg.WithClause, 
 	c.with(with, c.scope)
 	var visible names
 	c.target, visible = c.tableItem(c.table(name, privilege), name.Alias)
-	c.target.isTarget = true
+	c.target.isTarget, c.writing = true, c.target.table
 	set := &joinSet{items: []*item{c.target}}
 	set.add(c.from(from, c.scope))
 	c.others = c.scope.names
@@ -158,7 +158,7 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	newRow := c.NewSlots(t.Width())
 	lockedBefore := len(c.lockedTables)
 	list := c.assignments(n.TargetList)
-	locksOwnRows := slices.Contains(c.lockedTables[lockedBefore:], t)
+	c.locksOwnRows = c.locksOwnRows || slices.Contains(c.lockedTables[lockedBefore:], t)
 	assign, changed := c.assign(list, newRow)
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
 	c.target.stale = c.usedOf(c.target.stale) // The writer takes the rest as they are stored.
@@ -166,12 +166,7 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	w.Recipe = c.recipe(set, list, returning, w.Writer)
 	r := c.rows(set)
 	r.source = exec.Filter(r.source, assign)
-	if locksOwnRows { // Its subquery skips the rows that have been updated so far. So it goes row by row, with a view.
-		c.readsLate, c.callsLate = true, c.callsLate || len(c.otherCalls) > 0
-	} else {
-		r = c.settle(r, set, w.Writer, exec.Span(newRow, t.Width()))
-	}
-	return c.finish("Update", r, returning, c.updating(w))
+	return c.finish("Update", c.settle(r, set, w.Writer, exec.Span(newRow, t.Width())), returning, c.updating(w))
 }
 
 // updating returns the step that replaces the old row with the new, and reports whether it did.
@@ -240,7 +235,7 @@ func (c *change) delete(n *pg.DeleteStmt) *query {
 func (c *change) finish(label string, r rel, returning []binding, write exec.Step) *query {
 	rows := c.firingForStatement(exec.Writing(c.target.table, exec.Filter(r.source, write)))
 	q := c.project(r.then(label+" on "+c.target.table.Name, rows), returning)
-	c.targetTables = append(c.targetTables, c.target.table.Table)
+	c.targetTables, c.writing = append(c.targetTables, c.target.table.Table), nil
 	q.outer, q.volatile, c.written = c.scope.outer, true, append(c.written, c.target.table)
 	return q
 }

@@ -20,6 +20,7 @@ func (c *change) insert(n *pg.InsertStmt) *query {
 	t := c.table(n.Relation, "INSERT")
 	var visible names
 	c.target, visible = c.tableItem(t, n.Relation.Alias)
+	c.writing = t
 	newRow := c.NewSlots(t.Width())
 	var listed []int
 	for _, col := range n.Cols {

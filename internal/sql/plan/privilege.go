@@ -65,7 +65,7 @@ func (g *guard) check(f *exec.Frame) {
 		f.Actor, f.Newer = f.Origin.Actor, f.Origin.Newer
 	}
 	switch {
-	case f.Roles != nil:
+	case f.Roles != nil && f.Origin == nil:
 		g.checkAfresh(f)
 	case f.Role != nil && len(g.needs) > 0:
 		g.checkRole(f.Role)
@@ -75,20 +75,14 @@ func (g *guard) check(f *exec.Frame) {
 	}
 }
 
-// findWork is for each object that Catalog.Find goes through.
-const findWork = 32
-
 // checkAfresh is for code that has outlived the roles or the grants that it was compiled with. It goes by no earlier answer, and
 // leaves none, since the change may be undone.
 func (g *guard) checkAfresh(f *exec.Frame) {
 	now := f.Roles()
 	require := func(role *catalog.Role, needs []need) {
 		for _, n := range needs {
-			if f.Outdated && now != g.catalog {
-				f.Spend(findWork * (len(now.Tables) + len(now.Functions)))
-				if present, found := now.Find(n.object); found {
-					n.object = present
-				}
+			if role != nil && now != g.catalog {
+				n.object = f.Present(n.object)
 			}
 			if !now.AllowsOn(role, n.privilege, n.object) {
 				fail.With(InsufficientPrivilege, "permission denied for %s", n.object)

@@ -53,9 +53,11 @@ func (u *Unit) nextvalOfLiteral(args []*pg.Node) *expr {
 
 	var allowed atomic.Pointer[catalog.Role]
 	return u.nextval(s, func(f *exec.Frame) {
-		if f.Role != allowed.Load() || f.Newer != nil { // A superuser is nil.
+		if f.Role != allowed.Load() || f.Newer != nil || f.Roles != nil { // A superuser is nil.
 			s.Require(f.Run, catalog.Usage, catalog.Update)
-			allowed.Store(f.Role)
+			if f.Roles == nil { // The change may be undone.
+				allowed.Store(f.Role)
+			}
 		}
 	})
 }

@@ -83,6 +83,9 @@ type statement struct {
 	callsLate                 bool
 	// lockedTables has the table of each of its locking clauses so far.
 	lockedTables []*exec.Table
+	// writing is the target of the write that is being compiled. locksOwnRows says that one may lock rows of its target between two writes.
+	writing      *exec.Table
+	locksOwnRows bool
 	// acts is for Statement.Acts.
 	acts bool
 	// changing has the WITH queries that write, and acting those that act. actingReads has one of those for each use.

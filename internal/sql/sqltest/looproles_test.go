@@ -57,6 +57,31 @@ func TestLoopsStableFunctionsLoseWhatItsBodyRevokes(t *testing.T) {
 	}
 }
 
+func TestCursorsFunctionsLoseWhatItsTransactionRevokes(t *testing.T) {
+	for _, volatility := range []string{"VOLATILE", "STABLE"} {
+		for _, first := range []string{"", "FETCH c"} {
+			for _, test := range []struct{ between, want string }{
+				{"REVOKE readers FROM agent", "ERROR 42501"},
+				{"SAVEPOINT a; REVOKE readers FROM agent; ROLLBACK TO a", "| 0 |"},
+				{"GRANT staff TO agent", "| 0 |"},
+			} {
+				c := withAgent(t)
+				c.must("GRANT readers TO agent; ALTER FUNCTION value " + volatility)
+				c.must("BEGIN; DECLARE c CURSOR FOR SELECT value(g) FROM generate_series(1, 2) g;"+first, test.between)
+				c.gives("FETCH c", test.want)
+			}
+		}
+	}
+}
+
+func TestLoopsStableFunctionLosesASequence(t *testing.T) {
+	c := withAgent(t)
+	c.must(`CREATE SEQUENCE s; GRANT USAGE ON SEQUENCE s TO agent; GRANT readers TO agent;
+		CREATE FUNCTION ticket(k int) RETURNS int STABLE LANGUAGE plpgsql SECURITY DEFINER AS $$BEGIN RETURN nextval('s'); END$$;
+		ALTER FUNCTION ticket OWNER TO agent`)
+	c.gives(loopOver("value(g) + ticket", "REVOKE USAGE ON SEQUENCE s FROM agent"), "ERROR 42501")
+}
+
 func TestLoopsFunctionsLoseASequenceWithTheRole(t *testing.T) {
 	c := withAgent(t)
 	c.must(`CREATE SEQUENCE s; GRANT USAGE ON SEQUENCE s TO readers; GRANT readers TO agent; GRANT SELECT ON t TO agent;

@@ -182,6 +182,24 @@ func TestPatternThatGoesThroughAFunctionIsNotTrusted(t *testing.T) {
 	}
 }
 
+func TestPatternThatAFunctionHidesIsNotTrusted(t *testing.T) {
+	for body, stale := range map[string]string{
+		"EXECUTE 'SELECT $1 ~ $2' INTO fits USING s, p":         "t",
+		"EXECUTE format('SELECT %L ~ %L', s, p) INTO fits":      "t",
+		"fits := s ~ ('^'::character varying || p)":             "t",
+		"fits := s ~ '^'::varchar(1) || p":                      "t",
+		"fits := s ~ (1 || p)":                                  "t",
+		"fits := CASE WHEN s ~ '^a' THEN s || p = 'ab' END":     "f",
+		"fits := (s ~ '^a'::varchar(2))::text || p = 'execute'": "f",
+	} {
+		c := withOldRegexps(t, "CREATE FUNCTION f(s text, p text, OUT fits bool) IMMUTABLE LANGUAGE plpgsql AS $$BEGIN "+body+"; END$$;"+
+			"CREATE TABLE t (s text, pattern text); CREATE INDEX ON t (f(s, pattern))")
+		if err := c.lacks("SELECT indcheckxmin FROM pg_index", "| "+stale+" |"); err != nil {
+			t.Errorf("%s: %v", body, err)
+		}
+	}
+}
+
 // Were OLD computed again, a trigger would take a row out of a group that it had never put it in.
 func TestTriggerGetsAsOldWhatItGotAsNew(t *testing.T) {
 	c := withOldRegexps(t, `CREATE TABLE t (k int PRIMARY KEY, s text, stem text GENERATED ALWAYS AS (substring(s FROM '[a-z_]+')) STORED);
