@@ -253,7 +253,11 @@ func (c *Control) anotherActs(view *cluster.View, now time.Duration) bool {
 	}
 	// A neighbour is as far from a majority as this member is. After a split vote it stands again, and that must be heard here in time.
 	_, roundTrip := c.turn(view)
-	return now < s.stirred+max(turnLength, 2*s.backOff(electionTime(max(roundTrip, other.RTT))))
+	wait := max(turnLength, 2*s.backOff(electionTime(max(roundTrip, other.RTT))))
+	if other.Status.SlowDisk {
+		wait += slowElection // It saves each new term before it asks for votes.
+	}
+	return now < s.stirred+wait
 }
 
 // standsAside reports whether a member is slow, and the quick ones are a majority. One of them can then win

@@ -36,6 +36,8 @@ const (
 	// The timeouts of a member that keeps losing elections double, up to maxBackOff. It gives way to others for twice
 	// that, which is still well within the minute in which a cluster must recover.
 	maxDoublings, maxBackOff = 6, 12 * time.Second
+	// A member with a slow disk is given slowElection more, which is the four saves of an election and a decision.
+	slowElection = 4 * turnLength
 	// A site's nodes are lost, or heard again, within newsSpread of each other. To act on the first of
 	// them would hand its role to one that is about to follow it. So while commits go on, a revision
 	// waits until there has been no such news for that long, or for maxNews.
