@@ -24,41 +24,48 @@ type Files struct {
 	// Store is the path of the store, or "" if it is empty. StoreBoot is the process that last wrote it.
 	Store     string
 	StoreBoot cluster.Boot
-	// LogBoots are the processes that have kept their logs here. OtherLogBoots says that there may have been more.
+	// LogBoots are the processes that are known to have kept their logs here. OtherLogBoots says that there were more, whom no
+	// list names. That speaks for no vouch: the process that one names has listed itself, and an old log may have lost its list.
 	LogBoots      []cluster.Boot
 	OtherLogBoots bool
 }
 
-// mayBeOf reports whether one of some processes may have written a file, or kept it.
-func (f *Files) mayBeOf(path string, boots []cluster.Boot) bool {
+// goesWith reports whether a file from before a vouch is of the disk on which control's file names these writers.
+func (f *Files) goesWith(path string, writers []cluster.Boot, vouch cluster.Vouch) bool {
 	if path == f.Store {
-		return slices.Contains(boots, f.StoreBoot)
+		return slices.Contains(writers, f.StoreBoot)
 	}
-	return f.logsMayBeOf(boots...)
+	return f.hasLogsOf(vouch.Generation) || f.logsList(vouch.Boot) || f.logsList(writers...)
 }
 
-func (f *Files) logsMayBeOf(boots ...cluster.Boot) bool {
-	return f.OtherLogBoots || slices.ContainsFunc(boots, func(boot cluster.Boot) bool { return slices.Contains(f.LogBoots, boot) })
+func (f *Files) logsList(boots ...cluster.Boot) bool {
+	return slices.ContainsFunc(boots, func(boot cluster.Boot) bool { return slices.Contains(f.LogBoots, boot) })
 }
 
-// storeGoesWithLogs reports whether the store may have been written on the disk that has the logs. writers are as in saved,
+// hasLogsOf reports whether some segment is of a generation, or of a later one.
+func (f *Files) hasLogsOf(generation uint32) bool {
+	for path, owner := range f.Owners {
+		if path != f.Store && owner.Generation >= generation {
+			return true
+		}
+	}
+	return false
+}
+
+// storeGoesWithLogs reports whether a store from before a vouch was written on the disk that has the logs. writers are as in saved,
 // and speak for a store that is older than the list of boots.
-func (f *Files) storeGoesWithLogs(writers []cluster.Boot) bool {
-	return f.StoreBoot == 0 || f.logsMayBeOf(f.StoreBoot) || slices.Contains(writers, f.StoreBoot) && f.logsMayBeOf(writers...)
+func (f *Files) storeGoesWithLogs(vouch cluster.Vouch, writers []cluster.Boot) bool {
+	// A disk may be vouched for straight after an upgrade, before any file but the list has been written again.
+	justUpgraded := f.StoreBoot == 0 && f.OtherLogBoots && !f.hasLogsOf(vouch.Generation)
+	return justUpgraded || f.logsList(f.StoreBoot) || slices.Contains(writers, f.StoreBoot) && f.logsList(writers...)
 }
 
 // mayAllBeVouchedFor reports false if the logs, or else the store, are from before a vouch and of another disk than it names.
 func (f *Files) mayAllBeVouchedFor(vouch cluster.Vouch, writers []cluster.Boot) bool {
-	hasLogs, laterLogs := false, false
-	for path, owner := range f.Owners {
-		if path != f.Store {
-			hasLogs, laterLogs = true, laterLogs || owner.Generation >= vouch.Generation
-		}
-	}
-	if hasLogs && !laterLogs && !f.logsMayBeOf(vouch.Boot) {
+	if f.hasLogsOf(0) && !f.hasLogsOf(vouch.Generation) && !f.logsList(vouch.Boot) {
 		return false
 	}
-	return f.Store == "" || f.Owners[f.Store].Generation >= vouch.Generation || f.storeGoesWithLogs(writers)
+	return f.Store == "" || f.Owners[f.Store].Generation >= vouch.Generation || f.storeGoesWithLogs(vouch, writers)
 }
 
 // hasLeftSegments reports whether some segment is of a history that a revision has left. The other files may all be right.
@@ -106,7 +113,7 @@ func (c *Control) trace(files Files) error {
 			return fmt.Errorf("%s and %s are of different clusters; %s", path, witness, advice)
 		case self != nil && owner.Generation < self.Generation:
 			return fmt.Errorf("%s is from before this node was abandoned or added; %s", path, advice)
-		case self != nil && owner.Generation < self.Vouch.Generation && !files.mayBeOf(path, c.writers):
+		case self != nil && owner.Generation < self.Vouch.Generation && !files.goesWith(path, c.writers, self.Vouch):
 			// The disk's own files are as early, until they have been written again. A later process writes the later generation.
 			return fmt.Errorf("%s is not from the disk that an operator has vouched for; %s", path, advice)
 		}
@@ -120,6 +127,9 @@ func (c *Control) trace(files Files) error {
 		return fmt.Errorf("%s is from an earlier release, and without an intact %s nothing says which cluster wrote it; %s", unowned, witness, advice)
 	case c.epoch.Number > 0 && !c.upgraded:
 		return fmt.Errorf("%s is from an earlier release, and %s was begun by a later one; %s", unowned, witness, advice)
+	case c.epoch.Number == 0:
+		// Only control's file could have said that this is no disk which was abandoned since.
+		c.upgraded, c.earliest = true, 0
 	default:
 		c.upgraded = true
 	}

@@ -18,7 +18,7 @@ neither has had.
 
 **Cost.** Such a site's nodes refuse even a harmless copy from before that process started, and must be emptied. A member has two more
 fields once it has been vouched for. The checkpoint and `control` name those processes from format 6 on. A part of an old disk is told
-[even without a later `control`](old-store-without-control-is-taken.md), but an old log only if it has its list of boots.
+[even without a later `control`](old-store-without-control-is-taken.md).
 
 **Repair.** If an old disk has been put back after that recovery, stop its node and empty its data folder. If it has adjudicated since,
 check the rows that were written meanwhile.

@@ -14,7 +14,7 @@ whole disk.
 
 **Fix.** A node that learns of a vouch judges what it started with again. Its logs must have a segment of that generation, or list the
 process that the vouch names. A store from before must have been written by a process that the logs list, or that `control` names beside
-one. A store from before format 6, and logs without their list, name no process and are still taken.
+one. A store from before format 6, and logs without their list, name no process, and [have rules of their own](nameless-old-files-are-taken.md).
 
 **Cost.** A vouched disk that has lost its `log`, and then its `control` before its store was written again, is refused and must be emptied.
 
