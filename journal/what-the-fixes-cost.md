@@ -17,6 +17,9 @@ nothing else. Every run was on target, and passed its audit.
 Elsewhere:
 
 - Each write of a commit log also rewrites the first page of its file, [under the same sync](bugs/damaged-end-passes-for-a-torn-one.md). c3006bf has that.
+- A voter syncs [a watermark](bugs/cut-or-removed-log-passes-for-whole.md) after its entries, so a commit waits for four syncs in a row where it waited for two.
+  The table is from before that. In short runs on a busy machine, a commit took 1 to 3% more CPU at 25,000 a second, and 6 to 9% more at 10,000.
+  Both rates held. The waits there were too noisy to compare.
 - A job queue whose function loops over `SKIP LOCKED` rows served 40 to 45% as many calls as at f0eaf6c, in one short run on busy cores, since [it runs only at its gateway](bugs/loop-runs-its-query-first.md).
 - A write of many rows fetches no keys in batches if it [calls `currval` or `lastval`](bugs/currval-runs-ahead-of-its-row.md), or has an `AFTER` trigger and [reads a `WITH` query that writes](bugs/read-with-query-runs-first.md).
 - The last values of a sequence, which [the nodes return](bugs/sequence-is-exhausted-early.md), come out of order, and take two round trips each. The first 2200H waits 3 s for them.

@@ -46,6 +46,7 @@ type Lane uint8
 const (
 	Reads Lane = iota
 	LogTrims
+	LogWatermarks
 	StoreWrites
 	StoreFlushes
 	ControlWrites

@@ -1,7 +1,6 @@
 package commitlog
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -80,22 +79,14 @@ func (l *Logs) Boots() (known []cluster.Boot, others bool) {
 // Begin notes on disk that this process keeps its logs here. It must be called before the core is run.
 func (l *Logs) Begin() error {
 	l.boots = append(l.boots[max(len(l.boots)+1-maxBoots, 0):], l.board.Self.Boot)
+	if err := l.beginWatermark(); err != nil {
+		return err
+	}
 	return l.boots.save(l.disk)
 }
 
 func (b boots) save(disk Disk) error {
-	path := disk.FS.PathJoin(disk.Dir, bootsFile)
-	f, err := disk.FS.Create(path+draftSuffix, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if _, err = f.Write(appendRecord(nil, wire.Append(nil, &b))); err == nil {
-		err = f.SyncData()
-	}
-	if err = errors.Join(err, f.Close()); err != nil {
-		return err
-	}
-	return disk.publish(path)
+	return replaceFile(disk.FS, disk.FS.PathJoin(disk.Dir, bootsFile), appendRecord(nil, wire.Append(nil, &b)))
 }
 
 // forgetPredecessors drops what only a seal of an earlier process's votes could need, once this one votes in their place.
@@ -117,7 +108,7 @@ func (l *Logs) forgetPredecessors() {
 	if !slices.Contains(l.boots, anyBoot) {
 		return
 	}
-	l.boots = boots{l.board.Self.Boot}
+	l.boots, _ = l.Boots() // Control's file may still name one of the others.
 	list, disk := l.boots, l.disk
 	l.env.Background(actor.LogWrites(0), func() {
 		if err := list.save(disk); err != nil {

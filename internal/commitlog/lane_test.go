@@ -50,6 +50,8 @@ func newVoters(t *testing.T, segmentBytes int64, names ...cluster.NodeID) *voter
 		var err error
 		if n.Logs, err = Open(n, board, Disk{FS: vfs.NewMem(), Dir: "log", SegmentBytes: segmentBytes}, Retention{time.Hour, 1 << 40}); err != nil {
 			t.Fatal(err)
+		} else if err := n.Begin(); err != nil {
+			t.Fatal(err)
 		}
 		n.Handle(self.Process, v.epoch)
 		v.nodes = append(v.nodes, n)

@@ -31,8 +31,9 @@ type Logs struct {
 	trim              actor.Every
 	restoring         restoring
 	// boots and used are what their files say.
-	boots boots
-	used  bool
+	boots     boots
+	used      bool
+	watermark watermarkFile
 	// flushed is the furthest that stores in two sites have been seen to have every bucket on disk.
 	flushed clock.Timestamp
 }
@@ -42,6 +43,9 @@ func Open(env actor.Env, board *cluster.Board, disk Disk, retention Retention) (
 	l := &Logs{env: env, board: board, disk: disk, retention: retention, epoch: &cluster.Epoch{}}
 	l.disk.logs, l.restoring.exhausted = l, map[hole][]cluster.Process{}
 	var err error
+	if l.watermark.synced, err = loadWatermark(disk); err != nil {
+		return nil, err
+	}
 	if l.replicas, err = load(env, l.disk); err == nil {
 		err = l.loadBoots()
 	}
@@ -87,6 +91,9 @@ func (l *Logs) LastEpochs() map[uint32]cluster.EpochNumber {
 
 // Close closes the files. Background work must have ended.
 func (l *Logs) Close() {
+	if l.watermark.file != nil {
+		l.watermark.file.Close() // It is synced.
+	}
 	for _, r := range l.replicas {
 		for _, run := range r.runs {
 			run.closeFile()
@@ -115,6 +122,7 @@ func (l *Logs) ensure(id cluster.LogID) *replica {
 	r.durable = max(r.durable, l.epoch.Checkpoint)
 	if !r.current {
 		r.detachAfterDamage(l.epoch.Start)
+		r.found, r.votable = max(r.found, r.synced()), max(l.epoch.Start, l.watermarkOf(name))
 		r.current, l.current = true, append(l.current, r)
 	}
 	return r
@@ -143,7 +151,8 @@ func (l *Logs) size() (total int64) {
 
 // enter takes up a revision, which lifts all seals: the council that they were promised to has decided.
 func (l *Logs) enter(epoch *cluster.Epoch) {
-	if epoch.Number > l.epoch.Number {
+	isNew := epoch.Number > l.epoch.Number
+	if isNew {
 		l.postTail(epoch)
 	}
 	l.epoch = epoch
@@ -161,6 +170,9 @@ func (l *Logs) enter(epoch *cluster.Epoch) {
 		}
 		return ended
 	})
+	if isNew {
+		l.compareWithWatermark()
+	}
 	for id := range epoch.Logs {
 		if slices.Contains(epoch.Logs[id].Voters, l.board.Self) {
 			l.ensure(cluster.LogID(id)).vote(l.board.Self, epoch, l.env.Now())
@@ -258,6 +270,7 @@ func (l *Logs) Flush() time.Duration {
 	now, view, wait := l.env.Now(), l.board.View.Load(), idleWait
 	var stuck, shipping bool
 	l.mend(view, now)
+	l.raiseWatermark(now)
 	for _, r := range l.current {
 		r.write()
 		shipping = r.watchShipments(view, now) || shipping
@@ -272,7 +285,7 @@ func (l *Logs) Flush() time.Duration {
 		}
 		stuck = stuck || r.stuck(now)
 	}
-	l.board.LogStuck.Store(stuck)
+	l.board.LogStuck.Store(stuck || l.watermark.stuck(now))
 	l.board.Shipping.Store(shipping)
 	if l.feedAll(now) {
 		wait = 0

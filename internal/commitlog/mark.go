@@ -17,8 +17,7 @@ import (
 // What lies beyond the mark is thus a torn end, whatever it looks like. So is a write that the file is too short for, since a
 // sync makes the length durable. Anything else that is missing may have been acknowledged, and a seal is told so.
 //
-// To sync the mark after the entries would also tell a write whose pages came out of order, but commits would wait for two
-// syncs in each site. As it is, the other copies decide that.
+// That misjudges a last write which was cut off later, or whose pages came out of order. The watermark tells those.
 type mark struct {
 	version uint32
 	// last is the end of the last write, and before that of the one before.
@@ -61,7 +60,7 @@ func parseMark(data []byte) *mark {
 // mayBeSynced returns how much of the file may have been synced.
 func (s *segment) mayBeSynced() point {
 	switch {
-	case s.mark != nil && s.mark.before.offset <= s.size && s.size < s.mark.last.offset:
+	case s.mark != nil && !s.unwatched && s.mark.before.offset <= s.size && s.size < s.mark.last.offset:
 		return s.mark.before
 	case s.mark != nil:
 		return s.mark.last
@@ -69,9 +68,28 @@ func (s *segment) mayBeSynced() point {
 	return point{s.size, cluster.Never}
 }
 
+// watch tells a segment what the watermark, or nil, says of it.
+func (s *segment) watch(w *watermark) {
+	switch {
+	case s.mark == nil || s.mark.version < watermarkedSince:
+	case w == nil:
+		s.unwatched = true
+	default:
+		s.voted = w.of(s.name)
+	}
+}
+
+// tornAfter reports whether all that follows a point is of the last write, and has had no vote.
+func (s *segment) tornAfter(p point) bool {
+	return s.mark != nil && s.mark.before.offset <= p.offset && s.voted <= p.closed
+}
+
 // lostEnd returns the closed timestamp up to which a segment may have had entries after its last whole one, or 0.
 // A file of an earlier format cannot tell, and is taken to be torn.
 func (s *segment) lostEnd(whole point) clock.Timestamp {
+	if s.tornAfter(whole) {
+		return 0
+	}
 	unmarked := s.version != 0 && s.version < markedSince
 	if synced := s.mayBeSynced(); !unmarked && whole.offset < synced.offset || s.size == 0 {
 		return synced.closed

@@ -34,6 +34,8 @@ type fragment struct {
 	// that all the missing ones took, or unknownGap.
 	from uint64
 	gap  int64
+	// unvoted says that they may follow the hole in a torn write. They are kept as a copy, but no seal waits for them.
+	unvoted bool
 }
 
 const unknownGap = -1
@@ -67,6 +69,7 @@ func (g *fragment) firstIn(f *run) (uint64, bool) {
 // lostEnd is a file that has no whole entry after some damage, and may have had entries up to a closed timestamp.
 // Nothing can be attached, so they come back like any others. It matters only to a seal of the votes that were given for them.
 type lostEnd struct {
+	// path is "" if only the watermark tells of it.
 	path    string
 	through clock.Timestamp
 }
@@ -75,7 +78,7 @@ type lostEnd struct {
 type mending struct {
 	fragments []*fragment
 	lostEnds  []lostEnd
-	// found is the last closed timestamp of any fragment or lost end that this process has had.
+	// found is the last closed timestamp of anything that an earlier process has left: an entry, a fragment or a lost end.
 	found clock.Timestamp
 	// tries counts the requests since the last that brought something, and turn says whom to ask for what.
 	tries, turn int
@@ -95,10 +98,10 @@ func (m *mending) hasFragmentIn(path string) bool {
 	return slices.ContainsFunc(m.fragments, func(g *fragment) bool { return g.path == path })
 }
 
-// beyond returns the last closed timestamp of the fragments if that is past the last run, and otherwise 0.
+// beyond returns the last closed timestamp of the fragments that may have had votes, if that is past the last run, and otherwise 0.
 func (r *replica) beyond() (closed clock.Timestamp) {
 	for _, g := range r.fragments {
-		if g.closed() > r.synced() {
+		if g.closed() > r.synced() && !g.unvoted {
 			closed = max(closed, g.closed())
 		}
 	}
@@ -122,8 +125,9 @@ func (l *Logs) lost(r *replica) (through clock.Timestamp) {
 func (r *replica) dropLostEnds() {
 	for len(r.lostEnds) > 0 {
 		path := r.lostEnds[0].path
-		r.lostEnds = r.lostEnds[1:]
-		r.removeIfUnused(path)
+		if r.lostEnds = r.lostEnds[1:]; path != "" {
+			r.removeIfUnused(path)
+		}
 	}
 }
 

@@ -28,6 +28,8 @@ type replica struct {
 	voter *voter
 	// seal is nil unless a member of the council has asked for one.
 	seal *seal
+	// votable is how far the watermark on disk lets a voter vote.
+	votable clock.Timestamp
 	// durable is the timestamp through which the log is known to have been on a quorum.
 	durable clock.Timestamp
 	// shipments has one for each site that has been sent a large entry.
@@ -144,7 +146,7 @@ func (r *replica) writing() bool {
 
 // stuck reports whether a write has taken far longer than its size explains.
 func (r *replica) stuck(now time.Duration) bool {
-	const timeout, slowestRate = time.Second, 20 << 20
+	const slowestRate = 20 << 20
 	since := r.head().writingSince
-	return since != 0 && now > since+timeout+time.Duration(r.pendingBytes)*time.Second/slowestRate
+	return since != 0 && now > since+writeTimeout+time.Duration(r.pendingBytes)*time.Second/slowestRate
 }

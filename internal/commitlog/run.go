@@ -130,6 +130,9 @@ func load(env actor.Env, disk Disk) ([]*replica, error) {
 		} else if err != nil {
 			return nil, err
 		}
+		if disk.logs != nil {
+			s.watch(disk.logs.watermark.synced)
+		}
 		fragments, whole := findFragments(s, places, data), s.wholeThrough(places, data)
 		if len(fragments) > 0 {
 			whole = s.wholeThrough(fragments[len(fragments)-1].places, data)

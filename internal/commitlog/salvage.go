@@ -38,6 +38,7 @@ func findFragments(s *segment, places []place, data []byte) (fragments []*fragme
 		if known {
 			g.gap = int64(next - begin)
 		}
+		g.unvoted = s.tornAfter(point{int64(bad), closed})
 		fragments, bad, closed = append(fragments, g), g.places[len(g.places)-1].end(), g.closed()
 	}
 }

@@ -51,6 +51,9 @@ type segment struct {
 	// mark is the one that was found at the start, or nil. headerAt is where the header lies, as far as is known.
 	mark     *mark
 	headerAt int
+	// voted bounds the votes that had been given in its log by then. unwatched says that the watermark, which should tell, is lost.
+	voted     clock.Timestamp
+	unwatched bool
 }
 
 // draftSuffix ends the name of a file until its first write is synced. So one that has its own name and no whole record is damaged.
@@ -62,6 +65,21 @@ func (d Disk) publish(path string) error {
 		return err
 	}
 	return SyncDir(d.FS, d.Dir)
+}
+
+// replaceFile gives a small file new contents, of which a crash leaves all or none.
+func replaceFile(fs vfs.FS, path string, data []byte) error {
+	f, err := fs.Create(path+draftSuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = f.Write(data); err == nil {
+		err = f.SyncData()
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		return err
+	}
+	return Disk{FS: fs, Dir: fs.PathDir(path)}.publish(path)
 }
 
 const fileNameFormat = "%012d-%03d-%015d"
@@ -105,7 +123,7 @@ var errNoHeader = errors.New("the segment has no valid header")
 
 // parseSegment returns the header, and the place of each entry up to the first that is damaged.
 func parseSegment(path string, data []byte) (*segment, []place, error) {
-	s := &segment{path: path, size: int64(len(data)), mark: parseMark(data)}
+	s := &segment{path: path, size: int64(len(data)), mark: parseMark(data), voted: cluster.Never}
 	if s.mark != nil {
 		if err := wire.CheckFormat(path, s.mark.version); err != nil {
 			return s, nil, err

@@ -23,6 +23,9 @@ const (
 	// entries, so the voter does catch up.
 	catchUpPause = 2 * time.Millisecond
 
+	// A small write that takes writeTimeout is stuck.
+	writeTimeout = time.Second
+
 	trimEvery = time.Second
 )
 

@@ -27,7 +27,7 @@ type voter struct {
 	// crossings are all of the log's lanes between sites. Only the adjudicator's voter has them.
 	crossings []cluster.Lane
 
-	// voted is how far this process stands for the log: what it has synced, until it is sealed.
+	// voted is how far this process stands for the log: what it has synced and its watermark covers, until it is sealed.
 	voted clock.Timestamp
 	// home and away are how far a majority has voted at home, and in the best of the other sites.
 	home, away clock.Timestamp
@@ -61,7 +61,7 @@ func (r *replica) vote(self cluster.Process, epoch *cluster.Epoch, now time.Dura
 	log, site := &epoch.Logs[r.name.Log], epoch.SiteOf(self.Node)
 	v := &voter{
 		replica: r, revision: epoch.Revision, atHome: site == epoch.SiteOf(log.Adjudicator().Node),
-		voted: r.synced(), entered: r.closedBefore(r.next()), grew: now, grewTo: r.next(),
+		voted: min(r.synced(), r.votable), entered: r.closedBefore(r.next()), grew: now, grewTo: r.next(),
 	}
 	before := r.voter
 	if before == nil {
@@ -128,7 +128,7 @@ func (v *voter) hear(from cluster.Process, m *progress) *peer {
 // count brings the votes of this site up to date.
 func (v *voter) count() {
 	if v.seal == nil {
-		v.voted = v.synced()
+		v.voted = min(v.synced(), v.votable)
 	}
 	votes := append(make([]clock.Timestamp, 0, 3), v.voted)
 	for _, mate := range v.mates {

@@ -148,6 +148,7 @@ func (d *disk) segments() []string {
 }
 
 func (d *disk) PathJoin(elements ...string) string { return strings.Join(elements, "/") }
+func (d *disk) PathDir(name string) string         { return path.Dir(name) }
 func (d *disk) MkdirAll(string, fs.FileMode) error { return nil }
 
 func (d *disk) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {

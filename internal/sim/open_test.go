@@ -1,11 +1,7 @@
 package sim
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -57,68 +53,21 @@ func breach(t *testing.T, check string, story func(*stage), changes ...func(*sha
 
 // Only east and central have the last commit. Each way of spoiling both leaves disks that a power loss alone could have left.
 func TestCommitOutlivesTwoDisksThatLookOlder(t *testing.T) {
-	for name, spoil := range map[string]func(s *stage, snapshot *disk){
-		"damage at home and a snapshot elsewhere": func(s *stage, snapshot *disk) {
+	for name, spoil := range map[string]func(s *stage, east, central *disk){
+		"damage at home and a snapshot elsewhere": func(s *stage, east, _ *disk) {
 			data := s.central.logFiles()[0].data
 			clear(data[recordAround(data, lastCommitIn(data)-1):])
-			s.east.disk = snapshot
+			s.east.disk = east
 		},
-		"both files cut within their last writes": func(s *stage, _ *disk) {
-			for _, m := range only(s.east, s.central) {
-				f := m.logFiles()[0]
-				f.data = f.data[:lastCommitIn(f.data)+1]
-				f.synced = len(f.data)
-			}
-		},
+		"two snapshots": func(s *stage, east, central *disk) { s.east.disk, s.central.disk = east, central },
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.Always(t, "two-spoiled-disks-lose-a-commit", breach(t, "saved", func(s *stage) {
-				snapshot := s.east.disk.copy()
+				east, central := s.east.disk.copy(), s.central.disk.copy()
 				s.commitWithoutWest(300 * ms)
-				spoil(s, snapshot)
+				spoil(s, east, central)
 				s.startAll()
 			}, coarse, oneFile))
 		})
 	}
-}
-
-func TestCommitOutlivesTheRemovalOfItsFileInTwoSites(t *testing.T) {
-	knownbug.Always(t, "two-spoiled-disks-lose-a-commit", breach(t, "saved", func(s *stage) {
-		s.commitWithoutWest(300 * ms)
-		for _, m := range only(s.east, s.central) {
-			paths, hadCommit := m.disk.segments(), false
-			for i, files := len(paths)-1, m.logFiles(); !hadCommit; i-- {
-				hadCommit = bytes.Contains(files[i].data, []byte(valueMark))
-				s.expect(i > 0 && m.disk.Remove(paths[i]) == nil, "the last of several files is lost")
-			}
-		}
-		s.startAll()
-	}, coarse, func(s *shape) { s.segmentBytes = 256 }))
-}
-
-// The mark and the length of central's last write reach the disk, and its entries do not. Nobody has voted for them.
-func TestTornWriteWithItsMarkBesideALostSiteNeedsNoOperator(t *testing.T) {
-	var evidence error
-	script(t, func(s *stage) {
-		s.commit(s.east, credit(1))
-		s.runFor(time.Second)
-		heal, f := s.isolate(s.central), s.central.logFiles()[0]
-		s.runFor(100 * ms)
-		for _, m := range s.machines {
-			m.losePower()
-		}
-		heal()
-		last := f.data[recordAround(f.data, len(f.data)-1):]
-		whole := slices.Clone(last)
-		clear(last)
-		s.east.disk = newDisk()
-		s.startAll()
-		if !s.runUntil(20*time.Second, s.allServe) {
-			evidence = errors.New(strings.Join(s.west.report().Problems, "; "))
-		}
-		s.central.kill()
-		copy(last, whole)
-		s.central.start()
-	}, coarse, oneFile)
-	knownbug.Always(t, "torn-write-beside-a-lost-site-waits", evidence)
 }

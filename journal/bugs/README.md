@@ -7,10 +7,9 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 
 | kind | bug |
 | --- | --- |
-| lost data | [An acknowledged commit is lost if both its disks are made to look as if they never had it](two-spoiled-disks-lose-a-commit.md) |
+| lost data | [An acknowledged commit is lost if both its disks are spoiled, and one of them goes back whole](two-spoiled-disks-lose-a-commit.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
-| hang | [A write that is torn out of order, as another site is lost, makes the cluster wait](torn-write-beside-a-lost-site-waits.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
 | promise | [A hostile client's large commits take the others' p99 past 300 ms](hostile-client-delays-others.md) |
@@ -35,6 +34,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [An acknowledged commit vanished after a power loss, because two sites each had a bad byte in an older entry](bad-byte-in-log-drops-later-commits.md) |
 | lost data | [One bad byte in a store's manifest made the node delete its tables at the next start](bad-byte-in-manifest-erases-store.md) |
 | lost data | [An UPDATE undid what its check's function had written, and left the indexes wrong](check-function-corrupts-index.md) |
+| lost data | [An acknowledged commit vanished when its file was cut or removed in two sites](cut-or-removed-log-passes-for-whole.md) |
 | lost data | [Acknowledged commits vanished when damage in the middle of a log still passed for its torn end](damage-passes-for-a-torn-end.md) |
 | lost data | [An acknowledged commit vanished when the end of its log was damaged in two sites](damaged-end-passes-for-a-torn-one.md) |
 | lost data | [A power loss soon after the first start could take the whole data folder](data-folder-is-not-synced.md) |
@@ -113,6 +113,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A binary IPv6 network that was cut short was stored as an IPv4 one](malformed-binary-is-stored.md) |
 | wrong answer | [A read under max_staleness could be 70 ms older than it allowed](max-staleness-is-loose.md) |
 | wrong answer | [`count(c)` counted the rows that a left join had not found](missing-row-of-outer-join-is-not-null.md) |
+| wrong answer | [After an abandonment, an old store of an earlier format was taken, and so was an old log without its list of boots](nameless-old-files-are-taken.md) |
 | wrong answer | [A foreign key that was added after DISABLE TRIGGER ALL let orphans in](new-foreign-key-is-ignored.md) |
 | wrong answer | [NOWAIT and SKIP LOCKED called a row locked that nobody had locked](nowait-finds-free-row-locked.md) |
 | wrong answer | [A function that found no row gave `(,)`, and not NULL](null-row-of-a-function.md) |
@@ -229,6 +230,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [A link that had been very lossy stayed dead for some nodes after it had healed](healed-link-stays-dead.md) |
 | hang | [A large commit that was lost on its way stopped all commits for a second a MiB](large-commit-lost-stops-all-commits.md) |
 | hang | [A large commit crossed a narrow link several times](large-request-is-sent-again-and-again.md) |
+| hang | [After a power loss, a node refused its own log as not being the one that was vouched for](list-of-boots-outruns-control.md) |
 | hang | [Around a very lossy link, the requests of one pair of nodes stood still for 5 to 9 s](lossy-link-holds-requests-for-seconds.md) |
 | hang | [Log files that had been mended long before kept the cluster from coming back](mended-file-stops-a-later-seal.md) |
 | hang | [The cluster waited for ever for a damaged entry, although another site had a good copy](mending-a-log-stalls.md) |
@@ -245,6 +247,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [Near capacity, one silent node made every site wait, or refuse requests, until it was back](silent-node-overloads-the-adjudicator.md) |
 | hang | [When a cut moved from one site to another after 23 s, commits stopped until it healed](site-lost-node-by-node-loses-its-vote.md) |
 | hang | [With slow disks or a slow site, a fail-over never ended](slow-disks-never-elect.md) |
+| hang | [Where every disk was slow, the council could take a minute to elect a leader](slow-disks-split-the-vote.md) |
 | hang | [After elections had failed for a while, a sound network took another half minute to elect anybody](split-votes-repeat.md) |
 | hang | [Under `spread`, with very slow disks everywhere and a site lost, a site refused all commits](spread-stalls-on-slow-disks.md) |
 | hang | [A stored `role` setting that could no longer be taken refused every statement](stored-role-locks-out.md) |
@@ -252,6 +255,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [A stream stayed at its least rate for 40 s after its link had recovered](stream-stays-at-its-least-rate.md) |
 | hang | [The cluster needed a lost site, did not say so, and refused to abandon it](stuck-council-is-not-reported.md) |
 | hang | [An advisory lock was held by nobody, and never freed](timed-out-lock-is-orphaned.md) |
+| hang | [A write that was torn out of order, as another site was lost, made the cluster wait](torn-write-beside-a-lost-site-waits.md) |
 | hang | [With all nodes up and one bad byte in one site, the cluster waited for an operator](trimmed-disk-is-taken-for-an-empty-one.md) |
 | hang | [A site whose links all lost over 30% of their packets nearly stopped](very-lossy-site-nearly-stops.md) |
 | hang | [Behind a narrow link, a wiped site never got past a large commit](wiped-site-never-passes-a-large-commit.md) |

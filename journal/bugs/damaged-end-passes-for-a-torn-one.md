@@ -17,9 +17,8 @@ else is missing, the node tells the seal how far it may have voted, and no longe
 decide, or the cluster waits and status says why. A file gets its name only after its first sync, so one without a whole record is damaged
 too. A length that runs past the mark is known to be wrong, and the entries after it are found.
 
-**Cost.** Format 6. Each write dirties one more page, and needs no more syncs. Files of earlier formats are read as before. One case cannot
-be told without a second sync for each write: the mark and the length of a file reach the disk, and some of its data does not. If a second
-site loses its disks in that same power loss, [the cluster waits](torn-write-beside-a-lost-site-waits.md). A file system that writes data before it extends a file, as ext4 does by
-default, does not do that. A file that is removed, or cut within its last write is still an old disk, which [only one site may have](two-spoiled-disks-lose-a-commit.md).
+**Cost.** Format 6. Each write dirties one more page, and needs no more syncs. Files of earlier formats are read as before. The mark
+cannot tell [a write whose pages came out of order](torn-write-beside-a-lost-site-waits.md), or [a file that is removed, or cut within its
+last write](cut-or-removed-log-passes-for-whole.md). Those need a second sync, which came with format 7.
 
 **Repair.** As for [a bad byte](bad-byte-in-log-drops-later-commits.md).

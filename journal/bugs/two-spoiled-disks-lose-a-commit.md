@@ -1,22 +1,26 @@
-# An acknowledged commit is lost if both its disks are made to look as if they never had it
+# An acknowledged commit is lost if both its disks are spoiled, and one of them goes back whole
 
 - **Kind:** lost data
 - **State:** open
-- **Test:** `TestCommitOutlivesTwoDisksThatLookOlder` and `TestCommitOutlivesTheRemovalOfItsFileInTwoSites` in `internal/sim`
+- **Test:** `TestCommitOutlivesTwoDisksThatLookOlder` in `internal/sim`
 
-**How it showed.** In the simulator. Two sites alone have the last commit, and the power fails. Then the log at the adjudicator's site is
-damaged while the other site is put back from a snapshot of its running node. Or in both sites the log's last file is removed, or cut within
-its last write. The cluster goes on without the commit, and says nothing.
+**How it showed.** In the simulator. Two sites alone have the last commit, and the power fails. Then both are put back from snapshots of
+their running nodes. Or the log at the adjudicator's site is damaged, and the other site is put back. The cluster goes on without the
+commit, and says nothing. So it does if a log is cut or removed together with the file `watermark`, which is to make a snapshot by hand.
 
-**Cause.** The disks are then what they would be if the commit had never been synced in two sites, as after any power loss. The third site
-has never heard of it.
+**Cause.** A site whose disk has gone back whole is, byte for byte, a site that the commit had not reached when the power failed. The third
+site has never heard of it either.
 
-**Fix.** Each file [says how far it was written](damaged-end-passes-for-a-torn-one.md), and an [old disk at home is found
-out](snapshot-at-home-disproves-damaged-entries.md). For the snapshot no fix is possible: no rule can tell equal disks apart, and to wait in
-both cases would stop the cluster for one bad disk. A cut or removed file could be told by a second record, synced elsewhere after each
-write, which has not been tried. Disks that go back together with that record would still pass.
+**Fix.** Each file [says how far it was written](damaged-end-passes-for-a-torn-one.md), a
+[watermark](cut-or-removed-log-passes-for-whole.md) tells of files that are cut or removed, and an [old disk at home is found
+out](snapshot-at-home-disproves-damaged-entries.md). For what is left no fix is possible. Take a second history, in which the power fails
+just before the entry reaches the other site, so that nobody is told of a commit. With two snapshots, let it fail just before home writes
+the entry. With damage at home, let the same damage strike. The disks of all three sites are then equal in both histories, whatever nodes
+write, and nothing else outlasts a power loss. So any rule does the same in both. In the second it must go on, since a power loss and one
+bad disk are promised to need no operator. So it goes on in the first. To have a third site sync each commit would only move the bound, and
+stop all commits while one site is away.
 
 **Cost.** None.
 
-**Repair.** Put back no snapshot beside a damaged log, and remove or cut no file of a log except as the runbook says. If it has happened,
+**Repair.** Put back no snapshot beside a damaged log, or in two sites, and remove `watermark` only as the runbook says. If it has happened,
 ask `tidewater.outcome` about the last transactions before the power failed, and repeat those that are gone.
