@@ -279,12 +279,17 @@ func (c *Control) unmeasuredRelay(to cluster.NodeID, now time.Duration) (via clu
 		id := c.epoch.Members[i].ID
 		if p := c.peers[id]; p != nil && c.avoidsLink(id, to) {
 			_, first := p.hears(c.board.Self.Node, now)
-			if _, second := target.hears(id, now); first && second {
+			_, second := target.hears(id, now)
+			switch {
+			case first && second:
 				return id, p.rtt + target.rtt
+			case second && via == "" && !p.heardWithin(quietAfter, now):
+				// We cannot tell whether it hears us. In a ring of cuts it could say so only by a relay, for which it has as little to go by.
+				via, rtt = id, p.rtt
 			}
 		}
 	}
-	return "", target.rtt
+	return via, rtt + target.rtt
 }
 
 func (c *Control) isFar(node cluster.NodeID) bool {

@@ -31,3 +31,19 @@ func TestCommitsGoOnInARingOfCuts(t *testing.T) {
 		}, threeNodes, coarse)
 	}
 }
+
+// Whether a node finds its relay before it gives up its peers depends on where between two pings the ring closes.
+func TestRingOfCutsIsGoneAroundWheneverItCloses(t *testing.T) {
+	for phase := range 5 {
+		for _, step := range []int{1, 2} {
+			script(t, func(s *stage) {
+				s.runFor(time.Duration(phase) * 20 * ms)
+				for site := range 3 {
+					defer s.hinder(hindrance{from: s.site(site), to: s.site((site + step) % 3), loss: 1})()
+				}
+				s.runFor(2 * time.Second)
+				s.within(5*time.Second, "all serve", s.allServe)
+			}, threeNodes, coarse)
+		}
+	}
+}
