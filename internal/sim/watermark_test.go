@@ -84,7 +84,8 @@ func TestClusterGoesOnOnceTheWatermarkIsRemoved(t *testing.T) {
 		s.runFor(300 * ms)
 		killAll(s.machines)
 		for _, m := range only(s.east, s.central) {
-			m.disk = m.disk.without(logFolder)
+			paths := m.disk.segments()
+			m.disk = m.disk.without(part(paths[len(paths)-1]), part(paths[len(paths)-2]))
 			m.disk.engine.renew(nil)
 		}
 		s.expectWait()
@@ -95,7 +96,7 @@ func TestClusterGoesOnOnceTheWatermarkIsRemoved(t *testing.T) {
 		}
 		clear(s.record.frontiers) // The operator gives up the rest.
 		s.within(20*time.Second, "all serve", s.allServe)
-	}, coarse, oneFile)
+	}, coarse, smallFiles)
 }
 
 // The mark and the length of central's last write reach the disk, and its entries do not. Nobody has voted for them.
