@@ -8,14 +8,27 @@
 
 - A surge just after a fail-over was not refused, for up to two minutes.
 - As a surge begins, a fare can take just over the 300 ms that `TestASurgeIsRefusedForABusyAdjudicator` allows: 307 ms with one of five seeds.
-- TPC-C on 10 warehouses, at 5,000 a second, [waited 11 s](../../bench/tpc.md) and more.
+- TPC-C on 10 warehouses, at 5,000 a second, [waited 11 s](../../bench/tpc.md) and more. That is the time for which its clients retry refusals: at 9,000 a second, on ten
+  cores, it had a p99 of 11.7 s, and under 0.3 s for payments if they did not retry. But `peak` beside it waited up to 0.9 s, and had 1,540 refusals in 15 s.
 - `caps` was [not normal 30 s after a surge](../../bench/overload/README.md).
 
 **Cause.** Admission took any queue after a hand-off for a backlog, which drains fastest if nothing is refused. And it needs some time to find a culprit.
 With 10 warehouses nearly every new order is run again by the adjudicator's one thread. A refusal of `caps` costs nearly as much as a commit, so it is held back, and clients queue up.
 
 **Fix.** A class that surges beside steady ones now ends the state `recovering`, once it has sent more than the stall can have held back (`TestASurgeAfterAFailOverIsRefused`).
-A fare beside a surge of seven times the capacity still takes 0.8 s there. [What else was tried](../admission.md) came before these were found, and the two benchmarks
-have not been run since. Left to try: to refuse by the reruns that a class has cost.
+A fare beside a surge of seven times the capacity still takes 0.8 s there. [What else was tried](../admission.md) came before these were found, and `caps`
+has not been run since.
+
+The fare's 307 ms come when the slow start overshoots, 2.7 s into the surge. Three gentler ones were tried in the simulator, with eight seeds:
+
+| slow start | a fare's longest wait | commits of the surge | a surge that the cluster has room for |
+| --- | --- | --- | --- |
+| as it is | 225 to 309 ms | 11,300 to 12,000 | waits up to 1.0 s |
+| grows half as fast | 180 to 216 ms | 7,800 to 9,000 | 751 are refused |
+| grows to 1.4 times what finishes | 189 to 246 ms | 10,100 to 11,400 | waits up to 1.4 s, of the 1.5 s after which it is refused |
+| is halved under pressure | 213 to 240 ms | 8,100 to 8,600 | waits up to 1.0 s |
+
+None was kept. Each gains under 0.1 s, for a third of the throughput or for refusals with no overload, and none concerns an overload that was there from the start,
+as TPC-C's is. Left to try: to refuse by the reruns that a class has cost.
 
 **Cost.** None.
