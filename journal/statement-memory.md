@@ -51,5 +51,5 @@ one-row update beside them had a p99 of 109 ms, against a floor of 70.
 
 ## What is left
 
-The operands of unfinished expressions are judged by the heap's growth, less what other statements account for. A statement that
-handles over a gigabyte can so be refused for somebody else's growth.
+The operands of unfinished expressions are judged by the heap's growth, less what other statements account for. Weak pointers to
+[a sample of the statement's values](bugs/refused-for-anothers-heap.md) now tell whether that growth is its own.

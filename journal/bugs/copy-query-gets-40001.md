@@ -8,6 +8,17 @@
 
 **Cause.** The protocol sends results in order, and a client sends no data before it has had all the results ahead of the `COPY`. So those are shown before the transaction can be decided.
 
-**Fix.** None is possible. To ask for the data first makes every driver take the next result for the `COPY`'s. To commit anyway would commit something other than what was shown. To keep all other writers out until the data comes would let one silent client stop them, and no reservation outlasts a fail-over. Another SQLSTATE would only hide that a retry is right. What could be mended is: a query whose first statement after `BEGIN` is the `COPY` is now one message, and never gets 40001 (`TestQueryThatBeginsWithCopyGetsNoConflict`).
+**Fix.** None is possible. Let the client be shown `n`, and send its data only after another client's update of that row has been
+answered. That update has three possible fates:
+
+- It commits from the old `n`. Then the query cannot commit what it has shown without losing that update.
+- It commits from the new `n`. Then it has read a write that may never commit.
+- It waits for the query, or is refused. Then a silent client stops another's commits, and in PostgreSQL the two wait for ever.
+
+Only the first keeps the other promises, so the query must fail, and 40001 is what says that a retry is right. The result cannot be held
+back, since every driver would take it for the `COPY`'s. A reservation would only help a client that is quick, at the price of making the
+row's other writers wait. A client that wants this can begin its query with `SELECT … FOR UPDATE`. What could be mended is: a query whose
+first statement after `BEGIN` is the `COPY` is one message, and never gets 40001 (`TestQueryThatBeginsWithCopyGetsNoConflict`). Nor does one
+whose results come out the same when it is run again.
 
 **Cost.** None.

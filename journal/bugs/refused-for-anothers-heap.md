@@ -1,17 +1,17 @@
 # A large statement got 54000 for memory that others had taken
 
 - **Kind:** promise
-- **State:** open
-- **Test:** `TestStatementDoesNotAnswerForTheHeapOfOthers` in `internal/sql/exec`
+- **State:** mended
+- **Test:** `TestStatementDoesNotAnswerForTheHeapOfOthers` and `TestStatementAnswersForWhatItKeepsAlive` in `internal/sql/exec`
 
-**How it showed.** A statement that handles over a gigabyte of values is refused if the node's heap grows by a gigabyte meanwhile, and no
-other statement accounts for that. It has no effect, and may be tried again.
+**How it showed.** A statement that handles over a gigabyte of values was refused if the node's heap grew by a gigabyte meanwhile, and no
+other statement accounted for that.
 
-**Cause.** The operands of unfinished expressions are on no account, so the statement is judged by the heap's growth. [The
+**Cause.** The operands of unfinished expressions are on no account, so the statement was judged by the heap's growth alone. [The
 design](../statement-memory.md) says why.
 
-**Fix.** None was tried. Without that rule one statement could take any amount. What is left to try is to count operands where they are
-made. To spare a statement whose largest value times its height is small would not do, since a short value can keep a large parent alive.
-Weak pointers to a sample of the values that it makes and decodes could confirm the suspicion instead.
+**Fix.** Once it has handled 128 MiB, a statement keeps weak pointers to about one random byte in each MiB that it makes or decodes. It gets
+54000 only if those show, after a collection, that it keeps 768 MiB alive. A sample can miss a way of making values, so growth of 2 GiB that
+nobody accounts for still stops it, with 53000, which says that it is the node's state.
 
-**Cost.** None.
+**Cost.** Memory that the sample misses is bounded at 2 GiB for a statement, and not at 1.

@@ -12,7 +12,7 @@ import (
 
 // A statement's memory is of three kinds. Operators charge for what they keep. Values in slots come and go
 // unannounced, so the frames are measured now and then, whatever code has filled them. What is left, such as
-// the operands of a half-evaluated expression, shows in the growth of the heap.
+// the operands of a half-evaluated expression, shows in the growth of the heap, and a sample tells whose that is.
 
 const (
 	// StatementMemory bounds the first two kinds together.
@@ -24,6 +24,8 @@ const (
 	heapCheck          = 128 << 20
 	maxHeapGrowth      = 2 * StatementMemory
 	looksPerCollection = maxHeapGrowth / heapCheck
+	// A statement answers for that growth if its sample shows ownGrowth. The sample may miss something, so any growth has a bound.
+	ownGrowth, maxUnclaimedGrowth = maxHeapGrowth * 3 / 4, 2 * maxHeapGrowth
 	// stackPerHeight is about how many bytes of Go's stack a unit of Layout.Height takes.
 	stackPerHeight = 256
 	// maxCalls bounds the depth of Go's stack, whose own limit is fatal, should a Height be wrong.
@@ -41,6 +43,8 @@ type usage struct {
 	sinceMeasured, sinceHeap int
 	// heapBefore is the live heap at the first of its looks.
 	heapBefore, looks int
+	// made is of the values since then.
+	made sample
 }
 
 // NewRun returns a Run whose statements share a budget with others'.
@@ -115,7 +119,7 @@ func (r *Run) measure() {
 }
 
 // checkHeapGrowth holds a statement that handles many large values to answer for the growth of the live heap,
-// as far as no budget explains that.
+// as far as no budget explains that, and its own values do.
 func (r *Run) checkHeapGrowth() {
 	m := &r.memory
 	if m.sinceHeap < heapCheck {
@@ -130,8 +134,25 @@ func (r *Run) checkHeapGrowth() {
 	if m.looks%looksPerCollection == 0 && growth(governor.AllocatedHeap()) > maxHeapGrowth {
 		runtime.GC()
 	}
-	if m.looks >= looksPerCollection && growth(governor.LiveHeap()) > maxHeapGrowth {
+	switch grown, own := growth(governor.LiveHeap()), m.made.alive(); {
+	case m.looks < looksPerCollection, grown <= maxHeapGrowth:
+	case own > ownGrowth && m.holdsTooMuch():
 		fail.With(pgerr.LimitExceeded, "the statement holds more than %d MiB of large values at once", maxHeapGrowth>>20)
+	case grown > maxUnclaimedGrowth:
+		fail.With(pgerr.Overloaded, "this node's memory has grown by more than %d MiB during the statement; retry after a pause, or at another node", maxUnclaimedGrowth>>20)
+	}
+}
+
+// holdsTooMuch asks the sample after a collection, before which its garbage would count.
+func (m *usage) holdsTooMuch() bool {
+	runtime.GC()
+	return m.made.alive() > ownGrowth
+}
+
+// noteMade follows the making or the decoding of a value. Only a statement that has looked at the heap pays for that.
+func (r *Run) noteMade(v types.Value, size int) {
+	if r.memory.looks > 0 && size > smallValue {
+		r.memory.made.add(v, size)
 	}
 }
 

@@ -79,6 +79,7 @@ func (r *Run) Handle(bytes int) {
 func (r *Run) Made(v types.Value) types.Value {
 	if size := v.Size(); size > smallValue {
 		RequireSize(size)
+		r.noteMade(v, size)
 		r.Handle(size)
 	}
 	return v

@@ -71,7 +71,13 @@ func (t *Table) own(key keys.Key) keys.Key {
 // decode is Decode into the slots from first on, and is paid for.
 func (t *Table) decode(f *Frame, first int, want []bool, key keys.Key, value []byte) {
 	f.Handle(len(value))
-	f.Handle(t.Decode(f.Slots[first:], want, key, value))
+	padding := t.Decode(f.Slots[first:], want, key, value)
+	for i := 0; len(value)+padding > smallValue && f.memory.looks > 0 && i < len(t.Columns); i++ {
+		if v := f.Slots[first+i]; want == nil || want[i] {
+			f.noteMade(v, v.Size())
+		}
+	}
+	f.Handle(padding)
 }
 
 // newHiddenKey returns a key that is unique without a read: the time, and 64 random bits. The time
