@@ -59,7 +59,7 @@ type source struct {
 	advanced, pace, raced time.Duration
 	rival                 rival
 
-	// trickled is when part of a large message last came from the holder, if that is at another site.
+	// trickled is when part of a large message last came from another site, while the holder was at one too.
 	trickled time.Duration
 
 	subscribed, heard, told time.Duration
@@ -165,7 +165,7 @@ func (f *Follower) tend(s *source, view *cluster.View, now time.Duration) {
 			s.heard = now // Its window may be full, and we are not waiting for it.
 		}
 		switch {
-		case s.holderFails(holder, now):
+		case s.holderFails(view, now):
 			s.tried, s.timeouts = append(s.tried, s.holder), min(s.timeouts+1, maxTimeouts)
 			f.unsubscribe(s)
 		case now > s.subscribed+returnAfter && f.outdone(s, view):
@@ -184,30 +184,30 @@ func (f *Follower) tend(s *source, view *cluster.View, now time.Duration) {
 }
 
 func (s *source) noteTrickle(m *transport.Trickling, view *cluster.View, now time.Duration) {
-	holder := view.Peer(s.holder)
-	if !m.Carries(holder) {
-		return
-	}
-	if s.heard = now; holder.Site != view.Self().Site {
-		s.trickled = now
+	holder, site := view.Peer(s.holder), view.Self().Site
+	if holder.Site != site && (m.Carries(holder) || view.Peer(m.Node).Site != site) {
+		s.heard, s.trickled = now, now
+	} else if m.Carries(holder) {
+		s.heard = now
 	}
 }
 
-// trickles reports whether a large message is on its way from the holder. It may be the feed, and on a narrow link each
-// new subscription would add a copy of that, and slow the first.
+// trickles reports whether a large message is on its way from another site. It may be the feed of this subscription or of
+// a former one, and on a narrow link each new subscription would add a copy of that, and slow the first.
 func (s *source) trickles(now time.Duration) bool { return s.trickled != 0 && now < s.trickled+silence }
 
 // holderFails reports whether the holder should be left for another.
-func (s *source) holderFails(holder *cluster.Peer, now time.Duration) bool {
-	switch {
-	case s.trickles(now):
-		return false // Its pings may be lost on the same full link.
+func (s *source) holderFails(view *cluster.View, now time.Duration) bool {
+	switch holder := view.Peer(s.holder); {
+	case s.trickles(now) && holder.Site != view.Self().Site:
+		return !holder.Alive && now > holder.Since+awaitHolder // Its pings may be lost on the same full link.
 	case !holder.Alive:
 		return true
 	case holder.Quiet:
 		return now > s.heard+silence/4
+	default:
+		return now > s.heard+silence<<s.timeouts+2*holder.RTT
 	}
-	return now > s.heard+silence<<s.timeouts+2*holder.RTT
 }
 
 // tryNearerHolder gives the holders that a stand-in has replaced another chance.
@@ -284,6 +284,6 @@ func (f *Follower) open(s *source, holder cluster.NodeID) uint64 {
 }
 
 func (s *source) adopt(id uint64, holder cluster.NodeID, now time.Duration) {
-	s.id, s.holder, s.trickled = id, holder, 0
+	s.id, s.holder = id, holder
 	s.subscribed, s.heard, s.told, s.consumed, s.reported = now, now, now, 0, 0
 }
