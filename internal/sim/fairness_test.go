@@ -591,3 +591,68 @@ func TestOnlyARetryGetsALongLease(t *testing.T) {
 		}, coarse)
 	}
 }
+
+// A client locks a card and goes quiet, and the adjudicator changes as its lease is about to end.
+func TestHandOffGivesAnIdleClientNoSecondLease(t *testing.T) {
+	for after := 600 * ms; after < 1500*ms; after += 200 * ms {
+		script(t, func(s *stage) {
+			home := s.adjudicator()
+			s.submit(s.west, inTurn(1, 5*time.Second))
+			s.runFor(300 * ms)
+			writer := s.submit(s.east, request{steps: []step{credit(1)}})
+			s.runFor(after - 300*ms)
+			home.process.loops[actor.Control].Post(actor.Control, &control.Wish{Change: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
+			s.nextEpoch(5 * time.Second)
+			s.gets(writer, "")
+			s.expect(writer.ended-writer.began < 2*time.Second, "a writer waits under 2 s, and not %v", writer.ended-writer.began)
+		}, func(s *shape) { s.nodes = [...]int{1, 3, 1} })
+	}
+}
+
+// A client uses nearly all of its second, and its commit meets a hand-off at every point.
+func TestLateCommitKeepsItsTurnInAHandOff(t *testing.T) {
+	for after := time.Duration(0); after < 1400*ms; after += 70 * ms {
+		script(t, func(s *stage) {
+			home, stopped := s.adjudicator(), false
+			for _, m := range s.site(1) {
+				m.process.spawn(func(c *client) {
+					for !stopped {
+						c.send(request{steps: []step{credit(1)}})
+					}
+				})
+			}
+			s.runFor(200 * ms)
+			holder := s.submit(s.west, inTurn(1, 490*ms))
+			s.runFor(after)
+			home.process.loops[actor.Control].Post(actor.Control, &control.Wish{Change: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
+			s.nextEpoch(5 * time.Second)
+			s.gets(holder, "")
+			stopped = true
+			s.runFor(time.Second)
+		}, func(s *shape) { s.nodes = [...]int{1, 3, 1} })
+	}
+}
+
+// A slow client loses twice, and gives up. Its next transaction locks another card, and is slow too.
+func TestSlowClientThatLocksAnotherRowIsNotTakenForTheRetry(t *testing.T) {
+	script(t, func(s *stage) {
+		var sent []*operation
+		s.west.process.spawn(func(c *client) {
+			for _, card := range []uint8{1, 2, 3} {
+				r := inTurn(card, 0)
+				r.linger = 2500 * ms
+				sent = append(sent, c.send(r))
+			}
+		})
+		for i, card := range []uint8{1, 2} {
+			s.runFor(400 * ms)
+			s.commit(s.central, credit(card))
+			s.within(5*time.Second, "it ends", func() bool { return len(sent) > i })
+			s.gets(sent[i], pgerr.SerializationFailure)
+		}
+		s.runFor(500 * ms)
+		began := s.now
+		s.commit(s.central, credit(2))
+		s.expect(s.now-began < 200*ms, "a writer of the last card waits for nobody, but took %v", s.now-began)
+	})
+}

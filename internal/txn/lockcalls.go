@@ -27,12 +27,18 @@ type reservations struct {
 	heldBack []*submitCall
 }
 
-// A lease is renewed in a new epoch unless it has been over for handOffTakes, since its client could not commit.
-const handOffTakes = time.Second
+const (
+	// No lease is renewed in a new epoch once it has been over for handOffTakes.
+	handOffTakes = time.Second
+	// A client's time begins when it has its snapshot, up to snapshotTakes after the grant.
+	snapshotTakes = 200 * time.Millisecond
+)
 
 type lockClient struct {
 	waiting *lockCall
 	granted []grant
+	// unclaimed says that its last call has ended while its session still waits for something else, such as a fresh snapshot.
+	unclaimed bool
 }
 
 type grant struct {
@@ -96,6 +102,9 @@ func (g *Gateway) sendLock(call *lockCall, now time.Duration) {
 }
 
 func (g *Gateway) waitForLock(w *lockWait) {
+	if client := g.clients[w.call.Ticket]; client != nil {
+		client.unclaimed = false
+	}
 	if w.call.parker = w.parker; w.call.state == lockEnded {
 		w.parker.Unpark()
 	}
@@ -137,7 +146,8 @@ func (g *Gateway) flushLocks() {
 }
 
 func (g *Gateway) endLock(call *lockCall) {
-	g.clients[call.Ticket].waiting, call.state = nil, lockEnded
+	client := g.clients[call.Ticket]
+	client.waiting, client.unclaimed, call.state = nil, call.parker == nil, lockEnded
 	if call.parker != nil {
 		call.parker.Unpark()
 	}
@@ -201,21 +211,38 @@ func (c *lockClient) forgetRows(m *adjudicator.Unlock) {
 func (g *Gateway) reassertLocks() {
 	now := g.env.Now()
 	g.sendLocksFrom = now + adjudicator.ReassertGrace
+	committing := map[uint64]bool{}
+	for _, call := range g.pending {
+		if call != nil && call.Reserved {
+			committing[call.Ticket] = true
+		}
+	}
 	for _, ticket := range slices.Sorted(maps.Keys(g.clients)) {
 		client := g.clients[ticket]
+		heldUp := committing[ticket] || client.waiting != nil || client.unclaimed
 		// A grant whose snapshot has not come may have followed a commit that is now void, and that must go first again.
 		if call := client.waiting; call != nil {
 			call.state, call.reply = lockUnsent, adjudicator.LockReply{}
 			client.granted = slices.DeleteFunc(client.granted, func(kept grant) bool { return kept.ID == call.ID })
 		}
 		for i := range client.granted {
-			kept := &client.granted[i]
-			if now > kept.at+kept.Lease+handOffTakes {
-				kept.Lease = 0
-			}
-			if len(kept.Locks) > 0 && len(g.streams) > 0 {
-				adjudicator.Lock(g.home(), &kept.LockRequest)
+			kept := client.granted[i].LockRequest
+			if kept.Lease = client.granted[i].leaseAfterHandOff(heldUp, now); len(kept.Locks) > 0 && len(g.streams) > 0 {
+				adjudicator.Lock(g.home(), &kept)
 			}
 		}
+	}
+}
+
+// leaseAfterHandOff returns the lease that a new epoch is to give. A client that the hand-off has held up gets a whole one. Any other
+// has had its time meanwhile, and gets the rest: writers that have waited for one lease must not wait for a second.
+func (kept *grant) leaseAfterHandOff(heldUp bool, now time.Duration) time.Duration {
+	switch end := kept.at + kept.Lease; {
+	case now > end+handOffTakes:
+		return 0
+	case heldUp:
+		return kept.Lease
+	default:
+		return min(max(end+snapshotTakes-now, 0), kept.Lease)
 	}
 }

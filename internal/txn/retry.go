@@ -276,19 +276,22 @@ func (s *session) startInteractive() error {
 
 // isResumed reports whether to reserve what the last try touched. A client need not try again, and a pool gives its
 // connection to others. So a transaction that begins otherwise is taken for the retry only after a second loss,
-// and never for a lease that has writers refused.
+// and never for a lease that has writers refused. Nor is one that first locks other rows given a slow client's lease.
 func (p *place) isResumed(opening uint64, first *pass) bool {
 	switch {
 	case len(p.touched) == 0:
 		return false
-	case p.tries > 1 && p.lease <= longestLease:
+	case p.tries > 1 && !p.slow:
 		return true
-	case opening != p.opening:
+	case p.locksOtherRows(first):
 		return false
-	case first == nil || len(first.waits) == 0:
-		return true
 	}
-	return slices.ContainsFunc(p.touched, func(l lock.Lock) bool {
+	return opening == p.opening || p.tries > 1 && p.lease <= longestLease
+}
+
+// locksOtherRows reports whether a first statement waits for rows, and for none that the last try touched.
+func (p *place) locksOtherRows(first *pass) bool {
+	return first != nil && len(first.waits) > 0 && !slices.ContainsFunc(p.touched, func(l lock.Lock) bool {
 		_, wanted := first.seen[string(l.Key)]
 		return wanted
 	})
