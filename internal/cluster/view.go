@@ -33,6 +33,8 @@ type Status struct {
 	Fenced, SlowDisk, Draining, Closing bool
 	// DiskInDoubt says that its last write was late, and that it cannot yet tell whether the disk is slow.
 	DiskInDoubt bool
+	// GuessesTime says that its idea of the cluster's time rests on clocks that may all be wrong, and has not been used.
+	GuessesTime bool
 	// Stuck says that one of its cores has stopped making progress. Blocked says that an adjudicator
 	// has long left its requests unacknowledged. Pings go on through both, and the node cannot commit.
 	Stuck, Blocked bool
@@ -345,7 +347,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	s.Store.Durable.Fields(c)
 	wire.Fixed(c, &s.Store.Flushed)
 	short := s.Space.Level != SpaceAmple
-	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short, &s.DiskInDoubt, &s.Forgot)
+	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short, &s.DiskInDoubt, &s.Forgot, &s.GuessesTime)
 	if short {
 		s.Space.Fields(c)
 	}

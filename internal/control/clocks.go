@@ -20,7 +20,7 @@ const (
 	// vouchAfter, or else for probation. By then it has been fenced if its own is the wrong one.
 	vouchAfter, probation = 2 * pingEvery, 3 * fenceAfter
 	// When no peer knows the time, a node that starts waits awaitClocksFor to hear all clocks. It waits
-	// awaitWitnessesFor while those that agree could all be among the third that may be wrong.
+	// awaitWitnessesFor while those that agree could all be among the third that may be wrong, and then only guesses.
 	awaitClocksFor, awaitWitnessesFor = 2 * time.Second, 10 * time.Second
 )
 
@@ -56,7 +56,7 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 			continue
 		}
 		offsets, sites = append(offsets, offset), appendNew(sites, member.Site)
-		if p.last.steady != 0 {
+		if p.last.steady != 0 && !p.last.status.GuessesTime {
 			clusterTimes = append(clusterTimes, c.wall.Add(offset)+p.last.steady-p.last.wall)
 		}
 		if member.Site != self && offset.Abs() > threshold {
@@ -70,15 +70,20 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 		}
 	}
 
+	if c.everJoined || c.epoch.Names(func(p cluster.Process) bool { return p == c.board.Self }) {
+		c.guessesTime = false // It may have been used.
+	}
 	switch target := c.wall.Add(median(offsets)); {
 	case len(sites) < 2:
 		c.awaitingClocksSince, c.doubted = now, now
-	case c.board.Clock.Now() != 0:
+	case c.board.Clock.Now() != 0 && !c.guessesTime:
 		c.board.Clock.Slew(target, median(append(clusterTimes, c.board.Clock.Now())), elapsed)
 	case len(clusterTimes) > 0:
 		c.board.Clock.Set(median(clusterTimes))
-	case len(offsets) >= members || now > c.awaitingClocksSince+clockWait(offsets, members):
+		c.guessesTime = false
+	case len(offsets) >= members || c.guessesTime || now > c.awaitingClocksSince+clockWait(offsets, members):
 		c.board.Clock.Set(target)
+		c.guessesTime = len(offsets) < members && !overAThirdAgree(offsets, members)
 	}
 	c.board.Clock.Observe(max(c.epoch.Start, c.board.Store.Load().Frontier))
 
@@ -87,16 +92,21 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 
 // clockWait returns how long to wait for more clocks than these, before their median is taken for the time.
 func clockWait(offsets []time.Duration, members int) time.Duration {
+	if overAThirdAgree(offsets, members) {
+		return awaitClocksFor
+	}
+	return awaitWitnessesFor
+}
+
+// overAThirdAgree reports whether more clocks are near the median of these than may be wrong.
+func overAThirdAgree(offsets []time.Duration, members int) bool {
 	middle, agreeing := median(offsets), 0
 	for _, offset := range offsets {
 		if (offset - middle).Abs() < time.Second {
 			agreeing++
 		}
 	}
-	if 3*agreeing > members {
-		return awaitClocksFor
-	}
-	return awaitWitnessesFor
+	return 3*agreeing > members
 }
 
 // judgeClock fences this node, or lifts the fence. It is given the offsets of the clocks that are too far

@@ -73,6 +73,8 @@ type Control struct {
 
 	// doubted is when some clock at another site last seemed too far from this one, or none was known.
 	doubted time.Duration
+	// guessesTime is as in cluster.Status. The time is then set anew whenever more clocks are heard.
+	guessesTime bool
 	// fenced says what is wrong with the clock, if anything is.
 	fenced string
 	// suspectSince is since when the others' clocks have been against ours, and awaitingClocksSince

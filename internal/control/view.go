@@ -28,7 +28,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Generation: c.generation(), Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), LogDamaged: c.board.LogDamaged.Load(), Shipping: c.board.Shipping.Load(),
-		Secured: clock.Timestamp(c.board.Secured.Load()), Starved: now < c.starvedUntil,
+		Secured: clock.Timestamp(c.board.Secured.Load()), Starved: now < c.starvedUntil, GuessesTime: c.guessesTime,
 		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: c.accuses(now), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(), Space: *c.board.Space.Load(), DiskInDoubt: c.probe.inDoubt(now),
 		Wants: cluster.Placement{Spread: c.settings.Placement == "spread", Adjudicators: c.settings.Adjudicators, SecondCopies: c.settings.SecondCopies},

@@ -308,3 +308,16 @@ func TestSealDoesNotWaitForAnAbandonedVoter(t *testing.T) {
 		}, size, coarse, func(s *shape) { s.refuses = true })
 	}
 }
+
+// Two nodes of a site are down, and another site is lost seconds later. Only a council that has shrunk by then can go on.
+func TestClusterOutlastsASiteBesideTwoLostNodes(t *testing.T) {
+	for site := range siteNames {
+		script(t, func(s *stage) {
+			killAll(s.site(site)[1:])
+			s.runFor(3 * time.Second)
+			killAll(s.site((site + 1) % 3))
+			s.commitsInSpite(5*time.Second, site, (site+2)%3)
+			s.startAll()
+		}, threeNodes, coarse, func(s *shape) { s.refuses = true })
+	}
+}

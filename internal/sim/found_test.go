@@ -471,3 +471,27 @@ func TestFeedIsFollowedPastLargeCommits(t *testing.T) {
 		}
 	}, coarse)
 }
+
+// After a power loss everywhere, the first machines to start are among the third whose clocks are wrong.
+func TestWrongClocksThatStartFirstDoNotSetTheTime(t *testing.T) {
+	for _, off := range []time.Duration{time.Hour, -time.Hour} {
+		script(t, func(s *stage) {
+			killAll(s.machines)
+			s.runFor(time.Minute)
+			wrong := only(s.east, s.site(0)[1], s.west)
+			for _, m := range wrong {
+				m.setClock(off, 0)
+				m.start()
+			}
+			s.central.start()
+			s.runFor(15 * time.Second)
+			s.startAll()
+			s.within(15*time.Second, "central serves", s.central.serving)
+			ahead := s.commit(s.central, credit(1)).Commit.Sub(dawn) - s.now
+			s.expect(ahead.Abs() < time.Second, "timestamps are near the time, and not %v ahead", ahead)
+			for _, m := range wrong {
+				m.setClock(0, 0)
+			}
+		}, threeNodes, coarse)
+	}
+}

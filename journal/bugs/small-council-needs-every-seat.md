@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** open
-- **Test:** `TestEightNodesNeedNoOperatorAfterTheCouncilHasShrunk` in `internal/sim`; `TestOldProposalOfASmallCouncilEndsInNoDeadEnd` shows the way out
+- **Test:** `TestEightNodesNeedNoOperatorAfterTheCouncilHasShrunk` in `internal/sim`; `TestOldProposalOfASmallCouncilEndsInNoDeadEnd` shows the way out, and `TestClusterOutlastsASiteBesideTwoLostNodes` what a fix would cost
 
 **How it showed.** In the simulator, in one of ten storms in which nodes restart several times a second, and one then stays away. Two nodes
 of a site were down at once, so the council shrank to seven seats, or to three. That may have been only a proposal, which the recovered
@@ -12,9 +12,14 @@ seats must decide first. Then most of the new council restarted.
 disks are old, nobody within reach knows of it, and the eight see just what they would see otherwise. An old proposal cannot be dropped
 either: its proposer's site, the absent node and one old site are a majority of nine.
 
-**Fix.** Once the council is small none is safe, since the cluster must wait when it is in doubt whether a disk is old. But the doubt is of its
-own making, and it has promised to recover without an operator. Status names the node, and `member abandon` goes on without it and loses
-nothing. What is left to try is to shrink less readily. Keeping nine seats would spare most of these waits, but then two dead nodes and a lost site
-would stop commits, which they now do not.
+**Fix.** Once the council is small none is safe, since the cluster must wait when it is in doubt whether a disk is old. Status names the
+node, and `member abandon` goes on without it and loses nothing. We built what was left, to shrink less readily, and did not keep it. A site
+that was down to one node kept its three voters and seats for a while, if the other two could commit without it. Of 60 storms that ended in
+a power loss and one absent node, 9 ended in this wait before. With 30 s of delay, and the adjudicator moved out of such a site, none did.
+With 10 s, and the adjudicator left where it was, 6 did. But in all six ways to lose two nodes and then another site within the delay,
+commits stopped, where they now go on. That cannot be avoided: to outlast that site, the last node and one other site must be a quorum, and
+to do without that node after a restart they must not be. So it trades a wait that an operator ends with one command for one in which most
+of the council is gone. It also cost two hand-offs when home lost two nodes, and did nothing for the test's case, in which four nodes are
+down and no commit is possible without a small quorum.
 
 **Cost.** None.

@@ -4,14 +4,17 @@
 - **State:** open
 - **Test:** `TestTimestampsReturnToTheTimeAfterAStartWithWrongClocks` in `internal/sim`
 
-**How it showed.** All nodes restart with clocks an hour fast, which are then set right. Commit timestamps remain an hour ahead, and lose
-only 43 s of that a day. Their order is right.
+**How it showed.** All nodes restart with clocks an hour fast, which are then set right. Commit timestamps and `now()` remain an hour ahead,
+and lose only 43 s of that a day. Their order is right.
 
 **Cause.** A cluster that starts has only its clocks to go by, and timestamps cannot go back without breaking the one order.
 
-**Fix.** None is possible. Until the clocks are set right, every node sees exactly what it would after a true outage of an hour, in which it
-must commit within a minute, and near the time that its clocks show. So it does the same here. Every later commit must then be stamped
-higher, for an hour at least. They could return sooner than they do, but `max_staleness`, leases and ages are measured in timestamps, and
-would be stretched meanwhile. To be rid of the error, stop all nodes for as long as it is, or restore a backup into a new cluster.
+**Fix.** [A few wrong clocks that start first](wrong-clocks-that-start-first-set-the-time.md) no longer do this. Where most are wrong, no
+fix is possible. Until they are set right, every node sees exactly what it would after a true outage of an hour, in which it must commit
+within a minute, and near the time that its clocks show. A machine's uptime would not help: it is lost with the power, and otherwise shows
+that the clock has jumped, but not whether it was wrong before or after. Once one commit has been acknowledged, every later one must be
+stamped higher, so timestamps are ahead for an hour at least. They could return sooner than they do, but only by running slow.
+`max_staleness` is measured in timestamps, and would be stretched by as much, which turns a wrong time into wrong answers. To be rid of the
+error, stop all nodes for as long as it is, or restore a backup into a new cluster.
 
 **Cost.** None.

@@ -12,9 +12,10 @@ again. It did so too when pings were lost on the full link, and at each revision
 the link. When the first had arrived, the node had forgotten that subscription, and dropped it. The history was then asked for again
 whenever its piece stood still for a second: 22 copies.
 
-**Fix.** A node keeps a holder at another site for as long as a large message is arriving from there. One that is behind and is being fed
-tries its own site with a second subscription, and keeps the first. Subscriptions that were refused no longer push the others out of memory.
-A piece of history that has been seen to arrive is given 10 s more.
+**Fix.** A node keeps a holder at another site for as long as a large message is arriving from any other site. One that is behind and is
+being fed tries its own site with a second subscription, and keeps the first. Subscriptions that were refused no longer push the others out
+of memory. A piece of history that has been seen to arrive is given 10 s more.
 
-**Cost.** A holder at another site that dies in the middle of a large message is left after a second, not a quarter of one. Copies are still
-sent in the first seconds, before any is seen to arrive: the same site now serves after 110 s.
+**Cost.** A holder at another site that dies in the middle of a large message is left after a second, not a quarter of one, and after 3 s
+while other large messages arrive. About four copies are still sent in the first seconds, in which the full link loses pings and nothing is
+seen to arrive. The same site now serves after 2 minutes, and is healthy after 5.
