@@ -279,6 +279,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
 | promise | [A function or a DO block could not create a temporary table](function-cannot-create-a-temporary-table.md) |
+| promise | [A hand-off made a row's writers wait for an idle client twice](hand-off-renews-an-idle-lease.md) |
 | promise | [A flood of TLS handshakes from many addresses kept most new clients out](handshake-flood-keeps-clients-out.md) |
 | promise | [An emptied site took over a minute to be healthy again](history-comes-back-slowly.md) |
 | promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |
@@ -309,6 +310,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
 | promise | [A schema's owner could not drop another role's table in it](schema-owner-cannot-drop.md) |
 | promise | [A quick transaction that began with `SKIP LOCKED` got 40001, with no fault in force](skip-locked-got-a-conflict.md) |
+| promise | [A row that nobody wanted kept its writers waiting for 2.5 s](slow-lease-goes-to-another-transaction.md) |
 | promise | [Clients of a slow site kept a row from all other sites](slow-site-holds-up-writers.md) |
 | promise | [A node that was cut from one site went round through a site that was seconds away](slow-third-site-as-relay.md) |
 | promise | [A transaction of 2 s never committed on a busy row](slow-transaction-never-commits.md) |
@@ -328,6 +330,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A write of several rows waited for one lock holder after another, and got 53000](write-waits-behind-chain-of-locks.md) |
 | promise | [With no fault, a writer got ahead of a FOR UPDATE, which then got 40001](writer-passes-a-reservation.md) |
 | promise | [Writers of hot rows waited half a second more than others after a hand-off](writer-waits-for-a-reservation-that-has-ended.md) |
+| promise | [After a power loss, a few wrong clocks that started first put the whole cluster's time off](wrong-clocks-that-start-first-set-the-time.md) |
 | test | [`tidewater check` did not judge row locks for 30 s after any fault](check-excuses-locks-after-a-fault.md) |
 | test | [The drill failed now and then, with "it is reading its disk"](drill-asks-a-starting-node.md) |
 | test | [The lab's power loss and the simulator left some cases out](faults-that-no-test-makes.md) |
@@ -349,4 +352,5 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [The watchdog calls an iterator's `yield` from another goroutine](watchdog-yields-for-a-rerun.md) |
 | promise | [Over very slow links, a request took more than 10 s](answer-takes-over-10-s.md) |
 | promise | [A node that restarts forgets how many names a role has left behind](restart-forgets-allowance-of-names.md) |
+| test | [Two seeds of the simulator failed, and nobody knew why](simulator-seeds-without-a-cause.md) |
 | test | [Three simulator seeds in a million were not whole 30 s after their faults](slow-recoveries-in-the-simulator.md) |
