@@ -4,8 +4,9 @@
 - **State:** open
 - **Test:** `TestClusterKeepsItsPromises` and `TestAnswersStayRightThroughFaults` in `internal/check`
 
-**How it showed.** In `tidewater check --duration 10m --seed 202 --placement spread`, which [failed in 7 of 35 faults](../../bench/checks.md), with waits of up to 9.9 s.
-Seed 201, under `auto`, passes. These runs of 202 were made while the fixes below went in, on ten cores of their own and a disk that others kept busy. None was repeated.
+**How it showed.** In `tidewater check --duration 10m --seed 202 --placement spread`, which [failed in 7 of 35
+faults](../../bench/checks.md), with waits of up to 9.9 s. Seed 201, under `auto`, passes. These runs of 202 were made while the fixes below
+went in, on ten cores of their own and a disk that others kept busy. None was repeated.
 
 | with | faults | over their limit |
 | --- | --- | --- |
@@ -15,14 +16,24 @@ Seed 201, under `auto`, passes. These runs of 202 were made while the fixes belo
 | and the rest, but for a site's votes | 39 | a cut that moved, for 11.6 s; hot rows for 2.0 and 2.6 s |
 | all | 41 | none. But hot rows waited 1.8 s of their 2, and nothing was changed for the two waits above |
 
-**Cause.** There is no single one. Mended are [a backlog under `spread`](spread-backlog-grows-in-a-fault.md), [borrowed scans](borrowed-scan-takes-seconds.md),
-[readiness in a pause](pause-makes-every-node-unready.md), [reservations that had ended](writer-waits-for-a-reservation-that-has-ended.md), [a site's votes](site-lost-node-by-node-loses-its-vote.md),
-[a cut that moves](cut-that-moves-pauses-too-long.md), [a slow link](one-slow-link-pauses-spread.md) and [a chain of locks](write-waits-behind-chain-of-locks.md).
-What is left is a sum. In both of those waits, one transaction met a conflict, a hand-off that was no fail-over, and another client's reservation, and in the longer one the fail-over as well.
-Under `spread` each of those takes half a second or more. A reservation cannot be broken, since its client is promised its turn.
+**Cause.** There is no single one. Mended are [a backlog under `spread`](spread-backlog-grows-in-a-fault.md), [borrowed
+scans](borrowed-scan-takes-seconds.md), [readiness in a pause](pause-makes-every-node-unready.md), [reservations that had
+ended](writer-waits-for-a-reservation-that-has-ended.md), [a site's votes](site-lost-node-by-node-loses-its-vote.md), [a cut that
+moves](cut-that-moves-pauses-too-long.md), [a slow link](one-slow-link-pauses-spread.md) and [a chain of
+locks](write-waits-behind-chain-of-locks.md). What is left is a sum. In both of those waits, one transaction met a conflict, a hand-off that
+was no fail-over, and another client's reservation, and in the longer one the fail-over as well. Under `spread` each of those takes half a
+second or more. A reservation cannot be broken, since its client is promised its turn. A later run of 202 failed twice in 41 faults: for 2.4
+s, in which one request met a gathering of a table and then a fail-over, and for 2.5 s, behind [a lease that nobody
+needed](slow-lease-goes-to-another-transaction.md). That is mended, and so is [a second lease after a
+hand-off](hand-off-renews-an-idle-lease.md). But a true retry of a slow client may keep a row for 4 s with no fault at all, under either
+placement, and the check counts that if a fault is in force. At 30,000 commits a second, the return of a node after a power loss once
+[paused the others for 3.5 s](../../bench/faults.md), which has not been looked into.
 
-**Fix.** `TestPausesKeepTheirLimits` holds real processes to the limits in four faults under `auto`. In two under `spread` it reports a long pause as this bug, and so do the two tests above, which share their cores.
-Left to try: fewer hand-offs,
-by gathering all of a busy cluster's contended tables at once, and a shorter wait for gateways to reassert their locks.
+**Fix.** `TestPausesKeepTheirLimits` holds real processes to the limits in four faults under `auto`. In two under `spread` it reports a long
+pause as this bug, and so do the two tests above, which share their cores. Two more ways were weighed, and not taken. Of the 70 hand-offs in
+one run of 202, six gathered a table. Each table is gathered once, and only when queues have formed in it, so to gather them together would
+mean to guess, or to leave a hot table scattered for longer. And the 0.3 s for gateways to reassert their locks could lose 0.1 s at most:
+the news of an epoch and the answer take a round trip, and with less `NOWAIT` would be given rows that are locked. Neither would bring a
+lease and a fail-over under 2 s together.
 
 **Cost.** None.
