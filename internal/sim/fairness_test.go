@@ -162,7 +162,7 @@ func (s *stage) tryUntilSettled(r request) (last *operation) {
 			}
 		}
 	})
-	s.within(5*(r.linger+time.Minute), "it has ended or tried five times", func() bool { return last != nil })
+	s.within(6*time.Minute, "it has ended or tried five times", func() bool { return last != nil })
 	return last
 }
 
