@@ -106,6 +106,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A `FOR UPDATE` cursor showed a row that its own transaction had changed since it was opened](locking-cursor-shows-changed-row.md) |
 | wrong answer | [A locking subquery in `UPDATE … SET` returned rows that the statement had already updated](locking-subquery-sees-updated-rows.md) |
 | wrong answer | [A statement could be prepared on a table that had been dropped](lone-parse-sees-old-catalog.md) |
+| wrong answer | [A long table's constraints and sequences had other names than in PostgreSQL](long-names-are-cut-otherwise.md) |
 | wrong answer | [A `FOR` loop that ended early had called its query's functions for all rows](loop-calls-functions-for-unreached-rows.md) |
 | wrong answer | [A loop over `TG_ARGV` skipped its first element](loop-over-trigger-arguments-skips-the-first.md) |
 | wrong answer | [A `FOR` loop was given rows from before its own earlier turns, though it had locked them](loop-runs-its-query-first.md) |
@@ -143,6 +144,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A function that was written as RETURN read the table that its caller's search path led to](return-body-follows-the-callers-path.md) |
 | wrong answer | [After ALTER COLUMN TYPE a check let in rows that it had refused, and an index held other values](retyping-changes-what-a-check-means.md) |
 | wrong answer | [`ALTER COLUMN TYPE … USING` changed the rows of a table that another had locked](rewrite-ignores-lock-table.md) |
+| wrong answer | [`is_superuser` stayed on after `SET ROLE`, and `has_type_privilege` was always true](role-is-said-to-have-what-it-lacks.md) |
 | wrong answer | [A sequence repeated its values after an ALTER SEQUENCE was rolled back](rolled-back-alter-repeats-sequence.md) |
 | wrong answer | [`(nextval('s'), 1) < (1, 2)` drew up to three numbers](row-comparison-repeats-a-call.md) |
 | wrong answer | [`ROW_COUNT` was 1 after an `EXECUTE … INTO` that had changed three rows](row-count-of-execute-into.md) |
@@ -209,6 +211,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [The functions of an open cursor kept privileges that had been revoked](revocation-misses-a-cursor.md) |
 | security | [An open transaction went on reading through a view whose owner had lost the table](revoke-from-view-owner-ignored.md) |
 | security | [The owner of an enum could run its own code as the owner of any table that had the type](rewrite-goes-by-a-strangers-path.md) |
+| security | [`set_config` with a NULL left the last value, so a pooled connection went on as its last user](set-config-ignores-null.md) |
 | security | [A query of 24 KB took seconds of a processor, outside any slot](short-literals-take-seconds.md) |
 | security | [A role that could create a function became a superuser through others' views, checks, defaults and indexes](stored-expression-hijack.md) |
 | security | [One role's long stored texts kept other roles' defaults and checks from being parsed](stored-texts-keep-the-parser.md) |

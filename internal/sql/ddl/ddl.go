@@ -198,14 +198,24 @@ func (c *Change) taken(in catalog.Namespace) func(string) bool {
 }
 
 // freeName makes up a name as PostgreSQL does.
-func (c *Change) freeName(taken func(string) bool, suffix string, parts ...string) string {
-	stem := strings.Join(parts, "_")
+func (c *Change) freeName(taken func(string) bool, suffix, table string, columns ...string) string {
 	for n, end := 1, "_"+suffix; ; n, end = n+1, "_"+suffix+strconv.Itoa(n) {
 		c.payForSearch()
-		if name := strings.ToValidUTF8(stem[:min(len(stem), maxName-len(end))], "") + end; !taken(name) {
+		if name := joinWithin(maxName-len(end), table, strings.Join(columns, "_")) + end; !taken(name) {
 			return name
 		}
 	}
+}
+
+// joinWithin joins two names, of which the second may be empty. It shortens whichever is longer, until they fit.
+func joinWithin(room int, first, second string) string {
+	clip := func(name string, n int) string { return strings.ToValidUTF8(name[:min(len(name), n)], "") }
+	if second == "" {
+		return clip(first, room)
+	}
+	room -= len("_")
+	forSecond := min(len(second), max(room/2, room-len(first)))
+	return clip(first, room-forSecond) + "_" + clip(second, forSecond)
 }
 
 // discard tells the stores that they may drop the rows of these ids.

@@ -74,7 +74,7 @@ func (c *Change) constraintName(t *catalog.Table, given, suffix string, columns 
 	if given != "" {
 		requireNoConstraint(t, given)
 	}
-	return cmp.Or(given, c.freeName(func(name string) bool { return hasConstraint(t, name) }, suffix, append([]string{t.Name}, columns...)...))
+	return cmp.Or(given, c.freeName(func(name string) bool { return hasConstraint(t, name) }, suffix, t.Name, columns...))
 }
 
 func requireNoConstraint(t *catalog.Table, name string) {

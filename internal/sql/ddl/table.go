@@ -254,7 +254,7 @@ func (c *Change) indexName(t *catalog.Table, given string, isConstraint bool, su
 	taken := func(name string) bool {
 		return c.Catalog.HasRelation(t.Namespace, name) || isConstraint && hasConstraint(t, name)
 	}
-	name := cmp.Or(given, c.freeName(taken, suffix, append([]string{t.Name}, columns...)...))
+	name := cmp.Or(given, c.freeName(taken, suffix, t.Name, columns...))
 	c.requireCreate(t.Namespace)
 	if c.claim(t.Namespace, name, false); isConstraint {
 		requireNoConstraint(t, name)

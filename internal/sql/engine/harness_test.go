@@ -19,30 +19,32 @@ import (
 
 type testEnv struct{ exec.Env }
 
-func (testEnv) TransactionTime() int64                            { return time.Now().UnixNano() }
-func (testEnv) StatementTime() int64                              { return time.Now().UnixNano() }
-func (testEnv) ClockTime() int64                                  { return time.Now().UnixNano() }
-func (testEnv) RowTime() int64                                    { return time.Now().UnixNano() }
-func (testEnv) Zone() *time.Location                              { return nil }
-func (testEnv) Random() uint64                                    { return rand.Uint64() }
-func (testEnv) User() string                                      { return "tidewater" }
-func (testEnv) UserOID() uint32                                   { return 0 }
-func (testEnv) Scope() Scope                                      { return DefaultScope }
-func (testEnv) Expect(*parse.Statement)                           {}
-func (testEnv) ISOIntervals() bool                                { return false }
-func (testEnv) Backends() []Backend                               { return nil }
-func (testEnv) Backend(uint32) (Backend, bool)                    { return Backend{}, false }
-func (testEnv) Role() string                                      { return "" }
-func (testEnv) Trusted() bool                                     { return true }
-func (testEnv) Configure(_, value string, _ bool) (string, error) { return value, nil }
-func (testEnv) Setting(string) (string, bool)                     { return "", false }
-func (testEnv) CheckSetting(name, _ string) (string, error)       { return name, nil }
-func (testEnv) Settings() []exec.Setting                          { return nil }
-func (testEnv) Notice(string, *pgerr.Error)                       {}
-func (testEnv) Outcome(string) (clock.Timestamp, error)           { return 0, nil }
-func (testEnv) Last() txn.Summary                                 { return txn.Summary{} }
-func (testEnv) InBlock() bool                                     { return false }
-func (testEnv) AdmitWriter(advisory.Name) error                   { return nil }
+func (testEnv) TransactionTime() int64         { return time.Now().UnixNano() }
+func (testEnv) StatementTime() int64           { return time.Now().UnixNano() }
+func (testEnv) ClockTime() int64               { return time.Now().UnixNano() }
+func (testEnv) RowTime() int64                 { return time.Now().UnixNano() }
+func (testEnv) Zone() *time.Location           { return nil }
+func (testEnv) Random() uint64                 { return rand.Uint64() }
+func (testEnv) User() string                   { return "tidewater" }
+func (testEnv) UserOID() uint32                { return 0 }
+func (testEnv) Scope() Scope                   { return DefaultScope }
+func (testEnv) Expect(*parse.Statement)        {}
+func (testEnv) ISOIntervals() bool             { return false }
+func (testEnv) Backends() []Backend            { return nil }
+func (testEnv) Backend(uint32) (Backend, bool) { return Backend{}, false }
+func (testEnv) Role() string                   { return "" }
+func (testEnv) Trusted() bool                  { return true }
+func (testEnv) Configure(_ string, value types.Value, _ bool) (string, error) {
+	return value.Text(), nil
+}
+func (testEnv) Setting(string) (string, bool)               { return "", false }
+func (testEnv) CheckSetting(name, _ string) (string, error) { return name, nil }
+func (testEnv) Settings() []exec.Setting                    { return nil }
+func (testEnv) Notice(string, *pgerr.Error)                 {}
+func (testEnv) Outcome(string) (clock.Timestamp, error)     { return 0, nil }
+func (testEnv) Last() txn.Summary                           { return txn.Summary{} }
+func (testEnv) InBlock() bool                               { return false }
+func (testEnv) AdmitWriter(advisory.Name) error             { return nil }
 
 var public = catalog.Namespace{Database: catalog.DefaultDatabaseOID, Schema: catalog.PublicSchema}
 

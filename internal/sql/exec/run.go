@@ -79,8 +79,8 @@ type Env interface {
 	Settings() []Setting
 	// CheckSetting returns a parameter's proper name, if SET would take the value.
 	CheckSetting(name, value string) (string, error)
-	// Configure changes a run-time parameter, as SET would, and returns its new value.
-	Configure(name, value string, local bool) (string, error)
+	// Configure changes a run-time parameter, as SET would, or RESET if the value is NULL. It returns the new one.
+	Configure(name string, value types.Value, local bool) (string, error)
 	// Notice queues a message for the client. It is part of the attempt's answer.
 	Notice(severity string, notice *pgerr.Error)
 	// InBlock says that the statement is one of a transaction block, or of a simple query that has several. Only Local plans call it.

@@ -3,8 +3,6 @@ package plan
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/sql/fail"
-	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
 
@@ -27,23 +25,11 @@ func (s *Schema) WithCasts(kind Stored, text string, interrupt Interrupt) string
 	d.edit(func() {
 		for node, t := range casts.types {
 			if t != (types.Type{}) {
-				node.Node = &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: &pg.Node{Node: node.Node}, TypeName: s.storedTypeName(t), Location: -1}}
+				node.Node = d.cast(&pg.Node{Node: node.Node}, t).Node
 			}
 		}
 	})
 	return d.text(tree)
-}
-
-func (s *Schema) storedTypeName(t types.Type) *pg.TypeName {
-	enum := s.Catalog.EnumOf(t)
-	if enum == nil {
-		return fail.Must(parse.Expr("NULL::" + s.TypeName(t))).GetTypeCast().TypeName
-	}
-	name := &pg.TypeName{Names: nameNodes(enum.Schema, enum.Name), Typemod: -1, Location: -1}
-	if t.IsArray() {
-		name.ArrayBounds = []*pg.Node{pg.MakeIntNode(-1)}
-	}
-	return name
 }
 
 // collectedCasts returns nil unless WithCasts is compiling.

@@ -60,7 +60,9 @@ type Native struct {
 	SeesDraws bool
 	// ReadsCatalog says that Run needs the schema, which it is otherwise not given.
 	ReadsCatalog bool
-	Run          func(s *Schema, f *exec.Frame)
+	// ReadsScope says that it is given one only for its Scope, and so relies on no definition.
+	ReadsScope bool
+	Run        func(s *Schema, f *exec.Frame)
 }
 
 // version is one version of the catalog, made ready for lookups.
@@ -201,7 +203,7 @@ func (r *Routine) compileUnless(interrupt Interrupt) {
 		var s *Schema
 		r.unit.Effects = Effects{Writes: r.native.Writes, Locks: r.native.Locks, Local: r.native.Local, ReadsCatalog: r.native.ReadsCatalog}
 		r.unit.UsesTables = r.native.SeesDraws
-		if r.native.ReadsCatalog {
+		if r.native.ReadsCatalog || r.native.ReadsScope {
 			s = r.schema
 		}
 		r.run = func(f *exec.Frame) { r.native.Run(s, f) }

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
 
@@ -129,15 +130,18 @@ func (r *runner) CheckSetting(name, value string) (string, error) {
 }
 
 // Configure implements engine.Env. Only a query that is answered locally runs exactly once, and in its turn.
-func (r *runner) Configure(name, value string, local bool) (string, error) {
+func (r *runner) Configure(name string, value types.Value, local bool) (shown string, err error) {
 	if r.op.statement.local == nil {
 		return "", pgerr.New(pgerr.NotSupported, "set_config is not supported in a function, or in a statement that uses tables; call it by itself")
 	}
-	name = strings.ToLower(name)
-	err := r.session.assign(name, value, local)
+	if name = strings.ToLower(name); value.IsNull() {
+		err = r.session.reset(name, local)
+	} else {
+		err = r.session.assign(name, value.Text(), local)
+	}
 	r.op.settings = r.session.settings
-	value, _ = r.Setting(name)
-	return value, err
+	shown, _ = r.Setting(name)
+	return shown, err
 }
 
 // Last implements engine.Env.

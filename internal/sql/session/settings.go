@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
 )
@@ -62,6 +63,10 @@ func startupSettings(login Login, parameters map[string]string) (in *settings, e
 }
 
 func (in *settings) get(name string) (string, bool) {
+	// SET ROLE reads no catalog, so any other role than the login's counts as none, but for the founder.
+	if id := in.identity; name == "is_superuser" && id.role != "" && id.role != id.user {
+		return onOff(id.role == catalog.Founder), true
+	}
 	if value, ok := in.values[name]; ok {
 		return value, true
 	}

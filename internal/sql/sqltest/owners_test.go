@@ -35,3 +35,13 @@ func TestColumnsSequenceHasTheDefaultPrivilegesOfTheTablesOwner(t *testing.T) {
 		"ALTER TABLE t ADD id serial")
 	admin.gives("SELECT has_sequence_privilege('stranger', 't_id_seq', 'UPDATE'), has_sequence_privilege('friend', 't_id_seq', 'UPDATE')", "| f | t |")
 }
+
+func TestRoleIsNotSaidToHaveWhatItLacks(t *testing.T) {
+	admin := newServer(t).connect("tidewater", "tidewater")
+	admin.must("CREATE ROLE low; CREATE TYPE open AS ENUM (); CREATE TYPE guarded AS ENUM (); REVOKE USAGE ON TYPE guarded FROM PUBLIC", "SET ROLE low")
+	admin.gives("SELECT has_type_privilege('guarded', 'USAGE'), has_type_privilege('guarded[]'::regtype, 'USAGE')", "| f | f |")
+	admin.gives("SELECT has_type_privilege('open', 'USAGE'), has_type_privilege('int', 'USAGE')", "| t | t |")
+	admin.gives("SELECT current_setting('is_superuser')", "| off |")
+	admin.must("RESET ROLE")
+	admin.gives("SHOW is_superuser", "| on |")
+}

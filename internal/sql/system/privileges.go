@@ -144,6 +144,20 @@ func functionTarget(r reader, args arguments) *target {
 	return &target{f.Owner, f.Grants}
 }
 
+func typeTarget(r reader, args arguments) *target {
+	t := types.Type{OID: args.oid(0)}
+	if args[0].Kind() == types.KindText {
+		t.OID = findType(r, args[0].Text())
+	}
+	if r.knownTypeName(t) == "" {
+		return nil
+	}
+	if e := r.catalog.EnumOf(t); e != nil {
+		return &target{e.Owner, e.Grants}
+	}
+	return openTarget(r, args)
+}
+
 func openTarget(reader, arguments) *target {
 	return &target{catalog.Founder, catalog.Grants{catalog.Public: catalog.Usage}}
 }
@@ -203,7 +217,7 @@ func privilegeFunctions() (all []plan.Native) {
 	define("schema", onSchema, schemaTarget)
 	define("database", onDatabase, databaseTarget)
 	define("function", onFunction, functionTarget)
-	define("type", onType, openTarget)
+	define("type", onType, typeTarget)
 	define("language", onType, openTarget)
 	for _, t := range []types.Type{types.Name, types.OID} {
 		all = append(all, forRoles("pg_has_role", hasRole, t, types.Text)...)

@@ -4,6 +4,7 @@ package system
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewater/internal/sql/catalog"
@@ -45,12 +46,16 @@ func fixed(text string) func(*exec.Frame) types.Value {
 
 func sessionFunctions() []plan.Native {
 	user := func(f *exec.Frame) types.Value { return types.NewText(f.Env.User()) }
-	setting := scalar("current_setting", types.Text, currentSetting, types.Text, types.Bool)
-	setting.Args[1].Default, setting.Local = "false", true
+	setting := scalar("current_setting", types.Text, nil, types.Text, types.Bool)
+	setting.Args[1].Default, setting.Local, setting.ReadsScope = "false", true, true
+	setting.Run = func(s *plan.Schema, f *exec.Frame) { f.Slots[2] = currentSetting(s, f) }
 	configure := scalar("set_config", types.Text, func(f *exec.Frame) types.Value {
-		return types.NewText(fail.Must(f.Env.Configure(f.Slots[0].Text(), f.Slots[1].Text(), f.Slots[2].Bool())))
+		if f.Slots[0].IsNull() {
+			fail.With("22004", "SET requires parameter name")
+		}
+		return types.NewText(fail.Must(f.Env.Configure(f.Slots[0].Text(), f.Slots[1], f.Slots[2].Bool())))
 	}, types.Text, types.Text, types.Bool)
-	configure.Volatility, configure.Local = "volatile", true
+	configure.Volatility, configure.Local, configure.Strict = "volatile", true, false
 	sleep := scalar("pg_sleep", types.Void, sleep, types.Float8)
 	sleep.Volatility, sleep.Local = "volatile", true
 	return []plan.Native{
@@ -72,8 +77,11 @@ func sessionFunctions() []plan.Native {
 	}
 }
 
-func currentSetting(f *exec.Frame) types.Value {
+func currentSetting(s *plan.Schema, f *exec.Frame) types.Value {
 	name, missingOK := f.Slots[0].Text(), f.Slots[1].Bool()
+	if path := s.Scope().SearchPath; strings.EqualFold(name, "search_path") && path != f.Env.Scope().SearchPath {
+		return types.NewText(path) // It is a function's own.
+	}
 	if value, ok := f.Env.Setting(name); ok {
 		return types.NewText(value)
 	}
