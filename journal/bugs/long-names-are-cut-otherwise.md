@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestScripts` (settings.txt) in `internal/sql/sqltest`
+- **Test:** `TestMadeUpNameLosesLettersFromItsLongerPart` in `internal/sql/sqltest`
 
 **How it showed.** Where a made-up name passed 63 bytes it lost its columns, so two of them differed only by a number, in the order of their
 making. A migration that named one failed.

@@ -231,7 +231,10 @@ func isBuiltinType(parts []string) bool {
 }
 
 func requireCompatible(old, def *catalog.Function) {
-	sameType := func(a, b catalog.Param) bool { return a.Type == b.Type && a.Table == b.Table }
+	// Views name the columns of a function that has several.
+	sameType := func(a, b catalog.Param) bool {
+		return a.Type == b.Type && a.Table == b.Table && (a.Name == b.Name || len(old.Results) == 1)
+	}
 	if old.Set != def.Set || old.Procedure != def.Procedure || !slices.EqualFunc(old.Results, def.Results, sameType) {
 		fail.With(invalidDefinition, "cannot change return type of existing function; use DROP FUNCTION first")
 	}

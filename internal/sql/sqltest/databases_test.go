@@ -53,3 +53,16 @@ func TestRowsOfACopyNameItsOwnObjects(t *testing.T) {
 	template.must("CREATE INDEX ON log (n) WHERE t IS NOT NULL")
 	admin.gives("CREATE DATABASE other TEMPLATE template", "ERROR 0A000")
 }
+
+func TestMadeUpNameLosesLettersFromItsLongerPart(t *testing.T) {
+	c := tidewater(t)
+	c.must(`CREATE TABLE concession_entitlements_of_registered_card_holders (id serial, éééééééééééééééééééé int UNIQUE,
+		issuing_authority_identifier int, UNIQUE (issuing_authority_identifier, id))`)
+	for _, name := range []string{
+		"concession_entitlements_of_registered_card_holders_id_seq",
+		"concession_entitlements_of_re_issuing_authority_identifier__key",
+		"concession_entitlements_of_re_éééééééééééééé_key",
+	} {
+		c.gives("SELECT relname FROM pg_class", "| "+name+" |")
+	}
+}
