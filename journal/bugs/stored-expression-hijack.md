@@ -19,5 +19,6 @@ schema change (ddl/recall.go): a view goes by the OIDs that it had recorded, an 
 
 **Repair.** An index or a generated column whose function had been displaced holds values of both functions. Find the candidates with
 `SELECT proname FROM pg_proc WHERE oid >= 16384 GROUP BY pronamespace, proname HAVING count(*) > 1`, and drop and create each index or generated column that calls one.
+An earlier release also kept such an index when its function was dropped, if another overload fitted. That query does not find it, so create again any index that has outlived a `DROP FUNCTION` of its name.
 The age of a default, a generated column or a trigger's condition is not recorded: it keeps a later overload if that belongs to the table's owner or a superuser.
 If untrusted roles could create functions, review the superusers in `pg_roles`.
