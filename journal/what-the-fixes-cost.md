@@ -27,6 +27,7 @@ Elsewhere:
 
 ## Formats and protocol
 
+- Format 7 has messages for [preloads](bugs/large-commit-pauses-narrow-links.md) and to [announce an answer](bugs/changes-wait-for-other-messages.md) of the change feed, and nodes tell their disk's reserve.
 - Since format 7, revisions [list their abandonments](bugs/one-segment-of-the-lost-history.md), and generations [are numbered by the time](bugs/generations-of-two-histories-collide.md).
 - **Format 7**, on disk and between nodes. Formats 4 to 6 are read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/runbook.md).
 - **Backups have format 2.** Format 1 still restores.
@@ -84,6 +85,7 @@ Elsewhere:
 
 ## Round trips
 
+- A commit of over 1 MiB takes one more, to the farthest site, to [send its writes ahead](bugs/large-commit-pauses-narrow-links.md). It waits up to 3 s for a site that is slow.
 - A writer that meets a `LOCK TABLE` takes two more, to get the lock and to release it, and gets 55P03 after 8 s. One that is interactive and under way gets 40001.
   Every commit carries one more key, of 13 bytes, for each table that it writes.
 - `nextval` costs one in a range of up to 1,024 values without `CYCLE`, and so does `set_config` of the role.

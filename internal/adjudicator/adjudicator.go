@@ -26,8 +26,8 @@ const (
 	// Another log counts as in use for activeFor after its adjudicator has said so.
 	activeFor    = time.Second
 	stampedEvery = activeFor / 4
-	// An entry that passes entryBytes is appended at once.
-	entryBytes = 1 << 20
+	// An entry that passes entryBytes is appended at once. So a commit that has a preload ends its entry.
+	entryBytes = transport.PreloadAbove
 
 	sweepEvery = 20 * time.Millisecond
 	// logBits is how many low bits of a number tell the logs apart.
@@ -62,6 +62,7 @@ type Adjudicator struct {
 	tenure *tenure
 	standby
 	lockHandOff lockHandOff
+	preloads    transport.Preloads
 
 	Counters Counters
 	Hot      HotKeys
@@ -161,6 +162,8 @@ func (a *Adjudicator) Handle(from cluster.Process, message any) {
 		a.lockHandOff.reservingUntil = a.env.Now() + reservingFor
 	case *commitlog.Tail:
 		a.takeTail(m)
+	case *transport.Preload:
+		a.preloads.Keep(m, a.env.Now())
 	case *Ahead:
 		a.takeAhead(from, m)
 	case *AskFloor:
@@ -229,6 +232,12 @@ func (t *tenure) fromGateway(gateway *transport.Stream, kind record, c *wire.Cod
 		if t.request.Fields(c); c.Err() == nil {
 			t.admitCarried(gateway, &t.request)
 		}
+	case preloadedRecord:
+		var id transport.PreloadID
+		t.request.Fields(c)
+		if id.Fields(c); c.Err() == nil {
+			t.admitPreloaded(gateway, &t.request, id)
+		}
 	case lockRecord:
 		var m LockRequest
 		if m.Fields(c); c.Err() == nil {
@@ -285,6 +294,7 @@ func (t *tenure) stamp(floor clock.Timestamp) (before, ts clock.Timestamp) {
 
 // Flush implements actor.Core.
 func (a *Adjudicator) Flush() time.Duration {
+	a.preloads.Expire(a.env.Now())
 	if a.lockHandOff.awaitUntil != 0 && a.awaitPassedOn() {
 		return entryEvery
 	}

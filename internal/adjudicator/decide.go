@@ -94,7 +94,10 @@ const (
 )
 
 // admit takes in a request, and decides it at once or with its wave if nothing is in its way.
-func (t *tenure) admit(gateway *transport.Stream, r *Request) {
+func (t *tenure) admit(gateway *transport.Stream, r *Request) { t.admitWith(gateway, r, nil) }
+
+// admitWith is admit for a request whose writes may be given apart. Its accesses then only read.
+func (t *tenure) admitWith(gateway *transport.Stream, r *Request, writes []keys.Write) {
 	var x *txn
 	if n := len(t.spare); n > 0 {
 		x, t.spare = t.spare[n-1], t.spare[:n-1]
@@ -102,8 +105,9 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 		x = new(txn)
 	}
 	t.nextID++
+	count := len(r.Accesses) + len(writes)
 	*x = txn{
-		hold:    hold{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], len(r.Accesses)+len(r.Accesses)/2), txn: x},
+		hold:    hold{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], count+min(count/2, len(r.Relies)+smallTxn)), txn: x},
 		gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
 		start: r.Start, patience: r.Patience, reserved: r.Reserved, tried: r.Tried,
 		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: r.Checked,
@@ -117,20 +121,19 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 	}
 	for i := range r.Accesses {
 		a := &r.Accesses[i]
-		item := t.addItem(x, a.Key, r.Checked)
-		item.known, item.value, item.exclusive, item.used = a.Seen, a.Old, a.Op != 0, a.Used
-		item.foreseen, item.next = a.Op != 0, a.New
-		item.unchecked, item.own = a.Unchecked, item.own && !a.Unchecked
-		// A schema change that has found nothing to do still reads the catalog, and stands in the same line.
-		if table := a.Key.Table(); a.Op != 0 && table == keys.SchemaTable || !a.Unchecked && table == keys.CatalogTable {
-			x.age = schemaAge
-		}
+		item := t.addAccess(x, a)
 		if item.amendable = a.Recipe != nil; item.amendable {
 			x.amendments = append(x.amendments, amendment{len(x.items) - 1, len(x.writes), a.Recipe, a.Old})
 		}
 		if a.Op != 0 {
-			x.writes = append(x.writes, keys.Write{Op: a.Op, Key: a.Key, Value: a.New, Changed: a.Changed})
+			x.writes = append(x.writes, a.write())
 		}
+	}
+	for _, w := range writes {
+		t.addAccess(x, &Access{Key: w.Key, Used: keys.Whole, Op: w.Op, New: w.Value})
+	}
+	if writes != nil {
+		x.writes = writes
 	}
 	for _, s := range r.Spans {
 		t.addSpan(x, s)
@@ -147,6 +150,18 @@ func (t *tenure) admit(gateway *transport.Stream, r *Request) {
 		t.advance(x)
 	}
 	t.keep(x)
+}
+
+func (t *tenure) addAccess(x *txn, a *Access) *item {
+	item := t.addItem(x, a.Key, x.checked)
+	item.known, item.value, item.exclusive, item.used = a.Seen, a.Old, a.Op != 0, a.Used
+	item.foreseen, item.next = a.Op != 0, a.New
+	item.unchecked, item.own = a.Unchecked, item.own && !a.Unchecked
+	// A schema change that has found nothing to do still reads the catalog, and stands in the same line.
+	if table := a.Key.Table(); a.Op != 0 && table == keys.SchemaTable || !a.Unchecked && table == keys.CatalogTable {
+		x.age = schemaAge
+	}
+	return item
 }
 
 // keep puts a transaction that has had its first chance among those that wait, or else reuses it.
@@ -340,7 +355,16 @@ func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 	if x.start != 0 && x.reruns == 0 {
 		c.Start = x.start
 	}
-	c.Fields(&t.entry)
+	size := 0
+	for i := range writes {
+		size += writes[i].EncodedSize()
+	}
+	t.entry.Grow(size)
+	// A full entry leaves at once. The voters then have it while its writes are being remembered.
+	if c.Fields(&t.entry); len(t.entry.Buffer()) > entryBytes {
+		t.appendEntry(t.env.Now())
+	}
+	t.history.Expect(writes)
 	for _, w := range writes {
 		t.history.Add(w, c.Timestamp)
 		t.windows.apply(w)
@@ -349,9 +373,6 @@ func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 	t.Hot.note(x)
 	t.end(x, c.Timestamp, writes)
 	t.leaveQueue(x, 0)
-	if len(t.entry.Buffer()) > entryBytes {
-		t.appendEntry(t.env.Now())
-	}
 }
 
 func (t *tenure) refuse(x *txn, ruling Ruling) {

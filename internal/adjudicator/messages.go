@@ -32,6 +32,7 @@ const (
 	copiedRecord
 	endCopyRecord
 	carriedRecord
+	preloadedRecord
 )
 
 func write(s *transport.Stream, kind record, v wire.Value) {
@@ -83,6 +84,10 @@ type Access struct {
 	Changed keys.Parts
 	// Recipe, if not nil, says that Old went into New and nowhere else, and how: see Amend.
 	Recipe []byte
+}
+
+func (a *Access) write() keys.Write {
+	return keys.Write{Op: a.Op, Key: a.Key, Value: a.New, Changed: a.Changed}
 }
 
 // SpanRead is a span that a transaction read, or with a Filter those of its rows that match. Rows

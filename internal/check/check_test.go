@@ -75,7 +75,7 @@ func TestLimitsHoldAgainstAHostileClient(t *testing.T) {
 	if !onlyBroke(err, excused...) {
 		t.Fatal(err)
 	}
-	knownbug.Sometimes(t, "hostile-client-delays-others", err)
+	knownbug.Sometimes(t, "hot-rows-are-at-the-hostile-limit", err)
 }
 
 func build(t *testing.T) string {

@@ -39,6 +39,12 @@ type Commit struct {
 
 // Fields implements wire.Value.
 func (m *Commit) Fields(c *wire.Codec) {
+	m.header(c)
+	wire.Slice(c, &m.Writes)
+}
+
+// header codes all but the writes.
+func (m *Commit) header(c *wire.Codec) {
 	wire.Fixed(c, &m.Timestamp)
 	span := m.Timestamp - m.Start
 	wire.Int(c, &span)
@@ -53,7 +59,6 @@ func (m *Commit) Fields(c *wire.Codec) {
 		wire.Int(c, &m.Reruns)
 		wire.Bytes(c, &m.Answer)
 	}
-	wire.Slice(c, &m.Writes)
 }
 
 // Entry is the content of a log entry: a closed timestamp, and then commits in timestamp order. The

@@ -157,13 +157,12 @@ func (r *replica) fill(group []*subscription, through clock.Timestamp) {
 		s.out = wire.Encoder(make([]byte, 0, min(s.last+s.last/4, feedStep)))
 	}
 	var tables tableList
-	var writes []keys.Write
 	through, _ = r.each(group[0].After, through, func(c *Commit) bool {
 		for i := range c.Writes {
 			tables.note(&c.Writes[i])
 		}
 		for _, s := range group {
-			writes = s.add(c, slices.Grow(writes[:0], len(c.Writes)))
+			s.add(c)
 		}
 		return true
 	})
@@ -194,21 +193,33 @@ func (l *tableList) note(w *keys.Write) {
 	}
 }
 
-// add encodes the subscriber's share of a commit, if it has one. It appends those writes to writes.
-func (s *subscription) add(c *Commit, writes []keys.Write) []keys.Write {
+func (s *subscription) wants(w *keys.Write) bool {
+	return s.Buckets.Has(w.Key.Bucket()) || w.Key.Table() == keys.DroppedTable
+}
+
+// add encodes the subscriber's share of a commit, if it has one. All later commits wait for that, so it makes no list of the writes.
+func (s *subscription) add(c *Commit) {
+	count, size := 0, 0
 	for i := range c.Writes {
-		if w := &c.Writes[i]; s.Buckets.Has(w.Key.Bucket()) || w.Key.Table() == keys.DroppedTable {
-			writes = append(writes, *w)
+		if w := &c.Writes[i]; s.wants(w) {
+			count, size = count+1, size+w.EncodedSize()
 		}
 	}
-	if c.Origin == s.subscriber.Boot {
-		own := *c
-		own.Writes = writes
-		own.Fields(&s.out)
-	} else if len(writes) > 0 {
-		(&Commit{Timestamp: c.Timestamp, Start: c.Timestamp, Writes: writes}).Fields(&s.out)
+	switch {
+	case c.Origin == s.subscriber.Boot:
+		c.header(&s.out)
+	case count > 0:
+		(&Commit{Timestamp: c.Timestamp, Start: c.Timestamp}).header(&s.out)
+	default:
+		return
 	}
-	return writes
+	wire.Int(&s.out, &count)
+	s.out.Grow(size)
+	for i := range c.Writes {
+		if w := &c.Writes[i]; s.wants(w) {
+			w.Fields(&s.out)
+		}
+	}
 }
 
 // shows returns what the answer is to have of a commit's writes.

@@ -1,7 +1,6 @@
 package commitlog
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/cluster"
 	"tidewater/internal/keys"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/wire"
 )
 
@@ -267,23 +265,6 @@ func TestLargeEntryIsSentAgainOnceNoLinkHaulsIt(t *testing.T) {
 	haul(false)
 	v.run(2*time.Second, 0)
 	v.expectAllEven(t)
-}
-
-// The largest commit takes a link of 50 Mbit/s over five seconds, and no later one can be durable before it.
-func TestSmallEntryDoesNotWaitForALargeOne(t *testing.T) {
-	const size, rate = 32 << 20, 50e6 / 8
-	v := newVoters(t, 1<<30, "c1", "e1")
-	v.trip = func(_, _ cluster.NodeID, bytes int) time.Duration {
-		return step + time.Duration(bytes)*time.Second/rate
-	}
-	v.add(size)
-	v.add(10)
-	v.run(3*time.Second, 0)
-	var evidence error
-	if leader := v.nodes[0].log(); leader.durable < leader.synced() {
-		evidence = errors.New("an entry of ten bytes is not durable after 3 s")
-	}
-	knownbug.Always(t, "large-commit-pauses-narrow-links", evidence)
 }
 
 // The leader has restarted, and its disk makes the cut lie above a large entry for which the others at home never voted.

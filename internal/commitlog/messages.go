@@ -77,6 +77,8 @@ type push struct {
 	progress
 	pass uint64
 	stretch
+	// omitted, if set, is of its one entry.
+	omitted omission
 }
 
 // gap answers a push that did not join up.
@@ -245,6 +247,8 @@ func (m *push) Fields(c *wire.Codec) {
 	m.progress.Fields(c)
 	wire.Int(c, &m.pass)
 	m.stretch.Fields(c)
+	m.omitted.Fields(c)
+	c.Require(m.omitted == omission{} || len(m.entries) == 1)
 }
 
 func (m *gap) Fields(c *wire.Codec) {

@@ -103,7 +103,7 @@ func parseFileName(name string) (h segmentHeader, ok bool) {
 func appendRecord(buf, body []byte) []byte {
 	buf = binary.LittleEndian.AppendUint32(buf, uint32(len(body)))
 	buf = binary.LittleEndian.AppendUint32(buf, wire.Checksum(body)^checksumSalt)
-	return append(buf, body...)
+	return wire.Extend(buf, body)
 }
 
 // nextRecord splits off the first record's body. It reports false if that is torn or corrupt.

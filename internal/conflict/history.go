@@ -58,6 +58,11 @@ func (h *History) lastWrite(table keys.Table) *clock.Timestamp {
 	return &h.written[table.Place()%len(h.written)][uint8(table)]
 }
 
+// Expect makes room for the writes of a commit.
+func (h *History) Expect(writes []keys.Write) {
+	h.generations[len(h.generations)-1].writes.Expect(writes)
+}
+
 // Add remembers a write. The versions of one key must be added in order.
 func (h *History) Add(w keys.Write, ts clock.Timestamp) {
 	g := &h.generations[len(h.generations)-1]

@@ -22,3 +22,6 @@ type Write struct {
 	// Changed is for the conflict check. It is the Whole unless the write is an Update.
 	Changed Parts
 }
+
+// EncodedSize returns about how many bytes Fields takes for it.
+func (w *Write) EncodedSize() int { return len(w.Key) + len(w.Value) + 8 }

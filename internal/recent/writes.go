@@ -101,6 +101,8 @@ const (
 
 const (
 	minSlots = 16
+	// A commit whose records take more than usualCommit has room made for it at once.
+	usualCommit = 256 << 10
 	// A set larger than this came from a bulk load, and says nothing about the next.
 	maxUsualSize = 32 << 20
 )
@@ -145,9 +147,24 @@ func (w *Writes) Warm(hashes []uint64) {
 	w.warmed = sum
 }
 
-func (w *Writes) grow() {
+// Expect makes room for a large commit. All later ones would otherwise wait while it is copied several times.
+func (w *Writes) Expect(writes []keys.Write) {
+	count, bytes := len(writes), 0
+	for i := range writes {
+		bytes += len(writes[i].Key) + len(writes[i].Value)
+	}
+	if bytes += count * atKey; bytes <= usualCommit {
+		return
+	}
+	if 2*(w.used+count) >= len(w.slots) {
+		w.resize(1 << bits.Len(uint(2*(w.used+count))))
+	}
+	w.arena = wire.Grow(w.arena, bytes)
+}
+
+func (w *Writes) resize(slots int) {
 	old := w.slots
-	w.slots = make([]slot, 2*len(old))
+	w.slots = make([]slot, slots)
 	for _, s := range old {
 		if s.at != 0 {
 			*w.slot(s.tag) = s
@@ -168,7 +185,7 @@ func (w *Writes) AddChange(key keys.Key, hash uint64, version clock.Timestamp, v
 		w.tables[key.Table()] = table
 	}
 	if 2*w.used >= len(w.slots) {
-		w.grow()
+		w.resize(2 * len(w.slots))
 	}
 	shelf, s := table.claim(key.Bucket()), w.slot(uint32(hash>>32))
 	shelf.newest = max(shelf.newest, version)

@@ -181,6 +181,7 @@ func (s *Store) Advance(through clock.Timestamp, commits func(apply func(clock.T
 	l := s.open()
 	s.mu.Lock()
 	commits(func(ts clock.Timestamp, writes []keys.Write) {
+		l.writes.Expect(writes)
 		for _, w := range writes {
 			if l.held.Has(w.Key.Bucket()) {
 				l.writes.Add(w.Key, w.Key.Hash(), ts, w.Value)

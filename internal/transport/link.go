@@ -19,6 +19,7 @@ import (
 const (
 	// maxQueued bounds what waits for one connection. One more message of any size may pass it.
 	maxQueued   = 32 << 20
+	maxPieces   = maxPreloadBytes / PieceBytes
 	keptBuffer  = 1 << 20
 	redialPause = 50 * time.Millisecond
 	dialTimeout = time.Second
@@ -46,6 +47,8 @@ type link struct {
 
 	mu     sync.Mutex
 	queued []byte
+	// pieces are those of preloads. One goes with each write, so no other message waits for more than that.
+	pieces []*Envelope
 	// begun is how much of the first queued frame a sender has written.
 	begun int
 	// idle is the connection while senders may write to it. Nothing is queued then.
@@ -55,10 +58,14 @@ type link struct {
 func (l *link) push(e *Envelope) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.queued) < maxQueued {
+	_, piece := e.Message.(*PreloadPiece)
+	switch {
+	case piece && len(l.pieces) < maxPieces:
+		l.pieces = append(l.pieces, e)
+	case !piece && len(l.queued) < maxQueued:
 		l.queued = appendFrame(l.queued, e)
 	}
-	if l.idle != nil && len(l.queued) < minPacked {
+	if l.idle != nil && !piece && len(l.queued) < minPacked {
 		if l.begun = l.idle.WriteNow(l.queued); l.begun == len(l.queued) {
 			l.queued, l.begun = l.queued[:0], 0
 			return
@@ -80,6 +87,10 @@ func (l *link) take(spare []byte, conn nowait.Writer) (queued []byte, begun int)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	queued, begun = l.queued, l.begun
+	if len(l.pieces) > 0 {
+		queued = appendFrame(queued, l.pieces[0])
+		l.pieces[0], l.pieces = nil, l.pieces[1:]
+	}
 	l.queued, l.begun, l.idle = spare[:0], 0, nil
 	if len(queued) == 0 {
 		l.idle = conn
@@ -87,10 +98,17 @@ func (l *link) take(spare []byte, conn nowait.Writer) (queued []byte, begun int)
 	return queued, begun
 }
 
+// discard empties the queue of a connection that has failed. Senders repeat what still matters.
+func (l *link) discard() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queued, l.pieces, l.begun, l.idle = nil, nil, 0, nil
+}
+
 func (l *link) run() {
 	for l.mesh.ctx.Err() == nil {
 		l.mesh.complain(string(l.peer), l.serve())
-		l.take(nil, nil) // Senders repeat what still matters.
+		l.discard()
 		l.mesh.sleep(redialPause)
 		if l.mesh.opts.Board.View.Load().Epoch.Member(l.peer) == nil {
 			l.mesh.forget(l)

@@ -111,6 +111,8 @@ type Gateway struct {
 	awaits
 	histories        []*historyCall
 	changeReads      readQuotas
+	preloading       []*preloadCall
+	lastPreload      uint64
 	sleepers         []*sleepCall
 	sweep, pin, tick actor.Every
 	// tickedAt is the frontier at admission control's last tick.
@@ -253,6 +255,10 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.gated = append(g.gated, m)
 	case *historyCall:
 		g.startHistory(m)
+	case *preloadCall:
+		g.startPreload(m)
+	case *transport.Preloaded:
+		g.receivePreloaded(from, m)
 	case *sleepCall:
 		g.sleepers = append(g.sleepers, m)
 	case *queueCall:
@@ -309,6 +315,7 @@ func (g *Gateway) Flush() time.Duration {
 		g.sweepLocks(view, now)
 		g.reviewHistories(view, now)
 		g.wakeSleepers(now)
+		g.reviewPreloads(view, now)
 		g.board.Blocked.Store(slices.ContainsFunc(g.streams, func(s *transport.Stream) bool { return s.Stalled(now) > blockedAfter }))
 		if slow := g.stores.Slow(view); slow != *g.board.Accuses.Load() {
 			g.board.Accuses.Store(&slow)

@@ -61,6 +61,7 @@ type submitCall struct {
 	// sent is false if it is waiting for the frontier to reach the newest epoch.
 	sent bool
 
+	preloaded preloaded
 	// aheadUntil, if not 0, is that of the last copy that was sent ahead.
 	aheadUntil clock.Timestamp
 
@@ -102,7 +103,12 @@ func (g *Gateway) submit(call *submitCall) {
 	rtt := g.board.View.Load().Peer(g.streams[call.coordinator.log].Peer().Node).RTT
 	// The coordinator gives up before the gateway does, so that a long wait ends in a verdict, not in doubt.
 	call.Patience = max(call.deadline-call.submitted-rtt-verdictSlack, 0)
-	adjudicator.Submit(g.streams[call.coordinator.log], &call.Request)
+	if stream := g.streams[call.coordinator.log]; call.preloaded.uses < preloadUses && slices.Contains(call.preloaded.holders, stream.Peer()) {
+		call.preloaded.uses++
+		adjudicator.SubmitPreloaded(stream, &call.Request, call.preloaded.id)
+	} else {
+		adjudicator.Submit(stream, &call.Request)
+	}
 }
 
 // chooseCoordinator returns the owner of the request's hottest key, as far as that can be told. Schema

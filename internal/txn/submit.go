@@ -131,7 +131,11 @@ func (s *session) send(call *submitCall) (*commitlog.Commit, error) {
 	if err != nil {
 		return nil, err
 	}
+	err = s.preload(call)
 	defer s.giveWay(weight, s.g.env.Now())
+	if err != nil {
+		return nil, err
+	}
 	for floor := clock.Timestamp(0); ; floor = call.verdict.Floor {
 		if err := s.await(floor, false, true); err != nil {
 			return nil, err

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"slices"
 )
 
 // Version numbers every format on disk and between nodes. A node refuses a peer of any other.
@@ -172,7 +171,7 @@ func Bytes[T ~[]byte](c *Codec, v *T) {
 	case *v == nil:
 		c.buf = append(c.buf, 0)
 	default:
-		c.buf = append(binary.AppendUvarint(c.buf, uint64(len(*v))+1), *v...)
+		c.buf = Extend(binary.AppendUvarint(c.buf, uint64(len(*v))+1), *v)
 	}
 }
 
@@ -215,7 +214,7 @@ func Slice[T any, P interface {
 	for i := range *v {
 		// All commits wait while a large one is encoded, and append would copy it five times over.
 		if !c.decoding && len(*v) > longSlice && cap(c.buf)-len(c.buf) < longSlice {
-			c.buf = slices.Grow(c.buf, len(c.buf)+longSlice)
+			c.Grow(len(c.buf) + longSlice)
 		}
 		P(&(*v)[i]).Fields(c)
 	}

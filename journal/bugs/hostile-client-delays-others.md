@@ -1,24 +1,21 @@
-# A hostile client's large commits take the others' p99 past 300 ms
+# A hostile client's large commits took the others' p99 past 300 ms
 
 - **Kind:** promise
-- **State:** open
-- **Test:** `TestLimitsHoldAgainstAHostileClient` in `internal/check`
+- **State:** mended
+- **Test:** `TestLargeCommitCrossesLinksOnlyInPieces` in `internal/sim`; also `TestRoleRestsAfterAHeavyCommit`
 
-**How it showed.** `tidewater check --hostile` with two nodes a site (seed 1191798254) fails. At first `spans`, `locks` and `large-commits`
-gave other clients waits of 7.7 s, 57P03 and 40003. On ten cores it now passes 34 of its 35 attacks. Under `large-commits` the others' p99
-is 0.37 s and their longest wait 0.42 s, with no error. With one node a site, one run also gave 0.45 s under `handshakes`, and just over 0.3
-s under `memory` and `padded-row`; that was not looked into.
+**How it showed.** `tidewater check --hostile` with two nodes a site (seed 1191798254) failed. At first `spans`, `locks` and `large-commits`
+gave other clients waits of 7.7 s, 57P03 and 40003. Later only `large-commits` did harm, with a p99 of 0.32 to 0.45 s.
 
-**Cause.** One commit of 100,000 rows takes its place in the one order [in one piece](indexed-commit-delays-others.md). It adds 70 ms at the
-adjudicator, 85 on the link at a stream's opening rate, 10 to 50 where the log is fed to the nodes, and 30 in the stores. Every client meets
-that once, which is over one in a hundred of their requests in an attack of five seconds.
+**Cause.** One commit of 100,000 rows takes its place in the one order in one piece. It held up its own node's requests for 80 ms on the way
+to the adjudicator, and then everybody's: 70 to 90 ms there, 65 on the link at a stream's opening rate, 10 to 50 where the log is fed to the
+nodes, and 10 to 50 in the stores. Every client met that once, which is over one in a hundred of their requests in an attack of five
+seconds.
 
-**Fix.** A role now rests after such a commit, so that the delays do not add up and take about a tenth of the time
-(`TestRoleRestsAfterAHeavyCommit` in `internal/txn`), and a commit's lists are no longer copied again and again as they grow. That took the
-p99 from 0.5 to 0.9 s down to 0.37. No pace can do more, since one commit is enough: it would have to be sent ahead, or in fragments. The
-check also failed on hot rows under attacks that did nothing. Those waits were behind honest clients' reservations. They still count, since
-[harm could hide there](harm-hides-behind-a-stalled-rival.md). The
-test makes all the attacks, and excuses only the p99 and the turns.
+**Fix.** A role rests after such a commit, so that the delays do not add up. Its writes are [sent
+ahead](large-commit-pauses-narrow-links.md), which takes both links off the common path. Its entry leaves the adjudicator before the writes
+are remembered there, and the feeds and stores make room for it once. The others' p99 under `large-commits` is now 0.23 to 0.24 s, as with
+no attack. The check as a whole still fails, [on hot rows](hot-rows-are-at-the-hostile-limit.md).
 
 **Cost.** A role other than `tidewater` that commits over 32,000 keys or 32 MiB at a time loads at half the speed, and beside other roles
 makes one such commit in about 3 s at each node. Several connections that do so get 53000 sooner.

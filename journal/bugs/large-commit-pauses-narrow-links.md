@@ -1,22 +1,23 @@
-# A large commit pauses the others for as long as it takes to cross the links
+# A large commit paused the others for as long as it took to cross the links
 
 - **Kind:** promise
-- **State:** open
-- **Test:** `TestSmallEntryDoesNotWaitForALargeOne` in `internal/commitlog`
+- **State:** mended
+- **Test:** `TestSmallEntryDoesNotWaitForALargeOne` in `internal/commitlog`; also `TestLargeCommitCrossesLinksOnlyInPieces`
 
-**How it showed.** One commit of 30 MiB from east, over links of 100 Mbit/s, paused all commits for 26 s. It now pauses central and west for
-4 s, and east for 10 to 12 s.
+**How it showed.** One commit of 30 MiB from east, over links of 100 Mbit/s, paused all commits for 26 s. Once it was no longer [waited for
+when lost](large-commit-lost-stops-all-commits.md) nor [sent again while it crossed](large-request-is-sent-again-and-again.md), it still
+paused central and west for 4 s and east for 16, and its own client got 40003.
 
-**Cause.** A commit is one message to the adjudicator, and one entry of the log. Both are in order with all others, so later commits wait
-until it has crossed.
+**Cause.** A commit is one message to the adjudicator, and one entry of the log. Both are in order with all others, so later commits waited
+until it had crossed.
 
-**Fix.** A large entry is no longer [waited for when it is lost](large-commit-lost-stops-all-commits.md), nor a request [sent again while it
-crosses](large-request-is-sent-again-and-again.md). We built the way out, and did not keep it: the gateway sent the bytes of a commit of
-over 8 MiB ahead, in the stream that gives way, and the request and the entry only named them. The same commit then paused the others for
-0.5 to 1.4 s. But it took 9 to 18 s itself, and 5 to 8 s on wide links. That outlasts the 8 s after which a transaction may get 40001, and
-the 4.5 s that the next large commit of its node waits. A copy that was lost cost 30 s. And in two runs of three the adjudicator was given
-up during it. So it would have harmed ordinary links for the sake of narrow ones. A refusal is no way out either: the contract allows 32
-MiB, and a link shows how narrow it is only once it is full. What is left to try is a stream of its own for those bytes, which opens as wide
-as that of commits and reports its progress.
+**Fix.** A gateway sends writes of over 1 MiB to the voters before it submits them, as a *preload*, and the request and the entry only name
+it. The pieces go in the stream of commits, at its rate, and all other messages overtake them. It is only compression: a voter makes the
+entry whole and checks it before it takes it, and whoever lacks the preload is sent all as before. The same commit now takes 4 to 9 s and
+pauses the others for 0.4 to 1.3 s, and on wide links for 0.5 to 0.9 s where it was 1.5 to 2.3. A first attempt had used the stream that
+gives way, in which the commit took 9 to 18 s, and 5 to 8 s on wide links. It also lost its adjudicator in two runs of three. So did this
+one, until the largest copies in memory were made in steps: a collection stops every goroutine until such a copy has ended, and so the
+beats. [Some large commits still cross whole](some-large-commits-cross-whole.md).
 
-**Cost.** None.
+**Cost.** A commit of over 1 MiB takes one more round trip, to the farthest site, and waits up to 3 s for one that is slow or mute. It can
+conflict for that much longer. A voter keeps up to 256 MiB of preloads. New messages, in format 7.
