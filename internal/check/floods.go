@@ -89,7 +89,7 @@ func guessPasswords(s *assault) {
 	for i := range 32 * len(s.targets) {
 		s.workers.Go(func() {
 			for web := newWebClient(); s.ctx.Err() == nil; {
-				status, err := get(s.ctx, web, s.targets[i%len(s.targets)].HTTP+"/status", nobody)
+				status, _, err := get(s.ctx, web, s.targets[i%len(s.targets)].HTTP+"/status", nobody)
 				if err != nil {
 					s.note(err)
 				} else {

@@ -224,9 +224,9 @@ func (r *run) visit(ctx context.Context, c *client) {
 		c.close()
 		_, _ = c.query("log in", "SELECT 1") // The record has any failure.
 		_ = c.service("ask /readyz", func(ctx context.Context) error {
-			status, err := get(ctx, web, c.node.HTTP+"/readyz", "")
+			status, text, err := get(ctx, web, c.node.HTTP+"/readyz", "")
 			if err == nil && status != http.StatusOK {
-				err = fmt.Errorf("/readyz gave %d", status)
+				err = fmt.Errorf("/readyz gave %d: %s", status, text)
 			}
 			return err
 		})
@@ -239,20 +239,20 @@ func newWebClient() *http.Client {
 	return &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 }
 
-// get returns a page's status. It guesses at the password of a user, if given one.
-func get(ctx context.Context, web *http.Client, url, user string) (status int, err error) {
+// get returns a page's status and text. It guesses at the password of a user, if given one.
+func get(ctx context.Context, web *http.Client, url, user string) (status int, text string, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return 0, err
+		return 0, "", err
 	}
 	if user != "" {
 		request.SetBasicAuth(user, "a guess")
 	}
 	response, err := web.Do(request)
 	if err != nil {
-		return 0, err
+		return 0, "", err
 	}
 	defer response.Body.Close()
-	_, err = io.Copy(io.Discard, response.Body)
-	return response.StatusCode, err
+	body, err := io.ReadAll(response.Body)
+	return response.StatusCode, strings.TrimSpace(string(body)), err
 }
