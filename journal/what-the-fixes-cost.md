@@ -73,7 +73,7 @@ Elsewhere:
 - Such a disk that loses its `log`, and then its `control` before its store is written again, [must be emptied](bugs/old-store-without-control-is-taken.md).
 - While a disk is nearly full, a role's [updates are limited](bugs/updates-take-the-reserve.md) too.
 - A node keeps a holder at another site [while large messages arrive](bugs/wiped-site-never-passes-a-large-commit.md), for up to 3 s after it is lost. A lost piece of history may be asked for again only after 10 s.
-- A hand-off gives an idle client [only the rest of its lease](bugs/hand-off-renews-an-idle-lease.md), and a slow client that [locks other rows in each try](bugs/slow-lease-goes-to-another-transaction.md) has no place in line.
+- A hand-off gives an idle client [only the rest of its lease](bugs/hand-off-renews-an-idle-lease.md).
 - After all nodes have been down, one that starts beside a few others [may wait 10 s for more clocks](bugs/wrong-clocks-that-start-first-set-the-time.md).
 - Elections back off, for up to 24 s, while they keep failing.
 - `tidewater.outcome` gets 57P03 during a restore.

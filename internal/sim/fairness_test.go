@@ -52,6 +52,24 @@ func TestNoWaitIsRefusedTheRowThatARetryLocks(t *testing.T) {
 	})
 }
 
+// Each try begins by locking another card, and then loses on the same busy one.
+func TestRetryThatBeginsElsewhereWins(t *testing.T) {
+	for _, linger := range []time.Duration{400 * ms, 2 * time.Second} {
+		script(t, func(s *stage) {
+			_, _, stop := s.writeAlways()
+			tries, won := uint8(0), false
+			s.west.process.spawn(func(c *client) {
+				for ; !won; tries++ {
+					won = c.send(request{steps: []step{{kind: lock, row: 2 + tries}, credit(1)}, interactive: true, linger: linger}).err == nil
+				}
+			})
+			s.within(10*time.Second, "it wins", func() bool { return won })
+			s.expect(tries == 3, "that takes three tries, and not %d", tries)
+			stop()
+		})
+	}
+}
+
 func TestAnotherStatementIsNotTakenForTheRetry(t *testing.T) {
 	script(t, func(s *stage) {
 		other := request{Options: txn.Options{Fingerprint: 1}, steps: []step{credit(2)}, interactive: true, pause: 400 * ms}

@@ -55,6 +55,8 @@ type place struct {
 	// tries counts its failures, the last of which was at failed.
 	tries  int
 	failed time.Duration
+	// lostAgain says that the last two of them touched some of the same rows.
+	lostAgain bool
 	// slowLosses counts the last of them that took over longestLease, wrote some of the same rows, and did not miss their turn.
 	// slowRows has the hashes of some rows that the last of those wrote or locked.
 	slowLosses int
@@ -98,8 +100,9 @@ func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 	s.countSlowLoss()
 
 	var set lock.Set
-	for i := 0; !complete && i < len(p.touched); i++ {
-		set.Add(p.touched[i])
+	before := p.touched
+	for i := 0; !complete && i < len(before); i++ {
+		set.Add(before[i])
 	}
 	if p.touched = nil; !p.chooseLease(s.oneMessage) {
 		return
@@ -115,6 +118,20 @@ func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 	if p.touched = set.Locks; p.slow && p.lease > longestLease {
 		p.touched = onWrittenRows(p.touched)
 	}
+	p.lostAgain = shareRows(before, p.touched)
+}
+
+// shareRows reports whether two sets of locks have a key in common, or spans of the same table.
+func shareRows(a, b []lock.Lock) bool {
+	type scope struct {
+		table keys.Table
+		key   string
+	}
+	inA := make(map[scope]bool, len(a))
+	for i := range a {
+		inA[scope{a[i].Table(), string(a[i].Key)}] = true
+	}
+	return slices.ContainsFunc(b, func(l lock.Lock) bool { return inA[scope{l.Table(), string(l.Key)}] })
 }
 
 // countSlowLoss counts anew for other rows, since a connection may run one slow transaction after another.
@@ -275,23 +292,20 @@ func (s *session) startInteractive() error {
 }
 
 // isResumed reports whether to reserve what the last try touched. A client need not try again, and a pool gives its
-// connection to others. So a transaction that begins otherwise is taken for the retry only after a second loss,
-// and never for a lease that has writers refused. Nor is one that first locks other rows given a slow client's lease.
+// connection to others. So a transaction that begins otherwise is taken for the retry only after a second loss
+// on the same rows, and never for a lease that has writers refused.
 func (p *place) isResumed(opening uint64, first *pass) bool {
 	switch {
 	case len(p.touched) == 0:
 		return false
-	case p.tries > 1 && !p.slow:
+	case p.lostAgain && p.lease <= longestLease:
 		return true
-	case p.locksOtherRows(first):
+	case opening != p.opening:
 		return false
+	case first == nil || len(first.waits) == 0:
+		return true
 	}
-	return opening == p.opening || p.tries > 1 && p.lease <= longestLease
-}
-
-// locksOtherRows reports whether a first statement waits for rows, and for none that the last try touched.
-func (p *place) locksOtherRows(first *pass) bool {
-	return first != nil && len(first.waits) > 0 && !slices.ContainsFunc(p.touched, func(l lock.Lock) bool {
+	return slices.ContainsFunc(p.touched, func(l lock.Lock) bool {
 		_, wanted := first.seen[string(l.Key)]
 		return wanted
 	})
