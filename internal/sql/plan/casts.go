@@ -45,6 +45,9 @@ func (c *implicitCasts) at(node *pg.Node, e *expr) *expr {
 	if c == nil || node.GetCollateClause() != nil {
 		return e
 	}
+	if call := node.GetFuncCall(); call.GetFuncformat() == pg.CoercionForm_COERCE_SQL_SYNTAX && lastName(call.Funcname) == "extract" {
+		delete(c.types, call.Args[0]) // Its field is a word, which takes no cast.
+	}
 	own := *e
 	c.nodes[&own] = node
 	return &own
