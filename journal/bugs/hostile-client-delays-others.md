@@ -15,7 +15,8 @@ seconds.
 **Fix.** A role rests after such a commit, so that the delays do not add up. Its writes are [sent
 ahead](large-commit-pauses-narrow-links.md), which takes both links off the common path. Its entry leaves the adjudicator before the writes
 are remembered there, and the feeds and stores make room for it once. The others' p99 under `large-commits` is now 0.23 to 0.24 s, as with
-no attack. The check as a whole still fails, [on hot rows](hot-rows-are-at-the-hostile-limit.md).
+no attack, and in a run of all 35 attacks none took it past 0.285 s. The check as a whole still fails, [on hot
+rows](hot-rows-are-at-the-hostile-limit.md).
 
 **Cost.** A role other than `tidewater` that commits over 32,000 keys or 32 MiB at a time loads at half the speed, and beside other roles
 makes one such commit in about 3 s at each node. Several connections that do so get 53000 sooner.

@@ -19,5 +19,6 @@ gives way, in which the commit took 9 to 18 s, and 5 to 8 s on wide links. It al
 one, until the largest copies in memory were made in steps: a collection stops every goroutine until such a copy has ended, and so the
 beats. [Some large commits still cross whole](some-large-commits-cross-whole.md).
 
-**Cost.** A commit of over 1 MiB takes one more round trip, to the farthest site, and waits up to 3 s for one that is slow or mute. It can
-conflict for that much longer. A voter keeps up to 256 MiB of preloads. New messages, in format 7.
+**Cost.** A commit of over 1 MiB takes one more round trip, to the farthest site, and waits up to 3 s for one that is slow or mute. One
+client's commits of 1.4 MB from east take 0.30 s each, where they took 0.17. A commit can conflict for that much longer. A voter keeps up to
+256 MiB of preloads. New messages, in format 7.
