@@ -73,9 +73,6 @@ type lockRequest struct {
 
 func (t *tenure) isHome() bool { return t.log == t.epoch.Home }
 
-// knowsLocks reports whether the queue has every row that is locked.
-func (t *tenure) knowsLocks() bool { return t.isHome() && t.env.Now() >= t.reassertedBy }
-
 func (t *tenure) admitLock(gateway *transport.Stream, m *LockRequest) {
 	r := &lockRequest{from: gateway, kind: m.Kind, snapshot: m.Snapshot, reply: LockReply{ID: m.ID, Ticket: m.Ticket}}
 	r.Client, r.Age = reservation.Client{Gateway: gateway.Peer().Boot, Ticket: m.Ticket}, m.Age

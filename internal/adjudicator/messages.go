@@ -137,6 +137,8 @@ const (
 	TooOld
 	// Busy means that it could not have its keys in time.
 	Busy
+	// NeedsHome means that its rerun has tried a lock, and only the home adjudicator knows those.
+	NeedsHome
 )
 
 // Verdict tells a gateway that a request has not committed, and never will.

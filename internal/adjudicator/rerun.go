@@ -87,6 +87,8 @@ type source struct {
 	grew bool
 	// unsure says that it has read what has yet to be checked, and lost what cannot be had here.
 	unsure, lost bool
+	// triedLock says that it has asked whether a row is locked.
+	triedLock bool
 	// window is the last that it has looked through, and missedAfter what that was when it first missed a key.
 	window, missedAfter *window
 	missingKeys         []recent.Row
@@ -106,6 +108,17 @@ func (t *tenure) rerun(x *txn) bool {
 	if t.suspends(x, allowed, &result) {
 		x.changed = changed
 		return true
+	}
+	// A gateway sends a request to where and when the locks are known only if its own attempt has tried one, and a rerun may
+	// take another course. That is no conflict: a retry after one would lock rows, and make the other workers skip them.
+	switch {
+	case s.triedLock && !t.isHome():
+		t.refuse(x, NeedsHome)
+		return false
+	case s.triedLock && t.env.Now() < t.reassertedBy:
+		t.letGo(x)
+		x.changed, x.resumeAt = changed, t.reassertedBy
+		return false
 	}
 	writes, answer, ok := result.Writes, result.Answer, result.Ending == Finished
 
@@ -154,10 +167,9 @@ func (s *source) Peek(key keys.Key) []byte {
 	return s.Get(key)
 }
 
-// Taken implements Source. A gateway sends a request to where and when the locks are known only if its own attempt
-// has tried one, and a rerun may take another course.
+// Taken implements Source.
 func (s *source) Taken(key keys.Key, mode lock.Mode) bool {
-	s.lost = s.lost || !s.t.knowsLocks()
+	s.triedLock = true
 	return s.t.queue.Taken(s.x.client, &lock.Lock{Mode: mode, Key: key})
 }
 

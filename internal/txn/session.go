@@ -43,6 +43,8 @@ type session struct {
 	// mayHandOver says that the attempt can be finished beside the adjudicator, and handedOver that the last
 	// one was left to it.
 	mayHandOver, handedOver bool
+	// needsHome says that a rerun of this transaction has tried a lock.
+	needsHome bool
 	// began is when the attempt began, by the monotonic clock, and took how long it ran.
 	began, took time.Duration
 	// sentBack is when a one-message transaction last had to be tried again here, or 0.
@@ -266,6 +268,7 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 	s.ctx = ctx
 	s.opts, s.oneMessage, s.fresh, s.handedOver = opts, true, opts.Since != 0, false
 	s.place.floor = opts.Since
+	defer func() { s.needsHome = false }()
 	if opts.OnlyIfFar {
 		return s.readFar(program, attempt)
 	}

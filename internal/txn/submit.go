@@ -35,7 +35,7 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	}
 	call := s.submitting
 	s.checkedAt, s.took = isolation, s.g.env.Now()-s.began
-	*call = submitCall{atHome: s.triesLocks, Request: adjudicator.Request{
+	*call = submitCall{atHome: s.triesLocks || s.needsHome, Request: adjudicator.Request{
 		Ticket: s.id, Age: s.place.age, Checked: s.at, Accesses: slices.Grow(call.Accesses[:0], len(s.rows)), Relies: s.relies, Tried: s.triedRows(), Program: program,
 	}}
 	amends := program != nil || s.oneMessage && isolation == Serializable && s.smallEnoughToAmend()
@@ -161,6 +161,9 @@ func (s *session) send(call *submitCall) (*commitlog.Commit, error) {
 		switch ruling := call.verdict.Ruling; {
 		case call.err != nil || call.commit != nil:
 			return call.commit, call.err
+		case ruling == adjudicator.NeedsHome:
+			s.needsHome = true
+			return nil, errVoid
 		case ruling == adjudicator.TooOld && call.Program != nil:
 			s.place.floor = call.verdict.Floor
 			if s.oneMessage && call.Checked >= s.g.board.View.Load().Epoch.Start && s.waited > ordinaryWait {

@@ -11,8 +11,8 @@ do one job, though only one of them could commit it.
 but only if its own attempt had tried a lock. A rerun can come to one where the first attempt did not: that had found no job yet, or was
 handed over unfinished by a site that lacked a store.
 
-**Fix.** A rerun that tries a lock at another adjudicator than home, or in the first 0.3 s of an epoch, sends its transaction back to the
-gateway, which asks home.
+**Fix.** A rerun that tries a lock at another adjudicator than home is refused, and its gateway sends the next attempt home. In the first 0.3 s
+of an epoch it waits until those are over. At first both counted as conflicts. The retries then locked rows, a plain `UPDATE` waited for
+them, and the other workers skipped all of its rows (`TestContract/spread/QueueByIndex` in `test/e2e`).
 
-**Cost.** Such a transaction takes a round trip or two more. With several adjudicators and a store lost, it can be handed over four times
-before that.
+**Cost.** Such a transaction takes a round trip more, or up to 0.3 s. A new ruling, in format 7.
