@@ -4,7 +4,7 @@ Each [bug's file](bugs/README.md) has its own cost in full. These are the ones t
 
 ## Speed
 
-None shows on Ferrolink. These are `bench/run --workload peak --rate 50000 --cards 1000000 --duration 40s`, in turn, on a 32-core machine that ran
+On Ferrolink only the watermark shows, as 1 to 2 ms more for a commit. These are `bench/run --workload peak --rate 50000 --cards 1000000 --duration 40s`, in turn, on a 32-core machine that ran
 nothing else. Every run was on target, and passed its audit.
 
 | commit | p99 above the floor, at the worst site | CPU a commit |
@@ -13,13 +13,14 @@ nothing else. Every run was on target, and passed its audit.
 | 48ac22a | 24, 23 and 22 ms | 213, 212 and 199 µs |
 | 0f3ed47, on another day | 24, 23 and 22 ms | 206, 206 and 201 µs |
 | c3006bf, beside it | 23, 23 and 22 ms | 198, 218 and 210 µs |
+| 0f3ed47, in a third series | 30, 23 and 23 ms | 236, 220 and 201 µs |
+| c433135, beside it | 31, 25 and 26 ms | 244, 223 and 225 µs |
 
 Elsewhere:
 
 - Each write of a commit log also rewrites the first page of its file, [under the same sync](bugs/damaged-end-passes-for-a-torn-one.md). c3006bf has that.
 - A voter syncs [a watermark](bugs/cut-or-removed-log-passes-for-whole.md) after its entries, so a commit waits for four syncs in a row where it waited for two.
-  The table is from before that. In short runs on a busy machine, a commit took 1 to 3% more CPU at 25,000 a second, and 6 to 9% more at 10,000.
-  Both rates held. The waits there were too noisy to compare.
+  c433135 has that, and its median wait is 1 to 2 ms longer. Slower disks pay more. In short runs on a busy machine, a commit took 1 to 3% more CPU at 25,000 a second, and 6 to 9% more at 10,000.
 - A job queue whose function loops over `SKIP LOCKED` rows served 40 to 45% as many calls as at f0eaf6c, in one short run on busy cores, since [it runs only at its gateway](bugs/loop-runs-its-query-first.md).
 - A write of many rows fetches no keys in batches if it [calls `currval` or `lastval`](bugs/currval-runs-ahead-of-its-row.md), or has an `AFTER` trigger and [reads a `WITH` query that writes](bugs/read-with-query-runs-first.md).
 - The last values of a sequence, which [the nodes return](bugs/sequence-is-exhausted-early.md), come out of order, and take two round trips each. The first 2200H waits 3 s for them.

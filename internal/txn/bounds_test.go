@@ -215,6 +215,32 @@ func TestNotificationsWithoutAWriteAreBoundedAndPaced(t *testing.T) {
 	}
 }
 
+func TestNotificationsBesideAWriteArePacedAsRowsAre(t *testing.T) {
+	g := newTestGateway(t)
+	env := g.env.(*actortest.Env)
+	const took = 400 * time.Millisecond
+	var waited time.Duration
+	for range 2 {
+		s := beginUniform(g, "hostile", nil)
+		s.ctx, s.parker = t.Context(), napper{env, func() {}}
+		s.Write(keys.Insert, numberedKey(0, 0), []byte{1})
+		for n := range 40_000 {
+			s.Write(keys.Delete, numberedKey(n, 20).In(keys.NotificationTable), nil)
+		}
+		began := env.Time
+		weight, err := s.makeWay()
+		if err != nil {
+			t.Fatal(err)
+		}
+		waited = env.Time - began
+		env.Time += took
+		s.giveWay(weight, began+waited)
+	}
+	if waited < took {
+		t.Errorf("the second commit waited %v", waited)
+	}
+}
+
 func TestARoleWithManyPinsDisplacesOnlyItsOwn(t *testing.T) {
 	var many []int64
 	for second := range int64(3 * maxPins) {

@@ -201,6 +201,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [The functions of a loop's query kept a privilege that its body had revoked](loop-keeps-revoked-privileges.md) |
 | security | [An open transaction read a revoked table through a view or a function that it made for the role that it had lost](lost-role-still-makes-definitions.md) |
 | security | [A node that sent false votes could crash another](lying-peer-ends-a-node.md) |
+| security | [One write let a transaction send notifications at any pace](notifications-beside-a-write-are-unpaced.md) |
 | security | [A role read the name and the labels of an enum in a database that it could not connect to](oid-reaches-another-database.md) |
 | security | [A few short queries stopped every long statement at a node](one-call-holds-every-slot.md) |
 | security | [One role's temporary table made the system catalogs fail for everybody](own-table-breaks-catalogs-for-all.md) |
