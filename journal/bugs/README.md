@@ -100,6 +100,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [After an upgrade, an index on a regular expression missed rows and let duplicates in](index-keeps-old-regexp.md) |
 | wrong answer | [A sequence's last_value was behind, so setval repeated values](last-value-is-behind.md) |
 | wrong answer | [A `STABLE` function with a cursor saw what its earlier calls had written](late-stable-function-sees-its-statement.md) |
+| wrong answer | [A `BEFORE` trigger for a statement fired after that had written](later-with-query-takes-triggers.md) |
 | wrong answer | [An `UPDATE` that locked a free row for each of several workers found the same row for all](lateral-lock-takes-one-row-for-all.md) |
 | wrong answer | [LOCK TABLE stopped no writer](lock-table-stops-no-writer.md) |
 | wrong answer | [`EXCEPTION WHEN lock_not_available` did not catch a `lock_timeout`](lock-timeout-cannot-be-caught.md) |
@@ -115,6 +116,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`count(c)` counted the rows that a left join had not found](missing-row-of-outer-join-is-not-null.md) |
 | wrong answer | [After an abandonment, an old store of an earlier format was taken, and so was an old log without its list of boots](nameless-old-files-are-taken.md) |
 | wrong answer | [A foreign key that was added after DISABLE TRIGGER ALL let orphans in](new-foreign-key-is-ignored.md) |
+| wrong answer | [A `STABLE` function found no rows after `CREATE INDEX`](new-index-is-empty-to-stable-function.md) |
 | wrong answer | [NOWAIT and SKIP LOCKED called a row locked that nobody had locked](nowait-finds-free-row-locked.md) |
 | wrong answer | [A function that found no row gave `(,)`, and not NULL](null-row-of-a-function.md) |
 | wrong answer | [`nullif` of a date gave a timestamp, and `AT TIME ZONE 'MET'` was an hour off in summer](nullif-widens-a-date.md) |
@@ -155,6 +157,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`set_config` accepted a role that `SET ROLE` refuses](set-config-takes-any-role.md) |
 | wrong answer | [`'a.b' SIMILAR TO '[[:alpha:]_]+'` was true](similar-to-loses-its-place-after-a-class.md) |
 | wrong answer | [`SKIP LOCKED` passed over a job that had been made urgent, and let write skew commit](skip-locked-reads-too-little.md) |
+| wrong answer | [A `STABLE` or `IMMUTABLE` function could write, through a `WITH` query](stable-function-writes-in-with.md) |
 | wrong answer | [A `STABLE` trigger that a cascade fired saw what the statement had written](stable-trigger-sees-a-cascade.md) |
 | wrong answer | [A `STABLE` trigger function saw the rows that its statement had written](stable-trigger-sees-its-statement.md) |
 | wrong answer | [`statement_timestamp()` was the time of the transaction](statement-timestamp-stands-still.md) |
@@ -176,6 +179,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [An expression of a volatile `GROUP BY` key did not match its group](volatile-key-is-computed-again.md) |
 | wrong answer | [A volatile function in a select list was skipped under `OFFSET`, and called inside `EXISTS`](volatile-select-list-under-offset-and-exists.md) |
 | wrong answer | [A function that numbers rows gave one number to all, from a `WITH` query or a join](volatile-subquery-runs-ahead.md) |
+| wrong answer | [A `WITH` query drew values and took advisory locks for rows that had not been read](with-query-draws-and-locks-ahead.md) |
 | wrong answer | [A `WITH` query that only `RETURNING` or `ON CONFLICT` read saw its statement's own writes](with-query-sees-its-statements-writes.md) |
 | wrong answer | [After an upgrade, a table with no regular expression refused every write, and an index with one was still trusted](wrong-indexes-are-set-aside.md) |
 | security | [A small request could make a commit of any size](amendments-outgrow-request.md) |
@@ -217,6 +221,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A query of 24 KB took seconds of a processor, outside any slot](short-literals-take-seconds.md) |
 | security | [A role that could create a function became a superuser through others' views, checks, defaults and indexes](stored-expression-hijack.md) |
 | security | [One role's long stored texts kept other roles' defaults and checks from being parsed](stored-texts-keep-the-parser.md) |
+| security | [Suspended queries kept gigabytes of stack that no budget counted](suspended-queries-keep-their-stacks.md) |
 | security | [A client's syntax errors filled the disk of a node's log](syntax-error-floods-log.md) |
 | security | [A cluster could create or empty only 16.7 million tables in its life, and one role could use them all up](table-ids-run-out-for-good.md) |
 | security | [A trigger of `TRUNCATE` could crash or stall an adjudicator](trigger-of-schema-change-runs-beside-adjudicator.md) |

@@ -109,6 +109,9 @@ func (a *Access) RowKeys(f *Frame, list []keys.Key) []keys.Key {
 
 // evaluate returns the values of the equalities, or nil if one is NULL and so matches nothing.
 func (a *Access) evaluate(f *Frame) []types.Value {
+	if f.view != nil && f.view.catalog != f.Catalog {
+		a.requireInView(f)
+	}
 	values := f.Slots[a.Scratch : a.Scratch+len(a.Equal)]
 	for i, e := range a.Equal {
 		if values[i] = e(f); values[i].IsNull() && !slices.Contains(a.Nulls, i) {

@@ -7,6 +7,7 @@ import (
 	"github.com/RaduBerinde/btreemap"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/txn"
 )
 
@@ -23,8 +24,8 @@ type Frozen struct {
 const frozenCharge = 128
 
 // NewFrozen returns a view of the tables as they are now.
-func NewFrozen() *Frozen {
-	return &Frozen{view: view{frozen: true, was: btreemap.New[string, keys.Write](8, strings.Compare)}}
+func NewFrozen(present *catalog.Catalog) *Frozen {
+	return &Frozen{view: view{frozen: true, catalog: present, was: btreemap.New[string, keys.Write](8, strings.Compare)}}
 }
 
 // MayLock comes before any write, if the view's query may lock rows.

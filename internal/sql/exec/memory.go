@@ -156,6 +156,15 @@ func (r *Run) noteMade(v types.Value, size int) {
 	}
 }
 
+// stackGrownBy resumes a coroutine that runs on top of a frame, and returns about how many bytes of stack its calls have
+// needed. It keeps those while it is suspended, since a collection takes back only half.
+func (r *Run) stackGrownBy(base *Frame, resume func()) (bytes int) {
+	defer func(outer int) { r.tallest = outer }(r.tallest)
+	r.tallest = base.stack
+	resume()
+	return (r.tallest - base.stack) * stackPerHeight
+}
+
 // checkStack takes as long as the stack is deep, which is seldom more than a few dozen calls.
 func checkStack() {
 	var one [1]uintptr

@@ -32,7 +32,9 @@ type OpenQuery struct {
 	frozen *Frozen
 	// retained is what the owner keeps for it until it is closed.
 	retained int
-	closed   bool
+	// stack is the part of that which is for the stack of its calls.
+	stack  int
+	closed bool
 }
 
 // OpenQuery starts a query, and returns when that suspends itself. The function must see to CloseQueries.
@@ -54,7 +56,7 @@ func (q *OpenQuery) Suspend() bool { return q.yield(struct{}{}) }
 // Freeze makes the query's frame see its tables as they are now, unless it has the older view of a caller.
 func (q *OpenQuery) Freeze(f *Frame, mayLock bool) {
 	if !f.HasView() {
-		if q.frozen = NewFrozen(); mayLock {
+		if q.frozen = NewFrozen(f.Catalog); mayLock {
 			q.frozen.MayLock()
 		}
 		f.LookThrough(q.frozen)
@@ -75,14 +77,18 @@ func (q *OpenQuery) Resume() {
 	r, resume := q.owner.Run, q.resume
 	q.attach()
 	q.resume = nil // It stays so if an error is raised.
-	if _, suspended := resume(); !suspended {
+	var suspended bool
+	stack := r.stackGrownBy(q.owner, func() { _, suspended = resume() })
+	if !suspended {
 		q.frozen = nil
 		return
 	}
 	q.resume, q.frames, q.charged = resume, slices.Clone(r.frames[q.base.depth:r.depth]), r.memory.charged-q.base.memory
 	r.frames = slices.Delete(r.frames, q.base.depth, r.depth)
 	r.depth, r.memory.charged = q.base.depth, q.base.memory
-	q.Retain(q.charged)
+	more := max(stack-q.stack, 0)
+	q.stack += more
+	q.Retain(q.charged + more)
 }
 
 func (q *OpenQuery) attach() {

@@ -187,6 +187,8 @@ type Run struct {
 	depth  int
 	// deepestWrite is the depth of the deepest frame that has written: see Tolerate.
 	deepestWrite int
+	// tallest is the greatest stack that a frame has had: see stackGrownBy.
+	tallest int
 	// unreported is the work that the Tx has yet to be told of.
 	unreported, sinceStackCheck int
 	memory                      usage
@@ -327,7 +329,7 @@ func (r *Run) Push(layout *Layout) *Frame {
 		r.frames = append(r.frames, &Frame{Run: r})
 	}
 	f := r.frames[r.depth]
-	r.depth, f.stack = r.depth+1, stack
+	r.depth, f.stack, r.tallest = r.depth+1, stack, max(r.tallest, stack)
 	if cap(f.Slots) < layout.Slots {
 		f.Slots = make([]types.Value, layout.Slots)
 	}

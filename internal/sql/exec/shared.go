@@ -113,6 +113,8 @@ type maker struct {
 	wanted int
 	// frames are those of the streams that it is reading, while it is suspended.
 	frames []*Frame
+	// stack is what has been charged for the stack of its calls.
+	stack int
 	// err has ended it. A row may be half written, so no later reader may take that for the end of the rows.
 	err error
 }
@@ -131,9 +133,14 @@ func (m *maker) run(f *Frame, rows int) {
 	if m.resume != nil {
 		m.wanted = rows
 		depth := m.attach(f)
-		if _, suspended := m.resume(); suspended {
+		var suspended bool
+		stack := f.stackGrownBy(f.frames[depth-1], func() { _, suspended = m.resume() })
+		if suspended {
 			m.frames = slices.Clone(f.frames[depth:f.depth])
 			f.frames, f.depth = slices.Delete(f.frames, depth, f.depth), depth
+			more := max(stack-m.stack, 0)
+			m.stack += more
+			f.charge(more)
 		} else {
 			m.resume = nil
 		}
@@ -158,5 +165,5 @@ func (m *maker) end(f *Frame) {
 			f.Pop()
 		}
 	}
-	f.charge(-suspendedBytes)
+	f.charge(-suspendedBytes - m.stack)
 }

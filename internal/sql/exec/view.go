@@ -9,6 +9,8 @@ import (
 	"github.com/RaduBerinde/btreemap"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )
 
@@ -21,6 +23,8 @@ import (
 type view struct {
 	txn.Tx
 	tables []keys.Table
+	// catalog is the one that the statement began with.
+	catalog *catalog.Catalog
 	// was is ordered by table and columns. Its Value is nil for a key that did not exist.
 	was *btreemap.BTreeMap[string, keys.Write]
 	// written has the keys of was as they were added, and savepoints how many there were at each.
@@ -38,7 +42,7 @@ func Viewing(tables []keys.Table, step Step) Step {
 		if f.view != nil && (f.view.frozen || f.view.tables == nil) { // It is a caller's, whose older view counts.
 			return step(f)
 		}
-		outer, v := f.view, &view{Tx: f.Tx, tables: tables}
+		outer, v := f.view, &view{Tx: f.Tx, tables: tables, catalog: f.Catalog}
 		f.view, f.Tx = v, v
 		defer func() { f.view, f.Tx = outer, v.Tx }()
 		return step(f)
@@ -50,6 +54,15 @@ func (f *Frame) HasView() bool { return f.view != nil }
 
 // ShareView lets a function that is not volatile see what its caller's statement does.
 func (f *Frame) ShareView(caller *Frame) { f.view = caller.view }
+
+// requireInView refuses to read an older table by an index or a copy that has been built since the frame's view began, to which
+// that would seem empty. Only a function that is bound late, and is not volatile, can come to try.
+func (a *Access) requireInView(f *Frame) {
+	f.Spend(len(f.view.catalog.Tables))
+	if old := f.view.catalog.TableByOID(a.Table.OID); old != nil && !slices.Contains(old.IDs(), a.ID()) {
+		fail.With("55006", "a function that is not volatile cannot read table %q, which has been indexed, emptied or rewritten since its caller's statement began", old.Name)
+	}
+}
 
 // unbucketed drops a key's first byte, so that a table's rows sort together.
 func unbucketed(key keys.Key) string { return string(key[1:]) }

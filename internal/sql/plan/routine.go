@@ -117,7 +117,9 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 	}
 	switch {
 	case r.native != nil:
-		u.acts = u.acts || volatility(r.Def) == builtin.Volatile && !r.Def.Set
+		if volatility(r.Def) == builtin.Volatile && !r.Def.Set {
+			u.acts, u.actingNatives = true, u.actingNatives+1
+		}
 		u.seesDraws = u.seesDraws || r.native.SeesDraws
 	case volatility(r.Def) == builtin.Volatile:
 		u.volatileCalls = append(u.volatileCalls, r)

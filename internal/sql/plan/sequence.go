@@ -63,7 +63,7 @@ func (u *Unit) nextvalOfLiteral(args []*pg.Node) *expr {
 }
 
 func (u *Unit) nextval(s *exec.Sequence, authorize func(f *exec.Frame)) *expr {
-	u.volatiles, u.acts = u.volatiles+1, true
+	u.volatiles, u.acts, u.actingNatives = u.volatiles+1, true, u.actingNatives+1
 	return compose(fmt.Sprint("nextval ", s.OID), types.Int8, func(f *exec.Frame) types.Value {
 		authorize(f)
 		return types.NewInt(s.Next(f.Run))

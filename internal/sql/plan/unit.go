@@ -86,8 +86,9 @@ type statement struct {
 	// writing is the target of the write that is being compiled. locksOwnRows says that one may lock rows of its target between two writes.
 	writing      *exec.Table
 	locksOwnRows bool
-	// acts is for Statement.Acts.
-	acts bool
+	// acts is for Statement.Acts, and actingNatives counts the calls that have set it.
+	acts          bool
+	actingNatives int
 	// changing has the WITH queries that write, and acting those that act. actingReads has one of those for each use.
 	changing, acting, actingReads []*cte
 	// withReads counts the uses of all its WITH queries.
@@ -169,6 +170,8 @@ type Statement struct {
 	ReturnsRows bool
 	// Changes says that there is a row for each row changed, and that it must be run to its end.
 	Changes bool
+	// ChangesInWith says that it has a WITH query that writes.
+	ChangesInWith bool
 	// Acts says that it is a query of several rows that locks them, or calls a Native such as nextval.
 	Acts bool
 
@@ -209,6 +212,7 @@ func (u *Unit) CompileNode(source *parse.Statement, n *pg.Node, hints ...types.T
 		s.Changes = true
 	}
 	s.Columns, s.First, s.rel = q.columns, q.first, u.withChanging(q)
+	s.ChangesInWith = u.changing != nil
 	u.settleBatches()
 	s.rel.source = u.whole(u.onDemand(s.rel.source))
 	s.Acts = u.acts && len(u.written) == 0 && !s.rel.one

@@ -17,7 +17,7 @@ type cte struct {
 	// references counts its uses. The only use of a plain query streams its rows; otherwise they are shared.
 	references int
 	shared     *exec.Shared
-	// acts says that it writes or calls a user's volatile function, if only through another.
+	// acts says that it writes, or calls a user's volatile function or a Native such as nextval, if only through another.
 	acts bool
 	// onDemand says that each row is made only when a reader comes to it. It is set once all of the statement is known.
 	onDemand bool
@@ -65,7 +65,11 @@ func (u *Unit) defineCTE(c *cte, s *scope, recursive bool) {
 		if s.parent != nil {
 			fail.Unsupported("a WITH query that writes, below the top level of a statement,")
 		}
+		// Under RECURSIVE it may be compiled in the middle of another write, whose triggers are not its own.
+		opening, closing := u.opening, u.closing
+		u.opening, u.closing = nil, nil
 		_, q := u.change(def.Ctequery, s)
+		u.opening, u.closing = opening, closing
 		c.query, c.target = renamed(q, def), u.Table(targetOf(def.Ctequery))
 		c.shared = exec.NewShared(&u.Layout, c.query.source, c.query.outputSlots())
 		u.changing = append(u.changing, c)
@@ -80,8 +84,8 @@ func (u *Unit) defineCTE(c *cte, s *scope, recursive bool) {
 	}
 }
 
-// actingCalls grows with each call of a user's volatile function, and each use of a WITH query that acts.
-func (u *Unit) actingCalls() int { return len(u.volatileCalls) + len(u.actingReads) }
+// actingCalls grows with each call of a user's volatile function or of a Native such as nextval, and each use of a WITH query that acts.
+func (u *Unit) actingCalls() int { return len(u.volatileCalls) + u.actingNatives + len(u.actingReads) }
 
 func renamed(q *query, def *pg.CommonTableExpr) *query {
 	if len(def.Aliascolnames) > len(q.columns) {

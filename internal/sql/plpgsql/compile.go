@@ -205,7 +205,7 @@ func (c *compiler) statementIn(u *plan.Unit, source *parse.Statement, hints ...t
 		u.Effects = anyEffects
 	}
 	s := u.Compile(source, hints...)
-	if (s.Changes || settles) && c.def.Volatility != "volatile" {
+	if (s.Changes || s.ChangesInWith || settles) && c.def.Volatility != "volatile" {
 		fail.With(pgerr.NotSupported, "%s is not allowed in a non-volatile function", strings.Fields(s.Command)[0])
 	}
 	return s

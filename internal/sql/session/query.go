@@ -212,7 +212,7 @@ func (r *runner) freeze(o *op) error {
 	if len(r.queries.open) > maxPortals { // The unnamed portal is not counted.
 		return errTooManyPortals
 	}
-	q := &query{runner: s.takeRunner(), op: *o, frozen: exec.NewFrozen()}
+	q := &query{runner: s.takeRunner(), op: *o, frozen: exec.NewFrozen(r.x.Schema().Catalog)}
 	q.op.kind, q.op.expect, q.op.index, q.op.parts = opExecute, r.expected(o), 0, nil
 	q.op.args = slices.Clone(o.args)
 	r.queries.open[o.parts] = q

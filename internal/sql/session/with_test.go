@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
@@ -50,4 +51,23 @@ func TestPortalWritesAllOfItsWithQueryAtTheFirstFetch(t *testing.T) {
 		requireNoSuspendedWithQuery(t, "a fetch")
 		c.gives("COMMIT; SELECT sum(n) FROM c", "5")
 	}
+}
+
+// A coroutine keeps the stack that its deepest call has needed.
+func TestStacksOfSuspendedQueriesAreCharged(t *testing.T) {
+	const queries, deepRows = 200, "SELECT deep(1000) FROM generate_series(1, 2)"
+	c := newClient(t, `CREATE FUNCTION deep(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN CASE WHEN n > 0 THEN deep(n - 1) ELSE 0 END; END';
+		CREATE FUNCTION cursors(wanted int) RETURNS int LANGUAGE plpgsql AS $$DECLARE c refcursor; k int;
+			BEGIN OPEN c FOR `+deepRows+`; FETCH c INTO k; RETURN CASE WHEN wanted > 1 THEN cursors(wanted - 1) ELSE k END; END$$`)
+	with := func(count int) string {
+		var named, readers []string
+		for i := range count {
+			named, readers = append(named, fmt.Sprintf("w%d AS (%s)", i, deepRows)), append(readers, fmt.Sprintf("(TABLE w%d LIMIT 1)", i))
+		}
+		return "WITH " + strings.Join(named, ", ") + " SELECT " + strings.Join(readers, " + ")
+	}
+	c.gives(with(4), "0")
+	c.gives(with(queries), "54000")
+	c.gives("SELECT cursors(4)", "0")
+	c.gives(fmt.Sprintf("SELECT cursors(%d)", queries), "54000")
 }

@@ -38,3 +38,26 @@ func TestLoopMayChangeWhatItsQuerysFunctionsRead(t *testing.T) {
 		}
 	}
 }
+
+// A function that is not volatile sees the tables as its caller's statement found them. To that view, what has been built since is empty.
+func TestStableFunctionDoesNotTakeANewIndexForEmpty(t *testing.T) {
+	const ways = `CREATE FUNCTION found(k int) RETURNS bigint STABLE LANGUAGE plpgsql AS $$DECLARE c bigint;
+			BEGIN EXECUTE 'SELECT count(*) FROM u WHERE v = 0 AND n = $1' INTO c USING k; RETURN c; END$$;
+		CREATE FUNCTION run(command text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE command; RETURN 0; END'; CREATE TABLE u AS TABLE t`
+	for change, want := range map[string]string{
+		"CREATE INDEX ON u (v)": "55006", "CREATE UNIQUE INDEX ON u (n)": "55006", "ALTER TABLE u ADD PRIMARY KEY (n)": "55006",
+		"CREATE INDEX ON t (v)": "", "ALTER TABLE u ADD w int": "",
+	} {
+		for _, query := range []string{
+			"SELECT run('%s'), 1 / found(1)",
+			"DO $$DECLARE c CURSOR FOR SELECT 1 / found(1) FROM generate_series(1, 2) WHERE run('SELECT') = 0; k int; BEGIN OPEN c; %s; FETCH c INTO k; END$$",
+		} {
+			c := withTwoRows(t)
+			c.must(ways)
+			query = fmt.Sprintf(query, change)
+			if got := sqlstate(c.run(query)); got != want {
+				t.Errorf("%s gave %q, want %q: %s", query, got, want, c.message)
+			}
+		}
+	}
+}
