@@ -95,3 +95,50 @@ func TestRequestOutlivesItsPreload(t *testing.T) {
 		s.commit(s.east, step{kind: ballast}, step{kind: sign})
 	}, coarse)
 }
+
+// The contract gives it a second for its commit, whatever the size of that.
+func TestLargeCommitKeepsItsTurn(t *testing.T) {
+	script(t, func(s *stage) {
+		_, _, stop := s.writeAlways()
+		for _, m := range s.machines {
+			s.gets(s.submit(m, request{steps: append(takeTurn(1), step{kind: ballast}), interactive: true, linger: 990 * ms}), "")
+			s.runFor(3 * time.Second)
+		}
+		stop()
+	})
+}
+
+// All the pieces of the first are lost, or only those of its first sending. Those of later ones arrive all the while.
+func TestStalledPreloadDoesNotWaitForOthers(t *testing.T) {
+	for _, losing := range []time.Duration{200 * ms, time.Hour} {
+		script(t, func(s *stage) {
+			until := s.now + losing
+			s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool {
+				return isPiece(e) && e.Message.(*transport.PreloadPiece).ID.Number == 1 && s.now < until
+			}})
+			large := request{steps: []step{{kind: ballast}, {kind: blind}}}
+			stalled := s.submit(s.east, large)
+			for s.runFor(300 * ms); !stalled.over && s.now < stalled.began+10*time.Second; s.runFor(500 * ms) {
+				s.gets(s.submit(s.east, large), "")
+			}
+			s.expect(stalled.over && stalled.err == nil, "%v has committed within 10 s", stalled)
+		}, coarse)
+	}
+}
+
+// Its session's share of memory and of large commits is free again, so nothing else would bound such preloads.
+func TestCancelledPreloadIsDropped(t *testing.T) {
+	script(t, func(s *stage) {
+		sent := 0
+		s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool {
+			if isPiece(e) {
+				sent++
+			}
+			return isPiece(e)
+		}})
+		s.gets(s.submit(s.east, request{steps: []step{{kind: ballast}, {kind: sign}}, timeout: 300 * ms}), pgerr.QueryCanceled)
+		before := sent
+		s.runFor(3 * time.Second)
+		s.expect(before > 0 && sent == before, "no more is sent, but %d pieces were", sent-before)
+	}, coarse)
+}

@@ -257,6 +257,8 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.startHistory(m)
 	case *preloadCall:
 		g.startPreload(m)
+	case dropPreload:
+		g.preloading = slices.DeleteFunc(g.preloading, func(call *preloadCall) bool { return call == m.call })
 	case *transport.Preloaded:
 		g.receivePreloaded(from, m)
 	case *sleepCall:

@@ -52,10 +52,15 @@ type preloadSite struct {
 	// confirmed has the voters that are waited for, and how many bytes each has.
 	confirmed map[cluster.Process]int
 	sent      int
+	// sentAt has, for each piece, when it was last sent.
+	sentAt []time.Duration
 	// advanced is when it last confirmed something. resent says that it has been sent the rest again since.
 	advanced time.Duration
 	resent   bool
 }
+
+// dropPreload ends a call that its session no longer waits for, and whose bytes no longer count against anybody's share.
+type dropPreload struct{ call *preloadCall }
 
 // preload sends a large request's writes ahead, and notes in the call who has them.
 func (s *session) preload(call *submitCall) error {
@@ -66,6 +71,7 @@ func (s *session) preload(call *submitCall) error {
 	ahead.destination.atHome, ahead.destination.bucket = call.atHome || s.locks.asked, call.bucket
 	began, waited := s.g.env.Now(), s.waited
 	if err := s.call(ahead); err != nil {
+		s.g.env.Post(actor.Gateway, dropPreload{ahead})
 		return err
 	}
 	// However long it took, it was progress. But a retry's reservation must last for that long too.
@@ -85,7 +91,7 @@ func (g *Gateway) startPreload(call *preloadCall) {
 	if len(g.streams) > 0 {
 		log := &g.epoch.Logs[g.chooseCoordinator(&call.destination)]
 		for _, voters := range g.epoch.Quorum(log.Voters) {
-			call.sites = append(call.sites, newPreloadSite(voters, view, now))
+			call.sites = append(call.sites, newPreloadSite(voters, len(call.writes), view, now))
 		}
 	}
 	if !g.reviewPreload(call, view, now) {
@@ -94,8 +100,9 @@ func (g *Gateway) startPreload(call *preloadCall) {
 }
 
 // newPreloadSite leaves out the voters that are lost, or so far away that all their pieces would seem to be.
-func newPreloadSite(voters []cluster.Process, view *cluster.View, now time.Duration) preloadSite {
+func newPreloadSite(voters []cluster.Process, size int, view *cluster.View, now time.Duration) preloadSite {
 	site := preloadSite{voters: voters, confirmed: map[cluster.Process]int{}, advanced: now}
+	site.sentAt = make([]time.Duration, size/transport.PieceBytes+1)
 	for _, voter := range voters {
 		if view.Running(voter) && view.Peer(voter.Node).RTT < preloadResend {
 			site.confirmed[voter] = 0
@@ -121,16 +128,18 @@ func (g *Gateway) receivePreloaded(from cluster.Process, m *transport.Preloaded)
 	}
 	call, now := g.preloading[i], g.env.Now()
 	site := call.siteAwaiting(from)
-	if site == nil || m.Bytes <= site.confirmed[from] {
+	if site == nil || m.Bytes <= site.confirmed[from] || m.Bytes > len(call.writes) {
 		return
 	}
 	if site.confirmed[from] = m.Bytes; m.Bytes == len(call.writes) {
 		call.holders = append(call.holders, from)
 	}
-	// The others' pieces may be queued behind these.
+	site.advanced, site.resent = now, false
+	// Pieces that were sent later may be queued behind this one. Those that it has overtaken are lost.
+	sentAt := site.sentAt[(m.Bytes-1)/transport.PieceBytes]
 	for _, other := range g.preloading {
-		if site := other.siteAwaiting(from); site != nil {
-			site.advanced, site.resent = now, false
+		if site := other.siteAwaiting(from); site != nil && site.sentAt[site.confirmed[from]/transport.PieceBytes] >= sentAt {
+			site.advanced = now
 		}
 	}
 	if g.reviewPreload(call, g.board.View.Load(), now) {
@@ -183,6 +192,7 @@ func (g *Gateway) feedSite(call *preloadCall, site *preloadSite, view *cluster.V
 	for site.sent < min(confirmed+preloadWindow, size) {
 		data := call.writes[site.sent:min(site.sent+transport.PieceBytes, size)]
 		g.env.Send(entry, actor.CommitLog, &transport.PreloadPiece{ID: call.id, Size: size, Offset: site.sent, Data: data, PassOn: passOn})
+		site.sentAt[site.sent/transport.PieceBytes] = now
 		site.sent += len(data)
 	}
 	return true
