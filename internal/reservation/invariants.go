@@ -42,7 +42,7 @@ func (q *Queue) check(r *Request) error {
 		return q.checkGranted(r)
 	case on == nil:
 		return nil
-	case !slices.Contains(on.waiters, r):
+	case r.place >= len(on.waiters) || on.waiters[r.place] != r:
 		return fmt.Errorf("will not be woken")
 	case r.state == Blocked && on.state != Granted:
 		return fmt.Errorf("waits for one that is %v", on.state)

@@ -40,3 +40,27 @@ func (r *Request) leaseLeft(now time.Duration) time.Duration {
 
 // isLong reports whether a request's lease is too long to be waited for.
 func (r *Request) isLong() bool { return r.Slow && r.Lease > longestWait }
+
+// chargeLongLease bills a long lease for a lock request that waits for it. A row's writers may all lock it first, and
+// then no commit ever waits, though none of them gets anywhere.
+func (q *Queue) chargeLongLease(lease, waiter *Request) {
+	if !lease.isLong() || lease.state != Granted || waiter.isLong() || waiter.state == Blocked {
+		return
+	}
+	for i := range waiter.Locks {
+		wanted := &waiter.Locks[i]
+		held := q.reserved.Find(wanted, lock.Last, func(e *lock.Entry[*Request]) bool {
+			return e.Owner == lease && (wanted.Key != nil || e.Lock.Key != nil)
+		})
+		if held == nil {
+			continue
+		}
+		key := wanted.Key
+		if key == nil {
+			key = held.Lock.Key
+		}
+		owed := q.debts.on(key, longLeases)
+		owed.paidAt = max(owed.paidAt, lease.since+maxCharge*lease.Lease)
+		return
+	}
+}

@@ -92,8 +92,9 @@ type Request struct {
 	drained uint64
 	// entries are its locks in the index that goes with its state.
 	entries []lock.Entry[*Request]
-	// Invariant: r is among r.parkedOn.waiters, whose other members may have gone elsewhere.
+	// Invariant: r.parkedOn.waiters[r.place] is r, and all of r.waiters are parked on r.
 	parkedOn *Request
+	place    int
 	waiters  []*Request
 	// woken says that it is in Queue.woken, and timed that it is in Queue.timed.
 	woken, timed bool
@@ -377,7 +378,8 @@ func (q *Queue) move(r *Request, state State) {
 		from.Remove(r.entries)
 	}
 	q.become(r, state)
-	r.entries, r.parkedOn = nil, nil
+	r.entries = nil
+	r.unpark()
 	switch to := q.indexOf(state); to {
 	case nil:
 	case &q.line:
@@ -387,17 +389,16 @@ func (q *Queue) move(r *Request, state State) {
 		r.entries = to.Insert(r.Locks, r.byArrival(), r)
 	}
 	// Commits have the age 0, and go first, so that the next request finds the debts that they leave.
-	slices.SortStableFunc(r.waiters, func(a, b *Request) int { return a.byAge().Compare(b.byAge()) })
+	slices.SortFunc(r.waiters, func(a, b *Request) int { return a.byAge().Compare(b.byAge()) })
 	for _, waiter := range r.waiters {
-		if waiter.parkedOn == r {
-			q.wake(waiter)
-		}
+		waiter.parkedOn = nil
+		q.wake(waiter)
 	}
 	r.waiters = nil
 }
 
 func (q *Queue) wake(r *Request) {
-	if r.parkedOn = nil; !r.woken {
+	if r.unpark(); !r.woken {
 		r.woken, q.woken = true, append(q.woken, r)
 	}
 }

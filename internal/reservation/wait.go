@@ -66,6 +66,9 @@ func (q *Queue) advance(r *Request, now time.Duration) bool {
 		if c := q.clients[r.Client]; c.since == 0 {
 			c.since = now
 		}
+		for _, waiter := range r.waiters {
+			q.chargeLongLease(r, waiter)
+		}
 	case Blocked:
 		q.become(r, Passing)
 		r.until = now
@@ -260,8 +263,22 @@ func (q *Queue) park(r, on *Request) (deadlocked bool) {
 			q.wake(holder) // It will pass r, now that r waits for it, or find the cycle itself.
 		}
 	}
-	r.parkedOn, on.waiters = on, append(on.waiters, r)
+	r.unpark()
+	r.parkedOn, r.place, on.waiters = on, len(on.waiters), append(on.waiters, r)
+	q.chargeLongLease(on, r)
 	return false
+}
+
+// unpark ends r's wait, if it has one. What it waited for may last minutes, and must not keep it in memory.
+func (r *Request) unpark() {
+	on := r.parkedOn
+	if on == nil {
+		return
+	}
+	last := len(on.waiters) - 1
+	on.waiters[last].place = r.place
+	on.waiters[r.place], on.waiters[last] = on.waiters[last], nil
+	r.parkedOn, on.waiters = nil, on.waiters[:last]
 }
 
 // Obstacle is a reservation that a commit would spoil, and the write by which it would.

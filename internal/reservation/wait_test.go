@@ -51,3 +51,18 @@ func TestMixedLinesAreServed(t *testing.T) {
 		}
 	}
 }
+
+// Each would keep its writes in the adjudicator's memory for as long as the lease has to run, which can be minutes.
+func TestReservationForgetsThoseWhoGiveUp(t *testing.T) {
+	b := newBench(t, time.Second)
+	kept := b.request(forWriting(1))
+	for range 3 {
+		b.commit(1)
+		b.Release(b.request(forWriting(1)).Client, b.now)
+	}
+	b.Done(b.commits[0], false, b.now)
+	b.Done(b.commits[2], false, b.now)
+	if len(kept.waiters) != 1 || kept.waiters[0] != b.commits[1] {
+		t.Errorf("it has %d waiters, of whom one still waits", len(kept.waiters))
+	}
+}

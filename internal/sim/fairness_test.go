@@ -237,6 +237,38 @@ func TestVerySlowClientsLeaveWritersMostOfTheTime(t *testing.T) {
 	}, coarse)
 }
 
+// The card's one other writer begins with FOR UPDATE, so no commit ever waits for a lease.
+func TestVerySlowClientsLeaveLockersMostOfTheTime(t *testing.T) {
+	script(t, func(s *stage) {
+		turns, wins, done := 0, 0, false
+		s.central.process.spawn(func(c *client) {
+			for ; !done; c.sleep(300 * ms) {
+				if c.send(request{steps: takeTurn(1), interactive: true}).err == nil {
+					turns++
+				}
+			}
+		})
+		for i := range 5 {
+			s.east.process.spawn(func(c *client) {
+				c.sleep(time.Duration(i) * 3 * time.Second)
+				r := request{steps: []step{credit(1)}, interactive: true, linger: 15 * time.Second}
+				for r.tries = 1; !done; r.tries++ {
+					if c.send(r).err == nil {
+						wins, r.tries = wins+1, 0
+					}
+				}
+			})
+		}
+		s.runFor(30 * time.Second)
+		usual := turns
+		s.runFor(3 * time.Minute)
+		done = true
+		s.expect(wins >= 2, "the slow win, but did so %d times", wins)
+		s.expect(turns-usual > 6*usual*2/3, "it keeps most of its %d turns in 30 s, but had %d in three minutes", usual, turns-usual)
+		s.runFor(30 * time.Second)
+	}, coarse)
+}
+
 // It only reads the card, and so has no right to have its writers refused.
 func TestTransactionThatGetsNoLeaseWins(t *testing.T) {
 	script(t, func(s *stage) {

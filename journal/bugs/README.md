@@ -260,6 +260,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [Where every disk was slow, the council could take a minute to elect a leader](slow-disks-split-the-vote.md) |
 | hang | [After elections had failed for a while, a sound network took another half minute to elect anybody](split-votes-repeat.md) |
 | hang | [Under `spread`, with very slow disks everywhere and a site lost, a site refused all commits](spread-stalls-on-slow-disks.md) |
+| hang | [A commit of over 1 MiB got no answer for 45 s, while other large commits went on](stalled-preload-waits-for-others.md) |
 | hang | [A stored `role` setting that could no longer be taken refused every statement](stored-role-locks-out.md) |
 | hang | [One very lossy link made nodes give each other up, though both reached the third site](stray-pings-end-a-detour.md) |
 | hang | [A stream stayed at its least rate for 40 s after its link had recovered](stream-stays-at-its-least-rate.md) |
@@ -277,6 +278,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A binary array of an enum from another server got 42804](binary-enum-array-of-another-server.md) |
 | promise | [While a store was lost or slow, a scan for a few rows took its site seconds](borrowed-scan-takes-seconds.md) |
 | promise | [On a busy machine, and with no fault, an epoch ended for "links that are too narrow or too slow"](busy-machine-is-taken-for-narrow-links.md) |
+| promise | [The writes of a cancelled large commit stayed in memory, and went on crossing the links](cancelled-preload-goes-on.md) |
 | promise | [`tidewater.changes` could take over 10 s while other large messages arrived slowly](changes-wait-for-other-messages.md) |
 | promise | [A statement with a huge expression could not be cancelled for 7 to 10 s](compiling-cannot-be-cancelled.md) |
 | promise | [The dump of a table whose columns are all generated did not load](copy-into-generated-columns-alone.md) |
@@ -302,6 +304,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A statement that took one advisory lock after another outlasted its statement_timeout](locks-restart-statement-timeout.md) |
 | promise | [After a site was emptied, status took minutes to say healthy](long-history-delays-healthy.md) |
 | promise | [Very slow retries had the writers of a whole table refused, and those of one row three times in four](long-lease-refuses-writers.md) |
+| promise | [A few very slow connections had a row all of the time, if its other writers began with FOR UPDATE](long-leases-starve-lockers.md) |
 | promise | [A long one-message read got 40001](long-read-gets-40001.md) |
 | promise | [A loop's body could not truncate, alter or comment on a table that its query's functions use](loop-cannot-alter-what-its-functions-use.md) |
 | promise | [A loop over a table could no longer grant on it, or create a table that refers to it](loop-cannot-grant.md) |
@@ -316,6 +319,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A stream behind a policer took its losses for noise, and flooded the link](policer-is-taken-for-noise.md) |
 | promise | [After `SET TRANSACTION READ ONLY`, a cursor whose function uses `EXECUTE` got 25006](read-only-refuses-an-open-cursor.md) |
 | promise | [53000 came after 8 s in line, and not at the door](refusal-53000-comes-late.md) |
+| promise | [Every commit that a long lease had had refused stayed in the adjudicator's memory until that ended](refused-commits-stay-in-memory.md) |
 | promise | [A large statement got 54000 for memory that others had taken](refused-for-anothers-heap.md) |
 | promise | [A one-message `SKIP LOCKED` or `NOWAIT` took a row that an open transaction had locked](rerun-takes-a-locked-row.md) |
 | promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |

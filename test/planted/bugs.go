@@ -239,7 +239,7 @@ var bugs = []bug{
 		{"txn/recheck.go", "if r.op != 0 || r.read && r.used == keys.Whole {", "if r.op != 0 || r.read {"},
 	}},
 	{name: "waiter-is-not-woken", edits: []edit{
-		{"reservation/queue.go", "if waiter.parkedOn == r {", "if waiter.parkedOn == r && state != Draining {"},
+		{"reservation/queue.go", "waiter.parkedOn = nil", "if waiter.parkedOn = nil; state == Draining { continue }"},
 	}},
 	{name: "window-goes-stale", edits: []edit{
 		{"adjudicator/decide.go", "t.windows.apply(w)", ""},
