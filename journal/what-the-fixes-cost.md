@@ -77,7 +77,8 @@ Elsewhere:
 - A node keeps a holder at another site [while large messages arrive](bugs/wiped-site-never-passes-a-large-commit.md), for up to 3 s after it is lost. A lost piece of history may be asked for again only after 10 s.
 - A hand-off gives an idle client [only the rest of its lease](bugs/hand-off-renews-an-idle-lease.md).
 - After all nodes have been down, one that starts beside a few others [may wait 10 s for more clocks](bugs/wrong-clocks-that-start-first-set-the-time.md).
-- Elections back off, for up to 24 s, while they keep failing.
+- Elections back off, for up to 24 s, while they keep failing. Where a majority needs slow disks, members [give each other longer](bugs/slow-disks-make-members-duel.md).
+- While every disk within reach takes over 1.4 s to sync, commits [may stop](bugs/watermark-stops-very-slow-disks.md), depending on how the syncs fall. They used to go on at 2 s.
 - `tidewater.outcome` gets 57P03 during a restore.
 - After an upgrade, a lookup by a generated column of a regular expression [scans its table](bugs/generated-column-keeps-old-regexp.md), or gets 55000, until the column is repaired.
 - After an upgrade, an index of a regular expression that [ignores case](bugs/ignoring-case-mixes-letters.md) must be created again.

@@ -83,7 +83,13 @@ func (v *voter) rewind(from *peer, m *gap, checkpoint clock.Timestamp) {
 
 // released returns the timestamp through which entries may leave home by a lane.
 func (v *voter) released() clock.Timestamp {
-	if v.seal == nil {
+	switch {
+	case v.seal != nil:
+	case v.atHome && v.slowDisk:
+		// Four slow syncs in a row would outlast a client's timeout. So home syncs its watermarks
+		// while the other sites write, and those hear of its votes with a later message.
+		return max(v.home, v.siteSynced())
+	default:
 		return v.home
 	}
 	// The cut will be the highest vote at home, and must be in a second site. What lies above it is void.
@@ -92,6 +98,16 @@ func (v *voter) released() clock.Timestamp {
 		through = max(through, mate.heard.voted)
 	}
 	return through
+}
+
+// siteSynced returns how far a majority of this site has the log on disk.
+func (v *voter) siteSynced() clock.Timestamp {
+	synced := append(make([]clock.Timestamp, 0, 3), v.synced())
+	for _, mate := range v.mates {
+		synced = append(synced, mate.heard.synced)
+	}
+	slices.Sort(synced)
+	return synced[(len(synced)-1)/2]
 }
 
 // limit returns the index before which entries may take a lane.

@@ -13,14 +13,16 @@ import (
 //
 // Voters tell each other three timestamps, which only rise: how far the sender has voted, how far a
 // majority at home has, and how far a majority in some other site. The lesser of the last two is durable.
-// An entry leaves home together with the news that home has it. So a site knows that a commit is in two
-// sites as soon as its own voters have synced it, which is why a commit costs one round trip from anywhere.
+// An entry leaves home together with the news that home has it, unless the disks there are slow. So a site knows that a commit
+// is in two sites as soon as its own voters have synced it, which is why a commit costs one round trip from anywhere.
 type voter struct {
 	*replica
 	revision cluster.Revision
 	// peers are the other voters, and mates those of them in this site.
 	peers, mates []*peer
 	atHome       bool
+	// slowDisk is as in this node's Status.
+	slowDisk bool
 	// lanes are those that begin here, and primaries all of the log's that are not spare.
 	lanes     []*lane
 	primaries []cluster.Lane
@@ -159,6 +161,7 @@ func (v *voter) flush(view *cluster.View, now time.Duration) time.Duration {
 	if v.next() > v.grewTo {
 		v.grew, v.grewTo = now, v.next()
 	}
+	v.slowDisk = view.Self().Status.SlowDisk
 	v.count()
 	if v.voted <= v.siteVoted() {
 		v.aloneSince = 0

@@ -248,16 +248,30 @@ func (c *Control) proposal(entry raftpb.Entry) *cluster.Epoch {
 func (c *Control) anotherActs(view *cluster.View, now time.Duration) bool {
 	s := c.council
 	other := view.Peer(s.stirrer.Node)
-	if !view.Running(s.stirrer) || s.standsAside(view, other) {
+	if !view.Running(s.stirrer) {
+		return s.stirrer.Node != "" && now < other.Since+c.stagger(view)
+	} else if s.standsAside(view, other) {
 		return false
 	}
 	// A neighbour is as far from a majority as this member is. After a split vote it stands again, and that must be heard here in time.
 	_, roundTrip := c.turn(view)
 	wait := max(turnLength, 2*s.backOff(electionTime(max(roundTrip, other.RTT))))
-	if other.Status.SlowDisk {
-		wait += slowElection // It saves each new term before it asks for votes.
+	savesSoon := func(p cluster.Process) bool { return IsSeated(view, p) && !view.Peer(p.Node).Status.SlowDisk }
+	hasSlowDisk := func(p cluster.Process) bool { return IsSeated(view, p) && view.Peer(p.Node).Status.SlowDisk }
+	if other.Status.SlowDisk || slices.ContainsFunc(s.members, hasSlowDisk) && !cluster.Majority(s.members, savesSoon) {
+		wait += slowElection // It saves each new term before it asks for votes, and a majority saves those and its proposal.
 	}
-	return now < s.stirred+wait
+	return now < s.stirred+wait+c.stagger(view)
+}
+
+// stagger returns how long this member leaves to those before it, once all have given up on another. If they stood
+// at one moment they would split the vote, and on slow disks each further election takes seconds.
+func (c *Control) stagger(view *cluster.View) time.Duration {
+	if !view.Self().Status.SlowDisk {
+		return 0
+	}
+	turn, _ := c.turn(view)
+	return turn - turnLength // The first of them need not wait for anybody.
 }
 
 // standsAside reports whether a member is slow, and the quick ones are a majority. One of them can then win

@@ -283,7 +283,9 @@ func (c *Control) turn(view *cluster.View) (wait, roundTrip time.Duration) {
 		trips = append(trips, peer.RTT)
 		prompt := c.peer(member.Node).heardWithin(siteSilence, c.looked) && peer.RTT < farRoundTrip
 		if uint64(i+1) < s.self && prompt && !c.staysOut(view, peer) && (slowDisk || !peer.Status.SlowDisk) {
-			wait += turnLength
+			if wait += turnLength; peer.Status.SlowDisk {
+				wait += turnLength // It saves the revision, and then its term or its proposal, before anybody hears of it.
+			}
 		}
 	}
 	slices.Sort(trips)

@@ -56,6 +56,39 @@ func TestSlowDisksElectALeader(t *testing.T) {
 	}
 }
 
+// The council is still revising the epoch for the slow disks' sake, at one step or another, when its leader's site is lost.
+func TestSlowDisksElectALeaderWhenTheLastIsLostAtWork(t *testing.T) {
+	for _, lead := range []time.Duration{3100 * ms, 5300 * ms, 8600 * ms} {
+		script(t, func(s *stage) {
+			s.delaySyncs(1200*ms, s.machines)
+			s.runFor(lead)
+			home := s.adjudicator().site
+			killAll(s.site(home))
+			s.commitsInSpite(30*time.Second, (home+1)%3)
+		}, threeNodes, coarse)
+	}
+}
+
+// West's members are quick, and each majority needs a slow disk at east. They must give each other the time that this takes.
+func TestQuickMembersDoNotDuelOverSlowDisks(t *testing.T) {
+	script(t, func(s *stage) {
+		s.delaySyncs(2*time.Second, s.site(0))
+		s.runFor(10 * time.Second)
+		killAll(s.site(1))
+		s.commitsInSpite(25*time.Second, 2)
+	}, threeNodes, coarse)
+}
+
+// Four syncs in a row would put every frontier so far behind that no node took commits.
+func TestCommitsGoOnWhileEveryDiskIsVerySlow(t *testing.T) {
+	script(t, func(s *stage) {
+		s.delaySyncs(1500*ms, s.machines)
+		s.runFor(10 * time.Second)
+		killAll(s.site(1))
+		s.commitsInSpite(45*time.Second, 2)
+	}, coarse)
+}
+
 func TestSlowLinkElectsALeader(t *testing.T) {
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		for _, delay := range []time.Duration{900 * ms, 2 * time.Second} {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/cluster"
 	"tidewater/internal/wire"
 )
 
@@ -134,4 +135,26 @@ func TestListThatIsSavedBeforeControlKeepsItsLog(t *testing.T) {
 		s.central.start()
 		s.within(20*time.Second, "all serve", s.allServe)
 	}, coarse)
+}
+
+// The standby has a seat and no log, and before format 6 it kept no list of boots. It has forgotten nothing, so one disk may be emptied.
+func TestUpgradeBesideAnEmptyDiskNeedsNoOperator(t *testing.T) {
+	script(t, func(s *stage) {
+		s.runFor(35 * time.Second) // The stores have flushed.
+		holdsNoLog := func(p cluster.Process) bool { return len(s.machine(p.Node).disk.segments()) == 0 }
+		s.expect(slices.ContainsFunc(s.record.epoch().Council, holdsNoLog), "a member of the council holds no log")
+		killAll(s.machines)
+		for _, m := range s.machines {
+			m.disk = m.disk.ageStore(bootSize).without(bootsFile, watermarkFile)
+		}
+		emptied := s.voters(2)[0]
+		for _, m := range s.others(only(emptied)) {
+			m.start()
+		}
+		s.runFor(5 * time.Second)
+		killAll(s.machines) // A start must not make it seem to have forgotten either.
+		emptied.disk = newDisk()
+		s.startAll()
+		s.within(30*time.Second, "all serve", s.allServe)
+	}, twoNodes, coarse)
 }

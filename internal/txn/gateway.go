@@ -29,6 +29,8 @@ const (
 	maxPinned = time.Hour
 	// A node whose frontier is this old counts as catching up.
 	maxLag = 6 * time.Second
+	// Beside a slow disk it is maxSlowLag. If all are slow, no frontier comes closer than three syncs, which may take 2 s each.
+	maxSlowLag = 7 * time.Second
 	// blockedAfter is longer than a fail-over, which replaces the streams to the adjudicators.
 	blockedAfter = maxLag / 2
 )
@@ -182,7 +184,10 @@ func (g *Gateway) trouble(toCommit bool) cluster.Trouble {
 }
 
 // Lags reports whether the frontier is so old that clients are kept waiting, and then refused.
-func (g *Gateway) Lags() bool { return g.lag() > maxLag }
+func (g *Gateway) Lags() bool {
+	lag := g.lag()
+	return lag > maxSlowLag || lag > maxLag && !g.board.View.Load().Self().Status.SlowDisk
+}
 
 func (g *Gateway) lag() time.Duration { return g.board.Clock.Now().Sub(g.frontier()) }
 

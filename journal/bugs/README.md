@@ -256,6 +256,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [While nodes disagreed on `adjudicators`, two epochs began every 8 s](settings-that-differ-move-the-adjudicators.md) |
 | hang | [Near capacity, one silent node made every site wait, or refuse requests, until it was back](silent-node-overloads-the-adjudicator.md) |
 | hang | [When a cut moved from one site to another after 23 s, commits stopped until it healed](site-lost-node-by-node-loses-its-vote.md) |
+| hang | [On slow disks, members of the council deposed each other, and a fail-over took up to 40 s](slow-disks-make-members-duel.md) |
 | hang | [With slow disks or a slow site, a fail-over never ended](slow-disks-never-elect.md) |
 | hang | [Where every disk was slow, the council could take a minute to elect a leader](slow-disks-split-the-vote.md) |
 | hang | [After elections had failed for a while, a sound network took another half minute to elect anybody](split-votes-repeat.md) |
@@ -268,7 +269,9 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [An advisory lock was held by nobody, and never freed](timed-out-lock-is-orphaned.md) |
 | hang | [A write that was torn out of order, as another site was lost, made the cluster wait](torn-write-beside-a-lost-site-waits.md) |
 | hang | [With all nodes up and one bad byte in one site, the cluster waited for an operator](trimmed-disk-is-taken-for-an-empty-one.md) |
+| hang | [After an upgrade from format 4 or 5 with one disk emptied, the cluster waited for an operator](upgraded-standby-seems-emptied.md) |
 | hang | [A site whose links all lost over 30% of their packets nearly stopped](very-lossy-site-nearly-stops.md) |
+| hang | [While every disk took 1.5 s to sync, no node took commits](watermark-stops-very-slow-disks.md) |
 | hang | [Behind a narrow link, a wiped site never got past a large commit](wiped-site-never-passes-a-large-commit.md) |
 | hang | [The cluster waited for good if a power loss left a hole in the last write of two sites](write-torn-out-of-order-stops-the-seal.md) |
 | promise | [One-message transactions that had been let into a line got 53000 after 6 to 8 s, beside a slow retry or many writers](admitted-line-is-held-up.md) |

@@ -19,7 +19,7 @@ sync, commits then resumed too late for `TestSlowDisksGetOneLog`. Now one write 
 written meanwhile.
 
 **Cost.** A vote waits for two syncs, so a commit waits for four where it waited for two: see [the
-figures](../what-the-fixes-cost.md#speed). Where every disk takes 1.2 s to sync, a commit takes over 6 s, and took 4. Format 7. An operator
+figures](../what-the-fixes-cost.md#speed). Where every disk is slow [it waits for three](watermark-stops-very-slow-disks.md). Format 7. An operator
 who gives up damaged entries must remove `watermark` too. [Disks that go back whole](two-spoiled-disks-lose-a-commit.md) still pass.
 
 **Repair.** As for [a bad byte](bad-byte-in-log-drops-later-commits.md).
