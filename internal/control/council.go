@@ -179,12 +179,15 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 	}
 	before := s.raft.BasicStatus()
 	if m.Type == raftpb.MsgVote {
-		// Of two candidates, the one with the shorter log gives way, since it may be unable to win. Otherwise the later in the council does.
+		// Of two candidates, the one with the shorter log gives way, since it may be unable to win. Otherwise the later in the council does,
+		// unless the request is of a past term: its sender may have given its vote since, and each would wait for the other.
 		theirs := councilState{entries: []raftpb.Entry{{Term: m.LogTerm, Index: m.Index}}}
 		switch order := compareLogs(theirs, s.state); {
 		case order < 0:
-			s.urged = true
-		case order > 0, m.From < s.self:
+			// All that are urged stand at once. A slow member gives no cause for that, since the first quick one acts anyway.
+			view := c.board.View.Load()
+			s.urged = s.urged || !s.standsAside(view, view.Peer(from.Node))
+		case order > 0, m.From < s.self && m.Term >= before.Term:
 			s.stirrer, s.stirred = from, c.env.Now()
 		}
 	}
