@@ -45,8 +45,9 @@ type Epoch struct {
 	Cluster  uint64
 	Number   EpochNumber
 	Revision Revision
-	// Generation rises, to about the time of day, whenever a member is abandoned. Revisions of a lower one may be a history that the cluster has left.
-	Generation uint32
+	// Generation rises, to a number that no other history has, whenever a member is abandoned. Revisions of a lower one may be a
+	// history that the cluster has left. So may those of a higher one, unless they descend from this.
+	Generation uint64
 	// Forks has one for each generation that has begun since format 7, oldest first.
 	Forks []Fork
 	// Start is the previous epoch's cut. Every commit of this epoch lies above it [R7].
@@ -82,7 +83,7 @@ type Epoch struct {
 
 // Fork is where a generation began. The nodes that it abandoned may have gone on from there with epochs of their own.
 type Fork struct {
-	Generation uint32
+	Generation uint64
 	// Shared is the last epoch that both histories have. Later ones have the same numbers, and other commits.
 	Shared EpochNumber
 }
@@ -93,8 +94,19 @@ func (f *Fork) Fields(c *wire.Codec) {
 	wire.Int(c, &f.Shared)
 }
 
+// FirstDrawn is the lowest generation that can be among Forks. Those below it were counted, before format 7, and name no one history.
+const FirstDrawn = 1 << 30
+
+// Descends reports whether the revision is of a generation, or comes from one that was.
+func (e *Epoch) Descends(generation uint64) bool {
+	if generation < FirstDrawn {
+		return generation <= e.Generation
+	}
+	return slices.ContainsFunc(e.Forks, func(f Fork) bool { return f.Generation == generation })
+}
+
 // HasLeft reports whether an epoch that was known in some generation is of an abandoned history.
-func (e *Epoch) HasLeft(number EpochNumber, generation uint32) bool {
+func (e *Epoch) HasLeft(number EpochNumber, generation uint64) bool {
 	return slices.ContainsFunc(e.Forks, func(f Fork) bool { return generation < f.Generation && number > f.Shared })
 }
 
@@ -102,7 +114,7 @@ func (e *Epoch) HasLeft(number EpochNumber, generation uint32) bool {
 // a file of the format wire.Unowned.
 type Owner struct {
 	Cluster    uint64
-	Generation uint32
+	Generation uint64
 	Node       NodeID
 }
 
@@ -129,7 +141,7 @@ type Member struct {
 	// Abandoned says that an operator has had the cluster go on without it, and that it has yet to be wiped.
 	Abandoned bool
 	// Generation is the one in which it was last added or abandoned. A disk from an earlier one is refused for good.
-	Generation uint32
+	Generation uint64
 	// Vouch is zero unless the cluster has gone on from the node's disk on an operator's word.
 	Vouch Vouch
 }
@@ -137,7 +149,7 @@ type Member struct {
 // Vouch names the disk with which a member entered a generation. Any other from before may have
 // commits that the cluster has gone on without.
 type Vouch struct {
-	Generation uint32
+	Generation uint64
 	// Boot is that of the process that ran on the disk, or 0 if the node was away.
 	Boot Boot
 }

@@ -22,12 +22,16 @@ type Status struct {
 	Sealed, Settled bool
 	// Seated says that it is in that revision's council, and may vote.
 	Seated bool
-	// Forgot says that its seat there was given to a process that had another disk, or a later state of this one.
+	// Forgot says that its seat there was given to a process that had another disk, a later state of this one, or a file `control` that is gone.
 	Forgot bool
 	// Ignores is a member of that revision's council to whom it no longer listens, or "".
 	Ignores NodeID
 	// Generation is the earliest of any file on its disk, or the one in which that disk was vouched for.
-	Generation uint32
+	Generation uint64
+	// Drawn are all generations of its files, from FirstDrawn on. They tell which history it is of.
+	Drawn []uint64
+	// LostEpoch is the last epoch of which it has a log, if that is later than Epoch. Otherwise it is 0.
+	LostEpoch EpochNumber
 	// Ready says that the node has caught up, and serves clients.
 	Ready                               bool
 	Fenced, SlowDisk, Draining, Closing bool
@@ -336,6 +340,8 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Int(c, &s.Epoch)
 	wire.Int(c, &s.Revision)
 	wire.Int(c, &s.Generation)
+	wire.Each(c, &s.Drawn, wire.Int[uint64])
+	wire.Int(c, &s.LostEpoch)
 	wire.String(c, &s.Ignores)
 	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked, &s.LogDamaged, &s.Shipping, &s.Starved} {
 		wire.Bool(c, flag)

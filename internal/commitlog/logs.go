@@ -80,8 +80,8 @@ func (r *replica) owners(yield func(string, cluster.Owner) bool) {
 }
 
 // LastEpochs returns the last epoch of which there is a segment, for each generation that wrote any.
-func (l *Logs) LastEpochs() map[uint32]cluster.EpochNumber {
-	last := map[uint32]cluster.EpochNumber{}
+func (l *Logs) LastEpochs() map[uint64]cluster.EpochNumber {
+	last := map[uint64]cluster.EpochNumber{}
 	for _, r := range l.replicas {
 		for _, owner := range r.owners {
 			last[owner.Generation] = r.name.Epoch

@@ -145,7 +145,7 @@ func (c *Control) shunned() (nodes []cluster.NodeID) {
 }
 
 // shuns reports whether a message is from a disk that the cluster has gone on without: that of a node that has been
-// abandoned, or another than the one that was vouched for.
+// abandoned, another than the one that was vouched for, or one of another history.
 func (c *Control) shuns(from cluster.Process, message any) bool {
 	member := c.epoch.Member(from.Node)
 	if member == nil || from == c.board.Self {
@@ -154,7 +154,10 @@ func (c *Control) shuns(from cluster.Process, message any) bool {
 	if slices.Contains(c.shunned(), from.Node) {
 		return true
 	}
-	p, shown := c.peer(from.Node), uint32(0)
+	if m, ok := message.(*announcement); ok && !c.knows(m.epoch.Generation) {
+		return false // Its sender's pings cannot pass until this is adopted, which it is only if it descends from our files.
+	}
+	p, shown := c.peer(from.Node), uint64(0)
 	m, pinged := message.(*ping)
 	if relayed, ok := message.(*relayedPing); ok {
 		m, pinged = &relayed.ping, true
@@ -168,10 +171,11 @@ func (c *Control) shuns(from cluster.Process, message any) bool {
 	if from.Boot != member.Vouch.Boot {
 		due = max(due, member.Vouch.Generation)
 	}
-	if shown < due && pinged && c.mayTell(from.Node, m.status) && p.announced.Due(c.env.Now(), 3*pingEvery) {
+	shunned := shown < due || pinged && c.isStranger(m.status)
+	if shunned && pinged && c.mayTell(from.Node, m.status) && p.announced.Due(c.env.Now(), 3*pingEvery) {
 		c.env.Send(from.Node, actor.Control, &announcement{c.epoch}) // It adopts this if it is blank, or else tells its operator.
 	}
-	return shown < due
+	return shunned
 }
 
 // endWithout is end on an operator's word: all voters that are left have answered, and no disk is old.

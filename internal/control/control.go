@@ -61,6 +61,11 @@ type Control struct {
 	foundWriters []cluster.Boot
 	// refused says that the cluster has gone on without the files that this node has.
 	refused bool
+	// rivalled says that it has been told of another history, which seems later than its own.
+	rivalled bool
+	// fileless says that the node found no file of control's. forgotten is as in saved.
+	fileless  bool
+	forgotten cluster.Boot
 
 	peers map[cluster.NodeID]*peer
 	// wall is the wall clock at looked, which is when the view was last made.
@@ -98,7 +103,7 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 	if err != nil {
 		return nil, err
 	}
-	if found == nil || found.epoch.Number == 0 {
+	if c.fileless = found == nil; c.fileless || found.epoch.Number == 0 {
 		founding := foundingEpoch(settings)
 		if found == nil {
 			found = new(saved)
@@ -107,6 +112,7 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 	}
 	c.epoch, c.began, c.moved = &found.epoch, now, now
 	c.council, c.upgraded, c.writers = c.takeSeat(found.council), found.upgraded, found.writers
+	c.forgotten = found.forgotten
 	return c, nil
 }
 
@@ -114,6 +120,9 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 func (c *Control) Begin(files Files) error {
 	c.boots = append(slices.Clip(files.LogBoots), c.board.Self.Boot)
 	if err := c.trace(files); err != nil {
+		return err
+	}
+	if err := c.beginFile(files); err != nil {
 		return err
 	}
 	c.found, c.foundWriters = files, c.writers
@@ -171,6 +180,7 @@ func (c *Control) adopt(next *cluster.Epoch) {
 	c.reconsiderAbandoning(next)
 	c.epoch, c.steward = next, steward{adopted: now}
 	c.note(next.Owner(c.board.Self.Node))
+	c.forgetStrangers()
 	c.home = c.homeVoters()
 	c.council = c.takeSeat(councilState{})
 	var state councilState

@@ -38,6 +38,8 @@ type saved struct {
 	upgraded bool
 	// writers are the process that saved this, and the one that had last written the store which it found.
 	writers []cluster.Boot
+	// forgotten is the last process that ran on the disk before the file was lost, or 0.
+	forgotten cluster.Boot
 }
 
 func (s *saved) Fields(c *wire.Codec) {
@@ -51,6 +53,9 @@ func (s *saved) Fields(c *wire.Codec) {
 	}
 	if !c.Decoding() || c.More() { // And here in format 5.
 		wire.Each(c, &s.writers, wire.Fixed[cluster.Boot])
+	}
+	if !c.Decoding() || c.More() { // And here in format 6.
+		wire.Fixed(c, &s.forgotten)
 	}
 }
 
@@ -82,20 +87,42 @@ func (c *Control) load() (*saved, error) {
 	return s, nil
 }
 
+// beginFile writes a missing file before this process is listed among the boots. So a disk that lists one has had the file.
+func (c *Control) beginFile(files Files) error {
+	if !c.fileless {
+		return nil
+	}
+	if n := len(files.LogBoots); n > 0 {
+		c.forgotten = files.LogBoots[n-1]
+	}
+	if err := c.replaceFile(c.encode(councilState{})); err != nil {
+		return fmt.Errorf("%w: %w", commitlog.ErrDisk, err)
+	}
+	return nil
+}
+
+func (c *Control) encode(state councilState) []byte {
+	data := wire.Append([]byte{0, 0, 0, 0, wire.Version}, &saved{c.board.Self.Node, *c.epoch, state, c.upgraded, c.writers, c.forgotten})
+	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
+	return data
+}
+
+func (c *Control) replaceFile(data []byte) error {
+	path := c.fs.PathJoin(c.dir, stateFile)
+	if err := writeFile(c.fs, path+".new", data); err != nil {
+		return err
+	}
+	if err := c.fs.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return commitlog.SyncDir(c.fs, c.dir)
+}
+
 // save writes the epoch and the council's state, and then calls done if that is not nil.
 func (c *Control) save(state councilState, done func()) {
-	data := wire.Append([]byte{0, 0, 0, 0, wire.Version}, &saved{c.board.Self.Node, *c.epoch, state, c.upgraded, c.writers})
-	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
-	path := c.fs.PathJoin(c.dir, stateFile)
+	data := c.encode(state)
 	var err error
-	c.env.Background(actor.ControlWrites, func() {
-		if err = writeFile(c.fs, path+".new", data); err == nil {
-			err = c.fs.Rename(path+".new", path)
-		}
-		if err == nil {
-			err = commitlog.SyncDir(c.fs, c.dir)
-		}
-	}, func() {
+	c.env.Background(actor.ControlWrites, func() { err = c.replaceFile(data) }, func() {
 		if err != nil {
 			c.env.Crash(fmt.Errorf("saving the epoch: %w", err))
 		} else if done != nil {

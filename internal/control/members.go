@@ -2,7 +2,6 @@ package control
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -80,12 +79,16 @@ func (p *planner) grantWishes() {
 	}
 }
 
-// beginGeneration numbers a generation by the time of day. The nodes that are abandoned may have begun generations
-// of which the rest have never heard, and their disks must not pass for being of this one.
+// beginGeneration draws a generation's number. The nodes that are abandoned may have begun generations of which the rest have
+// never heard, and their disks must not pass for being of this one. It is the random part that keeps them apart. The time
+// only suggests which of two histories is the operator's last word.
 func (p *planner) beginGeneration() {
-	const latest = math.MaxUint32 - 1<<16 // A wrong clock must leave numbers for later ones.
-	seconds := min(max(int64(p.wall)/int64(time.Second), 0), latest)
-	p.next.Generation = max(p.epoch.Generation+1, uint32(seconds))
+	if p.next.Generation > p.epoch.Generation {
+		return // All that one revision abandons share it.
+	}
+	const latest = 1 << 33 // A wrong clock must leave numbers for later ones.
+	seconds := uint64(min(max(int64(p.wall)/int64(time.Second), 1), latest))
+	p.next.Generation = max(p.epoch.Generation+1, seconds*cluster.FirstDrawn) + p.env.Rand().Uint64N(cluster.FirstDrawn)
 }
 
 // vouchForDisks names the disks with which the cluster goes on. Any other of those nodes may have gone on with the

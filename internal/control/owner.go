@@ -20,7 +20,7 @@ type Files struct {
 	// Owners has the log's segments and the store, by their paths.
 	Owners map[string]cluster.Owner
 	// LastEpochs has the last epoch of which there is a segment, for each generation that wrote any.
-	LastEpochs map[uint32]cluster.EpochNumber
+	LastEpochs map[uint64]cluster.EpochNumber
 	// Store is the path of the store, or "" if it is empty. StoreBoot is the process that last wrote it.
 	Store     string
 	StoreBoot cluster.Boot
@@ -43,7 +43,7 @@ func (f *Files) logsList(boots ...cluster.Boot) bool {
 }
 
 // hasLogsOf reports whether some segment is of a generation, or of a later one.
-func (f *Files) hasLogsOf(generation uint32) bool {
+func (f *Files) hasLogsOf(generation uint64) bool {
 	for path, owner := range f.Owners {
 		if path != f.Store && owner.Generation >= generation {
 			return true
@@ -83,14 +83,59 @@ type provenance struct {
 	// cluster is 0 while the disk is blank.
 	cluster uint64
 	// earliest and latest are generations.
-	earliest, latest uint32
+	earliest, latest uint64
+	// drawn is as in cluster.Status.
+	drawn []uint64
 }
 
 func (p *provenance) note(owner cluster.Owner) {
 	if p.cluster == 0 {
-		*p = provenance{owner.Cluster, owner.Generation, owner.Generation}
+		*p = provenance{cluster: owner.Cluster, earliest: owner.Generation, latest: owner.Generation}
 	}
 	p.earliest, p.latest = min(p.earliest, owner.Generation), max(p.latest, owner.Generation)
+	if owner.Generation >= cluster.FirstDrawn && !slices.Contains(p.drawn, owner.Generation) {
+		p.drawn = append(slices.Clip(p.drawn), owner.Generation)
+	}
+}
+
+// knows reports whether a generation is one of the history that this node has.
+func (c *Control) knows(generation uint64) bool {
+	return generation < cluster.FirstDrawn || c.epoch.Descends(generation) || slices.Contains(c.drawn, generation)
+}
+
+// isStranger reports whether a node has files of another history, or of a generation that this node has yet to hear of.
+func (c *Control) isStranger(status *cluster.Status) bool {
+	if c.epoch.Number == 0 {
+		return false // Its files name only some generations of its history.
+	}
+	return slices.ContainsFunc(status.Drawn, func(generation uint64) bool { return !c.knows(generation) })
+}
+
+// forgetStrangers drops what a node heard before it had a revision to judge by. The other cores listen to any process that the view names.
+func (c *Control) forgetStrangers() {
+	maps.DeleteFunc(c.peers, func(_ cluster.NodeID, p *peer) bool { return c.isStranger(p.last.status) })
+}
+
+// meetRival notes a revision that seems later than this node's files, and does not come from them. Each history has then gone on
+// without the other, and only an operator knows which is wanted. So neither takes anything from the other, or is told to give way.
+func (c *Control) meetRival() {
+	if c.rivalled = true; c.complain.Due(c.env.Now(), complainEvery) {
+		c.env.Logger().Error("another node has a history that an operator began without this one's; keep the disks with which the cluster " +
+			"went on last, empty the data folders of the other nodes, and restart those that do not serve")
+	}
+}
+
+// yieldsToRival reports whether a node that has yet to serve should leave its history alone, since it has met one that seems later.
+func (c *Control) yieldsToRival() bool { return c.rivalled && !c.everJoined }
+
+// lostEpoch is as in cluster.Status. A node votes in no epoch before that is decided.
+func (c *Control) lostEpoch() (last cluster.EpochNumber) {
+	for _, number := range c.found.LastEpochs {
+		if number > c.epoch.Number && !c.refused {
+			last = max(last, number)
+		}
+	}
+	return last
 }
 
 // trace settles whose the disk is, or says why its files cannot be used together.
@@ -111,6 +156,8 @@ func (c *Control) trace(files Files) error {
 			witness = path
 		case owner.Cluster != c.cluster:
 			return fmt.Errorf("%s and %s are of different clusters; %s", path, witness, advice)
+		case owner.Generation < c.epoch.Generation && !c.epoch.Descends(owner.Generation):
+			return fmt.Errorf("%s and %s are of different histories of the cluster; %s", path, witness, advice)
 		case self != nil && owner.Generation < self.Generation:
 			return fmt.Errorf("%s is from before this node was abandoned or added; %s", path, advice)
 		case self != nil && owner.Generation < self.Vouch.Generation && !files.goesWith(path, c.writers, self.Vouch):
@@ -145,6 +192,10 @@ func (c *Control) mayAdopt(next *cluster.Epoch) bool {
 	if next.Cluster != c.cluster || next.Generation < c.latest {
 		return false
 	}
+	if slices.ContainsFunc(c.drawn, func(generation uint64) bool { return !next.Descends(generation) }) {
+		c.meetRival()
+		return false
+	}
 	// A node that was removed cannot tell whether it was abandoned first. If it took on the new generation,
 	// its files would pass for that one's.
 	self := next.Member(c.board.Self.Node)
@@ -171,7 +222,7 @@ func (c *Control) isVouchedFor(self *cluster.Member) bool {
 
 // generation returns what this node shows the others, who shun it if that is too low. It has adopted its revision, so
 // its files count as being from the generation in which they were vouched for.
-func (c *Control) generation() uint32 {
+func (c *Control) generation() uint64 {
 	if self := c.epoch.Member(c.board.Self.Node); self != nil {
 		return max(c.earliest, self.Vouch.Generation)
 	}
@@ -184,7 +235,10 @@ func (c *Control) mayTell(node cluster.NodeID, theirs *cluster.Status) bool {
 	view := c.board.View.Load()
 	site := view.Self().Site
 	inTouch := slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Site != site })
-	return !c.refused && (inTouch || theirs.Cluster != 0 || c.epoch.SiteOf(node) != site)
+	if c.refused || c.yieldsToRival() {
+		return false
+	}
+	return inTouch || theirs.Cluster != 0 || c.epoch.SiteOf(node) != site
 }
 
 // hasLeftovers reports whether a cluster that has yet to be founded has a node with another's files. They may be

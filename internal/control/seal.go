@@ -135,7 +135,7 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 		}
 		past.Cut = min(past.Cut, highest)
 	}
-	if c.disproved(view, past.Cut, now) {
+	if c.disproved(view, past.Cut, now) || c.hasLostSuccessor(view, now) {
 		return past, false
 	}
 	sealed := true
@@ -222,6 +222,27 @@ func (c *Control) disproved(view *cluster.View, cut clock.Timestamp, now time.Du
 			"witness", view.Peers[i].Node, "missing", view.Peers[i].Status.Store.Frontier.Sub(cut).Round(time.Millisecond))
 	}
 	return i >= 0
+}
+
+// HasLostEpoch returns a node within reach that has a log of a later epoch than the view's, and no revision of it, or "".
+func HasLostEpoch(view *cluster.View) cluster.NodeID {
+	for _, peer := range view.Peers {
+		if peer.Alive && peer.Status.LostEpoch > view.Epoch.Number {
+			return peer.Node
+		}
+	}
+	return ""
+}
+
+// hasLostSuccessor reports whether the epoch has ended before. If one site's disks are old, the council still has that
+// decision, and needs no seal to make it again. Another successor would lack the commits of the first [R7].
+func (c *Control) hasLostSuccessor(view *cluster.View, now time.Duration) bool {
+	witness := HasLostEpoch(view)
+	if witness != "" && c.complain.Due(now, complainEvery) {
+		c.env.Logger().Error("a node has the log of an epoch that no file `control` within reach tells of; "+
+			"put the right disks back, or restore a backup into a new cluster", "witness", witness)
+	}
+	return witness != ""
 }
 
 // secure has a log's last entries copied to a second site, since the cut will make them exist.

@@ -85,7 +85,7 @@ func (c *Control) govern(view *cluster.View, now time.Duration) {
 // cluster to judge it. It begins to recover its seat if the council needs that.
 func (c *Control) mayGovern(view *cluster.View, now time.Duration) bool {
 	s := c.council
-	if s == nil {
+	if s == nil || c.yieldsToRival() {
 		return false
 	}
 	c.chooseWitnesses(view, now)

@@ -25,7 +25,8 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	}
 	status := &cluster.Status{
 		Cluster: c.cluster, Epoch: c.epoch.Number, Revision: c.epoch.Revision, Links: c.links(now),
-		Generation: c.generation(), Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
+		Generation: c.generation(), Drawn: c.drawn, LostEpoch: c.lostEpoch(),
+		Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), LogDamaged: c.board.LogDamaged.Load(), Shipping: c.board.Shipping.Load(),
 		Secured: clock.Timestamp(c.board.Secured.Load()), Starved: now < c.starvedUntil, GuessesTime: c.guessesTime,
@@ -110,6 +111,9 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 		c.inTouchSince, c.joined = now, false
 		if c.refused {
 			return cluster.CutOff, "an operator has abandoned or removed it or this disk, and its data folder must be emptied"
+		}
+		if c.rivalled {
+			return cluster.CutOff, "another node has a history that an operator began without this disk's"
 		}
 		if !self.Alive {
 			return cluster.CatchingUp, "it has just started, and is cut off until it reaches another site"

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
 	"tidewater/internal/transport"
 	"tidewater/internal/wire"
@@ -86,6 +87,64 @@ func TestDiskIsRefusedThoughItsHistoryHadAnAbandonment(t *testing.T) {
 		s.expect(!s.central.serving() && !s.east.process.board.View.Load().Peer(s.central.id).Alive, "the old disk is refused")
 		s.central.offRecord = false
 		s.wipe(s.central)
+	}, coarse)
+}
+
+// As before, but all clocks were an hour ahead while the first history lasted. So its generation has the higher number.
+func TestDiskIsRefusedThoughItsGenerationSeemsLater(t *testing.T) {
+	for _, fate := range []string{"kept", "lost"} {
+		script(t, func(s *stage) {
+			setClocks := func(offset time.Duration) {
+				for _, m := range only(s.central, s.west) {
+					m.setClock(offset, 0)
+				}
+			}
+			var first *cluster.Epoch
+			old, _ := s.fork(func() {
+				s.restartSite(1)
+				s.runFor(5 * time.Second)
+				setClocks(time.Hour)
+				s.insist(s.west, s.east)
+				setClocks(0)
+				s.runFor(10 * time.Second)
+				s.outnumber()
+				first = s.record.epoch()
+			})
+			s.expect(first.Generation > s.record.epoch().Generation, "the clocks have misled")
+			own := s.central.disk
+			if fate == "lost" {
+				old = old.without(controlFile)
+			}
+			s.startOffRecord(s.central, old)
+			s.runFor(10 * time.Second)
+			s.expect(s.hasRevision(s.west) && s.hasRevision(s.east), "the others keep to their history")
+			s.expect(!s.central.serving() && !s.east.process.board.View.Load().Peer(s.central.id).Alive, "the old disk is refused")
+			s.commit(s.west, credit(1))
+			s.central.kill()
+			s.central.offRecord = false
+			s.expectRefused(s.central, own.with(old, storeFolder), "the old store")
+		}, coarse)
+	}
+}
+
+// Both disks of the first history come back, and hear east. They do not take that history up again.
+func TestTwoDisksOfTheLostHistoryDoNotGoOn(t *testing.T) {
+	script(t, func(s *stage) {
+		central, west := s.fork(func() {
+			s.restartSite(1)
+			s.runFor(5 * time.Second)
+			s.insist(s.west, s.east)
+		})
+		killAll(only(s.central, s.west))
+		ownCentral, ownWest := s.central.disk, s.west.disk
+		s.startOffRecord(s.central, central)
+		s.startOffRecord(s.west, west)
+		s.expect(!s.runUntil(10*time.Second, func() bool { return s.central.serving() || s.west.serving() }), "neither serves")
+		s.expect(s.hasRevision(s.east), "east keeps to its history")
+		killAll(only(s.central, s.west))
+		s.central.disk, s.west.disk = ownCentral, ownWest
+		s.central.offRecord, s.west.offRecord = false, false
+		s.startAll()
 	}, coarse)
 }
 
@@ -234,4 +293,65 @@ func TestEmptiedNodesWaitForTheOneThatKnows(t *testing.T) {
 		adjudicator.away = false
 		s.startAll()
 	}, threeNodes, coarse)
+}
+
+// Central adjudicates and goes down. East and west begin an epoch and commit. Both then lose some files, with which only those could
+// tell of that epoch.
+func TestTwoSitesThatLostPartsOfTheirDisksWait(t *testing.T) {
+	for name, spoil := range map[string]func(own, early *disk) *disk{
+		"control":              func(own, _ *disk) *disk { return own.without(controlFile) },
+		"control and store":    func(own, _ *disk) *disk { return own.with(newDisk(), controlFile, storeFolder) },
+		"store, early control": func(own, early *disk) *disk { return own.with(newDisk(), storeFolder).with(early, controlFile) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(s *stage) {
+				spoiled, early, own := only(s.east, s.west), map[*machine]*disk{}, map[*machine]*disk{}
+				for _, m := range spoiled {
+					early[m] = m.disk.copy()
+				}
+				s.central.losePower()
+				s.nextEpoch(5 * time.Second)
+				s.runFor(time.Second)
+				s.commit(s.west, credit(1))
+				killAll(spoiled)
+				for _, m := range spoiled {
+					own[m], m.disk = m.disk, spoil(m.disk, early[m])
+				}
+				for range 2 { // A start must not make the disks pass for whole.
+					s.expectWait()
+					s.expect(strings.Contains(s.central.report().Summary, "own disks back"), "the status says why: %s", s.central.report().Summary)
+					killAll(spoiled)
+				}
+				for _, m := range spoiled {
+					m.disk = own[m]
+				}
+				s.startAll()
+			}, coarse)
+		})
+	}
+}
+
+// While east is down, the others revise the epoch and keep its logs. To decide those revisions anew would make two of each number.
+func TestTwoSitesThatLostControlDecideNoRevisionTwice(t *testing.T) {
+	script(t, func(s *stage) {
+		s.east.losePower()
+		s.nextRevision(time.Minute)
+		s.commit(s.west, credit(1))
+		spoiled := only(s.central, s.west)
+		killAll(spoiled)
+		for _, m := range spoiled {
+			m.disk = m.disk.with(newDisk(), controlFile, storeFolder)
+		}
+		for range 2 {
+			s.expectWait()
+			killAll(spoiled)
+		}
+		// The runbook's way on, in which central's log brings the commit.
+		destroy(s.west)
+		s.central.start()
+		s.record.revisions = s.record.revisions[:1]
+		s.runFor(3 * time.Second)
+		s.insist(s.east, s.west)
+		s.startAll()
+	}, coarse)
 }

@@ -136,7 +136,7 @@ func (w *world) abandonAll(lost []*machine, restServe func() bool) bool {
 }
 
 // bringBack starts machines on their old disks, and empties those that were abandoned after a generation.
-func (w *world) bringBack(machines []*machine, generation uint32) {
+func (w *world) bringBack(machines []*machine, generation uint64) {
 	for _, m := range machines {
 		m.away = false
 		m.start()
