@@ -129,12 +129,15 @@ func (e *pebbleEngine) open() (err error) {
 	opts.TargetFileSizes[0] = 16 << 20
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	opts.Experimental.ReadSamplingMultiplier = -1
+	e.wide = new(wideRows)
+	opts.Experimental.SpanPolicyFunc = e.wide.endOfTable
 	// Rows are already compact, and a block that needs no decompression makes a cache miss cheap.
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	db, err := pebble.Open(e.dir, opts)
 	if err != nil {
 		return err
 	}
+	e.wide.find(db)
 	words := int(e.cacheBytes / 16 / 8)
 	memory, free := allocate(8 * 8 * words)
 	keys := unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&memory[0])), words)
@@ -234,6 +237,7 @@ type pebbleEngine struct {
 	rows     *rowCache
 	// free releases their memory.
 	free func() error
+	wide *wideRows
 
 	// mu keeps snapshots from being taken, and settled from being replaced, between a batch's entering
 	// the filters and the cache and its being committed.
@@ -323,10 +327,12 @@ func (e *pebbleEngine) note(b *pebble.Batch) error {
 			return err
 		}
 		if kind == pebble.InternalKeyKindRangeDelete {
+			e.wide.forget(key, value)
 			e.settled.spoiled.Store(true)
 			e.rows.clear(e.batches + 1) // The batch's own earlier writes may lie in the range.
 			continue
 		}
+		e.wide.note(key, len(value))
 		hash := hashOf(key)
 		e.census.keys.add(hash)
 		e.settled.add(hash)

@@ -55,6 +55,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [While half of a council was being abandoned, that half decided a revision of its own, or crashed](stand-in-decides-another-revision.md) |
 | lost data | [Two sites deleted intact rows while their logs were away, and the loss of the third then lost them](stores-discard-rows-while-logs-are-away.md) |
 | lost data | [Two sites started on empty data folders, and the cluster silently went back to what the third had](two-emptied-sites-go-on.md) |
+| lost data | [Two sites lost the file `control`, and the cluster went on without commits that both still had in their logs](two-sites-lose-control-files.md) |
 | lost data | [An UPDATE undid what its own trigger had done to a later row](update-overwrites-its-triggers-write.md) |
 | wrong answer | [An aggregate's argument computed a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
 | wrong answer | [ALTER TABLE left a valid foreign key over orphans](alter-table-function-orphans-rows.md) |
@@ -273,6 +274,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [After an upgrade from format 4 or 5 with one disk emptied, the cluster waited for an operator](upgraded-standby-seems-emptied.md) |
 | hang | [A site whose links all lost over 30% of their packets nearly stopped](very-lossy-site-nearly-stops.md) |
 | hang | [While every disk took 1.5 s to sync, no node took commits](watermark-stops-very-slow-disks.md) |
+| hang | [One very wide row made scans of other rows slow, or fail](wide-row-slows-other-scans.md) |
 | hang | [Behind a narrow link, a wiped site never got past a large commit](wiped-site-never-passes-a-large-commit.md) |
 | hang | [The cluster waited for good if a power loss left a hole in the last write of two sites](write-torn-out-of-order-stops-the-seal.md) |
 | promise | [One-message transactions that had been let into a line got 53000 after 6 to 8 s, beside a slow retry or many writers](admitted-line-is-held-up.md) |
