@@ -10,8 +10,8 @@ them.
 **Cause.** Those values were in other nodes' blocks, which are only in their memory. No value repeated.
 
 **Fix.** A series of up to 1,024 values has no blocks (`TestSmallSequenceGivesAllItsValues`). For a larger one, the first caller that finds
-it all claimed writes a recall. Each node that sees this forgets its blocks and commits them to the recall's row, from which callers take
-one value at a time: `sequence/recall.go`. A fault can only lose values, as a crash does in PostgreSQL. To keep every connection's values
+it all claimed writes a recall. Each node that sees this forgets its blocks and commits them to the recall's row, from which a node takes
+what is waited for: `sequence/recall.go`. A fault can only lose values, as a crash does in PostgreSQL. To keep every connection's values
 rising as well, no node could keep a value while another gives a higher one, so every `nextval` of every sequence would cross a link. The
 documents promise that it does not, and promise no order.
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/governor"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 	"tidewater/internal/wire"
@@ -106,14 +107,6 @@ func (all *supplies) supplyOf(source Source) *supply {
 // Next returns a value that no node has returned before. It waits for a claim only at the node's first
 // use of a series, or if the values have gone faster than a claim can be made.
 func (a *Allocator) Next(ctx context.Context, db txn.Database, source Source) (int64, error) {
-	v, err := a.nextOfBlock(ctx, db, source)
-	if errors.Is(err, ErrExhausted) && !source.isScarce() {
-		return source.takeRecalled(ctx, db)
-	}
-	return v, err
-}
-
-func (a *Allocator) nextOfBlock(ctx context.Context, db txn.Database, source Source) (int64, error) {
 	all := a.suppliesOf(source.Series)
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -135,6 +128,7 @@ func (a *Allocator) nextOfBlock(ctx context.Context, db txn.Database, source Sou
 }
 
 func (p *pendingClaim) wait(ctx context.Context, db txn.Database) error {
+	governor.Pause(ctx)
 	ctx, stop := txn.UntilOverdue(ctx, db)
 	defer stop()
 	select {
@@ -219,10 +213,17 @@ func (s *supply) startClaim(db txn.Database, mu *sync.Mutex) {
 		taken, err := q.run(db)
 		mu.Lock()
 		defer mu.Unlock()
-		s.pending, pending.err = nil, err
-		if err == nil {
+		switch {
+		case err == nil:
 			s.receive(taken)
+		case errors.Is(err, ErrExhausted) && s.waiters > 0 && !s.isScarce():
+			want := int64(s.waiters)
+			mu.Unlock()
+			taken, err = q.takeRecalled(db, want)
+			mu.Lock()
+			s.spare, s.top = taken, tail{} // These values must never go back to the counter.
 		}
+		s.pending, pending.err = nil, err
 	}()
 }
 

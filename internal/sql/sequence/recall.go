@@ -8,15 +8,14 @@ import (
 	"time"
 
 	"tidewater/internal/clock"
-	"tidewater/internal/governor"
 	"tidewater/internal/keys"
 	"tidewater/internal/txn"
 	"tidewater/internal/wire"
 )
 
 // When all of a range has been claimed, other nodes may still have values of it. The first caller that finds none recalls
-// them, by writing a row for the Source. Each node that sees the row moves its blocks into it, and callers take values
-// from there one at a time, so that none is left with a node again.
+// them, by writing a row for the Source. Each node that sees the row moves its blocks into it, and a node takes
+// from there only as many values as its callers are waiting for.
 //
 // A node forgets a block before it asks to return it, and asks once. So a fault can lose values, but not repeat them.
 
@@ -59,32 +58,29 @@ func (s Source) editRecall(ctx context.Context, db txn.Database, edit func(r *re
 	return forClient(err)
 }
 
-// takeRecalled is Next for a range that has all been claimed.
-func (s Source) takeRecalled(ctx context.Context, db txn.Database) (int64, error) {
-	for began := time.Now(); ; {
-		var v int64
-		var found, awaited bool
-		err := s.editRecall(ctx, db, func(r *recall) bool {
-			if found, awaited = len(r.blocks) > 0, db.Now() < r.since+clock.Timestamp(recallWait); !found {
+// takeRecalled is a claim of up to so many values, of a range that has all been claimed. The block is empty if it fails.
+func (s Source) takeRecalled(db txn.Database, want int64) (block, error) {
+	for began := time.Now(); ; time.Sleep(lookEvery) {
+		var taken block
+		var awaited bool
+		err := s.editRecall(context.Background(), db, func(r *recall) bool {
+			if taken, awaited = (block{}), db.Now() < r.since+clock.Timestamp(recallWait); len(r.blocks) == 0 {
 				return false
 			}
 			b := &r.blocks[0]
-			if v, b.first, b.count = b.first, b.first+s.Increment, b.count-1; b.count == 0 {
+			taken = block{first: b.first, count: min(want, b.count)}
+			if b.first, b.count = b.first+taken.count*s.Increment, b.count-taken.count; b.count == 0 {
 				r.blocks = r.blocks[1:]
 			}
 			return true
 		})
-		if found || err != nil {
-			return v, err
-		}
-		if !awaited || time.Since(began) > recallWait {
-			return 0, ErrExhausted
-		}
-		governor.Pause(ctx)
-		select {
-		case <-time.After(lookEvery):
-		case <-ctx.Done():
-			return 0, context.Cause(ctx)
+		switch {
+		case err != nil:
+			return block{}, err
+		case taken.count > 0:
+			return taken, nil
+		case !awaited || time.Since(began) > recallWait:
+			return block{}, ErrExhausted
 		}
 	}
 }
@@ -164,6 +160,9 @@ func (h holding) surrender() (blocks []block, final bool) {
 	defer h.mu.Unlock()
 	if h.byRange[h.Range] != h.supply { // Its successor may give its values back to the counter.
 		return nil, true
+	}
+	if h.waiters > 0 { // They are about to take what it has.
+		return nil, false
 	}
 	for _, b := range []block{h.current, h.spare} {
 		if b.count > 0 {

@@ -205,3 +205,58 @@ func TestValuesThatAreGivenBackStayWithinANewBound(t *testing.T) {
 	other.Query([]byte("ALTER SEQUENCE s MINVALUE 500 START 500"))
 	expectRow(t, s, out, "SELECT WHERE nextval('s') >= 500", "I")
 }
+
+// overlapWatcher notes whether two of its sessions have been open at once. Each stays open for a while, as across a link.
+type overlapWatcher struct {
+	txn.Database
+	open       atomic.Int64
+	overlapped atomic.Bool
+}
+
+type lingeringSession struct {
+	txn.Session
+	watcher *overlapWatcher
+}
+
+func (c *overlapWatcher) NewSession() txn.Session {
+	if c.open.Add(1) > 1 {
+		c.overlapped.Store(true)
+	}
+	time.Sleep(time.Millisecond)
+	return lingeringSession{c.Database.NewSession(), c}
+}
+
+func (s lingeringSession) Close() {
+	s.Session.Close()
+	s.watcher.open.Add(-1)
+}
+
+// Each would otherwise queue for the one row, until those at the back were refused.
+func TestCallersAtOneNodeTakeRecalledValuesTogether(t *testing.T) {
+	const callers, values = 100, 200_000
+	db := txntest.New(txntest.Options{})
+	source := sequence.Source{Series: sequence.Series{From: sequence.Position{Last: 1}}, Range: sequence.Range{Min: 1, Max: values, Increment: 1}}
+	var idle, busy sequence.Allocator
+	go idle.AnswerRecalls(t.Context(), db)
+	v, err := idle.Next(t.Context(), db, source)
+	for err == nil && v < values {
+		v, err = busy.Next(t.Context(), db, source)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	watcher, drawn := &overlapWatcher{Database: db}, make([]int64, callers)
+	var all sync.WaitGroup
+	for i := range drawn {
+		all.Go(func() {
+			var err error
+			if drawn[i], err = busy.Next(t.Context(), watcher, source); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	all.Wait()
+	if slices.Sort(drawn); drawn[0] < 2 || len(slices.Compact(drawn)) != callers || watcher.overlapped.Load() {
+		t.Errorf("got %v, and their transactions overlapped: %t", drawn, watcher.overlapped.Load())
+	}
+}
