@@ -227,6 +227,9 @@ func (x *Executor) Schema() *Schema { return x.schema }
 // TxErr returns the error with which the Tx ended the attempt, if it did. Such an error is no answer.
 func (x *Executor) TxErr() error { return x.run.TxErr }
 
+// StackNeeded is exec.Run.StackNeeded.
+func (x *Executor) StackNeeded() int { return x.run.StackNeeded() }
+
 // Tx returns what the statements run on.
 func (x *Executor) Tx() txn.Tx { return x.run.Tx }
 

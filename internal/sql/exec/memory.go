@@ -156,6 +156,9 @@ func (r *Run) noteMade(v types.Value, size int) {
 	}
 }
 
+// StackNeeded returns about how many bytes of stack the running statement's calls have needed so far.
+func (r *Run) StackNeeded() int { return r.tallest * stackPerHeight }
+
 // stackGrownBy resumes a coroutine that runs on top of a frame, and returns about how many bytes of stack its calls have
 // needed. It keeps those while it is suspended, since a collection takes back only half.
 func (r *Run) stackGrownBy(base *Frame, resume func()) (bytes int) {

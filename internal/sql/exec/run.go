@@ -187,7 +187,7 @@ type Run struct {
 	depth  int
 	// deepestWrite is the depth of the deepest frame that has written: see Tolerate.
 	deepestWrite int
-	// tallest is the greatest stack that a frame has had: see stackGrownBy.
+	// tallest is the greatest stack that a frame of the statement has had: see stackGrownBy.
 	tallest int
 	// unreported is the work that the Tx has yet to be told of.
 	unreported, sinceStackCheck int
@@ -367,7 +367,7 @@ func (r *Run) Unwind(m Mark) {
 func (r *Run) Finish() {
 	r.Unwind(Mark{})
 	r.memory.account.Close()
-	r.Sink, r.Input, r.memory = nil, nil, usage{account: r.memory.account}
+	r.Sink, r.Input, r.memory, r.tallest = nil, nil, usage{account: r.memory.account}, 0
 	// A Run is kept for long, and must not stay as large as its largest statement.
 	if cap(r.value)+cap(r.key)+cap(r.oldKey)+cap(r.entry)+cap(r.oldEntry) > keptBytes {
 		r.value, r.key, r.oldKey, r.entry, r.oldEntry = nil, nil, nil, nil, nil

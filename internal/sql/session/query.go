@@ -51,6 +51,8 @@ type query struct {
 	resume func() (struct{}, bool)
 	stop   func()
 	err    error
+	// stack is what its deepest call has needed, which its coroutine keeps.
+	stack int
 }
 
 // queries is the Tx of an attempt that has had any.
@@ -75,14 +77,14 @@ func (qs *queries) Write(op keys.Op, key keys.Key, value []byte) error {
 }
 
 func (qs *queries) account() error {
-	frozen := 0
+	frozen, stacks := 0, 0
 	for _, q := range qs.open {
-		frozen += q.frozen.Bytes()
+		frozen, stacks = frozen+q.frozen.Bytes(), stacks+q.stack
 	}
 	if frozen > maxFrozenBytes {
 		return pgerr.New(pgerr.LimitExceeded, "a transaction may keep %d MiB of old rows for its open portals and cursors; close some", maxFrozenBytes>>20)
 	}
-	return qs.memory.Set(qs.session.User(), frozen+len(qs.open)*suspendedCharge)
+	return qs.memory.Set(qs.session.User(), frozen+stacks+len(qs.open)*suspendedCharge)
 }
 
 // mark is exec.Frozen.Mark for all of them. Like end and endAll, it may be called on nil.
@@ -278,6 +280,10 @@ func (r *runner) fetch(q *query, o *op) (suspended bool, err error) {
 	}
 	r.out, r.random, r.seeded, r.strayed = own.out, own.random, own.seeded, r.strayed || own.strayed
 	own.out, own.spill = nil, nil
+	if stack := own.x.StackNeeded(); suspended && stack > q.stack {
+		q.stack = stack
+		q.err = r.queries.account()
+	}
 
 	if q.err != nil {
 		r.x.Abort(own.x.TxErr())

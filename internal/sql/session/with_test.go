@@ -71,3 +71,16 @@ func TestStacksOfSuspendedQueriesAreCharged(t *testing.T) {
 	c.gives("SELECT cursors(4)", "0")
 	c.gives(fmt.Sprintf("SELECT cursors(%d)", queries), "54000")
 }
+
+func TestStacksOfSuspendedPortalsAreCharged(t *testing.T) {
+	c := newClient(t, "CREATE FUNCTION deep(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN CASE WHEN n > 0 THEN deep(n - 1) ELSE 0 END; END'")
+	const portals = 200
+	var declare, fetch string
+	for i := range portals {
+		declare += fmt.Sprintf("DECLARE c%d CURSOR FOR SELECT deep(1000) FROM generate_series(1, 3);", i)
+		fetch += fmt.Sprintf("MOVE c%d;", i)
+	}
+	c.must("BEGIN;" + declare)
+	c.gives("FETCH c0", "0")
+	c.gives(fetch, "53000")
+}
