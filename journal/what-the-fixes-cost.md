@@ -56,7 +56,8 @@ Elsewhere:
 | a wait for a slot, the parser or the change feed | 8 s, and then 53000 |
 | each kind of message in a node's log | 128 KiB, and then 128 bytes a second |
 - A disk of under 8 GiB that is down to its reserve [keeps less of its logs](bugs/small-disk-loses-its-reserve.md), and gives a role fewer updates.
-- A template is refused if an index with an expression or a `WHERE` [holds a `regclass`](bugs/copy-of-a-template-names-the-template.md).
+- A template is refused if an index that [holds a `regclass`](bugs/copy-of-a-template-names-the-template.md) calls a function that uses `EXECUTE` or reads the catalogs.
+- A default such as `nextval('ids'::text)` [no longer follows its sequence](bugs/nextval-of-text-binds-early.md), and any schema change aborts its writers.
 - As in PostgreSQL, `ALTER COLUMN TYPE` is refused if a check or an index [would make no sense with the casts that it had](bugs/retyping-changes-what-a-check-means.md).
 
 ## Availability

@@ -10,6 +10,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [An acknowledged commit is lost if both its disks are spoiled, and one of them goes back whole](two-spoiled-disks-lose-a-commit.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
+| promise | [A parameter that its type cannot read is refused at `Execute`, and not at `Bind`](bad-parameter-passes-bind.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, which is near its limit with no attack](hot-rows-are-at-the-hostile-limit.md) |
@@ -17,6 +18,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
+| promise | [A `READ ONLY` transaction cannot write a temporary table](read-only-refuses-temporary-tables.md) |
 | promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
@@ -113,11 +115,13 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A loop over `TG_ARGV` skipped its first element](loop-over-trigger-arguments-skips-the-first.md) |
 | wrong answer | [A `FOR` loop was given rows from before its own earlier turns, though it had locked them](loop-runs-its-query-first.md) |
 | wrong answer | [A binary IPv6 network that was cut short was stored as an IPv4 one](malformed-binary-is-stored.md) |
+| wrong answer | [A deferred `MATCH FULL` key refused a partly NULL row at once](match-full-is-not-deferred.md) |
 | wrong answer | [A read under max_staleness could be 70 ms older than it allowed](max-staleness-is-loose.md) |
 | wrong answer | [`count(c)` counted the rows that a left join had not found](missing-row-of-outer-join-is-not-null.md) |
 | wrong answer | [After an abandonment, an old store of an earlier format was taken, and so was an old log without its list of boots](nameless-old-files-are-taken.md) |
 | wrong answer | [A foreign key that was added after DISABLE TRIGGER ALL let orphans in](new-foreign-key-is-ignored.md) |
 | wrong answer | [A `STABLE` function found no rows after `CREATE INDEX`](new-index-is-empty-to-stable-function.md) |
+| wrong answer | [`nextval('ids'::text)` in a default kept to the sequence that had the name at first](nextval-of-text-binds-early.md) |
 | wrong answer | [NOWAIT and SKIP LOCKED called a row locked that nobody had locked](nowait-finds-free-row-locked.md) |
 | wrong answer | [A function that found no row gave `(,)`, and not NULL](null-row-of-a-function.md) |
 | wrong answer | [`nullif` of a date gave a timestamp, and `AT TIME ZONE 'MET'` was an hour off in summer](nullif-widens-a-date.md) |
@@ -134,6 +138,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [After an upgrade, an index that passed a column to a function as a pattern was still trusted](pattern-through-a-function.md) |
 | wrong answer | [`gen_random_uuid()` gave the same value again and again](random-values-repeat-in-transaction.md) |
 | wrong answer | [A `READ ONLY` transaction waited for a lock, and then saw nothing of what its last holder wrote](read-only-lock-keeps-old-snapshot.md) |
+| wrong answer | [In a `READ ONLY` transaction, a write in a function passed if it met no row, and no handler caught it otherwise](read-only-refuses-by-the-row.md) |
 | wrong answer | [A `WITH` query that writes, and has several readers, ran whole before them](read-with-query-runs-first.md) |
 | wrong answer | [A query of `WITH RECURSIVE` read a table, where it named a later query](recursive-with-reads-a-table-of-the-same-name.md) |
 | wrong answer | [A disk that was refused still fed abandoned commits to another node's store](refused-disk-answers-for-a-moment.md) |
@@ -169,6 +174,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A trigger named `Archive` found the children already deleted](trigger-fires-after-the-cascade.md) |
 | wrong answer | [A BEFORE UPDATE OF trigger of a generated column did not fire](trigger-of-a-generated-column-does-not-fire.md) |
 | wrong answer | [A transaction committed, or moved its snapshot, past a column that was changed and changed back](undone-change-passes.md) |
+| wrong answer | [A setting such as `app.user` was unknown, and not empty, once it had been taken back](undone-setting-is-unknown.md) |
 | wrong answer | [A PL/pgSQL cursor for `DELETE … RETURNING` deleted its rows, although it was never fetched](unfetched-cursor-changes-rows.md) |
 | wrong answer | [A `WITH` query that nothing reads wrote before the rest of its statement](unread-with-query-runs-first.md) |
 | wrong answer | [An UPDATE stored a row that broke a `NOT VALID` check](update-passes-a-check-that-is-not-valid.md) |
@@ -199,6 +205,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [Costly filters and many scans kept an adjudicator from all other commits](filters-stall-adjudicator.md) |
 | security | [A role could still read and write a table that had been taken from it](former-owner-keeps-its-grants.md) |
 | security | [Strangers could take a node's processors with TLS handshakes](handshakes-take-the-processors.md) |
+| security | [A role without `EXECUTE` on a function searched and sorted by its results](index-answers-without-execute.md) |
 | security | [A damaged index entry could show another table's row](index-entry-leads-to-another-table.md) |
 | security | [A role's large functions made each schema change stop all commits for seconds](large-catalog-stalls-cluster.md) |
 | security | [One INSERT, or the readers of its changes, stopped every commit for seconds](large-commit-stalls-cluster.md) |
@@ -210,6 +217,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A role read the name and the labels of an enum in a database that it could not connect to](oid-reaches-another-database.md) |
 | security | [A few short queries stopped every long statement at a node](one-call-holds-every-slot.md) |
 | security | [One role's temporary table made the system catalogs fail for everybody](own-table-breaks-catalogs-for-all.md) |
+| security | [A role that could make no database or schema gave one away](owner-is-changed-without-create.md) |
 | security | [A commit of a few kilobytes kept every reader of the changes busy for minutes](padded-commit-stalls-feed.md) |
 | security | [A few added columns took gigabytes at every node, and again at each start](padded-defaults-exhaust-memory.md) |
 | security | [A row of a few kilobytes took gigabytes to read, or stopped every commit](padded-row-exhausts-memory.md) |
@@ -283,6 +291,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A backup gave up if other nodes restarted while it ran](backup-gives-up-after-restarts.md) |
 | promise | [A binary array of an enum from another server got 42804](binary-enum-array-of-another-server.md) |
 | promise | [While a store was lost or slow, a scan for a few rows took its site seconds](borrowed-scan-takes-seconds.md) |
+| promise | [A foreign key could not use a unique index on `((a))`](bracketed-column-is-an-expression.md) |
 | promise | [On a busy machine, and with no fault, an epoch ended for "links that are too narrow or too slow"](busy-machine-is-taken-for-narrow-links.md) |
 | promise | [The writes of a cancelled large commit stayed in memory, and went on crossing the links](cancelled-preload-goes-on.md) |
 | promise | [`tidewater.changes` could take over 10 s while other large messages arrived slowly](changes-wait-for-other-messages.md) |

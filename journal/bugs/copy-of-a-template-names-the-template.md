@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestRowsOfACopyNameItsOwnObjects` in `internal/sql/sqltest`
+- **Test:** `TestRowsOfACopyNameItsOwnObjects` and `TestCopyComputesTheIndexesThatHoldOIDs` in `internal/sql/sqltest`
 
 **How it showed.** After `CREATE DATABASE … TEMPLATE`, `WHERE t = 'log'::regclass` found no row. So it was with `regproc`, `regtype` and
 their kin.
@@ -12,7 +12,7 @@ their kin.
 **Fix.** Such columns are renumbered as they are copied, and the indexes that hold them are filled anew. A plain `oid` may be any number,
 and stays.
 
-**Cost.** A template is refused with 0A000 if an index with an expression or a `WHERE` holds such a column, since no function can be run in
-the copy before it exists.
+**Cost.** A template is refused with 0A000 if such an index calls a function that uses `EXECUTE` or reads the catalogs, which would look
+its names up in the wrong database. Other functions run as the table's owner.
 
 **Repair.** In the template, cast the column to `text`; in the copy, set it from those names.

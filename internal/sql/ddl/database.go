@@ -32,7 +32,7 @@ func (c *Change) ownDatabase(name string) *catalog.Database {
 
 func (c *Change) claimDatabase(name string) {
 	switch {
-	case c.run.Role != nil && !c.run.Role.CreateDB:
+	case !c.createsDatabases():
 		fail.With(plan.InsufficientPrivilege, "permission denied to create or rename a database")
 	case c.Catalog.DatabaseNamed(name) != nil || isTemplate(name):
 		fail.With("42P04", "database %q already exists", name)
@@ -59,6 +59,7 @@ func (c *Change) createDatabase(n *pg.CreatedbStmt) string {
 		}
 	}
 	c.Catalog.Databases = append(c.Catalog.Databases, d)
+	c.refillCopy(d)
 	return "CREATE DATABASE"
 }
 

@@ -75,9 +75,8 @@ func (c *Change) ownSchema(name string) *catalog.Schema {
 
 // claimSchema is claim for the name of a schema.
 func (c *Change) claimSchema(name string, ifNotExists bool) bool {
+	c.requireCreateInDatabase()
 	switch {
-	case !c.Catalog.AllowsOn(c.run.Role, catalog.Create, c.database().Object()):
-		fail.With(plan.InsufficientPrivilege, "permission denied for database %s", c.database().Name)
 	case strings.HasPrefix(name, "pg_"):
 		fail.With("42939", "unacceptable schema name %q: the prefix pg_ is reserved for system schemas", name)
 	case !c.before.HasSchema(name):

@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"strings"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/pgerr"
@@ -63,6 +65,30 @@ func (c *Change) giveAway(o catalog.Object, spec *pg.RoleSpec) {
 		fail.With(plan.InsufficientPrivilege, "permission denied for schema %s", o.In.Schema)
 	}
 	o.GiveTo(name)
+}
+
+// giveSchema asks what making a schema would. Unlike giveAway it asks that of the giver.
+func (c *Change) giveSchema(o catalog.Object, heir string) {
+	if heir != *o.Owner && !strings.HasPrefix(o.Name, catalog.TempSchema) {
+		c.requireCreateInDatabase()
+	}
+	o.GiveTo(heir)
+}
+
+// giveDatabase is giveSchema for a database.
+func (c *Change) giveDatabase(d *catalog.Database, heir string) {
+	if heir != d.Owner && !c.createsDatabases() {
+		fail.With(plan.InsufficientPrivilege, "permission denied to change owner of database")
+	}
+	d.Object().GiveTo(heir)
+}
+
+func (c *Change) createsDatabases() bool { return c.run.Role == nil || c.run.Role.CreateDB }
+
+func (c *Change) requireCreateInDatabase() {
+	if !c.Catalog.AllowsOn(c.run.Role, catalog.Create, c.database().Object()) {
+		fail.With(plan.InsufficientPrivilege, "permission denied for database %s", c.database().Name)
+	}
 }
 
 // requireUsage keeps a role from standing in the way of a type's owner, who could no longer drop it.

@@ -230,7 +230,9 @@ func (c *Change) reassignOwned(n *pg.ReassignOwnedStmt) string {
 			case o.Kind == catalog.DefaultsKind: // They would open all that the heir makes later to whom the old owner chose.
 			case o.In != nil && o.Kind != "schema":
 				inSchemas = append(inSchemas, o)
-			default:
+			case o.Kind == "schema":
+				c.giveSchema(o, heir)
+			default: // As in PostgreSQL, a database needs no CREATEDB here.
 				o.GiveTo(heir)
 			}
 		}
@@ -261,12 +263,12 @@ func (c *Change) alterOwner(n *pg.AlterOwnerStmt) string {
 			c.ownDatabase(c.database().Name)
 			c.database().SchemaObject(s).GiveTo(catalog.DatabaseOwner)
 		} else {
-			c.database().SchemaObject(s).GiveTo(c.newOwner(n.Newowner))
+			c.giveSchema(c.database().SchemaObject(s), c.newOwner(n.Newowner))
 		}
 	case pg.ObjectType_OBJECT_TYPE:
 		c.giveAway(c.ownEnum(n.Object.GetList().Items).Object(), n.Newowner)
 	case pg.ObjectType_OBJECT_DATABASE:
-		c.ownDatabase(name).Object().GiveTo(c.newOwner(n.Newowner))
+		c.giveDatabase(c.ownDatabase(name), c.newOwner(n.Newowner))
 	default:
 		c.giveAway(c.ownFunction(n.ObjectType, n.Object.GetObjectWithArgs()).Object(), n.Newowner)
 	}

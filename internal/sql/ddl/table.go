@@ -296,6 +296,8 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 		name := elem.Name
 		if elem.Expr == nil {
 			column.Ordinal = plan.ColumnOf(t, name)
+		} else if i := bareColumn(t, elem.Expr); i >= 0 {
+			column.Expr, column.Ordinal, name = "", i, t.Columns[i].Name
 		} else if name = "expr"; elem.Expr.GetFuncCall() != nil {
 			parts := parse.Names(elem.Expr.GetFuncCall().Funcname)
 			name = parts[len(parts)-1]
@@ -311,4 +313,16 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 		c.reconcile(old, t, rowWork{})
 	}
 	return "CREATE INDEX"
+}
+
+// bareColumn returns the ordinal of the column that a valid expression merely names, or -1.
+func bareColumn(t *catalog.Table, n *pg.Node) int {
+	for n.GetCollateClause() != nil {
+		n = n.GetCollateClause().Arg
+	}
+	fields := n.GetColumnRef().GetFields()
+	if len(fields) == 0 {
+		return -1
+	}
+	return t.Column(fields[len(fields)-1].GetString_().GetSval())
 }

@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
@@ -14,7 +15,7 @@ import (
 )
 
 // copyDatabase fills a new database from a template, in this one transaction. Rows and index entries are
-// copied as they are stored, but for OIDs, so none of the template's functions or triggers runs.
+// copied as they are stored, but for OIDs. So no trigger runs, and no function but those of an index that holds OIDs.
 func (c *Change) copyDatabase(template, d *catalog.Database) {
 	all := c.Catalog
 	copied, originals, renumbered := all.CopyOf(template.OID, d.OID)
@@ -31,8 +32,7 @@ func (c *Change) copyDatabase(template, d *catalog.Database) {
 		c.renew(t)
 		c.copyRows(original, t, renumbered)
 		for _, index := range t.Indexes {
-			if holdsOIDs(t, index) {
-				c.refillCopy(t, index)
+			if holdsOIDs(t, index) { // It is left to refillCopy.
 				continue
 			}
 			index.Stale = sources[index].Stale // Its entries are no better than those that they copy.
@@ -96,12 +96,22 @@ func holdsOIDs(t *catalog.Table, index *catalog.Index) bool {
 	return false
 }
 
-// refillCopy cannot compute an expression, since the copy's functions are in no catalog yet.
-func (c *Change) refillCopy(t *catalog.Table, index *catalog.Index) {
-	if index.Where != "" || slices.ContainsFunc(index.Columns, func(x catalog.IndexColumn) bool { return x.Expr != "" }) {
-		fail.Unsupported("a template with a regclass or its kin under an index that has an expression or a WHERE (%s)", index.Name)
+// refillCopy computes the entries that copyDatabase has left out, once the copy is in the catalog.
+func (c *Change) refillCopy(d *catalog.Database) {
+	after := sync.OnceValue(c.after)
+	for t := range paced(c, c.Catalog.Tables) {
+		for _, index := range t.Indexes {
+			if t.Database != d.OID || !holdsOIDs(t, index) {
+				continue
+			}
+			fill := after().In(exec.Scope{Database: d.OID, SearchPath: strangersPath}, t.Owner).BackfillIndex(t, index)
+			// Names that are looked up as it runs would be found in the connection's database, by a function that has the owner's privileges.
+			if effects := fill.Effects(); effects.Local || effects.ReadsCatalog {
+				fail.Unsupported("a template with a regclass or its kin under an index whose function looks up names as it runs (%s)", index.Name)
+			}
+			fill.Run(c.run, nil, 0)
+		}
 	}
-	c.before.BackfillIndex(t, index).Run(c.run, nil, 0)
 }
 
 func (c *Change) copyKeys(from, to keys.Table, convert func(value []byte) []byte) {

@@ -224,6 +224,12 @@ func (x *Executor) relyOn(p *Plan) {
 // Schema returns the attempt's schema, with the changes that this executor has made to it.
 func (x *Executor) Schema() *Schema { return x.schema }
 
+// Actor returns whose privileges the statements have.
+func (x *Executor) Actor() exec.Actor { return x.run.Actor }
+
+// SetUser changes only what current_user gives, until the next Begin.
+func (x *Executor) SetUser(name string) { x.run.User = name }
+
 // TxErr returns the error with which the Tx ended the attempt, if it did. Such an error is no answer.
 func (x *Executor) TxErr() error { return x.run.TxErr }
 

@@ -43,6 +43,7 @@ func (testEnv) Settings() []exec.Setting                    { return nil }
 func (testEnv) Notice(string, *pgerr.Error)                 {}
 func (testEnv) Outcome(string) (clock.Timestamp, error)     { return 0, nil }
 func (testEnv) Last() txn.Summary                           { return txn.Summary{} }
+func (testEnv) ReadOnly() bool                              { return false }
 func (testEnv) InBlock() bool                               { return false }
 func (testEnv) AdmitWriter(advisory.Name) error             { return nil }
 

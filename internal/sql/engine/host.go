@@ -84,6 +84,7 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) (tag string) {
 	if source.Node.GetCreatedbStmt() != nil || source.Node.GetDropdbStmt() != nil {
 		fail.With("25001", "CREATE DATABASE and DROP DATABASE cannot be executed from a function")
 	}
+	h.x.run.RefuseInReadOnly("a schema change")
 	h.requireMayCompile()
 	h.x.run.Env.Expect(source)
 	h.adopt(h.x.schema)

@@ -70,6 +70,8 @@ type Env interface {
 	ISOIntervals() bool
 	// Trusted says that the user is a superuser unless the catalog has a role of that name.
 	Trusted() bool
+	// ReadOnly says that the transaction is READ ONLY.
+	ReadOnly() bool
 	// RowTime is the time for hidden keys. It is the same in all attempts at a transaction, so that
 	// they write the same keys, and does not fall from one statement to the next.
 	RowTime() int64
@@ -225,6 +227,22 @@ func (r *Run) Start(tx txn.Tx, env Env) {
 func (r *Run) RefuseInRebuild(act string) {
 	if r.Rebuilding {
 		fail.With("42501", "cannot %s while an index is built, or a table is checked or rewritten", act)
+	}
+}
+
+// ReadOnlyTransaction is the SQLSTATE of ErrReadOnly.
+const ReadOnlyTransaction pgerr.Code = "25006"
+
+// ErrReadOnly is the error for a command that a READ ONLY transaction may not run.
+func ErrReadOnly(command string) error {
+	return pgerr.New(ReadOnlyTransaction, "cannot execute %s in a read-only transaction", command)
+}
+
+// RefuseInReadOnly comes before a command that may write, whether or not it will. The Tx would refuse the write itself, but
+// no exception handler may catch that.
+func (r *Run) RefuseInReadOnly(command string) {
+	if r.Env.ReadOnly() {
+		fail.Raise(ErrReadOnly(command))
 	}
 }
 

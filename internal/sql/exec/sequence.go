@@ -50,7 +50,10 @@ func (s *Sequence) Reached(r *Run) sequence.Progress { return fail.Must(r.Env.Re
 func (s *Sequence) Create(r *Run, from sequence.Position) { s.start(r, keys.Insert, from) }
 
 // Restart moves the sequence, as of the transaction's commit.
-func (s *Sequence) Restart(r *Run, from sequence.Position) { s.start(r, keys.Update, from) }
+func (s *Sequence) Restart(r *Run, from sequence.Position) {
+	r.RefuseInReadOnly("setval()")
+	s.start(r, keys.Update, from)
+}
 
 func (s *Sequence) start(r *Run, op keys.Op, from sequence.Position) {
 	r.Check(s.handle.Start(r.Tx, op, sequence.Series{ID: r.Env.Random(), From: from}))

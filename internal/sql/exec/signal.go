@@ -54,6 +54,7 @@ func Writing(t *Table, rows Source) Source {
 
 // Notify sends a notification, if the transaction commits.
 func (r *Run) Notify(channel, payload string) {
+	r.RefuseInReadOnly("NOTIFY")
 	n := notify.Notification{Channel: notify.Channel{Database: r.Env.Scope().Database, Name: channel}, Sender: r.Env.ProcessID(), Payload: payload}
 	fail.If(n.Check())
 	r.Spend(writeWork + len(payload))

@@ -45,14 +45,20 @@ func isNumbered(literal string) bool {
 	return err == nil || literal == "-"
 }
 
-// qualifyRegclass qualifies an argument that names a relation, as in nextval('ids'), also through casts.
+// qualifyRegclass qualifies an argument that names a relation, as in nextval('ids'), unless it is cast to text first.
+// That is how one asks for a name to be looked up at each call.
 func (u *Unit) qualifyRegclass(n *pg.Node) {
-	for n.GetTypeCast() != nil {
-		n = n.GetTypeCast().Arg
-	}
-	if literal := n.GetAConst().GetSval(); u.naming.writes() && literal != nil && !isNumbered(literal.Sval) {
+	if literal := beneathCasts(n, "regclass").GetAConst().GetSval(); u.naming.writes() && literal != nil && !isNumbered(literal.Sval) {
 		u.followRegclass(literal, false)
 	}
+}
+
+// beneathCasts returns an expression without its outer casts to a type.
+func beneathCasts(n *pg.Node, typeName string) *pg.Node {
+	for n.GetTypeCast() != nil && lastName(n.GetTypeCast().TypeName.Names) == typeName {
+		n = n.GetTypeCast().Arg
+	}
+	return n
 }
 
 func (u *Unit) followRegclass(literal *pg.String, mustExist bool) {

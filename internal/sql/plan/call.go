@@ -247,7 +247,7 @@ func (u *Unit) callValue(c *call) *expr {
 
 func (c *call) invocation(t types.Type, eval exec.Expr) *expr {
 	e := compose(c.op(), t, eval, c.args...).mark(volatility(c.routine.Def))
-	e.kind = invoked
+	e.kind, e.routine = invoked, c.routine
 	return e
 }
 

@@ -60,6 +60,8 @@ type expr struct {
 	debt int
 	// depth counts the levels below, within its own query.
 	depth int
+	// routine is set on what is invoked.
+	routine *Routine
 	// fields is set on a row whose fields are known.
 	fields []Column
 	// origin is set on a column of a table or a view.

@@ -32,6 +32,8 @@ type foreignKey struct {
 	lookup        exec.Parent
 	// anyChild says whether any child has the values.
 	anyChild *Routine
+	// anyMixed is anyChild for values of which some are NULL. It is set under MATCH FULL.
+	anyMixed *Routine
 }
 
 func (u *Unit) foreignKey(child *catalog.Table, def *catalog.ForeignKey) *foreignKey {
@@ -47,11 +49,16 @@ func (u *Unit) foreignKey(child *catalog.Table, def *catalog.ForeignKey) *foreig
 	for _, ordinal := range ordinals {
 		k.lookup.Columns = append(k.lookup.Columns, slices.Index(def.ParentColumns, ordinal))
 	}
-	k.anyChild = k.routine(u, "find", func() *pg.Node {
-		from := []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: k.childName()}}}
-		return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{FromClause: from, WhereClause: k.condition()}}}
-	})
+	k.anyChild = k.routine(u, "find", func() *pg.Node { return k.selectChildren(k.condition()) })
+	if k.MatchFull {
+		k.anyMixed = k.routine(u, "find mixed", func() *pg.Node { return k.selectChildren(k.mixedCondition()) })
+	}
 	return k
+}
+
+func (k *foreignKey) selectChildren(where *pg.Node) *pg.Node {
+	from := []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: k.childName()}}}
+	return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{FromClause: from, WhereClause: where}}}
 }
 
 // Comparable reports whether a column of one type can refer to a key of another.
@@ -78,10 +85,14 @@ func (k *foreignKey) childValues(u *Unit, column func(ordinal int) *expr) []*exp
 	return values
 }
 
+func (k *foreignKey) childColumns(u *Unit, row int) []exec.Expr {
+	return evalsOf(k.childValues(u, func(i int) *expr { return slotExpr(column, row+i, k.child.Columns[i].Type) }))
+}
+
 // childKey returns a function that gives the values of the child's row which starts at a slot, or nil
 // if one is NULL. They are valid until its next call.
 func (k *foreignKey) childKey(u *Unit, row int) func(f *exec.Frame) []types.Value {
-	columns := evalsOf(k.childValues(u, func(i int) *expr { return slotExpr(column, row+i, k.child.Columns[i].Type) }))
+	columns := k.childColumns(u, row)
 	scratch := u.NewSlots(len(columns))
 	return func(f *exec.Frame) []types.Value {
 		values := f.Slots[scratch:][:len(columns)]
@@ -94,12 +105,29 @@ func (k *foreignKey) childKey(u *Unit, row int) func(f *exec.Frame) []types.Valu
 	}
 }
 
-// refuseSomeNulls is for a child's row of which one value is NULL.
-func (k *foreignKey) refuseSomeNulls(row []types.Value) {
-	if k.MatchFull && slices.ContainsFunc(k.Columns, func(i int) bool { return !row[i].IsNull() }) {
-		err := k.orphanError()
-		err.Detail = "MATCH FULL does not allow mixing of null and nonnull key values."
-		fail.Raise(err)
+// isMixed reports whether MATCH FULL forbids a child's row of which one value is NULL.
+func (k *foreignKey) isMixed(row []types.Value) bool {
+	return k.MatchFull && slices.ContainsFunc(k.Columns, func(i int) bool { return !row[i].IsNull() })
+}
+
+func (k *foreignKey) refuseMixed() {
+	err := k.orphanError()
+	err.Detail = "MATCH FULL does not allow mixing of null and nonnull key values."
+	fail.Raise(err)
+}
+
+// watchMixed returns what is done about a child's row that isMixed, and starts at a slot.
+func (k *foreignKey) watchMixed(u *Unit, row int) func(f *exec.Frame) {
+	if !k.MatchFull || k.Deferral == catalog.NotDeferrable {
+		return func(*exec.Frame) { k.refuseMixed() }
+	}
+	columns, recheck := k.childColumns(u, row), nowOrLater(k.deferrable(), nil)
+	return func(f *exec.Frame) {
+		values := make([]types.Value, len(columns))
+		for i, column := range columns {
+			values[i] = column(f)
+		}
+		f.Queue(recheck, values)
 	}
 }
 
@@ -121,12 +149,14 @@ func (c *change) watchParents(w *write) {
 			continue
 		}
 		k := c.foreignKey(w.Table.Table, def)
-		valuesOf, recheck := k.childKey(c.Unit, w.New), k.check(false)
+		valuesOf, recheck, onMixed := k.childKey(c.Unit, w.New), k.check(false), k.watchMixed(c.Unit, w.New)
 		w.After = append(w.After, func(f *exec.Frame) bool {
 			switch values := valuesOf(f); {
 			case w.keeps(f, k.Columns):
 			case values == nil:
-				k.refuseSomeNulls(f.Slots[w.New:])
+				if k.isMixed(f.Slots[w.New:]) {
+					onMixed(f)
+				}
 			case !k.lookup.Exists(f, values):
 				f.Queue(recheck, slices.Clone(values))
 			}
@@ -220,7 +250,11 @@ func (k *foreignKey) holds(f *exec.Frame, values []types.Value) bool {
 
 func (k *foreignKey) deferrable() exec.Deferred {
 	return exec.Deferred{Constraint: k.OID, Deferral: k.Deferral, Tables: [2]uint32{k.child.OID, k.parent.OID}, Settle: func(f *exec.Frame, d exec.Deferred) {
-		if !k.holds(f, d.Values) {
+		if slices.ContainsFunc(d.Values, types.Value.IsNull) {
+			if k.anyMixed.call(f, d.Values).Bool() {
+				k.refuseMixed()
+			}
+		} else if !k.holds(f, d.Values) {
 			k.refuse(f, d.Values, d.OfParent)
 		}
 	}}
@@ -301,6 +335,20 @@ func (k *foreignKey) condition() *pg.Node {
 	return pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, terms, -1)
 }
 
+// mixedCondition is condition, but a NULL matches a NULL.
+func (k *foreignKey) mixedCondition() *pg.Node {
+	null := func(n *pg.Node) *pg.Node {
+		return &pg.Node{Node: &pg.Node_NullTest{NullTest: &pg.NullTest{Arg: n, Nulltesttype: pg.NullTestType_IS_NULL, Location: -1}}}
+	}
+	condition := k.condition()
+	terms := condition.GetBoolExpr().Args
+	for i, equal := range terms {
+		both := pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, []*pg.Node{null(equal.GetAExpr().Lexpr), null(equal.GetAExpr().Rexpr)}, -1)
+		terms[i] = pg.MakeBoolExprNode(pg.BoolExprType_OR_EXPR, []*pg.Node{equal, both}, -1)
+	}
+	return condition
+}
+
 func builtinTypeName(t types.Type) *pg.TypeName {
 	name := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode(catalog.CatalogSchema), pg.MakeStrNode(scalarOf(t).Name())}, Location: -1}
 	if t.IsArray() {
@@ -359,9 +407,9 @@ func (s *Schema) ValidateForeignKey(run *exec.Run, child *catalog.Table, def *ca
 		}
 		return list
 	})(func(f *exec.Frame) bool {
-		if values := valuesOf(f); values == nil {
-			k.refuseSomeNulls(f.Slots[row:])
-		} else if !k.lookup.Exists(f, values) {
+		if values := valuesOf(f); values == nil && k.isMixed(f.Slots[row:]) {
+			k.refuseMixed()
+		} else if values != nil && !k.lookup.Exists(f, values) {
 			k.refuse(f, values, false)
 		}
 		return true

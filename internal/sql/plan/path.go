@@ -27,7 +27,9 @@ type path struct {
 	index *catalog.Index
 	// columns are those of the key or the index.
 	columns []sortKey
-	equal   []fact
+	// answered has what the query asks for and the index has computed beforehand.
+	answered []*expr
+	equal    []fact
 	// lists has the members of equal that are IN, those of one condition together.
 	lists [][]int
 	// nulls has the members of equal that are IS NULL.
@@ -77,9 +79,12 @@ func (u *Unit) bestPath(it *item, conditions []*expr, want request) *path {
 		if refsOf(where).meets(it.stale) || slices.ContainsFunc(where, func(w *expr) bool { return !slices.ContainsFunc(conditions, w.impliedBy) }) {
 			continue
 		}
-		p := &path{item: it, index: index}
+		p := &path{item: it, index: index, answered: slices.Clip(where)}
 		for i, value := range values {
 			p.columns = append(p.columns, sortKey{value, index.Columns[i].Order})
+			if value.kind != column && asksFor(value, facts, want) {
+				p.answered = append(p.answered, value)
+			}
 		}
 		p.fit(facts, want)
 		if where != nil {
@@ -90,6 +95,13 @@ func (u *Unit) bestPath(it *item, conditions []*expr, want request) *path {
 		}
 	}
 	return best
+}
+
+// asksFor reports whether a query tests, orders or groups by a value.
+func asksFor(value *expr, facts []fact, want request) bool {
+	return slices.ContainsFunc(facts, func(f fact) bool { return f.subject.same(value) }) ||
+		slices.ContainsFunc(want.order, func(key sortKey) bool { return key.value.same(value) }) ||
+		slices.ContainsFunc(want.group, value.same)
 }
 
 // impliedBy recognises the plain cases in which a condition guarantees a partial index's.
@@ -275,6 +287,7 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	u.accessed = append(u.accessed, it.table.ID)
 	if p.index != nil {
 		u.accessed = append(u.accessed, p.index.ID)
+		u.needToCall(p.answered)
 	}
 	a := &exec.Access{Table: it.table, Index: p.index, Row: it.row, Lists: p.lists, Nulls: p.nulls, Reverse: p.reverse, Scratch: u.NewSlots(len(p.equal))}
 	for _, c := range p.columns {

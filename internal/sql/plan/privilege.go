@@ -154,6 +154,17 @@ func (u *Unit) need(privilege string, t *exec.Table) {
 	u.Need(catalog.PrivilegeNamed(privilege), t.Object())
 }
 
+// needToCall is for expressions whose calls will not be made, and so cannot check for themselves. It is the user who
+// needs EXECUTE, also within a view.
+func (u *Unit) needToCall(list []*expr) {
+	for _, e := range list {
+		if e.kind == invoked {
+			u.usersGuard.needs = append(u.usersGuard.needs, e.routine.guard().needs...)
+		}
+		u.needToCall(e.args)
+	}
+}
+
 // Authorize refuses a role that may not run the statement. The step that Bind returns does so itself.
 func (s *Statement) Authorize(f *exec.Frame) { s.guard.check(f) }
 

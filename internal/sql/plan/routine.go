@@ -112,6 +112,9 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 		u.calls = append(u.calls, r)
 	}
 	guard := r.guard()
+	if u.inOldEntry && r.native == nil {
+		guard.needs = nil
+	}
 	if volatility(r.Def) == builtin.Volatile {
 		u.volatiles++
 	}

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -30,10 +29,7 @@ func (u *Unit) nextvalOfLiteral(args []*pg.Node) *expr {
 	if len(args) != 1 {
 		return nil
 	}
-	arg := args[0]
-	for arg.GetTypeCast() != nil && slices.Contains([]string{"regclass", "text"}, lastName(arg.GetTypeCast().TypeName.Names)) {
-		arg = arg.GetTypeCast().Arg
-	}
+	arg := beneathCasts(args[0], "regclass")
 	literal := arg.GetAConst().GetSval()
 	if literal == nil {
 		return nil

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -43,6 +44,8 @@ type Unit struct {
 	definer *definer
 	// inStoredExpr is set within a default, a check, an index or the like, but not within a view or a body.
 	inStoredExpr bool
+	// inOldEntry is set within the index entry of a row that is about to go. PostgreSQL never computes that, so it needs no EXECUTE.
+	inOldEntry bool
 	// cascading is set for a foreign key's action, whose reactions join those of the statement that caused it.
 	cascading bool
 	// author is the session whose text is being qualified.
@@ -215,10 +218,25 @@ func (u *Unit) CompileNode(source *parse.Statement, n *pg.Node, hints ...types.T
 	s.ChangesInWith = u.changing != nil
 	u.settleBatches()
 	s.rel.source = u.whole(u.onDemand(s.rel.source))
+	if command := u.writingCommand(s.Command); command != "" {
+		s.rel.source = before(func(f *exec.Frame) { f.RefuseInReadOnly(command) }, s.rel.source)
+	}
 	s.Acts = u.acts && len(u.written) == 0 && !s.rel.one
 	s.ReturnsRows = s.Command == "SELECT" || len(q.columns) > 0
 	s.rel.explain = s.rel.explain.with(u.subplans...)
 	return s
+}
+
+// writingCommand returns the name by which a READ ONLY transaction refuses the statement, or "" if it does not.
+func (u *Unit) writingCommand(tag string) string {
+	lasts := func(t *exec.Table) bool { return !t.Temporary() }
+	switch {
+	case slices.ContainsFunc(u.written, lasts):
+		return strings.TrimSuffix(tag, " 0")
+	case slices.ContainsFunc(u.lockedTables, lasts):
+		return "SELECT FOR UPDATE"
+	}
+	return ""
 }
 
 // utility makes a statement of a step that gives no rows.
@@ -365,8 +383,11 @@ func (u *Unit) Value(source *parse.Statement, to types.Type) (exec.Expr, types.T
 	if first == end && len(guard.needs) == 0 {
 		return eval, e.typ
 	}
+	command := u.writingCommand("SELECT")
 	return func(f *exec.Frame) types.Value {
-		guard.check(f)
+		if guard.check(f); command != "" {
+			f.RefuseInReadOnly(command)
+		}
 		mark := f.Mark()
 		clear(f.State[first:end])
 		v := eval(f)

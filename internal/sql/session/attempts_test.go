@@ -44,6 +44,33 @@ func TestReplayMustRepeatTheNoticesOfDeferredTriggers(t *testing.T) {
 	}
 }
 
+func TestRerunAndReplayEndWithTheSettingsOfTheCommit(t *testing.T) {
+	const write = "UPDATE c SET n = n + 1 WHERE id = 1; INSERT INTO ends VALUES ('statement');"
+	for _, c := range []struct{ ending, want string }{
+		{"SET LOCAL ROLE low", "low 00"},
+		{"SET LOCAL ROLE low; SAVEPOINT a", "low 00"},
+		{"SET LOCAL ROLE low; SELECT FROM ends LIMIT 0; RESET ROLE", "tidewater 00"},
+		{"SAVEPOINT a; SET LOCAL ROLE low; SELECT FROM ends LIMIT 0; ROLLBACK TO a", "tidewater 00"},
+		{"SET LOCAL TIME ZONE 'Asia/Tokyo'", "tidewater 09"},
+		{"SAVEPOINT a; SET TRANSACTION READ ONLY; SELECT FROM ends LIMIT 0; RELEASE a", "tidewater 00"},
+	} {
+		for _, replays := range []bool{false, true} {
+			client := newClient(t, "CREATE ROLE low; CREATE TABLE ends (entry text); GRANT ALL ON ends TO low;"+
+				deferring("INSERT INTO ends SELECT current_user || to_char(to_timestamp(0), ' HH24') WHERE NEW.n <> 10"))
+			if replays {
+				client.must("SET tidewater.replay = on; BEGIN;" + write + c.ending)
+				client.another().must(topUp)
+				client.must("COMMIT")
+			} else {
+				client.must("BEGIN;" + write + c.ending + "; COMMIT")
+			}
+			if got := client.ask("SELECT string_agg(entry, ', ') FROM ends WHERE entry <> 'statement'"); got != c.want {
+				t.Errorf("after %s, with replay %t, the trigger wrote %q, want %q", c.ending, replays, got, c.want)
+			}
+		}
+	}
+}
+
 func TestDeferredTriggerMayTakeALock(t *testing.T) {
 	c := newClient(t, deferring("PERFORM pg_advisory_xact_lock(1)"))
 	c.must("SET tidewater.replay = on; BEGIN; " + topUp)

@@ -6,6 +6,7 @@ import (
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/copyio"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/exec"
 )
 
 // copyIn is a COPY FROM whose data is arriving. The data is kept whole, so that it can be loaded
@@ -21,7 +22,7 @@ func (s *Session) Copying() bool { return s.copying != nil }
 func (s *Session) startCopy(p *portal) {
 	format, err := copyio.ParseOptions(p.prepared.statement.Node.GetCopyStmt().Options)
 	if err == nil && s.readOnly {
-		err = errReadOnly("COPY FROM")
+		err = exec.ErrReadOnly("COPY FROM")
 	}
 	if err != nil {
 		s.Fail(err)

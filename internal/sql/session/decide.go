@@ -32,7 +32,7 @@ func (s *Session) decide(commit bool) {
 	s.startStatement(s.settings)
 	s.continues = false
 	s.program.commit = commit
-	s.program.endAs(s.identityFor(nil))
+	s.program.endAs(s.identityFor(nil), s.readOnly)
 	s.program.drawSeed()
 	v := mayWrite
 	if s.name == "" { // a name is a key that the transaction writes

@@ -231,7 +231,7 @@ func (r *runner) draws() *draws {
 // Nextval implements engine.Env.
 func (r *runner) Nextval(id catalog.SequenceID, source sequence.Source) (v int64, err error) {
 	if r.op.readOnly {
-		return 0, errReadOnly("nextval()")
+		return 0, exec.ErrReadOnly("nextval()")
 	}
 	d := r.draws()
 	v, ok := d.again(source)

@@ -33,6 +33,7 @@ func (r *runner) Scope() engine.Scope    { return r.assumed.scope }
 func (r *runner) ISOIntervals() bool     { return cmp.Or(r.present, r.op.identity).isoIntervals }
 func (r *runner) Zone() *time.Location   { return cmp.Or(r.present, r.op.identity).zone }
 func (r *runner) InBlock() bool          { return r.op.inBlock }
+func (r *runner) ReadOnly() bool         { return r.op.readOnly }
 func (r *runner) TransactionTime() int64 { return r.program.now }
 
 // asBound is the environment of a statement's parameters and literals, which no later SET concerns.
@@ -139,7 +140,8 @@ func (r *runner) Configure(name string, value types.Value, local bool) (shown st
 	} else {
 		err = r.session.assign(name, value.Text(), local)
 	}
-	r.op.settings = r.session.settings
+	r.op.settings, r.present = r.session.settings, r.session.settings.identity
+	r.x.SetUser(cmp.Or(r.present.role, r.present.user))
 	shown, _ = r.Setting(name)
 	return shown, err
 }

@@ -79,6 +79,7 @@ func (s *Session) runLocal(p *portal, limit int) {
 	local.ops[0].args, local.ops[0].argsBy = p.args, p.argsBy
 	err := r.begin(noDatabase{s.ctx}, &local, r.own[:0])
 	if err == nil {
+		r.x.NoteOrigin(asBound{r}) // Its literals must not heed its own set_config.
 		err = r.run(&local.ops[0])
 	}
 	if err == nil && s.settings.identity.role != local.ops[0].identity.role {

@@ -27,7 +27,7 @@ type program struct {
 	alters bool
 	// hasLaterOps is set on a decoded program of which some op was received after now. Only its gateway knows when.
 	hasLaterOps bool
-	// endsOtherwise says that the identity has changed since the last op. Only its gateway knows to what.
+	// endsOtherwise says that the identity or READ ONLY has changed since the last op. Only its gateway knows to what.
 	endsOtherwise bool
 	// mayBuildOnline says that its one statement is to be made in steps, if its table is large. It
 	// stays with the gateway, since a rerun that finds many rows is sent back anyway.
@@ -172,9 +172,10 @@ func (a arguments) withFormats(formats Formats) arguments {
 	return append(appendString(nil, []byte(formats)), params.data...)
 }
 
-// endAs notes the identity with which the transaction ends.
-func (p *program) endAs(id *identity) {
-	p.endsOtherwise = len(p.ops) > 0 && p.ops[len(p.ops)-1].identity != id
+// endAs notes the identity and the mode with which the transaction ends.
+func (p *program) endAs(id *identity, readOnly bool) {
+	last := len(p.ops) - 1
+	p.endsOtherwise = last >= 0 && (p.ops[last].identity != id || p.ops[last].readOnly != readOnly)
 }
 
 func (p *program) drawSeed() {

@@ -6,26 +6,20 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/txn"
 )
-
-const readOnlyTransaction pgerr.Code = "25006"
-
-func errReadOnly(what string) error {
-	return pgerr.New(readOnlyTransaction, "cannot execute %s in a read-only transaction", what)
-}
 
 // refuseInReadOnly judges a statement that might write. A query passes, because the functions that it
 // calls may well not write this time.
 func refuseInReadOnly(st *statement) error {
 	switch st.Node.GetNode().(type) {
-	case *pg.Node_SelectStmt, *pg.Node_ExplainStmt, *pg.Node_DoStmt, *pg.Node_LockStmt:
+	case *pg.Node_SelectStmt, *pg.Node_ExplainStmt, *pg.Node_DoStmt, *pg.Node_CallStmt, *pg.Node_LockStmt:
 		return nil
 	}
 	lexer := parse.Lexer{Text: st.Text}
-	return errReadOnly(strings.ToUpper(lexer.Next().Text))
+	return exec.ErrReadOnly(strings.ToUpper(lexer.Next().Text))
 }
 
 // readOnlyTx refuses whatever would make a transaction need an adjudicator, while its runner's op is READ ONLY.
@@ -42,28 +36,28 @@ func (t readOnlyTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 
 func (t readOnlyTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
 	if mode.Locks() && t.refuses() {
-		return nil, errReadOnly("SELECT FOR UPDATE")
+		return nil, exec.ErrReadOnly("SELECT FOR UPDATE")
 	}
 	return t.Tx.GetParts(key, mode, use)
 }
 
 func (t readOnlyTx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
 	if opts.Mode.Locks() && t.refuses() {
-		return errReadOnly("SELECT FOR UPDATE")
+		return exec.ErrReadOnly("SELECT FOR UPDATE")
 	}
 	return t.Tx.Scan(span, opts, visit)
 }
 
 func (t readOnlyTx) TryLock(key keys.Key, mode txn.ReadMode, policy txn.LockPolicy) (bool, error) {
 	if t.refuses() {
-		return false, errReadOnly("SELECT FOR UPDATE")
+		return false, exec.ErrReadOnly("SELECT FOR UPDATE")
 	}
 	return t.Tx.TryLock(key, mode, policy)
 }
 
 func (t readOnlyTx) Write(op keys.Op, key keys.Key, value []byte) error {
 	if t.refuses() {
-		return errReadOnly(strings.ToUpper(op.String()))
+		return exec.ErrReadOnly(strings.ToUpper(op.String()))
 	}
 	return t.Tx.Write(op, key, value)
 }

@@ -27,7 +27,7 @@ func (s *Session) commitOrReplay() error {
 	s.showHeldCursors()
 	p := &s.program
 	p.ops, p.settled, p.commit, p.replays = s.transcript.ops, s.transcript.settled, true, true
-	p.endAs(s.identityFor(nil))
+	p.endAs(s.identityFor(nil), s.readOnly)
 	defer func() { p.ops, p.replays = nil, false }()
 	for i := range p.ops {
 		if sh := p.ops[i].shown; sh != nil {

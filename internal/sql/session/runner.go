@@ -132,6 +132,8 @@ func (r *runner) assume() (err error) {
 		r.assumed = id
 		if err = r.x.Begin(r.tx, r); err != nil {
 			r.assumed = nil
+		} else if r.session != nil && id.role != "" {
+			r.session.acted = r.x.Actor()
 		}
 	}
 	return err
@@ -190,9 +192,9 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 
 // settle runs what the transaction has deferred, with the settings of its commit, which may not be its last statement's.
 func (r *runner) settle() error {
-	if s := r.session; s != nil && r.op.settings != s.settings {
+	if s := r.session; s != nil && (r.op.settings != s.settings || r.op.readOnly != s.readOnly) {
 		last := *r.op
-		last.identity, last.settings = s.identityFor(nil), s.settings
+		last.identity, last.settings, last.readOnly = s.identityFor(nil), s.settings, s.readOnly
 		r.op = &last
 	} else if s == nil && r.program.endsOtherwise && exec.PendingOf(r.tx).Checks != nil {
 		return r.stray()
@@ -247,7 +249,7 @@ func (r *runner) prefetch() error {
 
 // fromTx reports whether err is a failure of the transaction, rather than the answer of a statement.
 func (r *runner) fromTx(err error) bool {
-	return r.x.TxErr() != nil && pgerr.From(err).Code != readOnlyTransaction
+	return r.x.TxErr() != nil && pgerr.From(err).Code != exec.ReadOnlyTransaction
 }
 
 // appendError records the failure of the running op. The position is given within the statement,

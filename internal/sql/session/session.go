@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/notify"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -85,6 +86,8 @@ type Session struct {
 	state
 	// defaults are the settings that RESET returns to, and reported those that the client has been told.
 	defaults, reported *settings
+	// acted is what the latest statement under SET ROLE found its role to be.
+	acted exec.Actor
 	// last leaves out the snapshots that only served to describe a statement.
 	last txn.Summary
 	// counts says that the present transaction is more than a SET or a SHOW, and summed that last is its own.
@@ -312,8 +315,7 @@ func (s *Session) ready() {
 		s.cleanUpAfterError()
 	}
 	if s.settings != s.reported {
-		s.settings.report(s.reported, s.out)
-		s.reported = s.settings
+		s.report()
 	}
 	s.busy, s.skipping, s.simple, s.several, s.rest = false, false, false, false, nil
 	s.scratch, s.loginChecked = reuse(s.scratch), false

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/types"
@@ -35,8 +36,21 @@ func (s *Session) setting(in *settings, name string) (string, bool) {
 		return string(s.status()), true
 	case nextNameSetting:
 		return s.nextName, true
+	case "is_superuser":
+		if role := in.identity.role; role != "" {
+			return onOff(s.isSuperuser(role)), true
+		}
 	}
 	return in.get(name)
+}
+
+// isSuperuser prefers what a statement has found, since the role may be of the transaction's own making.
+func (s *Session) isSuperuser(name string) bool {
+	if s.acted.User == name {
+		return s.acted.Role == nil
+	}
+	role := s.engine.sql.Latest().Catalog.Role(name)
+	return name == catalog.Founder || role != nil && role.Superuser
 }
 
 func showColumns(name string) []engine.Column {
@@ -50,10 +64,13 @@ func showColumns(name string) []engine.Column {
 }
 
 func (s *Session) show(name string, p *portal, limit int) error {
+	if role := s.settings.identity.role; role != "" && role != s.acted.User && (name == "all" || strings.EqualFold(name, "is_superuser")) {
+		s.force() // SET ROLE may have yet to look the role up.
+	}
 	records := s.scratch[:0]
 	if name == "all" {
 		for _, name := range definitionNames {
-			value, _ := s.settings.get(name)
+			value, _ := s.setting(s.settings, name)
 			records = appendTextRow(records, definitions[name].name, value, "")
 		}
 	} else if value, ok := s.setting(s.settings, strings.ToLower(name)); ok {
@@ -204,4 +221,6 @@ func (s *Session) reset(name string, local bool) error {
 	return s.assign(name, value, local)
 }
 
-func (s *Session) resetAll() { s.settings, s.ifCommit, s.nextName = s.defaults, s.defaults, "" }
+func (s *Session) resetAll() {
+	s.settings, s.ifCommit, s.nextName = s.defaults.after(s.settings), s.defaults, ""
+}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidewater/internal/pgerr"
-	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
 )
@@ -20,12 +19,16 @@ const (
 	maxSettings     = 256
 	maxSettingBytes = 64 << 10
 	settingCharge   = 64
+	// maxUndoneName keeps small what a connection can never get rid of.
+	maxUndoneName = 128
 )
 
 // settings are a session's run-time parameters. They never change: SET makes new ones.
 type settings struct {
 	// values holds the text of those that have been set, by their names in lower case.
 	values map[string]string
+	// undone has the latest of the invented ones that have been set and taken back. As in PostgreSQL they are empty, not unknown.
+	undone []string
 	// size estimates their memory.
 	size int
 
@@ -63,15 +66,39 @@ func startupSettings(login Login, parameters map[string]string) (in *settings, e
 }
 
 func (in *settings) get(name string) (string, bool) {
-	// SET ROLE reads no catalog, so any other role than the login's counts as none, but for the founder.
-	if id := in.identity; name == "is_superuser" && id.role != "" && id.role != id.user {
-		return onOff(id.role == catalog.Founder), true
-	}
 	if value, ok := in.values[name]; ok {
 		return value, true
 	}
 	d, ok := definitions[name]
-	return d.initial, ok
+	return d.initial, ok || slices.Contains(in.undone, name)
+}
+
+// after returns the settings as they are when a session goes back to them from later ones.
+func (in *settings) after(later *settings) *settings {
+	if in == later {
+		return in
+	}
+	var added []string
+	for _, name := range slices.Concat(later.undone, slices.Sorted(maps.Keys(later.values))) {
+		if _, known := in.get(name); !known && len(name) <= maxUndoneName && !slices.Contains(added, name) {
+			added = append(added, name)
+		}
+	}
+	if added == nil {
+		return in
+	}
+	changed := *in
+	changed.undone = slices.Concat(in.undone, added)
+	changed.undone = changed.undone[max(0, len(changed.undone)-maxSettings):]
+	changed.measure()
+	return &changed
+}
+
+func (in *settings) measure() {
+	in.size = len(in.undone) * maxUndoneName
+	for name, value := range in.values {
+		in.size += settingCharge + len(name) + len(value)
+	}
 }
 
 // with returns the settings with one changed.
@@ -93,10 +120,7 @@ func (in *settings) with(name, value string) (*settings, error) {
 	}
 	changed.values = maps.Clone(in.values)
 	changed.values[strings.Clone(name)] = strings.Clone(shown)
-	changed.size = 0
-	for name, value := range changed.values {
-		changed.size += settingCharge + len(name) + len(value)
-	}
+	changed.measure()
 	if len(changed.values) > maxSettings || len(name)+len(value) > maxSettingBytes {
 		return nil, pgerr.New(pgerr.LimitExceeded, "a connection may have %d settings, of %d bytes each", maxSettings, maxSettingBytes)
 	}
@@ -115,17 +139,18 @@ func errBadSetting(name, value string, why error) error {
 	return pgerr.New(invalidValue, "invalid value for parameter %q: %q: %s", name, value, e.Message)
 }
 
-// report sends the reported parameters that differ from before, or all if before is nil.
-func (in *settings) report(before *settings, out Output) {
+// report sends the reported parameters that differ from those that the client has been told, if it has been told any.
+func (s *Session) report() {
 	for _, name := range definitionNames {
 		if d := definitions[name]; d.reported {
-			value, _ := in.get(name)
-			if before != nil {
-				if old, _ := before.get(name); old == value {
+			value, _ := s.setting(s.settings, name)
+			if s.reported != nil {
+				if old, _ := s.setting(s.reported, name); old == value {
 					continue
 				}
 			}
-			out.ParameterStatus(d.name, value)
+			s.out.ParameterStatus(d.name, value)
 		}
 	}
+	s.reported = s.settings
 }

@@ -215,9 +215,9 @@ func (s *Session) endTransaction(committed bool) {
 	s.holdCursors(committed)
 	s.program.now, s.marks, s.savepointsMade, s.lost, s.expired = 0, nil, 0, nil, false
 	if committed {
-		s.resetState(s.ifCommit)
+		s.resetState(s.ifCommit.after(s.settings))
 	} else {
-		s.resetState(s.ifRollback)
+		s.resetState(s.ifRollback.after(s.settings))
 	}
 }
 
@@ -374,7 +374,7 @@ func (s *Session) rollbackTo(name string) error {
 	}
 	s.dropPortals(sp.number)
 	s.block, s.savepoints = inBlock, sp
-	s.readOnly, s.settings, s.ifCommit = sp.readOnly, sp.settings, sp.ifCommit
+	s.readOnly, s.settings, s.ifCommit = sp.readOnly, sp.settings.after(s.settings), sp.ifCommit
 	s.channelChanges, s.locks.stirred = sp.channelChanges, true
 	if s.open != nil && len(s.program.ops) == 0 {
 		s.open.RollbackTo(s.marks[sp.index])

@@ -49,8 +49,29 @@ func TestRowsOfACopyNameItsOwnObjects(t *testing.T) {
 	}
 	c.gives("SELECT t FROM audited WHERE n = 2", "| pg_class |")
 	c.gives("DELETE FROM log WHERE n + 1 = 2 RETURNING *", "| log | 1 | audited |")
+}
 
-	template.must("CREATE INDEX ON log (n) WHERE t IS NOT NULL")
+func TestCopyComputesTheIndexesThatHoldOIDs(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE DATABASE template", "CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 0")
+	template := s.connect("tidewater", "template")
+	template.must(`CREATE TYPE e AS ENUM ('a', 'b'); CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1;
+		CREATE FUNCTION rank(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN twice(n); END';
+		CREATE TABLE audited (t regclass PRIMARY KEY, n int, e e); CREATE TABLE log (t regclass REFERENCES audited, n int);
+		CREATE UNIQUE INDEX ON audited (rank(n)); CREATE UNIQUE INDEX ON audited (n) WHERE e = 'b'; CREATE UNIQUE INDEX ON log ((t::oid), n) WHERE t IS NOT NULL;
+		INSERT INTO audited VALUES ('log', 1, 'b'), ('audited', 2, 'a'); INSERT INTO log VALUES ('log', 1), (NULL, 1)`)
+	admin.must("CREATE DATABASE copy TEMPLATE template")
+
+	c := s.connect("tidewater", "copy")
+	c.gives("SELECT t FROM audited WHERE rank(n) = 4", "| audited |")
+	c.gives("SELECT t FROM audited WHERE n = 1 AND e = 'b'", "| log |")
+	c.gives("INSERT INTO log VALUES ('log', 1)", "ERROR 23505")
+	c.must("DELETE FROM log; DELETE FROM audited")
+
+	// This one would call the function of the database to which admin is connected.
+	template.must(`CREATE FUNCTION late(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN EXECUTE 'SELECT twice($1)' INTO n USING n; RETURN n; END$$;
+		CREATE INDEX ON audited (late(n))`)
 	admin.gives("CREATE DATABASE other TEMPLATE template", "ERROR 0A000")
 }
 

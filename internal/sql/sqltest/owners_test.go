@@ -36,6 +36,16 @@ func TestColumnsSequenceHasTheDefaultPrivilegesOfTheTablesOwner(t *testing.T) {
 	admin.gives("SELECT has_sequence_privilege('stranger', 't_id_seq', 'UPDATE'), has_sequence_privilege('friend', 't_id_seq', 'UPDATE')", "| f | t |")
 }
 
+func TestClientIsToldWhetherItsRoleIsASuperuser(t *testing.T) {
+	admin := newServer(t).connect("tidewater", "tidewater")
+	admin.must("CREATE ROLE low; CREATE ROLE high SUPERUSER")
+	for _, c := range [][2]string{{"low", "off"}, {"high", "on"}, {"low", "off"}, {"NONE", "on"}} {
+		if admin.must("SET ROLE " + c[0]); admin.conn.ParameterStatus("is_superuser") != c[1] {
+			t.Errorf("under the role %s is_superuser is not %s", c[0], c[1])
+		}
+	}
+}
+
 func TestRoleIsNotSaidToHaveWhatItLacks(t *testing.T) {
 	admin := newServer(t).connect("tidewater", "tidewater")
 	admin.must("CREATE ROLE low; CREATE TYPE open AS ENUM (); CREATE TYPE guarded AS ENUM (); REVOKE USAGE ON TYPE guarded FROM PUBLIC", "SET ROLE low")

@@ -113,7 +113,7 @@ func TestMemberDropsAndReassignsWhatARoleOwns(t *testing.T) {
 	s := newServer(t)
 	admin := s.connect("tidewater", "tidewater")
 	admin.must(`CREATE ROLE leaver; CREATE ROLE heir; CREATE ROLE stranger; CREATE USER member IN ROLE leaver, heir;
-		CREATE SCHEMA s AUTHORIZATION leaver; CREATE TABLE s.t (n int); ALTER TABLE s.t OWNER TO leaver`)
+		CREATE SCHEMA s AUTHORIZATION leaver; CREATE TABLE s.t (n int); ALTER TABLE s.t OWNER TO leaver; GRANT CREATE ON DATABASE tidewater TO member`)
 	member := s.connect("member", "tidewater")
 	for _, sql := range []string{
 		"DROP OWNED BY stranger", "REASSIGN OWNED BY stranger TO heir", "REASSIGN OWNED BY leaver TO stranger",
