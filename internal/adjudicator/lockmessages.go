@@ -28,6 +28,8 @@ type LockRequest struct {
 	// its turn is far off. Turn is how long the client expects to take, which may be much less than the Lease.
 	Slow, Impatient bool
 	Turn            time.Duration
+	// KeepsPlace says that no attempt will be made under it. It keeps the client's turn from other lock requests, and lets commits pass.
+	KeepsPlace bool
 	// Snapshot is the gateway's. The reply says whether a newer one is needed.
 	Snapshot clock.Timestamp
 
@@ -118,7 +120,7 @@ func (r *LockRequest) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Kind)
 	wire.Fixed(c, &r.Age)
 	wire.Slice(c, &r.Locks)
-	wire.Flags(c, &r.ForUpdate, &r.Slow, &r.Impatient)
+	wire.Flags(c, &r.ForUpdate, &r.Slow, &r.Impatient, &r.KeepsPlace)
 	wire.Int(c, &r.Lease)
 	wire.Int(c, &r.Turn)
 	wire.Fixed(c, &r.Snapshot)

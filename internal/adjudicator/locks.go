@@ -78,6 +78,7 @@ func (t *tenure) admitLock(gateway *transport.Stream, m *LockRequest) {
 	r.Client, r.Age = reservation.Client{Gateway: gateway.Peer().Boot, Ticket: m.Ticket}, m.Age
 	r.Locks, r.OutlastsLease, r.Subject = m.Locks, m.ForUpdate, r
 	r.Slow, r.Impatient, r.Turn = m.Slow, m.Impatient, m.Turn+t.farthest()
+	r.YieldsToCommits = m.KeepsPlace
 	if r.Lease = min(m.Lease, MaxLease); m.Slow {
 		r.Lease = min(m.Lease, MaxSlowLease)
 	}

@@ -70,6 +70,25 @@ func TestRetryThatBeginsElsewhereWins(t *testing.T) {
 	}
 }
 
+// A second try begins otherwise, and so loses without a turn. It is told once its turn has come, which is then kept for a third.
+func TestTurnThatIsKeptBetweenTriesStopsNoWriter(t *testing.T) {
+	underBothPlacements(t, func(s *stage) {
+		var lost *operation
+		second := request{Options: txn.Options{Fingerprint: 1}, steps: []step{credit(1)}, interactive: true, pause: 400 * ms}
+		s.afterLosing(func(c *client) {
+			lost = c.send(second)
+			c.sleep(time.Second)
+		})()
+		s.runFor(600 * ms)
+		s.commit(s.central, credit(1))
+		s.within(2*time.Second, "it loses again", func() bool { return lost != nil && lost.code() == pgerr.SerializationFailure })
+		began := s.now
+		s.commit(s.central, credit(1))
+		s.expect(s.now-began < 250*ms, "a writer of the card waits for nobody, but took %v", s.now-began)
+		s.runFor(time.Second)
+	})
+}
+
 func TestAnotherStatementIsNotTakenForTheRetry(t *testing.T) {
 	script(t, func(s *stage) {
 		other := request{Options: txn.Options{Fingerprint: 1}, steps: []step{credit(2)}, interactive: true, pause: 400 * ms}
@@ -548,6 +567,19 @@ func TestOneMessageRetryAgainstSchemaChangesWaitsForNoRow(t *testing.T) {
 		s.expect(*changes > 20, "the migration goes on too, but made %d changes", *changes)
 		s.runFor(5 * time.Second)
 	})
+}
+
+func TestSchemaChangeCostsARequestOneRoundTrip(t *testing.T) {
+	for _, level := range []txn.Isolation{txn.Serializable, txn.RepeatableRead} {
+		script(t, func(s *stage) {
+			began := s.now
+			fare := s.submit(s.west, request{Options: txn.Options{Isolation: level}, steps: []step{credit(1)}})
+			s.submit(s.central, request{steps: []step{{kind: migrate, arg: 1}}, local: true})
+			s.gets(fare, "")
+			took := s.now - began
+			s.expect(took > 200*ms && took < 300*ms, "it takes two round trips, but took %v", took)
+		})
+	}
 }
 
 // The clients make a line of most of a minute, and schema changes abort their first tries.

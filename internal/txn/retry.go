@@ -254,7 +254,7 @@ func (read *spanRead) lock() lock.Lock {
 }
 
 // askForTurn sends a retry's lock request, unless it needs none or has had one granted.
-func (s *session) askForTurn(lease time.Duration) *lockCall {
+func (s *session) askForTurn(r adjudicator.LockRequest) *lockCall {
 	if len(s.place.touched) == 0 || s.locks.asked || s.g.trouble(true) != "" {
 		return nil
 	}
@@ -262,10 +262,9 @@ func (s *session) askForTurn(lease time.Duration) *lockCall {
 	if s.oneMessage {
 		wait -= 2 * verdictSlack // It has yet to commit, in the same statement.
 	}
-	call := s.requestLocks(adjudicator.LockRequest{
-		Locks: s.place.touched, Lease: lease, Turn: s.place.took,
-		Slow: s.place.slow, Impatient: s.oneMessage && s.waited < doorTime,
-	}, wait)
+	r.Locks, r.Turn = s.place.touched, s.place.took
+	r.Slow, r.Impatient = s.place.slow, s.oneMessage && s.waited < doorTime
+	call := s.requestLocks(r, wait)
 	if s.place.kept != 0 {
 		s.g.env.Post(actor.Gateway, &adjudicator.Unlock{ID: s.place.kept, Ticket: s.id})
 		s.place.kept = 0
@@ -324,7 +323,7 @@ func (p *place) add(rows []lock.Lock) {
 
 // startInTurn begins an attempt. If that is a retry, it first waits for its turn.
 func (s *session) startInTurn(fresh, toCommit bool) error {
-	call := s.askForTurn(s.place.lease)
+	call := s.askForTurn(adjudicator.LockRequest{Lease: s.place.lease})
 	if call == nil {
 		return s.start(s.place.floor, fresh, toCommit)
 	}
@@ -356,13 +355,15 @@ func (s *session) startWhenGranted(call *lockCall, fresh, toCommit bool) error {
 
 // waitBeforeFailing keeps a client that has missed its turn in line for one more statement, before it is told of
 // the conflict that followed. No statement may wait over 10 s, and only this way can five tries outlast a line
-// of a minute. If its turn comes meanwhile, that is kept for long enough for its retry to begin.
+// of a minute. If its turn comes meanwhile, that is kept for long enough for its retry to begin. No writer need wait
+// for that, since the retry takes its snapshot only after a grant of its own.
 func (s *session) waitBeforeFailing() {
 	if !s.place.missedTurn {
 		return
 	}
 	// Whatever ends the wait, the transaction has conflicted.
-	if call := s.askForTurn(comeBackWithin); call != nil && s.awaitLocks(call) == nil && call.granted() {
+	call := s.askForTurn(adjudicator.LockRequest{Lease: comeBackWithin, KeepsPlace: true})
+	if call != nil && s.awaitLocks(call) == nil && call.granted() {
 		s.place.kept, s.locks.asked = call.ID, false
 	}
 }

@@ -300,7 +300,7 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 			fresh = true
 		case errConflict:
 			// Snapshot isolation spares it the check of its reads, but only on a fresh snapshot.
-			fresh = opts.Isolation == RepeatableRead
+			fresh = opts.Isolation == RepeatableRead && !s.needsOnlyNewPlan()
 		case errVoid, errSnapshotLost:
 		default:
 			return answer, err
@@ -312,6 +312,13 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 			return nil, s.g.gaveUp()
 		}
 	}
+}
+
+// needsOnlyNewPlan reports whether the last request was sent back by a schema change, and could otherwise have been run again.
+// A fresh snapshot would cost it a round trip, and spare it nothing.
+func (s *session) needsOnlyNewPlan() bool {
+	call := s.submitting
+	return call != nil && call.verdict.Ruling == adjudicator.SchemaChanged && call.Program != nil
 }
 
 // worthPrefetching returns what the last attempt read. Reads that went one after another can then go

@@ -312,6 +312,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A hostile client's large commits took the others' p99 past 300 ms](hostile-client-delays-others.md) |
 | promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |
 | promise | [JDBC's `getSQLKeywords` failed](jdbc-keywords-fail.md) |
+| promise | [Writers of a hot row waited for round trips in which nobody used it](kept-turn-stops-writers.md) |
 | promise | [The overlap of two arrays of 40,000 numbers was refused with 54000](large-arrays-cannot-be-compared.md) |
 | promise | [A large commit paused the others for as long as it took to cross the links](large-commit-pauses-narrow-links.md) |
 | promise | [At a site that was cut off, `pg_advisory_lock` heeded a cancel only after 3.5 s](lock-request-ignores-a-cancel.md) |

@@ -22,7 +22,11 @@ func (s *Session) buildOnline() {
 	ctx, opts, began, failed := s.ctx, txn.Options{Role: role, Bulk: role == catalog.Founder}, time.Now(), false
 	builder, end := s.engine.janitor.beginBuild()
 	defer end()
+	steps := 0
 	tag, err := s.program.ops[0].statement.query.RunOnline(builder, func(step func(*engine.Executor) error) error {
+		if steps++; steps == 2 && !failed {
+			letWritersReplan(ctx, time.Since(began))
+		}
 		opts.MaxLag = 0
 		if failed || time.Since(began) < youngBuild {
 			opts.MaxLag = longestFailOver
@@ -52,6 +56,16 @@ func (s *Session) buildOnline() {
 	}
 	s.deliver(appendTag(notices, tag))
 	s.forgetPending()
+}
+
+// letWritersReplan follows the announcement of a build, which took about a round trip. That has sent the table's writers back to
+// be planned anew. A small table's build would be published before those from afar have come again, and cost them two more trips.
+func letWritersReplan(ctx context.Context, roundTrip time.Duration) {
+	const longest = 250 * time.Millisecond
+	select {
+	case <-time.After(min(2*roundTrip, longest)):
+	case <-ctx.Done():
+	}
 }
 
 // runStep runs one transaction of a build. Once a build is under way it waits out an overload, since

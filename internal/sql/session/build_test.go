@@ -43,6 +43,33 @@ func TestBuildDoesNotWaitOutAStallWhileYoungOrFailed(t *testing.T) {
 	}
 }
 
+// distantBuild takes a round trip for each step, and notes when each began.
+type distantBuild struct {
+	txn.Session
+	roundTrip time.Duration
+	began     []time.Time
+}
+
+func (s *distantBuild) Run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
+	if program == nil {
+		s.began = append(s.began, time.Now())
+		time.Sleep(s.roundTrip)
+	}
+	return s.Session.Run(ctx, opts, program, attempt)
+}
+
+func TestBuildLeavesWritersTimeBetweenItsTwoChanges(t *testing.T) {
+	s, out := start(t, txntest.New(txntest.Options{}))
+	s.Query([]byte("INSERT INTO t SELECT gen_random_uuid() FROM generate_series(1, 500)"))
+	steps := &distantBuild{Session: s.txn, roundTrip: 70 * time.Millisecond}
+	s.txn = steps
+	s.Query([]byte("CREATE INDEX ON t (id DESC)"))
+	out.expect(t, "INSERT 0 500, I, CREATE INDEX, I")
+	if apart := steps.began[len(steps.began)-1].Sub(steps.began[0]); apart < 4*steps.roundTrip {
+		t.Errorf("the index was published %v after it was announced, want four round trips of %v", apart, steps.roundTrip)
+	}
+}
+
 // lostBuilder runs the step that announces a build, and no other.
 type lostBuilder struct {
 	txn.Session
