@@ -92,7 +92,7 @@ Elsewhere:
 
 ## Round trips
 
-- A commit of over 1 MiB takes one more, to the farthest site, to [send its writes ahead](bugs/large-commit-pauses-narrow-links.md). It waits up to 3 s for a site that is slow.
+- A commit of over 1 MiB takes one more, to the farthest site, to [send its writes ahead](bugs/large-commit-pauses-narrow-links.md). It waits up to 3 s for a site that is slow. The rows that it has locked [stay reserved meanwhile](bugs/large-commit-loses-its-turn.md), for up to 4 s in all.
 - A writer that meets a `LOCK TABLE` takes two more, to get the lock and to release it, and gets 55P03 after 8 s. One that is interactive and under way gets 40001.
   Every commit carries one more key, of 13 bytes, for each table that it writes.
 - `nextval` costs one in a range of up to 1,024 values without `CYCLE`, and so does `set_config` of the role.

@@ -243,6 +243,11 @@ func (t *tenure) fromGateway(gateway *transport.Stream, kind record, c *wire.Cod
 		if m.Fields(c); c.Err() == nil {
 			t.admitLock(gateway, &m)
 		}
+	case extensionRecord:
+		var m Extension
+		if m.Fields(c); c.Err() == nil {
+			t.extendLeases(gateway, &m)
+		}
 	case unlockRecord:
 		var m Unlock
 		if m.Fields(c); c.Err() == nil {

@@ -97,6 +97,21 @@ func Lock(s *transport.Stream, r *LockRequest) { write(s, lockRecord, r) }
 // Release writes an Unlock to the same.
 func Release(s *transport.Stream, m *Unlock) { write(s, unlockRecord, m) }
 
+// Extension makes the leases that a client still has so long, counted from their grant, unless they are longer.
+type Extension struct {
+	Ticket uint64
+	Lease  time.Duration
+}
+
+// Extend writes an Extension to the stream to the home adjudicator.
+func Extend(s *transport.Stream, m *Extension) { write(s, extensionRecord, m) }
+
+// Fields implements wire.Value.
+func (m *Extension) Fields(c *wire.Codec) {
+	wire.Int(c, &m.Ticket)
+	wire.Int(c, &m.Lease)
+}
+
 // copyRequest has another adjudicator enforce a reservation too.
 type copyRequest struct {
 	number   uint64

@@ -177,6 +177,10 @@ func (t *tenure) unlock(gateway *transport.Stream, m *Unlock) {
 	}
 }
 
+func (t *tenure) extendLeases(gateway *transport.Stream, m *Extension) {
+	t.queue.Extend(reservation.Client{Gateway: gateway.Peer().Boot, Ticket: m.Ticket}, min(m.Lease, MaxLease))
+}
+
 // serveQueue acts on the next news from the wait queue.
 func (t *tenure) serveQueue() {
 	next := t.queue.Next(t.env.Now())

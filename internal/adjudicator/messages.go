@@ -33,6 +33,7 @@ const (
 	endCopyRecord
 	carriedRecord
 	preloadedRecord
+	extensionRecord
 )
 
 func write(s *transport.Stream, kind record, v wire.Value) {

@@ -194,6 +194,17 @@ func (q *Queue) StartLease(r *Request, now, lease time.Duration) {
 	}
 }
 
+// Extend makes the leases that a client still has at least so long. One that is over stays so: others may have the rows by now.
+func (q *Queue) Extend(by Client, lease time.Duration) {
+	if c := q.clients[by]; c != nil {
+		for _, r := range c.requests {
+			if r.state == Granted && r.due != 0 {
+				r.due = max(r.due, r.since+lease)
+			}
+		}
+	}
+}
+
 // Lapse ends the leases of a client's reservations early.
 func (q *Queue) Lapse(by Client, now time.Duration) {
 	if c := q.clients[by]; c != nil {

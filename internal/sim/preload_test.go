@@ -96,15 +96,19 @@ func TestRequestOutlivesItsPreload(t *testing.T) {
 	}, coarse)
 }
 
-// The contract gives it a second for its commit, whatever the size of that.
+// The contract gives it a second until its commit, however long its writes then take to cross the links.
 func TestLargeCommitKeepsItsTurn(t *testing.T) {
-	script(t, func(s *stage) {
-		_, _, stop := s.writeAlways()
+	underBothPlacements(t, func(s *stage) {
 		for _, m := range s.machines {
-			s.gets(s.submit(m, request{steps: append(takeTurn(1), step{kind: ballast}), interactive: true, linger: 990 * ms}), "")
-			s.runFor(3 * time.Second)
+			// Links have no width here. Pieces that must be sent again take as long as many would.
+			until := s.now + 1700*ms
+			s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool { return isPiece(e) && s.now < until }})
+			large := s.submit(m, request{steps: append(takeTurn(1), step{kind: ballast}), interactive: true, linger: 990 * ms})
+			s.runFor(500 * ms)
+			rival := s.submit(s.central, request{steps: []step{credit(1)}})
+			s.gets(large, "")
+			s.gets(rival, "")
 		}
-		stop()
 	})
 }
 

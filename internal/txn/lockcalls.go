@@ -217,6 +217,9 @@ func (g *Gateway) reassertLocks() {
 			committing[call.Ticket] = true
 		}
 	}
+	for _, call := range g.preloading {
+		committing[call.ticket] = true
+	}
 	for _, ticket := range slices.Sorted(maps.Keys(g.clients)) {
 		client := g.clients[ticket]
 		heldUp := committing[ticket] || client.waiting != nil || client.unclaimed

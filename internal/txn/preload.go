@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/actor"
+	"tidewater/internal/adjudicator"
 	"tidewater/internal/cluster"
 	"tidewater/internal/transport"
 )
@@ -37,6 +38,7 @@ type preloaded struct {
 
 type preloadCall struct {
 	parker Parker
+	ticket uint64
 	// destination picks the coordinator. It is a copy, since a session that is cancelled reuses its own.
 	destination submitCall
 	writes      []byte
@@ -67,7 +69,7 @@ func (s *session) preload(call *submitCall) error {
 	if s.writeBytes <= transport.PreloadAbove || call.Aborted {
 		return nil
 	}
-	ahead := &preloadCall{parker: s.parker, writes: call.EncodeWrites()}
+	ahead := &preloadCall{parker: s.parker, ticket: s.id, writes: call.EncodeWrites()}
 	ahead.destination.atHome, ahead.destination.bucket = call.atHome || s.locks.asked, call.bucket
 	began, waited := s.g.env.Now(), s.waited
 	if err := s.call(ahead); err != nil {
@@ -89,6 +91,10 @@ func (g *Gateway) startPreload(call *preloadCall) {
 	g.lastPreload++
 	call.id, call.began, call.deadline = transport.PreloadID{Origin: g.board.Self, Number: g.lastPreload}, now, now+maxPreloadTime
 	if len(g.streams) > 0 {
+		// Its client has asked to commit in time. The request ends the leases, so they last only as long as the writes take.
+		if g.clients[call.ticket] != nil {
+			adjudicator.Extend(g.home(), &adjudicator.Extension{Ticket: call.ticket, Lease: longestLease})
+		}
 		log := &g.epoch.Logs[g.chooseCoordinator(&call.destination)]
 		for _, voters := range g.epoch.Quorum(log.Voters) {
 			call.sites = append(call.sites, newPreloadSite(voters, len(call.writes), view, now))

@@ -314,6 +314,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [JDBC's `getSQLKeywords` failed](jdbc-keywords-fail.md) |
 | promise | [Writers of a hot row waited for round trips in which nobody used it](kept-turn-stops-writers.md) |
 | promise | [The overlap of two arrays of 40,000 numbers was refused with 54000](large-arrays-cannot-be-compared.md) |
+| promise | [A client that began with FOR UPDATE, and committed some MiB within a second, got 40001](large-commit-loses-its-turn.md) |
 | promise | [A large commit paused the others for as long as it took to cross the links](large-commit-pauses-narrow-links.md) |
 | promise | [At a site that was cut off, `pg_advisory_lock` heeded a cancel only after 3.5 s](lock-request-ignores-a-cancel.md) |
 | promise | [Under a short `lock_timeout`, `SKIP LOCKED` and `NOWAIT` got 57P03 from a node that was well](lock-timeout-refuses-skip-locked.md) |
