@@ -201,7 +201,7 @@ func (s *supply) startClaim(db txn.Database, mu *sync.Mutex) {
 	if s.pending != nil {
 		return
 	}
-	q := &claim{Source: s.Source, want: s.wanted()}
+	q := &claim{Source: s.Source, want: s.wanted(), waiters: int64(s.waiters)}
 	if s.current.count == 0 && !s.top.wrapped {
 		// Whatever comes of this claim, the tail must not be given back twice.
 		q.unused, s.top = s.top, tail{}

@@ -31,6 +31,8 @@ type tail struct {
 type claim struct {
 	Source
 	want int64
+	// waiters each get a value, however small the blocks have become.
+	waiters int64
 	// unused is given back, if nobody has claimed beyond it and it begins within the Range. It is of the first lap, or zero.
 	unused tail
 }
@@ -38,6 +40,7 @@ type claim struct {
 func (q *claim) Fields(c *wire.Codec) {
 	q.Source.Fields(c)
 	wire.Int(c, &q.want)
+	wire.Int(c, &q.waiters)
 	q.unused.used.Fields(c)
 	q.unused.end.Fields(c)
 }
@@ -71,7 +74,8 @@ func Rerun(tx txn.Tx, program, buf []byte) (answer []byte, commit bool, err erro
 			first, _ = q.ends()
 		}
 	}
-	taken, op := block{first, max(1, min(q.want, q.largestBlock(first))), c.Wrapped}, keys.Insert
+	needed := int64(min(uint64(max(q.waiters, 1))-1, q.stepsAfter(first))) + 1
+	taken, op := block{first, max(needed, min(q.want, q.largestBlock(first))), c.Wrapped}, keys.Insert
 	if c.exists {
 		op = keys.Update
 	}
