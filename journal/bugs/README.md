@@ -14,6 +14,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, which is near its limit with no attack](hot-rows-are-at-the-hostile-limit.md) |
+| promise | [An index with `WHERE t = 'log'::regclass` is refused](index-refuses-a-regclass-literal.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
 | promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
@@ -23,6 +24,8 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
 | promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
+| promise | [A call that no row reaches is not refused without `EXECUTE`](unreached-call-needs-no-execute.md) |
+| promise | [A query got 42501 for a function in a view's column that it did not use](unused-view-column-needs-execute.md) |
 
 ## Mended
 
@@ -63,7 +66,9 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [ALTER TABLE left a valid foreign key over orphans](alter-table-function-orphans-rows.md) |
 | wrong answer | [A parent's change from 1.0 to 1.00 did not cascade](cascade-skips-an-equal-key.md) |
 | wrong answer | [A DELETE took every row, because `live.trip.id` meant the column of `archive.trip`](column-of-another-schemas-table.md) |
+| wrong answer | [In the copy of a template, a column generated as `t::oid` was not equal to `t::oid`](copy-keeps-a-generated-oid.md) |
 | wrong answer | [In the copy of a template, a `regclass` column showed numbers and matched no table](copy-of-a-template-names-the-template.md) |
+| wrong answer | [The copy of a template had rows that the template had not](copy-runs-functions-that-write.md) |
 | wrong answer | [currval gave a value of another sequence, whose creation had been rolled back](currval-of-a-sequence-that-was-undone.md) |
 | wrong answer | [`currval` in a write of several rows gave a later row's value](currval-runs-ahead-of-its-row.md) |
 | wrong answer | [A cursor that may lock forbade names and ended connections for rows that were never fetched](cursor-acts-for-rows-not-fetched.md) |
@@ -109,9 +114,11 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`EXCEPTION WHEN lock_not_available` did not catch a `lock_timeout`](lock-timeout-cannot-be-caught.md) |
 | wrong answer | [A `FOR UPDATE` cursor showed a row that its own transaction had changed since it was opened](locking-cursor-shows-changed-row.md) |
 | wrong answer | [A locking subquery in `UPDATE … SET` returned rows that the statement had already updated](locking-subquery-sees-updated-rows.md) |
+| wrong answer | [In `SET`, a view with `FOR UPDATE` showed rows that the statement had already updated](locking-view-in-set-is-read-once.md) |
 | wrong answer | [A statement could be prepared on a table that had been dropped](lone-parse-sees-old-catalog.md) |
 | wrong answer | [A long table's constraints and sequences had other names than in PostgreSQL](long-names-are-cut-otherwise.md) |
 | wrong answer | [A `FOR` loop that ended early had called its query's functions for all rows](loop-calls-functions-for-unreached-rows.md) |
+| wrong answer | [A `FOR` loop that left at its first row had drawn a value for every row](loop-draws-ahead-in-a-function.md) |
 | wrong answer | [A loop over `TG_ARGV` skipped its first element](loop-over-trigger-arguments-skips-the-first.md) |
 | wrong answer | [A `FOR` loop was given rows from before its own earlier turns, though it had locked them](loop-runs-its-query-first.md) |
 | wrong answer | [A binary IPv6 network that was cut short was stored as an IPv4 one](malformed-binary-is-stored.md) |
@@ -215,6 +222,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A node that sent false votes could crash another](lying-peer-ends-a-node.md) |
 | security | [One write let a transaction send notifications at any pace](notifications-beside-a-write-are-unpaced.md) |
 | security | [A role read the name and the labels of an enum in a database that it could not connect to](oid-reaches-another-database.md) |
+| security | [A role called a function without `EXECUTE`, by deleting a row of its own](old-index-entry-calls-without-execute.md) |
 | security | [A few short queries stopped every long statement at a node](one-call-holds-every-slot.md) |
 | security | [One role's temporary table made the system catalogs fail for everybody](own-table-breaks-catalogs-for-all.md) |
 | security | [A role that could make no database or schema gave one away](owner-is-changed-without-create.md) |

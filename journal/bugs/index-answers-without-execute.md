@@ -9,7 +9,8 @@ index stood in for. The other way round, `DELETE` was refused for a function tha
 
 **Cause.** The privilege was checked as a call was made, and an index had made it beforehand.
 
-**Fix.** A statement needs `EXECUTE` on what it asks of an index. Removing an entry needs none. Any other call is still checked as it is
+**Fix.** A statement needs `EXECUTE` on what it asks of an index. Removing an entry needs none, [if the table's owner has it](old-index-entry-calls-without-execute.md).
+Any other call is still checked as it is
 made, so one that no row reaches is not refused.
 
 **Cost.** None.

@@ -128,7 +128,7 @@ type Column struct {
 	// A column has at most one of a Default, an Identity and an expression by which it is Generated.
 	Identity  Identity `json:",omitempty"`
 	Generated string   `json:",omitempty"`
-	// Stale says that an earlier release may have generated other values for the same rows: see plan/stale.go.
+	// Stale says that an earlier release, or a template, may have generated other values for the same rows: see plan/stale.go.
 	Stale bool `json:",omitempty"`
 	// Missing is the value, by types.AppendValue, in rows that are older than the column.
 	Missing []byte `json:",omitempty"`

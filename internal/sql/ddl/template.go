@@ -31,6 +31,7 @@ func (c *Change) copyDatabase(template, d *catalog.Database) {
 		t.Successor = nil
 		c.renew(t)
 		c.copyRows(original, t, renumbered)
+		markGeneratedFromOIDs(t)
 		for _, index := range t.Indexes {
 			if holdsOIDs(t, index) { // It is left to refillCopy.
 				continue
@@ -82,6 +83,18 @@ func (c *Change) copyRows(from keys.Table, def *catalog.Table, renumbered map[ui
 	})
 }
 
+// markGeneratedFromOIDs marks as stale the columns whose stored values may have been computed from the template's OIDs.
+func markGeneratedFromOIDs(t *catalog.Table) {
+	for i, column := range t.Columns {
+		isSource := func(other catalog.Column) bool {
+			return namesObjects(other) && mayMention(column.Generated, other.Name)
+		}
+		if !namesObjects(column) && slices.ContainsFunc(t.Columns, isSource) {
+			t.Columns[i].Stale = true
+		}
+	}
+}
+
 // holdsOIDs reports whether an index's entries may depend on a column that names objects. Each has its row's key.
 func holdsOIDs(t *catalog.Table, index *catalog.Index) bool {
 	for i, column := range t.Columns {
@@ -108,6 +121,9 @@ func (c *Change) refillCopy(d *catalog.Database) {
 			// Names that are looked up as it runs would be found in the connection's database, by a function that has the owner's privileges.
 			if effects := fill.Effects(); effects.Local || effects.ReadsCatalog {
 				fail.Unsupported("a template with a regclass or its kin under an index whose function looks up names as it runs (%s)", index.Name)
+			}
+			if fill.Acts() { // The copy would differ from its template, and a write would meet indexes that are not yet filled.
+				fail.Unsupported("a template with a regclass or its kin under an index whose function writes (%s)", index.Name)
 			}
 			fill.Run(c.run, nil, 0)
 		}

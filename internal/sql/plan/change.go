@@ -157,7 +157,9 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	t := c.target.table
 	newRow := c.NewSlots(t.Width())
 	lockedBefore := len(c.lockedTables)
+	c.assigning = true
 	list := c.assignments(n.TargetList)
+	c.assigning = false
 	c.locksOwnRows = c.locksOwnRows || slices.Contains(c.lockedTables[lockedBefore:], t)
 	assign, changed := c.assign(list, newRow)
 	returning := c.returning(n.ReturningList, n.Relation, newRow)

@@ -215,7 +215,7 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 		label := "Nested Loop"
 		if s.hashed {
 			h := &exec.Hash{Input: inner.source, Slots: u.usedOf(s.item.slots), Build: evalsOf(s.build), Probe: evalsOf(s.probe), Lazy: s.path != nil}
-			if len(s.item.outer) > 0 {
+			if len(s.item.outer) > 0 || s.item.query != nil && s.item.query.shrinks {
 				stale = append(stale, h)
 			}
 			if len(s.build) > 0 {

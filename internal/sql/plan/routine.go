@@ -112,7 +112,7 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 		u.calls = append(u.calls, r)
 	}
 	guard := r.guard()
-	if u.inOldEntry && r.native == nil {
+	if t := u.oldEntryOf; t != nil && r.native == nil && u.schema.Catalog.AllowsOn(u.schema.Actor(t.Owner).Role, catalog.Execute, r.Def.Object()) {
 		guard.needs = nil
 	}
 	if volatility(r.Def) == builtin.Volatile {

@@ -46,6 +46,8 @@ type query struct {
 	volatile bool
 	// callsVolatile says that it calls a user's volatile function.
 	callsVolatile bool
+	// shrinks says that it stands in SET and locks the target, so that each run leaves out the rows updated so far.
+	shrinks bool
 	// syntax is set on a subquery.
 	syntax *pg.SelectStmt
 }
@@ -184,6 +186,7 @@ func (u *Unit) finish(b *block, opts queryOptions) *query {
 	q.source = b.scope.forgetting(q.source)
 	q.outer, q.volatile = b.scope.outer, u.volatiles > b.volatiles
 	q.callsVolatile = len(u.volatileCalls) > b.volatileCalls
+	q.shrinks = u.assigning && slices.ContainsFunc(b.locked, func(it *item) bool { return it.table == u.writing })
 	return q
 }
 

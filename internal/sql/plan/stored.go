@@ -116,9 +116,9 @@ func (u *Unit) indexWriter(t *exec.Table, index *catalog.Index, oldRow, newRow i
 		}
 		return e
 	}
-	u.inOldEntry = true
+	u.oldEntryOf = t
 	w.Old = entry(oldRow)
-	u.inOldEntry = false
+	u.oldEntryOf = nil
 	w.New = entry(newRow)
 	if slices.ContainsFunc(all, func(e *expr) bool { return e.mutable }) {
 		fail.With("42P17", "functions in an index's expressions and predicate must be marked IMMUTABLE")
@@ -215,6 +215,9 @@ func (s *Schema) BackfillTable(fromDef, toDef *catalog.Table, using map[string]s
 
 // Effects returns those of the expressions that it computes.
 func (b *Backfill) Effects() Effects { return b.unit.AllEffects() }
+
+// Acts reports whether those expressions may write, notify, or draw from a sequence.
+func (b *Backfill) Acts() bool { return b.Effects().Writes || b.unit.ActsInFunctions() }
 
 // Run does the batch that follows last, or the first if that is nil. It fills in up to limit rows, or
 // all if limit is 0, and returns nil if no other batch is needed.

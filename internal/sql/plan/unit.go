@@ -44,8 +44,9 @@ type Unit struct {
 	definer *definer
 	// inStoredExpr is set within a default, a check, an index or the like, but not within a view or a body.
 	inStoredExpr bool
-	// inOldEntry is set within the index entry of a row that is about to go. PostgreSQL never computes that, so it needs no EXECUTE.
-	inOldEntry bool
+	// oldEntryOf is set within the index entry of a row that is about to go. PostgreSQL never computes that, so the
+	// user needs no EXECUTE if the table's owner, who chose the calls, has it.
+	oldEntryOf *exec.Table
 	// cascading is set for a foreign key's action, whose reactions join those of the statement that caused it.
 	cascading bool
 	// author is the session whose text is being qualified.
@@ -89,6 +90,8 @@ type statement struct {
 	// writing is the target of the write that is being compiled. locksOwnRows says that one may lock rows of its target between two writes.
 	writing      *exec.Table
 	locksOwnRows bool
+	// assigning is set within the assignments of an UPDATE.
+	assigning bool
 	// acts is for Statement.Acts, and actingNatives counts the calls that have set it.
 	acts          bool
 	actingNatives int
@@ -308,6 +311,12 @@ func (u *Unit) ChangesRows() bool { return len(u.written) > 0 }
 // Like AllEffects, it must not be used while a function is being compiled.
 func (u *Unit) OnlyReads() bool {
 	return u.targetTables == nil && !slices.ContainsFunc(reachable(u.calls), func(r *Routine) bool { return r.unit.targetTables != nil })
+}
+
+// ActsInFunctions reports whether a function that the unit can reach calls a volatile Native, such as nextval.
+// Like AllEffects, it must not be used while a function is being compiled.
+func (u *Unit) ActsInFunctions() bool {
+	return slices.ContainsFunc(reachable(u.calls), func(r *Routine) bool { return r.unit.actingNatives > 0 })
 }
 
 // CallsFunctions reports whether the unit calls a function that a user has written.

@@ -59,7 +59,7 @@ type producer func(f *exec.Frame, limit int) *result
 // onDemand is the limit of a cursor, whose result has a query.
 const onDemand = -1
 
-// inTurns is onDemand for a FOR loop. Only a query that Acts, or whose functions use tables, waits for the loop.
+// inTurns is onDemand for a FOR loop. Only a query that Acts, or whose functions do or use tables, waits for the loop.
 const inTurns = -2
 
 // lateUnit is a statement or an expression, compiled for one schema and for the rows that its RECORDs had.
@@ -249,7 +249,9 @@ func (c *compiler) lateStatement(source *parse.Statement) producer {
 		case onDemand:
 			return s.open(f, (*lateUnit).ActsForEachRow)
 		case inTurns:
-			return s.open(f, func(l *lateUnit) bool { return l.statement.Acts || l.MayCallForEachRow() && l.CallsVolatile() })
+			return s.open(f, func(l *lateUnit) bool {
+				return l.statement.Acts || l.MayCallForEachRow() && (l.CallsVolatile() || l.ActsInFunctions())
+			})
 		}
 		r := new(result)
 		s.enter(f, func(l *lateUnit, inner *exec.Frame) {

@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -86,4 +87,36 @@ func TestMadeUpNameLosesLettersFromItsLongerPart(t *testing.T) {
 	} {
 		c.gives("SELECT relname FROM pg_class", "| "+name+" |")
 	}
+}
+
+func TestCopyRunsNoFunctionThatWrites(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE DATABASE template")
+	template := s.connect("tidewater", "template")
+	template.must(`CREATE TABLE log (n int); CREATE SEQUENCE ids; CREATE FUNCTION act() RETURNS bigint RETURN 0;
+		CREATE FUNCTION rank(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM act(); RETURN n; END';
+		CREATE TABLE audited (t regclass PRIMARY KEY, n int); CREATE INDEX ON audited (rank(n)); INSERT INTO audited VALUES ('log', 1)`)
+	for i, body := range []string{"INSERT INTO log VALUES (1) RETURNING n", "SELECT nextval('ids')", "NOTIFY all_clear; SELECT 1"} {
+		template.must("CREATE OR REPLACE FUNCTION act() RETURNS bigint LANGUAGE sql AS $$" + body + "$$")
+		admin.gives(fmt.Sprintf("CREATE DATABASE copy%d TEMPLATE template", i), "ERROR 0A000")
+	}
+}
+
+func TestColumnThatIsGeneratedFromAnOIDFollowsItIntoTheCopy(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE DATABASE template")
+	template := s.connect("tidewater", "template")
+	template.must(`CREATE TABLE log (t regclass, o oid GENERATED ALWAYS AS (t::oid) STORED); CREATE INDEX ON log (o); INSERT INTO log VALUES ('log');
+		CREATE TABLE audited (t regclass, o oid GENERATED ALWAYS AS (t::oid) STORED UNIQUE); INSERT INTO audited VALUES ('log')`)
+	admin.must("CREATE DATABASE copy TEMPLATE template")
+
+	c := s.connect("tidewater", "copy")
+	c.gives("SELECT t FROM log WHERE o = 'log'::regclass::oid", "| log |")
+	c.gives("SELECT o FROM audited", "ERROR 55000")
+	c.must("UPDATE audited SET o = DEFAULT")
+	c.gives("SELECT t FROM audited WHERE o = t::oid", "| log |")
+	c.gives("INSERT INTO audited VALUES ('log')", "ERROR 23505")
+	template.gives("SELECT t FROM audited WHERE o = t::oid", "| log |")
 }

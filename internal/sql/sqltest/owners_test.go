@@ -55,3 +55,16 @@ func TestRoleIsNotSaidToHaveWhatItLacks(t *testing.T) {
 	admin.must("RESET ROLE")
 	admin.gives("SHOW is_superuser", "| on |")
 }
+
+// The entry of a row that goes is computed again, which must not be a way to make a call.
+func TestOldIndexEntryCallsNothingThatTheTablesOwnerMayNot(t *testing.T) {
+	c := tidewater(t)
+	c.must(`CREATE ROLE low; GRANT CREATE ON SCHEMA public TO low;
+		CREATE FUNCTION pin(int) RETURNS int IMMUTABLE SECURITY DEFINER RETURN 1234; REVOKE EXECUTE ON FUNCTION pin FROM PUBLIC`, "SET ROLE low",
+		`CREATE FUNCTION tell(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RAISE 'the PIN is %', $1; END$$;
+		CREATE FUNCTION armed(int) RETURNS bool IMMUTABLE RETURN false;
+		CREATE TABLE mine (n int); INSERT INTO mine VALUES (1); CREATE INDEX ON mine (tell(pin(n))) WHERE armed(n)`,
+		"CREATE OR REPLACE FUNCTION armed(int) RETURNS bool IMMUTABLE RETURN true")
+	c.gives("DELETE FROM mine", "ERROR 42501")
+	c.gives("UPDATE mine SET n = 2", "ERROR 42501")
+}

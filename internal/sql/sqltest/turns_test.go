@@ -61,3 +61,21 @@ func TestStableFunctionDoesNotTakeANewIndexForEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestLoopTakesTurnsWithAFunctionThatOnlyDraws(t *testing.T) {
+	for _, query := range []string{"SELECT draw() FROM generate_series(1, 100)", "EXECUTE 'SELECT indirectly() FROM generate_series(1, 100)'"} {
+		c := tidewater(t)
+		c.must(`CREATE SEQUENCE ids; CREATE FUNCTION draw() RETURNS bigint LANGUAGE plpgsql AS $$BEGIN RETURN nextval('ids'); END$$;
+			CREATE FUNCTION indirectly() RETURNS bigint LANGUAGE sql AS 'SELECT draw()'`)
+		c.must("DO $$DECLARE k int; BEGIN FOR k IN " + query + " LOOP EXIT; END LOOP; END$$")
+		c.gives("SELECT currval('ids')", "| 1 |")
+	}
+}
+
+func TestLockingViewInSetSkipsTheRowsUpdatedSoFar(t *testing.T) {
+	for _, from := range []string{"locking", "(SELECT * FROM t FOR UPDATE)"} {
+		c := withTwoRows(t)
+		c.must("CREATE VIEW locking AS SELECT * FROM t FOR UPDATE")
+		c.gives("UPDATE t SET v = (SELECT l.n FROM "+from+" l WHERE l.n = t.n - 1) RETURNING *", "| 2 | ∅ |")
+	}
+}
