@@ -24,6 +24,8 @@ type Status struct {
 	Seated bool
 	// Forgot says that its seat there was given to a process that had another disk, a later state of this one, or a file `control` that is gone.
 	Forgot bool
+	// Blank says that a process of the node which had another disk, or a later state of this one, is a voter of some log.
+	Blank bool
 	// Ignores is a member of that revision's council to whom it no longer listens, or "".
 	Ignores NodeID
 	// Generation is the earliest of any file on its disk, or the one in which that disk was vouched for.
@@ -353,7 +355,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	s.Store.Durable.Fields(c)
 	wire.Fixed(c, &s.Store.Flushed)
 	short := s.Space.Level != SpaceAmple
-	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short, &s.DiskInDoubt, &s.Forgot, &s.GuessesTime)
+	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short, &s.DiskInDoubt, &s.Forgot, &s.GuessesTime, &s.Blank)
 	if short {
 		s.Space.Fields(c)
 	}

@@ -52,6 +52,16 @@ func (s *sealing) add(from cluster.Process, m *commitlog.Sealed) {
 // Its site is then the one with an old disk, and a blank disk elsewhere is a second, which must not count either.
 // Nor must one that its entries show to be old.
 func end(epoch *cluster.Epoch, log *cluster.Log, reports []report) (highest clock.Timestamp, ok bool) {
+	isSilent := func(voter cluster.Process) bool {
+		return !slices.ContainsFunc(reports, func(r report) bool { return r.from.Node == voter.Node })
+	}
+	// A node may have answered from an empty disk, and since from its own.
+	isBlank := func(voter cluster.Process) bool {
+		return !isSilent(voter) && !slices.ContainsFunc(reports, func(r report) bool { return r.from.Node == voter.Node && !r.Blank })
+	}
+	if mayHaveCommittedAlone(epoch, log, isBlank, isSilent) {
+		return 0, false
+	}
 	reports = slices.Concat(reports, wipedReports(epoch, log, reports))
 	highest = highestEnd(reports)
 	whole := slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return max(r.Beyond, r.Lost) > highest })
@@ -65,6 +75,33 @@ func end(epoch *cluster.Epoch, log *cluster.Log, reports []report) (highest cloc
 		})
 	}
 	return highest, !mending(reports) && enough(epoch, log, reports) && epoch.Blocks(log, isWhole)
+}
+
+// mayHaveCommittedAlone reports whether voters whose disks are known not to be their own make a quorum, together with those that are
+// absent. More than one site's disks are then old, and the right ones may yet come back. The abandoned have been given up.
+func mayHaveCommittedAlone(epoch *cluster.Epoch, log *cluster.Log, blank, absent func(cluster.Process) bool) bool {
+	mayTestify := func(voter cluster.Process) bool {
+		member := epoch.Member(voter.Node)
+		return !blank(voter) && !absent(voter) || member != nil && member.Abandoned
+	}
+	return slices.ContainsFunc(slices.Concat(log.VoterSets()...), blank) && !epoch.Blocks(log, mayTestify)
+}
+
+// LacksVotes reports whether some log cannot be ended, since too many of its voters have empty or old disks.
+func LacksVotes(view *cluster.View) bool {
+	absent := func(voter cluster.Process) bool { return !view.Peer(voter.Node).Alive }
+	blank := func(voter cluster.Process) bool { return !absent(voter) && view.Peer(voter.Node).Status.Blank }
+	return slices.ContainsFunc(view.Epoch.Logs, func(l cluster.Log) bool { return mayHaveCommittedAlone(view.Epoch, &l, blank, absent) })
+}
+
+// isBlank is as in cluster.Status.
+func (c *Control) isBlank() bool {
+	elsewhere := func(voter cluster.Process) bool {
+		return voter.Node == c.board.Self.Node && !slices.Contains(c.boots, voter.Boot)
+	}
+	return !c.found.OtherLogBoots && slices.ContainsFunc(c.epoch.Logs, func(l cluster.Log) bool {
+		return slices.ContainsFunc(slices.Concat(l.VoterSets()...), elsewhere)
+	})
 }
 
 // provenOld returns the log's home if none of the voters there knows of an entry that another site has had, and otherwise "".

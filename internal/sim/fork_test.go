@@ -355,3 +355,38 @@ func TestTwoSitesThatLostControlDecideNoRevisionTwice(t *testing.T) {
 		s.startAll()
 	}, coarse)
 }
+
+// With two nodes a site, the voters are mostly not in the council. East is down, and the two voters that have the last commit are emptied.
+func TestTwoEmptiedVotersWaitThoughTheCouncilRemembers(t *testing.T) {
+	for _, theirDisks := range []string{"come back", "are lost"} {
+		script(t, func(s *stage) {
+			s.commit(s.west, credit(1))
+			s.runFor(time.Second)
+			if killAll(s.site(0)); theirDisks == "come back" {
+				s.commit(s.west, credit(2))
+			}
+			killAll(s.machines)
+			var emptied []*machine
+			own := map[*machine]*disk{}
+			for _, node := range s.record.epoch().Logs[0].Nodes() {
+				if m := s.machine(node); m.site != 0 {
+					emptied, own[m], m.disk = append(emptied, m), m.disk, newDisk()
+				}
+			}
+			s.expectWait()
+			s.expect(strings.Contains(s.east.report().Summary, "empty or old disks"), "the status says why: %s", s.east.report().Summary)
+			if theirDisks == "come back" {
+				for _, m := range emptied {
+					m.kill()
+					m.disk = own[m]
+				}
+			} else {
+				destroy(emptied[1])
+				clear(s.record.frontiers)
+				s.runFor(time.Second)
+				s.insist(s.east, emptied[1])
+			}
+			s.startAll()
+		}, coarse, twoNodes)
+	}
+}

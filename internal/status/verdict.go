@@ -105,6 +105,9 @@ func (r *Report) judge(view *cluster.View) Verdict {
 	case cluster.Majority(view.Epoch.Council, cannotTestify):
 		v.Summary = "The cluster waits, since most of the nodes that decide on roles have empty or old disks, or are away. " +
 			"They may have committed without the rest. Put their own disks back. " + twoLostSites
+	case !serves && control.LacksVotes(view):
+		v.Summary = "The cluster waits, since voters in two sites have empty or old disks, and may have committed without the rest. " +
+			"Put their own disks back. If those are lost, stop those of one site, and see `tidewater member abandon --help`."
 	case !serves && control.HasLostEpoch(view) != "":
 		v.Summary = fmt.Sprintf("The cluster waits, since %s has the log of an epoch that no file `control` within reach tells of. "+
 			"If that lasts, those files are old in two sites. Put their own disks back, or restore a backup.", control.HasLostEpoch(view))
