@@ -30,6 +30,21 @@ func (s *stage) expectFreeName(name string) {
 	s.gets(s.submit(s.east, request{steps: []step{credit(9)}, Options: txn.Options{Name: name}}), "")
 }
 
+// A fare is sent back because another has taken its name meanwhile. Its card is locked by then.
+func TestTransactionWhoseNameIsTakenWaitsForNoRow(t *testing.T) {
+	script(t, func(s *stage) {
+		s.commit(s.west, credit(1))
+		began := s.now
+		fare := s.submit(s.west, request{steps: []step{credit(1)}, Options: txn.Options{Name: "fare"}})
+		s.submit(s.central, request{steps: []step{credit(2)}, Options: txn.Options{Name: "fare"}})
+		s.runFor(70 * ms)
+		holder := s.submit(s.central, request{steps: takeTurn(1), interactive: true, linger: 800 * ms})
+		s.gets(fare, pgerr.UniqueViolation)
+		s.expect(s.now-began < 200*ms, "it takes one round trip, but took %v", s.now-began)
+		s.gets(holder, "")
+	})
+}
+
 // A sweeper settles a name only if a claim is missing. Its site has yet to hear of the claim, which was confirmed.
 func TestStaleAttemptForbidsNoName(t *testing.T) {
 	sweep := func(mode txn.ReadMode) func(txn.Tx) error {

@@ -242,13 +242,21 @@ func (s *session) commitOpen(summary *Summary) error {
 
 // conflictUnlessNameTaken keeps a client from being told to try again if it is its name that was taken meanwhile.
 func (s *session) conflictUnlessNameTaken() error {
+	if taken := s.nameTakenMeanwhile(); taken != nil {
+		return taken
+	}
+	s.waitBeforeFailing()
+	return errConflict
+}
+
+// nameTakenMeanwhile follows a conflict, and returns 23505 if the transaction can never commit. It ends the attempt.
+func (s *session) nameTakenMeanwhile() error {
 	if s.opts.Name != "" && s.start(s.place.floor, false, false) == nil {
 		if taken := s.checkName(s.opts.Name); taken != nil && pgerr.From(taken).Code == pgerr.UniqueViolation {
 			return taken
 		}
 	}
-	s.waitBeforeFailing()
-	return errConflict
+	return nil
 }
 
 // errNeedFresh ends an attempt that must be made again on a fresh snapshot.
@@ -285,6 +293,11 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 	// But snapshot isolation that cannot be rerun is better off with no such check.
 	for fresh := program == nil && opts.Isolation == RepeatableRead; ; {
 		earlier := s.worthPrefetching()
+		if len(s.place.touched) > 0 { // It is about to wait in line, which is in vain if it has lost its name.
+			if taken := s.nameTakenMeanwhile(); taken != nil {
+				return nil, taken
+			}
+		}
 		if err := s.startInTurn(fresh, true); err != nil {
 			return nil, err
 		}
