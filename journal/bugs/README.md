@@ -13,7 +13,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A parameter that its type cannot read is refused at `Execute`, and not at `Bind`](bad-parameter-passes-bind.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
-| promise | [`tidewater check --hostile` fails on the p99 of hot rows, which is near its limit with no attack](hot-rows-are-at-the-hostile-limit.md) |
+| promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [An index with `WHERE t = 'log'::regclass` is refused](index-refuses-a-regclass-literal.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
 | promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |

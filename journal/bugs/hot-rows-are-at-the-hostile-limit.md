@@ -1,21 +1,25 @@
-# `tidewater check --hostile` fails on the p99 of hot rows, which is near its limit with no attack
+# `tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors
 
 - **Kind:** promise
 - **State:** open
 - **Test:** `TestLimitsHoldAgainstAHostileClient` in `internal/check`
 
-**How it showed.** With two nodes a site (seed 1191798254) the p99 of one-message transactions on hot rows is 0.24 to 0.34 s before any
-attack has begun. The limit is 0.3 s, and each of 35 attacks is judged alone, so about half of them fail: 20 in the last run, with up to
-0.41 s. Under fourteen attacks that leave the commit path alone, 87 of 11,899 such requests took longer than the limit, which is 0.7%.
-Attacks that take the processors add to it, such as `long-calls` with 0.45 s on ten cores for six nodes.
+**How it showed.** With two nodes a site on ten cores (seed 1191798254), each of 35 attacks is judged alone, on about 850 requests for hot
+rows, against a p99 of 0.3 s. In the last whole run three failed: `long-calls` with 0.45 s, `catalog` with 0.37 s and `table-ids` with 0.32
+s. The others had 0.19 to 0.28 s, and it was 0.23 s with no attack. Of all 33,130 such requests, 97 passed the limit. Two shorter runs of
+the heavy attacks failed elsewhere: under `locks` with 0.31 s, and under `compiling` with 0.31 and 0.34 s. In one of those `compiling` also
+took the p99 of uncontended requests to 0.32 s. The machine's other cores were very busy throughout.
 
-**Cause.** The check's own honest clients. From west a commit takes 0.115 s, so three round trips pass the limit. A request takes one or two
-more if it meets the reservation of an interactive retry, which the contract promises, and one more for each step of a schema change of its
-table, since its gateway must plan it anew. The check makes both all the time.
+**Cause.** From west a commit takes 0.115 s, so three round trips pass the limit. A request takes one more if it meets the reservation of an
+interactive retry, which the contract promises, and one more if its table is changed, since its gateway must plan it anew. The check's
+honest clients do both all the time, and a change leaves a crowd of retries. So the p99 is two round trips, and an attack that takes
+processors from six nodes on ten cores can add the rest. What the slow requests of `catalog` and `table-ids` waited for has not been traced.
 
-**Fix.** None. The judge once [excused waits behind honest rivals](harm-hides-behind-a-stalled-rival.md), and harm could hide there, so it
-stays as it is. To end reservations sooner would break the promise of a turn. Left to try: have the adjudicator run a transaction again
-under a schema that has changed. Over half of the slow requests met such a change. That would have to be right for every kind of change,
-and what it risks is a wrong answer.
+**Fix.** Requests were traced trip by trip, and [four kinds of wasted trip](kept-turn-stops-writers.md) are gone. Before that, 20 attacks
+failed, and the p99 was 0.24 to 0.34 s with none. It is now as at 0f3ed47, where it was 0.23 to 0.25 s under seven light attacks and 0.295 s
+under an eighth. The judge once [excused waits behind honest rivals](harm-hides-behind-a-stalled-rival.md), and harm could hide there, so it
+stays as it is. Left to try: a run with three cores a node, which the check is meant to have. To reserve no rows for the first retry after a
+schema change, which would have spared about a quarter of the traced requests that met both, but spends one of the five promised tries. And
+to have the adjudicator run a transaction again under a schema that has changed, which risks a wrong answer.
 
 **Cost.** None.
