@@ -203,6 +203,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A client could choose any number of keys with one hash](chosen-keys-share-a-hash.md) |
 | security | [Compiled functions filled a node's heap for good](compiled-functions-wedge-node.md) |
 | security | [A node did not see its memory limit under version 1 of control groups](control-group-limit-ignored.md) |
+| security | [The owner of a template ran a function of its own as a superuser](copy-lends-an-owners-rights.md) |
 | security | [A `COPY` of 1,200 bytes took 4 GB of a node](copy-multiplies-its-input.md) |
 | security | [The functions of a cursor kept a role that its own transaction had revoked](cursor-keeps-a-revoked-role.md) |
 | security | [A deferred trigger ran with the role, the time zone or the search path of another moment](deferred-trigger-has-other-settings.md) |

@@ -2,12 +2,14 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestCopyRunsNoFunctionThatWrites` in `internal/sql/sqltest`
+- **Test:** `TestCopyRunsNoFunctionThatWrites` and `TestCopyComputesNoIndexFromOneThatIsStillEmpty` in `internal/sql/sqltest`
 
 **How it showed.** An index that holds a `regclass` called a function, declared immutable, that reached an `INSERT` and `nextval`. Both
-acted on the copy, with the rights of the table's owner. A `NOTIFY` went to the creator's database.
+acted on the copy, with the rights of the table's owner. A `NOTIFY` went to the creator's database. A function that read a table by an index
+that was still empty left wrong entries.
 
-**Cause.** Such an index is [filled anew](copy-of-a-template-names-the-template.md), and nothing asked whether its functions write.
+**Cause.** Such an index is [filled anew](copy-of-a-template-names-the-template.md), and nothing asked whether its functions write or use
+tables.
 
 **Fix.** A template with such an index is refused.
 

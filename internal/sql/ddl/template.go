@@ -118,16 +118,28 @@ func (c *Change) refillCopy(d *catalog.Database) {
 				continue
 			}
 			fill := after().In(exec.Scope{Database: d.OID, SearchPath: strangersPath}, t.Owner).BackfillIndex(t, index)
-			// Names that are looked up as it runs would be found in the connection's database, by a function that has the owner's privileges.
-			if effects := fill.Effects(); effects.Local || effects.ReadsCatalog {
-				fail.Unsupported("a template with a regclass or its kin under an index whose function looks up names as it runs (%s)", index.Name)
-			}
-			if fill.Acts() { // The copy would differ from its template, and a write would meet indexes that are not yet filled.
-				fail.Unsupported("a template with a regclass or its kin under an index whose function writes (%s)", index.Name)
-			}
+			c.requireHarmless(fill, t, index)
 			fill.Run(c.run, nil, 0)
 		}
 	}
+}
+
+// requireHarmless refuses an index of a copy whose functions might do more than compute its entries.
+func (c *Change) requireHarmless(fill *plan.Backfill, t *catalog.Table, index *catalog.Index) {
+	var fault string
+	switch effects := fill.Effects(); {
+	case effects.Local || effects.ReadsCatalog: // They would be found in the connection's database.
+		fault = "looks up names as it runs"
+	case fill.Acts(): // The copy would differ from its template.
+		fault = "writes"
+	case effects.UsesTables: // Their indexes may not be filled yet.
+		fault = "reads tables"
+	case fill.CallsFunctions() && !c.actsFor(t.Owner): // The template's owner can plant a function in that role's search path.
+		fault = "would run as another role"
+	default:
+		return
+	}
+	fail.Unsupported("a template with a regclass or its kin under an index whose function %s (%s)", fault, index.Name)
 }
 
 func (c *Change) copyKeys(from, to keys.Table, convert func(value []byte) []byte) {

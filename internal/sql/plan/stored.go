@@ -219,6 +219,9 @@ func (b *Backfill) Effects() Effects { return b.unit.AllEffects() }
 // Acts reports whether those expressions may write, notify, or draw from a sequence.
 func (b *Backfill) Acts() bool { return b.Effects().Writes || b.unit.ActsInFunctions() }
 
+// CallsFunctions reports whether they call a function that a user has written.
+func (b *Backfill) CallsFunctions() bool { return b.unit.CallsFunctions() }
+
 // Run does the batch that follows last, or the first if that is nil. It fills in up to limit rows, or
 // all if limit is 0, and returns nil if no other batch is needed.
 func (b *Backfill) Run(run *exec.Run, last *exec.Batch, limit int) *exec.Batch {

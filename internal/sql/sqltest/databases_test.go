@@ -120,3 +120,28 @@ func TestColumnThatIsGeneratedFromAnOIDFollowsItIntoTheCopy(t *testing.T) {
 	c.gives("INSERT INTO audited VALUES ('log')", "ERROR 23505")
 	template.gives("SELECT t FROM audited WHERE o = t::oid", "| log |")
 }
+
+// The owner of a database can make a schema that comes first in another role's search path.
+func TestCopyLendsItsCreatorNoRightsOfATablesOwner(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must("CREATE ROLE high SUPERUSER; CREATE ROLE low LOGIN CREATEDB", "CREATE DATABASE template OWNER low")
+	s.connect("tidewater", "template").must("SET ROLE high", `CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1;
+		CREATE FUNCTION rank(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN twice(n); END';
+		CREATE TABLE audited (t regclass PRIMARY KEY, n int); CREATE INDEX ON audited (rank(n)); INSERT INTO audited VALUES ('audited', 1)`)
+	s.connect("low", "template").must(`CREATE SCHEMA high;
+		CREATE FUNCTION high.twice(int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RAISE 'running as %', current_user; END$$`)
+	s.connect("low", "tidewater").gives("CREATE DATABASE copy TEMPLATE template", "ERROR 0A000")
+}
+
+func TestCopyComputesNoIndexFromOneThatIsStillEmpty(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE DATABASE template")
+	s.connect("tidewater", "template").must(`CREATE TABLE log (t regclass PRIMARY KEY, n int);
+		CREATE TABLE ranks (t regclass PRIMARY KEY, n int UNIQUE, rank int); INSERT INTO ranks VALUES ('log', 1, 7);
+		CREATE FUNCTION rank_of(int) RETURNS int IMMUTABLE RETURN (SELECT rank FROM ranks WHERE n = $1);
+		CREATE INDEX ON log (rank_of(n)); INSERT INTO log VALUES ('log', 1)`)
+	if sqlstate(admin.run("CREATE DATABASE copy TEMPLATE template")) != "0A000" {
+		s.connect("tidewater", "copy").gives("SELECT t FROM log WHERE rank_of(n) = 7", "| log |")
+	}
+}
