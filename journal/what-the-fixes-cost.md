@@ -86,7 +86,8 @@ Elsewhere:
 - A hand-off gives an idle client [only the rest of its lease](bugs/hand-off-renews-an-idle-lease.md).
 - After all nodes have been down, one that starts beside a few others [may wait 10 s for more clocks](bugs/wrong-clocks-that-start-first-set-the-time.md).
 - Elections back off, for up to 24 s, while they keep failing. Where a majority needs slow disks, members [give each other longer](bugs/slow-disks-make-members-duel.md).
-- While every disk within reach takes over 1.4 s to sync, commits [may stop](bugs/watermark-stops-very-slow-disks.md), depending on how the syncs fall. They used to go on at 2 s.
+- While every disk within reach takes 2 s to sync, a commit [takes 7 to 9 s](bugs/watermark-stops-very-slow-disks.md), which is about its limit. A node with a slow disk takes clients up to a lag of 10 s.
+- A node writes no log of a new epoch [until `control` tells of it](bugs/segment-outruns-its-epoch.md).
 - `tidewater.outcome` gets 57P03 during a restore.
 - After an upgrade, a lookup by a generated column of a regular expression [scans its table](bugs/generated-column-keeps-old-regexp.md), or gets 55000, until the column is repaired.
 - After an upgrade, an index of a regular expression that [ignores case](bugs/ignoring-case-mixes-letters.md) must be created again.

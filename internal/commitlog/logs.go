@@ -35,6 +35,9 @@ type Logs struct {
 	boots     boots
 	used      bool
 	watermark watermarkFile
+	// unsaved is as in Unsaved, and held what waits for that.
+	unsaved cluster.EpochNumber
+	held    []heldWork
 	// flushed is the furthest that stores in two sites have been seen to have every bucket on disk.
 	flushed clock.Timestamp
 }
@@ -192,6 +195,8 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 	switch m := message.(type) {
 	case *cluster.Epoch:
 		l.enter(m)
+	case *Unsaved:
+		l.takeUnsaved(m)
 	case *Append:
 		if r := l.replica(m.Name); r != nil && r.voter != nil {
 			r.add(m.Entry)

@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 	"time"
@@ -214,6 +215,12 @@ func (r *replica) removeIfUnused(path string) {
 	})
 	if !inRun && !r.hasFragmentIn(path) && !slices.ContainsFunc(r.lostEnds, func(e lostEnd) bool { return e.path == path }) {
 		removeSegment(r.env, r.disk, path)
+		// If it came back after a power loss, its damage would count against the votes that have been given since.
+		r.env.Background(actor.LogTrims, func() {
+			if err := SyncDir(r.disk.FS, r.disk.Dir); err != nil {
+				r.env.Crash(fmt.Errorf("trimming the commit log: %w", err))
+			}
+		}, nil)
 	}
 }
 

@@ -292,7 +292,7 @@ func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 	var err error
 	f.writingSince = f.env.Now()
 	f.appending = s // If it is retired meanwhile, the next append must begin a new file.
-	f.env.Background(actor.LogWrites(f.name.Log), func() { err = f.write(s.path, header, before, entries) }, func() {
+	f.inLane(func() { err = f.write(s.path, header, before, entries) }, func() {
 		if err != nil {
 			// After a failed sync nobody can say what the file holds. A restart reads it to find out.
 			f.env.Crash(fmt.Errorf("writing the commit log: %w", err))
@@ -356,7 +356,7 @@ func (f *run) closeFile() {
 // retire frees what only a log that is still written needs.
 func (f *run) retire() {
 	if f.appending != nil {
-		f.env.Background(actor.LogWrites(f.name.Log), f.closeFile, nil)
+		f.inLane(f.closeFile, nil)
 	}
 	f.appending, f.cache, f.cacheSize = nil, nil, 0
 }

@@ -63,6 +63,8 @@ type Control struct {
 	refused bool
 	// rivalled says that it has been told of another history, which seems later than its own.
 	rivalled bool
+	// unsaved is as in commitlog.Unsaved.
+	unsaved cluster.EpochNumber
 	// fileless says that the node found no file of control's. forgotten is as in saved.
 	fileless  bool
 	forgotten cluster.Boot
@@ -174,7 +176,9 @@ func (c *Control) announce(next *cluster.Epoch) {
 // adopt enters a decided revision. Any node may pass one on, since each has only one successor [R7].
 func (c *Control) adopt(next *cluster.Epoch) {
 	now, news := c.env.Now(), "the epoch is revised"
+	var saved func()
 	if next.Number > c.epoch.Number {
+		saved = c.holdLogsBack(next)
 		c.epochWatch, news = epochWatch{began: now, moved: now}, "a new epoch has begun"
 	}
 	c.reconsiderAbandoning(next)
@@ -187,7 +191,7 @@ func (c *Control) adopt(next *cluster.Epoch) {
 	if c.council != nil {
 		state = c.council.state
 	}
-	c.save(state, nil)
+	c.save(state, saved)
 	var adjudicators []cluster.NodeID
 	for _, leader := range leaders(next) {
 		adjudicators = append(adjudicators, leader.Node)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -129,6 +130,40 @@ func (c *Control) save(state councilState, done func()) {
 			done()
 		}
 	})
+}
+
+// holdLogsBack keeps the logs after the present epoch's off the disk. The result is to be called once the next is saved.
+func (c *Control) holdLogsBack(next *cluster.Epoch) (saved func()) {
+	tell := func(from cluster.EpochNumber) {
+		c.unsaved = from
+		c.env.Post(actor.CommitLog, &commitlog.Unsaved{From: from})
+	}
+	// The first epoch follows no log that could be sealed a second time.
+	if c.unsaved == 0 && next.Number > 1 && !c.hasSavedProposal(next) {
+		tell(c.epoch.Number + 1)
+	}
+	return func() {
+		switch {
+		case c.unsaved == 0:
+		case c.epoch.Number > next.Number:
+			tell(next.Number + 1)
+		default:
+			tell(0)
+		}
+	}
+}
+
+// hasSavedProposal reports whether the file has a revision as the council's first proposal, from which it would be decided again.
+func (c *Control) hasSavedProposal(next *cluster.Epoch) bool {
+	if c.council == nil || c.council.saving {
+		return false
+	}
+	for _, entry := range c.council.state.entries {
+		if c.proposal(entry) != nil {
+			return bytes.Equal(entry.Data, wire.Append(nil, next))
+		}
+	}
+	return false
 }
 
 func writeFile(disk vfs.FS, path string, data []byte) error {

@@ -89,6 +89,19 @@ func TestCommitsGoOnWhileEveryDiskIsVerySlow(t *testing.T) {
 	}, coarse)
 }
 
+// An entry just misses a write at each site, so every frontier trails by four syncs at least.
+func TestCommitsGoOnHoweverVerySlowSyncsFall(t *testing.T) {
+	for _, lost := range []int{0, 2} {
+		script(t, func(s *stage) {
+			s.delaySyncs(2*time.Second, s.machines)
+			s.runFor(10 * time.Second)
+			killAll(s.site(lost))
+			s.runFor(30 * time.Second)
+			s.commitsInSpite(30*time.Second, 1, 2-lost)
+		}, coarse)
+	}
+}
+
 func TestSlowLinkElectsALeader(t *testing.T) {
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		for _, delay := range []time.Duration{900 * ms, 2 * time.Second} {

@@ -29,8 +29,8 @@ const (
 	maxPinned = time.Hour
 	// A node whose frontier is this old counts as catching up.
 	maxLag = 6 * time.Second
-	// Beside a slow disk it is maxSlowLag. If all are slow, no frontier comes closer than three syncs, which may take 2 s each.
-	maxSlowLag = 7 * time.Second
+	// Beside a slow disk it is maxSlowLag. If all are slow, a frontier trails by up to five syncs, which may take 2 s each.
+	maxSlowLag = 10 * time.Second
 	// blockedAfter is longer than a fail-over, which replaces the streams to the adjudicators.
 	blockedAfter = maxLag / 2
 )

@@ -262,6 +262,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [After a power loss, a node refused its own log as not being the one that was vouched for](list-of-boots-outruns-control.md) |
 | hang | [Around a very lossy link, the requests of one pair of nodes stood still for 5 to 9 s](lossy-link-holds-requests-for-seconds.md) |
 | hang | [Log files that had been mended long before kept the cluster from coming back](mended-file-stops-a-later-seal.md) |
+| hang | [A damaged log file that had long been mended came back after a power loss, and stopped the cluster](mended-segment-comes-back.md) |
 | hang | [The cluster waited for ever for a damaged entry, although another site had a good copy](mending-a-log-stalls.md) |
 | hang | [With two sites lost for good, only a backup was offered, although the third had every commit](most-of-a-council-cannot-be-abandoned.md) |
 | hang | [Two good sites stalled behind the third's narrow links](narrow-home-stalls-other-sites.md) |
@@ -273,6 +274,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [Commits stopped while each of the three links was down one way](ring-of-cuts-stops-commits.md) |
 | hang | [With home seconds away and other nodes restarted, nothing committed for as long as the links stayed slow](seal-is-given-up-before-a-slow-site-answers.md) |
 | hang | [After a restart just behind `member abandon`, the cluster waited for the abandoned site again, and the command could not help](seal-waits-for-an-abandoned-voter.md) |
+| hang | [The last site could not go on, if it had lost power just as an epoch began](segment-outruns-its-epoch.md) |
 | hang | [While nodes disagreed on `adjudicators`, two epochs began every 8 s](settings-that-differ-move-the-adjudicators.md) |
 | hang | [Near capacity, one silent node made every site wait, or refuse requests, until it was back](silent-node-overloads-the-adjudicator.md) |
 | hang | [When a cut moved from one site to another after 23 s, commits stopped until it healed](site-lost-node-by-node-loses-its-vote.md) |

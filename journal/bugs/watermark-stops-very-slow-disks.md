@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestCommitsGoOnWhileEveryDiskIsVerySlow` in `internal/sim`
+- **Test:** `TestCommitsGoOnWhileEveryDiskIsVerySlow` and `TestCommitsGoOnHoweverVerySlowSyncsFall` in `internal/sim`
 
 **How it showed.** In the simulator, since the [watermark](cut-or-removed-log-passes-for-whole.md). Every client got 57P03 for as long as
 the disks stayed slow. Before, commits had gone on with syncs of 2 s.
@@ -11,7 +11,8 @@ the disks stayed slow. Before, commits had gone on with syncs of 2 s.
 
 **Fix.** If the disks at home are slow, an entry leaves once a majority there has synced it, and home syncs its watermarks while the other
 sites write. That leaves three syncs in a row. What is durable is still decided by votes alone, and another site could always fetch such
-entries. A node with a slow disk takes clients up to a lag of 7 s.
+entries. An entry may also wait for a write that is in progress, so a frontier can trail by five syncs. A node with a slow disk therefore takes
+clients up to a lag of 10 s. With 7 s, commits still stopped in most runs with syncs of 2 s.
 
-**Cost.** An entry may also wait for a write that is in progress. So beyond 1.4 s a sync at every site, it depends on how the syncs fall.
-Commits went on in eight of nine runs with 1.5 to 2 s.
+**Cost.** With syncs of 2 s at every site a commit takes 7 to 9 s. If they are any slower, commits outlast their 9 s. A node with a slow disk
+says 4 s later than others that it is catching up.
