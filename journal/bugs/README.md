@@ -236,6 +236,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [The functions of an open cursor kept privileges that had been revoked](revocation-misses-a-cursor.md) |
 | security | [An open transaction went on reading through a view whose owner had lost the table](revoke-from-view-owner-ignored.md) |
 | security | [The owner of an enum could run its own code as the owner of any table that had the type](rewrite-goes-by-a-strangers-path.md) |
+| security | [The owner of an enum ran a function of its own as a superuser](rewrite-lends-an-owners-rights.md) |
 | security | [`set_config` with a NULL left the last value, so a pooled connection went on as its last user](set-config-ignores-null.md) |
 | security | [A query of 24 KB took seconds of a processor, outside any slot](short-literals-take-seconds.md) |
 | security | [A role that could create a function became a superuser through others' views, checks, defaults and indexes](stored-expression-hijack.md) |

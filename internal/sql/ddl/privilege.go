@@ -114,14 +114,20 @@ func (c *Change) usable(text string, uses []catalog.Dependency) string {
 const strangersPath = `"$user", public, pg_temp`
 
 // rewriteIncidentally rewrites a table because of a change to something else, whose owner may be a stranger to it. The
-// table's functions run as its own owner, so they must not go by the stranger's search path, nor an error show a row.
+// table's functions run as its own owner, so they must not go by the stranger's search path, nor an error show a row. Nor may
+// any of them be the stranger's, who could write or plant one to get the owner's privileges.
 func (c *Change) rewriteIncidentally(old, t *catalog.Table) {
 	if c.actsFor(t.Owner) {
 		c.reconcile(old, t, rowWork{rewrite: true})
 		return
 	}
-	before, scope := c.before, c.before.Scope()
-	defer func() { c.before = before }()
+	before, scope, stranger, vet := c.before, c.before.Scope(), c.run.Role, c.run.Vet
+	defer func() { c.before, c.run.Vet = before, vet }()
+	c.run.Vet = func(f *catalog.Function) {
+		if c.Catalog.Owns(stranger, f.Owner) {
+			fail.With(plan.InsufficientPrivilege, "must be owner of table %s, since rewriting it would run function %s as that owner", t.Name, f.Name)
+		}
+	}
 	scope.SearchPath = strangersPath
 	c.before = before.In(scope, t.Owner)
 	err := fail.Try(func() { c.reconcile(old, t, rowWork{rewrite: true}) })

@@ -158,7 +158,7 @@ func (r *Routine) call(f *exec.Frame, args ...[]types.Value) types.Value {
 	if volatility(r.Def) != builtin.Volatile {
 		callee.ShareView(f)
 	}
-	r.run(callee)
+	r.runVetted(callee)
 	result := callee.Slots[len(r.Def.Args)]
 	f.Pop()
 	return result

@@ -149,10 +149,17 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 			callee.ShareView(f)
 		}
 		if !skip {
-			r.run(callee)
+			r.runVetted(callee)
 		}
 		return callee
 	}
+}
+
+func (r *Routine) runVetted(callee *exec.Frame) {
+	if callee.Vet != nil && r.native == nil && r.build == nil {
+		callee.Vet(r.Def)
+	}
+	r.run(callee)
 }
 
 // isRenewable reports whether it is a user's function that sees the present tables, and so needs their present definitions.

@@ -68,3 +68,19 @@ func TestOldIndexEntryCallsNothingThatTheTablesOwnerMayNot(t *testing.T) {
 	c.gives("DELETE FROM mine", "ERROR 42501")
 	c.gives("UPDATE mine SET n = 2", "ERROR 42501")
 }
+
+func TestChangeOfAnEnumLendsItsOwnerNoRightsOfATablesOwner(t *testing.T) {
+	for _, planted := range []string{"high", "public"} {
+		c := tidewater(t)
+		c.must("CREATE ROLE high SUPERUSER; CREATE ROLE low; GRANT CREATE ON DATABASE tidewater TO low; GRANT CREATE ON SCHEMA public TO low",
+			"SET ROLE low", "CREATE TYPE e AS ENUM ('a')", "SET ROLE high",
+			`CREATE FUNCTION twice(bigint) RETURNS int IMMUTABLE RETURN 2 * $1;
+			CREATE FUNCTION rank(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN twice(n); END';
+			CREATE TABLE audited (e e, n int CHECK (rank(n) > 0)); INSERT INTO audited VALUES ('a', 1)`,
+			"SET ROLE low", "ALTER TYPE e RENAME VALUE 'a' TO 'b'",
+			"CREATE SCHEMA high; CREATE FUNCTION "+planted+".twice(int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RAISE 'running as %', current_user; END$$")
+		c.gives("ALTER TYPE e RENAME VALUE 'b' TO 'c'", "ERROR 42501")
+		c.gives("DROP TYPE e CASCADE", "ERROR 42501")
+		c.must("DROP FUNCTION "+planted+".twice(int)", "DROP TYPE e CASCADE")
+	}
+}
