@@ -160,7 +160,7 @@ func (a *Allocator) Spare(db txn.Database, source Source) (int64, bool) {
 func (s *supply) take(db txn.Database, mu *sync.Mutex) (int64, *pendingClaim) {
 	if s.current.count == 0 {
 		if s.spare.count == 0 {
-			s.startClaim(db, mu)
+			s.startClaim(db, mu, int64(s.waiters))
 			return 0, s.pending
 		}
 		s.current, s.spare = s.spare, block{}
@@ -174,8 +174,8 @@ func (s *supply) take(db txn.Database, mu *sync.Mutex) (int64, *pendingClaim) {
 		s.top.used = Position{Last: v, Called: true}
 	}
 	// Values that are so few as to be claimed singly are not claimed ahead of need.
-	if s.size > 1 && !s.isScarce() && s.current.count <= s.size/2 && s.spare.count == 0 {
-		s.startClaim(db, mu)
+	if s.size > 1 && s.current.count <= s.size/2 && s.spare.count == 0 && !s.isScarce() && s.largestBlock(v) > 1 {
+		s.startClaim(db, mu, max(int64(s.waiters)-1-s.current.count, 0))
 	}
 	return v, nil
 }
@@ -197,11 +197,12 @@ func (s *supply) wanted() int64 {
 	return max(least, int64(min(rate*blockLife.Seconds(), growth*float64(s.handed))))
 }
 
-func (s *supply) startClaim(db txn.Database, mu *sync.Mutex) {
+// startClaim begins a claim, unless one is under way. unserved counts the waiters for whom the node has no value.
+func (s *supply) startClaim(db txn.Database, mu *sync.Mutex, unserved int64) {
 	if s.pending != nil {
 		return
 	}
-	q := &claim{Source: s.Source, want: s.wanted(), waiters: int64(s.waiters)}
+	q := &claim{Source: s.Source, want: s.wanted(), waiters: unserved}
 	if s.current.count == 0 && !s.top.wrapped {
 		// Whatever comes of this claim, the tail must not be given back twice.
 		q.unused, s.top = s.top, tail{}

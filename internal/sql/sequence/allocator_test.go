@@ -24,6 +24,32 @@ func (d *gatedDatabase) NewSession() txn.Session {
 	return d.Database.NewSession()
 }
 
+// drawTogether has so many callers wait at one node for a value each. It returns once the node's last claim has ended.
+func drawTogether(t *testing.T, node *Allocator, db txn.Database, source Source, callers int) (drawn []int64, claims int64) {
+	gated, drawn := &gatedDatabase{Database: db, opened: make(chan struct{})}, make([]int64, callers)
+	var crowd sync.WaitGroup
+	for i := range drawn {
+		crowd.Go(func() {
+			var err error
+			if drawn[i], err = node.Next(t.Context(), gated, source); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	await := func(holds func(*supply) bool) {
+		for all, held := node.suppliesOf(source.Series), false; !held; runtime.Gosched() {
+			all.mu.Lock()
+			held = holds(all.supplyOf(source))
+			all.mu.Unlock()
+		}
+	}
+	await(func(s *supply) bool { return s.waiters == callers })
+	close(gated.opened)
+	crowd.Wait()
+	await(func(s *supply) bool { return s.pending == nil })
+	return drawn, gated.claims.Load()
+}
+
 // Blocks are small there, and each takes a round trip between sites.
 func TestOneClaimServesACrowdNearTheEndOfARange(t *testing.T) {
 	const callers, values = 100, 2000
@@ -35,25 +61,9 @@ func TestOneClaimServesACrowdNearTheEndOfARange(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	gated, drawn := &gatedDatabase{Database: db, opened: make(chan struct{})}, make([]int64, callers)
-	var crowd sync.WaitGroup
-	for i := range drawn {
-		crowd.Go(func() {
-			var err error
-			if drawn[i], err = crowded.Next(t.Context(), gated, source); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	for all, waiters := crowded.suppliesOf(source.Series), 0; waiters < callers; runtime.Gosched() {
-		all.mu.Lock()
-		waiters = all.supplyOf(source).waiters
-		all.mu.Unlock()
-	}
-	close(gated.opened)
-	crowd.Wait()
-	if slices.Sort(drawn); len(slices.Compact(drawn)) != callers || gated.claims.Load() > 4 {
-		t.Errorf("%d claims gave %v", gated.claims.Load(), drawn)
+	drawn, claims := drawTogether(t, &crowded, db, source, callers)
+	if slices.Sort(drawn); len(slices.Compact(drawn)) != callers || claims > 4 {
+		t.Errorf("%d claims gave %v", claims, drawn)
 	}
 }
 
@@ -62,5 +72,24 @@ func TestClaimForACrowdEndsWithTheRange(t *testing.T) {
 	q := claim{Source: source, want: 1, waiters: 100}
 	if taken, err := q.run(txntest.New(txntest.Options{})); err != nil || taken != (block{first: 1, count: 4}) {
 		t.Errorf("got %+v and %v", taken, err)
+	}
+}
+
+// A node that kept values of one lap would give them while the others give the same ones of the next.
+func TestCrowdLeavesNoValueOfAShortCycleWithItsNode(t *testing.T) {
+	const callers, values = 50, 100
+	db := txntest.New(txntest.Options{})
+	source := Source{Series: Series{From: Position{Last: 1}}, Range: Range{Min: 1, Max: values, Increment: 1, Cycle: true}}
+	var crowded, other Allocator
+	drawn, _ := drawTogether(t, &crowded, db, source, callers)
+	for len(drawn) < values {
+		v, err := other.Next(t.Context(), db, source)
+		if err != nil {
+			t.Fatal(err)
+		}
+		drawn = append(drawn, v)
+	}
+	if slices.Sort(drawn); len(slices.Compact(slices.Clone(drawn))) != values {
+		t.Errorf("one lap gave %v", drawn)
 	}
 }
