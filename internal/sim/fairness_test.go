@@ -738,3 +738,30 @@ func TestSlowClientThatLocksAnotherRowIsNotTakenForTheRetry(t *testing.T) {
 		s.expect(s.now-began < 200*ms, "a writer of the last card waits for nobody, but took %v", s.now-began)
 	})
 }
+
+// The clients make a line of just under a minute, and each sends its retries in another form than its first try.
+func TestRetryThatBeginsOtherwiseOutlastsALongLine(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		const clients = 86
+		done, began := 0, s.now
+		_, stop := s.loops(2, func(int) request { return request{Options: txn.Options{Fingerprint: 2}, steps: []step{credit(1)}} })
+		for i := range clients {
+			[]*machine{s.east, s.west}[i%2].process.spawn(func(c *client) {
+				r := request{steps: []step{credit(1)}, interactive: true, pause: 250 * ms}
+				for r.tries = 1; c.send(r).err != nil; r.tries++ {
+					if r.Fingerprint = 1; r.tries == 5 && c.now-began < time.Minute {
+						evidence = fmt.Errorf("a fifth try was lost after %v", c.now-began)
+					}
+					if r.tries == 6 {
+						c.fail("script", "a sixth try was lost")
+					}
+				}
+				done++
+			})
+		}
+		s.within(2*time.Minute, "all have won", func() bool { return done == clients })
+		stop()
+	})
+	knownbug.Always(t, "changed-retry-needs-a-sixth-try", evidence)
+}

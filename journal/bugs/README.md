@@ -11,6 +11,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [A parameter that its type cannot read is refused at `Execute`, and not at `Bind`](bad-parameter-passes-bind.md) |
+| promise | [In a line of nearly a minute, a retry that begins with another statement can need a sixth try](changed-retry-needs-a-sixth-try.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
