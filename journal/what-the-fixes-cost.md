@@ -35,6 +35,7 @@ Elsewhere:
   Pings name those of a node's files.
 - Since format 7, `control` [says whether it was lost](bugs/two-sites-lose-control-files.md). If it is lost or damaged in two sites at once, the cluster waits for an operator.
   So it does if a log's [voters in two sites are emptied](bugs/two-emptied-voters-go-on.md).
+- A fail-over takes a round trip and up to 0.15 s longer if [a node that is no voter has more of the log](bugs/forgotten-voter-has-the-commit.md) than the voters.
 - **Format 7**, on disk and between nodes. Formats 4 to 6 are read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/runbook.md).
 - **Backups have format 2.** Format 1 still restores.
 - The store's checkpoint and `control` name the processes that wrote them, to [tell a part of an old disk](bugs/old-disk-of-an-emptied-site.md).

@@ -154,7 +154,8 @@ func highestEnd(reports []report) (highest clock.Timestamp) {
 func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, bool) {
 	s, epoch := c.sealing, c.epoch
 	past := cluster.Past{Number: epoch.Number, Start: epoch.Start, Cut: cluster.Never}
-	if s.resend.Due(now, sealResend) {
+	resends := s.resend.Due(now, sealResend)
+	if resends {
 		clear(s.copying)
 		c.sendSeals()
 	}
@@ -168,6 +169,12 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 			highest, ok = endWithout(shunned, &epoch.Logs[id], s.reports[id])
 		}
 		if !ok {
+			return past, false
+		}
+		if witness := c.hasMore(view, cluster.LogID(id), highest); witness != "" {
+			if resends {
+				c.env.Send(witness, actor.CommitLog, c.sealOf(cluster.LogID(id)))
+			}
 			return past, false
 		}
 		past.Cut = min(past.Cut, highest)
@@ -189,6 +196,28 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 		}
 	}
 	return past, sealed
+}
+
+// hasMore returns a node that is no voter, has a log beyond its end, and has yet to report on it, or "". It may have voted under a
+// revision that two sites have forgotten. Any entry may be kept, so its report does no harm if it has not.
+func (c *Control) hasMore(view *cluster.View, id cluster.LogID, end clock.Timestamp) cluster.NodeID {
+	s, log := c.sealing, &c.epoch.Logs[id]
+	if view.Running(log.Adjudicator()) {
+		return ""
+	}
+	goesOn := func(has cluster.Stretch) bool {
+		return has.Epoch == c.epoch.Number && has.Log == id && has.Through > end
+	}
+	for i := range view.Peers {
+		peer := &view.Peers[i]
+		answers := peer.Alive && !c.lost(peer) && !peer.Status.Stuck && !peer.Status.SlowDisk && peer.Site != s.leaves
+		votes := slices.ContainsFunc(slices.Concat(log.VoterSets()...), func(v cluster.Process) bool { return v.Node == peer.Node })
+		reported := slices.ContainsFunc(s.reports[id], func(r report) bool { return r.from == peer.Process })
+		if answers && !votes && !reported && slices.ContainsFunc(peer.Status.Logged, goesOn) {
+			return peer.Node
+		}
+	}
+	return ""
 }
 
 // endOf is end for the reports so far. It does without those of a choked site if it can, since a cut above the
@@ -259,6 +288,30 @@ func (c *Control) disproved(view *cluster.View, cut clock.Timestamp, now time.Du
 			"witness", view.Peers[i].Node, "missing", view.Peers[i].Status.Store.Frontier.Sub(cut).Round(time.Millisecond))
 	}
 	return i >= 0
+}
+
+// AheadOfLogs returns a node whose store has got further than every copy of some log within reach, or "". See disproved.
+func AheadOfLogs(view *cluster.View) cluster.NodeID {
+	epoch := view.Epoch
+	for id := range epoch.Logs {
+		if epoch.Blocks(&epoch.Logs[id], view.Running) {
+			continue // While voters run, pings tell of different moments.
+		}
+		end := epoch.Start
+		for _, peer := range view.Peers {
+			for _, has := range peer.Status.Logged {
+				if peer.Alive && has.Epoch == epoch.Number && int(has.Log) == id {
+					end = max(end, has.Through)
+				}
+			}
+		}
+		for _, peer := range view.Peers {
+			if peer.Alive && peer.Status.Epoch <= epoch.Number && peer.Status.Store.Frontier > end {
+				return peer.Node
+			}
+		}
+	}
+	return ""
 }
 
 // HasLostEpoch returns a node within reach that has a log of a later epoch than the view's, and no revision of it, or "".

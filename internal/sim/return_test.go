@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -49,4 +50,52 @@ func TestStaleSiteIsNotTakenForCurrent(t *testing.T) {
 			})
 		}
 	}
+}
+
+// While east is down, west's vote moves to its other node, within the epoch. After a commit central loses its disk, and west its
+// stores and the revisions that tell of the move. The commit is then only in the log of a node that is not known as a voter.
+func TestCommitOfAForgottenVoterIsKept(t *testing.T) {
+	for _, size := range []func(*shape){twoNodes, func(s *shape) { s.nodes[2] = 2 }} {
+		script(t, func(s *stage) {
+			early, voter := map[*machine]*disk{}, s.voters(2)[0]
+			for _, m := range s.site(2) {
+				early[m] = m.disk.copy()
+			}
+			killAll(s.site(0))
+			voter.process.board.Draining.Store(true)
+			s.runFor(5 * time.Second)
+			s.expect(s.voters(2)[0] != voter && s.record.epoch().Number == 1, "the vote has moved within the epoch")
+			s.commit(s.central, credit(1))
+			killAll(s.machines)
+			s.record.revisions = s.record.revisions[:1] // No disk tells of the others.
+			for _, m := range s.site(1) {
+				m.disk = newDisk()
+			}
+			for _, m := range s.site(2) {
+				m.disk = m.disk.with(newDisk(), storeFolder).with(early[m], controlFile)
+			}
+			s.startAll()
+		}, size, coarse)
+	}
+}
+
+// West is down for long enough that the others flush their stores. Then both get old logs.
+func TestStatusNamesAStoreThatIsAheadOfTheLogs(t *testing.T) {
+	script(t, func(s *stage) {
+		spoiled, early, own := only(s.east, s.central), map[*machine]*disk{}, map[*machine]*disk{}
+		for _, m := range spoiled {
+			early[m] = m.disk.copy()
+		}
+		s.commitWithoutWest(35 * time.Second)
+		for _, m := range spoiled {
+			own[m], m.disk = m.disk, m.disk.with(early[m], logFolder, watermarkFile)
+		}
+		s.expectWait()
+		s.expect(strings.Contains(s.west.report().Summary, "further than every copy"), "the status says why: %s", s.west.report().Summary)
+		killAll(spoiled)
+		for _, m := range spoiled {
+			m.disk = own[m]
+		}
+		s.startAll()
+	}, coarse)
 }

@@ -111,6 +111,12 @@ func (r *Report) judge(view *cluster.View) Verdict {
 	case !serves && control.HasLostEpoch(view) != "":
 		v.Summary = fmt.Sprintf("The cluster waits, since %s has the log of an epoch that no file `control` within reach tells of. "+
 			"If that lasts, those files are old in two sites. Put their own disks back, or restore a backup.", control.HasLostEpoch(view))
+	case !serves && control.AheadOfLogs(view) != "":
+		v.Summary = fmt.Sprintf("The cluster waits, since the store of %s has got further than every copy of a log within reach. "+
+			"If that lasts, logs are old or damaged in two sites. Put their own disks back, or restore a backup.", control.AheadOfLogs(view))
+	case !serves && lacksRows(view):
+		v.Summary = "The cluster does not commit, since no node has the present rows of some buckets. " +
+			"If that lasts, disks are old or empty in two sites. Restore a backup."
 	case !serves && len(neededDisks(view)) > 0:
 		v.Summary = fmt.Sprintf("The cluster does not commit, and waits for the disk of %s, since too few of the nodes that decide on roles can write. "+
 			"Make room there, or stop a node whose disk has failed.", list(neededDisks(view), "or"))
@@ -126,6 +132,12 @@ func (r *Report) judge(view *cluster.View) Verdict {
 		}
 	}
 	return v
+}
+
+// lacksRows reports whether all nodes are within reach, none is ready, and their stores and logs could not bring some bucket up to date.
+func lacksRows(view *cluster.View) bool {
+	mayHelp := func(p cluster.Peer) bool { return !p.Alive || p.Status.Ready }
+	return !slices.ContainsFunc(view.Peers, mayHelp) && view.Recoverable(func(*cluster.Peer) bool { return true }) != keys.All
 }
 
 // neededDisks returns the members of the council whose disks are slow or full, if it has no majority without them.

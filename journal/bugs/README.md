@@ -7,6 +7,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 
 | kind | bug |
 | --- | --- |
+| lost data | [After a snapshot in one site and a disk with only `control` in another, the cluster stalls, and their own disks no longer help](epoch-ends-though-its-start-is-missing.md) |
 | lost data | [An acknowledged commit is lost if both its disks are spoiled, and one of them goes back whole](two-spoiled-disks-lose-a-commit.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
@@ -46,6 +47,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [A confirmed insert went to a table's old id after a TRUNCATE in the same statement](deferred-trigger-loses-its-insert.md) |
 | lost data | [ADD COLUMN under a pending trigger stored a row that could not be read](deferred-trigger-stores-corrupt-row.md) |
 | lost data | [`member drain` said that the site has every row, and it had almost none](drained-though-mate-is-empty.md) |
+| lost data | [After two sites were spoiled, the cluster went on without a commit that one node still had in its log](forgotten-voter-has-the-commit.md) |
 | lost data | [A DROP … CASCADE on a node that was short of memory dropped unrelated views and checks](full-heap-drops-unrelated-objects.md) |
 | lost data | [An old disk took over the cluster, if both its history and the new one had had an abandonment](generations-of-two-histories-collide.md) |
 | lost data | [Transactions counted too few rows, committed duplicates into a unique key, and confirmed rows vanished from its index](hand-over-empties-index-scan.md) |
@@ -365,6 +367,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A node that was cut from one site went round through a site that was seconds away](slow-third-site-as-relay.md) |
 | promise | [A transaction of 2 s never committed on a busy row](slow-transaction-never-commits.md) |
 | promise | [On a small disk that was nearly full, one role's updates had everybody's refused](small-disk-loses-its-reserve.md) |
+| promise | [With old logs in two sites the cluster waited for good, and status spoke of a fail-over](spoiled-sites-pass-for-a-fail-over.md) |
 | promise | [Under spread, a busy application's waits grew for as long as a fault lasted](spread-backlog-grows-in-a-fault.md) |
 | promise | [FOR UPDATE got 55P03 after 9 s, when the cluster had stalled](stall-in-a-lock-queue-blamed-on-rivals.md) |
 | promise | [A statement that met a stall was answered after more than 10 s](statement-has-several-deadlines.md) |

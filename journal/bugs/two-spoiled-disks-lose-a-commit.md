@@ -9,7 +9,7 @@ their running nodes. Or the log at the adjudicator's site is damaged, and the ot
 commit, and says nothing. So it does if a log is cut or removed together with the file `watermark`, which is to make a snapshot by hand.
 One snapshot of a running node is enough, if the other disk is empty, is an older copy, or has lost its log. What is left of that other disk
 may show that the snapshot is old, and not every such sign is used: with `control` alone left, under `spread`, a later epoch was cut too low
-and the cluster stalled.
+and [the cluster stalled](epoch-ends-though-its-start-is-missing.md).
 
 **Cause.** A site whose disk has gone back whole is, byte for byte, a site that the commit had not reached when the power failed. The third
 site has never heard of it either.
