@@ -88,7 +88,7 @@ const (
 	blind
 	// nothing leaves a transaction only its snapshot to wait for.
 	nothing
-	// ballast inserts a large row.
+	// ballast inserts a large row, of arg times 100 kB unless that is zero.
 	ballast
 	// grab credits a card that it locks with NOWAIT, but only if the claim arg is there. Only scripts have it.
 	grab
@@ -261,7 +261,8 @@ func (x *execution) do(s step) {
 	case blind:
 		x.write(binary.BigEndian.AppendUint32(rowKey(entryTable, s.row), x.id), false, 1)
 	case ballast:
-		x.err = x.tx.Write(keys.Insert, binary.BigEndian.AppendUint32(rowKey(ballastTable, s.row), x.id), make([]byte, ballastBytes))
+		size := cmp.Or(int(s.arg)*100_000, ballastBytes)
+		x.err = x.tx.Write(keys.Insert, binary.BigEndian.AppendUint32(rowKey(ballastTable, s.row), x.id), make([]byte, size))
 	case take:
 		x.take(s)
 	case grab:

@@ -19,6 +19,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [An index with `WHERE t = 'log'::regclass` is refused](index-refuses-a-regclass-literal.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
 | promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
+| promise | [Many large commits that fill a link stall all commits, or leave a site behind](many-large-commits-stall-narrow-links.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [A `READ ONLY` transaction cannot write a temporary table](read-only-refuses-temporary-tables.md) |
