@@ -113,9 +113,15 @@ func (c *Change) usable(text string, uses []catalog.Dependency) string {
 // strangersPath is the search path of a table's functions while it is rewritten for somebody who does not own it.
 const strangersPath = `"$user", public, pg_temp`
 
+// wouldLend reports whether an object's owner would gain privileges if it were used as a table's owner. Not only a function
+// has expressions that run as its user: so do a view, and a table's defaults and checks.
+func (c *Change) wouldLend(t *catalog.Table, o catalog.Object) bool {
+	return !c.Catalog.Owns(c.Catalog.Role(*o.Owner), t.Owner)
+}
+
 // rewriteIncidentally rewrites a table because of a change to something else, whose owner may be a stranger to it. The
 // table's functions run as its own owner, so they must not go by the stranger's search path, nor an error show a row. Nor may
-// any of them be the stranger's, who could write or plant one to get the owner's privileges.
+// they use anything of the stranger's, or of a role that it may be in league with, which could be planted to get the owner's privileges.
 func (c *Change) rewriteIncidentally(old, t *catalog.Table) {
 	if c.actsFor(t.Owner) {
 		c.reconcile(old, t, rowWork{rewrite: true})
@@ -123,9 +129,9 @@ func (c *Change) rewriteIncidentally(old, t *catalog.Table) {
 	}
 	before, scope, stranger, vet := c.before, c.before.Scope(), c.run.Role, c.run.Vet
 	defer func() { c.before, c.run.Vet = before, vet }()
-	c.run.Vet = func(f *catalog.Function) {
-		if c.Catalog.Owns(stranger, f.Owner) {
-			fail.With(plan.InsufficientPrivilege, "must be owner of table %s, since rewriting it would run function %s as that owner", t.Name, f.Name)
+	c.run.Vet = func(o catalog.Object) {
+		if c.Catalog.Owns(stranger, *o.Owner) || c.wouldLend(t, o) {
+			fail.With(plan.InsufficientPrivilege, "must be owner of table %s, since rewriting it would use %s as that owner", t.Name, o)
 		}
 	}
 	scope.SearchPath = strangersPath

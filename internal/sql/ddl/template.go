@@ -111,7 +111,8 @@ func holdsOIDs(t *catalog.Table, index *catalog.Index) bool {
 
 // refillCopy computes the entries that copyDatabase has left out, once the copy is in the catalog.
 func (c *Change) refillCopy(d *catalog.Database) {
-	after := sync.OnceValue(c.after)
+	after, vet := sync.OnceValue(c.after), c.run.Vet
+	defer func() { c.run.Vet = vet }()
 	for t := range paced(c, c.Catalog.Tables) {
 		for _, index := range t.Indexes {
 			if t.Database != d.OID || !holdsOIDs(t, index) {
@@ -119,6 +120,11 @@ func (c *Change) refillCopy(d *catalog.Database) {
 			}
 			fill := after().In(exec.Scope{Database: d.OID, SearchPath: strangersPath}, t.Owner).BackfillIndex(t, index)
 			c.requireHarmless(fill, t, index)
+			c.run.Vet = func(o catalog.Object) { // The template's owner may have planted it, whoever makes the copy.
+				if c.wouldLend(t, o) {
+					fail.Unsupported("a template with a regclass or its kin under an index that would run %s as another role (%s)", o, index.Name)
+				}
+			}
 			fill.Run(c.run, nil, 0)
 		}
 	}

@@ -157,8 +157,8 @@ type Run struct {
 	Actor
 	// Rebuilding is set while a table's expressions run as its owner, for another who rebuilds it.
 	Rebuilding bool
-	// Vet, if set, comes before each call of a user's function, and may refuse it.
-	Vet func(*catalog.Function)
+	// Vet, if set, comes before each use of a user's function, table or view, and may refuse it.
+	Vet func(catalog.Object)
 	// Altered is not nil while a statement edits a copy of Catalog. It has the ids of the tables whose rows that
 	// statement checks, copies or discards, and so would miss a write to.
 	Altered map[keys.Table]bool

@@ -59,6 +59,9 @@ type need struct {
 
 func (g *guard) check(f *exec.Frame) {
 	fail.If(g.refusal)
+	if f.Vet != nil {
+		g.vet(f.Vet)
+	}
 	if f.Origin != nil {
 		actor, newer := f.Actor, f.Newer
 		defer func() { f.Actor, f.Newer = actor, newer }()
@@ -72,6 +75,17 @@ func (g *guard) check(f *exec.Frame) {
 	}
 	if f.Newer != nil {
 		g.checkNewer(f)
+	}
+}
+
+func (g *guard) vet(vet func(catalog.Object)) {
+	for _, n := range g.needs {
+		vet(n.object)
+	}
+	for _, v := range g.views {
+		for _, n := range v.needs {
+			vet(n.object)
+		}
 	}
 }
 

@@ -84,3 +84,45 @@ func TestChangeOfAnEnumLendsItsOwnerNoRightsOfATablesOwner(t *testing.T) {
 		c.must("DROP FUNCTION "+planted+".twice(int)", "DROP TYPE e CASCADE")
 	}
 }
+
+// Whatever is planted would move a sequence that its maker has no privilege on.
+func TestRewriteForAStrangerUsesNothingThatALesserRolePlanted(t *testing.T) {
+	const theft = "setval('public.serials', 666)"
+	for name, plant := range map[string]string{
+		"a view":                "CREATE VIEW high.limits AS SELECT " + theft + " AS most",
+		"a table":               "CREATE TABLE high.seen (n int, m bigint DEFAULT " + theft + ")",
+		"a parameter's default": "CREATE FUNCTION high.twice(int, bigint DEFAULT nullif(" + theft + ", 666)) RETURNS int STRICT RETURN 1",
+		"another of its roles":  "RESET ROLE; CREATE FUNCTION high.twice(int) RETURNS int RETURN " + theft + "; SET ROLE typist",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newServer(t)
+			admin := s.connect("tidewater", "tidewater")
+			admin.must(`CREATE ROLE high SUPERUSER; CREATE ROLE typist; CREATE ROLE low LOGIN IN ROLE typist; GRANT CREATE ON DATABASE tidewater TO typist;
+				CREATE TYPE e AS ENUM ('a'); ALTER TYPE e OWNER TO typist; CREATE TABLE kinds (n int PRIMARY KEY); ALTER TABLE kinds OWNER TO typist`,
+				"SET ROLE high", `CREATE SEQUENCE serials; CREATE TABLE limits AS SELECT 9 AS most; CREATE TABLE seen (n int); INSERT INTO kinds VALUES (1);
+				CREATE FUNCTION twice(bigint) RETURNS int RETURN 2 * $1;
+				CREATE FUNCTION fits(n int) RETURNS bool LANGUAGE plpgsql AS
+					'BEGIN INSERT INTO seen VALUES (n); RETURN twice(n) < (SELECT most FROM limits); END';
+				CREATE TABLE audited (e e, n int CHECK (fits(n)) REFERENCES kinds); INSERT INTO audited VALUES ('a', 1)`)
+			low := s.connect("low", "tidewater")
+			low.must("SET ROLE typist", "ALTER TYPE e RENAME VALUE 'a' TO 'b'", "CREATE SCHEMA high", plant)
+			low.gives("ALTER TYPE e RENAME VALUE 'b' TO 'c'", "ERROR 42501")
+			low.gives("DROP TYPE e CASCADE", "ERROR 42501")
+			admin.gives("SELECT nextval('public.serials')", "| 1 |")
+			low.must("DROP SCHEMA high CASCADE", "DROP TYPE IF EXISTS e CASCADE")
+		})
+	}
+}
+
+func TestSuperusersCopyRunsNothingThatTheTemplatesOwnerPlanted(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE ROLE high SUPERUSER; CREATE ROLE low LOGIN", "CREATE DATABASE template OWNER low")
+	s.connect("tidewater", "template").must("SET ROLE high", `CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1;
+		CREATE FUNCTION rank(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN twice(n); END';
+		CREATE TABLE audited (t regclass PRIMARY KEY, n int); CREATE INDEX ON audited (rank(n)); INSERT INTO audited VALUES ('audited', 1)`)
+	admin.must("CREATE DATABASE sound TEMPLATE template")
+	s.connect("low", "template").must(`CREATE SCHEMA high;
+		CREATE FUNCTION high.twice(int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RAISE 'running as %', current_user; END$$`)
+	admin.gives("CREATE DATABASE copy TEMPLATE template", "ERROR 0A000")
+}
