@@ -236,6 +236,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A commit of a few kilobytes kept every reader of the changes busy for minutes](padded-commit-stalls-feed.md) |
 | security | [A few added columns took gigabytes at every node, and again at each start](padded-defaults-exhaust-memory.md) |
 | security | [A row of a few kilobytes took gigabytes to read, or stopped every commit](padded-row-exhausts-memory.md) |
+| security | [A role called a function without `EXECUTE`, through the default of a parameter](parameter-default-calls-without-execute.md) |
 | security | [One role kept all others from having a query parsed](parser-queue-stalls-node.md) |
 | security | [The owner of an enum set a superuser's sequence through a view that it had planted](planted-view-borrows-an-owners-rights.md) |
 | security | [`REASSIGN OWNED` opened the heir's later tables to whom the old owner had chosen](reassign-owned-moves-default-privileges.md) |

@@ -84,6 +84,10 @@ func matchArguments(def *catalog.Function, argNames []string) (positions []int, 
 
 // routineArguments puts the arguments in order, with defaults for those left out.
 func (u *Unit) routineArguments(r *Routine, positions []int, given []*expr) []*expr {
+	if t := u.oldEntryOf; t != nil && r.native == nil && !u.schema.Catalog.Owns(u.schema.Actor(r.Def.Owner).Role, t.Owner) {
+		u.oldEntryOf = nil // The table's owner has not chosen the calls in another's defaults.
+		defer func() { u.oldEntryOf = t }()
+	}
 	args := make([]*expr, len(r.Def.Args))
 	for i, p := range r.Def.Args {
 		if at := slices.Index(positions, i); at >= 0 {

@@ -126,3 +126,14 @@ func TestSuperusersCopyRunsNothingThatTheTemplatesOwnerPlanted(t *testing.T) {
 		CREATE FUNCTION high.twice(int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RAISE 'running as %', current_user; END$$`)
 	admin.gives("CREATE DATABASE copy TEMPLATE template", "ERROR 0A000")
 }
+
+// A parameter's default is chosen by the function's owner, and not by the table's.
+func TestOldIndexEntryChecksTheCallsInAParametersDefault(t *testing.T) {
+	c := tidewater(t)
+	c.must(`CREATE ROLE low; GRANT CREATE ON SCHEMA public TO low;
+		CREATE FUNCTION pin() RETURNS int IMMUTABLE SECURITY DEFINER RETURN 1234; REVOKE EXECUTE ON FUNCTION pin FROM PUBLIC;
+		CREATE FUNCTION rank(n int, base int DEFAULT 0) RETURNS int IMMUTABLE RETURN n; ALTER FUNCTION rank OWNER TO low;
+		CREATE TABLE audited (n int); CREATE INDEX ON audited (rank(n)); INSERT INTO audited VALUES (1); GRANT DELETE ON audited TO low`, "SET ROLE low",
+		`CREATE OR REPLACE FUNCTION rank(n int, base int DEFAULT pin()) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RAISE 'the PIN is %', base; END$$`)
+	c.gives("DELETE FROM audited", "ERROR 42501")
+}
