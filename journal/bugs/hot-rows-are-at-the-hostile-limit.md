@@ -5,10 +5,11 @@
 - **Test:** `TestLimitsHoldAgainstAHostileClient` in `internal/check`
 
 **How it showed.** With two nodes a site on ten cores (seed 1191798254), each of 35 attacks is judged alone, on about 850 requests for hot
-rows, against a p99 of 0.3 s. In the last whole run three failed: `long-calls` with 0.45 s, `catalog` with 0.37 s and `table-ids` with 0.32
+rows, against a p99 of 0.3 s. In one whole run three failed: `long-calls` with 0.45 s, `catalog` with 0.37 s and `table-ids` with 0.32
 s. The others had 0.19 to 0.28 s, and it was 0.23 s with no attack. Of all 33,130 such requests, 97 passed the limit. Two shorter runs of
 the heavy attacks failed elsewhere: under `locks` with 0.31 s, and under `compiling` with 0.31 and 0.34 s. In one of those `compiling` also
-took the p99 of uncontended requests to 0.32 s. The machine's other cores were very busy throughout.
+took the p99 of uncontended requests to 0.32 s. The machine's other cores were very busy throughout. A later whole run, at 10fb1a8, failed
+twice: on hot rows under `long-calls` with 0.36 s, and on uncontended requests under `table-ids` with 0.33 s.
 
 **Cause.** From west a commit takes 0.115 s, so three round trips pass the limit. A request takes one more if it meets the reservation of an
 interactive retry, which the contract promises, and one more if its table is changed, since its gateway must plan it anew. The check's

@@ -16,6 +16,9 @@ went in, on ten cores of their own and a disk that others kept busy. None was re
 | and the rest, but for a site's votes | 39 | a cut that moved, for 11.6 s; hot rows for 2.0 and 2.6 s |
 | all | 41 | none. But hot rows waited 1.8 s of their 2, and nothing was changed for the two waits above |
 
+[Later runs](../../bench/checks.md) of 202 failed in 2 of 41 faults at fe7761b, and in 1 of 42 at 2e09a3e, where the load waited for 2.04 s.
+A pause of 2.3 s under `empty-disk` with two nodes a site, seen before these fixes, did not recur in eight trials. Its cause is not known.
+
 **Cause.** There is no single one. Mended are [a backlog under `spread`](spread-backlog-grows-in-a-fault.md), [borrowed
 scans](borrowed-scan-takes-seconds.md), [readiness in a pause](pause-makes-every-node-unready.md), [reservations that had
 ended](writer-waits-for-a-reservation-that-has-ended.md), [a site's votes](site-lost-node-by-node-loses-its-vote.md), [a cut that

@@ -1,0 +1,13 @@
+# `member drain` could print "512 of the 256 buckets"
+
+- **Kind:** promise
+- **State:** mended
+- **Test:** `TestNodeIsNotCalledRemovedOnTheWordOfOneThatIsBehind` in `internal/admin`
+
+**How it showed.** While a node was drained from a site in which two other nodes had the same buckets on disk.
+
+**Cause.** The command added up the buckets of the other nodes.
+
+**Fix.** It prints what the steward awaits, which counts the union of their buckets.
+
+**Cost.** None.
