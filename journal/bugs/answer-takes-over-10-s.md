@@ -8,6 +8,7 @@
 
 **Cause.** Each transaction or step has [its own deadline](statement-has-several-deadlines.md). The contract bounds the answer of a node that *cannot make progress*, and these make it all the while.
 Eight commits, one after another, are eight round trips of 1.9 s. So that query could be answered in 10 s only by an error, after half of it had committed.
+The outside checker agrees. At e44cd9a it saw one commit every 1.9 s, and when it cut the site off after 7 s, the query had its 40003 two seconds later.
 
 **Fix.** [The page for applications](../../docs/applications.md#what-to-do-about-each-error) said that no statement waits for over 10 s, and now says what the contract does.
 

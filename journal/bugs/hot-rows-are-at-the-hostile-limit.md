@@ -9,7 +9,9 @@ rows, against a p99 of 0.3 s. In one whole run three failed: `long-calls` with 0
 s. The others had 0.19 to 0.28 s, and it was 0.23 s with no attack. Of all 33,130 such requests, 97 passed the limit. Two shorter runs of
 the heavy attacks failed elsewhere: under `locks` with 0.31 s, and under `compiling` with 0.31 and 0.34 s. In one of those `compiling` also
 took the p99 of uncontended requests to 0.32 s. The machine's other cores were very busy throughout. A later whole run, at 10fb1a8, failed
-twice: on hot rows under `long-calls` with 0.36 s, and on uncontended requests under `table-ids` with 0.33 s.
+twice: on hot rows under `long-calls` with 0.36 s, and on uncontended requests under `table-ids` with 0.33 s. One at e44cd9a had 22
+cores, and so more than three a node. It failed on hot rows under `grants` with 0.45 s, `catalog` with 0.40 s and `long-calls` with 0.31 s.
+Under the first two, 46 of the 56 one-message requests that took over 0.3 s ran as the check dropped or built an index of their table.
 
 **Cause.** From west a commit takes 0.115 s, so three round trips pass the limit. A request takes one more if it meets the reservation of an
 interactive retry, which the contract promises, and one more if its table is changed, since its gateway must plan it anew. The check's
@@ -19,7 +21,7 @@ processors from six nodes on ten cores can add the rest. What the slow requests 
 **Fix.** Requests were traced trip by trip, and [four kinds of wasted trip](kept-turn-stops-writers.md) are gone. Before that, 20 attacks
 failed, and the p99 was 0.24 to 0.34 s with none. It is now as at 0f3ed47, where it was 0.23 to 0.25 s under seven light attacks and 0.295 s
 under an eighth. The judge once [excused waits behind honest rivals](harm-hides-behind-a-stalled-rival.md), and harm could hide there, so it
-stays as it is. Left to try: a run with three cores a node, which the check is meant to have. To reserve no rows for the first retry after a
+stays as it is. More cores do not mend it. Left to try: to reserve no rows for the first retry after a
 schema change, which would have spared about a quarter of the traced requests that met both, but spends one of the five promised tries. And
 to have the adjudicator run a transaction again under a schema that has changed, which risks a wrong answer.
 
