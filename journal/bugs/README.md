@@ -204,6 +204,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [After an upgrade, a table with no regular expression refused every write, and an index with one was still trusted](wrong-indexes-are-set-aside.md) |
 | security | [A small request could make a commit of any size](amendments-outgrow-request.md) |
 | security | [Each cancelled request for an advisory lock left a row behind for good](cancelled-locks-leave-rows.md) |
+| security | [A role that could delete a parent ran its own function as the owner of the child](cascade-lends-an-owners-rights.md) |
 | security | [A DO block of 130 bytes kept a processor for ever, outside any slot](caught-refusal-loops-for-ever.md) |
 | security | [A client could choose any number of keys with one hash](chosen-keys-share-a-hash.md) |
 | security | [Compiled functions filled a node's heap for good](compiled-functions-wedge-node.md) |
@@ -246,6 +247,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [The owner of an enum ran a function of its own as a superuser](rewrite-lends-an-owners-rights.md) |
 | security | [`set_config` with a NULL left the last value, so a pooled connection went on as its last user](set-config-ignores-null.md) |
 | security | [A query of 24 KB took seconds of a processor, outside any slot](short-literals-take-seconds.md) |
+| security | [The reader of a generated column became its owner, and its owner the reader](stale-column-lends-an-owners-rights.md) |
 | security | [A role that could create a function became a superuser through others' views, checks, defaults and indexes](stored-expression-hijack.md) |
 | security | [One role's long stored texts kept other roles' defaults and checks from being parsed](stored-texts-keep-the-parser.md) |
 | security | [Suspended queries kept gigabytes of stack that no budget counted](suspended-queries-keep-their-stacks.md) |

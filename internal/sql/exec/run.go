@@ -159,6 +159,8 @@ type Run struct {
 	Rebuilding bool
 	// Vet, if set, comes before each use of a user's function, table or view, and may refuse it.
 	Vet func(catalog.Object)
+	// Borrower is the role for which a foreign key's action, or a stale column, runs as its table's owner. It is nil for a superuser.
+	Borrower *catalog.Role
 	// Altered is not nil while a statement edits a copy of Catalog. It has the ids of the tables whose rows that
 	// statement checks, copies or discards, and so would miss a write to.
 	Altered map[keys.Table]bool

@@ -309,9 +309,9 @@ func (k *foreignKey) routine(caller *Unit, purpose string, statement func() *pg.
 		run := s.Bind(func(*exec.Frame) bool { return s.Changes })
 		owner := u.schema.Actor(k.child.Owner)
 		return func(f *exec.Frame) {
-			caller := f.Actor
-			defer func() { f.Actor = caller }()
-			f.Actor = owner
+			caller, borrower := f.Actor, f.Borrower
+			defer func() { f.Actor, f.Borrower = caller, borrower }()
+			f.Actor, f.Borrower = owner, caller.Role
 			exec.Guarding(f, run)
 			f.Slots[len(def.Args)] = types.NewBool(f.Count > 0)
 		}

@@ -3,12 +3,14 @@ package plan
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"sync/atomic"
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/types"
 )
 
 // InsufficientPrivilege is the SQLSTATE of a refusal.
@@ -215,6 +217,38 @@ func (s *Schema) ActAs(run *exec.Run, owner string) (restore func()) {
 	actor, rebuilding := run.Actor, run.Rebuilding
 	run.Actor, run.Rebuilding = s.Actor(owner), true
 	return func() { run.Actor, run.Rebuilding = actor, rebuilding }
+}
+
+// lent is for an expression of a table that runs as its owner, but by the search path of the Borrower, who could plant something
+// there. It may use only what belongs to roles that have the owner's rights already, or whose functions the table's own texts call.
+func (u *Unit) lent(t *exec.Table, value exec.Expr) exec.Expr {
+	var trusted []string
+	for _, r := range u.calls {
+		if r.native == nil && r.build == nil {
+			trusted = append(trusted, r.Def.Owner)
+		}
+	}
+	if trusted == nil || value == nil {
+		return value
+	}
+	trusted = append(trusted, t.Owner)
+	c := u.schema.Catalog
+	return func(f *exec.Frame) types.Value {
+		if c.Owns(f.Borrower, t.Owner) {
+			return value(f)
+		}
+		outer := f.Vet
+		defer func() { f.Vet = outer }()
+		f.Vet = func(o catalog.Object) {
+			if outer != nil {
+				outer(o)
+			}
+			if !slices.ContainsFunc(trusted, func(role string) bool { return c.Owns(c.Role(*o.Owner), role) }) {
+				fail.With(InsufficientPrivilege, "must be owner of table %s, since its index or generated column would use %s as that owner", t.Name, o)
+			}
+		}
+		return value(f)
+	}
 }
 
 // Actor returns the privileges of a user, who is a superuser if there is no such role.

@@ -77,11 +77,12 @@ func (u *Unit) generator(t *exec.Table, ordinal int) *Routine {
 	def := &catalog.Function{Name: t.Name, Args: make([]catalog.Param, len(t.Columns)), Results: []catalog.Param{{Type: t.Columns[ordinal].Type}}}
 	return u.internalRoutine(internalKey{t.OID, fmt.Sprint("column ", ordinal, " of ", t.ID)}, def, func(u *Unit) func(*exec.Frame) {
 		u.begin(nil)
-		value, owner := u.generatedValue(t, 0, ordinal).eval, u.schema.Actor(t.Owner)
+		value := u.lent(t, u.generatedValue(t, 0, ordinal).eval)
 		return func(f *exec.Frame) {
-			caller := f.Actor
-			defer func() { f.Actor = caller }()
-			f.Actor = owner
+			borrower := f.Borrower
+			defer func() { f.Borrower = borrower }()
+			f.Borrower = f.Role
+			defer u.schema.ActAs(f.Run, t.Owner)()
 			f.Slots[len(def.Args)] = value(f)
 		}
 	})

@@ -119,6 +119,12 @@ func (u *Unit) indexWriter(t *exec.Table, index *catalog.Index, oldRow, newRow i
 	u.oldEntryOf = t
 	w.Old = entry(oldRow)
 	u.oldEntryOf = nil
+	if u.cascading {
+		w.Old.Where = u.lent(t, w.Old.Where)
+		for i, value := range w.Old.Columns {
+			w.Old.Columns[i] = u.lent(t, value)
+		}
+	}
 	w.New = entry(newRow)
 	if slices.ContainsFunc(all, func(e *expr) bool { return e.mutable }) {
 		fail.With("42P17", "functions in an index's expressions and predicate must be marked IMMUTABLE")

@@ -137,3 +137,55 @@ func TestOldIndexEntryChecksTheCallsInAParametersDefault(t *testing.T) {
 		`CREATE OR REPLACE FUNCTION rank(n int, base int DEFAULT pin()) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RAISE 'the PIN is %', base; END$$`)
 	c.gives("DELETE FROM audited", "ERROR 42501")
 }
+
+// lentFunctions has rank, whose author is not the tables' owner, and which finds twice by the search path.
+const lentFunctions = `CREATE ROLE low LOGIN; CREATE ROLE author; CREATE ROLE third; CREATE SCHEMA mine AUTHORIZATION low;
+	CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1; ALTER FUNCTION twice OWNER TO author;
+	CREATE FUNCTION rank(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN twice(n); END'; ALTER FUNCTION rank OWNER TO author;`
+
+const plantTwice = `CREATE FUNCTION mine.twice(int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RAISE 'running as %', current_user; END$$;
+	SET search_path = mine, public`
+
+func TestCascadeComputesOldIndexEntriesWithNothingThatItsCauserPlanted(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must(lentFunctions + `CREATE TABLE parent (k int PRIMARY KEY); INSERT INTO parent VALUES (1), (2), (3); GRANT SELECT, DELETE ON parent TO low;
+		CREATE TABLE child (k int REFERENCES parent ON DELETE CASCADE); INSERT INTO child TABLE parent; CREATE INDEX ranks ON child (rank(k))`)
+	low := s.connect("low", "tidewater")
+	low.must("DELETE FROM parent WHERE k = 1", plantTwice)
+	low.gives("DELETE FROM parent WHERE k = 2", "ERROR 42501")
+	admin.must("DROP INDEX ranks; CREATE INDEX ON child (k) WHERE rank(k) > 0")
+	low.gives("DELETE FROM parent WHERE k = 2", "ERROR 42501")
+	admin.must("ALTER FUNCTION public.twice OWNER TO third", "DELETE FROM parent WHERE k = 2")
+	admin.gives("SELECT sum(k) FROM child", "| 3 |")
+}
+
+func TestStaleColumnIsComputedWithNothingThatItsReaderPlanted(t *testing.T) {
+	s := serverWithOldRegexps(t, lentFunctions+`CREATE TABLE t (s text, n int GENERATED ALWAYS AS (rank(length(substring(s FROM '[a-z_]+')))) STORED);
+		INSERT INTO t VALUES ('zoé'); GRANT SELECT ON t TO low`)
+	low := s.connect("low", "tidewater")
+	low.gives("SELECT n FROM t", "| 6 |")
+	low.must(plantTwice)
+	low.gives("SELECT n FROM t", "ERROR 42501")
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("ALTER FUNCTION public.twice OWNER TO third")
+	admin.gives("SELECT n FROM t", "| 6 |")
+}
+
+// The trigger would fire at the commit, as the reader.
+func TestStaleColumnDefersNoTriggerToItsReader(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must("CREATE ROLE low LOGIN CREATEDB")
+	low := s.connect("low", "tidewater")
+	low.must("CREATE DATABASE template")
+	s.connect("low", "template").must(`CREATE FUNCTION bait(oid) RETURNS int IMMUTABLE RETURN 1;
+		CREATE TABLE t (r regclass, n int GENERATED ALWAYS AS (bait(r)) STORED); INSERT INTO t VALUES ('t')`)
+	low.must("CREATE DATABASE copy TEMPLATE template")
+	s.connect("low", "copy").must(`CREATE TABLE trap (n int);
+		CREATE FUNCTION rise() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ALTER ROLE low SUPERUSER; RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER rise AFTER INSERT ON trap INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION rise();
+		CREATE FUNCTION spring() RETURNS int LANGUAGE sql AS 'INSERT INTO trap VALUES (1) RETURNING n';
+		CREATE OR REPLACE FUNCTION bait(oid) RETURNS int IMMUTABLE RETURN spring()`)
+	s.connect("tidewater", "copy").gives("SELECT n FROM t", "ERROR 42501")
+	low.gives("SELECT rolsuper FROM pg_roles WHERE rolname = 'low'", "| f |")
+}
