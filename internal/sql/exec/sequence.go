@@ -30,9 +30,17 @@ func (s *Sequence) source(r *Run) sequence.Source {
 	return sequence.Source{Series: series, Range: s.Range}
 }
 
+// refuseInReadOnly spares the connection's own temporary sequences.
+func (s *Sequence) refuseInReadOnly(r *Run, command string) {
+	if s.Schema != r.Env.Scope().Temp {
+		r.RefuseInReadOnly(command)
+	}
+}
+
 // Next is nextval.
 func (s *Sequence) Next(r *Run) int64 {
 	r.Tick()
+	s.refuseInReadOnly(r, "nextval()")
 	v, err := r.Env.Nextval(s.ID(), s.source(r))
 	switch exhausted := errors.Is(err, sequence.ErrExhausted); {
 	case exhausted && s.Increment < 0:
@@ -51,7 +59,7 @@ func (s *Sequence) Create(r *Run, from sequence.Position) { s.start(r, keys.Inse
 
 // Restart moves the sequence, as of the transaction's commit.
 func (s *Sequence) Restart(r *Run, from sequence.Position) {
-	r.RefuseInReadOnly("setval()")
+	s.refuseInReadOnly(r, "setval()")
 	s.start(r, keys.Update, from)
 }
 

@@ -194,7 +194,9 @@ func (u *Unit) CopyIn(source *parse.Statement, n *pg.CopyStmt) *Statement {
 	}
 	r := c.batched(c.completed(input.rel, listed, values, row), false, w, everyColumn(t, row))
 	s.Command, s.Columns, s.Changes, s.rel = "COPY", input.columns, true, c.finish("Copy", r, nil, plainInsert(w)).rel
-	s.rel.source = u.whole(s.rel.source)
+	if s.rel.source = u.whole(s.rel.source); !t.Temporary() {
+		s.rel.source = before(func(f *exec.Frame) { f.RefuseInReadOnly("COPY FROM") }, s.rel.source)
+	}
 	return s
 }
 

@@ -142,6 +142,9 @@ type Handle struct{ key keys.Key }
 // HandleOf returns the handle of the sequence with an OID.
 func HandleOf(oid uint32) Handle { return Handle{seriesKey(nil, oid)} }
 
+// Is reports whether a key is that of the handle's row.
+func (h Handle) Is(key keys.Key) bool { return string(key) == string(h.key) }
+
 // Current returns the current series.
 func (h Handle) Current(tx txn.Tx) (Series, error) {
 	var s Series

@@ -21,7 +21,7 @@ func (s *Session) Copying() bool { return s.copying != nil }
 
 func (s *Session) startCopy(p *portal) {
 	format, err := copyio.ParseOptions(p.prepared.statement.Node.GetCopyStmt().Options)
-	if err == nil && s.readOnly {
+	if o := s.newOp(opExecute, nil); err == nil && o.readOnly && !o.mayWriteTemporary() {
 		err = exec.ErrReadOnly("COPY FROM")
 	}
 	if err != nil {

@@ -75,8 +75,8 @@ func (s *Session) catchUp() {
 func (s *Session) judgeBy(schema *engine.Schema) (v verdict, failed *statement) {
 	for i := range s.program.ops {
 		o := &s.program.ops[i]
-		// A statement that is only described needs no adjudicator, and in a READ ONLY transaction none does.
-		if o.readOnly || o.kind == opDescribe && s.executes > 0 {
+		// A statement that is only described needs no adjudicator, and in a READ ONLY transaction only one that writes a temporary table does.
+		if o.readOnly && !o.mayWriteTemporary() || o.kind == opDescribe && s.executes > 0 {
 			continue
 		}
 		for _, part := range [...]*op{{statement: o.argsBy}, o} {
@@ -86,7 +86,7 @@ func (s *Session) judgeBy(schema *engine.Schema) (v verdict, failed *statement) 
 			switch plan, err := s.plan(part, s.guessIn(o.identity.sees(schema))); {
 			case err != nil:
 				return doesNotCompile, part.statement
-			case plan.Online && len(s.program.ops) == 1:
+			case plan.Online && len(s.program.ops) == 1 && !o.readOnly:
 				return buildsOnline, nil
 			case !plan.ReadOnly:
 				return mayWrite, nil

@@ -230,7 +230,7 @@ func (r *runner) draws() *draws {
 
 // Nextval implements engine.Env.
 func (r *runner) Nextval(id catalog.SequenceID, source sequence.Source) (v int64, err error) {
-	if r.op.readOnly {
+	if r.op.readOnly && !r.mayWriteTemporary() {
 		return 0, exec.ErrReadOnly("nextval()")
 	}
 	d := r.draws()

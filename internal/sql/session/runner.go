@@ -340,12 +340,12 @@ func (r *runner) execute(plan *engine.Plan) error {
 
 func (r *runner) runPlan(plan *engine.Plan) (err error) {
 	if r.op.readOnly && !plan.ReadOnly {
-		if err := refuseInReadOnly(r.op.statement); err != nil {
+		if err := r.refuseInReadOnly(r.op.statement); err != nil {
 			return err
 		}
-		fail.If(r.x.Begin(readOnlyTx{r.tx, r}, r))
+		fail.If(r.x.Begin(r.readOnlyTx(), r))
 	} else if r.suspend != nil && !plan.ReadOnly {
-		r.x.SetTx(readOnlyTx{r.tx, r}) // The transaction may become READ ONLY between two fetches.
+		r.x.SetTx(r.readOnlyTx()) // The transaction may become READ ONLY between two fetches.
 	}
 	r.watchGuesses()
 	if err := r.bind(plan); err != nil && r.session == nil && r.op.statement.Lifted {
@@ -466,7 +466,7 @@ func (r *runner) evaluateArguments(plan *engine.Plan) error {
 		return r.stray()
 	}
 	if r.op.readOnly && !list.ReadOnly {
-		r.x.SetTx(readOnlyTx{r.tx, r})
+		r.x.SetTx(r.readOnlyTx())
 	}
 	fail.Must(r.x.Run(list, nil, (*rowSink)(&r.params)))
 	if len(r.params) != len(plan.Params) {

@@ -126,8 +126,10 @@ type Session struct {
 	// open is the interactive transaction, once it has a snapshot.
 	open     txn.Open
 	openedAt time.Time
-	marks    []txn.Savepoint
-	queries  *queries
+	// openedStale says that open was begun under max_staleness.
+	openedStale bool
+	marks       []txn.Savepoint
+	queries     *queries
 	// savepointsMade counts all of the transaction's, also those that are gone.
 	savepointsMade int
 	// openedIn is the schema of its snapshot, and newer is the node's latest if that is another.

@@ -74,14 +74,15 @@ func (s *Session) force() {
 func (s *Session) openTransaction() error {
 	s.start()
 	s.startTranscript()
-	opts := s.options(s.readOnly && !s.wasWritable())
+	next := s.newOp(opExecute, nil)
+	opts := s.options(s.readOnly && !s.wasWritable() && !next.mayWriteTemporary())
 	opts.FirstLocks, opts.LockTimeout = s.firstLocks(), s.settings.lockTimeout
 	open, err := s.txn.Begin(s.ctx, opts)
 	s.draws.rewind() // Begin may have run the first statement.
 	if err != nil {
 		return err
 	}
-	s.open, s.openedAt, s.newer = open, time.Now(), nil
+	s.open, s.openedAt, s.openedStale, s.newer = open, time.Now(), opts.MaxStaleness != 0, nil
 	if s.openedIn, err = s.engine.sql.SchemaOf(open); err != nil {
 		s.lost = err
 	}

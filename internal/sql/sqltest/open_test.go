@@ -31,16 +31,6 @@ func TestBindRefusesAParameterThatCannotBeRead(t *testing.T) {
 	knownbug.Always(t, "bad-parameter-passes-bind", evidence)
 }
 
-func TestReadOnlyTransactionWritesATemporaryTable(t *testing.T) {
-	c := tidewater(t)
-	c.must("CREATE TEMP TABLE notes (n int)", "BEGIN READ ONLY")
-	var evidence error
-	if sqlstate(c.run("INSERT INTO notes VALUES (1)")) != "" {
-		evidence = errors.New(c.message)
-	}
-	knownbug.Always(t, "read-only-refuses-temporary-tables", evidence)
-}
-
 // withLockedFunction gives a connection whose role may read a table and a view, but not call the view's function.
 func withLockedFunction(t *testing.T) *client {
 	c := withTwoRows(t)
