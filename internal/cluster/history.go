@@ -71,8 +71,29 @@ func (v *View) Recoverable(counts func(*Peer) bool) (buckets keys.Set) {
 	return buckets
 }
 
+// ReachesStart reports whether some frontier within reach has got to the epoch's start, or the logs within reach could take one there.
+// If it errs, since a node lists only some of its stretches, it comes right as the frontier moves.
+func (v *View) ReachesStart() bool {
+	var highest clock.Timestamp
+	for i := range v.Peers {
+		if v.Peers[i].Alive {
+			highest = max(highest, v.Peers[i].Status.Store.Frontier)
+		}
+	}
+	if highest >= v.Epoch.Start {
+		return true
+	}
+	var stretches []Stretch
+	for i := range v.Peers {
+		if v.Peers[i].Alive {
+			stretches = append(stretches, v.Peers[i].Status.Logged...)
+		}
+	}
+	return coveredFrom(v.Epoch.Past, stretches) <= highest
+}
+
 // unbrokenFrom returns the earliest timestamp from which the stretches cover every log without a gap.
-func (e *Epoch) unbrokenFrom(stretches []Stretch) (from clock.Timestamp) {
+func (e *Epoch) unbrokenFrom(stretches []Stretch) clock.Timestamp {
 	current := e.Current()
 	for id := range e.Logs {
 		end := e.Start
@@ -83,7 +104,12 @@ func (e *Epoch) unbrokenFrom(stretches []Stretch) (from clock.Timestamp) {
 		}
 		current.Cut = min(current.Cut, end)
 	}
-	for _, past := range slices.Backward(append(slices.Clip(e.Past), current)) {
+	return coveredFrom(append(slices.Clip(e.Past), current), stretches)
+}
+
+// coveredFrom is unbrokenFrom for epochs that have their cuts.
+func coveredFrom(epochs []Past, stretches []Stretch) (from clock.Timestamp) {
+	for _, past := range slices.Backward(epochs) {
 		from = past.Start
 		for id := range past.Holders {
 			from = max(from, reachBack(stretches, past.Number, LogID(id), past.Cut))

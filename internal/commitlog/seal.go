@@ -1,6 +1,9 @@
 package commitlog
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -24,7 +27,12 @@ type seal struct {
 	// source is where the steward has said that more entries are, and asked is when that was last asked.
 	source cluster.NodeID
 	asked  time.Duration
+	// unreadableSince is when another node first asked for an entry that has gone bad here, or 0.
+	unreadableSince time.Duration
 }
+
+// ErrUnreadable reports that a seal waits for entries which were whole when this process read or wrote them, and no longer are.
+var ErrUnreadable = errors.New("an entry of the commit log has gone bad; check this disk")
 
 func (r *replica) takeSeal(m *Seal) {
 	if r.seal == nil {
@@ -74,8 +82,20 @@ func (r *replica) serve(to cluster.Process, m *fetch, epoch *cluster.Epoch, view
 	reply.stretch = stretch{first: first, skips: first > m.first}
 	if first < r.head().next() && r.mayShip(first, to, false, view) {
 		reply.after, reply.entries = r.closedBefore(first), r.read(first, r.head().next(), fetchBytes)
+		if len(reply.entries) == 0 && r.seal != nil {
+			r.noteUnreadable(first)
+		}
 	}
 	r.env.Send(to.Node, actor.CommitLog, reply)
+}
+
+// noteUnreadable has the node start over if a seal goes on asking for an entry that it cannot read. It has reported an end which
+// no second site can reach. The next process finds the damage, keeps what follows it, and tells the seal of both.
+func (r *replica) noteUnreadable(index uint64) {
+	now := r.env.Now()
+	if r.seal.unreadableSince = cmp.Or(r.seal.unreadableSince, now); now >= r.seal.unreadableSince+unreadableLimit {
+		r.env.Crash(fmt.Errorf("%w (epoch %d, log %d, entry %d)", ErrUnreadable, r.name.Epoch, r.name.Log, index))
+	}
 }
 
 // takeFetched takes the answer to a fetch.

@@ -17,6 +17,8 @@ const (
 	// fetchTimeout, since one entry can be large.
 	hedgeAfter   = 5 * time.Millisecond
 	fetchTimeout = 5 * heartbeatEvery
+	// unreadableLimit gives a seal time to get an entry elsewhere. It is well within the life of one that is given up.
+	unreadableLimit = 3 * fetchTimeout
 	// A site whose acknowledgements are spareLag old is behind, at any distance on earth.
 	spareLag = 500 * time.Millisecond
 	// catchUpPause comes between the messages to a voter that is behind. It is half the time between

@@ -154,6 +154,10 @@ func highestEnd(reports []report) (highest clock.Timestamp) {
 func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, bool) {
 	s, epoch := c.sealing, c.epoch
 	past := cluster.Past{Number: epoch.Number, Start: epoch.Start, Cut: cluster.Never}
+	if c.lacksStart(view, now) {
+		clear(s.reports) // They may be from the very disks that are to be replaced.
+		return past, false
+	}
 	resends := s.resend.Due(now, sealResend)
 	if resends {
 		clear(s.copying)
@@ -288,6 +292,18 @@ func (c *Control) disproved(view *cluster.View, cut clock.Timestamp, now time.Du
 			"witness", view.Peers[i].Node, "missing", view.Peers[i].Status.Store.Frontier.Sub(cut).Round(time.Millisecond))
 	}
 	return i >= 0
+}
+
+// lacksStart reports whether no disk within reach has the end of the epoch before. That was in two sites, so if those are here, both
+// have old or empty disks, and a cut would void what their own have. To wait costs nothing: no successor could commit either
+// until some frontier has passed that end, and a frontier needs no seal to get there.
+func (c *Control) lacksStart(view *cluster.View, now time.Duration) bool {
+	lacks := !view.ReachesStart()
+	if lacks && now > c.sealing.began+sealLimit && c.complain.Due(now, complainEvery) {
+		c.env.Logger().Error("no disk within reach has the commits that came before this epoch; "+
+			"bring back the nodes that are away, put the right disks back, or restore a backup into a new cluster", "epoch", c.epoch.Number)
+	}
+	return lacks
 }
 
 // AheadOfLogs returns a node whose store has got further than every copy of some log within reach, or "". See disproved.

@@ -235,6 +235,8 @@ func TestMajorityThatRunsCannotBeAbandoned(t *testing.T) {
 
 // strandSmallCouncil has two nodes of east and two of west go down, and central propose a council of three. All lose
 // power before that is decided, and east's seat in it stays away.
+//
+// That needs central to notice the two sites' losses at about one moment. With other luck it first proposes seven seats, and this fails.
 func (s *stage) strandSmallCouncil() {
 	s.commit(s.west, credit(1))
 	proposed := false

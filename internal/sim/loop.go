@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/actor"
 	"tidewater/internal/admission"
 	"tidewater/internal/cluster"
+	"tidewater/internal/commitlog"
 	"tidewater/internal/transport"
 	"tidewater/internal/wire"
 )
@@ -150,7 +151,7 @@ func (l *loop) Crash(err error) {
 	if l.dead {
 		return
 	}
-	if !errors.Is(err, errDisk) {
+	if decayed := l.decayed && errors.Is(err, commitlog.ErrUnreadable); !decayed && !errors.Is(err, errDisk) {
 		l.fail("progress", "%s crashed with a sound disk: %v", l.id, err)
 	}
 	l.reach("a node stopped itself after a disk error")

@@ -37,6 +37,8 @@ type machine struct {
 	slowSync, stuckUntil time.Duration
 	// full holds up every write for as long as it is set.
 	full bool
+	// decayed says that a script has damaged a log while the node ran.
+	decayed bool
 }
 
 func (m *machine) clockError() time.Duration {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -71,26 +70,4 @@ func TestCommitOutlivesTwoDisksThatLookOlder(t *testing.T) {
 			}, coarse, oneFile))
 		})
 	}
-}
-
-// East and central begin an epoch without west, and commit. East is put back from a snapshot, and central keeps only `control`.
-// No disk then has the end of the first epoch, which shows that two are spoiled. The cluster should wait for them.
-func TestNoEpochEndsWhileTheLastOnesEndIsMissing(t *testing.T) {
-	knownbug.Always(t, "epoch-ends-though-its-start-is-missing", breach(t, "saved", func(s *stage) {
-		snapshot := s.east.disk.copy()
-		s.west.losePower()
-		s.runFor(3 * time.Second)
-		s.commit(s.east, credit(1))
-		killAll(s.machines)
-		east, central := s.east.disk, s.central.disk
-		s.east.disk, s.central.disk = snapshot, central.with(newDisk(), logFolder, storeFolder, watermarkFile)
-		s.startAll()
-		s.expect(!s.runUntil(8*time.Second, s.west.serving), "the cluster does not serve")
-		if summary := s.west.report().Summary; !strings.Contains(summary, "two sites") {
-			t.Errorf("the status does not say why: %s", summary)
-		}
-		killAll(s.machines)
-		s.east.disk, s.central.disk = east, central
-		s.startAll()
-	}, spread, coarse))
 }

@@ -264,3 +264,18 @@ func TestFilesThatWereMendedDoNotStopALaterSeal(t *testing.T) {
 		s.within(20*time.Second, "all serve", s.allServe)
 	}, coarse, oneFile)
 }
+
+// Other work mostly syncs the folder within a second, so the power has to fail at once.
+func TestMendedFileDoesNotOutlastAPowerLoss(t *testing.T) {
+	script(t, func(s *stage) {
+		for _, m := range only(s.east, s.west) {
+			m.kill()
+			path := m.disk.segments()[0]
+			clear(m.disk.names[path].data)
+			m.start()
+			s.within(20*time.Second, "the damaged file is removed", func() bool { return m.disk.names[path] == nil })
+			s.within(20*ms, "no power loss can bring it back", func() bool { return m.disk.durable[path] == nil })
+			s.awaitHealth(s.central)
+		}
+	}, coarse, oneFile)
+}

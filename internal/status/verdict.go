@@ -114,6 +114,9 @@ func (r *Report) judge(view *cluster.View) Verdict {
 	case !serves && control.AheadOfLogs(view) != "":
 		v.Summary = fmt.Sprintf("The cluster waits, since the store of %s has got further than every copy of a log within reach. "+
 			"If that lasts, logs are old or damaged in two sites. Put their own disks back, or restore a backup.", control.AheadOfLogs(view))
+	case !serves && !view.ReachesStart():
+		v.Summary = fmt.Sprintf("The cluster waits, since no disk within reach has the last commits before epoch %d. Bring back any node that is out of reach. "+
+			"If there is none and this lasts, disks are old or empty in two sites. Put their own disks back, or restore a backup.", view.Epoch.Number)
 	case !serves && lacksRows(view):
 		v.Summary = "The cluster does not commit, since no node has the present rows of some buckets. " +
 			"If that lasts, disks are old or empty in two sites. Restore a backup."

@@ -1,20 +1,23 @@
-# After a snapshot in one site and a disk with only `control` in another, the cluster stalls, and their own disks no longer help
+# After a snapshot in one site and a disk with only `control` in another, the cluster stalled, and their own disks no longer helped
 
 - **Kind:** lost data
-- **State:** open
-- **Test:** `TestNoEpochEndsWhileTheLastOnesEndIsMissing` in `internal/sim`
+- **State:** mended
+- **Test:** `TestNoEpochEndsWhileTheLastOnesEndIsMissing`, `TestEitherSiteBringsBackTheLastEpochsEnd`, `TestNoEpochEndsWithoutItsStartThoughANodeIsAway` and `TestStoresThatAreManyEpochsBehindCatchUp` in `internal/sim`
 
 **How it showed.** In the simulator, under `spread`. Two sites begin an epoch without the third, and commit. One is put back from a snapshot
-of its running node, and the other loses all but `control`. That epoch is cut at its start. No node serves in the next, since no disk has
-the end of the one before, and status says so. If the right disks come back now, their commits lie above the cut.
+of its running node, and the other loses all but `control`. That epoch was cut at its start. No node served in the next, since no disk had
+the end of the one before. If the right disks came back then, their commits lay above the cut.
 
-**Cause.** This is [two spoiled disks](two-spoiled-disks-lose-a-commit.md), but with a sign that is not used: an epoch begins only once its
-predecessor's end is in two sites, and now it is in none. A seal does not look at that.
+**Cause.** This is [two spoiled disks](two-spoiled-disks-lose-a-commit.md), but with a sign that was not used: an epoch begins only once its
+predecessor's end is in two sites, and now it is in none.
 
-**Fix.** None has been tried. Left to try: end no epoch while all nodes are within reach and `View.Recoverable` lacks a bucket. That is
-known to be an estimate: it leaves out damaged stores, and all but the last 128 stretches of a node's logs. So it must first be shown never
-to stop a cluster that could go on after a power loss. Where the third site has that end, the sign is missing too.
+**Fix.** No epoch is sealed until some frontier within reach has got to its start, or the logs within reach could take one there
+(`View.ReachesStart`). That stops no cluster that could go on: a successor commits only once a frontier has passed that start, and a
+frontier gets there without a seal. So it does not matter that nodes list only 128 stretches of their logs, or that stores are damaged.
+Status says what is missing, and the own disks of either site bring every commit back. Where the third site has that end there is no such
+sign, and the other bug remains.
 
-**Cost.** None.
+**Cost.** A second fail-over right after a first may wait for one more ping. If all stores are over 128 logs behind, the seal waits until
+one has caught up.
 
-**Repair.** Put back no snapshot while another site's disk is spoiled. If it has happened, restore a backup.
+**Repair.** If an earlier release has ended such an epoch, restore a backup.

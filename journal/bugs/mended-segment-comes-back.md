@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestFilesThatWereMendedDoNotStopALaterSeal` in `internal/sim`
+- **Test:** `TestFilesThatWereMendedDoNotStopALaterSeal` and `TestMendedFileDoesNotOutlastAPowerLoss` in `internal/sim`
 
 **How it showed.** In the simulator, once a change elsewhere had shifted that test. East had fetched the entries of a zeroed file again, and
 removed it. After a power loss it was there again, and beside an empty disk in another site the cluster waited.

@@ -8,8 +8,8 @@
 their running nodes. Or the log at the adjudicator's site is damaged, and the other site is put back. The cluster goes on without the
 commit, and says nothing. So it does if a log is cut or removed together with the file `watermark`, which is to make a snapshot by hand.
 One snapshot of a running node is enough, if the other disk is empty, is an older copy, or has lost its log. What is left of that other disk
-may show that the snapshot is old, and not every such sign is used: with `control` alone left, under `spread`, a later epoch was cut too low
-and [the cluster stalled](epoch-ends-though-its-start-is-missing.md).
+may show that the snapshot is old. With `control` alone left, [the cluster waits](epoch-ends-though-its-start-is-missing.md) if that names an
+epoch whose start no disk reaches. If the third site has the logs up to that start, it goes on without the commit.
 
 **Cause.** A site whose disk has gone back whole is, byte for byte, a site that the commit had not reached when the power failed. The third
 site has never heard of it either.

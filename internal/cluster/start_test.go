@@ -1,0 +1,37 @@
+package cluster
+
+import (
+	"testing"
+
+	"tidewater/internal/clock"
+)
+
+func TestReachesStart(t *testing.T) {
+	epoch := &Epoch{Number: 4, Start: 30, Past: []Past{
+		{Number: 2, Start: 10, Cut: 20, Holders: make([][]NodeID, 1)},
+		{Number: 3, Start: 20, Cut: 30, Holders: make([][]NodeID, 2)},
+	}}
+	second, third, thirdsOther := Stretch{2, 0, 10, 22}, Stretch{3, 0, 20, 30}, Stretch{3, 1, 20, 35}
+	for name, c := range map[string]struct {
+		frontier     clock.Timestamp
+		here, absent []Stretch
+		want         bool
+	}{
+		"a frontier is there, and no log is listed": {frontier: 30, want: true},
+		"the logs go on from the frontier":          {frontier: 15, here: []Stretch{second, third, thirdsOther}, want: true},
+		"what the frontier has passed is gone":      {frontier: 20, here: []Stretch{third, thirdsOther}, want: true},
+		"one log ends too soon":                     {frontier: 25, here: []Stretch{third, {3, 1, 20, 29}}},
+		"an earlier epoch is missing":               {frontier: 15, here: []Stretch{third, thirdsOther}},
+		"an earlier epoch is forgotten":             {frontier: 5, here: []Stretch{second, third, thirdsOther}},
+		"one log is out of reach":                   {frontier: 25, here: []Stretch{third}, absent: []Stretch{thirdsOther}},
+	} {
+		view := &View{Epoch: epoch, Peers: []Peer{
+			{Alive: true, Status: &Status{Store: StoreStatus{Damaged: true, Frontier: c.frontier}}},
+			{Alive: true, Status: &Status{Logged: c.here}},
+			{Status: &Status{Store: StoreStatus{Frontier: 40}, Logged: c.absent}},
+		}}
+		if got := view.ReachesStart(); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
