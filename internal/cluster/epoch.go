@@ -180,6 +180,11 @@ func (l *Log) Adjudicator() Process { return l.Voters[0] }
 // VoterSets returns every list of voters that may be in force.
 func (l *Log) VoterSets() [][]Process { return append([][]Process{l.Voters}, l.Former...) }
 
+// HasVoterAt reports whether any of those lists has a process of a node.
+func (l *Log) HasVoterAt(node NodeID) bool {
+	return slices.ContainsFunc(slices.Concat(l.VoterSets()...), func(voter Process) bool { return voter.Node == node })
+}
+
 // Nodes returns the nodes of the log's voters.
 func (l *Log) Nodes() []NodeID {
 	nodes := make([]NodeID, len(l.Voters))

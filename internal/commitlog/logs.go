@@ -289,7 +289,7 @@ func (l *Logs) Flush() time.Duration {
 			}
 		}
 		if r.seal != nil {
-			r.report(l.board.Self, l.lost(r), l.blank(r.name.Log))
+			r.report(l.board.Self, l.lostToSeal(r), l.blank(r.name.Log))
 		}
 		stuck = stuck || r.stuck(now)
 	}

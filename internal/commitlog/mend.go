@@ -122,6 +122,20 @@ func (l *Logs) lost(r *replica) (through clock.Timestamp) {
 	return through
 }
 
+// lostToSeal is lost as a seal is told. A node that is not known as a voter may have been one under a forgotten revision.
+// It keeps its lost ends for the rest of the epoch, so one without a bound would count against all later votes, and is left out.
+func (l *Logs) lostToSeal(r *replica) (through clock.Timestamp) {
+	if l.epoch.Logs[r.name.Log].HasVoterAt(l.board.Self.Node) {
+		return l.lost(r)
+	}
+	for _, e := range r.lostEnds {
+		if r.synced() < e.through && e.through != cluster.Never {
+			through = max(through, e.through)
+		}
+	}
+	return through
+}
+
 // dropLostEnds also removes their files, if those hold nothing else.
 func (r *replica) dropLostEnds() {
 	for len(r.lostEnds) > 0 {

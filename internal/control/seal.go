@@ -175,9 +175,9 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 		if !ok {
 			return past, false
 		}
-		if witness := c.hasMore(view, cluster.LogID(id), highest); witness != "" {
-			if resends {
-				c.env.Send(witness, actor.CommitLog, c.sealOf(cluster.LogID(id)))
+		if witnesses := c.mayHaveMore(view, cluster.LogID(id), highest, now); len(witnesses) > 0 {
+			for i := 0; resends && i < len(witnesses); i++ {
+				c.env.Send(witnesses[i], actor.CommitLog, c.sealOf(cluster.LogID(id)))
 			}
 			return past, false
 		}
@@ -202,12 +202,15 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 	return past, sealed
 }
 
-// hasMore returns a node that is no voter, has a log beyond its end, and has yet to report on it, or "". It may have voted under a
-// revision that two sites have forgotten. Any entry may be kept, so its report does no harm if it has not.
-func (c *Control) hasMore(view *cluster.View, id cluster.LogID, end clock.Timestamp) cluster.NodeID {
+// mayHaveMore returns the nodes that are no voters, and may have had a log beyond its end. One may have voted under a revision that two
+// sites have forgotten. Any entry may be kept, so its report does no harm if it has not.
+//
+// Its status lists only whole stretches. So if another site's disks are blank it is asked in any case, and is waited for as a voter
+// would be while its log is damaged beyond the end.
+func (c *Control) mayHaveMore(view *cluster.View, id cluster.LogID, end clock.Timestamp, now time.Duration) (nodes []cluster.NodeID) {
 	s, log := c.sealing, &c.epoch.Logs[id]
 	if view.Running(log.Adjudicator()) {
-		return ""
+		return nil
 	}
 	goesOn := func(has cluster.Stretch) bool {
 		return has.Epoch == c.epoch.Number && has.Log == id && has.Through > end
@@ -215,13 +218,33 @@ func (c *Control) hasMore(view *cluster.View, id cluster.LogID, end clock.Timest
 	for i := range view.Peers {
 		peer := &view.Peers[i]
 		answers := peer.Alive && !c.lost(peer) && !peer.Status.Stuck && !peer.Status.SlowDisk && peer.Site != s.leaves
-		votes := slices.ContainsFunc(slices.Concat(log.VoterSets()...), func(v cluster.Process) bool { return v.Node == peer.Node })
-		reported := slices.ContainsFunc(s.reports[id], func(r report) bool { return r.from == peer.Process })
-		if answers && !votes && !reported && slices.ContainsFunc(peer.Status.Logged, goesOn) {
-			return peer.Node
+		if !answers || log.HasVoterAt(peer.Node) {
+			continue
+		}
+		needed := c.needsWordOf(peer.Site, id)
+		switch j := slices.IndexFunc(s.reports[id], func(r report) bool { return r.from == peer.Process }); {
+		case j < 0 && (needed || slices.ContainsFunc(peer.Status.Logged, goesOn)):
+			nodes = append(nodes, peer.Node)
+		case j >= 0 && needed && max(s.reports[id][j].Beyond, s.reports[id][j].Lost) > end:
+			if c.complain.Due(now, complainEvery) {
+				c.env.Logger().Error("a node's log is damaged beyond what the voters have, and a disk in another site is empty or old; "+
+					`put the right disks back, or see "A bad disk" in docs/runbook.md`, "witness", peer.Node)
+			}
+			nodes = append(nodes, peer.Node)
 		}
 	}
-	return ""
+	return nodes
+}
+
+// needsWordOf reports whether a log's end rests on the disks of a site, since others are blank. An operator may have vouched for those.
+func (c *Control) needsWordOf(site cluster.Site, id cluster.LogID) bool {
+	remembers := func(voter cluster.Process) bool {
+		member := c.epoch.Member(voter.Node)
+		return member != nil && member.Abandoned || slices.ContainsFunc(c.sealing.reports[id], func(r report) bool {
+			return r.from == voter || r.from.Node == voter.Node && !r.Blank && c.epoch.SiteOf(voter.Node) != site
+		})
+	}
+	return len(c.shunned()) == 0 && !c.epoch.Blocks(&c.epoch.Logs[id], remembers)
 }
 
 // endOf is end for the reports so far. It does without those of a choked site if it can, since a cut above the

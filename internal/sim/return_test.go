@@ -79,6 +79,40 @@ func TestCommitOfAForgottenVoterIsKept(t *testing.T) {
 	}
 }
 
+// The same, but that node's log is damaged too. It still shows that there was more, so the cluster waits for central's own disk.
+func TestDamagedLogOfAForgottenVoterIsNotPassedOver(t *testing.T) {
+	badByte := func(m *machine) {
+		data := m.logFiles()[0].data
+		data[recordAround(data, lastCommitIn(data))-1] ^= 0xff
+	}
+	for _, harm := range []func(*machine){badByte, cutLastCommit} {
+		script(t, func(s *stage) {
+			early, voter := map[*machine]*disk{}, s.voters(2)[0]
+			for _, m := range s.site(2) {
+				early[m] = m.disk.copy()
+			}
+			s.east.kill()
+			voter.process.board.Draining.Store(true)
+			s.runFor(5 * time.Second)
+			s.expect(s.voters(2)[0] != voter && s.record.epoch().Number == 1, "the vote has moved within the epoch")
+			s.commit(s.central, credit(1))
+			killAll(s.machines)
+			own := s.central.disk
+			s.central.disk = newDisk()
+			for _, m := range s.site(2) {
+				m.disk = m.disk.with(newDisk(), storeFolder).with(early[m], controlFile)
+			}
+			harm(s.voters(2)[0])
+			decided := s.record.revisions
+			s.record.revisions = decided[:1:1] // Only central's own disk tells of the others.
+			s.expectWait()
+			s.central.kill()
+			s.central.disk, s.record.revisions = own, decided
+			s.central.start()
+		}, func(s *shape) { s.nodes[2] = 2 }, coarse)
+	}
+}
+
 // West is down for long enough that the others flush their stores. Then both get old logs.
 func TestStatusNamesAStoreThatIsAheadOfTheLogs(t *testing.T) {
 	script(t, func(s *stage) {

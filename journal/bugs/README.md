@@ -42,6 +42,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [An acknowledged commit vanished when its file was cut or removed in two sites](cut-or-removed-log-passes-for-whole.md) |
 | lost data | [Acknowledged commits vanished when damage in the middle of a log still passed for its torn end](damage-passes-for-a-torn-end.md) |
 | lost data | [An acknowledged commit vanished when the end of its log was damaged in two sites](damaged-end-passes-for-a-torn-one.md) |
+| lost data | [After two sites were spoiled, the cluster ended an epoch below a commit of which a damaged log still told](damaged-forgotten-voter-is-passed-over.md) |
 | lost data | [A power loss soon after the first start could take the whole data folder](data-folder-is-not-synced.md) |
 | lost data | [A confirmed insert went to a table's old id after a TRUNCATE in the same statement](deferred-trigger-loses-its-insert.md) |
 | lost data | [ADD COLUMN under a pending trigger stored a row that could not be read](deferred-trigger-stores-corrupt-row.md) |
