@@ -67,6 +67,7 @@ Elsewhere:
 - `DELETE` needs `EXECUTE` on an index's function [if the table's owner lacks it](bugs/old-index-entry-calls-without-execute.md).
 - A subquery in `SET` that [locks the updated table](bugs/locking-view-in-set-is-read-once.md) through a view reads all of the view for each row.
 - A default such as `nextval('ids'::text)` [no longer follows its sequence](bugs/nextval-of-text-binds-early.md), and any schema change aborts its writers.
+- Once its statement has changed the schema, a function [copies a record or an array of enums](bugs/held-value-keeps-its-old-label.md) each time that it reads one whole.
 - As in PostgreSQL, `ALTER COLUMN TYPE` is refused if a check or an index [would make no sense with the casts that it had](bugs/retyping-changes-what-a-check-means.md).
 
 ## Availability

@@ -107,6 +107,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`DROP … CASCADE` kept a function that returns the rows of the dropped table](function-outlives-its-table.md) |
 | wrong answer | [After an upgrade, a generated column kept what the old regular expressions gave](generated-column-keeps-old-regexp.md) |
 | wrong answer | [A row variable kept half of an assignment that had failed](half-assigned-row.md) |
+| wrong answer | [A function stored a label that its enum no longer had](held-value-keeps-its-old-label.md) |
 | wrong answer | [A row that its statement's function had rewritten with the same values was updated without 27000](identical-rewrite-passes.md) |
 | wrong answer | [A regular expression that ignored case took σ for ς, and s for ſ](ignoring-case-mixes-letters.md) |
 | wrong answer | [`n IN (0.1, 0.2, r)` was false for 0.1](in-list-with-a-real-column-misses-a-number.md) |

@@ -100,6 +100,8 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) (tag string) {
 	return tag
 }
 
+func (h *host) Altered() bool { return h.altered }
+
 func (h *host) catalog() *catalog.Catalog {
 	h.refresh()
 	return h.x.schema.Catalog

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/pgerr"
@@ -125,6 +127,36 @@ func (u *Unit) relabeled(e *expr) *expr {
 			return fail.Must(relabel(v))
 		}
 	}, e)
+}
+
+// Relabel is for a value that a variable has kept while the schema changed. It gives each value of an enum in there the
+// label that its rank has now. With another it would equal none of its type.
+func (s *Schema) Relabel(f *exec.Frame, v types.Value, t types.Type) types.Value {
+	f.Tick()
+	switch {
+	case v.IsNull():
+		return v
+	case t.IsArray() && (t.HasEnum() || t.Elem() == types.Record):
+		return fail.Must(types.MapArray(v, func(elem types.Value) (types.Value, error) { return s.Relabel(f, elem, t.Elem()), nil }))
+	case t == types.Record:
+		fields, values := v.Row().Fields, slices.Clone(v.Row().Values)
+		for i := range values {
+			values[i] = s.Relabel(f, values[i], fields[i].Type)
+		}
+		return fail.Must(types.NewRow(fields, values))
+	case !t.HasEnum():
+		return v
+	}
+	def := s.Catalog.EnumOf(t)
+	if def == nil {
+		return v
+	}
+	f.Spend(len(def.Labels))
+	i := slices.IndexFunc(def.Labels, func(l catalog.Label) bool { return l.Rank == v.Rank() })
+	if i < 0 {
+		fail.With("22P02", "invalid input value for enum %s: %q", def.Name, v.Label())
+	}
+	return types.NewEnum(v.Rank(), def.Labels[i].Name)
 }
 
 // typeName names a type for an error.

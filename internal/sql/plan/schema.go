@@ -243,6 +243,8 @@ type Host interface {
 	Latest(caller *Unit) *Schema
 	// Alter carries out a schema change, and returns its command tag.
 	Alter(caller *Unit, source *parse.Statement) (tag string)
+	// Altered reports whether the present statement has changed the schema, also if that has been undone.
+	Altered() bool
 	// Enter says that a unit's code is running, until leave is called.
 	Enter(u *Unit) (leave func())
 	// Suspend says that a query that has entered, and writes nothing itself, is between two rows until resume is called.

@@ -81,7 +81,10 @@ type lateUnit struct {
 }
 
 // imported is a variable, or a field of a RECORD unless that is noField.
-type imported struct{ from, field, to int }
+type imported struct {
+	from, field, to int
+	typ             types.Type
+}
 
 const noField = -1
 
@@ -104,7 +107,7 @@ func (l *lateUnit) fits(f *exec.Frame, schema *plan.Schema) bool {
 }
 
 func (l *lateUnit) bring(v plan.Variable, field int) plan.Variable {
-	l.imports = append(l.imports, imported{v.Slot, field, l.NewSlots(1)})
+	l.imports = append(l.imports, imported{v.Slot, field, l.NewSlots(1), v.Type})
 	v.Slot = l.imports[len(l.imports)-1].to
 	return v
 }
@@ -208,6 +211,9 @@ func (s *site) enter(f *exec.Frame, run func(l *lateUnit, inner *exec.Frame)) {
 	for _, v := range l.imports {
 		if inner.Slots[v.to] = f.Slots[v.from]; v.field != noField {
 			inner.Slots[v.to] = f.Slots[v.from].Row().Values[v.field]
+		}
+		if host.Altered() {
+			inner.Slots[v.to] = schema.Relabel(inner, inner.Slots[v.to], v.typ)
 		}
 	}
 	run(l, inner)
