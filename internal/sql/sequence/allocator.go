@@ -112,7 +112,10 @@ func (a *Allocator) Next(ctx context.Context, db txn.Database, source Source) (i
 	defer all.mu.Unlock()
 	s := all.supplyOf(source)
 	s.waiters++
-	defer func() { s.waiters-- }()
+	defer func() {
+		s.waiters--
+		s.dropUnwanted()
+	}()
 	for {
 		v, pending := s.take(db, &all.mu)
 		if pending == nil {
@@ -180,6 +183,13 @@ func (s *supply) take(db txn.Database, mu *sync.Mutex) (int64, *pendingClaim) {
 	return v, nil
 }
 
+// dropUnwanted makes a gap of the values of a short cycle whose callers have been cancelled. Other nodes soon come round to them.
+func (s *supply) dropUnwanted() {
+	if first, _ := s.ends(); s.Cycle && s.waiters == 0 && s.largestBlock(first) == 1 {
+		s.current, s.spare, s.top.used = block{}, block{}, s.top.end
+	}
+}
+
 // isScarce reports whether the series is so short that it is likely to be used up. No value of it may be left with a node.
 func (s Source) isScarce() bool { return s.stepsAfter(s.From.Last) < firstBlock && !s.Cycle }
 
@@ -217,6 +227,7 @@ func (s *supply) startClaim(db txn.Database, mu *sync.Mutex, unserved int64) {
 		switch {
 		case err == nil:
 			s.receive(taken)
+			s.dropUnwanted()
 		case errors.Is(err, ErrExhausted) && s.waiters > 0 && !s.isScarce():
 			want := int64(s.waiters)
 			mu.Unlock()

@@ -1,6 +1,7 @@
 package sequence
 
 import (
+	"context"
 	"runtime"
 	"slices"
 	"sync"
@@ -91,5 +92,29 @@ func TestCrowdLeavesNoValueOfAShortCycleWithItsNode(t *testing.T) {
 	}
 	if slices.Sort(drawn); len(slices.Compact(slices.Clone(drawn))) != values {
 		t.Errorf("one lap gave %v", drawn)
+	}
+}
+
+// They are cancelled while their claim is under way. Their node must not give its values when the others have come round to them.
+func TestCancelledCallersLeaveNoValueOfAShortCycleWithTheirNode(t *testing.T) {
+	const values = 10
+	db := txntest.New(txntest.Options{})
+	source := Source{Series: Series{From: Position{Last: 1}}, Range: Range{Min: 1, Max: values, Increment: 1, Cycle: true}}
+	var left, other Allocator
+	gated := &gatedDatabase{Database: db, opened: make(chan struct{})}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := left.Next(ctx, gated, source); err == nil {
+		t.Fatal("a cancelled caller got a value")
+	}
+	pending := left.find(source.Series).byRange[source.Range].pending
+	close(gated.opened)
+	<-pending.done
+	var last int64
+	for range values {
+		last, _ = other.Next(t.Context(), db, source)
+	}
+	if v, err := left.Next(t.Context(), db, source); err != nil || v != last+1 {
+		t.Errorf("%d was followed by %d, with the error %v", last, v, err)
 	}
 }

@@ -58,19 +58,20 @@ func (d *draws) mark() (back func()) {
 	}
 }
 
-// again returns the next value that an earlier attempt drew, if there is one.
+// again returns the next value that an earlier attempt drew, if there is one. It uses up those that the range no longer has,
+// since add would count a new value of their run as one that is still to come.
 func (d *draws) again(source sequence.Source) (v int64, ok bool) {
 	for d.open < len(d.runs) && d.runs[d.open].used == d.runs[d.open].count {
 		d.open++
 	}
 	for i := d.open; i < len(d.runs); i++ {
 		r := &d.runs[i]
-		if r.used == r.count || r.series != source.Series || r.step != source.Increment {
-			continue
+		for r.used < r.count && r.series == source.Series && r.step == source.Increment {
+			v = r.first + r.used*r.step
+			if r.used++; source.Contains(v) {
+				return v, true
+			}
 		}
-		v = r.first + r.used*r.step
-		r.used++
-		return v, source.Contains(v)
 	}
 	return 0, false
 }

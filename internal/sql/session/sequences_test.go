@@ -260,3 +260,38 @@ func TestCallersAtOneNodeTakeRecalledValuesTogether(t *testing.T) {
 		t.Errorf("got %v, and their transactions overlapped: %t", drawn, watcher.overlapped.Load())
 	}
 }
+
+// interrupted is a database whose next one-message transaction loses its first attempt to something that happens meanwhile.
+type interrupted struct {
+	txn.Database
+	txn.Session
+	meanwhile *atomic.Pointer[func()]
+}
+
+func (d interrupted) NewSession() txn.Session {
+	d.Session = d.Database.NewSession()
+	return d
+}
+
+func (d interrupted) Run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
+	if meanwhile := d.meanwhile.Swap(nil); meanwhile != nil {
+		_, _ = d.Session.Run(ctx, opts, program, func(tx txn.Tx) ([]byte, bool, error) {
+			answer, _, err := attempt(tx)
+			return answer, false, err
+		})
+		(*meanwhile)()
+	}
+	return d.Session.Run(ctx, opts, program, attempt)
+}
+
+// The first attempt has drawn 1 to 3, of which the second can use only the last.
+func TestAttemptRepeatsNoValueAfterItsSequenceWasNarrowed(t *testing.T) {
+	db := interrupted{Database: txntest.New(txntest.Options{}), meanwhile: new(atomic.Pointer[func()])}
+	s, out := start(t, db)
+	other, _ := join(t, db)
+	s.Query([]byte("CREATE SEQUENCE s; CREATE TABLE drawn (v bigint)"))
+	db.meanwhile.Store(new(func() { other.Query([]byte("ALTER SEQUENCE s MINVALUE 3 START 3")) }))
+	s.Query([]byte("INSERT INTO drawn SELECT nextval('s') FROM generate_series(1, 3)"))
+	expectRow(t, s, out, "SELECT FROM drawn HAVING min(v) >= 3", "I")
+	expectRow(t, s, out, "SELECT FROM drawn HAVING count(DISTINCT v) = 3", "I")
+}
