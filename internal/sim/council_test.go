@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/actor"
 	"tidewater/internal/control"
 	"tidewater/internal/knownbug"
 	"tidewater/internal/status"
@@ -235,8 +236,6 @@ func TestMajorityThatRunsCannotBeAbandoned(t *testing.T) {
 
 // strandSmallCouncil has two nodes of east and two of west go down, and central propose a council of three. All lose
 // power before that is decided, and east's seat in it stays away.
-//
-// That needs central to notice the two sites' losses at about one moment. With other luck it first proposes seven seats, and this fails.
 func (s *stage) strandSmallCouncil() {
 	s.commit(s.west, credit(1))
 	proposed := false
@@ -244,7 +243,17 @@ func (s *stage) strandSmallCouncil() {
 		proposed = proposed || nameOf(e.Message) == "councilMessage" && len(wire.Append(nil, e)) > 300
 		return proposed
 	}})
-	killAll(slices.Concat(s.site(0)[1:], s.site(2)[1:]))
+	// Central must learn of all four at once, or it would first propose seven seats. So the refusals come together, when all are overdue.
+	lost := slices.Concat(s.site(0)[1:], s.site(2)[1:])
+	s.refuses = false
+	killAll(lost)
+	s.runFor(300 * ms)
+	s.refuses = true
+	for _, m := range s.site(1) {
+		for _, gone := range lost {
+			m.process.loops[actor.Control].Post(actor.Control, &transport.Refused{Node: gone.id})
+		}
+	}
 	s.within(5*time.Second, "central proposes", func() bool { return proposed })
 	for _, m := range s.machines {
 		m.losePower()
