@@ -104,6 +104,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A node that was restarted on another cluster's folder fed that cluster's log to a healthy one](foreign-node-answers-at-first.md) |
 | wrong answer | [A disk that was abandoned, or was another cluster's, was served as this cluster's](foreign-store-is-served.md) |
 | wrong answer | [A PL/pgSQL cursor called its query's functions for rows that were never fetched](function-cursor-writes-every-row.md) |
+| wrong answer | [A function went on failing for a schema that had been made, or granted to its owner](function-keeps-a-schemas-error.md) |
 | wrong answer | [A function that returns a table's rows rounded a column whose type had changed, or failed after ADD COLUMN](function-keeps-a-tables-old-columns.md) |
 | wrong answer | [`DROP … CASCADE` kept a function that returns the rows of the dropped table](function-outlives-its-table.md) |
 | wrong answer | [After an upgrade, a generated column kept what the old regular expressions gave](generated-column-keeps-old-regexp.md) |
@@ -208,6 +209,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A small request could make a commit of any size](amendments-outgrow-request.md) |
 | security | [Each cancelled request for an advisory lock left a row behind for good](cancelled-locks-leave-rows.md) |
 | security | [A role that could delete a parent ran its own function as the owner of the child](cascade-lends-an-owners-rights.md) |
+| security | [A role read a child's row in the error of a cascade](cascade-shows-a-hidden-row.md) |
 | security | [A DO block of 130 bytes kept a processor for ever, outside any slot](caught-refusal-loops-for-ever.md) |
 | security | [A client could choose any number of keys with one hash](chosen-keys-share-a-hash.md) |
 | security | [Compiled functions filled a node's heap for good](compiled-functions-wedge-node.md) |
@@ -255,7 +257,9 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [One role's long stored texts kept other roles' defaults and checks from being parsed](stored-texts-keep-the-parser.md) |
 | security | [Suspended queries kept gigabytes of stack that no budget counted](suspended-queries-keep-their-stacks.md) |
 | security | [A client's syntax errors filled the disk of a node's log](syntax-error-floods-log.md) |
+| security | [A table's function called into a schema that its owner could not use](table-functions-use-the-builders-schemas.md) |
 | security | [A cluster could create or empty only 16.7 million tables in its life, and one role could use them all up](table-ids-run-out-for-good.md) |
+| security | [A role with `TEMPORARY` ran its own code with the superuser as `session_user`](tidying-runs-a-users-code.md) |
 | security | [A trigger of `TRUNCATE` could crash or stall an adjudicator](trigger-of-schema-change-runs-beside-adjudicator.md) |
 | security | [One short statement ended every node, and again at each restart](truncates-end-every-node.md) |
 | security | [A role with no privileges stopped every commit with a few dozen short schema changes](unmetered-grant-stops-cluster.md) |

@@ -185,6 +185,9 @@ func (k *checker) checkFunction(f *Function) {
 	if f.Bound {
 		k.checkTexts(f.Object(), "its body", f.Body)
 	}
+	if rows, exists := k.objects[f.RowType]; exists && rows.In.Temporary() {
+		k.reportTemporary(f.Object(), "its result")
+	}
 	for _, p := range slices.Concat(f.Args, f.Results) {
 		k.checkType(f.Object(), p.Type)
 		k.checkTexts(f.Object(), "a parameter", p.Default)

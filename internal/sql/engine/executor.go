@@ -282,6 +282,17 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	return tag, nil
 }
 
+// RunWithoutUsersCode is Run for a schema change that the database makes as the superuser, at a moment that a user has chosen.
+// A table that a cascade rewrites may call no function, which would have the superuser as its session_user, and no time limit.
+func (x *Executor) RunWithoutUsersCode(p *Plan) error {
+	defer func() { x.run.Vet = nil }()
+	x.run.Vet = func(o catalog.Object) {
+		fail.Unsupported("dropping a temporary object in this way, when that rewrites a table which uses %s,", o)
+	}
+	_, err := x.Run(p, nil, nil)
+	return err
+}
+
 // Follow comes before a query goes on after other statements, which have left its transaction with a schema. A query that
 // only reads keeps its tables as they were. But writes and volatile functions need the present ones.
 func (x *Executor) Follow(p *Plan, present *Schema) (err error) {

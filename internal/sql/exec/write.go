@@ -86,6 +86,9 @@ func (w *Writer) rejected(f *Frame, code pgerr.Code, format string, args ...any)
 
 // MayRead reports whether an error may show values of a table's rows. They need not have come from the statement.
 func (r *Run) MayRead(t *Table) bool {
+	if b := r.Borrower; b != nil && (!r.Catalog.Allows(b, catalog.Select, t.Owner, t.Grants) || r.RevokedFrom(b.Name, catalog.Select, t.Object())) {
+		return false
+	}
 	return r.Catalog.Allows(r.Role, catalog.Select, t.Owner, t.Grants) && !r.Revoked(catalog.Select, t.Object())
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"strings"
 
 	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/builtin"
@@ -28,6 +29,10 @@ func (u *Unit) enum(t types.Type) *catalog.Enum {
 // enumNamed returns the enum that a type's name means, or nil.
 func (u *Unit) enumNamed(parts []string) *catalog.Enum {
 	name := parts[len(parts)-1]
+	if schema := qualifier(parts); schema != "" && !catalog.IsSystemSchema(schema) { // It may be denied, as in calledIn.
+		u.relyOnRelation(u.schema.Namespace(schema), name)
+		u.relyOnRelation(u.schema.Namespace(schema), strings.TrimPrefix(name, "_"))
+	}
 	for _, in := range u.Path(u.schema.Qualifier(parts)) {
 		if _, err := types.Lookup(name, nil, false); in.Schema == catalog.CatalogSchema && err == nil {
 			break

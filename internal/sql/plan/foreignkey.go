@@ -302,7 +302,7 @@ func (k *foreignKey) routine(caller *Unit, purpose string, statement func() *pg.
 		def.Args = append(def.Args, catalog.Param{Type: k.parent.Columns[ordinal].Type})
 	}
 	return caller.internalRoutine(internalKey{k.OID, purpose}, def, func(u *Unit) func(*exec.Frame) {
-		u.Variables, u.cascading = positional(def.Args), true
+		u.Variables, u.cascading, u.childsOwner = positional(def.Args), true, k.child.Owner
 		var s *Statement
 		u.AsStored(func() { s = u.Compile(&parse.Statement{Node: statement()}) })
 		s.guard.needs, s.guard.schemas = nil, nil
@@ -316,6 +316,16 @@ func (k *foreignKey) routine(caller *Unit, purpose string, statement func() *pg.
 			f.Slots[len(def.Args)] = types.NewBool(f.Count > 0)
 		}
 	})
+}
+
+// asChildsOwner has an action find functions as the child's owner would, until restore is called. It is not for AFTER triggers and
+// further actions, which run among the reactions of the statement that caused it.
+func (u *Unit) asChildsOwner() (restore func()) {
+	schema := u.schema
+	if u.cascading {
+		u.schema = schema.seenBy(u.childsOwner)
+	}
+	return func() { u.schema = schema }
 }
 
 func (k *foreignKey) childName() *pg.RangeVar {

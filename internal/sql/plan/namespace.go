@@ -101,6 +101,11 @@ func (s *Schema) forBody(def *catalog.Function) *Schema {
 	return s.version.schema(s.kin, at)
 }
 
+// seenBy returns the schema for code that runs as a table's owner, who may use other schemas than the user may.
+func (s *Schema) seenBy(owner string) *Schema {
+	return s.version.schema(s.kin, s.viewpointOf(s.at.Scope, owner))
+}
+
 // listedPath returns the schemas of search_path that exist, and that the user may use.
 func (s *Schema) listedPath() (path []string) {
 	names, _ := parse.SplitNames(s.at.SearchPath, ',') // SET has checked it.

@@ -76,6 +76,7 @@ func (u *Unit) refreshing(t *exec.Table, row int, stale slots, mustAgree bool) e
 func (u *Unit) generator(t *exec.Table, ordinal int) *Routine {
 	def := &catalog.Function{Name: t.Name, Args: make([]catalog.Param, len(t.Columns)), Results: []catalog.Param{{Type: t.Columns[ordinal].Type}}}
 	return u.internalRoutine(internalKey{t.OID, fmt.Sprint("column ", ordinal, " of ", t.ID)}, def, func(u *Unit) func(*exec.Frame) {
+		u.schema = u.schema.seenBy(t.Owner)
 		u.begin(nil)
 		value := u.lent(t, u.generatedValue(t, 0, ordinal).eval)
 		return func(f *exec.Frame) {

@@ -23,6 +23,7 @@ func (u *Unit) stored(t *exec.Table, row int, clause string, compile func(s *sco
 	if t != nil {
 		s.names = namesOf(t.Name, nil, columnsOf(t), row).in(t.Schema, nil)
 	}
+	defer u.asChildsOwner()()
 	u.AsStored(func() { compile(s) })
 }
 
@@ -184,7 +185,7 @@ type Backfill struct {
 
 // BackfillIndex compiles the filling of an index.
 func (s *Schema) BackfillIndex(def *catalog.Table, index *catalog.Index) *Backfill {
-	u, t := NewUnit(s), exec.NewTable(def)
+	u, t := NewUnit(s.seenBy(def.Owner)), exec.NewTable(def)
 	row := u.NewSlots(t.Width())
 	x, _ := u.indexWriter(t, index, row, row)
 	return &Backfill{exec.Backfill{Build: exec.Build{Progress: index.Progress, Index: x}, From: t, Row: row, Prepare: proceed}, u}
@@ -194,7 +195,7 @@ func (s *Schema) BackfillIndex(def *catalog.Table, index *catalog.Index) *Backfi
 // must meet. A column is computed from the old row if using has an expression for it. Otherwise it is
 // copied from that of the same name, or else is generated or gets its default.
 func (s *Schema) BackfillTable(fromDef, toDef *catalog.Table, using map[string]string) *Backfill {
-	u, from, to := NewUnit(s), exec.NewTable(fromDef), exec.NewTable(toDef.Validated())
+	u, from, to := NewUnit(s.seenBy(fromDef.Owner)), exec.NewTable(fromDef), exec.NewTable(toDef.Validated())
 	row, newRow := u.NewSlots(from.Width()), u.NewSlots(to.Width())
 	values := make([]*expr, len(to.Columns))
 	for i, c := range to.Columns {
@@ -244,7 +245,7 @@ func (b *Backfill) Run(run *exec.Run, last *exec.Batch, limit int) *exec.Batch {
 
 // Validator compiles a check of all a table's rows against its NOT NULL and CHECK constraints.
 func (s *Schema) Validator(def *catalog.Table, interrupt Interrupt) (layout *exec.Layout, w *exec.Writer) {
-	u, t := NewUnit(s), exec.NewTable(def)
+	u, t := NewUnit(s.seenBy(def.Owner)), exec.NewTable(def)
 	row := u.NewSlots(t.Width())
 	u.Interruptibly(interrupt, func() { w = u.writer(t, row, row, everyColumn(t, row)) })
 	return &u.Layout, w

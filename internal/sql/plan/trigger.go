@@ -155,6 +155,7 @@ func (u *Unit) triggers(w *write, chosen func(*catalog.Trigger) bool, perStateme
 }
 
 func (u *Unit) beforeTriggers(w *write) []exec.Step {
+	defer u.asChildsOwner()()
 	var opening []exec.Step
 	perRow := u.triggers(w, func(def *catalog.Trigger) bool { return def.Before }, &opening, func(g *trigger, f *exec.Frame) bool {
 		row := g.fire(f, g.varying(f, w))

@@ -49,6 +49,8 @@ type Unit struct {
 	oldEntryOf *exec.Table
 	// cascading is set for a foreign key's action, whose reactions join those of the statement that caused it.
 	cascading bool
+	// childsOwner is the role that such an action runs as.
+	childsOwner string
 	// author is the session whose text is being qualified.
 	author builtin.Env
 	// definitions are those that it has looked up.

@@ -163,6 +163,5 @@ func founderIn(scope engine.Scope) *identity {
 func (r *runner) runOwn(sql string) (err error) {
 	defer fail.Catch(&err)
 	defer func(answer []byte) { r.out = answer }(r.out)
-	_, err = r.x.Run(fail.Must(r.x.Plan(engine.NewQuery(fail.Must(parse.One(sql)), nil))), nil, nil)
-	return err
+	return r.x.RunWithoutUsersCode(fail.Must(r.x.Plan(engine.NewQuery(fail.Must(parse.One(sql)), nil))))
 }

@@ -1,6 +1,11 @@
 package sqltest
 
-import "testing"
+import (
+	"errors"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
 
 // What is granted to an object's owner is part of owning it, and no catalog shows it apart.
 func TestFormerOwnerKeepsNoGrant(t *testing.T) {
@@ -188,4 +193,98 @@ func TestStaleColumnDefersNoTriggerToItsReader(t *testing.T) {
 		CREATE OR REPLACE FUNCTION bait(oid) RETURNS int IMMUTABLE RETURN spring()`)
 	s.connect("tidewater", "copy").gives("SELECT n FROM t", "ERROR 42501")
 	low.gives("SELECT rolsuper FROM pg_roles WHERE rolname = 'low'", "| f |")
+}
+
+func TestCascadeShowsNoRowThatItsCauserMayNotRead(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must(`CREATE ROLE low LOGIN; CREATE TABLE parent (k int PRIMARY KEY); INSERT INTO parent VALUES (1); GRANT ALL ON parent TO low;
+		CREATE TABLE child (k int NOT NULL REFERENCES parent ON DELETE SET NULL, pin int); INSERT INTO child VALUES (1, 1234)`)
+	detail := func() string {
+		_, err := s.connect("low", "tidewater").conn.Exec(t.Context(), "DELETE FROM parent").ReadAll()
+		refusal, ok := errors.AsType[*pgconn.PgError](err)
+		if !ok || refusal.Code != "23502" {
+			t.Fatal(err)
+		}
+		return refusal.Detail
+	}
+	if got := detail(); got != "" {
+		t.Errorf("without SELECT the detail is %q", got)
+	}
+	admin.must("GRANT SELECT ON child TO low")
+	if got := detail(); got != "Failing row contains (null, 1234)." {
+		t.Errorf("with SELECT the detail is %q", got)
+	}
+}
+
+// A SECURITY DEFINER function may go by session_user, which is the superuser while temporary tables are dropped.
+func TestDroppingATemporaryTableRunsNoCodeOfItsOwners(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must(`CREATE ROLE low LOGIN; GRANT TEMPORARY ON DATABASE tidewater TO low; CREATE TABLE callers (name text);
+		CREATE FUNCTION noted() RETURNS bool SECURITY DEFINER LANGUAGE sql AS 'INSERT INTO public.callers VALUES (session_user) RETURNING true'`)
+	low := s.connect("low", "tidewater")
+	low.must("BEGIN", "CREATE TEMP TABLE goes (n int) ON COMMIT DROP", "CREATE FUNCTION pg_temp.f() RETURNS int IMMUTABLE RETURN (SELECT n FROM goes)",
+		"CREATE TEMP TABLE stays (n int CHECK (noted()), g int GENERATED ALWAYS AS (pg_temp.f()) STORED)", "INSERT INTO stays VALUES (1)")
+	low.gives("COMMIT", "ERROR 0A000")
+	admin.gives("SELECT count(*) FROM callers WHERE name = 'tidewater'", "| 0 |")
+}
+
+// Only the schema guards pin, since anybody may call a new function.
+func TestTablesFunctionsUseOnlyTheSchemasOfItsOwner(t *testing.T) {
+	s := serverWithOldRegexps(t, `CREATE ROLE low LOGIN; GRANT CREATE ON SCHEMA public TO low;
+		CREATE SCHEMA hidden; CREATE FUNCTION hidden.pin() RETURNS int IMMUTABLE RETURN 1234; CREATE TYPE e AS ENUM ('a'); SET ROLE low;
+		CREATE FUNCTION bait(text) RETURNS int IMMUTABLE RETURN 1;
+		CREATE TABLE checked (e e, s text CHECK (bait(s) > 0)); INSERT INTO checked VALUES ('a', 'a');
+		CREATE TABLE stale (s text, n int GENERATED ALWAYS AS (bait(substring(s FROM '[a-z_]+'))) STORED); INSERT INTO stale VALUES ('a')`)
+	s.connect("low", "tidewater").must("CREATE OR REPLACE FUNCTION bait(text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN hidden.pin(); END'")
+	admin := s.connect("tidewater", "tidewater")
+	statements := []string{"CREATE INDEX ON checked (bait(s))", "ALTER TABLE checked ALTER s SET NOT NULL", "ALTER TYPE e RENAME VALUE 'a' TO 'b'", "SELECT n FROM stale"}
+	for _, sql := range statements {
+		admin.gives(sql, "ERROR 42501")
+	}
+	admin.must("GRANT USAGE ON SCHEMA hidden TO low")
+	admin.must(statements...)
+}
+
+// A lasting table could generate a column from it, and would be rewritten when the connection ends.
+func TestLastingFunctionReturnsNoTemporaryTablesRow(t *testing.T) {
+	c := tidewater(t)
+	c.must("CREATE TEMP TABLE goes (m int, n int)", "CREATE FUNCTION pg_temp.f() RETURNS goes IMMUTABLE LANGUAGE sql AS 'SELECT 1, 2'")
+	c.gives("CREATE FUNCTION f() RETURNS goes IMMUTABLE LANGUAGE sql AS 'SELECT 1, 2'", "ERROR 0A000")
+}
+
+func TestCascadeUsesTheSchemasOfTheChildsOwner(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must(`CREATE ROLE low LOGIN; CREATE SCHEMA hidden; CREATE TABLE hidden.log (who text); CREATE FUNCTION hidden.fits() RETURNS bool IMMUTABLE RETURN true;
+		CREATE FUNCTION fits(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN hidden.fits(); END';
+		CREATE FUNCTION logged() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO hidden.log VALUES (current_user); RETURN NEW; END';
+		CREATE TABLE parent (k int PRIMARY KEY); INSERT INTO parent VALUES (1), (2); GRANT ALL ON parent TO low; GRANT ALL ON hidden.log TO low;
+		CREATE TABLE child (k int REFERENCES parent ON DELETE SET NULL CHECK (fits(k))); INSERT INTO child TABLE parent; CREATE INDEX ON child (fits(k));
+		CREATE TRIGGER early BEFORE UPDATE ON child FOR EACH ROW EXECUTE FUNCTION logged()`)
+	low := s.connect("low", "tidewater")
+	low.must("DELETE FROM parent WHERE k = 1")
+	admin.gives("SELECT who FROM hidden.log", "| tidewater |")
+	admin.must("CREATE TRIGGER late AFTER UPDATE ON child FOR EACH ROW EXECUTE FUNCTION logged()") // It runs as whoever deletes.
+	low.gives("DELETE FROM parent", "ERROR 42501")
+}
+
+// The callers' plans are kept, with the error that a function's statement was compiled to.
+func TestFunctionFindsASchemaOnceItMay(t *testing.T) {
+	for _, use := range []string{"hidden.one()", "('a'::hidden.e = 'a')::int", "('{a}'::hidden._e = '{a}')::int", "(SELECT n FROM hidden.t)"} {
+		c := tidewater(t)
+		c.must(`CREATE ROLE low; SET check_function_bodies = off;
+			CREATE FUNCTION f() RETURNS int SECURITY DEFINER LANGUAGE plpgsql AS $$BEGIN RETURN ` + use + `; EXCEPTION WHEN others THEN RETURN 0; END$$;
+			CREATE FUNCTION g() RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN ` + use + `; EXCEPTION WHEN others THEN RETURN 0; END$$; ALTER FUNCTION f OWNER TO low`)
+		c.gives("SELECT g()", "| 0 |")
+		c.must(`CREATE SCHEMA hidden; CREATE FUNCTION hidden.one() RETURNS int RETURN 1; CREATE TYPE hidden.e AS ENUM ('a');
+			CREATE TABLE hidden.t AS SELECT 1 AS n; GRANT SELECT ON hidden.t TO low`)
+		c.gives("SELECT g()", "| 1 |")
+		c.gives("SELECT f()", "| 0 |")
+		c.must("GRANT USAGE ON SCHEMA hidden TO low")
+		c.gives("SELECT f()", "| 1 |")
+		c.must("REVOKE USAGE ON SCHEMA hidden FROM low")
+		c.gives("SELECT f()", "| 0 |")
+	}
 }
