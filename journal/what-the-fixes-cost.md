@@ -117,6 +117,7 @@ Elsewhere:
 - The body of such a loop [cannot revoke a privilege](bugs/loop-keeps-revoked-privileges.md) on what its query uses, if that calls a function that a user has written (55006).
 - After a function has changed the roles, the rest of its statement [checks privileges at each call](bugs/loop-keeps-a-revoked-role.md).
 - A `READ ONLY` transaction that [writes a temporary table](bugs/read-only-refuses-temporary-tables.md) takes a commit, and can get 40001.
+- A `Bind` whose [parameters cannot be judged at once](bugs/bad-parameter-passes-bind.md), and which its `Execute` does not follow, keeps its request at the gateway. Alone it costs one.
 - A lone Parse costs one, and so does reading a sequence's `last_value`.
 - `max_staleness` must be 270 ms on the default links, and not 200, for a read never to cross a link.
 - A locking query that is fetched in parts runs twice.

@@ -10,7 +10,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [An acknowledged commit is lost if both its disks are spoiled, and one of them goes back whole](two-spoiled-disks-lose-a-commit.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
-| promise | [A parameter that its type cannot read is refused at `Execute`, and not at `Bind`](bad-parameter-passes-bind.md) |
 | promise | [In a line of nearly a minute, a retry that begins with another statement can need a sixth try](changed-retry-needs-a-sixth-try.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
@@ -319,6 +318,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A request that had waited for an advisory lock was answered only after 14 s when the cluster stalled](advisory-lock-answers-late-in-a-stall.md) |
 | promise | [A request that had lost most of its time to a stall was answered after more than 10 s](answer-comes-late-after-a-stall.md) |
 | promise | [A backup gave up if other nodes restarted while it ran](backup-gives-up-after-restarts.md) |
+| promise | [A parameter that its type could not read was refused at `Execute`, and not at `Bind`](bad-parameter-passes-bind.md) |
 | promise | [A binary array of an enum from another server got 42804](binary-enum-array-of-another-server.md) |
 | promise | [While a store was lost or slow, a scan for a few rows took its site seconds](borrowed-scan-takes-seconds.md) |
 | promise | [A foreign key could not use a unique index on `((a))`](bracketed-column-is-an-expression.md) |

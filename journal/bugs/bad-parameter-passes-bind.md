@@ -1,16 +1,18 @@
-# A parameter that its type cannot read is refused at `Execute`, and not at `Bind`
+# A parameter that its type could not read was refused at `Execute`, and not at `Bind`
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestBindRefusesAParameterThatCannotBeRead` in `internal/sql/sqltest`
 
-**How it showed.** The error has PostgreSQL's SQLSTATE, but follows `BindComplete`. A portal that is never run may give none. No statement
-runs with such a value.
+**How it showed.** The error had PostgreSQL's SQLSTATE, but followed `BindComplete`. A portal that was never run gave none, and its
+transaction could commit. No statement ran with such a value.
 
 **Cause.** Parameters are read by the attempt that uses them, within its budgets. After a `Parse` in the same request their types are not
 known until that attempt has its snapshot.
 
-**Fix.** None has been tried. To wait for the types at `Bind` would make such a request interactive, and so open to 40001. Left to try: give
-`Bind` an op of its own in the program, which the `Execute` that follows absorbs, and hold `BindComplete` back for its answer.
+**Fix.** Where the types are known, `Bind` reads up to 16 KiB of parameters itself. Otherwise, and for the labels of enums, it has an op of
+its own in the program. An `Execute` that comes next absorbs that op, so the usual request is the program that it was, and `BindComplete` is
+held back for its answer. If what such an `Execute` refuses is a label, or over 16 KiB, its error still follows `BindComplete`, with no
+other reply or effect between the two but the portal's description.
 
-**Cost.** None.
+**Cost.** Small parameters are read twice. A request in which a `Bind` keeps its op is run again only at its gateway.

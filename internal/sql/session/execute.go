@@ -80,6 +80,7 @@ func (s *Session) executeLater(p *portal, limit int, copyData []byte) {
 	if !ok {
 		return
 	}
+	s.absorbBind(p)
 	if o.copyData = copyData; limit > 0 && o.statement.inParts() {
 		p.parts = new(parts)
 		o.join(p.parts)

@@ -111,7 +111,10 @@ func (s *Session) Bind(portalName, statementName []byte, params []Param, results
 		}
 		p.args = append(binary.AppendUvarint(p.args, header), param.Data...)
 	}
-	if len(portalName) == 0 && s.kept.Covers(len(p.args)) || s.portalsFit() {
+	switch fits := len(portalName) == 0 && s.kept.Covers(len(p.args)) || s.portalsFit(); {
+	case fits && len(params) > 0:
+		s.completeBind(p)
+	case fits:
 		s.signal(BindComplete)
 	}
 }

@@ -127,6 +127,8 @@ type op struct {
 	command string
 	// lifted is the op's portal, if statement is a template.
 	lifted *portal
+	// binds is set on an opDescribe that also reads the parameters of that portal.
+	binds *portal
 }
 
 func (o *op) join(p *parts) {
@@ -139,7 +141,7 @@ func (o *op) answers() bool { return o.statement != nil && (o.kind != opFreeze |
 
 // travels reports whether the op may be given to an adjudicator.
 func (o *op) travels() bool {
-	if o.kind == opFreeze || o.kind == opFetch {
+	if o.kind == opFreeze || o.kind == opFetch || o.binds != nil {
 		return false
 	}
 	return o.statement == nil || o.statement.travels()

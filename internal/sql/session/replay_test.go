@@ -247,6 +247,21 @@ func TestReplayKeepsItsRandomValuesAndParameters(t *testing.T) {
 	})
 }
 
+func TestReplayExpectsTheErrorOfABind(t *testing.T) {
+	for _, executes := range []bool{true, false} {
+		eachWayToReplay(t, func(r *replayer) {
+			r.send("SAVEPOINT s")
+			r.Parse(nil, []byte("SELECT $1::int"), nil)
+			if r.Bind(nil, nil, []Param{{Data: []byte("seven")}}, nil); executes {
+				r.Execute(nil, 0)
+			}
+			r.Sync()
+			r.send("ROLLBACK TO s")
+			r.commit("", "COMMIT")
+		})
+	}
+}
+
 func TestReplayRunsBesideTheAdjudicatorIfItCan(t *testing.T) {
 	for statement, atGateway := range map[string]int64{
 		"SELECT n FROM c WHERE id = 1; SAVEPOINT a; SELECT 1 / n FROM c; ROLLBACK TO a": 0,

@@ -29,8 +29,11 @@ const (
 	replyCursor
 	// replyFetch is more rows from a portal that has been started.
 	replyFetch
-	// replyShape and replyResult wait for the records of an op.
+	// replyAbsorbedBind has no op, but waits to see how the records of the next one begin.
+	replyAbsorbedBind
+	// replyShape and those after it wait for the records of an op.
 	replyShape
+	replyBind
 	replyResult
 )
 
@@ -141,13 +144,18 @@ func (s *Session) deliver(records []byte) []byte {
 	s.task.Pause() // The client may be slow.
 	for s.sent < len(s.replies) {
 		r := &s.replies[s.sent]
-		if r.kind < replyShape {
+		if r.kind < replyAbsorbedBind {
 			s.sent++
 			s.sendNow(r)
 			continue
 		}
 		if len(records) == 0 {
 			return nil
+		}
+		if r.kind == replyAbsorbedBind {
+			s.sent++
+			records = s.sendAbsorbedBind(r, records)
+			continue
 		}
 		kind, body, rest := nextRecord(records)
 		if kind.ends() || kind == recordShape {
@@ -241,6 +249,10 @@ func (s *Session) sendRecord(to *reply, kind recordKind, body []byte) {
 	case recordSuspended:
 		s.out.Signal(PortalSuspended)
 	case recordShape:
+		if to.kind == replyBind {
+			s.out.Signal(BindComplete)
+			break
+		}
 		to.prepared.shape = to.guess
 		if len(body) > 0 {
 			to.prepared.shape = decodeShape(body)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"tidewater/internal/clock"
 	"tidewater/internal/pgerr"
@@ -291,6 +292,9 @@ func (r *runner) run(o *op) (err error) {
 	if err != nil {
 		return err
 	}
+	if o.binds != nil {
+		fail.If(r.bind(plan))
+	}
 	if o.kind == opDescribe {
 		r.describe(o.statement.shapeOf(plan))
 		return nil
@@ -419,7 +423,7 @@ func (r *runner) bind(plan *engine.Plan) (err error) {
 		if header := in.uvarint(); header != 0 {
 			data := in.take(header>>1 - 1)
 			if n := len(r.params); n < len(plan.Params) {
-				v = fail.Must(r.parseParam(plan.Params[n], data, header&1 != 0))
+				v = fail.Must(parseParam(plan.Params[n], data, header&1 != 0, asBound{r}.Zone()))
 				r.x.Parsed(v)
 			}
 		}
@@ -435,11 +439,11 @@ func (r *runner) bind(plan *engine.Plan) (err error) {
 	return err
 }
 
-func (r *runner) parseParam(t types.Type, data []byte, isBinary bool) (types.Value, error) {
+func parseParam(t types.Type, data []byte, isBinary bool, zone *time.Location) (types.Value, error) {
 	if isBinary {
 		return types.ParseBinary(t, data)
 	}
-	return types.ParseText(t, string(data), asBound{r}.Zone())
+	return types.ParseText(t, string(data), zone)
 }
 
 // rowSink keeps the only row of a query.
