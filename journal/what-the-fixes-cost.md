@@ -38,6 +38,7 @@ Elsewhere:
   So it does if a log's [voters in two sites are emptied](bugs/two-emptied-voters-go-on.md).
 - A fail-over takes a round trip and up to 0.15 s longer if [a node that is no voter has more of the log](bugs/forgotten-voter-has-the-commit.md) than the voters.
 - **Format 7**, on disk and between nodes. Formats 4 to 6 are read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/runbook.md).
+- The text of an index [has the OID](bugs/index-refuses-a-regclass-literal.md) of each object that a literal names, in a tag that no earlier release can read.
 - **Backups have format 2.** Format 1 still restores.
 - The store's checkpoint and `control` name the processes that wrote them, to [tell a part of an old disk](bugs/old-disk-of-an-emptied-site.md).
 - A request names each definition that it relies on [by 64 bits](bugs/skip-locked-got-a-conflict.md), where it had 16.

@@ -14,7 +14,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
-| promise | [An index with `WHERE t = 'log'::regclass` is refused](index-refuses-a-regclass-literal.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
 | promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
 | promise | [Many large commits that fill a link stall all commits, or leave a site behind](many-large-commits-stall-narrow-links.md) |
@@ -343,6 +342,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [An emptied site took over a minute to be healthy again](history-comes-back-slowly.md) |
 | promise | [A hostile client's large commits took the others' p99 past 300 ms](hostile-client-delays-others.md) |
 | promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |
+| promise | [An index with `WHERE t = 'log'::regclass` was refused](index-refuses-a-regclass-literal.md) |
 | promise | [JDBC's `getSQLKeywords` failed](jdbc-keywords-fail.md) |
 | promise | [Writers of a hot row waited for round trips in which nobody used it](kept-turn-stops-writers.md) |
 | promise | [The overlap of two arrays of 40,000 numbers was refused with 54000](large-arrays-cannot-be-compared.md) |

@@ -1,14 +1,17 @@
-# An index with `WHERE t = 'log'::regclass` is refused
+# An index with `WHERE t = 'log'::regclass` was refused
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestIndexMayNameARelationInALiteral` in `internal/sql/sqltest`
 
-**How it showed.** It gets 42P17, where PostgreSQL 15 makes it.
+**How it showed.** It got 42P17, where PostgreSQL 15 makes it.
 
-**Cause.** Such a literal is kept as a name and looked up when it is reached, so it is not immutable. PostgreSQL keeps the OID.
+**Cause.** Such a literal was kept as a name and looked up when it was reached, so it was not immutable. PostgreSQL keeps the OID.
+To take the name for immutable would not be safe, since it can come to mean another table.
 
-**Fix.** None has been tried. Left to try: keep the OID in an index's text, as a dependency that dumps and the copies of templates follow.
-To take the name for immutable would not be safe, since it can come to mean another table. Meanwhile leave the condition out.
+**Fix.** `CREATE INDEX` looks the literal up once, and keeps the OID in a tag, as a stored call does. The name follows its object, for
+dumps, and the index depends on that. The copy of a template gets its own OIDs, and computes the entries again. `ON CONFLICT` finds such an
+index. `testdata/indexedaliases.txt` has PostgreSQL's answers through renamings and drops.
 
-**Cost.** None.
+**Cost.** Such an index enforces uniqueness, but no query uses it, since a query's own literal is still looked up as it runs. A literal
+whose name would not follow its object still gets 42P17: that of an index, a user's schema or a table's row type.

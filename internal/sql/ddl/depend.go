@@ -341,7 +341,7 @@ func (c *Change) requalify(was *plan.Schema, texts []storedText) {
 func (c *Change) rebindCalls(t *catalog.Table, column string) {
 	schema := c.after()
 	for s := range paced(c, c.textsOf(t)) {
-		if plain := plan.Untagged(*s.text); s.Table != 0 && plain != *s.text && mayMention(plain, column) {
+		if plain := plan.WithoutCallTags(*s.text); s.Table != 0 && plain != *s.text && mayMention(plain, column) {
 			*s.text = schema.Requalify(s.Stored, plain, c.Catalog, c.run.Interrupt)
 		}
 	}

@@ -196,6 +196,11 @@ func (c *Change) bind(t *catalog.Table, expr *pg.Node) string {
 	return c.usable(c.before.DefineExpr(c.run.Env, t, expr, types.Type{}, c.run.Interrupt))
 }
 
+// bindInIndex is bind for an index's expression or predicate.
+func (c *Change) bindInIndex(t *catalog.Table, expr *pg.Node) string {
+	return c.before.BindAliases(c.run, t, c.bind(t, expr))
+}
+
 // bindDefault is bind for the default of a column or a parameter.
 func (c *Change) bindDefault(to types.Type, expr *pg.Node) string {
 	if expr == nil {

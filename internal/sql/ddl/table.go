@@ -281,7 +281,7 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 	}
 	old := catalog.Clone(t)
 	index := &catalog.Index{Name: n.Idxname, Unique: n.Unique, NullsEqual: n.NullsNotDistinct, Hash: n.AccessMethod == "hash"}
-	index.Where = c.bind(t, n.WhereClause)
+	index.Where = c.bindInIndex(t, n.WhereClause)
 	var names []string
 	for param := range paced(c, n.IndexParams) {
 		elem := param.GetIndexElem()
@@ -289,7 +289,7 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 		if class := parse.Names(elem.Opclass); len(class) > 0 && !strings.HasSuffix(class[len(class)-1], "_ops") {
 			fail.With("42704", "operator class %q does not exist", class[len(class)-1])
 		}
-		column := catalog.IndexColumn{Expr: c.bind(t, elem.Expr), Order: plan.OrderOf(elem.Ordering, elem.NullsOrdering)}
+		column := catalog.IndexColumn{Expr: c.bindInIndex(t, elem.Expr), Order: plan.OrderOf(elem.Ordering, elem.NullsOrdering)}
 		if class := parse.Names(elem.Opclass); len(class) > 0 {
 			column.Class = class[len(class)-1]
 		}

@@ -95,8 +95,11 @@ func markGeneratedFromOIDs(t *catalog.Table) {
 	}
 }
 
-// holdsOIDs reports whether an index's entries may depend on a column that names objects. Each has its row's key.
+// holdsOIDs reports whether an index's entries may depend on a literal or a column that names objects. Each has its row's key.
 func holdsOIDs(t *catalog.Table, index *catalog.Index) bool {
+	if plan.HasBoundAlias(index.Where) || slices.ContainsFunc(index.Columns, func(x catalog.IndexColumn) bool { return plan.HasBoundAlias(x.Expr) }) {
+		return true
+	}
 	for i, column := range t.Columns {
 		inText := func(text string) bool {
 			return text != "" && (mayMention(text, column.Name) || mayMention(text, t.Name))

@@ -6,7 +6,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
@@ -14,6 +16,75 @@ import (
 
 // A literal of regclass or its kin names an object. It is looked up when it is reached, by the search
 // path of the moment, so a stored one has the object's schema, and follows it.
+
+// An index must never change its meaning, so there such a literal is looked up once, and the type of its cast has a tag
+// with the OID: 'public.log'::"#16390".pg_catalog.regclass. The name goes on following its object, for those who read it.
+
+// BindAliases returns the text of an index with those tags.
+func (s *Schema) BindAliases(run *exec.Run, t *catalog.Table, text string) string {
+	if !strings.Contains(text, "reg") {
+		return text
+	}
+	d := &definer{next: s.Catalog, interrupt: run.Interrupt, run: run}
+	tree := s.collect(inUTC{}, requalifying, s.parse(text), d, compilerOver(t, types.Type{}))
+	if bound := d.text(tree); HasBoundAlias(bound) {
+		return bound
+	}
+	return text
+}
+
+// HasBoundAlias reports whether a stored text has such a tag.
+func HasBoundAlias(text string) bool { return Untagged(text) != WithoutCallTags(text) }
+
+// aliasTag returns the OID in the tag of a type's name, or 0.
+func (u *Unit) aliasTag(name *pg.TypeName) uint32 {
+	if !u.naming.stored() || len(name.Names) != 3 {
+		return 0
+	}
+	return taggedOID(name.Names[0].GetString_().GetSval())
+}
+
+// boundAlias compiles the cast of a literal whose OID is settled, or is to be. It returns nil for any other cast.
+func (u *Unit) boundAlias(c *pg.TypeCast, to types.Type) *expr {
+	written := c.Arg.GetAConst().GetSval()
+	if written == nil || !to.IsAlias() || to == types.Regrole || isNumbered(written.Sval) { // PostgreSQL allows no role.
+		return nil
+	}
+	oid := u.aliasTag(c.TypeName)
+	switch d := u.defining(); {
+	case oid != 0:
+		u.followAlias(written, to)
+	case d != nil && d.run != nil:
+		find := u.coerce(literal(c.Arg.GetAConst()), to, builtin.Explicit, "").eval
+		oid = uint32(find(d.run.Push(&u.Layout)).Int())
+		if d.run.Pop(); !d.follows(oid) {
+			return nil
+		}
+		d.edit(func() { c.TypeName.Names = nameNodes(tag(oid), catalog.CatalogSchema, to.Name()) })
+	case u.namesIndex && to == types.Regclass:
+		name := ParseRelationName(written.Sval)
+		in, _ := u.Locate(name)
+		o, _ := u.schema.Catalog.Relation(in, name.Relname)
+		oid = o.OID
+	}
+	if oid == 0 {
+		return nil
+	}
+	return constantExpr(types.NewInt(int64(oid)), to)
+}
+
+// follows reports whether the name of an object that the text has just named will stay true, as a dump needs.
+func (d *definer) follows(oid uint32) bool {
+	if e := d.present.EnumOf(types.Type{OID: oid}); e != nil {
+		oid = e.OID
+	}
+	for o := range d.present.Objects() {
+		if o.OID == oid && slices.ContainsFunc(d.uses, func(use catalog.Dependency) bool { return use.OID == oid }) {
+			return true
+		}
+	}
+	return oid < types.FirstUserOID
+}
 
 // followAlias is given each literal that is read as one of those types.
 func (u *Unit) followAlias(literal *pg.String, t types.Type) {

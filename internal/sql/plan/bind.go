@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,8 +24,10 @@ import (
 
 const tagPrefix = "#"
 
+func tag(oid uint32) string { return tagPrefix + strconv.FormatUint(uint64(oid), 10) }
+
 func taggedName(def *catalog.Function, schema, name string) []*pg.Node {
-	return []*pg.Node{pg.MakeStrNode(tagPrefix + strconv.FormatUint(uint64(def.OID), 10)), pg.MakeStrNode(schema), pg.MakeStrNode(name)}
+	return nameNodes(tag(def.OID), schema, name)
 }
 
 // taggedOID returns 0 if a name is no tag.
@@ -51,18 +54,23 @@ func (u *Unit) calledIn(n *pg.FuncCall) (schema string, oid uint32) {
 
 // Untagged returns a stored text as clients see it.
 func Untagged(text string) string {
-	return replaceTags(text, func(uint32) string { return "" })
+	return replaceTags(text, continuesCallOrAlias, func(uint32) string { return "" })
+}
+
+// WithoutCallTags returns a stored text whose calls are free to choose again.
+func WithoutCallTags(text string) string {
+	return replaceTags(text, continuesCall, func(uint32) string { return "" })
 }
 
 // Retagged returns a stored text for a copy of its database, whose objects have other OIDs.
 func Retagged(text string, renumbered map[uint32]uint32) string {
-	return replaceTags(text, func(oid uint32) string {
-		return `"` + tagPrefix + strconv.FormatUint(uint64(renumbered[oid]), 10) + `".`
-	})
+	text = replaceTags(text, continuesCall, func(oid uint32) string { return `"` + tag(renumbered[oid]) + `".` })
+	// An alias may name what all databases share.
+	return replaceTags(text, continuesAlias, func(oid uint32) string { return `"` + tag(cmp.Or(renumbered[oid], oid)) + `".` })
 }
 
-// replaceTags replaces each tag, with the dot that follows it.
-func replaceTags(text string, replacement func(oid uint32) string) string {
+// replaceTags replaces each tag of a kind, with the dot that follows it.
+func replaceTags(text string, continues func(parse.Lexer) bool, replacement func(oid uint32) string) string {
 	if !strings.Contains(text, `"`+tagPrefix) {
 		return text
 	}
@@ -73,7 +81,7 @@ func replaceTags(text string, replacement func(oid uint32) string) string {
 		if token.Kind == parse.End {
 			return out.String() + text[copied:]
 		}
-		if oid := taggedOID(strings.Trim(token.Text, `"`)); token.Kind == parse.QuotedName && oid != 0 && continuesCall(lexer) {
+		if oid := taggedOID(strings.Trim(token.Text, `"`)); token.Kind == parse.QuotedName && oid != 0 && continues(lexer) {
 			out.WriteString(text[copied:token.Pos] + replacement(oid))
 			copied = lexer.Next().Pos + 1
 		}
@@ -87,6 +95,15 @@ func continuesCall(lexer parse.Lexer) bool {
 		next[i] = lexer.Next()
 	}
 	return next[0].Is(".") && next[2].Is(".") && next[4].Is("(")
+}
+
+// continuesAlias reports whether what comes next is the name of regclass or one of its kin.
+func continuesAlias(lexer parse.Lexer) bool {
+	return lexer.Next().Is(".") && lexer.Next().Is(catalog.CatalogSchema) && lexer.Next().Is(".") && strings.HasPrefix(lexer.Next().Text, "reg")
+}
+
+func continuesCallOrAlias(lexer parse.Lexer) bool {
+	return continuesCall(lexer) || continuesAlias(lexer)
 }
 
 // followCall binds a call to the routine that it has been found to mean. positions has the parameter of each of args.

@@ -49,6 +49,8 @@ type definer struct {
 	columns []Column
 	// casts is set by WithCasts.
 	casts *implicitCasts
+	// run is set by BindAliases, and looks them up.
+	run *exec.Run
 
 	// These are follow.go's.
 	pinned  []string
@@ -167,7 +169,12 @@ func (s *Schema) Define(env builtin.Env, kind Stored, n *pg.Node, interrupt Inte
 // default if t is nil. to is the type that its value is assigned to, if it is.
 func (s *Schema) DefineExpr(env builtin.Env, t *catalog.Table, n *pg.Node, to types.Type, interrupt Interrupt) (string, []catalog.Dependency) {
 	d := &definer{next: s.Catalog, interrupt: interrupt}
-	text := d.text(s.collect(env, qualifying, n, d, func(u *Unit, n *pg.Node) {
+	text := d.text(s.collect(env, qualifying, n, d, compilerOver(t, to)))
+	return text, d.uses
+}
+
+func compilerOver(t *catalog.Table, to types.Type) func(u *Unit, n *pg.Node) {
+	return func(u *Unit, n *pg.Node) {
 		in := &scope{clause: defaultClause, noSubqueries: true}
 		if t != nil {
 			in.clause, in.names = "a table's definition", namesOf(t.Name, nil, columnsOf(exec.NewTable(t)), u.NewSlots(len(t.Columns))).in(t.Schema, nil)
@@ -175,8 +182,7 @@ func (s *Schema) DefineExpr(env builtin.Env, t *catalog.Table, n *pg.Node, to ty
 		if e := u.expr(n, in); e.typ == types.Unknown && to.OID != 0 {
 			u.coerce(e, to, builtin.Assignment, "the column")
 		}
-	}))
-	return text, d.uses
+	}
 }
 
 // Uses returns what a text of the catalog names. Of one that cannot be compiled it returns a part.

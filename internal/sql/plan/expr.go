@@ -313,6 +313,9 @@ func (u *Unit) typeCast(c *pg.TypeCast, s *scope) (e *expr) {
 		}
 		return arrayOf(to, elems)
 	}
+	if bound := u.boundAlias(c, to); bound != nil {
+		return bound
+	}
 	if to == types.Regclass {
 		u.qualifyRegclass(c.Arg)
 	}

@@ -291,6 +291,7 @@ func (c *change) arbiters(n *pg.OnConflictClause, w *exec.Writer) (found []*exec
 	if n.Infer != nil { // Naming a key lets the statement probe for its values.
 		c.need("SELECT", w.Table)
 	}
+	c.namesIndex = true
 	for _, elem := range n.Infer.GetIndexElems() {
 		if len(elem.GetIndexElem().Opclass)+len(elem.GetIndexElem().Collation) > 0 {
 			fail.Unsupported("an operator class or a collation in ON CONFLICT")
@@ -302,6 +303,7 @@ func (c *change) arbiters(n *pg.OnConflictClause, w *exec.Writer) (found []*exec
 		named = append(named, c.expr(value, c.scope))
 	}
 	given := c.clause(n.Infer.GetWhereClause(), c.scope, "WHERE")
+	c.namesIndex = false
 	covers := func(a, b []*expr) bool {
 		return !slices.ContainsFunc(b, func(e *expr) bool { return !slices.ContainsFunc(a, e.same) })
 	}

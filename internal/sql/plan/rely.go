@@ -165,6 +165,9 @@ var standardDomains = map[string]types.Type{
 func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
 	names := parse.Names(name.Names)
 	last := names[len(names)-1]
+	if u.aliasTag(name) != 0 {
+		return fail.Must(types.Lookup(last, nil, false))
+	}
 	if name.PctType && len(names) > 1 {
 		t := u.Table(RelationName(names[:len(names)-1]))
 		return t.Columns[ColumnOf(t.Table, last)].Type

@@ -94,6 +94,8 @@ type statement struct {
 	locksOwnRows bool
 	// assigning is set within the assignments of an UPDATE.
 	assigning bool
+	// namesIndex is set within the target of ON CONFLICT, whose literals must compare with those of an index.
+	namesIndex bool
 	// acts is for Statement.Acts, and actingNatives counts the calls that have set it.
 	acts          bool
 	actingNatives int

@@ -145,3 +145,28 @@ func TestCopyComputesNoIndexFromOneThatIsStillEmpty(t *testing.T) {
 		s.connect("tidewater", "copy").gives("SELECT t FROM log WHERE rank_of(n) = 7", "| log |")
 	}
 }
+
+func TestIndexMayNameARelationInALiteral(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE DATABASE template")
+	template := s.connect("tidewater", "template")
+	template.must(`CREATE TYPE e AS ENUM (); CREATE TABLE log (t regclass, k regtype, n int); CREATE TABLE plain (n int);
+		CREATE UNIQUE INDEX ON log (n) WHERE t IN ('log'::regclass, 'pg_class'::regclass);
+		CREATE UNIQUE INDEX ON log (n) WHERE k IN ('e'::regtype, 'e[]'::regtype);
+		CREATE UNIQUE INDEX ON plain ((n + 'log'::regclass::oid::bigint)); INSERT INTO plain VALUES (1);
+		INSERT INTO log VALUES ('log', NULL, 1), ('pg_class', NULL, 2), (NULL, 'e', 3), (NULL, 'e[]', 4)`)
+	admin.must("CREATE DATABASE copy TEMPLATE template")
+	for _, c := range []*client{template, s.connect("tidewater", "copy")} {
+		for _, row := range []string{"'log', NULL, 1", "'pg_class', NULL, 2", "NULL, 'e', 3", "NULL, 'e[]', 4"} {
+			c.gives("INSERT INTO log VALUES ("+row+")", "ERROR 23505")
+		}
+		c.gives("INSERT INTO plain VALUES (1)", "ERROR 23505")
+	}
+
+	// Their names would not follow them.
+	for _, literal := range []string{"'log_n_idx'::regclass", "'log'::regtype", "'tidewater'::regrole"} {
+		template.gives("CREATE INDEX ON plain (n) WHERE n = "+literal+"::oid::int", "ERROR 42P17")
+	}
+	template.gives("CREATE TEMP TABLE scratch (n int); CREATE INDEX ON log (n) WHERE t = 'scratch'::regclass", "ERROR 0A000")
+}

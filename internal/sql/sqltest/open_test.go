@@ -23,9 +23,3 @@ func TestCallThatNoRowReachesNeedsExecute(t *testing.T) {
 func TestUnusedColumnOfAViewNeedsNoExecute(t *testing.T) {
 	knownbug.Always(t, "unused-view-column-needs-execute", withLockedFunction(t).lacks("SELECT n FROM ranked", "SELECT 2"))
 }
-
-func TestIndexMayNameARelationInALiteral(t *testing.T) {
-	c := tidewater(t)
-	c.must("CREATE TABLE log (t regclass, n int)")
-	knownbug.Always(t, "index-refuses-a-regclass-literal", c.lacks("CREATE INDEX ON log (n) WHERE t = 'log'::regclass", "CREATE INDEX"))
-}
