@@ -741,7 +741,6 @@ func TestSlowClientThatLocksAnotherRowIsNotTakenForTheRetry(t *testing.T) {
 
 // The clients make a line of just under a minute, and each sends its retries in another form than its first try.
 func TestRetryThatBeginsOtherwiseOutlastsALongLine(t *testing.T) {
-	var evidence error
 	script(t, func(s *stage) {
 		const clients = 86
 		done, began := 0, s.now
@@ -751,7 +750,7 @@ func TestRetryThatBeginsOtherwiseOutlastsALongLine(t *testing.T) {
 				r := request{steps: []step{credit(1)}, interactive: true, pause: 250 * ms}
 				for r.tries = 1; c.send(r).err != nil; r.tries++ {
 					if r.Fingerprint = 1; r.tries == 5 && c.now-began < time.Minute {
-						evidence = fmt.Errorf("a fifth try was lost after %v", c.now-began)
+						c.fail("script", "a fifth try was lost after %v", c.now-began)
 					}
 					if r.tries == 6 {
 						c.fail("script", "a sixth try was lost")
@@ -763,5 +762,4 @@ func TestRetryThatBeginsOtherwiseOutlastsALongLine(t *testing.T) {
 		s.within(2*time.Minute, "all have won", func() bool { return done == clients })
 		stop()
 	})
-	knownbug.Always(t, "changed-retry-needs-a-sixth-try", evidence)
 }

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/actor"
 	"tidewater/internal/cluster"
 	"tidewater/internal/control"
+	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
 	"tidewater/internal/txn"
 )
@@ -77,5 +78,30 @@ func TestLockTimeoutDoesNotEndATry(t *testing.T) {
 			})
 		})
 		s.expect(err == nil, "it gets the card, and not %v", err)
+	})
+}
+
+// It writes the card of the try that it follows, in a pass that has taken the card to be free.
+func TestNoWaitDoesNotWaitInLineAfterALoss(t *testing.T) {
+	script(t, func(s *stage) {
+		var refused *bool
+		goOn := s.afterLosing(func(c *client) {
+			card, free := rowKey(cardTable, 1), false
+			tx, err := c.session.Begin(context.Background(), txn.Options{Fingerprint: 1})
+			if err == nil {
+				defer tx.Rollback()
+				err = tx.Locking(func() (err error) {
+					if free, err = tx.TryLock(card, txn.ForUpdate, txn.NoWait); free {
+						err = tx.Write(keys.Delete, card, nil)
+					}
+					return err
+				})
+			}
+			refused = new(err == nil && !free)
+		})
+		s.submit(s.central, request{steps: takeTurn(1), interactive: true, linger: time.Second})
+		s.runFor(200 * ms)
+		goOn()
+		s.within(600*ms, "it is refused the card", func() bool { return refused != nil && *refused })
 	})
 }

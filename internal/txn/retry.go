@@ -72,6 +72,8 @@ type place struct {
 	slow    bool
 	// missedTurn says that the present try has gone ahead without that.
 	missedTurn bool
+	// lastRows has the keys of touched, if the present try was not taken for the retry and has yet to write one of them.
+	lastRows map[string]bool
 	// kept, if not 0, is the lock request that keeps its turn until the next try has made its own.
 	kept uint64
 }
@@ -276,12 +278,14 @@ func (s *session) askForTurn(r adjudicator.LockRequest) *lockCall {
 // those of its last try, so that it holds none while it waits.
 func (s *session) startInteractive() error {
 	p := &s.place
-	if p.age == 0 {
+	if p.lastRows = nil; p.age == 0 {
 		p.age = s.g.Now()
 	}
 	st, first := s.scout(s.opts.FirstLocks)
 	if !p.isResumed(s.opts.Fingerprint, first) {
-		p.missedTurn = len(p.touched) > 0
+		if p.missedTurn = len(p.touched) > 0; p.missedTurn && !p.slow {
+			p.lastRows = userRows(p.touched)
+		}
 		return s.startLocking(st, first)
 	}
 	if first != nil {
@@ -308,6 +312,17 @@ func (p *place) isResumed(opening uint64, first *pass) bool {
 		_, wanted := first.seen[string(l.Key)]
 		return wanted
 	})
+}
+
+// userRows returns the keys of the user's tables that some locks are on.
+func userRows(locks []lock.Lock) map[string]bool {
+	rows := map[string]bool{}
+	for i := range locks {
+		if l := &locks[i]; l.Key != nil && l.Table() >= keys.FirstUserTable {
+			rows[string(l.Key)] = true
+		}
+	}
+	return rows
 }
 
 // add has some rows reserved as well.
@@ -349,7 +364,6 @@ func (s *session) startWhenGranted(call *lockCall, fresh, toCommit bool) error {
 	if err := s.awaitLocks(call); err != nil {
 		return err
 	}
-	s.locks.waitedInAll = 0 // The attempt begins only now.
 	return s.start(s.place.floor, fresh, toCommit)
 }
 
@@ -366,4 +380,31 @@ func (s *session) waitBeforeFailing() {
 	if call != nil && s.awaitLocks(call) == nil && call.granted() {
 		s.place.kept, s.locks.asked = call.ID, false
 	}
+}
+
+// Write implements Tx. A try that was not taken for the retry shows here that it is one. It then stays in line for this statement
+// too, or it would have one wait less than a line of a minute needs.
+func (s *session) Write(op keys.Op, key keys.Key, value []byte) error {
+	// One that locks has its own waits, and with NOWAIT must have none.
+	if s.place.lastRows[string(key)] && !s.locked {
+		if err := s.waitLate(); err != nil {
+			return err
+		}
+	}
+	return s.attempt.Write(op, key, value)
+}
+
+// waitLate waits for a turn that the attempt cannot use, since it has its snapshot, and passes that on at once.
+func (s *session) waitLate() error {
+	s.place.lastRows = nil
+	call := s.askForTurn(adjudicator.LockRequest{Lease: comeBackWithin, KeepsPlace: true})
+	if call == nil {
+		return nil
+	}
+	if err := s.awaitLocks(call); err != nil {
+		return err
+	}
+	s.g.env.Post(actor.Gateway, &adjudicator.Unlock{ID: call.ID, Ticket: s.id})
+	s.place.missedTurn, s.locks.asked = !call.granted(), false
+	return nil
 }

@@ -468,7 +468,7 @@ func (s *session) decide(answer []byte, summary *Summary) ([]byte, error) {
 
 // readAt begins an attempt on a snapshot.
 func (s *session) readAt(at clock.Timestamp) {
-	s.at, s.began = at, s.g.env.Now()
+	s.at, s.began, s.locks.waitedInAll = at, s.g.env.Now(), 0
 	s.noteRole()
 	s.pin.Store(int64(at))
 	s.foresight.reset()

@@ -10,7 +10,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [An acknowledged commit is lost if both its disks are spoiled, and one of them goes back whole](two-spoiled-disks-lose-a-commit.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
-| promise | [In a line of nearly a minute, a retry that begins with another statement can need a sixth try](changed-retry-needs-a-sixth-try.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
@@ -323,6 +322,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A foreign key could not use a unique index on `((a))`](bracketed-column-is-an-expression.md) |
 | promise | [On a busy machine, and with no fault, an epoch ended for "links that are too narrow or too slow"](busy-machine-is-taken-for-narrow-links.md) |
 | promise | [The writes of a cancelled large commit stayed in memory, and went on crossing the links](cancelled-preload-goes-on.md) |
+| promise | [In a line of nearly a minute, a retry that began with another statement could need a sixth try](changed-retry-needs-a-sixth-try.md) |
 | promise | [`tidewater.changes` could take over 10 s while other large messages arrived slowly](changes-wait-for-other-messages.md) |
 | promise | [A statement with a huge expression could not be cancelled for 7 to 10 s](compiling-cannot-be-cancelled.md) |
 | promise | [The dump of a table whose columns are all generated did not load](copy-into-generated-columns-alone.md) |

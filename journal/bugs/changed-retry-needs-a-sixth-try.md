@@ -1,17 +1,17 @@
-# In a line of nearly a minute, a retry that begins with another statement can need a sixth try
+# In a line of nearly a minute, a retry that began with another statement could need a sixth try
 
 - **Kind:** promise
-- **State:** open
-- **Test:** `TestRetryThatBeginsOtherwiseOutlastsALongLine` in `internal/sim`
+- **State:** mended
+- **Test:** `TestRetryThatBeginsOtherwiseOutlastsALongLine` and `TestNoWaitDoesNotWaitInLineAfterALoss` in `internal/sim`
 
-**How it showed.** In the simulator, when 86 clients made a line of 58 s for one row, and each began its retries otherwise than its first try.
-The last of them lost a fifth try after 57 s. With 80 clients, or with retries that begin alike, all won within five.
+**How it showed.** In the simulator, when 86 clients made a line of 58 s for one row, and each began its retries otherwise than its first
+try. The last of them lost a fifth try after 54 s, or after 52 s if they did not pause.
 
 **Cause.** No statement may wait over 10 s, so five tries outlast a minute only if each retry waits at both its ends. A second try that
-begins otherwise [is not taken for the retry](nowait-finds-free-row-locked.md), and waits only at its end.
+begins otherwise [is not taken for the retry](nowait-finds-free-row-locked.md), and waited only at its end.
 
-**Fix.** None yet. It also shows if [a turn that is kept](kept-turn-stops-writers.md) stops writers. To take every transaction for the retry
-would have a pool's next client wait for, and reserve, rows that it never wanted. Left to try: a second try that has come to the same
-rows could wait in line at its later statements too.
+**Fix.** Such a try waits in line at its first write of a row that the last one touched, unless it has locked rows or follows a slow try. It
+has its snapshot by then, so it passes its turn on at once. If that came, it does not wait again at its end. Longer waits were tried too.
+They cannot reach a minute, and leave no margin to the 10 s.
 
-**Cost.** None.
+**Cost.** That write takes a round trip, and up to 8.5 s in a line, also if it is a pool's next client that makes it.
