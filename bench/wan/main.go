@@ -18,6 +18,8 @@ var (
 	sites      = []string{"east", "central", "west"}
 	roundTrips = [3][3]time.Duration{{0, 70, 150}, {70, 0, 110}, {150, 110, 0}}
 
+	// Each of these impairs the links, or says where and when, and is off so that a run has only what it asks for. Give them to
+	// test lossy or narrow links on the kernel's own network. See journal/lossy-links.md.
 	loss  = flag.Float64("loss", 0, "the `percentage` of packets lost, each way")
 	mbit  = flag.Float64("mbit", 0, "cap each direction at so many Mbit/s")
 	queue = flag.Duration("queue", 200*time.Millisecond, "how much may wait under the cap")

@@ -66,18 +66,30 @@ Attacks: ` + strings.Join(check.Attacks(), ", ") + ".",
 	}
 	flags := cmd.Flags()
 	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "how long new faults keep coming")
+	// Off, so that a run has a known length; for a run that must meet every kind of fault. It has no journal entry; see
+	// docs/promises.md.
 	flags.IntVar(&options.Trials, "trials", 0, "instead of a duration, make each kind of fault this many times")
 	flags.StringSliceVar(&options.Faults, "faults", []string{"all"}, "kinds of fault, or all, aimed or none")
+	// With this the check caught past bugs that were put back, each in one run of 45 s (docs/testing.md, which names no commit).
+	// It is off since it also replaces the usual faults. Give it in a second run, after a change to locks, portals or schema
+	// changes. It has no journal entry.
 	flags.BoolVar(&options.Aimed, "aimed", false, "add clients that use queues, portals, named pipelines and nested schema changes; the faults are then aimed, unless given")
+	// Off, since the check makes its own faults; for real machines, where it cannot. It has no journal entry; see
+	// docs/promises.md.
 	flags.StringArrayVar(&options.Outside, "outside", nil, "with --faults none, expect a fault that you make: `KIND,TARGET,TIME,DURATION`, as in lost,east-1,1800000000,40s; the kinds are lost, clock and slow")
+	// This judges whether one client can harm the rest. It is off since it takes the place of the faults, and needs quiet cores.
+	// Give it after a change to a limit. journal/neighbours.md has what it found, and bench/checks.md its runs.
 	flags.StringSliceVar(&options.Hostile, "hostile", nil, "instead of faults, have a hostile client make these attacks, or all")
 	flags.Lookup("hostile").NoOptDefVal = "all"
+	// This lets the check run beside a load whose feed no one client could follow. It is off since less is then judged. No gain
+	// was measured, and it has no journal entry; see docs/promises.md.
 	flags.BoolVar(&options.NoFeed, "no-feed", false, "do not read or judge tidewater.changes, as beside a heavy load")
 	flags.DurationVar(&options.Hold, "hold", 12*time.Second, "the longest that a fault stays in force; the shortest is a third of it")
 	flags.Uint64Var(&options.Seed, "seed", 0, "decides the faults and the transactions (default: random)")
 	flags.IntVar(&options.Clients, "clients", 18, "connections that send transactions at each site")
 	flags.Float64Var(&options.Load, "load", 500, "requests a second of Ferrolink's peak, held to the same pauses and audited; with --dir or --hostile, none unless given")
 	flags.Float64Var(&options.Hot, "hot", 0.1, "the share of row accesses that go to a few hot rows")
+	// config.Cluster says what spread is for, and why it is off. See journal/placement.md.
 	flags.StringVar(&options.Placement, "placement", "auto", "the lab's placement: auto or spread")
 	flags.IntVar(&options.NodesPerSite, "nodes-per-site", 3, "the lab's size")
 	flags.StringVar(&options.Dir, "dir", "", "use this running lab instead of starting one; its check_* tables are replaced")

@@ -61,19 +61,25 @@ second, the worst site's p99 above its floor, and the CPU a commit summed over a
 	f.DurationVar(&o.Plan.Duration, "duration", 30*time.Second, "how long to measure, after the warm-up")
 	f.DurationVar(&o.Plan.Warmup, "warmup", 5*time.Second, "how long to send traffic first")
 	f.IntVar(&o.Plan.Connections, "connections", 0, "connections in all (default: enough for the rate)")
+	// workload.Plan says what the storm, the surge and --drop-refused are for, and why they are off.
 	f.IntVar(&o.Plan.StormClients, "storm-clients", 0, "clients of a storm, alone (default 3000) or beside the workload")
 	f.Int64Var(&o.Plan.StormCards, "storm-cards", 0, "cards that they share (default: all 2000 fleet cards)")
 	f.BoolVar(&o.Plan.StormForUpdate, "storm-for-update", false, "the storm reads each card FOR UPDATE")
 	f.BoolVar(&o.Plan.DropRefused, "drop-refused", false, "do not retry a request that was refused as overload")
 	f.Float64Var(&o.Plan.SurgeRate, "surge", 0, "send so many requests a second instead, as the measured time begins")
 	f.DurationVar(&o.Plan.SurgeFor, "surge-for", 0, "how long the surge lasts")
+	// Off, since the usual figures are for healthy links; for measuring what one slow site costs the others. See
+	// journal/slow-site.md.
 	f.StringVar(&o.Slow.Site, "slow", "", "slow this `site`'s links as the measured time begins; its clients stay there")
 	f.DurationVar(&o.Slow.Delay, "slow-delay", 0, "by adding this to each direction")
 	f.Float64Var(&o.Slow.Mbit, "slow-mbit", 0, "by capping each direction at so many Mbit/s")
 	f.Float64Var(&o.Slow.Loss, "slow-loss", 0, "by losing this `percentage` of the packets, each way")
 	f.DurationVar(&o.Slow.For, "slow-for", 20*time.Second, "how long they stay slow")
+	// These two add an operator's work, and are off so that the usual figures are of the traffic alone. Give them to measure its
+	// cost: metrics and consoles took 0.57% of the CPU (322075e, bench/README.md). See journal/operations.md.
 	f.StringVar(&o.During, "during", "", "measure for as long as this `chore` takes, and judge it: backup, which is then restored, or restarts of all nodes")
 	f.BoolVar(&o.Consoles, "consoles", false, "poll every node as an open console does")
+	// These two only add files, and are off so that a run leaves none. Give them to plot a run, or to see where its CPU goes.
 	f.StringVar(&o.ResultFile, "json", "", "also write the whole result to this `file`")
 	f.StringVar(&o.ProfileDir, "profile", "", "save each node's CPU profile in this `folder`")
 	labFlags(f, &o.Lab)

@@ -51,7 +51,10 @@ Cases: ` + strings.Join(drill.Cases(), ", ") + ".",
 	f.StringSliceVar(&trials.Cases, "cases", nil, "rows by number, and cases by name or pattern (default: all)")
 	f.IntVar(&trials.Trials, "trials", 10, "trials of each case")
 	f.IntVar(&trials.First, "first", 1, "the number of the first trial, which decides targets and gaps")
+	// Off, since it adds its length to the run; for seeing whether roles move with no fault. See docs/failures.md, and
+	// journal/hedging.md.
 	f.DurationVar(&trials.Calm, "calm", 0, "first count the changes of role in this long with no fault")
+	// These two only add output, and are off to keep it short. Give them to look into a miss, or to keep the trials.
 	f.BoolVar(&trials.Explain, "explain", false, "print what the nodes logged during each miss")
 	f.StringVar(&jsonFile, "json", "", "also write the trials to this `file`, one a line")
 	f.Float64Var(&o.Plan.Rate, "rate", 2000, "requests a second")

@@ -72,9 +72,13 @@ func labFlags(f *pflag.FlagSet, o *lab.Options) {
 	f.Lookup("rtt").DefValue = fmt.Sprintf("%v,%v,%v", o.RTT[0], o.RTT[1], o.RTT[2])
 	f.DurationVar(&o.Skew, "skew", o.Skew, "how far clocks are from true time, at most")
 	f.Uint64Var(&o.Seed, "seed", o.Seed, "decides how each clock is wrong (default: a fresh one)")
+	// Off, so that a lab has the whole machine; for overloading one with a load that the rest can send, as in journal/overload.md.
 	f.IntVar(&o.Cores, "cores", o.Cores, "confine all nodes together to so many cores")
+	// Off, so that clients need no password or certificate; for testing logins, or measuring what production pays. node.Security
+	// has the figures, from bench/README.md and journal/wake-ups.md.
 	f.BoolVar(&o.Secure, "secure", o.Secure, "use TLS everywhere, and a password; lab.json has it")
 	c := &o.Cluster
+	// config.Cluster says what the other values of these three gain and cost, and names their journal entries.
 	f.StringVar(&c.Placement, "placement", c.Placement, "auto gathers the adjudicators where commits are fastest; spread makes every node one")
 	f.StringVar(&c.SecondCopies, "second-copies", c.SecondCopies, "which sites keep each row on two nodes: home, everywhere or nowhere")
 	f.IntVar(&c.Adjudicators, "adjudicators", c.Adjudicators, "how many nodes adjudicate under auto")
@@ -129,6 +133,8 @@ func newLabKill() *cobra.Command {
 			}
 			return l.Kill(target)
 		})
+	// This shows a missing sync, which a kill hides. It is off since a kill leaves the page cache; give it to test durability.
+	// Like the lab's other faults, it has no gain to measure. See journal/lab.md.
 	cmd.Flags().BoolVar(&loseUnsynced, "lose-unsynced", false, "also drop what they had not synced, as a loss of power would")
 	return cmd
 }
@@ -142,6 +148,7 @@ func newLabCut() *cobra.Command {
 			}
 			return l.Cut(a, b)
 		})
+	// Off, as a plain cut stops both directions; for testing a node that can hear but not be heard. See journal/lab.md.
 	cmd.Flags().BoolVar(&oneWay, "one-way", false, "drop only what the first target sends")
 	return cmd
 }
@@ -149,6 +156,8 @@ func newLabCut() *cobra.Command {
 func newLabSlow() *cobra.Command {
 	f := pflag.NewFlagSet("slow", pflag.ContinueOnError)
 	delay := f.Duration("delay", 2*time.Second, "add this to each direction; with other flags, only if given")
+	// Each of the rest adds a fault, and is off so that a link has only those that were asked for. Give them to test narrow, lossy
+	// or lopsided links. See journal/lossy-links.md.
 	oneWay := f.Bool("one-way", false, "delay only what the first target sends")
 	mbit := f.Float64("mbit", 0, "cap each direction at so many Mbit/s, which all nodes of the targets share")
 	loss := f.Float64("loss", 0, "lose this `percentage` of the packets, each way")
@@ -197,6 +206,7 @@ func newLabStutter() *cobra.Command {
 func newLabDisk() *cobra.Command {
 	f := pflag.NewFlagSet("disk", pflag.ContinueOnError)
 	delay := f.Duration("delay", 200*time.Millisecond, "add this to each sync; with --full, only if given")
+	// Off, so that a disk is only slow; for testing a node that has no room. journal/lab.md has the model of a disk.
 	full := f.Bool("full", false, "make writes fail for lack of space")
 	cmd := labAction("disk TARGET", "Make disks slow or full", "central-1 --delay 200ms", cobra.ExactArgs(1),
 		func(l *lab.Lab, target, _ string) error {
@@ -213,6 +223,7 @@ func newLabDisk() *cobra.Command {
 
 func newLabClock() *cobra.Command {
 	f := pflag.NewFlagSet("clock", pflag.ContinueOnError)
+	// Each of these is a fault, and off unless it is asked for; for testing clocks that are out of bounds. See journal/lab.md.
 	offset := f.Duration("offset", 0, "make them wrong by exactly this much")
 	step := f.Duration("step", 0, "make them jump by this much")
 	drift := f.Float64("drift-ppm", 0, "make them gain so many microseconds a second")

@@ -82,6 +82,9 @@ lost, and changes nothing without --accept-loss. The abandoned nodes are refused
 		Example: "  tidewater member abandon west --url http://10.1.0.1:8432",
 		Args:    cobra.MinimumNArgs(1),
 	}
+	// With this a cluster that would wait for ever commits again. It is off because no rule can tell a good disk from an old copy,
+	// with which acknowledged commits are lost without a word. Give it only if the lost nodes will never be back, and the disks
+	// that are left are the ones that were last written. No gain was measured. See journal/doubt.md (85781eb).
 	sure := cmd.Flags().Bool("accept-loss", false, "go on, although commits are lost if a disk that is left is old")
 	return talking(cmd, func(client *admin.Client, args []string) error {
 		return client.Abandon(cmd.Context(), args, *sure, cmd.OutOrStdout())

@@ -48,9 +48,12 @@ func newNode() *cobra.Command {
 	f.StringVar(&clusterFile, "cluster", "", "the cluster `file`, which is the same on every node")
 	f.StringVar(&options.Name, "name", "", "this node's name in the cluster file")
 	f.StringVar(&options.DataDir, "data", "", "the `folder` for all of this node's durable state")
+	// These three are off by default. node.Security says what each gains and costs, and when to turn it on.
 	f.StringVar(&options.Security.Certs, "certs", "", "the `folder` with ca.crt and this node's certificate and key; turns on TLS on every port")
 	f.StringVar(&passwordFile, "password-file", "", "a `file` with the password of the superuser tidewater, the same on every node; makes every client log in")
 	f.BoolVar(&options.Security.Insecure, "insecure", false, "listen beyond loopback even without --certs and --password-file")
+	// "debug" shows more, and leaves out no repeated message. It is off because the log then has no bound. Turn it on while
+	// looking for a fault. Its cost was not measured, and it has no journal entry; see docs/neighbours.md.
 	f.TextVar(&level, "log-level", level, "the least `level` to log: debug, info, warn or error")
 	for _, name := range []string{"cluster", "name", "data"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
@@ -73,6 +76,7 @@ func newLabNode() *cobra.Command {
 		Args:   cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var level slog.Level
+			// This is the lab's --log-level, and is unset for the same reason.
 			if text := os.Getenv("TIDEWATER_LOG_LEVEL"); text != "" {
 				if err := level.UnmarshalText([]byte(text)); err != nil {
 					return fmt.Errorf("TIDEWATER_LOG_LEVEL: %w", err)
@@ -92,6 +96,8 @@ func newLabNode() *cobra.Command {
 			return <-ended
 		},
 	}
+	// This keeps a lab from outliving a test or a benchmark, which set it. It is off since "lab up" must leave its nodes running.
+	// There is nothing to measure, and no journal entry.
 	cmd.Flags().IntVar(&owner, "tied-to", 0, "end when this process does")
 	return cmd
 }

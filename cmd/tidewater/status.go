@@ -46,6 +46,7 @@ The exit code is 0 whenever the node answers; scripts should read "health" in th
   tidewater status --url https://10.1.0.1:8432 --ca certs/ca.crt --password-file password --json`,
 		Args: cobra.NoArgs,
 	}
+	// Off, since people read the text; for scripts. It changes only the output, and has no journal entry.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return talking(cmd, func(client *admin.Client, _ []string) error {
 		report, err := client.Status(cmd.Context())

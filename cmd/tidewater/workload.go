@@ -41,6 +41,7 @@ var (
 	workloadLab  = workloadCommand.PersistentFlags().String("lab", "", "take the URLs, round trips and metrics from the lab in this `folder`")
 )
 
+// Off, since only whoever makes the faults knows their times; for a run with faults. See journal/loads.md.
 var workloadFaults = workloadCommand.PersistentFlags().DurationSlice("fault-at", nil,
 	"report the pause and the recovery after each of these `times`, counted from the start of the warm-up")
 
@@ -151,6 +152,7 @@ func newWorkloadInit() *cobra.Command {
 	f := cmd.Flags()
 	mix.define(f)
 	f.Int64Var(&o.Cards, "cards", 100_000, "how many cards; 60000000 at full size")
+	// Off, since it destroys data; for loading a cluster a second time. There is nothing to measure, and no journal entry.
 	f.BoolVar(&o.Drop, "drop", false, "drop an earlier load first")
 	f.IntVar(&o.Streams, "streams", 0, "COPYs in flight (default: 4 for each URL, and at least 8)")
 	return cmd
@@ -205,6 +207,7 @@ writes a --record, and "workload audit" takes them all and reports.
 	f.DurationVar(&o.Duration, "duration", 30*time.Second, "the measured time; 0 runs until interrupted")
 	f.DurationVar(&o.Warmup, "warmup", 5*time.Second, "time before that, at most 10s")
 	f.IntVar(&o.Connections, "connections", 0, "connections over all sites (default: a fifth of the rate, plus 60)")
+	// workload.Plan says what these, --hedge, --drop-refused and --stay gain, and why they are off.
 	f.IntVar(&o.StormClients, "storm-clients", 0, "run a storm of so many clients, beside any workload (default 3000 for storm)")
 	f.Int64Var(&o.StormCards, "storm-cards", 2000, "how many fleet cards the storm tops up")
 	f.BoolVar(&o.StormForUpdate, "storm-for-update", false, "the storm reads each card FOR UPDATE")
@@ -223,6 +226,8 @@ writes a --record, and "workload audit" takes them all and reports.
 	f.StringVar(&o.Site, "site", "", "send only this site's traffic")
 	f.StringVar(&flags.startAt, "start-at", "", "begin the warm-up at this `time`, in Unix seconds or RFC 3339")
 	f.StringVar(&flags.record, "record", "", "write the run's record to this `file`")
+	// Off, since a run's figures count only with its audit; for a run that is to be audited later. The time that it saves was not
+	// measured. See journal/load-generator.md.
 	f.BoolVar(&flags.noAudit, "no-audit", false, "leave the audit and the report to \"workload audit\"; a split run always does")
 	f.BoolVar(&flags.json, "json", false, "print the result as JSON, and the seconds to standard error")
 	return cmd

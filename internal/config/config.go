@@ -9,11 +9,31 @@ type Cluster struct {
 	Name string `toml:"name"`
 	// Placement is "auto", which gathers the adjudicators where commits are fastest, or "spread",
 	// which gives ranges to every node.
+	//
+	// "spread" has shown no gain. It is off because a hold then lasts a wide-area round trip, and every commit waits for the
+	// farthest log: at 2,000 a second p99 was 414 to 733 ms above the floor (fac0a9d), against 9 or 10 under "auto" (87b39b2). A
+	// later run still had 265 at west (65058e9). Its pauses can also pass the promised 2 s
+	// (journal/bugs/pauses-exceed-their-limits.md). Turn it on only to test transactions that span adjudicators. See
+	// journal/placement.md.
 	Placement string `toml:"placement"`
 	// Adjudicators is how many nodes adjudicate under automatic placement.
+	//
+	// More than one share the work of deciding, but no run has gained from that. The default is one because each adds about 40 µs
+	// to a commit's 228 (fac0a9d), and on twelve machines four made about 155,000 commits a second (9c665c3) where one made
+	// 185,000 (dbd821e). Try more only if the adjudicator's thread is full and the traffic falls apart by key, which was not
+	// measured. See journal/placement.md.
 	Adjudicators int `toml:"adjudicators"`
 	// SecondCopies says which sites keep each row on two of their nodes: "home", which is the adjudicators',
 	// "everywhere" or "nowhere".
+	//
+	// "everywhere" spares scans and interactive transactions a second round trip while a node of their site is lost. That gain was
+	// not measured; with no second copies, the readers of a dead store had a p99 of 170 ms on a floor of 70 (4d04225). It is off
+	// because it doubles the disk and the applying at two more sites, and other transactions can be handed over instead. Turn it
+	// on if sites away from home scan, and must stay fast without a node.
+	//
+	// "nowhere" saves the room of home's second copy, with which 50 warehouses of TPC-C took 30 GB in place of 17 (45bf1e5). It is
+	// off because the loss of a node at home then costs a second round trip. Choose it only if disk is short. See
+	// journal/late-stores.md for both.
 	SecondCopies string `toml:"second_copies"`
 	// RepairAfter is how long a node may be away before its site's other nodes take over its data.
 	RepairAfter time.Duration `toml:"repair_after"`

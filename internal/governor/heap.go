@@ -25,6 +25,9 @@ var heapLimit atomic.Int64
 
 // LimitHeap sets the limit for a process that is a node, and has the collector keep garbage near it.
 // An operator sets another through GOMEMLIMIT.
+//
+// That is unset by default, since the limit then follows from the machine's memory. Set it if the node shares its machine, or is
+// to use more than defaultHeapLimit. No gain was measured. journal/statement-memory.md has the design, and docs/sql.md the limits.
 func LimitHeap() {
 	collectAt := debug.SetMemoryLimit(-1)
 	if collectAt == math.MaxInt64 {

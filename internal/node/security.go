@@ -21,10 +21,22 @@ import (
 // Security says how a node keeps strangers out. With neither Certs nor Password, it lets everyone in.
 type Security struct {
 	// Certs is a folder made by package certs. With it, every port speaks only TLS.
+	//
+	// That keeps strangers from reading traffic, or from joining as a node. It is off because the operator must first make the
+	// certificates. Turn it on for any node that listens beyond loopback. With Password, a commit took 258 and 239 µs in place of
+	// 229 and 227 (fac0a9d, bench/README.md), and later 183 to 191 (c72bb15, journal/wake-ups.md). The switch has no journal entry
+	// of its own; see docs/runbook.md.
 	Certs string
 	// Password is the superuser's. With it, every client must log in.
+	//
+	// Without it anybody can be the superuser, so roles protect nothing. It is off because no default could be a secret. Set it
+	// whenever Certs is set. Its cost was not measured apart from theirs, and it has no journal entry; see docs/roles.md.
 	Password string
 	// Insecure lets a node that lacks either listen beyond loopback.
+	//
+	// That saves making certificates and a password, and the CPU that is given at Certs. It is off so that no node is left open by
+	// mistake. Turn it on only for a trial on a network where everyone is trusted, as in bench/machines.md. It has no journal
+	// entry.
 	Insecure bool
 }
 

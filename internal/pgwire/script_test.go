@@ -16,6 +16,8 @@ import (
 )
 
 var (
+	// Both are off, so that the scripts judge Tidewater by what is recorded. Give them to record PostgreSQL's answers to a new
+	// script. See journal/sql-against-postgres.md.
 	postgresURL = flag.String("postgres", "", "run testdata/postgres against this PostgreSQL, whose schema public is emptied")
 	rewrite     = flag.Bool("rewrite", false, "replace the scripts' expected output with what happens")
 )

@@ -30,9 +30,16 @@ type Load struct {
 	Connections int           `json:"connections,omitempty"`
 	DropRefused bool          `json:"drop_refused,omitempty"`
 	// Replay sets tidewater.replay on each connection.
+	//
+	// It is off, as for any client. Set it for interactive loads: with ForUpdate, TPC-C then made about 1,790 a second, with 1%
+	// retried (5426e81, bench/tpc.md). Its own share of that was not measured. See journal/replay.md.
 	Replay bool `json:"replay,omitempty"`
 
 	// Each of the rest belongs to some applications only. LoadsHelp says which.
+	//
+	// ForUpdate, Interactive and Range choose another way to write the same application, and are off so that it runs in its
+	// plainest. Set them to measure locks, round trips, or a scan that writes. bench/tpc.md and bench/contention.md have figures;
+	// see journal/loads.md.
 	ForUpdate   bool  `json:"for_update,omitempty"`
 	Interactive bool  `json:"interactive,omitempty"`
 	Warehouses  int64 `json:"warehouses,omitempty"`

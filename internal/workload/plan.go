@@ -17,6 +17,8 @@ type Plan struct {
 	// Rate is in requests a second. Peak and Uniform send a tenth as many reads on top.
 	Rate float64 `json:"rate"`
 	// SurgeRate takes the place of Rate for the first SurgeFor of the measured time.
+	//
+	// It is off since the usual figures are for a steady rate. Set it to measure overload, as in journal/overload.md.
 	SurgeRate float64       `json:"surge_rate,omitempty"`
 	SurgeFor  time.Duration `json:"surge_for_ns,omitempty"`
 	// Duration is the measured time, which follows the warm-up. With zero, the run lasts until its
@@ -31,20 +33,35 @@ type Plan struct {
 	Connections int `json:"connections"`
 	// StormClients adds a storm on the first StormCards fleet cards to any workload. Storm alone
 	// defaults to 3,000 clients, and any storm to all the fleet cards.
+	//
+	// It is off since Ferrolink's peak has no storm. Set it to measure contention, as in bench/contention.md and
+	// journal/wait-queue.md.
 	StormClients int   `json:"storm_clients"`
 	StormCards   int64 `json:"storm_cards"`
 	// StormForUpdate has the storm lock each card as it reads it.
+	//
+	// On one card that took 1 attempt in place of 2, at the same 11 commits a second (7c52fc8, bench/contention.md). It is off so
+	// that the storm tests retries; set it to test locks. See journal/wait-queue.md.
 	StormForUpdate bool `json:"storm_for_update,omitempty"`
 	// Loads run beside the workload.
 	Loads []Load `json:"loads,omitempty"`
 	// DropRefused fails a request that is refused with 53000, instead of retrying it.
+	//
+	// It is off since a real client retries. Set it to measure overload, so that what is offered stays at the rate. Its effect
+	// alone was not measured. See journal/overload.md.
 	DropRefused bool `json:"drop_refused"`
 	// Stay keeps the requests of a lost site waiting there.
+	//
+	// It is off since clients would move. Set it to measure a slow site, or where each site has its own generator. There is no
+	// gain to measure, and no journal entry; see docs/ferrolink.md.
 	Stay bool `json:"stay"`
 	// Patience is how long a node may be silent, while others answer, before its clients leave it.
 	Patience time.Duration `json:"patience_ns"`
 	// Hedge, if not 0, has clients follow the recipe for a node that is lost or slow: they send a request again through
 	// another node after this long, and avoid a node that is not ready.
+	//
+	// A silent node's clients then waited about 290 ms (9d6c37d), and not the 2 s of Patience. It is off, but for rough runs and
+	// drills, since a client must be written to do it. Set it for any run with faults. See journal/hedging.md.
 	Hedge time.Duration `json:"hedge_ns,omitempty"`
 	// TroubleEvery, if not 0, makes the run a rough one. Its Troubles are then drawn, for someone else to make.
 	TroubleEvery time.Duration `json:"trouble_every_ns,omitempty"`

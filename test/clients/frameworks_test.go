@@ -12,6 +12,8 @@ import (
 	"tidewater/internal/lab/labtest"
 )
 
+// Off, so that the test judges Tidewater; give it after a change to a framework's program. It has no journal entry; see
+// docs/frameworks.md.
 var control = flag.String("postgres", "", "record what the frameworks print on the PostgreSQL that has this URL, instead of testing")
 
 const frameworks = "test/clients/testdata/frameworks/"

@@ -12,6 +12,7 @@ import (
 	"testing"
 )
 
+// Off, so that a stale index fails the test; give it after a change in journal/bugs. It has no journal entry.
 var rewrite = flag.Bool("rewrite", false, "write the index of journal/bugs anew")
 
 const bugsDir = root + "/journal/bugs"

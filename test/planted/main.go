@@ -22,6 +22,8 @@ import (
 var (
 	seeds   = flag.String("seeds", "1000", "how many seeds to simulate at most")
 	workers = flag.String("workers", "4", "how many to simulate at a time")
+	// These two show whether real processes catch a bug too, and are off since they are slow. Give one after a change to the
+	// check. They have no journal entry; docs/testing.md has the results.
 	lab     = flag.Bool("lab", false, "also run `tidewater check`, which takes about a minute a bug")
 	labOnly = flag.Bool("lab-only", false, "run only `tidewater check`")
 

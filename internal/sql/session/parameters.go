@@ -26,6 +26,7 @@ type definition struct {
 	apply func(in *settings, value string) (string, error)
 }
 
+// Some that are off here, such as jit and default_transaction_deferrable, are only remembered. Turning them on gains nothing.
 var definitions = index([]definition{
 	{"application_name", "", true, hint},
 	{"array_nulls", "on", false, always(true)},
@@ -46,10 +47,16 @@ var definitions = index([]definition{
 	{"default_text_search_config", "pg_catalog.english", false, hint},
 	{"default_toast_compression", "pglz", false, hint},
 	{"default_transaction_deferrable", "off", false, booleanHint},
+	// "repeatable read" is snapshot isolation, whose plain reads are not checked at the commit, and so cause no 40001. It is not
+	// the default because it allows write skew. Choose it for transactions that read much, and need none of it to stay as it was.
+	// The gain was not measured, and it has no journal entry; see docs/promises.md.
 	{"default_transaction_isolation", "serializable", false, func(in *settings, v string) (_ string, err error) {
 		in.isolation, err = parseIsolation(v)
 		return isolationNames[in.isolation], err
 	}},
+	// This refuses writes, and so lets a plain BEGIN use tidewater.max_staleness. It is off as in PostgreSQL, since most clients
+	// write. Turn it on for connections that only report. No gain was measured, and it has no journal entry; see
+	// docs/applications.md.
 	{"default_transaction_read_only", "off", true, func(in *settings, v string) (_ string, err error) {
 		in.readOnly, err = parseBool(v)
 		return onOff(in.readOnly), err
@@ -71,6 +78,9 @@ var definitions = index([]definition{
 	{"extra_float_digits", "1", false, only("1", "2", "3")},
 	{"from_collapse_limit", "8", false, hint},
 	{"geqo", "on", false, booleanHint},
+	// This timeout frees what a forgotten transaction holds. It is off as in PostgreSQL, and a transaction ends after 5 minutes
+	// anyway. Set it where clients may leave transactions open. No gain was measured, and it has no journal entry;
+	// docs/applications.md has the limits on a connection.
 	{"idle_in_transaction_session_timeout", "0", false, duration(func(in *settings) *time.Duration { return &in.idleTimeout })},
 	{"in_hot_standby", "off", true, nil},
 	{"integer_datetimes", "on", true, nil},
@@ -84,6 +94,9 @@ var definitions = index([]definition{
 	{"lc_monetary", "C", false, hint},
 	{"lc_numeric", "C", false, hint},
 	{"lc_time", "C", false, hint},
+	// lock_timeout gives up a wait for a lock with 55P03. It is off as in PostgreSQL, and a wait for rows ends after 10 s anyway.
+	// Set it where failing is better than waiting that long. No gain was measured. It has no journal entry of its own:
+	// journal/wait-queue.md has the queue, and docs/locks.md the rules.
 	{"lock_timeout", "0", false, duration(func(in *settings) *time.Duration { return &in.lockTimeout })},
 	{"log_min_duration_statement", "-1", false, hint},
 	{"log_min_messages", "warning", false, hint},
@@ -109,6 +122,9 @@ var definitions = index([]definition{
 	{"session_authorization", "", true, nil},
 	{"session_replication_role", "origin", false, only("origin", "local")},
 	{"standard_conforming_strings", "on", true, always(true)},
+	// statement_timeout ends a statement that takes too long, with 57014. It is off as in PostgreSQL, since no one limit suits
+	// both a fare and a report. Set it where a late answer is of no use. No gain was measured, and it has no journal entry; see
+	// docs/applications.md.
 	{"statement_timeout", "0", false, duration(func(in *settings) *time.Duration { return &in.statementTimeout })},
 	{"synchronize_seqscans", "on", false, booleanHint},
 	{"synchronous_commit", "on", false, hint},
@@ -116,7 +132,18 @@ var definitions = index([]definition{
 	{"tcp_keepalives_idle", "0", false, hint},
 	{"tcp_keepalives_interval", "0", false, hint},
 	{"temp_buffers", "8MB", false, hint},
+	// max_staleness lets a read use its site's own snapshot, which saves the round trip to the nearest site: 70 or 110 ms on the
+	// default links, and 5 or 6 more at p99 (87b39b2). How long a stale read takes was not measured. It is off because such a read
+	// may miss acknowledged commits, the client's own too, and because a slow clock at a site that is cut off stretches the bound
+	// (journal/bugs/slow-clock-stretches-staleness.md). Turn it on for connections that may show slightly old data, with at least
+	// 270 ms on the default links. It has no journal entry of its own: journal/fresh-snapshots.md has what a fresh read costs, and
+	// journal/timestamps.md how the bound is kept.
 	{"tidewater.max_staleness", "0", false, duration(func(in *settings) *time.Duration { return &in.maxStaleness })},
+	// replay runs an interactive transaction that conflicts again at COMMIT, in place of 40001. Without it a hot row takes about
+	// 12 such transactions a second. With it, pgbench's tpcb-like on two branches made 1,942 to 2,272 a second, of which at most
+	// 0.2% were retried (5426e81, bench/tpc.md); that run was not repeated without it. It is off because it surprises: two
+	// transactions that overlap on a row can both commit, the later one at a new start_ts. A connection must also keep its
+	// statements until COMMIT. Turn it on where clients change a hot row without reading it first. See journal/replay.md.
 	{"tidewater.replay", "off", false, func(in *settings, v string) (_ string, err error) {
 		in.replay, err = parseBool(v)
 		return onOff(in.replay), err

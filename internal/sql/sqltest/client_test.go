@@ -47,6 +47,7 @@ func dial(t testing.TB, config *pgconn.Config) *client {
 	return c
 }
 
+// Off, since memory needs no lab; give it to see whether real nodes answer the same. It has no journal entry.
 var cluster = flag.String("cluster", "", "the URL of an empty cluster to use instead of memory, for one test or script")
 
 // tidewater connects to an empty database.

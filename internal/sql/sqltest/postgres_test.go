@@ -1,5 +1,8 @@
 //go:build postgres
 
+// The tag postgres adds the comparisons with a live PostgreSQL 15, here and in other packages. It is off since they need that
+// server. Run them with .ci/postgres after any change to SQL. journal/sql-against-postgres.md has what they found.
+
 package sqltest
 
 import (
@@ -14,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
+// Off, so that a difference fails the test; give it to record a new script. See journal/sql-against-postgres.md.
 var rewrite = flag.Bool("rewrite", false, "write PostgreSQL's answers into the scripts, and the mutants that differ into their list")
 
 // postgres connects to a new, empty database.

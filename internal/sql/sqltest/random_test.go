@@ -16,7 +16,8 @@ import (
 var (
 	seed       = flag.Uint64("seed", 1, "the seed of the random statements")
 	statements = flag.Int("statements", 20000, "how many random statements each test runs")
-	sameCodes  = flag.Bool("same-codes", false, "also compare the SQLSTATEs of mutants")
+	// Off, since a mutant with two mistakes may be refused for either; give it to look for wrong codes. It has no journal entry.
+	sameCodes = flag.Bool("same-codes", false, "also compare the SQLSTATEs of mutants")
 )
 
 // pair is both databases, which have been sent the same statements.

@@ -26,6 +26,9 @@ import (
 type Options struct {
 	// Rerun, if set, decides every Run that has a program. The first attempt is made and thrown away,
 	// as after a conflict in a cluster.
+	//
+	// It is off since it runs everything twice. Set it in a test of what must survive a rerun. It has no figures, and no journal
+	// entry.
 	Rerun txn.Rerun
 }
 
