@@ -24,6 +24,7 @@ Elsewhere:
 - A job queue whose function loops over `SKIP LOCKED` rows served 40 to 45% as many calls as at f0eaf6c, in one short run on busy cores, since [it runs only at its gateway](bugs/loop-runs-its-query-first.md).
 - A write of many rows fetches no keys in batches if it [calls `currval` or `lastval`](bugs/currval-runs-ahead-of-its-row.md), or has an `AFTER` trigger and [reads a `WITH` query that writes](bugs/read-with-query-runs-first.md).
 - The last values of a sequence, which [the nodes return](bugs/sequence-is-exhausted-early.md), come out of order, and take two round trips each. The first 2200H waits 3 s for them.
+- Outside a block, a query of only `pg_type` and `pg_namespace` [cannot be named](bugs/type-lookup-takes-the-name.md). A statement that is sent again after its result has changed [keeps its name](bugs/repeated-statement-loses-its-name.md).
 - A caller that is cancelled [leaves a gap](bugs/cancelled-caller-keeps-a-value-of-a-cycle.md) in a short `CYCLE` sequence.
 - A function that is not volatile [may not write in a `WITH` query](bugs/stable-function-writes-in-with.md), nor [read by an index that is newer than its caller](bugs/new-index-is-empty-to-stable-function.md).
 - An index or key that is built in batches takes up to 0.25 s longer, so that [a writer meets only one of its steps](bugs/kept-turn-stops-writers.md).

@@ -162,6 +162,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [`(?:a?(ab)?)(b*)` gave `b` of `ab` to its last group](regexp-plain-group-is-merged.md) |
 | wrong answer | [`regexp_replace('abc', 'b*', '-', 'g')` left out a match](regexp-skips-empty-matches.md) |
 | wrong answer | [After RENAME VALUE an index missed its rows, and a unique one took duplicates](renamed-label-stays-in-an-index.md) |
+| wrong answer | [After `ADD COLUMN`, JDBC committed a named statement without its name, and its outcome was false](repeated-statement-loses-its-name.md) |
 | wrong answer | [`CREATE OR REPLACE FUNCTION` broke a view, or gave it another column](replacing-a-function-renames-its-outputs.md) |
 | wrong answer | [A restore loaded another backup's rows, if the file was replaced while it ran](restore-loads-an-unchecked-file.md) |
 | wrong answer | [A function that was written as RETURN read the table that its caller's search path led to](return-body-follows-the-callers-path.md) |
@@ -187,6 +188,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [The copy of a template trusted an index that had been set aside](template-trusts-a-stale-index.md) |
 | wrong answer | [A trigger named `Archive` found the children already deleted](trigger-fires-after-the-cascade.md) |
 | wrong answer | [A BEFORE UPDATE OF trigger of a generated column did not fire](trigger-of-a-generated-column-does-not-fire.md) |
+| wrong answer | [JDBC's lookup of a type took a statement's name, whose outcome was then true although it had failed](type-lookup-takes-the-name.md) |
 | wrong answer | [A transaction committed, or moved its snapshot, past a column that was changed and changed back](undone-change-passes.md) |
 | wrong answer | [A setting such as `app.user` was unknown, and not empty, once it had been taken back](undone-setting-is-unknown.md) |
 | wrong answer | [A PL/pgSQL cursor for `DELETE … RETURNING` deleted its rows, although it was never fetched](unfetched-cursor-changes-rows.md) |

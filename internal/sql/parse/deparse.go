@@ -106,6 +106,11 @@ func foldBoolean(n *pg.Node) {
 	}
 }
 
+// Walk visits the statement's nodes, children first.
+func (s *Statement) Walk(visit func(node any)) {
+	walk(s.Node.ProtoReflect(), func(m protoreflect.Message) { visit(m.Interface()) })
+}
+
 // walk visits a tree's messages, children first.
 func walk(m protoreflect.Message, visit func(protoreflect.Message)) {
 	m.Range(func(field protoreflect.FieldDescriptor, v protoreflect.Value) bool {

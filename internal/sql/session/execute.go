@@ -100,8 +100,10 @@ func (s *Session) startPortal(p *portal) (o op, ok bool) {
 	if s.skipping {
 		return o, false
 	}
+	if !s.executed {
+		s.noteOpening(p)
+	}
 	s.start()
-	s.executed = true
 	o = s.newOp(opExecute, prepared.statement)
 	o.args, o.argsBy = p.args, p.argsBy
 	if prepared.statement.Lifted {

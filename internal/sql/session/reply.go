@@ -296,6 +296,7 @@ func (s *Session) failAt(r *reply, err error) {
 		}
 	}
 	s.spendName()
+	s.expectRepeat(err)
 	s.abort(err)
 }
 

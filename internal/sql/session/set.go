@@ -171,7 +171,7 @@ func (s *Session) assign(name, value string, local bool) error {
 		if len(value) > maxNameBytes {
 			return pgerr.New(pgerr.LimitExceeded, "the transaction's name has %d bytes, and the limit is %d", len(value), maxNameBytes)
 		}
-		if s.nextName = value; s.executed && value != "" {
+		if s.nextName, s.repeat = value, (repeat{}); s.executed && value != "" {
 			s.warn(activeTransaction, "this transaction has already run a statement, so the name is for the next one")
 		}
 		return nil
@@ -222,5 +222,5 @@ func (s *Session) reset(name string, local bool) error {
 }
 
 func (s *Session) resetAll() {
-	s.settings, s.ifCommit, s.nextName = s.defaults.after(s.settings), s.defaults, ""
+	s.settings, s.ifCommit, s.nextName, s.repeat = s.defaults.after(s.settings), s.defaults, "", repeat{}
 }

@@ -30,12 +30,15 @@ type state struct {
 	block block
 	// started is set by the first statement that needs the transaction's snapshot.
 	started bool
-	// executed is set by the first that is run, and not only prepared.
-	executed  bool
-	isolation txn.Isolation
-	readOnly  bool
+	// executed is set by the first that is run, and not only prepared. onlyLookups is set instead by a driver's lookup of types.
+	executed, onlyLookups bool
+	isolation             txn.Isolation
+	readOnly              bool
 	// name is this transaction's, and nextName is tidewater.next_name.
 	name, nextName string
+	// opening is a hash of the first statement and its parameters, if the transaction has a name and is no block.
+	opening        uint64
+	repeat         repeat
 	savepoints     *savepoint
 	channelChanges *exec.List[channelChange]
 	// settings are in force now. ifCommit leaves out SET LOCAL, and ifRollback all of the transaction.
@@ -70,7 +73,7 @@ func (sp *savepoint) depth() int {
 
 func (s *Session) resetState(in *settings) {
 	s.state = state{
-		isolation: in.isolation, readOnly: in.readOnly, nextName: s.nextName,
+		isolation: in.isolation, readOnly: in.readOnly, nextName: s.nextName, repeat: s.repeat,
 		settings: in, ifCommit: in, ifRollback: in,
 	}
 }
@@ -85,7 +88,9 @@ func (s *Session) spendName() {
 }
 
 func (s *Session) start() {
-	s.spendName()
+	if !s.onlyLookups {
+		s.spendName()
+	}
 	s.started = true
 	if s.program.now == 0 {
 		s.program.now = int64(s.db.Now())
