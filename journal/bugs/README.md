@@ -93,6 +93,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [Two different expressions gave one value, and an index of one function answered for another](expressions-taken-for-one-another.md) |
 | wrong answer | [`ROLLBACK TO` gave XX000 after a pipeline of `BEGIN`, `SAVEPOINT`, a failing Parse and `COMMIT`](failed-parse-loses-savepoint.md) |
 | wrong answer | [After a clock had run fast, `tidewater.outcome` said false of a commit, and its name committed again](fast-clock-forgets-names-early.md) |
+| wrong answer | [After a `ROLLBACK TO`, the change feed showed a `TRUNCATE` or a rewrite in the wrong place among its commit's rows](feed-misplaces-an-emptying.md) |
 | wrong answer | [The change feed showed old commits under today's names, and nothing of a TRUNCATE](feed-rewrites-old-commits.md) |
 | wrong answer | [A `FETCH` that was prepared before its cursor existed always got 0A000](fetch-prepared-before-its-cursor.md) |
 | wrong answer | [`FOR UPDATE OF` a view locked nothing](for-update-of-view-locks-nothing.md) |

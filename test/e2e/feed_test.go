@@ -50,3 +50,22 @@ func TestLargestCommitsCanBeReadBack(t *testing.T) {
 	says(t, restored, true, "loaded", "restore "+backup+" --url "+restored.Nodes[0].HTTP)
 	connect(t, restored, "west").expect("100001|33554432", "SELECT (SELECT count(*) FROM wide), length(body) FROM escaped")
 }
+
+func TestFeedShowsAnEmptyingInItsPlaceAfterARollback(t *testing.T) {
+	c := connect(t, labtest.Up(t, labtest.Options(1)), "east")
+	const rewrite = "ALTER TABLE t ALTER n TYPE bigint USING n * 100"
+	for _, step := range []struct{ undone, kept, want string }{
+		{"TRUNCATE t", "INSERT INTO t VALUES (5, 5); TRUNCATE t", "t insert 5, t delete"},
+		{"CREATE TABLE x (id int PRIMARY KEY); INSERT INTO x VALUES (1)", "TRUNCATE t; INSERT INTO t VALUES (1, 7)", "t delete, t insert 7"},
+		{rewrite, "UPDATE t SET n = 2; " + rewrite, "t update 2, t delete, t insert 200"},
+		{"TRUNCATE t; TRUNCATE t; INSERT INTO t VALUES (3, 3)", "TRUNCATE t; INSERT INTO t VALUES (2, 2); TRUNCATE t; INSERT INTO t VALUES (3, 3)",
+			"t delete, t insert 2, t delete, t insert 3"},
+		// Other tables keep their places.
+		{"SELECT", "INSERT INTO t VALUES (2, 2); INSERT INTO u VALUES (8); TRUNCATE t; INSERT INTO u VALUES (9)", "t insert 2, u insert 8, t delete, u insert 9"},
+	} {
+		c.must("DROP TABLE IF EXISTS t, u; CREATE TABLE u (n int); CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)")
+		_, filled := c.lastCommit()
+		c.must("BEGIN; SAVEPOINT s; %s; ROLLBACK TO s; %s; COMMIT", step.undone, step.kept)
+		c.expect(step.want, "SELECT string_agg(concat_ws(' ', table_name, op, new_row -> 'n'), ', ') FROM tidewater.changes(%d, 1)", filled)
+	}
+}

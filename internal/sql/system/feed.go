@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"encoding/hex"
 	"math"
 	"slices"
@@ -136,8 +137,12 @@ func (d *feed) show(commit txn.Commit) bool {
 	if commit.Name != "" {
 		name = types.NewText(commit.Name)
 	}
+	writes := commit.Writes
+	if written[keys.EmptiedTable] {
+		writes = d.aroundEmptyings(writes)
+	}
 	var row []types.Value
-	for _, w := range commit.Writes {
+	for _, w := range writes {
 		d.Tick()
 		t := d.table(tableOf(w))
 		if t == nil || t.Database != d.database || t.Temporary() || written[t.Predecessor] || written[t.Progress] {
@@ -156,6 +161,33 @@ func (d *feed) show(commit txn.Commit) bool {
 		d.wanted--
 	}
 	return true
+}
+
+// aroundEmptyings returns a commit's writes with each emptying after the rows that it removes, and before those that it does not.
+//
+// A commit has its keys in the order in which they were first touched, if only by what was then rolled back. But a table gets
+// a higher id each time that it is emptied. So its writes are sorted by that, among the places that they have.
+func (d *feed) aroundEmptyings(writes []keys.Write) []keys.Write {
+	places := map[uint32][]int{}
+	for i, w := range writes {
+		d.Tick()
+		if t := d.table(tableOf(w)); t != nil {
+			places[t.OID] = append(places[t.OID], i)
+		}
+	}
+	rank := func(i int) uint64 {
+		if emptied, ok := writes[i].Key.EmptiedTable(); ok {
+			return 2*uint64(emptied) + 1
+		}
+		return 2 * uint64(writes[i].Key.Table())
+	}
+	sorted := slices.Clone(writes)
+	for _, own := range places {
+		for to, from := range slices.SortedStableFunc(slices.Values(own), func(a, b int) int { return cmp.Compare(rank(a), rank(b)) }) {
+			sorted[own[to]] = writes[from]
+		}
+	}
+	return sorted
 }
 
 // feedTable turns one table's writes into JSON.
