@@ -72,6 +72,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [In the copy of a template, a column generated as `t::oid` was not equal to `t::oid`](copy-keeps-a-generated-oid.md) |
 | wrong answer | [In the copy of a template, a `regclass` column showed numbers and matched no table](copy-of-a-template-names-the-template.md) |
 | wrong answer | [The copy of a template had rows that the template had not](copy-runs-functions-that-write.md) |
+| wrong answer | [`COPY FROM` took a stray carriage return for the end of a row](copy-splits-a-row-at-a-carriage-return.md) |
 | wrong answer | [After a crowd, a short `CYCLE` sequence repeated values before it had given the others](crowd-keeps-values-of-a-cycle.md) |
 | wrong answer | [currval gave a value of another sequence, whose creation had been rolled back](currval-of-a-sequence-that-was-undone.md) |
 | wrong answer | [`currval` in a write of several rows gave a later row's value](currval-runs-ahead-of-its-row.md) |

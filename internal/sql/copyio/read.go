@@ -25,7 +25,9 @@ type Reader struct {
 	data []byte
 	zone *time.Location
 	line int
-	row  []types.Value
+	// ending is that of the first line.
+	ending string
+	row    []types.Value
 	// size is that of the row's values so far.
 	size int
 }
@@ -93,12 +95,13 @@ func (r *Reader) readHeader() error {
 
 // readLine passes each of a line's fields to visit, in r.field. If fields is negative it only skips the line.
 func (r *Reader) readLine(fields int, visit func(i int, null bool) error) error {
-	if rest, marked := bytes.CutPrefix(r.data, []byte(`\.`)); len(r.data) == 0 || marked && (len(rest) == 0 || rest[0] == '\n' || rest[0] == '\r') {
-		return io.EOF
-	}
 	r.line++
+	line, err := r.cutLine()
+	if err != nil {
+		return err
+	}
 	for i := 0; ; i++ {
-		raw, err := r.readField()
+		raw, err := r.readField(line)
 		if err != nil {
 			return err
 		}
@@ -111,11 +114,10 @@ func (r *Reader) readLine(fields int, visit func(i int, null bool) error) error 
 				return err
 			}
 		}
-		if r.skip(r.delimiter) {
+		if len(raw) < len(line) {
+			line = line[len(raw)+1:]
 			continue
 		}
-		r.skip('\r')
-		r.skip('\n')
 		if i+1 < fields {
 			return pgerr.New(badFormat, "missing data for column %q", r.columns[i+1].Name)
 		}
@@ -123,39 +125,79 @@ func (r *Reader) readLine(fields int, visit func(i int, null bool) error) error 
 	}
 }
 
-func (r *Reader) skip(c byte) bool {
-	found := len(r.data) > 0 && r.data[0] == c
-	if found {
-		r.data = r.data[1:]
-	}
-	return found
-}
-
-// readField decodes a field into r.field, and returns it as it was written.
-func (r *Reader) readField() (raw []byte, err error) {
-	field, data, quoted, i := r.field[:0], r.data, false, 0
-scan:
-	for ; i < len(data); i++ {
+// cutLine takes the next line, and returns it without its ending.
+func (r *Reader) cutLine() ([]byte, error) {
+	data, quoted := r.data, false
+	for i := 0; i < len(data); i++ {
 		switch c, more := data[i], i+1 < len(data); {
 		case quoted && c == r.escape && more && (data[i+1] == r.quote || data[i+1] == r.escape):
 			i++
-			field = append(field, data[i])
 		case r.csv && c == r.quote:
 			quoted = !quoted
-		case !quoted && (c == r.delimiter || c == '\n' || c == '\r'):
-			break scan
-		case !r.csv && c == '\\' && more:
-			c, n := unescape(data[i+1:])
-			field, i = append(field, c), i+n
+		case quoted:
+		case c == '\n' || c == '\r':
+			if !r.endsLine(data[i:]) {
+				return nil, pgerr.New(badFormat, "found %q in the data, whose lines end in %q; quote it in CSV, and escape it in text", c, r.ending)
+			}
+			r.data = data[i+len(r.ending):]
+			return data[:i], nil
+		case c != '\\' || !more || r.csv && i > 0:
+		case data[i+1] == '.' && r.endsLine(data[i+2:]):
+			return r.lastLine(data[:i])
+		case r.csv:
+		case data[i+1] == '.':
+			return nil, pgerr.New(badFormat, "end-of-copy marker corrupt")
 		default:
+			i++
+		}
+	}
+	return r.lastLine(data)
+}
+
+func (r *Reader) lastLine(line []byte) ([]byte, error) {
+	if r.data = nil; len(line) == 0 {
+		return nil, io.EOF
+	}
+	return line, nil
+}
+
+// endsLine reports whether rest begins with the ending of a line. All must end as the first does, or a stray
+// carriage return in a value would make two rows of one.
+func (r *Reader) endsLine(rest []byte) bool {
+	for _, ending := range [...]string{"\r\n", "\r", "\n"} {
+		if (r.ending == "" || r.ending == ending) && bytes.HasPrefix(rest, []byte(ending)) {
+			r.ending = ending
+			return true
+		}
+	}
+	return false
+}
+
+// readField decodes the first field of what is left of a line into r.field, and returns it as it was written.
+func (r *Reader) readField(line []byte) (raw []byte, err error) {
+	field, quoted, i := r.field[:0], false, 0
+scan:
+	for ; i < len(line); i++ {
+		switch c, more := line[i], i+1 < len(line); {
+		case quoted && c == r.escape && more && (line[i+1] == r.quote || line[i+1] == r.escape):
+			i++
+			field = append(field, line[i])
+		case r.csv && c == r.quote:
+			quoted = !quoted
+		case !quoted && c == r.delimiter:
+			break scan
+		case r.csv || c != '\\':
 			field = append(field, c)
+		case more: // A backslash that ends the data is dropped.
+			c, n := unescape(line[i+1:])
+			field, i = append(field, c), i+n
 		}
 	}
 	if quoted {
 		return nil, pgerr.New(badFormat, "unterminated CSV quoted field")
 	}
-	r.field, r.data = field, data[i:]
-	return data[:i], nil
+	r.field = field
+	return line[:i], nil
 }
 
 // unescape decodes what follows a backslash, and returns how many bytes that took.

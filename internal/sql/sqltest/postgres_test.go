@@ -62,3 +62,20 @@ func TestRecordedAnswersAreThoseOfPostgreSQL(t *testing.T) {
 		})
 	}
 }
+
+func TestCopyReadsRandomDataAsPostgreSQLDoes(t *testing.T) {
+	ours, theirs, random := tidewater(t), postgres(t), rand.New(rand.NewPCG(1, 1))
+	pieces := []string{"a", "b", "\n", "\n", "\r", "\r\n", `\`, `\.`, ".", `"`, ",", "\t"}
+	// CSV has no HEADER here. PostgreSQL loads nothing if that has an open quote, and Tidewater refuses it.
+	formats := []string{"FORMAT text", "HEADER", "FORMAT csv", `FORMAT csv, ESCAPE '\'`}
+	for range 3000 {
+		var data strings.Builder
+		for range random.IntN(8) {
+			data.WriteString(pieces[random.IntN(len(pieces))])
+		}
+		target, options := []string{"a", "a", "a, b"}[random.IntN(3)], formats[random.IntN(len(formats))]
+		if got, want := ours.copied(target, options, data.String()), theirs.copied(target, options, data.String()); got != want {
+			t.Errorf("%q into (%s) with %s gave %q, want %q", data.String(), target, options, got, want)
+		}
+	}
+}
