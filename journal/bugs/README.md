@@ -66,6 +66,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [An UPDATE undid what its own trigger had done to a later row](update-overwrites-its-triggers-write.md) |
 | wrong answer | [An aggregate's argument computed a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
 | wrong answer | [ALTER TABLE left a valid foreign key over orphans](alter-table-function-orphans-rows.md) |
+| wrong answer | [In PL/pgSQL, `CALL` set `FOUND`, and `NOTIFY` cleared it](call-sets-found.md) |
 | wrong answer | [After a cancelled `nextval`, a short `CYCLE` sequence gave one value twice in a row](cancelled-caller-keeps-a-value-of-a-cycle.md) |
 | wrong answer | [A parent's change from 1.0 to 1.00 did not cascade](cascade-skips-an-equal-key.md) |
 | wrong answer | [A DELETE took every row, because `live.trip.id` meant the column of `archive.trip`](column-of-another-schemas-table.md) |

@@ -15,7 +15,7 @@ func (c *compiler) executeStatement() action {
 	command := c.valueUntil(types.Text, "into", "using", ";")
 	var targets []*variable
 	var args []argument
-	rules := intoRules{discards: true, dynamic: true}
+	rules := intoRules{tally: setsRowCount, discards: true, dynamic: true}
 	for !c.at(";") {
 		switch {
 		case targets == nil && c.accept("into"):

@@ -296,7 +296,9 @@ func (l *lateUnit) collect(s *plan.Statement) {
 	l.rows = func(f *exec.Frame, r *result, limit int) {
 		f.State[state] = &collector{r, limit}
 		step(f)
-		r.count = f.Count
+		if s.Command != "CALL" || s.ReturnsRows { // Otherwise the row that stands for the call is no result.
+			r.count = f.Count
+		}
 	}
 }
 
@@ -373,9 +375,10 @@ func (v *variable) setLate(f *exec.Frame, unit *plan.Unit, value types.Value, t 
 
 // lateInto is query, or discard if there are no targets. rules says which errors and effects it has.
 func (c *compiler) lateInto(produce producer, targets []*variable, rules intoRules) action {
-	unit, found, rowCount := c.unit, c.found, c.rowCount
+	unit, record := c.unit, c.recorder(rules.tally)
 	return func(f *exec.Frame) signal {
 		r := produce(f, rules.limit(targets))
+		record(f, r.count)
 		switch {
 		case targets == nil && r.returnsRows && !rules.discards:
 			fail.With(parse.SyntaxError, "query has no destination for result data; use PERFORM to discard it")
@@ -391,14 +394,14 @@ func (c *compiler) lateInto(produce producer, targets []*variable, rules intoRul
 		default:
 			storeLate(f, unit, targets, r.fields, nil)
 		}
-		if f.Slots[rowCount] = types.NewInt(r.count); rules.setsFound {
-			f.Slots[found] = types.NewBool(r.count > 0)
-		}
 		return proceed
 	}
 }
 
-type intoRules struct{ strict, setsFound, discards, dynamic bool }
+type intoRules struct {
+	tally                     tally
+	strict, discards, dynamic bool
+}
 
 // limit returns the rows after which a query stops, or 0. As in PostgreSQL, EXECUTE runs its command to the end.
 func (r intoRules) limit(targets []*variable) int {

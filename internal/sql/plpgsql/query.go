@@ -1,6 +1,8 @@
 package plpgsql
 
 import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
@@ -36,19 +38,54 @@ func (c *compiler) sqlStatement() action {
 	return c.query(c.parseSQL(text), targets, strict)
 }
 
-// counted runs a statement, and sets FOUND and the row count.
-func (c *compiler) counted(run exec.Step) action {
+// tally says what a statement tells its function of the rows that it has met.
+type tally uint8
+
+const (
+	setsNothing tally = iota
+	setsRowCount
+	setsFoundToo
+)
+
+// tallyOf follows PostgreSQL, where IF FOUND still speaks of an UPDATE after a CALL or a NOTIFY.
+func tallyOf(source *parse.Statement) tally {
+	switch source.Node.GetNode().(type) {
+	case *pg.Node_CallStmt:
+		return setsNothing
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt:
+		if ddl.Compile(source) == nil {
+			return setsFoundToo
+		}
+	}
+	return setsRowCount
+}
+
+// recorder returns what sets FOUND and the row count. It comes before the errors of INTO, whose handler sees both.
+func (c *compiler) recorder(t tally) func(f *exec.Frame, count int64) {
 	found, rowCount := c.found, c.rowCount
+	return func(f *exec.Frame, count int64) {
+		if t != setsNothing {
+			f.Slots[rowCount] = types.NewInt(count)
+		}
+		if t == setsFoundToo {
+			f.Slots[found] = types.NewBool(count > 0)
+		}
+	}
+}
+
+// counted runs a statement, and records its rows.
+func (c *compiler) counted(t tally, run exec.Step) action {
+	record := c.recorder(t)
 	return func(f *exec.Frame) signal {
 		run(f)
-		f.Slots[found], f.Slots[rowCount] = types.NewBool(f.Count > 0), types.NewInt(f.Count)
+		record(f, f.Count)
 		return proceed
 	}
 }
 
 func (c *compiler) discard(source *parse.Statement, perform bool) action {
 	if c.late {
-		return c.lateInto(c.lateStatement(source), nil, intoRules{setsFound: ddl.Compile(source) == nil, discards: perform})
+		return c.lateInto(c.lateStatement(source), nil, intoRules{tally: tallyOf(source), discards: perform})
 	}
 	return deferred(func() func(*exec.Frame) signal {
 		s := c.statement(source)
@@ -58,14 +95,14 @@ func (c *compiler) discard(source *parse.Statement, perform bool) action {
 		if s.ReturnsRows && !perform {
 			fail.With(parse.SyntaxError, "query has no destination for result data; use PERFORM to discard it")
 		}
-		return c.counted(s.Bind(func(*exec.Frame) bool { return true }))
+		return c.counted(tallyOf(source), s.Bind(func(*exec.Frame) bool { return true }))
 	})
 }
 
 // query compiles a statement whose first row goes into variables.
 func (c *compiler) query(source *parse.Statement, targets []*variable, strict bool) action {
 	if c.late {
-		return c.lateInto(c.lateStatement(source), targets, intoRules{strict: strict, setsFound: true})
+		return c.lateInto(c.lateStatement(source), targets, intoRules{strict: strict, tally: tallyOf(source)})
 	}
 	return deferred(func() func(*exec.Frame) signal {
 		s := c.statement(source)
@@ -74,22 +111,23 @@ func (c *compiler) query(source *parse.Statement, targets []*variable, strict bo
 		}
 		// The variables are set afterwards, since the statement may still be reading them. Its
 		// result stays in its slots, for a second row is either never made or an error.
-		row, only := c.storer(s, targets), strict || s.Changes
+		row, only, record := c.storer(s, targets), strict || s.Changes, c.recorder(tallyOf(source))
 		run := s.Bind(func(f *exec.Frame) bool {
 			if f.Count > 1 {
+				record(f, f.Count)
 				fail.With("P0003", "query returned more than one row")
 			}
 			return only
 		})
-		step := func(f *exec.Frame) bool {
+		return func(f *exec.Frame) signal {
 			run(f)
+			record(f, f.Count)
 			if strict && f.Count == 0 {
 				fail.With("P0002", "query returned no rows")
 			}
 			row.store(f, f.Count > 0)
-			return true
+			return proceed
 		}
-		return c.counted(step)
 	})
 }
 
@@ -162,12 +200,12 @@ func (c *compiler) returnStatement() action {
 		fail.With("42804", "cannot use RETURN %s in a non-SETOF function", c.peek().Text)
 	case c.accept("query"):
 		if c.late || c.at("execute") {
-			return c.counted(c.lateYield(c.queryUntil(";"), builtin.Implicit))
+			return c.counted(setsFoundToo, c.lateYield(c.queryUntil(";"), builtin.Implicit))
 		}
 		source := c.parseSQL(c.textUntil(";"))
 		return deferred(func() func(*exec.Frame) signal {
 			s := c.statement(source, c.resultTypes()...)
-			return c.counted(s.Bind(c.yieldRows(s, builtin.Implicit)))
+			return c.counted(setsFoundToo, s.Bind(c.yieldRows(s, builtin.Implicit)))
 		})
 	case c.accept("next"):
 		then = proceed
