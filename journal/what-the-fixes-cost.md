@@ -47,6 +47,7 @@ Elsewhere:
 - Stored definitions name functions by their ids. An old catalog is converted as it is read.
 - Regular expressions match as PostgreSQL's do. Indexes that were built with the old ones are no longer read, and a unique one refuses writes until it is created again.
 - The change feed shows a `TRUNCATE` as one `delete` with the key `{}`.
+- A rerun's report of an error may end with [its table's schema](bugs/error-names-the-wrong-schema.md).
 
 ## New limits
 

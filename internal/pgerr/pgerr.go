@@ -29,8 +29,8 @@ type Error struct {
 	Code    Code
 	Message string
 
-	Detail, Hint              string
-	Table, Column, Constraint string
+	Detail, Hint                      string
+	Schema, Table, Column, Constraint string
 	// Position is the 1-based offset of the mistake in the query's characters, or 0.
 	Position int32
 }

@@ -193,9 +193,7 @@ func (c *conn) report(kind byte, severity string, e *pgerr.Error) {
 	if e.Position > 0 {
 		field('P', strconv.Itoa(int(e.Position)))
 	}
-	if e.Table != "" {
-		field('s', "public")
-	}
+	field('s', e.Schema)
 	if e.Message == session.ChangedShape {
 		field('R', "RevalidateCachedQuery") // by which JDBC knows to prepare the statement again
 	}

@@ -90,6 +90,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A dump loaded with other defaults or swapped columns, or not at all](dump-changes-definitions.md) |
 | wrong answer | [`pg_dump` left out the indexes that an upgrade had set aside](dump-omits-stale-indexes.md) |
 | wrong answer | [A node of the surviving site was emptied, copied an abandoned disk, and was let in](emptied-node-joins-the-lost-history.md) |
+| wrong answer | [An error said that its table was in `public`, wherever it was](error-names-the-wrong-schema.md) |
 | wrong answer | [A function with `EXECUTE … USING` stopped working after enough calls](execute-using-wears-out-function.md) |
 | wrong answer | [A `READ ONLY` transaction committed what the arguments of an `EXECUTE` wrote](execute-writes-in-read-only.md) |
 | wrong answer | [Two different expressions gave one value, and an index of one function answered for another](expressions-taken-for-one-another.md) |
@@ -326,6 +327,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [While a store was lost or slow, a scan for a few rows took its site seconds](borrowed-scan-takes-seconds.md) |
 | promise | [A foreign key could not use a unique index on `((a))`](bracketed-column-is-an-expression.md) |
 | promise | [On a busy machine, and with no fault, an epoch ended for "links that are too narrow or too slow"](busy-machine-is-taken-for-narrow-links.md) |
+| promise | [JDBC's `{? = call f(?)}` got 42883 for every function](callable-statement-finds-no-function.md) |
 | promise | [The writes of a cancelled large commit stayed in memory, and went on crossing the links](cancelled-preload-goes-on.md) |
 | promise | [In a line of nearly a minute, a retry that began with another statement could need a sixth try](changed-retry-needs-a-sixth-try.md) |
 | promise | [`tidewater.changes` could take over 10 s while other large messages arrived slowly](changes-wait-for-other-messages.md) |

@@ -77,7 +77,7 @@ func (w *Writer) rejected(f *Frame, code pgerr.Code, format string, args ...any)
 		shown[i] = f.Show(c.Type, f.Slots[w.New+i])
 	}
 	err := pgerr.New(code, format, args...)
-	err.Table = w.Table.Name
+	err.Schema, err.Table = w.Table.Schema, w.Table.Name
 	if f.MayRead(w.Table) {
 		err.Detail = "Failing row contains (" + strings.Join(shown, ", ") + ")."
 	}
@@ -110,7 +110,7 @@ func (f *Frame) duplicate(t *Table, constraint string, names, values []string) {
 	if f.MayRead(t) {
 		err.Detail = fmt.Sprintf("Key (%s)=(%s) already exists.", strings.Join(names, ", "), strings.Join(values, ", "))
 	}
-	err.Table, err.Constraint = t.Name, constraint
+	err.Schema, err.Table, err.Constraint = t.Schema, t.Name, constraint
 	fail.Raise(err)
 }
 

@@ -154,8 +154,22 @@ func (u *Unit) callOf(n *pg.FuncCall, s *scope) (c *call, argNames []string) {
 	return c, argNames
 }
 
+// withoutPlaceholders leaves out a client's parameters of the type void, which JDBC sends in place of a function's results.
+func (u *Unit) withoutPlaceholders(n *pg.FuncCall) *pg.FuncCall {
+	isPlaceholder := func(arg *pg.Node) bool {
+		i := int(arg.GetParamRef().GetNumber()) - 1
+		return u.Variables == nil && i >= 0 && i < len(u.Params) && u.Params[i].Type == types.Void
+	}
+	if !slices.ContainsFunc(n.Args, isPlaceholder) {
+		return n
+	}
+	args := slices.DeleteFunc(slices.Clone(n.Args), isPlaceholder)
+	return &pg.FuncCall{Funcname: n.Funcname, Args: args, FuncVariadic: n.FuncVariadic, Location: n.Location}
+}
+
 // resolve finds the function that a call means, and casts its arguments.
 func (u *Unit) resolve(n *pg.FuncCall, s *scope) *call {
+	n = u.withoutPlaceholders(n)
 	u.recallCall(n, s)
 	c, argNames := u.callOf(n, s)
 	found := u.candidatesOf(n)

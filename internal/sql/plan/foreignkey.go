@@ -273,7 +273,7 @@ func (k *foreignKey) check(ofParent bool) exec.Reaction {
 
 func (k *foreignKey) orphanError() *pgerr.Error {
 	err := pgerr.New(foreignKeyViolation, "insert or update on table %q violates foreign key constraint %q", k.child.Name, k.Name)
-	err.Table, err.Constraint = k.child.Name, k.Name
+	err.Schema, err.Table, err.Constraint = k.child.Schema, k.child.Name, k.Name
 	return err
 }
 

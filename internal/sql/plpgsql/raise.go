@@ -19,11 +19,11 @@ import (
 // errorParts names the parts of an error, in the order of partsOf, for RAISE and for GET STACKED DIAGNOSTICS.
 var errorParts = [][2]string{
 	{"errcode", "returned_sqlstate"}, {"message", "message_text"}, {"detail", "pg_exception_detail"}, {"hint", "pg_exception_hint"},
-	{"table", "table_name"}, {"column", "column_name"}, {"constraint", "constraint_name"},
+	{"table", "table_name"}, {"column", "column_name"}, {"constraint", "constraint_name"}, {"schema", "schema_name"},
 }
 
 func partsOf(e *pgerr.Error) []*string {
-	return []*string{(*string)(&e.Code), &e.Message, &e.Detail, &e.Hint, &e.Table, &e.Column, &e.Constraint}
+	return []*string{(*string)(&e.Code), &e.Message, &e.Detail, &e.Hint, &e.Table, &e.Column, &e.Constraint, &e.Schema}
 }
 
 // conditions has pairs of a code and its name.

@@ -99,7 +99,11 @@ func appendReport(dst []byte, kind recordKind, severity string, e *pgerr.Error) 
 	for _, field := range [...]string{severity, string(e.Code), e.Message, e.Detail, e.Hint, e.Table, e.Column, e.Constraint} {
 		dst = appendString(dst, field)
 	}
-	return closeSized(binary.AppendUvarint(dst, uint64(max(e.Position, 0))), start, 0)
+	dst = binary.AppendUvarint(dst, uint64(max(e.Position, 0)))
+	if e.Schema != "" {
+		dst = appendString(dst, e.Schema)
+	}
+	return closeSized(dst, start, 0)
 }
 
 func decodeReport(body []byte) (severity string, e *pgerr.Error) {
@@ -107,7 +111,9 @@ func decodeReport(body []byte) (severity string, e *pgerr.Error) {
 	for _, field := range [...]*string{&severity, (*string)(&e.Code), &e.Message, &e.Detail, &e.Hint, &e.Table, &e.Column, &e.Constraint} {
 		*field = string(r.bytes())
 	}
-	e.Position = int32(r.uvarint())
+	if e.Position = int32(r.uvarint()); len(r.data) > 0 {
+		e.Schema = string(r.bytes())
+	}
 	return severity, e
 }
 
