@@ -222,6 +222,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [The functions of a cursor kept a role that its own transaction had revoked](cursor-keeps-a-revoked-role.md) |
 | security | [A deferred trigger ran with the role, the time zone or the search path of another moment](deferred-trigger-has-other-settings.md) |
 | security | [A role made things in a schema without CREATE, and made them depend on a type without USAGE](definitions-skip-privileges.md) |
+| security | [`DISCARD ALL` at the head of a pipeline was answered, and then taken back](discard-all-is-undone.md) |
 | security | [One DO block took gigabytes, though it never ran](do-block-exhausts-memory.md) |
 | security | [A dropped role was still sent notifications](dropped-role-still-listens.md) |
 | security | [Any role could run calls as a superuser, in the arguments of `EXECUTE`](execute-argument-runs-as-superuser.md) |

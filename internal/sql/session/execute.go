@@ -40,6 +40,9 @@ func (s *Session) execute(p *portal, limit int) {
 		s.runLocal(p, limit)
 	case st.standsAlone() && (s.block != noBlock || s.several || s.started):
 		s.Fail(pgerr.New(activeTransaction, "CREATE DATABASE and DROP DATABASE cannot run inside a transaction block"))
+	case st.standsAlone():
+		s.executeLater(p, limit, nil)
+		s.commitAtOnce()
 	case st.Node.GetLockStmt() != nil && s.block == noBlock && !s.several:
 		s.Fail(pgerr.New(noActiveTransaction, "LOCK TABLE can only be used in transaction blocks"))
 	case st.Node.GetCopyStmt().GetIsFrom():
@@ -186,7 +189,7 @@ func (s *Session) discard(target pg.DiscardMode) (tag string, err error) {
 		if s.temporary.schema != "" && (s.block != noBlock || s.started) {
 			return "", pgerr.New(pgerr.NotSupported, "DISCARD TEMP inside a transaction is not supported; use DROP TABLE")
 		}
-		s.discardTemporary()
+		s.setTemporaryAside()
 		return "DISCARD TEMP", nil
 	}
 	if s.block != noBlock || s.several || s.started {
@@ -199,5 +202,13 @@ func (s *Session) discard(target pg.DiscardMode) (tag string, err error) {
 	s.stopListening()
 	s.closeCursors()
 	s.discardTemporary()
+	s.commitAtOnce()
 	return "DISCARD ALL", nil
+}
+
+// commitAtOnce follows a statement that may not be part of a block. What comes after it in a pipeline cannot take it back.
+func (s *Session) commitAtOnce() {
+	if !s.skipping {
+		s.finish(true)
+	}
 }

@@ -100,8 +100,9 @@ type Session struct {
 	listening    listening
 	locks        advisoryLocks
 
-	temporary temporary
-	draws     draws
+	// discarded is what DISCARD TEMP has taken from temporary in this transaction.
+	temporary, discarded temporary
+	draws                draws
 	// currvals has what earlier transactions drew last from each sequence, and lastDrawn is the latest one.
 	currvals  map[catalog.SequenceID]int64
 	lastDrawn catalog.SequenceID

@@ -120,6 +120,24 @@ func (s *Session) discardTemporary() {
 	}
 }
 
+// setTemporaryAside is discardTemporary until the transaction ends.
+func (s *Session) setTemporaryAside() {
+	if s.discarded.schema == "" {
+		s.discarded, s.temporary = s.temporary, temporary{}
+	}
+	s.discardTemporary()
+}
+
+// settleTemporary drops the objects that were set aside, or brings them back.
+func (s *Session) settleTemporary(committed bool) {
+	kept := s.discarded
+	if committed {
+		kept, s.temporary = s.temporary, s.discarded
+	}
+	s.discardTemporary()
+	s.temporary, s.discarded = kept, temporary{}
+}
+
 // tidy carries out the actions ON COMMIT of the temporary tables, for a transaction that is about to commit.
 // It acts as the superuser, whatever role the session has taken meanwhile, so it must run no code of a user's.
 func (r *runner) tidy() (err error) {

@@ -215,6 +215,9 @@ func (s *Session) endTransaction(committed bool) {
 	if s.listening.changed {
 		s.settleChannels(committed)
 	}
+	if s.discarded.schema != "" {
+		s.settleTemporary(committed)
+	}
 	s.forgetPending()
 	s.dropPortals(0)
 	s.holdCursors(committed)
