@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -32,11 +33,9 @@ func (c *Change) namespaceFor(name *pg.RangeVar) catalog.Namespace {
 
 // namespaceForName is namespaceFor for any dotted name.
 func (c *Change) namespaceForName(parts []string) catalog.Namespace {
-	schema := c.before.Qualifier(parts)
-	if path := c.before.SearchPath(false); schema == "" && len(path) == 0 {
+	schema := cmp.Or(c.before.Qualifier(parts), c.before.CreationSchema())
+	if schema == "" {
 		fail.With(undefinedSchema, "no schema has been selected to create in")
-	} else if schema == "" {
-		schema = path[0]
 	}
 	if schema == catalog.TempSchema || schema == c.before.Scope().Temp {
 		return c.tempSchema()

@@ -107,13 +107,26 @@ func (s *Schema) seenBy(owner string) *Schema {
 }
 
 // listedPath returns the schemas of search_path that exist, and that the user may use.
-func (s *Schema) listedPath() (path []string) {
+func (s *Schema) listedPath() []string {
+	return slices.DeleteFunc(s.usablePath(), func(name string) bool { return !s.HasSchema(name) })
+}
+
+// CreationSchema returns the schema of a new object whose name has none, or "". The temporary one need not exist yet.
+func (s *Schema) CreationSchema() string {
+	if path := s.usablePath(); len(path) > 0 {
+		return path[0]
+	}
+	return ""
+}
+
+func (s *Schema) usablePath() (path []string) {
 	names, _ := parse.SplitNames(s.at.SearchPath, ',') // SET has checked it.
 	for _, name := range names {
 		if name == "$user" {
 			name = s.at.own
 		}
-		if name = s.actual(name); s.HasSchema(name) && !s.denies(name) && !slices.Contains(path, name) {
+		exists := name == catalog.TempSchema || s.HasSchema(name)
+		if name = s.actual(name); exists && !s.denies(name) && !slices.Contains(path, name) {
 			path = append(path, name)
 		}
 	}

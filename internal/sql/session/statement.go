@@ -31,7 +31,7 @@ type statement struct {
 	local *engine.Plan
 	// mayBeLocal is set on a template whose statements might have a local plan.
 	mayBeLocal bool
-	temporary  tempUse
+	temporary  tempWords
 	// fixed is the statement's shape, if the catalog has no bearing on it.
 	fixed *shape
 	// latest is the shape of the plan that was used last.
@@ -49,7 +49,7 @@ func newStatement(parsed *parse.Statement, declared []types.Type, offset int32) 
 	if parsed.Lifted {
 		text = templateMark + text
 	}
-	st := &statement{Statement: parsed, key: string(appendKey(nil, declared, text)), offset: offset, temporary: tempUseOf(parsed)}
+	st := &statement{Statement: parsed, key: string(appendKey(nil, declared, text)), offset: offset, temporary: tempWordsOf(parsed)}
 	st.fingerprint = xxhash.Sum64String(st.key)
 	switch node := parsed.Node.GetNode().(type) {
 	case nil, *pg.Node_TransactionStmt, *pg.Node_VariableSetStmt, *pg.Node_DiscardStmt,

@@ -29,7 +29,7 @@ type temporary struct {
 func (s *Session) identityFor(st *statement) *identity {
 	t := &s.temporary
 	if st != nil {
-		s.allowFor(st.temporary)
+		s.allowFor(st.temporary.under(s.settings.identity.scope))
 	}
 	if t.schema == "" {
 		return s.settings.identity
@@ -56,7 +56,7 @@ func (s *Session) allowFor(use tempUse) {
 // Expect implements engine.Env. The words of a call do not tell that its function makes a temporary table, so
 // the ops that have already been given their identities get new ones.
 func (r *runner) Expect(change *parse.Statement) {
-	use := tempUseOf(change)
+	use := tempWordsOf(change).under(r.op.identity.scope)
 	if use == notTemporary || r.session == nil {
 		return
 	}
@@ -95,21 +95,32 @@ const (
 	actsOnCommit
 )
 
-// tempUseOf goes by the words alone.
-func tempUseOf(parsed *parse.Statement) tempUse {
+// tempWords is what a statement's words tell: its use if it creates in the temporary schema, and whether it names that.
+type tempWords struct {
+	use   tempUse
+	named bool
+}
+
+// under returns the use in a scope, whose search path may lead to the temporary schema.
+func (w tempWords) under(scope engine.Scope) tempUse {
+	if w.use == notTemporary || w.named || strings.Contains(strings.ToLower(scope.SearchPath), catalog.TempSchema) {
+		return w.use
+	}
+	return notTemporary
+}
+
+func tempWordsOf(parsed *parse.Statement) tempWords {
 	switch parsed.Node.GetNode().(type) {
 	case *pg.Node_CreateStmt, *pg.Node_CreateTableAsStmt, *pg.Node_CreateSeqStmt, *pg.Node_ViewStmt, *pg.Node_CreateFunctionStmt, *pg.Node_CreateEnumStmt, *pg.Node_DoStmt:
 	default:
-		return notTemporary
+		return tempWords{}
 	}
 	words := strings.FieldsFunc(strings.ToLower(parsed.Text), func(r rune) bool { return r != '_' && (r < 'a' || r > 'z') })
-	switch {
-	case !slices.ContainsFunc(words, func(word string) bool { return word == "temp" || word == "temporary" || word == catalog.TempSchema }):
-		return notTemporary
-	case slices.Contains(words, "commit"):
-		return actsOnCommit
+	named := slices.ContainsFunc(words, func(word string) bool { return word == "temp" || word == "temporary" || word == catalog.TempSchema })
+	if slices.Contains(words, "commit") {
+		return tempWords{actsOnCommit, named}
 	}
-	return createsTemporary
+	return tempWords{createsTemporary, named}
 }
 
 // discardTemporary leaves the session's temporary objects to be dropped, and forgets them at once.
