@@ -16,5 +16,5 @@ constraints, and would set off cascades that nobody asked for. A pattern that co
 **Cost.** Two more fields in the catalog. Until the repair, a lookup by the column scans its table.
 
 **Repair.** `SELECT table_name, column_name, generation_expression FROM information_schema.columns WHERE is_generated = 'ALWAYS'` lists the
-generated columns. For each that uses a regular expression, also in a function, run `UPDATE t SET c = DEFAULT`, and then `ALTER TABLE t
+generated columns. For each that [may not be trusted](upgrade-trusts-a-changed-expression.md), or for all if in doubt, run `UPDATE t SET c = DEFAULT`, and then `ALTER TABLE t
 ALTER c TYPE` with the type that it has.

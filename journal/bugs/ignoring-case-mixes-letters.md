@@ -11,6 +11,6 @@
 **Fix.** Such letters, and all bracket expressions, are spelled out with their cases. `cases.txt` has PostgreSQL's answers.
 
 **Cost.** An earlier release's indexes and generated columns that ignore case are set aside at the upgrade, [like those of other
-patterns](index-keeps-old-regexp.md). Flags that come from a column are not seen.
+patterns](index-keeps-old-regexp.md).
 
 **Repair.** As in the runbook's part on upgrades.

@@ -10,7 +10,7 @@ cast of several words, or to a number.
 **Cause.** [The search of a function's body](pattern-through-a-function.md) took a command for a string, and looked for `||` only just after
 the first literal.
 
-**Fix.** Any function with an `EXECUTE` is distrusted, and so is a pattern with `||` anywhere in it.
+**Fix.** Any function with an `EXECUTE` is distrusted, and so is a pattern with `||` anywhere in it. Since then, [no function is trusted](upgrade-trusts-a-changed-expression.md).
 
 **Cost.** More sound indexes are set aside at an upgrade from 0f3ed47.
 

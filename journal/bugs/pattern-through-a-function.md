@@ -9,7 +9,7 @@ came from a JSON column.
 
 **Cause.** Only an expression's own text was searched for a pattern that comes from a row, and only for columns of text.
 
-**Fix.** Whatever reaches a function whose pattern is not a plain literal is [set aside](index-keeps-old-regexp.md): `ddl/stalebody.go`. Any
-column but a number counts.
+**Fix.** Whatever reaches a function whose pattern is not a plain literal is [set aside](index-keeps-old-regexp.md). Any
+column but a number counts. Since then, [no function is trusted](upgrade-trusts-a-changed-expression.md).
 
 **Cost.** More sound indexes are set aside until they are created again. If one is unique, the writes that need it get 55000 meanwhile.

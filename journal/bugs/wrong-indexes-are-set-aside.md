@@ -11,4 +11,4 @@ and `pg_dump` left it out. One on `substring(coalesce(lower(s), branch) FROM '\w
 
 **Fix.** The call's arguments are counted by their tokens, and patterns are looked for only in literals.
 
-**Cost.** None. A sound index may still be marked, if it has a `substring` whose second and last argument is not plainly a number, and also a literal that looks like a pattern.
+**Cost.** None. The search has since given way to [a list of what is trusted](upgrade-trusts-a-changed-expression.md), which has such calls of `substring`, but no user's function.

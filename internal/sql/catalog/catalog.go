@@ -51,8 +51,8 @@ type Catalog struct {
 	System map[string]Grants `json:",omitempty"`
 	// Naming says how the texts name things.
 	Naming Naming `json:",omitempty"`
-	// ColumnsJudged says that the generated columns of earlier releases have been found, and are Stale if need be.
-	ColumnsJudged bool `json:",omitempty"`
+	// Judged says that what earlier releases computed has been marked Stale or NotValid if need be: see ddl/stale.go.
+	Judged bool `json:"ColumnsJudged,omitempty"`
 }
 
 // Naming is a way in which stored texts name functions. A catalog that has an earlier one is converted before it is used.
@@ -285,7 +285,7 @@ func (f *Function) ReturnsRow() bool {
 
 // Empty returns the catalog of a new cluster.
 func Empty() *Catalog {
-	return &Catalog{NextID: keys.FirstUserTable, NextOID: types.FirstUserOID, Databases: firstDatabases(), System: map[string]Grants{StatusFunction: {}}, Naming: ByOID, ColumnsJudged: true}
+	return &Catalog{NextID: keys.FirstUserTable, NextOID: types.FirstUserOID, Databases: firstDatabases(), System: map[string]Grants{StatusFunction: {}}, Naming: ByOID, Judged: true}
 }
 
 // Encode returns the stored form of a Catalog or a Table.

@@ -253,10 +253,11 @@ func (c *Change) retypeColumns(t *catalog.Table, cmds []*pg.AlterTableCmd) {
 func (c *Change) retypeColumn(old, t *catalog.Table, i int, def *pg.ColumnDef, work *rowWork) {
 	plan.CheckCollation(def.CollClause.GetCollname())
 	c.requireNothingDeferred(t, "ALTER TABLE")
-	if dependents := c.dependentsOf(old, i); dependents != nil {
+	column, to := &t.Columns[i], c.typeOf(def.TypeName)
+	onlyRepairs := column.Stale && to == column.Type
+	if dependents := c.dependentsOf(old, i); dependents != nil && !onlyRepairs {
 		fail.Unsupported("altering the type of a column on which %s depends", dependents[0].name)
 	}
-	column, to := &t.Columns[i], c.typeOf(def.TypeName)
 	if def.RawDefault != nil && column.Generated != "" {
 		fail.With("42611", "cannot specify USING when altering type of generated column")
 	}

@@ -15,7 +15,6 @@ import (
 // So no function can be created before the texts are bound.
 func Recall(schema *plan.Schema) {
 	all := schema.Catalog
-	markStaleIndexes(all, hasChangedPattern)
 	for _, d := range all.Databases {
 		c := &Change{Catalog: all, before: schema.In(exec.Scope{Database: d.OID}, catalog.Founder)}
 		pending := c.textsIn(d.OID)

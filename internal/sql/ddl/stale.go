@@ -5,171 +5,228 @@ import (
 	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/types"
 )
 
-// Earlier releases gave other answers for some regular expressions, so their indexes and generated columns of those cannot be
-// trusted. A pattern may stand in a function's body or be passed to one, so all the texts that one reaches are searched together.
+// Index entries, generated values and the verdicts of checks outlast the release that computed them, and a fix changes what
+// some expressions give. So what an earlier release computed is trusted only if all parts of its expression are known to mean
+// what they did. No user's function is: its body may depend on any rule of the language.
+//
+// A list of what has changed lost. It was never complete, and what it missed gave wrong answers. What these lists miss
+// is only computed again.
 
 var (
-	// Whether a pattern matches has changed only for these classes and escapes.
-	matchesPattern = regexp.MustCompile(`(?i)(^|[^~])~([^~]|$)|regexp_like|\bsimilar\b`)
-	changedClass   = regexp.MustCompile(`\\[wWsSx]|\[:`)
-	// What it matches has changed also if it can be empty, or has alternatives or repeated groups.
-	locatesPattern = regexp.MustCompile(`(?i)regexp_(replace|match|split)`)
-	changedChoice  = regexp.MustCompile(`[*?{|]|\)\+`)
+	unchangedOperators = strings.Fields(`= <> < <= > >= + - * / % ^ & | # << >> <<= >>= || ~~ !~~ ~~* !~~* ^@ -> ->> #> #>> ? ?| ?& @> <@ &&`)
+	// Each of these gives a number.
+	arithmetic = strings.Fields(`+ - * / %`)
+	measures   = strings.Fields(`length char_length character_length octet_length position strpos`)
 
-	// Until the format in which columns are judged, a pattern that ignored case took all the forms of a letter alike.
-	caseOperator = regexp.MustCompile(`(^|[^~])~\*|\(\?i\)`)
-	takesFlags   = regexp.MustCompile(`(?i)regexp_`)
-	caseFlag     = regexp.MustCompile(`'[gc]*i[gic]*'`)
+	unchangedFunctions = append(strings.Fields(`abs ceil ceiling div floor mod power round scale sign sqrt trunc
+		ascii btrim chr decode encode initcap left like_escape lower lpad ltrim md5 overlay repeat replace reverse right rpad rtrim
+		sha224 sha256 sha384 sha512 split_part starts_with substr to_hex translate upper
+		date date_bin date_part date_trunc extract isfinite make_date make_interval make_time make_timestamp
+		array_length cardinality string_to_array jsonb_array_length jsonb_extract_path jsonb_extract_path_text jsonb_typeof
+		family host masklen network`), measures...)
 
-	// A pattern follows one of these, and is the second argument of one of those.
-	patternOperator = regexp.MustCompile(`(?i)[^~]~\*?\s|\bsimilar to\b`)
-	patternFunction = regexp.MustCompile(`(?i)\bregexp_\w+"?\s*\(`)
+	// Whether a pattern matches is as it was, if it heeds case and has no named class but \d.
+	unchangedTest = regexp.MustCompile(`^(?:(?:\(|\(\?:)*(?:[^\\(\[?]|\\[[:punct:]dD]|` + plainBrackets + `)\??)*$`)
+	// So is what it matches, if that cannot be empty and leaves no choice of groups or alternatives.
+	unchangedMatch = regexp.MustCompile(`^\^?(?:(?:[^\\()\[*+?{|^$]|\\[[:punct:]dD]|` + plainBrackets + `)\+?)+\$?$`)
 
-	substring = regexp.MustCompile(`(?i)\bsubstring"?\s*\(`)
-	// An argument that begins with one of these is a position.
-	position = regexp.MustCompile(`(?i)^(\d|"?(position|strpos|length|char_length)"?$)`)
+	// MET was once the zone of that name, which has summer time.
+	changedZone = regexp.MustCompile(`(?i)(^|[^a-z])met($|[^a-z])`)
 )
 
-// MarkStaleColumns marks those generated columns of an earlier release whose values may not be what this one computes,
-// and its indexes that ignore case. Like Recall, it is for a catalog that has just been read.
-func MarkStaleColumns(c *catalog.Catalog) {
-	for _, t := range c.Tables {
-		for i := range t.Columns {
-			column := &t.Columns[i]
-			column.Stale = mayHaveChanged(c, t, column.Generated, hasChangedPattern)
-			if t.Successor != nil {
-				t.Successor.Columns[i].Stale = column.Stale
-			}
+const plainBrackets = `\[\^?(?:[^\\\[\]^]|\\[[:punct:]dD])+\]`
+
+// Distrust marks, in place, the indexes, generated columns and checks of an earlier release that this one may compute
+// otherwise. It comes after Recall, and like that gives the same result at every node.
+func Distrust(schema *plan.Schema) {
+	for _, t := range schema.Catalog.Tables {
+		in := schema.In(exec.Scope{Database: t.Database}, catalog.Founder)
+		computed{in, t}.distrust()
+		if t.Successor != nil {
+			computed{in, t.Successor}.distrust()
 		}
 	}
-	markStaleIndexes(c, ignoresCase)
-	c.ColumnsJudged = true
+	schema.Catalog.Judged = true
 }
 
-// markStaleIndexes marks those indexes of an earlier release whose entries may not be what this one computes.
-func markStaleIndexes(c *catalog.Catalog, hasChanged func(text string) bool) {
-	for _, t := range c.Tables {
-		for _, index := range t.Indexes {
-			text := index.Where
-			for _, column := range index.Columns {
-				if column.Expr != "" {
-					text += ", " + column.Expr
-				}
-			}
-			index.Stale = index.Stale || mayHaveChanged(c, t, text, hasChanged)
+// computed judges the expressions over one table's rows.
+type computed struct {
+	schema *plan.Schema
+	table  *catalog.Table
+}
+
+func (c computed) distrust() {
+	for i := range c.table.Columns {
+		column := &c.table.Columns[i]
+		column.Stale = column.Stale || c.mayDiffer(column.Generated)
+	}
+	for i := range c.table.Checks {
+		check := &c.table.Checks[i]
+		check.NotValid = check.NotValid || c.mayDiffer(check.Expr)
+	}
+	for _, index := range c.table.Indexes {
+		index.Stale = index.Stale || c.mayDiffer(index.Where)
+		for _, column := range index.Columns {
+			index.Stale = index.Stale || c.mayDiffer(column.Expr)
 		}
 	}
 }
 
-func ignoresCase(text string) bool {
-	return caseOperator.MatchString(text) || takesFlags.MatchString(text) && caseFlag.MatchString(text)
-}
-
-// mayHaveChanged reports whether some expressions over a table's row may have had other values.
-func mayHaveChanged(c *catalog.Catalog, t *catalog.Table, text string, hasChanged func(text string) bool) bool {
+func (c computed) mayDiffer(text string) bool {
 	if text == "" {
 		return false
 	}
-	all, reached := withBodies(c, t.Database, text)
-	return takesPatternFromRow(t, text) || hasChanged(all) || slices.ContainsFunc(reached, computesPattern)
+	trusted := false
+	fail.IfTransient(fail.Try(func() {
+		trusted = c.unchanged(fail.Must(parse.Expr(text))) && c.schema.IsImmutable(c.table, text)
+	}))
+	return !trusted
 }
 
-// takesPatternFromRow reports whether a pattern is made of a column, and so may be anything.
-func takesPatternFromRow(t *catalog.Table, text string) bool {
-	follows := func(start *regexp.Regexp, test func(rest string) bool) bool {
-		return slices.ContainsFunc(start.FindAllStringIndex(text, -1), func(at []int) bool { return test(text[at[1]:]) })
+// unchanged reports whether all of some expressions give what they did. One that is nil is absent.
+func (c computed) unchanged(list ...*pg.Node) bool {
+	return !slices.ContainsFunc(list, func(n *pg.Node) bool { return n != nil && !c.unchangedNode(n) })
+}
+
+func (c computed) unchangedNode(node *pg.Node) bool {
+	switch n := node.Node.(type) {
+	case *pg.Node_AConst: // The first releases stored a time as it was written.
+		text := n.AConst.GetSval().GetSval()
+		mayBeTime := strings.ContainsAny(text, "0123456789")
+		return !mayBeTime || !changedZone.MatchString(text)
+	case *pg.Node_ColumnRef:
+		t, isColumn := c.columnType(node)
+		return isColumn && unchangedType(t)
+	case *pg.Node_TypeCast:
+		t, notBuiltIn := types.Lookup(lastOf(n.TypeCast.TypeName.Names), nil, false)
+		return (notBuiltIn != nil || unchangedType(t)) && c.unchanged(n.TypeCast.Arg)
+	case *pg.Node_AExpr:
+		return c.unchangedOperation(n.AExpr)
+	case *pg.Node_FuncCall:
+		return c.unchangedCall(n.FuncCall)
+	case *pg.Node_BoolExpr:
+		return c.unchanged(n.BoolExpr.Args...)
+	case *pg.Node_NullTest:
+		return c.unchanged(n.NullTest.Arg)
+	case *pg.Node_BooleanTest:
+		return c.unchanged(n.BooleanTest.Arg)
+	case *pg.Node_CaseExpr:
+		return c.unchanged(n.CaseExpr.Arg, n.CaseExpr.Defresult) && c.unchanged(n.CaseExpr.Args...)
+	case *pg.Node_CaseWhen:
+		return c.unchanged(n.CaseWhen.Expr, n.CaseWhen.Result)
+	case *pg.Node_CoalesceExpr:
+		return c.unchanged(n.CoalesceExpr.Args...)
+	case *pg.Node_MinMaxExpr:
+		return c.unchanged(n.MinMaxExpr.Args...)
+	case *pg.Node_CollateClause:
+		return c.unchanged(n.CollateClause.Arg)
+	case *pg.Node_List:
+		return c.unchanged(n.List.Items...)
+	case *pg.Node_AArrayExpr:
+		return c.unchanged(n.AArrayExpr.Elements...)
+	case *pg.Node_AIndirection:
+		return c.unchanged(n.AIndirection.Arg) && c.unchanged(n.AIndirection.Indirection...)
+	case *pg.Node_AIndices:
+		return c.unchanged(n.AIndices.Lidx, n.AIndices.Uidx)
 	}
-	return follows(patternOperator, func(rest string) bool { return textColumnDepth(t, rest, 0) >= 0 }) ||
-		follows(patternFunction, func(rest string) bool { return textColumnDepth(t, rest, 1) >= 0 }) ||
-		// Within a call there, it mostly goes into a position.
-		follows(substring, func(rest string) bool { return mayTakePattern(rest) && textColumnDepth(t, rest, 1) == 0 })
+	return false
 }
 
-// textColumnDepth looks at the operand that follows so many others. It returns how many brackets surround its first
-// column that is no number, or -1 if it has none.
-func textColumnDepth(t *catalog.Table, text string, skip int) int {
-	lexer := parse.Lexer{Text: text}
-	for token, depth := lexer.Next(), 0; token.Kind != parse.End && depth >= 0 && skip >= 0; token = lexer.Next() {
-		switch i := t.Column(strings.Trim(token.Text, `"`)); {
-		case token.Is("("), token.Is("["):
-			depth++
-		case token.Is(")"), token.Is("]"):
-			depth--
-		case depth == 0 && slices.ContainsFunc([]string{",", "from", "and", "or", "then"}, token.Is):
-			skip--
-		case skip == 0 && i >= 0 && t.Columns[i].Type.Category() != 'N':
-			return depth
-		}
+// unchangedType leaves out the vectors, whose subscripts have changed, and regclass and its kin, which are bound in another way.
+func unchangedType(t types.Type) bool {
+	if t.IsArray() && !t.IsVector() {
+		t = t.Elem()
 	}
-	return -1
+	return !t.IsVector() && !t.IsAlias()
 }
 
-func hasChangedPattern(text string) bool {
-	if ignoresCase(text) {
+func (c computed) unchangedOperation(n *pg.A_Expr) bool {
+	if !c.unchanged(n.Lexpr, n.Rexpr) {
+		return false
+	}
+	switch op := lastOf(n.Name); {
+	case n.Kind == pg.A_Expr_Kind_AEXPR_IN: // A column among the members once had a say in the type of the others.
+		return !slices.ContainsFunc(n.Rexpr.GetList().GetItems(), func(member *pg.Node) bool { return uncast(member).GetAConst() == nil })
+	case strings.Contains(op, "BETWEEN"), op == "~" && n.Lexpr == nil:
 		return true
+	case op == "~", op == "!~":
+		return n.Kind == pg.A_Expr_Kind_AEXPR_OP && isText(n.Rexpr, unchangedTest.MatchString)
+	default:
+		return slices.Contains(unchangedOperators, op)
 	}
-	literals := literalsOf(text)
-	takesPattern := func(call []int) bool { return mayTakePattern(text[call[1]:]) }
-	if locatesPattern.MatchString(text) || slices.ContainsFunc(substring.FindAllStringIndex(text, -1), takesPattern) {
-		return changedClass.MatchString(literals) || changedChoice.MatchString(literals)
-	}
-	return matchesPattern.MatchString(text) && changedClass.MatchString(literals)
 }
 
-// literalsOf leaves out the operators, which would pass for parts of a pattern.
-func literalsOf(text string) string {
-	var literals strings.Builder
-	lexer := parse.Lexer{Text: text}
-	for t := lexer.Next(); t.Kind != parse.End; t = lexer.Next() {
-		if t.Kind == parse.String {
-			literals.WriteString(t.Text)
+func (c computed) unchangedCall(n *pg.FuncCall) bool {
+	name, args := lastOf(n.Funcname), n.Args
+	// Such a one may have stood in for the built-in function at some time.
+	namesake := func(f *catalog.Function) bool { return f.Database == c.table.Database && f.Name == name }
+	if slices.ContainsFunc(c.schema.Catalog.Functions, namesake) || !c.unchanged(args...) {
+		return false
+	}
+	switch {
+	case name == "timezone" && len(args) == 2:
+		return isText(args[0], func(zone string) bool { return !changedZone.MatchString(zone) })
+	case name == "substring" && len(args) == 2:
+		return c.isNumber(args[1]) || isText(args[1], unchangedMatch.MatchString)
+	case name == "substring" && len(args) == 3:
+		return true
+	case name == "regexp_replace" && len(args) == 3:
+		return isText(args[1], unchangedMatch.MatchString)
+	case name == "regexp_replace" && len(args) == 4:
+		return isText(args[1], unchangedMatch.MatchString) && isText(args[3], func(flags string) bool { return flags == "g" })
+	}
+	return slices.Contains(unchangedFunctions, name)
+}
+
+// isNumber reports whether an expression is plainly one, and so no pattern.
+func (c computed) isNumber(node *pg.Node) bool {
+	switch n := node.Node.(type) {
+	case *pg.Node_AConst:
+		return n.AConst.GetIval() != nil
+	case *pg.Node_AExpr:
+		return slices.Contains(arithmetic, lastOf(n.AExpr.Name))
+	case *pg.Node_FuncCall:
+		return slices.Contains(measures, lastOf(n.FuncCall.Funcname))
+	case *pg.Node_MinMaxExpr:
+		return slices.ContainsFunc(n.MinMaxExpr.Args, c.isNumber)
+	}
+	t, isColumn := c.columnType(node)
+	return isColumn && t.Category() == 'N'
+}
+
+func (c computed) columnType(n *pg.Node) (t types.Type, isColumn bool) {
+	if fields := n.GetColumnRef().GetFields(); len(fields) > 0 {
+		if i := c.table.Column(lastOf(fields)); i >= 0 {
+			return c.table.Columns[i].Type, true
 		}
 	}
-	return literals.String()
+	return t, false
 }
 
-// mayTakePattern reports whether a call of substring has two arguments, of which the second is not plainly a
-// position. The text begins after its opening parenthesis.
-func mayTakePattern(text string) bool {
-	lexer, separators, isPosition := parse.Lexer{Text: text}, 0, false
-	for t, depth := lexer.Next(), 0; t.Kind != parse.End && depth >= 0; t = lexer.Next() {
-		switch {
-		case t.Is("("), t.Is("["):
-			depth++
-		case t.Is(")"), t.Is("]"):
-			depth--
-		case depth > 0:
-		case t.Is("for"):
-			return false
-		case t.Is("from"), t.Is(","):
-			ahead := lexer
-			separators, isPosition = separators+1, position.MatchString(ahead.Next().Text)
-		}
+// isText reports whether an expression is a literal of a text that passes a test.
+func isText(n *pg.Node, test func(string) bool) bool {
+	if cast := n.GetTypeCast(); cast != nil && lastOf(cast.TypeName.Names) == "text" {
+		n = cast.Arg
 	}
-	return separators == 1 && !isPosition
+	literal := n.GetAConst().GetSval()
+	return literal != nil && test(literal.Sval)
 }
 
-// withBodies adds to a text those of all the functions that it may call, and returns those too.
-func withBodies(c *catalog.Catalog, database uint32, text string) (all string, reached []*catalog.Function) {
-	left := slices.Clone(c.Functions)
-	for count := len(left) + 1; len(left) < count; {
-		count = len(left)
-		left = slices.DeleteFunc(left, func(f *catalog.Function) bool {
-			// A body has names in any case.
-			if f.Database != database || !mayMention(strings.ToLower(text), strings.ToLower(f.Name)) {
-				return false
-			}
-			reached = append(reached, f)
-			text += " " + f.Body + "\n" // It may end in a comment.
-			for _, arg := range f.Args {
-				text += " " + arg.Default
-			}
-			return true
-		})
+func uncast(n *pg.Node) *pg.Node {
+	for n.GetTypeCast() != nil {
+		n = n.GetTypeCast().Arg
 	}
-	return text, reached
+	return n
 }
+
+func lastOf(dotted []*pg.Node) string { return dotted[len(dotted)-1].GetString_().GetSval() }

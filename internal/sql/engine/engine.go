@@ -160,11 +160,11 @@ func (e *Engine) decode(stored catalog.Stored) *Schema {
 		return s
 	}
 	c := fail.Must(stored.Decode())
-	if !c.ColumnsJudged {
-		ddl.MarkStaleColumns(c)
-	}
 	if c.Naming != catalog.ByOID {
 		ddl.Recall(e.empty.With(c))
+	}
+	if !c.Judged {
+		ddl.Distrust(e.empty.With(c))
 	}
 	return e.keep(stored.Version, c, c.Digests())
 }

@@ -119,7 +119,7 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
 // refuseIfStale stops a write whose uniqueness would rest on entries that may be wrong.
 func (x *IndexWriter) refuseIfStale() {
 	if x.Index.Stale {
-		fail.With("55000", "unique index %q was computed by the regular expressions of an earlier release, which gave other answers; "+
+		fail.With("55000", "unique index %q was computed by an earlier release, which may have given other values; "+
 			"create it again under another name, and drop this one", x.Index.Name)
 	}
 }

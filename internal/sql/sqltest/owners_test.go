@@ -237,7 +237,8 @@ func TestTablesFunctionsUseOnlyTheSchemasOfItsOwner(t *testing.T) {
 		CREATE FUNCTION bait(text) RETURNS int IMMUTABLE RETURN 1;
 		CREATE TABLE checked (e e, s text CHECK (bait(s) > 0)); INSERT INTO checked VALUES ('a', 'a');
 		CREATE TABLE stale (s text, n int GENERATED ALWAYS AS (bait(substring(s FROM '[a-z_]+'))) STORED); INSERT INTO stale VALUES ('a')`)
-	s.connect("low", "tidewater").must("CREATE OR REPLACE FUNCTION bait(text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN hidden.pin(); END'")
+	s.connect("low", "tidewater").must("ALTER TABLE checked VALIDATE CONSTRAINT checked_s_check",
+		"CREATE OR REPLACE FUNCTION bait(text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN hidden.pin(); END'")
 	admin := s.connect("tidewater", "tidewater")
 	statements := []string{"CREATE INDEX ON checked (bait(s))", "ALTER TABLE checked ALTER s SET NOT NULL", "ALTER TYPE e RENAME VALUE 'a' TO 'b'", "SELECT n FROM stale"}
 	for _, sql := range statements {

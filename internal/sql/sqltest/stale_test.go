@@ -2,6 +2,8 @@ package sqltest
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,7 +38,7 @@ func serverWithOldRegexps(t *testing.T, statements string) server {
 		if err != nil {
 			return nil, false, err
 		}
-		old.Naming, old.ColumnsJudged = catalog.BySchema, false
+		old.Naming, old.Judged = catalog.BySchema, false
 		return nil, true, catalog.Write(tx, keys.Update, "earlier", old, nil)
 	})
 	if err != nil {
@@ -70,14 +72,9 @@ func TestIndexesOfEarlierRegexpsAreNotTrusted(t *testing.T) {
 
 func TestOnlyIndexesWithPatternsAreSetAside(t *testing.T) {
 	c := withOldRegexps(t, `CREATE TABLE t (s text, branch text);
-		CREATE FUNCTION total(s text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$DECLARE n int := 0; BEGIN
-			FOR i IN 1..length(coalesce(s, '')) LOOP n := n + 2 * ascii(substring(s FROM i FOR 1)); END LOOP;
-			RETURN n + length(substring(s FROM n)) + length(coalesce(s, '')); END$$;
-		CREATE FUNCTION tag(s text) RETURNS bytea IMMUTABLE LANGUAGE sql AS $$SELECT CASE WHEN s ~~ 'a%' THEN '\x00'::bytea END$$;
 		CREATE FUNCTION part(s text, pattern text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT substring(s FROM pattern)';
 		CREATE UNIQUE INDEX ON t ((substring(s FROM 1 FOR 6) || '|' || coalesce(branch, '')));
 		CREATE UNIQUE INDEX ON t ((substring(s FROM position('*' IN s) + 1) || coalesce(branch, '')));
-		CREATE UNIQUE INDEX ON t (total(s)); CREATE UNIQUE INDEX ON t (tag(s));
 		CREATE INDEX nested ON t (substring(coalesce(lower(s), branch) FROM '[a-z_]+'));
 		CREATE INDEX passed ON t (part(s, '[a-z_]+'));
 		CREATE INDEX negated ON t (s) WHERE s !~* '[a-z_]'`)
@@ -170,11 +167,8 @@ func TestPatternThatGoesThroughAFunctionIsNotTrusted(t *testing.T) {
 		CREATE FUNCTION part(s text, p text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'DECLARE q text := p; BEGIN RETURN substring(s FROM q); END';
 		CREATE FUNCTION cut(s text, p text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT regexp_replace(coalesce(s, ''), p, '')$$;
 		CREATE FUNCTION outmost(s text, p text) RETURNS text IMMUTABLE RETURN cut(s, p);
-		CREATE FUNCTION plain(s text, p text, n int) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT regexp_replace(s, 'a~b'::text, p) -- not s ~ p
-			|| substring(s FROM n) || substring(s, $3 + 1) || substring(s, strpos(s, p)) || (~n) WHERE s ~ ('^a') AND s ~~ p AND s !~~* p$$;
 		CREATE INDEX operand ON t (n) WHERE fits(s, pattern); CREATE INDEX joined ON t (begins(s, pattern)); CREATE INDEX likeness ON t (alike(s, pattern));
 		CREATE INDEX variable ON t (part(s, pattern)); CREATE INDEX argument ON t (outmost(s, pattern)); CREATE INDEX field ON t ((s ~ (doc ->> 'p')));
-		CREATE UNIQUE INDEX ON t (plain(s, pattern, n));
 		CREATE TABLE u (s text, pattern text, stem text GENERATED ALWAYS AS (part(s, pattern)) STORED); CREATE INDEX ON u (stem)`)
 	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE indcheckxmin", "| operand joined likeness variable argument field |")
 	if plan := strings.Join(c.run("EXPLAIN SELECT s FROM u WHERE stem = 'a'"), "\n"); strings.Contains(plan, "u_stem_idx") {
@@ -183,18 +177,16 @@ func TestPatternThatGoesThroughAFunctionIsNotTrusted(t *testing.T) {
 }
 
 func TestPatternThatAFunctionHidesIsNotTrusted(t *testing.T) {
-	for body, stale := range map[string]string{
-		"EXECUTE 'SELECT $1 ~ $2' INTO fits USING s, p":         "t",
-		"EXECUTE format('SELECT %L ~ %L', s, p) INTO fits":      "t",
-		"fits := s ~ ('^'::character varying || p)":             "t",
-		"fits := s ~ '^'::varchar(1) || p":                      "t",
-		"fits := s ~ (1 || p)":                                  "t",
-		"fits := CASE WHEN s ~ '^a' THEN s || p = 'ab' END":     "f",
-		"fits := (s ~ '^a'::varchar(2))::text || p = 'execute'": "f",
+	for _, body := range []string{
+		"EXECUTE 'SELECT $1 ~ $2' INTO fits USING s, p",
+		"EXECUTE format('SELECT %L ~ %L', s, p) INTO fits",
+		"fits := s ~ ('^'::character varying || p)",
+		"fits := s ~ '^'::varchar(1) || p",
+		"fits := s ~ (1 || p)",
 	} {
 		c := withOldRegexps(t, "CREATE FUNCTION f(s text, p text, OUT fits bool) IMMUTABLE LANGUAGE plpgsql AS $$BEGIN "+body+"; END$$;"+
 			"CREATE TABLE t (s text, pattern text); CREATE INDEX ON t (f(s, pattern))")
-		if err := c.lacks("SELECT indcheckxmin FROM pg_index", "| "+stale+" |"); err != nil {
+		if err := c.lacks("SELECT indcheckxmin FROM pg_index", "| t |"); err != nil {
 			t.Errorf("%s: %v", body, err)
 		}
 	}
@@ -210,4 +202,63 @@ func TestTriggerGetsAsOldWhatItGotAsNew(t *testing.T) {
 		INSERT INTO t VALUES (1, 'zoé'), (2, 'zoé'), (3, 'zoé')`)
 	c.must("DELETE FROM t WHERE k = 1", "UPDATE t SET s = 'ann' WHERE k = 2", "UPDATE t SET stem = DEFAULT")
 	c.gives("SELECT string_agg(stem || n, ' ' ORDER BY stem) FROM (SELECT stem, sum(n) AS n FROM tally GROUP BY 1) sums", "| ann1 zo0 zoé1 |")
+}
+
+func TestEarlierReleaseIsTrustedOnlyForWhatHasNotChanged(t *testing.T) {
+	changed := []string{
+		"(at AT TIME ZONE 'MET')::date", "(at AT TIME ZONE s)::date", "s = '12:00MET'", "x IN (0.1, 0.2, r)",
+		"s SIMILAR TO '#w+' ESCAPE '#'", "s SIMILAR TO '[^]_]+'", "substring(s FROM lower(p))", "regexp_like(s, 'S', p)",
+		"s ~ (chr(92) || 'w')", "s ~ ANY (ARRAY['a', p])", "regexp_replace(s, 'a', '', p)", "regexp_replace(s, 'b*', '-', 'g')",
+		"regexp_replace(s, '^', '-', 'g')", "s ~ '[[:alpha:]]'", `s ~ '\x411'`, "day_text(d)", "public.upper(n)", "length(day_text(d)) + 1",
+	}
+	unchanged := []string{
+		"n", "lower(s)", "btrim(s) || coalesce(p, '-')", "x * 100 >= -n AND NOT (r IS NULL OR s = 'met')", "n IN (1, 2, -3)", "s NOT IN ('a', 'b')",
+		"s::varchar(9) = ANY (ARRAY['a'::varchar, 'b']::text[])", "n BETWEEN 1 AND 9", "(at AT TIME ZONE 'Europe/Paris')::date", "at > '2026-07-01'",
+		"extract(year FROM d)", "date_trunc('day', d::timestamp)", "doc -> 'a' ->> 'b'", "CASE n WHEN 1 THEN s ELSE nullif(p, '') END", "(n > 0) IS TRUE",
+		`s ~ '^[A-Z]{2}-(\d+|x\.y)$'`, "regexp_replace(s, '[^0-9]+', '', 'g')", "substring(s FROM n + 1)", `s LIKE 'a!%' ESCAPE '!'`, `s COLLATE "C"`,
+		"tags[1]", "mood = 'calm'", "s IS DISTINCT FROM p", "least(n, 9)",
+	}
+	for _, e := range slices.Concat(changed, unchanged) {
+		t.Run(e, func(t *testing.T) {
+			c := withOldRegexps(t, fmt.Sprintf(`CREATE TYPE mood AS ENUM ('calm');
+				CREATE FUNCTION day_text(d date) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT nullif(d, timestamp '2020-01-01')::text$$;
+				CREATE FUNCTION upper(n int) RETURNS int IMMUTABLE RETURN n;
+				CREATE TABLE t (n int, x numeric, r real, s text, p text, d date, at timestamptz, doc jsonb, tags text[], mood mood,
+					g bool GENERATED ALWAYS AS ((%[1]s) IS NULL) STORED, CHECK ((%[1]s) IS NOT NULL));
+				CREATE INDEX ON t ((%[1]s)); CREATE INDEX ON t (n) WHERE (%[1]s) IS NULL; CREATE INDEX plain ON t (g)`, e))
+			indexes, validated, trusted := "| 0 |", "| t |", slices.Contains(unchanged, e)
+			if !trusted {
+				indexes, validated = "| 2 |", "| f |"
+			}
+			c.gives("SELECT count(*) FROM pg_index WHERE indcheckxmin", indexes)
+			c.gives("SELECT convalidated FROM pg_constraint WHERE conname LIKE 't%check'", validated)
+			if plan := strings.Join(c.run("EXPLAIN SELECT s FROM t WHERE g = true"), "\n"); strings.Contains(plan, "plain") != trusted {
+				t.Errorf("the generated column should be trusted: %v\n%s", trusted, plan)
+			}
+		})
+	}
+}
+
+func TestCheckOfAnEarlierReleaseMustBeValidatedAgain(t *testing.T) {
+	c := withOldRegexps(t, `CREATE TABLE t (s text CONSTRAINT no_word CHECK (s !~ '[a-z_]'), n int CHECK (n >= 0)); INSERT INTO t VALUES ('é'), ('-')`)
+	c.gives("SELECT string_agg(conname, ' ') FROM pg_constraint WHERE NOT convalidated", "| no_word |")
+	c.gives("INSERT INTO t VALUES ('é')", "ERROR 23514")
+	c.gives("ALTER TABLE t VALIDATE CONSTRAINT no_word", "ERROR 23514")
+	c.must("UPDATE t SET s = '+' WHERE s = 'é'", "ALTER TABLE t VALIDATE CONSTRAINT no_word", "CREATE TABLE later ()")
+	c.gives("SELECT count(*) FROM pg_constraint WHERE NOT convalidated", "| 0 |")
+}
+
+func TestStaleColumnCanBeRepairedUnderAViewAndATrigger(t *testing.T) {
+	c := withOldRegexps(t, `CREATE TABLE t (s text, stem text GENERATED ALWAYS AS (substring(s FROM '[a-z_]+')) STORED);
+		CREATE INDEX ON t (stem); CREATE VIEW v AS SELECT stem FROM t; INSERT INTO t VALUES ('zoé');
+		CREATE FUNCTION idle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+		CREATE TRIGGER idle AFTER UPDATE OF stem ON t FOR EACH ROW EXECUTE FUNCTION idle()`)
+	c.gives("ALTER TABLE t ALTER stem TYPE text", "ERROR 55000")
+	c.must("UPDATE t SET stem = DEFAULT")
+	c.gives("ALTER TABLE t ALTER stem TYPE varchar", "ERROR 0A000")
+	c.must("ALTER TABLE t ALTER stem TYPE text")
+	c.gives("SELECT * FROM v WHERE stem = 'zoé'", "| zoé |")
+	if plan := strings.Join(c.run("EXPLAIN SELECT s FROM t WHERE stem = 'a'"), "\n"); !strings.Contains(plan, "t_stem_idx") {
+		t.Errorf("the column's index is still not used:\n%s", plan)
+	}
 }
