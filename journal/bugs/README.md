@@ -22,8 +22,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
 | promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
-| promise | [A call that no row reaches is not refused without `EXECUTE`](unreached-call-needs-no-execute.md) |
-| promise | [A query got 42501 for a function in a view's column that it did not use](unused-view-column-needs-execute.md) |
 
 ## Mended
 
@@ -399,7 +397,9 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [Short statements got 57014 if a later one in their message took an advisory or table lock](statements-share-a-timeout-before-a-lock.md) |
 | promise | [Status said that the cluster would survive a loss, and it did not](status-would-survive-is-false.md) |
 | promise | [A role that may insert could fill every disk](tables-have-no-quota.md) |
+| promise | [A call that no row reached was not refused without `EXECUTE`](unreached-call-needs-no-execute.md) |
 | promise | [A sound store was set aside because the node was not permitted to read one of its files](unreadable-table-sets-the-store-aside.md) |
+| promise | [A query got 42501 for a function in a view's column that it did not use](unused-view-column-needs-execute.md) |
 | promise | [On a nearly full disk, one role's updates had everybody's refused](updates-take-the-reserve.md) |
 | promise | [An interactive transaction of over 4 s never committed on a row that others kept writing](very-slow-transaction-never-commits.md) |
 | promise | [`FOR UPDATE` of a view asked for the caller's privilege on its table](view-lock-asks-the-wrong-role.md) |

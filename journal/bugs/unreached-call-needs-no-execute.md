@@ -1,15 +1,17 @@
-# A call that no row reaches is not refused without `EXECUTE`
+# A call that no row reached was not refused without `EXECUTE`
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestCallThatNoRowReachesNeedsExecute` in `internal/sql/sqltest`
 
-**How it showed.** `SELECT f(v) FROM t` gives no rows if it finds none, where PostgreSQL 15 gives 42501. The function does not run, and
-nothing is learned of it.
+**How it showed.** `SELECT f(v) FROM t` gave no rows if it found none, where PostgreSQL 15 gives 42501. The function did not run, and
+nothing was learned of it.
 
-**Cause.** The privilege is checked as a call is made. PostgreSQL checks it as the statement begins.
+**Cause.** The privilege was checked only as a call was made. PostgreSQL checks it as the statement begins.
 
-**Fix.** None has been tried. Left to try: add each call to the needs of its statement. That must spare the calls that PostgreSQL's planner
-drops, such as those in [a view's unused columns](unused-view-column-needs-execute.md), or it would refuse statements that work.
+**Fix.** A call of a function that `PUBLIC` may not call is among the needs of its statement. That spares the calls which PostgreSQL's planner
+may drop, or it would refuse statements that work: those in [unread columns](unused-view-column-needs-execute.md) and `WITH` queries, and those that a
+constant or a parameter might rule out. They, and the calls in a table's own expressions, are checked as they are made, as all calls still are.
 
-**Cost.** None.
+**Cost.** A statement that worked only for want of rows is now refused. So is one that PostgreSQL spares only because a parameter is NULL, as in
+`n = $1 AND f(v)`. One that calls such a function beside a condition of literals alone, such as `1 = 1`, has no template.

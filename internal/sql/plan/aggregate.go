@@ -17,6 +17,7 @@ import (
 type aggregate struct {
 	exec.Aggregate
 	result *expr
+	demand *demand
 }
 
 const aggregateArguments = "the arguments of another aggregate"
@@ -34,6 +35,17 @@ func (u *Unit) resolveAggregate(n *pg.FuncCall, args []*expr) *builtin.Func {
 }
 
 func (u *Unit) aggregateCall(n *pg.FuncCall, s *scope) *expr {
+	var a *aggregate
+	part := u.apart(func() { a = u.aggregateOf(n, s) })
+	if a.demand == nil {
+		a.demand = part
+	}
+	u.dependOn(a.demand)
+	return a.result
+}
+
+// aggregateOf finds or adds the aggregate of a call.
+func (u *Unit) aggregateOf(n *pg.FuncCall, s *scope) *aggregate {
 	name, forbidden := lastName(n.Funcname), s.clause
 	s.clause = aggregateArguments
 	var args []*expr
@@ -85,12 +97,12 @@ func (u *Unit) aggregateCall(n *pg.FuncCall, s *scope) *expr {
 	shared := s.ordering || !slices.ContainsFunc(args, func(arg *expr) bool { return arg.volatile })
 	for _, earlier := range s.aggregates {
 		if shared && earlier.result.same(a.result) {
-			return earlier.result
+			return earlier
 		}
 	}
 	s.aggregates = append(s.aggregates, a)
 	requireNarrow(len(s.aggregates))
-	return a.result
+	return a
 }
 
 // extremeOrder returns the order in which the first row answers a query for the min or max of one value, or nil.
@@ -183,7 +195,14 @@ func (u *Unit) group(r rel, b *block, sorted bool) rel {
 		g.Carry = slots(g.Carry).union(slices.Sorted(slices.Values(pinned)))
 	}
 	for _, a := range b.scope.aggregates {
-		g.Aggregates = append(g.Aggregates, &a.Aggregate)
+		computed := a.Aggregate
+		if a.demand.calls {
+			if computed.Filter == nil {
+				computed.Filter = constantExpr(types.NewBool(true), types.Bool).eval
+			}
+			computed.Filter = a.demand.ifWanted(computed.Filter)
+		}
+		g.Aggregates = append(g.Aggregates, &computed)
 	}
 	label := "HashAggregate"
 	if sorted {

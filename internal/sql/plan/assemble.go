@@ -211,6 +211,7 @@ func (u *Unit) requestOf(b *block, opts queryOptions) request {
 	case b.grouped && len(b.groupBy) == 0:
 		if want.order = extremeOrder(b.scope.aggregates); want.order != nil {
 			want.expect = one
+			u.dependOn(b.scope.aggregates[0].demand) // The order is by its argument.
 		}
 	case b.limit != nil:
 		want.expect = b.limit.Wanted

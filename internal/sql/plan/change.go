@@ -249,7 +249,7 @@ func (c *change) returning(list []*pg.Node, name *pg.RangeVar, row int) []bindin
 	t := c.target.table
 	defer c.lateClause()()
 	c.scope.names, c.scope.clause = namesOf(t.Name, name.Alias, columnsOf(t), row).in(t.Schema, name.Alias).and(c.others), "RETURNING"
-	targets := c.targets(list, c.scope, queryOptions{})
+	targets, _ := c.targets(list, c.scope, queryOptions{})
 	if len(targets) == 0 {
 		fail.With(parse.SyntaxError, "RETURNING must have at least one column")
 	}

@@ -54,6 +54,8 @@ type expr struct {
 	refs slots
 	// A mutable value depends on more than its refs, and a volatile one may differ at each evaluation.
 	mutable, volatile bool
+	// folds says that constants or parameters may decide its value, though it has refs.
+	folds bool
 	// size counts the nodes below, and those that are shared as often as they are evaluated.
 	size int
 	// debt counts those whose work eval does not pay for: see meter.go.
@@ -107,6 +109,9 @@ func compose(op string, t types.Type, eval exec.Expr, args ...*expr) *expr {
 		e.size, e.debt = e.size+1+arg.size, e.debt+arg.debt
 		e.depth = max(e.depth, 1+arg.depth)
 	}
+	isNull := func(arg *expr) bool { return arg.kind == constant && arg.value.IsNull() }
+	varies := func(arg *expr) bool { return !arg.mayFold() }
+	e.folds = len(e.refs) > 0 && (slices.ContainsFunc(args, isNull) || !slices.ContainsFunc(args, varies))
 	e.eval, e.debt = owe(eval, e.debt, len(args))
 	requireSimple(e.size)
 	requireShallow(e.depth)

@@ -177,13 +177,16 @@ func (u *Unit) fromEntry(node *pg.Node, s *scope) (*joinSet, names) {
 		if !n.RangeSubselect.Lateral {
 			lateral = names{}
 		}
-		s.within(lateral, func() { it = queryItem(u.query(n.RangeSubselect.Subquery.GetSelectStmt(), s, queryOptions{})) })
+		s.within(lateral, func() {
+			it = queryItem(u.query(n.RangeSubselect.Subquery.GetSelectStmt(), s, queryOptions{lazy: true}))
+		})
 		it.isSubquery = true
 		visible = namesOf("", n.RangeSubselect.Alias, it.query.columns, it.query.first)
 	default:
 		fail.Unsupported("%s", feature(node))
 	}
 	u.countQuery()
+	u.noteFolding(valuesOf(visible.columns))
 	r := &visible.relations[0]
 	it = u.witnessed(it)
 	it.name, r.slots, r.witness = r.name, it.slots, it.witness

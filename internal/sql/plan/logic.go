@@ -32,7 +32,9 @@ func (u *Unit) clause(n *pg.Node, s *scope, name string) []*expr {
 	s.clause = name
 	e := u.condition(n, s, name)
 	s.clause = saved
-	return e.terms("and")
+	terms := e.terms("and")
+	u.conditions = append(u.conditions, terms...)
+	return terms
 }
 
 // terms flattens nested ANDs, or ORs.
@@ -68,9 +70,12 @@ func allTrue(conditions []*expr) exec.Step {
 
 func (u *Unit) boolExpr(n *pg.BoolExpr, s *scope) *expr {
 	name := map[pg.BoolExprType]string{pg.BoolExprType_AND_EXPR: "AND", pg.BoolExprType_OR_EXPR: "OR", pg.BoolExprType_NOT_EXPR: "NOT"}[n.Boolop]
-	args := make([]*expr, len(n.Args))
+	args, uses := make([]*expr, len(n.Args)), u.usesFrom()
 	for i, arg := range n.Args {
 		args[i] = u.condition(arg, s, name)
+	}
+	if u.restricted && name != "NOT" && slices.ContainsFunc(args, func(arg *expr) bool { return arg.mayDecide(name == "AND") }) {
+		doubt(uses())
 	}
 	switch name {
 	case "AND":
@@ -89,7 +94,7 @@ func junction(op string, decisive bool, args []*expr) *expr {
 		return args[0]
 	}
 	evals := evalsOf(args)
-	return compose(op, types.Bool, func(f *exec.Frame) types.Value {
+	e := compose(op, types.Bool, func(f *exec.Frame) types.Value {
 		result := types.NewBool(!decisive)
 		for _, e := range evals {
 			if v := e(f); v.IsNull() {
@@ -100,6 +105,8 @@ func junction(op string, decisive bool, args []*expr) *expr {
 		}
 		return result
 	}, args...)
+	e.folds = slices.ContainsFunc(args, (*expr).mayFold)
+	return e
 }
 
 func negate(e *expr) *expr {
@@ -205,6 +212,7 @@ func (u *Unit) caseExpr(n *pg.CaseExpr, s *scope) *expr {
 	var held *expr
 	var fill exec.Expr
 	var written, tests []*expr
+	uses := u.usesFrom()
 	if n.Arg != nil {
 		subject := u.known(u.expr(n.Arg, s))
 		held, fill = u.hold(subject)
@@ -228,7 +236,7 @@ func (u *Unit) caseExpr(n *pg.CaseExpr, s *scope) *expr {
 	}
 	results = u.unify("CASE", results)
 	whens, thens := evalsOf(tests), evalsOf(results)
-	return u.oneOf(compose("case", results[0].typ, func(f *exec.Frame) types.Value {
+	e := compose("case", results[0].typ, func(f *exec.Frame) types.Value {
 		if fill != nil {
 			fill(f)
 		}
@@ -238,7 +246,16 @@ func (u *Unit) caseExpr(n *pg.CaseExpr, s *scope) *expr {
 			}
 		}
 		return thens[0](f)
-	}, slices.Concat(written, results)...).hiding(tests...), results)
+	}, slices.Concat(written, results)...).hiding(tests...)
+	if held != nil {
+		e.folds = written[0].mayFold()
+	} else {
+		e.folds = slices.ContainsFunc(tests, (*expr).mayFold)
+	}
+	if e.folds {
+		doubt(uses())
+	}
+	return u.oneOf(e, results)
 }
 
 // forbidSets follows a construct that skips some of its parts, given the count of sets before it.
@@ -250,8 +267,13 @@ func (s *scope) forbidSets(construct string, before int) {
 
 func (u *Unit) coalesce(n *pg.CoalesceExpr, s *scope) *expr {
 	defer s.forbidSets("COALESCE", len(s.sets))
+	uses := u.usesFrom()
 	args := u.unify("COALESCE", u.exprs(n.Args, s))
-	return u.oneOf(coalesceOf(args), args)
+	e := coalesceOf(args)
+	if e.folds = slices.ContainsFunc(args[:len(args)-1], (*expr).mayFold); e.folds {
+		doubt(uses())
+	}
+	return u.oneOf(e, args)
 }
 
 func coalesceOf(args []*expr) *expr {

@@ -119,6 +119,7 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 	if t := u.oldEntryOf; t != nil && r.native == nil && u.schema.Catalog.AllowsOn(u.schema.Actor(t.Owner).Role, catalog.Execute, r.Def.Object()) {
 		guard.needs = nil
 	}
+	u.noteCall(guard.needs)
 	if volatility(r.Def) == builtin.Volatile {
 		u.volatiles++
 	}

@@ -165,6 +165,7 @@ type scope struct {
 	// windows are those of the calls so far, and namedWindows is the WINDOW clause.
 	windows      []*window
 	namedWindows []*pg.Node
+	windowCalls  int
 }
 
 // within runs f with other names visible.
@@ -186,6 +187,7 @@ func (u *Unit) use(e *expr, from, owner *scope) *expr {
 	for _, slot := range e.refs {
 		u.used[slot] = true
 	}
+	u.dependOnSlots(e.refs)
 	if e.origin.Table != 0 {
 		u.uses(e.origin.Table, e.origin.Ordinal)
 	}

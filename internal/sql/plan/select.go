@@ -72,6 +72,8 @@ type queryOptions struct {
 	existence bool
 	// inserted says that it gives the rows of an INSERT.
 	inserted bool
+	// lazy says that the caller depends on each column that it reads: see demand.go.
+	lazy bool
 }
 
 type sortKey struct {
@@ -91,6 +93,8 @@ type block struct {
 	limit      *exec.Limit
 	locked     []*item
 	grouped    bool
+	// demands has that of each target, if the query is lazy.
+	demands []*demand
 	// distinct is DISTINCT without ON, for which distinctOn is the whole select list.
 	distinct bool
 	// volatiles, volatileCalls and actingReads are the unit's counts from before the block.
@@ -139,18 +143,25 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 	b := &block{volatiles: u.volatiles, volatileCalls: len(u.volatileCalls), scope: &scope{parent: parent, namedWindows: stmt.WindowClause, hasKeys: len(stmt.GroupClause) > 0}}
 	b.scope.isInserted, b.actingReads = opts.inserted, len(u.actingReads)
 	u.with(stmt.WithClause, b.scope)
+	afterWhere := u.usesFrom()
 	switch {
 	case stmt.Larg != nil:
-		b.over(u.setOperation(stmt, b.scope))
+		u.over(b, u.setOperation(stmt, b.scope, opts.lazy))
 	case len(stmt.ValuesLists) > 0:
-		b.over(u.values(stmt.ValuesLists, b.scope))
+		u.over(b, u.values(stmt.ValuesLists, b.scope))
 	default:
 		b.from = u.from(stmt.FromClause, b.scope)
 		b.from.where = append(b.from.where, u.clause(stmt.WhereClause, b.scope, "WHERE")...)
-		b.scope.allowSets = true
+		b.scope.allowSets, afterWhere = true, u.usesFrom()
+		conditions := len(u.conditions)
 		if !opts.existence || !selectsOnlyStar(stmt) {
-			b.targets = u.targets(stmt.TargetList, b.scope, opts)
+			b.targets, b.demands = u.targets(stmt.TargetList, b.scope, opts)
 			u.followTargets(stmt)
+		}
+		if parent == nil && len(u.views) == 0 && len(u.conditions) == conditions {
+			for i := range afterWhere() {
+				afterWhere()[i].listed = true
+			}
 		}
 	}
 	b.scope.ordering = true
@@ -161,6 +172,12 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 	b.limit = u.limit(stmt, b.scope)
 	if opts.existence && b.onlyFindsRows(stmt) {
 		b.targets, b.groupBy, b.orderBy, b.distinctOn, b.grouped, b.distinct = nil, nil, nil, nil, false, false
+		b.demands = nil
+		doubt(afterWhere())
+	} else if opts.existence || b.distinct {
+		for _, part := range b.demands {
+			u.dependOn(part)
+		}
 	}
 	return b
 }
@@ -179,7 +196,15 @@ func (b *block) onlyFindsRows(stmt *pg.SelectStmt) bool {
 // finish plans a block.
 func (u *Unit) finish(b *block, opts queryOptions) *query {
 	origins := valuesOf(b.targets) // Sorting and grouping may put stand-ins in their places.
-	q := u.project(u.assemble(b, opts), b.targets)
+	r := u.assemble(b, opts)
+	for i, part := range b.demands {
+		value := *b.targets[i].value
+		value.eval, b.targets[i].value = part.ifWanted(value.eval), &value
+	}
+	q := u.project(r, b.targets)
+	for i, part := range b.demands {
+		u.setMaker(q.first+i, part)
+	}
 	for i, e := range origins {
 		q.columns[i].Origin = e.origin
 	}
@@ -201,10 +226,13 @@ func selectsOnlyStar(stmt *pg.SelectStmt) bool {
 }
 
 // over makes the block a SELECT * from q.
-func (b *block) over(q *query) {
+func (u *Unit) over(b *block, q *query) {
 	b.scope.names = namesOf("", nil, q.columns, q.first)
 	b.from = &joinSet{items: []*item{queryItem(q)}}
 	b.targets = slices.Clone(b.scope.columns)
+	for _, slot := range q.outputSlots() {
+		b.demands = append(b.demands, u.makers[slot])
+	}
 }
 
 func (u *Unit) project(r rel, targets []binding) *query {
@@ -222,15 +250,40 @@ func (u *Unit) project(r rel, targets []binding) *query {
 	return q
 }
 
-func (u *Unit) targets(list []*pg.Node, s *scope, opts queryOptions) []binding {
-	var targets []binding
+func (u *Unit) targets(list []*pg.Node, s *scope, opts queryOptions) (targets []binding, parts []*demand) {
 	for _, n := range list {
-		columns := u.target(n.GetResTarget(), len(targets), s, opts)
+		var columns []binding
+		if opts.lazy {
+			var own []*demand
+			columns, own = u.lazyTarget(n.GetResTarget(), len(targets), s, opts)
+			parts = append(parts, own...)
+		} else {
+			columns = u.target(n.GetResTarget(), len(targets), s, opts)
+		}
 		u.followTarget(n, columns, s)
 		targets = append(targets, columns...)
 		requireNarrow(len(targets))
 	}
-	return targets
+	return targets, parts
+}
+
+// lazyTarget is target, and gives each column a demand. One that acts is computed even if nothing reads it, and so is one
+// with a set or a window, which its block computes by itself.
+func (u *Unit) lazyTarget(target *pg.ResTarget, i int, s *scope, opts queryOptions) (columns []binding, parts []*demand) {
+	effects := func() int { return u.volatiles + u.actingCalls() + len(u.lockedTables) + len(s.sets) + s.windowCalls }
+	before := effects()
+	whole := u.apart(func() { columns = u.target(target, i, s, opts) })
+	if effects() > before {
+		u.dependOn(whole)
+	}
+	for _, c := range columns {
+		part := whole
+		if isStar(target.Val.GetColumnRef()) {
+			part = u.apart(func() { u.dependOnSlots(c.value.refs) })
+		}
+		part.folds, parts = c.value.mayFold(), append(parts, part)
+	}
+	return columns, parts
 }
 
 // target compiles the entry of a select list whose columns begin at position i.
@@ -333,6 +386,11 @@ func (u *Unit) reference(n *pg.Node, b *block, clause string) *expr {
 	} else {
 		u.followOutput(n, b, e)
 	}
+	for i, part := range b.demands {
+		if b.targets[i].value == e {
+			u.dependOn(part)
+		}
+	}
 	e = u.known(e)
 	requireOrdered(e.typ)
 	return e
@@ -429,6 +487,7 @@ func (u *Unit) resolveOrdering(stmt *pg.SelectStmt, b *block) {
 func (u *Unit) resolveGrouping(stmt *pg.SelectStmt, b *block) {
 	if stmt.HavingClause != nil {
 		b.having = u.condition(stmt.HavingClause, b.scope, "HAVING").terms("and")
+		u.conditions = append(u.conditions, b.having...)
 	}
 	b.scope.clause = "GROUP BY"
 	for _, n := range stmt.GroupClause {

@@ -34,6 +34,9 @@ func (u *Unit) values(lists []*pg.Node, s *scope) *query {
 		for i, e := range column {
 			rows[i] = append(rows[i], e.eval)
 		}
+		if len(column) == 1 && column[0].mayFold() {
+			u.setMaker(q.first+j, &demand{folds: true})
+		}
 	}
 	q.rel = valuesRel(q.first, rows)
 	return q
@@ -51,10 +54,11 @@ func valuesRel(first int, rows [][]exec.Expr) rel {
 
 func (q *query) types() []types.Type { return typesOf(q.outputs()) }
 
-func (u *Unit) setOperation(stmt *pg.SelectStmt, s *scope) *query {
+func (u *Unit) setOperation(stmt *pg.SelectStmt, s *scope, lazy bool) *query {
 	name := strings.TrimPrefix(stmt.Op.String(), "SETOP_")
-	left := u.query(stmt.Larg, s, queryOptions{open: true})
-	right := u.query(stmt.Rarg, s, queryOptions{open: true, hints: left.types()})
+	lazy = lazy && stmt.All && name == "UNION"
+	left := u.query(stmt.Larg, s, queryOptions{open: true, lazy: lazy})
+	right := u.query(stmt.Rarg, s, queryOptions{open: true, lazy: lazy, hints: left.types()})
 	requireSameColumns(name, left, right)
 	q := &query{first: u.NewSlots(len(left.columns)), outer: s.outer}
 	for i, c := range left.columns {
@@ -62,6 +66,9 @@ func (u *Unit) setOperation(stmt *pg.SelectStmt, s *scope) *query {
 		q.columns = append(q.columns, Column{Name: c.Name, Type: c.Type})
 		if !stmt.All || name != "UNION" {
 			requireOrdered(c.Type)
+		}
+		if lazy {
+			u.setMaker(q.first+i, u.either(left.first+i, right.first+i))
 		}
 	}
 	a, b := u.conform(left, q), u.conform(right, q)

@@ -45,7 +45,7 @@ func (u *Unit) subLink(n *pg.SubLink, s *scope) *expr {
 	stmt := n.Subselect.GetSelectStmt()
 	switch n.SubLinkType {
 	case pg.SubLinkType_EXISTS_SUBLINK:
-		q := u.subquery(stmt, s, queryOptions{existence: true})
+		q := u.subquery(stmt, s, queryOptions{existence: true, lazy: true})
 		empty := q.source(func(*exec.Frame) bool { return false })
 		return u.result(q, types.Bool, func(f *exec.Frame) types.Value { return types.NewBool(!empty(f)) })
 	case pg.SubLinkType_EXPR_SUBLINK:

@@ -124,6 +124,7 @@ type statement struct {
 	cascades []*Routine
 	// These are kept within the limits of limits.go.
 	nesting, queries int
+	demands
 }
 
 // Variable is a parameter or a function's variable.
@@ -224,6 +225,7 @@ func (u *Unit) CompileNode(source *parse.Statement, n *pg.Node, hints ...types.T
 	s.Columns, s.First, s.rel = q.columns, q.first, u.withChanging(q)
 	s.ChangesInWith = u.changing != nil
 	u.settleBatches()
+	u.needCalls()
 	s.rel.source = u.whole(u.onDemand(s.rel.source))
 	if command := u.writingCommand(s.Command); command != "" {
 		s.rel.source = before(func(f *exec.Frame) { f.RefuseInReadOnly(command) }, s.rel.source)
@@ -383,6 +385,9 @@ func (u *Unit) Value(source *parse.Statement, to types.Type) (exec.Expr, types.T
 		e = u.known(e)
 	} else {
 		e = u.coerce(e, to, builtin.PLAssignment, "a variable")
+	}
+	if u.queries > 0 { // Otherwise no row stands between the expression and its calls.
+		u.needCalls()
 	}
 	eval, end, guard := e.eval, u.States, u.guard
 	if u.mayNeedView() || u.acting != nil {

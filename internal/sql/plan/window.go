@@ -61,6 +61,7 @@ func (u *Unit) windowCall(n *pg.FuncCall, s *scope) *expr {
 	w := u.windowOf(def, s)
 	call.Start, call.End = u.frameEdge(def, def.FrameOptions, def.StartOffset, -1), u.frameEdge(def, def.FrameOptions>>1, def.EndOffset, 1)
 	s.allowSets = true
+	s.windowCalls++
 	w.calls, w.inputs = append(w.calls, call), append(w.inputs, inputs)
 	requireNarrow(len(w.calls) * len(s.windows))
 

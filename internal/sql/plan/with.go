@@ -27,6 +27,7 @@ type cte struct {
 	recursion *exec.Recursion
 	// definition is set until the compiling of a query of WITH RECURSIVE begins, and query once that has ended.
 	definition *pg.CommonTableExpr
+	demand     *demand
 }
 
 // with compiles the queries of a clause. Each sees those before it, and under RECURSIVE all.
@@ -68,15 +69,17 @@ func (u *Unit) defineCTE(c *cte, s *scope, recursive bool) {
 		// Under RECURSIVE it may be compiled in the middle of another write, whose triggers are not its own.
 		opening, closing := u.opening, u.closing
 		u.opening, u.closing = nil, nil
-		_, q := u.change(def.Ctequery, s)
+		var q *query
+		u.link(&u.root, u.apart(func() { _, q = u.change(def.Ctequery, s) }))
 		u.opening, u.closing = opening, closing
 		c.query, c.target = renamed(q, def), u.Table(targetOf(def.Ctequery))
 		c.shared = exec.NewShared(&u.Layout, c.query.source, c.query.outputSlots())
 		u.changing = append(u.changing, c)
 	case recursive && stmt.Op == pg.SetOperation_SETOP_UNION:
-		u.recursive(c, def, s)
+		c.demand = u.apart(func() { u.recursive(c, def, s) })
 	default:
-		c.query = renamed(u.query(stmt, s, queryOptions{}), def)
+		lazy := def.Ctematerialized != pg.CTEMaterialize_CTEMaterializeAlways
+		c.demand = u.apart(func() { c.query = renamed(u.query(stmt, s, queryOptions{lazy: lazy}), def) })
 	}
 	s.defining = outer
 	if c.target != nil || u.actingCalls() > callsBefore {
@@ -148,6 +151,10 @@ func (u *Unit) cteReference(n *pg.RangeVar, s *scope) *query {
 	}
 	c.references++
 	u.withReads++
+	u.dependOn(c.demand)
+	if c.recursion == nil && (c.references > 1 || c.query.volatile) { // PostgreSQL then computes all its columns.
+		u.dependOnSlots(c.query.outputSlots())
+	}
 	if c.acts {
 		u.actingReads = append(u.actingReads, c)
 	}
@@ -157,6 +164,9 @@ func (u *Unit) cteReference(n *pg.RangeVar, s *scope) *query {
 	for i := range q.columns {
 		if fields := u.records[c.query.first+i]; fields != nil && c.recursion == nil {
 			u.records[q.first+i] = fields
+		}
+		if c.recursion == nil {
+			u.setMaker(q.first+i, u.makers[c.query.first+i])
 		}
 	}
 	if c.recursion != nil {

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -76,6 +77,57 @@ func TestCopyReadsRandomDataAsPostgreSQLDoes(t *testing.T) {
 		target, options := []string{"a", "a", "a, b"}[random.IntN(3)], formats[random.IntN(len(formats))]
 		if got, want := ours.copied(target, options, data.String()), theirs.copied(target, options, data.String()); got != want {
 			t.Errorf("%q into (%s) with %s gave %q, want %q", data.String(), target, options, got, want)
+		}
+	}
+}
+
+func TestPostgreSQLAsksForExecuteWhereTidewaterDoes(t *testing.T) {
+	postgres(t).answersWithoutExecute(slices.Concat(unusedColumns, unreachedCalls))
+}
+
+// randomNest returns a query of the columns a, b and c, some of which call a function and are not read.
+func randomNest(random *rand.Rand, depth int) string {
+	pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+	if depth == 0 {
+		return pick("SELECT n a, v b, n + v c FROM t", "SELECT n a, locked b, n c FROM above", "SELECT n a, n b, locked(n) c FROM t")
+	}
+	value := func() string {
+		return strings.ReplaceAll(pick("$", "$", "$", "$ + 1", "locked($)", "(SELECT $)", "coalesce($, 9)", "5"), "$", "s."+pick("a", "b", "c"))
+	}
+	list := fmt.Sprintf("%s a, %s b, %s c", value(), value(), value())
+	return strings.NewReplacer("LIST", list, "VALUE", value(), "COLUMN", pick("a", "b", "c"), "INNER", randomNest(random, depth-1), "OTHER", randomNest(random, 0)).Replace(pick(
+		"SELECT LIST FROM (INNER) s",
+		"SELECT * FROM (INNER) s WHERE VALUE > 0",
+		"SELECT DISTINCT LIST FROM (INNER) s",
+		"SELECT * FROM (SELECT DISTINCT ON (a) * FROM (INNER) s ORDER BY a, b, 3) s",
+		"SELECT LIST FROM (INNER) s ORDER BY COLUMN DESC OFFSET 0",
+		"SELECT s.COLUMN a, sum(VALUE)::int b, max(VALUE) c FROM (INNER) s GROUP BY 1",
+		"SELECT min(VALUE) a, max(VALUE) b, 1 c FROM (INNER) s",
+		"SELECT s.a, s.b, (sum(VALUE) OVER (PARTITION BY s.COLUMN))::int c FROM (INNER) s",
+		"SELECT LIST FROM (OTHER) o LEFT JOIN (INNER) s USING (COLUMN)",
+		"SELECT COLUMN a, s.b, o.c FROM (OTHER) o FULL JOIN (INNER) s USING (COLUMN)",
+		"SELECT l.* FROM (INNER) s, LATERAL (SELECT LIST) l",
+		"SELECT * FROM (OTHER) o WHERE EXISTS (SELECT VALUE FROM (INNER) s WHERE s.COLUMN = o.a)",
+		"SELECT s.a, s.b, length(s::text) c FROM (INNER) s",
+		"(INNER) UNION ALL (OTHER)",
+		"(INNER) UNION ALL (OTHER) ORDER BY COLUMN",
+		"(INNER) EXCEPT (OTHER)",
+		"WITH s AS (INNER) SELECT LIST FROM s",
+		"WITH s AS (INNER) SELECT n a, (SELECT max(VALUE) FROM s) b, (SELECT min(COLUMN) FROM s) c FROM t",
+		"WITH RECURSIVE r AS (SELECT n a, (SELECT max(a) FROM s) b FROM t), s AS (SELECT * FROM (INNER) i) SELECT r.a, s.b, s.c FROM r, s",
+	))
+}
+
+func TestNoColumnThatIsReadIsLeftOut(t *testing.T) {
+	ours, theirs, random := tidewater(t), postgres(t), rand.New(rand.NewPCG(1, 1))
+	for _, c := range []*client{ours, theirs} {
+		c.must(lockedFunction, "RESET ROLE; INSERT INTO t VALUES (3, 2), (4, NULL); SET jit = off")
+		defer c.must("ROLLBACK")
+	}
+	for range 3000 {
+		sql := fmt.Sprintf("SELECT %c FROM (%s) s ORDER BY 1", 'a'+random.IntN(3), randomNest(random, 1+random.IntN(3)))
+		if got, want := ours.run(sql), theirs.run(sql); !slices.Equal(got, want) || sqlstate(want) != "" {
+			t.Fatalf("%s\ngot:  %s %s\nwant: %s %s", sql, got, ours.message, want, theirs.message)
 		}
 	}
 }
