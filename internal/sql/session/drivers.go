@@ -16,7 +16,8 @@ import (
 
 // repeat is the name of a transaction that was told to prepare a statement again. Outside a block, drivers such as JDBC then send
 // the transaction once more, and their application never hears of it. To the application the two are one, so they need one name.
-// Other drivers report the error, so the name must not pass to whatever comes next.
+// They repeat only a statement that was alone in its request, and send nothing in between. Other drivers report the error, so the
+// name must pass to nothing else.
 type repeat struct {
 	name string
 	// opening is as in state.
@@ -50,9 +51,24 @@ func (s *Session) noteOpening(p *portal) {
 	if s.repeat = (repeat{}); s.block != noBlock || s.name == "" && last.name == "" {
 		return
 	}
-	if s.opening = openingOf(p); s.name == "" && s.opening == last.opening {
-		s.name = last.name
+	if s.opening = openingOf(p); s.name == "" && s.opening == last.opening && s.requested == 1 {
+		s.name, s.repeats = last.name, true
 	}
+}
+
+// noteRequested counts statements of the present request, also those that are skipped.
+func (s *Session) noteRequested(statements int) {
+	if s.requested += statements; s.repeats {
+		s.name, s.repeats = "", false
+	}
+}
+
+// endRequested follows the request.
+func (s *Session) endRequested() {
+	if s.requested > 1 {
+		s.repeat = repeat{}
+	}
+	s.requested = 0
 }
 
 // expectRepeat follows an error that has ended the transaction.

@@ -16,6 +16,7 @@ func TestOnlyTheRepeatOfAStaleStatementGetsItsName(t *testing.T) {
 		"not the next":       {"SELECT FROM t", charge, "5", "false"},
 		"another name":       {"SET tidewater.next_name = 'b'", charge, "5", "false"},
 		"no name":            {"RESET tidewater.next_name", charge, "5", "false"},
+		"after a SET":        {"SET search_path = public", charge, "5", "false"},
 		"after DISCARD ALL":  {"DISCARD ALL", charge, "5", "false"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -41,6 +42,37 @@ func TestOnlyTheRepeatOfAStaleStatementGetsItsName(t *testing.T) {
 			out.expect(t, "INSERT 0 1, I")
 			expectRow(t, s, out, "SELECT FROM tidewater.outcome('a') WHERE committed = "+next.outcome, "I")
 		})
+	}
+}
+
+func TestOnlyALoneStatementIsTakenForARepeat(t *testing.T) {
+	for _, c := range []struct{ failed, next []string }{
+		{[]string{"other", "old"}, []string{"other"}},
+		{[]string{"other", "old"}, []string{"other", "other"}},
+		{[]string{"old", "other"}, []string{"new"}},
+		{[]string{"old"}, []string{"new", "other"}},
+	} {
+		s, out := start(t, txntest.New(txntest.Options{}))
+		run := func(statements []string) {
+			for _, name := range statements {
+				s.Bind(nil, []byte(name), nil, nil)
+				s.Execute(nil, 0)
+			}
+			s.Sync()
+			out.take()
+		}
+		const charge = "INSERT INTO charges (cents) VALUES (5) RETURNING *"
+		s.Query([]byte("CREATE TABLE charges (cents int); CREATE TABLE visits (n int)"))
+		s.Parse([]byte("old"), []byte(charge), nil)
+		s.Parse([]byte("other"), []byte("INSERT INTO visits VALUES (1)"), nil)
+		s.Sync()
+		s.Query([]byte("ALTER TABLE charges ADD COLUMN note text"))
+		s.Parse([]byte("new"), []byte(charge), nil)
+		s.Sync()
+		s.Query([]byte("SET tidewater.next_name = 'a'"))
+		run(c.failed)
+		run(c.next)
+		expectRow(t, s, out, "SELECT FROM tidewater.outcome('a') WHERE NOT committed", "I")
 	}
 }
 

@@ -23,6 +23,7 @@ func (s *Session) Query(text []byte) {
 		s.Fail(err)
 	}
 	s.rest, s.several = list, len(list) > 1
+	s.noteRequested(len(list))
 	s.continueQuery()
 }
 
@@ -140,7 +141,7 @@ func (s *Session) DescribePortal(name []byte) {
 
 // Execute runs a portal, for at most limit rows if that is positive.
 func (s *Session) Execute(name []byte, limit int) {
-	if s.enter() {
+	if s.noteRequested(1); s.enter() {
 		if p := s.findPortal(name); p != nil && s.allows(p.prepared.statement) {
 			s.noteArrival()
 			s.execute(p, max(limit, 0))

@@ -150,8 +150,10 @@ type Session struct {
 	skipping bool
 	// simple is set in a simple query, and rest holds its statements that have yet to start.
 	simple, several bool
-	rest            []piece
-	copying         *copyIn
+	// requested counts the statements that the request has had so far.
+	requested int
+	rest      []piece
+	copying   *copyIn
 	// transcript is set if the open transaction may be replayed.
 	transcript *transcript
 
@@ -321,6 +323,7 @@ func (s *Session) ready() {
 		s.report()
 	}
 	s.busy, s.skipping, s.simple, s.several, s.rest = false, false, false, false, nil
+	s.endRequested()
 	s.scratch, s.loginChecked = reuse(s.scratch), false
 	if t := s.transcript; t != nil && t.oneMessage { // The message has ended, and its transaction has not.
 		if t.oneMessage = false; !s.settings.replay {

@@ -146,6 +146,7 @@ func (s *Session) setTransaction(modes []*pg.Node, prefix string) error {
 }
 
 func (s *Session) assign(name, value string, local bool) error {
+	s.repeat = repeat{}
 	switch name {
 	case "transaction_isolation":
 		level, err := parseIsolation(value)
@@ -171,7 +172,7 @@ func (s *Session) assign(name, value string, local bool) error {
 		if len(value) > maxNameBytes {
 			return pgerr.New(pgerr.LimitExceeded, "the transaction's name has %d bytes, and the limit is %d", len(value), maxNameBytes)
 		}
-		if s.nextName, s.repeat = value, (repeat{}); s.executed && value != "" {
+		if s.nextName = value; s.executed && value != "" {
 			s.warn(activeTransaction, "this transaction has already run a statement, so the name is for the next one")
 		}
 		return nil

@@ -37,8 +37,10 @@ type state struct {
 	// name is this transaction's, and nextName is tidewater.next_name.
 	name, nextName string
 	// opening is a hash of the first statement and its parameters, if the transaction has a name and is no block.
-	opening        uint64
-	repeat         repeat
+	opening uint64
+	repeat  repeat
+	// repeats says that name has come from repeat.
+	repeats        bool
 	savepoints     *savepoint
 	channelChanges *exec.List[channelChange]
 	// settings are in force now. ifCommit leaves out SET LOCAL, and ifRollback all of the transaction.
