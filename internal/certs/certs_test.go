@@ -106,3 +106,17 @@ func TestOpenRefusesAnotherClustersCertificate(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestAuthoritysKeyIsNeverReplaced(t *testing.T) {
+	dir := t.TempDir()
+	check(t, Issue(dir, "fares", "a", nil, time.Hour))
+	before, err := os.ReadFile(keyPath(dir, authority))
+	check(t, err)
+	check(t, os.Remove(AuthorityPath(dir)))
+	if Issue(dir, "fares", "a", nil, time.Hour) == nil {
+		t.Error("a certificate was issued without the authority's")
+	}
+	if after, _ := os.ReadFile(keyPath(dir, authority)); string(after) != string(before) {
+		t.Error("the authority's key has been replaced")
+	}
+}

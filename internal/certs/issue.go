@@ -43,7 +43,7 @@ func identity(cluster, node string) *url.URL {
 }
 
 // Issue writes a new key and certificate for a node into dir, in place of any that it had. Hosts are
-// the names and addresses by which clients know the node. If dir has no authority, it makes one.
+// the names and addresses by which clients know the node. If dir has neither file of an authority, it makes one.
 func Issue(dir, cluster, node string, hosts []string, life time.Duration) error {
 	if node == authority {
 		return fmt.Errorf("a node cannot be called %q, since its files would replace the authority's", node)
@@ -54,7 +54,7 @@ func Issue(dir, cluster, node string, hosts []string, life time.Duration) error 
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if _, err := os.Stat(AuthorityPath(dir)); errors.Is(err, fs.ErrNotExist) {
+	if isMissing(AuthorityPath(dir)) && isMissing(keyPath(dir, authority)) {
 		err := write(dir, authority, nil, &x509.Certificate{
 			Subject:  pkix.Name{CommonName: "Tidewater cluster " + cluster},
 			NotAfter: time.Now().Add(authorityLife),
@@ -84,6 +84,11 @@ func Issue(dir, cluster, node string, hosts []string, life time.Duration) error 
 		}
 	}
 	return write(dir, node, &signer, cert)
+}
+
+func isMissing(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // write gives cert a new key, signs it, by that key if signer is nil, and saves both.
