@@ -177,3 +177,23 @@ func TestLockDoesNotMakeStatementsShareATimeout(t *testing.T) {
 		t.Errorf("it gave %s", got)
 	}
 }
+
+func TestExpiredTransactionReleasesItsLocks(t *testing.T) {
+	for _, then := range []string{"", "; SAVEPOINT a; SELECT 1 / 0"} {
+		db := txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()})
+		silent, _ := start(t, db)
+		silent.Query([]byte("SELECT pg_advisory_lock(2)"))
+		silent.Query([]byte("BEGIN; LOCK t; SELECT pg_advisory_xact_lock(1)" + then))
+		other, seen := join(t, db)
+		const try = "SELECT FROM generate_series(1, 2) n WHERE pg_try_advisory_xact_lock(n)"
+		other.Query([]byte(try))
+		seen.expect(t, "SELECT 0, I")
+		if err := silent.Expire(); err != nil {
+			t.Fatal(err)
+		}
+		other.Query([]byte(try)) // The session's own lock stays.
+		seen.expect(t, "SELECT 1, I")
+		other.Query([]byte("INSERT INTO t DEFAULT VALUES"))
+		seen.expect(t, "INSERT 0 1, I")
+	}
+}

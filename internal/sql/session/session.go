@@ -434,5 +434,8 @@ func (s *Session) Expire() error {
 	}
 	s.rollbackOpen()
 	s.lost, s.expired = errTooOld, s.block == inBlock
+	if s.locks.holder != nil { // No request may ever come to do it.
+		s.releaseLocks()
+	}
 	return nil
 }
