@@ -130,6 +130,7 @@ Elsewhere:
 - A request that is 9 to 10 s old [does not outlast a pause](bugs/advisory-lock-answers-late-in-a-stall.md) of over 2 s, and is given up if it [has met one of 4.5 s](bugs/answer-comes-late-after-a-stall.md).
 - A rerun that comes to `SKIP LOCKED` or `NOWAIT` [goes back to its gateway](bugs/rerun-takes-a-locked-row.md), unless it is at the home adjudicator and the epoch is 0.3 s old.
 - An `UPDATE` whose `SET` locks rows of its own table fetches no keys in batches.
+- `TRUNCATE ONLY` of one table [reads it first](bugs/parallel-restore-leaves-tables-empty.md), so in an open transaction it can get 40001 from that table's writers.
 - An upgrade, or a restore of an older backup, [distrusts every index, generated column and check](bugs/upgrade-trusts-a-changed-expression.md) that calls a user's function or an uncommon built-in one, also a sound one.
 
 ## Links

@@ -374,6 +374,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A restarted node served although the only store of its site was old, if that store was damaged too](old-damaged-store-makes-site-whole.md) |
 | promise | [A transaction that locked its one row first got 40001](old-place-aborts-for-update.md) |
 | promise | [Reservations of many overlapping scans slowed every write to their table](overlapping-spans-slow-writes.md) |
+| promise | [`pg_restore --jobs` got 40001 for most tables, and left them empty](parallel-restore-leaves-tables-empty.md) |
 | promise | [After a fail-over of just over a second, pools left good connections idle](pause-makes-every-node-unready.md) |
 | promise | [A node that woke from a pause closed the connections that held advisory locks](paused-node-drops-lock-holders.md) |
 | promise | [A stream behind a policer took its losses for noise, and flooded the link](policer-is-taken-for-noise.md) |

@@ -252,6 +252,9 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	defer x.run.Finish()
 	x.relyOn(p)
 	x.forgetChanges()
+	if p.needless != nil && p.needless(x.run) {
+		return Tag{Command: "TRUNCATE TABLE"}, nil
+	}
 	if p.change != nil {
 		x.change(func(c *ddl.Change) {
 			if x.SmallBuildsOnly {

@@ -63,6 +63,8 @@ type Plan struct {
 	change ddl.Statement
 	unit   *plan.Unit
 	body   func(f *exec.Frame)
+	// needless, if set, reports whether a TRUNCATE can do without its change. Only the change relies on the whole catalog.
+	needless func(*exec.Run) bool
 	// authorize is the part of a query's body that checks privileges.
 	authorize func(f *exec.Frame)
 	tag       Tag
@@ -254,6 +256,7 @@ func (p *Plan) compile(q *Query, interrupt plan.Interrupt) {
 		if p.change = ddl.Compile(source); p.change == nil {
 			p.output(p.unit.Compile(source))
 		}
+		p.needless = p.unit.NeedlessTruncate(n.GetTruncateStmt())
 	}
 	p.NeedsValues = p.unit.NeedsValues || source.Lifted && p.change != nil
 	for _, param := range p.unit.Params[:len(p.unit.Params)-len(p.unit.Conversions)] {
@@ -270,7 +273,7 @@ func (p *Plan) compile(q *Query, interrupt plan.Interrupt) {
 	p.ReadOnly, p.Local, p.Online = p.change == nil && !(effects.Writes && analyzed), effects.Local, ddl.CanBeOnline(source.Node)
 	// The query of CREATE TABLE AS is compiled only as it runs.
 	p.Locks = effects.Locks && analyzed || source.Node.GetCreateTableAsStmt() != nil
-	if p.change == nil && !effects.ReadsCatalog {
+	if (p.change == nil || p.needless != nil) && !effects.ReadsCatalog {
 		p.definitions, p.Targets = p.unit.Definitions(), p.unit.Targets()
 	}
 }
