@@ -2,11 +2,14 @@ package session
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/copyio"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/parse"
 )
 
 // copyIn is a COPY FROM whose data is arriving. The data is kept whole, so that it can be loaded
@@ -58,6 +61,35 @@ func (s *Session) CopyDone() {
 	s.copying = nil
 	s.executeLater(c.portal, 0, c.data)
 	s.afterCopy()
+}
+
+// keepAnnounced is for the op of a COPY that runs in a later snapshot than the one by which its client was asked for the
+// data. It names the columns of that one. Text is read by their present types, as an INSERT's literals would be.
+func (s *Session) keepAnnounced(o *op, announced *shape) error {
+	node, text := o.statement.Node.GetCopyStmt(), o.statement.Text
+	format, err := copyio.ParseOptions(node.Options)
+	if err != nil || len(announced.columns) == 0 {
+		return err
+	}
+	if !format.Binary {
+		o.expect = 0
+	}
+	if len(node.Attlist) > 0 {
+		return nil
+	}
+	var names []string
+	for _, column := range announced.columns {
+		names = append(names, builtin.QuoteIdentifier(column.Name))
+	}
+	// A table of that name has a dot before it, or quotes.
+	lexer, previous := parse.Lexer{Text: text}, parse.Token{}
+	from := lexer.Next()
+	for from.Kind != parse.End && (!from.Is("from") || previous.Is(".")) {
+		previous, from = from, lexer.Next()
+	}
+	s.scratch = appendKey(s.scratch[:0], nil, text[:from.Pos]+"("+strings.Join(names, ", ")+") "+text[from.Pos:])
+	o.statement, err = single(s.parse(s.scratch))
+	return err
 }
 
 // CopyFail abandons a COPY FROM.
