@@ -13,6 +13,6 @@ known until that attempt has its snapshot.
 **Fix.** Where the types are known, `Bind` reads up to 16 KiB of parameters itself. Otherwise, and for the labels of enums, it has an op of
 its own in the program. An `Execute` that comes next absorbs that op, so the usual request is the program that it was, and `BindComplete` is
 held back for its answer. If what such an `Execute` refuses is a label, or over 16 KiB, its error still follows `BindComplete`, with no
-other reply or effect between the two but the portal's description.
+other reply or effect between the two but the portal's description. A parameter of `regclass` or its kin is text, and is looked up when the statement reaches it.
 
 **Cost.** Small parameters are read twice. A request in which a `Bind` keeps its op is run again only at its gateway.

@@ -103,6 +103,7 @@ func (u *Unit) onlyRow(q *query) []*expr {
 	width := len(q.columns)
 	seen := u.NewSlots(1 + width)
 	first := seen + 1
+	q.seen = seen
 	run := q.source(func(f *exec.Frame) bool {
 		if f.Slots[seen].Bool() {
 			fail.With("21000", "more than one row returned by a subquery used as an expression")

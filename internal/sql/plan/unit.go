@@ -76,6 +76,8 @@ type Unit struct {
 // statement is what a Unit knows of the statement that it is compiling.
 type statement struct {
 	source *parse.Statement
+	// ValueRows is set by Value if the expression needs a query. It follows that, and gives PL/pgSQL's ROW_COUNT.
+	ValueRows exec.Expr
 	// mentions counts the statement's references to each table.
 	mentions map[*exec.Table]int
 	// written has the table of each INSERT, UPDATE and DELETE in it, and accessed what it reads.
@@ -379,7 +381,17 @@ func (u *Unit) Value(source *parse.Statement, to types.Type) (exec.Expr, types.T
 	}
 	e := u.bareExpression(stmt)
 	if e == nil {
-		e = u.scalar(u.subquery(stmt, nil, queryOptions{hints: []types.Type{to}}))
+		q := u.subquery(stmt, nil, queryOptions{hints: []types.Type{to}})
+		e = u.scalar(q)
+		seen := q.seen
+		u.ValueRows = func(f *exec.Frame) types.Value {
+			if f.Slots[seen].Bool() {
+				return types.NewInt(1)
+			}
+			return types.NewInt(0)
+		}
+	} else if u.queries > 0 {
+		u.ValueRows = constantExpr(types.NewInt(1), types.Int8).eval
 	}
 	if to == (types.Type{}) {
 		e = u.known(e)

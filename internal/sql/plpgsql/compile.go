@@ -163,9 +163,18 @@ func (c *compiler) value(text string, to types.Type) (exec.Expr, types.Type) {
 			return v
 		}, to
 	}
-	return deferred(func() (e func(*exec.Frame) types.Value) {
+	return deferred(func() func(*exec.Frame) types.Value {
+		var e exec.Expr
 		e, to = c.unit.Value(statement, to)
-		return e
+		rows, rowCount := c.unit.ValueRows, c.rowCount
+		if rows == nil {
+			return e
+		}
+		return func(f *exec.Frame) types.Value {
+			v := e(f)
+			f.Slots[rowCount] = rows(f)
+			return v
+		}
 	}), to
 }
 

@@ -225,12 +225,22 @@ const compileWork = 20_000
 
 // lateValue compiles an expression. If to is the zero Type, it gives its own type too.
 func (c *compiler) lateValue(source *parse.Statement, to types.Type) func(f *exec.Frame) (types.Value, types.Type) {
-	return c.site(func(l *lateUnit) { l.value, l.typ = l.Value(source, to) }).evaluate
+	return c.valueSite(func(l *lateUnit) { l.value, l.typ = l.Value(source, to) })
 }
 
-func (s *site) evaluate(f *exec.Frame) (v types.Value, t types.Type) {
-	s.enter(f, func(l *lateUnit, inner *exec.Frame) { v, t = l.value(inner), l.typ })
-	return v, t
+// valueSite is site for an expression. One that runs a query sets the row count.
+func (c *compiler) valueSite(compile func(l *lateUnit)) func(f *exec.Frame) (types.Value, types.Type) {
+	s, rowCount := c.site(compile), c.rowCount
+	return func(f *exec.Frame) (v types.Value, t types.Type) {
+		count := f.Slots[rowCount]
+		s.enter(f, func(l *lateUnit, inner *exec.Frame) {
+			if v, t = l.value(inner), l.typ; l.ValueRows != nil {
+				count = l.ValueRows(inner)
+			}
+		})
+		f.Slots[rowCount] = count
+		return v, t
+	}
 }
 
 // lateStatement compiles a statement of any kind.
@@ -378,8 +388,14 @@ func (c *compiler) lateInto(produce producer, targets []*variable, rules intoRul
 	unit, record := c.unit, c.recorder(rules.tally)
 	return func(f *exec.Frame) signal {
 		r := produce(f, rules.limit(targets))
-		record(f, r.count)
+		count := r.count
+		if targets != nil && !rules.dynamic {
+			count = min(count, 2) // PostgreSQL fetches no more.
+		}
+		record(f, count)
 		switch {
+		case targets == nil && r.returnsRows && rules.tally == setsNothing:
+			refuseINOUT()
 		case targets == nil && r.returnsRows && !rules.discards:
 			fail.With(parse.SyntaxError, "query has no destination for result data; use PERFORM to discard it")
 		case targets == nil:

@@ -90,7 +90,7 @@ func (c *compiler) discard(source *parse.Statement, perform bool) action {
 	return deferred(func() func(*exec.Frame) signal {
 		s := c.statement(source)
 		if s.ReturnsRows && s.Command == "CALL" {
-			fail.Unsupported("calling a procedure that has INOUT parameters from PL/pgSQL")
+			refuseINOUT()
 		}
 		if s.ReturnsRows && !perform {
 			fail.With(parse.SyntaxError, "query has no destination for result data; use PERFORM to discard it")
@@ -98,6 +98,8 @@ func (c *compiler) discard(source *parse.Statement, perform bool) action {
 		return c.counted(tallyOf(source), s.Bind(func(*exec.Frame) bool { return true }))
 	})
 }
+
+func refuseINOUT() { fail.Unsupported("calling a procedure that has INOUT parameters from PL/pgSQL") }
 
 // query compiles a statement whose first row goes into variables.
 func (c *compiler) query(source *parse.Statement, targets []*variable, strict bool) action {

@@ -133,11 +133,11 @@ func reraise(caught int) action {
 func (c *compiler) shownValue(text string) argument {
 	if c.late {
 		source := c.parseSelect(text)
-		return c.site(func(l *lateUnit) {
+		return c.valueSite(func(l *lateUnit) {
 			if l.value, l.typ = l.Value(source, types.Type{}); plan.ShowsByCast(l.typ) {
 				l.value, l.typ = l.Value(source, types.Text)
 			}
-		}).evaluate
+		})
 	}
 	value, t := c.value(text, types.Type{})
 	if plan.ShowsByCast(t) {

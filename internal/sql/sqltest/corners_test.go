@@ -44,3 +44,11 @@ func TestLoopOfADoBlockCallsNoFunctionForRowsThatItDoesNotReach(t *testing.T) {
 	c.must("DO $$DECLARE k int; BEGIN FOR k IN SELECT charge(n) FROM generate_series(1, 100) n LOOP EXIT WHEN k = 3; END LOOP; END$$")
 	c.gives("SELECT count(*) FROM charged", "| 3 |")
 }
+
+func TestCallWithAnINOUTArgumentIsUnsupportedOnBothPaths(t *testing.T) {
+	c := tidewater(t)
+	c.must("CREATE PROCEDURE p(INOUT x int) LANGUAGE plpgsql AS 'BEGIN x := 5; END'")
+	for _, first := range []string{"NULL", "EXECUTE 'SELECT 1'"} {
+		c.gives("DO $$DECLARE k int; BEGIN "+first+"; CALL p(k); END$$", "ERROR 0A000")
+	}
+}

@@ -1,0 +1,16 @@
+# In PL/pgSQL, an expression with a query left `ROW_COUNT` alone
+
+- **Kind:** wrong answer
+- **State:** mended
+- **Test:** `TestScripts/found.txt` in `internal/sql/sqltest`
+- **Found by:** a tester of a fix
+
+**How it showed.** After `k := id FROM t WHERE false` or `IF EXISTS (…)`, `ROW_COUNT` was that of the statement before. PostgreSQL 15 gives
+that of the expression's query. In a function with an `EXECUTE`, the handler of P0003 from `UPDATE … RETURNING … INTO` saw all the rows and
+not 2, and a `CALL` with an `INOUT` argument got 42601 and not 0A000.
+
+**Cause.** [Only statements](call-sets-found.md) were counted, and the code for functions that are bound late had rules of its own.
+
+**Fix.** An expression that needs a query sets the count, to 1 or 0. Both paths count an `INTO` alike, and refuse such a `CALL` alike.
+
+**Cost.** None.
