@@ -168,6 +168,8 @@ type request struct {
 	timeout       time.Duration
 	// age, if not 0, is how long its request has already waited for something else.
 	age time.Duration
+	// commitsAtOnce puts the commit of an interactive transaction in one request with its last step.
+	commitsAtOnce bool
 	// tries counts the times that it has been sent, from 1.
 	tries int
 }
@@ -214,8 +216,11 @@ func (c *client) send(r request) *operation {
 	op.answer, op.shown, op.partial = answer, true, err != nil
 	c.checkDurable(op)
 	if err == nil && commit {
-		r.pause += r.linger
-		pause()
+		if r.pause += r.linger; r.commitsAtOnce {
+			tx.SetContext(txn.WithAge(ctx, func() time.Duration { return c.now - op.asked }))
+		} else {
+			pause()
+		}
 		err = c.commit(tx, op)
 	}
 	tx.Rollback()

@@ -763,3 +763,21 @@ func TestRetryThatBeginsOtherwiseOutlastsALongLine(t *testing.T) {
 		stop()
 	})
 }
+
+// Each retry begins otherwise, and sends its write and its COMMIT together. Like any request, that must be answered within 10 s.
+func TestWriteAndCommitInOneRequestWaitInLineOnce(t *testing.T) {
+	script(t, func(s *stage) {
+		const clients = 60
+		done := 0
+		for i := range clients {
+			[]*machine{s.east, s.west}[i%2].process.spawn(func(c *client) {
+				r := request{steps: []step{credit(1)}, interactive: true, pause: 300 * ms, commitsAtOnce: true}
+				for r.tries = 1; c.send(r).err != nil; r.tries++ {
+					r.Fingerprint = 1
+				}
+				done++
+			})
+		}
+		s.within(2*time.Minute, "all have won", func() bool { return done == clients })
+	})
+}

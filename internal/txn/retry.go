@@ -74,6 +74,8 @@ type place struct {
 	missedTurn bool
 	// lastRows has the keys of touched, if the present try was not taken for the retry and has yet to write one of them.
 	lastRows map[string]bool
+	// waitedLate says that it has written one, and waited there.
+	waitedLate bool
 	// kept, if not 0, is the lock request that keeps its turn until the next try has made its own.
 	kept uint64
 }
@@ -264,6 +266,10 @@ func (s *session) askForTurn(r adjudicator.LockRequest) *lockCall {
 	if s.oneMessage {
 		wait -= 2 * verdictSlack // It has yet to commit, in the same statement.
 	}
+	if left, ok := timeLeft(s.ctx); ok && s.place.waitedLate {
+		// That write and this COMMIT may be in one request, which has only one answer's time.
+		wait = min(wait, s.waited+s.locks.waited+left-(patience-retryWait))
+	}
 	r.Locks, r.Turn = s.place.touched, s.place.took
 	r.Slow, r.Impatient = s.place.slow, s.oneMessage && s.waited < doorTime
 	call := s.requestLocks(r, wait)
@@ -278,7 +284,7 @@ func (s *session) askForTurn(r adjudicator.LockRequest) *lockCall {
 // those of its last try, so that it holds none while it waits.
 func (s *session) startInteractive() error {
 	p := &s.place
-	if p.lastRows = nil; p.age == 0 {
+	if p.lastRows, p.waitedLate = nil, false; p.age == 0 {
 		p.age = s.g.Now()
 	}
 	st, first := s.scout(s.opts.FirstLocks)
@@ -405,6 +411,6 @@ func (s *session) waitLate() error {
 		return err
 	}
 	s.g.env.Post(actor.Gateway, &adjudicator.Unlock{ID: call.ID, Ticket: s.id})
-	s.place.missedTurn, s.locks.asked = !call.granted(), false
+	s.place.missedTurn, s.place.waitedLate, s.locks.asked = !call.granted(), true, false
 	return nil
 }

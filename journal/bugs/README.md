@@ -411,6 +411,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [`FOR UPDATE` of a view asked for the caller's privilege on its table](view-lock-asks-the-wrong-role.md) |
 | promise | [With several adjudicators, the cluster could wait for a site and not say so](wait-for-another-log-is-not-reported.md) |
 | promise | [Some built-in functions took far longer than they were charged](work-is-underestimated.md) |
+| promise | [A retry's write and its COMMIT, sent in one request, could wait in line for 17 s](write-and-commit-wait-twice.md) |
 | promise | [A write of several rows waited for one lock holder after another, and got 53000](write-waits-behind-chain-of-locks.md) |
 | promise | [With no fault, a writer got ahead of a FOR UPDATE, which then got 40001](writer-passes-a-reservation.md) |
 | promise | [Writers of hot rows waited half a second more than others after a hand-off](writer-waits-for-a-reservation-that-has-ended.md) |
