@@ -39,6 +39,7 @@ func (u *Unit) enumNamed(parts []string) *catalog.Enum {
 		}
 		u.relyOnRelation(in, name)
 		if def := u.schema.Catalog.Enum(in, name); def != nil {
+			u.noteTypeSource(qualifier(parts), def.Object())
 			return def
 		}
 	}

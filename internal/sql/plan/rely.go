@@ -106,10 +106,18 @@ func (u *Unit) Table(name *pg.RangeVar) *exec.Table {
 	return t
 }
 
+// TableForType is Table for the sake of a column's type.
+func (u *Unit) TableForType(name *pg.RangeVar) *exec.Table {
+	t := u.Table(name)
+	u.noteTypeSource(name.Schemaname, t.Object())
+	return t
+}
+
 // RowType returns the columns of the table or the view that a name means, or nil.
 func (u *Unit) RowType(name *pg.RangeVar) []catalog.Column {
 	in, _ := u.Locate(name)
 	if o, found := u.schema.Catalog.Relation(in, name.Relname); found {
+		u.noteTypeSource(name.Schemaname, o)
 		return u.schema.Catalog.ColumnsOf(o.OID)
 	}
 	return nil
@@ -169,7 +177,7 @@ func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
 		return fail.Must(types.Lookup(last, nil, false))
 	}
 	if name.PctType && len(names) > 1 {
-		t := u.Table(RelationName(names[:len(names)-1]))
+		t := u.TableForType(RelationName(names[:len(names)-1]))
 		return t.Columns[ColumnOf(t.Table, last)].Type
 	}
 	if e := u.enumNamed(names); e != nil {

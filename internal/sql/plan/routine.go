@@ -163,6 +163,7 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 func (r *Routine) runVetted(callee *exec.Frame) {
 	if callee.Vet != nil && r.native == nil && r.build == nil {
 		callee.Vet(r.Def.Object())
+		r.unit.VetTypes(callee)
 	}
 	r.run(callee)
 }

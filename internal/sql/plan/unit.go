@@ -56,6 +56,8 @@ type Unit struct {
 	// definitions are those that it has looked up.
 	definitions []keys.Definition
 	calls       []*Routine
+	// typeSources are the enums and relations from which it has taken types by way of the search path.
+	typeSources []catalog.Object
 	// used has the slots that some expression reads. Other columns are not decoded.
 	used map[int]bool
 	// records has the fields of the slots that hold a function's several results.

@@ -205,6 +205,7 @@ func (s *site) enter(f *exec.Frame, run func(l *lateUnit, inner *exec.Frame)) {
 		f.Spend(compileWork)
 		s.last.Store(new(weak.Make(l)))
 	}
+	l.VetTypes(f)
 	defer host.Enter(l.Unit)()
 	inner := f.Push(&l.Layout)
 	inner.ShareView(f)

@@ -222,7 +222,7 @@ func (c *compiler) declareType(v *variable, text string) {
 		if len(name) == 1 {
 			fail.With("42704", "variable %q does not exist", name[0])
 		}
-		t := c.unit.Table(plan.RelationName(name[:len(name)-1]))
+		t := c.unit.TableForType(plan.RelationName(name[:len(name)-1]))
 		v.typ = t.Columns[plan.ColumnOf(t.Table, last.Relname)].Type
 	default:
 		if slices.Contains(strings.Fields(strings.ToLower(text)), "collate") {

@@ -165,6 +165,29 @@ func TestCascadeComputesOldIndexEntriesWithNothingThatItsCauserPlanted(t *testin
 	admin.gives("SELECT sum(k) FROM child", "| 3 |")
 }
 
+func TestCascadeComputesOldIndexEntriesWithNoTypeThatItsCauserPlanted(t *testing.T) {
+	for _, body := range []string{
+		"DECLARE s text := x; BEGIN RETURN s; END",
+		"BEGIN RETURN x::text; END",
+		"DECLARE s shape.v%TYPE := x; BEGIN RETURN s; END",
+		"DECLARE s shape%ROWTYPE; BEGIN s.v := x; RETURN s.v; END",
+		"DECLARE s varchar; BEGIN EXECUTE ''SELECT $1::text'' INTO s USING x; RETURN s; END",
+	} {
+		t.Run(body, func(t *testing.T) {
+			s := newServer(t)
+			s.connect("tidewater", "tidewater").must(`CREATE ROLE low LOGIN; CREATE SCHEMA mine AUTHORIZATION low; CREATE TABLE shape (v text);
+			CREATE FUNCTION norm(x text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS '` + body + `';
+			CREATE TABLE parent (k int PRIMARY KEY); INSERT INTO parent VALUES (1), (2); GRANT SELECT, DELETE ON parent TO low;
+			CREATE TABLE child (k int REFERENCES parent ON DELETE CASCADE, secret text); INSERT INTO child SELECT k, 'pin' FROM parent;
+			CREATE INDEX ON child (norm(secret))`)
+			low := s.connect("low", "tidewater")
+			low.must("DELETE FROM parent WHERE k = 1", "CREATE TYPE mine.text AS ENUM ('x'); CREATE TABLE mine.shape (v int)",
+				"SET search_path = mine, pg_catalog, public")
+			low.gives("DELETE FROM parent WHERE k = 2", "ERROR 42501")
+		})
+	}
+}
+
 func TestStaleColumnIsComputedWithNothingThatItsReaderPlanted(t *testing.T) {
 	s := serverWithOldRegexps(t, lentFunctions+`CREATE TABLE t (s text, n int GENERATED ALWAYS AS (rank(length(substring(s FROM '[a-z_]+')))) STORED);
 		INSERT INTO t VALUES ('zoé'); GRANT SELECT ON t TO low`)
