@@ -205,7 +205,7 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 // mayHaveMore returns the nodes that are no voters, and may have had a log beyond its end. One may have voted under a revision that two
 // sites have forgotten. Any entry may be kept, so its report does no harm if it has not.
 //
-// Its status lists only whole stretches. So if another site's disks are blank it is asked in any case, and is waited for as a voter
+// Its status lists only whole stretches. So if another site's disks are blank it is asked in any case, however unwell, and is waited for as a voter
 // would be while its log is damaged beyond the end.
 func (c *Control) mayHaveMore(view *cluster.View, id cluster.LogID, end clock.Timestamp, now time.Duration) (nodes []cluster.NodeID) {
 	s, log := c.sealing, &c.epoch.Logs[id]
@@ -217,13 +217,18 @@ func (c *Control) mayHaveMore(view *cluster.View, id cluster.LogID, end clock.Ti
 	}
 	for i := range view.Peers {
 		peer := &view.Peers[i]
-		answers := peer.Alive && !c.lost(peer) && !peer.Status.Stuck && !peer.Status.SlowDisk && peer.Site != s.leaves
-		if !answers || log.HasVoterAt(peer.Node) {
+		if !peer.Alive || log.HasVoterAt(peer.Node) {
 			continue
 		}
 		needed := c.needsWordOf(peer.Site, id)
+		if !needed && c.wouldDelay(view, peer, log) {
+			continue
+		}
 		switch j := slices.IndexFunc(s.reports[id], func(r report) bool { return r.from == peer.Process }); {
 		case j < 0 && (needed || slices.ContainsFunc(peer.Status.Logged, goesOn)):
+			if peer.Status.Stuck && c.complain.Due(now, complainEvery) {
+				c.env.Logger().Error("a disk is empty or old, and a node that may have its commits is stuck; restart that node", "witness", peer.Node)
+			}
 			nodes = append(nodes, peer.Node)
 		case j >= 0 && needed && max(s.reports[id][j].Beyond, s.reports[id][j].Lost) > end:
 			if c.complain.Due(now, complainEvery) {
@@ -234,6 +239,15 @@ func (c *Control) mayHaveMore(view *cluster.View, id cluster.LogID, end clock.Ti
 		}
 	}
 	return nodes
+}
+
+// wouldDelay reports whether an ordinary fail-over should do without a node that is no voter. A slow disk does not hinder
+// a report, but only the copy after it. That is spared while enough voters run, since those have forgotten nothing.
+func (c *Control) wouldDelay(view *cluster.View, peer *cluster.Peer, log *cluster.Log) bool {
+	if c.lost(peer) || peer.Status.Stuck || peer.Site == c.sealing.leaves {
+		return true
+	}
+	return peer.Status.SlowDisk && c.epoch.Blocks(log, view.Running)
 }
 
 // needsWordOf reports whether a log's end rests on the disks of a site, since others are blank. An operator may have vouched for those.

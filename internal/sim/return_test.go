@@ -79,7 +79,44 @@ func TestCommitOfAForgottenVoterIsKept(t *testing.T) {
 	}
 }
 
-// The same, but that node's log is damaged too. It still shows that there was more, so the cluster waits for central's own disk.
+// The same, but that node's syncs are slow, as they may well be after a power loss. Central's disk is empty, or a snapshot.
+func TestSlowForgottenVoterIsNotPassedOver(t *testing.T) {
+	for _, central := range []string{"empty", "old"} {
+		t.Run(central, func(t *testing.T) {
+			script(t, func(s *stage) {
+				early, voter := map[*machine]*disk{}, s.voters(2)[0]
+				for _, m := range s.machines {
+					early[m] = m.disk.copy()
+				}
+				s.east.kill()
+				voter.process.board.Draining.Store(true)
+				s.runFor(5 * time.Second)
+				forgotten := s.voters(2)[0]
+				s.expect(forgotten != voter && s.record.epoch().Number == 1, "the vote has moved within the epoch")
+				s.commit(s.central, credit(1))
+				killAll(s.machines)
+				s.record.revisions = s.record.revisions[:1] // No disk tells of the others.
+				if s.central.disk = early[s.central]; central == "empty" {
+					s.central.disk = newDisk()
+				}
+				for _, m := range s.site(2) {
+					m.disk = m.disk.with(newDisk(), storeFolder).with(early[m], controlFile)
+				}
+				forgotten.slowSync = 100 * ms
+				forgotten.start()
+				s.within(20*time.Second, "it finds its disk slow", func() bool {
+					view := forgotten.process.board.View.Load()
+					return view != nil && view.Self().Status.SlowDisk
+				})
+				s.startAll()
+				s.runFor(10 * time.Second)
+				forgotten.slowSync = 0
+			}, func(s *shape) { s.nodes[2] = 2 }, coarse)
+		})
+	}
+}
+
+// As in TestCommitOfAForgottenVoterIsKept, but that node's log is damaged too. It still shows that there was more, so the cluster waits for central's own disk.
 func TestDamagedLogOfAForgottenVoterIsNotPassedOver(t *testing.T) {
 	badByte := func(m *machine) {
 		data := m.logFiles()[0].data

@@ -55,6 +55,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [A power loss just as a node started left its store unusable](power-loss-at-a-start-loses-the-marker.md) |
 | lost data | [Orderly removals, or sites emptied in turn, destroyed the history of `tidewater.changes` while status said healthy](removal-loses-history.md) |
 | lost data | [A confirmed INSERT was lost, or an UPDATE undid a trigger's writes, when its function ran SET CONSTRAINTS](set-constraints-loses-an-insert.md) |
+| lost data | [After two sites were spoiled, the cluster went on without commits that a node with a slow disk had](slow-forgotten-voter-is-passed-over.md) |
 | lost data | [A snapshot of the adjudicator's disk, put back beside a damaged log, lost an acknowledged commit](snapshot-at-home-disproves-damaged-entries.md) |
 | lost data | [While half of a council was being abandoned, that half decided a revision of its own, or crashed](stand-in-decides-another-revision.md) |
 | lost data | [Two sites deleted intact rows while their logs were away, and the loss of the third then lost them](stores-discard-rows-while-logs-are-away.md) |
