@@ -3,8 +3,10 @@ package exec
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
@@ -29,10 +31,16 @@ type Entry struct {
 	Columns []Expr
 	Scratch int
 	Where   Expr
+	// Calls says that they call a user's function, whose result may go by its caller's rights and search path.
+	Calls bool
 }
 
 // Values returns the indexed values, or nil if the row has no entry.
 func (e *Entry) Values(f *Frame) []types.Value {
+	if e.Calls && !f.Indexing {
+		f.Indexing = true
+		defer func() { f.Indexing = false }()
+	}
 	if e.Where != nil && !e.Where(f).Bool() {
 		return nil
 	}
@@ -101,6 +109,7 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
 		return
 	}
 	if len(f.oldEntry) > 0 {
+		x.requireOldEntry(f)
 		f.Write(keys.Delete, f.oldEntry, nil)
 	}
 	if len(f.entry) == 0 {
@@ -114,6 +123,24 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
 		x.Refuse(f, values)
 	}
 	f.Write(keys.Insert, f.entry, f.key)
+}
+
+// requireOldEntry stops a write whose functions have computed another entry than the row has. That one would stay, and this
+// may be another row's. While an index or its table is being built, the row may have none yet.
+func (x *IndexWriter) requireOldEntry(f *Frame) {
+	if !x.Old.Calls || x.Index.Progress != 0 || x.Table.Progress != 0 {
+		return
+	}
+	if row := keys.Key(f.Get(f.oldEntry, probe(0))); row == nil || !bytes.Equal(row.Columns(), keys.Key(f.key).Columns()) {
+		fail.With("55000", "the functions of index %q give another value for a row than when it was written; "+
+			"use the search_path of that time, or drop the index and create it again", x.Index.Name)
+	}
+}
+
+// MayCatch reports whether a function may handle an error. One that computes an index entry must give the same value to
+// every caller, and so may not if another's rights or search path could have avoided it.
+func (r *Run) MayCatch(code pgerr.Code) bool {
+	return !r.Indexing || !slices.Contains([]pgerr.Code{"42501", "42883", "42P01", "42704", "3F000"}, code)
 }
 
 // refuseIfStale stops a write whose uniqueness would rest on entries that may be wrong.

@@ -106,12 +106,13 @@ func (u *Unit) indexWriter(t *exec.Table, index *catalog.Index, oldRow, newRow i
 	w := &exec.IndexWriter{Table: t, Index: index}
 	var all []*expr
 	entry := func(row int) exec.Entry {
+		calls := len(u.otherCalls)
 		values, where := u.indexExprs(t, index, row)
 		if index.Sparse {
 			where = append(where, isNull(values[0], false))
 		}
 		w.Types, all = typesOf(values), slices.Concat(values, where)
-		e := exec.Entry{Row: row, Columns: evalsOf(values), Scratch: u.NewSlots(len(values))}
+		e := exec.Entry{Row: row, Columns: evalsOf(values), Scratch: u.NewSlots(len(values)), Calls: len(u.otherCalls) > calls}
 		if where != nil {
 			e.Where = and(where...).eval
 		}

@@ -233,7 +233,7 @@ func (c *compiler) handlers(body action) action {
 		}
 		e := pgerr.From(err)
 		i := slices.IndexFunc(handlers, func(h handler) bool { return h.matches(e.Code) })
-		if i < 0 || f.TxErr != nil {
+		if i < 0 || f.TxErr != nil || !f.MayCatch(e.Code) {
 			fail.Raise(err)
 		}
 		f.CloseQueries(cursors)

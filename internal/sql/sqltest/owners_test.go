@@ -312,3 +312,29 @@ func TestFunctionFindsASchemaOnceItMay(t *testing.T) {
 		c.gives("SELECT f()", "| 0 |")
 	}
 }
+
+func TestDeleteLeavesNoIndexEntryBehind(t *testing.T) {
+	const plant = "CREATE FUNCTION app.clean(x text) RETURNS text LANGUAGE sql AS 'SELECT x'; SET search_path = app, public; "
+	for _, step := range []struct{ setup, deletion, want string }{
+		{"SELECT", "DELETE FROM holders", "DELETE 1"},
+		{"SELECT", "UPDATE cards SET code = 'B'; UPDATE cards SET id = 2, code = 'C'; DELETE FROM cards", "DELETE 1"},
+		{"ALTER FUNCTION clean OWNER TO lib", "DELETE FROM holders", "ERROR 42501"},
+		{"SELECT", plant + "DELETE FROM holders", "ERROR 42501"},
+		{"REVOKE EXECUTE ON FUNCTION clean FROM PUBLIC", "DELETE FROM cards", "ERROR 42501"},
+		{"SELECT", "SET search_path = app; DELETE FROM public.cards", "ERROR 42883"},
+		{"SELECT", "SET search_path = app; INSERT INTO public.cards VALUES (2, 1, 'a')", "ERROR 42883"},
+		{"SELECT", plant + "DELETE FROM cards", "ERROR 55000"},
+		// An error that the value alone causes is still the function's to catch.
+		{"CREATE OR REPLACE FUNCTION clean(x text) RETURNS text LANGUAGE sql AS 'SELECT x::int::text'",
+			"INSERT INTO cards VALUES (2, 1, 'a'); DELETE FROM cards WHERE id = 2", "DELETE 1"},
+	} {
+		c := tidewater(t)
+		c.must(`CREATE ROLE shop; CREATE ROLE lib; CREATE ROLE app; CREATE SCHEMA app AUTHORIZATION app; GRANT ALL ON SCHEMA public, app TO PUBLIC`, "SET ROLE shop",
+			`CREATE FUNCTION clean(x text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower(x)';
+			CREATE FUNCTION norm(x text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN clean(x); EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
+			CREATE TABLE holders (id int PRIMARY KEY); CREATE TABLE cards (id int PRIMARY KEY, holder int REFERENCES holders ON DELETE CASCADE, code text);
+			CREATE UNIQUE INDEX ON cards (norm(code)); INSERT INTO holders VALUES (1); INSERT INTO cards VALUES (1, 1, 'A'); GRANT ALL ON holders, cards TO app`,
+			"RESET ROLE", step.setup, "SET ROLE app")
+		c.gives(step.deletion, step.want)
+	}
+}
