@@ -179,6 +179,22 @@ func TestDeadlockEndsAtOnce(t *testing.T) {
 	})
 }
 
+// The loser replays, so it is shown its rows and goes on.
+func TestRowsOfADeadlocksLoserCountAsLocked(t *testing.T) {
+	script(t, func(s *stage) {
+		s.commit(s.west, credit(1), credit(2))
+		winner := s.submit(s.east, request{steps: []step{{kind: lock, row: 1}, {kind: lock, row: 2}}, interactive: true, pause: 50 * ms})
+		loser := s.submit(s.west, request{
+			Options: txn.Options{Replays: true}, steps: []step{{kind: lock, row: 2}, {kind: lock, row: 1}},
+			interactive: true, pause: 50 * ms, linger: 4 * time.Second,
+		})
+		s.gets(winner, "")
+		s.runFor(500 * ms)
+		s.expect(!s.isFree(s.central, 1) && !loser.over, "NOWAIT is refused a row that an open transaction has been shown FOR UPDATE")
+		s.within(5*time.Second, "the loser ends", func() bool { return loser.over })
+	})
+}
+
 // Reports scan all cards, think for most of a second, and try again until they win. Each must, and soon again.
 func TestReportsHaveASmallShareOfABusyTable(t *testing.T) {
 	script(t, func(s *stage) {

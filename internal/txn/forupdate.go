@@ -140,8 +140,10 @@ func (s *session) lockNow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool
 	}
 	switch {
 	case err != nil:
-	case call.Kind == adjudicator.Reassert, call.reply.Outcome == adjudicator.Deadlock:
+	case call.Kind == adjudicator.Reassert:
 		s.recordAll(p.waits)
+	case call.reply.Outcome == adjudicator.Deadlock:
+		err = s.goOnWithout(p.waits)
 	case call.reply.Outcome == adjudicator.Granted:
 		s.recordGrant(p, call)
 	default:
@@ -258,8 +260,11 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 			s.releaseLocks() // It will ask for all its rows together, and then holds none while it waits.
 			return false, nil
 		}
-		s.recordAll(p.waits)
-		return true, s.abortByLock(st, p)
+		if err := s.abortByLock(st, p); err != nil {
+			s.recordAll(p.waits)
+			return true, err
+		}
+		return true, s.goOnWithout(p.waits)
 	default:
 		return false, s.refusalOf(call)
 	}
@@ -285,6 +290,17 @@ func (s *session) refusalOf(call *lockCall) error {
 		return s.g.unavailable("lock the rows")
 	}
 	return errLockTimeout(s.waited + s.locks.waited)
+}
+
+// goOnWithout follows a deadlock that the client is not told of. It will be shown the rows, so NOWAIT and SKIP LOCKED
+// must find them taken. They get no lease, and so keep nobody waiting.
+func (s *session) goOnWithout(rows []lock.Lock) error {
+	if s.locks.count += len(rows); s.locks.count > maxLocked+maxSpare {
+		return errTooManyLocks
+	}
+	s.requestLocks(adjudicator.LockRequest{Kind: adjudicator.Reassert, ForUpdate: true, Locks: rows}, patience)
+	s.recordAll(rows)
+	return nil
 }
 
 func (s *session) recordAll(granted []lock.Lock) {

@@ -80,6 +80,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A cursor that may lock forbade names and ended connections for rows that were never fetched](cursor-acts-for-rows-not-fetched.md) |
 | wrong answer | [A cursor kept the time zone and the role with which it was declared](cursor-keeps-its-settings.md) |
 | wrong answer | [After a schema change a cursor's function read a table that was gone, or the cursor failed for no reason](cursor-meets-a-schema-change.md) |
+| wrong answer | [Under replay, a `FOR UPDATE` that lost a deadlock returned rows that `SKIP LOCKED` then took](deadlocks-loser-locks-nothing.md) |
 | wrong answer | [A deferred trigger that took a lock closed the connection, or read an old snapshot](deferred-lock-closes-connection.md) |
 | wrong answer | [`pg_terminate_backend` ended the connection of a row that `SKIP LOCKED` skipped](discarded-attempt-ends-connection.md) |
 | wrong answer | [A name could no longer commit, although no run that counted had asked for its outcome](discarded-attempt-forbids-name.md) |
