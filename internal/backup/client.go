@@ -27,7 +27,7 @@ const (
 	// A backup that loses its snapshot within snapshotLife is begun up to maxTries times. That outlasts a rolling restart.
 	snapshotLife, maxTries = time.Hour, 10
 
-	// batchesAtOnce hides the wide-area round trip that each batch of a restore takes.
+	// batchesAtOnce hides the wide-area round trip that each batch of a restore takes. It is the most: see throttle.
 	batchesAtOnce = 16
 	// A step of a restore is repeated for retryFor, which outlasts a fail-over or a node's restart.
 	retryFor, retryPause = time.Minute, 250 * time.Millisecond
@@ -147,7 +147,7 @@ func Restore(ctx context.Context, client *admin.Client, path string, log io.Writ
 	if err := client.Post(beginning, address+"begin", h.catalog); err != nil {
 		return err
 	}
-	loaded := newProgress(log, "loaded")
+	loaded, pace := newProgress(log, "loaded"), newThrottle()
 	senders, sending := errgroup.WithContext(ctx)
 	senders.SetLimit(batchesAtOnce)
 	_, err = readFile(path, func(b *batch) error {
@@ -156,7 +156,7 @@ func Restore(ctx context.Context, client *admin.Client, path string, log io.Writ
 			return errFileChanged
 		}
 		sums = sums[1:]
-		senders.Go(func() error { return insist(sending, client, address+"rows", body) })
+		senders.Go(func() error { return insist(sending, client, pace, address+"rows", body) })
 		return errors.Join(loaded.add(b), sending.Err())
 	})
 	if failed := senders.Wait(); failed != nil {
@@ -164,7 +164,7 @@ func Restore(ctx context.Context, client *admin.Client, path string, log io.Writ
 	} else if err == nil && len(sums) > 0 {
 		err = errFileChanged
 	} else if err == nil {
-		err = insist(ctx, client, address+"finish", h.catalog)
+		err = insist(ctx, client, pace, address+"finish", h.catalog)
 	}
 	if err != nil {
 		return fmt.Errorf("the restore did not finish, and may be run again: %w", err)
@@ -173,11 +173,14 @@ func Restore(ctx context.Context, client *admin.Client, path string, log io.Writ
 	return nil
 }
 
-func insist(ctx context.Context, client *admin.Client, path string, body []byte) error {
-	for start := time.Now(); ; time.Sleep(retryPause) {
-		attempt, cancel := context.WithTimeout(ctx, retryFor)
-		err := client.Post(attempt, path, body)
-		cancel()
+func insist(ctx context.Context, client *admin.Client, pace *throttle, path string, body []byte) error {
+	for start := (time.Time{}); ; time.Sleep(retryPause) {
+		err := pace.run(func() error {
+			start = cmp.Or(start, time.Now()) // The wait for its first turn does not count.
+			attempt, cancel := context.WithTimeout(ctx, retryFor)
+			defer cancel()
+			return client.Post(attempt, path, body)
+		})
 		refusal, refused := errors.AsType[*admin.Refusal](err)
 		if err == nil || refused && refusal.Code != http.StatusServiceUnavailable || ctx.Err() != nil || time.Since(start) > retryFor {
 			return err

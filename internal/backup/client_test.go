@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidewater/internal/admin"
 	"tidewater/internal/keys"
@@ -115,4 +117,61 @@ func TestRestoreLoadsOnlyWhatItHasChecked(t *testing.T) {
 	if err := Restore(t.Context(), client, path, io.Discard); err == nil {
 		t.Error("the restore has succeeded")
 	}
+}
+
+// On a narrow link, many batches would queue for longer than a commit may take.
+func TestRestoreSendsOneBatchAtATimeUntilOneHasGoneWell(t *testing.T) {
+	var file bytes.Buffer
+	w, err := newWriter(&file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = w.write(headerFrame, &header{id: 8, catalog: []byte("{}")})
+	for i := range byte(batchesAtOnce) {
+		err = errors.Join(err, w.write(batchFrame, &batch{[]row{{keys.Append(nil, keys.FirstUserTable, []byte{i}), []byte("v")}}}))
+	}
+	path := filepath.Join(t.TempDir(), "backup")
+	if err := errors.Join(err, w.finish(nil), os.WriteFile(path, file.Bytes(), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	const refusals = 3
+	var arrived, answered atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/rows") {
+			if n := arrived.Add(1); n <= refusals {
+				time.Sleep(50 * time.Millisecond) // for another to come, if it may
+				if arrived.Load() != n {
+					t.Error("a batch was sent beside one that was about to fail")
+				}
+				w.WriteHeader(http.StatusServiceUnavailable)
+			} else {
+				answered.Add(1)
+			}
+		}
+	}))
+	defer node.Close()
+	client, err := admin.NewClient(admin.Target{URL: node.URL})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := Restore(t.Context(), client, path, io.Discard); err != nil || answered.Load() != batchesAtOnce {
+		t.Errorf("the restore has loaded %d batches, and ended with %v", answered.Load(), err)
+	}
+}
+
+func TestThrottleWidensAndNarrows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		th := newThrottle()
+		for _, step := range []struct {
+			takes        time.Duration
+			times, limit int
+		}{{slowBatch / 4, 100, batchesAtOnce}, {slowBatch, 1, batchesAtOnce / 2}, {slowBatch, 100, 1}} {
+			for range step.times {
+				_ = th.run(func() error { time.Sleep(step.takes); return nil })
+			}
+			if th.limit != step.limit {
+				t.Errorf("after batches of %v the limit is %d, and not %d", step.takes, th.limit, step.limit)
+			}
+		}
+	})
 }

@@ -299,6 +299,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [Under spread, one slow link or one slow node of two paused every site](one-slow-link-pauses-spread.md) |
 | hang | [After a power loss, eight good nodes waited for ever for the ninth](power-loss-recovery-waits-for-one-node.md) |
 | hang | [A restart beside a site with full disks stopped all commits](restart-beside-full-site-stops-commits.md) |
+| hang | [Over narrow links, `tidewater restore` stalled the new cluster and gave up](restore-stalls-narrow-links.md) |
 | hang | [With each link down one way, all nodes could stay cut off for good](ring-of-cuts-closes-before-a-relay.md) |
 | hang | [Commits stopped while each of the three links was down one way](ring-of-cuts-stops-commits.md) |
 | hang | [With home seconds away and other nodes restarted, nothing committed for as long as the links stayed slow](seal-is-given-up-before-a-slow-site-answers.md) |
