@@ -69,6 +69,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [After a cancelled `nextval`, a short `CYCLE` sequence gave one value twice in a row](cancelled-caller-keeps-a-value-of-a-cycle.md) |
 | wrong answer | [A parent's change from 1.0 to 1.00 did not cascade](cascade-skips-an-equal-key.md) |
 | wrong answer | [A delete left its row's index entry behind, if the indexed function caught a refusal](caught-refusal-leaves-an-index-entry.md) |
+| wrong answer | [Renaming an enum's label rebuilt another role's index with wrong entries, if its function caught the refusal](caught-refusal-spoils-a-rebuilt-index.md) |
 | wrong answer | [A DELETE took every row, because `live.trip.id` meant the column of `archive.trip`](column-of-another-schemas-table.md) |
 | wrong answer | [In the copy of a template, a column generated as `t::oid` was not equal to `t::oid`](copy-keeps-a-generated-oid.md) |
 | wrong answer | [In the copy of a template, a `regclass` column showed numbers and matched no table](copy-of-a-template-names-the-template.md) |

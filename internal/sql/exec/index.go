@@ -139,7 +139,11 @@ func (x *IndexWriter) requireOldEntry(f *Frame) {
 
 // MayCatch reports whether a function may handle an error. One that computes an index entry must give the same value to
 // every caller, and so may not if another's rights or search path could have avoided it.
+// Nor may any catch what Vet raises, since it would give a stranger another value than its table's owner.
 func (r *Run) MayCatch(code pgerr.Code) bool {
+	if r.Vet != nil && (code == "42501" || code == pgerr.NotSupported) {
+		return false
+	}
 	return !r.Indexing || !slices.Contains([]pgerr.Code{"42501", "42883", "42P01", "42704", "3F000"}, code)
 }
 
