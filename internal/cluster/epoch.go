@@ -53,7 +53,7 @@ type Epoch struct {
 	// Start is the previous epoch's cut. Every commit of this epoch lies above it [R7].
 	Start clock.Timestamp
 	// Checkpoint is Start, or how far the logs were durable when their voters last changed. Stores flush
-	// through it at once, since a new voter may lack what lies below.
+	// through it at once, since a new voter may lack what lies below. No cut lies below it, short of an operator's word.
 	Checkpoint clock.Timestamp
 	// Resumed is when the cluster last went on after its time had leapt, or 0. It was down for a while,
 	// or all its clocks were wrong when it started. Nobody can tell which, so the age of history counts from then.

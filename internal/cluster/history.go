@@ -73,14 +73,19 @@ func (v *View) Recoverable(counts func(*Peer) bool) (buckets keys.Set) {
 
 // ReachesStart reports whether some frontier within reach has got to the epoch's start, or the logs within reach could take one there.
 // If it errs, since a node lists only some of its stretches, it comes right as the frontier moves.
-func (v *View) ReachesStart() bool {
+func (v *View) ReachesStart() bool { return v.reaches(v.Epoch.Start) }
+
+// ReachesCheckpoint is ReachesStart for the furthest that the revision knows a frontier to have been.
+func (v *View) ReachesCheckpoint() bool { return v.reaches(v.Epoch.Checkpoint) }
+
+func (v *View) reaches(goal clock.Timestamp) bool {
 	var highest clock.Timestamp
 	for i := range v.Peers {
 		if v.Peers[i].Alive {
 			highest = max(highest, v.Peers[i].Status.Store.Frontier)
 		}
 	}
-	if highest >= v.Epoch.Start {
+	if highest >= goal {
 		return true
 	}
 	var stretches []Stretch
@@ -89,7 +94,9 @@ func (v *View) ReachesStart() bool {
 			stretches = append(stretches, v.Peers[i].Status.Logged...)
 		}
 	}
-	return coveredFrom(v.Epoch.Past, stretches) <= highest
+	current := v.Epoch.Current()
+	current.Cut = goal
+	return coveredFrom(append(slices.Clip(v.Epoch.Past), current), stretches) <= highest
 }
 
 // unbrokenFrom returns the earliest timestamp from which the stretches cover every log without a gap.

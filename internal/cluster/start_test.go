@@ -35,3 +35,25 @@ func TestReachesStart(t *testing.T) {
 		}
 	}
 }
+
+func TestReachesCheckpoint(t *testing.T) {
+	epoch := &Epoch{Number: 3, Start: 20, Checkpoint: 40, Logs: make([]Log, 2), Past: []Past{{Number: 2, Start: 10, Cut: 20, Holders: make([][]NodeID, 1)}}}
+	other := Stretch{3, 1, 20, 45}
+	for name, c := range map[string]struct {
+		frontier clock.Timestamp
+		logged   []Stretch
+		want     bool
+	}{
+		"a frontier is there, and no log is listed": {40, nil, true},
+		"the logs go on from an earlier epoch":      {15, []Stretch{{2, 0, 10, 20}, {3, 0, 20, 40}, other}, true},
+		"a former voter has what a new one skipped": {25, []Stretch{{3, 0, 20, 35}, {3, 0, 35, 50}, other}, true},
+		"nobody has what a new voter skipped":       {25, []Stretch{{3, 0, 20, 30}, {3, 0, 35, 50}, other}, false},
+		"the frontier has passed the gap":           {35, []Stretch{{3, 0, 35, 50}, other}, true},
+		"one log ends too soon":                     {25, []Stretch{{3, 0, 20, 39}, other}, false},
+	} {
+		view := &View{Epoch: epoch, Peers: []Peer{{Alive: true, Status: &Status{Store: StoreStatus{Frontier: c.frontier}, Logged: c.logged}}}}
+		if got := view.ReachesCheckpoint(); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}

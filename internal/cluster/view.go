@@ -48,7 +48,7 @@ type Status struct {
 	Starved bool
 	// Shipping says that a large entry is on its way from it to another site. That fills any link for a while.
 	Shipping bool
-	// LogDamaged says that one of its logs goes on after a damaged entry, which it has yet to get from another node.
+	// LogDamaged says that one of its logs goes on after a damaged entry, which it has yet to get from another node, or lacks an end that a seal may need.
 	LogDamaged bool
 	Load       Load
 	Store      StoreStatus

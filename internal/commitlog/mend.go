@@ -176,7 +176,7 @@ func (l *Logs) mend(view *cluster.View, now time.Duration) {
 		if r.name.Epoch < l.epoch.Number {
 			r.dropLostEnds()
 		}
-		damaged = damaged || l.lost(r) != 0
+		damaged = damaged || l.lost(r) != 0 || r.seal != nil && l.lostToSeal(r) != 0
 		if len(r.fragments) == 0 || r.name.Epoch > l.epoch.Number {
 			continue
 		}

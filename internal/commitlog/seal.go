@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,8 +28,8 @@ type seal struct {
 	// source is where the steward has said that more entries are, and asked is when that was last asked.
 	source cluster.NodeID
 	asked  time.Duration
-	// unreadableSince is when another node first asked for an entry that has gone bad here, or 0.
-	unreadableSince time.Duration
+	// unreadableSince has, for each entry that another node has asked for, since when every read of it has failed.
+	unreadableSince map[uint64]time.Duration
 }
 
 // ErrUnreadable reports that a seal waits for entries which were whole when this process read or wrote them, and no longer are.
@@ -36,7 +37,7 @@ var ErrUnreadable = errors.New("an entry of the commit log has gone bad; check t
 
 func (r *replica) takeSeal(m *Seal) {
 	if r.seal == nil {
-		r.seal = &seal{revision: m.Revision, end: r.synced()}
+		r.seal = &seal{revision: m.Revision, end: r.synced(), unreadableSince: map[uint64]time.Duration{}}
 		if r.voter != nil {
 			r.seal.end = r.voter.voted
 		}
@@ -82,18 +83,22 @@ func (r *replica) serve(to cluster.Process, m *fetch, epoch *cluster.Epoch, view
 	reply.stretch = stretch{first: first, skips: first > m.first}
 	if first < r.head().next() && r.mayShip(first, to, false, view) {
 		reply.after, reply.entries = r.closedBefore(first), r.read(first, r.head().next(), fetchBytes)
-		if len(reply.entries) == 0 && r.seal != nil {
-			r.noteUnreadable(first)
+		if r.seal != nil {
+			r.noteRead(first, len(reply.entries))
 		}
 	}
 	r.env.Send(to.Node, actor.CommitLog, reply)
 }
 
-// noteUnreadable has the node start over if a seal goes on asking for an entry that it cannot read. It has reported an end which
+// noteRead has the node start over if a seal goes on asking for an entry that it cannot read. It has reported an end which
 // no second site can reach. The next process finds the damage, keeps what follows it, and tells the seal of both.
-func (r *replica) noteUnreadable(index uint64) {
-	now := r.env.Now()
-	if r.seal.unreadableSince = cmp.Or(r.seal.unreadableSince, now); now >= r.seal.unreadableSince+unreadableLimit {
+func (r *replica) noteRead(index uint64, entries int) {
+	now, since := r.env.Now(), r.seal.unreadableSince
+	if entries > 0 {
+		maps.DeleteFunc(since, func(bad uint64, _ time.Duration) bool { return index <= bad && bad < index+uint64(entries) })
+		return
+	}
+	if since[index] = cmp.Or(since[index], now); now >= since[index]+unreadableLimit {
 		r.env.Crash(fmt.Errorf("%w (epoch %d, log %d, entry %d)", ErrUnreadable, r.name.Epoch, r.name.Log, index))
 	}
 }

@@ -154,7 +154,7 @@ func highestEnd(reports []report) (highest clock.Timestamp) {
 func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, bool) {
 	s, epoch := c.sealing, c.epoch
 	past := cluster.Past{Number: epoch.Number, Start: epoch.Start, Cut: cluster.Never}
-	if c.lacksStart(view, now) {
+	if c.lacksStart(view, now) || c.lacksCheckpoint(view, now) {
 		clear(s.reports) // They may be from the very disks that are to be replaced.
 		return past, false
 	}
@@ -182,6 +182,9 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 			return past, false
 		}
 		past.Cut = min(past.Cut, highest)
+	}
+	if past.Cut < c.leastCut() {
+		return past, false // Some node lists more than has been reported. It is asked once it is well.
 	}
 	if c.disproved(view, past.Cut, now) || c.hasLostSuccessor(view, now) {
 		return past, false
@@ -341,6 +344,35 @@ func (c *Control) lacksStart(view *cluster.View, now time.Duration) bool {
 			"bring back the nodes that are away, put the right disks back, or restore a backup into a new cluster", "epoch", c.epoch.Number)
 	}
 	return lacks
+}
+
+// leastCut returns how far the revision proves the logs to have gone. An operator who abandons nodes gives up what only those have.
+func (c *Control) leastCut() clock.Timestamp {
+	if len(c.shunned()) > 0 {
+		return c.epoch.Start
+	}
+	return c.epoch.Checkpoint
+}
+
+// lacksCheckpoint is lacksStart for this epoch's own commits, as far as a frontier had got when the voters last changed. A right
+// cut lies above those, so no successor could commit without them either.
+func (c *Control) lacksCheckpoint(view *cluster.View, now time.Duration) bool {
+	lacks := c.leastCut() > c.epoch.Start && !view.ReachesCheckpoint()
+	if lacks && now > c.sealing.began+sealLimit && c.complain.Due(now, complainEvery) {
+		c.env.Logger().Error("no disk within reach has the logs as far as they were when their voters last changed; "+
+			`bring back the nodes that are away, put the right disks back, or see "Two lost sites" in docs/runbook.md`, "epoch", c.epoch.Number)
+	}
+	return lacks
+}
+
+// SealedWithDamage returns a node within reach that has told a seal of a damaged log, or "". See end and mayHaveMore.
+func SealedWithDamage(view *cluster.View) cluster.NodeID {
+	for _, peer := range view.Peers {
+		if peer.Alive && peer.Status.Sealed && peer.Status.LogDamaged {
+			return peer.Node
+		}
+	}
+	return ""
 }
 
 // AheadOfLogs returns a node whose store has got further than every copy of some log within reach, or "". See disproved.

@@ -143,6 +143,9 @@ func TestDamagedLogOfAForgottenVoterIsNotPassedOver(t *testing.T) {
 			decided := s.record.revisions
 			s.record.revisions = decided[:1:1] // Only central's own disk tells of the others.
 			s.expectWait()
+			for _, m := range s.machines {
+				s.expect(strings.Contains(m.report().Summary, "is damaged or cut short"), "the status says why: %s", m.report().Summary)
+			}
 			s.central.kill()
 			s.central.disk, s.record.revisions = own, decided
 			s.central.start()

@@ -117,6 +117,14 @@ func (r *Report) judge(view *cluster.View) Verdict {
 	case !serves && !view.ReachesStart():
 		v.Summary = fmt.Sprintf("The cluster waits, since no disk within reach has the last commits before epoch %d. Bring back any node that is out of reach. "+
 			"If there is none and this lasts, disks are old or empty in two sites. Put their own disks back, or restore a backup.", view.Epoch.Number)
+	case !serves && control.SealedWithDamage(view) != "":
+		v.Summary = fmt.Sprintf("The cluster waits, since the log of %s is damaged or cut short, and may have had commits that no other disk within reach has. "+
+			"If that lasts, bring back any node that is out of reach, put back the own disks of any that were emptied or replaced, "+
+			`or see "A bad disk" in docs/runbook.md.`, control.SealedWithDamage(view))
+	case !serves && !view.ReachesCheckpoint():
+		v.Summary = fmt.Sprintf("The cluster waits, since no disk within reach has the logs of epoch %d as far as they are known to have gone. "+
+			"Bring back any node that is out of reach. If there is none and this lasts, disks are old, empty or damaged in two sites. "+
+			"Put their own disks back. If those are lost, stop those of one site, and see `tidewater member abandon --help`.", view.Epoch.Number)
 	case !serves && lacksRows(view):
 		v.Summary = "The cluster does not commit, since no node has the present rows of some buckets. " +
 			"If that lasts, disks are old or empty in two sites. Restore a backup."

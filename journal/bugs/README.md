@@ -43,6 +43,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | lost data | [ADD COLUMN under a pending trigger stored a row that could not be read](deferred-trigger-stores-corrupt-row.md) |
 | lost data | [`member drain` said that the site has every row, and it had almost none](drained-though-mate-is-empty.md) |
 | lost data | [After a snapshot in one site and a disk with only `control` in another, the cluster stalled, and their own disks no longer helped](epoch-ends-though-its-start-is-missing.md) |
+| lost data | [After two sites were spoiled, an epoch was cut below commits of which `control` still told](epoch-is-cut-below-its-checkpoint.md) |
 | lost data | [After two sites were spoiled, the cluster went on without a commit that one node still had in its log](forgotten-voter-has-the-commit.md) |
 | lost data | [A DROP … CASCADE on a node that was short of memory dropped unrelated views and checks](full-heap-drops-unrelated-objects.md) |
 | lost data | [An old disk took over the cluster, if both its history and the new one had had an abandonment](generations-of-two-histories-collide.md) |

@@ -14,6 +14,7 @@ wait for the damaged log of a node that is no voter.
 
 **Fix.** If the other sites' disks are not enough to end a log because some are blank, a seal asks every node within reach. It waits while
 one has entries after damage, or a watermark, beyond the end. That is the rule for voters, and with one spoiled site it never waits.
+Status names that node and says what to do. At first it only asked for nodes to be brought back, though all were within reach.
 
 **Cost.** A recovery from a power loss beside an emptied site takes a round trip and up to 0.15 s longer for each log, if some nodes do not vote.
 

@@ -13,6 +13,7 @@ no longer had the entry in memory.
 waited for that copy.
 
 **Fix.** If a sealed log is asked for an unreadable entry, and again 1.5 s later, the node starts over. The next process finds the damage,
-keeps what follows it, and the seal weighs it as any other.
+keeps what follows it, and the seal weighs it as any other. Each entry is timed by itself, and a good read of it clears that
+(`TestOnlyAnEntryThatStaysUnreadableEndsTheProcess` in `internal/commitlog`). At first any two failed reads under one seal were enough.
 
 **Cost.** That node drops its clients, at a time when the cluster commits nothing.

@@ -8,8 +8,15 @@
 their running nodes. Or the log at the adjudicator's site is damaged, and the other site is put back. The cluster goes on without the
 commit, and says nothing. So it does if a log is cut or removed together with the file `watermark`, which is to make a snapshot by hand.
 One snapshot of a running node is enough, if the other disk is empty, is an older copy, or has lost its log. What is left of that other disk
-may show that the snapshot is old. With `control` alone left, [the cluster waits](epoch-ends-though-its-start-is-missing.md) if that names an
-epoch whose start no disk reaches. If the third site has the logs up to that start, it goes on without the commit.
+may show that the snapshot is old. The cluster waits if a store has got further than the logs, if a log or a watermark of the epoch tells of
+more, or if `control` names a [start](epoch-ends-though-its-start-is-missing.md) or a [checkpoint](epoch-is-cut-below-its-checkpoint.md) that
+no disk reaches. `control` tells of no commit since the voters last changed. So with that alone left, later commits are lost if the third
+site has the logs up to that change.
+
+Three signs are not used, and the proof below does not cover a disk that has only those. A watermark of an epoch that no `control` and no log
+tells of names no cluster or history, so one that was left behind in an emptied folder would stop a sound cluster. A segment's header says
+how far the log was durable, which can be beyond the entries that its node ever had, and a seal is not told of that. And a store that cannot
+be opened is set aside unread. Nor does a sign count while its node is out of reach, if the rest are enough to end the epoch.
 
 **Cause.** A site whose disk has gone back whole is, byte for byte, a site that the commit had not reached when the power failed. The third
 site has never heard of it either.
