@@ -88,6 +88,7 @@ Elsewhere:
 - A drain, and the return to healthy, wait until the history of the change feed has been fetched, at up to 50 MB a second.
 - A damaged store is rebuilt beside itself, which needs room for a second copy.
 - A transaction that outlasts 8 s or a fail-over gets 40001 if its reads cannot be proved unchanged, where equal values used to do.
+- One whose check takes over 4 s [reads the commit logs](bugs/long-transaction-rechecks-for-ever.md), once for each of its tables that was written meanwhile.
 - A writer can wait 4.5 s behind a slow client's retry, so that such a client wins at all. Behind a very slow one's it [is refused](bugs/very-slow-transaction-never-commits.md), for up to 5.5 minutes, and a fifth of the time.
 - After a 40001, a transaction that begins otherwise and writes one of the same rows [waits in line there](bugs/changed-retry-needs-a-sixth-try.md), for a round trip at least.
 - A row's writers each wait for a turn, [for up to 5 s on end](bugs/admitted-line-is-held-up.md), while a line of one-message transactions is served. A slow retry waits for that line too.

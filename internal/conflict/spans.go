@@ -45,9 +45,7 @@ func (h *History) CheckSpans(reads []SpanRead) Verdict {
 // to try, it yields the rest untried. It changes the order of the scans.
 func (h *History) NewerInAny(reads []SpanRead, among keys.Set) iter.Seq[recent.Row] {
 	reads = slices.DeleteFunc(reads, func(r SpanRead) bool { return h.Untouched(r.Span.Table, r.AsOf) })
-	slices.SortFunc(reads, func(a, b SpanRead) int {
-		return cmp.Or(cmp.Compare(a.Span.Table, b.Span.Table), bytes.Compare(a.Span.Start, b.Span.Start))
-	})
+	slices.SortFunc(reads, byStart)
 	return func(yield func(recent.Row) bool) {
 		var index spanIndex
 		for rest := reads; len(rest) > 0; {
@@ -60,6 +58,28 @@ func (h *History) NewerInAny(reads []SpanRead, among keys.Set) iter.Seq[recent.R
 				}
 			}
 			rest = rest[count:]
+		}
+	}
+}
+
+func byStart(a, b SpanRead) int {
+	return cmp.Or(cmp.Compare(a.Span.Table, b.Span.Table), bytes.Compare(a.Span.Start, b.Span.Start))
+}
+
+// Holding returns a function that yields those of one table's scans whose span holds a key. It changes the order of the scans.
+func Holding(reads []SpanRead) func(keys.Key) iter.Seq[*Predicate] {
+	var x spanIndex
+	if slices.SortFunc(reads, byStart); len(reads) > 0 {
+		x.build(reads)
+	}
+	return func(key keys.Key) iter.Seq[*Predicate] {
+		return func(yield func(*Predicate) bool) {
+			columns := key.Columns()
+			for i := x.begun(columns) - 1; i >= 0 && endsAfter(x.reach[i], columns); i-- {
+				if r := &x.reads[i]; r.Span.Contains(key) && !yield(r.Predicate) {
+					return
+				}
+			}
 		}
 	}
 }
@@ -88,11 +108,15 @@ func (x *spanIndex) build(reads []SpanRead) (buckets keys.Set, oldest clock.Time
 
 func endsAfter(end, columns []byte) bool { return len(end) == 0 || bytes.Compare(end, columns) > 0 }
 
+// begun returns how many of the spans start at or before some columns.
+func (x *spanIndex) begun(columns []byte) int {
+	return sort.Search(len(x.reads), func(i int) bool { return bytes.Compare(x.reads[i].Span.Start, columns) > 0 })
+}
+
 // changedBy reports whether a version changes what any of the scans read, or is one too many to try.
 func (x *spanIndex) changedBy(row recent.Row) bool {
 	columns := row.Key.Columns()
-	begun := sort.Search(len(x.reads), func(i int) bool { return bytes.Compare(x.reads[i].Span.Start, columns) > 0 })
-	for i := begun - 1; i >= 0 && endsAfter(x.reach[i], columns); i-- {
+	for i := x.begun(columns) - 1; i >= 0 && endsAfter(x.reach[i], columns); i-- {
 		r := &x.reads[i]
 		if row.Version <= r.AsOf || !r.Used.Meets(row.Changed) || !r.Span.Contains(row.Key) {
 			x.passed++

@@ -95,12 +95,17 @@ func (g *Gateway) Written(table keys.Table) (last, frontier clock.Timestamp) {
 
 // Notifications implements Database.
 func (g *Gateway) Notifications(ctx context.Context, after clock.Timestamp) (commits []Commit, through clock.Timestamp, err error) {
-	const limit = 1024
 	s := g.newSession()
 	defer s.Close()
 	s.SetContext(ctx)
 	s.at = g.frontier()
-	commits, err = s.changes(after, limit, keys.NotificationTable)
+	return s.writesOf(keys.NotificationTable, after)
+}
+
+// writesOf returns the first commits above after that wrote a table, with those writes alone, and how far that is all of them.
+func (s *session) writesOf(table keys.Table, after clock.Timestamp) (commits []Commit, through clock.Timestamp, err error) {
+	const limit = 1024
+	commits, err = s.changes(after, limit, table)
 	size := 0
 	for i := range commits {
 		size += commits[i].Size()
@@ -208,7 +213,7 @@ func (g *Gateway) receiveHistory(m *commitlog.History) {
 			case !m.Missing && q.wasAskedAs(m.ID):
 				q.answer = m
 				call.open--
-				if q.Only == 0 { // A node reads notifications once for all its clients.
+				if q.Only != keys.NotificationTable { // A node reads notifications once for all its clients.
 					g.changeReads.charge(call.role, m.Work, g.env.Now())
 				}
 			case q.ID != m.ID:

@@ -17,9 +17,11 @@ func (g *Gateway) publishPins() {
 	byRole, frontier := map[string][]int64{}, g.frontier()
 	g.mu.Lock()
 	for _, s := range g.sessions {
-		if at := clock.Timestamp(s.pin.Load()); at != 0 && pinEvery < frontier.Sub(at) && frontier.Sub(at) < maxPinned {
-			role := *s.pinnedBy.Load()
-			byRole[role] = append(byRole[role], cluster.PinOf(at))
+		for _, pin := range [...]int64{s.pin.Load(), s.checkPin.Load()} {
+			if at := clock.Timestamp(pin); at != 0 && pinEvery < frontier.Sub(at) && frontier.Sub(at) < maxPinned {
+				role := *s.pinnedBy.Load()
+				byRole[role] = append(byRole[role], cluster.PinOf(at))
+			}
 		}
 	}
 	g.mu.Unlock()

@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -47,12 +48,24 @@ type recheck struct {
 	// These are what is left of maxVersions and maxVersionTime.
 	versionsLeft int
 	timeLeft     time.Duration
+	// until is the session's busyTime from which it begins no further read.
+	until time.Duration
 }
+
+var errSlowCheck = errors.New("the check against the stores takes too long")
+
+// busyTime is a clock that stands still while the statement makes no progress.
+func (s *session) busyTime() time.Duration { return s.g.env.Now() - s.waited }
 
 // changedSince reports whether the stores, as of s.at, show a write above since to anything of the
 // attempt that a level checks. The snapshot at since must still be pinned.
 func (s *session) changedSince(since clock.Timestamp, isolation Isolation, why purpose) (bool, error) {
-	c := &recheck{s, since, why, maxVersions, maxVersionTime}
+	return s.changedSinceUntil(since, isolation, why, math.MaxInt64)
+}
+
+// changedSinceUntil is changedSince, but gives up with errSlowCheck at a busyTime.
+func (s *session) changedSinceUntil(since clock.Timestamp, isolation Isolation, why purpose, until time.Duration) (bool, error) {
+	c := &recheck{s, since, why, maxVersions, maxVersionTime, until}
 	changed, err := c.rowsChanged(isolation)
 	for i := 0; i < len(s.spans) && !changed && err == nil; i++ {
 		if read := &s.spans[i]; read.guarded || isolation == Serializable {
@@ -65,8 +78,8 @@ func (s *session) changedSince(since clock.Timestamp, isolation Isolation, why p
 	return changed || err != nil, err
 }
 
-func (c *recheck) rowsChanged(isolation Isolation) (bool, error) {
-	s, since := c.session, c.since
+// rowsToCheck returns the rows and definitions that a level checks, in the tables that may have been written above since.
+func (s *session) rowsToCheck(since clock.Timestamp, isolation Isolation) []*row {
 	definitions := make([]row, len(s.relies))
 	var checked []*row
 	for i, d := range s.relies {
@@ -79,8 +92,15 @@ func (c *recheck) rowsChanged(isolation Isolation) (bool, error) {
 			checked = append(checked, &s.rows[i])
 		}
 	}
-	checked = slices.DeleteFunc(checked, func(r *row) bool { return s.g.written.Last(r.Key.Table()) <= since })
-	for chunk := range slices.Chunk(checked, recheckBatch) {
+	return slices.DeleteFunc(checked, func(r *row) bool { return s.g.written.Last(r.Key.Table()) <= since })
+}
+
+func (c *recheck) rowsChanged(isolation Isolation) (bool, error) {
+	s, since := c.session, c.since
+	for chunk := range slices.Chunk(s.rowsToCheck(since, isolation), recheckBatch) {
+		if s.busyTime() >= c.until {
+			return true, errSlowCheck
+		}
 		now := make([]recent.Row, len(chunk))
 		for i, r := range chunk {
 			now[i].Key = r.Key
@@ -126,11 +146,11 @@ func (c *recheck) rowChanged(was []byte, newest recent.Row, watched keys.Parts, 
 
 var errVersionLost = errors.New("no store has the rows' earlier versions any more")
 
-func (c *recheck) fillAsOf(at clock.Timestamp, rows []recent.Row) error {
-	now := c.at
-	c.at = at
-	err := c.fill(rows)
-	if c.at = now; errors.Is(err, errSnapshotLost) {
+func (s *session) fillAsOf(at clock.Timestamp, rows []recent.Row) error {
+	now := s.at
+	s.at = at
+	err := s.fill(rows)
+	if s.at = now; errors.Is(err, errSnapshotLost) {
 		return errVersionLost
 	}
 	return err
@@ -149,6 +169,9 @@ func differs(parts keys.Parts, changed func(was, is []byte) keys.Parts, was, is 
 func (c *recheck) spanChanged(read *spanRead) (bool, error) {
 	q := store.Scan{Span: read.span, Buckets: read.span.Buckets(), Limit: lastPage, Since: c.since}
 	for more := c.g.written.Last(read.span.Table) > c.since; more; {
+		if c.busyTime() >= c.until {
+			return true, errSlowCheck
+		}
 		page, err := c.scan(&q, nil)
 		if err != nil {
 			return true, err

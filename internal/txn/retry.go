@@ -76,6 +76,8 @@ type place struct {
 	lastRows map[string]bool
 	// waitedLate says that it has written one, and waited there.
 	waitedLate bool
+	// outlastsMemory says that a one-message attempt was too old for its adjudicator by its own length.
+	outlastsMemory bool
 	// kept, if not 0, is the lock request that keeps its turn until the next try has made its own.
 	kept uint64
 }

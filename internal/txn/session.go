@@ -20,8 +20,8 @@ type session struct {
 	g      *Gateway
 	parker Parker
 	id     uint64
-	// pin is the open snapshot, or 0. The core reads it.
-	pin atomic.Int64
+	// pin is the open snapshot, or 0, and checkPin the newer one that a long check reads. The core reads them.
+	pin, checkPin atomic.Int64
 	// pinnedBy is the role of that snapshot, and payer the one that the attempt's memory counts against.
 	pinnedBy atomic.Pointer[string]
 	payer    string
@@ -315,6 +315,7 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 			// Snapshot isolation spares it the check of its reads, but only on a fresh snapshot.
 			fresh = opts.Isolation == RepeatableRead && !s.needsOnlyNewPlan()
 		case errVoid, errSnapshotLost:
+			fresh = fresh || s.place.outlastsMemory // If it only reads, it then needs no check.
 		default:
 			return answer, err
 		}
@@ -351,6 +352,9 @@ const maxAttempts = 12
 func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte, error) {
 	if err := s.checkName(s.opts.Name); err != nil {
 		return nil, err
+	}
+	if s.place.outlastsMemory {
+		program = nil // With one it would start over, and be too old again.
 	}
 	answer, commit, err := s.runOrHandOver(program, attempt)
 	if s.handedOver = err == errTooFar; s.handedOver {

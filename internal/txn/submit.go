@@ -136,6 +136,7 @@ func (s *session) send(call *submitCall) (*commitlog.Commit, error) {
 	if err != nil {
 		return nil, err
 	}
+	checks := catchUp{pinned: call.Checked}
 	for floor := clock.Timestamp(0); ; floor = call.verdict.Floor {
 		if err := s.await(floor, false, true); err != nil {
 			return nil, err
@@ -144,7 +145,7 @@ func (s *session) send(call *submitCall) (*commitlog.Commit, error) {
 			return nil, pgerr.From(err)
 		}
 		if floor != 0 {
-			if err := s.checkAgain(&call.Request); err != nil {
+			if err := s.checkAgain(&call.Request, &checks); err != nil {
 				return nil, err
 			}
 		}
@@ -165,7 +166,7 @@ func (s *session) send(call *submitCall) (*commitlog.Commit, error) {
 			s.needsHome = true
 			return nil, errVoid
 		case ruling == adjudicator.TooOld && call.Program != nil:
-			s.place.floor = call.verdict.Floor
+			s.place.floor, s.place.outlastsMemory = call.verdict.Floor, s.took-s.waited > maxStoreTime
 			if s.oneMessage && call.Checked >= s.g.board.View.Load().Epoch.Start && s.waited > ordinaryWait {
 				s.place.tries++ // It grew old in a queue, and not in a fail-over.
 			}
@@ -180,21 +181,4 @@ func (s *session) send(call *submitCall) (*commitlog.Commit, error) {
 		s.lose(call.verdict, true)
 		return nil, errConflict
 	}
-}
-
-// checkAgain checks a request against the stores up to the frontier, so that an adjudicator need
-// check it only from there. That is how a transaction outlives a hand-off, or runs for minutes.
-func (s *session) checkAgain(r *adjudicator.Request) (err error) {
-	// The old snapshot stays pinned meanwhile, since what a scan read is not all kept.
-	s.at = s.g.frontier()
-	if !r.Aborted {
-		why := forCommit
-		if r.Start == 0 {
-			why = forNewStart
-		}
-		r.Aborted, err = s.changedSince(r.Checked, s.checkedAt, why)
-	}
-	s.pin.Store(int64(s.at))
-	r.Checked = s.at
-	return err
 }

@@ -19,6 +19,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
+| promise | [A transaction whose scans take longer than the commit logs keep anything gets 54000 while others write its tables](scans-outlast-the-logs.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
 | promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
@@ -291,6 +292,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | hang | [A large commit that was lost on its way stopped all commits for a second a MiB](large-commit-lost-stops-all-commits.md) |
 | hang | [A large commit crossed a narrow link several times](large-request-is-sent-again-and-again.md) |
 | hang | [After a power loss, a node refused its own log as not being the one that was vouched for](list-of-boots-outruns-control.md) |
+| hang | [A transaction with over 8 s of scans never got through its COMMIT while others wrote the same tables](long-transaction-rechecks-for-ever.md) |
 | hang | [Around a very lossy link, the requests of one pair of nodes stood still for 5 to 9 s](lossy-link-holds-requests-for-seconds.md) |
 | hang | [Log files that had been mended long before kept the cluster from coming back](mended-file-stops-a-later-seal.md) |
 | hang | [A damaged log file that had long been mended came back after a power loss, and stopped the cluster](mended-segment-comes-back.md) |

@@ -1,0 +1,193 @@
+package txn
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/clock"
+	"tidewater/internal/conflict"
+	"tidewater/internal/keys"
+	"tidewater/internal/pgerr"
+	"tidewater/internal/recent"
+)
+
+// A request that is older than its adjudicator's memory is checked at the gateway up to the frontier [R4]. That is how a transaction
+// outlives a hand-off, or runs for minutes. The stores do that at the cost of reading again all that was read. If that takes longer than
+// an adjudicator remembers, the request is too old again, however often it is checked. So a slow check goes to the commit logs. Their
+// cost is that of what was written meanwhile, which is less with every round.
+
+const (
+	// maxStoreTime is how long the stores are asked for one request. It is half of what an adjudicator remembers.
+	maxStoreTime = 4 * time.Second
+	// A request that is still too old after maxSlowChecks, each of over ordinaryWait, is not catching up.
+	maxSlowChecks = 4
+)
+
+// catchUp is what one request's checks have in common.
+type catchUp struct {
+	// pinned is a snapshot that the stores keep, and at which all of the attempt's reads hold.
+	pinned     clock.Timestamp
+	spent      time.Duration
+	slowChecks int
+}
+
+// checkAgain checks a request up to the frontier, so that an adjudicator need check it only from there.
+func (s *session) checkAgain(r *adjudicator.Request, c *catchUp) (err error) {
+	if c.slowChecks == maxSlowChecks {
+		return pgerr.New(pgerr.LimitExceeded, "a commit may take %d long checks of its reads, and others wrote its tables faster than "+
+			"those could follow; split the transaction into several", maxSlowChecks)
+	}
+	began := s.busyTime()
+	if s.at = s.g.frontier(); !r.Aborted {
+		r.Aborted, err = s.changedUpToFrontier(r, c)
+	}
+	took := s.busyTime() - began
+	if c.spent += took; took > ordinaryWait {
+		c.slowChecks++
+	}
+	r.Checked = s.at
+	return err
+}
+
+// changedUpToFrontier may move s.at further. What it reports holds up to there.
+func (s *session) changedUpToFrontier(r *adjudicator.Request, c *catchUp) (bool, error) {
+	why := forCommit
+	if r.Start == 0 {
+		why = forNewStart
+	}
+	changed, err := s.changedSinceUntil(r.Checked, s.checkedAt, why, s.busyTime()+maxStoreTime-c.spent)
+	if err == errSlowCheck {
+		s.at = s.g.frontier()
+		changed, err = s.loggedSince(r.Checked, c.pinned)
+		if err == nil || pgerr.From(err).Code != pgerr.SnapshotTooOld {
+			return changed, err // The pin stays, since no store need have s.at any more.
+		}
+		s.at = s.g.frontier() // The logs have been trimmed.
+		s.checkPin.Store(int64(s.at))
+		defer s.checkPin.Store(0)
+		changed, err = s.changedSince(r.Checked, s.checkedAt, why)
+	}
+	// The old snapshot has stayed pinned meanwhile, since what a scan read is not all kept.
+	c.pinned = s.at
+	s.pin.Store(int64(s.at))
+	return changed, err
+}
+
+// tableReads is what is checked of one table.
+type tableReads struct {
+	// rows has the parts that must be unchanged, by key.
+	rows  map[string]keys.Parts
+	spans []conflict.SpanRead
+	// unlisted has the scans with a filter that have not kept the rows which matched it.
+	unlisted map[*conflict.Predicate]bool
+}
+
+// loggedSince is changedSince by the commit logs, which have every write and what it changed. So it goes by an adjudicator's rules.
+func (s *session) loggedSince(since, pinned clock.Timestamp) (bool, error) {
+	byTable := s.readsByTable(since)
+	for _, table := range slices.Sorted(maps.Keys(byTable)) {
+		reads := byTable[table]
+		holding := conflict.Holding(reads.spans)
+		for after := since; after < s.at; {
+			commits, through, err := s.writesOf(table, after)
+			if err != nil {
+				return true, err
+			}
+			var doubts []doubt
+			for i := range commits {
+				for _, w := range commits[i].Writes {
+					if err := s.proceed(0); err != nil {
+						return true, err
+					}
+					if reads.changedBy(w, holding(w.Key), &doubts) {
+						return true, nil
+					}
+				}
+			}
+			if changed, err := s.anyMatched(doubts, pinned); changed || err != nil {
+				return true, err
+			}
+			after = through
+		}
+	}
+	return false, nil
+}
+
+// readsByTable leaves out the tables that have no write above since.
+func (s *session) readsByTable(since clock.Timestamp) map[keys.Table]*tableReads {
+	byTable := map[keys.Table]*tableReads{}
+	of := func(table keys.Table) *tableReads {
+		if byTable[table] == nil {
+			byTable[table] = &tableReads{rows: map[string]keys.Parts{}, unlisted: map[*conflict.Predicate]bool{}}
+		}
+		return byTable[table]
+	}
+	for _, r := range s.rowsToCheck(since, s.checkedAt) {
+		rows, used := of(r.Key.Table()).rows, r.checkedParts(s.checkedAt)
+		if also, twice := rows[string(r.Key)]; twice { // A definition may have been read as a row too.
+			used = used.Union(also)
+		}
+		rows[string(r.Key)] = used
+	}
+	for i := range s.spans {
+		read := &s.spans[i]
+		if !read.guarded && s.checkedAt != Serializable || s.g.written.Last(read.span.Table) <= since {
+			continue
+		}
+		reads := of(read.span.Table)
+		p := &conflict.Predicate{Span: read.span, Used: read.use.parts(), Match: read.match, Skipping: read.skipping()}
+		if read.kept != keptNothing {
+			p.Matched = read.rows
+		} else if p.Match != nil && p.Skipping == nil {
+			reads.unlisted[p] = true
+		}
+		reads.spans = append(reads.spans, conflict.SpanRead{Predicate: p, AsOf: since})
+	}
+	return byTable
+}
+
+// doubt is a write that changes a scan's answer if its row matched before.
+type doubt struct {
+	key   keys.Key
+	match conflict.Match
+}
+
+// changedBy reports whether a write is sure to change its row's read, or that of a scan that holds it. It adds what it cannot tell to doubts.
+func (t *tableReads) changedBy(w keys.Write, holding iter.Seq[*conflict.Predicate], doubts *[]doubt) bool {
+	if used, checked := t.rows[string(w.Key)]; checked && used.Meets(w.Changed) {
+		return true
+	}
+	for p := range holding {
+		if p.ChangedBy(w.Key, w.Value, w.Changed) {
+			return true
+		}
+		if t.unlisted[p] && p.Used.Meets(w.Changed) {
+			*doubts = append(*doubts, doubt{w.Key, p.Match})
+		}
+	}
+	return false
+}
+
+// anyMatched reports whether any of the rows matched its filter at a snapshot, or may have.
+func (s *session) anyMatched(doubts []doubt, at clock.Timestamp) (bool, error) {
+	for chunk := range slices.Chunk(doubts, recheckBatch) {
+		older := make([]recent.Row, len(chunk))
+		for i := range chunk {
+			older[i].Key = chunk[i].key
+		}
+		if err := s.fillAsOf(at, older); err == errVersionLost {
+			return true, nil
+		} else if err != nil {
+			return true, err
+		}
+		for i, was := range older {
+			if was.Value != nil && chunk[i].match(was.Key, was.Value) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
