@@ -416,6 +416,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [A sound store was set aside because the node was not permitted to read one of its files](unreadable-table-sets-the-store-aside.md) |
 | promise | [A query got 42501 for a function in a view's column that it did not use](unused-view-column-needs-execute.md) |
 | promise | [On a nearly full disk, one role's updates had everybody's refused](updates-take-the-reserve.md) |
+| promise | [After an upgrade, the dump of a `regclass` column's default did not load](upgraded-dump-does-not-load.md) |
 | promise | [An interactive transaction of over 4 s never committed on a row that others kept writing](very-slow-transaction-never-commits.md) |
 | promise | [`FOR UPDATE` of a view asked for the caller's privilege on its table](view-lock-asks-the-wrong-role.md) |
 | promise | [With several adjudicators, the cluster could wait for a site and not say so](wait-for-another-log-is-not-reported.md) |

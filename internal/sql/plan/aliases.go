@@ -92,6 +92,7 @@ func (u *Unit) followAlias(literal *pg.String, t types.Type) {
 	if d == nil || literal == nil || isNumbered(literal.Sval) {
 		return
 	}
+	u.recallAlias(literal, t)
 	switch t {
 	case types.Regclass:
 		u.followRegclass(literal, u.naming == qualifying)

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
 
@@ -54,6 +55,30 @@ func (u *Unit) recallCall(n *pg.FuncCall, s *scope) {
 		n.Funcname = []*pg.Node{pg.MakeStrNode(catalog.CatalogSchema), pg.MakeStrNode(name)}
 	case r != nil:
 		n.Funcname = taggedName(r.Def, schema, name)
+	}
+}
+
+// recallAlias gives a literal of regclass or regtype the schema that an earlier release has left out. It was looked up by
+// each session's search path, so its meaning is plain only if just one schema has the name.
+func (u *Unit) recallAlias(literal *pg.String, t types.Type) {
+	names, _ := parse.SplitNames(strings.TrimSuffix(literal.Sval, "[]"), '.')
+	if u.defining().history == nil || len(names) != 1 {
+		return
+	}
+	has := u.schema.hasRelation
+	if _, notBuiltIn := types.Lookup(names[0], nil, false); t == types.Regtype && notBuiltIn != nil {
+		has = func(in catalog.Namespace, name string) bool { return u.schema.Catalog.Enum(in, name) != nil }
+	} else if t != types.Regclass || has(u.schema.Namespace(catalog.CatalogSchema), names[0]) {
+		return
+	}
+	var found []string
+	for _, schema := range u.schema.Database.Schemas {
+		if in := u.schema.Namespace(schema.Name); !in.Temporary() && has(in, names[0]) {
+			found = append(found, schema.Name)
+		}
+	}
+	if len(found) == 1 {
+		literal.Sval = quotedList(found[0]) + "." + literal.Sval
 	}
 }
 

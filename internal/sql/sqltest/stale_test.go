@@ -21,6 +21,11 @@ func withOldRegexps(t *testing.T, statements string) *client {
 }
 
 func serverWithOldRegexps(t *testing.T, statements string) server {
+	return serverOfEarlierRelease(t, statements, "[a-z_]", `\\w`)
+}
+
+// serverOfEarlierRelease has that release write one text in the place of another, throughout its encoded catalog.
+func serverOfEarlierRelease(t *testing.T, statements, text, earlier string) server {
 	engine := session.NewEngine()
 	db := txntest.New(txntest.Options{Rerun: engine.NewRerun()})
 	s := server{t, serveWith(t, engine, db)}
@@ -34,7 +39,7 @@ func serverWithOldRegexps(t *testing.T, statements string) server {
 		if err != nil {
 			return nil, false, err
 		}
-		old, err := catalog.Decode[catalog.Catalog](bytes.ReplaceAll(catalog.Encode(now), []byte("[a-z_]"), []byte(`\\w`)))
+		old, err := catalog.Decode[catalog.Catalog](bytes.ReplaceAll(catalog.Encode(now), []byte(text), []byte(earlier)))
 		if err != nil {
 			return nil, false, err
 		}
@@ -261,4 +266,14 @@ func TestStaleColumnCanBeRepairedUnderAViewAndATrigger(t *testing.T) {
 	if plan := strings.Join(c.run("EXPLAIN SELECT s FROM t WHERE stem = 'a'"), "\n"); !strings.Contains(plan, "t_stem_idx") {
 		t.Errorf("the column's index is still not used:\n%s", plan)
 	}
+}
+
+// A dump is loaded under an empty search path.
+func TestUpgradeGivesLiteralsTheSchemasOfWhatTheyName(t *testing.T) {
+	c := serverOfEarlierRelease(t, `CREATE SCHEMA other; CREATE TABLE t (); CREATE TYPE e AS ENUM (); CREATE TABLE twice (); CREATE TABLE other.twice ();
+		CREATE TABLE log (a regclass DEFAULT 't', b regtype DEFAULT 'e[]', c regclass DEFAULT 'twice', d regclass DEFAULT 'pg_class')`,
+		"'public.", "'").connect("tidewater", "tidewater")
+	c.must("SET search_path = ''")
+	c.gives("SELECT string_agg(split_part(pg_get_expr(adbin, adrelid), '::', 1), ' ' ORDER BY adnum) FROM pg_attrdef WHERE adnum < 4", "| 'public.t' 'public.e[]' 'twice' |")
+	c.gives("SET search_path = other; INSERT INTO public.log DEFAULT VALUES RETURNING *", "| public.t | public.e[] | twice | pg_class |")
 }
