@@ -86,6 +86,7 @@ Elsewhere:
 - A node [starts over](bugs/decayed-tail-stops-the-seal.md), and drops its clients, if a seal asks it for 1.5 s for an entry that has gone bad on its disk.
 - The cluster waits, and says for what, if a log's entry is bad in every copy, or bad beside an empty or old disk. That includes its last entries. A store that is behind keeps its rows until it is safe to copy them anew.
 - A drain, and the return to healthy, wait until the history of the change feed has been fetched, at up to 50 MB a second.
+- A node with a damaged log asks for [up to 64 gaps at a time](bugs/gaps-are-mended-one-by-one.md), which may bring it 2 MB more every 0.1 s. A chunk of a store's copy may [wait for the batch before its own](bugs/each-chunk-cuts-a-layer.md).
 - A damaged store is rebuilt beside itself, which needs room for a second copy.
 - A transaction that outlasts 8 s or a fail-over gets 40001 if its reads cannot be proved unchanged, where equal values used to do.
 - One whose check takes over 4 s [reads the commit logs](bugs/long-transaction-rechecks-for-ever.md), once for each of its tables that was written meanwhile.

@@ -22,6 +22,8 @@ const (
 	stalledMendEvery = time.Second
 	// answerTries is a round trip on earth, in requests.
 	answerTries = 4
+	// gapsAtOnce bounds the gaps that one node is asked for at a time.
+	gapsAtOnce = 64
 )
 
 // fragment is whole entries in a row that follow damage. An entry does not carry its index, so theirs
@@ -84,6 +86,9 @@ type mending struct {
 	// tries counts the requests since the last that brought something, and turn says whom to ask for what.
 	tries, turn int
 	due         time.Duration
+	// leading is the gap that was last asked for in a whole piece. The others are not asked for again before othersDue.
+	leading   hole
+	othersDue time.Duration
 	// askedAll says that each node within reach has been asked twice since, and has had time to answer.
 	askedAll bool
 }
@@ -285,7 +290,8 @@ func (r *replica) hasRoomAfter(i int) bool {
 	return !r.writing()
 }
 
-// askForGap asks the next holder for what is missing before one of the fragments.
+// askForGap asks the next holder for what is missing before one of the fragments, and for a small piece of each other
+// gap. One at a time, each gap would cost a round of all nodes, and stores that wait for the log would wait for all those.
 func (l *Logs) askForGap(r *replica, cut clock.Timestamp, view *cluster.View, now time.Duration) {
 	if r.due = now + mendEvery; !r.mayMend() {
 		r.due = now + stalledMendEvery
@@ -299,8 +305,29 @@ func (l *Logs) askForGap(r *replica, cut clock.Timestamp, view *cluster.View, no
 		r.turn++
 	}
 	r.askedAll = r.tries > 2*len(others)+answerTries
-	g := r.fragments[r.turn/len(others)%len(r.fragments)]
-	m := &askPast{hole: hole{name: r.name}, first: firstIndex}
+	holder, first := others[r.turn%len(others)].Node, r.turn/len(others)%len(r.fragments)
+	asks := []askPast{r.gapBefore(r.fragments[first], cut)}
+	if r.leading = asks[0].hole; r.tries == mendTries {
+		l.env.Logger().Error("a log is damaged, and no node within reach has what is missing; see \"A bad disk\" in docs/runbook.md",
+			"file", r.fragments[first].path, "entry", asks[0].first)
+	}
+	if now >= r.othersDue {
+		r.othersDue = now + mendEvery
+		for i := 1; i < min(len(r.fragments), gapsAtOnce); i++ {
+			m := r.gapBefore(r.fragments[(first+i)%len(r.fragments)], cut)
+			if m.small = true; !slices.ContainsFunc(asks, func(other askPast) bool { return other.hole == m.hole }) {
+				asks = append(asks, m)
+			}
+		}
+	}
+	for _, m := range asks {
+		l.env.Send(holder, actor.CommitLog, &m)
+	}
+}
+
+// gapBefore returns the request for what is missing before a fragment.
+func (r *replica) gapBefore(g *fragment, cut clock.Timestamp) askPast {
+	m := askPast{hole: hole{name: r.name}, first: firstIndex}
 	i, _ := r.runBefore(g, cut)
 	if i >= 0 {
 		m.first = r.runs[i].next()
@@ -308,11 +335,7 @@ func (l *Logs) askForGap(r *replica, cut clock.Timestamp, view *cluster.View, no
 	if i+1 < len(r.runs) {
 		m.hole.end = r.runs[i+1].first
 	}
-	if r.tries == mendTries {
-		l.env.Logger().Error("a log is damaged, and no node within reach has what is missing; see \"A bad disk\" in docs/runbook.md",
-			"file", g.path, "entry", m.first)
-	}
-	l.env.Send(others[r.turn%len(others)].Node, actor.CommitLog, m)
+	return m
 }
 
 // takeMissing takes an answer to askForGap.
@@ -322,7 +345,11 @@ func (l *Logs) takeMissing(m *pastEntries) {
 		return
 	}
 	if r.insert(&m.stretch) {
-		r.tries, r.due, r.askedAll = 0, 0, false
+		if r.tries, r.askedAll = 0, false; m.hole == r.leading {
+			r.due = 0
+		} else {
+			r.due = min(r.due, r.othersDue)
+		}
 	}
 }
 

@@ -156,41 +156,78 @@ func (c *Copier) Handle(message any) bool {
 	return true
 }
 
+// askedChunk is a request that waits for the Engine to be brought up to date.
+type askedChunk struct {
+	*copyRequest
+	by cluster.NodeID
+}
+
 // serveCopy sends a chunk from the Engine, after first bringing that up to date if need be.
 func (s *Store) serveCopy(to cluster.NodeID, m *copyRequest) {
-	refuse := func(why Refusal) { s.env.Send(to, actor.Frontier, &copyReply{id: m.id, refusal: why}) }
-	switch {
+	switch c := (askedChunk{m, to}); {
 	case !s.readable().Has(m.bucket):
-		refuse(NotHere)
-		return
+		s.refuseChunk(c, NotHere)
 	case s.Frontier() < m.atLeast:
-		refuse(Behind)
+		s.refuseChunk(c, Behind)
+	default:
+		s.asked = append(s.asked, c)
+		s.prepareChunks()
+	}
+}
+
+func (s *Store) refuseChunk(c askedChunk, why Refusal) {
+	s.env.Send(c.by, actor.Frontier, &copyReply{id: c.id, refusal: why})
+}
+
+// prepareChunks serves the requests in batches, each of which cuts one layer at most. Nearly every request
+// names a later timestamp than the last, and with a layer for each, all would queue for a slow disk.
+func (s *Store) prepareChunks() {
+	if s.preparing || len(s.asked) == 0 {
 		return
-	case s.open().start < m.atLeast:
+	}
+	batch := s.asked
+	s.asked = nil
+	if !s.Steady() {
+		for _, c := range batch {
+			s.refuseChunk(c, NotHere)
+		}
+		return
+	}
+	if slices.ContainsFunc(batch, func(c askedChunk) bool { return s.open().start < c.atLeast }) {
 		s.cut(s.Frontier(), s.Held())
 	}
+	s.preparing = true
 	// This empty job waits its turn behind the layers that are being written.
 	s.background(actor.StoreWrites, func() error { return nil }, func() {
-		newest := len(s.layers) - 1
-		for s.layers[newest].base == nil {
-			newest--
+		for _, c := range batch {
+			s.sendChunk(c)
 		}
-		b := s.layers[newest].base
-		if !b.complete.Has(m.bucket) || b.at < m.atLeast {
-			refuse(NotHere)
-			return
-		}
-		b.refs.Add(1)
-		s.background(actor.Reads, func() error {
-			reply, err := readChunk(b, m.bucket, m.from)
-			if s.fail(err); err != nil && len(reply.rows) == 0 {
-				reply.refusal = NotHere
-			}
-			reply.id = m.id
-			s.env.Send(to, actor.Frontier, reply)
-			return nil
-		}, b.release)
+		s.preparing = false
+		s.prepareChunks()
 	})
+}
+
+// sendChunk answers from the newest layer that has been written.
+func (s *Store) sendChunk(c askedChunk) {
+	newest := len(s.layers) - 1
+	for s.layers[newest].base == nil {
+		newest--
+	}
+	b := s.layers[newest].base
+	if !b.complete.Has(c.bucket) || b.at < c.atLeast {
+		s.refuseChunk(c, NotHere)
+		return
+	}
+	b.refs.Add(1)
+	s.background(actor.Reads, func() error {
+		reply, err := readChunk(b, c.bucket, c.from)
+		if s.fail(err); err != nil && len(reply.rows) == 0 {
+			reply.refusal = NotHere
+		}
+		reply.id = c.id
+		s.env.Send(c.by, actor.Frontier, reply)
+		return nil
+	}, b.release)
 }
 
 // readChunk returns the rows before any damage that it meets. Those may be bad in every other store.

@@ -98,6 +98,9 @@ type Store struct {
 	fillings int
 	// copied holds, for buckets whose copy has ended, the timestamp from which they are complete.
 	copied map[keys.Bucket]clock.Timestamp
+	// asked are the chunks that other stores want, beyond the batch that is being prepared, if one is.
+	asked     []askedChunk
+	preparing bool
 	// written is the last checkpoint in the Engine, and flushed the last that is surely on disk.
 	written, flushed checkpoint
 	// A flush is wanted as soon as flushThrough has been written.
