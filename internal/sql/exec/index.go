@@ -128,7 +128,7 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
 // requireOldEntry stops a write whose functions have computed another entry than the row has. That one would stay, and this
 // may be another row's. While an index or its table is being built, the row may have none yet.
 func (x *IndexWriter) requireOldEntry(f *Frame) {
-	if !x.Old.Calls || x.Index.Progress != 0 || x.Table.Progress != 0 {
+	if !x.Old.Calls || x.Index.Progress != 0 || x.Table.Builder != "" {
 		return
 	}
 	if row := keys.Key(f.Get(f.oldEntry, probe(0))); row == nil || !bytes.Equal(row.Columns(), keys.Key(f.key).Columns()) {
