@@ -125,7 +125,7 @@ Elsewhere:
 - So is one whose function [loops over a query](bugs/loop-runs-its-query-first.md) that locks rows or calls a volatile function. Only in a `READ ONLY` transaction can it be a stale read.
 - The body of such a loop [cannot revoke a privilege](bugs/loop-keeps-revoked-privileges.md) on what its query uses, if that calls a function that a user has written (55006).
 - After a function has changed the roles, the rest of its statement [checks privileges at each call](bugs/loop-keeps-a-revoked-role.md).
-- An index on a user's function [costs a read](bugs/caught-refusal-leaves-an-index-entry.md) for each entry that goes, and refuses the write (55000) if the function has come to give another value.
+- An index on a user's function [keeps a second key](bugs/entry-stays-when-its-function-changes.md) for each entry, and reads it when that goes. Its build conflicts with writers, as a unique index's does.
 - A statement [is refused at its start](bugs/unreached-call-needs-no-execute.md) for a function that its role may not call, even if it has no rows.
 - A `READ ONLY` transaction that [writes a temporary table](bugs/read-only-refuses-temporary-tables.md) takes a commit, and can get 40001.
 - A `Bind` whose [parameters cannot be judged at once](bugs/bad-parameter-passes-bind.md), and which its `Execute` does not follow, keeps its request at the gateway. Alone it costs one.

@@ -125,7 +125,7 @@ func (m *meter) readCatalog(ctx context.Context) {
 func nameKey(c *catalog.Catalog, key keys.Key) (table, columns string) {
 	for _, t := range c.Tables {
 		for _, index := range t.Indexes {
-			if index.ID == key.Table() {
+			if index.ID == key.Table() || index.ByRow == key.Table() {
 				return index.Name, "an index entry"
 			}
 		}

@@ -94,6 +94,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A dump loaded with other defaults or swapped columns, or not at all](dump-changes-definitions.md) |
 | wrong answer | [`pg_dump` left out the indexes that an upgrade had set aside](dump-omits-stale-indexes.md) |
 | wrong answer | [A node of the surviving site was emptied, copied an abandoned disk, and was let in](emptied-node-joins-the-lost-history.md) |
+| wrong answer | [A delete left its row's index entry behind, if the predicate's function had changed its mind or the index was being built](entry-stays-when-its-function-changes.md) |
 | wrong answer | [An error said that its table was in `public`, wherever it was](error-names-the-wrong-schema.md) |
 | wrong answer | [A function with `EXECUTE … USING` stopped working after enough calls](execute-using-wears-out-function.md) |
 | wrong answer | [A `READ ONLY` transaction committed what the arguments of an `EXECUTE` wrote](execute-writes-in-read-only.md) |

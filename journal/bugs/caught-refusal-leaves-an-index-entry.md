@@ -13,7 +13,8 @@ with the same key was found under the old code, and an upsert credited it.
 
 **Fix.** While an entry is computed, no handler catches an error that goes by the caller's rights or search path: 42501, 42883, 42P01, 42704 and
 3F000. And if an index calls a user's function, the old entry must exist and be this row's, or the write gets 55000. That cannot be checked while
-the index is being built, nor where a predicate's function now says that the row has no entry. So give such functions a `search_path` of their own.
+the index is being built, nor where a predicate's function now says that the row has no entry. So [a later fix](entry-stays-when-its-function-changes.md) stores each row's entry,
+and this check and its cost remain only for an index that was made before that.
 
 **Cost.** A read for each such entry that goes. Those writes fail where PostgreSQL's succeed, also after an indexed function has been replaced by one
 that gives other values.

@@ -167,6 +167,10 @@ type Index struct {
 	// Stale says that an earlier release may have computed other entries for the same rows. It is neither read nor
 	// written, and if it is Unique, a write that needs it is refused.
 	Stale bool `json:",omitempty"`
+	// ByRow is set if the index calls a user's function, which may not give the same value twice: it can be replaced, or go
+	// by its caller's search path. It is the id of a table that has, under the key of each row with an entry, that entry's key.
+	// An index that an earlier release made has none.
+	ByRow keys.Table `json:",omitempty"`
 	// Progress is set while the index is being filled, when it is written but not read. It is the id
 	// of a table in which the build may mark the rows that it has done: see exec.Build.
 	Progress keys.Table `json:",omitempty"`
@@ -176,6 +180,11 @@ type Index struct {
 
 // Exists reports whether the index has been published. Until then it has no name, and no effect.
 func (x *Index) Exists() bool { return x.Progress == 0 }
+
+// IDs returns all those under which the index has keys.
+func (x *Index) IDs() []keys.Table {
+	return slices.DeleteFunc([]keys.Table{x.ID, x.ByRow, x.Progress}, func(id keys.Table) bool { return id == 0 })
+}
 
 // Builders returns those of all the indexes and successors that are being filled.
 func (c *Catalog) Builders() (names []string) {

@@ -237,9 +237,7 @@ func (k *checker) reportTemporary(o Object, part string) {
 func (t *Table) IDs() []keys.Table {
 	ids := []keys.Table{t.ID}
 	for _, index := range t.Indexes {
-		if ids = append(ids, index.ID); !index.Exists() {
-			ids = append(ids, index.Progress)
-		}
+		ids = append(ids, index.IDs()...)
 	}
 	if next := t.Successor; next != nil {
 		ids = append(append(ids, next.IDs()...), next.Progress)
@@ -257,7 +255,7 @@ func (t *Table) SuccessorFollows() bool {
 			version.Columns[i].NotNull = version.Columns[i].NotNull || slices.Contains(t.Successor.Key, i)
 		}
 		for _, index := range version.Indexes {
-			index.ID = 0
+			index.ID, index.ByRow = 0, 0
 		}
 		version.Key, version.KeyName, version.KeyOID, version.Renamings, version.Builder = nil, "", 0, 0, ""
 		version.ID, version.LastIndex, version.Successor, version.Predecessor, version.Progress = 0, 0, nil, 0, 0

@@ -323,7 +323,7 @@ func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 		c.startSuccessor(old, t)
 	case !rekeyed && len(added) == 1 && c.stages(old):
 		added[0].Progress, added[0].Builder = c.Catalog.NewIndexID(t), c.Builder
-		c.Build = &Build{table: t.OID, progress: added[0].Progress, Contested: added[0].Unique}
+		c.Build = &Build{table: t.OID, progress: added[0].Progress, Contested: exec.IsBuiltByMarks(added[0])}
 	case rekeyed || work.rewrite:
 		c.announceEmptying(old)
 		c.renew(t)
@@ -356,12 +356,12 @@ func (c *Change) refill(t *catalog.Table, stale []uint32) {
 		if !slices.Contains(stale, index.OID) {
 			continue
 		}
-		c.discard(index.ID, index.Progress)
+		c.discard(index.IDs()...)
 		if !index.Exists() {
 			t.Indexes = without(t.Indexes, index)
 			continue
 		}
-		index.ID, index.Stale = c.Catalog.NewIndexID(t), false
+		c.renewIndex(t, index)
 		c.forRows().BackfillIndex(t, index).Run(c.run, nil, 0)
 	}
 }

@@ -234,7 +234,7 @@ func (c *Change) discard(ids ...keys.Table) {
 func (c *Change) discardTable(t *catalog.Table) {
 	c.discard(t.ID)
 	for _, index := range t.Indexes {
-		c.discard(index.ID, index.Progress)
+		c.discard(index.IDs()...)
 	}
 }
 
@@ -278,7 +278,15 @@ func (c *Change) renew(t *catalog.Table) {
 	t.Indexes = slices.DeleteFunc(t.Indexes, func(x *catalog.Index) bool { return !x.Exists() })
 	t.ID, t.LastIndex, t.Predecessor, t.Progress, t.Renamings = c.Catalog.NewID(), 0, 0, 0, 0
 	for _, index := range t.Indexes {
-		index.ID, index.Stale = c.Catalog.NewIndexID(t), false
+		c.renewIndex(t, index)
+	}
+}
+
+// renewIndex gives an index new ids. One that is stale may call a user's function, and be from before ByRow.
+func (c *Change) renewIndex(t *catalog.Table, index *catalog.Index) {
+	needsByRow := index.ByRow != 0 || index.Stale
+	if index.ID, index.Stale = c.Catalog.NewIndexID(t), false; needsByRow {
+		index.ByRow = c.Catalog.NewIndexID(t)
 	}
 }
 
@@ -329,7 +337,7 @@ func (c *Change) dropTable(t *catalog.Table) {
 
 func (c *Change) dropIndex(t *catalog.Table, index *catalog.Index) {
 	c.cancelSuccessor(t)
-	c.discard(index.ID, index.Progress)
+	c.discard(index.IDs()...)
 	t.Indexes, c.gone = without(t.Indexes, index), append(c.gone, index.Name)
 }
 

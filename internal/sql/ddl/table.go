@@ -268,7 +268,10 @@ func (c *Change) addIndex(t *catalog.Table, index *catalog.Index, suffix string,
 		fail.With("54011", "cannot use more than %d columns in an index", maxIndexColumns)
 	}
 	index.Name = c.indexName(t, index.Name, index.Constraint, suffix, columns...)
-	index.ID, index.OID = c.Catalog.NewIndexID(t), c.Catalog.NewOID()
+	index.ID, index.OID, index.ByRow = c.Catalog.NewIndexID(t), c.Catalog.NewOID(), 0
+	if c.before.IndexCallsFunctions(t, index) {
+		index.ByRow = c.Catalog.NewIndexID(t)
+	}
 	t.Indexes = append(t.Indexes, index)
 }
 

@@ -38,6 +38,9 @@ func (c *Change) copyDatabase(template, d *catalog.Database) {
 			}
 			index.Stale = sources[index].Stale // Its entries are no better than those that they copy.
 			c.copyKeys(sources[index].ID, index.ID, func(key []byte) []byte { return keys.Key(key).In(t.ID) })
+			if sources[index].ByRow != 0 {
+				c.copyKeys(sources[index].ByRow, index.ByRow, func(entry []byte) []byte { return keys.Key(entry).In(index.ID) })
+			}
 		}
 	}
 	for _, s := range copied.Sequences {

@@ -20,9 +20,8 @@ func (x *Executor) Empty(t *catalog.Table) (err error) {
 			fail.With(pgerr.NotSupported, "unsupported ON COMMIT and foreign key combination: table %q references %q, but is not emptied with it", child.Name, t.Name)
 		}
 	}
-	x.deleteKeys(t.ID)
-	for _, index := range t.Indexes {
-		x.deleteKeys(index.ID)
+	for _, id := range t.IDs() {
+		x.deleteKeys(id)
 	}
 	return nil
 }

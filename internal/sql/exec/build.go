@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/keys"
 	"tidewater/internal/pgerr"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )
@@ -26,6 +27,7 @@ import (
 // good row. These mark. Invariant: a row with a mark in Progress is fully reflected in what is built,
 // and a row without one is not there at all. Whoever first reflects a row, the backfill or a writer,
 // inserts its mark, so if they race they conflict. Updates that leave the index alone do not.
+// An index with ByRow marks too, since a repair could not tell a stale entry by computing it again.
 //
 // A build is undecided, and its builder may be gone, so no writer may fail on its account. One whose
 // row does not fit commits all the same, and spoils the build, which then fails with that error.
@@ -37,8 +39,14 @@ type Build struct {
 	Successor *Writer
 }
 
-func (b *Build) repairs() bool { return b.Progress != 0 && b.Index != nil && !b.Index.Index.Unique }
-func (b *Build) marks() bool   { return b.Progress != 0 && !b.repairs() }
+// IsBuiltByMarks reports whether an index's build marks, and does not repair.
+func IsBuiltByMarks(index *catalog.Index) bool { return index.Unique || index.ByRow != 0 }
+
+func (b *Build) repairs() bool {
+	return b.Progress != 0 && b.Index != nil && !IsBuiltByMarks(b.Index.Index)
+}
+
+func (b *Build) marks() bool { return b.Progress != 0 && !b.repairs() }
 
 // mark returns the key of a row's mark, which lies in the row's own bucket.
 func (b *Build) mark(row keys.Key) keys.Key {
@@ -77,7 +85,7 @@ func (b *Build) apply(f *Frame, w *Writer, hasOld, hasNew bool) {
 }
 
 func (b *Build) keepUp(f *Frame, w *Writer, hasOld, hasNew bool) {
-	if b.Index != nil {
+	if b.Index != nil && b.Index.Index.ByRow == 0 { // ByRow does not tell what the backfill is about to write.
 		b.Index.prepare(f, hasOld, hasNew)
 		if bytes.Equal(f.oldEntry, f.entry) {
 			return

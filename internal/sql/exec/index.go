@@ -88,7 +88,7 @@ func (x *IndexWriter) appendEntry(dst []byte, values []types.Value, row keys.Key
 func (x *IndexWriter) prepare(f *Frame, hasOld, hasNew bool) []types.Value {
 	var before, after []types.Value
 	row := x.Old.Row
-	if hasOld {
+	if hasOld && x.Index.ByRow == 0 {
 		before = x.Old.Values(f)
 	}
 	if hasNew {
@@ -96,6 +96,9 @@ func (x *IndexWriter) prepare(f *Frame, hasOld, hasNew bool) []types.Value {
 	}
 	f.key = x.Table.appendKey(f.key[:0], f.Slots[row:])
 	f.oldEntry, f.entry = x.appendEntry(f.oldEntry[:0], before, f.key), x.appendEntry(f.entry[:0], after, f.key)
+	if hasOld && x.Index.ByRow != 0 {
+		f.oldEntry = append(f.oldEntry, f.Get(keys.Key(f.key).In(x.Index.ByRow), txn.Guard)...)
+	}
 	return after
 }
 
@@ -113,6 +116,7 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
 		f.Write(keys.Delete, f.oldEntry, nil)
 	}
 	if len(f.entry) == 0 {
+		x.noteEntry(f, keys.Delete, nil)
 		return
 	}
 	checkKeySize(f.entry, x.Index.Name)
@@ -123,12 +127,25 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
 		x.Refuse(f, values)
 	}
 	f.Write(keys.Insert, f.entry, f.key)
+	if len(f.oldEntry) > 0 {
+		x.noteEntry(f, keys.Update, f.entry)
+	} else {
+		x.noteEntry(f, keys.Insert, f.entry)
+	}
 }
 
-// requireOldEntry stops a write whose functions have computed another entry than the row has. That one would stay, and this
-// may be another row's. While an index or its table is being built, the row may have none yet.
+// noteEntry keeps ByRow in step with a row's entry, if the index has that.
+func (x *IndexWriter) noteEntry(f *Frame, kind keys.Op, entry []byte) {
+	if x.Index.ByRow != 0 {
+		f.Write(kind, keys.Key(f.key).In(x.Index.ByRow), entry)
+	}
+}
+
+// requireOldEntry stops a write whose functions have computed another entry than the row has, for want of ByRow. That one
+// would stay, and this may be another row's. While an index or its table is being built, the row may have none yet.
 func (x *IndexWriter) requireOldEntry(f *Frame) {
-	if !x.Old.Calls || x.Index.Progress != 0 || x.Table.Builder != "" {
+	recomputed := x.Old.Calls && x.Index.ByRow == 0
+	if !recomputed || x.Index.Progress != 0 || x.Table.Builder != "" {
 		return
 	}
 	if row := keys.Key(f.Get(f.oldEntry, probe(0))); row == nil || !bytes.Equal(row.Columns(), keys.Key(f.key).Columns()) {

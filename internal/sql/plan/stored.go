@@ -80,6 +80,16 @@ func (u *Unit) IndexColumns(t *exec.Table, index *catalog.Index) []int {
 	return refsOf(slices.Concat(values, where))
 }
 
+// IndexCallsFunctions reports whether an index's expressions or predicate call a user's function.
+func (s *Schema) IndexCallsFunctions(t *catalog.Table, index *catalog.Index) bool {
+	if index.Where == "" && !slices.ContainsFunc(index.Columns, func(c catalog.IndexColumn) bool { return c.Expr != "" }) {
+		return false
+	}
+	u := NewUnit(s)
+	u.indexExprs(exec.NewTable(t), index, 0)
+	return len(u.otherCalls) > 0
+}
+
 // indexExprs returns the values that an index holds of a row, and the conditions on which it does.
 func (u *Unit) indexExprs(t *exec.Table, index *catalog.Index, row int) (values, where []*expr) {
 	for _, c := range index.Columns {

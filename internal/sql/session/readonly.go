@@ -71,9 +71,8 @@ func (r *runner) temporaryTables() map[keys.Table]bool {
 	found := map[keys.Table]bool{}
 	for _, t := range r.x.Schema().Catalog.Tables {
 		if t.Schema == r.op.identity.scope.Temp {
-			found[t.ID] = true
-			for _, index := range t.Indexes {
-				found[index.ID] = true
+			for _, id := range t.IDs() {
+				found[id] = true
 			}
 		}
 	}

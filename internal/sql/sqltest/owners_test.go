@@ -2,6 +2,7 @@ package sqltest
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -61,15 +62,17 @@ func TestRoleIsNotSaidToHaveWhatItLacks(t *testing.T) {
 	admin.gives("SHOW is_superuser", "| on |")
 }
 
-// The entry of a row that goes is computed again, which must not be a way to make a call.
+// Without ByRow, the entry of a row that goes is computed again, which must not be a way to make a call.
 func TestOldIndexEntryCallsNothingThatTheTablesOwnerMayNot(t *testing.T) {
-	c := tidewater(t)
+	s, edit := editableServer(t)
+	c := s.connect("tidewater", "tidewater")
 	c.must(`CREATE ROLE low; GRANT CREATE ON SCHEMA public TO low;
 		CREATE FUNCTION pin(int) RETURNS int IMMUTABLE SECURITY DEFINER RETURN 1234; REVOKE EXECUTE ON FUNCTION pin FROM PUBLIC`, "SET ROLE low",
 		`CREATE FUNCTION tell(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RAISE 'the PIN is %', $1; END$$;
 		CREATE FUNCTION armed(int) RETURNS bool IMMUTABLE RETURN false;
 		CREATE TABLE mine (n int); INSERT INTO mine VALUES (1); CREATE INDEX ON mine (tell(pin(n))) WHERE armed(n)`,
 		"CREATE OR REPLACE FUNCTION armed(int) RETURNS bool IMMUTABLE RETURN true")
+	edit(dropByRow)
 	c.gives("DELETE FROM mine", "ERROR 42501")
 	c.gives("UPDATE mine SET n = 2", "ERROR 42501")
 }
@@ -134,12 +137,14 @@ func TestSuperusersCopyRunsNothingThatTheTemplatesOwnerPlanted(t *testing.T) {
 
 // A parameter's default is chosen by the function's owner, and not by the table's.
 func TestOldIndexEntryChecksTheCallsInAParametersDefault(t *testing.T) {
-	c := tidewater(t)
+	s, edit := editableServer(t)
+	c := s.connect("tidewater", "tidewater")
 	c.must(`CREATE ROLE low; GRANT CREATE ON SCHEMA public TO low;
 		CREATE FUNCTION pin() RETURNS int IMMUTABLE SECURITY DEFINER RETURN 1234; REVOKE EXECUTE ON FUNCTION pin FROM PUBLIC;
 		CREATE FUNCTION rank(n int, base int DEFAULT 0) RETURNS int IMMUTABLE RETURN n; ALTER FUNCTION rank OWNER TO low;
 		CREATE TABLE audited (n int); CREATE INDEX ON audited (rank(n)); INSERT INTO audited VALUES (1); GRANT DELETE ON audited TO low`, "SET ROLE low",
 		`CREATE OR REPLACE FUNCTION rank(n int, base int DEFAULT pin()) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RAISE 'the PIN is %', base; END$$`)
+	edit(dropByRow)
 	c.gives("DELETE FROM audited", "ERROR 42501")
 }
 
@@ -152,14 +157,16 @@ const plantTwice = `CREATE FUNCTION mine.twice(int) RETURNS int LANGUAGE plpgsql
 	SET search_path = mine, public`
 
 func TestCascadeComputesOldIndexEntriesWithNothingThatItsCauserPlanted(t *testing.T) {
-	s := newServer(t)
+	s, edit := editableServer(t)
 	admin := s.connect("tidewater", "tidewater")
 	admin.must(lentFunctions + `CREATE TABLE parent (k int PRIMARY KEY); INSERT INTO parent VALUES (1), (2), (3); GRANT SELECT, DELETE ON parent TO low;
 		CREATE TABLE child (k int REFERENCES parent ON DELETE CASCADE); INSERT INTO child TABLE parent; CREATE INDEX ranks ON child (rank(k))`)
+	edit(dropByRow)
 	low := s.connect("low", "tidewater")
 	low.must("DELETE FROM parent WHERE k = 1", plantTwice)
 	low.gives("DELETE FROM parent WHERE k = 2", "ERROR 42501")
 	admin.must("DROP INDEX ranks; CREATE INDEX ON child (k) WHERE rank(k) > 0")
+	edit(dropByRow)
 	low.gives("DELETE FROM parent WHERE k = 2", "ERROR 42501")
 	admin.must("ALTER FUNCTION public.twice OWNER TO third", "DELETE FROM parent WHERE k = 2")
 	admin.gives("SELECT sum(k) FROM child", "| 3 |")
@@ -174,12 +181,13 @@ func TestCascadeComputesOldIndexEntriesWithNoTypeThatItsCauserPlanted(t *testing
 		"DECLARE s varchar; BEGIN EXECUTE ''SELECT $1::text'' INTO s USING x; RETURN s; END",
 	} {
 		t.Run(body, func(t *testing.T) {
-			s := newServer(t)
+			s, edit := editableServer(t)
 			s.connect("tidewater", "tidewater").must(`CREATE ROLE low LOGIN; CREATE SCHEMA mine AUTHORIZATION low; CREATE TABLE shape (v text);
 			CREATE FUNCTION norm(x text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS '` + body + `';
 			CREATE TABLE parent (k int PRIMARY KEY); INSERT INTO parent VALUES (1), (2); GRANT SELECT, DELETE ON parent TO low;
 			CREATE TABLE child (k int REFERENCES parent ON DELETE CASCADE, secret text); INSERT INTO child SELECT k, 'pin' FROM parent;
 			CREATE INDEX ON child (norm(secret))`)
+			edit(dropByRow)
 			low := s.connect("low", "tidewater")
 			low.must("DELETE FROM parent WHERE k = 1", "CREATE TYPE mine.text AS ENUM ('x'); CREATE TABLE mine.shape (v int)",
 				"SET search_path = mine, pg_catalog, public")
@@ -328,13 +336,43 @@ func TestDeleteLeavesNoIndexEntryBehind(t *testing.T) {
 		{"CREATE OR REPLACE FUNCTION clean(x text) RETURNS text LANGUAGE sql AS 'SELECT x::int::text'",
 			"INSERT INTO cards VALUES (2, 1, 'a'); DELETE FROM cards WHERE id = 2", "DELETE 1"},
 	} {
-		c := tidewater(t)
-		c.must(`CREATE ROLE shop; CREATE ROLE lib; CREATE ROLE app; CREATE SCHEMA app AUTHORIZATION app; GRANT ALL ON SCHEMA public, app TO PUBLIC`, "SET ROLE shop",
-			`CREATE FUNCTION clean(x text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower(x)';
-			CREATE FUNCTION norm(x text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN clean(x); EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
-			CREATE TABLE holders (id int PRIMARY KEY); CREATE TABLE cards (id int PRIMARY KEY, holder int REFERENCES holders ON DELETE CASCADE, code text);
-			CREATE UNIQUE INDEX ON cards (norm(code)); INSERT INTO holders VALUES (1); INSERT INTO cards VALUES (1, 1, 'A'); GRANT ALL ON holders, cards TO app`,
-			"RESET ROLE", step.setup, "SET ROLE app")
-		c.gives(step.deletion, step.want)
+		for _, byRow := range []bool{true, false} {
+			s, edit := editableServer(t)
+			c := s.connect("tidewater", "tidewater")
+			c.must(`CREATE ROLE shop; CREATE ROLE lib; CREATE ROLE app; CREATE SCHEMA app AUTHORIZATION app; GRANT ALL ON SCHEMA public, app TO PUBLIC`, "SET ROLE shop",
+				`CREATE FUNCTION clean(x text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower(x)';
+				CREATE FUNCTION norm(x text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN clean(x); EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
+				CREATE TABLE holders (id int PRIMARY KEY); CREATE TABLE cards (id int PRIMARY KEY, holder int REFERENCES holders ON DELETE CASCADE, code text);
+				CREATE UNIQUE INDEX ON cards (norm(code)); INSERT INTO holders VALUES (1); INSERT INTO cards VALUES (1, 1, 'A'); GRANT ALL ON holders, cards TO app`,
+				"RESET ROLE", step.setup, "SET ROLE app")
+			want := step.want
+			if !byRow {
+				edit(dropByRow)
+			} else if !strings.Contains(step.deletion, "INSERT") {
+				want = "DELETE 1"
+			}
+			c.gives(step.deletion, want)
+			if want == "DELETE 1" && !strings.Contains(step.deletion, "INSERT") {
+				c.must("RESET ROLE; RESET search_path; INSERT INTO cards VALUES (3, NULL, 'A')")
+			}
+		}
 	}
+}
+
+func TestCopyOfATemplateKnowsItsRowsEntries(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE DATABASE template")
+	s.connect("tidewater", "template").must(`CREATE FUNCTION norm(x text) RETURNS text IMMUTABLE RETURN lower(x);
+		CREATE TABLE cards (code text); CREATE UNIQUE INDEX ON cards (norm(code)); INSERT INTO cards VALUES ('A')`)
+	admin.must("CREATE DATABASE copy TEMPLATE template")
+	s.connect("tidewater", "copy").must("DELETE FROM cards", "INSERT INTO cards VALUES ('a')")
+	s.connect("tidewater", "template").gives("INSERT INTO cards VALUES ('a')", "ERROR 23505")
+}
+
+func TestStaleIndexThatIsFilledAgainKnowsItsRowsEntries(t *testing.T) {
+	c := withOldRegexps(t, `CREATE FUNCTION live(n int) RETURNS bool IMMUTABLE RETURN true;
+		CREATE TABLE t (n int, other int); CREATE UNIQUE INDEX ON t (n) WHERE live(n); INSERT INTO t VALUES (1)`)
+	c.must("ALTER TABLE t DROP other", "CREATE OR REPLACE FUNCTION live(n int) RETURNS bool IMMUTABLE RETURN false", "DELETE FROM t",
+		"CREATE OR REPLACE FUNCTION live(n int) RETURNS bool IMMUTABLE RETURN true", "INSERT INTO t VALUES (1)")
 }

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/keys"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
@@ -26,30 +27,42 @@ func serverWithOldRegexps(t *testing.T, statements string) server {
 
 // serverOfEarlierRelease has that release write one text in the place of another, throughout its encoded catalog.
 func serverOfEarlierRelease(t *testing.T, statements, text, earlier string) server {
+	s, edit := editableServer(t)
+	s.connect("tidewater", "tidewater").must(statements)
+	edit(func(c *catalog.Catalog) {
+		*c = *fail.Must(catalog.Decode[catalog.Catalog](bytes.ReplaceAll(catalog.Encode(c), []byte(text), []byte(earlier))))
+		dropByRow(c)
+		c.Naming, c.Judged = catalog.BySchema, false
+	})
+	return s
+}
+
+// dropByRow leaves the indexes as an earlier release made them, so that a row's entry is computed again when it goes.
+func dropByRow(c *catalog.Catalog) {
+	for _, t := range c.Tables {
+		for _, index := range t.Indexes {
+			index.ByRow = 0
+		}
+	}
+}
+
+// editableServer also returns a function that changes the stored catalog.
+func editableServer(t *testing.T) (server, func(change func(*catalog.Catalog))) {
 	engine := session.NewEngine()
 	db := txntest.New(txntest.Options{Rerun: engine.NewRerun()})
-	s := server{t, serveWith(t, engine, db)}
-	s.connect("tidewater", "tidewater").must(statements)
-	_, err := db.NewSession().Run(t.Context(), txn.Options{}, nil, func(tx txn.Tx) ([]byte, bool, error) {
-		stored, err := catalog.Read(tx)
+	edits := 0
+	return server{t, serveWith(t, engine, db)}, func(change func(*catalog.Catalog)) {
+		edits++
+		_, err := db.NewSession().Run(t.Context(), txn.Options{}, nil, func(tx txn.Tx) (_ []byte, commit bool, err error) {
+			defer fail.Catch(&err)
+			c := fail.Must(fail.Must(catalog.Read(tx)).Decode())
+			change(c)
+			return nil, true, catalog.Write(tx, keys.Update, fmt.Sprint("earlier ", edits), c, nil)
+		})
 		if err != nil {
-			return nil, false, err
+			t.Fatal(err)
 		}
-		now, err := stored.Decode()
-		if err != nil {
-			return nil, false, err
-		}
-		old, err := catalog.Decode[catalog.Catalog](bytes.ReplaceAll(catalog.Encode(now), []byte(text), []byte(earlier)))
-		if err != nil {
-			return nil, false, err
-		}
-		old.Naming, old.Judged = catalog.BySchema, false
-		return nil, true, catalog.Write(tx, keys.Update, "earlier", old, nil)
-	})
-	if err != nil {
-		t.Fatal(err)
 	}
-	return s
 }
 
 func TestIndexesOfEarlierRegexpsAreNotTrusted(t *testing.T) {
