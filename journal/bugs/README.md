@@ -356,6 +356,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [Near the end of a range, one of many callers waited 14 to 17 s for `nextval`](crowd-waits-near-a-sequences-end.md) |
 | promise | [`SKIP LOCKED` behind a cursor gave a row that another transaction had locked](cursor-takes-a-locked-row.md) |
 | promise | [A cut that moved to another site paused commits for over 3 s](cut-that-moves-pauses-too-long.md) |
+| promise | [A one-message transaction with `DISCARD SEQUENCES` after a write could get 40001](discard-sequences-gets-40001.md) |
 | promise | [`member drain` could print "512 of the 256 buckets"](drain-counts-buckets-twice.md) |
 | promise | [`DROP OWNED` and `REASSIGN OWNED` were refused to a role's members](drop-owned-needs-a-superuser.md) |
 | promise | [The rows of a table with a regclass column did not load from its dump](dump-of-a-regclass-does-not-load.md) |

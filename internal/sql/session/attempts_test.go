@@ -154,3 +154,51 @@ func TestLoneParseTakesAFreshSnapshot(t *testing.T) {
 		t.Error("the statement was compiled in a snapshot that need not be fresh")
 	}
 }
+
+func TestDiscardSequencesGetsNoConflict(t *testing.T) {
+	c := newClient(t, "")
+	for _, sql := range []string{"UPDATE c SET n = n + 1 WHERE id = 1 RETURNING n", "DISCARD SEQUENCES"} {
+		c.Parse(nil, []byte(sql), nil)
+		c.Bind(nil, nil, nil, nil)
+		c.Execute(nil, 0)
+	}
+	c.another().must(topUp)
+	if c.Sync(); strings.Contains(c.take(), "40001") {
+		t.Error("one message got 40001")
+	}
+	c.gives("SELECT n FROM c WHERE id = 1", "11")
+}
+
+func TestDiscardSequencesKeepsItsPlace(t *testing.T) {
+	for _, step := range []struct {
+		requests  []string
+		currvalOf string
+	}{
+		{[]string{"DISCARD SEQUENCES"}, ""},
+		{[]string{"SELECT currval('a'), nextval('b'); DISCARD SEQUENCES"}, ""},
+		{[]string{"INSERT INTO log SELECT currval('a'); DISCARD SEQUENCES; INSERT INTO log SELECT nextval('b')"}, "b"},
+		{[]string{"BEGIN; SELECT nextval('b'); SAVEPOINT s; DISCARD SEQUENCES; ROLLBACK TO s; ROLLBACK"}, ""},
+		{[]string{"BEGIN; SELECT nextval('b'); DISCARD SEQUENCES", "ROLLBACK"}, ""},
+		{[]string{"BEGIN", "DISCARD SEQUENCES", "SELECT nextval('b')", "COMMIT"}, "b"},
+		{[]string{"SET tidewater.replay = on; BEGIN; UPDATE c SET n = n + currval('a') + nextval('b')", "DISCARD SEQUENCES", "COMMIT"}, ""},
+	} {
+		c := newClient(t, "CREATE SEQUENCE a; CREATE SEQUENCE b")
+		c.gives("SELECT nextval('a')", "1")
+		for _, request := range step.requests {
+			c.another().must("UPDATE c SET n = n + 1")
+			if got := c.ask(request); len(got) == len("40001") {
+				t.Errorf("%s gave the error %s", request, got)
+			}
+		}
+		for _, name := range []string{"a", "b"} {
+			if got := c.ask("SELECT currval('" + name + "')"); (got != "55000") != (name == step.currvalOf) {
+				t.Errorf("after %q, currval of %s gives %s", step.requests, name, got)
+			}
+		}
+	}
+	c := newClient(t, "CREATE SEQUENCE a")
+	c.gives("SELECT nextval('a')", "1")
+	c.gives("SELECT 1 / 0; DISCARD SEQUENCES", "22012")
+	c.gives("SELECT lastval()", "1")
+	c.gives(topUp+"; DISCARD SEQUENCES; SELECT lastval()", "55000")
+}

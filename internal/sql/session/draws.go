@@ -23,6 +23,8 @@ type draws struct {
 	open int
 	// latest has what the present attempt drew last from each sequence, with the very last at the end.
 	latest []exec.Drawn
+	// discarded says that the present attempt has passed a DISCARD SEQUENCES, which hides what earlier transactions drew.
+	discarded bool
 }
 
 // valueRun is count values of a series, from first on, of which the present attempt has used some.
@@ -43,18 +45,20 @@ func (d *draws) rewind() {
 	for i := range d.runs {
 		d.runs[i].used = 0
 	}
-	d.open, d.latest = 0, d.latest[:0]
+	d.open, d.latest, d.discarded = 0, d.latest[:0], false
 }
+
+func (d *draws) discard() { d.latest, d.discarded = d.latest[:0], true }
 
 // mark returns a function that takes the present attempt back to where it is now.
 func (d *draws) mark() (back func()) {
-	runs, latest := slices.Clone(d.runs), slices.Clone(d.latest)
+	runs, latest, discarded := slices.Clone(d.runs), slices.Clone(d.latest), d.discarded
 	return func() {
 		d.rewind()
 		for i := range runs {
 			d.runs[i].used = runs[i].used
 		}
-		d.latest = append(d.latest, latest...)
+		d.latest, d.discarded = append(d.latest, latest...), discarded
 	}
 }
 
@@ -127,6 +131,9 @@ func (d *draws) readLatest(body []byte) {
 // keepDraws ends a transaction's draws. As in PostgreSQL, currval remembers them however it ended.
 func (s *Session) keepDraws() {
 	d := &s.draws
+	if d.discarded {
+		s.currvals, s.lastDrawn, d.discarded = nil, 0, false
+	}
 	if len(d.runs)+len(d.latest) == 0 {
 		return
 	}
@@ -140,9 +147,17 @@ func (s *Session) keepDraws() {
 	s.preamble = reuse(s.preamble)
 }
 
+// discardSequences takes its place among the transaction's statements, which may be yet to run, or be run again.
 func (s *Session) discardSequences() {
-	s.force()
-	s.draws.latest, s.currvals, s.lastDrawn = nil, nil, 0
+	switch {
+	case s.executes > 0:
+		s.postponeSilentOp(opDiscardSequences, 0)
+	case s.open != nil:
+		s.draws.discard()
+		s.transcribeSilentOp(opDiscardSequences, 0)
+	default:
+		s.draws.latest, s.currvals, s.lastDrawn = nil, nil, 0
+	}
 }
 
 // drawMore follows a rerun that wanted a value which the gateway's own attempt had not. It doubles what
@@ -270,6 +285,9 @@ func (r *runner) Currval(id catalog.SequenceID) (exec.Drawn, bool) {
 	}
 	if r.session == nil {
 		r.strayed = true
+		return exec.Drawn{}, false
+	}
+	if r.session.draws.discarded {
 		return exec.Drawn{}, false
 	}
 	if id == 0 {

@@ -59,6 +59,8 @@ const (
 	// opFreeze starts a query that is to be run in parts, and opFetch runs one of them. These stay with the gateway.
 	opFreeze
 	opFetch
+	// opDiscardSequences stays there too, since only the gateway has what it forgets.
+	opDiscardSequences
 )
 
 // An encoded op begins with its kind and these flags.
@@ -141,7 +143,7 @@ func (o *op) answers() bool { return o.statement != nil && (o.kind != opFreeze |
 
 // travels reports whether the op may be given to an adjudicator.
 func (o *op) travels() bool {
-	if o.kind == opFreeze || o.kind == opFetch || o.binds != nil {
+	if o.kind >= opFreeze || o.binds != nil {
 		return false
 	}
 	return o.statement == nil || o.statement.travels()

@@ -282,6 +282,9 @@ func (r *runner) run(o *op) (err error) {
 		r.tx.RollbackTo(r.marks[o.index])
 		r.assumed = r.identity()
 		return r.x.Begin(r.tx, r)
+	case opDiscardSequences:
+		r.draws().discard()
+		return nil
 	}
 	r.x.Spend(opWork + argumentWork*(len(o.args)+len(o.copyData)))
 	if r.inParts(o) {

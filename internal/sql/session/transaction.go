@@ -346,15 +346,15 @@ func (s *Session) savepoint(name string) error {
 	}
 	if s.open != nil && len(s.program.ops) == 0 {
 		s.marks = append(s.marks[:index], s.open.Savepoint())
-		s.transcribeSavepointOp(opSavepoint, index)
+		s.transcribeSilentOp(opSavepoint, index)
 	} else {
-		s.postponeSavepointOp(opSavepoint, index)
+		s.postponeSilentOp(opSavepoint, index)
 	}
 	return nil
 }
 
-// postponeSavepointOp adds an op that has no reply, so that it does not call for a snapshot by itself.
-func (s *Session) postponeSavepointOp(kind opKind, index int) {
+// postponeSilentOp adds an op that has no reply, so that it does not call for a snapshot by itself.
+func (s *Session) postponeSilentOp(kind opKind, index int) {
 	o := s.newOp(kind, nil)
 	o.index = index
 	s.program.ops = append(s.program.ops, o)
@@ -388,9 +388,9 @@ func (s *Session) rollbackTo(name string) error {
 	s.channelChanges, s.locks.stirred = sp.channelChanges, true
 	if s.open != nil && len(s.program.ops) == 0 {
 		s.open.RollbackTo(s.marks[sp.index])
-		s.transcribeSavepointOp(opRollbackTo, sp.index)
+		s.transcribeSilentOp(opRollbackTo, sp.index)
 	} else {
-		s.postponeSavepointOp(opRollbackTo, sp.index)
+		s.postponeSilentOp(opRollbackTo, sp.index)
 	}
 	return nil
 }

@@ -195,8 +195,8 @@ func (t *transcript) charge(o *op) {
 	}
 }
 
-// transcribeSavepointOp adds an op that was made directly on the open transaction, and so is in no program.
-func (s *Session) transcribeSavepointOp(kind opKind, index int) {
+// transcribeSilentOp adds an op that was made directly on the open transaction, and so is in no program.
+func (s *Session) transcribeSilentOp(kind opKind, index int) {
 	if s.transcript != nil {
 		o := s.newOp(kind, nil)
 		o.index = index
