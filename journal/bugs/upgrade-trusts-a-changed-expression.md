@@ -14,6 +14,7 @@ It knew of no change but those of regular expressions, and did not look at check
 
 **Fix.** The rule is turned round: `ddl/stale.go` trusts an expression only if it is immutable, and each node of its tree is on a list of what
 has not changed. No user's function is on it, nor a built-in one that shares its name with a user's. A check that is not trusted becomes `NOT VALID`.
+A tester of this fix found that its list at first passed `date_trunc` with any zone, which is now judged as that of `AT TIME ZONE` is.
 Also, the `ALTER COLUMN TYPE` that ends a column's repair got 0A000 if a view or a trigger named the column, and now passes.
 
 **Cost.** More sound indexes and columns are set aside until the runbook's steps are done, and a unique index refuses writes meanwhile.

@@ -175,7 +175,9 @@ func (c computed) unchangedCall(n *pg.FuncCall) bool {
 	}
 	switch {
 	case name == "timezone" && len(args) == 2:
-		return isText(args[0], func(zone string) bool { return !changedZone.MatchString(zone) })
+		return isText(args[0], unchangedZone)
+	case name == "date_trunc" && len(args) == 3:
+		return isText(args[2], unchangedZone)
 	case name == "substring" && len(args) == 2:
 		return c.isNumber(args[1]) || isText(args[1], unchangedMatch.MatchString)
 	case name == "substring" && len(args) == 3:
@@ -187,6 +189,8 @@ func (c computed) unchangedCall(n *pg.FuncCall) bool {
 	}
 	return slices.Contains(unchangedFunctions, name)
 }
+
+func unchangedZone(name string) bool { return !changedZone.MatchString(name) }
 
 // isNumber reports whether an expression is plainly one, and so no pattern.
 func (c computed) isNumber(node *pg.Node) bool {

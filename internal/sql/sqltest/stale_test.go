@@ -228,13 +228,14 @@ func TestEarlierReleaseIsTrustedOnlyForWhatHasNotChanged(t *testing.T) {
 		"s SIMILAR TO '#w+' ESCAPE '#'", "s SIMILAR TO '[^]_]+'", "substring(s FROM lower(p))", "regexp_like(s, 'S', p)",
 		"s ~ (chr(92) || 'w')", "s ~ ANY (ARRAY['a', p])", "regexp_replace(s, 'a', '', p)", "regexp_replace(s, 'b*', '-', 'g')",
 		"regexp_replace(s, '^', '-', 'g')", "s ~ '[[:alpha:]]'", `s ~ '\x411'`, "day_text(d)", "public.upper(n)", "length(day_text(d)) + 1",
+		"date_trunc('day', at, 'MET')", "date_trunc('day', at, s)",
 	}
 	unchanged := []string{
 		"n", "lower(s)", "btrim(s) || coalesce(p, '-')", "x * 100 >= -n AND NOT (r IS NULL OR s = 'met')", "n IN (1, 2, -3)", "s NOT IN ('a', 'b')",
 		"s::varchar(9) = ANY (ARRAY['a'::varchar, 'b']::text[])", "n BETWEEN 1 AND 9", "(at AT TIME ZONE 'Europe/Paris')::date", "at > '2026-07-01'",
 		"extract(year FROM d)", "date_trunc('day', d::timestamp)", "doc -> 'a' ->> 'b'", "CASE n WHEN 1 THEN s ELSE nullif(p, '') END", "(n > 0) IS TRUE",
 		`s ~ '^[A-Z]{2}-(\d+|x\.y)$'`, "regexp_replace(s, '[^0-9]+', '', 'g')", "substring(s FROM n + 1)", `s LIKE 'a!%' ESCAPE '!'`, `s COLLATE "C"`,
-		"tags[1]", "mood = 'calm'", "s IS DISTINCT FROM p", "least(n, 9)",
+		"tags[1]", "mood = 'calm'", "s IS DISTINCT FROM p", "least(n, 9)", "date_trunc('day', at, 'UTC')",
 	}
 	for _, e := range slices.Concat(changed, unchanged) {
 		t.Run(e, func(t *testing.T) {
