@@ -127,6 +127,7 @@ Elsewhere:
 - After a function has changed the roles, the rest of its statement [checks privileges at each call](bugs/loop-keeps-a-revoked-role.md).
 - An index on a user's function [keeps a second key](bugs/entry-stays-when-its-function-changes.md) for each entry, and reads it when that goes. Its build conflicts with writers, as a unique index's does.
 - A transaction with [`DISCARD SEQUENCES` after another statement](bugs/discard-sequences-gets-40001.md) is run again only at its gateway.
+- So is a `COPY FROM` whose [table's columns change](bugs/copy-follows-renamed-columns.md) while its data arrives.
 - A statement [is refused at its start](bugs/unreached-call-needs-no-execute.md) for a function that its role may not call, even if it has no rows.
 - A `READ ONLY` transaction that [writes a temporary table](bugs/read-only-refuses-temporary-tables.md) takes a commit, and can get 40001.
 - A `Bind` whose [parameters cannot be judged at once](bugs/bad-parameter-passes-bind.md), and which its `Execute` does not follow, keeps its request at the gateway. Alone it costs one.

@@ -202,3 +202,20 @@ func TestDiscardSequencesKeepsItsPlace(t *testing.T) {
 	c.gives("SELECT lastval()", "1")
 	c.gives(topUp+"; DISCARD SEQUENCES; SELECT lastval()", "55000")
 }
+
+func TestCopyBesideARenamingGivesWhatOneOrderWould(t *testing.T) {
+	for migration, want := range map[string]string{
+		"RENAME amount TO z": "(1,10,20)",
+		"RENAME amount TO x; ALTER TABLE fares RENAME fee TO amount; ALTER TABLE fares RENAME x TO fee":       "(1,10,20)",
+		"ADD cents int; ALTER TABLE fares RENAME amount TO dollars; ALTER TABLE fares RENAME cents TO amount": "",
+		"ADD note int": "(1,10,20,)",
+	} {
+		c := newClient(t, "CREATE TABLE fares (id int PRIMARY KEY, amount int, fee int)")
+		c.Query([]byte("COPY fares FROM STDIN (FORMAT csv)"))
+		c.Session.CopyData([]byte("1,10,20\n"))
+		c.another().must("ALTER TABLE fares " + migration)
+		c.CopyDone()
+		c.take()
+		c.gives("SELECT fares FROM fares", want)
+	}
+}

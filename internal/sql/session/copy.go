@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"tidewater/internal/pgerr"
@@ -63,17 +64,45 @@ func (s *Session) CopyDone() {
 	s.afterCopy()
 }
 
-// keepAnnounced is for the op of a COPY that runs in a later snapshot than the one by which its client was asked for the
-// data. It names the columns of that one. Text is read by their present types, as an INSERT's literals would be.
+// announcement is what the client of a COPY was asked for, in an earlier snapshot than the one in which it runs.
+type announcement struct {
+	*shape
+	binary bool
+	// listed is the statement with a list of those columns.
+	listed *statement
+}
+
+// asAnnounced returns the plan for a COPY whose columns are no longer those that its client was asked for. It leaves out
+// those that have only been added at the end. After any other change a name may mean another column, so the statement
+// is run as it was written. Text is read by the present types, as an INSERT's literals would be.
+func (r *runner) asAnnounced(plan *engine.Plan) (_ *engine.Plan, err error) {
+	a := r.op.announced
+	if r.session == nil {
+		return nil, r.stray()
+	} else if a == nil {
+		return nil, errChangedShape
+	}
+	sameName := func(x, y engine.Column) bool { return x.Name == y.Name }
+	if n := len(a.columns); n < len(plan.Columns) && slices.EqualFunc(a.columns, plan.Columns[:n], sameName) {
+		if plan, err = r.x.Plan(a.listed.query); err != nil {
+			return nil, err
+		}
+	}
+	sameType := func(x, y engine.Column) bool { return x.Type == y.Type }
+	if a.binary && !slices.EqualFunc(a.columns, plan.Columns, sameType) {
+		return nil, errChangedShape
+	}
+	return plan, nil
+}
+
+// keepAnnounced prepares an op for asAnnounced.
 func (s *Session) keepAnnounced(o *op, announced *shape) error {
 	node, text := o.statement.Node.GetCopyStmt(), o.statement.Text
 	format, err := copyio.ParseOptions(node.Options)
 	if err != nil || len(announced.columns) == 0 {
 		return err
 	}
-	if !format.Binary {
-		o.expect = 0
-	}
+	o.announced = &announcement{announced, format.Binary, o.statement}
 	if len(node.Attlist) > 0 {
 		return nil
 	}
@@ -88,7 +117,7 @@ func (s *Session) keepAnnounced(o *op, announced *shape) error {
 		previous, from = from, lexer.Next()
 	}
 	s.scratch = appendKey(s.scratch[:0], nil, text[:from.Pos]+"("+strings.Join(names, ", ")+") "+text[from.Pos:])
-	o.statement, err = single(s.parse(s.scratch))
+	o.announced.listed, err = single(s.parse(s.scratch))
 	return err
 }
 

@@ -303,7 +303,10 @@ func (r *runner) run(o *op) (err error) {
 		return nil
 	}
 	if expect := r.expected(o); expect != 0 && expect != o.statement.shapeOf(plan).hash {
-		return errChangedShape
+		if plan.Copy == nil || !plan.Copy.In {
+			return errChangedShape
+		}
+		plan = fail.Must(r.asAnnounced(plan))
 	}
 	return r.execute(plan)
 }

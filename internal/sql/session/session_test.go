@@ -214,7 +214,8 @@ func TestCopyLoadsTheColumnsThatItAnnounced(t *testing.T) {
 		{"c", "ALTER TABLE c ADD note text", "COPY 1, I"},
 		{`public."c"/* from */`, "ALTER TABLE c ADD note text, ALTER v TYPE bigint", "COPY 1, I"},
 		{"public.from", "ALTER TABLE public.from ADD note text", "COPY 1, I"},
-		{"c", "ALTER TABLE c DROP v, ADD w int", "42703, I"},
+		{"c", "ALTER TABLE c DROP v, ADD w int", "COPY 1, I"},
+		{"c (id, v)", "ALTER TABLE c DROP v, ADD w int", "42703, I"},
 	} {
 		db := txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()})
 		s, out := start(t, db)
