@@ -69,6 +69,7 @@ Elsewhere:
 - In a template's copy, a column that is [generated from a `regclass`](bugs/copy-keeps-a-generated-oid.md) is computed as it is read, and gives 55000 under a constraint until it is updated.
 - A role cannot rename an enum's label, or drop with `CASCADE`, if that rewrites another's table [whose expressions call a function of its own](bugs/rewrite-lends-an-owners-rights.md), or [use a function, table or view of any role that lacks the rights of the table's owner](bugs/planted-view-borrows-an-owners-rights.md). Nor can anybody copy a template whose index on a `regclass` calls such a function.
 - A role that does not own a table gets 42501 if [a cascade's old index entry](bugs/cascade-lends-an-owners-rights.md), or [a column that is computed as it is read](bugs/stale-column-lends-an-owners-rights.md), calls a function that uses a third role's object.
+- So does one whose function [fails to compile an `EXECUTE`](bugs/planted-type-fails-an-execute.md) that may mean such an object.
 - A lasting function cannot return a temporary table's rows, and `ON COMMIT DROP` [cannot cascade into a rewrite that calls a function](bugs/tidying-runs-a-users-code.md).
 - A build or a rewrite gets 42501 if the table's functions [name a schema that its owner may not use](bugs/table-functions-use-the-builders-schemas.md).
 - A `DELETE` needs `EXECUTE` on what is called by [a parameter's default](bugs/parameter-default-calls-without-execute.md) in an index, if the function is another role's than the table.

@@ -259,6 +259,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | security | [A row of a few kilobytes took gigabytes to read, or stopped every commit](padded-row-exhausts-memory.md) |
 | security | [A role called a function without `EXECUTE`, through the default of a parameter](parameter-default-calls-without-execute.md) |
 | security | [One role kept all others from having a query parsed](parser-queue-stalls-node.md) |
+| security | [A planted type, table or function showed a row's value, by an `EXECUTE` that did not compile](planted-type-fails-an-execute.md) |
 | security | [A role that could delete a parent read the child's values, by a type that it had planted](planted-type-shows-child-rows.md) |
 | security | [The owner of an enum set a superuser's sequence through a view that it had planted](planted-view-borrows-an-owners-rights.md) |
 | security | [`REASSIGN OWNED` opened the heir's later tables to whom the old owner had chosen](reassign-owned-moves-default-privileges.md) |

@@ -104,6 +104,25 @@ func (u *Unit) VetTypes(f *exec.Frame) {
 	}
 }
 
+// CompileVetted is for a text that a running function has made, and so may have a row's values in it. If that does
+// not compile, then nothing is vetted by running it, yet the error may show what a planted object's type has refused.
+func (u *Unit) CompileVetted(f *exec.Frame, compile func()) {
+	if f.Vet == nil {
+		compile()
+		return
+	}
+	var found []catalog.Object
+	u.found = func(o catalog.Object) { found = append(found, o) }
+	err := fail.Try(compile)
+	if u.found = nil; err != nil {
+		fail.IfTransient(err)
+		for _, o := range slices.Concat(u.typeSources, found) {
+			f.Vet(o)
+		}
+		fail.Raise(err)
+	}
+}
+
 // checkAfresh is for code that has outlived the roles or the grants that it was compiled with. It goes by no earlier answer, and
 // leaves none, since the change may be undone.
 func (g *guard) checkAfresh(f *exec.Frame) {

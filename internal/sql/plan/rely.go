@@ -63,6 +63,11 @@ func (u *Unit) relyOn(d keys.Definition) {
 func (u *Unit) Locate(name *pg.RangeVar) (catalog.Namespace, bool) {
 	u.relyOn(catalog.RelationDefinition(u.schema.at.Database, name.Relname))
 	in, found := u.schema.locateIn(u.Path(u.schema.Qualifier(NameParts(name))), name.Relname)
+	if u.found != nil && name.Schemaname == "" {
+		if o, exists := u.schema.Catalog.Relation(in, name.Relname); exists {
+			u.found(o)
+		}
+	}
 	if found && u.naming.writes() {
 		name.Catalogname, name.Schemaname = "", in.Schema
 	}
@@ -157,6 +162,13 @@ func (u *Unit) candidatesOf(n *pg.FuncCall) (c candidates) {
 	}
 	if oid != 0 {
 		c = candidates{routines: slices.DeleteFunc(c.routines, func(r *Routine) bool { return r.Def.OID != oid })}
+	}
+	if u.found != nil && schema == "" {
+		for _, r := range c.routines {
+			if r.native == nil && r.build == nil {
+				u.found(r.Def.Object())
+			}
+		}
 	}
 	if !catalog.IsSystemSchema(schema) {
 		u.relyOn(catalog.FunctionDefinition(u.schema.at.Database, name))

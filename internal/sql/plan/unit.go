@@ -58,6 +58,8 @@ type Unit struct {
 	calls       []*Routine
 	// typeSources are the enums and relations from which it has taken types by way of the search path.
 	typeSources []catalog.Object
+	// found, if set, is told of each relation and each user's function that a name may mean by way of the search path.
+	found func(catalog.Object)
 	// used has the slots that some expression reads. Other columns are not decoded.
 	used map[int]bool
 	// records has the fields of the slots that hold a function's several results.

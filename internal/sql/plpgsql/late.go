@@ -200,7 +200,7 @@ func (s *site) enter(f *exec.Frame, run func(l *lateUnit, inner *exec.Frame)) {
 	if !l.fits(f, schema) {
 		l = &lateUnit{Unit: plan.NewUnit(schema), schema: schema, names: s.names, outer: f}
 		l.Variables = l
-		l.Interruptibly(f.Interrupt, func() { s.compile(l) })
+		l.CompileVetted(f, func() { l.Interruptibly(f.Interrupt, func() { s.compile(l) }) })
 		l.outer = nil
 		f.Spend(compileWork)
 		s.last.Store(new(weak.Make(l)))

@@ -29,3 +29,22 @@ func TestFunctionOfAStaleColumnCannotCatchARefusal(t *testing.T) {
 	c.gives("SET ROLE shop; SELECT g FROM cards", "| a |")
 	c.gives("SET ROLE clerk; SELECT g FROM cards", "ERROR 42501")
 }
+
+func TestExecuteThatDoesNotCompileShowsNoValueByWhatWasPlanted(t *testing.T) {
+	for query, planted := range map[string]string{
+		"SELECT lower(%L::text)":           "CREATE TYPE mine.text AS ENUM ('x')",
+		"SELECT v FROM known WHERE v = %L": "CREATE TABLE mine.known (v int)",
+		"SELECT * FROM known WHERE v = %L": "CREATE VIEW mine.known AS SELECT 1 AS v",
+		"SELECT clean(%L, 1)":              "CREATE FUNCTION mine.clean(int, int) RETURNS int RETURN 1",
+	} {
+		s := serverWithOldRegexps(t, `CREATE ROLE low LOGIN; CREATE SCHEMA mine AUTHORIZATION low;
+			CREATE TABLE known (v text); GRANT SELECT ON known TO low; CREATE FUNCTION clean(x varchar, n numeric) RETURNS varchar RETURN x;
+			CREATE FUNCTION norm(x varchar) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN
+				EXECUTE format('`+query+`', x); EXECUTE format('SELECT %L::int', x); EXCEPTION WHEN invalid_text_representation THEN RETURN 0; END$$;
+			CREATE TABLE t (secret varchar, n int GENERATED ALWAYS AS (norm(secret)) STORED); INSERT INTO t VALUES ('pin'); GRANT SELECT ON t TO low`)
+		low := s.connect("low", "tidewater")
+		low.gives("SELECT n FROM t", "| 0 |")
+		low.must(planted, "SET search_path = mine, pg_catalog, public")
+		low.gives("SELECT n FROM t", "ERROR 42501")
+	}
+}
