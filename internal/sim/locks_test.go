@@ -302,3 +302,43 @@ func TestCommitOfManyRowsIsNotStarvedByNoWait(t *testing.T) {
 		s.runFor(2 * time.Second)
 	})
 }
+
+// The loser is far from the adjudicator, and asks for a free card together with the winner's. NOWAIT asks from nearby.
+func TestRowsOfADeadlocksLoserAreLockedWhenItIsAnswered(t *testing.T) {
+	script(t, func(s *stage) {
+		s.commit(s.west, credit(1), credit(2), credit(3))
+		s.submit(s.east, request{steps: []step{{kind: lock, row: 1}, {kind: lock, row: 2}}, interactive: true, pause: 300 * ms})
+		var shown, free, asked bool
+		lockAll := func(tx txn.Open, cards ...uint8) error {
+			return tx.Locking(func() (err error) {
+				for i := 0; i < len(cards) && err == nil; i++ {
+					_, err = tx.Get(rowKey(cardTable, cards[i]), txn.ForUpdate)
+				}
+				return err
+			})
+		}
+		s.west.process.spawn(func(c *client) {
+			tx, err := c.session.Begin(t.Context(), txn.Options{Replays: true})
+			if err == nil && lockAll(tx, 2) == nil {
+				c.sleep(600 * ms)
+				shown = lockAll(tx, 1, 3) == nil
+				for !asked {
+					c.sleep(ms)
+				}
+			}
+		})
+		s.central.process.spawn(func(c *client) {
+			tx, err := c.session.Begin(t.Context(), txn.Options{})
+			for !shown {
+				c.sleep(ms)
+			}
+			asked = err == nil && tx.Locking(func() (err error) {
+				free, err = tx.TryLock(rowKey(cardTable, 3), txn.ForUpdate, txn.NoWait)
+				return err
+			}) == nil
+		})
+		s.within(3*time.Second, "NOWAIT is answered", func() bool { return asked })
+		s.expect(s.central.process.cores.Adjudicator.Counters.Deadlocks.Load() > 0, "there was a deadlock")
+		s.expect(!free, "NOWAIT is refused a row that an open transaction has been shown FOR UPDATE")
+	})
+}

@@ -300,7 +300,12 @@ func (s *session) goOnWithout(rows []lock.Lock) error {
 	}
 	s.requestLocks(adjudicator.LockRequest{Kind: adjudicator.Reassert, ForUpdate: true, Locks: rows}, patience)
 	s.recordAll(rows)
-	return nil
+	// That gets no reply, and a nearer client could overtake it. A request for no rows is answered after it.
+	after := s.requestLocks(adjudicator.LockRequest{Kind: adjudicator.TryRows, ForUpdate: true}, max(patience, s.waited+s.locks.waited+leastStep))
+	if err := s.awaitLocks(after); err != nil || after.granted() {
+		return err
+	}
+	return s.refusalOf(after)
 }
 
 func (s *session) recordAll(granted []lock.Lock) {

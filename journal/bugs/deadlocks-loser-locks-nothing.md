@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestRowsOfADeadlocksLoserCountAsLocked` in `internal/sim`
+- **Test:** `TestRowsOfADeadlocksLoserCountAsLocked` and `TestRowsOfADeadlocksLoserAreLockedWhenItIsAnswered` in `internal/sim`
 - **Found by:** a tester of the core, on real processes
 
 **How it showed.** A worker got two jobs with no error, and its rival rolled back. A third worker was then given the same jobs. The check at
@@ -11,6 +11,7 @@ the commit still protected the rows.
 **Cause.** A loser that replays, fetches from a cursor or is in its third try is not told of the deadlock. It noted the rows as granted, and
 the wait queue knew nothing of them.
 
-**Fix.** It tells the queue that it has them, with no lease. They then count as taken, and keep nobody waiting.
+**Fix.** It tells the queue that it has them, with no lease. They then count as taken, and keep nobody waiting. At first it did not wait
+for that to arrive, so a worker nearer to the adjudicator could still take them just after its answer.
 
-**Cost.** One message, which is not waited for.
+**Cost.** A round trip, for the loser.
