@@ -40,6 +40,7 @@ Elsewhere:
 - A fail-over takes a round trip and up to 0.15 s longer if [a node that is no voter has more of the log](bugs/forgotten-voter-has-the-commit.md) than the voters.
 - **Format 7**, on disk and between nodes. Formats 4 to 6 are read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/runbook.md).
 - The text of an index [has the OID](bugs/index-refuses-a-regclass-literal.md) of each object that a literal names, in a tag that no earlier release can read.
+- An index on a user's function [keeps a second key](bugs/entry-stays-when-its-function-changes.md) for each entry, and reads it when that goes. A new field of the catalog says so. Its build conflicts with writers, as a unique index's does.
 - **Backups have format 2.** Format 1 still restores.
 - `COPY FROM` without a list of columns [is parsed twice](bugs/copy-fails-beside-a-migration.md).
 - `COPY FROM` [refuses data whose lines end in different ways](bugs/copy-splits-a-row-at-a-carriage-return.md) (22P04), and scans each line twice.
@@ -63,13 +64,18 @@ Elsewhere:
 | TLS handshakes at a port | 400 a second for each processor |
 | rows, when a disk is nearly full | a share of what is left for each role, and none of the last 2 GiB; then 53000 |
 | a wait for a slot, the parser or the change feed | 8 s, and then 53000 |
+| the checks of one commit's reads that take over a second | 4, and [then 54000](bugs/scans-outlast-the-logs.md) |
 | each kind of message in a node's log | 128 KiB, and then 128 bytes a second |
+
 - A disk of under 8 GiB that is down to its reserve [keeps less of its logs](bugs/small-disk-loses-its-reserve.md), and gives a role fewer updates.
 - A template is refused if an index that [holds a `regclass`](bugs/copy-of-a-template-names-the-template.md) calls a function that uses `EXECUTE`, reads the catalogs, [uses tables or writes](bugs/copy-runs-functions-that-write.md), or [would run as another role](bugs/copy-lends-an-owners-rights.md).
 - In a template's copy, a column that is [generated from a `regclass`](bugs/copy-keeps-a-generated-oid.md) is computed as it is read, and gives 55000 under a constraint until it is updated.
 - A role cannot rename an enum's label, or drop with `CASCADE`, if that rewrites another's table [whose expressions call a function of its own](bugs/rewrite-lends-an-owners-rights.md), or [use a function, table or view of any role that lacks the rights of the table's owner](bugs/planted-view-borrows-an-owners-rights.md). Nor can anybody copy a template whose index on a `regclass` calls such a function.
 - A role that does not own a table gets 42501 if [a cascade's old index entry](bugs/cascade-lends-an-owners-rights.md), or [a column that is computed as it is read](bugs/stale-column-lends-an-owners-rights.md), calls a function that uses a third role's object.
+- So does one for which such a function [finds a third role's type](bugs/planted-type-shows-child-rows.md) by the search path.
 - So does one whose function [fails to compile an `EXECUTE`](bugs/planted-type-fails-an-execute.md) that may mean such an object.
+- A function under an index [cannot catch](bugs/caught-refusal-leaves-an-index-entry.md) 42501, or the error for a name that is not found. A table's code that runs for another role [cannot catch](bugs/caught-refusal-spoils-a-rebuilt-index.md) 42501 or 0A000.
+- A write gets 55000 if an older index on a user's function [lacks the entry that the function now gives](bugs/caught-refusal-leaves-an-index-entry.md) for the old row.
 - A lasting function cannot return a temporary table's rows, and `ON COMMIT DROP` [cannot cascade into a rewrite that calls a function](bugs/tidying-runs-a-users-code.md).
 - A build or a rewrite gets 42501 if the table's functions [name a schema that its owner may not use](bugs/table-functions-use-the-builders-schemas.md).
 - A `DELETE` needs `EXECUTE` on what is called by [a parameter's default](bugs/parameter-default-calls-without-execute.md) in an index, if the function is another role's than the table.
@@ -90,9 +96,10 @@ Elsewhere:
 - A node with a damaged log asks for [up to 64 gaps at a time](bugs/gaps-are-mended-one-by-one.md), which may bring it 2 MB more every 0.1 s. A chunk of a store's copy may [wait for the batch before its own](bugs/each-chunk-cuts-a-layer.md).
 - A damaged store is rebuilt beside itself, which needs room for a second copy.
 - A transaction that outlasts 8 s or a fail-over gets 40001 if its reads cannot be proved unchanged, where equal values used to do.
-- One whose check takes over 4 s [reads the commit logs](bugs/long-transaction-rechecks-for-ever.md), once for each of its tables that was written meanwhile.
+- One whose check takes over 4 s [reads the commit logs](bugs/long-transaction-rechecks-for-ever.md), once for each of its tables that was written meanwhile, out of its role's quota for the change feed.
 - A writer can wait 4.5 s behind a slow client's retry, so that such a client wins at all. Behind a very slow one's it [is refused](bugs/very-slow-transaction-never-commits.md), for up to 5.5 minutes, and a fifth of the time.
 - After a 40001, a transaction that begins otherwise and writes one of the same rows [waits in line there](bugs/changed-retry-needs-a-sixth-try.md), for a round trip at least.
+  If its `COMMIT` is in the same request, the two [share one wait](bugs/write-and-commit-wait-twice.md), so in a line of over 55 s it [can need a sixth try](bugs/retry-that-commits-at-once-needs-a-sixth-try.md).
 - A row's writers each wait for a turn, [for up to 5 s on end](bugs/admitted-line-is-held-up.md), while a line of one-message transactions is served. A slow retry waits for that line too.
 - Under `spread`, a busy cluster [has one adjudicator](bugs/spread-backlog-grows-in-a-fault.md) during a fault, and a bad link costs it two hand-offs.
 - When the whole cluster stops, `/readyz` fails after 3 s, and not after one.
@@ -110,8 +117,10 @@ Elsewhere:
 - While every disk within reach takes 2 s to sync, a commit [takes 7 to 9 s](bugs/watermark-stops-very-slow-disks.md), which is about its limit. A node with a slow disk takes clients up to a lag of 10 s.
 - A node writes no log of a new epoch [until `control` tells of it](bugs/segment-outruns-its-epoch.md).
 - `tidewater.outcome` gets 57P03 during a restore.
+- A restore [begins with one batch under way](bugs/restore-stalls-narrow-links.md), and takes about four round trips to reach its full speed.
 - After an upgrade, a lookup by a generated column of a regular expression [scans its table](bugs/generated-column-keeps-old-regexp.md), or gets 55000, until the column is repaired.
 - After an upgrade, an index of a regular expression that [ignores case](bugs/ignoring-case-mixes-letters.md) must be created again.
+- An upgrade, or a restore of an older backup, [distrusts every index, generated column and check](bugs/upgrade-trusts-a-changed-expression.md) that calls a user's function or an uncommon built-in one, also a sound one.
 - An index or a generated column that [depends on the zone or on an enum's bounds](bugs/index-depends-on-the-zone.md) gets its table's writes 42P17 until it is dropped.
 - A key [cannot have the name of another constraint](bugs/drop-constraint-drops-an-index.md) of its table, and `RENAME VALUE` also rewrites [tables whose indexes hold labels](bugs/renamed-label-stays-in-an-index.md).
 - A key or an index [refuses an array that begins at 0](bugs/stored-array-begins-at-one.md), which it used to renumber.
@@ -126,7 +135,6 @@ Elsewhere:
 - So is one whose function [loops over a query](bugs/loop-runs-its-query-first.md) that locks rows or calls a volatile function. Only in a `READ ONLY` transaction can it be a stale read.
 - The body of such a loop [cannot revoke a privilege](bugs/loop-keeps-revoked-privileges.md) on what its query uses, if that calls a function that a user has written (55006).
 - After a function has changed the roles, the rest of its statement [checks privileges at each call](bugs/loop-keeps-a-revoked-role.md).
-- An index on a user's function [keeps a second key](bugs/entry-stays-when-its-function-changes.md) for each entry, and reads it when that goes. Its build conflicts with writers, as a unique index's does.
 - A transaction with [`DISCARD SEQUENCES` after another statement](bugs/discard-sequences-gets-40001.md) is run again only at its gateway.
 - So is a `COPY FROM` whose [table's columns change](bugs/copy-follows-renamed-columns.md) while its data arrives.
 - A statement [is refused at its start](bugs/unreached-call-needs-no-execute.md) for a function that its role may not call, even if it has no rows.
@@ -135,11 +143,11 @@ Elsewhere:
 - A lone Parse costs one, and so does reading a sequence's `last_value`.
 - `max_staleness` must be 270 ms on the default links, and not 200, for a read never to cross a link.
 - A locking query that is fetched in parts runs twice.
+- The loser of a deadlock that goes on to its commit takes one more, so that [its rows count as taken](bugs/deadlocks-loser-locks-nothing.md).
 - A request that is 9 to 10 s old [does not outlast a pause](bugs/advisory-lock-answers-late-in-a-stall.md) of over 2 s, and is given up if it [has met one of 4.5 s](bugs/answer-comes-late-after-a-stall.md).
 - A rerun that comes to `SKIP LOCKED` or `NOWAIT` [goes back to its gateway](bugs/rerun-takes-a-locked-row.md), unless it is at the home adjudicator and the epoch is 0.3 s old.
 - An `UPDATE` whose `SET` locks rows of its own table fetches no keys in batches.
 - `TRUNCATE ONLY` of one table [reads it first](bugs/parallel-restore-leaves-tables-empty.md), so in an open transaction it can get 40001 from that table's writers.
-- An upgrade, or a restore of an older backup, [distrusts every index, generated column and check](bugs/upgrade-trusts-a-changed-expression.md) that calls a user's function or an uncommon built-in one, also a sound one.
 
 ## Links
 

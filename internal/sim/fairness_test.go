@@ -781,3 +781,31 @@ func TestWriteAndCommitInOneRequestWaitInLineOnce(t *testing.T) {
 		s.within(2*time.Minute, "all have won", func() bool { return done == clients })
 	})
 }
+
+// The same clients make a line of 57 s. Their second tries have had only one wait each.
+func TestRetryThatBeginsOtherwiseAndCommitsAtOnceWinsInFiveTries(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		const clients = 82
+		done, began := 0, s.now
+		_, stop := s.loops(2, func(int) request { return request{Options: txn.Options{Fingerprint: 2}, steps: []step{credit(1)}} })
+		for i := range clients {
+			[]*machine{s.east, s.west}[i%2].process.spawn(func(c *client) {
+				r := request{steps: []step{credit(1)}, interactive: true, pause: 500 * ms, commitsAtOnce: true}
+				for r.tries = 1; c.send(r).err != nil; r.tries++ {
+					if r.Fingerprint = 1; r.tries == 5 {
+						evidence = fmt.Errorf("a fifth try was lost after %v", c.now-began)
+					}
+					if r.tries == 6 {
+						c.fail("script", "a sixth try was lost")
+					}
+				}
+				done++
+			})
+		}
+		s.within(2*time.Minute, "all have won", func() bool { return done == clients })
+		s.expect(s.now-began < time.Minute, "the line is under a minute long, and not %v", s.now-began)
+		stop()
+	})
+	knownbug.Always(t, "retry-that-commits-at-once-needs-a-sixth-try", evidence)
+}

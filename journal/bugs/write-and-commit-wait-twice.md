@@ -12,4 +12,4 @@ message. Over half of them waited 17 s for a 40001.
 
 **Fix.** After a wait at a write, the wait at the end gets only what is left of its request's time.
 
-**Cost.** Such a client has one wait less in its second try, so in a line of over 55 s it can need a sixth.
+**Cost.** Such a client has one wait less in its second try, so in a line of over 55 s it [can need a sixth](retry-that-commits-at-once-needs-a-sixth-try.md).
