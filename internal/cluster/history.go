@@ -138,3 +138,23 @@ func reachBack(stretches []Stretch, epoch EpochNumber, log LogID, at clock.Times
 		at = stretches[i].After
 	}
 }
+
+// Voted names an epoch in which a node has voted, and the history that it was of.
+type Voted struct {
+	Epoch               EpochNumber
+	Cluster, Generation uint64
+}
+
+// Fields implements wire.Value.
+func (v *Voted) Fields(c *wire.Codec) {
+	if wire.Int(c, &v.Epoch); v.Epoch != 0 {
+		wire.Fixed(c, &v.Cluster)
+		wire.Int(c, &v.Generation)
+	}
+}
+
+// Follows reports whether the votes show that an epoch has ended. Those of another cluster or generation show nothing,
+// since an operator may have given that history up.
+func (v Voted) Follows(e *Epoch) bool {
+	return v.Cluster == e.Cluster && v.Generation == e.Generation && v.Epoch > e.Number
+}

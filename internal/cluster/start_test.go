@@ -57,3 +57,18 @@ func TestReachesCheckpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyVotesOfTheSameHistoryShowThatAnEpochHasEnded(t *testing.T) {
+	epoch := &Epoch{Number: 3, Cluster: 7, Generation: 2}
+	for voted, want := range map[Voted]bool{
+		{Epoch: 4, Cluster: 7, Generation: 2}: true,
+		{Epoch: 3, Cluster: 7, Generation: 2}: false,
+		{Epoch: 4, Cluster: 8, Generation: 2}: false,
+		{Epoch: 4, Cluster: 7, Generation: 1}: false,
+		{Epoch: 4}:                            false,
+	} {
+		if got := voted.Follows(epoch); got != want {
+			t.Errorf("%+v: got %v", voted, got)
+		}
+	}
+}

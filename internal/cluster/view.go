@@ -34,6 +34,8 @@ type Status struct {
 	Drawn []uint64
 	// LostEpoch is the last epoch of which it has a log, if that is later than Epoch. Otherwise it is 0.
 	LostEpoch EpochNumber
+	// Voted is what its watermark told of at the start, if that is later than Epoch. Otherwise it is zero.
+	Voted Voted
 	// Ready says that the node has caught up, and serves clients.
 	Ready                               bool
 	Fenced, SlowDisk, Draining, Closing bool
@@ -58,6 +60,8 @@ type Status struct {
 	// History is about all logs that the revision has it hold. Logged is what it has of them, as far back as stores may need.
 	History HistoryState
 	Logged  []Stretch
+	// Unreceived are the ends of logs that it knows to be durable, and does not have.
+	Unreceived []Stretch
 	// Accuses is a node of its site whose store answers it much more slowly than the others, or "".
 	Accuses NodeID
 	Pins    Pins
@@ -299,9 +303,10 @@ type Board struct {
 	Contended atomic.Pointer[[]keys.Table]
 	// Sealed and Settled are posted by the commit log. Each is the last Revision in which that was so.
 	Sealed, Settled atomic.Uint64
-	// HistoryWhole is posted likewise, and is 0 while history is lacking. Logged is posted for the node's Status.
+	// HistoryWhole is posted likewise, and is 0 while history is lacking. Logged and Unreceived are posted for the node's Status.
 	HistoryWhole atomic.Uint64
 	Logged       atomic.Pointer[[]Stretch]
+	Unreceived   atomic.Pointer[[]Stretch]
 	// LogStuck says that a write to a commit log is long overdue.
 	LogStuck atomic.Bool
 	// LogDamaged, Shipping and Secured are posted by the commit log, for the node's Status.
@@ -326,6 +331,7 @@ func NewBoard(self Process, source clock.Source) *Board {
 	b := &Board{Self: self, Clock: clock.NewSteady(source)}
 	b.Store.Store(&StoreStatus{})
 	b.Logged.Store(new([]Stretch))
+	b.Unreceived.Store(new([]Stretch))
 	b.Pins.Store(&Pins{})
 	b.Accuses.Store(new(NodeID))
 	b.Contended.Store(new([]keys.Table))
@@ -344,6 +350,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Int(c, &s.Generation)
 	wire.Each(c, &s.Drawn, wire.Int[uint64])
 	wire.Int(c, &s.LostEpoch)
+	s.Voted.Fields(c)
 	wire.String(c, &s.Ignores)
 	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked, &s.LogDamaged, &s.Shipping, &s.Starved} {
 		wire.Bool(c, flag)
@@ -365,6 +372,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Fixed(c, &s.Secured)
 	wire.Int(c, &s.History)
 	wire.Slice(c, &s.Logged)
+	wire.Slice(c, &s.Unreceived)
 	wire.Slice(c, (*[]Pin)(&s.Pins))
 	wire.Each(c, &s.Contended, wire.Int[keys.Table])
 	s.Wants.Fields(c)

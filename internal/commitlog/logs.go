@@ -51,6 +51,7 @@ func Open(env actor.Env, board *cluster.Board, disk Disk, retention Retention) (
 		return nil, err
 	}
 	if l.replicas, err = load(env, l.disk); err == nil {
+		l.postUnreceived() // No status of this process may be without it.
 		err = l.loadBoots()
 	}
 	return l, err
@@ -303,6 +304,7 @@ func (l *Logs) Flush() time.Duration {
 		l.preloads.Expire(now)
 		l.trimHistory()
 		l.postLogged(view)
+		l.postUnreceived()
 	}
 	return wait
 }

@@ -267,6 +267,18 @@ func (l *Logs) postLogged(view *cluster.View) {
 	l.board.Logged.Store(&logged)
 }
 
+// postUnreceived tells how far logs are known to be durable beyond what is here. After a restart, the segments' headers say so.
+func (l *Logs) postUnreceived() {
+	var ends []cluster.Stretch
+	for _, r := range l.replicas {
+		if r.name.Epoch >= l.epoch.Number && r.durable > r.synced() {
+			ends = append(ends, cluster.Stretch{Epoch: r.name.Epoch, Log: r.name.Log, After: r.synced(), Through: r.durable})
+		}
+	}
+	ends = ends[max(len(ends)-maxLogged, 0):]
+	l.board.Unreceived.Store(&ends)
+}
+
 // servePast returns the first entries of a hole that this node has, or none.
 func (l *Logs) servePast(m *askPast) *pastEntries {
 	var runs []*run

@@ -35,11 +35,26 @@ type watermark struct {
 	epoch cluster.EpochNumber
 	// closed has a timestamp for each LogID.
 	closed []clock.Timestamp
+	// cluster and generation are those of the last vote, or 0 if the file was made from the segments.
+	cluster, generation uint64
 }
 
 func (w *watermark) Fields(c *wire.Codec) {
 	wire.Int(c, &w.epoch)
 	wire.Each(c, &w.closed, wire.Fixed[clock.Timestamp])
+	if !c.Decoding() || c.More() {
+		wire.Fixed(c, &w.cluster)
+		wire.Int(c, &w.generation)
+	}
+}
+
+// Voted returns what the watermark tells of. It is not among the Owners, so one that is left in an emptied folder keeps no node out.
+func (l *Logs) Voted() cluster.Voted {
+	w := l.watermark.synced
+	if w == nil {
+		return cluster.Voted{}
+	}
+	return cluster.Voted{Epoch: w.epoch, Cluster: w.cluster, Generation: w.generation}
 }
 
 // of returns how far the node may have voted in a log.
@@ -154,6 +169,7 @@ func (l *Logs) raiseWatermark(now time.Duration) {
 	if next == w.synced {
 		return
 	}
+	next.cluster, next.generation = l.epoch.Cluster, l.epoch.Generation
 	var err error
 	w.writingSince = now
 	l.env.Background(actor.LogWatermarks, func() { err = overwrite(w.file, next.record()) }, func() {

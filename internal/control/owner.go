@@ -21,6 +21,8 @@ type Files struct {
 	Owners map[string]cluster.Owner
 	// LastEpochs has the last epoch of which there is a segment, for each generation that wrote any.
 	LastEpochs map[uint64]cluster.EpochNumber
+	// Voted is from the watermark.
+	Voted cluster.Voted
 	// Store is the path of the store, or "" if it is empty. StoreBoot is the process that last wrote it.
 	Store     string
 	StoreBoot cluster.Boot

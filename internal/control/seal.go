@@ -181,6 +181,11 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 			}
 			return past, false
 		}
+		if c.endsTooSoon(view, cluster.LogID(id), highest, now) {
+			// They may be from the very disks that are being replaced.
+			s.reports[id] = slices.DeleteFunc(s.reports[id], func(r report) bool { return !view.Running(r.from) })
+			return past, false
+		}
 		past.Cut = min(past.Cut, highest)
 	}
 	if past.Cut < c.leastCut() {
@@ -365,6 +370,66 @@ func (c *Control) lacksCheckpoint(view *cluster.View, now time.Duration) bool {
 	return lacks
 }
 
+// endsTooSoon reports whether a log is known to have been durable beyond the end that was found. Some quorum had it that far, and an
+// end bounds what any quorum had unless disks in two sites are bad. An operator who abandons nodes gives up what only those have.
+func (c *Control) endsTooSoon(view *cluster.View, id cluster.LogID, end clock.Timestamp, now time.Duration) bool {
+	witness := knowsOfMore(view, id, end)
+	if witness == "" || len(c.shunned()) > 0 {
+		return false
+	}
+	if now > c.sealing.began+sealLimit && c.complain.Due(now, complainEvery) {
+		c.env.Logger().Error("a log was durable further than its voters now have it, so disks in two sites are old, empty or damaged; "+
+			`put the right disks back, or see "Two lost sites" in docs/runbook.md`, "witness", witness)
+	}
+	return true
+}
+
+// knowsOfMore returns a node within reach that lacks a log's last entries, and knows it to be durable beyond a timestamp, or "".
+func knowsOfMore(view *cluster.View, id cluster.LogID, end clock.Timestamp) cluster.NodeID {
+	for _, peer := range view.Peers {
+		if peer.Alive && furthest(peer.Status.Unreceived, view.Epoch, id) > max(end, view.Epoch.Start) {
+			return peer.Node
+		}
+	}
+	return ""
+}
+
+// furthest returns how far some stretches take one of an epoch's logs.
+func furthest(stretches []cluster.Stretch, epoch *cluster.Epoch, id cluster.LogID) clock.Timestamp {
+	end := epoch.Start
+	for _, s := range stretches {
+		if s.Epoch == epoch.Number && s.Log == id {
+			end = max(end, s.Through)
+		}
+	}
+	return end
+}
+
+// furthestCopy returns how far any node within reach has a log.
+func furthestCopy(view *cluster.View, id cluster.LogID) clock.Timestamp {
+	end := view.Epoch.Start
+	for _, peer := range view.Peers {
+		if peer.Alive {
+			end = max(end, furthest(peer.Status.Logged, view.Epoch, id))
+		}
+	}
+	return end
+}
+
+// KnowsOfLostEnd returns a node that knows some log to be durable beyond every copy within reach, or "". See endsTooSoon.
+func KnowsOfLostEnd(view *cluster.View) cluster.NodeID {
+	for i := range view.Epoch.Logs {
+		if view.Epoch.Blocks(&view.Epoch.Logs[i], view.Running) {
+			continue // While voters run, pings tell of different moments.
+		}
+		id := cluster.LogID(i)
+		if witness := knowsOfMore(view, id, furthestCopy(view, id)); witness != "" {
+			return witness
+		}
+	}
+	return ""
+}
+
 // SealedWithDamage returns a node within reach that has told a seal of a damaged log, or "". See end and mayHaveMore.
 func SealedWithDamage(view *cluster.View) cluster.NodeID {
 	for _, peer := range view.Peers {
@@ -382,14 +447,7 @@ func AheadOfLogs(view *cluster.View) cluster.NodeID {
 		if epoch.Blocks(&epoch.Logs[id], view.Running) {
 			continue // While voters run, pings tell of different moments.
 		}
-		end := epoch.Start
-		for _, peer := range view.Peers {
-			for _, has := range peer.Status.Logged {
-				if peer.Alive && has.Epoch == epoch.Number && int(has.Log) == id {
-					end = max(end, has.Through)
-				}
-			}
-		}
+		end := furthestCopy(view, cluster.LogID(id))
 		for _, peer := range view.Peers {
 			if peer.Alive && peer.Status.Epoch <= epoch.Number && peer.Status.Store.Frontier > end {
 				return peer.Node
@@ -399,10 +457,10 @@ func AheadOfLogs(view *cluster.View) cluster.NodeID {
 	return ""
 }
 
-// HasLostEpoch returns a node within reach that has a log of a later epoch than the view's, and no revision of it, or "".
+// HasLostEpoch returns a node within reach that has a log or a watermark of a later epoch than the view's, and no revision of it, or "".
 func HasLostEpoch(view *cluster.View) cluster.NodeID {
 	for _, peer := range view.Peers {
-		if peer.Alive && peer.Status.LostEpoch > view.Epoch.Number {
+		if peer.Alive && (peer.Status.LostEpoch > view.Epoch.Number || peer.Status.Voted.Follows(view.Epoch)) {
 			return peer.Node
 		}
 	}
@@ -414,7 +472,7 @@ func HasLostEpoch(view *cluster.View) cluster.NodeID {
 func (c *Control) hasLostSuccessor(view *cluster.View, now time.Duration) bool {
 	witness := HasLostEpoch(view)
 	if witness != "" && c.complain.Due(now, complainEvery) {
-		c.env.Logger().Error("a node has the log of an epoch that no file `control` within reach tells of; "+
+		c.env.Logger().Error("a node has the log or the watermark of an epoch that no file `control` within reach tells of; "+
 			"put the right disks back, or restore a backup into a new cluster", "witness", witness)
 	}
 	return witness != ""

@@ -34,6 +34,10 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(), Space: *c.board.Space.Load(), DiskInDoubt: c.probe.inDoubt(now),
 		Wants: cluster.Placement{Spread: c.settings.Placement == "spread", Adjudicators: c.settings.Adjudicators, SecondCopies: c.settings.SecondCopies},
 	}
+	status.Unreceived = *c.board.Unreceived.Load()
+	if c.found.Voted.Epoch > c.epoch.Number {
+		status.Voted = c.found.Voted
+	}
 	if status.Logged = *c.board.Logged.Load(); inRevision(&c.board.HistoryWhole) {
 		status.History = cluster.HistoryWhole
 	} else if c.board.HistoryWhole.Load() == 0 {

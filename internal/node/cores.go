@@ -75,7 +75,7 @@ func Assemble(p Parts) (*Cores, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.engine.Close())
 	}
-	found := control.Files{Owners: maps.Collect(c.logs.Owners), LastEpochs: c.logs.LastEpochs()}
+	found := control.Files{Owners: maps.Collect(c.logs.Owners), LastEpochs: c.logs.LastEpochs(), Voted: c.logs.Voted()}
 	found.LogBoots, found.OtherLogBoots = c.logs.Boots()
 	if c.store.Frontier() > 0 {
 		found.Store = p.FS.PathJoin(p.Dir, "store")

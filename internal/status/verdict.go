@@ -109,7 +109,7 @@ func (r *Report) judge(view *cluster.View) Verdict {
 		v.Summary = "The cluster waits, since voters in two sites have empty or old disks, and may have committed without the rest. " +
 			"Put their own disks back. If those are lost, stop those of one site, and see `tidewater member abandon --help`."
 	case !serves && control.HasLostEpoch(view) != "":
-		v.Summary = fmt.Sprintf("The cluster waits, since %s has the log of an epoch that no file `control` within reach tells of. "+
+		v.Summary = fmt.Sprintf("The cluster waits, since %s has the log or the watermark of an epoch that no file `control` within reach tells of. "+
 			"If that lasts, those files are old in two sites. Put their own disks back, or restore a backup.", control.HasLostEpoch(view))
 	case !serves && control.AheadOfLogs(view) != "":
 		v.Summary = fmt.Sprintf("The cluster waits, since the store of %s has got further than every copy of a log within reach. "+
@@ -125,6 +125,10 @@ func (r *Report) judge(view *cluster.View) Verdict {
 		v.Summary = fmt.Sprintf("The cluster waits, since no disk within reach has the logs of epoch %d as far as they are known to have gone. "+
 			"Bring back any node that is out of reach. If there is none and this lasts, disks are old, empty or damaged in two sites. "+
 			"Put their own disks back. If those are lost, stop those of one site, and see `tidewater member abandon --help`.", view.Epoch.Number)
+	case !serves && control.KnowsOfLostEnd(view) != "":
+		v.Summary = fmt.Sprintf("The cluster waits, since %s knows that a log was durable further than any disk within reach has it. "+
+			"Bring back any node that is out of reach. If there is none and this lasts, disks are old, empty or damaged in two sites. "+
+			"Put their own disks back. If those are lost, stop those of one site, and see `tidewater member abandon --help`.", control.KnowsOfLostEnd(view))
 	case !serves && lacksRows(view):
 		v.Summary = "The cluster does not commit, since no node has the present rows of some buckets. " +
 			"If that lasts, disks are old or empty in two sites. Restore a backup."

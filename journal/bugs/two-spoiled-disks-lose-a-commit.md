@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** open
-- **Test:** `TestCommitOutlivesTwoDisksThatLookOlder` in `internal/sim`
+- **Test:** `TestCommitOutlivesTwoDisksThatLookOlder` and `TestCommitOutlivesOldLogsBesideAnUnreadableStore` in `internal/sim`
 
 **How it showed.** In the simulator. Two sites alone have the last commit, and the power fails. Then both are put back from snapshots of
 their running nodes. Or the log at the adjudicator's site is damaged, and the other site is put back. The cluster goes on without the
@@ -13,10 +13,16 @@ more, or if `control` names a [start](epoch-ends-though-its-start-is-missing.md)
 no disk reaches. `control` tells of no commit since the voters last changed. So with that alone left, later commits are lost if the third
 site has the logs up to that change.
 
-Three signs are not used, and the proof below does not cover a disk that has only those. A watermark of an epoch that no `control` and no log
-tells of names no cluster or history, so one that was left behind in an emptied folder would stop a sound cluster. A segment's header says
-how far the log was durable, which can be beyond the entries that its node ever had, and a seal is not told of that. And a store that cannot
-be opened is set aside unread. Nor does a sign count while its node is out of reach, if the rest are enough to end the epoch.
+It also waits if a [segment's header](log-ends-below-what-a-header-knows.md) says that a log was durable further, or if a
+[watermark tells of a later epoch](watermark-of-a-forgotten-epoch.md) of the same generation.
+
+The proof below does not cover a disk that has only one of these signs, which are not used:
+
+- A store that cannot be opened is set aside unread, though it may have got further than the logs. The second test loses a commit so. To wait
+  whenever a store was set aside is no fix: one bad site and a power loss leave the same, and must need no operator. Its frontier would have to
+  be read from what is left of its files, which has not been tried.
+- A watermark of a later epoch does not count if it is of another generation than the revision. It may be of a history that was given up.
+- No sign counts while its node is out of reach, if the rest are enough to end the epoch.
 
 **Cause.** A site whose disk has gone back whole is, byte for byte, a site that the commit had not reached when the power failed. The third
 site has never heard of it either.
