@@ -120,6 +120,7 @@ Elsewhere:
 - `tidewater.outcome` gets 57P03 during a restore.
 - A restore [begins with one batch under way](bugs/restore-stalls-narrow-links.md), and takes about four round trips to reach its full speed.
 - After an upgrade, a lookup by a generated column of a regular expression [scans its table](bugs/generated-column-keeps-old-regexp.md), or gets 55000, until the column is repaired.
+- After an upgrade or in a template's copy, a unique key with a stale generated column [takes no new value](bugs/stale-column-takes-a-duplicate.md) until the column is repaired: inserts get 55000.
 - After an upgrade, an index of a regular expression that [ignores case](bugs/ignoring-case-mixes-letters.md) must be created again.
 - An upgrade, or a restore of an older backup, [distrusts every index, generated column and check](bugs/upgrade-trusts-a-changed-expression.md) that calls a user's function or an uncommon built-in one, also a sound one.
 - An index or a generated column that [depends on the zone or on an enum's bounds](bugs/index-depends-on-the-zone.md) gets its table's writes 42P17 until it is dropped.

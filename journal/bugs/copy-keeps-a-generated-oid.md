@@ -14,4 +14,5 @@ once could break constraints.
 **Cost.** No query finds rows by an index of that column. If a constraint judges it, a statement that needs it gets 55000 until the rows are
 updated.
 
-**Repair.** In the copy, `UPDATE` the table and set the column to `DEFAULT`.
+**Repair.** In the copy, `UPDATE` the table and set the column to `DEFAULT`. Then `ALTER TABLE … ALTER … TYPE`, with the type that it has, makes it an ordinary column.
+Until then, [a unique key with that column takes no new value](stale-column-takes-a-duplicate.md).

@@ -33,6 +33,7 @@ func (c *change) write(event catalog.Events, oldRow, newRow int, set slots) *wri
 	}
 	if event != catalog.OnDelete {
 		before = append(before, c.generate(w)...)
+		before = append(before, c.guardStaleKeys(w)...)
 	}
 	w.Writer = c.writer(t, oldRow, newRow, w.changed)
 	w.Before = before

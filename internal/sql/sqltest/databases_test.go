@@ -117,6 +117,8 @@ func TestColumnThatIsGeneratedFromAnOIDFollowsItIntoTheCopy(t *testing.T) {
 	c.gives("SELECT o FROM audited", "ERROR 55000")
 	c.must("UPDATE audited SET o = DEFAULT")
 	c.gives("SELECT t FROM audited WHERE o = t::oid", "| log |")
+	c.gives("INSERT INTO audited VALUES ('log')", "ERROR 55000")
+	c.must("ALTER TABLE audited ALTER o TYPE oid")
 	c.gives("INSERT INTO audited VALUES ('log')", "ERROR 23505")
 	template.gives("SELECT t FROM audited WHERE o = t::oid", "| log |")
 }

@@ -145,6 +145,7 @@ func TestKeyThatAnEarlierRegexpGeneratedIsRightOrRefused(t *testing.T) {
 	c.gives("SELECT count(s) FROM t", "| 2 |")
 	c.must("UPDATE t SET stem = DEFAULT")
 	c.gives("SELECT s FROM child JOIN t USING (stem) WHERE stem = 'zoé'", "| zoé |")
+	c.must("ALTER TABLE t ALTER stem TYPE text", "INSERT INTO t VALUES ('zo')")
 }
 
 func TestStaleIndexIsDumpedAndCanBeFilledAgain(t *testing.T) {
@@ -290,4 +291,24 @@ func TestUpgradeGivesLiteralsTheSchemasOfWhatTheyName(t *testing.T) {
 	c.must("SET search_path = ''")
 	c.gives("SELECT string_agg(split_part(pg_get_expr(adbin, adrelid), '::', 1), ' ' ORDER BY adnum) FROM pg_attrdef WHERE adnum < 4", "| 'public.t' 'public.e[]' 'twice' |")
 	c.gives("SET search_path = other; INSERT INTO public.log DEFAULT VALUES RETURNING *", "| public.t | public.e[] | twice | pg_class |")
+}
+
+func TestStaleColumnTakesNoNewValueUnderAUniqueIndex(t *testing.T) {
+	for _, unique := range []string{
+		"ALTER TABLE t ADD UNIQUE (k, stem)", "ALTER TABLE t ADD PRIMARY KEY (k, stem)", "ALTER TABLE t ADD UNIQUE (k, stem) DEFERRABLE",
+		"CREATE UNIQUE INDEX ON t (k, lower(stem))", "CREATE UNIQUE INDEX ON t (k) WHERE stem = 'zoé'",
+	} {
+		t.Run(unique, func(t *testing.T) {
+			c := withOldRegexps(t, `CREATE TABLE t (k int, s text, n int, stem text GENERATED ALWAYS AS (substring(s FROM '[a-z_]+')) STORED); `+unique+`;
+				CREATE FUNCTION idle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+				INSERT INTO t VALUES (1, 'zoé'), (1, 'ann'), (2, 'zoé'), (3, 'bob')`)
+			for _, sql := range []string{"INSERT INTO t VALUES (1, 'zoé')", "UPDATE t SET s = 'zoé' WHERE s = 'ann'", "UPDATE t SET k = 1 WHERE k = 2"} {
+				c.gives(sql, "ERROR 55000")
+			}
+			c.must("DELETE FROM t WHERE k = 3", "UPDATE t SET n = 1, k = k WHERE k = 2", "UPDATE t SET stem = DEFAULT WHERE s = 'ann'",
+				"CREATE TRIGGER idle BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION idle()",
+				"UPDATE t SET stem = DEFAULT", "ALTER TABLE t ALTER stem TYPE text", "INSERT INTO t VALUES (3, 'zoé')")
+			c.gives("INSERT INTO t VALUES (1, 'zoé')", "ERROR 23505")
+		})
+	}
 }
