@@ -12,5 +12,7 @@ not 2, and a `CALL` with an `INOUT` argument got 42601 and not 0A000.
 **Cause.** [Only statements](call-sets-found.md) were counted, and the code for functions that are bound late had rules of its own.
 
 **Fix.** An expression that needs a query sets the count, to 1 or 0. Both paths count an `INTO` alike, and refuse such a `CALL` alike.
+A tester of this fix found two more: `k := DISTINCT 1` now counts as a query, and a cursor's arguments set the count to 1 and `FOUND` to true.
+The count after a caught 21000 [still differs](small-differences-from-postgres.md).
 
 **Cost.** None.

@@ -448,7 +448,7 @@ func (u *Unit) bareExpression(s *pg.SelectStmt) (e *expr) {
 
 func isBareExpression(s *pg.SelectStmt) bool {
 	return len(s.TargetList) == 1 && s.WhereClause == nil && s.HavingClause == nil && s.LimitCount == nil && s.LimitOffset == nil &&
-		s.WithClause == nil && len(s.FromClause)+len(s.GroupClause)+len(s.SortClause) == 0
+		s.WithClause == nil && len(s.FromClause)+len(s.GroupClause)+len(s.SortClause)+len(s.DistinctClause) == 0
 }
 
 // Convert returns the value of a slot as another type.

@@ -5,9 +5,11 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/types"
 )
 
 // cte is a query that WITH has named.
@@ -119,13 +121,36 @@ func (u *Unit) recursive(c *cte, def *pg.CommonTableExpr, s *scope) {
 		fail.With("42P19", "recursive reference to query %q must not appear more than once", c.name)
 	}
 	requireSameColumns("UNION", start, again)
-	source := recursion.Rounds(u.conform(start, q), u.conform(again, q), q.outputSlots())
+	source := recursion.Rounds(u.conform(start, q), u.conformExactly(again, q, c.name), q.outputSlots())
 	if !stmt.All {
 		source = exec.Distinct(&u.Layout, source, q.outputSlots())
 	}
 	q.rel = rel{source: exec.Filter(source, recursion.Keep), rows: 100, explain: &node{label: "Recursive Union", children: []*node{start.explain, again.explain}}}
 	q.outer, q.volatile = start.outer.union(again.outer).without(round), start.volatile || again.volatile
 	c.query = q
+}
+
+// conformExactly is conform for a recursive term, and refuses a value that the first term's precision or length would change.
+// PostgreSQL goes by the types alone. Here that would refuse a sound query wherever an expression loses a modifier that it keeps there.
+func (u *Unit) conformExactly(again, whole *query, name string) exec.Source {
+	var checks []exec.Step
+	for i, e := range again.outputs() {
+		to := whole.columns[i].Type
+		if to == to.Base() || to == e.typ {
+			continue
+		}
+		exact, fitted := u.coerce(e, to.Base(), builtin.Implicit, "the column").eval, u.coerce(e, to, builtin.Implicit, "the column").eval
+		checks = append(checks, func(f *exec.Frame) bool {
+			if !types.Identical(exact(f), fitted(f)) {
+				fail.With("42804", "recursive query %q column %d has type %s in non-recursive term but type %s overall", name, i+1, to, to.Base())
+			}
+			return true
+		})
+	}
+	if checks != nil {
+		again.source = exec.Filter(again.source, func(f *exec.Frame) bool { return exec.All(f, checks) })
+	}
+	return u.conform(again, whole)
 }
 
 // cteReference returns the rows of the WITH query that n names, or nil.

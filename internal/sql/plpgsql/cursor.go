@@ -180,12 +180,16 @@ func (c *compiler) boundQuery(v *variable) producer {
 	if given < len(params) || v.cursor.query == nil {
 		fail.With(parse.SyntaxError, "cursor %q lacks its query, or some of its arguments", v.name)
 	}
+	record := c.recorder(setsFoundToo)
 	return func(f *exec.Frame, limit int) *result {
 		if v.cursor.opened(f) != nil {
 			fail.With("42P03", "cursor %q already in use", v.name)
 		}
 		for i, param := range params {
 			param.set(f, values[i](f))
+		}
+		if len(params) > 0 { // In PostgreSQL, they come from a SELECT INTO.
+			record(f, 1)
 		}
 		return v.cursor.query(f, limit)
 	}

@@ -52,3 +52,21 @@ func TestCallWithAnINOUTArgumentIsUnsupportedOnBothPaths(t *testing.T) {
 		c.gives("DO $$DECLARE k int; BEGIN "+first+"; CALL p(k); END$$", "ERROR 0A000")
 	}
 }
+
+func (c *client) roundsNoRecursiveRow() {
+	for _, step := range []callCase{
+		{"r (n) AS (SELECT 1::numeric(3, 0) UNION ALL SELECT n + 0.6 FROM r WHERE n < 2) TABLE r", "ERROR 42804"},
+		{"r (n) AS (SELECT 1::numeric(3, 0) UNION ALL SELECT (n + 0.6)::numeric(3, 0) FROM r WHERE n < 2) TABLE r", "| 2 |"},
+		{"r (n) AS (SELECT 1::numeric UNION ALL SELECT n + 0.6 FROM r WHERE n < 2) TABLE r", "| 2.2 |"},
+		{"r (at, n) AS (SELECT '2020-01-01'::timestamp(0), 1 UNION SELECT at + '0.6 s', n + 1 FROM r WHERE n < 2) TABLE r", "ERROR 42804"},
+		{"r (s, n) AS (SELECT 'a'::varchar(2), 1 UNION ALL SELECT (s || '   ')::varchar, n + 1 FROM r WHERE n < 2) TABLE r", "ERROR 42804"},
+		{"r (a, n) AS (SELECT '{1}'::numeric(3, 0)[], 1 UNION ALL SELECT a || 0.6, n + 1 FROM r WHERE n < 2) TABLE r", "ERROR 42804"},
+		{"r (s, c, m, n) AS (SELECT 'a'::varchar(2), 'b'::char(3), 1::numeric(5, 2), 1" +
+			" UNION ALL SELECT coalesce(s, s), CASE WHEN n > 0 THEN c ELSE c END, (SELECT greatest(m, m)), n + 1 FROM r WHERE n < 2)" +
+			" SELECT s::text, c::text, m::text FROM r", "| a | b | 1.00 |"},
+	} {
+		c.gives("WITH RECURSIVE "+step.sql, step.want)
+	}
+}
+
+func TestRecursiveQueryRoundsNoRow(t *testing.T) { tidewater(t).roundsNoRecursiveRow() }

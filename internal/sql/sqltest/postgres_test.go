@@ -131,3 +131,17 @@ func TestNoColumnThatIsReadIsLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func TestDifferencesHaveTheAnswersOfPostgreSQL(t *testing.T) {
+	for _, d := range differences {
+		t.Run(d.name, func(t *testing.T) {
+			c := postgres(t)
+			defer c.must("ROLLBACK")
+			if err := d.shows(c); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestPostgreSQLRoundsNoRecursiveRow(t *testing.T) { postgres(t).roundsNoRecursiveRow() }

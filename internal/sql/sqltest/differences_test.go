@@ -1,0 +1,136 @@
+package sqltest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"tidewater/internal/knownbug"
+	"tidewater/internal/sql/types"
+)
+
+// difference is a case of journal/bugs/small-differences-from-postgres.md. want is a line of PostgreSQL's answer.
+type difference struct {
+	name   string
+	answer func(c *client) []string
+	want   string
+}
+
+// lastOf runs some queries, and gives the answer to the last.
+func lastOf(queries ...string) func(*client) []string {
+	return func(c *client) []string {
+		c.must(queries[:len(queries)-1]...)
+		return c.run(queries[len(queries)-1])
+	}
+}
+
+// exchange sends messages and a Sync, and gives the types of the replies, with any error's SQLSTATE after them.
+func (c *client) exchange(messages ...pgproto3.FrontendMessage) []string {
+	wire := c.conn.Frontend()
+	for _, m := range append(messages, &pgproto3.Sync{}) {
+		wire.Send(m)
+	}
+	if err := wire.Flush(); err != nil {
+		c.t.Fatal(err)
+	}
+	for bound, code := 0, "no error"; ; {
+		switch m, err := wire.Receive(); m := m.(type) {
+		case nil:
+			c.t.Fatal(err)
+		case *pgproto3.BindComplete:
+			bound++
+		case *pgproto3.ErrorResponse:
+			code = m.Code
+		case *pgproto3.ReadyForQuery:
+			return []string{fmt.Sprintf("%d bound, %s", bound, code)}
+		}
+	}
+}
+
+func inOnePipeline(queries ...string) func(*client) []string {
+	return func(c *client) []string {
+		var batch pgconn.Batch
+		for _, sql := range queries {
+			batch.ExecParams(sql, nil, nil, nil, nil)
+		}
+		return c.finish("a pipeline", nil, c.conn.ExecBatch(c.t.Context(), &batch).Close())
+	}
+}
+
+const (
+	twoLabels  = "CREATE TYPE e AS ENUM ('a', 'b'); CREATE TABLE t (v e, n int); INSERT INTO t VALUES ('a', 1), ('b', 2)"
+	swapLabels = "ALTER TYPE e RENAME VALUE 'a' TO 'c'; ALTER TYPE e RENAME VALUE 'b' TO 'a'; ALTER TYPE e RENAME VALUE 'c' TO 'b'"
+)
+
+var differences = []difference{
+	{"prepared time", func(c *client) []string {
+		c.describeAs("p", "SELECT extract(epoch FROM timestamptz '1970-01-01')::int")
+		c.must("SET timezone = 'Asia/Tokyo'")
+		return readResult(c.conn.ExecPrepared(c.t.Context(), "p", nil, nil, nil))
+	}, "| 0 |"},
+	{"prepared label", func(c *client) []string {
+		c.must(twoLabels)
+		c.describeAs("p", "SELECT n FROM t WHERE v = 'a'")
+		c.must(swapLabels)
+		return readResult(c.conn.ExecPrepared(c.t.Context(), "p", nil, nil, nil))
+	}, "| 1 |"},
+	{"label in a cursor", lastOf(twoLabels, "BEGIN; DECLARE d CURSOR FOR SELECT v FROM t WHERE n = 1", swapLabels, "FETCH d"), "| b |"},
+	{"label of RETURN NEXT", lastOf(twoLabels,
+		"CREATE FUNCTION f() RETURNS SETOF e LANGUAGE plpgsql AS $$BEGIN RETURN NEXT 'a'; "+swapLabels+"; END$$", "SELECT * FROM f()"), "| b |"},
+	{"count of too many", lastOf(`DO $$DECLARE k int; BEGIN k := n FROM generate_series(1, 3) n;
+		EXCEPTION WHEN cardinality_violation THEN GET DIAGNOSTICS k = ROW_COUNT; RAISE NOTICE 'raised %', k; END$$`), "NOTICE raised 3"},
+	{"temporary schema", lastOf("SET search_path = pg_temp, public", "SELECT current_schema() LIKE 'pg_temp%'"), "| t |"},
+
+	{"parameter in a union", lastOf("DESCRIBE SELECT $1 UNION SELECT 1"), "$1 integer"},
+	{"timeout", lastOf("SET statement_timeout = 100",
+		"DO $$BEGIN PERFORM pg_sleep(30); EXCEPTION WHEN query_canceled THEN RAISE NOTICE 'raised it'; END$$"), "NOTICE raised it"},
+	{"removable join", lastOf(lockedFunction, "SELECT t.n FROM t LEFT JOIN (SELECT DISTINCT n FROM t) u ON u.n = t.n AND locked(u.n) > 0 WHERE t.n = 1"), "| 1 |"},
+	{"one row of VALUES", lastOf(lockedFunction, "SELECT a FROM (VALUES (1, locked(1))) v (a, b)"), "| 1 |"},
+	{"NOT MATERIALIZED", lastOf(lockedFunction, "WITH w AS NOT MATERIALIZED (SELECT n, locked(n) FROM t) SELECT a.n FROM w a, w b WHERE a.n = 1"), "| 1 |"},
+	{"window", lastOf(lockedFunction, "SELECT n FROM (SELECT n, sum(locked(n)) OVER () FROM t) s WHERE n = 1"), "| 1 |"},
+	{"list of regclass", lastOf("CREATE TABLE t (r regclass); CREATE TABLE log ()", "CREATE INDEX ON t (r) WHERE r IN ('t', 'log')"), "CREATE INDEX"},
+	{"array of regclass", lastOf("CREATE TABLE t (r regclass)", "CREATE INDEX ON t (r) WHERE r = ANY ('{t}'::regclass[])"), "CREATE INDEX"},
+	{"arbiter with regproc", lastOf("CREATE TABLE t (n int, p regproc); CREATE FUNCTION f() RETURNS int RETURN 1",
+		"CREATE UNIQUE INDEX ON t (n) WHERE p = 'f'::regproc", "INSERT INTO t VALUES (1) ON CONFLICT (n) WHERE p = 'f'::regproc DO NOTHING"), "INSERT 0 1"},
+	{"void argument", func(c *client) []string {
+		c.must("CREATE PROCEDURE p(a int, INOUT b int) LANGUAGE plpgsql AS 'BEGIN b := a; END'")
+		return c.exchange(&pgproto3.Parse{Query: "CALL p($1, $2)", ParameterOIDs: []uint32{types.Int4.OID, types.Void.OID}},
+			&pgproto3.Bind{Parameters: [][]byte{[]byte("1"), nil}}, &pgproto3.Execute{})
+	}, "1 bound, no error"},
+
+	{"update that is ruled out", lastOf(lockedFunction, "RESET ROLE; CREATE TABLE u (n int PRIMARY KEY); GRANT ALL ON u TO public; SET ROLE sqltest_low",
+		"INSERT INTO u VALUES (1) ON CONFLICT (n) DO UPDATE SET n = locked(u.n) WHERE false"), "ERROR 42501"},
+	{"recursive term that fits", lastOf("WITH RECURSIVE r (n) AS (SELECT 1::numeric(3, 0) UNION ALL SELECT n + 1 FROM r WHERE n < 2) TABLE r"), "ERROR 42804"},
+	{"CREATE DATABASE in a pipeline", inOnePipeline("SET timezone = 'UTC'", "CREATE DATABASE piped"), "ERROR 25001"},
+	{"DISCARD ALL in a pipeline", inOnePipeline("LISTEN ch", "DISCARD ALL"), "ERROR 25001"},
+	{"Bind of a regclass", func(c *client) []string {
+		return c.exchange(&pgproto3.Parse{Query: "SELECT $1::regclass"}, &pgproto3.Bind{Parameters: [][]byte{[]byte("nope")}})
+	}, "0 bound, 42P01"},
+	{"Bind of a label", func(c *client) []string {
+		c.must(twoLabels)
+		return c.exchange(&pgproto3.Parse{Query: "SELECT $1::e"}, &pgproto3.Bind{Parameters: [][]byte{[]byte("nope")}}, &pgproto3.Execute{})
+	}, "0 bound, 22P02"},
+}
+
+func (c *client) describeAs(name, sql string) {
+	if _, err := c.conn.Prepare(c.t.Context(), name, sql, nil); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// shows returns an error if a database does not answer as PostgreSQL does.
+func (d difference) shows(c *client) error {
+	if got := d.answer(c); !slices.Contains(got, d.want) {
+		return fmt.Errorf("got %q %s, want %q", got, c.message, d.want)
+	}
+	return nil
+}
+
+func TestCornersAnswerAsInPostgreSQL(t *testing.T) {
+	for _, d := range differences {
+		t.Run(d.name, func(t *testing.T) { knownbug.Always(t, "small-differences-from-postgres", d.shows(tidewater(t))) })
+	}
+}
