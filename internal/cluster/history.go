@@ -158,3 +158,25 @@ func (v *Voted) Fields(c *wire.Codec) {
 func (v Voted) Follows(e *Epoch) bool {
 	return v.Cluster == e.Cluster && v.Generation == e.Generation && v.Epoch > e.Number
 }
+
+// Remnant says how far a store had got that has been set aside, and the history that it was of.
+type Remnant struct {
+	Frontier            clock.Timestamp
+	Cluster, Generation uint64
+}
+
+// Fields implements wire.Value.
+func (r *Remnant) Fields(c *wire.Codec) {
+	if wire.Int(c, &r.Frontier); r.Frontier != 0 {
+		wire.Fixed(c, &r.Cluster)
+		wire.Int(c, &r.Generation)
+	}
+}
+
+// In returns how far it shows all logs of a revision's history to have been durable. As with Voted, another's shows nothing.
+func (r Remnant) In(e *Epoch) clock.Timestamp {
+	if r.Cluster != e.Cluster || r.Generation != e.Generation {
+		return 0
+	}
+	return r.Frontier
+}

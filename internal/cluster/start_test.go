@@ -72,3 +72,12 @@ func TestOnlyVotesOfTheSameHistoryShowThatAnEpochHasEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARemnantOfTheSameHistoryCounts(t *testing.T) {
+	epoch := &Epoch{Cluster: 7, Generation: 2}
+	for remnant, want := range map[Remnant]clock.Timestamp{{40, 7, 2}: 40, {40, 8, 2}: 0, {40, 7, 1}: 0} {
+		if got := remnant.In(epoch); got != want {
+			t.Errorf("%+v: got %v", remnant, got)
+		}
+	}
+}

@@ -62,6 +62,8 @@ type Status struct {
 	Logged  []Stretch
 	// Unreceived are the ends of logs that it knows to be durable, and does not have.
 	Unreceived []Stretch
+	// Remnant is what it found at the start of the stores that it has set aside.
+	Remnant Remnant
 	// Accuses is a node of its site whose store answers it much more slowly than the others, or "".
 	Accuses NodeID
 	Pins    Pins
@@ -373,6 +375,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Int(c, &s.History)
 	wire.Slice(c, &s.Logged)
 	wire.Slice(c, &s.Unreceived)
+	s.Remnant.Fields(c)
 	wire.Slice(c, (*[]Pin)(&s.Pins))
 	wire.Each(c, &s.Contended, wire.Int[keys.Table])
 	s.Wants.Fields(c)

@@ -21,8 +21,9 @@ type Files struct {
 	Owners map[string]cluster.Owner
 	// LastEpochs has the last epoch of which there is a segment, for each generation that wrote any.
 	LastEpochs map[uint64]cluster.EpochNumber
-	// Voted is from the watermark.
-	Voted cluster.Voted
+	// Voted is from the watermark, and Remnant from the stores that were set aside.
+	Voted   cluster.Voted
+	Remnant cluster.Remnant
 	// Store is the path of the store, or "" if it is empty. StoreBoot is the process that last wrote it.
 	Store     string
 	StoreBoot cluster.Boot

@@ -384,10 +384,11 @@ func (c *Control) endsTooSoon(view *cluster.View, id cluster.LogID, end clock.Ti
 	return true
 }
 
-// knowsOfMore returns a node within reach that lacks a log's last entries, and knows it to be durable beyond a timestamp, or "".
+// knowsOfMore returns a node within reach that knows a log to be durable beyond a timestamp by other signs than its entries, or "".
 func knowsOfMore(view *cluster.View, id cluster.LogID, end clock.Timestamp) cluster.NodeID {
 	for _, peer := range view.Peers {
-		if peer.Alive && furthest(peer.Status.Unreceived, view.Epoch, id) > max(end, view.Epoch.Start) {
+		known := max(furthest(peer.Status.Unreceived, view.Epoch, id), peer.Status.Remnant.In(view.Epoch))
+		if peer.Alive && known > max(end, view.Epoch.Start) {
 			return peer.Node
 		}
 	}

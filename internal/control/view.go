@@ -34,7 +34,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(), Space: *c.board.Space.Load(), DiskInDoubt: c.probe.inDoubt(now),
 		Wants: cluster.Placement{Spread: c.settings.Placement == "spread", Adjudicators: c.settings.Adjudicators, SecondCopies: c.settings.SecondCopies},
 	}
-	status.Unreceived = *c.board.Unreceived.Load()
+	status.Unreceived, status.Remnant = *c.board.Unreceived.Load(), c.found.Remnant
 	if c.found.Voted.Epoch > c.epoch.Number {
 		status.Voted = c.found.Voted
 	}

@@ -30,8 +30,10 @@ type Parts struct {
 	// Env returns the world of one core.
 	Env        func(actor.Part) actor.Env
 	OpenEngine func() (store.Engine, error)
-	Reruns     adjudicator.Reruns
-	NewParker  func() txn.Parker
+	// Remnant is what the stores that were set aside tell.
+	Remnant   cluster.Remnant
+	Reruns    adjudicator.Reruns
+	NewParker func() txn.Parker
 	// Measure returns the waits for processors and cores since it was last called.
 	Measure func() admission.Node
 	// SegmentBytes is the size of a log's files, or 0 for a sixteenth of the history.
@@ -75,7 +77,7 @@ func Assemble(p Parts) (*Cores, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.engine.Close())
 	}
-	found := control.Files{Owners: maps.Collect(c.logs.Owners), LastEpochs: c.logs.LastEpochs(), Voted: c.logs.Voted()}
+	found := control.Files{Owners: maps.Collect(c.logs.Owners), LastEpochs: c.logs.LastEpochs(), Voted: c.logs.Voted(), Remnant: p.Remnant}
 	found.LogBoots, found.OtherLogBoots = c.logs.Boots()
 	if c.store.Frontier() > 0 {
 		found.Store = p.FS.PathJoin(p.Dir, "store")

@@ -186,6 +186,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		Settings: n.Cluster, Board: board, Clock: n.Machine.Clock, FS: n.fs, Dir: n.DataDir,
 		Env:        func(part actor.Part) actor.Env { return p.loops[part] },
 		OpenEngine: n.openEngine,
+		Remnant:    store.ReadRemnant(n.fs, n.storeDir()),
 		Reruns:     rerunner,
 		NewParker:  txn.NewParker,
 		Measure:    p.measure,

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tidewater/internal/cluster"
 	"tidewater/internal/store"
 )
 
@@ -20,6 +21,8 @@ type engine struct {
 	scrubbed bool
 	// replacement is nil unless one has been begun.
 	replacement *engine
+	// remnant is what the last store that was set aside tells.
+	remnant cluster.Remnant
 }
 
 // table is rows in the order of their keys. It is never changed once its batch is committed.
@@ -40,7 +43,18 @@ func (e *engine) Damage() error {
 }
 
 // renew goes on with other rows, which are on disk.
-func (e *engine) renew(rows table) { *e = engine{versions: []table{rows}, renewed: true} }
+func (e *engine) renew(rows table) {
+	*e = engine{versions: []table{rows}, renewed: true, remnant: e.remnant}
+}
+
+// setAside goes on empty. The checkpoint of what was there stays legible.
+func (e *engine) setAside() {
+	e.remnant = store.FindRemnant(func(key []byte) []byte {
+		value, _ := snapshot{e.newest(), new(engine)}.Get(key)
+		return value
+	})
+	e.renew(nil)
+}
 
 func (e *engine) BeginReplacement() (store.Engine, error) {
 	e.replacement = &engine{versions: []table{nil}}

@@ -102,13 +102,14 @@ func (m *machine) start() {
 	m.disk.onSync = func(data []byte) { m.record.noteSynced(m.site, data) }
 	m.disk.failSync = false // At the start that would be for an operator to see to.
 	if m.disk.engine.corrupt {
-		m.disk.engine.renew(nil) // A node sets aside a store that it cannot open.
+		m.disk.engine.setAside() // A node does so with a store that it cannot open.
 	}
 	var err error
 	p.cores, err = node.Assemble(node.Parts{
 		Settings: settings, Board: p.board, Clock: p, FS: m.disk, Dir: "data", SegmentBytes: m.segmentBytes,
 		Env:        func(part actor.Part) actor.Env { return &p.loops[part] },
 		OpenEngine: func() (store.Engine, error) { return &m.disk.engine, nil },
+		Remnant:    m.disk.engine.remnant,
 		Reruns:     adjudicator.Reruns{Run: txn.NewRunner(rerun), Amend: amend, Compile: compileCounted},
 		NewParker:  func() txn.Parker { return &parker{client: m.current} },
 		Measure:    p.measure,

@@ -71,20 +71,3 @@ func TestCommitOutlivesTwoDisksThatLookOlder(t *testing.T) {
 		})
 	}
 }
-
-// Central's store has flushed the commit, and would show that all logs are old if it could be opened.
-func TestCommitOutlivesOldLogsBesideAnUnreadableStore(t *testing.T) {
-	knownbug.Always(t, "two-spoiled-disks-lose-a-commit", breach(t, "saved", func(s *stage) {
-		east, central := s.east.disk.copy(), s.central.disk.copy()
-		s.west.losePower()
-		s.commit(s.east, credit(1))
-		s.runFor(35 * time.Second)
-		killAll(s.machines)
-		s.record.revisions = s.record.revisions[:1] // No disk tells of the others.
-		s.east.disk, s.central.disk = east, central.with(s.central.disk, storeFolder)
-		s.expectWait()
-		killAll(s.machines)
-		s.central.disk.engine.corrupt = true
-		s.startAll()
-	}, coarse))
-}

@@ -169,3 +169,45 @@ func TestWatermarkOfAnotherClusterStopsNothing(t *testing.T) {
 		s.expect(s.west.process.board.View.Load().Self().Status.Voted.Epoch == 10, "west has read it")
 	}, coarse)
 }
+
+// Central's store has flushed a commit, and cannot be opened. Its other files, and east's, are put back from snapshots.
+func TestStoreThatIsSetAsideStillShowsThatLogsAreOld(t *testing.T) {
+	for site := range 2 {
+		script(t, func(s *stage) {
+			east, central := s.east.disk.copy(), s.central.disk.copy()
+			s.west.losePower()
+			s.commit(s.east, credit(1))
+			s.runFor(35 * time.Second)
+			killAll(s.machines)
+			own, decided := map[*machine]*disk{s.east: s.east.disk, s.central: s.central.disk}, s.record.revisions
+			s.record.revisions = decided[:1:1] // No disk tells of the others.
+			s.east.disk, s.central.disk = east, central.with(s.central.disk, storeFolder)
+			s.central.disk.engine.corrupt = true
+			for range 2 { // A start must not wipe out the sign.
+				killAll(s.machines)
+				s.expectWait()
+			}
+			s.expect(strings.Contains(s.west.report().Summary, "was durable further"), "the status says why: %s", s.west.report().Summary)
+			killAll(s.machines)
+			s.record.revisions = decided
+			s.putBack(own, s.site(site))
+		}, coarse)
+	}
+}
+
+// One site has such a store beside old files, as the power fails.
+func TestStoreThatIsSetAsideBesideOldLogsNeedsNoOperator(t *testing.T) {
+	for site := range siteNames {
+		script(t, func(s *stage) {
+			m := s.site(site)[0]
+			early := m.disk.copy()
+			s.commit(s.east, credit(1))
+			s.runFor(35 * time.Second)
+			killAll(s.machines)
+			m.disk = early.with(m.disk, storeFolder)
+			m.disk.engine.corrupt = true
+			s.startAll()
+			s.within(20*time.Second, "all serve", s.allServe)
+		}, coarse)
+	}
+}

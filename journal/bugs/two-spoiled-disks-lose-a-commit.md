@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** open
-- **Test:** `TestCommitOutlivesTwoDisksThatLookOlder` and `TestCommitOutlivesOldLogsBesideAnUnreadableStore` in `internal/sim`
+- **Test:** `TestCommitOutlivesTwoDisksThatLookOlder` in `internal/sim`
 
 **How it showed.** In the simulator. Two sites alone have the last commit, and the power fails. Then both are put back from snapshots of
 their running nodes. Or the log at the adjudicator's site is damaged, and the other site is put back. The cluster goes on without the
@@ -13,16 +13,14 @@ more, or if `control` names a [start](epoch-ends-though-its-start-is-missing.md)
 no disk reaches. `control` tells of no commit since the voters last changed. So with that alone left, later commits are lost if the third
 site has the logs up to that change.
 
-It also waits if a [segment's header](log-ends-below-what-a-header-knows.md) says that a log was durable further, or if a
-[watermark tells of a later epoch](watermark-of-a-forgotten-epoch.md) of the same generation.
+It also waits if a [segment's header](log-ends-below-what-a-header-knows.md) or a [store that was set aside](store-that-is-set-aside-shows-nothing.md)
+says that a log was durable further, or if a [watermark tells of a later epoch](watermark-of-a-forgotten-epoch.md).
 
-The proof below does not cover a disk that has only one of these signs, which are not used:
+The proof below does not cover these signs, which do not count:
 
-- A store that cannot be opened is set aside unread, though it may have got further than the logs. The second test loses a commit so. To wait
-  whenever a store was set aside is no fix: one bad site and a power loss leave the same, and must need no operator. Its frontier would have to
-  be read from what is left of its files, which has not been tried.
-- A watermark of a later epoch does not count if it is of another generation than the revision. It may be of a history that was given up.
-- No sign counts while its node is out of reach, if the rest are enough to end the epoch.
+- Any sign of a node that is out of reach, if the rest are enough to end the epoch. To wait for it would be to stop whenever a node is lost.
+- A watermark, or a store that was set aside, of another generation than the revision. It may be of a history that an operator has given up.
+- The rows of a store that was set aside, if none of its 256 newest files has a legible checkpoint beyond the logs.
 
 **Cause.** A site whose disk has gone back whole is, byte for byte, a site that the commit had not reached when the power failed. The third
 site has never heard of it either.
