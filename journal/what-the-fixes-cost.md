@@ -41,6 +41,7 @@ Elsewhere:
 - **Format 7**, on disk and between nodes. Formats 4 to 6 are read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/runbook.md).
 - The text of an index [has the OID](bugs/index-refuses-a-regclass-literal.md) of each object that a literal names, in a tag that no earlier release can read.
 - An index on a user's function [keeps a second key](bugs/entry-stays-when-its-function-changes.md) for each entry, and reads it when that goes. A new field of the catalog says so. Its build conflicts with writers, as a unique index's does.
+- `ADD COLUMN` [fills an index on the whole row anew](bugs/whole-row-index-keeps-an-entry.md), in one transaction.
 - **Backups have format 2.** Format 1 still restores.
 - `COPY FROM` without a list of columns [is parsed twice](bugs/copy-fails-beside-a-migration.md).
 - `COPY FROM` [refuses data whose lines end in different ways](bugs/copy-splits-a-row-at-a-carriage-return.md) (22P04), and scans each line twice.

@@ -224,6 +224,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [An expression of a volatile `GROUP BY` key did not match its group](volatile-key-is-computed-again.md) |
 | wrong answer | [A volatile function in a select list was skipped under `OFFSET`, and called inside `EXISTS`](volatile-select-list-under-offset-and-exists.md) |
 | wrong answer | [A function that numbers rows gave one number to all, from a `WITH` query or a join](volatile-subquery-runs-ahead.md) |
+| wrong answer | [After `ADD COLUMN`, an index on the whole row kept a deleted row's entry](whole-row-index-keeps-an-entry.md) |
 | wrong answer | [A `WITH` query drew values and took advisory locks for rows that had not been read](with-query-draws-and-locks-ahead.md) |
 | wrong answer | [A `WITH` query that only `RETURNING` or `ON CONFLICT` read saw its statement's own writes](with-query-sees-its-statements-writes.md) |
 | wrong answer | [After an upgrade, a table with no regular expression refused every write, and an index with one was still trusted](wrong-indexes-are-set-aside.md) |

@@ -41,7 +41,7 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd, postpon
 	if types.Padding(missing) > types.MaxMissingPadding {
 		return rowWork{rewrite: true, then: validateKeys}
 	}
-	column.Missing = missing
+	column.Missing, work.stale = missing, c.wholeRowIndexes(t)
 	for _, index := range t.Indexes[oldIndexes:] {
 		index.Sparse = v.IsNull() && !index.NullsEqual
 	}
@@ -51,6 +51,18 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd, postpon
 		work.then = validateKeys
 	}
 	return work
+}
+
+// wholeRowIndexes returns the OIDs of the indexes whose entries would be computed otherwise with another column, and so stay when
+// their rows go. One with ByRow knows its entries, and is left as it is, as in PostgreSQL.
+func (c *Change) wholeRowIndexes(t *catalog.Table) (found []uint32) {
+	schema, table := c.forRows(), exec.NewTable(t)
+	for index := range paced(c, t.Indexes) {
+		if index.ByRow == 0 && !index.Stale && schema.IndexTakesWholeRow(table, index) {
+			found = append(found, index.OID)
+		}
+	}
+	return found
 }
 
 // passesAlone reports whether v meets the constraints of a table that has only its column. It does

@@ -335,6 +335,7 @@ func (u *Unit) columnRef(ref *pg.ColumnRef, s *scope) *expr {
 // wholeRow returns the columns of a relation or the fields of a record, or nil.
 func (u *Unit) wholeRow(name []string, s *scope) []binding {
 	if r, owner := u.relationNamed(name, s); r != nil {
+		u.takesWholeRow = true
 		for _, b := range r.columns {
 			u.use(b.value, s, owner)
 		}

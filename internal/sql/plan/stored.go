@@ -90,6 +90,13 @@ func (s *Schema) IndexCallsFunctions(t *catalog.Table, index *catalog.Index) boo
 	return len(u.otherCalls) > 0
 }
 
+// IndexTakesWholeRow reports whether an index's expressions or predicate would use a column that was added to its table.
+func (s *Schema) IndexTakesWholeRow(t *exec.Table, index *catalog.Index) bool {
+	u := NewUnit(s)
+	u.indexExprs(t, index, 0)
+	return u.takesWholeRow
+}
+
 // indexExprs returns the values that an index holds of a row, and the conditions on which it does.
 func (u *Unit) indexExprs(t *exec.Table, index *catalog.Index, row int) (values, where []*expr) {
 	for _, c := range index.Columns {

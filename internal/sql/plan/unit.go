@@ -107,6 +107,8 @@ type statement struct {
 	actingNatives int
 	// changing has the WITH queries that write, and acting those that act. actingReads has one of those for each use.
 	changing, acting, actingReads []*cte
+	// takesWholeRow says that it uses all the columns of some row, whichever those are.
+	takesWholeRow bool
 	// withReads counts the uses of all its WITH queries.
 	withReads int
 	// seesDraws says that it calls currval or lastval. rowByRow is for singly, and is set once all of it has been compiled.
