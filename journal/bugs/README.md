@@ -196,6 +196,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A sequence gave values below its new MINVALUE](sequence-goes-below-new-minimum.md) |
 | wrong answer | [A sequence was exhausted at one node while another still had values](sequence-is-exhausted-early.md) |
 | wrong answer | [`set_config` accepted a role that `SET ROLE` refuses](set-config-takes-any-role.md) |
+| wrong answer | [`lastval()` gave the value of a `setval` on another sequence](setval-changes-lastval.md) |
 | wrong answer | [`'a.b' SIMILAR TO '[[:alpha:]_]+'` was true](similar-to-loses-its-place-after-a-class.md) |
 | wrong answer | [`SKIP LOCKED` passed over a job that had been made urgent, and let write skew commit](skip-locked-reads-too-little.md) |
 | wrong answer | [A `STABLE` or `IMMUTABLE` function could write, through a `WITH` query](stable-function-writes-in-with.md) |

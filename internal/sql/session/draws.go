@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -21,8 +22,10 @@ type draws struct {
 	runs []valueRun
 	// open is an index below which the present attempt has used up every run.
 	open int
-	// latest has what the present attempt drew last from each sequence, with the very last at the end.
+	// latest has what the present attempt drew last from each sequence, or set it to, with the very last at the end.
 	latest []exec.Drawn
+	// last is the sequence of the present attempt's last nextval, or 0. As in PostgreSQL, setval does not choose that of lastval.
+	last catalog.SequenceID
 	// discarded says that the present attempt has passed a DISCARD SEQUENCES, which hides what earlier transactions drew.
 	discarded bool
 }
@@ -45,20 +48,20 @@ func (d *draws) rewind() {
 	for i := range d.runs {
 		d.runs[i].used = 0
 	}
-	d.open, d.latest, d.discarded = 0, d.latest[:0], false
+	d.open, d.latest, d.last, d.discarded = 0, d.latest[:0], 0, false
 }
 
-func (d *draws) discard() { d.latest, d.discarded = d.latest[:0], true }
+func (d *draws) discard() { d.latest, d.last, d.discarded = d.latest[:0], 0, true }
 
 // mark returns a function that takes the present attempt back to where it is now.
 func (d *draws) mark() (back func()) {
-	runs, latest, discarded := slices.Clone(d.runs), slices.Clone(d.latest), d.discarded
+	runs, latest, last, discarded := slices.Clone(d.runs), slices.Clone(d.latest), d.last, d.discarded
 	return func() {
 		d.rewind()
 		for i := range runs {
 			d.runs[i].used = runs[i].used
 		}
-		d.latest, d.discarded = append(d.latest, latest...), discarded
+		d.latest, d.last, d.discarded = append(d.latest, latest...), last, discarded
 	}
 }
 
@@ -121,10 +124,12 @@ func (d *draws) appendLatest(answer []byte) []byte {
 	return closeSized(answer, start, 0)
 }
 
+// readLatest takes the draws of a rerun, which has called no setval.
 func (d *draws) readLatest(body []byte) {
-	d.latest = d.latest[:0]
+	d.latest, d.last = d.latest[:0], 0
 	for r := (reader{data: body}); len(r.data) > 0; {
-		d.latest = append(d.latest, exec.Drawn{Sequence: catalog.SequenceID(r.uvarint()), Value: int64(r.uvarint())})
+		d.last = catalog.SequenceID(r.uvarint())
+		d.latest = append(d.latest, exec.Drawn{Sequence: d.last, Value: int64(r.uvarint())})
 	}
 }
 
@@ -141,8 +146,9 @@ func (s *Session) keepDraws() {
 		s.currvals = map[catalog.SequenceID]int64{}
 	}
 	for _, drawn := range d.latest {
-		s.currvals[drawn.Sequence], s.lastDrawn = drawn.Value, drawn.Sequence
+		s.currvals[drawn.Sequence] = drawn.Value
 	}
+	s.lastDrawn = cmp.Or(d.last, s.lastDrawn)
 	*d = draws{runs: emptied(d.runs), latest: emptied(d.latest)}
 	s.preamble = reuse(s.preamble)
 }
@@ -156,7 +162,7 @@ func (s *Session) discardSequences() {
 		s.draws.discard()
 		s.transcribeSilentOp(opDiscardSequences, 0)
 	default:
-		s.draws.latest, s.currvals, s.lastDrawn = nil, nil, 0
+		s.draws.latest, s.draws.last, s.currvals, s.lastDrawn = nil, 0, nil, 0
 	}
 }
 
@@ -267,6 +273,7 @@ func (r *runner) Nextval(id catalog.SequenceID, source sequence.Source) (v int64
 		d.add(source, v)
 	}
 	d.note(exec.Drawn{Sequence: id, Value: v})
+	d.last = id
 	return v, nil
 }
 
@@ -278,8 +285,12 @@ func (r *runner) SetCurrval(drawn exec.Drawn) {
 
 // Currval implements engine.Env.
 func (r *runner) Currval(id catalog.SequenceID) (exec.Drawn, bool) {
+	id = cmp.Or(id, r.draws().last)
+	if id == 0 && r.session != nil && !r.session.draws.discarded {
+		id = r.session.lastDrawn
+	}
 	for _, drawn := range slices.Backward(r.draws().latest) {
-		if drawn.Sequence == id || id == 0 {
+		if drawn.Sequence == id {
 			return drawn, true
 		}
 	}
@@ -289,9 +300,6 @@ func (r *runner) Currval(id catalog.SequenceID) (exec.Drawn, bool) {
 	}
 	if r.session.draws.discarded {
 		return exec.Drawn{}, false
-	}
-	if id == 0 {
-		id = r.session.lastDrawn
 	}
 	v, ok := r.session.currvals[id]
 	return exec.Drawn{Sequence: id, Value: v}, ok
