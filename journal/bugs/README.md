@@ -423,6 +423,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [On a small disk that was nearly full, one role's updates had everybody's refused](small-disk-loses-its-reserve.md) |
 | promise | [With old logs in two sites the cluster waited for good, and status spoke of a fail-over](spoiled-sites-pass-for-a-fail-over.md) |
 | promise | [Under spread, a busy application's waits grew for as long as a fault lasted](spread-backlog-grows-in-a-fault.md) |
+| promise | [After an upgrade, `ADD PRIMARY KEY` always got 55006 on a table with an index that had been set aside](stale-index-blocks-a-primary-key.md) |
 | promise | [FOR UPDATE got 55P03 after 9 s, when the cluster had stalled](stall-in-a-lock-queue-blamed-on-rivals.md) |
 | promise | [A statement that met a stall was answered after more than 10 s](statement-has-several-deadlines.md) |
 | promise | [Short statements got 57014 if a later one in their message took an advisory or table lock](statements-share-a-timeout-before-a-lock.md) |

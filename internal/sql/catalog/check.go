@@ -255,7 +255,7 @@ func (t *Table) SuccessorFollows() bool {
 			version.Columns[i].NotNull = version.Columns[i].NotNull || slices.Contains(t.Successor.Key, i)
 		}
 		for _, index := range version.Indexes {
-			index.ID, index.ByRow = 0, 0
+			index.ID, index.ByRow, index.Stale = 0, 0, false // The successor fills it anew.
 		}
 		version.Key, version.KeyName, version.KeyOID, version.Renamings, version.Builder = nil, "", 0, 0, ""
 		version.ID, version.LastIndex, version.Successor, version.Predecessor, version.Progress = 0, 0, nil, 0, 0

@@ -46,6 +46,30 @@ func dropByRow(c *catalog.Catalog) {
 	}
 }
 
+// indexKind is a server whose indexes are as they are made today, with ByRow, or as an earlier release made them.
+type indexKind struct {
+	server
+	byRow bool
+	// apply comes after an index is made.
+	apply func()
+}
+
+func eachKindOfIndex(t *testing.T, test func(*testing.T, indexKind)) {
+	t.Run("today's", func(t *testing.T) { test(t, indexKind{newServer(t), true, func() {}}) })
+	t.Run("earlier", func(t *testing.T) {
+		s, edit := editableServer(t)
+		test(t, indexKind{s, false, func() { edit(dropByRow) }})
+	})
+}
+
+// refusedIfComputed is the answer to the deletion of a row whose entry may not be computed again. With ByRow it need not be.
+func (k indexKind) refusedIfComputed() string {
+	if k.byRow {
+		return "DELETE 1"
+	}
+	return "ERROR 42501"
+}
+
 // editableServer also returns a function that changes the stored catalog.
 func editableServer(t *testing.T) (server, func(change func(*catalog.Catalog))) {
 	engine := session.NewEngine()
@@ -311,4 +335,12 @@ func TestStaleColumnTakesNoNewValueUnderAUniqueIndex(t *testing.T) {
 			c.gives("INSERT INTO t VALUES (1, 'zoé')", "ERROR 23505")
 		})
 	}
+}
+
+func TestKeyIsAddedInBatchesBesideAStaleIndex(t *testing.T) {
+	c := withOldRegexps(t, `CREATE TABLE t (id int NOT NULL, s text); INSERT INTO t SELECT i, 'zoé' FROM generate_series(1, 500) i;
+		CREATE INDEX ON t (substring(s FROM '[a-z_]+'))`)
+	c.gives("ALTER TABLE t ADD PRIMARY KEY (id)", "ALTER TABLE")
+	c.gives("SELECT count(*) FROM pg_index WHERE indcheckxmin", "| 0 |")
+	c.gives(`SELECT count(*) FROM t WHERE substring(s FROM '\w+') = 'zoé'`, "| 500 |")
 }
