@@ -64,17 +64,18 @@ func TestRoleIsNotSaidToHaveWhatItLacks(t *testing.T) {
 
 // Without ByRow, the entry of a row that goes is computed again, which must not be a way to make a call.
 func TestOldIndexEntryCallsNothingThatTheTablesOwnerMayNot(t *testing.T) {
-	s, edit := editableServer(t)
-	c := s.connect("tidewater", "tidewater")
-	c.must(`CREATE ROLE low; GRANT CREATE ON SCHEMA public TO low;
+	eachKindOfIndex(t, func(t *testing.T, k indexKind) {
+		c := k.connect("tidewater", "tidewater")
+		c.must(`CREATE ROLE low; GRANT CREATE ON SCHEMA public TO low;
 		CREATE FUNCTION pin(int) RETURNS int IMMUTABLE SECURITY DEFINER RETURN 1234; REVOKE EXECUTE ON FUNCTION pin FROM PUBLIC`, "SET ROLE low",
-		`CREATE FUNCTION tell(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RAISE 'the PIN is %', $1; END$$;
+			`CREATE FUNCTION tell(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RAISE 'the PIN is %', $1; END$$;
 		CREATE FUNCTION armed(int) RETURNS bool IMMUTABLE RETURN false;
 		CREATE TABLE mine (n int); INSERT INTO mine VALUES (1); CREATE INDEX ON mine (tell(pin(n))) WHERE armed(n)`,
-		"CREATE OR REPLACE FUNCTION armed(int) RETURNS bool IMMUTABLE RETURN true")
-	edit(dropByRow)
-	c.gives("DELETE FROM mine", "ERROR 42501")
-	c.gives("UPDATE mine SET n = 2", "ERROR 42501")
+			"CREATE OR REPLACE FUNCTION armed(int) RETURNS bool IMMUTABLE RETURN true")
+		k.apply()
+		c.gives("UPDATE mine SET n = 2", "ERROR 42501")
+		c.gives("DELETE FROM mine", k.refusedIfComputed())
+	})
 }
 
 func TestChangeOfAnEnumLendsItsOwnerNoRightsOfATablesOwner(t *testing.T) {
@@ -137,15 +138,16 @@ func TestSuperusersCopyRunsNothingThatTheTemplatesOwnerPlanted(t *testing.T) {
 
 // A parameter's default is chosen by the function's owner, and not by the table's.
 func TestOldIndexEntryChecksTheCallsInAParametersDefault(t *testing.T) {
-	s, edit := editableServer(t)
-	c := s.connect("tidewater", "tidewater")
-	c.must(`CREATE ROLE low; GRANT CREATE ON SCHEMA public TO low;
+	eachKindOfIndex(t, func(t *testing.T, k indexKind) {
+		c := k.connect("tidewater", "tidewater")
+		c.must(`CREATE ROLE low; GRANT CREATE ON SCHEMA public TO low;
 		CREATE FUNCTION pin() RETURNS int IMMUTABLE SECURITY DEFINER RETURN 1234; REVOKE EXECUTE ON FUNCTION pin FROM PUBLIC;
 		CREATE FUNCTION rank(n int, base int DEFAULT 0) RETURNS int IMMUTABLE RETURN n; ALTER FUNCTION rank OWNER TO low;
 		CREATE TABLE audited (n int); CREATE INDEX ON audited (rank(n)); INSERT INTO audited VALUES (1); GRANT DELETE ON audited TO low`, "SET ROLE low",
-		`CREATE OR REPLACE FUNCTION rank(n int, base int DEFAULT pin()) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RAISE 'the PIN is %', base; END$$`)
-	edit(dropByRow)
-	c.gives("DELETE FROM audited", "ERROR 42501")
+			`CREATE OR REPLACE FUNCTION rank(n int, base int DEFAULT pin()) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RAISE 'the PIN is %', base; END$$`)
+		k.apply()
+		c.gives("DELETE FROM audited", k.refusedIfComputed())
+	})
 }
 
 // lentFunctions has rank, whose author is not the tables' owner, and which finds twice by the search path.
@@ -157,19 +159,23 @@ const plantTwice = `CREATE FUNCTION mine.twice(int) RETURNS int LANGUAGE plpgsql
 	SET search_path = mine, public`
 
 func TestCascadeComputesOldIndexEntriesWithNothingThatItsCauserPlanted(t *testing.T) {
-	s, edit := editableServer(t)
-	admin := s.connect("tidewater", "tidewater")
-	admin.must(lentFunctions + `CREATE TABLE parent (k int PRIMARY KEY); INSERT INTO parent VALUES (1), (2), (3); GRANT SELECT, DELETE ON parent TO low;
+	eachKindOfIndex(t, func(t *testing.T, k indexKind) {
+		admin := k.connect("tidewater", "tidewater")
+		admin.must(lentFunctions + `CREATE TABLE parent (k int PRIMARY KEY); INSERT INTO parent VALUES (1), (2), (3); GRANT SELECT, DELETE ON parent TO low;
 		CREATE TABLE child (k int REFERENCES parent ON DELETE CASCADE); INSERT INTO child TABLE parent; CREATE INDEX ranks ON child (rank(k))`)
-	edit(dropByRow)
-	low := s.connect("low", "tidewater")
-	low.must("DELETE FROM parent WHERE k = 1", plantTwice)
-	low.gives("DELETE FROM parent WHERE k = 2", "ERROR 42501")
-	admin.must("DROP INDEX ranks; CREATE INDEX ON child (k) WHERE rank(k) > 0")
-	edit(dropByRow)
-	low.gives("DELETE FROM parent WHERE k = 2", "ERROR 42501")
-	admin.must("ALTER FUNCTION public.twice OWNER TO third", "DELETE FROM parent WHERE k = 2")
-	admin.gives("SELECT sum(k) FROM child", "| 3 |")
+		k.apply()
+		low := k.connect("low", "tidewater")
+		low.must("DELETE FROM parent WHERE k = 1", plantTwice)
+		low.gives("DELETE FROM parent WHERE k = 2", k.refusedIfComputed())
+		if k.byRow {
+			admin.must("INSERT INTO parent VALUES (2); INSERT INTO child VALUES (2)")
+		}
+		admin.must("DROP INDEX ranks; CREATE INDEX ON child (k) WHERE rank(k) > 0")
+		k.apply()
+		low.gives("DELETE FROM parent WHERE k = 2", k.refusedIfComputed())
+		admin.must("ALTER FUNCTION public.twice OWNER TO third", "DELETE FROM parent WHERE k = 2")
+		admin.gives("SELECT sum(k) FROM child", "| 3 |")
+	})
 }
 
 func TestCascadeComputesOldIndexEntriesWithNoTypeThatItsCauserPlanted(t *testing.T) {
@@ -181,17 +187,18 @@ func TestCascadeComputesOldIndexEntriesWithNoTypeThatItsCauserPlanted(t *testing
 		"DECLARE s varchar; BEGIN EXECUTE ''SELECT $1::text'' INTO s USING x; RETURN s; END",
 	} {
 		t.Run(body, func(t *testing.T) {
-			s, edit := editableServer(t)
-			s.connect("tidewater", "tidewater").must(`CREATE ROLE low LOGIN; CREATE SCHEMA mine AUTHORIZATION low; CREATE TABLE shape (v text);
+			eachKindOfIndex(t, func(t *testing.T, k indexKind) {
+				k.connect("tidewater", "tidewater").must(`CREATE ROLE low LOGIN; CREATE SCHEMA mine AUTHORIZATION low; CREATE TABLE shape (v text);
 			CREATE FUNCTION norm(x text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS '` + body + `';
 			CREATE TABLE parent (k int PRIMARY KEY); INSERT INTO parent VALUES (1), (2); GRANT SELECT, DELETE ON parent TO low;
 			CREATE TABLE child (k int REFERENCES parent ON DELETE CASCADE, secret text); INSERT INTO child SELECT k, 'pin' FROM parent;
 			CREATE INDEX ON child (norm(secret))`)
-			edit(dropByRow)
-			low := s.connect("low", "tidewater")
-			low.must("DELETE FROM parent WHERE k = 1", "CREATE TYPE mine.text AS ENUM ('x'); CREATE TABLE mine.shape (v int)",
-				"SET search_path = mine, pg_catalog, public")
-			low.gives("DELETE FROM parent WHERE k = 2", "ERROR 42501")
+				k.apply()
+				low := k.connect("low", "tidewater")
+				low.must("DELETE FROM parent WHERE k = 1", "CREATE TYPE mine.text AS ENUM ('x'); CREATE TABLE mine.shape (v int)",
+					"SET search_path = mine, pg_catalog, public")
+				low.gives("DELETE FROM parent WHERE k = 2", k.refusedIfComputed())
+			})
 		})
 	}
 }
