@@ -43,7 +43,6 @@ Elsewhere:
 - An index on a user's function [keeps a second key](bugs/entry-stays-when-its-function-changes.md) for each entry, and reads it when that goes. A new field of the catalog says so. Its build conflicts with writers, as a unique index's does.
 - `ADD COLUMN` [fills an index on the whole row anew](bugs/whole-row-index-keeps-an-entry.md), in one transaction.
 - **Backups have format 2.** Format 1 still restores.
-- `COPY FROM` without a list of columns [is parsed twice](bugs/copy-fails-beside-a-migration.md).
 - `COPY FROM` [refuses data whose lines end in different ways](bugs/copy-splits-a-row-at-a-carriage-return.md) (22P04), and scans each line twice.
 - The store's checkpoint and `control` name the processes that wrote them, to [tell a part of an old disk](bugs/old-disk-of-an-emptied-site.md).
 - A request names each definition that it relies on [by 64 bits](bugs/skip-locked-got-a-conflict.md), where it had 16.
@@ -140,7 +139,6 @@ Elsewhere:
 - The body of such a loop [cannot revoke a privilege](bugs/loop-keeps-revoked-privileges.md) on what its query uses, if that calls a function that a user has written (55006).
 - After a function has changed the roles, the rest of its statement [checks privileges at each call](bugs/loop-keeps-a-revoked-role.md).
 - A transaction with [`DISCARD SEQUENCES` after another statement](bugs/discard-sequences-gets-40001.md) is run again only at its gateway.
-- So is a `COPY FROM` whose [table's columns change](bugs/copy-follows-renamed-columns.md) while its data arrives.
 - A statement [is refused at its start](bugs/unreached-call-needs-no-execute.md) for a function that its role may not call, even if it has no rows.
 - A `READ ONLY` transaction that [writes a temporary table](bugs/read-only-refuses-temporary-tables.md) takes a commit, and can get 40001.
 - A `Bind` whose [parameters cannot be judged at once](bugs/bad-parameter-passes-bind.md), and which its `Execute` does not follow, keeps its request at the gateway. Alone it costs one.

@@ -11,6 +11,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
+| promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
@@ -78,7 +79,7 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | wrong answer | [A delete left its row's index entry behind, if the indexed function caught a refusal](caught-refusal-leaves-an-index-entry.md) |
 | wrong answer | [Renaming an enum's label rebuilt another role's index with wrong entries, if its function caught the refusal](caught-refusal-spoils-a-rebuilt-index.md) |
 | wrong answer | [A DELETE took every row, because `live.trip.id` meant the column of `archive.trip`](column-of-another-schemas-table.md) |
-| wrong answer | [A `COPY FROM` put its values in other columns, if those were renamed while its data arrived](copy-follows-renamed-columns.md) |
+| wrong answer | [A `COPY FROM` stored wrong values, if a migration renamed or converted its columns while its data arrived](copy-follows-renamed-columns.md) |
 | wrong answer | [In the copy of a template, a column generated as `t::oid` was not equal to `t::oid`](copy-keeps-a-generated-oid.md) |
 | wrong answer | [In the copy of a template, a `regclass` column showed numbers and matched no table](copy-of-a-template-names-the-template.md) |
 | wrong answer | [The copy of a template had rows that the template had not](copy-runs-functions-that-write.md) |
@@ -361,7 +362,6 @@ Each file says how a bug showed, what caused it, how it was mended, what that co
 | promise | [In a line of nearly a minute, a retry that began with another statement could need a sixth try](changed-retry-needs-a-sixth-try.md) |
 | promise | [`tidewater.changes` could take over 10 s while other large messages arrived slowly](changes-wait-for-other-messages.md) |
 | promise | [A statement with a huge expression could not be cancelled for 7 to 10 s](compiling-cannot-be-cancelled.md) |
-| promise | [A `COPY FROM` got 0A000 if a column was added or widened while its data arrived](copy-fails-beside-a-migration.md) |
 | promise | [The dump of a table whose columns are all generated did not load](copy-into-generated-columns-alone.md) |
 | promise | [The rows of a dropped table could stay on disk for good after a repair](copy-keeps-dropped-tables.md) |
 | promise | [Near the end of a range, one of many callers waited 14 to 17 s for `nextval`](crowd-waits-near-a-sequences-end.md) |

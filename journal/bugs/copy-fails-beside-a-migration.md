@@ -1,16 +1,19 @@
-# A `COPY FROM` got 0A000 if a column was added or widened while its data arrived
+# A `COPY FROM` gets 0A000 if its columns change while its data arrives
 
 - **Kind:** promise
-- **State:** mended
-- **Test:** `TestCopyLoadsTheColumnsThatItAnnounced` in `internal/sql/session`
+- **State:** open
+- **Test:** `TestCopyOutlastsAColumnThatIsAddedOrWidened` in `internal/sql/session`
 - **Found by:** a tester of clients
 
-**How it showed.** A lone `COPY` in a simple query got "cached plan must not change result type", which no client retries. Nothing was lost.
+**How it showed.** A lone `COPY` in a simple query got "cached plan must not change result type", which no client retries, because a column was added or
+widened meanwhile. Nothing is stored, and nothing is lost. Send it again, with a list of columns if one was added.
 
-**Cause.** It is described in one snapshot, so that the client can be asked for its data, and run in a later one, where it had to have the same shape.
+**Cause.** It is described in one snapshot, so that the client can be asked for its data, and run in a later one, where it must have the same shape.
+PostgreSQL makes the migration wait for the `COPY`.
 
-**Fix.** It runs with the list of the columns that were announced, [if others have only been added](copy-follows-renamed-columns.md). Text and CSV are read by the types that those have by then, as the literals
-of an `INSERT` that came after the change would be. Binary data of a type that has changed is still refused, and so is a `COPY` that was
-prepared before the change.
+**Fix.** Two were tried, and both were undone, since they [stored wrong values](copy-follows-renamed-columns.md) where this bug only gives a needless error.
+The first ran the `COPY` with the names that it had announced. The second did so only if columns had just been added after those. But the catalog does
+not tell whether the migration also changed the rows, as with `ADD cents int; UPDATE t SET cents = amount * 100`. The error cannot be 40001, which
+a one-message transaction must not get. What is left is to make a migration wait for a client's data, which lets a silent client stop it.
 
-**Cost.** A `COPY` without a list is parsed twice.
+**Cost.** None.

@@ -1,16 +1,15 @@
-# A `COPY FROM` put its values in other columns, if those were renamed while its data arrived
+# A `COPY FROM` stored wrong values, if a migration renamed or converted its columns while its data arrived
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestCopyBesideARenamingGivesWhatOneOrderWould` in `internal/sql/session`
+- **Test:** `TestCopyBesideAMigrationGivesWhatOneOrderWould` in `internal/sql/session`
 - **Found by:** a tester of a fix
 
 **How it showed.** Two columns swapped their names during a lone `COPY` without a list. It stored `(1,20,10)`, where either order of the two
-transactions gives `(1,10,20)`.
+transactions gives `(1,10,20)`. With that mended, a migration that added a column and multiplied the amounts by 100 left the copied row's amount as it came.
 
-**Cause.** [An earlier fix](copy-fails-beside-a-migration.md) ran it with the names that had been announced, whatever those had come to mean.
+**Cause.** [A fix](copy-fails-beside-a-migration.md) ran it with the names that had been announced, whatever those had come to mean. No release had that fix.
 
-**Fix.** The names are used only if they are still the table's first, in the same order. Otherwise the statement runs as it was written, as it
-would have after the migration.
+**Fix.** It is undone. A `COPY` whose columns have changed is refused.
 
-**Cost.** A `COPY` that meets other columns than it announced is run again only at its gateway.
+**Cost.** The needless error is back.

@@ -203,19 +203,40 @@ func TestDiscardSequencesKeepsItsPlace(t *testing.T) {
 	c.gives(topUp+"; DISCARD SEQUENCES; SELECT lastval()", "55000")
 }
 
-func TestCopyBesideARenamingGivesWhatOneOrderWould(t *testing.T) {
-	for migration, want := range map[string]string{
+// copyDuring has a migration commit while the data of a lone COPY arrives, and returns the rows that the table then has.
+func copyDuring(t *testing.T, migration string) (rows string) {
+	c := newClient(t, "CREATE TABLE fares (id int PRIMARY KEY, amount int, fee int)")
+	c.Query([]byte("COPY fares FROM STDIN (FORMAT csv)"))
+	c.Session.CopyData([]byte("1,10,20\n"))
+	c.another().must("ALTER TABLE fares " + migration)
+	c.CopyDone()
+	c.take()
+	return c.ask("SELECT fares FROM fares")
+}
+
+// The COPY may also be refused, and store nothing.
+func TestCopyBesideAMigrationGivesWhatOneOrderWould(t *testing.T) {
+	for migration, copiedFirst := range map[string]string{
 		"RENAME amount TO z": "(1,10,20)",
 		"RENAME amount TO x; ALTER TABLE fares RENAME fee TO amount; ALTER TABLE fares RENAME x TO fee":       "(1,10,20)",
-		"ADD cents int; ALTER TABLE fares RENAME amount TO dollars; ALTER TABLE fares RENAME cents TO amount": "",
+		"ADD cents int; ALTER TABLE fares RENAME amount TO dollars; ALTER TABLE fares RENAME cents TO amount": "(1,10,20,)",
 		"ADD note int": "(1,10,20,)",
+		"ADD note int, ALTER amount TYPE bigint USING amount * 100": "(1,1000,20,)",
+		"ADD cents int; UPDATE fares SET cents = amount * 100":      "(1,10,20,1000)",
+		"DROP fee, ADD fee int, ADD note int":                       "(1,10,,)",
 	} {
-		c := newClient(t, "CREATE TABLE fares (id int PRIMARY KEY, amount int, fee int)")
-		c.Query([]byte("COPY fares FROM STDIN (FORMAT csv)"))
-		c.Session.CopyData([]byte("1,10,20\n"))
-		c.another().must("ALTER TABLE fares " + migration)
-		c.CopyDone()
-		c.take()
-		c.gives("SELECT fares FROM fares", want)
+		if got := copyDuring(t, migration); got != "" && got != copiedFirst {
+			t.Errorf("beside %s, a COPY stored %s, want %s or nothing", migration, got, copiedFirst)
+		}
 	}
+}
+
+func TestCopyOutlastsAColumnThatIsAddedOrWidened(t *testing.T) {
+	var evidence error
+	for _, migration := range []string{"ADD note int", "ALTER amount TYPE bigint"} {
+		if copyDuring(t, migration) == "" {
+			evidence = fmt.Errorf("beside %s, a COPY was refused", migration)
+		}
+	}
+	knownbug.Always(t, "copy-fails-beside-a-migration", evidence)
 }

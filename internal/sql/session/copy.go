@@ -2,15 +2,11 @@ package session
 
 import (
 	"encoding/binary"
-	"slices"
-	"strings"
 
 	"tidewater/internal/pgerr"
-	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/copyio"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"
-	"tidewater/internal/sql/parse"
 )
 
 // copyIn is a COPY FROM whose data is arriving. The data is kept whole, so that it can be loaded
@@ -62,63 +58,6 @@ func (s *Session) CopyDone() {
 	s.copying = nil
 	s.executeLater(c.portal, 0, c.data)
 	s.afterCopy()
-}
-
-// announcement is what the client of a COPY was asked for, in an earlier snapshot than the one in which it runs.
-type announcement struct {
-	*shape
-	binary bool
-	// listed is the statement with a list of those columns.
-	listed *statement
-}
-
-// asAnnounced returns the plan for a COPY whose columns are no longer those that its client was asked for. It leaves out
-// those that have only been added at the end. After any other change a name may mean another column, so the statement
-// is run as it was written. Text is read by the present types, as an INSERT's literals would be.
-func (r *runner) asAnnounced(plan *engine.Plan) (_ *engine.Plan, err error) {
-	a := r.op.announced
-	if r.session == nil {
-		return nil, r.stray()
-	} else if a == nil {
-		return nil, errChangedShape
-	}
-	sameName := func(x, y engine.Column) bool { return x.Name == y.Name }
-	if n := len(a.columns); n < len(plan.Columns) && slices.EqualFunc(a.columns, plan.Columns[:n], sameName) {
-		if plan, err = r.x.Plan(a.listed.query); err != nil {
-			return nil, err
-		}
-	}
-	sameType := func(x, y engine.Column) bool { return x.Type == y.Type }
-	if a.binary && !slices.EqualFunc(a.columns, plan.Columns, sameType) {
-		return nil, errChangedShape
-	}
-	return plan, nil
-}
-
-// keepAnnounced prepares an op for asAnnounced.
-func (s *Session) keepAnnounced(o *op, announced *shape) error {
-	node, text := o.statement.Node.GetCopyStmt(), o.statement.Text
-	format, err := copyio.ParseOptions(node.Options)
-	if err != nil || len(announced.columns) == 0 {
-		return err
-	}
-	o.announced = &announcement{announced, format.Binary, o.statement}
-	if len(node.Attlist) > 0 {
-		return nil
-	}
-	var names []string
-	for _, column := range announced.columns {
-		names = append(names, builtin.QuoteIdentifier(column.Name))
-	}
-	// A table of that name has a dot before it, or quotes.
-	lexer, previous := parse.Lexer{Text: text}, parse.Token{}
-	from := lexer.Next()
-	for from.Kind != parse.End && (!from.Is("from") || previous.Is(".")) {
-		previous, from = from, lexer.Next()
-	}
-	s.scratch = appendKey(s.scratch[:0], nil, text[:from.Pos]+"("+strings.Join(names, ", ")+") "+text[from.Pos:])
-	o.announced.listed, err = single(s.parse(s.scratch))
-	return err
 }
 
 // CopyFail abandons a COPY FROM.

@@ -84,12 +84,6 @@ func (s *Session) executeLater(p *portal, limit int, copyData []byte) {
 		return
 	}
 	s.absorbBind(p)
-	if copyData != nil && s.simple && s.open == nil {
-		if err := s.keepAnnounced(&o, p.prepared.shape); err != nil {
-			s.Fail(err)
-			return
-		}
-	}
 	if o.copyData = copyData; limit > 0 && o.statement.inParts() {
 		p.parts = new(parts)
 		o.join(p.parts)

@@ -131,8 +131,6 @@ type op struct {
 	lifted *portal
 	// binds is set on an opDescribe that also reads the parameters of that portal.
 	binds *portal
-	// announced is set on a COPY FROM that may meet other columns than its client was asked for.
-	announced *announcement
 }
 
 func (o *op) join(p *parts) {

@@ -303,10 +303,7 @@ func (r *runner) run(o *op) (err error) {
 		return nil
 	}
 	if expect := r.expected(o); expect != 0 && expect != o.statement.shapeOf(plan).hash {
-		if plan.Copy == nil || !plan.Copy.In {
-			return errChangedShape
-		}
-		plan = fail.Must(r.asAnnounced(plan))
+		return errChangedShape
 	}
 	return r.execute(plan)
 }

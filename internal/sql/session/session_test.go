@@ -207,25 +207,3 @@ func TestSearchForALargeValueIsPaidForEachElement(t *testing.T) {
 		out.expect(t, "54000, I")
 	}
 }
-
-func TestCopyLoadsTheColumnsThatItAnnounced(t *testing.T) {
-	for _, c := range []struct{ target, meanwhile, want string }{
-		{"c (id, v)", "ALTER TABLE c ALTER v TYPE bigint", "COPY 1, I"},
-		{"c", "ALTER TABLE c ADD note text", "COPY 1, I"},
-		{`public."c"/* from */`, "ALTER TABLE c ADD note text, ALTER v TYPE bigint", "COPY 1, I"},
-		{"public.from", "ALTER TABLE public.from ADD note text", "COPY 1, I"},
-		{"c", "ALTER TABLE c DROP v, ADD w int", "COPY 1, I"},
-		{"c (id, v)", "ALTER TABLE c DROP v, ADD w int", "42703, I"},
-	} {
-		db := txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()})
-		s, out := start(t, db)
-		s.Query([]byte("DROP TABLE t; CREATE TABLE c (id int PRIMARY KEY, v int); CREATE TABLE public.from (\"select\" int, \"A b\" int)"))
-		other, _ := start(t, db)
-		out.words = nil
-		s.Query([]byte("COPY " + c.target + " FROM STDIN"))
-		s.CopyData([]byte("1\t7\n"))
-		other.Query([]byte(c.meanwhile))
-		s.CopyDone()
-		out.expect(t, c.want)
-	}
-}
