@@ -38,11 +38,11 @@ Elsewhere:
 - Since format 7, `control` [says whether it was lost](bugs/two-sites-lose-control-files.md). If it is lost or damaged in two sites at once, the cluster waits for an operator.
   So it does if a log's [voters in two sites are emptied](bugs/two-emptied-voters-go-on.md).
 - A fail-over takes a round trip and up to 0.15 s longer if [a node that is no voter has more of the log](bugs/forgotten-voter-has-the-commit.md) than the voters.
-- **Format 7**, on disk and between nodes. Formats 4 to 6 are read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/runbook.md).
+- **Format 8**, on disk and between nodes. Formats 4 to 7 are read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/runbook.md).
 - The text of an index [has the OID](bugs/index-refuses-a-regclass-literal.md) of each object that a literal names, in a tag that no earlier release can read.
 - An index on a user's function [keeps a second key](bugs/entry-stays-when-its-function-changes.md) for each entry, and reads it when that goes. A new field of the catalog says so. Its build conflicts with writers, as a unique index's does.
 - `ADD COLUMN` [fills an index on the whole row anew](bugs/whole-row-index-keeps-an-entry.md), in one transaction.
-- **Backups have format 2.** Format 1 still restores.
+- **Backups have format 3.** Formats 1 and 2 still restore.
 - `COPY FROM` [refuses data whose lines end in different ways](bugs/copy-splits-a-row-at-a-carriage-return.md) (22P04), and scans each line twice.
 - The store's checkpoint and `control` name the processes that wrote them, to [tell a part of an old disk](bugs/old-disk-of-an-emptied-site.md).
 - A request names each definition that it relies on [by 64 bits](bugs/skip-locked-got-a-conflict.md), where it had 16.
@@ -89,7 +89,7 @@ Elsewhere:
 
 - No epoch ends [until its start is known to be within reach](bugs/epoch-ends-though-its-start-is-missing.md) of some store. A second fail-over right after a first may wait a ping longer.
 - Nor does one end [below its checkpoint](bugs/epoch-is-cut-below-its-checkpoint.md), unless an operator abandons a site. A fail-over right after a change of voters may wait up to a second longer.
-- Nor does a log end [below what some node knows to be durable](bugs/log-ends-below-what-a-header-knows.md), or an epoch [whose successor a watermark tells of](bugs/watermark-of-a-forgotten-epoch.md). That takes bad disks in two sites. Pings and the watermark are a few bytes longer.
+- Nor does a log end [below what some node knows to be durable](bugs/log-ends-below-what-a-header-knows.md), or an epoch [whose successor a watermark tells of](bugs/watermark-of-a-forgotten-epoch.md). That takes bad disks in two sites. Pings and the watermark are a few bytes longer, in format 8.
 - While a `store.damaged` is kept, each start [looks into up to 256 of its files](bugs/store-that-is-set-aside-shows-nothing.md), and no log ends below the checkpoint that it finds.
 - Beside an emptied site, a seal [asks the nodes that do not vote](bugs/damaged-forgotten-voter-is-passed-over.md) too, which takes up to 0.15 s and a round trip for each log. It waits if one of those has a log that is damaged beyond the end, or [is stuck](bugs/slow-forgotten-voter-is-passed-over.md).
 - A node [starts over](bugs/decayed-tail-stops-the-seal.md), and drops its clients, if a seal asks it for 1.5 s for an entry that has gone bad on its disk.

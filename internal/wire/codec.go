@@ -12,7 +12,7 @@ import (
 )
 
 // Version numbers every format on disk and between nodes. A node refuses a peer of any other.
-const Version = 7
+const Version = 8
 
 // Unowned is the earliest format that a node still reads from its disk. Its log segments and stores do not say whose they are.
 const Unowned = 4

@@ -20,5 +20,5 @@ Also, the `ALTER COLUMN TYPE` that ends a column's repair got 0A000 if a view or
 **Cost.** More sound indexes and columns are set aside until the runbook's steps are done, and a unique index refuses writes meanwhile.
 Indexes of plain columns, and Ferrolink's schema, are not affected.
 
-**Repair.** As in the runbook's part on upgrades. A cluster whose schema was changed under an earlier build of format 7 is not judged again.
+**Repair.** As in the runbook's part on upgrades.
 There, create each index with an expression or a predicate anew, add each check again, and set each generated column to `DEFAULT`.

@@ -52,7 +52,8 @@ type Catalog struct {
 	// Naming says how the texts name things.
 	Naming Naming `json:",omitempty"`
 	// Judged says that what earlier releases computed has been marked Stale or NotValid if need be: see ddl/stale.go.
-	Judged bool `json:"ColumnsJudged,omitempty"`
+	// Its stored name is new with each format that trusts less.
+	Judged bool `json:"JudgedBy8,omitempty"`
 }
 
 // Naming is a way in which stored texts name functions. A catalog that has an earlier one is converted before it is used.
