@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says how a bug showed, what caused it, how it was mended, what that cost, and which test shows it.
+Each file says who found a bug, how it showed, what caused it, how it was mended, what that cost, and which test shows it.
 `go test ./test/lint -run Index -rewrite` makes this page.
 
 ## Open

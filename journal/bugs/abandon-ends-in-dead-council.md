@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestAbandonDoesNotEndInADeadCouncil` and `TestOneOfTwoVotingSitesCanBeAbandoned` in `internal/sim`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Central crashed, east proposed to go on with west alone, west was lost for good, and central came back. On the operator's word the seats were recovered, and first decided that
 old proposal. The command then said to restore a backup. It said the same, with no race, whenever one of only two voting sites was lost and the third came back.

@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestRequestToAbandonIsGrantedOnce` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. A node heard the request to abandon west, and was then cut off until west had been emptied and taken in
 again. For the rest of half a minute it ignored west. In the council it would have had west abandoned once more.

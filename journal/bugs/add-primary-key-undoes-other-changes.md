@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestNewPrimaryKeyUndoesNoOtherChange` in `internal/sql/engine`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** After a parent's column was dropped, or a sequence renamed, during the build, the table took no more rows.
 

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestLineBesideASlowRetryRefusesNobodyLate` in `internal/sim`; also `TestLineBesideWritersRefusesNobodyLate`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, when 150 that only their gateway can run wanted one row. Between 22 and 35 of them were refused late if
 a slow client's retry took the row for 3 s, or two dozen clients kept writing it.

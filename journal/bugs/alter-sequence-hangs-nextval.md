@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestCallersWithTwoDefinitionsOfASequenceBothGetValues` in `internal/sql/session`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Two calls at one node, one with the old definition and one with the new, did not return until they were cancelled.
 

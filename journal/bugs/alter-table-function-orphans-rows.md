@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestFunctionCannotBreakAForeignKeyThatItsCallerHasChecked` in `internal/sql/engine`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** One command added a foreign key or retyped a parent's key. A later one of the same statement called a function that deleted parents, or inserted a child.
 

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestRowsThatHaveGrownMuchAreNotAmended` in `internal/adjudicator`; also `TestAmendmentsAreCountedInTheirRequest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It was read in the code. An update that adds to thousands of rows was amended on their newest values, however large those
 had become. And a request that brought 100 MiB of old values for that counted as a small one.

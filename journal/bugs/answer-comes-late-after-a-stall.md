@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestRequestThatLostItsTimeToAStallIsAnsweredInTime` in `internal/sim`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** In [C14](../../bench/checks.md) an advisory lock was granted after 10.7 s. The request had been in line for 1.9 s when a
 site was lost beside one with slow disks. The next epoch began 6.9 s later, and the commit then took 1.9 s.

@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestScripts` (nested.txt) in `internal/sql/sqltest`; `TestCheckFindsAFlawInAnOldBackupsSchema` in `internal/backup`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A lasting table's trigger and index called functions in `pg_temp`. After a restore the table took no writes. Also, an earlier
 release restored a newer backup without complaint, and left out what it did not know.

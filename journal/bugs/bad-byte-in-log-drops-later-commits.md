@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestBadBytesInOldEntriesLoseNoLaterCommit` in `internal/sim`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The commit was intact in the files of both sites that had acknowledged it. The cluster started without it, and
 said that it was healthy. A bad byte in a file's header deleted the whole file, and one in the last file but one deleted the last

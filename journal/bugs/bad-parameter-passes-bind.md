@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestBindRefusesAParameterThatCannotBeRead` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** The error had PostgreSQL's SQLSTATE, but followed `BindComplete`. A portal that was never run gave none, and its
 transaction could commit. No statement ran with such a value.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestBinaryArrayOfAnEnumMayHaveAnotherServersOID` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A binary parameter or `COPY` had the OID that its element type has elsewhere.
 

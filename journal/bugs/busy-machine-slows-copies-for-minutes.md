@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestCopyIsNotHeldBackForLightCommits` in `internal/transport/datagram`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `TestLargestCommitsCanBeReadBack` once waited a minute for 32 MiB on two overloaded cores. In further runs there, the
 limit on that stream was seen to halve again and again, beside commits of 6 KB a second.

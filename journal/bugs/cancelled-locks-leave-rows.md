@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestRequestsInDoubtLeaveFewRowsBehind` in `internal/sql/advisory`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** It was read in the code. Any role could fill the disks with such rows, slowly.
 

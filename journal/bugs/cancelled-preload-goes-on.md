@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestCancelledPreloadIsDropped` in `internal/sim`
+- **Found by:** a developer who read the code
 
 **How it showed.** Read from the code, and then in the simulator. Over a narrow link, a client with a short `statement_timeout` could leave
 32 MiB behind with each statement, for up to 45 s.

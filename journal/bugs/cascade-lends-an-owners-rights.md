@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestCascadeComputesOldIndexEntriesWithNothingThatItsCauserPlanted` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** The child had `ON DELETE CASCADE`, and an index whose function used a bare name. The role put a function of that name in
 its own search path, and deleted a parent. The function ran as the superuser who owned the child.

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestLoopThatCatchesRefusalsCanBeCancelled` in `internal/sql/engine`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A loop made a call that is refused as too much work (54000), caught that, and tried again. It heeded neither
 `statement_timeout` nor a cancel request nor its client's going, and took no slot. A role with no privileges could do so on every processor

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestRetryThatBeginsOtherwiseOutlastsALongLine` and `TestNoWaitDoesNotWaitInLineAfterALoss` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, when 86 clients made a line of 58 s for one row, and each began its retries otherwise than its first
 try. The last of them lost a fifth try after 54 s, or after 52 s if they did not pause.

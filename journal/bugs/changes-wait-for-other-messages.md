@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestLostQuestionIsNotAwaitedBehindOtherMessages` in `internal/txn`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Once, calls took 5.8 and 10.8 s at nodes that had just returned. That was never reproduced, so the cause below, which the
 test shows, may not have been theirs.

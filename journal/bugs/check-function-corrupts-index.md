@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestScripts/callbacks.txt` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** The function changed an indexed column of the row that was being checked. The statement then wrote the old
 value back, and the index kept the new one.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/lookalikes.txt` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** With two tables of one name at two levels of a query, `archive.trip.id = live.trip.id` compared a column with
 itself. So did `live.trip.*`, and an alias or a subquery called `trip` took the name too.

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestCompiledFunctionsAreNotKeptWithoutBound` in `internal/sql/engine`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A role called one large function under sixty search paths, and left. From then on every larger statement at that node got
 53000.

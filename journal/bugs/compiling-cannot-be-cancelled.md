@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestCompilingCanBeCancelled` in `internal/sql/engine`; also `TestCancelledRequestIsNotCompiledToItsEnd` in `internal/sql/session`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Neither a cancel request nor `statement_timeout` stopped a statement while it was compiled. All compiling shares about
 one processor, so with many such statements each took that many times as long, also after its client had gone.

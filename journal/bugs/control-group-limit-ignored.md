@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestMemoryIsTheLeastOfAllLimits` in `internal/governor`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It was read in the code. In such a container the limit on the heap went by the machine's memory, so large statements
 could have the node killed, where they should get 53000.

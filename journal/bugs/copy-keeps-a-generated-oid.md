@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestColumnThatIsGeneratedFromAnOIDFollowsItIntoTheCopy` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It had the template's OID, so a search for the copy's found no row.
 

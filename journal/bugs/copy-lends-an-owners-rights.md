@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestCopyLendsItsCreatorNoRightsOfATablesOwner` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A superuser's table had an index that holds a `regclass`, and whose function called another by a bare name. The
 database's owner made a schema named after that superuser, put a function of that name there, and copied the database.

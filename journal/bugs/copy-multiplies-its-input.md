@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestCopyCannotMultiplyItsInputByPadding` in `internal/sql/session`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It had one row of empty values, as text or binary, for 300 columns of `char(10485760)`. A table may have 1,600.
 

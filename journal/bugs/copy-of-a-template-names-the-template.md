@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestRowsOfACopyNameItsOwnObjects` and `TestCopyComputesTheIndexesThatHoldOIDs` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** After `CREATE DATABASE … TEMPLATE`, `WHERE t = 'log'::regclass` found no row. So it was with `regproc`, `regtype` and
 their kin.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** open
 - **Test:** `TestQueryThatShowsARowBeforeItsCopyGetsNoConflict` in `internal/sql/session`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** `UPDATE … RETURNING n; COPY … FROM STDIN` showed `n`, another client changed the row before the data came, and the query got 40001. Nothing was committed, and nothing wrong was stored.
 

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestCrowdLeavesNoValueOfAShortCycleWithItsNode` in `internal/sql/sequence`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** 50 callers at one node drew from a cycle of 100 values, and then another node drew 50. It gave 1 to 25 again, while the
 first node kept 51 to 75.

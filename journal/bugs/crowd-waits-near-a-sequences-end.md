@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestOneClaimServesACrowdNearTheEndOfARange` in `internal/sql/sequence`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** In a lab, with 48 to 180 clients drawing the last values of a sequence.
 

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestCurrvalForgetsASequenceThatWasRolledBack` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A connection created a sequence, drew from it and rolled back. `currval` of the next sequence to be created gave that
 value, and not 55000.

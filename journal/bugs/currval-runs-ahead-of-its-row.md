@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/ondemand.txt` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `INSERT INTO t (v) VALUES (1), (2), (3) RETURNING id, currval('t_id_seq')` gave 3 for each row. So did `lastval`, also in
 a function or in the reader of a `WITH` query.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestCursorThatMayLockActsOnlyForTheRowsThatAreFetched` in `internal/sql/session`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** One row was fetched of a query that locks and calls `tidewater.outcome`. The names of all its rows then got 23505.
 

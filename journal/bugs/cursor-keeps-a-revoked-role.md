@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestCursorsFunctionsLoseWhatItsTransactionRevokes` and `TestLoopsStableFunctionLosesASequence` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A cursor called a `SECURITY DEFINER` function for each row. After `REVOKE` in the same transaction, the next `FETCH`
 still had the privileges, where PostgreSQL gives 42501. A loop's `STABLE` function kept those on a sequence.

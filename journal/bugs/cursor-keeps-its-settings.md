@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestCursorFollowsTheTimeZoneAndTheRole` and `TestFunctionOfACursorHasThePresentRolesPrivileges` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** After `SET timezone` or `SET ROLE`, a `FETCH` still cast times to text in the old zone, and its functions ran as the old
 role. PostgreSQL 15 uses the new ones.

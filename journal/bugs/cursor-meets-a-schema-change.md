@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestVolatileFunctionOfACursorReadsNoOldTable` and `TestCursorGoesOnAfterASchemaChangeThatLeavesItAlone` in `internal/sql/session`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A volatile function that only reads still counted the old rows after a `TRUNCATE` between two fetches. And a cursor whose function writes got 55006 after any
 schema change: a new temporary table, or another client's new table that a `FOR UPDATE` had moved the snapshot past.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestContract/CursorLocksRowsThatItDidNotForesee` in `test/e2e`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A cursor's function took the next job with `SKIP LOCKED`, and its client finished a job itself between two fetches. The next fetch gave a job that was locked.
 

@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestCommitOutlivesTheLossOfItsFileInTwoSites` in `internal/sim`, and `TestNoCutOrRemovalHidesAVote` and `TestWatermarkLiesBetweenTheVotesAndTheLog` in `internal/commitlog`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. Two sites alone had the last commit, and the power failed. In both, the log's last file was then cut
 within its last write, or removed, or the whole folder `log` was. The cluster went on without the commit.

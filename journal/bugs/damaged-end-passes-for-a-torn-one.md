@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestDamagedEndDoesNotPassForATornOne` and `TestBadLengthAndChecksumLoseNoLaterCommit` in `internal/sim`, and `TestNoDamageHidesWhatWasSynced` in `internal/commitlog`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. After a power loss, the last entries of a log were bad, zeroed or cut off in both sites that had them,
 or in one while the other was emptied. The cluster went on without them. So it did if each site had a record whose length and checksum were

@@ -3,7 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestDamagedLogOfAForgottenVoterIsNotPassedOver` in `internal/sim`
-- **Found by:** a tester of a fix
+- **Found by:** a developer who tried to break a fix
 
 **How it showed.** In the simulator. It is [the forgotten voter](forgotten-voter-has-the-commit.md) again, but with a bad byte in its log,
 or with the end of that cut off. The cluster served without the commit, or stalled, and the emptied site's own disk could then no longer

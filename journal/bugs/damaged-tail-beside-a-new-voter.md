@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestDamagedTailBesideANewVoterDoesNotStopTheSeal` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In about one simulator seed of 7,000. A node that had just been added became its site's voter, and died before it had any
 log. The adjudicator then lost power, with a bad byte among entries that it had sent to nobody. All nodes came back, and the epoch never

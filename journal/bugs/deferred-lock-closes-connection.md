@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestDeferredTriggerMayTakeALock` in `internal/sql/session`; `TestContract/LockOfADeferredTriggerMovesTheSnapshot` in `test/e2e`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** With a transcript, `COMMIT` met a nil pointer. Without one, the trigger got its lock and then missed what the lock's last holder had committed.
 

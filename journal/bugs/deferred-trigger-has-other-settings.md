@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestScripts` (endings.txt) in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** In `BEGIN; INSERT …; SET LOCAL TIME ZONE …; COMMIT` it had the zone of the `INSERT` if that came as one message, and that
 of the `COMMIT` if not. So it was with `RESET ROLE`. And when a `SECURITY DEFINER` function with a path of its own ran `SET CONSTRAINTS ALL

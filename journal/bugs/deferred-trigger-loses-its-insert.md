@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestScripts` (nested.txt) in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A deferred trigger inserted into a table that the trigger before it had truncated. In execute-loses-its-insert, an argument of
 `EXECUTE` truncated the table.

@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestScripts` (nested.txt) in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The trigger read `NEW` one column off, and stored values of the wrong type. Their table, and the change feed, then gave XX001.
 

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestContract/RowThatIsSkippedEndsNoConnection` in `test/e2e`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `SELECT pg_terminate_backend(pid) FROM workers FOR UPDATE SKIP LOCKED` gave no rows, and the worker that had its row locked lost its connection.
 

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestReplayMustRepeatTheNoticesOfDeferredTriggers` and others of `attempts_test.go` in `internal/sql/session`; `TestNotificationThatWasRolledBackLosesItsPlace` in `internal/txn`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A replay committed other values than a deferred trigger's notice had shown (`replay-commits-other-than-notice`). A replay kept an advisory lock that only it had taken, or met a nil pointer after taking one (`replay-lock-closes-connection`). `currval` and `tidewater.last_transaction()` described a discarded attempt. A notification that had been rolled back kept its place in the order. A failed transaction kept its advisory locks until `ROLLBACK`.
 

@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestDisksThatFillAsASiteDiesDoNotStopCommits` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with three nodes and with nine. West's disks filled at most 0.7 s before east died, and east was back
 after 3 s. Nothing committed until west had room. No commit was lost.

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestTreesOfALateFunctionCountTowardsItsSize` in `internal/sql/engine`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** 20 MB of text made a node take 3 GB.
 

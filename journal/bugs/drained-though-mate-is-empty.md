@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestNodeIsNotDrainedBesideAStoreThatIsBehind`, `TestBlankStoreDoesNotMakeItsSiteWhole` and `TestStoreKeepsRowsThatItsSuccessorHasNotFlushed` in `internal/sim`; `TestNodeIsNotCalledRemovedOnTheWordOfOneThatIsBehind` in `internal/admin`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** In three ways. A drain ended at once beside a node that had just started on an empty or old disk. A restarted node served beside such a one, which
 is an operator's leave to empty another site. And a store let go of buckets that its successor had flushed less far, although the logs had been trimmed on the strength of its own flush;

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts` (migrations.txt) in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `CHECK (t IS NOT NULL)` was gone after any column of `t` had been dropped. `DROP FUNCTION … CASCADE` and `DROP SCHEMA … CASCADE` failed if a table had both a
 generated column and another expression that needed the function. `DROP a, ALTER c TYPE … USING a` checked the new rows against the constraints of `a`.

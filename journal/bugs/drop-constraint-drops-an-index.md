@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestDropConstraintLeavesAnIndexOfTheSameName` and `TestKeyCannotTakeTheNameOfAnotherConstraint` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A table had a check and an index of one name. `DROP CONSTRAINT` kept the check, and the table took duplicates from then
 on.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** not a bug
 - **Test:** `TestHolderOfALockSeesNoOthersSchemaChange` in `internal/sql/session`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** They commit at once, unless they change a type and rewrite the table. In PostgreSQL they would wait.
 

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestMemberDropsAndReassignsWhatARoleOwns` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** They got 42501, though the documents say that both work as in PostgreSQL.
 

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestDroppedRoleGetsNothing` in `internal/sql/session`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Its connection could `LISTEN`, `FETCH`, `SET` and `SHOW`, and was sent every payload.
 

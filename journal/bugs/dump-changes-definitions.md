@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/bindings.txt`, `TestStoredAndShownDefinitionsKeepTheirMeaning` and `TestDumpsKeepWhatDefinitionsMean` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `dump-zeroes-intervals`: `interval '30' day` became zero. `dump-forgets-view-columns`: a view's columns had the names of its query's.
 `dump-of-grouped-view-does-not-load`: a view came before the primary key by which it groups. Likewise a dump with a literal of `regclass` that had no cast, or of

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestStaleIndexIsDumpedAndCanBeFilledAgain` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A database that was loaded from the dump lacked a unique index, and nothing said so.
 

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestEmptiedNodeThatTookUpTheLostHistoryIsRefused` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, after two sites had been lost. East was started on an empty disk while it could hear only west, which
 had been started on its old one. It took up that history with its rows, and the others then took it for a member like any.

@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestNoEpochEndsWhileTheLastOnesEndIsMissing`, `TestEitherSiteBringsBackTheLastEpochsEnd`, `TestNoEpochEndsWithoutItsStartThoughANodeIsAway` and `TestStoresThatAreManyEpochsBehindCatchUp` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, under `spread`. Two sites begin an epoch without the third, and commit. One is put back from a snapshot
 of its running node, and the other loses all but `control`. That epoch was cut at its start. No node served in the next, since no disk had

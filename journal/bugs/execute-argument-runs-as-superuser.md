@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestQueryThatIsAnsweredLocallyHasNoPrivileges` in `internal/sql/session`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A role with no privileges prepared a query of `set_config`, and executed it with `pg_terminate_backend(…)` as its argument. It ended the superuser's connection, and took advisory locks in another database.
 

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestExecuteDoesNotWearOutItsFunction` in `internal/sql/engine`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Every later call at that node got 54001, until the schema changed.
 

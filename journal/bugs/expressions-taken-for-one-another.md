@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/lookalikes.txt` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The cases `any-and-all-are-taken-for-one-another`, `in-and-not-equal-all-are-taken-for-one-another`,
 `functions-of-two-schemas-are-taken-for-one-another` and `widening-cast-is-taken-for-its-column`. So did `n::real::float8` beside

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestSavepointOutlivesAParseThatFailsBeforeCommit` in `internal/sql/session`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The connection met a panic, and was closed.
 

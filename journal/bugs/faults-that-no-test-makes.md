@@ -3,6 +3,7 @@
 - **Kind:** test
 - **State:** mended
 - **Test:** `TestPowerLossUndoesARenameWhoseFolderWasNotSynced` in `internal/lab/fault`, and `TestSeeds` in `internal/sim`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The lab's power loss undid the content of files, but no creation, rename or removal whose folder was not synced. So it
 could not find [a folder that was never synced](data-folder-is-not-synced.md). The simulator's seeds made no large commit.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestFeedKeepsTheNamesThatACommitUsed` and `TestFeedShowsThatAllRowsHaveGone` in `internal/sql/engine`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** After two tables or columns had swapped names, a reader was told that an old row had gone to the other.
 

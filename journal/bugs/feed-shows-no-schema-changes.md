@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** not a bug
 - **Test:** `TestChangesOutliveTheSchema` in `internal/sql/engine`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A reader that keeps a copy by name and key keeps a dropped table's rows, and knows the rows from before `ADD PRIMARY KEY` by their hidden keys.
 

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestWaitBehindStalledReadersIsNoProgress` in `internal/txn`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. A call waited behind two others of its role, which a fault had stalled, and then waited for a holder of the next epoch's log.
 

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestCostlyFiltersDelayOthersByOneTurnAtMost` in `internal/adjudicator`; also `TestFiltersOfReservationsShareABoundInEachTurn`, `TestWindowThatCostsMuchToKeepIsClosed`, `TestOwnerGathersEachVersionOnceHoweverManySpansHaveIt` and `TestCoordinatorTriesBoundedVersions`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It was read in the code. One request's filters could take 130 ms at each check, and a large commit 0.25 ms for each row
 that it wrote through windows. Under `spread`, both ends of a grant took time by scans times newer writes.

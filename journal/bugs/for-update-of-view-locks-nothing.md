@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `locked-view.script` in `test/e2e`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Write skew committed under `REPEATABLE READ`, `NOWAIT` saw no lock, and `SKIP LOCKED` gave one job to two
 workers.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestForUpdateSkipsARowThatItsFunctionHasChanged` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** In `SELECT n, v, f() FROM t FOR UPDATE`, where `f` updates a later row of `t`, that row came with its old values.
 PostgreSQL 15 leaves it out.

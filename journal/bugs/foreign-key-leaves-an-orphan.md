@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/interleaving.txt` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The key was `char(3)`, and the child the text `'AB '`. So it was with a `real` key and the `numeric` child 0.1.
 

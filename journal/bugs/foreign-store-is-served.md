@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestFilesOfAnotherClusterAreRefused`, `TestFilesOfAnotherNodeAreRefused`, `TestClusterIsNotFoundedOnAnothersLog`, `TestAbandonedDiskIsRefusedAfterItsNodeWasRemoved`, `TestEachFileFromBeforeTheAbandonmentIsRefused` and `TestNodeThatCameAfterAnAbandonmentOutlivesItsControlFile` in `internal/sim`; `TestDataFolderOfFormat4IsRead` in `internal/node`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** foreign-store-is-served: a node with another cluster's folder and an empty file `control` joined, and served that cluster's rows. foreign-log-stops-cluster: a new cluster was
 founded on an old `log`, and stopped for good at its first fail-over. abandoned-disk-comes-back: an abandoned node that ran while it was removed was later added with its old disk.

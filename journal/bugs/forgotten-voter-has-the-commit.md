@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestCommitOfAForgottenVoterIsKept` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. While east was down, west's vote moved to its other node, within one epoch. After a commit, central's
 disk was emptied, and west lost its stores and got old files `control`. The cluster served without the commit.

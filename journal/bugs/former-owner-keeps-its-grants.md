@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestFormerOwnerKeepsNoGrant` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A role owned a table, and was also named in a `GRANT ALL`, as setup scripts do. After `ALTER TABLE … OWNER TO` or
 `REASSIGN OWNED` it kept every privilege. So it was with views, sequences, functions, schemas and databases. A sibling: the sequence of a

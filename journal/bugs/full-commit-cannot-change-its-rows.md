@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestKeysThatAreWrittenAgainNeedNoRoom` in `internal/txn`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It changed the primary keys of 100,000 rows in a table with several indexes, and then updated one of them.
 

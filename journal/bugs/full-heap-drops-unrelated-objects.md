@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestFullHeapIsNoDependency` in `internal/sql/engine`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The end of a connection with a temporary table was enough.
 

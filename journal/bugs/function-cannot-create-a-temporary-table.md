@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestFunctionMakesAConnectionsFirstTemporaryTable` and `TestScripts` (nested.txt) in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** It got 0A000 in a connection that had no temporary table yet, and 55006 in any other.
 

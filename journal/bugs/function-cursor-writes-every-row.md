@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestCursorInAFunctionWritesOnlyForTheRowsThatAreFetched` and `TestCursorInAFunctionEndsWithIt` in `internal/sql/session`; `functioncursors.txt` of `TestScripts` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A function opened a cursor for `SELECT claim(id) FROM jobs`, where `claim` writes, and fetched one row. PostgreSQL claims one job, and Tidewater claimed all of them.
 `OPEN` also raised the error of a row that was never fetched, and a cursor stayed open after a handler had rolled back the block that opened it.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/bindings.txt` and `TestTableDoesNotDisplaceABuiltinType` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** With `RETURNS SETOF fare`, and `cents` changed from `int` to `numeric`, the function gave 2 for 1.5. And anybody's table named `text` became the result of a later `RETURNS text`.
 

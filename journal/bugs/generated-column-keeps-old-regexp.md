@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestGeneratedColumnOfAnEarlierRegexpIsComputedAgain` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `substring(s FROM '\w+')` of `zoé` stayed `zo`, while a new row got `zoé`.
 

@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestDiskIsRefusedThoughItsHistoryHadAnAbandonment`, `TestDiskIsRefusedThoughItsGenerationSeemsLater` and `TestTwoDisksOfTheLostHistoryDoNotGoOn` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. East was cut off and abandoned. Central and west were then lost, and east went on as the runbook says.
 Central was started on its old disk. West took up that disk's history, east was told to empty its data folder, and the cluster stopped.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestHandOffGivesAnIdleClientNoSecondLease` and `TestLateCommitKeepsItsTurnInAHandOff` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, a client locked a row and went quiet. If the adjudicator changed as its lease was ending, a writer
 waited 2.5 s, and otherwise 1.1 s.

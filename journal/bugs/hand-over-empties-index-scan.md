@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestWhatWasNotReadIsNotSentAsRead` in `internal/txn`, `TestScanThatBreaksOffIsMadeAgainInFull` and `TestRowsThatARequestBringsMisleadNoOtherClient` in `internal/sim`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** In two ways. hand-over-empties-index-scan: with one node down or slow, a one-message `FOR UPDATE SKIP LOCKED` by an index
 found its range empty. cancelled-portal-empties-window: with no fault, a role that may only read let a suspended query time out, and committed with

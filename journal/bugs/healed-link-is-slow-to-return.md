@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestStreamThatWasGoneAroundOpensWideAgain` in `internal/transport/datagram`, `TestMeterKeepsToADetourThroughALuckyMoment` in `internal/transport`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** In the transport's model, a log that returned from a detour ten seconds after the healing was a second late. And a detour
 could end while its link still lost packets, or last for 6 s after the healing, in which that link was no relay for another that failed.

@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestStreamThatIsNeverHeardIsReplaced` in `internal/transport`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The link from east to west lost 90% for 7 s, and healed. Central was lost 3 s later. One or two nodes at west then committed nothing for up to 8 s.
 

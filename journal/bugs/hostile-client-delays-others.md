@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestLargeCommitCrossesLinksOnlyInPieces` in `internal/sim`; also `TestRoleRestsAfterAHeavyCommit`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** `tidewater check --hostile` with two nodes a site (seed 1191798254) failed. At first `spans`, `locks` and `large-commits`
 gave other clients waits of 7.7 s, 57P03 and 40003. Later only `large-commits` did harm, with a p99 of 0.32 to 0.45 s.

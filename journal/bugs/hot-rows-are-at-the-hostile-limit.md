@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** open
 - **Test:** `TestLimitsHoldAgainstAHostileClient` in `internal/check`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** With two nodes a site on ten cores (seed 1191798254), each of 35 attacks is judged alone, on about 850 requests for hot
 rows, against a p99 of 0.3 s. In one whole run three failed: `long-calls` with 0.45 s, `catalog` with 0.37 s and `table-ids` with 0.32

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestScripts` (answered.txt) in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** With an index on `f(a)`, `WHERE f(a) = 1` and `ORDER BY f(a)` gave rows, and not 42501. So did a condition that a partial
 index stood in for. The other way round, `DELETE` was refused for a function that only an index called.

@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestToleratedErrorLeavesNoWrites` in `internal/sql/engine`
+- **Found by:** a developer who read the code
 
 **How it showed.** It was found by reading, as another way to the damage of nested-ddl-erases-table. The function is declared `IMMUTABLE`, but calls
 one that writes or changes the schema, and that fails halfway.

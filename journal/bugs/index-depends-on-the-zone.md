@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestIndexCannotDependOnTheZoneOrOnAnEnumsBounds` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** An index or a generated column was accepted that compares a `date` with a `timestamptz` by `IS DISTINCT FROM` or `CASE`,
 or calls `enum_first`, `enum_last` or `enum_range`. Its entries then went by each writer's zone, or were outdated by `ADD VALUE`.

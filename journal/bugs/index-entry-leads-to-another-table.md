@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestIndexEntryCannotLeadToAnotherTable` in `internal/sql/engine`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** It was found by reading. The test plants such an entry; no SQL is known that makes one.
 

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestIndexesOfEarlierRegexpsAreNotTrusted` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Its entries were those of the earlier release, to which `\w` did not match `é`.
 

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** open
 - **Test:** `TestNoCommitIsMuchLargerThanItsRows` in `internal/txn`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A table with fourteen indexes makes 1.5 million keys of 100,000 rows. With one node a site, a commit of so many keys
 stopped all others for 3 to 5.5 s. It now does for 1.3 s, and for 3 to 4 s if the nodes first have to get the memory from their system. The

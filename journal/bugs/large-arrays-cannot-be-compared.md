@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestLargeArraysCanBeCompared` in `internal/sql/engine`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `a && b` was said to take 19 billion steps, and takes some milliseconds.
 

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestCatalogIsBounded` in `internal/sql/engine`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** With 40 MB of functions, a role's changes of its own password stopped every site.
 

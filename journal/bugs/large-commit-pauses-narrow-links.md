@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestSmallEntryDoesNotWaitForALargeOne` in `internal/commitlog`; also `TestLargeCommitCrossesLinksOnlyInPieces`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** One commit of 30 MiB from east, over links of 100 Mbit/s, paused all commits for 26 s. Once it was no longer [waited for
 when lost](large-commit-lost-stops-all-commits.md) nor [sent again while it crossed](large-request-is-sent-again-and-again.md), it still

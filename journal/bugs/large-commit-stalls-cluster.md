@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestOnlyIndexesTakeACommitBeyondTheUsualLimit` in `internal/txn`; also `TestReadersOfALargeCommitTakeTurns`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** With three nodes on three cores, an INSERT of 1.49 million rows stopped all commits for 4.7 s. Sixty readers of
 `tidewater.changes` who each wanted one row of it stopped them for 8.6 s.

@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestLargePacketIsNotRepeatedWhileItCrosses` in `internal/transport`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** In a test of the stream from a gateway to its adjudicator, a request of 20 MiB was sent five times in the 10 s that its
 first copy was getting through. All later requests of that gateway wait behind the copies.

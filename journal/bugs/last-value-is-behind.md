@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestLastValueIsAheadOfAnOldSnapshot` in `internal/sql/session`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** `setval('s', last_value, is_called)`, which changes nothing in PostgreSQL, took a sequence back to before values that
 another site had given. `pg_sequences` was behind in the same way.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestStableFunctionThatIsBoundLateSeesNoWriteOfItsStatement` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Its cursor, or an `EXECUTE`, called a volatile function that wrote. In PostgreSQL all that a stable function reads is as
 it was when its caller's statement began.

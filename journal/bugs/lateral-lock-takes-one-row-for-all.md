@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/lockinginset.txt` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `UPDATE jobs … FROM workers, LATERAL (SELECT … FROM jobs … LIMIT 1 FOR UPDATE SKIP LOCKED)` updated one row, where
 PostgreSQL updates one for each worker. A locking subquery in `WHERE`, or in the `SET` of a `WITH` query, also saw rows that PostgreSQL

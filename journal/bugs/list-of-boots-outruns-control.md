@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestListThatIsSavedBeforeControlKeepsItsLog` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. A node whose disk had been vouched for started without its list of boots, became a voter, and lost
 power before it had saved `control`. It then did not start until it was emptied.

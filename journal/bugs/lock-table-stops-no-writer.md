@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestLockTableKeepsWritersOut` in `internal/sql/session`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** A rollup that takes `LOCK TABLE` as a barrier, to wait for the writers that are under way, missed their rows with no
 error.

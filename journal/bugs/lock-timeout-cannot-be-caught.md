@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestHandlerCatchesTheTimeoutOfAnAdvisoryLock` in `internal/sql/session`; `TestContract/HandlerCatchesALockTimeout` in `test/e2e`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The statement failed with 55P03, and its handler never ran.
 

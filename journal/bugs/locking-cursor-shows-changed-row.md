@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestLockingCursorPassesRowsThatItsTransactionHasChanged` in `internal/sql/sqltest`; `TestLockingPortalPassesRowsThatItsTransactionHasChanged` in `internal/sql/session`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A function opened such a cursor, deleted one of its later rows, and then fetched that row. So did a portal. PostgreSQL
 passes over a row that the transaction has updated or deleted meanwhile.

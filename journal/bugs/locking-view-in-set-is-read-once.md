@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestLockingViewInSetSkipsTheRowsUpdatedSoFar` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `UPDATE t SET v = (SELECT v FROM locking WHERE n = t.n - 1)` got old values, where PostgreSQL 15 passes those rows over.
 So it was with a locking subquery in `FROM`.

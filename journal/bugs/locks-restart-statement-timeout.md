@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestTimeoutEndsAStatementThatKeepsTakingLocks` in `internal/sql/session`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A loop of `pg_advisory_lock` with a timeout of 1 s was still running after 15 s.
 

@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestSegmentThatCannotBeSyncedOrOpenedIsNotSkipped` in `internal/commitlog`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** In reading the code. Each case then got a test.
 

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestLoneParseTakesAFreshSnapshot` in `internal/sql/session`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** A Parse with no Describe succeeded for up to a second after another site had dropped its table.
 

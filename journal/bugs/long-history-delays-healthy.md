@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestHistoryIsFetchedWithinAMinute`, `TestSilentHolderDoesNotHoldUpHistory` and `TestHistoryCrossesACongestedLinkAPieceAtATime` in `internal/commitlog`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** An outside checker emptied each site in turn, after six minutes at 3,000 requests a second. After the third, the cluster
 was not healthy within its limit of a minute ([R18](../../bench/checks.md)). No commit was lost.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestVerySlowClientsLeaveLockersMostOfTheTime` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, beside five clients that took 15 s each. One that had had 67 turns in 30 s had 5 in the next three
 minutes, and otherwise 55P03.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestMadeUpNameLosesLettersFromItsLongerPart` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Where a made-up name passed 63 bytes it lost its columns, so two of them differed only by a number, in the order of their
 making. A migration that named one failed.

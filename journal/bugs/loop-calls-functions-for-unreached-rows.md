@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestLoopOfADoBlockCallsNoFunctionForRowsThatItDoesNotReach` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `FOR k IN SELECT charge(n) FROM t LOOP EXIT …` charged every row. PostgreSQL charges one in a `DO` block, and ten in a
 function.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestLoopMayChangeWhatItsQuerysFunctionsRead` and `TestScripts/renewed.txt` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** If the query of a `FOR` loop locks rows or calls a volatile function, the body got 55006 for `TRUNCATE`, `ALTER TABLE`,
 `COMMENT` or `REVOKE` on a table that the query's functions use. PostgreSQL accepts these, and refuses only some of them on a table that the

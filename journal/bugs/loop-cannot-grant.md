@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestScripts` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A loop that made a table for each tenant, with a foreign key to the tenants, got 55006 if its query locked rows or called
 a volatile function. So did `GRANT` in its body.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestLoopTakesTurnsWithAFunctionThatOnlyDraws` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Its query called a function that only called `nextval`. `currval` then gave 100, where PostgreSQL 15 gives 1.
 

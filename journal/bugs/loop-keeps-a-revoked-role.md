@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestLoopsFunctionsLoseARoleThatItsBodyRevokes` and `TestLoopsFunctionsLoseASequenceWithTheRole` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A `FOR` loop called a `SECURITY DEFINER` function for each row, and its body revoked a role from the function's owner.
 The next call still had that role's privileges, where PostgreSQL gives 42501.

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestScripts` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A `FOR` loop called a `SECURITY DEFINER` function for each row, and its body revoked `SELECT` on a table from the
 function's owner. The next call still read the table. PostgreSQL gives 42501.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A loop over `FOR UPDATE` got the old values of a row that an earlier turn had changed, where PostgreSQL passes it over. A
 function in the query missed what earlier turns had written, and `pg_try_advisory_lock` took a lock for every row of a loop that left at the

@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestStreamIsPatientOnANarrowLink` and `TestStalledHandshakeIsGivenUpSoon` in `internal/transport`
+- **Found by:** a run of `tidewater check`
 
 **How it showed.** In `tidewater check` under `spread` with `heavy-loss` (seed 563972008), a few commits waited 5.25 s during a loss of 90%,
 and others 9 s after its end. They held hot rows, whose writers at the third site then waited as long.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestBuildThatNobodyRunsIsRemoved` in `internal/sql/session`; `TestTemporaryTablesGoOnlyWithTheirNodesMembership` in `internal/sql/sqltest`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** The build slowed the table's writers, and the tables took disk, until an operator dropped them.
 

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestPinsOfALostNodeEnd` in `internal/store`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A dropped table kept its room on every disk, for as long as the node stayed away.
 

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestOpenTransactionMakesNothingForARoleThatItHasLost` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** After `REVOKE staff FROM gate` or `NOSUPERUSER`, `CREATE VIEW`, `ALTER VIEW … OWNER TO staff` and a query of that view gave the rows.
 

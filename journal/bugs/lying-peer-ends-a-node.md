@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestMemberThatLiesEndsNoOther` and `TestNoMessageOfTheCouncilEndsAMember` in `internal/control`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** A heartbeat that committed an entry which its receiver did not have made Raft panic. So did a message in the receiver's
 own name. It takes a member of the council with a bug, or somebody who can pass for one. No client can.

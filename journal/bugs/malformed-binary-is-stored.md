@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestMalformedBinaryValuesAreRefused` and `TestBinaryCharIsOneByte` in `internal/sql/types`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** So `COPY` and parameters also took arrays with unknown flags, and a NaN of the wrong length. A `"char"` beyond
 ASCII was sent as four bytes, and could not be received.

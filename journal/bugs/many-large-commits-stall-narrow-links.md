@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** open
 - **Test:** `TestManyLargeCommitsLeaveNoSiteBehind` in `internal/sim`; also `TestManyLargeCommitsOutlastAHiccup`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** In a lab, sixty connections each kept committing 1.3 MB. With 200 Mbit/s on each link, the senders got 40003 in one run
 of two. With 200 Mbit/s for all links together, all commits often stalled for about 10 s and clients got 40003, as they did before there

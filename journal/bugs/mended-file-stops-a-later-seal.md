@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestFilesThatWereMendedDoNotStopALaterSeal` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. A file was zeroed in one site, and later one in another. Each node fetched the entries again, and
 status said healthy. When the power then failed and the third site was lost, the epoch never ended, although both had every commit.

@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestFilesThatWereMendedDoNotStopALaterSeal` and `TestMendedFileDoesNotOutlastAPowerLoss` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, once a change elsewhere had shifted that test. East had fetched the entries of a zeroed file again, and
 removed it. After a power loss it was there again, and beside an empty disk in another site the cluster waited.

@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestSecondCopyOfLaterEntriesHidesNoEarlierOnes` and `TestFragmentsOfAFileWithoutAHeaderPlaceEachOther` in `internal/commitlog`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with damage in different entries at each site, and power losses during the mending.
 

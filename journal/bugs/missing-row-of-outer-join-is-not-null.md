@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/lookalikes.txt` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The whole row of a view, a subquery, a `WITH` query or a function on the nullable side was a row of NULLs, and
 not NULL.

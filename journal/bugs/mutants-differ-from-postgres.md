@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestAggregateInAnExpressionOfAFunction` in `internal/sql/sqltest`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** In PL/pgSQL `n := count(*)` got 42803, a text could not be assigned to a row variable, `label.row` was unknown, and an
 `INTO` inside an expression was ignored. The table after a constraint trigger's `FROM` was not looked up. `ALTER TABLE` refused a new

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestOldFileThatNamesNoProcessIsRefused`, `TestOldLogWithoutItsListIsRefusedBesideALaterControlFile` and `TestAbandonedStoreOfFormat4IsRefusedWithoutAControlFile` in `internal/sim`; also `TestUpgradedDiskCanBeVouchedFor`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. The cluster had gone on without some disks. The store of one, written before format 6, was put among a
 node's own files, whose `control` was lost or early. Or its log was, without `log/boots`. The node served, with commits that no longer

@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestScripts` (nested.txt) in `internal/sql/sqltest`; `TestNoChangeAddsAFlawToTheCatalog` and `TestFunctionCannotWriteATableThatIsBeingRewritten` in `internal/sql/engine`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A function that changed the schema was called by `CREATE TABLE AS`, a column's default or a `TRUNCATE` trigger. Also
 nested-ddl-reaches-other-database, nested-schema-change-reuses-table-ids, create-table-as-gets-rows-of-a-scratch-table,

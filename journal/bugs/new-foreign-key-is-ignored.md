@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestNewForeignKeyHoldsThoughOlderOnesAreDisabled` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** The key was validated and shown as valid, but the writers of that table ignored it.
 

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestStableFunctionDoesNotTakeANewIndexForEmpty` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A function that is not volatile, and uses `EXECUTE`, counted 0 rows where there were some, once an index or a primary key
 had been added by the body of its loop, by another function of its statement, or between two fetches of its cursor.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts` (latenames.txt) in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** After a renaming, or under another `search_path`, it drew from the wrong sequence. The default could not be set before
 its sequence existed, and kept that from being dropped.

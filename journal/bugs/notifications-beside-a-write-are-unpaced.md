@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestNotificationsBesideAWriteArePacedAsRowsAre` in `internal/txn`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** By reading: [the journal](../neighbours.md) admitted it. Such commits could follow each other without a pause, and delay
 everybody else.

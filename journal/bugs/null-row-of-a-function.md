@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/rowvalues.txt` in `internal/sql/sqltest`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** `count(f(x))` counted it, and `coalesce` took it. A function that returns the row of a table with one column
 gave that column's value, and no row.

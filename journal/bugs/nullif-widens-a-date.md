@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts` (retyping.txt) in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `nullif(day, now())` was a `timestamptz`, where PostgreSQL gives the date. And `MET` had summer time in a value, although
 `CET` had none.

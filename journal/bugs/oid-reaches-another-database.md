@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestOIDReachesNoObjectOfAnotherDatabaseOrConnection` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It declared a parameter with the enum's OID and called `enum_range`, or called `format_type`. A sibling: `nextval` of an
 OID drew from another connection's temporary sequence, if the role had the privilege.

@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestOldCopyOfAnUpgradedDiskIsBlank` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. The end of the adjudicator's log was damaged, and the other site that had those entries was put back
 from a copy. A new cluster waited. One that came from an earlier format went on without the commit.

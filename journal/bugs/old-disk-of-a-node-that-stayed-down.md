@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestOldDiskOfANodeThatStayedDownIsRefused` in `internal/sim`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** West had four nodes, and was lost with central. Its three voters were started on empty disks, and central was abandoned.
 The fourth then started on its old disk, from after east was cut off, and the others took it in.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestOldDiskOfAnEmptiedSiteIsRefused` and `TestEachFileFromAnEmptiedSitesOldDiskIsRefused` in `internal/sim`; also `TestVouchedDiskOutlivesItsProcess` and `TestVouchedDiskKeepsItsEarlierFiles`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Central and west committed without east, and were lost. East went on as the runbook says, with central on empty disks and
 west abandoned. Central's old disk was then put back. Its node served, and fresh reads there showed rows that east did not have. After the first fix, the old

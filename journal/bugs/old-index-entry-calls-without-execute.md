@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestOldIndexEntryCallsNothingThatTheTablesOwnerMayNot` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It made a partial index on `tell(pin(n))` whose condition was false, replaced the function of that condition, and deleted
 a row. `pin`, an immutable `SECURITY DEFINER` function, ran and gave its result to `tell`.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestOldStoreOrLogIsRefusedWithoutALaterControlFile` and `TestVouchedDiskNeedsNoLaterControlFile` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. Two sites were lost, and the third went on as the runbook says. The `store` or `log` of the emptied
 site's old disk was then put among its node's files, and `control` was lost or from before the abandonment. The node served. With the store,

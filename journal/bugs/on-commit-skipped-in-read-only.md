@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts` (endings.txt) in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** After `SET TRANSACTION READ ONLY`, the rows of a table with `ON COMMIT DELETE ROWS` were committed, and one with `ON
 COMMIT DROP` stayed.

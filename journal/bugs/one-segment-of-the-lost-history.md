@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestOneSegmentOfTheLostHistoryIsRefused` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, after two sites had been lost. A segment from central's old disk lay in its `log` beside its own, as
 after a copy of one folder over another. The node served. The file was named for an epoch to which the new history gives other commits.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestNameGoesToATransactionThatHasRunNothing` and `TestNameIsSpentByARollbackBeforeAnyStatement` in `internal/sql/session`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A driver sent `BEGIN`, prepared its statements, and then set `tidewater.next_name` and ran them, as pgx's `SendBatch` does on a new connection. The name went silently to the next transaction. `SET ROLE`, or a statement that did not compile, had the same effect. And a name that was set after `BEGIN`, and followed by `ROLLBACK`, went to the next transaction, so that `tidewater.outcome` said true of one that had been rolled back.
 

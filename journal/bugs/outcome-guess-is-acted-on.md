@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestStatementNeverActsOnAGuessedOutcome` in `internal/sql/session`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A function that loops while the answer is false never returned, and a query ended the connection of a job that had committed. The test also found a lock released,
 a lock taken and `currval` set.

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestOneRolesBrokenDefinitionDisturbsNoOther` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** After a role had made its own `CHECK` ambiguous by an overload, `pg_class`, `::regclass` and anybody's `ALTER FUNCTION` gave 42725.
 

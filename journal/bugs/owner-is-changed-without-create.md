@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestScripts` (givers.txt) in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `ALTER DATABASE … OWNER` worked without `CREATEDB`. `ALTER SCHEMA … OWNER` and `REASSIGN OWNED` worked without `CREATE`
 on the database.

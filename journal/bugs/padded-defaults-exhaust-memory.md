@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestPaddedDefaultsTakeNoMemoryInTheCatalog` in `internal/sql/engine`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `ADD COLUMN c char(10000000) DEFAULT 'x'` takes a hundred bytes of the catalog, and 10 MB wherever that is decoded. A
 table may have 1,600 such columns.

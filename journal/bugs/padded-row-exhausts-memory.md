@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestPaddingIsCountedBeforeItIsDecoded` in `internal/sql/types`; also `TestRowsAreBoundedAsTheyAreDecoded`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Reading one row of 300 `char(10000000)` took 3 GB (padded-row-exhausts-memory). A scan's filter on such a column kept an
 adjudicator busy for minutes (padded-filter-stalls-cluster).

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestOldIndexEntryChecksTheCallsInAParametersDefault` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A superuser's index called a function of that role. The role replaced it with one whose parameter had the default
 `pin()`, deleted a row, and was told the result.

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestOneRoleCannotKeepEveryChild` in `internal/sql/parse/child`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Sixty connections sent texts that keep the parser for its whole second. Another role's small INSERT waited for over 10 s,
 whatever its `statement_timeout`.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestPatternThatAFunctionHidesIsNotTrusted` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It kept the entries of the earlier release's regular expressions. So did one whose pattern was joined to a literal with a
 cast of several words, or to a number.

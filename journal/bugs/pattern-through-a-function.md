@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestPatternThatGoesThroughAFunctionIsNotTrusted` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It kept the entries of the earlier release's regular expressions, and so did a generated column. So did one whose pattern
 came from a JSON column.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestAdvisoryLockOutlastsAPause` in `test/e2e`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** `tidewater check` saw a 57P01 half a second after a pause of 9 s had ended (seeds 1558463249 and 201). Nobody had asked
 for the lock.

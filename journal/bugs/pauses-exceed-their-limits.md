@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** open
 - **Test:** `TestClusterKeepsItsPromises` and `TestAnswersStayRightThroughFaults` in `internal/check`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** In `tidewater check --duration 10m --seed 202 --placement spread`, which [failed in 7 of 35
 faults](../../bench/checks.md), with waits of up to 9.9 s. Seed 201, under `auto`, passes. These runs of 202 were made while the fixes below

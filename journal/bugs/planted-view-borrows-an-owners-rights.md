@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestRewriteForAStrangerUsesNothingThatALesserRolePlanted`, `TestSuperusersCopyRunsNothingThatTheTemplatesOwnerPlanted` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A superuser's table had a column of the enum, and a check whose function used bare names. The enum's owner planted a
 view, a table with a default, or a strict function with a parameter's default, and renamed a label. Its `setval` ran as the superuser. So

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestPolicerIsNotTakenForNoise` in `internal/transport/datagram`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** With other seeds, `TestNarrowLinkIsNotFlooded` offered up to 18% in vain, where it had been 13% at most before streams
 held trials.

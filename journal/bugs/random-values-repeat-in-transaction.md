@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestRandomValuesDoNotRepeatAfterATranscriptIsDropped` in `internal/sql/session`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** In a transaction that began with `COPY`, or that took a lock with `tidewater.replay` on, every later statement drew the same numbers. Sequences that it created shared a counter.
 

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `ReaderSeesTheLastHolderOfALock` of `TestContract` in `test/e2e`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** With an advisory lock or `LOCK TABLE` as its first statement, in one message or several.
 

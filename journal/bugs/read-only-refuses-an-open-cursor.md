@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestCursorThatOnlyReadsGoesOnInAReadOnlyTransaction` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** The cursor had been fetched from before, and its function only read. PostgreSQL 15 gives the next row.
 

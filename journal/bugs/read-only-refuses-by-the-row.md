@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts` (readonly.txt) in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** So it was with `WITH`, `EXPLAIN ANALYZE` and `FOR UPDATE`. A deferred trigger could write after `SET TRANSACTION READ
 ONLY`, and `CALL` was refused also if it only read.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestWithQueryWritesEachRowAsItIsRead` and `TestScripts/ondemand.txt` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** In `WITH gone AS (DELETE FROM t RETURNING n) SELECT remaining() FROM gone UNION ALL …` a volatile function found all rows
 gone at its first call. In PostgreSQL one is gone. The same held if the reader was a subquery or another `WITH` query, and for a query that

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestReassignOwnedLeavesDefaultPrivileges` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Any role may set its own default privileges. Once a superuser had reassigned its objects to `tidewater`, every new table
 of `tidewater` had those grants.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestCallersAtOneNodeTakeRecalledValuesTogether` in `internal/sql/session`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** With 180 clients at three sites drawing [the last values](sequence-is-exhausted-early.md) of a sequence, 534 of 1,440
 calls were refused as overload.

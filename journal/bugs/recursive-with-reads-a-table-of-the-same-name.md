@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/lookalikes.txt` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** `WITH RECURSIVE a AS (SELECT * FROM b), b AS (…)` read the table `b`. So did a query that named itself outside
 its recursive term.

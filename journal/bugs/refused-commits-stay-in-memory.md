@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestReservationForgetsThoseWhoGiveUp` in `internal/reservation`
+- **Found by:** a developer who read the code
 
 **How it showed.** Read from the code. With a [lease of 5 minutes](very-slow-transaction-never-commits.md) on one row, a client could send
 commits of 32 MiB that also wrote it, one every few seconds, and no bound counted them.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestRefusedDiskAnswersNothing` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, after two sites had been lost. West was catching up from central's log, just as central was restarted
 on its old disk. West's store got a commit that the cluster had gone on without, and a later update built on it.

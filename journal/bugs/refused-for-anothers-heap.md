@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestStatementDoesNotAnswerForTheHeapOfOthers` and `TestStatementAnswersForWhatItKeepsAlive` in `internal/sql/exec`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** A statement that handles over a gigabyte of values was refused if the node's heap grew by a gigabyte meanwhile, and no
 other statement accounted for that.

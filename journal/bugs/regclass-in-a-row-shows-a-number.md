@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/rowvalues.txt` in `internal/sql/sqltest`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** So did `row_to_json`, `json_agg` and their kin. So did `RAISE`, and an interval in a row ignored
 `IntervalStyle`.

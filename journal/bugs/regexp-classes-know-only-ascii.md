@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/regexps.txt` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** So it was with every class but the digits. `\x431` was also read as `\x43` and a 1.
 

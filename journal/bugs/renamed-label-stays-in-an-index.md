@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestIndexOfAnEnumExpressionFollowsARenamedLabel` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A table with no column of an enum had an index on an expression that gives one. After `ALTER TYPE … RENAME VALUE`, a
 lookup by that expression found nothing.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestRerunAtAnyAdjudicatorSeesALock` in `internal/sim`; also `TestRerunJustAfterAHandOffSeesALock`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. The transaction committed, and the holder of the lock could then only get 40001. So two workers could
 do one job, though only one of them could commit it.

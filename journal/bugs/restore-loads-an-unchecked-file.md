@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestRestoreLoadsOnlyWhatItHasChecked` in `internal/backup`
+- **Found by:** a developer who read the code
 
 **How it showed.** By reading, and then in a test. The file was replaced just after its check, as a nightly copy might do. The restore
 loaded all of the new one, and only then failed, saying that it may be run again. With the first file that would succeed, and the tables

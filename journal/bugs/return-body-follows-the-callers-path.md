@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/bindings.txt` and `TestStoredQueriesShowIntervalsInTheSessionsStyle` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** `RETURN (SELECT percent FROM rate)` gave another schema's rate.
 

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestReturningNeedsSelectOnlyToReadTheRow` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A role that may only update a table got 42501 for `UPDATE t SET v = 5 RETURNING 1`.
 

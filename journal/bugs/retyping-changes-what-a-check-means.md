@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts` (retyping.txt) in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A `numeric` column had `CHECK (cents / 100 <= 5)`. Once it was a `bigint`, the division dropped the remainder and 599 was
 let in. A comparison of texts became one of numbers, and one of an enum's labels one of texts.

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestRevocationReachesTheFunctionsOfAnOpenCursor` in `internal/sql/session`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** After a `REVOKE` the transaction's own statements were refused, but a cursor from before it could still read the table
 through a function.

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestRevocationsReachOpenTransactions` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** After `REVOKE SELECT`, the table was refused and the view was not. Nor was a `SECURITY DEFINER` function whose owner had been dropped.
 

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestRewritingAnothersTableGivesNoRights` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** With its own schema first in `search_path`, or a temporary view, a role renamed a label or dropped the type with `CASCADE`. The function of a
 superuser's `CHECK` then called the role's, as the superuser. A check that failed showed the role its row.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestEveryWriteWaitsForALockedTable` in `internal/sql/session`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It committed at once, under `LOCK TABLE … IN SHARE MODE`.
 

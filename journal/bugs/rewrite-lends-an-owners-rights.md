@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestChangeOfAnEnumLendsItsOwnerNoRightsOfATablesOwner` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A superuser's table had a column of the enum, and a check whose function called another by a bare name. The enum's owner
 planted a function of that name, and renamed a label or dropped the type. Its function then read the superuser's tables.

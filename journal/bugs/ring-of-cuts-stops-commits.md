@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestCommitsGoOnInARingOfCuts` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, east's messages to central were lost, central's to west, and west's to east. After some seconds every
 node said that it was cut off, though each site could reach each other through the third.

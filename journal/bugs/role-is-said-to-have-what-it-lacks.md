@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestRoleIsNotSaidToHaveWhatItLacks`, `TestClientIsToldWhetherItsRoleIsASuperuser` and `TestScripts` (settings.txt, givers.txt) in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Code that asks before it acts was told yes. And in a function with its own `search_path`, `current_setting` gave the
 caller's.

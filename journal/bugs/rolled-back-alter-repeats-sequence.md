@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestAlterSequenceThatIsRolledBackRepeatsNothing` in `internal/sql/session`; also `TestOldSnapshotDoesNotWrapASequenceAround`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A transaction reversed a sequence or made it cycle, drew values, and rolled back. The sequence then gave its old values
 again. A transaction with a snapshot from before a `NO CYCLE` could do the same.

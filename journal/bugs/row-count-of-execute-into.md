@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/rowvalues.txt` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** In a function with `EXECUTE`, a plain `SELECT … INTO` also computed a second row, and an assignment to a record
 changed `ROW_COUNT`. It was 0 after `CREATE TABLE AS`, and NULL before the first statement.

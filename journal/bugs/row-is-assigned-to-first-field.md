@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/rowvalues.txt` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The other columns became NULL. `RETURN` did the same. A `coalesce` or a `CASE` of rows was evaluated once for
 each field, and `new := old` in an `INSERT` gave a row of NULLs.

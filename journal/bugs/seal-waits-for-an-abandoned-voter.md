@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestSealDoesNotWaitForAnAbandonedVoter` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. One of two voting sites was abandoned, and the adjudicator restarted before the third site had caught
 up. Nothing committed until the abandoned nodes were started on empty disks.

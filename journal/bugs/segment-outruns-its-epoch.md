@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestLastSiteGoesOnThoughItHadNotSavedItsEpoch` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. East heard of a new epoch, wrote its first entries, and lost power before it had saved `control`. The
 other sites were then lost. The steps of the runbook did not help: east's segment was taken for proof that

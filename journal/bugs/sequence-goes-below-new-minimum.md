@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestValuesThatAreGivenBackStayWithinANewBound` in `internal/sql/session`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** One node had drawn 1. At another, `ALTER SEQUENCE … MINVALUE 500` was accepted, since the first one's block ended at
 1,024. The first then gave 2.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestSequenceIsNotExhaustedWhileANodeHasValues` and `TestNodesGiveEachValueOfASequenceOnce` in `internal/sql/session`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** Near the end of its range `nextval` gave 2200H, though some values had never been given. Another node then still gave
 them.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestSetConfigRefusesAForbiddenRole` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** The call succeeded, and every later statement failed. It gained no privilege, since each statement checks the role again.
 

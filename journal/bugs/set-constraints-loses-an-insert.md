@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestScripts` (nested.txt) in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** The statement called a function that ran `SET CONSTRAINTS ALL IMMEDIATE`, which set off a deferred trigger. If that emptied the statement's table,
 the row went under the table's former id. If it updated or deleted rows, an `UPDATE` wrote them back from their older values.

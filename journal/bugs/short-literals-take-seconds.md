@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestShortLiteralCannotTakeSecondsToRead` in `internal/sql/engine`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Each `1e99999` takes a millisecond to write out. A `jsonb` or an array with thousands of them was read in one piece, as a
 constant or a parameter, which needed no slot and could not be cancelled. So did the search of 50,000 conditions among 1,600 keys of a

@@ -3,6 +3,7 @@
 - **Kind:** test
 - **State:** mended
 - **Test:** `TestFeedIsFollowedPastLargeCommits` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In seeds with two large commits. The feed was right.
 

@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestSiteThatIsLostNodeByNodeKeepsItsVotes` in `internal/sim`
+- **Found by:** a run of `tidewater check`
 
 **How it showed.** In `tidewater check --placement spread --seed 202`, once in four runs, for 11.6 s.
 

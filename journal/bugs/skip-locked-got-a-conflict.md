@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestNamesDoNotShareTheirConflicts` in `internal/sql/engine`; also `TestDefinitionsTakeNoRoom`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Once, in [C12](../../bench/checks.md). A serializable transaction locked a row of `check_turns`, wrote it at once, and
 was refused. Nobody else wrote that row. Another client had just created a table of its own.

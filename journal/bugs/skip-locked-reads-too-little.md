@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `skip-locked-sorts.script` and `skip-locked-twice.script` of `TestContract` in `test/e2e`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** skip-locked-misses-acknowledged-commit: one message that had to sort missed a commit that was confirmed before it was sent. second-skip-locked-erases-first: a query that had found no urgent job did not
 conflict with one becoming urgent, because a later query had passed over that row.

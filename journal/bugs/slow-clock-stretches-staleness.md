@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** open
 - **Test:** `TestStaleReadIsBoundedThoughTheClockRunsSlow` in `test/e2e`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** With its clocks at half their rate, a site serves reads for twice their bound after it is cut off. An ordinary quartz is
 wrong by less than one part in 10,000.

@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestSlowDisksElectALeaderWhenTheLastIsLostAtWork` and `TestQuickMembersDoNotDuelOverSlowDisks` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with syncs of 1.2 s everywhere and the home site lost: one run in ten or twenty took over 30 s to
 commit again. With syncs of 2 s at one site, and another lost, the quick nodes of the third took 34 s.

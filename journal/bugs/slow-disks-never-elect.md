@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestSlowDisksElectALeader` in `internal/sim`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** With syncs of 600 ms at east, central was lost, and nothing committed for as long as the disks stayed slow. In
 `slow-site-and-restart-never-elects`, east's links took 1.5 s and central only restarted (`TestSlowLinkElectsALeader`, `TestRestartBesideASlowSite`).

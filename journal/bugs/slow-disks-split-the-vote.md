@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestSlowDisksElectALeader` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, once the [watermark](cut-or-removed-log-passes-for-whole.md) had changed the test's timing. Each sync
 took 1.2 s, and the home site was lost as a revision was under way. Six members stood at once, and split the vote seven times in 50 s.

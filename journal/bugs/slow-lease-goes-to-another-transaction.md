@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestSlowClientThatLocksAnotherRowIsNotTakenForTheRetry` in `internal/sim`; also `TestRetryThatBeginsElsewhereWins`
+- **Found by:** a run of `tidewater check`
 
 **How it showed.** In `tidewater check --seed 202 --placement spread`. One connection ran three slow transactions, each of which locked
 another row. The first two got 40001. During the third, even `NOWAIT` waited for the row of the second.

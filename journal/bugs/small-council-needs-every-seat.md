@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** open
 - **Test:** `TestEightNodesNeedNoOperatorAfterTheCouncilHasShrunk` in `internal/sim`; `TestOldProposalOfASmallCouncilEndsInNoDeadEnd` shows the way out, and `TestClusterOutlastsASiteBesideTwoLostNodes` what a fix would cost
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, in one of ten storms in which nodes restart several times a second, and one then stays away. Two nodes
 of a site were down at once, so the council shrank to seven seats, or to three. That may have been only a proposal, which the recovered

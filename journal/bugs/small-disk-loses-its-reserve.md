@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestUpdatesOfOneRoleLeaveASmallDiskItsReserve` in `internal/txn`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** On disks of 400 MiB a burst of one role's updates took over half of the reserve. Other roles then got 53000 for all but
 deletions, until compaction had freed the old versions. Nothing was lost.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** open
 - **Test:** `TestSmallEntryDoesNotWaitForOneThatHasNoPreload` in `internal/commitlog`
+- **Found by:** a developer who read the code
 
 **How it showed.** Read from the code, when [large commits were sent ahead](large-commit-pauses-narrow-links.md). One that crosses whole
 pauses the others for as long as that takes, which for 30 MiB at 100 Mbit/s is 3 s a link.

@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestMembersThatBackOffStandOneByOne` in `internal/control`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with nine nodes, the adjudicator's site was lost and most of the council's messages were lost or late for 40 s. Once they arrived again, the vote was split
 three more times, with 7 to 12 s between the rounds. Nothing bounded the number of rounds.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestStableTriggerOfACascadeDoesNotSeeItsStatement` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** The child's `AFTER DELETE` trigger counted no rows, where PostgreSQL's still counts the deleted one.
 

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestStaleColumnIsComputedWithNothingThatItsReaderPlanted`, `TestStaleColumnDefersNoTriggerToItsReader` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A column that is [computed as it is read](generated-column-keeps-old-regexp.md) called a function whose body used a bare
 name. A role with only `SELECT` put a function of that name in its own search path, and it ran as the superuser who owned the table. The

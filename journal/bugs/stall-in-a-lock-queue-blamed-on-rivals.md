@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestStallInALockQueueIsNotBlamedOnRivals` in `internal/sim`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** With slow disks, a statement that waited in line was told after 9.03 s that other transactions were in line first. That
 error is due only after 10 s.

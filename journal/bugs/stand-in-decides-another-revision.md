@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestStandInIsNotToldWhatItHasAgreedTo` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, east was cut off just as it proposed, and an operator abandoned it. It then heard a heartbeat from west. The revision got two
 successors, one at each site, and nodes that took different ones could commit apart. An abandoned node that had proposed nothing ended with a panic in Raft.

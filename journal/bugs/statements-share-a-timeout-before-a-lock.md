@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestLockDoesNotMakeStatementsShareATimeout` in `internal/sql/session`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Eleven statements of 0.1 s and then `pg_advisory_xact_lock`, in one message, met a statement_timeout of 1 s.
 

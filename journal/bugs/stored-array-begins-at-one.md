@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestStoredArrayKeepsItsFirstSubscript` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `args[1]` of the stored copy was the first argument, and in PostgreSQL the second. The array also equalled one with the
 same elements that begins at 1.

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestScripts/bindings.txt`, `TestDefinitionsOfAnEarlierReleaseAreBound` and `TestCopyOfADatabaseCallsItsOwnFunctions` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A later `f(varchar)`, `text(int)` or `lower(varchar)` ran in place of what a superuser's view had been written for. As
 `new-overload-corrupts-an-index` and `dropped-overload-changes-a-generated-column`, an honest overload made an index miss rows and changed a column's values.

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestShortTextPassesLongOnesOfTheSameTurn` in `internal/sql/parse/child`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It was read in the code. Defaults, checks, views and the strings in a function's body are parsed in the node's own turn,
 whoever wrote them. So [a role's share](parser-queue-stalls-node.md) did not hold for those, and another role's INSERT could wait behind

@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestVeryLossyLinkCostsNoNode`, `TestStrayPingsDoNotEndADetour` and `TestLinkThatFailsOneWayFirstCostsNoNode` in `internal/sim`
+- **Found by:** a run of `tidewater check`
 
 **How it showed.** In `tidewater check` under `spread` (seed 563972008), nodes at the ends of a link that lost 90% mostly lost touch within
 a second. Some ended the epoch, and the load once waited 11 s after that. For as long as the loss lasted, routes went back and forth, and

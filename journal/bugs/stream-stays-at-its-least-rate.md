@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestPathThatGrewWhileTheLinkWasNarrow` in `internal/transport/datagram`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** A link that had been full came back with a longer round trip, and commits crawled. `TestStreamIsWholeOnAnyLink` failed with `-seed 6`. A round trip that
 only grew cut the rate too (`TestLongerPathCostsNoRate`), and on a narrow link probes and parity pushed out the data (`TestPingsAddLittleToAFullLink`, `TestParityThatFillsALinkStaysAway`).

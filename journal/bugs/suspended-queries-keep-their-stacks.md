@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestStacksOfSuspendedQueriesAreCharged` and `TestStacksOfSuspendedPortalsAreCharged` in `internal/sql/session`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A statement with 800 `WITH` queries, each of which had called a recursive function for its first row, took 1.6 GB and was
 charged 50 MB. The cursors of PL/pgSQL and portals could do the same.

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestSyntaxErrorInALiteralsPlaceIsNoBug` in `internal/sql/session`; also `TestOneMessageCannotFillTheLog`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Each `SELECT extract(1 FROM now())` logged a stack of 3 KB, at megabytes a second.
 

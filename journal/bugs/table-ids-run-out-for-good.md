@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestTablesOutlastTheFamilies` and `TestOneRoleCannotUseUpTheIDs` in `internal/sql/engine`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** One temporary table a second got there in 194 days. After that `CREATE TABLE` and `TRUNCATE` gave 54000 for ever, also after a
 restore. OIDs would have wrapped round with no error.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestCopyOfATemplateDoesNotTrustItsStaleIndexes` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** After an upgrade, `CREATE DATABASE … TEMPLATE` copied an [index of an old regular expression](index-keeps-old-regexp.md).
 In the copy it missed rows, and took duplicates.

@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestWaiterThatGivesUpLeavesTheQueue` in `internal/sql/advisory`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A function caught the timeout of its wait for a lock, and tried once more without waiting. When the holder unlocked, the
 lock went to that connection, which knew nothing of it.

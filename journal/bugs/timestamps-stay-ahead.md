@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** open
 - **Test:** `TestTimestampsReturnToTheTimeAfterAStartWithWrongClocks` in `internal/sim`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** All nodes restart with clocks an hour fast, which are then set right. Commit timestamps and `now()` remain an hour ahead,
 and lose only 43 s of that a day. Their order is right.

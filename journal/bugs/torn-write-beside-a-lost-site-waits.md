@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestTornWriteWithItsMarkBesideALostSiteNeedsNoOperator` in `internal/sim`, and `TestWriteAboveTheWatermarkIsNoDamage` in `internal/commitlog`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. The power failed, and the mark and the length of a log's last write reached the disk while its entries
 did not. Another site lost its disks at the same moment. Nothing in that write was acknowledged, but the cluster waited, and status said

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestBeforeTriggerOfAGeneratedColumnFiresWhenItsSourceIsSet` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** The column's source was set, and the trigger that was to refuse that never ran.
 

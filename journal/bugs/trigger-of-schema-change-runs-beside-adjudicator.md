@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestSchemaChangeThatLooksAtTheNodeIsSentBack` and `TestSchemaChangeThatWouldCompileAsItRunsIsSentBack` in `internal/sql/session`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A rerun of `TRUNCATE` whose trigger read `pg_stat_activity` or `pg_settings` met a nil pointer. One whose function ran `EXECUTE` compiled SQL beside the adjudicator, unmetered.
 

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** not a bug
 - **Test:** `TestTriggerGetsAsOldWhatItGotAsNew` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Between an upgrade and the repair of [a stale column](generated-column-keeps-old-regexp.md), a query shows the value of
 this release, and `OLD` the stored one.

@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestTrimmedDiskIsNotTakenForAnEmptyOne` in `internal/sim`, and `TestDiskSpeaksOnlyForItsOwnProcesses` in `internal/commitlog`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, in one of about 2,000 seeds. A voter restarted, and trimmed all its logs before it got its vote back.
 The second site died, and the adjudicator wrote on alone. Then the power failed everywhere, and one of those last entries went bad. None of

@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestTwoEmptiedSitesWaitForTheirDisks`, `TestEmptiedNodesWaitForTheOneThatKnows` and `TestOneOfTwoEmptiedSitesCanBeAbandoned` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. East was down while the others committed. Then all started, central and west on empty folders, as when
 a volume is not mounted. The cluster served without those commits, and asked no operator. No generation began, so the right disks would

@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestTwoEmptiedVotersWaitThoughTheCouncilRemembers` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with two nodes a site. East was down while the voters of central and west committed. Then all started,
 those two on empty folders. The cluster served without the commit, and asked no operator.

@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** mended
 - **Test:** `TestTwoSitesThatLostPartsOfTheirDisksWait` and `TestTwoSitesThatLostControlDecideNoRevisionTwice` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. Central was down while the others began an epoch and committed. Both then lost `control`, or got an old
 one, and their stores too. They took central's epoch for the last, gave it a second successor, and served without the commits. With their

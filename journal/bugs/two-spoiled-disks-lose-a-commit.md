@@ -3,6 +3,7 @@
 - **Kind:** lost data
 - **State:** open
 - **Test:** `TestCommitOutlivesTwoDisksThatLookOlder` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. Two sites alone have the last commit, and the power fails. Then both are put back from snapshots of
 their running nodes. Or the log at the adjudicator's site is damaged, and the other site is put back. The cluster goes on without the

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestCursorOfAChangeRunsAtItsFirstFetch` in `internal/sql/session`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** PostgreSQL runs such a statement at the first fetch. Here `OPEN` ran it, so its errors also passed the handler around the `FETCH`.
 

@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestLongListsInSchemaChangesCanBeStopped` and `TestLimits` in `internal/sql/engine`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** `ALTER DEFAULT PRIVILEGES` with 900 roles, schemas and grantees made 700 million turns. It took no slot, and heeded neither
 `statement_timeout` nor its client's going. So did the lists of `GRANT`, `ALTER TABLE`, `DROP`, `TRUNCATE` and `CREATE TYPE`, and a repeated `PASSWORD`.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestCallThatNoRowReachesNeedsExecute` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `SELECT f(v) FROM t` gave no rows if it found none, where PostgreSQL 15 gives 42501. The function did not run, and
 nothing was learned of it.

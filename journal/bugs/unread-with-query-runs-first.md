@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** The statement's volatile functions and triggers saw its rows, and triggers fired in another order than in PostgreSQL. One
 that the statement read had written all its rows before the first was read.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestTableThatMayNotBeReadIsNotDamage` in `internal/store`
+- **Found by:** a developer who read the code
 
 **How it showed.** By reading, and then in a test. A table with the wrong owner made the node take its store for damaged, and go on with an
 empty one. The same mistake at all sites would have left the cluster waiting until an operator put the folders back.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestUnusedColumnOfAViewNeedsNoExecute` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `SELECT n FROM ranked` was refused if another column of the view called an immutable or stable function that the role may
 not. PostgreSQL 15 drops that column, and answers.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/interleaving.txt` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** It changed another column. So it was with a check whose function had been replaced.
 

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestUpdatesOfOneRoleCannotTakeTheReserve` in `internal/txn`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** On disks of 400 MiB a role rewrote 20 MB of rows over and over. Within a minute another role got 53000 for an update of
 one row.

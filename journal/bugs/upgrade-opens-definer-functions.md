@@ -3,6 +3,7 @@
 - **Kind:** security
 - **State:** mended
 - **Test:** `TestDefinitionsFromBeforeSchemasKeepTheirMeaning` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A backup from before there were schemas was restored. A temporary view then hid the table of a `SECURITY DEFINER` function. After the same
 upgrade, a default that had called a user's `nextval(text)` called the built-in one.

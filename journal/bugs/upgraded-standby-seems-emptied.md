@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestUpgradeBesideAnEmptyDiskNeedsNoOperator` in `internal/sim`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with two nodes in each site. All were stopped and upgraded, and one member of the council started on an
 empty folder, as the runbook says if its `control` is damaged. Status said that most of the council had empty or old disks.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `INSERT INTO t VALUES (put(1), 5) ON CONFLICT (k) DO UPDATE` overwrote what `put` had stored. PostgreSQL gives 21000.
 

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts` (migrations.txt) in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A second `USING` saw the first one's result. Also using-function-sees-an-empty-table, drop-after-add-removes-the-new-constraint,
 widening-leaves-an-index-stale, rewrite-breaks-a-deferrable-unique, retyping-changes-a-default and drop-column-takes-a-whole-row-trigger-along.

@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestStreamKeepsUpWhenOverAThirdIsLost` in `internal/transport/datagram`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** A log of 50,000 commits a second was 0.1 s late at a loss of 20%. At 35% under a third of it got through, and it fell
 ever further behind. In a lab, a site at 40 or 50% committed next to nothing, and answered 57P03.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/bindings.txt` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** As `natural-join-view-loses-its-rows`, `view-shows-another-column` and `view-breaks-when-a-column-is-added`. The same befell `USING`, a join
 with an alias, a shadowed outer column, `ROW(t.*)`, `(t).*` and the name of a whole row.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestLockingThroughAViewGoesByItsOwner` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A role with `UPDATE` on the view got 42501, and one with `UPDATE` only on the table passed.
 

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/interleaving.txt` in `internal/sql/sqltest`
+- **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The cases `volatile-function-misses-earlier-rows`, `volatile-default-misses-earlier-rows` and
 `volatile-condition-misses-earlier-rows`: any `STABLE` or `IMMUTABLE` function in the statement or in a check hid the rows already

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/volatilekeys.txt` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `SELECT floor(random() * 3) + 1, count(*) … GROUP BY floor(random() * 3)` labelled each group with a new draw.
 So did `HAVING` and `ORDER BY`.

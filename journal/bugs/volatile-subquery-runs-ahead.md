@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/callbacks.txt` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `WITH drawn AS (SELECT next_ticket() …) INSERT … SELECT … FROM drawn` inserted duplicates. So did such a
 subquery when it was joined to a list.

@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestWaitIsReportedForALogWhoseAdjudicatorRuns` in `internal/control`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In simulator seed 40009325 with an operator. A site was away, and two nodes of another had restarted, one of them an
 adjudicator. The cluster rightly waited, but status named nobody, and so offered no `member abandon`.

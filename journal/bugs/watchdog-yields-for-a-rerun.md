@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** not a bug
 - **Test:** `TestARerunThatIgnoresTheMeterIsStoppedFromOutside` in `internal/txn`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** It has not. Go's documentation [neither promises nor forbids](../rerun-budget.md) that call.
 

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/ondemand.txt` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A subquery with `LIMIT 1` read a `WITH` query that calls `pg_try_advisory_lock`, and the connection was left with the
 locks of all rows. Beside one that calls `nextval`, `currval` gave the last row's value for each.

@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestScripts/ondemand.txt` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** `WITH was AS (SELECT v FROM t) UPDATE t SET v = 14 WHERE n = 1 RETURNING (SELECT sum(v) FROM was)` gave the new sum. `ON
 CONFLICT DO UPDATE` could store such a value.

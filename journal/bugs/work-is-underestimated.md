@@ -3,6 +3,7 @@
 - **Kind:** promise
 - **State:** mended
 - **Test:** `TestWorkEstimates` in `internal/sql/builtin`
+- **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** On awkward values `timezone` took 100 to 200 times its estimate. When the test came to try operators, aggregates and sets
 too, `round` with a large scale and `generate_series` of long numerics took 2,000 times theirs. `&&` of two arrays was charged their size

@@ -3,6 +3,7 @@
 - **Kind:** hang
 - **State:** mended
 - **Test:** `TestWritesThatAreTornOutOfOrderDoNotStopTheSeal` and `TestUnsyncedWritesBesideALostSiteNeedNoOperator` in `internal/sim`, and `TestWriteThatWasNeverSyncedIsNoDamage` in `internal/commitlog`
+- **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with files that were made by hand. All sites lost power. At the adjudicator and at one other site, the
 log ended with a page of zeros and then a whole entry, as it may on a file system that writes the pages of an append in any order. The epoch

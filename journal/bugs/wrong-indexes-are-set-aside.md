@@ -3,6 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestOnlyIndexesWithPatternsAreSetAside` in `internal/sql/sqltest`
+- **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A unique index on `substring(code FROM 1 FOR 6) || coalesce(branch, '')` was [set aside](index-keeps-old-regexp.md), so inserts got 55000
 and `pg_dump` left it out. One on `substring(coalesce(lower(s), branch) FROM '\w+')`, or on a function that passes its argument to `substring`, kept its old entries.

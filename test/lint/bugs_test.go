@@ -21,7 +21,7 @@ var (
 	// bugKinds are in the order of their harm.
 	bugKinds  = []string{"lost data", "wrong answer", "security", "hang", "promise", "test"}
 	bugStates = []string{"open", "mended", "not a bug"}
-	bugHead   = regexp.MustCompile(`^# (.+)\n\n- \*\*Kind:\*\* (.+)\n- \*\*State:\*\* (.+)\n- \*\*Test:\*\* ((?:.+\n)+)`)
+	bugHead   = regexp.MustCompile(`^# (.+)\n\n- \*\*Kind:\*\* (.+)\n- \*\*State:\*\* (.+)\n- \*\*Test:\*\* ((?:.+\n)+)- \*\*Found by:\*\* .+\n`)
 )
 
 type bug struct{ name, title, kind, state, tests string }
@@ -40,7 +40,7 @@ func readBugs(t *testing.T) (bugs []bug) {
 	for _, path := range paths {
 		head := bugHead.FindStringSubmatch(readFile(t, path))
 		if head == nil || !slices.Contains(bugKinds, head[2]) || !slices.Contains(bugStates, head[3]) {
-			t.Errorf("%s must begin with a title, a Kind of %q, a State of %q and a Test", path, bugKinds, bugStates)
+			t.Errorf("%s must begin with a title, a Kind of %q, a State of %q, a Test and Found by", path, bugKinds, bugStates)
 			continue
 		}
 		bugs = append(bugs, bug{strings.TrimSuffix(filepath.Base(path), ".md"), head[1], head[2], head[3], head[4]})
@@ -89,7 +89,7 @@ func TestOpenBugsAreMarkedAndInTheReadme(t *testing.T) {
 func TestIndexOfBugs(t *testing.T) {
 	bugs := readBugs(t)
 	slices.SortStableFunc(bugs, func(a, b bug) int { return cmp.Compare(slices.Index(bugKinds, a.kind), slices.Index(bugKinds, b.kind)) })
-	index := "# Bugs\n\nEach file says how a bug showed, what caused it, how it was mended, what that cost, and which test shows it.\n" +
+	index := "# Bugs\n\nEach file says who found a bug, how it showed, what caused it, how it was mended, what that cost, and which test shows it.\n" +
 		"`go test ./test/lint -run Index -rewrite` makes this page.\n"
 	for _, state := range bugStates {
 		index += fmt.Sprintf("\n## %s\n\n| kind | bug |\n| --- | --- |\n", strings.ToUpper(state[:1])+state[1:])
