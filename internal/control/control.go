@@ -173,6 +173,19 @@ func (c *Control) announce(next *cluster.Epoch) {
 	}
 }
 
+// isNews reports whether a revision is to replace this node's. The numbers of epochs and of revisions rise together, unless two
+// sites' disks have forgotten some revisions, and one of the true disks comes back. The epoch that runs must then stand.
+func (c *Control) isNews(next *cluster.Epoch) bool {
+	switch higher := next.Revision > c.epoch.Revision; {
+	case next.Generation != c.epoch.Generation, next.Number == c.epoch.Number:
+		return higher
+	case next.Number < c.epoch.Number:
+		return false
+	default:
+		return higher || !slices.ContainsFunc(leaders(c.epoch), c.board.View.Load().Running)
+	}
+}
+
 // adopt enters a decided revision. Any node may pass one on, since each has only one successor [R7].
 func (c *Control) adopt(next *cluster.Epoch) {
 	now, news := c.env.Now(), "the epoch is revised"
@@ -223,7 +236,7 @@ func (c *Control) Handle(from cluster.Process, message any) {
 	case *transport.Refused:
 		c.peer(m.Node).refused = c.env.Now()
 	case *announcement:
-		if !c.foreign(from.Node, m.epoch.Cluster) && c.mayAdopt(m.epoch) && m.epoch.Revision > c.epoch.Revision {
+		if !c.foreign(from.Node, m.epoch.Cluster) && c.mayAdopt(m.epoch) && c.isNews(m.epoch) {
 			c.adopt(m.epoch)
 		}
 	case *councilMessage:

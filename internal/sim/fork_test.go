@@ -390,3 +390,48 @@ func TestTwoEmptiedVotersWaitThoughTheCouncilRemembers(t *testing.T) {
 		}, coarse, twoNodes)
 	}
 }
+
+// East is down while the others revise their epoch. Central is then emptied, and west forgets those revisions. So the next epoch
+// has a lower revision than central's own disks, which come back.
+func TestForgottenRevisionUndoesNoEpoch(t *testing.T) {
+	script(t, func(s *stage) {
+		s.commit(s.west, credit(1))
+		s.runFor(2 * time.Second)
+		kept, early, own := s.record, map[*machine]*disk{}, map[*machine]*disk{}
+		for _, m := range s.site(2) {
+			early[m] = m.disk.copy()
+		}
+		killAll(s.site(0))
+		s.runFor(3 * time.Second)
+		for i := 0; i < 10 && s.record.epoch().Revision < 6; i++ {
+			s.west.kill()
+			s.west.start()
+			s.runFor(3 * time.Second)
+		}
+		forgotten := s.record.epoch()
+		killAll(s.others(nil))
+		for _, m := range s.site(1) {
+			own[m], m.disk = m.disk, newDisk()
+		}
+		for _, m := range s.site(2) {
+			m.disk = m.disk.with(newDisk(), storeFolder).with(early[m], controlFile)
+		}
+		s.record.revisions = kept.revisions
+		s.startAll()
+		s.within(20*time.Second, "east serves", s.east.serving)
+		s.commit(s.east, credit(2))
+		next := s.record.epoch()
+		s.expect(next.Number > forgotten.Number && next.Revision < forgotten.Revision, "epoch %d has revision %d, and epoch %d had %d",
+			next.Number, next.Revision, forgotten.Number, forgotten.Revision)
+		for _, m := range s.site(1) {
+			s.startOffRecord(m, own[m])
+		}
+		s.runFor(time.Second)
+		for _, m := range s.others(nil) {
+			s.expect(s.hasRevision(m) && m.process.board.View.Load().Epoch.Number >= next.Number, "%s is in the later epoch", m.id)
+			m.offRecord = false
+		}
+		s.within(20*time.Second, "all serve", s.allServe)
+		s.commit(s.central, credit(1))
+	}, threeNodes, coarse)
+}

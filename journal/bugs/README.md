@@ -302,6 +302,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [Stores that were rebuilt from one with a slow disk took 27 s for a few rows](each-chunk-cuts-a-layer.md) |
 | hang | [A transaction that was rolled back for its age kept its table and advisory locks](expired-transaction-keeps-its-locks.md) |
 | hang | [A node whose disk kept failing its flushes hung, and reported a dead cluster as healthy](failed-flush-freezes-node.md) |
+| hang | [A cluster that served went back an epoch, and stopped for good, when an emptied site's own disks returned](forgotten-revision-undoes-an-epoch.md) |
 | hang | [A site whose logs had dozens of bad entries did not serve for half a minute](gaps-are-mended-one-by-one.md) |
 | hang | [Commits waited a second when they came back to a link that had been very lossy](healed-link-is-slow-to-return.md) |
 | hang | [A link that had been very lossy stayed dead for some nodes after it had healed](healed-link-stays-dead.md) |
