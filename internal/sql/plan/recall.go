@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
@@ -66,7 +67,7 @@ func (u *Unit) recallAlias(literal *pg.String, t types.Type) {
 		return
 	}
 	has := u.schema.hasRelation
-	if _, notBuiltIn := types.Lookup(names[0], nil, false); t == types.Regtype && notBuiltIn != nil {
+	if _, notBuiltIn := types.Lookup(names[0], nil, false); t == types.Regtype && notBuiltIn != nil && !grammarNamesType(literal.Sval) {
 		has = func(in catalog.Namespace, name string) bool { return u.schema.Catalog.Enum(in, name) != nil }
 	} else if t != types.Regclass || has(u.schema.Namespace(catalog.CatalogSchema), names[0]) {
 		return
@@ -80,6 +81,13 @@ func (u *Unit) recallAlias(literal *pg.String, t types.Type) {
 	if len(found) == 1 {
 		literal.Sval = quotedList(found[0]) + "." + literal.Sval
 	}
+}
+
+// grammarNamesType reports whether one word is a keyword, such as integer, that means a built-in type under any search path.
+func grammarNamesType(word string) bool {
+	cast, err := parse.Expr("NULL::" + word)
+	fail.IfTransient(err)
+	return len(cast.GetTypeCast().GetTypeName().GetNames()) > 1
 }
 
 // choose prefers the functions that are known to have existed. The call was not ambiguous then, so

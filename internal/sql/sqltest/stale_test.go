@@ -344,3 +344,10 @@ func TestKeyIsAddedInBatchesBesideAStaleIndex(t *testing.T) {
 	c.gives("SELECT count(*) FROM pg_index WHERE indcheckxmin", "| 0 |")
 	c.gives(`SELECT count(*) FROM t WHERE substring(s FROM '\w+') = 'zoé'`, "| 500 |")
 }
+
+func TestUpgradeTakesNoEnumForATypeThatTheGrammarNames(t *testing.T) {
+	for name, want := range map[string]string{"integer": "integer", "int": "integer", "decimal": "numeric", "boolean": "boolean"} {
+		c := withOldRegexps(t, `CREATE SCHEMA guest; CREATE TYPE guest."`+name+`" AS ENUM (); CREATE TABLE log (a regtype DEFAULT '`+name+`')`)
+		c.gives("INSERT INTO log DEFAULT VALUES RETURNING a", "| "+want+" |")
+	}
+}
