@@ -192,7 +192,7 @@ func (c *Change) bind(t *catalog.Table, expr *pg.Node) string {
 	if expr == nil {
 		return ""
 	}
-	return c.usable(c.before.DefineExpr(c.run.Env, t, expr, types.Type{}, c.run.Interrupt))
+	return c.defineExpr(t, expr, types.Type{})
 }
 
 // bindInIndex is bind for an index's expression or predicate.
@@ -205,5 +205,17 @@ func (c *Change) bindDefault(to types.Type, expr *pg.Node) string {
 	if expr == nil {
 		return ""
 	}
-	return c.usable(c.before.DefineExpr(c.run.Env, nil, expr, to, c.run.Interrupt))
+	return c.defineExpr(nil, expr, to)
+}
+
+// defineExpr also lets a literal name a relation that this statement has made, as a dump's CREATE TABLE may.
+func (c *Change) defineExpr(t *catalog.Table, expr *pg.Node, to types.Type) (text string) {
+	define := func(s *plan.Schema) { text = c.usable(s.DefineExpr(c.run.Env, t, expr, to, c.run.Interrupt)) }
+	if err := fail.Try(func() { define(c.before) }); err == nil || pgerr.From(err).Code != "42P01" {
+		fail.If(err)
+		return text
+	}
+	c.payForSearch()
+	define(c.after())
+	return text
 }
