@@ -90,9 +90,8 @@ Elsewhere:
 - No epoch ends [until its start is known to be within reach](bugs/epoch-ends-though-its-start-is-missing.md) of some store. A second fail-over right after a first may wait a ping longer.
 - Nor does one end [below its checkpoint](bugs/epoch-is-cut-below-its-checkpoint.md), unless an operator abandons a site. A fail-over right after a change of voters may wait up to a second longer.
 - Nor does a log end [below what some node knows to be durable](bugs/log-ends-below-what-a-header-knows.md), or an epoch [whose successor a watermark tells of](bugs/watermark-of-a-forgotten-epoch.md). That takes bad disks in two sites. Pings and the watermark are a few bytes longer, in format 8.
-- A disk that comes back with a later epoch, but a lower revision, than the one that runs [takes no part](bugs/forgotten-revision-undoes-an-epoch.md), and must be emptied. That takes two spoiled sites.
-- Nor does a log end [below what some node knows to be durable](bugs/log-ends-below-what-a-header-knows.md), or an epoch [whose successor a watermark tells of](bugs/watermark-of-a-forgotten-epoch.md). That takes bad disks in two sites. Pings and the watermark are a few bytes longer.
 - While a `store.damaged` is kept, each start [looks into up to 256 of its files](bugs/store-that-is-set-aside-shows-nothing.md), and no log ends below the checkpoint that it finds.
+- A disk that comes back with a later epoch, but a lower revision, than the one that runs [takes no part](bugs/forgotten-revision-undoes-an-epoch.md), and must be emptied. That takes two spoiled sites.
 - Beside an emptied site, a seal [asks the nodes that do not vote](bugs/damaged-forgotten-voter-is-passed-over.md) too, which takes up to 0.15 s and a round trip for each log. It waits if one of those has a log that is damaged beyond the end, or [is stuck](bugs/slow-forgotten-voter-is-passed-over.md).
 - A node [starts over](bugs/decayed-tail-stops-the-seal.md), and drops its clients, if a seal asks it for 1.5 s for an entry that has gone bad on its disk.
 - The cluster waits, and says for what, if a log's entry is bad in every copy, or bad beside an empty or old disk. That includes its last entries. A store that is behind keeps its rows until it is safe to copy them anew.
