@@ -154,9 +154,9 @@ func (v *Voted) Fields(c *wire.Codec) {
 }
 
 // Follows reports whether the votes show that an epoch has ended. Those of another cluster or generation show nothing,
-// since an operator may have given that history up.
+// since an operator may have given that history up. Epoch 0 is of no cluster, like a watermark that names none.
 func (v Voted) Follows(e *Epoch) bool {
-	return v.Cluster == e.Cluster && v.Generation == e.Generation && v.Epoch > e.Number
+	return e.Number > 0 && v.Cluster == e.Cluster && v.Generation == e.Generation && v.Epoch > e.Number
 }
 
 // Remnant says how far a store had got that has been set aside, and the history that it was of.

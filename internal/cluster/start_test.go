@@ -81,3 +81,10 @@ func TestOnlyARemnantOfTheSameHistoryCounts(t *testing.T) {
 		}
 	}
 }
+
+// Neither has a cluster: the watermark is from format 7, or was made from the segments, and the epoch is the cluster file.
+func TestWatermarkOfNoClusterStopsNoFounding(t *testing.T) {
+	if (Voted{Epoch: 4}).Follows(new(Epoch)) {
+		t.Error("it is taken for a successor of epoch 0")
+	}
+}

@@ -318,6 +318,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [With two sites lost for good, only a backup was offered, although the third had every commit](most-of-a-council-cannot-be-abandoned.md) |
 | hang | [Two good sites stalled behind the third's narrow links](narrow-home-stalls-other-sites.md) |
 | hang | [After a long pause a node kept asking another site for commits that its own site had](node-keeps-to-a-silent-stand-in.md) |
+| hang | [A new cluster never formed if an emptied folder kept a watermark that named no cluster](old-watermark-stops-a-founding.md) |
 | hang | [Under spread, one slow link or one slow node of two paused every site](one-slow-link-pauses-spread.md) |
 | hang | [After a power loss, eight good nodes waited for ever for the ninth](power-loss-recovery-waits-for-one-node.md) |
 | hang | [A restart beside a site with full disks stopped all commits](restart-beside-full-site-stops-commits.md) |
