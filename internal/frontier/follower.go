@@ -8,6 +8,7 @@
 package frontier
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -21,6 +22,10 @@ import (
 )
 
 const tendEvery = 50 * time.Millisecond
+
+// ErrPastCut stops a node whose store has commits that the others lack. Its files may be their last copy, so only an operator discards them.
+var ErrPastCut = errors.New("this node's store has got beyond the end of its epoch, so the cluster has gone on without commits that it may have; " +
+	"keep a copy of its data folder, empty the folder, and start it again")
 
 // Advance is posted to the gateway whenever the frontier moves.
 type Advance struct {
@@ -75,6 +80,10 @@ func (f *Follower) Written() *Written { return f.written }
 func (f *Follower) Handle(from cluster.Process, message any) {
 	switch m := message.(type) {
 	case *cluster.Epoch:
+		if f.isPastCut(m) {
+			f.env.Crash(ErrPastCut)
+			return
+		}
 		f.latest, f.tending = m, actor.Every{}
 		f.store.SetOwner(m.Owner(f.board.Self.Node), f.board.Self.Boot)
 		f.follow()
@@ -98,6 +107,16 @@ func (f *Follower) Handle(from cluster.Process, message any) {
 	default:
 		_ = f.server.Handle(from, message) || f.copier.Handle(message)
 	}
+}
+
+// isPastCut reports whether the logs of one epoch have brought the frontier into the time of a later one. No cut lies below a
+// frontier, unless this node was away while two sites' disks were old or empty, or while an operator gave up commits.
+func (f *Follower) isPastCut(latest *cluster.Epoch) bool {
+	if f.store.Epoch() == 0 {
+		return false
+	}
+	epoch, known := latest.After(f.store.Frontier() - 1)
+	return known && epoch.Number > f.store.Epoch()
 }
 
 // follow points the sources at the epoch that has the next commits.
@@ -168,6 +187,7 @@ func (f *Follower) advance() {
 		return
 	}
 	news := &Advance{Epoch: f.following.Number, Frontier: frontier}
+	f.store.SetEpoch(f.following.Number)
 	f.store.Advance(frontier, func(apply func(clock.Timestamp, []keys.Write)) {
 		for {
 			var first *source

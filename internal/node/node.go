@@ -21,6 +21,7 @@ import (
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
 	"tidewater/internal/config"
+	"tidewater/internal/frontier"
 	"tidewater/internal/governor"
 	"tidewater/internal/listen"
 	"tidewater/internal/nowait"
@@ -109,6 +110,9 @@ func Run(ctx context.Context, options Options) error {
 		err := n.runProcess(ctx)
 		if ctx.Err() != nil {
 			return nil
+		}
+		if errors.Is(err, frontier.ErrPastCut) {
+			return err // It would find the same at every start.
 		}
 		if _, crashed := errors.AsType[crash](err); !crashed && !errors.Is(err, store.ErrDamaged) && !errors.Is(err, commitlog.ErrDisk) {
 			return err

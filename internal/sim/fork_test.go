@@ -435,3 +435,36 @@ func TestForgottenRevisionUndoesNoEpoch(t *testing.T) {
 		s.commit(s.central, credit(1))
 	}, threeNodes, coarse)
 }
+
+// Central and west have a commit. Central is then emptied and west is put back from a snapshot, so the cluster goes on without it.
+// Central's own disk comes back, with the commit in its store.
+func TestStoreBeyondTheCutServesNothing(t *testing.T) {
+	for _, handOffs := range []int{0, 3} { // The cluster's revision is below that disk's, or above.
+		script(t, func(s *stage) {
+			s.commit(s.west, credit(1))
+			s.runFor(2 * time.Second)
+			kept, early := s.record, s.west.disk.copy()
+			s.east.kill()
+			s.commit(s.central, credit(5))
+			s.runFor(45 * time.Second)
+			killAll(s.machines)
+			own := s.central.disk
+			s.central.disk, s.west.disk, s.record = newDisk(), early, kept
+			clear(s.record.frontiers)
+			s.startAll()
+			s.within(20*time.Second, "all serve", s.allServe)
+			for range handOffs {
+				s.handOff()
+			}
+			for range 2 { // It has saved the cluster's revision by the second start.
+				s.startOffRecord(s.central, own)
+				s.within(10*time.Second, "central stops", func() bool { return s.central.process == nil })
+				own = s.central.disk
+				s.runFor(3 * time.Second)
+			}
+			s.commit(s.west, credit(5))
+			s.central.offRecord = false
+			s.wipe(s.central)
+		}, coarse)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/admission"
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
+	"tidewater/internal/frontier"
 	"tidewater/internal/transport"
 	"tidewater/internal/wire"
 )
@@ -149,6 +150,11 @@ func (l *loop) Post(part actor.Part, event any) {
 
 func (l *loop) Crash(err error) {
 	if l.dead {
+		return
+	}
+	if l.machine.offRecord && errors.Is(err, frontier.ErrPastCut) {
+		l.dead = true // A script has started it on a disk of another history.
+		l.after(0, l.kill)
 		return
 	}
 	if decayed := l.decayed && errors.Is(err, commitlog.ErrUnreadable); !decayed && !errors.Is(err, errDisk) {

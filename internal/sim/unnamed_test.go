@@ -21,20 +21,21 @@ func (d *disk) without(parts ...part) *disk {
 	return d
 }
 
-// ageStore takes the last bytes off a store's checkpoints, which is how earlier formats wrote them.
+// ageStore takes the epoch, and some bytes before it, off a store's checkpoints, which is how earlier formats wrote them.
 func (d *disk) ageStore(by int) *disk {
 	d = d.copy()
 	rows := slices.Clone(d.engine.versions[0])
 	for i, row := range rows {
 		if bytes.HasSuffix(row.key, []byte("checkpoint")) {
-			rows[i].value = row.value[:len(row.value)-by]
+			rows[i].value = row.value[:len(row.value)-epochSize-by]
 		}
 	}
 	d.engine.versions[0] = rows
 	return d
 }
 
-const bootSize = 8
+// epochSize is that of a small number.
+const bootSize, epochSize = 8, 1
 
 // expectRefusedForGood starts a machine several times, since a process that is refused must not make the files pass for its own.
 func (s *stage) expectRefusedForGood(m *machine, d *disk) {

@@ -74,6 +74,8 @@ type checkpoint struct {
 	owner   cluster.Owner
 	// boot is that of the owner's process, or 0 before format 6.
 	boot cluster.Boot
+	// epoch is as in Store.Epoch.
+	epoch cluster.EpochNumber
 }
 
 func (p *checkpoint) Fields(c *wire.Codec) {
@@ -85,6 +87,9 @@ func (p *checkpoint) Fields(c *wire.Codec) {
 	}
 	if !c.Decoding() || c.More() { // And here in format 5.
 		wire.Fixed(c, &p.boot)
+	}
+	if !c.Decoding() || c.More() { // And here in formats 6 and 7.
+		wire.Int(c, &p.epoch)
 	}
 }
 

@@ -82,9 +82,10 @@ type Store struct {
 	env    actor.Env
 	writer *writer
 	age    runningTime
-	// owner and boot are what the next checkpoint will name.
+	// owner, boot and epoch are what the next checkpoint will name.
 	owner cluster.Owner
 	boot  cluster.Boot
+	epoch cluster.EpochNumber
 
 	// mu guards the layers against readers. The core need not hold it to look at them.
 	mu sync.RWMutex
@@ -130,6 +131,7 @@ func Open(env actor.Env, engine Engine, nameAge time.Duration) (*Store, error) {
 		age:      runningTime{total: p.running, monotonic: now, frontier: p.at},
 		owner:    p.owner,
 		boot:     p.boot,
+		epoch:    p.epoch,
 		complete: p.complete,
 		copied:   map[keys.Bucket]clock.Timestamp{},
 		written:  p, flushed: p, flushedAt: now,
@@ -151,6 +153,12 @@ func (s *Store) Owner() (cluster.Owner, cluster.Boot) { return s.owner, s.boot }
 
 // SetOwner says whose rows they are from now on.
 func (s *Store) SetOwner(owner cluster.Owner, boot cluster.Boot) { s.owner, s.boot = owner, boot }
+
+// Epoch returns the epoch whose logs brought the frontier to where it is, or 0 if none is known to have.
+func (s *Store) Epoch() cluster.EpochNumber { return s.epoch }
+
+// SetEpoch says from which epoch's logs the next Advance comes.
+func (s *Store) SetEpoch(number cluster.EpochNumber) { s.epoch = number }
 
 // Held returns the buckets whose writes the store takes.
 func (s *Store) Held() keys.Set { return s.open().held }
@@ -205,7 +213,10 @@ func (s *Store) Advance(through clock.Timestamp, commits func(apply func(clock.T
 func (s *Store) Hold(buckets keys.Set) { s.cut(s.Frontier(), buckets) }
 
 // Restart discards every row, and moves the frontier ahead to at.
-func (s *Store) Restart(at clock.Timestamp) { s.cut(at, keys.Set{}) }
+func (s *Store) Restart(at clock.Timestamp) {
+	s.epoch = 0
+	s.cut(at, keys.Set{})
+}
 
 // FlushSoon has everything up to the frontier put on disk, without waiting for the usual time.
 func (s *Store) FlushSoon() {
@@ -235,7 +246,7 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 	s.layers = append(s.layers, next)
 	s.mu.Unlock()
 
-	p := checkpoint{at: start, complete: s.readable(), running: s.running(), owner: s.owner, boot: s.boot}
+	p := checkpoint{at: start, complete: s.readable(), running: s.running(), owner: s.owner, boot: s.boot, epoch: s.epoch}
 	replaced := p
 	replaced.complete = s.complete
 	cleared := held.Without(old.held).Union(old.held.Without(held))

@@ -206,6 +206,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After an upgrade, a unique index on a generated column took a value that an old row now has too](stale-column-takes-a-duplicate.md) |
 | wrong answer | [`statement_timestamp()` was the time of the transaction](statement-timestamp-stands-still.md) |
 | wrong answer | [A cascade fired the child's statement triggers once for each parent](statement-trigger-fires-for-each-parent.md) |
+| wrong answer | [A store that came back with commits beyond its epoch's cut served rows that no other site had](store-beyond-the-cut-serves.md) |
 | wrong answer | [`TG_ARGV` began at 1 once it was stored in a table](stored-array-begins-at-one.md) |
 | wrong answer | [`SET (a, b) = (SELECT …)` took `a` and `b` from different rows](subquery-runs-once-for-each-column.md) |
 | wrong answer | [The copy of a template trusted an index that had been set aside](template-trusts-a-stale-index.md) |
