@@ -128,6 +128,9 @@ Elsewhere:
 - An upgrade, or a restore of an older backup, [distrusts every index, generated column and check](bugs/upgrade-trusts-a-changed-expression.md) that calls a user's function or an uncommon built-in one, also a sound one.
 - An index or a generated column that [depends on the zone or on an enum's bounds](bugs/index-depends-on-the-zone.md) gets its table's writes 42P17 until it is dropped.
 - A key [cannot have the name of another constraint](bugs/drop-constraint-drops-an-index.md) of its table, and `RENAME VALUE` also rewrites [tables whose indexes hold labels](bugs/renamed-label-stays-in-an-index.md).
+- A cursor [gets 55006 after `RENAME VALUE`](bugs/old-label-in-a-result.md), if it uses the type or a table that has it.
+- A statement with a quoted literal [runs only at its gateway](bugs/prepared-literal-follows-the-zone.md) while the time zone is not the one in which it was prepared.
+- A session with `pg_temp` in its path that [asks for `current_schema()`](bugs/current-schema-skips-pg-temp.md) counts as one with temporary tables.
 - A key or an index [refuses an array that begins at 0](bugs/stored-array-begins-at-one.md), which it used to renumber.
 
 ## Round trips

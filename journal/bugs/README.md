@@ -85,6 +85,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [The copy of a template had rows that the template had not](copy-runs-functions-that-write.md) |
 | wrong answer | [`COPY FROM` took a stray carriage return for the end of a row](copy-splits-a-row-at-a-carriage-return.md) |
 | wrong answer | [After a crowd, a short `CYCLE` sequence repeated values before it had given the others](crowd-keeps-values-of-a-cycle.md) |
+| wrong answer | [`current_schema()` skipped a temporary schema that was yet to be made](current-schema-skips-pg-temp.md) |
 | wrong answer | [currval gave a value of another sequence, whose creation had been rolled back](currval-of-a-sequence-that-was-undone.md) |
 | wrong answer | [`currval` in a write of several rows gave a later row's value](currval-runs-ahead-of-its-row.md) |
 | wrong answer | [A cursor that may lock forbade names and ended connections for rows that were never fetched](cursor-acts-for-rows-not-fetched.md) |
@@ -158,6 +159,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`$2` in PL/pgSQL was the wrong parameter](numbered-parameters-skip-out.md) |
 | wrong answer | [After two sites were lost, the old disk of a node that had stayed down was let back in](old-disk-of-a-node-that-stayed-down.md) |
 | wrong answer | [After two sites were lost, an old disk showed commits that no longer existed](old-disk-of-an-emptied-site.md) |
+| wrong answer | [After RENAME VALUE, a cursor and a function's result gave the old label](old-label-in-a-result.md) |
 | wrong answer | [After two sites were lost, an old store or log was taken if the node's control file was lost or early](old-store-without-control-is-taken.md) |
 | wrong answer | [A temporary table outlived its `ON COMMIT`, if its transaction had become `READ ONLY`](on-commit-skipped-in-read-only.md) |
 | wrong answer | [One file of an abandoned history's log was taken, among a node's own](one-segment-of-the-lost-history.md) |
@@ -168,6 +170,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After an upgrade, an index whose function matched a pattern in an `EXECUTE` was still trusted](pattern-hides-in-a-command.md) |
 | wrong answer | [After an upgrade, an index that passed a column to a function as a pattern was still trusted](pattern-through-a-function.md) |
 | wrong answer | [With `pg_temp` first in `search_path`, `CREATE TABLE` made a lasting table](pg-temp-first-makes-a-lasting-table.md) |
+| wrong answer | [A prepared statement's literals followed a later time zone](prepared-literal-follows-the-zone.md) |
 | wrong answer | [`gen_random_uuid()` gave the same value again and again](random-values-repeat-in-transaction.md) |
 | wrong answer | [A `READ ONLY` transaction waited for a lock, and then saw nothing of what its last holder wrote](read-only-lock-keeps-old-snapshot.md) |
 | wrong answer | [In a `READ ONLY` transaction, a write in a function passed if it met no row, and no handler caught it otherwise](read-only-refuses-by-the-row.md) |

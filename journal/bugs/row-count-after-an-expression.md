@@ -13,6 +13,7 @@ not 2, and a `CALL` with an `INOUT` argument got 42601 and not 0A000.
 
 **Fix.** An expression that needs a query sets the count, to 1 or 0. Both paths count an `INTO` alike, and refuse such a `CALL` alike.
 A tester of this fix found two more: `k := DISTINCT 1` now counts as a query, and a cursor's arguments set the count to 1 and `FOUND` to true.
-The count after a caught 21000 [still differs](small-differences-from-postgres.md).
+The handler of 21000 from `k := n FROM t` now sees the number of rows, and an expression that gives a record counts as any other does.
+`TestMendedCornersAnswerAsInPostgreSQL` has those.
 
-**Cost.** None.
+**Cost.** An expression with too many rows is run to its end before it fails, as in PostgreSQL.

@@ -11,12 +11,9 @@ These give another value, with no error. A statement that writes can store it, o
 
 | case | here | PostgreSQL | to avoid it |
 | --- | --- | --- | --- |
-| a prepared statement has a `timestamptz` literal with no zone, and the time zone is then set | read in the new zone | in the zone of the `Parse` | write the offset, or use a parameter |
 | a prepared statement has an enum's literal, and `RENAME VALUE` then swaps labels | follows the label | follows the value | prepare it again |
-| `RENAME VALUE` while a cursor is open | the old label | the new | rename in a transaction of its own |
-| `RENAME VALUE` in a function, after its `RETURN NEXT` | the old label | the new | the same |
-| `ROW_COUNT` in the handler of 21000 from `k := n FROM t` | the earlier statement's | the number of rows | |
-| `current_schema()` with `pg_temp` first in the path, before any temporary table is made | the next schema | the temporary one | |
+| `RENAME VALUE` while a cursor `WITH HOLD` is open, or a portal whose statement has run to its end | the old label | the new | declare it again |
+| `current_schema()` inside a function, with `pg_temp` first in the path, before any temporary table is made | `pg_temp`, the schema's alias | `pg_temp_` and a number | make a temporary table first |
 
 These fail, where PostgreSQL goes on.
 
@@ -39,11 +36,22 @@ These pass, or fail later, where PostgreSQL refuses them.
 | `Bind` of an unknown name to a `regclass` parameter, with no `Execute` | 42P01 |
 | `Bind` of an unknown label: `BindComplete` comes before the error | 22P02, at once |
 
-**Cause.** There is no one cause. A prepared statement is kept as it was written, and its literals are read again for a later run.
+**Cause.** There is no one cause. A prepared statement is kept as it was written, and its labels are read again for a later run. A held cursor keeps its rows as text.
+A session names its temporary schema only when a statement's own words call for that.
 The two cases of `Bind` are [what an earlier fix left](bad-parameter-passes-bind.md). The others have not been traced.
 
-**Fix.** The recursive term is what a fix has left on purpose. No fix has been tried for any other case above, and none is known to be impossible. They were found too late for a change to how
-statements are prepared, or how values are kept, to be tested well. Those found with them that had small fixes are mended:
-[a recursive query's rounding](recursive-query-rounds.md), and [two counts of rows](row-count-after-an-expression.md).
+**Fix.** Two attempts were built and run. Both failed, and neither was kept.
+
+- *The prepared label.* The ranks and labels of a statement's literals went into the hash of its shape, so that a swap gave 0A000, on which drivers
+  prepare again. But a hash cannot tell a swap from a harmless change. The statement also got 0A000 after its type was dropped and made again in another order,
+  and after its column became `text`, where PostgreSQL goes on. It changed the record in which nodes send shapes, too.
+- *The held cursor.* `DECLARE` noted the node's latest catalog, and `FETCH` gave 55006 if a label had been renamed since. But a held cursor's `FETCH` has no snapshot, and
+  that catalog is only a guess. It missed a renaming in the cursor's own transaction, and one that came just after the type was made.
+  It also refused a cursor that was declared after the renaming.
+
+The alias is what [a fix](current-schema-skips-pg-temp.md) has left, and the recursive term is what another has left on purpose.
+No fix has been tried for the other cases that fail or pass, and none is known to be impossible. These were found with them, and are mended:
+[a prepared statement's zone](prepared-literal-follows-the-zone.md), [old labels in cursors and results](old-label-in-a-result.md),
+[a recursive query's rounding](recursive-query-rounds.md), and [counts of rows](row-count-after-an-expression.md).
 
 **Cost.** None.

@@ -60,3 +60,21 @@ func (c *Catalog) NewEnumOID() uint32 {
 	c.NewOID()
 	return oid
 }
+
+// RenamesLabelOf reports whether some value of an enum has another label than in an earlier catalog.
+func (c *Catalog) RenamesLabelOf(earlier *Catalog) bool {
+	names := map[uint32]string{}
+	for _, e := range earlier.Enums {
+		for _, label := range e.Labels {
+			names[label.OID] = label.Name
+		}
+	}
+	for _, e := range c.Enums {
+		for _, label := range e.Labels {
+			if name, ok := names[label.OID]; ok && name != label.Name {
+				return true
+			}
+		}
+	}
+	return false
+}

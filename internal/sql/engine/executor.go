@@ -49,6 +49,8 @@ type Executor struct {
 	// Origin is set together with Frozen. Statements then run as acting, if that is set, and not as their Env's role.
 	Origin *exec.Origin
 	acting exec.Actor
+	// AsPrepared, if set, is the environment of the statement's literals.
+	AsPrepared builtin.Env
 
 	engine *Engine
 	// schema is as viewer sees it, which seldom changes from one attempt to the next.
@@ -277,7 +279,7 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	}
 	f := x.frame(p, params)
 	f.LookThrough(x.Frozen)
-	f.Origin = x.Origin
+	f.Origin, f.AsPrepared = x.Origin, x.AsPrepared
 	p.body(f)
 	x.host.refresh()
 	tag = p.tag
@@ -303,7 +305,14 @@ func (x *Executor) Follow(p *Plan, present *Schema) (err error) {
 	if x.run.Roles != nil {
 		x.run.Roles = x.host.catalog
 	}
-	if x.schema.SameVersion(present) || p.ReadOnly && !p.unit.CallsFunctions() {
+	if x.schema.SameVersion(present) {
+		return nil
+	}
+	// Each value of an enum holds its label, so the old rows have the old ones.
+	if present.Catalog.RenamesLabelOf(x.schema.Catalog) && meet(x.host.changed(x.schema, present), p.unit.Definitions()) {
+		fail.With("55006", "a query cannot go on, because a label of an enum has been renamed since it began; open it again")
+	}
+	if p.ReadOnly && !p.unit.CallsFunctions() {
 		return nil
 	}
 	concerned := meet(x.host.changed(x.schema, present), p.unit.Definitions())

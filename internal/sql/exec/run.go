@@ -318,6 +318,8 @@ type Frame struct {
 	Stream iter.Seq[[]types.Value]
 	// Origin is set on the frame of a portal's query, whose connection may have changed its settings since.
 	Origin *Origin
+	// AsPrepared is set if the frame's statement was prepared in another time zone.
+	AsPrepared builtin.Env
 	// view is set while the frame's statement runs under Viewing.
 	view *view
 	// stack is the sum of the heights up to this frame.
@@ -333,6 +335,9 @@ type Origin struct {
 
 // Literals returns the environment in which the statement's literals are read.
 func (f *Frame) Literals() builtin.Env {
+	if f.AsPrepared != nil {
+		return f.AsPrepared
+	}
 	if f.Origin != nil {
 		return f.Origin.Literals
 	}
@@ -370,6 +375,7 @@ func (r *Run) Pop() {
 	f := r.frames[r.depth]
 	clear(f.Slots)
 	clear(f.State)
+	f.AsPrepared = nil
 	f.Count, f.HasRow, f.Result, f.resultBytes, f.Stream, f.view, f.Origin = 0, false, nil, 0, nil, nil, nil
 }
 

@@ -162,9 +162,19 @@ func (s *Schema) Namespace(schema string) catalog.Namespace {
 	return catalog.Namespace{Database: s.at.Database, Schema: s.actual(schema)}
 }
 
-// SearchPath returns the schemas that are searched, as current_schemas does.
-func (s *Schema) SearchPath(implicit bool) []string {
+// SearchPath returns the schemas that are searched.
+func (s *Schema) SearchPath(implicit bool) []string { return s.withImplicit(s.listed, implicit) }
+
+// ShownPath is SearchPath as current_schemas gives it. The temporary schema, if it comes first, need not exist yet.
+func (s *Schema) ShownPath(implicit bool) []string {
 	path := s.listed
+	if first := s.CreationSchema(); first != "" && !s.HasSchema(first) {
+		path = append([]string{first}, path...)
+	}
+	return s.withImplicit(path, implicit)
+}
+
+func (s *Schema) withImplicit(path []string, implicit bool) []string {
 	for _, first := range []string{catalog.CatalogSchema, s.at.Temp} {
 		if implicit && s.HasSchema(first) && !slices.Contains(path, first) {
 			path = append([]string{first}, path...)

@@ -50,8 +50,6 @@ type query struct {
 	shrinks bool
 	// syntax is set on a subquery.
 	syntax *pg.SelectStmt
-	// seen is set by onlyRow, to the slot that says whether there was one.
-	seen int
 }
 
 func (q *query) output(i int) *expr { return slotExpr(column, q.first+i, q.columns[i].Type) }

@@ -97,13 +97,31 @@ func (u *Unit) scalar(q *query) *expr {
 	return e
 }
 
+// countedScalar is scalar for PL/pgSQL, which counts all the rows before it finds them too many. The value is then NULL.
+func (u *Unit) countedScalar(q *query) (e *expr, rows exec.Expr) {
+	t, count := q.onlyColumn(), u.NewSlots(2)
+	value := count + 1
+	run := q.source(func(f *exec.Frame) bool {
+		f.Slots[count], f.Slots[value] = types.NewInt(f.Slots[count].Int()+1), f.Slots[q.first]
+		return true
+	})
+	e = u.result(q, t, func(f *exec.Frame) types.Value {
+		f.Slots[count] = types.NewInt(0)
+		if run(f); f.Slots[count].Int() != 1 {
+			return types.Null
+		}
+		return f.Slots[value]
+	})
+	e.op, e.fields = q.columns[0].Name, u.records[q.first]
+	return e, func(f *exec.Frame) types.Value { return f.Slots[count] }
+}
+
 // onlyRow returns the columns of the query's only row, which are NULL if it has none. The first runs the
 // query, and so must be evaluated before the others.
 func (u *Unit) onlyRow(q *query) []*expr {
 	width := len(q.columns)
 	seen := u.NewSlots(1 + width)
 	first := seen + 1
-	q.seen = seen
 	run := q.source(func(f *exec.Frame) bool {
 		if f.Slots[seen].Bool() {
 			fail.With("21000", "more than one row returned by a subquery used as an expression")

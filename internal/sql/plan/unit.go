@@ -81,6 +81,7 @@ type Unit struct {
 type statement struct {
 	source *parse.Statement
 	// ValueRows is set by Value if the expression needs a query. It follows that, and gives PL/pgSQL's ROW_COUNT.
+	// If that is above 1 the value is NULL, and the caller must raise 21000.
 	ValueRows exec.Expr
 	// mentions counts the statement's references to each table.
 	mentions map[*exec.Table]int
@@ -388,14 +389,7 @@ func (u *Unit) Value(source *parse.Statement, to types.Type) (exec.Expr, types.T
 	e := u.bareExpression(stmt)
 	if e == nil {
 		q := u.subquery(stmt, nil, queryOptions{hints: []types.Type{to}})
-		e = u.scalar(q)
-		seen := q.seen
-		u.ValueRows = func(f *exec.Frame) types.Value {
-			if f.Slots[seen].Bool() {
-				return types.NewInt(1)
-			}
-			return types.NewInt(0)
-		}
+		e, u.ValueRows = u.countedScalar(q)
 	} else if u.queries > 0 {
 		u.ValueRows = constantExpr(types.NewInt(1), types.Int8).eval
 	}
@@ -451,6 +445,17 @@ func (u *Unit) bareExpression(s *pg.SelectStmt) (e *expr) {
 func isBareExpression(s *pg.SelectStmt) bool {
 	return len(s.TargetList) == 1 && s.WhereClause == nil && s.HavingClause == nil && s.LimitCount == nil && s.LimitOffset == nil &&
 		s.WithClause == nil && len(s.FromClause)+len(s.GroupClause)+len(s.SortClause)+len(s.DistinctClause) == 0
+}
+
+// NeedsQuery reports whether a SELECT of one value has a clause or a subquery.
+func NeedsQuery(source *parse.Statement) bool {
+	needs := !isBareExpression(source.Node.GetSelectStmt())
+	source.Walk(func(node any) {
+		if _, ok := node.(*pg.SubLink); ok {
+			needs = true
+		}
+	})
+	return needs
 }
 
 // Convert returns the value of a slot as another type.

@@ -70,7 +70,8 @@ func Compile(u *plan.Unit, def *catalog.Function) func(f *exec.Frame) {
 	if err := fail.Try(func() { run = first.function() }); errors.Is(err, errBindLate) {
 		*u = blank
 		u.Effects = anyEffects
-		return closingCursors((&compiler{unit: u, def: def, late: true}).function())
+		late := &compiler{unit: u, def: def, late: true}
+		return late.relabeling(closingCursors(late.function()))
 	} else if err != nil {
 		fail.Raise(err)
 	}
@@ -173,6 +174,7 @@ func (c *compiler) value(text string, to types.Type) (exec.Expr, types.Type) {
 		return func(f *exec.Frame) types.Value {
 			v := e(f)
 			f.Slots[rowCount] = rows(f)
+			refuseSeveral(f.Slots[rowCount].Int())
 			return v
 		}
 	}), to

@@ -221,6 +221,28 @@ func (s *site) enter(f *exec.Frame, run func(l *lateUnit, inner *exec.Frame)) {
 	f.Pop()
 }
 
+// relabeling gives a function's results the labels that their enums have when it returns.
+func (c *compiler) relabeling(function func(f *exec.Frame)) func(f *exec.Frame) {
+	unit, def, results := c.unit, c.def, c.resultTypes()
+	if !def.Set && !def.Outputs { // RETURN has just computed its value.
+		return function
+	}
+	return func(f *exec.Frame) {
+		function(f)
+		host := plan.HostOf(f)
+		if !host.Altered() {
+			return
+		}
+		schema, values := host.Latest(unit), f.Result
+		if !def.Set {
+			values = f.Slots[len(def.Args):][:len(results)]
+		}
+		for i, v := range values {
+			values[i] = schema.Relabel(f, v, results[i%len(results)])
+		}
+	}
+}
+
 // compileWork is about what a small statement costs to compile, in nanoseconds.
 const compileWork = 20_000
 
@@ -233,13 +255,16 @@ func (c *compiler) lateValue(source *parse.Statement, to types.Type) func(f *exe
 func (c *compiler) valueSite(compile func(l *lateUnit)) func(f *exec.Frame) (types.Value, types.Type) {
 	s, rowCount := c.site(compile), c.rowCount
 	return func(f *exec.Frame) (v types.Value, t types.Type) {
-		count := f.Slots[rowCount]
+		count := types.Null
 		s.enter(f, func(l *lateUnit, inner *exec.Frame) {
 			if v, t = l.value(inner), l.typ; l.ValueRows != nil {
 				count = l.ValueRows(inner)
 			}
 		})
-		f.Slots[rowCount] = count
+		if !count.IsNull() {
+			f.Slots[rowCount] = count
+			refuseSeveral(count.Int())
+		}
 		return v, t
 	}
 }

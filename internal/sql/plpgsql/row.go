@@ -43,7 +43,7 @@ func (c *compiler) rowAssignment(v *variable, text string) action {
 		} else {
 			whole = s.Spread(v.fixedTypes())
 		}
-		fields, run := c.storer(s, targets), s.Bind(requireOneRow)
+		fields, run := c.storer(s, targets), c.onlyRow(source, s, func(*exec.Frame) bool { return true })
 		clear := v.clear()
 		return func(f *exec.Frame) signal {
 			if run(f); f.Count == 0 || f.Slots[whole].IsNull() {
@@ -66,11 +66,24 @@ func (v *variable) fixedTypes() (all []types.Type) {
 	return all
 }
 
-func requireOneRow(f *exec.Frame) bool {
-	if f.Count > 1 {
+// onlyRow runs an expression's query to its end, and gives use the first row. It counts the rows before it finds them too many.
+func (c *compiler) onlyRow(source *parse.Statement, s *plan.Statement, use exec.Step) exec.Step {
+	counts, rowCount := plan.NeedsQuery(source), c.rowCount
+	run := s.Bind(func(f *exec.Frame) bool { return f.Count > 1 || use(f) })
+	return func(f *exec.Frame) bool {
+		more := run(f)
+		if counts || f.Count != 1 {
+			f.Slots[rowCount] = types.NewInt(f.Count)
+		}
+		refuseSeveral(f.Count)
+		return more
+	}
+}
+
+func refuseSeveral(rows int64) {
+	if rows > 1 {
 		fail.With("21000", "query returned more than one row")
 	}
-	return true
 }
 
 // yieldRow is yield for an expression that gives a row.
@@ -100,7 +113,7 @@ func (c *compiler) yieldRow(text string) exec.Step {
 	return deferred(func() func(*exec.Frame) bool {
 		s := c.statement(source)
 		yield := c.yieldSpread(s, builtin.PLAssignment)
-		return s.Bind(func(f *exec.Frame) bool { return requireOneRow(f) && yield(f) })
+		return c.onlyRow(source, s, yield)
 	})
 }
 

@@ -41,6 +41,11 @@ type asBound struct{ *runner }
 
 func (b asBound) Zone() *time.Location { return b.op.identity.zone }
 
+// asPrepared is the environment of the literals of a statement that was prepared in another zone.
+type asPrepared struct{ *runner }
+
+func (p asPrepared) Zone() *time.Location { return p.op.preparedIn }
+
 // ClockTime implements engine.Env. An attempt beside an adjudicator is over in microseconds.
 func (r *runner) ClockTime() int64 {
 	if r.session == nil {

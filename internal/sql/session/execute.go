@@ -108,7 +108,7 @@ func (s *Session) startPortal(p *portal) (o op, ok bool) {
 	}
 	s.start()
 	o = s.newOp(opExecute, prepared.statement)
-	o.args, o.argsBy = p.args, p.argsBy
+	o.args, o.argsBy, o.preparedIn = p.args, p.argsBy, prepared.otherZone(s.settings.identity)
 	if prepared.statement.Lifted {
 		o.lifted = p
 	}

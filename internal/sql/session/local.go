@@ -77,6 +77,7 @@ func (s *Session) runLocal(p *portal, limit int) {
 	r.serve(s)
 	local := program{now: int64(s.db.Now()), ops: []op{s.newOp(opExecute, p.prepared.statement)}}
 	local.ops[0].args, local.ops[0].argsBy = p.args, p.argsBy
+	local.ops[0].preparedIn = p.prepared.otherZone(s.settings.identity)
 	err := r.begin(noDatabase{s.ctx}, &local, r.own[:0])
 	if err == nil {
 		r.x.NoteOrigin(asBound{r}) // Its literals must not heed its own set_config.

@@ -1,8 +1,10 @@
 package session
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -35,6 +37,8 @@ type prepared struct {
 	retained *statement
 	// offset is how many characters of a simple query come before the statement's Source.
 	offset int32
+	// under is the identity that the session had at the Parse or the PREPARE. It is nil for any other statement.
+	under *identity
 }
 
 // undo takes back a change that was made behind a statement that may yet fail.
@@ -60,6 +64,29 @@ func (s *Session) newPrepared(st *statement) *prepared {
 
 func (p *prepared) executes() bool { return p.statement.Node.GetExecuteStmt() != nil }
 
+// otherZone returns the zone in which the statement was prepared, if its literals may read differently now. Otherwise it
+// returns nil. As in PostgreSQL, those of a COPY or of a command are read only when it runs.
+func (p *prepared) otherZone(now *identity) *time.Location {
+	if p.under == nil || p.under.zoneName == now.zoneName {
+		return nil
+	}
+	switch p.statement.Node.GetNode().(type) {
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_ExplainStmt, *pg.Node_CallStmt:
+	default:
+		return nil
+	}
+	quotes := false
+	p.statement.Walk(func(node any) {
+		if constant, ok := node.(*pg.A_Const); ok && constant.GetSval() != nil {
+			quotes = true
+		}
+	})
+	if !quotes {
+		return nil
+	}
+	return cmp.Or(p.under.zone, time.UTC)
+}
+
 // results returns the shape whose columns the statement returns.
 func (p *prepared) results() *shape {
 	if p.target != nil {
@@ -70,6 +97,7 @@ func (p *prepared) results() *shape {
 
 func (s *Session) prepare(name string, st *statement) bool {
 	p := s.newPrepared(st)
+	p.under = s.settings.identity
 	if len(name) > maxStatementName {
 		s.Fail(pgerr.New(pgerr.LimitExceeded, "the name of a prepared statement may have %d bytes", maxStatementName))
 		return false

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -131,6 +132,8 @@ type op struct {
 	lifted *portal
 	// binds is set on an opDescribe that also reads the parameters of that portal.
 	binds *portal
+	// preparedIn is the zone of the statement's literals, if that is not the identity's.
+	preparedIn *time.Location
 }
 
 func (o *op) join(p *parts) {
@@ -143,7 +146,7 @@ func (o *op) answers() bool { return o.statement != nil && (o.kind != opFreeze |
 
 // travels reports whether the op may be given to an adjudicator.
 func (o *op) travels() bool {
-	if o.kind >= opFreeze || o.binds != nil {
+	if o.kind >= opFreeze || o.binds != nil || o.preparedIn != nil {
 		return false
 	}
 	return o.statement == nil || o.statement.travels()

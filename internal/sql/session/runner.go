@@ -368,6 +368,10 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 	if err := r.bringBarriers(plan); err != nil {
 		return err
 	}
+	if r.op.preparedIn != nil {
+		r.x.AsPrepared = asPrepared{r}
+		defer func() { r.x.AsPrepared = nil }()
+	}
 	var tag engine.Tag
 	r.columns, r.copy, r.rows = plan.Columns, nil, 0
 	if plan.Copy != nil {

@@ -113,6 +113,9 @@ func tempWordsOf(parsed *parse.Statement) tempWords {
 	switch parsed.Node.GetNode().(type) {
 	case *pg.Node_CreateStmt, *pg.Node_CreateTableAsStmt, *pg.Node_CreateSeqStmt, *pg.Node_ViewStmt, *pg.Node_CreateFunctionStmt, *pg.Node_CreateEnumStmt, *pg.Node_DoStmt:
 	default:
+		if strings.Contains(strings.ToLower(parsed.Text), "current_schema") { // It may have to give the schema's name.
+			return tempWords{use: createsTemporary}
+		}
 		return tempWords{}
 	}
 	words := strings.FieldsFunc(strings.ToLower(parsed.Text), func(r rune) bool { return r != '_' && (r < 'a' || r > 'z') })

@@ -66,23 +66,15 @@ const (
 )
 
 var differences = []difference{
-	{"prepared time", func(c *client) []string {
-		c.describeAs("p", "SELECT extract(epoch FROM timestamptz '1970-01-01')::int")
-		c.must("SET timezone = 'Asia/Tokyo'")
-		return readResult(c.conn.ExecPrepared(c.t.Context(), "p", nil, nil, nil))
-	}, "| 0 |"},
 	{"prepared label", func(c *client) []string {
 		c.must(twoLabels)
 		c.describeAs("p", "SELECT n FROM t WHERE v = 'a'")
 		c.must(swapLabels)
 		return readResult(c.conn.ExecPrepared(c.t.Context(), "p", nil, nil, nil))
 	}, "| 1 |"},
-	{"label in a cursor", lastOf(twoLabels, "BEGIN; DECLARE d CURSOR FOR SELECT v FROM t WHERE n = 1", swapLabels, "FETCH d"), "| b |"},
-	{"label of RETURN NEXT", lastOf(twoLabels,
-		"CREATE FUNCTION f() RETURNS SETOF e LANGUAGE plpgsql AS $$BEGIN RETURN NEXT 'a'; "+swapLabels+"; END$$", "SELECT * FROM f()"), "| b |"},
-	{"count of too many", lastOf(`DO $$DECLARE k int; BEGIN k := n FROM generate_series(1, 3) n;
-		EXCEPTION WHEN cardinality_violation THEN GET DIAGNOSTICS k = ROW_COUNT; RAISE NOTICE 'raised %', k; END$$`), "NOTICE raised 3"},
-	{"temporary schema", lastOf("SET search_path = pg_temp, public", "SELECT current_schema() LIKE 'pg_temp%'"), "| t |"},
+	{"label in a held cursor", lastOf(twoLabels, "DECLARE d CURSOR WITH HOLD FOR SELECT v FROM t WHERE n = 1", swapLabels, "FETCH d"), "| b |"},
+	{"temporary schema in a function", lastOf("CREATE FUNCTION f() RETURNS text LANGUAGE sql AS 'SELECT current_schema()'",
+		tempFirst, "SELECT public.f() ~ '^pg_temp_'"), "| t |"},
 
 	{"parameter in a union", lastOf("DESCRIBE SELECT $1 UNION SELECT 1"), "$1 integer"},
 	{"timeout", lastOf("SET statement_timeout = 100",

@@ -133,7 +133,7 @@ func TestNoColumnThatIsReadIsLeftOut(t *testing.T) {
 }
 
 func TestDifferencesHaveTheAnswersOfPostgreSQL(t *testing.T) {
-	for _, d := range differences {
+	for _, d := range slices.Concat(differences, agreements) {
 		t.Run(d.name, func(t *testing.T) {
 			c := postgres(t)
 			defer c.must("ROLLBACK")

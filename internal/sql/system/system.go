@@ -62,9 +62,9 @@ func sessionFunctions() []plan.Native {
 		scalar("current_user", types.Name, func(f *exec.Frame) types.Value { return types.NewText(f.User) }),
 		scalar("session_user", types.Name, user),
 		ofScope("current_database", types.Name, func(s *plan.Schema, _ arguments) any { return s.Database.Name }),
-		ofScope("current_schema", types.Name, func(s *plan.Schema, _ arguments) any { return orNull(cmp.Or(s.SearchPath(false)...)) }),
+		ofScope("current_schema", types.Name, func(s *plan.Schema, _ arguments) any { return orNull(cmp.Or(s.ShownPath(false)...)) }),
 		ofScope("current_schemas", fail.Must(types.ArrayOf(types.Name)), func(s *plan.Schema, args arguments) any {
-			return append([]string{}, s.SearchPath(args[0].Bool())...)
+			return append([]string{}, s.ShownPath(args[0].Bool())...)
 		}, types.Bool),
 		scalar("getdatabaseencoding", types.Name, fixed("UTF8")),
 		scalar("pg_client_encoding", types.Name, fixed("UTF8")),

@@ -1,0 +1,72 @@
+package sqltest
+
+import "testing"
+
+const (
+	inTokyo   = "SET timezone = 'Asia/Tokyo'"
+	epoch     = "extract(epoch FROM timestamptz '1970-01-01')::int"
+	tempFirst = "SET search_path = pg_temp, public"
+)
+
+func countAfter(statements string) func(*client) []string {
+	return lastOf(`DO $$DECLARE k int; r record; BEGIN ` + statements + `;
+		EXCEPTION WHEN cardinality_violation THEN GET DIAGNOSTICS k = ROW_COUNT; RAISE NOTICE 'raised %', k; END$$`)
+}
+
+// agreements are corners that once differed from PostgreSQL, and their neighbours.
+var agreements = []difference{
+	{"prepared time", func(c *client) []string {
+		c.describeAs("p", "SELECT "+epoch)
+		c.must(inTokyo)
+		return readResult(c.conn.ExecPrepared(c.t.Context(), "p", nil, nil, nil))
+	}, "| 0 |"},
+	{"prepared time and a parameter", func(c *client) []string {
+		c.describeAs("p", "SELECT "+epoch+", extract(epoch FROM $1::timestamptz)::int, timestamptz '1970-01-01'::text")
+		c.must(inTokyo)
+		return readResult(c.conn.ExecPrepared(c.t.Context(), "p", [][]byte{[]byte("1970-01-01")}, nil, nil))
+	}, "| 0 | -32400 | 1970-01-01 09:00:00+09 |"},
+	{"prepared time that is stored", lastOf("CREATE TABLE t (at timestamptz)", inTokyo, "PREPARE p AS INSERT INTO t VALUES ('1970-01-01')",
+		"SET timezone = 'UTC'", "EXECUTE p", "SELECT extract(epoch FROM at)::int, "+epoch+" FROM t"), "| -32400 | 0 |"},
+	{"prepared time in a block", lastOf("PREPARE p AS SELECT "+epoch, "BEGIN; SELECT 1", inTokyo, "EXECUTE p"), "| 0 |"},
+
+	{"label of RETURN NEXT", lastOf(twoLabels,
+		"CREATE FUNCTION f() RETURNS SETOF e LANGUAGE plpgsql AS $$BEGIN RETURN NEXT 'a'; "+swapLabels+"; END$$", "SELECT * FROM f()"), "| b |"},
+	{"label of an OUT parameter", lastOf(twoLabels,
+		"CREATE FUNCTION f(k int, OUT n int, OUT v e[]) LANGUAGE plpgsql AS $$BEGIN n := k; v := '{a}'; "+swapLabels+"; END$$", "SELECT * FROM f(1)"), "| 1 | {b} |"},
+	{"prepared label of a type that is made again", lastOf(twoLabels, "PREPARE p AS SELECT n FROM t WHERE v = 'a'",
+		"DROP TABLE t; DROP TYPE e; CREATE TYPE e AS ENUM ('z', 'a'); CREATE TABLE t AS SELECT 'a'::e AS v, 1 AS n", "EXECUTE p"), "| 1 |"},
+	{"prepared label of what is now text", lastOf(twoLabels, "PREPARE p AS SELECT n FROM t WHERE v = 'a'", "ALTER TABLE t ALTER v TYPE text", "EXECUTE p"), "| 1 |"},
+	{"cursor beside another's label", lastOf(twoLabels, "CREATE TABLE u AS SELECT 1 AS n", "BEGIN; DECLARE d CURSOR FOR TABLE u", swapLabels, "FETCH d"), "| 1 |"},
+	{"cursor after a renaming is undone", lastOf(twoLabels, "BEGIN; DECLARE d CURSOR FOR SELECT v FROM t WHERE n = 1; SAVEPOINT s",
+		swapLabels, "ROLLBACK TO s", "FETCH d"), "| a |"},
+
+	{"count of too many", countAfter("k := n FROM generate_series(1, 3) n"), "NOTICE raised 3"},
+	{"count of too many, bound late", countAfter("EXECUTE 'SELECT 1'; k := n FROM generate_series(1, 3) n"), "NOTICE raised 3"},
+	{"count of too many for a record", countAfter("r := ROW(n) FROM generate_series(1, 3) n"), "NOTICE raised 3"},
+	{"count of a record's query", countAfter("r := ROW(n) FROM generate_series(1, 1) n; RAISE cardinality_violation"), "NOTICE raised 1"},
+	{"count past a record's expression", countAfter("PERFORM generate_series(1, 5); r := ROW(1); RAISE cardinality_violation"), "NOTICE raised 5"},
+	{"count of too many in a subquery", countAfter("PERFORM generate_series(1, 5); k := (SELECT generate_series(1, 3))"), "NOTICE raised 5"},
+
+	{"temporary schema", lastOf(tempFirst, "SELECT current_schema() ~ '^pg_temp_', cardinality(current_schemas(false)), cardinality(current_schemas(true))"), "| t | 2 | 3 |"},
+	{"temporary schema keeps its name", lastOf(tempFirst, "CREATE TABLE public.t AS SELECT current_schema() AS s", "CREATE TABLE u ()",
+		"SELECT s = current_schema() FROM t"), "| t |"},
+	{"temporary schema comes second", lastOf("SET search_path = public, pg_temp", "SELECT current_schemas(false)"), "| {public} |"},
+}
+
+func TestMendedCornersAnswerAsInPostgreSQL(t *testing.T) {
+	for _, d := range agreements {
+		t.Run(d.name, func(t *testing.T) {
+			if err := d.shows(tidewater(t)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestCursorShowsNoOldLabel(t *testing.T) {
+	for _, query := range []string{"SELECT v FROM t", "SELECT v::text FROM t", "SELECT 'a'::e"} {
+		c := tidewater(t)
+		c.must(twoLabels, "BEGIN; DECLARE d CURSOR FOR "+query, swapLabels)
+		c.gives("FETCH d", "ERROR 55006")
+	}
+}
