@@ -9,6 +9,7 @@
 of two. With 200 Mbit/s for all links together, all commits often stalled for about 10 s and clients got 40003, as they did before there
 were preloads. With 300 connections and no cap, west fell 14 s behind. The scripts show a stall, and a site that falls behind, with nine
 clients on narrower links. That the labs had the same causes is likely, and not shown.
+A restore of 20 MB over links of 5 Mbit/s stalled too, and gave up after 76 s, [although it paces itself](restore-stalls-narrow-links.md).
 
 **Cause.** Nothing fits what is under way to the width of the links. `makeWay` does not count a request of under 2 MiB, and its 160 MiB
 would be many seconds of such a link anyway. So seconds of pieces queue. On steady and equal links that does no harm
@@ -23,6 +24,7 @@ given up, and their commits then cross whole too, so the trouble feeds itself. T
 
 **Fix.** None yet. Counting the receipt for a second copy as progress only put the first 40003 off by some seconds, and so did sending
 nothing again. Waiting for the slowest site made the second script pass, but would have one slow site hold up every large commit.
+A restore that sent pieces of 128 KiB did not give up, but had not finished after 150 s, and that change was not kept.
 
 Left to try: have a feed name the preload as a push does; give up no preload while its link is hauling; one window for all of a gateway's
 preloads to a site; have `makeWay` count all that is preloaded; and slow large commits down while a site that is alive falls behind. A lane

@@ -11,6 +11,6 @@
 again behind its own copy.
 
 **Fix.** It begins with one batch. Each that takes under 2 s allows one more, up to 16, and each that fails or takes longer halves the
-number: `backup/throttle.go`. A repeat waits its turn too.
+number: `backup/throttle.go`. A repeat waits its turn too. At 5 Mbit/s [it still fails](many-large-commits-stall-narrow-links.md).
 
 **Cost.** A restore takes about four round trips to reach its full speed.
