@@ -83,6 +83,40 @@ func TestClusterWaitsForAnEntryThatIsBadInEveryCopy(t *testing.T) {
 	}, coarse, func(s *shape) { s.segmentBytes = 1 << 20 })
 }
 
+// East's disk is put back from a snapshot, so the last commit is at central alone, after a bad entry that the others have.
+// The watermark only says that central lacks something, and the others would end the log without it. They must wait until it is mended.
+func TestSealWaitsForAGapThatCanBeFilled(t *testing.T) {
+	script(t, func(s *stage) {
+		old := s.east.disk.copy()
+		s.commitWithoutWest(300 * ms)
+		s.east.disk = old
+		s.central.logFiles()[0].data[200] ^= 0xff
+		s.central.disk.engine.renew(nil) // Or its frontier would show what is missing.
+		heal := s.dropAll(s.machines, only(s.central), replication, "pastEntries")
+		s.startAll()
+		s.runFor(10 * time.Second)
+		heal()
+		s.within(20*time.Second, "all serve", s.allServe)
+	}, coarse, oneFile)
+}
+
+// Both copies of an entry are bad, and both watermarks are old. Only the whole entries after the damage tell of the last commit.
+func TestEntriesAfterDamageCountWhereTheWatermarkIsOld(t *testing.T) {
+	script(t, func(s *stage) {
+		oldEast, oldCentral := s.east.disk.copy(), s.central.disk.copy()
+		s.commitWithoutWest(300 * ms)
+		s.east.disk, s.central.disk = s.east.disk.with(oldEast, watermarkFile), s.central.disk.with(oldCentral, watermarkFile)
+		at := len(s.west.logFiles()[0].data) + 40
+		flip := func(m *machine) { m.logFiles()[0].data[at] ^= 0xff }
+		flip(s.east)
+		flip(s.central)
+		s.expectWait()
+		s.central.kill()
+		flip(s.central)
+		s.central.start()
+	}, coarse, oneFile)
+}
+
 // creditAll writes every card, and waits until the stores have flushed that and the logs are without it.
 func (s *stage) creditAll() {
 	for card := range uint8(s.cards) {
