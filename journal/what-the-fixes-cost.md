@@ -4,7 +4,7 @@ Each [bug's file](bugs/README.md) has its own cost in full. These are the ones t
 
 ## Speed
 
-On Ferrolink only the watermark shows, as 1 to 2 ms more for a commit. These are `bench/run --workload peak --rate 50000 --cards 1000000 --duration 40s`, in turn, on a 32-core machine that ran
+On Ferrolink a commit takes 1 to 2 ms more, for the watermark, and about 7% more CPU in the last series. These are `bench/run --workload peak --rate 50000 --cards 1000000 --duration 40s`, in turn, on a 32-core machine that ran
 nothing else. Every run was on target, and passed its audit.
 
 | commit | p99 above the floor, at the worst site | CPU a commit |
@@ -15,6 +15,8 @@ nothing else. Every run was on target, and passed its audit.
 | c3006bf, beside it | 23, 23 and 22 ms | 198, 218 and 210 µs |
 | 0f3ed47, in a third series | 30, 23 and 23 ms | 236, 220 and 201 µs |
 | c433135, beside it | 31, 25 and 26 ms | 244, 223 and 225 µs |
+| 0f3ed47, in a fourth series | 26, 22 and 23 ms | 219, 203 and 206 µs |
+| a55f505, beside it | 26, 25 and 25 ms | 225, 220 and 217 µs |
 
 Elsewhere:
 

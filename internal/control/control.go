@@ -182,8 +182,22 @@ func (c *Control) isNews(next *cluster.Epoch) bool {
 	case next.Number < c.epoch.Number:
 		return false
 	default:
-		return higher || !slices.ContainsFunc(leaders(c.epoch), c.board.View.Load().Running)
+		return higher || c.otherSitesAreIn(next.Number)
 	}
+}
+
+// otherSitesAreIn reports whether both other sites are within reach, and all their nodes that are have got to an epoch.
+func (c *Control) otherSitesAreIn(number cluster.EpochNumber) bool {
+	view, sites := c.board.View.Load(), map[cluster.Site]bool{}
+	for _, peer := range view.Peers {
+		if peer.Alive && peer.Site != view.Self().Site {
+			if peer.Status.Epoch < number {
+				return false
+			}
+			sites[peer.Site] = true
+		}
+	}
+	return len(sites) == 2
 }
 
 // adopt enters a decided revision. Any node may pass one on, since each has only one successor [R7].

@@ -436,6 +436,52 @@ func TestForgottenRevisionUndoesNoEpoch(t *testing.T) {
 	}, threeNodes, coarse)
 }
 
+// All sites are put back from snapshots, and go on. East then returns on its own disk, which has a later epoch and a lower revision.
+func TestFailOverAdoptsNoEpochThatOneSiteAloneHas(t *testing.T) {
+	script(t, func(s *stage) {
+		s.commit(s.west, credit(1))
+		s.runFor(2 * time.Second)
+		kept, early := s.record, map[*machine]*disk{}
+		for _, m := range s.machines {
+			early[m] = m.disk.copy()
+		}
+		for range 3 {
+			s.handOff()
+		}
+		killAll(s.machines)
+		other, own := s.record.epoch(), s.east.disk
+		for _, m := range s.machines {
+			m.disk = early[m]
+		}
+		s.record = kept
+		clear(s.record.frontiers)
+		s.startAll()
+		s.within(20*time.Second, "all serve", s.allServe)
+		for i := 0; i < 20 && s.record.epoch().Revision <= other.Revision; i++ {
+			s.west.kill()
+			s.west.start()
+			s.runFor(3 * time.Second)
+		}
+		s.commit(s.central, credit(2))
+		running := s.record.epoch()
+		s.expect(running.Number < other.Number && running.Revision > other.Revision, "epoch %d has revision %d, and epoch %d had %d",
+			running.Number, running.Revision, other.Number, other.Revision)
+		s.startOffRecord(s.east, own)
+		s.runFor(5 * time.Second)
+		rest := []*machine{s.central, s.west}
+		killAll(rest)
+		for _, m := range rest {
+			m.start()
+		}
+		s.runFor(5 * time.Second)
+		for _, m := range rest {
+			s.expect(m.process != nil && s.hasRevision(m), "%s keeps to the history that ran", m.id)
+		}
+		s.east.offRecord = false
+		s.wipe(s.east)
+	}, coarse)
+}
+
 // Central and west have a commit. Central is then emptied and west is put back from a snapshot, so the cluster goes on without it.
 // Central's own disk comes back, with the commit in its store.
 func TestStoreBeyondTheCutServesNothing(t *testing.T) {

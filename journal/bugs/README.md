@@ -306,6 +306,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [Commits stopped if one site's disks filled just as another site died, although that one came back](disks-fill-as-another-site-dies.md) |
 | hang | [Stores that were rebuilt from one with a slow disk took 27 s for a few rows](each-chunk-cuts-a-layer.md) |
 | hang | [A transaction that was rolled back for its age kept its table and advisory locks](expired-transaction-keeps-its-locks.md) |
+| hang | [One fail-over had a serving cluster take up the other history of a disk that had come back](fail-over-adopts-another-history.md) |
 | hang | [A node whose disk kept failing its flushes hung, and reported a dead cluster as healthy](failed-flush-freezes-node.md) |
 | hang | [A cluster that served went back an epoch, and stopped for good, when an emptied site's own disks returned](forgotten-revision-undoes-an-epoch.md) |
 | hang | [A site whose logs had dozens of bad entries did not serve for half a minute](gaps-are-mended-one-by-one.md) |

@@ -14,3 +14,4 @@
 **Cost.** None.
 
 **Repair.** A default that names an index, which a dump makes later, or a view that names itself in such a literal, must still be set by hand after the load.
+PostgreSQL 15 does not load its own dump of those either.
