@@ -157,6 +157,7 @@ Elsewhere:
 - A rerun that comes to `SKIP LOCKED` or `NOWAIT` [goes back to its gateway](bugs/rerun-takes-a-locked-row.md), unless it is at the home adjudicator and the epoch is 0.3 s old.
 - An `UPDATE` whose `SET` locks rows of its own table fetches no keys in batches.
 - `TRUNCATE ONLY` of one table [reads it first](bugs/parallel-restore-leaves-tables-empty.md), so in an open transaction it can get 40001 from that table's writers.
+- A new default, check or index that names an object [searches the catalog](bugs/new-table-names-its-namesake.md) for a namesake.
 
 ## Links
 

@@ -152,6 +152,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A transaction that was run again after `ALTER SEQUENCE … MINVALUE` got one value twice](narrowed-sequence-repeats-a-value.md) |
 | wrong answer | [A foreign key that was added after DISABLE TRIGGER ALL let orphans in](new-foreign-key-is-ignored.md) |
 | wrong answer | [A `STABLE` function found no rows after `CREATE INDEX`](new-index-is-empty-to-stable-function.md) |
+| wrong answer | [A new table's default drew from the sequence of a namesake in a later schema](new-table-names-its-namesake.md) |
 | wrong answer | [`nextval('ids'::text)` in a default kept to the sequence that had the name at first](nextval-of-text-binds-early.md) |
 | wrong answer | [NOWAIT and SKIP LOCKED called a row locked that nobody had locked](nowait-finds-free-row-locked.md) |
 | wrong answer | [A function that found no row gave `(,)`, and not NULL](null-row-of-a-function.md) |
@@ -200,6 +201,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A sequence gave values below its new MINVALUE](sequence-goes-below-new-minimum.md) |
 | wrong answer | [A sequence was exhausted at one node while another still had values](sequence-is-exhausted-early.md) |
 | wrong answer | [`set_config` accepted a role that `SET ROLE` refuses](set-config-takes-any-role.md) |
+| wrong answer | [A PL/pgSQL function that returns a set gave a row too many, or too few](set-function-miscounts-its-rows.md) |
 | wrong answer | [`lastval()` gave the value of a `setval` on another sequence](setval-changes-lastval.md) |
 | wrong answer | [`'a.b' SIMILAR TO '[[:alpha:]_]+'` was true](similar-to-loses-its-place-after-a-class.md) |
 | wrong answer | [`SKIP LOCKED` passed over a job that had been made urgent, and let write skew commit](skip-locked-reads-too-little.md) |
@@ -211,6 +213,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A cascade fired the child's statement triggers once for each parent](statement-trigger-fires-for-each-parent.md) |
 | wrong answer | [A store that came back with commits beyond its epoch's cut served rows that no other site had](store-beyond-the-cut-serves.md) |
 | wrong answer | [`TG_ARGV` began at 1 once it was stored in a table](stored-array-begins-at-one.md) |
+| wrong answer | [In a view or a default, `'integer'::regtype` meant a user's enum of that name](stored-regtype-takes-an-enum.md) |
 | wrong answer | [`SET (a, b) = (SELECT …)` took `a` and `b` from different rows](subquery-runs-once-for-each-column.md) |
 | wrong answer | [The copy of a template trusted an index that had been set aside](template-trusts-a-stale-index.md) |
 | wrong answer | [A trigger named `Archive` found the children already deleted](trigger-fires-after-the-cascade.md) |

@@ -25,6 +25,7 @@ These fail, where PostgreSQL goes on.
 | an index with `r IN ('t', 'log')` of a `regclass`, or with a `regclass[]` literal | 42P17 |
 | `ON CONFLICT` names an index whose predicate has a `regproc` literal | 42P10 |
 | `CALL p($1, $2)`, where the parameter for an `INOUT` argument is declared `void` | 42883 |
+| dropping a serial column whose sequence another default of the table uses, even with `CASCADE`; drop that default first. Without `CASCADE` PostgreSQL refuses too, with 2BP01 | 42P01 |
 
 These pass, or fail later, where PostgreSQL refuses them.
 

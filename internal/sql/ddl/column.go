@@ -24,7 +24,11 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd, postpon
 	}
 	c.requireNoEvents(t, "ALTER TABLE")
 	oldChecks, oldIndexes, oldKeys := slices.Clone(t.Checks), len(t.Indexes), len(t.ForeignKeys)
-	c.followColumns(t.Object(), func() { c.addConstraints(t, slices.DeleteFunc(c.addColumn(t, def), postpone)) })
+	c.followColumns(t.Object(), func() {
+		constraints := c.addColumn(t, def)
+		c.addDefault(t, def)
+		c.addConstraints(t, slices.DeleteFunc(constraints, postpone))
+	})
 	validateKeys := func() {
 		for _, key := range t.ForeignKeys[oldKeys:] {
 			c.validateForeignKey(t, key)

@@ -210,12 +210,39 @@ func (c *Change) bindDefault(to types.Type, expr *pg.Node) string {
 
 // defineExpr also lets a literal name a relation that this statement has made, as a dump's CREATE TABLE may.
 func (c *Change) defineExpr(t *catalog.Table, expr *pg.Node, to types.Type) (text string) {
-	define := func(s *plan.Schema) { text = c.usable(s.DefineExpr(c.run.Env, t, expr, to, c.run.Interrupt)) }
-	if err := fail.Try(func() { define(c.before) }); err == nil || pgerr.From(err).Code != "42P01" {
+	var uses []catalog.Dependency
+	define := func(s *plan.Schema) { text, uses = s.DefineExpr(c.run.Env, t, expr, to, c.run.Interrupt) }
+	err := fail.Try(func() { define(c.before) })
+	if err != nil && pgerr.From(err).Code != "42P01" {
 		fail.If(err)
-		return text
+	}
+	if err != nil || c.madeNamesake(uses) {
+		c.payForSearch()
+		define(c.after())
+	}
+	return c.usable(text, uses)
+}
+
+// madeNamesake reports whether this statement has made a table or a sequence with the name of something that a text
+// uses. The new one may come first in the search path.
+func (c *Change) madeNamesake(uses []catalog.Dependency) bool {
+	if len(uses) == 0 {
+		return false
 	}
 	c.payForSearch()
-	define(c.after())
-	return text
+	used, made := map[uint32]bool{}, map[string]bool{}
+	for _, use := range uses {
+		used[use.OID] = true
+	}
+	for o := range c.Catalog.Objects() {
+		if o.OID >= c.before.Catalog.NextOID && (o.Kind == "table" || o.Kind == "sequence") {
+			made[o.Name] = true
+		}
+	}
+	for o := range c.Catalog.Objects() {
+		if used[o.OID] && made[o.Name] {
+			return true
+		}
+	}
+	return false
 }

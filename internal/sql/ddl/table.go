@@ -55,6 +55,9 @@ func (c *Change) createTable(n *pg.CreateStmt) string {
 			fail.Unsupported("CREATE TABLE (LIKE ...)")
 		}
 	}
+	for element := range paced(c, n.TableElts) {
+		c.addDefault(t, element.GetColumnDef())
+	}
 	c.addConstraints(t, constraints)
 	for i := range t.Checks { // There are no older rows.
 		t.Checks[i].NotValid = false
@@ -120,6 +123,7 @@ func appendColumn(t *catalog.Table, column catalog.Column) {
 }
 
 // addColumn returns those of the column's constraints that must wait until the table has all its columns.
+// So must its default, which is left to addDefault.
 func (c *Change) addColumn(t *catalog.Table, def *pg.ColumnDef) (constraints []*pg.Constraint) {
 	plan.CheckCollation(def.CollClause.GetCollname())
 	typ, serial := serialType(def.TypeName)
@@ -142,7 +146,7 @@ func (c *Change) addColumn(t *catalog.Table, def *pg.ColumnDef) (constraints []*
 		case pg.ConstrType_CONSTR_ATTR_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_DEFERRED, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
 			applyAttribute(constraints, k.Contype)
 		case pg.ConstrType_CONSTR_DEFAULT:
-			column.Default, sources = c.bindDefault(column.Type, k.RawExpr), sources+1
+			sources++
 		case pg.ConstrType_CONSTR_IDENTITY:
 			c.makeIdentity(t, i, k)
 			column.NotNull, sources = true, sources+1
@@ -162,6 +166,16 @@ func (c *Change) addColumn(t *catalog.Table, def *pg.ColumnDef) (constraints []*
 		fail.With(parse.SyntaxError, "conflicting NULL/NOT NULL declarations for column %q of table %q", column.Name, t.Name)
 	}
 	return constraints
+}
+
+// addDefault gives a column the default in its definition, if there is one. That may name the sequence of a later column.
+func (c *Change) addDefault(t *catalog.Table, def *pg.ColumnDef) {
+	for _, n := range def.GetConstraints() {
+		if k := n.GetConstraint(); k.Contype == pg.ConstrType_CONSTR_DEFAULT {
+			column := &t.Columns[t.Column(def.Colname)]
+			column.Default = c.bindDefault(column.Type, k.RawExpr)
+		}
+	}
 }
 
 // addConstraints adds the foreign keys last, since one may lead to a key of the table itself.

@@ -150,10 +150,11 @@ func (u *Unit) followRegclass(literal *pg.String, mustExist bool) {
 // enumWritten returns the enum that a type's name in a literal means, or nil.
 func (u *Unit) enumWritten(text string) (e *catalog.Enum, isArray bool) {
 	text, isArray = strings.CutSuffix(strings.TrimSpace(text), "[]")
-	if names, ok := parse.SplitNames(text, '.'); ok && len(names) > 0 {
-		e = u.enumNamed(names)
+	names, ok := parse.SplitNames(text, '.')
+	if !ok || len(names) == 0 || len(names) == 1 && grammarNamesType(text) {
+		return nil, isArray
 	}
-	return e, isArray
+	return u.enumNamed(names), isArray
 }
 
 func (u *Unit) followRegnamespace(literal *pg.String) {

@@ -105,7 +105,7 @@ func (c *compiler) function() func(f *exec.Frame) {
 	}
 	mustReturn := !def.Set && !def.Outputs && !def.ReturnsVoid()
 	finish := func(*exec.Frame) bool { return true }
-	if def.ReturnsVoid() {
+	if def.ReturnsVoid() && !def.Set {
 		finish = c.yield([]exec.Expr{func(*exec.Frame) types.Value { return types.NewText("") }})
 	} else if def.Outputs && !def.Set {
 		finish = c.yieldOutputs()

@@ -43,7 +43,7 @@ func (c *compiler) rowAssignment(v *variable, text string) action {
 		} else {
 			whole = s.Spread(v.fixedTypes())
 		}
-		fields, run := c.storer(s, targets), c.onlyRow(source, s, func(*exec.Frame) bool { return true })
+		fields, run := c.storer(s, targets), c.onlyRow(source, s)
 		clear := v.clear()
 		return func(f *exec.Frame) signal {
 			if run(f); f.Count == 0 || f.Slots[whole].IsNull() {
@@ -66,10 +66,10 @@ func (v *variable) fixedTypes() (all []types.Type) {
 	return all
 }
 
-// onlyRow runs an expression's query to its end, and gives use the first row. It counts the rows before it finds them too many.
-func (c *compiler) onlyRow(source *parse.Statement, s *plan.Statement, use exec.Step) exec.Step {
+// onlyRow runs an expression's query to its end, and leaves its row, if it has one, in the slots. It counts the rows before it finds them too many.
+func (c *compiler) onlyRow(source *parse.Statement, s *plan.Statement) exec.Step {
 	counts, rowCount := plan.NeedsQuery(source), c.rowCount
-	run := s.Bind(func(f *exec.Frame) bool { return f.Count > 1 || use(f) })
+	run := s.Bind(func(*exec.Frame) bool { return true })
 	return func(f *exec.Frame) bool {
 		more := run(f)
 		if counts || f.Count != 1 {
@@ -113,7 +113,13 @@ func (c *compiler) yieldRow(text string) exec.Step {
 	return deferred(func() func(*exec.Frame) bool {
 		s := c.statement(source)
 		yield := c.yieldSpread(s, builtin.PLAssignment)
-		return c.onlyRow(source, s, yield)
+		run := c.onlyRow(source, s)
+		return func(f *exec.Frame) bool {
+			if run(f); f.Count == 0 {
+				return yieldNull(f)
+			}
+			return yield(f)
+		}
 	})
 }
 

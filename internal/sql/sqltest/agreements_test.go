@@ -51,6 +51,32 @@ var agreements = []difference{
 	{"temporary schema keeps its name", lastOf(tempFirst, "CREATE TABLE public.t AS SELECT current_schema() AS s", "CREATE TABLE u ()",
 		"SELECT s = current_schema() FROM t"), "| t |"},
 	{"temporary schema comes second", lastOf("SET search_path = public, pg_temp", "SELECT current_schemas(false)"), "| {public} |"},
+
+	{"new table beside a namesake", lastOf(namesakeInPublic, "CREATE TABLE o (id serial, n bigint DEFAULT nextval('o_id_seq'), r regclass DEFAULT 'o' CHECK (r = 'o'::regclass))",
+		"INSERT INTO o DEFAULT VALUES RETURNING id, n, r"), "| 1 | 2 | o |"},
+	{"later serial beside a namesake", lastOf(namesakeInPublic, "CREATE TABLE o (n bigint DEFAULT nextval('o_id_seq'), id serial)",
+		"INSERT INTO o DEFAULT VALUES RETURNING n, id"), "| 1 | 2 |"},
+	{"namesake with its schema", lastOf(namesakeInPublic, "CREATE TABLE o (id serial, n bigint DEFAULT nextval('public.o_id_seq'))",
+		"INSERT INTO o DEFAULT VALUES RETURNING id, n"), "| 1 | 101 |"},
+	{"temporary table beside a namesake", lastOf("CREATE TABLE log ()", "CREATE TEMP TABLE log (r regclass DEFAULT 'log')",
+		"INSERT INTO log DEFAULT VALUES RETURNING r"), "| log |"},
+	{"later serial", lastOf("CREATE TABLE s (n bigint DEFAULT nextval('s_id_seq'), id serial)", "INSERT INTO s DEFAULT VALUES RETURNING n, id"), "| 1 | 2 |"},
+	{"enum named integer", lastOf(`CREATE TYPE "integer" AS ENUM ('x')`,
+		`CREATE VIEW v AS SELECT 'integer'::regtype::oid a, 'integer[]'::regtype::oid b, '"integer"'::regtype c, 'public.integer'::regtype d`,
+		`ALTER TYPE "integer" RENAME TO e`, "TABLE v"), "| 23 | 1007 | e | e |"},
+	{"empty set of void", countOfSet("void", ""), "| 0 |"},
+	{"RETURN NEXT of several rows", countOfSet("t", "RETURN NEXT t FROM t; EXCEPTION WHEN cardinality_violation THEN NULL;"), "| 0 |"},
+	{"RETURN NEXT of the first row", lastOf("CREATE TABLE t (n int, s text); INSERT INTO t VALUES (1, 'a'), (2, 'b')",
+		"CREATE FUNCTION f() RETURNS SETOF t LANGUAGE plpgsql AS 'BEGIN RETURN NEXT t FROM t WHERE n + 1 = 2; END'", "SELECT * FROM f()"), "| 1 | a |"},
+	{"RETURN NEXT of no row", countOfSet("t", "RETURN NEXT t FROM t WHERE n = 3;"), "| 1 |"},
+}
+
+const namesakeInPublic = "CREATE TABLE o (id serial); SELECT setval('o_id_seq', 100); CREATE SCHEMA app; SET search_path = app, public"
+
+// countOfSet counts the rows of a function that returns a set of a type.
+func countOfSet(of, body string) func(*client) []string {
+	return lastOf("CREATE TABLE t (n int); INSERT INTO t VALUES (1), (2)",
+		"CREATE FUNCTION f() RETURNS SETOF "+of+" LANGUAGE plpgsql AS $$BEGIN "+body+" END$$", "SELECT count(*) FROM f()")
 }
 
 func TestMendedCornersAnswerAsInPostgreSQL(t *testing.T) {

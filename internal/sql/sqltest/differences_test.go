@@ -61,8 +61,9 @@ func inOnePipeline(queries ...string) func(*client) []string {
 }
 
 const (
-	twoLabels  = "CREATE TYPE e AS ENUM ('a', 'b'); CREATE TABLE t (v e, n int); INSERT INTO t VALUES ('a', 1), ('b', 2)"
-	swapLabels = "ALTER TYPE e RENAME VALUE 'a' TO 'c'; ALTER TYPE e RENAME VALUE 'b' TO 'a'; ALTER TYPE e RENAME VALUE 'c' TO 'b'"
+	sharedSerial = "CREATE TABLE s (id serial, n bigint DEFAULT nextval('s_id_seq'))"
+	twoLabels    = "CREATE TYPE e AS ENUM ('a', 'b'); CREATE TABLE t (v e, n int); INSERT INTO t VALUES ('a', 1), ('b', 2)"
+	swapLabels   = "ALTER TYPE e RENAME VALUE 'a' TO 'c'; ALTER TYPE e RENAME VALUE 'b' TO 'a'; ALTER TYPE e RENAME VALUE 'c' TO 'b'"
 )
 
 var differences = []difference{
@@ -92,6 +93,8 @@ var differences = []difference{
 		return c.exchange(&pgproto3.Parse{Query: "CALL p($1, $2)", ParameterOIDs: []uint32{types.Int4.OID, types.Void.OID}},
 			&pgproto3.Bind{Parameters: [][]byte{[]byte("1"), nil}}, &pgproto3.Execute{})
 	}, "1 bound, no error"},
+	{"shared serial with CASCADE", lastOf(sharedSerial, "ALTER TABLE s DROP id CASCADE"), "ALTER TABLE"},
+	{"shared serial", lastOf(sharedSerial, "ALTER TABLE s DROP id"), "ERROR 2BP01"},
 
 	{"update that is ruled out", lastOf(lockedFunction, "RESET ROLE; CREATE TABLE u (n int PRIMARY KEY); GRANT ALL ON u TO public; SET ROLE sqltest_low",
 		"INSERT INTO u VALUES (1) ON CONFLICT (n) DO UPDATE SET n = locked(u.n) WHERE false"), "ERROR 42501"},
