@@ -74,6 +74,25 @@ func TestRerunSeesWritesThatDidNotAbortIt(t *testing.T) {
 	})
 }
 
+// A wait for card 2 moves the snapshot past a write to a part of card 1 that has not been used. Nothing checks
+// that write afterwards, so the transaction must not go on with the card that it has at hand.
+func TestMovedSnapshotShowsThePartsThatWereNotUsed(t *testing.T) {
+	for name, c := range map[string]struct{ before, meanwhile, after step }{
+		"read":    {step{glance, 1, 0}, step{sign, 1, 0}, step{get, 1, 0}},
+		"updated": {step{probe, 1, 0}, credit(1), credit(1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			underBothPlacements(t, func(s *stage) {
+				s.commit(s.west, credit(1), credit(2))
+				op := s.submit(s.east, request{steps: []step{c.before, {lock, 2, 0}, c.after}, interactive: true, pause: time.Second})
+				s.runFor(1300 * ms)
+				rival := s.commit(s.west, c.meanwhile, credit(2))
+				s.expect(s.gets(op, "").Start >= rival.Commit, "the snapshot of %v moves past %v", op, rival)
+			})
+		})
+	}
+}
+
 func TestReplayTakesANewStart(t *testing.T) {
 	for name, r := range map[string]request{
 		"amended":           {steps: []step{{tally, 1, 1}}},
