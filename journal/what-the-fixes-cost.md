@@ -95,6 +95,7 @@ Elsewhere:
 - While a `store.damaged` is kept, each start [looks into up to 256 of its files](bugs/store-that-is-set-aside-shows-nothing.md), and no log ends below the checkpoint that it finds.
 - A disk that comes back with a later epoch, but a lower revision, than the one that runs [takes no part](bugs/forgotten-revision-undoes-an-epoch.md), and must be emptied. That takes two spoiled sites.
 - A node whose store [has got beyond its epoch's cut](bugs/store-beyond-the-cut-serves.md) exits, and must be emptied. That takes two spoiled sites, or commits that an operator gave up. A store's checkpoint is a few bytes longer.
+- So must a node that comes back with [another epoch of the same number](bugs/twin-epochs-are-not-told-apart.md). Pings, checkpoints and revisions name each epoch's founder in 8 bytes, in format 8.
 - Beside an emptied site, a seal [asks the nodes that do not vote](bugs/damaged-forgotten-voter-is-passed-over.md) too, which takes up to 0.15 s and a round trip for each log. It waits if one of those has a log that is damaged beyond the end, or [is stuck](bugs/slow-forgotten-voter-is-passed-over.md).
 - A node [starts over](bugs/decayed-tail-stops-the-seal.md), and drops its clients, if a seal asks it for 1.5 s for an entry that has gone bad on its disk.
 - The cluster waits, and says for what, if a log's entry is bad in every copy, or bad beside an empty or old disk. That includes its last entries. A store that is behind keeps its rows until it is safe to copy them anew.

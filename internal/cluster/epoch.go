@@ -45,6 +45,9 @@ type Epoch struct {
 	Cluster  uint64
 	Number   EpochNumber
 	Revision Revision
+	// Founder is the process that proposed the epoch, or 0 before format 8. Two sites that have forgotten an epoch give its
+	// number out again, but no process lives through that.
+	Founder Boot
 	// Generation rises, to a number that no other history has, whenever a member is abandoned. Revisions of a lower one may be a
 	// history that the cluster has left. So may those of a higher one, unless they descend from this.
 	Generation uint64
@@ -169,6 +172,7 @@ type Log struct {
 // Past is an epoch that has ended. Its commits are those in its logs up to Cut.
 type Past struct {
 	Number     EpochNumber
+	Founder    Boot
 	Start, Cut clock.Timestamp
 	// Holders lists, for each log, the nodes that had some of it when it was sealed.
 	Holders [][]NodeID
@@ -240,11 +244,18 @@ func (e *Epoch) After(ts clock.Timestamp) (Past, bool) {
 
 // Current describes e as a past epoch would be, with its Cut at Never.
 func (e *Epoch) Current() Past {
-	current := Past{Number: e.Number, Start: e.Start, Cut: Never}
+	current := Past{Number: e.Number, Founder: e.Founder, Start: e.Start, Cut: Never}
 	for i := range e.Logs {
 		current.Holders = append(current.Holders, e.Logs[i].Holders)
 	}
 	return current
+}
+
+// HasTwin reports whether e is, or remembers, an epoch of that number with another founder. The two are then of different histories.
+func (e *Epoch) HasTwin(number EpochNumber, founder Boot) bool {
+	return founder != 0 && slices.ContainsFunc(append(slices.Clip(e.Past), e.Current()), func(p Past) bool {
+		return p.Number == number && p.Founder != 0 && p.Founder != founder
+	})
 }
 
 // CutOf returns the cut of an epoch up to e, and false if it has been forgotten.
@@ -267,8 +278,8 @@ func (e *Epoch) Fields(c *wire.Codec) {
 	wire.Fixed(c, &e.Start)
 	wire.Fixed(c, &e.Checkpoint)
 	wire.Int(c, &e.Resumed)
-	forked := len(e.Forks) > 0
-	wire.Flags(c, &e.Fled, &e.FailOver, &forked)
+	forked, founded := len(e.Forks) > 0, e.Founder != 0
+	wire.Flags(c, &e.Fled, &e.FailOver, &forked, &founded)
 	if forked {
 		wire.Slice(c, &e.Forks)
 	}
@@ -281,6 +292,12 @@ func (e *Epoch) Fields(c *wire.Codec) {
 	e.Standby.Fields(c)
 	wire.Slice(c, &e.Council)
 	wire.Slice(c, &e.Past)
+	if founded {
+		wire.Fixed(c, &e.Founder)
+		for i := range e.Past {
+			wire.Fixed(c, &e.Past[i].Founder)
+		}
+	}
 }
 
 // Fields implements wire.Value.

@@ -17,6 +17,8 @@ type Status struct {
 	Cluster  uint64
 	Epoch    EpochNumber
 	Revision Revision
+	// Founder is that of the epoch.
+	Founder Boot
 	// Sealed says that one of the node's logs is sealed in that revision. Settled says that the log which it
 	// leads has made an entry durable under that revision, and so no longer needs its former voters.
 	Sealed, Settled bool
@@ -349,6 +351,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Fixed(c, &s.Cluster)
 	wire.Int(c, &s.Epoch)
 	wire.Int(c, &s.Revision)
+	wire.Fixed(c, &s.Founder)
 	wire.Int(c, &s.Generation)
 	wire.Each(c, &s.Drawn, wire.Int[uint64])
 	wire.Int(c, &s.LostEpoch)

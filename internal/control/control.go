@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/cluster"
 	"tidewater/internal/commitlog"
 	"tidewater/internal/config"
+	"tidewater/internal/frontier"
 	"tidewater/internal/transport"
 )
 
@@ -182,16 +183,27 @@ func (c *Control) isNews(next *cluster.Epoch) bool {
 	case next.Number < c.epoch.Number:
 		return false
 	default:
-		return higher || c.otherSitesAreIn(next.Number)
+		return higher || c.otherSitesAgree(func(s *cluster.Status) bool { return s.Epoch >= next.Number })
 	}
 }
 
-// otherSitesAreIn reports whether both other sites are within reach, and all their nodes that are have got to an epoch.
-func (c *Control) otherSitesAreIn(number cluster.EpochNumber) bool {
+// hear takes in a revision that another node has told of. One that comes from a twin of this node's epoch is never adopted. If both
+// other sites are in that history, this node's files are what is left of the other, and only an operator discards those.
+func (c *Control) hear(next *cluster.Epoch) {
+	switch twin := next.Generation == c.epoch.Generation && next.HasTwin(c.epoch.Number, c.epoch.Founder); {
+	case !twin && c.isNews(next):
+		c.adopt(next)
+	case twin && c.otherSitesAgree(func(s *cluster.Status) bool { return s.Epoch == next.Number && s.Founder == next.Founder }):
+		c.env.Crash(frontier.ErrPastCut)
+	}
+}
+
+// otherSitesAgree reports whether both other sites are within reach, and something holds of all their nodes that are.
+func (c *Control) otherSitesAgree(holds func(*cluster.Status) bool) bool {
 	view, sites := c.board.View.Load(), map[cluster.Site]bool{}
 	for _, peer := range view.Peers {
 		if peer.Alive && peer.Site != view.Self().Site {
-			if peer.Status.Epoch < number {
+			if !holds(peer.Status) {
 				return false
 			}
 			sites[peer.Site] = true
@@ -250,8 +262,8 @@ func (c *Control) Handle(from cluster.Process, message any) {
 	case *transport.Refused:
 		c.peer(m.Node).refused = c.env.Now()
 	case *announcement:
-		if !c.foreign(from.Node, m.epoch.Cluster) && c.mayAdopt(m.epoch) && c.isNews(m.epoch) {
-			c.adopt(m.epoch)
+		if !c.foreign(from.Node, m.epoch.Cluster) && c.mayAdopt(m.epoch) {
+			c.hear(m.epoch)
 		}
 	case *councilMessage:
 		if current(m.revision) {

@@ -101,7 +101,7 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 			p.latest = [2]time.Duration{rtt, p.latest[0]}
 		}
 	}
-	behind := m.status.Revision < c.epoch.Revision || m.status.Epoch < c.epoch.Number
+	behind := m.status.Revision < c.epoch.Revision || m.status.Epoch < c.epoch.Number || c.epoch.HasTwin(m.status.Epoch, m.status.Founder)
 	if behind && c.mayTell(from.Node, m.status) && p.announced.Due(now, 3*pingEvery+2*min(p.rtt, farRoundTrip)) {
 		c.env.Send(from.Node, actor.Control, &announcement{c.epoch})
 	}

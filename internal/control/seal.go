@@ -153,7 +153,7 @@ func highestEnd(reports []report) (highest clock.Timestamp) {
 // any log, is void, and no frontier got there.
 func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, bool) {
 	s, epoch := c.sealing, c.epoch
-	past := cluster.Past{Number: epoch.Number, Start: epoch.Start, Cut: cluster.Never}
+	past := cluster.Past{Number: epoch.Number, Founder: epoch.Founder, Start: epoch.Start, Cut: cluster.Never}
 	if c.lacksStart(view, now) || c.lacksCheckpoint(view, now) {
 		clear(s.reports) // They may be from the very disks that are to be replaced.
 		return past, false

@@ -24,7 +24,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		return c.epoch.Revision > 0 && posted.Load() == uint64(c.epoch.Revision)
 	}
 	status := &cluster.Status{
-		Cluster: c.cluster, Epoch: c.epoch.Number, Revision: c.epoch.Revision, Links: c.links(now),
+		Cluster: c.cluster, Epoch: c.epoch.Number, Revision: c.epoch.Revision, Founder: c.epoch.Founder, Links: c.links(now),
 		Generation: c.generation(), Drawn: c.drawn, LostEpoch: c.lostEpoch(), Blank: c.isBlank(),
 		Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),

@@ -109,14 +109,15 @@ func (f *Follower) Handle(from cluster.Process, message any) {
 	}
 }
 
-// isPastCut reports whether the logs of one epoch have brought the frontier into the time of a later one. No cut lies below a
-// frontier, unless this node was away while two sites' disks were old or empty, or while an operator gave up commits.
+// isPastCut reports whether the logs of one epoch have brought the frontier into the time of a later one, or of its twin.
+// Neither happens, unless this node was away while two sites' disks were old or empty, or while an operator gave up commits.
 func (f *Follower) isPastCut(latest *cluster.Epoch) bool {
-	if f.store.Epoch() == 0 {
+	number, founder := f.store.Epoch()
+	if number == 0 {
 		return false
 	}
 	epoch, known := latest.After(f.store.Frontier() - 1)
-	return known && epoch.Number > f.store.Epoch()
+	return known && epoch.Number > number || latest.HasTwin(number, founder)
 }
 
 // follow points the sources at the epoch that has the next commits.
@@ -187,7 +188,7 @@ func (f *Follower) advance() {
 		return
 	}
 	news := &Advance{Epoch: f.following.Number, Frontier: frontier}
-	f.store.SetEpoch(f.following.Number)
+	f.store.SetEpoch(f.following.Number, f.following.Founder)
 	f.store.Advance(frontier, func(apply func(clock.Timestamp, []keys.Write)) {
 		for {
 			var first *source

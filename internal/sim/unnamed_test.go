@@ -34,8 +34,8 @@ func (d *disk) ageStore(by int) *disk {
 	return d
 }
 
-// epochSize is that of a small number.
-const bootSize, epochSize = 8, 1
+// epochSize is that of a small number and a founder.
+const bootSize, epochSize = 8, 1 + 8
 
 // expectRefusedForGood starts a machine several times, since a process that is refused must not make the files pass for its own.
 func (s *stage) expectRefusedForGood(m *machine, d *disk) {

@@ -74,8 +74,9 @@ type checkpoint struct {
 	owner   cluster.Owner
 	// boot is that of the owner's process, or 0 before format 6.
 	boot cluster.Boot
-	// epoch is as in Store.Epoch.
-	epoch cluster.EpochNumber
+	// epoch and founder are as in Store.Epoch.
+	epoch   cluster.EpochNumber
+	founder cluster.Boot
 }
 
 func (p *checkpoint) Fields(c *wire.Codec) {
@@ -90,6 +91,7 @@ func (p *checkpoint) Fields(c *wire.Codec) {
 	}
 	if !c.Decoding() || c.More() { // And here in formats 6 and 7.
 		wire.Int(c, &p.epoch)
+		wire.Fixed(c, &p.founder)
 	}
 }
 

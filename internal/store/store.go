@@ -82,10 +82,11 @@ type Store struct {
 	env    actor.Env
 	writer *writer
 	age    runningTime
-	// owner, boot and epoch are what the next checkpoint will name.
-	owner cluster.Owner
-	boot  cluster.Boot
-	epoch cluster.EpochNumber
+	// owner, boot, epoch and its founder are what the next checkpoint will name.
+	owner   cluster.Owner
+	boot    cluster.Boot
+	epoch   cluster.EpochNumber
+	founder cluster.Boot
 
 	// mu guards the layers against readers. The core need not hold it to look at them.
 	mu sync.RWMutex
@@ -132,6 +133,7 @@ func Open(env actor.Env, engine Engine, nameAge time.Duration) (*Store, error) {
 		owner:    p.owner,
 		boot:     p.boot,
 		epoch:    p.epoch,
+		founder:  p.founder,
 		complete: p.complete,
 		copied:   map[keys.Bucket]clock.Timestamp{},
 		written:  p, flushed: p, flushedAt: now,
@@ -154,11 +156,13 @@ func (s *Store) Owner() (cluster.Owner, cluster.Boot) { return s.owner, s.boot }
 // SetOwner says whose rows they are from now on.
 func (s *Store) SetOwner(owner cluster.Owner, boot cluster.Boot) { s.owner, s.boot = owner, boot }
 
-// Epoch returns the epoch whose logs brought the frontier to where it is, or 0 if none is known to have.
-func (s *Store) Epoch() cluster.EpochNumber { return s.epoch }
+// Epoch returns the epoch whose logs brought the frontier to where it is, and its founder, or 0 if none is known to have.
+func (s *Store) Epoch() (cluster.EpochNumber, cluster.Boot) { return s.epoch, s.founder }
 
 // SetEpoch says from which epoch's logs the next Advance comes.
-func (s *Store) SetEpoch(number cluster.EpochNumber) { s.epoch = number }
+func (s *Store) SetEpoch(number cluster.EpochNumber, founder cluster.Boot) {
+	s.epoch, s.founder = number, founder
+}
 
 // Held returns the buckets whose writes the store takes.
 func (s *Store) Held() keys.Set { return s.open().held }
@@ -214,7 +218,7 @@ func (s *Store) Hold(buckets keys.Set) { s.cut(s.Frontier(), buckets) }
 
 // Restart discards every row, and moves the frontier ahead to at.
 func (s *Store) Restart(at clock.Timestamp) {
-	s.epoch = 0
+	s.SetEpoch(0, 0)
 	s.cut(at, keys.Set{})
 }
 
@@ -246,7 +250,7 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 	s.layers = append(s.layers, next)
 	s.mu.Unlock()
 
-	p := checkpoint{at: start, complete: s.readable(), running: s.running(), owner: s.owner, boot: s.boot, epoch: s.epoch}
+	p := checkpoint{at: start, complete: s.readable(), running: s.running(), owner: s.owner, boot: s.boot, epoch: s.epoch, founder: s.founder}
 	replaced := p
 	replaced.complete = s.complete
 	cleared := held.Without(old.held).Union(old.held.Without(held))

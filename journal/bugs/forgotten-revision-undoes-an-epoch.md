@@ -13,7 +13,6 @@ node went back to revision 5 of epoch 1, whose seal waited for ever.
 
 **Fix.** Within a generation, no node adopts a revision of an earlier epoch. It adopts a later epoch with a lower revision only if
 [both other sites have it](fail-over-adopts-another-history.md), and it is told of one. In a single history none of this changes anything. Two histories that have each gone on are
-[still not told apart](two-spoiled-disks-lose-a-commit.md) if one is ahead in both numbers, or both are in
-[an epoch of the same number](twin-epochs-are-not-told-apart.md), which can make the nodes that serve panic.
+told apart by [the founders of their epochs](twin-epochs-are-not-told-apart.md), within the limits that are given there.
 
 **Cost.** A disk that comes back with a later epoch, but a lower revision, than the one that runs takes no part, and must be emptied. That was read, and not run.

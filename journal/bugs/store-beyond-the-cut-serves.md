@@ -14,7 +14,7 @@ which then passed for one of the next epoch.
 
 **Fix.** A store's checkpoint names the epoch whose logs last moved its frontier. A node that hears of a cut of that epoch below the frontier exits, and leaves the
 store as it is: `isPastCut` in `frontier/follower.go`. A store that has applied nothing since an upgrade names no epoch, and is not judged.
-One whose epoch the cluster has forgotten, and whose number it has given out again, [still serves](twin-epochs-are-not-told-apart.md).
+One whose epoch the cluster has forgotten, and whose number it has given out again, [needed another fix](twin-epochs-are-not-told-apart.md).
 
 **Cost.** The checkpoint is a few bytes longer. Such a node needs an operator, even if it got beyond the cut by no commit at all. The commits are not brought back.
 
