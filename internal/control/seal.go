@@ -459,9 +459,15 @@ func AheadOfLogs(view *cluster.View) cluster.NodeID {
 }
 
 // HasLostEpoch returns a node within reach that has a log or a watermark of a later epoch than the view's, and no revision of it, or "".
+// A node counts too if its revision of a later epoch is no higher than the view's, which one history cannot have.
 func HasLostEpoch(view *cluster.View) cluster.NodeID {
 	for _, peer := range view.Peers {
-		if peer.Alive && (peer.Status.LostEpoch > view.Epoch.Number || peer.Status.Voted.Follows(view.Epoch)) {
+		if !peer.Alive {
+			continue
+		}
+		s, e := peer.Status, view.Epoch
+		crossed := s.Generation == e.Generation && s.Epoch > e.Number && s.Revision <= e.Revision
+		if crossed || s.LostEpoch > e.Number || s.Voted.Follows(e) {
 			return peer.Node
 		}
 	}
