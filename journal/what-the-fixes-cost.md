@@ -94,6 +94,7 @@ Elsewhere:
 - Nor does a log end [below what some node knows to be durable](bugs/log-ends-below-what-a-header-knows.md), or an epoch [whose successor a watermark tells of](bugs/watermark-of-a-forgotten-epoch.md). That takes bad disks in two sites. Pings and the watermark are a few bytes longer, in format 8.
 - While a `store.damaged` is kept, each start [looks into up to 256 of its files](bugs/store-that-is-set-aside-shows-nothing.md), and no log ends below the checkpoint that it finds.
 - A disk that comes back with a later epoch, but a lower revision, than the one that runs [takes no part](bugs/forgotten-revision-undoes-an-epoch.md), and must be emptied. That takes two spoiled sites.
+- No epoch ends while a node within reach [is in a later one with no higher revision](bugs/two-returned-sites-outvote-the-epoch.md). That takes two spoiled sites.
 - A node whose store [has got beyond its epoch's cut](bugs/store-beyond-the-cut-serves.md) exits, and must be emptied. That takes two spoiled sites, or commits that an operator gave up. A store's checkpoint is a few bytes longer.
 - So must a node that comes back with [another epoch of the same number](bugs/twin-epochs-are-not-told-apart.md). Pings, checkpoints and revisions name each epoch's founder in 8 bytes, in format 8.
 - Beside an emptied site, a seal [asks the nodes that do not vote](bugs/damaged-forgotten-voter-is-passed-over.md) too, which takes up to 0.15 s and a round trip for each log. It waits if one of those has a log that is damaged beyond the end, or [is stuck](bugs/slow-forgotten-voter-is-passed-over.md).
@@ -148,6 +149,7 @@ Elsewhere:
 - After a function has changed the roles, the rest of its statement [checks privileges at each call](bugs/loop-keeps-a-revoked-role.md).
 - A transaction with [`DISCARD SEQUENCES` after another statement](bugs/discard-sequences-gets-40001.md) is run again only at its gateway.
 - A statement [is refused at its start](bugs/unreached-call-needs-no-execute.md) for a function that its role may not call, even if it has no rows.
+- `DISCARD ALL` and `DISCARD TEMP` [wait for up to 2 s](bugs/discard-aborts-the-next-transaction.md) until the temporary objects are dropped.
 - A `READ ONLY` transaction that [writes a temporary table](bugs/read-only-refuses-temporary-tables.md) takes a commit, and can get 40001.
 - A `Bind` whose [parameters cannot be judged at once](bugs/bad-parameter-passes-bind.md), and which its `Execute` does not follow, keeps its request at the gateway. Alone it costs one.
 - A lone Parse costs one, and so does reading a sequence's `last_value`.

@@ -68,6 +68,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [Two sites deleted intact rows while their logs were away, and the loss of the third then lost them](stores-discard-rows-while-logs-are-away.md) |
 | lost data | [Two sites started on empty data folders, and the cluster silently went back to what the third had](two-emptied-sites-go-on.md) |
 | lost data | [Two nodes started on empty data folders, and the cluster silently went on without their last commits](two-emptied-voters-go-on.md) |
+| lost data | [Two sites that came back on their own disks went on without the commits that the third had made meanwhile](two-returned-sites-outvote-the-epoch.md) |
 | lost data | [Two sites lost the file `control`, and the cluster went on without commits that both still had in their logs](two-sites-lose-control-files.md) |
 | lost data | [An UPDATE undid what its own trigger had done to a later row](update-overwrites-its-triggers-write.md) |
 | lost data | [After two sites were spoiled, an epoch was ended a second time, although a watermark told of its successor](watermark-of-a-forgotten-epoch.md) |
@@ -379,6 +380,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Near the end of a range, one of many callers waited 14 to 17 s for `nextval`](crowd-waits-near-a-sequences-end.md) |
 | promise | [`SKIP LOCKED` behind a cursor gave a row that another transaction had locked](cursor-takes-a-locked-row.md) |
 | promise | [A cut that moved to another site paused commits for over 3 s](cut-that-moves-pauses-too-long.md) |
+| promise | [After `DISCARD ALL`, the connection's own next transaction could get 40001](discard-aborts-the-next-transaction.md) |
 | promise | [A one-message transaction with `DISCARD SEQUENCES` after a write could get 40001](discard-sequences-gets-40001.md) |
 | promise | [`member drain` could print "512 of the 256 buckets"](drain-counts-buckets-twice.md) |
 | promise | [`DROP OWNED` and `REASSIGN OWNED` were refused to a role's members](drop-owned-needs-a-superuser.md) |

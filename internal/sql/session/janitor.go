@@ -29,7 +29,7 @@ type janitor struct {
 
 	mu      sync.Mutex
 	made    int
-	waiting []catalog.Namespace
+	waiting []doomed
 	// searched is set once a catalog has been searched for the schemas of earlier processes.
 	searched bool
 	// building has the names of the builds that this process is running.
@@ -138,21 +138,29 @@ func (j *janitor) sweep(e *Engine, db txn.Database, c *catalog.Catalog) {
 	}
 }
 
-// drop has one goroutine drop the schemas in turn, since schema changes go one at a time anyway.
-func (j *janitor) drop(e *Engine, db txn.Database, schema catalog.Namespace) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if j.waiting = append(j.waiting, schema); len(j.waiting) > 1 {
-		return
-	}
-	go func() {
-		for next, more := schema, true; more; next, more = j.finish() {
-			e.dropSchema(db, next)
-		}
-	}()
+// doomed is a schema that is to be dropped, and a channel that is closed once that has been tried.
+type doomed struct {
+	schema catalog.Namespace
+	done   chan struct{}
 }
 
-func (j *janitor) finish() (next catalog.Namespace, more bool) {
+// drop has one goroutine drop the schemas in turn, since schema changes go one at a time anyway.
+func (j *janitor) drop(e *Engine, db txn.Database, schema catalog.Namespace) (done <-chan struct{}) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	first := doomed{schema, make(chan struct{})}
+	if j.waiting = append(j.waiting, first); len(j.waiting) == 1 {
+		go func() {
+			for next, more := first, true; more; next, more = j.finish() {
+				e.dropSchema(db, next.schema)
+				close(next.done)
+			}
+		}()
+	}
+	return first.done
+}
+
+func (j *janitor) finish() (next doomed, more bool) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.waiting = j.waiting[1:]; len(j.waiting) == 0 {

@@ -102,7 +102,9 @@ type Session struct {
 
 	// discarded is what DISCARD TEMP has taken from temporary in this transaction.
 	temporary, discarded temporary
-	draws                draws
+	// dropped, if not nil, is closed when the janitor has dropped what was discarded last.
+	dropped <-chan struct{}
+	draws   draws
 	// currvals has what earlier transactions drew last from each sequence, and lastDrawn is the latest one.
 	currvals  map[catalog.SequenceID]int64
 	lastDrawn catalog.SequenceID
@@ -334,6 +336,7 @@ func (s *Session) ready() {
 		s.releaseLocks()
 	}
 	s.task.End()
+	s.awaitDrop()
 	if l := s.listening.listener; l != nil && s.block == noBlock {
 		// As in PostgreSQL, what the client has seen committed is delivered before it may go on.
 		l.CatchUp(s.ctx, max(s.last.Start, s.last.Commit))

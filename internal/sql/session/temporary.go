@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -129,9 +130,25 @@ func tempWordsOf(parsed *parse.Statement) tempWords {
 // discardTemporary leaves the session's temporary objects to be dropped, and forgets them at once.
 func (s *Session) discardTemporary() {
 	if name := s.temporary.schema; name != "" {
-		s.engine.janitor.drop(s.engine, s.db, catalog.Namespace{Database: s.defaults.identity.scope.Database, Schema: name})
+		s.dropped = s.engine.janitor.drop(s.engine, s.db, catalog.Namespace{Database: s.defaults.identity.scope.Database, Schema: name})
 		s.temporary = temporary{}
 	}
+}
+
+// dropWait is how long the request of a DISCARD waits for the janitor, which may be behind.
+const dropWait = 2 * time.Second
+
+// awaitDrop ends a request. The drop is a schema change, which could abort the connection's own next transaction.
+func (s *Session) awaitDrop() {
+	if s.dropped == nil || s.open != nil {
+		return
+	}
+	select {
+	case <-s.dropped:
+	case <-s.ctx.Done():
+	case <-time.After(dropWait):
+	}
+	s.dropped = nil
 }
 
 // setTemporaryAside is discardTemporary until the transaction ends.
