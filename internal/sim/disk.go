@@ -101,11 +101,17 @@ func (d *disk) losePower(random *rand.Rand) {
 // scramble lets what was not synced outlast a power loss at its full length, but with zeros or garbage in some part.
 func (n *inode) scramble(random *rand.Rand) {
 	from := n.synced + random.IntN(len(n.data)-n.synced)
-	n.spared = append(n.spared, wholeRecords(n.data[n.synced:from])...)
+	written := slices.Clone(n.data)
 	hole, garbage := n.data[from:from+1+random.IntN(len(n.data)-from)], random.IntN(2)
 	for i := range hole {
 		hole[i] = byte(garbage * random.IntN(256))
 	}
+	// A zero in place of a zero harms no record.
+	intact := from
+	for intact < len(written) && n.data[intact] == written[intact] {
+		intact++
+	}
+	n.spared = append(n.spared, wholeRecords(n.data[n.synced:intact])...)
 	n.synced, n.hole = len(n.data), from
 }
 
