@@ -258,8 +258,27 @@ func (r *replica) placeOthersBy(g *fragment) {
 	}
 }
 
+// countOn has a fragment count its gap from the last of the adjacent runs that the missing entries lie in.
+// A gap may be filled from its middle, which begins another run, and firstIn counts within one.
+func (r *replica) countOn(g *fragment) {
+	for i := 0; g.gap != unknownGap && i+1 < len(r.runs); i++ {
+		f := r.runs[i]
+		if g.from < f.first || g.from >= f.next() || f.next() != r.runs[i+1].first {
+			continue
+		}
+		gap := g.gap
+		for _, p := range f.places[g.from-f.first:] {
+			gap -= recordHeader + int64(p.size)
+		}
+		if gap > 0 {
+			g.from, g.gap = f.next(), gap
+		}
+	}
+}
+
 // attach appends a fragment's next entries to a run that has reached it.
 func (r *replica) attach(g *fragment) {
+	r.countOn(g)
 	for i, f := range r.runs {
 		first, ok := g.firstIn(f)
 		if !ok || f.next() >= first+uint64(len(g.places)) || !r.hasRoomAfter(i) {
