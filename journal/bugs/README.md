@@ -10,6 +10,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [An acknowledged commit is lost if both its disks are spoiled, and one of them goes back whole](two-spoiled-disks-lose-a-commit.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
+| hang | [With one site away, a node that had been cut off stayed behind, and its site did not serve](node-stays-behind-while-a-site-is-away.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
@@ -21,6 +22,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
+| promise | [A large commit on a lossy link can be refused only after 15 s](refusal-after-a-preload-comes-late.md) |
 | promise | [In a line of over 55 s, a retry that begins otherwise, and sends its write and its COMMIT together, can need a sixth try](retry-that-commits-at-once-needs-a-sixth-try.md) |
 | promise | [A transaction whose scans take longer than the commit logs keep anything gets 54000 while others write its tables](scans-outlast-the-logs.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
@@ -314,6 +316,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [One fail-over had a serving cluster take up the other history of a disk that had come back](fail-over-adopts-another-history.md) |
 | hang | [A node whose disk kept failing its flushes hung, and reported a dead cluster as healthy](failed-flush-freezes-node.md) |
 | hang | [A cluster that served went back an epoch, and stopped for good, when an emptied site's own disks returned](forgotten-revision-undoes-an-epoch.md) |
+| hang | [A damaged log's last good entry was never used, and the cluster waited for good](fragment-is-not-placed-after-two-runs.md) |
 | hang | [A site whose logs had dozens of bad entries did not serve for half a minute](gaps-are-mended-one-by-one.md) |
 | hang | [Commits waited a second when they came back to a link that had been very lossy](healed-link-is-slow-to-return.md) |
 | hang | [A link that had been very lossy stayed dead for some nodes after it had healed](healed-link-stays-dead.md) |

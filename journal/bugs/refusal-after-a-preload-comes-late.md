@@ -1,0 +1,15 @@
+# A large commit on a lossy link can be refused only after 15 s
+
+- **Kind:** promise
+- **State:** open
+- **Test:** `TestRefusalAfterASlowPreloadComesInTime` in `internal/sim`
+- **Found by:** the simulator
+
+**How it showed.** In seed 42074350, a large commit's writes took 9.7 s to go ahead of it, over links that lost 30%. Disks in two sites had stuck
+meanwhile, and it got 57P03 after 14.8 s. The limit is 10 s. Nothing was committed.
+
+**Cause.** The time of a preload counts as progress, so the wait that follows has its own deadline.
+
+**Fix.** None has been tried. To count the preload against the deadline would refuse every large commit on a narrow link.
+
+**Cost.** None.
