@@ -7,10 +7,13 @@
 
 **How it showed.** In seed 42107090 with an operator, under `spread`, with one node at east and two at west. West-1 was cut off for 3 s. Central
 went away meanwhile, and then all the others restarted. East served again, but west-1's frontier stayed where it was for the 94 s that central was away, and
-both nodes of west refused their clients with 57P03. Nothing named a site that they waited for. It is the only such run among 12,000 with an operator.
+both nodes of west refused their clients with 57P03. Status said to bring central back, but did not list it as awaited. It is the only such run among 12,000 with an operator.
 
-**Cause.** Not known. The seed passed at e22cf7f, which may only mean that it told another story there.
+**Cause.** East had rightly trimmed 0.9 s of a log that west-1 lacked, since two sites had flushed it. That is known only in memory, and the restart
+erased it. Without central it cannot be learned again, so west-1 never finds it safe to copy its store anew (`superseded` in `frontier/repair.go`).
+A script shows the same under `auto`, and at e44cd9a. No data is at risk.
 
-**Fix.** None has been tried. Use the site that serves, and bring back the one that is away.
+**Fix.** None has been tried. Left to try: save that timestamp before trimming, and load it at a start.
+Meanwhile use the site that serves, and bring back the one that is away. To empty the node does not help.
 
 **Cost.** None.
