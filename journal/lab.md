@@ -17,7 +17,7 @@ that is paused or dead. There is no supervisor to keep alive or to ask.
 **Links.** Bytes wait in the sender's memory, and one goroutine a node writes them when they are due.
 We did not build a proxy between the nodes: it would add a read and a write to every message, in a
 process whose CPU nobody counts. The timer did need a measurement. Lateness of a 35 ms link, in µs, from
-`go test ./internal/lab/fault -run - -bench Lateness -benchtime 20000x` at 8768817's network code, three
+`go test ./internal/harness/lab/fault -run - -bench Lateness -benchtime 20000x` at 8768817's network code, three
 alternating runs on a shared 32-core machine:
 
 | timer | p50 | p99 |

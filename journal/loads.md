@@ -7,7 +7,7 @@ TPC-C found. They had to run beside `peak`, in one command, with every audit sti
 
 - **More requests in Ferrolink's own schedule.** `storm` was added that way, and its cases are in six files. Five more would have buried the fares.
 - **A program for each.** Then a run beside `peak` is two processes with two clocks, and each must learn again how to leave a lost node.
-- **A small interface** (`42662b7`), which we chose. An [application](../internal/workload/app/app.go) gives its SQL, draws a transaction and audits
+- **A small interface** (`42662b7`), which we chose. An [application](../internal/harness/workload/app/app.go) gives its SQL, draws a transaction and audits
   its receipts. The frame has the connections, the loops, the retries and the figures. Ferrolink stays outside it, since it sends without allocating and
   keeps sums in place of receipts.
 

@@ -5,7 +5,7 @@
 Twelve machines topped out near 240,000 commits a second, with the adjudicator's core never idle. Nine commits in
 ten were reruns, since every fare account is hot, and a rerun was over half of a commit's cost.
 
-`go test ./internal/node -run - -bench AdjudicatorsMachine` records what 24 real gateways send for 1.5 s of `peak` at
+`go test ./internal/server/node -run - -bench AdjudicatorsMachine` records what 24 real gateways send for 1.5 s of `peak` at
 400,000 a second, and plays it to one adjudicator and its log. Figures are for one commit, and from that benchmark unless it says
 otherwise. Its machine was shared and busy, so only runs in turn can be compared.
 

@@ -25,7 +25,7 @@ that is new after a fail-over never has to ask. Parameters go as the client sent
 knows their types. The columns of a result go as a 4-byte guess, and come back only if it was wrong. A random seed goes
 only with statements that have been seen to use one.
 
-At cfadaf9 (the runs on 1 to 4 threads a few commits later), `go test ./internal/pgwire -bench .`, on a shared machine, with transactions that cost nothing:
+At cfadaf9 (the runs on 1 to 4 threads a few commits later), `go test ./internal/server/pgwire -bench .`, on a shared machine, with transactions that cost nothing:
 
 | what | figure |
 | --- | --- |

@@ -23,7 +23,7 @@ times a second. The same core sends to west, so nothing committed meanwhile. In 
 ## The cure, in two steps
 
 1. `66abcfc`. Messages carry a *pass*, which counts how often the leader has gone back, and it ignores bad news of an earlier one
-   (now in [lane.go](../internal/commitlog/lane.go)). Central's p99 was then 158, 129, 217, 129 and 129 ms.
+   (now in [lane.go](../internal/storage/commitlog/lane.go)). Central's p99 was then 158, 129, 217, 129 and 129 ms.
 2. `109ae43`. Both bad runs were the first on a new virtual machine, where memory is dear at its first use: a turn that sent 3 MB took 40 to 65 ms.
    Filling the memory that earlier runs had used made every run such a one. In three of four, the gap was repaired twice, the second
    time with 8 MB. The resent window overlapped the probe, and Raft drops an append whole if it begins below the follower's commit index, so the next was

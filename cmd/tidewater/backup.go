@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/admin"
-	"tidewater/internal/backup"
+	"tidewater/internal/server/admin"
+	"tidewater/internal/server/backup"
 )
 
 func init() { root.AddCommand(newBackup(), newRestore()) }

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/certs"
-	"tidewater/internal/config"
+	"tidewater/internal/base/certs"
+	"tidewater/internal/base/config"
 )
 
 func init() { root.AddCommand(newCerts()) }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/check"
+	"tidewater/internal/harness/check"
 )
 
 func init() { root.AddCommand(newCheck()) }

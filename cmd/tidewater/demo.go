@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/demo"
-	"tidewater/internal/lab"
-	"tidewater/internal/workload"
+	"tidewater/internal/harness/demo"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/workload"
 )
 
 func init() { root.AddCommand(newDemo(), newBench()) }

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/demo"
-	"tidewater/internal/drill"
-	"tidewater/internal/lab"
-	"tidewater/internal/workload"
+	"tidewater/internal/harness/demo"
+	"tidewater/internal/harness/drill"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/workload"
 )
 
 func init() { root.AddCommand(newDrill()) }

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"tidewater/internal/lab"
-	"tidewater/internal/lab/fault"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/lab/fault"
 )
 
 var labCommand = &cobra.Command{

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/admin"
-	"tidewater/internal/config"
+	"tidewater/internal/base/config"
+	"tidewater/internal/server/admin"
 )
 
 func init() {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/config"
-	"tidewater/internal/lab"
-	"tidewater/internal/node"
+	"tidewater/internal/base/config"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/server/node"
 )
 
 func init() {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/sim"
+	"tidewater/internal/harness/sim"
 )
 
 func init() { root.AddCommand(newSimulate()) }

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/admin"
-	"tidewater/internal/node"
+	"tidewater/internal/server/admin"
+	"tidewater/internal/server/node"
 )
 
 func init() { root.AddCommand(newStatus()) }

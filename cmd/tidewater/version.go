@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/wire"
+	"tidewater/internal/base/wire"
 )
 
 // release is the one that this source leads up to.

@@ -16,9 +16,9 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/term"
 
-	"tidewater/internal/drill"
-	"tidewater/internal/lab"
-	"tidewater/internal/workload"
+	"tidewater/internal/harness/drill"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/workload"
 )
 
 var workloadCommand = &cobra.Command{

@@ -5,15 +5,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/commitlog"
-	"tidewater/internal/conflict"
-	"tidewater/internal/keys"
-	"tidewater/internal/store"
+	"tidewater/internal/adjudicator/conflict"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/store"
 	"tidewater/internal/transport"
-	"tidewater/internal/wire"
 )
 
 const (

@@ -1,8 +1,8 @@
 package adjudicator
 
 import (
-	"tidewater/internal/keys"
-	"tidewater/internal/recent"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
 )
 
 // Most conflicts are over rows that a transaction only adds to. A rerun would then give the same

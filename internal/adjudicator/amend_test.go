@@ -3,7 +3,7 @@ package adjudicator
 import (
 	"testing"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 )
 
 func TestRowsThatHaveGrownMuchAreNotAmended(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"sort"
 	"time"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/keys"
 )
 
 // Every other transaction waits while one is run again. So each rerun has an allowance, and the costly

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/conflict"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/store"
+	"tidewater/internal/adjudicator/conflict"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/storage/store"
 	"tidewater/internal/transport"
-	"tidewater/internal/wire"
 )
 
 // costing makes the bench's reruns take the work that cost gives for a request's number, and returns the

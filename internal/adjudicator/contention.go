@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/cluster"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
 )
 
 // A row that several sites' adjudicators take in turns changes hands about ten times a second, and

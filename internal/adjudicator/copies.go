@@ -3,12 +3,12 @@ package adjudicator
 import (
 	"slices"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/reservation"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/adjudicator/reservation"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/transport"
-	"tidewater/internal/wire"
 )
 
 // Where there are several adjudicators, home copies each reservation that it grants to the others, and answers its

@@ -1,11 +1,11 @@
 package adjudicator
 
 import (
-	"tidewater/internal/actor"
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/transport"
-	"tidewater/internal/wire"
 )
 
 func init() {

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
-	"tidewater/internal/recent"
-	"tidewater/internal/store"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
 )
 
 // When a counter's value keys the rows that a transaction inserts, each rerun must know that keys

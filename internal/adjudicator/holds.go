@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/conflict"
-	"tidewater/internal/keys"
-	"tidewater/internal/wire"
+	"tidewater/internal/adjudicator/conflict"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 )
 
 // A transaction needs a hold at each adjudicator that owns some of its keys and does not decide it.

@@ -3,10 +3,10 @@ package adjudicator
 import (
 	"bytes"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
 )
 
 // hold is what a transaction needs of one adjudicator while it is being decided: its written keys to itself,

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 )
 
 const (

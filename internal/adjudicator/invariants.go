@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater/internal/lock"
-	"tidewater/internal/reservation"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/adjudicator/reservation"
 )
 
 // CheckInvariants returns an error if the adjudicator's state contradicts itself. It is slow, and for the

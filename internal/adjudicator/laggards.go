@@ -3,8 +3,8 @@ package adjudicator
 import (
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
 )
 
 // A lease is of use only to a client whose snapshot reaches it, and whose commit comes back, in about a round trip. The

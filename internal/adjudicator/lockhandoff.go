@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/lock"
-	"tidewater/internal/reservation"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/adjudicator/reservation"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/transport"
-	"tidewater/internal/wire"
 )
 
 // An epoch can end with no fault, and a client that has its rows is then still promised that it will not conflict. Its

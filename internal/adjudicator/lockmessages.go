@@ -3,12 +3,12 @@ package adjudicator
 import (
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/reservation"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/adjudicator/reservation"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/transport"
-	"tidewater/internal/wire"
 )
 
 // LockRequest asks the epoch's home adjudicator for a reservation.

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/conflict"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/reservation"
+	"tidewater/internal/adjudicator/conflict"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/adjudicator/reservation"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/transport"
 )
 

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sort"
 
-	"tidewater/internal/conflict"
-	"tidewater/internal/keys"
-	"tidewater/internal/recent"
+	"tidewater/internal/adjudicator/conflict"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
 )
 
 // A grant brings the versions that have been written since the transaction read. A transaction may have a million keys and

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"testing"
 
-	"tidewater/internal/conflict"
-	"tidewater/internal/keys"
-	"tidewater/internal/recent"
+	"tidewater/internal/adjudicator/conflict"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
 )
 
 func numbered(n int) keys.Key {

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/actor/actortest"
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/actor/actortest"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/transport"
-	"tidewater/internal/wire"
 )
 
 // A rerun on a catalog of catalogBytes takes rerunTakes.

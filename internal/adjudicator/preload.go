@@ -3,9 +3,9 @@ package adjudicator
 import (
 	"slices"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/transport"
-	"tidewater/internal/wire"
 )
 
 // EncodeWrites returns the request's writes as its commit will have them, unless it is amended or run again.

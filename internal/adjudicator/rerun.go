@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/recent"
-	"tidewater/internal/store"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
 )
 
 // A one-message transaction that conflicts is run again here, on the newest accepted values. So a

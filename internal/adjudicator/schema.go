@@ -3,7 +3,7 @@ package adjudicator
 import (
 	"slices"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 )
 
 // Every transaction relies on a few definitions, and they hardly ever change. So they are left as

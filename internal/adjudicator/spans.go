@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/conflict"
-	"tidewater/internal/keys"
-	"tidewater/internal/recent"
-	"tidewater/internal/store"
+	"tidewater/internal/adjudicator/conflict"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 )
 
 // Match reports whether a scan wants a row.
-type Match = conflict.Match
+type Match = keys.Match
 
 // spanItem is a span that a transaction read. Only the coordinator knows its filter. Other owners hold
 // the whole span, and tell it what was written there.

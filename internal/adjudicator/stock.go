@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
-	"tidewater/internal/recent"
-	"tidewater/internal/store"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
 )
 
 // When all transactions take the next job from a queue by way of an index, each rerun finds in the

@@ -3,12 +3,12 @@ package adjudicator
 import (
 	"slices"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/commitlog"
-	"tidewater/internal/conflict"
+	"tidewater/internal/adjudicator/conflict"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/transport"
-	"tidewater/internal/wire"
 )
 
 // A lone adjudicator that succeeds another begins with the end of that one's log. So it can check the requests

@@ -1,6 +1,6 @@
 package adjudicator
 
-import "tidewater/internal/cluster"
+import "tidewater/internal/base/cluster"
 
 // Checking and remembering a key each begin with a cache miss. So requests that nothing is likely to
 // stop are gathered in a wave, whose misses are all taken at once, and are then decided one by one.

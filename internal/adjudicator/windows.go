@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/keys"
-	"tidewater/internal/recent"
-	"tidewater/internal/store"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
 )
 
 // When all transactions scan the end of one range, for the next number or the next job, each finds its

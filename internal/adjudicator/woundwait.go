@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/lock"
+	"tidewater/internal/adjudicator/lock"
 )
 
 // A hold that cannot be granted is parked on one hold that is in its way, and looks again when that one

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/commitlog"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/storage/commitlog"
 )
 
 // A node that has restarted cannot tell whether its disk is old, so the cluster sometimes waits for nodes

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/cluster"
 )
 
 // Every commit enters and leaves an adjudicator's site. If that site's links carry less than the commits need, all sites

@@ -15,12 +15,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/commitlog"
-	"tidewater/internal/config"
-	"tidewater/internal/frontier"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/config"
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/frontier"
 	"tidewater/internal/transport"
 )
 

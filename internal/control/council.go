@@ -8,9 +8,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/cluster"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 )
 
 // councilResend is how often a message of the council that has had no effect is sent again.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/cluster"
 )
 
 // All who took part in a split vote begin to wait at the same moment. One must be heard standing again before the next does.

@@ -3,7 +3,7 @@ package control
 import (
 	"testing"
 
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/cluster"
 )
 
 func TestLaterEpochWithALowerRevisionStopsASeal(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/cluster"
-	"tidewater/internal/commitlog"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/storage/commitlog"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
 )
 
 // gatherTables gives the tables that adjudicators report as contended to the one among them at which

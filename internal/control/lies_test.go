@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewater/internal/actor/actortest"
-	"tidewater/internal/cluster"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/actor/actortest"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 )
 
 // seatedMember returns member self of a new council of three.

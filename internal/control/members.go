@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
 )
 
 // A Wish that has not been granted within wishLife is forgotten.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/cluster"
 )
 
 // In a site of two nodes there is no third to say which of them is slow. The other sites stand in for it: a node

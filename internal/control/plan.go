@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
 )
 
 // grade is how fit a node is for a role.

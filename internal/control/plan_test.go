@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
 )
 
 func TestWhichNodeIsFreest(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewater/internal/wire"
+	"tidewater/internal/base/wire"
 )
 
 // Every council is born with an imaginary entry of term 1 at index 1, and with all its votes in term

@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
 )
 
 // A member of the council that has restarted may have forgotten votes that it cast. It takes its seat again

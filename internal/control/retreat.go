@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/cluster"
 )
 
 // With adjudicators in every site a commit takes two or three round trips between sites, and a fault makes those

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/commitlog"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/storage/commitlog"
 )
 
 // sealing ends an epoch's logs, and finds its cut. Anyone may seal at any time without harm to a

@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/commitlog"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/storage/commitlog"
 )
 
 // The voters are letters, of which the first leads: a to d are at central, e to h at east, and the rest at

@@ -3,8 +3,8 @@ package control
 import (
 	"slices"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
 )
 
 // placeStores gives each of a site's buckets to one of its nodes, or to two.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/cluster"
-	"tidewater/internal/commitlog"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/storage/commitlog"
 )
 
 // Pings take half a second to give a node up, since they must tell a lost node from a cut link. A lone

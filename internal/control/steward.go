@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
 )
 
 // maxPast bounds the epochs that are remembered for the change feed's sake alone.

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
 )
 
 // A node has caught up when its frontier is within caughtUp of the present, plus a round trip.

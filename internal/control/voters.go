@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
 )
 
 // fullSite is how many voters a site has if it can, and how many seats in the council. Otherwise it has

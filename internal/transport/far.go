@@ -8,10 +8,10 @@ import (
 	"net"
 	"time"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/nowait"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/transport/datagram"
-	"tidewater/internal/wire"
+	"tidewater/internal/transport/nowait"
 )
 
 // policies say how each class shares a link between sites.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 )
 
 // A frame is the length of its body, the body's checksum, and the body. That is a message, or if the

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater/internal/wire"
+	"tidewater/internal/base/wire"
 )
 
 // narrow gives 8 KiB at a time, each after a pause.

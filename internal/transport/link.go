@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/cluster"
-	"tidewater/internal/nowait"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/transport/nowait"
 )
 
 const (

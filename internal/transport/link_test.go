@@ -12,9 +12,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 )
 
 // socket takes only a part of most direct writes.

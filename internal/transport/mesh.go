@@ -13,12 +13,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/cluster"
-	"tidewater/internal/listen"
-	"tidewater/internal/nowait"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/transport/datagram"
-	"tidewater/internal/wire"
+	"tidewater/internal/transport/listen"
+	"tidewater/internal/transport/nowait"
 )
 
 const handshakeTimeout = 10 * time.Second

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"reflect"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/cluster"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 )
 
 // Class picks a message's connection, so that bulk cannot delay commits, nor commits the pings by

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/transport/datagram"
 )
 

@@ -3,7 +3,7 @@ package transport
 import (
 	"testing"
 
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/cluster"
 )
 
 // Heavy loss stops most of a link's traffic, so the packets from before it far outnumber those that tell of it.

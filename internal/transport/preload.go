@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 )
 
 // A preload is the bulk of later messages, sent ahead of them in small pieces that other messages overtake. So the

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/actor"
-	"tidewater/internal/actor/actortest"
-	"tidewater/internal/cluster"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/actor/actortest"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 )
 
 var (

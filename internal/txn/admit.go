@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"tidewater/internal/admission"
-	"tidewater/internal/cluster"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/txn/admission"
 )
 
 // These bound what waits for adjudicators and logs, whatever admission control says.

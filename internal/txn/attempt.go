@@ -5,12 +5,12 @@ import (
 	"runtime"
 	"slices"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/pgerr"
-	"tidewater/internal/recent"
-	"tidewater/internal/store"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
 )
 
 const (

@@ -11,11 +11,11 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/pgerr"
-	"tidewater/internal/recent"
-	"tidewater/internal/store"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
 )
 
 const testKeys = 60

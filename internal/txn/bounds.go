@@ -7,9 +7,9 @@ import (
 	"time"
 	"unsafe"
 
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
-	"tidewater/internal/quota"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/quota"
 )
 
 // What one transaction keeps of its reads. Beyond any of these, further reads count as reads of their

@@ -8,15 +8,15 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/actor/actortest"
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/keys"
-	"tidewater/internal/knownbug"
-	"tidewater/internal/pgerr"
-	"tidewater/internal/recent"
-	"tidewater/internal/store"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/actor/actortest"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/knownbug"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/storage/store"
 )
 
 // uniform is a session whose snapshot has the same value under every key, and nothing in any span.

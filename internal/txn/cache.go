@@ -5,10 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/frontier"
-	"tidewater/internal/keys"
-	"tidewater/internal/recent"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/frontier"
 )
 
 // cache keeps rows of tables that are seldom written, such as prices and the schema's version, which

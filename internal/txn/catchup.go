@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/clock"
-	"tidewater/internal/conflict"
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
-	"tidewater/internal/recent"
+	"tidewater/internal/adjudicator/conflict"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/recent"
 )
 
 // A request that is older than its adjudicator's memory is checked at the gateway up to the frontier [R4]. That is how a transaction
@@ -152,7 +152,7 @@ func (s *session) readsByTable(since clock.Timestamp) map[keys.Table]*tableReads
 // doubt is a write that changes a scan's answer if its row matched before.
 type doubt struct {
 	key   keys.Key
-	match conflict.Match
+	match keys.Match
 }
 
 // changedBy reports whether a write is sure to change its row's read, or that of a scan that holds it. It adds what it cannot tell to doubts.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/actor/actortest"
-	"tidewater/internal/cluster"
-	"tidewater/internal/commitlog"
+	"tidewater/internal/base/actor/actortest"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/transport"
 )
 

@@ -3,10 +3,10 @@ package txn
 import (
 	"sync"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
-	"tidewater/internal/recent"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/recent"
 )
 
 // Nothing is counted while the disks have room. Once they are short of it (cluster.View.Shortage), a role may write at each node

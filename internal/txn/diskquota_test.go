@@ -3,11 +3,11 @@ package txn
 import (
 	"testing"
 
-	"tidewater/internal/actor/actortest"
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/cluster"
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/actor/actortest"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 )
 
 // showDisk has the gateway see a cluster of three nodes, whose rows have brought the first one's disk to that.

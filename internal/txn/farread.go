@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
 )
 
 // A read costs a round trip for its snapshot. While its site lacks a store it would cost a second to borrow the

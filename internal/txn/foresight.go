@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"sync/atomic"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
 )
 
 // A sequel is the key that transactions go on to fetch once they have read a cached row: mostly the

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/frontier"
-	"tidewater/internal/keys"
-	"tidewater/internal/recent"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/frontier"
 )
 
 func TestForesightLearnsWhatFollowsACachedRow(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 )
 
 // A statement that locks rows cannot wait for each in turn: that would be a round trip for each, and the wait

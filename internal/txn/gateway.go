@@ -8,18 +8,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/admission"
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/commitlog"
-	"tidewater/internal/frontier"
-	"tidewater/internal/governor"
-	"tidewater/internal/pgerr"
-	"tidewater/internal/quota"
-	"tidewater/internal/store"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/governor"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/quota"
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/frontier"
+	"tidewater/internal/storage/store"
 	"tidewater/internal/transport"
+	"tidewater/internal/txn/admission"
 )
 
 const (

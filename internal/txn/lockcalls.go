@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/cluster"
-	"tidewater/internal/lock"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/transport"
 )
 

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/pgerr"
-	"tidewater/internal/quota"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/quota"
 )
 
 // A name stays on a disk at every site for a day, and it takes no privilege to leave one: tidewater.outcome

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
-	"tidewater/internal/recent"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/recent"
 )
 
 // A transaction's name is a key that it inserts, so the ordinary check lets it commit only once.

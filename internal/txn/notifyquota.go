@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
-	"tidewater/internal/quota"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/quota"
 )
 
 // It takes no privilege to notify, and a notification costs every site what a row does. So those of a

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/clock"
+	"tidewater/internal/base/clock"
 )
 
 // One request may be many transactions and waits, each with a deadline of its own: a lock's queue, a claim of a

@@ -1,6 +1,6 @@
 package txn
 
-import "tidewater/internal/keys"
+import "tidewater/internal/base/keys"
 
 // Use says which parts of its rows' values a read uses. It must not change. A nil Use is all of them.
 type Use struct {

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
 )
 
 // maxPins bounds the list, which travels in every ping. It has room for one role that begins a

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/transport"
 )
 

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"tidewater/internal/quota"
+	"tidewater/internal/base/quota"
 )
 
 // A holder of a log answers the change feed on the thread that replicates commits, and must decode a large commit

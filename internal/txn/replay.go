@@ -2,8 +2,8 @@ package txn
 
 import (
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/commitlog"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/storage/commitlog"
 )
 
 // maxReplays bounds the attempts that a gateway makes for one COMMIT. Each has the rows of the last

@@ -9,12 +9,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/recent"
-	"tidewater/internal/store"
-	"tidewater/internal/wire"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/storage/store"
 )
 
 // StepWork is the work that a step stands for.

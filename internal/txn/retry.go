@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/clock"
-	"tidewater/internal/conflict"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/recent"
+	"tidewater/internal/adjudicator/conflict"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
 )
 
 // A transaction that has conflicted is told so at once. Its retry then asks for a reservation of all that the

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"tidewater/internal/keys"
-	"tidewater/internal/recent"
-	"tidewater/internal/store"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
 )
 
 // A scan's pages grow from firstPage to lastPage.

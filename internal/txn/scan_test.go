@@ -5,9 +5,9 @@ import (
 	"math"
 	"testing"
 
-	"tidewater/internal/keys"
-	"tidewater/internal/recent"
-	"tidewater/internal/store"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
 )
 
 var errBroken = errors.New("the read has failed")

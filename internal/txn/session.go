@@ -6,12 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
-	"tidewater/internal/recent"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/recent"
 )
 
 // session implements Session and Open. It runs on its client's goroutine, and blocks in calls to the

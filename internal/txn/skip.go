@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"slices"
 
-	"tidewater/internal/conflict"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/recent"
+	"tidewater/internal/adjudicator/conflict"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
 )
 
 // The workers of a queue all scan the same rows, and each changes those that it has locked. Rows that were skipped count

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/governor"
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
-	"tidewater/internal/recent"
-	"tidewater/internal/store"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/governor"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
 )
 
 // A session is the backing of its own attempts: it reads the stores as of s.at.

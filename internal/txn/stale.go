@@ -3,8 +3,8 @@ package txn
 import (
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
 )
 
 // A stale read takes the frontier as its snapshot, if that is recent. The cluster's time says how old the

@@ -4,14 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/actor"
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/commitlog"
-	"tidewater/internal/frontier"
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/frontier"
 	"tidewater/internal/transport"
 )
 

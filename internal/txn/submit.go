@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/clock"
-	"tidewater/internal/commitlog"
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
-	"tidewater/internal/recent"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/commitlog"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 )
 
 // The limits on one transaction. Passing one is error 54000. A commit is one log entry, and one of

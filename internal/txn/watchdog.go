@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/keys"
-	"tidewater/internal/lock"
-	"tidewater/internal/store"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/storage/store"
 )
 
 // The meter is an estimate, and new code may forget it. So a watchdog also stops reruns by the clock,

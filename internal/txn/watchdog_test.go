@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 )
 
 // countingSource is not safe for concurrent use, as an adjudicator is not.

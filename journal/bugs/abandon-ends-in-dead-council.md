@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestAbandonDoesNotEndInADeadCouncil` and `TestOneOfTwoVotingSitesCanBeAbandoned` in `internal/sim`
+- **Test:** `TestAbandonDoesNotEndInADeadCouncil` and `TestOneOfTwoVotingSitesCanBeAbandoned` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Central crashed, east proposed to go on with west alone, west was lost for good, and central came back. On the operator's word the seats were recovered, and first decided that

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestLastHoldersOfRowsAreNotAbandoned` and `TestAbandoningBesideADamagedLogWarnsOfLoss` in `internal/sim`
+- **Test:** `TestLastHoldersOfRowsAreNotAbandoned` and `TestAbandoningBesideADamagedLogWarnsOfLoss` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Central was away for longer than the logs reach. After a power loss, the two nodes that stored the same buckets at east and west stayed down.

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestRequestToAbandonIsGrantedOnce` in `internal/sim`
+- **Test:** `TestRequestToAbandonIsGrantedOnce` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. A node heard the request to abandon west, and was then cut off until west had been emptied and taken in

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestLineBesideASlowRetryRefusesNobodyLate` in `internal/sim`; also `TestLineBesideWritersRefusesNobodyLate`
+- **Test:** `TestLineBesideASlowRetryRefusesNobodyLate` in `internal/harness/sim`; also `TestLineBesideWritersRefusesNobodyLate`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, when 150 that only their gateway can run wanted one row. Between 22 and 35 of them were refused late if

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestAdvisoryLockAnswersInTimeThoughTheClusterStalls` in `test/e2e`; also `TestRequestHasOneDeadlineInAStall` in `internal/sim`, and `TestWaitForALockEndsInTimeOnAStalledNode` in `internal/sql/session`
+- **Test:** `TestAdvisoryLockAnswersInTimeThoughTheClusterStalls` in `test/e2e`; also `TestRequestHasOneDeadlineInAStall` in `internal/harness/sim`, and `TestWaitForALockEndsInTimeOnAStalledNode` in `internal/sql/session`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Under a lock_timeout of 5 s, `SELECT pg_advisory_lock(k)` waited in line, two sites were lost, and its 40003 came after

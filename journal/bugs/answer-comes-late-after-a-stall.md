@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestRequestThatLostItsTimeToAStallIsAnsweredInTime` in `internal/sim`
+- **Test:** `TestRequestThatLostItsTimeToAStallIsAnsweredInTime` in `internal/harness/sim`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** In [C14](../../bench/checks.md) an advisory lock was granted after 10.7 s. The request had been in line for 1.9 s when a

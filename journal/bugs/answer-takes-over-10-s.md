@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** not a bug
-- **Test:** `TestLongStatementIsChargedOnlyForItsWaits` in `internal/sim`
+- **Test:** `TestLongStatementIsChargedOnlyForItsWaits` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** With 900 ms added to every link, a query of eight transactions took 15 s, and an index build 13 s. The build now takes 6 s.

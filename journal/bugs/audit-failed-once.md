@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** not a bug
-- **Test:** `TestRunsOnOneLoad` in `internal/workload`
+- **Test:** `TestRunsOnOneLoad` in `internal/harness/workload`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** Once, at a9c8dc7, after 45 epochs: at all three sites one fare account lacked one tap that its entries had.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestBackupBeginsAgainWhenItsSnapshotIsLost` in `internal/backup`, and `TestLongReadIsRepeatedAfterARollingRestart` in `internal/sim`
+- **Test:** `TestBackupBeginsAgainWhenItsSnapshotIsLost` in `internal/server/backup`, and `TestLongReadIsRepeatedAfterARollingRestart` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** One of three backups under mixed faults ended with "the stores no longer keep its snapshot".

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestScripts` (nested.txt) in `internal/sql/sqltest`; `TestCheckFindsAFlawInAnOldBackupsSchema` in `internal/backup`
+- **Test:** `TestScripts` (nested.txt) in `internal/sql/sqltest`; `TestCheckFindsAFlawInAnOldBackupsSchema` in `internal/server/backup`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A lasting table's trigger and index called functions in `pg_temp`. After a restore the table took no writes. Also, an earlier

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestBadBlocksInEverySiteLoseNoRow` in `internal/sim`
+- **Test:** `TestBadBlocksInEverySiteLoseNoRow` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A scan met east's bad block. East emptied its store, and its copy met the bad block of each other site in turn.

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestBadBytesInOldEntriesLoseNoLaterCommit` in `internal/sim`
+- **Test:** `TestBadBytesInOldEntriesLoseNoLaterCommit` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The commit was intact in the files of both sites that had acknowledged it. The cluster started without it, and

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestBadByteInPebblesOwnFilesCostsNoRow` in `internal/store`
+- **Test:** `TestBadByteInPebblesOwnFilesCostsNoRow` in `internal/storage/store`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** In listing all that deletes a file. A test then found the store empty, with no error and nothing set aside.

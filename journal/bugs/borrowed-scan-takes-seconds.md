@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestBorrowedPageHasOnlyTheRowsThatMatch` in `internal/store`; also `TestScansDoWithoutAVerySlowStore` in `internal/sim`
+- **Test:** `TestBorrowedPageHasOnlyTheRowsThatMatch` in `internal/storage/store`; also `TestScansDoWithoutAVerySlowStore` in `internal/harness/sim`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** With one node of east dead, a transaction that filtered a table of some 20,000 rows twice took 3.2 s. Beside a node that

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestParameterOfTypeVoidIsNoArgument` in `internal/pgwire`
+- **Test:** `TestParameterOfTypeVoidIsNoArgument` in `internal/server/pgwire`
 - **Found by:** a tester of clients
 
 **How it showed.** A `CallableStatement` got "function f(void, integer) does not exist".

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestTwoLeadersOfTheCouncilDoNotDuel` in `internal/sim`
+- **Test:** `TestTwoLeadersOfTheCouncilDoNotDuel` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, once a change elsewhere had shifted that test. As the disks at home turned slow, the adjudicator stayed

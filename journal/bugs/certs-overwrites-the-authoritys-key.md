@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestAuthoritysKeyIsNeverReplaced` in `internal/certs`
+- **Test:** `TestAuthoritysKeyIsNeverReplaced` in `internal/base/certs`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** Certificates were renewed in a folder that had `ca.key` and no `ca.crt`. The command exited 0, and no node trusted what it had made.

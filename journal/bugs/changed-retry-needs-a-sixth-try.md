@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestRetryThatBeginsOtherwiseOutlastsALongLine` and `TestNoWaitDoesNotWaitInLineAfterALoss` in `internal/sim`
+- **Test:** `TestRetryThatBeginsOtherwiseOutlastsALongLine` and `TestNoWaitDoesNotWaitInLineAfterALoss` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, when 86 clients made a line of 58 s for one row, and each began its retries otherwise than its first

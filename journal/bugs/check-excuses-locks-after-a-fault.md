@@ -2,7 +2,7 @@
 
 - **Kind:** test
 - **State:** mended
-- **Test:** `TestLocksAreJudgedSoonAfterAFault` in `internal/check/judge`
+- **Test:** `TestLocksAreJudgedSoonAfterAFault` in `internal/harness/check/judge`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Its faults follow each other more closely than that, so in a run with faults its rules for turns, `NOWAIT` and `SKIP

@@ -2,7 +2,7 @@
 
 - **Kind:** security
 - **State:** mended
-- **Test:** `TestClientCannotChooseKeysWithOneHash` in `internal/keys`
+- **Test:** `TestClientCannotChooseKeysWithOneHash` in `internal/base/keys`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It was read in the code. Every look-up of such a key walks all the others, so one commit of them takes an adjudicator

@@ -2,7 +2,7 @@
 
 - **Kind:** security
 - **State:** mended
-- **Test:** `TestMemoryIsTheLeastOfAllLimits` in `internal/governor`
+- **Test:** `TestMemoryIsTheLeastOfAllLimits` in `internal/base/governor`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It was read in the code. In such a container the limit on the heap went by the machine's memory, so large statements

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestCopyLeavesNoRowOfADroppedTable` in `internal/store`
+- **Test:** `TestCopyLeavesNoRowOfADroppedTable` in `internal/storage/store`
 - **Found by:** a developer who read the code
 
 **How it showed.** By reading the code. No query can see such rows, but they take room.

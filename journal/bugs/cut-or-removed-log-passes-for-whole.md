@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestCommitOutlivesTheLossOfItsFileInTwoSites` in `internal/sim`, and `TestNoCutOrRemovalHidesAVote` and `TestWatermarkLiesBetweenTheVotesAndTheLog` in `internal/commitlog`
+- **Test:** `TestCommitOutlivesTheLossOfItsFileInTwoSites` in `internal/harness/sim`, and `TestNoCutOrRemovalHidesAVote` and `TestWatermarkLiesBetweenTheVotesAndTheLog` in `internal/storage/commitlog`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. Two sites alone had the last commit, and the power failed. In both, the log's last file was then cut

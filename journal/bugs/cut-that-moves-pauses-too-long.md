@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestNobodyWaitsForAMemberThatHoldsOff` in `internal/sim`
+- **Test:** `TestNobodyWaitsForAMemberThatHoldsOff` in `internal/harness/sim`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** Under `cut-moves`, the site that was never cut waited 3.4 s for a commit.

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestBadLengthBeforeABadRecordHidesNoEntry`, `TestGarbageDoesNotPassForATornEntry` and `TestSegmentThatCannotBeReadIsNotRemoved` in `internal/commitlog`
+- **Test:** `TestBadLengthBeforeABadRecordHidesNoEntry`, `TestGarbageDoesNotPassForATornEntry` and `TestSegmentThatCannotBeReadIsNotRemoved` in `internal/storage/commitlog`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with bits flipped and whole records overwritten in different entries at each site. Every entry had a good copy, and the cluster went on

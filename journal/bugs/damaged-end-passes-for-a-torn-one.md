@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestDamagedEndDoesNotPassForATornOne` and `TestBadLengthAndChecksumLoseNoLaterCommit` in `internal/sim`, and `TestNoDamageHidesWhatWasSynced` in `internal/commitlog`
+- **Test:** `TestDamagedEndDoesNotPassForATornOne` and `TestBadLengthAndChecksumLoseNoLaterCommit` in `internal/harness/sim`, and `TestNoDamageHidesWhatWasSynced` in `internal/storage/commitlog`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. After a power loss, the last entries of a log were bad, zeroed or cut off in both sites that had them,

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestDamagedLogOfAForgottenVoterIsNotPassedOver` in `internal/sim`
+- **Test:** `TestDamagedLogOfAForgottenVoterIsNotPassedOver` in `internal/harness/sim`
 - **Found by:** a developer who tried to break a fix
 
 **How it showed.** In the simulator. It is [the forgotten voter](forgotten-voter-has-the-commit.md) again, but with a bad byte in its log,

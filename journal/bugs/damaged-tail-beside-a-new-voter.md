@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestDamagedTailBesideANewVoterDoesNotStopTheSeal` in `internal/sim`
+- **Test:** `TestDamagedTailBesideANewVoterDoesNotStopTheSeal` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In about one simulator seed of 7,000. A node that had just been added became its site's voter, and died before it had any

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestDataFolderOutlastsAPowerLoss` in `internal/node`
+- **Test:** `TestDataFolderOutlastsAPowerLoss` in `internal/server/node`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** In reading the code.

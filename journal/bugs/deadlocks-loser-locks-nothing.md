@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestRowsOfADeadlocksLoserCountAsLocked` and `TestRowsOfADeadlocksLoserAreLockedWhenItIsAnswered` in `internal/sim`
+- **Test:** `TestRowsOfADeadlocksLoserCountAsLocked` and `TestRowsOfADeadlocksLoserAreLockedWhenItIsAnswered` in `internal/harness/sim`
 - **Found by:** a tester of the core, on real processes
 
 **How it showed.** A worker got two jobs with no error, and its rival rolled back. A third worker was then given the same jobs. The check at

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestTailThatGoesBadAfterARestartDoesNotStopTheSeal` and `TestTailThatGoesBadUnderItsAdjudicatorDoesNotStopTheSeal` in `internal/sim`
+- **Test:** `TestTailThatGoesBadAfterARestartDoesNotStopTheSeal` and `TestTailThatGoesBadUnderItsAdjudicatorDoesNotStopTheSeal` in `internal/harness/sim`
 - **Found by:** the simulator
 
 **How it showed.** In the simulator. Home's log had run ahead of the other sites', and a byte of that tail went bad after a restart had read
@@ -14,6 +14,6 @@ waited for that copy.
 
 **Fix.** If a sealed log is asked for an unreadable entry, and again 1.5 s later, the node starts over. The next process finds the damage,
 keeps what follows it, and the seal weighs it as any other. Each entry is timed by itself, and a good read of it clears that
-(`TestOnlyAnEntryThatStaysUnreadableEndsTheProcess` in `internal/commitlog`). At first any two failed reads under one seal were enough.
+(`TestOnlyAnEntryThatStaysUnreadableEndsTheProcess` in `internal/storage/commitlog`). At first any two failed reads under one seal were enough.
 
 **Cost.** That node drops its clients, at a time when the cluster commits nothing.

@@ -2,7 +2,7 @@
 
 - **Kind:** security
 - **State:** mended
-- **Test:** `TestAsPostgreSQL` in `internal/pgwire`, with the end of `settings.txt`
+- **Test:** `TestAsPostgreSQL` in `internal/server/pgwire`, with the end of `settings.txt`
 - **Found by:** a tester of clients
 
 **How it showed.** A pool sent its reset in one pipeline with the next user's first statement. If that failed, the last user's role and

@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestStaleAttemptForbidsNoName` and `TestRowThatIsSkippedHasItsNameLeftAlone` in `internal/sim`
+- **Test:** `TestStaleAttemptForbidsNoName` and `TestRowThatIsSkippedHasItsNameLeftAlone` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A sweeper settled overdue requests in one message. It answered that there were none, since the deadline had been extended before it began. Yet the request got 23505.

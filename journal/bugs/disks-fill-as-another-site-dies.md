@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestDisksThatFillAsASiteDiesDoNotStopCommits` in `internal/sim`
+- **Test:** `TestDisksThatFillAsASiteDiesDoNotStopCommits` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with three nodes and with nine. West's disks filled at most 0.7 s before east died, and east was back

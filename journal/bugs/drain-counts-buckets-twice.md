@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestNodeIsNotCalledRemovedOnTheWordOfOneThatIsBehind` in `internal/admin`
+- **Test:** `TestNodeIsNotCalledRemovedOnTheWordOfOneThatIsBehind` in `internal/server/admin`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** While a node was drained from a site in which two other nodes had the same buckets on disk.

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestNodeIsNotDrainedBesideAStoreThatIsBehind`, `TestBlankStoreDoesNotMakeItsSiteWhole` and `TestStoreKeepsRowsThatItsSuccessorHasNotFlushed` in `internal/sim`; `TestNodeIsNotCalledRemovedOnTheWordOfOneThatIsBehind` in `internal/admin`
+- **Test:** `TestNodeIsNotDrainedBesideAStoreThatIsBehind`, `TestBlankStoreDoesNotMakeItsSiteWhole` and `TestStoreKeepsRowsThatItsSuccessorHasNotFlushed` in `internal/harness/sim`; `TestNodeIsNotCalledRemovedOnTheWordOfOneThatIsBehind` in `internal/server/admin`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** In three ways. A drain ended at once beside a node that had just started on an empty or old disk. A restarted node served beside such a one, which

@@ -2,7 +2,7 @@
 
 - **Kind:** test
 - **State:** mended
-- **Test:** `TestNextTroubleFindsItsTargetWhileANodeStarts` in `internal/drill`
+- **Test:** `TestNextTroubleFindsItsTargetWhileANodeStarts` in `internal/harness/drill`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** `TestRoughRunsByItselfOnALab` failed once under the race detector, and with it a whole run of CI.

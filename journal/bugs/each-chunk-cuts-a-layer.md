@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestCopiesDoNotEachWaitForALayerOfTheirOwn` in `internal/sim`
+- **Test:** `TestCopiesDoNotEachWaitForALayerOfTheirOwn` in `internal/harness/sim`
 - **Found by:** the simulator
 
 **How it showed.** Seed 42031653, at e22cf7f. Three stores were rebuilt at once, from nodes whose writes took up to 30 ms. Each got about

@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestEmptiedNodeThatTookUpTheLostHistoryIsRefused` in `internal/sim`
+- **Test:** `TestEmptiedNodeThatTookUpTheLostHistoryIsRefused` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, after two sites had been lost. East was started on an empty disk while it could hear only west, which

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestNoEpochEndsWhileTheLastOnesEndIsMissing`, `TestEitherSiteBringsBackTheLastEpochsEnd`, `TestNoEpochEndsWithoutItsStartThoughANodeIsAway` and `TestStoresThatAreManyEpochsBehindCatchUp` in `internal/sim`
+- **Test:** `TestNoEpochEndsWhileTheLastOnesEndIsMissing`, `TestEitherSiteBringsBackTheLastEpochsEnd`, `TestNoEpochEndsWithoutItsStartThoughANodeIsAway` and `TestStoresThatAreManyEpochsBehindCatchUp` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, under `spread`. Two sites begin an epoch without the third, and commit. One is put back from a snapshot

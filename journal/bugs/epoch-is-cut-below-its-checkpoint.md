@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestNoEpochIsCutBelowItsCheckpoint` and `TestOperatorMayGiveUpWhatLiesBelowTheCheckpoint` in `internal/sim`, and `TestReachesCheckpoint` in `internal/cluster`
+- **Test:** `TestNoEpochIsCutBelowItsCheckpoint` and `TestOperatorMayGiveUpWhatLiesBelowTheCheckpoint` in `internal/harness/sim`, and `TestReachesCheckpoint` in `internal/base/cluster`
 - **Found by:** a tester of a fix
 
 **How it showed.** On real processes, under the default placement. Two sites commit without the third, which then loses its vote. One is put

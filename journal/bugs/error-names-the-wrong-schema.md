@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestErrorNamesItsTablesSchema` in `internal/pgwire`
+- **Test:** `TestErrorNamesItsTablesSchema` in `internal/server/pgwire`
 - **Found by:** a tester of clients
 
 **How it showed.** A row broke a constraint of `app.t`, and the driver reported the schema `public`.

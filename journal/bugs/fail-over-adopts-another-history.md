@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestFailOverAdoptsNoEpochThatOneSiteAloneHas` in `internal/sim`
+- **Test:** `TestFailOverAdoptsNoEpochThatOneSiteAloneHas` in `internal/harness/sim`
 - **Found by:** a tester of a fix
 
 **How it showed.** All sites were put back from snapshots, and went on to revision 8 of epoch 2. East then came back on its own disk, at revision 4

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestFlushThatKeepsFailingIsReported` in `internal/store`
+- **Test:** `TestFlushThatKeepsFailingIsReported` in `internal/storage/store`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The node dropped its clients, logged nothing, and went on answering for status and metrics from its last view.

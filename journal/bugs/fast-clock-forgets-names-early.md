@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestFastClockTakesNoNameEarly` in `internal/store`
+- **Test:** `TestFastClockTakesNoNameEarly` in `internal/storage/store`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** One site's clock ran 20% fast for a while. Well within `name_age` that site had forgotten the name, and its `false` was written over the name at all sites.

@@ -2,7 +2,7 @@
 
 - **Kind:** test
 - **State:** mended
-- **Test:** `TestPowerLossUndoesARenameWhoseFolderWasNotSynced` in `internal/lab/fault`, and `TestSeeds` in `internal/sim`
+- **Test:** `TestPowerLossUndoesARenameWhoseFolderWasNotSynced` in `internal/harness/lab/fault`, and `TestSeeds` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The lab's power loss undid the content of files, but no creation, rename or removal whose folder was not synced. So it

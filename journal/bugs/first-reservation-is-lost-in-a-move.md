@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestFirstReservationOutlastsAMoveToAnotherSite` in `internal/sim`
+- **Test:** `TestFirstReservationOutlastsAMoveToAnotherSite` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, when the adjudicator went back to its best site, and the last one's pings were a little late.

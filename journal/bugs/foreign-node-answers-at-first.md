@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestNodeOfAnotherClusterAnswersNothing` in `internal/sim`
+- **Test:** `TestNodeOfAnotherClusterAnswersNothing` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. The healthy node's frontier leapt 30 s ahead, over commits that it then never got.

@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestFilesOfAnotherClusterAreRefused`, `TestFilesOfAnotherNodeAreRefused`, `TestClusterIsNotFoundedOnAnothersLog`, `TestAbandonedDiskIsRefusedAfterItsNodeWasRemoved`, `TestEachFileFromBeforeTheAbandonmentIsRefused` and `TestNodeThatCameAfterAnAbandonmentOutlivesItsControlFile` in `internal/sim`; `TestDataFolderOfFormat4IsRead` in `internal/node`
+- **Test:** `TestFilesOfAnotherClusterAreRefused`, `TestFilesOfAnotherNodeAreRefused`, `TestClusterIsNotFoundedOnAnothersLog`, `TestAbandonedDiskIsRefusedAfterItsNodeWasRemoved`, `TestEachFileFromBeforeTheAbandonmentIsRefused` and `TestNodeThatCameAfterAnAbandonmentOutlivesItsControlFile` in `internal/harness/sim`; `TestDataFolderOfFormat4IsRead` in `internal/server/node`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** foreign-store-is-served: a node with another cluster's folder and an empty file `control` joined, and served that cluster's rows. foreign-log-stops-cluster: a new cluster was

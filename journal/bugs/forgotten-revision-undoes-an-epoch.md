@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestForgottenRevisionUndoesNoEpoch` in `internal/sim`
+- **Test:** `TestForgottenRevisionUndoesNoEpoch` in `internal/harness/sim`
 - **Found by:** a tester of a fix
 
 **How it showed.** East was down while the others revised epoch 1 four times. Then all stopped. Central was emptied, and west got an old `control`

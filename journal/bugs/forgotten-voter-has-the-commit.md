@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestCommitOfAForgottenVoterIsKept` in `internal/sim`
+- **Test:** `TestCommitOfAForgottenVoterIsKept` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. While east was down, west's vote moved to its other node, within one epoch. After a commit, central's

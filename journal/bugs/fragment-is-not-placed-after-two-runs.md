@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestFragmentIsPlacedAfterAGapThatWasFilledInTwoRuns` in `internal/commitlog`
+- **Test:** `TestFragmentIsPlacedAfterAGapThatWasFilledInTwoRuns` in `internal/storage/commitlog`
 - **Found by:** the simulator
 
 **How it showed.** In seed 42099158, with bad entries in several sites. One entry was whole only at east-2, after a gap. The gap was filled, and yet no store got past it.

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestManyGapsInALogAreMendedSideBySide` in `internal/sim`
+- **Test:** `TestManyGapsInALogAreMendedSideBySide` in `internal/harness/sim`
 - **Found by:** the simulator
 
 **How it showed.** Seed 42024682, at c611842. All three nodes of east had bad entries in a log that the other sites had trimmed, and one had

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestDiskIsRefusedThoughItsHistoryHadAnAbandonment`, `TestDiskIsRefusedThoughItsGenerationSeemsLater` and `TestTwoDisksOfTheLostHistoryDoNotGoOn` in `internal/sim`
+- **Test:** `TestDiskIsRefusedThoughItsHistoryHadAnAbandonment`, `TestDiskIsRefusedThoughItsGenerationSeemsLater` and `TestTwoDisksOfTheLostHistoryDoNotGoOn` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. East was cut off and abandoned. Central and west were then lost, and east went on as the runbook says.

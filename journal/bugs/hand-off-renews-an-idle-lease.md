@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestHandOffGivesAnIdleClientNoSecondLease` and `TestLateCommitKeepsItsTurnInAHandOff` in `internal/sim`
+- **Test:** `TestHandOffGivesAnIdleClientNoSecondLease` and `TestLateCommitKeepsItsTurnInAHandOff` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, a client locked a row and went quiet. If the adjudicator changed as its lease was ending, a writer

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestWhatWasNotReadIsNotSentAsRead` in `internal/txn`, `TestScanThatBreaksOffIsMadeAgainInFull` and `TestRowsThatARequestBringsMisleadNoOtherClient` in `internal/sim`
+- **Test:** `TestWhatWasNotReadIsNotSentAsRead` in `internal/txn`, `TestScanThatBreaksOffIsMadeAgainInFull` and `TestRowsThatARequestBringsMisleadNoOtherClient` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** In two ways. hand-over-empties-index-scan: with one node down or slow, a one-message `FOR UPDATE SKIP LOCKED` by an index

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestClientsGetInDuringAFloodFromTheirOwnAddress` in `internal/listen`
+- **Test:** `TestClientsGetInDuringAFloodFromTheirOwnAddress` in `internal/transport/listen`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** During a flood at five times the pace, about one in five of the clients at the flood's address got in, and fewer as it

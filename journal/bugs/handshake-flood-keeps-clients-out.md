@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestClientsGetInDuringAFloodFromManyAddresses` in `internal/listen`
+- **Test:** `TestClientsGetInDuringAFloodFromManyAddresses` in `internal/transport/listen`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** During a flood from 200 addresses a third of the honest clients got in. Connections that were open went on.

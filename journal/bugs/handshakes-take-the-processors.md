@@ -2,7 +2,7 @@
 
 - **Kind:** security
 - **State:** mended
-- **Test:** `TestFloodOfHandshakesIsPacedAndDelaysNoOtherAddress` in `internal/listen`
+- **Test:** `TestFloodOfHandshakesIsPacedAndDelaysNoOtherAddress` in `internal/transport/listen`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Each first message of a handshake made the node exchange keys and sign, outside any slot, and the same bytes could be

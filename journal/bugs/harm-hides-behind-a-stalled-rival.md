@@ -2,7 +2,7 @@
 
 - **Kind:** test
 - **State:** mended
-- **Test:** `TestHarm` in `internal/check/judge`
+- **Test:** `TestHarm` in `internal/harness/check/judge`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A writer and a retry that both waited a second for one row passed the judge of harm.

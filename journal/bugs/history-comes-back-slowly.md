@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestHistoryOfManyShortLogsIsSoonBack` in `internal/sim`
+- **Test:** `TestHistoryOfManyShortLogsIsSoonBack` in `internal/harness/sim`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** Once [healthy waited for history](removal-loses-history.md), an outside checker saw it take 85 s under `spread`, after 67

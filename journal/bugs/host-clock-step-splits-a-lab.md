@@ -2,7 +2,7 @@
 
 - **Kind:** test
 - **State:** mended
-- **Test:** `TestProcessesAgreeAfterAStepOfTheHostsClock` in `internal/lab/fault`
+- **Test:** `TestProcessesAgreeAfterAStepOfTheHostsClock` in `internal/harness/lab/fault`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** It was read in the code. A test on a lab could then fail for no fault of the system. Real clusters were not touched.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestLargeCommitCrossesLinksOnlyInPieces` in `internal/sim`; also `TestRoleRestsAfterAHeavyCommit`
+- **Test:** `TestLargeCommitCrossesLinksOnlyInPieces` in `internal/harness/sim`; also `TestRoleRestsAfterAHeavyCommit`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** `tidewater check --hostile` with two nodes a site (seed 1191798254) failed. At first `spans`, `locks` and `large-commits`

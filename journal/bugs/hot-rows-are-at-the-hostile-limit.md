@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestLimitsHoldAgainstAHostileClient` in `internal/check`
+- **Test:** `TestLimitsHoldAgainstAHostileClient` in `internal/harness/check`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** With two nodes a site on ten cores (seed 1191798254), each of 35 attacks is judged alone, on about 850 requests for hot

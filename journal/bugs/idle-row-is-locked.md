@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestForUpdateDoesNotRestForWritersWhoHaveGone` in `internal/sim`, `TestRestEndsWhenTheWritersHaveGone` in `internal/reservation`
+- **Test:** `TestForUpdateDoesNotRestForWritersWhoHaveGone` in `internal/harness/sim`, `TestRestEndsWhenTheWritersHaveGone` in `internal/adjudicator/reservation`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** After a lock that 40 writers had waited for, the next took 3 to 5 s, although all of them had ended. Twenty simulator seeds in a million failed on it.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestTurnThatIsKeptBetweenTriesStopsNoWriter`, `TestSchemaChangeCostsARequestOneRoundTrip` and `TestTransactionWhoseNameIsTakenWaitsForNoRow` in `internal/sim`, `TestBuildLeavesWritersTimeBetweenItsTwoChanges` in `internal/sql/session`
+- **Test:** `TestTurnThatIsKeptBetweenTriesStopsNoWriter`, `TestSchemaChangeCostsARequestOneRoundTrip` and `TestTransactionWhoseNameIsTakenWaitsForNoRow` in `internal/harness/sim`, `TestBuildLeavesWritersTimeBetweenItsTwoChanges` in `internal/sql/session`
 - **Found by:** a run of `tidewater check`
 
 **How it showed.** In `tidewater check --hostile`, the p99 on hot rows was 0.24 to 0.34 s under attacks that do no harm. At 0f3ed47 it was

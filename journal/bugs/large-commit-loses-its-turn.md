@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestLargeCommitKeepsItsTurn` in `internal/sim`
+- **Test:** `TestLargeCommitKeepsItsTurn` in `internal/harness/sim`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** In a lab with no fault, beside another writer of its row: mostly from 8 MiB on, and from 4 MiB once such writes were

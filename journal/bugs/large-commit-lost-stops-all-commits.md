@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestLargeEntryIsSentAgainOnceNoLinkHaulsIt` in `internal/commitlog`
+- **Test:** `TestLargeEntryIsSentAgainOnceNoLinkHaulsIt` in `internal/storage/commitlog`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** One voter at home lost its links to the other sites for 7 s, while it sent a commit of 30 MiB. Nothing committed for 31 s, long after the links were back.

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** not a bug
-- **Test:** `TestReadAtASiteThatIsFarBehindIsRefusedInTime` in `internal/sim`
+- **Test:** `TestReadAtASiteThatIsFarBehindIsRefusedInTime` in `internal/harness/sim`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** Once, in an earlier version.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestLineThatSlowsDownRefusesNobodyLate` in `internal/sim`
+- **Test:** `TestLineThatSlowsDownRefusesNobodyLate` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, when 150 that only their gateway can run want one row, and three interactive clients that lost it 7 s

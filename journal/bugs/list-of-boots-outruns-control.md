@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestListThatIsSavedBeforeControlKeepsItsLog` in `internal/sim`
+- **Test:** `TestListThatIsSavedBeforeControlKeepsItsLog` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. A node whose disk had been vouched for started without its list of boots, became a voter, and lost

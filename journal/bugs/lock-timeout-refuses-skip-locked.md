@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestLockTimeoutDoesNotEndATry` in `internal/sim`
+- **Test:** `TestLockTimeoutDoesNotEndATry` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with a `lock_timeout` of 10 ms, when the row was reserved for a retry. The error said that the node was

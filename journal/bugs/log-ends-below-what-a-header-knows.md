@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestNoLogEndsBelowWhatIsKnownToBeDurable`, `TestOperatorMayGiveUpWhatIsKnownToBeDurable` and `TestHeaderThatIsAheadOfItsEntriesNeedsNoOperator` in `internal/sim`
+- **Test:** `TestNoLogEndsBelowWhatIsKnownToBeDurable`, `TestOperatorMayGiveUpWhatIsKnownToBeDurable` and `TestHeaderThatIsAheadOfItsEntriesNeedsNoOperator` in `internal/harness/sim`
 - **Found by:** a developer who read the code
 
 **How it showed.** In the simulator. The third site is behind. It hears that a commit is durable, and begins a segment before it has the

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestSegmentThatCannotBeSyncedOrOpenedIsNotSkipped` in `internal/commitlog`
+- **Test:** `TestSegmentThatCannotBeSyncedOrOpenedIsNotSkipped` in `internal/storage/commitlog`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** In reading the code. Each case then got a test.

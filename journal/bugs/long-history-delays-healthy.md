@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestHistoryIsFetchedWithinAMinute`, `TestSilentHolderDoesNotHoldUpHistory` and `TestHistoryCrossesACongestedLinkAPieceAtATime` in `internal/commitlog`
+- **Test:** `TestHistoryIsFetchedWithinAMinute`, `TestSilentHolderDoesNotHoldUpHistory` and `TestHistoryCrossesACongestedLinkAPieceAtATime` in `internal/storage/commitlog`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** An outside checker emptied each site in turn, after six minutes at 3,000 requests a second. After the third, the cluster

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestVerySlowClientHasNoWriterRefusedForWhatItOnlyReads` in `internal/sim`; also `TestVerySlowClientsLeaveARareWriterMostOfTheTime`
+- **Test:** `TestVerySlowClientHasNoWriterRefusedForWhatItOnlyReads` in `internal/harness/sim`; also `TestVerySlowClientsLeaveARareWriterMostOfTheTime`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A transaction of 10 s that scanned the cards and changed one had the writers of all cards refused. And beside six slow

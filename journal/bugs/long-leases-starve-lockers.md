@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestVerySlowClientsLeaveLockersMostOfTheTime` in `internal/sim`
+- **Test:** `TestVerySlowClientsLeaveLockersMostOfTheTime` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, beside five clients that took 15 s each. One that had had 67 turns in 30 s had 5 in the next three

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestLostSnapshot` in `internal/pgwire`
+- **Test:** `TestLostSnapshot` in `internal/server/pgwire`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** The other nodes were restarted in turn while a `COPY TO` ran, after it had sent some rows.

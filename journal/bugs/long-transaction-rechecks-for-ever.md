@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestCheckThatOutlastsAnAdjudicatorsMemory`, `TestOneMessageThatOutlastsAnAdjudicatorsMemory` and `TestSlowCheckDoesWithoutTrimmedLogs` in `internal/sim`
+- **Test:** `TestCheckThatOutlastsAnAdjudicatorsMemory`, `TestOneMessageThatOutlastsAnAdjudicatorsMemory` and `TestSlowCheckDoesWithoutTrimmedLogs` in `internal/harness/sim`
 - **Found by:** a tester of the core, on real processes
 
 **How it showed.** A `DELETE` of 60,000 cards took 14 s, mostly for the scans of a foreign key. Beside five inserts a second for another card, its

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestPinsOfALostNodeEnd` in `internal/store`
+- **Test:** `TestPinsOfALostNodeEnd` in `internal/storage/store`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A dropped table kept its room on every disk, for as long as the node stayed away.

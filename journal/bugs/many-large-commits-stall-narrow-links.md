@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestManyLargeCommitsLeaveNoSiteBehind` in `internal/sim`; also `TestManyLargeCommitsOutlastAHiccup`
+- **Test:** `TestManyLargeCommitsLeaveNoSiteBehind` in `internal/harness/sim`; also `TestManyLargeCommitsOutlastAHiccup`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** In a lab, sixty connections each kept committing 1.3 MB. With 200 Mbit/s on each link, the senders got 40003 in one run

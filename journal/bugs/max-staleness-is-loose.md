@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestStaleReadIsNoOlderThanItsBound` in `internal/sim`
+- **Test:** `TestStaleReadIsNoOlderThanItsBound` in `internal/harness/sim`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** Our pages gave the bound 80 ms of slack, and left it undefined while a clock was out of bounds. The contract has neither

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestFilesThatWereMendedDoNotStopALaterSeal` in `internal/sim`
+- **Test:** `TestFilesThatWereMendedDoNotStopALaterSeal` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. A file was zeroed in one site, and later one in another. Each node fetched the entries again, and

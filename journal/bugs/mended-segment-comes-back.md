@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestFilesThatWereMendedDoNotStopALaterSeal` and `TestMendedFileDoesNotOutlastAPowerLoss` in `internal/sim`
+- **Test:** `TestFilesThatWereMendedDoNotStopALaterSeal` and `TestMendedFileDoesNotOutlastAPowerLoss` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, once a change elsewhere had shifted that test. East had fetched the entries of a zeroed file again, and

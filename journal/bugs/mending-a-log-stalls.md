@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestSecondCopyOfLaterEntriesHidesNoEarlierOnes` and `TestFragmentsOfAFileWithoutAHeaderPlaceEachOther` in `internal/commitlog`
+- **Test:** `TestSecondCopyOfLaterEntriesHidesNoEarlierOnes` and `TestFragmentsOfAFileWithoutAHeaderPlaceEachOther` in `internal/storage/commitlog`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with damage in different entries at each site, and power losses during the mending.

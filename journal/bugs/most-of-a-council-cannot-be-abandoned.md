@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestMostOfACouncilCanBeAbandoned` and `TestMajorityThatRunsCannotBeAbandoned` in `internal/sim`
+- **Test:** `TestMostOfACouncilCanBeAbandoned` and `TestMajorityThatRunsCannotBeAbandoned` in `internal/harness/sim`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Status said only that the site was cut off, `member abandon` that the cluster waited for no node, and the runbook to

@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestOldFileThatNamesNoProcessIsRefused`, `TestOldLogWithoutItsListIsRefusedBesideALaterControlFile` and `TestAbandonedStoreOfFormat4IsRefusedWithoutAControlFile` in `internal/sim`; also `TestUpgradedDiskCanBeVouchedFor`
+- **Test:** `TestOldFileThatNamesNoProcessIsRefused`, `TestOldLogWithoutItsListIsRefusedBesideALaterControlFile` and `TestAbandonedStoreOfFormat4IsRefusedWithoutAControlFile` in `internal/harness/sim`; also `TestUpgradedDiskCanBeVouchedFor`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. The cluster had gone on without some disks. The store of one, written before format 6, was put among a

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestNodeReturnsToItsOwnSiteFromASilentStandIn` in `internal/sim`
+- **Test:** `TestNodeReturnsToItsOwnSiteFromASilentStandIn` in `internal/harness/sim`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** With 30 MiB on its way over links of 100 Mbit/s, the nodes at east stayed behind for ten seconds after the entry had

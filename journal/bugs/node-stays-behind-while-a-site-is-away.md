@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** open
-- **Test:** `TestNodeThatWasCutOffCatchesUpWhileASiteIsAway` in `internal/sim`
+- **Test:** `TestNodeThatWasCutOffCatchesUpWhileASiteIsAway` in `internal/harness/sim`
 - **Found by:** the simulator
 
 **How it showed.** In seed 42107090 with an operator, under `spread`, with one node at east and two at west. West-1 was cut off for 3 s. Central

@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestNoWaitGetsTheRowOfAnEarlierTry`, `TestNoWaitGetsAFreeRowWhateverItsDebt` and `TestAnotherStatementIsNotTakenForTheRetry` in `internal/sim`
+- **Test:** `TestNoWaitGetsTheRowOfAnEarlierTry`, `TestNoWaitGetsAFreeRowWhateverItsDebt` and `TestAnotherStatementIsNotTakenForTheRetry` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** With no transaction open, after earlier locks had kept a writer waiting. Or while another connection, which had once got 40001 on the row, ran a transaction on another table.

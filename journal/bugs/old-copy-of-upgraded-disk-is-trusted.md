@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestOldCopyOfAnUpgradedDiskIsBlank` in `internal/sim`
+- **Test:** `TestOldCopyOfAnUpgradedDiskIsBlank` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. The end of the adjudicator's log was damaged, and the other site that had those entries was put back

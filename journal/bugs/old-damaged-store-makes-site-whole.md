@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestOldDamagedStoreDoesNotMakeItsSiteWhole` in `internal/sim`
+- **Test:** `TestOldDamagedStoreDoesNotMakeItsSiteWhole` in `internal/harness/sim`
 - **Found by:** a developer who read the code
 
 **How it showed.** In reading the code, and then in the simulator. That a node serves is an operator's leave to empty another site.

@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestOldDiskOfANodeThatStayedDownIsRefused` in `internal/sim`
+- **Test:** `TestOldDiskOfANodeThatStayedDownIsRefused` in `internal/harness/sim`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** West had four nodes, and was lost with central. Its three voters were started on empty disks, and central was abandoned.

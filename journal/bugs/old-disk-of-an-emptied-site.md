@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestOldDiskOfAnEmptiedSiteIsRefused` and `TestEachFileFromAnEmptiedSitesOldDiskIsRefused` in `internal/sim`; also `TestVouchedDiskOutlivesItsProcess` and `TestVouchedDiskKeepsItsEarlierFiles`
+- **Test:** `TestOldDiskOfAnEmptiedSiteIsRefused` and `TestEachFileFromAnEmptiedSitesOldDiskIsRefused` in `internal/harness/sim`; also `TestVouchedDiskOutlivesItsProcess` and `TestVouchedDiskKeepsItsEarlierFiles`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Central and west committed without east, and were lost. East went on as the runbook says, with central on empty disks and

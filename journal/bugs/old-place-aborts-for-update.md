@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestFirstForUpdateIsNoVictimOfAnEarlierTry` in `internal/sim`, `TestRequestThatHoldsNothingIsNoVictim` in `internal/reservation`
+- **Test:** `TestFirstForUpdateIsNoVictimOfAnEarlierTry` in `internal/harness/sim`, `TestRequestThatHoldsNothingIsNoVictim` in `internal/adjudicator/reservation`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A connection had got 40001 on one row, and went on to lock another, whose holder wanted the first. The lock seeds of `simulator-seeds-fail` were this, `idle-row-is-locked` and `writer-passes-a-reservation`.

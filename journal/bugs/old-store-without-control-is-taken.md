@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestOldStoreOrLogIsRefusedWithoutALaterControlFile` and `TestVouchedDiskNeedsNoLaterControlFile` in `internal/sim`
+- **Test:** `TestOldStoreOrLogIsRefusedWithoutALaterControlFile` and `TestVouchedDiskNeedsNoLaterControlFile` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. Two sites were lost, and the third went on as the runbook says. The `store` or `log` of the emptied

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestWatermarkOfNoClusterStopsNoFounding` in `internal/cluster`
+- **Test:** `TestWatermarkOfNoClusterStopsNoFounding` in `internal/base/cluster`
 - **Found by:** a tester of a fix
 
 **How it showed.** All data folders were emptied but for one `watermark`, which was of format 7, or had been made anew from the segments. Status said

@@ -2,7 +2,7 @@
 
 - **Kind:** security
 - **State:** mended
-- **Test:** `TestTaskThatOverrunsKeepsOnlyItsOwnRoleWaiting` in `internal/governor`; also `TestRolesTakeTurnsAtAPool` and `TestSearchForALargeValueIsPaidForEachElement`
+- **Test:** `TestTaskThatOverrunsKeepsOnlyItsOwnRoleWaiting` in `internal/base/governor`; also `TestRolesTakeTurnsAtAPool` and `TestSearchForALargeValueIsPaidForEachElement`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A role with no privileges called `array_position` with a value of 8 MB. Each call took a quarter of an hour and could not

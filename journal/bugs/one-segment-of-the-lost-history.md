@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestOneSegmentOfTheLostHistoryIsRefused` in `internal/sim`
+- **Test:** `TestOneSegmentOfTheLostHistoryIsRefused` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, after two sites had been lost. A segment from central's old disk lay in its `log` beside its own, as

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestSlowLinkIsGoneAround` in `internal/sim`
+- **Test:** `TestSlowLinkIsGoneAround` in `internal/harness/sim`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** With 600 ms added between east and central, requests at west waited for seconds behind others that had to cross that link. And in a site of two nodes,

@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestOutcomeIsRefusedDuringARestore` in `internal/sim`, `TestRestoreNeverChangesTheFateOfAName` in `internal/backup`
+- **Test:** `TestOutcomeIsRefusedDuringARestore` in `internal/harness/sim`, `TestRestoreNeverChangesTheFateOfAName` in `internal/server/backup`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A client asked the new cluster while the restore was under way or interrupted, and got false. Afterwards the same question gave true.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestWriteDoesNotVisitEverySpanAroundIt` in `internal/reservation`
+- **Test:** `TestWriteDoesNotVisitEverySpanAroundIt` in `internal/adjudicator/reservation`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It was read in the code. Beside ten clients that had each reserved a thousand scans, a commit of 200 rows looked at two

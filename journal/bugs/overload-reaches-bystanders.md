@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestNoFareWaitsLongAsASurgeBegins` in `internal/sim`
+- **Test:** `TestNoFareWaitsLongAsASurgeBegins` in `internal/harness/sim`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** In four ways. The first is mended, and the test shows the second.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestNodeStaysReadyInAPauseOfTheWholeCluster` in `internal/node`
+- **Test:** `TestNodeStaysReadyInAPauseOfTheWholeCluster` in `internal/server/node`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A pause of 1.6 s, for a site and a node lost together, made requests of the load wait 3.6 s. With a pause of 1.1 s they

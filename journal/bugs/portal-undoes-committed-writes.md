@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestSuspendedQueryUndoesNoWrite` and the rest of `portal_test.go` in `internal/sql/session`; `TestPortalsAsInPostgreSQL` in `internal/pgwire`
+- **Test:** `TestSuspendedQueryUndoesNoWrite` and the rest of `portal_test.go` in `internal/sql/session`; `TestPortalsAsInPostgreSQL` in `internal/server/pgwire`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.**

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestPowerLossAsAStoreOpensLeavesAMarker` in `internal/store`
+- **Test:** `TestPowerLossAsAStoreOpensLeavesAMarker` in `internal/storage/store`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** On real processes, with the power cut again and again while all nodes started. One logged that its store `has tables, and

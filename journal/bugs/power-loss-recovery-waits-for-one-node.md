@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestRecoveryCanDoWithoutAnotherNode` in `internal/sim`
+- **Test:** `TestRecoveryCanDoWithoutAnotherNode` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** One machine came late. Another started, and died for good before it had testified. The first then came, and the cluster never committed again.

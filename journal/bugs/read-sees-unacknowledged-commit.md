@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestReadSeesOnlyAcknowledgedCommits` in `internal/pgwire`
+- **Test:** `TestReadSeesOnlyAcknowledgedCommits` in `internal/server/pgwire`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** We promised that a read sees no commit that was never acknowledged (P4). Whenever a client's connection or node is lost

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestLineThatIsTooLongRefusesAtOnce` and `TestOneMessageRetryGoesBeforeALineOfClients` in `internal/sim`
+- **Test:** `TestLineThatIsTooLongRefusesAtOnce` and `TestOneMessageRetryGoesBeforeALineOfClients` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Of 120 one-message transactions on the same 600 rows, about 50 were refused after 6 to 8 s.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestRefusalAfterASlowPreloadComesInTime` in `internal/sim`
+- **Test:** `TestRefusalAfterASlowPreloadComesInTime` in `internal/harness/sim`
 - **Found by:** the simulator
 
 **How it showed.** In seed 42074350, a large commit's writes took 9.7 s to go ahead of it, over links that lost 30%. Disks in two sites had stuck

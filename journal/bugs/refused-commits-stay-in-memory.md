@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestReservationForgetsThoseWhoGiveUp` in `internal/reservation`
+- **Test:** `TestReservationForgetsThoseWhoGiveUp` in `internal/adjudicator/reservation`
 - **Found by:** a developer who read the code
 
 **How it showed.** Read from the code. With a [lease of 5 minutes](very-slow-transaction-never-commits.md) on one row, a client could send

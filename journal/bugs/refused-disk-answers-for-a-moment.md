@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestRefusedDiskAnswersNothing` in `internal/sim`
+- **Test:** `TestRefusedDiskAnswersNothing` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, after two sites had been lost. West was catching up from central's log, just as central was restarted

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestHistoryOutlastsTheRemovalOfItsHolders`, `TestClusterIsHealthyOnlyOnceItsHistoryIsBack` and `TestHistoryIsFetchedFromAHolderThatComesBack` in `internal/sim`
+- **Test:** `TestHistoryOutlastsTheRemovalOfItsHolders`, `TestClusterIsHealthyOnlyOnceItsHistoryIsBack` and `TestHistoryIsFetchedFromAHolderThatComesBack` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A reader that was a minute behind got 72000 after the nodes that held an ended epoch's log had been removed one by one, or their disks emptied 15 s apart.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestRerunAtAnyAdjudicatorSeesALock` in `internal/sim`; also `TestRerunJustAfterAHandOffSeesALock`
+- **Test:** `TestRerunAtAnyAdjudicatorSeesALock` in `internal/harness/sim`; also `TestRerunJustAfterAHandOffSeesALock`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. The transaction committed, and the holder of the lock could then only get 40001. So two workers could

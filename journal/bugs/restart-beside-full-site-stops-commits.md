@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestSiteKeepsItsVoteBesideAFullOne` in `internal/sim`
+- **Test:** `TestSiteKeepsItsVoteBesideAFullOne` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** West's disks were full, and east was down for a second. Nothing committed until west had room.

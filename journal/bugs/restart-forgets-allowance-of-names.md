@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** not a bug
-- **Test:** `TestBucket` in `internal/quota`
+- **Test:** `TestBucket` in `internal/base/quota`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** It was read in the code, and [is documented](../../docs/neighbours.md#names).

@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestRestoreLoadsOnlyWhatItHasChecked` in `internal/backup`
+- **Test:** `TestRestoreLoadsOnlyWhatItHasChecked` in `internal/server/backup`
 - **Found by:** a developer who read the code
 
 **How it showed.** By reading, and then in a test. The file was replaced just after its check, as a nightly copy might do. The restore

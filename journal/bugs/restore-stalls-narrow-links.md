@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestRestoreSendsOneBatchAtATimeUntilOneHasGoneWell` and `TestThrottleWidensAndNarrows` in `internal/backup`
+- **Test:** `TestRestoreSendsOneBatchAtATimeUntilOneHasGoneWell` and `TestThrottleWidensAndNarrows` in `internal/server/backup`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** At 10 Mbit/s a restore of 36 MB failed after a minute, and so did each repeat. Nothing was lost.

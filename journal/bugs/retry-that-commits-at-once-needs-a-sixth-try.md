@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestRetryThatBeginsOtherwiseAndCommitsAtOnceWinsInFiveTries` in `internal/sim`
+- **Test:** `TestRetryThatBeginsOtherwiseAndCommitsAtOnceWinsInFiveTries` in `internal/harness/sim`
 - **Found by:** a developer who read the code
 
 **How it showed.** In the simulator, when 82 clients made a line of 57 s for one row. Each began its retries with another statement than its first

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestRingOfCutsIsGoneAroundWheneverItCloses` in `internal/sim`
+- **Test:** `TestRingOfCutsIsGoneAroundWheneverItCloses` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, in 6 of 60 runs with other luck than the test of [the first fix](ring-of-cuts-stops-commits.md).

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestCommitsGoOnInARingOfCuts` in `internal/sim`
+- **Test:** `TestCommitsGoOnInARingOfCuts` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, east's messages to central were lost, central's to west, and west's to east. After some seconds every

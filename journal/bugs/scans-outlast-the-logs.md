@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestScansThatOutlastTheLogsCommit` in `internal/sim`
+- **Test:** `TestScansThatOutlastTheLogsCommit` in `internal/harness/sim`
 - **Found by:** a developer who read the code
 
 **How it showed.** In the simulator, with `history_age` at 100 ms and 50 s of scans, beside writes of other rows. `COMMIT` got 54000 after four checks.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestFifthTryWinsThroughSchemaChanges` and `TestOneMessageRetryAgainstSchemaChangesWaitsForNoRow` in `internal/sim`
+- **Test:** `TestFifthTryWinsThroughSchemaChanges` and `TestOneMessageRetryAgainstSchemaChangesWaitsForNoRow` in `internal/harness/sim`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** In a line of 50 s, one schema change was enough for a fifth try to lose. Beside a series of them, a one-message transaction waited behind every interactive client and got 53000.

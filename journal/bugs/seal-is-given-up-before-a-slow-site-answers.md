@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestSealWaitsForTheSlowSiteThatItNeeds` in `internal/sim`
+- **Test:** `TestSealWaitsForTheSlowSiteThatItNeeds` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In simulator seed 40007707 with lasting faults. The links of the adjudicator's site were 2 s slower, and nodes of the

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestSealDoesNotWaitForAnAbandonedVoter` in `internal/sim`
+- **Test:** `TestSealDoesNotWaitForAnAbandonedVoter` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. One of two voting sites was abandoned, and the adjudicator restarted before the third site had caught

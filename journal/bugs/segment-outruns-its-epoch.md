@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestLastSiteGoesOnThoughItHadNotSavedItsEpoch` in `internal/sim`
+- **Test:** `TestLastSiteGoesOnThoughItHadNotSavedItsEpoch` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. East heard of a new epoch, wrote its first entries, and lost power before it had saved `control`. The

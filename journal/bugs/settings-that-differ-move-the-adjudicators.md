@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestNodesThatDisagreeOnPlacementKeepTheEpoch` in `internal/sim`
+- **Test:** `TestNodesThatDisagreeOnPlacementKeepTheEpoch` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** During a rolling restart with a new cluster file, commits paused again and again. `placement` did the same, and `second_copies` had rows copied and dropped in turn.

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestSilentNodeDoesNotOverloadTheAdjudicator` in `internal/sim`
+- **Test:** `TestSilentNodeDoesNotOverloadTheAdjudicator` in `internal/harness/sim`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** At 150,000 transactions a second on twelve servers, a silent node at east gave waits of 7.6 s and refusals at all sites.

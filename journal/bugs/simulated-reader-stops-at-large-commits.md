@@ -2,7 +2,7 @@
 
 - **Kind:** test
 - **State:** mended
-- **Test:** `TestFeedIsFollowedPastLargeCommits` in `internal/sim`
+- **Test:** `TestFeedIsFollowedPastLargeCommits` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In seeds with two large commits. The feed was right.

@@ -2,7 +2,7 @@
 
 - **Kind:** test
 - **State:** not a bug
-- **Test:** `TestDamagedTailBesideANewVoterDoesNotStopTheSeal` in `internal/sim`
+- **Test:** `TestDamagedTailBesideANewVoterDoesNotStopTheSeal` in `internal/harness/sim`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** At f0eaf6c, seed 7202194 never served again. Seed 30682 once ran into the simulator's limit of two minutes.

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestSiteThatIsLostNodeByNodeKeepsItsVotes` in `internal/sim`
+- **Test:** `TestSiteThatIsLostNodeByNodeKeepsItsVotes` in `internal/harness/sim`
 - **Found by:** a run of `tidewater check`
 
 **How it showed.** In `tidewater check --placement spread --seed 202`, once in four runs, for 11.6 s.

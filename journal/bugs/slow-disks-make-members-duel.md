@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestSlowDisksElectALeaderWhenTheLastIsLostAtWork` and `TestQuickMembersDoNotDuelOverSlowDisks` in `internal/sim`
+- **Test:** `TestSlowDisksElectALeaderWhenTheLastIsLostAtWork` and `TestQuickMembersDoNotDuelOverSlowDisks` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with syncs of 1.2 s everywhere and the home site lost: one run in ten or twenty took over 30 s to

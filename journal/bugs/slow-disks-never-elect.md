@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestSlowDisksElectALeader` in `internal/sim`
+- **Test:** `TestSlowDisksElectALeader` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** With syncs of 600 ms at east, central was lost, and nothing committed for as long as the disks stayed slow. In

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestSlowDisksElectALeader` in `internal/sim`
+- **Test:** `TestSlowDisksElectALeader` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, once the [watermark](cut-or-removed-log-passes-for-whole.md) had changed the test's timing. Each sync

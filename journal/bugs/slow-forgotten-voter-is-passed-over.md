@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestSlowForgottenVoterIsNotPassedOver` in `internal/sim`
+- **Test:** `TestSlowForgottenVoterIsNotPassedOver` in `internal/harness/sim`
 - **Found by:** a tester of a fix
 
 **How it showed.** On real processes. It is [the forgotten voter](forgotten-voter-has-the-commit.md) again, but its syncs took 100 ms.

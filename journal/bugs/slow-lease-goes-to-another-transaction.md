@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestSlowClientThatLocksAnotherRowIsNotTakenForTheRetry` in `internal/sim`; also `TestRetryThatBeginsElsewhereWins`
+- **Test:** `TestSlowClientThatLocksAnotherRowIsNotTakenForTheRetry` in `internal/harness/sim`; also `TestRetryThatBeginsElsewhereWins`
 - **Found by:** a run of `tidewater check`
 
 **How it showed.** In `tidewater check --seed 202 --placement spread`. One connection ran three slow transactions, each of which locked

@@ -2,7 +2,7 @@
 
 - **Kind:** test
 - **State:** not a bug
-- **Test:** `TestSeeds` in `internal/sim`
+- **Test:** `TestSeeds` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Seeds 1422764, 1600860 and 1958479 of `simulator-seeds-fail` recovered after 31 to 36 s. The promise is 60 s, and the simulator asks for half of that.

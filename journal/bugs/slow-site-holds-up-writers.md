@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestClientsOfASlowSiteKeepNoWriterWaiting` in `internal/sim`
+- **Test:** `TestClientsOfASlowSiteKeepNoWriterWaiting` in `internal/harness/sim`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** With west 0.8 s late, each write of the row at central took 1.6 s.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestSlowThirdSiteIsNoRelayBesideANeighbour` in `internal/sim`
+- **Test:** `TestSlowThirdSiteIsNoRelayBesideANeighbour` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with west 1.5 s away and one node of east cut from central. That node's commits took seconds, although

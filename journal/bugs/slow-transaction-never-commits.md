@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestSlowTransactionsWinAndLeaveOthersMostOfTheTime` in `internal/sim`
+- **Test:** `TestSlowTransactionsWinAndLeaveOthersMostOfTheTime` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Beside five writes a second it lost twelve tries of twelve, also with `FOR UPDATE`.

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** open
-- **Test:** `TestEightNodesNeedNoOperatorAfterTheCouncilHasShrunk` in `internal/sim`; `TestOldProposalOfASmallCouncilEndsInNoDeadEnd` shows the way out, and `TestClusterOutlastsASiteBesideTwoLostNodes` what a fix would cost
+- **Test:** `TestEightNodesNeedNoOperatorAfterTheCouncilHasShrunk` in `internal/harness/sim`; `TestOldProposalOfASmallCouncilEndsInNoDeadEnd` shows the way out, and `TestClusterOutlastsASiteBesideTwoLostNodes` what a fix would cost
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, in one of ten storms in which nodes restart several times a second, and one then stays away. Two nodes

@@ -13,7 +13,7 @@ and the logs could grow to `history_mib`, however small the disk was. Under abou
 
 **Fix.** Nodes tell each other the size of their reserve. The least share of a role is at most an eighth of it, over all nodes. A disk that
 is down to its reserve trims its logs to an eighth of it, or to all but 1 GiB of it if that is more (`TestLogsLeaveASmallDiskItsReserve` in
-`internal/commitlog`). As ever, nothing is trimmed before stores in two sites have it on disk.
+`internal/storage/commitlog`). As ever, nothing is trimmed before stores in two sites have it on disk.
 
 **Cost.** On a disk of under 8 GiB that is down to its reserve, the change feed reaches back less far than `history_mib`, and a role's
 updates are refused sooner. A node's status has one more number, in format 7.

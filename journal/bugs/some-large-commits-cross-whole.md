@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestSmallEntryDoesNotWaitForOneThatHasNoPreload` in `internal/commitlog`
+- **Test:** `TestSmallEntryDoesNotWaitForOneThatHasNoPreload` in `internal/storage/commitlog`
 - **Found by:** a developer who read the code
 
 **How it showed.** Read from the code, when [large commits were sent ahead](large-commit-pauses-narrow-links.md). One that crosses whole

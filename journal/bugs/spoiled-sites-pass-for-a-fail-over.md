@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestStatusNamesAStoreThatIsAheadOfTheLogs` and `TestNoEpochEndsWhileTheLastOnesEndIsMissing` in `internal/sim`
+- **Test:** `TestStatusNamesAStoreThatIsAheadOfTheLogs` and `TestNoEpochEndsWhileTheLastOnesEndIsMissing` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. Every node was within reach, and status advised to bring back those that were not.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestBusySpreadClusterCommitsInOneRoundTripDuringAFault` in `internal/sim`
+- **Test:** `TestBusySpreadClusterCommitsInOneRoundTripDuringAFault` in `internal/harness/sim`
 - **Found by:** a run of `tidewater check`
 
 **How it showed.** In `tidewater check --placement spread --seed 202` the load waited up to 9.9 s, while uncontended writes of other clients

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestSpreadCommitsOnSlowDisksWithoutASite` in `internal/sim`
+- **Test:** `TestSpreadCommitsOnSlowDisksWithoutASite` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with syncs of 0.5 to 0.9 s at every node, and central lost. The seal took 15 s, and the first commit

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestStallInALockQueueIsNotBlamedOnRivals` in `internal/sim`
+- **Test:** `TestStallInALockQueueIsNotBlamedOnRivals` in `internal/harness/sim`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** With slow disks, a statement that waited in line was told after 9.03 s that other transactions were in line first. That

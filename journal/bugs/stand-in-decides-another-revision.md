@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestStandInIsNotToldWhatItHasAgreedTo` in `internal/sim`
+- **Test:** `TestStandInIsNotToldWhatItHasAgreedTo` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, east was cut off just as it proposed, and an operator abandoned it. It then heard a heartbeat from west. The revision got two

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestStatementHasOneDeadline` in `internal/sim`, `TestLockTimeoutAndAStallShareOneDeadline` in `internal/sql/session`
+- **Test:** `TestStatementHasOneDeadline` in `internal/harness/sim`, `TestLockTimeoutAndAStallShareOneDeadline` in `internal/sql/session`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, 3 s of work and then a stall took 12 s, and two transactions for one statement 18 s. Just after a restart, an advisory lock with a `lock_timeout` of 5 s got 55P03 after 15.4 s.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestForecastCountsLinksAndDisks` in `internal/sim`
+- **Test:** `TestForecastCountsLinksAndDisks` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** With the link between two sites down, or one site's disks full, `tidewater status` said that any one site could be lost. One was, and commits stopped.

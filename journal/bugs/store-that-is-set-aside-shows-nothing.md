@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestStoreThatIsSetAsideStillShowsThatLogsAreOld` and `TestStoreThatIsSetAsideBesideOldLogsNeedsNoOperator` in `internal/sim`, `TestStoreThatWasSetAsideTellsHowFarItGot` in `internal/store`, and `TestOnlyARemnantOfTheSameHistoryCounts` in `internal/cluster`
+- **Test:** `TestStoreThatIsSetAsideStillShowsThatLogsAreOld` and `TestStoreThatIsSetAsideBesideOldLogsNeedsNoOperator` in `internal/harness/sim`, `TestStoreThatWasSetAsideTellsHowFarItGot` in `internal/storage/store`, and `TestOnlyARemnantOfTheSameHistoryCounts` in `internal/base/cluster`
 - **Found by:** a developer who read the code
 
 **How it showed.** In the simulator. Two sites commit without the third. One is put back from a snapshot. So is the other, but for its store,

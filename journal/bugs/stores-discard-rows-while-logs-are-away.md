@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestStoresKeepTheirRowsWhileTheLogsAreAway` in `internal/sim`
+- **Test:** `TestStoresKeepTheirRowsWhileTheLogsAreAway` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** After a power loss the nodes without a log came back first. After 20 s they discarded their rows, to copy them from the one site that was ahead.

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestVeryLossyLinkCostsNoNode`, `TestStrayPingsDoNotEndADetour` and `TestLinkThatFailsOneWayFirstCostsNoNode` in `internal/sim`
+- **Test:** `TestVeryLossyLinkCostsNoNode`, `TestStrayPingsDoNotEndADetour` and `TestLinkThatFailsOneWayFirstCostsNoNode` in `internal/harness/sim`
 - **Found by:** a run of `tidewater check`
 
 **How it showed.** In `tidewater check` under `spread` (seed 563972008), nodes at the ends of a link that lost 90% mostly lost touch within

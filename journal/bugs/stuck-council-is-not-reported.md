@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestStatusNamesWhatAStuckCouncilWaitsFor` and `TestStatusNamesAFullDiskThatTheCouncilNeeds` in `internal/sim`
+- **Test:** `TestStatusNamesWhatAStuckCouncilWaitsFor` and `TestStatusNamesAFullDiskThatTheCouncilNeeds` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** West was lost, and a node each of east and central restarted together. The council had no majority that could vote. Status awaited nothing, and `member abandon` said that the cluster waits for no node.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestRoleCannotFillTheDisks` in `internal/txn`; also `TestNearlyFullDisksRefuseRowsUntilThereIsRoom` in `internal/node`
+- **Test:** `TestRoleCannotFillTheDisks` in `internal/txn`; also `TestNearlyFullDisksRefuseRowsUntilThereIsRoom` in `internal/server/node`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** Nothing refused a role's rows, however many it had stored. Once two sites were full all commits stopped, also the `DROP

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestTimestampsReturnToTheTimeAfterAStartWithWrongClocks` in `internal/sim`
+- **Test:** `TestTimestampsReturnToTheTimeAfterAStartWithWrongClocks` in `internal/harness/sim`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** All nodes restart with clocks an hour fast, which are then set right. Commit timestamps and `now()` remain an hour ahead,

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestTornWriteWithItsMarkBesideALostSiteNeedsNoOperator` in `internal/sim`, and `TestWriteAboveTheWatermarkIsNoDamage` in `internal/commitlog`
+- **Test:** `TestTornWriteWithItsMarkBesideALostSiteNeedsNoOperator` in `internal/harness/sim`, and `TestWriteAboveTheWatermarkIsNoDamage` in `internal/storage/commitlog`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. The power failed, and the mark and the length of a log's last write reached the disk while its entries

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestTransactionThatGetsNoLeaseWins` in `internal/sim`
+- **Test:** `TestTransactionThatGetsNoLeaseWins` in `internal/harness/sim`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It gets 40001 at every try. Nothing is lost or wrong. If it reads that row `FOR UPDATE`, or at `REPEATABLE READ`, it

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestTrimmedDiskIsNotTakenForAnEmptyOne` in `internal/sim`, and `TestDiskSpeaksOnlyForItsOwnProcesses` in `internal/commitlog`
+- **Test:** `TestTrimmedDiskIsNotTakenForAnEmptyOne` in `internal/harness/sim`, and `TestDiskSpeaksOnlyForItsOwnProcesses` in `internal/storage/commitlog`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, in one of about 2,000 seeds. A voter restarted, and trimmed all its logs before it got its vote back.

@@ -2,7 +2,7 @@
 
 - **Kind:** security
 - **State:** mended
-- **Test:** `TestDroppedTablesGoInBoundedSteps` in `internal/store`; `TestTransactionEmptiesABoundedNumberOfTables` in `internal/sql/engine`; `TestRowsOfManyTablesTakeLittleMemory` and `TestClientCannotChooseKeysWithOneHash` in `internal/recent`
+- **Test:** `TestDroppedTablesGoInBoundedSteps` in `internal/storage/store`; `TestTransactionEmptiesABoundedNumberOfTables` in `internal/sql/engine`; `TestRowsOfManyTablesTakeLittleMemory` and `TestClientCannotChooseKeysWithOneHash` in `internal/base/recent`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A loop of 40,000 `TRUNCATE`s committed, and each node then asked for over 5 GB.

@@ -3,7 +3,7 @@
 - **Kind:** wrong answer
 - **State:** mended
 - **Test:** `TestStoreOfATwinEpochServesNothing`, `TestRevisionOfATwinEpochIsNotAdopted`, `TestSuccessorOfATwinEpochIsNotAdopted` and
-  `TestTwinEpochsWaitForTheThirdSite` in `internal/sim`
+  `TestTwinEpochsWaitForTheThirdSite` in `internal/harness/sim`
 - **Found by:** a tester of a fix
 
 **How it showed.** Central, which adjudicated, was killed, and east and west committed in epoch 2. East was then emptied and west put back from a snapshot, so the

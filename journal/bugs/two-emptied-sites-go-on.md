@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestTwoEmptiedSitesWaitForTheirDisks`, `TestEmptiedNodesWaitForTheOneThatKnows` and `TestOneOfTwoEmptiedSitesCanBeAbandoned` in `internal/sim`
+- **Test:** `TestTwoEmptiedSitesWaitForTheirDisks`, `TestEmptiedNodesWaitForTheOneThatKnows` and `TestOneOfTwoEmptiedSitesCanBeAbandoned` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. East was down while the others committed. Then all started, central and west on empty folders, as when

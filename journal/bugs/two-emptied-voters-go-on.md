@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestTwoEmptiedVotersWaitThoughTheCouncilRemembers` in `internal/sim`
+- **Test:** `TestTwoEmptiedVotersWaitThoughTheCouncilRemembers` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with two nodes a site. East was down while the voters of central and west committed. Then all started,

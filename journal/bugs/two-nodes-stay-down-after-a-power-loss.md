@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** not a bug
-- **Test:** `TestAbandonTwoNodesAfterAPowerLoss` in `internal/sim`
+- **Test:** `TestAbandonTwoNodesAfterAPowerLoss` in `internal/harness/sim`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** Seven of nine nodes come back on good disks, and commit nothing until the other two return or are abandoned.

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestTwoSitesThatLostPartsOfTheirDisksWait` and `TestTwoSitesThatLostControlDecideNoRevisionTwice` in `internal/sim`
+- **Test:** `TestTwoSitesThatLostPartsOfTheirDisksWait` and `TestTwoSitesThatLostControlDecideNoRevisionTwice` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. Central was down while the others began an epoch and committed. Both then lost `control`, or got an old

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** open
-- **Test:** `TestCommitOutlivesTwoDisksThatLookOlder` in `internal/sim`
+- **Test:** `TestCommitOutlivesTwoDisksThatLookOlder` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. Two sites alone have the last commit, and the power fails. Then both are put back from snapshots of

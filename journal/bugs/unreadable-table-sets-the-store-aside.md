@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestTableThatMayNotBeReadIsNotDamage` in `internal/store`
+- **Test:** `TestTableThatMayNotBeReadIsNotDamage` in `internal/storage/store`
 - **Found by:** a developer who read the code
 
 **How it showed.** By reading, and then in a test. A table with the wrong owner made the node take its store for damaged, and go on with an

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestUpgradeBesideAnEmptyDiskNeedsNoOperator` in `internal/sim`
+- **Test:** `TestUpgradeBesideAnEmptyDiskNeedsNoOperator` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with two nodes in each site. All were stopped and upgraded, and one member of the council started on an

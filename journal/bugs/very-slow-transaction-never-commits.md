@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestVerySlowTransactionWins` in `internal/sim`; also `TestTransactionOfMinutesWins` and `TestVerySlowClientsLeaveWritersMostOfTheTime`
+- **Test:** `TestVerySlowTransactionWins` in `internal/harness/sim`; also `TestTransactionOfMinutesWins` and `TestVerySlowClientsLeaveWritersMostOfTheTime`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It got 40001 at every try.

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestWatermarkOfAForgottenEpochIsHeeded`, `TestWatermarkInAnEmptiedFolderNeedsNoOperator` and `TestWatermarkOfAnotherClusterStopsNothing` in `internal/sim`, and `TestOnlyVotesOfTheSameHistoryShowThatAnEpochHasEnded` in `internal/cluster`
+- **Test:** `TestWatermarkOfAForgottenEpochIsHeeded`, `TestWatermarkInAnEmptiedFolderNeedsNoOperator` and `TestWatermarkOfAnotherClusterStopsNothing` in `internal/harness/sim`, and `TestOnlyVotesOfTheSameHistoryShowThatAnEpochHasEnded` in `internal/base/cluster`
 - **Found by:** a developer who read the code
 
 **How it showed.** In the simulator. Two sites begin an epoch without the third, and commit. One is put back from snapshots, and the other

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestCommitsGoOnWhileEveryDiskIsVerySlow` and `TestCommitsGoOnHoweverVerySlowSyncsFall` in `internal/sim`
+- **Test:** `TestCommitsGoOnWhileEveryDiskIsVerySlow` and `TestCommitsGoOnHoweverVerySlowSyncsFall` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, since the [watermark](cut-or-removed-log-passes-for-whole.md). Every client got 57P03 for as long as

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestScansOfOtherRowsDoNotReadAWideOne` in `internal/store`
+- **Test:** `TestScansOfOtherRowsDoNotReadAWideOne` in `internal/storage/store`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** In a lab with `cache_mib = 32`, one row of 60 MB lay among 60,000 narrow ones. A count of the others failed after 9 s,

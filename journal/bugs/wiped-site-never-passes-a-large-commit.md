@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestWipedSiteWaitsForAFeedThatIsOnItsWay` in `internal/sim`, and `TestPieceThatStandsStillIsNotAskedForAgain` in `internal/commitlog`
+- **Test:** `TestWipedSiteWaitsForAFeedThatIsOnItsWay` in `internal/harness/sim`, and `TestPieceThatStandsStillIsNotAskedForAgain` in `internal/storage/commitlog`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** One commit of 27 MB was in the log. West was wiped behind links of 10 Mbit/s, which carry that in 22 s. Four minutes

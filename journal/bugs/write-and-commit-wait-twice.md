@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestWriteAndCommitInOneRequestWaitInLineOnce` in `internal/sim`
+- **Test:** `TestWriteAndCommitInOneRequestWaitInLineOnce` in `internal/harness/sim`
 - **Found by:** a tester of a fix
 
 **How it showed.** Sixty clients retried on one row. Each began its retries with another statement, and ended them with `UPDATE …; COMMIT` in one

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestWritesThatAreTornOutOfOrderDoNotStopTheSeal` and `TestUnsyncedWritesBesideALostSiteNeedNoOperator` in `internal/sim`, and `TestWriteThatWasNeverSyncedIsNoDamage` in `internal/commitlog`
+- **Test:** `TestWritesThatAreTornOutOfOrderDoNotStopTheSeal` and `TestUnsyncedWritesBesideALostSiteNeedNoOperator` in `internal/harness/sim`, and `TestWriteThatWasNeverSyncedIsNoDamage` in `internal/storage/commitlog`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, with files that were made by hand. All sites lost power. At the adjudicator and at one other site, the

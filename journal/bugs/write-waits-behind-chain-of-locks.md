@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestCommitDoesNotWaitForChainsOfReservations` and `TestCommitIsNotKeptOutRowByRow` in `internal/reservation`
+- **Test:** `TestCommitDoesNotWaitForChainsOfReservations` and `TestCommitIsNotKeptOutRowByRow` in `internal/adjudicator/reservation`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Behind two chains of 14 overlapping locks, an `UPDATE` of 28 rows was refused after 8 s.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestReservationOutlastsAHandOffWithNoFault` and `TestRerunElsewhereSpoilsNoReservation` in `internal/sim`
+- **Test:** `TestReservationOutlastsAHandOffWithNoFault` and `TestRerunElsewhereSpoilsNoReservation` in `internal/harness/sim`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** In the hand-off that drains a node or gathers a table. And under `spread`, with no hand-off, in a few simulator seeds of a million.

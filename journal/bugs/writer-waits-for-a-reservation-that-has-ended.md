@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestReservationThatEndsInAHandOffKeepsNoWriterWaiting` in `internal/sim`; also `TestCommitWaitsOnlyForReservationsInForce` in `internal/reservation`
+- **Test:** `TestReservationThatEndsInAHandOffKeepsNoWriterWaiting` in `internal/harness/sim`; also `TestCommitWaitsOnlyForReservationsInForce` in `internal/adjudicator/reservation`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A slow node paused commits for 1.5 s, and the writers of a hot row for 2.2 s.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestWrongClocksThatStartFirstDoNotSetTheTime` in `internal/sim`
+- **Test:** `TestWrongClocksThatStartFirstDoNotSetTheTime` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. Three of nine clocks were an hour fast, and those nodes and one more started 15 s before the rest.

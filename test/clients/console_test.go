@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/lab"
-	"tidewater/internal/lab/labtest"
-	"tidewater/internal/workload"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/lab/labtest"
+	"tidewater/internal/harness/workload"
 )
 
 // TestConsole has headless Chromium draw the page: under load, and on a node that has lost both other sites.

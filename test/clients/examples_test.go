@@ -13,7 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"tidewater/internal/workload"
+	"tidewater/internal/harness/workload"
 )
 
 func testExamples(t *testing.T, urls []string) {

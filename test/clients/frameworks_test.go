@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/lab/labtest"
+	"tidewater/internal/harness/lab/labtest"
 )
 
 // Off, so that the test judges Tidewater; give it after a change to a framework's program. It has no journal entry; see

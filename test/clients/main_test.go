@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/lab/labtest"
+	"tidewater/internal/harness/lab/labtest"
 )
 
 func TestMain(m *testing.M) { labtest.Main(m) }

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/admin"
-	"tidewater/internal/lab"
-	"tidewater/internal/lab/labtest"
-	"tidewater/internal/status"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/lab/labtest"
+	"tidewater/internal/server/admin"
+	"tidewater/internal/server/status"
 )
 
 // East is lost, and central restarts before the other two have got over that.

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater/internal/lab"
+	"tidewater/internal/harness/lab"
 )
 
 // Writers at all sites count on one hot row, so most are run again beside an adjudicator. Nothing may commit while the

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/lab"
-	"tidewater/internal/lab/labtest"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/lab/labtest"
 )
 
 // tidewater runs the program in dir, which also takes its temporary files, and returns all its output.

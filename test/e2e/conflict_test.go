@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater/internal/lab"
+	"tidewater/internal/harness/lab"
 )
 
 // Open transactions at all three sites write one row, and commit at the same moment.

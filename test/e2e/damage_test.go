@@ -10,8 +10,8 @@ import (
 	"sync"
 	"testing"
 
-	"tidewater/internal/lab"
-	"tidewater/internal/status"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/server/status"
 )
 
 const ballastMark = "ballast-to-be-damaged"

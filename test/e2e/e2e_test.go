@@ -13,8 +13,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"tidewater/internal/lab"
-	"tidewater/internal/lab/labtest"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/lab/labtest"
 )
 
 func TestMain(m *testing.M) { labtest.Main(m) }

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/lab"
+	"tidewater/internal/harness/lab"
 )
 
 // A name commits at most once, and any site can tell for good whether it did.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/lab"
-	"tidewater/internal/lab/labtest"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/lab/labtest"
 )
 
 // TestLargestCommitsCanBeReadBack makes commits at the contract's limits, whose JSON is far larger than

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/lab"
-	"tidewater/internal/workload"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/workload"
 )
 
 func targets(t *testing.T, l *lab.Lab) (targets workload.Targets) {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"tidewater/internal/config"
-	"tidewater/internal/lab"
+	"tidewater/internal/base/config"
+	"tidewater/internal/harness/lab"
 )
 
 // Bad input gets a clear error, and costs neither the node nor any data.

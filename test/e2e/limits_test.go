@@ -9,8 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"tidewater/internal/lab"
-	"tidewater/internal/lab/labtest"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/lab/labtest"
 )
 
 const shortNameAge = 4 * time.Second

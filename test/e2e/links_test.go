@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/config"
-	"tidewater/internal/lab/labtest"
-	"tidewater/internal/status"
+	"tidewater/internal/base/config"
+	"tidewater/internal/harness/lab/labtest"
+	"tidewater/internal/server/status"
 )
 
 // Whatever ails the link between east and central, east commits, and the operator is told.

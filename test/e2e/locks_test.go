@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater/internal/lab"
+	"tidewater/internal/harness/lab"
 )
 
 // Clients that begin with FOR UPDATE never conflict, whatever way they find the row.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/lab/labtest"
+	"tidewater/internal/harness/lab/labtest"
 )
 
 // While central's client waits for an advisory lock, west restarts and east is lost, so the cluster must wait for east.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/lab"
-	"tidewater/internal/lab/labtest"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/lab/labtest"
 )
 
 // All sites update one row, so most transactions are decided by reruns. Each draws an id, fires a trigger

@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/admin"
-	"tidewater/internal/lab"
-	"tidewater/internal/lab/labtest"
-	"tidewater/internal/status"
-	"tidewater/internal/workload"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/lab/labtest"
+	"tidewater/internal/harness/workload"
+	"tidewater/internal/server/admin"
+	"tidewater/internal/server/status"
 )
 
 func operate(t *testing.T, l *lab.Lab, n lab.Node) *admin.Client {

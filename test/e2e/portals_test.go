@@ -3,7 +3,7 @@ package e2e
 import (
 	"testing"
 
-	"tidewater/internal/lab"
+	"tidewater/internal/harness/lab"
 )
 
 // The timeout is raised at the row that is taken, and not at one that the statement asked for along with it.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/lab"
-	"tidewater/internal/lab/labtest"
-	"tidewater/internal/workload"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/lab/labtest"
+	"tidewater/internal/harness/workload"
 )
 
 func TestRestartKeepsEverything(t *testing.T) {

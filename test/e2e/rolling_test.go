@@ -12,9 +12,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"tidewater/internal/lab"
-	"tidewater/internal/lab/labtest"
-	"tidewater/internal/status"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/lab/labtest"
+	"tidewater/internal/server/status"
 )
 
 // Clients that go to their site's next node when they are told 57P01 get no other error, and each of

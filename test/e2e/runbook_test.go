@@ -11,11 +11,11 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/config"
-	"tidewater/internal/lab"
-	"tidewater/internal/lab/labtest"
-	"tidewater/internal/status"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/config"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/lab/labtest"
+	"tidewater/internal/server/status"
 )
 
 func TestAnotherReleaseIsRefused(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater/internal/lab"
+	"tidewater/internal/harness/lab"
 )
 
 // Writers at all sites share a hot row, so most of them are run again beside the adjudicator, while

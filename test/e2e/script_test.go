@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"tidewater/internal/lab"
+	"tidewater/internal/harness/lab"
 )
 
 // testScripts plays each script in testdata at both isolation levels.

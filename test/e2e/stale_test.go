@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
-	"tidewater/internal/lab"
-	"tidewater/internal/lab/labtest"
+	"tidewater/internal/base/knownbug"
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/lab/labtest"
 )
 
 // West is cut off, and its clocks then run at half their rate.

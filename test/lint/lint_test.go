@@ -20,21 +20,8 @@ import (
 const root = "../.."
 
 // layers lists the folders of internal/ from the top down, as docs/style.md does. A package may
-// import from its own layer and from those below.
-var layers = [][]string{
-	{"demo"},
-	{"drill"},
-	{"lab", "workload", "check", "sim"},
-	{"node", "console", "status", "admin", "backup"},
-	{"pgwire"},
-	{"sql"},
-	{"txn"},
-	{"control", "admission"},
-	{"adjudicator", "frontier"},
-	{"reservation"},
-	{"commitlog", "store", "conflict", "lock"},
-	{"transport", "nowait", "listen", "quota", "governor", "actor", "recent", "wire", "cluster", "clock", "keys", "config", "certs", "pgerr", "knownbug"},
-}
+// import from its own folder and from those below. So the database cannot import its harness.
+var layers = []string{"harness", "server", "sql", "txn", "control", "adjudicator", "storage", "transport", "base"}
 
 // sources returns the module's Go files by their path from its root. Reading them also tells the
 // test cache what these tests depend on.
@@ -65,10 +52,14 @@ func TestFormat(t *testing.T) {
 	}
 }
 
-func TestVet(t *testing.T)         { runGo(t, "vet", "./...") }
-func TestStaticcheck(t *testing.T) { runGo(t, "tool", "staticcheck", "./...") }
+func TestVet(t *testing.T)          { runGo(t, "vet", "./...") }
+func TestStaticcheck(t *testing.T)  { runGo(t, "tool", "staticcheck", "./...") }
+func TestModuleIsTidy(t *testing.T) { runGo(t, "mod", "tidy", "-diff") }
 
 func runGo(t *testing.T, args ...string) {
+	if testing.Short() {
+		t.Skip("it loads every package and its dependencies")
+	}
 	sources(t)
 	cmd := exec.Command("go", args...)
 	cmd.Dir = root
@@ -90,7 +81,7 @@ func TestTheCParserRunsOnlyInChildren(t *testing.T) {
 func TestImportsPointDown(t *testing.T) {
 	layerOf := func(path string) int {
 		folder, _, _ := strings.Cut(path, "/")
-		return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, folder) })
+		return slices.Index(layers, folder)
 	}
 	for path, text := range sources(t) {
 		inner, ok := strings.CutPrefix(path, "internal/")

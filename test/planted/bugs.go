@@ -13,15 +13,15 @@ type edit struct{ file, old, new string }
 
 var bugs = []bug{
 	{"acknowledge-on-one-log", []edit{
-		{"frontier/follower.go", "frontier = min(frontier, s.closed)", "frontier = min(f.following.Cut, max(frontier%f.following.Cut, s.closed))"},
+		{"storage/frontier/follower.go", "frontier = min(frontier, s.closed)", "frontier = min(f.following.Cut, max(frontier%f.following.Cut, s.closed))"},
 	}, "--placement spread --faults kill-node,cut-site"},
 	{"skip-the-sync", []edit{
-		{"commitlog/run.go", "f.file.SyncData()", "error(nil)"},
+		{"storage/commitlog/run.go", "f.file.SyncData()", "error(nil)"},
 	}, "--faults power-loss"},
 	{"cut-at-the-greatest", []edit{
 		{"control/seal.go", "min(past.Cut, highest)", "max(past.Cut%cluster.Never, highest)"},
 		{"control/seal.go", "copies := c.copies(view, cluster.LogID(id), past.Cut)", "own, _ := end(epoch, &epoch.Logs[id], s.reports[id]); copies := c.copies(view, cluster.LogID(id), own)"},
-		{"commitlog/feed.go", "m.Missing = m.Through == s.After", "if r != nil && known && cut != cluster.Never && m.Through >= r.synced() { m.Through = cut }; m.Missing = m.Through == s.After"},
+		{"storage/commitlog/feed.go", "m.Missing = m.Through == s.After", "if r != nil && known && cut != cluster.Never && m.Through >= r.synced() { m.Through = cut }; m.Missing = m.Through == s.After"},
 	}, "--placement spread --faults kill-node,cut-site"},
 	{"decline-from-a-stale-snapshot", []edit{
 		{"txn/session.go", "case s.writes == 0 && s.fresh:", "case s.writes == 0:"},
@@ -55,10 +55,10 @@ var bugs = []bug{
 		{"txn/fresh.go", "!known || r.floor > cut {", "!known || cut < 0 {"},
 	}},
 	{name: "R4-trust-the-memory", edits: []edit{
-		{"conflict/history.go", "return asOf >= h.horizon ||", "return asOf >= 0 ||"},
+		{"adjudicator/conflict/history.go", "return asOf >= h.horizon ||", "return asOf >= 0 ||"},
 	}},
 	{name: "R5-resume-the-epoch", edits: []edit{
-		{"cluster/view.go", "b := &Board{Self: self,", "b := &Board{Self: Process{self.Node, Boot(len(self.Node)) | Boot(self.Node[0])<<8 | Boot(self.Node[len(self.Node)-1])<<16},"},
+		{"base/cluster/view.go", "b := &Board{Self: self,", "b := &Board{Self: Process{self.Node, Boot(len(self.Node)) | Boot(self.Node[0])<<8 | Boot(self.Node[len(self.Node)-1])<<16},"},
 	}},
 	{name: "R6-take-duplicates", edits: []edit{
 		{"transport/stream.go", "if p.Seq != s.expected {", "if p.Seq+1 == s.expected { return p.Data } else if p.Seq != s.expected {"},
@@ -70,14 +70,14 @@ var bugs = []bug{
 	{name: "R7-stamp-by-the-clock-alone", edits: []edit{
 		{"adjudicator/adjudicator.go", "last: epoch.Start,", ""},
 		{"adjudicator/adjudicator.go", "max(t.last, floor, t.board.Clock.Now())", "max(t.last, t.board.Clock.Now())"},
-		{"clock/steady.go", "if offset == 0 || offset >= least ||", "if offset != 1 || offset >= least ||"},
+		{"base/clock/steady.go", "if offset == 0 || offset >= least ||", "if offset != 1 || offset >= least ||"},
 	}},
 	{name: "R9-one-owner-of-the-schema", edits: []edit{
 		{"adjudicator/holds.go", "return written // [R9]", "return false"},
 	}},
 	{name: "R10-never-borrow", edits: []edit{
-		{"store/client.go", "	if peer == nil {\n		c.stall(p)", "	if peer == nil || peer.Site != view.Self().Site {\n		c.stall(p)"},
-		{"store/client.go", "&p); peer != nil {", "&p); peer != nil && peer.Site == view.Self().Site {"},
+		{"storage/store/client.go", "	if peer == nil {\n		c.stall(p)", "	if peer == nil || peer.Site != view.Self().Site {\n		c.stall(p)"},
+		{"storage/store/client.go", "&p); peer != nil {", "&p); peer != nil && peer.Site == view.Self().Site {"},
 	}},
 	{name: "R11-take-a-slow-link-for-a-bad-clock", edits: []edit{
 		{"control/clocks.go", "threshold+doubt", "threshold+0*doubt"},
@@ -88,16 +88,16 @@ var bugs = []bug{
 
 	// These put back what the simulator has found.
 	{name: "copy-across-a-rebuild", edits: []edit{
-		{"frontier/repair.go", "f.copier.Flush()", ""},
+		{"storage/frontier/repair.go", "f.copier.Flush()", ""},
 	}},
 	{name: "vouch-for-the-page-cache", edits: []edit{
-		{"commitlog/run.go", "err = syncFile(disk.FS, path)", ""},
+		{"storage/commitlog/run.go", "err = syncFile(disk.FS, path)", ""},
 	}},
 	{name: "late-feed-is-thrown-away", edits: []edit{
-		{"frontier/follower.go", "m.ID == s.id || slices.Contains(s.ids, m.ID)", "m.ID == s.id || slices.Contains(s.ids, m.ID) && m.ID == s.rival.id"},
+		{"storage/frontier/follower.go", "m.ID == s.id || slices.Contains(s.ids, m.ID)", "m.ID == s.id || slices.Contains(s.ids, m.ID) && m.ID == s.rival.id"},
 	}},
 	{name: "voter-left-behind", edits: []edit{
-		{"commitlog/replica.go", "if !m.skips ||", "if m.first > 0 ||"},
+		{"storage/commitlog/replica.go", "if !m.skips ||", "if m.first > 0 ||"},
 	}},
 	{name: "serve-as-a-former-voter", edits: []edit{
 		{"control/view.go", "case !c.everJoined && c.namesFormerSelf():", "case false:"},
@@ -113,7 +113,7 @@ var bugs = []bug{
 		{"txn/stale.go", "view.HasServed &&", "g.board.Clock.Now() != 0 &&"},
 	}},
 	{name: "clock-stays-apart", edits: []edit{
-		{"clock/steady.go", "switch apart := behind.Abs(); {", "switch apart := time.Duration(0); {"},
+		{"base/clock/steady.go", "switch apart := behind.Abs(); {", "switch apart := time.Duration(0); {"},
 	}},
 	{name: "election-waits-for-an-old-round-trip", edits: []edit{
 		{"control/council.go", "now <= s.campaigned+wait {", "now <= s.campaigned {"},
@@ -121,40 +121,40 @@ var bugs = []bug{
 	}},
 
 	{name: "forgotten-deletion-never-happened", edits: []edit{
-		{"store/expiry.go", "return max(snapshot.Add(-tombstoneAge), 0)", "return 0"},
+		{"storage/store/expiry.go", "return max(snapshot.Add(-tombstoneAge), 0)", "return 0"},
 	}},
 	{name: "old-chunk-brings-a-row-back", edits: []edit{
-		{"store/copy.go", "if m.at < horizon(c.store.Frontier()) {", "if false {"},
+		{"storage/store/copy.go", "if m.at < horizon(c.store.Frontier()) {", "if false {"},
 	}},
 	{name: "names-go-by-the-cluster-time", edits: []edit{
-		{"store/writer.go", "int64(running+nameLife(w.nameAge))", "int64(row.Version.Add(w.nameAge))"},
-		{"store/writer.go", "int64(running))", "int64(frontier))"},
+		{"storage/store/writer.go", "int64(running+nameLife(w.nameAge))", "int64(row.Version.Add(w.nameAge))"},
+		{"storage/store/writer.go", "int64(running))", "int64(frontier))"},
 	}},
 
 	// These break the rules of several voters in a site.
 	{name: "one-vote-at-home-is-enough", edits: []edit{
-		{"commitlog/voter.go", "v.home = max(v.home, majority)", "v.home = max(v.home, votes[len(votes)-1])"},
+		{"storage/commitlog/voter.go", "v.home = max(v.home, majority)", "v.home = max(v.home, votes[len(votes)-1])"},
 	}},
 	{name: "one-vote-elsewhere-is-enough", edits: []edit{
-		{"commitlog/voter.go", "v.away = max(v.away, majority)", "v.away = max(v.away, votes[len(votes)-1])"},
+		{"storage/commitlog/voter.go", "v.away = max(v.away, majority)", "v.away = max(v.away, votes[len(votes)-1])"},
 	}},
 	{name: "sealed-voter-votes-on", edits: []edit{
-		{"commitlog/voter.go", "if v.seal == nil {", "if true {"},
+		{"storage/commitlog/voter.go", "if v.seal == nil {", "if true {"},
 	}},
 	{name: "one-report-at-home-is-enough", edits: []edit{
-		{"cluster/quorum.go", "return !home || !away", "return !home || !away || slices.ContainsFunc(e.Quorum(log.Voters).Home(), counts)"},
+		{"base/cluster/quorum.go", "return !home || !away", "return !home || !away || slices.ContainsFunc(e.Quorum(log.Voters).Home(), counts)"},
 	}},
 	{name: "former-voters-are-forgotten-at-once", edits: []edit{
-		{"cluster/quorum.go", "for _, voters := range log.VoterSets() {", "for _, voters := range log.VoterSets()[:1] {"},
+		{"base/cluster/quorum.go", "for _, voters := range log.VoterSets() {", "for _, voters := range log.VoterSets()[:1] {"},
 	}},
 	{name: "each-list-of-voters-is-blocked-by-itself", edits: []edit{
-		{"cluster/quorum.go", "home, away = home || Majority(q.Home(), others), away || q.hasSecondSite(others)", "home, away = home || q.Commits(others), true"},
+		{"base/cluster/quorum.go", "home, away = home || Majority(q.Home(), others), away || q.hasSecondSite(others)", "home, away = home || q.Commits(others), true"},
 	}},
 	{name: "far-read-may-write", edits: []edit{
 		{"txn/rerun.go", "if err == nil && commit && a.writes > 0 && isRead(program) {", "if false {"},
 	}},
 	{name: "votes-of-a-later-revision-count", edits: []edit{
-		{"commitlog/logs.go", "|| revision > l.epoch.Revision {", "|| revision > l.epoch.Revision+1<<20 {"},
+		{"storage/commitlog/logs.go", "|| revision > l.epoch.Revision {", "|| revision > l.epoch.Revision+1<<20 {"},
 	}},
 	{name: "standby-forgets-what-has-committed", edits: []edit{
 		{"adjudicator/takeover.go", "known[requestID{c.Origin, c.Request}] = struct{}{}", ""},
@@ -174,28 +174,28 @@ var bugs = []bug{
 		{"control/view.go", "Generation: c.generation(),", "Generation: c.latest,"},
 	}},
 	{name: "lane-goes-back-for-every-complaint", edits: []edit{
-		{"commitlog/lane.go", "l.to == from && l.pass == m.pass", "l.to == from"},
+		{"storage/commitlog/lane.go", "l.to == from && l.pass == m.pass", "l.to == from"},
 	}},
 	{name: "damaged-file-blocks-a-lane", edits: []edit{
-		{"commitlog/lane.go", "l.next, l.skips, l.resume = max(l.next+1, min(v.head().indexAfter(v.durable), limit)), true, now+heartbeatEvery", "l.resume = now + heartbeatEvery"},
+		{"storage/commitlog/lane.go", "l.next, l.skips, l.resume = max(l.next+1, min(v.head().indexAfter(v.durable), limit)), true, now+heartbeatEvery", "l.resume = now + heartbeatEvery"},
 	}},
 	{name: "large-entry-is-sent-to-all-who-ask", edits: []edit{
-		{"commitlog/large.go", "if size <= largeEntry {", "if size >= 0 {"},
+		{"storage/commitlog/large.go", "if size <= largeEntry {", "if size >= 0 {"},
 	}},
 	{name: "large-entry-waits-for-a-lane-that-will-not-take-it", edits: []edit{
-		{"commitlog/large.go", "r.closedBefore(index+1) <= r.voter.released()", "index > 0"},
+		{"storage/commitlog/large.go", "r.closedBefore(index+1) <= r.voter.released()", "index > 0"},
 	}},
 	{name: "cut-below-a-fragment", edits: []edit{
-		{"commitlog/seal.go", "Beyond: r.beyond(), ", ""},
+		{"storage/commitlog/seal.go", "Beyond: r.beyond(), ", ""},
 	}},
 	{name: "discard-while-the-logs-are-away", edits: []edit{
-		{"frontier/source.go", "&& !superseded(view)", "&& false"},
+		{"storage/frontier/source.go", "&& !superseded(view)", "&& false"},
 	}},
 	{name: "give-up-a-damaged-store", lab: "--faults corrupt-stores", edits: []edit{
-		{"store/damage.go", "= damaged, s.complete, keys.Set{}", "= damaged, keys.Set{}, keys.Set{}"},
+		{"storage/store/damage.go", "= damaged, s.complete, keys.Set{}", "= damaged, keys.Set{}, keys.Set{}"},
 	}},
 	{name: "vouch-beyond-a-tear", edits: []edit{
-		{"commitlog/logs.go", "r.detachAfterDamage(l.epoch.Start)", ""},
+		{"storage/commitlog/logs.go", "r.detachAfterDamage(l.epoch.Start)", ""},
 	}},
 	{name: "absent-site-keeps-its-seats-in-a-small-council", edits: []edit{
 		{"control/voters.go", "p.unfitVoters() >= 2", "p.unfitVoters() < 0"},
@@ -206,13 +206,13 @@ var bugs = []bug{
 
 	// These break what spares transactions a conflict or a wait.
 	{name: "filter-misses-a-phantom", edits: []edit{
-		{"conflict/conflict.go", "return value != nil && p.Match(key, value)", "return false"},
+		{"adjudicator/conflict/conflict.go", "return value != nil && p.Match(key, value)", "return false"},
 	}},
 	{name: "filter-misses-a-row-that-leaves", edits: []edit{
-		{"conflict/conflict.go", "recent.Find(p.Matched, key); matched {", "recent.Find(p.Matched, key); matched && value == nil {"},
+		{"adjudicator/conflict/conflict.go", "recent.Find(p.Matched, key); matched {", "recent.Find(p.Matched, key); matched && value == nil {"},
 	}},
 	{name: "parts-of-the-newest-write-only", edits: []edit{
-		{"conflict/conflict.go", " || h.changes(key, hash, asOf, used))", ")"},
+		{"adjudicator/conflict/conflict.go", " || h.changes(key, hash, asOf, used))", ")"},
 	}},
 	{name: "parts-of-the-last-read-only", edits: []edit{
 		{"txn/parts.go", "r.used = r.used.Union(use.parts());", "r.used = use.parts();"},
@@ -239,7 +239,7 @@ var bugs = []bug{
 		{"txn/recheck.go", "if r.op != 0 || r.read && r.used == keys.Whole {", "if r.op != 0 || r.read {"},
 	}},
 	{name: "waiter-is-not-woken", edits: []edit{
-		{"reservation/queue.go", "waiter.parkedOn = nil", "if waiter.parkedOn = nil; state == Draining { continue }"},
+		{"adjudicator/reservation/queue.go", "waiter.parkedOn = nil", "if waiter.parkedOn = nil; state == Draining { continue }"},
 	}},
 	{name: "window-goes-stale", edits: []edit{
 		{"adjudicator/decide.go", "t.windows.apply(w)", ""},
@@ -254,7 +254,7 @@ var bugs = []bug{
 		{"txn/recheck.go", "if c.why == forNewStart ||", "if c.why != forNewStart ||"},
 	}},
 	{name: "gathered-spans-go-by-bucket", edits: []edit{
-		{"cluster/owners.go", "case !o.Gathered(span.Table):", "case true:"},
+		{"base/cluster/owners.go", "case !o.Gathered(span.Table):", "case true:"},
 		{"txn/submissions.go", "len(g.streams) == 1 ||", "len(g.streams) == 1 || call.ID%2 == 0 && ("},
 		{"txn/submissions.go", "g.owners.Gathered(s.Span.Table) }) {", "g.owners.Gathered(s.Span.Table) })) {"},
 	}},
@@ -293,7 +293,7 @@ var bugs = []bug{
 		{"sql/ddl/store.go", "	c.requireSound()\n", ""},
 	}, "--aimed --faults none"},
 	{"bad-byte-ends-the-log", []edit{
-		{"commitlog/run.go", "findFragments(s, places, data),", "[]*fragment(nil),"},
+		{"storage/commitlog/run.go", "findFragments(s, places, data),", "[]*fragment(nil),"},
 	}, "--faults corrupt-logs"},
 	{"candidate-never-waits-for-slow-votes", []edit{
 		{"control/council.go", "raft.StateCandidate && len(s.canvass) > 0", "raft.StateCandidate && false"},

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
-	"tidewater/internal/wire"
 )
 
 // Barrier stands in for the ROW EXCLUSIVE lock of a table's writers, which would cost each of them two commits. It

@@ -1,10 +1,10 @@
 package advisory
 
 import (
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
-	"tidewater/internal/wire"
 )
 
 // ErrLost ends the connection of a holder whose locks may have been given to others.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/pgerr"
-	"tidewater/internal/quota"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/quota"
 	"tidewater/internal/txn"
 )
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )

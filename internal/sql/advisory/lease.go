@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/quota"
+	"tidewater/internal/base/quota"
 	"tidewater/internal/txn"
 )
 

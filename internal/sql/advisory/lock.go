@@ -10,9 +10,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
-	"tidewater/internal/wire"
 )
 
 // Space says what kind of number names a lock.

@@ -5,11 +5,11 @@ import (
 	"context"
 	"slices"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
-	"tidewater/internal/wire"
 )
 
 type action uint8

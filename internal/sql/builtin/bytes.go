@@ -11,7 +11,7 @@ import (
 	"hash"
 	"strings"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/types"
 )
 

@@ -3,7 +3,7 @@ package builtin
 import (
 	"math"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/types"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	pgquery "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/types"
 )
 

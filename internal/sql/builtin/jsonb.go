@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strconv"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/types"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/types"
 )
 

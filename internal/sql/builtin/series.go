@@ -3,7 +3,7 @@ package builtin
 import (
 	"github.com/cockroachdb/apd/v3"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/types"
 )
 

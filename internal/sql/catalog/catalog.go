@@ -12,8 +12,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )

@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"slices"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/types"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strconv"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/builtin"
 )
 

@@ -3,7 +3,7 @@ package catalog
 import (
 	"math"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 )
 
 // Weight returns the size of a definition's encoding, where a number counts as one byte. So new ids add none.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"errors"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/txn"
 )
 

@@ -10,7 +10,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/types"
 )
 

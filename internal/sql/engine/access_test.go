@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn"
 )
 

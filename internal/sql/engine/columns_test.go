@@ -3,7 +3,7 @@ package engine
 import (
 	"testing"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn"
 )
 

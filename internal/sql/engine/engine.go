@@ -11,8 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tidewater/internal/governor"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/governor"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"

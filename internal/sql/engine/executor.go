@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"strconv"
 
-	"tidewater/internal/governor"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/governor"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn"
 )
 

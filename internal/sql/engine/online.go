@@ -3,7 +3,7 @@ package engine
 import (
 	"errors"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"

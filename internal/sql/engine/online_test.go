@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/types"
 )
 

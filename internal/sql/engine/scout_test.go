@@ -3,7 +3,7 @@ package engine
 import (
 	"testing"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/txn"
 )
 

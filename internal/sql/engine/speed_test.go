@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
@@ -128,7 +128,7 @@ func BenchmarkSchemaChange(b *testing.B) {
 }
 
 func ferrolink(t testing.TB) string {
-	schema, err := os.ReadFile("../../workload/schema.sql")
+	schema, err := os.ReadFile("../../harness/workload/schema.sql")
 	if err != nil {
 		t.Fatal(err)
 	}

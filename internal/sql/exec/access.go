@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"

@@ -1,7 +1,7 @@
 package exec
 
 import (
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )

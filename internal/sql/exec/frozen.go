@@ -6,7 +6,7 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/txn"
 )

@@ -3,7 +3,7 @@ package exec
 import (
 	"slices"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )

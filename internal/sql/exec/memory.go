@@ -4,8 +4,8 @@ import (
 	"runtime"
 	"unsafe"
 
-	"tidewater/internal/governor"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/governor"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"unsafe"
 
-	"tidewater/internal/governor"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/governor"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )

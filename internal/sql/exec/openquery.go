@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/fail"
 )
 

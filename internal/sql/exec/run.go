@@ -10,10 +10,10 @@ package exec
 import (
 	"iter"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/governor"
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/governor"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"

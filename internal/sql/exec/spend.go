@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"

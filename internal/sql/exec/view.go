@@ -8,7 +8,7 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"

@@ -10,7 +10,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 )
 
 type raised struct{ err error }

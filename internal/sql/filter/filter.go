@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"

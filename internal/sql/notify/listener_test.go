@@ -3,9 +3,9 @@ package notify
 import (
 	"testing"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/pgerr"
-	"tidewater/internal/quota"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/quota"
 )
 
 func TestOneRoleCannotTakeAllOfANodesChannels(t *testing.T) {

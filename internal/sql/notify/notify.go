@@ -9,10 +9,10 @@ package notify
 import (
 	"encoding/binary"
 
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
-	"tidewater/internal/wire"
 )
 
 // PostgreSQL's limits, in bytes.

@@ -8,8 +8,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/governor"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/governor"
+	"tidewater/internal/base/pgerr"
 )
 
 // SyntaxError is the SQLSTATE of text that does not parse.

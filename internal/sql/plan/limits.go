@@ -1,7 +1,7 @@
 package plan
 
 import (
-	"tidewater/internal/governor"
+	"tidewater/internal/base/governor"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )

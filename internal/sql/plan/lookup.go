@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/types"
 )

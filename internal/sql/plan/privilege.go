@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"

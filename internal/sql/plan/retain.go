@@ -5,7 +5,7 @@ import (
 	"sync"
 	"weak"
 
-	"tidewater/internal/governor"
+	"tidewater/internal/base/governor"
 )
 
 // A function is compiled anew for each search path and each version of the catalog, so no count of them bounds their memory.

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"weak"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"

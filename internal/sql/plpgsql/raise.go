@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"

@@ -1,9 +1,9 @@
 package sequence
 
 import (
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
-	"tidewater/internal/wire"
 )
 
 // block is count values from first on. It never wraps around.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
-	"tidewater/internal/wire"
 )
 
 // When all of a range has been claimed, other nodes may still have values of it. The first caller that finds none recalls

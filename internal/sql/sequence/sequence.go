@@ -19,9 +19,9 @@ import (
 	"errors"
 	"math"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
-	"tidewater/internal/wire"
 )
 
 // Range is the values that a sequence can take.

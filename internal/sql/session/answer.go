@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
 )
 

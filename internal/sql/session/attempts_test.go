@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/knownbug"
+	"tidewater/internal/base/knownbug"
 )
 
 // deferring makes an update of c run some PL/pgSQL at its commit.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )

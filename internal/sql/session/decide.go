@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
 )

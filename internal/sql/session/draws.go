@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/txn"
-	"tidewater/internal/wire"
 )
 
 // draws is the values that a transaction has drawn from sequences. Every attempt gets the same ones

@@ -18,9 +18,9 @@ import (
 	"context"
 
 	"sync"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 
-	"tidewater/internal/governor"
+	"tidewater/internal/base/governor"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/notify"

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/notify"
 )

@@ -4,9 +4,9 @@ import (
 	"context"
 	"strings"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/txn"

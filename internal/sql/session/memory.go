@@ -3,7 +3,7 @@ package session
 import (
 	"sync"
 
-	"tidewater/internal/governor"
+	"tidewater/internal/base/governor"
 )
 
 // A connection has its own limits, and so that many connections cannot add up, it shares two budgets with the rest.

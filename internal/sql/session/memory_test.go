@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/governor"
+	"tidewater/internal/base/governor"
 	"tidewater/internal/txn/txntest"
 )
 

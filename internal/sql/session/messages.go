@@ -3,7 +3,7 @@ package session
 import (
 	"encoding/binary"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/types"
 )
 

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"time"
 
-	"tidewater/internal/clock"
+	"tidewater/internal/base/clock"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"

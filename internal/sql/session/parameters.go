@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/txn"

@@ -1,8 +1,8 @@
 package session
 
 import (
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/advisory"
-	"tidewater/internal/wire"
 )
 
 // A program's preamble has what its attempts at the gateway have found that its reruns will need: the

@@ -4,9 +4,9 @@ import (
 	"iter"
 	"slices"
 
-	"tidewater/internal/governor"
-	"tidewater/internal/keys"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/governor"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"

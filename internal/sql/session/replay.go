@@ -6,7 +6,7 @@ import (
 	"hash"
 	"slices"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn"
 )
 

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
 )
 

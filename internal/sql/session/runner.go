@@ -6,8 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/copyio"
 	"tidewater/internal/sql/engine"
@@ -17,7 +18,6 @@ import (
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
-	"tidewater/internal/wire"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/governor"
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/governor"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"

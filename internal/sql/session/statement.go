@@ -10,7 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"

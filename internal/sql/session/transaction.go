@@ -3,7 +3,7 @@ package session
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/txn"
 )

@@ -7,7 +7,7 @@ import (
 	"hash"
 	"math"
 
-	"tidewater/internal/governor"
+	"tidewater/internal/base/governor"
 )
 
 // transcript is what an open transaction has run, and what its client has been shown of each result.

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/txn"

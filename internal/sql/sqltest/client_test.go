@@ -12,7 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"tidewater/internal/pgwire"
+	"tidewater/internal/server/pgwire"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"

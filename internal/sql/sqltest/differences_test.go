@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"tidewater/internal/knownbug"
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/sql/types"
 )
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/session"

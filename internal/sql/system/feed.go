@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sort"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/keys"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"

@@ -1,7 +1,7 @@
 package system
 
 import (
-	"tidewater/internal/clock"
+	"tidewater/internal/base/clock"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 )
 
 // Change is what an UPDATE does to a column.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 )
 
 // MapArray returns the array of f of each element. NULL elements stay NULL.

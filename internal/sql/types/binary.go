@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 )
 
 var network = binary.BigEndian

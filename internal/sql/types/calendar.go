@@ -8,7 +8,7 @@ import (
 	"time"
 	_ "time/tzdata" // a machine with no zone files must still know the zones
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 )
 
 // The infinite dates and timestamps.

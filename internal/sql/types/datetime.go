@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 )
 
 // appendDatetime writes a date or a timestamp in DateStyle ISO, or as JSON has it.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 )
 
 // An inet or a cidr is the bytes of its address's length, its network, its mask's length and its address.

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 )
 
 // An interval's typmod holds a set of these fields, and a precision.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 )
 
 // KeyKeepsValue reports whether DecodeKey recovers the type's values just as they were. It cannot

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 )
 
 // A character or numeric typmod includes the size of PostgreSQL's length word, and Mod adds one.

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 )
 
 func TestPaddingIsCountedBeforeItIsDecoded(t *testing.T) {

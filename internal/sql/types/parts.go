@@ -3,7 +3,7 @@ package types
 import (
 	"bytes"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 )
 
 // The parts of a row, by which conflicts are checked, are the fields of its value. A column that the

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"tidewater/internal/keys"
+	"tidewater/internal/base/keys"
 )
 
 // Place says where one column lies in a stored row or index entry, to a node that has no catalog.

@@ -6,7 +6,7 @@ import (
 	"time"
 	"unsafe"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 )
 
 // Row is a value of the type record. All rows have that one type, so each says what its fields are. It

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"unsafe"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/fail"
 )
 

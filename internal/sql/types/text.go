@@ -9,7 +9,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 )
 
 // MaxLen is the size in bytes of the largest value that a function may build.

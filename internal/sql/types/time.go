@@ -3,7 +3,7 @@ package types
 import (
 	"strings"
 
-	"tidewater/internal/pgerr"
+	"tidewater/internal/base/pgerr"
 )
 
 // A time of day is of KindTimestamp, and counts from midnight. It may be a whole Day.

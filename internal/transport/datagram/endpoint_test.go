@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/wire"
+	"tidewater/internal/base/wire"
 )
 
 func check(t testing.TB, err error) {

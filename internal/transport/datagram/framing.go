@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"tidewater/internal/wire"
+	"tidewater/internal/base/wire"
 )
 
 // On a connection, each packet or ack follows its length. TLS and TCP do what a datagram's seal does.

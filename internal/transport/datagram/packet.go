@@ -13,7 +13,7 @@ package datagram
 import (
 	"time"
 
-	"tidewater/internal/wire"
+	"tidewater/internal/base/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/wire"
+	"tidewater/internal/base/wire"
 )
 
 const (

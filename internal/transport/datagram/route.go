@@ -3,7 +3,7 @@ package datagram
 import (
 	"time"
 
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/cluster"
 )
 
 // route chooses between datagrams and the connection. A stream takes datagrams once a large one has been

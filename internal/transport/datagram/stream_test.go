@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/cluster"
+	"tidewater/internal/base/cluster"
 )
 
 // A commit log at 50,000 commits a second is an entry of logEntry bytes every logEvery.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 )
 
 const (

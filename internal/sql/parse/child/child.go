@@ -17,7 +17,7 @@ import (
 
 	_ "github.com/pganalyze/pg_query_go/v6/parser" // the C code that serve.c calls
 
-	"tidewater/internal/governor"
+	"tidewater/internal/base/governor"
 )
 
 const (

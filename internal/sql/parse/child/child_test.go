@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/governor"
+	"tidewater/internal/base/governor"
 )
 
 func TestAChildThatIsKilledCostsNoStatement(t *testing.T) {

@@ -1,0 +1,168 @@
+package conflict
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+)
+
+const (
+	generationAge   = 500 * time.Millisecond
+	generationBytes = 16 << 20
+	// Writes are remembered for rememberFor, or for less if they pass rememberBytes.
+	rememberFor   = 8 * time.Second
+	rememberBytes = 256 << 20
+)
+
+// History is the writes of the last seconds that an adjudicator owns or has decided.
+//
+// It is kept in generations, so that forgetting is free. A check looks only in those that reach
+// above the timestamp from which it checks, which are nearly always the last one or two.
+type History struct {
+	// generations are oldest first, and there is always one.
+	generations []generation
+	// start is the epoch's. Nothing is known of the time before it.
+	start clock.Timestamp
+	// horizon is the highest timestamp that has been forgotten, and forgotten the same for each
+	// shelf. So a table that is seldom written can be checked from long ago.
+	// Invariant: start <= horizon <= max(start, this node's frontier) [R4].
+	horizon   clock.Timestamp
+	forgotten map[recent.Shelf]clock.Timestamp
+	// written is when each table was last written, which spares most reads their look-up. Tables may
+	// share an element.
+	written [8][256]clock.Timestamp
+}
+
+type generation struct {
+	writes *recent.Writes
+	// newest is the highest timestamp in this and all earlier generations.
+	newest clock.Timestamp
+	opened time.Duration
+}
+
+// NewHistory returns a history that has every write above start, of which there is none yet.
+func NewHistory(start clock.Timestamp, now time.Duration) *History {
+	return &History{
+		generations: []generation{{recent.New(nil), start, now}},
+		start:       start, horizon: start, forgotten: map[recent.Shelf]clock.Timestamp{},
+	}
+}
+
+// lastWrite keeps a table apart from its indexes, which are mostly read far more than written.
+func (h *History) lastWrite(table keys.Table) *clock.Timestamp {
+	return &h.written[table.Place()%len(h.written)][uint8(table)]
+}
+
+// Expect makes room for the writes of a commit.
+func (h *History) Expect(writes []keys.Write) {
+	h.generations[len(h.generations)-1].writes.Expect(writes)
+}
+
+// Add remembers a write. The versions of one key must be added in order.
+func (h *History) Add(w keys.Write, ts clock.Timestamp) {
+	g := &h.generations[len(h.generations)-1]
+	g.writes.AddChange(w.Key, w.Key.Hash(), ts, w.Value, w.Changed)
+	written := h.lastWrite(w.Key.Table())
+	g.newest, *written = max(g.newest, ts), max(*written, ts)
+}
+
+// Newer returns the key's newest version, if that is above asOf.
+func (h *History) Newer(key keys.Key, hash uint64, asOf clock.Timestamp) (recent.Row, bool) {
+	if *h.lastWrite(key.Table()) <= asOf {
+		return recent.Row{}, false
+	}
+	for i := len(h.generations) - 1; i >= 0 && h.generations[i].newest > asOf; i-- {
+		if row, ok := h.generations[i].writes.Get(key, hash, cluster.Never); ok {
+			return row, row.Version > asOf
+		}
+	}
+	return recent.Row{}, false
+}
+
+// changes reports whether a version of the key above asOf has changed any of some parts, or may have.
+func (h *History) changes(key keys.Key, hash uint64, asOf clock.Timestamp, parts keys.Parts) bool {
+	tried := 0
+	for i := len(h.generations) - 1; i >= 0 && h.generations[i].newest > asOf; i-- {
+		for changed := range h.generations[i].writes.Changes(key, hash, asOf) {
+			if tried++; tried > MaxTried || changed.Meets(parts) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Warm brings into the processor's cache what checking and adding some keys will read. It is given
+// their hashes, and the oldest timestamp from which one will be checked.
+func (h *History) Warm(hashes []uint64, asOf clock.Timestamp) {
+	open := len(h.generations) - 1
+	for i := open; i == open || i >= 0 && h.generations[i].newest > asOf; i-- {
+		h.generations[i].writes.Warm(hashes)
+	}
+}
+
+// NewerIn yields all versions above asOf of keys in the span and the buckets.
+func (h *History) NewerIn(span keys.Span, buckets keys.Set, asOf clock.Timestamp) iter.Seq[recent.Row] {
+	return func(yield func(recent.Row) bool) {
+		for i := len(h.generations) - 1; i >= 0 && h.generations[i].newest > asOf; i-- {
+			for row := range h.generations[i].writes.InSpan(span, buckets, asOf, cluster.Never) {
+				if !yield(row) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Covers reports whether every write to the shelf above asOf is remembered.
+func (h *History) Covers(bucket keys.Bucket, table keys.Table, asOf clock.Timestamp) bool {
+	return asOf >= h.horizon || asOf >= h.start && asOf >= h.forgotten[recent.ShelfOf(bucket, table)]
+}
+
+// CoversAll is Covers for several buckets of a table.
+func (h *History) CoversAll(buckets keys.Set, table keys.Table, asOf clock.Timestamp) bool {
+	if asOf >= h.horizon {
+		return true
+	}
+	for bucket := range buckets.Each() {
+		if !h.Covers(bucket, table, asOf) {
+			return false
+		}
+	}
+	return true
+}
+
+// Horizon returns the timestamp above which every write is remembered.
+func (h *History) Horizon() clock.Timestamp { return h.horizon }
+
+// Untouched reports whether a table is known to have no write above asOf.
+func (h *History) Untouched(table keys.Table, asOf clock.Timestamp) bool {
+	return asOf >= h.start && *h.lastWrite(table) <= asOf
+}
+
+// Age starts a new generation when it is time, and forgets old ones up to the frontier.
+func (h *History) Age(now time.Duration, frontier clock.Timestamp) {
+	last := h.generations[len(h.generations)-1]
+	if size := last.writes.Size(); size == 0 || now < last.opened+generationAge && size < generationBytes {
+		return
+	}
+	h.generations = append(h.generations, generation{recent.New(last.writes), last.newest, now})
+	size := 0
+	for _, g := range h.generations {
+		size += g.writes.Size()
+	}
+	for len(h.generations) > 2 && h.generations[0].newest <= frontier &&
+		(size > rememberBytes || now > h.generations[1].opened+rememberFor) {
+		oldest := h.generations[0]
+		for shelf, newest := range oldest.writes.Shelves() {
+			h.forgotten[shelf] = max(h.forgotten[shelf], newest)
+		}
+		h.horizon, size = oldest.newest, size-oldest.writes.Size()
+		h.generations = slices.Delete(h.generations, 0, 1)
+	}
+}

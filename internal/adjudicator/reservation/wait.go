@@ -1,0 +1,331 @@
+package reservation
+
+import (
+	"cmp"
+	"time"
+
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/keys"
+)
+
+// A request that cannot go on is parked on one request that is in its way, and looks again when that one
+// moves. In a line that is the one just ahead, so a turn wakes one waiter however many there are.
+
+const (
+	// maxCycle bounds the search for a deadlock. A longer one ends with the first lease in it.
+	maxCycle = 16
+	// A client that needs more rows passes those who wait for it, until they have done so for passFor. That is more than a usual lease.
+	passFor = 2 * time.Second
+	// maxLines bounds the keys whose lines ExpectedWait goes through.
+	maxLines = 16
+	// A commit looks at so many reserved reads, which takes some tens of nanoseconds each. If there are more around its
+	// rows it may spoil one, which costs that client a try, where to look on would cost all clients the adjudicator's time.
+	visitsPerCommit, visitsPerWrite = 4096, 32
+)
+
+// Next returns a request of which there is news, or nil if there is none. It is Granted, Passing or
+// Deadlocked, or has become Lapsed or Idle.
+func (q *Queue) Next(now time.Duration) *Request {
+	for len(q.woken) > 0 {
+		r := q.woken[0]
+		q.woken[0], q.woken, r.woken = nil, q.woken[1:], false
+		if q.advance(r, now) {
+			return r
+		}
+	}
+	return nil
+}
+
+// Pending reports whether Next has anything to look at.
+func (q *Queue) Pending() bool { return len(q.woken) > 0 }
+
+// advance takes a request as far as it can go, and reports whether that is news.
+func (q *Queue) advance(r *Request, now time.Duration) bool {
+	switch r.state {
+	case Queued, Resting:
+		if ahead := q.aheadInLine(r); ahead != nil {
+			q.become(r, Queued)
+			return q.park(r, ahead)
+		}
+		if q.rests(r, now) {
+			return false
+		}
+		if admitted := q.admittedBefore(r); admitted != nil {
+			q.become(r, Queued)
+			return q.park(r, admitted)
+		}
+		q.arrive(r, now)
+		q.move(r, Draining)
+		fallthrough
+	case Draining:
+		if earlier := q.earlier(r); earlier != nil {
+			return q.park(r, earlier)
+		}
+		q.become(r, Granted)
+		r.since, r.due = now, 0
+		if c := q.clients[r.Client]; c.since == 0 {
+			c.since = now
+		}
+		for _, waiter := range r.waiters {
+			q.chargeLongLease(r, waiter)
+		}
+	case Blocked:
+		q.become(r, Passing)
+		r.until = now
+	case Granted, Passing:
+		return false
+	}
+	return true
+}
+
+// aheadInLine returns an older request that wants to write any of r's keys, or a reservation of what r wants
+// to write. For reservations of what it only reads it waits when Draining: a scan might never find them all gone.
+// Nor might a slow request find those of the quick, who pass it in line.
+func (q *Queue) aheadInLine(r *Request) *Request {
+	stops := q.stops(r)
+	inSameLine := func(e *lock.Entry[*Request]) bool { return e.Owner.Slow == r.Slow && stops(e) }
+	if older := firstFound(&q.line, r.Locks, r.byAge(), inSameLine); older != nil {
+		return older
+	}
+	holdsUp := stops
+	if r.Slow {
+		holdsUp = inSameLine
+	}
+	for i := range r.entries {
+		if e := q.reserved.Find(r.entries[i].Lock, lock.Last, holdsUp); e != nil {
+			return e.Owner
+		}
+	}
+	return nil
+}
+
+// ExpectedWait estimates how long a request would be in line, and rest. The impatient all count, since they come in
+// no order of age.
+func (q *Queue) ExpectedWait(r *Request, now time.Duration) time.Duration {
+	var longest time.Duration
+	for i, lines := 0, 0; i < len(r.Locks) && lines < maxLines; i++ {
+		var length time.Duration
+		q.line.Find(&r.Locks[i], lock.Last, func(e *lock.Entry[*Request]) bool {
+			// One that has many keys in a span counts once for each, so spans go only by their debts.
+			if other := e.Owner; !other.Slow && (other.Impatient || other.Age < r.Age) {
+				length += other.Turn
+			}
+			return r.Locks[i].Key == nil
+		})
+		if longest = max(longest, length); length > 0 {
+			lines++
+		}
+	}
+	return longest + q.slowLeaseLeft(r, now) + max(q.debts.clearAt(r)-now, 0)
+}
+
+// admittedBefore returns an impatient request that was let in while a slow one was not yet due.
+func (q *Queue) admittedBefore(r *Request) *Request {
+	if !r.Slow {
+		return nil
+	}
+	if r.rested == 0 {
+		r.rested = q.arrivals
+	}
+	stops := q.stops(r)
+	return firstFound(&q.line, r.Locks, lock.Last, func(e *lock.Entry[*Request]) bool {
+		return e.Owner.Impatient && e.Owner.arrival <= r.rested && stops(e)
+	})
+}
+
+// slowLeaseLeft returns how long a slow request that is due, or has its turn, may keep another waiting, or 0.
+func (q *Queue) slowLeaseLeft(r *Request, now time.Duration) time.Duration {
+	slow := cmp.Or(
+		firstFound(&q.reserved, r.Locks, lock.Last, func(e *lock.Entry[*Request]) bool { return e.Owner.Slow }),
+		firstFound(&q.line, r.Locks, lock.Last, func(e *lock.Entry[*Request]) bool { return e.Owner.rested != 0 }),
+	)
+	if slow == nil {
+		return 0
+	}
+	return max(slow.leaseLeft(now), 0)
+}
+
+// rests has a request wait for the debts on its keys, if there are any. It does so once, since others
+// may run up new debts on what it only reads.
+func (q *Queue) rests(r *Request, now time.Duration) bool {
+	if r.restEnd == 0 {
+		r.restEnd = max(q.debts.clearAt(r), now)
+	}
+	if now >= r.restEnd {
+		return false
+	}
+	q.become(r, Resting)
+	q.setDue(r, min(r.restEnd, now+idleAfter))
+	r.waited = true
+	return true
+}
+
+// earlier returns a reservation or a commit that a Draining request must wait for.
+func (q *Queue) earlier(r *Request) *Request {
+	stops := q.stops(r)
+	isAhead := func(e *lock.Entry[*Request]) bool {
+		return (e.Owner.state == Granted || e.Owner.arrival < r.arrival) && stops(e)
+	}
+	switch r.origin {
+	case fromLine:
+		if reservation := firstFound(&q.reserved, r.Locks, lock.Last, isAhead); reservation != nil {
+			return reservation
+		}
+		return q.waitingCommit(r, stops)
+	case copied:
+		return firstFound(&q.commits, r.Locks, r.byArrival(), stops)
+	case tried:
+		return firstFound(&q.reserved, r.Locks, lock.Last, func(e *lock.Entry[*Request]) bool {
+			return !e.Owner.locksRows() && e.Lock.Mode == lock.Exclusive && isAhead(e)
+		})
+	}
+	return nil
+}
+
+// waitingCommit returns a commit that is waiting for another reservation, and would then have to wait for r's as well. Those
+// that come once no reservation is left in r's way do not count, so no stream of commits can keep it out.
+func (q *Queue) waitingCommit(r *Request, stops func(*lock.Entry[*Request]) bool) *Request {
+	if r.drained == 0 {
+		r.drained = q.arrivals
+	}
+	return firstFound(&q.commits, r.Locks, lock.Rank{Tie: r.drained + 1}, stops)
+}
+
+func firstFound(index *lock.Index[*Request], locks []lock.Lock, limit lock.Rank, accept func(*lock.Entry[*Request]) bool) *Request {
+	for i := range locks {
+		if e := index.Find(&locks[i], limit, accept); e != nil {
+			return e.Owner
+		}
+	}
+	return nil
+}
+
+// stops returns the test of whether r must wait for the owner of an entry that excludes it. A client that has a
+// reservation and needs more passes those who are waiting for that very reservation. It does so only for a while,
+// or by taking a waiter's rows one after another it could keep that out for as many leases as there are rows.
+func (q *Queue) stops(r *Request) func(*lock.Entry[*Request]) bool {
+	c := q.clients[r.Client]
+	return func(e *lock.Entry[*Request]) bool {
+		switch other := e.Owner; {
+		case other.Client == r.Client:
+			return false
+		case other.state == Granted || len(c.requests) == 1:
+			return true
+		case r.origin == fromLine && r.arrivedAt > max(other.arrivedAt, c.since)+passFor:
+			return true
+		default:
+			return !q.keepsFrom(r.Client, e.Lock) && !q.waitsFor(other, r.Client)
+		}
+	}
+}
+
+// keepsFrom reports whether a client has a reservation in force that excludes a lock.
+func (q *Queue) keepsFrom(by Client, l *lock.Lock) bool {
+	return q.reserved.Find(l, lock.Last, func(e *lock.Entry[*Request]) bool { return e.Owner.Client == by && e.Owner.state == Granted }) != nil
+}
+
+// waitsFor reports whether a request, or its client if it is Granted, is parked behind a request of another client.
+func (q *Queue) waitsFor(r *Request, other Client) bool {
+	end, _ := q.follow(r, other)
+	return end != nil
+}
+
+// follow returns the request of a client at which a chain of waits ends, or nil if it does not come to that client.
+// It also returns the last request on the way that waits although its own client has a reservation.
+func (q *Queue) follow(r *Request, to Client) (end, holder *Request) {
+	for hops := 0; r != nil && hops < maxCycle; hops++ {
+		switch {
+		case r.Client == to:
+			return r, holder
+		case r.state != Granted:
+			r = r.parkedOn
+		case q.clients[r.Client].waiting != nil:
+			holder = q.clients[r.Client].waiting
+			r = holder.parkedOn
+		default:
+			return nil, nil
+		}
+	}
+	return nil, nil
+}
+
+// park makes r wait for another request. If that would close a cycle through a reservation of r's client, then r is
+// Deadlocked, and park reports true. A client that is waited for only because it is older is never the victim.
+func (q *Queue) park(r, on *Request) (deadlocked bool) {
+	r.waited = true
+	if c := q.clients[r.Client]; c != nil && r.origin == fromLine {
+		end, holder := q.follow(on, r.Client)
+		if end != nil && (end.state == Granted || holder == nil) {
+			q.move(r, Deadlocked)
+			return true
+		}
+		if c.waiting = r; end != nil {
+			q.wake(holder) // It will pass r, now that r waits for it, or find the cycle itself.
+		}
+	}
+	r.unpark()
+	r.parkedOn, r.place, on.waiters = on, len(on.waiters), append(on.waiters, r)
+	q.chargeLongLease(on, r)
+	return false
+}
+
+// unpark ends r's wait, if it has one. What it waited for may last minutes, and must not keep it in memory.
+func (r *Request) unpark() {
+	on := r.parkedOn
+	if on == nil {
+		return
+	}
+	last := len(on.waiters) - 1
+	on.waiters[last].place = r.place
+	on.waiters[r.place], on.waiters[last] = on.waiters[last], nil
+	r.parkedOn, on.waiters = nil, on.waiters[:last]
+}
+
+// Obstacle is a reservation that a commit would spoil, and the write by which it would.
+type Obstacle struct {
+	reservation *Request
+	lock        *lock.Lock
+	Key         keys.Key
+}
+
+// Obstacle returns a reservation of another client that some writes would spoil, if there is one.
+func (q *Queue) Obstacle(by Client, writes []keys.Write) (Obstacle, bool) {
+	if q.counts[Granted] == 0 {
+		return Obstacle{}, false
+	}
+	inForce := func(e *lock.Entry[*Request]) bool {
+		return e.Owner.state == Granted && e.Owner.Client != by && !e.Owner.YieldsToCommits
+	}
+	visits := visitsPerCommit
+	for _, w := range writes {
+		l := lock.ForWrite(w)
+		visits += visitsPerWrite
+		if e := q.reserved.FindWithin(&visits, &l, lock.Last, inForce); e != nil {
+			return Obstacle{e.Owner, e.Lock, w.Key}, true
+		}
+	}
+	return Obstacle{}, false
+}
+
+// Block makes a commit wait for an obstacle, with locks for its writes. One that has waited before keeps its
+// place. Next returns it when it is Passing, or Deadlocked.
+func (q *Queue) Block(commit *Request, locks []lock.Lock, o Obstacle, now time.Duration) {
+	if commit.state == Idle {
+		q.arrive(commit, now)
+	}
+	commit.Locks = locks
+	q.move(commit, Blocked)
+	commit.noteDelay(o, now)
+	if q.park(commit, o.reservation) {
+		q.wake(commit)
+	}
+}
+
+// Done takes out a commit that has been Blocked. If it has lost a conflict, then the reservations that it
+// waited for have cost it nothing. Otherwise they are charged.
+func (q *Queue) Done(commit *Request, conflicted bool, now time.Duration) {
+	if !conflicted {
+		q.debts.charge(commit, now)
+	}
+	q.move(commit, Idle)
+}

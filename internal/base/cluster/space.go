@@ -1,0 +1,113 @@
+package cluster
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"tidewater/internal/base/wire"
+)
+
+// SpaceLevel says how close a disk is to full.
+type SpaceLevel uint8
+
+const (
+	// SpaceAmple is also what a node reports that cannot tell.
+	SpaceAmple SpaceLevel = iota
+	// SpaceLow means that roles have shares of what is left above the reserve.
+	SpaceLow
+	// SpaceCritical means that half of the reserve is gone. Even updates take room, until old versions are compacted away.
+	SpaceCritical
+	// SpaceGone means that next to nothing is left.
+	SpaceGone
+)
+
+// Space describes a node's disk. The zero value is for one with room.
+type Space struct {
+	Level SpaceLevel
+	// Spare is how many bytes are free beyond the reserve, or 0.
+	Spare int64
+	// Reserve is how many are kept for what may still be written once nothing is spare.
+	Reserve int64
+	// Rows says that the node's own store takes most of the disk.
+	Rows bool
+}
+
+// storeSlack is the part of a full reserve that is for what is on its way to the disk, or being compacted, when rows are first refused.
+const storeSlack = 1 << 30
+
+// MeasureSpace judges a disk that has a store of some size, and logs that may grow to history bytes.
+func MeasureSpace(total, free, stored, history int64) Space {
+	reserve := min(history+storeSlack, total/4)
+	space := Space{Spare: max(free-reserve, 0), Reserve: reserve, Rows: stored > total/2}
+	switch {
+	case free >= reserve+reserve/2+stored/15:
+		return Space{}
+	case free >= reserve/2:
+		space.Level = SpaceLow
+	case free >= reserve/16:
+		space.Level = SpaceCritical
+	default:
+		space.Level = SpaceGone
+	}
+	return space
+}
+
+// Everybody's updates are refused once half of the reserve is gone. A small disk has less than a full one, so what may
+// take it is measured in parts of it.
+
+// RoomForLogs returns how many bytes of logs the disk can keep, of the history bytes that are asked for.
+func (s *Space) RoomForLogs(history int64) int64 {
+	if s.Level == SpaceAmple || s.Spare > 0 {
+		return history
+	}
+	return min(history, max(s.Reserve-storeSlack, s.Reserve/8))
+}
+
+// RoomForUpdates returns how much of the reserve one role's old versions may take.
+func (s *Space) RoomForUpdates() int64 { return s.Reserve / 8 }
+
+// Fields implements wire.Value.
+func (s *Space) Fields(c *wire.Codec) {
+	wire.Int(c, &s.Level)
+	wire.Int(c, &s.Spare)
+	wire.Int(c, &s.Reserve)
+	wire.Bool(c, &s.Rows)
+}
+
+// Shortage is the Space that limits what the cluster takes, and whose it is.
+type Shortage struct {
+	Space
+	Node NodeID
+}
+
+// compareShortages puts the milder first.
+func compareShortages(a, b Shortage) int {
+	return cmp.Or(cmp.Compare(a.Level, b.Level), cmp.Compare(b.Spare, a.Spare), cmp.Compare(b.Node, a.Node))
+}
+
+// Shortage returns the disk by which new rows are limited. Its level is SpaceAmple if there is none.
+//
+// A disk that rows have filled counts by itself: if its node dropped out, others would be given its rows, and fill in turn.
+// One that something else has filled is a fault like any other, which the cluster can do without. It counts only if
+// fewer than two sites are better off, and not once it is full and so has lost its roles.
+func (v *View) Shortage() Shortage {
+	if !slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.Status.Space.Level != SpaceAmple }) {
+		return Shortage{}
+	}
+	counted, sites := []Shortage{{}}, map[Site]Shortage{}
+	for i := range v.Peers {
+		peer := &v.Peers[i]
+		switch disk := (Shortage{peer.Status.Space, peer.Node}); {
+		case !peer.Alive:
+		case disk.Rows:
+			counted = append(counted, disk)
+		case disk.Level != SpaceGone:
+			sites[peer.Site] = slices.MaxFunc([]Shortage{sites[peer.Site], disk}, compareShortages)
+		}
+	}
+	if len(sites) >= 2 {
+		counted = append(counted, slices.SortedFunc(maps.Values(sites), compareShortages)[1])
+	}
+	return slices.MaxFunc(counted, compareShortages)
+}

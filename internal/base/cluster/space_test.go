@@ -1,0 +1,60 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+
+	"tidewater/internal/base/wire"
+)
+
+const gib = 1 << 30
+
+func TestDiskIsShortOnlyWhenNearlyFull(t *testing.T) {
+	for _, c := range []struct {
+		total, free, stored int64
+		want                Space
+	}{
+		{1000 * gib, 4 * gib, gib, Space{}}, // Others have taken most of it, and it still has room.
+		{1000 * gib, 70 * gib, 900 * gib, Space{}},
+		{1000 * gib, 50 * gib, 900 * gib, Space{SpaceLow, 48 * gib, 2 * gib, true}},
+		{1000 * gib, 3 * gib / 2, gib, Space{SpaceLow, 0, 2 * gib, false}},
+		{1000 * gib, gib / 2, 900 * gib, Space{SpaceCritical, 0, 2 * gib, true}},
+		{1000 * gib, 0, gib, Space{SpaceGone, 0, 2 * gib, false}},
+		{gib, gib / 2, gib / 2, Space{}},
+	} {
+		if got := MeasureSpace(c.total, c.free, c.stored, gib); got != c.want {
+			t.Errorf("%+v: got %+v", c, got)
+		}
+	}
+}
+
+func TestWhoseDiskLimitsTheCluster(t *testing.T) {
+	low, lower, gone := Space{SpaceLow, 2, 2 * gib, false}, Space{SpaceLow, 1, 2 * gib, false}, Space{SpaceGone, 0, 2 * gib, false}
+	for name, c := range map[string]struct {
+		// Each of three sites has two nodes.
+		disks [6]Space
+		away  Site
+		want  NodeID
+	}{
+		"none":                         {},
+		"one that rows have filled":    {disks: [6]Space{3: {SpaceLow, 5, 2 * gib, true}}, want: "3"},
+		"one site, filled by others":   {disks: [6]Space{low, lower}},
+		"two sites":                    {disks: [6]Space{0: low, 3: lower}, want: "0"},
+		"full nodes in two sites":      {disks: [6]Space{0: gone, 2: gone}},
+		"one site beside a full site":  {disks: [6]Space{gone, gone, low}, want: "2"},
+		"one site beside a lost site":  {disks: [6]Space{2: low}, away: "0", want: "2"},
+		"the lost site's disk was bad": {disks: [6]Space{{SpaceLow, 5, 2 * gib, true}}, away: "0"},
+	} {
+		view := new(View)
+		for i, disk := range c.disks {
+			site, status := Site(fmt.Sprint(i/2)), new(Status)
+			if err := wire.Decode(wire.Append(nil, &Status{Space: disk}), status); err != nil {
+				t.Fatal(err)
+			}
+			view.Peers = append(view.Peers, Peer{Process: Process{Node: NodeID(fmt.Sprint(i))}, Site: site, Alive: site != c.away, Status: status})
+		}
+		if got := view.Shortage(); got.Node != c.want || (got.Level == SpaceAmple) != (c.want == "") {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}

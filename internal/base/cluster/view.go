@@ -1,0 +1,395 @@
+package cluster
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+)
+
+// Status is what a node tells all others about itself, ten times a second. It steers routing,
+// placement and trimming. No answer to a client rests on it.
+type Status struct {
+	// Cluster is the one whose files the node has, or 0.
+	Cluster  uint64
+	Epoch    EpochNumber
+	Revision Revision
+	// Founder is that of the epoch.
+	Founder Boot
+	// Sealed says that one of the node's logs is sealed in that revision. Settled says that the log which it
+	// leads has made an entry durable under that revision, and so no longer needs its former voters.
+	Sealed, Settled bool
+	// Seated says that it is in that revision's council, and may vote.
+	Seated bool
+	// Forgot says that its seat there was given to a process that had another disk, a later state of this one, or a file `control` that is gone.
+	Forgot bool
+	// Blank says that a process of the node which had another disk, or a later state of this one, is a voter of some log.
+	Blank bool
+	// Ignores is a member of that revision's council to whom it no longer listens, or "".
+	Ignores NodeID
+	// Generation is the earliest of any file on its disk, or the one in which that disk was vouched for.
+	Generation uint64
+	// Drawn are all generations of its files, from FirstDrawn on. They tell which history it is of.
+	Drawn []uint64
+	// LostEpoch is the last epoch of which it has a log, if that is later than Epoch. Otherwise it is 0.
+	LostEpoch EpochNumber
+	// Voted is what its watermark told of at the start, if that is later than Epoch. Otherwise it is zero.
+	Voted Voted
+	// Ready says that the node has caught up, and serves clients.
+	Ready                               bool
+	Fenced, SlowDisk, Draining, Closing bool
+	// DiskInDoubt says that its last write was late, and that it cannot yet tell whether the disk is slow.
+	DiskInDoubt bool
+	// GuessesTime says that its idea of the cluster's time rests on clocks that may all be wrong, and has not been used.
+	GuessesTime bool
+	// Stuck says that one of its cores has stopped making progress. Blocked says that an adjudicator
+	// has long left its requests unacknowledged. Pings go on through both, and the node cannot commit.
+	Stuck, Blocked bool
+	// Starved says that the node has lately gone without a processor for long enough to miss a ping.
+	Starved bool
+	// Shipping says that a large entry is on its way from it to another site. That fills any link for a while.
+	Shipping bool
+	// LogDamaged says that one of its logs goes on after a damaged entry, which it has yet to get from another node, or lacks an end that a seal may need.
+	LogDamaged bool
+	Load       Load
+	Store      StoreStatus
+	Space      Space
+	// Secured is the furthest that it knows stores in two sites to have had every bucket on disk.
+	Secured clock.Timestamp
+	// History is about all logs that the revision has it hold. Logged is what it has of them, as far back as stores may need.
+	History HistoryState
+	Logged  []Stretch
+	// Unreceived are the ends of logs that it knows to be durable, and does not have.
+	Unreceived []Stretch
+	// Remnant is what it found at the start of the stores that it has set aside.
+	Remnant Remnant
+	// Accuses is a node of its site whose store answers it much more slowly than the others, or "".
+	Accuses NodeID
+	Pins    Pins
+	// Contended are the families of tables that its adjudicator would have gathered.
+	Contended []keys.Table
+	// Wants is what its cluster file says.
+	Wants Placement
+	// Links has an element for each node that it hears.
+	Links   []Link
+	Figures Figures
+}
+
+// Placement is the settings by which roles and rows are placed, as in config.Cluster.
+type Placement struct {
+	Spread       bool
+	Adjudicators int
+	SecondCopies string
+}
+
+// Fields implements wire.Value.
+func (p *Placement) Fields(c *wire.Codec) {
+	wire.Bool(c, &p.Spread)
+	wire.Int(c, &p.Adjudicators)
+	wire.String(c, &p.SecondCopies)
+}
+
+// Unwell reports whether the node has a fault that makes it a bad choice for a role.
+func (s *Status) Unwell() bool { return s.Fenced || s.SlowDisk || s.Stuck }
+
+// Commits reports whether the node's clients can commit, as far as the node itself can tell.
+func (s *Status) Commits() bool { return s.Ready && !s.Fenced && !s.Stuck && !s.Blocked }
+
+// StoreStatus says what a node's store has.
+type StoreStatus struct {
+	// Complete buckets can be read up to Frontier.
+	Complete keys.Set
+	Frontier clock.Timestamp
+	// Durable buckets survive a power loss up to Flushed.
+	Durable keys.Set
+	Flushed clock.Timestamp
+	// Damaged says that it has met a bad block, and is building its replacement. It then has no Complete or Durable
+	// buckets, but can still read most rows of those in Salvage.
+	Damaged bool
+	Salvage keys.Set
+	// Stranded says that it keeps rows which it cannot bring up to date, until a holder of the log comes back.
+	Stranded bool
+}
+
+// Kept returns the buckets of which the store's disk may have the last copy.
+func (s *StoreStatus) Kept() keys.Set { return s.Durable.Union(s.Salvage) }
+
+// DurableThrough returns the buckets that are on disk with every commit up to ts. Durable alone says
+// little: an empty store has every bucket, as of the beginning of time.
+func (s *StoreStatus) DurableThrough(ts clock.Timestamp) keys.Set {
+	if s.Flushed < ts {
+		return keys.Set{}
+	}
+	return s.Durable
+}
+
+// Pins are the seconds since 1970 in which open snapshots lie, in rising order.
+type Pins []Pin
+
+// Pin asks the stores to keep one second readable.
+type Pin struct {
+	Second int64
+	// Rank is how many newer pins its role has at that node. Stores that are short of room keep the lowest
+	// ranks, so that a role with many snapshots loses its own, and not another's.
+	Rank int
+}
+
+// Fields implements wire.Value.
+func (p *Pin) Fields(c *wire.Codec) {
+	wire.Int(c, &p.Second)
+	wire.Int(c, &p.Rank)
+}
+
+// PinOf returns the pin that keeps a snapshot readable.
+func PinOf(snapshot clock.Timestamp) int64 { return int64(snapshot) / int64(time.Second) }
+
+// Link is how one node hears another.
+type Link struct {
+	Node NodeID
+	// Direct is false if it is heard only through a third node.
+	Direct bool
+	// RTT is 0 until it has been measured.
+	RTT time.Duration
+	// Delivery is about the other direction: what the node sends.
+	Delivery
+	// Detour says that it sends through a third site, since the link is Lossy, or far slower than that way.
+	Detour bool
+}
+
+// Usable reports whether commits can cross the link itself, and take its RTT.
+func (l *Link) Usable() bool { return l.Direct && l.RTT != 0 && !l.Lossy }
+
+// Link returns how the node hears another, if it does.
+func (s *Status) Link(id NodeID) (Link, bool) {
+	if i := slices.IndexFunc(s.Links, func(l Link) bool { return l.Node == id }); i >= 0 {
+		return s.Links[i], true
+	}
+	return Link{}, false
+}
+
+// Peer is what this node believes about a member, which may be itself.
+type Peer struct {
+	Process
+	Site Site
+	// Alive says that the two nodes hear each other. Since is when that last changed, by this
+	// node's monotonic clock, or when the peer restarted.
+	Alive bool
+	Since time.Duration
+	// Quiet says that the peer is late, and is best avoided although it is not yet given up.
+	Quiet bool
+	// Sluggish says that its neighbours have long found it much slower than each other.
+	Sluggish bool
+	// Choked says that both links of its site are too narrow or too slow, and the third is not.
+	Choked bool
+	// Second is that of its Member.
+	Second keys.Set
+	// Via is the node that relays to the peer when the direct link is cut or lossy, or "".
+	Via NodeID
+	RTT time.Duration
+	// Offset is how far the peer's wall clock is ahead of this node's.
+	Offset time.Duration
+	Status *Status
+}
+
+// View is this node's picture of the cluster at one moment. It is never changed once published.
+type View struct {
+	Epoch *Epoch
+	// Peers are all members: this node first, then the others, nearest first.
+	Peers []Peer
+	// Trouble is why the node cannot serve, or "". It began at TroubleSince.
+	Trouble      Trouble
+	TroubleSince time.Duration
+	// Detail gives the figures behind Trouble.
+	Detail string
+	// HasServed says that the node has caught up at some time since it started.
+	HasServed bool
+}
+
+// Trouble is a reason to refuse clients, in the words of the contract.
+type Trouble string
+
+// The three troubles.
+const (
+	CutOff     Trouble = "cut off"
+	BadClock   Trouble = "clock"
+	CatchingUp Trouble = "catching up"
+)
+
+// Self returns this node's own entry.
+func (v *View) Self() *Peer { return &v.Peers[0] }
+
+// Peer returns a member's entry. A stranger is not Alive.
+func (v *View) Peer(id NodeID) *Peer {
+	for i := range v.Peers {
+		if v.Peers[i].Node == id {
+			return &v.Peers[i]
+		}
+	}
+	return &Peer{Process: Process{Node: id}, Status: &Status{}}
+}
+
+// Running reports whether that very process is alive.
+func (v *View) Running(p Process) bool {
+	peer := v.Peer(p.Node)
+	return peer.Alive && peer.Boot == p.Boot
+}
+
+// Nearest returns those of the nodes that are alive, nearest first. Those with a slow disk come
+// after the others, and quiet ones last.
+func (v *View) Nearest(nodes []NodeID) []NodeID {
+	var prompt, slow, quiet []NodeID
+	for i := range v.Peers {
+		switch peer := &v.Peers[i]; {
+		case !peer.Alive || !slices.Contains(nodes, peer.Node):
+		case peer.Quiet:
+			quiet = append(quiet, peer.Node)
+		case peer.Status.SlowDisk:
+			slow = append(slow, peer.Node)
+		default:
+			prompt = append(prompt, peer.Node)
+		}
+	}
+	return slices.Concat(prompt, slow, quiet)
+}
+
+// Flushed returns the timestamp up to which stores in two sites have every bucket on disk. Logs
+// below it are needed only by the change feed, and to spare a slow store a rebuild.
+func (v *View) Flushed() clock.Timestamp {
+	flushed := Never
+	for bucket := range keys.All.Each() {
+		var best, second clock.Timestamp
+		var bestSite Site
+		for i := range v.Peers {
+			peer := &v.Peers[i]
+			switch store := &peer.Status.Store; {
+			case !peer.Alive || !store.Durable.Has(bucket):
+			case peer.Site == bestSite:
+				best = max(best, store.Flushed)
+			case store.Flushed > best:
+				best, second, bestSite = store.Flushed, best, peer.Site
+			default:
+				second = max(second, store.Flushed)
+			}
+		}
+		flushed = min(flushed, second)
+	}
+	return flushed
+}
+
+// Secured returns the furthest that Flushed is known to have been. The stores that had it may be out of reach by now.
+func (v *View) Secured() clock.Timestamp {
+	secured := v.Flushed()
+	for i := range v.Peers {
+		if v.Peers[i].Alive {
+			secured = max(secured, v.Peers[i].Status.Secured)
+		}
+	}
+	return secured
+}
+
+// Board is where a node's cores post what the others may read at any time.
+type Board struct {
+	Self  Process
+	Clock *clock.Steady
+
+	// View is posted by control, and so is Cluster, which is as in Status.
+	View    atomic.Pointer[View]
+	Cluster atomic.Uint64
+	// Store is posted by the frontier.
+	Store atomic.Pointer[StoreStatus]
+	// Pins and Accuses are posted by the gateway.
+	Accuses atomic.Pointer[NodeID]
+	Pins    atomic.Pointer[Pins]
+	// Contended is posted by the adjudicator.
+	Contended atomic.Pointer[[]keys.Table]
+	// Sealed and Settled are posted by the commit log. Each is the last Revision in which that was so.
+	Sealed, Settled atomic.Uint64
+	// HistoryWhole is posted likewise, and is 0 while history is lacking. Logged and Unreceived are posted for the node's Status.
+	HistoryWhole atomic.Uint64
+	Logged       atomic.Pointer[[]Stretch]
+	Unreceived   atomic.Pointer[[]Stretch]
+	// LogStuck says that a write to a commit log is long overdue.
+	LogStuck atomic.Bool
+	// LogDamaged, Shipping and Secured are posted by the commit log, for the node's Status.
+	LogDamaged, Shipping atomic.Bool
+	Secured              atomic.Int64
+	// Stuck is posted by the node, and Blocked by the gateway, for its Status.
+	Stuck, Blocked atomic.Bool
+	// Draining says that the process is to stop, and wants no role. Closing follows, and turns reads away too.
+	Draining, Closing atomic.Bool
+	// Load is posted by the gateway, for the node's Status.
+	Load atomic.Pointer[Load]
+	// Figures is posted by the node, once a second.
+	Figures atomic.Pointer[Figures]
+	// Space is posted by the node, for its Status.
+	Space atomic.Pointer[Space]
+	// Deliveries is posted by the transport, for the peers at other sites.
+	Deliveries atomic.Pointer[map[NodeID]Delivery]
+}
+
+// NewBoard returns the board of a process that has just started.
+func NewBoard(self Process, source clock.Source) *Board {
+	b := &Board{Self: self, Clock: clock.NewSteady(source)}
+	b.Store.Store(&StoreStatus{})
+	b.Logged.Store(new([]Stretch))
+	b.Unreceived.Store(new([]Stretch))
+	b.Pins.Store(&Pins{})
+	b.Accuses.Store(new(NodeID))
+	b.Contended.Store(new([]keys.Table))
+	b.Figures.Store(&Figures{})
+	b.Deliveries.Store(new(map[NodeID]Delivery))
+	b.Load.Store(&Load{})
+	b.Space.Store(&Space{})
+	return b
+}
+
+// Fields implements wire.Value.
+func (s *Status) Fields(c *wire.Codec) {
+	wire.Fixed(c, &s.Cluster)
+	wire.Int(c, &s.Epoch)
+	wire.Int(c, &s.Revision)
+	wire.Fixed(c, &s.Founder)
+	wire.Int(c, &s.Generation)
+	wire.Each(c, &s.Drawn, wire.Int[uint64])
+	wire.Int(c, &s.LostEpoch)
+	s.Voted.Fields(c)
+	wire.String(c, &s.Ignores)
+	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked, &s.LogDamaged, &s.Shipping, &s.Starved} {
+		wire.Bool(c, flag)
+	}
+	s.Load.Fields(c)
+	wire.String(c, &s.Accuses)
+	s.Store.Complete.Fields(c)
+	wire.Fixed(c, &s.Store.Frontier)
+	s.Store.Durable.Fields(c)
+	wire.Fixed(c, &s.Store.Flushed)
+	short := s.Space.Level != SpaceAmple
+	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short, &s.DiskInDoubt, &s.Forgot, &s.GuessesTime, &s.Blank)
+	if short {
+		s.Space.Fields(c)
+	}
+	if s.Store.Damaged {
+		s.Store.Salvage.Fields(c)
+	}
+	wire.Fixed(c, &s.Secured)
+	wire.Int(c, &s.History)
+	wire.Slice(c, &s.Logged)
+	wire.Slice(c, &s.Unreceived)
+	s.Remnant.Fields(c)
+	wire.Slice(c, (*[]Pin)(&s.Pins))
+	wire.Each(c, &s.Contended, wire.Int[keys.Table])
+	s.Wants.Fields(c)
+	wire.Slice(c, &s.Links)
+	s.Figures.Fields(c)
+}
+
+// Fields implements wire.Value.
+func (l *Link) Fields(c *wire.Codec) {
+	wire.String(c, &l.Node)
+	wire.Flags(c, &l.Direct, &l.Detour)
+	wire.Int(c, &l.RTT)
+	l.Delivery.Fields(c)
+}

@@ -1,0 +1,355 @@
+// Package recent keeps the writes of the last moments in memory, for adjudicators and stores.
+package recent
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+)
+
+// Row is one version of a key.
+type Row struct {
+	Key keys.Key
+	// Version is the timestamp of the commit that wrote it, or 0 if the key was never written.
+	Version clock.Timestamp
+	// Value is nil if the row is absent or deleted.
+	Value []byte
+	// Changed is what the commit changed, where that is known. It is not encoded.
+	Changed keys.Parts
+}
+
+// Fields implements wire.Value.
+func (r *Row) Fields(c *wire.Codec) {
+	r.Key.Fields(c)
+	wire.Fixed(c, &r.Version)
+	wire.Bytes(c, &r.Value)
+}
+
+// Shelf is the keys of one table in one bucket.
+type Shelf uint64
+
+// ShelfOf returns the shelf of a table in a bucket.
+func ShelfOf(bucket keys.Bucket, table keys.Table) Shelf { return Shelf(table)<<8 | Shelf(bucket) }
+
+// Writes is an append-only set of row versions. It is dropped as a whole, never trimmed.
+//
+// It holds no pointers, so the collector does not walk it: millions of linked rows would cost 100 ms
+// at p99. Nor is it ordered, which would tax every write for the sake of scans. Each record is on
+// two chains instead, one by the hash of its key and one by its shelf, and a scan walks the second.
+//
+// Versions of one key must be added in order. Those of different keys need not be.
+type Writes struct {
+	// arena holds the records. Offset 0 is unused, and ends a chain.
+	arena []byte
+	// slots is an open-addressed table, at most half full, of the top half of a hash and the offset
+	// of the newest record that has it. A look-up costs one cache miss, where Go's map costs three.
+	slots  []slot
+	used   int
+	tables map[keys.Table]*shelves
+	// warmed keeps the compiler from dropping Warm's reads.
+	warmed uint32
+}
+
+type slot struct{ tag, at uint32 }
+
+// shelves has each bucket's head of one table. Its parts are made as they are needed, since a commit may write
+// one row in each of a million tables and indexes.
+type shelves [keys.Buckets / shelvesAtOnce]*[shelvesAtOnce]head
+
+const shelvesAtOnce = 16
+
+// head is a shelf's newest record, and its highest version.
+type head struct {
+	at     uint32
+	newest clock.Timestamp
+}
+
+func (s *shelves) head(bucket keys.Bucket) head {
+	if part := s[bucket/shelvesAtOnce]; part != nil {
+		return part[bucket%shelvesAtOnce]
+	}
+	return head{}
+}
+
+func (s *shelves) claim(bucket keys.Bucket) *head {
+	part := &s[bucket/shelvesAtOnce]
+	if *part == nil {
+		*part = new([shelvesAtOnce]head)
+	}
+	return &(*part)[bucket%shelvesAtOnce]
+}
+
+// The layout of a record. The key and the value follow.
+const (
+	atVersion     = 0
+	atShelfNewest = 8 // the highest version on the shelf so far
+	atNextByHash  = 16
+	atNextOnShelf = 20
+	atKeyLen      = 24
+	atValueLen    = 28 // 0 for a deletion, or the length plus 1
+	atChanged     = 32
+	atNextUnlike  = 40 // the next by hash that changed other parts
+	atKey         = 44
+)
+
+const (
+	minSlots = 16
+	// A commit whose records take more than usualCommit has room made for it at once.
+	usualCommit = 256 << 10
+	// A set larger than this came from a bulk load, and says nothing about the next.
+	maxUsualSize = 32 << 20
+)
+
+var le = binary.LittleEndian
+
+// New returns an empty set, with room for about as much as like holds if that is not nil.
+func New(like *Writes) *Writes {
+	size, slots := 0, minSlots
+	if like != nil && like.Size() < maxUsualSize {
+		size, slots = like.Size(), max(minSlots, 1<<bits.Len(uint(2*like.used+like.used/4)))
+	}
+	return &Writes{arena: make([]byte, 1, 1+size+size/8), slots: make([]slot, slots), tables: map[keys.Table]*shelves{}}
+}
+
+// Size returns the bytes that the records take.
+func (w *Writes) Size() int { return len(w.arena) - 1 }
+
+// slot returns the slot that has a tag, or the empty one where it belongs.
+func (w *Writes) slot(tag uint32) *slot {
+	for i, mask := tag, uint32(len(w.slots)-1); ; i++ {
+		if s := &w.slots[i&mask]; s.at == 0 || s.tag == tag {
+			return s
+		}
+	}
+}
+
+// Warm reads what look-ups of the hashes will. Its loops have no branch that depends on what they
+// read, so the processor waits for many cache misses at once.
+func (w *Writes) Warm(hashes []uint64) {
+	mask, sum := uint32(len(w.slots)-1), uint32(0)
+	for _, hash := range hashes {
+		sum += w.slots[uint32(hash>>32)&mask].at
+	}
+	for _, hash := range hashes {
+		s := w.slots[uint32(hash>>32)&mask]
+		if s.tag != uint32(hash>>32) {
+			s.at = 0
+		}
+		sum += uint32(w.arena[s.at]) + uint32(w.arena[min(int(s.at)+atKey+keys.HeaderLen, len(w.arena)-1)])
+	}
+	w.warmed = sum
+}
+
+// Expect makes room for a large commit. All later ones would otherwise wait while it is copied several times.
+func (w *Writes) Expect(writes []keys.Write) {
+	count, bytes := len(writes), 0
+	for i := range writes {
+		bytes += len(writes[i].Key) + len(writes[i].Value)
+	}
+	if bytes += count * atKey; bytes <= usualCommit {
+		return
+	}
+	if 2*(w.used+count) >= len(w.slots) {
+		w.resize(1 << bits.Len(uint(2*(w.used+count))))
+	}
+	w.arena = wire.Grow(w.arena, bytes)
+}
+
+func (w *Writes) resize(slots int) {
+	old := w.slots
+	w.slots = make([]slot, slots)
+	for _, s := range old {
+		if s.at != 0 {
+			*w.slot(s.tag) = s
+		}
+	}
+}
+
+// Add copies in a version of the key, whose hash the caller has at hand.
+func (w *Writes) Add(key keys.Key, hash uint64, version clock.Timestamp, value []byte) {
+	w.AddChange(key, hash, version, value, keys.Whole)
+}
+
+// AddChange is Add for a version of which it is known what it changed.
+func (w *Writes) AddChange(key keys.Key, hash uint64, version clock.Timestamp, value []byte, changed keys.Parts) {
+	table := w.tables[key.Table()]
+	if table == nil {
+		table = new(shelves)
+		w.tables[key.Table()] = table
+	}
+	if 2*w.used >= len(w.slots) {
+		w.resize(2 * len(w.slots))
+	}
+	shelf, s := table.claim(key.Bucket()), w.slot(uint32(hash>>32))
+	shelf.newest = max(shelf.newest, version)
+	if s.at == 0 {
+		w.used++
+	}
+	var header [atKey]byte
+	le.PutUint64(header[atVersion:], uint64(version))
+	le.PutUint64(header[atShelfNewest:], uint64(shelf.newest))
+	le.PutUint32(header[atNextByHash:], s.at)
+	le.PutUint32(header[atNextOnShelf:], shelf.at)
+	le.PutUint32(header[atKeyLen:], uint32(len(key)))
+	if value != nil {
+		le.PutUint32(header[atValueLen:], uint32(len(value))+1)
+	}
+	if changed != keys.Whole {
+		unlike := s.at
+		if unlike != 0 && keys.Parts(le.Uint64(w.arena[unlike+atChanged:])) == changed {
+			unlike = le.Uint32(w.arena[unlike+atNextUnlike:])
+		}
+		le.PutUint64(header[atChanged:], uint64(changed))
+		le.PutUint32(header[atNextUnlike:], unlike)
+	}
+	if size := atKey + len(key) + len(value); cap(w.arena)-len(w.arena) < size && len(w.arena) < maxUsualSize/2 {
+		w.arena = slices.Grow(w.arena, len(w.arena)+size) // append would copy a large commit's rows five times over.
+	}
+	shelf.at = uint32(len(w.arena))
+	*s = slot{uint32(hash >> 32), shelf.at}
+	w.arena = append(append(append(w.arena, header[:]...), key...), value...)
+}
+
+func (w *Writes) shelfNewest(at uint32) clock.Timestamp {
+	if at == 0 {
+		return 0
+	}
+	return clock.Timestamp(le.Uint64(w.arena[at+atShelfNewest:]))
+}
+
+func (w *Writes) row(at uint32) Row {
+	record := w.arena[at:]
+	keyEnd := atKey + le.Uint32(record[atKeyLen:])
+	row := Row{Key: record[atKey:keyEnd:keyEnd], Version: clock.Timestamp(le.Uint64(record[atVersion:]))}
+	row.Changed = keys.Parts(le.Uint64(record[atChanged:]))
+	if n := le.Uint32(record[atValueLen:]); n > 0 {
+		row.Value = record[keyEnd : keyEnd+n-1 : keyEnd+n-1]
+	}
+	return row
+}
+
+// Get returns the key's newest version that is not above upTo.
+func (w *Writes) Get(key keys.Key, hash uint64, upTo clock.Timestamp) (Row, bool) {
+	for at := w.slot(uint32(hash >> 32)).at; at != 0; at = le.Uint32(w.arena[at+atNextByHash:]) {
+		if row := w.row(at); row.Version <= upTo && bytes.Equal(row.Key, key) {
+			return row, true
+		}
+	}
+	return Row{}, false
+}
+
+// Changes yields what the key's versions above after have changed. A hot row's versions mostly change
+// the same parts, and such a run takes one step.
+func (w *Writes) Changes(key keys.Key, hash uint64, after clock.Timestamp) iter.Seq[keys.Parts] {
+	return func(yield func(keys.Parts) bool) {
+		for at := w.slot(uint32(hash >> 32)).at; at != 0; {
+			row, next := w.row(at), uint32(atNextByHash)
+			if bytes.Equal(row.Key, key) {
+				if row.Version <= after || !yield(row.Changed) {
+					return
+				}
+				if row.Changed != keys.Whole {
+					next = atNextUnlike
+				}
+			}
+			at = le.Uint32(w.arena[at+next:])
+		}
+	}
+}
+
+// InSpan yields every version in (after, upTo] of the span's keys in the buckets, unordered.
+func (w *Writes) InSpan(span keys.Span, buckets keys.Set, after, upTo clock.Timestamp) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		table := w.tables[span.Table]
+		if table == nil {
+			return
+		}
+		for bucket := range buckets.Each() {
+			for at := table.head(bucket).at; w.shelfNewest(at) > after; at = le.Uint32(w.arena[at+atNextOnShelf:]) {
+				if row := w.row(at); after < row.Version && row.Version <= upTo && span.Contains(row.Key) && !yield(row) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Shelves yields each shelf that has a write, with its highest version, in no fixed order.
+func (w *Writes) Shelves() iter.Seq2[Shelf, clock.Timestamp] {
+	return func(yield func(Shelf, clock.Timestamp) bool) {
+		for id, table := range w.tables {
+			for bucket := range keys.All.Each() {
+				if shelf := table.head(bucket); shelf.at != 0 && !yield(ShelfOf(bucket, id), shelf.newest) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Latest yields the newest version of every key, in the order of whole keys.
+func (w *Writes) Latest() iter.Seq[Row] {
+	// Sorting shelf by shelf keeps each sort small enough for the processor's cache.
+	var byBucket [keys.Buckets][]uint32
+	for _, id := range slices.Sorted(maps.Keys(w.tables)) {
+		table := w.tables[id]
+		for bucket := range byBucket {
+			if at := table.head(keys.Bucket(bucket)).at; at != 0 {
+				byBucket[bucket] = append(byBucket[bucket], at)
+			}
+		}
+	}
+	heads := slices.Concat(byBucket[:]...)
+	return func(yield func(Row) bool) {
+		var rows []Row
+		for _, at := range heads {
+			for rows = rows[:0]; at != 0; at = le.Uint32(w.arena[at+atNextOnShelf:]) {
+				rows = append(rows, w.row(at))
+			}
+			for _, row := range Newest(rows) {
+				if !yield(row) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Newest sorts rows of one table by their columns, and keeps each key's highest version, with what
+// all its versions changed.
+func Newest(rows []Row) []Row {
+	slices.SortFunc(rows, func(a, b Row) int {
+		if order := bytes.Compare(a.Key.Columns(), b.Key.Columns()); order != 0 {
+			return order
+		}
+		return int(min(max(b.Version-a.Version, -1), 1))
+	})
+	for i := len(rows) - 1; i > 0; i-- {
+		if newer := &rows[i-1]; newer.Changed != keys.Whole && bytes.Equal(newer.Key, rows[i].Key) {
+			newer.Changed = newer.Changed.Union(rows[i].Changed)
+		}
+	}
+	return slices.CompactFunc(rows, func(a, b Row) bool { return bytes.Equal(a.Key, b.Key) })
+}
+
+// Search returns where some columns belong among rows of one table that are in order, and whether they are there.
+func Search(rows []Row, columns []byte) (int, bool) {
+	return slices.BinarySearchFunc(rows, columns, func(row Row, columns []byte) int {
+		return bytes.Compare(row.Key.Columns(), columns)
+	})
+}
+
+// Find returns a key's row among rows of its table that are in order.
+func Find(rows []Row, key keys.Key) (Row, bool) {
+	if at, found := Search(rows, key.Columns()); found {
+		return rows[at], true
+	}
+	return Row{}, false
+}

@@ -1,0 +1,39 @@
+//go:build quiet
+
+// The tag quiet adds the test of how long pauses are, and is off since busy cores would fail it. Give it on 8 idle cores or more,
+// as .ci/run does. It has no journal entry of its own: journal/hedging.md has the limits, and docs/testing.md the test.
+
+package check
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/knownbug"
+	"tidewater/internal/harness/check/history"
+)
+
+// TestPausesKeepTheirLimits holds real processes to the promised pauses, so it needs cores that nothing else uses.
+func TestPausesKeepTheirLimits(t *testing.T) {
+	executable := build(t)
+	otherTimed := slices.DeleteFunc(slices.Clone(timed), func(p history.Promise) bool { return p == history.Pause })
+	for placement, faults := range map[string][]string{
+		"auto":   {"kill-node", "pause-node", "kill-site", "cut-site"},
+		"spread": {"kill-site", "cut-site"},
+	} {
+		t.Run(placement, func(t *testing.T) {
+			err := Run(t.Context(), Options{
+				Executable: executable, Placement: placement, NodesPerSite: 3,
+				Seed: 2, Faults: faults, Trials: 1, Hold: 4 * time.Second, Clients: 6, Hot: 0.1, Load: 150,
+			}, t.Output())
+			switch {
+			case onlyBroke(err, otherTimed...):
+			case placement == "spread" && onlyTimed(err):
+				knownbug.Sometimes(t, "pauses-exceed-their-limits", err)
+			default:
+				t.Fatal(err)
+			}
+		})
+	}
+}

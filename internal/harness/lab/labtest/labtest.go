@@ -1,0 +1,68 @@
+// Package labtest gives tests labs of real processes.
+package labtest
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"tidewater/internal/harness/lab"
+)
+
+// Binary is the tidewater program that Main built.
+var Binary string
+
+// Main builds the tidewater program and runs the tests. A package that uses labs calls it from TestMain.
+func Main(m *testing.M) {
+	dir, err := os.MkdirTemp("", "tidewater-binary-")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	Binary = filepath.Join(dir, "tidewater")
+	if out, err := exec.Command("go", "build", "-o", Binary, "tidewater/cmd/tidewater").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("go build: %v\n%s", err, out))
+	}
+	m.Run()
+}
+
+// Options returns the options of a lab with so many nodes a site, which run Binary and end with the tests.
+func Options(nodesPerSite int) lab.Options {
+	o := lab.Defaults()
+	o.NodesPerSite = nodesPerSite
+	o.Launch = lab.Launch{Binary: Binary, Tied: true}
+	return o
+}
+
+// Up starts a lab that lasts as long as the test. The test fails if a node crashes, and if it fails
+// it shows the end of each node's log.
+func Up(t testing.TB, o lab.Options) *lab.Lab {
+	t.Helper()
+	l, err := lab.Up(t.Context(), t.TempDir(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("lab seed %d", l.Seed)
+	t.Cleanup(func() {
+		for _, n := range l.Nodes {
+			log, _ := os.ReadFile(n.Log)
+			if at := crash.FindIndex(log); at != nil {
+				t.Errorf("node %s crashed:\n%.3000s", n.Name, log[at[0]:])
+			}
+		}
+		if t.Failed() {
+			for _, n := range l.Nodes {
+				t.Logf("the log of %s ends:\n%s", n.Name, n.LogTail(15))
+			}
+		}
+		if err := l.Destroy(); err != nil {
+			t.Error(err)
+		}
+	})
+	return l
+}
+
+var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |SIG[A-Z]+: )`)

@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/server/node"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/txn"
+)
+
+// dawn is the time of day at which every run begins.
+const dawn = clock.Timestamp(1_800_000_000 * time.Second)
+
+// machine is what outlasts a node's processes: its disk and its wall clock.
+type machine struct {
+	*world
+	id          cluster.NodeID
+	index, site int
+	disk        *disk
+	// process is nil while the node is down.
+	process *process
+	// away keeps it from being started.
+	away bool
+	// offRecord says that it has a disk of a history which an operator has given up.
+	offRecord bool
+
+	// The wall clock was off by offset at offsetAt, and gains drift seconds a second.
+	offset, offsetAt time.Duration
+	drift            float64
+	// slowSync is added to every sync, and no write ends before stuckUntil.
+	slowSync, stuckUntil time.Duration
+	// full holds up every write for as long as it is set.
+	full bool
+	// decayed says that a script has damaged a log while the node ran.
+	decayed bool
+}
+
+func (m *machine) clockError() time.Duration {
+	return m.offset + time.Duration(m.drift*float64(m.now-m.offsetAt))
+}
+
+func (m *machine) setClock(offset time.Duration, drift float64) {
+	m.offset, m.offsetAt, m.drift = offset, m.now, drift
+}
+
+// process is one run of a node.
+type process struct {
+	*machine
+	board  *cluster.Board
+	cores  *node.Cores
+	logger *slog.Logger
+	loops  [actor.Parts]loop
+	lanes  [actor.Lanes][]job
+	// origin is the monotonic clock's reading at the dawn, and rate how much too fast it runs.
+	origin time.Duration
+	rate   float64
+
+	clients      []*client
+	dead, paused bool
+	// frozen is what came due during the pause, and stalled when a pause or a stall last ended.
+	frozen  []func()
+	stalled time.Duration
+	// served says that it has caught up since it started.
+	served   bool
+	frontier clock.Timestamp
+}
+
+// Wall implements clock.Source.
+func (p *process) Wall() clock.Timestamp { return dawn.Add(p.now + p.clockError()) }
+
+// Mono implements clock.Source.
+func (p *process) Mono() time.Duration {
+	now := p.now - p.disk.ahead
+	return p.origin + now + time.Duration(p.rate*float64(now))
+}
+
+// start starts a process, unless one is running.
+func (m *machine) start() {
+	if m.process != nil || m.away {
+		return
+	}
+	m.tracef("%s starts", m.id)
+	p := &process{machine: m, origin: m.between(time.Hour, 2*time.Hour), rate: (m.rand.Float64() - 0.5) / 5000}
+	p.board = cluster.NewBoard(cluster.Process{Node: m.id, Boot: cluster.Boot(m.rand.Uint64() | 1)}, p)
+	if m.busy {
+		p.board.Figures.Store(&cluster.Figures{Commits: 1000})
+	}
+	p.logger = slog.New(logTap{p})
+	for part := range p.loops {
+		p.loops[part].init(p)
+	}
+	settings := m.settings
+	if !slices.Contains(settings.Nodes, m.entry()) {
+		settings.Nodes = append(slices.Clone(settings.Nodes), m.entry())
+	}
+	m.disk.onSync = func(data []byte) { m.record.noteSynced(m.site, data) }
+	m.disk.failSync = false // At the start that would be for an operator to see to.
+	if m.disk.engine.corrupt {
+		m.disk.engine.setAside() // A node does so with a store that it cannot open.
+	}
+	var err error
+	p.cores, err = node.Assemble(node.Parts{
+		Settings: settings, Board: p.board, Clock: p, FS: m.disk, Dir: "data", SegmentBytes: m.segmentBytes,
+		Env:        func(part actor.Part) actor.Env { return &p.loops[part] },
+		OpenEngine: func() (store.Engine, error) { return &m.disk.engine, nil },
+		Remnant:    m.disk.engine.remnant,
+		Reruns:     adjudicator.Reruns{Run: txn.NewRunner(rerun), Amend: amend, Compile: compileCounted},
+		NewParker:  func() txn.Parker { return &parker{client: m.current} },
+		Measure:    p.measure,
+	})
+	if err != nil {
+		m.fail("progress", "%s cannot start: %v", m.id, err)
+		return
+	}
+	m.process, p.frontier = p, p.board.Store.Load().Frontier
+	for part := range p.loops {
+		p.loops[part].core = p.cores.All[part]
+		p.loops[part].wake()
+	}
+	for range m.clientsPerNode {
+		p.spawn((*client).work)
+	}
+	if m.staleReaders {
+		p.spawn((*client).readStale)
+	}
+}
+
+// kill ends the process, if there is one, part of the way through whatever it is writing.
+func (m *machine) kill() {
+	p := m.process
+	if p == nil {
+		return
+	}
+	m.tracef("%s is killed", m.id)
+	p.dead, m.process = true, nil
+	for _, c := range p.clients {
+		c.stop()
+	}
+	for _, jobs := range p.lanes {
+		if len(jobs) > 0 && m.now >= m.stuckUntil && !m.full {
+			m.disk.failAfter(m.rand.IntN(6), jobs[0].work)
+		}
+	}
+	m.disk.engine.crash(m.rand)
+	p.count()
+}
+
+// losePower also loses some or all of what was not synced.
+func (m *machine) losePower() {
+	m.kill()
+	m.tracef("%s loses power", m.id)
+	m.disk.losePower(m.rand)
+}
+
+func (m *machine) pause() {
+	if m.process != nil {
+		m.process.paused = true
+	}
+}
+
+func (m *machine) resume() {
+	if p := m.process; p != nil && p.paused {
+		p.paused, p.stalled = false, max(p.stalled, m.now)
+		for _, do := range p.frozen {
+			p.later(m.between(0, m.lag), do)
+		}
+		p.frozen = nil
+	}
+}
+
+// later has the process do something, if it is still there by then, once it is not paused.
+func (p *process) later(delay time.Duration, do func()) { p.after(delay, p.guard(do)) }
+
+func (p *process) guard(do func()) func() {
+	return func() {
+		switch {
+		case p.dead:
+		case p.paused:
+			p.frozen = append(p.frozen, do)
+		default:
+			do()
+		}
+	}
+}
+
+func (m *machine) serving() bool {
+	return m.process != nil && m.process.board.View.Load().Trouble == ""
+}

@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/knownbug"
+	"tidewater/internal/txn"
+)
+
+// The scripts of this file show bugs that are still open. Each has its page in journal/bugs.
+
+func creditsOf(class uint64) func(int) request {
+	return func(n int) request {
+		return request{Options: txn.Options{Fingerprint: class}, steps: []step{credit(uint8(n % 32))}}
+	}
+}
+
+// This is TestASurgeIsRefusedForABusyAdjudicator with other luck.
+func TestNoFareWaitsLongAsASurgeBegins(t *testing.T) {
+	var evidence error
+	script(t, func(s *stage) {
+		for range 4 {
+			s.rand.Uint64()
+		}
+		s.central.process.loops[actor.Adjudicator].costPerByte = 2 * time.Microsecond
+		fares := s.openLoop(s.east, 5*ms, creditsOf(1))
+		s.runFor(4 * time.Second)
+		surge := s.openLoop(s.east, ms/8, creditsOf(2))
+		s.runFor(4 * time.Second)
+		surge.ended, fares.ended = true, true
+		if fares.longest >= 300*ms {
+			evidence = fmt.Errorf("a fare took %v", fares.longest)
+		}
+	})
+	knownbug.Sometimes(t, "overload-reaches-bystanders", evidence)
+}
+
+// breach returns how a story fails one check, or nil. Any other failure is the test's.
+func breach(t *testing.T, check string, story func(*stage), changes ...func(*shape)) error {
+	t.Helper()
+	violation, trace := perform(t, story, changes...)
+	if violation == nil {
+		return nil
+	}
+	if violation.Check != check {
+		t.Fatalf("%v\n%s", violation, trace)
+	}
+	return violation
+}
+
+// Only east and central have the last commit. Each way of spoiling both leaves disks that a power loss alone could have left.
+func TestCommitOutlivesTwoDisksThatLookOlder(t *testing.T) {
+	for name, spoil := range map[string]func(s *stage, east, central *disk){
+		"damage at home and a snapshot elsewhere": func(s *stage, east, _ *disk) {
+			data := s.central.logFiles()[0].data
+			clear(data[recordAround(data, lastCommitIn(data)-1):])
+			s.east.disk = east
+		},
+		"two snapshots": func(s *stage, east, central *disk) { s.east.disk, s.central.disk = east, central },
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Always(t, "two-spoiled-disks-lose-a-commit", breach(t, "saved", func(s *stage) {
+				east, central := s.east.disk.copy(), s.central.disk.copy()
+				s.commitWithoutWest(300 * ms)
+				spoil(s, east, central)
+				s.startAll()
+			}, coarse, oneFile))
+		})
+	}
+}

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"bytes"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/txn"
+)
+
+// The queue is an index on the jobs: each entry's value is the key of a job. When all clients take its
+// first entry, their reruns share a window on it, and the adjudicator fetches the next jobs into its stock.
+
+// jobsPerFill is more than the writes that open a window. Eight fills name every job once.
+const jobsPerFill = 32
+
+// A take with the arg looksAhead first reads the jobs of the first aheadJobs entries, in small pages. Where its site lacks
+// one of them, that scan breaks off.
+const looksAhead, aheadJobs = 5, 6
+
+const brokenScan = "a scan broke off half-way"
+
+func (x *execution) lookAhead() {
+	seen := 0
+	x.err = x.tx.Scan(keys.Span{Table: queueTable}, txn.ScanOptions{Expect: 1, Leads: true}, func(key keys.Key, job []byte) (bool, error) {
+		x.see(key, job)
+		x.read(job, txn.Plain)
+		seen++
+		return seen < aheadJobs, x.err
+	})
+	x.brokeOff = x.brokeOff || x.err != nil && seen > 0
+}
+
+// take works on the first job, or fills the queue if it is empty. With an arg of 0 or 1 it also writes
+// a job that is further down, and so may be in stock.
+func (x *execution) take(s step) {
+	var entry, job keys.Key
+	if x.err == nil && s.arg == looksAhead {
+		x.lookAhead()
+	}
+	if x.err == nil {
+		x.err = x.tx.Scan(keys.Span{Table: queueTable}, txn.ScanOptions{Expect: 1}, func(key keys.Key, value []byte) (bool, error) {
+			x.see(key, value)
+			entry, job = bytes.Clone(key), bytes.Clone(value)
+			return false, nil
+		})
+	}
+	if x.err != nil {
+		return
+	}
+	if entry == nil {
+		fill := x.bump(rowKey(cardTable, s.row), txn.Plain, 1)
+		for i := uint8(0); i < jobsPerFill && x.err == nil; i++ {
+			x.err = x.tx.Write(keys.Insert, rowKey(queueTable, i), rowKey(jobTable, fill*jobsPerFill+i))
+		}
+		return
+	}
+	x.err = x.tx.Write(keys.Delete, entry, nil)
+	x.bump(job, txn.Plain, 1)
+	if s.arg < 2 {
+		x.bump(rowKey(jobTable, job.Columns()[0]+2+5*s.arg), txn.Plain, 3)
+	}
+}

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/base/cluster"
+)
+
+// twinEpochs has east and west commit in an epoch that central never hears of. East is then emptied and west is put back from a
+// snapshot, so the cluster begins another of that number. It returns the last lost revision, and the disks of east that have it.
+func (s *stage) twinEpochs(apart ...func()) (lost *cluster.Epoch, own map[*machine]*disk) {
+	s.commit(s.west, credit(1))
+	s.runFor(2 * time.Second)
+	kept, early, own := s.record, map[*machine]*disk{}, map[*machine]*disk{}
+	for _, m := range s.site(2) {
+		early[m] = m.disk.copy()
+	}
+	killAll(s.site(1))
+	s.nextEpoch(10 * time.Second)
+	s.runFor(3 * time.Second)
+	s.commit(s.west, credit(5))
+	s.runFor(45 * time.Second)
+	twin := s.record.epoch().Number
+	for _, step := range apart {
+		step()
+	}
+	lost = s.record.epoch()
+	killAll(s.machines)
+	for _, m := range s.site(0) {
+		own[m], m.disk = m.disk, newDisk()
+	}
+	for _, m := range s.site(2) {
+		m.disk = early[m]
+	}
+	s.record = kept
+	clear(s.record.frontiers)
+	s.startAll()
+	s.within(20*time.Second, "all serve", s.allServe)
+	s.expect(s.record.epoch().Number == twin, "the cluster is in epoch %d again", twin)
+	return lost, own
+}
+
+// expectNoPart starts east on disks of the lost history. It must not serve, and must leave the others as they are.
+func (s *stage) expectNoPart(own map[*machine]*disk, stops bool) {
+	for _, m := range s.site(0) {
+		s.startOffRecord(m, own[m])
+	}
+	s.expect(!s.runUntil(10*time.Second, s.east.serving), "east does not serve")
+	for _, m := range s.others(s.site(0)) {
+		s.expect(m.process != nil && s.hasRevision(m), "%s keeps to the history that ran", m.id)
+	}
+	for _, m := range s.site(0) {
+		s.expect(m.process == nil || !stops, "%s has stopped", m.id)
+		m.kill()
+		m.offRecord = false
+	}
+	s.wipe(s.site(0)...)
+}
+
+func TestStoreOfATwinEpochServesNothing(t *testing.T) {
+	for _, handOffs := range []int{0, 2} {
+		for _, fate := range []string{"kept", "lost"} {
+			script(t, func(s *stage) {
+				_, own := s.twinEpochs()
+				for range handOffs {
+					s.handOff()
+				}
+				if fate == "lost" {
+					own[s.east] = own[s.east].without(controlFile)
+				}
+				s.expectNoPart(own, true)
+			}, coarse)
+		}
+	}
+}
+
+func TestRevisionOfATwinEpochIsNotAdopted(t *testing.T) {
+	script(t, func(s *stage) {
+		lost, own := s.twinEpochs()
+		s.expect(lost.Revision > s.record.epoch().Revision, "the lost revision, %d, is the higher", lost.Revision)
+		s.expectNoPart(own, true)
+	}, twoNodes, spread, coarse)
+}
+
+// With central down, neither east nor west can tell whose epoch is the lost one.
+func TestTwinEpochsWaitForTheThirdSite(t *testing.T) {
+	for _, handOffs := range []int{0, 2} {
+		script(t, func(s *stage) {
+			_, own := s.twinEpochs()
+			for range handOffs {
+				s.handOff()
+			}
+			s.central.kill()
+			s.startOffRecord(s.east, own[s.east])
+			s.expect(!s.runUntil(20*time.Second, s.east.serving), "east does not serve")
+			s.expect(s.west.process != nil && s.hasRevision(s.west), "west keeps to the history that ran")
+			s.central.start()
+			s.within(10*time.Second, "east stops", func() bool { return s.east.process == nil })
+			s.east.offRecord = false
+			s.wipe(s.east)
+		}, coarse)
+	}
+}
+
+// The lost history is ahead in both numbers, so east is told of no revision.
+func TestSuccessorOfATwinEpochIsNotAdopted(t *testing.T) {
+	script(t, func(s *stage) {
+		lost, own := s.twinEpochs(s.handOff, s.handOff)
+		running := s.record.epoch()
+		s.expect(lost.Number > running.Number && lost.Revision > running.Revision, "the lost history is ahead")
+		s.expectNoPart(own, false)
+	}, coarse)
+}

@@ -1,0 +1,167 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/txn"
+)
+
+const (
+	// A batch is also one transaction of a restore.
+	batchRows  = 4096
+	batchBytes = 1 << 20
+	// stallLimit is how long a client may leave a backup unread, while stores keep its snapshot.
+	stallLimit = time.Minute
+)
+
+// errSnapshotLost is known to the client by its text.
+var errSnapshotLost = errors.New("the stores no longer keep its snapshot, since they restarted or an hour has passed; try again, with a higher --rate if need be")
+
+// Server is a node's end of backups and restores.
+type Server struct {
+	Database txn.Database
+	Cluster  string
+}
+
+// Backup answers with a backup, read at no more than the request's rate, in rows a second.
+func (s Server) Backup(w http.ResponseWriter, r *http.Request) {
+	rate, err := strconv.Atoi(r.FormValue("rate"))
+	if err != nil || rate < 1 {
+		http.Error(w, "the rate must be a number of rows a second, and at least 1", http.StatusBadRequest)
+		return
+	}
+	session := s.Database.NewSession()
+	defer session.Close()
+	tx, err := session.Begin(r.Context(), txn.Options{Isolation: txn.RepeatableRead})
+	if err != nil {
+		answer(w, err)
+		return
+	}
+	h := &header{id: rand.Uint64(), cluster: s.Cluster, taken: s.Database.Now()}
+	c, err := readCatalog(tx)
+	if err != nil {
+		answer(w, err)
+		return
+	}
+	c.DropTemporary()
+	h.catalog = catalog.Encode(c)
+
+	w.Header().Set("Content-Type", "application/octet-stream")
+	out, err := newWriter(impatient{w, http.NewResponseController(w)})
+	if err != nil {
+		return
+	}
+	if err = out.write(headerFrame, h); err == nil {
+		d := dump{ctx: r.Context(), tx: tx, out: out, rate: rate, due: time.Now()}
+		err = d.copy(liveTables(c))
+	}
+	if err != nil && pgerr.From(err).Code == pgerr.SerializationFailure {
+		err = errSnapshotLost
+	}
+	_ = out.finish(err) // If that fails, the client sees a backup without an end.
+}
+
+type impatient struct {
+	io.Writer
+	conn *http.ResponseController
+}
+
+func (w impatient) Write(p []byte) (int, error) {
+	_ = w.conn.SetWriteDeadline(time.Now().Add(stallLimit)) // What has no deadlines cannot stall.
+	return w.Writer.Write(p)
+}
+
+func readCatalog(tx txn.Tx) (*catalog.Catalog, error) {
+	version, err := tx.Get(keys.SchemaVersion, txn.Plain)
+	if err != nil || version == nil {
+		return catalog.Empty(), err
+	}
+	if strings.HasPrefix(string(version), restoring) {
+		return nil, refusal("the cluster is in the middle of a restore; finish that first")
+	}
+	stored, err := catalog.Read(tx)
+	if err != nil {
+		return nil, err
+	}
+	return stored.Decode()
+}
+
+// liveTables returns all that holds rows. An index that is being built is copied as it stands.
+func liveTables(c *catalog.Catalog) []keys.Table {
+	tables := slices.Clone(ownTables)
+	for _, t := range c.Tables {
+		tables = append(tables, t.IDs()...)
+	}
+	return tables
+}
+
+// dump is a backup in progress.
+type dump struct {
+	ctx  context.Context
+	tx   txn.Open
+	out  *writer
+	rate int
+	// due is when the rows that have been sent are paid for.
+	due time.Time
+
+	batch
+	bytes int
+}
+
+// copy goes bucket by bucket. That is the stores' own order, and buckets are alike in size, so the
+// client can tell how far it has got.
+func (d *dump) copy(tables []keys.Table) error {
+	for bucket := range keys.All.Each() {
+		for _, table := range tables {
+			span := keys.Span{Table: table, Narrow: true, Bucket: bucket}
+			if err := d.tx.Scan(span, txn.ScanOptions{Expect: batchRows / 4}, d.add); err != nil {
+				return fmt.Errorf("in bucket %d: %w", bucket, err)
+			}
+		}
+	}
+	return d.flush()
+}
+
+func (d *dump) add(key keys.Key, value []byte) (bool, error) {
+	if d.bytes+len(key)+len(value) > batchBytes || len(d.rows) == batchRows {
+		if err := d.flush(); err != nil {
+			return false, err
+		}
+	}
+	d.rows, d.bytes = append(d.rows, row{key, value}), d.bytes+len(key)+len(value)
+	return true, nil
+}
+
+func (d *dump) flush() error {
+	if len(d.rows) == 0 {
+		return nil
+	}
+	if err := d.out.write(batchFrame, &d.batch); err != nil {
+		return err
+	}
+	// Time that was lost to a fail-over is not made up for, just when the cluster is busiest.
+	d.due = d.due.Add(time.Duration(len(d.rows)) * time.Second / time.Duration(d.rate))
+	if now := time.Now(); d.due.Before(now) {
+		d.due = now
+	}
+	d.rows, d.bytes = d.rows[:0], 0
+	d.tx.SetContext(d.ctx) // Each batch gets the patience of a statement.
+	select {
+	case <-time.After(time.Until(d.due)):
+		return nil
+	case <-d.ctx.Done():
+		return errors.New("the node is stopping")
+	}
+}

@@ -1,0 +1,156 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/txn"
+)
+
+// A restore is too large for one transaction, and yet SQL sees all of it or nothing:
+//
+//  1. begin stores a catalog that has no tables, and has used up all of the backup's table ids.
+//  2. Each batch writes rows under those ids, which no statement can reach.
+//  3. finish stores the backup's catalog.
+//
+// The schema's version says which backup is being restored, and each step checks it. So any step may
+// be repeated, and a schema change in the middle stops the restore instead of mixing with it.
+const (
+	restoring = keys.Restoring
+	restored  = "restored "
+)
+
+// refusal is an error that trying again will not mend.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+const (
+	errNotEmpty = refusal("the cluster is not empty: it has or has had tables, functions or roles, or part of another backup; " +
+		"nothing was changed; restore into a new cluster")
+	errDisturbed = refusal("the cluster's schema was changed in the middle of the restore; start over with a new cluster")
+)
+
+func answer(w http.ResponseWriter, err error) {
+	if _, final := errors.AsType[refusal](err); final {
+		http.Error(w, err.Error(), http.StatusConflict)
+	} else if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+// Restore carries out one step of a restore. The request's path has the values id and step.
+func (s Server) Restore(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxFrame))
+	if err != nil {
+		answer(w, err)
+		return
+	}
+	step, err := parseStep(r.PathValue("step"), r.PathValue("id"), body)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	session := s.Database.NewSession()
+	defer session.Close()
+	refused, err := session.Run(r.Context(), txn.Options{Bulk: true}, nil, func(tx txn.Tx) ([]byte, bool, error) {
+		version, err := tx.Get(keys.SchemaVersion, txn.Guard)
+		if err == nil {
+			err = step(tx, string(version))
+		}
+		if why, ok := errors.AsType[refusal](err); ok {
+			return []byte(why), false, nil
+		}
+		return nil, true, err
+	})
+	if len(refused) > 0 {
+		err = refusal(refused)
+	}
+	answer(w, err)
+}
+
+func parseStep(name, id string, body []byte) (func(tx txn.Tx, version string) error, error) {
+	if name == "rows" {
+		b := new(batch)
+		return func(tx txn.Tx, version string) error { return writeRows(tx, version, id, b) }, wire.Decode(body, b)
+	}
+	c, err := catalog.Decode[catalog.Catalog](body)
+	switch name {
+	case "begin":
+		return func(tx txn.Tx, version string) error { return begin(tx, version, id, c) }, err
+	case "finish":
+		return func(tx txn.Tx, version string) error { return finish(tx, version, id, c) }, err
+	}
+	return nil, errors.New("this is no step of `tidewater restore`")
+}
+
+func begin(tx txn.Tx, version, id string, c *catalog.Catalog) error {
+	switch version {
+	case "":
+		return writeCatalog(tx, keys.Insert, restoring+id, &catalog.Catalog{NextID: c.NextID, NextOID: c.NextOID})
+	case restoring + id:
+		return nil
+	}
+	return errNotEmpty
+}
+
+func writeRows(tx txn.Tx, version, id string, b *batch) error {
+	if version != restoring+id {
+		return errDisturbed
+	}
+	if err := checkNames(tx, b); err != nil {
+		return err
+	}
+	for _, r := range b.rows {
+		if err := tx.Write(keys.Insert, r.key, r.value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkNames keeps the backup from changing a fate that this cluster has told a client is final.
+func checkNames(tx txn.Tx, b *batch) error {
+	var names []keys.Key
+	for _, r := range b.rows {
+		if r.key.Table() == keys.NameTable {
+			names = append(names, r.key)
+		}
+	}
+	if err := tx.Prefetch(names); err != nil {
+		return err
+	}
+	for _, r := range b.rows {
+		if r.key.Table() != keys.NameTable {
+			continue
+		}
+		if fate, err := tx.Get(r.key, txn.Guard); err != nil {
+			return err
+		} else if fate != nil && !bytes.Equal(fate, r.value) {
+			return refusal(fmt.Sprintf("this cluster has already given the transaction named %q another outcome than the backup has, and a client "+
+				"may have acted on that; start over with a new cluster, and keep clients away from it until the restore has ended", r.key.Columns()))
+		}
+	}
+	return nil
+}
+
+func finish(tx txn.Tx, version, id string, c *catalog.Catalog) error {
+	switch version {
+	case restoring + id:
+		return writeCatalog(tx, keys.Update, restored+id, c)
+	case restored + id:
+		return nil
+	}
+	return errDisturbed
+}
+
+// writeCatalog changes what every statement relies on, which saves comparing the catalogs.
+func writeCatalog(tx txn.Tx, op keys.Op, version string, c *catalog.Catalog) error {
+	return catalog.Write(tx, op, version, c, []keys.Definition{catalog.Global})
+}

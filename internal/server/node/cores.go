@@ -1,0 +1,119 @@
+package node
+
+import (
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/config"
+	"tidewater/internal/control"
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/frontier"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/txn"
+	"tidewater/internal/txn/admission"
+)
+
+// Parts is what the cores of one process are made from. The simulator brings its own.
+type Parts struct {
+	Settings config.Cluster
+	Board    *cluster.Board
+	Clock    clock.Source
+	FS       vfs.FS
+	Dir      string
+	// Env returns the world of one core.
+	Env        func(actor.Part) actor.Env
+	OpenEngine func() (store.Engine, error)
+	// Remnant is what the stores that were set aside tell.
+	Remnant   cluster.Remnant
+	Reruns    adjudicator.Reruns
+	NewParker func() txn.Parker
+	// Measure returns the waits for processors and cores since it was last called.
+	Measure func() admission.Node
+	// SegmentBytes is the size of a log's files, or 0 for a sixteenth of the history.
+	SegmentBytes int64
+}
+
+// Cores are the state machines of one process.
+type Cores struct {
+	// All has them by part.
+	All         [actor.Parts]actor.Core
+	Adjudicator *adjudicator.Adjudicator
+	Gateway     *txn.Gateway
+
+	logs   *commitlog.Logs
+	store  *store.Store
+	engine store.Engine
+}
+
+// Assemble reads a node's disk, and returns its cores, which have yet to be run.
+func Assemble(p Parts) (*Cores, error) {
+	// Control comes first. It refuses a folder of another node or release before anything is changed.
+	ctl, err := control.Open(p.Env(actor.Control), p.Board, p.Clock, p.FS, p.Dir, p.Settings)
+	if err != nil {
+		return nil, err
+	}
+	c := new(Cores)
+	retention := commitlog.Retention{Age: p.Settings.HistoryAge, Bytes: int64(p.Settings.HistoryMiB) << 20}
+	disk := commitlog.Disk{FS: p.FS, Dir: p.FS.PathJoin(p.Dir, commitlog.Folder), SegmentBytes: p.SegmentBytes}
+	if disk.SegmentBytes == 0 {
+		disk.SegmentBytes = min(retention.Bytes/16, 32<<20)
+	}
+	if c.logs, err = commitlog.Open(p.Env(actor.CommitLog), p.Board, disk, retention); err != nil {
+		return nil, err
+	}
+	if c.engine, err = p.OpenEngine(); err != nil {
+		return nil, err
+	}
+	if err = commitlog.SyncDir(p.FS, p.Dir); err == nil {
+		c.store, err = store.Open(p.Env(actor.Frontier), c.engine, max(p.Settings.NameAge, time.Second))
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.engine.Close())
+	}
+	found := control.Files{Owners: maps.Collect(c.logs.Owners), LastEpochs: c.logs.LastEpochs(), Voted: c.logs.Voted(), Remnant: p.Remnant}
+	found.LogBoots, found.OtherLogBoots = c.logs.Boots()
+	if c.store.Frontier() > 0 {
+		found.Store = p.FS.PathJoin(p.Dir, "store")
+		found.Owners[found.Store], found.StoreBoot = c.store.Owner()
+	}
+	if err := ctl.Begin(found); err != nil {
+		return nil, errors.Join(err, c.close())
+	}
+	if err := c.logs.Begin(); err != nil {
+		return nil, errors.Join(err, c.close())
+	}
+	follower := frontier.NewFollower(p.Env(actor.Frontier), p.Board, c.store, p.Reruns.Compile)
+	c.Adjudicator = adjudicator.New(p.Env(actor.Adjudicator), p.Board, p.Reruns)
+	c.Gateway = txn.NewGateway(p.Env(actor.Gateway), p.Board, c.store, follower.Written(), p.NewParker)
+	c.Gateway.Measure = c.withAdjudicator(p.Measure)
+	c.All = [...]actor.Core{
+		actor.Control: ctl, actor.CommitLog: c.logs, actor.Adjudicator: c.Adjudicator, actor.Frontier: follower, actor.Gateway: c.Gateway,
+	}
+	return c, nil
+}
+
+// withAdjudicator adds the adjudicator's load and queue to what measure returns.
+func (c *Cores) withAdjudicator(measure func() admission.Node) func() admission.Node {
+	var before uint64
+	return func() admission.Node {
+		n, counters := measure(), &c.Adjudicator.Counters
+		decided := counters.Commits.Load()
+		n.Decided, before = int64(decided-before), decided
+		n.Parked = counters.Waiting.Load() + counters.Queued.Load()
+		return n
+	}
+}
+
+// close releases the files. The cores, their background work and all sessions must have stopped.
+func (c *Cores) close() error {
+	c.logs.Close()
+	c.store.Close()
+	return c.engine.Close()
+}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/actor/actortest"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/txn"
+)
+
+// Control allows a frontier to lag by a round trip, which on a choked link is more than the gateway bears.
+func TestNodeIsNotReadyWhileItCannotCommit(t *testing.T) {
+	self := cluster.Process{Node: "west", Boot: 1}
+	board := cluster.NewBoard(self, clock.System())
+	board.Clock.Set(clock.System().Wall())
+	board.View.Store(&cluster.View{
+		Epoch: &cluster.Epoch{Members: []cluster.Member{{ID: self.Node}}},
+		Peers: []cluster.Peer{{Process: self, Status: &cluster.Status{Ready: true}}},
+	})
+	gateway := txn.NewGateway(actortest.NewEnv(t), board, nil, nil, txn.NewParker)
+	var n node
+	n.current.Store(&process{alive: t.Context(), machinery: &machinery{board: board}, Cores: &Cores{Gateway: gateway}})
+
+	board.Store.Store(&cluster.StoreStatus{Frontier: board.Clock.Now()})
+	if why := n.unready(); why != "" {
+		t.Errorf("with a new snapshot it is %q", why)
+	}
+	for want, fault := range map[string]*atomic.Bool{"stuck": &board.Stuck, "blocked": &board.Blocked} {
+		if fault.Store(true); !strings.HasPrefix(n.unready(), want) {
+			t.Errorf("when it is %s it is %q", want, n.unready())
+		}
+		fault.Store(false)
+	}
+	board.Store.Store(&cluster.StoreStatus{Frontier: board.Clock.Now().Add(-7 * time.Second)})
+	if why := n.unready(); !strings.HasPrefix(why, "catching up") {
+		t.Errorf("with a snapshot that is 7 s old it is %q", why)
+	}
+}
+
+func TestNodeStaysReadyInAPauseOfTheWholeCluster(t *testing.T) {
+	self := cluster.Process{Node: "west", Boot: 1}
+	board := cluster.NewBoard(self, clock.System())
+	board.Clock.Set(clock.System().Wall())
+	other := new(cluster.Status)
+	board.View.Store(&cluster.View{
+		Epoch: &cluster.Epoch{Members: []cluster.Member{{ID: self.Node}}},
+		Peers: []cluster.Peer{{Process: self, Status: new(cluster.Status)}, {Alive: true, Status: other}},
+	})
+	gateway := txn.NewGateway(actortest.NewEnv(t), board, nil, nil, txn.NewParker)
+	var n node
+	n.current.Store(&process{alive: t.Context(), machinery: &machinery{board: board}, Cores: &Cores{Gateway: gateway}})
+	for _, c := range []struct {
+		lag, othersLag time.Duration
+		ready          bool
+	}{{1100 * time.Millisecond, 1100 * time.Millisecond, true}, {1100 * time.Millisecond, 0, false}, {4 * time.Second, 4 * time.Second, false}} {
+		now := board.Clock.Now()
+		board.Store.Store(&cluster.StoreStatus{Frontier: now.Add(-c.lag)})
+		other.Store.Frontier = now.Add(-c.othersLag)
+		if why := n.unready(); (why == "") != c.ready {
+			t.Errorf("when it lags by %v and another by %v it is %q", c.lag, c.othersLag, why)
+		}
+	}
+}

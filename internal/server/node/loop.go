@@ -1,0 +1,231 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/governor"
+	"tidewater/internal/base/wire"
+)
+
+const (
+	unbounded = math.MaxInt
+	// timerSlack is how late a core may be flushed rather than have its timer set again.
+	timerSlack = 50 * time.Microsecond
+)
+
+// loop is a core's inbox and goroutine, and its actor.Env.
+//
+// A core runs in turns, each of which handles all the mail that has come. Waking a thread costs more
+// than most turns do, so a goroutine that brings mail and has nothing else to do takes the turn
+// itself. The loop's own goroutine takes the others.
+type loop struct {
+	*machinery
+	rand *rand.Rand
+	wake chan struct{}
+	// pacer, if set, gathers the events that the core's Env posts to the core. They are the calls of
+	// sessions. Other mail has been batched by its sender, and does not wait.
+	pacer *pacer
+	// leastDelay is the shortest time from mail to its turn being over, since it was last reset.
+	leastDelay atomic.Int64
+	// progress counts the calls of the core that have returned, for the watchdog.
+	progress atomic.Uint64
+
+	mu    sync.Mutex
+	inbox []mail
+	// waitingSince is when the inbox got its first mail.
+	waitingSince time.Duration
+	// taken says that a turn is under way. Since the last began, fired says that the timer has fired,
+	// and gathered that the pacer's phase has become complete.
+	taken, fired, gathered bool
+
+	// The rest belongs to whoever has the turn.
+	core    actor.Core
+	batch   []mail
+	timer   *time.Timer
+	timerAt time.Duration
+}
+
+type mail struct {
+	from    cluster.Process
+	message any
+}
+
+// finished is the second half of some background work.
+type finished func()
+
+// newLoop returns a loop whose first turn is kept for run, which brings the core.
+func newLoop(m *machinery) *loop {
+	return &loop{machinery: m, wake: make(chan struct{}, 1), taken: true, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+}
+
+// add reports whether the mail is the first in the inbox. The caller holds mu.
+func (l *loop) add(m mail, limit int) (first bool) {
+	if first = len(l.inbox) == 0; first {
+		l.waitingSince = l.clock.Mono()
+	}
+	if len(l.inbox) < limit {
+		l.inbox = append(l.inbox, m)
+	}
+	return first
+}
+
+// push leaves mail for the loop's goroutine.
+func (l *loop) push(m mail, limit int) {
+	l.mu.Lock()
+	wake := l.add(m, limit) && !l.taken
+	l.mu.Unlock()
+	if wake {
+		l.rouse()
+	}
+}
+
+// serve adds mail, and takes a turn unless one is under way.
+func (l *loop) serve(m mail, limit int) {
+	l.mu.Lock()
+	l.add(m, limit)
+	l.turnAndUnlock()
+}
+
+// gather leaves an event with the pacer, and reports false if that is not gathering.
+func (l *loop) gather(m mail) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pacer == nil || l.pacer.phase == unpaced {
+		return false
+	}
+	if l.pacer.gather(m) {
+		l.gathered = true
+		if !l.taken {
+			l.rouse()
+		}
+	}
+	return true
+}
+
+func (l *loop) rouse() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (l *loop) run(ctx context.Context, core actor.Core) {
+	l.core, l.timer = core, time.NewTimer(0)
+	defer l.timer.Stop()
+	l.mu.Lock()
+	l.taken = false
+	for {
+		l.turnAndUnlock()
+		select {
+		case <-l.wake:
+			l.mu.Lock()
+		case <-l.timer.C:
+			l.mu.Lock()
+			l.fired = true
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// turnAndUnlock takes a turn, unless one is under way. It is called with mu held, and releases it.
+func (l *loop) turnAndUnlock() {
+	if l.taken {
+		l.mu.Unlock()
+		return
+	}
+	now, since := l.clock.Mono(), l.waitingSince
+	if l.fired {
+		l.timerAt = 0
+	}
+	if len(l.inbox) == 0 {
+		since = now
+	}
+	var due time.Duration
+	if l.pacer != nil {
+		l.inbox = l.pacer.step(now, l.inbox)
+		due = l.pacer.due
+	}
+	l.batch, l.inbox = l.inbox, l.batch[:0]
+	l.taken, l.fired, l.gathered = true, false, false
+	l.mu.Unlock()
+
+	l.turn(since, due)
+
+	l.mu.Lock()
+	l.taken = false
+	more := l.fired || l.gathered || len(l.inbox) > 0
+	l.mu.Unlock()
+	if more {
+		l.rouse()
+	}
+}
+
+// turn hands the core the batch, whose first mail came at since. The next turn is due by due, unless that is 0.
+func (l *loop) turn(since, due time.Duration) {
+	for _, m := range l.batch {
+		if done, ok := m.message.(finished); ok {
+			done()
+		} else {
+			l.core.Handle(m.from, m.message)
+		}
+		l.progress.Add(1)
+	}
+	wait := l.core.Flush()
+	l.progress.Add(1)
+	now := l.clock.Mono()
+	if due != 0 {
+		wait = due - now // What the core has to do by itself waits for a round too, and so shares its wake-up.
+	}
+	// Setting a timer may wake a thread, so one that would fire too early is left to do so. But a
+	// pacer's phases nearly always end before their time.
+	if l.timerAt == 0 || now+wait < l.timerAt-timerSlack || due > l.timerAt {
+		l.timerAt = now + wait
+		l.timer.Reset(wait)
+	}
+	if delay, least := int64(now-since), l.leastDelay.Load(); len(l.batch) > 0 && (least == 0 || delay < least) {
+		l.leastDelay.Store(delay)
+	}
+	clear(l.batch)
+}
+
+func (l *loop) Now() time.Duration   { return l.clock.Mono() }
+func (l *loop) Rand() *rand.Rand     { return l.rand }
+func (l *loop) Logger() *slog.Logger { return l.logger }
+func (l *loop) Crash(err error)      { l.crash(err) }
+
+func (l *loop) Send(to cluster.NodeID, part actor.Part, message wire.Value) {
+	if to == l.board.Self.Node {
+		l.Post(part, message)
+	} else {
+		l.mesh.Send(to, part, message)
+	}
+}
+
+func (l *loop) Post(part actor.Part, event any) {
+	if to, m := l.loops[part], (mail{l.board.Self, event}); to != l || !l.gather(m) {
+		to.push(m, unbounded)
+	}
+}
+
+func (l *loop) Background(id actor.Lane, work, done func()) {
+	if page := work; id == actor.Scans {
+		work = func() { governor.ServePage(page) }
+	}
+	if done == nil {
+		l.lanes[id].add(work)
+		return
+	}
+	l.lanes[id].add(func() {
+		work()
+		l.serve(mail{message: finished(done)}, unbounded)
+	})
+}

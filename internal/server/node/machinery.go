@@ -1,0 +1,120 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"sync"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/governor"
+	"tidewater/internal/transport"
+)
+
+// maxInbox bounds the messages from other nodes that wait for a core. Events from this node are
+// bounded by the connections and the windows behind them.
+const maxInbox = 100_000
+
+// machinery runs a process's cores: one goroutine for each, and some for their slow work.
+type machinery struct {
+	board  *cluster.Board
+	clock  clock.Source
+	logger *slog.Logger
+	// crash ends the process's run.
+	crash func(error)
+	mesh  *transport.Mesh
+
+	loops   [actor.Parts]*loop
+	lanes   [actor.Lanes]*lane
+	workers sync.WaitGroup
+}
+
+func newMachinery(board *cluster.Board, source clock.Source, logger *slog.Logger, crash func(error)) *machinery {
+	m := &machinery{board: board, clock: source, logger: logger, crash: crash}
+	for part := range m.loops {
+		m.loops[part] = newLoop(m)
+	}
+	for id := range m.lanes {
+		l := &lane{workers: &m.workers, width: 1}
+		m.lanes[id], l.more.L = l, &l.mu
+	}
+	// Reads may wait for the disk, so there are more of them than cores.
+	m.lanes[actor.Reads].width = 4 * runtime.GOMAXPROCS(0)
+	m.lanes[actor.Scans].width = governor.Slots
+	m.lanes[actor.Compiles].width = max(runtime.GOMAXPROCS(0)/2, 2)
+	return m
+}
+
+// run runs the cores until ctx ends.
+func (m *machinery) run(ctx context.Context, cores [actor.Parts]actor.Core) {
+	for part, l := range m.loops {
+		m.workers.Go(func() { l.run(ctx, cores[part]) })
+	}
+}
+
+func (m *machinery) deliver(from cluster.Process, part actor.Part, message any) {
+	m.loops[part].push(mail{from, message}, maxInbox)
+}
+
+func (m *machinery) serve(from cluster.Process, part actor.Part, message any) {
+	m.loops[part].serve(mail{from, message}, maxInbox)
+}
+
+// lane runs jobs in order, on up to width goroutines. They stay, since a new one would have to grow
+// its stack again for every read of the store.
+type lane struct {
+	workers *sync.WaitGroup
+	width   int
+
+	mu            sync.Mutex
+	more          sync.Cond
+	jobs          []func()
+	running, idle int
+	stopped       bool
+}
+
+func (l *lane) add(job func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.stopped {
+		return
+	}
+	l.jobs = append(l.jobs, job)
+	if l.idle > 0 {
+		l.idle--
+		l.more.Signal()
+	} else if l.running < l.width {
+		l.running++
+		l.workers.Go(l.work)
+	}
+}
+
+func (l *lane) work() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for !l.stopped {
+		if len(l.jobs) == 0 {
+			l.idle++
+			l.more.Wait()
+			continue
+		}
+		job := l.jobs[0]
+		l.jobs[0], l.jobs = nil, l.jobs[1:]
+		l.mu.Unlock()
+		job()
+		l.mu.Lock()
+	}
+}
+
+// stop waits for the cores, whose context has ended, and for the work that has begun.
+func (m *machinery) stop() {
+	for _, l := range m.lanes {
+		l.mu.Lock()
+		l.stopped = true
+		l.more.Broadcast()
+		l.mu.Unlock()
+	}
+	m.workers.Wait()
+}

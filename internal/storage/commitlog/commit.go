@@ -1,0 +1,106 @@
+// Package commitlog makes accepted commits durable in two sites, and hands them to those who ask.
+//
+// Each adjudicator of each epoch has a log of its own, and nobody else ever makes an entry of it. So two
+// nodes never differ on an entry, a log is never truncated, and there is nothing to elect. What is left of
+// consensus is to spread entries (lane.go), to count who has them (voter.go), and to stop counting when
+// the council asks (seal.go). cluster.Quorum says how many are enough.
+//
+// A holder is any node that has a log on disk: a voter, a former one, or a node to which its end was
+// copied at the seal. Each node's frontier subscribes to a holder, and is sent its share of the commits as a feed
+// (feed.go). That is not the change feed, tidewater.changes, which is answered as history.
+package commitlog
+
+import (
+	"encoding/binary"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+)
+
+// Commit is an accepted transaction. One that declined or failed has no writes, and is logged all
+// the same, because its answer may rest on writes that are not yet durable [R1].
+type Commit struct {
+	Timestamp, Start clock.Timestamp
+	// Origin is the gateway that waits for it, and Request its number there.
+	Origin  cluster.Boot
+	Request uint64
+	// Reruns counts the attempts made beside the adjudicator. If there were any, Answer is the
+	// last one's answer [R6], unless that only Amended the gateway's attempt, whose answer then stands.
+	Reruns  int
+	Amended bool
+	Answer  []byte
+	// Wrote stays true where a feed has left out the writes that its reader does not store.
+	// OnlyName says that its one write is that of its name.
+	Wrote, OnlyName bool
+	Writes          []keys.Write
+}
+
+// Fields implements wire.Value.
+func (m *Commit) Fields(c *wire.Codec) {
+	m.header(c)
+	wire.Slice(c, &m.Writes)
+}
+
+// header codes all but the writes.
+func (m *Commit) header(c *wire.Codec) {
+	wire.Fixed(c, &m.Timestamp)
+	span := m.Timestamp - m.Start
+	wire.Int(c, &span)
+	if c.Decoding() {
+		m.Start = m.Timestamp - span
+	}
+	// Most of a feed's commits are another gateway's, and have only their writes.
+	hasOrigin := m.Origin != 0
+	if wire.Flags(c, &hasOrigin, &m.Amended, &m.Wrote, &m.OnlyName); hasOrigin {
+		wire.Fixed(c, &m.Origin)
+		wire.Int(c, &m.Request)
+		wire.Int(c, &m.Reruns)
+		wire.Bytes(c, &m.Answer)
+	}
+}
+
+// Entry is the content of a log entry: a closed timestamp, and then commits in timestamp order. The
+// adjudicator will accept nothing more at or below the closed timestamp, and no commit of the entry
+// lies above it.
+type Entry []byte
+
+// emptyEntry is the size of an entry without commits.
+const emptyEntry = 8
+
+// NewEntry returns an entry to append encoded commits to, with room for about size bytes.
+func NewEntry(size int) Entry { return make(Entry, 8, 8+size) }
+
+// Close sets the closed timestamp.
+func (e Entry) Close(closed clock.Timestamp) { binary.LittleEndian.PutUint64(e, uint64(closed)) }
+
+// Closed returns the closed timestamp, or 0 if the entry is malformed.
+func (e Entry) Closed() clock.Timestamp {
+	if len(e) < 8 {
+		return 0
+	}
+	return clock.Timestamp(binary.LittleEndian.Uint64(e))
+}
+
+// Commits returns the encoded commits.
+func (e Entry) Commits() []byte { return e[min(len(e), 8):] }
+
+// DecodeCommits appends the commits in data, which they point into.
+func DecodeCommits(commits []Commit, data []byte) ([]Commit, error) {
+	// The commits' writes share one allocation, or a few.
+	room := make([]keys.Write, min(len(data)/32+4, 4096))
+	c := wire.Decoder(data)
+	for c.More() {
+		if len(room) < 4 {
+			room = make([]keys.Write, min(len(c.Buffer())/32+4, 4096))
+		}
+		commits = append(commits, Commit{Writes: room})
+		commit := &commits[len(commits)-1]
+		commit.Fields(&c)
+		if n := len(commit.Writes); n <= len(room) {
+			commit.Writes, room = commit.Writes[:n:n], room[n:]
+		}
+	}
+	return commits, c.Err()
+}

@@ -1,0 +1,270 @@
+package commitlog
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+)
+
+const (
+	// FeedWindow is how many bytes a subscriber may have been sent and not have consumed.
+	FeedWindow = 8 << 20
+	// feedStep bounds the log that is read for a subscriber at a time, so that one who is catching
+	// up does not keep commits waiting.
+	feedStep = 256 << 10
+	// A subscription ends after subscriptionLife without a Consumed.
+	subscriptionLife = 10 * time.Second
+	// historyBytes bounds the log that is read for one AskHistory.
+	historyBytes = 2 << 20
+	// An answer of up to smallHistory comes unannounced, since a second copy of it would do no harm.
+	smallHistory = 16 << 10
+	// writeWork stands for what it takes to decode a write, whatever its length.
+	writeWork = 64
+	// historyWork ends an answer after one large commit.
+	historyWork = 4 * historyBytes
+)
+
+type subscription struct {
+	Subscribe
+	subscriber cluster.Process
+	// sent and consumed count bytes. Subscribe.After moves on as commits are sent.
+	sent, consumed int64
+	expires        time.Duration
+
+	// next is a feed that was filled together with another subscriber's, and out gathers its commits.
+	next *Feed
+	out  wire.Codec
+	// last is the size of the last feed, by which the next is guessed.
+	last int
+}
+
+func (s *subscription) hasRoom() bool { return s.sent-s.consumed < FeedWindow }
+
+func (l *Logs) subscribe(from cluster.Process, m *Subscribe) {
+	l.subscriptions = slices.DeleteFunc(l.subscriptions, func(s *subscription) bool {
+		return s.subscriber.Node == from.Node && s.Name == m.Name
+	})
+	l.subscriptions = append(l.subscriptions, &subscription{Subscribe: *m, subscriber: from, expires: l.env.Now() + subscriptionLife})
+}
+
+func (l *Logs) renew(m *Consumed) {
+	for _, s := range l.subscriptions {
+		if s.ID == m.ID && m.Bytes == Unsubscribe {
+			s.expires = 0
+		} else if s.ID == m.ID {
+			s.consumed, s.expires = max(s.consumed, m.Bytes), l.env.Now()+subscriptionLife
+		}
+	}
+}
+
+// each visits the commits in (after, through] in order, as far as one read of the log goes or until
+// visit returns false. It returns how far it got, which is after if the entries are not here, and its work as
+// History counts it. A commit lasts only for its visit.
+func (r *replica) each(after, through clock.Timestamp, visit func(*Commit) bool) (reached clock.Timestamp, work int) {
+	run := r.runAfter(after)
+	if run == nil {
+		return after, 0
+	}
+	first, reached := run.indexAfter(after), after
+	var c Commit
+	for i, entry := range run.read(first, run.indexAfter(through-1)+1, feedStep) {
+		work += len(entry.Commits())
+		for in := wire.Decoder(entry.Commits()); in.More(); {
+			c = Commit{Writes: c.Writes}
+			if c.Fields(&in); in.Err() != nil {
+				return reached, work
+			}
+			if work += writeWork * len(c.Writes); after < c.Timestamp && c.Timestamp <= through {
+				reached = c.Timestamp
+				if !visit(&c) {
+					return reached, work
+				}
+			}
+		}
+		reached = min(run.closedBefore(first+uint64(i)+1), through)
+	}
+	return reached, work
+}
+
+// readable returns the timestamp up to which the log may be fed, given its epoch's cut.
+func (r *replica) readable(cut clock.Timestamp) clock.Timestamp {
+	if cut == cluster.Never {
+		cut = r.durable
+	}
+	return min(cut, r.synced())
+}
+
+// feedAll sends each subscriber its next commits, and reports whether there is more to send at once.
+func (l *Logs) feedAll(now time.Duration) (more bool) {
+	all := slices.DeleteFunc(l.subscriptions, func(s *subscription) bool { return now > s.expires })
+	l.subscriptions = all[:0]
+	for i, s := range all {
+		alive, behind := l.feed(s, all[i:])
+		more = more || behind
+		if alive {
+			l.subscriptions = append(l.subscriptions, s)
+		}
+	}
+	clear(all[len(l.subscriptions):])
+	return more
+}
+
+// feed serves s, the first of the unserved subscriptions. It reports whether that one goes on,
+// and whether there is more to send at once.
+func (l *Logs) feed(s *subscription, unserved []*subscription) (alive, more bool) {
+	r := l.replica(s.Name)
+	cut, known := l.epoch.CutOf(s.Name.Epoch)
+	if s.After >= cut && known {
+		return false, false
+	}
+	m := &Feed{ID: s.ID, After: s.After, Through: s.After}
+	if r != nil && known {
+		readable, skipped := r.readable(cut), r.runAfter(s.After) == nil
+		if !s.hasRoom() || readable <= s.After && r.voter != nil && !skipped {
+			return true, false
+		}
+		if readable > s.After {
+			if s.next == nil {
+				r.fill(s.abreast(unserved), readable)
+			}
+			m, s.next = s.next, nil
+			more = m.Through < readable
+		}
+		m.Gone = readable > s.After || skipped
+	}
+	m.Missing = m.Through == s.After
+	m.Gone = m.Missing && (m.Gone || cut != cluster.Never) && (r == nil || !r.mayMend())
+	s.After, s.sent = m.Through, s.sent+int64(len(m.Commits))
+	l.env.Send(s.subscriber.Node, actor.Frontier, m)
+	return !m.Missing, more && !m.Missing
+}
+
+// abreast returns those that wait for the same commits as s. All of a site's nodes mostly do.
+func (s *subscription) abreast(all []*subscription) []*subscription {
+	return slices.DeleteFunc(slices.Clone(all), func(other *subscription) bool {
+		return other.Name != s.Name || other.After != s.After || !other.hasRoom()
+	})
+}
+
+// fill makes the next feed of subscriptions that are abreast, in one pass over the log.
+func (r *replica) fill(group []*subscription, through clock.Timestamp) {
+	for _, s := range group {
+		s.out = wire.Encoder(make([]byte, 0, min(s.last+s.last/4, feedStep)))
+	}
+	var tables tableList
+	through, _ = r.each(group[0].After, through, func(c *Commit) bool {
+		for i := range c.Writes {
+			tables.note(&c.Writes[i])
+		}
+		for _, s := range group {
+			s.add(c)
+		}
+		return true
+	})
+	for _, s := range group {
+		s.next = &Feed{ID: s.ID, After: s.After, Through: through, Commits: s.out.Buffer(), Tables: tables.list}
+		s.last, s.out = len(s.next.Commits), wire.Codec{}
+	}
+}
+
+// tableList collects the tables that a feed's commits have written, of which one commit may have a million.
+type tableList struct {
+	list   []TableWrites
+	places map[keys.Table]int
+}
+
+func (l *tableList) note(w *keys.Write) {
+	table := w.Key.Table()
+	i, known := l.places[table]
+	if !known {
+		if l.places == nil {
+			l.places = map[keys.Table]int{}
+		}
+		i, l.list = len(l.list), append(l.list, TableWrites{table, keys.NoParts})
+		l.places[table] = i
+	}
+	if w.Op != keys.Insert {
+		l.list[i].Changed = l.list[i].Changed.Union(w.Changed)
+	}
+}
+
+func (s *subscription) wants(w *keys.Write) bool {
+	return s.Buckets.Has(w.Key.Bucket()) || w.Key.Table() == keys.DroppedTable
+}
+
+// add encodes the subscriber's share of a commit, if it has one. All later commits wait for that, so it makes no list of the writes.
+func (s *subscription) add(c *Commit) {
+	count, size := 0, 0
+	for i := range c.Writes {
+		if w := &c.Writes[i]; s.wants(w) {
+			count, size = count+1, size+w.EncodedSize()
+		}
+	}
+	switch {
+	case c.Origin == s.subscriber.Boot:
+		c.header(&s.out)
+	case count > 0:
+		(&Commit{Timestamp: c.Timestamp, Start: c.Timestamp}).header(&s.out)
+	default:
+		return
+	}
+	wire.Int(&s.out, &count)
+	s.out.Grow(size)
+	for i := range c.Writes {
+		if w := &c.Writes[i]; s.wants(w) {
+			w.Fields(&s.out)
+		}
+	}
+}
+
+// shows returns what the answer is to have of a commit's writes.
+func (m *AskHistory) shows(writes []keys.Write) (shown []keys.Write) {
+	for _, w := range writes {
+		if table := w.Key.Table(); m.Only == 0 && table.InChangeFeed() {
+			return writes
+		} else if table == m.Only {
+			shown = append(shown, w)
+		}
+	}
+	return shown
+}
+
+func (l *Logs) answerHistory(to cluster.Process, m *AskHistory) {
+	reply := l.history(m)
+	if len(reply.Commits) > smallHistory {
+		l.env.Send(to.Node, actor.Gateway, &HistoryComing{m.ID})
+	}
+	l.env.Send(to.Node, actor.Gateway, reply)
+}
+
+// history answers a question of the change feed.
+func (l *Logs) history(m *AskHistory) *History {
+	reply := &History{ID: m.ID, Through: m.After}
+	r := l.replica(m.Name)
+	if r == nil || r.runAfter(m.After) == nil {
+		_, known := l.epoch.CutOf(m.Name.Epoch)
+		reply.Missing, reply.Trimmed = true, r != nil || !known || m.Name.Epoch < l.epoch.Number
+		return reply
+	}
+	var out wire.Codec
+	count, through := 0, min(m.Through, r.synced())
+	for step := 0; step < historyBytes/feedStep && reply.Work < historyWork && reply.Through < through && count < m.Limit; step++ {
+		reached, work := r.each(reply.Through, through, func(c *Commit) bool {
+			if writes := m.shows(c.Writes); len(writes) > 0 {
+				shown := Commit{Timestamp: c.Timestamp, Start: c.Start, Writes: writes}
+				shown.Fields(&out)
+				count++
+			}
+			return count < m.Limit
+		})
+		reply.Through, reply.Work = reached, reply.Work+work
+	}
+	reply.Commits, reply.Missing = out.Buffer(), reply.Through == m.After
+	reply.Trimmed = reply.Missing && m.Name.Epoch < l.epoch.Number
+	return reply
+}

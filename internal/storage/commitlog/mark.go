@@ -1,0 +1,113 @@
+package commitlog
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
+)
+
+// mark says how far its segment was written. Nothing at the end of a file can tell a write that was never synced from one that
+// was acknowledged and then damaged, since the damage may take that too. So the mark is the file's first record, and each
+// write replaces it under the same sync as its entries. No entry is voted for unless the mark on disk covers it.
+//
+// What lies beyond the mark is thus a torn end, whatever it looks like. So is a write that the file is too short for, since a
+// sync makes the length durable. Anything else that is missing may have been acknowledged, and a seal is told so.
+//
+// That misjudges a last write which was cut off later, or whose pages came out of order. The watermark tells those.
+type mark struct {
+	version uint32
+	// last is the end of the last write, and before that of the one before.
+	before, last point
+}
+
+// point is an offset in a segment, and the closed timestamp of the entries before it.
+type point struct {
+	offset int64
+	closed clock.Timestamp
+}
+
+const (
+	// markedSince is the first format whose segments have a mark.
+	markedSince = 6
+	markSize    = recordHeader + 1 + 4*8
+)
+
+func (m *mark) Fields(c *wire.Codec) {
+	wire.Int(c, &m.version)
+	for _, p := range [...]*point{&m.before, &m.last} {
+		wire.Fixed(c, &p.offset)
+		wire.Fixed(c, &p.closed)
+	}
+}
+
+func markRecord(before, last point) []byte {
+	return appendRecord(make([]byte, 0, markSize), wire.Append(nil, &mark{wire.Version, before, last}))
+}
+
+// parseMark returns the mark of a segment, or nil if it has none that is whole.
+func parseMark(data []byte) *mark {
+	m := new(mark)
+	if body, _, ok := nextRecord(data); !ok || wire.Decode(body, m) != nil || m.version < markedSince {
+		return nil
+	}
+	return m
+}
+
+// mayBeSynced returns how much of the file may have been synced.
+func (s *segment) mayBeSynced() point {
+	switch {
+	case s.mark != nil && !s.unwatched && s.mark.before.offset <= s.size && s.size < s.mark.last.offset:
+		return s.mark.before
+	case s.mark != nil:
+		return s.mark.last
+	}
+	return point{s.size, cluster.Never}
+}
+
+// watch tells a segment what the watermark, or nil, says of it.
+func (s *segment) watch(w *watermark) {
+	switch {
+	case s.mark == nil || s.mark.version < watermarkedSince:
+	case w == nil:
+		s.unwatched = true
+	default:
+		s.voted = w.of(s.name)
+	}
+}
+
+// tornAfter reports whether all that follows a point is of the last write, and has had no vote.
+func (s *segment) tornAfter(p point) bool {
+	return s.mark != nil && s.mark.before.offset <= p.offset && s.voted <= p.closed
+}
+
+// lostEnd returns the closed timestamp up to which a segment may have had entries after its last whole one, or 0.
+// A file of an earlier format cannot tell, and is taken to be torn.
+func (s *segment) lostEnd(whole point) clock.Timestamp {
+	if s.tornAfter(whole) {
+		return 0
+	}
+	unmarked := s.version != 0 && s.version < markedSince
+	if synced := s.mayBeSynced(); !unmarked && whole.offset < synced.offset || s.size == 0 {
+		return synced.closed
+	}
+	return 0
+}
+
+// extendMark has the mark cover whole entries that a process did not live to sync. The next will stand for them.
+func extendMark(fs vfs.FS, s *segment, whole point) error {
+	if s.mark == nil || whole.offset <= s.mayBeSynced().offset {
+		return nil
+	}
+	f, err := fs.OpenReadWrite(s.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(markRecord(whole, whole), 0); err == nil {
+		err = f.SyncData()
+	}
+	return errors.Join(err, f.Close())
+}

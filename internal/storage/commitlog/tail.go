@@ -1,0 +1,51 @@
+package commitlog
+
+import (
+	"time"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+)
+
+const (
+	// tailAge reaches back to the snapshots of the requests that were on their way when a log stopped.
+	tailAge   = 400 * time.Millisecond
+	tailBytes = 32 << 20
+)
+
+// Tail is posted to a lone adjudicator as its epoch begins. It has every commit of the last epoch above
+// After, among others, unless After is the cut.
+type Tail struct {
+	Epoch   cluster.EpochNumber
+	After   clock.Timestamp
+	Entries []Entry
+}
+
+// postTail gives this node's adjudicator as much of the last log's end as is here, if it awaits that.
+func (l *Logs) postTail(epoch *cluster.Epoch) {
+	if !epoch.Succeeds(l.board.Self) {
+		return
+	}
+	tail := &Tail{Epoch: epoch.Number, After: epoch.Start}
+	if r := l.replica(Name{Epoch: epoch.Number - 1}); r != nil && r.head().after < epoch.Start && epoch.Start <= r.synced() {
+		tail.fill(r.head(), epoch.Start)
+	}
+	l.env.Post(actor.Adjudicator, tail)
+}
+
+func (t *Tail) fill(from *run, cut clock.Timestamp) {
+	first, end := from.indexAfter(cut.Add(-tailAge)), from.indexAfter(cut-1)+1
+	if from.exceeds(first, end, tailBytes) {
+		return
+	}
+	var entries []Entry
+	for next := first; next < end; next = first + uint64(len(entries)) {
+		more := from.read(next, end, tailBytes)
+		if len(more) == 0 {
+			return
+		}
+		entries = append(entries, more...)
+	}
+	t.After, t.Entries = from.closedBefore(first), entries
+}

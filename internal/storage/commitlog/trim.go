@@ -1,0 +1,81 @@
+package commitlog
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+)
+
+// age returns how old a commit is. It goes by the frontier, since the clock may leap before the epoch that says so.
+func (l *Logs) age(ts clock.Timestamp) time.Duration {
+	frontier := l.board.Store.Load().Frontier // The view that is loaded after it has its epoch.
+	return l.board.View.Load().Epoch.Age(ts, frontier)
+}
+
+// maxBytes returns how large the logs may be. That is less than the retention on a small disk that is down to its reserve.
+func (l *Logs) maxBytes() int64 { return l.board.Space.Load().RoomForLogs(l.retention.Bytes) }
+
+// trimHistory removes the oldest segments, while they are beyond the retention and stores in two
+// sites have their commits on disk.
+func (l *Logs) trimHistory() {
+	total := l.size()
+	l.setUsed(total > 0)
+	flushed := l.board.View.Load().Flushed()
+	l.flushed = max(l.flushed, l.board.View.Load().Secured())
+	l.board.Secured.Store(int64(l.flushed))
+	for {
+		oldest, through := l.oldestSegment()
+		if oldest == nil {
+			break
+		}
+		_, known := l.epoch.CutOf(oldest.name.Epoch)
+		if known && total <= l.maxBytes() && l.age(through) <= l.retention.Age {
+			break
+		}
+		// Control forgets an epoch only when it has been flushed.
+		if known && through > flushed {
+			break
+		}
+		total -= oldest.segments[0].size
+		l.setUsed(total > 0)
+		oldest.trimOldest()
+		l.restoring.trimmed = max(l.restoring.trimmed, through)
+	}
+	l.replicas = slices.DeleteFunc(l.replicas, func(r *replica) bool {
+		head := r.head()
+		r.runs = slices.DeleteFunc(r.runs, func(run *run) bool { return run != head && run.empty() })
+		return !r.current && len(r.runs) == 1 && head.empty() && len(r.fragments)+len(r.lostEnds) == 0
+	})
+}
+
+// oldestSegment returns the run whose first segment ends earliest, of those that can spare it.
+func (l *Logs) oldestSegment() (oldest *run, through clock.Timestamp) {
+	for _, r := range l.replicas {
+		for _, run := range r.runs {
+			if !l.canTrim(r, run) {
+				continue
+			}
+			if _, closed := run.oldestEnd(); oldest == nil || closed < through {
+				oldest, through = run, closed
+			}
+		}
+	}
+	return oldest, through
+}
+
+func (l *Logs) canTrim(r *replica, run *run) bool {
+	switch {
+	case len(run.segments) == 0 || r.name.Epoch > l.epoch.Number:
+		return false
+	case len(r.fragments) > 0:
+		return false // They may lie in this file, or need it to find their place.
+	case l.lost(r) != 0:
+		return false // The file may be all that tells the next process of it.
+	case r.name.Epoch == l.epoch.Number && run == r.head():
+		// After a restart, the last segment must tell how far the node had voted, and that the gap before it is no damage.
+		_, through := run.oldestEnd()
+		return len(run.segments) > 1 && through <= run.segments[len(run.segments)-1].durable
+	}
+	return len(run.segments) > 1 || !r.writing()
+}

@@ -1,0 +1,217 @@
+package commitlog
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater/internal/base/actor/actortest"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
+)
+
+const testWatermark = "data/" + watermarkName
+
+// process is one run of a node, whose first was the only voter of a log.
+type process struct {
+	*Logs
+	env *actortest.Env
+}
+
+func boot(t *testing.T, fs vfs.FS, number cluster.Boot, epochNumber cluster.EpochNumber) process {
+	t.Helper()
+	env, self := actortest.NewEnv(t), cluster.Process{Node: "a", Boot: number}
+	epoch := &cluster.Epoch{Number: epochNumber, Revision: 1, Start: 5, Members: []cluster.Member{{ID: "a", Site: "east"}}}
+	epoch.Logs = []cluster.Log{{Voters: []cluster.Process{{Node: "a", Boot: 1}}}}
+	board := cluster.NewBoard(self, nil)
+	board.View.Store(&cluster.View{Epoch: epoch, Peers: []cluster.Peer{{Process: self, Status: new(cluster.Status)}}})
+	l, err := Open(env, board, Disk{FS: fs, Dir: "data/log", SegmentBytes: 250}, Retention{time.Hour, 1 << 30})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(l.Begin(), SyncDir(fs, "")); err != nil {
+		t.Fatal(err)
+	}
+	l.enter(epoch)
+	return process{l, env}
+}
+
+// sync writes two entries, and leaves the watermark where it is.
+func (p process) sync() *replica {
+	r := p.ensure(0)
+	r.add(testEntry(r.next()))
+	r.add(testEntry(r.next()))
+	r.write()
+	p.env.Settle()
+	return r
+}
+
+func (p process) vote(writes int) (r *replica) {
+	for range writes {
+		r = p.sync()
+		p.Flush()
+		p.env.Settle()
+		p.Flush()
+	}
+	return r
+}
+
+// sealed returns what a seal is told.
+func (p process) sealed() *Sealed {
+	p.env.Take()
+	p.Handle(p.board.Self, &Seal{Name: Name{Epoch: p.epoch.Number}, Revision: p.epoch.Revision})
+	p.Flush()
+	sent := p.env.Take()
+	return sent[len(sent)-1].(*Sealed)
+}
+
+func (m *Sealed) damaged() bool           { return m.Lost != 0 || m.Beyond != 0 }
+func (m *Sealed) claims() clock.Timestamp { return max(m.End, m.Lost, m.Beyond) }
+
+func TestNoCutOrRemovalHidesAVote(t *testing.T) {
+	whole := boot(t, vfs.NewMem(), 1, 3).vote(5)
+	last := whole.head().segments[len(whole.head().segments)-1]
+	if whole.voter.voted != testEntry(10).Closed() || last.first > 7 {
+		t.Fatalf("it has voted through %d, and its last file begins at %d", whole.voter.voted, last.first)
+	}
+	check := func(spoil func(vfs.FS)) {
+		t.Helper()
+		fs := vfs.NewMem()
+		boot(t, fs, 1, 3).vote(5)
+		spoil(fs)
+		for number := cluster.Boot(2); number < 4; number++ {
+			if m := boot(t, fs, number, 3).sealed(); m.claims() < whole.voter.voted {
+				t.Fatalf("process %d says %+v", number, m)
+			}
+		}
+	}
+	for size := range last.size {
+		cut := func(fs vfs.FS) { rewrite(t, fs, last.path, func(data []byte) []byte { return data[:size] }) }
+		check(cut)
+		check(func(fs vfs.FS) { cut(fs); _ = fs.Remove(testWatermark) })
+		check(func(fs vfs.FS) { cut(fs); rewrite(t, fs, testWatermark, func(data []byte) []byte { return data[:9] }) })
+	}
+	check(func(fs vfs.FS) { _ = fs.Remove(last.path) })
+	check(func(fs vfs.FS) { _ = fs.RemoveAll("data/log") })
+}
+
+// The power fails before each step of some writes, and any part of what was not synced is left.
+func TestWatermarkLiesBetweenTheVotesAndTheLog(t *testing.T) {
+	fs, random := vfs.NewCrashableMem(), actortest.NewEnv(t).Rand()
+	var r *replica
+	p := boot(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
+		for percent := 0; r != nil && percent <= 100; percent += 25 {
+			left := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
+			if m := boot(t, left, 2, 3).sealed(); m.damaged() || m.End < r.voter.voted {
+				t.Fatalf("after a vote for %d, the next process says %+v", r.voter.voted, m)
+			}
+			if err := left.RemoveAll("data/log"); err != nil || boot(t, left, 3, 3).sealed().claims() < r.voter.voted {
+				t.Fatalf("the watermark does not cover a vote for %d, with %v", r.voter.voted, err)
+			}
+		}
+		return nil
+	})), 1, 3)
+	r = p.ensure(0)
+	p.vote(6)
+}
+
+// A write's mark and length reach the disk, and any stretch of its entries does not. That is damage only if it has had a vote.
+func TestWriteAboveTheWatermarkIsNoDamage(t *testing.T) {
+	synced := int(boot(t, vfs.NewMem(), 1, 3).vote(1).head().segments[0].size)
+	whole := boot(t, vfs.NewMem(), 1, 3).vote(2).head()
+	s := whole.segments[0]
+	for from := synced; from < int(s.size); from++ {
+		for _, length := range []int{20, int(s.size)} {
+			for _, voted := range []bool{false, true} {
+				fs := vfs.NewMem()
+				p := boot(t, fs, 1, 3)
+				if p.vote(1); voted {
+					p.vote(1)
+				} else {
+					p.sync()
+				}
+				rewrite(t, fs, s.path, func(data []byte) []byte { clear(data[from:min(from+length, len(data))]); return data })
+				for number := cluster.Boot(2); number < 4; number++ {
+					if m := boot(t, fs, number, 3).sealed(); m.damaged() != voted || m.End < testEntry(2).Closed() {
+						t.Fatalf("with a hole of %d bytes at %d, process %d says %+v", length, from, number, m)
+					}
+				}
+			}
+		}
+	}
+}
+
+// A cut may have counted this copy, although the node has not voted for it.
+func TestEntriesAboveTheWatermarkAreKeptAfterDamage(t *testing.T) {
+	fs := vfs.NewMem()
+	p := boot(t, fs, 1, 3)
+	p.vote(1)
+	f := p.sync().head()
+	rewrite(t, fs, f.segments[0].path, func(data []byte) []byte { data[f.places[2].end()-1] ^= 0xff; return data })
+	if kept := boot(t, fs, 2, 3).ensure(0).fragments; len(kept) != 1 || kept[0].closed() != f.closed() {
+		t.Errorf("%d fragments are kept", len(kept))
+	}
+}
+
+// It excuses no damage before the last write.
+func TestOldWatermarkHidesNoEarlierWrite(t *testing.T) {
+	fs := vfs.NewMem()
+	p := boot(t, fs, 1, 3)
+	old, _ := readAt(fs, testWatermark, 0, -1)
+	f := p.vote(2).head()
+	rewrite(t, fs, f.segments[0].path, func(data []byte) []byte { clear(data[f.places[1].offset:]); return data })
+	rewrite(t, fs, testWatermark, func([]byte) []byte { return old })
+	if m := boot(t, fs, 2, 3).sealed(); m.claims() != f.closed() {
+		t.Errorf("the next process says %+v", m)
+	}
+}
+
+func TestLostWatermarkIsMadeAgainFromTheSegments(t *testing.T) {
+	fs := vfs.NewMem()
+	voted := boot(t, fs, 1, 3).vote(5).voter.voted
+	rewrite(t, fs, testWatermark, func(data []byte) []byte { data[10] ^= 0xff; return data })
+	if m := boot(t, fs, 2, 3).sealed(); m.damaged() || m.End != voted {
+		t.Errorf("with a whole log it says %+v", m)
+	}
+	if err := fs.RemoveAll("data/log"); err != nil || boot(t, fs, 3, 3).sealed().Lost != voted {
+		t.Errorf("the watermark was not made again, with %v", err)
+	}
+}
+
+// An epoch's cut may lie below the end of its log, so the next may begin at lower timestamps.
+func TestWatermarkFollowsTheEpoch(t *testing.T) {
+	fs := vfs.NewMem()
+	boot(t, fs, 1, 3).vote(5)
+	if m := boot(t, fs, 2, 4).sealed(); m.damaged() {
+		t.Errorf("the new log lacks the entries of the old one: %+v", m)
+	}
+	voted := boot(t, fs, 1, 4).vote(1).voter.voted
+	if err := fs.RemoveAll("data/log"); err != nil || boot(t, fs, 2, 4).sealed().Lost != voted {
+		t.Errorf("the watermark is not that of the new log, with %v", err)
+	}
+}
+
+// The last write of format 6 was torn. That format has no watermark, and its votes are covered from the first start on.
+func TestUpgradeMakesAWatermark(t *testing.T) {
+	fs := vfs.NewMem()
+	s := boot(t, fs, 1, 3).vote(2).head().segments[0]
+	rewrite(t, fs, s.path, func(data []byte) []byte {
+		m := parseMark(data)
+		m.version = watermarkedSince - 1
+		copy(data, appendRecord(nil, wire.Append(nil, m)))
+		return data[:len(data)-1]
+	})
+	if err := fs.Remove(testWatermark); err != nil {
+		t.Fatal(err)
+	}
+	if m := boot(t, fs, 2, 3).sealed(); m.damaged() || m.End != testEntry(3).Closed() {
+		t.Errorf("after the upgrade it says %+v", m)
+	}
+	if err := fs.RemoveAll("data/log"); err != nil || boot(t, fs, 3, 3).sealed().Lost != testEntry(3).Closed() {
+		t.Errorf("no watermark was made, with %v", err)
+	}
+}

@@ -1,0 +1,227 @@
+// Package frontier follows the commit logs, and knows up to when this node has all of them.
+//
+//	A commit exists when the frontier of its epoch has reached its timestamp, and not before.
+//
+// The frontier is the least durable closed timestamp over the epoch's logs. One silent log stops it
+// for all. That is deliberate: a commit may have read another log's accepted writes, so it is safe
+// to show only when every log has passed it.
+package frontier
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/transport"
+)
+
+const tendEvery = 50 * time.Millisecond
+
+// ErrPastCut stops a node whose store has commits that the others lack. Its files may be their last copy, so only an operator discards them.
+var ErrPastCut = errors.New("this node's store has got beyond the end of its epoch, so the cluster has gone on without commits that it may have; " +
+	"keep a copy of its data folder, empty the folder, and start it again")
+
+// Advance is posted to the gateway whenever the frontier moves.
+type Advance struct {
+	// Epoch is the one that the frontier is now in. Every commit of earlier ones has been reported,
+	// so a request that was submitted in one of those, and has had no outcome, is void [R6].
+	Epoch    cluster.EpochNumber
+	Frontier clock.Timestamp
+	// Outcomes are the commits of this gateway's own requests.
+	Outcomes []*commitlog.Commit
+	// Skipped says that the frontier has leapt over commits, whose outcomes are lost.
+	Skipped bool
+}
+
+// Follower is the core that moves the frontier, and so the only one that writes the store.
+type Follower struct {
+	env   actor.Env
+	board *cluster.Board
+
+	store   *store.Store
+	server  *store.Server
+	copier  *store.Copier
+	written *Written
+
+	// latest is the newest epoch known, and following the one that the frontier is in. sources has
+	// one element for each of its logs, or none if that epoch has been forgotten.
+	latest    *cluster.Epoch
+	following cluster.Past
+	sources   []*source
+	// flushedFor lies just above the last checkpoint for which the store was flushed.
+	flushedFor clock.Timestamp
+	// flushedAt is the frontier at which it was last flushed for another store's sake.
+	flushedAt clock.Timestamp
+	tending   actor.Every
+}
+
+// NewFollower returns a follower that goes on from where the store is.
+func NewFollower(env actor.Env, board *cluster.Board, s *store.Store, compile store.Compile) *Follower {
+	f := &Follower{
+		env: env, board: board, store: s, written: new(Written), latest: &cluster.Epoch{},
+		server: store.NewServer(env, s), copier: store.NewCopier(env, board, s),
+	}
+	f.server.Compile = compile
+	f.written.noteAll(s.Frontier())
+	f.publish()
+	return f
+}
+
+// Written returns the follower's record of when tables were written.
+func (f *Follower) Written() *Written { return f.written }
+
+// Handle implements actor.Core.
+func (f *Follower) Handle(from cluster.Process, message any) {
+	switch m := message.(type) {
+	case *cluster.Epoch:
+		if f.isPastCut(m) {
+			f.env.Crash(ErrPastCut)
+			return
+		}
+		f.latest, f.tending = m, actor.Every{}
+		f.store.SetOwner(m.Owner(f.board.Self.Node), f.board.Self.Boot)
+		f.follow()
+		// Holders that refused an epoch that had no cut may serve it now.
+		for _, s := range f.sources {
+			if now := f.env.Now(); !s.trickles(now) && (len(s.tried) > 0 || now > s.heard+silence/8) {
+				f.unsubscribe(s)
+			}
+			s.tried, s.missing, s.timeouts = nil, nil, 0
+		}
+	case *commitlog.Feed:
+		for _, s := range f.sources {
+			if m.ID == s.id || slices.Contains(s.ids, m.ID) {
+				f.receive(s, from.Node, m)
+			}
+		}
+	case *transport.Trickling:
+		for _, s := range f.sources {
+			s.noteTrickle(m, f.board.View.Load(), f.env.Now())
+		}
+	default:
+		_ = f.server.Handle(from, message) || f.copier.Handle(message)
+	}
+}
+
+// isPastCut reports whether the logs of one epoch have brought the frontier into the time of a later one, or of its twin.
+// Neither happens, unless this node was away while two sites' disks were old or empty, or while an operator gave up commits.
+func (f *Follower) isPastCut(latest *cluster.Epoch) bool {
+	number, founder := f.store.Epoch()
+	if number == 0 {
+		return false
+	}
+	epoch, known := latest.After(f.store.Frontier() - 1)
+	return known && epoch.Number > number || latest.HasTwin(number, founder)
+}
+
+// follow points the sources at the epoch that has the next commits.
+func (f *Follower) follow() {
+	epoch, known := f.latest.After(f.store.Frontier())
+	if !known {
+		f.dropSources()
+		return
+	}
+	if epoch.Number != f.following.Number || f.sources == nil {
+		f.dropSources()
+		for id := range epoch.Holders {
+			name := commitlog.Name{Epoch: epoch.Number, Log: cluster.LogID(id)}
+			f.sources = append(f.sources, &source{name: name, closed: f.store.Frontier(), advanced: f.env.Now()})
+		}
+		f.env.Post(actor.Gateway, &Advance{Epoch: epoch.Number, Frontier: f.store.Frontier()})
+	}
+	f.following = epoch
+	for id, s := range f.sources {
+		s.holders, s.laneEnds = epoch.Holders[id], nil
+		if epoch.Cut == cluster.Never {
+			// Former voters have the log's past, but get no more of it.
+			s.holders, s.laneEnds = f.latest.Logs[id].Nodes(), laneEnds(f.latest, &f.latest.Logs[id])
+		}
+	}
+}
+
+func (f *Follower) dropSources() {
+	for _, s := range f.sources {
+		f.unsubscribe(s)
+	}
+	f.sources = nil
+}
+
+// Flush implements actor.Core.
+func (f *Follower) Flush() time.Duration {
+	now, view := f.env.Now(), f.board.View.Load()
+	if f.store.Mend() {
+		f.written.noteAll(f.store.Frontier() + 1) // The gateway forgets the rows that it has kept.
+		f.publish()
+	}
+	if !f.store.Backlogged() {
+		f.advance()
+	}
+	if f.tending.Due(now, tendEvery) && f.latest.Number > 0 {
+		f.repair(view, now)
+		f.flushForPredecessors(view)
+		f.store.Tend(view)
+		f.publish()
+	}
+	wait := tendEvery
+	for _, s := range f.sources {
+		f.tend(s, view, now)
+		wait = min(wait, f.challenge(s, view, now))
+	}
+	f.server.Flush()
+	f.copier.Flush()
+	return wait
+}
+
+// advance applies, in timestamp order, the commits that every log has now passed.
+func (f *Follower) advance() {
+	frontier := f.following.Cut
+	for _, s := range f.sources {
+		frontier = min(frontier, s.closed)
+	}
+	if len(f.sources) == 0 || frontier <= f.store.Frontier() {
+		return
+	}
+	news := &Advance{Epoch: f.following.Number, Frontier: frontier}
+	f.store.SetEpoch(f.following.Number, f.following.Founder)
+	f.store.Advance(frontier, func(apply func(clock.Timestamp, []keys.Write)) {
+		for {
+			var first *source
+			for _, s := range f.sources {
+				if c := s.next(); c != nil && c.Timestamp <= frontier && (first == nil || c.Timestamp < first.next().Timestamp) {
+					first = s
+				}
+			}
+			if first == nil {
+				return
+			}
+			c := first.next()
+			apply(c.Timestamp, c.Writes)
+			if c.Origin == f.board.Self.Boot {
+				news.Outcomes = append(news.Outcomes, c)
+			}
+			first.pop()
+		}
+	})
+	f.board.Clock.Observe(frontier)
+	f.publish()
+	f.env.Post(actor.Gateway, news)
+	if frontier == f.following.Cut {
+		f.follow()
+	} else if f.following.Cut == cluster.Never && f.flushedFor <= f.latest.Checkpoint && f.latest.Checkpoint <= frontier {
+		// Voters often change because a disk was lost, and with it a copy of the logs.
+		f.flushedFor = f.latest.Checkpoint + 1
+		f.store.FlushSoon()
+	}
+}
+
+func (f *Follower) publish() {
+	status := f.store.Status()
+	status.Stranded = slices.ContainsFunc(f.sources, func(s *source) bool { return s.stranded })
+	f.board.Store.Store(&status)
+}

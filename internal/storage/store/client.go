@@ -1,0 +1,349 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/transport"
+)
+
+const (
+	// maxLag is how far a store's reported frontier may trail a read before others are preferred.
+	maxLag = time.Second
+	// replyTimeout, plus two round trips, is when a request to a live store is taken for lost. It is
+	// long, since asking again makes an overload worse. A store that falls quiet is left sooner.
+	replyTimeout = 1500 * time.Millisecond
+	reviewEvery  = 50 * time.Millisecond
+	maxBatch     = 512
+)
+
+// Why a Read fails.
+var (
+	ErrTooOld      = errors.New("no store has the snapshot any more")
+	ErrTooMuch     = errors.New("the rows are larger than the read has room for")
+	ErrTooFar      = errors.New("the rows are at another site")
+	ErrUnavailable = errors.New("no store that has the rows answers")
+)
+
+// Read is a request for some keys, or else for a page of a scan, from whichever stores have them.
+type Read struct {
+	At clock.Timestamp
+	// Rows name the keys, and get their versions and values.
+	Rows []recent.Row
+	Scan *Scan
+	// Filter lets a store at another site leave out of its page the rows that do not match. Pages cross between
+	// sites no faster than copies do, so a table's worth of them would take seconds.
+	Filter []byte
+	// Pages get a page from each store that took part in Scan.
+	Pages []Page
+
+	// NearOnly ends a read of keys that would have to leave the site.
+	NearOnly bool
+	// MaxBytes, if not 0, ends a read of keys whose values pass it, if there are more to ask for.
+	MaxBytes int
+	// Deadline is when to give up, by the monotonic clock.
+	Deadline time.Duration
+	// Done is called as part of the Client's core, with Err set, when it is finished with the Read.
+	Done func()
+	Err  error
+
+	pending, bytes int
+}
+
+// piece is the part of a Read that one store can answer: a key, or some buckets of a scan.
+type piece struct {
+	read    *Read
+	row     int
+	buckets keys.Set
+	// tried are the stores that have refused or not answered.
+	tried  []cluster.NodeID
+	tooOld bool
+	// apart says that it was left out of a full reply. It then shares a request only with its own Read's
+	// pieces, so that one reader of wide rows does not hold up the others again.
+	apart bool
+}
+
+// request is the pieces that went to a store in one message.
+type request struct {
+	id uint64
+	to cluster.NodeID
+	// heard is when it was sent, or when its reply was last seen to be held up by a narrow link.
+	sent, heard time.Duration
+	pieces      []piece
+}
+
+// Client routes reads to stores: in this site if it has the bucket, and otherwise in the nearest
+// that does [R10]. It is embedded in a core.
+type Client struct {
+	env   actor.Env
+	board *cluster.Board
+	part  actor.Part
+
+	nextID uint64
+	// filling are batches of keys that leave at the next Flush. sent await replies, oldest first.
+	filling, sent []*request
+	// stalled pieces have no store to go to at the moment.
+	stalled []piece
+	review  actor.Every
+	prober
+}
+
+// NewClient returns a client whose replies come to part.
+func NewClient(env actor.Env, board *cluster.Board, part actor.Part) *Client {
+	c := &Client{env: env, board: board, part: part, nextID: env.Rand().Uint64()}
+	c.average, c.silentSince = map[cluster.NodeID]time.Duration{}, map[cluster.NodeID]time.Duration{}
+	return c
+}
+
+// Start begins a read.
+func (c *Client) Start(r *Read) {
+	view := c.board.View.Load()
+	r.Err, r.Pages, r.pending, r.bytes = nil, nil, 1, 0
+	if r.Scan != nil {
+		c.routeScan(view, piece{read: r, buckets: r.Scan.Buckets})
+		return
+	}
+	r.pending += len(r.Rows)
+	for i := range r.Rows {
+		c.routeKey(view, piece{read: r, row: i})
+	}
+	r.finishPiece()
+}
+
+func (r *Read) finishPiece() {
+	if r.pending--; r.pending == 0 {
+		r.Done()
+	}
+}
+
+func (c *Client) route(view *cluster.View, p piece) {
+	switch {
+	case p.read.Err != nil:
+		p.read.finishPiece()
+	case c.env.Now() > p.read.Deadline:
+		p.read.Err = ErrUnavailable
+		p.read.finishPiece()
+	case p.read.Scan != nil:
+		c.routeScan(view, p)
+	default:
+		c.routeKey(view, p)
+	}
+}
+
+func (c *Client) routeKey(view *cluster.View, p piece) {
+	peer := holder(c.board, view, p.read.Rows[p.row].Key.Bucket(), p.read.At, p.tried, c.Late())
+	if peer == nil {
+		c.stall(p)
+		return
+	}
+	if p.read.NearOnly && peer.Site != view.Self().Site {
+		p.read.Err = ErrTooFar
+		p.read.finishPiece()
+		return
+	}
+	for _, batch := range slices.Backward(c.filling) {
+		if batch.to == peer.Node && len(batch.pieces) < maxBatch && p.goesWith(&batch.pieces[0]) {
+			batch.pieces = append(batch.pieces, p)
+			return
+		}
+	}
+	c.filling = append(c.filling, &request{to: peer.Node, pieces: append(make([]piece, 0, 8), p)})
+}
+
+func (p *piece) goesWith(other *piece) bool { return p.read == other.read || !p.apart && !other.apart }
+
+func (c *Client) routeScan(view *cluster.View, p piece) {
+	var nodes []cluster.NodeID
+	shares := map[cluster.NodeID]keys.Set{}
+	for bucket := range p.buckets.Each() {
+		var node cluster.NodeID
+		if peer := c.scanHolder(view, bucket, &p); peer != nil {
+			node = peer.Node
+		}
+		share, known := shares[node]
+		if !known {
+			nodes = append(nodes, node)
+		}
+		share.Add(bucket)
+		shares[node] = share
+	}
+	p.read.pending += len(nodes) - 1
+	for _, node := range nodes {
+		p.buckets = shares[node]
+		if node == "" {
+			c.stall(p)
+			continue
+		}
+		m := &scanRequest{id: c.track(&request{to: node, pieces: []piece{p}}), reply: c.part, at: p.read.At, scan: *p.read.Scan}
+		m.scan.Buckets = p.buckets
+		if view.Peer(node).Site != view.Self().Site {
+			m.filter = p.read.Filter
+		}
+		c.env.Send(node, actor.Frontier, m)
+	}
+}
+
+// stall sets aside a piece that every store has refused, to try them all again in a moment.
+func (c *Client) stall(p piece) {
+	if p.tooOld {
+		p.read.Err = ErrTooOld
+		p.read.finishPiece()
+		return
+	}
+	p.tried = nil
+	c.stalled = append(c.stalled, p)
+}
+
+func (c *Client) track(r *request) uint64 {
+	c.nextID++
+	r.id, r.sent, r.heard = c.nextID, c.env.Now(), c.env.Now()
+	c.sent = append(c.sent, r)
+	return r.id
+}
+
+// take removes and returns the request that a reply with so many results answers, or nil.
+func (c *Client) take(id uint64, results int) *request {
+	i := slices.IndexFunc(c.sent, func(r *request) bool { return r.id == id && len(r.pieces) == results })
+	if i < 0 {
+		return nil
+	}
+	r := c.sent[i]
+	c.sent = slices.Delete(c.sent, i, i+1)
+	return r
+}
+
+func (c *Client) retry(p piece, node cluster.NodeID, refusal Refusal) {
+	p.tried = append(slices.Clip(p.tried), node)
+	p.tooOld = p.tooOld || refusal == TooOld
+	c.route(c.board.View.Load(), p)
+}
+
+// retryScan asks a damaged store for half the buckets at a time, if no sound one is left. Each of the
+// others may be damaged in another bucket.
+func (c *Client) retryScan(p piece, node cluster.NodeID, refusal Refusal) {
+	view := c.board.View.Load()
+	if refusal != NotHere || p.buckets.Len() == 1 || !view.Peer(node).Status.Store.Damaged {
+		c.retry(p, node, refusal)
+		return
+	}
+	half := p
+	half.buckets = keys.Set{}
+	for bucket := range p.buckets.Each() {
+		if 2*half.buckets.Len() < p.buckets.Len() {
+			half.buckets.Add(bucket)
+		}
+	}
+	p.buckets = p.buckets.Without(half.buckets)
+	p.read.pending++
+	c.route(view, half)
+	c.route(view, p)
+}
+
+func (c *Client) takeResult(p piece, from cluster.NodeID, result result) {
+	switch read := p.read; result.refusal {
+	case Answered:
+		row := &read.Rows[p.row]
+		row.Version, row.Value, read.bytes = result.version, result.value, read.bytes+len(result.value)
+		read.finishPiece()
+	case noRoom:
+		if read.Err == nil && read.MaxBytes != 0 && read.bytes > read.MaxBytes {
+			read.Err = ErrTooMuch
+		}
+		p.apart = true
+		c.route(c.board.View.Load(), p)
+	default:
+		c.retry(p, from, result.refusal)
+	}
+}
+
+// Handle reports whether the message was for the client.
+func (c *Client) Handle(from cluster.Process, message any) bool {
+	switch m := message.(type) {
+	case *getReply:
+		delete(c.silentSince, from.Node)
+		if c.endProbes(c.env.Now(), func(p probe) bool { return p.id == m.id }) {
+			break
+		}
+		r := c.take(m.id, len(m.results))
+		for i := 0; r != nil && i < len(r.pieces); i++ {
+			c.takeResult(r.pieces[i], r.to, m.results[i])
+		}
+	case *scanReply:
+		if r := c.take(m.id, 1); r != nil && m.refusal != Answered {
+			c.retryScan(r.pieces[0], r.to, m.refusal)
+		} else if r != nil {
+			read := r.pieces[0].read
+			read.Pages = append(read.Pages, m.page)
+			read.finishPiece()
+		}
+	case *transport.Trickling:
+		for _, r := range c.sent {
+			if m.Carries(c.board.View.Load().Peer(r.to)) {
+				r.heard = c.env.Now()
+			}
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// Flush sends the keys that have gathered, and gives up on stores that do not answer. It returns how long it
+// can go without being called again.
+func (c *Client) Flush(now time.Duration) time.Duration {
+	due := c.probe(c.board.View.Load(), now)
+	if len(c.filling) > 0 {
+		due = min(due, now+overdueAfter)
+	}
+	if c.review.Due(now, reviewEvery) {
+		c.reviewRequests(now)
+	}
+	for _, batch := range c.filling {
+		m := &getRequest{id: c.track(batch), reply: c.part, gets: make([]get, len(batch.pieces))}
+		for i, p := range batch.pieces {
+			m.gets[i], m.at = get{p.read.Rows[p.row].Key, p.read.At}, max(m.at, p.read.At)
+			if batch.to == c.board.Self.Node {
+				m.gets[i].key = slices.Clone(m.gets[i].key) // It is not encoded, and may outlive the Read.
+			}
+		}
+		c.env.Send(batch.to, actor.Frontier, m)
+	}
+	clear(c.filling)
+	c.filling = c.filling[:0]
+	return due - now
+}
+
+func (c *Client) reviewRequests(now time.Duration) {
+	view := c.board.View.Load()
+	var lost []*request
+	c.sent = slices.DeleteFunc(c.sent, func(r *request) bool {
+		peer := view.Peer(r.to)
+		timeout := replyTimeout
+		if peer.Quiet {
+			timeout = reviewEvery
+		}
+		wasAway := !peer.Alive || peer.Since > r.sent && r.to != c.board.Self.Node
+		gone := wasAway || now > r.heard+timeout+2*peer.RTT ||
+			slices.ContainsFunc(r.pieces, func(p piece) bool { return now > p.read.Deadline })
+		if gone {
+			lost = append(lost, r)
+		}
+		return gone
+	})
+	stalled := c.stalled
+	c.stalled = nil
+	for _, p := range stalled {
+		c.route(view, p)
+	}
+	for _, r := range lost {
+		for _, p := range r.pieces {
+			c.retry(p, r.to, Behind)
+		}
+	}
+}

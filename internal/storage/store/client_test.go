@@ -1,0 +1,56 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+)
+
+func TestBorrowedPageHasOnlyTheRowsThatMatch(t *testing.T) {
+	r := newRig(t)
+	var writes []keys.Write
+	for n := range 100 {
+		writes = append(writes, keys.Write{Key: testKey(n), Value: []byte{byte(n % 10)}})
+	}
+	at := r.commit(time.Second, &cluster.View{}, writes...)
+	r.env.Settle()
+	for name, c := range map[string]struct {
+		work time.Duration
+		rows int
+	}{
+		"a filter":        {rows: 10},
+		"a costly filter": {work: maxFilterWork, rows: 99},
+	} {
+		self, far := cluster.Process{Node: "east-1"}, cluster.Process{Node: "west-1"}
+		board := cluster.NewBoard(self, clock.System())
+		board.View.Store(&cluster.View{Epoch: &cluster.Epoch{}, Peers: []cluster.Peer{
+			{Process: self, Site: "east", Alive: true, Status: new(cluster.Status)},
+			{Process: far, Site: "west", Alive: true, Status: &cluster.Status{Store: r.Status()}},
+		}})
+		client, server := NewClient(r.env, board, actor.Gateway), NewServer(r.env, r.Store)
+		server.Compile = func(filter []byte, spent *time.Duration) keys.Match {
+			return func(_ keys.Key, value []byte) bool {
+				*spent += c.work
+				return value[0] == filter[0]
+			}
+		}
+		scan := &Scan{Span: keys.Span{Table: testKey(0).Table()}, Buckets: keys.All, Limit: 1000}
+		read := &Read{At: at, Deadline: r.env.Time + time.Minute, Scan: scan, Filter: []byte{7}, Done: func() {}}
+		client.Start(read)
+		var request scanRequest
+		if err := wire.Decode(wire.Append(nil, r.env.Take()[0].(*scanRequest)), &request); err != nil {
+			t.Fatal(err)
+		}
+		server.Handle(self, &request)
+		r.env.Settle()
+		client.Handle(far, r.env.Take()[0])
+		if got := len(read.Pages[0].Rows); got != c.rows {
+			t.Errorf("with %s the page has %d rows, and should have %d", name, got, c.rows)
+		}
+	}
+}

@@ -1,0 +1,262 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+)
+
+const (
+	// These three hold a repair to about 10 MB a second. At 40, repairs halved a busy cluster's commits.
+	copiesAtOnce   = 16
+	copyChunkBytes = 64 << 10
+	copyPace       = 100 * time.Millisecond
+
+	copyTimeout = 5 * time.Second
+)
+
+// Copier fills the buckets that a store has begun to hold, from stores that have them.
+//
+// The store takes a new bucket's writes from the moment that it holds it. The copy supplies the
+// rest, a chunk at a time, each from any store and as of any timestamp after that moment. The newer
+// version of a row wins. So once the store's own frontier has passed the newest chunk, it is exact.
+type Copier struct {
+	env   actor.Env
+	board *cluster.Board
+	store *Store
+	// active are the buckets being copied, in the order begun.
+	active []*bucketCopy
+	// filling is the store's count of fillings when they were begun.
+	filling int
+}
+
+type bucketCopy struct {
+	// request is the chunk that is wanted next. Its id is 0 until it has been asked for. A refusal leaves
+	// the id, since another store's answer may only be late. awaited says that the last one asked has yet to reply.
+	request copyRequest
+	awaited bool
+	newest  clock.Timestamp
+	tried   []cluster.NodeID
+	// due is when to ask, or to ask another. It is ignored while a chunk is being written.
+	asked, due time.Duration
+	writing    bool
+}
+
+// NewCopier returns a copier for the store.
+func NewCopier(env actor.Env, board *cluster.Board, store *Store) *Copier {
+	return &Copier{env: env, board: board, store: store}
+}
+
+// Flush starts copies and asks for chunks. It must be called after every change of the held buckets.
+func (c *Copier) Flush() {
+	if c.filling != c.store.fillings {
+		c.filling, c.active = c.store.fillings, nil
+	}
+	missing := c.store.Held().Without(c.store.complete)
+	for bucket := range c.store.copied {
+		missing.Remove(bucket)
+	}
+	c.active = slices.DeleteFunc(c.active, func(b *bucketCopy) bool { return !missing.Has(b.request.bucket) })
+	for _, b := range c.active {
+		missing.Remove(b.request.bucket)
+	}
+	for bucket := range missing.Each() {
+		if len(c.active) == copiesAtOnce {
+			break
+		}
+		start, _ := bucketBounds(bucket)
+		c.active = append(c.active, &bucketCopy{request: copyRequest{bucket: bucket, from: start, atLeast: c.store.Frontier()}})
+	}
+	for _, b := range c.active {
+		if now := c.env.Now(); !b.writing && now >= b.due {
+			c.ask(b, now)
+		}
+	}
+}
+
+// source returns the store to ask for the next chunk, or nil.
+func (c *Copier) source(b *bucketCopy) *cluster.Peer {
+	view, avoided := c.board.View.Load(), append(slices.Clip(b.tried), c.board.Self.Node)
+	if c.store.readable().Has(b.request.bucket) && !slices.Contains(b.tried, c.board.Self.Node) {
+		return view.Self()
+	}
+	peer := holder(c.board, view, b.request.bucket, b.request.atLeast, avoided, "")
+	// Every commit passes through a lone adjudicator's machine, so that is spared if it can be.
+	if logs := view.Epoch.Logs; peer != nil && len(logs) == 1 && peer.Process == logs[0].Adjudicator() {
+		peer = cmp.Or(holder(c.board, view, b.request.bucket, b.request.atLeast, append(avoided, peer.Node), ""), peer)
+	}
+	return peer
+}
+
+func (c *Copier) ask(b *bucketCopy, now time.Duration) {
+	peer := c.source(b)
+	if peer == nil {
+		b.tried, b.due = nil, now+copyPace
+		return
+	}
+	// A chunk that is asked for again keeps its id, since the first answer may only be late.
+	b.request.id, b.tried = cmp.Or(b.request.id, c.env.Rand().Uint64()|1), append(b.tried, peer.Node)
+	b.asked, b.due, b.awaited = now, now+copyTimeout, true
+	request := b.request
+	c.env.Send(peer.Node, actor.Frontier, &request)
+}
+
+// Handle reports whether the message was for the copier.
+func (c *Copier) Handle(message any) bool {
+	m, ok := message.(*copyReply)
+	if !ok {
+		return false
+	}
+	i := slices.IndexFunc(c.active, func(b *bucketCopy) bool { return b.request.id == m.id })
+	// Chunks that were asked for later are queued behind this one. Asking again would lengthen the queue.
+	for _, later := range c.active {
+		if later.awaited && len(m.rows) > 0 && (i < 0 || later.asked >= c.active[i].asked) {
+			later.due = c.env.Now() + copyTimeout
+		}
+	}
+	if i < 0 || m.id == 0 {
+		return true
+	}
+	b := c.active[i]
+	b.awaited, b.due = false, b.asked+copyPace
+	if m.refusal != Answered {
+		if slices.Equal(b.tried, []cluster.NodeID{c.board.Self.Node}) {
+			b.due = 0 // That has cost the others nothing.
+		}
+		return true
+	}
+	b.request.id = 0
+	if m.at < horizon(c.store.Frontier()) {
+		// One of its rows may have been deleted since, and the tombstone that would outdo it is gone.
+		b.request.atLeast = c.store.Frontier()
+		return true
+	}
+	b.tried, b.newest, b.writing = nil, max(b.newest, m.at), true
+	running, written := c.store.running(), false
+	c.store.background(actor.StoreWrites, func() (err error) {
+		written, err = c.store.filling().writeCopy(m.rows, running)
+		return err
+	}, func() {
+		if b.writing = false; !written || c.filling != c.store.fillings {
+			return
+		}
+		if m.more {
+			b.request.from = successor(m.rows[len(m.rows)-1].Key)
+		} else if i := slices.Index(c.active, b); i >= 0 {
+			c.active = slices.Delete(c.active, i, i+1)
+			c.store.copied[b.request.bucket] = b.newest
+		}
+	})
+	return true
+}
+
+// askedChunk is a request that waits for the Engine to be brought up to date.
+type askedChunk struct {
+	*copyRequest
+	by cluster.NodeID
+}
+
+// serveCopy sends a chunk from the Engine, after first bringing that up to date if need be.
+func (s *Store) serveCopy(to cluster.NodeID, m *copyRequest) {
+	switch c := (askedChunk{m, to}); {
+	case !s.readable().Has(m.bucket):
+		s.refuseChunk(c, NotHere)
+	case s.Frontier() < m.atLeast:
+		s.refuseChunk(c, Behind)
+	default:
+		s.asked = append(s.asked, c)
+		s.prepareChunks()
+	}
+}
+
+func (s *Store) refuseChunk(c askedChunk, why Refusal) {
+	s.env.Send(c.by, actor.Frontier, &copyReply{id: c.id, refusal: why})
+}
+
+// prepareChunks serves the requests in batches, each of which cuts one layer at most. Nearly every request
+// names a later timestamp than the last, and with a layer for each, all would queue for a slow disk.
+func (s *Store) prepareChunks() {
+	if s.preparing || len(s.asked) == 0 {
+		return
+	}
+	batch := s.asked
+	s.asked = nil
+	if !s.Steady() {
+		for _, c := range batch {
+			s.refuseChunk(c, NotHere)
+		}
+		return
+	}
+	if slices.ContainsFunc(batch, func(c askedChunk) bool { return s.open().start < c.atLeast }) {
+		s.cut(s.Frontier(), s.Held())
+	}
+	s.preparing = true
+	// This empty job waits its turn behind the layers that are being written.
+	s.background(actor.StoreWrites, func() error { return nil }, func() {
+		for _, c := range batch {
+			s.sendChunk(c)
+		}
+		s.preparing = false
+		s.prepareChunks()
+	})
+}
+
+// sendChunk answers from the newest layer that has been written.
+func (s *Store) sendChunk(c askedChunk) {
+	newest := len(s.layers) - 1
+	for s.layers[newest].base == nil {
+		newest--
+	}
+	b := s.layers[newest].base
+	if !b.complete.Has(c.bucket) || b.at < c.atLeast {
+		s.refuseChunk(c, NotHere)
+		return
+	}
+	b.refs.Add(1)
+	s.background(actor.Reads, func() error {
+		reply, err := readChunk(b, c.bucket, c.from)
+		if s.fail(err); err != nil && len(reply.rows) == 0 {
+			reply.refusal = NotHere
+		}
+		reply.id = c.id
+		s.env.Send(c.by, actor.Frontier, reply)
+		return nil
+	}, b.release)
+}
+
+// readChunk returns the rows before any damage that it meets. Those may be bad in every other store.
+// It leaves out dropped tables, since the store that gets them would not know to delete them.
+func readChunk(b *base, bucket keys.Bucket, from []byte) (*copyReply, error) {
+	reply := &copyReply{at: b.at}
+	_, end := bucketBounds(bucket)
+	it, err := b.Iterate(from, end)
+	if err != nil {
+		return reply, err
+	}
+	var copies recent.Arena
+	var live keys.Table
+	for reply.more = it.First(); reply.more && copies.Size() < copyChunkBytes; {
+		if key := keys.Key(it.Key()); len(key) >= keys.HeaderLen && key.Table() != live {
+			if live = key.Table(); isQueued(b, live) {
+				it.SetBounds(shelfKey(bucket, live+1, nil), end)
+				reply.more = it.First()
+				continue
+			}
+		}
+		row := parseRow(copies.Copy(it.Key()), copies.Copy(it.Value()))
+		if it.Error() != nil {
+			break
+		}
+		reply.rows, reply.more = append(reply.rows, row), it.Next()
+	}
+	if err = it.Close(); err != nil {
+		reply.more = len(reply.rows) > 0
+	}
+	return reply, err
+}

@@ -1,0 +1,187 @@
+package store
+
+import (
+	"bytes"
+	"container/heap"
+	"errors"
+	"sync"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+)
+
+const (
+	// A run of deleted rows is noted from minGraves on, and counts as a row at maxGraves, so that a
+	// page takes a bounded time.
+	minGraves, maxGraves = 128, 64 << 10
+	maxGraveyards        = 1024
+)
+
+// scanBase merges the buckets of a snapshot. It includes tombstones if the scan is for changes.
+func scanBase(b *base, q *Scan) (page Page, err error) {
+	if len(q.Span.End) > 0 && bytes.Compare(q.Span.Start, q.Span.End) >= 0 {
+		return Page{}, nil
+	}
+	h := cursors{base: b, scan: q}
+	defer func() {
+		if h.it != nil {
+			err = errors.Join(err, h.it.Close())
+		}
+	}()
+	share := q.Limit/max(q.Buckets.Len(), 1) + 1
+	for bucket := range q.Buckets.Each() {
+		c := cursor{start: shelfKey(bucket, q.Span.Table, q.Span.Start), end: shelfKey(bucket, q.Span.Table, q.Span.End), next: share}
+		if len(q.Span.End) == 0 {
+			c.end = shelfKey(bucket, q.Span.Table+1, nil)
+		}
+		if err := h.fill(&c); err != nil {
+			return Page{}, err
+		} else if len(c.rows) > 0 {
+			h.open = append(h.open, c)
+		}
+	}
+	heap.Init(&h)
+	for size := 0; len(h.open) > 0 && len(page.Rows) < q.Limit && size < maxPageBytes; {
+		top := &h.open[0]
+		page.Rows, size = append(page.Rows, top.rows[0]), size+len(top.rows[0].Key)+len(top.rows[0].Value)
+		if top.rows = top.rows[1:]; len(top.rows) == 0 {
+			if err := h.fill(top); err != nil {
+				return Page{}, err
+			}
+		}
+		if len(top.rows) > 0 {
+			heap.Fix(&h, 0)
+		} else {
+			heap.Pop(&h)
+		}
+	}
+	if page.More = len(h.open) > 0; page.More {
+		page.Edge = q.EdgeAfter(page.Rows[len(page.Rows)-1].Key)
+	}
+	return page, nil
+}
+
+// cursor is a scan's place in one bucket.
+type cursor struct {
+	// rows have been read, and what lies in [start, end) has not. next is how many to read next time.
+	rows       []recent.Row
+	start, end []byte
+	next       int
+}
+
+// cursors is a heap, with the cursor whose row comes first on top. They take turns with one
+// iterator, since opening one for each bucket made a scan of ten rows cost milliseconds.
+type cursors struct {
+	base   *base
+	scan   *Scan
+	open   []cursor
+	it     Iterator
+	copies recent.Arena
+}
+
+// fill reads a cursor's next rows. It leaves none if there are no more.
+func (h *cursors) fill(c *cursor) (err error) {
+	q, from := h.scan, c.beginning(h.scan)
+	if last := h.base.graveyards.find(from, q); last != nil {
+		c.pass(last, q)
+	}
+	if bytes.Compare(c.start, c.end) >= 0 {
+		return nil
+	}
+	if h.it != nil {
+		h.it.SetBounds(c.start, c.end)
+	} else if h.it, err = h.base.Iterate(c.start, c.end); err != nil {
+		return err
+	}
+	first, next := h.it.First, h.it.Next
+	if q.Reverse {
+		first, next = h.it.Last, h.it.Prev
+	}
+	graves, full := 0, h.copies.Size()+maxPageBytes/q.Buckets.Len()
+	for ok := first(); ok; ok = next() {
+		if q.Since == 0 && graves < maxGraves && parseRow(nil, h.it.Value()).Value == nil {
+			graves++
+			continue
+		}
+		row := parseRow(h.copies.Copy(h.it.Key()), h.copies.Copy(h.it.Value()))
+		if len(c.rows) == 0 && graves >= minGraves {
+			h.base.graveyards.add(from, q, row.Key)
+		}
+		if c.rows = append(c.rows, row); len(c.rows) == c.next || h.copies.Size() > full || graves == maxGraves {
+			c.next *= 2
+			c.passBeyond(row.Key, q)
+			return h.it.Error()
+		}
+	}
+	c.start = c.end
+	return h.it.Error()
+}
+
+func (c *cursor) beginning(q *Scan) []byte {
+	if q.Reverse {
+		return c.end
+	}
+	return c.start
+}
+
+// pass moves the cursor up to a key, and passBeyond just past it.
+func (c *cursor) pass(key []byte, q *Scan) {
+	if q.Reverse {
+		c.end = successor(key)
+	} else {
+		c.start = key
+	}
+}
+
+func (c *cursor) passBeyond(key []byte, q *Scan) {
+	if q.Reverse {
+		c.end = key
+	} else {
+		c.start = successor(key)
+	}
+}
+
+func (h *cursors) Len() int      { return len(h.open) }
+func (h *cursors) Swap(i, j int) { h.open[i], h.open[j] = h.open[j], h.open[i] }
+func (h *cursors) Push(c any)    { h.open = append(h.open, c.(cursor)) }
+
+func (h *cursors) Less(i, j int) bool {
+	return h.scan.compare(h.open[i].rows[0].Key.Columns(), h.open[j].rows[0].Key.Columns()) < 0
+}
+
+func (h *cursors) Pop() any {
+	h.open = h.open[:len(h.open)-1]
+	return nil
+}
+
+// graveyards notes where scans of a snapshot have met a long run of deleted rows, and the key that
+// ends it. Tombstones are kept for minutes, and every taker from a queue would walk over all of them.
+type graveyards struct {
+	mu   sync.RWMutex
+	ends map[graveyard]keys.Key
+}
+
+type graveyard struct {
+	from    string
+	reverse bool
+}
+
+func (g *graveyards) find(from []byte, q *Scan) keys.Key {
+	if q.Since != 0 {
+		return nil
+	}
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.ends[graveyard{string(from), q.Reverse}]
+}
+
+func (g *graveyards) add(from []byte, q *Scan, end keys.Key) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.ends == nil {
+		g.ends = map[graveyard]keys.Key{}
+	}
+	if len(g.ends) < maxGraveyards {
+		g.ends[graveyard{string(from), q.Reverse}] = bytes.Clone(end)
+	}
+}

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/base/wire"
+)
+
+// In the Engine a row lies under its own key. Its value is its version, with the top bit set if it
+// is deleted, and then its content. Table 0 of bucket 0 is the store's own.
+var checkpointKey = []byte("\x00\x00\x00\x00\x00checkpoint")
+
+// spareCheckpointKey has the same value, at the other end of the files. Without a checkpoint no row is of any use.
+var spareCheckpointKey = []byte("\xff\xff\xff\xff\xffcheckpoint")
+
+const (
+	// These begin the entries of the two expiry queues.
+	tombstonePrefix = "\x00\x00\x00\x00\x00expiry"
+	namePrefix      = "\x00\x00\x00\x00\x00names"
+	// discardPrefix begins those of the discardQueue.
+	discardPrefix = "\x00\x00\x00\x00\x00discard"
+
+	headerLen  = 8
+	deletedBit = 1 << 63
+)
+
+func appendValue(buf []byte, row recent.Row) []byte {
+	header := uint64(row.Version)
+	if row.Value == nil {
+		header |= deletedBit
+	}
+	return append(binary.BigEndian.AppendUint64(buf, header), row.Value...)
+}
+
+// parseRow returns a Row that points into key and value. An empty value is a key never written, or
+// one that an Iterator could not read, and will report.
+func parseRow(key keys.Key, value []byte) recent.Row {
+	row := recent.Row{Key: key}
+	if len(value) > 0 {
+		header := binary.BigEndian.Uint64(value)
+		row.Version = clock.Timestamp(header &^ deletedBit)
+		if header&deletedBit == 0 {
+			row.Value = value[headerLen:len(value):len(value)]
+		}
+	}
+	return row
+}
+
+// shelfKey returns the key that has these columns in a bucket and a table.
+func shelfKey(bucket keys.Bucket, table keys.Table, columns []byte) []byte {
+	buf := append(make([]byte, 0, keys.HeaderLen+len(columns)), byte(bucket))
+	return append(binary.BigEndian.AppendUint32(buf, uint32(table)), columns...)
+}
+
+// bucketBounds returns the bounds of all rows in a bucket.
+func bucketBounds(bucket keys.Bucket) (start, end []byte) {
+	return shelfKey(bucket, 1, nil), shelfKey(bucket, ^keys.Table(0), nil)
+}
+
+// checkpoint is written with every layer, and says what the Engine holds: for the complete buckets,
+// exactly the commits up to at. So a store that loses its newest batches is merely behind.
+type checkpoint struct {
+	at       clock.Timestamp
+	complete keys.Set
+	// running is how long processes have had the store open, in all: see runningTime.
+	running time.Duration
+	owner   cluster.Owner
+	// boot is that of the owner's process, or 0 before format 6.
+	boot cluster.Boot
+	// epoch and founder are as in Store.Epoch.
+	epoch   cluster.EpochNumber
+	founder cluster.Boot
+}
+
+func (p *checkpoint) Fields(c *wire.Codec) {
+	wire.Fixed(c, &p.at)
+	p.complete.Fields(c)
+	wire.Int(c, &p.running)
+	if !c.Decoding() || c.More() { // It ends here in the format wire.Unowned.
+		p.owner.Fields(c)
+	}
+	if !c.Decoding() || c.More() { // And here in format 5.
+		wire.Fixed(c, &p.boot)
+	}
+	if !c.Decoding() || c.More() { // And here in formats 6 and 7.
+		wire.Int(c, &p.epoch)
+		wire.Fixed(c, &p.founder)
+	}
+}
+
+func (p *checkpoint) encode() []byte { return wire.Append([]byte{wire.Version}, p) }
+
+func readCheckpoint(s Snapshot) (checkpoint, error) {
+	value, err := s.Get(checkpointKey)
+	if err != nil {
+		if spare := readSpareCheckpoint(s); spare != nil {
+			value, err = spare, nil
+		}
+	}
+	switch {
+	case isRefusal(err):
+		return checkpoint{}, fmt.Errorf("the store cannot be read: %w", err)
+	case err != nil:
+		return checkpoint{}, fmt.Errorf("%w: %w", ErrDamaged, err)
+	case len(value) == 0:
+		// An empty store has every commit up to the beginning of time.
+		return checkpoint{complete: keys.All}, nil
+	}
+	if err := wire.CheckFormat("the store", uint32(value[0])); err != nil {
+		return checkpoint{}, err
+	}
+	var p checkpoint
+	if err := wire.Decode(value[1:], &p); err != nil {
+		return p, fmt.Errorf("%w: its checkpoint is unreadable", ErrDamaged)
+	}
+	return p, nil
+}
+
+// readSpareCheckpoint returns nil if it cannot. It iterates, since a Get needs the files' filters too.
+func readSpareCheckpoint(s Snapshot) (value []byte) {
+	it, err := s.Iterate(spareCheckpointKey, successor(spareCheckpointKey))
+	if err != nil {
+		return nil
+	}
+	if it.First() {
+		value = bytes.Clone(it.Value())
+	}
+	if it.Close() != nil {
+		return nil
+	}
+	return value
+}

@@ -1,0 +1,129 @@
+package store
+
+import (
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/transport"
+)
+
+func init() {
+	transport.Register[getRequest](10, transport.Normal)
+	transport.Register[getReply](11, transport.Normal)
+	transport.Register[scanRequest](12, transport.Bulk)
+	transport.Register[scanReply](13, transport.Bulk)
+	transport.Register[copyRequest](14, transport.Bulk)
+	transport.Register[copyReply](15, transport.Bulk)
+}
+
+// getRequest asks for the keys that a Client's many transactions want from one store just now. IDs
+// start at random, so that a reply to an earlier process matches nothing.
+type getRequest struct {
+	id    uint64
+	reply actor.Part
+	// at is the latest of the gets' timestamps. A probe has none.
+	at   clock.Timestamp
+	gets []get
+}
+
+type get struct {
+	key keys.Key
+	at  clock.Timestamp
+}
+
+type getReply struct {
+	id      uint64
+	results []result
+}
+
+type result struct {
+	refusal Refusal
+	version clock.Timestamp
+	value   []byte
+}
+
+type scanRequest struct {
+	id    uint64
+	reply actor.Part
+	at    clock.Timestamp
+	scan  Scan
+	// filter is that of a Read, or nil.
+	filter []byte
+}
+
+type scanReply struct {
+	id      uint64
+	refusal Refusal
+	page    Page
+}
+
+// copyRequest asks for a bucket's rows from a key on, as of any timestamp from atLeast on.
+type copyRequest struct {
+	id      uint64
+	bucket  keys.Bucket
+	from    []byte
+	atLeast clock.Timestamp
+}
+
+type copyReply struct {
+	id      uint64
+	refusal Refusal
+	at      clock.Timestamp
+	rows    []recent.Row
+	more    bool
+}
+
+func (m *getRequest) Fields(c *wire.Codec) {
+	wire.Fixed(c, &m.id)
+	wire.Int(c, &m.reply)
+	c.Require(m.reply < actor.Parts)
+	wire.Fixed(c, &m.at)
+	wire.Len(c, &m.gets)
+	for i := range m.gets {
+		m.gets[i].key.Fields(c)
+		wire.Fixed(c, &m.gets[i].at)
+	}
+}
+
+func (m *getReply) Fields(c *wire.Codec) {
+	wire.Fixed(c, &m.id)
+	wire.Len(c, &m.results)
+	for i := range m.results {
+		wire.Int(c, &m.results[i].refusal)
+		wire.Fixed(c, &m.results[i].version)
+		wire.Bytes(c, &m.results[i].value)
+	}
+}
+
+func (m *scanRequest) Fields(c *wire.Codec) {
+	wire.Fixed(c, &m.id)
+	wire.Int(c, &m.reply)
+	c.Require(m.reply < actor.Parts)
+	wire.Fixed(c, &m.at)
+	m.scan.Fields(c)
+	wire.Bytes(c, &m.filter)
+}
+
+func (m *scanReply) Fields(c *wire.Codec) {
+	wire.Fixed(c, &m.id)
+	wire.Int(c, &m.refusal)
+	m.page.Fields(c)
+}
+
+func (m *copyRequest) Fields(c *wire.Codec) {
+	wire.Fixed(c, &m.id)
+	wire.Int(c, &m.bucket)
+	wire.Bytes(c, &m.from)
+	wire.Fixed(c, &m.atLeast)
+}
+
+func (m *copyReply) Fields(c *wire.Codec) {
+	wire.Fixed(c, &m.id)
+	wire.Int(c, &m.refusal)
+	wire.Fixed(c, &m.at)
+	wire.Slice(c, &m.rows)
+	wire.Bool(c, &m.more)
+	c.Require(len(m.rows) > 0 || !m.more)
+}

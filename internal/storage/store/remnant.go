@@ -1,0 +1,85 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
+)
+
+// remnantTables bounds the files of a store that a start looks into. Each flush has a checkpoint, so the last is in one of the newest.
+const remnantTables = 256
+
+// ReadRemnant returns the furthest checkpoint that is legible in the stores that were set aside from dir. It goes by
+// their tables alone, since the manifest may be what is damaged. Whatever cannot be read tells nothing.
+func ReadRemnant(fs vfs.FS, dir string) (furthest cluster.Remnant) {
+	folders, _ := fs.List(fs.PathDir(dir))
+	for _, folder := range folders {
+		if !strings.HasPrefix(folder, fs.PathBase(dir)+asideSuffix) {
+			continue
+		}
+		aside := fs.PathJoin(fs.PathDir(dir), folder)
+		names, _ := fs.List(aside)
+		names = slices.DeleteFunc(names, func(name string) bool { return !isTable(name) })
+		slices.SortFunc(names, func(a, b string) int { return cmp.Or(len(b)-len(a), strings.Compare(b, a)) })
+		for _, name := range names[:min(len(names), remnantTables)] {
+			if r := remnantInTable(fs, fs.PathJoin(aside, name)); r.Frontier > furthest.Frontier {
+				furthest = r
+			}
+		}
+	}
+	return furthest
+}
+
+func remnantInTable(fs vfs.FS, path string) cluster.Remnant {
+	defer func() { _ = recover() }() // The file is suspect, and must not keep the node from starting.
+	f, err := fs.Open(path)
+	if err != nil {
+		return cluster.Remnant{}
+	}
+	readable, err := sstable.NewSimpleReadable(f)
+	if err != nil {
+		f.Close()
+		return cluster.Remnant{}
+	}
+	r, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
+	if err != nil {
+		readable.Close()
+		return cluster.Remnant{}
+	}
+	defer r.Close()
+	return FindRemnant(func(key []byte) []byte { return readFromTable(r, key) })
+}
+
+// readFromTable returns a key's last value, or nil.
+func readFromTable(r *sstable.Reader, key []byte) []byte {
+	it, err := r.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return nil
+	}
+	defer it.Close()
+	if kv := it.SeekGE(key, 0); kv != nil && bytes.Equal(kv.K.UserKey, key) {
+		if value, _, err := kv.Value(nil); err == nil {
+			return bytes.Clone(value)
+		}
+	}
+	return nil
+}
+
+// FindRemnant returns what either checkpoint of a damaged store says. get returns nil for a key that it cannot read.
+func FindRemnant(get func(key []byte) []byte) cluster.Remnant {
+	for _, key := range [][]byte{checkpointKey, spareCheckpointKey} {
+		var p checkpoint
+		if value := get(key); len(value) > 0 && wire.CheckFormat("the store", uint32(value[0])) == nil && wire.Decode(value[1:], &p) == nil {
+			return cluster.Remnant{Frontier: p.at, Cluster: p.owner.Cluster, Generation: p.owner.Generation}
+		}
+	}
+	return cluster.Remnant{}
+}

@@ -1,0 +1,63 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+)
+
+// holder returns the store to ask for a bucket: the nearest that has it and has not been tried, and
+// in one site the first copy, whose rows are in its cache. Those that are late, lag or are about to stop come
+// last but for those that are damaged. It returns nil if there is none.
+func holder(board *cluster.Board, view *cluster.View, bucket keys.Bucket, at clock.Timestamp, tried []cluster.NodeID, late cluster.NodeID) *cluster.Peer {
+	var second, fallback, damaged *cluster.Peer
+	for i := range view.Peers {
+		peer := &view.Peers[i]
+		switch {
+		case second != nil && peer.Site != second.Site:
+			return second
+		case !peer.Alive || slices.Contains(tried, peer.Node):
+		case peer.Status.Store.Salvage.Has(bucket):
+			damaged = cmp.Or(damaged, peer)
+		case !peer.Status.Store.Complete.Has(bucket):
+		case !prompt(board, peer, at) || peer.Node == late:
+			if fallback == nil {
+				fallback = peer
+			}
+		case peer.Second.Has(bucket):
+			second = peer
+		default:
+			return peer
+		}
+	}
+	return cmp.Or(second, fallback, damaged)
+}
+
+func prompt(board *cluster.Board, peer *cluster.Peer, at clock.Timestamp) bool {
+	frontier := peer.Status.Store.Frontier
+	if peer.Process == board.Self {
+		// After a stall the frontier leaps, and a view from just before would send the waiting reads to another site.
+		frontier = max(frontier, board.Store.Load().Frontier)
+	}
+	return !peer.Quiet && !peer.Status.Closing && at.Sub(frontier) < maxLag
+}
+
+// Near reports whether a read of a bucket is best had within this node's site. Any goroutine may call it.
+func (c *Client) Near(view *cluster.View, bucket keys.Bucket, at clock.Timestamp) bool {
+	peer := holder(c.board, view, bucket, at, nil, c.Late())
+	return peer != nil && peer.Site == view.Self().Site
+}
+
+// scanHolder is holder for a scan, which would rather wait for a late store than cross a wide-area link. But
+// it does not wait page after page for one that is slower than such a link, unless the pages are large.
+func (c *Client) scanHolder(view *cluster.View, bucket keys.Bucket, p *piece) *cluster.Peer {
+	if peer := holder(c.board, view, bucket, p.read.At, p.tried, c.Late()); peer == nil || peer.Site == view.Self().Site {
+		return peer
+	} else if c.average[c.Late()] > verySlowAnswer && (!p.read.Scan.Long() || p.read.Filter != nil) {
+		return peer
+	}
+	return holder(c.board, view, bucket, p.read.At, p.tried, "")
+}

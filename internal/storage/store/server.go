@@ -1,0 +1,112 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+)
+
+const (
+	// maxParked is how long a read waits for the frontier before it is sent to try another store.
+	maxParked = 500 * time.Millisecond
+	// maxParkedReads bounds them.
+	maxParkedReads = 10_000
+	// The rest of a page is sent as it is once its filter has had maxFilterWork.
+	maxFilterWork = 20 * time.Millisecond
+)
+
+// Compile makes sense of a scan's filter, or returns nil. Each match adds its work to spent.
+type Compile func(filter []byte, spent *time.Duration) keys.Match
+
+// Server answers other cores' reads of a Store.
+type Server struct {
+	env   actor.Env
+	store *Store
+	// Compile may be nil, and filters are then ignored.
+	Compile Compile
+	// parked are reads ahead of the frontier. Stores of one site differ by a fraction of a
+	// millisecond, so that is common, and brief.
+	parked []parkedRead
+}
+
+type parkedRead struct {
+	at    clock.Timestamp
+	until time.Duration
+	lane  actor.Lane
+	serve func()
+}
+
+// NewServer returns a server for the store.
+func NewServer(env actor.Env, store *Store) *Server { return &Server{env: env, store: store} }
+
+// Handle reports whether the message was for the server.
+func (s *Server) Handle(from cluster.Process, message any) bool {
+	switch m := message.(type) {
+	case *getRequest:
+		s.serveAt(m.at, actor.Reads, func() {
+			reply := &getReply{id: m.id, results: make([]result, len(m.gets))}
+			size := 0
+			for i, g := range m.gets {
+				if size > maxPageBytes {
+					reply.results[i].refusal = noRoom
+					continue
+				}
+				row, refusal := s.store.Get(g.key, g.at)
+				reply.results[i], size = result{refusal, row.Version, row.Value}, size+len(row.Value)
+			}
+			s.env.Send(from.Node, m.reply, reply)
+		})
+	case *scanRequest:
+		lane := actor.Reads
+		if m.scan.Long() {
+			lane = actor.Scans
+		}
+		s.serveAt(m.at, lane, func() {
+			page, refusal := s.store.Scan(&m.scan, m.at)
+			page.Rows = s.matching(page.Rows, m.filter)
+			s.env.Send(from.Node, m.reply, &scanReply{id: m.id, refusal: refusal, page: page})
+		})
+	case *copyRequest:
+		s.store.serveCopy(from.Node, m)
+	default:
+		return false
+	}
+	return true
+}
+
+// matching leaves out rows that do not match a filter.
+func (s *Server) matching(rows []recent.Row, filter []byte) []recent.Row {
+	if filter == nil || s.Compile == nil {
+		return rows
+	}
+	var spent time.Duration
+	match := s.Compile(filter, &spent)
+	return slices.DeleteFunc(rows, func(r recent.Row) bool {
+		return match != nil && spent < maxFilterWork && r.Value != nil && !match(r.Key, r.Value)
+	})
+}
+
+func (s *Server) serveAt(at clock.Timestamp, lane actor.Lane, serve func()) {
+	if at > s.store.Frontier() && len(s.parked) < maxParkedReads {
+		s.parked = append(s.parked, parkedRead{at, s.env.Now() + maxParked, lane, serve})
+	} else {
+		s.env.Background(lane, serve, nil)
+	}
+}
+
+// Flush serves the reads that the frontier has reached, and refuses those that have waited enough.
+func (s *Server) Flush() {
+	now := s.env.Now()
+	s.parked = slices.DeleteFunc(s.parked, func(r parkedRead) bool {
+		due := r.at <= s.store.Frontier() || now > r.until
+		if due {
+			s.env.Background(r.lane, r.serve, nil)
+		}
+		return due
+	})
+}

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+)
+
+// writer makes all changes to the Engine. It runs in one lane, and so sees no other change.
+type writer struct {
+	engine  Engine
+	nameAge time.Duration
+	// tombstones are due by the cluster's time, and names by the store's running time.
+	tombstones, names expiryQueue
+	discards          discardQueue
+	value             []byte
+	// damage is the first error that a read of the Engine has given. Any goroutine may note one.
+	damage atomic.Pointer[error]
+}
+
+func newWriter(engine Engine, nameAge time.Duration) *writer {
+	w := &writer{engine: engine, nameAge: nameAge}
+	w.reset()
+	return w
+}
+
+// reset forgets all that it knew of the Engine's content.
+func (w *writer) reset() {
+	w.tombstones, w.names = expiryQueue{prefix: tombstonePrefix}, expiryQueue{prefix: namePrefix}
+	w.discards = discardQueue{}
+	w.damage.Store(nil)
+}
+
+func (w *writer) noteDamage(err error) {
+	if err != nil {
+		w.damage.CompareAndSwap(nil, &err)
+	}
+}
+
+// doubt returns whatever speaks against a replacement. The process then ends, and the next begins another.
+func (w *writer) doubt() error {
+	if w.noteDamage(w.engine.Damage()); w.damage.Load() != nil {
+		return fmt.Errorf("the replacement of a damaged store has failed too; check this disk: %w", *w.damage.Load())
+	}
+	return nil
+}
+
+// writeLayer writes a layer, empties the cleared buckets, and returns a snapshot of the result.
+func (w *writer) writeLayer(l *layer, cleared keys.Set, p checkpoint) (Snapshot, error) {
+	batch := w.engine.NewBatch()
+	// Only the tidying reads, and a damaged Engine can do without that.
+	if w.damage.Load() == nil {
+		w.noteDamage(w.expire(batch, l.end, p.running))
+	}
+	for row := range l.writes.Latest() {
+		w.set(batch, row, p.running)
+	}
+	for _, table := range l.dropped {
+		w.discards.add(batch, table)
+	}
+	for bucket := range cleared.Each() {
+		batch.DeleteRange(bucketBounds(bucket))
+	}
+	batch.Set(checkpointKey, p.encode())
+	batch.Set(spareCheckpointKey, p.encode())
+	if err := batch.Commit(); err != nil {
+		return nil, err
+	}
+	w.noteDamage(w.discards.drain(w.engine))
+	return w.engine.Snapshot(), nil
+}
+
+func (w *writer) set(batch Batch, row recent.Row, running time.Duration) {
+	w.value = appendValue(w.value[:0], row)
+	batch.Set(row.Key, w.value)
+	switch {
+	case row.Value == nil:
+		w.tombstones.add(batch, int64(row.Version.Add(tombstoneAge)), row.Key, w.value[:headerLen])
+	case row.Key.Table() == keys.NameTable:
+		w.names.add(batch, int64(running+nameLife(w.nameAge)), row.Key, w.value[:headerLen])
+	}
+}
+
+// expire removes the tombstones and names whose time is up.
+func (w *writer) expire(batch Batch, frontier clock.Timestamp, running time.Duration) error {
+	snapshot := w.engine.Snapshot()
+	defer snapshot.Close()
+	return errors.Join(w.tombstones.sweep(snapshot, batch, int64(frontier)), w.names.sweep(snapshot, batch, int64(running)))
+}
+
+// writeCopy adds rows from another store, in key order, but for those of which we have a newer one.
+// It reports false if damage has kept it from that.
+func (w *writer) writeCopy(rows []recent.Row, running time.Duration) (written bool, _ error) {
+	if len(rows) == 0 {
+		return true, nil
+	}
+	snapshot := w.engine.Snapshot()
+	defer snapshot.Close()
+	it, err := snapshot.Iterate(rows[0].Key, successor(rows[len(rows)-1].Key))
+	if err != nil {
+		w.noteDamage(err)
+		return false, nil
+	}
+	batch, ok := w.engine.NewBatch(), it.First()
+	for _, row := range rows {
+		for ok && bytes.Compare(it.Key(), row.Key) < 0 {
+			ok = it.Next()
+		}
+		if !ok || !bytes.Equal(it.Key(), row.Key) || parseRow(nil, it.Value()).Version < row.Version {
+			w.set(batch, row, running)
+		}
+	}
+	if err := it.Close(); err != nil {
+		w.noteDamage(err)
+		return false, nil
+	}
+	return true, batch.Commit()
+}
+
+// successor returns the least byte string above b.
+func successor(b []byte) []byte { return append(b[:len(b):len(b)], 0) }
