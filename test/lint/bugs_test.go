@@ -70,14 +70,13 @@ func TestBugsNameTestsThatExist(t *testing.T) {
 	}
 }
 
-func TestOpenBugsAreMarkedAndInTheReadme(t *testing.T) {
+func TestOpenBugsAreMarkedAndListed(t *testing.T) {
 	marked := captured(t, `knownbug\.(?:Always|Sometimes)\(t, "([^"]+)"`)
-	_, issues, _ := strings.Cut(readFile(t, root+"/README.md"), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
+	issues := readFile(t, root+"/docs/known-issues.md")
 	for _, b := range readBugs(t) {
 		open, hasMark, listed := b.state == "open", slices.Contains(marked, b.name), strings.Contains(issues, "journal/bugs/"+b.name+".md")
 		if hasMark != open || listed != open {
-			t.Errorf("the bug %s is %s; a test is expected to fail for it: %v; it is in the README's known issues: %v", b.name, b.state, hasMark, listed)
+			t.Errorf("the bug %s is %s; a test is expected to fail for it: %v; it is in docs/known-issues.md: %v", b.name, b.state, hasMark, listed)
 		}
 		marked = slices.DeleteFunc(marked, func(name string) bool { return name == b.name })
 	}
