@@ -6,6 +6,9 @@ Figures are of the commits that an entry names, and are not kept up to date; [th
 
 [The bugs](bugs/README.md) have a file each, mended or not, and [one page](what-the-fixes-cost.md) adds up what their fixes cost.
 
+Every measured run is on record, the failed ones too: [in a lab](runs/lab.md), [on separate machines](runs/machines.md), [over lossy links](runs/links.md),
+[under faults](runs/faults.md), [contention](runs/contention.md) and [overload](runs/overload.md), [TPC-C](runs/tpc.md), and [the checks of the promises](runs/checks.md).
+
 Commit ff22a13 holds work that is not in the tree: adjudicators on several threads and machines, restore to a point in time, statistics, collations, rolling upgrades and packages.
 It was never reviewed. Its fixes were taken out of it one by one, and the features were left there.
 

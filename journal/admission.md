@@ -5,7 +5,7 @@ offered beyond its best took the fares down with it, and an open loop of sysbenc
 goroutine of its own, which the simulator never started.
 
 It is now [one package](../internal/txn/admission/doc.go), which the gateway's core ticks (`cfa5c55`). [The guide](../docs/overload.md) tells what it does. Runs marked *quiet* were on the
-[benchmarks' machine](../bench/overload/README.md); the others had three or nine nodes on four cores of a busy one. Most were made once.
+[benchmarks' machine](runs/overload.md); the others had three or nine nodes on four cores of a busy one. Most were made once.
 
 ## Whom to refuse
 
@@ -52,7 +52,7 @@ refusing took over half of the processors, and the controller answered by refusi
 ## Which rules the benchmark needs
 
 *Quiet*, at `72f966e` or near it: `peak` offered 75,000 a second on 6 cores, three labs at a time. `bench/overload/without` builds the variants. The rounds differ more than most rules do, and the code
-then had a fault that [cost a third](../bench/overload/README.md#peak-alone) of the throughput, so this is weak evidence.
+then had a fault that [cost a third](runs/overload.md#peak-alone) of the throughput, so this is weak evidence.
 
 | round | without | commits a second | in the worst second | shares, of 45/35/20% | |
 | --- | --- | --- | --- | --- | --- |

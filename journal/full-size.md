@@ -1,6 +1,6 @@
 # What stood between the lab and 150,000 a second
 
-The runs are in [bench/machines.md](../bench/machines.md). All were `peak` on 60 million cards, on twelve virtual
+The runs are in [journal/runs/machines.md](runs/machines.md). All were `peak` on 60 million cards, on twelve virtual
 machines of 8 cores, unless it says otherwise. A trial there is mostly 30 s and was made once, on machines whose speed changed by the
 minute, so small differences mean nothing.
 

@@ -27,7 +27,7 @@ for itself, and a wrong judgement costs only some work. The same averages tell c
 | the guess | what happened |
 | --- | --- |
 | handing over is always the cheaper way | under overload every store is late, and all that work went to one thread. A surge that had committed about 110,000 a second committed 60,000. Now one store at most is done without, only while the others are quick, and not while the adjudicator has a queue |
-| the adjudicator has room for one lost store's transactions | at 20,000 a second it has. At 150,000 on twelve servers, [a silent node at east](../bench/machines.md) made all three sites refuse requests until it was back, the adjudicator's node first. That is worse than borrowing was. A silent node at home, which has second copies, cost 396 ms. Now [only a share is handed over](bugs/silent-node-overloads-the-adjudicator.md) while the adjudicator is short of time |
+| the adjudicator has room for one lost store's transactions | at 20,000 a second it has. At 150,000 on twelve servers, [a silent node at east](runs/machines.md) made all three sites refuse requests until it was back, the adjudicator's node first. That is worse than borrowing was. A silent node at home, which has second copies, cost 396 ms. Now [only a share is handed over](bugs/silent-node-overloads-the-adjudicator.md) while the adjudicator is short of time |
 | "the others are quick" can mean 3 ms | on a busy machine, or in the burst that the loss itself causes, they are not, and a dead store was waited for: 200 ms for a quarter of requests. A store that has answered nothing for four times as long as the others take now counts too |
 | a late store is a slow machine | on busy cores each is late in turn, and roles wandered. It must be four times as slow as every other, on average |
 | a statement that looks like a read is one | a function in it could write at the adjudicator. A reader of the code found that; a handed-over read is now made read-only (b647abc) |

@@ -31,7 +31,7 @@ with `bench/kernel 8000 20 -loss …`:
 
 BBR misses with no loss at all, since it nearly stops for 200 ms in every ten seconds. But two copies over eight connections were on target at
 0.1%, which we had not thought possible. It does not last: a piece waits when both of its connections do, and that grows with the square
-of the packets. At 50,000 a second [on separate machines](../bench/links.md), cubic's 8 × 2 fell seconds behind, and the best bundles missed.
+of the packets. At 50,000 a second [on separate machines](runs/links.md), cubic's 8 × 2 fell seconds behind, and the best bundles missed.
 
 ## Datagrams
 

@@ -16,7 +16,7 @@ otherwise. Its machine was shared and busy, so only runs in turn can be compared
 | µs of the core, with a `CHECK` on the hot rows | not run; all were reruns anyway | 4.4, 5.0, 5.0 |
 
 The aim was 1.5 µs, and it was missed. What is left is spread thin: decoding, checking and remembering take about
-a quarter each, and mostly wait for memory. [The runs on real machines](../bench/machines.md) say what the cluster now holds.
+a quarter each, and mostly wait for memory. [The runs on real machines](runs/machines.md) say what the cluster now holds.
 
 ## The options
 

@@ -1,7 +1,7 @@
 # Operations: restarts, backups and what watching costs
 
 All figures are from a lab of nine nodes with the usual links, on a 32-core machine that others kept at a load
-of 30 to 60. Each is one run. [The benchmarks](../bench/README.md#operations) have later ones, at higher loads.
+of 30 to 60. Each is one run. [The benchmarks](runs/lab.md#operations) have later ones, at higher loads.
 
 ## A rolling restart
 

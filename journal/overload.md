@@ -64,7 +64,7 @@ A profile of such a run has 28% of the CPU in the clients' two system calls, whi
 
 ## Measured
 
-[The benchmarks](../bench/README.md#targets) have the runs with these rules, whose worst seconds were 74 to 76% of the held load.
+[The benchmarks](runs/lab.md#targets) have the runs with these rules, whose worst seconds were 74 to 76% of the held load.
 
 `bench/targets confined overload` at `3fefd4c`, on two machines:
 

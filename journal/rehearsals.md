@@ -25,4 +25,4 @@ exactly the values that the transaction now has. So the argument for safety did 
 That this would bring p99 down at 150,000 a second. At f22b94f it showed no gain: the thread was still 60 to 65%
 busy, because decoding, checking and committing are mostly cache misses, and the adjudicator's machine also
 spent 1.8 cores on its virtual network. f56ad94 touches a batch's hash slots ahead of need, so that the misses
-overlap. [The runs on real machines](../bench/machines.md) say where that left it.
+overlap. [The runs on real machines](runs/machines.md) say where that left it.

@@ -15,7 +15,7 @@ each must see a durable snapshot. But the client never looks at the branch. Had 
 
 We built the third (ef27d68), and the query with `COPY` now uses it. The adjudicator needed one changed line: an attempt that is made again takes a new start.
 The first remains as the fallback for what is too large, or needs its session. With 450 clients pgbench made 2,240 a second on four cores, and 23,819 of its 24,088 commits
-were amended, with no SQL run at all. [The benchmarks](../bench/tpc.md) have more.
+were amended, with no SQL run at all. [The benchmarks](runs/tpc.md) have more.
 
 A replay that differs ends as a rerun that needs its gateway does. The gateway cannot tell the two apart, and so tries once more itself before it says 40001. That
 is a wasted execution, at a snapshot for which the retry would have waited anyway.

@@ -15,7 +15,7 @@ decision each took a round trip. Then gateways waited for the cut, and ran every
 | gateways send their pending requests ahead to the standby when the log falls silent (13a09f7) | half a round trip for the news, and half for the requests |
 
 In a lab of twelve at 8,000 a second, the new epoch begins 150 to 165 ms after the kill. With all four steps, the longest write at west took
-273 to 293 ms, and its longest read up to 345. The loss of all of home took 966 to 996 ms. [bench/faults.md](../bench/faults.md) has later figures.
+273 to 293 ms, and its longest read up to 345. The loss of all of home took 966 to 996 ms. [journal/runs/faults.md](runs/faults.md) has later figures.
 
 The other way to the same figure is to let the standby decide before the council has. We did not build it: that makes two writers in one epoch, on which every other rule rests.
 

@@ -1,6 +1,6 @@
 # TPC-C, from its plans to its reruns
 
-TPC-C as functions should hold 5,000 a second at 2 ms of CPU each. With 50 warehouses it now holds them, at 3.2 ms. With 10 it does not. [The benchmarks](../bench/tpc.md) have the runs.
+TPC-C as functions should hold 5,000 a second at 2 ms of CPU each. With 50 warehouses it now holds them, at 3.2 ms. With 10 it does not. [The benchmarks](runs/tpc.md) have the runs.
 
 ## Plans without statistics
 

@@ -47,7 +47,7 @@ So a large entry has no second lane, and one that is really lost waits a second 
 ## What it costs
 
 Twelve nodes on one busy machine, `peak` at 20,000 a second: the median rose by 1 to 1.5 ms, and CPU by about a sixth. Logs take three times the disk.
-On [twelve servers](../bench/machines.md) at 150,000 a second, with all else that changed since 4d04225, CPU rose from 140 to 168 µs a commit, and the median by 3 to 8 ms.
+On [twelve servers](runs/machines.md) at 150,000 a second, with all else that changed since 4d04225, CPU rose from 140 to 168 µs a commit, and the median by 3 to 8 ms.
 
 ## What we guessed wrong
 

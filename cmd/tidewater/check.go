@@ -78,7 +78,7 @@ Attacks: ` + strings.Join(check.Attacks(), ", ") + ".",
 	// docs/promises.md.
 	flags.StringArrayVar(&options.Outside, "outside", nil, "with --faults none, expect a fault that you make: `KIND,TARGET,TIME,DURATION`, as in lost,east-1,1800000000,40s; the kinds are lost, clock and slow")
 	// This judges whether one client can harm the rest. It is off since it takes the place of the faults, and needs quiet cores.
-	// Give it after a change to a limit. journal/neighbours.md has what it found, and bench/checks.md its runs.
+	// Give it after a change to a limit. journal/neighbours.md has what it found, and journal/runs/checks.md its runs.
 	flags.StringSliceVar(&options.Hostile, "hostile", nil, "instead of faults, have a hostile client make these attacks, or all")
 	flags.Lookup("hostile").NoOptDefVal = "all"
 	// This lets the check run beside a load whose feed no one client could follow. It is off since less is then judged. No gain

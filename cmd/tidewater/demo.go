@@ -76,7 +76,7 @@ second, the worst site's p99 above its floor, and the CPU a commit summed over a
 	f.Float64Var(&o.Slow.Loss, "slow-loss", 0, "by losing this `percentage` of the packets, each way")
 	f.DurationVar(&o.Slow.For, "slow-for", 20*time.Second, "how long they stay slow")
 	// These two add an operator's work, and are off so that the usual figures are of the traffic alone. Give them to measure its
-	// cost: metrics and consoles took 0.57% of the CPU (322075e, bench/README.md). See journal/operations.md.
+	// cost: metrics and consoles took 0.57% of the CPU (322075e, journal/runs/lab.md). See journal/operations.md.
 	f.StringVar(&o.During, "during", "", "measure for as long as this `chore` takes, and judge it: backup, which is then restored, or restarts of all nodes")
 	f.BoolVar(&o.Consoles, "consoles", false, "poll every node as an open console does")
 	// These two only add files, and are off so that a run leaves none. Give them to plot a run, or to see where its CPU goes.

@@ -75,7 +75,7 @@ func labFlags(f *pflag.FlagSet, o *lab.Options) {
 	// Off, so that a lab has the whole machine; for overloading one with a load that the rest can send, as in journal/overload.md.
 	f.IntVar(&o.Cores, "cores", o.Cores, "confine all nodes together to so many cores")
 	// Off, so that clients need no password or certificate; for testing logins, or measuring what production pays. node.Security
-	// has the figures, from bench/README.md and journal/wake-ups.md.
+	// has the figures, from journal/runs/lab.md and journal/wake-ups.md.
 	f.BoolVar(&o.Secure, "secure", o.Secure, "use TLS everywhere, and a password; lab.json has it")
 	c := &o.Cluster
 	// config.Cluster says what the other values of these three gain and cost, and names their journal entries.

@@ -54,7 +54,7 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 	flags.IntVar(&batch.Workers, "workers", runtime.GOMAXPROCS(0), "how many to run at a time")
 	flags.IntVar(&batch.MaxFailures, "max-failures", 10, "stop after this many have failed, or 0 for never")
 	// These two find what the plain runs cannot: a cluster that goes on only once a fault heals, and a disk that is given up too
-	// soon. They are off since each replaces the plain runs. Run both as well after a change to recovery. bench/checks.md has
+	// soon. They are off since each replaces the plain runs. Run both as well after a change to recovery. journal/runs/checks.md has
 	// their runs. journal/simulator.md has the design, but only docs/testing.md has these.
 	flags.BoolVar(&batch.Lasting, "lasting", false, "leave faults in force, and require commits in spite of them")
 	flags.BoolVar(&batch.Operator, "operator", false, "abandon and remove nodes, and destroy each disk that the cluster says it can spare")

@@ -8,26 +8,31 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | kind | bug |
 | --- | --- |
 | lost data | [An acknowledged commit is lost if both its disks are spoiled, and one of them goes back whole](two-spoiled-disks-lose-a-commit.md) |
-| wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
 | wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | hang | [With one site away, a node that had been cut off stayed behind, and its site did not serve](node-stays-behind-while-a-site-is-away.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
-| promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
-| promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
 | promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
 | promise | [Many large commits that fill a link stall all commits, or leave a site behind](many-large-commits-stall-narrow-links.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
-| promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
 | promise | [A large commit on a lossy link can be refused only after 15 s](refusal-after-a-preload-comes-late.md) |
 | promise | [In a line of over 55 s, a retry that begins otherwise, and sends its write and its COMMIT together, can need a sixth try](retry-that-commits-at-once-needs-a-sixth-try.md) |
 | promise | [A transaction whose scans take longer than the commit logs keep anything gets 54000 while others write its tables](scans-outlast-the-logs.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
 | promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
+
+## Limit
+
+| kind | bug |
+| --- | --- |
+| wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
+| promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
+| promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
+| promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
 
 ## Mended
 

@@ -5,7 +5,7 @@
 - **Test:** `TestRequestThatLostItsTimeToAStallIsAnsweredInTime` in `internal/harness/sim`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
-**How it showed.** In [C14](../../bench/checks.md) an advisory lock was granted after 10.7 s. The request had been in line for 1.9 s when a
+**How it showed.** In [C14](../runs/checks.md) an advisory lock was granted after 10.7 s. The request had been in line for 1.9 s when a
 site was lost beside one with slow disks. The next epoch began 6.9 s later, and the commit then took 1.9 s.
 
 **Cause.** At that time each part of a request had [its own deadline](advisory-lock-answers-late-in-a-stall.md). The fix for that gave up a

@@ -1,7 +1,7 @@
 # A simple query that shows a result before its `COPY FROM STDIN` can get 40001
 
 - **Kind:** promise
-- **State:** open
+- **State:** limit
 - **Test:** `TestQueryThatShowsARowBeforeItsCopyGetsNoConflict` in `internal/sql/session`
 - **Found by:** the outside review of 0f3ed47
 

@@ -1,7 +1,7 @@
 # A flood of TLS handshakes keeps out most new clients of its own address
 
 - **Kind:** promise
-- **State:** open
+- **State:** limit
 - **Test:** `TestClientsGetInDuringAFloodFromTheirOwnAddress` in `internal/transport/listen`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 

@@ -6,7 +6,7 @@
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** An outside checker emptied each site in turn, after six minutes at 3,000 requests a second. After the third, the cluster
-was not healthy within its limit of a minute ([R18](../../bench/checks.md)). No commit was lost.
+was not healthy within its limit of a minute ([R18](../runs/checks.md)). No commit was lost.
 
 **Cause.** It came with [the fix that has healthy wait for history](removal-loses-history.md). A log was fetched in pieces of 512 KiB that
 each took a round trip, from one holder, and at no more than 5 MB a second.

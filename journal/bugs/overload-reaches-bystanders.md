@@ -9,9 +9,9 @@
 
 - A surge just after a fail-over was not refused, for up to two minutes.
 - As a surge begins, a fare can take just over the 300 ms that `TestASurgeIsRefusedForABusyAdjudicator` allows: 307 ms with one of five seeds.
-- TPC-C on 10 warehouses, at 5,000 a second, [waited 11 s](../../bench/tpc.md) and more. That is the time for which its clients retry refusals: at 9,000 a second, on ten
+- TPC-C on 10 warehouses, at 5,000 a second, [waited 11 s](../runs/tpc.md) and more. That is the time for which its clients retry refusals: at 9,000 a second, on ten
   cores, it had a p99 of 11.7 s, and under 0.3 s for payments if they did not retry. But `peak` beside it waited up to 0.9 s, and had 1,540 refusals in 15 s.
-- `caps` was [not normal 30 s after a surge](../../bench/overload/README.md).
+- `caps` was [not normal 30 s after a surge](../runs/overload.md).
 
 **Cause.** Admission took any queue after a hand-off for a backlog, which drains fastest if nothing is refused. And it needs some time to find a culprit.
 With 10 warehouses nearly every new order is run again by the adjudicator's one thread. A refusal of `caps` costs nearly as much as a commit, so it is held back, and clients queue up.

@@ -6,7 +6,7 @@
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** In `tidewater check --duration 10m --seed 202 --placement spread`, which [failed in 7 of 35
-faults](../../bench/checks.md), with waits of up to 9.9 s. Seed 201, under `auto`, passes. These runs of 202 were made while the fixes below
+faults](../runs/checks.md), with waits of up to 9.9 s. Seed 201, under `auto`, passes. These runs of 202 were made while the fixes below
 went in, on ten cores of their own and a disk that others kept busy. None was repeated.
 
 | with | faults | over their limit |
@@ -17,7 +17,7 @@ went in, on ten cores of their own and a disk that others kept busy. None was re
 | and the rest, but for a site's votes | 39 | a cut that moved, for 11.6 s; hot rows for 2.0 and 2.6 s |
 | all | 41 | none. But hot rows waited 1.8 s of their 2, and nothing was changed for the two waits above |
 
-[Later runs](../../bench/checks.md) of 202 failed in 2 of 41 faults at fe7761b, and in 1 of 42 at 2e09a3e, where the load waited for 2.04 s.
+[Later runs](../runs/checks.md) of 202 failed in 2 of 41 faults at fe7761b, and in 1 of 42 at 2e09a3e, where the load waited for 2.04 s.
 A pause of 2.3 s under `empty-disk` with two nodes a site, seen before these fixes, did not recur in eight trials. Its cause is not known.
 
 **Cause.** There is no single one. Mended are [a backlog under `spread`](spread-backlog-grows-in-a-fault.md), [borrowed
@@ -31,7 +31,7 @@ s, in which one request met a gathering of a table and then a fail-over, and for
 needed](slow-lease-goes-to-another-transaction.md). That is mended, and so is [a second lease after a
 hand-off](hand-off-renews-an-idle-lease.md). But a true retry of a slow client may keep a row for 4 s with no fault at all, under either
 placement, and the check counts that if a fault is in force. At 30,000 commits a second, the return of a node after a power loss once
-[paused the others for 3.5 s](../../bench/faults.md), which has not been looked into.
+[paused the others for 3.5 s](../runs/faults.md), which has not been looked into.
 
 **Fix.** `TestPausesKeepTheirLimits` holds real processes to the limits in four faults under `auto`. In two under `spread` it reports a long
 pause as this bug, and so do the two tests above, which share their cores. Two more ways were weighed, and not taken. Of the 70 hand-offs in

@@ -1,7 +1,7 @@
 # A read can see a commit whose writer never got its acknowledgement
 
 - **Kind:** promise
-- **State:** open
+- **State:** limit
 - **Test:** `TestReadSeesOnlyAcknowledgedCommits` in `internal/server/pgwire`
 - **Found by:** the outside review of 0f3ed47
 

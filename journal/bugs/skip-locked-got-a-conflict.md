@@ -5,7 +5,7 @@
 - **Test:** `TestNamesDoNotShareTheirConflicts` in `internal/sql/engine`; also `TestDefinitionsTakeNoRoom`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
-**How it showed.** Once, in [C12](../../bench/checks.md). A serializable transaction locked a row of `check_turns`, wrote it at once, and
+**How it showed.** Once, in [C12](../runs/checks.md). A serializable transaction locked a row of `check_turns`, wrote it at once, and
 was refused. Nobody else wrote that row. Another client had just created a table of its own.
 
 **Cause.** A definition was a 16-bit hash of its name, and the name of that table's primary key, `checked_myivln5j_55_pkey`, had the same

@@ -1,7 +1,7 @@
 # At a site that is cut off, a clock that runs slow stretches max_staleness
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** limit
 - **Test:** `TestStaleReadIsBoundedThoughTheClockRunsSlow` in `test/e2e`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 

@@ -18,7 +18,7 @@ import (
 )
 
 // Clients that go to their site's next node when they are told 57P01 get no other error, and each of
-// their requests takes effect once. The pause is only logged: bench/README.md has measured ones.
+// their requests takes effect once. The pause is only logged: journal/runs/lab.md has measured ones.
 func TestRollingRestart(t *testing.T) {
 	l := labtest.Up(t, labtest.Options(2))
 	const clients = 12

@@ -19,8 +19,9 @@ const bugsDir = root + "/journal/bugs"
 
 var (
 	// bugKinds are in the order of their harm.
-	bugKinds  = []string{"lost data", "wrong answer", "security", "hang", "promise", "test"}
-	bugStates = []string{"open", "mended", "not a bug"}
+	bugKinds = []string{"lost data", "wrong answer", "security", "hang", "promise", "test"}
+	// A limit is a bug that no design can mend.
+	bugStates = []string{"open", "limit", "mended", "not a bug"}
 	bugHead   = regexp.MustCompile(`^# (.+)\n\n- \*\*Kind:\*\* (.+)\n- \*\*State:\*\* (.+)\n- \*\*Test:\*\* ((?:.+\n)+)- \*\*Found by:\*\* .+\n`)
 )
 
@@ -72,11 +73,17 @@ func TestBugsNameTestsThatExist(t *testing.T) {
 
 func TestOpenBugsAreMarkedAndListed(t *testing.T) {
 	marked := captured(t, `knownbug\.(?:Always|Sometimes)\(t, "([^"]+)"`)
-	issues := readFile(t, root+"/docs/known-issues.md")
+	pages := map[string]string{"open": readFile(t, root+"/docs/known-issues.md")}
+	_, limits, _ := strings.Cut(readFile(t, root+"/docs/promises.md"), "\n## Limits of the promises\n")
+	pages["limit"], _, _ = strings.Cut(limits, "\n## ")
 	for _, b := range readBugs(t) {
-		open, hasMark, listed := b.state == "open", slices.Contains(marked, b.name), strings.Contains(issues, "journal/bugs/"+b.name+".md")
-		if hasMark != open || listed != open {
-			t.Errorf("the bug %s is %s; a test is expected to fail for it: %v; it is in docs/known-issues.md: %v", b.name, b.state, hasMark, listed)
+		if hasMark := slices.Contains(marked, b.name); hasMark != (b.state == "open" || b.state == "limit") {
+			t.Errorf("the state of the bug %s is %q; a test is expected to fail for it: %v", b.name, b.state, hasMark)
+		}
+		for state, page := range pages {
+			if listed := strings.Contains(page, "journal/bugs/"+b.name+".md"); listed != (b.state == state) {
+				t.Errorf("the state of the bug %s is %q; docs/ lists it as %q: %v", b.name, b.state, state, listed)
+			}
 		}
 		marked = slices.DeleteFunc(marked, func(name string) bool { return name == b.name })
 	}

@@ -23,9 +23,11 @@ const root = "../.."
 // import from its own folder and from those below. So the database cannot import its harness.
 var layers = []string{"harness", "server", "sql", "txn", "control", "adjudicator", "storage", "transport", "base"}
 
-// sources returns the module's Go files by their path from its root. Reading them also tells the
+func sources(t *testing.T) map[string][]byte { return files(t, ".go") }
+
+// files returns the module's files of one kind, by their path from its root. Reading them also tells the
 // test cache what these tests depend on.
-func sources(t *testing.T) map[string][]byte {
+func files(t *testing.T, extension string) map[string][]byte {
 	files := map[string][]byte{}
 	module := os.DirFS(root)
 	err := fs.WalkDir(module, ".", func(path string, entry fs.DirEntry, err error) error {
@@ -33,13 +35,13 @@ func sources(t *testing.T) map[string][]byte {
 		case err != nil:
 		case entry.IsDir() && slices.Contains([]string{".git", "node_modules", "testdata"}, entry.Name()):
 			return fs.SkipDir
-		case filepath.Ext(path) == ".go":
+		case filepath.Ext(path) == extension:
 			files[path], err = fs.ReadFile(module, path)
 		}
 		return err
 	})
 	if err != nil || len(files) == 0 {
-		t.Fatalf("found %d Go files, with %v", len(files), err)
+		t.Fatalf("found %d files that end in %s, with %v", len(files), extension, err)
 	}
 	return files
 }
@@ -52,8 +54,11 @@ func TestFormat(t *testing.T) {
 	}
 }
 
-func TestVet(t *testing.T)          { runGo(t, "vet", "./...") }
-func TestStaticcheck(t *testing.T)  { runGo(t, "tool", "staticcheck", "./...") }
+// allTags brings in the tests that need PostgreSQL, its clients or a quiet machine.
+const allTags = "-tags=postgres,clients,quiet"
+
+func TestVet(t *testing.T)          { runGo(t, "vet", allTags, "./...") }
+func TestStaticcheck(t *testing.T)  { runGo(t, "tool", "staticcheck", allTags, "./...") }
 func TestModuleIsTidy(t *testing.T) { runGo(t, "mod", "tidy", "-diff") }
 
 func runGo(t *testing.T, args ...string) {
@@ -61,6 +66,7 @@ func runGo(t *testing.T, args ...string) {
 		t.Skip("it loads every package and its dependencies")
 	}
 	sources(t)
+	files(t, ".mod")
 	cmd := exec.Command("go", args...)
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {

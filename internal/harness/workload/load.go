@@ -32,13 +32,13 @@ type Load struct {
 	// Replay sets tidewater.replay on each connection.
 	//
 	// It is off, as for any client. Set it for interactive loads: with ForUpdate, TPC-C then made about 1,790 a second, with 1%
-	// retried (5426e81, bench/tpc.md). Its own share of that was not measured. See journal/replay.md.
+	// retried (5426e81, journal/runs/tpc.md). Its own share of that was not measured. See journal/replay.md.
 	Replay bool `json:"replay,omitempty"`
 
 	// Each of the rest belongs to some applications only. LoadsHelp says which.
 	//
 	// ForUpdate, Interactive and Range choose another way to write the same application, and are off so that it runs in its
-	// plainest. Set them to measure locks, round trips, or a scan that writes. bench/tpc.md and bench/contention.md have figures;
+	// plainest. Set them to measure locks, round trips, or a scan that writes. journal/runs/tpc.md and journal/runs/contention.md have figures;
 	// see journal/loads.md.
 	ForUpdate   bool  `json:"for_update,omitempty"`
 	Interactive bool  `json:"interactive,omitempty"`

@@ -34,13 +34,13 @@ type Plan struct {
 	// StormClients adds a storm on the first StormCards fleet cards to any workload. Storm alone
 	// defaults to 3,000 clients, and any storm to all the fleet cards.
 	//
-	// It is off since Ferrolink's peak has no storm. Set it to measure contention, as in bench/contention.md and
+	// It is off since Ferrolink's peak has no storm. Set it to measure contention, as in journal/runs/contention.md and
 	// journal/wait-queue.md.
 	StormClients int   `json:"storm_clients"`
 	StormCards   int64 `json:"storm_cards"`
 	// StormForUpdate has the storm lock each card as it reads it.
 	//
-	// On one card that took 1 attempt in place of 2, at the same 11 commits a second (7c52fc8, bench/contention.md). It is off so
+	// On one card that took 1 attempt in place of 2, at the same 11 commits a second (7c52fc8, journal/runs/contention.md). It is off so
 	// that the storm tests retries; set it to test locks. See journal/wait-queue.md.
 	StormForUpdate bool `json:"storm_for_update,omitempty"`
 	// Loads run beside the workload.

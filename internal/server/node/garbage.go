@@ -15,7 +15,7 @@ const heapSlack = 384 << 20
 // paceCollector keeps heapSlack in force, unless the operator has set GOGC.
 //
 // A higher GOGC trades memory for fewer collections, but has shown no gain: at 150,000 a second, GOGC=1000 took the sites' p99
-// from 113/115/152 ms to 184/369/210 (7f44ec1, bench/machines.md). So leave it unset, but to experiment. See journal/full-size.md.
+// from 113/115/152 ms to 184/369/210 (7f44ec1, journal/runs/machines.md). So leave it unset, but to experiment. See journal/full-size.md.
 func paceCollector(ctx context.Context) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	for os.Getenv("GOGC") == "" {

@@ -24,7 +24,7 @@ type Security struct {
 	//
 	// That keeps strangers from reading traffic, or from joining as a node. It is off because the operator must first make the
 	// certificates. Turn it on for any node that listens beyond loopback. With Password, a commit took 258 and 239 µs in place of
-	// 229 and 227 (fac0a9d, bench/README.md), and later 183 to 191 (c72bb15, journal/wake-ups.md). The switch has no journal entry
+	// 229 and 227 (fac0a9d, journal/runs/lab.md), and later 183 to 191 (c72bb15, journal/wake-ups.md). The switch has no journal entry
 	// of its own; see docs/runbook.md.
 	Certs string
 	// Password is the superuser's. With it, every client must log in.
@@ -35,7 +35,7 @@ type Security struct {
 	// Insecure lets a node that lacks either listen beyond loopback.
 	//
 	// That saves making certificates and a password, and the CPU that is given at Certs. It is off so that no node is left open by
-	// mistake. Turn it on only for a trial on a network where everyone is trusted, as in bench/machines.md. It has no journal
+	// mistake. Turn it on only for a trial on a network where everyone is trusted, as in journal/runs/machines.md. It has no journal
 	// entry.
 	Insecure bool
 }

@@ -141,7 +141,7 @@ var definitions = index([]definition{
 	{"tidewater.max_staleness", "0", false, duration(func(in *settings) *time.Duration { return &in.maxStaleness })},
 	// replay runs an interactive transaction that conflicts again at COMMIT, in place of 40001. Without it a hot row takes about
 	// 12 such transactions a second. With it, pgbench's tpcb-like on two branches made 1,942 to 2,272 a second, of which at most
-	// 0.2% were retried (5426e81, bench/tpc.md); that run was not repeated without it. It is off because it surprises: two
+	// 0.2% were retried (5426e81, journal/runs/tpc.md); that run was not repeated without it. It is off because it surprises: two
 	// transactions that overlap on a row can both commit, the later one at a new start_ts. A connection must also keep its
 	// statements until COMMIT. Turn it on where clients change a hot row without reading it first. See journal/replay.md.
 	{"tidewater.replay", "off", false, func(in *settings, v string) (_ string, err error) {

@@ -18,7 +18,7 @@ So on the same machines **a commit takes a fifth more CPU than at 4d04225**, and
 to its neighbours, and in 4d04225's a central one did. Two more runs, one each of 4d04225 and 16128fe, have no result, as most generators started before the cards were loaded.
 
 **With faults it is not held, because of a silent node at east.** One run of 864979d had six faults, 25 to 30 s apart, with 48,000 connections and `--hedge 200ms`.
-Its p99 was 1,950 / 295 / 285. The longest wait is the [pause](../docs/ferrolink.md#rules-of-measurement). A second's p99 is of all a site's clients, those of the struck node too.
+Its p99 was 1,950 / 295 / 285. The longest wait is the [pause](../../docs/ferrolink.md#rules-of-measurement). A second's p99 is of all a site's clients, those of the struck node too.
 
 | fault | longest wait | worst second's p99 | |
 | --- | --- | --- | --- |
@@ -30,7 +30,7 @@ Its p99 was 1,950 / 295 / 285. The longest wait is the [pause](../docs/ferrolink
 | the adjudicator is 60 ms slow for 15 s | 457 | 342 / 330 / 338 | **its role did not move**, and central's p99 stayed near 300 |
 
 Within two seconds of each silence at east, nodes at all three sites began to refuse requests with 53000, and went on until the lost one was back. The run had 1.2 million refusals.
-Both times the adjudicator's node was the first to refuse. In the first, two east servers that we looked at used at most 4.9 of their 8 cores. [The journal](../journal/late-stores.md) has the likely cause.
+Both times the adjudicator's node was the first to refuse. In the first, two east servers that we looked at used at most 4.9 of their 8 cores. [The journal](../late-stores.md) has the likely cause.
 
 **The simulator** ran seeds 1,000,000 to 2,023,999 of 16128fe on such machines: 1,023,956 were clean, and **44 failed**.
 
@@ -44,9 +44,9 @@ Both times the adjudicator's node was the first to refuse. In the first, two eas
 ## With one voter a site
 
 The rest of this page is of earlier versions.
-[Ferrolink](../docs/ferrolink.md) with 60 million cards. Waits are in ms, as east / central / west; the floors are 70 / 70 / 110, so
+[Ferrolink](../../docs/ferrolink.md) with 60 million cards. Waits are in ms, as east / central / west; the floors are 70 / 70 / 110, so
 the targets for p99 are 110 / 110 / 150. Every run passed its audit, but for those listed [at the end](#runs-without-a-result).
-[The journal](../journal/full-size.md) tells what these runs changed.
+[The journal](../full-size.md) tells what these runs changed.
 
 | aim | result | |
 | --- | --- | --- |
@@ -92,7 +92,7 @@ tidewater workload audit --url "$URLS" --json *.record > result.json
 go run -C bench/plot .
 ```
 
-In fault runs every generator sent for all sites, without `--stay` and `--site`. Each file in [`data`](data) has its run's rate, connections
+In fault runs every generator sent for all sites, without `--stay` and `--site`. Each file in [`data`](../../bench/data) has its run's rate, connections
 and seed. We added the commit, and took out addresses and unused series.
 
 ## Loading
@@ -101,9 +101,9 @@ Twelve servers took 33 to 49 s, 17 took 29 to 37 s, and 24 took 26 s. Six took 5
 
 ## Thirty minutes at peak
 
-![thirty minutes](plots/peak-for-30-minutes.png)
+![thirty minutes](../../bench/plots/peak-for-30-minutes.png)
 
-Twelve servers (5 / 4 / 3), 22,000 connections, 8054d40, [one run](data/seconds/peak-for-30-minutes.json). **Held, but on target only at east.** All 270 million requests succeeded.
+Twelve servers (5 / 4 / 3), 22,000 connections, 8054d40, [one run](../../bench/data/seconds/peak-for-30-minutes.json). **Held, but on target only at east.** All 270 million requests succeeded.
 
 | | p50 | p99 | p99.9 | longest |
 | --- | --- | --- | --- | --- |
@@ -133,11 +133,11 @@ At 150,000 a second. For 48 cores, twelve servers were confined by `taskset` to 
 
 | cores | a second | seconds | commit | p50 | p99 | µs of CPU | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 48, as 6 machines | [150,000](data/load/machines-peak/Tidewater_on_6/150000-c.json) | 60 | 3fefd4c | 114 / 103 / 128 | 340 / 154 / 160 | 131 | not held |
-| 48 | [150,000](data/machines/48-cores-a.json) | 180 | 3fefd4c | 89 / 90 / 125 | 110 / 196 / 762 | 122 | not held |
-| 48 | [150,000](data/machines/48-cores-b.json) | 180 | 3fefd4c | 86 / 88 / 128 | 137 / 108 / 143 | 122 | held |
-| 72, as 9 machines | [150,000](data/machines/72-cores.json) | 180 | 3fefd4c | 88 / 88 / 126 | 171 / 293 / 1,384 | 119 | not held |
-| 96 | [150,000](data/load/machines-peak/Tidewater_on_12/150000-b.json) | 180 | 3fefd4c | 86 / 86 / 126 | 95 / 99 / 136 | 136 | **on target** |
+| 48, as 6 machines | [150,000](../../bench/data/load/machines-peak/Tidewater_on_6/150000-c.json) | 60 | 3fefd4c | 114 / 103 / 128 | 340 / 154 / 160 | 131 | not held |
+| 48 | [150,000](../../bench/data/machines/48-cores-a.json) | 180 | 3fefd4c | 89 / 90 / 125 | 110 / 196 / 762 | 122 | not held |
+| 48 | [150,000](../../bench/data/machines/48-cores-b.json) | 180 | 3fefd4c | 86 / 88 / 128 | 137 / 108 / 143 | 122 | held |
+| 72, as 9 machines | [150,000](../../bench/data/machines/72-cores.json) | 180 | 3fefd4c | 88 / 88 / 126 | 171 / 293 / 1,384 | 119 | not held |
+| 96 | [150,000](../../bench/data/load/machines-peak/Tidewater_on_12/150000-b.json) | 180 | 3fefd4c | 86 / 86 / 126 | 95 / 99 / 136 | 136 | **on target** |
 
 So **the fewest that we saw on target were 96**, and six machines are too few. The other three runs met a time of many stalls between generators and
 servers. Their median second had a p99 of at most 101 / 103 / 139, so we think that 48 cores would do on a steadier network, but have not shown it.
@@ -148,27 +148,27 @@ clients. That size held peak with central down and with east down. Fifteen (7 / 
 
 ## More servers
 
-![wait against load](plots/machines-peak.png)
+![wait against load](../../bench/plots/machines-peak.png)
 
 | servers | a second | seconds | commit | p50 | p99 | µs of CPU | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 3 | [45,000](data/load/machines-peak/Tidewater_on_3/45000.json) | 180 | c72bb15 | 82 / 81 / 121 | 95 / 93 / 130 | 146 | **on target** |
-| 3 | [55,000](data/load/machines-peak/Tidewater_on_3/55000.json) | 180 | c72bb15 | 83 / 83 / 123 | 97 / 97 / 136 | 147 | **on target** |
-| 3 | [80,000](data/load/machines-peak/Tidewater_on_3/80000.json) | 40 | c72bb15 | 97 / 97 / 133 | 179 / 178 / 195 | 168 | held |
-| 6 | [80,000](data/load/machines-peak/Tidewater_on_6/80000.json) | 180 | c72bb15 | 86 / 86 / 126 | 99 / 97 / 152 | 137 | held |
-| 6 | [90,000](data/load/machines-peak/Tidewater_on_6/90000-a.json) | 180 | c72bb15 | 88 / 86 / 127 | 108 / 104 / 234 | 141 | held |
-| 6 | [90,000](data/load/machines-peak/Tidewater_on_6/90000-b.json) | 180 | 3fefd4c | 87 / 86 / 124 | 100 / 99 / 134 | 123 | **on target** |
-| 6 | [105,000](data/load/machines-peak/Tidewater_on_6/105000.json) | 180 | 3fefd4c | 88 / 87 / 124 | 121 / 101 / 136 | 125 | held |
-| 6 | [150,000](data/load/machines-peak/Tidewater_on_6/150000-a.json) | 60 | c72bb15 | 106 / 98 / 131 | 179 / 140 / 532 | 133 | not held |
-| 6 | [150,000](data/load/machines-peak/Tidewater_on_6/150000-b.json) | 60 | c72bb15 | 125 / 106 / 131 | 676 / 162 / 168 | 135 | not held |
-| 6 | [150,000](data/load/machines-peak/Tidewater_on_6/150000-c.json) | 60 | 3fefd4c | 114 / 103 / 128 | 340 / 154 / 160 | 131 | not held |
-| 12 | [150,000](data/load/machines-peak/Tidewater_on_12/150000-a.json) | 60 | d4afa61 | 91 / 94 / 130 | 104 / 108 / 143 | 165 | **on target** |
-| 12 | [150,000](data/load/machines-peak/Tidewater_on_12/150000-b.json) | 180 | 3fefd4c | 86 / 86 / 126 | 95 / 99 / 136 | 136 | **on target** |
-| 12 | [190,000](data/load/machines-peak/Tidewater_on_12/190000.json) | 180 | 3fefd4c | 88 / 88 / 130 | 1,483 / 131 / 803 | 114 | not held |
-| 12 | [280,000](data/load/machines-peak/Tidewater_on_12/280000.json) | 40 | 3fefd4c | 93 / 98 / 138 | 113 / 162 / 195 | 129 | held |
-| 24 | [320,000](data/load/machines-peak/Tidewater_on_24/320000.json) | 180 | 3fefd4c | 89 / 90 / 128 | 188 / 110 / 268 | 123 | held |
-| 24 | [400,000](data/load/machines-peak/Tidewater_on_24/400000.json) | 180 | 3fefd4c | 93 / 92 / 142 | 118 / 110 / 181 | 124 | held |
-| 24 | [520,000](data/load/machines-peak/Tidewater_on_24/520000.json) | 40 | 3fefd4c | 103 / 104 / 143 | 238 / 243 / 250 | 117 | held |
+| 3 | [45,000](../../bench/data/load/machines-peak/Tidewater_on_3/45000.json) | 180 | c72bb15 | 82 / 81 / 121 | 95 / 93 / 130 | 146 | **on target** |
+| 3 | [55,000](../../bench/data/load/machines-peak/Tidewater_on_3/55000.json) | 180 | c72bb15 | 83 / 83 / 123 | 97 / 97 / 136 | 147 | **on target** |
+| 3 | [80,000](../../bench/data/load/machines-peak/Tidewater_on_3/80000.json) | 40 | c72bb15 | 97 / 97 / 133 | 179 / 178 / 195 | 168 | held |
+| 6 | [80,000](../../bench/data/load/machines-peak/Tidewater_on_6/80000.json) | 180 | c72bb15 | 86 / 86 / 126 | 99 / 97 / 152 | 137 | held |
+| 6 | [90,000](../../bench/data/load/machines-peak/Tidewater_on_6/90000-a.json) | 180 | c72bb15 | 88 / 86 / 127 | 108 / 104 / 234 | 141 | held |
+| 6 | [90,000](../../bench/data/load/machines-peak/Tidewater_on_6/90000-b.json) | 180 | 3fefd4c | 87 / 86 / 124 | 100 / 99 / 134 | 123 | **on target** |
+| 6 | [105,000](../../bench/data/load/machines-peak/Tidewater_on_6/105000.json) | 180 | 3fefd4c | 88 / 87 / 124 | 121 / 101 / 136 | 125 | held |
+| 6 | [150,000](../../bench/data/load/machines-peak/Tidewater_on_6/150000-a.json) | 60 | c72bb15 | 106 / 98 / 131 | 179 / 140 / 532 | 133 | not held |
+| 6 | [150,000](../../bench/data/load/machines-peak/Tidewater_on_6/150000-b.json) | 60 | c72bb15 | 125 / 106 / 131 | 676 / 162 / 168 | 135 | not held |
+| 6 | [150,000](../../bench/data/load/machines-peak/Tidewater_on_6/150000-c.json) | 60 | 3fefd4c | 114 / 103 / 128 | 340 / 154 / 160 | 131 | not held |
+| 12 | [150,000](../../bench/data/load/machines-peak/Tidewater_on_12/150000-a.json) | 60 | d4afa61 | 91 / 94 / 130 | 104 / 108 / 143 | 165 | **on target** |
+| 12 | [150,000](../../bench/data/load/machines-peak/Tidewater_on_12/150000-b.json) | 180 | 3fefd4c | 86 / 86 / 126 | 95 / 99 / 136 | 136 | **on target** |
+| 12 | [190,000](../../bench/data/load/machines-peak/Tidewater_on_12/190000.json) | 180 | 3fefd4c | 88 / 88 / 130 | 1,483 / 131 / 803 | 114 | not held |
+| 12 | [280,000](../../bench/data/load/machines-peak/Tidewater_on_12/280000.json) | 40 | 3fefd4c | 93 / 98 / 138 | 113 / 162 / 195 | 129 | held |
+| 24 | [320,000](../../bench/data/load/machines-peak/Tidewater_on_24/320000.json) | 180 | 3fefd4c | 89 / 90 / 128 | 188 / 110 / 268 | 123 | held |
+| 24 | [400,000](../../bench/data/load/machines-peak/Tidewater_on_24/400000.json) | 180 | 3fefd4c | 93 / 92 / 142 | 118 / 110 / 181 | 124 | held |
+| 24 | [520,000](../../bench/data/load/machines-peak/Tidewater_on_24/520000.json) | 40 | 3fefd4c | 103 / 104 / 143 | 238 / 243 / 250 | 117 | held |
 
 On target for three minutes: 55,000 a second on three servers, 90,000 on six (once in two runs) and 150,000 on twelve. Those are the highest that passed, and not limits that we
 closed in on. The next steps up, 105,000 on six and 190,000 on twelve, and 320,000 on 24, were on target in their median second, and missed through stalls
@@ -183,27 +183,27 @@ first at 90,000 had a west machine that stalled, which we then replaced. The 24 
 | 24 | 520,000, the most tried | At 400,000, west's five machines. At 520,000, the adjudicator: every node's wait for an outcome had grown by about 14 ms, and a few requests were refused. Its one thread was 92% busy. |
 
 A million a second would take about 45 such servers for the clients, and an adjudicator twice as fast. More adjudicators do not give that;
-[the journal](../journal/one-adjudicator.md#what-a-million-a-second-would-take) says what might.
+[the journal](../one-adjudicator.md#what-a-million-a-second-would-take) says what might.
 
 ## Faults at peak
 
 The recommended 17 servers, 150,000 a second, 72,000 connections. With central down, east's 114,000 requests a second wait 170 ms each, so
 48,000 connections would hardly do. A machine that loses power is first cut off, so that it falls silent, and its unsynced writes are dropped.
 A load is "held again" from the last second in which some site's p99 was 300 ms or more, up to the next event in the file's name
-([rule 7](../docs/ferrolink.md#rules-of-measurement)). The backlog is gone much sooner, with the first second that is held. But each later change of epoch, and each stall of
+([rule 7](../../docs/ferrolink.md#rules-of-measurement)). The backlog is gone much sooner, with the first second that is held. But each later change of epoch, and each stall of
 the network, costs a second or two with a p99 of 300 to 1,500 ms, and the data cannot tell which of those the fault caused.
 
 ### Machines
 
-![two machines lose power](plots/two-machines-lose-power.png)
+![two machines lose power](../../bench/plots/two-machines-lose-power.png)
 
 The adjudicator's machine loses power at about 20 s, and is started again at 90. An east machine loses power at about 130 s, and a new, empty one takes its name at 195.
 
 | | central's nodes without clients | the adjudicator: pause, and as the check saw it | backlog gone; held again | the east machine: its own clients' wait; held again | the empty one caught up in |
 | --- | --- | --- | --- | --- | --- |
-| [51841bd](plots/two-machines-lose-power.png) | 2 | 3.6 s; **2.107 s** | 6 s; 50 s | 2.4 s; 50 s | 57 s |
-| [8054d40](plots/two-machines-lose-power-with-no-spare.png) | 1 | 2.1 s; 1.872 s | 6 s; 40 s | 2.4 s; 43 s | 55 s, the last 9 without load |
-| [bdc8973](plots/two-machines-lose-power-first-try.png) | 1 | 2.4 s; no check | 5 s; 32 s | 2.4 s; 33 s | not timed |
+| [51841bd](../../bench/plots/two-machines-lose-power.png) | 2 | 3.6 s; **2.107 s** | 6 s; 50 s | 2.4 s; 50 s | 57 s |
+| [8054d40](../../bench/plots/two-machines-lose-power-with-no-spare.png) | 1 | 2.1 s; 1.872 s | 6 s; 40 s | 2.4 s; 43 s | 55 s, the last 9 without load |
+| [bdc8973](../../bench/plots/two-machines-lose-power-first-try.png) | 1 | 2.4 s; no check | 5 s; 32 s | 2.4 s; 33 s | not timed |
 
 Noticing takes 0.75 s, and sealing the log 0.6 to 0.9 s. The 3.6 s were at one node, and most had 1.8 to 2.3. Of the 2.4 s that a lost
 machine's clients wait, 2 are their own patience; the check's pause at the other nodes was 0.9 s (8054d40). Until the repair, a site that lacks a store borrows rows, and its p99 is about 175.
@@ -211,15 +211,15 @@ Afterwards p99 by the second was mostly 100 to 120 at east and central if the ne
 
 ### Sites
 
-![central and east are cut off](plots/central-and-east-are-cut-off.png)
+![central and east are cut off](../../bench/plots/central-and-east-are-cut-off.png)
 
 Central is cut off at 20 s and east later, each for 25 to 45 s. We did not destroy a site here.
 
 | | servers | pause at west; at most, at east | without central: backlog gone, held again; p99 at east / west | without east: the same; p99 at central / west |
 | --- | --- | --- | --- | --- |
-| [d4afa61](plots/central-and-east-are-cut-off.png) | 17 | 2.6 s; 3.1 s | 14 s, 24 s; about 210 / 195 | 6 s, 23 s; about 185 / 160 |
-| [7f44ec1](plots/central-and-east-are-cut-off-second-try.png) | 17 | 3.5 s; 3.8 s | both 43 s, as a node with clients adjudicated | 6 s, 23 s; about 175 / 165 |
-| [e05fb8d](plots/central-and-east-are-cut-off-first-try.png) | 15 | 2.4 s; 6.0 s | 18 s, 31 s; about 225 / 235 | 16 s, 24 s, as the cut ended; about 245 / 290 |
+| [d4afa61](../../bench/plots/central-and-east-are-cut-off.png) | 17 | 2.6 s; 3.1 s | 14 s, 24 s; about 210 / 195 | 6 s, 23 s; about 185 / 160 |
+| [7f44ec1](../../bench/plots/central-and-east-are-cut-off-second-try.png) | 17 | 3.5 s; 3.8 s | both 43 s, as a node with clients adjudicated | 6 s, 23 s; about 175 / 165 |
+| [e05fb8d](../../bench/plots/central-and-east-are-cut-off-first-try.png) | 15 | 2.4 s; 6.0 s | 18 s, 31 s; about 225 / 235 | 16 s, 24 s, as the cut ended; about 245 / 290 |
 
 These runs kept one longest wait for each node, and every node but west's was itself cut off at some time. So for east, the pause of central's cut cannot be
 told from the waits of its own, and for central nothing is known. The requests that left central waited up to 5.2, 5.9 and 3.9 s in all.
@@ -230,11 +230,11 @@ machine at east has 19,000 requests a second, a few thousand more than it can ta
 
 ### The others
 
-**Every machine loses power** ([plot](plots/all-machines-lose-power.png); c72bb15). All were cut off from each other at 20 s, lost their power in turn, and were started at 32 s. Commits
+**Every machine loses power** ([plot](../../bench/plots/all-machines-lose-power.png); c72bb15). All were cut off from each other at 20 s, lost their power in turn, and were started at 32 s. Commits
 resumed 11 s later, and the backlog was gone after another 26. The audit found all that was acknowledged. 4.1% of the run's requests failed, as the
 generators give up after 30 s, and queue no more than 20 s of traffic.
 
-**A disk turns slow, and clocks step** ([plot](plots/slow-disk-and-wrong-clocks.png); 8054d40).
+**A disk turns slow, and clocks step** ([plot](../../bench/plots/slow-disk-and-wrong-clocks.png); 8054d40).
 
 | at | fault | then |
 | --- | --- | --- |
@@ -242,7 +242,7 @@ generators give up after 30 s, and queue no more than 20 s of traffic.
 | 75 s | the new adjudicator's clock goes back 5 s | it is fenced and its role moves; the backlog was gone in 3 s, and the load held again after 17 |
 | 125 s | an east node's clock goes on 5 s | it is fenced and its clients move; p99 stayed under 300 ms for 15 s, but passed it in three later seconds, the last after 37 |
 
-**A machine joins each site** at 20 s, by `tidewater member add` ([plot](plots/machines-added-and-removed.png); c72bb15). They had their shares after 29, 38 and 51 s. East's, which had no clients, was
+**A machine joins each site** at 20 s, by `tidewater member add` ([plot](../../bench/plots/machines-added-and-removed.png); c72bb15). They had their shares after 29, 38 and 51 s. East's, which had no clients, was
 then drained in 14 s, and removed. No client saw an error, and the longest wait was 645 ms. The run was held, with a p99 of 142 / 143 / 189.
 
 ### Histories
@@ -265,7 +265,7 @@ tidewater check --dir DIR --faults none --no-feed --clients 6 --duration 165s --
 
 ## Beside PostgreSQL 15
 
-These runs are of 0930668 and before; three servers have since held 80,000. Three machines of the same size, started by [`bench/postgres`](postgres): the primary at central, and a commit waits for either standby.
+These runs are of 0930668 and before; three servers have since held 80,000. Three machines of the same size, started by [`bench/postgres`](../../bench/postgres): the primary at central, and a commit waits for either standby.
 All clients use the primary, so east's and west's generators ran at their own sites, on the standbys' machines, with `--site`.
 
 | on three machines | PostgreSQL | Tidewater |
@@ -281,21 +281,21 @@ process for each request in flight; we gave it up to 2,400, and tried no pooler.
 
 | workload | a second | seconds | commit | p50 | p99 | µs of CPU | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| peak | [100](data/load/machines-peak/PostgreSQL_on_3/100.json) | 60 | – | 143 / 74 / 183 | 200 / 115 / 224 | 1,901 | held |
-| peak | [200](data/load/machines-peak/PostgreSQL_on_3/200-a.json) | 30 | – | 143 / 74 / 183 | 236 / 150 / 297 | 1,750 | held |
-| peak | [200](data/load/machines-peak/PostgreSQL_on_3/200-b.json) | 60 | – | 142 / 73 / 183 | 230 / 165 / 274 | 1,683 | held |
-| peak | [300](data/load/machines-peak/PostgreSQL_on_3/300.json) | 60 | – | 142 / 73 / 183 | 346 / 322 / 387 | 1,603 | not held |
-| peak | [400](data/load/machines-peak/PostgreSQL_on_3/400.json) | 60 | – | 142 / 73 / 182 | 11,928 / 9,503 / 9,699 | 1,639 | not held |
-| peak | [500](data/load/machines-peak/PostgreSQL_on_3/500.json) | 30 | – | 142 / 73 / 182 | 16,908 / 15,729 / 14,090 | 1,829 | not held |
-| uniform | [3,000](data/load/machines-uniform/PostgreSQL_on_3/3000.json) | 40 | – | 142 / 73 / 182 | 635 / 115 / 224 | 872 | not held |
-| uniform | [5,000](data/load/machines-uniform/PostgreSQL_on_3/5000.json) | 40 | – | 144 / 75 / 185 | 199 / 120 / 234 | 802 | held |
-| uniform | [7,000](data/load/machines-uniform/PostgreSQL_on_3/7000.json) | 40 | – | 150 / 80 / 190 | 205 / 138 / 246 | 704 | held |
-| uniform | [9,000](data/load/machines-uniform/PostgreSQL_on_3/9000.json) | 40 | – | 15,270 / 5,866 / 8,585 | 23,462 / 6,455 / 14,090 | 591 | not held |
-| uniform | [10,000](data/load/machines-uniform/PostgreSQL_on_3/10000.json) | 40 | – | 17,433 / 7,864 / 10,617 | 20,316 / 8,651 / 13,107 | 521 | not held |
-| uniform, Tidewater | [7,000](data/load/machines-uniform/Tidewater_on_3/7000.json) | 40 | 0930668 | 77 / 77 / 117 | 81 / 81 / 121 | 296 | **on target** |
-| uniform, Tidewater | [60,000](data/load/machines-uniform/Tidewater_on_3/60000.json) | 40 | 0930668 | 86 / 87 / 124 | 169 / 179 / 215 | 231 | held |
+| peak | [100](../../bench/data/load/machines-peak/PostgreSQL_on_3/100.json) | 60 | – | 143 / 74 / 183 | 200 / 115 / 224 | 1,901 | held |
+| peak | [200](../../bench/data/load/machines-peak/PostgreSQL_on_3/200-a.json) | 30 | – | 143 / 74 / 183 | 236 / 150 / 297 | 1,750 | held |
+| peak | [200](../../bench/data/load/machines-peak/PostgreSQL_on_3/200-b.json) | 60 | – | 142 / 73 / 183 | 230 / 165 / 274 | 1,683 | held |
+| peak | [300](../../bench/data/load/machines-peak/PostgreSQL_on_3/300.json) | 60 | – | 142 / 73 / 183 | 346 / 322 / 387 | 1,603 | not held |
+| peak | [400](../../bench/data/load/machines-peak/PostgreSQL_on_3/400.json) | 60 | – | 142 / 73 / 182 | 11,928 / 9,503 / 9,699 | 1,639 | not held |
+| peak | [500](../../bench/data/load/machines-peak/PostgreSQL_on_3/500.json) | 30 | – | 142 / 73 / 182 | 16,908 / 15,729 / 14,090 | 1,829 | not held |
+| uniform | [3,000](../../bench/data/load/machines-uniform/PostgreSQL_on_3/3000.json) | 40 | – | 142 / 73 / 182 | 635 / 115 / 224 | 872 | not held |
+| uniform | [5,000](../../bench/data/load/machines-uniform/PostgreSQL_on_3/5000.json) | 40 | – | 144 / 75 / 185 | 199 / 120 / 234 | 802 | held |
+| uniform | [7,000](../../bench/data/load/machines-uniform/PostgreSQL_on_3/7000.json) | 40 | – | 150 / 80 / 190 | 205 / 138 / 246 | 704 | held |
+| uniform | [9,000](../../bench/data/load/machines-uniform/PostgreSQL_on_3/9000.json) | 40 | – | 15,270 / 5,866 / 8,585 | 23,462 / 6,455 / 14,090 | 591 | not held |
+| uniform | [10,000](../../bench/data/load/machines-uniform/PostgreSQL_on_3/10000.json) | 40 | – | 17,433 / 7,864 / 10,617 | 20,316 / 8,651 / 13,107 | 521 | not held |
+| uniform, Tidewater | [7,000](../../bench/data/load/machines-uniform/Tidewater_on_3/7000.json) | 40 | 0930668 | 77 / 77 / 117 | 81 / 81 / 121 | 296 | **on target** |
+| uniform, Tidewater | [60,000](../../bench/data/load/machines-uniform/Tidewater_on_3/60000.json) | 40 | 0930668 | 86 / 87 / 124 | 169 / 179 / 215 | 231 | held |
 
-![uniform](plots/machines-uniform.png)
+![uniform](../../bench/plots/machines-uniform.png)
 
 ## Trials
 
@@ -304,39 +304,39 @@ A `+` marks a build with timers or constants changed for the trial.
 
 | trial | a second | seconds | commit | p50 | p99 | µs of CPU | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| at the start | [150,000](data/machines/trials/a1.json) | 40 | fe591f3 | 98 / 102 / 129 | 130 / 132 / 150 | 184 | held |
-| cubic for clients too | [150,000](data/machines/trials/a2.json) | 40 | fe591f3 | 96 / 101 / 131 | 114 / 135 / 158 | 178 | held |
-| overload, with `--drop-refused` | [260,000](data/machines/trials/a3.json) | 30 | fe591f3 | 684 / 1,483 / 211 | never / never / never | 148 | not held |
-| amendments and compression | [150,000](data/machines/trials/a4.json) | 60 | f7fe43b | 95 / 101 / 129 | 118 / 123 / 144 | 165 | held |
-| amendments and compression | [260,000](data/machines/trials/a5.json) | 30 | f7fe43b | 115 / 131 / 145 | 219 / 248 / 231 | 149 | held |
-| amendments and compression | [150,000](data/machines/trials/a6.json) | 150 | f7fe43b | 95 / 100 / 132 | 122 / 130 / 153 | 166 | held |
-| amendments and compression | [150,000](data/machines/trials/a7.json) | 20 | f7fe43b | 102 / 104 / 132 | 130 / 134 / 153 | 184 | held |
-| by site | [150,000](data/machines/trials/a8.json) | 20 | f7fe43b | 96 / 98 / 130 | 118 / 121 / 145 | 197 | held |
-| rounds of 1 ms + | [150,000](data/machines/trials/a12.json) | 20 | d2ee35d | 102 / 104 / 131 | 124 / 133 / 150 | 188 | held |
-| rounds of 3 ms + | [150,000](data/machines/trials/a13.json) | 20 | d2ee35d | 102 / 109 / 133 | 126 / 154 / 150 | 185 | held |
-| rounds of 1 ms, entries each 2 + | [150,000](data/machines/trials/a14.json) | 20 | d2ee35d | 98 / 101 / 134 | 119 / 141 / 166 | 191 | held |
-| two round trips to the stores + | [150,000](data/machines/trials/a15.json) | 20 | e05fb8d | 101 / 109 / 134 | 125 / 150 / 153 | 182 | held |
-| the same on four cores each + | [150,000](data/machines/trials/a16.json) | 20 | e05fb8d | 110 / 121 / 142 | 167 / 216 / 196 | 168 | held |
-| one round trip + | [150,000](data/machines/trials/a17.json) | 20 | 17049ba | 101 / 111 / 132 | 121 / 142 / 148 | 202 | held |
-| 22 servers of 4 cores | [150,000](data/machines/trials/b1.json) | 40 | e62969d | 504 / 2,196 / 246 | 1,212 / 3,097 / 647 | 157 | not held |
-| 22 servers of 4 cores | [150,000](data/machines/trials/b2.json) | 25 | e62969d | 557 / 700 / 872 | 1,663 / 2,343 / 12,976 | 171 | not held |
-| and two more, of 8 | [150,000](data/machines/trials/b3.json) | 25 | 322075e | 114 / 112 / 181 | 167 / 163 / 332 | 195 | not held |
-| 15 servers | [150,000](data/machines/trials/b4.json) | 20 | e05fb8d | 98 / 104 / 146 | 133 / 142 / 205 | 190 | held |
-| chosen machines | [150,000](data/machines/trials/c2.json) | 40 | 285bae7 | 100 / 102 / 130 | 123 / 123 / 222 | 158 | held |
-| and by site | [150,000](data/machines/trials/c1.json) | 40 | 285bae7 | 94 / 93 / 129 | 111 / 107 / 140 | 160 | held |
-| by site + | [150,000](data/machines/trials/c3.json) | 25 | bdc8973 | 92 / 91 / 130 | 109 / 102 / 140 | 171 | **on target** |
-| by site + | [150,000](data/machines/trials/c5.json) | 25 | bdc8973 | 92 / 95 / 130 | 105 / 111 / 141 | 179 | held |
-| by site + | [150,000](data/machines/trials/c7.json) | 25 | bdc8973 | 91 / 94 / 132 | 106 / 110 / 145 | 185 | held |
-| and rounds of 1.5 ms, entries each 2 + | [150,000](data/machines/trials/c4.json) | 25 | bdc8973 | 92 / 92 / 126 | 116 / 121 / 240 | 188 | held |
-| and rounds of 1.5 ms, entries each 2 + | [150,000](data/machines/trials/c6.json) | 25 | bdc8973 | 90 / 94 / 128 | 113 / 112 / 141 | 196 | held |
-| and rounds of 1.5 ms, entries each 2 + | [150,000](data/machines/trials/c8.json) | 25 | bdc8973 | 91 / 91 / 128 | 113 / 108 / 146 | 194 | held |
-| by site, clients on the adjudicator | [150,000](data/machines/trials/c9.json) | 30 | 7f44ec1 | 92 / 93 / 132 | 113 / 115 / 152 | 166 | held |
-| and `GOGC=1000` | [150,000](data/machines/trials/c10.json) | 30 | 7f44ec1 | 100 / 101 / 137 | 184 / 369 / 210 | 178 | not held |
-| and then no clients on it | [150,000](data/machines/trials/c11.json) | 30 | 7f44ec1 | 91 / 95 / 130 | 108 / 117 / 144 | 171 | held |
+| at the start | [150,000](../../bench/data/machines/trials/a1.json) | 40 | fe591f3 | 98 / 102 / 129 | 130 / 132 / 150 | 184 | held |
+| cubic for clients too | [150,000](../../bench/data/machines/trials/a2.json) | 40 | fe591f3 | 96 / 101 / 131 | 114 / 135 / 158 | 178 | held |
+| overload, with `--drop-refused` | [260,000](../../bench/data/machines/trials/a3.json) | 30 | fe591f3 | 684 / 1,483 / 211 | never / never / never | 148 | not held |
+| amendments and compression | [150,000](../../bench/data/machines/trials/a4.json) | 60 | f7fe43b | 95 / 101 / 129 | 118 / 123 / 144 | 165 | held |
+| amendments and compression | [260,000](../../bench/data/machines/trials/a5.json) | 30 | f7fe43b | 115 / 131 / 145 | 219 / 248 / 231 | 149 | held |
+| amendments and compression | [150,000](../../bench/data/machines/trials/a6.json) | 150 | f7fe43b | 95 / 100 / 132 | 122 / 130 / 153 | 166 | held |
+| amendments and compression | [150,000](../../bench/data/machines/trials/a7.json) | 20 | f7fe43b | 102 / 104 / 132 | 130 / 134 / 153 | 184 | held |
+| by site | [150,000](../../bench/data/machines/trials/a8.json) | 20 | f7fe43b | 96 / 98 / 130 | 118 / 121 / 145 | 197 | held |
+| rounds of 1 ms + | [150,000](../../bench/data/machines/trials/a12.json) | 20 | d2ee35d | 102 / 104 / 131 | 124 / 133 / 150 | 188 | held |
+| rounds of 3 ms + | [150,000](../../bench/data/machines/trials/a13.json) | 20 | d2ee35d | 102 / 109 / 133 | 126 / 154 / 150 | 185 | held |
+| rounds of 1 ms, entries each 2 + | [150,000](../../bench/data/machines/trials/a14.json) | 20 | d2ee35d | 98 / 101 / 134 | 119 / 141 / 166 | 191 | held |
+| two round trips to the stores + | [150,000](../../bench/data/machines/trials/a15.json) | 20 | e05fb8d | 101 / 109 / 134 | 125 / 150 / 153 | 182 | held |
+| the same on four cores each + | [150,000](../../bench/data/machines/trials/a16.json) | 20 | e05fb8d | 110 / 121 / 142 | 167 / 216 / 196 | 168 | held |
+| one round trip + | [150,000](../../bench/data/machines/trials/a17.json) | 20 | 17049ba | 101 / 111 / 132 | 121 / 142 / 148 | 202 | held |
+| 22 servers of 4 cores | [150,000](../../bench/data/machines/trials/b1.json) | 40 | e62969d | 504 / 2,196 / 246 | 1,212 / 3,097 / 647 | 157 | not held |
+| 22 servers of 4 cores | [150,000](../../bench/data/machines/trials/b2.json) | 25 | e62969d | 557 / 700 / 872 | 1,663 / 2,343 / 12,976 | 171 | not held |
+| and two more, of 8 | [150,000](../../bench/data/machines/trials/b3.json) | 25 | 322075e | 114 / 112 / 181 | 167 / 163 / 332 | 195 | not held |
+| 15 servers | [150,000](../../bench/data/machines/trials/b4.json) | 20 | e05fb8d | 98 / 104 / 146 | 133 / 142 / 205 | 190 | held |
+| chosen machines | [150,000](../../bench/data/machines/trials/c2.json) | 40 | 285bae7 | 100 / 102 / 130 | 123 / 123 / 222 | 158 | held |
+| and by site | [150,000](../../bench/data/machines/trials/c1.json) | 40 | 285bae7 | 94 / 93 / 129 | 111 / 107 / 140 | 160 | held |
+| by site + | [150,000](../../bench/data/machines/trials/c3.json) | 25 | bdc8973 | 92 / 91 / 130 | 109 / 102 / 140 | 171 | **on target** |
+| by site + | [150,000](../../bench/data/machines/trials/c5.json) | 25 | bdc8973 | 92 / 95 / 130 | 105 / 111 / 141 | 179 | held |
+| by site + | [150,000](../../bench/data/machines/trials/c7.json) | 25 | bdc8973 | 91 / 94 / 132 | 106 / 110 / 145 | 185 | held |
+| and rounds of 1.5 ms, entries each 2 + | [150,000](../../bench/data/machines/trials/c4.json) | 25 | bdc8973 | 92 / 92 / 126 | 116 / 121 / 240 | 188 | held |
+| and rounds of 1.5 ms, entries each 2 + | [150,000](../../bench/data/machines/trials/c6.json) | 25 | bdc8973 | 90 / 94 / 128 | 113 / 112 / 141 | 196 | held |
+| and rounds of 1.5 ms, entries each 2 + | [150,000](../../bench/data/machines/trials/c8.json) | 25 | bdc8973 | 91 / 91 / 128 | 113 / 108 / 146 | 194 | held |
+| by site, clients on the adjudicator | [150,000](../../bench/data/machines/trials/c9.json) | 30 | 7f44ec1 | 92 / 93 / 132 | 113 / 115 / 152 | 166 | held |
+| and `GOGC=1000` | [150,000](../../bench/data/machines/trials/c10.json) | 30 | 7f44ec1 | 100 / 101 / 137 | 184 / 369 / 210 | 178 | not held |
+| and then no clients on it | [150,000](../../bench/data/machines/trials/c11.json) | 30 | 7f44ec1 | 91 / 95 / 130 | 108 / 117 / 144 | 171 | held |
 
 ## Earlier rounds
 
-Their data are in [`data/machines/earlier`](data/machines/earlier), and this page as of 9c0589d tells of each.
+Their data are in [`data/machines/earlier`](../../bench/data/machines/earlier), and this page as of 9c0589d tells of each.
 
 | | commit | result |
 | --- | --- | --- |

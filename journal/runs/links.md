@@ -1,7 +1,7 @@
 # Over links that lose packets
 
 `peak` at 50,000 a second for three minutes, on separate machines, with 1,500-byte packets and security on. Waits are in ms, as east / central / west, and the
-targets for p99 are 110 / 110 / 150. [The journal](../journal/lossy-links.md) tells what these runs changed.
+targets for p99 are 110 / 110 / 150. [The journal](../lossy-links.md) tells what these runs changed.
 
 | all three links, each way | aim | the last run | |
 | --- | --- | --- | --- |
@@ -35,65 +35,65 @@ A run's name begins with its loss.
 
 | run | commit | seconds | p50 | p99 | µs of CPU | bytes | stolen | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| [none-old-a](data/links/none-old-a.json) | 4d04225 | 180 | 84 / 82 / 133 | 131 / 144 / 211 | 110 | – | – | held |
-| [none-old-b](data/links/none-old-b.json) | 4d04225 | 180 | 81 / 80 / 118 | 106 / 91 / 125 | 95 | 224 | 0.09 | on target |
-| [none-old-short](data/links/none-old-short.json) | 4d04225 | 60 | 81 / 80 / 119 | 93 / 91 / 129 | 101 | – | – | on target |
-| [none-short](data/links/none-short.json) | a37fe8a | 60 | 80 / 79 / 118 | 92 / 87 / 125 | 90 | – | – | on target |
-| [none-a](data/links/none-a.json) | 4a150dc | 180 | 84 / 82 / 130 | 122 / 113 / 195 | 115 | – | – | held |
-| [none-b](data/links/none-b.json) | d03fba8 | 180 | 82 / 82 / 120 | 108 / 111 / 148 | 108 | 236 | 0.4 | held |
-| [none-c](data/links/none-c.json) | d03fba8 | 180 | 83 / 82 / 121 | 113 / 119 / 146 | 107 | 236 | 0.57 | held |
-| [none-d](data/links/none-d.json) | f1acf4d | 180 | 80 / 80 / 119 | 104 / 94 / 128 | 98 | 237 | 0.16 | held |
-| [none-e](data/links/none-e.json) | 7bd4779 | 180 | 81 / 80 / 119 | 104 / 96 / 128 | 104 | 237 | 0.09 | on target |
-| [none-f](data/links/none-f.json) | 7bd4779 | 180 | 80 / 79 / 119 | 108 / 97 / 126 | 96 | 237 | 0.13 | on target |
-| [0.01](data/links/0.01.json) | d03fba8 | 180 | 80 / 80 / 119 | 97 / 95 / 129 | 104 | 240 | 0.09 | on target |
-| [0.1-a](data/links/0.1-a.json) | d03fba8 | 180 | 81 / 81 / 120 | 113 / 106 / 135 | 108 | 256 | 0.16 | held |
-| [0.1-b](data/links/0.1-b.json) | f1acf4d | 180 | 80 / 79 / 118 | 99 / 94 / 134 | 100 | 257 | 0.06 | on target |
-| [0.1-c](data/links/0.1-c.json) | 7bd4779 | 180 | 80 / 80 / 119 | 93 / 94 / 128 | 98 | 256 | 0.13 | on target |
-| [1-a](data/links/1-a.json) | 0480af0 | 180 | 82 / 80 / 119 | 124 / 108 / 128 | 107 | 286 | 0.19 | held |
-| [1-b](data/links/1-b.json) | 7bd4779 | 180 | 80 / 80 / 119 | 96 / 97 / 130 | 97 | 286 | 0.05 | on target |
-| [mixed](data/links/mixed.json) | 0480af0 | 180 | 106 / 96 / 128 | 202 / 129 / 137 | 115 | 252 | 1.56 | held |
-| [20](data/links/20.json) | 0480af0 | 180 | 83 / 82 / 119 | 101 / 104 / 135 | 100 | 321 | 0.19 | on target |
+| [none-old-a](../../bench/data/links/none-old-a.json) | 4d04225 | 180 | 84 / 82 / 133 | 131 / 144 / 211 | 110 | – | – | held |
+| [none-old-b](../../bench/data/links/none-old-b.json) | 4d04225 | 180 | 81 / 80 / 118 | 106 / 91 / 125 | 95 | 224 | 0.09 | on target |
+| [none-old-short](../../bench/data/links/none-old-short.json) | 4d04225 | 60 | 81 / 80 / 119 | 93 / 91 / 129 | 101 | – | – | on target |
+| [none-short](../../bench/data/links/none-short.json) | a37fe8a | 60 | 80 / 79 / 118 | 92 / 87 / 125 | 90 | – | – | on target |
+| [none-a](../../bench/data/links/none-a.json) | 4a150dc | 180 | 84 / 82 / 130 | 122 / 113 / 195 | 115 | – | – | held |
+| [none-b](../../bench/data/links/none-b.json) | d03fba8 | 180 | 82 / 82 / 120 | 108 / 111 / 148 | 108 | 236 | 0.4 | held |
+| [none-c](../../bench/data/links/none-c.json) | d03fba8 | 180 | 83 / 82 / 121 | 113 / 119 / 146 | 107 | 236 | 0.57 | held |
+| [none-d](../../bench/data/links/none-d.json) | f1acf4d | 180 | 80 / 80 / 119 | 104 / 94 / 128 | 98 | 237 | 0.16 | held |
+| [none-e](../../bench/data/links/none-e.json) | 7bd4779 | 180 | 81 / 80 / 119 | 104 / 96 / 128 | 104 | 237 | 0.09 | on target |
+| [none-f](../../bench/data/links/none-f.json) | 7bd4779 | 180 | 80 / 79 / 119 | 108 / 97 / 126 | 96 | 237 | 0.13 | on target |
+| [0.01](../../bench/data/links/0.01.json) | d03fba8 | 180 | 80 / 80 / 119 | 97 / 95 / 129 | 104 | 240 | 0.09 | on target |
+| [0.1-a](../../bench/data/links/0.1-a.json) | d03fba8 | 180 | 81 / 81 / 120 | 113 / 106 / 135 | 108 | 256 | 0.16 | held |
+| [0.1-b](../../bench/data/links/0.1-b.json) | f1acf4d | 180 | 80 / 79 / 118 | 99 / 94 / 134 | 100 | 257 | 0.06 | on target |
+| [0.1-c](../../bench/data/links/0.1-c.json) | 7bd4779 | 180 | 80 / 80 / 119 | 93 / 94 / 128 | 98 | 256 | 0.13 | on target |
+| [1-a](../../bench/data/links/1-a.json) | 0480af0 | 180 | 82 / 80 / 119 | 124 / 108 / 128 | 107 | 286 | 0.19 | held |
+| [1-b](../../bench/data/links/1-b.json) | 7bd4779 | 180 | 80 / 80 / 119 | 96 / 97 / 130 | 97 | 286 | 0.05 | on target |
+| [mixed](../../bench/data/links/mixed.json) | 0480af0 | 180 | 106 / 96 / 128 | 202 / 129 / 137 | 115 | 252 | 1.56 | held |
+| [20](../../bench/data/links/20.json) | 0480af0 | 180 | 83 / 82 / 119 | 101 / 104 / 135 | 100 | 321 | 0.19 | on target |
 
 **The repair** had two servers each at east and central. Commits needed 28 Mbit/s, and the cap was 42 or 43. After 15 s one east node was killed and started on an empty
 disk, with `history_mib = 64`, so that it had to copy its rows from another site.
 
 | run | commit | seconds | p50 | p99 | µs of CPU | bytes | stolen | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| [repair-a](data/links/repair-a.json) | 4a150dc | 100 | 110 / 95 / 123 | 2,818 / 569 / 844 | 156 | – | 0.69 | not held |
-| [repair-b](data/links/repair-b.json) | 296ef28 | 180 | 95 / 86 / 121 | 301 / 121 / 142 | 153 | – | 0.24 | not held |
-| [repair-c](data/links/repair-c.json) | d03fba8 | 180 | 92 / 85 / 120 | 178 / 121 / 134 | 150 | – | 0.26 | held |
+| [repair-a](../../bench/data/links/repair-a.json) | 4a150dc | 100 | 110 / 95 / 123 | 2,818 / 569 / 844 | 156 | – | 0.69 | not held |
+| [repair-b](../../bench/data/links/repair-b.json) | 296ef28 | 180 | 95 / 86 / 121 | 301 / 121 / 142 | 153 | – | 0.24 | not held |
+| [repair-c](../../bench/data/links/repair-c.json) | d03fba8 | 180 | 92 / 85 / 120 | 178 / 121 / 134 | 150 | – | 0.26 | held |
 
-**PostgreSQL 15**, started by [`bench/postgres`](postgres), with a million cards and no TLS. `peak` at 200 a second is the most that it [holds](machines.md#beside-postgresql-15). The last row is `uniform` at
+**PostgreSQL 15**, started by [`bench/postgres`](../../bench/postgres), with a million cards and no TLS. `peak` at 200 a second is the most that it [holds](machines.md#beside-postgresql-15). The last row is `uniform` at
 5,000, which missed by a backlog from its warm-up; we did not run that without loss on these machines.
 
 | run | commit | seconds | p50 | p99 | µs of CPU | bytes | stolen | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| [postgres-none](data/links/postgres-none.json) | – | 150 | 142 / 74 / 182 | 234 / 160 / 274 | 1590 | – | 0.17 | held |
-| [postgres-0.1](data/links/postgres-0.1.json) | – | 180 | 142 / 75 / 183 | 259 / 179 / 299 | 1684 | – | 0.3 | held |
-| [postgres-uniform-0.1](data/links/postgres-uniform-0.1.json) | – | 40 | 150 / 80 / 189 | 487 / 192 / 307 | 586 | – | 0.07 | not held |
+| [postgres-none](../../bench/data/links/postgres-none.json) | – | 150 | 142 / 74 / 182 | 234 / 160 / 274 | 1590 | – | 0.17 | held |
+| [postgres-0.1](../../bench/data/links/postgres-0.1.json) | – | 180 | 142 / 75 / 183 | 259 / 179 / 299 | 1684 | – | 0.3 | held |
+| [postgres-uniform-0.1](../../bench/data/links/postgres-uniform-0.1.json) | – | 40 | 150 / 80 / 189 | 487 / 192 / 307 | 586 | – | 0.07 | not held |
 
 **TCP at its best**, by congestion control, connections and loss, with two copies of everything. `20` is on one link, for 23 s.
 
 | run | commit | seconds | p50 | p99 | µs of CPU | bytes | stolen | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| [tcp-cubic-8-none](data/links/tcp-cubic-8-none.json) | 22e3921 | 50 | 79 / 79 / 119 | 88 / 86 / 135 | 96 | – | – | on target |
-| [tcp-bbr-8-0.1](data/links/tcp-bbr-8-0.1.json) | 22e3921 | 50 | 81 / 80 / 120 | 127 / 118 / 214 | 101 | – | – | held |
-| [tcp-cubic-32-0.1](data/links/tcp-cubic-32-0.1.json) | 22e3921 | 70 | 84 / 81 / 120 | 157 / 120 / 181 | 110 | – | – | held |
-| [tcp-bbr-8-1](data/links/tcp-bbr-8-1.json) | 22e3921 | 50 | 154 / 137 / 213 | 242 / 214 / 332 | 119 | – | – | not held |
-| [tcp-bbr-8-20](data/links/tcp-bbr-8-20.json) | 22e3921 | 50 | 2,621 / 121 / 122 | 3,736 / 190 / 224 | 103 | – | – | not held |
+| [tcp-cubic-8-none](../../bench/data/links/tcp-cubic-8-none.json) | 22e3921 | 50 | 79 / 79 / 119 | 88 / 86 / 135 | 96 | – | – | on target |
+| [tcp-bbr-8-0.1](../../bench/data/links/tcp-bbr-8-0.1.json) | 22e3921 | 50 | 81 / 80 / 120 | 127 / 118 / 214 | 101 | – | – | held |
+| [tcp-cubic-32-0.1](../../bench/data/links/tcp-cubic-32-0.1.json) | 22e3921 | 70 | 84 / 81 / 120 | 157 / 120 / 181 | 110 | – | – | held |
+| [tcp-bbr-8-1](../../bench/data/links/tcp-bbr-8-1.json) | 22e3921 | 50 | 154 / 137 / 213 | 242 / 214 / 332 | 119 | – | – | not held |
+| [tcp-bbr-8-20](../../bench/data/links/tcp-bbr-8-20.json) | 22e3921 | 50 | 2,621 / 121 / 122 | 3,736 / 190 / 224 | 103 | – | – | not held |
 
 **Earlier datagrams.** In the `20` runs the loss lasted about 25 s, or came twice.
 
 | run | commit | seconds | p50 | p99 | µs of CPU | bytes | stolen | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| [early-none](data/links/early-none.json) | a37fe8a | 50 | 80 / 79 / 118 | 96 / 90 / 124 | 94 | – | – | on target |
-| [early-0.1](data/links/early-0.1.json) | a37fe8a | 50 | 80 / 79 / 118 | 99 / 92 / 124 | 101 | – | – | on target |
-| [early-1](data/links/early-1.json) | a37fe8a | 50 | 82 / 80 / 119 | 104 / 95 / 128 | 110 | – | – | on target |
-| [early-20-a](data/links/early-20-a.json) | a37fe8a | 50 | 84 / 82 / 118 | 1,122 / 120 / 126 | 102 | – | – | not held |
-| [early-mixed](data/links/early-mixed.json) | 5c368be | 50 | 90 / 89 / 128 | 107 / 103 / 139 | 102 | 266 | 0.02 | on target |
-| [early-1-b](data/links/early-1-b.json) | 5c368be | 50 | 82 / 81 / 120 | 108 / 107 / 142 | 116 | 301 | 0.24 | on target |
-| [early-20-b](data/links/early-20-b.json) | 5c368be | 50 | 86 / 84 / 119 | 696 / 123 / 132 | 111 | 330 | 0.26 | not held |
-| [early-20-c](data/links/early-20-c.json) | de32c50 | 70 | 85 / 84 / 120 | 156 / 117 / 132 | 118 | 340 | 0.19 | held |
+| [early-none](../../bench/data/links/early-none.json) | a37fe8a | 50 | 80 / 79 / 118 | 96 / 90 / 124 | 94 | – | – | on target |
+| [early-0.1](../../bench/data/links/early-0.1.json) | a37fe8a | 50 | 80 / 79 / 118 | 99 / 92 / 124 | 101 | – | – | on target |
+| [early-1](../../bench/data/links/early-1.json) | a37fe8a | 50 | 82 / 80 / 119 | 104 / 95 / 128 | 110 | – | – | on target |
+| [early-20-a](../../bench/data/links/early-20-a.json) | a37fe8a | 50 | 84 / 82 / 118 | 1,122 / 120 / 126 | 102 | – | – | not held |
+| [early-mixed](../../bench/data/links/early-mixed.json) | 5c368be | 50 | 90 / 89 / 128 | 107 / 103 / 139 | 102 | 266 | 0.02 | on target |
+| [early-1-b](../../bench/data/links/early-1-b.json) | 5c368be | 50 | 82 / 81 / 120 | 108 / 107 / 142 | 116 | 301 | 0.24 | on target |
+| [early-20-b](../../bench/data/links/early-20-b.json) | 5c368be | 50 | 86 / 84 / 119 | 696 / 123 / 132 | 111 | 330 | 0.26 | not held |
+| [early-20-c](../../bench/data/links/early-20-c.json) | de32c50 | 70 | 85 / 84 / 120 | 156 / 117 / 132 | 118 | 340 | 0.19 | held |
 
 **Without a result.** Cubic's 8 × 2 fell seconds behind at 0.1%, and stopped at 1%; we did not audit it. A first repair replayed its own site's log, and so crossed no link. Two runs began
 before their data was loaded, and we stopped one to change the code.

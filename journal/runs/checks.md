@@ -1,7 +1,7 @@
 # Runs of the outside check
 
 An outside checker, who wrote none of the code, records what clients send and get back while nodes fail under load, and judges the record against
-[the list of promises](../docs/promise-list.md). This page has every run, the failed ones too. None was repeated until it passed.
+[the list of promises](../../docs/promise-list.md). This page has every run, the failed ones too. None was repeated until it passed.
 
 Each node was its own process, on one machine. The C runs are `tidewater check`. The R runs are of the *referee*, the checker's own black-box fault tester, which shares no code with
 the project and is not part of it. Its clients at three sites work on lists, counters, queues, sequences, foreign keys, advisory locks and notifications. `every` is all its 48 kinds of fault,
@@ -14,10 +14,10 @@ Fixes were still landing, so each has its own commit, and **none is of the last 
 
 | run | commit | faults, minutes, load | placement, nodes a site, seed | verdict |
 | --- | --- | --- | --- | --- |
-| B5 | 0e60cf2 | the 91 scripts that had shown bugs at 0f3ed47 | | **failed**: 89 pass. [copy-query-gets-40001](../journal/bugs/copy-query-gets-40001.md) still shows. So does [answer-takes-over-10-s](../journal/bugs/answer-takes-over-10-s.md), which asks for more than the contract does |
+| B5 | 0e60cf2 | the 91 scripts that had shown bugs at 0f3ed47 | | **failed**: 89 pass. [copy-query-gets-40001](../bugs/copy-query-gets-40001.md) still shows. So does [answer-takes-over-10-s](../bugs/answer-takes-over-10-s.md), which asks for more than the contract does |
 | R36 | a55f505 | `every`, 13, 1,000 | auto 4, 107 | passed: 142,065 succeeded, through 68 faults. One allowed wait |
-| C29 | 70204ce | `tidewater check --hostile`, 35 attacks | auto 2, 1191798254 | **failed**: harm 5 times. [The p99 on hot rows](../journal/bugs/hot-rows-are-at-the-hostile-limit.md) was 0.41 s under `catalog`, 0.36 s under `long-calls`, 0.33 s under `functions` and 0.302 s under `table-ids`. The others' was 0.303 s under `catalog`. No bystander waited over 0.55 s, and the stated limits held |
-| T5 | many, from 93ae83e to 591ef19 | the simulator: 96,000 plain, 12,000 `--lasting` and 12,000 `--operator` | 120,000 seeds from 42000000 | **failed** in six. Three were slow or stopped recoveries, and are mended: 42024682, 42031653 and 42099158. In 42085718 the simulator had missed a record that a power loss left whole. [42107090](../journal/bugs/node-stays-behind-while-a-site-is-away.md) and [42074350](../journal/bugs/refusal-after-a-preload-comes-late.md) are open |
+| C29 | 70204ce | `tidewater check --hostile`, 35 attacks | auto 2, 1191798254 | **failed**: harm 5 times. [The p99 on hot rows](../bugs/hot-rows-are-at-the-hostile-limit.md) was 0.41 s under `catalog`, 0.36 s under `long-calls`, 0.33 s under `functions` and 0.302 s under `table-ids`. The others' was 0.303 s under `catalog`. No bystander waited over 0.55 s, and the stated limits held |
+| T5 | many, from 93ae83e to 591ef19 | the simulator: 96,000 plain, 12,000 `--lasting` and 12,000 `--operator` | 120,000 seeds from 42000000 | **failed** in six. Three were slow or stopped recoveries, and are mended: 42024682, 42031653 and 42099158. In 42085718 the simulator had missed a record that a power loss left whole. [42107090](../bugs/node-stays-behind-while-a-site-is-away.md) and [42074350](../bugs/refusal-after-a-preload-comes-late.md) are open |
 | T6 | f2bf615; 5e7c829 for the lab | all 87 planted bugs, each until a check caught it | | **failed** in two: the simulator or a script caught 76, and `tidewater check` 9. `cut-below-a-fragment` and `snapshot-moves-and-keeps-old-rows` got through, and now have scripts that catch them |
 
 No run lost a commit or gave a wrong answer, and no audit of the load failed. B5, T5 and T6 were started by one of those who wrote the fixes.
@@ -32,7 +32,7 @@ Fixes were landing meanwhile, so each has its own commit, and **none is of the l
 | run | commit | faults, minutes, load | placement, nodes a site, seed | verdict |
 | --- | --- | --- | --- | --- |
 | R32 | 93ae83e | `every`, 13, 3,000 | auto 3, 101 | passed: 132,913 succeeded, through 64 faults. One allowed wait |
-| C27 | 3bc98a4 | `tidewater check`, 10, 500 | spread 3, 202 | passed: 86,248 commits, through 39 faults. That does not close [the bug](../journal/bugs/pauses-exceed-their-limits.md) that this seed showed in C24 |
+| C27 | 3bc98a4 | `tidewater check`, 10, 500 | spread 3, 202 | passed: 86,248 commits, through 39 faults. That does not close [the bug](../bugs/pauses-exceed-their-limits.md) that this seed showed in C24 |
 | R33 | c6b18c6 | `aimed`, 7, 1,000 | auto 3, 5644407 | passed: 75,256 succeeded, through 36 faults |
 | B4 | aa4ba62 | the first 77 of the 91 scripts that had shown bugs at 0f3ed47 | | those passed. There was no time for the rest, among them the two that B3 failed |
 | R34 | e22cf7f | `every`, 13, 1,000 | spread 3, 108 | passed: 117,711 succeeded, through 63 faults. One allowed wait |
@@ -51,7 +51,7 @@ The faults were power losses, pauses, cuts and SIGTERM, and but for S4 wrong clo
 | run | commit | what was tried | verdict |
 | --- | --- | --- | --- |
 | S1 | 93ae83e | 1,332 transactions; auto 2; no fault | passed |
-| S2 | 93ae83e | 13,408; auto 2 | differed twice, as `CREATE INDEX` beside an open cursor on its table is accepted, [where PostgreSQL refuses](../docs/sql.md#differences). Later runs change no schema beside a cursor |
+| S2 | 93ae83e | 13,408; auto 2 | differed twice, as `CREATE INDEX` beside an open cursor on its table is accepted, [where PostgreSQL refuses](../../docs/sql.md#differences). Later runs change no schema beside a cursor |
 | S3 | 93ae83e | 13,631; spread 2. Meanwhile 17 dumps were taken and loaded into PostgreSQL, and 8 backups, of which 3 were restored | passed. Each of those 20 copies was the state after one commit, and fresh |
 | S4 | 3bc98a4 | 5,009; auto 3; with scans, writes and index builds on 12,000 rows, and empty or old disks | passed |
 | S5 | c6b18c6 | 14,731; spread 2; with those 12,000 rows, and empty disks | passed |
@@ -65,10 +65,10 @@ Fixes were landing meanwhile, so each has its own commit, and **none is of the l
 
 | run | commit | faults, minutes, load | placement, nodes a site, seed | verdict |
 | --- | --- | --- | --- | --- |
-| B3 | e44cd9a | the 91 scripts that had shown bugs at 0f3ed47 | | **failed**: 89 pass. [copy-query-gets-40001](../journal/bugs/copy-query-gets-40001.md) still shows. So does [answer-takes-over-10-s](../journal/bugs/answer-takes-over-10-s.md), which asks for more than the contract does |
+| B3 | e44cd9a | the 91 scripts that had shown bugs at 0f3ed47 | | **failed**: 89 pass. [copy-query-gets-40001](../bugs/copy-query-gets-40001.md) still shows. So does [answer-takes-over-10-s](../bugs/answer-takes-over-10-s.md), which asks for more than the contract does |
 | R31 | e44cd9a | `every`, 13, 3,000 | auto 3, 101 | no verdict: it was cut off before its end |
 | T4 | e44cd9a | `go test ./...` on two cores, 18 | | passed |
-| C26 | e44cd9a | `tidewater check --hostile`, 35 attacks, on 22 cores of its own | auto 2, 1191798254 | **failed**: harm 3 times. [The p99 on hot rows](../journal/bugs/hot-rows-are-at-the-hostile-limit.md) was 0.45 s under `grants`, 0.40 s under `catalog` and 0.31 s under `long-calls`. The others' was 0.28 s at most, and the stated limits held |
+| C26 | e44cd9a | `tidewater check --hostile`, 35 attacks, on 22 cores of its own | auto 2, 1191798254 | **failed**: harm 3 times. [The p99 on hot rows](../bugs/hot-rows-are-at-the-hostile-limit.md) was 0.45 s under `grants`, 0.40 s under `catalog` and 0.31 s under `long-calls`. The others' was 0.28 s at most, and the stated limits held |
 
 No run lost a commit or gave a wrong answer, and no audit of the load failed. B3, T4 and C26 were started by one of those who wrote the fixes.
 
@@ -82,7 +82,7 @@ Fixes were landing meanwhile, so each has its own commit, and **none is of the l
 | R25 | 6d3e994 | `every`, 13, 3,000 | auto 3, 101 | passed: 135,086 succeeded, through 66 faults. One allowed wait |
 | T2 | 6d3e994 | the simulator | 2,500 seeds from 31000000 | passed |
 | R26 | 6d3e994 | `every`, 13, 1,000 | auto 4, 107 | passed: 142,970 succeeded, through 68 faults. One allowed wait |
-| C18 | fe7761b | `tidewater check`, 10, 500 | spread 3, 202 | **failed**: short pauses twice in 41 faults, both on hot rows. One waited 2.5 s for [a row that nobody wanted](../journal/bugs/slow-lease-goes-to-another-transaction.md). One waited 2.4 s through three epochs: a hand-back, the gathering of a table, and the loss of a node |
+| C18 | fe7761b | `tidewater check`, 10, 500 | spread 3, 202 | **failed**: short pauses twice in 41 faults, both on hot rows. One waited 2.5 s for [a row that nobody wanted](../bugs/slow-lease-goes-to-another-transaction.md). One waited 2.4 s through three epochs: a hand-back, the gathering of a table, and the loss of a node |
 | C19 | a8fbab2 | `tidewater check`, 10, 500 | auto 3, 201 | passed: 115,006 commits, through 41 faults |
 | B2 | 62f3294 | the 15 scripts that had shown hangs at 0f3ed47 | | passed |
 | R27 | fa7ea00 | `every`, 13, 1,000 | auto 4, 323802542 | passed: 142,101 succeeded, through 59 faults. Three allowed waits |
@@ -90,12 +90,12 @@ Fixes were landing meanwhile, so each has its own commit, and **none is of the l
 | R28 | b5d5aff | none, 2, 1,000 | auto 3, 109 | passed: 30,072 succeeded, and no fail-over |
 | R29 | b5d5aff | `every`, 13, 1,000 | spread 3, 108 | passed: 121,030 succeeded, through 63 faults. One allowed wait |
 | C22 | 78edb19 | `tidewater check --hostile`, 35 attacks | auto 2, 1191798254 | **failed**: harm 20 times. The p99 on hot rows was 0.30 to 0.45 s under 19 attacks, and 0.24 s with none. The others' p99 was 0.31 s under `long-calls`. No bystander waited over 0.54 s, and the stated limits held |
-| C21 | 5e04def, with the change of 67a02ce | `tidewater check --hostile`, 35 attacks | auto 2, 1191798254 | **failed**: harm 3 times. [The p99 on hot rows](../journal/bugs/hot-rows-are-at-the-hostile-limit.md) was 0.45 s under `long-calls`, 0.37 s under `catalog` and 0.32 s under `table-ids`. The others' was 0.29 s at most, and the stated limits held. Whoever wrote those two changes started this run |
+| C21 | 5e04def, with the change of 67a02ce | `tidewater check --hostile`, 35 attacks | auto 2, 1191798254 | **failed**: harm 3 times. [The p99 on hot rows](../bugs/hot-rows-are-at-the-hostile-limit.md) was 0.45 s under `long-calls`, 0.37 s under `catalog` and 0.32 s under `table-ids`. The others' was 0.29 s at most, and the stated limits held. Whoever wrote those two changes started this run |
 | C23 | 5e04def | `tidewater check --aimed`, 3, 500 | auto 3, 948224668 | passed: 27,660 commits, through 7 faults |
 | R30 | 727ad53 | `every`, 13, 1,000 | auto 3, 415131423 | passed: 129,586 succeeded, through 66 faults. Two allowed waits |
-| C24 | 2e09a3e | `tidewater check`, 10, 500 | spread 3, 202 | **failed**, with the fix for the first wait of C18: [short pauses](../journal/bugs/pauses-exceed-their-limits.md) once in 42 faults. The load waited 2.04 s, through the gathering of a table, a `slow-link`, and the move to one adjudicator. Hot rows kept their limits |
+| C24 | 2e09a3e | `tidewater check`, 10, 500 | spread 3, 202 | **failed**, with the fix for the first wait of C18: [short pauses](../bugs/pauses-exceed-their-limits.md) once in 42 faults. The load waited 2.04 s, through the gathering of a table, a `slow-link`, and the move to one adjudicator. Hot rows kept their limits |
 | C25 | 10fb1a8 | `tidewater check --hostile`, 35 attacks | auto 2, 1191798254 | **failed**, with the fixes for C22: harm twice. The p99 on hot rows was 0.36 s under `long-calls`, and the others' 0.33 s under `table-ids`. The stated limits held |
-| T3 | 15 commits, from 6d3e994 to 6aa6e22 | the simulator: 44,000 plain, 7,200 `--lasting` and 6,800 `--operator` | 58,000 seeds, from 40000000 and from 41000000 | **failed** in three, which all pass at e44cd9a. At 5388c73, [a site committed nothing for a minute](../journal/bugs/seal-is-given-up-before-a-slow-site-answers.md) in 40007707, and [status did not name a wait](../journal/bugs/wait-for-another-log-is-not-reported.md) in 40009325. At 5520763, a node did not serve 30 s after the faults in 40018501, as a seal waited for a torn write |
+| T3 | 15 commits, from 6d3e994 to 6aa6e22 | the simulator: 44,000 plain, 7,200 `--lasting` and 6,800 `--operator` | 58,000 seeds, from 40000000 and from 41000000 | **failed** in three, which all pass at e44cd9a. At 5388c73, [a site committed nothing for a minute](../bugs/seal-is-given-up-before-a-slow-site-answers.md) in 40007707, and [status did not name a wait](../bugs/wait-for-another-log-is-not-reported.md) in 40009325. At 5520763, a node did not serve 30 s after the faults in 40018501, as a seal waited for a torn write |
 
 No run lost a commit or gave a wrong answer, and no audit of the load failed.
 
@@ -110,9 +110,9 @@ Fixes were landing meanwhile, so each has its own commit, and **none is of the l
 | R19 | f0eaf6c | `every`, 13, 1,000 | auto 4, 323802542 | passed: 154,805 succeeded, through 51 faults. One allowed wait of 14 s, as in R14 |
 | C10 | 5a46fa4 | `tidewater check`, 10, 500 | spread 3, 202 | **failed**: short pauses 3 times, in 2 of 39 faults. The load waited 5.9 s under `site-then-node`; hot rows 5.0 s and the load 3.6 s under `slow-node` |
 | C11 | 497ac08 | `tidewater check --aimed`, 5, 100, on busy cores | spread 2, 302 | **failed**: short pauses once in 14 faults. The load waited 3.4 s for the loss of a node |
-| R20 | 3c1511f | `every`, 13, 3,000 | auto 3, 101 | **failed**: `hang` once in 65 faults, as [an advisory lock was answered after 14 s](../journal/bugs/advisory-lock-answers-late-in-a-stall.md). The history of R18 was no trouble |
+| R20 | 3c1511f | `every`, 13, 3,000 | auto 3, 101 | **failed**: `hang` once in 65 faults, as [an advisory lock was answered after 14 s](../bugs/advisory-lock-answers-late-in-a-stall.md). The history of R18 was no trouble |
 | R21 | 22dd8eb | `every`, 13, 1,000 | spread 3, 108 | **failed**: the same `hang`, once in 57 faults |
-| C12 | 0419c2c | `tidewater check --aimed`, 5, 500 | auto 3, 301 | **failed**: in 14 faults, [one transaction that began with `SKIP LOCKED` got 40001](../journal/bugs/skip-locked-got-a-conflict.md) |
+| C12 | 0419c2c | `tidewater check --aimed`, 5, 500 | auto 3, 301 | **failed**: in 14 faults, [one transaction that began with `SKIP LOCKED` got 40001](../bugs/skip-locked-got-a-conflict.md) |
 | R22 | 1d42b17 | none, 2, 1,000 | auto 3, 109 | **failed**: `error-code` 13 times. A new fix answered a slow transaction's conflict with 54000, and not 40001. b4a42e1 took that back |
 | C13 | 1d42b17 | `tidewater check --hostile`, 35 attacks | auto 2, 1191798254 | **failed**: harm 23 times. The others' p99 was 0.37 s under `locks` and 0.31 s under `padded-commit`, and on hot rows 0.31 to 0.44 s under 21 attacks. No bystander waited over 0.5 s, and the stated limits held |
 | C14 | f71d908 | `tidewater check --aimed`, 3, 500 | spread 3, 303 | **failed**: in 7 faults, one advisory lock was granted after 10.7 s, under `slow-disks-stay` |
@@ -120,11 +120,11 @@ Fixes were landing meanwhile, so each has its own commit, and **none is of the l
 | R23 | 28d1a36 | none, 2, 1,000 | auto 3, 109 | passed, with the fix for R22: 30,886 succeeded |
 | R24 | f168223 | `every`, 13, 1,000 | spread 3, 108 | passed, with the fix for R20 and R21: 121,296 succeeded, through 62 faults, among them the one that had failed. One allowed wait of 14 s |
 | C16 | 57d78ac | `tidewater check --aimed`, 3, 500, on busy cores | spread 3, 303 | **failed**: with that fix no answer was late, but under `slow-disks-stay` it gave two `FOR UPDATE`s 55P03 after 9 s, and not 10. |
-| C17 | a697b51 | `tidewater check --aimed`, 3, 500, on busy cores | spread 3, 303 | passed, with [the fix for C16](../journal/bugs/stall-in-a-lock-queue-blamed-on-rivals.md). Whoever wrote that fix started this run |
-| B1 | cc90c7c | the 91 scripts that had shown bugs at 0f3ed47 | | **failed**: 89 pass. [copy-query-gets-40001](../journal/bugs/copy-query-gets-40001.md) and [answer-takes-over-10-s](../journal/bugs/answer-takes-over-10-s.md) still show |
+| C17 | a697b51 | `tidewater check --aimed`, 3, 500, on busy cores | spread 3, 303 | passed, with [the fix for C16](../bugs/stall-in-a-lock-queue-blamed-on-rivals.md). Whoever wrote that fix started this run |
+| B1 | cc90c7c | the 91 scripts that had shown bugs at 0f3ed47 | | **failed**: 89 pass. [copy-query-gets-40001](../bugs/copy-query-gets-40001.md) and [answer-takes-over-10-s](../bugs/answer-takes-over-10-s.md) still show |
 
 No run lost a commit or gave a wrong answer, and no audit of the load failed. The seeds 101, 107 and 202 were run again only [later](#before-e44cd9a).
-Whoever mended the pauses ran 202 [five times, as those fixes went in](../journal/bugs/pauses-exceed-their-limits.md); the last passed.
+Whoever mended the pauses ran 202 [five times, as those fixes went in](../bugs/pauses-exceed-their-limits.md); the last passed.
 C13 was judged as C8 was. Its commit had a judge that left out the time for which an honest client had a row reserved, and that found 3 of the 23. It has been taken back.
 
 ### The promises that those runs do not reach
@@ -150,10 +150,10 @@ a node lost power or was paused every 8 s. They ran on busy cores.
 | O3 | 28d1a36 | passed, with the fixes for those |
 
 Six more alarms in O1 and O2 were the checker's own mistakes. Its clients were corrected, and those parts run again or left to the next run. It allowed no time for a node to read new certificates, which takes up to a second;
-only 20 s for a crashed node's temporary tables to go, which took under 80; and no 40003 for a cancelled commit. It revoked an owner's own privileges, which [cannot be done](../docs/roles.md). It compared with a dump that
+only 20 s for a crashed node's temporary tables to go, which took under 80; and no 40003 for a cancelled commit. It revoked an owner's own privileges, which [cannot be done](../../docs/roles.md). It compared with a dump that
 PostgreSQL itself does not load unchanged. And it searched the changes for a name that a random key can contain, which is its likely but unproved reason for one alarm about P48.
 
-`demo` worked on two cores at 1d42b17. The runs that showed [what `--aimed` can find](../docs/testing.md#planted-bugs) had planted bugs; without them, its four faults of disks passed at c02dbbe with the same flags.
+`demo` worked on two cores at 1d42b17. The runs that showed [what `--aimed` can find](../../docs/testing.md#planted-bugs) had planted bugs; without them, its four faults of disks passed at c02dbbe with the same flags.
 Its very first trial failed on a mistake of its own, as it closed a portal of the protocol from SQL.
 
 ## Earlier, while the first fixes went in
@@ -177,11 +177,11 @@ These ran one at a time on eleven cores of their own, while other cores of the m
 No run lost a commit or gave a wrong answer, and no audit of the load failed. There was no time for the seed 323802542.
 
 - In C6 both pauses were of a pipeline that wrote two hot rows. It waited while interactive transactions that had lost on those rows tried again, and later writers passed it.
-  That run was before [a fix for such waits](../journal/bugs/write-waits-behind-chain-of-locks.md).
+  That run was before [a fix for such waits](../bugs/write-waits-behind-chain-of-locks.md).
 - In C7, after that fix, four pauses were again of one-message transactions on hot rows, of 2.0 to 3.5 s. Six were of the load, of 2.7 to 9.9 s, while uncontended writes waited at most 1.5 s.
   Its backlog grew while a fault lasted: with central away, from 1.5 to 4.4 s in 45 s. Probably its connections, which suffice for waits of 300 ms, were all in use. That was not shown.
-- In R15 the emptied site served after 7 s, but took 85 s to [fetch the history of changes](../journal/bugs/history-comes-back-slowly.md). The minute is the referee's limit; no promise names one.
-  In R17 that still took about 50 s a site, and in R18 [a longer history](../journal/bugs/long-history-delays-healthy.md) failed it again.
+- In R15 the emptied site served after 7 s, but took 85 s to [fetch the history of changes](../bugs/history-comes-back-slowly.md). The minute is the referee's limit; no promise names one.
+  In R17 that still took about 50 s a site, and in R18 [a longer history](../bugs/long-history-delays-healthy.md) failed it again.
 
 ## At 0f3ed47
 

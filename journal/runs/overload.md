@@ -3,8 +3,8 @@
 The target: offered three times its best throughput for 30 s, a load keeps 80% of its best and is normal within 5 s afterwards, while `peak` at 10,000 a second
 stays held, with no 57P03, 40003 or new epoch. `bench/overload/run tpcc caps sysbench peak` makes one pass. [The guide](../../docs/overload.md) tells what the nodes do.
 
-**It has not been shown three times on a quiet machine, nor at all on the last code.** *Quiet* is [the benchmarks' machine](../README.md). *Busy* is four cores
-of a machine that had twice as much work as cores, with one node a site. [raw.txt](raw.txt) has the commands and their lines. Every audit passed, and none of these runs had a 57P03 or a 40003.
+**It has not been shown three times on a quiet machine, nor at all on the last code.** *Quiet* is [the benchmarks' machine](lab.md). *Busy* is four cores
+of a machine that had twice as much work as cores, with one node a site. [raw.txt](../../bench/overload/raw.txt) has the commands and their lines. Every audit passed, and none of these runs had a 57P03 or a 40003.
 
 | load | machine, commit | best | offered | commits a second | normal after | `peak` beside it, and its worst p99 over the floor | |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -15,7 +15,7 @@ of a machine that had twice as much work as cores, with one node a site. [raw.tx
 | `caps`, servers on 2 cores | busy, `59016d1` | 9,998 | 25,000 | 8,119 | **over 30 s** | 2,000: **not held**, 278; one refused | **missed** |
 
 `caps` is limited by processors, and a refused spend costs nearly as much as one that commits. Since `59016d1` a node pushes such a flood back on its clients, whose backlog then outlasts the surge.
-[The journal](../../journal/admission.md#when-refusals-are-the-load) has the trade-off.
+[The journal](../admission.md#when-refusals-are-the-load) has the trade-off.
 
 ## `peak` alone
 

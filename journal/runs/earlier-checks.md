@@ -1,6 +1,6 @@
 # Runs of `tidewater check` on earlier versions
 
-This is history. [The later runs](checks.md) found more, and [the README](../docs/known-issues.md) says what is still open.
+This is history. [The later runs](checks.md) found more, and [the README](../../docs/known-issues.md) says what is still open.
 
 **At a497e1a all eight runs passed the check and Ferrolink's audit.** One was overloaded, and in A some of the load's requests failed.
 
@@ -37,7 +37,7 @@ The pauses of B, in seconds and in order:
 
 The runs above are of a version with one voter a site. These were open at 0f3ed47:
 
-- **One audit failed**, [very likely by its own race](../journal/bugs/audit-failed-once.md).
+- **One audit failed**, [very likely by its own race](../bugs/audit-failed-once.md).
 - **At 150,000 a second on twelve servers, the silence of one node at east overloads the cluster** until it is back, with waits of 7.6 s. Probably its site hands too much over to the adjudicator.
 - **A one-message write of several hot rows** can wait 2 s behind a chain of retries, with no fault.
 - With two nodes a site, emptying the adjudicator's disk once paused west for 2.3 s, and with `cut-moves` pauses of up to 3.3 s have been seen.
@@ -60,18 +60,18 @@ Of the earlier version:
 ## Earlier runs
 
 **At 64c85ad, A failed under `auto`**, and the other seven passed, with pauses of up to 1.48 s. A node that started with its clock 167 ms wrong committed for 0.87 s before
-it was fenced, since it had [not yet compared any clock](../journal/timestamps.md#when-one-clock-is-wrong-at-boot). No answer was wrong. a497e1a fixes it. The race is rare, so
+it was fenced, since it had [not yet compared any clock](../timestamps.md#when-one-clock-is-wrong-at-boot). No answer was wrong. a497e1a fixes it. The race is rare, so
 the evidence for that is `TestNodeThatHasComparedNoClockDoesNotServe` more than the runs above. This page at 5d56d0e has the figures.
 
 **At 6cf8aa4 all eight runs passed**, with pauses of up to 1.46 s. But in C under `auto`, with no fault, one of the load's last requests got no answer for 3 s, until its
-client left, and the check did not see it. The node had [lost a wake-up](../journal/wake-ups.md#a-wake-up-that-we-lost), which 7d865df fixes. This page at 64c85ad has the figures.
+client left, and the check did not see it. The node had [lost a wake-up](../wake-ups.md#a-wake-up-that-we-lost), which 7d865df fixes. This page at 64c85ad has the figures.
 
 **At 072a07d, A failed under `spread`**, in two ways, and the other seven passed, with pauses of up to 1.97 s. 71f3969 then passed two runs of 12 minutes.
 This page at 6cf8aa4 has their figures. Later runs of A have the same seeds, but a seed does not repeat the timing.
 
 | failure | what was done |
 | --- | --- |
-| a read under a `max_staleness` of 1 s missed a commit that was 6.5 s old; its node had just restarted, while timestamps were 15 s ahead | 71f3969: a node serves no such read until it has caught up once. The simulator then found that a link which is slow one way could hide a snapshot's age too, which [3f3e189 fixes](../journal/timestamps.md#dating-a-snapshot-without-the-time) |
+| a read under a `max_staleness` of 1 s missed a commit that was 6.5 s old; its node had just restarted, while timestamps were 15 s ahead | 71f3969: a node serves no such read until it has caught up once. The simulator then found that a link which is slow one way could hide a snapshot's age too, which [3f3e189 fixes](../timestamps.md#dating-a-snapshot-without-the-time) |
 | `CREATE INDEX` got its 57P03 after 10.9 s, with one site paused and a node killed at another | 273b04b: a young build gives up on a long stall. b3ffa9d does the same for the step that abandons a build |
 
 **At 9a31090 four of the same eight runs failed.** This page at d0d420b has their figures, and at 9a31090 those of older runs.
@@ -87,7 +87,7 @@ Before that:
 
 - Nine runs from f56ad94 to 9c0589d all failed on promises about time, with pauses of up to 18 s. Two of their audits failed, and then
   passed on the same data. At 6f9d715 four runs passed.
-- At 3fefd4c both runs of A failed: a node that met a corrupt block dropped its clients ([since mended](../journal/damage.md)), a pause
+- At 3fefd4c both runs of A failed: a node that met a corrupt block dropped its clients ([since mended](../damage.md)), a pause
   took 2.056 s, and a `CREATE INDEX` 11.3 s. D under `spread` was overloaded and failed. The other five passed.
 - At 7051640 two mixes on 12 cores failed, on pauses of up to 3.9 s. One run failed on a late 53000, before 3b1e646, and one at 7a2b297
   on a wrong `start_ts` for stale reads, which 4831d1d mended. Mixes under `spread` passed at 4831d1d and 0d1d984.

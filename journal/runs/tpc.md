@@ -1,6 +1,6 @@
 # TPC-C and tpcb-like
 
-Measured at 5426e81 on [the usual machine](README.md), with 15 s after the warm-up. Each command is one lab, so its later runs follow its earlier ones.
+Measured at 5426e81 on [the usual machine](lab.md), with 15 s after the warm-up. Each command is one lab, so its later runs follow its earlier ones.
 
 ```
 bench/tpc 10 15 functions functions functions tpcb tpcb tpcb
@@ -29,7 +29,7 @@ pgbench's rate is set by its 450 clients and their two round trips, and not by t
 
 With 10 warehouses nearly every new order and every delivery is run again, and in two earlier profiles of this row the adjudicator's one thread was full.
 We did not search for the highest rate that it holds.
-[The journal](../journal/tpcc.md) has where its time goes.
+[The journal](../tpcc.md) has where its time goes.
 
 ## Raw results
 

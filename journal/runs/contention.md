@@ -3,7 +3,7 @@
 `bench/contention SECONDS ROW`, in a lab of nine nodes, three runs each. These are its lines as printed, without the counts of 40001 and the CPU unless they matter.
 Waits are the p99 in ms at east, central and west, whose floors are 70, 70 and 110. No request failed, and every run passed its audit.
 
-**At 7c52fc8, for 20 s, on [the benchmarks' machine](README.md).** `peak` runs at 20,000 a second.
+**At 7c52fc8, for 20 s, on [the benchmarks' machine](lab.md).** `peak` runs at 20,000 a second.
 
 ```
 caps: spend 315.4 243.7 510.0; grant 88.6 88.1 137.2; caps 10013.9/s
