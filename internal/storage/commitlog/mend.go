@@ -33,8 +33,8 @@ type fragment struct {
 	// owner is zero if the header is damaged too.
 	owner  cluster.Owner
 	places []place
-	// from is the index of the first entry that is missing before them in the file, and gap the bytes
-	// that all the missing ones took, or unknownGap.
+	// gap is the bytes that lay in the file between the start of entry from and these, or unknownGap.
+	// At 0, from is thus the index of the first of them.
 	from uint64
 	gap  int64
 	// unvoted says that they may follow the hole in a torn write. They are kept as a copy, but no seal waits for them.
@@ -47,14 +47,8 @@ func (g *fragment) closed() clock.Timestamp { return g.places[len(g.places)-1].c
 
 // firstIn returns the index of the fragment's first entry, if a run tells it.
 func (g *fragment) firstIn(f *run) (uint64, bool) {
-	if g.gap != unknownGap && f.first <= g.from && g.from <= f.next() {
-		index, gap := g.from, g.gap
-		for ; gap > 0 && index < f.next(); index++ {
-			gap -= recordHeader + int64(f.places[index-f.first].size)
-		}
-		if gap == 0 && f.closedBefore(index) <= g.places[0].closed {
-			return index, true
-		}
+	if g.gap == 0 && g.agreesWith(f) {
+		return g.from, true
 	}
 	// Empty entries may repeat a timestamp, so only the first entry that closes one is known by it.
 	closed := min(f.closed(), g.closed())
@@ -67,6 +61,15 @@ func (g *fragment) firstIn(f *run) (uint64, bool) {
 		return 0, false
 	}
 	return index - uint64(i), true
+}
+
+// agreesWith reports whether a run touches the fragment, taken to begin at from, and their timestamps are in order where they meet.
+func (g *fragment) agreesWith(f *run) bool {
+	if f.first <= g.from {
+		return g.from <= f.next() && f.closedBefore(g.from) <= g.places[0].closed
+	}
+	before := f.first - g.from
+	return before <= uint64(len(g.places)) && g.places[before-1].closed == f.after
 }
 
 // lostEnd is a file that has no whole entry after some damage, and may have had entries up to a closed timestamp.
@@ -258,27 +261,23 @@ func (r *replica) placeOthersBy(g *fragment) {
 	}
 }
 
-// countOn has a fragment count its gap from the last of the adjacent runs that the missing entries lie in.
-// A gap may be filled from its middle, which begins another run, and firstIn counts within one.
-func (r *replica) countOn(g *fragment) {
-	for i := 0; g.gap != unknownGap && i+1 < len(r.runs); i++ {
-		f := r.runs[i]
-		if g.from < f.first || g.from >= f.next() || f.next() != r.runs[i+1].first {
-			continue
+// countGap takes the entries that have come back off a fragment's gap, in whichever runs they lie.
+func (r *replica) countGap(g *fragment) {
+	for g.gap > 0 {
+		i := slices.IndexFunc(r.runs, func(f *run) bool { return f.first <= g.from && g.from < f.next() })
+		if i < 0 {
+			return
 		}
-		gap := g.gap
-		for _, p := range f.places[g.from-f.first:] {
-			gap -= recordHeader + int64(p.size)
-		}
-		if gap > 0 {
-			g.from, g.gap = f.next(), gap
+		for f := r.runs[i]; g.gap > 0 && g.from < f.next(); g.from++ {
+			g.gap -= recordHeader + int64(f.places[g.from-f.first].size)
 		}
 	}
+	g.gap = max(g.gap, unknownGap) // If the entries do not fit the gap, only timestamps can place the fragment.
 }
 
 // attach appends a fragment's next entries to a run that has reached it.
 func (r *replica) attach(g *fragment) {
-	r.countOn(g)
+	r.countGap(g)
 	for i, f := range r.runs {
 		first, ok := g.firstIn(f)
 		if !ok || f.next() >= first+uint64(len(g.places)) || !r.hasRoomAfter(i) {
