@@ -188,6 +188,12 @@ var bugs = []bug{
 	{name: "cut-below-a-fragment", edits: []edit{
 		{"storage/commitlog/seal.go", "Beyond: r.beyond(), ", ""},
 	}},
+	{name: "watermark-has-one-slot", edits: []edit{
+		{"storage/commitlog/watermarkfile.go", "w.sequence++", "w.sequence += slots"},
+	}},
+	{name: "older-slot-bounds-every-vote", edits: []edit{
+		{"storage/commitlog/run.go", "watermark.bound()", "watermark.synced"},
+	}},
 	{name: "discard-while-the-logs-are-away", edits: []edit{
 		{"storage/frontier/source.go", "&& !superseded(view)", "&& false"},
 	}},

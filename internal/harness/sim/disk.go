@@ -38,8 +38,9 @@ type inode struct {
 	data []byte
 	// synced is the length of the data that is durable.
 	synced int
-	// overwritten is how the data began at the last sync, if that part has been written since.
-	overwritten []byte
+	// overwritten is what the data had at overwrittenAt at the last sync, if that part has been written since.
+	overwritten   []byte
+	overwrittenAt int64
 	// spared holds the records that outlasted a power loss by luck. They count once the file is synced.
 	spared []byte
 	// rotten says that bytes of it may have been inverted.
@@ -56,7 +57,7 @@ func newDisk() *disk {
 func (d *disk) copy() *disk {
 	c := newDisk()
 	for name, n := range d.names {
-		c.names[name] = &inode{slices.Clone(n.data), n.synced, n.overwritten, slices.Clone(n.spared), n.rotten, n.hole}
+		c.names[name] = &inode{slices.Clone(n.data), n.synced, n.overwritten, n.overwrittenAt, slices.Clone(n.spared), n.rotten, n.hole}
 	}
 	c.durable, c.engine.versions[0] = maps.Clone(c.names), d.engine.versions[0]
 	return c
@@ -89,7 +90,7 @@ func (d *disk) losePower(random *rand.Rand) {
 			continue
 		}
 		if n.overwritten != nil && random.IntN(2) == 0 {
-			copy(n.data, n.overwritten)
+			copy(n.data[n.overwrittenAt:], n.overwritten)
 		}
 		n.data, n.overwritten = n.data[:n.synced+oneOf(random, 0, random.IntN(len(n.data)-n.synced+1))], nil
 		n.spared = append(n.spared, wholeRecords(n.data[n.synced:])...)
@@ -223,18 +224,18 @@ func (f *file) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// WriteAt only overwrites the start of a file.
+// WriteAt only overwrites, and only in one place between two syncs.
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
-	if offset != 0 || len(p) > len(f.data) {
+	if int(offset)+len(p) > len(f.data) || f.overwritten != nil && offset != f.overwrittenAt {
 		panic("the simulator has no such write")
 	}
 	if err := f.disk.change(); err != nil {
 		return 0, err
 	}
 	if f.overwritten == nil {
-		f.overwritten = slices.Clone(f.data[:len(p)])
+		f.overwritten, f.overwrittenAt = slices.Clone(f.data[offset:][:len(p)]), offset
 	}
-	return copy(f.data, p), nil
+	return copy(f.data[offset:], p), nil
 }
 
 func (f *file) SyncData() error {

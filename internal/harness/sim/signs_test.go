@@ -159,11 +159,14 @@ func TestWatermarkOfAnotherClusterStopsNothing(t *testing.T) {
 		s.commit(s.east, credit(1))
 		killAll(s.machines)
 		s.west.disk = newDisk().with(s.west.disk, watermarkFile)
-		record := s.west.disk.names[string(watermarkFile)].data
-		body := record[8:][:binary.LittleEndian.Uint32(record)]
-		body[0] += 9              // The epoch.
-		body[len(body)-2] ^= 0xff // The cluster.
-		binary.LittleEndian.PutUint32(record[4:], wire.Checksum(body)^checksumSalt)
+		const slotSize, magic, beforeEpoch = 4 << 10, 4, 9
+		for slot := range slices.Chunk(s.west.disk.names[string(watermarkFile)].data, slotSize) {
+			record := slot[magic:]
+			body := record[8:][:binary.LittleEndian.Uint32(record)]
+			body[beforeEpoch] += 9
+			body[len(body)-2] ^= 0xff // The cluster.
+			binary.LittleEndian.PutUint32(record[4:], wire.Checksum(body)^checksumSalt)
+		}
 		s.startAll()
 		s.within(20*time.Second, "all serve", s.allServe)
 		s.expect(s.west.process.board.View.Load().Self().Status.Voted.Epoch == 10, "west has read it")

@@ -131,7 +131,7 @@ func load(env actor.Env, disk Disk) ([]*replica, error) {
 			return nil, err
 		}
 		if disk.logs != nil {
-			s.watch(disk.logs.watermark.synced)
+			s.watch(disk.logs.watermark.bound())
 		}
 		fragments, whole := findFragments(s, places, data), s.wholeThrough(places, data)
 		if len(fragments) > 0 {

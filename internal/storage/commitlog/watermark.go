@@ -1,13 +1,10 @@
 package commitlog
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
@@ -15,14 +12,8 @@ import (
 	"tidewater/internal/base/wire"
 )
 
-const (
-	// watermarkName is that of a file beside the logs' folder, so that it is not lost with that.
-	watermarkName = "watermark"
-	// watermarkedSince is the first format whose voters keep one.
-	watermarkedSince = 7
-	// The file fills a sector, and so is overwritten whole or not at all.
-	sector = 512
-)
+// watermarkedSince is the first format whose voters keep a watermark.
+const watermarkedSince = 7
 
 // watermark bounds a node's votes in the last epoch in which it has given any. The earlier ones have their cuts.
 //
@@ -40,12 +31,14 @@ type watermark struct {
 }
 
 func (w *watermark) Fields(c *wire.Codec) {
+	w.votes(c)
+	wire.Fixed(c, &w.cluster)
+	wire.Int(c, &w.generation)
+}
+
+func (w *watermark) votes(c *wire.Codec) {
 	wire.Int(c, &w.epoch)
 	wire.Each(c, &w.closed, wire.Fixed[clock.Timestamp])
-	if !c.Decoding() || c.More() {
-		wire.Fixed(c, &w.cluster)
-		wire.Int(c, &w.generation)
-	}
 }
 
 // Voted returns what the watermark tells of. It is not among the Owners, so one that is left in an emptied folder keeps no node out.
@@ -72,7 +65,7 @@ func (w *watermark) of(name Name) clock.Timestamp {
 func (w *watermark) raised(name Name, through clock.Timestamp) *watermark {
 	next := &watermark{epoch: name.Epoch}
 	if w.epoch == name.Epoch {
-		next.closed = slices.Clone(w.closed)
+		next.closed, next.cluster, next.generation = slices.Clone(w.closed), w.cluster, w.generation
 	}
 	for len(next.closed) <= int(name.Log) {
 		next.closed = append(next.closed, 0)
@@ -81,54 +74,23 @@ func (w *watermark) raised(name Name, through clock.Timestamp) *watermark {
 	return next
 }
 
-func (w *watermark) record() []byte { return appendRecord(nil, wire.Append(nil, w)) }
-
-// watermarkFile is the watermark as this process keeps it.
-type watermarkFile struct {
-	// synced is nil until Begin if the file was missing or damaged.
-	synced *watermark
-	// writingSince is when the write in progress began, or 0. The file belongs to its lane.
-	writingSince time.Duration
-	file         vfs.File
-}
-
-func (d Disk) watermarkPath() string { return d.FS.PathJoin(d.FS.PathDir(d.Dir), watermarkName) }
-
-// loadWatermark returns nil if the file is missing, damaged or unreadable.
-func loadWatermark(disk Disk) (*watermark, error) {
-	data, err := readAt(disk.FS, disk.watermarkPath(), 0, -1)
-	if data == nil && err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", ErrDisk, err)
-	}
-	w := new(watermark)
-	if body, _, ok := nextRecord(data); !ok || wire.Decode(body, w) != nil {
-		return nil, nil
-	}
-	return w, nil
-}
-
-// beginWatermark writes the file anew. One that was lost must cover all that the segments tell of.
-func (l *Logs) beginWatermark() (err error) {
-	w := &l.watermark
-	if w.synced == nil {
-		w.synced = new(watermark)
-		for _, r := range l.replicas {
-			// A lost end without a bound speaks for itself, for as long as it matters.
-			through := max(r.synced(), r.beyond())
-			for _, e := range r.lostEnds {
-				if e.through != cluster.Never {
-					through = max(through, e.through)
-				}
-			}
-			w.synced = w.synced.raised(r.name, through)
+// beginWatermark writes the file anew. If a slot was lost, it must also cover all that the segments tell of.
+func (l *Logs) beginWatermark() error {
+	w := cmp.Or(l.watermark.synced, new(watermark))
+	for _, r := range l.replicas {
+		if l.watermark.whole || r.name.Epoch < w.epoch {
+			continue
 		}
+		// A lost end without a bound speaks for itself, for as long as it matters.
+		through := max(r.synced(), r.beyond())
+		for _, e := range r.lostEnds {
+			if e.through != cluster.Never {
+				through = max(through, e.through)
+			}
+		}
+		w = w.raised(r.name, through)
 	}
-	record := w.synced.record()
-	record = append(record, make([]byte, max(sector-len(record), 0))...)
-	if err = replaceFile(l.disk.FS, l.disk.watermarkPath(), record); err == nil {
-		w.file, err = l.disk.FS.OpenReadWrite(l.disk.watermarkPath(), vfs.WriteCategoryUnspecified)
-	}
-	return err
+	return l.watermark.begin(l.disk, w)
 }
 
 // watermarkOf returns how far this process may vote in a log of the present epoch, which earlier ones may have too.
@@ -171,8 +133,9 @@ func (l *Logs) raiseWatermark(now time.Duration) {
 	}
 	next.cluster, next.generation = l.epoch.Cluster, l.epoch.Generation
 	var err error
+	write := w.raise(next)
 	w.writingSince = now
-	l.env.Background(actor.LogWatermarks, func() { err = overwrite(w.file, next.record()) }, func() {
+	l.env.Background(actor.LogWatermarks, func() { err = write() }, func() {
 		if err != nil {
 			l.env.Crash(fmt.Errorf("writing the commit log's watermark: %w", err))
 			return
@@ -182,15 +145,4 @@ func (l *Logs) raiseWatermark(now time.Duration) {
 			r.votable = max(r.votable, l.watermarkOf(r.name))
 		}
 	})
-}
-
-func overwrite(file vfs.File, record []byte) error {
-	if _, err := file.WriteAt(record, 0); err != nil {
-		return err
-	}
-	return file.SyncData()
-}
-
-func (w *watermarkFile) stuck(now time.Duration) bool {
-	return w.writingSince != 0 && now > w.writingSince+writeTimeout
 }

@@ -1,7 +1,9 @@
 package commitlog
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -173,7 +175,7 @@ func TestOldWatermarkHidesNoEarlierWrite(t *testing.T) {
 func TestLostWatermarkIsMadeAgainFromTheSegments(t *testing.T) {
 	fs := vfs.NewMem()
 	voted := boot(t, fs, 1, 3).vote(5).voter.voted
-	rewrite(t, fs, testWatermark, func(data []byte) []byte { data[10] ^= 0xff; return data })
+	rewrite(t, fs, testWatermark, func(data []byte) []byte { data[10] ^= 0xff; data[slotSize+10] ^= 0xff; return data })
 	if m := boot(t, fs, 2, 3).sealed(); m.damaged() || m.End != voted {
 		t.Errorf("with a whole log it says %+v", m)
 	}
@@ -213,5 +215,82 @@ func TestUpgradeMakesAWatermark(t *testing.T) {
 	}
 	if err := fs.RemoveAll("data/log"); err != nil || boot(t, fs, 3, 3).sealed().Lost != testEntry(3).Closed() {
 		t.Errorf("no watermark was made, with %v", err)
+	}
+}
+
+// The watermark has every log that there can be, and so spans sectors. A write is torn after each of its bytes, from either end.
+func TestTornWatermarkKeepsTheOneBefore(t *testing.T) {
+	disk, last := Disk{FS: vfs.NewMem(), Dir: "data/log"}, Name{Epoch: 3, Log: ^cluster.LogID(0)}
+	var file watermarkFile
+	if err := errors.Join(disk.FS.MkdirAll(disk.Dir, 0o755), file.begin(disk, new(watermark).raised(last, 1))); err != nil {
+		t.Fatal(err)
+	}
+	for voted := clock.Timestamp(1); voted < 4; voted++ {
+		next := &watermark{epoch: 3, closed: slices.Repeat([]clock.Timestamp{voted + 1}, int(last.Log)+1), cluster: 1 << 63, generation: 1 << 63}
+		before, _ := readWatermark(disk)
+		if err := file.raise(next)(); err != nil {
+			t.Fatal(err)
+		}
+		after, _ := readWatermark(disk)
+		for at := range len(after) {
+			for _, torn := range [][]byte{slices.Concat(after[:at], before[at:]), slices.Concat(before[:at], after[at:])} {
+				left := Disk{FS: vfs.NewMem(), Dir: "log"}
+				if err := replaceFile(left.FS, left.watermarkPath(), torn); err != nil {
+					t.Fatal(err)
+				}
+				want := voted
+				if bytes.Equal(torn, after) {
+					want++
+				}
+				if w, err := loadWatermark(left); err != nil || w.synced == nil || w.synced.of(last) != want {
+					t.Fatalf("after a vote for %d and a tear at byte %d, the file has %+v, with %v", voted, at, w.synced, err)
+				}
+			}
+		}
+	}
+}
+
+// A slot that goes bad after its vote looks torn. The other slot must then not excuse a cut in the last write, and
+// still tells of the votes before.
+func TestBadSlotHidesNoVote(t *testing.T) {
+	for bad := range slots {
+		for writes := 2; writes <= 3; writes++ {
+			spoiled := func() (vfs.FS, *replica) {
+				fs := vfs.NewMem()
+				r := boot(t, fs, 1, 3).vote(writes)
+				rewrite(t, fs, testWatermark, func(data []byte) []byte { data[bad*slotSize+20] ^= 0xff; return data })
+				return fs, r
+			}
+			fs, r := spoiled()
+			rewrite(t, fs, r.head().appending.path, func(data []byte) []byte { return data[:len(data)-1] })
+			for number := cluster.Boot(2); number < 4; number++ {
+				if m := boot(t, fs, number, 3).sealed(); m.claims() < r.voter.voted {
+					t.Errorf("with slot %d bad after %d writes, process %d says %+v", bad, writes, number, m)
+				}
+			}
+			fs, r = spoiled()
+			if err := fs.RemoveAll("data/log"); err != nil || boot(t, fs, 2, 3).sealed().Lost < testEntry(r.next()-3).Closed() {
+				t.Errorf("with slot %d bad after %d writes, the other tells of nothing, with %v", bad, writes, err)
+			}
+		}
+	}
+}
+
+// The bodies are as formats 7 and 8 wrote them: epoch 3, with one log voted through 100.
+func TestWatermarkOfOneRecordIsMigrated(t *testing.T) {
+	const votes = "\x03\x01\x64\x00\x00\x00\x00\x00\x00\x00"
+	for body, want := range map[string]cluster.Voted{
+		votes: {Epoch: 3},
+		votes + "\x09\x00\x00\x00\x00\x00\x00\x00\x02": {Epoch: 3, Cluster: 9, Generation: 2},
+	} {
+		fs := vfs.NewMem()
+		old := append(appendRecord(nil, []byte(body)), make([]byte, 512-recordHeader-len(body))...)
+		err := errors.Join(fs.MkdirAll("data", 0o755), replaceFile(fs, testWatermark, old), MigrateWatermark(fs, "data"), MigrateWatermark(fs, "data"))
+		if w, _ := loadWatermark(Disk{FS: fs, Dir: "data/log"}); err != nil || w.bound() == nil {
+			t.Fatalf("the file is not whole, with %v", err)
+		}
+		if p := boot(t, fs, 2, 3); p.Voted() != want || p.sealed().Lost != 100 {
+			t.Errorf("it tells of %+v, and the seal is told %+v", p.Voted(), p.sealed())
+		}
 	}
 }
