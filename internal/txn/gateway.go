@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/quota"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/frontier"
 	"tidewater/internal/storage/store"
@@ -64,6 +65,9 @@ func (p channelParker) Park(ctx context.Context) bool {
 	}
 }
 
+// Env implements Database.
+func (g *Gateway) Env() sched.Env { return g.Sched }
+
 // Counters count what a gateway has done since the node started.
 type Counters struct {
 	// Commits counts requests that came back through the log, and Resubmitted those that an epoch's
@@ -103,6 +107,8 @@ type Gateway struct {
 	Counters Counters
 	// Measure, if set before the core runs, tells admission control what the gateway cannot see by itself.
 	Measure func() admission.Node
+	// Sched is what Env returns. It may be replaced before the first session.
+	Sched sched.Env
 
 	// The rest belongs to the core. epoch is the newest known, and following the frontier's.
 	epoch     *cluster.Epoch
@@ -126,7 +132,7 @@ type Gateway struct {
 // NewGateway returns the gateway of a node whose frontier keeps local and written.
 func NewGateway(env actor.Env, board *cluster.Board, local *store.Store, written *frontier.Written, newParker func() Parker) *Gateway {
 	g := &Gateway{
-		env: env, board: board, store: local, written: written, newParker: newParker,
+		env: env, board: board, store: local, written: written, newParker: newParker, Sched: sched.Real{},
 		sessions: map[uint64]*session{}, epoch: &cluster.Epoch{}, stores: store.NewClient(env, board, actor.Gateway),
 	}
 	g.cache.written, g.clients = written, map[uint64]*lockClient{}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/sched"
 )
 
 // One request may be many transactions and waits, each with a deadline of its own: a lock's queue, a claim of a
@@ -93,12 +94,12 @@ func UntilOverdue(ctx context.Context, db Database) (_ context.Context, stop fun
 		return ctx, func() {}
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(left, func() {
+	timer := db.Env().AfterFunc(left, func() {
 		for due := true; due && ctx.Err() == nil; _, due = timeLeft(ctx) {
 			if err := db.Stalled(); err != nil {
 				cancel(err)
 			}
-			time.Sleep(sweepEvery)
+			sched.Sleep(ctx, db.Env(), sweepEvery)
 		}
 	})
 	return ctx, func() {

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/sched"
 )
 
 // The limits on one transaction. Passing one is error 54000. A commit is one log entry, and one of
@@ -343,6 +344,8 @@ type Session interface {
 // Database is a node's gateway, as SQL sees it. It is safe for concurrent use.
 type Database interface {
 	NewSession() Session
+	// Env is where sessions get their timers, goroutines and randomness.
+	Env() sched.Env
 	// Now is the cluster's time, which does not follow this machine's clock when that is wrong.
 	Now() clock.Timestamp
 	// Stalled returns error 57P03 if the node can make no progress just now, and otherwise nil.

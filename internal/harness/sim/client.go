@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/governor"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
@@ -20,6 +21,8 @@ type client struct {
 	resume  func()
 	yield   func(struct{}) bool
 	stop    func()
+	// watched, if not nil, is what it waits for, where that sends no word: see stir.
+	watched func() bool
 	// busy is its last operation, and reading says that its last call was for rows or changes.
 	busy    *operation
 	reading bool
@@ -32,6 +35,15 @@ type hangUp struct{}
 
 // spawn starts a client that runs body.
 func (p *process) spawn(body func(*client)) {
+	p.launch(func(c *client) {
+		c.session = p.cores.Gateway.NewSession()
+		body(c)
+		c.session.Close()
+	})
+}
+
+// launch starts a coroutine.
+func (p *process) launch(body func(*client)) {
 	c := &client{process: p}
 	next, stop := iter.Pull(func(yield func(struct{}) bool) {
 		defer func() {
@@ -39,14 +51,14 @@ func (p *process) spawn(body func(*client)) {
 				p.fail("panic", "%v\n%s", failure, debug.Stack())
 			}
 		}()
-		c.yield, c.session = yield, p.cores.Gateway.NewSession()
+		c.yield = yield
 		body(c)
-		c.session.Close()
 	})
 	c.stop, c.resume = stop, func() {
 		p.current = c
 		next()
 		p.current = nil
+		p.stir()
 	}
 	p.clients = append(p.clients, c)
 	p.later(0, c.resume)
@@ -79,8 +91,12 @@ func (p *parker) Unpark() {
 
 func (p *parker) Park(ctx context.Context) bool {
 	c, since := p.client, p.client.now
+	governor.Pause(ctx)
+	if c.sql != nil {
+		c.watched = func() bool { return ctx.Err() != nil }
+	}
 	c.wait(func() bool { return p.unparks > 0 || ctx.Err() != nil })
-	if c.reading && c.now-since <= time.Second {
+	if c.watched = nil; c.busy != nil && c.reading && c.now-since <= time.Second {
 		c.busy.asked += c.now - since // A read that is answered soon is progress.
 	}
 	if p.unparks == 0 {

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/server/node"
+	"tidewater/internal/sql/session"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/txn"
 )
@@ -52,8 +53,10 @@ func (m *machine) setClock(offset time.Duration, drift float64) {
 // process is one run of a node.
 type process struct {
 	*machine
-	board  *cluster.Board
-	cores  *node.Cores
+	board *cluster.Board
+	cores *node.Cores
+	// sql is nil unless the run is one of SQL.
+	sql    *session.Engine
 	logger *slog.Logger
 	loops  [actor.Parts]loop
 	lanes  [actor.Lanes][]job
@@ -112,6 +115,7 @@ func (m *machine) start() {
 		Remnant:    m.disk.engine.remnant,
 		Reruns:     adjudicator.Reruns{Run: txn.NewRunner(rerun), Amend: amend, Compile: compileCounted},
 		NewParker:  func() txn.Parker { return &parker{client: m.current} },
+		Sched:      scheduler{p},
 		Measure:    p.measure,
 	})
 	if err != nil {

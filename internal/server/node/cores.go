@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/config"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/control"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/frontier"
@@ -34,6 +35,8 @@ type Parts struct {
 	Remnant   cluster.Remnant
 	Reruns    adjudicator.Reruns
 	NewParker func() txn.Parker
+	// Sched is the world of the sessions.
+	Sched sched.Env
 	// Measure returns the waits for processors and cores since it was last called.
 	Measure func() admission.Node
 	// SegmentBytes is the size of a log's files, or 0 for a sixteenth of the history.
@@ -92,7 +95,7 @@ func Assemble(p Parts) (*Cores, error) {
 	follower := frontier.NewFollower(p.Env(actor.Frontier), p.Board, c.store, p.Reruns.Compile)
 	c.Adjudicator = adjudicator.New(p.Env(actor.Adjudicator), p.Board, p.Reruns)
 	c.Gateway = txn.NewGateway(p.Env(actor.Gateway), p.Board, c.store, follower.Written(), p.NewParker)
-	c.Gateway.Measure = c.withAdjudicator(p.Measure)
+	c.Gateway.Measure, c.Gateway.Sched = c.withAdjudicator(p.Measure), p.Sched
 	c.All = [...]actor.Core{
 		actor.Control: ctl, actor.CommitLog: c.logs, actor.Adjudicator: c.Adjudicator, actor.Frontier: follower, actor.Gateway: c.Gateway,
 	}

@@ -21,6 +21,7 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/config"
 	"tidewater/internal/base/governor"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/server/pgwire"
 	"tidewater/internal/server/status"
 	"tidewater/internal/sql/filter"
@@ -193,6 +194,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		Remnant:    store.ReadRemnant(n.fs, n.storeDir()),
 		Reruns:     rerunner,
 		NewParker:  txn.NewParker,
+		Sched:      sched.Real{},
 		Measure:    p.measure,
 	})
 	if err != nil {

@@ -6,13 +6,14 @@
 package engine
 
 import (
-	"crypto/rand"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
@@ -91,6 +92,8 @@ type Engine struct {
 	empty  *Schema
 	latest atomic.Pointer[Schema]
 	memory *governor.Budget
+	// Random makes the ids of schemas. It may be replaced before the engine is used.
+	Random func() uint64
 
 	// decoding is held while a catalog is made ready, which all transactions ask for at the same moment.
 	decoding sync.Mutex
@@ -106,6 +109,7 @@ func New() *Engine {
 	library := &plan.Library{Functions: system.Functions(), Views: system.Views(), Compile: plpgsql.Compile}
 	e := &Engine{empty: &Schema{Schema: plan.NewSchema(catalog.Empty(), library), digests: catalog.Empty().Digests(), viewers: new(viewers)}}
 	e.memory = governor.NewBudget(exec.NodeMemory, "running statements")
+	e.Random = sched.Real{}.Random
 	e.latest.Store(e.empty)
 	return e
 }
@@ -199,7 +203,7 @@ func (e *Engine) store(run *exec.Run, old *Schema, c *catalog.Catalog) *Schema {
 	if len(changed) == 0 && c.NextID == old.Catalog.NextID && c.NextOID == old.Catalog.NextOID {
 		return old
 	}
-	s, op := e.keep(rand.Text(), c, digests), keys.Update
+	s, op := e.keep(fmt.Sprintf("%016x%016x", e.Random(), e.Random()), c, digests), keys.Update
 	if old.id == "" {
 		op = keys.Insert
 	}

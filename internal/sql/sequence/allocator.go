@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
 )
@@ -134,12 +135,10 @@ func (p *pendingClaim) wait(ctx context.Context, db txn.Database) error {
 	governor.Pause(ctx)
 	ctx, stop := txn.UntilOverdue(ctx, db)
 	defer stop()
-	select {
-	case <-ctx.Done():
+	if !db.Env().Wait(ctx, p.done) {
 		return context.Cause(ctx)
-	case <-p.done:
-		return p.err
 	}
+	return p.err
 }
 
 // Spare is Next for a value that may not be needed. It waits for nothing, and gives none of a small range.
@@ -167,7 +166,7 @@ func (s *supply) take(db txn.Database, mu *sync.Mutex) (int64, *pendingClaim) {
 			return 0, s.pending
 		}
 		s.current, s.spare = s.spare, block{}
-		s.size, s.since = s.current.count, time.Now()
+		s.size, s.since = s.current.count, db.Env().Now()
 	}
 	v := s.current.first
 	s.current.first += s.Increment
@@ -194,7 +193,7 @@ func (s *supply) dropUnwanted() {
 func (s Source) isScarce() bool { return s.stepsAfter(s.From.Last) < firstBlock && !s.Cycle }
 
 // wanted returns the size of the next block.
-func (s *supply) wanted() int64 {
+func (s *supply) wanted(env sched.Env) int64 {
 	first, _ := s.ends()
 	if s.isScarce() {
 		return int64(max(s.waiters, 1))
@@ -203,7 +202,7 @@ func (s *supply) wanted() int64 {
 	if s.handed == 0 {
 		return least
 	}
-	rate := float64(s.size-s.current.count) / max(time.Since(s.since), time.Microsecond).Seconds()
+	rate := float64(s.size-s.current.count) / max(sched.Since(env, s.since), time.Microsecond).Seconds()
 	return max(least, int64(min(rate*blockLife.Seconds(), growth*float64(s.handed))))
 }
 
@@ -212,14 +211,14 @@ func (s *supply) startClaim(db txn.Database, mu *sync.Mutex, unserved int64) {
 	if s.pending != nil {
 		return
 	}
-	q := &claim{Source: s.Source, want: s.wanted(), waiters: unserved}
+	q := &claim{Source: s.Source, want: s.wanted(db.Env()), waiters: unserved}
 	if s.current.count == 0 && !s.top.wrapped {
 		// Whatever comes of this claim, the tail must not be given back twice.
 		q.unused, s.top = s.top, tail{}
 	}
 	pending := &pendingClaim{done: make(chan struct{})}
 	s.pending = pending
-	go func() {
+	db.Env().Go(func() {
 		defer close(pending.done)
 		taken, err := q.run(db)
 		mu.Lock()
@@ -236,7 +235,7 @@ func (s *supply) startClaim(db txn.Database, mu *sync.Mutex, unserved int64) {
 			s.spare, s.top = taken, tail{} // These values must never go back to the counter.
 		}
 		s.pending, pending.err = nil, err
-	}()
+	})
 }
 
 func (s *supply) receive(b block) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
@@ -19,16 +20,16 @@ var youngBuild, longestFailOver = 10 * time.Second, 3500 * time.Millisecond
 func (s *Session) buildOnline() {
 	var notices []byte
 	role := s.settings.identity.user
-	ctx, opts, began, failed := s.ctx, txn.Options{Role: role, Bulk: role == catalog.Founder}, time.Now(), false
+	ctx, opts, began, failed := s.ctx, txn.Options{Role: role, Bulk: role == catalog.Founder}, s.engine.env.Now(), false
 	builder, end := s.engine.janitor.beginBuild()
 	defer end()
 	steps := 0
 	tag, err := s.program.ops[0].statement.query.RunOnline(builder, func(step func(*engine.Executor) error) error {
 		if steps++; steps == 2 && !failed {
-			letWritersReplan(ctx, time.Since(began))
+			letWritersReplan(ctx, s.engine.env, sched.Since(s.engine.env, began))
 		}
 		opts.MaxLag = 0
-		if failed || time.Since(began) < youngBuild {
+		if failed || sched.Since(s.engine.env, began) < youngBuild {
 			opts.MaxLag = longestFailOver
 		}
 		answer, err := s.runStep(ctx, opts, step)
@@ -60,12 +61,9 @@ func (s *Session) buildOnline() {
 
 // letWritersReplan follows the announcement of a build, which took about a round trip. That has sent the table's writers back to
 // be planned anew. A small table's build would be published before those from afar have come again, and cost them two more trips.
-func letWritersReplan(ctx context.Context, roundTrip time.Duration) {
+func letWritersReplan(ctx context.Context, env sched.Env, roundTrip time.Duration) {
 	const longest = 250 * time.Millisecond
-	select {
-	case <-time.After(min(2*roundTrip, longest)):
-	case <-ctx.Done():
-	}
+	sched.Sleep(ctx, env, min(2*roundTrip, longest))
 }
 
 // runStep runs one transaction of a build. Once a build is under way it waits out an overload, since
@@ -77,7 +75,7 @@ func (s *Session) runStep(ctx context.Context, opts txn.Options, step func(*engi
 		if s.noteOutcome(err); err == nil || opts.Since == 0 || try == tries || ctx.Err() != nil || pgerr.From(err).Code != pgerr.Overloaded {
 			return answer, err
 		}
-		time.Sleep(pause)
+		sched.Sleep(ctx, s.engine.env, pause)
 	}
 }
 

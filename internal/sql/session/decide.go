@@ -1,12 +1,12 @@
 package session
 
 import (
-	"context"
 	"errors"
 	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
 )
@@ -33,7 +33,7 @@ func (s *Session) decide(commit bool) {
 	s.continues = false
 	s.program.commit = commit
 	s.program.endAs(s.identityFor(nil), s.readOnly)
-	s.program.drawSeed()
+	s.program.drawSeed(s.engine.env)
 	v := mayWrite
 	if s.name == "" { // a name is a key that the transaction writes
 		v = s.judge()
@@ -65,7 +65,7 @@ func (s *Session) judge() verdict {
 // catchUp shows the engine this site's newest catalog, since the node may have run nothing since a
 // table or a function was made. That is only a hint, and must leave the statement its own time to wait.
 func (s *Session) catchUp() {
-	ctx, cancel := context.WithTimeout(s.ctx, 500*time.Millisecond)
+	ctx, cancel := sched.WithTimeout(s.ctx, s.engine.env, 500*time.Millisecond)
 	defer cancel()
 	r := s.takeRunner()
 	defer r.release(&s.engine.runners)

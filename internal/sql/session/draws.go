@@ -187,7 +187,7 @@ func (s *Session) drawMore(wanted []byte) error {
 		s.draws.add(source, v)
 	}
 	if st := s.program.firstExecuted(); st != nil {
-		st.noteShortage(shortage{source, min(2*more-1, maxSpares), time.Now().Add(shortageMemory)})
+		st.noteShortage(shortage{source, min(2*more-1, maxSpares), s.engine.env.Now().Add(shortageMemory)})
 	}
 	return nil
 }
@@ -230,7 +230,7 @@ func (s *Session) drawSpares() {
 		return
 	}
 	for _, short := range *st.shortages.Load() {
-		for i := int64(0); i < short.count && time.Now().Before(short.until); i++ {
+		for i := int64(0); i < short.count && s.engine.env.Now().Before(short.until); i++ {
 			if v, ok := s.engine.sequences.Spare(s.db, short.source); ok {
 				s.draws.add(short.source, v)
 			}

@@ -16,11 +16,12 @@ package session
 
 import (
 	"context"
-
 	"sync"
-	"tidewater/internal/base/pgerr"
+	"time"
 
 	"tidewater/internal/base/governor"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/notify"
@@ -31,6 +32,9 @@ import (
 
 // Engine is what the sessions of a node share.
 type Engine struct {
+	env sched.Env
+	// started is what the times of requests are counted from.
+	started time.Time
 	sql     *engine.Engine
 	runners sync.Pool
 	// bare has an empty catalog for ever. It runs the queries that are answered locally.
@@ -46,19 +50,23 @@ type Engine struct {
 }
 
 // NewEngine returns the SQL engine of a node.
-func NewEngine() *Engine {
-	e := &Engine{sql: engine.New(), bare: engine.New(), hub: notify.NewHub(), locks: advisory.NewManager()}
+func NewEngine() *Engine { return NewEngineIn(sched.Real{}) }
+
+// NewEngineIn is NewEngine for the simulator. env must be that of the sessions' txn.Database.
+func NewEngineIn(env sched.Env) *Engine {
+	e := &Engine{env: env, started: env.Now(), sql: engine.New(), bare: engine.New(), hub: notify.NewHub(), locks: advisory.NewManager()}
+	e.sql.Random = env.Random
 	e.NameNode("")
 	e.buffered = governor.NewBudget(maxBuffered, "unfinished requests")
 	e.kept = governor.NewBudget(maxKeptByAll, "prepared statements, portals and savepoints")
-	e.runners.New = func() any { return newRunner(e.sql) }
-	e.bareRunners.New = func() any { return newRunner(e.bare) }
+	e.runners.New = func() any { return newRunner(e.sql, e.env) }
+	e.bareRunners.New = func() any { return newRunner(e.bare, e.env) }
 	return e
 }
 
 // NewRerun returns a txn.Rerun for one goroutine at a time.
 func (e *Engine) NewRerun() txn.Rerun {
-	r, decoder := newRunner(e.sql), &programDecoder{engine: e.sql, statements: &e.rerunStatements}
+	r, decoder := newRunner(e.sql, e.env), &programDecoder{engine: e.sql, statements: &e.rerunStatements}
 	return func(tx txn.Tx, program, buf []byte) (answer []byte, commit bool, err error) {
 		if len(program) > 0 && program[0] == sequence.ProgramMark {
 			return sequence.Rerun(tx, program, buf)

@@ -3,7 +3,6 @@ package session
 import (
 	"cmp"
 	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -78,7 +77,7 @@ func (r *runner) seed() {
 	}
 	var seed [32]byte
 	for i := 0; i < len(seed); i += 8 {
-		binary.LittleEndian.PutUint64(seed[i:], rand.Uint64())
+		binary.LittleEndian.PutUint64(seed[i:], r.env.Random())
 	}
 	if r.program.hasSeed {
 		seed = [32]byte{}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -43,7 +42,7 @@ type janitor struct {
 func (e *Engine) NameNode(name string) {
 	j := &e.janitor
 	j.node = prefixOf(name)
-	j.process = fmt.Sprintf("%s%010d", j.node, rand.Uint32())
+	j.process = fmt.Sprintf("%s%010d", j.node, uint32(e.env.Random()))
 }
 
 func prefixOf(node string) string {

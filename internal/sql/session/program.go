@@ -3,12 +3,12 @@ package session
 import (
 	"bytes"
 	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -185,9 +185,9 @@ func (p *program) endAs(id *identity, readOnly bool) {
 	p.endsOtherwise = last >= 0 && (p.ops[last].identity != id || p.ops[last].readOnly != readOnly)
 }
 
-func (p *program) drawSeed() {
-	binary.LittleEndian.PutUint64(p.seed[:], rand.Uint64())
-	binary.LittleEndian.PutUint64(p.seed[8:], rand.Uint64())
+func (p *program) drawSeed(env sched.Env) {
+	binary.LittleEndian.PutUint64(p.seed[:], env.Random())
+	binary.LittleEndian.PutUint64(p.seed[8:], env.Random())
 	p.hasSeed = true
 }
 

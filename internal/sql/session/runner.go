@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/copyio"
@@ -35,7 +36,8 @@ const (
 // runner runs a program's ops in a Tx, and records what they answer. It is their engine.Env and their
 // engine.Sink. The same code runs in a session and beside an adjudicator.
 type runner struct {
-	x *engine.Executor
+	x   *engine.Executor
+	env sched.Env
 	// session is nil beside an adjudicator.
 	session *Session
 	tx      txn.Tx
@@ -87,8 +89,8 @@ type runner struct {
 	freshSince clock.Timestamp
 }
 
-func newRunner(e *engine.Engine) *runner {
-	r := &runner{x: e.NewExecutor()}
+func newRunner(e *engine.Engine, env sched.Env) *runner {
+	r := &runner{x: e.NewExecutor(), env: env}
 	r.x.MayCompile = func() error {
 		if r.session == nil {
 			return r.stray()

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"
@@ -164,7 +165,7 @@ type Session struct {
 	attemptFunc txn.Attempt
 	// continues says that a transaction has been begun for the present statement, whose deadline the next one shares.
 	continues bool
-	// arrived is when the present request did, as a time since processStart.
+	// arrived is when the present request did, as a time since the engine started.
 	arrived atomic.Int64
 	// timeoutAt is when the timer goes off. interrupted says that it runs for an op that is in an interlude, and
 	// timeoutLeft is what that had left when the next run began.
@@ -185,7 +186,7 @@ type Session struct {
 	mu        sync.Mutex
 	cancel    context.CancelCauseFunc
 	abandoned bool
-	timer     *time.Timer
+	timer     sched.Timer
 	timing    bool
 	// fatal is why the connection must end.
 	fatal atomic.Pointer[pgerr.Error]
@@ -200,7 +201,7 @@ func (e *Engine) NewSession(opts Options) (*Session, error) {
 	defaults.values["max_connections"] = strconv.Itoa(opts.MaxConnections)
 	s := &Session{
 		engine: e, db: opts.Database, txn: opts.Database.NewSession(), out: opts.Output, status: opts.Status,
-		neighbours: opts.Neighbours, began: time.Now(), defaults: defaults, prepared: map[string]*prepared{}, buffered: e.Buffer(), kept: e.kept.Account(),
+		neighbours: opts.Neighbours, began: e.env.Now(), defaults: defaults, prepared: map[string]*prepared{}, buffered: e.Buffer(), kept: e.kept.Account(),
 	}
 	if s.process, s.wake = opts.ProcessID, opts.Wake; s.wake == nil {
 		s.wake = func() {}
@@ -296,18 +297,16 @@ func (s *Session) renewContext() {
 	s.ctx, s.timer = txn.WithAge(s.task.Attach(s.ctx), s.requestAge), nil
 }
 
-var processStart = time.Now()
-
 // requestAge may be called on any goroutine.
 func (s *Session) requestAge() time.Duration {
-	return time.Since(processStart) - time.Duration(s.arrived.Load())
+	return sched.Since(s.engine.env, s.engine.started) - time.Duration(s.arrived.Load())
 }
 
 // enter begins the handling of a message, and reports whether it is to be carried out.
 func (s *Session) enter() bool {
 	if !s.busy {
 		s.busy = true
-		s.arrived.Store(int64(time.Since(processStart)))
+		s.arrived.Store(int64(sched.Since(s.engine.env, s.engine.started)))
 		if s.ctx.Err() != nil {
 			s.renewContext()
 		}
@@ -366,7 +365,7 @@ func (s *Session) startStatement(in *settings) { s.startTimer(in.statementTimeou
 // startOp is startStatement, but one that resumes gets only what it had left when its interlude ended.
 func (s *Session) startOp(o *op) {
 	if s.interrupted {
-		s.interrupted, s.timeoutLeft = false, max(time.Until(s.timeoutAt), 1)
+		s.interrupted, s.timeoutLeft = false, max(s.timeoutAt.Sub(s.engine.env.Now()), 1)
 	}
 	if o.resumes {
 		s.startTimer(min(o.settings.statementTimeout, s.timeoutLeft))
@@ -380,7 +379,7 @@ func (s *Session) startTimer(limit time.Duration) {
 		return
 	}
 	if limit > 0 {
-		s.timeoutAt = time.Now().Add(limit)
+		s.timeoutAt = s.engine.env.Now().Add(limit)
 	}
 	switch {
 	case limit == 0:
@@ -389,7 +388,7 @@ func (s *Session) startTimer(limit time.Duration) {
 		}
 	case s.timer == nil:
 		cancel := s.cancel
-		s.timer, s.timing = time.AfterFunc(limit, func() { cancel(errTimeout) }), true
+		s.timer, s.timing = s.engine.env.AfterFunc(limit, func() { cancel(errTimeout) }), true
 	default:
 		s.timer.Reset(limit)
 		s.timing = true
@@ -406,13 +405,13 @@ func (s *Session) stopTimer() {
 // Deadline returns when Expire is due, if the client stays silent from now on, or the zero time.
 func (s *Session) Deadline() time.Time {
 	if s.block != noBlock && !s.busy && s.settings.idleTimeout > 0 && s.settings.idleTimeout < txn.MaxAge {
-		return time.Now().Add(s.settings.idleTimeout)
+		return s.engine.env.Now().Add(s.settings.idleTimeout)
 	}
 	if s.open != nil {
 		return s.openedAt.Add(txn.MaxAge + txn.AgeGrace)
 	}
 	if s.buffered.Counted() {
-		return time.Now().Add(txn.MaxAge + txn.AgeGrace)
+		return s.engine.env.Now().Add(txn.MaxAge + txn.AgeGrace)
 	}
 	return time.Time{}
 }

@@ -3,7 +3,6 @@ package session
 import (
 	"errors"
 	"sync"
-	"time"
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
@@ -82,7 +81,7 @@ func (s *Session) openTransaction() error {
 	if err != nil {
 		return err
 	}
-	s.open, s.openedAt, s.openedStale, s.newer = open, time.Now(), opts.MaxStaleness != 0, nil
+	s.open, s.openedAt, s.openedStale, s.newer = open, s.engine.env.Now(), opts.MaxStaleness != 0, nil
 	if s.openedIn, err = s.engine.sql.SchemaOf(open); err != nil {
 		s.lost = err
 	}

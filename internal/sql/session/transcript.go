@@ -116,7 +116,7 @@ func (s *Session) startTranscript() {
 		s.transcript = &transcript{memory: s.engine.kept.Account()}
 	}
 	if s.program.hasSeed = false; s.transcript != nil {
-		s.program.drawSeed()
+		s.program.drawSeed(s.engine.env)
 	}
 }
 

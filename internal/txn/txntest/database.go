@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/txn"
 )
 
@@ -80,6 +81,9 @@ func (db *Database) ReplaysHere() int64 { return db.replaysHere.Load() }
 
 // NewSession implements txn.Database.
 func (db *Database) NewSession() txn.Session { return &session{db: db} }
+
+// Env implements txn.Database.
+func (db *Database) Env() sched.Env { return sched.Real{} }
 
 // Now implements txn.Database.
 func (db *Database) Now() clock.Timestamp { return clock.Timestamp(time.Now().UnixNano()) }
