@@ -47,18 +47,21 @@ func (s *saved) Fields(c *wire.Codec) {
 	wire.String(c, &s.node)
 	s.epoch.Fields(c)
 	s.council.Fields(c)
-	if c.Decoding() && !c.More() {
-		s.upgraded = true // It ends here in that format.
-	} else {
+	if c.Since(wire.Format5) {
 		wire.Bool(c, &s.upgraded)
+	} else {
+		s.upgraded = true
 	}
-	if !c.Decoding() || c.More() { // And here in format 5.
+	if c.Since(wire.Format6) {
 		wire.Each(c, &s.writers, wire.Fixed[cluster.Boot])
 	}
-	if !c.Decoding() || c.More() { // And here in format 6.
+	if c.Since(wire.Format7) {
 		wire.Fixed(c, &s.forgotten)
 	}
 }
+
+// Format returns the one in which the node writes its files.
+func (c *Control) Format() wire.Format { return c.epoch.ActiveFormat() }
 
 // load returns what was saved, or nil. A damaged file is the same as none.
 func (c *Control) load() (*saved, error) {
@@ -79,7 +82,7 @@ func (c *Control) load() (*saved, error) {
 	switch {
 	case intact && wire.CheckFormat(path, uint32(data[4])) != nil:
 		return nil, wire.CheckFormat(path, uint32(data[4]))
-	case !intact || wire.Decode(data[5:], s) != nil:
+	case !intact || wire.Format(data[4]).Decode(data[5:], s) != nil:
 		c.env.Logger().Warn("ignoring a damaged file; the other nodes will say what it held", "file", path)
 		return nil, nil
 	case s.node != c.board.Self.Node:
@@ -103,7 +106,8 @@ func (c *Control) beginFile(files Files) error {
 }
 
 func (c *Control) encode(state councilState) []byte {
-	data := wire.Append([]byte{0, 0, 0, 0, wire.Version}, &saved{c.board.Self.Node, *c.epoch, state, c.upgraded, c.writers, c.forgotten})
+	format := c.Format()
+	data := format.Append([]byte{0, 0, 0, 0, byte(format)}, &saved{c.board.Self.Node, *c.epoch, state, c.upgraded, c.writers, c.forgotten})
 	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
 	return data
 }

@@ -312,7 +312,7 @@ func (c *Control) revise(change change, view *cluster.View) *cluster.Epoch {
 	old, next := c.epoch, change.next
 	next.Cluster, next.Number, next.Revision, next.Reason = old.Cluster, old.Number, old.Revision+1, change.reason
 	next.Start, next.Checkpoint, next.Resumed, next.Past = old.Start, old.Checkpoint, old.Resumed, old.Past
-	next.Founder, next.Fled, next.FailOver = old.Founder, old.Fled, old.FailOver
+	next.Format, next.Founder, next.Fled, next.FailOver = old.Format, old.Founder, old.Fled, old.FailOver
 	next.Past, _ = handOnHistory(view, next.Members, next.Past)
 	if slices.ContainsFunc(next.Members, func(m cluster.Member) bool { return m.Leaving && !isLeaving(old, m.ID) }) {
 		// Its disk may be deleted once the others have flushed through this.
@@ -365,7 +365,7 @@ func sameProcesses(a, b []cluster.Process) bool {
 func (c *Control) succeed(change change, past cluster.Past, view *cluster.View) *cluster.Epoch {
 	next := change.next
 	next.Cluster, next.Number, next.Revision, next.Reason = c.epoch.Cluster, c.epoch.Number+1, c.epoch.Revision+1, change.reason
-	next.Founder = c.board.Self.Boot
+	next.Format, next.Founder = c.epoch.ActiveFormat(), c.board.Self.Boot
 	if c.epoch.Number == 0 {
 		next.Cluster = c.env.Rand().Uint64() | 1
 		return next

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,7 +43,9 @@ type LogID uint8
 // change by revisions of it, which pause nothing.
 type Epoch struct {
 	// Cluster is drawn at random for epoch 1, and tells a disk from another cluster.
-	Cluster  uint64
+	Cluster uint64
+	// Format is that of the epoch's own encoding and of its logs' entries. It is 0 in epoch 0, and Format8 stands for the earlier ones too.
+	Format   wire.Format
 	Number   EpochNumber
 	Revision Revision
 	// Founder is the process that proposed the epoch, or 0 before format 8. Two sites that have forgotten an epoch give its
@@ -83,6 +86,9 @@ type Epoch struct {
 	// Past is the earlier epochs whose logs may still be needed, oldest first, without gaps.
 	Past []Past
 }
+
+// ActiveFormat returns the format in which nodes store and send things under the revision.
+func (e *Epoch) ActiveFormat() wire.Format { return max(e.Format, wire.Format9) }
 
 // Fork is where a generation began. The nodes that it abandoned may have gone on from there with epochs of their own.
 type Fork struct {
@@ -278,8 +284,14 @@ func (e *Epoch) Fields(c *wire.Codec) {
 	wire.Fixed(c, &e.Start)
 	wire.Fixed(c, &e.Checkpoint)
 	wire.Int(c, &e.Resumed)
-	forked, founded := len(e.Forks) > 0, e.Founder != 0
-	wire.Flags(c, &e.Fled, &e.FailOver, &forked, &founded)
+	forked, founded, stamped := len(e.Forks) > 0, e.Founder != 0, e.Format != wire.Format8
+	// An epoch is passed on in messages, files and councils' logs of other formats, and must lose nothing there.
+	if wire.Flags(c, &e.Fled, &e.FailOver, &forked, &founded, &stamped); stamped {
+		wire.Int(c, &e.Format)
+	} else if c.Decoding() {
+		e.Format = wire.Format8
+	}
+	defer c.Use(c.Use(cmp.Or(e.Format, wire.Format9)))
 	if forked {
 		wire.Slice(c, &e.Forks)
 	}

@@ -7,23 +7,8 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 )
-
-// Version numbers every format on disk and between nodes. A node refuses a peer of any other.
-const Version = 8
-
-// Unowned is the earliest format that a node still reads from its disk. Its log segments and stores do not say whose they are.
-const Unowned = 4
-
-// CheckFormat returns an error unless this release reads files of a format.
-func CheckFormat(what string, version uint32) error {
-	if Unowned <= version && version <= Version {
-		return nil
-	}
-	return fmt.Errorf("%s has format %d and this release reads only %d and back to %d; run the release that wrote it", what, version, Version, Unowned)
-}
 
 // ErrMalformed reports bytes that no Codec wrote.
 var ErrMalformed = errors.New("malformed encoding")
@@ -39,6 +24,8 @@ type Codec struct {
 	read     int
 	decoding bool
 	failed   bool
+	// format is 0 for a value that has had only one layout.
+	format Format
 }
 
 // Encoder returns a Codec that appends to buf.
@@ -47,22 +34,11 @@ func Encoder(buf []byte) Codec { return Codec{buf: buf} }
 // Decoder returns a Codec that reads buf.
 func Decoder(buf []byte) Codec { return Codec{buf: buf, decoding: true} }
 
-// Append appends v's encoding to buf.
-func Append(buf []byte, v Value) []byte {
-	c := Encoder(buf)
-	v.Fields(&c)
-	return c.buf
-}
+// Append appends to buf the encoding of a value that has had only one layout, or names its own format.
+func Append(buf []byte, v Value) []byte { return Format(0).Append(buf, v) }
 
-// Decode fills v from all of buf.
-func Decode(buf []byte, v Value) error {
-	c := Decoder(buf)
-	v.Fields(&c)
-	if c.More() {
-		return ErrMalformed
-	}
-	return c.Err()
-}
+// Decode fills such a value from all of buf.
+func Decode(buf []byte, v Value) error { return Format(0).Decode(buf, v) }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -75,7 +51,7 @@ func (c *Codec) Buffer() []byte { return c.buf[c.read:] }
 // Decoding reports whether the Codec reads.
 func (c *Codec) Decoding() bool { return c.decoding }
 
-// More reports whether there is anything left to read.
+// More reports whether there is anything left to read. It ends a list of records, and never tells a format.
 func (c *Codec) More() bool { return c.read < len(c.buf) }
 
 // Require marks the input as malformed unless ok.

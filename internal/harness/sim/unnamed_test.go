@@ -21,13 +21,13 @@ func (d *disk) without(parts ...part) *disk {
 	return d
 }
 
-// ageStore takes the epoch, and some bytes before it, off a store's checkpoints, which is how earlier formats wrote them.
-func (d *disk) ageStore(by int) *disk {
+// ageStore takes the epoch, and some bytes before it, off a store's checkpoints, which is how an earlier format wrote them.
+func (d *disk) ageStore(format wire.Format, by int) *disk {
 	d = d.copy()
 	rows := slices.Clone(d.engine.versions[0])
 	for i, row := range rows {
 		if bytes.HasSuffix(row.key, []byte("checkpoint")) {
-			rows[i].value = row.value[:len(row.value)-epochSize-by]
+			rows[i].value = append([]byte{byte(format)}, row.value[1:len(row.value)-epochSize-by]...)
 		}
 	}
 	d.engine.versions[0] = rows
@@ -52,7 +52,7 @@ func (s *stage) expectRefusedForGood(m *machine, d *disk) {
 
 func TestOldFileThatNamesNoProcessIsRefused(t *testing.T) {
 	for name, mix := range map[string]func(own, old *disk) *disk{
-		"a store of format 5":    func(own, old *disk) *disk { return own.with(old.ageStore(bootSize), storeFolder) },
+		"a store of format 5":    func(own, old *disk) *disk { return own.with(old.ageStore(wire.Format5, bootSize), storeFolder) },
 		"a log without its list": func(own, old *disk) *disk { return own.with(old, logFolder).without(bootsFile) },
 		"a store beside no list": func(own, old *disk) *disk { return own.with(old, storeFolder).without(bootsFile) },
 	} {
@@ -84,7 +84,7 @@ func TestAbandonedStoreOfFormat4IsRefusedWithoutAControlFile(t *testing.T) {
 	script(t, func(s *stage) {
 		owner := s.record.epoch().Owner(s.west.id)
 		s.abandonWest()
-		old := s.west.disk.ageStore(len(wire.Append(nil, &owner)) + bootSize)
+		old := s.west.disk.ageStore(wire.Format4, len(wire.Append(nil, &owner))+bootSize)
 		s.wipe(s.west)
 		s.within(20*time.Second, "all serve", s.allServe)
 		s.runFor(2 * time.Second)
@@ -112,7 +112,10 @@ func TestUpgradedDiskCanBeVouchedFor(t *testing.T) {
 	for _, saved := range []bool{false, true} {
 		script(t, func(s *stage) {
 			var upgraded *disk
-			before := s.vouchForCentral(func(d *disk) *disk { upgraded = d.ageStore(bootSize).without(bootsFile); return upgraded.copy() })
+			before := s.vouchForCentral(func(d *disk) *disk {
+				upgraded = d.ageStore(wire.Format5, bootSize).without(bootsFile)
+				return upgraded.copy()
+			})
 			if s.central.kill(); !saved {
 				s.central.disk = before.with(upgraded, controlFile)
 			}
@@ -146,7 +149,7 @@ func TestUpgradeBesideAnEmptyDiskNeedsNoOperator(t *testing.T) {
 		s.expect(slices.ContainsFunc(s.record.epoch().Council, holdsNoLog), "a member of the council holds no log")
 		killAll(s.machines)
 		for _, m := range s.machines {
-			m.disk = m.disk.ageStore(bootSize).without(bootsFile, watermarkFile)
+			m.disk = m.disk.ageStore(wire.Format5, bootSize).without(bootsFile, watermarkFile)
 		}
 		emptied := s.voters(2)[0]
 		for _, m := range s.others(only(emptied)) {

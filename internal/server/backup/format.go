@@ -30,7 +30,7 @@ import (
 // format must rise with any change to these frames, or to how keys, rows or the catalog are stored. An earlier
 // release would silently leave out what it does not know. This one reads all formats from oldestFormat on.
 const (
-	format, oldestFormat = 3, 1
+	format, oldestFormat = 4, 1
 	firstLine            = "Tidewater backup, format %d\n"
 )
 

@@ -63,7 +63,7 @@ func TestRefusalsSayWhy(t *testing.T) {
 	failed, _ := sample(t, errors.New("the node is stopping"))
 	for want, file := range map[string][]byte{
 		"not a Tidewater backup": []byte("-- PostgreSQL database dump\n"),
-		"has format 4":           bytes.Replace(whole, []byte("format 3"), []byte("format 4"), 1),
+		"has format 5":           bytes.Replace(whole, []byte("format 4"), []byte("format 5"), 1),
 		"partial":                whole[:len(whole)/2],
 		"damaged":                append(bytes.Clone(whole), "more"...),
 		"the node is stopping":   failed,
@@ -90,7 +90,7 @@ func TestCheckFindsAFlawInAnOldBackupsSchema(t *testing.T) {
 		}
 		path := filepath.Join(t.TempDir(), "backup")
 		err = errors.Join(w.write(headerFrame, &header{catalog: catalog.Encode(c)}), w.finish(nil))
-		if err := errors.Join(err, os.WriteFile(path, bytes.Replace(out.Bytes(), []byte("format 3"), []byte("format 1"), 1), 0o600)); err != nil {
+		if err := errors.Join(err, os.WriteFile(path, bytes.Replace(out.Bytes(), []byte("format 4"), []byte("format 1"), 1), 0o600)); err != nil {
 			t.Fatal(err)
 		}
 		if err := Check(t.Context(), path, &log); (err != nil) != flawed || strings.Contains(log.String(), "trigger fill") != flawed {

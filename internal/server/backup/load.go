@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/wire"
@@ -141,10 +142,10 @@ func checkNames(tx txn.Tx, b *batch) error {
 }
 
 func finish(tx txn.Tx, version, id string, c *catalog.Catalog) error {
-	switch version {
-	case restoring + id:
+	switch {
+	case version == restoring+id:
 		return writeCatalog(tx, keys.Update, restored+id, c)
-	case restored + id:
+	case strings.HasPrefix(version, restored+id): // A migration may have added to it.
 		return nil
 	}
 	return errDisturbed

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/base/config"
 	"tidewater/internal/base/sched"
 	"tidewater/internal/control"
+	"tidewater/internal/sql/migrate"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/frontier"
 	"tidewater/internal/storage/store"
@@ -60,6 +61,9 @@ func Assemble(p Parts) (*Cores, error) {
 	// Control comes first. It refuses a folder of another node or release before anything is changed.
 	ctl, err := control.Open(p.Env(actor.Control), p.Board, p.Clock, p.FS, p.Dir, p.Settings)
 	if err != nil {
+		return nil, err
+	}
+	if err := migrate.Files(p.FS, p.Dir, ctl.Format()); err != nil {
 		return nil, err
 	}
 	c := new(Cores)

@@ -113,7 +113,7 @@ func TestFilesOfFormat4AreRefusedInAFolderThatWasBegunLater(t *testing.T) {
 			t.Fatal(err)
 		}
 		state = append(state, upgraded)
-		state[4] = wire.Version
+		state[4] = byte(wire.Format5)
 		binary.LittleEndian.PutUint32(state, wire.Checksum(state[4:]))
 		if err := os.WriteFile(path, state, 0o600); err != nil {
 			t.Fatal(err)

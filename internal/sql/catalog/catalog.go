@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
@@ -33,6 +34,10 @@ func FormerKey(id keys.Table, n int) keys.Key {
 // Catalog is every definition in the database. One that has been published never changes: a schema
 // change edits a Clone. Expressions are kept as SQL text.
 type Catalog struct {
+	// Format is that of the definitions, and RowFormat that of all other rows. Both are 0 before format 9. Only package migrate raises them.
+	Format    wire.Format `json:",omitempty"`
+	RowFormat wire.Format `json:",omitempty"`
+
 	NextID  keys.Table
 	NextOID uint32
 	// Taken counts the ids or OIDs that each role's connections have taken, by its OID.
@@ -295,7 +300,10 @@ func (f *Function) ReturnsRow() bool {
 
 // Empty returns the catalog of a new cluster.
 func Empty() *Catalog {
-	return &Catalog{NextID: keys.FirstUserTable, NextOID: types.FirstUserOID, Databases: firstDatabases(), System: map[string]Grants{StatusFunction: {}}, Naming: ByOID, Judged: true}
+	return &Catalog{
+		Format: wire.Format9, RowFormat: wire.Format9, Naming: ByOID, Judged: true,
+		NextID: keys.FirstUserTable, NextOID: types.FirstUserOID, Databases: firstDatabases(), System: map[string]Grants{StatusFunction: {}},
+	}
 }
 
 // Encode returns the stored form of a Catalog or a Table.

@@ -14,10 +14,11 @@ import (
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/sched"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
-	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/migrate"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/plpgsql"
 	"tidewater/internal/sql/system"
@@ -164,12 +165,7 @@ func (e *Engine) decode(stored catalog.Stored) *Schema {
 		return s
 	}
 	c := fail.Must(stored.Decode())
-	if c.Naming != catalog.ByOID {
-		ddl.Recall(e.empty.With(c))
-	}
-	if !c.Judged {
-		ddl.Distrust(e.empty.With(c))
-	}
+	migrate.Definitions(e.empty.With(c), wire.Format9)
 	return e.keep(stored.Version, c, c.Digests())
 }
 

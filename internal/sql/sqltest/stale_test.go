@@ -32,7 +32,7 @@ func serverOfEarlierRelease(t *testing.T, statements, text, earlier string) serv
 	edit(func(c *catalog.Catalog) {
 		*c = *fail.Must(catalog.Decode[catalog.Catalog](bytes.ReplaceAll(catalog.Encode(c), []byte(text), []byte(earlier))))
 		dropByRow(c)
-		c.Naming, c.Judged = catalog.BySchema, false
+		c.Format, c.Naming, c.Judged = 0, catalog.BySchema, false
 	})
 	return s
 }

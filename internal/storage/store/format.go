@@ -83,19 +83,19 @@ func (p *checkpoint) Fields(c *wire.Codec) {
 	wire.Fixed(c, &p.at)
 	p.complete.Fields(c)
 	wire.Int(c, &p.running)
-	if !c.Decoding() || c.More() { // It ends here in the format wire.Unowned.
+	if c.Since(wire.Format5) {
 		p.owner.Fields(c)
 	}
-	if !c.Decoding() || c.More() { // And here in format 5.
+	if c.Since(wire.Format6) {
 		wire.Fixed(c, &p.boot)
 	}
-	if !c.Decoding() || c.More() { // And here in formats 6 and 7.
+	if c.Since(wire.Format8) {
 		wire.Int(c, &p.epoch)
 		wire.Fixed(c, &p.founder)
 	}
 }
 
-func (p *checkpoint) encode() []byte { return wire.Append([]byte{wire.Version}, p) }
+func (p *checkpoint) encode() []byte { return wire.Format9.Append([]byte{byte(wire.Format9)}, p) }
 
 func readCheckpoint(s Snapshot) (checkpoint, error) {
 	value, err := s.Get(checkpointKey)
@@ -117,7 +117,7 @@ func readCheckpoint(s Snapshot) (checkpoint, error) {
 		return checkpoint{}, err
 	}
 	var p checkpoint
-	if err := wire.Decode(value[1:], &p); err != nil {
+	if err := wire.Format(value[0]).Decode(value[1:], &p); err != nil {
 		return p, fmt.Errorf("%w: its checkpoint is unreadable", ErrDamaged)
 	}
 	return p, nil

@@ -1,0 +1,58 @@
+package migrate
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/plan"
+	"tidewater/internal/txn"
+)
+
+// Files converts a node's data folder, as far as a format.
+func Files(fs vfs.FS, dir string, to wire.Format) error {
+	for _, s := range steps {
+		if s.files == nil || s.to > to {
+			continue
+		}
+		if err := s.files(fs, dir); err != nil {
+			return fmt.Errorf("upgrading %s to format %d (%s): %w", dir, s.to, s.name, err)
+		}
+	}
+	return nil
+}
+
+// Definitions converts a catalog in place, as far as a format. The schema must not be in use yet.
+func Definitions(schema *plan.Schema, to wire.Format) {
+	c := schema.Catalog
+	for _, s := range steps {
+		if s.definitions != nil && c.Format < s.to && s.to <= to {
+			s.definitions(schema)
+		}
+	}
+	c.Format = max(c.Format, to)
+}
+
+// Rows converts the rows of a catalog as far as a format, and notes that in it. The caller stores it in the same transaction.
+func Rows(tx txn.Tx, c *catalog.Catalog, to wire.Format) error {
+	for _, s := range steps {
+		if s.rows == nil || s.to <= c.RowFormat || s.to > to {
+			continue
+		}
+		if err := s.rows(tx, c); err != nil {
+			return err
+		}
+	}
+	c.RowFormat = max(c.RowFormat, to)
+	return nil
+}
+
+// Changes reports whether a catalog or its rows have a step to take on their way to a format.
+func Changes(c *catalog.Catalog, to wire.Format) bool {
+	return slices.ContainsFunc(steps, func(s step) bool {
+		return s.to <= to && (s.definitions != nil && c.Format < s.to || s.rows != nil && c.RowFormat < s.to)
+	})
+}

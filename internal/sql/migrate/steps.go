@@ -1,0 +1,47 @@
+// Package migrate brings what an earlier release has stored up to the cluster's format. All knowledge of old
+// data belongs here or in a record's Fields method, and none in the code that keeps commits safe.
+package migrate
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/ddl"
+	"tidewater/internal/sql/plan"
+	"tidewater/internal/txn"
+)
+
+// step is one migration, and has one of its three functions. Each must be safe to repeat.
+type step struct {
+	// to is the first format whose data does not need it.
+	to   wire.Format
+	name string
+
+	// files converts a node's data folder. It runs at every start, before the logs and the store are opened, since any one
+	// file may have been put back from an old disk. So it goes by the format that each file names. A crash at any point
+	// must leave files that it can finish.
+	files func(fs vfs.FS, dir string) error
+
+	// definitions converts a catalog in place, which is not yet in use. Each node does so as it reads an old catalog, from
+	// its store or from a backup, so the result must depend on nothing else.
+	definitions func(*plan.Schema)
+
+	// rows converts rows in an ordinary transaction, which also raises Catalog.RowFormat and so aborts all that rely on the old
+	// one. Clients are served before it commits, so until then the rows' readers go by that field. It runs after a restore too.
+	rows func(txn.Tx, *catalog.Catalog) error
+}
+
+// steps are run in this order, which is that of their formats.
+var steps = []step{
+	{to: wire.Format8, name: "bind stored texts to their functions", definitions: func(s *plan.Schema) {
+		if s.Catalog.Naming != catalog.ByOID {
+			ddl.Recall(s)
+		}
+	}},
+	{to: wire.Format8, name: "set aside what may now be computed otherwise", definitions: func(s *plan.Schema) {
+		if !s.Catalog.Judged {
+			ddl.Distrust(s)
+		}
+	}},
+}
