@@ -22,11 +22,11 @@ func (n *node) watchSpace(ctx context.Context, board *cluster.Board) {
 		if time.Since(sized) > storeSizeEvery {
 			stored, sized = folderSize(n.storeDir()), time.Now()
 		}
-		var space cluster.Space
+		// After a failure the last figure stands. To report room would let rows into a disk that has none.
 		if usage, err := n.fs.GetDiskUsage(n.DataDir); err == nil {
-			space = cluster.MeasureSpace(int64(usage.TotalBytes), int64(usage.AvailBytes), stored, int64(n.Cluster.HistoryMiB)<<20)
+			space := cluster.MeasureSpace(int64(usage.TotalBytes), int64(usage.AvailBytes), stored, int64(n.Cluster.HistoryMiB)<<20)
+			board.Space.Store(&space)
 		}
-		board.Space.Store(&space)
 		select {
 		case <-time.After(spaceEvery):
 		case <-ctx.Done():

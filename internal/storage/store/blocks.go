@@ -1,11 +1,16 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/wire"
@@ -39,19 +44,61 @@ type tableFile struct {
 	name string
 }
 
-// ReadAt relies on Pebble's reading one whole block at a time.
-func (f tableFile) ReadAt(block []byte, offset int64) (int, error) {
-	n, err := f.File.ReadAt(block, offset)
-	if err == nil && n > largeBlock && !intact(block[:n]) {
+// ReadAt fails if it is asked for exactly one large block, and that block is damaged. Pebble may read any other range,
+// which has no checksum at its end, and checks the blocks in it by itself.
+func (f tableFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if err != nil || n <= largeBlock || intact(p[:n]) {
+		return n, err
+	}
+	switch isBlock, err := f.hasBlock(block.Handle{Offset: uint64(offset), Length: uint64(n - block.TrailerLen)}); {
+	case err != nil:
+		return 0, err
+	case isBlock:
 		return 0, fmt.Errorf("%w: the %d bytes at %d of %s fail their checksum", pebble.ErrCorruption, n, offset, f.name)
 	}
-	return n, err
+	return n, nil
+}
+
+// hasBlock reports whether the table has a block of rows, of range deletions or of a filter at a place. The index
+// that says so is checked by Pebble alone, since its blocks are small.
+func (f tableFile) hasBlock(place block.Handle) (bool, error) {
+	r, err := readTable(borrowedFile{f.File})
+	if err != nil {
+		return false, err
+	}
+	defer r.Close()
+	layout, err := r.Layout()
+	if err != nil {
+		return false, err
+	}
+	return place == layout.RangeDel ||
+		slices.ContainsFunc(layout.Data, func(b block.HandleWithProperties) bool { return b.Handle == place }) ||
+		slices.ContainsFunc(layout.Filter, func(b sstable.NamedBlockHandle) bool { return b.Handle == place }), nil
+}
+
+// borrowedFile is left open for its owner.
+type borrowedFile struct{ vfs.File }
+
+func (borrowedFile) Close() error { return nil }
+
+// readTable returns a reader that bypasses Pebble's cache. It takes over the file, and closes it if it fails.
+func readTable(f vfs.File) (*sstable.Reader, error) {
+	readable, err := sstable.NewSimpleReadable(f)
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	r, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
+	if err != nil {
+		return nil, errors.Join(err, readable.Close())
+	}
+	return r, nil
 }
 
 // intact reports whether a block ends with the checksum of the rest.
-func intact(block []byte) bool {
-	end := len(block) - 4
-	return maskedChecksum(block[:end]) == le.Uint32(block[end:])
+func intact(data []byte) bool {
+	end := len(data) - 4
+	return maskedChecksum(data[:end]) == le.Uint32(data[end:])
 }
 
 // maskedChecksum returns a CRC-32C, masked as LevelDB's formats have it.

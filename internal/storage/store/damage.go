@@ -68,6 +68,8 @@ func (s *Store) Mend() bool {
 		s.fail(err)
 	}
 	switch {
+	case s.condition == sound && s.failed() && isRefusal(*s.writer.damage.Load()):
+		s.env.Crash(fmt.Errorf("the machine refused a read of the store: %w", *s.writer.damage.Load()))
 	case s.condition == sound && s.failed():
 		s.beginReplacement()
 		return true

@@ -65,7 +65,11 @@ type Iterator interface {
 }
 
 // refusals are errors of the machine, which say nothing against a store.
-var refusals = []error{os.ErrPermission, syscall.EROFS, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE}
+var refusals = []error{
+	os.ErrPermission, syscall.EROFS, syscall.ENOMEM, syscall.ENOBUFS, syscall.EMFILE, syscall.ENFILE, syscall.ENOSPC, syscall.EDQUOT,
+	// A disk that is reached over a network gives these.
+	syscall.EINTR, syscall.EAGAIN, syscall.ETIMEDOUT, syscall.ENOTCONN, syscall.ESTALE,
+}
 
 func isRefusal(err error) bool {
 	return slices.ContainsFunc(refusals, func(kind error) bool { return errors.Is(err, kind) })

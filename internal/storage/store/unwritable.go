@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"io"
+	"os"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,8 +41,34 @@ func (fs watchingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return fs.watch(f, fs.note(err))
 }
 
-func (fs watchingFS) OpenDir(name string) (vfs.File, error) { return fs.watch(fs.FS.OpenDir(name)) }
-func (fs watchingFS) Rename(from, to string) error          { return fs.note(fs.FS.Rename(from, to)) }
+func (fs watchingFS) OpenDir(name string) (vfs.File, error) {
+	f, err := fs.FS.OpenDir(name)
+	if !errors.Is(err, os.ErrNotExist) {
+		fs.note(err) // A folder is opened only to be synced.
+	}
+	return fs.watch(f, err)
+}
+
+func (fs watchingFS) Rename(from, to string) error { return fs.note(fs.FS.Rename(from, to)) }
+
+func (fs watchingFS) MkdirAll(dir string, perm os.FileMode) error {
+	return fs.note(fs.FS.MkdirAll(dir, perm))
+}
+
+func (fs watchingFS) Lock(name string) (io.Closer, error) {
+	lock, err := fs.FS.Lock(name)
+	return lock, fs.note(err)
+}
+
+// GetDiskUsage fails only in the way that Pebble ignores. Pebble would report any other error as it does a failed
+// compaction, though it goes on with the last figure.
+func (fs watchingFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := fs.FS.GetDiskUsage(path)
+	if err != nil {
+		err = vfs.ErrUnsupported
+	}
+	return usage, err
+}
 
 type watchedFile struct {
 	vfs.File
@@ -51,6 +79,9 @@ func (f watchedFile) Write(p []byte) (int, error) {
 	n, err := f.File.Write(p)
 	return n, f.fs.note(err)
 }
+
+// Close is where some file systems first report a write that has failed.
+func (f watchedFile) Close() error { return f.fs.note(f.File.Close()) }
 
 func (f watchedFile) Sync() error     { return f.fs.note(f.File.Sync()) }
 func (f watchedFile) SyncData() error { return f.fs.note(f.File.SyncData()) }
