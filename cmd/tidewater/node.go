@@ -24,7 +24,7 @@ func newNode() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "node",
 		Short: "Run one node, as in production",
-		Long:  "Run one node, as in production. SIGTERM drains it: it finishes what it has begun, hands off its ranges and ends.",
+		Long:  "Run one node, as in production. SIGTERM drains it: it finishes what it has begun, hands off its ranges and ends. SIGHUP is ignored.",
 		Example: `  tidewater node --cluster cluster.toml --name east-1 --data /var/lib/tidewater --certs certs --password-file password
   tidewater node --cluster cluster.toml --name east-1 --data data --insecure`,
 		Args: cobra.NoArgs,

@@ -395,12 +395,14 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`member drain` could print "512 of the 256 buckets"](drain-counts-buckets-twice.md) |
 | promise | [`DROP OWNED` and `REASSIGN OWNED` were refused to a role's members](drop-owned-needs-a-superuser.md) |
 | promise | [The rows of a table with a regclass column did not load from its dump](dump-of-a-regclass-does-not-load.md) |
+| promise | [One failed `statfs` had a sound store rebuilt](failed-statfs-condemns-a-store.md) |
 | promise | [During a fault, `tidewater.changes` took 12 s to answer](feed-waits-past-its-deadline.md) |
 | promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
 | promise | [A function or a DO block could not create a temporary table](function-cannot-create-a-temporary-table.md) |
 | promise | [A hand-off made a row's writers wait for an idle client twice](hand-off-renews-an-idle-lease.md) |
 | promise | [A flood of TLS handshakes from many addresses kept most new clients out](handshake-flood-keeps-clients-out.md) |
+| promise | [SIGHUP ended a node, and so did a closed log](hang-up-kills-a-node.md) |
 | promise | [An emptied site took over a minute to be healthy again](history-comes-back-slowly.md) |
 | promise | [A hostile client's large commits took the others' p99 past 300 ms](hostile-client-delays-others.md) |
 | promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |
@@ -417,6 +419,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Very slow retries had the writers of a whole table refused, and those of one row three times in four](long-lease-refuses-writers.md) |
 | promise | [A few very slow connections had a row all of the time, if its other writers began with FOR UPDATE](long-leases-starve-lockers.md) |
 | promise | [A long one-message read got 40001](long-read-gets-40001.md) |
+| promise | [A read of a table that was not one block was called corrupt](long-read-is-taken-for-damage.md) |
 | promise | [A loop's body could not truncate, alter or comment on a table that its query's functions use](loop-cannot-alter-what-its-functions-use.md) |
 | promise | [A loop over a table could no longer grant on it, or create a table that refers to it](loop-cannot-grant.md) |
 | promise | [The index builds and temporary tables of a lost node stayed behind for good](lost-node-leaves-builds-and-temporary-tables.md) |

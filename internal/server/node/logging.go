@@ -18,7 +18,7 @@ const (
 // NewLogger returns a logger that no flood of one message, such as a client can cause, makes fill a disk. The
 // next line that is written of a message says how many were left out.
 func NewLogger(out io.Writer, level slog.Leveler) *slog.Logger {
-	limit := &logLimit{out: out, allowances: map[string]*logAllowance{}}
+	limit := &logLimit{out: newLogOutput(out), allowances: map[string]*logAllowance{}}
 	return slog.New(limitedHandler{slog.NewTextHandler(limit, &slog.HandlerOptions{Level: level}), limit})
 }
 

@@ -86,6 +86,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	options.Logger = options.Logger.With("node", self.Name)
+	defer ignoreTerminal(options.Logger)()
 	n := &node{Options: options, self: self, fs: patientFS{options.Machine.FS, ctx}, files: budgetFiles()}
 	if n.tls, err = options.secure(self); err != nil {
 		return err

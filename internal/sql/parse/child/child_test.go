@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -98,5 +99,20 @@ func TestShortTextPassesLongOnesOfTheSameTurn(t *testing.T) {
 	callers.Wait()
 	for _, slot := range taken[1:] {
 		slot.Give()
+	}
+}
+
+func TestSignalsForTheNodeSpareItsChildren(t *testing.T) {
+	if _, err := Parse(governor.Caller{}, "SELECT 1", 1<<10); err != nil {
+		t.Fatal(err)
+	}
+	child := short.idle[len(short.idle)-1]
+	for _, signal := range []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM} {
+		if err := child.command.Process.Signal(signal); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Parse(governor.Caller{}, "SELECT 1", 1<<10); err != nil || short.idle[len(short.idle)-1] != child {
+			t.Fatalf("after %v the child is another (%v)", signal, err)
+		}
 	}
 }

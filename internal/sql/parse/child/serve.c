@@ -104,6 +104,12 @@ static void serve(void) {
 	prctl(PR_SET_DUMPABLE, 0);
 	prctl(PR_SET_NAME, "tidewater-parse");
 #endif
+	// A terminal or a service manager signals the node's children along with the node, which needs them while it
+	// drains. A new child's end would be blamed on its input.
+	int for_the_node[] = {SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
+	for (size_t i = 0; i < sizeof for_the_node / sizeof *for_the_node; i++) {
+		signal(for_the_node[i], SIG_IGN);
+	}
 	limit(RLIMIT_STACK, 16 << 20);
 	size_t baseline = mapped();
 	for (;;) {
