@@ -348,7 +348,7 @@ func (s *session) abortByLock(st *statement, p *pass) error {
 	}
 	s.took, s.aborted = s.g.env.Now()-s.began, true
 	s.lose(adjudicator.Verdict{Ruling: adjudicator.Conflict}, false)
-	return errConflict
+	return s.explained(errConflict)
 }
 
 // moveSnapshot moves the snapshot to the frontier, if nothing that the transaction has touched before this

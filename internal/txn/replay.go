@@ -30,7 +30,7 @@ func (s *session) CommitOrReplay(program []byte, replay Attempt) error {
 		err = s.conflictUnlessNameTaken()
 	}
 	s.finish(summary, err == errConflict)
-	return err
+	return s.explained(err)
 }
 
 // replayHere makes another attempt, at a snapshot that shows what the last one conflicted with. That

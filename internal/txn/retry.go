@@ -70,6 +70,8 @@ type place struct {
 	touched []lock.Lock
 	lease   time.Duration
 	slow    bool
+	// readsUnreserved says that the last try read too much, so that touched lacks some of what it was checked for.
+	readsUnreserved bool
 	// missedTurn says that the present try has gone ahead without that.
 	missedTurn bool
 	// lastRows has the keys of touched, if the present try was not taken for the retry and has yet to write one of them.
@@ -110,13 +112,15 @@ func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 	for i := 0; !complete && i < len(before); i++ {
 		set.Add(before[i])
 	}
-	if p.touched = nil; !p.chooseLease(s.oneMessage) {
-		return
-	}
+	p.touched, p.readsUnreserved = nil, false
+	leaseWillDo := p.chooseLease(s.oneMessage)
 	metChange := verdict.Ruling == adjudicator.SchemaChanged && !s.writesSchema()
 	withSchema := p.tries+1 >= lastTry || metChange && p.tries+1 >= triesAgainstSchema
 	if !metChange || s.needsRowsAfterChange() {
-		s.addTouched(&set)
+		p.readsUnreserved = s.addTouched(&set) && !metChange
+	}
+	if !leaseWillDo {
+		return
 	}
 	if withSchema {
 		s.addDefinitions(&set)
@@ -210,9 +214,10 @@ func (a *attempt) writesSchema() bool {
 }
 
 // addTouched adds locks, with their own memory, for all that the attempt is checked for. It leaves out its
-// name, or the client could not ask what became of it, and the definitions that it only read.
-func (s *session) addTouched(set *lock.Set) {
-	isolation := s.opts.Isolation
+// name, or the client could not ask what became of it, and the definitions that it only read. It reports whether it
+// has also left out rows that were only read, because those are too many.
+func (s *session) addTouched(set *lock.Set) (leftOut bool) {
+	isolation, large := s.opts.Isolation, s.readsTooMuchToReserve()
 	// Rows that it would not wait for are probably not wanted again, unless it keeps losing.
 	withTried := !s.oneMessage && s.place.tries+1 >= runsToTheEndFrom
 	for i := range s.rows {
@@ -225,15 +230,26 @@ func (s *session) addTouched(set *lock.Set) {
 			set.Add(lock.ForWrite(keys.Write{Key: bytes.Clone(r.Key), Value: bytes.Clone(r.written), Changed: r.wrote}))
 		case r.op != 0:
 			set.Add(lock.Lock{Mode: lock.Exclusive, Key: bytes.Clone(r.Key)})
+		case large && table >= keys.FirstUserTable:
+			leftOut = true
 		case table != keys.SchemaTable:
 			set.Add(lock.Lock{Key: bytes.Clone(r.Key), Parts: r.checkedParts(isolation)})
 		}
 	}
+	var onlyRead map[keys.Table]bool
+	if large {
+		onlyRead = s.tablesOnlyRead()
+	}
 	for i := range s.spans {
-		if read := &s.spans[i]; read.skims == nil && (read.guarded || isolation == Serializable) {
+		switch read := &s.spans[i]; {
+		case read.skims != nil || !read.checked(isolation):
+		case onlyRead[read.span.Table]:
+			leftOut = true
+		default:
 			set.Add(read.lock())
 		}
 	}
+	return leftOut
 }
 
 // addDefinitions adds locks for what the attempt was planned for.

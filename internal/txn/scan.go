@@ -26,6 +26,13 @@ type spanRead struct {
 	// kept says what rows are good for.
 	rows []recent.Row
 	kept kept
+	// covered is about how many rows a reservation of the read would keep writers from.
+	covered int
+}
+
+// checked reports whether a level checks the read.
+func (read *spanRead) checked(isolation Isolation) bool {
+	return read.guarded || isolation == Serializable
 }
 
 // kept says how much of a span's content a read has kept. A rerun takes a row that is not among those sent to be absent,
@@ -76,8 +83,10 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 	if err := a.visitPages(whole, opts, &read.span, &found, visit); err != nil {
 		return err
 	}
-	if !found.tooMany {
+	if read.covered = found.count; !found.tooMany {
 		read.rows, read.kept = found.rows, keptRows
+	} else if opts.Match != nil {
+		read.covered = max(found.count, found.examined) // Without its rows, a filter is not used.
 	}
 	return nil
 }
@@ -121,6 +130,9 @@ func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, visited *keys.S
 		a.bring(found, page.Rows)
 		if !page.More {
 			return nil
+		}
+		if opts.Match != nil {
+			found.examined += examinedFor(page, q.Limit)
 		}
 		if _, q.Span = q.Split(page.Edge); len(page.Rows) == 0 && a.borrows() {
 			q.Limit = lastPage // The rows that it wants are far apart.
@@ -200,10 +212,13 @@ func (a *attempt) writesIn(span keys.Span) (found []recent.Row) {
 type foundRows struct {
 	rows    []recent.Row
 	tooMany bool
+	// count includes those that are not kept, and examined roughly those that a filter has left out too.
+	count, examined int
 }
 
 // bring keeps rows that a scan has read, to send along for a rerun.
 func (a *attempt) bring(found *foundRows, rows []recent.Row) {
+	found.count += len(rows)
 	if a.brought += len(rows); a.brought <= maxBrought && a.valueBytes < maxReadValueBytes {
 		found.rows = append(found.rows, rows...)
 		for i := range rows {
@@ -225,14 +240,17 @@ func (a *attempt) readSpan(read spanRead, reverse bool) {
 	a.spans = append(a.spans, read)
 }
 
+// wholeTable stands for the rows of a table that is not counted. It is more than a transaction can write.
+const wholeTable = 1 << 30
+
 // readTable records a read of a whole table, in place of one that there is no room to record.
 func (a *attempt) readTable(table keys.Table, guarded bool) {
 	a.needsGateway = true
 	for i := len(a.spans) - 1; i >= 0; i-- {
 		if s := &a.spans[i]; s.span.Table == table && !s.span.Narrow && len(s.span.Start)+len(s.span.End) == 0 {
-			*s = spanRead{span: s.span, guarded: s.guarded || guarded}
+			*s = spanRead{span: s.span, guarded: s.guarded || guarded, covered: wholeTable}
 			return
 		}
 	}
-	a.spans = append(a.spans, spanRead{span: keys.Span{Table: table}, guarded: guarded})
+	a.spans = append(a.spans, spanRead{span: keys.Span{Table: table}, guarded: guarded, covered: wholeTable})
 }

@@ -204,12 +204,12 @@ func (s *session) Commit() error {
 	}
 	if s.aborted {
 		s.Rollback()
-		return errConflict
+		return s.explained(errConflict)
 	}
 	summary := Summary{Start: s.at, Attempts: s.place.tries + 1}
 	err := s.commitOpen(&summary)
 	s.finish(summary, err == errConflict || s.idle())
-	return err
+	return s.explained(err)
 }
 
 var errConflict = &pgerr.Error{
@@ -320,6 +320,8 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 			return answer, err
 		}
 		switch late := s.waited >= patience-2*verdictSlack || summary.Attempts >= maxAttempts; {
+		case err == errConflict && s.largeReadIsHopeless():
+			return nil, errLargeReadRefused
 		case late && err != errConflict && s.place.tries == 0:
 			return nil, s.g.unavailable("commit")
 		case late, err == errConflict && s.place.tries > 1 && s.took > adjudicator.MaxLease:

@@ -224,6 +224,9 @@ type Options struct {
 	Role string
 	// Bulk lets it have MaxWrites, whatever they are, and more than a role's share of the disks. It is for the operator, who loads dumps and rewrites tables.
 	Bulk bool
+	// SchemaChangeReservesReads exempts a transaction that changes the schema from the rule that one which reads over 10,000 rows
+	// has none reserved that it only reads. It then wins beside any traffic, but stops that traffic for as long as its scans take.
+	SchemaChangeReservesReads bool
 	// ReadOnly says that the transaction cannot write, and so is no retry of one that conflicted.
 	ReadOnly bool
 	// Replays says that it will end in CommitOrReplay, to which a conflict should then be left.

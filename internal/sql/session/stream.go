@@ -121,6 +121,7 @@ func (s *Session) options(cannotWrite bool) txn.Options {
 		opts.Isolation = txn.Serializable
 	}
 	opts.Bulk = opts.Role == catalog.Founder
+	opts.SchemaChangeReservesReads = true
 	opts.Replays = s.transcript != nil
 	opts.Continues, s.continues = s.continues, true
 	opts.Fingerprint = s.program.fingerprint()

@@ -1,0 +1,110 @@
+package txn
+
+import (
+	"time"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/storage/store"
+)
+
+// Readers stop no writers. A retry's reservation keeps writers off all that the last attempt read, for as long as the next
+// attempt takes. For a report on a busy table that is every writer, for seconds. So a transaction that reads much has only
+// the rows reserved that it writes or locks, and is refused if it cannot win with those.
+
+const (
+	// maxReservedReads is the contract's: the most rows that a transaction may read and still have reserved.
+	maxReservedReads = 10_000
+	// A one-message transaction that reads more is tried twice, and up to lastTry times while that ends within largeReadTime.
+	largeReadTime = 2 * time.Second
+)
+
+const largeReadHint = "Run it at REPEATABLE READ, which does not check the rows that it only reads, or have it read fewer rows."
+
+var (
+	errLargeReadConflict = &pgerr.Error{
+		Code: pgerr.SerializationFailure, Message: errConflict.Message, Hint: largeReadHint,
+		Detail: "The transaction has read over 10000 rows, so the rows that it only reads are not reserved for its retry.",
+	}
+	errLargeReadRefused = &pgerr.Error{
+		Code: pgerr.LimitExceeded, Hint: largeReadHint,
+		Message: "a transaction that reads over 10000 rows keeps no writer from them, and others changed them during each of its attempts",
+	}
+)
+
+// readsTooMuchToReserve reports whether the attempt is checked for more than maxReservedReads rows.
+func (s *session) readsTooMuchToReserve() bool {
+	if s.opts.SchemaChangeReservesReads && s.writesSchema() {
+		return false
+	}
+	// A row that is found through an index is read twice, and one of the two counts.
+	var rows, entries int
+	count := func(table keys.Table, n int) {
+		if table >= keys.FirstUserTable && table.Place() > 0 {
+			entries += n
+		} else if table >= keys.FirstUserTable {
+			rows += n
+		}
+	}
+	scanned := map[keys.Table]int{}
+	for i := range s.spans {
+		if read := &s.spans[i]; read.checked(s.opts.Isolation) {
+			count(read.span.Table, read.covered)
+			scanned[read.span.Table] += read.covered
+		}
+	}
+	for i := range s.rows {
+		r := &s.rows[i]
+		switch table := r.Key.Table(); {
+		case !r.read || r.op == keys.Insert || !r.checked(s.opts.Isolation):
+		case (r.op != 0 || r.guarded) && scanned[table] > 0:
+			scanned[table]-- // A scan has probably found it.
+		default:
+			count(table, 1)
+		}
+	}
+	return max(rows, entries) > maxReservedReads
+}
+
+// tablesOnlyRead returns the tables in which the attempt's scans have covered more rows than it changes or locks. The scans
+// of any other table, such as that of an UPDATE of a range, can be reserved without reserving a row that was only read.
+func (a *attempt) tablesOnlyRead() map[keys.Table]bool {
+	scanned := map[keys.Table]int{}
+	for i := range a.spans {
+		scanned[a.spans[i].span.Table] += a.spans[i].covered
+	}
+	changed := map[keys.Table]int{}
+	for i := range a.rows {
+		if r := &a.rows[i]; r.op != 0 && r.op != keys.Insert || r.forUpdate {
+			changed[r.Key.Table()]++
+		}
+	}
+	onlyRead := map[keys.Table]bool{}
+	for table, covered := range scanned {
+		onlyRead[table] = table >= keys.FirstUserTable && (changed[table.Family()] == 0 || covered > changed[table.Family()])
+	}
+	return onlyRead
+}
+
+// explained returns the error that the client is shown for err.
+func (s *session) explained(err error) error {
+	if err == errConflict && s.place.readsUnreserved {
+		return errLargeReadConflict
+	}
+	return err
+}
+
+// largeReadIsHopeless reports whether a one-message transaction has lost often enough with its reads unreserved.
+func (s *session) largeReadIsHopeless() bool {
+	p := &s.place
+	return p.readsUnreserved && p.tries > 1 && (p.tries >= lastTry || s.g.env.Now()-s.arrived+p.took > largeReadTime)
+}
+
+// examinedFor estimates how many rows a filter was tried on, for a page that is not the last. A page of wide rows ends before its limit.
+func examinedFor(page store.Page, limit int) int {
+	const pageBytes = 1 << 20
+	if len(page.Rows) == 0 {
+		return limit
+	}
+	return max(min(limit, pageBytes/(len(page.Rows[0].Key)+len(page.Rows[0].Value))), len(page.Rows))
+}
