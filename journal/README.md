@@ -67,6 +67,7 @@ Start with the first three.
 | **Testing and operating** | |
 | [simulator](simulator.md) | How are rare races found, and which were? |
 | [sql-against-postgres](sql-against-postgres.md) | How do we know that an answer is PostgreSQL's? |
+| [options](options.md) | How do we know that no option is accepted and then ignored? |
 | [lab](lab.md) | How are faults made without root, and what is not modelled? |
 | [load-generator](load-generator.md) | How is a load sent and audited without bending its figures? |
 | [loads](loads.md) | How do other applications run beside Ferrolink, and what is a pause? |

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"tidewater/internal/sql/session"
 )
 
 const (
@@ -58,8 +60,8 @@ func (h limitedHandler) Handle(ctx context.Context, r slog.Record) error {
 	defer l.mu.Unlock()
 	a := l.allowanceOf(r.Message)
 	a.spent, a.at = max(0, a.spent-logRate*max(0, r.Time.Sub(a.at).Seconds())), r.Time
-	// An operator who has asked for debugging wants every line of it.
-	if a.spent > logBurst && !h.Enabled(ctx, slog.LevelDebug) {
+	// An operator who has asked for debugging, or for a role's statements, wants every line.
+	if a.spent > logBurst && !h.Enabled(ctx, slog.LevelDebug) && !session.AskedToLog(ctx) {
 		a.leftOut++
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/session"
+	"tidewater/internal/transport/nowait"
 )
 
 // The first message of a connection begins with one of these.
@@ -78,7 +79,8 @@ func (c *conn) startSession(login session.Login, parameters map[string]string) e
 	opts := &c.server.opts
 	c.session, err = opts.Engine.NewSession(session.Options{
 		Database: opts.Database, Output: c, Login: login, Parameters: settings, Status: opts.Status, MaxConnections: opts.MaxConnections,
-		ProcessID: c.id, Neighbours: c.server, Wake: c.wake,
+		ProcessID: c.id, Neighbours: c.server, Wake: c.wake, Logger: opts.Logger,
+		SetKeepalive: func(k nowait.Keepalive) error { return nowait.SetKeepalive(c.socket, k) },
 	})
 	if err != nil {
 		return err

@@ -71,8 +71,14 @@ func (c *Change) alterDatabaseSet(n *pg.AlterDatabaseSetStmt) string {
 
 func (c *Change) set(s catalog.Setting, n *pg.VariableSetStmt) {
 	sameTarget := func(other catalog.Setting) bool { return other.Database == s.Database && other.Role == s.Role }
+	if c.run.Env.PrivilegedSetting(n.Name) {
+		c.requireSuperuser("change the parameter " + n.Name)
+	}
 	c.forgetSettings(func(other catalog.Setting) bool {
-		return sameTarget(other) && (n.Kind == pg.VariableSetKind_VAR_RESET_ALL || strings.EqualFold(other.Name, n.Name))
+		if n.Kind == pg.VariableSetKind_VAR_RESET_ALL { // which leaves what the role could not reset by name
+			return sameTarget(other) && (c.actsFor(catalog.Founder) || !c.run.Env.PrivilegedSetting(other.Name))
+		}
+		return sameTarget(other) && strings.EqualFold(other.Name, n.Name)
 	})
 	switch n.Kind {
 	case pg.VariableSetKind_VAR_SET_VALUE:

@@ -81,6 +81,8 @@ type Env interface {
 	Settings() []Setting
 	// CheckSetting returns a parameter's proper name, if SET would take the value.
 	CheckSetting(name, value string) (string, error)
+	// PrivilegedSetting reports whether only a superuser may change a parameter.
+	PrivilegedSetting(name string) bool
 	// Configure changes a run-time parameter, as SET would, or RESET if the value is NULL. It returns the new one.
 	Configure(name string, value types.Value, local bool) (string, error)
 	// Notice queues a message for the client. It is part of the attempt's answer.
@@ -127,7 +129,8 @@ type Setting struct {
 	Unit string
 	// Initial is the value of a new cluster, and Reset that of a new connection.
 	Initial, Reset string
-	Changeable     bool
+	// Type and Context are as vartype and context in pg_settings.
+	Type, Context string
 }
 
 // Scope is where a connection looks names up.

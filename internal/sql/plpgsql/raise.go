@@ -106,12 +106,10 @@ func (c *compiler) raise() action {
 		}
 		e.Code = codeOf(string(e.Code))
 		f.Spend(raiseWork + len(e.Message) + len(e.Detail) + len(e.Hint))
-		switch severity {
-		case "EXCEPTION":
+		if severity == "EXCEPTION" {
 			fail.Raise(&e)
-		case "INFO", "NOTICE", "WARNING":
-			f.Env.Notice(severity, &e)
 		}
+		f.Env.Notice(severity, &e)
 		return proceed
 	}
 }

@@ -19,6 +19,9 @@ import (
 
 // Notice implements engine.Env. It cannot fail, so past the limit on answers it drops the notice.
 func (r *runner) Notice(severity string, notice *pgerr.Error) {
+	if severity == "DEBUG" && !r.op.identity.debugs {
+		return
+	}
 	if r.drain() == nil {
 		r.out = appendReport(r.out, recordNotice, severity, notice)
 	}
@@ -117,12 +120,15 @@ func (r *runner) Settings() (list []engine.Setting) {
 	}
 	for _, name := range slices.Concat(definitionNames, transactionSettings) {
 		d := definitions[name]
-		s := engine.Setting{Name: cmp.Or(d.name, name), Initial: d.initial, Changeable: d.apply != nil || d.name == ""}
-		s.Value, _ = r.Setting(name)
-		s.Reset, _ = r.session.defaults.get(name)
-		if strings.HasSuffix(name, "_timeout") {
-			s.Unit, s.Value, s.Initial, s.Reset = "ms", inMilliseconds(s.Value), inMilliseconds(s.Initial), inMilliseconds(s.Reset)
+		s := engine.Setting{Name: cmp.Or(d.name, name), Type: cmp.Or(d.typ.name, "string"), Unit: d.typ.unit, Context: "user"}
+		if d.flags&privileged != 0 {
+			s.Context = "superuser"
+		} else if d.apply == nil && d.name != "" {
+			s.Context = "internal"
 		}
+		value, _ := r.Setting(name)
+		reset, _ := r.session.defaults.get(name)
+		s.Value, s.Initial, s.Reset = d.typ.withoutUnit(value), d.typ.withoutUnit(d.initial), d.typ.withoutUnit(reset)
 		list = append(list, s)
 	}
 	return list
@@ -133,6 +139,11 @@ func (r *runner) CheckSetting(name, value string) (string, error) {
 	name = strings.ToLower(name)
 	_, err := (&settings{values: map[string]string{}, identity: r.op.identity}).with(name, value)
 	return cmp.Or(definitions[name].name, name), err
+}
+
+// PrivilegedSetting implements engine.Env.
+func (*runner) PrivilegedSetting(name string) bool {
+	return definitions[strings.ToLower(name)].flags&privileged != 0
 }
 
 // Configure implements engine.Env. Only a query that is answered locally runs exactly once, and in its turn.

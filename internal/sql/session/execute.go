@@ -25,6 +25,7 @@ func (s *Session) allows(st *statement) bool {
 }
 
 func (s *Session) execute(p *portal, limit int) {
+	s.logStatement(p)
 	switch st := p.prepared.statement; {
 	case s.skipping:
 	case st.empty():

@@ -26,6 +26,8 @@ type traits struct {
 	scope        engine.Scope
 	zoneName     string
 	isoIntervals bool
+	// debugs says that the client or the log wants what RAISE DEBUG says. Otherwise that takes no room in an answer.
+	debugs bool
 	// tidies is temporary.tidies. Such a transaction stays with its gateway.
 	tidies bool
 }
@@ -36,10 +38,11 @@ const (
 	identityHasRole  = 1 << 1
 	identityHasScope = 1 << 2
 	identityISO      = 1 << 3
+	identityDebugs   = 1 << 4
 )
 
 func newIdentity(t traits) (id *identity, err error) {
-	encoded := appendString([]byte{byteOf(t.trusted)*identityTrusted | byteOf(t.isoIntervals)*identityISO}, t.user)
+	encoded := appendString([]byte{byteOf(t.trusted)*identityTrusted | byteOf(t.isoIntervals)*identityISO | byteOf(t.debugs)*identityDebugs}, t.user)
 	if !t.trusted {
 		encoded = binary.AppendUvarint(encoded, uint64(t.userOID))
 	}
@@ -64,7 +67,7 @@ func decodeIdentity(encoded []byte) (*identity, error) {
 	r := reader{data: encoded}
 	flags := r.byte()
 	t := traits{user: string(r.bytes()), trusted: flags&identityTrusted != 0, scope: engine.DefaultScope, zoneName: "UTC"}
-	t.isoIntervals = flags&identityISO != 0
+	t.isoIntervals, t.debugs = flags&identityISO != 0, flags&identityDebugs != 0
 	if !t.trusted {
 		t.userOID = uint32(r.uvarint())
 	}

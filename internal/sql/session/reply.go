@@ -264,7 +264,8 @@ func (s *Session) sendRecord(to *reply, kind recordKind, body []byte) {
 	case recordSelected:
 		s.sendSelected(int((&reader{data: body}).uvarint()))
 	case recordNotice:
-		if severity, notice := decodeReport(body); to.state.settings.shows(severity) {
+		severity, notice := decodeReport(body)
+		if s.logReport(to.state.settings, severity, notice); to.state.settings.shows(severity) {
 			s.out.Notice(severity, notice)
 		}
 	case recordCopyOut:
@@ -338,6 +339,7 @@ func (s *Session) fail(err error) {
 // abort sends an error, and skips the rest of the request. The error may have come from the middle of
 // a statement that is still running, so the cleaning up is left to the end of the request.
 func (s *Session) abort(err error) {
+	s.logReport(s.settings, "ERROR", pgerr.From(err))
 	s.out.Error(pgerr.From(err))
 	s.skipping, s.copying = true, nil
 	s.sent = len(s.replies)

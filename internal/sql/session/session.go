@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"log/slog"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/notify"
 	"tidewater/internal/sql/types"
+	"tidewater/internal/transport/nowait"
 	"tidewater/internal/txn"
 )
 
@@ -68,6 +70,10 @@ type Options struct {
 	ProcessID uint32
 	// Wake, if not nil, is called on any goroutine when Attend has something to do. It must not block.
 	Wake func()
+	// Logger, if not nil, gets what log_statement and its kin ask for.
+	Logger *slog.Logger
+	// SetKeepalive, if not nil, changes the client's socket.
+	SetKeepalive func(nowait.Keepalive) error
 }
 
 // Session serves one client. Only Cancel, Abandon and Backend may be called from a second goroutine.
@@ -86,6 +92,17 @@ type Session struct {
 	state
 	// defaults are the settings that RESET returns to, and reported those that the client has been told.
 	defaults, reported *settings
+	// published is reported, for other goroutines.
+	published atomic.Pointer[settings]
+	// notInEffect says why some settings could not be applied, until the client has been warned.
+	notInEffect  []error
+	setKeepalive func(nowait.Keepalive) error
+	// idleUntil, unless zero, is when the connection ends if no request has come.
+	idleUntil    time.Time
+	logger       *slog.Logger
+	databaseName string
+	// requestText has the request's statements, if the settings may log them later.
+	requestText []byte
 	// acted is what the latest statement under SET ROLE found its role to be.
 	acted exec.Actor
 	// last leaves out the snapshots that only served to describe a statement.
@@ -193,7 +210,7 @@ type Session struct {
 
 // NewSession starts a session. Nothing is sent to the client before the first Sync.
 func (e *Engine) NewSession(opts Options) (*Session, error) {
-	defaults, err := startupSettings(opts.Login, opts.Parameters)
+	defaults, leftOut, err := startupSettings(opts.Login, opts.Parameters)
 	if err != nil {
 		return nil, err
 	}
@@ -202,6 +219,8 @@ func (e *Engine) NewSession(opts Options) (*Session, error) {
 		engine: e, db: opts.Database, txn: opts.Database.NewSession(), out: opts.Output, status: opts.Status,
 		neighbours: opts.Neighbours, began: time.Now(), defaults: defaults, prepared: map[string]*prepared{}, buffered: e.Buffer(), kept: e.kept.Account(),
 	}
+	s.logger, s.databaseName, s.setKeepalive, s.notInEffect = opts.Logger, opts.Login.DatabaseName, opts.SetKeepalive, leftOut
+	s.published.Store(defaults)
 	if s.process, s.wake = opts.ProcessID, opts.Wake; s.wake == nil {
 		s.wake = func() {}
 	}
@@ -237,10 +256,10 @@ func (s *Session) giveBack() {
 	}
 }
 
-// Backend returns what never changes of the connection, and how to cancel its request.
+// Backend describes the connection, and says how to cancel its request.
 func (s *Session) Backend() engine.Backend {
 	id := s.defaults.identity
-	application, _ := s.defaults.get("application_name")
+	application, _ := s.published.Load().get("application_name")
 	return engine.Backend{ID: s.process, Database: id.scope.Database, User: id.user, Application: application, Started: s.began, Cancel: s.Cancel}
 }
 
@@ -345,6 +364,10 @@ func (s *Session) ready() {
 	if s.kept.Counted() {
 		_ = s.checkKept() // What has passed a limit has been refused already.
 	}
+	if s.requestText != nil {
+		s.logRequest()
+	}
+	s.startIdling()
 	s.out.Ready("ITE"[s.block])
 }
 
@@ -403,42 +426,10 @@ func (s *Session) stopTimer() {
 	s.timing = false
 }
 
-// Deadline returns when Expire is due, if the client stays silent from now on, or the zero time.
-func (s *Session) Deadline() time.Time {
-	if s.block != noBlock && !s.busy && s.settings.idleTimeout > 0 && s.settings.idleTimeout < txn.MaxAge {
-		return time.Now().Add(s.settings.idleTimeout)
-	}
-	if s.open != nil {
-		return s.openedAt.Add(txn.MaxAge + txn.AgeGrace)
-	}
-	if s.buffered.Counted() {
-		return time.Now().Add(txn.MaxAge + txn.AgeGrace)
-	}
-	return time.Time{}
-}
-
-var errTooOld = pgerr.New(pgerr.LimitExceeded, "the transaction was open for longer than the limit of %s, and was rolled back", txn.MaxAge)
-
 // TakeCommitting reports whether, since the last call, the client has waited for a commit to be decided,
 // whatever came of that. A request that was refused by admission control has not.
 func (s *Session) TakeCommitting() bool {
 	was := s.committing
 	s.committing = false
 	return was
-}
-
-// Expire frees what an abandoned transaction holds. If it returns an error the connection must end.
-func (s *Session) Expire() error {
-	switch {
-	case s.busy:
-		return errTooOld
-	case s.settings.idleTimeout > 0 && s.settings.idleTimeout < txn.MaxAge:
-		return pgerr.New("25P03", "terminating connection due to idle-in-transaction timeout")
-	}
-	s.rollbackOpen()
-	s.lost, s.expired = errTooOld, s.block == inBlock
-	if s.locks.holder != nil { // No request may ever come to do it.
-		s.releaseLocks()
-	}
-	return nil
 }

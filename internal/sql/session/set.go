@@ -53,6 +53,18 @@ func (s *Session) isSuperuser(name string) bool {
 	return name == catalog.Founder || role != nil && role.Superuser
 }
 
+// actsAsSuperuser goes by the node's latest catalog, so that a superuser who has been demoted is none.
+func (s *Session) actsAsSuperuser() bool {
+	id := s.settings.identity
+	if id.role != "" {
+		return s.isSuperuser(id.role)
+	}
+	if role := s.engine.sql.Latest().Catalog.Role(id.user); role != nil {
+		return role.Superuser
+	}
+	return s.defaults.values["is_superuser"] == "on"
+}
+
 func showColumns(name string) []engine.Column {
 	if name == "all" {
 		return []engine.Column{{Name: "name", Type: types.Text}, {Name: "setting", Type: types.Text}, {Name: "description", Type: types.Text}}
@@ -176,6 +188,9 @@ func (s *Session) assign(name, value string, local bool) error {
 			s.warn(activeTransaction, "this transaction has already run a statement, so the name is for the next one")
 		}
 		return nil
+	}
+	if definitions[name].flags&privileged != 0 && !s.actsAsSuperuser() {
+		return errPrivilegedSetting(name)
 	}
 	changed, err := s.settings.with(name, value)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/transport/nowait"
 	"tidewater/internal/txn"
 )
 
@@ -32,37 +33,46 @@ type settings struct {
 	// size estimates their memory.
 	size int
 
-	identity                      *identity
-	isolation                     txn.Isolation
-	readOnly, replay              bool
-	maxStaleness                  time.Duration
-	statementTimeout, idleTimeout time.Duration
-	lockTimeout                   time.Duration
-	minSeverity                   int
+	identity                                     *identity
+	isolation                                    txn.Isolation
+	readOnly, replay                             bool
+	maxStaleness                                 time.Duration
+	statementTimeout, lockTimeout                time.Duration
+	idleInTransactionTimeout, idleSessionTimeout time.Duration
+	minSeverity                                  int
+	log                                          logSettings
+	keepalive                                    nowait.Keepalive
 }
 
-func startupSettings(login Login, parameters map[string]string) (in *settings, err error) {
+// startupSettings also returns why any of the role's or the database's were left out.
+func startupSettings(login Login, parameters map[string]string) (in *settings, leftOut []error, err error) {
 	in = &settings{
 		values:      map[string]string{"session_authorization": login.User, "is_superuser": onOff(login.Superuser)},
 		minSeverity: slices.Index(severities, "notice"),
+		log:         initialLogSettings,
 	}
 	who := traits{user: login.User, userOID: login.UserOID, trusted: login.Trusted, scope: engine.DefaultScope, zoneName: "UTC"}
 	who.scope.Database = cmp.Or(login.Database, who.scope.Database)
 	if in.identity, err = newIdentity(who); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, stored := range login.Settings {
-		// One that is no longer valid, such as a zone that has gone, must not lock its role out.
+		// One that is no longer valid, such as a zone that has gone or a value that an older release took, must not lock its role out.
 		if changed, err := in.with(strings.ToLower(stored.Name), stored.Value); err == nil {
 			in = changed
+		} else {
+			leftOut = append(leftOut, err)
 		}
 	}
 	for name, value := range parameters {
-		if in, err = in.with(strings.ToLower(name), value); err != nil {
-			return nil, err
+		if name = strings.ToLower(name); definitions[name].flags&privileged != 0 && !login.Superuser {
+			return nil, nil, errPrivilegedSetting(name)
+		}
+		if in, err = in.with(name, value); err != nil {
+			return nil, nil, err
 		}
 	}
-	return in, nil
+	return in, leftOut, nil
 }
 
 func (in *settings) get(name string) (string, bool) {
@@ -103,18 +113,18 @@ func (in *settings) measure() {
 
 // with returns the settings with one changed.
 func (in *settings) with(name, value string) (*settings, error) {
-	d, known := definitions[name]
-	switch {
-	case known && d.apply == nil:
+	d, err := definitionOf(name)
+	if err != nil {
+		return nil, err
+	}
+	if d.apply == nil {
 		return nil, pgerr.New("55P02", "parameter %q cannot be changed", name)
-	case known:
-	case strings.Contains(name, ".") && !strings.HasPrefix(name, "tidewater."):
-		d.apply = hint
-	default:
-		return nil, errUnknownSetting(name)
 	}
 	changed := *in
-	shown, err := d.apply(&changed, value)
+	shown, err := d.typ.canonical(value)
+	if err == nil {
+		shown, err = d.apply(&changed, shown)
+	}
 	if err != nil {
 		return nil, errBadSetting(name, value, err)
 	}
@@ -131,6 +141,10 @@ func errUnknownSetting(name string) error {
 	return pgerr.New("42704", "unrecognized configuration parameter %q", name)
 }
 
+func errPrivilegedSetting(name string) error {
+	return pgerr.New("42501", "permission denied to set parameter %q: only a superuser may", name)
+}
+
 func errBadSetting(name, value string, why error) error {
 	e := pgerr.From(why)
 	if e.Code == pgerr.NotSupported {
@@ -139,18 +153,28 @@ func errBadSetting(name, value string, why error) error {
 	return pgerr.New(invalidValue, "invalid value for parameter %q: %q: %s", name, value, e.Message)
 }
 
-// report sends the reported parameters that differ from those that the client has been told, if it has been told any.
+var reportedNames = slices.DeleteFunc(slices.Clone(definitionNames), func(name string) bool { return definitions[name].flags&reported == 0 })
+
+// report tells the client, its socket and the other sessions of the settings that have changed since the last call.
 func (s *Session) report() {
-	for _, name := range definitionNames {
-		if d := definitions[name]; d.reported {
-			value, _ := s.setting(s.settings, name)
-			if s.reported != nil {
-				if old, _ := s.setting(s.reported, name); old == value {
-					continue
-				}
+	for _, name := range reportedNames {
+		value, _ := s.setting(s.settings, name)
+		if s.reported != nil {
+			if old, _ := s.setting(s.reported, name); old == value {
+				continue
 			}
-			s.out.ParameterStatus(d.name, value)
+		}
+		s.out.ParameterStatus(definitions[name].name, value)
+	}
+	if k := s.settings.keepalive; s.setKeepalive != nil && k != cmp.Or(s.reported, &settings{}).keepalive {
+		if err := s.setKeepalive(k); err != nil {
+			s.notInEffect = append(s.notInEffect, err)
 		}
 	}
-	s.reported = s.settings
+	for _, err := range s.notInEffect {
+		why := pgerr.From(err)
+		s.out.Notice("WARNING", pgerr.New(why.Code, "a setting of this connection is not in effect: %s", why.Message))
+	}
+	s.reported, s.notInEffect = s.settings, nil
+	s.published.Store(s.settings)
 }

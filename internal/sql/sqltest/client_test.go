@@ -69,11 +69,15 @@ func serve(t testing.TB) (url string) {
 }
 
 func serveWith(t testing.TB, engine *session.Engine, db txn.Database) (url string) {
+	return serveAs(t, pgwire.Options{Engine: engine, Database: db})
+}
+
+func serveAs(t testing.TB, opts pgwire.Options) (url string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := pgwire.NewServer(pgwire.Options{Engine: engine, Database: db})
+	server := pgwire.NewServer(opts)
 	go server.Serve(listener)
 	t.Cleanup(func() { server.Close() })
 	return "postgres://tidewater@" + listener.Addr().String() + "/tidewater?sslmode=disable"

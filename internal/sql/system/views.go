@@ -100,8 +100,8 @@ func groupRows(r reader, emit func(row)) {
 func parameterRows(r reader, emit func(row)) {
 	for _, s := range r.frame.Env.Settings() {
 		emit(row{
-			"name": s.Name, "setting": s.Value, "unit": orNull(s.Unit), "context": choose(s.Changeable, "user", "internal"), "pending_restart": false,
-			"vartype": choose(s.Initial == "on" || s.Initial == "off", "bool", "string"),
+			"name": s.Name, "setting": s.Value, "unit": orNull(s.Unit), "context": s.Context, "pending_restart": false,
+			"vartype": s.Type,
 			"source":  choose(s.Value == s.Initial, "default", "session"), "boot_val": s.Initial, "reset_val": s.Reset,
 		})
 	}

@@ -1,0 +1,39 @@
+package session
+
+import (
+	_ "embed"
+	"strconv"
+	"strings"
+
+	"tidewater/internal/sql/fail"
+)
+
+//go:embed inert.txt
+var inertTable string
+
+// inertDefinitions returns the parameters that no code reads. Each is harmless at any value, or may not leave its initial one.
+func inertDefinitions() (list []definition) {
+	var section string
+	for line := range strings.Lines(inertTable) {
+		switch fields := strings.Fields(line); {
+		case len(fields) == 0 || fields[0] == "#":
+		case len(fields) == 1:
+			section = fields[0]
+		default:
+			d := definition{name: fields[0], initial: strings.Trim(fields[1], "'"), typ: readValueType(fields[2], fields[3:]), apply: remember}
+			if section == "[initial]" {
+				d.apply = only(d.initial)
+			}
+			list = append(list, d)
+		}
+	}
+	return list
+}
+
+func readValueType(name string, details []string) valueType {
+	if name != "integer" && name != "real" {
+		return valueType{name: name, words: details}
+	}
+	bound := func(text string) float64 { return fail.Must(strconv.ParseFloat(text, 64)) }
+	return valueType{name: name, unit: strings.TrimPrefix(details[0], "-"), min: bound(details[1]), max: bound(details[2])}
+}

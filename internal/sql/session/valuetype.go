@@ -1,0 +1,153 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// valueType is the type of a run-time parameter. The zero value is that of any string.
+type valueType struct {
+	// name is as in pg_settings.vartype.
+	name string
+	// unit is that of a number which is written without one. min and max are in that unit.
+	unit     string
+	min, max float64
+	// words are the values of an enum.
+	words []string
+}
+
+var (
+	stringType  = valueType{}
+	boolType    = valueType{name: "bool"}
+	millisType  = integerType("ms", 0, math.MaxInt32)
+	secondsType = integerType("s", 0, math.MaxInt32)
+	bytesType   = integerType("B", -1, 1<<30-1)
+)
+
+func integerType(unit string, min, max float64) valueType {
+	return valueType{name: "integer", unit: unit, min: min, max: max}
+}
+
+func enumType(words ...string) valueType { return valueType{name: "enum", words: words} }
+
+// synonyms are the words that an enum takes beside those that it shows.
+var synonyms = map[string]string{"true": "on", "yes": "on", "1": "on", "false": "off", "no": "off", "0": "off", "debug": "debug2"}
+
+// canonical checks a value, and returns it as SHOW gives it.
+func (t valueType) canonical(value string) (string, error) {
+	switch t.name {
+	case "bool":
+		on, err := parseBool(value)
+		return onOff(on), err
+	case "enum":
+		for _, word := range []string{strings.ToLower(value), synonyms[strings.ToLower(value)]} {
+			if slices.Contains(t.words, word) {
+				return word, nil
+			}
+		}
+		return "", fmt.Errorf("use one of %s", strings.Join(t.words, ", "))
+	case "integer", "real":
+		n, err := t.number(value)
+		return t.format(n), err
+	}
+	return value, nil
+}
+
+type unit struct {
+	name string
+	size float64
+}
+
+// The largest unit comes first.
+var (
+	timeUnits   = []unit{{"d", 86400e6}, {"h", 3600e6}, {"min", 60e6}, {"s", 1e6}, {"ms", 1e3}, {"us", 1}}
+	memoryUnits = []unit{{"TB", 1 << 40}, {"GB", 1 << 30}, {"MB", 1 << 20}, {"kB", 1 << 10}, {"B", 1}}
+)
+
+// units returns those in which a number may be written, and the size of the type's own.
+func (t valueType) units() (all []unit, own float64) {
+	if t.unit == "8kB" {
+		return memoryUnits, 8 << 10
+	}
+	for _, all := range [][]unit{timeUnits, memoryUnits} {
+		if i := slices.IndexFunc(all, func(u unit) bool { return u.name == t.unit }); i >= 0 {
+			return all, all[i].size
+		}
+	}
+	return nil, 1
+}
+
+// number returns a value in the type's own unit.
+func (t valueType) number(value string) (float64, error) {
+	all, own := t.units()
+	digits, size := strings.TrimSpace(value), own
+	bare := strings.TrimRight(digits, "dhminsuTGMkB")
+	if i := slices.IndexFunc(all, func(u unit) bool { return u.name == digits[len(bare):] }); i >= 0 {
+		digits, size = strings.TrimSpace(bare), all[i].size
+	}
+	n, err := strconv.ParseFloat(digits, 64)
+	if n = n * size / own; t.name == "integer" {
+		n = math.RoundToEven(n)
+	}
+	if err != nil || !(n >= t.min && n <= t.max) {
+		return 0, errors.New(strings.TrimSpace(fmt.Sprintf("use a number from %s to %s %s", t.digits(t.min), t.digits(t.max), t.unit)))
+	}
+	return n, nil
+}
+
+// format uses the largest unit that gives a whole number.
+func (t valueType) format(n float64) string {
+	all, own := t.units()
+	for _, u := range all {
+		if scaled := n * own / u.size; n > 0 && scaled == math.Trunc(scaled) {
+			return t.digits(scaled) + u.name
+		}
+	}
+	return t.digits(n)
+}
+
+func (t valueType) digits(n float64) string {
+	if t.name == "integer" {
+		return strconv.FormatInt(int64(n), 10)
+	}
+	return strconv.FormatFloat(n, 'g', 6, 64)
+}
+
+// withoutUnit returns a canonical value as pg_settings gives it.
+func (t valueType) withoutUnit(value string) string {
+	if n, err := t.number(value); err == nil && t.unit != "" {
+		return t.digits(n)
+	}
+	return value
+}
+
+// durationOf returns the time that a canonical value stands for. A bare number is 0 or -1, in any unit.
+func durationOf(value string) time.Duration {
+	micros, _ := integerType("us", -1, math.MaxInt64).number(value)
+	return time.Duration(micros) * time.Microsecond
+}
+
+// parseBool takes any beginning of a word that tells which word it is.
+func parseBool(value string) (bool, error) {
+	word := strings.ToLower(value)
+	begins := func(words ...string) bool {
+		return word != "" && word != "o" && slices.ContainsFunc(words, func(whole string) bool { return strings.HasPrefix(whole, word) })
+	}
+	on := begins("on", "true", "yes", "1")
+	if !on && !begins("off", "false", "no", "0") {
+		return false, fmt.Errorf("use %q or %q", "on", "off")
+	}
+	return on, nil
+}
+
+func onOff(on bool) string {
+	if on {
+		return "on"
+	}
+	return "off"
+}

@@ -1,0 +1,21 @@
+# No option is ignored
+
+An outside review of 099e3b7 set `log_statement`, and found no line in the log. It gave a column `COLLATE "C"`, and a check for ASCII let `é` in.
+Each had been accepted so that some tool's preamble would load. Nothing kept the next one from going the same way.
+
+## Settings
+
+| option | against it |
+| --- | --- |
+| refuse all that no code reads | drivers, pools and dumps set dozens, such as `work_mem` and `row_security` |
+| accept any value of a list of hints, as before | the list took `log_statement` and `tcp_keepalives_idle` as readily as `geqo`, and `work_mem = 'lots'` |
+| **a table of all of PostgreSQL's, with types, in groups that each have a reason** | 130 lines of data |
+
+A group is harmless at any value, or is held at its initial one. A test sets each parameter to a dozen values here and in a live PostgreSQL, and wants the same answer or 0A000.
+
+- *The log.* A node limits each kind of line to 128 bytes a second, which would have emptied an audit as surely as ignoring it. Lines that a superuser has asked for pass
+  that limit. `RAISE LOG`, which any role can run, does not. PostgreSQL logs every error by default. Here conflicts are ordinary, so `log_min_messages` begins at `log`.
+- *Durations* are those of requests. A one-message transaction runs as a whole, perhaps at another site, so its statements have no times of their own.
+- *`RAISE DEBUG`* was dropped where it was raised. To send it always would fill the answers of functions that raise it in a loop, so a request says whether anybody wants it.
+- *A wrong guess:* that listing every parameter is harmless. `pg_dump` calls `set_config` from a query on `pg_settings` if it finds `restrict_nonsystem_relation_kind` there,
+  and Tidewater refuses that form. That one stays unknown, as it is in PostgreSQL 15.0.
