@@ -4,6 +4,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"strings"
 	"sync"
@@ -17,7 +18,12 @@ import (
 	"tidewater/internal/harness/lab/labtest"
 )
 
-func TestMain(m *testing.M) { labtest.Main(m) }
+// Every test here runs the real program, so -short leaves them all out.
+func TestMain(m *testing.M) {
+	if flag.Parse(); !testing.Short() {
+		labtest.Main(m)
+	}
+}
 
 // patience is far more than anything should take, so that a hang fails its test and not the whole run.
 const patience = time.Minute

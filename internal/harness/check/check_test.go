@@ -79,6 +79,9 @@ func TestLimitsHoldAgainstAHostileClient(t *testing.T) {
 }
 
 func build(t *testing.T) string {
+	if testing.Short() {
+		t.Skip("it starts a cluster")
+	}
 	t.Setenv("TMPDIR", t.TempDir())
 	executable := filepath.Join(t.TempDir(), "tidewater")
 	if output, err := exec.Command("go", "build", "-o", executable, "tidewater/cmd/tidewater").CombinedOutput(); err != nil {

@@ -29,6 +29,7 @@ func (s *stage) abandon(at *machine, lost ...*machine) {
 
 // West is cut off, and all of central restarts. West comes back with its data, and then without.
 func TestAbandonedSiteIsRefusedUntilItIsWiped(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		west := s.site(2)
@@ -54,6 +55,7 @@ func TestAbandonedSiteIsRefusedUntilItIsWiped(t *testing.T) {
 
 // After a power loss everywhere, one machine does not start again. The cluster needs no operator for that.
 func TestPowerLossEverywhereNeedsNotEveryNode(t *testing.T) {
+	t.Parallel()
 	for lost := range 9 {
 		script(t, func(s *stage) {
 			s.commit(s.west, credit(1))
@@ -72,6 +74,7 @@ func TestPowerLossEverywhereNeedsNotEveryNode(t *testing.T) {
 
 // Two do not. No commit is in doubt, but their seats are.
 func TestAbandonTwoNodesAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		lost := only(s.central, s.west)
@@ -89,6 +92,7 @@ func TestAbandonTwoNodesAfterAPowerLoss(t *testing.T) {
 
 // Central's disks are old, and west is abandoned all the same. East has every commit, so none is lost.
 func TestAbandonBesideOldDisks(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		var old []*disk
 		for _, m := range s.site(1) {
@@ -112,6 +116,7 @@ func TestAbandonBesideOldDisks(t *testing.T) {
 
 // A node that has been asked to abandon west sleeps until west has been abandoned, emptied, and taken in again.
 func TestRequestToAbandonIsGrantedOnce(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		west, sleeper := s.site(2), s.spare(0)
 		destroy(west...)

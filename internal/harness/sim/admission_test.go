@@ -46,6 +46,7 @@ func (l *openLoop) count(code pgerr.Code) (n int) {
 
 // One card takes about ten interactive transactions a second, and is offered forty.
 func TestAQueueForOneRowIsRefusedAndOthersAreNot(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		hot := s.openLoop(s.east, 25*ms, func(int) request {
 			return request{Options: txn.Options{Fingerprint: 1}, steps: []step{credit(0)}, interactive: true}
@@ -65,6 +66,7 @@ func TestAQueueForOneRowIsRefusedAndOthersAreNot(t *testing.T) {
 
 // The adjudicator's core is short of time, and east learns of that only from its status.
 func TestASurgeIsRefusedForABusyAdjudicator(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		credits := func(class uint64) func(int) request {
 			return func(n int) request {
@@ -86,6 +88,7 @@ func TestASurgeIsRefusedForABusyAdjudicator(t *testing.T) {
 
 // West's requests are long in flight, and at first none has been answered. That is no queue, whoever else is parked.
 func TestTrafficThatBeginsBesideAQueueIsNotRefused(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		hot := s.openLoop(s.east, 20*ms, func(int) request { return request{steps: []step{credit(0)}, interactive: true} })
 		s.runFor(1500 * ms)
@@ -100,6 +103,7 @@ func TestTrafficThatBeginsBesideAQueueIsNotRefused(t *testing.T) {
 
 // The new adjudicator can do a seventh of what it is offered.
 func TestASurgeAfterAFailOverIsRefused(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		fares := s.openLoop(s.east, 5*ms, creditsOf(1))
 		s.runFor(2 * time.Second)
@@ -118,6 +122,7 @@ func TestASurgeAfterAFailOverIsRefused(t *testing.T) {
 
 // The adjudicator is nearly at its capacity, and has no room for all of east's transactions that need the silent node's rows.
 func TestSilentNodeDoesNotOverloadTheAdjudicator(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		core, silent := &s.adjudicator().process.loops[actor.Adjudicator], s.site(0)[1]
 		core.costPerByte, core.costPerRerun = 3*time.Microsecond, 800*time.Microsecond

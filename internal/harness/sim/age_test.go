@@ -13,6 +13,7 @@ import (
 
 // Transactions stay open for the contract's five minutes, while rows change and a site is lost and back.
 func TestTransactionsStayOpenForFiveMinutes(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		// Two steps and the commit each come after a pause.
 		open := func(steps ...step) *operation {
@@ -71,6 +72,7 @@ func (s *stage) leap(by time.Duration) {
 
 // A transaction is open while its row is deleted, and while the time leaps past the life of the tombstone.
 func TestLeapOfTimeHidesNoDeletion(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.east, step{kind: claim, row: 1})
 		slow := s.submit(s.west, request{steps: []step{{kind: free, row: 1}}, interactive: true, pause: 30 * time.Second})
@@ -83,6 +85,7 @@ func TestLeapOfTimeHidesNoDeletion(t *testing.T) {
 }
 
 func TestLeapOfTimeTakesNoName(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		fare := s.gets(s.submit(s.east, request{steps: []step{credit(1)}, Options: txn.Options{Name: "fare"}}), "")
 		s.leap(50 * time.Hour)

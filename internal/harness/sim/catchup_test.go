@@ -43,6 +43,10 @@ func (s *stage) awaitTooOld() {
 
 // The other commits come while the stores are being asked, so only the logs can show them. Card 1 has the number 1.
 func TestCheckThatOutlastsAnAdjudicatorsMemory(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	t.Parallel()
 	const conflict = pgerr.SerializationFailure
 	signs, credits, debits := []step{{sign, 1, 0}}, []step{credit(1)}, []step{{add, 1, 1}}
 	for name, c := range map[string]struct {
@@ -87,6 +91,7 @@ func TestCheckThatOutlastsAnAdjudicatorsMemory(t *testing.T) {
 
 // These find no rows, and so are small enough to be run again beside an adjudicator.
 func TestOneMessageThatOutlastsAnAdjudicatorsMemory(t *testing.T) {
+	t.Parallel()
 	for name, last := range map[string]step{"reads": {get, 2, 0}, "writes": credit(2)} {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(s *stage) {
@@ -103,6 +108,7 @@ func TestOneMessageThatOutlastsAnAdjudicatorsMemory(t *testing.T) {
 
 // The scans take longer than the logs keep anything. The transaction stays out of the record, whose checks allow no 54000.
 func TestScansThatOutlastTheLogsCommit(t *testing.T) {
+	t.Parallel()
 	var ended *error
 	script(t, func(s *stage) {
 		scans, stop := s.slowScans()
@@ -126,6 +132,7 @@ func TestScansThatOutlastTheLogsCommit(t *testing.T) {
 
 // The transaction is older than all that the logs keep, so the stores must finish the first check after all.
 func TestSlowCheckDoesWithoutTrimmedLogs(t *testing.T) {
+	t.Parallel()
 	for card, want := range map[uint8]pgerr.Code{2: "", 1: pgerr.SerializationFailure} {
 		script(t, func(s *stage) {
 			scans, stop := s.slowScans()

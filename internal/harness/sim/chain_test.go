@@ -52,6 +52,7 @@ func (s *stage) loseSite(r *rand.Rand, site []*machine) (bringBack func()) {
 // The sites are lost in turn, each as soon as the last is back, and meanwhile other nodes fail one at a time.
 // A random run only asks for progress once its faults have ended. This one asks for it after each.
 func TestChainsOfFaultsPauseCommitsBriefly(t *testing.T) {
+	t.Parallel()
 	const limit = 3 * time.Second
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

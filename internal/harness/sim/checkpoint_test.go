@@ -31,6 +31,7 @@ func (s *stage) loseCheckpoint() map[*machine]*disk {
 }
 
 func TestNoEpochIsCutBelowItsCheckpoint(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, twoNodes, threeNodes} {
 		for site := range 2 {
 			script(t, func(s *stage) {
@@ -46,6 +47,7 @@ func TestNoEpochIsCutBelowItsCheckpoint(t *testing.T) {
 }
 
 func TestOperatorMayGiveUpWhatLiesBelowTheCheckpoint(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, twoNodes, threeNodes} {
 		for site := range 2 {
 			script(t, func(s *stage) {

@@ -31,6 +31,7 @@ func (s *stage) choke(site int) (heal func()) {
 }
 
 func TestAdjudicatorLeavesAChokedSite(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		script(t, func(s *stage) {
 			s.commit(s.east, credit(1))
@@ -50,6 +51,7 @@ func TestAdjudicatorLeavesAChokedSite(t *testing.T) {
 
 // The site that was left is still avoided when the next home's links become narrow.
 func TestAdjudicatorLeavesASecondChokedSite(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		heal := s.choke(1)
 		s.nextEpoch(2 * time.Second)
@@ -67,6 +69,7 @@ func TestAdjudicatorLeavesASecondChokedSite(t *testing.T) {
 
 // The other sites miss the pings of two nodes, as they would on narrow links. But so does the third node.
 func TestSiteThatLosesTwoNodesIsNotChoked(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		voters := s.voters(1)
 		defer s.isolate(voters[0], voters[2])()
@@ -77,6 +80,7 @@ func TestSiteThatLosesTwoNodesIsNotChoked(t *testing.T) {
 
 // Every commit waits for every adjudicator, so none may stay at a site that is seconds away, or go back to it.
 func TestSpreadAdjudicatorsLeaveASlowSite(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		atWest := func() bool {
 			return slices.ContainsFunc(s.record.epoch().Logs, func(l cluster.Log) bool { return l.Adjudicator().Node == s.west.id })
@@ -95,6 +99,7 @@ func TestSpreadAdjudicatorsLeaveASlowSite(t *testing.T) {
 
 // Under spread every commit needs every link, and a request may cross one several times.
 func TestSlowLinkIsGoneAround(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		defer s.hinderBoth(hindrance{from: s.site(0), to: s.site(1), delay: 600 * ms})()
 		via := func() cluster.NodeID { return s.east.process.board.View.Load().Peer(s.central.id).Via }
@@ -107,6 +112,7 @@ func TestSlowLinkIsGoneAround(t *testing.T) {
 
 // No third node can say which of the two is slow.
 func TestSlowNodeOfTwoLosesItsRoles(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		adjudicates := func(m *machine) bool {
 			return slices.ContainsFunc(s.record.epoch().Logs, func(l cluster.Log) bool { return l.Adjudicator().Node == m.id })
@@ -124,6 +130,7 @@ func TestSlowNodeOfTwoLosesItsRoles(t *testing.T) {
 // On a busy machine an adjudicator stops now and then, never for long enough to be given up. Both other sites miss
 // a ping and commits fall behind, as they would on narrow links.
 func TestStarvedNodeIsNotChoked(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.runFor(6 * time.Second)
 		for i := range time.Duration(20) {

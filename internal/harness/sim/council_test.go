@@ -42,6 +42,7 @@ func destroy(machines ...*machine) {
 // Central crashes, and east proposes to go on without it. West is lost for good before it hears of that, and central
 // comes back. The recovered seats must first decide the old proposal, of whose council west is half.
 func TestAbandonDoesNotEndInADeadCouncil(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		central, west := s.site(1), s.site(2)
@@ -68,6 +69,7 @@ func TestAbandonDoesNotEndInADeadCouncil(t *testing.T) {
 
 // Central has been away for long, and has no vote. West is lost, and central comes back. East has every commit.
 func TestOneOfTwoVotingSitesCanBeAbandoned(t *testing.T) {
+	t.Parallel()
 	for nodes := 1; nodes <= 3; nodes++ {
 		for _, eastRestarts := range []bool{false, true} {
 			script(t, func(s *stage) {
@@ -97,6 +99,7 @@ func TestOneOfTwoVotingSitesCanBeAbandoned(t *testing.T) {
 // West is away, and a seat in each other site restarts. The log's adjudicator and a quorum of its voters run on,
 // although in one case each lane between the two sites has lost an end.
 func TestStatusNamesWhatAStuckCouncilWaitsFor(t *testing.T) {
+	t.Parallel()
 	for _, seat := range []int{0, 2} {
 		script(t, func(s *stage) {
 			restarted, asked := only(s.voters(0)[seat], s.voters(1)[2]), s.voters(0)[1]
@@ -122,6 +125,7 @@ func TestStatusNamesWhatAStuckCouncilWaitsFor(t *testing.T) {
 
 // Central has lost its vote, and then west's disk fills.
 func TestStatusNamesAFullDiskThatTheCouncilNeeds(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.central.kill()
 		s.runFor(8 * time.Second)
@@ -135,6 +139,7 @@ func TestStatusNamesAFullDiskThatTheCouncilNeeds(t *testing.T) {
 
 // The cluster file is being changed, and only one site's nodes have been restarted with the new one.
 func TestNodesThatDisagreeOnPlacementKeepTheEpoch(t *testing.T) {
+	t.Parallel()
 	for _, change := range []func(*shape){func(s *shape) { s.settings.Adjudicators = 2 }, spread, func(s *shape) { s.settings.SecondCopies = "nowhere" }} {
 		script(t, func(s *stage) {
 			change(&s.shape)
@@ -150,6 +155,7 @@ func TestNodesThatDisagreeOnPlacementKeepTheEpoch(t *testing.T) {
 // East is cut off just as it proposes, and is abandoned. It hears only the heartbeats of west, which takes its stand-in
 // to have acknowledged another entry in the same place. If it were told to commit that, it would decide its own proposal.
 func TestStandInIsNotToldWhatItHasAgreedTo(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		killAll(s.site(1))
 		s.runFor(8 * time.Second)
@@ -188,6 +194,7 @@ func TestStandInIsNotToldWhatItHasAgreedTo(t *testing.T) {
 // One site has every commit, and its operator knows that the other two are gone. Asking alone changes nothing, since they
 // may only be cut off. Once one of them runs on empty disks, its old processes are known to have ended.
 func TestMostOfACouncilCanBeAbandoned(t *testing.T) {
+	t.Parallel()
 	for left, sizes := range [][]func(*shape){{coarse, threeNodes}, {coarse, spread}, {coarse, twoNodes}} {
 		script(t, func(s *stage) {
 			at, emptied, abandoned := s.site(left)[0], s.site((left+1)%3), s.site((left+2)%3)
@@ -215,6 +222,7 @@ func TestMostOfACouncilCanBeAbandoned(t *testing.T) {
 
 // Central and west go on by themselves, while east's operator takes them for lost, and has emptied one of their machines.
 func TestMajorityThatRunsCannotBeAbandoned(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		emptied := s.site(1)[2]
 		near := append(s.site(0), emptied)
@@ -267,6 +275,7 @@ func (s *stage) strandSmallCouncil() {
 
 // Two whole sites are up, and two nodes of the third.
 func TestEightNodesNeedNoOperatorAfterTheCouncilHasShrunk(t *testing.T) {
+	t.Parallel()
 	var evidence error
 	script(t, func(s *stage) {
 		s.strandSmallCouncil()
@@ -282,6 +291,7 @@ func TestEightNodesNeedNoOperatorAfterTheCouncilHasShrunk(t *testing.T) {
 // The eight must decide the proposal first, and cannot rule out that it has a successor, of which only the
 // ninth node and an old disk knew. So they wait, say for whom, and go on when told to.
 func TestOldProposalOfASmallCouncilEndsInNoDeadEnd(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.strandSmallCouncil()
 		report := s.west.report()
@@ -296,6 +306,7 @@ func TestOldProposalOfASmallCouncilEndsInNoDeadEnd(t *testing.T) {
 // West is abandoned, and the log goes on under new voters. Its adjudicator restarts before they have taken over, so the
 // seal must still stop the former ones, of which west was one.
 func TestSealDoesNotWaitForAnAbandonedVoter(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		script(t, func(s *stage) {
 			killAll(s.site(0))
@@ -322,6 +333,7 @@ func TestSealDoesNotWaitForAnAbandonedVoter(t *testing.T) {
 
 // Two nodes of a site are down, and another site is lost seconds later. Only a council that has shrunk by then can go on.
 func TestClusterOutlastsASiteBesideTwoLostNodes(t *testing.T) {
+	t.Parallel()
 	for site := range siteNames {
 		script(t, func(s *stage) {
 			killAll(s.site(site)[1:])

@@ -25,6 +25,7 @@ func (s *stage) commitWithoutWest(away time.Duration) {
 
 // The last commit is in two sites, each of which has a bad byte further up the same file.
 func TestBadBytesInOldEntriesLoseNoLaterCommit(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		away  time.Duration
 		spoil func(s *stage, east, central []byte)
@@ -56,6 +57,7 @@ func TestBadBytesInOldEntriesLoseNoLaterCommit(t *testing.T) {
 
 // The adjudicator's last file begins with entries that it did not yet know to be durable.
 func TestBadByteInTheLastFileButOneLosesNoLaterCommit(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commitWithoutWest(0)
 		files := s.central.logFiles()
@@ -67,6 +69,7 @@ func TestBadByteInTheLastFileButOneLosesNoLaterCommit(t *testing.T) {
 
 // Both copies of an entry are bad, and an acknowledged commit follows it. The cluster must not go on without that.
 func TestClusterWaitsForAnEntryThatIsBadInEveryCopy(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commitWithoutWest(300 * ms)
 		epoch, at := s.record.epoch().Number, len(s.west.logFiles()[0].data)+40
@@ -86,6 +89,7 @@ func TestClusterWaitsForAnEntryThatIsBadInEveryCopy(t *testing.T) {
 // East's disk is put back from a snapshot, so the last commit is at central alone, after a bad entry that the others have.
 // The watermark only says that central lacks something, and the others would end the log without it. They must wait until it is mended.
 func TestSealWaitsForAGapThatCanBeFilled(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		old := s.east.disk.copy()
 		s.commitWithoutWest(300 * ms)
@@ -102,6 +106,7 @@ func TestSealWaitsForAGapThatCanBeFilled(t *testing.T) {
 
 // Both copies of an entry are bad, and both watermarks are old. Only the whole entries after the damage tell of the last commit.
 func TestEntriesAfterDamageCountWhereTheWatermarkIsOld(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		oldEast, oldCentral := s.east.disk.copy(), s.central.disk.copy()
 		s.commitWithoutWest(300 * ms)
@@ -142,6 +147,7 @@ func (s *stage) rotAllBut(keeper func(card uint8) int) {
 
 // Every store is damaged, some in different rows of one bucket, and none may give up anything.
 func TestBadBlocksInEverySiteLoseNoRow(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.creditAll()
 		s.rotAllBut(func(card uint8) int { return int(card) })
@@ -151,6 +157,7 @@ func TestBadBlocksInEverySiteLoseNoRow(t *testing.T) {
 }
 
 func TestDamagedStoresAnswerAScanBetweenThem(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.creditAll()
 		s.rotAllBut(func(card uint8) int { return int(rowKey(cardTable, card).Bucket()) })
@@ -165,6 +172,7 @@ func TestDamagedStoresAnswerAScanBetweenThem(t *testing.T) {
 
 // West's repair meets a bad block in both other sites, which lose power before they have mended themselves.
 func TestRepairThatMeetsBadBlocksLosesNoRow(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.creditAll()
 		s.east.disk.engine.rot(rowKey(cardTable, 1))
@@ -180,6 +188,7 @@ func TestRepairThatMeetsBadBlocksLosesNoRow(t *testing.T) {
 
 // One row is bad everywhere, so no store can be replaced. All other rows are served, also after a restart.
 func TestRowThatIsBadEverywhereCostsNoOther(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.creditAll()
 		for _, m := range s.machines {
@@ -200,6 +209,7 @@ func TestRowThatIsBadEverywhereCostsNoOther(t *testing.T) {
 
 // The nodes that hold no log come back first, and find the rows up to date in one site only. That is then destroyed.
 func TestStoresKeepTheirRowsWhileTheLogsAreAway(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.creditAll()
 		var voters []*machine
@@ -228,6 +238,7 @@ func TestStoresKeepTheirRowsWhileTheLogsAreAway(t *testing.T) {
 
 // East and central have gone on without west, and then east is lost. West must not wait for east's copy of the log.
 func TestStoreThatIsSupersededIsRebuiltWithoutAllHolders(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.west.kill()
 		s.nextRevision(10 * time.Second)
@@ -245,6 +256,7 @@ func TestStoreThatIsSupersededIsRebuiltWithoutAllHolders(t *testing.T) {
 
 // Central's disk is lost, and says nothing against east's entries after the damage. West has the missing one, and is late.
 func TestEmptyDiskDoesNotDisproveEntriesAfterDamage(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commitWithoutWest(10 * time.Second)
 		files := s.east.logFiles()
@@ -260,6 +272,7 @@ func TestEmptyDiskDoesNotDisproveEntriesAfterDamage(t *testing.T) {
 
 // The store asks itself again while it waits. Its own refusal must not make it drop the answers that come late.
 func TestLateChunksReplaceADamagedStore(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		defer s.late("copyReply")()
 		s.west.disk.engine.corrupt = true
@@ -273,6 +286,7 @@ func TestLateChunksReplaceADamagedStore(t *testing.T) {
 
 // Neither of the other stores can be replaced. An empty one must still get a copy of all that they can read.
 func TestEmptyStoreIsFilledFromDamagedOnes(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.creditAll()
 		for _, m := range only(s.east, s.central) {
@@ -292,6 +306,7 @@ func TestEmptyStoreIsFilledFromDamagedOnes(t *testing.T) {
 // East is named as a voter and has yet to vote, and has trimmed all its logs. West dies, and central alone writes on.
 // One of those entries goes bad in a power loss. None of them was durable, and only one site's disk is bad.
 func TestTrimmedDiskIsNotTakenForAnEmptyOne(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		s.east.kill()

@@ -36,6 +36,7 @@ func (c *client) readFor(d time.Duration, opts txn.Options) error {
 
 // Neither the time before a stall, nor a second transaction for the same statement, puts off its deadline.
 func TestStatementHasOneDeadline(t *testing.T) {
+	t.Parallel()
 	for name, statement := range map[string]func(c *client) error{
 		"work comes first": func(c *client) error { return c.readFor(3*time.Second, txn.Options{}) },
 		"work between two transactions": func(c *client) error {
@@ -59,6 +60,7 @@ func TestStatementHasOneDeadline(t *testing.T) {
 }
 
 func TestLongStatementIsChargedOnlyForItsWaits(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		heal := s.drop(s.west, s.machines, "AskFloor")
 		s.after(28*time.Second, heal)
@@ -69,6 +71,7 @@ func TestLongStatementIsChargedOnlyForItsWaits(t *testing.T) {
 
 // Its waits and its work together pass the deadline, though neither does alone. By then nothing is wrong with the cluster.
 func TestStatementAtWorkIsNotCutOff(t *testing.T) {
+	t.Parallel()
 	for name, readsLast := range map[string]bool{"a read is due": true, "the commit is due": false} {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(s *stage) {
@@ -90,6 +93,7 @@ func TestStatementAtWorkIsNotCutOff(t *testing.T) {
 }
 
 func TestReadAtASiteThatIsFarBehindIsRefusedInTime(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.west.kill()
 		s.commit(s.east, credit(1))
@@ -106,6 +110,7 @@ func TestReadAtASiteThatIsFarBehindIsRefusedInTime(t *testing.T) {
 
 // The request has spent some time in a lock's queue. Its transaction has only just begun when the cluster stalls.
 func TestRequestHasOneDeadlineInAStall(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		age, stall time.Duration
 		want       pgerr.Code
@@ -129,6 +134,7 @@ func TestRequestHasOneDeadlineInAStall(t *testing.T) {
 
 // 55P03 says that a statement has had its ten seconds in line. One that is given up sooner is told of the stall.
 func TestStallInALockQueueIsNotBlamedOnRivals(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		release := s.keepLocked(s.east, 1)
 		r := inTurn(1, 0)
@@ -148,6 +154,7 @@ func TestStallInALockQueueIsNotBlamedOnRivals(t *testing.T) {
 
 // The request has spent 1.5 s in a lock's queue, and then 5 s in a stall. The frontier moves again, but commits are slow.
 func TestRequestThatLostItsTimeToAStallIsAnsweredInTime(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		notProbes := func(e *transport.Envelope) bool { return transport.ClassOf(e.Message) != transport.Probe }
 		s.after(5*time.Second, s.hinder(hindrance{from: s.others(only(s.west)), to: only(s.west), until: s.now + 5*time.Second, only: notProbes}))

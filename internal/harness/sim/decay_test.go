@@ -26,6 +26,7 @@ func (m *machine) decay(log, at int) {
 
 // Nothing in the tail was acknowledged. Central has read it when it started, and tells the seal that it has it.
 func TestTailThatGoesBadAfterARestartDoesNotStopTheSeal(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, spread, threeNodes} {
 		script(t, func(s *stage) {
 			s.commit(s.east, credit(1))
@@ -47,6 +48,7 @@ func TestTailThatGoesBadAfterARestartDoesNotStopTheSeal(t *testing.T) {
 
 // No site reaches another for so long that the start of central's tail is no longer in its memory.
 func TestTailThatGoesBadUnderItsAdjudicatorDoesNotStopTheSeal(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.east, credit(1))
 		first, second := s.isolate(s.central), s.isolate(s.east)

@@ -34,6 +34,7 @@ func (s *stage) afterLosing(next func(*client)) (goOn func()) {
 
 // The connection's next transaction begins like the one that lost, but is about another card.
 func TestNoWaitGetsTheRowOfAnEarlierTry(t *testing.T) {
+	t.Parallel()
 	underBothPlacements(t, func(s *stage) {
 		s.afterLosing(func(c *client) { c.send(request{steps: []step{credit(2)}, interactive: true, pause: 300 * ms}) })()
 		s.runFor(300 * ms)
@@ -43,6 +44,7 @@ func TestNoWaitGetsTheRowOfAnEarlierTry(t *testing.T) {
 
 // Here it is the retry, and locks the card while NOWAIT is waiting to see whether it will.
 func TestNoWaitIsRefusedTheRowThatARetryLocks(t *testing.T) {
+	t.Parallel()
 	underBothPlacements(t, func(s *stage) {
 		s.afterLosing(func(c *client) {
 			c.send(request{steps: []step{{kind: get, row: 2}, {kind: lock, row: 1}}, interactive: true, pause: 400 * ms, linger: 3 * time.Second})
@@ -54,6 +56,7 @@ func TestNoWaitIsRefusedTheRowThatARetryLocks(t *testing.T) {
 
 // Each try begins by locking another card, and then loses on the same busy one.
 func TestRetryThatBeginsElsewhereWins(t *testing.T) {
+	t.Parallel()
 	for _, linger := range []time.Duration{400 * ms, 2 * time.Second} {
 		script(t, func(s *stage) {
 			_, _, stop := s.writeAlways()
@@ -72,6 +75,7 @@ func TestRetryThatBeginsElsewhereWins(t *testing.T) {
 
 // A second try begins otherwise, and so loses without a turn. It is told once its turn has come, which is then kept for a third.
 func TestTurnThatIsKeptBetweenTriesStopsNoWriter(t *testing.T) {
+	t.Parallel()
 	underBothPlacements(t, func(s *stage) {
 		var lost *operation
 		second := request{Options: txn.Options{Fingerprint: 1}, steps: []step{credit(1)}, interactive: true, pause: 400 * ms}
@@ -90,6 +94,7 @@ func TestTurnThatIsKeptBetweenTriesStopsNoWriter(t *testing.T) {
 }
 
 func TestAnotherStatementIsNotTakenForTheRetry(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		other := request{Options: txn.Options{Fingerprint: 1}, steps: []step{credit(2)}, interactive: true, pause: 400 * ms}
 		s.afterLosing(func(c *client) { c.send(other) })()
@@ -102,6 +107,7 @@ func TestAnotherStatementIsNotTakenForTheRetry(t *testing.T) {
 
 // Locks that did not rest have kept a hot card's writers waiting, again and again.
 func TestNoWaitGetsAFreeRowWhateverItsDebt(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		_, stop := s.loops(8, func(int) request { return request{steps: []step{credit(1)}} })
@@ -123,6 +129,7 @@ func TestNoWaitGetsAFreeRowWhateverItsDebt(t *testing.T) {
 }
 
 func TestForUpdateDoesNotRestForWritersWhoHaveGone(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		holder := s.submit(s.central, inTurn(1, 450*ms))
 		s.runFor(100 * ms)
@@ -142,6 +149,7 @@ func TestForUpdateDoesNotRestForWritersWhoHaveGone(t *testing.T) {
 
 // The next transaction locks card 2, whose holder wants card 1.
 func TestFirstForUpdateIsNoVictimOfAnEarlierTry(t *testing.T) {
+	t.Parallel()
 	for wait := time.Duration(0); wait < 250*ms; wait += 80 * ms {
 		script(t, func(s *stage) {
 			var next *operation
@@ -158,6 +166,7 @@ func TestFirstForUpdateIsNoVictimOfAnEarlierTry(t *testing.T) {
 
 // Each client takes 2 s over a card that others write all the time, and goes on to its next transaction when it has won.
 func TestSlowTransactionsWinAndLeaveOthersMostOfTheTime(t *testing.T) {
+	t.Parallel()
 	for name, steps := range map[string][]step{"plain": {credit(1)}, "for update": takeTurn(1), "report": {{kind: survey}, credit(9)}} {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(s *stage) {
@@ -224,6 +233,7 @@ func (s *stage) writeAlways() (commits, refusals *int, stop func()) {
 }
 
 func TestVerySlowTransactionWins(t *testing.T) {
+	t.Parallel()
 	for _, linger := range []time.Duration{6 * time.Second, 30 * time.Second} {
 		underBothPlacements(t, func(s *stage) {
 			_, _, stop := s.writeAlways()
@@ -234,6 +244,7 @@ func TestVerySlowTransactionWins(t *testing.T) {
 }
 
 func TestVerySlowClientsLeaveWritersMostOfTheTime(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		commits, refusals, stop := s.writeAlways()
 		wins, done := 0, false
@@ -258,6 +269,7 @@ func TestVerySlowClientsLeaveWritersMostOfTheTime(t *testing.T) {
 
 // The card's one other writer begins with FOR UPDATE, so no commit ever waits for a lease.
 func TestVerySlowClientsLeaveLockersMostOfTheTime(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		turns, wins, done := 0, 0, false
 		s.central.process.spawn(func(c *client) {
@@ -290,6 +302,7 @@ func TestVerySlowClientsLeaveLockersMostOfTheTime(t *testing.T) {
 
 // It only reads the card, and so has no right to have its writers refused.
 func TestTransactionThatGetsNoLeaseWins(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		_, refusals, stop := s.writeAlways()
 		last := s.tryUntilSettled(request{steps: []step{{kind: get, row: 1}, {kind: claim}}, interactive: true, linger: 6 * time.Second})
@@ -302,6 +315,7 @@ func TestTransactionThatGetsNoLeaseWins(t *testing.T) {
 
 // It takes over a minute. What the card then owes must not keep out a client that is only a little slow.
 func TestTransactionOfMinutesWins(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		_, _, stop := s.writeAlways()
 		s.gets(s.tryUntilSettled(request{steps: []step{credit(1)}, interactive: true, linger: 70 * time.Second}), "")
@@ -312,6 +326,7 @@ func TestTransactionOfMinutesWins(t *testing.T) {
 
 // Only their gateways can run them, so they take turns at about ten a second.
 func TestLineThatIsTooLongRefusesAtOnce(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		var ops []*operation
 		for range 150 {
@@ -350,6 +365,7 @@ func (s *stage) burst() (late error) {
 
 // The slow client's retry comes when the line has formed, or has the card already.
 func TestLineBesideASlowRetryRefusesNobodyLate(t *testing.T) {
+	t.Parallel()
 	for _, after := range []time.Duration{2 * time.Second, 3200 * ms} {
 		script(t, func(s *stage) {
 			slow, won := request{steps: []step{credit(1)}, interactive: true, linger: 3 * time.Second}, false
@@ -371,6 +387,7 @@ func TestLineBesideASlowRetryRefusesNobodyLate(t *testing.T) {
 
 // So many writers wait for each turn that the card would have to rest. It does so afterwards, but not for longer than a FOR UPDATE waits.
 func TestLineBesideWritersRefusesNobodyLate(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		_, stop := s.loops(8, func(int) request { return request{Options: txn.Options{Fingerprint: 1}, steps: []step{credit(1)}} })
 		late := s.burst()
@@ -384,6 +401,7 @@ func TestLineBesideWritersRefusesNobodyLate(t *testing.T) {
 
 // Three clients lost the card 7 s ago, and come back when the line has formed. They are older than all who are in it.
 func TestLineThatSlowsDownRefusesNobodyLate(t *testing.T) {
+	t.Parallel()
 	var evidence error
 	script(t, func(s *stage) {
 		for _, m := range s.machines {
@@ -404,6 +422,7 @@ func TestLineThatSlowsDownRefusesNobodyLate(t *testing.T) {
 
 // Two dozen clients are in line for a card. A one-message transaction that only its gateway can run must reserve it too.
 func TestOneMessageRetryGoesBeforeALineOfClients(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		_, stop := s.loops(8, func(int) request { return inTurn(1, 20*ms) })
 		s.runFor(4 * time.Second)
@@ -417,6 +436,7 @@ func TestOneMessageRetryGoesBeforeALineOfClients(t *testing.T) {
 
 // West is still heard, but so late that none of its clients could commit within a lease.
 func TestClientsOfASlowSiteKeepNoWriterWaiting(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.hinderBoth(hindrance{from: s.site(2), to: s.others(s.site(2)), delay: 800 * ms})
 		s.runFor(5 * time.Second)
@@ -441,6 +461,7 @@ func TestClientsOfASlowSiteKeepNoWriterWaiting(t *testing.T) {
 // The cards have one adjudicator, which keeps their reservations to itself. A transaction finds a claim taken, and so goes to
 // that claim's owner with no word of a card. There the claim has just been freed, and its rerun goes on to the card.
 func TestRerunElsewhereSpoilsNoReservation(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		_, stop := s.loops(2, func(int) request { return inTurn(1, 0) })
 		s.runFor(5 * time.Second)
@@ -460,6 +481,7 @@ func TestRerunElsewhereSpoilsNoReservation(t *testing.T) {
 
 // The holder is at the farthest site, and the writers beside the adjudicator. The epoch ends at every point of its transaction.
 func TestReservationOutlastsAHandOffWithNoFault(t *testing.T) {
+	t.Parallel()
 	for after := time.Duration(0); after < 900*ms; after += 100 * ms {
 		script(t, func(s *stage) {
 			home, stopped := s.adjudicator(), false
@@ -485,6 +507,7 @@ func TestReservationOutlastsAHandOffWithNoFault(t *testing.T) {
 // Nobody has locked anything before, and the adjudicator goes back to central just as the first client does.
 // East's pings take a little longer than its other messages, so central has no recent news of it.
 func TestFirstReservationOutlastsAMoveToAnotherSite(t *testing.T) {
+	t.Parallel()
 	for after := 300 * ms; after < 700*ms; after += 50 * ms {
 		script(t, func(s *stage) {
 			s.central.kill()
@@ -514,6 +537,7 @@ func TestFirstReservationOutlastsAMoveToAnotherSite(t *testing.T) {
 
 // A client locks a card and rolls back at every point of a hand-off. What is passed on for it must not outlast its gateway's word.
 func TestReservationThatEndsInAHandOffKeepsNoWriterWaiting(t *testing.T) {
+	t.Parallel()
 	for after := time.Duration(0); after < 500*ms; after += 50 * ms {
 		script(t, func(s *stage) {
 			home := s.adjudicator()
@@ -546,6 +570,7 @@ func (s *stage) migrateAlways(pause time.Duration) (changes *int, stop func()) {
 // A one-message transaction that only reads a card is sent back by each change of its table, until it reserves its
 // definitions. Slow clients are in line for the card.
 func TestOneMessageRetryAgainstSchemaChangesWaitsForNoRow(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		done := false
 		for range 4 {
@@ -570,6 +595,7 @@ func TestOneMessageRetryAgainstSchemaChangesWaitsForNoRow(t *testing.T) {
 }
 
 func TestSchemaChangeCostsARequestOneRoundTrip(t *testing.T) {
+	t.Parallel()
 	for _, level := range []txn.Isolation{txn.Serializable, txn.RepeatableRead} {
 		script(t, func(s *stage) {
 			began := s.now
@@ -584,6 +610,7 @@ func TestSchemaChangeCostsARequestOneRoundTrip(t *testing.T) {
 
 // The clients make a line of most of a minute, and schema changes abort their first tries.
 func TestFifthTryWinsThroughSchemaChanges(t *testing.T) {
+	t.Parallel()
 	for _, changes := range []int{1, 2, 1000} {
 		script(t, func(s *stage) {
 			const clients = 56
@@ -610,6 +637,7 @@ func TestFifthTryWinsThroughSchemaChanges(t *testing.T) {
 
 // A report that has gone through all the cards, and changes one, must not have every fare refused.
 func TestVerySlowClientHasNoWriterRefusedForWhatItOnlyReads(t *testing.T) {
+	t.Parallel()
 	for _, read := range []step{{kind: get, row: 1}, {kind: survey}} {
 		script(t, func(s *stage) {
 			_, refusals, stop := s.writeAlways()
@@ -622,6 +650,7 @@ func TestVerySlowClientHasNoWriterRefusedForWhatItOnlyReads(t *testing.T) {
 
 // A rest ends early when its row seems idle, as one does that is written every few seconds.
 func TestVerySlowClientsLeaveARareWriterMostOfTheTime(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		done := false
 		for range 2 {
@@ -653,6 +682,7 @@ func TestVerySlowClientsLeaveARareWriterMostOfTheTime(t *testing.T) {
 
 // A connection has lost twice, and goes on to something else, as one of a pool does.
 func TestOnlyARetryGetsALongLease(t *testing.T) {
+	t.Parallel()
 	slow := func(fingerprint uint64, card uint8) request {
 		return request{Options: txn.Options{Fingerprint: fingerprint}, steps: []step{credit(card)}, interactive: true, linger: 10 * time.Second}
 	}
@@ -676,6 +706,7 @@ func TestOnlyARetryGetsALongLease(t *testing.T) {
 
 // A client locks a card and goes quiet, and the adjudicator changes as its lease is about to end.
 func TestHandOffGivesAnIdleClientNoSecondLease(t *testing.T) {
+	t.Parallel()
 	for after := 600 * ms; after < 1500*ms; after += 200 * ms {
 		script(t, func(s *stage) {
 			home := s.adjudicator()
@@ -693,6 +724,7 @@ func TestHandOffGivesAnIdleClientNoSecondLease(t *testing.T) {
 
 // A client uses nearly all of its second, and its commit meets a hand-off at every point.
 func TestLateCommitKeepsItsTurnInAHandOff(t *testing.T) {
+	t.Parallel()
 	for after := time.Duration(0); after < 1400*ms; after += 70 * ms {
 		script(t, func(s *stage) {
 			home, stopped := s.adjudicator(), false
@@ -717,6 +749,7 @@ func TestLateCommitKeepsItsTurnInAHandOff(t *testing.T) {
 
 // A slow client loses twice, and gives up. Its next transaction locks another card, and is slow too.
 func TestSlowClientThatLocksAnotherRowIsNotTakenForTheRetry(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		var sent []*operation
 		s.west.process.spawn(func(c *client) {
@@ -741,6 +774,7 @@ func TestSlowClientThatLocksAnotherRowIsNotTakenForTheRetry(t *testing.T) {
 
 // The clients make a line of just under a minute, and each sends its retries in another form than its first try.
 func TestRetryThatBeginsOtherwiseOutlastsALongLine(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		const clients = 86
 		done, began := 0, s.now
@@ -766,6 +800,7 @@ func TestRetryThatBeginsOtherwiseOutlastsALongLine(t *testing.T) {
 
 // Each retry begins otherwise, and sends its write and its COMMIT together. Like any request, that must be answered within 10 s.
 func TestWriteAndCommitInOneRequestWaitInLineOnce(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		const clients = 60
 		done := 0
@@ -784,6 +819,7 @@ func TestWriteAndCommitInOneRequestWaitInLineOnce(t *testing.T) {
 
 // The same clients make a line of 57 s. Their second tries have had only one wait each.
 func TestRetryThatBeginsOtherwiseAndCommitsAtOnceWinsInFiveTries(t *testing.T) {
+	t.Parallel()
 	var evidence error
 	script(t, func(s *stage) {
 		const clients = 82

@@ -74,6 +74,7 @@ func (s *stage) hasRevision(m *machine) bool {
 
 // The first history had abandoned east, so each of the two has had one abandonment.
 func TestDiskIsRefusedThoughItsHistoryHadAnAbandonment(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		old, _ := s.fork(func() {
 			s.restartSite(1)
@@ -92,6 +93,7 @@ func TestDiskIsRefusedThoughItsHistoryHadAnAbandonment(t *testing.T) {
 
 // As before, but all clocks were an hour ahead while the first history lasted. So its generation has the higher number.
 func TestDiskIsRefusedThoughItsGenerationSeemsLater(t *testing.T) {
+	t.Parallel()
 	for _, fate := range []string{"kept", "lost"} {
 		script(t, func(s *stage) {
 			setClocks := func(offset time.Duration) {
@@ -129,6 +131,7 @@ func TestDiskIsRefusedThoughItsGenerationSeemsLater(t *testing.T) {
 
 // Both disks of the first history come back, and hear east. They do not take that history up again.
 func TestTwoDisksOfTheLostHistoryDoNotGoOn(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		central, west := s.fork(func() {
 			s.restartSite(1)
@@ -150,6 +153,7 @@ func TestTwoDisksOfTheLostHistoryDoNotGoOn(t *testing.T) {
 
 // East is emptied while it can hear only west, which has been started on its old disk.
 func TestEmptiedNodeThatTookUpTheLostHistoryIsRefused(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		_, old := s.fork(s.outnumber)
 		s.runFor(35 * time.Second)
@@ -173,6 +177,7 @@ func TestEmptiedNodeThatTookUpTheLostHistoryIsRefused(t *testing.T) {
 
 // West is emptied and asks central for the log that began with the abandonment. Central has been started on its old disk when that arrives.
 func TestRefusedDiskAnswersNothing(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.handOff() // East adjudicates, so the first history's cut lies below the second's.
 		number := s.record.epoch().Number + 1
@@ -205,6 +210,7 @@ func TestRefusedDiskAnswersNothing(t *testing.T) {
 
 // The log of the first history's third epoch is left among central's own files. The second history will give that number to other commits.
 func TestOneSegmentOfTheLostHistoryIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, fate := range []string{"kept", "lost"} {
 		script(t, func(s *stage) {
 			old, _ := s.fork(s.outnumber)
@@ -221,6 +227,7 @@ func TestOneSegmentOfTheLostHistoryIsRefused(t *testing.T) {
 
 // East is down while the others commit. Then all start, and those two find their data folders empty, as if a volume were not mounted.
 func TestTwoEmptiedSitesWaitForTheirDisks(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		script(t, func(s *stage) {
 			for _, m := range s.site(0) {
@@ -251,6 +258,7 @@ func TestTwoEmptiedSitesWaitForTheirDisks(t *testing.T) {
 
 // Their disks are gone for good, so the operator stops one of them again, and abandons it.
 func TestOneOfTwoEmptiedSitesCanBeAbandoned(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		script(t, func(s *stage) {
 			s.commit(s.west, credit(1))
@@ -268,6 +276,7 @@ func TestOneOfTwoEmptiedSitesCanBeAbandoned(t *testing.T) {
 
 // Five of nine commit by themselves. Four of those then start on empty disks, and the fifth stays down.
 func TestEmptiedNodesWaitForTheOneThatKnows(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		adjudicator := s.machine(s.record.epoch().Logs[0].Adjudicator().Node)
 		mates := slices.DeleteFunc(s.site(1), func(m *machine) bool { return m == adjudicator })
@@ -298,6 +307,7 @@ func TestEmptiedNodesWaitForTheOneThatKnows(t *testing.T) {
 // Central adjudicates and goes down. East and west begin an epoch and commit. Both then lose some files, with which only those could
 // tell of that epoch.
 func TestTwoSitesThatLostPartsOfTheirDisksWait(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(own, early *disk) *disk{
 		"control":              func(own, _ *disk) *disk { return own.without(controlFile) },
 		"control and store":    func(own, _ *disk) *disk { return own.with(newDisk(), controlFile, storeFolder) },
@@ -333,6 +343,7 @@ func TestTwoSitesThatLostPartsOfTheirDisksWait(t *testing.T) {
 
 // While east is down, the others revise the epoch and keep its logs. To decide those revisions anew would make two of each number.
 func TestTwoSitesThatLostControlDecideNoRevisionTwice(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.east.losePower()
 		s.nextRevision(time.Minute)
@@ -358,6 +369,7 @@ func TestTwoSitesThatLostControlDecideNoRevisionTwice(t *testing.T) {
 
 // With two nodes a site, the voters are mostly not in the council. East is down, and the two voters that have the last commit are emptied.
 func TestTwoEmptiedVotersWaitThoughTheCouncilRemembers(t *testing.T) {
+	t.Parallel()
 	for _, theirDisks := range []string{"come back", "are lost"} {
 		script(t, func(s *stage) {
 			s.commit(s.west, credit(1))
@@ -394,6 +406,7 @@ func TestTwoEmptiedVotersWaitThoughTheCouncilRemembers(t *testing.T) {
 // East is down while the others revise their epoch. Central is then emptied, and west forgets those revisions. So the next epoch
 // has a lower revision than central's own disks, which come back.
 func TestForgottenRevisionUndoesNoEpoch(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		s.runFor(2 * time.Second)
@@ -438,6 +451,7 @@ func TestForgottenRevisionUndoesNoEpoch(t *testing.T) {
 
 // All sites are put back from snapshots, and go on. East then returns on its own disk, which has a later epoch and a lower revision.
 func TestFailOverAdoptsNoEpochThatOneSiteAloneHas(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		s.runFor(2 * time.Second)
@@ -485,6 +499,7 @@ func TestFailOverAdoptsNoEpochThatOneSiteAloneHas(t *testing.T) {
 // Central and west have a commit. Central is then emptied and west is put back from a snapshot, so the cluster goes on without it.
 // Central's own disk comes back, with the commit in its store.
 func TestStoreBeyondTheCutServesNothing(t *testing.T) {
+	t.Parallel()
 	for _, handOffs := range []int{0, 3} { // The cluster's revision is below that disk's, or above.
 		script(t, func(s *stage) {
 			s.commit(s.west, credit(1))

@@ -20,6 +20,7 @@ import (
 
 // West has nothing of the log, and the leader loses its disk. East's copy has to reach a second site.
 func TestLogThatOnlyAFollowerHasIsSealed(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.west.kill()
 		s.central.kill()
@@ -42,6 +43,7 @@ func TestLogThatOnlyAFollowerHasIsSealed(t *testing.T) {
 // A store begins to copy its buckets, falls behind the logs, and is rebuilt. The copies that were
 // under way are as of a timestamp before writes that it has now skipped.
 func TestRebuildBeginsCopiesAgain(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		first := uint8(0)
 		for card := range uint8(s.cards) {
@@ -77,6 +79,7 @@ func TestRebuildBeginsCopiesAgain(t *testing.T) {
 
 // West starts while all that it sends is seconds late, and so takes the cluster's time for later than it is.
 func TestClockSetOverASlowLinkComesBack(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.west.kill()
 		defer s.hinder(hindrance{from: only(s.west), to: s.machines, delay: 3 * time.Second})()
@@ -89,6 +92,7 @@ func TestClockSetOverASlowLinkComesBack(t *testing.T) {
 
 // The leader does not hear that its entries are in two sites, until the stores have flushed them.
 func TestLeaderTrimsWhatItHasYetToHearIsDurable(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		defer s.drop(s.east, only(s.central), replication)()
 		defer s.drop(s.west, only(s.central), replication)()
@@ -98,6 +102,7 @@ func TestLeaderTrimsWhatItHasYetToHearIsDurable(t *testing.T) {
 
 // West misses entries until they are trimmed, though it never seems to be away.
 func TestVoterThatIsLeftBehindSkipsAhead(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		defer s.drop(s.central, only(s.west), replication, "Feed")()
 		defer s.drop(s.east, only(s.west), "Feed")()
@@ -108,6 +113,7 @@ func TestVoterThatIsLeftBehindSkipsAhead(t *testing.T) {
 // East-2 loses its copy of the second log, and the epoch cannot end. If it served, an operator would
 // think it safe to lose another site's disks.
 func TestRestartedVoterServesOnlyInALaterEpoch(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		voter := s.site(0)[1]
 		s.expect(slices.Contains(s.record.epoch().Logs[1].Nodes(), voter.id), "east-2 votes in the second log")
@@ -124,6 +130,7 @@ func TestRestartedVoterServesOnlyInALaterEpoch(t *testing.T) {
 // East-1 loses its disk, and is away until east-2 has been given its rows. It then has no rows to
 // catch up with, but must not serve while its site is without them.
 func TestNodeThatLostItsRowsWaitsForItsSite(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		for _, m := range s.machines {
 			defer s.drop(m, s.machines, "copyReply")()
@@ -141,6 +148,7 @@ func TestNodeThatLostItsRowsWaitsForItsSite(t *testing.T) {
 
 // An election is lost while round trips take seconds. The next must not wait for that once they do not.
 func TestElectionIsTriedAgainWhenLinksRecover(t *testing.T) {
+	t.Parallel()
 	// A wrong wait shows only if most of it is left when the links recover.
 	for _, slowFor := range []time.Duration{12 * time.Second, 18 * time.Second, 24 * time.Second} {
 		script(t, func(s *stage) {
@@ -161,6 +169,7 @@ func TestElectionIsTriedAgainWhenLinksRecover(t *testing.T) {
 // Many reruns whose keys depend on one hot card, among older transactions that cannot be run again.
 // Two reruns used to take the card from one of those in turns, for ever.
 func TestRerunsDoNotPassAnOlderTransactionForEver(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		for round := range 10 {
 			var ops []*operation
@@ -178,6 +187,7 @@ func TestRerunsDoNotPassAnOlderTransactionForEver(t *testing.T) {
 // West has thrown its old rows away and is copying central's, while east is away. Then central is
 // destroyed. No store has the rows as they are now, but east's and west's log have them between them.
 func TestSiteIsDestroyedWhileAnotherIsRebuiltFromIt(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		rebuilds := func() int { return s.reached["a store was rebuilt because the logs were trimmed"] }
 		s.commit(s.west, credit(1))
@@ -210,6 +220,7 @@ func TestSiteIsDestroyedWhileAnotherIsRebuiltFromIt(t *testing.T) {
 
 // The whole cluster starts with its clocks two days ahead. What it has just done is not two days old.
 func TestLeapInTimeExpiresNothing(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		op := s.gets(s.submit(s.east, request{steps: []step{credit(1)}, Options: txn.Options{Name: "fare"}}), "")
 		for _, m := range s.machines {
@@ -228,6 +239,7 @@ func TestLeapInTimeExpiresNothing(t *testing.T) {
 
 // A node that holds no role serves within a few pings of its start, which is sooner than it can be fenced.
 func TestNodeThatStartsWithAWrongClockNeverServes(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		m := s.site(0)[1]
 		m.kill()
@@ -242,6 +254,7 @@ func TestNodeThatStartsWithAWrongClockNeverServes(t *testing.T) {
 
 // A node that starts may hear the other sites through a neighbour first, and no clock is compared that way.
 func TestNodeThatHasComparedNoClockDoesNotServe(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		m := s.site(0)[1]
 		m.kill()
@@ -259,6 +272,7 @@ func TestNodeThatHasComparedNoClockDoesNotServe(t *testing.T) {
 // The council's second member is elected while the first is still only overdue, and then needs one round
 // trip to decide. The first member's empty entry at birth used to keep it from standing.
 func TestLosingTheCouncilsLeaderCostsNoElection(t *testing.T) {
+	t.Parallel()
 	for _, age := range []time.Duration{200 * ms, 3 * time.Second} {
 		script(t, func(s *stage) {
 			s.runFor(8 * time.Second)
@@ -282,6 +296,7 @@ func (s *stage) late(kind string) (heal func()) {
 }
 
 func TestLateFeedsCatchASiteUp(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.west.kill()
 		s.nextRevision(10 * time.Second)
@@ -294,6 +309,7 @@ func TestLateFeedsCatchASiteUp(t *testing.T) {
 }
 
 func TestLateChunksFillAStore(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.creditAll()
 		defer s.late("copyReply")()
@@ -307,6 +323,7 @@ func TestLateChunksFillAStore(t *testing.T) {
 // Timestamps are ahead of the clocks, so a node that restarts takes up the time from its own frontier.
 // That makes its snapshot look new, whatever it has missed.
 func TestRestartedNodeDoesNotTrustItsSnapshotsAge(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		for _, m := range s.machines {
 			m.kill()
@@ -338,6 +355,7 @@ func TestRestartedNodeDoesNotTrustItsSnapshotsAge(t *testing.T) {
 // The logs stall while the gateway has no trouble of its own. A step of an index build must not then use
 // a whole statement's patience, since the steps before it have used some.
 func TestStepOfAStatementGivesUpOnAStall(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		var heals []func()
 		for _, m := range s.machines {
@@ -358,6 +376,7 @@ func TestStepOfAStatementGivesUpOnAStall(t *testing.T) {
 // Every voter of a log comes back on an old disk, while the other nodes have their parts of later commits.
 // The cluster must not go on from there, and loses nothing if the right disks turn up.
 func TestLossOfEveryCopyOfALogIsNoticed(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		var voters []*machine
 		var spare []*disk
@@ -387,6 +406,7 @@ func TestLossOfEveryCopyOfALogIsNoticed(t *testing.T) {
 
 // After a power loss, the first two nodes to start agree on a wrong time. They are only a third of all.
 func TestFirstClocksToStartDoNotSetTheTime(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		for _, m := range s.machines {
 			m.kill()
@@ -409,6 +429,7 @@ func TestFirstClocksToStartDoNotSetTheTime(t *testing.T) {
 // Central's disk is full. Its member of the council is alive, so the one that restarts at west could
 // think that the others will decide without it.
 func TestRestartBesideAFullDisk(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.central.stuckUntil = s.now + 20*time.Second
 		s.runFor(10 * time.Second)
@@ -421,6 +442,7 @@ func TestRestartBesideAFullDisk(t *testing.T) {
 
 // The same, when the restart ends the epoch, and the seal needs the word of the node with the full disk.
 func TestAdjudicatorRestartsBesideAFullDisk(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.central.stuckUntil = s.now + 20*time.Second
 		s.runFor(10 * time.Second)
@@ -434,6 +456,7 @@ func TestAdjudicatorRestartsBesideAFullDisk(t *testing.T) {
 
 // Timestamps cannot go back, and nothing holds them back until the clocks have caught up.
 func TestTimestampsReturnToTheTimeAfterAStartWithWrongClocks(t *testing.T) {
+	t.Parallel()
 	var evidence error
 	script(t, func(s *stage) {
 		for _, m := range s.machines {
@@ -455,6 +478,7 @@ func TestTimestampsReturnToTheTimeAfterAStartWithWrongClocks(t *testing.T) {
 
 // The simulator's own reader took a call that had stopped at its size for the end of the feed.
 func TestFeedIsFollowedPastLargeCommits(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		for range 2 {
 			s.commit(s.east, step{kind: ballast}, step{kind: sign})
@@ -474,6 +498,7 @@ func TestFeedIsFollowedPastLargeCommits(t *testing.T) {
 
 // After a power loss everywhere, the first machines to start are among the third whose clocks are wrong.
 func TestWrongClocksThatStartFirstDoNotSetTheTime(t *testing.T) {
+	t.Parallel()
 	for _, off := range []time.Duration{time.Hour, -time.Hour} {
 		script(t, func(s *stage) {
 			killAll(s.machines)

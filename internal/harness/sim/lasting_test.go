@@ -10,6 +10,10 @@ import (
 )
 
 func TestSeedsWithLastingFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	t.Parallel()
 	report := Batch{First: 1, Seeds: 40, Workers: 2, Lasting: true}.Run(t.Context(), t.Output())
 	for _, failure := range report.Failures {
 		t.Errorf("seed %d: %v", failure.Seed, failure.Violation)
@@ -41,6 +45,7 @@ func killAll(machines []*machine) {
 
 // Each vote is saved before it is sent, and so arrives long after a round trip.
 func TestSlowDisksElectALeader(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		for _, everywhere := range []bool{false, true} {
 			script(t, func(s *stage) {
@@ -58,6 +63,7 @@ func TestSlowDisksElectALeader(t *testing.T) {
 
 // The council is still revising the epoch for the slow disks' sake, at one step or another, when its leader's site is lost.
 func TestSlowDisksElectALeaderWhenTheLastIsLostAtWork(t *testing.T) {
+	t.Parallel()
 	for _, lead := range []time.Duration{3100 * ms, 5300 * ms, 8600 * ms} {
 		script(t, func(s *stage) {
 			s.delaySyncs(1200*ms, s.machines)
@@ -71,6 +77,7 @@ func TestSlowDisksElectALeaderWhenTheLastIsLostAtWork(t *testing.T) {
 
 // West's members are quick, and each majority needs a slow disk at east. They must give each other the time that this takes.
 func TestQuickMembersDoNotDuelOverSlowDisks(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.delaySyncs(2*time.Second, s.site(0))
 		s.runFor(10 * time.Second)
@@ -81,6 +88,7 @@ func TestQuickMembersDoNotDuelOverSlowDisks(t *testing.T) {
 
 // Four syncs in a row would put every frontier so far behind that no node took commits.
 func TestCommitsGoOnWhileEveryDiskIsVerySlow(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.delaySyncs(1500*ms, s.machines)
 		s.runFor(10 * time.Second)
@@ -91,6 +99,7 @@ func TestCommitsGoOnWhileEveryDiskIsVerySlow(t *testing.T) {
 
 // An entry just misses a write at each site, so every frontier trails by four syncs at least.
 func TestCommitsGoOnHoweverVerySlowSyncsFall(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []int{0, 2} {
 		script(t, func(s *stage) {
 			s.delaySyncs(2*time.Second, s.machines)
@@ -103,6 +112,7 @@ func TestCommitsGoOnHoweverVerySlowSyncsFall(t *testing.T) {
 }
 
 func TestSlowLinkElectsALeader(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		for _, delay := range []time.Duration{900 * ms, 2 * time.Second} {
 			script(t, func(s *stage) {
@@ -117,6 +127,7 @@ func TestSlowLinkElectsALeader(t *testing.T) {
 
 // Only one site is quick, and two of its members are next in line. Each must give the other the time that the slow link takes.
 func TestNeighboursDoNotDuelOverASlowLink(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.delayLinks(1500*ms, s.site(1))
 		s.runFor(11 * time.Second)
@@ -127,6 +138,7 @@ func TestNeighboursDoNotDuelOverASlowLink(t *testing.T) {
 
 // East and west are a majority, but a slow one. Central takes its seat again, and decides with west.
 func TestRestartBesideASlowSite(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.delayLinks(1500*ms, s.site(0))
 		s.runFor(10 * time.Second)
@@ -138,6 +150,7 @@ func TestRestartBesideASlowSite(t *testing.T) {
 
 // While east is down, the others must not arrange to do without it: west could save neither a vote nor an entry.
 func TestSiteKeepsItsVoteBesideAFullOne(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		script(t, func(s *stage) {
 			s.fillDisks(s.site(2))
@@ -152,6 +165,7 @@ func TestSiteKeepsItsVoteBesideAFullOne(t *testing.T) {
 
 // The others have begun to recover their seats without one machine, when it comes and another goes for good.
 func TestRecoveryCanDoWithoutAnotherNode(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{true, false} {
 		script(t, func(s *stage) {
 			s.commit(s.west, credit(1))
@@ -182,6 +196,7 @@ func (s *stage) ignores(m, other *machine) bool {
 // A ping in which a member has no seat proves nothing unless it was sent after the others stopped listening to it.
 // It may have taken its seat since, and be counting the votes of a process that is gone.
 func TestOldPingDoesNotEndTheIgnoring(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		late, mute := s.site(1)[2], s.site(2)[2]
 		s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool {
@@ -200,6 +215,7 @@ func TestOldPingDoesNotEndTheIgnoring(t *testing.T) {
 }
 
 func TestForecastCountsLinksAndDisks(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		strike     func(*stage)
 		site, node bool
@@ -225,6 +241,7 @@ func TestForecastCountsLinksAndDisks(t *testing.T) {
 
 // Home's disks are slow enough that one of its members and one elsewhere could both win elections, each before the other's proposal is decided.
 func TestTwoLeadersOfTheCouncilDoNotDuel(t *testing.T) {
+	t.Parallel()
 	for phase := range time.Duration(5) {
 		script(t, func(s *stage) {
 			s.runFor(5500*ms + phase*40*ms)
@@ -237,6 +254,7 @@ func TestTwoLeadersOfTheCouncilDoNotDuel(t *testing.T) {
 
 // Every frontier stays seconds behind the clock. A node that has restarted has caught up once it is as far as the others.
 func TestNodesServeAgainWhileEveryDiskIsSlow(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.delaySyncs(800*ms, s.machines)
 		s.runFor(5 * time.Second)
@@ -248,6 +266,7 @@ func TestNodesServeAgainWhileEveryDiskIsSlow(t *testing.T) {
 
 // East has lost its votes, and west's disk fills before it is back. The council then needs that disk.
 func TestStatusNamesTheDiskThatIsAwaited(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.east.kill()
 		s.within(10*time.Second, "east loses its vote", func() bool { return len(s.record.epoch().Council) == 2 })
@@ -262,6 +281,7 @@ func TestStatusNamesTheDiskThatIsAwaited(t *testing.T) {
 
 // East comes before west in the council. But it has only just come back, and leaves the epoch alone for a while.
 func TestNobodyWaitsForAMemberThatHoldsOff(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		heal := s.isolate(s.site(0)...)
 		s.runFor(3 * time.Second)
@@ -274,6 +294,7 @@ func TestNobodyWaitsForAMemberThatHoldsOff(t *testing.T) {
 
 // A commit waits for a sync of every log, and a slow disk may be unable to do them side by side.
 func TestSlowDisksGetOneLog(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.delaySyncs(time.Second, s.machines)
 		s.runFor(20 * time.Second)
@@ -284,6 +305,7 @@ func TestSlowDisksGetOneLog(t *testing.T) {
 
 // West's disks fill just as east dies, before any node has found them slow. East is back three seconds later.
 func TestDisksThatFillAsASiteDiesDoNotStopCommits(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range [][3]int{{1, 1, 1}, {1, 1, 2}, {3, 3, 3}} {
 		for _, lead := range []time.Duration{0, 150 * ms, 300 * ms, 700 * ms} {
 			script(t, func(s *stage) {
@@ -300,6 +322,7 @@ func TestDisksThatFillAsASiteDiesDoNotStopCommits(t *testing.T) {
 
 // Each node votes in nine logs, and the seal needs the last write of each.
 func TestSpreadCommitsOnSlowDisksWithoutASite(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.delaySyncs(900*ms, s.machines)
 		s.runFor(5 * time.Second)
@@ -311,6 +334,7 @@ func TestSpreadCommitsOnSlowDisksWithoutASite(t *testing.T) {
 
 // Home is seconds away, and so are its voters, whose word the seal needs since another site has restarted. The council does without them.
 func TestSealWaitsForTheSlowSiteThatItNeeds(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.delayLinks(2*time.Second, s.site(1))
 		s.restartSite(0)

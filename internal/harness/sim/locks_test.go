@@ -82,6 +82,7 @@ func (s *stage) isFree(m *machine, card uint8) bool {
 
 // Each arrives just after the one before it, and from a site that is nearer to the adjudicator.
 func TestForUpdateGoesOldestFirst(t *testing.T) {
+	t.Parallel()
 	underBothPlacements(t, func(s *stage) {
 		ops := []*operation{s.submit(s.central, inTurn(1, 200*ms))}
 		s.runFor(200 * ms)
@@ -99,6 +100,7 @@ func TestForUpdateGoesOldestFirst(t *testing.T) {
 
 // They take almost all of the second that they are allowed. Under spread, their table is gathered meanwhile.
 func TestForUpdateNeverConflictsAmongItsKind(t *testing.T) {
+	t.Parallel()
 	underBothPlacements(t, func(s *stage) {
 		first := len(s.record.operations)
 		commits, stop := s.loops(2, func(int) request { return inTurn(1, 490*ms) })
@@ -112,6 +114,7 @@ func TestForUpdateNeverConflictsAmongItsKind(t *testing.T) {
 }
 
 func TestForUpdateBesideAHotRowsWriters(t *testing.T) {
+	t.Parallel()
 	underBothPlacements(t, func(s *stage) {
 		_, stop := s.loops(4, func(int) request { return request{steps: []step{credit(1)}} })
 		// Under spread this has the table gathered, and writers may get ahead of a reservation in that hand-off.
@@ -125,6 +128,7 @@ func TestForUpdateBesideAHotRowsWriters(t *testing.T) {
 }
 
 func TestForUpdateGivesUpAfterTenSeconds(t *testing.T) {
+	t.Parallel()
 	underBothPlacements(t, func(s *stage) {
 		var ops []*operation
 		for i := range 16 {
@@ -136,6 +140,7 @@ func TestForUpdateGivesUpAfterTenSeconds(t *testing.T) {
 }
 
 func TestOnlyWritersOfAReservedRowWaitAndNotForLong(t *testing.T) {
+	t.Parallel()
 	underBothPlacements(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		defer s.keepLocked(s.east, 1)()
@@ -149,6 +154,7 @@ func TestOnlyWritersOfAReservedRowWaitAndNotForLong(t *testing.T) {
 }
 
 func TestLocksOutliveTheirAdjudicatorButNotTheirGateway(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		holder := s.site(0)[1]
@@ -168,6 +174,7 @@ func TestLocksOutliveTheirAdjudicatorButNotTheirGateway(t *testing.T) {
 }
 
 func TestDeadlockEndsAtOnce(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		both := func(a, b uint8) request {
 			return request{steps: []step{{kind: lock, row: a}, {kind: lock, row: b}, credit(a), credit(b)}, interactive: true, pause: 50 * ms}
@@ -181,6 +188,7 @@ func TestDeadlockEndsAtOnce(t *testing.T) {
 
 // The loser replays, so it is shown its rows and goes on.
 func TestRowsOfADeadlocksLoserCountAsLocked(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1), credit(2))
 		winner := s.submit(s.east, request{steps: []step{{kind: lock, row: 1}, {kind: lock, row: 2}}, interactive: true, pause: 50 * ms})
@@ -197,6 +205,7 @@ func TestRowsOfADeadlocksLoserCountAsLocked(t *testing.T) {
 
 // Reports scan all cards, think for most of a second, and try again until they win. Each must, and soon again.
 func TestReportsHaveASmallShareOfABusyTable(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		commits, stop := s.loops(2, func(n int) request { return request{steps: []step{credit(uint8(n))}} })
 		s.runFor(10 * time.Second)
@@ -225,6 +234,7 @@ func TestReportsHaveASmallShareOfABusyTable(t *testing.T) {
 
 // A client locks a hot card with NOWAIT, keeps it for a second, and does so again at once.
 func TestNoWaitHasASmallShareOfAHotRow(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		commits, stop := s.loops(8, func(int) request { return request{steps: []step{credit(1)}} })
@@ -246,6 +256,7 @@ func TestNoWaitHasASmallShareOfAHotRow(t *testing.T) {
 
 // Two cards are each reserved without a break, and never change hands at the same moment.
 func TestCommitOfManyRowsIsNotStarvedByReservations(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		_, stop := s.loops(4, func(n int) request { return inTurn(uint8(n%2), time.Duration(30+n)*ms) })
 		s.runFor(2 * time.Second)
@@ -260,6 +271,7 @@ func TestCommitOfManyRowsIsNotStarvedByReservations(t *testing.T) {
 
 // Sixty-four clients that each need most of a second make a line of nearly a minute.
 func TestFifthTryWinsInALineOfAMinute(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		const clients = 64
 		done, began := 0, s.now
@@ -281,6 +293,7 @@ func TestFifthTryWinsInALineOfAMinute(t *testing.T) {
 
 // Two cards are each locked with NOWAIT without a break, and never change hands at the same moment.
 func TestCommitOfManyRowsIsNotStarvedByNoWait(t *testing.T) {
+	t.Parallel()
 	underBothPlacements(t, func(s *stage) {
 		s.commit(s.west, credit(0), credit(1))
 		done := false
@@ -305,6 +318,7 @@ func TestCommitOfManyRowsIsNotStarvedByNoWait(t *testing.T) {
 
 // The loser is far from the adjudicator, and asks for a free card together with the winner's. NOWAIT asks from nearby.
 func TestRowsOfADeadlocksLoserAreLockedWhenItIsAnswered(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1), credit(2), credit(3))
 		s.submit(s.east, request{steps: []step{{kind: lock, row: 1}, {kind: lock, row: 2}}, interactive: true, pause: 300 * ms})

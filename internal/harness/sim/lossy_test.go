@@ -11,6 +11,7 @@ import (
 
 // A link that loses nearly all lets a ping through now and then. Each used to put off the relay, or end it.
 func TestStrayPingsDoNotEndADetour(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		givenUp := func() bool {
 			return !s.east.process.board.View.Load().Peer(s.central.id).Alive || !s.central.process.board.View.Load().Peer(s.east.id).Alive
@@ -29,6 +30,7 @@ func TestStrayPingsDoNotEndADetour(t *testing.T) {
 
 // A neighbour that has had a stray ping looks like a better relay than the third site, and is behind the same link.
 func TestVeryLossyLinkCostsNoNode(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		givenUp := func() bool {
 			return slices.ContainsFunc(s.machines, func(m *machine) bool {
@@ -46,6 +48,7 @@ func TestVeryLossyLinkCostsNoNode(t *testing.T) {
 
 // Central's last pings still say that it hears east. By the time that they are old, a relayed ping is too late.
 func TestLinkThatFailsOneWayFirstCostsNoNode(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		givenUp := func() bool { return !s.central.process.board.View.Load().Peer(s.east.id).Alive }
 		for lead := 200 * ms; lead < 400*ms; lead += 30 * ms {
@@ -62,6 +65,7 @@ func TestLinkThatFailsOneWayFirstCostsNoNode(t *testing.T) {
 
 // While a large entry crosses a narrow link every holder is silent, and a node comes to ask one at another site.
 func TestNodeReturnsToItsOwnSiteFromASilentStandIn(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		votes := func(m *machine) bool { return slices.Contains(s.record.epoch().Logs[0].Voters, m.process.board.Self) }
 		node := s.site(0)[slices.IndexFunc(s.site(0), func(m *machine) bool { return !votes(m) })]
@@ -78,6 +82,7 @@ func TestNodeReturnsToItsOwnSiteFromASilentStandIn(t *testing.T) {
 
 // One node of east cannot reach central, and west is seconds away.
 func TestSlowThirdSiteIsNoRelayBesideANeighbour(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		defer s.hinderBoth(hindrance{from: s.site(2), to: s.others(s.site(2)), delay: 1500 * ms})()
 		s.runFor(20 * time.Second)

@@ -15,6 +15,10 @@ import (
 )
 
 func TestSeedsWithAnOperator(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	t.Parallel()
 	report := Batch{First: 1, Seeds: 20, Workers: 2, Operator: true}.Run(t.Context(), t.Output())
 	for _, failure := range report.Failures {
 		t.Errorf("seed %d: %v", failure.Seed, failure.Violation)
@@ -55,6 +59,7 @@ func heldThrough(ts clock.Timestamp, machines ...*machine) (held keys.Set) {
 // East-1 loses its disk, and is away until its rows are given to east-2, whose disk is blank too and which gets
 // none of the old logs. East-2 then has all those rows as of the beginning of time, which must not count.
 func TestBlankStoreDoesNotMakeItsSiteWhole(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		blank := s.site(0)[1]
 		s.east.kill()
@@ -72,6 +77,7 @@ func TestBlankStoreDoesNotMakeItsSiteWhole(t *testing.T) {
 
 // The same, but east-2 is on an old disk with a bad block. What it can salvage is as far behind.
 func TestOldDamagedStoreDoesNotMakeItsSiteWhole(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		mate := s.site(0)[1]
 		s.creditAll()
@@ -97,6 +103,7 @@ func TestOldDamagedStoreDoesNotMakeItsSiteWhole(t *testing.T) {
 // The logs may be trimmed as far as a store has flushed. Its successor has the same buckets on disk, from
 // earlier, and cannot flush. If the store let go, nothing could bring those up to date after a crash.
 func TestStoreKeepsRowsThatItsSuccessorHasNotFlushed(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		leaver, successor := s.site(1)[3], s.site(1)[2] // The leaver has no role.
 		s.runFor(15 * time.Second)
@@ -118,6 +125,7 @@ func TestStoreKeepsRowsThatItsSuccessorHasNotFlushed(t *testing.T) {
 
 // The only other node of the site has just started on an empty disk, or on an old one, and gets no rows.
 func TestNodeIsNotDrainedBesideAStoreThatIsBehind(t *testing.T) {
+	t.Parallel()
 	for _, emptied := range []bool{true, false} {
 		script(t, func(s *stage) {
 			mate := s.site(2)[1]
@@ -150,6 +158,7 @@ func TestNodeIsNotDrainedBesideAStoreThatIsBehind(t *testing.T) {
 
 // All nodes that held the first epoch's log are taken out, each as soon as the last has been removed.
 func TestHistoryOutlastsTheRemovalOfItsHolders(t *testing.T) {
+	t.Parallel()
 	for _, dead := range []bool{false, true} {
 		script(t, func(s *stage) {
 			first := s.commit(s.east, credit(1))
@@ -172,6 +181,7 @@ func TestHistoryOutlastsTheRemovalOfItsHolders(t *testing.T) {
 
 // History comes back slowly, and the operator empties the next site as soon as the status allows.
 func TestClusterIsHealthyOnlyOnceItsHistoryIsBack(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		first := s.commit(s.east, credit(1))
 		s.runFor(35 * time.Second)
@@ -193,6 +203,7 @@ func TestClusterIsHealthyOnlyOnceItsHistoryIsBack(t *testing.T) {
 
 // Each epoch has a log for every node, and each of those takes a round trip or more to fetch.
 func TestHistoryOfManyShortLogsIsSoonBack(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		first := s.commit(s.east, credit(1))
 		for s.record.epoch().Number < 40 {
@@ -214,6 +225,7 @@ func TestHistoryOfManyShortLogsIsSoonBack(t *testing.T) {
 
 // The other holders of a log are away while an emptied node looks for it.
 func TestHistoryIsFetchedFromAHolderThatComesBack(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		first := s.commit(s.east, credit(1))
 		holder, emptied := s.voters(2)[0], s.voters(0)[0]
@@ -239,6 +251,7 @@ func TestHistoryIsFetchedFromAHolderThatComesBack(t *testing.T) {
 // Central is away for longer than the logs reach. Then the power fails, and the two nodes that alone
 // have a third of the rows stay down. No word of an operator makes the cluster go on without them.
 func TestLastHoldersOfRowsAreNotAbandoned(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		for _, m := range s.site(1) {
 			m.kill()
@@ -268,6 +281,7 @@ func TestLastHoldersOfRowsAreNotAbandoned(t *testing.T) {
 
 // Only central can replace the entry that is damaged at east, and an acknowledged commit follows that.
 func TestAbandoningBesideADamagedLogWarnsOfLoss(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commitWithoutWest(300 * ms)
 		s.east.logFiles()[0].data[len(s.west.logFiles()[0].data)+40] ^= 0xff
@@ -282,6 +296,7 @@ func TestAbandoningBesideADamagedLogWarnsOfLoss(t *testing.T) {
 
 // A backup is one long read. The other nodes restart beside it, one at a time. It either ends well or is told to begin again, and then does.
 func TestLongReadIsRepeatedAfterARollingRestart(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		read := request{Options: txn.Options{Isolation: txn.RepeatableRead}, steps: []step{{kind: audit}}, interactive: true, pause: 50 * time.Second}
 		backup := s.submit(s.east, read)

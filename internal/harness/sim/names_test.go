@@ -32,6 +32,7 @@ func (s *stage) expectFreeName(name string) {
 
 // A fare is sent back because another has taken its name meanwhile. Its card is locked by then.
 func TestTransactionWhoseNameIsTakenWaitsForNoRow(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		began := s.now
@@ -47,6 +48,7 @@ func TestTransactionWhoseNameIsTakenWaitsForNoRow(t *testing.T) {
 
 // A sweeper settles a name only if a claim is missing. Its site has yet to hear of the claim, which was confirmed.
 func TestStaleAttemptForbidsNoName(t *testing.T) {
+	t.Parallel()
 	sweep := func(mode txn.ReadMode) func(txn.Tx) error {
 		return func(tx txn.Tx) error {
 			extended, err := tx.Get(rowKey(claimTable, 1), mode)
@@ -77,6 +79,7 @@ func TestStaleAttemptForbidsNoName(t *testing.T) {
 
 // A sweeper settles the name of a row that it can lock. At first it cannot.
 func TestRowThatIsSkippedHasItsNameLeftAlone(t *testing.T) {
+	t.Parallel()
 	var asksFor string
 	sweep := func(tx txn.Tx) error {
 		locked, err := tx.TryLock(rowKey(cardTable, 1), txn.ForUpdate, txn.SkipLocked)
@@ -113,6 +116,7 @@ func TestRowThatIsSkippedHasItsNameLeftAlone(t *testing.T) {
 }
 
 func TestOutcomeIsRefusedDuringARestore(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		setVersion := func(op keys.Op, version string) {
 			s.expect(s.converse(s.central, func(c *client) error {

@@ -15,6 +15,7 @@ import (
 
 // West's snapshot lacks the claim, so only the rerun comes to the card, at whichever adjudicator owns that claim.
 func TestRerunAtAnyAdjudicatorSeesALock(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.east, credit(1))
 		release := s.keepLocked(s.east, 1)
@@ -29,6 +30,7 @@ func TestRerunAtAnyAdjudicatorSeesALock(t *testing.T) {
 
 // East lacks a store, and hands its transactions over before they have come to the card. The lock's gateway is farther away.
 func TestRerunJustAfterAHandOffSeesALock(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.east, credit(1))
 		for row := range uint8(8) {
@@ -56,6 +58,7 @@ func TestRerunJustAfterAHandOffSeesALock(t *testing.T) {
 
 // A retry's reservation is only a guess, and NOWAIT waits for its end. That is no wait for a lock, nor a fault of the node.
 func TestLockTimeoutDoesNotEndATry(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.east, credit(1))
 		s.central.process.spawn(func(c *client) {
@@ -83,6 +86,7 @@ func TestLockTimeoutDoesNotEndATry(t *testing.T) {
 
 // It writes the card of the try that it follows, in a pass that has taken the card to be free.
 func TestNoWaitDoesNotWaitInLineAfterALoss(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		var refused *bool
 		goOn := s.afterLosing(func(c *client) {

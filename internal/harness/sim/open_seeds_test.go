@@ -18,9 +18,11 @@ func failureOf(t *testing.T, b Batch) error {
 }
 
 func TestNodeThatWasCutOffCatchesUpWhileASiteIsAway(t *testing.T) {
+	t.Parallel()
 	knownbug.Always(t, "node-stays-behind-while-a-site-is-away", failureOf(t, Batch{First: 42107090, Operator: true}))
 }
 
 func TestRefusalAfterASlowPreloadComesInTime(t *testing.T) {
+	t.Parallel()
 	knownbug.Always(t, "refusal-after-a-preload-comes-late", failureOf(t, Batch{First: 42074350}))
 }

@@ -20,6 +20,7 @@ func creditsOf(class uint64) func(int) request {
 
 // This is TestASurgeIsRefusedForABusyAdjudicator with other luck.
 func TestNoFareWaitsLongAsASurgeBegins(t *testing.T) {
+	t.Parallel()
 	var evidence error
 	script(t, func(s *stage) {
 		for range 4 {
@@ -53,6 +54,7 @@ func breach(t *testing.T, check string, story func(*stage), changes ...func(*sha
 
 // Only east and central have the last commit. Each way of spoiling both leaves disks that a power loss alone could have left.
 func TestCommitOutlivesTwoDisksThatLookOlder(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(s *stage, east, central *disk){
 		"damage at home and a snapshot elsewhere": func(s *stage, east, _ *disk) {
 			data := s.central.logFiles()[0].data

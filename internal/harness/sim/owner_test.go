@@ -73,6 +73,7 @@ func (s *stage) expectRefused(m *machine, d *disk, what string) {
 }
 
 func TestFilesOfAnotherClusterAreRefused(t *testing.T) {
+	t.Parallel()
 	foreign := foreignDisk(t)
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
@@ -87,6 +88,7 @@ func TestFilesOfAnotherClusterAreRefused(t *testing.T) {
 
 // A node asks west for its log, and west has been started on another cluster's folder when that arrives.
 func TestNodeOfAnotherClusterAnswersNothing(t *testing.T) {
+	t.Parallel()
 	foreign := foreignDisk(t, func(s *shape) { s.segmentBytes = 256 }) // Only a file's header says what is durable.
 	script(t, func(s *stage) {
 		mate, asked := s.site(2)[1], false
@@ -111,6 +113,7 @@ func TestNodeOfAnotherClusterAnswersNothing(t *testing.T) {
 
 // Only that node's own entry says whether they have been abandoned.
 func TestFilesOfAnotherNodeAreRefused(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.abandonWest()
 		abandoned := s.west.disk
@@ -122,6 +125,7 @@ func TestFilesOfAnotherNodeAreRefused(t *testing.T) {
 }
 
 func TestClusterIsNotFoundedOnAnothersLog(t *testing.T) {
+	t.Parallel()
 	shape := plainShape()
 	shape.tick = 20 * ms
 	w := newWorld(shape, rand.New(rand.NewPCG(1, 2)))
@@ -155,6 +159,7 @@ func (s *stage) abandonWest() {
 
 // An abandoned node runs on its old disk while it is removed, and so hears of a revision that does not mark it.
 func TestAbandonedDiskIsRefusedAfterItsNodeWasRemoved(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.abandonWest()
 		s.wipe(s.site(2)[1:]...)
@@ -170,6 +175,7 @@ func TestAbandonedDiskIsRefusedAfterItsNodeWasRemoved(t *testing.T) {
 }
 
 func TestEachFileFromBeforeTheAbandonmentIsRefused(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.abandonWest()
 		old := s.west.disk.copy()
@@ -184,6 +190,7 @@ func TestEachFileFromBeforeTheAbandonmentIsRefused(t *testing.T) {
 
 // Its other files show that they are from after the abandonment.
 func TestNodeThatCameAfterAnAbandonmentOutlivesItsControlFile(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.abandonWest()
 		s.wipe(s.west)

@@ -8,6 +8,7 @@ import (
 // East's logs have dozens of gaps, of which the other sites have trimmed all, and a few are in no copy. Its stores
 // are rebuilt only once the mending has stalled.
 func TestManyGapsInALogAreMendedSideBySide(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.east, credit(1))
 		s.runFor(20 * time.Second)
@@ -26,6 +27,7 @@ func TestManyGapsInALogAreMendedSideBySide(t *testing.T) {
 
 // Two stores copy from one, whose disk is slow. Each of their requests names a later timestamp than the one before.
 func TestCopiesDoNotEachWaitForALayerOfTheirOwn(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.creditAll()
 		s.wipe(s.site(2)...)

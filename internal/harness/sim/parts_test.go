@@ -10,6 +10,7 @@ import (
 
 // Each reader uses the number of card 1, or only its existence, and then writes a card of its own.
 func TestOnlyThePartsThatWereUsedConflict(t *testing.T) {
+	t.Parallel()
 	const conflict = pgerr.SerializationFailure
 	signs, credits, debits := []step{{sign, 1, 0}}, []step{credit(1)}, []step{{add, 1, 1}}
 	for name, c := range map[string]struct {
@@ -63,6 +64,7 @@ func TestOnlyThePartsThatWereUsedConflict(t *testing.T) {
 // A one-message transaction is not run again for a write to other parts. If it is run again for another
 // reason, it sees that write.
 func TestRerunSeesWritesThatDidNotAbortIt(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1), credit(2))
 		s.runFor(time.Second)
@@ -77,6 +79,7 @@ func TestRerunSeesWritesThatDidNotAbortIt(t *testing.T) {
 // A wait for card 2 moves the snapshot past a write to a part of card 1 that has not been used. Nothing checks
 // that write afterwards, so the transaction must not go on with the card that it has at hand.
 func TestMovedSnapshotShowsThePartsThatWereNotUsed(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ before, meanwhile, after step }{
 		"read":    {step{glance, 1, 0}, step{sign, 1, 0}, step{get, 1, 0}},
 		"updated": {step{probe, 1, 0}, credit(1), credit(1)},
@@ -94,6 +97,7 @@ func TestMovedSnapshotShowsThePartsThatWereNotUsed(t *testing.T) {
 }
 
 func TestReplayTakesANewStart(t *testing.T) {
+	t.Parallel()
 	for name, r := range map[string]request{
 		"amended":           {steps: []step{{tally, 1, 1}}},
 		"run again":         {steps: []step{{tally, 1, 1}, {tally, 1, 1}}},
@@ -119,6 +123,7 @@ func TestReplayTakesANewStart(t *testing.T) {
 
 // Card 2 has been shown. Snapshot isolation does not check it, but a replay must show it again.
 func TestReplayMustGiveTheSameAnswer(t *testing.T) {
+	t.Parallel()
 	for _, isolation := range []txn.Isolation{txn.Serializable, txn.RepeatableRead} {
 		script(t, func(s *stage) {
 			s.commit(s.west, credit(1))
@@ -136,6 +141,7 @@ func TestReplayMustGiveTheSameAnswer(t *testing.T) {
 
 // A transaction that could be replayed, and is not, keeps its start. So its owners must report each version too.
 func TestRowThatPassesThroughAReplayablePredicateIsNoticed(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		for i, owner := range s.machines {
 			card := s.card(owner, 0)
@@ -153,6 +159,7 @@ func TestRowThatPassesThroughAReplayablePredicateIsNoticed(t *testing.T) {
 
 // A commit that has been open for longer than any row's versions are kept outlives writes to other parts of what it read.
 func TestLongTransactionOutlivesManyWritesToOtherParts(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		op := s.submit(s.east, request{steps: []step{{glance, 1, 0}, {probe, 1, 0}, credit(2)}, interactive: true, linger: time.Minute})

@@ -32,6 +32,7 @@ func (s *stage) watchLinks() (large *int) {
 }
 
 func TestLargeCommitCrossesLinksOnlyInPieces(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{1, 3} {
 		script(t, func(s *stage) {
 			large := s.watchLinks()
@@ -45,6 +46,7 @@ func TestLargeCommitCrossesLinksOnlyInPieces(t *testing.T) {
 }
 
 func TestLostPiecesAreSentAgain(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		large, until := s.watchLinks(), s.now+500*time.Millisecond
 		s.hinder(hindrance{from: s.machines, to: s.machines, loss: 0.2, only: func(e *transport.Envelope) bool { return isPiece(e) && s.now < until }})
@@ -54,6 +56,7 @@ func TestLostPiecesAreSentAgain(t *testing.T) {
 }
 
 func TestLargeCommitDoesWithoutItsPreload(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		for _, deaf := range [][]*machine{{s.east}, {s.central}, {s.west}, s.machines} {
 			heal := s.hinder(hindrance{from: s.machines, to: deaf, loss: 1, only: isPiece})
@@ -64,6 +67,7 @@ func TestLargeCommitDoesWithoutItsPreload(t *testing.T) {
 }
 
 func TestPreloadedWritesConflictLikeAnyOthers(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		large := s.watchLinks()
 		slow := func(m *machine, steps ...step) *operation {
@@ -84,6 +88,7 @@ func TestPreloadedWritesConflictLikeAnyOthers(t *testing.T) {
 
 // The voters say that they have the writes, and the adjudicator has none.
 func TestRequestOutlivesItsPreload(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool {
 			piece, is := e.Message.(*transport.PreloadPiece)
@@ -98,6 +103,7 @@ func TestRequestOutlivesItsPreload(t *testing.T) {
 
 // The contract gives it a second until its commit, however long its writes then take to cross the links.
 func TestLargeCommitKeepsItsTurn(t *testing.T) {
+	t.Parallel()
 	underBothPlacements(t, func(s *stage) {
 		for _, m := range s.machines {
 			// Links have no width here. Pieces that must be sent again take as long as many would.
@@ -114,6 +120,7 @@ func TestLargeCommitKeepsItsTurn(t *testing.T) {
 
 // All the pieces of the first are lost, or only those of its first sending. Those of later ones arrive all the while.
 func TestStalledPreloadDoesNotWaitForOthers(t *testing.T) {
+	t.Parallel()
 	for _, losing := range []time.Duration{200 * ms, time.Hour} {
 		script(t, func(s *stage) {
 			until := s.now + losing
@@ -132,6 +139,7 @@ func TestStalledPreloadDoesNotWaitForOthers(t *testing.T) {
 
 // Its session's share of memory and of large commits is free again, so nothing else would bound such preloads.
 func TestCancelledPreloadIsDropped(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		sent := 0
 		s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool {

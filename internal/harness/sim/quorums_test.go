@@ -47,6 +47,7 @@ func (s *stage) awaitLoss(witnesses []*machine) {
 
 // Two voters at home and two of east have a commit. The third at home must not end the log on its own word.
 func TestOneReportAtHomeIsNotEnough(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		home, east := s.voters(1), s.voters(0)
 		witnesses := only(home[0], home[2], east[0], east[1])
@@ -58,6 +59,7 @@ func TestOneReportAtHomeIsNotEnough(t *testing.T) {
 
 // At home a commit is on the adjudicator's node, and on a voter that is then replaced. The present voters there know nothing of it.
 func TestFormerVotersAreSealedToo(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		home, east := s.voters(1), s.voters(0)
 		witnesses := only(home[0], home[2], east[0], east[1])
@@ -71,6 +73,7 @@ func TestFormerVotersAreSealedToo(t *testing.T) {
 // A voter at home is replaced, and then one of east. A commit has a majority of the former voters at home, and then gets one
 // of the present voters of east. Those who are left would stop each list of voters, but each by the wrong half.
 func TestCommitByHalvesOfTwoListsSurvivesTheSeal(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		home, east := s.voters(1), s.voters(0)
 		witnesses := only(home[0], home[2], east[1], s.spare(0))
@@ -88,6 +91,7 @@ func TestCommitByHalvesOfTwoListsSurvivesTheSeal(t *testing.T) {
 // The adjudicator's node is lost when its last commit is at home alone, and nothing can be copied. A cut would make that
 // commit exist.
 func TestCutWaitsForASecondSite(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		home := s.voters(1)
 		heal := s.dropAll(home, s.others(home), replication, "Feed")
@@ -106,6 +110,7 @@ func TestCutWaitsForASecondSite(t *testing.T) {
 // A voter of east is replaced. Neither it nor one of its mates hears of that, so the two are a majority of the voters
 // that they know. They must not count an entry that a lane of the next revision brings the mate.
 func TestVotersCountNoEntryOfARevisionThatTheyLack(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		home, behind := s.site(1), s.voters(0)[1:]
 		s.dropAll(s.others(behind), behind, "announcement", "councilMessage", "Feed")
@@ -130,6 +135,7 @@ func TestVotersCountNoEntryOfARevisionThatTheyLack(t *testing.T) {
 // While west is away, one node of a site has a stuck disk and another is paused, so that the third votes alone. The two have
 // just recovered when some node restarts.
 func TestRestartAfterASiteHasDwindledToOneVoter(t *testing.T) {
+	t.Parallel()
 	for site := range 2 {
 		for victim := range 6 {
 			script(t, func(s *stage) {
@@ -152,6 +158,7 @@ func TestRestartAfterASiteHasDwindledToOneVoter(t *testing.T) {
 
 // The same with the two in different sites, which leaves too few good nodes for a council of nine.
 func TestRestartAfterTheCouncilHasShrunk(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		defer s.isolate(s.site(2)...)()
 		slow, paused := s.voters(1)[2], s.voters(0)[2]

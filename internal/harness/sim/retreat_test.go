@@ -19,6 +19,7 @@ func (s *stage) seemBusy() {
 
 // An application's pools are sized for the waits of a good day. A fault takes some of its connections away, so commits must not get slower.
 func TestBusySpreadClusterCommitsInOneRoundTripDuringAFault(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(*stage) (lost []*machine, heal func()){
 		"a node": func(s *stage) ([]*machine, func()) { return only(s.central), s.isolate(s.central) },
 		"a site": func(s *stage) ([]*machine, func()) { return s.site(1), s.isolate(s.site(1)...) },
@@ -59,6 +60,7 @@ func TestBusySpreadClusterCommitsInOneRoundTripDuringAFault(t *testing.T) {
 // East's nodes are given up one after another, and the epoch ends when one is left. It must not pass for a site of one node,
 // which would lose its vote after 6 s, and could not stand in for west when the cut moves there.
 func TestSiteThatIsLostNodeByNodeKeepsItsVotes(t *testing.T) {
+	t.Parallel()
 	for later := 100 * ms; later <= 300*ms; later += 100 * ms {
 		script(t, func(s *stage) {
 			healMost := s.isolate(s.site(0)[1:]...)
@@ -74,6 +76,10 @@ func TestSiteThatIsLostNodeByNodeKeepsItsVotes(t *testing.T) {
 
 // No random run commits enough to count as busy.
 func TestSeedsOfABusySpreadCluster(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	t.Parallel()
 	draw := func(random *rand.Rand) shape {
 		s := drawShape(random)
 		s.busy, s.settings.Placement, s.tick, s.lag = true, "spread", 40*ms, 8*ms

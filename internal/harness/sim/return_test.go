@@ -12,6 +12,7 @@ import (
 //
 // A snapshot of a running node is left out: see TestCommitOutlivesTwoDisksThatLookOlder.
 func TestStaleSiteIsNotTakenForCurrent(t *testing.T) {
+	t.Parallel()
 	fates := []struct {
 		name string
 		// gone are the parts that are lost, and early those that are from before the node last started.
@@ -55,6 +56,7 @@ func TestStaleSiteIsNotTakenForCurrent(t *testing.T) {
 // While east is down, west's vote moves to its other node, within the epoch. After a commit central loses its disk, and west its
 // stores and the revisions that tell of the move. The commit is then only in the log of a node that is not known as a voter.
 func TestCommitOfAForgottenVoterIsKept(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){twoNodes, func(s *shape) { s.nodes[2] = 2 }} {
 		script(t, func(s *stage) {
 			early, voter := map[*machine]*disk{}, s.voters(2)[0]
@@ -81,6 +83,7 @@ func TestCommitOfAForgottenVoterIsKept(t *testing.T) {
 
 // The same, but that node's syncs are slow, as they may well be after a power loss. Central's disk is empty, or a snapshot.
 func TestSlowForgottenVoterIsNotPassedOver(t *testing.T) {
+	t.Parallel()
 	for _, central := range []string{"empty", "old"} {
 		t.Run(central, func(t *testing.T) {
 			script(t, func(s *stage) {
@@ -118,6 +121,7 @@ func TestSlowForgottenVoterIsNotPassedOver(t *testing.T) {
 
 // As in TestCommitOfAForgottenVoterIsKept, but that node's log is damaged too. It still shows that there was more, so the cluster waits for central's own disk.
 func TestDamagedLogOfAForgottenVoterIsNotPassedOver(t *testing.T) {
+	t.Parallel()
 	badByte := func(m *machine) {
 		data := m.logFiles()[0].data
 		data[recordAround(data, lastCommitIn(data))-1] ^= 0xff
@@ -155,6 +159,7 @@ func TestDamagedLogOfAForgottenVoterIsNotPassedOver(t *testing.T) {
 
 // West is down for long enough that the others flush their stores. Then both get old logs.
 func TestStatusNamesAStoreThatIsAheadOfTheLogs(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		spoiled, early, own := only(s.east, s.central), map[*machine]*disk{}, map[*machine]*disk{}
 		for _, m := range spoiled {

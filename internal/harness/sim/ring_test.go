@@ -7,6 +7,7 @@ import (
 
 // Each link is down one way, so that each site reaches one other only through the third.
 func TestCommitsGoOnInARingOfCuts(t *testing.T) {
+	t.Parallel()
 	for _, step := range []int{1, 2} {
 		script(t, func(s *stage) {
 			var heals []func()
@@ -34,6 +35,7 @@ func TestCommitsGoOnInARingOfCuts(t *testing.T) {
 
 // Whether a node finds its relay before it gives up its peers depends on where between two pings the ring closes.
 func TestRingOfCutsIsGoneAroundWheneverItCloses(t *testing.T) {
+	t.Parallel()
 	for phase := range 5 {
 		for _, step := range []int{1, 2} {
 			script(t, func(s *stage) {

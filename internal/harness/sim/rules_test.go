@@ -19,6 +19,7 @@ import (
 // A rerun at east fetches a new key from a store. West has accepted a write to that key, below the
 // rerun's start, in a log that is slow. The key must be checked from where the store was.
 func TestR1RerunChecksEachReadFromItsOwnTimestamp(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		var hot, next uint8
 		for n := 0; !s.owns(s.west, next) || !s.owns(s.east, hot); n++ {
@@ -39,6 +40,7 @@ func TestR1RerunChecksEachReadFromItsOwnTimestamp(t *testing.T) {
 
 // A decline rests on a write that is accepted and then void. Its client must never hear of it.
 func TestR1DeclineWaitsForTheWritesThatItRestsOn(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.drop(s.central, s.machines, replication)
 		s.awaitStamp(s.submit(s.central, request{steps: []step{{claim, 1, 0}}}))
@@ -54,6 +56,7 @@ func TestR1DeclineWaitsForTheWritesThatItRestsOn(t *testing.T) {
 
 // West's snapshot is behind, and shows an empty card that central has acknowledged a top-up of.
 func TestR1DeclineIsFresh(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		heal := s.drop(s.central, only(s.west), replication)
 		s.commit(s.central, credit(1))
@@ -66,6 +69,7 @@ func TestR1DeclineIsFresh(t *testing.T) {
 
 // West holds a key for east, whose final word is late. A second writer must wait however long that is.
 func TestR2OnlyTheCoordinatorReleasesAHold(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		first := s.submit(s.east, request{steps: []step{credit(s.card(s.east, 0)), credit(s.card(s.west, 0))}})
 		s.runFor(40 * ms) // The hold is on its way, and the release will be lost.
@@ -83,6 +87,7 @@ func TestR2OnlyTheCoordinatorReleasesAHold(t *testing.T) {
 
 // East acknowledges a commit that the leader does not know to be in two sites, and that west has not got.
 func TestR3FreshReadCoversWhatAFollowerAcknowledged(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.drop(s.east, only(s.central), replication)
 		s.drop(s.central, only(s.west), replication)
@@ -98,6 +103,7 @@ func TestR3FreshReadCoversWhatAFollowerAcknowledged(t *testing.T) {
 // An adjudicator that has been replaced, and does not know, answers a reader. The answer lies above the cut,
 // where the reader's frontier is already, and below a commit of the next epoch. It must not count.
 func TestR3AnswerOfAReplacedAdjudicatorDoesNotCount(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		reader := s.site(2)[1]
 		s.central.process.loops[actor.Control].busyUntil = s.now + time.Minute
@@ -125,6 +131,7 @@ func TestR3AnswerOfAReplacedAdjudicatorDoesNotCount(t *testing.T) {
 
 // Two transactions outlive the adjudicator that saw a write. The one that touched it must still lose.
 func TestR4ReadsBelowTheCutAreCheckedAgainstAStore(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		touched := s.submit(s.east, request{steps: []step{credit(1)}, interactive: true, pause: 3 * time.Second})
 		spared := s.submit(s.east, request{steps: []step{credit(2)}, interactive: true, pause: 3 * time.Second})
@@ -139,6 +146,7 @@ func TestR4ReadsBelowTheCutAreCheckedAgainstAStore(t *testing.T) {
 
 // The same, where the adjudicator lives on and has forgotten the write.
 func TestR4ReadsBelowTheHorizonAreCheckedAgainstAStore(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		touched := s.submit(s.east, request{steps: []step{credit(1)}, interactive: true, pause: 8 * time.Second})
 		spared := s.submit(s.east, request{steps: []step{credit(2)}, interactive: true, pause: 8 * time.Second})
@@ -153,6 +161,7 @@ func TestR4ReadsBelowTheHorizonAreCheckedAgainstAStore(t *testing.T) {
 
 // The adjudicator restarts before anyone misses it. It has forgotten its writes, so its epoch must end.
 func TestR5RestartedProcessNeverResumesItsEpoch(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		late := s.submit(s.east, request{steps: []step{credit(1)}, interactive: true, pause: 400 * ms})
 		s.runFor(200 * ms)
@@ -167,6 +176,7 @@ func TestR5RestartedProcessNeverResumesItsEpoch(t *testing.T) {
 
 // Every message arrives twice, and some of them late.
 func TestR6DuplicatesCommitOnce(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		defer s.hinder(hindrance{from: s.machines, to: s.machines, copies: 1, jitter: 100 * ms})()
 		for _, m := range s.machines {
@@ -180,6 +190,7 @@ func TestR6DuplicatesCommitOnce(t *testing.T) {
 // West has two requests in flight when the adjudicator dies. One made the cut, though west has not
 // seen it, and the other did not. West must submit the second again, and only the second.
 func TestR6GatewaySubmitsAgainOnlyWhatMissedTheCut(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.drop(s.central, only(s.west), replication, "Feed")
 		heal := s.drop(s.east, only(s.west), "Feed")
@@ -199,6 +210,7 @@ func TestR6GatewaySubmitsAgainOnlyWhatMissedTheCut(t *testing.T) {
 }
 
 func TestR6GatewayThatCannotSeeTheCutSaysSo(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		op := s.submit(s.west, request{steps: []step{credit(1)}})
 		defer s.isolate(s.west)()
@@ -210,6 +222,7 @@ func TestR6GatewayThatCannotSeeTheCutSaysSo(t *testing.T) {
 // East's log has a commit, in two sites, that read what west accepted and never made durable. The
 // cut is west's end, so both are void, although east's log goes on far above it.
 func TestR7CutIsTheLeastEnd(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.drop(s.west, s.machines, replication)
 		s.awaitStamp(s.submit(s.west, request{steps: []step{credit(s.card(s.west, 0))}}))
@@ -226,6 +239,7 @@ func TestR7CutIsTheLeastEnd(t *testing.T) {
 
 // The next adjudicator's clock is behind the cut. It stamps above it all the same.
 func TestR7NextEpochStampsAboveTheCut(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.central.process.board.Clock.Set(dawn.Add(s.now + 4*time.Second))
 		last := s.commit(s.central, credit(1))
@@ -239,6 +253,7 @@ func TestR7NextEpochStampsAboveTheCut(t *testing.T) {
 // Commits are at central and east only. Central returns with an old disk while east is cut off. It
 // and west are a majority, and must wait for the site that knows.
 func TestR8OldDiskDoesNotVouchForItsLog(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		old, heal := s.central.disk.copy(), s.isolate(s.west)
 		s.commit(s.east, credit(1))
@@ -257,6 +272,7 @@ func TestR8OldDiskDoesNotVouchForItsLog(t *testing.T) {
 
 // Central and east decide an epoch without west. Central then forgets that, and meets west alone.
 func TestR8OldDiskDoesNotVoteInACouncil(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		old, heal := s.central.disk.copy(), s.isolate(s.west)
 		s.nextRevision(10 * time.Second)
@@ -275,6 +291,7 @@ func TestR8OldDiskDoesNotVoteInACouncil(t *testing.T) {
 }
 
 func TestR8PowerLossEverywhereEndsByItself(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		for _, m := range s.machines {
@@ -285,6 +302,7 @@ func TestR8PowerLossEverywhereEndsByItself(t *testing.T) {
 }
 
 func TestR8RestartNeedNotWaitForASiteLongGone(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.west.kill()
 		s.runFor(10 * time.Second)
@@ -300,6 +318,7 @@ func TestR8RestartNeedNotWaitForASiteLongGone(t *testing.T) {
 // A schema change is decided by one adjudicator, and a transaction under the old schema by another,
 // at the level that checks no plain reads.
 func TestR9EveryAdjudicatorChecksTheSchemaVersion(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		var ops []*operation
 		for _, m := range s.machines {
@@ -316,6 +335,7 @@ func TestR9EveryAdjudicatorChecksTheSchemaVersion(t *testing.T) {
 }
 
 func TestR9OutcomeBeatsACommitThatIsOnItsWay(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		heal := s.drop(s.west, only(s.central), "Packet")
 		op := s.submit(s.west, request{steps: []step{credit(1)}, Options: txn.Options{Name: "fare"}})
@@ -331,6 +351,7 @@ func TestR9OutcomeBeatsACommitThatIsOnItsWay(t *testing.T) {
 // East loses its voter and half its rows. The log gets another voter there, and until the rows have
 // been copied, east's clients read them at another site.
 func TestR10SiteThatLosesANodeVotesAndReadsOn(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		for card := range uint8(8) {
 			s.commit(s.central, credit(card))
@@ -348,6 +369,7 @@ func TestR10SiteThatLosesANodeVotesAndReadsOn(t *testing.T) {
 
 // Central's store fails under its adjudicator. The process and the epoch go on, and the rows come back.
 func TestR10DamagedStoreIsRebuiltInPlace(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		for card := range uint8(8) {
 			s.commit(s.central, credit(card))
@@ -369,6 +391,7 @@ func TestR10DamagedStoreIsRebuiltInPlace(t *testing.T) {
 
 // All that west sends is 400 ms late for a while, which by halving round trips looks like 200 ms of error.
 func TestR11SlowLinkIsNotABadClock(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		defer s.hinder(hindrance{from: only(s.west), to: s.machines, delay: 400 * ms})()
 		s.runFor(6 * time.Second)
@@ -377,6 +400,7 @@ func TestR11SlowLinkIsNotABadClock(t *testing.T) {
 }
 
 func TestR11OnlyTheWrongClockIsFencedAndTimeStaysPut(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{135 * ms, -135 * ms, 24 * time.Hour} {
 		for _, atBoot := range []bool{false, true} {
 			script(t, func(s *stage) {

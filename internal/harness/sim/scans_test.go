@@ -11,6 +11,7 @@ import (
 
 // East lacks half its rows, so a scan of the queue is handed over when it comes to a job that it lacks.
 func TestScanThatBreaksOffIsMadeAgainInFull(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.central, step{kind: take, arg: 2})
 		s.commit(s.east, credit(1)) // It has the catalog in its cache from now on.
@@ -27,6 +28,7 @@ func TestScanThatBreaksOffIsMadeAgainInFull(t *testing.T) {
 
 // A gateway says that the queue is empty, again and again, while it is busy. Only its own reruns may believe that.
 func TestRowsThatARequestBringsMisleadNoOtherClient(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.central, step{kind: take, arg: 2})
 		s.runFor(time.Second)
@@ -57,6 +59,7 @@ func TestRowsThatARequestBringsMisleadNoOtherClient(t *testing.T) {
 
 // Every message of one of west's stores is 300 ms late, and each scan needs it.
 func TestScansDoWithoutAVerySlowStore(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		heal := s.hinder(hindrance{from: s.site(2)[1:2], to: s.machines, delay: 300 * ms})
 		s.runFor(2 * time.Second)

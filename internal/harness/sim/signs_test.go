@@ -50,6 +50,10 @@ func (s *stage) loseAllButAHeader() map[*machine]*disk {
 }
 
 func TestNoLogEndsBelowWhatIsKnownToBeDurable(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, twoNodes, threeNodes} {
 		for site := range 2 {
 			script(t, func(s *stage) {
@@ -69,6 +73,7 @@ func TestNoLogEndsBelowWhatIsKnownToBeDurable(t *testing.T) {
 }
 
 func TestOperatorMayGiveUpWhatIsKnownToBeDurable(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		for site := range 2 {
 			script(t, func(s *stage) {
@@ -95,6 +100,7 @@ func TestOperatorMayGiveUpWhatIsKnownToBeDurable(t *testing.T) {
 
 // The same header, a power loss, and one site that is empty or old.
 func TestHeaderThatIsAheadOfItsEntriesNeedsNoOperator(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		for site := range siteNames {
 			for _, emptied := range []bool{false, true} {
@@ -120,6 +126,10 @@ func TestHeaderThatIsAheadOfItsEntriesNeedsNoOperator(t *testing.T) {
 
 // East and central begin an epoch without west, and commit. East is put back from snapshots, and central keeps only its watermarks.
 func TestWatermarkOfAForgottenEpochIsHeeded(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		script(t, func(s *stage) {
 			own := s.loseStart()
@@ -140,6 +150,7 @@ func TestWatermarkOfAForgottenEpochIsHeeded(t *testing.T) {
 
 // The same, but east has its own disks.
 func TestWatermarkInAnEmptiedFolderNeedsNoOperator(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		script(t, func(s *stage) {
 			own := s.loseStart()
@@ -154,6 +165,7 @@ func TestWatermarkInAnEmptiedFolderNeedsNoOperator(t *testing.T) {
 
 // West's folder is emptied but for a watermark of a later epoch, which is from another cluster. Then the power fails.
 func TestWatermarkOfAnotherClusterStopsNothing(t *testing.T) {
+	t.Parallel()
 	const checksumSalt = 0x7469_6465 // It is the commit log's.
 	script(t, func(s *stage) {
 		s.commit(s.east, credit(1))
@@ -172,6 +184,7 @@ func TestWatermarkOfAnotherClusterStopsNothing(t *testing.T) {
 
 // Central's store has flushed a commit, and cannot be opened. Its other files, and east's, are put back from snapshots.
 func TestStoreThatIsSetAsideStillShowsThatLogsAreOld(t *testing.T) {
+	t.Parallel()
 	for site := range 2 {
 		script(t, func(s *stage) {
 			east, central := s.east.disk.copy(), s.central.disk.copy()
@@ -197,6 +210,7 @@ func TestStoreThatIsSetAsideStillShowsThatLogsAreOld(t *testing.T) {
 
 // One site has such a store beside old files, as the power fails.
 func TestStoreThatIsSetAsideBesideOldLogsNeedsNoOperator(t *testing.T) {
+	t.Parallel()
 	for site := range siteNames {
 		script(t, func(s *stage) {
 			m := s.site(site)[0]

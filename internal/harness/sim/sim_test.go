@@ -6,6 +6,7 @@ import (
 )
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	report := Batch{First: 1, Seeds: 150, Workers: 2}.Run(t.Context(), t.Output())
 	for _, failure := range report.Failures {
 		t.Errorf("seed %d: %v", failure.Seed, failure.Violation)
@@ -13,6 +14,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	digests := map[uint64]bool{}
 	for seed := uint64(1000); seed < 1020; seed++ {
 		var first, second bytes.Buffer

@@ -14,6 +14,7 @@ func staleRead(bound, timeout time.Duration) request {
 // All that comes to west is late, so the others' clocks seem to be behind, and it follows them there. Its
 // snapshot then looks younger than it is, although every wall clock is right.
 func TestLinkThatIsSlowOneWayDoesNotHideASnapshotsAge(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		defer s.hinder(hindrance{from: s.others(only(s.west)), to: only(s.west), delay: 1400 * ms})()
 		for range 100 {
@@ -26,6 +27,7 @@ func TestLinkThatIsSlowOneWayDoesNotHideASnapshotsAge(t *testing.T) {
 
 // No read is fresh and nothing commits, so nothing but the gateway's own questions dates its frontier.
 func TestStaleReadsAreLocalWhileAllIsWell(t *testing.T) {
+	t.Parallel()
 	for _, placement := range []func(*shape){func(*shape) {}, spread} {
 		script(t, func(s *stage) {
 			for range 50 {
@@ -40,6 +42,7 @@ func TestStaleReadsAreLocalWhileAllIsWell(t *testing.T) {
 
 // West's snapshot soon lacks a commit for longer than the reader allows, and every step of the way is tried.
 func TestStaleReadIsNoOlderThanItsBound(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		defer s.hinder(hindrance{from: s.others(only(s.west)), to: only(s.west), delay: 1400 * ms})()
 		for range 200 {

@@ -40,6 +40,7 @@ func (s *stage) putBack(own map[*machine]*disk, machines []*machine) {
 }
 
 func TestNoEpochEndsWhileTheLastOnesEndIsMissing(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		own := s.loseStart()
 		s.startAll()
@@ -54,6 +55,10 @@ func TestNoEpochEndsWhileTheLastOnesEndIsMissing(t *testing.T) {
 
 // The other nodes keep running, with what they have heard from the spoiled disks.
 func TestEitherSiteBringsBackTheLastEpochsEnd(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, twoNodes, threeNodes} {
 		for site := range 2 {
 			script(t, func(s *stage) {
@@ -68,6 +73,7 @@ func TestEitherSiteBringsBackTheLastEpochsEnd(t *testing.T) {
 
 // Nine nodes can end an epoch without one of them.
 func TestNoEpochEndsWithoutItsStartThoughANodeIsAway(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		own, absent := s.loseStart(), s.site(2)[2]
 		absent.away = true
@@ -79,6 +85,10 @@ func TestNoEpochEndsWithoutItsStartThoughANodeIsAway(t *testing.T) {
 
 // Stores that are behind by more epochs than a node lists stretches for look like those that no log reaches.
 func TestStoresThatAreManyEpochsBehindCatchUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.east, credit(1))
 		for _, m := range s.machines {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestStuckAdjudicatorLosesItsRole(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		heal := s.drop(s.east, only(s.central), "Packet")
 		op := s.submit(s.east, request{steps: []step{credit(1)}})
@@ -25,6 +26,7 @@ func TestStuckAdjudicatorLosesItsRole(t *testing.T) {
 
 // Pings and the feed reach the node, so only its own requests can show that it commits nothing.
 func TestNodeWhoseRequestsAreLostIsNotHealthy(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		heal := s.drop(s.east, only(s.central), "Packet")
 		op := s.submit(s.east, request{steps: []step{credit(1)}})

@@ -25,6 +25,7 @@ func lastCommitIn(data []byte) int {
 
 // The last commit is bad at the very end of both its copies. It was acknowledged, so the cluster must not go on without it.
 func TestDamagedEndDoesNotPassForATornOne(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(data []byte) []byte{
 		"a byte of each entry": func(data []byte) []byte {
 			for at := lastCommitIn(data); at < len(data); {
@@ -65,6 +66,7 @@ func TestDamagedEndDoesNotPassForATornOne(t *testing.T) {
 
 // Each site has a record whose length and checksum are both wrong, and which so begins as a torn one does.
 func TestBadLengthAndChecksumLoseNoLaterCommit(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commitWithoutWest(0)
 		for i, m := range only(s.east, s.central) {
@@ -78,6 +80,7 @@ func TestBadLengthAndChecksumLoseNoLaterCommit(t *testing.T) {
 
 // One bad end needs nobody's help, and the node is then as good as any.
 func TestDamagedEndInOneSiteIsMended(t *testing.T) {
+	t.Parallel()
 	for site := range siteNames {
 		script(t, func(s *stage) {
 			s.commit(s.east, credit(1))
@@ -93,6 +96,7 @@ func TestDamagedEndInOneSiteIsMended(t *testing.T) {
 
 // A site is destroyed as the power fails everywhere. What the others were writing was never synced, whatever is left of it.
 func TestUnsyncedWritesBesideALostSiteNeedNoOperator(t *testing.T) {
+	t.Parallel()
 	for _, tail := range [][]byte{make([]byte, 4<<10), bytes.Repeat([]byte("garbage"), 9)} {
 		script(t, func(s *stage) {
 			s.commit(s.east, credit(1))
@@ -111,6 +115,7 @@ func TestUnsyncedWritesBesideALostSiteNeedNoOperator(t *testing.T) {
 // West's voter is a node that has just been added, and dies before it has any log. Central's log then runs on
 // alone, and gets a bad byte in that part, of which nothing was acknowledged.
 func TestDamagedTailBesideANewVoterDoesNotStopTheSeal(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		old, added := s.site(2)[0], s.site(2)[1]
 		if s.voters(2)[0] == added {
@@ -145,6 +150,7 @@ func TestDamagedTailBesideANewVoterDoesNotStopTheSeal(t *testing.T) {
 // Central and east lose power in the middle of a write, of which a later part reaches the disk and an earlier does not.
 // Nothing in it was acknowledged.
 func TestWritesThatAreTornOutOfOrderDoNotStopTheSeal(t *testing.T) {
+	t.Parallel()
 	const checksumSalt = 0x7469_6465 // It is the commit log's.
 	script(t, func(s *stage) {
 		s.commit(s.east, credit(1))
@@ -168,6 +174,7 @@ func TestWritesThatAreTornOutOfOrderDoNotStopTheSeal(t *testing.T) {
 
 // One site's segments are removed, and the rest of its folder stays. That says no more against the other's last entries than an empty disk.
 func TestFolderThatHasLostItsSegmentsIsBlank(t *testing.T) {
+	t.Parallel()
 	for site := range 2 {
 		script(t, func(s *stage) {
 			damaged, emptied := s.site(site)[0], s.site(1 - site)[0]
@@ -207,6 +214,7 @@ func (s *stage) restartAsVoter(m *machine, whileDown func()) {
 
 // East's folder has no list of its processes, as after an upgrade. A copy that is made later must still be known to be old.
 func TestOldCopyOfAnUpgradedDiskIsBlank(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		var old *disk
 		s.restartAsVoter(s.east, func() { s.expect(s.east.disk.Remove("data/log/boots") == nil, "it had a list") })
@@ -226,6 +234,7 @@ func TestOldCopyOfAnUpgradedDiskIsBlank(t *testing.T) {
 
 // Central's disk is put back from a snapshot that was taken while it adjudicated. East's damaged entries can only have come from there.
 func TestEntryThatHomeLacksShowsThatItsDiskIsOld(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(commit []byte){
 		"at the end":       func(commit []byte) { clear(commit) },
 		"before good ones": func(commit []byte) { commit[20] ^= 0xff },
@@ -248,6 +257,7 @@ func TestEntryThatHomeLacksShowsThatItsDiskIsOld(t *testing.T) {
 
 // Two sites each have a file that was zeroed, one after the other, and have long fetched its entries again. Then the power fails.
 func TestFilesThatWereMendedDoNotStopALaterSeal(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		epoch := s.record.epoch().Number
 		for _, m := range only(s.east, s.west) {
@@ -267,6 +277,7 @@ func TestFilesThatWereMendedDoNotStopALaterSeal(t *testing.T) {
 
 // Other work mostly syncs the folder within a second, so the power has to fail at once.
 func TestMendedFileDoesNotOutlastAPowerLoss(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		for _, m := range only(s.east, s.west) {
 			m.kill()

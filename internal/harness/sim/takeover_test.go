@@ -13,6 +13,7 @@ import (
 
 // A request has committed so long before the cut that the standby's tail does not reach back to it, and its gateway has yet to hear.
 func TestStandbyRefusesWhatIsOlderThanItsTail(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		op, heal := s.hedge(s.spare(1), request{steps: []step{{kind: blind}}})
 		s.runFor(time.Second)
@@ -34,6 +35,7 @@ func (s *stage) holdBack(from, to []*machine, kind string, length time.Duration)
 // A request is sent ahead on a false alarm, and then refused for a write that turns out to be void. Its client has heard
 // that, so the standby's copy must not commit.
 func TestCopyDoesNotOutliveItsAlarm(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		old, m := s.adjudicator(), s.spare(1)
 		op := s.submit(m, request{steps: []step{credit(1)}, interactive: true, linger: 20 * ms})
@@ -55,6 +57,7 @@ func TestCopyDoesNotOutliveItsAlarm(t *testing.T) {
 
 // What seemed to be a read is handed over, and writes after all. Its gateway would not say that its fate is in doubt, so it must not commit.
 func TestFarReadThatWritesCommitsNothing(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		m := s.site(2)[1]
 		s.west.kill()

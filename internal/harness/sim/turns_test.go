@@ -15,6 +15,7 @@ func slowly(steps ...step) request { return request{steps: steps, interactive: t
 
 // Of the cards, sift(1) wants those whose number is 2 or 5.
 func TestOnlyAWriteThatMeetsAPredicateConflicts(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		sifter := func() *operation {
 			op := s.submit(s.east, slowly(step{kind: sift, arg: 1}, step{kind: claim, row: uint8(len(s.record.operations))}))
@@ -32,6 +33,7 @@ func TestOnlyAWriteThatMeetsAPredicateConflicts(t *testing.T) {
 
 // A rerun comes upon a card that its first attempt did not write, while a predicate on the cards is reserved.
 func TestRerunDoesNotWaitForAPredicateThatItMisses(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.central, credit(7), step{add, 10, 8})
 		lost, done := false, false
@@ -52,6 +54,7 @@ func TestRerunDoesNotWaitForAPredicateThatItMisses(t *testing.T) {
 
 // A card comes to match and ceases to. Its owner must report both versions, wherever the coordinator is.
 func TestRowThatPassesThroughAPredicateConflicts(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		for i, owner := range s.machines {
 			card := s.card(owner, 0)
@@ -67,6 +70,7 @@ func TestRowThatPassesThroughAPredicateConflicts(t *testing.T) {
 }
 
 func TestOnlyAChangeOfItsOwnDefinitionsConflicts(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		onCards, onClaims := s.submit(s.east, slowly(credit(1))), s.submit(s.west, slowly(step{kind: claim}))
 		s.runFor(200 * ms)
@@ -78,6 +82,10 @@ func TestOnlyAChangeOfItsOwnDefinitionsConflicts(t *testing.T) {
 
 // Cards that different sites adjudicate are all wanted at once.
 func TestContendedTableIsGathered(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	t.Parallel()
 	script(t, func(s *stage) {
 		cards := []uint8{s.card(s.east, 0), s.card(s.central, 0), s.card(s.west, 0)}
 		burst := func() time.Duration {
@@ -111,6 +119,7 @@ func TestContendedTableIsGathered(t *testing.T) {
 
 // A client that has conflicted waits in line, and then its node is cut off. Nothing of its is in doubt.
 func TestClientInLineIsNotLeftInDoubt(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		r := request{steps: []step{credit(1)}, interactive: true, pause: 100 * ms}
 		for range 20 {
@@ -130,6 +139,7 @@ func TestClientInLineIsNotLeftInDoubt(t *testing.T) {
 
 // A client loses three times, and is slow to come back for its turn. Only its card is kept for it.
 func TestSchemaChangeDoesNotWaitForAReservation(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		losses, done := 0, false
 		s.central.process.spawn(func(c *client) {
@@ -153,6 +163,7 @@ func TestSchemaChangeDoesNotWaitForAReservation(t *testing.T) {
 // Clients of one card always have a reservation among them. A change of the definition that they use
 // must not wait for a moment without one.
 func TestSchemaChangeIsPromptAmongContendingClients(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		done := false
 		for i := range 12 {
@@ -175,6 +186,7 @@ func TestSchemaChangeIsPromptAmongContendingClients(t *testing.T) {
 // One-message writers never leave the card alone, and a client sleeps between its tries for longer than
 // any reservation lasts.
 func TestClientThatBacksOffStillWins(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		won := false
 		for _, m := range s.machines {
@@ -199,6 +211,7 @@ func TestClientThatBacksOffStillWins(t *testing.T) {
 
 // The line for one card is 45 s long, which is more than four statements may wait.
 func TestFifthTryWinsInALongLine(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		const clients = 50
 		done := 0
@@ -220,6 +233,7 @@ func TestFifthTryWinsInALongLine(t *testing.T) {
 // As a site's links turn slow, its nodes and the others give each other up one by one, and then find
 // each other again. None of that is a reason to pause the other two sites.
 func TestSiteThatTurnsSlowEndsNoEpoch(t *testing.T) {
+	t.Parallel()
 	for phase := range time.Duration(5) {
 		script(t, func(s *stage) {
 			s.runFor(5*time.Second + phase*20*ms)

@@ -59,6 +59,7 @@ func (s *stage) expectNoPart(own map[*machine]*disk, stops bool) {
 }
 
 func TestStoreOfATwinEpochServesNothing(t *testing.T) {
+	t.Parallel()
 	for _, handOffs := range []int{0, 2} {
 		for _, fate := range []string{"kept", "lost"} {
 			script(t, func(s *stage) {
@@ -76,6 +77,7 @@ func TestStoreOfATwinEpochServesNothing(t *testing.T) {
 }
 
 func TestRevisionOfATwinEpochIsNotAdopted(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		lost, own := s.twinEpochs()
 		s.expect(lost.Revision > s.record.epoch().Revision, "the lost revision, %d, is the higher", lost.Revision)
@@ -85,6 +87,7 @@ func TestRevisionOfATwinEpochIsNotAdopted(t *testing.T) {
 
 // With central down, neither east nor west can tell whose epoch is the lost one.
 func TestTwinEpochsWaitForTheThirdSite(t *testing.T) {
+	t.Parallel()
 	for _, handOffs := range []int{0, 2} {
 		script(t, func(s *stage) {
 			_, own := s.twinEpochs()
@@ -105,6 +108,7 @@ func TestTwinEpochsWaitForTheThirdSite(t *testing.T) {
 
 // The lost history is ahead in both numbers, so east is told of no revision.
 func TestSuccessorOfATwinEpochIsNotAdopted(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		lost, own := s.twinEpochs(s.handOff, s.handOff)
 		running := s.record.epoch()

@@ -51,6 +51,7 @@ func (s *stage) expectRefusedForGood(m *machine, d *disk) {
 }
 
 func TestOldFileThatNamesNoProcessIsRefused(t *testing.T) {
+	t.Parallel()
 	for name, mix := range map[string]func(own, old *disk) *disk{
 		"a store of format 5":    func(own, old *disk) *disk { return own.with(old.ageStore(bootSize), storeFolder) },
 		"a log without its list": func(own, old *disk) *disk { return own.with(old, logFolder).without(bootsFile) },
@@ -73,6 +74,7 @@ func TestOldFileThatNamesNoProcessIsRefused(t *testing.T) {
 }
 
 func TestOldLogWithoutItsListIsRefusedBesideALaterControlFile(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		old := s.loseTwoSites(3 * time.Second)
 		s.expectRefused(s.central, s.central.disk.with(old, logFolder).without(bootsFile), "its old log")
@@ -81,6 +83,7 @@ func TestOldLogWithoutItsListIsRefusedBesideALaterControlFile(t *testing.T) {
 
 // Such a store says nothing of its generation either.
 func TestAbandonedStoreOfFormat4IsRefusedWithoutAControlFile(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		owner := s.record.epoch().Owner(s.west.id)
 		s.abandonWest()
@@ -109,6 +112,7 @@ func (s *stage) vouchForCentral(change func(*disk) *disk) (before *disk) {
 
 // Central is vouched for straight after an upgrade, and may lose power before it has saved that.
 func TestUpgradedDiskCanBeVouchedFor(t *testing.T) {
+	t.Parallel()
 	for _, saved := range []bool{false, true} {
 		script(t, func(s *stage) {
 			var upgraded *disk
@@ -124,6 +128,7 @@ func TestUpgradedDiskCanBeVouchedFor(t *testing.T) {
 
 // A process that votes rewrites its list of boots, and the power fails before it has saved control's file even once.
 func TestListThatIsSavedBeforeControlKeepsItsLog(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.vouchForCentral(func(d *disk) *disk { return d })
 		var before *disk
@@ -140,6 +145,7 @@ func TestListThatIsSavedBeforeControlKeepsItsLog(t *testing.T) {
 
 // The standby has a seat and no log, and before format 6 it kept no list of boots. It has forgotten nothing, so one disk may be emptied.
 func TestUpgradeBesideAnEmptyDiskNeedsNoOperator(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.runFor(35 * time.Second) // The stores have flushed.
 		holdsNoLog := func(p cluster.Process) bool { return len(s.machine(p.Node).disk.segments()) == 0 }

@@ -11,6 +11,7 @@ import (
 // East hears of a new epoch, and gets that one's entries while it is still saving the revision. Then it loses power, and the
 // other sites are lost. It has the last copy of all earlier commits.
 func TestLastSiteGoesOnThoughItHadNotSavedItsEpoch(t *testing.T) {
+	t.Parallel()
 	for _, hasProposal := range []bool{false, true} {
 		script(t, func(s *stage) {
 			s.commit(s.west, credit(1))

@@ -52,6 +52,10 @@ func (s *stage) longestExcess(length time.Duration, spared []*machine, happens f
 }
 
 func TestLossOfAnyVoterDelaysNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	t.Parallel()
 	for site := range siteNames {
 		for place := range 3 {
 			script(t, func(s *stage) {
@@ -69,6 +73,7 @@ func TestLossOfAnyVoterDelaysNothing(t *testing.T) {
 }
 
 func TestStandbyTakesOver(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){threeNodes, fourNodes} {
 		script(t, func(s *stage) {
 			old, standby := s.adjudicator(), s.voters(1)[1]
@@ -82,6 +87,7 @@ func TestStandbyTakesOver(t *testing.T) {
 
 // The standby alone stops hearing the adjudicator. The third voter does, so nothing is sealed.
 func TestStandbyDoesNotActOnItsOwnWord(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		defer s.drop(s.adjudicator(), only(s.voters(1)[1]), "beat")()
 		s.runFor(3 * time.Second)
@@ -91,6 +97,7 @@ func TestStandbyDoesNotActOnItsOwnWord(t *testing.T) {
 
 // A seal that no hand-off follows is lifted by a revision, and the log goes on.
 func TestStraySealIsLifted(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		for _, m := range s.voters(1) {
 			m.process.loops[actor.Control].Post(actor.CommitLog, &commitlog.Seal{Name: commitlog.Name{Epoch: 1}, Revision: 1, Steward: s.west.id})
@@ -101,6 +108,7 @@ func TestStraySealIsLifted(t *testing.T) {
 
 // Only the adjudicator's own node has an entry at home, when the other two seal the log. No other site may have shown it.
 func TestOneVoterAtHomeIsNotEnough(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		home := s.voters(1)
 		home[1].stuckUntil, home[2].stuckUntil = s.now+900*ms, s.now+900*ms
@@ -115,6 +123,7 @@ func TestOneVoterAtHomeIsNotEnough(t *testing.T) {
 
 // One voter of east has a commit, and its mates and west have not. Home is then lost, and that voter too.
 func TestOneVoterElsewhereIsNotEnough(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		east, home := s.voters(0), s.voters(1)
 		for _, m := range s.machines {
@@ -137,6 +146,7 @@ func TestOneVoterElsewhereIsNotEnough(t *testing.T) {
 // A voter of east is replaced, and does not hear of it. If it counted the votes that its mate goes on sending
 // it, the two would show a commit that neither of the other present voters has.
 func TestFormerVoterCountsNoLaterEntry(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		former := s.voters(0)[0]
 		former.process.loops[actor.Control].busyUntil = s.now + 5*time.Second
@@ -153,6 +163,10 @@ func TestFormerVoterCountsNoLaterEntry(t *testing.T) {
 }
 
 func TestAnyNodeMayRestartWhileASiteIsAway(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	t.Parallel()
 	for _, gap := range []time.Duration{0, 2 * time.Second, 40 * time.Second} {
 		for i := range 6 {
 			script(t, func(s *stage) {
@@ -169,6 +183,7 @@ func TestAnyNodeMayRestartWhileASiteIsAway(t *testing.T) {
 }
 
 func TestCutMayMoveToAnotherSite(t *testing.T) {
+	t.Parallel()
 	for first := range siteNames {
 		script(t, func(s *stage) {
 			heal := s.isolate(s.site(first)...)
@@ -184,6 +199,7 @@ func TestCutMayMoveToAnotherSite(t *testing.T) {
 
 // Every node is wiped in turn, under one log. Its history must outlast all the disks that first had it.
 func TestHistoryOutlastsItsVoters(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		first := s.commit(s.east, credit(1))
 		s.runFor(5 * time.Second)
@@ -205,6 +221,7 @@ func TestHistoryOutlastsItsVoters(t *testing.T) {
 // The adjudicator's log has run on alone, and a file in the middle of that is torn. What follows the tear
 // must not become the cut, since the entries before it are nowhere.
 func TestEntriesAfterATearDoNotCount(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		heal := s.drop(s.central, s.machines, replication)
 		s.runFor(3 * time.Second)
@@ -242,6 +259,10 @@ func (s *stage) haltingly(m *machine) (heal func()) {
 }
 
 func TestRolesLeaveASlowMachine(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	t.Parallel()
 	for _, slow := range []func(*stage, *machine) func(){(*stage).slowly, (*stage).haltingly} {
 		for trial := range 5 {
 			script(t, func(s *stage) {
@@ -260,6 +281,7 @@ func TestRolesLeaveASlowMachine(t *testing.T) {
 }
 
 func TestAdjudicatorGoesBackToTheBestSite(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		heal := s.isolate(s.site(1)...)
 		s.nextEpoch(time.Second)
@@ -274,6 +296,7 @@ func TestAdjudicatorGoesBackToTheBestSite(t *testing.T) {
 }
 
 func TestLossOfHomeCostsUnderASecond(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		var heal func()
 		excess := s.longestExcess(2*time.Second, s.site(1), func() { heal = s.isolate(s.site(1)...) })
@@ -299,6 +322,7 @@ func (s *stage) hedge(m *machine, r request) (op *operation, heal func()) {
 
 // A request commits just before its adjudicator is lost, and the standby gets it too. It must commit once.
 func TestStandbyKnowsWhatHasCommitted(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		op, heal := s.hedge(s.site(1)[3], request{steps: []step{{kind: blind}, credit(1)}})
 		old := s.adjudicator()
@@ -314,6 +338,7 @@ func TestStandbyKnowsWhatHasCommitted(t *testing.T) {
 // The adjudicator refuses a request of which the standby has a copy, and is then lost. The client must not hear
 // of that verdict, since the copy may commit. Here it would, because the write that it met turns out to be void.
 func TestVerdictWaitsWhileTheStandbyHasACopy(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		old := s.adjudicator()
 		op := s.submit(s.west, request{steps: []step{credit(1)}, interactive: true, pause: 300 * ms})
@@ -330,6 +355,7 @@ func TestVerdictWaitsWhileTheStandbyHasACopy(t *testing.T) {
 }
 
 func TestHomeWithStuckDisksIsLeft(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		for _, m := range s.site(1) {
 			m.stuckUntil = s.now + 10*time.Second
@@ -340,6 +366,10 @@ func TestHomeWithStuckDisksIsLeft(t *testing.T) {
 }
 
 func TestLeavingAHaltingAdjudicator(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	t.Parallel()
 	for trial := range 5 {
 		script(t, func(s *stage) {
 			s.runFor(time.Duration(trial) * 31 * ms)

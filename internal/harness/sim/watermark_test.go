@@ -29,6 +29,7 @@ func removeLastCommit(m *machine) {
 
 // Only east and central have the last commit, and both lose the end of their logs. The cluster waits until one has it again.
 func TestCommitOutlivesTheLossOfItsFileInTwoSites(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		files func(*shape)
 		spoil func(*machine)
@@ -62,6 +63,7 @@ func TestCommitOutlivesTheLossOfItsFileInTwoSites(t *testing.T) {
 
 // One site's loss needs nobody's help, also in a power loss.
 func TestFileThatIsLostInOneSiteIsFetchedAgain(t *testing.T) {
+	t.Parallel()
 	for site := range siteNames {
 		script(t, func(s *stage) {
 			s.commit(s.east, credit(1))
@@ -77,6 +79,7 @@ func TestFileThatIsLostInOneSiteIsFetchedAgain(t *testing.T) {
 
 // The runbook's way to give up what two sites have lost.
 func TestClusterGoesOnOnceTheWatermarkIsRemoved(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.east, credit(1))
 		s.runFor(time.Second)
@@ -101,6 +104,7 @@ func TestClusterGoesOnOnceTheWatermarkIsRemoved(t *testing.T) {
 
 // The mark and the length of central's last write reach the disk, and its entries do not. Nobody has voted for them.
 func TestTornWriteWithItsMarkBesideALostSiteNeedsNoOperator(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.east, credit(1))
 		s.runFor(time.Second)

@@ -136,6 +136,7 @@ func (s *stage) keepLoading() (failure error) {
 const narrowRate, wideRate = 5 << 20, 1 << 30
 
 func TestManyLargeCommitsShareANarrowLink(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		b := s.shareAllLinks(narrowRate)
 		failure := s.keepLoading()
@@ -146,6 +147,7 @@ func TestManyLargeCommitsShareANarrowLink(t *testing.T) {
 
 // The link nearly stops for 1.2 s, and loses nothing.
 func TestManyLargeCommitsOutlastAHiccup(t *testing.T) {
+	t.Parallel()
 	var evidence error
 	script(t, func(s *stage) {
 		b := s.shareAllLinks(narrowRate)
@@ -159,6 +161,7 @@ func TestManyLargeCommitsOutlastAHiccup(t *testing.T) {
 
 // East and central commit faster than west's links can carry.
 func TestManyLargeCommitsLeaveNoSiteBehind(t *testing.T) {
+	t.Parallel()
 	var evidence error
 	script(t, func(s *stage) {
 		wide := s.shareLinks(2*narrowRate, [2]*machine{s.east, s.central})

@@ -30,6 +30,7 @@ func coarse(s *shape) { s.tick = 20 * ms }
 
 // West is abandoned, and its nodes are wiped one at a time. The first must not learn its epoch from the others.
 func TestWipedNodeTakesNothingFromAnAbandonedOne(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		west := s.site(2)
 		heal, stale := s.isolate(west...), s.record.epoch().Revision
@@ -46,6 +47,7 @@ func TestWipedNodeTakesNothingFromAnAbandonedOne(t *testing.T) {
 
 // West hears the others, and they do not hear it. So its seats learn of the revision that marks them from the council itself.
 func TestAbandonedSeatDoesNotPassForWiped(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		west := s.site(2)
 		heal := s.hinder(hindrance{from: west, to: s.others(west), loss: 1})
@@ -62,6 +64,7 @@ func TestAbandonedSeatDoesNotPassForWiped(t *testing.T) {
 
 // West is abandoned, wiped and back. Then it is given the disks that it had before.
 func TestDiskFromBeforeTheAbandonmentIsRefused(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		west := s.site(2)
 		for _, m := range west {
@@ -105,6 +108,7 @@ func (s *stage) loseTwoSites(apart time.Duration) (old *disk) {
 }
 
 func TestOldDiskOfAnEmptiedSiteIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		script(t, func(s *stage) {
 			old := s.loseTwoSites(3 * time.Second)
@@ -125,6 +129,7 @@ func TestOldDiskOfAnEmptiedSiteIsRefused(t *testing.T) {
 }
 
 func TestEachFileFromAnEmptiedSitesOldDiskIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, part := range []part{storeFolder, logFolder} {
 		script(t, func(s *stage) {
 			old := s.loseTwoSites(35 * time.Second) // The store has flushed.
@@ -135,6 +140,7 @@ func TestEachFileFromAnEmptiedSitesOldDiskIsRefused(t *testing.T) {
 
 // Central's old store and log have a commit that the cluster has gone on without.
 func TestOldStoreOrLogIsRefusedWithoutALaterControlFile(t *testing.T) {
+	t.Parallel()
 	for _, p := range []part{storeFolder, logFolder} {
 		for _, fate := range []string{"lost", "early"} {
 			t.Run(fate+" "+string(p), func(t *testing.T) {
@@ -161,6 +167,7 @@ func TestOldStoreOrLogIsRefusedWithoutALaterControlFile(t *testing.T) {
 
 // Central's own store and log are as early as an old disk's, and its control file no longer names them.
 func TestVouchedDiskNeedsNoLaterControlFile(t *testing.T) {
+	t.Parallel()
 	for _, fate := range []string{"lost", "early"} {
 		for _, after := range []time.Duration{0, 35 * time.Second} {
 			script(t, func(s *stage) {
@@ -188,6 +195,7 @@ func TestVouchedDiskNeedsNoLaterControlFile(t *testing.T) {
 
 // Central's stores and logs are from before the abandonment for a while after it, however often their nodes restart.
 func TestVouchedDiskKeepsItsEarlierFiles(t *testing.T) {
+	t.Parallel()
 	for _, flushesFirst := range []bool{false, true} {
 		script(t, func(s *stage) {
 			s.runFor(30 * time.Second)
@@ -208,6 +216,7 @@ func TestVouchedDiskKeepsItsEarlierFiles(t *testing.T) {
 
 // Central's nodes lose power before they have saved the revision that abandons west. Their disks are still the ones that were vouched for.
 func TestVouchedDiskOutlivesItsProcess(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		west := s.site(2)
 		destroy(west...)
@@ -230,6 +239,7 @@ func TestVouchedDiskOutlivesItsProcess(t *testing.T) {
 
 // One of west's nodes has no role, so nobody waits for it to be started on an empty disk. East still remembers its last process.
 func TestOldDiskOfANodeThatStayedDownIsRefused(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		central, west := s.site(1), s.site(2)
 		late := s.spare(2)
@@ -262,6 +272,7 @@ func TestOldDiskOfANodeThatStayedDownIsRefused(t *testing.T) {
 // West is wiped, and the feed that it needs takes a narrow link a minute, as one large commit can. Meanwhile the pings
 // on that link are lost for a while.
 func TestWipedSiteWaitsForAFeedThatIsOnItsWay(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.east, credit(1))
 		s.restartSite(1)

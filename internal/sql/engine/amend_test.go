@@ -124,6 +124,9 @@ func TestUpdateIsNotAmendedOverWhatItSaw(t *testing.T) {
 }
 
 func TestAmendingANumericGivesWhatRunningAgainWould(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	db, random := newDatabase(t, "CREATE TABLE t (id int PRIMARY KEY, free numeric, money numeric(4, 2), tens numeric(3, -1)); INSERT INTO t VALUES (1)"), rand.New(rand.NewPCG(1, 2))
 	numbers := []string{"0", "0.00", "1", "-1", "0.005", "-0.005", "0.01", "-0.01", "1.50", "-1.50", "5", "-5", "45.25", "-45.25", "98.99", "-98.99", "0.015", "'NaN'", "NULL"}
 	number := func() string { return numbers[random.IntN(len(numbers))] }

@@ -91,6 +91,9 @@ func TestEndlessWorkIsStoppedAndCannotCatchIt(t *testing.T) {
 }
 
 func TestLimits(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	db := newDatabase(t, `
 		CREATE FUNCTION down(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN CASE WHEN n = 0 THEN 0 ELSE 1 + down(n - 1) END; END';
 		CREATE FUNCTION hoard(n int, s text) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN CASE WHEN n > 0 THEN hoard(n - 1, s || n) END; END';

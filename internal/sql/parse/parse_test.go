@@ -37,6 +37,9 @@ func chain(parts [4]string, links int) string {
 
 // At every length a chain either parses or is refused. One that ran in this process would end it.
 func TestNoChainOverflowsTheParser(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	for name, parts := range chains {
 		if _, err := Parse(chain(parts, 50)); err != nil {
 			t.Errorf("%s: 50 links: %v", name, err)
@@ -67,6 +70,9 @@ func TestAShortTextCannotMakeAHugeTree(t *testing.T) {
 
 // A child's limits grow with its input, and must leave room for any ordinary text.
 func TestDenseTextsFitTheirLimits(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	for _, parts := range [][4]string{{"SELECT 1", ",1"}, {"SELECT a", ",a+a*-a"}, {"SELECT", ";SELECT"}, {"VALUES(1)", ",(1)"}} {
 		for _, bytes := range []int{16_000, 250_000} {
 			if _, err := Parse(chain(parts, bytes/len(parts[1]))); err != nil {

@@ -142,6 +142,9 @@ func TestReadsAreExactAtEveryRecentTimestamp(t *testing.T) {
 
 // Three buckets have 1,500 rows each, which are taken from both ends.
 func TestScansOfQueuesAreExact(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	r := newRig(t)
 	change := func(from, to int, value []byte) (writes []keys.Write) {
 		for n := 3 * from; n < 3*to; n++ {

@@ -2,6 +2,7 @@
 package labtest
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -16,7 +17,12 @@ import (
 var Binary string
 
 // Main builds the tidewater program and runs the tests. A package that uses labs calls it from TestMain.
+// Under -short it builds nothing, since Up then skips its test.
 func Main(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		m.Run()
+		return
+	}
 	dir, err := os.MkdirTemp("", "tidewater-binary-")
 	if err != nil {
 		panic(err)
@@ -41,6 +47,9 @@ func Options(nodesPerSite int) lab.Options {
 // it shows the end of each node's log.
 func Up(t testing.TB, o lab.Options) *lab.Lab {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("it starts a cluster")
+	}
 	l, err := lab.Up(t.Context(), t.TempDir(), o)
 	if err != nil {
 		t.Fatal(err)
