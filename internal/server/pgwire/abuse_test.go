@@ -121,12 +121,7 @@ func TestFloodOfSilentConnectionsKeepsNoClientOut(t *testing.T) {
 func TestCancelNeedsTheKeyAndARunningStatement(t *testing.T) {
 	n := start(t, false, nil)
 	c := connect(t, n.url)
-	cancel := func(request pgproto3.CancelRequest) {
-		data, _ := request.Encode(nil)
-		other := dial(t, n)
-		other.write(data)
-		other.lastWords()
-	}
+	cancel := func(request pgproto3.CancelRequest) { sendCancel(t, n, request) }
 	cancel(c.cancel)
 	c.expect("(100000)", "SELECT count(*) FROM generate_series(1, 100000)")
 

@@ -154,5 +154,5 @@ func (c *conn) ask(kind uint32, data string) (*message, error) {
 	if header[0] != 'p' {
 		return nil, pgerr.New(protocolViolation, "expected a SCRAM response, and got a message of type %d", header[0])
 	}
-	return c.readBody()
+	return c.readBody(false)
 }

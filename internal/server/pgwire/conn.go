@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +58,11 @@ type conn struct {
 	running atomic.Pointer[session.Session]
 	session *session.Session
 
+	// reading is held to read the stream after the login, and guards the next two. readAhead was read while a statement
+	// ran, and readTerminate says that the input so far ends with Terminate.
+	reading       sync.Mutex
+	readAhead     []byte
+	readTerminate bool
 	// in[taken:] has been read and not yet handled.
 	in    []byte
 	taken int
@@ -144,10 +150,7 @@ func (c *conn) pump() error {
 		if err := c.handleBuffered(); err != nil {
 			return err
 		}
-		if c.flushWanted {
-			c.flushWanted = false
-			c.session.Flush()
-		}
+		c.flushSession()
 		c.phase.Add(1)
 		c.flush()
 		if c.writeErr != nil {
@@ -171,6 +174,15 @@ func (c *conn) pump() error {
 		if err := c.fill(); err != nil {
 			return err
 		}
+		c.session.EndWait()
+	}
+}
+
+// flushSession carries out a Flush that was put off.
+func (c *conn) flushSession() {
+	if c.flushWanted {
+		c.flushWanted = false
+		c.session.Flush()
 	}
 }
 
@@ -230,7 +242,7 @@ func (c *conn) fill() error {
 	}
 	c.taken = 0
 
-	n, err := c.stream.Read(c.in[len(c.in):cap(c.in)])
+	n, err := c.read(c.in[len(c.in):cap(c.in)])
 	c.in = c.in[:len(c.in)+n]
 	if n > 0 {
 		c.arrived = time.Since(c.server.started)

@@ -49,10 +49,10 @@ func (c *conn) handle(kind byte, body []byte) error {
 	}
 	switch kind {
 	case msgQuery:
-		if text := m.string(); c.wellFormed(&m) {
+		if text := m.string(); m.whole() {
 			s.Query(text)
 		} else {
-			s.Sync()
+			s.FailRequest(errMalformed)
 		}
 	case msgParse:
 		name, text, oids := m.string(), m.string(), c.decoded.oids[:0]
@@ -75,9 +75,10 @@ func (c *conn) handle(kind byte, body []byte) error {
 	case msgFlush:
 		c.flushWanted = true
 	case msgFunctionCall:
-		s.Fail(pgerr.New(pgerr.NotSupported, "the fast-path function call is not supported; use SELECT"))
-		s.Sync()
+		s.FunctionCall()
 	case msgTerminate:
+		c.flushSession()
+		c.flush()
 		return io.EOF
 	case msgCopyData, msgCopyDone, msgCopyFail: // what a client had still to send when its COPY failed
 	}
@@ -103,7 +104,7 @@ func (c *conn) handleInCopy(kind byte, body []byte) error {
 
 // wellFormed reports whether the message had just the fields that were read, and fails the request if not.
 func (c *conn) wellFormed(m *message) bool {
-	if m.malformed || len(m.rest) > 0 {
+	if !m.whole() {
 		c.session.Fail(errMalformed)
 		return false
 	}
@@ -152,6 +153,9 @@ type message struct {
 	rest      []byte
 	malformed bool
 }
+
+// whole reports whether the message had just the fields that were read.
+func (m *message) whole() bool { return !m.malformed && len(m.rest) == 0 }
 
 func (m *message) take(n int) []byte {
 	if n < 0 || n > len(m.rest) {

@@ -1,6 +1,8 @@
 package pgwire
 
 import (
+	"bytes"
+	"io"
 	"time"
 
 	"tidewater/internal/transport/nowait"
@@ -21,7 +23,7 @@ func (s *Server) stopOrphans(done <-chan struct{}) {
 		case <-ticker.C:
 		}
 		for _, c := range s.slowConns() {
-			if nowait.HungUp(c.socket) {
+			if nowait.HungUp(c.socket) && !c.saidGoodbye() {
 				c.kill()
 			}
 		}
@@ -40,4 +42,36 @@ func (s *Server) slowConns() (slow []*conn) {
 		c.seenPhase = phase
 	}
 	return slow
+}
+
+// terminate is the whole of a Terminate message.
+var terminate = []byte{msgTerminate, 0, 0, 0, 4}
+
+// saidGoodbye reports whether a client that has hung up sent Terminate last. Such a client has not failed, and what it sent
+// before runs to its end, as in PostgreSQL. That costs no more than if it had stayed, and its connection still counts.
+func (c *conn) saidGoodbye() bool {
+	if !c.reading.TryLock() {
+		return true // Its statement has just ended, so there is none to stop.
+	}
+	defer c.reading.Unlock()
+	rest, _ := io.ReadAll(io.LimitReader(c.stream, int64(largeBuffer-len(c.readAhead)))) // It cannot block, and fill will meet any error again.
+	if len(rest) > 0 {
+		c.readAhead = append(c.readAhead, rest...)
+		c.readTerminate = bytes.HasSuffix(c.readAhead, terminate)
+	}
+	return c.readTerminate
+}
+
+// read is the stream's Read, but begins with what saidGoodbye has taken.
+func (c *conn) read(p []byte) (n int, err error) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	if len(c.readAhead) > 0 {
+		n = copy(p, c.readAhead)
+		c.readAhead = c.readAhead[n:]
+		return n, nil
+	}
+	n, err = c.stream.Read(p)
+	c.readTerminate = bytes.HasSuffix(p[:n], terminate)
+	return n, err
 }

@@ -90,7 +90,7 @@ func NewServer(opts Options) *Server {
 		opts.WriteTimeout = time.Minute
 	}
 	s := &Server{lastID: rand.Uint32N(1 << 30), opts: opts, started: time.Now(), founder: newFounder(opts.Password), conns: map[uint32]*conn{}}
-	s.opts.Password = ""
+	s.opts.Password, s.opts.TLS = "", withALPN(opts.TLS)
 	s.sessions, s.hashing = quota.NewPool(opts.MaxConnections), make(chan struct{}, 1)
 	s.strangers = listen.NewGuard(func() int { return min(opts.MaxConnections-s.Connections(), maxLogins) + opts.SpareLogins })
 	return s

@@ -3,7 +3,6 @@ package pgwire
 import (
 	"cmp"
 	"crypto/subtle"
-	"crypto/tls"
 	"encoding/binary"
 	"io"
 	"strings"
@@ -11,6 +10,7 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/session"
+	"tidewater/internal/sql/types"
 	"tidewater/internal/transport/nowait"
 )
 
@@ -46,15 +46,15 @@ func (c *conn) logIn() error {
 	if err != nil {
 		return err
 	}
-	_, encrypted := c.stream.(*tls.Conn)
 	user := parameters["user"]
 	switch {
-	case opts.TLS != nil && !encrypted:
+	case opts.TLS != nil && !c.encrypted():
 		return pgerr.New(invalidAuthorization, "this node accepts only TLS; connect with sslmode=verify-full")
 	case user == "":
 		return pgerr.New(invalidAuthorization, "no user name was given in the startup message")
-	case parameters["replication"] != "":
-		return pgerr.New(pgerr.NotSupported, "replication connections are not supported; see tidewater.changes")
+	}
+	if err := refuseReplication(parameters); err != nil {
+		return err
 	}
 	login, err := c.authenticate(user, cmp.Or(parameters["database"], user))
 	if err == nil {
@@ -66,13 +66,27 @@ func (c *conn) logIn() error {
 	return c.startSession(login, parameters)
 }
 
+func refuseReplication(parameters map[string]string) error {
+	value, given := parameters["replication"]
+	if !given {
+		return nil
+	}
+	switch on, err := types.ParseText(types.Bool, value, nil); {
+	case err != nil && value != "database":
+		return pgerr.New("22023", `invalid value for parameter "replication": %q; give false, or leave it out`, value)
+	case err != nil || on.Bool():
+		return pgerr.New(pgerr.NotSupported, "replication connections are not supported; see tidewater.changes")
+	}
+	return nil
+}
+
 func (c *conn) startSession(login session.Login, parameters map[string]string) error {
 	settings, err := parseOptions(parameters["options"])
 	if err != nil {
 		return err
 	}
 	for name, value := range parameters {
-		if name != "user" && name != "database" && name != "options" {
+		if name != "user" && name != "database" && name != "options" && name != "replication" {
 			settings[strings.ToLower(name)] = value
 		}
 	}
@@ -92,11 +106,17 @@ func (c *conn) startSession(login session.Login, parameters map[string]string) e
 	return nil
 }
 
-// readBody reads a length and what it counts.
-func (c *conn) readBody() (*message, error) {
+// readBody reads a length and what it counts. A TLS handshake may come in place of the connection's first message.
+func (c *conn) readBody(first bool) (*message, error) {
 	var header [4]byte
 	if _, err := io.ReadFull(c.stream, header[:]); err != nil {
 		return nil, err
+	}
+	if first && header[0] == tlsHandshake {
+		if err := c.acceptDirectTLS(header[:]); err != nil {
+			return nil, err
+		}
+		return c.readBody(false)
 	}
 	length := binary.BigEndian.Uint32(header[:])
 	if length < 4 || length > maxLoginMessage {
@@ -110,7 +130,7 @@ func (c *conn) readBody() (*message, error) {
 // readStartup answers the client's requests for encryption, and returns its startup parameters.
 func (c *conn) readStartup() (map[string]string, error) {
 	for asked := map[int]bool{}; ; {
-		m, err := c.readBody()
+		m, err := c.readBody(len(asked) == 0)
 		if err != nil {
 			return nil, err
 		}
@@ -121,7 +141,7 @@ func (c *conn) readStartup() (map[string]string, error) {
 			return nil, io.EOF
 		case (code == tlsRequest || code == gssRequest) && !asked[code]:
 			asked[code] = true
-			if err := c.negotiate(code == tlsRequest && c.server.opts.TLS != nil); err != nil {
+			if err := c.negotiate(code == tlsRequest && c.server.opts.TLS != nil && !c.encrypted()); err != nil {
 				return nil, err
 			}
 		case code>>16 == protocol3>>16:
@@ -130,19 +150,6 @@ func (c *conn) readStartup() (map[string]string, error) {
 			return nil, pgerr.New(pgerr.NotSupported, "unsupported frontend protocol %d.%d: the server supports 3.0", uint32(code)>>16, code&0xffff)
 		}
 	}
-}
-
-func (c *conn) negotiate(encrypt bool) error {
-	if !encrypt {
-		_, err := c.stream.Write([]byte{'N'})
-		return err
-	}
-	if _, err := c.stream.Write([]byte{'S'}); err != nil {
-		return err
-	}
-	stream := tls.Server(c.socket, c.server.opts.TLS)
-	c.stream = stream
-	return c.stranger.Handshake(stream)
 }
 
 // decodeStartup returns the parameters. A client that wants a newer protocol, or extensions, is told that
@@ -157,7 +164,7 @@ func (c *conn) decodeStartup(m *message, newer bool) (map[string]string, error) 
 			parameters[name] = strings.ToValidUTF8(value, "?")
 		}
 	}
-	if m.malformed || len(m.rest) > 0 {
+	if !m.whole() {
 		return nil, pgerr.New(protocolViolation, "invalid layout of the startup message")
 	}
 	if newer || len(extensions) > 0 {

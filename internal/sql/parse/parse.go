@@ -50,7 +50,7 @@ func (p Parser) Parse(text string) ([]*Statement, error) {
 	if !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
 		return nil, pgerr.New("22021", `invalid byte sequence for encoding "UTF8"`)
 	}
-	tree, memory, err := p.parseTree(text)
+	tree, memory, err := p.parseDialect(text)
 	if err != nil {
 		return nil, err
 	}

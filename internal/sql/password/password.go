@@ -35,10 +35,7 @@ func New(password string) Verifier {
 }
 
 func derive(password string, factors scram.KeyFactors) Verifier {
-	client, err := scram.SHA256.NewClient("", password, "")
-	if err != nil { // As PostgreSQL does, take a password that cannot be normalised as it is.
-		client, _ = scram.SHA256.NewClientUnprepped("", password, "")
-	}
+	client, _ := scram.SHA256.NewClientUnprepped("", prepare(password), "") // It cannot fail.
 	credentials, err := client.GetStoredCredentialsWithError(factors)
 	if err != nil {
 		return Decoy(nil, "")

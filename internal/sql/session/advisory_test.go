@@ -72,7 +72,7 @@ func TestRerunHeedsTheFence(t *testing.T) {
 	holder.Query([]byte("SELECT pg_advisory_lock(1)"))
 	*db.between = func() { next.Query([]byte("SELECT WHERE pg_try_advisory_lock(1)")) }
 	holder.Query([]byte("INSERT INTO t DEFAULT VALUES"))
-	out.expect(t, "SELECT 1, I, INSERT 0 1, 57P01, I")
+	out.expect(t, "SELECT 1, I, 57P01, I")
 	next.Query([]byte("TABLE t"))
 	seen.expect(t, "SELECT 1, I, SELECT 0, I")
 }

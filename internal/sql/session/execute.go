@@ -6,6 +6,8 @@ import (
 	"tidewater/internal/base/pgerr"
 )
 
+var errInFailedBlock = pgerr.New("25P02", "current transaction is aborted, commands ignored until end of transaction block")
+
 // allows reports whether a statement may be prepared or run now, and fails the request if not.
 func (s *Session) allows(st *statement) bool {
 	if s.block != failedBlock && !s.expired || st.empty() {
@@ -19,7 +21,7 @@ func (s *Session) allows(st *statement) bool {
 		s.expired = false
 		s.fail(s.lost)
 	} else {
-		s.fail(pgerr.New("25P02", "current transaction is aborted, commands ignored until end of transaction block"))
+		s.fail(errInFailedBlock)
 	}
 	return false
 }

@@ -11,7 +11,7 @@ import (
 
 // Query runs a simple query.
 func (s *Session) Query(text []byte) {
-	if !s.enter() {
+	if !s.enterOwnRequest() {
 		return
 	}
 	s.simple = true
@@ -27,13 +27,43 @@ func (s *Session) Query(text []byte) {
 	s.continueQuery()
 }
 
+// enterOwnRequest is enter for a message that ends with a Ready of its own. After an error in the extended protocol such a
+// message is skipped like any other, and only Sync ends the skipping. So what is waiting must run first, since it may fail.
+func (s *Session) enterOwnRequest() bool {
+	if s.enter() {
+		s.force()
+	}
+	return !s.skipping
+}
+
+// FailRequest is Fail for a message that ends with a Ready of its own.
+func (s *Session) FailRequest(err error) {
+	if s.enterOwnRequest() {
+		s.Fail(err)
+		s.Sync()
+	}
+}
+
+// FunctionCall refuses a call by the fast path.
+func (s *Session) FunctionCall() {
+	if s.block == failedBlock {
+		s.FailRequest(errInFailedBlock)
+	} else {
+		s.FailRequest(pgerr.New(pgerr.NotSupported, "the fast-path function call is not supported; use SELECT"))
+	}
+}
+
 // continueQuery runs a simple query's statements, until they end or one waits for COPY's data.
 func (s *Session) continueQuery() {
 	for len(s.rest) > 0 && !s.skipping && s.copying == nil {
 		next := &s.rest[0]
 		s.rest = s.rest[1:]
+		s.endsQuery = len(s.rest) == 0
 		if !s.allows(next.statement) {
 			break
+		}
+		if next.statement.empty() && s.block == noBlock && s.started {
+			s.commitAtOnce() // Its reply must not come before the error of a pipeline that it ends.
 		}
 		p := &portal{prepared: s.newPrepared(next.statement), args: next.args, written: next.written}
 		p.prepared.offset = next.offset
@@ -90,11 +120,17 @@ func (s *Session) Bind(portalName, statementName []byte, params []Param, results
 		return
 	}
 	prepared := s.findPrepared(statementName)
-	if prepared == nil || !s.allows(prepared.statement) {
+	if prepared == nil {
 		return
 	}
 	if sh := prepared.shape; sh != nil && len(params) != len(sh.params) {
 		s.Fail(pgerr.New(protocolViolation, "bind message supplies %d parameters, but prepared statement %q requires %d", len(params), statementName, len(sh.params)))
+		return
+	}
+	if prepared.statement.empty() && s.block == failedBlock {
+		s.fail(errInFailedBlock)
+	}
+	if s.skipping || !s.allows(prepared.statement) {
 		return
 	}
 	if prepared.target == nil && prepared.statement.Node.GetFetchStmt() != nil { // Its cursor may exist by now.
@@ -113,7 +149,7 @@ func (s *Session) Bind(portalName, statementName []byte, params []Param, results
 		p.args = append(binary.AppendUvarint(p.args, header), param.Data...)
 	}
 	switch fits := len(portalName) == 0 && s.kept.Covers(len(p.args)) || s.portalsFit(); {
-	case fits && len(params) > 0:
+	case fits && (len(params) > 0 || prepared.shape == nil && prepared.statement.mayHaveParams()):
 		s.completeBind(p)
 	case fits:
 		s.signal(BindComplete)

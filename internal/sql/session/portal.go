@@ -263,7 +263,7 @@ func (s *Session) fetch(to *reply) {
 		// A tag counts the rows of this fetch alone.
 		switch count := bytes.TrimRight(body, "0123456789"); {
 		case kind == recordSelected:
-			s.sendSelected(rows)
+			s.sendSelected(to, rows)
 		case kind == recordTag && len(count) < len(body) && p.prepared.results().returnsRows:
 			s.out.CommandComplete(strconv.AppendInt(append(s.tag[:0], count...), int64(rows), 10))
 		default:

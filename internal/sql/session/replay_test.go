@@ -25,11 +25,11 @@ func testCopyAndConflict(t *testing.T, padding string) {
 		{"BEGIN; " + add + "; " + load + "; " + add + "; COMMIT", add, "BEGIN, UPDATE 1, COPY 1, UPDATE 1, COMMIT, I", "(1, 3), (2, 0)"},
 		{"BEGIN; " + add + "; SAVEPOINT a; " + load + "; ROLLBACK TO a; " + add + "; COMMIT", add,
 			"BEGIN, UPDATE 1, SAVEPOINT, COPY 1, ROLLBACK, UPDATE 1, COMMIT, I", "(1, 3)"},
-		{add + "; " + load, "INSERT INTO c VALUES (2, 7)", "UPDATE 1, COPY 1, 23505, I", "(1, 0), (2, 7)"},
+		{add + "; " + load, "INSERT INTO c VALUES (2, 7)", "UPDATE 1, 23505, I", "(1, 0), (2, 7)"},
 		{"SELECT clock_timestamp(), random(); " + load, add, "SELECT 1, COPY 1, I", "(1, 1), (2, 0)"},
 		// What the client has been told is no longer so.
-		{add + " RETURNING n; " + load, add, "UPDATE 1, COPY 1, 40001, I", "(1, 1)"},
-		{add + "; " + load, "DELETE FROM c; INSERT INTO c VALUES (3, 0)", "UPDATE 1, COPY 1, 40001, I", "(3, 0)"},
+		{add + " RETURNING n; " + load, add, "UPDATE 1, 40001, I", "(1, 1)"},
+		{add + "; " + load, "DELETE FROM c; INSERT INTO c VALUES (3, 0)", "UPDATE 1, 40001, I", "(3, 0)"},
 	} {
 		db := txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()})
 		s, out := start(t, db)

@@ -260,9 +260,9 @@ func (s *Session) sendRecord(to *reply, kind recordKind, body []byte) {
 	case recordRow:
 		s.out.DataRow(body)
 	case recordTag:
-		s.out.CommandComplete(body)
+		s.sendTag(to, body)
 	case recordSelected:
-		s.sendSelected(int((&reader{data: body}).uvarint()))
+		s.sendSelected(to, int((&reader{data: body}).uvarint()))
 	case recordNotice:
 		severity, notice := decodeReport(body)
 		if s.logReport(to.state.settings, severity, notice); to.state.settings.shows(severity) {
@@ -284,8 +284,18 @@ func (s *Session) sendRecord(to *reply, kind recordKind, body []byte) {
 	}
 }
 
-func (s *Session) sendSelected(rows int) {
-	s.out.CommandComplete(engine.Tag{Command: "SELECT", Rows: int64(rows), Counted: true}.Append(s.tag[:0]))
+// sendTag keeps back the tag that ends a simple query until its transaction has committed, so that the client does not
+// hear of success and then of failure.
+func (s *Session) sendTag(to *reply, tag []byte) {
+	if to.state.endsQuery && to.state.block == noBlock {
+		s.lastTag = append(s.lastTag[:0], tag...)
+	} else {
+		s.out.CommandComplete(tag)
+	}
+}
+
+func (s *Session) sendSelected(to *reply, rows int) {
+	s.sendTag(to, engine.Tag{Command: "SELECT", Rows: int64(rows), Counted: true}.Append(s.tag[:0]))
 }
 
 // failAt takes back all that the session did after a reply was put in line, and sends err in its place.

@@ -169,6 +169,8 @@ type Session struct {
 	skipping bool
 	// simple is set in a simple query, and rest holds its statements that have yet to start.
 	simple, several bool
+	// lastTag is the tag of a simple query's last statement, while it waits for the commit.
+	lastTag []byte
 	// requested counts the statements that the request has had so far.
 	requested int
 	rest      []piece
@@ -322,6 +324,16 @@ func (s *Session) requestAge() time.Duration {
 	return time.Since(processStart) - time.Duration(s.arrived.Load())
 }
 
+// EndWait follows a wait for the client's input. A cancel request or a timeout that came meanwhile was too late for the statements
+// that have been answered, and must not hit the next one.
+func (s *Session) EndWait() {
+	if s.busy && s.executes == 0 && s.copying == nil {
+		if s.stopTimer(); s.ctx.Err() != nil {
+			s.renewContext()
+		}
+	}
+}
+
 // enter begins the handling of a message, and reports whether it is to be carried out.
 func (s *Session) enter() bool {
 	if !s.busy {
@@ -339,7 +351,10 @@ func (s *Session) ready() {
 	s.stopTimer()
 	if s.skipping {
 		s.cleanUpAfterError()
+	} else if len(s.lastTag) > 0 {
+		s.out.CommandComplete(s.lastTag)
 	}
+	s.lastTag, s.endsQuery = s.lastTag[:0], false
 	if s.settings != s.reported {
 		s.report()
 	}

@@ -74,6 +74,9 @@ func newStatement(parsed *parse.Statement, declared []types.Type, offset int32) 
 
 func (st *statement) empty() bool { return st.Node == nil }
 
+// mayHaveParams is for a statement whose shape is not known yet.
+func (st *statement) mayHaveParams() bool { return st.key[0] != 0 || strings.Contains(st.Text, "$") }
+
 // needsNoSnapshot reports whether the statement does something for its user that no executor will see.
 func (st *statement) needsNoSnapshot() bool {
 	return st.local != nil || st.query == nil && st.Node.GetTransactionStmt() == nil && st.Node.GetExecuteStmt() == nil

@@ -34,6 +34,8 @@ type state struct {
 	executed, onlyLookups bool
 	isolation             txn.Isolation
 	readOnly              bool
+	// endsQuery is set during the last statement of a simple query.
+	endsQuery bool
 	// name is this transaction's, and nextName is tidewater.next_name.
 	name, nextName string
 	// opening is a hash of the first statement and its parameters, if the transaction has a name and is no block.
@@ -238,6 +240,12 @@ func (s *Session) cleanUpAfterError() {
 		return
 	}
 	s.dropUnfilled()
+	// Any way on takes back the latest settings, and PostgreSQL does not wait for it.
+	if s.savepoints != nil {
+		s.settings = s.savepoints.settings.after(s.settings)
+	} else {
+		s.settings = s.ifRollback.after(s.settings)
+	}
 	if s.savepoints != nil && s.open == nil && len(s.replies) > 0 && s.lost == nil {
 		s.lost = pgerr.New("3B001", "the transaction failed before its savepoints were made; roll it back")
 	}
