@@ -179,6 +179,8 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After an upgrade, an index whose function matched a pattern in an `EXECUTE` was still trusted](pattern-hides-in-a-command.md) |
 | wrong answer | [After an upgrade, an index that passed a column to a function as a pattern was still trusted](pattern-through-a-function.md) |
 | wrong answer | [With `pg_temp` first in `search_path`, `CREATE TABLE` made a lasting table](pg-temp-first-makes-a-lasting-table.md) |
+| wrong answer | [A pool's ping took the name that was meant for a payment](ping-takes-the-name.md) |
+| wrong answer | [A pipeline committed an INSERT that followed an error](pipeline-commits-after-error.md) |
 | wrong answer | [A prepared statement's literals followed a later time zone](prepared-literal-follows-the-zone.md) |
 | wrong answer | [`gen_random_uuid()` gave the same value again and again](random-values-repeat-in-transaction.md) |
 | wrong answer | [A `READ ONLY` transaction waited for a lock, and then saw nothing of what its last holder wrote](read-only-lock-keeps-old-snapshot.md) |
@@ -398,6 +400,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
 | promise | [A function or a DO block could not create a temporary table](function-cannot-create-a-temporary-table.md) |
+| promise | [Names that PostgreSQL 15 allows were syntax errors](grammar-of-17.md) |
 | promise | [A hand-off made a row's writers wait for an idle client twice](hand-off-renews-an-idle-lease.md) |
 | promise | [A flood of TLS handshakes from many addresses kept most new clients out](handshake-flood-keeps-clients-out.md) |
 | promise | [An emptied site took over a minute to be healthy again](history-comes-back-slowly.md) |
@@ -409,6 +412,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [The overlap of two arrays of 40,000 numbers was refused with 54000](large-arrays-cannot-be-compared.md) |
 | promise | [A client that began with FOR UPDATE, and committed some MiB within a second, got 40001](large-commit-loses-its-turn.md) |
 | promise | [A large commit paused the others for as long as it took to cross the links](large-commit-pauses-narrow-links.md) |
+| promise | [A cancel request that came after a Flush failed the next statement](late-cancel-hits-the-next-statement.md) |
 | promise | [At a site that was cut off, `pg_advisory_lock` heeded a cancel only after 3.5 s](lock-request-ignores-a-cancel.md) |
 | promise | [Under a short `lock_timeout`, `SKIP LOCKED` and `NOWAIT` got 57P03 from a node that was well](lock-timeout-refuses-skip-locked.md) |
 | promise | [A statement that took one advisory lock after another outlasted its statement_timeout](locks-restart-statement-timeout.md) |
@@ -426,6 +430,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A transaction that locked its one row first got 40001](old-place-aborts-for-update.md) |
 | promise | [Reservations of many overlapping scans slowed every write to their table](overlapping-spans-slow-writes.md) |
 | promise | [`pg_restore --jobs` got 40001 for most tables, and left them empty](parallel-restore-leaves-tables-empty.md) |
+| promise | [Some passwords were accepted, and then could not log in](password-cannot-log-in.md) |
 | promise | [After a fail-over of just over a second, pools left good connections idle](pause-makes-every-node-unready.md) |
 | promise | [A node that woke from a pause closed the connections that held advisory locks](paused-node-drops-lock-holders.md) |
 | promise | [A stream behind a policer took its losses for noise, and flooded the link](policer-is-taken-for-noise.md) |

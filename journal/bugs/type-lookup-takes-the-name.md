@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestLookupOfTypesLeavesTheName` in `internal/sql/session`
+- **Test:** `TestNameGoesToRealWork` in `internal/sql/session`
 - **Found by:** a tester of clients
 
 **How it showed.** With autocommit, a named `INSERT` had a `jsonb` parameter, and broke a constraint. `tidewater.outcome` said `true`, but

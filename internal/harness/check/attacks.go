@@ -145,7 +145,8 @@ func leaveNames(s *assault) {
 	name := func() string { return fmt.Sprint(strings.Repeat("x", 990), rand.Int64()) }
 	s.repeat(nobody, 2, "SELECT count(*) FROM generate_series(1, 50000) g, tidewater.outcome(repeat('x', 960) || g || gen_random_uuid())")
 	s.sessions(s.targets, nobody, 16, func(c *pgconn.PgConn) error {
-		return send(c, "SET tidewater.next_name = '"+name()+"'", "SELECT 1")
+		// This is about the cheapest statement that takes a name, as a ping does not.
+		return send(c, "SET tidewater.next_name = '"+name()+"'", "SELECT pg_sleep(0)")
 	})
 }
 

@@ -152,7 +152,7 @@ func converse(c *client, pieces [][]byte) string {
 // eitherError has the errors that both servers give at the same place, with different codes.
 var eitherError = strings.NewReplacer(
 	"ERROR 42883", "ERROR 0A000", // Tidewater refuses every FunctionCall, and PostgreSQL only that of a missing function.
-	"ERROR 34000", "ERROR 25P02", // In a failed block PostgreSQL keeps some portals, only to refuse them.
+	"ERROR 34000", "ERROR 25P02", "ERROR 55000", "ERROR 25P02", // In a failed block PostgreSQL keeps some portals, only to refuse them.
 	"ERROR 42P05", "ERROR 42P01", // A Parse whose name is taken, and whose table is missing, has two mistakes.
 )
 

@@ -20,6 +20,7 @@ type copyIn struct {
 func (s *Session) Copying() bool { return s.copying != nil }
 
 func (s *Session) startCopy(p *portal) {
+	s.spendName()
 	format, err := copyio.ParseOptions(p.prepared.statement.Node.GetCopyStmt().Options)
 	if o := s.newOp(opExecute, nil); err == nil && o.readOnly && !o.mayWriteTemporary() {
 		err = exec.ErrReadOnly("COPY FROM")

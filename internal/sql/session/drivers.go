@@ -2,13 +2,8 @@ package session
 
 import (
 	"hash/maphash"
-	"slices"
-	"strings"
-
-	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
-	"tidewater/internal/sql/parse"
 )
 
 // Drivers send transactions of which their applications know nothing. This file sees that tidewater.next_name
@@ -39,11 +34,14 @@ func openingOf(p *portal) uint64 {
 	return h.Sum64()
 }
 
-// noteOpening comes before a transaction's first statement is run. A lookup of types gets no name, and a repeat gets its old one.
+// noteOpening comes before a transaction's statements are run, up to its first real work. That takes the name, or if it is a repeat, its old one.
 func (s *Session) noteOpening(p *portal) {
 	last := s.repeat
-	nameWaits := s.nextName != "" || last.name != ""
-	if s.onlyLookups = nameWaits && s.block == noBlock && p.argsBy == nil && p.prepared.statement.looksUpTypes(); s.onlyLookups {
+	switch p.purpose() {
+	case ping:
+		s.repeat = repeat{} // No driver pings before it repeats.
+		return
+	case catalogLookup:
 		return
 	}
 	s.spendName()
@@ -76,29 +74,4 @@ func (s *Session) expectRepeat(err error) {
 	if s.block == noBlock && pgerr.From(err).Message == ChangedShape {
 		s.repeat = repeat{s.name, s.opening}
 	}
-}
-
-// lookupFunctions are those that JDBC calls when it looks up a type.
-var lookupFunctions = []string{"current_schemas", "generate_series", "array_upper", "substring"}
-
-// looksUpTypes reports whether the statement is such as a driver sends to learn the OID of a parameter's type.
-func (st *statement) looksUpTypes() bool {
-	if st.Node.GetSelectStmt() == nil || !strings.Contains(st.Text, "pg_type") {
-		return false
-	}
-	var readsTypes, doesMore bool
-	st.Walk(func(node any) {
-		switch node := node.(type) {
-		case *pg.RangeVar:
-			ours := node.Schemaname == "" || node.Schemaname == "pg_catalog"
-			readsTypes = readsTypes || node.Relname == "pg_type"
-			doesMore = doesMore || !ours || node.Relname != "pg_type" && node.Relname != "pg_namespace"
-		case *pg.FuncCall:
-			name := strings.TrimPrefix(strings.Join(parse.Names(node.Funcname), "."), "pg_catalog.")
-			doesMore = doesMore || !slices.Contains(lookupFunctions, name)
-		case *pg.IntoClause, *pg.WithClause:
-			doesMore = true
-		}
-	})
-	return readsTypes && !doesMore
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"strings"
 	"testing"
 
 	"tidewater/internal/txn/txntest"
@@ -76,27 +77,49 @@ func TestOnlyALoneStatementIsTakenForARepeat(t *testing.T) {
 	}
 }
 
-func TestLookupOfTypesLeavesTheName(t *testing.T) {
+func TestNameGoesToRealWork(t *testing.T) {
 	const lookup = `SELECT t.oid FROM pg_catalog.pg_type t JOIN pg_namespace n ON n.oid = typnamespace
 		WHERE typname = 'jsonb' AND nspname = ANY (current_schemas(true))`
-	// The INSERT that follows fails, so the outcome is true only if these have taken the name.
-	for before, outcome := range map[string]string{
-		lookup: "false",
-		lookup + "; INSERT INTO t DEFAULT VALUES": "true",
-		"BEGIN; " + lookup + "; COMMIT":           "true",
-		"SELECT FROM pg_type, t":                  "true",
-		"SELECT touch() FROM pg_type LIMIT 1":     "true",
-		"SELECT 'pg_type'":                        "true",
-	} {
-		t.Run(before, func(t *testing.T) {
+	// Each case is requests, between which there is a bar.
+	leave := []string{
+		"", ";", "-- ping", "SELECT 1", "/* ping */ select 1;", "SELECT", "SELECT 'x' AS one", "VALUES (1)", "SELECT 1; SELECT 2", "SELECT 1 WHERE false",
+		"SELECT pg_catalog.version()", "SELECT now()", "SELECT current_timestamp, current_user", "SELECT pg_is_in_recovery()", "SELECT current_schema()",
+		"SELECT CAST('test' AS varchar(60))", "SHOW transaction_read_only", "SELECT count(*) FROM information_schema.tables", "SELECT 1 FROM PG_CLASS LIMIT 1",
+		"PREPARE ping AS SELECT 1|EXECUTE ping", lookup, "BEGIN; " + lookup + "; COMMIT",
+		"BEGIN|ROLLBACK", "BEGIN|COMMIT", "BEGIN; COMMIT", "BEGIN|;|ROLLBACK", "BEGIN|SELECT 1|ROLLBACK", "BEGIN READ ONLY|SELECT 1|COMMIT", "ROLLBACK",
+		"BEGIN|SAVEPOINT a|RELEASE a|COMMIT AND CHAIN|ROLLBACK", "BEGIN|SET LOCAL statement_timeout = 0|COMMIT",
+	}
+	commit := []string{
+		lookup + "; INSERT INTO t DEFAULT VALUES", "SELECT FROM pg_type, t", "SELECT touch() FROM pg_type LIMIT 1", "SELECT touch()", "SELECT FROM t",
+		"SELECT (SELECT count(*) FROM t)", "SELECT 1 UNION SELECT 1 FROM t", "SELECT FROM pg_mine", "SELECT pg_sleep(0)", "DELETE FROM t WHERE false",
+		"BEGIN READ ONLY|SELECT 1|SELECT FROM t|COMMIT", "BEGIN|SELECT 1|INSERT INTO t DEFAULT VALUES|COMMIT", "SELECT 1; INSERT INTO t DEFAULT VALUES",
+		"PREPARE ping (text) AS SELECT $1|EXECUTE ping(touch()::text)", "BEGIN|ROLLBACK AND CHAIN|SELECT FROM t|COMMIT",
+		"RESET tidewater.next_name|BEGIN|SELECT 1|SET tidewater.next_name = 'a'|SELECT touch()|COMMIT",
+	}
+	spend := []string{
+		"SELECT 1 / 0; SELECT touch()", "BEGIN|SELECT touch()|ROLLBACK", "BEGIN|SET no_such = 1|SELECT touch()|COMMIT", "BEGIN; SELEC",
+		"RESET tidewater.next_name|BEGIN|SET tidewater.next_name = 'a'|ROLLBACK",
+	}
+	check := func(requests string, next, outcome string) {
+		t.Run(requests, func(t *testing.T) {
 			s, out := start(t, txntest.New(txntest.Options{}))
-			s.Query([]byte("CREATE FUNCTION touch() RETURNS void LANGUAGE sql AS 'INSERT INTO t DEFAULT VALUES'"))
-			s.Query([]byte("SET tidewater.next_name = 'a'"))
-			s.Query([]byte(before))
+			s.Query([]byte("CREATE FUNCTION touch() RETURNS void LANGUAGE sql AS 'INSERT INTO t DEFAULT VALUES'; CREATE TABLE pg_mine (n int)"))
+			for request := range strings.SplitSeq("SET tidewater.next_name = 'a'|"+requests+"|"+next, "|") {
+				s.Query([]byte(request))
+			}
 			out.take()
-			s.Query([]byte("INSERT INTO t VALUES (NULL)"))
-			out.expect(t, "23502, I")
 			expectRow(t, s, out, "SELECT FROM tidewater.outcome('a') WHERE committed = "+outcome, "I")
 		})
+	}
+	const succeeds, fails = "INSERT INTO t DEFAULT VALUES", "INSERT INTO t VALUES (NULL)"
+	for _, requests := range leave {
+		check(requests, succeeds, "true")
+		check(requests, fails, "false")
+	}
+	for _, requests := range commit {
+		check(requests, fails, "true")
+	}
+	for _, requests := range spend {
+		check(requests, succeeds, "false")
 	}
 }

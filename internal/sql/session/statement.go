@@ -32,6 +32,7 @@ type statement struct {
 	// mayBeLocal is set on a template whose statements might have a local plan.
 	mayBeLocal bool
 	temporary  tempWords
+	purpose    purpose
 	// fixed is the statement's shape, if the catalog has no bearing on it.
 	fixed *shape
 	// latest is the shape of the plan that was used last.
@@ -50,7 +51,7 @@ func newStatement(parsed *parse.Statement, declared []types.Type, offset int32) 
 		text = templateMark + text
 	}
 	st := &statement{Statement: parsed, key: string(appendKey(nil, declared, text)), offset: offset, temporary: tempWordsOf(parsed)}
-	st.fingerprint = xxhash.Sum64String(st.key)
+	st.fingerprint, st.purpose = xxhash.Sum64String(st.key), purposeOf(parsed)
 	switch node := parsed.Node.GetNode().(type) {
 	case nil, *pg.Node_TransactionStmt, *pg.Node_VariableSetStmt, *pg.Node_DiscardStmt,
 		*pg.Node_PrepareStmt, *pg.Node_ExecuteStmt, *pg.Node_DeallocateStmt,

@@ -30,14 +30,14 @@ type state struct {
 	block block
 	// started is set by the first statement that needs the transaction's snapshot.
 	started bool
-	// executed is set by the first that is run, and not only prepared. onlyLookups is set instead by a driver's lookup of types.
-	executed, onlyLookups bool
-	isolation             txn.Isolation
-	readOnly              bool
+	// executed is set by the first that is real work, and is run, not only prepared.
+	executed  bool
+	isolation txn.Isolation
+	readOnly  bool
 	// endsQuery is set during the last statement of a simple query.
 	endsQuery bool
-	// name is this transaction's, and nextName is tidewater.next_name.
-	name, nextName string
+	// name is this transaction's, and nextName is tidewater.next_name. nameAtBegin is what nextName was at BEGIN.
+	name, nextName, nameAtBegin string
 	// opening is a hash of the first statement and its parameters, if the transaction has a name and is no block.
 	opening uint64
 	repeat  repeat
@@ -82,8 +82,8 @@ func (s *Session) resetState(in *settings) {
 	}
 }
 
-// spendName gives tidewater.next_name to this transaction, unless it was set too late for that. A snapshot alone does
-// not make it too late, since drivers prepare statements whenever they see fit.
+// spendName gives tidewater.next_name to this transaction, unless it was set too late for that. It is called for real work, and
+// for an error, which may have kept real work from running: the name must not then make the next transaction pass for this one.
 func (s *Session) spendName() {
 	s.counts = true
 	if !s.executed && s.nextName != "" {
@@ -92,10 +92,7 @@ func (s *Session) spendName() {
 }
 
 func (s *Session) start() {
-	if !s.onlyLookups {
-		s.spendName()
-	}
-	s.started = true
+	s.counts, s.started = true, true
 	if s.program.now == 0 {
 		s.program.now = int64(s.db.Now())
 	}
@@ -297,8 +294,10 @@ func (s *Session) begin(options []*pg.Node) error {
 	if s.skipping {
 		return nil
 	}
-	s.block = inBlock
-	s.spendName()
+	if s.block == noBlock {
+		s.nameAtBegin = s.nextName
+	}
+	s.block, s.counts = inBlock, true
 	if s.program.now == 0 {
 		s.program.now = int64(s.db.Now())
 	}
@@ -317,8 +316,11 @@ func (s *Session) end(commit, chain bool) error {
 		s.block = noBlock
 		return s.lost
 	}
-	if !commit && s.block != noBlock {
-		s.spendName() // A name that was set for this transaction must not make the next one pass for it.
+	switch {
+	case s.block == failedBlock:
+		s.spendName()
+	case s.block == inBlock && !commit && !s.executed && s.nextName != s.nameAtBegin:
+		s.nextName = "" // The name was set for this transaction, and goes with it.
 	}
 	isolation, readOnly := s.isolation, s.readOnly
 	if !s.skipping {

@@ -1,0 +1,76 @@
+package session
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/system"
+)
+
+// purpose tells an application's statements from those that drivers and pools send unasked, which must not take its
+// tidewater.next_name. It goes by the text alone, so a statement's purpose is the same whatever it finds and wherever it runs.
+type purpose uint8
+
+const (
+	realWork purpose = iota
+	// ping reads no table, and calls only functions that tell of the server.
+	ping
+	// catalogLookup is a ping that also reads system catalogs, as a driver does to learn of a type.
+	catalogLookup
+)
+
+// maxUnaskedText is longer than any driver's lookup, and spares a large query the search.
+const maxUnaskedText = 4 << 10
+
+// inquiryFunctions are those that pings and lookups call. None reads a user's rows, or changes anything.
+var inquiryFunctions = []string{
+	"version", "now", "clock_timestamp", "statement_timestamp", "transaction_timestamp", "current_database", "current_schema", "current_schemas",
+	"current_setting", "pg_backend_pid", "pg_is_in_recovery", "pg_postmaster_start_time", "inet_server_addr", "inet_server_port",
+	"count", "generate_series", "array_upper", "substring", "format_type", "to_regtype", "to_regclass", "pg_get_expr", "col_description",
+	"pg_table_is_visible", "pg_type_is_visible",
+}
+
+func purposeOf(st *parse.Statement) purpose {
+	query := st.Node.GetSelectStmt()
+	if query == nil || len(st.Text) > maxUnaskedText || readsUsersTable(query) {
+		return realWork
+	}
+	var readsCatalog, works bool
+	st.Walk(func(node any) {
+		switch node := node.(type) {
+		case *pg.RangeVar:
+			readsCatalog, works = true, works || !system.IsCatalog(node.Schemaname, node.Relname)
+		case *pg.FuncCall:
+			name := strings.TrimPrefix(strings.Join(parse.Names(node.Funcname), "."), "pg_catalog.")
+			works = works || !slices.Contains(inquiryFunctions, name)
+		case *pg.IntoClause, *pg.WithClause:
+			works = true
+		}
+	})
+	switch {
+	case works:
+		return realWork
+	case readsCatalog:
+		return catalogLookup
+	}
+	return ping
+}
+
+// readsUsersTable spares most queries the walk of their tree.
+func readsUsersTable(query *pg.SelectStmt) bool {
+	return slices.ContainsFunc(query.FromClause, func(from *pg.Node) bool {
+		table := from.GetRangeVar()
+		return table != nil && !system.IsCatalog(table.Schemaname, table.Relname)
+	})
+}
+
+// purpose is that of the portal's statement, unless an EXECUTE gives it arguments, which may call anything.
+func (p *portal) purpose() purpose {
+	if p.argsBy != nil && len(p.argsBy.Node.GetExecuteStmt().GetParams()) > 0 {
+		return realWork
+	}
+	return p.prepared.statement.purpose
+}
