@@ -42,6 +42,8 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 					again += " --lasting"
 				} else if batch.Operator {
 					again += " --operator"
+				} else if batch.SQL {
+					again += " --sql"
 				}
 				return fmt.Errorf("a promise was broken; see how with `%s`", again)
 			}
@@ -58,6 +60,11 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 	// their runs. journal/simulator.md has the design, but only docs/testing.md has these.
 	flags.BoolVar(&batch.Lasting, "lasting", false, "leave faults in force, and require commits in spite of them")
 	flags.BoolVar(&batch.Operator, "operator", false, "abandon and remove nodes, and destroy each disk that the cluster says it can spare")
+	// One ordinary seed in four speaks SQL anyway. This is off since such seeds are slower, and seldom reach the cores' rarest
+	// paths. Give it after a change to sessions, the planner or reruns. See journal/simulated-sql.md.
+	flags.BoolVar(&batch.SQL, "sql", false, "have the clients of every seed speak SQL")
+	cmd.MarkFlagsMutuallyExclusive("sql", "lasting")
+	cmd.MarkFlagsMutuallyExclusive("sql", "operator")
 	// Off, since they run one seed and print much; for understanding a seed that has failed. See docs/testing.md.
 	flags.BoolVar(&trace, "trace", false, "run only the first seed, and print its faults, logs and transactions")
 	flags.BoolVar(&messages, "messages", false, "like --trace, with every message between nodes")

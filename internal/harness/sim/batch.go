@@ -22,6 +22,8 @@ type Batch struct {
 	MaxFailures int
 	// Lasting chooses the runs in which faults stay, and Operator those in which disks are given up.
 	Lasting, Operator bool
+	// SQL has the clients of every ordinary run speak SQL.
+	SQL bool
 }
 
 // RunSeed runs one seed, as the batch would.
@@ -31,6 +33,9 @@ func (b Batch) RunSeed(seed uint64, trace Trace) Result {
 	}
 	if b.Operator {
 		return run(seed, trace, drawLastingShape, (*world).operatorStory)
+	}
+	if b.SQL {
+		return RunSQL(seed, trace)
 	}
 	return Run(seed, trace)
 }

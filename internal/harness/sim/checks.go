@@ -30,10 +30,14 @@ func (w *world) judge() {
 	j := &judge{world: w, model: newModel(&w.record), commits: map[*operation]*accepted{}}
 	w.reached["an accepted commit was void"] += len(w.record.accepted) - len(j.order)
 	w.reached["a transaction committed"] += len(j.order)
-	for _, check := range [...]func(){
+	checks := []func(){
 		j.checkOnce, j.checkSaved, j.checkErrors, j.checkOrder, j.checkLostUpdates, j.checkFresh,
 		j.checkStaleness, j.checkClean, j.checkSerial, j.checkNames, j.checkChanges,
-	} {
+	}
+	if w.sqlShape != nil {
+		checks = []func(){j.checkSaved, j.checkLostUpdates, j.checkSQL, j.checkErrors, j.checkOrder, j.checkFresh, j.checkStaleness, j.checkNames, j.checkChanges}
+	}
+	for _, check := range checks {
 		if w.violation == nil {
 			check()
 		}
@@ -78,7 +82,7 @@ func (c *client) checkDurable(op *operation) {
 			c.fail("durable", "%v read a write of transaction %d, which two sites have not synced", op, id)
 		}
 	}
-	if op.Commit != 0 && op.Name == "" && bits.OnesCount8(op.synced) < 2 {
+	if op.Commit != 0 && op.Name == "" && op.sql == nil && bits.OnesCount8(op.synced) < 2 {
 		c.fail("durable", "%v was acknowledged before two sites had synced it", op)
 	}
 }
@@ -184,8 +188,12 @@ func (j *judge) checkClean() {
 func (j *judge) checkLostUpdates() {
 	for _, c := range j.order {
 		for _, w := range c.Writes {
+			if j.sqlShape != nil && w.Key.Table() < keys.FirstUserTable {
+				continue
+			}
 			before := j.get(w.Key, c.Timestamp-1)
-			if before.at > c.Start || (w.Op == keys.Insert) != (before.value == nil) {
+			unseen := j.sqlShape != nil && !isRow(w) // An index entry may be written without a look.
+			if before.at > c.Start || (w.Op == keys.Insert) != (before.value == nil) && !unseen {
 				j.fail("no lost update", "the commit at %s, which started at %s, made an %v of %x over the version of %s",
 					stamp(c.Timestamp), stamp(c.Start), w.Op, w.Key, stamp(before.at))
 			}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"runtime/debug"
@@ -11,6 +12,7 @@ import (
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )
 
@@ -21,6 +23,9 @@ type client struct {
 	resume  func()
 	yield   func(struct{}) bool
 	stop    func()
+	// abandon, if not nil, cancels its SQL session. stopped says that its process has died.
+	abandon func()
+	stopped bool
 	// watched, if not nil, is what it waits for, where that sends no word: see stir.
 	watched func() bool
 	// busy is its last operation, and reading says that its last call was for rows or changes.
@@ -30,8 +35,18 @@ type client struct {
 	followed clock.Timestamp
 }
 
-// hangUp unwinds a client whose process has died.
-type hangUp struct{}
+var errHungUp = errors.New("the process has died")
+
+// hangUp unwinds a client whose process has died. Where SQL catches that, it takes it for an error and not for a bug.
+func hangUp() { fail.Raise(errHungUp) }
+
+// kill ends the coroutine of a client whose process has died.
+func (c *client) kill() {
+	if c.stopped = true; c.abandon != nil {
+		c.abandon()
+	}
+	c.stop()
+}
 
 // spawn starts a client that runs body.
 func (p *process) spawn(body func(*client)) {
@@ -47,14 +62,20 @@ func (p *process) launch(body func(*client)) {
 	c := &client{process: p}
 	next, stop := iter.Pull(func(yield func(struct{}) bool) {
 		defer func() {
-			if failure := recover(); failure != nil && failure != (hangUp{}) {
+			if failure := recover(); failure != nil && !c.stopped {
 				p.fail("panic", "%v\n%s", failure, debug.Stack())
 			}
 		}()
 		c.yield = yield
 		body(c)
+		c.watched = nil
 	})
-	c.stop, c.resume = stop, func() {
+	c.stop = func() {
+		p.current = c
+		stop()
+		p.current = nil
+	}
+	c.resume = func() {
 		p.current = c
 		next()
 		p.current = nil
@@ -67,7 +88,7 @@ func (p *process) launch(body func(*client)) {
 func (c *client) wait(until func() bool) {
 	for !until() {
 		if !c.yield(struct{}{}) {
-			panic(hangUp{})
+			hangUp()
 		}
 	}
 }
@@ -108,6 +129,10 @@ func (p *parker) Park(ctx context.Context) bool {
 
 // work sends transactions until the run is over.
 func (c *client) work() {
+	if c.sql != nil {
+		c.workInSQL()
+		return
+	}
 	for c.sleep(c.between(0, 2*c.think)); !c.resting; c.sleep(c.between(0, 2*c.think)) {
 		switch kind := c.rand.IntN(100); {
 		case kind < 3:

@@ -208,7 +208,7 @@ func largeCommit(w *world, target []*machine, _ time.Duration) func() {
 	if p := target[0].process; p != nil && w.nemesis.largeCommits < most {
 		w.nemesis.largeCommits++
 		p.spawn(func(c *client) {
-			if c.send(request{steps: []step{{kind: ballast}, {kind: sign}}}).err == nil {
+			if c.sql != nil && c.connect().commitBallast() || c.sql == nil && c.send(request{steps: []step{{kind: ballast}, {kind: sign}}}).err == nil {
 				c.reach("a large commit was acknowledged")
 			}
 		})

@@ -72,9 +72,9 @@ func (p *program) firstLocks() func(txn.Tx) error {
 func takeTurn(card uint8) []step { return []step{{kind: lock, row: card}, {add, card, 3}} }
 
 func (op *operation) takesTurn() bool {
-	return op.interactive && slices.Equal(op.program.steps, takeTurn(op.program.steps[0].row))
+	return op.interactive && op.sql == nil && slices.Equal(op.program.steps, takeTurn(op.program.steps[0].row))
 }
 
 func (op *operation) mayWaitInLine() bool {
-	return op.interactive && slices.ContainsFunc(op.program.steps, step.locks)
+	return op.sql != nil || op.interactive && slices.ContainsFunc(op.program.steps, step.locks)
 }

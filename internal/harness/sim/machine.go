@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
@@ -113,7 +112,7 @@ func (m *machine) start() {
 		Env:        func(part actor.Part) actor.Env { return &p.loops[part] },
 		OpenEngine: func() (store.Engine, error) { return &m.disk.engine, nil },
 		Remnant:    m.disk.engine.remnant,
-		Reruns:     adjudicator.Reruns{Run: txn.NewRunner(rerun), Amend: amend, Compile: compileCounted},
+		Reruns:     p.reruns(),
 		NewParker:  func() txn.Parker { return &parker{client: m.current} },
 		Sched:      scheduler{p},
 		Measure:    p.measure,
@@ -144,7 +143,7 @@ func (m *machine) kill() {
 	m.tracef("%s is killed", m.id)
 	p.dead, m.process = true, nil
 	for _, c := range p.clients {
-		c.stop()
+		c.kill()
 	}
 	for _, jobs := range p.lanes {
 		if len(jobs) > 0 && m.now >= m.stuckUntil && !m.full {

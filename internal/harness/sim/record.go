@@ -35,13 +35,18 @@ type record struct {
 type accepted struct {
 	commitlog.Commit
 	epoch cluster.EpochNumber
+	// at is when it was logged.
+	at time.Duration
 }
 
 // operation is one try at a transaction, as its client saw it.
 type operation struct {
 	request
 	program
+	// sql is nil unless it is a transaction of SQL, which has no program.
+	sql  *dialogue
 	node cluster.NodeID
+	boot cluster.Boot
 	// follows is how many operations had ended when it began.
 	follows int
 	// asked is when its last statement was sent.
@@ -79,8 +84,12 @@ func (op *operation) code() pgerr.Code {
 }
 
 func (op *operation) String() string {
-	return fmt.Sprintf("transaction %d at %s (begun %.4f, %v, interactive %v, isolation %d, name %q, start %v, commit %v, attempts %d, error %v)",
+	text := fmt.Sprintf("transaction %d at %s (begun %.4f, %v, interactive %v, isolation %d, name %q, start %v, commit %v, attempts %d, error %v)",
 		op.id, op.node, op.began.Seconds(), op.program.steps, op.interactive, op.Isolation, op.Name, stamp(op.Start), stamp(op.Commit), op.Attempts, op.err)
+	if op.sql != nil {
+		text += op.sql.String()
+	}
+	return text
 }
 
 // stamp shows a timestamp as the time since the run began.
@@ -94,7 +103,7 @@ func stamp(ts clock.Timestamp) string {
 func (c *client) begin(r request) *operation {
 	op := &operation{
 		request: r, program: program{id: uint32(len(c.record.operations)), cards: uint8(c.cards), steps: r.steps},
-		node: c.id, follows: len(c.record.ended), began: c.now, asked: c.now,
+		node: c.id, boot: c.board.Self.Boot, follows: len(c.record.ended), began: c.now, asked: c.now,
 	}
 	c.record.operations, c.busy = append(c.record.operations, op), op
 	return op
@@ -102,7 +111,7 @@ func (c *client) begin(r request) *operation {
 
 func (c *client) end(op *operation, err error) *operation {
 	op.over, op.ended, op.err = true, c.now, err
-	if op.shown || op.outcome != nil || op.changes != nil {
+	if op.shown && op.sql == nil || op.outcome != nil || op.changes != nil {
 		op.Summary = c.session.Last()
 	}
 	c.record.ended = append(c.record.ended, op)
@@ -154,7 +163,7 @@ func (p *process) witness(part actor.Part, event any) {
 			p.fail("order", "%s logged an entry that cannot be decoded", p.id)
 		}
 		for _, c := range commits {
-			r.accepted = append(r.accepted, accepted{c, e.Name.Epoch})
+			r.accepted = append(r.accepted, accepted{c, e.Name.Epoch, p.now})
 		}
 	case *frontier.Advance:
 		// A node whose store is newer than its control file announces an old epoch, without moving.

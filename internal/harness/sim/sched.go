@@ -36,7 +36,7 @@ func (s scheduler) Wait(ctx context.Context, done <-chan struct{}) (received boo
 		c.watched = over
 		// A caller that has let go of a mutex for the wait cannot be unwound, so its context ends with its process.
 		if !c.yield(struct{}{}) && ctx.Err() == nil {
-			panic(hangUp{})
+			hangUp()
 		}
 	}
 	c.watched = nil

@@ -47,6 +47,8 @@ type shape struct {
 	calm bool
 	// busy has the nodes report the commits of a busy application, which a run could not afford to make.
 	busy bool
+	// sqlShape is nil unless the clients speak SQL.
+	*sqlShape
 }
 
 // plainShape is the default cluster with a node in each site, and no clients.

@@ -47,8 +47,18 @@ type Trace struct {
 	Messages bool
 }
 
-// Run runs one seed.
-func Run(seed uint64, trace Trace) Result { return run(seed, trace, drawShape, (*world).randomStory) }
+// Run runs one seed. The clients of every fourth speak SQL.
+func Run(seed uint64, trace Trace) Result {
+	if seed%4 == 3 {
+		return RunSQL(seed, trace)
+	}
+	return run(seed, trace, drawShape, (*world).randomStory)
+}
+
+// RunSQL runs one seed with clients that speak SQL.
+func RunSQL(seed uint64, trace Trace) Result {
+	return run(seed, trace, drawSQLShape, (*world).randomStory)
+}
 
 // RunLasting runs one seed with faults that stay, and requires commits in spite of them.
 func RunLasting(seed uint64, trace Trace) Result {
@@ -138,8 +148,11 @@ func (w *world) checkProgress() (missing string) {
 			if !begun[p] {
 				begun[p] = true
 				p.spawn(func(c *client) {
-					for c.send(request{steps: []step{{add, uint8(c.index), 3}}}).err != nil ||
-						c.send(request{steps: []step{{kind: audit}}, interactive: true}).err != nil {
+					succeeds := c.commitAndRead
+					if c.sql != nil {
+						succeeds = c.connect().commitAndRead
+					}
+					for !succeeds() {
 						c.sleep(100 * ms)
 					}
 					done[p] = true
@@ -152,6 +165,11 @@ func (w *world) checkProgress() (missing string) {
 		return missing == ""
 	})
 	return missing
+}
+
+func (c *client) commitAndRead() bool {
+	return c.send(request{steps: []step{{add, uint8(c.index), 3}}}).err == nil &&
+		c.send(request{steps: []step{{kind: audit}}, interactive: true}).err == nil
 }
 
 // incomplete names a member that does not serve or lacks some of its rows, if there is one.

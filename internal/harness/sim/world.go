@@ -31,6 +31,11 @@ type world struct {
 	current *client
 	// resting tells the clients to begin nothing new.
 	resting bool
+	// installed says that SQL's tables are there, and installer is the process that last tried to make them.
+	installed bool
+	installer *process
+	// requests counts the ids that SQL's clients have given their requests.
+	requests int
 
 	record  record
 	reached map[string]int

@@ -1,0 +1,292 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/session"
+	"tidewater/internal/txn"
+	"tidewater/internal/txn/txntest"
+)
+
+// drawn begins the name of a column, of a table or a result, whose values the model cannot repeat.
+const drawn = "drawn_"
+
+// sqlJudge walks the order with a model: one plain SQL engine, with no reruns, on a database in memory. A serializable
+// commit is run alone just before its place, and any other transaction at its snapshot. It must give the answers that
+// its client got, and write what the log has. So every write of a user's row must be some transaction's, and only once.
+type sqlJudge struct {
+	*judge
+	db     *txntest.Database
+	driver *driver
+	// applied counts the commits of the order that the model has.
+	applied int
+	// sequences are those that have been moved out of the cluster's way.
+	sequences map[string]bool
+	// kept has the drawn values of each commit that has any.
+	kept map[*accepted][]drawnValue
+}
+
+// trial is a transaction that is to be run on the model, as of a timestamp.
+type trial struct {
+	at clock.Timestamp
+	op *operation
+	// commit is the one that it claims. If its client never heard, that is only a guess.
+	commit *accepted
+	guess  bool
+}
+
+func (j *judge) checkSQL() {
+	s := &sqlJudge{judge: j, db: txntest.New(txntest.Options{}), sequences: map[string]bool{}, kept: map[*accepted][]drawnValue{}}
+	s.driver = newDriver(session.NewEngine(), s.db)
+	defer s.driver.session.Close()
+	explained := map[*accepted]bool{}
+	for _, t := range s.trials() {
+		if s.advance(t.at); j.violation != nil {
+			return
+		}
+		if t.guess && (explained[t.commit] || j.commits[t.op] != nil) {
+			continue
+		}
+		switch check, difference := s.try(t); {
+		case difference == "" && t.commit != nil:
+			explained[t.commit], j.commits[t.op] = true, t.commit
+			if t.guess {
+				j.reach("a commit whose client never heard was run on the model")
+			}
+		case difference != "" && !t.guess:
+			j.fail(check, "%v, run alone at %s, %s", t.op, stamp(t.at), difference)
+		}
+	}
+	for i := range j.order {
+		if c := &j.order[i]; !explained[c] && s.needsExplaining(c) {
+			j.fail("once", "no transaction whose fate is unknown explains the commit at %s", stamp(c.Timestamp))
+		}
+	}
+}
+
+// trials returns them in the order of their timestamps.
+func (s *sqlJudge) trials() (trials []trial) {
+	claimed, doubtful := map[*accepted]bool{}, []*operation(nil)
+	for _, op := range s.record.operations {
+		switch {
+		case op.sql == nil || op.sql.changesSchema:
+		case !op.over || op.code() == pgerr.CompletionUnknown:
+			doubtful = append(doubtful, op)
+		case op.Commit != 0:
+			c := &s.order[len(s.upTo(op.Commit))-1] // checkSaved has found it.
+			if claimed[c] {
+				s.fail("order", "%v has the commit of another", op)
+			}
+			claimed[c], trials = true, append(trials, trial{at: placeOf(op, c), op: op, commit: c})
+		case op.shown:
+			trials = append(trials, trial{at: op.Start, op: op})
+		}
+	}
+	for i := range s.order {
+		c := &s.order[i]
+		for _, op := range doubtful {
+			if !claimed[c] && s.needsExplaining(c) && op.boot == c.Origin && op.began <= c.at && (op.Name != "") == writesTable(c, keys.NameTable) {
+				trials = append(trials, trial{placeOf(op, c), op, c, true})
+			}
+		}
+	}
+	slices.SortStableFunc(trials, func(a, b trial) int { return cmp.Compare(a.at, b.at) })
+	return trials
+}
+
+func placeOf(op *operation, c *accepted) clock.Timestamp {
+	if op.Isolation == txn.RepeatableRead {
+		return c.Start
+	}
+	return c.Timestamp - 1
+}
+
+func writesTable(c *accepted, table keys.Table) bool {
+	return slices.ContainsFunc(c.Writes, func(w keys.Write) bool { return w.Key.Table() == table })
+}
+
+// needsExplaining is false of a schema change, and of a step that only fills an index. The audit reads those.
+func (s *sqlJudge) needsExplaining(c *accepted) bool {
+	return !writesTable(c, keys.CatalogTable) && slices.ContainsFunc(c.Writes, isRow)
+}
+
+func isRow(w keys.Write) bool {
+	return w.Key.Table() >= keys.FirstUserTable && w.Key.Table().Place() == 0
+}
+
+// advance gives the model the commits up to a timestamp. Its sequences are its own.
+func (s *sqlJudge) advance(to clock.Timestamp) {
+	for ; s.applied < len(s.order) && s.order[s.applied].Timestamp <= to; s.applied++ {
+		c := &s.order[s.applied]
+		s.db.Apply(slices.DeleteFunc(slices.Clone(c.Writes), func(w keys.Write) bool { return w.Key.Table() == keys.CounterTable }))
+		if writesTable(c, keys.SeriesTable) || writesTable(c, keys.CatalogTable) {
+			s.moveSequences()
+		}
+	}
+}
+
+// moveSequences has the model draw values that no row of the cluster has.
+func (s *sqlJudge) moveSequences() {
+	for _, row := range s.ask("SELECT oid FROM pg_class WHERE relkind = 'S'").rows {
+		if !s.sequences[row[0]] {
+			s.sequences[row[0]] = true
+			s.ask("SELECT setval(" + row[0] + "::oid::regclass, 1000000000)")
+		}
+	}
+}
+
+func (s *sqlJudge) ask(text string) result {
+	r := s.driver.request(simple, sql(text))[0]
+	if r.err != nil {
+		s.fail("model", "%s: %v", text, r)
+	}
+	return r
+}
+
+// stumble takes the place of a statement that met a mishap, so that the transaction fails there too.
+var stumble = sql("SELECT 1/0")
+
+// try runs a transaction on the model and takes it back. It returns how that differed, and the name of the check.
+func (s *sqlJudge) try(t trial) (check, difference string) {
+	mark := s.db.Mark()
+	for i, e := range t.op.sql.exchanges {
+		statements, got := e.statements, e.results
+		if t.guess && i == len(t.op.sql.exchanges)-1 {
+			got = nil
+		} else if n := len(got) - 1; isMishap(failure(got)) {
+			statements, got = append(slices.Clone(statements[:min(n, len(statements)-1)]), stumble), got[:n]
+		}
+		want := s.driver.request(min(e.protocol, unnamed), statements...)
+		for k := range got {
+			if difference == "" && (k >= len(want) || !sameResult(got[k], want[k], t.op.sql.onlyReads())) {
+				check, difference = "clean", fmt.Sprintf("answers %v with %.2000s", statements, fmt.Sprint(want))
+			}
+		}
+		if isMishap(failure(e.results)) && !t.guess && i == len(t.op.sql.exchanges)-1 {
+			break
+		}
+	}
+	if s.driver.status != 'I' {
+		s.driver.request(simple, sql("ROLLBACK"))
+	}
+	wants := s.db.Undo(mark)
+	switch {
+	case difference != "":
+		return check, difference
+	case t.commit == nil && len(wants) > 0:
+		return "saved", fmt.Sprintf("writes %v, which the order lacks", s.rowsOf(wants))
+	case t.commit == nil:
+		return "", ""
+	}
+	return "serial", s.compareWrites(t.commit, wants)
+}
+
+// onlyReads reports whether it is a dump, whose drawn values are all in the model's rows.
+func (d *dialogue) onlyReads() bool {
+	return strings.HasPrefix(d.exchanges[0].statements[0].text, "TABLE ")
+}
+
+func sameResult(got, want result, evenDrawn bool) bool {
+	if got.err != nil || want.err != nil {
+		// A detail can show a row with drawn values, and how many rows come before an error is not promised.
+		return got.err != nil && want.err != nil && got.err.Code == want.err.Code && got.err.Message == want.err.Message
+	}
+	return got.tag == want.tag && slices.Equal(got.columns, want.columns) && slices.EqualFunc(got.rows, want.rows, func(a, b []string) bool {
+		for i, column := range got.columns {
+			if a[i] != b[i] && (evenDrawn || !strings.HasPrefix(column, drawn)) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// compareWrites wants the same bytes. Where a table has drawn columns, it wants the same rows but for those,
+// and as many entries in each index.
+func (s *sqlJudge) compareWrites(c *accepted, wants []keys.Write) (difference string) {
+	got, want := byFamily(c.Writes), byFamily(wants)
+	if !slices.Equal(slices.Sorted(maps.Keys(got)), slices.Sorted(maps.Keys(want))) {
+		return fmt.Sprintf("writes\n%v\nand the log has\n%v", s.rowsOf(wants), s.rowsOf(c.Writes))
+	}
+	var kept []drawnValue
+	for _, family := range slices.Sorted(maps.Keys(got)) {
+		got, want := got[family], want[family]
+		if slices.EqualFunc(got, want, sameWrite) {
+			continue
+		}
+		gotRows, wantRows := s.rowsOf(got), s.rowsOf(want)
+		values := hideDrawn(gotRows)
+		hideDrawn(wantRows)
+		if len(values) == 0 || !slices.EqualFunc(got, want, sameKind) || fmt.Sprint(gotRows) != fmt.Sprint(wantRows) {
+			return fmt.Sprintf("writes\n%v\n%.80x\nand the log has\n%v\n%.80x", wantRows, want, gotRows, got)
+		}
+		kept = append(kept, values...)
+	}
+	s.kept[c] = kept
+	return ""
+}
+
+func sameKind(a, b keys.Write) bool { return a.Key.Table() == b.Key.Table() && a.Op == b.Op }
+func sameWrite(a, b keys.Write) bool {
+	return a.Op == b.Op && bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value)
+}
+
+// byFamily returns the writes to each of the users' tables and its indexes, sorted.
+func byFamily(writes []keys.Write) map[keys.Table][]keys.Write {
+	families := map[keys.Table][]keys.Write{}
+	for _, w := range slices.SortedFunc(slices.Values(writes), func(a, b keys.Write) int {
+		return cmp.Or(cmp.Compare(a.Key.Table(), b.Key.Table()), cmp.Compare(a.Op, b.Op), compareColumns(a.Key, b.Key))
+	}) {
+		if table := w.Key.Table(); table >= keys.FirstUserTable {
+			families[table.Family()] = append(families[table.Family()], w)
+		}
+	}
+	return families
+}
+
+// writtenRow is a write as the change feed shows it. A deleted row has only its key.
+type writtenRow struct {
+	table, op string
+	columns   map[string]any
+}
+
+func (s *sqlJudge) rowsOf(writes []keys.Write) (rows []writtenRow) {
+	mark := s.db.Mark()
+	s.db.Apply(slices.DeleteFunc(slices.Clone(writes), func(w keys.Write) bool { return w.Key.Table() < keys.FirstUserTable }))
+	defer s.db.Undo(mark)
+	for _, r := range s.ask(fmt.Sprintf("SELECT table_name, op, coalesce(new_row, key) FROM tidewater.changes(%d, 1)", mark)).rows {
+		row, decoder := writtenRow{table: r[0], op: r[1]}, json.NewDecoder(strings.NewReader(r[2]))
+		decoder.UseNumber()
+		if err := decoder.Decode(&row.columns); err != nil {
+			s.fail("model", "the change feed shows %s: %v", r[2], err)
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// drawnValue is a value that a commit inserted in a drawn column.
+type drawnValue struct{ table, column, value string }
+
+// hideDrawn takes the drawn columns out of rows, and sorts those by the rest.
+func hideDrawn(rows []writtenRow) (values []drawnValue) {
+	for _, row := range rows {
+		for _, column := range slices.Sorted(maps.Keys(row.columns)) {
+			if strings.HasPrefix(column, drawn) {
+				values = append(values, drawnValue{row.table, column, fmt.Sprint(row.columns[column])})
+				delete(row.columns, column)
+			}
+		}
+	}
+	slices.SortFunc(rows, func(a, b writtenRow) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
+	return values
+}

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/sql/filter"
+	"tidewater/internal/sql/session"
+	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
+)
+
+// attempts is where and by what a run's attempts are made. Whichever it is, the model makes them in one plain way,
+// so a new engine or placement needs only a constant here, and its case in reruns.
+type attempts uint8
+
+const (
+	asANodeDoes attempts = iota
+	// neverAmended runs every loser again, and onlyAtGateways does that at its gateway.
+	neverAmended
+	onlyAtGateways
+)
+
+var allAttempts = []attempts{asANodeDoes, asANodeDoes, asANodeDoes, neverAmended, onlyAtGateways}
+
+// reruns gives a process its SQL engine, if it is to have one, and returns what its adjudicator runs requests with.
+// There is no watchdog, which goes by the clock: reruns are bounded by their count of work alone.
+func (p *process) reruns() adjudicator.Reruns {
+	if p.sqlShape == nil {
+		return adjudicator.Reruns{Run: txn.NewRunner(rerun), Amend: amend, Compile: compileCounted}
+	}
+	p.sql = session.NewEngineIn(scheduler{p})
+	p.sql.NameNode(string(p.id))
+	r := adjudicator.Reruns{Run: txn.NewRunner(p.sql.NewRerun()), Amend: types.Amend, Compile: filter.CompileCounted}
+	switch p.attempts {
+	case neverAmended:
+		r.Amend = func(_, _, _, _, _ []byte) ([]byte, keys.Parts, bool) { return nil, keys.Whole, false }
+	case onlyAtGateways:
+		r.Run = func(adjudicator.Source, []byte, adjudicator.Allowance) adjudicator.Result {
+			return adjudicator.Result{Ending: adjudicator.NeedsGateway}
+		}
+	}
+	return r
+}
