@@ -67,9 +67,9 @@ func readsUsersTable(query *pg.SelectStmt) bool {
 	})
 }
 
-// purpose is that of the portal's statement, unless an EXECUTE gives it arguments, which may call anything.
+// purpose is that of the portal's statement, unless the arguments of an EXECUTE do real work.
 func (p *portal) purpose() purpose {
-	if p.argsBy != nil && len(p.argsBy.Node.GetExecuteStmt().GetParams()) > 0 {
+	if p.argsBy != nil && p.argsBy.purpose == realWork {
 		return realWork
 	}
 	return p.prepared.statement.purpose
