@@ -123,6 +123,9 @@ func (l *Lab) Close() error { return l.board.Close() }
 // Destroy kills the nodes, deletes the lab's folder and closes l.
 func (l *Lab) Destroy() error { return errors.Join(l.Kill(All), os.RemoveAll(l.dir), l.Close()) }
 
+// Install has the nodes that are started from now on run another program. No node may be starting meanwhile.
+func (l *Lab) Install(binary string) { l.launch.Binary = binary }
+
 // Dir returns the absolute path of the lab's folder.
 func (l *Lab) Dir() string { return l.dir }
 

@@ -29,6 +29,32 @@ const (
 // one from the options; otherwise only their Launch counts. A lab that was down comes up without the
 // faults that Heal ends.
 func Up(ctx context.Context, dir string, o Options) (*Lab, error) {
+	l, err := Prepare(dir, o)
+	if err != nil {
+		return nil, err
+	}
+
+	wasDown := !slices.ContainsFunc(l.Nodes, Node.Running)
+	if wasDown {
+		err = l.Heal()
+	}
+	if err == nil {
+		err = errors.Join(l.Resume(All), l.Start(All))
+	}
+	if err == nil {
+		err = l.Wait(ctx, All)
+	}
+	if err != nil {
+		if wasDown {
+			err = errors.Join(err, l.Kill(All))
+		}
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}
+
+// Prepare opens the lab in dir, which it first makes from the options if there is none. It starts no node.
+func Prepare(dir string, o Options) (*Lab, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
@@ -53,23 +79,6 @@ func Up(ctx context.Context, dir string, o Options) (*Lab, error) {
 		return nil, err
 	}
 	l.launch = o.Launch
-
-	wasDown := !slices.ContainsFunc(l.Nodes, Node.Running)
-	if wasDown {
-		err = l.Heal()
-	}
-	if err == nil {
-		err = errors.Join(l.Resume(All), l.Start(All))
-	}
-	if err == nil {
-		err = l.Wait(ctx, All)
-	}
-	if err != nil {
-		if wasDown {
-			err = errors.Join(err, l.Kill(All))
-		}
-		return nil, errors.Join(err, l.Close())
-	}
 	return l, nil
 }
 

@@ -36,19 +36,24 @@ func format4(t *testing.T, without ...string) string {
 }
 
 func assemble(t *testing.T, dir string) (*Cores, *cluster.Board, error) {
+	cores, board, err := assembleOn(t, vfs.Default, dir)
+	if err == nil {
+		t.Cleanup(func() { cores.close() })
+	}
+	return cores, board, err
+}
+
+func assembleOn(t *testing.T, fs vfs.FS, dir string) (*Cores, *cluster.Board, error) {
 	settings, source := config.Defaults(), clock.System()
 	settings.Nodes = []config.Node{{Name: "east-1", Site: "east"}, {Name: "central-1", Site: "central"}, {Name: "west-1", Site: "west"}}
 	board := cluster.NewBoard(cluster.Process{Node: "west-1", Boot: 1}, source)
 	cores, err := Assemble(Parts{
-		Settings: settings, Board: board, Clock: source, FS: vfs.Default, Dir: dir, NewParker: txn.NewParker,
+		Settings: settings, Board: board, Clock: source, FS: fs, Dir: dir, NewParker: txn.NewParker,
 		Env: func(actor.Part) actor.Env { return actortest.NewEnv(t) },
 		OpenEngine: func() (store.Engine, error) {
-			return store.OpenPebble(vfs.Default, filepath.Join(dir, "store"), 1<<20, slog.New(slog.DiscardHandler))
+			return store.OpenPebble(fs, filepath.Join(dir, "store"), 1<<20, slog.New(slog.DiscardHandler))
 		},
 	})
-	if err == nil {
-		t.Cleanup(func() { cores.close() })
-	}
 	return cores, board, err
 }
 

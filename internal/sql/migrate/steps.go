@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/txn"
 )
 
@@ -44,4 +45,5 @@ var steps = []step{
 			ddl.Distrust(s)
 		}
 	}},
+	{to: wire.Format9, name: "give the watermark two slots", files: commitlog.MigrateWatermark},
 }

@@ -46,10 +46,7 @@ type Logs struct {
 func Open(env actor.Env, board *cluster.Board, disk Disk, retention Retention) (*Logs, error) {
 	l := &Logs{env: env, board: board, disk: disk, retention: retention, epoch: &cluster.Epoch{}}
 	l.disk.logs, l.restoring.exhausted = l, map[hole][]cluster.Process{}
-	err := migrateWatermark(disk)
-	if err != nil {
-		return nil, err
-	}
+	var err error
 	if l.watermark, err = loadWatermark(disk); err != nil {
 		return nil, err
 	}

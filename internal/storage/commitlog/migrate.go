@@ -11,10 +11,7 @@ import (
 // In formats 7 and 8 the file is one record, with no slotMagic before it. Earlier formats have no such file.
 // A damaged file is left as it is, and counts as damaged in any format.
 func MigrateWatermark(fs vfs.FS, dataDir string) error {
-	return migrateWatermark(Disk{FS: fs, Dir: fs.PathJoin(dataDir, Folder)})
-}
-
-func migrateWatermark(disk Disk) error {
+	disk := Disk{FS: fs, Dir: fs.PathJoin(dataDir, Folder)}
 	data, err := readWatermark(disk)
 	if err != nil {
 		return err

@@ -54,6 +54,20 @@ func Up(t testing.TB, o lab.Options) *lab.Lab {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return watch(t, l)
+}
+
+// Prepare is Up, but leaves it to the test to start the nodes.
+func Prepare(t testing.TB, o lab.Options) *lab.Lab {
+	t.Helper()
+	l, err := lab.Prepare(t.TempDir(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return watch(t, l)
+}
+
+func watch(t testing.TB, l *lab.Lab) *lab.Lab {
 	t.Logf("lab seed %d", l.Seed)
 	t.Cleanup(func() {
 		for _, n := range l.Nodes {
