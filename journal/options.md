@@ -19,3 +19,12 @@ A group is harmless at any value, or is held at its initial one. A test sets eac
 - *`RAISE DEBUG`* was dropped where it was raised. To send it always would fill the answers of functions that raise it in a loop, so a request says whether anybody wants it.
 - *A wrong guess:* that listing every parameter is harmless. `pg_dump` calls `set_config` from a query on `pg_settings` if it finds `restrict_nonsystem_relation_kind` there,
   and Tidewater refuses that form. That one stays unknown, as it is in PostgreSQL 15.0.
+
+## Clauses
+
+Reading the grammar against the code finds an ignored clause once. `TestNoClauseIsIgnored` finds the next one: it type-checks the SQL engine, and lists each field of the
+parser's nodes that is never selected. At first that gave 130 fields. Most are filled in only by PostgreSQL's later stages, and 17 were clauses that a client can write,
+among them tablespaces, access methods, storage parameters and the options of `VACUUM`. What stays unread is in `test/lint/unread-syntax.txt`, with its reason.
+
+The test cannot see a field that one statement reads and another does not, nor a name in a list of options. Those were found by reading: `WITH` on a key, `INCLUDE` on a primary key,
+`NOT DEFERRABLE INITIALLY DEFERRED`, `RETURNS` beside `OUT`, `EXPLAIN (ANALYZE 'TRUE')`, and any operator class whose name ends in `_ops`. Lists of options now go through `option.Set`, which refuses a name that it lacks.

@@ -229,6 +229,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [The copy of a template trusted an index that had been set aside](template-trusts-a-stale-index.md) |
 | wrong answer | [A trigger named `Archive` found the children already deleted](trigger-fires-after-the-cascade.md) |
 | wrong answer | [A BEFORE UPDATE OF trigger of a generated column did not fire](trigger-of-a-generated-column-does-not-fire.md) |
+| wrong answer | [`TRUNCATE` beside a deferred foreign key was refused for the wrong table](truncate-beside-deferred-key.md) |
 | wrong answer | [A disk that came back with another epoch of the same number served rows that no other site had](twin-epochs-are-not-told-apart.md) |
 | wrong answer | [JDBC's lookup of a type took a statement's name, whose outcome was then true although it had failed](type-lookup-takes-the-name.md) |
 | wrong answer | [A transaction committed, or moved its snapshot, past a column that was changed and changed back](undone-change-passes.md) |

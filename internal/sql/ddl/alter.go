@@ -35,7 +35,9 @@ func (c *Change) alterTable(n *pg.AlterTableStmt) string {
 	o, found := c.ownRelation(n.Relation, kind, n.MissingOk)
 	switch {
 	case found && o.Kind == "table":
-		c.alterInPasses(c.table(n.Relation), n.Cmds)
+		t := c.table(n.Relation)
+		c.requireNotInUse(t, "ALTER TABLE")
+		c.alterInPasses(t, n.Cmds)
 	case found:
 		for cmd := range paced(c, n.Cmds) {
 			c.alterRelation(o, cmd.GetAlterTableCmd())
@@ -237,8 +239,10 @@ func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 			fail.With(parse.SyntaxError, "column %q of relation %q is an identity column", cmd.Name, t.Name)
 		}
 		t.Columns[i].NotNull = false
-	case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions, pg.AlterTableType_AT_SetStatistics:
 	default:
+		if alterStorage(t, cmd) {
+			break
+		}
 		var words strings.Builder
 		for _, r := range strings.TrimPrefix(cmd.Subtype.String(), "AT_") {
 			if r < 'a' {
@@ -300,6 +304,7 @@ func (c *Change) dropConstraint(t *catalog.Table, cmd *pg.AlterTableCmd) {
 	case t.KeyName == cmd.Name:
 		t.Key, t.KeyName, t.KeyOID, c.gone = nil, "", 0, append(c.gone, cmd.Name)
 	case t.ForeignKey(cmd.Name) != nil:
+		c.requireNotInUse(c.Catalog.TableByOID(t.ForeignKey(cmd.Name).Parent), "ALTER TABLE")
 		c.dropForeignKey(t, t.ForeignKey(cmd.Name))
 	case t.Trigger(cmd.Name) != nil && t.Trigger(cmd.Name).Constraint:
 		c.dropTrigger(t, t.Trigger(cmd.Name))

@@ -22,7 +22,6 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd, postpon
 		c.skip("42701", "column %q of relation %q already exists", def.Colname, t.Name)
 		return work
 	}
-	c.requireNoEvents(t, "ALTER TABLE")
 	oldChecks, oldIndexes, oldKeys := slices.Clone(t.Checks), len(t.Indexes), len(t.ForeignKeys)
 	c.followColumns(t.Object(), func() {
 		constraints := c.addColumn(t, def)

@@ -45,13 +45,9 @@ func isTemplate(name string) bool { return name == "template0" || name == "templ
 func (c *Change) createDatabase(n *pg.CreatedbStmt) string {
 	c.claimDatabase(n.Dbname)
 	d := catalog.NewDatabase(c.Catalog.NewOID(), n.Dbname, c.run.User)
-	given := map[string]bool{}
+	requireDistinct(n.Options)
 	for _, option := range n.Options {
 		def := option.GetDefElem()
-		if given[def.Defname] {
-			fail.With(parse.SyntaxError, "conflicting or redundant options")
-		}
-		given[def.Defname] = true
 		if template := def.Arg.GetString_().GetSval(); def.Defname != "template" {
 			c.applyDatabaseOption(d, def)
 		} else if def.Arg != nil && !isTemplate(template) {
@@ -85,7 +81,7 @@ func (c *Change) applyDatabaseOption(d *catalog.Database, option *pg.DefElem) {
 	case "tablespace":
 		usual = value == "pg_default"
 	case "strategy":
-		usual = true
+		usual = plain == "wal_log" || plain == "file_copy"
 	case "connection_limit":
 		usual = option.Arg.GetInteger().GetIval() == -1
 	case "is_template":

@@ -290,6 +290,17 @@ func (c *Change) renewIndex(t *catalog.Table, index *catalog.Index) {
 	}
 }
 
+// requireDistinct refuses options of which one would undo another.
+func requireDistinct(options []*pg.Node) {
+	given := map[string]bool{}
+	for _, n := range options {
+		if given[n.GetDefElem().Defname] {
+			fail.With(parse.SyntaxError, "conflicting or redundant options")
+		}
+		given[n.GetDefElem().Defname] = true
+	}
+}
+
 func objectName(kind pg.ObjectType) string {
 	return strings.ReplaceAll(strings.TrimPrefix(kind.String(), "OBJECT_"), "_", " ")
 }
@@ -327,6 +338,7 @@ func (c *Change) drop(n *pg.DropStmt) string {
 }
 
 func (c *Change) dropTable(t *catalog.Table) {
+	c.requireNotInUse(t, "DROP TABLE")
 	c.cancelSuccessor(t)
 	c.retire(t)
 	c.Catalog.Tables, c.gone = without(c.Catalog.Tables, t), append(c.gone, t.Name)

@@ -13,6 +13,7 @@ import (
 
 func (c *Change) alterDefaultPrivileges(n *pg.AlterDefaultPrivilegesStmt) string {
 	owners, schemas := []string{c.run.User}, []string{""}
+	requireDistinct(n.Options)
 	for _, option := range n.Options {
 		items := option.GetDefElem().Arg.GetList().Items
 		if option.GetDefElem().Defname == "schemas" {

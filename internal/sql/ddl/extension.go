@@ -34,9 +34,13 @@ func (c *Change) createExtension(n *pg.CreateExtensionStmt) string {
 		fail.With(plan.InsufficientPrivilege, "permission denied to create extension %q", n.Extname)
 	}
 	name := []string{n.Extname}
+	requireDistinct(n.Options)
 	for _, option := range n.Options {
-		if def := option.GetDefElem(); def.Defname == "schema" {
+		switch def := option.GetDefElem(); def.Defname { // CASCADE has nothing to do, since none needs another.
+		case "schema":
 			name = []string{def.Arg.GetString_().GetSval(), n.Extname}
+		case "new_version":
+			requireVersion(n.Extname, def)
 		}
 	}
 	e := &catalog.Extension{Namespace: c.namespaceForName(name), OID: c.Catalog.NewOID(), Name: n.Extname, Owner: c.run.User, Comment: known.Comment}
@@ -50,6 +54,12 @@ func (c *Change) createExtension(n *pg.CreateExtensionStmt) string {
 		c.Catalog.Functions[len(c.Catalog.Functions)-1].Extension = e.OID
 	}
 	return "CREATE EXTENSION"
+}
+
+func requireVersion(extension string, version *pg.DefElem) {
+	if has, wanted := catalog.KnownExtensions[extension].Version, version.Arg.GetString_().GetSval(); wanted != has {
+		fail.With(invalidValue, "extension %q has no version %q, only %s", extension, wanted, has)
+	}
 }
 
 // dropExtensionNamed returns an error only if there is no such extension.

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
-	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
@@ -27,17 +27,19 @@ func deferralOf(deferrable, initiallyDeferred bool) catalog.Deferral {
 	return catalog.NotDeferrable
 }
 
-// applyAttribute applies DEFERRABLE or its kin to the constraint of a column that it follows.
-func applyAttribute(constraints []*pg.Constraint, attribute pg.ConstrType) {
+func isAttribute(kind pg.ConstrType) bool { return strings.HasPrefix(kind.String(), "CONSTR_ATTR_") }
+
+// applyAttributes applies DEFERRABLE and its kin to the constraint of a column that they follow.
+func applyAttributes(constraints []*pg.Constraint, attributes []pg.ConstrType) {
 	deferrable := []pg.ConstrType{pg.ConstrType_CONSTR_PRIMARY, pg.ConstrType_CONSTR_UNIQUE, pg.ConstrType_CONSTR_FOREIGN}
 	if len(constraints) == 0 || !slices.Contains(deferrable, constraints[len(constraints)-1].Contype) {
 		fail.With(parse.SyntaxError, "misplaced DEFERRABLE or INITIALLY clause")
 	}
-	switch k := constraints[len(constraints)-1]; attribute {
-	case pg.ConstrType_CONSTR_ATTR_DEFERRABLE:
-		k.Deferrable = true
-	case pg.ConstrType_CONSTR_ATTR_DEFERRED:
-		k.Initdeferred = true
+	has := func(attribute pg.ConstrType) bool { return slices.Contains(attributes, attribute) }
+	k := constraints[len(constraints)-1]
+	k.Deferrable, k.Initdeferred = has(pg.ConstrType_CONSTR_ATTR_DEFERRABLE), has(pg.ConstrType_CONSTR_ATTR_DEFERRED)
+	if len(attributes) > 2 || has(pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE) && (k.Deferrable || k.Initdeferred) || has(pg.ConstrType_CONSTR_ATTR_IMMEDIATE) && k.Initdeferred {
+		fail.With(parse.SyntaxError, "conflicting DEFERRABLE or INITIALLY clauses")
 	}
 }
 
@@ -208,28 +210,4 @@ func (c *Change) alterConstraint(t *catalog.Table, k *pg.Constraint) {
 		fail.With(wrongKind, "constraint %q of relation %q is not a foreign key constraint", k.Conname, t.Name)
 	}
 	key.Deferral = deferralOf(k.Deferrable, k.Initdeferred)
-}
-
-// requireNothingDeferred comes before a change that the deferred checks of a table could not follow.
-func (c *Change) requireNothingDeferred(t *catalog.Table, action string) {
-	c.refuseDeferred(t, action, func(d exec.Deferred) bool { return slices.Contains(d.Tables[:], t.OID) })
-}
-
-// requireNoEvents is requireNothingDeferred for only what the table's own rows have caused.
-func (c *Change) requireNoEvents(t *catalog.Table, action string) {
-	c.refuseDeferred(t, action, func(d exec.Deferred) bool {
-		if d.OfParent {
-			return d.Tables[1] == t.OID
-		}
-		return d.Tables[0] == t.OID
-	})
-}
-
-func (c *Change) refuseDeferred(t *catalog.Table, action string, concerns func(exec.Deferred) bool) {
-	for checks := c.run.Pending().Checks; checks != nil; checks = checks.Tail {
-		c.run.Tick()
-		if concerns(checks.Head) {
-			fail.With("55006", "cannot %s %q because it has pending trigger events", action, t.Name)
-		}
-	}
 }

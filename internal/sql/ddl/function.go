@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -10,6 +11,7 @@ import (
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
@@ -87,7 +89,11 @@ func (c *Change) bindBody(def *catalog.Function, value *pg.Node) {
 	def.Bound = true
 }
 
-// ApplyOptions sets what the options of CREATE FUNCTION or DO say. Hints to a planner are ignored.
+// plannerHints are checked and forgotten. Tidewater has no costs, runs no query in parallel, and takes no function to be leakproof.
+var plannerHints = option.Set{"parallel": option.Enum("safe", "restricted", "unsafe"), "leakproof": option.Bool}.
+	Add(option.Real(math.SmallestNonzeroFloat32, math.MaxFloat32), "cost", "rows")
+
+// ApplyOptions sets what the options of CREATE FUNCTION or DO say.
 func ApplyOptions(def *catalog.Function, options []*pg.Node, schema *plan.Schema) {
 	given := map[string]bool{"as": def.Body != ""}
 	for _, n := range options {
@@ -96,7 +102,11 @@ func ApplyOptions(def *catalog.Function, options []*pg.Node, schema *plan.Schema
 		} else {
 			given[name] = name != "set"
 		}
-		switch option := n.GetDefElem(); option.Defname {
+		option := n.GetDefElem()
+		if def.Procedure && !slices.Contains([]string{"as", "language", "security", "set"}, option.Defname) {
+			fail.With(invalidDefinition, "invalid attribute in procedure definition")
+		}
+		switch option.Defname {
 		case "as":
 			def.Body = option.Arg.GetString_().GetSval()
 			if option.Arg.GetList() != nil {
@@ -111,6 +121,7 @@ func ApplyOptions(def *catalog.Function, options []*pg.Node, schema *plan.Schema
 		case "security":
 			def.SecurityDefiner = option.Arg.GetBoolean().GetBoolval()
 		case "cost", "rows", "parallel", "leakproof":
+			plannerHints.Read([]*pg.Node{n}, invalidValue)
 		case "set":
 			def.SearchPath = searchPathOption(option.Arg.GetVariableSetStmt(), schema)
 		default:
@@ -202,6 +213,7 @@ func (c *Change) returnType(def *catalog.Function, written *pg.TypeName) {
 	def.Set = written.GetSetof()
 	switch parts := parse.Names(written.GetNames()); {
 	case def.Outputs:
+		c.requireResultOfOutputs(def, written)
 	case def.Procedure:
 		def.Results = []catalog.Param{{Type: types.Void}}
 	case written == nil:
@@ -221,6 +233,20 @@ func (c *Change) returnType(def *catalog.Function, written *pg.TypeName) {
 	}
 	if len(def.Results) == 0 {
 		fail.Unsupported("a function that returns no columns")
+	}
+}
+
+// requireResultOfOutputs refuses a RETURNS that says otherwise than the OUT parameters do.
+func (c *Change) requireResultOfOutputs(def *catalog.Function, written *pg.TypeName) {
+	if written == nil || def.ReturnsTable {
+		return
+	}
+	want := types.Record
+	if len(def.Results) == 1 {
+		want = def.Results[0].Type
+	}
+	if parts := parse.Names(written.Names); parts[len(parts)-1] == "record" != (want == types.Record) || want != types.Record && c.typeOf(written).Base() != want {
+		fail.With(invalidDefinition, "function result type must be %s because of OUT parameters", want)
 	}
 }
 

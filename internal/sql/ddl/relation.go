@@ -56,7 +56,13 @@ func (c *Change) alterRelation(o catalog.Object, cmd *pg.AlterTableCmd) {
 	case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions:
 		if v := c.Catalog.View(*o.In, o.Name); v != nil {
 			applyViewOptions(v, cmd.Def.GetList().Items, cmd.Subtype == pg.AlterTableType_AT_SetRelOptions)
+		} else if o.Kind != "index" {
+			fail.With(wrongKind, "%s has no storage parameters", o)
+		} else if _, index := c.Catalog.Index(*o.In, o.Name); cmd.Subtype == pg.AlterTableType_AT_SetRelOptions {
+			checkIndexStorage(index != nil && index.Hash, "", cmd.Def.GetList().Items)
 		}
+	case pg.AlterTableType_AT_SetTableSpace:
+		checkTablespace(cmd.Name)
 	case pg.AlterTableType_AT_SetLogged, pg.AlterTableType_AT_SetUnLogged, pg.AlterTableType_AT_SetStatistics:
 	case pg.AlterTableType_AT_ColumnDefault:
 		fail.Unsupported("a default for a column of a %s", o.Kind)
@@ -202,7 +208,6 @@ func (c *Change) dropRelation(kind string, parts []string) *pgerr.Error {
 	c.requireDrop(o)
 	switch kind {
 	case "table":
-		c.requireNothingDeferred(c.Catalog.TableByOID(o.OID), "DROP TABLE")
 		c.dropTable(c.Catalog.TableByOID(o.OID))
 	case "view":
 		c.dropView(c.Catalog.View(in, name))

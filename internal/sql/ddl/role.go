@@ -57,6 +57,7 @@ func (c *Change) createRole(n *pg.CreateRoleStmt) string {
 	for option := range paced(c, n.Options) {
 		c.applyRoleOption(role, option.GetDefElem())
 	}
+	requireDistinct(n.Options)
 	return "CREATE ROLE"
 }
 
@@ -72,6 +73,7 @@ func (c *Change) alterRole(n *pg.AlterRoleStmt) string {
 		}
 		c.applyRoleOption(role, def)
 	}
+	requireDistinct(n.Options)
 	return "ALTER ROLE"
 }
 
@@ -147,6 +149,9 @@ func (c *Change) grantRole(n *pg.GrantRoleStmt) string {
 		fail.Unsupported("WITH ADMIN OPTION or GRANTED BY")
 	}
 	for granted := range paced(c, n.GrantedRoles) {
+		if len(granted.GetAccessPriv().Cols) > 0 {
+			fail.With("0LP01", "column names cannot be included in GRANT/REVOKE ROLE")
+		}
 		group := c.role(granted.GetAccessPriv().PrivName)
 		for grantee := range paced(c, n.GranteeRoles) {
 			if member := c.role(c.roleName(grantee.GetRoleSpec())); n.IsGrant {

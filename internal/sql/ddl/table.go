@@ -34,11 +34,11 @@ func (c *Change) newTable(name *pg.RangeVar, ifNotExists bool) *catalog.Table {
 	return t
 }
 
-// createTable ignores storage parameters such as fillfactor, which change no result.
 func (c *Change) createTable(n *pg.CreateStmt) string {
 	if len(n.InhRelations) > 0 || n.Partspec != nil || n.OfTypename != nil {
 		fail.Unsupported("table inheritance, partitioning or a typed table")
 	}
+	checkTableStorage(n.AccessMethod, n.Tablespacename, n.Options)
 	t := c.newTable(n.Relation, n.IfNotExists)
 	if t == nil {
 		return "CREATE TABLE"
@@ -74,6 +74,7 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 	if n.Objtype != pg.ObjectType_OBJECT_TABLE || n.Query.GetSelectStmt() == nil {
 		fail.Unsupported("a materialized view, or CREATE TABLE AS EXECUTE,")
 	}
+	checkTableStorage(n.Into.AccessMethod, n.Into.TableSpaceName, n.Into.Options)
 	var u *plan.Unit
 	// The new table must not hide one of its name that the query reads from a later schema.
 	var columns []plan.Column
@@ -126,6 +127,7 @@ func appendColumn(t *catalog.Table, column catalog.Column) {
 // So must its default, which is left to addDefault.
 func (c *Change) addColumn(t *catalog.Table, def *pg.ColumnDef) (constraints []*pg.Constraint) {
 	plan.CheckCollation(def.CollClause.GetCollname())
+	checkColumnStorage(def)
 	typ, serial := serialType(def.TypeName)
 	if !serial {
 		typ = c.typeOf(def.TypeName)
@@ -137,14 +139,19 @@ func (c *Change) addColumn(t *catalog.Table, def *pg.ColumnDef) (constraints []*
 		c.makeSerial(t, i)
 		sources++
 	}
+	var attributes []pg.ConstrType
 	for n := range paced(c, def.Constraints) {
-		switch k := n.GetConstraint(); k.Contype {
+		k := n.GetConstraint()
+		if isAttribute(k.Contype) {
+			attributes = append(attributes, k.Contype)
+			applyAttributes(constraints, attributes)
+			continue
+		}
+		switch attributes = nil; k.Contype {
 		case pg.ConstrType_CONSTR_NULL:
 			nullable = true
 		case pg.ConstrType_CONSTR_NOTNULL:
 			column.NotNull = true
-		case pg.ConstrType_CONSTR_ATTR_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_DEFERRED, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
-			applyAttribute(constraints, k.Contype)
 		case pg.ConstrType_CONSTR_DEFAULT:
 			sources++
 		case pg.ConstrType_CONSTR_IDENTITY:
@@ -201,12 +208,16 @@ func (c *Change) addConstraint(t *catalog.Table, k *pg.Constraint) {
 	case k.Indexname != "":
 		fail.Unsupported("USING INDEX in CREATE TABLE")
 	}
+	checkIndexStorage(false, k.Indexspace, k.Options)
 	switch k.Contype {
 	case pg.ConstrType_CONSTR_CHECK:
 		c.addCheck(t, k)
 	case pg.ConstrType_CONSTR_PRIMARY:
 		if len(t.Key) > 0 {
 			fail.With("42P16", "multiple primary keys for table %q are not allowed", t.Name)
+		}
+		for name := range paced(c, parse.Names(k.Including)) { // The key has the whole row anyway.
+			plan.ColumnOf(t, name)
 		}
 		name := c.indexName(t, k.Conname, true, "pkey")
 		t.Key, t.KeyName, t.KeyOID = keyColumns(t, k), name, c.Catalog.NewOID()
@@ -296,6 +307,8 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 	if n.AccessMethod != "btree" && n.AccessMethod != "hash" {
 		fail.Unsupported("an index USING %s", n.AccessMethod)
 	}
+	c.requireNotInUse(t, "CREATE INDEX")
+	checkIndexStorage(n.AccessMethod == "hash", n.TableSpace, n.Options)
 	old := catalog.Clone(t)
 	index := &catalog.Index{Name: n.Idxname, Unique: n.Unique, NullsEqual: n.NullsNotDistinct, Hash: n.AccessMethod == "hash"}
 	index.Where = c.bindInIndex(t, n.WhereClause)
@@ -303,13 +316,7 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 	for param := range paced(c, n.IndexParams) {
 		elem := param.GetIndexElem()
 		plan.CheckCollation(elem.Collation)
-		if class := parse.Names(elem.Opclass); len(class) > 0 && !strings.HasSuffix(class[len(class)-1], "_ops") {
-			fail.With("42704", "operator class %q does not exist", class[len(class)-1])
-		}
 		column := catalog.IndexColumn{Expr: c.bindInIndex(t, elem.Expr), Order: plan.OrderOf(elem.Ordering, elem.NullsOrdering)}
-		if class := parse.Names(elem.Opclass); len(class) > 0 {
-			column.Class = class[len(class)-1]
-		}
 		name := elem.Name
 		if elem.Expr == nil {
 			column.Ordinal = plan.ColumnOf(t, name)
@@ -319,10 +326,17 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 			parts := parse.Names(elem.Expr.GetFuncCall().Funcname)
 			name = parts[len(parts)-1]
 		}
+		if len(elem.Opclass) > 0 {
+			column.Class = operatorClassOf(elem, plan.NewUnit(c.before).IndexType(exec.NewTable(t), &catalog.Index{Columns: []catalog.IndexColumn{column}}, 0))
+		}
 		index.Columns, names = append(index.Columns, column), append(names, name)
 	}
 	for included := range paced(c, n.IndexIncludingParams) {
-		name := included.GetIndexElem().Name
+		elem := included.GetIndexElem()
+		name := elem.Name
+		if len(elem.Opclass)+len(elem.Collation) > 0 || elem.Ordering != pg.SortByDir_SORTBY_DEFAULT || elem.NullsOrdering != pg.SortByNulls_SORTBY_NULLS_DEFAULT {
+			fail.With(invalidObject, "an included column cannot have an order, a collation or an operator class")
+		}
 		index.Include, names = append(index.Include, plan.ColumnOf(t, name)), append(names, name)
 	}
 	if n.Idxname == "" || c.claim(t.Namespace, n.Idxname, n.IfNotExists) {

@@ -38,13 +38,13 @@ func (c *Change) truncate(n *pg.TruncateStmt) string {
 		}
 	}
 	for t := range paced(c, tables) {
-		c.requireNothingDeferred(t, "TRUNCATE")
+		c.requireNotInUse(t, "TRUNCATE")
 		c.run.AdmitWriter(t)
 	}
 	c.fireOnTruncate(tables, true)
 	for t := range paced(c, tables) {
 		t = c.Catalog.TableByOID(t.OID)
-		c.requireNothingDeferred(t, "TRUNCATE") // A trigger may have written it.
+		c.requireNotInUse(t, "TRUNCATE") // A trigger may have written it.
 		c.empty(t, n.RestartSeqs)
 	}
 	c.fireOnTruncate(tables, false)

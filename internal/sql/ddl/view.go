@@ -2,14 +2,13 @@ package ddl
 
 import (
 	"slices"
-	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/parse"
-	"tidewater/internal/sql/types"
 )
 
 const invalidTableDefinition = "42P16"
@@ -64,31 +63,18 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 	return "CREATE VIEW"
 }
 
+var viewOptions = option.Set{"security_invoker": option.Bool, "security_barrier": option.Bool, "check_option": option.String}
+
 // applyViewOptions sets some options, or resets them.
 func applyViewOptions(v *catalog.View, options []*pg.Node, set bool) {
-	for _, n := range options {
-		option, on := n.GetDefElem(), set
-		if set && option.Arg != nil {
-			word := option.Arg.GetString_().GetSval()
-			if name := option.Arg.GetTypeName(); name != nil {
-				word = parse.Names(name.Names)[0]
-			} else if number := option.Arg.GetInteger(); number != nil {
-				word = strconv.Itoa(int(number.Ival))
-			}
-			value, err := types.ParseText(types.Bool, word, nil)
-			if on = value.Bool(); err != nil && option.Defname != "check_option" {
-				fail.With(invalidValue, "invalid value for boolean option %q: %s", option.Defname, word)
-			}
-		}
-		switch option.Defname {
-		case "security_invoker":
+	for name, value := range viewOptions.Read(options, invalidValue) {
+		switch on := set && value == "on"; {
+		case name == "security_invoker":
 			v.SecurityInvoker = on
-		case "security_barrier":
+		case name == "security_barrier":
 			v.SecurityBarrier = on
-		case "check_option":
+		case set:
 			fail.Unsupported("WITH CHECK OPTION")
-		default:
-			fail.With(invalidValue, "unrecognized parameter %q", option.Defname)
 		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
@@ -284,6 +285,9 @@ func (p *Plan) ReadsCatalog() bool { return p.definitions == nil }
 // CallsOnly reports whether the statement can reach no functions but the built-in ones of pure computation, and these.
 func (p *Plan) CallsOnly(names []string) bool { return p.unit.CallsOnly(names) }
 
+// Mentions reports whether the statement itself, or a view that it reads, names a table.
+func (p *Plan) Mentions(table uint32) bool { return p.unit.Mentions(table) }
+
 // ChangesSchema reports whether the statements after this one may have to be planned anew.
 func (p *Plan) ChangesSchema() bool { return p.change != nil }
 
@@ -358,22 +362,17 @@ func selectColumns(name *pg.RangeVar, t *catalog.Table, listed []*pg.Node) *pg.N
 	return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: stmt}}
 }
 
+// Beside analyze and format, these add figures to PostgreSQL's plans, which Tidewater's do not have.
+var explainOptions = option.Set{"format": option.Enum("text", "xml", "json", "yaml")}.
+	Add(option.Bool, "analyze", "verbose", "costs", "settings", "buffers", "wal", "timing", "summary")
+
 // compileExplain reports whether the statement is also run.
 func (p *Plan) compileExplain(source *parse.Statement, n *pg.ExplainStmt) (analyze bool) {
-	for _, option := range n.Options {
-		switch name, value := option.GetDefElem().Defname, option.GetDefElem().Arg; name {
-		case "analyze":
-			word := value.GetString_().GetSval()
-			analyze = value == nil || word == "true" || word == "on" || value.GetInteger().GetIval() == 1
-		case "format":
-			if format := value.GetString_().GetSval(); format != "text" {
-				fail.Unsupported("EXPLAIN (FORMAT %s)", format)
-			}
-		case "verbose", "costs", "settings", "buffers", "wal", "timing", "summary":
-		default:
-			fail.With(parse.SyntaxError, "unrecognized EXPLAIN option %q", name)
-		}
+	options := explainOptions.Read(n.Options, parse.SyntaxError)
+	if format := options["format"]; format != "" && format != "text" {
+		fail.Unsupported("EXPLAIN (FORMAT %s)", format)
 	}
+	analyze = options["analyze"] == "on"
 	s := p.unit.CompileNode(source, n.Query)
 	lines, run := s.Explain(), s.Bind(func(*exec.Frame) bool { return true })
 	p.Columns, p.ReturnsRows, p.tag = []Column{{Name: "QUERY PLAN", Type: types.Text}}, true, Tag{Command: "EXPLAIN"}
@@ -392,13 +391,23 @@ func (p *Plan) compileExplain(source *parse.Statement, n *pg.ExplainStmt) (analy
 	return analyze
 }
 
-// compileVacuum accepts VACUUM and ANALYZE, which have nothing to do here.
+var (
+	analyzeOptions = option.Set{}.Add(option.Bool, "verbose", "skip_locked")
+	vacuumOptions  = option.Set{"index_cleanup": option.Enum("auto", "on", "off"), "parallel": option.Integer("", 0, 1024)}.
+			Add(option.Bool, "verbose", "skip_locked", "analyze", "freeze", "full", "disable_page_skipping", "process_toast", "truncate")
+)
+
+// compileVacuum accepts VACUUM and ANALYZE, which have nothing to do here. The stores drop old versions unasked, and there are no statistics.
 func (p *Plan) compileVacuum(n *pg.VacuumStmt) {
-	for _, name := range n.Rels {
-		p.unit.Table(name.GetVacuumRelation().Relation)
+	known := analyzeOptions
+	if p.body, p.tag.Command = func(*exec.Frame) {}, "ANALYZE"; n.IsVacuumcmd {
+		p.tag.Command, known = "VACUUM", vacuumOptions
 	}
-	p.body, p.tag.Command = func(*exec.Frame) {}, "ANALYZE"
-	if n.IsVacuumcmd {
-		p.tag.Command = "VACUUM"
+	known.Read(n.Options, parse.SyntaxError)
+	for _, name := range n.Rels {
+		t := p.unit.Table(name.GetVacuumRelation().Relation)
+		for _, column := range parse.Names(name.GetVacuumRelation().VaCols) {
+			plan.ColumnOf(t.Table, column)
+		}
 	}
 }

@@ -118,6 +118,9 @@ type Pending struct {
 	// Checks and Modes have the latest first.
 	Checks *List[Deferred]
 	Modes  *List[Mode]
+	// Passed has one check for each side of a deferred foreign key that has had a row which needed none. PostgreSQL puts those
+	// off too, and so refuses to alter the table meanwhile.
+	Passed *List[Deferred]
 	// Locks are those that are released when the transaction ends.
 	Locks *List[advisory.Claim]
 	// Barriers are those that an open transaction's writes have passed.
@@ -165,6 +168,14 @@ type Deferred struct {
 	Deferral catalog.Deferral
 	// Viewpoint is set for a trigger, and says where Settle looks up its function's names.
 	Viewpoint string
+}
+
+// Cause returns the OID of the table whose row has changed.
+func (d Deferred) Cause() uint32 {
+	if d.OfParent {
+		return d.Tables[1]
+	}
+	return d.Tables[0]
 }
 
 // Mode is what SET CONSTRAINTS has said of a constraint, or of all if its OID is 0.
@@ -217,4 +228,20 @@ func (r *Run) Defer(d Deferred) {
 	d.Catalog = r.Catalog
 	p.Checks = &List[Deferred]{d, p.Checks}
 	r.SetPending(p, sizeOf(d.Values))
+}
+
+// Pass is Defer for a check that is known to pass. It does nothing unless the constraint is deferred.
+func (r *Run) Pass(d Deferred) {
+	if !r.Defers(d.Constraint, d.Deferral) {
+		return
+	}
+	p := r.Pending()
+	for passed := p.Passed; passed != nil; passed = passed.Tail {
+		if r.Tick(); passed.Head.Constraint == d.Constraint && passed.Head.OfParent == d.OfParent {
+			return
+		}
+	}
+	d.Values, d.Settle = nil, nil
+	p.Passed = &List[Deferred]{d, p.Passed}
+	r.SetPending(p, 0)
 }

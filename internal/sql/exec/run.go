@@ -75,6 +75,8 @@ type Env interface {
 	// RowTime is the time for hidden keys. It is the same in all attempts at a transaction, so that
 	// they write the same keys, and does not fall from one statement to the next.
 	RowTime() int64
+	// HasOpenQueryOf reports whether a cursor or a portal of the connection still reads a table.
+	HasOpenQueryOf(table uint32) bool
 	// Setting returns a run-time parameter, as SHOW would.
 	Setting(name string) (value string, ok bool)
 	// Settings lists those that SHOW ALL would.

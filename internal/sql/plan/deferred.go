@@ -21,9 +21,12 @@ func (s *Schema) Settle(run *exec.Run, all bool) {
 	for again := true; again; {
 		again = false
 		pending := run.Pending()
-		checks := pending.Checks.Reversed()
-		pending.Checks = nil
+		checks, passed := pending.Checks.Reversed(), pending.Passed.Reversed()
+		pending.Checks, pending.Passed = nil, nil
 		run.SetPending(pending, 0)
+		for i := 0; i < len(passed) && !all; i++ {
+			run.Pass(passed[i])
+		}
 		host.Latest(caller).whileHolding(host, checks, func(d exec.Deferred) {
 			run.Tick()
 			// A trigger may have changed the schema.

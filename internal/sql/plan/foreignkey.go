@@ -150,15 +150,16 @@ func (c *change) watchParents(w *write) {
 		}
 		k := c.foreignKey(w.Table.Table, def)
 		valuesOf, recheck, onMixed := k.childKey(c.Unit, w.New), k.check(false), k.watchMixed(c.Unit, w.New)
+		passed := k.deferrable()
 		w.After = append(w.After, func(f *exec.Frame) bool {
 			switch values := valuesOf(f); {
 			case w.keeps(f, k.Columns):
-			case values == nil:
-				if k.isMixed(f.Slots[w.New:]) {
-					onMixed(f)
-				}
-			case !k.lookup.Exists(f, values):
+			case values == nil && k.isMixed(f.Slots[w.New:]):
+				onMixed(f)
+			case values != nil && !k.lookup.Exists(f, values):
 				f.Queue(recheck, slices.Clone(values))
+			case k.Deferral != catalog.NotDeferrable && (values != nil || w.event == catalog.OnInsert):
+				f.Pass(passed)
 			}
 			return true
 		})
@@ -265,10 +266,14 @@ func (k *foreignKey) deferrable() exec.Deferred {
 func (k *foreignKey) check(ofParent bool) exec.Reaction {
 	d := k.deferrable()
 	d.OfParent = ofParent
+	holds := k.lookup.Exists
 	if ofParent {
-		return nowOrLater(d, k.holds)
+		holds = k.holds
 	}
-	return nowOrLater(d, k.lookup.Exists)
+	return nowOrLater(d, func(f *exec.Frame, values []types.Value) bool {
+		f.Pass(d)
+		return holds(f, values)
+	})
 }
 
 func (k *foreignKey) orphanError() *pgerr.Error {

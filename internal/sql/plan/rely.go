@@ -53,6 +53,16 @@ func (u *Unit) KeptDefinitions() (own, ofReaders []keys.Definition) {
 	return u.definitions, ofReaders
 }
 
+// Mentions reports whether the unit's last statement refers to a table, which is not so of one that only its functions use.
+func (u *Unit) Mentions(table uint32) bool {
+	for t := range u.mentions {
+		if t.OID == table {
+			return true
+		}
+	}
+	return false
+}
+
 func (u *Unit) relyOn(d keys.Definition) {
 	if !slices.Contains(u.definitions, d) {
 		u.definitions = append(u.definitions, d)

@@ -33,7 +33,7 @@ func (u *Unit) NeedlessTruncate(n *pg.TruncateStmt) func(*exec.Run) bool {
 	}
 	return func(run *exec.Run) bool {
 		allowed := run.Catalog.AllowsOn(run.Role, catalog.Truncate, t.Object()) && !run.Revoked(catalog.Truncate, t.Object())
-		if !allowed || run.Pending().Checks != nil {
+		if !allowed || run.Pending().Checks != nil || run.Pending().Passed != nil || run.Env.HasOpenQueryOf(t.OID) {
 			return false
 		}
 		run.AdmitWriter(t.Table)

@@ -238,3 +238,21 @@ func (r *runner) Cursors() (list []exec.Cursor) {
 	}
 	return list
 }
+
+// openQueries returns those of the transaction's cursors, and of its named portals that may have more rows.
+func (s *Session) openQueries() (list []*statement) {
+	for _, p := range s.portals {
+		if st := p.prepared.statement; p.hold != held && st.inParts() && (p.declared || p.stage < portalDone) {
+			list = append(list, st)
+		}
+	}
+	return list
+}
+
+// HasOpenQueryOf implements engine.Env. A query whose table has been renamed since is not found, and goes on with the rows that it had.
+func (r *runner) HasOpenQueryOf(table uint32) bool {
+	return slices.ContainsFunc(r.op.openQueries, func(st *statement) bool {
+		plan, err := r.x.Schema().PlanUntil(r.session.ctx, st.query)
+		return err == nil && plan.Mentions(table)
+	})
+}

@@ -120,7 +120,7 @@ func (r *runner) Settings() (list []engine.Setting) {
 	}
 	for _, name := range slices.Concat(definitionNames, transactionSettings) {
 		d := definitions[name]
-		s := engine.Setting{Name: cmp.Or(d.name, name), Type: cmp.Or(d.typ.name, "string"), Unit: d.typ.unit, Context: "user"}
+		s := engine.Setting{Name: cmp.Or(d.name, name), Type: cmp.Or(d.typ.Name, "string"), Unit: d.typ.Unit, Context: "user"}
 		if d.flags&privileged != 0 {
 			s.Context = "superuser"
 		} else if d.apply == nil && d.name != "" {
@@ -128,7 +128,7 @@ func (r *runner) Settings() (list []engine.Setting) {
 		}
 		value, _ := r.Setting(name)
 		reset, _ := r.session.defaults.get(name)
-		s.Value, s.Initial, s.Reset = d.typ.withoutUnit(value), d.typ.withoutUnit(d.initial), d.typ.withoutUnit(reset)
+		s.Value, s.Initial, s.Reset = d.typ.WithoutUnit(value), d.typ.WithoutUnit(d.initial), d.typ.WithoutUnit(reset)
 		list = append(list, s)
 	}
 	return list

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/option"
 )
 
 //go:embed inert.txt
@@ -30,10 +31,13 @@ func inertDefinitions() (list []definition) {
 	return list
 }
 
-func readValueType(name string, details []string) valueType {
+func readValueType(name string, details []string) option.Type {
+	if name == "enum" {
+		return option.Enum(details...)
+	}
 	if name != "integer" && name != "real" {
-		return valueType{name: name, words: details}
+		return option.Type{Name: name}
 	}
 	bound := func(text string) float64 { return fail.Must(strconv.ParseFloat(text, 64)) }
-	return valueType{name: name, unit: strings.TrimPrefix(details[0], "-"), min: bound(details[1]), max: bound(details[2])}
+	return option.Type{Name: name, Unit: strings.TrimPrefix(details[0], "-"), Min: bound(details[1]), Max: bound(details[2])}
 }

@@ -13,6 +13,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/parse"
 )
 
@@ -61,7 +62,7 @@ type logSettings struct {
 	maxParameter int
 }
 
-var initialLogSettings = logSettings{slow: durationOf("-1"), minMessage: levelLog, minWithStatement: levelError, maxParameter: -1}
+var initialLogSettings = logSettings{slow: option.Duration("-1"), minMessage: levelLog, minWithStatement: levelError, maxParameter: -1}
 
 // asked reports whether a superuser has asked for more than every session logs.
 func (l *logSettings) asked() bool {

@@ -126,7 +126,8 @@ func TestFunctionsRunOnlyForTheRowsThatAreFetched(t *testing.T) {
 func TestQueryThatWritesStopsAtASchemaChange(t *testing.T) {
 	c := newClient(t, "CREATE FUNCTION note(int) RETURNS int LANGUAGE sql AS 'INSERT INTO log VALUES ($1) RETURNING n'")
 	c.gives("BEGIN; DECLARE k CURSOR FOR SELECT note(id) FROM c; DECLARE l CURSOR FOR SELECT id FROM c; FETCH k", "1")
-	c.gives("CREATE INDEX ON log (n); TRUNCATE c; FETCH 2 l", "1 2")
+	c.gives("SAVEPOINT s; TRUNCATE c", "55006")
+	c.gives("ROLLBACK TO s; CREATE INDEX ON log (n); DELETE FROM c; FETCH 2 l", "1 2")
 	c.gives("FETCH k", "55006")
 }
 

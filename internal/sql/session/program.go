@@ -128,6 +128,8 @@ type op struct {
 	part  int
 	// command is the tag of an op that SQL has asked of a cursor.
 	command string
+	// openQueries are those of the cursors and portals that were open, if the statement may change the schema.
+	openQueries []*statement
 	// lifted is the op's portal, if statement is a template.
 	lifted *portal
 	// binds is set on an opDescribe that also reads the parameters of that portal.

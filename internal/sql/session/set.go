@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
@@ -26,7 +27,7 @@ func (s *Session) setting(in *settings, name string) (string, bool) {
 	case "transaction_isolation":
 		return isolationNames[s.isolation], true
 	case "transaction_read_only":
-		return onOff(s.readOnly), true
+		return option.OnOff(s.readOnly), true
 	case "transaction_deferrable":
 		return "off", true
 	case "tidewater.status":
@@ -38,7 +39,7 @@ func (s *Session) setting(in *settings, name string) (string, bool) {
 		return s.nextName, true
 	case "is_superuser":
 		if role := in.identity.role; role != "" {
-			return onOff(s.isSuperuser(role)), true
+			return option.OnOff(s.isSuperuser(role)), true
 		}
 	}
 	return in.get(name)
@@ -167,7 +168,7 @@ func (s *Session) assign(name, value string, local bool) error {
 		}
 		return s.setIsolation(level)
 	case "transaction_read_only", "transaction_deferrable":
-		on, err := parseBool(value)
+		on, err := option.ParseBool(value)
 		if err != nil {
 			return errBadSetting(name, value, err)
 		}

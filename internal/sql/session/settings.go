@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/option"
 	"tidewater/internal/transport/nowait"
 	"tidewater/internal/txn"
 )
@@ -47,7 +48,7 @@ type settings struct {
 // startupSettings also returns why any of the role's or the database's were left out.
 func startupSettings(login Login, parameters map[string]string) (in *settings, leftOut []error, err error) {
 	in = &settings{
-		values:      map[string]string{"session_authorization": login.User, "is_superuser": onOff(login.Superuser)},
+		values:      map[string]string{"session_authorization": login.User, "is_superuser": option.OnOff(login.Superuser)},
 		minSeverity: slices.Index(severities, "notice"),
 		log:         initialLogSettings,
 	}
@@ -121,7 +122,7 @@ func (in *settings) with(name, value string) (*settings, error) {
 		return nil, pgerr.New("55P02", "parameter %q cannot be changed", name)
 	}
 	changed := *in
-	shown, err := d.typ.canonical(value)
+	shown, err := d.typ.Canonical(value)
 	if err == nil {
 		shown, err = d.apply(&changed, shown)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
@@ -176,6 +177,10 @@ func (r *runner) tidy() (err error) {
 	scope := r.op.identity.scope
 	r.op = &op{identity: founderIn(scope), statement: new(statement), settings: r.op.settings}
 	fail.If(r.assume())
+	if pending := exec.PendingOf(r.tx); pending.Passed != nil { // The time for deferred checks is over.
+		pending.Passed = nil
+		r.tx.SetPending(&pending)
+	}
 	for _, t := range r.x.Schema().Catalog.Tables {
 		if t.Schema == scope.Temp && t.OnCommit == catalog.DeleteRows {
 			fail.If(r.x.Empty(t))

@@ -138,7 +138,7 @@ func indexRows(db *inventory, emit func(row)) {
 		for i, column := range x.Columns {
 			key = append(key, choose(column.Expr == "", column.Ordinal+1, 0))
 			options = append(options, choose(column.Order.Descending, 1, 0)+choose(column.Order.NullsFirst, 2, 0))
-			classes, collations = append(classes, r.operatorClass(i).oid), append(collations, collationOf(r.columns[i].Type))
+			classes, collations = append(classes, r.operatorClass(i).OID), append(collations, collationOf(r.columns[i].Type))
 		}
 		emit(row{
 			"indexrelid": r.oid, "indrelid": r.table.OID, "indnatts": len(r.columns), "indnkeyatts": len(x.Columns), "indisunique": x.Unique || x.Constraint,

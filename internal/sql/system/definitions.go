@@ -75,8 +75,8 @@ func (r reader) indexDefinition(x *relation, pretty bool) string {
 	var columns []string
 	for i, column := range x.index.Columns {
 		text := r.indexColumn(x, i, pretty)
-		if class := x.operatorClass(i); !class.isDefault {
-			text += " " + class.name
+		if class := x.operatorClass(i); !class.Default {
+			text += " " + class.Name
 		}
 		text += choose(column.Order.Descending, " DESC", "")
 		if column.Order.NullsFirst != column.Order.Descending {

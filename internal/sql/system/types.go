@@ -11,9 +11,9 @@ import (
 )
 
 // pseudoTypes are those that only signatures and operator classes name.
-var pseudoTypes = map[uint32]string{anyArrayOID: "anyarray", triggerOID: "trigger", anyEnumOID: "anyenum"}
+var pseudoTypes = map[uint32]string{catalog.AnyArrayOID: "anyarray", triggerOID: "trigger", catalog.AnyEnumOID: "anyenum"}
 
-const anyArrayOID, triggerOID, anyEnumOID = 2277, 2279, 3500
+const triggerOID = 2279
 
 func byValue(t types.Type) bool { return t.Len() > 0 && t.Len() <= 8 }
 
@@ -133,56 +133,12 @@ func enumRows(db *inventory, emit func(row)) {
 	}
 }
 
-// operatorClass is a row of pg_opclass. All order alike here, but tools compare an index's with their own model.
-type operatorClass struct {
-	oid, input uint32
-	name       string
-	isDefault  bool
-}
-
-const firstOperatorClassOID = 10000
-
-var operatorClasses = sync.OnceValue(func() (all []operatorClass) {
-	add := func(name string, input uint32, isDefault bool) {
-		all = append(all, operatorClass{firstOperatorClassOID + uint32(len(all)), input, name + "_ops", isDefault})
-	}
-	for t := range types.All() {
-		if !t.IsArray() && t.Ordered() && t == indexedAs(t) && t != types.Unknown {
-			add(t.Name(), t.OID, true)
-		}
-	}
-	add("array", anyArrayOID, true)
-	add("enum", anyEnumOID, true)
-	for _, name := range []string{"varchar", "text_pattern", "varchar_pattern"} {
-		add(name, types.Text.OID, false)
-	}
-	add("bpchar_pattern", types.BPChar.OID, false)
-	return all
-})
-
-// indexedAs returns the type whose operator class serves t.
-func indexedAs(t types.Type) types.Type {
-	switch t = t.Base(); {
-	case t.IsArray():
-		return types.Type{OID: anyArrayOID}
-	case t.IsEnum():
-		return types.Type{OID: anyEnumOID}
-	case t == types.Varchar:
-		return types.Text
-	case t == types.Cidr:
-		return types.Inet
-	case t.IsAlias():
-		return types.OID
-	}
-	return t
-}
-
-func (r *relation) operatorClass(column int) (found operatorClass) {
-	for _, class := range operatorClasses() {
-		if class.name == r.index.Columns[column].Class {
+func (r *relation) operatorClass(column int) (found catalog.OperatorClass) {
+	for _, class := range catalog.OperatorClasses() {
+		if class.Name == r.index.Columns[column].Class {
 			return class
 		}
-		if class.isDefault && class.input == indexedAs(r.columns[column].Type).OID {
+		if class.Default && class.Input == catalog.IndexedAs(r.columns[column].Type).OID {
 			found = class
 		}
 	}
@@ -190,10 +146,10 @@ func (r *relation) operatorClass(column int) (found operatorClass) {
 }
 
 func classOfOperatorsRows(_ *inventory, emit func(row)) {
-	for _, class := range operatorClasses() {
+	for _, class := range catalog.OperatorClasses() {
 		emit(row{
-			"oid": class.oid, "opcmethod": btreeOID, "opcname": class.name, "opcnamespace": catalogSchemaOID, "opcowner": founderOID,
-			"opcintype": class.input, "opcdefault": class.isDefault,
+			"oid": class.OID, "opcmethod": btreeOID, "opcname": class.Name, "opcnamespace": catalogSchemaOID, "opcowner": founderOID,
+			"opcintype": class.Input, "opcdefault": class.Default,
 		})
 	}
 }

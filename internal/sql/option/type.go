@@ -1,4 +1,5 @@
-package session
+// Package option reads the values of run-time parameters, and of the options of statements.
+package option
 
 import (
 	"errors"
@@ -10,40 +11,46 @@ import (
 	"time"
 )
 
-// valueType is the type of a run-time parameter. The zero value is that of any string.
-type valueType struct {
-	// name is as in pg_settings.vartype.
-	name string
-	// unit is that of a number which is written without one. min and max are in that unit.
-	unit     string
-	min, max float64
+// Type is the type of a parameter or an option. The zero value is that of any string.
+type Type struct {
+	// Name is as in pg_settings.vartype.
+	Name string
+	// Unit is that of a number which is written without one. Min and Max are in that unit.
+	Unit     string
+	Min, Max float64
 	// words are the values of an enum.
 	words []string
 }
 
+// The common types.
 var (
-	stringType  = valueType{}
-	boolType    = valueType{name: "bool"}
-	millisType  = integerType("ms", 0, math.MaxInt32)
-	secondsType = integerType("s", 0, math.MaxInt32)
-	bytesType   = integerType("B", -1, 1<<30-1)
+	String  = Type{}
+	Bool    = Type{Name: "bool"}
+	Millis  = Integer("ms", 0, math.MaxInt32)
+	Seconds = Integer("s", 0, math.MaxInt32)
+	Bytes   = Integer("B", -1, 1<<30-1)
 )
 
-func integerType(unit string, min, max float64) valueType {
-	return valueType{name: "integer", unit: unit, min: min, max: max}
+// Integer returns the type of whole numbers within bounds.
+func Integer(unit string, min, max float64) Type {
+	return Type{Name: "integer", Unit: unit, Min: min, Max: max}
 }
 
-func enumType(words ...string) valueType { return valueType{name: "enum", words: words} }
+// Real returns the type of any numbers within bounds.
+func Real(min, max float64) Type { return Type{Name: "real", Min: min, Max: max} }
+
+// Enum returns the type of some words.
+func Enum(words ...string) Type { return Type{Name: "enum", words: words} }
 
 // synonyms are the words that an enum takes beside those that it shows.
 var synonyms = map[string]string{"true": "on", "yes": "on", "1": "on", "false": "off", "no": "off", "0": "off", "debug": "debug2"}
 
-// canonical checks a value, and returns it as SHOW gives it.
-func (t valueType) canonical(value string) (string, error) {
-	switch t.name {
+// Canonical checks a value, and returns it as SHOW gives it.
+func (t Type) Canonical(value string) (string, error) {
+	switch t.Name {
 	case "bool":
-		on, err := parseBool(value)
-		return onOff(on), err
+		on, err := ParseBool(value)
+		return OnOff(on), err
 	case "enum":
 		for _, word := range []string{strings.ToLower(value), synonyms[strings.ToLower(value)]} {
 			if slices.Contains(t.words, word) {
@@ -70,12 +77,12 @@ var (
 )
 
 // units returns those in which a number may be written, and the size of the type's own.
-func (t valueType) units() (all []unit, own float64) {
-	if t.unit == "8kB" {
+func (t Type) units() (all []unit, own float64) {
+	if t.Unit == "8kB" {
 		return memoryUnits, 8 << 10
 	}
 	for _, all := range [][]unit{timeUnits, memoryUnits} {
-		if i := slices.IndexFunc(all, func(u unit) bool { return u.name == t.unit }); i >= 0 {
+		if i := slices.IndexFunc(all, func(u unit) bool { return u.name == t.Unit }); i >= 0 {
 			return all, all[i].size
 		}
 	}
@@ -83,7 +90,7 @@ func (t valueType) units() (all []unit, own float64) {
 }
 
 // number returns a value in the type's own unit.
-func (t valueType) number(value string) (float64, error) {
+func (t Type) number(value string) (float64, error) {
 	all, own := t.units()
 	digits, size := strings.TrimSpace(value), own
 	bare := strings.TrimRight(digits, "dhminsuTGMkB")
@@ -91,17 +98,17 @@ func (t valueType) number(value string) (float64, error) {
 		digits, size = strings.TrimSpace(bare), all[i].size
 	}
 	n, err := strconv.ParseFloat(digits, 64)
-	if n = n * size / own; t.name == "integer" {
+	if n = n * size / own; t.Name == "integer" {
 		n = math.RoundToEven(n)
 	}
-	if err != nil || !(n >= t.min && n <= t.max) {
-		return 0, errors.New(strings.TrimSpace(fmt.Sprintf("use a number from %s to %s %s", t.digits(t.min), t.digits(t.max), t.unit)))
+	if err != nil || !(n >= t.Min && n <= t.Max) {
+		return 0, errors.New(strings.TrimSpace(fmt.Sprintf("use a number from %s to %s %s", t.digits(t.Min), t.digits(t.Max), t.Unit)))
 	}
 	return n, nil
 }
 
 // format uses the largest unit that gives a whole number.
-func (t valueType) format(n float64) string {
+func (t Type) format(n float64) string {
 	all, own := t.units()
 	for _, u := range all {
 		if scaled := n * own / u.size; n > 0 && scaled == math.Trunc(scaled) {
@@ -111,29 +118,29 @@ func (t valueType) format(n float64) string {
 	return t.digits(n)
 }
 
-func (t valueType) digits(n float64) string {
-	if t.name == "integer" {
+func (t Type) digits(n float64) string {
+	if t.Name == "integer" {
 		return strconv.FormatInt(int64(n), 10)
 	}
 	return strconv.FormatFloat(n, 'g', 6, 64)
 }
 
-// withoutUnit returns a canonical value as pg_settings gives it.
-func (t valueType) withoutUnit(value string) string {
-	if n, err := t.number(value); err == nil && t.unit != "" {
+// WithoutUnit returns a canonical value as pg_settings gives it.
+func (t Type) WithoutUnit(value string) string {
+	if n, err := t.number(value); err == nil && t.Unit != "" {
 		return t.digits(n)
 	}
 	return value
 }
 
-// durationOf returns the time that a canonical value stands for. A bare number is 0 or -1, in any unit.
-func durationOf(value string) time.Duration {
-	micros, _ := integerType("us", -1, math.MaxInt64).number(value)
+// Duration returns the time that a canonical value stands for. A bare number is 0 or -1, in any unit.
+func Duration(value string) time.Duration {
+	micros, _ := Integer("us", -1, math.MaxInt64).number(value)
 	return time.Duration(micros) * time.Microsecond
 }
 
-// parseBool takes any beginning of a word that tells which word it is.
-func parseBool(value string) (bool, error) {
+// ParseBool takes any beginning of a word that tells which word it is.
+func ParseBool(value string) (bool, error) {
 	word := strings.ToLower(value)
 	begins := func(words ...string) bool {
 		return word != "" && word != "o" && slices.ContainsFunc(words, func(whole string) bool { return strings.HasPrefix(whole, word) })
@@ -145,7 +152,8 @@ func parseBool(value string) (bool, error) {
 	return on, nil
 }
 
-func onOff(on bool) string {
+// OnOff returns a boolean as SHOW gives it.
+func OnOff(on bool) string {
 	if on {
 		return "on"
 	}
