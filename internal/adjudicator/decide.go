@@ -110,7 +110,7 @@ func (t *tenure) admitWith(gateway *transport.Stream, r *Request, writes []keys.
 		hold:    hold{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], count+min(count/2, len(r.Relies)+smallTxn)), txn: x},
 		gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
 		start: r.Start, patience: r.Patience, reserved: r.Reserved, tried: r.Tried,
-		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: r.Checked,
+		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: t.floorOf(r),
 		writes: slices.Grow(x.writes[:0], len(r.Accesses)), amendments: x.amendments[:0],
 	}
 	if r.Aborted {
@@ -346,9 +346,9 @@ func (x *txn) stopReruns() { x.program, x.rerunnable = nil, false }
 func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 	c := commitlog.Commit{
 		Origin: x.client.Gateway, Request: x.request,
-		Reruns: x.reruns, Amended: x.attempt == amendable, Answer: answer, Wrote: len(writes) > 0, Writes: writes,
-		OnlyName: len(writes) == 1 && writes[0].Key.Table() == keys.NameTable,
+		Reruns: x.reruns, Amended: x.attempt == amendable, Answer: answer, Writes: writes,
 	}
+	c.Wrote, c.OnlyName = summarize(writes)
 	// All its keys are checked and held up to this moment, so its reads are also a snapshot at this
 	// moment. That start is above every version that it read or overwrote [R1].
 	c.Start, c.Timestamp = t.stamp(x.floor)
@@ -373,6 +373,20 @@ func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 	t.Hot.note(x)
 	t.end(x, c.Timestamp, writes)
 	t.leaveQueue(x, 0)
+}
+
+// summarize reports whether a transaction has written anything of its own, and whether that is only its name.
+func summarize(writes []keys.Write) (wrote, onlyName bool) {
+	for i := range writes {
+		switch table := writes[i].Key.Table(); {
+		case table.Counts():
+		case table == keys.NameTable && !wrote:
+			wrote = true
+		default:
+			return true, false
+		}
+	}
+	return wrote, wrote
 }
 
 func (t *tenure) refuse(x *txn, ruling Ruling) {

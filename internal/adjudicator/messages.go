@@ -57,6 +57,8 @@ type Request struct {
 	Start clock.Timestamp
 	// Checked is the timestamp up to which its keys and spans are known to be unchanged.
 	Checked clock.Timestamp
+	// ClockRead is the last reading of the clock that the attempt has seen, or 0.
+	ClockRead clock.Timestamp
 	// Aborted says that the attempt cannot commit: it has met a conflict, or was left unfinished.
 	Aborted  bool
 	Accesses []Access
@@ -195,6 +197,7 @@ func (r *Request) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Patience)
 	wire.Int(c, &r.Start)
 	wire.Fixed(c, &r.Checked)
+	wire.Int(c, &r.ClockRead)
 	wire.Len(c, &r.Accesses)
 	for i := range r.Accesses {
 		a := &r.Accesses[i]

@@ -37,6 +37,8 @@ type Source interface {
 	Missed() bool
 	// Taken reports whether another client has a row locked, so that it could not be locked at once.
 	Taken(key keys.Key, mode lock.Mode) bool
+	// Clock returns the time of day, which is later than any that an earlier commit has seen.
+	Clock() int64
 }
 
 // Runner runs a request's program.
@@ -89,6 +91,7 @@ type source struct {
 	unsure, lost bool
 	// triedLock says that it has asked whether a row is locked.
 	triedLock bool
+	readClock bool
 	// window is the last that it has looked through, and missedAfter what that was when it first missed a key.
 	window, missedAfter *window
 	missingKeys         []recent.Row

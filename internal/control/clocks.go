@@ -85,6 +85,9 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 		c.board.Clock.Set(target)
 		c.guessesTime = len(offsets) < members && !overAThirdAgree(offsets, members)
 	}
+	if 2*agreeing(offsets) > members { // Fewer may include all that are wrong.
+		c.board.Clock.SetTimeOfDay(c.wall.Add(median(offsets)))
+	}
 	c.board.Clock.Observe(max(c.epoch.Start, c.board.Store.Load().Frontier))
 
 	c.judgeClock(against, len(witnesses), now)
@@ -99,14 +102,17 @@ func clockWait(offsets []time.Duration, members int) time.Duration {
 }
 
 // overAThirdAgree reports whether more clocks are near the median of these than may be wrong.
-func overAThirdAgree(offsets []time.Duration, members int) bool {
-	middle, agreeing := median(offsets), 0
+func overAThirdAgree(offsets []time.Duration, members int) bool { return 3*agreeing(offsets) > members }
+
+// agreeing counts the clocks that are near the median of these.
+func agreeing(offsets []time.Duration) (n int) {
+	middle := median(offsets)
 	for _, offset := range offsets {
 		if (offset - middle).Abs() < time.Second {
-			agreeing++
+			n++
 		}
 	}
-	return 3*agreeing > members
+	return n
 }
 
 // judgeClock fences this node, or lifts the fence. It is given the offsets of the clocks that are too far

@@ -45,6 +45,12 @@ type backing interface {
 	// loadsInBulk is Options.Bulk.
 	loadsInBulk() bool
 	Prefetches() bool
+	MayCount() bool
+	Snapshot() clock.Timestamp
+	// sharesKeys reports whether the keys are divided among several adjudicators.
+	sharesKeys() bool
+	// readClock returns what the commit must be stamped above, and the time of day.
+	readClock() (clock.Timestamp, int64)
 	// foresee returns the keys to prefetch: those wanted, and any that are likely to be wanted next.
 	foresee(wanted []keys.Key) []keys.Key
 	Changes(after clock.Timestamp, limit int) ([]Commit, error)
@@ -77,6 +83,7 @@ type attempt struct {
 	// writes counts the rows that have an op, and writeBytes all bytes ever written.
 	writes, writeBytes int
 	footprint
+	order
 	// locked says that something was read for update, and triesLocks that it has used NOWAIT or SKIP LOCKED.
 	locked, triesLocks bool
 	// sorted counts the rows that its Skims list as sorted.
@@ -443,7 +450,9 @@ func (a *attempt) SetPending(pending any) {
 // discardWrites turns the attempt into one that failed: its answer still rests on its reads.
 func (a *attempt) discardWrites() {
 	for i := range a.rows {
-		a.set(i, 0, nil)
+		if !a.counted || !a.rows[i].Key.Table().Counts() {
+			a.set(i, 0, nil)
+		}
 	}
 }
 

@@ -59,7 +59,7 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		writes  []keys.Write
 		buf     []byte
 	)
-	run := func(program []byte) (answer []byte, commit bool, err error) {
+	run := func(program []byte) ([]byte, error) {
 		var name string
 		c := wire.Decoder(program[min(clientBytes, len(program)):])
 		var mayStore int64
@@ -68,30 +68,33 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 			wire.Int(&c, &mayStore)
 		}
 		if wire.String(&c, &name); c.Err() != nil {
-			return nil, false, errNotHere
+			return nil, errNotHere
 		}
 		if err := cmp.Or(backing.spend(len(program)/bytesPerStep), a.checkName(name)); err != nil {
-			return nil, false, err
+			return nil, err
 		}
-		answer, commit, err = rerun(&a, c.Buffer(), buf[:0])
+		answer, commit, err := rerun(&a, c.Buffer(), buf[:0])
 		if err == nil && len(answer)+a.writeBytes > maxRerunBytes {
 			err = errNotHere
 		}
 		if err == nil && commit && limited && a.storedBytes() > mayStore {
 			err = errNotHere
 		}
-		if err == nil && commit && a.writes > 0 && isRead(program) {
+		if err == nil && !commit {
+			a.discardWrites()
+		}
+		if err == nil && a.writes > 0 && isRead(program) {
 			err = errNotHere // Its gateway judged it by an old catalog, and would take a doubt about its fate for harmless.
 		}
 		if err == nil && commit {
 			err = a.claimName(name)
 		}
-		return answer, commit, err
+		return answer, err
 	}
 	return func(source adjudicator.Source, program []byte, allowed adjudicator.Allowance) adjudicator.Result {
 		backing = accepted{source: source, attempt: &a, allowed: int(allowed.Work / StepWork)}
 		a.reset(&backing)
-		answer, commit, err := run(program)
+		answer, err := run(program)
 		result := adjudicator.Result{
 			Work: time.Duration(min(a.steps+backing.ownSteps, backing.allowed)) * StepWork, Client: clientOf(program),
 		}
@@ -103,7 +106,7 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 			source.Rely(d)
 		}
 		buf, writes = answer, writes[:0]
-		for i := 0; commit && i < len(a.rows); i++ {
+		for i := range a.rows {
 			if r := &a.rows[i]; r.op != 0 {
 				writes = append(writes, keys.Write{Op: r.op, Key: r.Key, Value: r.written, Changed: r.wrote})
 			}

@@ -45,6 +45,8 @@ type session struct {
 	mayHandOver, handedOver bool
 	// needsHome says that a rerun of this transaction has tried a lock.
 	needsHome bool
+	// mustClaim says that an attempt at this transaction has lost with a counter among its writes.
+	mustClaim bool
 	// began is when the attempt began, by the monotonic clock, and took how long it ran.
 	began, took time.Duration
 	// sentBack is when a one-message transaction last had to be tried again here, or 0.
@@ -162,7 +164,7 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 	if s.ctx = ctx; !opts.Continues {
 		s.startWatch()
 	}
-	s.opts, s.oneMessage, s.fresh = opts, false, false
+	s.opts, s.oneMessage, s.fresh = opts, false, opts.Since != 0
 	if at, ok := s.g.recent(opts.MaxStaleness); ok {
 		s.readAt(at)
 	} else if err := s.admit(); err != nil {
@@ -172,6 +174,8 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 		s.discharge(1)
 		s.pin.Store(0)
 		return nil, err
+	} else if opts.Since != 0 {
+		s.rewindTo(opts.Since)
 	}
 	s.open, s.aborted, s.opts.FirstLocks = true, false, nil
 	return s, nil
@@ -276,7 +280,7 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 	s.ctx = ctx
 	s.opts, s.oneMessage, s.fresh, s.handedOver = opts, true, opts.Since != 0, false
 	s.place.floor = opts.Since
-	defer func() { s.needsHome = false }()
+	defer func() { s.needsHome, s.mustClaim = false, false }()
 	if opts.OnlyIfFar {
 		return s.readFar(program, attempt)
 	}
@@ -307,7 +311,7 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 		if err == nil {
 			answer, err = s.try(program, attempt, &summary)
 		}
-		switch err {
+		switch s.stopCounting(err); err {
 		case errNeedFresh:
 			summary.Attempts-- // Nothing aborted it.
 			fresh = true

@@ -37,8 +37,9 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	s.checkedAt, s.took = isolation, s.g.env.Now()-s.began
 	*call = submitCall{atHome: s.triesLocks || s.needsHome, Request: adjudicator.Request{
 		Ticket: s.id, Age: s.place.age, Checked: s.at, Accesses: slices.Grow(call.Accesses[:0], len(s.rows)), Relies: s.relies, Tried: s.triedRows(), Program: program,
+		Start: s.claimedStart(), ClockRead: s.clockRead,
 	}}
-	amends := program != nil || s.oneMessage && isolation == Serializable && s.smallEnoughToAmend()
+	amends := s.mayBeAmended() && (program != nil || s.oneMessage && isolation == Serializable && s.smallEnoughToAmend())
 	// The owner of its hottest key decides. The best guess at that is the one written last.
 	newest := clock.Timestamp(-2)
 	s.amendBytes = 0

@@ -123,6 +123,18 @@ type Tx interface {
 	// only a hint, which lapses if the attempt uses the key in any other way. recipe must never change.
 	Amendable(key keys.Key, recipe []byte)
 
+	// MayCount reports whether the attempt may use WriteCounter: it is of a one-message transaction, which has not lost over a counter.
+	MayCount() bool
+	// WriteCounter is Write for a table that Counts. It comes last in an attempt, and commits even if the rest of the attempt does not.
+	WriteCounter(op keys.Op, key keys.Key, value []byte) error
+	// Snapshot returns the timestamp at which a gateway's attempt reads.
+	Snapshot() clock.Timestamp
+	// UsedClaim says that the attempt has used values that were the next ones as of a timestamp, or of its snapshot if that
+	// is later. It then commits with that start or not at all.
+	UsedClaim(asOf clock.Timestamp)
+	// Clock returns the time of day, which is later than any that a commit in the snapshot has seen.
+	Clock() int64
+
 	// TryLock reads a row that exists ForUpdate or ForShare, unless another transaction has it locked.
 	TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (locked bool, err error)
 	// Skim is GetParts in the mode Plain, for a row or an index entry among which SKIP LOCKED chooses.
@@ -237,7 +249,7 @@ type Options struct {
 	// OnlyIfFar has Run end with ErrReadHere, unless the transaction, which must only read, is best handed over.
 	OnlyIfFar bool
 	// Since, if not 0, is a commit that was made after the client's request arrived. Every snapshot that
-	// has it is fresh, so Run need not ask for one.
+	// has it is fresh, so none need be asked for. Begin takes that very snapshot, if it can.
 	Since clock.Timestamp
 	// MaxLag, if not 0, makes Run give up once the node's frontier is that old, or a read has taken that
 	// long. It is for one of several transactions that make up a statement.
@@ -351,6 +363,8 @@ type Database interface {
 	Env() sched.Env
 	// Now is the cluster's time, which does not follow this machine's clock when that is wrong.
 	Now() clock.Timestamp
+	// TimeOfDay is the time to tell a client, in nanoseconds since 1970. It is about Now, unless wrong clocks have led that astray.
+	TimeOfDay() int64
 	// Stalled returns error 57P03 if the node can make no progress just now, and otherwise nil.
 	Stalled() error
 	// LacksRows reports whether reads are worth trying with OnlyIfFar just now.

@@ -276,3 +276,12 @@ func (w *worker) Taken(key keys.Key, mode lock.Mode) bool {
 	defer w.mu.Unlock()
 	return w.state == running && w.source.Taken(key, mode)
 }
+
+func (w *worker) Clock() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.state != running {
+		return 0
+	}
+	return w.source.Clock()
+}

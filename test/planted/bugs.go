@@ -38,7 +38,8 @@ var bugs = []bug{
 		{"sql/exec/run.go", "r.GetParts(key, txn.Guard, txn.Existence)", "r.GetParts(key, txn.Plain, txn.Existence)"},
 	}, "--faults none --duration 3m"},
 	{"blocks-overlap", []edit{
-		{"sql/sequence/claim.go", "if c.exists && c.Position == q.unused.end && q.Contains(q.unused.used.Last) {", "if c.exists && q.want > firstBlock { c.Last -= 5 }; if c.exists && c.Position == q.unused.end {"},
+		{"sql/sequence/counter.go", "if err == nil && lap.value == t.end {", "if err == nil {"},
+		{"sql/session/habits.go", "len(list) < maxNeeds && s.isStillNext(run) &&", "len(list) < maxNeeds &&"},
 	}, "--faults none --duration 90s"},
 	{"two-hold-a-lock", []edit{
 		{"sql/advisory/lock.go", "if slices.ContainsFunc(q.held, e.excludes) {", "if len(q.held) > 1 {"},

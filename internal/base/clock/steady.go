@@ -24,6 +24,8 @@ type Steady struct {
 	source Source
 	// offset is 0 until the clock has been set.
 	offset atomic.Int64
+	// wallOffset is the same for the time of day, and is 0 until that is known.
+	wallOffset atomic.Int64
 }
 
 // NewSteady returns a clock that is not yet set.

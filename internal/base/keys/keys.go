@@ -61,8 +61,8 @@ const (
 	NameTable Table = 3
 	// DroppedTable has a row for each table whose rows the stores may discard: see Dropped.
 	DroppedTable Table = 4
-	// SeriesTable says, of each sequence, from where it was last started, and CounterTable how far the nodes
-	// have claimed its values since. They are apart because the first is seldom written, and so is cached.
+	// SeriesTable says, of each sequence, from where it was last started, and CounterTable how far it
+	// has come since. They are apart because the first is seldom written, and so is cached.
 	SeriesTable  Table = 5
 	CounterTable Table = 6
 	// NotificationTable has no rows. A notification is the deletion of a key, which its listeners find in the log.
@@ -70,13 +70,19 @@ const (
 	// LockTable holds advisory locks, and FenceTable the holders that have lost theirs, which is seldom written.
 	LockTable  Table = 8
 	FenceTable Table = 9
-	// RecallTable has the values that nodes have returned to a sequence that has reached its end.
-	RecallTable Table = 10
+	// Table 10 may have rows of format 8, which nothing reads.
+
+	// GenerationTable counts the calls of setval on each sequence. It too is seldom written.
+	GenerationTable Table = 13
 	// EmptiedTable has no rows: see Emptied.
 	EmptiedTable Table = 15
 
 	FirstUserTable Table = 16
 )
+
+// Counts reports whether the table says how far sequences have come. Its rows are no part of what a transaction has done:
+// they are written even if it fails, and nobody waits in line for them.
+func (t Table) Counts() bool { return t == CounterTable || t == GenerationTable }
 
 // HeaderLen is the length of the bucket and the table together.
 const HeaderLen = 5

@@ -178,6 +178,13 @@ func (r *replay) Write(op keys.Op, key keys.Key, value []byte) error {
 // Rely does nothing: a replay counts its Unchecked reads as guarded, which comes to the same.
 func (r *replay) Rely([]keys.Definition) {}
 
+// The model's programs use no sequences, and no clock.
+func (r *replay) MayCount() bool                               { return false }
+func (r *replay) WriteCounter(keys.Op, keys.Key, []byte) error { return nil }
+func (r *replay) Snapshot() clock.Timestamp                    { return r.at }
+func (r *replay) UsedClaim(clock.Timestamp)                    {}
+func (r *replay) Clock() int64                                 { return 0 }
+
 func (r *replay) Updated(keys.Parts)             {}
 func (r *replay) Padded(int) error               { return nil }
 func (r *replay) Amendable(keys.Key, []byte)     {}

@@ -46,7 +46,7 @@ const (
 const maxFrame = 2 * txn.MaxWriteBytes
 
 // ownTables are those of the database's own tables that a backup holds.
-var ownTables = []keys.Table{keys.NameTable, keys.SeriesTable, keys.CounterTable}
+var ownTables = []keys.Table{keys.NameTable, keys.SeriesTable, keys.CounterTable, keys.GenerationTable}
 
 type header struct {
 	// id is random, and lets an unfinished restore be told from one of another backup.

@@ -14,7 +14,7 @@ type Sequence struct {
 	Grants Grants `json:",omitempty"`
 	Type   types.Type
 	sequence.Range
-	// Cache is only shown. Each node sizes its blocks by its need.
+	// A Cache above 1 is the least size of the blocks that nodes then take.
 	Start, Cache int64
 	// OwnedBy is the column with which it is dropped, and Identity says that it is part of that column.
 	OwnedBy  ColumnRef `json:",omitzero"`

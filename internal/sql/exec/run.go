@@ -97,12 +97,12 @@ type Env interface {
 	// Only Local plans call it, and its errors are the Tx's.
 	Outcome(name string) (clock.Timestamp, error)
 
-	// Nextval draws from a sequence. Every attempt at a transaction gets the same values.
-	Nextval(id catalog.SequenceID, source sequence.Source) (int64, error)
+	// Nextval draws from a sequence, and Setval moves it. No rollback undoes either.
+	Nextval(def *catalog.Sequence, source sequence.Source) (int64, error)
+	Setval(def *catalog.Sequence, source sequence.Source, to sequence.Position) error
 	// Currval returns what the connection drew last from a sequence, or from any if id is 0.
 	Currval(id catalog.SequenceID) (Drawn, bool)
-	SetCurrval(Drawn)
-	// Reached is sequence.Allocator.Reached.
+	// Reached returns a place beyond which a sequence has given no value.
 	Reached(source sequence.Source) (sequence.Progress, error)
 
 	// ProcessID is pg_backend_pid, and Channels are those on which the connection listens.

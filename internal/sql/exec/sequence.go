@@ -41,7 +41,7 @@ func (s *Sequence) refuseInReadOnly(r *Run, command string) {
 func (s *Sequence) Next(r *Run) int64 {
 	r.Tick()
 	s.refuseInReadOnly(r, "nextval()")
-	v, err := r.Env.Nextval(s.ID(), s.source(r))
+	v, err := r.Env.Nextval(s.Sequence, s.source(r))
 	switch exhausted := errors.Is(err, sequence.ErrExhausted); {
 	case exhausted && s.Increment < 0:
 		fail.With("2200H", "nextval: reached minimum value of sequence %q (%d)", s.Name, s.Min)
@@ -51,6 +51,12 @@ func (s *Sequence) Next(r *Run) int64 {
 	return fail.Must(v, err)
 }
 
+// Set is setval.
+func (s *Sequence) Set(r *Run, to sequence.Position) {
+	s.refuseInReadOnly(r, "setval()")
+	fail.If(r.Env.Setval(s.Sequence, s.source(r), to))
+}
+
 // Reached returns a position beyond which no value has been given.
 func (s *Sequence) Reached(r *Run) sequence.Progress { return fail.Must(r.Env.Reached(s.source(r))) }
 
@@ -58,10 +64,7 @@ func (s *Sequence) Reached(r *Run) sequence.Progress { return fail.Must(r.Env.Re
 func (s *Sequence) Create(r *Run, from sequence.Position) { s.start(r, keys.Insert, from) }
 
 // Restart moves the sequence, as of the transaction's commit.
-func (s *Sequence) Restart(r *Run, from sequence.Position) {
-	s.refuseInReadOnly(r, "setval()")
-	s.start(r, keys.Update, from)
-}
+func (s *Sequence) Restart(r *Run, from sequence.Position) { s.start(r, keys.Update, from) }
 
 func (s *Sequence) start(r *Run, op keys.Op, from sequence.Position) {
 	r.Check(s.handle.Start(r.Tx, op, sequence.Series{ID: r.Env.Random(), From: from}))

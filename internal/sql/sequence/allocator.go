@@ -2,21 +2,17 @@ package sequence
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
-	"tidewater/internal/base/clock"
 	"tidewater/internal/base/governor"
-	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/sched"
-	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
 )
 
 const (
-	// A node's first block has firstBlock values, or one part in firstBlock of a small range.
-	firstBlock = 1024
+	// A series that has fewer values than scarce gets no blocks.
+	scarce = 1024
 	// A block is meant to last for blockLife, and the next is claimed when half of it is left. That half
 	// outlasts a fail-over.
 	blockLife = 10 * time.Second
@@ -26,33 +22,35 @@ const (
 	maxSupplies = 1 << 16
 )
 
-// Allocator has a node's blocks. Its zero value is ready, and it is safe for concurrent use.
+// Allocator has a node's blocks of the sequences with a CACHE. Its zero value is ready, and it is safe for concurrent use.
 type Allocator struct {
 	mu     sync.RWMutex
 	series map[Series]*supplies
 }
 
-// supplies is what a node has of one series. After an ALTER SEQUENCE, transactions draw from it by two definitions
+// supplies is what a node has of one series. After an ALTER SEQUENCE or a setval, transactions draw from it by two definitions
 // at once. Each has a supply of its own, so that neither undoes the other's claim.
 type supplies struct {
-	mu      sync.Mutex
-	byRange map[Range]*supply
+	mu       sync.Mutex
+	bySource map[Source]*supply
 }
 
 // supply is what a node has claimed for one Source. The mutex of its supplies guards it.
 type supply struct {
 	Source
+	// cache is the least size of a block.
+	cache int64
 	// waiters counts the callers that want a value of the pending claim, or of one that has just ended.
 	waiters int
 	// Values are handed out from current, and then from spare.
-	current, spare block
+	current, spare Block
 	// size is what current had at first, and since is when its first value was taken.
 	size  int64
 	since time.Time
 	// handed counts all the values that have been handed out.
 	handed int64
 	// top is the values at the end of the node's latest claims that are still unused.
-	top tail
+	top Tail
 	// pending is the claim that is under way, or nil.
 	pending *pendingClaim
 }
@@ -79,7 +77,7 @@ func (a *Allocator) suppliesOf(series Series) *supplies {
 		a.series = map[Series]*supplies{}
 	}
 	if a.series[series] == nil {
-		a.series[series] = &supplies{byRange: map[Range]*supply{}}
+		a.series[series] = &supplies{bySource: map[Source]*supply{}}
 	}
 	return a.series[series]
 }
@@ -87,31 +85,32 @@ func (a *Allocator) suppliesOf(series Series) *supplies {
 // supplyOf returns the supply of a source. A new one replaces those that nobody waits for, and gives back what
 // they have left, so that an altered sequence goes on with no gap.
 func (all *supplies) supplyOf(source Source) *supply {
-	if s := all.byRange[source.Range]; s != nil {
+	if s := all.bySource[source]; s != nil {
 		return s
 	}
 	s := &supply{Source: source}
-	for r, old := range all.byRange {
+	for replaced, old := range all.bySource {
 		if old.waiters > 0 {
 			continue
 		}
-		delete(all.byRange, r)
+		delete(all.bySource, replaced)
 		s.handed = max(s.handed, old.handed)
 		if old.top.end.Called && !old.top.wrapped {
 			s.top = old.top
 		}
 	}
-	all.byRange[source.Range] = s
+	all.bySource[source] = s
 	return s
 }
 
 // Next returns a value that no node has returned before. It waits for a claim only at the node's first
 // use of a series, or if the values have gone faster than a claim can be made.
-func (a *Allocator) Next(ctx context.Context, db txn.Database, source Source) (int64, error) {
+func (a *Allocator) Next(ctx context.Context, db txn.Database, source Source, cache int64) (int64, error) {
 	all := a.suppliesOf(source.Series)
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	s := all.supplyOf(source)
+	s.cache = cache
 	s.waiters++
 	defer func() {
 		s.waiters--
@@ -150,7 +149,7 @@ func (a *Allocator) Spare(db txn.Database, source Source) (int64, bool) {
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	s := all.byRange[source.Range]
+	s := all.bySource[source]
 	if s == nil {
 		return 0, false
 	}
@@ -160,24 +159,24 @@ func (a *Allocator) Spare(db txn.Database, source Source) (int64, bool) {
 
 // take returns a value, or else the claim to wait for. The caller holds mu.
 func (s *supply) take(db txn.Database, mu *sync.Mutex) (int64, *pendingClaim) {
-	if s.current.count == 0 {
-		if s.spare.count == 0 {
+	if s.current.Count == 0 {
+		if s.spare.Count == 0 {
 			s.startClaim(db, mu, int64(s.waiters))
 			return 0, s.pending
 		}
-		s.current, s.spare = s.spare, block{}
-		s.size, s.since = s.current.count, db.Env().Now()
+		s.current, s.spare = s.spare, Block{}
+		s.size, s.since = s.current.Count, db.Env().Now()
 	}
-	v := s.current.first
-	s.current.first += s.Increment
-	s.current.count--
+	v := s.current.First
+	s.current.First += s.Increment
+	s.current.Count--
 	s.handed++
 	if next, more := s.after(s.top.used); more && next == v {
 		s.top.used = Position{Last: v, Called: true}
 	}
 	// Values that are so few as to be claimed singly are not claimed ahead of need.
-	if s.size > 1 && s.current.count <= s.size/2 && s.spare.count == 0 && !s.isScarce() && s.largestBlock(v) > 1 {
-		s.startClaim(db, mu, max(int64(s.waiters)-1-s.current.count, 0))
+	if s.size > 1 && s.current.Count <= s.size/2 && s.spare.Count == 0 && !s.isScarce() && s.largestBlock(v) > 1 {
+		s.startClaim(db, mu, max(int64(s.waiters)-1-s.current.Count, 0))
 	}
 	return v, nil
 }
@@ -185,25 +184,23 @@ func (s *supply) take(db txn.Database, mu *sync.Mutex) (int64, *pendingClaim) {
 // dropUnwanted makes a gap of the values of a short cycle whose callers have been cancelled. Other nodes soon come round to them.
 func (s *supply) dropUnwanted() {
 	if first, _ := s.ends(); s.Cycle && s.waiters == 0 && s.largestBlock(first) == 1 {
-		s.current, s.spare, s.top.used = block{}, block{}, s.top.end
+		s.current, s.spare, s.top.used = Block{}, Block{}, s.top.end
 	}
 }
 
 // isScarce reports whether the series is so short that it is likely to be used up. No value of it may be left with a node.
-func (s Source) isScarce() bool { return s.stepsAfter(s.From.Last) < firstBlock && !s.Cycle }
+func (s Source) isScarce() bool { return s.stepsAfter(s.From.Last) < scarce && !s.Cycle }
 
 // wanted returns the size of the next block.
 func (s *supply) wanted(env sched.Env) int64 {
-	first, _ := s.ends()
 	if s.isScarce() {
 		return int64(max(s.waiters, 1))
 	}
-	least := int64(min(s.stepsAfter(first)/firstBlock+1, firstBlock))
 	if s.handed == 0 {
-		return least
+		return s.cache
 	}
-	rate := float64(s.size-s.current.count) / max(sched.Since(env, s.since), time.Microsecond).Seconds()
-	return max(least, int64(min(rate*blockLife.Seconds(), growth*float64(s.handed))))
+	rate := float64(s.size-s.current.Count) / max(sched.Since(env, s.since), time.Microsecond).Seconds()
+	return max(s.cache, int64(min(rate*blockLife.Seconds(), growth*float64(s.handed))))
 }
 
 // startClaim begins a claim, unless one is under way. unserved counts the waiters for whom the node has no value.
@@ -211,61 +208,34 @@ func (s *supply) startClaim(db txn.Database, mu *sync.Mutex, unserved int64) {
 	if s.pending != nil {
 		return
 	}
-	q := &claim{Source: s.Source, want: s.wanted(db.Env()), waiters: unserved}
-	if s.current.count == 0 && !s.top.wrapped {
+	q := Claim{Source: s.Source, Want: s.wanted(db.Env()), Need: unserved}
+	if s.current.Count == 0 && !s.top.wrapped {
 		// Whatever comes of this claim, the tail must not be given back twice.
-		q.unused, s.top = s.top, tail{}
+		q.Unused, s.top = s.top, Tail{}
 	}
 	pending := &pendingClaim{done: make(chan struct{})}
 	s.pending = pending
 	db.Env().Go(func() {
 		defer close(pending.done)
-		taken, err := q.run(db)
+		taken, _, err := Commit(context.Background(), db, txn.Options{}, q)
 		mu.Lock()
 		defer mu.Unlock()
-		switch {
-		case err == nil:
-			s.receive(taken)
+		if err == nil && taken[0].Count == 0 {
+			err = ErrExhausted
+		} else if err == nil {
+			s.receive(taken[0])
 			s.dropUnwanted()
-		case errors.Is(err, ErrExhausted) && s.waiters > 0 && !s.isScarce():
-			want := int64(s.waiters)
-			mu.Unlock()
-			taken, err = q.takeRecalled(db, want)
-			mu.Lock()
-			s.spare, s.top = taken, tail{} // These values must never go back to the counter.
 		}
 		s.pending, pending.err = nil, err
 	})
 }
 
-func (s *supply) receive(b block) {
-	if next, more := s.after(s.top.end); !s.top.end.Called || !more || next != b.first {
-		s.top.used = Position{Last: b.first}
+func (s *supply) receive(b Block) {
+	top := b.TailAfter(s.Range, 0)
+	if next, more := s.after(s.top.end); s.top.end.Called && more && next == b.First && s.top.generation == b.Generation {
+		top.used = s.top.used
 	}
-	s.spare, s.top.end, s.top.wrapped = b, Position{Last: b.last(s.Range), Called: true}, b.wrapped
-}
-
-func (q *claim) run(db txn.Database) (taken block, err error) {
-	session := db.NewSession()
-	defer session.Close()
-	program := wire.Append([]byte{ProgramMark}, q)
-	answer, err := session.Run(context.Background(), txn.Options{}, program, func(tx txn.Tx) ([]byte, bool, error) { return Rerun(tx, program, nil) })
-	if err = forClient(err); err == nil {
-		err = wire.Decode(answer, &taken)
-	}
-	if err == nil && taken.count == 0 {
-		err = ErrExhausted
-	}
-	return taken, err
-}
-
-// forClient returns the error of a transaction that takes values, as their caller is to hear it.
-func forClient(err error) error {
-	if err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown {
-		// At worst a block is lost. The client's own transaction has not been submitted.
-		return pgerr.New(pgerr.CannotServe, "%s", pgerr.From(err).Detail)
-	}
-	return err
+	s.spare, s.top = b, top
 }
 
 // Reached returns a place beyond which no value has been handed out, given how far the series has been claimed. It is
@@ -277,24 +247,11 @@ func (a *Allocator) Reached(source Source, claimed Progress) Progress {
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for r, s := range all.byRange {
-		sameCounter := s.top.wrapped == claimed.Wrapped && (!claimed.Wrapped || r == source.Range)
-		if sameCounter && s.top.end.Called && s.top.end == claimed.Position {
-			claimed.Position = s.top.used
-			break
+	for of, s := range all.bySource {
+		sameCounter := of.Generation == source.Generation && (!claimed.Wrapped || of.Range == source.Range)
+		if reached, ok := s.top.Before(claimed); ok && sameCounter {
+			return reached
 		}
 	}
 	return claimed
-}
-
-// ClaimedNow is Source.Claimed on a fresh snapshot. A caller's own may lack values that were given long ago, and
-// to check its read would let every claim abort it. since is as in txn.Options, and the result can serve as the next one.
-func ClaimedNow(ctx context.Context, db txn.Database, source Source, since clock.Timestamp) (claimed Progress, at clock.Timestamp, err error) {
-	session := db.NewSession()
-	defer session.Close()
-	_, err = session.Run(ctx, txn.Options{ReadOnly: true, Since: since, Upkeep: true}, nil, func(tx txn.Tx) (_ []byte, _ bool, err error) {
-		claimed, err = source.Claimed(tx)
-		return nil, false, err
-	})
-	return claimed, session.Last().Start, err
 }

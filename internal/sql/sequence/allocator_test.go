@@ -12,6 +12,8 @@ import (
 	"tidewater/internal/txn/txntest"
 )
 
+const cache = 1024
+
 // gatedDatabase counts the claims, and lets none begin before it is opened.
 type gatedDatabase struct {
 	txn.Database
@@ -32,7 +34,7 @@ func drawTogether(t *testing.T, node *Allocator, db txn.Database, source Source,
 	for i := range drawn {
 		crowd.Go(func() {
 			var err error
-			if drawn[i], err = node.Next(t.Context(), gated, source); err != nil {
+			if drawn[i], err = node.Next(t.Context(), gated, source, cache); err != nil {
 				t.Error(err)
 			}
 		})
@@ -58,7 +60,7 @@ func TestOneClaimServesACrowdNearTheEndOfARange(t *testing.T) {
 	source := Source{Series: Series{From: Position{Last: 1}}, Range: Range{Min: 1, Max: values, Increment: 1}}
 	var early, crowded Allocator
 	for range values - 3*callers {
-		if _, err := early.Next(t.Context(), db, source); err != nil {
+		if _, err := early.Next(t.Context(), db, source, cache); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -70,8 +72,8 @@ func TestOneClaimServesACrowdNearTheEndOfARange(t *testing.T) {
 
 func TestClaimForACrowdEndsWithTheRange(t *testing.T) {
 	source := Source{Series: Series{From: Position{Last: 1}}, Range: Range{Min: 1, Max: 10, Increment: 3}}
-	q := claim{Source: source, want: 1, waiters: 100}
-	if taken, err := q.run(txntest.New(txntest.Options{})); err != nil || taken != (block{first: 1, count: 4}) {
+	q := Claim{Source: source, Want: 1, Need: 100}
+	if taken, _, err := Commit(t.Context(), txntest.New(txntest.Options{}), txn.Options{}, q); err != nil || taken[0].First != 1 || taken[0].Count != 4 {
 		t.Errorf("got %+v and %v", taken, err)
 	}
 }
@@ -84,7 +86,7 @@ func TestCrowdLeavesNoValueOfAShortCycleWithItsNode(t *testing.T) {
 	var crowded, other Allocator
 	drawn, _ := drawTogether(t, &crowded, db, source, callers)
 	for len(drawn) < values {
-		v, err := other.Next(t.Context(), db, source)
+		v, err := other.Next(t.Context(), db, source, cache)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -104,17 +106,17 @@ func TestCancelledCallersLeaveNoValueOfAShortCycleWithTheirNode(t *testing.T) {
 	gated := &gatedDatabase{Database: db, opened: make(chan struct{})}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := left.Next(ctx, gated, source); err == nil {
+	if _, err := left.Next(ctx, gated, source, cache); err == nil {
 		t.Fatal("a cancelled caller got a value")
 	}
-	pending := left.find(source.Series).byRange[source.Range].pending
+	pending := left.find(source.Series).bySource[source].pending
 	close(gated.opened)
 	<-pending.done
 	var last int64
 	for range values {
-		last, _ = other.Next(t.Context(), db, source)
+		last, _ = other.Next(t.Context(), db, source, cache)
 	}
-	if v, err := left.Next(t.Context(), db, source); err != nil || v != last+1 {
+	if v, err := left.Next(t.Context(), db, source, cache); err != nil || v != last+1 {
 		t.Errorf("%d was followed by %d, with the error %v", last, v, err)
 	}
 }

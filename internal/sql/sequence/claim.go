@@ -1,84 +1,105 @@
 package sequence
 
 import (
-	"tidewater/internal/base/keys"
+	"context"
+	"errors"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
 )
 
-// block is count values from first on. It never wraps around.
-type block struct {
-	first, count int64
-	// wrapped says that it is of a later lap than the first.
-	wrapped bool
-}
-
-func (b block) last(r Range) int64 { return b.first + (b.count-1)*r.Increment }
-
-func (b *block) Fields(c *wire.Codec) {
-	wire.Int(c, &b.first)
-	wire.Int(c, &b.count)
-	wire.Bool(c, &b.wrapped)
-}
-
-// tail is the values after used, up to end, that a node has claimed and will never hand out.
-type tail struct {
-	used, end Position
-	wrapped   bool
-}
-
-// claim is the transaction that takes a block.
-type claim struct {
+// Claim changes a counter in a transaction of its own, which commits whatever becomes of the one that wanted it.
+// The steps are taken in the order of the fields.
+type Claim struct {
 	Source
-	want int64
-	// waiters each get a value, however small the blocks have become.
-	waiters int64
-	// unused is given back, if nobody has claimed beyond it and it begins within the Range. It is of the first lap, or zero.
-	unused tail
+	// Unused is given back, if nobody has taken values beyond it.
+	Unused Tail
+	// Sets says that the counter is moved to SetTo, as by setval.
+	Sets  bool
+	SetTo Position
+	// Need is how many values are taken as far as the range has them. Of Want, only a small part of what is left is taken.
+	Need, Want int64
 }
 
-func (q *claim) Fields(c *wire.Codec) {
+// Fields implements wire.Value.
+func (q *Claim) Fields(c *wire.Codec) {
 	q.Source.Fields(c)
-	wire.Int(c, &q.want)
-	wire.Int(c, &q.waiters)
-	q.unused.used.Fields(c)
-	q.unused.end.Fields(c)
+	q.Unused.Fields(c)
+	wire.Bool(c, &q.Sets)
+	q.SetTo.Fields(c)
+	wire.Int(c, &q.Need)
+	wire.Int(c, &q.Want)
 }
 
-// ProgramMark is the first byte of a claim's program, and of no other.
+// claims are made in one transaction. No two are of the same series.
+type claims []Claim
+
+func (l *claims) Fields(c *wire.Codec) { wire.Slice(c, (*[]Claim)(l)) }
+
+type blocks []Block
+
+func (l *blocks) Fields(c *wire.Codec) { wire.Slice(c, (*[]Block)(l)) }
+
+// ProgramMark is the first byte of the program of claims, and of no other.
 const ProgramMark = 0xff
 
-// Rerun is the txn.Rerun of claims. With it the nodes that claim at one moment need not take turns.
-// The answer is a block, which is empty if the range is exhausted.
+// Rerun is the txn.Rerun of claims. With it those that are made at one moment need not take turns.
 func Rerun(tx txn.Tx, program, buf []byte) (answer []byte, commit bool, err error) {
-	var q claim
-	if err := wire.Decode(program[1:], &q); err != nil {
+	var list claims
+	if err := wire.Decode(program[1:], &list); err != nil {
 		return nil, false, err
 	}
-	c, err := q.firstLap(tx, txn.Plain)
-	if err != nil {
-		return nil, false, err
-	}
-	if c.exists && c.Position == q.unused.end && q.Contains(q.unused.used.Last) {
-		c.Position = q.unused.used
-	}
-	first, more := q.after(c.Position)
-	if !more && !q.Cycle {
-		return wire.Append(buf, &block{}), false, nil
-	}
-	if !more {
-		if c, err = q.laterLaps(tx, txn.Plain); err != nil {
+	taken := make(blocks, len(list))
+	for i := range list {
+		if taken[i], err = list[i].apply(tx); err != nil {
 			return nil, false, err
 		}
-		if first, more = q.after(c.Position); !more {
-			first, _ = q.ends()
-		}
 	}
-	needed := int64(min(uint64(max(q.waiters, 1))-1, q.stepsAfter(first))) + 1
-	taken, op := block{first, max(needed, min(q.want, q.largestBlock(first))), c.Wrapped}, keys.Insert
-	if c.exists {
-		op = keys.Update
+	return wire.Append(buf, &taken), true, nil
+}
+
+// apply returns an empty block if the range is exhausted.
+func (q *Claim) apply(tx txn.Tx) (taken Block, err error) {
+	c := newCounter(q.Series, tx, txn.Plain)
+	if err = c.giveBack(q.Range, q.Unused); err == nil && q.Sets {
+		err = c.Set(q.SetTo)
 	}
-	err = tx.Write(op, c.key, wire.Append(nil, &Position{Last: taken.last(q.Range), Called: true}))
-	return wire.Append(buf, &taken), true, err
+	if err == nil && max(q.Need, q.Want) > 0 {
+		taken, err = c.take(q.Range, func(first int64) int64 { return max(q.Need, min(q.Want, q.largestBlock(first))) })
+	}
+	if err != nil && !errors.Is(err, ErrExhausted) {
+		return Block{}, err
+	}
+	taken.Generation = c.generation.value
+	return taken, c.Flush(tx.Write)
+}
+
+// Commit makes some claims, and returns a block for each. No transaction that committed up to asOf has a value beyond
+// the start of a block, and a snapshot at asOf has every commit from before the call.
+func Commit(ctx context.Context, db txn.Database, opts txn.Options, list ...Claim) (taken []Block, asOf clock.Timestamp, err error) {
+	session := db.NewSession()
+	defer session.Close()
+	program := wire.Append([]byte{ProgramMark}, (*claims)(&list))
+	answer, err := session.Run(ctx, opts, program, func(tx txn.Tx) ([]byte, bool, error) { return Rerun(tx, program, nil) })
+	if err == nil {
+		err = wire.Decode(answer, (*blocks)(&taken))
+	} else if e := pgerr.From(err); e.Code == pgerr.CompletionUnknown {
+		// At worst there is a gap. The client's own transaction has not been submitted.
+		err = pgerr.New(pgerr.CannotServe, "%s", e.Detail)
+	}
+	return taken, session.Last().Start, err
+}
+
+// StateNow is Source.StateAt a fresh snapshot. A caller's own may lack values that were given long ago, and
+// to check its read would let every draw abort it. since is as in txn.Options, and at can serve as the next one.
+func StateNow(ctx context.Context, db txn.Database, source Source, since clock.Timestamp) (taken Progress, generation Generation, at clock.Timestamp, err error) {
+	session := db.NewSession()
+	defer session.Close()
+	_, err = session.Run(ctx, txn.Options{ReadOnly: true, Since: since, Upkeep: true}, nil, func(tx txn.Tx) (_ []byte, _ bool, err error) {
+		taken, generation, err = source.StateAt(tx)
+		return nil, false, err
+	})
+	return taken, generation, session.Last().Start, err
 }

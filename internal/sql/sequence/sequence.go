@@ -1,17 +1,18 @@
 // Package sequence hands out the values of sequences.
 //
-// A counter row says how far a sequence has been claimed. A node claims a block of values by moving
-// that row on, in a transaction of its own, and hands out none before that has committed. Blocks are
-// kept only in memory. So no value is given twice, whatever becomes of a node or its disk, and a
-// client's transaction never touches the counter. At the end of a range the blocks are recalled: see recall.go.
+// A counter row says how far a series has come, and no value is shown to a client or stored before a commit has moved the
+// counter past it. So no value is given twice, whatever becomes of a node or its disk. There are three ways to move it:
 //
-// A claim commits whatever becomes of the transaction that wanted it, and goes by that transaction's Range, which may be
+//   - A one-message transaction moves the Counter itself, as one more row that it writes.
+//   - Any other makes a Claim, in a transaction of its own, and gives back what it has not used.
+//   - For a sequence with a CACHE, the node's Allocator claims blocks ahead of need, which keeps no order.
+//
+// The counter moves whatever becomes of the transaction that wanted the value, and by that transaction's Range, which may be
 // an old one or may never commit. So a series has one direction, and its counter never wraps around: the later laps of
 // a Range with CYCLE are counted in a row that only this Range reads.
 //
-// setval and RESTART must take back every node's blocks. They do not move the counter, but start a new
-// Series with a counter of its own. Which series is current is an ordinary row that every caller reads
-// and is checked for, so the change takes effect at its commit, at all sites at once.
+// RESTART is undone by a rollback, and so does not move the counter, but starts a new Series with a counter of its own.
+// Which series is current is an ordinary row that every caller reads and is checked for. setval does move the counter.
 package sequence
 
 import (
@@ -42,7 +43,7 @@ type Progress struct {
 	Wrapped bool
 }
 
-// Series is the values of a sequence from one CREATE, RESTART, setval or change of direction to the next.
+// Series is the values of a sequence from one CREATE, RESTART or change of direction to the next.
 type Series struct {
 	// ID is random, because a series is drawn from before it is known to commit.
 	ID   uint64
@@ -53,6 +54,8 @@ type Series struct {
 type Source struct {
 	Series
 	Range
+	// Generation matters only to a node's blocks, and is otherwise left 0.
+	Generation Generation
 }
 
 // ErrExhausted says that a range has no next value.
@@ -73,11 +76,17 @@ func (s *Series) Fields(c *wire.Codec) {
 // Fields implements wire.Value.
 func (s *Source) Fields(c *wire.Codec) {
 	s.Series.Fields(c)
-	wire.Int(c, &s.Min)
-	wire.Int(c, &s.Max)
-	wire.Int(c, &s.Increment)
-	wire.Bool(c, &s.Cycle)
-	c.Require(s.Increment != 0)
+	s.Range.Fields(c)
+	s.Generation.Fields(c)
+}
+
+// Fields implements wire.Value.
+func (r *Range) Fields(c *wire.Codec) {
+	wire.Int(c, &r.Min)
+	wire.Int(c, &r.Max)
+	wire.Int(c, &r.Increment)
+	wire.Bool(c, &r.Cycle)
+	c.Require(r.Increment != 0)
 }
 
 // Contains reports whether a value lies within the bounds.
@@ -142,9 +151,6 @@ type Handle struct{ key keys.Key }
 // HandleOf returns the handle of the sequence with an OID.
 func HandleOf(oid uint32) Handle { return Handle{seriesKey(nil, oid)} }
 
-// Is reports whether a key is that of the handle's row.
-func (h Handle) Is(key keys.Key) bool { return string(key) == string(h.key) }
-
 // Current returns the current series.
 func (h Handle) Current(tx txn.Tx) (Series, error) {
 	var s Series
@@ -164,43 +170,3 @@ func (h Handle) Start(tx txn.Tx, op keys.Op, s Series) error {
 
 // Drop removes the row. The counters stay, since an old snapshot may yet draw from them.
 func (h Handle) Drop(tx txn.Tx) error { return tx.Write(keys.Delete, h.key, nil) }
-
-// counter is a row that says how far a series has been claimed.
-type counter struct {
-	Progress
-	key    keys.Key
-	exists bool
-}
-
-func readCounter(tx txn.Tx, mode txn.ReadMode, name wire.Value, ifAbsent Progress) (counter, error) {
-	c := counter{Progress: ifAbsent, key: keys.Append(nil, keys.CounterTable, wire.Append(nil, name))}
-	row, err := tx.Get(c.key, mode)
-	if row == nil || err != nil {
-		return c, err
-	}
-	c.exists = true
-	err = wire.Decode(row, &c.Position)
-	return c, err
-}
-
-func (s Source) firstLap(tx txn.Tx, mode txn.ReadMode) (counter, error) {
-	return readCounter(tx, mode, &s.Series, Progress{Position: s.From})
-}
-
-func (s Source) laterLaps(tx txn.Tx, mode txn.ReadMode) (counter, error) {
-	first, _ := s.ends()
-	return readCounter(tx, mode, &s, Progress{Position: Position{Last: first}, Wrapped: true})
-}
-
-// Claimed returns how far the series had been claimed at a transaction's snapshot.
-func (s Source) Claimed(tx txn.Tx) (Progress, error) {
-	first, err := s.firstLap(tx, txn.Unchecked)
-	if _, more := s.after(first.Position); more || !s.Cycle || err != nil {
-		return first.Progress, err
-	}
-	later, err := s.laterLaps(tx, txn.Unchecked)
-	if !later.exists {
-		return first.Progress, err
-	}
-	return later.Progress, err
-}

@@ -182,6 +182,7 @@ func (s *Session) run() {
 	encoded := s.program.encode(s.encoded[:0])
 	s.unseeded = encoded != nil && encoded[0]&programHasSeed == 0
 	s.drawSpares()
+	s.chooseCounting(encoded != nil)
 	var since clock.Timestamp
 	for shortages := 0; ; {
 		opts := s.options(false)
@@ -189,6 +190,7 @@ func (s *Session) run() {
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
 		if s.noteOutcome(err); err != nil {
 			s.locks.rewind(0)
+			s.draws.hideUncommitted()
 		}
 		if interlude, ok := err.(*txn.Interlude); ok {
 			var floor clock.Timestamp
@@ -231,6 +233,7 @@ func (s *Session) run() {
 			s.encoded, s.answer = nil, nil
 		case kind == recordNeedsGateway && encoded != nil:
 			encoded, s.encoded, s.answer = nil, nil, nil
+			s.draws.mustClaim = s.draws.mustClaim || len(s.draws.counters) > 0
 		case kind == recordRecoverable:
 			if s.answer = nil; s.failInteractively() {
 				return
@@ -271,7 +274,7 @@ var errUnseeded = errors.New("the program must be encoded again, with its seed")
 
 // rewindAttempt takes back what the last attempt did to the connection.
 func (s *Session) rewindAttempt() {
-	s.draws.rewind()
+	s.draws.beginAttempt(false)
 	s.locks.rewind(0)
 }
 

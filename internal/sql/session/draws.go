@@ -1,324 +1,249 @@
 package session
 
 import (
-	"cmp"
-	"context"
-	"encoding/binary"
-	"errors"
 	"slices"
-	"time"
 
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
-	"tidewater/internal/sql/catalog"
-	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/txn"
 )
 
-// draws is the values that a transaction has drawn from sequences. Every attempt gets the same ones
-// again, in the same order. So it writes the same keys, and a rerun beside an adjudicator, which cannot
-// wait for a block, finds its values in the program.
+// draws is what a transaction has of sequences: see nextval.go.
 type draws struct {
+	// These outlast an attempt, so that the next one need not claim its values again.
 	runs []valueRun
-	// open is an index below which the present attempt has used up every run.
-	open int
-	// latest has what the present attempt drew last from each sequence, or set it to, with the very last at the end.
-	latest []exec.Drawn
-	// last is the sequence of the present attempt's last nextval, or 0. As in PostgreSQL, setval does not choose that of lastval.
-	last catalog.SequenceID
-	// discarded says that the present attempt has passed a DISCARD SEQUENCES, which hides what earlier transactions drew.
-	discarded bool
+	sets []setCall
+	// waitedUntil is the site's newest snapshot as of the transaction's last wait for a lock. As in PostgreSQL, what it
+	// draws after that is above what the lock's earlier holders drew, even if its own snapshot could not move.
+	waitedUntil clock.Timestamp
+	// mustClaim keeps its attempts from moving the counters themselves. lostCounting says that one has done so in vain.
+	mustClaim, lostCounting bool
+	// opening is the fingerprint of its first statement, and expected what it will probably draw.
+	opening  uint64
+	expected needs
+	// givenBack, if not nil, is closed once its unused values have been returned.
+	givenBack chan struct{}
+
+	// The rest is of the present attempt.
+	currvals
+	// counting says that it moves the counters itself.
+	counting bool
+	counters []counter
+	// open is an index below which it has used up every run, and setsPassed counts the sets that it has come to.
+	open, setsPassed int
+	// reader is used again for each read of a generation.
+	reader sequence.Counter
 }
 
-// valueRun is count values of a series, from first on, of which the present attempt has used some.
-type valueRun struct {
-	series                   sequence.Series
-	first, step, count, used int64
+// counter is one that an attempt moves itself.
+type counter struct {
+	sequence.Counter
+	source sequence.Source
+	drawn  int64
 }
+
+// setCall is a setval that has taken effect.
+type setCall struct {
+	series     sequence.Series
+	to         sequence.Position
+	generation sequence.Generation
+}
+
+// origin says where a run has come from.
+type origin uint8
 
 const (
-	// maxRuns bounds the memory of a transaction's draws. Beyond it each attempt draws values of its own.
-	maxRuns = 1 << 14
-	// maxCurrvals bounds the sequences for which a connection remembers currval.
-	maxCurrvals = 1 << 16
+	// A claimed run is the transaction's own claim, and a cached one is of its node's block.
+	claimed origin = iota
+	cached
 )
 
-// rewind begins another attempt.
+// valueRun is consecutive values that a transaction has to itself.
+type valueRun struct {
+	source sequence.Source
+	sequence.Block
+	origin origin
+	// asOf is a timestamp up to which no commit has a later value, if the run is claimed.
+	asOf clock.Timestamp
+	// used counts the values that the present attempt has drawn, and shown the most that any has.
+	used, shown int64
+}
+
+// maxRuns bounds the memory of a transaction's draws. Beyond it each attempt takes cached values of its own.
+const maxRuns = 1 << 16
+
+var errTooManyClaims = pgerr.New(pgerr.LimitExceeded, "a transaction may wait for values of sequences %d times; split it into several", maxRuns)
+
+// Fields has what a rerun needs.
+func (r *valueRun) Fields(c *wire.Codec) {
+	r.source.Fields(c)
+	wire.Int(c, &r.origin)
+	wire.Int(c, &r.First)
+	wire.Int(c, &r.Count)
+	wire.Int(c, &r.used)
+}
+
+func (r *valueRun) next() int64 { return r.First + r.used*r.source.Increment }
+
+func (r *valueRun) take() int64 {
+	v := r.next()
+	r.used++
+	r.shown = max(r.shown, r.used)
+	return v
+}
+
+// tail returns the values that no attempt has drawn.
+func (r *valueRun) tail() sequence.Tail { return r.TailAfter(r.source.Range, min(r.shown, r.Count)) }
+
+// beginAttempt begins an attempt, which moves the counters itself if it may.
+func (d *draws) beginAttempt(mayCount bool) {
+	if d.counting = mayCount && !d.mustClaim; !d.counting && len(d.counters) > 0 {
+		d.lostCounting, d.expected = true, nil
+		for i := range d.counters {
+			d.expected = d.expected.with(d.counters[i].source, d.counters[i].drawn)
+		}
+	}
+	d.counters = d.counters[:0]
+	d.rewind()
+}
+
+// endCounting keeps whatever follows an attempt from moving counters that nobody would write.
+func (d *draws) endCounting() { d.counting = false }
+
+// forgetAttempt drops an attempt that says nothing of whether a counter is busy.
+func (d *draws) forgetAttempt() {
+	d.counters = d.counters[:0]
+	d.beginAttempt(false)
+}
+
 func (d *draws) rewind() {
 	for i := range d.runs {
 		d.runs[i].used = 0
 	}
-	d.open, d.latest, d.last, d.discarded = 0, d.latest[:0], 0, false
+	d.open, d.setsPassed, d.currvals = 0, 0, currvals{latest: d.latest[:0]}
 }
 
-func (d *draws) discard() { d.latest, d.last, d.discarded = d.latest[:0], 0, true }
-
-// mark returns a function that takes the present attempt back to where it is now.
+// mark returns a function that takes the present attempt back to where it is now. A counter stays where it has been moved to.
 func (d *draws) mark() (back func()) {
-	runs, latest, last, discarded := slices.Clone(d.runs), slices.Clone(d.latest), d.last, d.discarded
+	runs, setsPassed, before := slices.Clone(d.runs), d.setsPassed, d.currvals
+	before.latest = slices.Clone(d.latest)
 	return func() {
 		d.rewind()
 		for i := range runs {
-			d.runs[i].used = runs[i].used
+			d.runs[i].used = min(runs[i].used, d.runs[i].Count)
 		}
-		d.latest, d.last, d.discarded = append(d.latest, latest...), last, discarded
+		d.setsPassed, d.currvals = setsPassed, currvals{append(d.latest, before.latest...), before.last, before.discarded}
 	}
 }
 
-// again returns the next value that an earlier attempt drew, if there is one. It uses up those that the range no longer has,
-// since add would count a new value of their run as one that is still to come.
-func (d *draws) again(source sequence.Source) (v int64, ok bool) {
-	for d.open < len(d.runs) && d.runs[d.open].used == d.runs[d.open].count {
+func (d *draws) counterOf(series sequence.Series) *counter {
+	for i := len(d.counters) - 1; i >= 0 && d.counting; i-- {
+		if d.counters[i].Series == series {
+			return &d.counters[i]
+		}
+	}
+	return nil
+}
+
+// count returns the counter of a series, for the present attempt to move.
+func (d *draws) count(source sequence.Source, tx txn.Tx) *counter {
+	c := d.counterOf(source.Series)
+	if c == nil {
+		d.counters = slices.Grow(d.counters, 1)[:len(d.counters)+1]
+		c = &d.counters[len(d.counters)-1]
+		c.Reset(source.Series, tx, txn.Guard)
+		c.source, c.drawn = source, 0
+	}
+	return c
+}
+
+// writeCounters ends an attempt whose answer may be shown.
+func (d *draws) writeCounters(tx txn.Tx) (err error) {
+	for i := 0; i < len(d.counters) && err == nil; i++ {
+		err = d.counters[i].Flush(tx.WriteCounter)
+	}
+	return err
+}
+
+// hideUncommitted follows an attempt that was not decided. Others may get the values that it counted, so currval must not show them.
+func (d *draws) hideUncommitted() {
+	if len(d.counters) > 0 {
+		d.latest, d.last = d.latest[:0], 0
+	}
+}
+
+// unused returns the run that has the next value for a source, or nil. It passes over values that the range no longer has.
+func (d *draws) unused(source sequence.Source, from origin) *valueRun {
+	for d.open < len(d.runs) && d.runs[d.open].used >= d.runs[d.open].Count {
 		d.open++
 	}
 	for i := d.open; i < len(d.runs); i++ {
 		r := &d.runs[i]
-		for r.used < r.count && r.series == source.Series && r.step == source.Increment {
-			v = r.first + r.used*r.step
-			if r.used++; source.Contains(v) {
-				return v, true
+		if r.origin != from || r.source.Series != source.Series || r.source.Increment != source.Increment || r.source.Generation != source.Generation {
+			continue
+		}
+		for ; r.used < r.Count; r.used++ {
+			if source.Contains(r.next()) {
+				return r
 			}
 		}
 	}
-	return 0, false
+	return nil
 }
 
-// add notes a value that has just been drawn.
-func (d *draws) add(source sequence.Source, v int64) {
+// used counts the values of a series' runs that the present attempt has drawn.
+func (d *draws) used(series sequence.Series) (n int64) {
+	for i := range d.runs {
+		if d.runs[i].source.Series == series {
+			n += d.runs[i].used
+		}
+	}
+	return n
+}
+
+// dropUnused makes a gap of the rest of a series' runs.
+func (d *draws) dropUnused(series sequence.Series) {
+	for i := range d.runs {
+		if r := &d.runs[i]; r.source.Series == series {
+			r.Count = r.used
+		}
+	}
+}
+
+// add appends a run, or lengthens the one that it follows on from.
+func (d *draws) add(run valueRun) {
 	const nearby = 8 // A row seldom draws from more sequences.
 	for i := len(d.runs) - 1; i >= max(0, len(d.runs)-nearby); i-- {
 		r := &d.runs[i]
-		if r.series != source.Series {
+		if r.source.Series != run.source.Series {
 			continue
 		}
-		if r.step == source.Increment && r.first+r.count*r.step == v {
-			r.count++
-			r.used++
+		alike := r.source == run.source && r.origin == run.origin && r.Generation == run.Generation && r.Wrapped == run.Wrapped
+		if alike && r.shown <= r.Count && r.First+r.Count*r.source.Increment == run.First {
+			r.Count, r.used, r.asOf, d.open = r.Count+run.Count, r.used+run.used, run.asOf, min(d.open, i)
 			return
 		}
 		break
 	}
 	if len(d.runs) < maxRuns {
-		d.runs = append(d.runs, valueRun{series: source.Series, first: v, step: source.Increment, count: 1, used: 1})
+		d.runs = append(d.runs, run)
 	}
 }
 
-func (d *draws) note(drawn exec.Drawn) {
-	d.latest = append(slices.DeleteFunc(d.latest, func(old exec.Drawn) bool { return old.Sequence == drawn.Sequence }), drawn)
-}
-
-func (r *valueRun) Fields(c *wire.Codec) {
-	r.series.Fields(c)
-	wire.Int(c, &r.first)
-	wire.Int(c, &r.step)
-	wire.Int(c, &r.count)
-	wire.Int(c, &r.used)
-}
-
-// appendLatest tells the gateway what currval is to give, since a rerun may use fewer values than it has.
-func (d *draws) appendLatest(answer []byte) []byte {
-	answer, start := openRecord(answer, recordDrawn)
-	for _, drawn := range d.latest {
-		answer = binary.AppendUvarint(binary.AppendUvarint(answer, uint64(drawn.Sequence)), uint64(drawn.Value))
-	}
-	return closeSized(answer, start, 0)
-}
-
-// readLatest takes the draws of a rerun, which has called no setval.
-func (d *draws) readLatest(body []byte) {
-	d.latest, d.last = d.latest[:0], 0
-	for r := (reader{data: body}); len(r.data) > 0; {
-		d.last = catalog.SequenceID(r.uvarint())
-		d.latest = append(d.latest, exec.Drawn{Sequence: d.last, Value: int64(r.uvarint())})
-	}
-}
-
-// keepDraws ends a transaction's draws. As in PostgreSQL, currval remembers them however it ended.
-func (s *Session) keepDraws() {
+// endDraws ends a transaction's draws.
+func (s *Session) endDraws(committed bool) {
 	d := &s.draws
-	if d.discarded {
-		s.currvals, s.lastDrawn, d.discarded = nil, 0, false
+	s.keepCurrvals()
+	if s.habits != nil || len(d.runs) > 0 {
+		s.learnHabit(committed)
 	}
-	if len(d.runs)+len(d.latest) == 0 {
-		return
+	s.giveBackUnused()
+	s.awaitGivenBack()
+	if cap(d.counters) > maxNeeds {
+		d.counters = nil
 	}
-	if s.currvals == nil || len(s.currvals) > maxCurrvals {
-		s.currvals = map[catalog.SequenceID]int64{}
-	}
-	for _, drawn := range d.latest {
-		s.currvals[drawn.Sequence] = drawn.Value
-	}
-	s.lastDrawn = cmp.Or(d.last, s.lastDrawn)
-	*d = draws{runs: emptied(d.runs), latest: emptied(d.latest)}
+	*d = draws{runs: emptied(d.runs), counters: d.counters[:0], currvals: currvals{latest: emptied(d.latest)}}
 	s.preamble = reuse(s.preamble)
-}
-
-// discardSequences takes its place among the transaction's statements, which may be yet to run, or be run again.
-func (s *Session) discardSequences() {
-	switch {
-	case s.executes > 0:
-		s.postponeSilentOp(opDiscardSequences, 0)
-	case s.open != nil:
-		s.draws.discard()
-		s.transcribeSilentOp(opDiscardSequences, 0)
-	default:
-		s.draws.latest, s.draws.last, s.currvals, s.lastDrawn = nil, 0, nil, 0
-	}
-}
-
-// drawMore follows a rerun that wanted a value which the gateway's own attempt had not. It doubles what
-// the program has of that series.
-func (s *Session) drawMore(wanted []byte) error {
-	var source sequence.Source
-	if err := wire.Decode(wanted, &source); err != nil {
-		return err
-	}
-	more := int64(1)
-	for _, r := range s.draws.runs {
-		if r.series == source.Series {
-			more += r.count
-		}
-	}
-	for range more {
-		v, err := s.engine.sequences.Next(s.ctx, s.db, source)
-		if err != nil {
-			return err
-		}
-		s.draws.add(source, v)
-	}
-	if st := s.program.firstExecuted(); st != nil {
-		st.noteShortage(shortage{source, min(2*more-1, maxSpares), s.engine.env.Now().Add(shortageMemory)})
-	}
-	return nil
-}
-
-// shortage says that a rerun of a program has lacked values. For a while, programs that begin with the same
-// statement draw so many beforehand. Those that no attempt uses are a gap, which is cheaper than a round trip.
-type shortage struct {
-	source sequence.Source
-	count  int64
-	until  time.Time
-}
-
-const shortageMemory, maxSpares, maxShortagesKept = time.Minute, 16, 4
-
-func (p *program) firstExecuted() *statement {
-	for i := range p.ops {
-		if p.ops[i].kind == opExecute {
-			return p.ops[i].statement
-		}
-	}
-	return nil
-}
-
-func (st *statement) noteShortage(latest shortage) {
-	list := []shortage{latest}
-	if old := st.shortages.Load(); old != nil {
-		for _, earlier := range *old {
-			if earlier.source.Series != latest.source.Series && len(list) < maxShortagesKept {
-				list = append(list, earlier)
-			}
-		}
-	}
-	st.shortages.Store(&list)
-}
-
-// drawSpares comes before a one-message transaction's first attempt.
-func (s *Session) drawSpares() {
-	st := s.program.firstExecuted()
-	if st == nil || st.shortages.Load() == nil || len(s.draws.runs) > 0 {
-		return
-	}
-	for _, short := range *st.shortages.Load() {
-		for i := int64(0); i < short.count && s.engine.env.Now().Before(short.until); i++ {
-			if v, ok := s.engine.sequences.Spare(s.db, short.source); ok {
-				s.draws.add(short.source, v)
-			}
-		}
-	}
-}
-
-// AnswerRecalls returns the node's values of any sequence that is exhausted elsewhere, until ctx ends.
-func (e *Engine) AnswerRecalls(ctx context.Context, db txn.Database) {
-	e.sequences.AnswerRecalls(ctx, db)
-}
-
-func (r *runner) draws() *draws {
-	if r.session != nil {
-		return &r.session.draws
-	}
-	return &r.program.draws
-}
-
-// Nextval implements engine.Env.
-func (r *runner) Nextval(id catalog.SequenceID, source sequence.Source) (v int64, err error) {
-	if r.op.readOnly && !r.mayWriteTemporary() {
-		return 0, exec.ErrReadOnly("nextval()")
-	}
-	d := r.draws()
-	v, ok := d.again(source)
-	switch {
-	case ok:
-	case r.session == nil:
-		r.lacks = source
-		return 0, r.stray()
-	default:
-		v, err = r.session.engine.sequences.Next(r.session.ctx, r.session.db, source)
-		if errors.Is(err, sequence.ErrExhausted) {
-			return 0, err
-		} else if err != nil {
-			r.x.Abort(err)
-			return 0, err
-		}
-		d.add(source, v)
-	}
-	d.note(exec.Drawn{Sequence: id, Value: v})
-	d.last = id
-	return v, nil
-}
-
-// SetCurrval implements engine.Env.
-func (r *runner) SetCurrval(drawn exec.Drawn) {
-	r.strayed = r.strayed || r.session == nil
-	r.draws().note(drawn)
-}
-
-// Currval implements engine.Env.
-func (r *runner) Currval(id catalog.SequenceID) (exec.Drawn, bool) {
-	id = cmp.Or(id, r.draws().last)
-	if id == 0 && r.session != nil && !r.session.draws.discarded {
-		id = r.session.lastDrawn
-	}
-	for _, drawn := range slices.Backward(r.draws().latest) {
-		if drawn.Sequence == id {
-			return drawn, true
-		}
-	}
-	if r.session == nil {
-		r.strayed = true
-		return exec.Drawn{}, false
-	}
-	if r.session.draws.discarded {
-		return exec.Drawn{}, false
-	}
-	v, ok := r.session.currvals[id]
-	return exec.Drawn{Sequence: id, Value: v}, ok
-}
-
-// Reached implements engine.Env.
-func (r *runner) Reached(source sequence.Source) (at sequence.Progress, err error) {
-	s := r.session
-	if s == nil {
-		return at, r.stray()
-	}
-	if tx, ok := r.tx.(txn.Stale); ok && tx.MayBeStale() {
-		at, err = source.Claimed(r.tx)
-	} else {
-		at, r.freshSince, err = sequence.ClaimedNow(s.ctx, s.db, source, r.freshSince)
-	}
-	if err != nil {
-		r.x.Abort(err)
-		return at, err
-	}
-	return s.engine.sequences.Reached(source, at), nil
 }

@@ -13,7 +13,7 @@ func TestRerunThatIsShortOfValues(t *testing.T) {
 	db := meddler{Database: memory, between: new(func())}
 	s, out := start(t, db)
 	other, _ := join(t, memory)
-	s.Query([]byte("CREATE TABLE taken (id serial PRIMARY KEY); INSERT INTO taken DEFAULT VALUES"))
+	s.Query([]byte("CREATE TABLE taken (id int GENERATED ALWAYS AS IDENTITY (CACHE 1024) PRIMARY KEY); INSERT INTO taken DEFAULT VALUES"))
 	out.take()
 	for _, want := range []int64{2, 1} {
 		other.Query([]byte("DELETE FROM t"))

@@ -78,7 +78,7 @@ func (e *Engine) NewRerun() txn.Rerun {
 		switch {
 		case len(decoder.unknown) > 0:
 			return nil, false, decoder.unprepared()
-		case !ok && isReplay(program):
+		case !ok && isReplay(decoder.program.decodePreamble(program)):
 			return nil, false, errStrayed
 		case !ok:
 			return appendRecord(buf, recordNeedsGateway, ""), false, nil

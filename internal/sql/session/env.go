@@ -48,13 +48,8 @@ type asPrepared struct{ *runner }
 
 func (p asPrepared) Zone() *time.Location { return p.op.preparedIn }
 
-// ClockTime implements engine.Env. An attempt beside an adjudicator is over in microseconds.
-func (r *runner) ClockTime() int64 {
-	if r.session == nil {
-		return max(r.program.now, r.program.sender.clock)
-	}
-	return int64(r.session.db.Now())
-}
+// ClockTime implements engine.Env.
+func (r *runner) ClockTime() int64 { return max(r.tx.Clock(), r.program.now) }
 
 // StatementTime implements engine.Env.
 func (r *runner) StatementTime() int64 {
@@ -68,7 +63,7 @@ func (r *runner) RowTime() int64 {
 		return r.op.shown.began
 	}
 	if r.session != nil && r.session.open != nil {
-		return r.ClockTime()
+		return r.session.db.TimeOfDay()
 	}
 	return r.program.now
 }

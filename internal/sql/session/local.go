@@ -30,7 +30,7 @@ func (e *Engine) admit(st *statement) {
 	}
 	r := e.bareRunners.Get().(*runner)
 	defer e.bareRunners.Put(r)
-	if r.begin(noDatabase{context.Background()}, new(program), nil) != nil {
+	if r.begin(noDatabase{ctx: context.Background()}, new(program), nil) != nil {
 		return
 	}
 	declared := readTypes(&reader{data: []byte(st.key)})
@@ -75,10 +75,10 @@ func namesOnlyLocalFunctions(text string) (found bool) {
 func (s *Session) runLocal(p *portal, limit int) {
 	r := s.engine.bareRunners.Get().(*runner)
 	r.serve(s)
-	local := program{now: int64(s.db.Now()), ops: []op{s.newOp(opExecute, p.prepared.statement)}}
+	local := program{now: s.db.TimeOfDay(), ops: []op{s.newOp(opExecute, p.prepared.statement)}}
 	local.ops[0].args, local.ops[0].argsBy = p.args, p.argsBy
 	local.ops[0].preparedIn = p.prepared.otherZone(s.settings.identity)
-	err := r.begin(noDatabase{s.ctx}, &local, r.own[:0])
+	err := r.begin(noDatabase{s.ctx, s.db.TimeOfDay}, &local, r.own[:0])
 	if err == nil {
 		r.x.NoteOrigin(asBound{r}) // Its literals must not heed its own set_config.
 		err = r.run(&local.ops[0])
@@ -95,7 +95,10 @@ func (s *Session) runLocal(p *portal, limit int) {
 }
 
 // noDatabase is a Tx in which nothing has ever been written.
-type noDatabase struct{ ctx context.Context }
+type noDatabase struct {
+	ctx   context.Context
+	clock func() int64
+}
 
 var errNoDatabase = pgerr.New(pgerr.Internal, "a query that is answered locally asked for the database")
 
@@ -120,6 +123,12 @@ func (noDatabase) GetParts(keys.Key, txn.ReadMode, *txn.Use) ([]byte, error) { r
 func (noDatabase) Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool, error)) error {
 	return nil
 }
+
+func (noDatabase) WriteCounter(keys.Op, keys.Key, []byte) error { return errNoDatabase }
+func (noDatabase) MayCount() bool                               { return false }
+func (noDatabase) Snapshot() clock.Timestamp                    { return 0 }
+func (noDatabase) UsedClaim(clock.Timestamp)                    {}
+func (d noDatabase) Clock() int64                               { return d.clock() }
 
 func (d noDatabase) Step(int) error { return context.Cause(d.ctx) }
 

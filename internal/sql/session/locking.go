@@ -1,6 +1,9 @@
 package session
 
-import "tidewater/internal/txn"
+import (
+	"tidewater/internal/base/keys"
+	"tidewater/internal/txn"
+)
 
 // runOp runs an op whose transaction has its snapshot.
 func (s *Session) runOp(r *runner, o *op) error {
@@ -28,7 +31,7 @@ func (r *runner) openTx() txn.Open {
 }
 
 // runLocking runs a statement that may wait for rows. It may be run several times, so its results are held back until
-// it has ended, and each run draws the same random numbers and values of sequences.
+// it has ended, and each run draws the same random numbers.
 func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer error) {
 	r.seed()
 	spill, start, random := r.spill, len(r.out), r.random
@@ -37,7 +40,13 @@ func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer
 	defer func() { r.spill, r.startsOver, s.locks.failures = spill, false, nil }()
 
 	open.SetLockTimeout(r.op.settings.lockTimeout)
+	defer s.noteWait()
+	ran := false
 	err := open.Locking(func() error {
+		if ran {
+			s.noteWait()
+		}
+		ran = true
 		r.out, r.random = r.out[:start], random
 		redraw()
 		thaw()
@@ -62,6 +71,9 @@ func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer
 	return err
 }
 
+// noteWait follows what may have been a wait for a lock.
+func (s *Session) noteWait() { _, s.draws.waitedUntil = s.db.Written(keys.CounterTable) }
+
 // firstLocks returns a function that runs the program's first statement, if that locks rows, and otherwise nil.
 func (s *Session) firstLocks() func(txn.Tx) error {
 	var first op
@@ -85,7 +97,7 @@ func (s *Session) firstLocks() func(txn.Tx) error {
 	return func(tx txn.Tx) error {
 		r := s.takeRunner()
 		defer r.release(&s.engine.runners)
-		s.draws.rewind()
+		s.draws.beginAttempt(true) // It writes no counter, so its values are guesses that cost nothing.
 		err := r.begin(tx, alone, r.own[:0])
 		if err == nil {
 			err = r.run(&alone.ops[0])

@@ -187,7 +187,7 @@ func (s *Session) Execute(name []byte, limit int) {
 
 func (s *Session) noteArrival() {
 	if s.received = 0; s.program.now != 0 {
-		s.received = int64(s.db.Now())
+		s.received = s.db.TimeOfDay()
 	}
 }
 

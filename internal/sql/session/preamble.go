@@ -6,22 +6,18 @@ import (
 )
 
 // A program's preamble has what its attempts at the gateway have found that its reruns will need: the
-// values that they drew, and what is to be known of the connection. Most programs have none.
+// values that are theirs to keep, and what is to be known of the connection. Most programs have none.
 
 // sender is what a rerun knows of its connection.
 type sender struct {
 	known   bool
 	process uint32
 	fence   advisory.Fence
-	// clock is the time of the gateway's last attempt. One that has been held up by a table's lock must not write a
-	// time from before that, which the lock's holder has taken for past.
-	clock int64
 }
 
 func (s *sender) Fields(c *wire.Codec) {
 	wire.Int(c, &s.process)
 	s.fence.Fields(c)
-	wire.Int(c, &s.clock)
 }
 
 // maxEncodedRuns is more than a transaction has that is small enough for a rerun.
@@ -30,11 +26,17 @@ const maxEncodedRuns = 512
 // encodePreamble brings s.preamble up to date.
 func (s *Session) encodePreamble() {
 	s.preamble = s.preamble[:0]
-	for i := range s.draws.runs[:min(len(s.draws.runs), maxEncodedRuns)] {
-		s.preamble = wire.Append(append(s.preamble, programDraws), &s.draws.runs[i])
+	if len(s.draws.latest) > 0 {
+		s.preamble = append(s.preamble, programHasDrawn)
 	}
-	if h := s.locks.holder; h != nil || s.showsProcess || s.attempts > 1 {
-		from := sender{process: s.process, clock: int64(s.db.Now())}
+	keepsClaimed := s.program.replays && s.settings.replay
+	for i := range s.draws.runs[:min(len(s.draws.runs), maxEncodedRuns)] {
+		if run := &s.draws.runs[i]; run.origin == cached || keepsClaimed {
+			s.preamble = wire.Append(append(s.preamble, programDraws), run)
+		}
+	}
+	if h := s.locks.holder; h != nil || s.showsProcess {
+		from := sender{process: s.process}
 		if h != nil {
 			from.fence = h.Fence()
 		}
@@ -45,6 +47,9 @@ func (s *Session) encodePreamble() {
 // decodePreamble returns the rest of an encoded program.
 func (p *program) decodePreamble(encoded []byte) []byte {
 	p.draws.runs, p.sender = p.draws.runs[:0], sender{}
+	if p.hasDrawn = len(encoded) > 0 && encoded[0] == programHasDrawn; p.hasDrawn {
+		encoded = encoded[1:]
+	}
 	for len(encoded) > 0 && (encoded[0] == programDraws || encoded[0] == programSender) {
 		c := wire.Decoder(encoded[1:])
 		if encoded[0] == programSender {

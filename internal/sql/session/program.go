@@ -45,8 +45,10 @@ type program struct {
 	// settled is the transcript's.
 	settled digest128
 	// draws is used only beside an adjudicator. A session keeps its own, which outlast a program.
-	draws  draws
-	sender sender
+	draws draws
+	// hasDrawn says that its gateway's attempt has, so that a rerun must tell what it has drawn, even if that is nothing.
+	hasDrawn bool
+	sender   sender
 }
 
 type opKind byte
@@ -85,8 +87,9 @@ const (
 	programHasLaterOps   = 1 << 5
 	programEndsOtherwise = 1 << 6
 	// These are no sets of flags, but begin the parts of a preamble.
-	programDraws  = sequence.ProgramMark - 1
-	programSender = sequence.ProgramMark - 2
+	programDraws    = sequence.ProgramMark - 1
+	programSender   = sequence.ProgramMark - 2
+	programHasDrawn = sequence.ProgramMark - 4
 )
 
 // op is one step of a program.

@@ -1,16 +1,13 @@
 package session
 
 import (
-	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/keys"
-	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/parse"
-	"tidewater/internal/sql/sequence"
 	"tidewater/internal/txn"
 )
 
@@ -79,13 +76,6 @@ func (r *runner) temporaryTables() map[keys.Table]bool {
 	return found
 }
 
-// isTemporarySequence reports whether a key has the position of one of the connection's own sequences.
-func (r *runner) isTemporarySequence(key keys.Key) bool {
-	return r.mayWriteTemporary() && slices.ContainsFunc(r.x.Schema().Catalog.Sequences, func(s *catalog.Sequence) bool {
-		return s.Schema == r.op.identity.scope.Temp && sequence.HandleOf(s.OID).Is(key)
-	})
-}
-
 func (t *readOnlyTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 	return t.GetParts(key, mode, nil)
 }
@@ -112,7 +102,7 @@ func (t *readOnlyTx) TryLock(key keys.Key, mode txn.ReadMode, policy txn.LockPol
 }
 
 func (t *readOnlyTx) Write(op keys.Op, key keys.Key, value []byte) error {
-	if t.refuses(key.Table()) && !t.runner.isTemporarySequence(key) {
+	if t.refuses(key.Table()) {
 		return exec.ErrReadOnly(strings.ToUpper(op.String()))
 	}
 	return t.Tx.Write(op, key, value)

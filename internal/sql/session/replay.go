@@ -94,7 +94,7 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 	defer func() { r.own, r.out, r.spill, c.want = reuse(r.out), nil, nil, nil }()
 	err := r.begin(tx, p, r.own[:0])
 	drawnBefore := slices.Clone(r.draws().runs)
-	r.draws().rewind()
+	r.draws().beginAttempt(false)
 	if err == nil {
 		err = r.prefetch()
 	}
@@ -107,7 +107,7 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 		err = r.settle()
 	}
 	// The gateway does not hear what a replay beside an adjudicator has drawn, and currval must stay true.
-	if err == nil && (digestOfAll(r.out) != p.settled || r.session == nil && !slices.Equal(drawnBefore, p.draws.runs)) {
+	if err == nil && (digestOfAll(r.out) != p.settled || r.session == nil && !slices.EqualFunc(drawnBefore, p.draws.runs, usedAlike)) {
 		err = errDiffers
 	}
 	if err == nil {
@@ -126,6 +126,8 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 	}
 	return errDiffers
 }
+
+func usedAlike(a, b valueRun) bool { return a.used == b.used }
 
 func (r *runner) replayOp(o *op) error {
 	if o.shown == nil {

@@ -152,7 +152,8 @@ var idleOp = op{identity: nobody}
 func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, commit bool, err error) {
 	err = r.begin(tx, p, buf)
 	drawn := r.draws()
-	drawn.rewind()
+	drawn.beginAttempt(tx.MayCount())
+	defer drawn.endCounting()
 	if err == nil {
 		err = r.prefetch()
 	}
@@ -187,10 +188,10 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	default:
 		answer = r.appendError(answer, err)
 	}
-	if r.session == nil && len(drawn.runs) > 0 {
+	if r.session == nil && (p.hasDrawn || len(drawn.latest) > 0) {
 		answer = drawn.appendLatest(answer)
 	}
-	return answer, commit, nil
+	return answer, commit, drawn.writeCounters(tx)
 }
 
 // settle runs what the transaction has deferred, with the settings of its commit, which may not be its last statement's.

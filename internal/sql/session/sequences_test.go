@@ -2,7 +2,6 @@ package session
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,7 +29,7 @@ func TestLastValueIsAheadOfAnOldSnapshot(t *testing.T) {
 	s.Query([]byte("CREATE SEQUENCE s"))
 	s.Query([]byte("SELECT nextval('s')"))
 	s.Query([]byte("BEGIN; SELECT FROM s"))
-	other.Query([]byte("SELECT nextval('s')"))
+	other.Query([]byte("SELECT nextval('s') FROM generate_series(2, 1025)"))
 	expectRow(t, s, out, "SELECT FROM s WHERE last_value >= 1025", "T")
 	expectRow(t, s, out, "SELECT FROM pg_sequences WHERE last_value >= 1025", "T")
 	s.Query([]byte("SELECT setval('s', last_value, is_called) FROM s; COMMIT"))
@@ -103,7 +102,7 @@ func TestCallersWithTwoDefinitionsOfASequenceBothGetValues(t *testing.T) {
 	for _, greatest := range []int64{1 << 30, 1 << 31} {
 		source := sequence.Source{Series: sequence.Series{From: sequence.Position{Last: 1}}, Range: sequence.Range{Min: 1, Max: greatest, Increment: 1}}
 		go func() {
-			v, _ := allocator.Next(t.Context(), db, source)
+			v, _ := allocator.Next(t.Context(), db, source, 1024)
 			values <- v
 		}()
 		claims = append(claims, <-db.arrived)
@@ -136,7 +135,6 @@ func TestSequenceIsNotExhaustedWhileANodeHasValues(t *testing.T) {
 	db := txntest.New(txntest.Options{})
 	s, out := start(t, db)
 	other, seen := join(t, db)
-	go s.engine.AnswerRecalls(t.Context(), db)
 	s.Query([]byte("CREATE SEQUENCE s AS smallint"))
 	expectRow(t, s, out, "SELECT nextval('s')", "I")
 	other.Query([]byte("SELECT count(nextval('s')) FROM generate_series(2, 32767)"))
@@ -147,49 +145,39 @@ func TestSequenceIsNotExhaustedWhileANodeHasValues(t *testing.T) {
 	out.expect(t, "2200H, I")
 }
 
-// The nodes stop drawing at different times, and so leave blocks behind while others go on to the end.
+// The nodes stop drawing at different times, while others go on to the end.
 func TestNodesGiveEachValueOfASequenceOnce(t *testing.T) {
-	const nodes, values = 4, 20_000
-	for _, r := range []sequence.Range{{Min: 1, Max: values, Increment: 1}, {Min: -3 * values, Max: -1, Increment: -3}} {
-		db, source := txntest.New(txntest.Options{}), sequence.Source{Range: r}
-		if source.From.Last = r.Min; r.Increment < 0 {
-			source.From.Last = r.Max
-		}
-		var drawn [nodes][]int64
+	const values = 2000
+	for _, definition := range []string{"MAXVALUE 2000", "INCREMENT -3 MINVALUE -6000"} {
+		db := txntest.New(txntest.Options{})
+		s, out := start(t, db)
+		s.Query([]byte("CREATE TABLE given (n int PRIMARY KEY); CREATE SEQUENCE s " + definition))
 		var all sync.WaitGroup
 		var asked atomic.Int64
-		for i, wanted := range [nodes]int{1, 700, values, values} {
-			var allocator sequence.Allocator
-			go allocator.AnswerRecalls(t.Context(), db)
+		for _, wanted := range []int{1, 70, values, values} {
+			node, seen := join(t, db)
 			all.Go(func() {
-				for len(drawn[i]) < wanted && asked.Add(1) <= values {
-					v, err := allocator.Next(t.Context(), db, source)
-					if err != nil {
-						t.Error(err)
-						return
-					}
-					drawn[i] = append(drawn[i], v)
+				for i := 0; i < wanted && asked.Add(1) <= values; i++ {
+					node.Query([]byte("INSERT INTO given SELECT nextval('s')"))
+					seen.expect(t, "INSERT 0 1, I")
 				}
 			})
 		}
 		all.Wait()
-		got := slices.Sorted(slices.Values(slices.Concat(drawn[:]...)))
-		if count, distinct := len(got), len(slices.Compact(got)); count != values || distinct != values {
-			t.Errorf("%+v gave %d values, of which %d differ", r, count, distinct)
-		}
+		expectRow(t, s, out, "SELECT FROM given HAVING count(*) = 2000", "I")
+		s.Query([]byte("SELECT nextval('s')"))
+		out.expect(t, "2200H, I")
 	}
 }
 
-// The unused end of a node's block can go back to the counter, or to a recall, but not to both.
-func TestRecalledValuesAreNotGivenAgainAfterAlterSequence(t *testing.T) {
+func TestValuesAreNotGivenAgainAfterAlterSequence(t *testing.T) {
 	db := txntest.New(txntest.Options{})
 	s, out := start(t, db)
 	other, seen := join(t, db)
-	go s.engine.AnswerRecalls(t.Context(), db)
 	s.Query([]byte("CREATE SEQUENCE s MAXVALUE 5000; CREATE TABLE given (n int PRIMARY KEY)"))
 	s.Query([]byte("INSERT INTO given SELECT nextval('s')"))
-	other.Query([]byte("INSERT INTO given SELECT nextval('s') FROM generate_series(2, 4999)"))
-	seen.expect(t, "INSERT 0 4998, I")
+	other.Query([]byte("INSERT INTO given SELECT nextval('s') FROM generate_series(2, 5000)"))
+	seen.expect(t, "INSERT 0 4999, I")
 	s.Query([]byte("ALTER SEQUENCE s MAXVALUE 5002"))
 	expectRow(t, s, out, "SELECT WHERE nextval('s') = 5001", "I")
 	expectRow(t, other, seen, "SELECT WHERE nextval('s') = 5002", "I")
@@ -200,65 +188,10 @@ func TestValuesThatAreGivenBackStayWithinANewBound(t *testing.T) {
 	db := txntest.New(txntest.Options{})
 	s, out := start(t, db)
 	other, _ := join(t, db)
-	s.Query([]byte("CREATE SEQUENCE s"))
+	s.Query([]byte("CREATE SEQUENCE s CACHE 1024"))
 	s.Query([]byte("SELECT nextval('s')"))
 	other.Query([]byte("ALTER SEQUENCE s MINVALUE 500 START 500"))
 	expectRow(t, s, out, "SELECT WHERE nextval('s') >= 500", "I")
-}
-
-// overlapWatcher notes whether two of its sessions have been open at once. Each stays open for a while, as across a link.
-type overlapWatcher struct {
-	txn.Database
-	open       atomic.Int64
-	overlapped atomic.Bool
-}
-
-type lingeringSession struct {
-	txn.Session
-	watcher *overlapWatcher
-}
-
-func (c *overlapWatcher) NewSession() txn.Session {
-	if c.open.Add(1) > 1 {
-		c.overlapped.Store(true)
-	}
-	time.Sleep(time.Millisecond)
-	return lingeringSession{c.Database.NewSession(), c}
-}
-
-func (s lingeringSession) Close() {
-	s.Session.Close()
-	s.watcher.open.Add(-1)
-}
-
-// Each would otherwise queue for the one row, until those at the back were refused.
-func TestCallersAtOneNodeTakeRecalledValuesTogether(t *testing.T) {
-	const callers, values = 100, 200_000
-	db := txntest.New(txntest.Options{})
-	source := sequence.Source{Series: sequence.Series{From: sequence.Position{Last: 1}}, Range: sequence.Range{Min: 1, Max: values, Increment: 1}}
-	var idle, busy sequence.Allocator
-	go idle.AnswerRecalls(t.Context(), db)
-	v, err := idle.Next(t.Context(), db, source)
-	for err == nil && v < values {
-		v, err = busy.Next(t.Context(), db, source)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	watcher, drawn := &overlapWatcher{Database: db}, make([]int64, callers)
-	var all sync.WaitGroup
-	for i := range drawn {
-		all.Go(func() {
-			var err error
-			if drawn[i], err = busy.Next(t.Context(), watcher, source); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	all.Wait()
-	if slices.Sort(drawn); drawn[0] < 2 || len(slices.Compact(drawn)) != callers || watcher.overlapped.Load() {
-		t.Errorf("got %v, and their transactions overlapped: %t", drawn, watcher.overlapped.Load())
-	}
 }
 
 // interrupted is a database whose next one-message transaction loses its first attempt to something that happens meanwhile.
@@ -289,7 +222,7 @@ func TestAttemptRepeatsNoValueAfterItsSequenceWasNarrowed(t *testing.T) {
 	db := interrupted{Database: txntest.New(txntest.Options{}), meanwhile: new(atomic.Pointer[func()])}
 	s, out := start(t, db)
 	other, _ := join(t, db)
-	s.Query([]byte("CREATE SEQUENCE s; CREATE TABLE drawn (v bigint)"))
+	s.Query([]byte("CREATE SEQUENCE s CACHE 1024; CREATE TABLE drawn (v bigint)"))
 	db.meanwhile.Store(new(func() { other.Query([]byte("ALTER SEQUENCE s MINVALUE 3 START 3")) }))
 	s.Query([]byte("INSERT INTO drawn SELECT nextval('s') FROM generate_series(1, 3)"))
 	expectRow(t, s, out, "SELECT FROM drawn HAVING min(v) >= 3", "I")

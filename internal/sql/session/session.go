@@ -123,6 +123,7 @@ type Session struct {
 	// dropped, if not nil, is closed when the janitor has dropped what was discarded last.
 	dropped <-chan struct{}
 	draws   draws
+	habits  map[uint64]*habit
 	// currvals has what earlier transactions drew last from each sequence, and lastDrawn is the latest one.
 	currvals  map[catalog.SequenceID]int64
 	lastDrawn catalog.SequenceID

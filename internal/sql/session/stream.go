@@ -76,8 +76,12 @@ func (s *Session) openTransaction() error {
 	next := s.newOp(opExecute, nil)
 	opts := s.options(s.readOnly && !s.wasWritable() && !next.mayWriteTemporary())
 	opts.FirstLocks, opts.LockTimeout = s.firstLocks(), s.settings.lockTimeout
+	var err error
+	if opts.Since, err = s.claimAhead(&opts); err != nil {
+		return err
+	}
 	open, err := s.txn.Begin(s.ctx, opts)
-	s.draws.rewind() // Begin may have run the first statement.
+	s.draws.forgetAttempt() // Begin may have run the first statement.
 	if err != nil {
 		return err
 	}

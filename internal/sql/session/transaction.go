@@ -94,7 +94,7 @@ func (s *Session) spendName() {
 func (s *Session) start() {
 	s.counts, s.started = true, true
 	if s.program.now == 0 {
-		s.program.now = int64(s.db.Now())
+		s.program.now = s.db.TimeOfDay()
 	}
 }
 
@@ -127,6 +127,7 @@ func (s *Session) commitOpen(commit bool) {
 	s.startStatement(s.settings)
 	err := s.settleOpen()
 	if err == nil {
+		s.giveBackUnused()
 		// A deferred trigger may just have ended the transcript.
 		if s.replaysAtCommit() {
 			err = s.commitOrReplay()
@@ -209,7 +210,7 @@ func (s *Session) endTransaction(committed bool) {
 		s.last = txn.Summary{Start: s.db.Now(), Attempts: 1}
 	}
 	s.counts, s.summed = false, false
-	s.keepDraws()
+	s.endDraws(committed)
 	if s.locks.holder != nil {
 		s.endLocks()
 	}
@@ -299,7 +300,7 @@ func (s *Session) begin(options []*pg.Node) error {
 	}
 	s.block, s.counts = inBlock, true
 	if s.program.now == 0 {
-		s.program.now = int64(s.db.Now())
+		s.program.now = s.db.TimeOfDay()
 	}
 	return s.setTransaction(options, "")
 }

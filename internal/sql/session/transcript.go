@@ -138,7 +138,7 @@ func (s *Session) watchReplies() {
 		for replies[0].kind < replyShape {
 			replies = replies[1:]
 		}
-		t.latest = max(t.latest+1, int64(s.db.Now()))
+		t.latest = max(t.latest+1, s.db.TimeOfDay())
 		o.shown = &shown{began: t.latest, ending: endUnread, hash: sha256.New()}
 		if replies[0].shown = o.shown; replies[0].limit != 0 {
 			replies[0].portal.shown = o.shown

@@ -71,10 +71,7 @@ func setval(s *exec.Sequence, f *exec.Frame) types.Value {
 	if !s.Contains(to.Last) {
 		fail.With("22003", "setval: value %d is out of bounds for sequence %q (%d..%d)", to.Last, s.Name, s.Min, s.Max)
 	}
-	s.Restart(f.Run, to)
-	if to.Called {
-		f.Env.SetCurrval(exec.Drawn{Sequence: s.ID(), Value: to.Last})
-	}
+	s.Set(f.Run, to)
 	return f.Slots[1]
 }
 

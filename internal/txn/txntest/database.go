@@ -88,6 +88,9 @@ func (db *Database) Env() sched.Env { return sched.Real{} }
 // Now implements txn.Database.
 func (db *Database) Now() clock.Timestamp { return clock.Timestamp(time.Now().UnixNano()) }
 
+// TimeOfDay implements txn.Database.
+func (db *Database) TimeOfDay() int64 { return int64(db.Now()) }
+
 // LacksRows implements txn.Database.
 func (db *Database) LacksRows() bool { return false }
 
@@ -192,10 +195,13 @@ func (s *session) Waited() time.Duration { return 0 }
 func (s *session) Close()                {}
 
 func (s *session) Begin(ctx context.Context, opts txn.Options) (txn.Open, error) {
-	if opts.MaxStaleness == 0 {
+	t := s.db.begin(ctx, opts)
+	if opts.Since != 0 {
+		t.start = opts.Since
+	} else if opts.MaxStaleness == 0 {
 		s.db.roundTrips.Add(1)
 	}
-	return &open{tx: s.db.begin(ctx, opts), session: s}, nil
+	return &open{tx: t, session: s}, nil
 }
 
 func (s *session) Run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
@@ -211,6 +217,8 @@ func (s *session) Run(ctx context.Context, opts txn.Options, program []byte, att
 			run = func(tx txn.Tx) ([]byte, bool, error) { return Prepared(s.db.opts.Rerun)(tx, program, nil) }
 		}
 		t := s.db.begin(ctx, opts)
+		// As in a cluster, a gateway whose attempt has lost leaves the counters to claims.
+		t.oneMessage = attempts == 1 || rerun
 		s.last = txn.Summary{Start: t.start, Attempts: attempts}
 		answer, commit, err := run(t)
 		switch {
@@ -218,8 +226,10 @@ func (s *session) Run(ctx context.Context, opts txn.Options, program []byte, att
 			return nil, err
 		case rerun && attempts == 1:
 			continue
-		case !commit:
+		case !commit && t.counters == nil:
 			return answer, nil
+		case !commit:
+			t.log, t.latest, t.opts.Name = nil, nil, ""
 		}
 		if err = s.commit(t); err == nil {
 			return answer, nil
@@ -231,7 +241,13 @@ func (s *session) Run(ctx context.Context, opts txn.Options, program []byte, att
 
 func (s *session) commit(t *tx) (err error) {
 	s.last.Commit, err = s.db.commit(t)
-	s.last.OnlyName = s.last.Commit != 0 && len(t.netWrites()) == 0
+	if len(t.netWrites()) > len(t.counters) {
+		return err
+	}
+	if t.opts.Name == "" {
+		s.last.Commit = 0
+	}
+	s.last.OnlyName = s.last.Commit != 0
 	return err
 }
 

@@ -31,6 +31,9 @@ type tx struct {
 	keys      map[string]keys.Parts
 	spans     []spanRead
 	forUpdate bool
+	// oneMessage says that it is an attempt of Run. counters are the writes that commit even if it fails.
+	oneMessage bool
+	counters   []keys.Write
 
 	pending any
 	// savepoints has what each savepoint goes back to.
@@ -225,6 +228,16 @@ func (t *tx) Updated(changed keys.Parts) {
 	last.Changed = changed
 }
 
+func (t *tx) MayCount() bool            { return t.oneMessage }
+func (t *tx) Snapshot() clock.Timestamp { return t.start }
+func (t *tx) UsedClaim(clock.Timestamp) {}
+func (t *tx) Clock() int64              { return t.db.TimeOfDay() }
+
+func (t *tx) WriteCounter(op keys.Op, key keys.Key, value []byte) error {
+	t.counters = append(t.counters, keys.Write{Op: op, Key: bytes.Clone(key), Value: bytes.Clone(value)})
+	return nil
+}
+
 func (t *tx) Amendable(keys.Key, []byte) {}
 
 func (t *tx) Padded(int) error { return nil }
@@ -247,7 +260,7 @@ func (t *tx) netWrites() []keys.Write {
 		}
 		writes = append(writes, w)
 	}
-	return writes
+	return append(writes, t.counters...)
 }
 
 func (t *tx) Pending() any           { return t.pending }

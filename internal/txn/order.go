@@ -1,0 +1,106 @@
+package txn
+
+import (
+	"time"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+)
+
+// Sequences and the clock must agree with the order of commits, although an attempt may be made on an old snapshot,
+// and count as of a later one. This file has what they need of a transaction. journal/sequences.md has the design.
+
+// order is what an attempt has taken from sequences and the clock.
+type order struct {
+	// counted says that it has called WriteCounter.
+	counted bool
+	// claimedAt is the earliest timestamp given to UsedClaim, and clockRead the last reading of the clock. Either may be 0.
+	claimedAt, clockRead clock.Timestamp
+}
+
+// WriteCounter implements Tx.
+func (a *attempt) WriteCounter(op keys.Op, key keys.Key, value []byte) error {
+	a.counted = true
+	// A rerun would keep the counter from all others while it asked another adjudicator for its new keys.
+	a.needsGateway = a.needsGateway || a.sharesKeys()
+	a.set(a.touch(key), op, a.arena.Copy(value))
+	a.writeBytes += len(key) + len(value)
+	return a.account()
+}
+
+// UsedClaim implements Tx.
+func (a *attempt) UsedClaim(asOf clock.Timestamp) {
+	if a.claimedAt == 0 || asOf < a.claimedAt {
+		a.claimedAt = asOf
+	}
+}
+
+// Clock implements Tx.
+func (a *attempt) Clock() (timeOfDay int64) {
+	a.clockRead, timeOfDay = a.readClock()
+	return timeOfDay
+}
+
+// mayBeAmended reports whether the attempt may count as of a later snapshot than its own, without being run again.
+func (s *session) mayBeAmended() bool { return s.claimedAt == 0 && (s.clockRead == 0 || !s.oneMessage) }
+
+// claimedStart returns the start of an attempt that has used a claim, and otherwise 0, which leaves the choice to its adjudicator.
+func (s *session) claimedStart() clock.Timestamp {
+	if s.claimedAt == 0 {
+		return 0
+	}
+	return max(s.at, s.claimedAt)
+}
+
+// stopCounting follows an attempt that was not committed. If it wrote a counter, that is the likeliest cause, and would be again.
+// So the next attempt claims its values, and waits for no turn.
+func (s *session) stopCounting(err error) {
+	lost := err == errConflict && s.submitting != nil && s.submitting.verdict.Ruling != adjudicator.SchemaChanged
+	if s.counted && (lost || s.place.outlastsMemory) {
+		s.mustClaim, s.place.touched = true, nil
+	}
+}
+
+// maxRewind is how far behind the frontier a snapshot may be taken. The stores keep much more.
+const maxRewind = 250 * time.Millisecond
+
+// rewindTo takes a new snapshot back to an earlier one that is fresh too, unless the transaction has waited for rows since.
+func (s *session) rewindTo(at clock.Timestamp) {
+	if at < s.at && s.at.Sub(at) <= maxRewind && at >= s.place.floor && !s.locks.asked {
+		s.readAt(at)
+	}
+}
+
+// MayCount implements Tx.
+func (s *session) MayCount() bool { return s.oneMessage && !s.mustClaim }
+
+// Snapshot implements Tx.
+func (s *session) Snapshot() clock.Timestamp { return s.at }
+
+func (s *session) sharesKeys() bool { return len(s.g.board.View.Load().Epoch.Logs) > 1 }
+
+func (s *session) readClock() (clock.Timestamp, int64) { return s.g.readClock() }
+
+// readClock gives a time that SQL, which counts microseconds, finds later than any commit that the node has.
+func (g *Gateway) readClock() (clock.Timestamp, int64) {
+	now := max(g.board.Clock.Now(), g.frontier().Add(time.Microsecond))
+	return now, g.board.Clock.TimeOfDay(now)
+}
+
+// TimeOfDay implements Database.
+func (g *Gateway) TimeOfDay() int64 {
+	_, timeOfDay := g.readClock()
+	return timeOfDay
+}
+
+// MayCount implements Tx.
+func (b *accepted) MayCount() bool { return true }
+
+// Snapshot implements Tx.
+func (b *accepted) Snapshot() clock.Timestamp { return 0 }
+
+func (b *accepted) sharesKeys() bool { return false }
+
+// The adjudicator sees to it that the commit is stamped above the reading.
+func (b *accepted) readClock() (clock.Timestamp, int64) { return 0, b.source.Clock() }
