@@ -127,7 +127,7 @@ func isRow(w keys.Write) bool {
 func (s *sqlJudge) advance(to clock.Timestamp) {
 	for ; s.applied < len(s.order) && s.order[s.applied].Timestamp <= to; s.applied++ {
 		c := &s.order[s.applied]
-		s.db.Apply(slices.DeleteFunc(slices.Clone(c.Writes), func(w keys.Write) bool { return w.Key.Table() == keys.CounterTable }))
+		s.db.Apply(slices.DeleteFunc(slices.Clone(c.Writes), func(w keys.Write) bool { return w.Key.Table().Counts() }))
 		if writesTable(c, keys.SeriesTable) || writesTable(c, keys.CatalogTable) {
 			s.moveSequences()
 		}
