@@ -19,3 +19,5 @@ documents promise that it does not, and promise no order.
 **Cost.** The values that come back are lower than some that their connection has had, where it would have got an error. Each takes two
 round trips between sites. The first 2200H of a larger range comes after 3 s. A new system table, which backups leave out, so a restore
 loses what had been returned. In a series of up to 1,024 values without `CYCLE`, each `nextval` is a commit.
+
+**Since.** [Ordered sequences](../sequences.md) leave no values with a node, so recalls are gone. One with a `CACHE` can end early, as in PostgreSQL.
