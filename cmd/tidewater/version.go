@@ -18,7 +18,7 @@ func init() {
 		Short: "Print the release, its commit and its format",
 		Args:  cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			fmt.Fprintf(cmd.OutOrStdout(), "tidewater %s, commit %s, format %d\n", release, commit(), wire.Version)
+			fmt.Fprintf(cmd.OutOrStdout(), "tidewater %s, commit %s, %v\n", release, commit(), wire.Spoken)
 		},
 	})
 }

@@ -10,6 +10,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -48,9 +49,10 @@ type Control struct {
 	// busyUntil is until when the cluster counts as busy.
 	busyUntil time.Duration
 	// home has the voters of a lone adjudicator's site.
-	home   []cluster.Process
-	beats  beats
-	wishes []wish
+	home       []cluster.Process
+	beats      beats
+	wishes     []wish
+	finalizing finalizing
 	provenance
 	// boots are those of the processes that have run on this disk, this one included.
 	boots []cluster.Boot
@@ -111,7 +113,11 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 		if found == nil {
 			found = new(saved)
 		}
+		founding.Format = board.Formats.Oldest
 		found.epoch = *founding
+	}
+	if err := board.Formats.CheckCluster(found.epoch.Format); err != nil {
+		return nil, fmt.Errorf("%s cannot be used: %w", dir, err)
 	}
 	c.epoch, c.began, c.moved = &found.epoch, now, now
 	c.council, c.upgraded, c.writers = c.takeSeat(found.council), found.upgraded, found.writers
@@ -159,7 +165,7 @@ func (c *Control) tellCores() {
 
 // announce adopts a revision that the council has decided, and tells everyone.
 func (c *Control) announce(next *cluster.Epoch) {
-	if !c.mayAdopt(next) {
+	if !c.speaks(next) || !c.mayAdopt(next) {
 		c.council = nil // It has nothing left to decide.
 		return
 	}
@@ -262,7 +268,7 @@ func (c *Control) Handle(from cluster.Process, message any) {
 	case *transport.Refused:
 		c.peer(m.Node).refused = c.env.Now()
 	case *announcement:
-		if !c.foreign(from.Node, m.epoch.Cluster) && c.mayAdopt(m.epoch) {
+		if !c.foreign(from.Node, m.epoch.Cluster) && c.speaks(m.epoch) && c.mayAdopt(m.epoch) {
 			c.hear(m.epoch)
 		}
 	case *councilMessage:
@@ -293,6 +299,8 @@ func (c *Control) Handle(from cluster.Process, message any) {
 		}
 	case *Wish:
 		c.takeWish(from, m)
+	case *Finalize:
+		c.takeFinalize(from, m)
 	}
 }
 

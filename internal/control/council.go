@@ -241,7 +241,9 @@ func (c *Control) plausible(m *raftpb.Message) bool {
 // proposal returns the revision in an entry, or nil if it has none that could follow the present one.
 func (c *Control) proposal(entry raftpb.Entry) *cluster.Epoch {
 	var proposed announcement
-	if len(entry.Data) == 0 || wire.Decode(entry.Data, &proposed) != nil || proposed.epoch.Revision != c.epoch.Revision+1 {
+	// Only the first fields of a later format can be read. To skip such an entry would make the next one a second successor [R7].
+	unreadable := wire.Decode(entry.Data, &proposed) != nil && proposed.epoch.Format <= c.board.Formats.Newest
+	if unreadable || proposed.epoch.Revision != c.epoch.Revision+1 {
 		return nil
 	}
 	return proposed.epoch

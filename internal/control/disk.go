@@ -35,7 +35,7 @@ type saved struct {
 	node    cluster.NodeID
 	epoch   cluster.Epoch
 	council councilState
-	// upgraded says that the folder has been in the format wire.Unowned, and may still have such files.
+	// upgraded says that the folder has been in format 4, and may still have such files.
 	upgraded bool
 	// writers are the process that saved this, and the one that had last written the store which it found.
 	writers []cluster.Boot
@@ -63,26 +63,40 @@ func (s *saved) Fields(c *wire.Codec) {
 // Format returns the one in which the node writes its files.
 func (c *Control) Format() wire.Format { return c.epoch.ActiveFormat() }
 
-// load returns what was saved, or nil. A damaged file is the same as none.
-func (c *Control) load() (*saved, error) {
-	path := c.fs.PathJoin(c.dir, stateFile)
-	f, err := c.fs.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+// readStateFile returns the file's format and what follows that. The format is 0 if the file is damaged.
+func readStateFile(disk vfs.FS, dir string) (wire.Format, []byte, error) {
+	f, err := disk.Open(disk.PathJoin(dir, stateFile))
+	if err != nil {
+		return 0, nil, err
 	}
 	defer f.Close()
 	data, err := io.ReadAll(f)
-	if err != nil {
-		return nil, err
+	if err != nil || len(data) <= 5 || binary.LittleEndian.Uint32(data) != wire.Checksum(data[4:]) {
+		return 0, nil, err
+	}
+	return wire.Format(data[4]), data[5:], nil
+}
+
+// StoredFormat returns that of control's file in a data folder, or 0 if there is none that can be read.
+func StoredFormat(disk vfs.FS, dir string) wire.Format {
+	format, _, _ := readStateFile(disk, dir)
+	return format
+}
+
+// load returns what was saved, or nil. A damaged file is the same as none.
+func (c *Control) load() (*saved, error) {
+	path := c.fs.PathJoin(c.dir, stateFile)
+	format, body, err := readStateFile(c.fs, c.dir)
+	if err == nil && format != 0 {
+		err = c.board.Formats.CheckFile(path, format)
 	}
 	s := new(saved)
-	intact := len(data) > 5 && binary.LittleEndian.Uint32(data) == wire.Checksum(data[4:])
 	switch {
-	case intact && wire.CheckFormat(path, uint32(data[4])) != nil:
-		return nil, wire.CheckFormat(path, uint32(data[4]))
-	case !intact || wire.Format(data[4]).Decode(data[5:], s) != nil:
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case format == 0 || format.Decode(body, s) != nil:
 		c.env.Logger().Warn("ignoring a damaged file; the other nodes will say what it held", "file", path)
 		return nil, nil
 	case s.node != c.board.Self.Node:

@@ -21,6 +21,7 @@ func init() {
 	transport.Register[Wish](56, transport.Urgent)
 	transport.Register[beat](57, transport.Urgent)
 	transport.Register[suspicion](58, transport.Urgent)
+	transport.Register[Finalize](59, transport.Urgent)
 }
 
 // ping goes from every node to every other, over the direct link.

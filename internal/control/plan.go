@@ -99,6 +99,7 @@ func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) chang
 	if len(p.sites) < 2 || !p.mayFound(view) || p.hasLeftovers(view) {
 		return change{}
 	}
+	rises := p.chooseFormat()
 	if scope == keepLogs {
 		p.placeLogs(leaders(c.epoch))
 		p.next.Gathered, p.next.Home = c.epoch.Gathered, c.epoch.Home
@@ -106,7 +107,7 @@ func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) chang
 		p.placeLogs(p.adjudicators(scope == endEpoch))
 		p.gatherTables()
 	}
-	ends := scope == endEpoch || !slices.Equal(leaders(c.epoch), leaders(p.next)) || !slices.Equal(c.epoch.Gathered, p.next.Gathered)
+	ends := scope == endEpoch || rises || !slices.Equal(leaders(c.epoch), leaders(p.next)) || !slices.Equal(c.epoch.Gathered, p.next.Gathered)
 	if !ends {
 		p.next.Home = c.epoch.Home
 	}

@@ -365,7 +365,7 @@ func sameProcesses(a, b []cluster.Process) bool {
 func (c *Control) succeed(change change, past cluster.Past, view *cluster.View) *cluster.Epoch {
 	next := change.next
 	next.Cluster, next.Number, next.Revision, next.Reason = c.epoch.Cluster, c.epoch.Number+1, c.epoch.Revision+1, change.reason
-	next.Format, next.Founder = c.epoch.ActiveFormat(), c.board.Self.Boot
+	next.Founder = c.board.Self.Boot
 	if c.epoch.Number == 0 {
 		next.Cluster = c.env.Rand().Uint64() | 1
 		return next

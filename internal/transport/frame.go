@@ -2,7 +2,6 @@ package transport
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/wire"
 )
 
@@ -160,38 +158,6 @@ func (r *frameReader) fill(body []byte) error {
 func verify(header, body []byte) error {
 	if wire.Checksum(body) != binary.LittleEndian.Uint32(header[4:]) {
 		return fmt.Errorf("%w: a frame fails its checksum", wire.ErrMalformed)
-	}
-	return nil
-}
-
-// hello is the first frame in each direction. Its layout is the same in every version.
-type hello struct {
-	version  uint32
-	cluster  string
-	from, to cluster.NodeID
-}
-
-func (h *hello) Fields(c *wire.Codec) {
-	wire.Int(c, &h.version)
-	wire.String(c, &h.cluster)
-	wire.String(c, &h.from)
-	wire.String(c, &h.to)
-}
-
-var errRefused = errors.New("refusing a peer")
-
-// check reports why the sender of theirs cannot talk to the sender of h.
-func (h *hello) check(theirs *hello) error {
-	switch {
-	case theirs.version != h.version:
-		return fmt.Errorf("%w: %s speaks protocol version %d and this node %d; run the same release on both",
-			errRefused, theirs.from, theirs.version, h.version)
-	case theirs.cluster != h.cluster:
-		return fmt.Errorf("%w: %s belongs to cluster %q, not %q; check the cluster files",
-			errRefused, theirs.from, theirs.cluster, h.cluster)
-	case theirs.to != h.from:
-		return fmt.Errorf("%w: %s takes this node for %s; check the addresses in the cluster files",
-			errRefused, theirs.from, theirs.to)
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -13,6 +12,7 @@ import (
 
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/transport/nowait"
 )
 
@@ -45,7 +45,9 @@ type link struct {
 	// unanswered counts the last connections that were never heard, while pings needed no relay.
 	unanswered atomic.Int32
 
-	mu     sync.Mutex
+	mu sync.Mutex
+	// floor is the earliest format that the last handshake allowed.
+	floor  wire.Format
 	queued []byte
 	// pieces are those of preloads. One goes with each write, so no other message waits for more than that.
 	pieces []*Envelope
@@ -58,6 +60,7 @@ type link struct {
 func (l *link) push(e *Envelope) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	e.Format = max(e.Format, l.floor)
 	_, piece := e.Message.(*PreloadPiece)
 	switch {
 	case piece && len(l.pieces) < maxPieces:
@@ -211,19 +214,21 @@ func (l *link) handshake(conn net.Conn, hangUp func()) (net.Conn, error) {
 	shaking, done := context.WithCancel(context.Background())
 	defer done()
 	l.mesh.workers.Go(func() { l.await(shaking, hangUp, 2, func() bool { return shaking.Err() != nil }) })
-	if config := l.mesh.opts.TLS; config != nil {
-		config = config.Clone()
-		config.ServerName = string(l.peer)
-		conn = tls.Client(conn, config)
-	}
+	conn = secured(conn, l.mesh.opts.TLS, l.peer)
 	ours, theirs := l.mesh.hello(l.peer), new(hello)
-	if _, err := conn.Write(appendFrame(nil, ours)); err != nil {
+	if err := ours.write(conn); err != nil {
 		return nil, err
 	}
-	if err := (&frameReader{from: conn}).read(maxHello, theirs); err != nil {
+	if err := theirs.read(conn); err != nil {
 		return nil, err
 	}
-	return conn, ours.check(theirs)
+	if err := ours.check(theirs); err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.floor = ours.floor(theirs)
+	return conn, nil
 }
 
 // await hangs up if a step of a new connection, which takes so many round trips, is not done in time. The link may have

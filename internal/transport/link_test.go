@@ -66,7 +66,7 @@ func TestLinkDeliversEveryMessageAndCompresses(t *testing.T) {
 	cancel()
 	raw := 0
 	for i := range uint64(count) {
-		l.push(&Envelope{Message: &Packet{Seq: i, Data: payload(i)}})
+		l.push(&Envelope{Format: wire.Format9, Message: &Packet{Seq: i, Data: payload(i)}})
 		if raw += len(payload(i)); s.random.IntN(3) == 0 || i == count-1 {
 			if err := l.write(ended, s); err != nil {
 				t.Fatal(err)
@@ -87,7 +87,7 @@ func TestLinkDeliversEveryMessageAndCompresses(t *testing.T) {
 
 // FuzzPackedFrame: whatever a compressed frame holds, reading it ends in messages or an error.
 func FuzzPackedFrame(f *testing.F) {
-	frame := appendFrame(nil, &Envelope{Message: &Packet{Data: make([]byte, minPacked)}})
+	frame := appendFrame(nil, &Envelope{Format: wire.Format9, Message: &Packet{Data: make([]byte, minPacked)}})
 	for _, inner := range [][]byte{frame, frame[:len(frame)-1], append(frame, 1), append(frame[:len(frame)-1:len(frame)-1], 1)} {
 		f.Add(bytes.Clone(new(frameWriter).pack(inner)[frameHeader:]))
 	}
@@ -131,7 +131,7 @@ func TestStalledHandshakeIsGivenUpSoon(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			board := cluster.NewBoard(cluster.Process{Node: "a"}, clock.System())
 			peer := cluster.Peer{Process: cluster.Process{Node: "b"}, Alive: c.alive, Via: c.via, RTT: 200 * time.Millisecond}
-			board.View.Store(&cluster.View{Peers: []cluster.Peer{peer}})
+			board.View.Store(&cluster.View{Epoch: new(cluster.Epoch), Peers: []cluster.Peer{peer}})
 			l := &link{mesh: &Mesh{opts: Options{Board: board}}, peer: "b"}
 			for _, want := range c.want {
 				stalled, _ := net.Pipe()
@@ -161,8 +161,8 @@ func TestStreamThatIsNeverHeardIsReplaced(t *testing.T) {
 		m := &Mesh{ctx: ctx, opts: Options{Board: board, Dial: func(context.Context, string, string) (net.Conn, error) {
 			ours, theirs := net.Pipe()
 			go func() {
-				(&frameReader{from: theirs}).read(maxHello, new(hello))
-				theirs.Write(appendFrame(nil, &hello{version: wire.Version, from: "b", to: "a"}))
+				new(hello).read(theirs)
+				(&hello{greeting{oldest: wire.Spoken.Oldest, from: "b", to: "a"}, formats{newest: wire.Spoken.Newest}}).write(theirs)
 				io.Copy(io.Discard, theirs)
 			}()
 			return ours, nil

@@ -161,10 +161,10 @@ func (m *Mesh) receive(conn net.Conn) {
 	}
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	var theirs hello
-	err := (&frameReader{from: conn}).read(maxHello, &theirs)
+	err := theirs.read(conn)
 	if err == nil {
 		ours := m.hello(theirs.from)
-		if _, err = conn.Write(appendFrame(nil, ours)); err == nil {
+		if err = ours.write(conn); err == nil {
 			err = ours.check(&theirs)
 		}
 	}
@@ -214,10 +214,6 @@ func (m *Mesh) dispatch(frames io.Reader, peer cluster.NodeID) error {
 			m.link(e.To, ClassOf(e.Message)).push(&e)
 		}
 	}
-}
-
-func (m *Mesh) hello(to cluster.NodeID) *hello {
-	return &hello{version: wire.Version, cluster: m.opts.Cluster, from: m.opts.Board.Self.Node, to: to}
 }
 
 // complain logs an error that an operator must mend. Broken links are control's to report.

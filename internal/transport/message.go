@@ -54,7 +54,10 @@ func ClassOf(message wire.Value) Class { return byType[reflect.TypeOf(message)].
 
 // Envelope is a message with its addresses. It names both ends, since a third node may relay it.
 type Envelope struct {
-	From cluster.Process
+	// Format is that of the sender's cluster, and not the newest that both ends speak. So a release sends nothing new until
+	// its upgrade is finalized, and any member can relay any message.
+	Format wire.Format
+	From   cluster.Process
 	// Cluster is the one whose files the sender has, or 0.
 	Cluster uint64
 	To      cluster.NodeID
@@ -64,13 +67,16 @@ type Envelope struct {
 
 // Wrap returns the envelope in which a process sends a message.
 func Wrap(board *cluster.Board, to cluster.NodeID, part actor.Part, message wire.Value) *Envelope {
-	return &Envelope{From: board.Self, Cluster: board.Cluster.Load(), To: to, Part: part, Message: message}
+	return &Envelope{Format: board.Format(), From: board.Self, Cluster: board.Cluster.Load(), To: to, Part: part, Message: message}
 }
 
 // IsForeignTo reports whether a process must not get the message. A node that is started on another cluster's files, or on those of
 // an abandoned history, is asked for rows and entries until its last process has been given up, and would answer from those.
 // Pings pass, so that both can say why.
 func (e *Envelope) IsForeignTo(board *cluster.Board) bool {
+	if !board.Formats.Has(e.Format) {
+		return true
+	}
 	if own := board.Cluster.Load(); own != 0 && e.Cluster != 0 && own != e.Cluster {
 		return ClassOf(e.Message) != Probe
 	}
@@ -84,6 +90,7 @@ func (e *Envelope) IsForeignTo(board *cluster.Board) bool {
 
 // Fields implements wire.Value.
 func (e *Envelope) Fields(c *wire.Codec) {
+	wire.Stamp(c, &e.Format)
 	e.From.Fields(c)
 	wire.Fixed(c, &e.Cluster)
 	wire.String(c, &e.To)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"testing"
+
+	"tidewater/internal/base/wire"
 )
 
 func cutIntoPieces(number uint64, data []byte) (all []*PreloadPiece) {
@@ -54,10 +56,10 @@ func TestMessagesOvertakeAPreload(t *testing.T) {
 	l := new(link)
 	all := cutIntoPieces(1, make([]byte, 32<<20))
 	for _, piece := range all {
-		l.push(&Envelope{Message: piece})
+		l.push(&Envelope{Format: wire.Format9, Message: piece})
 	}
 	for n := range all {
-		l.push(&Envelope{Message: &Packet{Seq: uint64(n)}})
+		l.push(&Envelope{Format: wire.Format9, Message: &Packet{Seq: uint64(n)}})
 		batch, _ := l.take(nil, nil)
 		var first, second Envelope
 		in := frameReader{from: bytes.NewReader(batch)}

@@ -24,8 +24,8 @@ func TestAnotherReleaseIsRefused(t *testing.T) {
 	cluster, err := config.Load(filepath.Join(l.Dir(), "cluster.toml"))
 	check(t, err)
 
-	t.Log("a peer says hello in the next version")
-	hello, version := wire.Encoder(nil), wire.Version+1
+	t.Log("a peer says hello in format 8")
+	hello, version := wire.Encoder(nil), wire.Format8
 	wire.Int(&hello, &version)
 	for _, field := range []string{cluster.Name, "west-1", east.Name} {
 		wire.String(&hello, &field)
@@ -38,7 +38,7 @@ func TestAnotherReleaseIsRefused(t *testing.T) {
 	_, err = conn.Write(frame)
 	check(t, err)
 	eventually(t, "the node says why it refuses the peer", func() bool {
-		return strings.Contains(east.LogTail(50), fmt.Sprintf("west-1 speaks protocol version %d and this node %d", version, wire.Version))
+		return strings.Contains(east.LogTail(50), fmt.Sprintf("west-1 speaks only format 8, and this node %v", wire.Spoken))
 	})
 
 	t.Log("the next version has written the data folder")
@@ -49,7 +49,7 @@ func TestAnotherReleaseIsRefused(t *testing.T) {
 	state[4]++
 	binary.LittleEndian.PutUint32(state, wire.Checksum(state[4:]))
 	check(t, os.WriteFile(path, state, 0o600))
-	says(t, l, false, fmt.Sprintf("has format %d and this release reads only %d", version, wire.Version),
+	says(t, l, false, fmt.Sprintf("has format %d and this release reads only %d", wire.Spoken.Newest+1, wire.Spoken.Newest),
 		"node --cluster cluster.toml --name east-1 --data "+east.Data)
 	if after, err := os.ReadFile(path); err != nil || string(after) != string(state) {
 		t.Fatalf("the node changed what it could not read (%v)", err)

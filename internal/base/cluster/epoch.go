@@ -44,7 +44,7 @@ type LogID uint8
 type Epoch struct {
 	// Cluster is drawn at random for epoch 1, and tells a disk from another cluster.
 	Cluster uint64
-	// Format is that of the epoch's own encoding and of its logs' entries. It is 0 in epoch 0, and Format8 stands for the earlier ones too.
+	// Format is that of the epoch's own encoding and of its logs' entries. Format8 stands for the earlier ones too.
 	Format   wire.Format
 	Number   EpochNumber
 	Revision Revision
@@ -120,7 +120,7 @@ func (e *Epoch) HasLeft(number EpochNumber, generation uint64) bool {
 }
 
 // Owner says whose a durable file is: the node that wrote it, its cluster, and that one's generation at the time. It is zero in
-// a file of the format wire.Unowned.
+// a file of format 4.
 type Owner struct {
 	Cluster    uint64
 	Generation uint64
@@ -291,7 +291,7 @@ func (e *Epoch) Fields(c *wire.Codec) {
 	} else if c.Decoding() {
 		e.Format = wire.Format8
 	}
-	defer c.Use(c.Use(cmp.Or(e.Format, wire.Format9)))
+	defer c.Use(c.Use(cmp.Or(e.Format, wire.Spoken.Oldest)))
 	if forked {
 		wire.Slice(c, &e.Forks)
 	}

@@ -71,6 +71,8 @@ type Status struct {
 	Pins    Pins
 	// Contended are the families of tables that its adjudicator would have gathered.
 	Contended []keys.Table
+	// Formats are those that its release speaks.
+	Formats wire.Range
 	// Wants is what its cluster file says.
 	Wants Placement
 	// Links has an element for each node that it hears.
@@ -294,6 +296,8 @@ func (v *View) Secured() clock.Timestamp {
 type Board struct {
 	Self  Process
 	Clock *clock.Steady
+	// Formats are those that the process speaks. The simulator sets others than this release's, before the cores are made.
+	Formats wire.Range
 
 	// View is posted by control, and so is Cluster, which is as in Status.
 	View    atomic.Pointer[View]
@@ -330,9 +334,17 @@ type Board struct {
 	Deliveries atomic.Pointer[map[NodeID]Delivery]
 }
 
+// Format returns the one in which the process sends things.
+func (b *Board) Format() wire.Format {
+	if view := b.View.Load(); view != nil {
+		return view.Epoch.ActiveFormat()
+	}
+	return b.Formats.Oldest
+}
+
 // NewBoard returns the board of a process that has just started.
 func NewBoard(self Process, source clock.Source) *Board {
-	b := &Board{Self: self, Clock: clock.NewSteady(source)}
+	b := &Board{Self: self, Clock: clock.NewSteady(source), Formats: wire.Spoken}
 	b.Store.Store(&StoreStatus{})
 	b.Logged.Store(new([]Stretch))
 	b.Unreceived.Store(new([]Stretch))
@@ -381,6 +393,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	s.Remnant.Fields(c)
 	wire.Slice(c, (*[]Pin)(&s.Pins))
 	wire.Each(c, &s.Contended, wire.Int[keys.Table])
+	s.Formats.Fields(c)
 	s.Wants.Fields(c)
 	wire.Slice(c, &s.Links)
 	s.Figures.Fields(c)

@@ -1,7 +1,5 @@
 package wire
 
-import "fmt"
-
 // Format numbers the layouts and meanings of all that nodes store or send to each other.
 //
 // A stored record names its format, and its Fields method asks Codec.Since for whatever came later. Nothing goes by a
@@ -23,20 +21,6 @@ const (
 	// Format9 is the first from which a cluster is upgraded while it runs.
 	Format9
 )
-
-// Version is the format that this release writes.
-const Version = 9
-
-// Unowned is the earliest format that a node still reads from its disk.
-const Unowned = 4
-
-// CheckFormat returns an error unless this release reads files of a format.
-func CheckFormat(what string, version uint32) error {
-	if Unowned <= version && version <= Version {
-		return nil
-	}
-	return fmt.Errorf("%s has format %d and this release reads only %d and back to %d; run the release that wrote it", what, version, Version, Unowned)
-}
 
 // Encoder returns a Codec that appends to buf in the format.
 func (f Format) Encoder(buf []byte) Codec { return Codec{buf: buf, format: f} }

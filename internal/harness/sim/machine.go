@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/server/node"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/storage/store"
@@ -23,6 +25,8 @@ type machine struct {
 	id          cluster.NodeID
 	index, site int
 	disk        *disk
+	// formats are those of the release that it has installed, or zero for this one.
+	formats wire.Range
 	// process is nil while the node is down.
 	process *process
 	// away keeps it from being started.
@@ -90,6 +94,7 @@ func (m *machine) start() {
 	m.tracef("%s starts", m.id)
 	p := &process{machine: m, origin: m.between(time.Hour, 2*time.Hour), rate: (m.rand.Float64() - 0.5) / 5000}
 	p.board = cluster.NewBoard(cluster.Process{Node: m.id, Boot: cluster.Boot(m.rand.Uint64() | 1)}, p)
+	p.board.Formats = cmp.Or(m.formats, wire.Spoken)
 	if m.busy {
 		p.board.Figures.Store(&cluster.Figures{Commits: 1000})
 	}

@@ -45,6 +45,11 @@ func (n *node) handler() http.Handler {
 			p.loops[actor.Control].Post(actor.Control, wish)
 		}
 	}))
+	operator("POST /upgrade/finalize", n.running(func(p *process, w http.ResponseWriter, r *http.Request) {
+		if request := admin.ReadFinalize(w, r, p.board.View.Load()); request != nil {
+			p.loops[actor.Control].Post(actor.Control, request)
+		}
+	}))
 	operator("GET /backup", n.copying(backup.Server.Backup))
 	operator("POST /restore/{id}/{step}", n.copying(backup.Server.Restore))
 	operator("GET /debug/pprof/", pprof.Index)

@@ -17,6 +17,6 @@ func (p *process) migrate(ctx context.Context, sql *session.Engine) {
 			return
 		}
 		// The node may be unable to commit just now, which status reports. It tries again, and so do the others.
-		_ = sql.Migrate(ctx, p.Gateway, p.board.View.Load().Epoch.ActiveFormat())
+		_ = sql.Migrate(ctx, p.Gateway, p.board.Format())
 	}
 }

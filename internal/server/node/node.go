@@ -99,6 +99,9 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("node %s cannot lock %s, which another node may be using: %w", self.Name, n.DataDir, err)
 	}
 	defer lock.Close()
+	if err := n.refuseMixedCluster(ctx); err != nil {
+		return err
+	}
 
 	web, err := n.serveHTTP()
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/control"
 )
 
@@ -27,6 +28,8 @@ type Report struct {
 	EpochReason string              `json:"epoch_reason"`
 	// Revision rises with each epoch, and with each change of roles within one.
 	Revision cluster.Revision `json:"revision"`
+	// Format is the one in which the cluster stores and sends things.
+	Format wire.Format `json:"format"`
 	// ClockBound is how far apart two healthy clocks can be.
 	ClockBound Millis   `json:"clock_bound_ms"`
 	Sites      []Site   `json:"sites"`
@@ -76,6 +79,9 @@ type Node struct {
 	HTTP  string         `json:"http"`
 	Up    bool           `json:"up"`
 	State State          `json:"state"`
+	// OldestFormat and NewestFormat are those that its release speaks.
+	OldestFormat wire.Format `json:"oldest_format"`
+	NewestFormat wire.Format `json:"newest_format"`
 	// Leaving says that an operator has asked for it to be drained, and Drained that it has been.
 	Leaving bool `json:"leaving"`
 	Drained bool `json:"drained"`
@@ -139,7 +145,7 @@ const MaxHotKeys = 6
 func New(name string, view *cluster.View) *Report {
 	r := &Report{
 		Cluster: name, Node: view.Self().Node, Epoch: view.Epoch.Number, EpochReason: view.Epoch.Reason, ClockBound: millis(control.ClockBound),
-		Revision: view.Epoch.Revision, Ranges: []Range{}, HotKeys: []HotKey{}, Events: []Event{},
+		Revision: view.Epoch.Revision, Format: view.Epoch.ActiveFormat(), Ranges: []Range{}, HotKeys: []HotKey{}, Events: []Event{},
 	}
 	sites, middle := view.Epoch.Sites(), medianOffset(view)
 	for i, site := range sites {
@@ -233,6 +239,7 @@ func describeNode(view *cluster.View, member *cluster.Member, middle time.Durati
 	default:
 		n.State = Serving
 	}
+	n.OldestFormat, n.NewestFormat = peer.Status.Formats.Oldest, peer.Status.Formats.Newest
 	f := &peer.Status.Figures
 	onDisk := peer.Status.Store.Durable
 	if !peer.Status.Ready {

@@ -18,7 +18,7 @@ func (r *Report) String() string {
 	for _, problem := range r.Problems {
 		fmt.Fprintf(w, "  - %s\n", problem)
 	}
-	fmt.Fprintf(w, "\nCluster %s in epoch %d, as %s sees it.\n", r.Cluster, r.Epoch, r.Node)
+	fmt.Fprintf(w, "\nCluster %s in epoch %d, as %s sees it. It has format %d.\n%s", r.Cluster, r.Epoch, r.Node, r.Format, r.upgrade())
 
 	fmt.Fprintln(w, "\nNODE\tSITE\tSTATE\tCLOCK OFFSET\tFRONTIER LAG\tROLES\tSTORES BUCKETS")
 	for _, n := range r.Nodes {

@@ -301,7 +301,7 @@ func (f *Function) ReturnsRow() bool {
 // Empty returns the catalog of a new cluster.
 func Empty() *Catalog {
 	return &Catalog{
-		Format: wire.Format9, RowFormat: wire.Format9, Naming: ByOID, Judged: true,
+		Format: wire.Spoken.Oldest, RowFormat: wire.Spoken.Oldest, Naming: ByOID, Judged: true,
 		NextID: keys.FirstUserTable, NextOID: types.FirstUserOID, Databases: firstDatabases(), System: map[string]Grants{StatusFunction: {}},
 	}
 }

@@ -19,7 +19,7 @@ import (
 //
 // That misjudges a last write which was cut off later, or whose pages came out of order. The watermark tells those.
 type mark struct {
-	version uint32
+	version wire.Format
 	// last is the end of the last write, and before that of the one before.
 	before, last point
 }
@@ -32,12 +32,12 @@ type point struct {
 
 const (
 	// markedSince is the first format whose segments have a mark.
-	markedSince = 6
+	markedSince = wire.Format6
 	markSize    = recordHeader + 1 + 4*8
 )
 
 func (m *mark) Fields(c *wire.Codec) {
-	wire.Int(c, &m.version)
+	wire.Stamp(c, &m.version)
 	for _, p := range [...]*point{&m.before, &m.last} {
 		wire.Fixed(c, &p.offset)
 		wire.Fixed(c, &p.closed)
@@ -45,7 +45,7 @@ func (m *mark) Fields(c *wire.Codec) {
 }
 
 func markRecord(before, last point) []byte {
-	return appendRecord(make([]byte, 0, markSize), wire.Append(nil, &mark{wire.Version, before, last}))
+	return appendRecord(make([]byte, 0, markSize), wire.Append(nil, &mark{wire.Format9, before, last}))
 }
 
 // parseMark returns the mark of a segment, or nil if it has none that is whole.

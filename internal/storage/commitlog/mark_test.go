@@ -90,7 +90,7 @@ func TestEntryThatARestartKeepsIsMarked(t *testing.T) {
 }
 
 func TestSegmentsOfEarlierFormatsAreRead(t *testing.T) {
-	for version := uint32(wire.Unowned); version < markedSince; version++ {
+	for version := wire.Format4; version < markedSince; version++ {
 		fs := vfs.NewMem()
 		_, f := writeLog(t, fs, 2)
 		rewrite(t, fs, f.segments[0].path, func([]byte) []byte {

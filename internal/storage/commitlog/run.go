@@ -284,7 +284,7 @@ func readEntries(fs vfs.FS, path string, places []place, maxBytes int) (entries 
 func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 	s, header := f.appending, []byte(nil)
 	if s == nil || s.size >= f.disk.segmentLimit() {
-		s = &segment{segmentHeader: segmentHeader{wire.Version, f.name, f.next(), f.closed(), durable, f.disk.owner()}}
+		s = &segment{segmentHeader: segmentHeader{wire.Format9, f.name, f.next(), f.closed(), durable, f.disk.owner()}}
 		s.path = f.disk.FS.PathJoin(f.disk.Dir, s.fileName(f.files))
 		header = appendRecord(make([]byte, markSize), wire.Append(nil, &s.segmentHeader))
 	}

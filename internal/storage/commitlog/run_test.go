@@ -142,7 +142,7 @@ func TestFileThatComesBackHidesNoLaterOne(t *testing.T) {
 }
 
 func TestAnotherFormatIsRefused(t *testing.T) {
-	header := segmentHeader{version: wire.Version + 1, first: firstIndex}
+	header := segmentHeader{version: wire.Spoken.Newest + 1, first: firstIndex}
 	if _, _, err := parseSegment("a.log", appendRecord(nil, wire.Append(nil, &header))); err == nil || err == errNoHeader {
 		t.Errorf("got %v, want an error that keeps the file from being removed", err)
 	}

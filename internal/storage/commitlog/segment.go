@@ -23,7 +23,7 @@ const recordHeader = 8
 const checksumSalt = 0x7469_6465
 
 type segmentHeader struct {
-	version uint32
+	version wire.Format
 	name    Name
 	// first is the index of the first entry, and after the closed timestamp before it.
 	first uint64
@@ -34,12 +34,12 @@ type segmentHeader struct {
 }
 
 func (h *segmentHeader) Fields(c *wire.Codec) {
-	wire.Int(c, &h.version)
+	wire.Stamp(c, &h.version)
 	h.name.Fields(c)
 	wire.Int(c, &h.first)
 	wire.Fixed(c, &h.after)
 	wire.Fixed(c, &h.durable)
-	if h.version != wire.Unowned {
+	if c.Since(wire.Format5) {
 		h.owner.Fields(c)
 	}
 }
@@ -125,7 +125,7 @@ var errNoHeader = errors.New("the segment has no valid header")
 func parseSegment(path string, data []byte) (*segment, []place, error) {
 	s := &segment{path: path, size: int64(len(data)), mark: parseMark(data), voted: cluster.Never}
 	if s.mark != nil {
-		if err := wire.CheckFormat(path, s.mark.version); err != nil {
+		if err := wire.Spoken.CheckFile(path, s.mark.version); err != nil {
 			return s, nil, err
 		}
 	}
@@ -137,7 +137,7 @@ func parseSegment(path string, data []byte) (*segment, []place, error) {
 		return s, nil, errNoHeader
 	}
 	malformed := wire.Decode(body, &s.segmentHeader) != nil
-	if err := wire.CheckFormat(path, s.version); err != nil {
+	if err := wire.Spoken.CheckFile(path, s.version); err != nil {
 		return s, nil, err
 	} else if malformed || s.first < firstIndex {
 		return s, nil, errNoHeader

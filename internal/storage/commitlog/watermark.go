@@ -13,7 +13,7 @@ import (
 )
 
 // watermarkedSince is the first format whose voters keep a watermark.
-const watermarkedSince = 7
+const watermarkedSince = wire.Format7
 
 // watermark bounds a node's votes in the last epoch in which it has given any. The earlier ones have their cuts.
 //

@@ -25,14 +25,14 @@ const (
 
 // slot is one version of the watermark.
 type slot struct {
-	version uint32
+	version wire.Format
 	// sequence rises with each write, and says which slot that goes to.
 	sequence uint64
 	watermark
 }
 
 func (s *slot) Fields(c *wire.Codec) {
-	wire.Int(c, &s.version)
+	wire.Stamp(c, &s.version)
 	wire.Fixed(c, &s.sequence)
 	s.watermark.Fields(c)
 }
@@ -81,7 +81,7 @@ func loadWatermark(disk Disk) (watermarkFile, error) {
 			continue
 		}
 		malformed := wire.Decode(body, s) != nil
-		if err := wire.CheckFormat(disk.watermarkPath(), s.version); err != nil {
+		if err := wire.Spoken.CheckFile(disk.watermarkPath(), s.version); err != nil {
 			return watermarkFile{}, err
 		}
 		if malformed {
@@ -105,7 +105,7 @@ func (w *watermarkFile) bound() *watermark {
 func createWatermark(disk Disk, w *watermark) error {
 	data := make([]byte, slots*slotSize)
 	for sequence := range uint64(slots) {
-		s := slot{wire.Version, sequence, *w}
+		s := slot{wire.Format9, sequence, *w}
 		copy(data[s.offset():], s.bytes())
 	}
 	return replaceFile(disk.FS, disk.watermarkPath(), data)
@@ -123,7 +123,7 @@ func (w *watermarkFile) begin(disk Disk, first *watermark) (err error) {
 // raise returns the work that puts a watermark in the older slot, and syncs it.
 func (w *watermarkFile) raise(next *watermark) func() error {
 	w.sequence++
-	s, file := slot{wire.Version, w.sequence, *next}, w.file
+	s, file := slot{wire.Format9, w.sequence, *next}, w.file
 	return func() error {
 		if _, err := file.WriteAt(s.bytes(), s.offset()); err != nil {
 			return err

@@ -113,7 +113,7 @@ func readCheckpoint(s Snapshot) (checkpoint, error) {
 		// An empty store has every commit up to the beginning of time.
 		return checkpoint{complete: keys.All}, nil
 	}
-	if err := wire.CheckFormat("the store", uint32(value[0])); err != nil {
+	if err := wire.Spoken.CheckFile("the store", wire.Format(value[0])); err != nil {
 		return checkpoint{}, err
 	}
 	var p checkpoint

@@ -77,7 +77,7 @@ func readFromTable(r *sstable.Reader, key []byte) []byte {
 func FindRemnant(get func(key []byte) []byte) cluster.Remnant {
 	for _, key := range [][]byte{checkpointKey, spareCheckpointKey} {
 		var p checkpoint
-		if value := get(key); len(value) > 0 && wire.CheckFormat("the store", uint32(value[0])) == nil && wire.Format(value[0]).Decode(value[1:], &p) == nil {
+		if value := get(key); len(value) > 0 && wire.Spoken.CheckFile("the store", wire.Format(value[0])) == nil && wire.Format(value[0]).Decode(value[1:], &p) == nil {
 			return cluster.Remnant{Frontier: p.at, Cluster: p.owner.Cluster, Generation: p.owner.Generation}
 		}
 	}
