@@ -28,6 +28,7 @@ Start with the first three.
 | [complete-snapshots](complete-snapshots.md) | How does a node know that it has every commit up to a timestamp? |
 | [fresh-snapshots](fresh-snapshots.md) | Should a read ask another site, or wait out the clocks? |
 | [placement](placement.md) | Where should the adjudicators be, and how many? |
+| [cluster settings](cluster-settings.md) | What holds while the nodes' cluster files differ? |
 | [holds](holds.md) | Who waits for whom, when transactions want the same keys? |
 | [columns](columns.md) | How is a read checked by column, by an adjudicator that knows no SQL? |
 | [replay](replay.md) | How can a transaction be run again after its client has seen results? |

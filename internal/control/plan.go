@@ -65,7 +65,7 @@ type planner struct {
 	now   time.Duration
 	scope scope
 	next  *cluster.Epoch
-	wants cluster.Placement
+	wants cluster.Settings
 	// sites are those with a node alive, and voting also those that were lost only lately.
 	sites, voting []cluster.Site
 	// trips caches directTrip.
@@ -81,7 +81,7 @@ type planner struct {
 // plan returns the next placement.
 func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) change {
 	p := &planner{
-		Control: c, view: view, now: now, scope: scope, wants: commonPlacement(view), trips: map[[2]cluster.Site]time.Duration{},
+		Control: c, view: view, now: now, scope: scope, wants: view.Settings(), trips: map[[2]cluster.Site]time.Duration{},
 		next: &cluster.Epoch{Generation: c.epoch.Generation, Forks: c.epoch.Forks, Members: slices.Clone(c.epoch.Members)},
 		free: scope == endEpoch || now >= c.began+leastLife,
 	}
@@ -116,23 +116,8 @@ func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) chang
 	for _, site := range p.sites {
 		p.placeStores(site)
 	}
+	p.recordSettings()
 	return change{p.next, p.reason, ends}
-}
-
-// commonPlacement returns the fewest adjudicators and the most copies that any node within reach wants. Their cluster
-// files differ while a setting is being changed, and members of the council that each went by their own would undo each other's plans.
-func commonPlacement(view *cluster.View) cluster.Placement {
-	byCopies := []string{"nowhere", "home", "everywhere"}
-	common := view.Self().Status.Wants
-	for i := range view.Peers {
-		if wants := &view.Peers[i].Status.Wants; view.Peers[i].Alive {
-			common.Spread, common.Adjudicators = common.Spread && wants.Spread, min(common.Adjudicators, wants.Adjudicators)
-			if slices.Index(byCopies, wants.SecondCopies) > slices.Index(byCopies, common.SecondCopies) {
-				common.SecondCopies = wants.SecondCopies
-			}
-		}
-	}
-	return common
 }
 
 // leaders returns an epoch's adjudicators.

@@ -38,7 +38,7 @@ func (p *planner) wantsSecondCopies(site cluster.Site, has bool) bool {
 		return p.wants.SecondCopies == "everywhere"
 	}
 	if site == p.next.SiteOf(p.next.Logs[0].Adjudicator().Node) {
-		return has || p.epoch.Number == 0 || p.now > p.began+p.settings.RepairAfter
+		return has || p.epoch.Number == 0 || p.now > p.began+p.wants.RepairAfter
 	}
 	return has && p.now < p.began+keepCopiesFor
 }
@@ -74,7 +74,7 @@ func (p *planner) placeFirstCopies(site cluster.Site) []*cluster.Member {
 	for i := range p.next.Members {
 		m := &p.next.Members[i]
 		peer := p.view.Peer(m.ID)
-		awaited := !m.Stores.Empty() && p.now < max(peer.Since, back)+p.settings.RepairAfter
+		awaited := !m.Stores.Empty() && p.now < max(peer.Since, back)+p.wants.RepairAfter
 		// A node that has no share gets one only once it has shown that it stays.
 		ready := peer.Alive && (!m.Stores.Empty() || p.epoch.Number == 0 || p.grade(m.ID) == settled)
 		if m.Site == site && !m.Leaving && (ready || awaited) {

@@ -380,7 +380,7 @@ func (c *Control) succeed(change change, past cluster.Past, view *cluster.View) 
 		next.Resumed = now
 	}
 	for flushed := view.Flushed(); len(next.Past) > 1 && next.Past[0].Cut <= flushed &&
-		(len(next.Past) > maxPast || next.Age(next.Past[0].Cut, past.Cut) > c.settings.HistoryAge); {
+		(len(next.Past) > maxPast || next.Age(next.Past[0].Cut, past.Cut) > view.Settings().HistoryAge); {
 		next.Past = next.Past[1:]
 	}
 	next.Past, _ = handOnHistory(view, next.Members, next.Past)

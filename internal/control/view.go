@@ -33,7 +33,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: c.accuses(now), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(), Space: *c.board.Space.Load(), DiskInDoubt: c.probe.inDoubt(now),
 		Formats: c.board.Formats,
-		Wants:   cluster.Placement{Spread: c.settings.Placement == "spread", Adjudicators: c.settings.Adjudicators, SecondCopies: c.settings.SecondCopies},
+		Wants:   sharedSettings(c.settings),
 	}
 	status.Unreceived, status.Remnant = *c.board.Unreceived.Load(), c.found.Remnant
 	if c.found.Voted.Epoch > c.epoch.Number {

@@ -128,8 +128,11 @@ var bugs = []bug{
 		{"storage/store/copy.go", "if m.at < horizon(c.store.Frontier()) {", "if false {"},
 	}},
 	{name: "names-go-by-the-cluster-time", edits: []edit{
-		{"storage/store/writer.go", "int64(running+nameLife(w.nameAge))", "int64(row.Version.Add(w.nameAge))"},
-		{"storage/store/writer.go", "int64(running))", "int64(frontier))"},
+		{"storage/store/writer.go", "int64(running), row.Key", "int64(row.Version), row.Key"},
+		{"storage/store/writer.go", "int64(running-life))", "int64(frontier.Add(-life)))"},
+	}},
+	{name: "settings-of-an-absent-node-are-forgotten", edits: []edit{
+		{"base/cluster/settings.go", "settings := v.Epoch.Agreement.Safest()", "var settings Settings"},
 	}},
 
 	// These break the rules of several voters in a site.

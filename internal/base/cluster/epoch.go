@@ -85,6 +85,8 @@ type Epoch struct {
 	Council []Process
 	// Past is the earlier epochs whose logs may still be needed, oldest first, without gaps.
 	Past []Past
+	// Agreement has the members' settings.
+	Agreement Agreement
 }
 
 // ActiveFormat returns the format in which nodes store and send things under the revision.
@@ -304,6 +306,9 @@ func (e *Epoch) Fields(c *wire.Codec) {
 	e.Standby.Fields(c)
 	wire.Slice(c, &e.Council)
 	wire.Slice(c, &e.Past)
+	if c.Since(wire.Format9) {
+		e.Agreement.Fields(c)
+	}
 	if founded {
 		wire.Fixed(c, &e.Founder)
 		for i := range e.Past {

@@ -16,8 +16,18 @@ type Figures struct {
 	// Lag is how far the frontier trails the cluster's time.
 	Lag time.Duration
 	// Hot is empty unless the node adjudicates.
-	Hot []HotKey
+	Hot   []HotKey
+	Login Login
 }
+
+// Login says what a node asks of a client. It is 0 until the node has said.
+type Login uint8
+
+// The ways to log in.
+const (
+	Trusted Login = iota + 1
+	ByPassword
+)
 
 // HotKey is a row that is written often, as a person would name it.
 type HotKey struct {
@@ -35,6 +45,7 @@ func (f *Figures) Fields(c *wire.Codec) {
 	wire.Int(c, &f.Connections)
 	wire.Int(c, &f.Lag)
 	wire.Slice(c, &f.Hot)
+	wire.Int(c, &f.Login)
 }
 
 // Fields implements wire.Value.

@@ -74,24 +74,10 @@ type Status struct {
 	// Formats are those that its release speaks.
 	Formats wire.Range
 	// Wants is what its cluster file says.
-	Wants Placement
+	Wants Settings
 	// Links has an element for each node that it hears.
 	Links   []Link
 	Figures Figures
-}
-
-// Placement is the settings by which roles and rows are placed, as in config.Cluster.
-type Placement struct {
-	Spread       bool
-	Adjudicators int
-	SecondCopies string
-}
-
-// Fields implements wire.Value.
-func (p *Placement) Fields(c *wire.Codec) {
-	wire.Bool(c, &p.Spread)
-	wire.Int(c, &p.Adjudicators)
-	wire.String(c, &p.SecondCopies)
 }
 
 // Unwell reports whether the node has a fault that makes it a bad choice for a role.

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/config"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/server/node"
 	"tidewater/internal/sql/session"
@@ -43,6 +44,8 @@ type machine struct {
 	full bool
 	// decayed says that a script has damaged a log while the node ran.
 	decayed bool
+	// editFile, if set, makes its cluster file differ from the others.
+	editFile func(*config.Cluster)
 }
 
 func (m *machine) clockError() time.Duration {
@@ -103,6 +106,9 @@ func (m *machine) start() {
 		p.loops[part].init(p)
 	}
 	settings := m.settings
+	if m.editFile != nil {
+		m.editFile(&settings)
+	}
 	if !slices.Contains(settings.Nodes, m.entry()) {
 		settings.Nodes = append(slices.Clone(settings.Nodes), m.entry())
 	}

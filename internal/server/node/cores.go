@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"maps"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -79,7 +78,7 @@ func Assemble(p Parts) (*Cores, error) {
 		return nil, err
 	}
 	if err = commitlog.SyncDir(p.FS, p.Dir); err == nil {
-		c.store, err = store.Open(p.Env(actor.Frontier), c.engine, max(p.Settings.NameAge, time.Second))
+		c.store, err = store.Open(p.Env(actor.Frontier), c.engine, cluster.Forever) // The follower learns how long names live.
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.engine.Close())

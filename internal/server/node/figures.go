@@ -76,7 +76,10 @@ func (m *meter) read(ctx context.Context) *cluster.Figures {
 	f := &cluster.Figures{
 		Commits: rate(float64(m.commits - last.commits)), Refused: rate(float64(m.refused - last.refused)),
 		Median: m.tally.quantile(last.tally, 0.5), P99: m.tally.quantile(last.tally, 0.99),
-		Connections: m.clients.Connections(), Lag: m.frontierLag(),
+		Connections: m.clients.Connections(), Lag: m.frontierLag(), Login: cluster.Trusted,
+	}
+	if m.clients.NeedsPassword() {
+		f.Login = cluster.ByPassword
 	}
 	for i, hot := range m.Adjudicator.Hot.Top(status.MaxHotKeys) {
 		writes := rate(hot.Share * float64(m.adjudicated-last.adjudicated))

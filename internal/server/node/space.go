@@ -24,7 +24,7 @@ func (n *node) watchSpace(ctx context.Context, board *cluster.Board) {
 		}
 		// After a failure the last figure stands. To report room would let rows into a disk that has none.
 		if usage, err := n.fs.GetDiskUsage(n.DataDir); err == nil {
-			space := cluster.MeasureSpace(int64(usage.TotalBytes), int64(usage.AvailBytes), stored, int64(n.Cluster.HistoryMiB)<<20)
+			space := cluster.MeasureSpace(int64(usage.TotalBytes), int64(usage.AvailBytes), stored, int64(board.View.Load().Settings().HistoryMiB)<<20)
 			board.Space.Store(&space)
 		}
 		select {

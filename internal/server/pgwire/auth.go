@@ -38,6 +38,9 @@ func newFounder(secret string) *founder {
 	return &founder{verifier: password.New(secret), decoySecret: password.Stretch(secret)}
 }
 
+// NeedsPassword reports whether clients must give one.
+func (s *Server) NeedsPassword() bool { return s.founder != nil }
+
 // account returns a user, and the verifier that its password must match. An unknown user is given
 // one that nothing matches, and so fails in the same way and at the same step as a wrong password.
 func (s *Server) account(ctx context.Context, user, database string, fresh bool) (session.Account, password.Verifier, error) {
@@ -98,7 +101,7 @@ func (s *Server) matches(ctx context.Context, verifier password.Verifier, secret
 }
 
 func (c *conn) authenticate(user, database string) (session.Login, error) {
-	needsPassword := c.server.founder != nil
+	needsPassword := c.server.NeedsPassword()
 	account, verifier, err := c.server.account(c.login, user, database, needsPassword)
 	if err == nil && needsPassword {
 		err = c.challenge(user, verifier)

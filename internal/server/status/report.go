@@ -24,6 +24,8 @@ type Report struct {
 	// Node is the one that made the report.
 	Node cluster.NodeID `json:"node"`
 	Verdict
+	// Notes are sentences about settings. Unlike Problems, they leave a cluster healthy.
+	Notes []string `json:"notes"`
 	Epoch       cluster.EpochNumber `json:"epoch"`
 	EpochReason string              `json:"epoch_reason"`
 	// Revision rises with each epoch, and with each change of roles within one.
@@ -172,7 +174,7 @@ func New(name string, view *cluster.View) *Report {
 	}
 	slices.SortStableFunc(r.HotKeys, func(a, b HotKey) int { return b.Writes - a.Writes })
 	r.HotKeys = r.HotKeys[:min(len(r.HotKeys), MaxHotKeys)]
-	r.Verdict = r.judge(view)
+	r.Verdict, r.Notes = r.judge(view), settingNotes(view)
 	return r
 }
 

@@ -3,6 +3,7 @@ package status
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -15,7 +16,7 @@ func (r *Report) String() string {
 	var text strings.Builder
 	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "%s\n%s\n", r.Summary, r.Survives)
-	for _, problem := range r.Problems {
+	for _, problem := range slices.Concat(r.Problems, r.Notes) {
 		fmt.Fprintf(w, "  - %s\n", problem)
 	}
 	fmt.Fprintf(w, "\nCluster %s in epoch %d, as %s sees it. It has format %d.\n%s", r.Cluster, r.Epoch, r.Node, r.Format, r.upgrade())

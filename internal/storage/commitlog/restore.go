@@ -245,7 +245,7 @@ func (l *Logs) holesIn(past cluster.Past, name Name) (asks []askPast) {
 			ask.hole.end, until = runs[i].first, runs[i].after
 		}
 		// The end of a log that is still written comes by itself.
-		if until != cluster.Never && max(from, ask.after) < until && l.age(until) <= l.retention.Age {
+		if until != cluster.Never && max(from, ask.after) < until && l.age(until) <= l.retained().Age {
 			asks = append(asks, ask)
 		}
 	}

@@ -53,7 +53,7 @@ func (d Disk) owner() cluster.Owner {
 
 // segmentLimit is SegmentBytes, or less if the logs could not otherwise be trimmed to what the disk has room for.
 func (d Disk) segmentLimit() int64 {
-	if d.logs == nil || d.logs.maxBytes() == d.logs.retention.Bytes {
+	if d.logs == nil || d.logs.maxBytes() >= d.logs.retention.Bytes {
 		return d.SegmentBytes
 	}
 	return min(d.SegmentBytes, d.logs.maxBytes()/4)

@@ -13,8 +13,18 @@ func (l *Logs) age(ts clock.Timestamp) time.Duration {
 	return l.board.View.Load().Epoch.Age(ts, frontier)
 }
 
+// retained returns the retention that is in force, which is this node's unless another member keeps more.
+func (l *Logs) retained() Retention {
+	view := l.board.View.Load()
+	if view == nil {
+		return l.retention
+	}
+	agreed := view.Settings()
+	return Retention{Age: max(l.retention.Age, agreed.HistoryAge), Bytes: max(l.retention.Bytes, int64(agreed.HistoryMiB)<<20)}
+}
+
 // maxBytes returns how large the logs may be. That is less than the retention on a small disk that is down to its reserve.
-func (l *Logs) maxBytes() int64 { return l.board.Space.Load().RoomForLogs(l.retention.Bytes) }
+func (l *Logs) maxBytes() int64 { return l.board.Space.Load().RoomForLogs(l.retained().Bytes) }
 
 // trimHistory removes the oldest segments, while they are beyond the retention and stores in two
 // sites have their commits on disk.
@@ -30,7 +40,7 @@ func (l *Logs) trimHistory() {
 			break
 		}
 		_, known := l.epoch.CutOf(oldest.name.Epoch)
-		if known && total <= l.maxBytes() && l.age(through) <= l.retention.Age {
+		if known && total <= l.maxBytes() && l.age(through) <= l.retained().Age {
 			break
 		}
 		// Control forgets an epoch only when it has been flushed.

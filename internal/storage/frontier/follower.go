@@ -163,6 +163,7 @@ func (f *Follower) Flush() time.Duration {
 		f.advance()
 	}
 	if f.tending.Due(now, tendEvery) && f.latest.Number > 0 {
+		f.store.KeepNames(view.NameAge())
 		f.repair(view, now)
 		f.flushForPredecessors(view)
 		f.store.Tend(view)

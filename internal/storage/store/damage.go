@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 )
 
@@ -94,7 +95,7 @@ func (s *Store) beginReplacement() {
 	s.background(actor.StoreWrites, func() error {
 		engine, err := s.writer.engine.BeginReplacement()
 		if err == nil {
-			s.replacement = newWriter(engine, s.writer.nameAge)
+			s.replacement = newWriter(engine, cluster.Forever) // It forgets no name before it has taken over.
 		}
 		return err
 	}, func() {})

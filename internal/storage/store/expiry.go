@@ -43,6 +43,9 @@ func (r *runningTime) advance(monotonic time.Duration, frontier clock.Timestamp)
 // service makes up for an error, so it allows for a fifth, and a little more.
 func nameLife(age time.Duration) time.Duration { return age + age/5 + age/100 }
 
+// KeepNames sets how long the rows of keys.NameTable live, also those that are stored already.
+func (s *Store) KeepNames(age time.Duration) { s.writer.nameAge.Store(int64(age)) }
+
 // horizon returns the timestamp at or below which a snapshot may lack tombstones.
 func horizon(snapshot clock.Timestamp) clock.Timestamp { return max(snapshot.Add(-tombstoneAge), 0) }
 
@@ -68,6 +71,9 @@ func (q *expiryQueue) add(batch Batch, due int64, row keys.Key, header []byte) {
 
 // sweep removes the rows that are due before now, unless they were written again.
 func (q *expiryQueue) sweep(snapshot Snapshot, batch Batch, now int64) error {
+	if now < q.now {
+		return nil // The rows' life has been lengthened.
+	}
 	if q.now = now; q.swept == nil {
 		q.swept = []byte(q.prefix)
 	}

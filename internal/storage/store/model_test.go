@@ -190,7 +190,7 @@ func TestNamesAreKeptForADayAlsoInACopy(t *testing.T) {
 			p.follow(0)
 			p.exchange()
 			for _, r := range []*rig{p.source, p.subject} {
-				r.writer.nameAge = config.Defaults().NameAge
+				r.KeepNames(config.Defaults().NameAge)
 				r.FlushSoon()
 				r.env.Settle()
 			}

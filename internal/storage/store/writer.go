@@ -14,9 +14,11 @@ import (
 
 // writer makes all changes to the Engine. It runs in one lane, and so sees no other change.
 type writer struct {
-	engine  Engine
-	nameAge time.Duration
-	// tombstones are due by the cluster's time, and names by the store's running time.
+	engine Engine
+	// nameAge is a time.Duration, which the core may change at any time.
+	nameAge atomic.Int64
+	// tombstones are queued by the cluster's time at which they are due. Names are queued by the running time at which they
+	// were stored, so that a change of nameAge reaches those that are there already.
 	tombstones, names expiryQueue
 	discards          discardQueue
 	value             []byte
@@ -25,7 +27,8 @@ type writer struct {
 }
 
 func newWriter(engine Engine, nameAge time.Duration) *writer {
-	w := &writer{engine: engine, nameAge: nameAge}
+	w := &writer{engine: engine}
+	w.nameAge.Store(int64(nameAge))
 	w.reset()
 	return w
 }
@@ -83,7 +86,7 @@ func (w *writer) set(batch Batch, row recent.Row, running time.Duration) {
 	case row.Value == nil:
 		w.tombstones.add(batch, int64(row.Version.Add(tombstoneAge)), row.Key, w.value[:headerLen])
 	case row.Key.Table() == keys.NameTable:
-		w.names.add(batch, int64(running+nameLife(w.nameAge)), row.Key, w.value[:headerLen])
+		w.names.add(batch, int64(running), row.Key, w.value[:headerLen])
 	}
 }
 
@@ -91,7 +94,8 @@ func (w *writer) set(batch Batch, row recent.Row, running time.Duration) {
 func (w *writer) expire(batch Batch, frontier clock.Timestamp, running time.Duration) error {
 	snapshot := w.engine.Snapshot()
 	defer snapshot.Close()
-	return errors.Join(w.tombstones.sweep(snapshot, batch, int64(frontier)), w.names.sweep(snapshot, batch, int64(running)))
+	life := nameLife(time.Duration(w.nameAge.Load()))
+	return errors.Join(w.tombstones.sweep(snapshot, batch, int64(frontier)), w.names.sweep(snapshot, batch, int64(running-life)))
 }
 
 // writeCopy adds rows from another store, in key order, but for those of which we have a newer one.

@@ -35,7 +35,7 @@ function drawVerdict(report) {
   document.title = `Tidewater: ${report.health}`;
   document.getElementById("verdict").className = tone(report.health);
   fill("identity", `cluster ${report.cluster} · epoch ${report.epoch} · as ${report.node} sees it`);
-  const problems = report.problems.map((problem) => html("li", {}, problem));
+  const problems = [...report.problems, ...(report.notes ?? [])].map((problem) => html("li", {}, problem));
   const [headline, ...rest] = report.summary.split(/(?<=\.) /);
   fill("verdict", html("strong", {}, headline), [...rest, report.survives].join(" "), problems.length ? html("ul", {}, problems) : []);
 }
