@@ -157,6 +157,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A deferred `MATCH FULL` key refused a partly NULL row at once](match-full-is-not-deferred.md) |
 | wrong answer | [A read under max_staleness could be 70 ms older than it allowed](max-staleness-is-loose.md) |
 | wrong answer | [`count(c)` counted the rows that a left join had not found](missing-row-of-outer-join-is-not-null.md) |
+| wrong answer | [One node with a shorter name_age let a name commit twice](name-age-differs.md) |
 | wrong answer | [After an abandonment, an old store of an earlier format was taken, and so was an old log without its list of boots](nameless-old-files-are-taken.md) |
 | wrong answer | [A transaction that was run again after `ALTER SEQUENCE … MINVALUE` got one value twice](narrowed-sequence-repeats-a-value.md) |
 | wrong answer | [A foreign key that was added after DISABLE TRIGGER ALL let orphans in](new-foreign-key-is-ignored.md) |
@@ -384,6 +385,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A foreign key could not use a unique index on `((a))`](bracketed-column-is-an-expression.md) |
 | promise | [On a busy machine, and with no fault, an epoch ended for "links that are too narrow or too slow"](busy-machine-is-taken-for-narrow-links.md) |
 | promise | [JDBC's `{? = call f(?)}` got 42883 for every function](callable-statement-finds-no-function.md) |
+| promise | [A cancel request that reached another node was dropped](cancel-at-another-node-is-lost.md) |
 | promise | [The writes of a cancelled large commit stayed in memory, and went on crossing the links](cancelled-preload-goes-on.md) |
 | promise | [`tidewater certs` replaced the authority's only key](certs-overwrites-the-authoritys-key.md) |
 | promise | [In a line of nearly a minute, a retry that began with another statement could need a sixth try](changed-retry-needs-a-sixth-try.md) |

@@ -55,6 +55,7 @@ func TestContract(t *testing.T) {
 			run("LongScansOfHotRows", testLongScansOfHotRows)
 			run("QueueByIndex", testQueueByIndex)
 			run("FilterSparesOtherRows", testFilterSparesOtherRows)
+			run("CancelReachesItsNode", testCancelReachesItsNode)
 			run("NamedReaderIsNeverAborted", testNamedReaderIsNeverAborted)
 			run("SnapshotIsolationAndUniqueness", testSnapshotIsolationAndUniqueness)
 			run("TriggersAndNotificationsInReruns", testTriggersAndNotificationsInReruns)

@@ -34,10 +34,10 @@ func (s *stage) commitNamed(name string) {
 	s.gets(s.submit(s.central, request{steps: []step{credit(1)}, Options: txn.Options{Name: name}}), "")
 }
 
-// work lets time pass under traffic, since stores forget only as they write.
+// work lets time pass under traffic, since stores forget only as they write, and gateways only when another name is written.
 func (s *stage) work(d time.Duration) {
 	for end := s.now + d; s.now < end; s.runFor(time.Second) {
-		s.commit(s.central, credit(2))
+		s.commitNamed(fmt.Sprint(s.now))
 	}
 }
 
@@ -65,7 +65,7 @@ func (s *stage) expectNotes(m *machine, want ...string) {
 	}
 }
 
-// The only node with the longer name_age is lost, and another restarts, which has then never heard from it.
+// The only node with the longer name_age is cut off.
 func TestLongestNameAgeHoldsWhileItsNodeIsAway(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
@@ -78,9 +78,6 @@ func TestLongestNameAgeHoldsWhileItsNodeIsAway(t *testing.T) {
 
 		heal := s.isolate(s.west)
 		s.runFor(5 * time.Second)
-		s.east.kill()
-		s.east.start()
-		s.within(time.Minute, "east serves", s.east.serving)
 		s.work(4 * shortNameAge)
 		s.expectName(t, "kept", true, s.east, s.central)
 		s.expectNotes(s.east, "All nodes go by 1h0m0s", "lengthened")

@@ -23,8 +23,9 @@ type machinery struct {
 	clock  clock.Source
 	logger *slog.Logger
 	// crash ends the process's run.
-	crash func(error)
-	mesh  *transport.Mesh
+	crash   func(error)
+	mesh    *transport.Mesh
+	cancels *cancelRelay
 
 	loops   [actor.Parts]*loop
 	lanes   [actor.Lanes]*lane
@@ -33,6 +34,7 @@ type machinery struct {
 
 func newMachinery(board *cluster.Board, source clock.Source, logger *slog.Logger, crash func(error)) *machinery {
 	m := &machinery{board: board, clock: source, logger: logger, crash: crash}
+	m.cancels = newCancelRelay(m)
 	for part := range m.loops {
 		m.loops[part] = newLoop(m)
 	}
@@ -55,7 +57,9 @@ func (m *machinery) run(ctx context.Context, cores [actor.Parts]actor.Core) {
 }
 
 func (m *machinery) deliver(from cluster.Process, part actor.Part, message any) {
-	m.loops[part].push(mail{from, message}, maxInbox)
+	if !m.cancels.take(from.Node, message) {
+		m.loops[part].push(mail{from, message}, maxInbox)
+	}
 }
 
 func (m *machinery) serve(from cluster.Process, part actor.Part, message any) {

@@ -218,7 +218,9 @@ func (n *node) runProcess(ctx context.Context) error {
 	p.clients = pgwire.NewServer(pgwire.Options{
 		Engine: sql, Database: p.Gateway, Logger: n.Logger, Poller: poller, MaxConnections: n.files.sessions, SpareLogins: n.files.strangers,
 		OnAnswer: n.noteAnswer, Status: func() []byte { return n.statusJSON(p) }, TLS: n.tls.clients, Password: n.Security.Password,
+		Node: n.Name, ForwardCancel: p.cancels.forward,
 	})
+	p.cancels.clients.Store(p.clients)
 
 	running, stop := context.WithCancel(context.Background())
 	defer stop()

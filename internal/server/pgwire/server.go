@@ -41,6 +41,9 @@ type Options struct {
 	// OnAnswer, if set, is told of each request how long it took, from when its last bytes were read until
 	// its answer was written, and whether it tried to commit.
 	OnAnswer func(wait time.Duration, commit bool)
+	// Node is the node's name. ForwardCancel, if set, takes a cancel request for no connection of this node to the right one.
+	Node          string
+	ForwardCancel func(context.Context, CancelKey)
 	// TLS, if set, is required of every client.
 	TLS *tls.Config
 	// Password is that of the superuser tidewater. If it is set, every client needs a password. If not,
@@ -71,10 +74,10 @@ type Server struct {
 	// hashing is held while a password that came in the clear is checked.
 	hashing chan struct{}
 
-	mu        sync.Mutex
-	listeners []net.Listener
-	conns     map[uint32]*conn
-	lastID    uint32
+	mu         sync.Mutex
+	listeners  []net.Listener
+	conns      map[uint32]*conn
+	lastSerial uint32
 }
 
 // NewServer returns a server that has yet to be given a listener.
@@ -89,7 +92,7 @@ func NewServer(opts Options) *Server {
 	if opts.WriteTimeout == 0 {
 		opts.WriteTimeout = time.Minute
 	}
-	s := &Server{lastID: rand.Uint32N(1 << 30), opts: opts, started: time.Now(), founder: newFounder(opts.Password), conns: map[uint32]*conn{}}
+	s := &Server{lastSerial: rand.Uint32(), opts: opts, started: time.Now(), founder: newFounder(opts.Password), conns: map[uint32]*conn{}}
 	s.opts.Password, s.opts.TLS = "", withALPN(opts.TLS)
 	s.sessions, s.hashing = quota.NewPool(opts.MaxConnections), make(chan struct{}, 1)
 	s.strangers = listen.NewGuard(func() int { return min(opts.MaxConnections-s.Connections(), maxLogins) + opts.SpareLogins })
@@ -145,10 +148,7 @@ func (s *Server) admit(nc net.Conn) {
 		nc.Close()
 		return
 	}
-	for s.lastID = s.lastID%(1<<31-1) + 1; s.conns[s.lastID] != nil; {
-		s.lastID++
-	}
-	c := newConn(s, nc, s.lastID)
+	c := newConn(s, nc, s.nextID())
 	s.conns[c.id], c.stranger = c, s.strangers.Admit(nc.RemoteAddr(), c.kill)
 	s.handlers.Go(func() {
 		c.serve()

@@ -2,7 +2,6 @@ package pgwire
 
 import (
 	"cmp"
-	"crypto/subtle"
 	"encoding/binary"
 	"io"
 	"strings"
@@ -137,7 +136,7 @@ func (c *conn) readStartup() (map[string]string, error) {
 		c.stranger.Spoke()
 		switch code := m.int32(); {
 		case code == cancelRequest:
-			c.server.cancel(uint32(m.int32()), m.rest)
+			c.server.serveCancel(c.login, m)
 			return nil, io.EOF
 		case (code == tlsRequest || code == gssRequest) && !asked[code]:
 			asked[code] = true
@@ -195,15 +194,4 @@ func parseOptions(options string) (map[string]string, error) {
 		settings[strings.ToLower(strings.ReplaceAll(name, "-", "_"))] = value
 	}
 	return settings, nil
-}
-
-func (s *Server) cancel(id uint32, secret []byte) {
-	s.mu.Lock()
-	c := s.conns[id]
-	s.mu.Unlock()
-	if c != nil && subtle.ConstantTimeCompare(secret, c.secret[:]) == 1 {
-		if running := c.running.Load(); running != nil {
-			running.Cancel()
-		}
-	}
 }

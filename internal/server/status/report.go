@@ -25,7 +25,7 @@ type Report struct {
 	Node cluster.NodeID `json:"node"`
 	Verdict
 	// Notes are sentences about settings. Unlike Problems, they leave a cluster healthy.
-	Notes []string `json:"notes"`
+	Notes       []string            `json:"notes"`
 	Epoch       cluster.EpochNumber `json:"epoch"`
 	EpochReason string              `json:"epoch_reason"`
 	// Revision rises with each epoch, and with each change of roles within one.
