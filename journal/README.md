@@ -58,7 +58,7 @@ Start with the first three.
 | [schema-checks](schema-checks.md) | Which transactions must a schema change abort? |
 | [namespaces](namespaces.md) | How do databases, schemas and revocations fit one catalog and shared plans? |
 | [system-catalogs](system-catalogs.md) | How are PostgreSQL's catalogs made complete enough for any tool? |
-| [sequences](sequences.md) | How does `nextval` stay local, and survive a rerun? |
+| [sequences](sequences.md) | How do `nextval` and the clock keep the order of commits, with no further round trip? |
 | [constraints-and-triggers](constraints-and-triggers.md) | How do foreign keys and triggers fit optimistic transactions? |
 | [notifications](notifications.md) | How does a notification reach every site, in commit order? |
 | [advisory-locks](advisory-locks.md) | How is a lock exclusive when its holder may be frozen? |

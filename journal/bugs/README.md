@@ -133,6 +133,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After an upgrade, a generated column kept what the old regular expressions gave](generated-column-keeps-old-regexp.md) |
 | wrong answer | [A row variable kept half of an assignment that had failed](half-assigned-row.md) |
 | wrong answer | [A function stored a label that its enum no longer had](held-value-keeps-its-old-label.md) |
+| wrong answer | [The entry with the highest id was not the latest, even under a row lock](highest-id-is-not-the-latest.md) |
 | wrong answer | [A row that its statement's function had rewritten with the same values was updated without 27000](identical-rewrite-passes.md) |
 | wrong answer | [A regular expression that ignored case took σ for ς, and s for ſ](ignoring-case-mixes-letters.md) |
 | wrong answer | [`n IN (0.1, 0.2, r)` was false for 0.1](in-list-with-a-real-column-misses-a-number.md) |
@@ -164,6 +165,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A `STABLE` function found no rows after `CREATE INDEX`](new-index-is-empty-to-stable-function.md) |
 | wrong answer | [A new table's default drew from the sequence of a namesake in a later schema](new-table-names-its-namesake.md) |
 | wrong answer | [`nextval('ids'::text)` in a default kept to the sequence that had the name at first](nextval-of-text-binds-early.md) |
+| wrong answer | [`now()` stayed a day ahead after the clocks were set right](now-stays-ahead.md) |
 | wrong answer | [NOWAIT and SKIP LOCKED called a row locked that nobody had locked](nowait-finds-free-row-locked.md) |
 | wrong answer | [A function that found no row gave `(,)`, and not NULL](null-row-of-a-function.md) |
 | wrong answer | [`nullif` of a date gave a timestamp, and `AT TIME ZONE 'MET'` was an hour off in summer](nullif-widens-a-date.md) |
@@ -205,6 +207,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After ALTER COLUMN TYPE a check let in rows that it had refused, and an index held other values](retyping-changes-what-a-check-means.md) |
 | wrong answer | [`ALTER COLUMN TYPE … USING` changed the rows of a table that another had locked](rewrite-ignores-lock-table.md) |
 | wrong answer | [`is_superuser` stayed on after `SET ROLE`, and `has_type_privilege` was always true](role-is-said-to-have-what-it-lacks.md) |
+| wrong answer | [Numbers that had been reserved with `setval` were given again after a rollback](rollback-undoes-setval.md) |
 | wrong answer | [A sequence repeated its values after an ALTER SEQUENCE was rolled back](rolled-back-alter-repeats-sequence.md) |
 | wrong answer | [`(nextval('s'), 1) < (1, 2)` drew up to three numbers](row-comparison-repeats-a-call.md) |
 | wrong answer | [In PL/pgSQL, an expression with a query left `ROW_COUNT` alone](row-count-after-an-expression.md) |

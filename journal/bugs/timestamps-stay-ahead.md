@@ -5,7 +5,7 @@
 - **Test:** `TestTimestampsReturnToTheTimeAfterAStartWithWrongClocks` in `internal/harness/sim`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
-**How it showed.** All nodes restart with clocks an hour fast, which are then set right. Commit timestamps and `now()` remain an hour ahead,
+**How it showed.** All nodes restart with clocks an hour fast, which are then set right. Commit timestamps remain an hour ahead,
 and lose only 43 s of that a day. Their order is right.
 
 **Cause.** A cluster that starts has only its clocks to go by, and timestamps cannot go back without breaking the one order.

@@ -38,9 +38,21 @@ var bugs = []bug{
 		{"sql/exec/run.go", "r.GetParts(key, txn.Guard, txn.Existence)", "r.GetParts(key, txn.Plain, txn.Existence)"},
 	}, "--faults none --duration 3m"},
 	{"blocks-overlap", []edit{
+		{"sql/sequence/claim.go", "	taken.Generation = ", "	if q.Want > scarce && q.Need == 0 { c.firstLap.value.Last -= 5 }; taken.Generation = "},
+	}, "--faults none --duration 90s"},
+	{"unused-values-undo-later-draws", []edit{
 		{"sql/sequence/counter.go", "if err == nil && lap.value == t.end {", "if err == nil {"},
 		{"sql/session/habits.go", "len(list) < maxNeeds && s.isStillNext(run) &&", "len(list) < maxNeeds &&"},
-	}, "--faults none --duration 90s"},
+	}, "--faults none"},
+	{"failure-takes-its-values-back", []edit{
+		{"txn/attempt.go", "if !a.counted || !a.rows[i].Key.Table().Counts() {", "if true {"},
+	}, "--faults none"},
+	{"claimed-values-outlive-their-snapshot", []edit{
+		{"sql/session/nextval.go", "case !keeps && run.asOf <", "case !keeps && false && run.asOf <"},
+	}, "--faults none"},
+	{name: "amendment-keeps-ids-and-times", edits: []edit{
+		{"txn/order.go", "return s.claimedAt == 0 && (s.clockRead == 0 || !s.oneMessage)", "return true"},
+	}},
 	{"two-hold-a-lock", []edit{
 		{"sql/advisory/lock.go", "if slices.ContainsFunc(q.held, e.excludes) {", "if len(q.held) > 1 {"},
 	}, "--faults none"},

@@ -89,6 +89,7 @@ type run struct {
 	names  atomic.Int64
 	doubts chan string
 	drawn  drawn
+	ledger ledger
 	// rounds numbers those of the aimed clients.
 	rounds atomic.Int64
 }
@@ -196,7 +197,7 @@ func (r *run) record(ctx context.Context, kinds []faultKind, attacks []attack) (
 		for c := range r.options.Clients {
 			start(nodes[c%len(nodes)], r.work)
 		}
-		for _, role := range []func(context.Context, *client){r.keepFamilies, r.holdLock, r.listen} {
+		for _, role := range []func(context.Context, *client){r.keepFamilies, r.keepLedger, r.keepLedger, r.holdLock, r.listen} {
 			start(nodes[r.rng.IntN(len(nodes))], role)
 		}
 		f := &feedReader{client: r.newClient(nodes[0]), nodes: nodes, idle: r.options.NoFeed, detailed: i == 0, after: origin, feed: history.Feed{Site: site}}

@@ -20,6 +20,7 @@ const (
 	Unique            Promise = "unique index"
 	ForeignKeys       Promise = "foreign keys"
 	Sequences         Promise = "sequences never repeat"
+	SequenceOrder     Promise = "sequences and time are ordered"
 	AdvisoryLocks     Promise = "advisory locks"
 	Notifications     Promise = "notifications"
 	SchemaChanges     Promise = "schema changes"
@@ -44,7 +45,7 @@ const (
 // Promises lists every promise, in the order of a report.
 var Promises = []Promise{
 	Saved, Fresh, Clean, NoLostUpdate, OneOrder, CutOff, Fencing, Serializability, SnapshotIsolation,
-	Atomic, NothingCommitted, Unique, ForeignKeys, Sequences, AdvisoryLocks, Notifications, SchemaChanges,
+	Atomic, NothingCommitted, Unique, ForeignKeys, Sequences, SequenceOrder, AdvisoryLocks, Notifications, SchemaChanges,
 	Names, Staleness, Conflicts, PlaceInLine, Turns, Locked, Errors,
 	Door, Drag, AnswerTime, Pause, Audit, Recovery, Progress, NoHarm, Limits,
 }

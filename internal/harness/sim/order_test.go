@@ -1,0 +1,170 @@
+package sim
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+)
+
+const (
+	orderTables = "CREATE TABLE posts (drawn_id bigserial PRIMARY KEY); CREATE TABLE hot (k int PRIMARY KEY, n int); INSERT INTO hot VALUES (1, 0)"
+	insertPost  = "INSERT INTO posts DEFAULT VALUES RETURNING drawn_id"
+	heat        = "UPDATE hot SET n = n + 1 WHERE k = 1"
+	readClock   = "SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::bigint AS drawn_at"
+)
+
+// atEachSite makes orderTables, and connects to every site.
+func (s *stage) atEachSite() (east, central, west *terminal) {
+	east, central, west = s.connect(s.east), s.connect(s.central), s.connect(s.west)
+	central.run(orderTables)
+	s.runFor(time.Second)
+	return east, central, west
+}
+
+// integer waits for an answer, which must be a number.
+func (t *terminal) integer() int64 {
+	value := t.gets("").value()
+	n, err := strconv.ParseInt(value, 10, 64)
+	t.expect(err == nil, "%q is a number", value)
+	return n
+}
+
+// warm has every node compile some statements, which a rerun cannot.
+func warm(at []*terminal, messages ...string) {
+	for _, t := range at {
+		for _, message := range messages {
+			t.run("%s", message)
+		}
+	}
+}
+
+func TestRowsWrittenOneAtATimeAreNumberedInOrder(t *testing.T) {
+	t.Parallel()
+	for _, placement := range []func(*shape){func(*shape) {}, spread} {
+		script(t, func(s *stage) {
+			east, central, west := s.atEachSite()
+			for i := range int64(12) {
+				at, id := []*terminal{central, west, east}[i%3], int64(0)
+				if i%4 == 3 {
+					id = at.send("BEGIN; " + insertPost).integer()
+					at.run("COMMIT")
+				} else {
+					id = at.send(insertPost).integer()
+				}
+				s.expect(id == i+1, "row %d gets that number, and not %d", i+1, id)
+			}
+		}, withSQL, placement)
+	}
+}
+
+func TestInsertThatLosesTheCounterTakesNoSecondRoundTrip(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		east, central, west := s.atEachSite()
+		warm([]*terminal{east, central, west}, insertPost)
+		s.runFor(time.Second)
+		began := s.now
+		west.run(insertPost)
+		alone := s.now - began
+
+		began = s.now
+		west.send(insertPost)
+		first, second := central.send(insertPost).integer(), west.integer()
+		s.expect(first == 5 && second == 6, "the ids are in the order of the commits, and not %d and %d", first, second)
+		s.expect(s.now-began < alone*3/2, "it takes about %v, and not %v", alone, s.now-began)
+	}, withSQL)
+}
+
+// Were its addition to the hot row amended, it would commit after the other, and keep a lower id or an earlier time.
+func TestCallThatLosesAHotRowDrawsAgain(t *testing.T) {
+	t.Parallel()
+	many := "WITH many AS (INSERT INTO posts SELECT FROM generate_series(1, 600) RETURNING drawn_id) SELECT min(drawn_id) AS drawn_id FROM many"
+	for _, draw := range []string{insertPost, many, readClock} {
+		for _, delay := range []time.Duration{10 * ms, 100 * ms, 200 * ms, 300 * ms} {
+			script(t, func(s *stage) {
+				_, central, west := s.atEachSite()
+				rival := "; " + insertPost
+				if draw == readClock {
+					rival = "; " + readClock
+				}
+				warm([]*terminal{central, west}, heat+"; "+draw)
+				s.runFor(time.Second)
+				// This one takes the counter from under the first attempt, so that a large one claims its values.
+				west.send(heat + "; " + draw)
+				central.run(insertPost)
+				s.runFor(delay - 10*ms)
+				near, far := central.send(heat+rival).integer(), west.integer()
+				nearFirst := central.conn.busy.Commit < west.conn.busy.Commit
+				s.expect(nearFirst == (near < far), "%d and %d are in the order of their commits", near, far)
+			}, withSQL)
+		}
+	}
+}
+
+func TestClockOfACallThatIsRunAgainIsLater(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		_, central, west := s.atEachSite()
+		warm([]*terminal{central, west}, heat+"; "+readClock)
+		s.runFor(time.Second)
+		west.send(heat + "; " + readClock)
+		s.runFor(10 * ms)
+		first, second := central.send(heat+"; "+readClock).integer(), west.integer()
+		s.expect(first < second, "the later commit has the later time, and not %d after %d", second, first)
+	}, withSQL)
+}
+
+func TestLargeInsertsBesideSmallOnesNeitherFailNorWait(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		_, central, west := s.atEachSite()
+		reservations := &s.central.process.cores.Adjudicator.Counters.Reservations
+		before := reservations.Load()
+		for range 3 {
+			for west.send("INSERT INTO posts SELECT FROM generate_series(1, 600)"); west.waiting(); {
+				central.run(insertPost)
+			}
+			west.gets("")
+		}
+		s.expect(reservations.Load() == before, "nobody takes a turn")
+	}, withSQL)
+}
+
+func TestValueThatWasShownOutlivesItsAdjudicator(t *testing.T) {
+	t.Parallel()
+	for _, draw := range []string{"BEGIN; " + insertPost, "INSERT INTO posts DEFAULT VALUES; SELECT 1 / 0"} {
+		script(t, func(s *stage) {
+			east, _, west := s.atEachSite()
+			east.send(draw).await()
+			s.central.kill()
+			s.nextEpoch(10 * time.Second)
+			s.runFor(2 * time.Second)
+			id := west.send(insertPost).integer()
+			s.expect(id == 2, "the next value is 2, and not %d", id)
+			s.central.start()
+		}, withSQL)
+	}
+}
+
+func TestTimeFollowsClocksThatAreSetRight(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		for _, m := range s.machines {
+			m.kill()
+			m.setClock(time.Hour, 0)
+		}
+		s.startAll()
+		s.within(10*time.Second, "all serve", s.allServe)
+		for _, m := range s.machines {
+			m.setClock(0, 0)
+		}
+		s.runFor(3 * time.Second)
+		west := s.connect(s.west)
+		for _, function := range []string{"now", "statement_timestamp", "clock_timestamp"} {
+			said := west.send(fmt.Sprintf("SELECT extract(epoch FROM %s())::bigint AS drawn_at FROM cards LIMIT 1", function)).integer()
+			off := time.Duration(said)*time.Second - time.Duration(dawn) - s.now
+			s.expect(off.Abs() < 2*time.Second, "%s() is right, and not %v off", function, off)
+		}
+	}, withSQL)
+}
