@@ -23,6 +23,7 @@ Start with the first three.
 | [standby](standby.md) | How can the adjudicator be lost within a gate's 300 ms? |
 | [late-stores](late-stores.md) | What does a gateway do about a store that is dead, or only slow? |
 | [doubt](doubt.md) | When must two good sites wait, and what may an operator do about it? |
+| [seal](seal.md) | What one rule says where an epoch is cut, whatever has happened to the disks? |
 | [timestamps](timestamps.md) | How are commits stamped, when clocks may be wrong? |
 | [forgetting](forgetting.md) | What may be forgotten by age, when the time can leap? |
 | [complete-snapshots](complete-snapshots.md) | How does a node know that it has every commit up to a timestamp? |

@@ -6,10 +6,8 @@ import (
 	"strings"
 
 	"tidewater/internal/base/actor"
-	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
-	"tidewater/internal/storage/commitlog"
 )
 
 // A node that has restarted cannot tell whether its disk is old, so the cluster sometimes waits for nodes
@@ -101,24 +99,6 @@ func stranded(view *cluster.View, also []cluster.NodeID) int {
 	return keys.Buckets - view.Recoverable(func(p *cluster.Peer) bool { return p.Alive && !slices.Contains(also, p.Node) }).Len()
 }
 
-func anyPeer(*cluster.Peer) bool { return true }
-
-// sealable reports whether the answers of some of the nodes within reach would be enough to end a log.
-func sealable(view *cluster.View, log *cluster.Log, answers func(*cluster.Peer) bool) bool {
-	var reports []report
-	for i := range view.Peers {
-		if peer := &view.Peers[i]; peer.Alive && answers(peer) {
-			r := report{from: peer.Process}
-			if peer.Status.LogDamaged && !slices.Contains(log.Voters, peer.Process) {
-				r.Beyond = cluster.Never
-			}
-			reports = append(reports, r)
-		}
-	}
-	_, ok := end(view.Epoch, log, reports)
-	return ok
-}
-
 // Describe names the awaited nodes, and whole sites by their own names.
 func (w *Wait) Describe(view *cluster.View) string {
 	var names []string
@@ -176,31 +156,4 @@ func (c *Control) shuns(from cluster.Process, message any) bool {
 		c.env.Send(from.Node, actor.Control, &announcement{c.epoch}) // It adopts this if it is blank, or else tells its operator.
 	}
 	return shunned
-}
-
-// endWithout is end on an operator's word: all voters that are left have answered, and no disk is old.
-func endWithout(abandoned []cluster.NodeID, log *cluster.Log, reports []report) (highest clock.Timestamp, ok bool) {
-	for _, voter := range slices.Concat(log.VoterSets()...) {
-		answered := slices.ContainsFunc(reports, func(r report) bool { return r.from.Node == voter.Node })
-		if !answered && !slices.Contains(abandoned, voter.Node) {
-			return 0, false
-		}
-	}
-	return highestEnd(reports), len(reports) > 0
-}
-
-// wipedReports returns what a log's abandoned voters would say, since they can only come back blank. They stay former
-// voters until the new ones have taken over. It returns none until all others have answered: one that an operator
-// has failed to stop could still complete a quorum with those.
-func wipedReports(epoch *cluster.Epoch, log *cluster.Log, reports []report) (wiped []report) {
-	for _, voter := range slices.Concat(log.VoterSets()...) {
-		switch member := epoch.Member(voter.Node); {
-		case slices.ContainsFunc(reports, func(r report) bool { return r.from.Node == voter.Node }):
-		case member == nil || !member.Abandoned:
-			return nil
-		default:
-			wiped = append(wiped, report{cluster.Process{Node: voter.Node}, commitlog.Sealed{Blank: true}})
-		}
-	}
-	return wiped
 }

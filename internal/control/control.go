@@ -6,7 +6,7 @@
 // Any change of a role is a new revision of the epoch. A member of the council sees the need (steward.go,
 // standby.go), plans the next placement (plan.go, with voters.go, members.go, shares.go and gather.go),
 // and has the council agree on it (council.go). If the adjudicators change, it first seals their logs
-// (seal.go), and the revision begins a new epoch. The decision then spreads from node to node.
+// (sealing.go, and package seal), and the revision begins a new epoch. The decision then spreads from node to node.
 package control
 
 import (

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/control/seal"
 )
 
 func TestLaterEpochWithALowerRevisionStopsASeal(t *testing.T) {
@@ -21,7 +22,7 @@ func TestLaterEpochWithALowerRevisionStopsASeal(t *testing.T) {
 		{"a node that is behind", cluster.Status{Epoch: 1, Revision: 2, Generation: 3}, true, false},
 	} {
 		view := &cluster.View{Epoch: own, Peers: []cluster.Peer{{Process: cluster.Process{Node: "east-1"}, Alive: c.alive, Status: &c.status}}}
-		if stops := HasLostEpoch(view) != ""; stops != c.stops {
+		if stops := SealObstacle(view).Reason == seal.LaterEpoch; stops != c.stops {
 			t.Errorf("%s stops a seal: %v", c.what, stops)
 		}
 	}

@@ -25,21 +25,17 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	}
 	status := &cluster.Status{
 		Cluster: c.cluster, Epoch: c.epoch.Number, Revision: c.epoch.Revision, Founder: c.epoch.Founder, Links: c.links(now),
-		Generation: c.generation(), Drawn: c.drawn, LostEpoch: c.lostEpoch(), Blank: c.isBlank(),
+		Generation: c.generation(), Drawn: c.drawn, Evidence: c.evidence(),
 		Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
 		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
-		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), LogDamaged: c.board.LogDamaged.Load(), Shipping: c.board.Shipping.Load(),
+		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), Shipping: c.board.Shipping.Load(),
 		Secured: clock.Timestamp(c.board.Secured.Load()), Starved: now < c.starvedUntil, GuessesTime: c.guessesTime,
 		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: c.accuses(now), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(), Space: *c.board.Space.Load(), DiskInDoubt: c.probe.inDoubt(now),
 		Formats: c.board.Formats,
 		Wants:   sharedSettings(c.settings),
 	}
-	status.Unreceived, status.Remnant = *c.board.Unreceived.Load(), c.found.Remnant
-	if c.found.Voted.Epoch > c.epoch.Number {
-		status.Voted = c.found.Voted
-	}
-	if status.Logged = *c.board.Logged.Load(); inRevision(&c.board.HistoryWhole) {
+	if inRevision(&c.board.HistoryWhole) {
 		status.History = cluster.HistoryWhole
 	} else if c.board.HistoryWhole.Load() == 0 {
 		status.History = cluster.HistoryLacking
@@ -76,6 +72,17 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	c.board.Cluster.Store(c.cluster)
 	c.board.View.Store(view)
 	return view
+}
+
+func (c *Control) evidence() cluster.Evidence {
+	e := cluster.Evidence{
+		Blank: c.isBlank(), LogDamaged: c.board.LogDamaged.Load(), LostEpoch: c.lostEpoch(),
+		Logged: *c.board.Logged.Load(), Unreceived: *c.board.Unreceived.Load(), Remnant: c.found.Remnant,
+	}
+	if c.found.Voted.Epoch > c.epoch.Number {
+		e.Voted = c.found.Voted
+	}
+	return e
 }
 
 // findSluggish marks the nodes that two of their neighbours, or their only one, have accused for sluggishAfter. No threshold

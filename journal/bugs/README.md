@@ -53,6 +53,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [A confirmed insert went to a table's old id after a TRUNCATE in the same statement](deferred-trigger-loses-its-insert.md) |
 | lost data | [ADD COLUMN under a pending trigger stored a row that could not be read](deferred-trigger-stores-corrupt-row.md) |
 | lost data | [`member drain` said that the site has every row, and it had almost none](drained-though-mate-is-empty.md) |
+| lost data | [A commit could be cut off if two sites each had one emptied disk and one damaged log](empty-and-damaged-disks-hide-a-quorum.md) |
 | lost data | [After a snapshot in one site and a disk with only `control` in another, the cluster stalled, and their own disks no longer helped](epoch-ends-though-its-start-is-missing.md) |
 | lost data | [After two sites were spoiled, an epoch was cut below commits of which `control` still told](epoch-is-cut-below-its-checkpoint.md) |
 | lost data | [After two sites were spoiled, the cluster went on without a commit that one node still had in its log](forgotten-voter-has-the-commit.md) |

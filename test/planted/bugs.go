@@ -19,8 +19,8 @@ var bugs = []bug{
 		{"storage/commitlog/run.go", "f.file.SyncData()", "error(nil)"},
 	}, "--faults power-loss"},
 	{"cut-at-the-greatest", []edit{
-		{"control/seal.go", "min(past.Cut, highest)", "max(past.Cut%cluster.Never, highest)"},
-		{"control/seal.go", "copies := c.copies(view, cluster.LogID(id), past.Cut)", "own, _ := end(epoch, &epoch.Logs[id], s.reports[id]); copies := c.copies(view, cluster.LogID(id), own)"},
+		{"control/seal/seal.go", "min(v.Cut, end)", "max(v.Cut%cluster.Never, end)"},
+		{"control/seal/seal.go", "copies := f.copies(v.Reports[id], v.Cut)", "own, _ := f.end(id, v.Reports[id]); copies := f.copies(v.Reports[id], own)"},
 		{"storage/commitlog/feed.go", "m.Missing = m.Through == s.After", "if r != nil && known && cut != cluster.Never && m.Through >= r.synced() { m.Through = cut }; m.Missing = m.Through == s.After"},
 	}, "--placement spread --faults kill-node,cut-site"},
 	{"decline-from-a-stale-snapshot", []edit{
@@ -32,7 +32,7 @@ var bugs = []bug{
 	}, "--placement spread --faults slow-link,cut-link"},
 	{"old-disk-votes", []edit{
 		{"control/council.go", "if members[place] == c.board.Self {", "if members[place] != c.board.Self && c.epoch.Number > 0 { found.term = max(found.term, 2); s.start(found) } else if members[place] == c.board.Self {"},
-		{"control/seal.go", " && epoch.SiteOf(voter.Node) != old", " && old != \"\""},
+		{"control/seal/end.go", "return remembers(epoch, reports, voter, old)", "return remembers(epoch, reports, voter, old[:0])"},
 	}, "--faults old-disk-alone"},
 	{"parent-unchecked-at-snapshot-isolation", []edit{
 		{"sql/exec/run.go", "r.GetParts(key, txn.Guard, txn.Existence)", "r.GetParts(key, txn.Plain, txn.Existence)"},
@@ -223,7 +223,13 @@ var bugs = []bug{
 		{"control/voters.go", "p.unfitVoters() >= 2", "p.unfitVoters() < 0"},
 	}},
 	{name: "cut-in-one-site", edits: []edit{
-		{"control/seal.go", "if len(sites) < 2 {", "if len(sites) < 1 {"},
+		{"control/seal/seal.go", "if len(sites) >= 2 {", "if len(sites) >= 1 {"},
+	}},
+	{name: "log-ends-below-a-proof", edits: []edit{
+		{"control/seal/seal.go", "if obstacle := f.disproof(id, end); obstacle.Reason != None {", "if obstacle := f.successor(); obstacle.Reason != None {"},
+	}},
+	{name: "bad-disks-deny-a-commit", edits: []edit{
+		{"control/seal/end.go", "if !epoch.Blocks(log, denies) ||", "if denies == nil ||"},
 	}},
 
 	// These break what spares transactions a conflict or a wait.

@@ -71,32 +71,15 @@ func (v *View) Recoverable(counts func(*Peer) bool) (buckets keys.Set) {
 	return buckets
 }
 
-// ReachesStart reports whether some frontier within reach has got to the epoch's start, or the logs within reach could take one there.
+// Reaches reports whether a frontier has got to a goal in the epoch, or some stretches of the logs could take it there.
 // If it errs, since a node lists only some of its stretches, it comes right as the frontier moves.
-func (v *View) ReachesStart() bool { return v.reaches(v.Epoch.Start) }
-
-// ReachesCheckpoint is ReachesStart for the furthest that the revision knows a frontier to have been.
-func (v *View) ReachesCheckpoint() bool { return v.reaches(v.Epoch.Checkpoint) }
-
-func (v *View) reaches(goal clock.Timestamp) bool {
-	var highest clock.Timestamp
-	for i := range v.Peers {
-		if v.Peers[i].Alive {
-			highest = max(highest, v.Peers[i].Status.Store.Frontier)
-		}
-	}
-	if highest >= goal {
+func (e *Epoch) Reaches(goal, frontier clock.Timestamp, stretches []Stretch) bool {
+	if frontier >= goal {
 		return true
 	}
-	var stretches []Stretch
-	for i := range v.Peers {
-		if v.Peers[i].Alive {
-			stretches = append(stretches, v.Peers[i].Status.Logged...)
-		}
-	}
-	current := v.Epoch.Current()
+	current := e.Current()
 	current.Cut = goal
-	return coveredFrom(append(slices.Clip(v.Epoch.Past), current), stretches) <= highest
+	return coveredFrom(append(slices.Clip(e.Past), current), stretches) <= frontier
 }
 
 // unbrokenFrom returns the earliest timestamp from which the stretches cover every log without a gap.
@@ -137,46 +120,4 @@ func reachBack(stretches []Stretch, epoch EpochNumber, log LogID, at clock.Times
 		}
 		at = stretches[i].After
 	}
-}
-
-// Voted names an epoch in which a node has voted, and the history that it was of.
-type Voted struct {
-	Epoch               EpochNumber
-	Cluster, Generation uint64
-}
-
-// Fields implements wire.Value.
-func (v *Voted) Fields(c *wire.Codec) {
-	if wire.Int(c, &v.Epoch); v.Epoch != 0 {
-		wire.Fixed(c, &v.Cluster)
-		wire.Int(c, &v.Generation)
-	}
-}
-
-// Follows reports whether the votes show that an epoch has ended. Those of another cluster or generation show nothing,
-// since an operator may have given that history up. Epoch 0 is of no cluster, like a watermark that names none.
-func (v Voted) Follows(e *Epoch) bool {
-	return e.Number > 0 && v.Cluster == e.Cluster && v.Generation == e.Generation && v.Epoch > e.Number
-}
-
-// Remnant says how far a store had got that has been set aside, and the history that it was of.
-type Remnant struct {
-	Frontier            clock.Timestamp
-	Cluster, Generation uint64
-}
-
-// Fields implements wire.Value.
-func (r *Remnant) Fields(c *wire.Codec) {
-	if wire.Int(c, &r.Frontier); r.Frontier != 0 {
-		wire.Fixed(c, &r.Cluster)
-		wire.Int(c, &r.Generation)
-	}
-}
-
-// In returns how far it shows all logs of a revision's history to have been durable. As with Voted, another's shows nothing.
-func (r Remnant) In(e *Epoch) clock.Timestamp {
-	if r.Cluster != e.Cluster || r.Generation != e.Generation {
-		return 0
-	}
-	return r.Frontier
 }

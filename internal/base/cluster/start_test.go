@@ -13,9 +13,9 @@ func TestReachesStart(t *testing.T) {
 	}}
 	second, third, thirdsOther := Stretch{2, 0, 10, 22}, Stretch{3, 0, 20, 30}, Stretch{3, 1, 20, 35}
 	for name, c := range map[string]struct {
-		frontier     clock.Timestamp
-		here, absent []Stretch
-		want         bool
+		frontier clock.Timestamp
+		here     []Stretch
+		want     bool
 	}{
 		"a frontier is there, and no log is listed": {frontier: 30, want: true},
 		"the logs go on from the frontier":          {frontier: 15, here: []Stretch{second, third, thirdsOther}, want: true},
@@ -23,14 +23,9 @@ func TestReachesStart(t *testing.T) {
 		"one log ends too soon":                     {frontier: 25, here: []Stretch{third, {3, 1, 20, 29}}},
 		"an earlier epoch is missing":               {frontier: 15, here: []Stretch{third, thirdsOther}},
 		"an earlier epoch is forgotten":             {frontier: 5, here: []Stretch{second, third, thirdsOther}},
-		"one log is out of reach":                   {frontier: 25, here: []Stretch{third}, absent: []Stretch{thirdsOther}},
+		"one log is missing":                        {frontier: 25, here: []Stretch{third}},
 	} {
-		view := &View{Epoch: epoch, Peers: []Peer{
-			{Alive: true, Status: &Status{Store: StoreStatus{Damaged: true, Frontier: c.frontier}}},
-			{Alive: true, Status: &Status{Logged: c.here}},
-			{Status: &Status{Store: StoreStatus{Frontier: 40}, Logged: c.absent}},
-		}}
-		if got := view.ReachesStart(); got != c.want {
+		if got := epoch.Reaches(epoch.Start, c.frontier, c.here); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
@@ -51,8 +46,7 @@ func TestReachesCheckpoint(t *testing.T) {
 		"the frontier has passed the gap":           {35, []Stretch{{3, 0, 35, 50}, other}, true},
 		"one log ends too soon":                     {25, []Stretch{{3, 0, 20, 39}, other}, false},
 	} {
-		view := &View{Epoch: epoch, Peers: []Peer{{Alive: true, Status: &Status{Store: StoreStatus{Frontier: c.frontier}, Logged: c.logged}}}}
-		if got := view.ReachesCheckpoint(); got != c.want {
+		if got := epoch.Reaches(epoch.Checkpoint, c.frontier, c.logged); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}

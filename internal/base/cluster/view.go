@@ -10,8 +10,13 @@ import (
 	"tidewater/internal/base/wire"
 )
 
-// Status is what a node tells all others about itself, ten times a second. It steers routing,
-// placement and trimming. No answer to a client rests on it.
+// Status is the heartbeat that a node sends all others, ten times a second. Most of it only steers routing and placement.
+//
+// These parts bear on safety, and a field that is added to them must be true of the disk before it is sent:
+//   - Evidence, with Epoch, Revision and the store's Frontier, can hold a seal back;
+//   - Generation and Drawn tell a disk that the cluster has gone on without;
+//   - Seated and Settled end the promises to a former member of the council, and to a log's former voters;
+//   - the store's Durable and Flushed, and Secured, let logs be trimmed and stores be discarded.
 type Status struct {
 	// Cluster is the one whose files the node has, or 0.
 	Cluster  uint64
@@ -26,18 +31,13 @@ type Status struct {
 	Seated bool
 	// Forgot says that its seat there was given to a process that had another disk, a later state of this one, or a file `control` that is gone.
 	Forgot bool
-	// Blank says that a process of the node which had another disk, or a later state of this one, is a voter of some log.
-	Blank bool
 	// Ignores is a member of that revision's council to whom it no longer listens, or "".
 	Ignores NodeID
 	// Generation is the earliest of any file on its disk, or the one in which that disk was vouched for.
 	Generation uint64
 	// Drawn are all generations of its files, from FirstDrawn on. They tell which history it is of.
 	Drawn []uint64
-	// LostEpoch is the last epoch of which it has a log, if that is later than Epoch. Otherwise it is 0.
-	LostEpoch EpochNumber
-	// Voted is what its watermark told of at the start, if that is later than Epoch. Otherwise it is zero.
-	Voted Voted
+	Evidence
 	// Ready says that the node has caught up, and serves clients.
 	Ready                               bool
 	Fenced, SlowDisk, Draining, Closing bool
@@ -52,20 +52,13 @@ type Status struct {
 	Starved bool
 	// Shipping says that a large entry is on its way from it to another site. That fills any link for a while.
 	Shipping bool
-	// LogDamaged says that one of its logs goes on after a damaged entry, which it has yet to get from another node, or lacks an end that a seal may need.
-	LogDamaged bool
-	Load       Load
-	Store      StoreStatus
-	Space      Space
+	Load     Load
+	Store    StoreStatus
+	Space    Space
 	// Secured is the furthest that it knows stores in two sites to have had every bucket on disk.
 	Secured clock.Timestamp
-	// History is about all logs that the revision has it hold. Logged is what it has of them, as far back as stores may need.
+	// History is about all logs that the revision has it hold.
 	History HistoryState
-	Logged  []Stretch
-	// Unreceived are the ends of logs that it knows to be durable, and does not have.
-	Unreceived []Stretch
-	// Remnant is what it found at the start of the stores that it has set aside.
-	Remnant Remnant
 	// Accuses is a node of its site whose store answers it much more slowly than the others, or "".
 	Accuses NodeID
 	Pins    Pins
@@ -352,10 +345,9 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Fixed(c, &s.Founder)
 	wire.Int(c, &s.Generation)
 	wire.Each(c, &s.Drawn, wire.Int[uint64])
-	wire.Int(c, &s.LostEpoch)
-	s.Voted.Fields(c)
+	s.Evidence.Fields(c)
 	wire.String(c, &s.Ignores)
-	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked, &s.LogDamaged, &s.Shipping, &s.Starved} {
+	for _, flag := range [...]*bool{&s.Sealed, &s.Settled, &s.Seated, &s.Ready, &s.Fenced, &s.SlowDisk, &s.Draining, &s.Closing, &s.Stuck, &s.Blocked, &s.Shipping, &s.Starved} {
 		wire.Bool(c, flag)
 	}
 	s.Load.Fields(c)
@@ -365,7 +357,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	s.Store.Durable.Fields(c)
 	wire.Fixed(c, &s.Store.Flushed)
 	short := s.Space.Level != SpaceAmple
-	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short, &s.DiskInDoubt, &s.Forgot, &s.GuessesTime, &s.Blank)
+	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short, &s.DiskInDoubt, &s.Forgot, &s.GuessesTime)
 	if short {
 		s.Space.Fields(c)
 	}
@@ -374,9 +366,6 @@ func (s *Status) Fields(c *wire.Codec) {
 	}
 	wire.Fixed(c, &s.Secured)
 	wire.Int(c, &s.History)
-	wire.Slice(c, &s.Logged)
-	wire.Slice(c, &s.Unreceived)
-	s.Remnant.Fields(c)
 	wire.Slice(c, (*[]Pin)(&s.Pins))
 	wire.Each(c, &s.Contended, wire.Int[keys.Table])
 	s.Formats.Fields(c)

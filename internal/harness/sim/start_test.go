@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/control"
+	"tidewater/internal/control/seal"
 )
 
 // loseStart has east and central begin an epoch without west, and commit. East is then put back from snapshots, and central
@@ -96,7 +98,7 @@ func TestStoresThatAreManyEpochsBehindCatchUp(t *testing.T) {
 		}
 		s.within(10*time.Minute, "three logs an epoch make over 128", func() bool { return 3*s.record.epoch().Number > 128 })
 		s.runFor(30 * time.Second)
-		s.expect(!s.west.process.board.View.Load().ReachesStart(), "the logs seem not to reach the start")
+		s.expect(control.SealObstacle(s.west.process.board.View.Load()).Reason == seal.BeforeStart, "the logs seem not to reach the start")
 		for _, m := range s.machines {
 			m.losePower()
 		}

@@ -77,7 +77,7 @@ const (
 func (r *Report) judge(view *cluster.View) Verdict {
 	v := Verdict{Health: Unavailable, Problems: r.problems(view), Survives: "This node cannot tell which further failure the cluster would survive."}
 	serves := slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Status.Commits() })
-	wait := control.Awaited(view)
+	wait, obstacle := control.Awaited(view), control.SealObstacle(view).Explain(view.Epoch.Number)
 	cannotTestify := func(member cluster.Process) bool {
 		peer := view.Peer(member.Node)
 		return !peer.Alive || peer.Status.Revision == view.Epoch.Revision && peer.Status.Forgot && !peer.Status.Seated
@@ -105,30 +105,8 @@ func (r *Report) judge(view *cluster.View) Verdict {
 	case cluster.Majority(view.Epoch.Council, cannotTestify):
 		v.Summary = "The cluster waits, since most of the nodes that decide on roles have empty or old disks, or are away. " +
 			"They may have committed without the rest. Put their own disks back. " + twoLostSites
-	case !serves && control.LacksVotes(view):
-		v.Summary = "The cluster waits, since voters in two sites have empty or old disks, and may have committed without the rest. " +
-			"Put their own disks back. If those are lost, stop those of one site, and see `tidewater member abandon --help`."
-	case !serves && control.HasLostEpoch(view) != "":
-		v.Summary = fmt.Sprintf("The cluster waits, since %s has the log or the watermark of an epoch that no file `control` within reach tells of. "+
-			"If that lasts, those files are old in two sites. Put their own disks back, or restore a backup.", control.HasLostEpoch(view))
-	case !serves && control.AheadOfLogs(view) != "":
-		v.Summary = fmt.Sprintf("The cluster waits, since the store of %s has got further than every copy of a log within reach. "+
-			"If that lasts, logs are old or damaged in two sites. Put their own disks back, or restore a backup.", control.AheadOfLogs(view))
-	case !serves && !view.ReachesStart():
-		v.Summary = fmt.Sprintf("The cluster waits, since no disk within reach has the last commits before epoch %d. Bring back any node that is out of reach. "+
-			"If there is none and this lasts, disks are old or empty in two sites. Put their own disks back, or restore a backup.", view.Epoch.Number)
-	case !serves && control.SealedWithDamage(view) != "":
-		v.Summary = fmt.Sprintf("The cluster waits, since the log of %s is damaged or cut short, and may have had commits that no other disk within reach has. "+
-			"If that lasts, bring back any node that is out of reach, put back the own disks of any that were emptied or replaced, "+
-			`or see "A bad disk" in docs/runbook.md.`, control.SealedWithDamage(view))
-	case !serves && !view.ReachesCheckpoint():
-		v.Summary = fmt.Sprintf("The cluster waits, since no disk within reach has the logs of epoch %d as far as they are known to have gone. "+
-			"Bring back any node that is out of reach. If there is none and this lasts, disks are old, empty or damaged in two sites. "+
-			"Put their own disks back. If those are lost, stop those of one site, and see `tidewater member abandon --help`.", view.Epoch.Number)
-	case !serves && control.KnowsOfLostEnd(view) != "":
-		v.Summary = fmt.Sprintf("The cluster waits, since %s knows that a log was durable further than any disk within reach has it. "+
-			"Bring back any node that is out of reach. If there is none and this lasts, disks are old, empty or damaged in two sites. "+
-			"Put their own disks back. If those are lost, stop those of one site, and see `tidewater member abandon --help`.", control.KnowsOfLostEnd(view))
+	case !serves && obstacle != "":
+		v.Summary = obstacle
 	case !serves && lacksRows(view):
 		v.Summary = "The cluster does not commit, since no node has the present rows of some buckets. " +
 			"If that lasts, disks are old or empty in two sites. Restore a backup."

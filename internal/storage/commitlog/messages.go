@@ -173,24 +173,7 @@ type Seal struct {
 type Sealed struct {
 	Name     Name
 	Revision cluster.Revision
-	// End is at or above all that the process has voted for. If it is no voter, End is what its disk had.
-	End clock.Timestamp
-	// Beyond, if not 0, is how far its disk has the log after a gap. End rises to there once the gap is filled.
-	Beyond clock.Timestamp
-	// Mending says that it has yet to ask all nodes for that.
-	Mending bool
-	// Lost, if not 0, is how far the node may have voted for entries that were at the damaged end of a file.
-	Lost clock.Timestamp
-	// Blank says that its disk is not the one on which an earlier process of the node has voted.
-	Blank bool
-	// Copies are those that it knows of.
-	Copies []Copy
-}
-
-// Copy says that a process has synced a log through a timestamp.
-type Copy struct {
-	cluster.Process
-	Synced clock.Timestamp
+	cluster.LogEvidence
 }
 
 // AskHistory asks a holder for up to Limit commits that wrote user tables, in (After, Through]. The
@@ -323,17 +306,7 @@ func (m *Seal) Fields(c *wire.Codec) {
 func (m *Sealed) Fields(c *wire.Codec) {
 	m.Name.Fields(c)
 	wire.Int(c, &m.Revision)
-	wire.Fixed(c, &m.End)
-	wire.Fixed(c, &m.Beyond)
-	wire.Fixed(c, &m.Lost)
-	wire.Flags(c, &m.Mending, &m.Blank)
-	wire.Slice(c, &m.Copies)
-}
-
-// Fields implements wire.Value.
-func (m *Copy) Fields(c *wire.Codec) {
-	m.Process.Fields(c)
-	wire.Fixed(c, &m.Synced)
+	m.LogEvidence.Fields(c)
 }
 
 // Fields implements wire.Value.

@@ -60,12 +60,13 @@ func (r *replica) report(self cluster.Process, lost clock.Timestamp, blank bool)
 	if r.beyond() != 0 && r.writing() {
 		return // It would say that the mending has stopped short.
 	}
-	end := max(r.seal.end, min(r.synced(), r.found))
-	m := &Sealed{Name: r.name, Revision: r.seal.revision, End: end, Beyond: r.beyond(), Copies: []Copy{{self, r.synced()}}}
-	m.Lost, m.Mending, m.Blank = lost, len(r.fragments) > 0 && !r.askedAll, blank
+	m := &Sealed{Name: r.name, Revision: r.seal.revision, LogEvidence: cluster.LogEvidence{
+		End: max(r.seal.end, min(r.synced(), r.found)), Beyond: r.beyond(), Lost: lost, Mending: len(r.fragments) > 0 && !r.askedAll, Blank: blank,
+		Copies: []cluster.Copy{{Process: self, Synced: r.synced()}},
+	}}
 	for i := 0; r.voter != nil && i < len(r.voter.peers); i++ {
 		if p := r.voter.peers[i]; p.heard.synced != 0 {
-			m.Copies = append(m.Copies, Copy{p.Process, p.heard.synced})
+			m.Copies = append(m.Copies, cluster.Copy{Process: p.Process, Synced: p.heard.synced})
 		}
 	}
 	if last := r.seal.reported; last == nil || last.Beyond != m.Beyond || last.Lost != m.Lost || last.Mending != m.Mending || !slices.Equal(last.Copies, m.Copies) {
