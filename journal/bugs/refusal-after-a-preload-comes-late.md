@@ -7,6 +7,7 @@
 
 **How it showed.** In seed 42074350, a large commit's writes took 9.7 s to go ahead of it, over links that lost 30%. Disks in two sites had stuck
 meanwhile, and it got 57P03 after 14.8 s. The limit is 10 s. Nothing was committed.
+The test tells that story as a script, since any change of timing gives a seed another. There the answer is 40003, after 19 s.
 
 **Cause.** The time of a preload counts as progress, so the wait that follows has its own deadline.
 

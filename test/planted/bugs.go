@@ -204,6 +204,9 @@ var bugs = []bug{
 	{name: "cut-below-a-fragment", edits: []edit{
 		{"storage/commitlog/seal.go", "Beyond: r.beyond(), ", ""},
 	}},
+	{name: "restart-forgets-why-logs-were-trimmed", edits: []edit{
+		{"storage/frontier/repair.go", "view.EverSecured()", "view.Secured()"},
+	}},
 	{name: "watermark-has-one-slot", edits: []edit{
 		{"storage/commitlog/watermarkfile.go", "w.sequence++", "w.sequence += slots"},
 	}},

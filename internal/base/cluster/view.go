@@ -16,7 +16,7 @@ import (
 //   - Evidence, with Epoch, Revision and the store's Frontier, can hold a seal back;
 //   - Generation and Drawn tell a disk that the cluster has gone on without;
 //   - Seated and Settled end the promises to a former member of the council, and to a log's former voters;
-//   - the store's Durable and Flushed, and Secured, let logs be trimmed and stores be discarded.
+//   - the store's Durable and Flushed, Secured and EverSecured, let logs be trimmed and stores be discarded.
 type Status struct {
 	// Cluster is the one whose files the node has, or 0.
 	Cluster  uint64
@@ -55,8 +55,9 @@ type Status struct {
 	Load     Load
 	Store    StoreStatus
 	Space    Space
-	// Secured is the furthest that it knows stores in two sites to have had every bucket on disk.
-	Secured clock.Timestamp
+	// Secured is the furthest that it knows stores in two sites to have had every bucket on disk, by what has been heard since
+	// all nodes last started. EverSecured also counts what its disk had noted before.
+	Secured, EverSecured clock.Timestamp
 	// History is about all logs that the revision has it hold.
 	History HistoryState
 	// Accuses is a node of its site whose store answers it much more slowly than the others, or "".
@@ -271,6 +272,18 @@ func (v *View) Secured() clock.Timestamp {
 	return secured
 }
 
+// EverSecured is Secured, with what disks have noted before a restart. The stores may have been lost since, so
+// it shows why logs were trimmed, and lets nothing go of which there is no newer copy within reach.
+func (v *View) EverSecured() clock.Timestamp {
+	secured := v.Secured()
+	for i := range v.Peers {
+		if v.Peers[i].Alive {
+			secured = max(secured, v.Peers[i].Status.EverSecured)
+		}
+	}
+	return secured
+}
+
 // Board is where a node's cores post what the others may read at any time.
 type Board struct {
 	Self  Process
@@ -296,9 +309,9 @@ type Board struct {
 	Unreceived   atomic.Pointer[[]Stretch]
 	// LogStuck says that a write to a commit log is long overdue.
 	LogStuck atomic.Bool
-	// LogDamaged, Shipping and Secured are posted by the commit log, for the node's Status.
+	// LogDamaged, Shipping, Secured and EverSecured are posted by the commit log, for the node's Status.
 	LogDamaged, Shipping atomic.Bool
-	Secured              atomic.Int64
+	Secured, EverSecured atomic.Int64
 	// Stuck is posted by the node, and Blocked by the gateway, for its Status.
 	Stuck, Blocked atomic.Bool
 	// Draining says that the process is to stop, and wants no role. Closing follows, and turns reads away too.
@@ -365,6 +378,7 @@ func (s *Status) Fields(c *wire.Codec) {
 		s.Store.Salvage.Fields(c)
 	}
 	wire.Fixed(c, &s.Secured)
+	wire.Fixed(c, &s.EverSecured)
 	wire.Int(c, &s.History)
 	wire.Slice(c, (*[]Pin)(&s.Pins))
 	wire.Each(c, &s.Contended, wire.Int[keys.Table])

@@ -40,6 +40,9 @@ type Logs struct {
 	held    []heldWork
 	// flushed is the furthest that stores in two sites have been seen to have every bucket on disk.
 	flushed clock.Timestamp
+	// secured is what securedFile says, or will once the savingSecured writes in progress have ended.
+	secured       secured
+	savingSecured int
 }
 
 // Open reads the logs on disk. This process votes in none of them, until a revision names it.
@@ -52,7 +55,7 @@ func Open(env actor.Env, board *cluster.Board, disk Disk, retention Retention) (
 	}
 	if l.replicas, err = load(env, l.disk); err == nil {
 		l.postUnreceived() // No status of this process may be without it.
-		err = l.loadBoots()
+		l.secured, err = loadSecured(disk), l.loadBoots()
 	}
 	return l, err
 }

@@ -34,6 +34,7 @@ func (l *Logs) trimHistory() {
 	flushed := l.board.View.Load().Flushed()
 	l.flushed = max(l.flushed, l.board.View.Load().Secured())
 	l.board.Secured.Store(int64(l.flushed))
+	l.saveSecured(false)
 	for {
 		oldest, through := l.oldestSegment()
 		if oldest == nil {
@@ -47,6 +48,7 @@ func (l *Logs) trimHistory() {
 		if known && through > flushed {
 			break
 		}
+		l.saveSecured(true)
 		total -= oldest.segments[0].size
 		l.setUsed(total > 0)
 		oldest.trimOldest()

@@ -60,7 +60,7 @@ func redundant(view *cluster.View) bool {
 // trimmed because it had the rows, and it is one of their two copies. Of two that are level, neither may go.
 func superseded(view *cluster.View) bool {
 	own := &view.Self().Status.Store
-	return own.Kept().Empty() || own.Flushed == 0 || own.Flushed < view.Secured()
+	return own.Kept().Empty() || own.Flushed == 0 || own.Flushed < view.EverSecured()
 }
 
 // wanted returns the buckets that are given to this node, and those that it has and that their new
