@@ -231,6 +231,9 @@ var bugs = []bug{
 	{name: "log-ends-below-a-proof", edits: []edit{
 		{"control/seal/seal.go", "if obstacle := f.disproof(id, end); obstacle.Reason != None {", "if obstacle := f.successor(); obstacle.Reason != None {"},
 	}},
+	{name: "empty-disks-deny-damage", edits: []edit{
+		{"control/seal/end.go", "old := provenOld(", "if blockWhicheverSiteIsOld(epoch, log, deniers) && epoch.Blocks(log, func(v cluster.Process) bool { return answered(known(reports), v) }) { return end, Obstacle{} }; old := provenOld("},
+	}},
 	{name: "bad-disks-deny-a-commit", edits: []edit{
 		{"control/seal/end.go", "if !epoch.Blocks(log, denies) ||", "if denies == nil ||"},
 	}},
