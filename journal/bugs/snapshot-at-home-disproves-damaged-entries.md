@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestEntryThatHomeLacksShowsThatItsDiskIsOld` in `internal/harness/sim`, and `TestWhichReportsEndALog` in `internal/control`
+- **Test:** `TestEntryThatHomeLacksShowsThatItsDiskIsOld` in `internal/harness/sim`, and `TestCases` in `internal/control/seal`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator. After a power loss, the last commit was bad in one of its two sites. The other was the adjudicator's,
