@@ -8,8 +8,10 @@ import (
 	"tidewater/internal/adjudicator/reservation"
 )
 
-// CheckInvariants returns an error if the adjudicator's state contradicts itself. It is slow, and for the
-// simulator, which calls it after each Flush.
+// Invariants implements actor.Checked.
+func (a *Adjudicator) Invariants() func() error { return a.CheckInvariants }
+
+// CheckInvariants returns an error if the adjudicator's state contradicts itself.
 func (a *Adjudicator) CheckInvariants() error {
 	t := a.tenure
 	if t == nil {

@@ -39,6 +39,13 @@ type Core interface {
 	Flush() time.Duration
 }
 
+// Checked is a Core that can tell when its state contradicts itself.
+type Checked interface {
+	// Invariants returns a check, which is slow and changes nothing. The simulator calls that after each Flush.
+	// The check remembers what it has seen, so that it can also tell when something falls that must only rise.
+	Invariants() func() error
+}
+
 // Lane is a queue of slow work, which must not hold up a core.
 type Lane uint8
 

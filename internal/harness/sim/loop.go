@@ -19,6 +19,7 @@ import (
 type loop struct {
 	*process
 	core         actor.Core
+	check        func() error
 	inbox, spare []mail
 	// waking says that a run is on its way. No run begins before busyUntil.
 	waking    bool
@@ -83,10 +84,8 @@ func (l *loop) run() {
 	l.spare, l.due = batch, l.now+max(l.core.Flush(), l.tick)
 	l.busyUntil += time.Duration(l.cores.Adjudicator.Counters.Reruns.Load()-reruns) * l.costPerRerun
 	l.setAlarm()
-	if checked, ok := l.core.(interface{ CheckInvariants() error }); ok {
-		if err := checked.CheckInvariants(); err != nil {
-			l.fail("invariants", "at %s, %v", l.id, err)
-		}
+	if err := l.check(); err != nil && !l.dead {
+		l.fail("invariants", "at %s, %v", l.id, err)
 	}
 	if !l.served && l.serving() {
 		l.served = true

@@ -135,6 +135,7 @@ func (m *machine) start() {
 	m.process, p.frontier = p, p.board.Store.Load().Frontier
 	for part := range p.loops {
 		p.loops[part].core = p.cores.All[part]
+		p.loops[part].check = p.cores.All[part].(actor.Checked).Invariants()
 		p.loops[part].wake()
 	}
 	for range m.clientsPerNode {

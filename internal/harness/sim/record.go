@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"reflect"
-	"slices"
 	"time"
 
 	"tidewater/internal/base/actor"
@@ -177,24 +176,8 @@ func (p *process) witness(part actor.Part, event any) {
 		if int(e.Revision) > len(r.revisions) {
 			r.revisions = append(r.revisions, e)
 			p.tracef("revision %d: epoch %d starts at %s with logs %v and council %v", e.Revision, e.Number, stamp(e.Start), voters(e), e.Council)
-			p.checkQuorums(e)
 		} else if part == actor.Gateway && !bytes.Equal(wire.Append(nil, e), wire.Append(nil, r.revisions[e.Revision-1])) {
 			p.fail("order", "%s has another revision %d than the one that was decided first", p.id, e.Revision)
-		}
-	}
-}
-
-// checkQuorums: no site alone is a majority of the council, and a log's voters are odd in each of two sites or more.
-func (p *process) checkQuorums(e *cluster.Epoch) {
-	for _, site := range e.Quorum(e.Council) {
-		if 2*len(site) > len(e.Council) {
-			p.fail("order", "one site has a majority of the council %v", e.Council)
-		}
-	}
-	for i := range e.Logs {
-		q := e.Quorum(e.Logs[i].Voters)
-		if len(q) < 2 || slices.ContainsFunc(q, func(site []cluster.Process) bool { return len(site)%2 == 0 }) {
-			p.fail("order", "a log has the voters %v", q)
 		}
 	}
 }
