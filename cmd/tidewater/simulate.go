@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/base/poison"
 	"tidewater/internal/harness/sim"
 )
 
@@ -25,6 +26,7 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			out := cmd.OutOrStdout()
+			poison.Set(true)
 			if trace || messages {
 				if result := batch.RunSeed(batch.First, sim.Trace{To: out, Messages: messages}); result.Violation != nil {
 					return result.Violation

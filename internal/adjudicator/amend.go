@@ -2,6 +2,7 @@ package adjudicator
 
 import (
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/poison"
 	"tidewater/internal/base/recent"
 )
 
@@ -59,7 +60,7 @@ func (t *tenure) amend(x *txn) bool {
 		x.attempt = aborted
 		return false
 	}
-	t.amended = t.amended[:0]
+	t.amended = poison.Reuse(t.amended)
 	for _, a := range x.amendments {
 		if item, write := &x.items[a.item], &x.writes[a.write]; item.version > item.asOf {
 			values, changed, ok := t.reruns.Amend(t.amended, a.recipe, a.was, write.Value, item.value)

@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/poison"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/transport/nowait"
 )
@@ -94,7 +95,7 @@ func (l *link) take(spare []byte, conn nowait.Writer) (queued []byte, begun int)
 		queued = appendFrame(queued, l.pieces[0])
 		l.pieces[0], l.pieces = nil, l.pieces[1:]
 	}
-	l.queued, l.begun, l.idle = spare[:0], 0, nil
+	l.queued, l.begun, l.idle = poison.Reuse(spare), 0, nil
 	if len(queued) == 0 {
 		l.idle = conn
 	}

@@ -1,5 +1,7 @@
 package recent
 
+import "tidewater/internal/base/poison"
+
 // Arena copies small slices with few allocations. The zero value is ready.
 type Arena struct {
 	chunk []byte
@@ -27,7 +29,7 @@ func (a *Arena) Copy(b []byte) []byte {
 func (a *Arena) Size() int { return a.size }
 
 // Reuse lets the memory of all copies be used again.
-func (a *Arena) Reuse() { a.chunk, a.size = a.chunk[:0], 0 }
+func (a *Arena) Reuse() { a.chunk, a.size = poison.Reuse(a.chunk), 0 }
 
 // Reset is Reuse for an Arena that must not keep much.
 func (a *Arena) Reset() {

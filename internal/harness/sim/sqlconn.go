@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/poison"
 	"tidewater/internal/sql/catalog"
 	sqlengine "tidewater/internal/sql/engine"
 	"tidewater/internal/sql/notify"
@@ -105,7 +106,9 @@ func (d *driver) request(way protocol, statements ...statement) []result {
 		for i, st := range statements {
 			texts[i] = st.String()
 		}
-		d.session.Query([]byte(strings.Join(texts, "; ")))
+		text := []byte(strings.Join(texts, "; "))
+		d.session.Query(text)
+		poison.Bytes(text) // As in pgwire, a message lasts only for its call.
 		return d.results
 	}
 	var fresh []string
@@ -117,13 +120,18 @@ func (d *driver) request(way protocol, statements ...statement) []result {
 				d.names[st.text], fresh = name, append(fresh, st.text)
 				d.session.CloseStatement(name)
 			}
-			d.session.Parse(name, []byte(st.text), nil)
+			text := []byte(st.text)
+			d.session.Parse(name, text, nil)
+			poison.Bytes(text)
 		}
 		params := make([]session.Param, len(st.args))
 		for i, arg := range st.args {
 			params[i].Data = []byte(arg)
 		}
 		d.session.Bind(nil, name, params, nil)
+		for _, param := range params {
+			poison.Bytes(param.Data)
+		}
 		d.session.DescribePortal(nil)
 		d.session.Execute(nil, 0)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/poison"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/transport/listen"
 )
@@ -204,6 +205,7 @@ func (c *conn) handleBuffered() error {
 		if err := c.handle(buffered[0], buffered[headerLen:size]); err != nil {
 			return err
 		}
+		poison.Bytes(buffered[:size])
 	}
 	return c.writeErr
 }
@@ -259,6 +261,7 @@ func (c *conn) flush() {
 	if c.writeErr == nil {
 		c.writeErr = c.write()
 	}
+	poison.Bytes(c.out)
 	c.out = c.out[:0]
 	if c.writeErr != nil && c.session != nil {
 		c.session.Abandon()

@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/poison"
 	"tidewater/internal/server/pgwire"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/txn"
@@ -116,6 +117,7 @@ func (c *caller) call() {
 }
 
 func TestRerunIsSmallAndDoesNotAllocate(t *testing.T) {
+	defer poison.Set(false)()
 	db, _ := startCallers(t, 1)
 	rerun, answer := txntest.Prepared(session.NewEngine().NewRerun()), make([]byte, 0, 64)
 	allocations := testing.AllocsPerRun(100, func() { answer, _, _ = rerun(db.frozen, db.program, answer[:0]) })
@@ -126,6 +128,7 @@ func TestRerunIsSmallAndDoesNotAllocate(t *testing.T) {
 
 func TestRequestDoesNotAllocate(t *testing.T) {
 	_, callers := startCallers(t, 1)
+	defer poison.Set(false)()
 	if allocations := testing.AllocsPerRun(1000, callers[0].call); allocations > 0 {
 		t.Errorf("a request makes %v allocations", allocations)
 	}

@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/poison"
 	"tidewater/internal/base/wire"
 )
 
@@ -323,7 +324,7 @@ func (f *run) write(path string, header []byte, before point, entries []Entry) (
 			return err
 		}
 	}
-	buf, last := append(f.buffer[:0], header...), before
+	buf, last := append(poison.Reuse(f.buffer), header...), before
 	for _, entry := range entries {
 		buf = appendRecord(buf, entry)
 		last = point{last.offset + recordHeader + int64(len(entry)), max(last.closed, entry.Closed())}

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/poison"
 	"tidewater/internal/base/recent"
 )
 
@@ -80,7 +81,7 @@ func (w *writer) writeLayer(l *layer, cleared keys.Set, p checkpoint) (Snapshot,
 }
 
 func (w *writer) set(batch Batch, row recent.Row, running time.Duration) {
-	w.value = appendValue(w.value[:0], row)
+	w.value = appendValue(poison.Reuse(w.value), row)
 	batch.Set(row.Key, w.value)
 	switch {
 	case row.Value == nil:

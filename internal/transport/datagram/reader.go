@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/base/poison"
 	"tidewater/internal/base/wire"
 )
 
@@ -120,6 +121,7 @@ func (r *Reader) receive(p *packet, size int, now time.Duration) (ok bool) {
 		return true
 	}
 	ok = r.receiver.receive(p, size, now)
+	poison.Bytes(p.body) // It lies in the buffer of the next read.
 	for _, segment := range r.receiver.ready {
 		r.unread, r.unreadBytes = append(r.unread, segment), r.unreadBytes+len(segment)
 	}
