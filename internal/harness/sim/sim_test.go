@@ -2,8 +2,16 @@ package sim
 
 import (
 	"bytes"
+	"runtime"
+	"runtime/debug"
 	"testing"
 )
+
+// A run keeps little and allocates much, so the default would spend a third of the time on collecting.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800)
+	m.Run()
+}
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
@@ -13,12 +21,25 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// collecting runs the garbage collector at some lines of a trace, which must change nothing.
+type collecting struct {
+	to    *bytes.Buffer
+	lines int
+}
+
+func (c *collecting) Write(line []byte) (int, error) {
+	if c.lines++; c.lines%64 == 0 {
+		runtime.GC()
+	}
+	return c.to.Write(line)
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	digests := map[uint64]bool{}
 	for seed := uint64(1000); seed < 1020; seed++ {
 		var first, second bytes.Buffer
-		a, b, quiet := Run(seed, Trace{To: &first}), Run(seed, Trace{To: &second}), Run(seed, Trace{})
+		a, b, quiet := Run(seed, Trace{To: &first}), Run(seed, Trace{To: &collecting{to: &second}}), Run(seed, Trace{})
 		if a.Digest != b.Digest || a.Digest != quiet.Digest || !bytes.Equal(first.Bytes(), second.Bytes()) {
 			t.Errorf("seed %d ran differently each time", seed)
 		}

@@ -67,6 +67,9 @@ var ferrolink = &application{
 		func(c *connection) statement {
 			return sql("UPDATE fares SET price = $1 WHERE id = $2", 100+c.rand.IntN(200), c.rand.IntN(2))
 		},
+		func(c *connection) statement {
+			return sql("UPDATE fares SET price = price + 1 WHERE id = $1"+oneOf(c.rand, "", " RETURNING price"), c.rand.IntN(2))
+		},
 		func(c *connection) statement { // At most one card is blocked, which invites write skew.
 			return sql("UPDATE cards SET blocked = NOT EXISTS (SELECT FROM cards WHERE blocked) WHERE id = $1 RETURNING blocked", c.row())
 		},

@@ -3,6 +3,7 @@ package sim
 import (
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/filter"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/sql/types"
@@ -28,6 +29,7 @@ func (p *process) reruns() adjudicator.Reruns {
 	if p.sqlShape == nil {
 		return adjudicator.Reruns{Run: txn.NewRunner(rerun), Amend: amend, Compile: compileCounted}
 	}
+	sched.PinWeak()
 	p.sql = session.NewEngineIn(scheduler{p})
 	p.sql.NameNode(string(p.id))
 	r := adjudicator.Reruns{Run: txn.NewRunner(p.sql.NewRerun()), Amend: types.Amend, Compile: filter.CompileCounted}

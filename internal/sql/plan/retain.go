@@ -3,9 +3,9 @@ package plan
 import (
 	"runtime"
 	"sync"
-	"weak"
 
 	"tidewater/internal/base/governor"
+	"tidewater/internal/base/sched"
 )
 
 // A function is compiled anew for each search path and each version of the catalog, so no count of them bounds their memory.
@@ -18,7 +18,7 @@ var routineMemory = governor.NewBudget(256<<20, "compiled functions")
 // function is one Routine, and recursion comes to an end.
 type routineCache[K comparable] struct {
 	mu    sync.Mutex
-	known map[K]weak.Pointer[Routine]
+	known map[K]sched.Weak[Routine]
 }
 
 // intern returns the routine that a key has, or else gives it this one.
@@ -29,9 +29,9 @@ func (c *routineCache[K]) intern(key K, fresh *Routine) *Routine {
 		return r
 	}
 	if c.known == nil {
-		c.known = map[K]weak.Pointer[Routine]{}
+		c.known = map[K]sched.Weak[Routine]{}
 	}
-	c.known[key] = weak.Make(fresh)
+	c.known[key] = sched.MakeWeak(fresh)
 	return fresh
 }
 

@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"weak"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
@@ -168,7 +168,7 @@ type site struct {
 	names   *compiler
 	compile func(l *lateUnit)
 	// last is kept only until the next collection, since nothing pays for it or for the functions that it calls.
-	last atomic.Pointer[weak.Pointer[lateUnit]]
+	last atomic.Pointer[sched.Weak[lateUnit]]
 }
 
 func (c *compiler) site(compile func(l *lateUnit)) *site {
@@ -203,7 +203,7 @@ func (s *site) enter(f *exec.Frame, run func(l *lateUnit, inner *exec.Frame)) {
 		l.CompileVetted(f, func() { l.Interruptibly(f.Interrupt, func() { s.compile(l) }) })
 		l.outer = nil
 		f.Spend(compileWork)
-		s.last.Store(new(weak.Make(l)))
+		s.last.Store(new(sched.MakeWeak(l)))
 	}
 	l.VetTypes(f)
 	defer host.Enter(l.Unit)()

@@ -1,0 +1,22 @@
+package main
+
+// These lie in code that only SQL runs, and show only when transactions meet. So of the seeds, only those of SQL can catch them.
+func init() {
+	bugs = append(bugs, []bug{
+		{name: "amended-numeric-loses-an-addend", edits: []edit{
+			{"sql/types/amend.go", "exact.Add(&sum, &sum, terms[2])", "exact.Add(&sum, &sum, terms[0])"},
+		}},
+		{name: "amended-update-returns-the-old-value", edits: []edit{
+			{"sql/plan/amend.go", "returned.has(w.New+i) && change != types.Replaced", "returned.has(w.New+i) && change == types.Kept"},
+		}},
+		{name: "plan-outlives-its-definitions", edits: []edit{
+			{"sql/engine/executor.go", "x.run.Tx.Rely(p.definitions)", ""},
+		}},
+		{name: "update-hides-its-last-column", edits: []edit{
+			{"sql/types/parts.go", "!Identical(was[ordinal], is[ordinal]) {", "i < len(c.fields)-1 && !Identical(was[ordinal], is[ordinal]) {"},
+		}},
+		{name: "replay-compares-no-results", edits: []edit{
+			{"sql/session/replay.go", "digestOf(c.hash) != o.shown.digest || ", ""},
+		}},
+	}...)
+}
