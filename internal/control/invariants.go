@@ -99,7 +99,7 @@ func checkSuccessor(old, e *cluster.Epoch) error {
 		return nil
 	case e.Cluster != old.Cluster:
 		return errors.New("is of another cluster")
-	case e.Revision <= old.Revision || e.Number < old.Number:
+	case e.Number < old.Number || e.Number == old.Number && e.Revision <= old.Revision: // Two sites that lose their disks give revisions out again.
 		return fmt.Errorf("of epoch %d follows revision %d of epoch %d", e.Number, old.Revision, old.Number)
 	case e.Number > old.Number && e.Start < old.Checkpoint:
 		return fmt.Errorf("cuts epoch %d at %d, below its checkpoint %d", old.Number, e.Start, old.Checkpoint)

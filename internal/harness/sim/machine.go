@@ -20,6 +20,9 @@ import (
 // dawn is the time of day at which every run begins.
 const dawn = clock.Timestamp(1_800_000_000 * time.Second)
 
+// clockBound is how far from true time the contract lets a clock be.
+const clockBound = 40 * ms
+
 // machine is what outlasts a node's processes: its disk and its wall clock.
 type machine struct {
 	*world
@@ -54,6 +57,7 @@ func (m *machine) clockError() time.Duration {
 
 func (m *machine) setClock(offset time.Duration, drift float64) {
 	m.offset, m.offsetAt, m.drift = offset, m.now, drift
+	m.clocksErred = m.clocksErred || offset.Abs() > clockBound || drift != 0
 }
 
 // process is one run of a node.

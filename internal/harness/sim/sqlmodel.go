@@ -17,9 +17,6 @@ import (
 	"tidewater/internal/txn/txntest"
 )
 
-// drawn begins the name of a column, of a table or a result, whose values the model cannot repeat.
-const drawn = "drawn_"
-
 // sqlJudge walks the order with a model: one plain SQL engine, with no reruns, on a database in memory. A serializable
 // commit is run alone just before its place, and any other transaction at its snapshot. It must give the answers that
 // its client got, and write what the log has. So every write of a user's row must be some transaction's, and only once.
@@ -71,6 +68,7 @@ func (j *judge) checkSQL() {
 			j.fail("once", "no transaction whose fate is unknown explains the commit at %s", stamp(c.Timestamp))
 		}
 	}
+	s.checkDrawn()
 }
 
 // trials returns them in the order of their timestamps.
@@ -274,15 +272,14 @@ func (s *sqlJudge) rowsOf(writes []keys.Write) (rows []writtenRow) {
 	return rows
 }
 
-// drawnValue is a value that a commit inserted in a drawn column.
-type drawnValue struct{ table, column, value string }
-
-// hideDrawn takes the drawn columns out of rows, and sorts those by the rest.
+// hideDrawn takes the drawn columns out of rows, and sorts those by the rest. It returns the values that are new.
 func hideDrawn(rows []writtenRow) (values []drawnValue) {
 	for _, row := range rows {
 		for _, column := range slices.Sorted(maps.Keys(row.columns)) {
 			if strings.HasPrefix(column, drawn) {
-				values = append(values, drawnValue{row.table, column, fmt.Sprint(row.columns[column])})
+				if row.op == "insert" {
+					values = append(values, drawnValue{row.table, column, fmt.Sprint(row.columns[column])})
+				}
 				delete(row.columns, column)
 			}
 		}

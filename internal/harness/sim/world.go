@@ -31,6 +31,8 @@ type world struct {
 	current *client
 	// resting tells the clients to begin nothing new.
 	resting bool
+	// clocksErred says that some clock has been out of its bound.
+	clocksErred bool
 	// installed says that SQL's tables are there, and installer is the process that last tried to make them.
 	installed bool
 	installer *process
@@ -48,7 +50,7 @@ type world struct {
 
 // newWorld returns a cluster whose nodes have yet to be started.
 func newWorld(s shape, random *rand.Rand) *world {
-	w := &world{shape: s, rand: random, reached: map[string]int{}}
+	w := &world{shape: s, rand: random, reached: map[string]int{}, clocksErred: s.misled != 0}
 	w.record.frontiers = map[cluster.EpochNumber]clock.Timestamp{}
 	w.digest.Reset()
 	w.settings.Nodes = nil
