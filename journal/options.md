@@ -28,3 +28,9 @@ among them tablespaces, access methods, storage parameters and the options of `V
 
 The test cannot see a field that one statement reads and another does not, nor a name in a list of options. Those were found by reading: `WITH` on a key, `INCLUDE` on a primary key,
 `NOT DEFERRABLE INITIALLY DEFERRED`, `RETURNS` beside `OUT`, `EXPLAIN (ANALYZE 'TRUE')`, and any operator class whose name ends in `_ops`. Lists of options now go through `option.Set`, which refuses a name that it lacks.
+
+## Extensions
+
+`CREATE EXTENSION pgcrypto` succeeded, and `crypt` then did not exist. To refuse the extension would have stopped every framework that installs it for `gen_random_uuid`.
+So it has all of PostgreSQL's functions, and the rare ones raise 0A000. Go's `bcrypt` takes no given salt and cannot be cancelled, and its `openpgp` is frozen, so those two
+formats are written out over Go's ciphers. Each database decrypts what the other encrypts. An extension that is already installed gains nothing unasked, since a user may have made a function of the same name.

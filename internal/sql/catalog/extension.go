@@ -1,5 +1,7 @@
 package catalog
 
+import "strings"
+
 // Extension is one of KnownExtensions, installed in a schema. Its members are functions.
 type Extension struct {
 	Namespace
@@ -21,16 +23,57 @@ type KnownExtension struct {
 	Functions []string
 }
 
-// KnownExtensions are those that frameworks install for their keys. plpgsql is always installed.
+// KnownExtensions are those that frameworks install for their keys and passwords. plpgsql is always installed.
+// Each has all of PostgreSQL's functions, so that one which Tidewater lacks says so.
 var KnownExtensions = map[string]KnownExtension{
 	"plpgsql": {"1.0", "PL/pgSQL procedural language", nil},
 	"uuid-ossp": {"1.1", "generate universally unique identifiers (UUIDs)", []string{
+		"uuid_generate_v1() RETURNS uuid RETURN pg_catalog.pg_uuid_of_time()",
+		"uuid_generate_v1mc() RETURNS uuid RETURN pg_catalog.pg_uuid_of_time()",
+		"uuid_generate_v3(namespace uuid, name text) RETURNS uuid IMMUTABLE STRICT RETURN pg_catalog.pg_uuid_of_name($1, $2, 3)",
 		"uuid_generate_v4() RETURNS uuid RETURN pg_catalog.gen_random_uuid()",
+		"uuid_generate_v5(namespace uuid, name text) RETURNS uuid IMMUTABLE STRICT RETURN pg_catalog.pg_uuid_of_name($1, $2, 5)",
 		"uuid_nil() RETURNS uuid IMMUTABLE RETURN '00000000-0000-0000-0000-000000000000'::uuid",
+		"uuid_ns_dns() RETURNS uuid IMMUTABLE RETURN '6ba7b810-9dad-11d1-80b4-00c04fd430c8'::uuid",
+		"uuid_ns_url() RETURNS uuid IMMUTABLE RETURN '6ba7b811-9dad-11d1-80b4-00c04fd430c8'::uuid",
+		"uuid_ns_oid() RETURNS uuid IMMUTABLE RETURN '6ba7b812-9dad-11d1-80b4-00c04fd430c8'::uuid",
+		"uuid_ns_x500() RETURNS uuid IMMUTABLE RETURN '6ba7b814-9dad-11d1-80b4-00c04fd430c8'::uuid",
 	}},
-	"pgcrypto": {"1.3", "cryptographic functions", []string{
+	"pgcrypto": {"1.3", "cryptographic functions", append([]string{
+		"crypt(text, text) RETURNS text IMMUTABLE STRICT RETURN pg_catalog.pg_crypt($1, $2)",
+		"decrypt(bytea, bytea, text) RETURNS bytea IMMUTABLE STRICT RETURN pg_catalog.pg_decrypt($1, $2, '', $3)",
+		"decrypt_iv(bytea, bytea, bytea, text) RETURNS bytea IMMUTABLE STRICT RETURN pg_catalog.pg_decrypt($1, $2, $3, $4)",
 		"digest(bytea, text) RETURNS bytea IMMUTABLE STRICT RETURN pg_catalog.pg_digest($1, $2)",
 		"digest(text, text) RETURNS bytea IMMUTABLE STRICT RETURN pg_catalog.pg_digest(pg_catalog.convert_to($1, 'UTF8'), $2)",
+		"encrypt(bytea, bytea, text) RETURNS bytea IMMUTABLE STRICT RETURN pg_catalog.pg_encrypt($1, $2, '', $3)",
+		"encrypt_iv(bytea, bytea, bytea, text) RETURNS bytea IMMUTABLE STRICT RETURN pg_catalog.pg_encrypt($1, $2, $3, $4)",
+		"gen_random_bytes(int) RETURNS bytea STRICT RETURN pg_catalog.pg_random_bytes($1)",
 		"gen_random_uuid() RETURNS uuid RETURN pg_catalog.gen_random_uuid()",
-	}},
+		"gen_salt(text) RETURNS text STRICT RETURN pg_catalog.pg_salt($1, 0)",
+		"gen_salt(text, int) RETURNS text STRICT RETURN pg_catalog.pg_salt($1, $2)",
+		"hmac(bytea, bytea, text) RETURNS bytea IMMUTABLE STRICT RETURN pg_catalog.pg_hmac($1, $2, $3)",
+		"hmac(text, text, text) RETURNS bytea IMMUTABLE STRICT RETURN pg_catalog.pg_hmac(pg_catalog.convert_to($1, 'UTF8'), pg_catalog.convert_to($2, 'UTF8'), $3)",
+		"pgp_sym_decrypt(bytea, text) RETURNS text IMMUTABLE STRICT RETURN pg_catalog.pg_pgp_open_text($1, $2, '')",
+		"pgp_sym_decrypt(bytea, text, text) RETURNS text IMMUTABLE STRICT RETURN pg_catalog.pg_pgp_open_text($1, $2, $3)",
+		"pgp_sym_decrypt_bytea(bytea, text) RETURNS bytea IMMUTABLE STRICT RETURN pg_catalog.pg_pgp_open($1, $2, '')",
+		"pgp_sym_decrypt_bytea(bytea, text, text) RETURNS bytea IMMUTABLE STRICT RETURN pg_catalog.pg_pgp_open($1, $2, $3)",
+		"pgp_sym_encrypt(text, text) RETURNS bytea STRICT RETURN pg_catalog.pg_pgp_seal(pg_catalog.convert_to($1, 'UTF8'), $2, '', true)",
+		"pgp_sym_encrypt(text, text, text) RETURNS bytea STRICT RETURN pg_catalog.pg_pgp_seal(pg_catalog.convert_to($1, 'UTF8'), $2, $3, true)",
+		"pgp_sym_encrypt_bytea(bytea, text) RETURNS bytea STRICT RETURN pg_catalog.pg_pgp_seal($1, $2, '', false)",
+		"pgp_sym_encrypt_bytea(bytea, text, text) RETURNS bytea STRICT RETURN pg_catalog.pg_pgp_seal($1, $2, $3, false)",
+	}, refusing(
+		"armor(bytea) RETURNS text", "armor(bytea, text[], text[]) RETURNS text", "dearmor(text) RETURNS bytea",
+		"pgp_armor_headers(text, OUT key text, OUT value text) RETURNS SETOF record", "pgp_key_id(bytea) RETURNS text",
+		"pgp_pub_decrypt(bytea, bytea, text = '', text = '') RETURNS text", "pgp_pub_decrypt_bytea(bytea, bytea, text = '', text = '') RETURNS bytea",
+		"pgp_pub_encrypt(text, bytea, text = '') RETURNS bytea", "pgp_pub_encrypt_bytea(bytea, bytea, text = '') RETURNS bytea",
+	)...)},
+}
+
+// refusing returns functions that raise 0A000.
+func refusing(signatures ...string) []string {
+	for i, signature := range signatures {
+		name, _, _ := strings.Cut(signature, "(")
+		signatures[i] += " LANGUAGE plpgsql AS $$BEGIN RAISE feature_not_supported USING MESSAGE = 'the function " + name + " is not supported'; END$$"
+	}
+	return signatures
 }

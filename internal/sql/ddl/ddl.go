@@ -111,6 +111,8 @@ func workOf(source *parse.Statement) Statement {
 		return func(c *Change) string { return c.comment(n.CommentStmt) }
 	case *pg.Node_CreateExtensionStmt:
 		return func(c *Change) string { return c.createExtension(n.CreateExtensionStmt) }
+	case *pg.Node_AlterExtensionStmt:
+		return func(c *Change) string { return c.updateExtension(n.AlterExtensionStmt) }
 	case *pg.Node_AlterDefaultPrivilegesStmt:
 		return func(c *Change) string { return c.alterDefaultPrivileges(n.AlterDefaultPrivilegesStmt) }
 	case *pg.Node_DropdbStmt:

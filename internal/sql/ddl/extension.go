@@ -48,12 +48,38 @@ func (c *Change) createExtension(n *pg.CreateExtensionStmt) string {
 		fail.Unsupported("an extension in a temporary schema")
 	}
 	c.Catalog.Extensions = append(c.Catalog.Extensions, e)
-	// None is created OR REPLACE, which would let whoever made one beforehand keep it.
-	for _, function := range known.Functions {
-		c.createFunction(fail.Must(parse.One("CREATE FUNCTION " + builtin.QuoteIdentifier(e.Schema) + "." + function)).Node.GetCreateFunctionStmt())
-		c.Catalog.Functions[len(c.Catalog.Functions)-1].Extension = e.OID
-	}
+	c.addMembers(e)
 	return "CREATE EXTENSION"
+}
+
+// addMembers creates those of an extension's functions that it lacks. None is created OR REPLACE, which would let whoever
+// made one beforehand keep it.
+func (c *Change) addMembers(e *catalog.Extension) {
+	for _, function := range catalog.KnownExtensions[e.Name].Functions {
+		n := fail.Must(parse.One("CREATE FUNCTION " + builtin.QuoteIdentifier(e.Schema) + "." + function)).Node.GetCreateFunctionStmt()
+		var wanted catalog.Function
+		c.parameters(&wanted, n.Parameters)
+		if f := c.Catalog.Function(e.Namespace, parse.Names(n.Funcname)[1], wanted.ArgTypes()); f == nil || f.Extension != e.OID {
+			c.createFunction(n)
+			c.Catalog.Functions[len(c.Catalog.Functions)-1].Extension = e.OID
+		}
+	}
+}
+
+// updateExtension gives one that an earlier release has installed the functions of this release.
+func (c *Change) updateExtension(n *pg.AlterExtensionStmt) string {
+	e := c.extension(n.Extname)
+	if e == nil && n.Extname != alwaysInstalled {
+		fail.With(undefinedObject, "extension %q does not exist", n.Extname)
+	}
+	for _, option := range n.Options {
+		requireVersion(n.Extname, option.GetDefElem())
+	}
+	if e != nil {
+		c.requireOwner("extension", e.Name, e.Owner)
+		c.addMembers(e)
+	}
+	return "ALTER EXTENSION"
 }
 
 func requireVersion(extension string, version *pg.DefElem) {
