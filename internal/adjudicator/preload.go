@@ -49,7 +49,7 @@ func (t *tenure) admitPreloaded(gateway *transport.Stream, r *Request, id transp
 	onlyReads := !slices.ContainsFunc(r.Accesses, func(a Access) bool { return a.Op != 0 })
 	if m := t.preloads.Use(t.env.Now(), id.Names); m != nil && onlyReads {
 		c := wire.Decoder(m.Data)
-		if wire.Slice(&c, &writes); c.Err() == nil && !c.More() {
+		if wire.Slice(&c, &writes); c.End() == nil {
 			t.admitWith(gateway, r, writes)
 			return
 		}

@@ -58,9 +58,7 @@ func (f *Files) hasLogsOf(generation uint64) bool {
 // storeGoesWithLogs reports whether a store from before a vouch was written on the disk that has the logs. writers are as in saved,
 // and speak for a store that is older than the list of boots.
 func (f *Files) storeGoesWithLogs(vouch cluster.Vouch, writers []cluster.Boot) bool {
-	// A disk may be vouched for straight after an upgrade, before any file but the list has been written again.
-	justUpgraded := f.StoreBoot == 0 && f.OtherLogBoots && !f.hasLogsOf(vouch.Generation)
-	return justUpgraded || f.logsList(f.StoreBoot) || slices.Contains(writers, f.StoreBoot) && f.logsList(writers...)
+	return f.justUpgraded(vouch) || f.logsList(f.StoreBoot) || slices.Contains(writers, f.StoreBoot) && f.logsList(writers...)
 }
 
 // mayAllBeVouchedFor reports false if the logs, or else the store, are from before a vouch and of another disk than it names.
@@ -145,14 +143,13 @@ func (c *Control) lostEpoch() (last cluster.EpochNumber) {
 func (c *Control) trace(files Files) error {
 	const advice = "put this node's own files back, or empty its data folder and let it fetch all from the others"
 	c.note(c.epoch.Owner(c.board.Self.Node))
-	witness, unowned := c.fs.PathJoin(c.dir, stateFile), ""
+	witness := c.fs.PathJoin(c.dir, stateFile)
 	self := c.epoch.Member(c.board.Self.Node)
 	for _, path := range slices.Sorted(maps.Keys(files.Owners)) {
 		owner := files.Owners[path]
 		switch {
 		case owner.Cluster == 0:
-			unowned = path // It is taken to be whose the rest are.
-			continue
+			continue // It is of format 4.
 		case owner.Node != c.board.Self.Node:
 			return fmt.Errorf("%s belongs to node %s; %s", path, owner.Node, advice)
 		case c.cluster == 0:
@@ -169,19 +166,11 @@ func (c *Control) trace(files Files) error {
 		}
 		c.note(owner)
 	}
-	switch {
-	case files.hasLeftSegments(c.epoch):
+	if files.hasLeftSegments(c.epoch) {
 		return fmt.Errorf("the log in %s has a file with commits that the cluster has gone on without; %s", c.dir, advice)
-	case unowned == "":
-	case c.cluster == 0:
-		return fmt.Errorf("%s is from an earlier release, and without an intact %s nothing says which cluster wrote it; %s", unowned, witness, advice)
-	case c.epoch.Number > 0 && !c.upgraded:
-		return fmt.Errorf("%s is from an earlier release, and %s was begun by a later one; %s", unowned, witness, advice)
-	case c.epoch.Number == 0:
-		// Only control's file could have said that this is no disk which was abandoned since.
-		c.upgraded, c.earliest = true, 0
-	default:
-		c.upgraded = true
+	}
+	if err := c.claimUnowned(files, witness); err != nil {
+		return fmt.Errorf("%w; %s", err, advice)
 	}
 	return nil
 }

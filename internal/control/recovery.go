@@ -183,10 +183,8 @@ func (c *Control) recoverSeat(now time.Duration) {
 // forgotSeat reports whether the council names a process of this node that is known not to have run on this disk, or
 // whose votes were lost with control's file.
 func (c *Control) forgotSeat() bool {
-	// Before format 6 nothing listed them. A member that holds no log has only its store to show that it is from then.
-	unlisted := c.found.OtherLogBoots || c.found.Store != "" && c.found.StoreBoot == 0
 	remembered := c.boots[slices.Index(c.boots, c.forgotten)+1:]
-	return c.epoch.Number > 0 && !unlisted && slices.ContainsFunc(c.epoch.Council, func(member cluster.Process) bool {
+	return c.epoch.Number > 0 && !c.found.predateBoots() && slices.ContainsFunc(c.epoch.Council, func(member cluster.Process) bool {
 		return member.Node == c.board.Self.Node && !slices.Contains(remembered, member.Boot)
 	})
 }

@@ -10,7 +10,7 @@
 **Cause.** Only the runbook said that such an index must be created again.
 
 **Fix.** When the catalog of an earlier release is read, an index is marked stale unless its texts [are known to mean what they
-did](upgrade-trusts-a-changed-expression.md): `ddl/stale.go`. No query reads it, and `pg_index.indcheckxmin` is true. So is
+did](upgrade-trusts-a-changed-expression.md): `migrate/distrust.go`. No query reads it, and `pg_index.indcheckxmin` is true. So is
 one whose pattern is made of a column (`TestPatternThatComesFromAColumnIsNotTrusted`), or is
 [computed in a function](pattern-through-a-function.md).
 

@@ -14,7 +14,7 @@ rename looked all names up again by a search path.
 **Fix.** The search path is used once, when the author writes the text. A call of a user's function is stored with that function's OID
 (plan/bind.go), and its arguments with their casts. A bare name means only what is built in, and a rename reads the text as stored. As in PostgreSQL,
 a column's new type has its table's calls choose again. A catalog of an earlier release is converted as each node reads it, and stored so by the next
-schema change (ddl/recall.go): a view goes by the OIDs that it had recorded, an index or a check by the functions that are older than it.
+schema change (migrate/rebind.go): a view goes by the OIDs that it had recorded, an index or a check by the functions that are older than it.
 
 **Cost.** The catalog's format: earlier releases cannot read its texts. Until the first schema change, a node takes longer to read an earlier catalog.
 

@@ -10,7 +10,7 @@ upgrade, a default that had called a user's `nextval(text)` called the built-in 
 
 **Cause.** That release stored `TEMPORARY` for `PUBLIC`, which permitted nothing, and accepted `SET search_path` without storing it. Its texts have bare names.
 
-**Fix.** The upgrade takes `TEMPORARY` away, and gives every function the path `public, pg_temp`. Bare calls are bound by that release's rules (plan/recall.go).
+**Fix.** The upgrade takes `TEMPORARY` away, and gives every function the path `public, pg_temp`. Bare calls are bound by that release's rules (migrate/rebind.go).
 
 **Cost.** Such functions no longer go by their caller's path, until `ALTER FUNCTION … RESET search_path`.
 

@@ -12,7 +12,7 @@ those on `n IN (0.1, 0.2, r)`, on `SIMILAR TO '#w+' ESCAPE '#'`, and on function
 **Cause.** [The upgrade](index-keeps-old-regexp.md) searched the texts for the patterns that were known to have changed, and trusted the rest.
 It knew of no change but those of regular expressions, and did not look at checks.
 
-**Fix.** The rule is turned round: `ddl/stale.go` trusts an expression only if it is immutable, and each node of its tree is on a list of what
+**Fix.** The rule is turned round: `migrate/distrust.go` trusts an expression only if it is immutable, and each node of its tree is on a list of what
 has not changed. No user's function is on it, nor a built-in one that shares its name with a user's. A check that is not trusted becomes `NOT VALID`.
 A tester of this fix found that its list at first passed `date_trunc` with any zone, which is now judged as that of `AT TIME ZONE` is.
 Also, the `ALTER COLUMN TYPE` that ends a column's repair got 0A000 if a view or a trigger named the column, and now passes.

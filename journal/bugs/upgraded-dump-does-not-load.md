@@ -9,7 +9,7 @@
 
 **Cause.** Such a literal is now stored with its schema, but the conversion of an earlier release's catalog left it bare.
 
-**Fix.** The conversion writes the schema in, if just one schema of the database has the name: `plan/recall.go`.
+**Fix.** The conversion writes the schema in, if just one schema of the database has the name: `migrate/rebind.go`.
 
 **Cost.** None.
 

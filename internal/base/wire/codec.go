@@ -69,6 +69,12 @@ func (c *Codec) Err() error {
 	return nil
 }
 
+// End is Err after the last field. Anything that is left is malformed too.
+func (c *Codec) End() error {
+	c.Require(!c.More())
+	return c.Err()
+}
+
 type integer interface {
 	~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int32 | ~int64
 }

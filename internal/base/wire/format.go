@@ -39,10 +39,7 @@ func (f Format) Append(buf []byte, v Value) []byte {
 func (f Format) Decode(buf []byte, v Value) error {
 	c := f.Decoder(buf)
 	v.Fields(&c)
-	if c.More() {
-		return ErrMalformed
-	}
-	return c.Err()
+	return c.End()
 }
 
 // Since reports whether the encoding has what a format added. It panics if nobody has told the Codec

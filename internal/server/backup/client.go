@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/server/admin"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/migrate"
 )
 
 const (
@@ -107,7 +108,7 @@ func check(ctx context.Context, path string, log io.Writer, visit func(*batch)) 
 	})
 	var c *catalog.Catalog
 	if err == nil {
-		c, err = catalog.Decode[catalog.Catalog](h.catalog)
+		c, err = migrate.DecodeCatalog(h.catalog)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s cannot be restored, and nothing was changed: %w", path, err)

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/migrate"
 	"tidewater/internal/txn"
 )
 
@@ -81,7 +82,7 @@ func parseStep(name, id string, body []byte) (func(tx txn.Tx, version string) er
 		b := new(batch)
 		return func(tx txn.Tx, version string) error { return writeRows(tx, version, id, b) }, wire.Decode(body, b)
 	}
-	c, err := catalog.Decode[catalog.Catalog](body)
+	c, err := migrate.DecodeCatalog(body)
 	switch name {
 	case "begin":
 		return func(tx txn.Tx, version string) error { return begin(tx, version, id, c) }, err

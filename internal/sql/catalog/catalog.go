@@ -56,7 +56,7 @@ type Catalog struct {
 	System map[string]Grants `json:",omitempty"`
 	// Naming says how the texts name things.
 	Naming Naming `json:",omitempty"`
-	// Judged says that what earlier releases computed has been marked Stale or NotValid if need be: see ddl/stale.go.
+	// Judged says that what earlier releases computed has been marked Stale or NotValid if need be: see migrate/distrust.go.
 	// Its stored name is new with each format that trusts less.
 	Judged bool `json:"JudgedBy8,omitempty"`
 }
@@ -323,7 +323,6 @@ func Decode[T Catalog | Table](data []byte) (*T, error) {
 	if err := json.Unmarshal(data, v); err != nil {
 		return nil, fmt.Errorf("the stored catalog is corrupt: %w", err)
 	}
-	any(v).(interface{ upgrade() }).upgrade()
 	return v, nil
 }
 

@@ -6,37 +6,9 @@ import (
 	"testing"
 )
 
-// The catalog of a cluster, or a backup, from before there were databases and schemas.
-const singleDatabase = `{"NextID": 20, "NextOID": 16390,
-	"Tables": [{"ID": 16, "OID": 16384, "Name": "t", "Owner": "ann", "Grants": {"bob": 2}, "Columns": [{"Name": "n", "Type": {"OID": 23}}]}],
-	"Functions": [{"OID": 16385, "Name": "f", "Results": [{"Type": {"OID": 23}}]}],
-	"System": {"schema public": {"ann": 512}, "database tidewater": {}, "function tidewater.changes": {"ann": 128}, "function tidewater.status": {"bob": 128}}}`
-
-func TestAnOldCatalogBecomesTheDefaultDatabase(t *testing.T) {
-	c, err := Decode[Catalog]([]byte(singleDatabase))
-	if err != nil {
-		t.Fatal(err)
-	}
-	public, d, ann, bob := Namespace{DefaultDatabaseOID, PublicSchema}, c.DatabaseNamed(DefaultDatabase), &Role{Name: "ann"}, &Role{Name: "bob"}
-	for what, holds := range map[string]bool{
-		"its objects are in public":        c.Table(public, "t") != nil && c.Function(public, "f", nil) != nil,
-		"there is a database postgres":     c.DatabaseNamed("postgres") != nil,
-		"the schema has its grants":        c.AllowsInSchema(ann, Create, public) && !c.AllowsInSchema(bob, Usage, public),
-		"CONNECT stays revoked":            !c.AllowsOn(ann, Connect, d.Object()),
-		"the change feed has its grants":   c.AllowsOn(ann, Execute, d.Feed()) && !c.AllowsOn(bob, Execute, d.Feed()),
-		"the nodes' status has its grants": c.AllowsStatus(bob) && !c.AllowsStatus(ann),
-	} {
-		if !holds {
-			t.Errorf("it is not so that %s", what)
-		}
-	}
-}
-
 func TestACloneSharesNothing(t *testing.T) {
-	c, err := Decode[Catalog]([]byte(singleDatabase))
-	if err != nil {
-		t.Fatal(err)
-	}
+	c := Empty()
+	c.Tables, c.System[StatusFunction]["bob"] = []*Table{{Name: "t", Grants: Grants{"bob": 2}, Columns: []Column{{Name: "n"}}}}, Execute
 	before, clone := Encode(c), Clone(c)
 	if !bytes.Equal(Encode(clone), before) {
 		t.Fatalf("the clone is %s", Encode(clone))

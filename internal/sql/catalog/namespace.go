@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"maps"
 	"slices"
 	"strings"
 )
@@ -129,44 +128,5 @@ func (c *Catalog) DropTemporary() {
 	c.Defaults = slices.DeleteFunc(c.Defaults, (*DefaultGrants).Temporary)
 	for _, d := range c.Databases {
 		d.Schemas = slices.DeleteFunc(d.Schemas, func(s *Schema) bool { return Namespace{Schema: s.Name}.Temporary() })
-	}
-}
-
-// upgrade completes a catalog that was written, or backed up, when a cluster had one database with one schema.
-func (c *Catalog) upgrade() {
-	if c.Databases != nil {
-		return
-	}
-	c.Databases, c.Naming = firstDatabases(), Bare
-	only := c.Databases[0]
-	for name, place := range map[string]*Grants{
-		"database tidewater": &only.Grants, "schema public": &only.Schemas[0].Grants, "function tidewater.changes": &only.FeedGrants,
-	} {
-		if grants, changed := c.System[name]; changed {
-			*place = grants
-		}
-	}
-	// TEMPORARY permitted nothing then, so nobody chose to give it.
-	for role := range only.Grants {
-		if only.Grants[role] &^= Temporary; only.Grants[role] == 0 {
-			delete(only.Grants, role)
-		}
-	}
-	status := Grants{}
-	maps.Copy(status, c.System[StatusFunction])
-	c.System = map[string]Grants{StatusFunction: status}
-	for _, t := range c.Tables {
-		t.upgrade()
-	}
-	for _, f := range c.Functions {
-		f.Namespace = Namespace{DefaultDatabaseOID, PublicSchema}
-		// SET search_path was accepted and not stored, since a caller had no way to lead a body elsewhere.
-		f.SearchPath = new(PublicSchema + ", " + TempSchema)
-	}
-}
-
-func (t *Table) upgrade() {
-	for ; t != nil && t.Namespace == (Namespace{}); t = t.Successor {
-		t.Namespace = Namespace{DefaultDatabaseOID, PublicSchema}
 	}
 }

@@ -165,7 +165,7 @@ func (e *Engine) decode(stored catalog.Stored) *Schema {
 		return s
 	}
 	c := fail.Must(stored.Decode())
-	migrate.Definitions(e.empty.With(c), wire.Spoken.Oldest)
+	migrate.Definitions(c, e.empty.Schema, wire.Spoken.Oldest)
 	return e.keep(stored.Version, c, c.Digests())
 }
 

@@ -51,7 +51,7 @@ func (e *Engine) migrate(run *exec.Run, to wire.Format) (wrote bool) {
 		changed = append(changed, catalog.Global) // This aborts the transactions that are under way.
 	}
 	c := catalog.Clone(old.Catalog)
-	migrate.Definitions(e.empty.With(c), to)
+	migrate.Definitions(c, e.empty.Schema, to)
 	run.Check(migrate.Rows(run.Tx, c, to))
 	// The id begins as it did, since the last step of a restore knows by that whether it is being repeated.
 	stem, _, _ := strings.Cut(old.id, "+")

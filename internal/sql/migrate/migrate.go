@@ -25,12 +25,33 @@ func Files(fs vfs.FS, dir string, to wire.Format) error {
 	return nil
 }
 
-// Definitions converts a catalog in place, as far as a format. The schema must not be in use yet.
-func Definitions(schema *plan.Schema, to wire.Format) {
-	c := schema.Catalog
+// DecodeCatalog reads the catalog of a backup, of whatever release. Its definitions are converted once it has been restored.
+func DecodeCatalog(data []byte) (*catalog.Catalog, error) {
+	c, err := catalog.Decode[catalog.Catalog](data)
+	if err != nil {
+		return nil, err
+	}
+	if newest := max(c.Format, c.RowFormat); newest > wire.Spoken.Newest {
+		return nil, wire.Spoken.CheckFile("the catalog", newest)
+	}
+	fields(c, wire.Spoken.Oldest)
+	return c, nil
+}
+
+func fields(c *catalog.Catalog, to wire.Format) {
+	for _, s := range steps {
+		if s.fields != nil && c.Format < s.to && s.to <= to {
+			s.fields(c)
+		}
+	}
+}
+
+// Definitions converts a catalog in place, as far as a format. It must not be in use yet. base supplies the system's own objects.
+func Definitions(c *catalog.Catalog, base *plan.Schema, to wire.Format) {
+	fields(c, to)
 	for _, s := range steps {
 		if s.definitions != nil && c.Format < s.to && s.to <= to {
-			s.definitions(schema)
+			s.definitions(base.With(c))
 		}
 	}
 	c.Format = max(c.Format, to)
@@ -53,6 +74,6 @@ func Rows(tx txn.Tx, c *catalog.Catalog, to wire.Format) error {
 // Changes reports whether a catalog or its rows have a step to take on their way to a format.
 func Changes(c *catalog.Catalog, to wire.Format) bool {
 	return slices.ContainsFunc(steps, func(s step) bool {
-		return s.to <= to && (s.definitions != nil && c.Format < s.to || s.rows != nil && c.RowFormat < s.to)
+		return s.to <= to && ((s.fields != nil || s.definitions != nil) && c.Format < s.to || s.rows != nil && c.RowFormat < s.to)
 	})
 }

@@ -7,13 +7,12 @@ import (
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
-	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/txn"
 )
 
-// step is one migration, and has one of its three functions. Each must be safe to repeat.
+// step is one migration, and has one of its four functions. Each must be safe to repeat.
 type step struct {
 	// to is the first format whose data does not need it.
 	to   wire.Format
@@ -24,8 +23,11 @@ type step struct {
 	// must leave files that it can finish.
 	files func(fs vfs.FS, dir string) error
 
-	// definitions converts a catalog in place, which is not yet in use. Each node does so as it reads an old catalog, from
-	// its store or from a backup, so the result must depend on nothing else.
+	// fields converts a catalog in place, straight after it is decoded. It needs no planner, so the commands that read backups run it too.
+	fields func(*catalog.Catalog)
+
+	// definitions converts a catalog in place, after its fields and before it is used. Each node does so as it reads an old
+	// catalog, from its store or from a backup, so the result must depend on nothing else.
 	definitions func(*plan.Schema)
 
 	// rows converts rows in an ordinary transaction, which also raises Catalog.RowFormat and so aborts all that rely on the old
@@ -35,15 +37,8 @@ type step struct {
 
 // steps are run in this order, which is that of their formats.
 var steps = []step{
-	{to: wire.Format8, name: "bind stored texts to their functions", definitions: func(s *plan.Schema) {
-		if s.Catalog.Naming != catalog.ByOID {
-			ddl.Recall(s)
-		}
-	}},
-	{to: wire.Format8, name: "set aside what may now be computed otherwise", definitions: func(s *plan.Schema) {
-		if !s.Catalog.Judged {
-			ddl.Distrust(s)
-		}
-	}},
+	{to: wire.Format4, name: "put all in one database and schema", fields: addNamespaces},
+	{to: wire.Format8, name: "bind stored texts to their functions", definitions: rebind},
+	{to: wire.Format8, name: "set aside what may now be computed otherwise", definitions: distrust},
 	{to: wire.Format9, name: "give the watermark two slots", files: commitlog.MigrateWatermark},
 }

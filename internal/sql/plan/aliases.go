@@ -92,7 +92,7 @@ func (u *Unit) followAlias(literal *pg.String, t types.Type) {
 	if d == nil || literal == nil || isNumbered(literal.Sval) {
 		return
 	}
-	u.recallAlias(literal, t)
+	u.rebindAlias(literal, t)
 	switch t {
 	case types.Regclass:
 		u.followRegclass(literal, u.naming == qualifying)
@@ -151,7 +151,7 @@ func (u *Unit) followRegclass(literal *pg.String, mustExist bool) {
 func (u *Unit) enumWritten(text string) (e *catalog.Enum, isArray bool) {
 	text, isArray = strings.CutSuffix(strings.TrimSpace(text), "[]")
 	names, ok := parse.SplitNames(text, '.')
-	if !ok || len(names) == 0 || len(names) == 1 && grammarNamesType(text) {
+	if !ok || len(names) == 0 || len(names) == 1 && GrammarNamesType(text) {
 		return nil, isArray
 	}
 	return u.enumNamed(names), isArray
@@ -201,4 +201,11 @@ func (u *Unit) followRegproc(literal *pg.String) {
 			literal.Sval += "(" + strings.Join(args, ",") + ")"
 		}
 	})
+}
+
+// GrammarNamesType reports whether one word is a keyword, such as integer, that means a built-in type under any search path.
+func GrammarNamesType(word string) bool {
+	cast, err := parse.Expr("NULL::" + word)
+	fail.IfTransient(err)
+	return len(cast.GetTypeCast().GetTypeName().GetNames()) > 1
 }

@@ -61,7 +61,7 @@ func (u *Unit) arguments(want []types.Type, args []*expr) []*expr {
 
 func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	name := lastName(n.Funcname)
-	u.recallCall(n, s)
+	u.rebindCall(n, s)
 	if schema, _ := u.calledIn(n); catalog.IsSystemSchema(schema) {
 		u.forgetDatabase(&n.Funcname)
 	}
@@ -170,7 +170,7 @@ func (u *Unit) withoutPlaceholders(n *pg.FuncCall) *pg.FuncCall {
 // resolve finds the function that a call means, and casts its arguments.
 func (u *Unit) resolve(n *pg.FuncCall, s *scope) *call {
 	n = u.withoutPlaceholders(n)
-	u.recallCall(n, s)
+	u.rebindCall(n, s)
 	c, argNames := u.callOf(n, s)
 	found := u.candidatesOf(n)
 	routine, positions, err := found.choose(c, argNames)

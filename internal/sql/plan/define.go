@@ -37,7 +37,7 @@ type definer struct {
 	present, next *catalog.Catalog
 	query         bool
 	// history is set for a text of an earlier release.
-	history *History
+	history History
 	// interrupt is that of the statement for which the text is compiled.
 	interrupt Interrupt
 	// A part of the tree may be compiled twice, so an edit must bear being made twice.

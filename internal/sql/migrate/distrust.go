@@ -1,4 +1,4 @@
-package ddl
+package migrate
 
 import (
 	"regexp"
@@ -46,9 +46,12 @@ var (
 
 const plainBrackets = `\[\^?(?:[^\\\[\]^]|\\[[:punct:]dD])+\]`
 
-// Distrust marks, in place, the indexes, generated columns and checks of an earlier release that this one may compute
-// otherwise. It comes after Recall, and like that gives the same result at every node.
-func Distrust(schema *plan.Schema) {
+// distrust marks, in place, the indexes, generated columns and checks of an earlier release that this one may compute
+// otherwise.
+func distrust(schema *plan.Schema) {
+	if schema.Catalog.Judged {
+		return
+	}
 	for _, t := range schema.Catalog.Tables {
 		in := schema.In(exec.Scope{Database: t.Database}, catalog.Founder)
 		computed{in, t}.distrust()
