@@ -436,6 +436,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A loop over a table could no longer grant on it, or create a table that refers to it](loop-cannot-grant.md) |
 | promise | [The index builds and temporary tables of a lost node stayed behind for good](lost-node-leaves-builds-and-temporary-tables.md) |
 | promise | [A node that was lost with a transaction open kept every store from freeing room](lost-node-pins-disk.md) |
+| promise | [A loss of power while a node started could leave its store without a manifest](marker-outlasts-its-manifest.md) |
 | promise | [A few odd statements were refused that PostgreSQL runs, or run that it refuses](mutants-differ-from-postgres.md) |
 | promise | [The dump of a table that names itself in a `regclass` default did not load](new-table-cannot-name-itself.md) |
 | promise | [A restarted node served although the only store of its site was old, if that store was damaged too](old-damaged-store-makes-site-whole.md) |

@@ -42,7 +42,12 @@ func (fs sparingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return sparedFile{f, spare}, nil
+	// Pebble syncs the folder only after it has created the marker, whose name a power loss could then keep without this one.
+	both := sparedFile{f, spare}
+	if err := syncFolderOf(fs.FS, name); err != nil {
+		return nil, errors.Join(err, both.Close())
+	}
+	return both, nil
 }
 
 func (fs sparingFS) Remove(name string) error {
