@@ -47,8 +47,6 @@ type backing interface {
 	Prefetches() bool
 	MayCount() bool
 	Snapshot() clock.Timestamp
-	// sharesKeys reports whether the keys are divided among several adjudicators.
-	sharesKeys() bool
 	// readClock returns what the commit must be stamped above, and the time of day.
 	readClock() (clock.Timestamp, int64)
 	// foresee returns the keys to prefetch: those wanted, and any that are likely to be wanted next.

@@ -22,8 +22,6 @@ type order struct {
 // WriteCounter implements Tx.
 func (a *attempt) WriteCounter(op keys.Op, key keys.Key, value []byte) error {
 	a.counted = true
-	// A rerun would keep the counter from all others while it asked another adjudicator for its new keys.
-	a.needsGateway = a.needsGateway || a.sharesKeys()
 	a.set(a.touch(key), op, a.arena.Copy(value))
 	a.writeBytes += len(key) + len(value)
 	return a.account()
@@ -72,13 +70,13 @@ func (s *session) rewindTo(at clock.Timestamp) {
 	}
 }
 
-// MayCount implements Tx.
-func (s *session) MayCount() bool { return s.oneMessage && !s.mustClaim }
+// MayCount implements Tx. With several adjudicators, a commit would keep the counter from all others while it asked for its other keys.
+func (s *session) MayCount() bool {
+	return s.oneMessage && !s.mustClaim && len(s.g.board.View.Load().Epoch.Logs) == 1
+}
 
 // Snapshot implements Tx.
 func (s *session) Snapshot() clock.Timestamp { return s.at }
-
-func (s *session) sharesKeys() bool { return len(s.g.board.View.Load().Epoch.Logs) > 1 }
 
 func (s *session) readClock() (clock.Timestamp, int64) { return s.g.readClock() }
 
@@ -99,8 +97,6 @@ func (b *accepted) MayCount() bool { return true }
 
 // Snapshot implements Tx.
 func (b *accepted) Snapshot() clock.Timestamp { return 0 }
-
-func (b *accepted) sharesKeys() bool { return false }
 
 // The adjudicator sees to it that the commit is stamped above the reading.
 func (b *accepted) readClock() (clock.Timestamp, int64) { return 0, b.source.Clock() }

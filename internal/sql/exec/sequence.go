@@ -51,6 +51,16 @@ func (s *Sequence) Next(r *Run) int64 {
 	return fail.Must(v, err)
 }
 
+// Current is currval.
+func (s *Sequence) Current(r *Run) int64 {
+	s.Require(r, catalog.Usage, catalog.Select)
+	drawn, ok := r.Env.Currval(s.ID())
+	if !ok {
+		fail.With("55000", "currval of sequence %q is not yet defined in this session", s.Name)
+	}
+	return drawn.Value
+}
+
 // Set is setval.
 func (s *Sequence) Set(r *Run, to sequence.Position) {
 	s.refuseInReadOnly(r, "setval()")

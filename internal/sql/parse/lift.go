@@ -61,8 +61,8 @@ var (
 	// beforeValue has the words that an expression may follow. After any other, as in date '2027-01-04',
 	// a literal is part of the syntax.
 	beforeValue = []string{"and", "or", "select", "when", "then", "else", "between", "limit", "offset"}
-	// beforeSyntax has the words after which brackets hold modifiers, positions or an index's expressions.
-	beforeSyntax = []string{"numeric", "decimal", "varchar", "char", "character", "varying", "timestamp", "timestamptz", "interval", "float", "on", "conflict"}
+	// beforeSyntax has the words after which brackets hold modifiers, positions, an index's expressions or a sequence's name.
+	beforeSyntax = []string{"numeric", "decimal", "varchar", "char", "character", "varying", "timestamp", "timestamptz", "interval", "float", "on", "conflict", "nextval", "currval"}
 	// afterOrder has the words that end a GROUP BY or an ORDER BY.
 	afterOrder = []string{"limit", "offset", "having", "union"}
 )

@@ -108,7 +108,7 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 // catalogCall compiles the built-in functions whose code depends on a definition. It returns nil for others.
 func (u *Unit) catalogCall(n *pg.FuncCall, s *scope) *expr {
 	name := lastName(n.Funcname)
-	if !slices.Contains([]string{"nextval", "enum_first", "enum_last", "enum_range"}, name) {
+	if !slices.Contains([]string{"nextval", "currval", "enum_first", "enum_last", "enum_range"}, name) {
 		return nil
 	}
 	found := u.candidatesOf(n)
@@ -117,6 +117,8 @@ func (u *Unit) catalogCall(n *pg.FuncCall, s *scope) *expr {
 		return nil
 	case name == "nextval":
 		return u.nextvalOfLiteral(n.Args)
+	case name == "currval":
+		return u.currvalOfLiteral(n.Args)
 	}
 	return u.enumCall(name, u.exprs(n.Args, s))
 }

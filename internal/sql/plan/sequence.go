@@ -26,11 +26,7 @@ func (u *Unit) findSequence(name *pg.RangeVar) *exec.Sequence {
 // relies on that sequence alone, where a name that is computed relies on the whole catalog. It returns
 // nil for any other argument.
 func (u *Unit) nextvalOfLiteral(args []*pg.Node) *expr {
-	if len(args) != 1 {
-		return nil
-	}
-	arg := beneathCasts(args[0], "regclass")
-	literal := arg.GetAConst().GetSval()
+	arg, literal := soleRegclass(args)
 	if literal == nil {
 		return nil
 	}
@@ -58,8 +54,40 @@ func (u *Unit) nextvalOfLiteral(args []*pg.Node) *expr {
 	})
 }
 
-func (u *Unit) nextval(s *exec.Sequence, authorize func(f *exec.Frame)) *expr {
+// soleRegclass returns the literal that is a call's only argument, beneath any casts to regclass, or nil.
+func soleRegclass(args []*pg.Node) (arg *pg.Node, literal *pg.String) {
+	if len(args) != 1 {
+		return nil, nil
+	}
+	arg = beneathCasts(args[0], "regclass")
+	return arg, arg.GetAConst().GetSval()
+}
+
+// currvalOfLiteral compiles currval of a sequence that a literal names, and returns nil for any other argument. Only a
+// gateway looks a name up as it runs, so the call would keep its transaction from being run again beside an adjudicator.
+func (u *Unit) currvalOfLiteral(args []*pg.Node) *expr {
+	arg, literal := soleRegclass(args)
+	if literal == nil || isNumbered(literal.Sval) {
+		return nil
+	}
+	s := u.findSequence(ParseRelationName(literal.Sval))
+	if s == nil {
+		return nil
+	}
+	u.qualifyRegclass(arg)
+	u.noteVolatileNative()
+	u.seesDraws, u.UsesTables = true, true
+	return compose(fmt.Sprint("currval ", s.OID), types.Int8, func(f *exec.Frame) types.Value {
+		return types.NewInt(s.Current(f.Run))
+	}).mark(builtin.Volatile)
+}
+
+func (u *Unit) noteVolatileNative() {
 	u.volatiles, u.acts, u.actingNatives = u.volatiles+1, true, u.actingNatives+1
+}
+
+func (u *Unit) nextval(s *exec.Sequence, authorize func(f *exec.Frame)) *expr {
+	u.noteVolatileNative()
 	return compose(fmt.Sprint("nextval ", s.OID), types.Int8, func(f *exec.Frame) types.Value {
 		authorize(f)
 		return types.NewInt(s.Next(f.Run))

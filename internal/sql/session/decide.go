@@ -203,11 +203,11 @@ func (s *Session) run() {
 		}
 		// Until an attempt has counted, tidewater.last_transaction() must describe the transaction before this one.
 		kind, body, _ := nextRecord(answer)
-		if s.attempts = 0; err != errUnseeded && (err != nil || !kind.repeats()) {
+		if s.attempts = 0; err != errEncodeAgain && (err != nil || !kind.repeats()) {
 			s.last, s.summed = s.txn.Last(), true
 		}
 		s.committing = s.committing || err != txn.ErrRefused
-		if s.unseeded = false; err == errUnseeded {
+		if s.unseeded = false; err == errEncodeAgain {
 			encoded, s.encoded, s.answer = s.program.encode(nil), nil, nil
 			continue
 		} else if errors.Is(err, engine.ErrLarge) {
@@ -268,9 +268,10 @@ func (s *Session) conclude(records []byte) {
 	}
 }
 
-// errUnseeded ends the first attempt at a statement that turns out to draw random numbers. Without the
-// seed every rerun would want other keys than the last, and could never have its holds.
-var errUnseeded = errors.New("the program must be encoded again, with its seed")
+// errEncodeAgain ends the first attempt at a statement that turns out to draw random numbers. Without the
+// seed every rerun would want other keys than the last, and could never have its holds. It also ends one that draws
+// from a sequence, and so is likely to be run again, if a template has turned out to be of no use.
+var errEncodeAgain = errors.New("the program must be encoded again")
 
 // rewindAttempt takes back what the last attempt did to the connection.
 func (s *Session) rewindAttempt() {
@@ -289,8 +290,8 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 	} else {
 		answer, commit, err = r.attempt(tx, &s.program, nil)
 	}
-	if s.unseeded && r.seeded && s.attempts == 1 && err == nil {
-		err = errUnseeded
+	if s.attempts == 1 && err == nil && (s.unseeded && r.seeded || s.program.unlifted && len(s.draws.counters) > 0) {
+		err = errEncodeAgain
 	}
 	r.release(&s.engine.runners)
 	s.encodePreamble()

@@ -142,7 +142,7 @@ func (s *Session) unlift(o *op, planner func(*engine.Query) (*engine.Plan, error
 	if err != nil {
 		return nil, err
 	}
-	p.statement = st
+	p.statement, s.program.unlifted = st, true
 	// Those that freeze other portals may lie between the two.
 	for i, found := p.describedBy-1, 0; found < 2 && i < len(s.program.ops); i++ {
 		if o := &s.program.ops[i]; o.answers() {

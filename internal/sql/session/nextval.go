@@ -109,19 +109,25 @@ func (r *runner) claimMore(source sequence.Source) error {
 	case drawn >= singles:
 		q.Need, q.Want = drawn, growth*drawn
 	}
+	list := needs{q}
+	if len(d.runs) == 0 { // Those that it is expected to draw from next can share the trip.
+		for _, next := range d.expected {
+			list = list.with(next.Source, next.Need)
+		}
+	}
 	governor.Pause(s.ctx)
-	return s.claim(txn.Options{Upkeep: true}, q)
+	return s.claim(txn.Options{Upkeep: true}, list...)
 }
 
-// claim adds a run for each of some claims.
+// claim adds a run for each of some claims. Only the first must get any values.
 func (s *Session) claim(opts txn.Options, list ...sequence.Claim) error {
 	blocks, asOf, err := sequence.Commit(s.ctx, s.db, opts, list...)
 	for i, b := range blocks {
-		if b.Count == 0 {
+		if b.Count > 0 {
+			s.draws.add(valueRun{source: list[i].Source, Block: b, origin: claimed, asOf: asOf})
+		} else if i == 0 {
 			err = sequence.ErrExhausted
-			continue
 		}
-		s.draws.add(valueRun{source: list[i].Source, Block: b, origin: claimed, asOf: asOf})
 	}
 	return err
 }

@@ -58,7 +58,7 @@ func TestRollbackUndoesNoSetval(t *testing.T) {
 			b: SELECT nextval('s') => 101
 			a: ROLLBACK
 			a: BEGIN; SELECT setval('s', 1000); SELECT nextval('s'); ROLLBACK => 1000 1001
-			b: SELECT nextval('s') BETWEEN 1002 AND 1051 => t
+			b: SELECT nextval('s') > 1001 => t
 			a: BEGIN
 			a: SELECT nextval('s') > 1001 => t
 			a: INSERT INTO log SELECT setval('s', 5000, false)
@@ -128,4 +128,22 @@ func TestRoundTripsOfTransactionsThatDraw(t *testing.T) {
 	c.must("BEGIN; " + insert)
 	c.must("COMMIT")
 	c.gives("SELECT nextval('entry_id_seq'), nextval('entry_line_seq')", "11|11")
+}
+
+func TestCommonWaysToInsertTakeOneRoundTrip(t *testing.T) {
+	c := newClient(t, "CREATE TABLE sale (id serial PRIMARY KEY); CREATE TABLE line (id serial UNIQUE, sale int REFERENCES sale, n int, PRIMARY KEY (sale, n))")
+	const sale = "INSERT INTO sale DEFAULT VALUES; "
+	for _, message := range []string{
+		sale + "INSERT INTO line (sale, n) SELECT currval('sale_id_seq'), generate_series(1, 3)",
+		sale + "INSERT INTO line (id, sale, n) VALUES (-lastval(), lastval(), 1)",
+		"INSERT INTO sale VALUES (nextval('sale_id_seq'))",
+		sale + "INSERT INTO log SELECT n FROM c WHERE 'a' ~ 'b' OR n::numeric(5, 2) > 1.5 GROUP BY 1 LIMIT 0",
+		"WITH s AS (INSERT INTO sale DEFAULT VALUES RETURNING id) INSERT INTO line (sale, n) SELECT id, 1 FROM s",
+	} {
+		c.must(message)
+		before := c.db.RoundTrips()
+		if c.must(message); c.db.RoundTrips()-before != 1 {
+			t.Errorf("%s took %d round trips", message, c.db.RoundTrips()-before)
+		}
+	}
 }

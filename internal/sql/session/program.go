@@ -42,6 +42,8 @@ type program struct {
 	replays bool
 	// scouts says that it is run only to learn which rows it locks, before its transaction has begun.
 	scouts bool
+	// unlifted says that a statement has taken the place of its template since the program was last encoded.
+	unlifted bool
 	// settled is the transcript's.
 	settled digest128
 	// draws is used only beside an adjudicator. A session keeps its own, which outlast a program.
@@ -202,6 +204,7 @@ func (p *program) encode(dst []byte) []byte {
 		return nil
 	}
 	id := p.ops[0].identity
+	p.unlifted = false
 	dst = append(dst, byteOf(p.commit)*programCommits|byteOf(p.replays)*programReplays|byteOf(p.endsOtherwise)*programEndsOtherwise)
 	flags := len(dst) - 1
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(p.now))

@@ -47,14 +47,7 @@ func nextval(s *exec.Sequence, f *exec.Frame) types.Value {
 	return types.NewInt(s.Next(f.Run))
 }
 
-func currval(s *exec.Sequence, f *exec.Frame) types.Value {
-	s.Require(f.Run, catalog.Usage, catalog.Select)
-	drawn, ok := f.Env.Currval(s.ID())
-	if !ok {
-		fail.With(notYetDefined, "currval of sequence %q is not yet defined in this session", s.Name)
-	}
-	return types.NewInt(drawn.Value)
-}
+func currval(s *exec.Sequence, f *exec.Frame) types.Value { return types.NewInt(s.Current(f.Run)) }
 
 func lastDrawn(s *plan.Schema, f *exec.Frame) {
 	drawn, ok := f.Env.Currval(0)
