@@ -43,10 +43,10 @@ A build computed both at every step, from the same state, and compared the cut, 
 
 | | decisions | that differed |
 | --- | --- | --- |
-| all scripts of the simulator, and 4,000 plain seeds | over 300,000 | 4 |
+| all scripts of the simulator, 4,000 plain seeds, 1,500 with lasting faults and 1,500 with an operator | 820,110 | 4 |
 | 100,000 random sets of reports on one log, most with bad disks | 100,000 | 1,668 |
 
-- In the simulator no cut, request or status differed. In those few, the new seal forgot the report of a process that had ended, while a store or a later epoch stood against the cut. The old one did so for only one kind of proof.
+- In the simulator no cut, request or status differed. In those four, the new seal forgot the report of a process that had ended, while a store or a later epoch stood against the cut. The old one did so for only one kind of proof.
   The reason holds for all: the operator is exchanging disks, and one that was taken out must not complete a cut in the moment when the witness restarts.
 - In all 1,668 the old seal cut and the new one waits. Each has bad or abandoned disks in two sites or three, and damage beyond the end. That was [a bug](bugs/empty-and-damaged-disks-hide-a-quorum.md): empty disks and damaged ones
   each had a rule, which counted the other kind as witnesses. In no case does the new seal cut where the old one waited, or elsewhere.

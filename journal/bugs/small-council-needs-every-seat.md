@@ -1,7 +1,7 @@
 # After a storm of restarts, eight good nodes wait for the ninth
 
 - **Kind:** hang
-- **State:** open
+- **State:** limit
 - **Test:** `TestEightNodesNeedNoOperatorAfterTheCouncilHasShrunk` in `internal/harness/sim`; `TestOldProposalOfASmallCouncilEndsInNoDeadEnd` shows the way out, and `TestClusterOutlastsASiteBesideTwoLostNodes` what a fix would cost
 - **Found by:** a developer, with the simulator
 
@@ -22,5 +22,8 @@ commits stopped, where they now go on. That cannot be avoided: to outlast that s
 to do without that node after a restart they must not be. So it trades a wait that an operator ends with one command for one in which most
 of the council is gone. It also cost two hand-offs when home lost two nodes, and did nothing for the test's case, in which four nodes are
 down and no commit is possible without a small quorum.
+
+No seal can help, for the same reason. Take a second history, in which another site is lost after the two nodes, and the last node commits with the third site, as is promised.
+The power fails, the third site is put back from a snapshot, and all but the last node return. The eight have the same disks in both histories, and to go on would lose commits in this one.
 
 **Cost.** None.
