@@ -146,7 +146,7 @@ func leaveNames(s *assault) {
 	s.repeat(nobody, 2, "SELECT count(*) FROM generate_series(1, 50000) g, tidewater.outcome(repeat('x', 960) || g || gen_random_uuid())")
 	s.sessions(s.targets, nobody, 16, func(c *pgconn.PgConn) error {
 		// This is about the cheapest statement that takes a name, as a ping does not.
-		return send(c, "SET tidewater.next_name = '"+name()+"'", "SELECT pg_sleep(0)")
+		return send(c, "SET tidewater.next_name = '"+name()+"'", "SELECT abs(1)")
 	})
 }
 

@@ -91,7 +91,7 @@ func TestNameGoesToRealWork(t *testing.T) {
 	}
 	commit := []string{
 		lookup + "; INSERT INTO t DEFAULT VALUES", "SELECT FROM pg_type, t", "SELECT touch() FROM pg_type LIMIT 1", "SELECT touch()", "SELECT FROM t",
-		"SELECT (SELECT count(*) FROM t)", "SELECT 1 UNION SELECT 1 FROM t", "SELECT FROM pg_mine", "SELECT pg_sleep(0)", "DELETE FROM t WHERE false",
+		"SELECT (SELECT count(*) FROM t)", "SELECT 1 UNION SELECT 1 FROM t", "SELECT FROM pg_mine", "SELECT pg_sleep(0)", "SELECT abs(1)", "DELETE FROM t WHERE false",
 		"BEGIN READ ONLY|SELECT 1|SELECT FROM t|COMMIT", "BEGIN|SELECT 1|INSERT INTO t DEFAULT VALUES|COMMIT", "SELECT 1; INSERT INTO t DEFAULT VALUES",
 		"PREPARE ping (text) AS SELECT $1|EXECUTE ping(touch()::text)", "BEGIN|ROLLBACK AND CHAIN|SELECT FROM t|COMMIT",
 		"RESET tidewater.next_name|BEGIN|SELECT 1|SET tidewater.next_name = 'a'|SELECT touch()|COMMIT",
