@@ -102,8 +102,14 @@ func (c *conn) kill() {
 	}
 }
 
+// close keeps c.reading for good, since the socket's file number may go to another client.
+func (c *conn) close() {
+	c.reading.Lock()
+	c.socket.Close()
+}
+
 func (c *conn) serve() {
-	defer c.socket.Close()
+	defer c.close()
 	defer func() {
 		if r := recover(); r != nil {
 			c.server.opts.Logger.Error("a connection met a bug, and was closed", "panic", r, "stack", string(debug.Stack()))

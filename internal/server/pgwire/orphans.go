@@ -23,9 +23,15 @@ func (s *Server) stopOrphans(done <-chan struct{}) {
 		case <-ticker.C:
 		}
 		for _, c := range s.slowConns() {
-			if nowait.HungUp(c.socket) && !c.saidGoodbye() {
-				c.kill()
+			if !nowait.HungUp(c.socket) {
+				continue
 			}
+			// To read TLS may be to write, which this client can hold up.
+			s.handlers.Go(func() {
+				if !c.saidGoodbye() {
+					c.kill()
+				}
+			})
 		}
 	}
 }
@@ -51,10 +57,10 @@ var terminate = []byte{msgTerminate, 0, 0, 0, 4}
 // before runs to its end, as in PostgreSQL. That costs no more than if it had stayed, and its connection still counts.
 func (c *conn) saidGoodbye() bool {
 	if !c.reading.TryLock() {
-		return true // Its statement has just ended, so there is none to stop.
+		return true // Its statement has just ended, or an earlier call will decide.
 	}
 	defer c.reading.Unlock()
-	rest, _ := io.ReadAll(io.LimitReader(c.stream, int64(largeBuffer-len(c.readAhead)))) // It cannot block, and fill will meet any error again.
+	rest, _ := io.ReadAll(io.LimitReader(c.stream, int64(largeBuffer-len(c.readAhead)))) // No input is awaited, and fill will meet any error again.
 	if len(rest) > 0 {
 		c.readAhead = append(c.readAhead, rest...)
 		c.readTerminate = bytes.HasSuffix(c.readAhead, terminate)
