@@ -74,4 +74,5 @@ Start with the first three.
 | [load-generator](load-generator.md) | How is a load sent and audited without bending its figures? |
 | [loads](loads.md) | How do other applications run beside Ferrolink, and what is a pause? |
 | [hedging](hedging.md) | How are a lost node's own clients answered, and how is a fault measured? |
+| [upgrades](upgrades.md) | How does a format change while the cluster runs, with a way back? |
 | [operations](operations.md) | What do restarts, backups and metrics cost? |

@@ -27,6 +27,9 @@ const (
 	maxScanned    = 4096
 )
 
+// programFormat is the one in which programs last changed their layout or meaning. One of another goes back to its gateway.
+const programFormat = wire.Format9
+
 // The steps that a rerun is charged beside those that SQL counts: for a row that it gets, for a page and
 // each row in it, and for its program's bytes.
 const stepsPerGet, stepsPerPage, stepsPerScanned, bytesPerStep = 2, 16, 1, 64
@@ -62,6 +65,10 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 	run := func(program []byte) ([]byte, error) {
 		var name string
 		c := wire.Decoder(program[min(clientBytes, len(program)):])
+		var format wire.Format
+		if wire.Int(&c, &format); format != programFormat {
+			return nil, errNotHere
+		}
 		var mayStore int64
 		limited := len(program) > 0 && program[0]&storesLittle != 0
 		if limited {
@@ -126,7 +133,7 @@ func endingOf(err error) (_ adjudicator.Ending, prepare func()) {
 	return adjudicator.NeedsGateway, nil
 }
 
-// appendProgram appends what a Runner needs: the client, any limit on what it stores, the transaction's name, and then SQL's own program.
+// appendProgram appends what a Runner needs: the client, the format, any limit on what it stores, the transaction's name, and then SQL's own program.
 func (s *session) appendProgram(buf, program []byte) []byte {
 	header := s.client()
 	if s.opts.OnlyIfFar {
@@ -137,7 +144,7 @@ func (s *session) appendProgram(buf, program []byte) []byte {
 		header |= storesLittle
 	}
 	c := wire.Encoder(binary.LittleEndian.AppendUint16(buf, header))
-	if limited {
+	if wire.Int(&c, new(programFormat)); limited {
 		wire.Int(&c, &mayStore)
 	}
 	wire.String(&c, &s.opts.Name)

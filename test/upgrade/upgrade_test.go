@@ -45,9 +45,6 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 // newLab returns a lab of three nodes, which have yet to be started.
 func newLab(t *testing.T) *lab.Lab {
-	if testing.Short() {
-		t.Skip("it starts a cluster")
-	}
 	o := labtest.Options(1)
 	o.RTT = []float64{4, 6, 8}
 	return labtest.Prepare(t, o)

@@ -60,6 +60,7 @@ func (s *stage) keepAskingToFinalize(at *machine, length time.Duration) {
 }
 
 func TestFormatRisesOnlyOnAnOperatorsWord(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.roll(nextRelease, s.machines...)
 		s.runFor(10 * time.Second)
@@ -75,6 +76,7 @@ func TestFormatRisesOnlyOnAnOperatorsWord(t *testing.T) {
 }
 
 func TestFormatWaitsForEveryMember(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.roll(nextRelease, s.east, s.central)
 		s.keepAskingToFinalize(s.east, 5*time.Second)
@@ -95,6 +97,7 @@ func TestFormatWaitsForEveryMember(t *testing.T) {
 
 // The others still go by the last ping of west's new release when they decide.
 func TestNodeThatGoesBackTooLateStaysOut(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.roll(nextRelease, s.machines...)
 		s.runFor(5 * time.Second)

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 )
 
 // Change is what an UPDATE does to a column.
@@ -26,7 +27,10 @@ const (
 	increasedNumeric
 )
 
-// A recipe has a byte for each field up to the last that is not Kept: its Kind, and above that its Change.
+// recipeFormat is the one in which recipes last changed. It is their first byte.
+const recipeFormat = byte(wire.Format9)
+
+// After that a recipe has a byte for each field up to the last that is not Kept: its Kind, and above that its Change.
 // Increased integers have their width in bytes instead.
 const (
 	changeShift = 5
@@ -52,13 +56,17 @@ func (c *RowCodec) Recipe(changes []Change) []byte {
 			last = i
 		}
 	}
-	return slices.Clip(recipe[:last+1])
+	return slices.Concat([]byte{recipeFormat}, recipe[:last+1])
 }
 
 // Amend appends the value that an UPDATE makes of is, given that it made wrote of was, and returns
 // the parts that it changes. It reports false where only running the statement can tell: for a NULL, an
-// overflow, or a row that lacks columns.
+// overflow, a row that lacks columns, or a recipe of another format.
 func Amend(dst, recipe, was, wrote, is []byte) ([]byte, keys.Parts, bool) {
+	if len(recipe) == 0 || recipe[0] != recipeFormat {
+		return nil, keys.Whole, false
+	}
+	recipe = recipe[1:]
 	old, made, now := newFieldReader(was), newFieldReader(wrote), newFieldReader(is)
 	if old.count != made.count || now.count != made.count || len(recipe) > made.count {
 		return nil, keys.Whole, false

@@ -60,6 +60,9 @@ func Up(t testing.TB, o lab.Options) *lab.Lab {
 // Prepare is Up, but leaves it to the test to start the nodes.
 func Prepare(t testing.TB, o lab.Options) *lab.Lab {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("it starts a cluster")
+	}
 	l, err := lab.Prepare(t.TempDir(), o)
 	if err != nil {
 		t.Fatal(err)
