@@ -140,6 +140,8 @@ func useObjects(t *testing.T, l *lab.Lab, release string) {
 	c.expect("ERROR 23505", "INSERT INTO seats VALUES (3, 3, NULL)")
 	c.expect("ERROR 22P02", "INSERT INTO depot.more_types (m) VALUES ('angry')")
 
+	c.expect("", "SELECT pg_advisory_lock(7)") // Its holder was killed.
+	c.expect("t", "SELECT pg_advisory_unlock(7)")
 	c.expect("1\n3", `SELECT id FROM words WHERE (word ~ '^\w+$') = true ORDER BY id`)
 	setAside := "words_plain"
 	if release == "099e3b7" {

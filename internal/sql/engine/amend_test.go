@@ -204,3 +204,16 @@ func TestRowThatLacksAColumnIsNotAmended(t *testing.T) {
 		t.Errorf("it was amended, or failed with %v", err)
 	}
 }
+
+func TestRecipeOfAnotherFormatIsNotFollowed(t *testing.T) {
+	w, err := newDatabase(t, amendSchema).watch("UPDATE t SET n = n + 1 WHERE id = 1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for later, want := range []bool{true, false} {
+		recipe := append([]byte{w.recipe[0] + byte(later)}, w.recipe[1:]...)
+		if _, _, ok := types.Amend(nil, recipe, w.was, w.wrote, w.was); ok != want {
+			t.Errorf("with a recipe of format %d, amended is %v", recipe[0], ok)
+		}
+	}
+}

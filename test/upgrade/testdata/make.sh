@@ -33,6 +33,9 @@ sql 2 -f late-tables.sql >/dev/null
 if [ -z "${BACKUP_ONLY:-}" ]; then
   for node in 1 2 3; do sql $node -f late-objects.sql; done
   record history
+  # This session is still open when the nodes are killed.
+  sql 3 -c "CREATE TEMP TABLE scratch AS SELECT 1; SELECT pg_advisory_lock(7); NOTIFY news, 'old'" -c "\! touch $lab/held" -c "SELECT pg_sleep(60)" >/dev/null 2>&1 &
+  until [ -e "$lab/held" ]; do sleep 0.1; done
 fi
 for kind in $kinds; do record "$kind"; done
 "$later" backup "$out/backup" --url "$(url http 1)"

@@ -1,0 +1,29 @@
+package commitlog
+
+import (
+	"testing"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/base/wire/wiretest"
+)
+
+func TestGoldenRecords(t *testing.T) {
+	owner := cluster.Owner{Cluster: 1, Generation: 2, Node: "a"}
+	wiretest.Golden(t, "header", wire.Format4, func(f wire.Format) wire.Value {
+		return &segmentHeader{version: f, name: Name{3, 4}, first: 5, after: 6, durable: 7, owner: owner}
+	})
+	wiretest.Golden(t, "mark", markedSince, func(f wire.Format) wire.Value { return &mark{version: f, before: point{1, 2}, last: point{3, 4}} })
+	wiretest.Golden(t, "boots", wire.Format6, wiretest.Always(&boots{1, 2}))
+	votes := watermark{epoch: 1, closed: []clock.Timestamp{2, 3}, cluster: 4, generation: 5}
+	wiretest.Golden(t, "votes", wire.Format8, wiretest.Always(&votes))
+	wiretest.Golden(t, "slot", wire.Format9, func(f wire.Format) wire.Value { return &slot{version: f, sequence: 6, watermark: votes} })
+	wiretest.Golden(t, "secured", wire.Format9, func(f wire.Format) wire.Value { return &secured{format: f, through: 3, owner: owner} })
+	key := keys.Append(nil, keys.FirstUserTable, []byte("key"))
+	wiretest.Golden(t, "commit", wire.Format4, wiretest.Always(&Commit{
+		Timestamp: 9, Start: 1, Origin: 2, Request: 3, Reruns: 4, Amended: true, Answer: []byte("answer"), Wrote: true,
+		Writes: []keys.Write{{Op: keys.Insert, Key: key, Value: []byte("new")}, {Op: keys.Update, Key: key, Value: []byte{}, Changed: keys.Part(2)}, {Op: keys.Delete, Key: key}},
+	}))
+}
