@@ -57,6 +57,14 @@ var bugs = []bug{
 		{"sql/advisory/lock.go", "if slices.ContainsFunc(q.held, e.excludes) {", "if len(q.held) > 1 {"},
 	}, "--faults none"},
 
+	{name: "format-rises-without-a-member", edits: []edit{
+		{"control/upgrade.go", "!peer.Alive || !peer.Status.Formats.Has(format)", "peer.Alive && !peer.Status.Formats.Has(format)"},
+	}},
+	{name: "epoch-of-a-later-format-is-entered", edits: []edit{
+		{"control/upgrade.go", "return err == nil", "return true"},
+		{"transport/message.go", "if !board.Formats.Has(e.Format) {", "if false {"},
+	}},
+
 	// These take out the rest of the design's rules.
 	{name: "R1-check-from-the-new-start", edits: []edit{
 		{"adjudicator/rerun.go", "true, row.Value, at, at", "true, row.Value, t.last, t.last"},
