@@ -151,6 +151,9 @@ var bugs = []bug{
 		{"storage/store/writer.go", "int64(running), row.Key", "int64(row.Version), row.Key"},
 		{"storage/store/writer.go", "int64(running-life))", "int64(frontier.Add(-life)))"},
 	}},
+	{name: "history-goes-by-the-own-file", edits: []edit{
+		{"storage/commitlog/trim.go", "max(l.retention.Age, agreed.HistoryAge)", "l.retention.Age"},
+	}},
 	{name: "settings-of-an-absent-node-are-forgotten", edits: []edit{
 		{"base/cluster/settings.go", "settings := v.Epoch.Agreement.Safest()", "var settings Settings"},
 	}},

@@ -133,13 +133,10 @@ func TestLongestHistoryIsKeptAtEverySite(t *testing.T) {
 	script(t, func(s *stage) {
 		s.restartWith(s.west, func(file *config.Cluster) { file.HistoryAge = time.Second })
 		before := s.west.logFiles()
-		for range 100 {
-			s.commit(s.central, credit(1))
-		}
 		s.work(time.Minute)
 		after := s.west.logFiles()
 		for _, file := range before {
 			s.expect(slices.Contains(after, file), "west keeps every file of its logs")
 		}
-	}, func(s *shape) { s.settings.HistoryAge = time.Hour })
+	}, smallFiles, func(s *shape) { s.settings.HistoryAge, s.tick = time.Hour, 20*ms })
 }
