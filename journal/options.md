@@ -34,3 +34,18 @@ The test cannot see a field that one statement reads and another does not, nor a
 `CREATE EXTENSION pgcrypto` succeeded, and `crypt` then did not exist. To refuse the extension would have stopped every framework that installs it for `gen_random_uuid`.
 So it has all of PostgreSQL's functions, and the rare ones raise 0A000. Go's `bcrypt` takes no given salt and cannot be cancelled, and its `openpgp` is frozen, so those two
 formats are written out over Go's ciphers. Each database decrypts what the other encrypts. An extension that is already installed gains nothing unasked, since a user may have made a function of the same name.
+
+## Collations
+
+The only collations that were ever accepted all order by bytes, as the default does. They differ in one thing: under `"C"` only ASCII has letters.
+
+| option | against it |
+| --- | --- |
+| refuse `"C"` | it is the one collation that schemas often name, for the order that Tidewater has anyway |
+| refuse only the calls that would differ | it needs all the same tracking, and fails on data, long after the migration passed |
+| all of ICU, by sort keys | some 1,500 lines, and no wrong answer is at stake, since those collations are refused |
+| **track the collation of each expression, and give five kinds of function an ASCII form** | a column's name for it is stored |
+
+The collation is derived in one place, from the syntax tree, and so survives casts and folded constants without each of those knowing of it. Format 8 computed index entries
+for `lower(s COLLATE "C")` by Unicode. Read in the new way, such an index would lose track of its rows, so a migration rewrites those clauses to `"default"`.
+A wrong guess was that every function takes its arguments' collation. One written as `RETURN` does not, as the comparison with PostgreSQL showed.

@@ -94,6 +94,7 @@ func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 	}
 	spend(parseStep * len(pattern))
 	pattern, flags = strings.Clone(pattern), strings.Clone(flags)
+	written, ascii := strings.CutPrefix(pattern, asciiMark)
 	prefix := "(?s)"
 	for _, flag := range flags {
 		switch {
@@ -105,12 +106,12 @@ func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 			return nil, pgerr.New(codeBadParameter, "invalid regular expression option: %q", string(flag))
 		}
 	}
-	for _, match := range unusualSyntax.FindAllStringSubmatch(pattern, -1) {
+	for _, match := range unusualSyntax.FindAllStringSubmatch(written, -1) {
 		if match[1] != "" {
 			return nil, pgerr.New(pgerr.NotSupported, "%s in a regular expression is not supported", match[1])
 		}
 	}
-	whole, further, err := spellOut(pattern, prefix == "(?is)" || strings.HasPrefix(pattern, "(?i)"), spend)
+	whole, further, err := spellOut(written, prefix == "(?is)" || strings.HasPrefix(written, "(?i)"), ascii, spend)
 	if err != nil {
 		return nil, err
 	}

@@ -38,7 +38,8 @@ const (
 )
 
 // spellOut returns a pattern in Go's syntax. further is the same for the rest of a text, where ^ does not match.
-func spellOut(pattern string, fold bool, spend func(int)) (whole, further string, err error) {
+// With ascii, no other character is a letter or has a case.
+func spellOut(pattern string, fold, ascii bool, spend func(int)) (whole, further string, err error) {
 	var all, rest strings.Builder
 	done, folded, tokens := 0, 0, patternToken
 	if fold {
@@ -54,11 +55,11 @@ func spellOut(pattern string, fold bool, spend func(int)) (whole, further string
 			spend(foldStep * width)
 		}
 		if token[0] == '[' {
-			token = spellBrackets(token, fold)
+			token = spellBrackets(token, fold, ascii)
 		} else if escapedClasses[token] != "" {
-			token = spellBrackets("["+token+"]", fold)
-		} else if r := characterOf(token); fold && foldsFurther(r) {
-			token = "(?-i:[" + string(appendCases(nil, r, r)) + "])"
+			token = spellBrackets("["+token+"]", fold, ascii)
+		} else if r := characterOf(token); fold && (foldsFurther(r) || ascii && r > unicode.MaxASCII) {
+			token = "(?-i:[" + string(caseAdder(ascii)(nil, r, r)) + "])"
 		} else {
 			token = spellEscape(token)
 		}
@@ -106,6 +107,19 @@ func foldsFurther(r rune) bool {
 	return unicode.SimpleFold(other) != r || other != unicode.ToLower(r)+unicode.ToUpper(r)-r
 }
 
+// caseAdder returns appendCases, or its like for the letters of ASCII alone.
+func caseAdder(ascii bool) func(out []byte, low, high rune) []byte {
+	if !ascii {
+		return appendCases
+	}
+	return func(out []byte, low, high rune) []byte {
+		if low <= unicode.MaxASCII {
+			out = appendCases(out, low, min(high, unicode.MaxASCII))
+		}
+		return appendRange(out, low, high)
+	}
+}
+
 // appendCases is appendRange that adds the upper and the lower case of each character.
 func appendCases(out []byte, low, high rune) []byte {
 	out = appendRange(out, low, high)
@@ -139,7 +153,7 @@ func spellEscape(token string) string {
 var escapedClasses = map[string]string{`\w`: "[:word:]", `\W`: "[:^word:]", `\s`: "[:space:]", `\S`: "[:^space:]"}
 
 // spellBrackets spells out a bracket expression that has a class, or whose case is ignored. A mistake in it is left for Go to find.
-func spellBrackets(token string, fold bool) string {
+func spellBrackets(token string, fold, ascii bool) string {
 	var classes strings.Builder
 	spelled := map[string]bool{}
 	token = bracketToken.ReplaceAllStringFunc(token, func(part string) string {
@@ -155,7 +169,7 @@ func spellBrackets(token string, fold bool) string {
 		}
 		if !spelled[name] {
 			spelled[name] = true
-			classes.WriteString(members())
+			classes.WriteString(members(ascii))
 		}
 		return `\P{Any}` // which has no member
 	})
@@ -166,7 +180,7 @@ func spellBrackets(token string, fold bool) string {
 	members, negated := strings.CutPrefix(token[1:], "^")
 	add := appendRange
 	if fold {
-		add = appendCases
+		add = caseAdder(ascii)
 	}
 	if strings.HasPrefix(members, "^") {
 		members = `\` + members
@@ -213,11 +227,11 @@ func appendRange(out []byte, low, high rune) []byte {
 }
 
 // classMembers has the classes that differ from Go's, as the locale C.UTF-8 defines them.
-var classMembers = map[string]func() string{
+var classMembers = map[string]func(ascii bool) string{
 	"[:alpha:]": members(isAlpha),
 	"[:alnum:]": members(isAlnum),
-	"[:word:]":  members(func(r rune) bool { return isAlnum(r) || r == '_' }),
-	"[:^word:]": members(func(r rune) bool { return !isAlnum(r) && r != '_' }),
+	"[:word:]":  members(isWord),
+	"[:^word:]": nonmembers(isWord),
 	"[:upper:]": members(func(r rune) bool {
 		return unicode.ToLower(r) != r || unicode.In(r, unicode.Lu, unicode.Other_Uppercase)
 	}),
@@ -225,7 +239,7 @@ var classMembers = map[string]func() string{
 		return unicode.ToUpper(r) != r || unicode.In(r, unicode.Ll, unicode.Other_Lowercase)
 	}),
 	"[:space:]":  members(isSpace),
-	"[:^space:]": members(func(r rune) bool { return !isSpace(r) }),
+	"[:^space:]": nonmembers(isSpace),
 	"[:cntrl:]":  members(unicode.IsControl),
 	"[:print:]":  members(isPrint),
 	"[:graph:]":  members(func(r rune) bool { return isPrint(r) && !isSpace(r) }),
@@ -239,6 +253,8 @@ func isAlpha(r rune) bool {
 
 func isAlnum(r rune) bool { return isAlpha(r) || unicode.IsDigit(r) }
 
+func isWord(r rune) bool { return isAlnum(r) || r == '_' }
+
 // A space that does not break is no space.
 func isSpace(r rune) bool {
 	return unicode.IsSpace(r) && !strings.ContainsRune("\u0085\u00a0\u2007\u202f", r)
@@ -246,8 +262,19 @@ func isSpace(r rune) bool {
 
 func isPrint(r rune) bool { return unicode.IsGraphic(r) || unicode.In(r, unicode.Cf, unicode.Co) }
 
-// members returns a function that gives the characters which pass a test, as they stand in brackets.
-func members(has func(rune) bool) func() string {
+// members returns a function that gives the characters which pass a test, as they stand in brackets. nonmembers gives the rest.
+func members(has func(rune) bool) func(ascii bool) string    { return classOf(has, true) }
+func nonmembers(has func(rune) bool) func(ascii bool) string { return classOf(has, false) }
+
+func classOf(has func(rune) bool, wanted bool) func(ascii bool) string {
+	forms := map[bool]func() string{
+		false: ranges(func(r rune) bool { return has(r) == wanted }),
+		true:  ranges(func(r rune) bool { return (r <= unicode.MaxASCII && has(r)) == wanted }),
+	}
+	return func(ascii bool) string { return forms[ascii]() }
+}
+
+func ranges(has func(rune) bool) func() string {
 	return sync.OnceValue(func() string {
 		var out []byte
 		for low := rune(0); low <= unicode.MaxRune; low++ {

@@ -127,10 +127,11 @@ const (
 
 // Column is a column of a table.
 type Column struct {
-	Name    string
-	Type    types.Type
-	NotNull bool   `json:",omitempty"`
-	Default string `json:",omitempty"`
+	Name      string
+	Type      types.Type
+	Collation Collation `json:",omitempty"`
+	NotNull   bool      `json:",omitempty"`
+	Default   string    `json:",omitempty"`
 	// A column has at most one of a Default, an Identity and an expression by which it is Generated.
 	Identity  Identity `json:",omitempty"`
 	Generated string   `json:",omitempty"`

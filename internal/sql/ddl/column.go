@@ -266,10 +266,10 @@ func (c *Change) retypeColumns(t *catalog.Table, cmds []*pg.AlterTableCmd) {
 
 // retypeColumn rewrites no row if the new type merely has more room than the old.
 func (c *Change) retypeColumn(old, t *catalog.Table, i int, def *pg.ColumnDef, work *rowWork) {
-	plan.CheckCollation(def.CollClause.GetCollname())
 	c.requireNothingDeferred(t, "ALTER TABLE")
 	column, to := &t.Columns[i], c.typeOf(def.TypeName)
-	onlyRepairs := column.Stale && to == column.Type
+	collation := plan.CollationNamed(def.CollClause.GetCollname(), to)
+	onlyRepairs := column.Stale && to == column.Type && collation == column.Collation
 	if dependents := c.dependentsOf(old, i); dependents != nil && !onlyRepairs {
 		fail.Unsupported("altering the type of a column on which %s depends", dependents[0].name)
 	}
@@ -287,9 +287,11 @@ func (c *Change) retypeColumn(old, t *catalog.Table, i int, def *pg.ColumnDef, w
 	}
 	if !column.Type.Is(to) {
 		c.keepDefault(column)
+	}
+	if !column.Type.Is(to) || collation != column.Collation {
 		c.noteExpressions(old, i, work)
 	}
-	c.followColumns(t.Object(), func() { column.Type = to })
+	c.followColumns(t.Object(), func() { column.Type, column.Collation = to, collation })
 	requireStorable(*column)
 	if slices.Contains(t.Key, i) {
 		requireOrdered(column.Type)

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -46,13 +47,25 @@ func (c *Change) createDatabase(n *pg.CreatedbStmt) string {
 	c.claimDatabase(n.Dbname)
 	d := catalog.NewDatabase(c.Catalog.NewOID(), n.Dbname, c.run.User)
 	requireDistinct(n.Options)
+	var copied *catalog.Database
+	values := map[string]string{}
 	for _, option := range n.Options {
 		def := option.GetDefElem()
+		values[def.Defname] = def.Arg.GetString_().GetSval()
 		if template := def.Arg.GetString_().GetSval(); def.Defname != "template" {
 			c.applyDatabaseOption(d, def)
 		} else if def.Arg != nil && !isTemplate(template) {
-			c.copyDatabase(c.ownDatabase(template), d)
+			copied = c.ownDatabase(template)
 		}
+	}
+	ctype := cmp.Or(values["lc_ctype"], values["locale"])
+	d.ASCII = strings.EqualFold(ctype, "C") || strings.EqualFold(ctype, "POSIX")
+	if copied != nil {
+		if ctype != "" && d.ASCII != copied.ASCII { // Its indexes would not fit.
+			fail.With(invalidValue, "new LC_CTYPE (%s) is incompatible with the LC_CTYPE of the template database (%s)", ctype, copied.CharacterType())
+		}
+		d.ASCII = copied.ASCII
+		c.copyDatabase(copied, d)
 	}
 	c.Catalog.Databases = append(c.Catalog.Databases, d)
 	c.refillCopy(d)
@@ -131,8 +144,8 @@ func (c *Change) renameDatabase(n *pg.RenameStmt) string {
 func (c *Change) alterDatabase(n *pg.AlterDatabaseStmt) string {
 	d := c.ownDatabase(n.Dbname)
 	for _, option := range n.Options {
-		if option.GetDefElem().Defname == "owner" {
-			fail.With(parse.SyntaxError, `option "owner" not recognized`)
+		if name := option.GetDefElem().Defname; !slices.Contains([]string{"tablespace", "connection_limit", "is_template", "allow_connections"}, name) {
+			fail.With(parse.SyntaxError, "option %q not recognized", name)
 		}
 		c.applyDatabaseOption(d, option.GetDefElem())
 	}

@@ -94,7 +94,7 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 			columns[i].Name = parse.Names(n.Into.ColNames)[i]
 		}
 		c.requireUsage(columns[i].Type)
-		appendColumn(t, catalog.Column{Name: columns[i].Name, Type: columns[i].Type})
+		appendColumn(t, catalog.Column{Name: columns[i].Name, Type: columns[i].Type, Collation: columns[i].Collation})
 	}
 	if t == nil || n.Into.SkipData {
 		return "CREATE TABLE AS"
@@ -126,13 +126,12 @@ func appendColumn(t *catalog.Table, column catalog.Column) {
 // addColumn returns those of the column's constraints that must wait until the table has all its columns.
 // So must its default, which is left to addDefault.
 func (c *Change) addColumn(t *catalog.Table, def *pg.ColumnDef) (constraints []*pg.Constraint) {
-	plan.CheckCollation(def.CollClause.GetCollname())
 	checkColumnStorage(def)
 	typ, serial := serialType(def.TypeName)
 	if !serial {
 		typ = c.typeOf(def.TypeName)
 	}
-	appendColumn(t, catalog.Column{Name: def.Colname, Type: typ, NotNull: serial})
+	appendColumn(t, catalog.Column{Name: def.Colname, Type: typ, Collation: plan.CollationNamed(def.CollClause.GetCollname(), typ), NotNull: serial})
 	i := len(t.Columns) - 1
 	column, nullable, sources := &t.Columns[i], false, 0
 	if serial {
@@ -315,7 +314,6 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 	var names []string
 	for param := range paced(c, n.IndexParams) {
 		elem := param.GetIndexElem()
-		plan.CheckCollation(elem.Collation)
 		column := catalog.IndexColumn{Expr: c.bindInIndex(t, elem.Expr), Order: plan.OrderOf(elem.Ordering, elem.NullsOrdering)}
 		name := elem.Name
 		if elem.Expr == nil {
@@ -326,8 +324,10 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 			parts := parse.Names(elem.Expr.GetFuncCall().Funcname)
 			name = parts[len(parts)-1]
 		}
-		if len(elem.Opclass) > 0 {
-			column.Class = operatorClassOf(elem, plan.NewUnit(c.before).IndexType(exec.NewTable(t), &catalog.Index{Columns: []catalog.IndexColumn{column}}, 0))
+		if len(elem.Opclass)+len(elem.Collation) > 0 {
+			indexed := plan.NewUnit(c.before).IndexType(exec.NewTable(t), &catalog.Index{Columns: []catalog.IndexColumn{column}}, 0)
+			plan.CollationNamed(elem.Collation, indexed) // All order alike.
+			column.Class = operatorClassOf(elem, indexed)
 		}
 		index.Columns, names = append(index.Columns, column), append(names, name)
 	}

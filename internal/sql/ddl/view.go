@@ -51,7 +51,9 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 		fail.With(wrongKind, "%q is not a view", v.Name)
 	}
 	c.requireOwner(o.Kind, o.Name, old.Owner)
-	same := func(a, b catalog.Column) bool { return a.Name == b.Name && a.Type == b.Type }
+	same := func(a, b catalog.Column) bool {
+		return a.Name == b.Name && a.Type == b.Type && a.Collation == b.Collation
+	}
 	if len(v.Columns) < len(old.Columns) || !slices.EqualFunc(old.Columns, v.Columns[:len(old.Columns)], same) {
 		fail.With(invalidTableDefinition, "cannot drop, rename or change the data type of a view's columns")
 	}

@@ -40,5 +40,6 @@ var steps = []step{
 	{to: wire.Format4, name: "put all in one database and schema", fields: addNamespaces},
 	{to: wire.Format8, name: "bind stored texts to their functions", definitions: rebind},
 	{to: wire.Format8, name: "set aside what may now be computed otherwise", definitions: distrust},
+	{to: wire.Format9, name: "keep the default collation in tables' expressions", definitions: keepDefaultCollation},
 	{to: wire.Format9, name: "give the watermark two slots", files: commitlog.MigrateWatermark},
 }

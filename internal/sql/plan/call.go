@@ -19,10 +19,11 @@ import (
 
 // call is a function resolved for its arguments: either one of package builtin, or a routine.
 type call struct {
-	name    string
-	args    []*expr
-	builtin *builtin.Func
-	routine *Routine
+	collation collated
+	name      string
+	args      []*expr
+	builtin   *builtin.Func
+	routine   *Routine
 }
 
 func (c *call) returnsSet() bool {
@@ -43,9 +44,9 @@ func (c *call) returnsRow() bool {
 // op tells the function from any other that takes the same types.
 func (c *call) op() string {
 	if c.routine == nil {
-		return c.name
+		return c.builtin.Name
 	}
-	return fmt.Sprintf("call %q.%q %d", c.routine.Def.Schema, c.name, c.routine.Def.OID)
+	return fmt.Sprintf("call %q.%q %d %s", c.routine.Def.Schema, c.name, c.routine.Def.OID, c.routine.collation)
 }
 
 func (u *Unit) arguments(want []types.Type, args []*expr) []*expr {
@@ -174,6 +175,7 @@ func (u *Unit) resolve(n *pg.FuncCall, s *scope) *call {
 	n = u.withoutPlaceholders(n)
 	u.rebindCall(n, s)
 	c, argNames := u.callOf(n, s)
+	c.collation = commonCollation(c.args...)
 	found := u.candidatesOf(n)
 	routine, positions, err := found.choose(c, argNames)
 	if err != nil {
@@ -191,7 +193,7 @@ func (u *Unit) resolve(n *pg.FuncCall, s *scope) *call {
 			u.qualifyRegclass(n.Args[i])
 		}
 	}
-	c.routine, c.args = routine, u.routineArguments(routine, positions, c.args)
+	c.routine, c.args = routine.under(c.collation.name), u.routineArguments(routine, positions, c.args)
 	return c
 }
 
@@ -207,7 +209,7 @@ func (u *Unit) resolveBuiltin(n *pg.FuncCall, c *call, argNames []string) *call 
 	if err != nil {
 		u.raiseAt(n.Location, err)
 	}
-	c.builtin, c.args = fn, u.arguments(fn.Args, args)
+	c.builtin, c.args = u.inCollation(fn, c.collation), u.arguments(fn.Args, args)
 	return c
 }
 
@@ -348,13 +350,16 @@ func (u *Unit) callRows(c *call) *query {
 	}
 	if c.routine != nil {
 		u.routineRows(c, q)
+		if len(q.columns) == 1 {
+			q.columns[0].Collation = c.collation.name
+		}
 		return q
 	}
 	for _, field := range c.builtin.Fields {
 		q.columns = append(q.columns, Column{Name: field.Name, Type: field.Type})
 	}
 	if q.columns == nil {
-		q.columns = []Column{{Type: c.builtin.Result}}
+		q.columns = []Column{{Type: c.builtin.Result, Collation: c.collation.name}}
 	}
 	width := len(q.columns)
 	q.first = u.NewSlots(width)

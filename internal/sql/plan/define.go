@@ -212,7 +212,7 @@ func (s *Schema) DefineView(env builtin.Env, query *pg.Node, interrupt Interrupt
 	}
 	v := &catalog.View{Query: text, Uses: d.uses}
 	for _, c := range d.columns {
-		v.Columns = append(v.Columns, catalog.Column{Name: c.Name, Type: c.Type})
+		v.Columns = append(v.Columns, catalog.Column{Name: c.Name, Type: c.Type, Collation: c.Collation})
 	}
 	return v
 }

@@ -66,6 +66,8 @@ type expr struct {
 	routine *Routine
 	// fields is set on a row whose fields are known.
 	fields []Column
+	// collation is set on a column, and on what has been compiled from a node.
+	collation collated
 	// origin is set on a column of a table or a view.
 	origin Origin
 	// syntax is set on conditions, for EXPLAIN.
@@ -92,7 +94,7 @@ func slotExpr(kind exprKind, slot int, t types.Type) *expr {
 }
 
 func variableExpr(v Variable) *expr {
-	e := slotExpr(variable, v.Slot, v.Type)
+	e := slotExpr(variable, v.Slot, v.Type).in(collated{name: v.Collation})
 	if v.Check != nil {
 		e.eval = func(f *exec.Frame) types.Value {
 			v.Check(f)
@@ -185,7 +187,7 @@ func (u *Unit) exprs(list []*pg.Node, s *scope) []*expr {
 
 func (u *Unit) expr(node *pg.Node, s *scope) *expr {
 	u.descend()
-	e := u.collectedCasts().at(node, u.anyExpr(node, s))
+	e := u.collectedCasts().at(node, u.derive(node, u.anyExpr(node, s)))
 	u.nesting--
 	if e.volatile && s != nil && s.hasKeys {
 		return shareable(e)
@@ -235,20 +237,12 @@ func (u *Unit) anyExpr(node *pg.Node, s *scope) *expr {
 	case *pg.Node_SubLink:
 		return u.subLink(n.SubLink, s)
 	case *pg.Node_CollateClause:
-		CheckCollation(n.CollateClause.Collname)
 		return u.expr(n.CollateClause.Arg, s)
 	case *pg.Node_SetToDefault:
 		u.failAt(n.SetToDefault.Location, parse.SyntaxError, "DEFAULT is not allowed in this context")
 	}
 	fail.Unsupported("%s", feature(node))
 	return nil
-}
-
-// CheckCollation refuses any collation but that of bytes.
-func CheckCollation(name []*pg.Node) {
-	if parts := parse.Names(name); len(parts) > 0 && !slices.Contains([]string{"C", "POSIX", "default", "ucs_basic"}, parts[len(parts)-1]) {
-		fail.Unsupported("collation %q", parts[len(parts)-1])
-	}
 }
 
 func literal(c *pg.A_Const) *expr {
@@ -416,11 +410,11 @@ func (e *expr) hiding(parts ...*expr) *expr {
 func (u *Unit) known(e *expr) *expr {
 	if e.kind == untyped {
 		if p := u.Params[e.value.Int()]; p.Type != types.Unknown {
-			return variableExpr(p)
+			return variableExpr(p).in(e.collation)
 		}
 	}
 	if e.typ == types.Unknown {
-		return u.coerce(e, types.Text, builtin.Implicit, "")
+		return u.coerce(e, types.Text, builtin.Implicit, "").in(e.collation)
 	}
 	return e
 }

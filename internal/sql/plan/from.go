@@ -234,7 +234,7 @@ func (u *Unit) systemEntry(view *Routine, n *pg.RangeVar) (*item, names) {
 func columnsOf(t *exec.Table) []Column {
 	columns := make([]Column, len(t.Columns))
 	for i, c := range t.Columns {
-		columns[i] = Column{c.Name, c.Type, Origin{t.OID, i}}
+		columns[i] = Column{c.Name, c.Type, Origin{t.OID, i}, c.Collation}
 	}
 	return columns
 }
@@ -392,7 +392,7 @@ func (u *Unit) using(n *pg.JoinExpr, left, right []binding, s *scope) (columns [
 		} else if n.Jointype == pg.JoinType_JOIN_FULL {
 			merged[0] = coalesceOf(slices.Clone(merged))
 		}
-		columns, on = append(columns, binding{name, merged[0]}), append(on, u.binary("=", a, b, -1))
+		columns, on = append(columns, binding{name, merged[0].in(commonCollation(a, b))}), append(on, u.binary("=", a, b, -1))
 	}
 	for _, b := range slices.Concat(left, right) {
 		if !slices.Contains(shared, b.name) {

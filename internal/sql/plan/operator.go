@@ -76,7 +76,7 @@ func (u *Unit) binary(op string, left, right *expr, location int32) *expr {
 	fn := u.resolveOperator(op, left.typ, right.typ, location)
 	verdict, compares := verdicts[op]
 	if !compares || !ordersAlike(fn.Args[0], fn.Args[1]) {
-		return u.apply(fn, left, right)
+		return u.apply(u.inCollation(fn, commonCollation(left, right)), left, right)
 	}
 	args := u.arguments(fn.Args, []*expr{left, right})
 	a, b := args[0].eval, args[1].eval
@@ -169,7 +169,7 @@ func (u *Unit) hold(e *expr) (standIn *expr, fill func(f *exec.Frame) types.Valu
 		return e, e.eval
 	}
 	slot, eval := u.NewSlots(1), e.eval
-	standIn = slotExpr(variable, slot, e.typ)
+	standIn = slotExpr(variable, slot, e.typ).in(e.collation)
 	u.collectedCasts().standsFor(standIn, e)
 	return standIn, func(f *exec.Frame) types.Value {
 		f.Slots[slot] = eval(f)
@@ -281,13 +281,17 @@ func (u *Unit) quantified(op string, left, array *expr, isAny bool, location int
 	if fn.Result != types.Bool {
 		u.failAt(location, "42809", "op ANY/ALL (array) requires operator to yield boolean")
 	}
+	collation := commonCollation(left, array)
 	left = u.coerce(left, fn.Args[0], builtin.Implicit, "ANY")
 	if !elem.Is(fn.Args[1]) {
 		array = u.coerce(array, fail.Must(types.ArrayOf(fn.Args[1])), builtin.Implicit, "ANY")
 	}
 	held, fill := u.hold(left)
 	slot, elems := u.NewSlots(1), array.eval
-	test := u.binary(op, held, slotExpr(variable, slot, fn.Args[1]), location)
+	test := u.binary(op, held, slotExpr(variable, slot, fn.Args[1]).in(collation), location)
+	if inCollation := u.inCollation(fn, collation); inCollation != fn {
+		op = inCollation.Name
+	}
 	e := compose(quantifiedOp(op, isAny), types.Bool, func(f *exec.Frame) types.Value {
 		fill(f)
 		list := elems(f)

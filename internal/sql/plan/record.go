@@ -22,7 +22,7 @@ func (u *Unit) rowValue(row []binding, witness *expr) *expr {
 	requireNarrow(len(row))
 	fields, columns := make([]types.Field, len(row)), make([]Column, len(row))
 	for i, b := range row {
-		fields[i], columns[i] = types.Field{Name: b.name, Type: b.value.typ}, Column{Name: b.name, Type: b.value.typ}
+		fields[i], columns[i] = types.Field{Name: b.name, Type: b.value.typ}, Column{Name: b.name, Type: b.value.typ, Collation: b.value.collation.name}
 		if t := scalarOf(b.value.typ); t.IsAlias() && !slices.Contains(u.aliasesInRows, t) {
 			u.aliasesInRows = append(u.aliasesInRows, t)
 		}
@@ -167,7 +167,7 @@ func (u *Unit) fieldsOf(e *expr) []Column {
 // FieldsOfOutput returns the fields of an output parameter that is a table's row.
 func (u *Unit) FieldsOfOutput(p catalog.Param) (fields []Column) {
 	for _, column := range u.tableByOID(p.Table).Columns {
-		fields = append(fields, Column{Name: column.Name, Type: column.Type})
+		fields = append(fields, Column{Name: column.Name, Type: column.Type, Collation: column.Collation})
 	}
 	return fields
 }
@@ -205,7 +205,7 @@ func (u *Unit) selectField(record *expr, name string) *expr {
 	case i < 0:
 		fail.With("42703", "could not identify column %q in record data type", name)
 	}
-	return fieldAt(record, fields, i)
+	return fieldAt(record, fields, i).in(collated{name: fields[i].Collation})
 }
 
 func fieldAt(record *expr, fields []Column, i int) *expr {

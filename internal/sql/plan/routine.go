@@ -184,7 +184,7 @@ func (r *Routine) renewed(f *exec.Frame, present *Schema) *Routine {
 		if !slices.EqualFunc(def.Results, r.Def.Results, func(a, b catalog.Param) bool { return a.Type == b.Type }) {
 			fail.With("55006", "the result of function %s has changed since the query that calls it began", def.Name)
 		}
-		r = present.routine(def, nil)
+		r = present.routine(def, nil).under(r.collation)
 	}
 	r.compileUnless(f.Interrupt)
 	return r

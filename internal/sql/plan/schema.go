@@ -169,6 +169,9 @@ type Routine struct {
 
 	schema *Schema
 	native *Native
+	// collation is that of its arguments. collated maps others to the forms of the function that have those.
+	collation catalog.Collation
+	collated  sync.Map
 	// build, if set, compiles the body in place of the library.
 	build func(u *Unit) func(*exec.Frame)
 	// unit and run are written under compiling, and never again once compiled is set.
@@ -198,6 +201,7 @@ func (r *Routine) compileUnless(interrupt Interrupt) {
 		in = stored.version.schema(stored.kin, in.at)
 	}
 	r.unit = NewUnit(in.forBody(r.Def))
+	r.unit.Collation = r.collation
 	r.unit.NewSlots(len(r.Def.Args) + len(r.Def.Results))
 	if r.native != nil {
 		var s *Schema

@@ -114,7 +114,7 @@ func namesOf(name string, alias *pg.Alias, columns []Column, first int) names {
 		if i < len(renamed) {
 			c.Name = renamed[i]
 		}
-		bindings[i] = binding{c.Name, slotExpr(column, first+i, c.Type)}
+		bindings[i] = binding{c.Name, slotExpr(column, first+i, c.Type).in(collated{name: c.Collation})}
 		bindings[i].value.op, bindings[i].value.origin = name+"."+c.Name, c.Origin
 	}
 	return names{[]relation{{name: name, columns: bindings, renamed: len(renamed)}}, bindings}

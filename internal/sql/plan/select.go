@@ -52,7 +52,9 @@ type query struct {
 	syntax *pg.SelectStmt
 }
 
-func (q *query) output(i int) *expr { return slotExpr(column, q.first+i, q.columns[i].Type) }
+func (q *query) output(i int) *expr {
+	return slotExpr(column, q.first+i, q.columns[i].Type).in(collated{name: q.columns[i].Collation})
+}
 func (q *query) outputSlots() slots { return exec.Span(q.first, len(q.columns)) }
 
 func (q *query) outputs() []*expr {
@@ -239,7 +241,7 @@ func (u *Unit) project(r rel, targets []binding) *query {
 	requireNarrow(len(targets))
 	q := &query{rel: r, first: u.NewSlots(len(targets))}
 	for i, t := range targets {
-		q.columns = append(q.columns, Column{t.name, t.value.typ, t.value.origin})
+		q.columns = append(q.columns, Column{t.name, t.value.typ, t.value.origin, t.value.collation.name})
 		if fields := u.fieldsOf(t.value); fields != nil {
 			u.records[q.first+i] = fields
 		}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -29,8 +30,9 @@ func (u *Unit) values(lists []*pg.Node, s *scope) *query {
 	q := &query{first: u.NewSlots(len(columns)), outer: s.outer}
 	rows := make([][]exec.Expr, len(lists))
 	for j, column := range columns {
+		collation := commonCollation(column...).name
 		column = u.unify("VALUES", column)
-		q.columns = append(q.columns, Column{Name: fmt.Sprint("column", j+1), Type: column[0].typ})
+		q.columns = append(q.columns, Column{Name: fmt.Sprint("column", j+1), Type: column[0].typ, Collation: collation})
 		for i, e := range column {
 			rows[i] = append(rows[i], e.eval)
 		}
@@ -63,7 +65,7 @@ func (u *Unit) setOperation(stmt *pg.SelectStmt, s *scope, lazy bool) *query {
 	q := &query{first: u.NewSlots(len(left.columns)), outer: s.outer}
 	for i, c := range left.columns {
 		c.Type = commonType(name, []types.Type{c.Type, right.columns[i].Type})
-		q.columns = append(q.columns, Column{Name: c.Name, Type: c.Type})
+		q.columns = append(q.columns, Column{Name: c.Name, Type: c.Type, Collation: cmp.Or(c.Collation, right.columns[i].Collation)})
 		if !stmt.All || name != "UNION" {
 			requireOrdered(c.Type)
 		}

@@ -52,7 +52,7 @@ func (u *Unit) subLink(n *pg.SubLink, s *scope) *expr {
 		return u.scalar(u.subquery(stmt, s, queryOptions{}))
 	case pg.SubLinkType_ARRAY_SUBLINK:
 		q := u.subquery(stmt, s, queryOptions{})
-		return u.result(q, fail.Must(types.ArrayOf(q.onlyColumn().Base())), exec.Collect(&u.Layout, q.source, q.first))
+		return u.result(q, fail.Must(types.ArrayOf(q.onlyColumn().Base())), exec.Collect(&u.Layout, q.source, q.first)).in(q.output(0).collation)
 	}
 	op := "="
 	if len(n.OperName) > 0 {
@@ -93,7 +93,7 @@ func (q *query) onlyColumn() types.Type {
 func (u *Unit) scalar(q *query) *expr {
 	q.onlyColumn()
 	e := u.onlyRow(q)[0]
-	e.op, e.fields = q.columns[0].Name, u.records[q.first]
+	e.op, e.fields, e.collation = q.columns[0].Name, u.records[q.first], q.output(0).collation
 	return e
 }
 

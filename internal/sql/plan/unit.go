@@ -38,6 +38,8 @@ type Unit struct {
 	Lookups []*Lookup
 	// Late is set on one statement of a function that is bound late.
 	Late bool
+	// Collation is that of the arguments of the function, if the unit is one's body.
+	Collation catalog.Collation
 
 	schema  *Schema
 	naming  naming
@@ -64,6 +66,8 @@ type Unit struct {
 	used map[int]bool
 	// records has the fields of the slots that hold a function's several results.
 	records map[int][]Column
+	// collations has the nodes that were last compiled to something with one.
+	collations map[*pg.Node]collated
 	// aliasesInRows has those of regclass and its kin that it has put into rows.
 	aliasesInRows []types.Type
 	// volatiles counts the volatile calls compiled so far.
@@ -138,8 +142,9 @@ type statement struct {
 
 // Variable is a parameter or a function's variable.
 type Variable struct {
-	Slot int
-	Type types.Type
+	Slot      int
+	Type      types.Type
+	Collation catalog.Collation
 	// Check, if set, is called before each read.
 	Check func(f *exec.Frame)
 }
@@ -169,9 +174,10 @@ func NewUnit(schema *Schema) *Unit {
 
 // Column is a column of a result.
 type Column struct {
-	Name   string
-	Type   types.Type
-	Origin Origin
+	Name      string
+	Type      types.Type
+	Origin    Origin
+	Collation catalog.Collation
 }
 
 // Origin is the column of a table or a view that a value is. It is zero for a value that is computed.

@@ -29,9 +29,11 @@ type block struct {
 
 // variable is a scalar, or a record.
 type variable struct {
-	name              string
-	slot              int
-	typ               types.Type
+	name string
+	slot int
+	typ  types.Type
+	// collation is that of the column from which it has its type. One that is no field otherwise has that of the arguments.
+	collation         catalog.Collation
 	constant, notNull bool
 	// check is set if it is a field of a RECORD that is assigned to, and fails if the record now lacks it.
 	check func(*exec.Frame)
@@ -75,7 +77,7 @@ func (c *compiler) declareRow(name string) *variable {
 func (c *compiler) declareTriggerRow(name string, slot int) {
 	v := &variable{name: name, slot: slot, record: true, fixed: true, ofTrigger: true}
 	for i, column := range c.unit.Trigger.Columns {
-		v.fields = append(v.fields, &variable{name: column.Name, slot: slot + 1 + i, typ: column.Type})
+		v.fields = append(v.fields, &variable{name: column.Name, slot: slot + 1 + i, typ: column.Type, collation: column.Collation})
 	}
 	v.shapes, c.block.variables[name] = [][]*variable{v.fields}, v
 }
@@ -144,9 +146,11 @@ func (c *compiler) Lookup(name []string) (plan.Variable, bool) {
 	case v == nil || v.record:
 		return plan.Variable{}, false
 	case record != nil && !record.fixed:
-		return plan.Variable{Slot: v.slot, Type: v.typ, Check: record.checkField(v)}, true
+		return plan.Variable{Slot: v.slot, Type: v.typ, Collation: v.collation, Check: record.checkField(v)}, true
+	case record != nil:
+		return plan.Variable{Slot: v.slot, Type: v.typ, Collation: v.collation}, true
 	}
-	return plan.Variable{Slot: v.slot, Type: v.typ}, true
+	return plan.Variable{Slot: v.slot, Type: v.typ, Collation: cmp.Or(v.collation, c.unit.Collation)}, true
 }
 
 // Conflict implements plan.Variables.
@@ -210,20 +214,21 @@ func (c *compiler) declareType(v *variable, text string) {
 			c.unit.Table(last) // which says why not
 		}
 		for _, column := range c.unit.RowType(last) {
-			columns = append(columns, plan.Column{Name: column.Name, Type: column.Type})
+			columns = append(columns, plan.Column{Name: column.Name, Type: column.Type, Collation: column.Collation})
 		}
 		c.reshape(v, columns)
 		v.record, v.fixed = true, true
 	case s.accept("%", "type"):
 		if like, _ := c.find(name); like != nil && !like.record {
-			v.typ = like.typ
+			v.typ, v.collation = like.typ, like.collation
 			return
 		}
 		if len(name) == 1 {
 			fail.With("42704", "variable %q does not exist", name[0])
 		}
 		t := c.unit.TableForType(plan.RelationName(name[:len(name)-1]))
-		v.typ = t.Columns[plan.ColumnOf(t.Table, last.Relname)].Type
+		column := t.Columns[plan.ColumnOf(t.Table, last.Relname)]
+		v.typ, v.collation = column.Type, column.Collation
 	default:
 		if slices.Contains(strings.Fields(strings.ToLower(text)), "collate") {
 			fail.Unsupported("COLLATE in a declaration")

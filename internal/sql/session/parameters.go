@@ -71,7 +71,7 @@ var definitions = index(inertDefinitions(), []definition{
 	{"IntervalStyle", "postgres", option.Enum("postgres", "postgres_verbose", "sql_standard", "iso_8601"), reported, setIntervalStyle},
 	{"is_superuser", "off", option.Bool, reported, nil},
 	{"lc_collate", "C", option.String, 0, nil},
-	{"lc_ctype", "C", option.String, 0, nil},
+	{"lc_ctype", "C.UTF-8", option.String, 0, nil},
 	{"lc_messages", "C", option.String, 0, onlyEnglish},
 	{"lc_monetary", "C", option.String, 0, onlyEnglish},
 	{"lc_numeric", "C", option.String, 0, onlyEnglish},

@@ -52,6 +52,9 @@ func startupSettings(login Login, parameters map[string]string) (in *settings, l
 		minSeverity: slices.Index(severities, "notice"),
 		log:         initialLogSettings,
 	}
+	if login.CharacterType != "" {
+		in.values["lc_ctype"] = login.CharacterType
+	}
 	who := traits{user: login.User, userOID: login.UserOID, trusted: login.Trusted, scope: engine.DefaultScope, zoneName: "UTC"}
 	who.scope.Database = cmp.Or(login.Database, who.scope.Database)
 	if in.identity, err = newIdentity(who); err != nil {

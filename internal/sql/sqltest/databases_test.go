@@ -172,3 +172,15 @@ func TestIndexMayNameARelationInALiteral(t *testing.T) {
 	}
 	template.gives("CREATE TEMP TABLE scratch (n int); CREATE INDEX ON log (n) WHERE t = 'scratch'::regclass", "ERROR 0A000")
 }
+
+func TestDatabaseKeepsItsCharacterType(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE DATABASE plain LOCALE 'C' TEMPLATE template0", "CREATE DATABASE copied TEMPLATE plain", "CREATE DATABASE wide LOCALE 'C' LC_CTYPE 'C.UTF-8'")
+	admin.gives("CREATE DATABASE mixed TEMPLATE plain LC_CTYPE 'C.UTF-8'", "ERROR 22023")
+	admin.gives("ALTER DATABASE plain LC_CTYPE 'C.UTF-8'", "ERROR 42601")
+	const sql = "SELECT upper('éa'), current_setting('lc_ctype'), datctype FROM pg_database WHERE datname = current_database()"
+	for database, want := range map[string]string{"plain": "| éA | C | C |", "copied": "| éA | C | C |", "wide": "| ÉA | C.UTF-8 | C.UTF-8 |"} {
+		s.connect("tidewater", database).gives(sql, want)
+	}
+}

@@ -1,7 +1,9 @@
 package system
 
 import (
+	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
 	"strings"
 
@@ -25,7 +27,7 @@ func catalogs() map[string]catalogRows {
 			row{"oid": sqlOID, "lanname": "sql", "lanowner": founderOID, "lanpltrusted": true},
 			row{"oid": plpgsqlOID, "lanname": "plpgsql", "lanowner": founderOID, "lanpltrusted": true, "lanispl": true, "lanplcallfoid": plpgsqlOID}),
 		"pg_tablespace": fixedRows(row{"oid": tablespaceOID, "spcname": "pg_default", "spcowner": founderOID}),
-		"pg_collation":  fixedRows(collation(defaultCollationOID, "default"), collation(cCollationOID, "C"), collation(cCollationOID+1, "POSIX")),
+		"pg_collation":  collationRows,
 	}
 }
 
@@ -37,9 +39,15 @@ func fixedRows(rows ...row) catalogRows {
 	}
 }
 
-func collation(oid int, name string) row {
-	r := row{"oid": oid, "collname": name, "collnamespace": catalogSchemaOID, "collowner": founderOID, "collisdeterministic": true, "collencoding": -1}
-	return r.with(choose(oid == defaultCollationOID, row{"collprovider": "d"}, row{"collprovider": "c", "collcollate": name, "collctype": name}))
+func collationRows(_ *inventory, emit func(row)) {
+	common := func(oid uint32, name string) row {
+		return row{"oid": oid, "collname": name, "collnamespace": catalogSchemaOID, "collowner": founderOID, "collisdeterministic": true, "collencoding": -1}
+	}
+	emit(common(defaultCollationOID, "default").with(row{"collprovider": "d"}))
+	for _, c := range slices.Sorted(maps.Keys(catalog.Collations)) {
+		locale := choose(c == "POSIX", "POSIX", "C")
+		emit(common(catalog.Collations[c], string(c)).with(row{"collprovider": "c", "collcollate": locale, "collctype": locale}))
+	}
 }
 
 // nodeTree is an entry of the list that a value of pg_node_tree holds. Only pg_get_expr reads it, and no client can make one.
@@ -99,7 +107,7 @@ func attributeRows(db *inventory, emit func(row)) {
 				"attrelid": r.oid, "attname": column.Name, "atttypid": t.OID, "attstattarget": -1, "attlen": int(t.Len()), "attnum": i + 1,
 				"attndims": choose(t.IsArray(), 1, 0), "attcacheoff": -1, "atttypmod": int(t.Typmod()), "attbyval": byValue(t), "attalign": alignment(t),
 				"attstorage": storage(t), "attcompression": "", "attnotnull": column.NotNull, "atthasdef": column.Default+column.Generated != "",
-				"attidentity": string(column.Identity), "attgenerated": choose(column.Generated == "", "", "s"), "attislocal": true, "attcollation": collationOf(t),
+				"attidentity": string(column.Identity), "attgenerated": choose(column.Generated == "", "", "s"), "attislocal": true, "attcollation": cmp.Or(catalog.Collations[column.Collation], collationOf(t)),
 			})
 		}
 	}
@@ -138,7 +146,7 @@ func indexRows(db *inventory, emit func(row)) {
 		for i, column := range x.Columns {
 			key = append(key, choose(column.Expr == "", column.Ordinal+1, 0))
 			options = append(options, choose(column.Order.Descending, 1, 0)+choose(column.Order.NullsFirst, 2, 0))
-			classes, collations = append(classes, r.operatorClass(i).OID), append(collations, collationOf(r.columns[i].Type))
+			classes, collations = append(classes, r.operatorClass(i).OID), append(collations, cmp.Or(catalog.Collations[r.columns[i].Collation], collationOf(r.columns[i].Type)))
 		}
 		emit(row{
 			"indexrelid": r.oid, "indrelid": r.table.OID, "indnatts": len(r.columns), "indnkeyatts": len(x.Columns), "indisunique": x.Unique || x.Constraint,
@@ -224,7 +232,7 @@ func databaseRows(db *inventory, emit func(row)) {
 	for _, d := range db.catalog.Databases {
 		emit(row{
 			"oid": d.OID, "datname": d.Name, "datdba": db.roleOID(d.Owner), "encoding": utf8Encoding, "datlocprovider": "c", "datallowconn": true,
-			"datconnlimit": -1, "dattablespace": tablespaceOID, "datcollate": "C", "datctype": "C", "datacl": accessList(onDatabase, d.Owner, d.Grants),
+			"datconnlimit": -1, "dattablespace": tablespaceOID, "datcollate": "C", "datctype": d.CharacterType(), "datacl": accessList(onDatabase, d.Owner, d.Grants),
 		})
 	}
 }

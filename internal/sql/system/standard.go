@@ -25,7 +25,7 @@ func standardViews() map[string]viewRows {
 			emit(row{"character_set_name": "UTF8", "character_repertoire": "UCS", "form_of_use": "UTF8", "default_collate_catalog": r.database.Name})
 		},
 		"collations": func(r reader, emit func(row)) {
-			for _, name := range []string{"default", "C", "POSIX"} {
+			for _, name := range []string{"default", "C", "POSIX", "ucs_basic"} {
 				emit(r.named("collation", r.schema.Namespace(catalog.CatalogSchema), name).with(row{"pad_attribute": "NO PAD"}))
 			}
 		},
@@ -124,6 +124,9 @@ func columnRows(r reader, emit func(row)) {
 				"column_name": column.Name, "ordinal_position": i + 1, "dtd_identifier": strconv.Itoa(i + 1), "is_nullable": yesOrNo(!column.NotNull),
 				"is_self_referencing": "NO", "is_identity": "NO", "identity_cycle": "NO", "is_generated": "NEVER", "is_updatable": yesOrNo(rel.updatable()),
 			})
+			if column.Collation != "" {
+				described.with(r.named("collation", r.schema.Namespace(catalog.CatalogSchema), string(column.Collation)))
+			}
 			switch {
 			case column.Default != "":
 				described["column_default"] = r.expression(nil, column.Default, column.Type, false)

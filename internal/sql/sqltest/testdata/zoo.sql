@@ -82,3 +82,5 @@ INSERT INTO people (uid, name, email, feelings, tags, born, seen, made, address,
 	('00000000-0000-0000-0000-000000000002', 'Bob', NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL);
 INSERT INTO billing.invoices (year, person, total) VALUES (2020, 1, 10.50), (2020, 2, 0.01);
 INSERT INTO "Odd Name"."Line Items" ("Year", "order", note) VALUES (2020, 100, E'two\nlines');
+
+CREATE TABLE public.mandates (ref text COLLATE "C" PRIMARY KEY, codes varchar(8)[] COLLATE "POSIX", shown text CHECK (upper(shown COLLATE "C") <> shown));

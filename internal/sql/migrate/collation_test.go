@@ -1,0 +1,15 @@
+package migrate
+
+import "testing"
+
+func TestOldExpressionsKeepTheDefaultCollation(t *testing.T) {
+	for old, want := range map[string]string{
+		`lower(s COLLATE "C")`: `lower(s COLLATE "default")`,
+		`a COLLATE pg_catalog."POSIX" ~ 'COLLATE "C"' COLLATE ucs_basic`: `a COLLATE "default" ~ 'COLLATE "C"' COLLATE "default"`,
+		`"collate" > 0`: `"collate" > 0`,
+	} {
+		if got := withDefaultCollation(old); got != want {
+			t.Errorf("%s became %s, want %s", old, got, want)
+		}
+	}
+}
