@@ -140,6 +140,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`n IN (0.1, 0.2, r)` was false for 0.1](in-list-with-a-real-column-misses-a-number.md) |
 | wrong answer | [An index could depend on its writer's time zone, or on an enum's last label](index-depends-on-the-zone.md) |
 | wrong answer | [After an upgrade, an index on a regular expression missed rows and let duplicates in](index-keeps-old-regexp.md) |
+| wrong answer | [A prepared statement and a held cursor did not follow `RENAME VALUE`](labels-of-kept-text.md) |
 | wrong answer | [A sequence's last_value was behind, so setval repeated values](last-value-is-behind.md) |
 | wrong answer | [A `STABLE` function with a cursor saw what its earlier calls had written](late-stable-function-sees-its-statement.md) |
 | wrong answer | [A `BEFORE` trigger for a statement fired after that had written](later-with-query-takes-triggers.md) |

@@ -10,7 +10,7 @@ But a new table went into the temporary one.
 
 **Cause.** They listed only the schemas that exist.
 
-**Fix.** They begin with the schema in which objects are created. A statement that names them makes the session choose that schema's name, if the path
-has `pg_temp`. The schema is still made only with its first object. Until the name is chosen, a call inside a function [gives the alias](small-differences-from-postgres.md).
+**Fix.** They begin with the schema in which objects are created. A call makes the session choose that schema's name, if the path
+begins with `pg_temp`. The schema is still made only with its first object. At first only a statement whose words named the functions did so, and a call inside a function gave the alias.
 
 **Cost.** Such a session then counts as one with temporary tables: it shares no plans, and `DISCARD TEMP` inside a transaction gets 0A000.

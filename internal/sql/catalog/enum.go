@@ -78,3 +78,32 @@ func (c *Catalog) RenamesLabelOf(earlier *Catalog) bool {
 	}
 	return false
 }
+
+// Relabel translates the text of a value of t, which is the enum or an array of it, to a later version of the enum. That may be nil.
+func (e *Enum) Relabel(text string, t types.Type, later *Enum) string {
+	if later == nil || later == e {
+		return text
+	}
+	changed := false
+	relabel := func(v types.Value) (types.Value, error) {
+		if i := e.Label(v.Text()); i >= 0 {
+			if j := slices.IndexFunc(later.Labels, func(l Label) bool { return l.OID == e.Labels[i].OID }); j >= 0 && later.Labels[j].Name != v.Text() {
+				v, changed = types.NewText(later.Labels[j].Name), true
+			}
+		}
+		return v, nil
+	}
+	if t.IsEnum() {
+		v, _ := relabel(types.NewText(text))
+		return v.Text()
+	}
+	texts, _ := types.ArrayOf(types.Text)
+	array, err := types.ParseText(texts, text, nil)
+	if err == nil {
+		array, err = types.MapArray(array, relabel)
+	}
+	if err != nil || !changed {
+		return text
+	}
+	return types.Format(texts, array, nil)
+}

@@ -172,6 +172,7 @@ func (c *Change) removeColumn(t *catalog.Table, name string, behavior pg.DropBeh
 	gone := t.Column(name)
 	for _, s := range c.sequencesOf(t) {
 		if s.OwnedBy.Ordinal == gone {
+			c.releaseSequence(t, s, behavior)
 			c.dropSequence(s)
 		}
 	}
@@ -183,6 +184,21 @@ func (c *Change) removeColumn(t *catalog.Table, name string, behavior pg.DropBeh
 			}
 		}
 	})
+}
+
+// releaseSequence drops what the table's other columns have of a column's sequence. Other tables can wait for
+// dropDependents, but this one is about to be rewritten.
+func (c *Change) releaseSequence(t *catalog.Table, s *catalog.Sequence, behavior pg.DropBehavior) {
+	for i := range t.Columns {
+		column := &t.Columns[i]
+		if i == s.OwnedBy.Ordinal || !mayMention(column.Default, s.Name) {
+			continue
+		}
+		uses := c.after().Uses(plan.Stored{Type: column.Type}, column.Default, c.run.Interrupt)
+		if slices.ContainsFunc(uses, func(use catalog.Dependency) bool { return use.OID == s.OID }) {
+			c.cascade("sequence "+s.Name, behavior, dependent{"default value for column " + column.Name + " of table " + t.Name, func() { column.Default = "" }})
+		}
+	}
 }
 
 // ordinalsOf returns every place in the catalog that holds the ordinal of one of a table's columns.

@@ -40,6 +40,7 @@ func (testEnv) Configure(_ string, value types.Value, _ bool) (string, error) {
 func (testEnv) Setting(string) (string, bool)               { return "", false }
 func (testEnv) PrivilegedSetting(string) bool               { return false }
 func (testEnv) HasOpenQueryOf(uint32) bool                  { return false }
+func (testEnv) TempSchema() string                          { return "" }
 func (testEnv) CheckSetting(name, _ string) (string, error) { return name, nil }
 func (testEnv) Settings() []exec.Setting                    { return nil }
 func (testEnv) Notice(string, *pgerr.Error)                 {}

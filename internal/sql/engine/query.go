@@ -285,6 +285,9 @@ func (p *Plan) ReadsCatalog() bool { return p.definitions == nil }
 // CallsOnly reports whether the statement can reach no functions but the built-in ones of pure computation, and these.
 func (p *Plan) CallsOnly(names []string) bool { return p.unit.CallsOnly(names) }
 
+// EnumLiterals returns the type of each literal that stands for a value of an enum, or for an array of them.
+func (p *Plan) EnumLiterals() map[*pg.String]types.Type { return p.unit.EnumLiterals }
+
 // Mentions reports whether the statement itself, or a view that it reads, names a table.
 func (p *Plan) Mentions(table uint32) bool { return p.unit.Mentions(table) }
 

@@ -64,6 +64,8 @@ type Env interface {
 	Scope() Scope
 	// Expect comes before a schema change that a function makes. It may give Scope a schema for temporary objects.
 	Expect(change *parse.Statement)
+	// TempSchema returns the name of the connection's schema for temporary objects, and chooses one if Scope has none.
+	TempSchema() string
 	// Role is the role that the user has asked to act as, or "". The executor checks that it may.
 	Role() string
 	// ISOIntervals says that IntervalStyle is iso_8601.

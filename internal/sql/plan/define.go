@@ -276,23 +276,15 @@ func (u *Unit) followName(o catalog.Object, dotted *[]*pg.Node) {
 
 // followLabel keeps up a literal that is an enum's label, or an array of them.
 func (u *Unit) followLabel(literal *pg.String, t types.Type) {
-	d := u.defining()
-	if d == nil || literal == nil || !t.HasEnum() {
+	if literal == nil || !t.HasEnum() {
 		return
 	}
-	def, written := u.enum(t), literal.Sval
-	relabel := func(v types.Value) (types.Value, error) {
-		if i := def.Label(v.Text()); i >= 0 {
-			return types.NewText(d.next.EnumOf(t).Labels[i].Name), nil
-		}
-		return v, nil
+	if u.EnumLiterals == nil {
+		u.EnumLiterals = map[*pg.String]types.Type{}
 	}
-	d.edit(func() {
-		if t.IsEnum() {
-			literal.Sval = fail.Must(relabel(types.NewText(written))).Text()
-			return
-		}
-		texts := fail.Must(types.ArrayOf(types.Text))
-		literal.Sval = types.Format(texts, fail.Must(types.MapArray(fail.Must(types.ParseText(texts, written, nil)), relabel)), nil)
-	})
+	u.EnumLiterals[literal] = t
+	if d := u.defining(); d != nil {
+		def, written := u.enum(t), literal.Sval
+		d.edit(func() { literal.Sval = def.Relabel(written, t, d.next.EnumOf(t)) })
+	}
 }

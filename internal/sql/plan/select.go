@@ -245,6 +245,9 @@ func (u *Unit) project(r rel, targets []binding) *query {
 		if fields := u.fieldsOf(t.value); fields != nil {
 			u.records[q.first+i] = fields
 		}
+		if t.value.kind == untyped {
+			u.openParams = append(u.openParams, openParam{q.first + i, t.value})
+		}
 	}
 	if len(targets) > 0 {
 		q.source = exec.Project(r.source, q.first, evalsOf(valuesOf(targets)))
@@ -305,7 +308,7 @@ func (u *Unit) target(target *pg.ResTarget, i int, s *scope, opts queryOptions) 
 		e = u.coerce(e, opts.hints[i].Base(), builtin.Assignment, "the column")
 	case opts.open && e.kind == quoted:
 		e.needValue()
-	case !opts.open || e.kind != constant:
+	case !opts.open || e.kind != constant && e.kind != untyped:
 		e = u.known(e)
 	}
 	if name == "" && e.kind == opaque {

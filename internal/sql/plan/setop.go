@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -63,6 +64,8 @@ func (u *Unit) setOperation(stmt *pg.SelectStmt, s *scope, lazy bool) *query {
 	right := u.query(stmt.Rarg, s, queryOptions{open: true, lazy: lazy, hints: left.types()})
 	requireSameColumns(name, left, right)
 	q := &query{first: u.NewSlots(len(left.columns)), outer: s.outer}
+	u.typeOpenParams(left, right)
+	u.typeOpenParams(right, left)
 	for i, c := range left.columns {
 		c.Type = commonType(name, []types.Type{c.Type, right.columns[i].Type})
 		q.columns = append(q.columns, Column{Name: c.Name, Type: c.Type, Collation: cmp.Or(c.Collation, right.columns[i].Collation)})
@@ -85,6 +88,27 @@ func (u *Unit) setOperation(stmt *pg.SelectStmt, s *scope, lazy bool) *query {
 		q.rel = q.then("Unique", exec.Distinct(&u.Layout, q.source, q.outputSlots()))
 	}
 	return q
+}
+
+// openParam is a parameter with no type as yet, which is a query's output in a slot.
+type openParam struct {
+	slot  int
+	value *expr
+}
+
+// typeOpenParams gives those of one arm the types of the other's columns, or else text.
+func (u *Unit) typeOpenParams(arm, other *query) {
+	u.openParams = slices.DeleteFunc(u.openParams, func(p openParam) bool {
+		i := p.slot - arm.first
+		if i < 0 || i >= len(arm.columns) {
+			return false
+		}
+		if param := &u.Params[p.value.value.Int()]; param.Type == types.Unknown && !other.columns[i].Type.IsAlias() {
+			param.Type = other.columns[i].Type.Base()
+		}
+		arm.columns[i].Type = u.known(p.value).typ
+		return true
+	})
 }
 
 func requireSameColumns(operation string, left, right *query) {

@@ -36,6 +36,8 @@ type Unit struct {
 	Trigger *TriggerRows
 	// Lookups collects the keys that the statements will read. The caller may take them out.
 	Lookups []*Lookup
+	// EnumLiterals has the literals that it has read as values of enums, or as arrays of them.
+	EnumLiterals map[*pg.String]types.Type
 	// Late is set on one statement of a function that is bound late.
 	Late bool
 	// Collation is that of the arguments of the function, if the unit is one's body.
@@ -114,6 +116,8 @@ type statement struct {
 	changing, acting, actingReads []*cte
 	// takesWholeRow says that it uses all the columns of some row, whichever those are.
 	takesWholeRow bool
+	// openParams are the outputs of set operations' arms that are parameters with no type as yet.
+	openParams []openParam
 	// withReads counts the uses of all its WITH queries.
 	withReads int
 	// seesDraws says that it calls currval or lastval. rowByRow is for singly, and is set once all of it has been compiled.

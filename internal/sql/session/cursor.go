@@ -151,6 +151,14 @@ func (s *Session) readCursor(p *portal, node *pg.FetchStmt, limit int) error {
 		s.fetchLater(cursor, int(node.HowMany), commandOf(node), reply{portal: p, cursor: cursor, limit: limit})
 		return nil
 	}
+	if cursor.hold != notHeld && (cursor.stage != portalFilled || len(cursor.enums) > 0) && !node.Ismove {
+		if err := s.learnEnums(p); err != nil {
+			return err
+		}
+		if cursor.stage == portalFilled {
+			s.force()
+		}
+	}
 	// Not every text can be turned into the binary format. That must be found now, and not after the commit.
 	if formats, _ := p.args.split(); cursor.stage != portalFilled && slices.Max(append([]byte{0}, formats...)) != 0 {
 		s.force()
@@ -195,7 +203,7 @@ func takeRows(cursor, fetch *portal) (records []byte, err error) {
 			if node.Ismove {
 				continue
 			}
-			if records, err = appendInFormats(records, body, cursor.prepared.shape.columns, formats); err != nil {
+			if records, err = appendInFormats(records, relabeled(body, cursor, fetch), cursor.prepared.shape.columns, formats); err != nil {
 				return nil, err
 			}
 		}

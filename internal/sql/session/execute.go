@@ -112,6 +112,12 @@ func (s *Session) startPortal(p *portal) (o op, ok bool) {
 	s.start()
 	o = s.newOp(opExecute, prepared.statement)
 	o.args, o.argsBy, o.preparedIn = p.args, p.argsBy, prepared.otherZone(s.settings.identity)
+	if prepared.under != nil {
+		o.prepared = prepared
+	}
+	if p.declared && p.hold != notHeld {
+		o.noting = p
+	}
 	if prepared.statement.fixed != nil {
 		o.openQueries = s.openQueries()
 	}

@@ -156,6 +156,9 @@ func (s *Session) unlift(o *op, planner func(*engine.Query) (*engine.Plan, error
 // plan returns the plan of the running op. A literal that is refused counts as a failure to compile.
 func (r *runner) plan() (*engine.Plan, error) {
 	o := r.op
+	if o.kind != opDescribe && o.prepared != nil && o.prepared.labels != nil {
+		r.followLabels(o)
+	}
 	switch {
 	case o.statement.local != nil:
 		return o.statement.local, nil

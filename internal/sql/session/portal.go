@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/catalog"
 )
 
 // The limits on the named portals of one transaction.
@@ -33,6 +34,9 @@ type portal struct {
 	written string
 	// savepointsBefore is how many savepoints its transaction had made before it.
 	savepointsBefore int
+
+	// enums are those of a filled cursor's columns as they were then, or all that a FETCH of it sees.
+	enums []*catalog.Enum
 
 	// parts is set if the rows are made as they are asked for.
 	parts *parts

@@ -39,6 +39,8 @@ type prepared struct {
 	offset int32
 	// under is the identity that the session had at the Parse or the PREPARE. It is nil for any other statement.
 	under *identity
+	// labels is set if it has literals of enums.
+	labels *boundLabels
 }
 
 // undo takes back a change that was made behind a statement that may yet fail.
@@ -133,6 +135,9 @@ func (s *Session) describeLater(p *prepared) {
 	o, guess := s.newOp(opDescribe, p.statement), p.statement.latest.Load()
 	if guess != nil {
 		o.expect = guess.wholeHash
+	}
+	if p.under != nil {
+		o.prepared = p
 	}
 	p.describedBy = len(s.program.ops) + 1
 	s.postpone(o, reply{kind: replyShape, prepared: p, guess: guess}, p.statement.unshared())

@@ -135,6 +135,9 @@ type op struct {
 	command string
 	// openQueries are those of the cursors and portals that were open, if the statement may change the schema.
 	openQueries []*statement
+	// prepared is set if the statement came by Parse or PREPARE. noting is a portal that wants to know the enums. See labels.go.
+	prepared *prepared
+	noting   *portal
 	// lifted is the op's portal, if statement is a template.
 	lifted *portal
 	// binds is set on an opDescribe that also reads the parameters of that portal.
@@ -153,7 +156,7 @@ func (o *op) answers() bool { return o.statement != nil && (o.kind != opFreeze |
 
 // travels reports whether the op may be given to an adjudicator.
 func (o *op) travels() bool {
-	if o.kind >= opFreeze || o.binds != nil || o.preparedIn != nil {
+	if o.kind >= opFreeze || o.binds != nil || o.preparedIn != nil || o.noting != nil {
 		return false
 	}
 	return o.statement == nil || o.statement.travels()

@@ -298,6 +298,9 @@ func (r *runner) run(o *op) (err error) {
 	if err != nil {
 		return err
 	}
+	if o.prepared != nil || o.noting != nil {
+		r.noteEnums(o, plan)
+	}
 	if o.binds != nil {
 		fail.If(r.bind(plan))
 	}

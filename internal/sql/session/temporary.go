@@ -66,6 +66,16 @@ func (r *runner) Expect(change *parse.Statement) {
 	r.renewIdentities()
 }
 
+// TempSchema implements engine.Env.
+func (r *runner) TempSchema() string {
+	if r.session == nil {
+		r.strayed = true
+		return ""
+	}
+	r.session.allowFor(createsTemporary)
+	return r.session.temporary.schema
+}
+
 // renewIdentities gives the ops the session's temporary schema, if they lack it.
 func (r *runner) renewIdentities() {
 	t, renewed := r.session.temporary, map[*identity]*identity{}
@@ -115,9 +125,6 @@ func tempWordsOf(parsed *parse.Statement) tempWords {
 	switch parsed.Node.GetNode().(type) {
 	case *pg.Node_CreateStmt, *pg.Node_CreateTableAsStmt, *pg.Node_CreateSeqStmt, *pg.Node_ViewStmt, *pg.Node_CreateFunctionStmt, *pg.Node_CreateEnumStmt, *pg.Node_DoStmt:
 	default:
-		if strings.Contains(strings.ToLower(parsed.Text), "current_schema") { // It may have to give the schema's name.
-			return tempWords{use: createsTemporary}
-		}
 		return tempWords{}
 	}
 	words := strings.FieldsFunc(strings.ToLower(parsed.Text), func(r rune) bool { return r != '_' && (r < 'a' || r > 'z') })

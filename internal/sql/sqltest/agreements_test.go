@@ -35,10 +35,38 @@ var agreements = []difference{
 		"CREATE FUNCTION f(k int, OUT n int, OUT v e[]) LANGUAGE plpgsql AS $$BEGIN n := k; v := '{a}'; "+swapLabels+"; END$$", "SELECT * FROM f(1)"), "| 1 | {b} |"},
 	{"prepared label of a type that is made again", lastOf(twoLabels, "PREPARE p AS SELECT n FROM t WHERE v = 'a'",
 		"DROP TABLE t; DROP TYPE e; CREATE TYPE e AS ENUM ('z', 'a'); CREATE TABLE t AS SELECT 'a'::e AS v, 1 AS n", "EXECUTE p"), "| 1 |"},
+	{"prepared label", func(c *client) []string {
+		c.must(twoLabels)
+		c.describeAs("p", "SELECT n FROM t WHERE v = 'a'")
+		c.must(swapLabels)
+		return readResult(c.conn.ExecPrepared(c.t.Context(), "p", nil, nil, nil))
+	}, "| 1 |"},
+	{"label in a held cursor", lastOf(twoLabels, "DECLARE d CURSOR WITH HOLD FOR SELECT v FROM t WHERE n = 1", swapLabels, "FETCH d"), "| b |"},
+	{"temporary schema in a function", lastOf("CREATE FUNCTION f() RETURNS text LANGUAGE sql AS 'SELECT current_schema()'",
+		tempFirst, "SELECT public.f() ~ '^pg_temp_'"), "| t |"},
+
+	{"shared serial with CASCADE", lastOf(sharedSerial, "ALTER TABLE s DROP id CASCADE"), "ALTER TABLE"},
+	{"shared serial", lastOf(sharedSerial, "ALTER TABLE s DROP id"), "ERROR 2BP01"},
+	{"prepared labels in an array and a list", lastOf(twoLabels, "PREPARE p (int) AS SELECT 'a', 'a'::e, '{b,NULL}'::e[], n FROM t WHERE v IN (E'a', 'a') AND n = $1",
+		swapLabels, "EXECUTE p (1)"), "| a | b | {a,NULL} | 1 |"},
+	{"prepared label that is renamed twice", lastOf(twoLabels, "PREPARE p AS INSERT INTO t VALUES ('a') RETURNING v",
+		"ALTER TYPE e RENAME VALUE 'a' TO 'x'", "EXECUTE p", "ALTER TYPE e RENAME VALUE 'x' TO 'it''s'", "EXECUTE p"), "| it's |"},
+	{"prepared label in one message", lastOf(twoLabels + "; PREPARE p AS SELECT n FROM t WHERE v = 'a'; " + swapLabels + "; EXECUTE p"), "| 1 |"},
+	{"prepared label after a renaming is undone", lastOf(twoLabels, "PREPARE p AS SELECT n FROM t WHERE v = 'a'", "BEGIN; "+swapLabels+"; EXECUTE p", "ROLLBACK", "EXECUTE p"), "| 1 |"},
+	{"label prepared after the renaming", lastOf(twoLabels, swapLabels, "PREPARE p AS SELECT n FROM t WHERE v = 'a'", "EXECUTE p"), "| 2 |"},
+	{"swapped label of what is now text", lastOf(twoLabels, "PREPARE p AS SELECT n FROM t WHERE v = 'a'", swapLabels, "ALTER TABLE t ALTER v TYPE text", "EXECUTE p"), "| 2 |"},
+	{"held cursor in one message", lastOf(twoLabels + "; DECLARE d CURSOR WITH HOLD FOR SELECT v, ARRAY[v], v::text, NULL::e IS NULL FROM t WHERE n = 1; COMMIT; " + swapLabels + "; FETCH d"), "| b | {b} | a | t |"},
+	{"held cursor after the renaming", lastOf(twoLabels, swapLabels, "DECLARE d CURSOR WITH HOLD FOR SELECT v FROM t WHERE n = 1", "FETCH d"), "| b |"},
+	{"held cursor after a renaming is undone", lastOf(twoLabels, "DECLARE d CURSOR WITH HOLD FOR SELECT v FROM t ORDER BY n",
+		"BEGIN; "+swapLabels+"; FETCH d", "ROLLBACK", "FETCH d"), "| b |"},
 	{"prepared label of what is now text", lastOf(twoLabels, "PREPARE p AS SELECT n FROM t WHERE v = 'a'", "ALTER TABLE t ALTER v TYPE text", "EXECUTE p"), "| 1 |"},
 	{"cursor beside another's label", lastOf(twoLabels, "CREATE TABLE u AS SELECT 1 AS n", "BEGIN; DECLARE d CURSOR FOR TABLE u", swapLabels, "FETCH d"), "| 1 |"},
 	{"cursor after a renaming is undone", lastOf(twoLabels, "BEGIN; DECLARE d CURSOR FOR SELECT v FROM t WHERE n = 1; SAVEPOINT s",
 		swapLabels, "ROLLBACK TO s", "FETCH d"), "| a |"},
+
+	{"parameter in a union", lastOf("DESCRIBE SELECT $1 UNION SELECT 1"), "$1 integer"},
+	{"parameters in both arms", lastOf("PREPARE p AS SELECT $1, $2, 2.5 UNION ALL SELECT now()::date, $3, $4 ORDER BY 1 LIMIT 1", "EXECUTE p ('2001-02-03', 'x', 'y', 7)"), "| 2001-02-03 | x | 2.5 |"},
+	{"enum parameter in a union", lastOf(twoLabels, "PREPARE p AS SELECT $1 INTERSECT SELECT v FROM t", "EXECUTE p ('b')"), "| b |"},
 
 	{"count of too many", countAfter("k := n FROM generate_series(1, 3) n"), "NOTICE raised 3"},
 	{"count of too many, bound late", countAfter("EXECUTE 'SELECT 1'; k := n FROM generate_series(1, 3) n"), "NOTICE raised 3"},

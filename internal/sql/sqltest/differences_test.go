@@ -67,17 +67,8 @@ const (
 )
 
 var differences = []difference{
-	{"prepared label", func(c *client) []string {
-		c.must(twoLabels)
-		c.describeAs("p", "SELECT n FROM t WHERE v = 'a'")
-		c.must(swapLabels)
-		return readResult(c.conn.ExecPrepared(c.t.Context(), "p", nil, nil, nil))
-	}, "| 1 |"},
-	{"label in a held cursor", lastOf(twoLabels, "DECLARE d CURSOR WITH HOLD FOR SELECT v FROM t WHERE n = 1", swapLabels, "FETCH d"), "| b |"},
-	{"temporary schema in a function", lastOf("CREATE FUNCTION f() RETURNS text LANGUAGE sql AS 'SELECT current_schema()'",
-		tempFirst, "SELECT public.f() ~ '^pg_temp_'"), "| t |"},
+	{"label in a row of a held cursor", lastOf(twoLabels, "DECLARE d CURSOR WITH HOLD FOR SELECT t FROM t WHERE n = 1", swapLabels, "FETCH d"), "| (b,1) |"},
 
-	{"parameter in a union", lastOf("DESCRIBE SELECT $1 UNION SELECT 1"), "$1 integer"},
 	{"timeout", lastOf("SET statement_timeout = 100",
 		"DO $$BEGIN PERFORM pg_sleep(30); EXCEPTION WHEN query_canceled THEN RAISE NOTICE 'raised it'; END$$"), "NOTICE raised it"},
 	{"removable join", lastOf(lockedFunction, "SELECT t.n FROM t LEFT JOIN (SELECT DISTINCT n FROM t) u ON u.n = t.n AND locked(u.n) > 0 WHERE t.n = 1"), "| 1 |"},
@@ -93,8 +84,6 @@ var differences = []difference{
 		return c.exchange(&pgproto3.Parse{Query: "CALL p($1, $2)", ParameterOIDs: []uint32{types.Int4.OID, types.Void.OID}},
 			&pgproto3.Bind{Parameters: [][]byte{[]byte("1"), nil}}, &pgproto3.Execute{})
 	}, "1 bound, no error"},
-	{"shared serial with CASCADE", lastOf(sharedSerial, "ALTER TABLE s DROP id CASCADE"), "ALTER TABLE"},
-	{"shared serial", lastOf(sharedSerial, "ALTER TABLE s DROP id"), "ERROR 2BP01"},
 
 	{"update that is ruled out", lastOf(lockedFunction, "RESET ROLE; CREATE TABLE u (n int PRIMARY KEY); GRANT ALL ON u TO public; SET ROLE sqltest_low",
 		"INSERT INTO u VALUES (1) ON CONFLICT (n) DO UPDATE SET n = locked(u.n) WHERE false"), "ERROR 42501"},

@@ -33,6 +33,19 @@ func scalar(name string, result types.Type, value func(f *exec.Frame) types.Valu
 	return n
 }
 
+// ofPath defines a function of the search path. Its argument, if it has one, asks for the implicit schemas too.
+func ofPath(name string, result types.Type, value func(path []string) any, args ...types.Type) plan.Native {
+	n := scalar(name, result, nil, args...)
+	n.ReadsCatalog, n.Run = true, func(s *plan.Schema, f *exec.Frame) {
+		path := append([]string{}, s.ShownPath(len(args) > 0 && f.Slots[0].Bool())...)
+		if i := slices.Index(path, catalog.TempSchema); i >= 0 { // which is the alias of a schema that has no name yet
+			path[i] = f.Env.TempSchema()
+		}
+		f.Slots[len(args)] = valueOf(value(path))
+	}
+	return n
+}
+
 // ofScope defines a function that tells where the connection looks names up.
 func ofScope(name string, result types.Type, value func(s *plan.Schema, args arguments) any, args ...types.Type) plan.Native {
 	n := scalar(name, result, nil, args...)
@@ -62,10 +75,8 @@ func sessionFunctions() []plan.Native {
 		scalar("current_user", types.Name, func(f *exec.Frame) types.Value { return types.NewText(f.User) }),
 		scalar("session_user", types.Name, user),
 		ofScope("current_database", types.Name, func(s *plan.Schema, _ arguments) any { return s.Database.Name }),
-		ofScope("current_schema", types.Name, func(s *plan.Schema, _ arguments) any { return orNull(cmp.Or(s.ShownPath(false)...)) }),
-		ofScope("current_schemas", fail.Must(types.ArrayOf(types.Name)), func(s *plan.Schema, args arguments) any {
-			return append([]string{}, s.ShownPath(args[0].Bool())...)
-		}, types.Bool),
+		ofPath("current_schema", types.Name, func(path []string) any { return orNull(cmp.Or(path...)) }),
+		ofPath("current_schemas", fail.Must(types.ArrayOf(types.Name)), func(path []string) any { return path }, types.Bool),
 		scalar("getdatabaseencoding", types.Name, fixed("UTF8")),
 		scalar("pg_client_encoding", types.Name, fixed("UTF8")),
 		scalar("version", types.Text, fixed("PostgreSQL 15.0 (Tidewater)")),

@@ -1,0 +1,148 @@
+package session
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/types"
+)
+
+// A prepared statement and a held cursor keep the values of enums as text, and must follow RENAME VALUE. So each notes the enums
+// that its transaction saw, and the text is translated to those that a later transaction sees. A node's latest catalog
+// would not do for either, since it lacks the transaction's own changes.
+
+// boundLabels are the literals of enums in a statement, as it was prepared.
+type boundLabels struct {
+	statement *statement
+	// literals are in the order of the text.
+	literals []boundLabel
+}
+
+type boundLabel struct {
+	at   int
+	text string
+	typ  types.Type
+	enum *catalog.Enum
+}
+
+// bindLabels returns nil if a statement has no such literal.
+func bindLabels(st *statement, plan *engine.Plan, c *catalog.Catalog) *boundLabels {
+	typeOf := plan.EnumLiterals()
+	if len(typeOf) == 0 {
+		return nil
+	}
+	b := &boundLabels{statement: st}
+	st.Walk(func(node any) {
+		if constant, ok := node.(*pg.A_Const); ok {
+			if t, isLabel := typeOf[constant.GetSval()]; isLabel {
+				b.literals = append(b.literals, boundLabel{int(constant.Location), constant.GetSval().Sval, t, c.EnumOf(t)})
+			}
+		}
+	})
+	slices.SortFunc(b.literals, func(x, y boundLabel) int { return cmp.Compare(x.at, y.at) })
+	return b
+}
+
+// textIn returns the statement with the labels that its values have in a catalog, or "" if those are as they were.
+func (b *boundLabels) textIn(c *catalog.Catalog) string {
+	var out strings.Builder
+	text, done := b.statement.Source, 0
+	for _, l := range b.literals {
+		if now := l.enum.Relabel(l.text, l.typ, c.EnumOf(l.typ)); now != l.text {
+			lexer := parse.Lexer{Text: text[l.at:]}
+			out.WriteString(text[done:l.at] + " '" + strings.ReplaceAll(now, "'", "''") + "'")
+			done = l.at + len(lexer.Next().Text)
+		}
+	}
+	if done == 0 {
+		return ""
+	}
+	return out.String() + text[done:]
+}
+
+// followLabels gives an op of a prepared statement the text that means what it did.
+func (r *runner) followLabels(o *op) {
+	b := o.prepared.labels
+	o.statement = o.prepared.statement
+	text := b.textIn(r.x.Schema().Catalog)
+	if text == "" {
+		return
+	}
+	st, err := single(r.session.parse(appendKey(nil, readTypes(&reader{data: []byte(o.statement.key)}), text)))
+	if err != nil {
+		return
+	}
+	// If a column has got another type meanwhile, its literal is no label any longer, and stays as it was written.
+	if plan, err := r.x.Plan(st.query); err == nil {
+		if now := bindLabels(st, plan, r.x.Schema().Catalog); now != nil && len(now.literals) == len(b.literals) {
+			o.statement = st
+		}
+	}
+}
+
+// enumsOf returns those that some columns have.
+func enumsOf(columns []engine.Column, c *catalog.Catalog) (enums []*catalog.Enum) {
+	for _, column := range columns {
+		if column.Type.HasEnum() {
+			enums = append(enums, c.EnumOf(column.Type))
+		}
+	}
+	return enums
+}
+
+// noteEnums follows the planning of an op at its gateway.
+func (r *runner) noteEnums(o *op, plan *engine.Plan) {
+	switch c := r.x.Schema().Catalog; {
+	case o.kind == opDescribe && o.prepared != nil:
+		o.prepared.labels = bindLabels(o.statement, plan, c)
+	case o.noting == nil:
+	case o.noting.declared:
+		o.noting.enums = enumsOf(plan.Columns, c)
+	default:
+		o.noting.enums = c.Enums
+	}
+}
+
+// learnEnums runs a query for the sake of its catalog, before a FETCH that would otherwise need none.
+func (s *Session) learnEnums(fetch *portal) error {
+	st, err := s.parseWritten("SELECT")
+	if err != nil {
+		return err
+	}
+	probe := &portal{prepared: s.newPrepared(st)}
+	s.describeLater(probe.prepared)
+	if o, ok := s.startPortal(probe); ok {
+		o.noting = fetch
+		s.postponeOrRun(o, reply{kind: replyResult, prepared: probe.prepared, portal: probe, limit: keepAll, undo: len(s.undo)})
+	}
+	return nil
+}
+
+// relabeled returns a row of a cursor, with the labels that a FETCH has learnt.
+func relabeled(row Row, cursor, fetch *portal) Row {
+	if len(cursor.enums) == 0 {
+		return row
+	}
+	var out Row
+	was, now, i := catalog.Catalog{Enums: cursor.enums}, catalog.Catalog{Enums: fetch.enums}, 0
+	for value := range row.Values() {
+		t := cursor.prepared.shape.columns[i].Type
+		if i++; value == nil {
+			out = append(out, 0)
+			continue
+		}
+		text := string(value)
+		if t.HasEnum() {
+			text = was.EnumOf(t).Relabel(text, t, now.EnumOf(t))
+		}
+		out = append(binary.AppendUvarint(out, uint64(len(text))+1), text...)
+	}
+	return out
+}
