@@ -1,6 +1,10 @@
 package txn
 
-import "time"
+import (
+	"time"
+
+	"tidewater/internal/storage/store"
+)
 
 // A statement has one deadline, which all of its transactions, reads and commits share. The time runs from when it
 // began, whatever it is spent on, so no sum of short waits can pass the deadline. Only a long statement is treated
@@ -19,6 +23,18 @@ const (
 
 // startWatch begins a statement's time.
 func (s *session) startWatch() { s.arrived, s.waited, s.locks.waited = s.g.env.Now(), 0, 0 }
+
+// wasProgress reports whether the time that a call took was spent on reading. Wide rows are allowed longer, since they
+// may come from another site. A call that is not done is still the core's.
+func wasProgress(call any, done bool, took time.Duration) bool {
+	switch c := call.(type) {
+	case *readCall:
+		return took <= ordinaryWait || done && took <= ordinaryWait+time.Duration(c.Received())*time.Second/store.LeastRate
+	case *historyCall:
+		return took <= ordinaryWait
+	}
+	return false
+}
 
 // Waited implements Session.
 func (s *session) Waited() time.Duration { return s.waited }

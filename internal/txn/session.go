@@ -117,13 +117,9 @@ func (s *session) post(ctx context.Context, c any) bool {
 	s.g.env.Post(actor.Gateway, c)
 	done := s.parker.Park(ctx)
 	waited := s.g.env.Now() - start
-	switch c.(type) {
-	case *readCall, *historyCall:
-		if waited <= ordinaryWait {
-			return done
-		}
+	if !wasProgress(c, done, waited) {
+		s.waited += waited
 	}
-	s.waited += waited
 	return done
 }
 

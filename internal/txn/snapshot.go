@@ -107,14 +107,28 @@ func (s *session) scan(q *store.Scan, filter []byte) (store.Page, error) {
 			return page, nil
 		}
 	}
-	call, asked := s.readCall(), *q
-	call.Rows, call.Scan, call.Filter = call.Rows[:0], &asked, filter
-	if err := s.readPage(call); err != nil {
+	asked := *q
+	asked.Buckets = q.Unread(s.at)
+	pages, err := s.readPages(&asked, filter, false)
+	if err != nil {
 		return store.Page{}, err
 	}
-	page := q.Merge(call.Pages)
+	return q.Continue(pages), nil
+}
+
+// readPages asks the stores for a page each, or for one of each bucket.
+func (s *session) readPages(q *store.Scan, filter []byte, byBucket bool) ([]store.Page, error) {
+	if q.Buckets.Empty() {
+		return nil, nil
+	}
+	call := s.readCall()
+	call.Rows, call.Scan, call.Filter, call.ByBucket = call.Rows[:0], q, filter, byBucket
+	if err := s.readPage(call); err != nil {
+		return nil, err
+	}
+	pages := call.Pages
 	call.Pages = nil
-	return page, nil
+	return pages, nil
 }
 
 func (s *session) borrows() bool { return s.g.siteLacksRows.Load() }

@@ -308,6 +308,9 @@ type Open interface {
 	LockingOneByOne(run func())
 	// PeekOutcome is Outcomes for a run that is only a guess. It forbids nothing, so its 0 is not final.
 	PeekOutcome(name string) (clock.Timestamp, error)
+	// Export visits every row that some tables have in the snapshot, roughly in the order of the buckets. It does not
+	// show the transaction's own writes, and a commit does not check it.
+	Export(tables []keys.Table, visit func(keys.Key, []byte) error) error
 	// Commit ends the transaction. If it neither wrote nor read for update, that costs nothing.
 	Commit() error
 	// CommitOrReplay is Commit, but after a conflict it makes other attempts as Session.Run does, and keeps

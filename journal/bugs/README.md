@@ -322,6 +322,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [`member abandon` left a council that could never decide again, although two sites had every commit](abandon-ends-in-dead-council.md) |
 | hang | [A site that had been abandoned and emptied was shunned again by a node that had slept through that](abandonment-is-granted-twice.md) |
 | hang | [nextval hung after an ALTER SEQUENCE](alter-sequence-hangs-nextval.md) |
+| hang | [A backup took a round trip for each table in each bucket of a node that was down](backup-crawls-while-a-node-is-down.md) |
 | hang | [On a busy machine, copies and large reads of the change feed crawled for minutes](busy-machine-slows-copies-for-minutes.md) |
 | hang | [After a split vote, every member of the council waited for another](candidates-wait-for-each-other.md) |
 | hang | [The cluster waited for good if one log was damaged just as a new node of another site died](damaged-tail-beside-a-new-voter.md) |
@@ -457,6 +458,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A large statement got 54000 for memory that others had taken](refused-for-anothers-heap.md) |
 | promise | [A one-message `SKIP LOCKED` or `NOWAIT` took a row that an open transaction had locked](rerun-takes-a-locked-row.md) |
 | promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |
+| promise | [A scan of wide rows failed at a healthy node while its neighbour was down](scan-fails-while-a-node-is-down.md) |
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
 | promise | [A schema's owner could not drop another role's table in it](schema-owner-cannot-drop.md) |
 | promise | [A quick transaction that began with `SKIP LOCKED` got 40001, with no fault in force](skip-locked-got-a-conflict.md) |

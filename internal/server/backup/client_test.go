@@ -49,11 +49,11 @@ func (s forgetfulSession) Begin(ctx context.Context, opts txn.Options) (txn.Open
 	return tx, err
 }
 
-func (tx forgotten) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
-	if span.Bucket == keys.Buckets/2 {
-		return &pgerr.Error{Code: tx.code, Message: "the scan has failed"}
+func (tx forgotten) Export(tables []keys.Table, visit func(keys.Key, []byte) error) error {
+	if err := tx.Open.Export(tables[:len(tables)/2], visit); err != nil {
+		return err
 	}
-	return tx.Open.Scan(span, opts, visit)
+	return &pgerr.Error{Code: tx.code, Message: "the scan has failed"}
 }
 
 func TestBackupBeginsAgainWhenItsSnapshotIsLost(t *testing.T) {

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -120,28 +119,22 @@ type dump struct {
 	bytes int
 }
 
-// copy goes bucket by bucket. That is the stores' own order, and buckets are alike in size, so the
-// client can tell how far it has got.
+// copy goes bucket by bucket. Buckets are alike in size, so the client can tell how far it has got.
 func (d *dump) copy(tables []keys.Table) error {
-	for bucket := range keys.All.Each() {
-		for _, table := range tables {
-			span := keys.Span{Table: table, Narrow: true, Bucket: bucket}
-			if err := d.tx.Scan(span, txn.ScanOptions{Expect: batchRows / 4}, d.add); err != nil {
-				return fmt.Errorf("in bucket %d: %w", bucket, err)
-			}
-		}
+	if err := d.tx.Export(tables, d.add); err != nil {
+		return err
 	}
 	return d.flush()
 }
 
-func (d *dump) add(key keys.Key, value []byte) (bool, error) {
+func (d *dump) add(key keys.Key, value []byte) error {
 	if d.bytes+len(key)+len(value) > batchBytes || len(d.rows) == batchRows {
 		if err := d.flush(); err != nil {
-			return false, err
+			return err
 		}
 	}
 	d.rows, d.bytes = append(d.rows, row{key, value}), d.bytes+len(key)+len(value)
-	return true, nil
+	return nil
 }
 
 func (d *dump) flush() error {
@@ -157,7 +150,6 @@ func (d *dump) flush() error {
 		d.due = now
 	}
 	d.rows, d.bytes = d.rows[:0], 0
-	d.tx.SetContext(d.ctx) // Each batch gets the patience of a statement.
 	select {
 	case <-time.After(time.Until(d.due)):
 		return nil

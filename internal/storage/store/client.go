@@ -21,6 +21,8 @@ const (
 	replyTimeout = 1500 * time.Millisecond
 	reviewEvery  = 50 * time.Millisecond
 	maxBatch     = 512
+	// LeastRate, in bytes a second, is how fast rows must arrive for the wait to count as progress.
+	LeastRate = 128 << 10
 )
 
 // Why a Read fails.
@@ -42,18 +44,22 @@ type Read struct {
 	Filter []byte
 	// Pages get a page from each store that took part in Scan.
 	Pages []Page
+	// ByBucket asks for a page of each bucket instead.
+	ByBucket bool
 
 	// NearOnly ends a read of keys that would have to leave the site.
 	NearOnly bool
 	// MaxBytes, if not 0, ends a read of keys whose values pass it, if there are more to ask for.
 	MaxBytes int
-	// Deadline is when to give up, by the monotonic clock.
+	// Deadline is when to give up, by the monotonic clock. It is put off while a large page is arriving.
 	Deadline time.Duration
 	// Done is called as part of the Client's core, with Err set, when it is finished with the Read.
 	Done func()
 	Err  error
 
 	pending, bytes int
+	// Pages that have been announced may take until arrivedBy.
+	arrivedBy time.Duration
 }
 
 // piece is the part of a Read that one store can answer: a key, or some buckets of a scan.
@@ -104,17 +110,29 @@ func NewClient(env actor.Env, board *cluster.Board, part actor.Part) *Client {
 // Start begins a read.
 func (c *Client) Start(r *Read) {
 	view := c.board.View.Load()
-	r.Err, r.Pages, r.pending, r.bytes = nil, nil, 1, 0
-	if r.Scan != nil {
+	r.Err, r.Pages, r.pending, r.bytes, r.arrivedBy = nil, nil, 1, 0, 0
+	switch {
+	case r.Scan == nil:
+		r.pending += len(r.Rows)
+		for i := range r.Rows {
+			c.routeKey(view, piece{read: r, row: i})
+		}
+	case r.ByBucket:
+		for bucket := range r.Scan.Buckets.Each() {
+			p := piece{read: r}
+			p.buckets.Add(bucket)
+			r.pending++
+			c.routeScan(view, p)
+		}
+	default:
+		r.pending++
 		c.routeScan(view, piece{read: r, buckets: r.Scan.Buckets})
-		return
-	}
-	r.pending += len(r.Rows)
-	for i := range r.Rows {
-		c.routeKey(view, piece{read: r, row: i})
 	}
 	r.finishPiece()
 }
+
+// Received returns how many bytes of rows a Read that is done has brought.
+func (r *Read) Received() int { return r.bytes }
 
 func (r *Read) finishPiece() {
 	if r.pending--; r.pending == 0 {
@@ -279,19 +297,34 @@ func (c *Client) Handle(from cluster.Process, message any) bool {
 			c.retryScan(r.pieces[0], r.to, m.refusal)
 		} else if r != nil {
 			read := r.pieces[0].read
-			read.Pages = append(read.Pages, m.page)
+			m.page.Buckets = r.pieces[0].buckets
+			read.Pages, read.bytes = append(read.Pages, m.page), read.bytes+m.page.Size()
 			read.finishPiece()
+		}
+	case *pageNotice:
+		if i := slices.IndexFunc(c.sent, func(r *request) bool { return r.id == m.id }); i >= 0 {
+			read := c.sent[i].pieces[0].read
+			read.arrivedBy = max(read.arrivedBy, c.env.Now()) + time.Duration(m.size)*time.Second/LeastRate
 		}
 	case *transport.Trickling:
 		for _, r := range c.sent {
 			if m.Carries(c.board.View.Load().Peer(r.to)) {
-				r.heard = c.env.Now()
+				r.keepWaiting(c.env.Now())
 			}
 		}
 	default:
 		return false
 	}
 	return true
+}
+
+// keepWaiting is for a request whose store's messages are arriving slowly. If a large page of its own Read is among
+// them, that is progress. Should they stop, there is then still time to ask another store.
+func (r *request) keepWaiting(now time.Duration) {
+	r.heard = now
+	if read := r.pieces[0].read; now < read.arrivedBy {
+		read.Deadline = max(read.Deadline, now+3*replyTimeout)
+	}
 }
 
 // Flush sends the keys that have gathered, and gives up on stores that do not answer. It returns how long it

@@ -16,6 +16,7 @@ func init() {
 	transport.Register[scanReply](13, transport.Bulk)
 	transport.Register[copyRequest](14, transport.Bulk)
 	transport.Register[copyReply](15, transport.Bulk)
+	transport.Register[pageNotice](16, transport.Normal)
 }
 
 // getRequest asks for the keys that a Client's many transactions want from one store just now. IDs
@@ -57,6 +58,12 @@ type scanReply struct {
 	id      uint64
 	refusal Refusal
 	page    Page
+}
+
+// pageNotice goes ahead of a large scanReply, which may take many seconds to cross between sites.
+type pageNotice struct {
+	id   uint64
+	size int
 }
 
 // copyRequest asks for a bucket's rows from a key on, as of any timestamp from atLeast on.
@@ -110,6 +117,11 @@ func (m *scanReply) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.id)
 	wire.Int(c, &m.refusal)
 	m.page.Fields(c)
+}
+
+func (m *pageNotice) Fields(c *wire.Codec) {
+	wire.Fixed(c, &m.id)
+	wire.Int(c, &m.size)
 }
 
 func (m *copyRequest) Fields(c *wire.Codec) {

@@ -95,6 +95,11 @@ type Scan struct {
 	Limit int
 	// Since, if not 0, asks only for the rows that were written after it, deletions included.
 	Since clock.Timestamp
+	// Then are tables that follow the span, whole, while the page has room. They need a single bucket, and a forward scan.
+	Then []keys.Table
+
+	// ahead is the caller's, and is not sent.
+	ahead readAhead
 }
 
 // Long reports whether the scan has gone far already, or is going to. Its pages give way to other reads.
@@ -108,6 +113,10 @@ type Page struct {
 	// covered, or its Start in a reverse scan.
 	More bool
 	Edge []byte
+	// Passed is how many of Then the page has reached. Edge lies in the last of them.
+	Passed int
+	// Buckets are those that the page is for. The Client sets them.
+	Buckets keys.Set
 }
 
 // maxPageBytes ends a page of wide rows early.
@@ -198,6 +207,9 @@ func (s *Store) Scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
 	if q.Since != 0 && q.Since < horizon(at) {
 		return Page{}, TooOld
 	}
+	if len(q.Then) > 0 {
+		return s.scanTables(q, at)
+	}
 	// At the head of a queue, all that the Engine has may have been deleted in the last second.
 	const maxEmpty = 1024
 	for rest := *q; ; rest.Limit *= 8 {
@@ -211,10 +223,22 @@ func (s *Store) Scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
 
 // cut keeps a page from being much longer than was asked.
 func (p Page) cut(q *Scan) Page {
-	if n := 2 * q.Limit; len(p.Rows) > n {
-		return Page{Rows: p.Rows[:n], More: true, Edge: q.EdgeAfter(p.Rows[n-1].Key)}
+	size := 0
+	for i := 1; i < len(p.Rows); i++ {
+		last := &p.Rows[i-1]
+		if size += len(last.Key) + len(last.Value); i == 2*q.Limit || size >= 2*maxPageBytes {
+			return Page{Rows: p.Rows[:i], More: true, Edge: q.EdgeAfter(last.Key)}
+		}
 	}
 	return p
+}
+
+// Size returns the bytes of the page's keys and values.
+func (p *Page) Size() (size int) {
+	for i := range p.Rows {
+		size += len(p.Rows[i].Key) + len(p.Rows[i].Value)
+	}
+	return size
 }
 
 func (s *Store) scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
@@ -263,6 +287,10 @@ func (q *Scan) Fields(c *wire.Codec) {
 	wire.Bool(c, &q.Reverse)
 	wire.Int(c, &q.Limit)
 	wire.Int(c, &q.Since)
+	wire.Len(c, &q.Then)
+	for i := range q.Then {
+		wire.Int(c, &q.Then[i])
+	}
 	c.Require(0 < q.Limit && q.Limit <= 1<<20)
 }
 
@@ -271,4 +299,5 @@ func (p *Page) Fields(c *wire.Codec) {
 	wire.Slice(c, &p.Rows)
 	wire.Bool(c, &p.More)
 	wire.Bytes(c, &p.Edge)
+	wire.Int(c, &p.Passed)
 }

@@ -69,6 +69,9 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 		s.serveAt(m.at, lane, func() {
 			page, refusal := s.store.Scan(&m.scan, m.at)
 			page.Rows = s.matching(page.Rows, m.filter)
+			if size := page.Size(); size >= LeastRate {
+				s.env.Send(from.Node, m.reply, &pageNotice{m.id, size})
+			}
 			s.env.Send(from.Node, m.reply, &scanReply{id: m.id, refusal: refusal, page: page})
 		})
 	case *copyRequest:
