@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"reflect"
@@ -168,15 +169,26 @@ func (v *voter) turn() {
 
 // newVoters returns the voters of the log, leader first. Each feeds a site of so many nodes.
 func (r *traffic) newVoters(t testing.TB, nodes int) (voters []*voter) {
-	peers := map[cluster.NodeID]*voter{}
-	for site, process := range r.epoch.Logs[0].Voters {
-		v := &voter{bench: newBench(t, process, r.epoch), peers: peers}
+	peers, epoch := map[cluster.NodeID]*voter{}, *r.epoch
+	var all []cluster.Peer
+	for _, process := range epoch.Logs[0].Voters {
+		site := cluster.Site(process.Node)
+		epoch.Members = append(epoch.Members, cluster.Member{ID: process.Node, Site: site})
+		all = append(all, cluster.Peer{Process: process, Site: site, Alive: true, Status: new(cluster.Status)})
+	}
+	slices.SortFunc(epoch.Members, func(a, b cluster.Member) int { return cmp.Compare(a.ID, b.ID) })
+	for site, process := range epoch.Logs[0].Voters {
+		v := &voter{bench: newBench(t, process, &epoch), peers: peers}
+		v.board.View.Store(&cluster.View{Epoch: &epoch, Peers: slices.Concat(all[site:], all[:site])})
 		disk := commitlog.Disk{FS: vfs.NewMem(), SegmentBytes: 1 << 20}
 		var err error
 		if v.Logs, err = commitlog.Open(v, v.board, disk, commitlog.Retention{Age: time.Hour, Bytes: 1 << 30}); err != nil {
 			t.Fatal(err)
 		}
-		v.Handle(process, r.epoch)
+		if err := v.Begin(); err != nil {
+			t.Fatal(err)
+		}
+		v.Handle(process, &epoch)
 		for node := range nodes {
 			m := &commitlog.Subscribe{Name: commitlog.Name{Epoch: 1}, ID: uint64(node), After: dawn}
 			for bucket := node; bucket < keys.Buckets; bucket += nodes {
@@ -203,6 +215,9 @@ func (r *traffic) timeLogging(b *testing.B, nodes int) {
 			}
 		}
 		leader, follower = leader+voters[0].busy, follower+voters[1].busy
+	}
+	if logged := len(d.entries[len(d.entries)/2]); voters[0].fed < logged*len(d.entries)/4 {
+		b.Fatalf("the leader has fed only %d bytes, so the entries have not become durable", voters[0].fed)
 	}
 	r.report(b, "leader-ns", int(leader)/b.N)
 	r.report(b, "follower-ns", int(follower)/b.N)

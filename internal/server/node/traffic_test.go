@@ -196,22 +196,32 @@ func peak(cards int) func(*caller) {
 	}
 }
 
+func newTraffic(sql *session.Engine) *traffic {
+	voters := []cluster.Process{gatewayProcess(0), gatewayProcess(8), gatewayProcess(16)}
+	return &traffic{sql: sql, epoch: &cluster.Epoch{Number: 1, Start: dawn, Logs: []cluster.Log{{Buckets: keys.All, Voters: voters}}}}
+}
+
+// newCaller returns gateway number i, whose client has prepared peak's statements.
+func (r *traffic) newCaller(t testing.TB, i int, rows *store.Store, written *frontier.Written) *caller {
+	c := &caller{bench: newBench(t, gatewayProcess(i), r.epoch)}
+	c.gateway = txn.NewGateway(c, c.board, rows, written, func() txn.Parker { return c })
+	c.Post(actor.Gateway, r.epoch)
+	c.Post(actor.Gateway, &frontier.Advance{Epoch: 1})
+	c.client = connect(t, r.sql, c.gateway)
+	for name, params := range map[string]string{"tap": "$2, $3::int", "top_up": "$2, $3, $4", "transfer": "$2, $3, $4", "inspect": "$2::int"} {
+		oids := map[string]int{"tap": 3, "inspect": 2, "top_up": 4, "transfer": 4}[name]
+		c.client.Parse([]byte(name), fmt.Appendf(nil, "SELECT %s($1, %s)", name, params), slices.Repeat([]uint32{20}, oids))
+	}
+	return c
+}
+
 // record makes peak's traffic at a rate a second.
 func record(t testing.TB, schema string, cards, rate int, length time.Duration) *traffic {
-	voters := []cluster.Process{gatewayProcess(0), gatewayProcess(8), gatewayProcess(16)}
-	r := &traffic{sql: session.NewEngine(), epoch: &cluster.Epoch{Number: 1, Start: dawn, Logs: []cluster.Log{{Buckets: keys.All, Voters: voters}}}}
+	r := newTraffic(session.NewEngine())
 	rows, written, request := load(t, r.sql, schema, cards), new(frontier.Written), peak(cards)
 	callers := make([]*caller, gateways)
 	for i := range callers {
-		c := &caller{bench: newBench(t, gatewayProcess(i), r.epoch)}
-		c.gateway = txn.NewGateway(c, c.board, rows, written, func() txn.Parker { return c })
-		c.Post(actor.Gateway, r.epoch)
-		c.Post(actor.Gateway, &frontier.Advance{Epoch: 1})
-		c.client, callers[i] = connect(t, r.sql, c.gateway), c
-		for name, params := range map[string]string{"tap": "$2, $3::int", "top_up": "$2, $3, $4", "transfer": "$2, $3, $4", "inspect": "$2::int"} {
-			oids := map[string]int{"tap": 3, "inspect": 2, "top_up": 4, "transfer": 4}[name]
-			c.client.Parse([]byte(name), fmt.Appendf(nil, "SELECT %s($1, %s)", name, params), slices.Repeat([]uint32{20}, oids))
-		}
+		callers[i] = r.newCaller(t, i, rows, written)
 	}
 
 	decider := r.newDecider(t, r.reruns(t))
