@@ -20,7 +20,14 @@ type Flaw struct {
 // Flaws checks the catalog's ids, names and references. No change may add a flaw. A catalog that an earlier
 // release wrote may have some, and must stay usable so that they can be repaired.
 func (c *Catalog) Flaws() []Flaw {
-	k := &checker{Catalog: c, objects: map[uint32]Object{}, tables: map[uint32]*Table{}, ids: map[keys.Table]bool{}, names: map[relationName]bool{}}
+	relations := len(c.Views) + len(c.Sequences)
+	for _, t := range c.Tables {
+		relations += 2 + len(t.Indexes)
+	}
+	k := &checker{
+		Catalog: c, objects: make(map[uint32]*Object, relations), tables: make(map[uint32]*Table, len(c.Tables)),
+		ids: make(map[keys.Table]bool, relations), names: make(map[relationName]bool, relations),
+	}
 	k.checkObjects()
 	for _, t := range c.Tables {
 		k.checkTable(t)
@@ -42,7 +49,7 @@ func (c *Catalog) Flaws() []Flaw {
 type checker struct {
 	*Catalog
 	// objects has those that lie in schemas.
-	objects map[uint32]Object
+	objects map[uint32]*Object
 	tables  map[uint32]*Table
 	ids     map[keys.Table]bool
 	names   map[relationName]bool
@@ -68,7 +75,7 @@ func (k *checker) checkObjects() {
 	}
 	all := slices.Concat(objectsOf(k.Tables), objectsOf(k.Views), objectsOf(k.Sequences), objectsOf(k.Functions),
 		objectsOf(k.Enums), objectsOf(k.Extensions), objectsOf(k.Defaults))
-	for _, o := range all {
+	for i, o := range all {
 		if _, taken := k.objects[o.OID]; taken || o.OID >= k.NextOID {
 			k.report(o, "has the OID %d, which is or will be another's", o.OID)
 		}
@@ -78,16 +85,16 @@ func (k *checker) checkObjects() {
 		if o.Kind == "table" || o.Kind == "view" || o.Kind == "sequence" {
 			k.claimName(o, o.Name)
 		}
-		k.objects[o.OID] = o
+		k.objects[o.OID] = &all[i]
 	}
-	for _, t := range k.Tables {
+	for i, t := range k.Tables {
 		k.tables[t.OID] = t
 		// A view may depend on a key or an index, and so on its table.
 		if t.KeyOID != 0 {
-			k.objects[t.KeyOID] = t.Object()
+			k.objects[t.KeyOID] = &all[i]
 		}
 		for _, index := range t.Indexes {
-			k.objects[index.OID] = t.Object()
+			k.objects[index.OID] = &all[i]
 		}
 	}
 }
@@ -100,10 +107,10 @@ func objectsOf[T interface{ Object() Object }](list []T) (all []Object) {
 }
 
 func (k *checker) claimName(o Object, name string) {
-	if k.names[relationName{*o.In, name}] {
+	claimed := len(k.names)
+	if k.names[relationName{*o.In, name}] = true; len(k.names) == claimed {
 		k.report(o, "has the name %s, which is another's too", name)
 	}
-	k.names[relationName{*o.In, name}] = true
 }
 
 func (k *checker) checkTable(t *Table) {
@@ -121,15 +128,17 @@ func (k *checker) checkTable(t *Table) {
 		k.claimName(o, t.KeyName)
 	}
 	k.checkOrdinals(o, t, t.Key...)
-	for _, column := range t.Columns {
-		k.checkType(o, column.Type)
-		k.checkTexts(o, "column "+column.Name, column.Default, column.Generated)
+	for i := range t.Columns {
+		column := &t.Columns[i]
+		if k.checkType(o, column.Type); column.Default != "" || column.Generated != "" {
+			k.checkTexts(o, "column "+column.Name, column.Default, column.Generated)
+		}
 	}
 	for _, check := range t.Checks {
 		k.checkTexts(o, "constraint "+check.Name, check.Expr)
 	}
 	for _, index := range t.Indexes {
-		k.checkIndex(t, index)
+		k.checkIndex(o, t, index)
 	}
 	for _, key := range t.ForeignKeys {
 		k.checkForeignKey(t, key)
@@ -141,18 +150,20 @@ func (k *checker) checkTable(t *Table) {
 	}
 }
 
-func (k *checker) checkIndex(t *Table, index *Index) {
-	o := t.Object()
+func (k *checker) checkIndex(o Object, t *Table, index *Index) {
 	if index.Exists() {
 		k.claimName(o, index.Name)
 	}
 	k.checkOrdinals(o, t, index.Include...)
-	k.checkTexts(o, "index "+index.Name, index.Where)
+	if index.Where != "" {
+		k.checkTexts(o, "index "+index.Name, index.Where)
+	}
 	for _, column := range index.Columns {
 		if column.Expr == "" {
 			k.checkOrdinals(o, t, column.Ordinal)
+		} else {
+			k.checkTexts(o, "index "+index.Name, column.Expr)
 		}
-		k.checkTexts(o, "index "+index.Name, column.Expr)
 	}
 }
 

@@ -25,10 +25,9 @@ const maxNewTables = 10_000
 const catalogWorkPerByte = 4
 
 // requireRoom lets a catalog that is over a bound, as an earlier release's may be, change as long as it does not grow.
-func (c *Change) requireRoom() {
-	size := len(catalog.Encode(c.Catalog))
+func (c *Change) requireRoom(size int) {
 	c.run.Spend(catalogWorkPerByte * size)
-	if size <= maxOwned || !c.adds() {
+	if size <= maxOwned || size <= maxCatalog && c.run.Role == nil || !c.adds() {
 		return
 	}
 	limit := maxCatalog
@@ -38,9 +37,6 @@ func (c *Change) requireRoom() {
 	if size > limit {
 		fail.With(pgerr.LimitExceeded, "the definitions of all databases may take %d MiB, of which the last %d is for superusers; drop some",
 			maxCatalog>>20, (maxCatalog-maxSharedCatalog)>>20)
-	}
-	if c.run.Role == nil {
-		return
 	}
 	before, after := c.before.Catalog.SizesByOwner(), c.Catalog.SizesByOwner()
 	for _, role := range c.Catalog.Roles {
@@ -52,7 +48,9 @@ func (c *Change) requireRoom() {
 
 // adds reports whether the catalog has grown by more than the digits of its ids, so that TRUNCATE works in a full one.
 func (c *Change) adds() bool {
-	return catalog.Weight(c.Catalog) > catalog.Weight(c.before.Catalog)
+	now := *c.Catalog
+	now.Taken = c.before.Catalog.Taken
+	return catalog.Weight(&now) > catalog.Weight(c.before.Catalog)
 }
 
 // payForNumbers counts the ids and OIDs that the change has taken. Neither is ever used again, so a role

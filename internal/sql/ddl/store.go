@@ -19,8 +19,8 @@ import (
 type Transaction interface {
 	// Schema returns its present schema.
 	Schema() *plan.Schema
-	// Store replaces the catalog of base, which is its present schema.
-	Store(base *plan.Schema, c *catalog.Catalog)
+	// Store replaces the catalog of base, which is its present schema. It first passes check the size of the new one.
+	Store(base *plan.Schema, c *catalog.Catalog, check func(size int))
 }
 
 // Apply makes a change in a transaction.
@@ -50,9 +50,8 @@ func (c *Change) store() {
 	}
 	c.keepFormerNames()
 	c.requireSound()
-	c.requireRoom()
 	c.payForNumbers()
-	c.tx.Store(c.before, c.Catalog)
+	c.tx.Store(c.before, c.Catalog, c.requireRoom)
 	c.run.Altered = nil
 }
 

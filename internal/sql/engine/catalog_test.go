@@ -106,7 +106,7 @@ func (db *database) tamper(edit func(c *catalog.Catalog)) {
 		fail.If(x.Begin(tx, testEnv{}))
 		c := catalog.Clone(x.schema.Catalog)
 		edit(c)
-		db.engine.store(x.run, x.schema, c)
+		db.engine.store(x.run, x.schema, catalog.NewImage(c))
 		fail.If(tx.Commit())
 	})
 	if err != nil {

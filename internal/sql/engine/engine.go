@@ -54,7 +54,7 @@ type Schema struct {
 	*plan.Schema
 	// id is the value of keys.SchemaVersion, which is absent in a new database.
 	id      string
-	digests catalog.Digests
+	image   *catalog.Image
 	viewers *viewers
 }
 
@@ -67,7 +67,7 @@ func (s *Schema) In(scope exec.Scope, user string) *Schema {
 	if s.viewers.count.Add(1)%maxViewers == 0 {
 		s.viewers.seen.Clear()
 	}
-	seen := &Schema{s.Schema.In(scope, user), s.id, s.digests, s.viewers}
+	seen := &Schema{s.Schema.In(scope, user), s.id, s.image, s.viewers}
 	s.viewers.seen.Store(who, seen)
 	return seen
 }
@@ -87,6 +87,11 @@ type viewers struct {
 
 // SameVersion reports whether two schemas are of one catalog.
 func (s *Schema) SameVersion(other *Schema) bool { return s.id == other.id }
+
+// agreesGlobally reports whether two schemas have the same roles, and all else on which every statement relies.
+func (s *Schema) agreesGlobally(other *Schema) bool {
+	return s.image.Digests.Agree(other.image.Digests, []keys.Definition{catalog.Global})
+}
 
 // Engine is what a node's executors share. It is safe for concurrent use.
 type Engine struct {
@@ -108,7 +113,8 @@ type Engine struct {
 // New returns an engine.
 func New() *Engine {
 	library := &plan.Library{Functions: system.Functions(), Views: system.Views(), Compile: plpgsql.Compile}
-	e := &Engine{empty: &Schema{Schema: plan.NewSchema(catalog.Empty(), library), digests: catalog.Empty().Digests(), viewers: new(viewers)}}
+	empty := catalog.NewImage(catalog.Empty())
+	e := &Engine{empty: &Schema{Schema: plan.NewSchema(empty.Catalog, library), image: empty, viewers: new(viewers)}}
 	e.memory = governor.NewBudget(exec.NodeMemory, "running statements")
 	e.Random = sched.Real{}.Random
 	e.latest.Store(e.empty)
@@ -164,9 +170,14 @@ func (e *Engine) decode(stored catalog.Stored) *Schema {
 	if s := e.find(stored.Version); s != nil {
 		return s
 	}
-	c := fail.Must(stored.Decode())
-	migrate.Definitions(c, e.empty.Schema, wire.Spoken.Oldest)
-	return e.keep(stored.Version, c, c.Digests())
+	like := e.Latest()
+	image := fail.Must(stored.Image(like.image))
+	if image.Catalog.Format < wire.Spoken.Oldest {
+		c := catalog.Clone(image.Catalog)
+		migrate.Definitions(c, e.empty.Schema, wire.Spoken.Oldest)
+		image = image.Next(c)
+	}
+	return e.keep(stored.Version, image, like)
 }
 
 func (e *Engine) find(id string) *Schema {
@@ -183,8 +194,8 @@ func (e *Engine) find(id string) *Schema {
 	return nil
 }
 
-func (e *Engine) keep(id string, c *catalog.Catalog, digests catalog.Digests) *Schema {
-	s := &Schema{e.empty.With(c), id, digests, new(viewers)}
+func (e *Engine) keep(id string, image *catalog.Image, like *Schema) *Schema {
+	s := &Schema{e.empty.Sharing(image.Catalog, like.Schema), id, image, new(viewers)}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.kept[e.next], e.next = s, (e.next+1)%keptSchemas
@@ -193,16 +204,15 @@ func (e *Engine) keep(id string, c *catalog.Catalog, digests catalog.Digests) *S
 
 // store writes a changed catalog. Its id is random, and not a count, because transactions that never
 // commit make schemas too, and no two may share an id.
-func (e *Engine) store(run *exec.Run, old *Schema, c *catalog.Catalog) *Schema {
-	digests := c.Digests()
-	changed := old.digests.Changed(digests)
+func (e *Engine) store(run *exec.Run, old *Schema, image *catalog.Image) *Schema {
+	c, changed := image.Catalog, old.image.Digests.Changed(image.Digests)
 	if len(changed) == 0 && c.NextID == old.Catalog.NextID && c.NextOID == old.Catalog.NextOID {
 		return old
 	}
-	s, op := e.keep(fmt.Sprintf("%016x%016x", e.Random(), e.Random()), c, digests), keys.Update
+	s, op := e.keep(fmt.Sprintf("%016x%016x", e.Random(), e.Random()), image, old), keys.Update
 	if old.id == "" {
 		op = keys.Insert
 	}
-	run.Check(catalog.Write(run.Tx, op, s.id, c, changed))
+	run.Check(image.Write(run.Tx, op, s.id, changed))
 	return s
 }

@@ -317,7 +317,7 @@ func (x *Executor) Follow(p *Plan, present *Schema) (err error) {
 	}
 	concerned := meet(x.host.changed(x.schema, present), p.unit.Definitions())
 	// Its functions are admitted at each call.
-	reconsider := concerned || x.schema.digests[catalog.Global] != present.digests[catalog.Global] || x.run.Roles != nil
+	reconsider := concerned || !x.schema.agreesGlobally(present) || x.run.Roles != nil
 	switch {
 	case p.ReadOnly && !p.unit.CallsVolatile():
 		if reconsider {

@@ -93,7 +93,7 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) (tag string) {
 	x.edit(caller.SearchPath(), func(c *ddl.Change) { tag = ddl.Compile(source)(c) })
 	x.run.Unwind(mark)
 	after := h.current(caller.SearchPath())
-	if before.digests[catalog.Global] != after.digests[catalog.Global] {
+	if !before.agreesGlobally(after) {
 		x.run.Roles = h.catalog
 	}
 	h.requireUndisturbed(before, after, mayRevoke(source))
@@ -146,7 +146,7 @@ func (h *host) requireUndisturbed(before, after *Schema, revokes bool) {
 
 // changed returns the definitions in which two schemas differ.
 func (h *host) changed(before, after *Schema) []keys.Definition {
-	changed := before.digests.Changed(after.digests)
+	changed := before.image.Digests.Changed(after.image.Digests)
 	// All of a connection's temporary objects have one definition, but code relies only on the names that it looked up.
 	if temp := catalog.TempDefinition(h.x.run.Env.Scope().Temp); slices.Contains(changed, temp) {
 		changed = before.Catalog.DigestsByName().Changed(after.Catalog.DigestsByName())
@@ -170,12 +170,14 @@ type editor struct {
 
 func (e editor) Schema() *plan.Schema { return e.current(e.searchPath).Schema }
 
-func (e editor) Store(base *plan.Schema, c *catalog.Catalog) {
+func (e editor) Store(base *plan.Schema, c *catalog.Catalog, check func(size int)) {
 	x := e.x
 	if e.refresh(); x.schema.Catalog != base.Catalog {
 		fail.With(pgerr.Internal, "the statement was refused, since it would undo another change to the schema")
 	}
-	stored := x.engine.store(x.run, x.schema, c)
+	image := x.schema.image.Next(c)
+	check(image.Size())
+	stored := x.engine.store(x.run, x.schema, image)
 	e.adopt(stored)
 	e.altered = true
 }

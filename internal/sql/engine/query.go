@@ -227,7 +227,7 @@ func (f *fitted) suited(schema *Schema) *Plan {
 	switch {
 	case p == nil || f.schema.SameVersion(schema):
 		return p
-	case p.definitions != nil && f.schema.digests.Agree(schema.digests, p.definitions):
+	case p.definitions != nil && f.schema.image.Digests.Agree(schema.image.Digests, p.definitions):
 		return p
 	}
 	return nil

@@ -103,17 +103,28 @@ type Schema struct {
 }
 
 // NewSchema prepares a catalog, which must not change afterwards. It is seen from DefaultScope.
-func NewSchema(c *catalog.Catalog, library *Library) *Schema {
+func NewSchema(c *catalog.Catalog, library *Library) *Schema { return newSchema(c, library, nil) }
+
+// newSchema takes over what it can of the tables of another version, which must not be one that is being edited.
+func newSchema(c *catalog.Catalog, library *Library, known map[qualified]*exec.Table) *Schema {
 	library.indexing.Do(library.index)
 	v := &version{
 		Catalog: c, library: library,
-		tables: map[qualified]*exec.Table{}, functions: map[qualified][]*catalog.Function{}, roles: map[string]*catalog.Role{},
+		tables: make(map[qualified]*exec.Table, len(c.Tables)), functions: map[qualified][]*catalog.Function{}, roles: map[string]*catalog.Role{},
 	}
 	for _, role := range c.Roles {
 		v.roles[role.Name] = role
 	}
 	for _, def := range c.Tables {
-		v.tables[qualified{def.Namespace, def.Name}] = exec.NewTable(def)
+		name := qualified{def.Namespace, def.Name}
+		switch t := known[name]; {
+		case t != nil && t.Table == def:
+			v.tables[name] = t
+		case t != nil && def.HasRowsOf(t.Table):
+			v.tables[name] = &exec.Table{Table: def, Codec: t.Codec}
+		default:
+			v.tables[name] = exec.NewTable(def)
+		}
 	}
 	for _, def := range c.Functions {
 		name := qualified{def.Namespace, def.Name}
@@ -324,8 +335,11 @@ func ColumnOf(t *catalog.Table, name string) int {
 }
 
 // With returns the schema of another catalog, with the same library and viewpoint.
-func (s *Schema) With(c *catalog.Catalog) *Schema {
-	next := NewSchema(c, s.library)
+func (s *Schema) With(c *catalog.Catalog) *Schema { return s.Sharing(c, s) }
+
+// Sharing is With for a catalog that has most of its objects in common with that of another schema.
+func (s *Schema) Sharing(c *catalog.Catalog, like *Schema) *Schema {
+	next := newSchema(c, s.library, like.tables)
 	return next.version.schema(next.kin, s.at)
 }
 
