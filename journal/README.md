@@ -37,6 +37,7 @@ Start with the first three.
 | [skip-locked](skip-locked.md) | How does a statement lock rows that it has yet to find, in one round trip? |
 | [grips](grips.md) | Why did TPC-C collapse, twice? |
 | [stores](stores.md) | How are old versions of rows kept? |
+| [disk-room](disk-room.md) | Who may take the last room of a disk? |
 | [damage](damage.md) | What does a node do when it meets a corrupt block? |
 | [slow-site](slow-site.md) | Why did one slow site hold up the other two? |
 | [neighbours](neighbours.md) | How is one client kept from using up what a node has? |
@@ -57,6 +58,7 @@ Start with the first three.
 | [statement-memory](statement-memory.md) | How is a statement's memory bounded, in a language that does not say who holds what? |
 | [long-statements](long-statements.md) | How do scans give way to small transactions? |
 | [schema-checks](schema-checks.md) | Which transactions must a schema change abort? |
+| [catalog-size](catalog-size.md) | What does a schema change cost in a large catalog? |
 | [namespaces](namespaces.md) | How do databases, schemas and revocations fit one catalog and shared plans? |
 | [system-catalogs](system-catalogs.md) | How are PostgreSQL's catalogs made complete enough for any tool? |
 | [sequences](sequences.md) | How do `nextval` and the clock keep the order of commits, with no further round trip? |

@@ -325,6 +325,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [A backup took a round trip for each table in each bucket of a node that was down](backup-crawls-while-a-node-is-down.md) |
 | hang | [On a busy machine, copies and large reads of the change feed crawled for minutes](busy-machine-slows-copies-for-minutes.md) |
 | hang | [After a split vote, every member of the council waited for another](candidates-wait-for-each-other.md) |
+| hang | [Compaction filled every disk, after new rows had been refused](compaction-fills-the-disks.md) |
 | hang | [The cluster waited for good if one log was damaged just as a new node of another site died](damaged-tail-beside-a-new-voter.md) |
 | hang | [One bad byte in entries that only home had stopped the cluster until that node was restarted](decayed-tail-stops-the-seal.md) |
 | hang | [Commits stopped if one site's disks filled just as another site died, although that one came back](disks-fill-as-another-site-dies.md) |
@@ -408,6 +409,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`member drain` could print "512 of the 256 buckets"](drain-counts-buckets-twice.md) |
 | promise | [`DROP OWNED` and `REASSIGN OWNED` were refused to a role's members](drop-owned-needs-a-superuser.md) |
 | promise | [The rows of a table with a regclass column did not load from its dump](dump-of-a-regclass-does-not-load.md) |
+| promise | [A migration of empty tables took gigabytes](empty-schema-takes-gigabytes.md) |
 | promise | [One failed `statfs` had a sound store rebuilt](failed-statfs-condemns-a-store.md) |
 | promise | [During a fault, `tidewater.changes` took 12 s to answer](feed-waits-past-its-deadline.md) |
 | promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |

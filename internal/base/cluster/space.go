@@ -36,12 +36,16 @@ type Space struct {
 // storeSlack is the part of a full reserve that is for what is on its way to the disk, or being compacted, when rows are first refused.
 const storeSlack = 1 << 30
 
+// The compactions of a large store are larger, and may rewrite one part in compactedPart of it before they free anything.
+const compactedPart = 32
+
 // MeasureSpace judges a disk that has a store of some size, and logs that may grow to history bytes.
 func MeasureSpace(total, free, stored, history int64) Space {
-	reserve := min(history+storeSlack, total/4)
+	least := min(history+storeSlack, total/4)
+	reserve := min(least+stored/compactedPart, total/4)
 	space := Space{Spare: max(free-reserve, 0), Reserve: reserve, Rows: stored > total/2}
 	switch {
-	case free >= reserve+reserve/2+stored/15:
+	case free >= least+least/2+stored/15:
 		return Space{}
 	case free >= reserve/2:
 		space.Level = SpaceLow

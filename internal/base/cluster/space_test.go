@@ -15,11 +15,11 @@ func TestDiskIsShortOnlyWhenNearlyFull(t *testing.T) {
 		want                Space
 	}{
 		{1000 * gib, 4 * gib, gib, Space{}}, // Others have taken most of it, and it still has room.
-		{1000 * gib, 70 * gib, 900 * gib, Space{}},
-		{1000 * gib, 50 * gib, 900 * gib, Space{SpaceLow, 48 * gib, 2 * gib, true}},
-		{1000 * gib, 3 * gib / 2, gib, Space{SpaceLow, 0, 2 * gib, false}},
-		{1000 * gib, gib / 2, 900 * gib, Space{SpaceCritical, 0, 2 * gib, true}},
-		{1000 * gib, 0, gib, Space{SpaceGone, 0, 2 * gib, false}},
+		{1000 * gib, 70 * gib, 896 * gib, Space{}},
+		{1000 * gib, 50 * gib, 896 * gib, Space{SpaceLow, 20 * gib, 30 * gib, true}},
+		{1000 * gib, 3 * gib / 2, 0, Space{SpaceLow, 0, 2 * gib, false}},
+		{1000 * gib, 14 * gib, 896 * gib, Space{SpaceCritical, 0, 30 * gib, true}},
+		{1000 * gib, 0, 0, Space{SpaceGone, 0, 2 * gib, false}},
 		{gib, gib / 2, gib / 2, Space{}},
 	} {
 		if got := MeasureSpace(c.total, c.free, c.stored, gib); got != c.want {

@@ -56,6 +56,8 @@ func (e *engine) setAside() {
 	e.renew(nil)
 }
 
+func (e *engine) SetShortOfRoom(bool) {}
+
 func (e *engine) BeginReplacement() (store.Engine, error) {
 	e.replacement = &engine{versions: []table{nil}}
 	return e.replacement, nil

@@ -27,8 +27,12 @@ func (fs gaugedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // startCluster runs three nodes in this process, and returns where the first takes SQL.
 func startCluster(t *testing.T, fs vfs.FS) (address string) {
+	return startClusterWith(t, func(o *Options) { o.Machine.FS = fs })
+}
+
+// startClusterWith lets each node's options be changed.
+func startClusterWith(t *testing.T, change func(*Options)) (address string) {
 	options := loneNode(t)
-	options.Machine.FS = fs
 	// No other test has this address, so its ports are free.
 	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
 	for i := range options.Cluster.Nodes {
@@ -39,6 +43,7 @@ func startCluster(t *testing.T, fs vfs.FS) (address string) {
 	for _, n := range options.Cluster.Nodes {
 		own := options
 		own.Name, own.DataDir = n.Name, t.TempDir()
+		change(&own)
 		nodes.Go(func() {
 			if err := Run(t.Context(), own); err != nil {
 				t.Error(err)

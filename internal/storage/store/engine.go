@@ -23,6 +23,8 @@ type Engine interface {
 	NewBatch() Batch
 	Snapshot() Snapshot
 	Flush() error
+	// SetShortOfRoom says whether the room of deleted and overwritten rows is wanted back at once.
+	SetShortOfRoom(bool)
 	// Damage returns the first damage that it has met, also in work of its own, or nil. It is
 	// errWriteFailed if a failed write may be all that is wrong.
 	Damage() error
@@ -106,22 +108,23 @@ func (e *pebbleEngine) open() (err error) {
 	}
 	e.stuck = make(chan struct{})
 	e.failures.Store(0)
+	memTable := memTableSize(e.fs, e.dir)
 	opts := &pebble.Options{
-		FS:                 checkingFS{sparingFS{watchingFS{e.fs, &e.failedWrite}}},
+		FS:                 checkingFS{yieldingFS{sparingFS{watchingFS{e.fs, &e.failedWrite}}}},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		// The commit log is the write-ahead log.
 		DisableWAL: true,
 		// Pebble charges its memtables to the cache.
-		CacheSize:                   e.cacheBytes/2 + 2*memTableBytes,
-		MemTableSize:                memTableBytes,
+		CacheSize:                   e.cacheBytes/2 + 2*memTable,
+		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: 4,
 		// Keys are hashed, so each flush overlaps all of the next level. Merging several at once
 		// rewrites that level less often.
 		L0CompactionThreshold: 10,
 		// A damaged Engine may be unable to compact, and must take writes until it has been replaced.
 		L0StopWritesThreshold:      1000,
-		LBaseMaxBytes:              512 << 20,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+		LBaseMaxBytes:              8 * memTable,
+		CompactionConcurrencyRange: e.compactionsAtOnce,
 		// Clients may take all but 1,024 of the process's files.
 		MaxOpenFiles: 700,
 		Logger:       pebbleLogger{e.logger},
@@ -130,7 +133,7 @@ func (e *pebbleEngine) open() (err error) {
 			BackgroundError: e.backgroundError,
 		},
 	}
-	opts.TargetFileSizes[0] = 16 << 20
+	opts.TargetFileSizes[0] = memTable / 4
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	opts.Experimental.ReadSamplingMultiplier = -1
 	e.wide = new(wideRows)
@@ -146,11 +149,22 @@ func (e *pebbleEngine) open() (err error) {
 	memory, free := allocate(8 * 8 * words)
 	keys := unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&memory[0])), words)
 	slots := unsafe.Slice((*uint64)(unsafe.Pointer(&memory[8*words])), words)
-	e.db, e.free, e.settled = db, free, newSettled(db)
+	e.db, e.free, e.settled = db, free, newSettled(db, e.reclaimer.begin())
+	e.reclaimer.start(db, uint64(opts.LBaseMaxBytes))
 	e.scrubber = startScrubber(db, checkingFS{e.fs}, e.dir, scrubPause, e.backgroundError)
 	e.census, e.rows = takeCensus(db.NewSnapshot(), keys), newRowCache(memory[2*8*words:], slots)
 	return nil
 }
+
+// compactionsAtOnce returns the least and the most. Each takes room while it runs.
+func (e *pebbleEngine) compactionsAtOnce() (int, int) {
+	if e.reclaimer.short.Load() {
+		return 1, 1
+	}
+	return 1, 2
+}
+
+func (e *pebbleEngine) SetShortOfRoom(short bool) { e.reclaimer.short.Store(short) }
 
 // backgroundError lets no failure pass, since Pebble would try the flush or the compaction for ever. Unless
 // the machine is to blame, it is damage.
@@ -215,11 +229,8 @@ func allocate(size int) (memory []byte, free func() error) {
 	return memory, func() error { return syscall.Munmap(memory) }
 }
 
-const (
-	memTableBytes = 64 << 20
-	// maxFailures is how often Pebble may try a write again before a Flush stops waiting for it.
-	maxFailures = 10
-)
+// maxFailures is how often Pebble may try a write again before a Flush stops waiting for it.
+const maxFailures = 10
 
 type pebbleEngine struct {
 	fs         vfs.FS
@@ -235,10 +246,11 @@ type pebbleEngine struct {
 	replacement *pebbleEngine
 
 	// db is nil while it is closed.
-	db       *pebble.DB
-	census   *census
-	scrubber *scrubber
-	rows     *rowCache
+	db        *pebble.DB
+	census    *census
+	scrubber  *scrubber
+	reclaimer reclaimer
+	rows      *rowCache
 	// free releases their memory.
 	free func() error
 	wide *wideRows
@@ -278,7 +290,7 @@ func (e *pebbleEngine) Flush() error {
 func (e *pebbleEngine) settle() (flushed <-chan struct{}, err error) {
 	e.settled.superseded.Store(true)
 	e.settled.release()
-	e.settled = newSettled(e.db)
+	e.settled = newSettled(e.db, e.reclaimer.begin())
 	return e.db.AsyncFlush()
 }
 
@@ -291,6 +303,7 @@ func (e *pebbleEngine) Close() error {
 	e.settled.release()
 	e.census.close()
 	e.scrubber.close()
+	e.reclaimer.close()
 	err := errors.Join(db.Close(), e.free())
 	if e.replacement != nil {
 		err = errors.Join(err, e.replacement.Close())
@@ -333,11 +346,15 @@ func (e *pebbleEngine) note(b *pebble.Batch) error {
 		if kind == pebble.InternalKeyKindRangeDelete {
 			e.wide.forget(key, value)
 			e.settled.spoiled.Store(true)
+			e.settled.replaced.Store(true)
 			e.rows.clear(e.batches + 1) // The batch's own earlier writes may lie in the range.
 			continue
 		}
 		e.wide.note(key, len(value))
 		hash := hashOf(key)
+		if !e.settled.replaced.Load() && isUserRow(key) && !e.census.lacks(hash) {
+			e.settled.replaced.Store(true)
+		}
 		e.census.keys.add(hash)
 		e.settled.add(hash)
 		e.rows.update(key, hash, value, e.batches)

@@ -15,6 +15,7 @@ const maxUnsettled = 1 << 20
 // skips a memtable that is newer than the snapshot. So a key that has not been written since is read
 // from this older snapshot, where it is the same.
 type settled struct {
+	*generation
 	snapshot *pebble.Snapshot
 	// refs counts the later snapshots that use it, and the engine while it is the newest.
 	refs atomic.Int32
@@ -26,8 +27,8 @@ type settled struct {
 	spoiled, superseded atomic.Bool
 }
 
-func newSettled(db *pebble.DB) *settled {
-	s := &settled{snapshot: db.NewSnapshot(), changed: make(filter, maxUnsettled/4)}
+func newSettled(db *pebble.DB, g *generation) *settled {
+	s := &settled{generation: g, snapshot: db.NewSnapshot(), changed: make(filter, maxUnsettled/4)}
 	s.refs.Store(1)
 	return s
 }
@@ -35,6 +36,7 @@ func newSettled(db *pebble.DB) *settled {
 func (s *settled) release() {
 	if s.refs.Add(-1) == 0 {
 		s.snapshot.Close()
+		s.released.Store(true)
 	}
 }
 

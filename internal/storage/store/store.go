@@ -29,7 +29,7 @@ const (
 	maxUnwritten = 256 << 20
 
 	// Every layer is kept for minKept, which is time enough for a gateway's pin to arrive. After that
-	// it is kept while memory is plenty, or while it is pinned and memory is not short.
+	// it is kept while memory and disk are plenty, or while it is pinned and memory is not short.
 	minKept       = 3 * time.Second
 	maxUnpinned   = 30 * time.Second
 	plentyBytes   = 32 << 20
@@ -37,6 +37,8 @@ const (
 
 	// flushEvery bounds the log that a restart has to replay.
 	flushEvery = 30 * time.Second
+	// The logs keep whatever has not been flushed, so a disk that is short of room is flushed more often.
+	shortFlushEvery = 3 * time.Second
 )
 
 // layer serves reads at timestamps from start to end.
@@ -292,6 +294,10 @@ func (s *Store) background(lane actor.Lane, work func() error, done func()) {
 
 func (s *Store) running() time.Duration { return s.age.advance(s.env.Now(), s.Frontier()) }
 
+func shortOfRoom(view *cluster.View) bool {
+	return len(view.Peers) > 0 && view.Self().Status.Space.Level != cluster.SpaceAmple
+}
+
 // Tend does what time has made due. The view's pins say which snapshots are still being read.
 func (s *Store) Tend(view *cluster.View) {
 	if !s.Steady() {
@@ -304,12 +310,17 @@ func (s *Store) Tend(view *cluster.View) {
 	if l.base != nil && (busy || awaited || l.end > l.start && now > l.opened+idleLayerAge) {
 		s.cut(l.end, l.held)
 	}
+	short, every := shortOfRoom(view), flushEvery
+	if short {
+		every = shortFlushEvery
+	}
+	s.writer.engine.SetShortOfRoom(short)
 	s.forget(view, now)
 
 	wanted := s.flushed.at < s.flushThrough && s.flushThrough <= s.written.at ||
 		!s.written.complete.Without(s.flushed.complete).Empty() && s.written.complete == l.held
 	// A damaged Engine may be unable to merge the files that flushes make, and nobody counts on it.
-	due := now > s.flushedAt+flushEvery && s.condition == sound
+	due := now > s.flushedAt+every && s.condition == sound
 	if p := s.written; !s.flushing && p != s.flushed && (wanted || due) {
 		s.flushing = true
 		s.background(actor.StoreFlushes, s.writer.engine.Flush, func() { s.flushing, s.flushed, s.flushedAt = false, p, s.env.Now() })
