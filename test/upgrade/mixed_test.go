@@ -118,6 +118,13 @@ func TestRollingUpgradeAndTheWayBack(t *testing.T) {
 	says(fmt.Sprintf("now has format %d", then), true, "upgrade finalize")
 	eventually(t, "east has saved the format", func() bool { return controlFormat(t, l.Nodes[0]) == then })
 
+	eventually(t, "the catalog has that format too, so that the earlier release refuses a backup", func() bool {
+		path := filepath.Join(t.TempDir(), "backup")
+		check(t, exec.Command(next, "backup", path, "--url", l.Nodes[0].HTTP).Run())
+		out, err := tidewater(t, "backup", "check", path)
+		return err != nil && strings.Contains(out, fmt.Sprintf("the catalog has format %d", then))
+	})
+
 	l.Install(labtest.Binary)
 	check(t, l.Drain("east"))
 	before := digests(t, l.Nodes[0].Data)

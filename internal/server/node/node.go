@@ -229,7 +229,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	p.workers.Go(func() { p.watchCores(running) })
 	p.workers.Go(func() { p.connectAll(running) })
 	p.workers.Go(func() { n.keepDiary(running, p) })
-	go p.migrate(running, sql)
+	go p.migrate(running, sql, n.Logger)
 	go p.tidy(running, sql)         // It is a client of the cores, so they cannot wait for it.
 	go n.watchSpace(running, board) // A bad disk may keep it for ever.
 	go p.clients.Serve(clients)
