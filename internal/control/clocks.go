@@ -85,12 +85,25 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 		c.board.Clock.Set(target)
 		c.guessesTime = len(offsets) < members && !overAThirdAgree(offsets, members)
 	}
-	if 2*agreeing(offsets) > members { // Fewer may include all that are wrong.
-		c.board.Clock.SetTimeOfDay(c.wall.Add(median(offsets)))
-	}
+	c.tendTimeOfDay(offsets, members)
 	c.board.Clock.Observe(max(c.epoch.Start, c.board.Store.Load().Frontier))
 
 	c.judgeClock(against, len(witnesses), now)
+}
+
+// tendTimeOfDay goes by the last clocks that were too many to be all wrong.
+func (c *Control) tendTimeOfDay(offsets []time.Duration, members int) {
+	switch {
+	case overAThirdAgree(offsets, members):
+		c.board.Clock.SetTimeOfDay(c.wall.Add(median(offsets)))
+		c.knowsTimeOfDay = true
+	case c.knowsTimeOfDay:
+	case c.board.Clock.Now() == 0:
+		// A request that arrives now waits for the node to serve, and is refused if this clock then proves wrong.
+		c.board.Clock.SetTimeOfDay(c.wall)
+	default:
+		c.board.Clock.ForgetTimeOfDay()
+	}
 }
 
 // clockWait returns how long to wait for more clocks than these, before their median is taken for the time.
@@ -102,17 +115,14 @@ func clockWait(offsets []time.Duration, members int) time.Duration {
 }
 
 // overAThirdAgree reports whether more clocks are near the median of these than may be wrong.
-func overAThirdAgree(offsets []time.Duration, members int) bool { return 3*agreeing(offsets) > members }
-
-// agreeing counts the clocks that are near the median of these.
-func agreeing(offsets []time.Duration) (n int) {
-	middle := median(offsets)
+func overAThirdAgree(offsets []time.Duration, members int) bool {
+	middle, agreeing := median(offsets), 0
 	for _, offset := range offsets {
 		if (offset - middle).Abs() < time.Second {
-			n++
+			agreeing++
 		}
 	}
-	return n
+	return 3*agreeing > members
 }
 
 // judgeClock fences this node, or lifts the fence. It is given the offsets of the clocks that are too far

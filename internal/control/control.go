@@ -85,6 +85,8 @@ type Control struct {
 	doubted time.Duration
 	// guessesTime is as in cluster.Status. The time is then set anew whenever more clocks are heard.
 	guessesTime bool
+	// knowsTimeOfDay says that over a third of the wall clocks have been heard to agree.
+	knowsTimeOfDay bool
 	// fenced says what is wrong with the clock, if anything is.
 	fenced string
 	// suspectSince is since when the others' clocks have been against ours, and awaitingClocksSince

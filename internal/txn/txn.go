@@ -167,7 +167,7 @@ type Tx interface {
 	// if there are none.
 	Changes(after clock.Timestamp, limit int) ([]Commit, error)
 	// Version returns the timestamp of the commit that wrote a key's row in the snapshot, or 0 if that has none. The read
-	// is not checked. It follows Changes, for rows that never change.
+	// is not checked.
 	Version(key keys.Key) (clock.Timestamp, error)
 	// Outcomes asks after named transactions, apart from this one. If it returns none, then none has
 	// committed, and now none ever will. Otherwise it has settled nothing about those that it leaves out.

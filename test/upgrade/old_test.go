@@ -127,9 +127,11 @@ func useObjects(t *testing.T, l *lab.Lab, release string) {
 	c := connect(t, l.Nodes[0])
 	// Every node had claimed blocks. No value that was handed out may come again, and the next ones lie beyond them all.
 	last := strings.Split(c.query("SELECT max(id), max(number), max(ticket), min(down) FROM trips"), "|")
+	// From then on they are ordered, whichever node draws.
 	for _, n := range l.Nodes {
 		connect(t, n).expect("t|t|t|t|16", "INSERT INTO trips (card, fare) VALUES (8, 8) RETURNING id > %s, number > %s, ticket > %s, down < %s, doubled", last[0], last[1], last[2], last[3])
 	}
+	c.expect("2|2|2|10", "SELECT max(id) - min(id), max(number) - min(number), max(ticket) - min(ticket), max(down) - min(down) FROM trips WHERE card = 8 AND fare = 8")
 	c.expect("3", "WITH gone AS (DELETE FROM audit WHERE fare = 8 RETURNING 1) SELECT count(*) FROM gone")
 	c.expect("", "DELETE FROM trips WHERE card = 8")
 	c.expect("3|7001|42", "SELECT nextval('small'), nextval('moved'), nextval('unused')")

@@ -131,6 +131,22 @@ func TestLargeInsertsBesideSmallOnesNeitherFailNorWait(t *testing.T) {
 	}, withSQL)
 }
 
+func TestCallThatOnlyItsGatewayCanRunIsRunOnceOnABusySequence(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		_, central, west := s.atEachSite()
+		for range 5 {
+			central.run(insertPost)
+		}
+		for west.send(insertPost + "; SELECT FROM pg_sleep(0.001)"); west.waiting(); {
+			central.run(insertPost)
+		}
+		west.gets("")
+		s.expect(west.conn.busy.Attempts == 1, "it takes one attempt, and not %d", west.conn.busy.Attempts)
+		s.expect(s.central.process.cores.Adjudicator.Counters.Conflicts.Load() == 0, "nothing is sent back")
+	}, withSQL)
+}
+
 func TestValueThatWasShownOutlivesItsAdjudicator(t *testing.T) {
 	t.Parallel()
 	for _, draw := range []string{"BEGIN; " + insertPost, "INSERT INTO posts DEFAULT VALUES; SELECT 1 / 0"} {
@@ -160,6 +176,17 @@ func TestTimeFollowsClocksThatAreSetRight(t *testing.T) {
 			m.setClock(0, 0)
 		}
 		s.runFor(3 * time.Second)
+		// A request can arrive before its node has heard any other clock.
+		for _, m := range s.machines {
+			m.kill()
+		}
+		s.west.start()
+		s.runFor(500 * ms)
+		early := time.Duration(s.west.process.cores.Gateway.TimeOfDay()) - time.Duration(dawn) - s.now
+		s.expect(early.Abs() < time.Second, "a node that starts has the time, and is not %v off", early)
+		s.east.start()
+		s.central.start()
+		s.within(10*time.Second, "all serve", s.allServe)
 		west := s.connect(s.west)
 		for _, function := range []string{"now", "statement_timestamp", "clock_timestamp"} {
 			said := west.send(fmt.Sprintf("SELECT extract(epoch FROM %s())::bigint AS drawn_at FROM cards LIMIT 1", function)).integer()

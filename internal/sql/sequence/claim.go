@@ -92,6 +92,21 @@ func Commit(ctx context.Context, db txn.Database, opts txn.Options, list ...Clai
 	return taken, session.Last().Start, err
 }
 
+// Await is Commit for a client's statement, which it lets be cancelled, or run out of time, while the claims go on.
+func Await(ctx context.Context, db txn.Database, opts txn.Options, list ...Claim) ([]Block, clock.Timestamp, error) {
+	var taken []Block
+	var asOf clock.Timestamp
+	pending := &pendingClaim{done: make(chan struct{})}
+	db.Env().Go(func() {
+		defer close(pending.done)
+		taken, asOf, pending.err = Commit(context.Background(), db, opts, list...)
+	})
+	if err := pending.wait(ctx, db); err != nil {
+		return nil, 0, err
+	}
+	return taken, asOf, nil
+}
+
 // StateNow is Source.StateAt a fresh snapshot. A caller's own may lack values that were given long ago, and
 // to check its read would let every draw abort it. since is as in txn.Options, and at can serve as the next one.
 func StateNow(ctx context.Context, db txn.Database, source Source, since clock.Timestamp) (taken Progress, generation Generation, at clock.Timestamp, err error) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
@@ -271,4 +272,9 @@ func (s Source) StateAt(tx txn.Tx) (taken Progress, generation Generation, err e
 		taken, err = c.Progress(s.Range)
 	}
 	return taken, generation, err
+}
+
+// LastMoved returns when the counter was last written, as of a transaction's snapshot, or 0.
+func (s Series) LastMoved(tx txn.Tx) (clock.Timestamp, error) {
+	return tx.Version(newCounter(s, tx, txn.Unchecked).key(nil, keys.CounterTable))
 }

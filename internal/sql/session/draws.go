@@ -20,6 +20,8 @@ type draws struct {
 	waitedUntil clock.Timestamp
 	// mustClaim keeps its attempts from moving the counters themselves. lostCounting says that one has done so in vain.
 	mustClaim, lostCounting bool
+	// staysHere says that it has turned out to be one that only its gateway can run.
+	staysHere bool
 	// opening is the fingerprint of its first statement, and expected what it will probably draw.
 	opening  uint64
 	expected needs

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/txn"
@@ -56,16 +55,25 @@ func (s *Session) recallHabit() *habit {
 	return h
 }
 
-// chooseCounting has a one-message transaction claim its values, if it would probably lose by moving the counters itself.
+// chooseCounting has a one-message transaction claim its values, if the last of its kind lost by moving the counters themselves.
 func (s *Session) chooseCounting(hasProgram bool) {
-	const busyWithin, ownCommitWithin = time.Second, time.Millisecond
+	s.draws.staysHere = !hasProgram
 	if h := s.recallHabit(); h != nil && h.skips > 0 {
 		h.skips--
 		s.draws.mustClaim = true
-	} else if !hasProgram {
-		last, frontier := s.db.Written(keys.CounterTable)
-		s.draws.mustClaim = frontier.Sub(last) < busyWithin && last.Sub(s.last.Start) > ownCommitWithin
 	}
+}
+
+// claimIfBusy comes before the first draw of an attempt that no adjudicator can make again. If others are
+// drawing too, it would only be made twice.
+func (s *Session) claimIfBusy(series sequence.Series, tx txn.Tx) error {
+	// The connection's own last commit comes just after its start.
+	const busyWithin, ownCommitWithin = 250 * time.Millisecond, time.Microsecond
+	moved, err := series.LastMoved(tx)
+	if tx.Snapshot().Sub(moved) < busyWithin && moved.Sub(s.last.Start) > ownCommitWithin {
+		s.draws.mustClaim, s.draws.counting = true, false
+	}
+	return err
 }
 
 // claimAhead claims what an interactive transaction is expected to draw, in place of asking for a fresh snapshot. It

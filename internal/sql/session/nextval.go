@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"tidewater/internal/base/governor"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/sequence"
@@ -29,6 +28,11 @@ func (r *runner) Nextval(def *catalog.Sequence, source sequence.Source) (v int64
 		return 0, exec.ErrReadOnly("nextval()")
 	}
 	d := r.draws()
+	if d.staysHere && d.counting && len(d.counters) == 0 && def.Cache <= 1 {
+		if err := r.session.claimIfBusy(source.Series, r.tx); err != nil {
+			return 0, r.abortUnlessAnswer(err)
+		}
+	}
 	switch {
 	case d.counting && def.Cache <= 1 || d.counterOf(source.Series) != nil:
 		c := d.count(source, r.tx)
@@ -115,13 +119,12 @@ func (r *runner) claimMore(source sequence.Source) error {
 			list = list.with(next.Source, next.Need)
 		}
 	}
-	governor.Pause(s.ctx)
 	return s.claim(txn.Options{Upkeep: true}, list...)
 }
 
 // claim adds a run for each of some claims. Only the first must get any values.
 func (s *Session) claim(opts txn.Options, list ...sequence.Claim) error {
-	blocks, asOf, err := sequence.Commit(s.ctx, s.db, opts, list...)
+	blocks, asOf, err := sequence.Await(s.ctx, s.db, opts, list...)
 	for i, b := range blocks {
 		if b.Count > 0 {
 			s.draws.add(valueRun{source: list[i].Source, Block: b, origin: claimed, asOf: asOf})
@@ -164,8 +167,7 @@ func (r *runner) setByClaim(source sequence.Source, to sequence.Position) error 
 	}
 	r.confirmBeforeActing()
 	r.endIfOnlyAGuess()
-	governor.Pause(s.ctx)
-	blocks, _, err := sequence.Commit(s.ctx, s.db, txn.Options{Upkeep: true}, sequence.Claim{Source: source, Sets: true, SetTo: to})
+	blocks, _, err := sequence.Await(s.ctx, s.db, txn.Options{Upkeep: true}, sequence.Claim{Source: source, Sets: true, SetTo: to})
 	if err != nil {
 		return err
 	}

@@ -137,7 +137,7 @@ func TestCommonWaysToInsertTakeOneRoundTrip(t *testing.T) {
 		sale + "INSERT INTO line (sale, n) SELECT currval('sale_id_seq'), generate_series(1, 3)",
 		sale + "INSERT INTO line (id, sale, n) VALUES (-lastval(), lastval(), 1)",
 		"INSERT INTO sale VALUES (nextval('sale_id_seq'))",
-		sale + "INSERT INTO log SELECT n FROM c WHERE 'a' ~ 'b' OR n::numeric(5, 2) > 1.5 GROUP BY 1 LIMIT 0",
+		sale + "INSERT INTO log SELECT length(x) FROM (SELECT 'needs its value' AS x) y",
 		"WITH s AS (INSERT INTO sale DEFAULT VALUES RETURNING id) INSERT INTO line (sale, n) SELECT id, 1 FROM s",
 	} {
 		c.must(message)

@@ -241,7 +241,7 @@ func (r *runner) prefetch() error {
 			}
 			fail.If(r.assume())
 			plan := fail.Must(r.plan())
-			if plan.Local || plan.ChangesSchema() || r.bind(plan) != nil {
+			if r.notePlace(plan); plan.Local || plan.ChangesSchema() || r.bind(plan) != nil {
 				return
 			}
 			r.x.Anticipate(plan, r.params)
@@ -338,7 +338,15 @@ func (r *runner) stray() error {
 	return errStrayed
 }
 
+// notePlace is told of each plan of the program, as early as that is known.
+func (r *runner) notePlace(plan *engine.Plan) {
+	if plan.Local && r.session != nil {
+		r.session.draws.staysHere = true
+	}
+}
+
 func (r *runner) execute(plan *engine.Plan) error {
+	r.notePlace(plan)
 	switch {
 	case r.session == nil && plan.Local:
 		return r.stray()
